@@ -1,0 +1,45 @@
+// Command baton is a federated mobile core: its nodes, its operator's tools and its lab.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commands holds the constructor of every top-level command; each file adds its own.
+var commands []func() *cobra.Command
+
+// errVerdict ends the program with status 1: it ran, and the answer was no.
+// The command has already said why. Every other error is status 2.
+var errVerdict = errors.New("a check failed")
+
+func main() { os.Exit(run()) }
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := &cobra.Command{
+		Use:           "baton",
+		Short:         "A federated mobile core that hands live sessions from core to core",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	switch err := root.ExecuteContext(ctx); {
+	case err == nil:
+		return 0
+	case errors.Is(err, errVerdict):
+		return 1
+	default:
+		fmt.Fprintln(os.Stderr, "baton:", err)
+		return 2
+	}
+}

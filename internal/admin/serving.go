@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"time"
+
+	"baton/internal/session"
+)
+
+// Announce adds lines to a serving shard's coverage plan. Send it to every shard of the core.
+type Announce struct{ Moves []session.Move }
+
+// Drain makes a serving shard send its phones away and take no more, or ends that.
+type Drain struct{ On bool }
+
+// Inspect asks a serving shard about a session.
+type Inspect struct{ Session session.ID }
+
+// Holding answers Inspect.
+type Holding struct {
+	State       string // "absent", "staged", "serving", "released" or "surrendered"
+	Epoch       session.Epoch
+	Version     session.Version
+	Cell        session.Cell
+	Target      session.ShardID
+	LastRefusal session.Cause // of a handover
+}
+
+// GetStatus asks a shard for its leader's NodeStatus.
+type GetStatus struct{}
+
+// NodeStatus is one node's view of itself and its shard.
+type NodeStatus struct {
+	Node       session.NodeID
+	Leader     int // replica index, or -1
+	Term       uint64
+	Applied    uint64
+	Suspect    bool   // restarted, and still recovering
+	Forwarding bool   // holds a forwarding lease
+	ReplicasUp []bool // by replica index, as this node hears them
+	Draining   bool
+	Warnings   []Warning
+
+	Serving, Staged, Released int // sessions, as a serving core
+	Granted                   int // of Serving, those with an open grant
+	OutboxRecords             int
+	Leases                    []Lease
+
+	Subscribers, Sessions, Parked int // as a home
+	AddressesFree, AddressesHeld  int // the two add up to the shard's blocks
+	FeedBacklog                   int
+	LedgerRecords                 uint64 // past the durable cursor
+	Anchored                      int    // sessions, as an anchor
+
+	Links    []Link
+	Counters map[string]uint64 // since the process started; names are fit for metrics
+	// GapBuckets counts activations of phones in calls by how long the phone
+	// says it went unserved: up to each of GapBounds, then above them all.
+	GapBuckets []uint64
+}
+
+// GapBounds are the upper bounds of NodeStatus.GapBuckets.
+var GapBounds = []time.Duration{
+	5 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond,
+	30 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond,
+}
+
+// Warning names a cause of trouble. Code is stable.
+type Warning struct{ Code, Text string }
+
+// Lease is a node's lease from one home shard.
+type Lease struct {
+	Home   session.ShardID
+	Left   time.Duration // zero once it has ended
+	Recent bool          // recent word: attaches and handovers are allowed
+}
+
+// Link is how a node reaches a core that it talks to.
+type Link struct {
+	Core session.CoreID
+	Up   bool
+	Via  session.CoreID // the first core of a detour, or zero if direct
+}
+
+func (Announce) answer() (a Done)        { return a }
+func (Drain) answer() (a Done)           { return a }
+func (Inspect) answer() (a Holding)      { return a }
+func (GetStatus) answer() (a NodeStatus) { return a }

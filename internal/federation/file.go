@@ -1,0 +1,97 @@
+// Package federation reads the federation file and answers who is where:
+// which shard holds a subscriber, serves a session or anchors an address.
+package federation
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"baton/internal/session"
+)
+
+// Format is the version of the federation file that this build reads.
+const Format = 1
+
+// FileName is the federation file's name in a federation's directory.
+const FileName = "federation.yaml"
+
+// File is the federation file. It holds no secrets.
+type File struct {
+	Format        int           `yaml:"format"`
+	MCC           string        `yaml:"mcc"`
+	MNC           string        `yaml:"mnc"`
+	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
+	Lease         time.Duration `yaml:"lease"`
+	Cores         []Core        `yaml:"cores"`
+}
+
+// Kind says which roles a core has.
+type Kind string
+
+// The kinds of core.
+const (
+	Ground  Kind = "ground"  // home, anchor and serving
+	Plane   Kind = "plane"   // serving only
+	Gateway Kind = "gateway" // the anchors' door to the data network; holds no state
+)
+
+// Core describes one core. Cores are numbered from 1 in file order, so new ones go last.
+type Core struct {
+	ID     session.CoreID `yaml:"id"`
+	Name   string         `yaml:"name"`
+	Kind   Kind           `yaml:"kind"`
+	Pool   Pool           `yaml:"pool,omitempty"`   // ground: the addresses that it anchors
+	Weight int            `yaml:"weight,omitempty"` // ground: its share, as a home, of every pool (default 1)
+	Routes []netip.Prefix `yaml:"routes,omitempty"` // gateway: the destinations behind it
+	Shards []Shard        `yaml:"shards"`
+}
+
+// Pool is a run of addresses.
+type Pool struct {
+	First netip.Addr `yaml:"first"`
+	Size  uint32     `yaml:"size"`
+}
+
+// Shard lists the replicas of one Raft group.
+type Shard struct {
+	Nodes []Node `yaml:"nodes"`
+}
+
+// Node says where one process listens.
+type Node struct {
+	Address netip.AddrPort `yaml:"address"`       // UDP: other nodes and phones
+	API     string         `yaml:"api,omitempty"` // TCP host:port: operators and monitoring
+}
+
+// Load reads and checks a federation file.
+func Load(path string) (*Topology, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var f File
+	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	t, err := New(f)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return t, nil
+}
+
+// Save writes the file, replacing any old one in a single step.
+func (f *File) Save(path string) error {
+	text, err := yaml.Marshal(f)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", text, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

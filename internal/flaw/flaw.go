@@ -1,0 +1,18 @@
+// Package flaw breaks one safeguard at a time, to show that the checkers notice.
+// Without the build tag "flaws", On is constant false and the broken branches
+// are not compiled in. With it, the environment variable BATON_FLAW picks one.
+package flaw
+
+// Flaw names a safeguard that can be switched off.
+type Flaw string
+
+// The safeguards.
+const (
+	Fencing       Flaw = "fencing"       // a released source goes on serving, and receivers accept old epochs
+	Deduplication Flaw = "deduplication" // the ledger keeps repeats
+	Fsync         Flaw = "fsync"         // writes are acknowledged unsynced
+	LeaseExpiry   Flaw = "lease_expiry"  // a core serves past its lease
+	Recovery      Flaw = "recovery"      // a restarted node trusts its disk
+	ProfileFeed   Flaw = "profile_feed"  // profile changes miss staged targets
+	Revocation    Flaw = "revocation"    // profile changes reach nobody
+)
