@@ -22,8 +22,10 @@ type Subscriber struct {
 	IMSI   session.IMSI
 	MSISDN session.MSISDN // empty keeps what is there
 	K, OPc [16]byte
-	Plan   string         // empty keeps what is there, or means DefaultPlan
-	Anchor session.CoreID // zero keeps what is there, or lets the home choose
+	// KeepKeys leaves K and OPc as they are. A subscriber who is new gets NoSubscriber.
+	KeepKeys bool
+	Plan     string         // empty keeps what is there, or means DefaultPlan
+	Anchor   session.CoreID // zero keeps what is there, or lets the home choose
 	// These apply only to a subscriber who is new.
 	Prepaid      bool
 	BalanceBytes uint64
@@ -82,6 +84,7 @@ const (
 	AddressForeign // not in federation.Topology.Blocks of this shard
 	FeedFull       // a core that holds the session has been away for too many changes
 	Invalid
+	OtherHome // the IMSI lives at another home; the API says this, never a shard
 )
 
 // Result is an Outcome, and the profile version after it.

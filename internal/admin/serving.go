@@ -30,32 +30,40 @@ type GetStatus struct{}
 
 // NodeStatus is one node's view of itself and its shard.
 type NodeStatus struct {
-	Node       session.NodeID
-	Leader     int // replica index, or -1
-	Term       uint64
-	Applied    uint64
-	Suspect    bool   // restarted, and still recovering
-	Forwarding bool   // holds a forwarding lease
-	ReplicasUp []bool // by replica index, as this node hears them
-	Draining   bool
-	Warnings   []Warning
+	Node       session.NodeID `json:"node"`
+	Leader     int            `json:"leader"` // replica index, or -1
+	Term       uint64         `json:"term"`
+	Applied    uint64         `json:"applied"`
+	Suspect    bool           `json:"suspect"`     // restarted, and still recovering
+	Forwarding bool           `json:"forwarding"`  // holds a forwarding lease
+	ReplicasUp []bool         `json:"replicas_up"` // by replica index, as this node hears them
+	Draining   bool           `json:"draining"`
+	Warnings   []Warning      `json:"warnings"`
 
-	Serving, Staged, Released int // sessions, as a serving core
-	Granted                   int // of Serving, those with an open grant
-	OutboxRecords             int
-	Leases                    []Lease
+	// Sessions, as a serving core.
+	Serving       int     `json:"serving"`
+	Staged        int     `json:"staged"`
+	Released      int     `json:"released"`
+	Granted       int     `json:"granted"` // of Serving, those with an open grant
+	OutboxRecords int     `json:"outbox_records"`
+	Leases        []Lease `json:"leases"`
 
-	Subscribers, Sessions, Parked int // as a home
-	AddressesFree, AddressesHeld  int // the two add up to the shard's blocks
-	FeedBacklog                   int
-	LedgerRecords                 uint64 // past the durable cursor
-	Anchored                      int    // sessions, as an anchor
+	// As a home.
+	Subscribers int `json:"subscribers"`
+	Sessions    int `json:"sessions"`
+	Parked      int `json:"parked"`
+	// The two add up to the shard's blocks.
+	AddressesFree int    `json:"addresses_free"`
+	AddressesHeld int    `json:"addresses_held"`
+	FeedBacklog   int    `json:"feed_backlog"`
+	LedgerRecords uint64 `json:"ledger_records"` // past the durable cursor
+	Anchored      int    `json:"anchored"`       // sessions, as an anchor
 
-	Links    []Link
-	Counters map[string]uint64 // since the process started; names are fit for metrics
+	Links    []Link            `json:"links"`
+	Counters map[string]uint64 `json:"counters"` // since the process started; names are fit for metrics
 	// GapBuckets counts activations of phones in calls by how long the phone
 	// says it went unserved: up to each of GapBounds, then above them all.
-	GapBuckets []uint64
+	GapBuckets []uint64 `json:"gap_buckets"`
 }
 
 // GapBounds are the upper bounds of NodeStatus.GapBuckets.
@@ -65,20 +73,23 @@ var GapBounds = []time.Duration{
 }
 
 // Warning names a cause of trouble. Code is stable.
-type Warning struct{ Code, Text string }
+type Warning struct {
+	Code string `json:"code"`
+	Text string `json:"text"`
+}
 
 // Lease is a node's lease from one home shard.
 type Lease struct {
-	Home   session.ShardID
-	Left   time.Duration // zero once it has ended
-	Recent bool          // recent word: attaches and handovers are allowed
+	Home   session.ShardID `json:"home"`
+	Left   time.Duration   `json:"left_ns"` // zero once it has ended
+	Recent bool            `json:"recent"`  // recent word: attaches and handovers are allowed
 }
 
 // Link is how a node reaches a core that it talks to.
 type Link struct {
-	Core session.CoreID
-	Up   bool
-	Via  session.CoreID // the first core of a detour, or zero if direct
+	Core session.CoreID `json:"core"`
+	Up   bool           `json:"up"`
+	Via  session.CoreID `json:"via"` // the first core of a detour, or zero if direct
 }
 
 func (Announce) answer() (a Done)        { return a }

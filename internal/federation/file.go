@@ -26,6 +26,7 @@ type File struct {
 	MNC           string        `yaml:"mnc"`
 	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
 	Lease         time.Duration `yaml:"lease"`
+	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
 	Cores         []Core        `yaml:"cores"`
 }
 
