@@ -4,6 +4,7 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"net/http"
+	"strings"
 
 	"baton/internal/aka"
 	"baton/internal/mono"
@@ -20,10 +21,10 @@ type authenticationInfo struct {
 }
 
 type ueAuthenticationCtx struct {
-	AuthType           string          `json:"authType"`
-	AuthData           av5gAka         `json:"5gAuthData"`
-	Links              map[string]link `json:"_links"`
-	ServingNetworkName string          `json:"servingNetworkName"`
+	AuthType           string         `json:"authType"`
+	AuthData           av5gAka        `json:"5gAuthData"`
+	Links              map[string]any `json:"_links"`
+	ServingNetworkName string         `json:"servingNetworkName"`
 }
 
 type av5gAka struct {
@@ -34,6 +35,15 @@ type av5gAka struct {
 
 type link struct {
 	Href string `json:"href"`
+}
+
+// linkFor makes a LinksValueSchema, which is one link or a list of them. Open5GS
+// reads only the first form, and free5GC's generated client only the second.
+func linkFor(r *http.Request, href string) any {
+	if strings.HasPrefix(r.UserAgent(), "OpenAPI-Generator/") {
+		return []link{{href}}
+	}
+	return link{href}
 }
 
 type confirmationDataResponse struct {
@@ -64,7 +74,7 @@ func (s *Server) challenge(r *http.Request) (answer, *problem) {
 	return answer{http.StatusCreated, "application/3gppHal+json", location, ueAuthenticationCtx{
 		AuthType:           authType,
 		AuthData:           av5gAka{hex.EncodeToString(v.RAND[:]), hex.EncodeToString(hashed[:]), hex.EncodeToString(v.AUTN[:])},
-		Links:              map[string]link{"5g-aka": {location + confirmation}},
+		Links:              map[string]any{"5g-aka": linkFor(r, location+confirmation)},
 		ServingNetworkName: info.ServingNetworkName,
 	}}, nil
 }

@@ -30,7 +30,7 @@ type av5GHeAka struct {
 
 type authEvent struct {
 	NFInstanceID       string    `json:"nfInstanceId"`
-	Success            *bool     `json:"success"`
+	Success            bool      `json:"success"` // free5GC leaves out a false
 	TimeStamp          time.Time `json:"timeStamp"`
 	AuthType           string    `json:"authType"`
 	ServingNetworkName string    `json:"servingNetworkName"`
@@ -79,8 +79,8 @@ func (s *Server) readAuthEvent(r *http.Request) (event authEvent, p *problem) {
 	if p := readBody(r, &event); p != nil {
 		return event, p
 	}
-	if event.NFInstanceID == "" || event.Success == nil || event.TimeStamp.IsZero() || event.AuthType == "" {
-		return event, missing("each of nfInstanceId, success, timeStamp and authType")
+	if event.NFInstanceID == "" || event.TimeStamp.IsZero() || event.AuthType == "" {
+		return event, missing("each of nfInstanceId, timeStamp and authType")
 	}
 	if p := checkServingNetwork(event.ServingNetworkName); p != nil {
 		return event, p

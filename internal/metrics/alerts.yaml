@@ -1,0 +1,83 @@
+# Prometheus alert rules for Baton. They expect a scrape job named "baton".
+groups:
+  - name: baton-nodes
+    rules:
+      - alert: BatonNodeDown
+        expr: up{job="baton"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart or replace it before restarting another node of its shard."
+      - alert: BatonShardWithoutLeader
+        expr: max by (core, shard) (baton_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.shard }} has no leader, so it saves nothing and soon stops forwarding. Bring a majority of its nodes back."
+      - alert: BatonNodeStuckRecovering
+        expr: baton_suspect == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot finish its recovery. It needs a leader, or word from every other node of its shard."
+      - alert: BatonNodeWarning
+        expr: baton_warnings > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} reports {{ $labels.code }}. Run baton status for the text."
+
+  - name: baton-service
+    rules:
+      - alert: BatonCutOffFromHome
+        expr: >-
+          max by (core, shard, home) (baton_lease_recent) == 0
+          and on (shard) max by (shard) (baton_sessions{state="serving"}) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.shard }} has no word from {{ $labels.home }}. It refuses that home's attaches and handovers, and stops serving them when its lease ends."
+      - alert: BatonLongDetour
+        expr: max by (core, peer) (baton_link_detoured) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.core }} has reached {{ $labels.peer }} only through another core for 30 minutes. Check the direct link."
+      - alert: BatonCallsDropped
+        expr: >-
+          sum by (core) (increase(baton_voice_gap_seconds_count[5m]))
+          - sum by (core) (increase(baton_voice_gap_seconds_bucket{le="0.3"}[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Phones in calls went unserved for over 300 ms on their way to {{ $labels.core }}."
+      - alert: BatonVoiceGapHigh
+        expr: histogram_quantile(0.99, sum by (core, le) (rate(baton_voice_gap_seconds_bucket[10m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the handovers to {{ $labels.core }} silence a call for more than 50 ms. Check its CPU and its radio link."
+
+  - name: baton-capacity
+    rules:
+      - alert: BatonUsageNotReachingHome
+        expr: max by (core, shard) (min_over_time(baton_outbox_records[5m])) > 100000
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.shard }} holds a backlog of usage records. A full outbox refuses new ones."
+      - alert: BatonLedgerNotConsumed
+        expr: max by (core, shard) (baton_ledger_records) > 1000000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.shard }} holds over a million charging records in memory. Check that the billing consumer runs and commits its cursor."
+      - alert: BatonFeedBacklog
+        expr: max by (core, shard) (min_over_time(baton_home_feed_backlog[5m])) > 10000
+        labels: {severity: warning}
+        annotations:
+          summary: "Profile changes are piling up at {{ $labels.shard }}. A core that holds its sessions is not taking them."
+      - alert: BatonAddressesLow
+        expr: max by (core, shard) (baton_home_addresses_held / (baton_home_addresses_held + baton_home_addresses_free)) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.shard }} has allocated over 90% of its addresses. It refuses attaches when none is free."
