@@ -1,0 +1,134 @@
+package radio
+
+import (
+	"time"
+
+	"baton/internal/session"
+	"baton/internal/wire"
+)
+
+var signals = wire.NewUnion(
+	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
+	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
+)
+
+// Pass is what a phone carries from the source to the target.
+type Pass struct {
+	Ticket  session.Ticket // zero when the target is to wait for the home's word
+	Spent   session.Spend
+	Voucher session.Tag // for Spent
+}
+
+// Code implements wire.Coder.
+func (p *Pass) Code(c *wire.Codec) {
+	c.Fixed(p.Ticket[:])
+	p.Spent.Code(c)
+	c.Fixed(p.Voucher[:])
+}
+
+// Activate shows a core the phone's pass and asks for a Status. It is also the
+// phone's probe, so a replica that missed the activation learns of it at once.
+type Activate struct {
+	Pass      Pass
+	LastHeard session.Number // the last voice packet, or zero
+	Waited    time.Duration  // since the phone left its last core, if it is in a call
+}
+
+// Code implements wire.Coder.
+func (m *Activate) Code(c *wire.Codec) {
+	m.Pass.Code(c)
+	wire.Int(c, &m.LastHeard)
+	wire.Int(c, &m.Waited)
+}
+
+// Heard tells the source that the phone hears a target and wants to go there.
+type Heard struct{ Target session.CoreID }
+
+// Code implements wire.Coder.
+func (m *Heard) Code(c *wire.Codec) { wire.Int(c, &m.Target) }
+
+// Here answers a Status that wants an answer.
+type Here struct{ Paged bool }
+
+// Code implements wire.Coder.
+func (m *Here) Code(c *wire.Codec) { c.Bool(&m.Paged) }
+
+// Leave asks the owner to surrender the session, and with Detach to end it.
+type Leave struct{ Detach bool }
+
+// Code implements wire.Coder.
+func (m *Leave) Code(c *wire.Codec) { c.Bool(&m.Detach) }
+
+// Submit hands in a usage record.
+type Submit struct {
+	ID    session.RecordID
+	Kind  session.UsageKind
+	Units uint32
+}
+
+// Code implements wire.Coder.
+func (m *Submit) Code(c *wire.Codec) {
+	wire.Int(c, &m.ID)
+	wire.Int(c, &m.Kind)
+	wire.Int(c, &m.Units)
+}
+
+// Want is what a Status asks of the phone.
+type Want uint8
+
+// The wants.
+const (
+	WantNothing Want = iota
+	WantEcho         // Here, to show that it has this profile version
+	WantPage         // Here, to show that it is still in cover
+	WantHeard        // its Heard now, because its on-board peer is leaving
+	WantGone         // a handover to any other core: this one is draining
+)
+
+// Status says that the core serves the phone.
+type Status struct {
+	Address  session.Address
+	Barred   bool
+	NoCredit bool
+	Want     Want
+}
+
+// Code implements wire.Coder.
+func (m *Status) Code(c *wire.Codec) {
+	wire.Int(c, &m.Address)
+	c.Bool(&m.Barred)
+	c.Bool(&m.NoCredit)
+	wire.Int(c, &m.Want)
+}
+
+// Release says that the source has stopped, and sends the phone to the target.
+type Release struct {
+	Grant session.Grant
+	Pass  Pass
+	Taken session.Number // the last uplink packet that this replica took, or zero
+}
+
+// Code implements wire.Coder.
+func (m *Release) Code(c *wire.Codec) {
+	m.Grant.Code(c)
+	m.Pass.Code(c)
+	wire.Int(c, &m.Taken)
+}
+
+// Surrendered says that the owner has stopped, and released the session to nobody.
+type Surrendered struct{ Proof session.Tag }
+
+// Code implements wire.Coder.
+func (m *Surrendered) Code(c *wire.Codec) { c.Fixed(m.Proof[:]) }
+
+// Saved acknowledges a usage record: a quorum has it on disk.
+type Saved struct{ ID session.RecordID }
+
+// Code implements wire.Coder.
+func (m *Saved) Code(c *wire.Codec) { wire.Int(c, &m.ID) }
+
+// Denied refuses a Heard or a Submit for now.
+type Denied struct{ Cause session.Cause }
+
+// Code implements wire.Coder.
+func (m *Denied) Code(c *wire.Codec) { wire.Int(c, &m.Cause) }

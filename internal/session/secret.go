@@ -1,0 +1,76 @@
+package session
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+)
+
+// RootKey is the session's K_AMF. The phone and the home hold it; no serving core does.
+type RootKey [32]byte
+
+// Key protects the radio under one epoch.
+type Key [16]byte
+
+// TicketKey makes and checks a session's tickets. The home and the anchor hold it.
+type TicketKey [16]byte
+
+// Ticket proves that one shard may serve a session under one epoch.
+type Ticket [16]byte
+
+// Tag is a digest, a proof or a message authentication code.
+type Tag [16]byte
+
+// VoucherKey lets a session's owners vouch to one another, through the phone, for what it has spent.
+type VoucherKey [16]byte
+
+// Warrant lets one shard bill one subscriber under one epoch.
+type Warrant uint64
+
+// derive is a pseudorandom function of a key, a purpose and two numbers. Its
+// input has one length and its output is truncated, so SHA-256 needs no HMAC.
+func derive(key []byte, purpose byte, a, b uint64) [16]byte {
+	var in [32 + 1 + 8 + 8]byte
+	copy(in[:32], key)
+	in[32] = purpose
+	binary.BigEndian.PutUint64(in[33:], a)
+	binary.BigEndian.PutUint64(in[41:], b)
+	sum := sha256.Sum256(in[:])
+	return [16]byte(sum[:16])
+}
+
+// EpochKey returns the radio key of an epoch.
+func (r *RootKey) EpochKey(e Epoch) Key { return derive(r[:], 'k', uint64(e), 0) }
+
+// ResumeTag authenticates a phone's request to resume at a core.
+func (r *RootKey) ResumeTag(held Epoch, attempt uint32, core CoreID) Tag {
+	return derive(r[:], 'r', uint64(held)<<32|uint64(attempt), uint64(core))
+}
+
+// Ticket returns the ticket of an owner.
+func (k *TicketKey) Ticket(e Epoch, owner ShardID) Ticket {
+	return derive(k[:], 't', uint64(e), uint64(owner))
+}
+
+// SurrenderProof returns the secret that the owner of an epoch reveals only by surrendering it.
+func (k *TicketKey) SurrenderProof(e Epoch) Tag { return derive(k[:], 's', uint64(e), 0) }
+
+// VoucherKey returns the key of the session's vouchers.
+func (k *TicketKey) VoucherKey() VoucherKey { return derive(k[:], 'v', 0, 0) }
+
+// Digest is what a target holds to recognise its ticket, and cannot make the ticket from.
+func (t *Ticket) Digest() Tag { return derive(t[:], 'd', 0, 0) }
+
+// Vouch authenticates a spend for the owner of an epoch.
+func (k *VoucherKey) Vouch(to Epoch, s Spend) Tag {
+	return derive(k[:], 'm', uint64(to)<<32|uint64(s.CreditVersion), s.Bytes)
+}
+
+// NewWarrant derives a warrant from the homes' private key.
+func NewWarrant(homeKey *[32]byte, id ID, imsi IMSI, e Epoch, owner ShardID) Warrant {
+	w := derive(homeKey[:], 'w', uint64(id)^imsi.Hash(), uint64(e)<<32|uint64(owner))
+	return Warrant(binary.BigEndian.Uint64(w[:]))
+}
+
+// Same compares two secrets in constant time.
+func Same[T ~[16]byte](a, b T) bool { return subtle.ConstantTimeCompare(a[:], b[:]) == 1 }
