@@ -18,6 +18,9 @@ const (
 // AmpleBalance is what a prepaid subscriber starts with, in bytes.
 const AmpleBalance = 1 << 50
 
+// framesPerCall is the voice frames a second that a phone in a call sends and hears.
+const framesPerCall = 100
+
 // Role is what a phone does besides data.
 type Role uint8
 
@@ -98,7 +101,7 @@ func apportion(n int, weights []Weight) []int {
 }
 
 // frames returns the voice frames a second that the footprint's phones send and hear.
-func (f *Footprint) frames() int { return (f.calls + f.local) * 2 * 50 }
+func (f *Footprint) frames() int { return (f.calls + f.local) * framesPerCall }
 
 // crowd deals phones out in pairs by role, which spreads the calls evenly and keeps partners together.
 func (f *Footprint) crowd(roleRank int) int { return f.firstCrowd + roleRank/2%f.crowds }
