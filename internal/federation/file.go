@@ -10,6 +10,7 @@ import (
 
 	"github.com/goccy/go-yaml"
 
+	"baton/internal/orbit"
 	"baton/internal/session"
 )
 
@@ -27,6 +28,7 @@ type File struct {
 	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
 	Lease         time.Duration `yaml:"lease"`
 	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
+	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Cores         []Core        `yaml:"cores"`
 }
 
@@ -79,10 +81,25 @@ func Load(path string) (*Topology, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	t, err := New(f)
+	if err == nil {
+		_, err = f.Sky()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return t, nil
+}
+
+// Sky returns the constellation that the planes fly in, or nil if the file describes none.
+func (f *File) Sky() (*orbit.Sky, error) {
+	if f.Orbit == nil {
+		return nil, nil
+	}
+	count := map[Kind]int{}
+	for _, c := range f.Cores {
+		count[c.Kind]++
+	}
+	return orbit.New(*f.Orbit, count[Plane], count[Ground])
 }
 
 // Save writes the file, replacing any old one in a single step.
