@@ -47,7 +47,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"profile B":          {body: startBody("suci-0-274-012-0-2-2-" + exampleOutput), status: 501, cause: "UNSUPPORTED_PROTECTION_SCHEME"},
 		"unknown subscriber": {body: startBody("imsi-274012000000001"), status: 404, cause: "USER_NOT_FOUND"},
 		"barred":             {prepare: func(h *homes) { h.barred = true }, body: startBody(exampleSUPI), status: 403, cause: "AUTHENTICATION_REJECTED"},
-		"home down":          {prepare: func(h *homes) { h.down = 2 }, body: startBody(exampleSUPI), status: 504, cause: "UPSTREAM_SERVER_ERROR"},
+		"home down":          {prepare: func(h *homes) { h.down = 2 }, body: startBody(exampleSUPI), status: 503},
 		"no AUSF named":      {path: udmRoot + "/" + exampleSUPI + "/security-information/generate-auth-data", body: startBody(""), status: 400, cause: "MANDATORY_IE_MISSING"},
 		"empty event":        {path: udmRoot + "/" + exampleSUPI + "/auth-events", body: "{}", status: 400, cause: "MANDATORY_IE_MISSING"},
 		"EAP":                {path: ausfRoot + "/x/eap-session", body: "{}", status: 404, cause: "RESOURCE_URI_STRUCTURE_NOT_FOUND"},

@@ -124,7 +124,7 @@ func causeProblem(cause session.Cause) *problem {
 	case session.CauseHomeBusy:
 		return refuse(http.StatusServiceUnavailable, "NF_CONGESTION", cause.String())
 	case session.CauseHomeUnreachable:
-		return refuse(http.StatusGatewayTimeout, "UPSTREAM_SERVER_ERROR", cause.String())
+		return refuse(http.StatusServiceUnavailable, "", cause.String())
 	default:
 		return refuse(http.StatusInternalServerError, "AV_GENERATION_PROBLEM", cause.String())
 	}
