@@ -1,0 +1,128 @@
+// Package access says who may use the operator's API and how it is reached:
+// tokens, roles, and which nodes need TLS.
+package access
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+	"github.com/google/renameio/v2"
+)
+
+// Role is what a token allows.
+type Role string
+
+// The roles.
+const (
+	Reader Role = "reader" // look, but change nothing
+	Admin  Role = "admin"
+)
+
+// Allows reports whether r may do what needs the other role.
+func (r Role) Allows(needed Role) bool { return r == Admin || r == needed }
+
+// TokensFile lists the tokens of a federation's directory, by their hashes only.
+const TokensFile = "tokens.yaml"
+
+// SecretsDir holds what only the operator's own machine needs.
+const SecretsDir = "secrets"
+
+const tokensFormat = 1
+
+// Token is one line of TokensFile.
+type Token struct {
+	Name   string `yaml:"name" json:"name"`
+	Role   Role   `yaml:"role" json:"role"`
+	SHA256 string `yaml:"sha256" json:"-"`
+}
+
+// Tokens is the content of TokensFile.
+type Tokens struct {
+	Format int     `yaml:"format"`
+	Tokens []Token `yaml:"tokens"`
+}
+
+// LoadTokens reads a federation directory's tokens.
+func LoadTokens(dir string) (*Tokens, error) {
+	path := filepath.Join(dir, TokensFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var t Tokens
+	if err := yaml.UnmarshalWithOptions(text, &t, yaml.Strict()); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if t.Format != tokensFormat {
+		return nil, fmt.Errorf("%s: token file format %d is unknown; this build reads format %d", path, t.Format, tokensFormat)
+	}
+	return &t, nil
+}
+
+// Save writes the tokens, replacing the old file in a single step.
+func (t *Tokens) Save(dir string) error {
+	t.Format = tokensFormat
+	text, err := yaml.Marshal(t)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dir, TokensFile), text, 0o644)
+}
+
+// Add makes a token and returns its secret, which is kept nowhere.
+func (t *Tokens) Add(name string, role Role) (string, error) {
+	if role != Reader && role != Admin {
+		return "", fmt.Errorf("role %q is not %s or %s", role, Reader, Admin)
+	}
+	if slices.ContainsFunc(t.Tokens, func(k Token) bool { return k.Name == name }) {
+		return "", fmt.Errorf("a token named %q exists; revoke it first", name)
+	}
+	secret := "baton_" + rand.Text()
+	t.Tokens = append(t.Tokens, Token{name, role, digest(secret)})
+	return secret, nil
+}
+
+// Revoke removes a token.
+func (t *Tokens) Revoke(name string) error {
+	i := slices.IndexFunc(t.Tokens, func(k Token) bool { return k.Name == name })
+	if i < 0 {
+		return fmt.Errorf("no token is named %q", name)
+	}
+	t.Tokens = slices.Delete(t.Tokens, i, i+1)
+	return nil
+}
+
+// Find returns the token that has this secret. It compares hashes, so its
+// timing tells nothing of any secret.
+func (t *Tokens) Find(secret string) (Token, bool) {
+	hash := digest(secret)
+	for _, k := range t.Tokens {
+		if k.SHA256 == hash {
+			return k, true
+		}
+	}
+	return Token{}, false
+}
+
+func digest(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// SecretPath returns where `baton init` leaves the first token of a role.
+func SecretPath(dir string, role Role) string {
+	return filepath.Join(dir, SecretsDir, string(role)+".token")
+}
+
+// Secret reads the first token of a role.
+func Secret(dir string, role Role) (string, error) {
+	text, err := os.ReadFile(SecretPath(dir, role))
+	return strings.TrimSpace(string(text)), err
+}
