@@ -35,7 +35,7 @@ func Compile(s *Scenario) (*Plan, error) {
 	for g, group := range s.Groups {
 		for _, core := range group.At {
 			f := newFootprint(s, g, core, c.Phones)
-			c.cells = append(c.cells, []*Cell{{Range: f.Range, footprint: len(c.Footprints), Timeline: []Coverage{{Covers: []Cover{lasting(core)}}}}})
+			c.cells = append(c.cells, []*Cell{{Range: f.Range, footprint: len(c.Footprints), site: noSite, Timeline: []Coverage{{Covers: []Cover{lasting(core)}}}}})
 			c.Footprints = append(c.Footprints, f)
 			c.Phones += f.Count
 		}
@@ -43,7 +43,14 @@ func Compile(s *Scenario) (*Plan, error) {
 	if err := c.fillCrowds(); err != nil {
 		return nil, err
 	}
-	if err := c.listSteps(s.Events); err != nil {
+	events := slices.Clone(s.Events)
+	if s.Orbit != nil {
+		events = append(events, c.orbitEvents()...)
+	}
+	if s.Random != nil {
+		events = append(events, c.randomEvents()...)
+	}
+	if err := c.listSteps(events); err != nil {
 		return nil, err
 	}
 	for i := range c.Steps {

@@ -96,6 +96,9 @@ func (c *compiler) pick(step *Step, sel Selection, cores []session.CoreID) (pick
 		}
 		var staying, leaving []*Cell
 		for _, cell := range c.cells[i] {
+			if sel.sites != nil && !slices.Contains(sel.sites, cell.site) {
+				continue
+			}
 			cell.expire(step.At)
 			if covered, stays := cell.coveredBy(cores, step.At); stays || cores == nil {
 				staying = append(staying, cell)

@@ -32,6 +32,8 @@ const AllGroups = -1
 type Selection struct {
 	Group int // an index into Scenario.Groups, or AllGroups
 	Share Share
+
+	sites []session.Cell // if set, only the phones at these places of the orbit model
 }
 
 // Move gives the phones of some cores another core's cover, and ends the old one.

@@ -54,17 +54,23 @@ func (r *reader) scenario(root *node) {
 	r.Federation = Federation{Ground: 1, Replicas: 3, Lease: time.Minute}
 	r.Links = Links{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms, Jitter: ms}
 	r.Sizing = Sizing{ShardFrames: 100_000, ShardSessions: 100_000, CrowdFrames: 125_000, CrowdPhones: 25_000}
-	// These name cores and groups, so they are read after the sections that define those.
+	// These depend on other sections, wherever those stand in the file.
 	later := func(*node) {}
 	r.read(root, fields{
 		"seed": into(&r.Seed, r.seed), "federation": r.federation, "links": r.links, "sizing": r.sizing,
 		"subscribers": into(&r.Subscribers, r.between(1, maxSubscribers)), "run_for": into(&r.RunFor, r.atLeast(ms)),
-		"expect": r.expect, "orbit": r.orbit, "random": r.random, "phones": later, "events": later,
+		"expect": r.expect, "orbit": later, "random": later, "phones": later, "events": later,
 	}, "federation", "phones", "run_for")
 	if r.err != nil {
 		return
 	}
 	r.groups(root)
+	if n := root.child("orbit"); n != nil {
+		r.orbit(n)
+	}
+	if n := root.child("random"); n != nil {
+		r.random(n)
+	}
 	if events := root.child("events"); events != nil {
 		for _, item := range r.list(events) {
 			r.event(item)
@@ -188,14 +194,4 @@ func (r *reader) anchor(n *node) session.CoreID {
 		r.fail(n, "anchor must be one ground core")
 	}
 	return cores[0].Core
-}
-
-func (r *reader) orbit(n *node) {
-	r.Orbit = &Orbit{Speed: 1, line: n.line}
-	r.read(n, fields{"speed": into(&r.Orbit.Speed, r.number)})
-}
-
-func (r *reader) random(n *node) {
-	r.Random = &Random{Every: 10 * time.Second, line: n.line}
-	r.read(n, fields{"every": into(&r.Random.Every, r.atLeast(time.Second))})
 }

@@ -84,7 +84,7 @@ func (r *reader) checkTiming(n *node, e Event) {
 
 // selection reads an action that has `phones` and `share` beside its own fields.
 func (r *reader) selection(n *node, own fields, required ...string) Selection {
-	s := Selection{AllGroups, Whole}
+	s := Selection{Group: AllGroups, Share: Whole}
 	own["share"] = into(&s.Share, r.share)
 	own["phones"] = func(n *node) {
 		if s.Group = r.groupNamed(r.text(n)); s.Group < 0 && n.text != "all" {

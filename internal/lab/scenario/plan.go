@@ -36,6 +36,7 @@ type Cell struct {
 	Timeline []Coverage // by At; the first is at 0 and also holds before the clock starts
 
 	footprint int
+	site      session.Cell // its place in the orbit model, or noSite
 }
 
 // Coverage is what a cell hears from At on.

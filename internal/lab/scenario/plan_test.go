@@ -177,3 +177,38 @@ func TestShardsFollowTheLoad(t *testing.T) {
 	}
 	equal(t, "shards", shards, []int{2, 1, 3, 1, 3, 1})
 }
+
+func TestTheSkyMovesEveryPlanesPhonesAndNeverLeavesThemUncovered(t *testing.T) {
+	p := mustParse(t, mixed+"orbit: {speed: 20}", "run_for=90s")
+	for _, cell := range p.Cells {
+		var changes int
+		for i, c := range cell.Timeline[1:] {
+			if len(c.Covers) == 0 {
+				t.Fatalf("cell %d has no cover at %v", cell.ID, c.At)
+			}
+			if c.Covers[0].Core != cell.Timeline[i].Covers[0].Core {
+				changes++
+			}
+		}
+		if changes < 3 {
+			t.Errorf("cell %d changes core %d times", cell.ID, changes)
+		}
+	}
+	if !slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Action.Name() == "cut" }) {
+		t.Error("no feeder is ever cut")
+	}
+}
+
+func TestASoakDrawsEveryActionAndStaysSmall(t *testing.T) {
+	for _, seed := range []string{"1", "2", "3"} {
+		p := mustParse(t, mixed+"random: {}", "run_for=30m", "seed="+seed)
+		drawn := map[string]bool{}
+		for _, s := range p.Steps {
+			drawn[s.Action.Name()] = true
+		}
+		equal(t, "kinds of action", len(drawn), len(randomActions)+2) // and move and attach
+		if len(p.Cells) > 3000 {
+			t.Errorf("%d cells", len(p.Cells))
+		}
+	}
+}

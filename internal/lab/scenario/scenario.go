@@ -128,15 +128,3 @@ func (s *Scenario) errorAt(line int, format string, args ...any) error {
 	}
 	return fmt.Errorf("%s:%d: %s", s.Path, line, fmt.Sprintf(format, args...))
 }
-
-// Orbit lets the orbit model produce moves and feeder cuts.
-type Orbit struct {
-	Speed float64
-	line  int
-}
-
-// Random draws faults and moves from the seed.
-type Random struct {
-	Every time.Duration
-	line  int
-}

@@ -183,7 +183,7 @@ func (r *reader) cores(n *node) []session.CoreID {
 	return slices.Compact(ids)
 }
 
-func (r *reader) coresNamed(n *node, name string) (ids []session.CoreID) {
+func (r *reader) coresNamed(n *node, name string) []session.CoreID {
 	f := r.Federation
 	first, last := 1, f.Cores()
 	switch m := corePattern.FindStringSubmatch(name); {
@@ -211,6 +211,10 @@ func (r *reader) coresNamed(n *node, name string) (ids []session.CoreID) {
 		}
 		first, last = first+offset, last+offset
 	}
+	return coreRange(first, last)
+}
+
+func coreRange(first, last int) (ids []session.CoreID) {
 	for id := first; id <= last; id++ {
 		ids = append(ids, session.CoreID(id))
 	}
