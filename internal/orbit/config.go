@@ -19,7 +19,7 @@ type Config struct {
 	InclinationDeg *float64 `yaml:"inclination_deg,omitempty"`
 	// MinElevationDeg is how high a satellite must stand to serve a phone (default 20).
 	MinElevationDeg *float64 `yaml:"min_elevation_deg,omitempty"`
-	// FeederElevationDeg is how high it must stand to reach a gateway (default: half of MinElevationDeg).
+	// FeederElevationDeg is how high it must stand to reach a gateway (default 12, or MinElevationDeg if less).
 	FeederElevationDeg *float64 `yaml:"feeder_elevation_deg,omitempty"`
 	// Overlap is the least time, before Speed shortens it, that two planes share a cell (default 45s).
 	Overlap time.Duration `yaml:"overlap,omitempty"`
@@ -47,7 +47,7 @@ func (c Config) settings() (settings, error) {
 		inclinationDeg: orDefault(c.InclinationDeg, 4),
 		elevationDeg:   orDefault(c.MinElevationDeg, 20),
 	}
-	s.feederElevationDeg = orDefault(c.FeederElevationDeg, s.elevationDeg/2)
+	s.feederElevationDeg = orDefault(c.FeederElevationDeg, min(12, s.elevationDeg))
 	if s.start.IsZero() {
 		s.start = time.Unix(0, 0)
 	}

@@ -2,7 +2,6 @@ package orbit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -112,35 +111,37 @@ func (s *Sky) Outages(from, to time.Duration) []Outage {
 	return outages
 }
 
-// feed is a pass over a gateway.
-type feed struct{ rises, sets time.Duration }
+// Feeder returns the gateway that has had the plane in sight the longest at that time, or false in an outage.
+func (s *Sky) Feeder(plane int, at time.Duration) (Gateway, bool) {
+	for _, f := range s.feeds(plane, at, at) {
+		if f.rises <= at && at < f.sets {
+			return f.gateway, true
+		}
+	}
+	return Gateway{}, false
+}
 
-// feeds returns the plane's passes over every gateway, in order, from before
-// one time until one that rises after the other.
+// feed is a pass over a gateway.
+type feed struct {
+	gateway     Gateway
+	rises, sets time.Duration
+}
+
+// feeds returns, in order of rising, the plane's passes over gateways between
+// two times, with at least one more that rises later.
 func (s *Sky) feeds(plane int, from, to time.Duration) []feed {
 	var feeds []feed
+	_, most := halfPasses(s.feederReach, s.inclination)
 	for _, g := range s.gateways {
 		longitude := g.LonDeg * degree
-		for n := s.nearest(plane, longitude, s.skyTime(from)) - s.planes; ; n += s.planes {
+		for n := s.nearest(plane, longitude+most, s.skyTime(from)); ; n += s.planes {
 			rises, sets := s.pass(n, g.Position, s.feederReach, s.abeam(n, longitude))
-			feeds = append(feeds, feed{s.realTime(rises), s.realTime(sets)})
-			if s.realTime(rises) >= to {
+			feeds = append(feeds, feed{g, s.realTime(rises), s.realTime(sets)})
+			if s.realTime(rises) > to {
 				break
 			}
 		}
 	}
-	slices.SortFunc(feeds, func(a, b feed) int { return cmp.Compare(a.rises, b.rises) })
+	slices.SortStableFunc(feeds, func(a, b feed) int { return cmp.Compare(a.rises, b.rises) })
 	return feeds
-}
-
-// Feeder returns the gateway that sees the plane highest at that time, or false in an outage.
-func (s *Sky) Feeder(plane int, at time.Duration) (gateway Gateway, ok bool) {
-	t := s.skyTime(at)
-	best := math.Cos(s.feederReach)
-	for _, g := range s.gateways {
-		if near := s.satellite(s.nearest(plane, g.LonDeg*degree, t), t).dot(g.vector()); near >= best {
-			gateway, best, ok = g, near, true
-		}
-	}
-	return gateway, ok
 }
