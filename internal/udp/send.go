@@ -1,0 +1,112 @@
+package udp
+
+import (
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sendMessages = 256       // per system call
+	sendBytes    = 256 << 10 // per system call
+	maxRun       = 44        // datagrams per message: what fits the kernel's 64 KiB
+)
+
+// transmitter gathers datagrams for one sendmmsg. Consecutive datagrams of one
+// size for one receiver form a run, which crosses the kernel's stack once (UDP
+// GSO). The last datagram of a run may be shorter.
+type transmitter struct {
+	data     []byte
+	count    int
+	messages [sendMessages]message
+	runs     [sendMessages]run
+
+	sent, refused uint64
+}
+
+type run struct {
+	to        unix.RawSockaddrInet4
+	span      unix.Iovec
+	control   unix.Cmsghdr
+	size      uint16 // the payload of control
+	_         [6]byte
+	datagrams int
+}
+
+func (t *transmitter) init() {
+	t.data = make([]byte, 0, sendBytes)
+	for i := range t.runs {
+		r, m := &t.runs[i], &t.messages[i]
+		r.control.Level, r.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+		r.control.SetLen(unix.CmsgLen(2))
+		m.Name, m.Namelen = (*byte)(unsafe.Pointer(&r.to)), unix.SizeofSockaddrInet4
+		m.Iov, m.Control = &r.span, (*byte)(unsafe.Pointer(&r.control))
+		m.SetIovlen(1)
+	}
+}
+
+// Send implements Socket. It refuses, and counts, a datagram that is empty,
+// longer than MaxPayload or not for an IPv4 address.
+func (c *Conn) Send(to netip.AddrPort, data []byte) {
+	t := &c.out
+	if len(data) == 0 || len(data) > MaxPayload || !to.Addr().Is4() {
+		t.refused++
+		return
+	}
+	if t.count == sendMessages || len(t.data)+len(data) > sendBytes {
+		c.Flush()
+	}
+	start := len(t.data)
+	t.data = append(t.data, data...)
+	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
+	if t.count > 0 {
+		r := &t.runs[t.count-1]
+		whole := int(r.size) * r.datagrams
+		if r.to == name && len(data) <= int(r.size) && int(r.span.Len) == whole && r.datagrams < maxRun {
+			r.datagrams++
+			r.span.SetLen(whole + len(data))
+			t.messages[t.count-1].SetControllen(unix.CmsgSpace(2))
+			return
+		}
+	}
+	r := &t.runs[t.count]
+	r.to, r.size, r.datagrams, r.span.Base = name, uint16(len(data)), 1, &t.data[start]
+	r.span.SetLen(len(data))
+	t.messages[t.count].SetControllen(0)
+	t.count++
+}
+
+// Flush implements Socket. What the kernel will not take is dropped and counted.
+func (c *Conn) Flush() {
+	t := &c.out
+	for next := 0; next < t.count; {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),
+			uintptr(unsafe.Pointer(&t.messages[next])), uintptr(t.count-next), 0, 0, 0)
+		if errno != 0 {
+			c.sendSingly(&t.runs[next])
+			next++
+			continue
+		}
+		for end := next + int(n); next < end; next++ {
+			t.sent += uint64(t.runs[next].datagrams)
+		}
+	}
+	t.count, t.data = 0, t.data[:0]
+}
+
+// sendSingly sends the datagrams of a refused run one by one. The kernel will
+// not segment for a path with a smaller MTU, but it will fragment.
+func (c *Conn) sendSingly(r *run) {
+	for rest := unsafe.Slice(r.span.Base, r.span.Len); len(rest) > 0; {
+		size := min(len(rest), int(r.size))
+		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&rest[0])), uintptr(size),
+			0, uintptr(unsafe.Pointer(&r.to)), unix.SizeofSockaddrInet4)
+		if errno == 0 {
+			c.out.sent++
+		} else {
+			c.out.refused++
+		}
+		rest = rest[size:]
+	}
+}

@@ -1,0 +1,61 @@
+package udp
+
+import (
+	"encoding/binary"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/mono"
+)
+
+// Wake implements Socket. It costs a system call only if Read is waiting past notBefore.
+func (c *Conn) Wake() {
+	if c.woken.Swap(true) || !c.polling.Load() {
+		return
+	}
+	c.closing.RLock()
+	defer c.closing.RUnlock()
+	var one [8]byte
+	binary.NativeEndian.PutUint64(one[:], 1)
+	_, _ = unix.Write(c.bell, one[:]) // fails only once the socket is closed
+}
+
+// Doze waits as Read does, except that arrivals do not end the wait.
+func (c *Conn) Doze(notBefore, until mono.Time) {
+	c.sleep(notBefore)
+	c.poll(-1, until)
+}
+
+// sleep waits until then, whatever happens.
+func (c *Conn) sleep(until mono.Time) {
+	for left := until.Sub(mono.Now()); left > 0; left = until.Sub(mono.Now()) {
+		c.ppoll(nil, left)
+	}
+}
+
+// poll waits for a Wake or for fd to be readable. It returns false, at once, if until has passed.
+func (c *Conn) poll(fd int, until mono.Time) bool {
+	left := until.Sub(mono.Now())
+	if left <= 0 {
+		return false
+	}
+	fds := [2]unix.PollFd{{Fd: int32(c.bell), Events: unix.POLLIN}, {Fd: int32(fd), Events: unix.POLLIN}}
+	c.polling.Store(true)
+	if !c.woken.Load() {
+		c.ppoll(fds[:], left)
+	}
+	c.polling.Store(false)
+	if fds[0].Revents != 0 {
+		var count [8]byte
+		_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(c.bell), uintptr(unsafe.Pointer(&count)), 8) // only resets the bell
+	}
+	return true
+}
+
+// ppoll may return early, on a signal; its callers look at the clock again.
+func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
+	ts := unix.NsecToTimespec(int64(min(timeout, time.Hour)))
+	_, _ = unix.Ppoll(fds, &ts, nil)
+}
