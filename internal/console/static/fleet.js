@@ -1,0 +1,78 @@
+// Turns the shards' statuses into one view of each core. It touches no page.
+
+import { plural, sum } from "./dom.js";
+
+export const historySeconds = 120;
+
+export class Fleet {
+  cores = [];
+  history = []; // of {at, seconds, rate}: handovers per second in the seconds before at
+  #last = new Map(); // shard name → its leader's last status, and when it came
+  #lastAt = null;
+
+  update(overview, status, at) {
+    const byCore = Map.groupBy(status.shards, (shard) => shard.core);
+    const names = new Map(overview.cores.map((core) => [core.id, core.name]));
+    this.cores = overview.cores
+      .filter((core) => core.kind !== "gateway")
+      .map((core) => this.#view(core, byCore.get(core.name) ?? [], names, at));
+    for (const { name, leader } of status.shards) if (leader) this.#last.set(name, { leader, at });
+    if (this.#lastAt !== null) this.history.push({ at, seconds: at - this.#lastAt, rate: sum(this.cores, (core) => core.arriving) });
+    this.history = this.history.filter((sample) => sample.at > at - historySeconds);
+    this.#lastAt = at;
+  }
+
+  #view(core, shards, names, at) {
+    const led = shards.filter((shard) => shard.leader);
+    const leaders = led.map((shard) => shard.leader);
+    const total = (field) => sum(leaders, (leader) => leader[field]);
+    const leases = leaders.flatMap((leader) => leader.leases ?? []);
+    const view = {
+      ...core,
+      nodes: sum(core.replicas),
+      nodesUp: leaders.flatMap((leader) => leader.replicas_up ?? []).filter(Boolean).length,
+      serving: total("serving"),
+      staged: total("staged"),
+      subscribers: total("subscribers"),
+      outbox: total("outbox_records"),
+      ledger: total("ledger_records"),
+      leaseNs: Math.min(...leases.map((lease) => lease.left_ns)),
+      gaps: leaders.map((leader) => leader.gap_buckets ?? []),
+      links: leaders.flatMap((leader) => leader.links ?? []),
+      arriving: sum(led, (shard) => this.#rate(shard, "activations", at)),
+      leaving: sum(led, (shard) => this.#rate(shard, "releases", at)),
+    };
+    view.troubles = [...shards.flatMap(shardTroubles), ...linkTroubles(view, names)];
+    view.level = worstLevel(view.troubles);
+    return view;
+  }
+
+  // Counters belong to a process, so there is no rate across a change of leader.
+  #rate({ name, leader }, counter, at) {
+    const last = this.#last.get(name);
+    if (last?.leader.node !== leader.node) return 0;
+    return Math.max((leader.counters?.[counter] ?? 0) - (last.leader.counters?.[counter] ?? 0), 0) / (at - last.at);
+  }
+}
+
+export const worstLevel = (troubles) => ["bad", "warn"].find((level) => troubles.some((t) => t.level === level)) ?? "good";
+
+function shardTroubles({ name, leader, error }) {
+  if (!leader) return [{ level: "bad", text: `${name} does not answer: ${error}` }];
+  const troubles = (leader.warnings ?? []).map((warning) => ({ level: "warn", text: `${name}: ${warning.text}` }));
+  (leader.replicas_up ?? []).forEach((up, replica) => {
+    if (!up) troubles.push({ level: "warn", text: `${name}.${replica} is down` });
+  });
+  if (leader.draining) troubles.push({ level: "warn", text: `${name} is draining, with ${plural(leader.serving, "session")} left` });
+  return troubles;
+}
+
+function linkTroubles(core, names) {
+  const peers = (wanted) => [...new Set(core.links.filter(wanted).map((link) => names.get(link.core)))].join(", ");
+  const cut = peers((link) => !link.up);
+  const detoured = peers((link) => link.up && link.via);
+  return [
+    cut && { level: "bad", text: `${core.name} has no path to ${cut}` },
+    detoured && { level: "warn", text: `${core.name} reaches ${detoured} by a detour` },
+  ].filter(Boolean);
+}

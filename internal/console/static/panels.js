@@ -1,0 +1,116 @@
+// The figures around the map: tiles, troubles, the two charts and the table of cores.
+
+import { byId, count, draw, html, label, plural, sum, svg } from "./dom.js";
+import { historySeconds, worstLevel } from "./fleet.js";
+
+const chartHeight = 130;
+const baseline = chartHeight - 20;
+
+export function drawPanels(overview, fleet) {
+  const gaps = gapBuckets(overview, fleet.cores);
+  drawTroubles(fleet.cores.flatMap((core) => core.troubles));
+  drawTiles(overview, fleet, gaps);
+  drawStorms(fleet.history);
+  drawGaps(gaps);
+  drawCores(overview, fleet.cores);
+}
+
+export function showHealth(level, text) {
+  Object.assign(byId("health"), { hidden: false, className: `pill ${level}`, textContent: text });
+}
+
+function drawTroubles(troubles) {
+  showHealth(worstLevel(troubles), troubles.length ? plural(troubles.length, "problem") : "All well");
+  byId("trouble").hidden = troubles.length === 0;
+  const worstFirst = troubles.toSorted((a, b) => a.level.localeCompare(b.level));
+  byId("troubles").replaceChildren(...worstFirst.map(({ level, text }) => html("li", { class: level }, text)));
+}
+
+function gapBuckets(overview, cores) {
+  const boundsMs = overview.gap_bounds_ns.map((ns) => ns / 1e6);
+  const shards = cores.flatMap((core) => core.gaps);
+  return [...boundsMs, Infinity].map((ms, i) => ({
+    name: ms === Infinity ? `> ${boundsMs.at(-1)} ms` : `≤ ${ms} ms`,
+    level: ms === Infinity ? "bad" : ms > 50 ? "warn" : "good",
+    count: sum(shards, (buckets) => buckets[i] ?? 0),
+  }));
+}
+
+function quantile(buckets, share) {
+  let left = share * sum(buckets, (bucket) => bucket.count);
+  return buckets.find((bucket) => bucket.count > 0 && (left -= bucket.count) <= 0);
+}
+
+const leaseText = (ns) => (ns === Infinity ? "–" : ns === 0 ? "ended" : `${Math.round(ns / 1e9)} s`);
+
+const leaseLevel = (ns, overview) => (ns === 0 ? "bad" : ns < overview.lease_ns / 2 ? "warn" : "");
+
+function drawTiles(overview, { cores, history }, gaps) {
+  const total = (field) => sum(cores, (core) => core[field]);
+  const tile = (name, value, note, level = "") =>
+    html("div", { class: "card" }, html("span", { class: "muted" }, name), html("strong", { class: level }, value), html("small", {}, note));
+  const rate = history.at(-1)?.rate ?? 0;
+  const [median, tail] = [quantile(gaps, 0.5), quantile(gaps, 0.999)];
+  const leaseNs = Math.min(...cores.map((core) => core.leaseNs));
+  byId("tiles").replaceChildren(
+    tile("Sessions", count(total("serving")), `of ${plural(total("subscribers"), "subscriber")}`),
+    tile("Handovers", `${count(Math.ceil(rate))} /s`, `${count(total("staged"))} staged ahead`, rate > 0 ? "storm" : ""),
+    tile("Voice gap, median", median?.name ?? "–", tail ? `p99.9 ${tail.name}` : "no call has moved yet", median?.level),
+    tile("Nodes up", `${total("nodesUp")} of ${total("nodes")}`, `in ${plural(cores.length, "core")}`, total("nodesUp") < total("nodes") ? "warn" : ""),
+    tile("Shortest lease", leaseText(leaseNs), `of ${leaseText(overview.lease_ns)}`, leaseLevel(leaseNs, overview)),
+    tile("Billing backlog", count(total("outbox") + total("ledger")), `${count(total("outbox"))} on their way home`),
+  );
+}
+
+function bar(x, width, share, level, tip) {
+  const height = Math.max(share * (baseline - 18), 2);
+  return svg("rect", { class: `bar ${level}`, x, y: baseline - height, width, height, rx: 1 }, svg("title", {}, tip));
+}
+
+const rule = (y, width) => svg("path", { class: "rule", d: `M0 ${y}H${width}` });
+
+function drawStorms(history) {
+  const picture = byId("storms");
+  const width = picture.clientWidth;
+  const peak = Math.max(...history.map((sample) => sample.rate), 0);
+  const x = (at) => width * (1 - (history.at(-1).at - at) / historySeconds);
+  const bars = history.filter((sample) => sample.rate > 0).map(({ at, seconds, rate }) =>
+    bar(x(at - seconds), Math.max(x(at) - x(at - seconds) - 1, 1), rate / peak, "storm", `${count(rate)} a second`));
+  draw(picture, chartHeight, [
+    rule(baseline, width),
+    ...(peak > 0 ? [rule(18, width), label(0, 12, "muted start", `${count(Math.ceil(peak))} /s`)] : [label(width / 2, baseline / 2, "muted", "No handovers")]),
+    label(0, chartHeight - 4, "muted start", "2 min ago"),
+    label(width / 2, chartHeight - 4, "muted", "1 min ago"),
+    label(width, chartHeight - 4, "muted end", "now"),
+    ...bars,
+  ]);
+}
+
+function drawGaps(buckets) {
+  const picture = byId("gaps");
+  const step = picture.clientWidth / buckets.length;
+  const most = Math.max(...buckets.map((bucket) => bucket.count));
+  const shapes = buckets.flatMap(({ name, level, count: n }, i) => {
+    const middle = step * (i + 0.5);
+    const caption = label(middle, chartHeight - 4, "muted", step < 64 ? name.replace(/ |ms/g, "") : name);
+    if (n === 0) return [caption];
+    const shape = bar(middle - 0.38 * step, 0.76 * step, n / most, level, name);
+    return [caption, shape, label(middle, shape.getAttribute("y") - 5, "", count(n))];
+  });
+  draw(picture, chartHeight, [rule(baseline, picture.clientWidth), ...shapes]);
+}
+
+function drawCores(overview, cores) {
+  const rank = (core) => ["bad", "warn", "good"].indexOf(core.level);
+  const cell = (kind, ...content) => html("td", { class: kind }, ...content);
+  const max = overview.lease_ns;
+  byId("cores").replaceChildren(...cores.toSorted((a, b) => rank(a) - rank(b)).map((core) => html("tr", {},
+    cell("", html("span", { class: core.level }, "● "), core.name),
+    cell(core.nodesUp < core.nodes ? "warn" : "", `${core.nodesUp} of ${core.nodes}`),
+    cell("", count(core.serving)),
+    cell("", count(core.staged)),
+    cell(leaseLevel(core.leaseNs, overview),
+      core.leaseNs === Infinity ? null : html("meter", { value: core.leaseNs, max, low: max / 4, high: max / 2, optimum: max }), leaseText(core.leaseNs)),
+    cell("", count(core.outbox)),
+    cell("", core.kind === "ground" ? count(core.ledger) : "–"))));
+}
