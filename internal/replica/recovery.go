@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"baton/internal/mono"
+)
+
+const (
+	queryRetry = 100 * time.Millisecond
+	fetchRetry = 500 * time.Millisecond
+	// fetchPatience is how long a suspect waits for its source before it asks everyone again.
+	fetchPatience = 3 * time.Second
+	// voteExpiry is when no candidate can still count a vote from this
+	// replica's previous life. Only then may it recover without hearing from all.
+	voteExpiry = candidacyLimit + 2*driftMargin
+)
+
+// recovery is the state of a suspect, which may have lost any part of its disk.
+//
+// It asks its peers for their terms and logs, adopts the highest term with the
+// vote spent, copies the most up-to-date log, and waits for its disk. A peer
+// answers only after it has stopped listening to the previous life, so the
+// answers cover all that the previous life promised. In particular the copy
+// reaches a surviving leader's match index for this replica, which makes that
+// index true again before Raft sees a message.
+type recovery struct {
+	round   uint64 // a nonce
+	mature  bool   // the round began after voteExpiry
+	answers [MaxCount]*answer
+	retryAt mono.Time
+	reason  string
+
+	// These are set once the answers suffice.
+	decided    bool
+	source     int
+	target     Position // the end of the log to adopt
+	after      Position // an entry of this log that the source may share
+	progressAt mono.Time
+}
+
+func (r *Replica) beginRound(now mono.Time) {
+	r.recovery = &recovery{round: r.nonce(), mature: now.Sub(r.started) >= voteExpiry, retryAt: now, reason: "recovering"}
+	r.download = nil
+}
+
+func (r *Replica) answerQuery(from int, q *query) {
+	r.send(from, false, &answer{
+		round: q.round, term: r.state.Term, last: r.log.last(),
+		suspect: r.recovery != nil, leading: r.role == raft.StateLeader,
+		founding: r.founder && r.peers[from].lives == 1,
+	}, 0)
+}
+
+func (r *Replica) receiveAnswer(from int, a *answer) {
+	if v := r.recovery; v != nil && a.round == v.round {
+		v.answers[from] = a
+	}
+}
+
+// recover takes the next step of recovery, and starts Raft after the last.
+func (r *Replica) recover(now mono.Time) (next mono.Time) {
+	if !r.recovery.decided && !r.decide(now) {
+		return r.sendQueries(now)
+	}
+	v := r.recovery
+	switch {
+	case r.commit >= v.target.Index || r.log.has(v.target):
+		if len(r.writer.queue) == 0 {
+			r.cfg.Log.Info("replica recovered", "term", r.state.Term, "last", r.state.Last, "took", now.Sub(r.started))
+			r.startRaft(now)
+		}
+		return mono.Never
+	case r.download != nil || r.writer.full():
+		v.progressAt = now
+		return now.Add(fetchRetry)
+	case now.Sub(v.progressAt) > fetchPatience:
+		r.beginRound(now)
+		return now
+	case now >= v.retryAt:
+		v.retryAt = now.Add(fetchRetry)
+		r.send(v.source, false, &fetch{v.round, v.after, v.target}, 0)
+	}
+	return v.retryAt
+}
+
+func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
+	if !r.recovery.mature && now.Sub(r.started) >= voteExpiry {
+		r.beginRound(now)
+	}
+	v := r.recovery
+	if now < v.retryAt {
+		return v.retryAt
+	}
+	var missing []int
+	for i := range r.peers {
+		if i == r.cfg.Index {
+			continue
+		}
+		if v.answers[i] == nil {
+			missing = append(missing, i)
+		}
+		r.send(i, false, &query{v.round}, 0)
+	}
+	v.reason = fmt.Sprintf("recovering: waiting for replicas %v; start them, or replace them with empty nodes", missing)
+	if missing == nil {
+		v.reason = "recovering: every replica's disk is empty; restore one, or make a first start"
+	}
+	v.retryAt = now.Add(queryRetry)
+	if now.Sub(r.started) < queryRetry {
+		v.retryAt = now.Add(eagerRetry)
+	}
+	return v.retryAt
+}
+
+// decide picks the term and log to adopt, if the answers allow it.
+func (r *Replica) decide(now mono.Time) bool {
+	v := r.recovery
+	term, target, source := r.state.Term, r.log.last(), r.cfg.Index
+	heard, founders, remembered := 0, 0, false
+	for i, a := range v.answers {
+		if a == nil {
+			continue
+		}
+		heard++
+		term = max(term, a.term, a.last.Term)
+		if a.last.newer(target) {
+			target, source = a.last, i
+		}
+		if a.founding {
+			founders++
+		} else if a.term > 0 {
+			remembered = true
+		}
+	}
+	everyone := heard == r.cfg.Count-1
+	switch {
+	case r.founder && r.state.Term == 0 && !remembered && (everyone || founders+1 >= r.quorum()):
+		// There was no previous life, so there is nothing to make good.
+		r.state.Term, target = 1, Position{}
+	case term > 0 && (everyone || v.mature && r.confirmedLeader(term)):
+		r.state.Term, r.state.Vote = term, raftID(r.cfg.Index)
+	default:
+		return false
+	}
+	r.persist(now, nil)
+	v.decided, v.source, v.target, v.retryAt, v.progressAt = true, source, target, now, now
+	v.after = r.log.at(max(min(r.log.last().Index, target.Index), r.log.base.Index))
+	v.reason = fmt.Sprintf("recovering: copying the log of replica %d", source)
+	return true
+}
+
+// confirmedLeader reports whether a quorum of recovered peers is in term, and one of them leads it.
+func (r *Replica) confirmedLeader(term uint64) bool {
+	confirmed, led := 0, false
+	for _, a := range r.recovery.answers {
+		if a != nil && !a.suspect && a.term == term {
+			confirmed, led = confirmed+1, led || a.leading
+		}
+	}
+	return led && confirmed >= r.quorum()
+}
+
+func (r *Replica) answerFetch(now mono.Time, from int, f *fetch) {
+	reply := fetched{round: f.round, after: f.after}
+	switch {
+	case f.target.Index >= r.log.base.Index && !r.log.has(f.target):
+		reply.outcome = fetchGone
+	case min(f.after.Index, f.target.Index) < r.log.base.Index:
+		reply.outcome = fetchCompacted
+	case !r.log.has(f.after) || f.after.Index >= f.target.Index:
+		reply.outcome = fetchConflict
+	default:
+		reply.entries = r.log.between(f.after.Index, f.target.Index, r.batchBytes())
+		r.peers[from].need(now, f.after.Index, fetchPatience)
+	}
+	r.send(from, true, &reply, entryBytes(reply.entries))
+}
+
+func (r *Replica) receiveFetched(now mono.Time, from int, f *fetched) {
+	v := r.recovery
+	if v == nil || !v.decided || f.round != v.round || from != v.source || f.after != v.after || r.download != nil {
+		return
+	}
+	switch {
+	case f.outcome == fetchEntries && len(f.entries) > 0:
+		// Entries are cut only at a conflict: this disk may be a sound one that
+		// others depend on, and the process may die at any point.
+		entries := f.entries
+		v.after = positionOf(entries[len(entries)-1])
+		for len(entries) > 0 && r.log.has(positionOf(entries[0])) {
+			entries = entries[1:]
+		}
+		if len(entries) > 0 {
+			r.persist(now, entries)
+		}
+	case f.outcome == fetchConflict && v.after.Index > r.log.base.Index:
+		for term := v.after.Term; v.after.Term == term && v.after.Index > r.log.base.Index; {
+			v.after = r.log.at(v.after.Index - 1)
+		}
+	case f.outcome == fetchConflict:
+		v.reason = fmt.Sprintf("recovering: this disk and that of replica %d hold different histories; empty the wrong one", from)
+		return
+	case f.outcome == fetchCompacted:
+		r.beginDownload(now, from)
+	default:
+		r.beginRound(now)
+		return
+	}
+	v.retryAt, v.progressAt = now, now
+}
+
+// adoptSnapshot is a suspect's use of a download.
+func (r *Replica) adoptSnapshot(now mono.Time) {
+	at := r.download.Position
+	if at.Index <= r.applied.Index {
+		return
+	}
+	if at.Term > r.state.Term {
+		r.state.Term, r.state.Vote = at.Term, raftID(r.cfg.Index)
+	}
+	r.install()
+	r.persist(now, nil)
+	r.recovery.after, r.recovery.retryAt = at, now
+}

@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"baton/internal/mono"
+)
+
+// A replica that needs a snapshot pulls it piece by piece, with a window of
+// pieces outstanding, so a transfer never outruns the link or the receiver.
+// The source takes a snapshot for the purpose, and keeps none otherwise.
+const (
+	pullWindow       = 16
+	pullRetry        = 500 * time.Millisecond
+	downloadPatience = 5 * time.Second
+	// uploadPatience is how long a source keeps a snapshot, and the entries
+	// after it, for a receiver that is silent or busy storing it.
+	uploadPatience   = 30 * time.Second
+	fragmentOverhead = 16
+	// maxReserveBytes bounds the memory reserved on a peer's word.
+	maxReserveBytes = 64 << 20
+)
+
+// upload is a snapshot on its way to one peer.
+type upload struct {
+	stream  uint64
+	begun   bool
+	asked   []uint64 // at most 2*pullWindow; the receiver repeats what is dropped
+	askedAt mono.Time
+	at      Position
+	pieces  [][]fragment // nil once the stream has ended
+}
+
+func (u *upload) ask(p *pull) {
+	if p.stream > u.stream {
+		*u = upload{stream: p.stream}
+	}
+	if p.stream == u.stream && len(u.asked) < 2*pullWindow {
+		u.asked = append(u.asked, p.seq)
+	}
+}
+
+// split cuts chunks into at least one piece of about size bytes, without copying.
+func split(chunks [][]byte, size int) [][]fragment {
+	pieces, room := [][]fragment{nil}, size
+	for _, chunk := range chunks {
+		for more := true; more; more = len(chunk) > 0 {
+			if room <= 0 {
+				pieces, room = append(pieces, nil), size
+			}
+			n := min(len(chunk), room)
+			pieces[len(pieces)-1] = append(pieces[len(pieces)-1], fragment{chunk[:n], uint64(len(chunk) - n)})
+			chunk, room = chunk[n:], room-n-fragmentOverhead
+		}
+	}
+	return pieces
+}
+
+func (r *Replica) runUploads(now mono.Time) (next mono.Time) {
+	next = mono.Never
+	size := r.batchBytes()/4 + 1
+	for i := range r.peers {
+		u := &r.peers[i].upload
+		if len(u.asked) > 0 && !u.begun {
+			u.begun, u.at, u.pieces = true, r.applied, split(r.machine.Snapshot(), size)
+			r.counts.snapshotsSent++
+		}
+		for _, seq := range u.asked {
+			if seq >= uint64(len(u.pieces)) {
+				u.pieces = nil
+				break
+			}
+			u.askedAt = now
+			r.peers[i].need(now, u.at.Index, uploadPatience)
+			r.send(i, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, size+fragmentOverhead)
+		}
+		u.asked = u.asked[:0]
+		if expiry := u.askedAt.Add(uploadPatience); now >= expiry {
+			u.pieces = nil
+		} else if u.pieces != nil {
+			next = min(next, expiry)
+		}
+	}
+	return next
+}
+
+// download is a snapshot on its way here, first from a peer and then to the disk.
+type download struct {
+	Snapshot
+	from        int
+	stream      uint64
+	next, asked uint64 // pieces before next are in Chunks, and those before asked were pulled
+	count       uint64
+	early       [pullWindow]*piece
+	open        bool // the last chunk is incomplete
+	progressAt  mono.Time
+	retryAt     mono.Time
+	write       uint64 // set once it is complete
+	durable     bool
+}
+
+func (r *Replica) beginDownload(now mono.Time, from int) {
+	r.streams++
+	r.download = &download{from: from, stream: r.streams, count: 1, progressAt: now}
+	r.cfg.Log.Info("copying a snapshot", "from", from, "applied", r.applied.Index)
+}
+
+func (r *Replica) receivePiece(now mono.Time, from int, p *piece) {
+	d := r.download
+	if d == nil || from != d.from || p.stream != d.stream || p.seq < d.next || p.seq >= d.asked || p.seq >= p.count {
+		return
+	}
+	if p.seq == 0 {
+		d.Position, d.count = p.at, p.count
+	}
+	d.early[p.seq%pullWindow] = p
+	d.progressAt, d.retryAt = now, now.Add(pullRetry)
+	for slot := &d.early[d.next%pullWindow]; *slot != nil; slot = &d.early[d.next%pullWindow] {
+		for _, f := range (*slot).fragments {
+			d.add(f)
+		}
+		*slot = nil
+		d.next++
+	}
+	if d.next == d.count {
+		r.send(from, false, &pull{d.stream, d.count}, 0)
+		d.write = r.writer.write(Write{Snapshot: &Snapshot{d.Position, d.Chunks}})
+	}
+}
+
+func (d *download) add(f fragment) {
+	if !d.open {
+		d.Chunks = append(d.Chunks, slices.Grow([]byte{}, len(f.data)+int(min(f.rest, maxReserveBytes))))
+	}
+	last := &d.Chunks[len(d.Chunks)-1]
+	*last, d.open = append(*last, f.data...), f.rest > 0
+}
+
+func (r *Replica) runDownload(now mono.Time) (next mono.Time) {
+	d := r.download
+	switch {
+	case d == nil:
+	case r.role == raft.StateLeader, d.write == 0 && now.Sub(d.progressAt) > downloadPatience:
+		r.download = nil
+		if r.recovery != nil {
+			r.beginRound(now)
+		}
+	case d.write == 0:
+		if now >= d.retryAt {
+			d.retryAt = now.Add(pullRetry)
+			r.pullMissing(d.next, d.asked)
+		}
+		end := min(d.next+pullWindow, d.count)
+		r.pullMissing(d.asked, end)
+		d.asked = end
+		return d.retryAt
+	case d.durable && r.recovery != nil:
+		r.adoptSnapshot(now)
+		r.download = nil
+	case d.durable && r.leader >= 0:
+		// A snapshot holds only committed entries, so it serves under any leader.
+		r.step(now, &pb.Message{
+			Type: pb.MsgSnap.Enum(), From: new(raftID(r.leader)), To: new(raftID(r.cfg.Index)),
+			Term: new(r.state.Term), Snapshot: r.raftSnapshot(d.Position),
+		})
+		r.collect(now)
+		r.download = nil
+	}
+	return mono.Never
+}
+
+func (r *Replica) pullMissing(from, to uint64) {
+	d := r.download
+	for seq := from; seq < to; seq++ {
+		if d.early[seq%pullWindow] == nil {
+			r.send(d.from, false, &pull{d.stream, seq}, 0)
+		}
+	}
+}
+
+// install makes the durable download the base of the log. The caller persists that.
+func (r *Replica) install() {
+	s := r.download.Snapshot
+	if r.log.has(s.Position) {
+		r.log.trim(s.Index)
+	} else {
+		r.log.reset(s.Position)
+	}
+	r.state.Base = s.Position
+	r.restore(s)
+	r.counts.snapshotsInstalled++
+}

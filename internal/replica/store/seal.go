@@ -1,0 +1,85 @@
+package store
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+const (
+	saltSize  = 16
+	nonceSize = 12
+	// sealOverhead is the salt, the nonce and the tag.
+	sealOverhead = saltSize + nonceSize + 16
+)
+
+var errDamaged = errors.New("a record is damaged")
+
+// sealer encrypts records with AES-256-GCM, for one goroutine. Each sealer
+// derives a key of its own from a random salt and counts its nonces, so neither
+// a restart nor an old disk repeats one.
+type sealer struct {
+	salt  []byte
+	aead  cipher.AEAD
+	count uint64
+}
+
+func derive(key [32]byte, salt []byte) (cipher.AEAD, error) {
+	derived, err := hkdf.Key(sha256.New, key[:], salt, "baton replica store", len(key))
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(derived)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+func newSealer(key [32]byte) (*sealer, error) {
+	s := &sealer{salt: make([]byte, saltSize)}
+	_, err := rand.Read(s.salt)
+	if err == nil {
+		s.aead, err = derive(key, s.salt)
+	}
+	return s, err
+}
+
+// seal appends to dst a record that opens only under the same name.
+func (s *sealer) seal(dst, name, plain []byte) []byte {
+	s.count++
+	dst = append(slices.Grow(dst, sealOverhead+len(plain)), s.salt...)
+	dst = binary.BigEndian.AppendUint64(append(dst, 0, 0, 0, 0), s.count)
+	return s.aead.Seal(dst, dst[len(dst)-nonceSize:], plain, name)
+}
+
+// opener decrypts the records of any sealer with the same key.
+type opener struct {
+	key  [32]byte
+	salt []byte // of the latest record
+	aead cipher.AEAD
+}
+
+// open appends the content of record to dst.
+func (o *opener) open(dst, name, record []byte) ([]byte, error) {
+	if len(record) < sealOverhead {
+		return nil, errDamaged
+	}
+	if salt := record[:saltSize]; !slices.Equal(salt, o.salt) {
+		aead, err := derive(o.key, salt)
+		if err != nil {
+			return nil, err
+		}
+		o.salt, o.aead = slices.Clone(salt), aead
+	}
+	plain, err := o.aead.Open(dst, record[saltSize:saltSize+nonceSize], record[saltSize+nonceSize:], name)
+	if err != nil {
+		return nil, errDamaged
+	}
+	return plain, nil
+}

@@ -1,0 +1,250 @@
+// Package store is a replica's disk: the log in Pebble, and each snapshot in a
+// file beside it, all sealed under the node's storage key.
+//
+// One goroutine commits log writes, as many together as are waiting, and
+// another writes snapshots, so that a snapshot never delays the log.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton/internal/replica"
+)
+
+// Completion reports that the write with this ID is durable or, if Err is set,
+// that the disk has failed. Then no later write completes, and the process must exit.
+type Completion struct {
+	ID  uint64
+	Err error
+}
+
+// Store is a replica.Disk. Its queues are bounded by the replica that feeds it.
+type Store struct {
+	fs  vfs.FS
+	dir string
+	db  *pebble.DB
+
+	logs, snapshots queue
+	workers         sync.WaitGroup
+	done            chan Completion
+	closing         chan struct{}
+	failOnce        sync.Once
+	failed          chan struct{}
+	failure         error // set before failed is closed
+}
+
+// queue hands writes to one goroutine.
+type queue struct {
+	mu     sync.Mutex
+	writes []replica.Write
+	ready  chan struct{}
+}
+
+func (q *queue) add(w replica.Write) {
+	q.mu.Lock()
+	q.writes = append(q.writes, w)
+	q.mu.Unlock()
+	q.signal()
+}
+
+func (q *queue) signal() {
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+// take removes the first writes, up to about limit bytes of entries.
+func (q *queue) take(limit int) []replica.Write {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := 0
+	for ; n < len(q.writes) && limit > 0; n++ {
+		for _, e := range q.writes[n].Entries {
+			limit -= len(e.Data)
+		}
+	}
+	taken := q.writes[:n:n]
+	if q.writes = q.writes[n:]; len(q.writes) == 0 {
+		q.writes = nil
+	} else {
+		q.signal()
+	}
+	return taken
+}
+
+// Open opens or creates the store in dir, and returns what it holds. owner names
+// the federation and the node; a store that was made for another is refused.
+// log may be nil.
+func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger) (*Store, replica.Saved, error) {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{
+		fs: fs, dir: dir, done: make(chan Completion, 64), closing: make(chan struct{}), failed: make(chan struct{}),
+		logs: queue{ready: make(chan struct{}, 1)}, snapshots: queue{ready: make(chan struct{}, 1)},
+	}
+	var saved replica.Saved
+	s.spawn(func() (err error) {
+		saved, err = s.open(key, owner, log)
+		return err
+	})
+	if err := s.wait(); err != nil {
+		return nil, replica.Saved{}, err
+	}
+	s.spawn(func() error { return s.runLog(key, saved.State) })
+	s.spawn(func() error { return s.runSnapshots(key) })
+	return s, saved, nil
+}
+
+func (s *Store) open(key [32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
+	options := &pebble.Options{
+		FS:                          s.fs,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   1 << 20, // the log is read only at start-up
+		MemTableSize:                4 << 20,
+		MemTableStopWritesThreshold: 8,
+		L0StopWritesThreshold:       1000,
+		MaxOpenFiles:                100,
+		MaxManifestFileSize:         1 << 20,
+		Logger:                      pebbleLogger{s, log},
+		EventListener:               &pebble.EventListener{BackgroundError: s.fail},
+	}
+	options.Experimental.FileCacheShards = 1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if s.db, err = pebble.Open(s.fs.PathJoin(s.dir, "log"), options); err != nil {
+		return saved, err
+	}
+	if err = s.claim(key, owner); err == nil {
+		saved, err = s.load(&opener{key: key})
+	}
+	if err != nil {
+		return saved, errors.Join(err, s.db.Close())
+	}
+	return saved, nil
+}
+
+// Write implements replica.Disk.
+func (s *Store) Write(w replica.Write) {
+	if w.Snapshot != nil {
+		s.snapshots.add(w)
+	} else {
+		s.logs.add(w)
+	}
+}
+
+// Done yields completions for the driver to pass to Replica.Written. Of the
+// log writes that were committed together, only the last is reported.
+func (s *Store) Done() <-chan Completion { return s.done }
+
+// Close drops the writes that have not begun, and returns the disk's failure if
+// there was one. Pebble is not safe to call after a failure, so then its files
+// stay open until the process exits.
+func (s *Store) Close() error {
+	close(s.closing)
+	if err := s.wait(); err != nil {
+		return err
+	}
+	s.spawn(s.db.Close)
+	return s.wait()
+}
+
+// spawn runs work in a goroutine, and turns its error into the store's failure.
+// Pebble reports some disk errors by panicking with them.
+func (s *Store) spawn(work func() error) {
+	s.workers.Add(1)
+	go func() {
+		defer s.workers.Done()
+		defer func() {
+			if cause := recover(); cause != nil {
+				s.fail(fmt.Errorf("%v", cause))
+			}
+		}()
+		if err := work(); err != nil {
+			s.fail(err)
+		}
+	}()
+}
+
+// wait returns when the workers have ended, or at a failure, which may strand them inside Pebble.
+func (s *Store) wait() error {
+	idle := make(chan struct{})
+	go func() {
+		s.workers.Wait()
+		close(idle)
+	}()
+	select {
+	case <-idle:
+	case <-s.failed:
+	}
+	return s.err()
+}
+
+func (s *Store) err() error {
+	select {
+	case <-s.failed:
+		return s.failure
+	default:
+		return nil
+	}
+}
+
+func (s *Store) fail(cause error) {
+	s.failOnce.Do(func() {
+		s.failure = fmt.Errorf("storage in %s: %w", s.dir, cause)
+		close(s.failed)
+		go s.report(Completion{Err: s.failure})
+	})
+}
+
+func (s *Store) report(c Completion) {
+	select {
+	case s.done <- c:
+	case <-s.closing:
+	}
+}
+
+// serve passes groups of writes from q to write until the store closes or fails.
+func (s *Store) serve(q *queue, write func([]replica.Write) error) error {
+	for {
+		select {
+		case <-s.closing:
+			return nil
+		case <-q.ready:
+		}
+		if err := s.err(); err != nil {
+			return err
+		}
+		if err := write(q.take(maxGroupBytes)); err != nil {
+			return err
+		}
+	}
+}
+
+// pebbleLogger passes on Pebble's errors, and drops its chatter.
+type pebbleLogger struct {
+	store *Store
+	log   *slog.Logger
+}
+
+// Infof implements pebble.Logger.
+func (pebbleLogger) Infof(string, ...any) {}
+
+// Errorf implements pebble.Logger.
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("storage error", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf implements pebble.Logger. Pebble calls it when a sync fails, and would
+// report that write as a success if it returned.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.store.fail(fmt.Errorf(format, args...))
+	runtime.Goexit()
+}

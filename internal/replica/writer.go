@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"baton/internal/mono"
+)
+
+const (
+	// diskStall is how long a disk may finish nothing before its replica avoids leading.
+	diskStall = time.Second
+	// diskDead is how long before it stops counting towards Status.Quorum.
+	diskDead = 3 * time.Second
+	// maxUnwrittenBytes bounds the entries queued for the disk. Past it a leader
+	// refuses proposals and a suspect stops fetching. A follower's queue is
+	// bounded by what its leader keeps in flight.
+	maxUnwrittenBytes = 64 << 20
+	// maxHeld bounds the replies to peers that wait for one write. More are dropped.
+	maxHeld = 1024
+)
+
+// writer tracks what the disk has yet to finish.
+type writer struct {
+	disk        Disk
+	lastID      uint64
+	queue       []logWrite
+	bytes       int // in queue
+	proposed    int // bytes that Raft has accepted and not yet handed over
+	progressAt  mono.Time
+	lastWait    time.Duration
+	durableTerm uint64
+
+	snapshotID    uint64 // this replica's own snapshot being written, or zero
+	snapshotAt    Position
+	snapshotBytes int // the size of the latest snapshot
+	sinceSnapshot int // bytes of entries applied after it
+}
+
+type logWrite struct {
+	id, term uint64
+	bytes    int
+	held     []*pb.Message
+}
+
+// stall returns how long the disk has had log writes and finished none.
+func (w *writer) stall(now mono.Time) time.Duration {
+	if len(w.queue) == 0 {
+		return 0
+	}
+	return now.Sub(w.progressAt)
+}
+
+func (w *writer) lag(now mono.Time) time.Duration { return max(w.stall(now), w.lastWait) }
+
+func (w *writer) full() bool { return w.bytes > maxUnwrittenBytes }
+
+func (w *writer) write(write Write) uint64 {
+	w.lastID++
+	write.ID = w.lastID
+	w.disk.Write(write)
+	return write.ID
+}
+
+func (w *writer) snapshotted(chunks [][]byte) {
+	w.snapshotBytes, w.sinceSnapshot = 0, 0
+	for _, chunk := range chunks {
+		w.snapshotBytes += len(chunk)
+	}
+}
+
+// persist puts entries in the log, and writes them with the current state.
+func (r *Replica) persist(now mono.Time, entries []*pb.Entry) {
+	if len(entries) > 0 {
+		r.log.put(entries)
+	}
+	r.state.Last = r.log.last().Index
+	write := Write{State: r.state, Entries: make([]Entry, len(entries))}
+	for i, e := range entries {
+		write.Entries[i] = Entry{positionOf(e), e.GetData()}
+	}
+	w, size := &r.writer, entryBytes(entries)
+	if len(w.queue) == 0 {
+		w.progressAt = now
+	}
+	w.bytes += size
+	w.queue = append(w.queue, logWrite{id: w.write(write), term: r.state.Term, bytes: size})
+}
+
+// hold delivers a vote or acknowledgement once all earlier log writes are durable.
+func (r *Replica) hold(now mono.Time, m *pb.Message) {
+	if len(r.writer.queue) == 0 {
+		r.route(now, m)
+		return
+	}
+	last := &r.writer.queue[len(r.writer.queue)-1]
+	if len(last.held) >= maxHeld && m.GetTo() != raftID(r.cfg.Index) {
+		r.counts.heldDropped++
+		return
+	}
+	last.held = append(last.held, m)
+}
+
+// Written reports that the Write with this ID is durable. Call Flush afterwards.
+func (r *Replica) Written(now mono.Time, id uint64) {
+	w := &r.writer
+	if id == w.snapshotID {
+		w.snapshotID = 0
+		if w.snapshotAt.Index > r.state.Base.Index {
+			r.state.Base = w.snapshotAt
+			r.persist(now, nil)
+		}
+		return
+	}
+	if r.download != nil && id == r.download.write {
+		r.download.durable = true
+		return
+	}
+	done := 1 + slices.IndexFunc(w.queue, func(l logWrite) bool { return l.id == id })
+	if done == 0 {
+		return // the snapshot of an abandoned download
+	}
+	w.lastWait, w.progressAt = w.stall(now), now
+	for _, l := range w.queue[:done] {
+		w.bytes, w.durableTerm = w.bytes-l.bytes, l.term
+		for _, m := range l.held {
+			r.route(now, m)
+		}
+	}
+	w.queue = slices.Delete(w.queue, 0, done)
+	if r.node != nil {
+		r.collect(now)
+	}
+}
+
+// compact keeps the log on disk and the log in memory bounded.
+func (r *Replica) compact(now mono.Time) {
+	w := &r.writer
+	limit := max(r.cfg.LogBytes, 2*w.snapshotBytes)
+	limit += limit * r.cfg.Index / (2 * r.cfg.Count) // so that replicas take turns
+	if w.sinceSnapshot > limit && w.snapshotID == 0 {
+		s := &Snapshot{r.applied, r.machine.Snapshot()}
+		w.snapshotted(s.Chunks)
+		w.snapshotID, w.snapshotAt = w.write(Write{Snapshot: s}), s.Position
+		r.counts.snapshotsTaken++
+	}
+
+	slack := r.cfg.LogBytes / 4 // trimming copies, so it waits until it is worth it
+	size := r.log.bytesAfter(r.log.base.Index)
+	if size <= r.cfg.LogBytes+slack {
+		return
+	}
+	upTo := min(r.applied.Index, r.log.tail(r.cfg.LogBytes))
+	oldest := r.log.tail(max(16*r.cfg.LogBytes, w.snapshotBytes))
+	for i := range r.peers {
+		if p := &r.peers[i]; now < p.needsUntil && p.needs >= oldest {
+			upTo = min(upTo, p.needs)
+		}
+	}
+	if size-r.log.bytesAfter(upTo) >= slack {
+		r.log.trim(upTo)
+	}
+}
