@@ -139,6 +139,8 @@ type Prepaid struct {
 type Attach struct {
 	Count uint64  `json:"count"`
 	PerS  float64 `json:"per_s"` // over the time in which an attach was under way
+	// Unfinished counts the phones that were still trying at the end.
+	Unfinished uint64 `json:"unfinished"`
 }
 
 // Usage compares the phones' counts with the billing export.

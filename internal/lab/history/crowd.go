@@ -50,7 +50,9 @@ const (
 )
 
 // CrowdDir returns where in a history directory one crowd keeps its record.
-func CrowdDir(dir string, crowd int) string { return filepath.Join(dir, fmt.Sprintf("crowd-%d", crowd)) }
+func CrowdDir(dir string, crowd int) string {
+	return filepath.Join(dir, fmt.Sprintf("crowd-%d", crowd))
+}
 
 // Log writes a crowd's record. One goroutine adds events, and another, the
 // Log's own, formats and compresses them. When queuedBatches are waiting, Add
@@ -142,7 +144,7 @@ type Crowd struct {
 // OpenCrowd reads all but the events of the record in dir, a CrowdDir.
 func OpenCrowd(dir string) (*Crowd, error) {
 	c := &Crowd{dir: dir}
-	if err := readJSON(filepath.Join(dir, totalsFile), &c.Totals); errors.Is(err, os.ErrNotExist) {
+	if err := ReadJSON(filepath.Join(dir, totalsFile), &c.Totals); errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("the crowd never finished its record: %w", err)
 	} else if err != nil {
 		return nil, err

@@ -56,14 +56,19 @@ func (h *Histogram) Count() uint64 { return h.total }
 // Quantile returns a duration that a share q of all do not exceed, by nearest
 // rank. It is at most 0.2% too high and never too low; the maximum is exact.
 func (h *Histogram) Quantile(q float64) time.Duration {
-	// The small term keeps 0.999 of 1,000 from rounding up to 1,000.
-	rank, seen := uint64(math.Ceil(q*float64(h.total)-1e-6)), uint64(0)
+	rank, seen := Rank(q, h.total), uint64(0)
 	for top, n := range h.Buckets() {
 		if seen += n; seen >= rank {
 			return top
 		}
 	}
 	return 0
+}
+
+// Rank returns the place, from 1, of the quantile q among n sorted values.
+func Rank(q float64, n uint64) uint64 {
+	// The small term keeps an error in the last bit from adding a whole place.
+	return uint64(math.Ceil(q*float64(n) - 1e-6))
 }
 
 // Buckets yields the upper bound and the count of each bucket that is not empty, in rising order.

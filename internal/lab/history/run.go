@@ -116,7 +116,7 @@ const runFile = "run.json"
 // ReadRun reads the description of the run in a history directory.
 func ReadRun(dir string) (*Run, error) {
 	var run Run
-	if err := readJSON(filepath.Join(dir, runFile), &run); err != nil {
+	if err := ReadJSON(filepath.Join(dir, runFile), &run); err != nil {
 		return nil, err
 	}
 	if run.Start > run.End || run.End > run.Finish {
@@ -125,7 +125,8 @@ func ReadRun(dir string) (*Run, error) {
 	return &run, nil
 }
 
-func readJSON(path string, v any) error {
+// ReadJSON reads a JSON file of the lab into v, unless its "format" is unknown.
+func ReadJSON(path string, v any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err

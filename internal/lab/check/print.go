@@ -1,0 +1,70 @@
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// Print writes the report for a person to read at a glance. The verdict comes last.
+func (r *Report) Print(w io.Writer) error {
+	var rows strings.Builder
+	row := func(format string, args ...any) { rows.WriteString(fmt.Sprintf(format, args...) + "\n") }
+	spread := func(name, unit string, d Distribution) {
+		if d.Count > 0 {
+			row("  %s\tp50 %.4g, p99 %.4g, p99.9 %.4g, max %.5g %s (of %d)", name, d.P50, d.P99, d.P999, d.Max, unit, d.Count)
+		}
+	}
+	row("%s: %d phones for %g s, seed %d, %s", r.Scenario, r.Phones, r.RunForS, r.Seed, r.Transfer)
+	row("  handovers\t%d of %d completed, %d resumed, %d stranded", r.Handovers.Completed, r.Handovers.Due, r.Handovers.Resumed, r.Handovers.Stranded)
+	spread("voice gap", "ms", r.VoiceGapMs)
+	spread("voice delay", "ms", r.VoiceDelayMs)
+	spread("interruption", "ms", r.InterruptionMs)
+	spread("storm", "s", r.StormS)
+	if r.Calls.Count > 0 {
+		row("  calls\t%d, %d dropped, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.LongestSilenceMs)
+		row("  frames\t%d, %d lost, %d duplicated", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated)
+	}
+	row("  sessions\t%d attaches at %.0f/s, %d made anew, longest outage %.1f ms", r.Attach.Count, r.Attach.PerS, r.Sessions.Reattached, r.Sessions.LongestOutageMs)
+	spread("revocation", "ms", r.RevocationMs)
+	row("  usage\t%d acknowledged, %d billed, %d lost, %d duplicated", r.Usage.Acknowledged, r.Usage.Billed, r.Usage.Lost, r.Usage.Duplicated)
+	row("  bytes\t%d delivered, %d not metered, %d beyond a balance", r.Usage.DeliveredBytes, r.Usage.UnmeteredBytes, r.Prepaid.OverspentBytes)
+	spread("generator lag", "ms", r.GeneratorLagMs)
+	row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
+		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)
+	row("promises")
+	for _, p := range r.Promises.All() {
+		switch {
+		case p.Violations > 0:
+			row("  %s\tVIOLATED in %d of %d cases", p.Name, p.Violations, p.Checked)
+		case p.Checked == 0:
+			row("  %s\tnot put to the test", p.Name)
+		default:
+			row("  %s\theld in %d cases", p.Name, p.Checked)
+		}
+	}
+	for _, p := range r.Promises.All() {
+		for _, example := range p.Examples {
+			row("%s: %s", p.Name, example)
+		}
+	}
+	for _, failure := range r.Failures {
+		row("FAILED: %s", failure)
+	}
+	if r.Passed {
+		row("PASSED: no promise was violated, and all %d expected bounds held", len(r.Expect))
+	}
+
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	if _, err := io.WriteString(table, rows.String()); err != nil {
+		return err
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := text.WriteTo(w)
+	return err
+}
