@@ -29,7 +29,16 @@ type File struct {
 	Lease         time.Duration `yaml:"lease"`
 	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
+	Restore       Restore       `yaml:"restore,omitempty"`
 	Cores         []Core        `yaml:"cores"`
+}
+
+// Restore is set in a federation that was made from a backup.
+type Restore struct {
+	Backup string `yaml:"backup"` // the id of the backup that it may load
+	// LostSeconds is for how long its forerunners ran with no backup of it. Every
+	// subscriber's SQN, epoch and profile version start above what that time could use.
+	LostSeconds uint64 `yaml:"lost_seconds"`
 }
 
 // Kind says which roles a core has.
