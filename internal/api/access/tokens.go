@@ -21,12 +21,18 @@ type Role string
 
 // The roles.
 const (
-	Reader Role = "reader" // look, but change nothing
-	Admin  Role = "admin"
+	Reader  Role = "reader"  // look, but change nothing
+	Billing Role = "billing" // look, and move the ledgers' cursors
+	AMF     Role = "amf"     // authenticate subscribers through the standard doors, and nothing else
+	Admin   Role = "admin"   // everything
 )
 
 // Allows reports whether r may do what needs the other role.
-func (r Role) Allows(needed Role) bool { return r == Admin || r == needed }
+func (r Role) Allows(needed Role) bool {
+	return r == Admin || r == needed || r == Billing && needed == Reader
+}
+
+func (r Role) known() bool { return r == Reader || r == Billing || r == AMF || r == Admin }
 
 // TokensFile lists the tokens of a federation's directory, by their hashes only.
 const TokensFile = "tokens.yaml"
@@ -63,6 +69,11 @@ func LoadTokens(dir string) (*Tokens, error) {
 	if t.Format != tokensFormat {
 		return nil, fmt.Errorf("%s: token file format %d is unknown; this build reads format %d", path, t.Format, tokensFormat)
 	}
+	for _, k := range t.Tokens {
+		if !k.Role.known() {
+			return nil, fmt.Errorf("%s: token %q has the unknown role %q", path, k.Name, k.Role)
+		}
+	}
 	return &t, nil
 }
 
@@ -78,8 +89,8 @@ func (t *Tokens) Save(dir string) error {
 
 // Add makes a token and returns its secret, which is kept nowhere.
 func (t *Tokens) Add(name string, role Role) (string, error) {
-	if role != Reader && role != Admin {
-		return "", fmt.Errorf("role %q is not %s or %s", role, Reader, Admin)
+	if !role.known() {
+		return "", fmt.Errorf("role %q is not %s, %s, %s or %s", role, Reader, Billing, AMF, Admin)
 	}
 	if slices.ContainsFunc(t.Tokens, func(k Token) bool { return k.Name == name }) {
 		return "", fmt.Errorf("a token named %q exists; revoke it first", name)

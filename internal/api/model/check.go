@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
+	"unicode/utf8"
 
 	"baton/internal/admin"
 	"baton/internal/aka"
@@ -25,6 +27,9 @@ var planPattern = regexp.MustCompile(`^[\pL\pN]([\pL\pM\pN\pP\pS ]*[\pL\pM\pN\pP
 
 // CheckPlanName says what is wrong with a plan's name, if anything.
 func CheckPlanName(name string) error {
+	if strings.ContainsRune(name, utf8.RuneError) {
+		return fmt.Errorf("plan %.70q is not UTF-8 text; in a spreadsheet, save as \"CSV UTF-8\"", name)
+	}
 	if len(name) > MaxPlanName || !planPattern.MatchString(name) {
 		return fmt.Errorf("plan %.70q must begin with a letter or digit, and be printable text of at most %d bytes", name, MaxPlanName)
 	}
