@@ -24,9 +24,10 @@ const (
 // line holds the datagrams that are on their way to one socket. It is told the time.
 type line struct {
 	self     session.NodeID
-	sharers  int // sockets among which a capped link is shared out
+	phones   bool // the socket serves phones, rather than a core
 	rand     *rand.Rand
-	links    []link // by sending core
+	links    []link // to this socket's core, by sending core
+	radios   []link // to this socket's phones, by sending core
 	senders  map[uint64]*sender
 	stranger sender
 	limit    int           // of senders
@@ -43,12 +44,13 @@ type line struct {
 
 type link struct {
 	condition
+	sharers   int       // sockets among which a cap is shared out
 	busyUntil mono.Time // when a capped link will have sent what it holds
 }
 
 type sender struct {
-	core    session.CoreID
-	lastDue mono.Time
+	core                  session.CoreID
+	lastDue, lastRadioDue mono.Time
 }
 
 type parcel struct {
@@ -64,7 +66,7 @@ func (p *parcel) before(q *parcel) bool {
 func newLine(cfg Config) *line {
 	l := &line{
 		self:    cfg.Self,
-		sharers: max(cfg.PhoneSockets, 1),
+		phones:  cfg.Self == 0 || cfg.Topology.Is(cfg.Self.Core(), federation.Gateway),
 		rand:    rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
 		senders: map[uint64]*sender{},
 	}
@@ -78,24 +80,26 @@ func addressKey(a netip.AddrPort) uint64 {
 }
 
 func (l *line) configure(t *federation.Topology, rules *Rules) {
-	nodes, siblings := t.Nodes(), 0
+	nodes, siblings, gateways := t.Nodes(), 0, 0
 	for _, n := range nodes {
 		l.sender(addressKey(t.Node(n).Address), math.MaxInt).core = n.Core()
 		if n.Core() == l.self.Core() {
 			siblings++
 		}
+		if t.Is(n.Core(), federation.Gateway) {
+			gateways++
+		}
 	}
 	l.limit = len(nodes) + maxPhoneAddrs
-	if siblings > 0 {
-		l.sharers = siblings
-	}
 	for len(l.links) <= len(t.Cores) {
-		l.links = append(l.links, link{})
+		l.links, l.radios = append(l.links, link{}), append(l.radios, link{})
 	}
 	l.shortest = math.MaxInt64
 	for core := range l.links {
-		l.links[core].condition = rules.between(t, session.CoreID(core), l.self.Core())
-		l.shortest = min(l.shortest, l.links[core].delay)
+		k, radio := &l.links[core], &l.radios[core]
+		k.condition, k.sharers = rules.between(t, session.CoreID(core), l.self.Core()), max(siblings, 1)
+		radio.condition, radio.sharers = rules.between(t, session.CoreID(core), Phones), max(gateways, 1)
+		l.shortest = min(l.shortest, k.delay)
 	}
 }
 
@@ -114,7 +118,13 @@ func (l *line) sender(key uint64, limit int) *sender {
 // admit copies a datagram that was sent at that time onto its link.
 func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	s := l.sender(addressKey(d.From), l.limit)
-	k := &l.links[s.core]
+	k, lastDue := &l.links[s.core], &s.lastDue
+	if l.self == 0 || len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+		k, lastDue = &l.links[Phones], &s.lastRadioDue
+		if l.phones {
+			k = &l.radios[s.core]
+		}
+	}
 	switch {
 	case k.cut:
 		l.cut++
@@ -123,7 +133,7 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 		l.overflowed++
 		return
 	case k.rateBitsPerS != 0:
-		bits := uint64(8 * (len(d.Data) + headerBytes) * l.sharers)
+		bits := uint64(8 * (len(d.Data) + headerBytes) * k.sharers)
 		k.busyUntil = max(k.busyUntil, sent).Add(time.Duration(bits * uint64(time.Second) / k.rateBitsPerS))
 		sent = k.busyUntil
 	}
@@ -135,10 +145,10 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	if k.jitter > 0 {
 		due += mono.Time(l.rand.Int64N(int64(k.jitter) + 1))
 	}
-	s.lastDue = max(s.lastDue, due)
+	*lastDue = max(*lastDue, due)
 	l.admitted++
 	d.Data = append(l.buffer(len(d.Data)), d.Data...)
-	l.push(parcel{s.lastDue, l.admitted, d})
+	l.push(parcel{*lastDue, l.admitted, d})
 }
 
 func (l *line) buffer(size int) []byte {

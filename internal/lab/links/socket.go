@@ -7,8 +7,9 @@
 //	sock.SetRules(worse) // from any goroutine
 //
 // A sender is known by its address in the topology; any other address is a
-// phone. Delay counts from the kernel's time of arrival, so the pace of the
-// reading loop does not add to it.
+// phone. The radio protocol always takes the radio link, so one socket can be a
+// gateway and hold phones too. Delay counts from the kernel's time of arrival,
+// so the pace of the reading loop does not add to it.
 package links
 
 import (
@@ -28,11 +29,10 @@ const maxDrains = 16
 
 // Config says whose socket is shaped.
 type Config struct {
-	Topology     *federation.Topology
-	Self         session.NodeID // a node or a gateway; zero for a socket of phones
-	PhoneSockets int            // with Self zero: how many sockets of phones share a core's capped radio link (default 1)
-	Seed         uint64
-	Rules        Rules
+	Topology *federation.Topology
+	Self     session.NodeID // a node, a gateway with or without phones, or zero for phones alone
+	Seed     uint64
+	Rules    Rules
 }
 
 // Socket is a udp.Socket at the far end of the lab's links. Any goroutine may
