@@ -77,11 +77,7 @@ func (s *Store) saveSnapshot(seal *sealer, snapshot *replica.Snapshot) error {
 	if err := s.fs.Rename(partial, s.snapshotPath(snapshot.Index)); err != nil {
 		return err
 	}
-	dir, err := s.fs.OpenDir(s.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return syncDir(s.fs, s.dir)
 }
 
 // blockWriter seals what it is given, in blocks of at most blockBytes.

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -105,21 +104,7 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger) (
 }
 
 func (s *Store) open(key [32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
-	options := &pebble.Options{
-		FS:                          s.fs,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   1 << 20, // the log is read only at start-up
-		MemTableSize:                4 << 20,
-		MemTableStopWritesThreshold: 8,
-		L0StopWritesThreshold:       1000,
-		MaxOpenFiles:                100,
-		MaxManifestFileSize:         1 << 20,
-		Logger:                      pebbleLogger{s, log},
-		EventListener:               &pebble.EventListener{BackgroundError: s.fail},
-	}
-	options.Experimental.FileCacheShards = 1
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if s.db, err = pebble.Open(s.fs.PathJoin(s.dir, "log"), options); err != nil {
+	if s.db, err = s.openPebble(log); err != nil {
 		return saved, err
 	}
 	if err = s.claim(key, owner); err == nil {
@@ -145,8 +130,8 @@ func (s *Store) Write(w replica.Write) {
 func (s *Store) Done() <-chan Completion { return s.done }
 
 // Close drops the writes that have not begun, and returns the disk's failure if
-// there was one. Pebble is not safe to call after a failure, so then its files
-// stay open until the process exits.
+// there was one. After a failure Pebble is halted, and its files stay open
+// until the process exits.
 func (s *Store) Close() error {
 	close(s.closing)
 	if err := s.wait(); err != nil {
@@ -157,20 +142,12 @@ func (s *Store) Close() error {
 }
 
 // spawn runs work in a goroutine, and turns its error into the store's failure.
-// Pebble reports some disk errors by panicking with them.
 func (s *Store) spawn(work func() error) {
-	s.workers.Add(1)
-	go func() {
-		defer s.workers.Done()
-		defer func() {
-			if cause := recover(); cause != nil {
-				s.fail(fmt.Errorf("%v", cause))
-			}
-		}()
+	s.workers.Go(func() {
 		if err := work(); err != nil {
 			s.fail(err)
 		}
-	}()
+	})
 }
 
 // wait returns when the workers have ended, or at a failure, which may strand them inside Pebble.
@@ -226,25 +203,4 @@ func (s *Store) serve(q *queue, write func([]replica.Write) error) error {
 			return err
 		}
 	}
-}
-
-// pebbleLogger passes on Pebble's errors, and drops its chatter.
-type pebbleLogger struct {
-	store *Store
-	log   *slog.Logger
-}
-
-// Infof implements pebble.Logger.
-func (pebbleLogger) Infof(string, ...any) {}
-
-// Errorf implements pebble.Logger.
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.log.Error("storage error", "error", fmt.Sprintf(format, args...))
-}
-
-// Fatalf implements pebble.Logger. Pebble calls it when a sync fails, and would
-// report that write as a success if it returned.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.store.fail(fmt.Errorf(format, args...))
-	runtime.Goexit()
 }

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func (s *Store) openPebble(log *slog.Logger) (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS:                          haltingFS{s.fs, s},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   1 << 20, // the log is read only at start-up
+		MemTableSize:                4 << 20,
+		MemTableStopWritesThreshold: 8,
+		L0StopWritesThreshold:       1000,
+		MaxOpenFiles:                100,
+		MaxManifestFileSize:         1 << 20,
+		Logger:                      pebbleLogger{s, log},
+		EventListener:               &pebble.EventListener{BackgroundError: s.haltOn},
+	}
+	options.Experimental.FileCacheShards = 1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return pebble.Open(s.fs.PathJoin(s.dir, "log"), options)
+}
+
+// haltOn turns an error into the store's failure, and then never returns.
+//
+// Pebble must not see a failed write. It answers one by retrying without end,
+// by a Fatalf that may not return, or by a panic that unlocks an unlocked mutex
+// and so cannot be recovered. Halted, it leaves the disk as a crash would.
+func (s *Store) haltOn(err error) {
+	if err != nil {
+		s.fail(err)
+		select {}
+	}
+}
+
+// haltingFS halts the caller at the first failure to create, write or sync a file.
+type haltingFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (fs haltingFS) wrap(file vfs.File, err error) (vfs.File, error) {
+	fs.store.haltOn(err)
+	return haltingFile{file, fs.store}, nil
+}
+
+// Create implements vfs.FS. Pebble syncs its directory only after it has
+// created both a manifest and the marker that names it, and cannot open if a
+// power cut keeps just the marker. So a manifest's name is synced here.
+func (fs haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
+		err = syncDir(fs.FS, fs.PathDir(name))
+	}
+	return fs.wrap(file, err)
+}
+
+// ReuseForWrite implements vfs.FS.
+func (fs haltingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.wrap(fs.FS.ReuseForWrite(old, name, category))
+}
+
+// OpenDir implements vfs.FS.
+func (fs haltingFS) OpenDir(name string) (vfs.File, error) { return fs.wrap(fs.FS.OpenDir(name)) }
+
+type haltingFile struct {
+	vfs.File
+	store *Store
+}
+
+func (f haltingFile) check(err error) error {
+	f.store.haltOn(err)
+	return nil
+}
+
+// Write implements vfs.File.
+func (f haltingFile) Write(data []byte) (int, error) {
+	n, err := f.File.Write(data)
+	return n, f.check(err)
+}
+
+// SyncTo implements vfs.File.
+func (f haltingFile) SyncTo(length int64) (bool, error) {
+	full, err := f.File.SyncTo(length)
+	return full, f.check(err)
+}
+
+// Sync implements vfs.File.
+func (f haltingFile) Sync() error { return f.check(f.File.Sync()) }
+
+// SyncData implements vfs.File.
+func (f haltingFile) SyncData() error { return f.check(f.File.SyncData()) }
+
+// Close implements vfs.File.
+func (f haltingFile) Close() error { return f.check(f.File.Close()) }
+
+func syncDir(fs vfs.FS, name string) error {
+	dir, err := fs.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// pebbleLogger passes on Pebble's errors, and drops its chatter.
+type pebbleLogger struct {
+	store *Store
+	log   *slog.Logger
+}
+
+// Infof implements pebble.Logger.
+func (pebbleLogger) Infof(string, ...any) {}
+
+// Errorf implements pebble.Logger.
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("storage error", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf implements pebble.Logger.
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.store.haltOn(fmt.Errorf(format, args...)) }
