@@ -1,0 +1,149 @@
+// Package browsertest drives headless Chromium for the tests of Baton's pages.
+package browsertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// Hostile is text that would run a script or add an element if a page took it for markup.
+const Hostile = `"'></title></text></td><img id=injected src=x onerror="document.title='injected'">&amp;`
+
+const patience = 30 * time.Second
+
+// Browser is one tab. Each of its methods fails the test if it cannot do its job.
+type Browser struct {
+	t   *testing.T
+	ctx context.Context
+
+	mu     sync.Mutex
+	errors []string
+}
+
+// Open starts a browser, or skips the test if Chromium is not installed.
+func Open(t *testing.T, url string) *Browser {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on the PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // Chromium does not start as root with it
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stop)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	t.Cleanup(closeTab)
+	b := &Browser{t: t, ctx: ctx}
+	messages := chromedp.Console(ctx)
+	go func() {
+		for m, err := range messages {
+			if err != nil {
+				return
+			}
+			b.mu.Lock()
+			b.errors = append(b.errors, m.Text)
+			b.mu.Unlock()
+		}
+	}()
+	b.do(chromedp.EmulateViewport(1440, 900), chromedp.Navigate(url))
+	return b
+}
+
+func (b *Browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	run(b, chromedp.Steps(steps...))
+}
+
+func run[T any](b *Browser, action chromedp.Action[T]) T {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	result, err := chromedp.Run(ctx, action)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return result
+}
+
+// Click clicks the first element that the selector finds, once it is visible.
+func (b *Browser) Click(selector string) {
+	b.t.Helper()
+	b.do(chromedp.Click(chromedp.CSS(selector)))
+}
+
+// Type replaces a field's text, key by key.
+func (b *Browser) Type(selector, text string) {
+	b.t.Helper()
+	b.do(chromedp.WaitVisible(chromedp.CSS(selector)))
+	b.Eval(fmt.Sprintf("document.querySelector(%q).value = ''", selector))
+	b.do(chromedp.SendKeys(chromedp.CSS(selector), text))
+}
+
+// Eval returns the value of a JavaScript expression, as a string.
+func (b *Browser) Eval(expression string) string {
+	b.t.Helper()
+	return run(b, chromedp.Evaluate[string]("String("+expression+")"))
+}
+
+// Until waits for the value of an expression to contain some text.
+func (b *Browser) Until(expression, want string) {
+	b.t.Helper()
+	deadline := time.Now().Add(patience)
+	for got := b.Eval(expression); !strings.Contains(got, want); got = b.Eval(expression) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("%s is %q, want %q in it; the page logged %q", expression, got, want, b.Logged())
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// Shows waits for some text in a visible element that the selector finds.
+func (b *Browser) Shows(selector, want string) {
+	b.t.Helper()
+	b.Until(fmt.Sprintf("[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent).join('|')", selector), want)
+}
+
+// Has waits for the selector to find exactly n elements.
+func (b *Browser) Has(selector string, n int) {
+	b.t.Helper()
+	b.Until(fmt.Sprintf("`<${document.querySelectorAll(%q).length}>`", selector), fmt.Sprintf("<%d>", n))
+}
+
+// Logged returns what the page has logged: exceptions, failed requests and refusals of its policy.
+func (b *Browser) Logged() []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.errors
+}
+
+// CheckClean fails the test if the page logged anything, took Hostile for
+// markup, asked another origin for something, or is wider than its window.
+// It leaves a screenshot among the test's artifacts (go test -artifacts).
+func (b *Browser) CheckClean() {
+	b.t.Helper()
+	if err := os.WriteFile(filepath.Join(b.t.ArtifactDir(), "page.png"), run(b, chromedp.FullScreenshot(100)), 0o644); err != nil {
+		b.t.Fatal(err)
+	}
+	if logged := b.Logged(); len(logged) > 0 {
+		b.t.Errorf("the page logged %q", logged)
+	}
+	for what, expression := range map[string]string{
+		"took text for markup":     `document.title === "injected" || document.getElementById("injected") !== null`,
+		"asked another origin":     `performance.getEntriesByType("resource").some(r => new URL(r.name).origin !== location.origin)`,
+		"is wider than its window": `document.documentElement.scrollWidth > innerWidth`,
+	} {
+		if b.Eval(expression) != "false" {
+			b.t.Error("the page", what)
+		}
+	}
+}
