@@ -153,6 +153,15 @@ func TestChaos(t *testing.T) {
 	}
 }
 
+// On these seeds a suspect on a slow link must copy hundreds of entries.
+func TestChaosWithLongCopies(t *testing.T) {
+	for _, seed := range []uint64{1029, 1383, 2742, 3197, 5396} {
+		if w := chaos(seed, false); w.violation != nil {
+			t.Errorf("seed %d: %v", seed, w.violation)
+		}
+	}
+}
+
 func TestChaosReplaysAndReachesRareBranches(t *testing.T) {
 	reached := map[string]uint64{}
 	for seed := range uint64(10) {

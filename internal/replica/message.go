@@ -238,12 +238,13 @@ type outcome uint8
 
 const (
 	fetchEntries   outcome = iota // here are some
+	fetchMore                     // here are some, and another reply follows
 	fetchConflict                 // the log does not hold after
 	fetchCompacted                // pull a snapshot first
 	fetchGone                     // the log no longer holds target
 )
 
-// fetched replies to a fetch.
+// fetched is one of up to fetchWindow replies to a fetch.
 type fetched struct {
 	round   uint64
 	after   Position

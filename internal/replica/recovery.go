@@ -12,6 +12,8 @@ import (
 const (
 	queryRetry = 100 * time.Millisecond
 	fetchRetry = 500 * time.Millisecond
+	// fetchWindow is how many batches of entries a suspect copies in a round trip.
+	fetchWindow = 8
 	// fetchPatience is how long a suspect waits for its source before it asks everyone again.
 	fetchPatience = 3 * time.Second
 	// voteExpiry is when no candidate can still count a vote from this
@@ -89,6 +91,7 @@ func (r *Replica) recover(now mono.Time) (next mono.Time) {
 
 func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
 	if !r.recovery.mature && now.Sub(r.started) >= voteExpiry {
+		r.cfg.Log.Warn("replica is stalled", "reason", r.recovery.reason)
 		r.beginRound(now)
 	}
 	v := r.recovery
@@ -174,8 +177,16 @@ func (r *Replica) answerFetch(now mono.Time, from int, f *fetch) {
 	case !r.log.has(f.after) || f.after.Index >= f.target.Index:
 		reply.outcome = fetchConflict
 	default:
-		reply.entries = r.log.between(f.after.Index, f.target.Index, r.batchBytes())
 		r.peers[from].need(now, f.after.Index, fetchPatience)
+		for n := 1; ; n++ {
+			reply.entries = r.log.between(reply.after.Index, f.target.Index, r.batchBytes())
+			end := positionOf(reply.entries[len(reply.entries)-1])
+			if n == fetchWindow || end == f.target {
+				break
+			}
+			r.send(from, true, &fetched{f.round, reply.after, fetchMore, reply.entries}, entryBytes(reply.entries))
+			reply.after = end
+		}
 	}
 	r.send(from, true, &reply, entryBytes(reply.entries))
 }
@@ -186,7 +197,7 @@ func (r *Replica) receiveFetched(now mono.Time, from int, f *fetched) {
 		return
 	}
 	switch {
-	case f.outcome == fetchEntries && len(f.entries) > 0:
+	case f.outcome <= fetchMore && len(f.entries) > 0:
 		// Entries are cut only at a conflict: this disk may be a sound one that
 		// others depend on, and the process may die at any point.
 		entries := f.entries
@@ -211,6 +222,9 @@ func (r *Replica) receiveFetched(now mono.Time, from int, f *fetched) {
 		return
 	}
 	v.retryAt, v.progressAt = now, now
+	if f.outcome == fetchMore {
+		v.retryAt = now.Add(fetchRetry)
+	}
 }
 
 // adoptSnapshot is a suspect's use of a download.

@@ -241,6 +241,8 @@ func (r *Replica) Status(now mono.Time) Status {
 		s.Stalled = "copying a snapshot from the leader"
 	case s.Leader == r.cfg.Index && !s.Quorum:
 		s.Stalled = "leading, and waiting for a majority of replicas to answer"
+	case now >= s.ForwardUntil:
+		s.Stalled = "catching up, and waiting for a forwarding lease"
 	}
 	return s
 }
