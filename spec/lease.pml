@@ -1,0 +1,104 @@
+/* The lease between a home shard and one replica of a serving shard, in ticks.
+ *
+ * The holder owns a session until it applies the feed's Drop. The home may take
+ * the session once the lease has run out by its own clock. A message may be
+ * lost, or wait any time and arrive again and again. */
+#include "check.h"
+
+bit single_owner, cut_off_ends;
+
+#define R_COUNT_FROM_ASKING 1 /* breaks single_owner: the holder counts from when it asked */
+#define R_MARGIN            2 /* breaks single_owner: the home adds a margin for drift and for its predecessor */
+#define R_QUORUM            3 /* breaks single_owner: only a leader with a recent quorum renews */
+#define R_NEW_LEADER        4 /* breaks single_owner: a new leader assumes that the lease was just renewed */
+#define R_FEED_FIRST        5 /* breaks single_owner: a renewal counts only once the feed before it is applied */
+#define R_NO_RENEW_EXPIRING 6 /* breaks single_owner: no renewal between proposing an expiry and applying it */
+#define R_BOOT              7 /* breaks single_owner: a restarted holder ignores answers to its earlier lives */
+#define R_ECHO              8 /* breaks cut_off_ends: only a request that echoes a recent answer renews */
+
+#define LEASE 4
+#define DRIFT 1  /* the most ticks that the holder's clock loses */
+#define WINDOW 1 /* how long a deposed leader may still believe in its quorum */
+#define RECENT 1 /* the oldest answer that may be echoed */
+#define HOME_LEASE (LEASE + (KEPT(R_MARGIN) -> DRIFT + WINDOW : 0))
+
+/* The home. */
+byte homeLeft = HOME_LEASE;
+bit expiring, taken;
+bit deposed;      /* an earlier leader still runs, and knows of nothing since */
+byte deposedLeft; /* until it notices */
+
+/* The holder. */
+byte holderLeft = LEASE, lost;
+bit dropped, restarted;
+#define STALE (RECENT + 1)
+byte echoAge;
+#define SILENT (RECENT + HOME_LEASE + 1)
+byte silence; /* since an answer last arrived */
+
+/* One request and one answer in the network. Ages are on the holder's clock, echoes on the home's. */
+bit request, answer, renewed, afterDrop, requestOldLife, answerOldLife;
+byte requestAge, requestEcho, answerAge, answerEcho;
+
+inline reply(renews, hasDrop) {
+	answer = 1; renewed = renews; afterDrop = hasDrop;
+	answerAge = requestAge; answerOldLife = requestOldLife; answerEcho = 0
+}
+
+inline tick(holderToo) {
+	shorter(homeLeft); shorter(deposedLeft);
+	older(echoAge, STALE); older(requestEcho, STALE); older(answerEcho, STALE); older(silence, SILENT);
+	when(holderToo, shorter(holderLeft); older(requestAge, LEASE); older(answerAge, LEASE))
+}
+
+#define FRESH (requestEcho <= RECENT || !KEPT(R_ECHO))
+
+active proctype world() {
+	do
+	:: d_step { printf("a tick passes\n"); tick(true) }
+	:: d_step { lost < DRIFT -> printf("a tick passes, but not for the holder\n"); lost++; tick(false) }
+	:: d_step {
+		printf("the holder asks\n");
+		request = 1; requestAge = 0; requestEcho = echoAge; requestOldLife = 0
+	}
+	:: d_step {
+		request ->
+		reply(FRESH && !(expiring && KEPT(R_NO_RENEW_EXPIRING)), taken);
+		printf("the home answers; renewed: %d\n", renewed);
+		when(renewed, homeLeft = HOME_LEASE)
+	}
+	:: d_step {
+		request && deposed && (deposedLeft > 0 || !KEPT(R_QUORUM)) ->
+		reply(FRESH, false);
+		printf("the deposed leader answers; renewed: %d\n", renewed)
+	}
+	:: d_step {
+		answer && !(answerOldLife && KEPT(R_BOOT)) ->
+		printf("the answer arrives\n");
+		silence = 0;
+		echoAge = min(echoAge, answerEcho);
+		when(renewed && (dropped || !afterDrop || !KEPT(R_FEED_FIRST)),
+			holderLeft = max(holderLeft, LEASE - (KEPT(R_COUNT_FROM_ASKING) && !answerOldLife -> answerAge : 0)))
+	}
+	:: d_step {
+		!restarted ->
+		printf("the holder restarts, and its clock with it\n");
+		restarted = 1; holderLeft = 0; echoAge = STALE; requestOldLife = 1; answerOldLife = 1
+	}
+	:: d_step {
+		!deposed && !taken ->
+		printf("the home elects a new leader\n");
+		deposed = 1; silence = 0;
+		deposedLeft = (expiring -> 0 : WINDOW);
+		expiring = 0;
+		homeLeft = (KEPT(R_NEW_LEADER) -> HOME_LEASE : 0)
+	}
+	:: d_step { homeLeft == 0 && !expiring && !taken -> printf("the home proposes the expiry\n"); expiring = 1 }
+	:: d_step { expiring -> printf("the home takes the session\n"); expiring = 0; taken = 1 }
+	:: d_step { taken && !dropped -> printf("the holder applies the Drop\n"); dropped = 1 }
+	:: d_step {
+		promise(single_owner, !(taken && holderLeft > 0 && !dropped));
+		promise(cut_off_ends, !(silence == SILENT && homeLeft > 0))
+	}
+	od
+}
