@@ -1,0 +1,179 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/session"
+)
+
+// Links are cut between cores, so all of a core's nodes share one route: the
+// detour that is found for one serves the replicas that frames would turn to.
+// Each direction has its own route, which is what gets round a one-way cut.
+const (
+	// A route is cleared of suspicion by the echo of a datagram sent at least
+	// alibi after the first that went unanswered.
+	alibi = answerDelay + markEvery
+	// followAfter is lostAfter for a peer that is itself already using relays.
+	followAfter = 35 * time.Millisecond
+	// hopGuess is what a relay is assumed to add to a round trip, until measured.
+	hopGuess = 50 * time.Millisecond
+
+	// On a detour, the direct link is tried every trialEvery. It is taken again
+	// when it has answered for trialSpan, with no gap above trialGap, and was no
+	// more than trialSlack slower than the detour.
+	trialEvery = 50 * time.Millisecond
+	trialSpan  = 2 * time.Second
+	trialGap   = 3 * trialEvery
+	trialSlack = 20 * time.Millisecond
+	// While it does not answer at all, it is tried less often.
+	idleTrialEvery = 250 * time.Millisecond
+)
+
+// route is the way to one core, and what this node knows of that core.
+type route struct {
+	core   session.CoreID
+	shards []*shard // by index; nil for those not talked to
+	peers  []*peer
+
+	via       path
+	changedAt mono.Time
+	guessed   bool      // via is the reverse of the peer's path, and has not been tried
+	provedAt  mono.Time // when the latest datagram that was echoed left along via
+	failed    bool      // a peer has been lost on the direct link
+
+	search
+	trialAt             mono.Time
+	goodSince, goodUpTo mono.Time // the run of trials that were answered
+}
+
+// reached is the path by which a peer's scout last arrived.
+type reached struct {
+	at    mono.Time
+	value []byte // of a chunkReached
+}
+
+func (r *route) upPeer() *peer {
+	for _, p := range r.peers {
+		if p.up {
+			return p
+		}
+	}
+	return nil
+}
+
+// watch has explore look after a route.
+func (m *Mesh) watch(r *route) {
+	if !slices.Contains(m.troubled, r) {
+		m.troubled = append(m.troubled, r)
+	}
+}
+
+// adopt sends a core's traffic along a new path. Its round trip is zero if unknown.
+func (m *Mesh) adopt(now mono.Time, r *route, via path, roundTrip time.Duration) {
+	if slices.Equal(via, r.via) {
+		return
+	}
+	added := time.Duration(max(len(via)-len(r.via), 1)) * hopGuess
+	r.via, r.changedAt, r.guessed = slices.Clone(via), now, roundTrip == 0
+	r.goodSince, r.goodUpTo, r.trialAt = 0, 0, now.Add(trialEvery)
+	for _, p := range r.peers {
+		p.marks = queue[mono.Time]{}
+		if r.guessed {
+			p.expect(p.roundTrip + added)
+		} else {
+			p.expect(roundTrip)
+		}
+		if p.streams != nil {
+			p.streams.forgetBase()
+		}
+		m.ping(p)
+	}
+	if len(via) > 0 {
+		m.count[detoursTaken]++
+		m.watch(r)
+		m.share(r)
+	}
+}
+
+// followBack takes the reverse of a path that a peer's datagram came by, if the
+// route to the peer has evidently failed. That is nearly always right, and saves
+// a round trip on waiting for this node's own search.
+func (m *Mesh) followBack(now mono.Time, p *peer, via path) {
+	r, since := p.route, p.lostAt
+	if p.up {
+		if now < p.silentAt(followAfter) {
+			return
+		}
+		since = *p.marks.at(0)
+	}
+	if r.provedAt >= since.Add(alibi) || now.Sub(r.changedAt) < p.roundTrip+lostAfter {
+		return
+	}
+	r.failed = true
+	m.adopt(now, r, via.reversed(), 0)
+}
+
+// stray seals a datagram to be sent off the route. It says how the peer's last scout arrived, if that was lately.
+func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
+	plain := m.spare[:stampsSize]
+	if v := p.reached.value; v != nil && now.Sub(p.reached.at) < maxRoundTrip {
+		plain = append(appendChunkHeader(plain, chunkReached, len(v)), v...)
+	}
+	return m.seal(now, p, flagStray|flags, plain)
+}
+
+// answerScout tells a peer which way its scout came, both back that way and along the route.
+func (m *Mesh) answerScout(now mono.Time, p *peer, stamp uint32, via path) {
+	p.reached = reached{now, via.appendTo(binary.BigEndian.AppendUint32(nil, stamp))}
+	answer, back := m.stray(now, p, 0), via.reversed()
+	m.transmit(p, back, answer)
+	if !slices.Equal(back, p.route.via) {
+		m.transmit(p, p.route.via, answer)
+	}
+}
+
+// takeReached learns that one of this node's scouts got through.
+func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
+	if len(value) < 4 {
+		return false
+	}
+	via, _, ok := readPath(nil, value[4:])
+	r, left := p.route, timeOf(now, binary.BigEndian.Uint32(value))
+	if !ok || len(via) > 0 && !m.mayDetour(m.self.Core(), r.core) {
+		return false
+	}
+	roundTrip := max(now.Sub(left), 1)
+	switch {
+	case roundTrip > maxRoundTrip:
+	case !p.up && r.searching() && (r.guessed || left > r.changedAt):
+		m.adopt(now, r, via, roundTrip)
+		r.guessed = false
+	case p.up && len(via) == 0 && len(r.via) > 0 && left > r.goodUpTo && roundTrip <= p.roundTrip+trialSlack:
+		if left.Sub(r.goodUpTo) > trialGap+trialEvery/2 {
+			r.goodSince, r.trialAt = left, now
+		}
+		r.goodUpTo = left
+		if span := left.Sub(r.goodSince); span >= trialSpan || !r.failed && span >= trialGap {
+			m.adopt(now, r, nil, roundTrip)
+		}
+	}
+	return true
+}
+
+// tryDirect sends a scout over the direct link if it is time, and returns when it next is.
+func (m *Mesh) tryDirect(now mono.Time, r *route) mono.Time {
+	if now < r.trialAt {
+		return r.trialAt
+	}
+	r.trialAt = now.Add(trialEvery)
+	if now.Sub(r.goodUpTo) > time.Second {
+		r.trialAt = now.Add(idleTrialEvery)
+	}
+	if p := r.upPeer(); p != nil {
+		m.transmit(p, nil, m.stray(now, p, flagScout))
+	}
+	return r.trialAt
+}

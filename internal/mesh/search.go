@@ -1,0 +1,346 @@
+package mesh
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/session"
+)
+
+// A search sends one sealed scout by many paths at once. The peer's replay
+// window admits only the first copy, so the quickest path wins.
+//
+// The quick rounds go through one relay each. The deep rounds that follow are
+// passed on from core to core, but only to cores that did not answer this node's
+// last roll call: the others get the search at first hand. So the search for a
+// core that is really dead costs three datagrams per core, not one per pair.
+var roundGaps = [...]time.Duration{
+	40 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond,
+	200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, time.Second,
+}
+
+const (
+	quickRounds  = 3
+	wideRound    = 64 // relays tried in the first round
+	narrowRound  = 8  // and in the other quick ones
+	rollCallGap  = 150 * time.Millisecond
+	rollCallLife = 5 * time.Second
+	// unreachedBytes bounds the bitmap of cores. Beyond it, cores share bits.
+	unreachedBytes = 255
+	searchFixed    = 10
+)
+
+// search is the state of one route's search.
+type search struct {
+	troubleAt mono.Time // when the first unanswered datagram left
+	active    bool
+	round     int
+	roundAt   mono.Time
+	lead      path // a path to try that was found to another core
+}
+
+// explorer is what all of a node's searches share.
+type explorer struct {
+	troubled []*route         // those searching or on a detour
+	others   []session.CoreID // the cores that may relay
+	hint     session.CoreID   // the first relay of the last detour found
+
+	// In datagrams. The deep rounds of a long search cannot use up what the next cut will need.
+	quick, deep, passing bucket
+
+	salt, lastID         uint64
+	called, calledBefore mono.Time   // the last two roll calls
+	present              []mono.Time // by core: the last roll call that it answered
+	passed               []uint64    // ids of others' searches, each in the one place that it can be
+	relays               [maxPath + 1]session.NodeID
+}
+
+func newExplorer(salt uint64) explorer {
+	return explorer{
+		salt:    salt,
+		quick:   bucket{burst: 3000, perSecond: 300},
+		deep:    bucket{burst: 2000, perSecond: 500},
+		passing: bucket{burst: 10000, perSecond: 5000},
+	}
+}
+
+func (m *Mesh) listRelays() {
+	m.others, m.present = m.others[:0], grow(m.present, len(m.topology.Cores)+1)
+	for i := range m.topology.Cores {
+		if id := m.topology.Cores[i].ID; m.mayDetour(m.self.Core(), id) {
+			m.others = append(m.others, id)
+		}
+	}
+}
+
+func (r *route) searching() bool {
+	return r.active && r.provedAt < r.troubleAt.Add(alibi)
+}
+
+// suspect starts a search for a lost peer's core, unless another of its nodes shows that the route works.
+func (m *Mesh) suspect(now mono.Time, p *peer) {
+	r := p.route
+	if r.provedAt >= p.lostAt.Add(alibi) || r.searching() && r.roundAt <= now.Add(roundGaps[quickRounds-1]) {
+		return
+	}
+	// The replicas that frames now turn to may be just as cut.
+	for _, sibling := range r.peers {
+		if sibling.up && now.Sub(sibling.askedAt) > answerDelay {
+			m.ping(sibling)
+		}
+	}
+	if !m.mayDetour(m.self.Core(), r.core) {
+		return
+	}
+	m.count[searches]++
+	r.failed = r.failed || p.current != nil
+	r.search = search{troubleAt: p.lostAt, active: true, roundAt: now}
+	m.watch(r)
+}
+
+// share offers a path that has just been found to the other searches.
+func (m *Mesh) share(found *route) {
+	m.hint = found.via[0].Core()
+	for _, r := range m.troubled {
+		if r != found && r.searching() && r.round > quickRounds && !found.via.crosses(r.core) {
+			r.lead = found.via
+		}
+	}
+}
+
+// explore runs the searches and trials that are due, and returns when more are.
+func (m *Mesh) explore(now mono.Time) mono.Time {
+	if len(m.troubled) == 0 {
+		return mono.Never
+	}
+	next := mono.Never
+	var longest *route // of those that wait for a deep round
+	m.troubled = slices.DeleteFunc(m.troubled, func(r *route) bool {
+		r.active = r.searching() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.up && now < p.wantedUntil })
+		if len(r.via) > 0 {
+			next = min(next, m.tryDirect(now, r))
+		}
+		if !r.active {
+			return len(r.via) == 0
+		}
+		if r.lead != nil {
+			m.scoutAlong(now, m.target(r), r.lead)
+			r.lead = nil
+		}
+		if r.round < quickRounds && now >= r.roundAt {
+			m.searchRound(now, r)
+		}
+		if r.round < quickRounds {
+			next = min(next, r.roundAt)
+		} else if longest == nil || r.roundAt < longest.roundAt {
+			longest = r
+		}
+		return false
+	})
+	if longest != nil {
+		at := max(longest.roundAt, m.deep.readyAt())
+		if now >= at {
+			m.searchRound(now, longest)
+		}
+		next = min(next, at)
+	}
+	return next
+}
+
+// target picks the peer for a round. They take turns, because one may be dead as well as cut off.
+func (m *Mesh) target(r *route) *peer {
+	var lost []*peer
+	for _, p := range r.peers {
+		if !p.up {
+			lost = append(lost, p)
+		}
+	}
+	slices.SortStableFunc(lost, func(a, b *peer) int { return cmp.Compare(b.heardAt, a.heardAt) })
+	if r.round < quickRounds {
+		latest := lost[0].heardAt
+		lost = slices.DeleteFunc(lost, func(p *peer) bool { return latest.Sub(p.heardAt) > time.Second })
+	}
+	return lost[r.round%len(lost)]
+}
+
+// scout returns a datagram that the peer will answer, or nil.
+func (m *Mesh) scout(now mono.Time, p *peer) []byte {
+	k := p.unusedKeys(now)
+	switch {
+	case k != nil && (p.current == nil || p.current.life != k.life) && p.route.round%2 == 1:
+		return k.welcome
+	case p.current != nil:
+		return m.stray(now, p, flagScout)
+	case m.startHello(now, p):
+		return p.hello.datagram
+	default:
+		return nil
+	}
+}
+
+func (m *Mesh) scoutAlong(now mono.Time, p *peer, via path) {
+	if inner := m.scout(now, p); inner != nil {
+		m.count[searchDatagramsSent]++
+		m.transmit(p, via, inner)
+	}
+}
+
+// relayIn returns the node of a core that relays for that origin in that turn.
+// Everybody picks the same one, so that it can tell copies of a search apart.
+func (m *Mesh) relayIn(core session.CoreID, origin session.NodeID, turn byte) session.NodeID {
+	shards := m.topology.Core(core).Shards
+	spread := int(origin.Core()) + origin.Shard().Index() + int(turn)
+	shard := spread % len(shards)
+	return core.Shard(shard).Node((spread/len(shards) + origin.Replica()) % len(shards[shard].Nodes))
+}
+
+func (m *Mesh) searchRound(now mono.Time, r *route) {
+	p, round := m.target(r), r.round
+	defer func() { r.round, r.roundAt = round+1, now.Add(roundGaps[min(round, len(roundGaps)-1)]) }()
+	if len(r.via) > 0 {
+		m.scoutAlong(now, p, nil)
+	}
+	inner := m.scout(now, p)
+	if inner == nil {
+		return
+	}
+	m.tryNeighbours(p, inner, round)
+
+	cores, budget := m.others, &m.deep
+	var unreached []byte
+	cost := len(cores)
+	if round < quickRounds {
+		width := narrowRound
+		if round == 0 {
+			width = wideRound
+		}
+		budget = &m.quick
+		cores = m.sample(r, min(width, max(budget.tokens(now), 2)))
+		cost = min(len(cores), max(budget.tokens(now), 0))
+	} else {
+		var absent int
+		unreached, absent = m.unreached(now)
+		cost += (len(cores) - absent) * absent
+	}
+	budget.spend(now, min(cost, budget.burst))
+
+	m.lastID = max(m.lastID+1, uint64(now))
+	body := binary.BigEndian.AppendUint64(nil, m.salt+m.lastID)
+	body = append(body, 0, byte(len(unreached)))
+	if len(cores) == len(m.others) && now.Sub(m.called) >= rollCallGap {
+		m.called, m.calledBefore, body[8] = now, m.called, 1
+	}
+	turn := byte(round)
+	data := m.wrap(&envelope{kindSearch, turn, m.self, p.id, nil}, append(append(body, unreached...), inner...))
+	for _, core := range cores {
+		if core != r.core {
+			m.count[searchDatagramsSent]++
+			m.sendTo(m.relayIn(core, m.self, turn), data)
+		}
+	}
+}
+
+// tryNeighbours sends the scout along the present detour with each relay
+// replaced by another replica: if a relay has died, the path is otherwise good.
+func (m *Mesh) tryNeighbours(p *peer, inner []byte, round int) {
+	if len(p.route.via) == 0 || round >= quickRounds {
+		return
+	}
+	via := slices.Clone(p.route.via)
+	for range 2 {
+		for i, relay := range via {
+			via[i] = relay.Shard().Node((relay.Replica() + 1) % max(m.topology.Replicas(relay.Shard()), 1))
+		}
+		m.count[searchDatagramsSent]++
+		m.transmit(p, via, inner)
+	}
+}
+
+// sample returns up to n of the cores that may relay, the hint among them.
+func (m *Mesh) sample(r *route, n int) []session.CoreID {
+	if n >= len(m.others) {
+		return m.others
+	}
+	cores := slices.DeleteFunc(slices.Clone(m.others), func(c session.CoreID) bool { return c == r.core })
+	m.rand.Shuffle(len(cores), func(i, j int) { cores[i], cores[j] = cores[j], cores[i] })
+	if i := slices.Index(cores, m.hint); i > 0 {
+		cores[0], cores[i] = cores[i], cores[0]
+	}
+	return cores[:min(n, len(cores))]
+}
+
+// unreached returns a bitmap, and the number, of the cores that missed the last
+// roll call that they had time to answer. With no such roll call it is empty.
+func (m *Mesh) unreached(now mono.Time) (bitmap []byte, count int) {
+	called := m.called
+	if now.Sub(called) < rollCallGap {
+		called = m.calledBefore
+	}
+	if called == 0 || now.Sub(called) > rollCallLife {
+		return nil, 0
+	}
+	bitmap = make([]byte, min(len(m.topology.Cores)/8+1, unreachedBytes))
+	for _, core := range m.others {
+		if m.present[core] < called {
+			bitmap[int(core)/8%len(bitmap)] |= 1 << (core % 8)
+			count++
+		}
+	}
+	return bitmap, count
+}
+
+// passSearch plays a relay's part in another node's search.
+func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
+	here := m.self.Core()
+	if len(body) < searchFixed || len(body) < searchFixed+int(body[9]) || len(e.via) == maxPath ||
+		!m.mayDetour(here, e.origin.Core()) || !m.mayDetour(here, e.target.Core()) || e.via.crosses(here) {
+		return false
+	}
+	id, rollCall := binary.BigEndian.Uint64(body), body[8] != 0
+	unreached, inner := body[searchFixed:][:body[9]], body[searchFixed+int(body[9]):]
+	if !m.passing.take(now) {
+		m.count[searchesShed]++
+		return true
+	}
+	if rollCall && len(e.via) == 0 {
+		m.count[searchDatagramsSent]++
+		m.sendTo(e.origin, m.wrap(&envelope{kindPresent, 0, m.self, e.origin, nil}, body[:8]))
+	}
+	m.passed = grow(m.passed, 1021)
+	seen := &m.passed[id%uint64(len(m.passed))]
+	if *seen == id {
+		return true
+	}
+	*seen = id
+	e.via = append(e.via, m.self)
+	m.count[searchDatagramsSent]++
+	m.sendTo(e.target, m.wrap(&envelope{kindRelay, partWhole, e.origin, e.target, e.via}, inner))
+	if len(unreached) == 0 || len(e.via) == maxPath {
+		return true
+	}
+	data := m.wrap(e, body)
+	for _, core := range m.others {
+		wanted := unreached[int(core)/8%len(unreached)]&(1<<(core%8)) != 0
+		if wanted && core != e.origin.Core() && core != e.target.Core() && !e.via.crosses(core) {
+			m.passing.spend(now, 1)
+			m.count[searchDatagramsSent]++
+			m.sendTo(m.relayIn(core, e.origin, e.detail), data)
+		}
+	}
+	return true
+}
+
+// takePresent notes an answer to a roll call, whose id says when it was made.
+func (m *Mesh) takePresent(now mono.Time, e *envelope, body []byte) bool {
+	if len(body) != 8 || e.target != m.self {
+		return false
+	}
+	called := mono.Time(binary.BigEndian.Uint64(body) - m.salt)
+	if called >= m.calledBefore && called <= now.Add(time.Millisecond) {
+		m.present[e.origin.Core()] = max(m.present[e.origin.Core()], called)
+	}
+	return true
+}
