@@ -12,13 +12,13 @@ import (
 	"baton/internal/lab/history"
 )
 
-// Merge makes the report of a run from the summary of each of its hosts.
+// Merge makes the report of a run from the summary of each of its hosts. One that had no crowds may be missing.
 func Merge(hosts []*Summary) (*Report, error) {
 	if len(hosts) == 0 {
 		return nil, errors.New("there is no summary to report on")
 	}
 	run := &hosts[0].Run
-	if want := max(run.Hosts, 1); len(hosts) != want {
+	if want := max(run.Hosts, 1); len(hosts) > want {
 		return nil, fmt.Errorf("the run had %d hosts, but there are summaries of %d", want, len(hosts))
 	}
 	all, cost := newSummary(run), Cost{}
@@ -37,6 +37,9 @@ func Merge(hosts []*Summary) (*Report, error) {
 	}
 	r := all.report()
 	r.Cost = cost
+	for _, host := range hosts {
+		r.Failures = append(r.Failures, host.Run.Failures...)
+	}
 	r.judgePromises()
 	if err := r.expect(run.Expect); err != nil {
 		return nil, err

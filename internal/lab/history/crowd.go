@@ -123,6 +123,9 @@ func (l *Log) Add(e Event) {
 	}
 }
 
+// Events returns how many events have been added.
+func (l *Log) Events() uint64 { return l.events }
+
 // Close ends the record. It fills in the format and the counts of events and stalls.
 func (l *Log) Close(t Totals) error {
 	l.full <- l.batch

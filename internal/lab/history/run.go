@@ -54,6 +54,8 @@ type Run struct {
 	Faults []Fault          `json:"faults"`
 	Cost   Cost             `json:"cost"`
 	Expect map[string]Bound `json:"expect"` // by the report field's path
+	// Failures is what the runner itself saw go wrong, such as a node that exited unasked. Each fails the run.
+	Failures []string `json:"failures"`
 }
 
 // Core is a core that can serve phones.
