@@ -48,7 +48,7 @@ func (s *State) newProfile(sub *subscriber) {
 
 func (s *State) feedProfile(sub *subscriber) {
 	l := s.sessions[sub.latest]
-	if l == nil || l.owner == 0 || flaw.On(flaw.Revocation) {
+	if l == nil || l.owner == 0 || l.doomed || flaw.On(flaw.Revocation) {
 		return
 	}
 	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend()}
@@ -94,7 +94,6 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	sub.merge(in, uint16(plan))
 	switch {
 	case fresh:
-		// A doomed session of an earlier life gets no feed: it stays barred until it is taken.
 		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
 		sub.version++
 		sub.creditVersion, sub.allowance, sub.spent = sub.version, in.BalanceBytes, 0

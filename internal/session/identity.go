@@ -62,9 +62,6 @@ func (id ID) Home() ShardID { return ShardID(id >> serialBits) }
 // Shard picks which of a core's n shards serves the session.
 func (id ID) Shard(n int) int { return int(uint32(mix(uint64(id))) % uint32(n)) }
 
-// Replica picks which of a shard's n replicas carries the session while all are well.
-func (id ID) Replica(n int) int { return int(uint32(mix(uint64(id))>>32) % uint32(n)) }
-
 // mix is the SplitMix64 finaliser.
 func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
@@ -89,6 +86,10 @@ func AddressOf(a netip.Addr) Address {
 	b := a.As4()
 	return Address(binary.BigEndian.Uint32(b[:]))
 }
+
+// Replica picks which of a shard's n replicas carries the address's packets
+// while all are well. Every hop picks alike, so frames share datagrams.
+func (a Address) Replica(n int) int { return int(uint32(a) % uint32(n)) }
 
 // Addr converts to the standard library's type.
 func (a Address) Addr() netip.Addr {

@@ -1,0 +1,109 @@
+package forward
+
+import (
+	"time"
+
+	"baton/internal/anchor"
+	"baton/internal/flaw"
+	"baton/internal/mono"
+	"baton/internal/session"
+)
+
+// copyFor is how long an anchor copies voice to a target after the source asks.
+const copyFor = time.Second
+
+// route is an anchored session. Its epoch and owner may be ahead of the log's.
+type route struct {
+	anchor.Route
+	uplinks   session.Window
+	number    session.Number // of the last voice packet from the data network
+	copyTo    session.ShardID
+	copyUntil mono.Time
+}
+
+// Routed brings a route into line with the replicated state. The fence never falls.
+func (p *Path) Routed(logged anchor.Route) {
+	r := p.routes[logged.ID]
+	if r == nil {
+		r = &route{Route: logged, number: session.Number((p.boot ^ uint64(logged.ID)) * 0x9e3779b97f4a7c15 >> 32)}
+		p.routes[r.ID], p.addressed[r.Address] = r, r
+	}
+	if r.Barred = logged.Barred; logged.Epoch > r.Epoch {
+		r.move(logged.Epoch, logged.Owner)
+	}
+}
+
+func (r *route) move(e session.Epoch, owner session.ShardID) {
+	r.Epoch, r.Owner, r.copyUntil = e, owner, 0
+}
+
+// Closed forgets a route.
+func (p *Path) Closed(id session.ID) {
+	if r := p.routes[id]; r != nil {
+		if delete(p.routes, id); p.addressed[r.Address] == r {
+			delete(p.addressed, r.Address)
+		}
+	}
+}
+
+// fence reports whether a frame is from the owner, which a ticket can change.
+func (r *route) fence(from session.ShardID, f *frame) bool {
+	if f.Epoch > r.Epoch && session.Same(f.ticket, r.TicketKey.Ticket(f.Epoch, from)) {
+		r.move(f.Epoch, from)
+	}
+	return f.Epoch == r.Epoch && from == r.Owner || flaw.On(flaw.Fencing)
+}
+
+func (p *Path) anchorUplink(from session.ShardID, f *frame) {
+	switch r := p.routes[f.ID]; {
+	case r == nil:
+		p.count(droppedUnknown)
+	case !r.fence(from, f):
+		p.count(droppedStale)
+	case f.kind == kindCopy:
+		r.copyTo, r.copyUntil = session.ShardID(f.number), p.now.Add(copyFor)
+	case len(f.ip) == 0:
+	case r.Barred || f.ip.Source() != r.Address:
+		p.count(droppedPolicy)
+	case !r.uplinks.First(f.number):
+		p.count(droppedCopy)
+	default:
+		p.count(packetsAnchored)
+		p.sendOut(f)
+	}
+}
+
+// sendOut sends an uplink packet to the data network, or to the anchor of another phone.
+func (p *Path) sendOut(f *frame) {
+	to := f.ip.Destination()
+	if other := p.topology.AnchorOf(to); other != 0 {
+		p.send(p.pick(other, to), &frame{kind: kindPacket, number: voiceNumber(f), ip: f.ip})
+		return
+	}
+	p.send(p.pick(p.topology.GatewayFor(to), 0), &frame{kind: kindPacket, ip: f.ip})
+}
+
+func (p *Path) anchorDownlink(n session.Number, ip session.Packet) {
+	r := p.addressed[ip.Destination()]
+	switch {
+	case r == nil || r.Owner == 0:
+		p.count(droppedUnknown)
+		return
+	case r.Barred:
+		p.count(droppedPolicy)
+		return
+	}
+	p.count(packetsAnchored)
+	f := frame{kind: kindDownlink, number: n, Ref: session.Ref{ID: r.ID, Epoch: r.Epoch}, ip: ip}
+	if ip.Voice() {
+		if n == 0 {
+			r.number = r.number.Next()
+			f.number = r.number
+		}
+		if p.now < r.copyUntil {
+			p.send(p.pick(r.copyTo, r.Address), &f)
+			f.kind = kindCopied
+		}
+	}
+	p.send(p.pick(r.Owner, r.Address), &f)
+}

@@ -1,0 +1,170 @@
+package forward
+
+import (
+	"math"
+	"time"
+
+	"baton/internal/flaw"
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/serving"
+	"baton/internal/session"
+	"baton/internal/wire"
+)
+
+const (
+	// A profile is repeated to a phone until the phone echoes its version.
+	noticeEvery = 250 * time.Millisecond
+	noticeTries = 40
+	// logPatience is how long an activation may take to come back through the log.
+	logPatience = 500 * time.Millisecond
+)
+
+// bearer is a session under one epoch, on this replica. A replica makes it at
+// most once in its life, so its counter never repeats a nonce.
+type bearer struct {
+	cipher  radio.Cipher // made on first use: most replicas never need it
+	lease   *mono.Time
+	counter uint32          // of the last record sealed
+	anchor  session.ShardID // of the address
+	records session.Window  // uplink counters
+	taken   session.Window  // uplink packet numbers
+	voice   session.Window  // downlink packet numbers
+	meter
+	voiceAt mono.Time // when the anchor last sent voice
+	echoed  session.Version
+	present bool // the phone has spoken to this replica
+	repeats uint8
+	// logAt is when to ask again for the activation to be logged, or zero once it is.
+	logAt mono.Time
+	serving.Held
+	*transit
+}
+
+// serves reports whether this replica may act as the session's owner now.
+func (p *Path) serves(b *bearer) bool { return b.Phase == serving.Serving && p.leased(b) }
+
+func (p *Path) leased(b *bearer) bool {
+	return p.now < p.forwardUntil && (p.now < *b.lease || flaw.On(flaw.LeaseExpiry))
+}
+
+func (b *bearer) crypto() radio.Cipher {
+	if b.cipher == nil {
+		b.cipher = radio.NewCipher(b.Key)
+	}
+	return b.cipher
+}
+
+// header returns the header of the next record to the phone, unless the counter is used up.
+func (b *bearer) header(kind radio.Kind) (radio.Header, bool) {
+	if b.counter == math.MaxUint32 {
+		return radio.Header{}, false
+	}
+	b.counter++
+	return radio.Header{Kind: kind, Session: b.ID, Epoch: b.Epoch, Version: b.Profile.Version, Counter: b.counter}, true
+}
+
+func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
+	if status, ok := m.(*radio.Status); ok {
+		status.Address, status.Barred, status.NoCredit = b.Address, b.Profile.Barred, b.noCredit()
+	}
+	if h, ok := b.header(radio.KindSignal); ok {
+		p.radio.Signal(radio.Path{To: to, Node: p.self}, b.crypto(), h, m)
+	}
+}
+
+func (p *Path) signal(b *bearer, m wire.Coder) { p.signalTo(b.Radio, b, m) }
+
+// Tell sends a signal to a phone that this replica may serve.
+func (p *Path) Tell(id session.ID, m wire.Coder) {
+	if b := p.bearers[id]; b != nil && p.serves(b) {
+		p.signal(b, m)
+	}
+}
+
+// Hold brings the bearer into line with the replicated state.
+func (p *Path) Hold(h serving.Held) {
+	b := p.bearers[h.ID]
+	if b == nil || b.Epoch != h.Epoch {
+		p.open(&h)
+		return
+	}
+	was, oldVersion := b.Phase, b.Profile.Version
+	if h.Profile.CreditVersion != b.Profile.CreditVersion || h.Phase > serving.Serving {
+		p.saveMeter(b)
+	}
+	switch {
+	case h.Phase == serving.Staged && was == serving.Serving: // this replica is ahead of the log
+		h.Phase, h.Ticket, h.Radio = was, b.Ticket, b.Radio
+	case b.present && h.Radio != b.Radio:
+		h.Radio, b.logAt = b.Radio, p.now
+	default:
+		b.logAt = 0
+	}
+	h.Spent = b.Spent.Max(h.Spent.Plus(b.unsaved()))
+	b.Held = h
+	if h.Profile.Version != oldVersion {
+		b.dry = false
+	}
+	switch {
+	case h.Phase == was:
+		if h.Profile.Version != oldVersion && p.serves(b) {
+			p.notify(timer{b: b})
+		}
+	case h.Phase == serving.Serving:
+		p.wake(b)
+	default:
+		p.stop(b)
+	}
+}
+
+func (p *Path) open(h *serving.Held) {
+	p.Drop(h.ID)
+	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.topology.AnchorOf(h.Address)}
+	p.bearers[b.ID], p.onBoard[b.Address] = b, b
+	p.warm.add(b.anchor, 1)
+	p.warm.add(b.Source, 1)
+	if p.serves(b) && p.pick(p.self.Shard(), b.Address) == p.self {
+		p.signal(b, &radio.Status{})
+	}
+}
+
+// Drop forgets a session.
+func (p *Path) Drop(id session.ID) {
+	b := p.bearers[id]
+	if b == nil {
+		return
+	}
+	p.saveMeter(b)
+	delete(p.bearers, id)
+	if p.onBoard[b.Address] == b {
+		delete(p.onBoard, b.Address)
+	}
+	p.warm.add(b.anchor, -1)
+	p.warm.add(b.Source, -1)
+	b.Phase, b.cipher, b.transit = serving.Surrendered, nil, nil // a timer may still refer to it
+}
+
+// notify tells the phone its profile. Every replica does, so that none need be known to be alive.
+func (p *Path) notify(t timer) {
+	if t.b.Phase != serving.Serving || t.b.echoed >= t.b.Profile.Version || t.tries == noticeTries {
+		return
+	}
+	if p.leased(t.b) {
+		p.signal(t.b, &radio.Status{Want: radio.WantEcho})
+	}
+	p.notices = append(p.notices, timer{t.b, p.now.Add(noticeEvery), t.tries + 1})
+}
+
+func (p *Path) sendNotices() mono.Time { return p.notices.run(p.now, p.notify) }
+
+// logActivation asks for the ticket and the phone's whereabouts to be logged.
+func (p *Path) logActivation(b *bearer) {
+	b.logAt = p.now.Add(logPatience)
+	saved := b.Spent
+	saved.Bytes -= min(saved.Bytes, b.unsaved().Under(saved.CreditVersion))
+	if b.meter.saved {
+		saved = session.Spend{} // the log counts those bytes when their record arrives
+	}
+	p.control.Signal(&serving.Activate{Ref: b.Ref(), Ticket: b.Ticket, Radio: b.Radio, Spent: saved})
+}

@@ -1,0 +1,56 @@
+package forward
+
+import (
+	"slices"
+
+	"baton/internal/admin"
+)
+
+type counter uint8
+
+const (
+	activations counter = iota
+	releases
+	packetsUp
+	packetsDown
+	packetsAnchored
+	droppedMalformed
+	droppedUnknown
+	droppedStale
+	droppedUnauthentic
+	droppedNoLease
+	droppedBehind
+	droppedPolicy
+	droppedCopy
+	droppedOverflow
+	counterCount
+)
+
+var counterNames = [counterCount]string{
+	activations:        "activations",
+	releases:           "releases",
+	packetsUp:          "packets_uplink",
+	packetsDown:        "packets_downlink",
+	packetsAnchored:    "packets_anchored",
+	droppedMalformed:   "dropped_malformed",
+	droppedUnknown:     "dropped_unknown_session",
+	droppedStale:       "dropped_stale_epoch",
+	droppedUnauthentic: "dropped_unauthentic",
+	droppedNoLease:     "dropped_no_lease",
+	droppedBehind:      "dropped_profile_behind",
+	droppedPolicy:      "dropped_by_policy",
+	droppedCopy:        "dropped_copies",
+	droppedOverflow:    "dropped_held_overflow",
+}
+
+func (p *Path) count(c counter) { p.counters[c]++ }
+
+// Describe adds the packet path's figures to a status.
+func (p *Path) Describe(st *admin.NodeStatus) {
+	for c, name := range counterNames {
+		st.Counters[name] += p.counters[c]
+	}
+	st.Counters["radio_records_sent"] += p.radio.Records
+	st.Counters["radio_datagrams_sent"] += p.radio.Datagrams
+	st.GapBuckets = slices.Clone(p.gaps)
+}

@@ -1,0 +1,127 @@
+package forward
+
+import (
+	"encoding/binary"
+
+	"baton/internal/federation"
+	"baton/internal/session"
+)
+
+// A frame is what packet paths and gateways send one another over the mesh:
+//
+//	packet:             kind(1) number(4) ip
+//	downlink, copied:   kind(1) number(4) session(8) epoch(4) ip
+//	the others:         kind(1) number(4) session(8) epoch(4) ticket(16) ip
+type frameKind uint8
+
+const (
+	kindPacket   frameKind = iota // between anchors and gateways
+	kindDownlink                  // to a serving core
+	kindCopied                    // a downlink that the anchor has also sent to the target
+	kindUplink                    // to an anchor; with no packet, it only shows the ticket
+	kindCopy                      // asks an anchor to copy voice to the shard in number
+	kindOnBoard                   // an uplink that visits the other shards of its core
+	frameKinds
+
+	packetHeader   = 1 + 4
+	downlinkHeader = packetHeader + 8 + 4
+	uplinkHeader   = downlinkHeader + 16
+)
+
+var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader}
+
+type frame struct {
+	kind   frameKind
+	number session.Number
+	session.Ref
+	ticket session.Ticket
+	ip     session.Packet
+}
+
+func (f *frame) size() int { return headerBytes[f.kind] + len(f.ip) }
+
+func (f *frame) put(b []byte) {
+	b[0] = byte(f.kind)
+	binary.BigEndian.PutUint32(b[1:], uint32(f.number))
+	header := headerBytes[f.kind]
+	if header >= downlinkHeader {
+		binary.BigEndian.PutUint64(b[packetHeader:], uint64(f.ID))
+		binary.BigEndian.PutUint32(b[packetHeader+8:], uint32(f.Epoch))
+	}
+	if header == uplinkHeader {
+		*(*session.Ticket)(b[downlinkHeader:]) = f.ticket
+	}
+	copy(b[header:], f.ip)
+}
+
+func (f *frame) parse(b []byte) bool {
+	if len(b) == 0 || frameKind(b[0]) >= frameKinds || len(b) < headerBytes[b[0]] {
+		return false
+	}
+	header := headerBytes[b[0]]
+	f.kind, f.number, f.ip = frameKind(b[0]), session.Number(binary.BigEndian.Uint32(b[1:])), b[header:]
+	if header >= downlinkHeader {
+		f.ID = session.ID(binary.BigEndian.Uint64(b[packetHeader:]))
+		f.Epoch = session.Epoch(binary.BigEndian.Uint32(b[packetHeader+8:]))
+	}
+	if header == uplinkHeader {
+		f.ticket = session.Ticket(b[downlinkHeader:])
+	}
+	return f.ip.Valid() || len(f.ip) == 0 && (f.kind == kindUplink || f.kind == kindCopy)
+}
+
+// PacketFrameSize returns the size of the frame that takes ip from a gateway to an anchor.
+func PacketFrameSize(ip session.Packet) int { return packetHeader + len(ip) }
+
+// PutPacketFrame writes that frame.
+func PutPacketFrame(b []byte, ip session.Packet) { (&frame{ip: ip}).put(b) }
+
+// PacketOfFrame returns the packet in a frame from an anchor to a gateway.
+func PacketOfFrame(b []byte) (session.Packet, bool) {
+	var f frame
+	ok := f.parse(b) && f.kind == kindPacket
+	return f.ip, ok
+}
+
+func (p *Path) send(to session.NodeID, f *frame) {
+	switch to {
+	case 0:
+		p.count(droppedUnknown)
+	case p.self:
+		p.dispatch(to, f)
+	default:
+		f.put(p.mesh.Frame(p.now, to, f.size()))
+	}
+}
+
+// Frame takes a frame from the mesh.
+func (p *Path) Frame(from session.NodeID, b []byte) {
+	var f frame
+	switch {
+	case !f.parse(b):
+		p.count(droppedMalformed)
+	case !p.Forwarding():
+		p.count(droppedNoLease)
+	default:
+		p.dispatch(from, &f)
+	}
+}
+
+func (p *Path) dispatch(from session.NodeID, f *frame) {
+	switch f.kind {
+	case kindPacket:
+		if p.topology.Is(from.Core(), federation.Plane) {
+			p.count(droppedUnauthentic)
+			return
+		}
+		p.anchorDownlink(f.number, f.ip)
+	case kindDownlink, kindCopied:
+		p.downlink(from.Shard(), f)
+	case kindUplink, kindCopy:
+		p.anchorUplink(from.Shard(), f)
+	case kindOnBoard:
+		if from.Core() == p.self.Core() {
+			p.visit(f)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/admin"
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/serving"
+	"baton/internal/session"
+)
+
+const (
+	// inCall is how lately voice must have flowed for a session to count as in a call.
+	inCall = 100 * time.Millisecond
+	// copyPatience is how long a source waits to see the anchor copying before it goes on without.
+	copyPatience = 150 * time.Millisecond
+	// A dormant grant keeps this many packets, for this long, for a phone that may be on its way.
+	maxKept      = 64
+	keptLifetime = 400 * time.Millisecond
+)
+
+// transit is the part of a bearer that only handovers and on-board calls need.
+type transit struct {
+	kept      []kept
+	arrivedAt mono.Time
+	waited    time.Duration
+
+	heard       session.CoreID // the target that waits for the anchor to start copying
+	copyAskedAt mono.Time
+
+	partnerID session.ID
+	partnerAt mono.Time
+}
+
+type kept struct {
+	at     mono.Time
+	number session.Number
+	uplink radio.Kind // zero for a downlink packet
+	ip     session.Packet
+}
+
+func (b *bearer) inTransit() *transit {
+	if b.transit == nil {
+		b.transit = &transit{}
+	}
+	return b.transit
+}
+
+func (p *Path) partner(b *bearer, id session.ID) {
+	t := b.inTransit()
+	t.partnerID, t.partnerAt = id, p.now
+}
+
+// heard is the source's first step. For a call it first has the anchor copy
+// voice to the target, so that the frames of the gap are waiting there.
+func (p *Path) heard(b *bearer, target session.CoreID) {
+	shard := p.topology.ServingShard(target, b.ID)
+	if shard != 0 && p.now.Sub(b.voiceAt) < inCall {
+		p.toAllAnchors(b, &frame{kind: kindCopy, number: session.Number(shard)})
+		if t := b.inTransit(); t.heard == 0 {
+			t.heard, t.copyAskedAt = target, p.now
+			return
+		}
+	}
+	p.passHeard(b, target)
+}
+
+func (p *Path) voiceFromAnchor(b *bearer, copied bool) {
+	b.voiceAt = p.now
+	if t := b.transit; t != nil && t.heard != 0 && (copied || p.now.Sub(t.copyAskedAt) > copyPatience) {
+		p.passHeard(b, t.heard)
+	}
+}
+
+func (p *Path) passHeard(b *bearer, target session.CoreID) {
+	m := &serving.Heard{Ref: b.Ref(), Target: target, Carrier: uint8(p.self.Replica())}
+	if t := b.transit; t != nil {
+		if t.heard = 0; t.partnerID != 0 && p.now.Sub(t.partnerAt) < inCall {
+			m.Partner = t.partnerID
+			p.Tell(m.Partner, &radio.Status{Want: radio.WantHeard})
+		}
+	}
+	p.control.Signal(m)
+}
+
+// stop follows a release or a surrender. The carrier waits for no other replica:
+// the phone has one radio, so a laggard has nobody to serve.
+func (p *Path) stop(b *bearer) {
+	b.transit = nil
+	switch {
+	case !p.Forwarding():
+	case b.Phase == serving.Surrendered:
+		p.tellStopped(b)
+	case int(b.Carrier) == p.self.Replica():
+		p.count(releases)
+		p.tellStopped(b)
+	}
+}
+
+// tellStopped needs no lease: it repeats a decision that is in the log.
+func (p *Path) tellStopped(b *bearer) {
+	if b.Phase == serving.Surrendered {
+		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof})
+		return
+	}
+	m := &radio.Release{Grant: b.Grant, Pass: radio.Pass{Ticket: b.NextTicket}, Taken: b.taken.High()}
+	if b.Profile.Prepaid {
+		m.Pass.Spent = b.Spent
+	}
+	m.Pass.Voucher = b.VoucherKey.Vouch(b.Grant.Epoch, m.Pass.Spent)
+	p.signal(b, m)
+}
+
+// activate is the target's step, and the answer to any probe.
+func (p *Path) activate(b *bearer, m *radio.Activate) {
+	vouched := b.Source != 0 && session.Same(m.Pass.Voucher, b.VoucherKey.Vouch(b.Epoch, m.Pass.Spent))
+	if vouched {
+		b.Spent = b.Spent.Max(m.Pass.Spent)
+	}
+	if b.Phase == serving.Serving {
+		p.signal(b, &radio.Status{})
+		return
+	}
+	if m.LastHeard != 0 {
+		b.voice = session.WindowUpTo(m.LastHeard)
+	}
+	if m.Waited > 0 {
+		t := b.inTransit()
+		t.arrivedAt, t.waited = p.now, m.Waited
+	}
+	switch {
+	case m.Pass.Ticket == session.Ticket{}: // the home's word will wake it
+	case vouched && session.Same(m.Pass.Ticket.Digest(), b.Digest):
+		b.Phase, b.Ticket = serving.Serving, m.Pass.Ticket
+		p.wake(b)
+		p.logActivation(b)
+	default:
+		p.count(droppedUnauthentic)
+	}
+}
+
+// wake starts serving a grant, and sends on what it kept.
+func (p *Path) wake(b *bearer) {
+	if !p.leased(b) {
+		b.transit = nil
+		return
+	}
+	if b.present {
+		p.count(activations)
+		p.signal(b, &radio.Status{})
+		p.toAllAnchors(b, &frame{kind: kindUplink})
+	}
+	t := b.transit
+	if t == nil {
+		return
+	}
+	if t.waited > 0 {
+		bucket, _ := slices.BinarySearch(admin.GapBounds, t.waited+p.now.Sub(t.arrivedAt))
+		p.gaps[bucket]++
+	}
+	waiting := t.kept
+	t.kept, t.arrivedAt = nil, p.now
+	for _, k := range waiting {
+		switch {
+		case p.now.Sub(k.at) > keptLifetime:
+		case k.uplink != 0:
+			p.uplink(b, k.uplink, k.number, k.ip)
+		case k.number == 0 || b.present: // only the phone can say which copies it has heard
+			p.deliver(b, k.number, k.ip)
+		}
+	}
+}
+
+func (p *Path) justArrived(b *bearer) bool {
+	return b.transit != nil && p.now.Sub(b.arrivedAt) < keptLifetime
+}
+
+func (p *Path) keep(b *bearer, k kept) {
+	t := b.inTransit()
+	if len(t.kept) == maxKept {
+		p.count(droppedOverflow)
+		t.kept = t.kept[1:]
+	}
+	k.at, k.ip = p.now, slices.Clone(k.ip)
+	t.kept = append(t.kept, k)
+}
+
+// toAllAnchors shows the ticket to every replica of the anchor, so that each can act at once.
+func (p *Path) toAllAnchors(b *bearer, f *frame) {
+	f.Ref, f.ticket = b.Ref(), b.Ticket
+	for replica := range p.topology.Replicas(b.anchor) {
+		p.send(b.anchor.Node(replica), f)
+	}
+}

@@ -1,0 +1,145 @@
+package forward
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/peer"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+const (
+	// MeterEvery is the longest that a count of bytes stays unsaved.
+	MeterEvery = 10 * time.Second
+	// A prepaid count is saved sooner: once it is a quarter of the credit that
+	// is left, and at least this much. That bounds what a failover can overspend.
+	leastPrepaidSave = 2048
+
+	voiceBitsPerS = 256_000
+	voiceBurst    = time.Second
+	dataBurst     = 250 * time.Millisecond
+)
+
+type direction uint8
+
+const (
+	up direction = iota
+	down
+)
+
+// meter is what a bearer has carried, and what it may carry next.
+type meter struct {
+	bytes     [2]uint64    // not yet saved, by direction
+	voiceBusy [2]mono.Time // when each rate limit will have caught up
+	dataBusy  [2]mono.Time
+	queued    bool // in Path.unsaved
+	saved     bool // at least once
+	dry       bool // a packet has been refused for lack of credit
+}
+
+func (b *bearer) unsaved() session.Spend {
+	return session.Spend{CreditVersion: b.Profile.CreditVersion, Bytes: b.bytes[up] + b.bytes[down]}
+}
+
+func (b *bearer) credit() uint64 {
+	return b.Profile.AllowanceBytes - min(b.Profile.AllowanceBytes, b.Spent.Under(b.Profile.CreditVersion))
+}
+
+func (b *bearer) noCredit() bool { return b.Profile.Prepaid && (b.dry || b.credit() == 0) }
+
+// entitled reports whether the profile allows such a packet at all.
+func (b *bearer) entitled(ip session.Packet) bool {
+	if ip.Voice() {
+		return !b.Profile.Barred && b.Profile.Service.Voice && !b.noCredit()
+	}
+	return !b.Profile.Barred && b.Profile.Service.Data && !b.noCredit()
+}
+
+// conforms is the generic cell rate algorithm.
+func conforms(busy *mono.Time, now mono.Time, bytes int, bitsPerS uint64, burst time.Duration) bool {
+	if busy.Sub(now) > burst {
+		return false
+	}
+	*busy = max(*busy, now).Add(time.Duration(uint64(bytes) * 8 * uint64(time.Second) / bitsPerS))
+	return true
+}
+
+// admit applies the profile to a packet, and meters it if it may pass.
+func (p *Path) admit(b *bearer, dir direction, ip session.Packet) bool {
+	size, rate := uint64(len(ip)), b.Profile.Service.RateBitsPerS
+	switch {
+	case !b.entitled(ip):
+	case b.Profile.Prepaid && size > b.credit():
+		p.runDry(b)
+	case ip.Voice() && !conforms(&b.voiceBusy[dir], p.now, len(ip), voiceBitsPerS, voiceBurst):
+	case !ip.Voice() && rate != 0 && !conforms(&b.dataBusy[dir], p.now, len(ip), rate, dataBurst):
+	default:
+		p.charge(b, dir, size)
+		return true
+	}
+	p.count(droppedPolicy)
+	return false
+}
+
+func (p *Path) charge(b *bearer, dir direction, size uint64) {
+	b.bytes[dir] += size
+	if !b.queued {
+		b.queued, p.unsaved = true, append(p.unsaved, timer{b: b, at: p.now.Add(MeterEvery)})
+	}
+	if !b.Profile.Prepaid {
+		return
+	}
+	b.Spent = b.Spent.Plus(session.Spend{CreditVersion: b.Profile.CreditVersion, Bytes: size})
+	if left := b.credit(); left == 0 {
+		p.runDry(b)
+	} else if b.unsaved().Bytes >= max(left/4, leastPrepaidSave) {
+		p.saveMeter(b)
+	}
+}
+
+func (p *Path) runDry(b *bearer) {
+	b.dry = true
+	p.saveMeter(b)
+	p.signal(b, &radio.Status{})
+}
+
+func (b *bearer) bill(kind session.UsageKind) peer.Bill {
+	return peer.Bill{
+		Usage:   session.Usage{IMSI: b.IMSI, Session: b.ID, Epoch: b.Epoch, Address: b.Address, Kind: kind},
+		Warrant: b.Warrant,
+	}
+}
+
+func (p *Path) saveMeter(b *bearer) {
+	if b.bytes == [2]uint64{} {
+		return
+	}
+	bill := b.bill(session.UsageMetered)
+	bill.UplinkBytes, bill.DownlinkBytes, bill.CreditVersion = b.bytes[up], b.bytes[down], b.Profile.CreditVersion
+	b.bytes, b.meter.saved = [2]uint64{}, true
+	p.control.Meter(bill)
+}
+
+func (p *Path) saveMeters() mono.Time {
+	if p.holdMeter {
+		return mono.Never
+	}
+	return p.unsaved.run(p.now, func(t timer) {
+		t.b.queued = false
+		p.saveMeter(t.b)
+	})
+}
+
+// HoldMeters makes counts grow in place while too many are waiting to be saved.
+func (p *Path) HoldMeters(hold bool) { p.holdMeter = hold }
+
+// SaveAllMeters hands over every count, before the process stops.
+func (p *Path) SaveAllMeters() {
+	for _, b := range slices.SortedFunc(maps.Values(p.bearers), func(a, b *bearer) int { return cmp.Compare(a.ID, b.ID) }) {
+		p.saveMeter(b)
+	}
+}

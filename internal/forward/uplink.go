@@ -1,0 +1,78 @@
+package forward
+
+import (
+	"baton/internal/radio"
+	"baton/internal/serving"
+	"baton/internal/session"
+)
+
+// maxRepeats bounds the packets that a phone may send unmetered after a
+// handover, on the ground that the source has metered them.
+const maxRepeats = 64
+
+// uplink takes a packet from a phone that is being served.
+func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.Packet) {
+	if !b.taken.First(n) {
+		p.count(droppedCopy)
+		return
+	}
+	repeat := kind == radio.KindRepeat && b.repeats < maxRepeats && b.entitled(ip)
+	if repeat {
+		b.repeats++
+	} else if !p.admit(b, up, ip) {
+		return
+	}
+	p.count(packetsUp)
+	f := frame{kind: kindUplink, number: n, Ref: b.Ref(), ticket: b.Ticket, ip: ip}
+	if p.topology.AnchorOf(ip.Destination()) == 0 {
+		p.send(p.pick(b.anchor, b.Address), &f)
+		return
+	}
+	switch to := p.onBoard[ip.Destination()]; {
+	case to == nil:
+		p.passToNextShard(&f)
+	case to.Phase == serving.Staged:
+		// The other end may be a moment behind in the same handover, or still far away.
+		if ip.Voice() && p.justArrived(b) {
+			p.switchOnBoard(to, &f)
+		}
+		p.send(p.pick(b.anchor, b.Address), &f)
+	case ip.Voice():
+		p.partner(b, to.ID)
+		p.switchOnBoard(to, &f)
+	case !repeat:
+		p.switchOnBoard(to, &f)
+	}
+}
+
+// switchOnBoard hands an uplink frame to the replica that carries its receiver.
+func (p *Path) switchOnBoard(to *bearer, f *frame) {
+	p.send(p.pick(p.self.Shard(), to.Address), &frame{kind: kindDownlink, number: voiceNumber(f), Ref: to.Ref(), ip: f.ip})
+}
+
+// voiceNumber returns the number that a phone's packet keeps on its way down: only voice is ever copied.
+func voiceNumber(f *frame) session.Number {
+	if f.ip.Voice() {
+		return f.number
+	}
+	return 0
+}
+
+// passToNextShard sends a packet for another phone round the shards of this
+// core, one of which may hold the receiver. Back at its own, it goes to the anchor.
+func (p *Path) passToNextShard(f *frame) {
+	shards := len(p.topology.Core(p.self.Core()).Shards)
+	f.kind = kindOnBoard
+	p.send(p.pick(p.self.Core().Shard((p.self.Shard().Index()+1)%shards), f.ip.Source()), f)
+}
+
+func (p *Path) visit(f *frame) {
+	if p.topology.ServingShard(p.self.Core(), f.ID) == p.self.Shard() {
+		f.kind = kindUplink
+		p.send(p.pick(p.topology.AnchorOf(f.ip.Source()), f.ip.Source()), f)
+	} else if to := p.onBoard[f.ip.Destination()]; to != nil && to.Phase != serving.Staged {
+		p.switchOnBoard(to, f)
+	} else {
+		p.passToNextShard(f)
+	}
+}

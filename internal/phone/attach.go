@@ -1,0 +1,162 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/aka"
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+const (
+	attachRetry  = 700 * time.Millisecond
+	refusedRetry = 200 * time.Millisecond
+	// deniedRetry follows a refusal that only the operator can lift.
+	deniedRetry = 2 * time.Second
+	// attachTries is how often one core is asked before another is.
+	attachTries = 4
+	detachRetry = 250 * time.Millisecond
+	detachTries = 12
+)
+
+type attaching struct {
+	request  radio.Attach
+	response radio.Response
+}
+
+// Attach starts a new session, in place of any that the phone has, and keeps trying.
+func (b *Beam) Attach(now mono.Time, i Index) {
+	if p := b.at(now, i); p.state != off {
+		b.end(p, session.CauseNone)
+		b.identify(p)
+	}
+}
+
+// end drops the phone's session.
+func (b *Beam) end(p *phone, cause session.Cause) {
+	b.dropAddress(p, cause)
+	b.forget(p)
+}
+
+func (b *Beam) dropAddress(p *phone, cause session.Cause) {
+	if p.address != 0 {
+		b.emit(p, Event{Kind: Ended, Address: p.address, Cause: cause})
+		p.address = 0
+	}
+}
+
+func (b *Beam) identify(p *phone) {
+	var ephemeral [32]byte
+	_, _ = b.entropy.Read(ephemeral[:]) // ChaCha8 never fails
+	t := b.cfg.Topology
+	if len(p.beacons) > 0 {
+		b.tune(p, p.beacons[0].Core)
+	}
+	b.request(p, radio.Attach{Home: p.sim.Home, SUCI: aka.Conceal(p.sim.IMSI, len(t.MNC), t.HomeKey, ephemeral)})
+	b.enter(p, identifying)
+}
+
+// request readies a new transaction.
+func (b *Beam) request(p *phone, m radio.Attach) {
+	b.forget(p)
+	m.Transaction = b.random.Uint64() | 1
+	p.state, p.attaching, b.byTransaction[m.Transaction] = identifying, &attaching{request: m}, p
+}
+
+func (b *Beam) askToAttach(p *phone) {
+	if len(p.beacons) == 0 {
+		return // Cover wakes it
+	}
+	if !p.covered(p.node.Core()) || p.state == identifying && p.tries > 0 && p.tries%attachTries == 0 {
+		b.tune(p, p.nextCore())
+	} else if p.tries > 0 {
+		b.turnToNextReplica(p)
+	}
+	switch {
+	case b.now < p.deafUntil:
+		b.retry(p, p.deafUntil)
+		return
+	case p.state == identifying:
+		b.writer.Clear(b.path(p.node), &p.request)
+	default:
+		b.writer.Clear(b.path(p.node), &p.response)
+	}
+	b.retry(p, b.now.Add(b.vary(attachRetry<<min(p.tries/2, 2))))
+}
+
+// vary spreads retries, so that phones that failed together do not return together.
+func (b *Beam) vary(d time.Duration) time.Duration {
+	return d + time.Duration(b.random.Int64N(int64(d/2)))
+}
+
+func (b *Beam) challenged(p *phone, m *radio.Challenge) {
+	answer := aka.Respond(aka.Keys{K: p.sim.K, OPc: p.sim.OPc}, p.sim.SQN, m.RAND, m.AUTN, b.network)
+	p.sim.SQN = answer.SQN
+	switch answer.Outcome {
+	case aka.Accepted:
+		delete(b.byTransaction, p.request.Transaction)
+		p.id, b.bySession[m.Session] = m.Session, p
+		p.root = aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI)
+		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar}
+		b.tune(p, p.node.Core())
+		b.enter(p, responding)
+	case aka.SyncFailure:
+		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI, Resync: true, RAND: m.RAND, AUTS: answer.AUTS})
+		b.enter(p, identifying)
+	default:
+		b.attachRefused(p, session.CauseAuthentication)
+	}
+}
+
+func (b *Beam) attachRefused(p *phone, cause session.Cause) {
+	b.emit(p, Event{Kind: Refused, Cause: cause})
+	wait := refusedRetry
+	switch cause {
+	case session.CauseAwaitingOwner, session.CauseHomeBusy:
+		return
+	case session.CauseHomeUnreachable, session.CauseDraining:
+		if p.state == responding && p.tries >= attachTries {
+			b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
+		}
+		wait <<= min(p.tries/attachTries, 2)
+	default:
+		if cause != session.CauseChallengeExpired {
+			wait = deniedRetry
+		}
+		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
+	}
+	p.retryAt = b.now.Add(b.vary(wait))
+	b.wake(p, p.retryAt)
+}
+
+// Detach drops the phone's address at once, and tells the core if it has one.
+// In mid-handover it waits until the phone has arrived.
+func (b *Beam) Detach(now mono.Time, i Index) {
+	switch p := b.at(now, i); p.state {
+	case off, detaching:
+	case served:
+		b.detach(p)
+	case moving:
+		p.quit = true
+	default:
+		b.end(p, session.CauseNone)
+	}
+}
+
+func (b *Beam) detach(p *phone) {
+	b.dropAddress(p, session.CauseNone)
+	b.enter(p, detaching)
+}
+
+func (b *Beam) sayGoodbye(p *phone) {
+	if p.tries == detachTries || !p.covered(p.node.Core()) {
+		b.forget(p)
+		return
+	}
+	if p.tries > 0 {
+		b.turnToNextReplica(p)
+	}
+	b.signal(p, p.node, &radio.Leave{Detach: true})
+	b.retry(p, b.now.Add(detachRetry))
+}

@@ -1,0 +1,203 @@
+package phone
+
+import (
+	"math/rand/v2"
+
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+	"baton/internal/udp"
+	"baton/internal/wire"
+)
+
+type state uint8
+
+const (
+	idle        state = iota // no session, and none wanted
+	identifying              // has sent its SUCI
+	responding               // has answered the challenge
+	served
+	moving    // holds a ticket
+	searching // has a session and no core
+	detaching // has dropped its address, and is telling the core
+	off
+)
+
+type phone struct {
+	state   state
+	index   Index
+	node    session.NodeID // that carries it; its core is the one that the radio is tuned to
+	id      session.ID
+	epoch   session.Epoch // the highest that it knows of
+	fence   session.Epoch // the lowest that it accepts
+	version session.Version
+	address session.Address
+	counter uint32 // of the last record sealed
+	cipher  radio.Cipher
+	streams [3]replayGuard // by replica
+
+	voice    session.Window
+	number   session.Number // of its last packet
+	recent   recent
+	voiceAt  mono.Time // when it last sent voice
+	barred   bool
+	noCredit bool
+
+	contact
+	transfer
+	usage
+	*attaching
+
+	retryAt mono.Time // of whatever its state is waiting for
+	tries   uint8
+	wakeAt  mono.Time // of its earliest entry in Beam.timers
+	quit    bool      // Detach was called in mid-handover
+	root    session.RootKey
+	cell    session.Cell
+	beacons []Beacon
+	sim     SIM
+}
+
+type replayGuard struct {
+	stream  uint64
+	records session.Window
+}
+
+// Beam is a set of phones behind one socket.
+type Beam struct {
+	cfg      Config
+	network  string
+	observer Observer
+	random   *rand.Rand
+	entropy  *rand.ChaCha8
+	writer   *radio.Writer
+	reader   radio.Reader
+
+	phones        []*phone
+	bySession     map[session.ID]*phone
+	byTransaction map[uint64]*phone
+	timers        timers
+	now           mono.Time
+}
+
+// NewBeam returns a Beam with no phones. It panics if cfg.Rand fails.
+func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
+	entropy := session.NewRandom(cfg.Rand)
+	return &Beam{
+		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
+		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
+		bySession: map[session.ID]*phone{}, byTransaction: map[uint64]*phone{},
+	}
+}
+
+// Add creates a phone that is switched on, hears nothing and has no session.
+func (b *Beam) Add(sim SIM, cell session.Cell) Index {
+	p := &phone{index: Index(len(b.phones)), sim: sim, cell: cell, number: session.Number(b.random.Uint32()), wakeAt: mono.Never}
+	b.phones = append(b.phones, p)
+	return p.index
+}
+
+// at returns a phone, and sets the time for what is done to it.
+func (b *Beam) at(now mono.Time, i Index) *phone {
+	b.now = now
+	return b.phones[i]
+}
+
+// SwitchOff silences a phone for good, without a word to the network.
+func (b *Beam) SwitchOff(i Index) {
+	p := b.phones[i]
+	b.forget(p)
+	p.state = off
+}
+
+// forget drops a phone's session, or its attempt at one.
+func (b *Beam) forget(p *phone) {
+	if p.attaching != nil {
+		delete(b.byTransaction, p.request.Transaction)
+	}
+	delete(b.bySession, p.id)
+	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
+	p.attaching, p.cipher, p.recent, p.quit = nil, nil, recent{}, false
+	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}
+}
+
+func (b *Beam) emit(p *phone, e Event) {
+	e.Session = p.id
+	b.observer.Event(b.now, p.index, e)
+}
+
+// setEpoch switches to an epoch's key.
+func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
+	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, [3]replayGuard{}
+}
+
+func (b *Beam) path(to session.NodeID) radio.Path {
+	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to}
+}
+
+func (p *phone) header(kind radio.Kind) radio.Header {
+	p.counter++
+	return radio.Header{Kind: kind, Session: p.id, Epoch: p.epoch, Version: p.version, Counter: p.counter}
+}
+
+func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
+	b.writer.Signal(b.path(to), p.cipher, p.header(radio.KindSignal), m)
+}
+
+// Flush runs the timers that are due, sends the bundles, and returns when to call it again.
+func (b *Beam) Flush(now mono.Time) (next mono.Time) {
+	b.now = now
+	for n := 0; n < timerBatch && b.timers.next() <= now; n++ {
+		if t := b.timers.pop(); t.at == b.phones[t.phone].wakeAt {
+			b.phones[t.phone].wakeAt = mono.Never
+			b.step(b.phones[t.phone])
+		}
+	}
+	b.writer.Flush()
+	return b.timers.next()
+}
+
+// step does whatever is due for a phone, and sets its timer.
+func (b *Beam) step(p *phone) {
+	if b.now < p.deafUntil {
+		b.wake(p, p.deafUntil)
+		return
+	}
+	switch was := p.state; {
+	case was == idle || was == off:
+	case was == served:
+		if b.stepContact(p); p.state == served {
+			b.stepTransfer(p)
+			b.stepUsage(p)
+		}
+	case b.now < p.retryAt:
+		b.wake(p, p.retryAt)
+	case was == moving:
+		b.showTicket(p)
+	case was == searching:
+		b.askToResume(p)
+	case was == detaching:
+		b.sayGoodbye(p)
+	default:
+		b.askToAttach(p)
+	}
+}
+
+// wake has step called at that time, or sooner.
+func (b *Beam) wake(p *phone, at mono.Time) {
+	if at < p.wakeAt {
+		p.wakeAt = at
+		b.timers.push(timer{at, p.index})
+	}
+}
+
+// enter changes a phone's state, and takes the new state's first step.
+func (b *Beam) enter(p *phone, s state) {
+	p.state, p.tries, p.retryAt = s, 0, b.now
+	b.step(p)
+}
+
+func (b *Beam) retry(p *phone, at mono.Time) {
+	p.retryAt, p.tries = at, min(p.tries, 254)+1
+	b.wake(p, at)
+}

@@ -1,0 +1,109 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+const (
+	// How long a phone waits for any word before it probes every replica.
+	voicePatience  = 45 * time.Millisecond
+	signalPatience = 250 * time.Millisecond
+	dataPatience   = time.Second
+	idlePatience   = 5 * time.Minute
+	// carrierPatience is how long its carrier may be silent while another replica speaks.
+	carrierPatience = 40 * time.Millisecond
+	// corePatience is how long it probes before it looks for service elsewhere.
+	corePatience = 2 * time.Second
+)
+
+// contact is how a phone knows that its core is still there.
+type contact struct {
+	heardAt      mono.Time // from any replica
+	carrierAt    mono.Time // from its carrier
+	switchedAt   mono.Time // to another carrier
+	probeAt      mono.Time // zero while it expects nothing
+	probingSince mono.Time
+	deafUntil    mono.Time
+}
+
+func (p *phone) beacon(core session.CoreID) int {
+	return slices.IndexFunc(p.beacons, func(b Beacon) bool { return b.Core == core })
+}
+
+func (p *phone) covered(core session.CoreID) bool { return p.beacon(core) >= 0 }
+
+// nextCore returns the covering core after the one that it is tuned to.
+func (p *phone) nextCore() session.CoreID {
+	return p.beacons[(p.beacon(p.node.Core())+1)%len(p.beacons)].Core
+}
+
+// tune points the radio at a core, and at the replica that should carry the phone there.
+func (b *Beam) tune(p *phone, core session.CoreID) {
+	if p.node != 0 && p.node.Core() != core && b.cfg.Retune > 0 {
+		p.deafUntil = b.now.Add(b.cfg.Retune)
+	}
+	t, id, address := b.cfg.Topology, p.id, p.address
+	if id == 0 {
+		id = session.ID(b.random.Uint64())
+	}
+	if address == 0 {
+		address = session.Address(id)
+	}
+	shard := t.ServingShard(core, id)
+	p.node = shard.Node(address.Replica(t.Replicas(shard)))
+}
+
+func (b *Beam) turnToNextReplica(p *phone) {
+	shard := p.node.Shard()
+	p.node, p.switchedAt = shard.Node((p.node.Replica()+1)%b.cfg.Topology.Replicas(shard)), b.now
+}
+
+// heardFrom notes an authentic record, and follows a replica that speaks when the carrier does not.
+func (b *Beam) heardFrom(p *phone, node session.NodeID) {
+	if node != p.node && b.now.Sub(p.carrierAt) > carrierPatience {
+		p.node, p.switchedAt = node, b.now
+	}
+	if node == p.node {
+		p.carrierAt = b.now
+	}
+	p.heardAt, p.probeAt, p.probingSince = b.now, 0, 0
+}
+
+// expect sets a time by which the phone should hear something.
+func (b *Beam) expect(p *phone, within time.Duration) {
+	if at := b.now.Add(within); p.probeAt == 0 || at < p.probeAt {
+		p.probeAt = at
+	}
+}
+
+func (b *Beam) stepContact(p *phone) {
+	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= idlePatience || p.probeAt != 0 && b.now >= p.probeAt {
+		if p.probingSince == 0 {
+			p.probingSince = b.now
+		}
+		if b.now.Sub(p.probingSince) >= corePatience {
+			b.leave(p, Event{})
+			b.search(p)
+			return
+		}
+		b.probe(p)
+		p.probeAt = b.now.Add(signalPatience)
+	}
+	if p.probeAt != 0 {
+		b.wake(p, p.probeAt)
+	} else {
+		b.wake(p, p.heardAt.Add(idlePatience))
+	}
+}
+
+func (b *Beam) probe(p *phone) {
+	shard, m := p.node.Shard(), &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}
+	for replica := range b.cfg.Topology.Replicas(shard) {
+		b.signal(p, shard.Node(replica), m)
+	}
+}

@@ -1,0 +1,239 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+const (
+	// Phones spread their moves over half of what the window has beyond this reserve.
+	windowReserve = time.Second
+	heardRetry    = 250 * time.Millisecond
+	// heardTries is how often one target is asked for before another is.
+	heardTries = 6
+	// A phone still held this close to the end of its cover asks for a surrender.
+	lastMoment = time.Second
+
+	ticketRetry    = 30 * time.Millisecond
+	homeWordRetry  = 100 * time.Millisecond
+	resumeRetry    = 250 * time.Millisecond
+	resumeTries    = 8 // at one core, before another
+	inCallPatience = 100 * time.Millisecond
+)
+
+// transfer is a phone's progress from one core to another.
+type transfer struct {
+	pass radio.Pass // for its present epoch, if a handover brought it
+
+	askAt       mono.Time // when it next asks to move, or zero
+	giveUpAt    mono.Time // when it asks for a surrender instead, or zero
+	asks        uint16
+	unwelcome   bool // its core is draining
+	leftAt      mono.Time
+	servedBy    session.ShardID // where its present epoch is served
+	attempt     uint32
+	surrendered session.Tag // the proof
+}
+
+// Cover replaces the beacons that a phone hears, best first. The slice is kept and must not change.
+func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
+	p := b.at(now, i)
+	p.beacons = beacons
+	switch lost := !p.covered(p.node.Core()); {
+	case p.state == idle || p.state == off:
+	case !lost && p.state == served:
+		b.plan(p)
+	case !lost:
+	case p.state == served:
+		b.leave(p, Event{})
+		b.search(p)
+	case p.state == moving:
+		b.search(p)
+	default:
+		p.retryAt = now
+		b.wake(p, now)
+	}
+}
+
+// target returns the nth of the cores that are better than the phone's own, round and round, or zero.
+func (p *phone) target(n int) session.CoreID {
+	own := p.beacons[p.beacon(p.node.Core())]
+	better := make([]session.CoreID, 0, 4)
+	for _, beacon := range p.beacons {
+		if beacon.Core != own.Core && (beacon.Until > own.Until || p.unwelcome) {
+			better = append(better, beacon.Core)
+		}
+	}
+	if len(better) == 0 {
+		return 0
+	}
+	return better[n%len(better)]
+}
+
+// plan picks the moment of the next move. Phones pace the storm themselves, as
+// in a time-triggered conditional handover, so the core keeps no schedule.
+func (b *Beam) plan(p *phone) {
+	if p.target(0) == 0 {
+		p.askAt, p.giveUpAt = 0, 0
+		return
+	}
+	at, until := b.now, p.beacons[p.beacon(p.node.Core())].Until
+	if p.giveUpAt = 0; until != mono.Never {
+		window := until.Sub(b.now)
+		p.giveUpAt = until.Add(-min(lastMoment, window/4))
+		if !p.unwelcome && window > windowReserve {
+			at = at.Add(time.Duration(b.random.Float64() * float64(window-windowReserve) / 2))
+		}
+	}
+	if p.askAt == 0 || at < p.askAt {
+		p.askAt = at
+	}
+	b.wake(p, p.askAt)
+}
+
+func (b *Beam) stepTransfer(p *phone) {
+	if p.askAt == 0 {
+		return
+	}
+	desperate := p.giveUpAt != 0 && b.now >= p.giveUpAt
+	if b.now >= p.askAt {
+		if desperate {
+			b.signal(p, p.node, &radio.Leave{})
+		} else {
+			b.signal(p, p.node, &radio.Heard{Target: p.target(int(p.asks / heardTries))})
+		}
+		p.asks++
+		if p.askAt = b.now.Add(heardRetry); !desperate && p.giveUpAt != 0 {
+			p.askAt = min(p.askAt, p.giveUpAt)
+		}
+		b.expect(p, heardRetry*3/4)
+		b.wake(p, p.probeAt)
+	}
+	b.wake(p, p.askAt)
+}
+
+// leave notes that the phone has stopped using its core.
+func (b *Beam) leave(p *phone, e Event) {
+	if p.state == served {
+		e.Kind, p.leftAt = Left, b.now
+		b.emit(p, e)
+	}
+	p.askAt, p.giveUpAt, p.asks, p.unwelcome = 0, 0, 0, false
+	p.probeAt, p.probingSince = 0, 0
+}
+
+// released takes a ticket. From here on the phone never accepts the old epoch.
+func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
+	if m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
+		return
+	}
+	b.leave(p, Event{Stamp: from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch})
+	p.recent.sortOut(b.now, m.Taken, from.Node == p.node && b.now.Sub(p.switchedAt) > recentLifetime)
+	p.setEpoch(m.Grant.Epoch, radio.NewCipher(p.root.EpochKey(m.Grant.Epoch)))
+	p.pass, p.servedBy = m.Pass, m.Grant.Target
+	if !p.covered(m.Grant.Target.Core()) {
+		b.search(p)
+		return
+	}
+	b.tune(p, m.Grant.Target.Core())
+	p.probingSince = b.now
+	b.enter(p, moving)
+}
+
+func (b *Beam) showTicket(p *phone) {
+	if b.now.Sub(p.probingSince) >= corePatience {
+		b.search(p)
+		return
+	}
+	if p.tries > 0 {
+		b.turnToNextReplica(p)
+	}
+	m := &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}
+	if p.leftAt.Sub(p.voiceAt) < inCallPatience && p.voiceAt != 0 {
+		m.Waited = max(b.now.Sub(p.leftAt), 1)
+	}
+	b.signal(p, p.node, m)
+	b.repeat(p)
+	wait := ticketRetry
+	if p.pass.Ticket == (session.Ticket{}) {
+		wait = homeWordRetry
+	}
+	b.retry(p, b.now.Add(wait<<min(p.tries/3, 3)))
+}
+
+func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
+	b.leave(p, Event{Stamp: from})
+	p.fence, p.surrendered = p.epoch+1, m.Proof
+	b.search(p)
+}
+
+// search looks for a core at which the home will resume the session, starting with the one that lasts longest.
+func (b *Beam) search(p *phone) {
+	if p.quit {
+		b.end(p, session.CauseNone)
+		return
+	}
+	if len(p.beacons) > 0 {
+		best := p.beacons[p.beacon(p.nextCore())]
+		for _, beacon := range p.beacons {
+			if beacon.Until > best.Until {
+				best = beacon
+			}
+		}
+		b.tune(p, best.Core)
+	}
+	p.attempt++
+	b.enter(p, searching)
+}
+
+func (b *Beam) askToResume(p *phone) {
+	switch {
+	case b.now.Sub(p.heardAt) >= session.AddressLifetime:
+		b.end(p, session.CauseSessionGone)
+		b.identify(p)
+		return
+	case len(p.beacons) == 0:
+		b.retry(p, p.heardAt.Add(session.AddressLifetime))
+		return
+	case !p.covered(p.node.Core()) || p.tries >= resumeTries && len(p.beacons) > 1:
+		b.tune(p, p.nextCore())
+		p.attempt++
+		b.enter(p, searching)
+		return
+	case p.tries > 0:
+		b.turnToNextReplica(p)
+	}
+	if p.node.Shard() == p.servedBy && p.fence == p.epoch {
+		b.signal(p, p.node, &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}) // its core may be back
+	}
+	b.writer.Clear(b.path(p.node), &radio.Resume{
+		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
+		Tag: p.root.ResumeTag(p.epoch, p.attempt, p.node.Core()), Proof: p.surrendered,
+	})
+	b.retry(p, b.now.Add(b.vary(resumeRetry<<min(p.tries/resumeTries, 1))))
+}
+
+// arrive follows a core's first answer.
+func (b *Beam) arrive(p *phone, from Stamp, s *radio.Status, resumed bool) {
+	e := Event{Kind: Arrived, Stamp: from, Address: s.Address, Resumed: resumed, Barred: s.Barred, NoCredit: s.NoCredit}
+	if p.state == responding {
+		e.Kind, e.Resumed, p.attaching = Attached, false, nil
+		if p.lastRecord == 0 {
+			p.lastRecord = session.RecordID(from.Epoch) << 32
+		}
+	}
+	p.state, p.address, p.barred, p.noCredit = served, s.Address, s.Barred, s.NoCredit
+	p.node, p.carrierAt, p.servedBy, p.surrendered = from.Node, b.now, from.Node.Shard(), session.Tag{}
+	b.emit(p, e)
+	if p.quit {
+		b.detach(p)
+		return
+	}
+	b.sendUnsent(p)
+	p.submitAt = b.now
+	b.plan(p)
+	b.step(p)
+}

@@ -1,0 +1,62 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+const (
+	maxUnsaved  = 256
+	submitRetry = 600 * time.Millisecond
+	// submitBurst is how many unsaved records are repeated at a time.
+	submitBurst = 16
+)
+
+// usage is a phone's records. They outlive its sessions.
+type usage struct {
+	lastRecord session.RecordID
+	unsaved    []radio.Submit
+	submitAt   mono.Time
+}
+
+// Submit hands in a usage record, and repeats it, to whichever core serves the
+// phone, until it is saved. It refuses before the first attach, and with too many unsaved.
+func (b *Beam) Submit(now mono.Time, i Index, kind session.UsageKind, units uint32) (session.RecordID, bool) {
+	p := b.at(now, i)
+	if p.lastRecord == 0 || p.state == off || len(p.unsaved) == maxUnsaved {
+		return 0, false
+	}
+	p.lastRecord++
+	p.unsaved = append(p.unsaved, radio.Submit{ID: p.lastRecord, Kind: kind, Units: units})
+	if p.state == served {
+		p.submitAt = now
+		b.stepUsage(p)
+	}
+	return p.lastRecord, true
+}
+
+func (b *Beam) stepUsage(p *phone) {
+	if len(p.unsaved) == 0 {
+		return
+	}
+	if b.now >= p.submitAt {
+		for i := range min(len(p.unsaved), submitBurst) {
+			b.signal(p, p.node, &p.unsaved[i])
+		}
+		p.submitAt = b.now.Add(submitRetry)
+		b.expect(p, submitRetry*3/4)
+		b.wake(p, p.probeAt)
+	}
+	b.wake(p, p.submitAt)
+}
+
+func (b *Beam) saved(p *phone, from Stamp, id session.RecordID) {
+	if i := slices.IndexFunc(p.unsaved, func(s radio.Submit) bool { return s.ID == id }); i >= 0 {
+		p.unsaved = slices.Delete(p.unsaved, i, i+1)
+		b.emit(p, Event{Kind: Saved, Stamp: from, Record: id})
+	}
+}
