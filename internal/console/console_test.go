@@ -2,13 +2,18 @@ package console_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"baton/internal/admin"
 	"baton/internal/api/access"
 	"baton/internal/console/browsertest"
 	"baton/internal/orbit"
 )
+
+// stillSky stays at its time zero, which lies ahead, so that every run sees the same feeders.
+var stillSky = orbit.Config{Start: time.Now().Add(time.Hour)}
 
 func (f *fake) open(t *testing.T, role access.Role) *browsertest.Browser {
 	return browsertest.Open(t, f.url+"/#token="+f.token(t, role))
@@ -43,8 +48,8 @@ func TestTheMapFollowsStormsAndFaults(t *testing.T) {
 		sessions           string
 	}{
 		"no orbit":   {planes: 4, sessions: "10,000"},
-		"few planes": {planes: 4, footprints: 4, sky: &orbit.Config{}, sessions: "10,000"},
-		"whole ring": {planes: 40, footprints: 40, sky: &orbit.Config{}, sessions: "100,000"},
+		"few planes": {planes: 4, footprints: 4, sky: &stillSky, sessions: "10,000"},
+		"whole ring": {planes: 40, footprints: 40, sky: &stillSky, sessions: "100,000"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFake(t, c.planes, c.sky)
@@ -75,7 +80,7 @@ func TestTheMapFollowsStormsAndFaults(t *testing.T) {
 			b.Shows("#tiles", "Shortest leaseended")
 			b.Shows("#health", "4 problems")
 			for _, trouble := range []string{
-				"plane-1 reaches ground-1, ground-2 by a detour", "plane-2.0.1 is down", "plane-3 has no path to ground-2", "plane-4.0 does not answer",
+				"plane-1 reaches ground-1, ground-2 by a detour", "plane-2.0.1 is down", "plane-3 has no path to ground-2", "plane-4.0: the shard did not answer",
 			} {
 				b.Shows("#troubles", trouble)
 			}
@@ -85,6 +90,24 @@ func TestTheMapFollowsStormsAndFaults(t *testing.T) {
 			b.Shows("#health", "No answer from this node")
 		})
 	}
+}
+
+func TestADetourThatTheOrbitCallsForIsNoProblem(t *testing.T) {
+	f := startFake(t, 40, &stillSky)
+	sky, err := f.topology.Sky()
+	if err != nil {
+		t.Fatal(err)
+	}
+	outages := sky.Outages(0, time.Minute)
+	i := slices.IndexFunc(outages, func(o orbit.Outage) bool { return o.From == 0 && o.Until == time.Minute })
+	if i < 0 {
+		t.Fatal("every plane sees a station")
+	}
+	f.with(func() { f.statuses[plane(outages[i].Plane+1)].Links = []admin.Link{{Core: 1, Up: true, Via: plane(1)}} })
+	b := f.open(t, access.Reader)
+	b.Shows("#health", "All well")
+	b.Has("#map .detoured", 0)
+	b.CheckClean()
 }
 
 func TestSearchBarAndTopUp(t *testing.T) {

@@ -39,10 +39,10 @@ groups:
           summary: "{{ $labels.shard }} has no word from {{ $labels.home }}. It refuses that home's attaches and handovers, and stops serving them when its lease ends."
       - alert: BatonLongDetour
         expr: max by (core, peer) (baton_link_detoured) == 1
-        for: 30m
+        for: 2h # longer than an orbit, in which a plane may see no station for a while
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.core }} has reached {{ $labels.peer }} only through another core for 30 minutes. Check the direct link."
+          summary: "{{ $labels.core }} has reached {{ $labels.peer }} only through another core for two hours. Check the direct link."
       - alert: BatonCallsDropped
         expr: >-
           sum by (core) (increase(baton_voice_gap_seconds_count[5m]))

@@ -1,6 +1,6 @@
 // Turns the shards' statuses into one view of each core. It touches no page.
 
-import { plural, sum } from "./dom.js";
+import { count, plural, sum } from "./dom.js";
 
 export const historySeconds = 120;
 
@@ -9,10 +9,13 @@ export class Fleet {
   history = []; // of {at, seconds, rate}: handovers per second in the seconds before at
   #last = new Map(); // shard name → its leader's last status, and when it came
   #lastAt = null;
+  #withoutFeeder = new Set(); // planes that the orbit keeps out of sight of every station
 
   update(overview, status, at) {
     const byCore = Map.groupBy(status.shards, (shard) => shard.core);
     const names = new Map(overview.cores.map((core) => [core.id, core.name]));
+    const planes = overview.cores.filter((core) => core.kind === "plane");
+    this.#withoutFeeder = new Set(planes.filter((_, i) => overview.sky && !overview.sky.satellites[i].feeder).map((core) => core.id));
     this.cores = overview.cores
       .filter((core) => core.kind !== "gateway")
       .map((core) => this.#view(core, byCore.get(core.name) ?? [], names, at));
@@ -29,6 +32,7 @@ export class Fleet {
     const leases = leaders.flatMap((leader) => leader.leases ?? []);
     const view = {
       ...core,
+      silent: led.length < core.replicas.length,
       nodes: sum(core.replicas),
       nodesUp: leaders.flatMap((leader) => leader.replicas_up ?? []).filter(Boolean).length,
       serving: total("serving"),
@@ -38,7 +42,11 @@ export class Fleet {
       ledger: total("ledger_records"),
       leaseNs: Math.min(...leases.map((lease) => lease.left_ns)),
       gaps: leaders.map((leader) => leader.gap_buckets ?? []),
-      links: leaders.flatMap((leader) => leader.links ?? []),
+      // A detour is a fault only if the orbit does not call for it.
+      links: leaders.flatMap((leader) => leader.links ?? []).map((link) => ({
+        ...link,
+        detoured: link.up && link.via > 0 && !this.#withoutFeeder.has(core.id) && !this.#withoutFeeder.has(link.core),
+      })),
       arriving: sum(led, (shard) => this.#rate(shard, "activations", at)),
       leaving: sum(led, (shard) => this.#rate(shard, "releases", at)),
     };
@@ -55,10 +63,13 @@ export class Fleet {
   }
 }
 
+// known shows a total of a core, unless a silent shard leaves it in doubt.
+export const known = (core, field) => (core.silent ? "?" : count(core[field]));
+
 export const worstLevel = (troubles) => ["bad", "warn"].find((level) => troubles.some((t) => t.level === level)) ?? "good";
 
 function shardTroubles({ name, leader, error }) {
-  if (!leader) return [{ level: "bad", text: `${name} does not answer: ${error}` }];
+  if (!leader) return [{ level: "bad", text: `${name}: ${error}` }];
   const troubles = (leader.warnings ?? []).map((warning) => ({ level: "warn", text: `${name}: ${warning.text}` }));
   (leader.replicas_up ?? []).forEach((up, replica) => {
     if (!up) troubles.push({ level: "warn", text: `${name}.${replica} is down` });
@@ -70,7 +81,7 @@ function shardTroubles({ name, leader, error }) {
 function linkTroubles(core, names) {
   const peers = (wanted) => [...new Set(core.links.filter(wanted).map((link) => names.get(link.core)))].join(", ");
   const cut = peers((link) => !link.up);
-  const detoured = peers((link) => link.up && link.via);
+  const detoured = peers((link) => link.detoured);
   return [
     cut && { level: "bad", text: `${core.name} has no path to ${cut}` },
     detoured && { level: "warn", text: `${core.name} reaches ${detoured} by a detour` },

@@ -1,7 +1,8 @@
 // The map: planes above, ground cores in rows below, and the links between.
 // With an orbit model the planes are where their satellites are; without, they stand in rows too.
 
-import { byId, count, draw, label, plural, svg } from "./dom.js";
+import { byId, count, draw, label, svg } from "./dom.js";
+import { known } from "./fleet.js";
 
 const skyHeight = 290;
 const rowHeight = 76;
@@ -18,8 +19,8 @@ export function drawMap(overview, fleet) {
 
   let bottom = skyHeight;
   if (sky) planes.forEach((core, i) => places.set(core.id, view.place(sky.satellites[i])));
-  else bottom = placeInRows(planes, width, 12, 70, places) + 50;
-  bottom = placeInRows(grounds, width, bottom - 12, 150, places);
+  else bottom = placeInRows(planes, width, 12, 70, places) + 80;
+  bottom = placeInRows(grounds, width, bottom - 12, 160, places);
 
   const roomy = sky ? view.scale * Math.min(360 / planes.length, 18) > 100 : width / planes.length > 110;
   byId("map-card").classList.toggle("schematic", !sky);
@@ -71,7 +72,7 @@ function skyShapes(sky, { scale, place }, width, planes, grounds, places) {
   });
   const cells = sky.cells.map((cell) => {
     const { x, y } = place(cell);
-    return svg("circle", { class: `cell ${cell.moving ? "storm" : ""}`, cx: x, cy: y, r: Math.max(scale / 3, 1.4) });
+    return svg("circle", { class: `cell ${cell.moving ? "storm" : ""}`, cx: x, cy: y, r: Math.max(scale / 4, 1) });
   });
   const feeders = sky.satellites.flatMap((satellite) => {
     if (!satellite.feeder) return [];
@@ -93,12 +94,12 @@ function skyShapes(sky, { scale, place }, width, planes, grounds, places) {
 
 // links draws each pair of cores once, in the worst state that either end reports.
 function links(cores, places, withPlain) {
-  const kinds = ["wire", "detoured", "cut"];
+  const kinds = ["", "detoured", "cut"];
   const pairs = new Map();
   for (const core of cores) {
     for (const link of core.links.filter((link) => places.has(link.core) && link.core !== core.id)) {
       const ends = [core.id, link.core].sort((a, b) => a - b);
-      const state = link.up ? (link.via ? 1 : 0) : 2;
+      const state = link.up ? (link.detoured ? 1 : 0) : 2;
       pairs.set(String(ends), { ends, state: Math.max(state, pairs.get(String(ends))?.state ?? 0) });
     }
   }
@@ -113,7 +114,7 @@ function links(cores, places, withPlain) {
 }
 
 function marker(core, { x, y }, ...shapes) {
-  const tip = [`${core.name}: ${count(core.serving)} served, ${count(core.staged)} staged`, ...core.troubles.map((t) => t.text)];
+  const tip = [`${core.name}: ${known(core, "serving")} served, ${known(core, "staged")} staged`, ...core.troubles.map((t) => t.text)];
   return svg("g", { class: `core ${core.level}`, transform: `translate(${x} ${y})` }, svg("title", {}, tip.join("\n")), ...shapes);
 }
 
@@ -125,16 +126,16 @@ function flow(core, y) {
 function plane(core, at, roomy) {
   return marker(core, at,
     storming(core) ? svg("circle", { class: "halo", r: 13 }) : null,
-    svg("path", { class: "body", d: "M-3 -4h6v8h-6zM-11 -2.5h6.5v5h-6.5zM4.5 -2.5h6.5v5h-6.5z" }),
+    svg("path", { class: "body", transform: `scale(${roomy ? 1.2 : 0.8})`, d: "M-3 -4h6v8h-6zM-11 -2.5h6.5v5h-6.5zM4.5 -2.5h6.5v5h-6.5z" }),
     label(0, -17, core.level === "good" ? "" : core.level, roomy ? core.name : core.name.replace(/^plane-/, "")),
-    roomy ? label(0, 28, "muted", count(core.serving)) : null,
+    roomy ? label(0, 28, "muted", known(core, "serving")) : null,
     roomy ? flow(core, 43) : null);
 }
 
 function ground(core, at) {
   return marker(core, at,
-    svg("rect", { class: "box", x: -70, y: -20, width: 140, height: 40, rx: 6 }),
+    svg("rect", { class: "box", x: -76, y: -20, width: 152, height: 40, rx: 6 }),
     label(0, -4, "", core.name),
-    label(0, 12, "muted", plural(core.subscribers, "subscriber")),
+    label(0, 12, "muted", `${known(core, "subscribers")} subscribers`),
     flow(core, -26));
 }

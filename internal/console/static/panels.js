@@ -1,7 +1,7 @@
 // The figures around the map: tiles, troubles, the two charts and the table of cores.
 
 import { byId, count, draw, html, label, plural, sum, svg } from "./dom.js";
-import { historySeconds, worstLevel } from "./fleet.js";
+import { historySeconds, known, worstLevel } from "./fleet.js";
 
 const chartHeight = 130;
 const baseline = chartHeight - 20;
@@ -21,7 +21,6 @@ export function showHealth(level, text) {
 
 function drawTroubles(troubles) {
   showHealth(worstLevel(troubles), troubles.length ? plural(troubles.length, "problem") : "All well");
-  byId("trouble").hidden = troubles.length === 0;
   const worstFirst = troubles.toSorted((a, b) => a.level.localeCompare(b.level));
   byId("troubles").replaceChildren(...worstFirst.map(({ level, text }) => html("li", { class: level }, text)));
 }
@@ -92,7 +91,7 @@ function drawGaps(buckets) {
   const most = Math.max(...buckets.map((bucket) => bucket.count));
   const shapes = buckets.flatMap(({ name, level, count: n }, i) => {
     const middle = step * (i + 0.5);
-    const caption = label(middle, chartHeight - 4, "muted", step < 64 ? name.replace(/ |ms/g, "") : name);
+    const caption = label(middle, chartHeight - 4, "muted", name.replace(/ |ms/g, ""));
     if (n === 0) return [caption];
     const shape = bar(middle - 0.38 * step, 0.76 * step, n / most, level, name);
     return [caption, shape, label(middle, shape.getAttribute("y") - 5, "", count(n))];
@@ -107,10 +106,10 @@ function drawCores(overview, cores) {
   byId("cores").replaceChildren(...cores.toSorted((a, b) => rank(a) - rank(b)).map((core) => html("tr", {},
     cell("", html("span", { class: core.level }, "● "), core.name),
     cell(core.nodesUp < core.nodes ? "warn" : "", `${core.nodesUp} of ${core.nodes}`),
-    cell("", count(core.serving)),
-    cell("", count(core.staged)),
+    cell("", known(core, "serving")),
+    cell("", known(core, "staged")),
     cell(leaseLevel(core.leaseNs, overview),
       core.leaseNs === Infinity ? null : html("meter", { value: core.leaseNs, max, low: max / 4, high: max / 2, optimum: max }), leaseText(core.leaseNs)),
-    cell("", count(core.outbox)),
-    cell("", core.kind === "ground" ? count(core.ledger) : "–"))));
+    cell("", known(core, "outbox")),
+    cell("", core.kind === "ground" ? known(core, "ledger") : "–"))));
 }

@@ -5,40 +5,40 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
-      - {series: 'up{job="baton", core="well"}', values: 1x40}
-      - {series: 'up{job="baton", core="ill"}', values: 0x40}
-      - {series: 'baton_leader{core="well", shard="well.0", node="well.0.0"}', values: 0x40}
-      - {series: 'baton_leader{core="well", shard="well.0", node="well.0.1"}', values: 1x40}
-      - {series: 'baton_leader{core="ill", shard="ill.0"}', values: 0x40}
-      - {series: 'baton_suspect{core="well"}', values: 0x38 1 1}
-      - {series: 'baton_suspect{core="ill"}', values: 1x40}
-      - {series: 'baton_warnings{core="ill", code="disk"}', values: 1x40}
-      - {series: 'baton_sessions{core="well", shard="well.0", state="serving"}', values: 10x40}
-      - {series: 'baton_sessions{core="ill", shard="ill.0", state="serving"}', values: 10x40}
-      - {series: 'baton_lease_recent{core="well", shard="well.0", home="h.0"}', values: 1x40}
-      - {series: 'baton_lease_recent{core="ill", shard="ill.0", home="h.0"}', values: 0x40}
-      - {series: 'baton_link_detoured{core="well", peer="h"}', values: 0x30 1x9}
-      - {series: 'baton_link_detoured{core="ill", peer="h"}', values: 1x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="well", le="0.01"}', values: 0+100x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="well", le="0.3"}', values: 0+100x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="well", le="+Inf"}', values: 0+100x40}
-      - {series: 'baton_voice_gap_seconds_count{core="well"}', values: 0+100x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="0.01"}', values: 0+90x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="0.3"}', values: 0+99x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="+Inf"}', values: 0+100x40}
-      - {series: 'baton_voice_gap_seconds_count{core="ill"}', values: 0+100x40}
-      - {series: 'baton_outbox_records{core="well", shard="well.0"}', values: 0x38 200000 200000}
-      - {series: 'baton_outbox_records{core="ill", shard="ill.0"}', values: 0+10000x40}
-      - {series: 'baton_ledger_records{core="well", shard="well.0"}', values: 5000x40}
-      - {series: 'baton_ledger_records{core="ill", shard="ill.0"}', values: 0+100000x40}
-      - {series: 'baton_home_feed_backlog{core="well", shard="well.0"}', values: 0x39 25000}
-      - {series: 'baton_home_feed_backlog{core="ill", shard="ill.0"}', values: 25000x40}
-      - {series: 'baton_home_addresses_held{core="well", shard="well.0"}', values: 50x40}
-      - {series: 'baton_home_addresses_free{core="well", shard="well.0"}', values: 50x40}
-      - {series: 'baton_home_addresses_held{core="ill", shard="ill.0"}', values: 95x40}
-      - {series: 'baton_home_addresses_free{core="ill", shard="ill.0"}', values: 5x40}
+      - {series: 'up{job="baton", core="well"}', values: 1x140}
+      - {series: 'up{job="baton", core="ill"}', values: 0x140}
+      - {series: 'baton_leader{core="well", shard="well.0", node="well.0.0"}', values: 0x140}
+      - {series: 'baton_leader{core="well", shard="well.0", node="well.0.1"}', values: 1x140}
+      - {series: 'baton_leader{core="ill", shard="ill.0"}', values: 0x140}
+      - {series: 'baton_suspect{core="well"}', values: 0x138 1 1}
+      - {series: 'baton_suspect{core="ill"}', values: 1x140}
+      - {series: 'baton_warnings{core="ill", code="disk"}', values: 1x140}
+      - {series: 'baton_sessions{core="well", shard="well.0", state="serving"}', values: 10x140}
+      - {series: 'baton_sessions{core="ill", shard="ill.0", state="serving"}', values: 10x140}
+      - {series: 'baton_lease_recent{core="well", shard="well.0", home="h.0"}', values: 1x140}
+      - {series: 'baton_lease_recent{core="ill", shard="ill.0", home="h.0"}', values: 0x140}
+      - {series: 'baton_link_detoured{core="well", peer="h"}', values: 0x99 1x40}
+      - {series: 'baton_link_detoured{core="ill", peer="h"}', values: 1x140}
+      - {series: 'baton_voice_gap_seconds_bucket{core="well", le="0.01"}', values: 0+100x140}
+      - {series: 'baton_voice_gap_seconds_bucket{core="well", le="0.3"}', values: 0+100x140}
+      - {series: 'baton_voice_gap_seconds_bucket{core="well", le="+Inf"}', values: 0+100x140}
+      - {series: 'baton_voice_gap_seconds_count{core="well"}', values: 0+100x140}
+      - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="0.01"}', values: 0+90x140}
+      - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="0.3"}', values: 0+99x140}
+      - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="+Inf"}', values: 0+100x140}
+      - {series: 'baton_voice_gap_seconds_count{core="ill"}', values: 0+100x140}
+      - {series: 'baton_outbox_records{core="well", shard="well.0"}', values: 0x138 200000 200000}
+      - {series: 'baton_outbox_records{core="ill", shard="ill.0"}', values: 0+10000x140}
+      - {series: 'baton_ledger_records{core="well", shard="well.0"}', values: 5000x140}
+      - {series: 'baton_ledger_records{core="ill", shard="ill.0"}', values: 0+100000x140}
+      - {series: 'baton_home_feed_backlog{core="well", shard="well.0"}', values: 0x139 25000}
+      - {series: 'baton_home_feed_backlog{core="ill", shard="ill.0"}', values: 25000x140}
+      - {series: 'baton_home_addresses_held{core="well", shard="well.0"}', values: 50x140}
+      - {series: 'baton_home_addresses_free{core="well", shard="well.0"}', values: 50x140}
+      - {series: 'baton_home_addresses_held{core="ill", shard="ill.0"}', values: 95x140}
+      - {series: 'baton_home_addresses_free{core="ill", shard="ill.0"}', values: 5x140}
     promql_expr_test:
       - expr: count by (core) (count by (core, alertname) (ALERTS{alertstate="firing"}))
-        eval_time: 40m
+        eval_time: 140m
         exp_samples:
           - {labels: '{core="ill"}', value: 12}
