@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"strings"
 
@@ -11,7 +10,6 @@ import (
 
 	"baton/internal/admin"
 	"baton/internal/api/model"
-	"baton/internal/session"
 )
 
 // SubscriberPath is the part of a request that names a subscriber.
@@ -94,20 +92,12 @@ func (s *server) changeOne(ctx context.Context, imsi string, action admin.Action
 	return oneResult(results, err)
 }
 
-// foreignAddress says which addresses the subscriber could have had.
 func (s *server) foreignAddress(ctx context.Context, change model.Change) error {
 	_, home, err := s.find(ctx, change.IMSI)
 	if err != nil {
 		return err
 	}
-	t := s.node.Topology()
-	var ranges []string
-	for _, b := range t.Blocks(t.HomeShard(home, change.IMSI)) {
-		if b.Size > 0 {
-			ranges = append(ranges, fmt.Sprintf("%v-%v", b.First, b.First+session.Address(b.Size-1)))
-		}
-	}
-	return invalid(fmt.Errorf("%w: choose one in %s, or none", model.Failure(admin.AddressForeign), strings.Join(ranges, ", ")))
+	return invalid(model.ForeignAddress(s.node.Topology(), home, change.IMSI))
 }
 
 func (s *server) putSubscriber(ctx context.Context, in *subscriberBody[model.SIM]) (*reply[model.Result], error) {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/goccy/go-yaml"
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 )
 
@@ -85,6 +87,24 @@ func (t *Tokens) Save(dir string) error {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(dir, TokensFile), text, 0o644)
+}
+
+// EditTokens changes a federation directory's tokens. It holds a lock, so that
+// a token made at the same moment cannot undo a revocation.
+func EditTokens(dir string, edit func(*Tokens) error) (err error) {
+	lock := flock.New(filepath.Join(dir, "."+TokensFile+".lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Unlock()) }()
+	t, err := LoadTokens(dir)
+	if err != nil {
+		return err
+	}
+	if err := edit(t); err != nil {
+		return err
+	}
+	return t.Save(dir)
 }
 
 // Add makes a token and returns its secret, which is kept nowhere.

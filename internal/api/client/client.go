@@ -36,6 +36,9 @@ type Client struct {
 	failed map[session.NodeID]time.Time
 }
 
+// ErrNoToken reports that no token was given, and that the directory has none.
+var ErrNoToken = errors.New("no token: set BATON_TOKEN, or use the directory that `baton init` made")
+
 // Open returns a client for the federation in dir, with the administrator's token kept there.
 func Open(dir string) (*Client, error) { return OpenAs(dir, "") }
 
@@ -48,7 +51,7 @@ func OpenAs(dir, token string) (*Client, error) {
 	c := &Client{Patience: 30 * time.Second, topology: t, token: token, planeToken: token, failed: map[session.NodeID]time.Time{}}
 	if token == "" {
 		if c.token, err = access.Secret(dir, access.Admin); err != nil {
-			return nil, fmt.Errorf("no token: set BATON_TOKEN, or use the directory that `baton init` made: %w", err)
+			return nil, fmt.Errorf("%w: %w", ErrNoToken, err)
 		}
 		reader, err := access.Secret(dir, access.Reader)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -33,6 +33,17 @@ func (c *Client) WaitReady(ctx context.Context, node session.NodeID) error {
 	return nil
 }
 
+// ReadyURL returns the address of a ground node that is ready.
+func (c *Client) ReadyURL(ctx context.Context) (string, error) {
+	var why error
+	for _, node := range c.candidates(0) {
+		if why = c.Ready(ctx, node); why == nil {
+			return c.URL(node)
+		}
+	}
+	return "", fmt.Errorf("no ground node is ready; is the federation up? %w", why)
+}
+
 // NodeStatus asks one node, once, for its own status.
 func (c *Client) NodeStatus(ctx context.Context, node session.NodeID) (status admin.NodeStatus, err error) {
 	err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node", answer: &status}, oneNodeLimit)

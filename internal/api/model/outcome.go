@@ -2,8 +2,12 @@ package model
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"baton/internal/admin"
+	"baton/internal/federation"
+	"baton/internal/session"
 )
 
 // outcomes gives each outcome's name in JSON and, for a failure, its cause.
@@ -34,6 +38,17 @@ func Failure(o admin.Outcome) error {
 		return errors.New(known.cause)
 	}
 	return nil
+}
+
+// ForeignAddress is the Failure of admin.AddressForeign, with the addresses that the subscriber could have had.
+func ForeignAddress(t *federation.Topology, home session.CoreID, imsi session.IMSI) error {
+	var ranges []string
+	for _, b := range t.Blocks(t.HomeShard(home, imsi)) {
+		if b.Size > 0 {
+			ranges = append(ranges, fmt.Sprintf("%v-%v", b.First, b.First+session.Address(b.Size-1)))
+		}
+	}
+	return fmt.Errorf("%w: choose one in %s, or none", Failure(admin.AddressForeign), strings.Join(ranges, ", "))
 }
 
 // Result says how one subscriber or change fared.

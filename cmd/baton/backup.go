@@ -1,0 +1,48 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"baton/internal/api/client"
+	"baton/internal/backup"
+)
+
+func init() { commands = append(commands, backupCommand, restoreCommand) }
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "backup DIR", Short: "Copy the homes' plans, subscribers and unexported records into a new directory, while they run", Args: cobra.ExactArgs(1)}
+	cmd.RunE = withClient(dirFlag(cmd), func(cmd *cobra.Command, c *client.Client, args []string) error {
+		m, err := backup.Write(cmd.Context(), c, args[0])
+		if err != nil {
+			return err
+		}
+		return say(cmd, "Backed up %s subscribers, %d plans and %s charging records to %s.\nRestoring it needs secrets/home.key and secrets/backup.key, which are not in it.",
+			count(m.Subscribers), len(m.Plans), count(m.Records), args[0])
+	})
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "restore DIR", Short: "Load a backup into the federation that `baton init --from-backup` made for it", Args: cobra.ExactArgs(1)}
+	cmd.RunE = withClient(dirFlag(cmd), func(cmd *cobra.Command, c *client.Client, args []string) error {
+		b, err := backup.Open(args[0])
+		if err != nil {
+			return err
+		}
+		bar := newProgress("restoring", int64(b.Subscribers))
+		done, err := b.Restore(cmd.Context(), c, bar.add)
+		bar.end()
+		if err != nil {
+			return err
+		}
+		for _, imsi := range done.Unfixed {
+			cmd.PrintErrf("%v has lost its fixed address, which is taken or not in the new pools.\n", imsi)
+		}
+		if b.Records > 0 {
+			cmd.PrintErrf("Give billing the %s records in %s/*.records.jsonl; it must skip each recordId that it has.\n", count(b.Records), args[0])
+		}
+		return say(cmd, "Restored %s subscribers as they were at %s. Repeat any bars, top-ups and imports since then.",
+			count(done.Subscribers), b.Began.Format("2006-01-02 15:04:05 UTC"))
+	})
+	return cmd
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/admin"
+	"baton/internal/api/client"
+	"baton/internal/charging"
+	"baton/internal/session"
+)
+
+func init() {
+	commands = append(commands, func() *cobra.Command {
+		return group("billing", "Take charging records from the homes", billingExportCommand, billingLoadCommand, billingShowCommand)
+	})
+}
+
+// consumer is where charging records go.
+type consumer interface {
+	Deliver(ctx context.Context, src charging.Source) (records uint64, err error)
+	Close() error
+}
+
+// consume makes cmd deliver what the ledgers hold, once or again and again.
+func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, where string) (consumer, error)) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
+	every := cmd.Flags().Duration("every", 0, "keep going, with this pause between rounds, such as 1m")
+	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
+		ctx := cmd.Context()
+		to, err := open(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, to.Close()) }()
+		for {
+			records, failed := to.Deliver(ctx, c)
+			if err := say(cmd, "Delivered %s records.", count(records)); err != nil || *every <= 0 {
+				return errors.Join(failed, err)
+			}
+			if failed != nil && ctx.Err() == nil {
+				cmd.PrintErrln("The next round will try again:", failed)
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(*every):
+			}
+		}
+	})
+	return cmd
+}
+
+func billingExportCommand(dir *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export DIR",
+		Short: "Move the new records into files",
+		Long: "Export writes each record to a file in DIR exactly once, even if it is killed and run again with the same DIR.\n" +
+			"The homes then drop those records, so the files are the only copy. Leave files that begin with a dot alone.",
+	}
+	format := cmd.Flags().String("format", string(charging.CSV), "csv, jsonl or parquet")
+	return consume(cmd, dir, func(_ context.Context, where string) (consumer, error) {
+		return charging.OpenFiles(where, charging.Format(*format))
+	})
+}
+
+func billingLoadCommand(dir *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "load POSTGRES_URL",
+		Short:   "Move the new records into PostgreSQL",
+		Long:    "Load stores each record in the table charging_records exactly once, even if it is killed and run again. The homes then drop those records.",
+		Example: "  PGPASSWORD=… baton billing load postgres://billing@db/billing --every 5s",
+	}
+	return consume(cmd, dir, func(ctx context.Context, where string) (consumer, error) { return charging.OpenPostgres(ctx, where) })
+}
+
+func billingShowCommand(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use: "show IMSI", Short: "Add up a subscriber's records that have not been exported, and leave them there", Args: cobra.ExactArgs(1),
+		RunE: withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, _ []string) error {
+			var records, up, down uint64
+			units := map[session.UsageKind]uint64{}
+			// Every home is read: a deleted subscriber has none, and may still have records.
+			for _, ground := range c.Topology().Grounds {
+				err := charging.Peek(cmd.Context(), c, c.Topology().HomeShard(ground, imsi), func(page admin.LedgerPage) error {
+					for i := range page.Records {
+						if u := &page.Records[i].Usage; u.IMSI == imsi {
+							records, up, down = records+1, up+u.UplinkBytes, down+u.DownlinkBytes
+							units[u.Kind] += uint64(u.Units)
+						}
+					}
+					return nil
+				})
+				if err != nil {
+					return err
+				}
+			}
+			var t table
+			t.row("records", count(records))
+			t.row("uplink bytes", count(up))
+			t.row("downlink bytes", count(down))
+			t.row("call seconds", count(units[session.UsageCall]))
+			t.row("events", count(units[session.UsageEvent]))
+			return t.print(cmd)
+		}),
+	}
+}

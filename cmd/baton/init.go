@@ -1,0 +1,181 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/backup"
+	"baton/internal/deploy"
+	"baton/internal/federation"
+)
+
+func init() { commands = append(commands, initCommand, enrolCommand, addPlaneCommand) }
+
+type initOptions struct {
+	layout                        deploy.Layout
+	pool                          string
+	hosts                         []string
+	from                          string
+	fromBackup, keysFrom, stopped string
+}
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Make a federation: its file, authorities, node credentials and tokens",
+		Example: "  baton init\n  baton init --mcc 310 --mnc 150 --ground 3 --planes 12 --host 10.0.0.1,10.0.0.2,10.0.0.3\n" +
+			"  baton init --dir new --from-backup backup --keys-from old --stopped-at now --pool 10.64.0.0/10",
+		Args: cobra.NoArgs,
+	}
+	dir := dirFlag(cmd)
+	o := initOptions{layout: deploy.DefaultLayout()}
+	l, flags := &o.layout, cmd.Flags()
+	flags.StringVar(&l.MCC, "mcc", l.MCC, "mobile country code")
+	flags.StringVar(&l.MNC, "mnc", l.MNC, "mobile network code, of 2 or 3 digits")
+	flags.IntVar(&l.Grounds, "ground", l.Grounds, "ground cores")
+	flags.IntVar(&l.Planes, "planes", l.Planes, "planes")
+	flags.IntVar(&l.GroundShards, "shards", l.GroundShards, "shards of each ground core; fixed once it runs")
+	flags.IntVar(&l.Replicas, "replicas", l.Replicas, "nodes of each shard; fixed once it runs")
+	flags.DurationVar(&l.Lease, "lease", l.Lease, "how long a cut-off core keeps serving")
+	flags.Uint16Var(&l.FirstPort, "port", l.FirstPort, "the first node's port, UDP and TCP; the others follow")
+	flags.BoolVar(&l.WithoutOrbit, "no-orbit", false, "leave out the constellation; coverage plans then come through the API")
+	flags.StringSliceVar(&o.hosts, "host", []string{l.Hosts[0].String()}, "IPv4 addresses that the nodes are dealt out to; with several, the APIs listen there too, under TLS")
+	flags.StringVar(&o.pool, "pool", l.Pool.String(), "the phones' addresses, shared out among the ground cores")
+	flags.StringVar(&o.from, "from", "", "take the cores, nodes and pools from this federation file")
+	flags.StringVar(&o.fromBackup, "from-backup", "", "make the successor of the federation that this backup was taken from")
+	flags.StringVar(&o.keysFrom, "keys-from", "", "with --from-backup: the directory that has the old federation's secrets/home.key and secrets/backup.key")
+	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
+	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
+	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "host"} {
+		cmd.MarkFlagsMutuallyExclusive(shape, "from")
+		cmd.MarkFlagsMutuallyExclusive(shape, "from-backup")
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		f, keys, err := o.plan(cmd)
+		if err != nil {
+			return err
+		}
+		t, err := deploy.CreateWithKeys(*dir, f, keys)
+		if err != nil {
+			return err
+		}
+		next := "baton up"
+		if cmd.Flags().Changed("dir") {
+			next += " --dir " + *dir
+		}
+		return say(cmd, "Made %s: network %s-%s, %d cores, %d nodes.\nKeep a copy of %s somewhere safe: SIMs and backups are useless without it.\nNext: %s",
+			filepath.Join(*dir, federation.FileName), t.MCC, t.MNC, len(t.Cores), len(t.Nodes()), filepath.Join(*dir, "secrets"), next)
+	}
+	return cmd
+}
+
+// plan returns the federation file and the keys that the options ask for.
+func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.HomeKeys, err error) {
+	if o.layout.Pool, err = netip.ParsePrefix(o.pool); err != nil {
+		return f, keys, fmt.Errorf("--pool %q is not a prefix such as 100.64.0.0/10", o.pool)
+	}
+	if o.layout.Hosts, err = parseHosts(o.hosts); err != nil {
+		return f, keys, err
+	}
+	if o.from == "" && o.fromBackup == "" {
+		f, err = o.layout.File()
+		return f, deploy.NewHomeKeys(), err
+	}
+	from := o.from
+	if from == "" {
+		from = filepath.Join(o.fromBackup, federation.FileName)
+	}
+	if f, err = deploy.ReadLayout(from); err == nil && cmd.Flags().Changed("pool") {
+		err = deploy.SharePool(&f, o.layout.Pool)
+	}
+	if err != nil || o.fromBackup == "" {
+		return f, deploy.NewHomeKeys(), err
+	}
+	keys, err = o.succeed(cmd, &f)
+	return f, keys, err
+}
+
+// succeed makes f the successor of the backup's federation, and returns that one's keys.
+func (o *initOptions) succeed(cmd *cobra.Command, f *federation.File) (keys deploy.HomeKeys, err error) {
+	b, err := backup.Open(o.fromBackup)
+	if err != nil {
+		return keys, err
+	}
+	if keys, err = deploy.LoadHomeKeys(o.keysFrom); err != nil {
+		return keys, err
+	}
+	if err := b.CheckStopped(cmd.Context()); err != nil {
+		return keys, err
+	}
+	now := time.Now()
+	stopped := now
+	if o.stopped != "now" {
+		if stopped, err = time.Parse(time.RFC3339, o.stopped); err != nil {
+			return keys, fmt.Errorf("--stopped-at %q is not now, or a time such as %s", o.stopped, now.UTC().Format(time.RFC3339))
+		}
+	}
+	return keys, b.Successor(f, keys.Home, stopped, now)
+}
+
+func parseHosts(texts []string) ([]netip.Addr, error) {
+	hosts := make([]netip.Addr, len(texts))
+	for i, text := range texts {
+		var err error
+		if hosts[i], err = netip.ParseAddr(text); err != nil || !hosts[i].Is4() || hosts[i].IsUnspecified() {
+			return nil, fmt.Errorf("--host %q is not the IPv4 address of a machine", text)
+		}
+	}
+	return hosts, nil
+}
+
+func enrolCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "enrol", Short: "Issue what new or moved nodes in the federation file lack: credentials and TLS certificates", Args: cobra.NoArgs}
+	dir := dirFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		t, err := deploy.Load(*dir)
+		if err != nil {
+			return err
+		}
+		enrolled, err := deploy.Enrol(*dir, t)
+		for _, id := range enrolled {
+			err = errors.Join(err, say(cmd, "Wrote %s.", deploy.NodeDir(*dir, t.NodeName(id))))
+		}
+		if err == nil && len(enrolled) == 0 {
+			return say(cmd, "Every node has what it needs.")
+		}
+		return err
+	}
+	return cmd
+}
+
+func addPlaneCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add-plane [NAME]", Short: "Add a plane to the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1)}
+	dir := dirFlag(cmd)
+	hostTexts := cmd.Flags().StringSlice("host", nil, "IPv4 addresses for its nodes (default: the hosts that the federation has)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		hosts, err := parseHosts(*hostTexts)
+		if err != nil {
+			return err
+		}
+		t, err := deploy.Load(*dir)
+		if err != nil {
+			return err
+		}
+		if t, err = deploy.WithPlane(t, append(args, "")[0], hosts); err != nil {
+			return err
+		}
+		if _, err := deploy.Enrol(*dir, t); err != nil {
+			return err
+		}
+		if err := t.Save(filepath.Join(*dir, federation.FileName)); err != nil {
+			return err
+		}
+		return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s", t.Cores[len(t.Cores)-1].Name, federation.FileName)
+	}
+	return cmd
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/api/client"
+	"baton/internal/deploy"
+	"baton/internal/session"
+)
+
+func init() { commands = append(commands, upCommand, downCommand, restartCommand, replaceCommand) }
+
+// machineCommand makes a command whose arguments select nodes of this machine.
+func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine, []session.NodeID) error) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Long: short + ".\nA NAME is a core (plane-1), a shard (plane-1.0) or a node (plane-1.0.2)."}
+	dir := dirFlag(cmd)
+	patience := cmd.Flags().Duration("wait", 2*time.Minute, "how long a node may take to become ready")
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		t, err := deploy.Load(*dir)
+		if err != nil {
+			return err
+		}
+		// Readiness needs no token, so a machine that holds no secrets can start its nodes.
+		c, err := connect(*dir)
+		if errors.Is(err, client.ErrNoToken) {
+			c, err = client.OpenAs(*dir, "none")
+		}
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		m := &deploy.Machine{Topology: t, Prober: c, Patience: *patience}
+		if m.Dir, err = filepath.Abs(*dir); err != nil {
+			return err
+		}
+		if m.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+		nodes, err := m.Select(names)
+		if err != nil {
+			return err
+		}
+		return run(cmd, m, nodes)
+	}
+	return cmd
+}
+
+func upCommand() *cobra.Command {
+	var firstStart bool
+	cmd := machineCommand("up [NAME...]", "Start this machine's nodes, and leave them running",
+		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
+			started, err := m.Up(cmd.Context(), nodes, firstStart)
+			if err != nil {
+				return err
+			}
+			return say(cmd, "Started %d nodes; all %d are ready. Their logs are in %s.\n`baton status` shows them, `baton console` gives the console's address, and `baton down` stops them.",
+				started, len(nodes), filepath.Join(m.Dir, "run"))
+		})
+	cmd.Flags().BoolVar(&firstStart, "first-start", false, "for shards that span machines: this is their very first start, on every machine")
+	return cmd
+}
+
+func downCommand() *cobra.Command {
+	return machineCommand("down [NAME...]", "Stop the nodes that `baton up` started; their data stays",
+		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
+			stopped, err := m.Down(cmd.Context(), nodes)
+			return errors.Join(err, say(cmd, "Stopped %d nodes.", stopped))
+		})
+}
+
+func restartCommand() *cobra.Command {
+	return machineCommand("restart [NAME...]", "Restart this machine's nodes in turn, with this binary, while their shards keep serving",
+		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
+			err := m.Restart(cmd.Context(), nodes, func(name string, took time.Duration) {
+				cmd.PrintErrf("%s is back after %v\n", name, took.Round(10*time.Millisecond))
+			})
+			if err != nil {
+				return err
+			}
+			return say(cmd, "Restarted %d nodes.", len(nodes))
+		})
+}
+
+func replaceCommand() *cobra.Command {
+	cmd := machineCommand("replace NAME", "Start a node again with an empty disk, which it fills from its shard",
+		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
+			if len(nodes) != 1 {
+				return errors.New("name one node, such as " + m.Topology.NodeName(nodes[0]))
+			}
+			aside, err := m.Wipe(cmd.Context(), nodes[0])
+			if err != nil {
+				return err
+			}
+			if aside != "" {
+				cmd.PrintErrf("Its old data is in %s; delete that when you like.\n", aside)
+			}
+			if _, err := m.Up(cmd.Context(), nodes, false); err != nil {
+				return err
+			}
+			return say(cmd, "%s has caught up and is ready.", m.Topology.NodeName(nodes[0]))
+		})
+	cmd.Args = cobra.ExactArgs(1)
+	return cmd
+}
