@@ -86,11 +86,15 @@ func (m *Mesh) sendBundle(now mono.Time, p *peer, plain []byte, frames int, segm
 		flags = flagAnswer
 	}
 	p.sent(now, flags)
+	sealed := m.seal(now, p, flags, plain)
+	m.transmit(p, p.route.via, sealed)
 	if frames > 0 {
 		m.count[framesSent] += uint64(frames)
 		m.count[frameDatagramsSent]++
+		if p.route.active {
+			p.route.remember(now, p, sealed)
+		}
 	}
-	m.transmit(p, p.route.via, m.seal(now, p, flags, plain))
 }
 
 // sendHeld sends the bundles that waited for keys, or returns when the oldest will have waited too long.

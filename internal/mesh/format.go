@@ -20,8 +20,9 @@ import (
 // Envelopes, which carry one of those through relays:
 //
 //	relay     part:1 origin:4 target:4 path inner mac:8
-//	search    turn:1 origin:4 target:4 path id:8 roll-call:1 length:1 unreached inner mac:8
+//	search    turn:1 origin:4 target:4 path id:8 roll-call:1 length:1 unreached scout... mac:8
 //	present   0      origin:4 target:4 path id:8 mac:8
+//	scout     target:4 length:2 inner
 //	path      count:1 node:4...
 //
 // A mac is HMAC-SHA-256 under the member key, cut short.

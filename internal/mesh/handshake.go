@@ -256,7 +256,7 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 	}
 	// A handshake shows both directions, as an echo does.
 	if r := p.route; len(via) > 0 && r.upPeer() == nil {
-		m.adopt(now, r, via.reversed(), 0)
+		m.adopt(now, p, via.reversed(), 0)
 	} else if len(via) == 0 && len(r.via) == 0 {
 		r.provedAt = max(r.provedAt, now)
 	}

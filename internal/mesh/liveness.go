@@ -16,7 +16,8 @@ const (
 	answerDelay = 15 * time.Millisecond // an echo waits this long for a datagram to ride on
 	markEvery   = 10 * time.Millisecond // datagrams closer together count as one
 	marksToLose = 3
-	lostAfter   = 55 * time.Millisecond            // past the round trip, from the first unanswered datagram
+	doubtAfter  = 35 * time.Millisecond            // past the round trip, from the first unanswered datagram: a search starts
+	lostAfter   = 55 * time.Millisecond            // likewise: frames turn to another replica
 	overdue     = answerDelay + 5*time.Millisecond // past the round trip, for any one datagram
 	maxMarks    = 32
 
@@ -43,6 +44,7 @@ type liveness struct {
 	pingDue   bool
 	echoing   bool // stamp is valid
 	excused   bool // this silence has already been put down to a stall of this process
+	doubted   bool // and has already started a search
 	awaited   bool // it is new, and no search has been started for it
 
 	stamp     uint32    // the latest of the peer's
@@ -137,9 +139,12 @@ func (m *Mesh) takeEcho(now mono.Time, p *peer, echo uint32, held uint16) {
 	if held == noEcho || left <= p.echoed || now.Sub(left) > maxRoundTrip {
 		return
 	}
-	p.echoed, p.excused = left, false
+	p.echoed, p.excused, p.doubted = left, false, false
 	for p.marks.len > 0 && *p.marks.at(0) <= left {
 		p.marks.pop()
+	}
+	if p.marks.len == 0 {
+		m.touch(p) // to put its timers back
 	}
 	if left >= p.route.changedAt {
 		// One slow answer is a hiccup; two are a slower link.
@@ -156,7 +161,7 @@ func (m *Mesh) takeEcho(now mono.Time, p *peer, echo uint32, held uint16) {
 }
 
 func (m *Mesh) regain(p *peer) {
-	p.up, p.awaited = true, false
+	p.up, p.awaited, p.doubted = true, false, false
 	m.choose(p.shard)
 	m.ping(p)
 }
@@ -186,7 +191,7 @@ func (l *liveness) silentAt(margin time.Duration) mono.Time {
 	return max(l.marks.at(0).Add(margin), l.marks.at(marksToLose-1).Add(overdue)).Add(l.roundTrip)
 }
 
-// verdictAt returns when the peer will be given up, if it stays silent.
+// verdictAt returns when the peer will next be judged, if it stays silent.
 func (l *liveness) verdictAt() mono.Time {
 	switch {
 	case l.awaited:
@@ -195,12 +200,14 @@ func (l *liveness) verdictAt() mono.Time {
 		return mono.Never
 	case l.marks.len == 0:
 		return max(l.heardAt.Add(unprobedFor), l.graceEnds)
+	case !l.doubted:
+		return max(l.silentAt(doubtAfter), l.graceEnds)
 	default:
 		return max(l.silentAt(lostAfter), l.graceEnds)
 	}
 }
 
-// judge gives up a peer that has been silent too long.
+// judge first doubts the way to a peer that is silent, and then gives the peer up.
 func (m *Mesh) judge(now mono.Time, p *peer) {
 	if now < p.verdictAt() {
 		return
@@ -211,17 +218,30 @@ func (m *Mesh) judge(now mono.Time, p *peer) {
 		m.ping(p)
 		return
 	}
-	if p.up {
-		p.up, p.lostAt = false, now
-		if p.marks.len > 0 {
-			p.lostAt = *p.marks.at(0)
-		}
-		p.expect(p.roundTrip)
-		m.count[peersLost]++
-		m.choose(p.shard)
+	p.awaited, p.doubted = false, true
+	if p.up && now >= p.verdictAt() {
+		m.lose(now, p)
 	}
-	p.awaited = false
 	if now < p.wantedUntil {
 		m.suspect(now, p)
 	}
+}
+
+// silentSince returns when the first datagram that is still unanswered left.
+func (l *liveness) silentSince(now mono.Time) mono.Time {
+	switch {
+	case !l.up:
+		return l.lostAt
+	case l.marks.len > 0:
+		return *l.marks.at(0)
+	default:
+		return now
+	}
+}
+
+func (m *Mesh) lose(now mono.Time, p *peer) {
+	p.lostAt, p.up = p.silentSince(now), false
+	p.expect(p.roundTrip)
+	m.count[peersLost]++
+	m.choose(p.shard)
 }

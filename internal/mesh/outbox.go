@@ -181,7 +181,7 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 	s, o := p.streams, &p.streams.out[lane]
 	timeout := max(p.roundTrip, p.lastSample%maxRoundTrip)*9/8 + resendMargin
-	s.lose(o.findLosses(now.Add(-timeout)))
+	s.note(0, o.findLosses(now.Add(-timeout)))
 	next := mono.Never
 	for o.lost.len > 0 || o.waiting.len > 0 && o.segments.len < maxUnacked {
 		if next = s.allowedAt(now, lane, s.out[Urgent].inFlight, s.out[Bulk].inFlight); next > now {
@@ -289,7 +289,7 @@ func (m *Mesh) takeAck(now mono.Time, p *peer, lane Lane, value []byte) bool {
 	}
 	m.queuedBytes -= before - o.bytes
 	if acked > 0 {
-		p.streams.deliver(acked)
+		p.streams.note(acked, 0)
 		m.wake(p, now)
 	}
 	return true

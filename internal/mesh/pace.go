@@ -19,12 +19,17 @@ const (
 	urgentWindow = 24 << 10
 
 	queueTarget = 8 * time.Millisecond // or a sixteenth of the round trip, if that is more
-	minRound    = 4 * time.Millisecond
-	baseLife    = 10 * time.Second
-	// After stuckRounds of delay at the least window, the delay is the link's own.
-	stuckRounds = 3
-	// A round that loses a quarter of at least lossSample segments has overrun a queue too short to show as delay.
-	lossSample = 32
+	// The window is adjusted every step, by the least round trip in it.
+	minStep  = 3 * time.Millisecond // or an eighth of the round trip, if that is more
+	baseLife = 10 * time.Second
+	// When the least window has been cut this many times over, the delay is the link's own.
+	stuckCuts = 3
+	// overshoot is the queue that may build up in the round trip before growth is seen to be too much.
+	overshoot = 15 * time.Millisecond
+
+	// A queue too short to reach the target shows as loss that comes with this much delay.
+	faintQueue = 2500 * time.Microsecond
+	lossSample = 256 // segments
 
 	burstTime  = 2 * time.Millisecond
 	minBurst   = 4 << 10
@@ -42,18 +47,23 @@ type pacer struct {
 	base, nextBase time.Duration // the least round trip, and the least since baseAt
 	baseAt         mono.Time
 
-	// One round is about one round trip.
-	roundAt         mono.Time
-	least           time.Duration
-	limited         bool // the window or the pace held something back
-	delivered, lost int
-	calm            int  // rounds in a row without a queue
-	stuck           int  // rounds in a row with one, at the least window
-	draining        bool // this round still shows the queue that the last one answered
+	stepAt    mono.Time
+	least     time.Duration // in this step
+	queued    time.Duration // in the last
+	limitedAt mono.Time     // when the window last held something back
+	cutAt     mono.Time     // when it last shrank
+	cuts      int           // of the least window, with no relief between
+
+	random, crowded losses // without and with a faint queue
 }
 
+type losses struct{ lost, all int }
+
 func newPacer() pacer {
-	return pacer{window: firstWindow, base: unmeasured, nextBase: unmeasured, least: unmeasured, calm: 8}
+	return pacer{
+		window: firstWindow, base: unmeasured, nextBase: unmeasured, least: unmeasured,
+		cutAt: math.MinInt64 / 2, random: losses{1, 32},
+	}
 }
 
 func (p *pacer) forgetBase() {
@@ -61,52 +71,62 @@ func (p *pacer) forgetBase() {
 	p.window = min(p.window, 4*firstWindow)
 }
 
-func (p *pacer) deliver(segments int) { p.delivered += segments }
+// note counts segments that have arrived or been lost.
+func (p *pacer) note(arrived, lost int) {
+	l, limit := &p.random, 8*lossSample
+	if p.queued >= faintQueue {
+		l, limit = &p.crowded, lossSample
+	}
+	if l.lost, l.all = l.lost+lost, l.all+arrived+lost; l.all > limit {
+		l.lost, l.all = l.lost/2, l.all/2
+	}
+}
 
-func (p *pacer) lose(segments int) { p.lost += segments }
+// overrun reports whether there is more loss than chance explains.
+func (p *pacer) overrun() bool {
+	return p.crowded.lost >= 4+2*p.crowded.all*p.random.lost/p.random.all ||
+		p.random.all >= lossSample/4 && 3*p.random.lost > p.random.all
+}
 
 // sample takes a round trip time.
 func (p *pacer) sample(now mono.Time, roundTrip time.Duration) {
 	if now.Sub(p.baseAt) > baseLife {
 		p.base, p.nextBase, p.baseAt = p.nextBase, unmeasured, now
 	}
-	p.base, p.nextBase = min(p.base, roundTrip), min(p.nextBase, roundTrip)
-	// Only the second half of a round counts, so that a growing queue shows soon.
-	length := max(p.base, minRound)
-	if now.Sub(p.roundAt) >= length/2 {
-		p.least = min(p.least, roundTrip)
-	}
-	if now.Sub(p.roundAt) >= length {
-		p.adjust()
-		p.roundAt, p.least, p.limited = now, unmeasured, false
-		if p.delivered+p.lost >= lossSample {
-			p.delivered, p.lost = 0, 0
-		}
+	p.base, p.nextBase, p.least = min(p.base, roundTrip), min(p.nextBase, roundTrip), min(p.least, roundTrip)
+	if step := now.Sub(p.stepAt); step >= max(p.base/8, minStep) {
+		p.adjust(now, step)
+		p.stepAt, p.least = now, unmeasured
 	}
 }
 
-func (p *pacer) adjust() {
-	queued, target := p.least-p.base, max(queueTarget, p.base/16)
-	overrun := p.delivered+p.lost >= lossSample && 3*p.lost > p.delivered
+func (p *pacer) adjust(now mono.Time, step time.Duration) {
+	before, target, round := p.queued, max(queueTarget, p.base/16), max(p.least, minStep)
+	p.queued = p.least - p.base
 	switch {
-	case p.draining:
-		p.draining = false
-	case !p.limited:
-	case queued > target || overrun:
-		if p.stuck++; p.window > minWindow {
-			p.stuck = 0
-		} else if p.stuck >= stuckRounds {
+	case now.Sub(p.cutAt) < 2*round: // the last cut has yet to show
+		p.crowded = losses{}
+	case now.Sub(p.limitedAt) > round+step:
+	case min(before, p.queued) > target || p.overrun():
+		if p.cuts++; p.window > minWindow {
+			p.cuts = 0
+		} else if p.cuts >= stuckCuts {
 			p.base, p.nextBase = p.least, p.least
 		}
-		share := 0.85 * float64(p.base+target/2) / float64(max(p.least, p.base+target/2))
-		p.window = max(int(float64(p.window)*max(share, 0.5)), minWindow)
-		p.calm, p.draining = 0, true
-	case queued > target/2:
-		p.calm, p.stuck = 0, 0
-		p.window = min(p.window+maxSegment/2, maxWindow)
-	default:
-		p.calm, p.stuck = p.calm+1, 0
-		p.window = min(p.window+maxSegment/2+p.window>>max(5-p.calm/2, 1), maxWindow)
+		share := 0.85 * float64(p.base+minStep) / float64(p.least+minStep)
+		p.window, p.cutAt = max(int(float64(p.window)*max(share, 0.5)), minWindow), now
+		if 3*p.random.lost > p.random.all {
+			p.random = losses{1, 32}
+		}
+	case p.queued <= target:
+		// Per round trip it grows by a little at first, as it is near what the link
+		// would not carry, and by more the longer that has gone well.
+		gain := min(max(float64(overshoot)/float64(round), 0.2), 0.5, float64(now.Sub(p.cutAt))/float64(round)/64)
+		if p.queued > target*2/3 {
+			gain = 0
+		}
+		rounds := float64(min(step, round)) / float64(round)
+		p.window, p.cuts = min(p.window+int((gain*float64(p.window)+maxSegment/2)*rounds), maxWindow), 0
 	}
 }
 
@@ -130,10 +150,12 @@ func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight
 	switch {
 	case lane == Urgent && urgentInFlight >= max(p.window, urgentWindow),
 		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= p.window:
-		p.limited = true
+		p.limitedAt = now
 		return mono.Never
 	case p.credit[lane] <= 0:
-		p.limited = p.limited || urgentInFlight+bulkInFlight >= p.window/2
+		if urgentInFlight+bulkInFlight >= p.window/2 {
+			p.limitedAt = now
+		}
 		return now.Add(max(time.Duration(1-p.credit[lane])*time.Second/time.Duration(p.bytesPerS[lane]), minPaceGap))
 	default:
 		return now

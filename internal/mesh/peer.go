@@ -12,14 +12,15 @@ import (
 
 const (
 	// A peer is probed for wantedFor after its last use, which spans a
-	// satellite's pass. After that it is kept only while it speaks.
+	// satellite's pass. After that it is kept until it has been silent for keptFor.
 	wantedFor = 10 * time.Minute
+	keptFor   = 30 * time.Second
 	// visitFor is how long a peer is probed because it tried to make contact.
 	visitFor = 3 * time.Second
 	// warmEvery is how often use of a shard is passed on to its peers.
 	warmEvery = 10 * time.Second
 	// Among replicas that are all unusable, those heard within guessSpan of the latest count as equally alive.
-	guessSpan = 200 * time.Millisecond
+	guessSpan = 60 * time.Millisecond
 )
 
 // peer is another node that this one talks to.
@@ -113,8 +114,15 @@ func (m *Mesh) wake(p *peer, then mono.Time) {
 	m.dues[p.slot], m.due = min(m.dues[p.slot], then), min(m.due, then)
 }
 
+func (p *peer) keptUntil() mono.Time {
+	if p.current == nil {
+		return p.wantedUntil
+	}
+	return max(p.wantedUntil, p.heardAt.Add(keptFor))
+}
+
 func (m *Mesh) isUnused(now mono.Time, p *peer) bool {
-	return now >= max(p.wantedUntil, p.heardAt.Add(visitFor)) || m.topology.Node(p.id) == nil
+	return now >= p.keptUntil() || m.topology.Node(p.id) == nil
 }
 
 func (m *Mesh) forget(p *peer) {
@@ -225,5 +233,5 @@ func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	if p.current != nil {
 		next = min(next, p.answerAt, p.probeAt(now < p.wantedUntil))
 	}
-	return min(next, p.verdictAt(), max(p.wantedUntil, p.heardAt.Add(visitFor)))
+	return min(next, p.verdictAt(), p.keptUntil())
 }

@@ -16,8 +16,10 @@ const (
 	// A route is cleared of suspicion by the echo of a datagram sent at least
 	// alibi after the first that went unanswered.
 	alibi = answerDelay + markEvery
-	// followAfter is lostAfter for a peer that is itself already using relays.
-	followAfter = 35 * time.Millisecond
+	// The frames of the last resendSpan, up to maxResend datagrams, are sent again
+	// on a new path, so that each call is heard without waiting for its next frame.
+	resendSpan = 25 * time.Millisecond
+	maxResend  = 256
 	// hopGuess is what a relay is assumed to add to a round trip, until measured.
 	hopGuess = 50 * time.Millisecond
 
@@ -71,8 +73,25 @@ func (m *Mesh) watch(r *route) {
 	}
 }
 
-// adopt sends a core's traffic along a new path. Its round trip is zero if unknown.
-func (m *Mesh) adopt(now mono.Time, r *route, via path, roundTrip time.Duration) {
+type sentBundle struct {
+	at     mono.Time
+	to     *peer
+	sealed []byte
+}
+
+// remember keeps a datagram of frames that was sent along a route in doubt.
+func (r *route) remember(now mono.Time, p *peer, sealed []byte) {
+	var spare []byte
+	for len(r.recent) == maxResend || len(r.recent) > 0 && now.Sub(r.recent[0].at) > resendSpan {
+		spare, r.recent = r.recent[0].sealed, r.recent[1:]
+	}
+	r.recent = append(r.recent, sentBundle{now, p, append(spare[:0], sealed...)})
+}
+
+// adopt sends a core's traffic along a new path, on the word of one of its
+// nodes. The round trip is zero if the path is a guess.
+func (m *Mesh) adopt(now mono.Time, witness *peer, via path, roundTrip time.Duration) {
+	r := witness.route
 	if slices.Equal(via, r.via) {
 		return
 	}
@@ -80,7 +99,11 @@ func (m *Mesh) adopt(now mono.Time, r *route, via path, roundTrip time.Duration)
 	r.via, r.changedAt, r.guessed = slices.Clone(via), now, roundTrip == 0
 	r.goodSince, r.goodUpTo, r.trialAt = 0, 0, now.Add(trialEvery)
 	for _, p := range r.peers {
-		p.marks = queue[mono.Time]{}
+		// The cut may have hidden a death, so those that were silent must speak before they are picked.
+		if p != witness && p.up && now.Sub(p.silentSince(now)) > p.roundTrip+overdue {
+			m.lose(now, p)
+		}
+		p.marks, p.doubted = queue[mono.Time]{}, false
 		if r.guessed {
 			p.expect(p.roundTrip + added)
 		} else {
@@ -91,6 +114,10 @@ func (m *Mesh) adopt(now mono.Time, r *route, via path, roundTrip time.Duration)
 		}
 		m.ping(p)
 	}
+	m.regain(witness)
+	for _, b := range r.recent {
+		m.transmit(b.to, r.via, b.sealed) // the replay window drops what did arrive
+	}
 	if len(via) > 0 {
 		m.count[detoursTaken]++
 		m.watch(r)
@@ -99,21 +126,18 @@ func (m *Mesh) adopt(now mono.Time, r *route, via path, roundTrip time.Duration)
 }
 
 // followBack takes the reverse of a path that a peer's datagram came by, if the
-// route to the peer has evidently failed. That is nearly always right, and saves
-// a round trip on waiting for this node's own search.
+// route to the peer has evidently failed. That saves a round trip on waiting for
+// this node's own search, which goes on: after a one-way cut the guess may be wrong.
 func (m *Mesh) followBack(now mono.Time, p *peer, via path) {
-	r, since := p.route, p.lostAt
-	if p.up {
-		if now < p.silentAt(followAfter) {
-			return
-		}
-		since = *p.marks.at(0)
-	}
-	if r.provedAt >= since.Add(alibi) || now.Sub(r.changedAt) < p.roundTrip+lostAfter {
+	r := p.route
+	if p.up && now < p.silentAt(doubtAfter) || r.provedAt >= p.silentSince(now).Add(alibi) ||
+		now.Sub(r.changedAt) < p.roundTrip+lostAfter {
 		return
 	}
-	r.failed = true
-	m.adopt(now, r, via.reversed(), 0)
+	if !r.searching() {
+		m.suspect(now, p)
+	}
+	m.adopt(now, p, via.reversed(), 0)
 }
 
 // stray seals a datagram to be sent off the route. It says how the peer's last scout arrived, if that was lately.
@@ -148,8 +172,8 @@ func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
 	roundTrip := max(now.Sub(left), 1)
 	switch {
 	case roundTrip > maxRoundTrip:
-	case !p.up && r.searching() && (r.guessed || left > r.changedAt):
-		m.adopt(now, r, via, roundTrip)
+	case r.searching() && (r.guessed || left > r.changedAt):
+		m.adopt(now, p, via, roundTrip)
 		r.guessed = false
 	case p.up && len(via) == 0 && len(r.via) > 0 && left > r.goodUpTo && roundTrip <= p.roundTrip+trialSlack:
 		if left.Sub(r.goodUpTo) > trialGap+trialEvery/2 {
@@ -157,7 +181,7 @@ func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
 		}
 		r.goodUpTo = left
 		if span := left.Sub(r.goodSince); span >= trialSpan || !r.failed && span >= trialGap {
-			m.adopt(now, r, nil, roundTrip)
+			m.adopt(now, p, nil, roundTrip)
 		}
 	}
 	return true

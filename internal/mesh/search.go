@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/mono"
 	"baton/internal/session"
+	"baton/internal/udp"
 )
 
 // A search sends one sealed scout by many paths at once. The peer's replay
@@ -16,7 +17,7 @@ import (
 // The quick rounds go through one relay each. The deep rounds that follow are
 // passed on from core to core, but only to cores that did not answer this node's
 // last roll call: the others get the search at first hand. So the search for a
-// core that is really dead costs three datagrams per core, not one per pair.
+// core that is really dead costs a few datagrams per core, not one per pair.
 var roundGaps = [...]time.Duration{
 	40 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond,
 	200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, time.Second,
@@ -31,6 +32,7 @@ const (
 	// unreachedBytes bounds the bitmap of cores. Beyond it, cores share bits.
 	unreachedBytes = 255
 	searchFixed    = 10
+	scoutHeader    = 6
 )
 
 // search is the state of one route's search.
@@ -39,7 +41,8 @@ type search struct {
 	active    bool
 	round     int
 	roundAt   mono.Time
-	lead      path // a path to try that was found to another core
+	recent    []sentBundle // the last frames sent while searching, oldest first
+	lead      path         // a path to try that was found to another core
 }
 
 // explorer is what all of a node's searches share.
@@ -80,10 +83,10 @@ func (r *route) searching() bool {
 	return r.active && r.provedAt < r.troubleAt.Add(alibi)
 }
 
-// suspect starts a search for a lost peer's core, unless another of its nodes shows that the route works.
+// suspect starts a search for a silent peer's core, unless another of its nodes shows that the route works.
 func (m *Mesh) suspect(now mono.Time, p *peer) {
-	r := p.route
-	if r.provedAt >= p.lostAt.Add(alibi) || r.searching() && r.roundAt <= now.Add(roundGaps[quickRounds-1]) {
+	r, since := p.route, p.silentSince(now)
+	if r.provedAt >= since.Add(alibi) || r.searching() && r.roundAt <= now.Add(roundGaps[quickRounds-1]) {
 		return
 	}
 	// The replicas that frames now turn to may be just as cut.
@@ -97,7 +100,7 @@ func (m *Mesh) suspect(now mono.Time, p *peer) {
 	}
 	m.count[searches]++
 	r.failed = r.failed || p.current != nil
-	r.search = search{troubleAt: p.lostAt, active: true, roundAt: now}
+	r.search = search{troubleAt: since, active: true, roundAt: now}
 	m.watch(r)
 }
 
@@ -119,15 +122,16 @@ func (m *Mesh) explore(now mono.Time) mono.Time {
 	next := mono.Never
 	var longest *route // of those that wait for a deep round
 	m.troubled = slices.DeleteFunc(m.troubled, func(r *route) bool {
-		r.active = r.searching() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.up && now < p.wantedUntil })
+		r.active = r.searching() && slices.ContainsFunc(r.peers, func(p *peer) bool { return now < p.wantedUntil })
 		if len(r.via) > 0 {
 			next = min(next, m.tryDirect(now, r))
 		}
 		if !r.active {
+			r.recent = nil
 			return len(r.via) == 0
 		}
 		if r.lead != nil {
-			m.scoutAlong(now, m.target(r), r.lead)
+			m.scoutAlong(now, r.targets()[0], r.lead)
 			r.lead = nil
 		}
 		if r.round < quickRounds && now >= r.roundAt {
@@ -150,20 +154,13 @@ func (m *Mesh) explore(now mono.Time) mono.Time {
 	return next
 }
 
-// target picks the peer for a round. They take turns, because one may be dead as well as cut off.
-func (m *Mesh) target(r *route) *peer {
-	var lost []*peer
-	for _, p := range r.peers {
-		if !p.up {
-			lost = append(lost, p)
-		}
-	}
-	slices.SortStableFunc(lost, func(a, b *peer) int { return cmp.Compare(b.heardAt, a.heardAt) })
-	if r.round < quickRounds {
-		latest := lost[0].heardAt
-		lost = slices.DeleteFunc(lost, func(p *peer) bool { return latest.Sub(p.heardAt) > time.Second })
-	}
-	return lost[r.round%len(lost)]
+// targets picks the peers for a round. There are two, and they take turns,
+// because one may be dead as well as cut off.
+func (r *route) targets() []*peer {
+	peers := slices.Clone(r.peers)
+	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(b.heardAt, a.heardAt) })
+	first := 2 * r.round % len(peers)
+	return append(peers[first:], peers[:first]...)[:min(2, len(peers))]
 }
 
 // scout returns a datagram that the peer will answer, or nil.
@@ -198,55 +195,58 @@ func (m *Mesh) relayIn(core session.CoreID, origin session.NodeID, turn byte) se
 }
 
 func (m *Mesh) searchRound(now mono.Time, r *route) {
-	p, round := m.target(r), r.round
-	defer func() { r.round, r.roundAt = round+1, now.Add(roundGaps[min(round, len(roundGaps)-1)]) }()
-	if len(r.via) > 0 {
-		m.scoutAlong(now, p, nil)
-	}
-	inner := m.scout(now, p)
-	if inner == nil {
-		return
-	}
-	m.tryNeighbours(p, inner, round)
-
-	cores, budget := m.others, &m.deep
-	var unreached []byte
-	cost := len(cores)
-	if round < quickRounds {
-		width := narrowRound
-		if round == 0 {
-			width = wideRound
-		}
-		budget = &m.quick
-		cores = m.sample(r, min(width, max(budget.tokens(now), 2)))
-		cost = min(len(cores), max(budget.tokens(now), 0))
-	} else {
-		var absent int
-		unreached, absent = m.unreached(now)
-		cost += (len(cores) - absent) * absent
-	}
-	budget.spend(now, min(cost, budget.burst))
-
+	cores, unreached := m.scope(now, r)
 	m.lastID = max(m.lastID+1, uint64(now))
 	body := binary.BigEndian.AppendUint64(nil, m.salt+m.lastID)
-	body = append(body, 0, byte(len(unreached)))
+	body = append(append(body, 0, byte(len(unreached))), unreached...)
 	if len(cores) == len(m.others) && now.Sub(m.called) >= rollCallGap {
 		m.called, m.calledBefore, body[8] = now, m.called, 1
 	}
-	turn := byte(round)
-	data := m.wrap(&envelope{kindSearch, turn, m.self, p.id, nil}, append(append(body, unreached...), inner...))
+	targets := r.targets()
+	for _, p := range targets {
+		if len(r.via) > 0 {
+			m.scoutAlong(now, p, nil)
+		}
+		inner := m.scout(now, p)
+		if inner == nil || envelopeFixed+4*maxPath+len(body)+scoutHeader+len(inner) > udp.MaxPayload {
+			continue
+		}
+		body = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(body, uint32(p.id)), uint16(len(inner)))
+		body = append(body, inner...)
+		m.tryNeighbours(p, inner)
+	}
+	turn := byte(r.round)
+	data := m.wrap(&envelope{kindSearch, turn, m.self, targets[0].id, nil}, body)
 	for _, core := range cores {
 		if core != r.core {
 			m.count[searchDatagramsSent]++
 			m.sendTo(m.relayIn(core, m.self, turn), data)
 		}
 	}
+	r.round, r.roundAt = r.round+1, now.Add(roundGaps[min(r.round, len(roundGaps)-1)])
+}
+
+// scope returns the cores that a round is sent to and those that it is passed on to, and pays for it.
+func (m *Mesh) scope(now mono.Time, r *route) (cores []session.CoreID, unreached []byte) {
+	if r.round >= quickRounds {
+		unreached, absent := m.unreached(now)
+		present := len(m.others) - absent
+		m.deep.spend(now, min(len(m.others)+present*(absent+2), m.deep.burst))
+		return m.others, unreached
+	}
+	width, tokens := narrowRound, max(m.quick.tokens(now), 0)
+	if r.round == 0 {
+		width = wideRound
+	}
+	cores = m.sample(r, min(width, max(tokens, 2)))
+	m.quick.spend(now, min(len(cores), tokens))
+	return cores, nil
 }
 
 // tryNeighbours sends the scout along the present detour with each relay
 // replaced by another replica: if a relay has died, the path is otherwise good.
-func (m *Mesh) tryNeighbours(p *peer, inner []byte, round int) {
-	if len(p.route.via) == 0 || round >= quickRounds {
+func (m *Mesh) tryNeighbours(p *peer, inner []byte) {
+	if len(p.route.via) == 0 || p.route.round >= quickRounds {
 		return
 	}
 	via := slices.Clone(p.route.via)
@@ -300,7 +300,7 @@ func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
 		return false
 	}
 	id, rollCall := binary.BigEndian.Uint64(body), body[8] != 0
-	unreached, inner := body[searchFixed:][:body[9]], body[searchFixed+int(body[9]):]
+	unreached, scouts := body[searchFixed:][:body[9]], body[searchFixed+int(body[9]):]
 	if !m.passing.take(now) {
 		m.count[searchesShed]++
 		return true
@@ -316,8 +316,18 @@ func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
 	}
 	*seen = id
 	e.via = append(e.via, m.self)
-	m.count[searchDatagramsSent]++
-	m.sendTo(e.target, m.wrap(&envelope{kindRelay, partWhole, e.origin, e.target, e.via}, inner))
+	for len(scouts) > 0 {
+		if len(scouts) < scoutHeader {
+			return false
+		}
+		target, end := session.NodeID(binary.BigEndian.Uint32(scouts)), scoutHeader+int(binary.BigEndian.Uint16(scouts[4:]))
+		if end > len(scouts) || target.Core() != e.target.Core() {
+			return false
+		}
+		m.count[searchDatagramsSent]++
+		m.sendTo(target, m.wrap(&envelope{kindRelay, partWhole, e.origin, target, e.via}, scouts[scoutHeader:end]))
+		scouts = scouts[end:]
+	}
 	if len(unreached) == 0 || len(e.via) == maxPath {
 		return true
 	}
