@@ -155,7 +155,7 @@ func (m *Mesh) takeEcho(now mono.Time, p *peer, echo uint32, held uint16) {
 			p.streams.sample(now, sample)
 		}
 	}
-	if !p.up && left >= p.lostAt {
+	if !p.up && left >= p.lostAt && !p.route.searching() {
 		m.regain(p)
 	}
 }

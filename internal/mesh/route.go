@@ -130,11 +130,13 @@ func (m *Mesh) adopt(now mono.Time, witness *peer, via path, roundTrip time.Dura
 // this node's own search, which goes on: after a one-way cut the guess may be wrong.
 func (m *Mesh) followBack(now mono.Time, p *peer, via path) {
 	r := p.route
-	if p.up && now < p.silentAt(doubtAfter) || r.provedAt >= p.silentSince(now).Add(alibi) ||
-		now.Sub(r.changedAt) < p.roundTrip+lostAfter {
+	if now.Sub(r.changedAt) < p.roundTrip+lostAfter {
 		return
 	}
 	if !r.searching() {
+		if p.up && now < p.silentAt(doubtAfter) || r.provedAt >= p.silentSince(now).Add(alibi) {
+			return
+		}
 		m.suspect(now, p)
 	}
 	m.adopt(now, p, via.reversed(), 0)
