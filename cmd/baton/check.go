@@ -24,13 +24,7 @@ func checkCommand() *cobra.Command {
 			if err := page.Save(args[0], report); err != nil {
 				return err
 			}
-			if err := report.Print(cmd.OutOrStdout()); err != nil {
-				return err
-			}
-			if !report.Passed {
-				return errVerdict
-			}
-			return nil
+			return printVerdict(cmd, report)
 		},
 	}
 }

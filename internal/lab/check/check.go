@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,17 +24,40 @@ const (
 	maxWorkers  = 12
 )
 
+// HostsDir is where, in its history directory, the first of several hosts keeps the others' summaries.
+const HostsDir = "hosts"
+
 // Run checks the run that was recorded in an output directory, and saves the report there.
 func Run(out string) (*Report, error) {
 	summary, err := Summarize(history.Dir(out))
 	if err != nil {
 		return nil, err
 	}
-	report, err := Merge([]*Summary{summary})
+	others, err := readOthers(history.Dir(out))
+	if err != nil {
+		return nil, err
+	}
+	report, err := Merge(append([]*Summary{summary}, others...))
 	if err != nil {
 		return nil, err
 	}
 	return report, report.Save(out)
+}
+
+// readOthers reads the summaries that the first of several hosts has kept of the others.
+func readOthers(dir string) ([]*Summary, error) {
+	entries, err := os.ReadDir(filepath.Join(dir, HostsDir))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	others := make([]*Summary, len(entries))
+	for i, entry := range entries {
+		others[i] = new(Summary)
+		if err := history.ReadJSON(filepath.Join(dir, HostsDir, entry.Name()), others[i]); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
 }
 
 // Save writes the report into a run's output directory.
@@ -191,8 +215,6 @@ func (w *world) knows(e *history.Event) bool {
 	switch e.Kind {
 	case history.Attached, history.Arrived, history.Told, history.Saved, history.Down:
 		return w.has(e.Node.Core())
-	case history.Refused:
-		return e.Node.Core() == 0 || w.has(e.Node.Core())
 	case history.Left:
 		return e.Target == 0 || w.has(e.Target)
 	case history.Move:

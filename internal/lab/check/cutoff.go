@@ -52,8 +52,12 @@ func (l *life) judgeRefusals() {
 		}
 	}
 	for e := range l.each(history.Refused) {
-		if core := e.Node.Core(); core != 0 && l.reach(core).cutOff.has(e.At) {
-			promise.Checked++
+		// A refusal before the phone has a key does not say who sent it.
+		for core, covered := range l.covers {
+			if (e.Node == 0 || e.Node.Core() == core) && covered.has(e.At) && l.reach(core).cutOff.has(e.At) {
+				promise.Checked++
+				break
+			}
 		}
 	}
 }

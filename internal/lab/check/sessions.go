@@ -86,7 +86,7 @@ func (l *life) judgeIdentity() {
 			known = append(known, identity{e.Session, e.Address})
 			l.out.Holdings = append(l.out.Holdings, holding{Address: e.Address, Session: e.Session, From: e.At, Until: l.world.finish})
 			held = &l.out.Holdings[len(l.out.Holdings)-1]
-		case history.Ended, history.Detach:
+		case history.Ended:
 			drop(e.At)
 		case history.SwitchOff:
 			drop(e.At.Add(session.AddressLifetime))

@@ -20,6 +20,7 @@ const (
 // Summary is all that the report needs to know of some phones. Hosts exchange
 // summaries as JSON. Only Holdings grows with the number of phones.
 type Summary struct {
+	Format int         `json:"format"`
 	Run    history.Run `json:"run"`
 	Phones uint64      `json:"phones"`
 
@@ -59,7 +60,7 @@ type figures struct {
 func newFigures() figures { return figures{Storms: map[int32]time.Duration{}} }
 
 func newSummary(run *history.Run) *Summary {
-	s := &Summary{Run: *run, Refusals: map[string]uint64{}, Moves: map[int32]Mark{}}
+	s := &Summary{Format: history.Format, Run: *run, Refusals: map[string]uint64{}, Moves: map[int32]Mark{}}
 	for range run.Groups {
 		s.Groups = append(s.Groups, newFigures())
 	}
@@ -105,8 +106,8 @@ func (m *Mark) absorb(other Mark) bool {
 
 // merge adds the summary of other phones in the same scenario.
 func (s *Summary) merge(o *Summary) error {
-	if o.Run.Format != history.Format {
-		return fmt.Errorf("summary format %d is unknown; this build reads format %d", o.Run.Format, history.Format)
+	if o.Format != history.Format {
+		return fmt.Errorf("summary format %d is unknown; this build reads format %d", o.Format, history.Format)
 	}
 	if o.Run.Seed != s.Run.Seed || !slices.Equal(o.Run.Groups, s.Run.Groups) || len(o.Groups) != len(s.Groups) {
 		return fmt.Errorf("the summaries are of different runs: %s with seed %d, and %s with seed %d", s.Run.Scenario, s.Run.Seed, o.Run.Scenario, o.Run.Seed)

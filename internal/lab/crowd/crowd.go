@@ -78,9 +78,6 @@ type Crowd struct {
 // New makes a crowd and begins its record.
 func New(cfg Config) (*Crowd, error) {
 	plan := cfg.Plan
-	if cfg.Index < 0 || cfg.Index >= len(plan.Crowds) {
-		return nil, fmt.Errorf("%s has crowds 0 to %d, and no crowd %d", plan.Path, len(plan.Crowds)-1, cfg.Index)
-	}
 	c := &Crowd{
 		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,

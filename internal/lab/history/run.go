@@ -113,6 +113,9 @@ type Bound struct {
 	Max *float64 `json:"max,omitempty"`
 }
 
+// ScenarioFile is the scenario as it was played, overrides included. The crowds read it; the checker does not.
+const ScenarioFile = "scenario.yaml"
+
 const runFile = "run.json"
 
 // ReadRun reads the description of the run in a history directory.
