@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
-	"baton/internal/admin"
 	"baton/internal/lab/history"
 	"baton/internal/lab/rig"
 	"baton/internal/lab/scenario"
@@ -54,6 +50,7 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.faults[index].Until = mono.Now()
+	p.markStopped(step.Action, f.Nodes, -1)
 	return err
 }
 
@@ -184,73 +181,6 @@ func (r *run) onOwn(ids []session.NodeID, do func(*node) error) error {
 		}
 		return nil
 	})
-}
-
-// choose picks a fault's nodes in each of its cores.
-func (p *player) choose(step *scenario.Step, pick scenario.Nodes) []session.NodeID {
-	chosen := make([][]session.NodeID, len(pick.Cores))
-	var group sync.WaitGroup
-	for i, core := range pick.Cores {
-		group.Go(func() {
-			chosen[i] = slices.DeleteFunc(p.topology.Nodes(), func(id session.NodeID) bool { return id.Core() != core })
-			if pick.Which != scenario.All {
-				chosen[i] = []session.NodeID{p.chooseOne(step, pick.Which, chosen[i])}
-			}
-		})
-	}
-	group.Wait()
-	return slices.Concat(chosen...)
-}
-
-// chooseOne picks among a core's nodes, and spares those that a fault has stopped already.
-func (p *player) chooseOne(step *scenario.Step, which scenario.Which, all []session.NodeID) session.NodeID {
-	candidates := slices.DeleteFunc(slices.Clone(all), p.stopped)
-	if which != scenario.Any {
-		// An election takes a moment. If none is won, any node will do.
-		for try := 0; try < 40 && len(candidates) > 0; try++ {
-			if leader := p.busiestLeader(candidates); leader != 0 {
-				candidates = slices.DeleteFunc(candidates, func(id session.NodeID) bool {
-					return id.Shard() != leader.Shard() || (id == leader) != (which == scenario.Leader)
-				})
-				break
-			} else if sleep(p.timed, 50*time.Millisecond) != nil {
-				break
-			}
-		}
-	}
-	if len(candidates) == 0 {
-		candidates = all
-	}
-	random := rand.New(rand.NewPCG(p.Plan.Seed, uint64(step.Index)<<32|uint64(all[0])))
-	return candidates[random.IntN(len(candidates))]
-}
-
-func (r *run) stopped(id session.NodeID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.faults, func(f history.Fault) bool {
-		return f.Until == mono.Never && (f.Kind == history.Kill || f.Kind == history.Pause) && slices.Contains(f.Nodes, id)
-	})
-}
-
-// busiestLeader returns the leader that holds the most sessions, or zero if none of the nodes leads.
-func (p *player) busiestLeader(ids []session.NodeID) (leader session.NodeID) {
-	ctx, cancel := context.WithTimeout(p.timed, 300*time.Millisecond)
-	defer cancel()
-	statuses := make([]admin.NodeStatus, len(ids))
-	var group sync.WaitGroup
-	for i, id := range ids {
-		// A node that does not answer leaves an empty status, and is not picked.
-		group.Go(func() { statuses[i], _ = p.api.NodeStatus(ctx, id) })
-	}
-	group.Wait()
-	most := -1
-	for _, s := range statuses {
-		if busy := s.Serving + s.Staged + s.Sessions + s.Anchored; s.Node != 0 && s.Leader == s.Node.Replica() && busy > most {
-			leader, most = s.Node, busy
-		}
-	}
-	return leader
 }
 
 // setRig changes what every process on this host is told, and has them read it.

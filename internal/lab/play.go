@@ -9,6 +9,7 @@ import (
 	"baton/internal/lab/rig"
 	"baton/internal/lab/scenario"
 	"baton/internal/mono"
+	"baton/internal/session"
 )
 
 // clock returns the scenario's time. It is below zero until the start.
@@ -36,6 +37,7 @@ type player struct {
 	*run
 	whole, timed context.Context
 	wallStart    time.Time
+	stopped      map[session.NodeID]int // on the first host; run.mu guards it
 	tasks        sync.WaitGroup
 	requests     sync.WaitGroup
 }
@@ -64,7 +66,7 @@ func (p *player) every(period time.Duration, task func(context.Context)) {
 func (r *run) play(ctx context.Context, wallStart time.Time) (from, to tally, err error) {
 	timed, end := context.WithCancel(ctx)
 	whole, giveUp := context.WithCancel(ctx)
-	p := &player{run: r, whole: whole, timed: timed, wallStart: wallStart}
+	p := &player{run: r, whole: whole, timed: timed, wallStart: wallStart, stopped: map[session.NodeID]int{}}
 	defer func() {
 		end()
 		p.tasks.Wait()
@@ -75,8 +77,9 @@ func (r *run) play(ctx context.Context, wallStart time.Time) (from, to tally, er
 	if err := r.sleepUntil(ctx, 0); err != nil {
 		return from, to, err
 	}
+	var atStart tally
 	if !r.rejoined {
-		p.tasks.Go(func() { from = r.tally(ctx) })
+		p.tasks.Go(func() { atStart = r.tally(ctx) })
 	}
 	p.in(timed, &p.tasks, p.schedule)
 	p.tapeReleases()
@@ -100,7 +103,7 @@ func (r *run) play(ctx context.Context, wallStart time.Time) (from, to tally, er
 	end()
 	to = r.tally(ctx)
 	p.tasks.Wait()
-	return from, to, r.setRig(func(s *rig.Setup) { s.Timed = false })
+	return atStart, to, r.setRig(func(s *rig.Setup) { s.Timed = false })
 }
 
 func (p *player) showProgress(ctx context.Context) {

@@ -12,6 +12,12 @@ import (
 // maxSteps bounds the occurrences of all events together.
 const maxSteps = 200_000
 
+// maxEffort bounds a plan's time and memory, counted in cells looked at and timeline entries made.
+const maxEffort = 50_000_000
+
+// entryEffort is what an entry that is kept counts for, against one for a look.
+const entryEffort = 5
+
 // maxCrowds is how many far-end networks 198.18.0.0/15 holds.
 const maxCrowds = 2048
 
@@ -20,6 +26,7 @@ type compiler struct {
 	*Plan
 	cells   [][]*Cell // by footprint, in the order of their phones
 	cursors map[cursor]int
+	effort  int
 }
 
 // cursor names how far one kind of action has gone round one footprint.
@@ -54,7 +61,9 @@ func Compile(s *Scenario) (*Plan, error) {
 		return nil, err
 	}
 	for i := range c.Steps {
-		c.reach(&c.Steps[i])
+		if c.reach(&c.Steps[i]); c.effort > maxEffort {
+			return nil, c.errorAt(c.Steps[i].line, "the events split the phones too finely to plan; use fewer events, or whole shares")
+		}
 	}
 	c.numberCells()
 	return c.Plan, c.checkWipes()
@@ -109,7 +118,7 @@ func (c *compiler) listSteps(events []Event) error {
 					lastMove = step.Storms
 				}
 			}
-			if c.Steps = append(c.Steps, step); len(c.Steps) > maxSteps {
+			if c.Steps = append(c.Steps, step); max(len(c.Steps), len(c.Storms)) > maxSteps {
 				return c.errorAt(e.line, "the events happen more than %d times in all", maxSteps)
 			}
 		}
@@ -180,7 +189,7 @@ func (c *compiler) draw(step *Step, sel Selection, order uint64) {
 			a.ring = f.prepaid
 		}
 		a.count = sel.Share.Of(seen+a.ring) - sel.Share.Of(seen)
-		seen += a.ring
+		seen, c.effort = seen+a.ring, c.effort+entryEffort
 		if a.count > 0 {
 			c.cursors[key] = (a.start + a.count) % a.ring
 			step.arcs = append(step.arcs, a)

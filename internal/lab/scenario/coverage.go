@@ -69,6 +69,7 @@ func (c *compiler) take(cells []*Cell, n int) (taken, rest []*Cell) {
 		if cell.Count > n {
 			front := *cell
 			front.Count, front.Timeline = n, slices.Clone(cell.Timeline)
+			c.effort += len(cell.Timeline)
 			cell.First, cell.Count = cell.First+n, cell.Count-n
 			all := c.cells[cell.footprint]
 			c.cells[cell.footprint] = slices.Insert(all, slices.Index(all, cell), &front)
@@ -94,6 +95,7 @@ func (c *compiler) pick(step *Step, sel Selection, cores []session.CoreID) (pick
 		if !sel.includes(f.Group) {
 			continue
 		}
+		c.effort += len(c.cells[i])
 		var staying, leaving []*Cell
 		for _, cell := range c.cells[i] {
 			if sel.sites != nil && !slices.Contains(sel.sites, cell.site) {
@@ -171,7 +173,7 @@ func (c *compiler) send(index int, to session.CoreID, cells []*Cell) {
 		}
 		cell.hear(storm.Opens, covers)
 		leg.ranges = append(leg.ranges, cell.Range)
-		storm.Phones += cell.Count
+		storm.Phones, c.effort = storm.Phones+cell.Count, c.effort+2*entryEffort
 	}
 	storm.Legs = append(storm.Legs, leg)
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"sort"
 
@@ -79,10 +80,17 @@ func newFootprint(s *Scenario, group int, core session.CoreID, first int) Footpr
 	}
 	f.calls = min(g.Calls.Of(g.Count), g.Count-f.local)
 	f.silent = min(g.Silent.Of(g.Count), g.Count-f.local-f.calls)
-	for k := range f.data {
-		f.harmonic += 1 / float64(k+1)
-	}
+	f.harmonic = harmonic(f.data)
 	return f
+}
+
+// harmonic returns the sum of 1/k up to n. Beyond the first terms, the integral is as good.
+func harmonic(n int) (sum float64) {
+	exact := min(n, 1000)
+	for k := range exact {
+		sum += 1 / float64(k+1)
+	}
+	return sum + math.Log((float64(n)+0.5)/(float64(exact)+0.5))
 }
 
 // apportion splits n by weight, exactly.

@@ -212,3 +212,25 @@ func TestASoakDrawsEveryActionAndStaysSmall(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkOneCrowdOfTenMillionPhones(b *testing.B) {
+	for b.Loop() {
+		p, err := Load("../../../scenarios/tidewater.yaml", "federation.planes=400", "phones.sky.at=planes", "subscribers=40000000")
+		if err != nil {
+			b.Fatal(err)
+		}
+		if n := len(slices.Collect(p.PhonesOf(7))); n != 25000 {
+			b.Fatalf("%d phones", n)
+		}
+	}
+}
+
+func BenchmarkSubscriber(b *testing.B) {
+	p, err := Load("../../../scenarios/tidewater.yaml")
+	if err != nil {
+		b.Fatal(err)
+	}
+	for n := 0; b.Loop(); n++ {
+		p.Subscriber(n % p.Subscribers)
+	}
+}
