@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/admin"
 	"baton/internal/api/access"
+	"baton/internal/api/model"
 	"baton/internal/console"
 	"baton/internal/federation"
 	"baton/internal/metrics"
@@ -109,5 +110,8 @@ func ask[A any](ctx context.Context, s *server, shard session.ShardID, request a
 	return answer, huma.NewError(http.StatusServiceUnavailable, name+": "+err.Error())
 }
 
-// invalid answers that a request cannot be met as it is written.
-func invalid(err error) error { return huma.Error422UnprocessableEntity(err.Error()) }
+// invalid answers that a request cannot be met as it is written. The value that
+// the error quotes may be a key in the wrong field.
+func invalid(err error) error {
+	return huma.Error422UnprocessableEntity(model.KeyPattern.ReplaceAllString(err.Error(), "…"))
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -17,7 +18,7 @@ const Unchanged = "unchanged"
 const formatAsText = "format the column as text and fill it again from the source"
 
 var (
-	scientific = regexp.MustCompile(`^\+?\d+([.,]\d+)?[eE][+-]?\d{1,3}$`)
+	scientific = regexp.MustCompile(`^\+?(\d+)(?:[.,](\d+))?[eE]([+-]?\d{1,3})$`)
 	// A whole number as a spreadsheet shows it: in thousands, with zero decimals, or both.
 	shownNumber = regexp.MustCompile(`^(\d{1,3}(?:[.,'’ \x{a0}\x{202f}]\d{3}){2,}|\d{5,})(?:[.,]00?)?$`)
 	// A spreadsheet keeps 15 significant digits of a key that has no letter in it.
@@ -63,7 +64,12 @@ func digits(what, cell, marks string) (string, error) {
 		return "", fmt.Errorf("%s has %d characters; it must have 15 digits at most", what, len(cell))
 	case isDigits(cell) && len(cell) <= longest:
 		return cell, nil
-	case scientific.MatchString(cell):
+	}
+	if m := scientific.FindStringSubmatch(cell); m != nil {
+		// Every digit is there if the exponent counts them all, and zeros have not padded it.
+		if exponent, _ := strconv.Atoi(m[3]); exponent == len(m[2]) && !strings.HasSuffix(m[2], "0") {
+			return m[1] + m[2], nil
+		}
 		return "", fmt.Errorf("%s %q is in scientific notation: a spreadsheet has turned it into a number and lost digits; %s", what, cell, formatAsText)
 	}
 	bare := without(strings.TrimPrefix(cell, strings.ToLower(what)+"-"), marks)

@@ -44,7 +44,7 @@ type header struct {
 
 func newReader(r io.Reader, separator rune) *csv.Reader {
 	reader := csv.NewReader(r)
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.Comma, reader.FieldsPerRecord = separator, -1
 	reader.LazyQuotes = true // for ="00101…", which keeps a number as text in a spreadsheet
 	reader.TrimLeadingSpace = separator != '\t'
 	reader.ReuseRecord = true
@@ -62,7 +62,7 @@ func findHeader(head []byte) (*header, error) {
 	for line := range bytes.Lines(head) {
 		number++
 		for _, separator := range ",;\t|" {
-			names, err := newReader(bytes.NewReader(bytes.TrimPrefix(line, []byte("#"))), separator).Read()
+			names, err := newReader(bytes.NewReader(line), separator).Read()
 			if err != nil {
 				continue
 			}

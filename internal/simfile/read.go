@@ -91,7 +91,7 @@ func Read(r io.Reader) (*File, error) {
 		}
 		line, _ := reader.FieldPos(0)
 		row, err := p.row(cells)
-		if err != nil && (isBlank(cells) || h.repeats(cells)) {
+		if err != nil && (isBlank(cells) || isComment(cells) || h.repeats(cells)) {
 			continue
 		}
 		row.Line = int32(h.line + line)
@@ -146,13 +146,18 @@ func isBlank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.Trim(text(cell), "\x1a") != "" })
 }
 
+// isComment is false of a row with a key in it, whose first cell may be a spreadsheet's #REF! or #####.
+func isComment(cells []string) bool {
+	return strings.HasPrefix(cells[0], "#") && !slices.ContainsFunc(cells, func(cell string) bool { return model.KeyPattern.MatchString(cell) || cell == Unchanged })
+}
+
 type parser struct {
 	header *header
 	labels map[Labels]*Labels // those that have been checked
 }
 
 // swallowedRow matches a cell that has a later row's key in it.
-var swallowedRow = regexp.MustCompile(`(?s)\n.*[0-9A-Fa-f]{32}`)
+var swallowedRow = regexp.MustCompile(`(?s)\n.*` + model.KeyPattern.String())
 
 func (p *parser) row(cells []string) (row Row, err error) {
 	for i, cell := range cells {
@@ -177,13 +182,11 @@ func (p *parser) row(cells []string) (row Row, err error) {
 	return row, cmp.Or(errs[:]...)
 }
 
-var looksLikeKey = regexp.MustCompile(`[0-9A-Fa-f]{32}`)
-
 func (p *parser) share(l Labels) (*Labels, error) {
 	if shared, ok := p.labels[l]; ok {
 		return shared, nil
 	}
-	if looksLikeKey.MatchString(l.Plan + " " + l.Home + " " + l.Anchor) {
+	if model.KeyPattern.MatchString(l.Plan + " " + l.Home + " " + l.Anchor) {
 		return nil, errors.New("the plan, home or anchor looks like a key; check that the cells are in the header's order")
 	}
 	if l.Plan != "" {

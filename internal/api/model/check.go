@@ -36,10 +36,16 @@ func CheckPlanName(name string) error {
 	return nil
 }
 
+// KeyPattern matches text that may be a SIM key.
+var KeyPattern = regexp.MustCompile(`[0-9A-Fa-f]{32}`)
+
 // ParseKey reads 32 hex digits. Its error does not quote them.
 func ParseKey(what, text string) (key [16]byte, err error) {
+	if text == "" {
+		return key, fmt.Errorf("%s is empty; it must be 32 hex digits", what)
+	}
 	if len(text) != 2*len(key) {
-		return key, fmt.Errorf("%s has %d characters; it must be 32 hex digits", what, len(text))
+		return key, fmt.Errorf("%s has %d characters; it must be 32 hex digits", what, utf8.RuneCountInString(text))
 	}
 	if _, err := hex.Decode(key[:], []byte(text)); err != nil {
 		return key, fmt.Errorf("%s has a character that is not a hex digit", what)
