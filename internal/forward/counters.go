@@ -1,17 +1,13 @@
 package forward
 
 import (
-	"slices"
-
 	"baton/internal/admin"
 )
 
 type counter uint8
 
 const (
-	activations counter = iota
-	releases
-	packetsUp
+	packetsUp counter = iota
 	packetsDown
 	packetsAnchored
 	droppedMalformed
@@ -27,8 +23,6 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	activations:        "activations",
-	releases:           "releases",
 	packetsUp:          "packets_uplink",
 	packetsDown:        "packets_downlink",
 	packetsAnchored:    "packets_anchored",
@@ -52,5 +46,4 @@ func (p *Path) Describe(st *admin.NodeStatus) {
 	}
 	st.Counters["radio_records_sent"] += p.radio.Records
 	st.Counters["radio_datagrams_sent"] += p.radio.Datagrams
-	st.GapBuckets = slices.Clone(p.gaps)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/admin"
 	"baton/internal/mono"
 	"baton/internal/radio"
 	"baton/internal/serving"
@@ -25,7 +24,6 @@ const (
 type transit struct {
 	kept      []kept
 	arrivedAt mono.Time
-	waited    time.Duration
 
 	heard       session.CoreID // the target that waits for the anchor to start copying
 	copyAskedAt mono.Time
@@ -89,12 +87,7 @@ func (p *Path) passHeard(b *bearer, target session.CoreID) {
 // the phone has one radio, so a laggard has nobody to serve.
 func (p *Path) stop(b *bearer) {
 	b.transit = nil
-	switch {
-	case !p.Forwarding():
-	case b.Phase == serving.Surrendered:
-		p.tellStopped(b)
-	case int(b.Carrier) == p.self.Replica():
-		p.count(releases)
+	if p.Forwarding() && (b.Phase == serving.Surrendered || int(b.Carrier) == p.self.Replica()) {
 		p.tellStopped(b)
 	}
 }
@@ -125,10 +118,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 	}
 	if m.LastHeard != 0 {
 		b.voice = session.WindowUpTo(m.LastHeard)
-	}
-	if m.Waited > 0 {
-		t := b.inTransit()
-		t.arrivedAt, t.waited = p.now, m.Waited
+		b.inTransit().arrivedAt = p.now
 	}
 	switch {
 	case m.Pass.Ticket == session.Ticket{}: // the home's word will wake it
@@ -148,17 +138,12 @@ func (p *Path) wake(b *bearer) {
 		return
 	}
 	if b.present {
-		p.count(activations)
 		p.signal(b, &radio.Status{})
 		p.toAllAnchors(b, &frame{kind: kindUplink})
 	}
 	t := b.transit
 	if t == nil {
 		return
-	}
-	if t.waited > 0 {
-		bucket, _ := slices.BinarySearch(admin.GapBounds, t.waited+p.now.Sub(t.arrivedAt))
-		p.gaps[bucket]++
 	}
 	waiting := t.kept
 	t.kept, t.arrivedAt = nil, p.now

@@ -13,7 +13,6 @@ package forward
 import (
 	"time"
 
-	"baton/internal/admin"
 	"baton/internal/federation"
 	"baton/internal/mono"
 	"baton/internal/peer"
@@ -76,7 +75,6 @@ type Path struct {
 	addressed map[session.Address]*route
 
 	counters [counterCount]uint64
-	gaps     []uint64
 }
 
 // New returns a Path that holds nothing and may not forward yet.
@@ -89,7 +87,6 @@ func New(cfg Config) *Path {
 		onBoard:   map[session.Address]*bearer{},
 		routes:    map[session.ID]*route{},
 		addressed: map[session.Address]*route{},
-		gaps:      make([]uint64, len(admin.GapBounds)+1),
 	}
 	p.warm.add(cfg.Self.Shard(), 1)
 	return p

@@ -117,8 +117,8 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 	case *radio.Leave:
 		p.control.Signal(&serving.Surrender{Ref: b.Ref(), Detach: m.Detach})
 	case *radio.Here:
-		if m.Paged {
-			p.control.Signal(&serving.Here{Ref: b.Ref()})
+		if m.Paged || m.Waited > 0 {
+			p.control.Signal(&serving.Here{Ref: b.Ref(), Waited: m.Waited})
 		}
 	case *radio.Submit:
 		if m.ID == 0 || m.Kind != session.UsageCall && m.Kind != session.UsageEvent {

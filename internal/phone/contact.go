@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/mono"
-	"baton/internal/radio"
 	"baton/internal/session"
 )
 
@@ -102,7 +101,7 @@ func (b *Beam) stepContact(p *phone) {
 }
 
 func (b *Beam) probe(p *phone) {
-	shard, m := p.node.Shard(), &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}
+	shard, m := p.node.Shard(), p.activation()
 	for replica := range b.cfg.Topology.Replicas(shard) {
 		b.signal(p, shard.Node(replica), m)
 	}

@@ -143,6 +143,10 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 	b.enter(p, moving)
 }
 
+func (p *phone) activation() *radio.Activate {
+	return &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}
+}
+
 func (b *Beam) showTicket(p *phone) {
 	if b.now.Sub(p.probingSince) >= corePatience {
 		b.search(p)
@@ -151,11 +155,7 @@ func (b *Beam) showTicket(p *phone) {
 	if p.tries > 0 {
 		b.turnToNextReplica(p)
 	}
-	m := &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}
-	if p.leftAt.Sub(p.voiceAt) < inCallPatience && p.voiceAt != 0 {
-		m.Waited = max(b.now.Sub(p.leftAt), 1)
-	}
-	b.signal(p, p.node, m)
+	b.signal(p, p.node, p.activation())
 	b.repeat(p)
 	wait := ticketRetry
 	if p.pass.Ticket == (session.Ticket{}) {
@@ -198,7 +198,7 @@ func (b *Beam) askToResume(p *phone) {
 	case len(p.beacons) == 0:
 		b.retry(p, p.heardAt.Add(session.AddressLifetime))
 		return
-	case !p.covered(p.node.Core()) || p.tries >= resumeTries && len(p.beacons) > 1:
+	case !p.covered(p.node.Core()) || p.tries >= resumeTries:
 		b.tune(p, p.nextCore())
 		p.attempt++
 		b.enter(p, searching)
@@ -207,13 +207,13 @@ func (b *Beam) askToResume(p *phone) {
 		b.turnToNextReplica(p)
 	}
 	if p.node.Shard() == p.servedBy && p.fence == p.epoch {
-		b.signal(p, p.node, &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}) // its core may be back
+		b.signal(p, p.node, p.activation()) // its core may be back
 	}
 	b.writer.Clear(b.path(p.node), &radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.root.ResumeTag(p.epoch, p.attempt, p.node.Core()), Proof: p.surrendered,
 	})
-	b.retry(p, b.now.Add(b.vary(resumeRetry<<min(p.tries/resumeTries, 1))))
+	b.retry(p, b.now.Add(b.vary(resumeRetry)))
 }
 
 // arrive follows a core's first answer.
@@ -232,7 +232,9 @@ func (b *Beam) arrive(p *phone, from Stamp, s *radio.Status, resumed bool) {
 		b.detach(p)
 		return
 	}
-	b.sendUnsent(p)
+	if b.sendUnsent(p); e.Kind == Arrived && p.voiceAt != 0 && p.leftAt.Sub(p.voiceAt) < inCallPatience {
+		b.signal(p, p.node, &radio.Here{Waited: max(b.now.Sub(p.leftAt), 1)})
+	}
 	p.submitAt = b.now
 	b.plan(p)
 	b.step(p)

@@ -31,14 +31,12 @@ func (p *Pass) Code(c *wire.Codec) {
 type Activate struct {
 	Pass      Pass
 	LastHeard session.Number // the last voice packet, or zero
-	Waited    time.Duration  // since the phone left its last core, if it is in a call
 }
 
 // Code implements wire.Coder.
 func (m *Activate) Code(c *wire.Codec) {
 	m.Pass.Code(c)
 	wire.Int(c, &m.LastHeard)
-	wire.Int(c, &m.Waited)
 }
 
 // Heard tells the source that the phone hears a target and wants to go there.
@@ -47,11 +45,17 @@ type Heard struct{ Target session.CoreID }
 // Code implements wire.Coder.
 func (m *Heard) Code(c *wire.Codec) { wire.Int(c, &m.Target) }
 
-// Here answers a Status that wants an answer.
-type Here struct{ Paged bool }
+// Here answers a Status: one that wants an answer, or the first after a handover in a call.
+type Here struct {
+	Paged  bool
+	Waited time.Duration // from leaving the last core to that Status
+}
 
 // Code implements wire.Coder.
-func (m *Here) Code(c *wire.Codec) { c.Bool(&m.Paged) }
+func (m *Here) Code(c *wire.Codec) {
+	c.Bool(&m.Paged)
+	wire.Int(c, &m.Waited)
+}
 
 // Leave asks the owner to surrender the session, and with Detach to end it.
 type Leave struct{ Detach bool }

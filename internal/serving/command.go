@@ -93,6 +93,7 @@ func (s *State) release(c *Release) bool {
 		return false
 	}
 	e.Phase, e.Carrier = Released, c.Carrier
+	s.tally.releases++
 	if c.ViaHome {
 		e.NextTicket = session.Ticket{}
 	}
@@ -110,6 +111,7 @@ func (s *State) activate(c *Activate) {
 			return
 		}
 		e.Phase, e.Ticket = Serving, c.Ticket
+		s.tally.activations++
 		s.report(e, &peer.Confirm{Ref: c.Ref, Ticket: c.Ticket, Radio: c.Radio}, stream.Options{})
 	}
 	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent)

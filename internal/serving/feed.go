@@ -22,6 +22,7 @@ func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 	case *peer.Wake:
 		if e := s.in(Staged, f.Ref); e != nil {
 			e.Phase, e.Ticket = Serving, f.Ticket
+			s.tally.activations++
 			s.edge.Hold(e.Held)
 		}
 	case *peer.Update:

@@ -40,8 +40,17 @@ func (m *Heard) Code(c *wire.Codec) {
 	wire.Int(c, &m.Carrier)
 }
 
-// Here is a phone's answer to a page.
-type Here struct{ session.Ref }
+// Here is a phone's answer to a page, or its word of how long a handover kept its call waiting.
+type Here struct {
+	session.Ref
+	Waited time.Duration
+}
+
+// Code implements wire.Coder.
+func (m *Here) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	wire.Int(c, &m.Waited)
+}
 
 // Tell asks a replica to send a refusal to a phone that it carries.
 type Tell struct {

@@ -49,11 +49,10 @@ func NewLeases(boot uint64, duration time.Duration, post peer.Post,
 }
 
 // Want keeps a lease from a home shard from now on.
-func (ls *Leases) Want(now mono.Time, home session.ShardID) {
+func (ls *Leases) Want(home session.ShardID) {
 	if ls.byHome[home] == nil {
 		l := &lease{home: home}
-		ls.byHome[home], ls.list = l, append(ls.list, l)
-		ls.ask(now, l)
+		ls.byHome[home], ls.list, ls.askAt = l, append(ls.list, l), 0
 	}
 }
 
@@ -61,7 +60,8 @@ func (ls *Leases) ask(now mono.Time, l *lease) {
 	ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo})
 }
 
-// Tick asks for renewals when they are due.
+// Tick asks for renewals when they are due. Call it only under a forwarding
+// lease: a shard that cannot answer a recall must let its leases run out.
 func (ls *Leases) Tick(now mono.Time) {
 	if now < ls.askAt {
 		return

@@ -7,6 +7,8 @@
 package serving
 
 import (
+	"slices"
+
 	"baton/internal/admin"
 	"baton/internal/peer"
 	"baton/internal/session"
@@ -68,12 +70,22 @@ type State struct {
 	plan     plan
 	meters   []meterSource // least recently heard first
 
+	tally   tally
 	scratch []byte
+}
+
+// tally counts for the operator. It is not replicated.
+type tally struct {
+	activations, releases uint64
+	gaps                  []uint64
 }
 
 // New returns a serving shard with no sessions, as one of its replicas holds it.
 func New(self session.NodeID, streams *stream.Set, edge Edge) *State {
-	return &State{self: self, streams: streams, edge: edge, sessions: map[session.ID]*entry{}}
+	return &State{
+		self: self, streams: streams, edge: edge, sessions: map[session.ID]*entry{},
+		tally: tally{gaps: make([]uint64, len(admin.GapBounds)+1)},
+	}
 }
 
 // find returns the session if it is held under that epoch, or nil.
@@ -130,6 +142,8 @@ func (s *State) Inspect(id session.ID) admin.Holding {
 
 // Describe adds the serving core's figures to a status.
 func (s *State) Describe(st *admin.NodeStatus) {
+	st.Counters["activations"], st.Counters["releases"] = s.tally.activations, s.tally.releases
+	st.GapBuckets = slices.Clone(s.tally.gaps)
 	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)
 	for _, e := range s.list {
 		switch e.Phase {
@@ -147,6 +161,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 
 // Replace tells the edge how s differs from the state that it replaces.
 func (s *State) Replace(old *State) {
+	s.tally = old.tally
 	for _, e := range old.list {
 		if s.sessions[e.ID] == nil {
 			s.edge.Drop(e.ID)

@@ -1,8 +1,10 @@
 package serving
 
 import (
+	"slices"
 	"time"
 
+	"baton/internal/admin"
 	"baton/internal/federation"
 	"baton/internal/mono"
 	"baton/internal/radio"
@@ -98,8 +100,12 @@ func (l *Leader) page(now mono.Time, e *entry) {
 	l.state.edge.Tell(e.ID, &radio.Status{Want: radio.WantPage})
 }
 
-// Here notes that a phone has answered a page.
+// Here notes that a phone is in cover.
 func (l *Leader) Here(m *Here) {
+	if m.Waited > 0 {
+		bucket, _ := slices.BinarySearch(admin.GapBounds, m.Waited)
+		l.state.tally.gaps[bucket]++
+	}
 	if e := l.state.find(m.Ref); e != nil {
 		e.notes.knownAt, e.notes.pages = 0, 0
 	}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/api"
+	"baton/internal/coverage"
+	"baton/internal/deploy"
+	"baton/internal/federation"
+	"baton/internal/lab/rig"
+	"baton/internal/node"
+	"baton/internal/udp"
+)
+
+func init() { commands = append(commands, nodeCommand) }
+
+type nodeFlags struct {
+	dir, name, data, rigFile string
+	firstStart               bool
+}
+
+func nodeCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{Use: "node --name NODE", Short: "Run one node of a core", Args: cobra.NoArgs}
+	dir := dirFlag(cmd)
+	cmd.Flags().StringVar(&f.name, "name", "", "the node, as core.shard.replica: plane-1.0.2")
+	cmd.Flags().StringVar(&f.data, "data", "", "its disk (default DIR/data/NODE)")
+	cmd.Flags().BoolVar(&f.firstStart, "first-start", false, "allow an empty disk to found the shard; only for a shard's very first start")
+	cmd.Flags().StringVar(&f.rigFile, "lab", "", "the lab's rig file")
+	cobra.CheckErr(cmd.Flags().MarkHidden("lab"))
+	cobra.CheckErr(cmd.MarkFlagRequired("name"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		f.dir, f.data = *dir, cmp.Or(f.data, deploy.DataDir(*dir, f.name))
+		return runNode(cmd.Context(), &f)
+	}
+	return cmd
+}
+
+func runNode(ctx context.Context, f *nodeFlags) error {
+	o, err := f.options()
+	if err != nil {
+		return err
+	}
+	n, err := node.Start(o)
+	if err != nil {
+		return err
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return n.Wait(ctx) })
+	g.Go(func() error {
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log})
+	})
+	go n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), o.Log)
+	if f.rigFile == "" { // the lab announces its own moves
+		go coverage.Follow(ctx, n, o.Log)
+	}
+	return g.Wait()
+}
+
+func (f *nodeFlags) options() (o node.Options, err error) {
+	o = node.Options{
+		DataDir: f.data, FirstStart: f.firstStart, FS: vfs.Default, WallClock: time.Now,
+		Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", f.name),
+	}
+	if o.Topology, err = deploy.Load(f.dir); err != nil {
+		return o, err
+	}
+	self, err := o.Topology.NodeNamed(f.name)
+	if err != nil {
+		return o, err
+	}
+	if o.Credentials, err = deploy.Credentials(f.dir, f.name); err != nil {
+		return o, err
+	}
+	if f.rigFile == "" {
+		o.Socket, err = udp.Listen(o.Topology.Node(self).Address)
+		return o, err
+	}
+	r, err := rig.Open(f.rigFile, o.Topology, self)
+	if err == nil {
+		o.Socket, o.FS, o.WallClock, o.ViaHome = r.Socket, r.FS, r.WallClock, r.ViaHome
+	}
+	return o, err
+}

@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/gob"
+)
+
+func init() {
+	for _, v := range []any{
+		PutPlan{}, ListPlans{}, PutSubscribers{}, ChangeSubscribers{}, GetSubscribers{}, ScanSubscribers{},
+		NewVector{}, ReadLedger{}, CommitLedger{}, Announce{}, Drain{}, Inspect{}, GetStatus{},
+		Done{}, Refusal{}, []Plan{}, []Result{}, []SubscriberInfo{}, SubscriberPage{}, Vector{},
+		LedgerPage{}, Holding{}, NodeStatus{},
+	} {
+		gob.Register(v)
+	}
+}
+
+// Encode serialises a request, an answer or a Refusal. Requests are stored in
+// shards' logs in this form, so their types and fields keep their names.
+func Encode(v any) ([]byte, error) {
+	var buf bytes.Buffer
+	err := gob.NewEncoder(&buf).Encode(&v)
+	return buf.Bytes(), err
+}
+
+// Decode is the inverse of Encode.
+func Decode(b []byte) (v any, err error) {
+	err = gob.NewDecoder(bytes.NewReader(b)).Decode(&v)
+	return v, err
+}

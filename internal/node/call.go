@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"baton/internal/admin"
+	"baton/internal/session"
+	"baton/internal/shard"
+)
+
+// A call is repeated after callRetry, and more slowly the larger it is.
+const (
+	callRetry        = 400 * time.Millisecond
+	callRetryPerByte = 4 * time.Microsecond
+)
+
+func random64() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // it never fails
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// Call implements admin.Caller.
+func (n *Node) Call(ctx context.Context, to session.ShardID, request any) (any, error) {
+	encoded, err := admin.Encode(request)
+	switch {
+	case err != nil:
+		return nil, admin.Refusal{Reason: err.Error()}
+	case len(encoded) > shard.MaxRequestBytes:
+		return nil, admin.Refusal{Reason: fmt.Sprintf("the request has %d bytes; the most is %d", len(encoded), shard.MaxRequestBytes)}
+	}
+	id, answers := random64(), make(chan []byte, 1)
+	n.calls.Store(id, answers)
+	defer n.calls.Delete(id)
+	retry := time.NewTicker(callRetry + time.Duration(len(encoded))*callRetryPerByte)
+	defer retry.Stop()
+	for {
+		n.control.submit(func(s *shard.Shard) { s.Call(to, id, encoded) })
+		select {
+		case <-retry.C:
+		case <-ctx.Done():
+			return nil, admin.ErrUnavailable
+		case <-n.control.stopped:
+			return nil, admin.ErrUnavailable
+		case encoded := <-answers:
+			answer, err := admin.Decode(encoded)
+			if refusal, refused := answer.(admin.Refusal); refused {
+				return nil, refusal
+			}
+			return answer, err
+		}
+	}
+}
+
+func (n *Node) answered(id uint64, answer []byte) {
+	if answers, waiting := n.calls.LoadAndDelete(id); waiting {
+		answers.(chan []byte) <- answer
+	}
+}

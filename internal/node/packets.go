@@ -1,0 +1,199 @@
+package node
+
+import (
+	"crypto/rand"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/admin"
+	"baton/internal/federation"
+	"baton/internal/forward"
+	"baton/internal/mesh"
+	"baton/internal/mono"
+	"baton/internal/peer"
+	"baton/internal/session"
+	"baton/internal/shard"
+	"baton/internal/udp"
+	"baton/internal/wire"
+)
+
+const (
+	// bundleEvery is the least time between turns: what frames wait to share a datagram.
+	bundleEvery = time.Millisecond
+	// ordersPerTurn keeps frames from waiting long behind a storm's changes.
+	ordersPerTurn = 1024
+	// Phones' signals gather for signalEvery before they wake the control loop.
+	signalEvery = 10 * time.Millisecond
+	signalBatch = 512
+	// maxTasks bounds the control loop's backlog. Past it, messages and signals are shed; their senders repeat them.
+	maxTasks      = 1 << 17
+	describeEvery = 250 * time.Millisecond
+)
+
+// packetLoop drives the socket, the mesh and the packet path.
+type packetLoop struct {
+	self     session.NodeID
+	replicas int
+	socket   udp.Socket
+	mesh     *mesh.Mesh
+	path     *forward.Path
+	control  *controlLoop
+	now      mono.Time
+
+	orders   mailbox[func()]
+	stopping atomic.Bool
+	retired  bool
+
+	tasks    []task
+	submitAt mono.Time
+	shed     uint64
+
+	figures    atomic.Pointer[admin.NodeStatus]
+	describeAt mono.Time
+}
+
+func newPacketLoop(o *Options, control *controlLoop) (*packetLoop, error) {
+	self := o.Credentials.Node
+	l := &packetLoop{self: self, replicas: o.Topology.Replicas(self.Shard()), socket: o.Socket, control: control, submitAt: mono.Never}
+	l.figures.Store(&admin.NodeStatus{})
+	var err error
+	if l.mesh, err = mesh.New(mesh.Config{Topology: o.Topology, Credentials: o.Credentials, Rand: rand.Reader}, o.Socket, l); err != nil {
+		return nil, err
+	}
+	l.path = forward.New(forward.Config{Self: self, Topology: o.Topology, Boot: random64() | 1, Radio: o.Socket, Mesh: l.mesh, Control: l})
+	return l, nil
+}
+
+// order queues work from another goroutine, and returns how much waits.
+func (l *packetLoop) order(orders ...func()) int {
+	defer l.socket.Wake()
+	return l.orders.put(orders...)
+}
+
+func (l *packetLoop) stop() {
+	l.stopping.Store(true)
+	l.socket.Wake()
+}
+
+func (l *packetLoop) run() {
+	var (
+		orders          []func()
+		done            int
+		notBefore, next mono.Time
+	)
+	for !l.stopping.Load() {
+		datagrams := l.socket.Read(notBefore, next)
+		if done == len(orders) {
+			orders, done = l.orders.take(orders), 0
+		}
+		l.now = mono.Now()
+		l.path.Advance(l.now)
+		for stop := min(len(orders), done+ordersPerTurn); done < stop; done++ {
+			orders[done]()
+		}
+		for _, d := range datagrams {
+			if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+				l.path.Radio(d)
+			} else {
+				l.mesh.Receive(l.now, d)
+			}
+		}
+		notBefore, next = l.now.Add(bundleEvery), l.flush()
+		if len(orders) > ordersPerTurn { // more are left, or their wake-up has been used
+			notBefore, next = l.now, l.now
+		}
+	}
+}
+
+func (l *packetLoop) flush() mono.Time {
+	l.mesh.SetReady(l.path.Forwarding())
+	next := min(l.path.Flush(), l.mesh.Flush(l.now))
+	l.socket.Flush()
+	if l.now >= l.submitAt || len(l.tasks) >= signalBatch {
+		l.control.submit(l.tasks...)
+		clear(l.tasks)
+		l.tasks, l.submitAt = l.tasks[:0], mono.Never
+	}
+	if l.now >= l.describeAt {
+		l.publish()
+	}
+	return min(next, l.submitAt, l.describeAt)
+}
+
+func (l *packetLoop) submit(t task, by mono.Time) {
+	l.tasks, l.submitAt = append(l.tasks, t), min(l.submitAt, by)
+}
+
+func (l *packetLoop) offer(t task, by mono.Time) {
+	if l.control.backlog.Load() >= maxTasks {
+		l.shed++
+		return
+	}
+	l.submit(t, by)
+}
+
+// Frame implements mesh.Handler.
+func (l *packetLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) { l.path.Frame(from, frame) }
+
+// Message implements mesh.Handler.
+func (l *packetLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
+	l.offer(func(s *shard.Shard) { s.Receive(from, msg) }, now)
+}
+
+// Signal implements forward.Control.
+func (l *packetLoop) Signal(m wire.Coder) {
+	l.offer(func(s *shard.Shard) { s.Signal(m) }, l.now.Add(signalEvery))
+}
+
+// Relay implements forward.Control.
+func (l *packetLoop) Relay(r *peer.Relay) {
+	l.offer(func(s *shard.Shard) { s.Relay(r) }, l.now.Add(signalEvery))
+}
+
+// Meter implements forward.Control. Nobody repeats a count, so it is never shed.
+func (l *packetLoop) Meter(b peer.Bill) {
+	l.submit(func(s *shard.Shard) { s.Meter(b) }, l.now.Add(signalEvery))
+}
+
+func (l *packetLoop) setForwardUntil(until mono.Time) {
+	if !l.retired {
+		l.path.SetForwardUntil(until)
+	}
+}
+
+func (l *packetLoop) setTopology(t *federation.Topology) {
+	l.mesh.SetTopology(t)
+	l.path.SetTopology(t)
+}
+
+// retire stops forwarding for good, which peers learn at once, and hands over the byte counts.
+func (l *packetLoop) retire() {
+	l.setForwardUntil(0)
+	l.retired = true
+	l.path.SaveAllMeters()
+	l.submit(func(*shard.Shard) { l.control.retiring = true }, l.now)
+}
+
+func (l *packetLoop) publish() {
+	l.describeAt = l.now.Add(describeEvery)
+	st := &admin.NodeStatus{Links: l.mesh.Links(l.now), Counters: map[string]uint64{"tasks_shed": l.shed}}
+	l.path.Describe(st)
+	l.mesh.Counters(st.Counters)
+	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {
+		counting.Counters(st.Counters)
+	}
+	for replica := range l.replicas {
+		id := l.self.Shard().Node(replica)
+		st.ReplicasUp = append(st.ReplicasUp, id == l.self || l.mesh.Reachable(id))
+	}
+	l.figures.Store(st)
+}
+
+// describe adds the figures last published to a status. Any goroutine may call it.
+func (l *packetLoop) describe(st *admin.NodeStatus) {
+	figures := l.figures.Load()
+	st.Links, st.ReplicasUp = figures.Links, figures.ReplicasUp
+	for name, n := range figures.Counters {
+		st.Counters[name] += n
+	}
+}
