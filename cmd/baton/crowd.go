@@ -1,0 +1,78 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/deploy"
+	"baton/internal/gateway"
+	"baton/internal/lab/crowd"
+	"baton/internal/lab/history"
+	"baton/internal/lab/rig"
+	"baton/internal/lab/scenario"
+	"baton/internal/mesh"
+	"baton/internal/mono"
+	"baton/internal/phone"
+)
+
+func init() { commands = append(commands, crowdCommand) }
+
+func crowdCommand() *cobra.Command {
+	var dir, rigFile string
+	cfg := crowd.Config{Clock: mono.Now}
+	cmd := &cobra.Command{
+		Use:    "crowd --dir DIR --history DIR --index N --lab FILE",
+		Short:  "Play some of a lab run's phones and their far ends; `baton lab run` starts this",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
+				return err
+			}
+			if err := rigCrowd(&cfg, dir, rigFile); err != nil {
+				return err
+			}
+			c, err := crowd.New(cfg)
+			if err != nil {
+				return err
+			}
+			return c.Run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", "the federation's directory")
+	flags.StringVar(&cfg.HistoryDir, "history", "", "the run's history directory")
+	flags.IntVar(&cfg.Index, "index", 0, "which of the scenario's crowds, from 0")
+	flags.StringVar(&rigFile, "lab", "", "the lab's rig file")
+	return cmd
+}
+
+// rigCrowd gives a crowd its socket, its phones and its gateway. They last as long as the process.
+func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
+	topology, err := deploy.Load(dir)
+	if err != nil {
+		return err
+	}
+	if cfg.Index < 0 || cfg.Index >= len(cfg.Plan.Crowds) || topology.Core(cfg.Plan.Crowds[cfg.Index].Gateway) == nil {
+		return fmt.Errorf("the scenario and the federation have no crowd %d", cfg.Index)
+	}
+	self := cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(0)
+	credentials, err := deploy.Credentials(dir, topology.NodeName(self))
+	if err != nil {
+		return err
+	}
+	surroundings, err := rig.Open(rigFile, topology, self)
+	if err != nil {
+		return err
+	}
+	cfg.Socket = surroundings.Socket
+	cfg.Connect = func(phones phone.Observer, farEnds func(mono.Time, []byte)) (crowd.Beam, crowd.Gateway, error) {
+		beam := phone.NewBeam(phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}, cfg.Socket, phones)
+		door, err := gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, cfg.Socket, farEnds)
+		return beam, door, err
+	}
+	return nil
+}
