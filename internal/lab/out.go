@@ -103,7 +103,7 @@ func (r *run) prepareFiles() (err error) {
 	if r.recorder, err = history.NewRecorder(history.Dir(r.Out)); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(history.Dir(r.Out), "scenario.yaml"), r.Plan.Text, 0o644)
+	return os.WriteFile(filepath.Join(history.Dir(r.Out), history.ScenarioFile), r.Plan.Text, 0o644)
 }
 
 func needsWatchedDisk(step scenario.Step) bool {

@@ -129,7 +129,7 @@ func (r *run) merge(ctx context.Context, own *check.Summary) (*check.Report, err
 
 // keepSummaries saves the other hosts' summaries in the history, for `baton check`.
 func (r *run) keepSummaries(summaries []*check.Summary) error {
-	dir := filepath.Join(history.Dir(r.Out), "hosts")
+	dir := filepath.Join(history.Dir(r.Out), check.HostsDir)
 	for i, s := range summaries {
 		text, err := json.Marshal(s)
 		if err != nil {
