@@ -41,12 +41,13 @@ type transfer struct {
 // Cover replaces the beacons that a phone hears, best first. The slice is kept and must not change.
 func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
 	p := b.at(now, i)
+	heard := p.covered(p.node.Core())
 	p.beacons = beacons
 	switch lost := !p.covered(p.node.Core()); {
 	case p.state == idle || p.state == off:
 	case !lost && p.state == served:
 		b.plan(p)
-	case !lost:
+	case !lost && heard:
 	case p.state == served:
 		b.leave(p, Event{})
 		b.search(p)
