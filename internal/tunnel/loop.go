@@ -33,12 +33,17 @@ type endpoint interface {
 	Flush(now mono.Time) (next mono.Time)
 }
 
-// Traffic counts whole IP packets, as the cores meter them.
-type Traffic struct {
-	SentBytes     uint64 // taken from the interface
-	ReceivedBytes uint64 // handed to it
-	Unsendable    uint64 // packets that were not IPv4, or too long
-	FailedWrites  uint64 // batches of which the interface refused some or all
+// traffic counts whole IP packets, as the cores meter them.
+type traffic struct {
+	sentBytes     uint64 // taken from the interface
+	receivedBytes uint64 // handed to it
+	unsendable    uint64 // packets that were not IPv4, or too long
+	failedWrites  uint64 // batches of which the interface refused some or all
+}
+
+func (t traffic) String() string {
+	return fmt.Sprintf("sent %d bytes and received %d; %d packets were not IPv4 or too long, and %d writes to the interface failed",
+		t.sentBytes, t.receivedBytes, t.unsendable, t.failedWrites)
 }
 
 // batch is what one read of the interface yields.
@@ -51,7 +56,7 @@ type batch struct {
 
 // loop moves packets between an interface and a socket. It belongs to one goroutine.
 type loop struct {
-	Traffic
+	traffic
 	device     tun.Device
 	socket     udp.Socket
 	full, free chan *batch
@@ -128,10 +133,10 @@ func (l *loop) send(now mono.Time, b *batch, e endpoint) error {
 	}
 	for i, size := range b.sizes[:b.n] {
 		if ip := session.Packet(b.buffers[i][:size]); ip.Valid() {
-			l.SentBytes += uint64(size)
+			l.sentBytes += uint64(size)
 			e.SendPacket(now, ip)
 		} else {
-			l.Unsendable++
+			l.unsendable++
 		}
 	}
 	l.free <- b
@@ -145,7 +150,7 @@ func (l *loop) deliver(_ mono.Time, ip []byte) {
 	}
 	l.outgoing[l.pending] = append(l.outgoing[l.pending][:headroom], ip...)
 	l.pending++
-	l.ReceivedBytes += uint64(len(ip))
+	l.receivedBytes += uint64(len(ip))
 }
 
 // write cannot end the loop: a far end's malformed packet is enough to make it fail.
@@ -154,7 +159,7 @@ func (l *loop) write() {
 		return
 	}
 	if _, err := l.device.Write(l.outgoing[:l.pending], headroom); err != nil {
-		l.FailedWrites++
+		l.failedWrites++
 	}
 	l.pending = 0
 }

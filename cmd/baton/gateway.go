@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/deploy"
+	"baton/internal/federation"
+	"baton/internal/session"
+	"baton/internal/tunnel"
+)
+
+func init() { commands = append(commands, gatewayCommand) }
+
+func gatewayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "gateway [NODE]",
+		Short: "Join the anchors to a data network, through a TUN interface",
+		Long: "Gateway runs one node of a gateway core, by default the federation's first. It routes the phones' addresses\n" +
+			"into a TUN interface and carries its packets until it is interrupted. It must run as root.",
+		Example: "  baton gateway\n  baton gateway --netns internet --address 192.0.2.1",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	dir, place := dirFlag(cmd), placeFlags(cmd, "baton-gw")
+	address := cmd.Flags().String("address", "", "give the interface this IPv4 address, at which phones reach this machine")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		g := tunnel.Gateway{Place: *place, Log: narrator(cmd)}
+		if *address != "" {
+			if g.Address, err = netip.ParseAddr(*address); err != nil || !g.Address.Is4() {
+				return fmt.Errorf("--address %q is not an IPv4 address", *address)
+			}
+		}
+		if g.Topology, err = deploy.Load(*dir); err != nil {
+			return err
+		}
+		node, err := gatewayNode(g.Topology, args)
+		if err != nil {
+			return err
+		}
+		if g.Credentials, err = deploy.Credentials(*dir, g.Topology.NodeName(node)); err != nil {
+			return err
+		}
+		return g.Run(cmd.Context())
+	}
+	return cmd
+}
+
+func gatewayNode(t *federation.Topology, names []string) (session.NodeID, error) {
+	for _, node := range t.Nodes() {
+		if t.Is(node.Core(), federation.Gateway) && (len(names) == 0 || t.NodeName(node) == names[0]) {
+			return node, nil
+		}
+	}
+	if len(names) > 0 {
+		return 0, fmt.Errorf("the federation has no gateway node %q; a name is core.shard.replica, such as gateway.0.0", names[0])
+	}
+	return 0, errors.New("the federation file has no core of kind gateway")
+}

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/deploy"
+	"baton/internal/federation"
+	"baton/internal/phone"
+	"baton/internal/session"
+	"baton/internal/simfile"
+	"baton/internal/tunnel"
+)
+
+func init() { commands = append(commands, phoneCommand) }
+
+type phoneOptions struct {
+	imsi           string
+	at, routes     []string
+	every, overlap time.Duration
+	steer          bool
+	cell           uint32
+}
+
+func phoneCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "phone SIM_FILE",
+		Short: "Attach one subscriber, and give it a TUN interface",
+		Long: "Phone attaches a subscriber of SIM_FILE, a CSV file as `baton subscriber import` takes it, and carries\n" +
+			"the packets of a TUN interface until it is interrupted. It must run as root. Without --at it follows the federation's orbit.",
+		Example: "  baton phone sims.csv --netns phone\n  baton phone sims.csv --netns phone --at plane-1,plane-2 --every 5s",
+		Args:    cobra.ExactArgs(1),
+	}
+	dir, place := dirFlag(cmd), placeFlags(cmd, "baton0")
+	var o phoneOptions
+	flags := cmd.Flags()
+	flags.StringVar(&o.imsi, "imsi", "", "which subscriber of the file (default: the first)")
+	flags.StringSliceVar(&o.at, "at", nil, "the `cores` that cover the phone in turn, round and round")
+	flags.DurationVar(&o.every, "every", 10*time.Second, "with several cores in --at: the time from one move to the next")
+	flags.DurationVar(&o.overlap, "overlap", 2*time.Second, "with --at: how long both cores cover the phone in a move")
+	flags.BoolVar(&o.steer, "steer", false, "with --at: move to each core that a line of standard input names")
+	flags.Uint32Var(&o.cell, "cell", 0, "the cell that the phone is in")
+	flags.StringSliceVar(&o.routes, "route", nil, "`prefixes` to send through the phone (default: other phones and the gateways' routes; 0.0.0.0/0 only with --netns)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, Log: narrator(cmd)}
+		if p.Topology, err = deploy.Load(*dir); err != nil {
+			return err
+		}
+		if p.SIM, err = o.sim(p.Topology, args[0]); err != nil {
+			return err
+		}
+		if p.Routes, err = o.prefixes(p.Topology, *place); err != nil {
+			return err
+		}
+		if p.Coverage, err = o.coverage(cmd, p.Topology, p.Log); err != nil {
+			return err
+		}
+		return p.Run(cmd.Context())
+	}
+	return cmd
+}
+
+// placeFlags adds the flags that say where a TUN interface goes.
+func placeFlags(cmd *cobra.Command, name string) *tunnel.Place {
+	var place tunnel.Place
+	cmd.Flags().StringVar(&place.Name, "interface", name, "the TUN interface's `name`")
+	cmd.Flags().StringVar(&place.Namespace, "netns", "", "put the interface in this network `namespace`, made with ip netns add")
+	return &place
+}
+
+// narrator prints what happens while a command runs, with the time.
+func narrator(cmd *cobra.Command) *log.Logger { return log.New(cmd.OutOrStdout(), "", log.Ltime) }
+
+func (o *phoneOptions) sim(t *federation.Topology, path string) (sim phone.SIM, err error) {
+	text, err := os.Open(path)
+	if err != nil {
+		return sim, err
+	}
+	file, err := simfile.Read(text)
+	if err := errors.Join(err, text.Close()); err != nil {
+		return sim, fmt.Errorf("%s: %w", path, err)
+	}
+	i := slices.IndexFunc(file.Rows, func(row simfile.Row) bool { return o.imsi == "" || row.IMSI.String() == o.imsi })
+	if i < 0 {
+		return sim, fmt.Errorf("%s has no subscriber %s", path, o.imsi)
+	}
+	row := file.Rows[i]
+	switch {
+	case row.KeepKeys:
+		return sim, fmt.Errorf("%s has no keys for %v; use the file that was imported, not an export", path, row.IMSI)
+	case !strings.HasPrefix(row.IMSI.String(), t.MCC+t.MNC):
+		return sim, fmt.Errorf("%v is not of this federation's network, %s-%s", row.IMSI, t.MCC, t.MNC)
+	}
+	return phone.SIM{IMSI: row.IMSI, K: row.K, OPc: row.OPc}, nil
+}
+
+func (o *phoneOptions) prefixes(t *federation.Topology, place tunnel.Place) ([]netip.Prefix, error) {
+	if len(o.routes) == 0 {
+		return tunnel.DefaultRoutes(t, place), nil
+	}
+	var prefixes []netip.Prefix
+	for _, text := range o.routes {
+		prefix, err := netip.ParsePrefix(text)
+		if err != nil || !prefix.Addr().Is4() {
+			return nil, fmt.Errorf("--route %q is not an IPv4 prefix such as 192.0.2.0/24", text)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
+}
+
+func (o *phoneOptions) coverage(cmd *cobra.Command, t *federation.Topology, story *log.Logger) (tunnel.Coverage, error) {
+	if len(o.at) == 0 {
+		if o.steer || cmd.Flags().Changed("every") || cmd.Flags().Changed("overlap") {
+			return nil, errors.New("--every, --overlap and --steer need --at; without it the orbit moves the phone")
+		}
+		return tunnel.UnderSky(t, session.Cell(o.cell))
+	}
+	var cores []session.CoreID
+	for _, name := range o.at {
+		core, err := tunnel.ServingCore(t, name)
+		if err != nil {
+			return nil, err
+		}
+		cores = append(cores, core)
+	}
+	tour, err := tunnel.NewTour(cores, o.every, o.overlap)
+	if err != nil {
+		return nil, err
+	}
+	if o.steer {
+		go steer(tour, t, cmd.InOrStdin(), story)
+	}
+	return tour, nil
+}
+
+func steer(tour *tunnel.Tour, t *federation.Topology, input io.Reader, story *log.Logger) {
+	words := bufio.NewScanner(input)
+	words.Split(bufio.ScanWords)
+	for words.Scan() {
+		if core, err := tunnel.ServingCore(t, words.Text()); err != nil {
+			story.Print(err)
+		} else {
+			tour.Steer(core)
+		}
+	}
+	if err := words.Err(); err != nil {
+		story.Print("no more steering: ", err)
+	}
+}
