@@ -1,0 +1,129 @@
+//go:build !flaws
+
+package lab_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const buildTags = ""
+
+func TestAStormThroughEveryKindOfFaultKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
+	r := start(t, "faults.yaml")
+	report := r.report(0)
+	kinds := map[string]bool{}
+	for _, mark := range report.Timeline.Marks {
+		kinds[mark.Kind] = true
+	}
+	for _, kind := range []string{"move", "cut", "degrade", "kill", "pause", "skew", "replay", "slow_disk", "full_disk", "revoke"} {
+		if !kinds[kind] {
+			t.Errorf("the timeline has no %s", kind)
+		}
+	}
+	if c := report.Cost; c.NodeProcesses != 9 || c.NodeCPUSeconds == 0 || c.NodePeakRSSBytes == 0 || c.HomeLogWrites == 0 || c.FramesPerDatagram < 1 {
+		t.Errorf("the cost is %+v", c)
+	}
+	if left := r.children(); len(left) > 0 {
+		t.Errorf("processes %v are left", left)
+	}
+	if _, err := os.Stat(filepath.Join(r.out, "work")); err == nil {
+		t.Error("the nodes' data is left")
+	}
+	checkAgain(t, r)
+}
+
+// checkAgain expects `baton check` to write the same report from the files alone.
+func checkAgain(t *testing.T, r *labRun) {
+	t.Helper()
+	path := filepath.Join(r.out, "report.json")
+	first, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if said, err := exec.Command(baton, "check", r.out).CombinedOutput(); err != nil {
+		t.Fatalf("baton check: %v\n%s", err, said)
+	}
+	if second, err := os.ReadFile(path); err != nil || !bytes.Equal(first, second) {
+		t.Errorf("baton check wrote another report: %v", err)
+	}
+}
+
+func TestTheBaselineRunsAndAMissedBoundIsStatusOne(t *testing.T) {
+	t.Parallel()
+	r := start(t, "tiny.yaml", "--seed", "9", "--set", "federation.transfer=via_home", "--set", "expect.attach.count={max: 1}")
+	report := r.report(1)
+	if report.Seed != 9 || report.Transfer != "via_home" || report.Handovers.Completed != 40 || len(report.Failures) != 1 {
+		t.Errorf("seed %d, %s, %+v, failures %q", report.Seed, report.Transfer, report.Handovers, report.Failures)
+	}
+}
+
+func TestAnInvalidScenarioIsStatusTwoWithItsLine(t *testing.T) {
+	r := start(t, "misspelt.yaml")
+	r.await(`misspelt.yaml:6: the report has no field "calls.droped"`)
+	r.exit(2)
+}
+
+func TestNoProcessOutlivesTheRunner(t *testing.T) {
+	t.Parallel()
+	for signal, status := range map[syscall.Signal]int{syscall.SIGKILL: -1, syscall.SIGINT: 2} {
+		r := start(t, "tiny.yaml", "--set", "run_for=1h", "--set", "events=[{at: 0s, pause: {core: plane-2}}]")
+		r.await("pause plane-2")
+		if n := len(r.children()); n != 4 {
+			t.Fatalf("%d processes run, want 3 nodes and a crowd", n)
+		}
+		if err := r.cmd.Process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		r.exit(status)
+		for giveUp := time.Now().Add(time.Minute); len(r.children()) > 0; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(giveUp) {
+				t.Fatalf("after %v, processes %v are left", signal, r.children())
+			}
+		}
+	}
+}
+
+func TestANodeThatEndsByItselfFailsTheRun(t *testing.T) {
+	t.Parallel()
+	r := start(t, "tiny.yaml")
+	r.await("move 40 phones")
+	if err := syscall.Kill(r.children("plane-1.0.0")[0], syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	if failures := strings.Join(r.report(1).Failures, "\n"); !strings.Contains(failures, "plane-1.0.0 ended by itself") {
+		t.Errorf("the failures are %q", failures)
+	}
+}
+
+func TestHostsShareARunAndOneIsReplacedInMidStorm(t *testing.T) {
+	t.Parallel()
+	net := "127." + strconv.Itoa(1+rand.N(250)) + "." + strconv.Itoa(rand.N(250))
+	hosts := strings.ReplaceAll("N.1=phones,N.2=nodes,N.3=nodes,N.4=nodes,N.5=phones", "N", net)
+	port := strconv.Itoa(10000 + rand.N(6000))
+	host := func(i int) *labRun {
+		return start(t, "hosts.yaml", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i))
+	}
+	all := []*labRun{host(0), host(1), host(2), host(3), host(4)}
+	all[2].await("move 200 phones")
+	if err := all[2].cmd.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	all[2].exit(-1)
+	all[2] = host(2) // with empty disks
+	for _, r := range all {
+		if report := r.report(0); report.Phones != 200 || report.Cost.NodeProcesses != 9 {
+			t.Errorf("the report has %d phones and %d nodes", report.Phones, report.Cost.NodeProcesses)
+		}
+	}
+	checkAgain(t, all[0])
+}
