@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/mono"
 )
 
 // bufferBytes is the kernel buffer asked for in each direction. The kernel
@@ -24,6 +26,7 @@ type Conn struct {
 	in    receiver
 	out   transmitter
 
+	busyAt  mono.Time   // when the last wait began
 	woken   atomic.Bool // a Wake that no Read has answered yet
 	polling atomic.Bool // Wake must ring the bell to be noticed
 	bell    int         // an eventfd
@@ -47,13 +50,14 @@ func Listen(addr netip.AddrPort) (*Conn, error) {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
 	}
 	c := &Conn{fd: fd}
-	if err := c.open(addr); err != nil {
+	if err := c.bind(addr); err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
 	}
+	open.Add(1)
 	return c, nil
 }
 
-func (c *Conn) open(addr netip.AddrPort) error {
+func (c *Conn) bind(addr netip.AddrPort) error {
 	err := errors.Join(
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
@@ -86,6 +90,7 @@ func (c *Conn) Close() error {
 		return nil
 	}
 	err := errors.Join(unix.Close(c.fd), unix.Close(c.bell))
+	open.Add(-1)
 	c.closed, c.fd, c.bell = true, -1, -1
 	return err
 }

@@ -53,6 +53,7 @@ func (r *receiver) init() {
 
 // Read implements Socket.
 func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
+	c.busyAt = mono.Now()
 	if !c.in.backlog {
 		c.sleep(notBefore)
 	}

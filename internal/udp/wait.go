@@ -2,6 +2,8 @@ package udp
 
 import (
 	"encoding/binary"
+	"runtime"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -24,8 +26,12 @@ func (c *Conn) Wake() {
 
 // Doze waits as Read does, except that arrivals do not end the wait.
 func (c *Conn) Doze(notBefore, until mono.Time) {
+	c.busyAt = mono.Now()
+	if until > notBefore {
+		for !c.woken.Load() && c.poll(-1, until) {
+		}
+	}
 	c.sleep(notBefore)
-	c.poll(-1, until)
 }
 
 // sleep waits until then, whatever happens.
@@ -54,8 +60,22 @@ func (c *Conn) poll(fd int, until mono.Time) bool {
 	return true
 }
 
+// holdFor is how long a wait keeps its processor from Go's scheduler. Handing
+// it over sets the runtime's monitor thread polling every 20 µs, which more than
+// doubles the cost of a turn. A garbage collection still interrupts the wait.
+const holdFor = 100 * time.Millisecond
+
+// open counts the process's sockets. Together they hold at most half its processors.
+var open atomic.Int64
+
 // ppoll may return early, on a signal; its callers look at the clock again.
 func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
+	if held := min(timeout, c.busyAt.Add(holdFor).Sub(mono.Now())); held > 0 && 2*open.Load() <= int64(runtime.GOMAXPROCS(0)) {
+		ts := unix.NsecToTimespec(int64(held))
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(fds))), uintptr(len(fds)),
+			uintptr(unsafe.Pointer(&ts)), 0, 0, 0)
+		return
+	}
 	ts := unix.NsecToTimespec(int64(min(timeout, time.Hour)))
 	_, _ = unix.Ppoll(fds, &ts, nil)
 }
