@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton/internal/api/model"
+	"baton/internal/mono"
+	"baton/internal/phone"
+	"baton/internal/session"
+)
+
+func TestARestoreReissuesNothing(t *testing.T) {
+	old := start(t, "--planes", "0", "--replicas", "1", "--shards", "2")
+	old.provision(6000)
+	old.ok("plan", "set", "gold", "--rate", "20Mbit")
+	old.ok("subscriber", "set-plan", old.imsi(0), "gold")
+	old.ok("subscriber", "set-balance", old.imsi(0), "7GB")
+	old.ok("subscriber", "bar", old.imsi(10))
+	old.ok("subscriber", "fix-address", old.imsi(11))
+	old.ok("subscriber", "delete", old.imsi(2))
+	phones := old.street(2)
+	phones.attach("ground-1")
+	phones.each(func(now mono.Time, p phone.Index, _ *handset) { phones.beam.Submit(now, p, session.UsageCall, 60) })
+	old.awaitUnexported(2)
+	backup := filepath.Join(t.TempDir(), "backup")
+	old.says(0, "5,999 subscribers, 2 plans and 2 charging records", "backup", backup)
+	old.says(2, "not empty", "backup", backup)
+
+	// Life goes on after the backup.
+	old.ok("subscriber", "add", old.imsi(2), "--k", simK, "--opc", simOPc)
+	phones.stop()
+	for range 3 {
+		phones = old.street(3)
+		phones.attach("ground-2")
+		phones.stop()
+	}
+	before := []model.SubscriberView{old.subscriber(old.imsi(0)), old.subscriber(old.imsi(1)), old.subscriber(old.imsi(2))}
+
+	s := newSite(t)
+	succeed := []string{"init", "--from-backup", backup, "--keys-from", old.dir, "--stopped-at", "now"}
+	old.says(2, "not made for this backup", "restore", backup)
+	s.says(2, "still listens", append(succeed, "--pool", "10.9.0.0/16")...)
+	old.ok("down")
+	s.says(2, "phones may hold addresses", succeed...)
+	stranger := newSite(t)
+	stranger.ok("init")
+	s.says(2, "not the keys", append(succeed, "--keys-from", stranger.dir)...)
+	s.ok(append(succeed, "--pool", "10.9.0.0/16")...)
+	s.up()
+	s.says(0, s.imsi(11)+" has lost its fixed address", "restore", backup)
+	s.says(0, "Restored 5,999", "restore", backup)
+	s.ok("subscriber", "add", s.imsi(2), "--k", simK, "--opc", simOPc)
+	for i, was := range before {
+		is := s.subscriber(s.imsi(i))
+		if is.SQN <= was.SQN || is.Epoch <= was.Epoch || is.Version <= was.Version || is.Plan != was.Plan || is.BalanceBytes != was.BalanceBytes || is.Home != was.Home {
+			t.Errorf("%+v was restored as %+v", was, is)
+		}
+	}
+	if !s.subscriber(s.imsi(10)).Barred || s.topology().Generation == old.topology().Generation {
+		t.Error("a bar was lost, or the new ledgers have the old ones' names")
+	}
+	phones = s.street(3)
+	phones.attach("ground-1")
+	if address := phones.handset(0).Address.String(); !strings.HasPrefix(address, "10.9.") {
+		t.Errorf("a phone got %s", address)
+	}
+
+	path := filepath.Join(backup, "ground-1.0.subscribers")
+	must(t, os.WriteFile(path, []byte(read(t, path)[1:]), 0o600))
+	s.says(2, "ground-1.0.subscribers is damaged", "restore", backup)
+}

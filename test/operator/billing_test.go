@@ -1,0 +1,193 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"baton/internal/api/model"
+	"baton/internal/charging"
+	"baton/internal/mono"
+	"baton/internal/phone"
+	"baton/internal/session"
+)
+
+// exported runs an export, and returns every record that has ever come to dir.
+func (s *site) exported(dir string) (records []charging.Record) {
+	s.ok("billing", "export", dir, "--format", "jsonl")
+	paths, err := filepath.Glob(filepath.Join(dir, "ground*.jsonl"))
+	must(s.t, err)
+	for _, path := range paths {
+		for line := range bytes.Lines([]byte(read(s.t, path))) {
+			var r charging.Record
+			must(s.t, json.Unmarshal(line, &r))
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
+func TestTheBillMatchesTheBytesAcrossAHandoverAndABar(t *testing.T) {
+	s := start(t, "--planes", "2", "--replicas", "1", "--no-orbit")
+	s.provision(4)
+	phones := s.street(4)
+	phones.attach("plane-1")
+	phones.call()
+	phones.cover(true, "plane-1", "plane-2")
+	phones.servedBy("plane-2")
+	phones.talk()
+	s.ok("subscriber", "bar", s.imsi(0))
+	phones.await("the bar", func(i int, h handset) bool { return i != 0 || h.barred && h.upQuiet > 10 && h.downQuiet > 10 })
+	phones.setCalling(false)
+	time.Sleep(300 * time.Millisecond) // for the last frames to arrive
+	phones.each(func(now mono.Time, p phone.Index, _ *handset) { phones.beam.Detach(now, p) })
+
+	dir := t.TempDir()
+	eventually(t, func() error {
+		up, down := map[string]int64{}, map[string]int64{}
+		for _, r := range s.exported(dir) {
+			up[r.SubscriberIdentifier] += r.DataVolumeUplink
+			down[r.SubscriberIdentifier] += r.DataVolumeDownlink
+		}
+		for i := range 4 {
+			// The anchor may stop a barred phone's frame or two that its core had already carried.
+			h, who, slack := phones.handset(i), "imsi-"+s.imsi(i), int64(0)
+			if i == 0 {
+				slack = 2 * uplinkBytes
+			}
+			if up[who] < h.up || up[who] > h.up+slack || down[who] != h.down {
+				return fmt.Errorf("%s is billed %d up and %d down, and %d and %d arrived", who, up[who], down[who], h.up, h.down)
+			}
+		}
+		return nil
+	})
+	s.says(0, "records         0", "billing", "show", s.imsi(1))
+}
+
+// postgres starts a server that listens only on a socket in its own directory.
+func postgres(t *testing.T) (url string) {
+	initdb, err := exec.LookPath("initdb")
+	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
+		initdb, err = debian[len(debian)-1], nil
+	}
+	if err != nil {
+		t.Skip("PostgreSQL's initdb is not installed; on Debian it is in the package postgresql")
+	}
+	dir, err := os.MkdirTemp("", "baton-postgres")
+	must(t, err)
+	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	as := &syscall.SysProcAttr{}
+	if os.Geteuid() == 0 { // PostgreSQL refuses to run as root
+		nobody, err := user.Lookup("nobody")
+		must(t, err)
+		uid, err := strconv.Atoi(nobody.Uid)
+		must(t, err)
+		must(t, os.Chown(dir, uid, -1))
+		as.Credential = &syscall.Credential{Uid: uint32(uid)}
+	}
+	run := func(program string, args ...string) {
+		cmd := exec.Command(filepath.Join(filepath.Dir(initdb), program), append(args, "-D", filepath.Join(dir, "data"))...)
+		cmd.SysProcAttr, cmd.Dir = as, dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", program, err, out)
+		}
+	}
+	run("initdb", "--auth=trust", "--username=billing", "--no-sync")
+	run("pg_ctl", "start", "--wait", "--log", filepath.Join(dir, "log"), "-o", "-c listen_addresses='' -k "+dir)
+	t.Cleanup(func() { run("pg_ctl", "stop", "--mode=immediate") })
+	return "postgres://billing@/postgres?host=" + dir
+}
+
+func TestPostgresGetsEachRecordOnceThoughTheConsumerIsKilled(t *testing.T) {
+	const subscribers, each = 500, 120
+	url := postgres(t)
+	db, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	defer func() { must(t, db.Close(t.Context())) }()
+	query := func(sql string) (n int) {
+		t.Helper()
+		must(t, db.QueryRow(t.Context(), sql).Scan(&n))
+		return n
+	}
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.says(0, "Delivered 0", "billing", "load", url)
+	s.provision(subscribers)
+	phones := s.street(subscribers)
+	phones.attach("ground-1")
+	submitted := make([]int, subscribers)
+	eventually(t, func() (err error) {
+		phones.each(func(now mono.Time, p phone.Index, h *handset) {
+			for ok := true; ok && submitted[p] < min(each, h.saved+8); {
+				if _, ok = phones.beam.Submit(now, p, session.UsageEvent, uint32(submitted[p]+1)); ok {
+					submitted[p]++
+				}
+			}
+			if h.saved < each {
+				err = fmt.Errorf("phone %d has saved %d records", p, h.saved)
+			}
+		})
+		return err
+	})
+	s.awaitUnexported(subscribers * each)
+
+	// Each consumer dies at the first sight of its moment.
+	killWhen := func(sql string) {
+		t.Helper()
+		consumer := s.command("billing", "load", url, "--every", "1h")
+		must(t, consumer.Start())
+		for giveUp := time.Now().Add(30 * time.Second); query(sql) == 0 && time.Now().Before(giveUp); {
+			time.Sleep(time.Millisecond)
+		}
+		must(t, consumer.Process.Kill())
+		if consumer.Wait() == nil {
+			t.Fatal("the consumer was not killed")
+		}
+	}
+	const copying = "select count(*) from pg_stat_progress_copy"
+	killWhen(copying)
+	killWhen("select count(*) from charging_cursors where position > 0")
+	if n := query("select count(*) from charging_records"); n == 0 || n == subscribers*each {
+		t.Fatalf("the consumer was not killed midway: %d records are stored", n)
+	}
+	killWhen(copying)
+	s.ok("billing", "load", url)
+
+	whole := query(fmt.Sprintf(`select count(*) from (select from charging_records group by subscriberIdentifier
+		having count(*) = %[1]d and count(distinct serviceSpecificUnits) = %[1]d and count(distinct accessRecordId) = %[1]d) as whole`, each))
+	if all := query("select count(*) from charging_records"); whole != subscribers || all != subscribers*each {
+		t.Errorf("%d of %d subscribers have each record once, among %d records", whole, subscribers, all)
+	}
+	s.awaitUnexported(0)
+
+	query("update charging_cursors set position = position - 1 returning position")
+	s.says(2, "the database was rolled back", "billing", "load", url)
+}
+
+func (s *site) awaitUnexported(records int) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		var status model.Status
+		stdout, _, _ := s.run("status", "--json")
+		must(s.t, json.Unmarshal([]byte(stdout), &status))
+		held := 0
+		for _, shard := range status.Shards {
+			if shard.Leader != nil {
+				held += int(shard.Leader.LedgerRecords)
+			}
+		}
+		if held != records {
+			return fmt.Errorf("the ledgers hold %d records, not %d", held, records)
+		}
+		return nil
+	})
+}
