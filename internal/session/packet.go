@@ -65,6 +65,8 @@ func (w *Window) First(n Number) bool {
 	switch {
 	case n == 0:
 		return true
+	case w.seen == 0:
+		*w = Window{uint32(n), 1}
 	case behind < windowSize:
 		return w.mark(behind)
 	case behind >= otherOrigin:
