@@ -42,3 +42,6 @@ phone served. A cap on epochs catches a protocol that runs on by itself.
 
 Searches with a rule dropped go breadth first. Depth first was quicker, but tripped over a later, lesser consequence of the fault:
 without `TICKET` it reported a stranded phone before it reported two owners.
+
+Taking one tick off the home's margin did not fail the first version of `lease`: its deposed leader stopped answering a tick too
+soon. With that corrected the margin is tight, and one tick less breaks `single_owner`.

@@ -26,7 +26,7 @@ bit single_owner, cut_off_ends;
 byte homeLeft = HOME_LEASE;
 bit expiring, taken;
 bit deposed;      /* an earlier leader still runs, and knows of nothing since */
-byte deposedLeft; /* until it notices */
+byte deposedLeft; /* ticks in which it may still answer, this one included */
 
 /* The holder. */
 byte holderLeft = LEASE, lost;
@@ -89,7 +89,7 @@ active proctype world() {
 		!deposed && !taken ->
 		printf("the home elects a new leader\n");
 		deposed = 1; silence = 0;
-		deposedLeft = (expiring -> 0 : WINDOW);
+		deposedLeft = (expiring -> 0 : WINDOW + 1);
 		expiring = 0;
 		homeLeft = (KEPT(R_NEW_LEADER) -> HOME_LEASE : 0)
 	}
