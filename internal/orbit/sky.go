@@ -61,7 +61,7 @@ func New(cfg Config, planes, grounds int) (*Sky, error) {
 		speed:       set.speed,
 		planes:      planes,
 		radiusKm:    radiusKm,
-		groundRate:  math.Sqrt(earthGM/math.Pow(radiusKm, 3)) - earthSpin,
+		groundRate:  math.Sqrt(earthGM/radiusKm)/radiusKm - earthSpin,
 		inclination: set.inclinationDeg * degree,
 		reach:       reachAt(radiusKm, set.elevationDeg*degree),
 		feederReach: reachAt(radiusKm, set.feederElevationDeg*degree),
