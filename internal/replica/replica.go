@@ -117,7 +117,8 @@ func (r *Replica) load(saved Saved) error {
 	return r.err
 }
 
-// Receive handles a message from another replica, and keeps msg. Call Flush afterwards.
+// Receive handles a message from another replica, and keeps msg. The clock
+// must have been read after msg arrived. Call Flush afterwards.
 func (r *Replica) Receive(now mono.Time, from int, msg []byte) {
 	e, err := decode(msg)
 	if from < 0 || from >= r.cfg.Count || from == r.cfg.Index {

@@ -156,6 +156,7 @@ type logWriter struct {
 	*Store
 	seal          *sealer
 	base          uint64
+	reported      uint64
 	plain, sealed []byte
 }
 
@@ -200,10 +201,24 @@ func (w *logWriter) commit(group []replica.Write) error {
 	if err = errors.Join(err, batch.Close()); err != nil {
 		return err
 	}
-	w.report(Completion{ID: last.ID})
+	w.supersede(last.ID)
 	if base > w.base {
 		w.base = base
 		w.snapshots.add(replica.Write{State: last.State})
 	}
 	return nil
+}
+
+// supersede reports id in place of an earlier report that is still unread, so
+// that a driver which reads one completion a turn never falls behind the disk.
+func (w *logWriter) supersede(id uint64) {
+	select {
+	case unread := <-w.done:
+		if unread.Err != nil || unread.ID != w.reported {
+			w.report(unread)
+		}
+	default:
+	}
+	w.reported = id
+	w.report(Completion{ID: id})
 }

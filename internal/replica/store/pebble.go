@@ -17,6 +17,7 @@ func (s *Store) openPebble(log *slog.Logger) (*pebble.DB, error) {
 		CacheSize:                   1 << 20, // the log is read only at start-up
 		MemTableSize:                4 << 20,
 		MemTableStopWritesThreshold: 8,
+		L0CompactionThreshold:       12, // so that most entries are deleted before they are rewritten
 		L0StopWritesThreshold:       1000,
 		MaxOpenFiles:                100,
 		MaxManifestFileSize:         1 << 20,

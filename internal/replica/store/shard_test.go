@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -201,4 +203,47 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(float64(b.N*entries)/b.Elapsed().Seconds(), "entries/s")
 		})
 	}
+}
+
+// BenchmarkAppendDuringSnapshot times single log writes while a 1 GiB snapshot goes to the same disk.
+func BenchmarkAppendDuringSnapshot(b *testing.B) {
+	s, _, err := Open(vfs.Default, b.TempDir(), key, owner, nil)
+	must(b, err)
+	snapshot := &replica.Snapshot{Position: replica.Position{Index: 1}, Chunks: slices.Repeat([][]byte{make([]byte, 1<<20)}, 1024)}
+	var waits []time.Duration
+	for id := uint64(1); b.Loop(); {
+		s.Write(replica.Write{ID: 1, Snapshot: snapshot})
+		for saved := false; !saved; {
+			id++
+			start := time.Now()
+			s.Write(replica.Write{ID: id, State: replica.State{Term: id}})
+			for c := (Completion{}); c.ID != id; saved = saved || c.ID == 1 {
+				c = <-s.Done()
+				must(b, c.Err)
+			}
+			waits = append(waits, time.Since(start))
+		}
+	}
+	closeStore(b, s)
+	slices.Sort(waits)
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "max-ms")
+}
+
+// BenchmarkIdle reports what one replica and its store cost while nothing is proposed.
+func BenchmarkIdle(b *testing.B) {
+	s := &shard{t: b, entry: make([]byte, 8), window: 1}
+	s.start(func() (vfs.FS, string) { return vfs.Default, b.TempDir() })
+	cpu := func() time.Duration {
+		var usage syscall.Rusage
+		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before, replicas := cpu(), float64(len(s.members))
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(100*(cpu()-before).Seconds()/b.Elapsed().Seconds()/replicas, "%cpu")
+	b.ReportMetric(float64(runtime.NumGoroutine())/replicas, "goroutines")
 }

@@ -125,8 +125,8 @@ func (s *Store) Write(w replica.Write) {
 	}
 }
 
-// Done yields completions for the driver to pass to Replica.Written. Of the
-// log writes that were committed together, only the last is reported.
+// Done yields completions for the driver to pass to Replica.Written. A log
+// write may go unreported when a later one is.
 func (s *Store) Done() <-chan Completion { return s.done }
 
 // Close drops the writes that have not begun, and returns the disk's failure if

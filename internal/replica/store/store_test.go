@@ -217,6 +217,19 @@ func TestSnapshotDoesNotDelayTheLog(t *testing.T) {
 	closeStore(t, s)
 }
 
+func TestSlowDriverReadsTheLatestCompletion(t *testing.T) {
+	s, _ := open(t, vfs.NewMem())
+	for id := range uint64(200) {
+		s.Write(replica.Write{ID: id + 1, State: replica.State{Term: id + 1}})
+		time.Sleep(100 * time.Microsecond)
+	}
+	if n := len(s.Done()); n > 1 {
+		t.Errorf("%d completions are unread", n)
+	}
+	must(t, await(t, s, 200))
+	closeStore(t, s)
+}
+
 // filled returns a closed store with a snapshot and some entries.
 func filled(t *testing.T) (vfs.FS, replica.State) {
 	fs, writes := vfs.NewMem(), script(2, 40, 100)
