@@ -24,7 +24,8 @@ Each rule was removed in turn, and 200 simulated seeds were run:
 
 **Slow disks.** With `AsyncStorageWrites`, Raft applies only entries that the local disk holds, so a replica with a stuck disk
 would lose its lease although a majority commits. Baton tells Raft at once that entries are stored, and holds back only votes
-and acknowledgements. In `TestStalledDiskGivesUpLeadership` the stuck replica forwards throughout.
+and acknowledgements. In `TestStalledDiskGivesUpLeadership` the stuck replica goes on forwarding.
+It does so until the leader has sent it as much as may be unacknowledged; then it falls behind and its lease ends.
 
 **Elections.** Raft draws its timeout from `crypto/rand`, which a seed cannot replay, so followers are never ticked. They
 campaign in a fixed order, 250 ms apart, which leaves room for a 200 ms round trip before the next one starts.
