@@ -82,12 +82,12 @@ func script(seed uint64, n, entryBytes int) (writes []replica.Write) {
 	}
 	for len(writes) < n {
 		var entries []replica.Entry
-		switch kind := random.IntN(10); {
-		case kind == 0:
+		switch random.IntN(10) {
+		case 0:
 			state.Base = replica.Position{Index: state.Base.Index + 1 + random.Uint64N(state.Last-state.Base.Index+2), Term: state.Term}
 			state.Last = max(state.Last, state.Base.Index)
 			add(replica.Write{Snapshot: &replica.Snapshot{Position: state.Base, Chunks: [][]byte{data(50), {}, data(3 * blockBytes)}}})
-		case kind == 1:
+		case 1:
 			state.Term, state.Vote = state.Term+1, random.Uint64N(4)
 			state.Last -= random.Uint64N(state.Last - state.Base.Index + 1)
 			fallthrough
