@@ -12,7 +12,7 @@ import (
 const (
 	ipBytes     = 20
 	headerBytes = ipBytes + 8
-	noteBytes   = 32
+	noteBytes   = 36
 	voiceBytes  = headerBytes + 60
 
 	expedited = 46 << 2 // DSCP 46 in the type-of-service byte
@@ -31,6 +31,7 @@ type note struct {
 	epoch   session.Epoch   // the sending phone's
 	version session.Version // the highest that the sending phone has seen
 	due     mono.Time
+	stream  uint32 // of voice
 }
 
 // packet is a note and the headers round it.
@@ -77,6 +78,7 @@ func (s *stationery) write(p *packet) []byte {
 	be.PutUint32(n[16:], uint32(p.epoch))
 	be.PutUint32(n[20:], uint32(p.version))
 	be.PutUint64(n[24:], uint64(p.due))
+	be.PutUint32(n[32:], p.stream)
 
 	ip := s[:p.size]
 	check := ^udpSum(ip)
@@ -97,6 +99,7 @@ func (p *packet) read(ip []byte) bool {
 	p.note = note{
 		crowd: be.Uint32(n[0:]), from: int32(be.Uint32(n[4:])), to: int32(be.Uint32(n[8:])), seq: be.Uint32(n[12:]),
 		epoch: session.Epoch(be.Uint32(n[16:])), version: session.Version(be.Uint32(n[20:])), due: mono.Time(be.Uint64(n[24:])),
+		stream: be.Uint32(n[32:]),
 	}
 	p.source, p.destination = session.Address(be.Uint32(ip[12:])), session.Address(be.Uint32(ip[16:]))
 	p.voice, p.size = ip[1]&^3 == expedited, len(ip)

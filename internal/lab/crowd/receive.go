@@ -100,15 +100,11 @@ func (c *Crowd) couldHaveSent(pkt *packet) bool {
 	if !pkt.voice {
 		return true
 	}
-	s := c.streamOf(pkt)
-	return s != none && c.streams[s].from == pkt.from && c.streams[s].to == pkt.to && pkt.seq <= c.streams[s].counts.Sent
-}
-
-func (c *Crowd) streamOf(pkt *packet) int32 {
-	if pkt.to != history.Nobody {
-		return c.handsets[pkt.to].hears
+	if pkt.stream >= uint32(len(c.streams)) {
+		return false
 	}
-	return c.handsets[pkt.from].speaks
+	s := &c.streams[pkt.stream]
+	return s.from == pkt.from && s.to == pkt.to && pkt.seq <= s.counts.Sent
 }
 
 func (c *Crowd) addressOf(p int32) session.Address {
@@ -131,7 +127,7 @@ func (c *Crowd) arrive(now mono.Time, pkt *packet) {
 	if !pkt.voice {
 		return
 	}
-	s, delay := &c.streams[c.streamOf(pkt)], now.Sub(pkt.due)
+	s, delay := &c.streams[pkt.stream], now.Sub(pkt.due)
 	if pkt.seq != 0 {
 		if !s.arrive(pkt.seq, delay) {
 			return

@@ -89,7 +89,8 @@ func (c *Crowd) sendVoice(now, until mono.Time) mono.Time {
 		return mono.Never
 	}
 	for n := 1; ; n++ {
-		s := &c.streams[c.voice.next]
+		index := uint32(c.voice.next)
+		s := &c.streams[index]
 		due := c.voice.round.Add(s.phase)
 		if due > until || n > burst {
 			return due
@@ -101,7 +102,7 @@ func (c *Crowd) sendVoice(now, until mono.Time) mono.Time {
 		if !s.sending {
 			continue
 		}
-		p := packet{note: note{from: s.from, to: s.to, due: due}, voice: true, size: voiceBytes}
+		p := packet{note: note{from: s.from, to: s.to, due: due, stream: index}, voice: true, size: voiceBytes}
 		if s.answered {
 			s.counts.Sent++
 			c.progress.FramesSent++
