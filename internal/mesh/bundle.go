@@ -123,7 +123,10 @@ func (m *Mesh) dropHeld(p *peer, upTo mono.Time) {
 // unbundle acts on an authentic datagram that has not been seen before.
 func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
 	flags, stamp := plain[0], binary.BigEndian.Uint32(plain[1:])
-	m.hear(now, p, flags, stamp)
+	if !m.hear(now, p, flags, stamp) {
+		m.count[replayed]++
+		return
+	}
 	m.takeEcho(now, p, binary.BigEndian.Uint32(plain[5:]), binary.BigEndian.Uint16(plain[9:]))
 	for body := plain[stampsSize:]; len(body) > 0; {
 		if len(body) < chunkHeader {

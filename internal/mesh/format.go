@@ -43,6 +43,7 @@ const (
 	linkHeader    = 14
 	sealedHeader  = linkHeader + 8
 	stampsSize    = 11
+	reachedHeader = 6
 	chunkHeader   = 2
 	envelopeFixed = 12 + macSize
 
@@ -58,6 +59,7 @@ const (
 	flagReady  = 1 << iota // the sender may be given frames
 	flagAnswer             // the sender expects to hear an echo of this stamp
 	flagPing               // ... without delay
+	flagDoubt              // the sender misses its echoes, so the receiver should test its own route
 	flagStray              // sent off the sender's route, so its arrival says nothing about that route
 	flagScout              // the sender wants to know by which path this came
 )
@@ -65,7 +67,7 @@ const (
 // The types of chunk. Segments and acks have one type per lane.
 const (
 	chunkFrame   = 0                         // the frame
-	chunkReached = 1                         // stamp:4 path
+	chunkReached = 1                         // stamp:4 held:2 path
 	chunkSegment = 2                         // stream:2 number:4 remaining:3 data
 	chunkAck     = chunkSegment + int(lanes) // stream:2 next:4 bitmap:8...
 	chunkTypes   = chunkAck + int(lanes)

@@ -152,48 +152,75 @@ func (m *Mesh) reintroduce(now mono.Time, from session.NodeID, id keysID, via pa
 	}
 }
 
-func (m *Mesh) answerHello(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
+// visitor is a hello that waits for its turn, so that a crowd of them cannot hold up frames.
+type visitor struct {
+	from    session.NodeID
+	id      keysID
+	message []byte
+	via     path
+}
+
+func (m *Mesh) takeHello(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
 	data, ok := m.verify(data, linkHeader)
-	if !ok {
-		return
+	switch {
+	case !ok:
+	case id != m.keysID(uint32(id>>32), m.self, from):
+		m.count[forged]++
+	case m.welcome(now, from, id, via):
+	case slices.ContainsFunc(m.visitors, func(v visitor) bool { return v.id == id && (len(v.via) == 0) == (len(via) == 0) }):
+		m.count[replayed]++
+	case len(m.visitors) == handshakeBurst:
+		m.count[handshakesShed]++
+	default:
+		m.visitors = append(m.visitors, visitor{from, id, slices.Clone(data[linkHeader:]), slices.Clone(via)})
 	}
-	var k *keys
-	if p := m.peer(from); p != nil {
-		k = p.find(id)
-	}
-	if k == nil {
-		if k = m.acceptHello(now, from, id, data[linkHeader:]); k == nil {
-			return
+}
+
+// answerVisitors answers a few of the hellos that wait.
+func (m *Mesh) answerVisitors(now mono.Time) {
+	n := min(len(m.visitors), handshakesPerFlush)
+	for _, v := range m.visitors[:n] {
+		if !m.welcome(now, v.from, v.id, v.via) {
+			m.acceptHello(now, v.from, v.id, v.message)
+			m.welcome(now, v.from, v.id, v.via)
 		}
+	}
+	m.visitors = slices.Delete(m.visitors, 0, n)
+}
+
+// welcome answers a hello, the way that it came. It returns false if no keys have been made for it.
+func (m *Mesh) welcome(now mono.Time, from session.NodeID, id keysID, via path) bool {
+	p, k := m.keys(from, id)
+	if k == nil {
+		return false
 	}
 	answeredAt := &k.welcomedAt[min(len(via), 1)]
 	if k.welcome == nil || now < *answeredAt {
 		m.count[replayed]++
-		return
+		return true
 	}
-	*answeredAt = now.Add(answerEvery)
-	p := m.peer(from)
-	m.transmit(p, via.reversed(), k.welcome)
-	if len(via) == 0 && len(p.route.via) > 0 {
+	// The initiator will send the way that the welcome came. So a relayed hello is
+	// answered along the route only if the first answer did not get back.
+	back := via.reversed()
+	m.transmit(p, back, k.welcome)
+	if !slices.Equal(back, p.route.via) && (len(via) == 0 || *answeredAt != 0) {
 		m.transmit(p, p.route.via, k.welcome)
 	}
+	*answeredAt = now.Add(answerEvery)
+	return true
 }
 
-// acceptHello makes keys for a hello that is new, or returns nil.
-func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, message []byte) *keys {
-	if id != m.keysID(uint32(id>>32), m.self, from) {
-		m.count[forged]++
-		return nil
-	}
+// acceptHello makes keys for a hello that is genuine.
+func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, message []byte) {
 	state, err := m.newHandshake(from, m.self, id)
-	if err != nil || !m.handshakes.take(now) {
+	if err != nil || m.topology.Node(from) == nil || !m.handshakes.take(now) {
 		m.count[handshakesShed]++
-		return nil
+		return
 	}
 	payload, _, _, err := state.ReadMessage(nil, message)
 	if err != nil || !m.checkIntroduction(payload, state, from) {
 		m.count[forged]++
-		return nil
+		return
 	}
 	p := m.want(now, from, visitFor)
 	welcome, open, send, err := state.WriteMessage(m.appendLinkHeader(nil, kindWelcome, id), m.introduction(now, p))
@@ -203,11 +230,10 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 	}
 	if err != nil {
 		m.count[forged]++
-		return nil
+		return
 	}
 	k.welcome = m.sign(welcome)
 	p.add(k)
-	return k
 }
 
 func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {

@@ -40,7 +40,7 @@ func (m *Mesh) takeSegment(now mono.Time, p *peer, lane Lane, value []byte) bool
 	}
 	stream, number := binary.BigEndian.Uint16(value), binary.BigEndian.Uint32(value[2:])
 	remaining, data := int(value[6])<<16|int(value[7])<<8|int(value[8]), value[segmentHeader:]
-	in := &p.needStreams().in[lane]
+	in := &m.needStreams(p).in[lane]
 	switch newer := int16(stream - in.stream); {
 	case newer < 0:
 		return true

@@ -59,13 +59,16 @@ type keyring struct {
 	hello   *hello
 }
 
-func (r *keyring) find(id keysID) *keys {
-	for _, k := range r.all {
-		if k.id == id {
-			return k
+// keys returns a peer's keys by name, or nil.
+func (m *Mesh) keys(node session.NodeID, id keysID) (*peer, *keys) {
+	if p := m.peer(node); p != nil {
+		for _, k := range p.all {
+			if k.id == id {
+				return p, k
+			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // add makes room by dropping the oldest keys that were never used, or else the oldest that are not current.
@@ -107,6 +110,9 @@ func (m *Mesh) seal(now mono.Time, p *peer, flags byte, plain []byte) []byte {
 	if m.claimsReady(now) {
 		flags |= flagReady
 	}
+	if !p.up || p.doubted {
+		flags |= flagDoubt
+	}
 	p.putStamps(plain, now, flags)
 	k := p.current
 	k.sent++
@@ -120,11 +126,7 @@ func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, 
 		m.count[malformed]++
 		return
 	}
-	var k *keys
-	p := m.peer(from)
-	if p != nil {
-		k = p.find(id)
-	}
+	p, k := m.keys(from, id)
 	if k == nil {
 		m.count[unknownKeys]++
 		m.reintroduce(now, from, id, via)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -32,6 +33,9 @@ const (
 	firstContact = 120 * time.Millisecond
 	// maxRoundTrip is the age beyond which an answer proves nothing.
 	maxRoundTrip = 3 * time.Second
+
+	// staleAfter is how long after a later datagram one may still be accepted.
+	staleAfter = time.Second
 
 	stampUnit = time.Microsecond
 	heldUnit  = 64 * time.Microsecond
@@ -101,7 +105,7 @@ func (l *liveness) sent(now mono.Time, flags byte) {
 
 // expect replaces the round trip with a guess, until the next sample.
 func (l *liveness) expect(roundTrip time.Duration) {
-	l.roundTrip, l.lastSample = roundTrip, maxRoundTrip
+	l.roundTrip, l.lastSample = roundTrip, 0
 }
 
 func (m *Mesh) ping(p *peer) {
@@ -109,19 +113,26 @@ func (m *Mesh) ping(p *peer) {
 	m.touch(p)
 }
 
-// hear notes an authentic datagram.
-func (m *Mesh) hear(now mono.Time, p *peer, flags byte, stamp uint32) {
-	p.heardAt = now
+// hear notes an authentic datagram. It returns false for one so late that
+// somebody must have held it back.
+func (m *Mesh) hear(now mono.Time, p *peer, flags byte, stamp uint32) bool {
 	// Stamps wrap, so they are compared only while the last is recent.
-	if p.echoing && int32(stamp-p.stamp) < 0 && now.Sub(p.stampAt) < time.Minute {
-		return
+	if behind, since := int32(p.stamp-stamp), now.Sub(p.stampAt); p.echoing && behind > 0 && since < wantedFor {
+		return time.Duration(behind)*stampUnit+since < staleAfter
 	}
+	p.heardAt = now
 	if ready := flags&flagReady != 0; ready != p.ready {
 		p.ready = ready
 		m.choose(p.shard)
 	}
+	if flags&flagDoubt != 0 {
+		m.want(now, p.id, visitFor)
+		if p.up && p.marks.len < marksToLose && now.Sub(p.askedAt) >= markEvery {
+			m.ping(p)
+		}
+	}
 	if flags&flagStray != 0 {
-		return
+		return true
 	}
 	p.stamp, p.stampAt, p.echoing = stamp, now, true
 	switch {
@@ -131,6 +142,7 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, stamp uint32) {
 		p.answerAt = min(p.answerAt, now.Add(answerDelay))
 	}
 	m.wake(p, p.answerAt)
+	return true
 }
 
 // takeEcho notes that the peer heard a stamp, and held it that long before answering.
@@ -148,8 +160,8 @@ func (m *Mesh) takeEcho(now mono.Time, p *peer, echo uint32, held uint16) {
 	}
 	if left >= p.route.changedAt {
 		// One slow answer is a hiccup; two are a slower link.
-		sample := max(now.Sub(left)-time.Duration(held)*heldUnit, 0)
-		p.roundTrip, p.lastSample = min(sample, p.lastSample), sample
+		sample := max(now.Sub(left)-time.Duration(held)*heldUnit, 1)
+		p.roundTrip, p.lastSample = min(sample, cmp.Or(p.lastSample, sample)), sample
 		p.route.provedAt = max(p.route.provedAt, left)
 		if p.streams != nil {
 			p.streams.sample(now, sample)

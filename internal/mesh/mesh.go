@@ -101,6 +101,7 @@ type Mesh struct {
 	greetings   int        // handshakes that it may still start
 	queuedBytes int
 	handshakes  bucket
+	visitors    []visitor
 	explorer
 	count [counters]uint64
 
@@ -206,7 +207,7 @@ func (m *Mesh) deliver(now mono.Time, data []byte, via path) {
 	case kindSealed:
 		m.open(now, from, id, data, via)
 	case kindHello:
-		m.answerHello(now, from, id, data, via)
+		m.takeHello(now, from, id, data, via)
 	case kindWelcome:
 		m.takeWelcome(now, from, id, data, via)
 	default:
@@ -240,10 +241,16 @@ func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 			m.ping(p)
 		}
 	}
+	if len(m.visitors) > 0 {
+		m.answerVisitors(now)
+	}
 	if m.due <= now {
 		m.serve(now)
 	}
 	next = m.explore(now)
+	if len(m.visitors) > 0 {
+		next = now
+	}
 	if m.unsureUntil > now {
 		next = min(next, m.unsureUntil)
 	}

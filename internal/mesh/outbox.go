@@ -51,7 +51,8 @@ type outbox struct {
 
 	flights   queue[flight] // in the order sent
 	flown     uint64
-	landed    uint64 // the latest flight known to have arrived
+	landed    uint64    // the latest flight known to have arrived
+	guessedAt mono.Time // when a segment was last taken for lost with no word from the peer
 	lost      queue[uint32]
 	inFlight  int                          // bytes
 	confirmed [maxUnacked/64 + 2]ackedWord // what acks have said so far
@@ -84,9 +85,9 @@ type ackedWord struct {
 
 func (s *segment) cost() int { return chunkHeader + segmentHeader + len(s.data) }
 
-func (p *peer) needStreams() *streams {
+func (m *Mesh) needStreams(p *peer) *streams {
 	if p.streams == nil {
-		p.streams = &streams{pacer: newPacer()}
+		p.streams = &streams{pacer: newPacer(p.id.Core() == m.self.Core())}
 	}
 	return p.streams
 }
@@ -101,7 +102,7 @@ func (m *Mesh) Send(now mono.Time, to session.NodeID, lane Lane, msg []byte) {
 		m.count[messagesRefused]++
 		return
 	}
-	o, limit := &p.needStreams().out[lane], maxQueuedBytes
+	o, limit := &m.needStreams(p).out[lane], maxQueuedBytes
 	if lane == Urgent {
 		limit += limit / 4
 	}
@@ -160,6 +161,7 @@ func (m *Mesh) dropMessages(p *peer, upTo mono.Time) {
 func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 	s, next := p.streams, mono.Never
 	if p.up {
+		s.rush(s.out[Urgent].bytes)
 		s.refill(now, p.roundTrip)
 		for lane := range lanes {
 			next = min(next, m.sendSegments(now, p, lane))
@@ -180,8 +182,8 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 
 func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 	s, o := p.streams, &p.streams.out[lane]
-	timeout := max(p.roundTrip, p.lastSample%maxRoundTrip)*9/8 + resendMargin
-	s.note(0, o.findLosses(now.Add(-timeout)))
+	timeout := max(p.roundTrip, p.lastSample)*9/8 + resendMargin
+	s.note(0, o.findLosses(now, timeout, p.echoed))
 	next := mono.Never
 	for o.lost.len > 0 || o.waiting.len > 0 && o.segments.len < maxUnacked {
 		if next = s.allowedAt(now, lane, s.out[Urgent].inFlight, s.out[Bulk].inFlight); next > now {
@@ -213,7 +215,7 @@ func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 		s.spend(lane, seg.cost())
 	}
 	if o.flights.len > 0 {
-		next = min(next, o.flights.at(0).at.Add(timeout))
+		next = min(next, o.flights.at(0).lostAt(timeout, p.echoed, o.guessedAt))
 	}
 	return next
 }
@@ -242,15 +244,26 @@ func (o *outbox) nextSegment() (uint32, *segment) {
 	return o.first + uint32(o.segments.len-1), o.segments.at(o.segments.len - 1)
 }
 
-// findLosses queues the segments that were overtaken, or were sent up to then, and returns how many were overtaken.
-func (o *outbox) findLosses(upTo mono.Time) (overtaken int) {
+// lostAt returns when a flight counts as lost. A peer that has echoed nothing
+// since may only be slow, so then just one segment is lost in each timeout.
+func (f *flight) lostAt(timeout time.Duration, echoed, guessedAt mono.Time) mono.Time {
+	if echoed < f.at {
+		return max(f.at, guessedAt).Add(timeout)
+	}
+	return f.at.Add(timeout)
+}
+
+// findLosses queues the segments that were overtaken or have timed out, and returns how many were overtaken.
+func (o *outbox) findLosses(now mono.Time, timeout time.Duration, echoed mono.Time) (overtaken int) {
 	for o.flights.len > 0 {
 		f := o.flights.at(0)
 		if s := o.segment(f.number); s != nil {
 			if f.serial+overtakenBy <= o.landed {
 				overtaken++
-			} else if f.at > upTo {
+			} else if now < f.lostAt(timeout, echoed, o.guessedAt) {
 				break
+			} else if echoed < f.at {
+				o.guessedAt = now
 			}
 			s.flying, s.resent = false, true
 			o.inFlight -= s.cost()

@@ -15,6 +15,10 @@ const (
 	firstWindow = 32 << 10
 	minWindow   = 4 << 10
 	maxWindow   = maxUnacked * maxSegment
+	// nearWindow is the least inside a core, where delay comes from busy processors more than from links.
+	nearWindow = 256 << 10
+	// rushWindow is what a burst of Urgent may start with, on a link that has never shown a queue.
+	rushWindow = 128 << 10
 	// urgentWindow is what Urgent may have in flight however small the window is.
 	urgentWindow = 24 << 10
 
@@ -34,15 +38,16 @@ const (
 	burstTime  = 2 * time.Millisecond
 	minBurst   = 4 << 10
 	minPaceGap = 500 * time.Microsecond
+	neverCut   = mono.Time(math.MinInt64 / 2)
 	unmeasured = time.Duration(math.MaxInt64)
 )
 
 // pacer decides how fast messages go to one peer.
 type pacer struct {
-	window     int
-	credit     [lanes]int // bytes that may be sent now
-	bytesPerS  [lanes]int
-	refilledAt mono.Time
+	window, floor int
+	credit        [lanes]int // bytes that may be sent now
+	bytesPerS     [lanes]int
+	refilledAt    mono.Time
 
 	base, nextBase time.Duration // the least round trip, and the least since baseAt
 	baseAt         mono.Time
@@ -59,16 +64,20 @@ type pacer struct {
 
 type losses struct{ lost, all int }
 
-func newPacer() pacer {
+func newPacer(near bool) pacer {
+	floor := minWindow
+	if near {
+		floor = nearWindow
+	}
 	return pacer{
-		window: firstWindow, base: unmeasured, nextBase: unmeasured, least: unmeasured,
-		cutAt: math.MinInt64 / 2, random: losses{1, 32},
+		window: max(firstWindow, floor), floor: floor, base: unmeasured, nextBase: unmeasured, least: unmeasured,
+		cutAt: neverCut, random: losses{1, 32},
 	}
 }
 
 func (p *pacer) forgetBase() {
 	p.base, p.nextBase, p.least = unmeasured, unmeasured, unmeasured
-	p.window = min(p.window, 4*firstWindow)
+	p.window = min(p.window, max(rushWindow, p.floor))
 }
 
 // note counts segments that have arrived or been lost.
@@ -108,13 +117,13 @@ func (p *pacer) adjust(now mono.Time, step time.Duration) {
 		p.crowded = losses{}
 	case now.Sub(p.limitedAt) > round+step:
 	case min(before, p.queued) > target || p.overrun():
-		if p.cuts++; p.window > minWindow {
+		if p.cuts++; p.window > p.floor {
 			p.cuts = 0
 		} else if p.cuts >= stuckCuts {
 			p.base, p.nextBase = p.least, p.least
 		}
 		share := 0.85 * float64(p.base+minStep) / float64(p.least+minStep)
-		p.window, p.cutAt = max(int(float64(p.window)*max(share, 0.5)), minWindow), now
+		p.window, p.cutAt = max(int(float64(p.window)*max(share, 0.5)), p.floor), now
 		if 3*p.random.lost > p.random.all {
 			p.random = losses{1, 32}
 		}
@@ -159,6 +168,13 @@ func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight
 		return now.Add(max(time.Duration(1-p.credit[lane])*time.Second/time.Duration(p.bytesPerS[lane]), minPaceGap))
 	default:
 		return now
+	}
+}
+
+// rush opens the window for a burst of Urgent.
+func (p *pacer) rush(urgentBytes int) {
+	if p.cutAt == neverCut {
+		p.window = max(p.window, min(urgentBytes, rushWindow))
 	}
 }
 

@@ -54,7 +54,8 @@ type route struct {
 // reached is the path by which a peer's scout last arrived.
 type reached struct {
 	at    mono.Time
-	value []byte // of a chunkReached
+	stamp uint32
+	via   []byte // encoded
 }
 
 func (r *route) upPeer() *peer {
@@ -114,7 +115,10 @@ func (m *Mesh) adopt(now mono.Time, witness *peer, via path, roundTrip time.Dura
 		}
 		m.ping(p)
 	}
-	m.regain(witness)
+	if !r.guessed {
+		m.regain(witness)
+	}
+	m.choose(witness.shard)
 	for _, b := range r.recent {
 		m.transmit(b.to, r.via, b.sealed) // the replay window drops what did arrive
 	}
@@ -139,21 +143,24 @@ func (m *Mesh) followBack(now mono.Time, p *peer, via path) {
 		}
 		m.suspect(now, p)
 	}
-	m.adopt(now, p, via.reversed(), 0)
+	if r.changedAt <= r.troubleAt.Add(alibi) { // one guess for each search
+		m.adopt(now, p, via.reversed(), 0)
+	}
 }
 
 // stray seals a datagram to be sent off the route. It says how the peer's last scout arrived, if that was lately.
 func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
 	plain := m.spare[:stampsSize]
-	if v := p.reached.value; v != nil && now.Sub(p.reached.at) < maxRoundTrip {
-		plain = append(appendChunkHeader(plain, chunkReached, len(v)), v...)
+	if r, held := &p.reached, now.Sub(p.reached.at); r.via != nil && held < maxRoundTrip {
+		plain = binary.BigEndian.AppendUint32(appendChunkHeader(plain, chunkReached, reachedHeader+len(r.via)), r.stamp)
+		plain = append(binary.BigEndian.AppendUint16(plain, uint16(held/heldUnit)), r.via...)
 	}
 	return m.seal(now, p, flagStray|flags, plain)
 }
 
 // answerScout tells a peer which way its scout came, both back that way and along the route.
 func (m *Mesh) answerScout(now mono.Time, p *peer, stamp uint32, via path) {
-	p.reached = reached{now, via.appendTo(binary.BigEndian.AppendUint32(nil, stamp))}
+	p.reached = reached{now, stamp, via.appendTo(p.reached.via[:0])}
 	answer, back := m.stray(now, p, 0), via.reversed()
 	m.transmit(p, back, answer)
 	if !slices.Equal(back, p.route.via) {
@@ -163,18 +170,18 @@ func (m *Mesh) answerScout(now mono.Time, p *peer, stamp uint32, via path) {
 
 // takeReached learns that one of this node's scouts got through.
 func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
-	if len(value) < 4 {
+	if len(value) < reachedHeader {
 		return false
 	}
-	via, _, ok := readPath(nil, value[4:])
+	via, _, ok := readPath(nil, value[reachedHeader:])
 	r, left := p.route, timeOf(now, binary.BigEndian.Uint32(value))
 	if !ok || len(via) > 0 && !m.mayDetour(m.self.Core(), r.core) {
 		return false
 	}
-	roundTrip := max(now.Sub(left), 1)
+	roundTrip := max(now.Sub(left)-time.Duration(binary.BigEndian.Uint16(value[4:]))*heldUnit, 1)
 	switch {
-	case roundTrip > maxRoundTrip:
-	case r.searching() && (r.guessed || left > r.changedAt):
+	case now.Sub(left) > maxRoundTrip:
+	case r.searching() && left >= r.troubleAt.Add(alibi) && (r.guessed || left > r.changedAt):
 		m.adopt(now, p, via, roundTrip)
 		r.guessed = false
 	case p.up && len(via) == 0 && len(r.via) > 0 && left > r.goodUpTo && roundTrip <= p.roundTrip+trialSlack:
