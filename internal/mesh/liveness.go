@@ -15,12 +15,13 @@ import (
 // all gone without an echo; one loss is never enough.
 const (
 	answerDelay = 15 * time.Millisecond // an echo waits this long for a datagram to ride on
-	markEvery   = 10 * time.Millisecond // datagrams closer together count as one
+	markEvery   = 5 * time.Millisecond  // datagrams closer together count as one
+	pingEvery   = 10 * time.Millisecond // while too few are unanswered to judge by
 	marksToLose = 3
 	doubtAfter  = 35 * time.Millisecond            // past the round trip, from the first unanswered datagram: a search starts
 	lostAfter   = 55 * time.Millisecond            // likewise: frames turn to another replica
 	overdue     = answerDelay + 5*time.Millisecond // past the round trip, for any one datagram
-	maxMarks    = 32
+	maxMarks    = 64
 
 	quietProbe = 500 * time.Millisecond // rounded up to probeTick, so that an idle node wakes seldom
 	probeTick  = 250 * time.Millisecond
@@ -127,7 +128,7 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, stamp uint32) bool {
 	}
 	if flags&flagDoubt != 0 {
 		m.want(now, p.id, visitFor)
-		if p.up && p.marks.len < marksToLose && now.Sub(p.askedAt) >= markEvery {
+		if p.up && p.marks.len < marksToLose && now.Sub(p.askedAt) >= pingEvery {
 			m.ping(p)
 		}
 	}
@@ -184,7 +185,7 @@ func (l *liveness) probeAt(wanted bool) mono.Time {
 	case l.up && l.marks.len >= marksToLose:
 		return mono.Never
 	case l.up && l.marks.len > 0:
-		return max(l.marks.at(0).Add(l.roundTrip+overdue), l.marks.at(l.marks.len-1).Add(markEvery))
+		return max(l.marks.at(0).Add(l.roundTrip+overdue), l.marks.at(l.marks.len-1).Add(pingEvery))
 	case !wanted:
 		return mono.Never
 	case l.up:

@@ -15,7 +15,7 @@ import (
 const (
 	// A route is cleared of suspicion by the echo of a datagram sent at least
 	// alibi after the first that went unanswered.
-	alibi = answerDelay + markEvery
+	alibi = answerDelay + pingEvery
 	// The frames of the last resendSpan, up to maxResend datagrams, are sent again
 	// on a new path, so that each call is heard without waiting for its next frame.
 	resendSpan = 25 * time.Millisecond
@@ -101,7 +101,7 @@ func (m *Mesh) adopt(now mono.Time, witness *peer, via path, roundTrip time.Dura
 	r.goodSince, r.goodUpTo, r.trialAt = 0, 0, now.Add(trialEvery)
 	for _, p := range r.peers {
 		// The cut may have hidden a death, so those that were silent must speak before they are picked.
-		if p != witness && p.up && now.Sub(p.silentSince(now)) > p.roundTrip+overdue {
+		if p != witness && p.up && p.marks.len > 0 && r.searching() {
 			m.lose(now, p)
 		}
 		p.marks, p.doubted = queue[mono.Time]{}, false
@@ -181,7 +181,7 @@ func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
 	roundTrip := max(now.Sub(left)-time.Duration(binary.BigEndian.Uint16(value[4:]))*heldUnit, 1)
 	switch {
 	case now.Sub(left) > maxRoundTrip:
-	case r.searching() && left >= r.troubleAt.Add(alibi) && (r.guessed || left > r.changedAt):
+	case r.searching() && left >= r.startedAt && (r.guessed || left > r.changedAt):
 		m.adopt(now, p, via, roundTrip)
 		r.guessed = false
 	case p.up && len(via) == 0 && len(r.via) > 0 && left > r.goodUpTo && roundTrip <= p.roundTrip+trialSlack:

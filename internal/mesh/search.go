@@ -38,6 +38,7 @@ const (
 // search is the state of one route's search.
 type search struct {
 	troubleAt mono.Time // when the first unanswered datagram left
+	startedAt mono.Time
 	active    bool
 	round     int
 	roundAt   mono.Time
@@ -100,7 +101,7 @@ func (m *Mesh) suspect(now mono.Time, p *peer) {
 	}
 	m.count[searches]++
 	r.failed = r.failed || p.current != nil
-	r.search = search{troubleAt: since, active: true, roundAt: now}
+	r.search = search{troubleAt: since, startedAt: now, active: true, roundAt: now}
 	m.watch(r)
 }
 
