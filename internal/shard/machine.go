@@ -183,8 +183,8 @@ func (m *machine) code(c *wire.Codec) {
 }
 
 // Snapshot returns the state in one chunk, followed by the ledger's pages.
-func (r replicated) Snapshot() [][]byte {
-	m := r.machine
+func (s *Shard) Snapshot() [][]byte {
+	m := s.machine
 	c := wire.Writer(append(make([]byte, 0, m.snapshotBytes+m.snapshotBytes/8), stateFormat))
 	m.code(&c)
 	m.snapshotBytes = len(c.Buffer())
