@@ -4,7 +4,7 @@ federation: {ground: 1, planes: 3}
 orbit: {speed: 20}
 phones:
   - {name: coast, count: 500, at: planes, calls: 4%, local_calls: 2%, data: 20%, prepaid: 30%}
-run_for: 25s
+run_for: 20s
 events:
   - {at: 8s, revoke: {share: 1%}}
 expect:

@@ -8,13 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"baton/internal/lab/check"
 )
@@ -92,21 +88,6 @@ func (r *labRun) said() string {
 	return r.output.String()
 }
 
-// await waits until the run has printed some text.
-func (r *labRun) await(text string) {
-	r.t.Helper()
-	for over := false; !strings.Contains(r.said(), text); {
-		if over {
-			r.t.Fatalf("the run ended without saying %q", text)
-		}
-		select {
-		case <-r.ended:
-			over = true
-		case <-time.After(10 * time.Millisecond):
-		}
-	}
-}
-
 func (r *labRun) exit(want int) {
 	r.t.Helper()
 	if <-r.ended; r.cmd.ProcessState.ExitCode() != want {
@@ -123,20 +104,4 @@ func (r *labRun) report(status int) *check.Report {
 		r.t.Fatal(err)
 	}
 	return report
-}
-
-// children returns the live nodes and crowds of the run whose command lines have all the words.
-func (r *labRun) children(words ...string) (pids []int) {
-	all, err := procfs.AllProcs()
-	if err != nil {
-		r.t.Fatal(err)
-	}
-	for _, p := range all {
-		args, _ := p.CmdLine() // empty for one that has just ended
-		lacks := func(word string) bool { return !slices.Contains(args, word) }
-		if !lacks(filepath.Join(r.out, "work", "rig.json")) && !slices.ContainsFunc(words, lacks) {
-			pids = append(pids, p.PID)
-		}
-	}
-	return pids
 }

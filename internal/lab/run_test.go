@@ -8,11 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const buildTags = ""
@@ -126,4 +129,35 @@ func TestHostsShareARunAndOneIsReplacedInMidStorm(t *testing.T) {
 		}
 	}
 	checkAgain(t, all[0])
+}
+
+// await waits until the run has printed some text.
+func (r *labRun) await(text string) {
+	r.t.Helper()
+	for over := false; !strings.Contains(r.said(), text); {
+		if over {
+			r.t.Fatalf("the run ended without saying %q", text)
+		}
+		select {
+		case <-r.ended:
+			over = true
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// children returns the live nodes and crowds of the run whose command lines have all the words.
+func (r *labRun) children(words ...string) (pids []int) {
+	all, err := procfs.AllProcs()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	for _, p := range all {
+		args, _ := p.CmdLine() // empty for one that has just ended
+		lacks := func(word string) bool { return !slices.Contains(args, word) }
+		if !lacks(filepath.Join(r.out, "work", "rig.json")) && !slices.ContainsFunc(words, lacks) {
+			pids = append(pids, p.PID)
+		}
+	}
+	return pids
 }

@@ -50,7 +50,7 @@ func (d *disk) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCate
 }
 
 func (d *disk) Remove(name string) error {
-	if info, err := d.FS.Stat(name); err == nil {
+	if info, err := d.Stat(name); err == nil {
 		// A mark that stays behind is reset when its inode is used again.
 		_ = os.Remove(markPath(d.marks, info))
 	}
