@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"time"
+
+	"baton/internal/anchor"
+	"baton/internal/radio"
+	"baton/internal/replica"
+	"baton/internal/serving"
+	"baton/internal/session"
+)
+
+// This file checks what no phone can see: what each replica holds, and what it
+// sends whether or not anybody hears it.
+
+const (
+	// laggardLimit is how long after a release or a surrender another replica may not know of it.
+	laggardLimit = replica.ForwardLease + 10*ms
+	// leaseSlack allows for a holder's clock that runs slow.
+	leaseSlack = 2000 // parts of the lease
+)
+
+// checker is what the checks share.
+type checker struct {
+	byIMSI  map[session.IMSI]*subscriber
+	tenures map[session.Ref]*tenure
+	reader  radio.Reader
+}
+
+func newChecker() checker {
+	return checker{byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}}
+}
+
+// tenure is one epoch of one subscriber.
+type tenure struct {
+	session.Ref
+	sub       *subscriber
+	shard     session.ShardID
+	cipher    radio.Cipher
+	stoppedAt time.Duration // when a replica first applied its release or surrender
+}
+
+// witness is what the checker knows of one life.
+type witness struct {
+	epochs    map[session.ID]session.Epoch // the last that it held
+	fences    map[session.ID]session.Epoch // as an anchor
+	versions  map[*subscriber]session.Version
+	stopped   map[*tenure]time.Duration // when; what it sealed before may leave in the same turn
+	counters  map[*tenure]uint32
+	wordAt    map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
+	delivered map[*subscriber]uint64            // bytes
+}
+
+func newWitness() witness {
+	return witness{
+		map[session.ID]session.Epoch{}, map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
+		map[*tenure]time.Duration{}, map[*tenure]uint32{}, map[session.ShardID]time.Duration{}, map[*subscriber]uint64{},
+	}
+}
+
+func (v *witness) noteWord(from session.ShardID, sentAt time.Duration) {
+	v.wordAt[from] = max(v.wordAt[from], sentAt)
+}
+
+func (l *life) noteRoute(r anchor.Route) {
+	l.w.log("%v routes %x epoch %d to %v", l.id, r.ID, r.Epoch, r.Owner)
+	l.fences[r.ID] = r.Epoch
+}
+
+// leaseLimit is the longest that anybody may act on one word from a home.
+func (w *world) leaseLimit() time.Duration { return w.layout.lease + w.layout.lease/leaseSlack }
+
+func (w *world) checkHold(l *life, h *serving.Held) {
+	w.log("%v holds %x epoch %d %v version %d grant %v", l.id, h.ID, h.Epoch, h.Phase, h.Profile.Version, h.Grant)
+	s := w.byIMSI[h.IMSI]
+	t := s.tenures[h.Epoch]
+	if t == nil {
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), never}
+		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
+	}
+	known, seen := s.profiles[h.Profile.Version]
+	switch {
+	case t.ID != h.ID || t.shard != l.id.Shard():
+		w.fail("single_owner", "epoch %d of %v was issued to %v and to %v", h.Epoch, h.IMSI, t.shard, l.id.Shard())
+	case h.Epoch < l.epochs[h.ID] || l.stopped[t] != 0 && h.Phase <= serving.Serving:
+		w.fail("single_owner", "%v has revived epoch %d of %v", l.id, h.Epoch, h.IMSI)
+	case h.Profile.Version < l.versions[s]:
+		w.fail("profile_order", "%v has version %d of %v after %d", l.id, h.Profile.Version, h.IMSI, l.versions[s])
+	case seen && known != h.Profile:
+		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
+	}
+	l.epochs[h.ID], l.versions[s], s.profiles[h.Profile.Version] = h.Epoch, h.Profile.Version, h.Profile
+	if h.Phase > serving.Serving && l.stopped[t] == 0 {
+		l.stopped[t], t.stoppedAt = w.now, min(t.stoppedAt, w.now)
+	}
+}
+
+// checkRadio reads a datagram that a node sends to phones.
+func (w *world) checkRadio(l *life, datagram []byte) {
+	r := &w.reader
+	for r.Reset(datagram); r.Next(); {
+		if r.Kind == radio.KindClear {
+			w.log("%v says %T%+[2]v", l.id, r.Clear())
+			continue
+		}
+		t := w.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
+		body, ok := r.Open(t.cipher)
+		if !ok || r.Counter <= l.counters[t] {
+			w.fail("stale_rejected", "%v has sealed record %d of %+v wrongly or twice", l.id, r.Counter, t.Ref)
+		}
+		l.counters[t] = r.Counter
+		if r.Kind != radio.KindSignal {
+			w.checkService(l, t, r.Version)
+			w.checkDelivery(l, t.sub, r.Version, body)
+			continue
+		}
+		signal := radio.SignalOf(body)
+		w.log("%v says %T%+[2]v under %x", l.id, signal, t.Ref)
+		if _, ok := signal.(*radio.Status); ok {
+			w.checkService(l, t, r.Version)
+		}
+	}
+}
+
+// checkService judges a replica that acts as a session's owner.
+func (w *world) checkService(l *life, t *tenure, version session.Version) {
+	s, home := t.sub, t.ID.Home()
+	switch {
+	case l.stopped[t] != 0 && w.now > l.stopped[t]:
+		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
+	case w.now-t.stoppedAt > laggardLimit:
+		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)
+	case t.Epoch < s.servedEpoch && t.stoppedAt == never:
+		w.fail("single_owner", "%v serves %v under epoch %d, and another has under %d", l.id, s.sim.IMSI, t.Epoch, s.servedEpoch)
+	case home != l.id.Shard() && w.now-l.wordAt[home] > w.leaseLimit():
+		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, l.wordAt[home])
+	case t.stoppedAt != never:
+		w.mark("a laggard serves")
+	}
+	s.servedEpoch = max(s.servedEpoch, t.Epoch)
+	for _, r := range s.revisions {
+		if version < r.version && w.now-r.at > w.revocationLimit() {
+			w.fail("revocation", "%v serves %v under version %d; %d was committed by %v", l.id, s.sim.IMSI, version, r.version, r.at)
+		}
+	}
+}
+
+// revocationLimit holds however the links behave. At the shortest lease it is the promised five seconds.
+func (w *world) revocationLimit() time.Duration { return w.leaseLimit() }
+
+func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, body []byte) {
+	_, ip, _ := radio.PacketOf(body)
+	if p := s.profiles[version]; p.Barred || ip.Voice() && !p.Service.Voice || !ip.Voice() && !p.Service.Data {
+		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, p)
+	}
+	l.delivered[s] += uint64(len(ip))
+	s.deliveredBytes += uint64(len(ip))
+}
+
+// originOf returns the session and epoch under which a serving replica sends a phone's packet, or zeros.
+func (w *world) originOf(l *life, frame []byte) session.Ref {
+	if p := w.packetIn(frame); p != nil && p.from != nil && p.to == nil {
+		return session.Ref{ID: p.session, Epoch: l.epochs[p.session]}
+	}
+	return session.Ref{}
+}
+
+// checkFence judges what an anchor does with an uplink frame.
+func (w *world) checkFence(l *life, origin session.Ref, take func()) {
+	before := len(l.frames)
+	if take(); len(l.frames) > before && origin.Epoch < l.fences[origin.ID] {
+		w.fail("stale_rejected", "%v passes on a packet of %+v behind its fence, %d", l.id, origin, l.fences[origin.ID])
+	}
+}
