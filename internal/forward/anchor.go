@@ -101,6 +101,7 @@ func (p *Path) anchorDownlink(n session.Number, ip session.Packet) {
 			f.number = r.number
 		}
 		if p.now < r.copyUntil {
+			f.kind = kindSpare
 			p.send(p.pick(r.copyTo, r.Address), &f)
 			f.kind = kindCopied
 		}

@@ -33,8 +33,9 @@ type bearer struct {
 	meter
 	voiceAt mono.Time // when the anchor last sent voice
 	echoed  session.Version
-	present bool // the phone has spoken to this replica
-	repeats uint8
+	present bool  // the phone has spoken to this replica
+	repeats uint8 // uplink packets taken unmetered
+	spares  uint8 // downlink copies sent whose originals are yet to be metered
 	// logAt is when to ask again for the activation to be logged, or zero once it is.
 	logAt mono.Time
 	serving.Held

@@ -19,29 +19,41 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 	case !p.leased(b):
 		p.count(droppedNoLease)
 	case b.Phase == serving.Serving:
-		p.deliver(b, f.number, f.ip)
+		p.deliver(b, f.number, f.ip, f.kind == kindSpare)
 		if from == b.anchor && f.number != 0 {
 			p.voiceFromAnchor(b, f.kind == kindCopied)
 		}
 	case b.Phase == serving.Staged:
-		p.keep(b, kept{number: f.number, ip: f.ip})
+		p.keep(b, kept{number: f.number, ip: f.ip, spare: f.kind == kindSpare})
 	case flaw.On(flaw.Fencing):
-		p.deliver(b, 0, f.ip)
+		p.deliver(b, 0, f.ip, false)
 	case b.Phase == serving.Released:
 		next := frame{kind: kindDownlink, number: f.number, Ref: session.Ref{ID: b.ID, Epoch: b.Grant.Epoch}, ip: f.ip}
+		if f.kind == kindSpare {
+			next.kind = kindSpare
+		}
 		p.send(p.pick(b.Grant.Target, b.Address), &next)
 	default:
 		p.count(droppedStale)
 	}
 }
 
-// deliver meters a packet and sends it to the phone.
-func (p *Path) deliver(b *bearer, n session.Number, ip session.Packet) {
-	if !b.voice.First(n) {
-		p.count(droppedCopy)
+// deliver sends a packet to the phone, unless it has had a copy.
+//
+// Only the original is metered, also when it trails a spare that went in its
+// place. Replicas that disagree on who carries the phone may then each send a
+// copy, which the phone sorts out, but they cannot bill it twice.
+func (p *Path) deliver(b *bearer, n session.Number, ip session.Packet, spare bool) {
+	switch first := b.voice.First(n); {
+	case !first:
+		if p.count(droppedCopy); !spare && b.spares > 0 {
+			b.spares--
+			p.admit(b, down, ip)
+		}
 		return
-	}
-	if !p.admit(b, down, ip) {
+	case spare && b.spares < maxRepeats && b.entitled(ip):
+		b.spares++
+	case spare || !p.admit(b, down, ip):
 		return
 	}
 	if h, ok := b.header(radio.KindPacket); ok {

@@ -10,7 +10,7 @@ import (
 // A frame is what packet paths and gateways send one another over the mesh:
 //
 //	packet:             kind(1) number(4) ip
-//	downlink, copied:   kind(1) number(4) session(8) epoch(4) ip
+//	to a serving core:  kind(1) number(4) session(8) epoch(4) ip
 //	the others:         kind(1) number(4) session(8) epoch(4) ticket(16) ip
 type frameKind uint8
 
@@ -18,6 +18,7 @@ const (
 	kindPacket   frameKind = iota // between anchors and gateways
 	kindDownlink                  // to a serving core
 	kindCopied                    // a downlink that the anchor has also sent to the target
+	kindSpare                     // that copy, which is never metered
 	kindUplink                    // to an anchor; with no packet, it only shows the ticket
 	kindCopy                      // asks an anchor to copy voice to the shard in number
 	kindOnBoard                   // an uplink that visits the other shards of its core
@@ -28,7 +29,7 @@ const (
 	uplinkHeader   = downlinkHeader + 16
 )
 
-var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader}
+var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader}
 
 type frame struct {
 	kind   frameKind
@@ -115,7 +116,7 @@ func (p *Path) dispatch(from session.NodeID, f *frame) {
 			return
 		}
 		p.anchorDownlink(f.number, f.ip)
-	case kindDownlink, kindCopied:
+	case kindDownlink, kindCopied, kindSpare:
 		p.downlink(from.Shard(), f)
 	case kindUplink, kindCopy:
 		p.anchorUplink(from.Shard(), f)

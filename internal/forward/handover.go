@@ -36,6 +36,7 @@ type kept struct {
 	at     mono.Time
 	number session.Number
 	uplink radio.Kind // zero for a downlink packet
+	spare  bool
 	ip     session.Packet
 }
 
@@ -153,7 +154,7 @@ func (p *Path) wake(b *bearer) {
 		case k.uplink != 0:
 			p.uplink(b, k.uplink, k.number, k.ip)
 		case k.number == 0 || b.present: // only the phone can say which copies it has heard
-			p.deliver(b, k.number, k.ip)
+			p.deliver(b, k.number, k.ip, k.spare)
 		}
 	}
 }

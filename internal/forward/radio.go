@@ -3,6 +3,7 @@ package forward
 import (
 	"slices"
 
+	"baton/internal/flaw"
 	"baton/internal/peer"
 	"baton/internal/radio"
 	"baton/internal/serving"
@@ -77,7 +78,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
 		if p.count(droppedNoLease); p.Forwarding() && r.Kind == radio.KindSignal {
 			p.Answer(from, &radio.Refusal{Session: b.ID, Cause: session.CauseLeaseExpired})
 		}
-	case r.Version > b.Profile.Version:
+	case r.Version > b.Profile.Version && !flaw.On(flaw.ProfileFeed):
 		p.count(droppedBehind)
 	default:
 		if b.Phase == serving.Serving && (moved || b.logAt != 0 && p.now >= b.logAt) {

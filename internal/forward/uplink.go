@@ -34,20 +34,21 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 	case to.Phase == serving.Staged:
 		// The other end may be a moment behind in the same handover, or still far away.
 		if ip.Voice() && p.justArrived(b) {
-			p.switchOnBoard(to, &f)
+			p.switchOnBoard(to, &f, kindSpare)
 		}
 		p.send(p.pick(b.anchor, b.Address), &f)
-	case ip.Voice():
-		p.partner(b, to.ID)
-		p.switchOnBoard(to, &f)
 	case !repeat:
-		p.switchOnBoard(to, &f)
+		if p.switchOnBoard(to, &f, kindDownlink); ip.Voice() {
+			p.partner(b, to.ID)
+		}
+	case ip.Voice():
+		p.switchOnBoard(to, &f, kindSpare)
 	}
 }
 
 // switchOnBoard hands an uplink frame to the replica that carries its receiver.
-func (p *Path) switchOnBoard(to *bearer, f *frame) {
-	p.send(p.pick(p.self.Shard(), to.Address), &frame{kind: kindDownlink, number: voiceNumber(f), Ref: to.Ref(), ip: f.ip})
+func (p *Path) switchOnBoard(to *bearer, f *frame, kind frameKind) {
+	p.send(p.pick(p.self.Shard(), to.Address), &frame{kind: kind, number: voiceNumber(f), Ref: to.Ref(), ip: f.ip})
 }
 
 // voiceNumber returns the number that a phone's packet keeps on its way down: only voice is ever copied.
@@ -71,7 +72,7 @@ func (p *Path) visit(f *frame) {
 		f.kind = kindUplink
 		p.send(p.pick(p.topology.AnchorOf(f.ip.Source()), f.ip.Source()), f)
 	} else if to := p.onBoard[f.ip.Destination()]; to != nil && to.Phase != serving.Staged {
-		p.switchOnBoard(to, f)
+		p.switchOnBoard(to, f, kindDownlink)
 	} else {
 		p.passToNextShard(f)
 	}

@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"baton/internal/flaw"
 	"baton/internal/peer"
 	"baton/internal/session"
 	"baton/internal/stream"
@@ -89,7 +90,7 @@ func (s *State) ask(c *Ask) {
 
 func (s *State) release(c *Release) bool {
 	e := s.in(Serving, c.Ref)
-	if e == nil || e.Grant.Epoch != c.Next || c.Next == 0 || e.Profile.Version > c.Ready {
+	if e == nil || e.Grant.Epoch != c.Next || c.Next == 0 || e.Profile.Version > c.Ready && !flaw.On(flaw.ProfileFeed) {
 		return false
 	}
 	e.Phase, e.Carrier = Released, c.Carrier

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/federation"
+	"baton/internal/flaw"
 	"baton/internal/mono"
 	"baton/internal/peer"
 	"baton/internal/radio"
@@ -211,7 +212,7 @@ func (l *Leader) Ready(now mono.Time, from session.ShardID, m *peer.Ready) {
 	for i, grant := range r.grants {
 		switch e := l.state.sessions[grant.ID]; {
 		case e == nil || e.Phase != Serving || e.Grant.Epoch != grant.Epoch:
-		case m.Versions[i] < e.Profile.Version:
+		case m.Versions[i] < e.Profile.Version && (m.Versions[i] == 0 || !flaw.On(flaw.ProfileFeed)):
 			l.refuse(e, session.CauseTargetNotReady)
 		case !l.leases.Recent(now, e.ID.Home()):
 			l.refuse(e, session.CauseHomeUnreachable)

@@ -14,6 +14,8 @@ const (
 	// and an attach rush never holds up the log. Past maxReveals it is refused.
 	revealsPerTurn = 64
 	maxReveals     = 16384
+	// maxEarly bounds the messages that wait for a first lease. Past it they are refused.
+	maxEarly = 16384
 )
 
 // reveals is the attaches whose SUCI is yet to be decrypted.
@@ -44,12 +46,22 @@ func (s *Shard) Relay(r *peer.Relay) {
 	switch attach, ok := r.Message.(*radio.Attach); {
 	case s.machine.serving.Draining:
 		s.refuse(r, session.CauseDraining)
+	case s.leases.Awaited(s.now, home) && len(s.early) < maxEarly:
+		s.early = append(s.early, r)
 	case !s.leases.Recent(s.now, home):
 		s.refuse(r, session.CauseHomeUnreachable)
 	case ok: // any node of the home can reveal the SUCI, so they share the work
 		s.post.put(destination{node: home.Node(int(attach.Transaction >> 8 % uint64(t.Replicas(home)))), anyReplica: true}, r)
 	default:
 		s.post.ToLeader(home, r)
+	}
+}
+
+func (s *Shard) relayEarly() {
+	early := s.early
+	s.early = nil
+	for _, r := range early {
+		s.Relay(r)
 	}
 }
 

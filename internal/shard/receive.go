@@ -59,8 +59,10 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return s.ground && m.Node == from
 	case *peer.Identified:
 		return s.ground && fromGround
-	case *peer.LeaseAnswer, *peer.Answer:
+	case *peer.LeaseAnswer:
 		return fromGround
+	case *peer.Answer:
+		return fromGround || from == s.cfg.Self
 	case *call:
 		return fromGround || fromOwn
 	case *reply:

@@ -17,6 +17,7 @@ import (
 	"baton/internal/anchor"
 	"baton/internal/federation"
 	"baton/internal/mono"
+	"baton/internal/peer"
 	"baton/internal/replica"
 	"baton/internal/serving"
 	"baton/internal/session"
@@ -64,8 +65,12 @@ type Config struct {
 	DescribeEdge func(*admin.NodeStatus)
 }
 
-// tickEvery paces the timers that need no precision.
-const tickEvery = serving.SweepEvery
+const (
+	// tickEvery paces the timers that need no precision.
+	tickEvery = serving.SweepEvery
+	// returnPatience is how long a returning replica waits for a home that does not answer.
+	returnPatience = 2 * time.Second
+)
 
 // Shard is one replica of a shard.
 type Shard struct {
@@ -84,6 +89,10 @@ type Shard struct {
 	leases  *serving.Leases
 	meters  meters
 	reveals reveals
+	early   []*peer.Relay // came before the first lease from their home
+
+	forwardUntil mono.Time // as the packet path has it
+	returnedAt   mono.Time // when the replica last gained a forwarding lease
 
 	malformed, shed uint64
 }
@@ -121,11 +130,8 @@ func (s *Shard) Written(id uint64) { s.replica.Written(s.now, id) }
 
 // follow takes up or lays down the leader's work, and passes on the forwarding lease.
 func (s *Shard) follow() {
-	was := s.status
 	s.status = s.replica.Status(s.now)
-	if s.status.ForwardUntil != was.ForwardUntil {
-		s.cfg.Edge.SetForwardUntil(s.status.ForwardUntil)
-	}
+	s.offerForwarding()
 	switch {
 	case !s.status.Leading:
 		s.lead = nil
@@ -134,10 +140,29 @@ func (s *Shard) follow() {
 	}
 }
 
+// offerForwarding passes the forwarding lease to the packet path. A replica that
+// has been away first waits for its homes' leases: once it says that it forwards,
+// its peers send it calls that its siblings were carrying well.
+func (s *Shard) offerForwarding() {
+	until := s.status.ForwardUntil
+	switch {
+	case s.now >= until:
+		s.returnedAt = 0
+	case s.returnedAt == 0:
+		s.returnedAt = s.now
+	}
+	returning := s.now >= s.forwardUntil && s.now.Sub(s.returnedAt) < returnPatience
+	if until < s.forwardUntil || until > s.forwardUntil && (!returning || s.leases.AllHeld(s.now)) {
+		s.forwardUntil = until
+		s.cfg.Edge.SetForwardUntil(until)
+	}
+}
+
 // Flush does all that is due, and returns when to call it again. An error is fatal.
 func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.now >= s.tickAt {
 		s.tickAt = s.now.Add(tickEvery)
+		s.relayEarly()
 		if s.lead != nil {
 			s.lead.tick()
 		}
@@ -168,7 +193,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
 		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect,
-		Forwarding: s.now < r.ForwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
+		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
 			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
 			"usage_without_warrant": m.unwarranted,
