@@ -26,6 +26,7 @@ type receiver struct {
 	batch    []Datagram
 	arrivals []mono.Time
 	backlog  bool // the last batch was full
+	sparse   bool // the last wait outlasted notBefore
 	stamping bool
 
 	received  uint64
@@ -55,6 +56,11 @@ func (r *receiver) init() {
 func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
 	c.busyAt = mono.Now()
 	if !c.in.backlog {
+		if c.in.sparse && until > notBefore && c.fd >= 0 {
+			// Sleeping to notBefore first would probably cost a wake-up for nothing.
+			c.poll(c.fd, until)
+			c.in.sparse = mono.Now() >= notBefore
+		}
 		c.sleep(notBefore)
 	}
 	for {
@@ -63,6 +69,7 @@ func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
 		if len(c.in.batch) > 0 || woken || c.fd < 0 || !c.poll(c.fd, until) {
 			return c.in.batch
 		}
+		c.in.sparse = true
 	}
 }
 

@@ -44,6 +44,7 @@ type Socket struct {
 	line     *line
 	tape     tape
 	backlog  bool
+	arriving bool // the last look at the real socket found something
 	closed   bool
 	woken    atomic.Bool
 
@@ -178,7 +179,7 @@ func (s *Socket) wait(now, notBefore, until mono.Time) {
 	if s.woken.Load() {
 		until = 0
 	}
-	if s.line.shortest > 0 && len(s.line.held) > 0 && !s.conn.Backlog() {
+	if s.line.shortest > 0 && s.arriving && !s.conn.Backlog() {
 		// Nothing that arrives from now on can be due before the shortest delay has passed.
 		s.conn.Doze(notBefore, min(until, now.Add(s.line.shortest)))
 		until = 0
@@ -188,7 +189,7 @@ func (s *Socket) wait(now, notBefore, until mono.Time) {
 		for i, sent := range s.conn.Arrivals() {
 			s.line.admit(sent, batch[i])
 		}
-		if !s.conn.Backlog() {
+		if s.arriving = len(batch) > 0; !s.conn.Backlog() {
 			return
 		}
 		notBefore, until = 0, 0
