@@ -181,7 +181,7 @@ type Bar struct {
 // Timeline is the run against the scenario's clock.
 type Timeline struct {
 	StepS   float64  `json:"step_s"`
-	Steps   []Step   `json:"steps"` // Steps[i] begins at i*StepS
+	Steps   []Step   `json:"steps"` // Steps[i] begins at i*StepS; they go on past run_for, until the phones finished
 	Marks   []Mark   `json:"marks"`
 	Samples []Sample `json:"samples"`
 }

@@ -64,7 +64,7 @@ func newSummary(run *history.Run) *Summary {
 	for range run.Groups {
 		s.Groups = append(s.Groups, newFigures())
 	}
-	s.Steps = make([]Step, run.End.Sub(run.Start)/s.stepLength()+1)
+	s.Steps = make([]Step, run.Finish.Sub(run.Start)/s.stepLength()+1)
 	return s
 }
 
@@ -134,8 +134,9 @@ func (s *Summary) merge(o *Summary) error {
 	s.AttachTimes.Merge(&o.AttachTimes)
 	s.Revocation.Merge(&o.Revocation)
 	s.Lag.Merge(&o.Lag)
+	s.Steps = append(s.Steps, make([]Step, max(len(o.Steps)-len(s.Steps), 0))...)
 	for i, step := range o.Steps {
-		mine := &s.Steps[min(i, len(s.Steps)-1)]
+		mine := &s.Steps[i]
 		*mine = Step{mine.Handovers + step.Handovers, max(mine.WorstGapMs, step.WorstGapMs), max(mine.WorstSilenceMs, step.WorstSilenceMs)}
 	}
 	maps.Copy(s.Moves, o.Moves)

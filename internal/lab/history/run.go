@@ -116,7 +116,10 @@ type Bound struct {
 // ScenarioFile is the scenario as it was played, overrides included. The crowds read it; the checker does not.
 const ScenarioFile = "scenario.yaml"
 
-const runFile = "run.json"
+const (
+	runFile    = "run.json"
+	longestRun = 30 * 24 * time.Hour
+)
 
 // ReadRun reads the description of the run in a history directory.
 func ReadRun(dir string) (*Run, error) {
@@ -124,8 +127,8 @@ func ReadRun(dir string) (*Run, error) {
 	if err := ReadJSON(filepath.Join(dir, runFile), &run); err != nil {
 		return nil, err
 	}
-	if run.Start > run.End || run.End > run.Finish {
-		return nil, fmt.Errorf("%s: start_ns, end_ns and finish_ns are out of order", filepath.Join(dir, runFile))
+	if run.Start > run.End || run.End > run.Finish || run.Start < 0 || run.Finish.Sub(run.Start) > longestRun {
+		return nil, fmt.Errorf("%s: start_ns, end_ns and finish_ns are out of order, or over %v apart", filepath.Join(dir, runFile), longestRun)
 	}
 	return &run, nil
 }
