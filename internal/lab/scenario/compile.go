@@ -168,7 +168,7 @@ func (c *compiler) reach(step *Step) {
 		if a.Cores == nil {
 			c.draw(step, a.Selection, drawAttach)
 		} else {
-			step.reachCells(c.pick(step, a.Selection, a.Cores))
+			c.detachFrom(step, a)
 		}
 	}
 }

@@ -44,22 +44,22 @@ func (c *Cell) expire(t time.Duration) {
 	}
 }
 
-// gain returns the cell's coverage with a lasting cover by that core in front.
-func (c *Cell) gain(core session.CoreID) []Cover {
+// gain notes that the cell is moved at t, and returns its coverage with a lasting cover by that core in front.
+func (c *Cell) gain(core session.CoreID, t time.Duration) []Cover {
+	c.moved, c.movedAt = true, t
 	others := slices.DeleteFunc(slices.Clone(c.covers()), func(v Cover) bool { return v.Core == core })
 	return append([]Cover{lasting(core)}, others...)
 }
 
-// coveredBy reports whether one of the cores covers the cell at t and did so
-// just before, so that steps at one instant do not chain; and whether for good.
-func (c *Cell) coveredBy(cores []session.CoreID, t time.Duration) (covered, stays bool) {
-	before := c.CoversAt(t - 1)
-	for _, v := range c.covers() {
-		if slices.Contains(cores, v.Core) && slices.ContainsFunc(before, func(b Cover) bool { return b.Core == v.Core }) {
-			covered, stays = true, stays || v.ends == Forever
+// bestOf returns the cell's best cover by one of the cores. It looks at the coverage
+// that lasts into t from before, so that steps at one instant do not chain.
+func (c *Cell) bestOf(cores []session.CoreID, t time.Duration) (Cover, bool) {
+	for _, v := range c.CoversAt(t - 1) {
+		if v.ends > t && slices.Contains(cores, v.Core) {
+			return v, true
 		}
 	}
-	return covered, stays
+	return Cover{}, false
 }
 
 // take removes n phones from the front of cells, and splits one cell if it must.
@@ -87,34 +87,40 @@ func phonesIn(cells []*Cell) (n int) {
 	return n
 }
 
-// pick returns, for each footprint, the selected share of the cells that the
-// cores cover (nil: of all). Cells that are not leaving already go first.
-func (c *compiler) pick(step *Step, sel Selection, cores []session.CoreID) (picked [][]*Cell) {
+// standing is how a cell stands to a step. A share is of all that are not outside it, and takes them in this order.
+type standing uint8
+
+const (
+	staying standing = iota
+	leaving
+	spokenFor // another step has moved it at this instant, so it counts but is not taken
+	outside
+)
+
+// pick returns the selected share of each footprint's cells.
+func (c *compiler) pick(step *Step, sel Selection, judge func(*Cell) standing) (picked [][]*Cell) {
 	var seen int
 	for i, f := range c.Footprints {
 		if !sel.includes(f.Group) {
 			continue
 		}
 		c.effort += len(c.cells[i])
-		var staying, leaving []*Cell
+		var by [outside + 1][]*Cell
 		for _, cell := range c.cells[i] {
-			if sel.sites != nil && !slices.Contains(sel.sites, cell.site) {
-				continue
-			}
-			cell.expire(step.At)
-			if covered, stays := cell.coveredBy(cores, step.At); stays || cores == nil {
-				staying = append(staying, cell)
-			} else if covered {
-				leaving = append(leaving, cell)
+			if sel.sites == nil || slices.Contains(sel.sites, cell.site) {
+				cell.expire(step.At)
+				s := judge(cell)
+				by[s] = append(by[s], cell)
 			}
 		}
-		if len(staying) > 1 {
+		if first := by[staying]; len(first) > 1 {
 			random := rand.New(rand.NewPCG(hash(c.Seed, drawCells, uint64(step.Index)), uint64(i)))
-			random.Shuffle(len(staying), func(a, b int) { staying[a], staying[b] = staying[b], staying[a] })
+			random.Shuffle(len(first), func(a, b int) { first[a], first[b] = first[b], first[a] })
 		}
-		cells := append(staying, leaving...)
-		n := phonesIn(cells)
-		if cells, _ = c.take(cells, sel.Share.Of(seen+n)-sel.Share.Of(seen)); len(cells) > 0 {
+		cells := slices.Concat(by[staying], by[leaving])
+		free := phonesIn(cells)
+		n := free + phonesIn(by[spokenFor])
+		if cells, _ = c.take(cells, min(sel.Share.Of(seen+n)-sel.Share.Of(seen), free)); len(cells) > 0 {
 			picked = append(picked, cells)
 		}
 		seen += n
@@ -135,11 +141,23 @@ func (c *compiler) deal(picked [][]*Cell, weights []Weight) [][]*Cell {
 	return dealt
 }
 
+// move sends a cell that several of the sources cover from the best of them only.
 func (c *compiler) move(step *Step, m Move) {
 	for _, index := range step.Storms {
 		from := c.Storms[index].From
 		targets := c.Federation.targets(m, from)
-		for i, cells := range c.deal(c.pick(step, m.Selection, []session.CoreID{from}), targets) {
+		picked := c.pick(step, m.Selection, func(cell *Cell) standing {
+			switch cover, ok := cell.bestOf(m.From, step.At); {
+			case !ok || cover.Core != from:
+				return outside
+			case cell.moved && cell.movedAt == step.At:
+				return spokenFor
+			case cover.ends != Forever:
+				return leaving
+			}
+			return staying
+		})
+		for i, cells := range c.deal(picked, targets) {
 			c.send(index, targets[i].Core, cells)
 		}
 	}
@@ -165,7 +183,7 @@ func (c *compiler) send(index int, to session.CoreID, cells []*Cell) {
 	}
 	storm, leg := &c.Storms[index], Leg{To: to}
 	for _, cell := range cells {
-		covers := cell.gain(to)
+		covers := cell.gain(to, storm.Opens)
 		for i, v := range covers {
 			if v.Core == storm.From && storm.Closes < v.ends {
 				covers[i] = Cover{v.Core, storm.Closes, index, storm.Closes}
@@ -180,10 +198,10 @@ func (c *compiler) send(index int, to session.CoreID, cells []*Cell) {
 
 // attachAt puts phones under another core. Their old covers last, with no end announced, until all have attached.
 func (c *compiler) attachAt(step *Step, a Attach) {
-	dealt := c.deal(c.pick(step, a.Selection, nil), even(a.Cores))
+	dealt := c.deal(c.pick(step, a.Selection, func(*Cell) standing { return staying }), even(a.Cores))
 	for i, cells := range dealt {
 		for _, cell := range cells {
-			covers := cell.gain(a.Cores[i])
+			covers := cell.gain(a.Cores[i], step.At)
 			for j := 1; j < len(covers); j++ {
 				covers[j].ends = min(covers[j].ends, step.At+a.Over)
 			}
@@ -191,6 +209,16 @@ func (c *compiler) attachAt(step *Step, a Attach) {
 		}
 	}
 	step.reachCells(dealt)
+}
+
+// detachFrom reaches the phones that some cores cover.
+func (c *compiler) detachFrom(step *Step, d Detach) {
+	step.reachCells(c.pick(step, d.Selection, func(cell *Cell) standing {
+		if _, ok := cell.bestOf(d.Cores, step.At); ok {
+			return staying
+		}
+		return outside
+	}))
 }
 
 func even(cores []session.CoreID) []Weight {

@@ -36,7 +36,9 @@ type Cell struct {
 	Timeline []Coverage // by At; the first is at 0 and also holds before the clock starts
 
 	footprint int
-	site      session.Cell // its place in the orbit model, or noSite
+	moved     bool
+	movedAt   time.Duration // the last time
+	site      session.Cell  // its place in the orbit model, or noSite
 }
 
 // Coverage is what a cell hears from At on.

@@ -234,3 +234,30 @@ func BenchmarkSubscriber(b *testing.B) {
 		p.Subscriber(n % p.Subscribers)
 	}
 }
+
+func TestMovesBackToBackOrOverlappingTakeEachPhoneOnce(t *testing.T) {
+	for _, window := range []string{"3s", "5s"} {
+		for _, planes := range []string{"2", "3"} {
+			p := mustParse(t, mixed+"events: [{at: 0s, every: 3s, times: 7, move: {from: planes, to: next, window: "+window+"}}]", "federation.planes="+planes)
+			for _, step := range p.Steps {
+				var moved int
+				for _, storm := range step.Storms {
+					moved += p.Storms[storm].Phones
+				}
+				equal(t, "phones moved", moved, p.Phones)
+			}
+			equal(t, "covers at the end", cores(p.Cells[0].CoversAt(time.Minute)), []session.CoreID{p.Federation.Plane(2)})
+		}
+	}
+}
+
+func TestTwoHalvesAtOneInstantAreTheWhole(t *testing.T) {
+	p := mustParse(t, mixed+`
+events:
+  - {at: 1s, move: {from: plane-1, to: plane-2, phones: gulf, share: 50%}}
+  - {at: 1s, move: {from: plane-1, to: plane-3, phones: gulf, share: 50%}}
+  - {at: 2s, move: {from: plane-1, to: plane-4, phones: gulf}}
+`)
+	equal(t, "phones of the storms", []int{p.Storms[0].Phones, p.Storms[1].Phones, p.Storms[2].Phones}, []int{12500, 12500, 25000})
+	equal(t, "cells", len(p.Cells), 4)
+}
