@@ -312,3 +312,36 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Errorf("two runs sent different datagrams: %x and %x", a, b)
 	}
 }
+
+// On an overloaded machine every process waits tens of milliseconds for a processor, again and again.
+func TestOverloadCausesNoStormOfSearches(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 3, 12)
+	c := newCalls(n)
+	for _, plane := range n.planes {
+		for _, ground := range n.grounds {
+			c.dial(plane, ground, 3, 3)
+		}
+	}
+	c.settle()
+	for _, id := range n.topology.Nodes() {
+		d := n.nodes[id]
+		var stall func()
+		stall = func() {
+			d.paused = true
+			n.after(time.Duration(n.rand.ExpFloat64()*float64(25*ms)), func() {
+				d.resume()
+				n.after(time.Duration(n.rand.IntN(100))*ms, stall)
+			})
+		}
+		n.after(time.Duration(n.rand.IntN(100))*ms, stall)
+	}
+	n.run(10 * time.Second) // uses up what was saved for a burst
+	all, searching, relaying := n.datagrams, n.count(searchDatagramsSent), n.count(relayed)
+	n.run(5 * time.Second)
+	all, searching, relaying = n.datagrams-all, n.count(searchDatagramsSent)-searching, n.count(relayed)-relaying
+	t.Logf("of %d datagrams, %d were for searches and %d were relayed", all, searching, relaying)
+	if searching+relaying > all/5 {
+		t.Error("that is more than a fifth")
+	}
+}

@@ -272,3 +272,25 @@ func TestQueuesAreBounded(t *testing.T) {
 		t.Error("Bulk left no room for Urgent")
 	}
 }
+
+func TestAnUrgentBurstIsQuickYetDropsNoCallOnAThinLink(t *testing.T) {
+	t.Parallel()
+	for bitsPerS, limit := range map[int]time.Duration{0: 350 * ms, 5e6: 4 * time.Second} { // the calls leave 3 Mbit/s
+		n, a, b := pair(t, 1)
+		link := n.link(n.planes[0], n.grounds[0])
+		link.bitsPerS, link.queue = bitsPerS, 100*ms
+		c := newCalls(n)
+		c.dial(n.planes[0], n.grounds[0], 30, 3)
+		c.settle()
+		got := collect(b)
+		for i := range 100 {
+			a.send(b, Urgent, numbered(i, 10_000))
+		}
+		took := n.until(limit, "a megabyte", func() bool { return len(*got) == 100 })
+		silence := c.longestSilence()
+		t.Logf("%d bit/s: it took %v, and the longest silence was %v", bitsPerS, took, silence.Round(ms))
+		if silence > 200*ms {
+			t.Error("that is too long")
+		}
+	}
+}

@@ -32,9 +32,9 @@ func (e *envelope) appendTo(b []byte) []byte {
 	return e.via.appendTo(binary.BigEndian.AppendUint32(b, uint32(e.target)))
 }
 
-// sendTo sends a datagram straight to a node, if it exists.
+// sendTo sends an envelope straight to a node, if that is one that may have it.
 func (m *Mesh) sendTo(id session.NodeID, data []byte) {
-	if node := m.topology.Node(id); node != nil && len(data) <= udp.MaxPayload {
+	if node := m.topology.Node(id); node != nil && id != m.self && m.mayRelay(id.Core()) && len(data) <= udp.MaxPayload {
 		m.count[datagramsSent]++
 		m.out.Send(node.Address, data)
 	}

@@ -24,9 +24,11 @@ var roundGaps = [...]time.Duration{
 }
 
 const (
-	quickRounds  = 3
-	wideRound    = 64 // relays tried in the first round
-	narrowRound  = 8  // and in the other quick ones
+	quickRounds = 3
+	wideRound   = 64 // relays tried in the first round
+	narrowRound = 8  // and in the other quick ones
+	// Below quickReserve all rounds are narrow, so false alarms leave enough for a real cut.
+	quickReserve = 1000
 	rollCallGap  = 150 * time.Millisecond
 	rollCallLife = 5 * time.Second
 	// unreachedBytes bounds the bitmap of cores. Beyond it, cores share bits.
@@ -65,7 +67,7 @@ type explorer struct {
 func newExplorer(salt uint64) explorer {
 	return explorer{
 		salt:    salt,
-		quick:   bucket{burst: 3000, perSecond: 300},
+		quick:   bucket{burst: 3500, perSecond: 150},
 		deep:    bucket{burst: 2000, perSecond: 500},
 		passing: bucket{burst: 10000, perSecond: 5000},
 	}
@@ -236,7 +238,7 @@ func (m *Mesh) scope(now mono.Time, r *route) (cores []session.CoreID, unreached
 		return m.others, unreached
 	}
 	width, tokens := narrowRound, max(m.quick.tokens(now), 0)
-	if r.round == 0 {
+	if r.round == 0 && tokens > quickReserve {
 		width = wideRound
 	}
 	cores = m.sample(r, min(width, max(tokens, 2)))

@@ -21,9 +21,9 @@ import (
 	"baton/internal/session"
 )
 
-// The files of an authority's directory. A node's directory has AuthorityFile too.
+// The files of an authority's directory. A node's directory has authorityFile too.
 const (
-	AuthorityFile    = "ca.crt"
+	authorityFile    = "ca.crt"
 	authorityKeyFile = "ca.key"
 )
 
@@ -59,7 +59,7 @@ func NewAuthority(rand io.Reader) (*Authority, error) {
 	return a, nil
 }
 
-// Issue makes new credentials for a node. The certificate also suits TLS, under the name ServerName(node).
+// Issue makes new credentials for a node.
 func (a *Authority) Issue(node session.NodeID) (*Credentials, error) {
 	if node.Core() == 0 {
 		return nil, fmt.Errorf("cannot issue credentials to node %v: cores count from 1", node)
@@ -77,11 +77,9 @@ func (a *Authority) Issue(node session.NodeID) (*Credentials, error) {
 		return nil, err
 	}
 	c.Certificate, err = a.sign(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: node.String()},
-		DNSNames:    []string{ServerName(node)},
-		URIs:        []*url.URL{Identity{node, [32]byte(c.MeshKey.PublicKey().Bytes())}.uri()},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		Subject:  pkix.Name{CommonName: node.String()},
+		URIs:     []*url.URL{Identity{node, [32]byte(c.MeshKey.PublicKey().Bytes())}.uri()},
+		KeyUsage: x509.KeyUsageDigitalSignature,
 	}, a.Certificate, &c.Key.PublicKey)
 	if err != nil {
 		return nil, err
@@ -131,7 +129,7 @@ func (a *Authority) Save(dir string) error {
 	if err := writeKeys(filepath.Join(dir, authorityKeyFile), a.key, a.secrets()); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(dir, AuthorityFile), a.Certificate)
+	return writeCertificate(filepath.Join(dir, authorityFile), a.Certificate)
 }
 
 func (a *Authority) secrets() []secret { return []secret{{memberLabel, &a.memberKey}} }
@@ -140,7 +138,7 @@ func (a *Authority) secrets() []secret { return []secret{{memberLabel, &a.member
 func LoadAuthority(dir string) (*Authority, error) {
 	a := &Authority{rand: cryptorand.Reader}
 	var err error
-	if a.Certificate, err = ReadCertificate(filepath.Join(dir, AuthorityFile)); err != nil {
+	if a.Certificate, err = readCertificate(filepath.Join(dir, authorityFile)); err != nil {
 		return nil, err
 	}
 	if a.key, err = readKeys(filepath.Join(dir, authorityKeyFile), a.Certificate, a.secrets()); err != nil {

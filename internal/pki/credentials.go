@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/ecdh"
 	"crypto/ecdsa"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
@@ -27,7 +26,7 @@ type Credentials struct {
 	Node        session.NodeID
 	Authority   *x509.Certificate
 	Certificate *x509.Certificate
-	Key         *ecdsa.PrivateKey // for TLS
+	Key         *ecdsa.PrivateKey // the certificate's own
 	MeshKey     *ecdh.PrivateKey  // X25519, for the mesh's handshake; the certificate names its public half
 
 	// MemberKey is shared by all nodes. It shows that a datagram comes from some
@@ -46,16 +45,6 @@ type Identity struct {
 
 func (id Identity) uri() *url.URL {
 	return &url.URL{Scheme: uriScheme, Opaque: fmt.Sprintf("%d:%s", id.Node, base64.RawURLEncoding.EncodeToString(id.MeshKey[:]))}
-}
-
-// ServerName returns the DNS name in a node's certificate, such as "n2.s0.c7.baton".
-func ServerName(node session.NodeID) string {
-	return fmt.Sprintf("n%d.s%d.c%d.baton", node.Replica(), node.Shard().Index(), node.Core())
-}
-
-// TLS returns the node's certificate and key for crypto/tls.
-func (c *Credentials) TLS() tls.Certificate {
-	return tls.Certificate{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}
 }
 
 // Verify checks that this federation's authority issued a certificate, given in DER, to a node.
@@ -96,18 +85,18 @@ func (c *Credentials) Save(dir string) error {
 	if err := writeCertificate(filepath.Join(dir, certificateFile), c.Certificate); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(dir, AuthorityFile), c.Authority)
+	return writeCertificate(filepath.Join(dir, authorityFile), c.Authority)
 }
 
 // Load reads what Save wrote, and checks that the files belong together.
 func Load(dir string) (*Credentials, error) {
 	c := &Credentials{}
 	var err error
-	if c.Authority, err = ReadCertificate(filepath.Join(dir, AuthorityFile)); err != nil {
+	if c.Authority, err = readCertificate(filepath.Join(dir, authorityFile)); err != nil {
 		return nil, err
 	}
 	certificatePath, keyPath := filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)
-	if c.Certificate, err = ReadCertificate(certificatePath); err != nil {
+	if c.Certificate, err = readCertificate(certificatePath); err != nil {
 		return nil, err
 	}
 	id, err := c.Verify(c.Certificate.Raw)

@@ -72,8 +72,7 @@ func readBlocks(path string) (map[string]pem.Block, error) {
 	return blocks, nil
 }
 
-// ReadCertificate reads a certificate in PEM, such as AuthorityFile.
-func ReadCertificate(path string) (*x509.Certificate, error) {
+func readCertificate(path string) (*x509.Certificate, error) {
 	blocks, err := readBlocks(path)
 	if err != nil {
 		return nil, err

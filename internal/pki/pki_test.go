@@ -2,11 +2,8 @@ package pki
 
 import (
 	"bytes"
-	"crypto/tls"
-	"crypto/x509"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -136,19 +133,6 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 			t.Errorf("want %q about %s, got %v", k.cause, k.file, err)
 		}
 	}
-}
-
-func TestTheCertificateServesTLS(t *testing.T) {
-	_, c := issue(t, 1)
-	roots := x509.NewCertPool()
-	roots.AddCert(c.Authority)
-	near, far := net.Pipe()
-	served := make(chan error)
-	go func() {
-		served <- tls.Server(far, &tls.Config{Certificates: []tls.Certificate{c.TLS()}, SessionTicketsDisabled: true}).Handshake()
-	}()
-	check(t, tls.Client(near, &tls.Config{RootCAs: roots, ServerName: ServerName(someNode)}).Handshake())
-	check(t, <-served)
 }
 
 func FuzzVerify(f *testing.F) {
