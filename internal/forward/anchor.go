@@ -77,13 +77,13 @@ func (p *Path) anchorUplink(from session.ShardID, f *frame) {
 func (p *Path) sendOut(f *frame) {
 	to := f.ip.Destination()
 	if other := p.topology.AnchorOf(to); other != 0 {
-		p.send(p.pick(other, to), &frame{kind: kindPacket, number: voiceNumber(f), ip: f.ip})
+		p.send(p.pick(other, to), &frame{kind: kindPacket, spare: f.spare, number: voiceNumber(f), ip: f.ip})
 		return
 	}
 	p.send(p.pick(p.topology.GatewayFor(to), 0), &frame{kind: kindPacket, ip: f.ip})
 }
 
-func (p *Path) anchorDownlink(n session.Number, ip session.Packet) {
+func (p *Path) anchorDownlink(n session.Number, ip session.Packet, spare bool) {
 	r := p.addressed[ip.Destination()]
 	switch {
 	case r == nil || r.Owner == 0:
@@ -94,16 +94,16 @@ func (p *Path) anchorDownlink(n session.Number, ip session.Packet) {
 		return
 	}
 	p.count(packetsAnchored)
-	f := frame{kind: kindDownlink, number: n, Ref: session.Ref{ID: r.ID, Epoch: r.Epoch}, ip: ip}
+	f := frame{kind: kindDownlink, spare: spare, number: n, Ref: session.Ref{ID: r.ID, Epoch: r.Epoch}, ip: ip}
 	if ip.Voice() {
 		if n == 0 {
 			r.number = r.number.Next()
 			f.number = r.number
 		}
 		if p.now < r.copyUntil {
-			f.kind = kindSpare
+			f.spare = true
 			p.send(p.pick(r.copyTo, r.Address), &f)
-			f.kind = kindCopied
+			f.kind, f.spare = kindCopied, spare
 		}
 	}
 	p.send(p.pick(r.Owner, r.Address), &f)

@@ -19,19 +19,16 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 	case !p.leased(b):
 		p.count(droppedNoLease)
 	case b.Phase == serving.Serving:
-		p.deliver(b, f.number, f.ip, f.kind == kindSpare)
+		p.deliver(b, f.number, f.ip, f.spare)
 		if from == b.anchor && f.number != 0 {
 			p.voiceFromAnchor(b, f.kind == kindCopied)
 		}
 	case b.Phase == serving.Staged:
-		p.keep(b, kept{number: f.number, ip: f.ip, spare: f.kind == kindSpare})
+		p.keep(b, kept{number: f.number, ip: f.ip, spare: f.spare})
 	case flaw.On(flaw.Fencing):
 		p.deliver(b, 0, f.ip, false)
 	case b.Phase == serving.Released:
-		next := frame{kind: kindDownlink, number: f.number, Ref: session.Ref{ID: b.ID, Epoch: b.Grant.Epoch}, ip: f.ip}
-		if f.kind == kindSpare {
-			next.kind = kindSpare
-		}
+		next := frame{kind: kindDownlink, spare: f.spare, number: f.number, Ref: session.Ref{ID: b.ID, Epoch: b.Grant.Epoch}, ip: f.ip}
 		p.send(p.pick(b.Grant.Target, b.Address), &next)
 	default:
 		p.count(droppedStale)

@@ -18,21 +18,24 @@ const (
 	kindPacket   frameKind = iota // between anchors and gateways
 	kindDownlink                  // to a serving core
 	kindCopied                    // a downlink that the anchor has also sent to the target
-	kindSpare                     // that copy, which is never metered
 	kindUplink                    // to an anchor; with no packet, it only shows the ticket
 	kindCopy                      // asks an anchor to copy voice to the shard in number
 	kindOnBoard                   // an uplink that visits the other shards of its core
 	frameKinds
+
+	// spareBit, in the kind, marks a copy whose original may arrive too. It is never metered.
+	spareBit = 0x80
 
 	packetHeader   = 1 + 4
 	downlinkHeader = packetHeader + 8 + 4
 	uplinkHeader   = downlinkHeader + 16
 )
 
-var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader}
+var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader}
 
 type frame struct {
 	kind   frameKind
+	spare  bool
 	number session.Number
 	session.Ref
 	ticket session.Ticket
@@ -42,7 +45,9 @@ type frame struct {
 func (f *frame) size() int { return headerBytes[f.kind] + len(f.ip) }
 
 func (f *frame) put(b []byte) {
-	b[0] = byte(f.kind)
+	if b[0] = byte(f.kind); f.spare {
+		b[0] |= spareBit
+	}
 	binary.BigEndian.PutUint32(b[1:], uint32(f.number))
 	header := headerBytes[f.kind]
 	if header >= downlinkHeader {
@@ -56,11 +61,14 @@ func (f *frame) put(b []byte) {
 }
 
 func (f *frame) parse(b []byte) bool {
-	if len(b) == 0 || frameKind(b[0]) >= frameKinds || len(b) < headerBytes[b[0]] {
+	if len(b) == 0 {
 		return false
 	}
-	header := headerBytes[b[0]]
-	f.kind, f.number, f.ip = frameKind(b[0]), session.Number(binary.BigEndian.Uint32(b[1:])), b[header:]
+	if f.kind, f.spare = frameKind(b[0]&^spareBit), b[0]&spareBit != 0; f.kind >= frameKinds || len(b) < headerBytes[f.kind] {
+		return false
+	}
+	header := headerBytes[f.kind]
+	f.number, f.ip = session.Number(binary.BigEndian.Uint32(b[1:])), b[header:]
 	if header >= downlinkHeader {
 		f.ID = session.ID(binary.BigEndian.Uint64(b[packetHeader:]))
 		f.Epoch = session.Epoch(binary.BigEndian.Uint32(b[packetHeader+8:]))
@@ -115,8 +123,8 @@ func (p *Path) dispatch(from session.NodeID, f *frame) {
 			p.count(droppedUnauthentic)
 			return
 		}
-		p.anchorDownlink(f.number, f.ip)
-	case kindDownlink, kindCopied, kindSpare:
+		p.anchorDownlink(f.number, f.ip, f.spare)
+	case kindDownlink, kindCopied:
 		p.downlink(from.Shard(), f)
 	case kindUplink, kindCopy:
 		p.anchorUplink(from.Shard(), f)

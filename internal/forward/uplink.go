@@ -23,7 +23,7 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 		return
 	}
 	p.count(packetsUp)
-	f := frame{kind: kindUplink, number: n, Ref: b.Ref(), ticket: b.Ticket, ip: ip}
+	f := frame{kind: kindUplink, spare: repeat, number: n, Ref: b.Ref(), ticket: b.Ticket, ip: ip}
 	if p.topology.AnchorOf(ip.Destination()) == 0 {
 		p.send(p.pick(b.anchor, b.Address), &f)
 		return
@@ -34,21 +34,26 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 	case to.Phase == serving.Staged:
 		// The other end may be a moment behind in the same handover, or still far away.
 		if ip.Voice() && p.justArrived(b) {
-			p.switchOnBoard(to, &f, kindSpare)
+			p.switchOnBoard(to, &f, true)
 		}
 		p.send(p.pick(b.anchor, b.Address), &f)
 	case !repeat:
-		if p.switchOnBoard(to, &f, kindDownlink); ip.Voice() {
+		if p.switchOnBoard(to, &f, false); ip.Voice() {
 			p.partner(b, to.ID)
 		}
 	case ip.Voice():
-		p.switchOnBoard(to, &f, kindSpare)
+		p.switchOnBoard(to, &f, true)
 	}
 }
 
 // switchOnBoard hands an uplink frame to the replica that carries its receiver.
-func (p *Path) switchOnBoard(to *bearer, f *frame, kind frameKind) {
-	p.send(p.pick(p.self.Shard(), to.Address), &frame{kind: kind, number: voiceNumber(f), Ref: to.Ref(), ip: f.ip})
+// If the receiver has left, this replica passes it on: by then that one may have dropped the session.
+func (p *Path) switchOnBoard(to *bearer, f *frame, spare bool) {
+	carrier := p.self
+	if to.Phase <= serving.Serving {
+		carrier = p.pick(p.self.Shard(), to.Address)
+	}
+	p.send(carrier, &frame{kind: kindDownlink, spare: spare, number: voiceNumber(f), Ref: to.Ref(), ip: f.ip})
 }
 
 // voiceNumber returns the number that a phone's packet keeps on its way down: only voice is ever copied.
@@ -72,7 +77,7 @@ func (p *Path) visit(f *frame) {
 		f.kind = kindUplink
 		p.send(p.pick(p.topology.AnchorOf(f.ip.Source()), f.ip.Source()), f)
 	} else if to := p.onBoard[f.ip.Destination()]; to != nil && to.Phase != serving.Staged {
-		p.switchOnBoard(to, f, kindDownlink)
+		p.switchOnBoard(to, f, f.spare)
 	} else {
 		p.passToNextShard(f)
 	}

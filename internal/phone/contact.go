@@ -63,8 +63,9 @@ func (b *Beam) turnToNextReplica(p *phone) {
 }
 
 // heardFrom notes an authentic record, and follows a replica that speaks when the carrier does not.
+// It returns to its address's replica whenever that one speaks, so that one meter sees both directions.
 func (b *Beam) heardFrom(p *phone, node session.NodeID) {
-	if node != p.node && b.now.Sub(p.carrierAt) > carrierPatience {
+	if node != p.node && (b.now.Sub(p.carrierAt) > carrierPatience || node.Replica() == p.address.Replica(b.cfg.Topology.Replicas(node.Shard()))) {
 		p.node, p.switchedAt = node, b.now
 	}
 	if node == p.node {
