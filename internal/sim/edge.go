@@ -10,6 +10,7 @@ import (
 	"baton/internal/peer"
 	"baton/internal/serving"
 	"baton/internal/session"
+	"baton/internal/udp"
 	"baton/internal/wire"
 )
 
@@ -88,6 +89,9 @@ func (*life) Warm(mono.Time, session.ShardID) {}
 func (l *life) sendFrames() {
 	w := l.w
 	for _, f := range l.frames {
+		if w.trace != nil {
+			w.log("%v sends %v a frame of kind %#x with %v", l.id, f.to, f.data[0], w.packetIn(f.data))
+		}
 		if to := w.nodeByID[f.to]; to != nil {
 			origin := w.originOf(l, f.data)
 			w.carry(&w.links[l.place][to.place], &w.mesh, f.data, func() {
@@ -103,6 +107,9 @@ func (l *life) sendFrames() {
 // Send is the node's radio.
 func (l *life) Send(to netip.AddrPort, data []byte) {
 	w, h, data := l.w, l.w.handsets[to.Port()-1], slices.Clone(data)
+	if len(data) > udp.MaxPayload {
+		w.fail("crash", "%v sends a datagram of %d bytes", l.id, len(data))
+	}
 	w.checkRadio(l, slices.Clone(data))
 	w.carryRepeatable(&h.down, &w.air, data, func() {
 		h.do(func(now mono.Time) { h.beam.Receive(now, slices.Clone(data)) })

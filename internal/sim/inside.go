@@ -16,8 +16,8 @@ import (
 const (
 	// laggardLimit is how long after a release or a surrender another replica may not know of it.
 	laggardLimit = replica.ForwardLease + 10*ms
-	// leaseSlack allows for a holder's clock that runs slow.
-	leaseSlack = 2000 // parts of the lease
+	// leaseSlack allows for a holder's clock that runs slow by one part in this many.
+	leaseSlack = 2000
 )
 
 // checker is what the checks share.
@@ -25,6 +25,9 @@ type checker struct {
 	byIMSI  map[session.IMSI]*subscriber
 	tenures map[session.Ref]*tenure
 	reader  radio.Reader
+	// revocationLimit is a lease unless a test demands less. That holds however
+	// the links behave, and at the shortest lease it is the promised five seconds.
+	revocationLimit time.Duration
 }
 
 func newChecker() checker {
@@ -48,7 +51,7 @@ type witness struct {
 	stopped   map[*tenure]time.Duration // when; what it sealed before may leave in the same turn
 	counters  map[*tenure]uint32
 	wordAt    map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
-	delivered map[*subscriber]uint64            // bytes
+	delivered map[*subscriber]uint64            // bytes of data
 }
 
 func newWitness() witness {
@@ -98,9 +101,14 @@ func (w *world) checkHold(l *life, h *serving.Held) {
 // checkRadio reads a datagram that a node sends to phones.
 func (w *world) checkRadio(l *life, datagram []byte) {
 	r := &w.reader
+	w.mark("radio datagram")
 	for r.Reset(datagram); r.Next(); {
 		if r.Kind == radio.KindClear {
-			w.log("%v says %T%+[2]v", l.id, r.Clear())
+			m := r.Clear()
+			w.log("%v says %T%+[2]v", l.id, m)
+			if _, ok := m.(*radio.Challenge); ok {
+				w.mark("challenge")
+			}
 			continue
 		}
 		t := w.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
@@ -139,22 +147,25 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 	}
 	s.servedEpoch = max(s.servedEpoch, t.Epoch)
 	for _, r := range s.revisions {
-		if version < r.version && w.now-r.at > w.revocationLimit() {
+		if version < r.version && w.now-r.at > w.revocationLimit {
 			w.fail("revocation", "%v serves %v under version %d; %d was committed by %v", l.id, s.sim.IMSI, version, r.version, r.at)
 		}
 	}
 }
-
-// revocationLimit holds however the links behave. At the shortest lease it is the promised five seconds.
-func (w *world) revocationLimit() time.Duration { return w.leaseLimit() }
 
 func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, body []byte) {
 	_, ip, _ := radio.PacketOf(body)
 	if p := s.profiles[version]; p.Barred || ip.Voice() && !p.Service.Voice || !ip.Voice() && !p.Service.Data {
 		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, p)
 	}
-	l.delivered[s] += uint64(len(ip))
-	s.deliveredBytes += uint64(len(ip))
+	p := w.packetIn(ip)
+	if w.log("%v delivers %v", l.id, p); !p.delivered {
+		p.delivered = true
+		s.deliveredBytes += uint64(len(ip))
+		if !ip.Voice() && p.from == nil { // anything else may be a spare copy, which is not metered
+			l.delivered[s] += uint64(len(ip))
+		}
+	}
 }
 
 // originOf returns the session and epoch under which a serving replica sends a phone's packet, or zeros.

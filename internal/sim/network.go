@@ -16,8 +16,6 @@ const (
 	terrestrialDelay = 10 * ms
 	inPlaneDelay     = 3 * ms
 	inGroundDelay    = ms / 10
-
-	maxRecorded = 512
 )
 
 // weather is how badly a kind of link behaves. The zero weather delivers everything once and in order.
@@ -46,12 +44,13 @@ type network struct {
 	air     weather
 	viewLag time.Duration
 
-	recorded []func() // a sample of past deliveries, to replay
-	digest   uint32   // of all that was sent, and when
+	recorded    []func() // a sample of past deliveries, to replay
+	recordLimit int
+	digest      uint32 // of all that was sent, and when
 }
 
 func (w *world) connect() {
-	w.viewLag = 60 * ms
+	w.viewLag, w.recordLimit = 60*ms, 512
 	w.links = make([][]link, len(w.nodes)+1)
 	for i := range w.links {
 		w.links[i] = make([]link, len(w.nodes)+1)
@@ -112,9 +111,9 @@ func (w *world) carryRepeatable(l *link, sky *weather, data []byte, deliver func
 	if l.cuts > 0 {
 		return
 	}
-	if len(w.recorded) < maxRecorded {
+	if len(w.recorded) < w.recordLimit {
 		w.recorded = append(w.recorded, deliver)
-	} else if i := w.random.IntN(8 * maxRecorded); i < maxRecorded {
+	} else if i := w.random.IntN(8 * w.recordLimit); i < w.recordLimit {
 		w.recorded[i] = deliver
 	}
 }

@@ -23,7 +23,7 @@ type account struct {
 	mayLoseSession bool
 
 	records []*record
-	// Bytes that its phones sent, that cores sent to them, and that were billed.
+	// Bytes that its phones sent, that cores sent to them (copies apart), and that were billed.
 	sentBytes, deliveredBytes, billedUp, billedDown uint64
 	// replayedBytes were replayed to a replica that had restarted, and so lost its replay window.
 	replayedBytes uint64
@@ -164,7 +164,7 @@ func (h *handset) Packet(_ mono.Time, _ phone.Index, from phone.Stamp, ip []byte
 
 // checkBar judges one end of a packet that got through.
 func (w *world) checkBar(s *subscriber, p *packet) {
-	if s != nil && p.sentAt-s.barredAt > w.revocationLimit() {
+	if s != nil && p.sentAt-s.barredAt > w.revocationLimit {
 		w.fail("revocation", "%v was barred by %v, and a packet sent at %v got through", s.sim.IMSI, s.barredAt, p.sentAt)
 	}
 }

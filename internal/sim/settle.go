@@ -120,7 +120,7 @@ func (w *world) checkAgreement() {
 	}
 }
 
-// checkBills demands every saved record, and every byte that a replica which is still running has delivered.
+// checkBills demands every saved record, and every byte of data that a replica which is still running has delivered.
 func (w *world) checkBills() {
 	for _, home := range w.topology.GroundShards {
 		w.export(home)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"baton/internal/forward"
@@ -21,12 +22,18 @@ const (
 
 // packet is one IP packet. A nil party is the far end.
 type packet struct {
-	from, to *subscriber
-	session  session.ID // of the phone that sent it
-	bytes    int
-	sentAt   time.Duration
-	heardAt  time.Duration // of its first copy
-	copies   int           // that were heard
+	number    int
+	from, to  *subscriber
+	session   session.ID // of the phone that sent it
+	bytes     int
+	sentAt    time.Duration
+	heardAt   time.Duration // of its first copy
+	delivered bool          // a core has sent it to a phone
+	copies    int           // that were heard
+}
+
+func (p *packet) String() string {
+	return fmt.Sprintf("packet %d, sent at %.4f", p.number, p.sentAt.Seconds())
 }
 
 // flow is a steady run of packets.
@@ -80,7 +87,7 @@ func (w *world) send(from, to *subscriber, f flow) {
 	binary.BigEndian.PutUint32(ip[16:], uint32(destination))
 	binary.BigEndian.PutUint64(ip[len(ip)-trailerBytes:], trailerMark)
 	binary.BigEndian.PutUint32(ip[len(ip)-4:], uint32(len(w.packets)))
-	w.packets = append(w.packets, packet{from: from, to: to, bytes: f.bytes, sentAt: w.now})
+	w.packets = append(w.packets, packet{number: len(w.packets), from: from, to: to, bytes: f.bytes, sentAt: w.now})
 	if from == nil {
 		w.sendFromGateway(ip)
 		return

@@ -108,6 +108,7 @@ func (w *world) log(format string, args ...any) {
 // build makes the federation and starts every node for the first time.
 func (w *world) build(l layout) {
 	w.layout = l
+	w.revocationLimit = w.leaseLimit()
 	w.log("layout %+v", l)
 	t, err := federation.New(l.file())
 	if err != nil {
