@@ -15,7 +15,7 @@ import (
 
 const (
 	// billEvery is how often the export is consumed while the clock runs.
-	billEvery = 30 * time.Second
+	billEvery = time.Minute
 	// meterPeriod is the longest that a core holds metered bytes unsaved, with a margin.
 	meterPeriod = 12 * time.Second
 	// drainPatience is how long the outboxes may stay as full as they are.

@@ -37,6 +37,7 @@ type player struct {
 	*run
 	whole, timed context.Context
 	wallStart    time.Time
+	joinedAt     time.Duration          // on the scenario's clock
 	stopped      map[session.NodeID]int // on the first host; run.mu guards it
 	tasks        sync.WaitGroup
 	requests     sync.WaitGroup
@@ -66,7 +67,7 @@ func (p *player) every(period time.Duration, task func(context.Context)) {
 func (r *run) play(ctx context.Context, wallStart time.Time) (from, to tally, err error) {
 	timed, end := context.WithCancel(ctx)
 	whole, giveUp := context.WithCancel(ctx)
-	p := &player{run: r, whole: whole, timed: timed, wallStart: wallStart, stopped: map[session.NodeID]int{}}
+	p := &player{run: r, whole: whole, timed: timed, wallStart: wallStart, joinedAt: r.clock(), stopped: map[session.NodeID]int{}}
 	defer func() {
 		end()
 		p.tasks.Wait()
@@ -164,6 +165,10 @@ func (p *player) begin(ctx context.Context, step *scenario.Step, at time.Duratio
 	if err := p.sleepUntil(ctx, at); err != nil {
 		return err
 	}
+	// A host that has come back skips what ended while it was away.
+	if p.rejoined && p.joinedAt-at > step.For {
+		return nil
+	}
 	switch step.Action.(type) {
 	case scenario.Move:
 		p.sayMove(step)
@@ -172,10 +177,7 @@ func (p *player) begin(ctx context.Context, step *scenario.Step, at time.Duratio
 	case scenario.Revoke, scenario.Replan, scenario.Credit:
 		p.in(p.whole, &p.requests, func(ctx context.Context) error { return p.operate(ctx, step) })
 	default:
-		// A host that has come back skips the faults that ended while it was away.
-		if !p.rejoined || p.clock()-at < step.For {
-			p.in(p.whole, &p.tasks, func(context.Context) error { return p.fault(step, at) })
-		}
+		p.in(p.whole, &p.tasks, func(context.Context) error { return p.fault(step, at) })
 	}
 	return nil
 }

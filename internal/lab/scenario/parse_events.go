@@ -54,18 +54,31 @@ func (r *reader) event(n *node) {
 	if e.Every > 0 && n.child("times") == nil {
 		e.Times = math.MaxInt
 	}
+	if !isFault(e.Action) {
+		e.For = 0
+	}
 	r.checkTiming(n, e)
 	r.Events = append(r.Events, e)
 }
 
-func (r *reader) checkTiming(n *node, e Event) {
-	lasts, triggers := true, true
-	switch e.Action.(type) {
+// byPhones reports whether the crowds play an action, by their own clocks.
+func byPhones(a Action) bool {
+	switch a.(type) {
 	case Move, Attach, Detach:
-		lasts, triggers = false, false
-	case Revoke, Replan, Credit:
-		lasts = false
+		return true
 	}
+	return false
+}
+
+func isFault(a Action) bool {
+	switch a.(type) {
+	case Revoke, Replan, Credit:
+		return false
+	}
+	return !byPhones(a)
+}
+
+func (r *reader) checkTiming(n *node, e Event) {
 	switch {
 	case e.Triggered == (n.child("at") != nil):
 		r.fail(n, "an event needs either `at` or `when`")
@@ -73,9 +86,9 @@ func (r *reader) checkTiming(n *node, e Event) {
 		r.fail(n, "at: %v is after the end of the run, %v", e.At, r.RunFor)
 	case e.Times > 1 && e.Every == 0:
 		r.fail(n, "`times` needs `every`")
-	case !lasts && n.child("for") != nil:
+	case !isFault(e.Action) && n.child("for") != nil:
 		r.fail(n, "only a fault takes `for`, and %s is none", e.Action.Name())
-	case e.Triggered && !triggers:
+	case e.Triggered && byPhones(e.Action):
 		r.fail(n, "%s takes `at`, not `when`", e.Action.Name())
 	case e.Triggered && !slices.ContainsFunc(r.Events, func(e Event) bool { _, ok := e.Action.(Move); return ok }):
 		r.fail(n, "`when: {moved: …}` needs a move earlier in the list")
