@@ -107,6 +107,9 @@ func Read(r io.Reader) (*File, error) {
 		if len(file.Rows) == MaxRows {
 			return nil, fmt.Errorf("line %d: a file may have %d rows at most; split it", row.Line, MaxRows)
 		}
+		if len(file.Rows) == cap(file.Rows) { // append's own small steps would copy millions of rows five times over
+			file.Rows = slices.Grow(file.Rows, len(file.Rows))
+		}
 		seen[row.IMSI] = row.Line
 		file.Rows = append(file.Rows, row)
 	}
