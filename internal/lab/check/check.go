@@ -20,7 +20,7 @@ import (
 // sized to about shareEvents events. With maxWorkers at a time, that bounds
 // memory however long the run was.
 const (
-	shareEvents = 1 << 20
+	shareEvents = 1 << 19
 	maxWorkers  = 12
 )
 
@@ -173,6 +173,9 @@ type share struct {
 }
 
 func (s share) has(phone int32) bool {
+	if phone == history.Nobody {
+		return s.index == 0
+	}
 	if partner := s.Phones[phone].Partner; partner != history.Nobody {
 		phone = min(phone, partner)
 	}
@@ -184,16 +187,15 @@ func (s share) read(w *world, out *Summary) ([][]*history.Event, error) {
 	events := make([][]*history.Event, len(s.Phones))
 	var block []history.Event
 	var problem error
-	err := s.ReadEvents(func(e *history.Event) {
+	err := s.ReadEvents(s.has, func(e *history.Event) {
 		e.At, e.Since, e.Until = e.At-w.run.Start, e.Since-w.run.Start, e.Until-w.run.Start
 		switch {
-		case e.Phone == history.Nobody && s.index == 0:
+		case e.Phone == history.Nobody:
 			promise := &out.Promises.IdentityAndAddress
 			promise.Checked++
 			promise.fail(func() string {
 				return fmt.Sprintf("a far end at %.3f s: a bad packet was delivered: %v", seconds(e.At), e.Damage)
 			})
-		case e.Phone == history.Nobody || !s.has(e.Phone):
 		case !w.knows(e):
 			problem = fmt.Errorf("phone %v has a %v event that names no core of the run", s.Phones[e.Phone].IMSI, e.Kind)
 		default:

@@ -153,7 +153,7 @@ func OpenCrowd(dir string) (*Crowd, error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, phonesFile)
-	err := readTable(path, func(p *Phone) error {
+	err := readTable(path, nil, func(p *Phone) error {
 		c.Phones = append(c.Phones, *p)
 		return nil
 	})
@@ -170,16 +170,23 @@ func OpenCrowd(dir string) (*Crowd, error) {
 
 func (c *Crowd) has(phone int32) bool { return phone >= 0 && int(phone) < len(c.Phones) }
 
-// ReadEvents calls each for every event, in the order written. The event is
-// valid only during the call, but its slices may be kept.
-func (c *Crowd) ReadEvents(each func(*Event)) error {
+// ReadEvents calls each for every event of the phones that are wanted, Nobody
+// among them, in the order written. The event is valid only during the call,
+// but its slices may be kept.
+func (c *Crowd) ReadEvents(wanted func(phone int32) bool, each func(*Event)) error {
+	chosen := make([]bool, len(c.Phones))
+	for p := range chosen {
+		chosen[p] = wanted(int32(p))
+	}
+	wants := func(p int32) bool { return !c.has(p) || chosen[p] }
 	path, n := filepath.Join(c.dir, eventsFile), uint64(0)
-	err := readTable(path, func(e *Event) error {
+	err := readTable(path, wants, func(e *Event) error {
 		if !c.has(e.Phone) && (e.Kind != BadPacket || e.Phone != Nobody) {
 			return fmt.Errorf("the crowd has no phone %d", e.Phone)
 		}
-		n++
-		each(e)
+		if n++; e.Phone == Nobody && wanted(Nobody) || e.Phone != Nobody && chosen[e.Phone] {
+			each(e)
+		}
 		return nil
 	})
 	if err == nil && n != c.Totals.Events {

@@ -125,6 +125,10 @@ func (e *Event) code(l *line) {
 	}
 	number(l, "at", &e.At)
 	number(l, "phone", &e.Phone)
+	if l.wants != nil && !l.wants(e.Phone) {
+		l.spent = true
+		return
+	}
 	switch e.Kind {
 	case Cover:
 		rest(l, "core", &e.Cores)

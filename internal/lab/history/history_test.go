@@ -22,6 +22,8 @@ func must(t testing.TB, err error) {
 	}
 }
 
+func everybody(int32) bool { return true }
+
 func text[T any, P record[T]](m mode, v T) string {
 	l := line{mode: m}
 	P(&v).code(&l)
@@ -58,7 +60,7 @@ func TestACrowdsRecordIsReadBack(t *testing.T) {
 
 	c, err := OpenCrowd(dir)
 	must(t, err)
-	must(t, c.ReadEvents(func(e *Event) { got = append(got, text(writing, *e)) }))
+	must(t, c.ReadEvents(everybody, func(e *Event) { got = append(got, text(writing, *e)) }))
 	if !slices.Equal(got, want) || !slices.Equal(c.Phones, phones) || c.Totals.Packets != 5 {
 		t.Errorf("read %d of %d events, phones %v, totals %+v", len(got), len(want), c.Phones, c.Totals)
 	}
@@ -67,7 +69,7 @@ func TestACrowdsRecordIsReadBack(t *testing.T) {
 	whole, err := os.ReadFile(path)
 	must(t, err)
 	must(t, os.WriteFile(path, whole[:len(whole)-4], 0o644))
-	if err := c.ReadEvents(func(*Event) {}); err == nil || !strings.Contains(err.Error(), eventsFile) {
+	if err := c.ReadEvents(everybody, func(*Event) {}); err == nil || !strings.Contains(err.Error(), eventsFile) {
 		t.Errorf("a file that is cut short gave %v", err)
 	}
 }
@@ -83,7 +85,7 @@ func TestBadLinesAreRefused(t *testing.T) {
 		firstLine + "\nanswer\t1\t0\t2\t1\n":         "not 0 or 1",
 		firstLine + "\nheard\t1\t0\t0\t20\ttwenty\n": "column gap",
 	} {
-		err := readLines(strings.NewReader(content), func(*Event) error { return nil })
+		err := readLines(strings.NewReader(content), nil, func(*Event) error { return nil })
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", content, err, want)
 		}
@@ -150,8 +152,8 @@ func TestHistogramQuantiles(t *testing.T) {
 // roundTrip requires that whatever can be read is read the same after being written again.
 func roundTrip[T any, P record[T]](t *testing.T, content string) {
 	// An error is a fine answer to such input.
-	_ = readLines[T, P](strings.NewReader(firstLine+"\n"+content), func(v *T) error {
-		must(t, readLines[T, P](strings.NewReader(firstLine+"\n"+text[T, P](writing, *v)), func(again *T) error {
+	_ = readLines[T, P](strings.NewReader(firstLine+"\n"+content), nil, func(v *T) error {
+		must(t, readLines[T, P](strings.NewReader(firstLine+"\n"+text[T, P](writing, *v)), nil, func(again *T) error {
 			if !reflect.DeepEqual(v, again) {
 				t.Errorf("%+v became %+v", v, again)
 			}

@@ -184,12 +184,12 @@ func (r *Recorder) Close(run Run) error {
 
 // ReadActions calls each for every action of a history. Its argument is valid only during the call.
 func ReadActions(dir string, each func(*Action) error) error {
-	return readTable(filepath.Join(dir, actionsFile), each)
+	return readTable(filepath.Join(dir, actionsFile), nil, each)
 }
 
 // ReadSamples calls each for every sample of a history. Its argument is valid only during the call.
 func ReadSamples(dir string, each func(*Sample) error) error {
-	return readTable(filepath.Join(dir, samplesFile), each)
+	return readTable(filepath.Join(dir, samplesFile), nil, each)
 }
 
 // BillFiles lists the files of a history's billing export, one for each home shard.
@@ -203,4 +203,4 @@ func BillFiles(dir string) ([]string, error) {
 }
 
 // ReadBills calls each for every record in one of BillFiles. Its argument is valid only during the call.
-func ReadBills(path string, each func(*Bill) error) error { return readTable(path, each) }
+func ReadBills(path string, each func(*Bill) error) error { return readTable(path, nil, each) }

@@ -27,6 +27,8 @@ type line struct {
 	text  []byte
 	spent bool // reading: the last column has been taken
 	err   error
+	// wants, if set, lets a reader skip the rest of other phones' events.
+	wants func(phone int32) bool
 }
 
 type mode uint8
@@ -199,14 +201,14 @@ func (t *table[T, P]) close() error {
 }
 
 // readTable calls each for every record of a file. The record is valid only during the call.
-func readTable[T any, P record[T]](path string, each func(*T) error) error {
+func readTable[T any, P record[T]](path string, wants func(phone int32) bool, each func(*T) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	zip, err := gzip.NewReader(file)
 	if err == nil {
-		err = readLines[T, P](zip, each)
+		err = readLines[T, P](zip, wants, each)
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
@@ -214,7 +216,7 @@ func readTable[T any, P record[T]](path string, each func(*T) error) error {
 	return errors.Join(err, file.Close())
 }
 
-func readLines[T any, P record[T]](from io.Reader, each func(*T) error) error {
+func readLines[T any, P record[T]](from io.Reader, wants func(phone int32) bool, each func(*T) error) error {
 	lines := bufio.NewScanner(from)
 	lines.Buffer(make([]byte, 64<<10), maxLine)
 	if !lines.Scan() || lines.Text() != firstLine {
@@ -226,7 +228,7 @@ func readLines[T any, P record[T]](from io.Reader, each func(*T) error) error {
 		if bytes.HasPrefix(lines.Bytes(), []byte{'#'}) {
 			continue
 		}
-		v, l = zero, line{mode: reading, text: lines.Bytes()}
+		v, l = zero, line{mode: reading, text: lines.Bytes(), wants: wants}
 		P(&v).code(&l)
 		if !l.spent {
 			l.fail("too many columns")
