@@ -30,6 +30,7 @@ type bearer struct {
 	records session.Window  // uplink counters
 	taken   session.Window  // uplink packet numbers
 	voice   session.Window  // downlink packet numbers
+	spared  session.Window  // those of them that were sent as spares
 	meter
 	voiceAt mono.Time // when the anchor last sent voice
 	echoed  session.Version

@@ -43,13 +43,14 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 func (p *Path) deliver(b *bearer, n session.Number, ip session.Packet, spare bool) {
 	switch first := b.voice.First(n); {
 	case !first:
-		if p.count(droppedCopy); !spare && b.spares > 0 {
-			b.spares--
+		if p.count(droppedCopy); !spare && !b.spared.First(n) {
+			b.spares -= min(b.spares, 1)
 			p.admit(b, down, ip)
 		}
 		return
 	case spare && b.spares < maxRepeats && b.entitled(ip):
 		b.spares++
+		b.spared.First(n)
 	case spare || !p.admit(b, down, ip):
 		return
 	}

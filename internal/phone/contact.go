@@ -13,6 +13,7 @@ const (
 	voicePatience  = 45 * time.Millisecond
 	signalPatience = 250 * time.Millisecond
 	dataPatience   = time.Second
+	deniedPatience = 5 * time.Second // while it is barred or out of credit
 	idlePatience   = 5 * time.Minute
 	// carrierPatience is how long its carrier may be silent while another replica speaks.
 	carrierPatience = 40 * time.Millisecond
@@ -24,7 +25,6 @@ const (
 type contact struct {
 	heardAt      mono.Time // from any replica
 	carrierAt    mono.Time // from its carrier
-	switchedAt   mono.Time // to another carrier
 	probeAt      mono.Time // zero while it expects nothing
 	probingSince mono.Time
 	deafUntil    mono.Time
@@ -59,14 +59,14 @@ func (b *Beam) tune(p *phone, core session.CoreID) {
 
 func (b *Beam) turnToNextReplica(p *phone) {
 	shard := p.node.Shard()
-	p.node, p.switchedAt = shard.Node((p.node.Replica()+1)%b.cfg.Topology.Replicas(shard)), b.now
+	p.node = shard.Node((p.node.Replica() + 1) % b.cfg.Topology.Replicas(shard))
 }
 
 // heardFrom notes an authentic record, and follows a replica that speaks when the carrier does not.
 // It returns to its address's replica whenever that one speaks, so that one meter sees both directions.
 func (b *Beam) heardFrom(p *phone, node session.NodeID) {
 	if node != p.node && (b.now.Sub(p.carrierAt) > carrierPatience || node.Replica() == p.address.Replica(b.cfg.Topology.Replicas(node.Shard()))) {
-		p.node, p.switchedAt = node, b.now
+		p.node = node
 	}
 	if node == p.node {
 		p.carrierAt = b.now

@@ -33,6 +33,7 @@ type sent struct {
 	at     mono.Time
 	number session.Number
 	fate   fate
+	via    session.NodeID // the only replica that may have had it, or zero
 	ip     session.Packet
 }
 
@@ -50,7 +51,7 @@ func (r *recent) add(now mono.Time, n session.Number, ip session.Packet) *sent {
 	if r.oldest++; r.oldest == len(r.ring) {
 		r.oldest = 0
 	}
-	*s = sent{now, n, unsent, append(s.ip[:0], ip...)}
+	*s = sent{now, n, unsent, 0, append(s.ip[:0], ip...)}
 	return s
 }
 
@@ -60,11 +61,11 @@ func (r *recent) each(visit func(*sent)) {
 	}
 }
 
-// sortOut decides, at a release, what to send again. exact says that no other
-// replica than the one that reported taken can have had any of these packets.
-func (r *recent) sortOut(now mono.Time, taken session.Number, exact bool) {
+// sortOut decides, at a release, what to send again. taken is one
+// replica's word, so it settles only the packets that no other can have had.
+func (r *recent) sortOut(now mono.Time, taken session.Number, by session.NodeID) {
 	r.each(func(s *sent) {
-		switch age := now.Sub(s.at); {
+		switch age, exact := now.Sub(s.at), s.via == by; {
 		case age > recentLifetime:
 			s.fate = finished
 		case exact && (taken == 0 || s.number.After(taken)):
@@ -94,7 +95,10 @@ func (b *Beam) SendPacket(now mono.Time, i Index, ip []byte) {
 	case p.counter > math.MaxUint32-1<<16: // a new epoch brings a new key
 		b.signal(p, p.node, &radio.Leave{})
 	case p.barred || p.noCredit:
-		b.transmit(p, s) // it expects no answer
+		// The packet will go unanswered, but the session may have ended unheard.
+		b.transmit(p, s)
+		b.expect(p, deniedPatience)
+		b.wake(p, p.probeAt)
 	case s.ip.Voice():
 		// The frames are their own clock, which spares a timer for each.
 		if b.transmit(p, s); p.probeAt != 0 && now >= p.probeAt {
@@ -110,8 +114,8 @@ func (b *Beam) SendPacket(now mono.Time, i Index, ip []byte) {
 
 func (b *Beam) transmit(p *phone, s *sent) {
 	kind := radio.KindPacket
-	if s.fate == inFlight {
-		kind = radio.KindRepeat
+	if s.via = p.node; s.fate == inFlight {
+		kind, s.via = radio.KindRepeat, 0
 	}
 	s.fate = inFlight
 	b.writer.Packet(b.path(p.node), p.cipher, p.header(kind), s.number, s.ip)

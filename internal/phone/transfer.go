@@ -132,7 +132,7 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 		return
 	}
 	b.leave(p, Event{Stamp: from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch})
-	p.recent.sortOut(b.now, m.Taken, from.Node == p.node && b.now.Sub(p.switchedAt) > recentLifetime)
+	p.recent.sortOut(b.now, m.Taken, from.Node)
 	p.setEpoch(m.Grant.Epoch, radio.NewCipher(p.root.EpochKey(m.Grant.Epoch)))
 	p.pass, p.servedBy = m.Pass, m.Grant.Target
 	if !p.covered(m.Grant.Target.Core()) {
