@@ -223,6 +223,9 @@ func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
 	if now >= p.probeAt(now < p.wantedUntil) {
 		p.pingDue = true
+		if r := p.route; !p.up && !p.awaited && !r.searching() && r.upPeer() == nil {
+			m.suspect(now, p) // whichever node spoke for the route has been lost since
+		}
 	}
 	if p.streams != nil {
 		next = min(next, m.sendMessages(now, p))

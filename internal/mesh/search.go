@@ -89,7 +89,7 @@ func (r *route) searching() bool {
 // suspect starts a search for a silent peer's core, unless another of its nodes shows that the route works.
 func (m *Mesh) suspect(now mono.Time, p *peer) {
 	r, since := p.route, p.silentSince(now)
-	if r.provedAt >= since.Add(alibi) || r.searching() && r.roundAt <= now.Add(roundGaps[quickRounds-1]) {
+	if r.provedAt >= since.Add(alibi) && r.upPeer() != nil || r.searching() && r.roundAt <= now.Add(roundGaps[quickRounds-1]) {
 		return
 	}
 	// The replicas that frames now turn to may be just as cut.
@@ -103,7 +103,7 @@ func (m *Mesh) suspect(now mono.Time, p *peer) {
 	}
 	m.count[searches]++
 	r.failed = r.failed || p.current != nil
-	r.search = search{troubleAt: since, startedAt: now, active: true, roundAt: now}
+	r.search = search{troubleAt: max(since, r.provedAt), startedAt: now, active: true, roundAt: now}
 	m.watch(r)
 }
 

@@ -63,7 +63,7 @@ func (c *Conn) poll(fd int, until mono.Time) bool {
 // holdFor is how long a wait keeps its processor from Go's scheduler. Handing
 // it over sets the runtime's monitor thread polling every 20 µs, which more than
 // doubles the cost of a turn. A garbage collection still interrupts the wait.
-const holdFor = 5 * time.Millisecond
+const holdFor = 100 * time.Millisecond
 
 // open counts the process's sockets. Together they hold at most half its processors.
 var open atomic.Int64
