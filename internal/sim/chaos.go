@@ -30,6 +30,7 @@ type chaos struct {
 	*world
 	over    bool
 	repairs []func()
+	aim     *node // of the fault that is being drawn, if it has one
 	// windowsClose is when the last move ends.
 	windowsClose time.Duration
 }
@@ -58,9 +59,11 @@ func (c *chaos) script() {
 	c.viewLag = c.between(30*ms, 300*ms)
 	c.populate()
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
-	c.schedule(faults, oneOf(c.world, 300*ms, second, 2*second))
+	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, 4*second, 8*second, 16*second))
-	c.heal()
+	if c.heal(); c.chance(0.2) {
+		c.outliveMinorities()
+	}
 	c.settle()
 	for _, n := range c.nodes {
 		n.life.markCounters()
@@ -108,8 +111,7 @@ func (c *chaos) populate() {
 
 // schedule does deeds at random, that far apart on average. Each world has only some kinds,
 // so that the others do not always hide what those few can do.
-func (c *chaos) schedule(deeds []deed, apart time.Duration) {
-	var urn []func(*chaos)
+func (c *chaos) schedule(deeds []deed, apart time.Duration) (urn []func(*chaos)) {
 	for i, d := range deeds {
 		if i == 0 || c.chance(0.6) {
 			for range d.weight {
@@ -127,6 +129,47 @@ func (c *chaos) schedule(deeds []deed, apart time.Duration) {
 		})
 	}
 	next()
+	return urn
+}
+
+// ambush follows that share of the steps of a transfer with a fault, aimed at the node that took the step.
+// The moments that matter last milliseconds, and faults at random seldom find them.
+func (c *chaos) ambush(urn []func(*chaos), share float64) {
+	c.onChange = func(l *life) {
+		if !c.chance(share) {
+			return
+		}
+		c.after(c.between(0, oneOf(c.world, 0, 10*ms, 100*ms)), func() {
+			if !c.over {
+				c.aim = l.node
+				oneOf(c.world, urn...)(c)
+				c.aim = nil
+			}
+		})
+	}
+}
+
+// outliveMinorities demands service while one replica of each shard of three or more is down.
+func (c *chaos) outliveMinorities() {
+	c.demandService()
+	if !c.await(serviceLimit, func() bool { return len(c.nodesWhere(func(n *node) bool { return !n.ready() })) == 0 }) {
+		c.fail("progress", "a node does not forward")
+	}
+	var down []*node
+	for _, n := range c.nodes {
+		if siblings := c.nodesOfShard(n.id.Shard()); n.id.Replica() == 0 && len(siblings) >= 3 {
+			down = append(down, oneOf(c.world, siblings...))
+			down[len(down)-1].kill(diskPowerCut)
+		}
+	}
+	for _, s := range c.subscribers {
+		c.setCover(s, cover{c.anyCore(), never})
+		s.handset.submit()
+	}
+	c.demandService()
+	for _, n := range down {
+		n.start()
+	}
 }
 
 // awhile returns the length of a fault: a blink, about an election, or around a lease.

@@ -10,6 +10,8 @@ import (
 func (c *chaos) victim() *node {
 	n := oneOf(c.world, c.nodes...)
 	switch h := c.anyone().handset; {
+	case c.aim != nil:
+		return c.aim
 	case h.served && c.chance(0.3):
 		return c.nodeByID[h.stamp.Node]
 	case n.life != nil && c.chance(0.5):
@@ -38,7 +40,7 @@ func (c *chaos) killFor(n *node, fate diskFate, d time.Duration) {
 func (c *chaos) restartCore() {
 	c.mark("a whole core restarts")
 	down := c.awhile()
-	for _, n := range c.nodesOfCore(c.anyCore()) {
+	for _, n := range c.nodesOfCore(c.victim().id.Core()) {
 		c.killFor(n, diskPowerCut, down+c.between(0, 300*ms))
 	}
 }
@@ -65,7 +67,7 @@ func (c *chaos) copyDisks() {
 }
 
 func (c *chaos) cutCores() {
-	core, other := c.anyCore(), c.anyCore()
+	core, other := c.victim().id.Core(), c.anyCore()
 	far := c.nodesOfCore(other)
 	if other == core || c.chance(0.5) {
 		far = c.nodesWhere(func(n *node) bool { return n.id.Core() != core })

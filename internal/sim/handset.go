@@ -119,7 +119,7 @@ func (h *handset) Send(to netip.AddrPort, data []byte) {
 			if firstHeardBy == 0 {
 				firstHeardBy = n.lives
 			} else if firstHeardBy != n.lives {
-				h.sub.replayedBytes += uint64(len(data))
+				w.replayedBytes += uint64(len(data))
 			}
 			l.path.Radio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)})
 		})

@@ -25,6 +25,10 @@ type checker struct {
 	byIMSI  map[session.IMSI]*subscriber
 	tenures map[session.Ref]*tenure
 	reader  radio.Reader
+	// onChange, if set, is told when a shard first stages, takes up or gives up an epoch.
+	onChange func(*life)
+	// replayedBytes were replayed to a replica that had restarted, and so lost its replay window.
+	replayedBytes uint64
 	// revocationLimit is a lease unless a test demands less. That holds however
 	// the links behave, and at the shortest lease it is the promised five seconds.
 	revocationLimit time.Duration
@@ -40,6 +44,7 @@ type tenure struct {
 	sub       *subscriber
 	shard     session.ShardID
 	cipher    radio.Cipher
+	phase     serving.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
 }
 
@@ -77,8 +82,11 @@ func (w *world) checkHold(l *life, h *serving.Held) {
 	w.log("%v holds %x epoch %d %v version %d grant %v", l.id, h.ID, h.Epoch, h.Phase, h.Profile.Version, h.Grant)
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
+	if w.onChange != nil && (t == nil || h.Phase > t.phase) {
+		w.onChange(l)
+	}
 	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), never}
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never}
 		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
 	}
 	known, seen := s.profiles[h.Profile.Version]
@@ -93,7 +101,7 @@ func (w *world) checkHold(l *life, h *serving.Held) {
 		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
 	}
 	l.epochs[h.ID], l.versions[s], s.profiles[h.Profile.Version] = h.Epoch, h.Profile.Version, h.Profile
-	if h.Phase > serving.Serving && l.stopped[t] == 0 {
+	if t.phase = max(t.phase, h.Phase); h.Phase > serving.Serving && l.stopped[t] == 0 {
 		l.stopped[t], t.stoppedAt = w.now, min(t.stoppedAt, w.now)
 	}
 }

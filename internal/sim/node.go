@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"baton/internal/admin"
@@ -128,7 +129,9 @@ func (n *node) ready() bool {
 
 func (l *life) markCounters() {
 	for name, count := range l.shard.Status().Counters {
-		l.w.marks[name] += int(count)
+		if l.w.marks[name] += int(count); count > 0 && (strings.Contains(name, "malformed") || name == "usage_without_warrant") {
+			l.w.fail("agreement", "%v counts %d %s among honest peers", l.id, count, name)
+		}
 	}
 }
 

@@ -25,8 +25,6 @@ type account struct {
 	records []*record
 	// Bytes that its phones sent, that cores sent to them (copies apart), and that were billed.
 	sentBytes, deliveredBytes, billedUp, billedDown uint64
-	// replayedBytes were replayed to a replica that had restarted, and so lost its replay window.
-	replayedBytes uint64
 	// When the last packets to get through from and to the far end were sent.
 	lastUplink, lastDownlink time.Duration
 }
@@ -177,7 +175,7 @@ func (w *world) checkCharge(c *admin.Charge) {
 		w.fail("usage_exactly_once", "%+v is billed by a shard that did not hold that epoch", *c)
 	}
 	s.billedUp, s.billedDown = s.billedUp+u.UplinkBytes, s.billedDown+u.DownlinkBytes
-	if s.billedUp > s.sentBytes+s.replayedBytes || s.billedDown > s.deliveredBytes {
+	if s.billedUp > s.sentBytes+w.replayedBytes || s.billedDown > s.deliveredBytes+w.replayedBytes {
 		w.fail("usage_exactly_once", "%v is billed %d up and %d down for %d and %d", u.IMSI, s.billedUp, s.billedDown, s.sentBytes, s.deliveredBytes)
 	}
 	if u.Kind == session.UsageMetered {

@@ -46,7 +46,7 @@ func (w *world) demandService() {
 // lack says what a subscriber is still waiting for.
 func (w *world) lack(s *subscriber, since time.Duration) string {
 	switch h := s.handset; {
-	case !h.wanted || h.address == 0 && h.refusal == session.CausePoolExhausted && w.nodeByID[s.home.Node(0)].status().AddressesFree == 0:
+	case !h.wanted || h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home):
 	case !h.served:
 		return "is not served"
 	case s.lastUplink <= since:
@@ -59,6 +59,10 @@ func (w *world) lack(s *subscriber, since time.Duration) string {
 		return "has a record that is not acknowledged"
 	}
 	return ""
+}
+
+func (w *world) poolIsFull(home session.ShardID) bool {
+	return slices.ContainsFunc(w.nodesOfShard(home), func(n *node) bool { return n.ready() && n.status().AddressesFree == 0 })
 }
 
 // demandRest waits until nothing is in transit, and then checks the books.

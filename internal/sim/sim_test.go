@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -12,10 +13,25 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"baton/internal/session"
 )
 
+const usualSeeds = 600
+
+// rareBranches are marks and counters that the seeds must reach, or they prove little.
+var rareBranches = []string{
+	"handed over", "resumed", "found its core again", "a laggard serves", "a phone rejects a stale record",
+	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
+	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
+	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
+	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),
+	"refused: " + session.CauseTargetNotReady.String(), "refused: " + session.CauseAwaitingOwner.String(),
+	"refused: " + session.CausePoolExhausted.String(), "refused: " + session.CauseChallengeExpired.String(),
+}
+
 var (
-	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
+	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs")
 	firstSeed = flag.Uint64("first", 1, "the first of them")
 	traced    = flag.Bool("steps", false, "print every step; for one seed or one test at a time")
 )
@@ -68,4 +84,24 @@ func TestSeeds(t *testing.T) {
 		report += fmt.Sprintf("\n%8d seeds %12d times  %s", seedsWith[name], totals[name], name)
 	}
 	t.Log(report)
+	for _, name := range rareBranches {
+		if *seedCount >= usualSeeds && seedsWith[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint32]bool{}
+	for seed := range uint64(20) {
+		var first, again bytes.Buffer
+		a, b, untraced := Run(seed, &first), Run(seed, &again), Run(seed, nil)
+		if !bytes.Equal(first.Bytes(), again.Bytes()) || a.Digest != b.Digest || a.Digest != untraced.Digest {
+			t.Errorf("seed %d went three ways: digests %x, %x and %x", seed, a.Digest, b.Digest, untraced.Digest)
+		}
+		digests[a.Digest] = true
+	}
+	if len(digests) != 20 {
+		t.Errorf("20 seeds made %d different runs", len(digests))
+	}
 }
