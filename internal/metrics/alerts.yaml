@@ -65,11 +65,11 @@ groups:
         annotations:
           summary: "{{ $labels.shard }} holds a backlog of usage records. A full outbox refuses new ones."
       - alert: BatonLedgerNotConsumed
-        expr: max by (core, shard) (baton_ledger_records) > 1000000
+        expr: max by (core, shard) (baton_ledger_records) > 5000000
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.shard }} holds over a million charging records in memory. Check that the billing consumer runs and commits its cursor."
+          summary: "{{ $labels.shard }} holds over five million charging records in memory, a quarter of what fits. Check that the billing consumer runs and commits its cursor."
       - alert: BatonFeedBacklog
         expr: max by (core, shard) (min_over_time(baton_home_feed_backlog[5m])) > 10000
         labels: {severity: warning}

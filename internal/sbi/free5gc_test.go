@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"net/http"
 	"path"
 	"strings"
 	"testing"
@@ -56,6 +57,10 @@ type amf struct {
 
 func newAMF(t *testing.T) amf {
 	server, _ := newServer(t)
+	return amfOf(t, server)
+}
+
+func amfOf(t *testing.T, server http.Handler) amf {
 	config := ausf.NewConfiguration()
 	config.SetBasePath(serveHTTP2(t, server))
 	return amf{t, ausf.NewAPIClient(config)}
@@ -117,8 +122,9 @@ func TestAMFAuthenticatesEveryFormOfIdentity(t *testing.T) {
 	}
 }
 
-func TestAMFResynchronises(t *testing.T) {
-	a := newAMF(t)
+// resynchronise authenticates a SIM that is far ahead of its home.
+func (a amf) resynchronise() {
+	t := a.t
 	_, data := a.start(exampleSUPI, nil)
 	ahead := fromHex("7fff00000020")
 	auts, err := milenage.GenerateAUTS(simOPc, simK, fromHex(data["rand"]), ahead)

@@ -149,7 +149,7 @@ func TestABarStopsADownload(t *testing.T) {
 		t.Errorf("the download did not survive the bar: %v", download)
 	}
 
-	// Queues overflow at full speed, so the bill lies between what the two ends saw.
+	// The phone stops with a full TCP window in flight, so the bill lies between what the two ends saw.
 	phoneSent, phoneReceived := stop(n.phone)
 	gatewaySent, gatewayReceived := stop(n.gateway)
 	var up, down int64
@@ -219,6 +219,40 @@ func TestMistakesAreNamed(t *testing.T) {
 			t.Errorf("want exit 2 and %q, got %v: %v", want, p.err, p)
 		}
 	}
+}
+
+func TestAPhoneThatCannotAttachSaysWhy(t *testing.T) {
+	n := newNetwork(t).up()
+	phone := func(file string, args ...string) *process {
+		return n.core.start(append([]string{n.baton, "phone", file}, args...)...)
+	}
+	n.write("wrong.csv", strings.Replace(sims, "opc", "op", 1))
+	wrongKey := phone("wrong.csv", "--at", "plane-1")
+	wrongKey.says("OP was not given as OPc", 1)
+	wrongKey.interrupt()
+
+	n.operate("drain", "plane-2")
+	drained := phone("sims.csv", "--at", "plane-2")
+	drained.says("the core is draining", 1)
+	drained.interrupt()
+
+	n.core.run("ip", "route", "add", "192.0.2.0/24", "dev", "lo")
+	clash := phone("sims.csv", "--at", "plane-1", "--route", "192.0.2.0/24")
+	if clash.finish() || !strings.Contains(clash.output(), "routing 192.0.2.0/24") {
+		t.Errorf("a route of the machine was taken over: %v", clash)
+	}
+}
+
+func TestADeletedSubscriberLosesItsAddressAndCanReturn(t *testing.T) {
+	n := newNetwork(t).connect()
+	n.operate("subscriber", "delete", imsi)
+	n.phone.says("no home has this IMSI", 1)
+	if addresses := n.handset.run("ip", "-4", "address", "show", "baton0"); addresses != "" {
+		t.Errorf("the interface still has %s", addresses)
+	}
+	n.operate("subscriber", "import", "sims.csv")
+	n.phone.says("attached at", 2)
+	n.handset.run("ping", "-c", "1", "-w", "10", farEnd)
 }
 
 // BenchmarkTCP runs one uncapped iperf3 stream for as long as a tour takes, standing still or on that tour.

@@ -68,8 +68,8 @@ func newNetwork(t testing.TB, programs ...string) *network {
 	return n
 }
 
-// connect starts the federation and its gateway, and attaches the phone at plane-1.
-func (n *network) connect() *network {
+// up starts the federation, with the subscriber in it.
+func (n *network) up() *network {
 	n.t.Cleanup(func() {
 		if n.t.Failed() && n.phone != nil {
 			n.t.Log(n.phone)
@@ -78,6 +78,12 @@ func (n *network) connect() *network {
 	})
 	n.operate("up")
 	n.operate("subscriber", "import", "sims.csv")
+	return n
+}
+
+// connect starts the federation and its gateway, and attaches the phone at plane-1.
+func (n *network) connect() *network {
+	n.up()
 	n.gateway = n.core.start(n.baton, "gateway", "--netns", n.internet.name, "--address", farEnd)
 	n.gateway.says("is up", 1)
 	n.phone = n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--steer", "--overlap", "1s")

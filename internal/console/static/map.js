@@ -78,7 +78,8 @@ function skyShapes(sky, { scale, place }, width, planes, grounds, places) {
     if (!satellite.feeder) return [];
     const [from, to] = [place(satellite), place(satellite.feeder)];
     to.x -= world * Math.round((to.x - from.x) / world); // the short way round
-    return [line(from, to, "")];
+    // A plane of several satellites may reach its station through one that is not drawn.
+    return Math.abs(to.x - from.x) < 3 * sky.footprint_deg * scale ? [line(from, to, "")] : [];
   });
   const stations = sky.stations.flatMap((station) => {
     const at = place(station);

@@ -18,6 +18,7 @@ export function startSubscribers(role) {
     clearTimeout(typing);
     typing = setTimeout(search, 200);
   };
+  byId("search").onkeydown = (event) => event.key === "Enter" && search();
   byId("bar").onclick = () => change(shown.barred ? "unbar" : "bar", undefined, shown.barred ? "Unbarred." : "Barred.");
   byId("actions").onsubmit = topUp;
   search();

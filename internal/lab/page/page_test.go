@@ -74,6 +74,14 @@ func TestAFailedRunSaysWhyAndTextStaysText(t *testing.T) {
 	b.CheckClean()
 }
 
+func TestALongRunKeepsItsWorstMoment(t *testing.T) {
+	r := stormReport()
+	r.RunForS, r.Timeline.Steps = 1800, make([]check.Step, 1800)
+	r.Timeline.Steps[1204].WorstGapMs, r.Timeline.Steps[1205].WorstGapMs = 450, 12
+	b := open(t, r)
+	b.Shows("#timeline svg", "450 ms of gap at 1,200 s")
+}
+
 func TestAnEmptyRunHasAPage(t *testing.T) {
 	out := t.TempDir()
 	if err := page.Save(out, &check.Report{}); err != nil {

@@ -9,7 +9,10 @@ import (
 	"baton/internal/lab/check"
 )
 
-const laneHeight = 20
+const (
+	laneHeight  = 20
+	mostColumns = 150
+)
 
 // markColours holds the kinds of mark that are not faults.
 var markColours = map[string]string{
@@ -18,6 +21,21 @@ var markColours = map[string]string{
 
 func clockAxis(r *check.Report) axis {
 	return axis{high: max(r.RunForS, r.Timeline.StepS*float64(len(r.Timeline.Steps)), 1), from: 84, to: chartWidth - 24}
+}
+
+// columns joins steps until each is wide enough to see. It keeps the worst of each.
+func columns(t check.Timeline) (steps []check.Step, stepS float64) {
+	n := max((len(t.Steps)+mostColumns-1)/mostColumns, 1)
+	for run := range slices.Chunk(t.Steps, n) {
+		var joined check.Step
+		for _, step := range run {
+			joined.Handovers += step.Handovers
+			joined.WorstGapMs = max(joined.WorstGapMs, step.WorstGapMs)
+			joined.WorstSilenceMs = max(joined.WorstSilenceMs, step.WorstSilenceMs)
+		}
+		steps = append(steps, joined)
+	}
+	return steps, float64(n) * t.StepS
 }
 
 // timeline draws, on one clock, a lane for each kind of event, what calls heard, and the handovers.
@@ -29,8 +47,9 @@ func timeline(r *check.Report) string {
 		}
 	}
 	worst, busiest := float64(droppedMs), 1.0
-	for _, step := range r.Timeline.Steps {
-		worst, busiest = max(worst, step.WorstGapMs, step.WorstSilenceMs), max(busiest, float64(step.Handovers)/r.Timeline.StepS)
+	steps, stepS := columns(r.Timeline)
+	for _, step := range steps {
+		worst, busiest = max(worst, step.WorstGapMs, step.WorstSilenceMs), max(busiest, float64(step.Handovers)/stepS)
 	}
 	top := 44 + laneHeight*float64(len(kinds))
 	x := clockAxis(r)
@@ -57,17 +76,17 @@ func timeline(r *check.Report) string {
 	c.rows(x, voice, " ms")
 	c.heading(x.from, rate.to-12, "Handovers per second")
 	c.rows(x, rate, "")
-	for i, step := range r.Timeline.Steps {
-		at := float64(i) * r.Timeline.StepS
-		bar := func(y axis, value float64, colour, unit string) {
+	for i, step := range steps {
+		at := float64(i) * stepS
+		bar := func(y axis, value float64, colour string, opacity float64, unit string) {
 			if value > 0 {
-				width := x.at(at+r.Timeline.StepS) - x.at(at)
-				c.rect(x.at(at), y.at(value), max(0.85*width, 1), y.from-y.at(value), colour, 0.9, fmt.Sprintf("%s%s at %s s", figure(value), unit, figure(at)))
+				width := x.at(at+stepS) - x.at(at)
+				c.rect(x.at(at), y.at(value), max(0.85*width, 1), y.from-y.at(value), colour, opacity, fmt.Sprintf("%s%s at %s s", figure(value), unit, figure(at)))
 			}
 		}
-		bar(voice, step.WorstSilenceMs, orange, " ms of silence")
-		bar(voice, step.WorstGapMs, blue, " ms of gap")
-		bar(rate, float64(step.Handovers)/r.Timeline.StepS, green, " handovers a second")
+		bar(voice, step.WorstSilenceMs, orange, 0.55, " ms of silence")
+		bar(voice, step.WorstGapMs, blue, 1, " ms of gap")
+		bar(rate, float64(step.Handovers)/stepS, green, 0.9, " handovers a second")
 	}
 	c.limit(x.from, voice.at(droppedMs), x.to, voice.at(droppedMs))
 	c.text(x.to, voice.at(droppedMs)-5, "end", red, "a call drops")
