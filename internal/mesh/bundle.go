@@ -93,6 +93,7 @@ func (m *Mesh) sendBundle(now mono.Time, p *peer, plain []byte, frames int, segm
 		m.count[frameDatagramsSent]++
 		if p.route.active {
 			p.route.remember(now, p, sealed)
+			m.hedge(now, p, sealed)
 		}
 	}
 }

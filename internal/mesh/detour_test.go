@@ -345,3 +345,17 @@ func TestOverloadCausesNoStormOfSearches(t *testing.T) {
 		t.Error("that is more than a fifth")
 	}
 }
+
+func TestCallsSurviveACutOfALongFeeder(t *testing.T) {
+	t.Parallel()
+	worst(t, 4, 250*ms, func(seed uint64) time.Duration {
+		n := newNetwork(t, seed, 2, 5)
+		n.feeder = 100 * ms
+		c := newCalls(n)
+		c.dial(n.planes[0], n.grounds[0], 30, 3)
+		c.settle()
+		n.cut(n.planes[:2], n.grounds, true)
+		n.run(2 * time.Second)
+		return c.longestSilence()
+	})
+}

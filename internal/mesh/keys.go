@@ -121,7 +121,7 @@ func (m *Mesh) seal(now mono.Time, p *peer, flags byte, plain []byte) []byte {
 	return k.send.Seal(header, k.nonce[:], plain, header)
 }
 
-func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
+func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, via path, imposed byte) {
 	if len(data) < sealedHeader+stampsSize+tagSize {
 		m.count[malformed]++
 		return
@@ -147,6 +147,7 @@ func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, 
 		if k.welcome != nil {
 			m.establish(now, p, k, via)
 		}
+		plain[0] |= imposed
 		m.unbundle(now, p, plain, via)
 	}
 }

@@ -187,12 +187,13 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 	case d.Data[1] >= kindRelay:
 		m.unwrap(now, d.Data)
 	default:
-		m.deliver(now, d.Data, nil)
+		m.deliver(now, d.Data, nil, 0)
 	}
 }
 
 // deliver takes a datagram for this node, which came through those relays.
-func (m *Mesh) deliver(now mono.Time, data []byte, via path) {
+// A sealed one is read as if it had the imposed flags too.
+func (m *Mesh) deliver(now mono.Time, data []byte, via path, imposed byte) {
 	if len(data) < linkHeader || data[0] != version {
 		m.count[malformed]++
 		return
@@ -205,7 +206,7 @@ func (m *Mesh) deliver(now mono.Time, data []byte, via path) {
 	id := keysID(binary.BigEndian.Uint64(data[6:]))
 	switch data[1] {
 	case kindSealed:
-		m.open(now, from, id, data, via)
+		m.open(now, from, id, data, via, imposed)
 	case kindHello:
 		m.takeHello(now, from, id, data, via)
 	case kindWelcome:

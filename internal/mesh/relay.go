@@ -19,6 +19,7 @@ const (
 	partWhole = iota
 	partFirst
 	partSecond
+	partHedge // whole, and a copy of one that was sent along the route
 )
 
 type envelope struct {
@@ -115,7 +116,12 @@ func (m *Mesh) forward(e *envelope, data []byte) bool {
 }
 
 func (m *Mesh) arrive(now mono.Time, e *envelope, inner []byte) bool {
-	if e.detail != partWhole {
+	var imposed byte
+	switch e.detail {
+	case partWhole:
+	case partHedge:
+		imposed = flagStray
+	default:
 		p := m.peer(e.origin)
 		if p == nil {
 			return true
@@ -133,6 +139,57 @@ func (m *Mesh) arrive(now mono.Time, e *envelope, inner []byte) bool {
 	if len(e.via) == 0 || len(inner) < linkHeader || len(inner) > maxInner || binary.BigEndian.Uint32(inner[2:]) != uint32(e.origin) {
 		return false
 	}
-	m.deliver(now, inner, e.via)
+	m.deliver(now, inner, e.via, imposed)
+	return true
+}
+
+// passSearch plays a relay's part in another node's search.
+func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
+	here := m.self.Core()
+	if len(body) < searchFixed || len(body) < searchFixed+int(body[9]) || len(e.via) == maxPath ||
+		!m.mayDetour(here, e.origin.Core()) || !m.mayDetour(here, e.target.Core()) || e.via.crosses(here) {
+		return false
+	}
+	id, rollCall := binary.BigEndian.Uint64(body), body[8] != 0
+	unreached, scouts := body[searchFixed:][:body[9]], body[searchFixed+int(body[9]):]
+	if !m.passing.take(now) {
+		m.count[searchesShed]++
+		return true
+	}
+	if rollCall && len(e.via) == 0 {
+		m.count[searchDatagramsSent]++
+		m.sendTo(e.origin, m.wrap(&envelope{kindPresent, 0, m.self, e.origin, nil}, body[:8]))
+	}
+	m.passed = grow(m.passed, 1021)
+	seen := &m.passed[id%uint64(len(m.passed))]
+	if *seen == id {
+		return true
+	}
+	*seen = id
+	e.via = append(e.via, m.self)
+	for len(scouts) > 0 {
+		if len(scouts) < scoutHeader {
+			return false
+		}
+		target, end := session.NodeID(binary.BigEndian.Uint32(scouts)), scoutHeader+int(binary.BigEndian.Uint16(scouts[4:]))
+		if end > len(scouts) || target.Core() != e.target.Core() {
+			return false
+		}
+		m.count[searchDatagramsSent]++
+		m.sendTo(target, m.wrap(&envelope{kindRelay, partWhole, e.origin, target, e.via}, scouts[scoutHeader:end]))
+		scouts = scouts[end:]
+	}
+	if len(unreached) == 0 || len(e.via) == maxPath {
+		return true
+	}
+	data := m.wrap(e, body)
+	for _, core := range m.others {
+		wanted := unreached[int(core)/8%len(unreached)]&(1<<(core%8)) != 0
+		if wanted && core != e.origin.Core() && core != e.target.Core() && !e.via.crosses(core) {
+			m.passing.spend(now, 1)
+			m.count[searchDatagramsSent]++
+			m.sendTo(m.relayIn(core, e.origin, e.detail), data)
+		}
+	}
 	return true
 }

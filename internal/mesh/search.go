@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/federation"
 	"baton/internal/mono"
 	"baton/internal/session"
 	"baton/internal/udp"
@@ -29,6 +30,7 @@ const (
 	narrowRound = 8  // and in the other quick ones
 	// Below quickReserve all rounds are narrow, so false alarms leave enough for a real cut.
 	quickReserve = 1000
+	maxHedges    = 2
 	rollCallGap  = 150 * time.Millisecond
 	rollCallLife = 5 * time.Second
 	// unreachedBytes bounds the bitmap of cores. Beyond it, cores share bits.
@@ -45,6 +47,7 @@ type search struct {
 	round     int
 	roundAt   mono.Time
 	recent    []sentBundle // the last frames sent while searching, oldest first
+	hedges    path         // relays that each get a copy of the frames, until a path is found
 	lead      path         // a path to try that was found to another core
 }
 
@@ -55,7 +58,7 @@ type explorer struct {
 	hint     session.CoreID   // the first relay of the last detour found
 
 	// In datagrams. The deep rounds of a long search cannot use up what the next cut will need.
-	quick, deep, passing bucket
+	quick, deep, passing, hedging bucket
 
 	salt, lastID         uint64
 	called, calledBefore mono.Time   // the last two roll calls
@@ -69,6 +72,7 @@ func newExplorer(salt uint64) explorer {
 		salt:    salt,
 		quick:   bucket{burst: 3500, perSecond: 150},
 		deep:    bucket{burst: 2000, perSecond: 500},
+		hedging: bucket{burst: 4000, perSecond: 100},
 		passing: bucket{burst: 10000, perSecond: 5000},
 	}
 }
@@ -104,7 +108,28 @@ func (m *Mesh) suspect(now mono.Time, p *peer) {
 	m.count[searches]++
 	r.failed = r.failed || p.current != nil
 	r.search = search{troubleAt: max(since, r.provedAt), startedAt: now, active: true, roundAt: now}
+	for _, core := range m.sample(narrowRound) {
+		// A cut from one ground core is usually a cut from all, so the bet is on planes.
+		if len(r.hedges) < maxHedges && core != r.core && m.topology.Is(core, federation.Plane) {
+			r.hedges = append(r.hedges, m.relayIn(core, m.self, 1))
+		}
+	}
 	m.watch(r)
+}
+
+// hedge bets on a few relays while the search is out. If one of them works, calls
+// are heard again a round trip before the search can answer.
+func (m *Mesh) hedge(now mono.Time, p *peer, sealed []byte) {
+	r := p.route
+	if now.Sub(r.startedAt) > 2*p.roundTrip+hopGuess || r.changedAt >= r.startedAt && !r.guessed {
+		return
+	}
+	for i, relay := range r.hedges {
+		if m.hedging.take(now) {
+			m.count[searchDatagramsSent]++
+			m.sendTo(relay, m.wrap(&envelope{kindRelay, partHedge, m.self, p.id, r.hedges[i : i+1]}, sealed))
+		}
+	}
 }
 
 // share offers a path that has just been found to the other searches.
@@ -241,7 +266,7 @@ func (m *Mesh) scope(now mono.Time, r *route) (cores []session.CoreID, unreached
 	if r.round == 0 && tokens > quickReserve {
 		width = wideRound
 	}
-	cores = m.sample(r, min(width, max(tokens, 2)))
+	cores = m.sample(min(width, max(tokens, 2)))
 	m.quick.spend(now, min(len(cores), tokens))
 	return cores, nil
 }
@@ -262,12 +287,9 @@ func (m *Mesh) tryNeighbours(p *peer, inner []byte) {
 	}
 }
 
-// sample returns up to n of the cores that may relay, the hint among them.
-func (m *Mesh) sample(r *route, n int) []session.CoreID {
-	if n >= len(m.others) {
-		return m.others
-	}
-	cores := slices.DeleteFunc(slices.Clone(m.others), func(c session.CoreID) bool { return c == r.core })
+// sample returns up to n of the cores that may relay, at random but the hint first.
+func (m *Mesh) sample(n int) []session.CoreID {
+	cores := slices.Clone(m.others)
 	m.rand.Shuffle(len(cores), func(i, j int) { cores[i], cores[j] = cores[j], cores[i] })
 	if i := slices.Index(cores, m.hint); i > 0 {
 		cores[0], cores[i] = cores[i], cores[0]
@@ -293,57 +315,6 @@ func (m *Mesh) unreached(now mono.Time) (bitmap []byte, count int) {
 		}
 	}
 	return bitmap, count
-}
-
-// passSearch plays a relay's part in another node's search.
-func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
-	here := m.self.Core()
-	if len(body) < searchFixed || len(body) < searchFixed+int(body[9]) || len(e.via) == maxPath ||
-		!m.mayDetour(here, e.origin.Core()) || !m.mayDetour(here, e.target.Core()) || e.via.crosses(here) {
-		return false
-	}
-	id, rollCall := binary.BigEndian.Uint64(body), body[8] != 0
-	unreached, scouts := body[searchFixed:][:body[9]], body[searchFixed+int(body[9]):]
-	if !m.passing.take(now) {
-		m.count[searchesShed]++
-		return true
-	}
-	if rollCall && len(e.via) == 0 {
-		m.count[searchDatagramsSent]++
-		m.sendTo(e.origin, m.wrap(&envelope{kindPresent, 0, m.self, e.origin, nil}, body[:8]))
-	}
-	m.passed = grow(m.passed, 1021)
-	seen := &m.passed[id%uint64(len(m.passed))]
-	if *seen == id {
-		return true
-	}
-	*seen = id
-	e.via = append(e.via, m.self)
-	for len(scouts) > 0 {
-		if len(scouts) < scoutHeader {
-			return false
-		}
-		target, end := session.NodeID(binary.BigEndian.Uint32(scouts)), scoutHeader+int(binary.BigEndian.Uint16(scouts[4:]))
-		if end > len(scouts) || target.Core() != e.target.Core() {
-			return false
-		}
-		m.count[searchDatagramsSent]++
-		m.sendTo(target, m.wrap(&envelope{kindRelay, partWhole, e.origin, target, e.via}, scouts[scoutHeader:end]))
-		scouts = scouts[end:]
-	}
-	if len(unreached) == 0 || len(e.via) == maxPath {
-		return true
-	}
-	data := m.wrap(e, body)
-	for _, core := range m.others {
-		wanted := unreached[int(core)/8%len(unreached)]&(1<<(core%8)) != 0
-		if wanted && core != e.origin.Core() && core != e.target.Core() && !e.via.crosses(core) {
-			m.passing.spend(now, 1)
-			m.count[searchDatagramsSent]++
-			m.sendTo(m.relayIn(core, e.origin, e.detail), data)
-		}
-	}
-	return true
 }
 
 // takePresent notes an answer to a roll call, whose id says when it was made.

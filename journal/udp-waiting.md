@@ -1,0 +1,19 @@
+# How the packet loop waits
+
+**Problem.** About 170 processes turn 1,000 times a second on 32 cores, so each 10 µs of a turn costs 1.7 cores. Go's
+network poller wakes a thread for every arrival, so the socket is a raw descriptor that sleeps through the bundling
+interval. The figures are whole-process CPU from `BenchmarkTurn` and `BenchmarkIdle`, on a 32-core AMD EPYC virtual machine.
+
+| wait | empty turn | waking every 20 ms | waking every 500 ms |
+|---|---|---|---|
+| `ppoll` through Go's scheduler | 74 µs (47 with one processor) | 0.5% of a core (one processor) | 0.02% (one processor) |
+| Raw `ppoll` for the first 5 ms | 34 µs | 7.7% | 0.3% |
+| Raw `ppoll` for the first 100 ms | 21 to 33 µs | 0.75% | 0.3% |
+
+When the runtime takes a processor back from a system call, its monitor thread returns to polling every 20 µs. A raw call
+keeps the processor and avoids that. The 5 ms variant was the worst of both, since every wait ended by restarting the
+monitor. The 100 ms variant was chosen. A held processor runs nothing else, so sockets hold at most half of them.
+
+**Segmentation.** Twenty 1,400-byte datagrams sent and received add 78 µs to a turn one by one, 44 µs in runs of four with
+GSO, and 32 µs with GRO as well. In runs of 44, 176 of them add 47 µs. Both are on. The kernel's profile for single
+datagrams is flat, so the only further saving is to send fewer.
