@@ -78,11 +78,11 @@ func (c *chaos) drawLayout() layout {
 	}
 	add := func(kind federation.Kind, count int) {
 		for range count {
-			drawn := core{kind, 1, oneOf(w, 1, 3, 3)}
+			drawn := coreOf(kind, 1, oneOf(w, 1, 3, 3))
 			if w.chance(0.1) {
-				drawn.shards = 2
+				drawn.Shards = 2
 			} else if w.chance(0.03) {
-				drawn.replicas = oneOf(w, 2, 5)
+				drawn.Replicas = oneOf(w, 2, 5)
 			}
 			l.cores = append(l.cores, drawn)
 		}

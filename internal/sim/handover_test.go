@@ -17,7 +17,7 @@ func TestFaultFreeHandoverLosesAndDoublesNothing(t *testing.T) {
 			for _, kind := range []string{"voice", "data", "on-board", "on-board-sharded", "on-board-parting", "on-board-joining"} {
 				l := usual()
 				if l.retune = retune; kind == "on-board-sharded" {
-					l.cores[planeA-1].shards, l.cores[planeB-1].shards = 2, 3
+					l.cores[planeA-1].Shards, l.cores[planeB-1].Shards = 2, 3
 				}
 				stage(t, fmt.Sprintf("%s/%d-to-%d/retune-%v", kind, route[0], route[1], retune), 4, l, func(s scene) {
 					s.faultFreeHandover(kind, route[0], route[1])
@@ -116,7 +116,8 @@ func TestAbsentPhoneIsParkedAndKeepsItsAddress(t *testing.T) {
 		s.require(a.handset.address == address, "its address has changed")
 	})
 	small := usual()
-	small.cores = []core{{small.cores[0].kind, 1, 1}}
+	small.cores = small.cores[:1]
+	small.cores[0].Replicas = 1
 	stage(t, "gone for good", 1, small, func(s scene) {
 		a := s.attached(ground)
 		s.setCover(a)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/admin"
+	"baton/internal/federation/federationtest"
 	"baton/internal/flaw"
 	"baton/internal/forward"
 	"baton/internal/mono"
@@ -71,7 +72,7 @@ func (n *node) start() {
 	})
 	var err error
 	l.shard, err = shard.New(n.clock.read(), shard.Config{
-		Self: n.id, Topology: w.topology, HomeKey: homeKey, FirstStart: n.lives == 1,
+		Self: n.id, Topology: w.topology, HomeKey: federationtest.HomeKey, FirstStart: n.lives == 1,
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, Rand: w.entropy,
 		UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Edge:   l, Network: l, Disk: l, Answered: w.answered, DescribeEdge: l.path.Describe,

@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/admin"
 	"baton/internal/federation"
+	"baton/internal/federation/federationtest"
 	"baton/internal/phone"
 	"baton/internal/session"
 )
@@ -26,8 +27,9 @@ const dropLimit = 300 * ms
 var dataFlow = flow{bytes: 500, every: 10 * ms}
 
 func usual() layout {
+	onGround, inOrbit := coreOf(federation.Ground, 1, 3), coreOf(federation.Plane, 1, 3)
 	return layout{
-		cores: []core{{federation.Ground, 1, 3}, {federation.Ground, 1, 3}, {federation.Plane, 1, 3}, {federation.Plane, 1, 3}},
+		cores: []federationtest.Core{onGround, onGround, inOrbit, inOrbit},
 		pool:  64, lease: 30 * second, stretch: 1, mnc: "01",
 	}
 }

@@ -2,29 +2,21 @@ package sim
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/netip"
 	"runtime/debug"
 	"time"
 
-	"baton/internal/aka"
 	"baton/internal/federation"
+	"baton/internal/federation/federationtest"
 	"baton/internal/session"
-)
-
-// The homes' keys are the same in every world.
-var (
-	homeKey       = [32]byte{8: 1}
-	homePublicKey = aka.PublicKey(homeKey)
 )
 
 // layout says what a world is made of.
 type layout struct {
-	cores    []core // numbered from 1; a gateway is added last
-	pool     uint32 // addresses at each ground core
+	cores    []federationtest.Core // numbered from 1; a gateway is added last
+	pool     uint32                // addresses at each ground core
 	lease    time.Duration
 	logBytes int
 	viaHome  bool
@@ -33,9 +25,8 @@ type layout struct {
 	mnc      string
 }
 
-type core struct {
-	kind             federation.Kind
-	shards, replicas int
+func coreOf(kind federation.Kind, shards, replicas int) federationtest.Core {
+	return federationtest.Core{Kind: kind, Shards: shards, Replicas: replicas}
 }
 
 // Violation is a broken promise, or one of the simulation's own demands: "progress", "agreement" or "crash".
@@ -110,7 +101,9 @@ func (w *world) build(l layout) {
 	w.layout = l
 	w.revocationLimit = w.leaseLimit()
 	w.log("layout %+v", l)
-	t, err := federation.New(l.file())
+	file := federationtest.File(l.pool, l.cores...)
+	file.MNC, file.Lease = l.mnc, l.lease
+	t, err := federation.New(file)
 	if err != nil {
 		w.fail("crash", "%v", err)
 	}
@@ -125,28 +118,6 @@ func (w *world) build(l layout) {
 	for _, n := range w.nodes {
 		n.start()
 	}
-}
-
-func (l *layout) file() federation.File {
-	f := federation.File{Format: federation.Format, MCC: "001", MNC: l.mnc, HomePublicKey: hex.EncodeToString(homePublicKey[:]), Lease: l.lease}
-	for i, c := range append(l.cores[:len(l.cores):len(l.cores)], core{federation.Gateway, 1, 1}) {
-		out := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprintf("%s-%d", c.kind, i+1), Kind: c.kind}
-		switch c.kind {
-		case federation.Ground:
-			out.Pool = federation.Pool{First: netip.AddrFrom4([4]byte{100, 64 + byte(i), 0, 1}), Size: l.pool}
-		case federation.Gateway:
-			out.Routes = []netip.Prefix{netip.PrefixFrom(farEnd.Addr(), 32)}
-		}
-		out.Shards = make([]federation.Shard, c.shards)
-		for s := range out.Shards {
-			for r := range c.replicas {
-				address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(out.ID), byte(s), byte(r)}), 1)
-				out.Shards[s].Nodes = append(out.Shards[s].Nodes, federation.Node{Address: address})
-			}
-		}
-		f.Cores = append(f.Cores, out)
-	}
-	return f
 }
 
 // newClock returns a clock whose rate is within the one part in a thousand that two may differ by.

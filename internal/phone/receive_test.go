@@ -1,0 +1,63 @@
+package phone
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"baton/internal/federation/federationtest"
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+	"baton/internal/wire"
+)
+
+// witness keeps the last datagram sent, and counts what it is told.
+type witness struct {
+	datagram []byte
+	accepted int
+}
+
+func (w *witness) Send(_ netip.AddrPort, data []byte)     { w.datagram = slices.Clone(data) }
+func (w *witness) Packet(mono.Time, Index, Stamp, []byte) { w.accepted++ }
+
+func (w *witness) Event(_ mono.Time, _ Index, e Event) {
+	if e.Kind != Refused && e.Kind != Stale {
+		w.accepted++
+	}
+}
+
+// FuzzReceive sends any datagram to a phone that is attaching. With no key, nobody can serve it.
+func FuzzReceive(f *testing.F) {
+	topology := federationtest.Small()
+	attaching := func(w *witness) *Beam {
+		b := NewBeam(Config{Topology: topology, Rand: rand.NewChaCha8([32]byte{})}, w, w)
+		p := b.Add(SIM{IMSI: session.IMSI([]byte("001010000000001"))}, 1)
+		b.Cover(1, p, []Beacon{{federationtest.Plane.Core(), mono.Never}})
+		b.Attach(1, p)
+		b.Flush(1)
+		return b
+	}
+	var asked, core witness
+	var r radio.Reader
+	attaching(&asked)
+	if !r.Reset(asked.datagram) || !r.Next() {
+		f.Fatal("the phone has not asked to attach")
+	}
+	transaction, writer, path := r.Clear().(*radio.Attach).Transaction, radio.NewWriter(&core, 1), radio.Path{To: 1, Node: r.Node}
+	for _, m := range []wire.Coder{&radio.Challenge{Transaction: transaction, Session: 1}, &radio.Refusal{Transaction: transaction}} {
+		writer.Clear(path, m)
+		writer.Signal(path, radio.NewCipher(session.Key{}), radio.Header{Session: 1, Epoch: 1, Counter: 1}, &radio.Status{Address: 1})
+		writer.Flush()
+		f.Add(core.datagram)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var w witness
+		b := attaching(&w)
+		b.Receive(2, slices.Clone(data))
+		if next := b.Flush(2); w.accepted > 0 || next == mono.Never {
+			t.Fatalf("it has accepted %d things, and tries again at %d", w.accepted, next)
+		}
+	})
+}
