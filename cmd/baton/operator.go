@@ -31,7 +31,7 @@ func connect(dir string) (*client.Client, error) {
 	}
 	c, err := client.OpenAs(dir, os.Getenv("BATON_TOKEN"))
 	if err == nil {
-		c.Patience = 10 * time.Second
+		c.Patience, c.FailIfDown = 10*time.Second, true
 	}
 	return c, err
 }

@@ -55,12 +55,6 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles []string) err
 			t.row(shard.Name, "?", "none", "", "", "", "", "", "", "")
 			continue
 		}
-		up := 0
-		for _, isUp := range s.ReplicasUp {
-			if isUp {
-				up++
-			}
-		}
 		name, home := shard.Name, []any{"", "", "", ""}
 		if s.Draining {
 			name += " (draining)"
@@ -68,7 +62,7 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles []string) err
 		if shard.Kind == string(federation.Ground) {
 			home = []any{count(s.Subscribers), count(s.Sessions), count(s.Parked), count(s.LedgerRecords)}
 		}
-		t.row(append([]any{name, fmt.Sprintf("%d/%d", up, len(s.ReplicasUp)), s.Leader, count(s.Serving), count(s.Staged), count(s.OutboxRecords)}, home...)...)
+		t.row(append([]any{name, fmt.Sprintf("%d/%d", model.ReplicasUp(s), len(s.ReplicasUp)), s.Leader, count(s.Serving), count(s.Staged), count(s.OutboxRecords)}, home...)...)
 	}
 	if err := t.print(cmd); err != nil {
 		return err

@@ -55,6 +55,8 @@ func (s *server) ready(context.Context, *nothing) (*reply[health], error) {
 		return nil, huma.Error503ServiceUnavailable("it is recovering, and must hear from its shard's leader or from every other replica")
 	case status.Leader < 0:
 		return nil, huma.Error503ServiceUnavailable("its shard has no leader")
+	case 2*model.ReplicasUp(&status) <= len(status.ReplicasUp):
+		return nil, huma.Error503ServiceUnavailable("it does not hear a majority of its shard")
 	case !status.Forwarding:
 		return nil, huma.Error503ServiceUnavailable("it holds no forwarding lease")
 	}

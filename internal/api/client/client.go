@@ -24,8 +24,10 @@ import (
 // Client calls one federation. It is safe for concurrent use.
 type Client struct {
 	// Patience is how long one request is repeated while no node can answer it.
-	// Set it before the first call.
+	// Set these before the first call.
 	Patience time.Duration
+	// FailIfDown ends a request early if no ground node has been listening for a second.
+	FailIfDown bool
 
 	topology   *federation.Topology
 	token      string

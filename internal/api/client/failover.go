@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"baton/internal/api/access"
@@ -35,12 +36,13 @@ type request struct {
 
 // do repeats a request, node after node, until one answers or patience ends.
 func (c *Client) do(ctx context.Context, r request) error {
-	giveUp := time.Now().Add(c.Patience)
+	giveUp, down := time.Now().Add(c.Patience), true
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
 		var last error
 		for _, node := range c.candidates(r.near) {
 			last = c.attempt(ctx, node, r, time.Duration(lap)*probeLimit)
+			down = down && errors.Is(last, syscall.ECONNREFUSED)
 			refusal, isAnswer := errors.AsType[*Error](last)
 			switch {
 			case last == nil || ctx.Err() != nil:
@@ -56,7 +58,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 				return answered
 			}
 		}
-		if answered == nil && time.Now().After(giveUp) {
+		if answered == nil && time.Now().After(giveUp) || down && c.FailIfDown && time.Duration(lap)*lapPause > time.Second {
 			return fmt.Errorf("no ground node answers; is the federation up? %w", last)
 		}
 		if err := sleep(ctx, lapPause); err != nil {

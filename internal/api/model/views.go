@@ -114,6 +114,16 @@ type ShardStatus struct {
 	Leader *admin.NodeStatus `json:"leader,omitempty"`
 }
 
+// ReplicasUp counts the replicas that a node hears, itself included.
+func ReplicasUp(status *admin.NodeStatus) (n int) {
+	for _, up := range status.ReplicasUp {
+		if up {
+			n++
+		}
+	}
+	return n
+}
+
 // Cursor is a ledger's durable cursor.
 type Cursor struct {
 	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
