@@ -13,6 +13,7 @@ import (
 	"baton/internal/lab/history"
 	"baton/internal/lab/rig"
 	"baton/internal/lab/scenario"
+	"baton/internal/memory"
 	"baton/internal/mesh"
 	"baton/internal/mono"
 	"baton/internal/phone"
@@ -29,6 +30,7 @@ func crowdCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			memory.UseHugePages()
 			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
 				return err
 			}

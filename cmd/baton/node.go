@@ -17,6 +17,7 @@ import (
 	"baton/internal/deploy"
 	"baton/internal/federation"
 	"baton/internal/lab/rig"
+	"baton/internal/memory"
 	"baton/internal/node"
 	"baton/internal/udp"
 )
@@ -46,6 +47,7 @@ func nodeCommand() *cobra.Command {
 }
 
 func runNode(ctx context.Context, f *nodeFlags) error {
+	memory.UseHugePages()
 	o, err := f.options()
 	if err != nil {
 		return err

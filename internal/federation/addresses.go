@@ -2,6 +2,7 @@ package federation
 
 import (
 	"net/netip"
+	"slices"
 
 	"baton/internal/session"
 )
@@ -50,6 +51,14 @@ func (t *Topology) AnchorOf(a session.Address) session.ShardID {
 		}
 	}
 	return 0
+}
+
+// PoolOf returns the addresses that a shard anchors: none, unless it is on the ground.
+func (t *Topology) PoolOf(s session.ShardID) Block {
+	if i := slices.Index(t.GroundShards, s); i >= 0 {
+		return t.pools[i]
+	}
+	return Block{}
 }
 
 // GatewayFor returns the gateway with the longest route to a, or zero if there is none.

@@ -23,10 +23,10 @@ type route struct {
 
 // Routed brings a route into line with the replicated state. The fence never falls.
 func (p *Path) Routed(logged anchor.Route) {
-	r := p.routes[logged.ID]
+	r := p.routes.find(logged.ID, logged.Address)
 	if r == nil {
-		r = &route{Route: logged, number: session.Number((p.boot ^ uint64(logged.ID)) * 0x9e3779b97f4a7c15 >> 32)}
-		p.routes[r.ID], p.addressed[r.Address] = r, r
+		p.routes.put(route{Route: logged, number: session.Number((p.boot ^ uint64(logged.ID)) * 0x9e3779b97f4a7c15 >> 32)})
+		return
 	}
 	if r.Barred = logged.Barred; logged.Epoch > r.Epoch {
 		r.move(logged.Epoch, logged.Owner)
@@ -38,13 +38,7 @@ func (r *route) move(e session.Epoch, owner session.ShardID) {
 }
 
 // Closed forgets a route.
-func (p *Path) Closed(id session.ID) {
-	if r := p.routes[id]; r != nil {
-		if delete(p.routes, id); p.addressed[r.Address] == r {
-			delete(p.addressed, r.Address)
-		}
-	}
-}
+func (p *Path) Closed(id session.ID) { p.routes.remove(id) }
 
 // fence reports whether a frame is from the owner, which a ticket can change.
 func (r *route) fence(from session.ShardID, f *frame) bool {
@@ -55,7 +49,11 @@ func (r *route) fence(from session.ShardID, f *frame) bool {
 }
 
 func (p *Path) anchorUplink(from session.ShardID, f *frame) {
-	switch r := p.routes[f.ID]; {
+	var source session.Address
+	if len(f.ip) > 0 {
+		source = f.ip.Source()
+	}
+	switch r := p.routes.find(f.ID, source); {
 	case r == nil:
 		p.count(droppedUnknown)
 	case !r.fence(from, f):
@@ -63,7 +61,7 @@ func (p *Path) anchorUplink(from session.ShardID, f *frame) {
 	case f.kind == kindCopy:
 		r.copyTo, r.copyUntil = session.ShardID(f.number), p.now.Add(copyFor)
 	case len(f.ip) == 0:
-	case r.Barred || f.ip.Source() != r.Address:
+	case r.Barred:
 		p.count(droppedPolicy)
 	case !r.uplinks.First(f.number):
 		p.count(droppedCopy)
@@ -84,7 +82,7 @@ func (p *Path) sendOut(f *frame) {
 }
 
 func (p *Path) anchorDownlink(n session.Number, ip session.Packet, spare bool) {
-	r := p.addressed[ip.Destination()]
+	r := p.routes.at(ip.Destination())
 	switch {
 	case r == nil || r.Owner == 0:
 		p.count(droppedUnknown)

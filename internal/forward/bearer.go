@@ -32,7 +32,7 @@ type bearer struct {
 	voice   session.Window  // downlink packet numbers
 	spared  session.Window  // those of them that were sent as spares
 	meter
-	voiceAt mono.Time // when the anchor last sent voice
+	voiceAt [2]mono.Time // when voice last came from the phone, and from the anchor
 	echoed  session.Version
 	present bool  // the phone has spoken to this replica
 	repeats uint8 // uplink packets taken unmetered
@@ -47,7 +47,7 @@ type bearer struct {
 func (p *Path) serves(b *bearer) bool { return b.Phase == serving.Serving && p.leased(b) }
 
 func (p *Path) leased(b *bearer) bool {
-	return p.now < p.forwardUntil && (p.now < *b.lease || flaw.On(flaw.LeaseExpiry))
+	return p.Forwarding() && (p.now < *b.lease || flaw.On(flaw.LeaseExpiry))
 }
 
 func (b *bearer) crypto() radio.Cipher {
@@ -91,6 +91,13 @@ func (p *Path) Hold(h serving.Held) {
 		p.open(&h)
 		return
 	}
+	if p.awaitLull(b, &h) {
+		return
+	}
+	p.update(b, h)
+}
+
+func (p *Path) update(b *bearer, h serving.Held) {
 	was, oldVersion := b.Phase, b.Profile.Version
 	if h.Profile.CreditVersion != b.Profile.CreditVersion || h.Phase > serving.Serving {
 		p.saveMeter(b)
@@ -105,9 +112,6 @@ func (p *Path) Hold(h serving.Held) {
 	}
 	h.Spent = b.Spent.Max(h.Spent.Plus(b.unsaved()))
 	b.Held = h
-	if h.Profile.Version != oldVersion {
-		b.dry = false
-	}
 	switch {
 	case h.Phase == was:
 		if h.Profile.Version != oldVersion && p.serves(b) {
@@ -128,6 +132,8 @@ func (p *Path) open(h *serving.Held) {
 	p.warm.add(b.Source, 1)
 	if p.serves(b) && p.pick(p.self.Shard(), b.Address) == p.self {
 		p.signal(b, &radio.Status{})
+	} else if b.Phase == serving.Staged && b.Address.Replica(p.topology.Replicas(p.self.Shard())) == p.self.Replica() {
+		b.crypto() // now, rather than in the storm
 	}
 }
 
@@ -137,6 +143,7 @@ func (p *Path) Drop(id session.ID) {
 	if b == nil {
 		return
 	}
+	p.endLull(b)
 	p.saveMeter(b)
 	delete(p.bearers, id)
 	if p.onBoard[b.Address] == b {
@@ -166,7 +173,7 @@ func (p *Path) logActivation(b *bearer) {
 	saved := b.Spent
 	saved.Bytes -= min(saved.Bytes, b.unsaved().Under(saved.CreditVersion))
 	if b.meter.saved {
-		saved = session.Spend{} // the log counts those bytes when their record arrives
+		saved.Bytes = 0 // the log counts those bytes when their record arrives
 	}
 	p.control.Signal(&serving.Activate{Ref: b.Ref(), Ticket: b.Ticket, Radio: b.Radio, Spent: saved})
 }

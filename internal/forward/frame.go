@@ -109,10 +109,10 @@ func (p *Path) Frame(from session.NodeID, b []byte) {
 	switch {
 	case !f.parse(b):
 		p.count(droppedMalformed)
-	case !p.Forwarding():
-		p.count(droppedNoLease)
-	default:
+	case p.Forwarding() || len(f.ip) == 0: // a ticket may always raise the fence
 		p.dispatch(from, &f)
+	default:
+		p.count(droppedNoLease)
 	}
 }
 

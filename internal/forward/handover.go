@@ -28,6 +28,8 @@ type transit struct {
 	heard       session.CoreID // the target that waits for the anchor to start copying
 	copyAskedAt mono.Time
 
+	release *serving.Held // logged, and waiting for a lull
+
 	partnerID session.ID
 	partnerAt mono.Time
 }
@@ -56,7 +58,7 @@ func (p *Path) partner(b *bearer, id session.ID) {
 // voice to the target, so that the frames of the gap are waiting there.
 func (p *Path) heard(b *bearer, target session.CoreID) {
 	shard := p.topology.ServingShard(target, b.ID)
-	if shard != 0 && p.now.Sub(b.voiceAt) < inCall {
+	if shard != 0 && p.now.Sub(b.voiceAt[down]) < inCall {
 		p.toAllAnchors(b, &frame{kind: kindCopy, number: session.Number(shard)})
 		if t := b.inTransit(); t.heard == 0 {
 			t.heard, t.copyAskedAt = target, p.now
@@ -67,7 +69,7 @@ func (p *Path) heard(b *bearer, target session.CoreID) {
 }
 
 func (p *Path) voiceFromAnchor(b *bearer, copied bool) {
-	b.voiceAt = p.now
+	p.noteVoice(b, down)
 	if t := b.transit; t != nil && t.heard != 0 && (copied || p.now.Sub(t.copyAskedAt) > copyPatience) {
 		p.passHeard(b, t.heard)
 	}

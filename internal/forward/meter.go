@@ -38,7 +38,6 @@ type meter struct {
 	dataBusy  [2]mono.Time
 	queued    bool // in Path.unsaved
 	saved     bool // at least once
-	dry       bool // a packet has been refused for lack of credit
 }
 
 func (b *bearer) unsaved() session.Spend {
@@ -49,7 +48,11 @@ func (b *bearer) credit() uint64 {
 	return b.Profile.AllowanceBytes - min(b.Profile.AllowanceBytes, b.Spent.Under(b.Profile.CreditVersion))
 }
 
-func (b *bearer) noCredit() bool { return b.Profile.Prepaid && (b.dry || b.credit() == 0) }
+// noCredit depends on the spend alone, so every replica and every later owner agrees.
+func (b *bearer) noCredit() bool {
+	pr := &b.Profile
+	return pr.Prepaid && (b.credit() == 0 || b.Spent.CreditVersion == pr.CreditVersion && b.Spent.ShortOf == pr.AllowanceBytes)
+}
 
 // entitled reports whether the profile allows such a packet at all.
 func (b *bearer) entitled(ip session.Packet) bool {
@@ -74,6 +77,8 @@ func (p *Path) admit(b *bearer, dir direction, ip session.Packet) bool {
 	switch {
 	case !b.entitled(ip):
 	case b.Profile.Prepaid && size > b.credit():
+		b.Spent = b.Spent.Max(session.Spend{CreditVersion: b.Profile.CreditVersion, ShortOf: b.Profile.AllowanceBytes})
+		p.logActivation(b)
 		p.runDry(b)
 	case ip.Voice() && !conforms(&b.voiceBusy[dir], p.now, len(ip), voiceBitsPerS, voiceBurst):
 	case !ip.Voice() && rate != 0 && !conforms(&b.dataBusy[dir], p.now, len(ip), rate, dataBurst):
@@ -94,15 +99,14 @@ func (p *Path) charge(b *bearer, dir direction, size uint64) {
 		return
 	}
 	b.Spent = b.Spent.Plus(session.Spend{CreditVersion: b.Profile.CreditVersion, Bytes: size})
-	if left := b.credit(); left == 0 {
+	if b.noCredit() {
 		p.runDry(b)
-	} else if b.unsaved().Bytes >= max(left/4, leastPrepaidSave) {
+	} else if b.unsaved().Bytes >= max(b.credit()/4, leastPrepaidSave) {
 		p.saveMeter(b)
 	}
 }
 
 func (p *Path) runDry(b *bearer) {
-	b.dry = true
 	p.saveMeter(b)
 	p.signal(b, &radio.Status{})
 }

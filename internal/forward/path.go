@@ -62,17 +62,19 @@ type Path struct {
 
 	now          mono.Time
 	forwardUntil mono.Time
+	restUntil    mono.Time
 	leases       map[session.ShardID]*mono.Time // when each home's lease ends
 
 	bearers   map[session.ID]*bearer
 	onBoard   map[session.Address]*bearer
 	notices   queue
 	unsaved   queue
+	lulls     queue
 	holdMeter bool
 	warm      warmth
 
-	routes    map[session.ID]*route
-	addressed map[session.Address]*route
+	routes     routes
+	prefetcher prefetcher
 
 	counters [counterCount]uint64
 }
@@ -81,12 +83,11 @@ type Path struct {
 func New(cfg Config) *Path {
 	p := &Path{
 		self: cfg.Self, topology: cfg.Topology, boot: cfg.Boot, mesh: cfg.Mesh, control: cfg.Control,
-		radio:     radio.NewWriter(cfg.Radio, cfg.Boot),
-		leases:    map[session.ShardID]*mono.Time{},
-		bearers:   map[session.ID]*bearer{},
-		onBoard:   map[session.Address]*bearer{},
-		routes:    map[session.ID]*route{},
-		addressed: map[session.Address]*route{},
+		radio:   radio.NewWriter(cfg.Radio, cfg.Boot),
+		leases:  map[session.ShardID]*mono.Time{},
+		bearers: map[session.ID]*bearer{},
+		onBoard: map[session.Address]*bearer{},
+		routes:  newRoutes(cfg.Topology.PoolOf(cfg.Self.Shard())),
 	}
 	p.warm.add(cfg.Self.Shard(), 1)
 	return p
@@ -101,8 +102,12 @@ func (p *Path) SetTopology(t *federation.Topology) { p.topology = t }
 // SetForwardUntil sets the end of the forwarding lease.
 func (p *Path) SetForwardUntil(until mono.Time) { p.forwardUntil = until }
 
+// Rest stops forwarding for a moment. A process that has been paused calls it,
+// so that it does not pass on a backlog that its peers have long since routed around.
+func (p *Path) Rest(until mono.Time) { p.restUntil = until }
+
 // Forwarding reports whether the forwarding lease holds.
-func (p *Path) Forwarding() bool { return p.now < p.forwardUntil }
+func (p *Path) Forwarding() bool { return p.now < p.forwardUntil && p.now >= p.restUntil }
 
 // SetLease sets the end of the lease from a home shard.
 func (p *Path) SetLease(home session.ShardID, until mono.Time) { *p.lease(home) = until }
@@ -116,7 +121,7 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 
 // Flush runs the timers, sends the radio's bundles, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
-	next := min(p.sendNotices(), p.saveMeters(), p.warm.run(p.now, p.mesh))
+	next := min(p.endLulls(), p.sendNotices(), p.saveMeters(), p.warm.run(p.now, p.mesh))
 	p.radio.Flush()
 	return next
 }

@@ -99,7 +99,9 @@ func (p *Path) take(b *bearer, kind radio.Kind, body []byte) {
 	case b.Phase == serving.Staged:
 		p.keep(b, kept{number: n, ip: ip, uplink: kind})
 	default:
-		p.uplink(b, kind, n, ip)
+		if p.uplink(b, kind, n, ip); ip.Voice() {
+			p.noteVoice(b, up)
+		}
 	}
 }
 

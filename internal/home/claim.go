@@ -24,7 +24,7 @@ func (i *Issue) Code(c *wire.Codec) {
 
 // Issue returns the session to be and its SQN, or zeros if the SQN's range is used up.
 func (s *State) Issue(i *Issue) (id session.ID, sqn uint64) {
-	if sqn = s.subscribers[i.Row].nextSQN(i.SQNFloor); sqn == 0 {
+	if sqn = s.subscribers.at(i.Row).nextSQN(i.SQNFloor); sqn == 0 {
 		return 0, 0
 	}
 	s.serial++
@@ -78,7 +78,7 @@ func (k *Claim) olderThan(other *Claim) bool {
 
 // current reports whether a claim is neither a repeat nor overtaken.
 func (s *State) current(k *Claim) bool {
-	sub := &s.subscribers[k.Row]
+	sub := s.subscribers.at(k.Row)
 	l := s.sessions[sub.latest]
 	switch {
 	case sub.deleted || l != nil && l.waiter != nil && k.olderThan(l.waiter):
@@ -98,7 +98,7 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 	if !s.current(k) {
 		return
 	}
-	l := s.sessions[s.subscribers[k.Row].latest]
+	l := s.sessions[s.subscribers.at(k.Row).latest]
 	if l == nil {
 		s.begin(k, nil, unixMs)
 		return
@@ -139,7 +139,7 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 // begin starts a session in place of old, which is parked or nil. It allocates
 // the address in the same log entry, and keeps old's if that still suits.
 func (s *State) begin(k *Claim, old *live, unixMs int64) {
-	sub := &s.subscribers[k.Row]
+	sub := s.subscribers.at(k.Row)
 	address := s.addressInHand(sub, old)
 	if old != nil {
 		s.end(old, address)

@@ -74,7 +74,7 @@ func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
 	if !known || b.Warrant != session.NewWarrant(&s.key, b.Session, b.IMSI, b.Epoch, from) {
 		return 0, false
 	}
-	sub := &s.subscribers[row]
+	sub := s.subscribers.at(row)
 	if b.Kind != session.UsageMetered || !sub.prepaid || b.CreditVersion != sub.creditVersion {
 		return row, true
 	}

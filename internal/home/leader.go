@@ -109,7 +109,7 @@ func (l *Leader) Identified(now mono.Time, m *peer.Identified) {
 
 // Issued sends the challenge whose SQN is now durable.
 func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
-	c, sub := l.challenges[i.Row], &l.state.subscribers[i.Row]
+	c, sub := l.challenges[i.Row], l.state.subscribers.at(i.Row)
 	if c == nil || c.message.Transaction != i.Transaction || c.message.Session != 0 {
 		return
 	}
@@ -155,7 +155,7 @@ func (l *Leader) authenticate(m *radio.Response) (*Claim, session.Cause) {
 		return nil, session.CauseChallengeExpired
 	case !session.Same(m.RESStar, c.xres):
 		return nil, session.CauseAuthentication
-	case l.state.subscribers[c.row].barred:
+	case l.state.subscribers.at(c.row).barred:
 		return nil, session.CauseBarred
 	}
 	k := &Claim{Row: c.row, ID: m.Session, Attach: true, Root: c.root, TicketKey: l.random16()}
@@ -179,7 +179,7 @@ func (l *Leader) recognise(m *radio.Resume, at session.CoreID) (*Claim, session.
 // claim logs a claim unless that would change nothing, and says what it waits for.
 func (l *Leader) claim(k *Claim) session.Cause {
 	st := l.state
-	sub := &st.subscribers[k.Row]
+	sub := st.subscribers.at(k.Row)
 	old := st.sessions[sub.latest]
 	switch {
 	case k.Shard == 0 || !st.current(k):

@@ -62,12 +62,12 @@ func (s *State) granted(r session.Ref) *live {
 
 // issueEpoch is the only source of epochs.
 func (s *State) issueEpoch(l *live) session.Epoch {
-	s.subscribers[l.row].epoch++
-	return s.subscribers[l.row].epoch
+	s.subscribers.at(l.row).epoch++
+	return s.subscribers.at(l.row).epoch
 }
 
 func (s *State) context(l *live, e session.Epoch, owner session.ShardID) session.Context {
-	sub := &s.subscribers[l.row]
+	sub := s.subscribers.at(l.row)
 	return session.Context{
 		ID: l.id, Epoch: e, Address: l.address, IMSI: sub.imsi,
 		Profile: s.profile(sub), Spent: sub.spend(), Whereabouts: l.whereabouts,
@@ -154,7 +154,7 @@ func (s *State) end(l *live, keep session.Address) {
 	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
 	delete(s.sessions, l.id)
 	s.parked--
-	if l.address != keep && l.address != s.subscribers[l.row].fixed {
+	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {
 		s.retire(l.address)
 	}
 }

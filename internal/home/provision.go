@@ -31,8 +31,8 @@ func (s *State) PutPlan(p admin.Plan) error {
 		s.plans = append(s.plans, p)
 	case s.plans[i] != p:
 		s.plans[i] = p
-		for row := range s.subscribers {
-			if sub := &s.subscribers[row]; int(sub.plan) == i {
+		for row := range Row(s.subscribers.rows) {
+			if sub := s.subscribers.at(row); int(sub.plan) == i {
 				s.newProfile(sub)
 			}
 		}
@@ -67,12 +67,12 @@ func (s *State) feedFull(sub *subscriber) bool {
 // Put creates or updates a subscriber. It never lowers an SQN, an epoch or a version.
 func (s *State) Put(in *admin.Subscriber) admin.Result {
 	row, known := s.rows[in.IMSI]
-	fresh := !known || s.subscribers[row].deleted
+	fresh := !known || s.subscribers.at(row).deleted
 	plan := 0
 	if in.Plan != "" {
 		plan = s.planNamed(in.Plan)
 	} else if !fresh {
-		plan = int(s.subscribers[row].plan)
+		plan = int(s.subscribers.at(row).plan)
 	}
 	switch {
 	case plan < 0:
@@ -81,15 +81,15 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		return admin.Result{Outcome: admin.NoSubscriber}
 	case in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.grounds.Grounds, in.Anchor):
 		return admin.Result{Outcome: admin.Invalid}
-	case !fresh && s.feedFull(&s.subscribers[row]):
+	case !fresh && s.feedFull(s.subscribers.at(row)):
 		return admin.Result{Outcome: admin.FeedFull}
 	case !known:
-		row = Row(len(s.subscribers))
-		s.rows[in.IMSI], s.subscribers = row, append(s.subscribers, subscriber{imsi: in.IMSI})
+		row = s.subscribers.add()
+		s.rows[in.IMSI], s.subscribers.at(row).imsi = row, in.IMSI
 	case fresh:
 		s.deleted--
 	}
-	sub := &s.subscribers[row]
+	sub := s.subscribers.at(row)
 	before := *sub
 	sub.merge(in, uint16(plan))
 	switch {

@@ -28,8 +28,8 @@ func (s *State) Get(imsis []session.IMSI) (found []admin.SubscriberInfo) {
 // Scan returns a page of subscribers.
 func (s *State) Scan(q *admin.ScanSubscribers, sealer admin.KeySealer) (page admin.SubscriberPage) {
 	prefix, row := []byte(q.Prefix), int(q.Cursor)
-	for stop := min(len(s.subscribers), row+scanRows); row < stop && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
-		sub := &s.subscribers[row]
+	for stop := min(s.subscribers.rows, row+scanRows); row < stop && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
+		sub := s.subscribers.at(Row(row))
 		if sub.deleted || !bytes.HasPrefix(sub.imsi[:], prefix) && !bytes.HasPrefix(sub.msisdn[:], prefix) {
 			continue
 		}
@@ -39,7 +39,7 @@ func (s *State) Scan(q *admin.ScanSubscribers, sealer admin.KeySealer) (page adm
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}
-	page.Next, page.End = uint32(row), row >= len(s.subscribers)
+	page.Next, page.End = uint32(row), row >= s.subscribers.rows
 	return page
 }
 

@@ -24,8 +24,11 @@ func (s *State) Code(c *wire.Codec) {
 		s.pools[i].code(c)
 	}
 	wire.List(c, &s.holders, s.codeHolder)
-	row := Row(0)
-	wire.List(c, &s.subscribers, func(sub *subscriber, c *wire.Codec) {
+	for row := range Row(c.Count(s.subscribers.rows)) {
+		if c.Reading() {
+			s.subscribers.add()
+		}
+		sub := s.subscribers.at(row)
 		sub.code(c)
 		l := s.sessions[sub.latest]
 		if optional(c, &l) {
@@ -36,9 +39,11 @@ func (s *State) Code(c *wire.Codec) {
 				l.id, l.row, s.sessions[sub.latest] = sub.latest, row, l
 			}
 		}
-		row++
-	})
+	}
 }
+
+// SubscriberBytes is room enough for the subscribers in a snapshot, less their sessions.
+func (s *State) SubscriberBytes() int { return s.subscribers.rows * 100 }
 
 // optional codes whether a pointer is set, and makes its target when reading.
 func optional[T any](c *wire.Codec, p **T) bool {

@@ -82,7 +82,7 @@ type State struct {
 	key     [32]byte
 	streams *stream.Set
 
-	subscribers []subscriber
+	subscribers table
 	rows        map[session.IMSI]Row
 	deleted     int
 	plans       []admin.Plan
@@ -118,10 +118,10 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 // find returns a subscriber who exists and has not been deleted, or nil.
 func (s *State) find(imsi session.IMSI) (Row, *subscriber) {
 	row, ok := s.rows[imsi]
-	if !ok || s.subscribers[row].deleted {
+	if !ok || s.subscribers.at(row).deleted {
 		return 0, nil
 	}
-	return row, &s.subscribers[row]
+	return row, s.subscribers.at(row)
 }
 
 func (s *State) profile(sub *subscriber) session.Profile {
@@ -155,7 +155,7 @@ func (s *State) feed(to session.ShardID, e peer.FeedEntry, urgent bool) {
 
 // Describe adds the home's figures to a status.
 func (s *State) Describe(st *admin.NodeStatus) {
-	st.Subscribers, st.Sessions, st.Parked = len(s.subscribers)-s.deleted, len(s.sessions), s.parked
+	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, len(s.sessions), s.parked
 	st.FeedBacklog = s.streams.Backlog(stream.Feed)
 	for i := range s.pools {
 		st.AddressesHeld += int(s.pools[i].held)

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -29,9 +31,21 @@ type process struct {
 func (r *run) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(r.Binary, append(args, "--dir", r.federationDir(), "--lab", r.rigFile())...)
 	// A packet loop, a log and an API need a thread each. Many more only make idle ones spin.
-	threads := min(max(2*runtime.NumCPU()/max(len(r.nodes)+len(r.crowds), 1), 3), 8)
+	threads := min(max(2*runtime.NumCPU()/max(len(r.nodes)+len(r.crowds), 1), 4), 8)
 	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	return cmd
+}
+
+// niceness shares out a machine that is short of processors in proportion to
+// need. A crowd does the work of several nodes, and an anchor that of several planes.
+func niceness(name string) int {
+	switch {
+	case strings.HasPrefix(name, "plane"):
+		return 9
+	case strings.HasPrefix(name, "ground"):
+		return 5
+	}
+	return 0
 }
 
 // spawn starts cmd, with its standard error appended to logs/NAME.log.
@@ -47,7 +61,10 @@ func (r *run) spawn(name string, cmd *exec.Cmd) (*process, error) {
 	go func() {
 		// The kernel sends Pdeathsig when the thread that forked ends, so this one must last.
 		runtime.LockOSThread()
-		err := cmd.Start()
+		err := unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness(name)) // the child inherits it
+		if err == nil || errors.Is(err, unix.EACCES) {                            // the lab itself was started nicer still
+			err = cmd.Start()
+		}
 		if started <- errors.Join(err, log.Close()); err == nil {
 			p.err = cmd.Wait()
 			close(p.exited)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/rand"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,21 @@ const (
 	// maxTasks bounds the control loop's backlog. Past it, messages and signals are shed; their senders repeat them.
 	maxTasks      = 1 << 17
 	describeEvery = 250 * time.Millisecond
+	// datagramsAtOnce keeps what is prefetched within the processor's own cache.
+	datagramsAtOnce = 32
+	// A loop that is this late has been paused. It drops what it was about to
+	// send, and for restFor what has piled up: both are long overtaken.
+	pausedAfter = 200 * time.Millisecond
+	restFor     = 50 * time.Millisecond
 )
+
+// batch is the part of a turn's input that is for the packet path.
+type batch struct {
+	radio   []udp.Datagram
+	frames  [][]byte
+	senders []session.NodeID // of frames
+	bytes   []byte           // of frames
+}
 
 // packetLoop drives the socket, the mesh and the packet path.
 type packetLoop struct {
@@ -39,6 +54,7 @@ type packetLoop struct {
 	path     *forward.Path
 	control  *controlLoop
 	now      mono.Time
+	batch    batch
 
 	orders   mailbox[func()]
 	stopping atomic.Bool
@@ -88,16 +104,13 @@ func (l *packetLoop) run() {
 		}
 		l.now = mono.Now()
 		l.path.Advance(l.now)
+		if next != 0 && l.now.Sub(max(notBefore, next)) > pausedAfter {
+			l.path.Rest(l.now.Add(restFor))
+		}
 		for stop := min(len(orders), done+ordersPerTurn); done < stop; done++ {
 			orders[done]()
 		}
-		for _, d := range datagrams {
-			if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
-				l.path.Radio(d)
-			} else {
-				l.mesh.Receive(l.now, d)
-			}
-		}
+		l.receive(datagrams)
 		notBefore, next = l.now.Add(bundleEvery), l.flush()
 		if len(orders) > ordersPerTurn { // more are left, or their wake-up has been used
 			notBefore, next = l.now, l.now
@@ -105,9 +118,34 @@ func (l *packetLoop) run() {
 	}
 }
 
+// receive gathers a batch's frames, so that their state can be fetched together, and then forwards them.
+func (l *packetLoop) receive(datagrams []udp.Datagram) {
+	for part := range slices.Chunk(datagrams, datagramsAtOnce) {
+		b := &l.batch
+		b.radio, b.frames, b.senders, b.bytes = b.radio[:0], b.frames[:0], b.senders[:0], b.bytes[:0]
+		for _, d := range part {
+			if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+				b.radio = append(b.radio, d)
+			} else {
+				l.mesh.Receive(l.now, d)
+			}
+		}
+		l.path.Prefetch(b.radio, b.frames)
+		for _, d := range b.radio {
+			l.path.Radio(d)
+		}
+		for i, frame := range b.frames {
+			l.path.Frame(b.senders[i], frame)
+		}
+	}
+}
+
 func (l *packetLoop) flush() mono.Time {
 	l.mesh.SetReady(l.path.Forwarding())
 	next := min(l.path.Flush(), l.mesh.Flush(l.now))
+	if mono.Now().Sub(l.now) > pausedAfter {
+		l.socket.Discard()
+	}
 	l.socket.Flush()
 	if l.now >= l.submitAt || len(l.tasks) >= signalBatch {
 		l.control.submit(l.tasks...)
@@ -133,7 +171,11 @@ func (l *packetLoop) offer(t task, by mono.Time) {
 }
 
 // Frame implements mesh.Handler.
-func (l *packetLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) { l.path.Frame(from, frame) }
+func (l *packetLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
+	b := &l.batch
+	b.bytes = append(b.bytes, frame...)
+	b.frames, b.senders = append(b.frames, b.bytes[len(b.bytes)-len(frame):]), append(b.senders, from)
+}
 
 // Message implements mesh.Handler.
 func (l *packetLoop) Message(now mono.Time, from session.NodeID, msg []byte) {

@@ -77,6 +77,7 @@ type Beam struct {
 	bySession     map[session.ID]*phone
 	byTransaction map[uint64]*phone
 	timers        timers
+	prefetcher    prefetcher
 	now           mono.Time
 }
 

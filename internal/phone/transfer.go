@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// Phones spread their moves over half of what the window has beyond this reserve.
+	// Phones spread their moves over this share of what the window has beyond a
+	// reserve. Calls take the start of that, so they have the longest to try again.
 	windowReserve = time.Second
+	windowShare   = 0.7
+	callsShare    = 0.15
 	heardRetry    = 250 * time.Millisecond
 	// heardTries is how often one target is asked for before another is.
 	heardTries = 6
@@ -74,6 +77,10 @@ func (p *phone) target(n int) session.CoreID {
 	return better[n%len(better)]
 }
 
+func (p *phone) inCall(at mono.Time) bool {
+	return p.voiceAt != 0 && at.Sub(p.voiceAt) < inCallPatience
+}
+
 // plan picks the moment of the next move. Phones pace the storm themselves, as
 // in a time-triggered conditional handover, so the core keeps no schedule.
 func (b *Beam) plan(p *phone) {
@@ -86,7 +93,11 @@ func (b *Beam) plan(p *phone) {
 		window := until.Sub(b.now)
 		p.giveUpAt = until.Add(-min(lastMoment, window/4))
 		if !p.unwelcome && window > windowReserve {
-			at = at.Add(time.Duration(b.random.Float64() * float64(window-windowReserve) / 2))
+			from, to := callsShare, windowShare
+			if p.inCall(b.now) {
+				from, to = 0, callsShare
+			}
+			at = at.Add(time.Duration((from + b.random.Float64()*(to-from)) * float64(window-windowReserve)))
 		}
 	}
 	if p.askAt == 0 || at < p.askAt {
@@ -233,7 +244,7 @@ func (b *Beam) arrive(p *phone, from Stamp, s *radio.Status, resumed bool) {
 		b.detach(p)
 		return
 	}
-	if b.sendUnsent(p); e.Kind == Arrived && p.voiceAt != 0 && p.leftAt.Sub(p.voiceAt) < inCallPatience {
+	if b.sendUnsent(p); e.Kind == Arrived && p.inCall(p.leftAt) {
 		b.signal(p, p.node, &radio.Here{Waited: max(b.now.Sub(p.leftAt), 1)})
 	}
 	p.submitAt = b.now

@@ -54,8 +54,9 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 			s.Apply(&ReportRelease{c.Ref}, index, unixMs)
 		}
 	case *ReportRelease:
-		if e := s.in(Released, c.Ref); e != nil && !e.reported {
-			e.reported = true
+		if e := s.in(Released, c.Ref); e != nil && !e.Reported {
+			e.Reported = true
+			s.edge.Hold(e.Held)
 			s.report(e, &peer.Released{Ref: e.grantRef()}, final)
 		}
 	case *Activate:

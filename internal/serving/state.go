@@ -39,14 +39,14 @@ type Held struct {
 	Grant      session.Grant
 	NextTicket session.Ticket // of Grant; zero in a release that leaves the decision to the home
 	Carrier    uint8          // the replica that is to tell the phone of the release
+	Reported   bool           // the release, to the home
 }
 
 type entry struct {
 	Held
-	asked    bool // for a grant that has not come yet
-	reported bool // the release, to the home
-	place    int  // in State.list
-	notes    notes
+	asked bool // for a grant that has not come yet
+	place int  // in State.list
+	notes notes
 }
 
 // Edge is the packet path, which follows the state and speaks to the phones.
@@ -202,5 +202,5 @@ func (e *entry) code(c *wire.Codec) {
 	c.Fixed(e.NextTicket[:])
 	wire.Int(c, &e.Carrier)
 	c.Bool(&e.asked)
-	c.Bool(&e.reported)
+	c.Bool(&e.Reported)
 }

@@ -47,7 +47,7 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 		l.sweep.next = (l.sweep.next + 1) % len(list)
 		switch e := list[l.sweep.next]; {
 		case now < e.notes.quietUntil:
-		case e.Phase == Released && !e.reported:
+		case e.Phase == Released && !e.Reported:
 			l.chase(now, e)
 		case e.Phase == Serving && l.leases.Recent(now, e.ID.Home()):
 			l.tend(now, unixMs, t, e)

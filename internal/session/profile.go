@@ -45,12 +45,15 @@ func (p *Profile) Code(c *wire.Codec) {
 type Spend struct {
 	CreditVersion Version
 	Bytes         uint64
+	// ShortOf is an allowance whose remainder was too small for a packet, or zero.
+	ShortOf uint64
 }
 
 // Code implements wire.Coder.
 func (s *Spend) Code(c *wire.Codec) {
 	wire.Int(c, &s.CreditVersion)
 	wire.Int(c, &s.Bytes)
+	wire.Int(c, &s.ShortOf)
 }
 
 // Under returns the bytes that count against credit version v.
@@ -63,12 +66,18 @@ func (s Spend) Under(v Version) uint64 {
 
 // Plus adds more. Spending under an older credit version is forgotten.
 func (s Spend) Plus(more Spend) Spend {
-	v := max(s.CreditVersion, more.CreditVersion)
-	return Spend{v, s.Under(v) + more.Under(v)}
+	sum := s.Max(more)
+	sum.Bytes = s.Under(sum.CreditVersion) + more.Under(sum.CreditVersion)
+	return sum
 }
 
 // Max returns the later of two readings of one count.
 func (s Spend) Max(other Spend) Spend {
-	v := max(s.CreditVersion, other.CreditVersion)
-	return Spend{v, max(s.Under(v), other.Under(v))}
+	switch {
+	case s.CreditVersion > other.CreditVersion:
+		return s
+	case s.CreditVersion < other.CreditVersion:
+		return other
+	}
+	return Spend{s.CreditVersion, max(s.Bytes, other.Bytes), max(s.ShortOf, other.ShortOf)}
 }

@@ -185,7 +185,11 @@ func (m *machine) code(c *wire.Codec) {
 // Snapshot returns the state in one chunk, followed by the ledger's pages.
 func (s *Shard) Snapshot() [][]byte {
 	m := s.machine
-	c := wire.Writer(append(make([]byte, 0, m.snapshotBytes+m.snapshotBytes/8), stateFormat))
+	room := m.snapshotBytes + m.snapshotBytes/8
+	if m.home != nil { // after an import; a buffer this large must not have to grow
+		room = max(room, m.home.SubscriberBytes()+m.snapshotBytes/4)
+	}
+	c := wire.Writer(append(make([]byte, 0, room), stateFormat))
 	m.code(&c)
 	m.snapshotBytes = len(c.Buffer())
 	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)

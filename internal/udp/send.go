@@ -92,8 +92,11 @@ func (c *Conn) Flush() {
 			t.sent += uint64(t.runs[next].datagrams)
 		}
 	}
-	t.count, t.data = 0, t.data[:0]
+	c.Discard()
 }
+
+// Discard implements Socket.
+func (c *Conn) Discard() { c.out.count, c.out.data = 0, c.out.data[:0] }
 
 // sendSingly sends the datagrams of a refused run one by one. The kernel will
 // not segment for a path with a smaller MTU, but it will fragment.

@@ -35,6 +35,8 @@ type Socket interface {
 	Sender
 	// Flush transmits what Send has queued.
 	Flush()
+	// Discard drops what Send has queued.
+	Discard()
 	// Read returns what has arrived, in a bounded batch that the caller may
 	// modify and that is valid until the next Read. Unless a backlog is waiting,
 	// it does not return before notBefore, so that traffic gathers into bundles.

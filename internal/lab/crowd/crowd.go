@@ -25,6 +25,8 @@ type Beam interface {
 	SendPacket(now mono.Time, p phone.Index, ip []byte)
 	Submit(now mono.Time, p phone.Index, kind session.UsageKind, units uint32) (session.RecordID, bool)
 	Receive(now mono.Time, datagram []byte)
+	PrefetchSenders(senders []phone.Index)
+	PrefetchReceivers(datagrams []udp.Datagram) []phone.Index
 	Flush(now mono.Time) (next mono.Time)
 }
 
@@ -62,6 +64,8 @@ type Crowd struct {
 	usage      rota
 	data       talkers
 	stationery *stationery
+	atGateway  []arrival
+	prefetcher prefetcher
 
 	start, end mono.Time // of the scenario's clock; mono.Never until it is known
 	script     script
@@ -184,6 +188,7 @@ func (c *Crowd) obey(now mono.Time, command Command) error {
 // turn takes in a batch of datagrams and does all that is due. It returns when
 // more will be, and whether slow work is waiting for nothing but its turn.
 func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
+	c.prefetchArrivals(batch)
 	for _, d := range batch {
 		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
 			c.beam.Receive(c.clock(), d.Data)
@@ -191,6 +196,7 @@ func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 			c.gateway.Receive(c.clock(), d)
 		}
 	}
+	c.hearFarEnd()
 	now := c.clock()
 	c.fade(now)
 	next = c.sendTraffic(now)
@@ -211,6 +217,7 @@ func (c *Crowd) flush() (next mono.Time) {
 	now := c.clock()
 	next = min(c.beam.Flush(now), c.gateway.Flush(now))
 	c.socket.Flush()
+	c.hearFarEnd()
 	return next
 }
 

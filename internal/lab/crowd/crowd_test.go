@@ -299,6 +299,7 @@ func TestFramesAllocateNothing(t *testing.T) {
 	allocations := testing.AllocsPerRun(100, func() {
 		s.now = s.now.Add(history.FrameSpacing)
 		s.crowd.sendVoice(s.now, s.now)
+		s.crowd.hearFarEnd()
 	})
 	if heard := s.crowd.progress.FramesHeard - before; allocations != 0 || heard != 101*200 {
 		t.Errorf("%v allocations a round, and %d frames heard", allocations, heard)
@@ -312,6 +313,7 @@ func BenchmarkFrames(b *testing.B) {
 	for b.Loop() {
 		s.now = s.now.Add(toyTurn)
 		s.crowd.sendVoice(s.now, s.now)
+		s.crowd.hearFarEnd()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(s.crowd.progress.FramesHeard-before), "ns/frame")
 }

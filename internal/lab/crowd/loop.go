@@ -79,7 +79,7 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 
 func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Progress) error {
 	pace := shortTurn
-	if len(c.plan.Crowds) > fewCrowds {
+	if len(c.plan.Crowds) > fewCrowds/2 {
 		pace = longTurn
 	}
 	var notBefore, next, reported mono.Time

@@ -59,26 +59,42 @@ func (c *Crowd) closeSpan(kind history.Kind, p int32, f *flow) {
 func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, ip []byte) {
 	var pkt packet
 	c.answered(now, int32(p), from)
-	if c.examine(now, int32(p), &pkt, ip) {
+	if c.examine(now, int32(p), &pkt, pkt.read(ip)) {
 		c.carry(now, history.Down, int32(p), &c.handsets[p].down, from, &pkt)
 		c.arrive(now, &pkt)
 	}
 }
 
-// atFarEnd takes a packet from the gateway.
-func (c *Crowd) atFarEnd(now mono.Time, ip []byte) {
-	var pkt packet
-	if c.examine(now, history.Nobody, &pkt, ip) {
-		c.arrive(now, &pkt)
-	}
+// arrival is a packet that has reached the far end, and waits for the rest of its batch.
+type arrival struct {
+	at       mono.Time
+	packet   packet
+	readable bool
 }
 
-// examine reads a packet that was delivered to a phone or the far end, and records what is wrong with it, if anything.
-func (c *Crowd) examine(now mono.Time, receiver int32, pkt *packet, ip []byte) bool {
+// atFarEnd takes a packet from the gateway.
+func (c *Crowd) atFarEnd(now mono.Time, ip []byte) {
+	c.atGateway = append(c.atGateway, arrival{at: now})
+	a := &c.atGateway[len(c.atGateway)-1]
+	a.readable = a.packet.read(ip)
+}
+
+func (c *Crowd) hearFarEnd() {
+	c.prefetchFarEnd()
+	for i := range c.atGateway {
+		if a := &c.atGateway[i]; c.examine(a.at, history.Nobody, &a.packet, a.readable) {
+			c.arrive(a.at, &a.packet)
+		}
+	}
+	c.atGateway = c.atGateway[:0]
+}
+
+// examine records what is wrong, if anything, with a packet that was delivered to a phone or the far end.
+func (c *Crowd) examine(now mono.Time, receiver int32, pkt *packet, readable bool) bool {
 	c.totals.Packets++
 	var damage history.Damage
 	switch {
-	case !pkt.read(ip):
+	case !readable:
 		damage = history.Corrupt
 	case pkt.crowd != uint32(c.index) || pkt.to != receiver:
 		damage = history.WrongPhone

@@ -190,6 +190,10 @@ func (y toyBeam) Submit(now mono.Time, p phone.Index, kind session.UsageKind, un
 
 func (y toyBeam) Receive(mono.Time, []byte) {}
 
+func (y toyBeam) PrefetchSenders([]phone.Index) {}
+
+func (y toyBeam) PrefetchReceivers([]udp.Datagram) []phone.Index { return nil }
+
 func (y toyBeam) Flush(now mono.Time) mono.Time {
 	for len(y.agenda) > 0 && y.agenda[0].at <= now {
 		next := y.agenda[0]

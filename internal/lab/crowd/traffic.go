@@ -95,6 +95,9 @@ func (c *Crowd) sendVoice(now, until mono.Time) mono.Time {
 		if due > until || n > burst {
 			return due
 		}
+		if n%prefetchFrames == 1 {
+			c.prefetchVoice(until)
+		}
 		c.voice.advance(len(c.streams), history.FrameSpacing)
 		if n%perReading == 0 {
 			now = c.clock()

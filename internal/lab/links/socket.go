@@ -124,6 +124,9 @@ func (s *Socket) Send(to netip.AddrPort, data []byte) {
 // Flush implements udp.Socket.
 func (s *Socket) Flush() { s.conn.Flush() }
 
+// Discard implements udp.Socket.
+func (s *Socket) Discard() { s.conn.Discard() }
+
 // Wake implements udp.Socket.
 func (s *Socket) Wake() {
 	s.woken.Store(true)

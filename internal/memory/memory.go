@@ -1,0 +1,53 @@
+// Package memory helps loops that wait mostly for main memory.
+//
+// A call's state is touched once in 20 ms, so on a busy machine it has always
+// left the caches by then, and a frame costs a chain of misses. Touching the
+// state of a whole batch first lets those misses overlap.
+package memory
+
+import (
+	"reflect"
+	"runtime/debug"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	lineBytes = 64
+	// hugeHeapBytes is how much of the heap asks for huge pages.
+	hugeHeapBytes = 2 << 30
+)
+
+// Toucher reads memory only to bring it into the cache. The zero Toucher is ready.
+type Toucher struct{ sum byte }
+
+func (t *Toucher) lines(p unsafe.Pointer, size uintptr) {
+	sum := *(*byte)(unsafe.Add(p, size-1))
+	for offset := uintptr(0); offset < size; offset += lineBytes {
+		sum += *(*byte)(unsafe.Add(p, offset))
+	}
+	t.sum += sum
+}
+
+// Touch reads at most the first size bytes of *p, which is not nil.
+func Touch[T any](t *Toucher, p *T, size uintptr) {
+	t.lines(unsafe.Pointer(p), min(size, unsafe.Sizeof(*p)))
+}
+
+// Behind reads the whole of what v points to. v is nil, or a pointer to something of some size.
+func (t *Toucher) Behind(v any) {
+	if v != nil {
+		p := reflect.ValueOf(v)
+		t.lines(p.UnsafePointer(), p.Type().Elem().Size())
+	}
+}
+
+// UseHugePages asks the kernel to back the heap with huge pages, which Go does
+// not. Call it once, early. It claims address space, advises it, and gives it
+// back to the heap, which grows into it. Nothing is touched.
+func UseHugePages() {
+	space := make([]byte, hugeHeapBytes)
+	_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // only advice: a kernel without them refuses
+	debug.FreeOSMemory()
+}
