@@ -1,8 +1,11 @@
 package udp
 
 import (
+	"cmp"
 	"encoding/binary"
+	"os"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -34,11 +37,27 @@ func (c *Conn) Doze(notBefore, until mono.Time) {
 	c.sleep(notBefore)
 }
 
-// sleep waits until then, whatever happens.
+// A process that is woken late is short of processors, so it lets traffic gather
+// for longer: fewer, fuller turns cost less, and the machine catches up.
+const (
+	usualLateness = 100 * time.Microsecond
+	maxStretch    = 3 * time.Millisecond
+	latenessTurns = 32 // over which it is averaged
+)
+
+var stretchGain = func() time.Duration { n, _ := strconv.Atoi(cmp.Or(os.Getenv("X_GAIN"), "8")); return time.Duration(n) }()
+
+// sleep waits until then, whatever happens, and longer on a busy machine.
 func (c *Conn) sleep(until mono.Time) {
-	for left := until.Sub(mono.Now()); left > 0; left = until.Sub(mono.Now()) {
+	until = until.Add(min(stretchGain*max(c.lateness-usualLateness, 0), maxStretch))
+	left := until.Sub(mono.Now())
+	if left <= 0 {
+		return
+	}
+	for ; left > 0; left = until.Sub(mono.Now()) {
 		c.ppoll(nil, left)
 	}
+	c.lateness += (min(-left, maxStretch) - c.lateness) / latenessTurns
 }
 
 // poll waits for a Wake or for fd to be readable. It returns false, at once, if until has passed.
