@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,13 +26,12 @@ type Conn struct {
 	in    receiver
 	out   transmitter
 
-	busyAt   mono.Time     // when the last wait began
-	lateness time.Duration // of its recent wake-ups
-	woken    atomic.Bool   // a Wake that no Read has answered yet
-	polling  atomic.Bool   // Wake must ring the bell to be noticed
-	bell     int           // an eventfd
-	closing  sync.RWMutex
-	closed   bool
+	busyAt  mono.Time   // when the last wait began
+	woken   atomic.Bool // a Wake that no Read has answered yet
+	polling atomic.Bool // Wake must ring the bell to be noticed
+	bell    int         // an eventfd
+	closing sync.RWMutex
+	closed  bool
 }
 
 // message is the kernel's struct mmsghdr.

@@ -1,11 +1,8 @@
 package udp
 
 import (
-	"cmp"
 	"encoding/binary"
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -37,27 +34,11 @@ func (c *Conn) Doze(notBefore, until mono.Time) {
 	c.sleep(notBefore)
 }
 
-// A process that is woken late is short of processors, so it lets traffic gather
-// for longer: fewer, fuller turns cost less, and the machine catches up.
-const (
-	usualLateness = 100 * time.Microsecond
-	maxStretch    = 3 * time.Millisecond
-	latenessTurns = 32 // over which it is averaged
-)
-
-var stretchGain = func() time.Duration { n, _ := strconv.Atoi(cmp.Or(os.Getenv("X_GAIN"), "8")); return time.Duration(n) }()
-
-// sleep waits until then, whatever happens, and longer on a busy machine.
+// sleep waits until then, whatever happens.
 func (c *Conn) sleep(until mono.Time) {
-	until = until.Add(min(stretchGain*max(c.lateness-usualLateness, 0), maxStretch))
-	left := until.Sub(mono.Now())
-	if left <= 0 {
-		return
-	}
-	for ; left > 0; left = until.Sub(mono.Now()) {
+	for left := until.Sub(mono.Now()); left > 0; left = until.Sub(mono.Now()) {
 		c.ppoll(nil, left)
 	}
-	c.lateness += (min(-left, maxStretch) - c.lateness) / latenessTurns
 }
 
 // poll waits for a Wake or for fd to be readable. It returns false, at once, if until has passed.
