@@ -9,8 +9,13 @@ import (
 	"baton/internal/wire"
 )
 
-// parkedMinutes outlasts the time for which an unanswered phone keeps its address.
-const parkedMinutes = uint64(session.AddressLifetime/time.Minute) + 5
+const (
+	// parkedMinutes outlasts the time for which an unanswered phone keeps its address.
+	parkedMinutes = uint64(session.AddressLifetime/time.Minute) + 5
+	// maxStagingBacklog, about 2 MB, is the longest feed that staging adds to.
+	// Renewals and revocations then never wait long, however thin the link.
+	maxStagingBacklog = 16384
+)
 
 // Report applies an entry of a serving shard's report stream. A report about
 // an epoch that the sender no longer holds is late, and changes nothing.
@@ -18,7 +23,7 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 	switch r := report.(type) {
 	case *peer.Ask:
 		if l := s.owned(from, r.Ref); l != nil && l.grant.Epoch == 0 && !l.recalled && r.Target != from && r.Target != 0 {
-			s.openGrant(l, r.Target)
+			s.ask(l, r)
 		}
 	case *peer.Abort:
 		if l := s.granted(r.Ref); l != nil && l.owner == from {
@@ -81,6 +86,14 @@ func (s *State) context(l *live, e session.Epoch, owner session.ShardID) session
 func (l *live) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} }
 
 func (l *live) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
+
+func (s *State) ask(l *live, r *peer.Ask) {
+	if !r.Urgent && s.streams.To(feedKey(r.Target)).Len() >= maxStagingBacklog {
+		s.feed(l.owner, &peer.Granted{Ref: l.ref()}, false)
+		return
+	}
+	s.openGrant(l, r.Target)
+}
 
 func (s *State) openGrant(l *live, target session.ShardID) {
 	l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}

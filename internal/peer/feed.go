@@ -32,7 +32,7 @@ type Stage struct {
 	Source  session.ShardID
 }
 
-// Granted gives the source the ticket of the grant that it asked for.
+// Granted gives the source the ticket of the grant that it asked for. With no grant, it means "ask later".
 type Granted struct {
 	session.Ref
 	Grant  session.Grant

@@ -12,6 +12,7 @@ var Reports = wire.NewUnion(&Ask{}, &Abort{}, &Released{}, &Confirm{}, &Surrende
 type Ask struct {
 	session.Ref
 	Target session.ShardID
+	Urgent bool // the phone is waiting
 }
 
 // Abort says that the owner will never release to the grant of this epoch.
@@ -43,6 +44,7 @@ type Bill struct {
 func (r *Ask) Code(c *wire.Codec) {
 	r.Ref.Code(c)
 	wire.Int(c, &r.Target)
+	c.Bool(&r.Urgent)
 }
 
 // Code implements wire.Coder.

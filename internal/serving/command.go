@@ -86,7 +86,7 @@ func (s *State) ask(c *Ask) {
 		e.Grant, e.NextTicket = session.Grant{}, session.Ticket{}
 	}
 	e.asked = true
-	s.report(e, &peer.Ask{Ref: c.Ref, Target: c.Target}, stream.Options{Urgent: c.Urgent})
+	s.report(e, &peer.Ask{Ref: c.Ref, Target: c.Target, Urgent: c.Urgent}, stream.Options{Urgent: c.Urgent})
 }
 
 func (s *State) release(c *Release) bool {

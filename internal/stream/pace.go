@@ -11,9 +11,11 @@ const (
 	batchEntries  = 1024
 	windowEntries = 16 * batchEntries
 	lazyEvery     = 100 * time.Millisecond
-	// A receiver may hold a lazy batch for a quarter of a second before it logs it.
-	resendLazy   = 700 * time.Millisecond
-	resendUrgent = 350 * time.Millisecond
+	// A sender that hears nothing for this long asks with an empty batch. It
+	// repeats entries only when told of a gap: on a slow link, repeating them
+	// on a timer would make it slower. A lazy batch may wait 250 ms to be logged.
+	askAfterLazy   = 700 * time.Millisecond
+	askAfterUrgent = 250 * time.Millisecond
 )
 
 // Ack reports a receiver's progress.
@@ -21,6 +23,8 @@ type Ack struct {
 	Lane    Lane
 	Next    Position // logged and applied by the leader
 	Settled Position // applied by every replica that can still forward
+	Gap     bool     // a batch came that starts after Taken
+	Taken   Position // logged, or about to be
 }
 
 // Code implements wire.Coder.
@@ -28,6 +32,8 @@ func (a *Ack) Code(c *wire.Codec) {
 	wire.Int(c, &a.Lane)
 	wire.Int(c, &a.Next)
 	wire.Int(c, &a.Settled)
+	c.Bool(&a.Gap)
+	wire.Int(c, &a.Taken)
 }
 
 // Sender paces one outbox for one term of leadership. The zero Sender is ready.
@@ -37,7 +43,7 @@ type Sender struct {
 	sent, acked  Position
 	waitingSince mono.Time
 	lazyAt       mono.Time
-	doubtful     bool // a batch went unanswered; send one at a time until an answer comes
+	rewindAt     mono.Time // batches in flight behind a gap all report it; only the first counts
 }
 
 // Acknowledge notes an Ack.
@@ -45,7 +51,9 @@ func (s *Sender) Acknowledge(now mono.Time, o *Outbox, a *Ack) {
 	if a.Next > o.End() || a.Settled > a.Next {
 		return
 	}
-	s.doubtful = false
+	if a.Gap && a.Taken < s.sent && now >= s.rewindAt {
+		s.sent, s.rewindAt = a.Taken, now.Add(askAfterUrgent)
+	}
 	if a.Next > s.acked {
 		s.acked, s.waitingSince = a.Next, now
 	}
@@ -59,19 +67,16 @@ func (s *Sender) Next(now mono.Time, o *Outbox, settled uint64) (Batch, bool) {
 	if max(s.Settled, o.first) == o.End() {
 		return Batch{}, false
 	}
-	patience := resendLazy
+	patience := askAfterLazy
 	if o.urgent > s.acked {
-		patience = resendUrgent
+		patience = askAfterUrgent
 	}
 	overdue := now.Sub(s.waitingSince) >= patience
-	if overdue && s.sent > s.acked {
-		s.sent, s.doubtful = s.acked, true
-	}
 	b := o.batch(s.sent, settled, s.due(now, o))
-	if b.Count == 0 && (!overdue || s.acked <= max(s.Settled, o.first)) {
+	if b.Count == 0 && (!overdue || s.sent <= max(s.Settled, o.first)) {
 		return Batch{}, false
 	}
-	if s.sent == s.acked {
+	if s.sent == s.acked || overdue {
 		s.waitingSince = now
 	}
 	s.sent, s.lazyAt = b.End(), now.Add(lazyEvery)
@@ -81,8 +86,7 @@ func (s *Sender) Next(now mono.Time, o *Outbox, settled uint64) (Batch, bool) {
 // due returns how many entries may be sent now.
 func (s *Sender) due(now mono.Time, o *Outbox) Position {
 	waiting, inFlight := o.End()-s.sent, s.sent-s.acked
-	if inFlight >= windowEntries || s.doubtful && inFlight > 0 ||
-		o.urgent <= s.sent && waiting < batchEntries && now < s.lazyAt {
+	if inFlight >= windowEntries || o.urgent <= s.sent && waiting < batchEntries && now < s.lazyAt {
 		return 0
 	}
 	return min(waiting, batchEntries)
@@ -104,6 +108,7 @@ func (o *Outbox) batch(from Position, settled uint64, most Position) Batch {
 // Receiver follows one inbox for one term of leadership. The zero Receiver is ready.
 type Receiver struct {
 	proposed Position
+	gap      bool
 	settled  Position
 	// The inbox stood at markNext when the log stood at markIndex.
 	markNext  Position
@@ -113,7 +118,7 @@ type Receiver struct {
 // Wants reports whether b should be logged, given that the inbox stands at next.
 func (r *Receiver) Wants(next Position, b *Batch) bool {
 	r.proposed = max(r.proposed, next)
-	if b.From > r.proposed || b.End() <= r.proposed {
+	if r.gap = b.From > r.proposed; r.gap || b.End() <= r.proposed {
 		return false
 	}
 	r.proposed = b.End()
@@ -131,5 +136,5 @@ func (r *Receiver) Ack(lane Lane, next Position, applied, settled uint64) *Ack {
 	if settled >= applied {
 		r.settled = next
 	}
-	return &Ack{lane, next, r.settled}
+	return &Ack{lane, next, r.settled, r.gap, max(r.proposed, next)}
 }

@@ -16,7 +16,7 @@ const (
 	// bundles and costs less, but adds to every delay that the crowd measures.
 	shortTurn, longTurn = 500 * time.Microsecond, time.Millisecond
 	// fewCrowds is how many can afford short turns.
-	fewCrowds = 8
+	fewCrowds = 4
 
 	reportEvery      = 100 * time.Millisecond
 	stormReportEvery = 2 * time.Millisecond
@@ -79,7 +79,7 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 
 func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Progress) error {
 	pace := shortTurn
-	if len(c.plan.Crowds) > fewCrowds/2 {
+	if len(c.plan.Crowds) > fewCrowds {
 		pace = longTurn
 	}
 	var notBefore, next, reported mono.Time
