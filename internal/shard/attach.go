@@ -50,6 +50,8 @@ func (s *Shard) Relay(r *peer.Relay) {
 		s.early = append(s.early, r)
 	case !s.leases.Recent(s.now, home):
 		s.refuse(r, session.CauseHomeUnreachable)
+	case ok && home == s.cfg.Self.Shard():
+		s.queueReveal(r)
 	case ok: // any node of the home can reveal the SUCI, so they share the work
 		s.post.put(destination{node: home.Node(int(attach.Transaction >> 8 % uint64(t.Replicas(home)))), anyReplica: true}, r)
 	default:
