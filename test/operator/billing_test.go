@@ -8,7 +8,10 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +22,6 @@ import (
 	"baton/internal/charging"
 	"baton/internal/mono"
 	"baton/internal/phone"
-	"baton/internal/session"
 )
 
 // exported runs an export, and returns every record that has ever come to dir.
@@ -75,7 +77,7 @@ func TestTheBillMatchesTheBytesAcrossAHandoverAndABar(t *testing.T) {
 }
 
 // postgres starts a server that listens only on a socket in its own directory.
-func postgres(t *testing.T) (url string) {
+func postgres(t testing.TB) (url string) {
 	initdb, err := exec.LookPath("initdb")
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
 		initdb, err = debian[len(debian)-1], nil
@@ -124,47 +126,56 @@ func TestPostgresGetsEachRecordOnceThoughTheConsumerIsKilled(t *testing.T) {
 	s.provision(subscribers)
 	phones := s.street(subscribers)
 	phones.attach("ground-1")
-	submitted := make([]int, subscribers)
-	eventually(t, func() (err error) {
-		phones.each(func(now mono.Time, p phone.Index, h *handset) {
-			for ok := true; ok && submitted[p] < min(each, h.saved+8); {
-				if _, ok = phones.beam.Submit(now, p, session.UsageEvent, uint32(submitted[p]+1)); ok {
-					submitted[p]++
-				}
-			}
-			if h.saved < each {
-				err = fmt.Errorf("phone %d has saved %d records", p, h.saved)
-			}
-		})
-		return err
-	})
+	phones.submit(each)
 	s.awaitUnexported(subscribers * each)
 
-	// Each consumer dies at the first sight of its moment.
-	killWhen := func(sql string) {
+	// A trigger holds the consumer at the last record of its second transaction while the test has a lock.
+	_, err = db.Exec(t.Context(), `create function hold() returns trigger language plpgsql as 'begin perform pg_advisory_xact_lock(7); return new; end';
+		create trigger hold before insert on charging_records for each row when (new.localRecordSequenceNumber = 39999) execute function hold()`)
+	must(t, err)
+	await := func(sql string, want int) {
 		t.Helper()
-		consumer := s.command("billing", "load", url, "--every", "1h")
+		eventually(t, func() error {
+			if got := query(sql); got != want {
+				return fmt.Errorf("%s gives %d, not %d", sql, got, want)
+			}
+			return nil
+		})
+	}
+	const stored, waiting = "select count(*) from charging_records", "select count(*) from pg_locks where locktype = 'advisory' and not granted"
+	startHeld := func() (kill func()) {
+		query("select 1 from pg_advisory_lock(7)")
+		consumer := s.command("billing", "load", url)
 		must(t, consumer.Start())
-		for giveUp := time.Now().Add(30 * time.Second); query(sql) == 0 && time.Now().Before(giveUp); {
-			time.Sleep(time.Millisecond)
-		}
-		must(t, consumer.Process.Kill())
-		if consumer.Wait() == nil {
-			t.Fatal("the consumer was not killed")
-		}
+		kill = sync.OnceFunc(func() {
+			if must(t, consumer.Process.Kill()); consumer.Wait() == nil {
+				t.Error("the consumer finished before it was killed")
+			}
+		})
+		t.Cleanup(kill)
+		await(waiting, 1)
+		return kill
 	}
-	const copying = "select count(*) from pg_stat_progress_copy"
-	killWhen(copying)
-	killWhen("select count(*) from charging_cursors where position > 0")
-	if n := query("select count(*) from charging_records"); n == 0 || n == subscribers*each {
-		t.Fatalf("the consumer was not killed midway: %d records are stored", n)
-	}
-	killWhen(copying)
-	s.ok("billing", "load", url)
+	release := func() { query("select 1 from pg_advisory_unlock(7)") }
+
+	// The first dies with a transaction half done.
+	startHeld()()
+	release()
+	await(stored, 20_000)
+
+	// The second dies between the database's commit and the home's.
+	kill := startHeld()
+	s.signal("ground-1.0.0", syscall.SIGSTOP)
+	release()
+	await(stored, 40_000)
+	kill()
+	s.signal("ground-1.0.0", syscall.SIGCONT)
+	s.awaitUnexported(subscribers*each - 20_000)
+	s.says(0, "Delivered 20,000", "billing", "load", url)
 
 	whole := query(fmt.Sprintf(`select count(*) from (select from charging_records group by subscriberIdentifier
 		having count(*) = %[1]d and count(distinct serviceSpecificUnits) = %[1]d and count(distinct accessRecordId) = %[1]d) as whole`, each))
-	if all := query("select count(*) from charging_records"); whole != subscribers || all != subscribers*each {
+	if all := query(stored); whole != subscribers || all != subscribers*each {
 		t.Errorf("%d of %d subscribers have each record once, among %d records", whole, subscribers, all)
 	}
 	s.awaitUnexported(0)
@@ -190,4 +201,26 @@ func (s *site) awaitUnexported(records int) {
 		}
 		return nil
 	})
+}
+
+// BenchmarkBilling times the commands that take a million records from two homes of three replicas.
+func BenchmarkBilling(b *testing.B) {
+	const subscribers, each = 10_000, 100
+	s := start(b, "--planes", "0")
+	s.provision(subscribers)
+	phones := s.street(subscribers)
+	phones.attach("ground-1")
+	for _, args := range [][]string{
+		{"export", b.TempDir(), "--format=csv"}, {"export", b.TempDir(), "--format=jsonl"}, {"export", b.TempDir(), "--format=parquet"}, {"load", postgres(b)},
+	} {
+		b.Run(strings.Join(slices.Delete(slices.Clone(args), 1, 2), ""), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				phones.submit(each)
+				s.awaitUnexported(subscribers * each)
+				b.StartTimer()
+				s.says(0, "Delivered 1,000,000", append([]string{"billing"}, args...)...)
+			}
+		})
+	}
 }

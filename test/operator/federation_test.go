@@ -44,15 +44,15 @@ func TestMain(m *testing.M) {
 
 // site is a federation's directory, and the commands that are run on it.
 type site struct {
-	t   *testing.T
+	t   testing.TB
 	dir string
 	env []string
 }
 
-func newSite(t *testing.T) *site { return &site{t: t, dir: filepath.Join(t.TempDir(), "federation")} }
+func newSite(t testing.TB) *site { return &site{t: t, dir: filepath.Join(t.TempDir(), "federation")} }
 
 // start makes and starts a federation with these flags of `baton init`.
-func start(t *testing.T, flags ...string) *site {
+func start(t testing.TB, flags ...string) *site {
 	s := newSite(t)
 	s.ok(append([]string{"init", "--port", strconv.Itoa(freePorts(t))}, flags...)...)
 	s.up()
@@ -73,7 +73,7 @@ func (s *site) up() {
 }
 
 // freePorts returns the first of a run of ports below those that the kernel hands out.
-func freePorts(t *testing.T) int {
+func freePorts(t testing.TB) int {
 	const run = 24
 	for range 100 {
 		first, err := 20000+run*rand.IntN(400), error(nil)
@@ -148,8 +148,9 @@ func (s *site) signal(node string, signal syscall.Signal) {
 	must(s.t, syscall.Kill(pid, signal))
 }
 
-func (s *site) imsi(i int) string {
-	t := s.topology()
+func (s *site) imsi(i int) string { return imsiOf(s.topology(), i) }
+
+func imsiOf(t *federation.Topology, i int) string {
 	return fmt.Sprintf("%s%s%0*d", t.MCC, t.MNC, 12-len(t.MNC), i)
 }
 
@@ -163,30 +164,34 @@ const (
 // provision imports subscribers 0 to n-1, and returns their file.
 func (s *site) provision(n int) string {
 	s.t.Helper()
-	network := s.imsi(0)[:9]
-	text := []byte("IMSI;Ki;OP;MSISDN\r\n")
-	for i := range n {
-		text = fmt.Appendf(text, "%s%06d;%s;%s;+4477009%05d\r\n", network, i, simK, simOP, i)
-	}
-	path := write(s.t, string(text))
+	path := s.simFile(n)
 	s.ok("subscriber", "import", path)
 	return path
 }
 
-func write(t *testing.T, text string) string {
+func (s *site) simFile(n int) string {
+	t := s.topology()
+	text := []byte("IMSI;Ki;OP;MSISDN\r\n")
+	for i := range n {
+		text = fmt.Appendf(text, "%s;%s;%s;+4477009%05d\r\n", imsiOf(t, i), simK, simOP, i)
+	}
+	return write(s.t, string(text))
+}
+
+func write(t testing.TB, text string) string {
 	path := filepath.Join(t.TempDir(), "sims.csv")
 	must(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
-func read(t *testing.T, path string) string {
+func read(t testing.TB, path string) string {
 	text, err := os.ReadFile(path)
 	must(t, err)
 	return string(text)
 }
 
 // eventually waits until check returns nil.
-func eventually(t *testing.T, check func() error) {
+func eventually(t testing.TB, check func() error) {
 	t.Helper()
 	for giveUp := time.Now().Add(40 * time.Second); ; time.Sleep(50 * time.Millisecond) {
 		err := check()
@@ -199,7 +204,7 @@ func eventually(t *testing.T, check func() error) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -61,7 +61,7 @@ func (s *site) street(n int) *street {
 	st.gateway, err = gateway.New(mesh.Config{Topology: t, Credentials: credentials, Rand: rand.Reader}, socket, st.atFarEnd)
 	must(s.t, err)
 	for i := range n {
-		sim, err := model.NamedSIM{IMSI: s.imsi(i), SIM: model.SIM{K: simK, OPc: simOPc}}.Parse(t)
+		sim, err := model.NamedSIM{IMSI: imsiOf(t, i), SIM: model.SIM{K: simK, OPc: simOPc}}.Parse(t)
 		must(s.t, err)
 		st.beam.Add(phone.SIM{IMSI: sim.IMSI, K: sim.K, OPc: sim.OPc}, 0)
 	}
@@ -252,4 +252,24 @@ func (st *street) noCallDropped(during string) {
 	if st.site.t.Logf("the longest silence during %s was %v", during, longest); longest > 300*time.Millisecond || reattached > 0 {
 		st.site.t.Errorf("during %s a call was silent for %v, and %d sessions were lost", during, longest, reattached)
 	}
+}
+
+// submit has every phone save n more event records, whose units count from 1.
+func (st *street) submit(n int) {
+	st.site.t.Helper()
+	submitted := make([]int, len(st.handsets))
+	st.each(func(_ mono.Time, _ phone.Index, h *handset) { h.saved = 0 })
+	eventually(st.site.t, func() (err error) {
+		st.each(func(now mono.Time, p phone.Index, h *handset) {
+			for ok := true; ok && submitted[p] < min(n, h.saved+8); {
+				if _, ok = st.beam.Submit(now, p, session.UsageEvent, uint32(submitted[p]+1)); ok {
+					submitted[p]++
+				}
+			}
+			if h.saved < n && err == nil {
+				err = fmt.Errorf("phone %d has saved %d records", p, h.saved)
+			}
+		})
+		return err
+	})
 }
