@@ -224,3 +224,15 @@ func TestEveryEarlierMessageInEveryLaterState(t *testing.T) {
 		s.lifeCycle(s.replay)
 	})
 }
+
+func TestAttachAtTheHomeOutlivesAnyOneOfItsNodes(t *testing.T) {
+	for replica := range 3 {
+		stage(t, ground.Shard(0).Node(replica).String(), 6, usual(), func(s scene) {
+			a := s.provisioned(ground)
+			s.nodeByID[ground.Shard(0).Node(replica)].kill(diskKept)
+			s.run(2 * second)
+			a.handset.attach()
+			s.servedBy(a, ground, 5*second)
+		})
+	}
+}

@@ -95,13 +95,23 @@ func (l *life) sendFrames() {
 		if to := w.nodeByID[f.to]; to != nil {
 			origin := w.originOf(l, f.data)
 			w.carry(&w.links[l.place][to.place], &w.mesh, f.data, func() {
-				to.arrive(func(r *life) { w.checkFence(r, origin, func() { r.path.Frame(l.id, f.data) }) })
+				to.arrive(func(r *life) { w.checkFence(r, origin, func() { r.takeFrame(l.id, f.data) }) })
 			})
 		} else if ip, ok := forward.PacketOfFrame(f.data); ok {
 			w.carry(&w.links[l.place][w.gatewayPlace()], &w.mesh, f.data, func() { w.heard(nil, ip) })
 		}
 	}
 	l.frames = l.frames[:0]
+}
+
+func (l *life) takeFrame(from session.NodeID, data []byte) {
+	l.path.Prefetch(nil, [][]byte{data})
+	l.path.Frame(from, data)
+}
+
+func (l *life) takeRadio(d udp.Datagram) {
+	l.path.Prefetch([]udp.Datagram{d}, nil)
+	l.path.Radio(d)
 }
 
 // Send is the node's radio.

@@ -121,7 +121,7 @@ func (h *handset) Send(to netip.AddrPort, data []byte) {
 			} else if firstHeardBy != n.lives {
 				w.replayedBytes += uint64(len(data))
 			}
-			l.path.Radio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)})
+			l.takeRadio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)})
 		})
 	})
 }

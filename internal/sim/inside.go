@@ -16,6 +16,8 @@ import (
 const (
 	// laggardLimit is how long after a release or a surrender another replica may not know of it.
 	laggardLimit = replica.ForwardLease + 10*ms
+	// lullLimit is how long the carrier of a call may put off a release that the home has not been told of.
+	lullLimit = 46 * ms
 	// leaseSlack allows for a holder's clock that runs slow by one part in this many.
 	leaseSlack = 2000
 )
@@ -53,7 +55,7 @@ type witness struct {
 	epochs    map[session.ID]session.Epoch // the last that it held
 	fences    map[session.ID]session.Epoch // as an anchor
 	versions  map[*subscriber]session.Version
-	stopped   map[*tenure]time.Duration // when; what it sealed before may leave in the same turn
+	stopped   map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
 	counters  map[*tenure]uint32
 	wordAt    map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
 	delivered map[*subscriber]uint64            // bytes of data
@@ -101,8 +103,20 @@ func (w *world) checkHold(l *life, h *serving.Held) {
 		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
 	}
 	l.epochs[h.ID], l.versions[s], s.profiles[h.Profile.Version] = h.Epoch, h.Profile.Version, h.Profile
-	if t.phase = max(t.phase, h.Phase); h.Phase > serving.Serving && l.stopped[t] == 0 {
-		l.stopped[t], t.stoppedAt = w.now, min(t.stoppedAt, w.now)
+	if t.phase = max(t.phase, h.Phase); h.Phase <= serving.Serving {
+		return
+	}
+	t.stoppedAt = min(t.stoppedAt, w.now)
+	if h.Phase == serving.Released && !h.Reported && int(h.Carrier) == l.id.Replica() {
+		l.mustStop(t, lullLimit)
+	} else {
+		l.mustStop(t, 0) // what it has sealed already may still leave in this turn
+	}
+}
+
+func (l *life) mustStop(t *tenure, within time.Duration) {
+	if by := l.runningTime() + within; l.stopped[t] == 0 || by < l.stopped[t] {
+		l.stopped[t] = by
 	}
 }
 
@@ -132,8 +146,11 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 		}
 		signal := radio.SignalOf(body)
 		w.log("%v says %T%+[2]v under %x", l.id, signal, t.Ref)
-		if _, ok := signal.(*radio.Status); ok {
+		switch signal.(type) {
+		case *radio.Status:
 			w.checkService(l, t, r.Version)
+		case *radio.Release, *radio.Surrendered:
+			l.mustStop(t, -1)
 		}
 	}
 }
@@ -142,7 +159,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 func (w *world) checkService(l *life, t *tenure, version session.Version) {
 	s, home := t.sub, t.ID.Home()
 	switch {
-	case l.stopped[t] != 0 && w.now > l.stopped[t]:
+	case l.stopped[t] != 0 && l.runningTime() > l.stopped[t]:
 		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
 	case w.now-t.stoppedAt > laggardLimit:
 		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)

@@ -20,7 +20,10 @@ const (
 	startUnixMs = 1_800_000_000_000
 	// socketBuffer is how many arrivals wait for a packet loop that is stalled.
 	socketBuffer = 256
-	signalEvery  = 10 * ms
+	// These are as in internal/node.
+	signalEvery = 10 * ms
+	pausedAfter = 200 * ms
+	restFor     = 50 * ms
 )
 
 // node is a machine: what outlasts its processes.
@@ -55,6 +58,8 @@ type life struct {
 	controlAlarm            alarm
 	packetStalls            int
 	controlStalls           int
+	stalledAt, stalledFor   time.Duration // of the packet loop: when it last began to, and in all
+	restUntil               mono.Time
 	syncing                 bool
 
 	witness
@@ -125,7 +130,7 @@ func (n *node) status() admin.NodeStatus { return n.life.shard.Status() }
 
 // ready is what the node would answer to the mesh's probe.
 func (n *node) ready() bool {
-	return n.life != nil && n.life.packetStalls == 0 && n.clock.read() < n.life.forwardUntil
+	return n.life != nil && n.life.packetStalls == 0 && n.clock.read() < n.life.forwardUntil && n.clock.read() >= n.life.restUntil
 }
 
 func (l *life) markCounters() {
@@ -138,13 +143,24 @@ func (l *life) markCounters() {
 
 // stall stops either loop or both, and returns what lets them go on.
 func (l *life) stall(packets, control int) (resume func()) {
+	if l.packetStalls == 0 {
+		l.stalledAt = l.w.now
+	}
 	l.packetStalls, l.controlStalls = l.packetStalls+packets, l.controlStalls+control
 	return func() {
 		l.packetStalls, l.controlStalls = l.packetStalls-packets, l.controlStalls-control
+		if lost := l.w.now - l.stalledAt; packets > 0 && l.packetStalls == 0 {
+			if l.stalledFor += lost; lost > pausedAfter {
+				l.restUntil = l.clock.read().Add(restFor)
+				l.path.Rest(l.restUntil)
+			}
+		}
 		l.turnPackets()
 		l.turnControl()
 	}
 }
+
+func (l *life) runningTime() time.Duration { return l.w.now - l.stalledFor }
 
 // arrive hands something from the socket to the node's present life.
 func (n *node) arrive(take func(*life)) {

@@ -187,3 +187,17 @@ func TestUnbilledUsageGrowsWithTimeAndNotWithTraffic(t *testing.T) {
 		s.requireExactBills()
 	})
 }
+
+func TestBarredPhoneNoticesThatItsSessionHasEnded(t *testing.T) {
+	stage(t, "deleted unheard", 2, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.edit(a, admin.Change{Action: admin.Bar})
+		s.run(second)
+		a.handset.down.cuts++
+		s.edit(a, admin.Change{Action: admin.Delete})
+		s.run(second)
+		a.handset.down.cuts--
+		s.provision(a)
+		s.settle()
+	})
+}

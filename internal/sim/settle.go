@@ -68,18 +68,18 @@ func (w *world) poolIsFull(home session.ShardID) bool {
 // demandRest waits until nothing is in transit, and then checks the books.
 func (w *world) demandRest() {
 	var waiting string
-	calm := 0
+	var owed [][]uint64 // at each look since the last unrest
 	if !w.await(restLimit, func() bool {
 		if waiting = w.unrest(); waiting != "" {
-			calm = 0
+			owed = nil
 		}
-		calm++
-		return calm > 2 // long enough for counts to reach a queue that unrest can see
+		owed = append(owed, w.owed())
+		return len(owed) > 2 // long enough for the first look's counts to reach a queue that unrest can see
 	}) {
 		w.fail("progress", "%s", waiting)
 	}
 	w.checkAgreement()
-	w.checkBills()
+	w.checkBills(owed[0])
 }
 
 // unrest says what is still in transit. It also has every replica save its byte counts.
@@ -124,16 +124,21 @@ func (w *world) checkAgreement() {
 	}
 }
 
-// checkBills demands every saved record, and every byte of data that a replica which is still running has delivered.
-func (w *world) checkBills() {
-	for _, home := range w.topology.GroundShards {
-		w.export(home)
-	}
+// owed returns, by subscriber, the bytes of data that the replicas which are still running have delivered.
+func (w *world) owed() []uint64 {
 	owed := make([]uint64, len(w.subscribers))
 	for i, s := range w.subscribers {
 		for _, n := range w.nodes {
 			owed[i] += n.life.delivered[s]
 		}
+	}
+	return owed
+}
+
+// checkBills demands every saved record, and the bytes that are owed.
+func (w *world) checkBills(owed []uint64) {
+	for _, home := range w.topology.GroundShards {
+		w.export(home)
 	}
 	w.finishCalls()
 	for i, s := range w.subscribers {
@@ -180,7 +185,12 @@ func (w *world) checkAddresses() {
 
 // settle demands progress, and then that the books balance.
 func (w *world) settle() {
-	w.demandService()
-	w.demandRest()
+	for refused := true; refused; {
+		since := w.now
+		w.demandService()
+		w.demandRest()
+		// An address may have come free meanwhile for a phone that the pool had refused.
+		refused = slices.ContainsFunc(w.subscribers, func(s *subscriber) bool { return w.lack(s, since) != "" })
+	}
 	w.checkAddresses()
 }

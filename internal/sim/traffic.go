@@ -104,7 +104,7 @@ func (w *world) sendFromGateway(ip session.Packet) {
 	data := make([]byte, forward.PacketFrameSize(ip))
 	forward.PutPacketFrame(data, ip)
 	w.carry(&w.links[w.gatewayPlace()][to.place], &w.mesh, data, func() {
-		to.arrive(func(l *life) { l.path.Frame(w.gateway(), data) })
+		to.arrive(func(l *life) { l.takeFrame(w.gateway(), data) })
 	})
 }
 
