@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"baton/internal/api/model"
 	"baton/internal/session"
@@ -60,8 +61,8 @@ func without(s, marks string) string {
 func digits(what, cell, marks string) (string, error) {
 	const longest = 28
 	switch {
-	case len(cell) > longest && !shownNumber.MatchString(cell):
-		return "", fmt.Errorf("%s has %d characters; it must have 15 digits at most", what, len(cell))
+	case utf8.RuneCountInString(cell) > longest && !shownNumber.MatchString(cell):
+		return "", fmt.Errorf("%s has %d characters; it must have 15 digits at most", what, utf8.RuneCountInString(cell))
 	case isDigits(cell) && len(cell) <= longest:
 		return cell, nil
 	}
@@ -76,11 +77,11 @@ func digits(what, cell, marks string) (string, error) {
 	if m := shownNumber.FindStringSubmatch(cell); m != nil {
 		bare = without(m[1], ".,'’")
 	}
-	if len(bare) > longest {
+	if len(bare) > longest && isDigits(bare) {
 		return "", fmt.Errorf("%s has %d digits; it must have 15 at most", what, len(bare))
 	}
 	if bare == "" || !isDigits(bare) {
-		return "", fmt.Errorf("%s %q must be digits only", what, cell)
+		return "", fmt.Errorf("%s %q must be digits only, 0 to 9", what, cell)
 	}
 	return bare, nil
 }

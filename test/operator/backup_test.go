@@ -13,6 +13,7 @@ import (
 )
 
 func TestARestoreReissuesNothing(t *testing.T) {
+	t.Parallel()
 	old := start(t, "--planes", "0", "--replicas", "1", "--shards", "2")
 	old.provision(6000)
 	old.ok("plan", "set", "gold", "--rate", "20Mbit")

@@ -111,6 +111,7 @@ func postgres(t testing.TB) (url string) {
 }
 
 func TestPostgresGetsEachRecordOnceThoughTheConsumerIsKilled(t *testing.T) {
+	t.Parallel()
 	const subscribers, each = 500, 120
 	url := postgres(t)
 	db, err := pgx.Connect(t.Context(), url)

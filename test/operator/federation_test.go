@@ -8,13 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -72,11 +72,13 @@ func (s *site) up() {
 	s.ok("up", "--wait", "40s")
 }
 
+var runsTaken atomic.Int64
+
 // freePorts returns the first of a run of ports below those that the kernel hands out.
 func freePorts(t testing.TB) int {
 	const run = 24
 	for range 100 {
-		first, err := 20000+run*rand.IntN(400), error(nil)
+		first, err := 20000+run*((os.Getpid()*37+int(runsTaken.Add(1)))%400), error(nil)
 		for port := first; port < first+run && err == nil; port++ {
 			var tcp, udp io.Closer
 			if tcp, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {

@@ -51,6 +51,7 @@ func TestMaintenanceDropsNoCall(t *testing.T) {
 }
 
 func TestCommandsMoveOnFromAPausedNode(t *testing.T) {
+	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0")
 	s.provision(1)
 	for _, node := range []string{"ground-1.0.0", "ground-1.0.1", "ground-1.0.2"} { // one is the leader, and one is asked first
@@ -66,6 +67,7 @@ func TestCommandsMoveOnFromAPausedNode(t *testing.T) {
 }
 
 func TestAShardIsNeverMadeFromNothingTwice(t *testing.T) {
+	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0")
 	s.provision(1)
 	s.ok("down")
@@ -74,6 +76,7 @@ func TestAShardIsNeverMadeFromNothingTwice(t *testing.T) {
 }
 
 func TestPlanesStageFromTheOrbit(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	s.ok("init", "--ground", "1", "--planes", "3", "--replicas", "1", "--port", fmt.Sprint(freePorts(t)))
 	topology := s.topology()

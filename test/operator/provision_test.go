@@ -16,6 +16,7 @@ import (
 )
 
 func TestCheckNeedsNoFederation(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	got := s.ok("subscriber", "import", "--check", write(t, "plan,imsi,k,op\ngold,310150000000001,"+simK+","+simOP))
 	if want := `{"imsi":"310150000000001","msisdn":"","plan":"gold"}` + "\n"; got != want {
@@ -26,6 +27,7 @@ func TestCheckNeedsNoFederation(t *testing.T) {
 }
 
 func TestProvisioning(t *testing.T) {
+	t.Parallel()
 	for _, mnc := range []string{"01", "010"} {
 		t.Run("MNC "+mnc, func(t *testing.T) {
 			s := start(t, "--mnc", mnc, "--shards", "2", "--planes", "0", "--replicas", "1")
@@ -143,6 +145,7 @@ func (s *site) noFileHasAKey() {
 }
 
 func TestAFixedAddressIsNeverHandedOut(t *testing.T) {
+	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1", "--pool", "10.9.0.0/29") // six addresses
 	s.provision(9)
 	s.says(0, "fixed address 10.9.0.3", "subscriber", "fix-address", s.imsi(8), "10.9.0.3")
@@ -160,6 +163,7 @@ func TestAFixedAddressIsNeverHandedOut(t *testing.T) {
 }
 
 func TestTheAPIOverTLS(t *testing.T) {
+	t.Parallel()
 	s, port := newSite(t), freePorts(t)
 	s.ok("init", "--from", write(t, fmt.Sprintf(`{mcc: "001", mnc: "01", lease: 60s, cores: [{id: 1, name: ground-1, kind: ground, pool: {first: 10.9.0.1, size: 9},
   shards: [{nodes: [{address: "127.0.0.1:%d", api: "https://127.0.0.1:%[1]d"}]}]}]}`, port)))
