@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/deploy"
+	"baton/internal/federation"
 	"baton/internal/gateway"
 	"baton/internal/lab/crowd"
 	"baton/internal/lab/history"
@@ -70,7 +71,7 @@ func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 	if err != nil {
 		return err
 	}
-	cfg.Socket = surroundings.Socket
+	cfg.Socket, cfg.Pace = surroundings.Socket, max(topology.Turn()/2, topology.Turn()-federation.DefaultBundle/2)
 	cfg.Connect = func(phones phone.Observer, farEnds func(mono.Time, []byte)) (crowd.Beam, crowd.Gateway, error) {
 		beam := phone.NewBeam(phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}, cfg.Socket, phones)
 		door, err := gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, cfg.Socket, farEnds)

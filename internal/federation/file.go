@@ -20,6 +20,12 @@ const Format = 1
 // FileName is the federation file's name in a federation's directory.
 const FileName = "federation.yaml"
 
+// DefaultBundle and MaxBundle concern File.Bundle. A longer wait costs delay and saves processor time.
+const (
+	DefaultBundle = time.Millisecond
+	MaxBundle     = 5 * time.Millisecond
+)
+
 // File is the federation file. It holds no secrets.
 type File struct {
 	Format        int           `yaml:"format"`
@@ -27,6 +33,7 @@ type File struct {
 	MNC           string        `yaml:"mnc"`
 	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
 	Lease         time.Duration `yaml:"lease"`
+	Bundle        time.Duration `yaml:"bundle,omitempty"`     // how long frames wait to share a datagram (default DefaultBundle)
 	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Restore       Restore       `yaml:"restore,omitempty"`

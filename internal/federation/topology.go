@@ -1,10 +1,12 @@
 package federation
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/session"
 )
@@ -36,6 +38,9 @@ func New(f File) (*Topology, error) {
 	slices.SortStableFunc(t.routes, func(a, b route) int { return b.prefix.Bits() - a.prefix.Bits() })
 	return t, nil
 }
+
+// Turn returns the least time between two turns of a packet loop.
+func (t *Topology) Turn() time.Duration { return cmp.Or(t.Bundle, DefaultBundle) }
 
 // Core returns a core, or nil if there is none with that id.
 func (t *Topology) Core(id session.CoreID) *Core {

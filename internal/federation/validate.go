@@ -33,6 +33,8 @@ func (f *File) validate() error {
 		return fmt.Errorf("mcc %q must have 3 digits and mnc %q 2 or 3; quote them to keep leading zeros", f.MCC, f.MNC)
 	case f.Lease < MinLease:
 		return fmt.Errorf("lease %v is below the least, %v", f.Lease, MinLease)
+	case f.Bundle < 0 || f.Bundle > MaxBundle:
+		return fmt.Errorf("bundle %v must be from 0 to %v", f.Bundle, MaxBundle)
 	case len(f.Cores) > MaxCores:
 		return fmt.Errorf("%d cores are more than the most, %d", len(f.Cores), MaxCores)
 	}

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
+	"time"
 
 	"baton/internal/deploy"
 	"baton/internal/federation"
@@ -22,10 +24,17 @@ const (
 	lastLocalPort  = 32000
 )
 
+// A turn of a packet loop costs about as much as thirty frames. Where more than
+// crowdedAbove processes share each processor, they take fewer and fuller turns.
+const (
+	crowdedAbove  = 4
+	crowdedBundle = 3 * time.Millisecond
+)
+
 // describe returns the plan's federation, as yet without addresses.
 func describe(p *scenario.Plan) federation.File {
 	fed := p.Federation
-	f := federation.File{MCC: scenario.MCC, MNC: scenario.MNC, Lease: fed.Lease}
+	f := federation.File{MCC: scenario.MCC, MNC: scenario.MNC, Lease: fed.Lease, Bundle: fed.Bundle}
 	if p.Orbit != nil {
 		f.Orbit = new(p.Orbit.Config)
 	}
@@ -69,6 +78,9 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
 	t := &federation.Topology{File: describe(r.Plan)}
 	ids, port := t.Nodes(), r.Port+1
+	if t.Bundle == 0 && len(ids) > crowdedAbove*runtime.NumCPU()*max(len(r.Hosts), 1) {
+		t.Bundle = crowdedBundle
+	}
 	addresses := make([]netip.Addr, 1)
 	var err error
 	if r.shared() {

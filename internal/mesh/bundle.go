@@ -144,6 +144,8 @@ func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
 	}
 	if len(via) > 0 {
 		m.followBack(now, p, via)
+	} else {
+		p.directAt = now
 	}
 	if flags&flagScout != 0 {
 		m.answerScout(now, p, stamp, via)

@@ -55,6 +55,7 @@ type liveness struct {
 	stamp     uint32    // the latest of the peer's
 	stampAt   mono.Time // when that arrived
 	heardAt   mono.Time
+	directAt  mono.Time // when it was last heard with no relay
 	answerAt  mono.Time // when an echo must leave
 	askedAt   mono.Time // when the last datagram that expects an echo left
 	echoed    mono.Time // when the latest datagram that was echoed left

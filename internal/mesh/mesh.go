@@ -216,6 +216,11 @@ func (m *Mesh) deliver(now mono.Time, data []byte, via path, imposed byte) {
 	}
 }
 
+// overloaded reports whether this process has been late within the last second.
+func (m *Mesh) overloaded(now mono.Time) bool {
+	return m.stalledFor > 0 && now.Sub(m.stalledUntil) < time.Second
+}
+
 func (m *Mesh) noticeStall(now mono.Time) {
 	if now <= m.promised {
 		return

@@ -90,6 +90,12 @@ func (r *route) searching() bool {
 	return r.active && r.provedAt < r.troubleAt.Add(alibi)
 }
 
+// slow reports whether the core is still heard, and has not long been deaf: more likely it is behind than cut off.
+func (r *route) slow(now mono.Time) bool {
+	heard := func(p *peer) bool { return now.Sub(p.directAt) < lostAfter }
+	return len(r.via) == 0 && now.Sub(r.troubleAt) < time.Second && slices.ContainsFunc(r.peers, heard)
+}
+
 // suspect starts a search for a silent peer's core, unless another of its nodes shows that the route works.
 func (m *Mesh) suspect(now mono.Time, p *peer) {
 	r, since := p.route, p.silentSince(now)
@@ -223,6 +229,10 @@ func (m *Mesh) relayIn(core session.CoreID, origin session.NodeID, turn byte) se
 }
 
 func (m *Mesh) searchRound(now mono.Time, r *route) {
+	if r.round > 0 && r.slow(now) {
+		r.roundAt = now.Add(roundGaps[quickRounds-1])
+		return
+	}
 	cores, unreached := m.scope(now, r)
 	m.lastID = max(m.lastID+1, uint64(now))
 	body := binary.BigEndian.AppendUint64(nil, m.salt+m.lastID)

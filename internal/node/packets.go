@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// bundleEvery is the least time between turns: what frames wait to share a datagram.
-	bundleEvery = time.Millisecond
 	// ordersPerTurn keeps frames from waiting long behind a storm's changes.
 	ordersPerTurn = 1024
 	// Phones' signals gather for signalEvery before they wake the control loop.
@@ -49,6 +47,7 @@ type batch struct {
 type packetLoop struct {
 	self     session.NodeID
 	replicas int
+	turn     time.Duration
 	socket   udp.Socket
 	mesh     *mesh.Mesh
 	path     *forward.Path
@@ -70,7 +69,7 @@ type packetLoop struct {
 
 func newPacketLoop(o *Options, control *controlLoop) (*packetLoop, error) {
 	self := o.Credentials.Node
-	l := &packetLoop{self: self, replicas: o.Topology.Replicas(self.Shard()), socket: o.Socket, control: control, submitAt: mono.Never}
+	l := &packetLoop{self: self, replicas: o.Topology.Replicas(self.Shard()), turn: o.Topology.Turn(), socket: o.Socket, control: control, submitAt: mono.Never}
 	l.figures.Store(&admin.NodeStatus{})
 	var err error
 	if l.mesh, err = mesh.New(mesh.Config{Topology: o.Topology, Credentials: o.Credentials, Rand: rand.Reader}, o.Socket, l); err != nil {
@@ -111,7 +110,7 @@ func (l *packetLoop) run() {
 			orders[done]()
 		}
 		l.receive(datagrams)
-		notBefore, next = l.now.Add(bundleEvery), l.flush()
+		notBefore, next = l.now.Add(l.turn), l.flush()
 		if len(orders) > ordersPerTurn { // more are left, or their wake-up has been used
 			notBefore, next = l.now, l.now
 		}

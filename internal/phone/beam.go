@@ -76,6 +76,7 @@ type Beam struct {
 	phones        []*phone
 	bySession     map[session.ID]*phone
 	byTransaction map[uint64]*phone
+	onAir         map[session.NodeID]mono.Time // when each node last sent a packet to any phone
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time
@@ -87,7 +88,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 	return &Beam{
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
-		bySession: map[session.ID]*phone{}, byTransaction: map[uint64]*phone{},
+		bySession: map[session.ID]*phone{}, byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{},
 	}
 }
 

@@ -27,6 +27,7 @@ type contact struct {
 	carrierAt    mono.Time // from its carrier
 	probeAt      mono.Time // zero while it expects nothing
 	probingSince mono.Time
+	probedAt     mono.Time
 	deafUntil    mono.Time
 }
 
@@ -86,12 +87,19 @@ func (b *Beam) stepContact(p *phone) {
 		if p.probingSince == 0 {
 			p.probingSince = b.now
 		}
-		if b.now.Sub(p.probingSince) >= corePatience {
+		// A carrier that is heard speaking to others is slow, not dead. Probes from
+		// all its phones would only slow it more, so they wait, and then are few.
+		alive, waited := b.now.Sub(b.onAir[p.node]) < voicePatience, b.now.Sub(p.probingSince)
+		switch {
+		case waited >= 2*corePatience || !alive && waited >= corePatience:
 			b.leave(p, Event{})
 			b.search(p)
 			return
+		case alive && b.now.Sub(max(p.probingSince, p.probedAt)) < dataPatience:
+		default:
+			b.probe(p)
+			p.probedAt = b.now
 		}
-		b.probe(p)
 		p.probeAt = b.now.Add(signalPatience)
 	}
 	if p.probeAt != 0 {

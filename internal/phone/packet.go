@@ -61,6 +61,15 @@ func (r *recent) each(visit func(*sent)) {
 	}
 }
 
+// doubt notes that a replica may have restarted, and so forgotten what it took.
+func (r *recent) doubt(node session.NodeID) {
+	r.each(func(s *sent) {
+		if s.via == node {
+			s.via = 0
+		}
+	})
+}
+
 // sortOut decides, at a release, what to send again. taken is one
 // replica's word, so it settles only the packets that no other can have had.
 func (r *recent) sortOut(now mono.Time, taken session.Number, by session.NodeID) {

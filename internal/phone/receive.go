@@ -15,7 +15,10 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	if !r.Reset(datagram) || r.Stream == 0 || b.cfg.Topology.Node(r.Node) == nil {
 		return
 	}
-	for r.Next() {
+	for noted := false; r.Next(); {
+		if r.Kind == radio.KindPacket && !noted {
+			b.onAir[r.Node], noted = now, true
+		}
 		if r.Kind == radio.KindClear {
 			b.clear(r.Node, r.Clear())
 		} else if p := b.bySession[r.Session]; p != nil {
@@ -85,6 +88,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	guard := &p.streams[r.Node.Replica()%len(p.streams)]
 	if guard.stream != r.Stream {
 		*guard = replayGuard{stream: r.Stream}
+		p.recent.doubt(r.Node)
 	}
 	if !guard.records.Fresh(r.Counter) {
 		b.emit(p, Event{Kind: Stale, Stamp: from})

@@ -44,6 +44,8 @@ type Config struct {
 	HistoryDir string // the run's; the crowd writes in its own history.CrowdDir
 	Socket     udp.Socket
 	Clock      func() mono.Time
+	// Pace is the least time between turns. A longer one costs less, but adds to every delay that the crowd measures.
+	Pace time.Duration
 	// Connect makes the phones and the gateway, which send through Socket and deliver to its arguments.
 	Connect func(phones phone.Observer, farEnds func(now mono.Time, ip []byte)) (Beam, Gateway, error)
 }
@@ -54,6 +56,7 @@ type Crowd struct {
 	index   int
 	socket  udp.Socket
 	clock   func() mono.Time
+	pace    time.Duration
 	beam    Beam
 	gateway Gateway
 	farEnd  session.Address
@@ -83,7 +86,7 @@ type Crowd struct {
 func New(cfg Config) (*Crowd, error) {
 	plan := cfg.Plan
 	c := &Crowd{
-		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock,
+		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock, pace: cfg.Pace,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,
 		data:       talkers{random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index)))},
 		stationery: newStationery(),

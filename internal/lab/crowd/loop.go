@@ -12,12 +12,6 @@ import (
 )
 
 const (
-	// A crowd takes a turn at most this often. A longer turn makes fuller
-	// bundles and costs less, but adds to every delay that the crowd measures.
-	shortTurn, longTurn = 500 * time.Microsecond, time.Millisecond
-	// fewCrowds is how many can afford short turns.
-	fewCrowds = 4
-
 	reportEvery      = 100 * time.Millisecond
 	stormReportEvery = 2 * time.Millisecond
 )
@@ -78,10 +72,6 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 }
 
 func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Progress) error {
-	pace := shortTurn
-	if len(c.plan.Crowds) > fewCrowds {
-		pace = longTurn
-	}
 	var notBefore, next, reported mono.Time
 	for ctx.Err() == nil {
 		batch := c.socket.Read(notBefore, next)
@@ -101,7 +91,7 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		}
 		var busy bool
 		if next, busy = c.turn(batch); !busy {
-			notBefore = began.Add(pace)
+			notBefore = began.Add(c.pace)
 		}
 		if began >= c.nextReport(reported) {
 			if reported = began; len(reports) < cap(reports) {

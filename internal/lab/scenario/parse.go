@@ -90,10 +90,15 @@ func (r *reader) federation(n *node) {
 	f := &r.Federation
 	shards := r.between(1, federation.MaxShards)
 	r.read(n, fields{
-		"ground":       into(&f.Ground, r.between(1, maxCoresOfKind)),
-		"planes":       into(&f.Planes, r.between(0, maxCoresOfKind)),
-		"replicas":     into(&f.Replicas, r.between(1, federation.MaxReplicas)),
-		"lease":        into(&f.Lease, r.atLeast(federation.MinLease)),
+		"ground":   into(&f.Ground, r.between(1, maxCoresOfKind)),
+		"planes":   into(&f.Planes, r.between(0, maxCoresOfKind)),
+		"replicas": into(&f.Replicas, r.between(1, federation.MaxReplicas)),
+		"lease":    into(&f.Lease, r.atLeast(federation.MinLease)),
+		"bundle": func(n *node) {
+			if f.Bundle = r.atLeast(time.Microsecond)(n); f.Bundle > federation.MaxBundle {
+				r.fail(n, "bundle: %v is more than the most, %v", f.Bundle, federation.MaxBundle)
+			}
+		},
 		"address_pool": into(&f.AddressPool, r.between(1, maxAddresses)),
 		"transfer":     func(n *node) { f.ViaHome = oneOf(r, "prestaged", "via_home")(n) == "via_home" },
 		"shards": func(n *node) {

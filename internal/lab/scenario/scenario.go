@@ -37,6 +37,7 @@ type Federation struct {
 	Ground, Planes, Replicas  int
 	GroundShards, PlaneShards int // zero: chosen for the load
 	Lease                     time.Duration
+	Bundle                    time.Duration // zero: chosen for the machines
 	ViaHome                   bool
 	AddressPool               int // zero: ample
 }
