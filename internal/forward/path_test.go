@@ -246,6 +246,7 @@ func FuzzFrame(f *testing.F) {
 			}
 		}
 		ground := newBench(federationtest.Ground, 1, serving.Serving)
+		ground.Prefetch(nil, [][]byte{data})
 		if ground.Path.Frame(federationtest.Other, data); ground.frames > 0 {
 			t.Fatal("the anchor has passed on a stranger's frame")
 		}
@@ -270,6 +271,7 @@ func FuzzRadio(f *testing.F) {
 	f.Add(b.air.bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b := newBench(federationtest.Plane, 1, serving.Serving)
+		b.Prefetch([]udp.Datagram{{Data: data}}, nil)
 		if b.Radio(udp.Datagram{From: phones, Data: slices.Clone(data)}); b.frames > 0 {
 			t.Fatal("a forged packet was carried")
 		}

@@ -247,3 +247,29 @@ func TestTicketAloneFinishesAHandover(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestSourceThatRestartsAtTheReleaseCausesNoDoubleBill(t *testing.T) {
+	l := usual()
+	l.cores[planeA-1].Replicas = 1
+	stage(t, "restart", 10, l, func(s scene) {
+		a, b := s.attached(planeA), s.attached(planeB)
+		s.stageGrant(a, planeB)
+		call := s.converse(a, b, dataFlow)
+		s.run(second)
+		source := s.nodesOfCore(planeA)[0]
+		s.onChange = func(at *life) {
+			if at.node == source {
+				s.onChange = nil
+				a.handset.down.cuts++ // so that the phone has its ticket from the next life
+				s.after(0, func() {
+					a.handset.down.cuts--
+					source.kill(diskKept)
+					source.start()
+				})
+			}
+		}
+		s.handOver(planeB, a)
+		s.hush(call)
+		s.settle()
+	})
+}
