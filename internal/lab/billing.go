@@ -18,7 +18,7 @@ const (
 	billEvery = time.Minute
 	// meterPeriod is the longest that a core holds metered bytes unsaved, with a margin.
 	meterPeriod = 12 * time.Second
-	// drainPatience is how long the outboxes may stay as full as they are.
+	// drainPatience is how long the outboxes may stay as full as they are, or a ledger silent.
 	drainPatience = 30 * time.Second
 )
 
@@ -45,8 +45,9 @@ func (r *run) readLedgers(ctx context.Context) error {
 	_, cursors := r.billing.standing()
 	return inParallel(r.topology.GroundShards, func(shard session.ShardID) error {
 		for at, end := cursors[shard], cursors[shard]+1; at < end; {
-			page, err := r.api.ReadLedger(ctx, shard, at, admin.MaxBatch)
-			if err != nil {
+			limited, cancel := context.WithTimeout(ctx, drainPatience)
+			page, err := r.api.ReadLedger(limited, shard, at, admin.MaxBatch)
+			if cancel(); err != nil {
 				return fmt.Errorf("reading the ledger of %s: %w", r.topology.ShardName(shard), err)
 			}
 			if at == cursors[shard] {
@@ -109,9 +110,11 @@ func (r *run) drain(ctx context.Context) error {
 	if reader.Wait(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, hostPatience)
-	defer cancel()
-	return r.readLedgers(ctx)
+	// A home that never came back is a failure of the federation, and the checker says what it cost.
+	if err := r.readLedgers(ctx); err != nil && ctx.Err() == nil {
+		r.fail(err)
+	}
+	return context.Cause(ctx)
 }
 
 // awaitOutboxes waits until the meters have been saved and every outbox is empty.
