@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"baton/internal/anchor"
@@ -19,6 +20,7 @@ const maxOrders = 1 << 18
 type edge struct {
 	loop   *packetLoop
 	orders []func()
+	holds  sync.Pool
 }
 
 func (e *edge) do(order func()) { e.orders = append(e.orders, order) }
@@ -34,7 +36,26 @@ func (e *edge) flush() {
 	e.orders = e.orders[:0]
 }
 
-func (e *edge) Hold(h serving.Held)              { e.do(func() { e.loop.path.Hold(h) }) }
+// hold is the commonest order and by far the largest, so it is reused.
+type hold struct {
+	held serving.Held
+	run  func()
+}
+
+func (e *edge) Hold(held serving.Held) {
+	h, reused := e.holds.Get().(*hold)
+	if !reused {
+		h = &hold{}
+		fresh := h
+		h.run = func() {
+			e.loop.path.Hold(fresh.held)
+			e.holds.Put(fresh)
+		}
+	}
+	h.held = held
+	e.do(h.run)
+}
+
 func (e *edge) Drop(id session.ID)               { e.do(func() { e.loop.path.Drop(id) }) }
 func (e *edge) Tell(id session.ID, m wire.Coder) { e.do(func() { e.loop.path.Tell(id, m) }) }
 func (e *edge) Routed(r anchor.Route)            { e.do(func() { e.loop.path.Routed(r) }) }

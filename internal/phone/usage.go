@@ -11,7 +11,7 @@ import (
 
 const (
 	maxUnsaved  = 256
-	submitRetry = 600 * time.Millisecond
+	submitRetry = 350 * time.Millisecond
 	// submitBurst is how many unsaved records are repeated at a time.
 	submitBurst = 16
 )
@@ -21,6 +21,7 @@ type usage struct {
 	lastRecord session.RecordID
 	unsaved    []radio.Submit
 	submitAt   mono.Time
+	submits    uint8 // since the last was saved
 }
 
 // Submit hands in a usage record, and repeats it, to whichever core serves the
@@ -47,7 +48,11 @@ func (b *Beam) stepUsage(p *phone) {
 		for i := range min(len(p.unsaved), submitBurst) {
 			b.signal(p, p.node, &p.unsaved[i])
 		}
-		p.submitAt = b.now.Add(submitRetry)
+		// Two tries unanswered are worth a probe of every replica. After that the core is probably busy.
+		if p.submits = min(p.submits+1, 6); p.submits == 3 {
+			b.probe(p)
+		}
+		p.submitAt = b.now.Add(submitRetry << (p.submits / 3))
 		b.expect(p, submitRetry*3/4)
 		b.wake(p, p.probeAt)
 	}
@@ -56,7 +61,7 @@ func (b *Beam) stepUsage(p *phone) {
 
 func (b *Beam) saved(p *phone, from Stamp, id session.RecordID) {
 	if i := slices.IndexFunc(p.unsaved, func(s radio.Submit) bool { return s.ID == id }); i >= 0 {
-		p.unsaved = slices.Delete(p.unsaved, i, i+1)
+		p.unsaved, p.submits = slices.Delete(p.unsaved, i, i+1), 0
 		b.emit(p, Event{Kind: Saved, Stamp: from, Record: id})
 	}
 }

@@ -15,13 +15,13 @@ const (
 	SweepEvery = 50 * time.Millisecond
 	sweepSteps = 10
 
-	// Grants are staged this far ahead. A step asks for at most stageCalmly of
-	// them, or stageHastily once the window is near, so that the feed stays
-	// short and renewals and revocations never wait long behind it.
-	stageAheadMs = 5 * 60_000
-	stageNearMs  = 8_000
-	stageCalmly  = 250
-	stageHastily = 1250
+	// Grants are staged from stageAheadMs before the window, just fast enough to
+	// be done stageReserveMs before it, so that voice never notices. A step asks
+	// for between stageLeast and stageMost.
+	stageAheadMs   = 5 * 60_000
+	stageReserveMs = 3_000
+	stageLeast     = 20
+	stageMost      = 1250
 	// phoneChoice is how long a grant to the target that a phone chose outranks the plan.
 	phoneChoice = 10 * time.Second
 
@@ -78,10 +78,8 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 	if move == nil || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
 		return
 	}
-	budget := stageCalmly
-	if move.OpensUnixMs-unixMs < stageNearMs {
-		budget = stageHastily
-	}
+	steps := max((move.OpensUnixMs-unixMs-stageReserveMs)/SweepEvery.Milliseconds(), 1)
+	budget := min(max(len(l.state.list)/int(steps), stageLeast), stageMost)
 	target := t.ServingShard(move.To, e.ID)
 	if target != 0 && target != e.Grant.Target && target != l.state.self.Shard() && l.sweep.staged < budget {
 		l.sweep.staged++

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/mono"
@@ -101,7 +102,7 @@ func (o *Outbox) batch(from Position, settled uint64, most Position) Batch {
 		b.Count++
 	}
 	b.Urgent = o.urgent > from
-	b.Data = o.data[o.start(from):o.start(b.End())]
+	b.Data = slices.Clone(o.data[o.start(from):o.start(b.End())])
 	return b
 }
 

@@ -9,6 +9,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"baton/internal/session"
 	"baton/internal/wire"
@@ -89,10 +90,20 @@ func (o *Outbox) Trim(p Position) {
 		return
 	}
 	cut := o.start(p)
-	o.data, o.marks = o.data[cut:], o.marks[p-o.first:]
+	o.data, o.marks = drop(o.data, int(cut)), drop(o.marks, int(p-o.first))
 	o.first, o.offset = p, o.offset+cut
-	if len(o.marks) == 0 {
-		o.data, o.marks = nil, nil
+}
+
+// drop removes the first n elements. A steady stream keeps its buffer, one that
+// has drained gives it up, and a long backlog is not copied.
+func drop[T any](s []T, n int) []T {
+	switch left := len(s) - n; {
+	case left > 4*n:
+		return s[n:]
+	case len(s) < cap(s)/16:
+		return slices.Clone(s[n:])
+	default:
+		return s[:copy(s, s[n:])]
 	}
 }
 

@@ -47,6 +47,7 @@ func (u *Union) Read(c *Codec) Coder {
 
 // Decode returns the value at the start of buf, or nil if it is malformed.
 func (u *Union) Decode(buf []byte) Coder {
-	c := Reader(buf)
-	return u.Read(&c)
+	c := borrow(Reader(buf))
+	defer giveBack(c)
+	return u.Read(c)
 }

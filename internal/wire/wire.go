@@ -8,6 +8,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"sync"
 )
 
 // ErrMalformed reports input that is cut short, too long or out of range.
@@ -31,9 +32,24 @@ func Reader(buf []byte) Codec { return Codec{buf: buf, reading: true} }
 
 // Append returns buf followed by the encoding of v.
 func Append(buf []byte, v Coder) []byte {
-	c := Writer(buf)
-	v.Code(&c)
+	c := borrow(Writer(buf))
+	defer giveBack(c)
+	v.Code(c)
 	return c.buf
+}
+
+// A Codec that is passed to an interface's method escapes, so those are pooled.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+func borrow(start Codec) *Codec {
+	c := codecs.Get().(*Codec)
+	*c = start
+	return c
+}
+
+func giveBack(c *Codec) {
+	c.buf = nil
+	codecs.Put(c)
 }
 
 // Decode fills v from the whole of buf.
