@@ -34,7 +34,7 @@ type phone struct {
 	address session.Address
 	counter uint32 // of the last record sealed
 	cipher  radio.Cipher
-	streams [3]replayGuard // by replica
+	streams replayGuards
 
 	voice    session.Window
 	number   session.Number // of its last packet
@@ -56,11 +56,6 @@ type phone struct {
 	cell    session.Cell
 	beacons []Beacon
 	sim     SIM
-}
-
-type replayGuard struct {
-	stream  uint64
-	records session.Window
 }
 
 // Beam is a set of phones behind one socket.
@@ -130,7 +125,7 @@ func (b *Beam) emit(p *phone, e Event) {
 
 // setEpoch switches to an epoch's key.
 func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
-	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, [3]replayGuard{}
+	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
 }
 
 func (b *Beam) path(to session.NodeID) radio.Path {

@@ -85,12 +85,11 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 		p.setEpoch(r.Epoch, cipher)
 		p.pass = radio.Pass{}
 	}
-	guard := &p.streams[r.Node.Replica()%len(p.streams)]
-	if guard.stream != r.Stream {
-		*guard = replayGuard{stream: r.Stream}
+	records, newStream := p.streams.of(r.Node, r.Stream)
+	if newStream {
 		p.recent.doubt(r.Node)
 	}
-	if !guard.records.Fresh(r.Counter) {
+	if !records.Fresh(r.Counter) {
 		b.emit(p, Event{Kind: Stale, Stamp: from})
 		return
 	}

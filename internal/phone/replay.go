@@ -1,0 +1,40 @@
+package phone
+
+import (
+	"slices"
+
+	"baton/internal/session"
+)
+
+// maxDisplaced bounds the guards kept beyond those in use. Past it the oldest is forgotten.
+const maxDisplaced = 32
+
+// replayGuard is the counters seen from one life of one replica.
+type replayGuard struct {
+	stream  uint64
+	records session.Window
+}
+
+// replayGuards has a guard for each stream heard in this epoch. A recording of a
+// replica's earlier life, or another replica, must not make the phone forget one.
+type replayGuards struct {
+	inUse     [3]replayGuard // by replica; more than three share
+	displaced []replayGuard
+}
+
+// of returns the window of an authentic stream, and whether the stream is new.
+func (g *replayGuards) of(node session.NodeID, stream uint64) (records *session.Window, isNew bool) {
+	guard := &g.inUse[node.Replica()%len(g.inUse)]
+	if guard.stream == stream {
+		return &guard.records, false
+	}
+	if i := slices.IndexFunc(g.displaced, func(d replayGuard) bool { return d.stream == stream }); i >= 0 {
+		*guard, g.displaced[i] = g.displaced[i], *guard
+		return &guard.records, false
+	}
+	if guard.stream != 0 {
+		g.displaced = append(g.displaced[max(len(g.displaced)+1-maxDisplaced, 0):], *guard)
+	}
+	*guard = replayGuard{stream: stream}
+	return &guard.records, true
+}

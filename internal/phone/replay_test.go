@@ -1,0 +1,42 @@
+package phone
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"baton/internal/federation/federationtest"
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+func TestAnotherStreamDoesNotLetAReplayIn(t *testing.T) {
+	var w, air witness
+	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+	p := b.phones[b.Add(SIM{}, 1)]
+	b.Cover(1, p.index, []Beacon{{federationtest.Plane.Core(), mono.Never}})
+	p.state, p.id, p.node, p.address, b.bySession[1] = served, 1, federationtest.Plane, 1, p
+	p.setEpoch(1, radio.NewCipher(session.Key{}))
+
+	ip := make(session.Packet, 20)
+	ip[0] = 0x45
+	const lives = 5
+	var recording [][]byte
+	for counter := range uint32(2) {
+		for life := range uint64(lives) {
+			writer := radio.NewWriter(&air, life+1)
+			writer.Packet(radio.Path{To: 1, Node: p.node}, p.cipher, radio.Header{Kind: radio.KindPacket, Session: 1, Epoch: 1, Counter: counter + 1}, 0, ip)
+			writer.Flush()
+			recording = append(recording, air.datagram)
+		}
+	}
+	for range 3 {
+		for _, datagram := range recording {
+			b.Receive(2, slices.Clone(datagram))
+		}
+		if w.accepted != len(recording) {
+			t.Fatalf("%d packets were delivered, of %d", w.accepted, len(recording))
+		}
+	}
+}
