@@ -69,7 +69,7 @@ func (t *Topology) Is(id session.CoreID, kind Kind) bool {
 // Replicas returns how many nodes a shard has: zero if it does not exist.
 func (t *Topology) Replicas(s session.ShardID) int {
 	c := t.Core(s.Core())
-	if c == nil || s.Index() >= len(c.Shards) {
+	if c == nil || !s.Valid() || s.Index() >= len(c.Shards) {
 		return 0
 	}
 	return len(c.Shards[s.Index()].Nodes)

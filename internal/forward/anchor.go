@@ -54,7 +54,7 @@ func (p *Path) anchorUplink(from session.ShardID, f *frame) {
 		source = f.ip.Source()
 	}
 	switch r := p.routes.find(f.ID, source); {
-	case r == nil:
+	case r == nil || len(f.ip) > 0 && source == 0:
 		p.count(droppedUnknown)
 	case !r.fence(from, f):
 		p.count(droppedStale)

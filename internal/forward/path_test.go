@@ -277,3 +277,16 @@ func FuzzRadio(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAnchorTakesOnlyTheSessionsOwnSourceAddress(t *testing.T) {
+	b := newBench(federationtest.Ground, 2, serving.Serving)
+	h, other := b.held[0], b.held[1].Address
+	for source, want := range map[session.Address]int{h.Address: 1, other: 0, farEnd: 0, 0: 0} {
+		f := frame{kind: kindUplink, Ref: h.Ref(), ticket: h.Ticket, ip: voice(make([]byte, 20), source, farEnd)}
+		data, before := make([]byte, f.size()), b.frames
+		f.put(data)
+		if b.Path.Frame(federationtest.Plane, data); b.frames-before != want {
+			t.Errorf("from %v, %d packets were passed on", source, b.frames-before)
+		}
+	}
+}

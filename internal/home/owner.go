@@ -22,7 +22,7 @@ const (
 func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 	switch r := report.(type) {
 	case *peer.Ask:
-		if l := s.owned(from, r.Ref); l != nil && l.grant.Epoch == 0 && !l.recalled && r.Target != from && r.Target != 0 {
+		if l := s.owned(from, r.Ref); l != nil && l.grant.Epoch == 0 && !l.recalled && r.Target != from && r.Target.Valid() {
 			s.ask(l, r)
 		}
 	case *peer.Abort:

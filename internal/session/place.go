@@ -17,6 +17,9 @@ func (c CoreID) Shard(index int) ShardID { return ShardID(c)<<8 | ShardID(uint8(
 // Core returns the core that s belongs to.
 func (s ShardID) Core() CoreID { return CoreID(s >> 8) }
 
+// Valid reports whether s could name a shard: it has a core, and no bits that Core and Node would drop.
+func (s ShardID) Valid() bool { return s.Core() != 0 && s == s.Core().Shard(s.Index()) }
+
 // Index returns the position of s in its core.
 func (s ShardID) Index() int { return int(uint8(s)) }
 
