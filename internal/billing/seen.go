@@ -2,6 +2,7 @@ package billing
 
 import (
 	"slices"
+	"sort"
 
 	"baton/internal/session"
 	"baton/internal/wire"
@@ -48,10 +49,8 @@ func (s *seen) setBelow(row uint32, spans []span) {
 }
 
 func insert(spans []span, id session.RecordID) ([]span, bool) {
-	i := slices.IndexFunc(spans, func(s span) bool { return s.last >= id })
-	if i < 0 {
-		i = len(spans)
-	} else if spans[i].first <= id {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].last >= id })
+	if i < len(spans) && spans[i].first <= id {
 		return spans, false
 	}
 	spans = slices.Insert(spans, i, span{id, id})
