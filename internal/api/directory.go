@@ -80,27 +80,17 @@ func (s *server) held(ctx context.Context, shard session.ShardID, items []int, i
 var errFound = errors.New("found")
 
 // find returns a subscriber and its home, without waiting for the other homes.
-func (s *server) find(ctx context.Context, imsi session.IMSI) (info admin.SubscriberInfo, home session.CoreID, err error) {
-	t := s.node.Topology()
-	candidates := places{}
-	for _, ground := range t.Grounds {
-		candidates.add(t, ground, imsi, 0)
+func (s *server) find(ctx context.Context, imsi session.IMSI) (admin.SubscriberInfo, session.CoreID, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	switch info, shard, err := admin.Find(ctx, s.node, s.node.Topology(), imsi); {
+	case err != nil:
+		return info, 0, s.shardError(shard, err)
+	case shard == 0:
+		return info, 0, failure(admin.NoSubscriber)
+	default:
+		return info, shard.Core(), nil
 	}
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	var once sync.Once
-	err = candidates.each(func(shard session.ShardID, _ []int) error {
-		infos, err := ask(ctx, s, shard, admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})
-		if len(infos) > 0 {
-			once.Do(func() { info, home = infos[0], shard.Core() })
-			stop(errFound)
-		}
-		return err
-	})
-	if home != 0 {
-		return info, home, nil
-	}
-	return info, 0, cmp.Or(err, failure(admin.NoSubscriber))
 }
 
 // change makes each change at its subscriber's home. A home acts as soon as it

@@ -100,14 +100,19 @@ func ask[A any](ctx context.Context, s *server, shard session.ShardID, request a
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	answer, err := admin.Do(ctx, s.node, shard, request)
-	if err == nil {
-		return answer, nil
+	if err != nil {
+		err = s.shardError(shard, err)
 	}
+	return answer, err
+}
+
+// shardError is the answer to give for a shard's refusal or silence.
+func (s *server) shardError(shard session.ShardID, err error) error {
 	name := s.node.Topology().ShardName(shard)
 	if refusal, ok := errors.AsType[admin.Refusal](err); ok {
-		return answer, huma.Error409Conflict(name + " refused: " + refusal.Reason)
+		return huma.Error409Conflict(name + " refused: " + refusal.Reason)
 	}
-	return answer, huma.NewError(http.StatusServiceUnavailable, name+": "+err.Error())
+	return huma.NewError(http.StatusServiceUnavailable, name+": "+err.Error())
 }
 
 // invalid answers that a request cannot be met as it is written. The value that

@@ -76,34 +76,15 @@ func (s *Server) ask(ctx context.Context, home session.ShardID, request admin.Ne
 	return v, causeProblem(v.Cause)
 }
 
-// findHome asks every home at once, so that one which is down delays only its own subscribers.
 func (s *Server) findHome(ctx context.Context, imsi session.IMSI) (session.ShardID, *problem) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type reply struct {
-		home  session.ShardID
-		holds bool
-		err   error
+	switch _, home, err := admin.Find(ctx, s.node, s.node.Topology(), imsi); {
+	case err != nil:
+		return 0, callProblem(err)
+	case home == 0:
+		return 0, causeProblem(session.CauseUnknownSubscriber)
+	default:
+		return home, nil
 	}
-	t := s.node.Topology()
-	replies := make(chan reply, len(t.Grounds))
-	for _, core := range t.Grounds {
-		go func() {
-			home := t.HomeShard(core, imsi)
-			held, err := admin.Do(ctx, s.node, home, admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})
-			replies <- reply{home, len(held) > 0, err}
-		}()
-	}
-	p := causeProblem(session.CauseUnknownSubscriber)
-	for range t.Grounds {
-		switch r := <-replies; {
-		case r.holds:
-			return r.home, nil
-		case r.err != nil:
-			p = callProblem(r.err)
-		}
-	}
-	return 0, p
 }
 
 func callProblem(err error) *problem {
