@@ -275,7 +275,7 @@ func TestQueuesAreBounded(t *testing.T) {
 
 func TestAnUrgentBurstIsQuickYetDropsNoCallOnAThinLink(t *testing.T) {
 	t.Parallel()
-	for bitsPerS, limit := range map[int]time.Duration{0: 350 * ms, 5e6: 4 * time.Second} { // the calls leave 3 Mbit/s
+	for bitsPerS, limit := range map[int]time.Duration{0: 350 * ms, 5e6: 2800 * ms} { // the calls leave 3 Mbit/s
 		n, a, b := pair(t, 1)
 		link := n.link(n.planes[0], n.grounds[0])
 		link.bitsPerS, link.queue = bitsPerS, 100*ms

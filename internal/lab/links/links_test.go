@@ -214,15 +214,11 @@ func (s *sent) Send(_ netip.AddrPort, data []byte) {
 	*s = append(*s, int(binary.BigEndian.Uint32(data)))
 }
 
-func TestTheTapeKeepsABoundedSampleFromBeforeEachMark(t *testing.T) {
-	tape := tape{armed: true, rand: rand.New(rand.NewPCG(1, 1))}
+func TestTheTapeKeepsABoundedSampleOfTheWholeRecording(t *testing.T) {
+	tape := tape{rand: rand.New(rand.NewPCG(1, 1))}
 	for at := range 60_000 { // in milliseconds
-		now := mono.Time(at) * mono.Time(ms)
 		for range 10 {
-			tape.note(now, phoneAddress, binary.BigEndian.AppendUint32(nil, uint32(at)))
-		}
-		if at == 10_000 || at >= 30_000 && at < 40_000 {
-			tape.mark(now)
+			tape.note(mono.Time(at)*mono.Time(ms), phoneAddress, binary.BigEndian.AppendUint32(nil, uint32(at)))
 		}
 	}
 	var got sent
@@ -232,16 +228,17 @@ func TestTheTapeKeepsABoundedSampleFromBeforeEachMark(t *testing.T) {
 			t.Fatal("the replay is not paced")
 		}
 	}
-	var first int
-	for _, at := range got {
-		if at >= 7000 && at <= 10_000 {
-			first++
-		} else if at < 27_000 || at >= 40_000 {
-			t.Fatalf("a datagram from %d ms was kept", at)
-		}
+	if len(got) != maxKept {
+		t.Errorf("%d were replayed", len(got))
 	}
-	if len(got) != maxKept || first < 2000 || len(tape.recent) > 7000 {
-		t.Errorf("%d were replayed, %d from before the first mark; %d are remembered", len(got), first, len(tape.recent))
+	var sixths [6]int
+	for _, at := range got {
+		sixths[at/10_000]++
+	}
+	for _, n := range sixths {
+		if n < maxKept/7 {
+			t.Fatalf("the sample is uneven: %v", sixths)
+		}
 	}
 }
 

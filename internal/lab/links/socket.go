@@ -36,7 +36,7 @@ type Config struct {
 }
 
 // Socket is a udp.Socket at the far end of the lab's links. Any goroutine may
-// call Wake, SetRules, SetTopology, Arm, Mark, Record and Replay.
+// call Wake, SetRules, SetTopology, Record and Replay.
 type Socket struct {
 	conn     *udp.Conn
 	topology *federation.Topology
@@ -101,13 +101,7 @@ func (s *Socket) SetTopology(t *federation.Topology) {
 	})
 }
 
-// Arm starts remembering a sample of what was sent in the last few seconds, for Mark.
-func (s *Socket) Arm() { s.order(func(mono.Time) { s.tape.armed = true }) }
-
-// Mark keeps what Arm has remembered, for Replay. Call it at a release, as often as need be.
-func (s *Socket) Mark() { s.order(s.tape.mark) }
-
-// Record starts or stops keeping a sample of everything sent, for Replay. It needs no Arm.
+// Record starts or stops keeping a sample of everything sent, for Replay.
 func (s *Socket) Record(on bool) { s.order(func(mono.Time) { s.tape.recording = on }) }
 
 // Replay sends everything kept once more, to the same receivers, a few datagrams a millisecond.
@@ -116,7 +110,7 @@ func (s *Socket) Replay() { s.order(s.tape.rewind) }
 // Send implements udp.Socket.
 func (s *Socket) Send(to netip.AddrPort, data []byte) {
 	s.conn.Send(to, data)
-	if s.tape.armed || s.tape.recording {
+	if s.tape.recording {
 		s.tape.note(mono.Now(), to, data)
 	}
 }

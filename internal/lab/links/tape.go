@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	memory      = 3 * time.Second        // how far back a mark reaches
 	sampleEvery = 500 * time.Microsecond // on average, at most one datagram in this time is noted
 	sampleBurst = 64
 	maxKept     = 16384 // beyond this, a random one makes way
@@ -21,12 +20,10 @@ const (
 
 // tape is a bounded sample of what a socket sent. It is told the time.
 type tape struct {
-	armed, recording bool
-	rand             *rand.Rand
-	sampledTo        mono.Time
+	recording bool
+	rand      *rand.Rand
+	sampledTo mono.Time
 
-	recent   []copied // oldest first, no older than memory
-	spare    []byte
 	kept     []copied
 	offered  int // to kept
 	playing  []copied
@@ -35,7 +32,6 @@ type tape struct {
 }
 
 type copied struct {
-	at   mono.Time
 	to   netip.AddrPort
 	data []byte
 }
@@ -47,20 +43,7 @@ func (t *tape) note(now mono.Time, to netip.AddrPort, data []byte) {
 		return
 	}
 	t.sampledTo = max(t.sampledTo, now.Add(-2*sampleBurst*sampleEvery)).Add(sampleEvery)
-	t.forget(now)
-	c := copied{now, to, append(t.spare[:0], data...)}
-	t.spare = nil
-	if t.recording {
-		t.keep(c)
-	} else {
-		t.recent = append(t.recent, c)
-	}
-}
-
-func (t *tape) forget(now mono.Time) {
-	for len(t.recent) > 0 && now.Sub(t.recent[0].at) > memory {
-		t.spare, t.recent = t.recent[0].data, t.recent[1:]
-	}
+	t.keep(copied{to, slices.Clone(data)})
 }
 
 func (t *tape) keep(c copied) {
@@ -70,14 +53,6 @@ func (t *tape) keep(c copied) {
 	} else if i := t.rand.IntN(t.offered); i < maxKept {
 		t.kept[i] = c
 	}
-}
-
-func (t *tape) mark(now mono.Time) {
-	t.forget(now)
-	for _, c := range t.recent {
-		t.keep(c)
-	}
-	t.recent = t.recent[:0]
 }
 
 func (t *tape) rewind(now mono.Time) {
