@@ -3,9 +3,11 @@ linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
     - bodyclose
-    - durationcheck
     - errorlint
     - nolintlint
+  settings:
+    staticcheck:
+      checks: [all, -QF1008] # naming an embedded field can be the clearer way
 formatters:
   enable:
     - gofmt

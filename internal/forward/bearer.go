@@ -112,12 +112,12 @@ func (p *Path) update(b *bearer, h serving.Held) {
 	}
 	h.Spent = b.Spent.Max(h.Spent.Plus(b.unsaved()))
 	b.Held = h
-	switch {
-	case h.Phase == was:
+	switch h.Phase {
+	case was:
 		if h.Profile.Version != oldVersion && p.serves(b) {
-			p.notify(timer{b: b})
+			p.beginNotices(b)
 		}
-	case h.Phase == serving.Serving:
+	case serving.Serving:
 		p.wake(b)
 	default:
 		p.stop(b)
@@ -152,6 +152,16 @@ func (p *Path) Drop(id session.ID) {
 	p.warm.add(b.anchor, -1)
 	p.warm.add(b.Source, -1)
 	b.Phase, b.cipher, b.transit = serving.Surrendered, nil, nil // a timer may still refer to it
+}
+
+// beginNotices lets the carrier speak first. A phone that learned the version from
+// another replica would lose frames both ways until its carrier had applied it too.
+func (p *Path) beginNotices(b *bearer) {
+	if p.pick(p.self.Shard(), b.Address) == p.self {
+		p.notify(timer{b: b})
+	} else {
+		p.notices = append(p.notices, timer{b: b, at: p.now.Add(noticeEvery)})
+	}
 }
 
 // notify tells the phone its profile. Every replica does, so that none need be known to be alive.

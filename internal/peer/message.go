@@ -91,10 +91,10 @@ func (m *Ready) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Coder.
-func (m *Relay) Code(c *wire.Codec) {
-	wire.Int(c, &m.Node)
-	wire.Int(c, &m.Radio)
-	radio.Relayed(c, &m.Message)
+func (r *Relay) Code(c *wire.Codec) {
+	wire.Int(c, &r.Node)
+	wire.Int(c, &r.Radio)
+	radio.Relayed(c, &r.Message)
 }
 
 // Code implements wire.Coder.
