@@ -184,8 +184,8 @@ func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, b
 		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, p)
 	}
 	p := w.packetIn(ip)
-	if w.log("%v delivers %v", l.id, p); !p.delivered {
-		p.delivered = true
+	w.log("%v delivers %v", l.id, p)
+	if p.deliveries++; p.deliveries == 1 {
 		s.deliveredBytes += uint64(len(ip))
 		if !ip.Voice() && p.from == nil { // anything else may be a spare copy, which is not metered
 			l.delivered[s] += uint64(len(ip))

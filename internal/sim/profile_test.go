@@ -201,3 +201,16 @@ func TestBarredPhoneNoticesThatItsSessionHasEnded(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestProfileChangeLosesNoFrame(t *testing.T) {
+	stage(t, "in a call", 6, usual(), func(s scene) {
+		a := s.attached(planeA)
+		call := s.converse(a, nil, voiceFlow)
+		for range 10 {
+			s.run(s.between(300*ms, 400*ms))
+			s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 30})
+		}
+		s.hush(call)
+		s.requireEachPacketOnce()
+	})
+}

@@ -22,14 +22,15 @@ const (
 
 // packet is one IP packet. A nil party is the far end.
 type packet struct {
-	number    int
-	from, to  *subscriber
-	session   session.ID // of the phone that sent it
-	bytes     int
-	sentAt    time.Duration
-	heardAt   time.Duration // of its first copy
-	delivered bool          // a core has sent it to a phone
-	copies    int           // that were heard
+	number     int
+	from, to   *subscriber
+	session    session.ID // of the phone that sent it
+	bytes      int
+	sentAt     time.Duration
+	heardAt    time.Duration // of its first copy
+	deliveries int           // by cores to phones
+	accepted   int           // of those
+	copies     int           // that were heard
 }
 
 func (p *packet) String() string {
@@ -122,6 +123,11 @@ func (w *world) heard(by *subscriber, ip session.Packet) {
 	if p == nil || len(ip) != p.bytes {
 		w.fail("agreement", "a packet arrived that nobody sent: %x", ip)
 		return
+	}
+	if by != nil {
+		if p.accepted++; p.accepted > p.deliveries {
+			w.fail("stale_rejected", "%v accepts a replay of %v", by.handset, p)
+		}
 	}
 	w.checkBar(p.from, p)
 	w.checkBar(by, p)
