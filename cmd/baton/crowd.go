@@ -31,7 +31,7 @@ func crowdCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			memory.UseHugePages()
+			memory.PrepareHeap(cmd.Context())
 			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
 				return err
 			}

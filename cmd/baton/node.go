@@ -47,7 +47,7 @@ func nodeCommand() *cobra.Command {
 }
 
 func runNode(ctx context.Context, f *nodeFlags) error {
-	memory.UseHugePages()
+	memory.PrepareHeap(ctx)
 	o, err := f.options()
 	if err != nil {
 		return err

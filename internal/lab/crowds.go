@@ -17,6 +17,12 @@ import (
 	"baton/internal/session"
 )
 
+// Crowds begin their calls in turn, over dialSpread if there are dialSteps of them or more.
+const (
+	dialSpread = 4 * time.Second
+	dialSteps  = 20
+)
+
 // crowdProcess is one of this host's crowds. run.mu guards what it has reported.
 type crowdProcess struct {
 	*process
@@ -84,6 +90,9 @@ func (r *run) tell(ctx context.Context, command crowd.Command) error {
 	return inParallel(r.crowds, func(c *crowdProcess) error {
 		select {
 		case <-c.ready:
+			if command.Do == crowd.Dial { // a carrier's calls do not all begin in one instant
+				time.Sleep(dialSpread * time.Duration(c.index) / time.Duration(max(len(r.Plan.Crowds), dialSteps)))
+			}
 			if c.commands.Encode(command) == nil {
 				return nil
 			}

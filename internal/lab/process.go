@@ -37,13 +37,10 @@ func (r *run) command(args ...string) *exec.Cmd {
 }
 
 // niceness shares out a machine that is short of processors in proportion to
-// need. A crowd does the work of several nodes, and an anchor that of several planes.
+// need: a crowd, or an anchor, does the work of several nodes of planes.
 func niceness(name string) int {
-	switch {
-	case strings.HasPrefix(name, "plane"):
-		return 9
-	case strings.HasPrefix(name, "ground"):
-		return 5
+	if strings.HasPrefix(name, "plane") {
+		return 7
 	}
 	return 0
 }

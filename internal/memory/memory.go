@@ -7,17 +7,10 @@ package memory
 
 import (
 	"reflect"
-	"runtime/debug"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
-const (
-	lineBytes = 64
-	// hugeHeapBytes is how much of the heap asks for huge pages.
-	hugeHeapBytes = 2 << 30
-)
+const lineBytes = 64
 
 // Toucher reads memory only to bring it into the cache. The zero Toucher is ready.
 type Toucher struct{ sum byte }
@@ -41,13 +34,4 @@ func (t *Toucher) Behind(v any) {
 		p := reflect.ValueOf(v)
 		t.lines(p.UnsafePointer(), p.Type().Elem().Size())
 	}
-}
-
-// UseHugePages asks the kernel to back the heap with huge pages, which Go does
-// not. Call it once, early. It claims address space, advises it, and gives it
-// back to the heap, which grows into it. Nothing is touched.
-func UseHugePages() {
-	space := make([]byte, hugeHeapBytes)
-	_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // only advice: a kernel without them refuses
-	debug.FreeOSMemory()
 }

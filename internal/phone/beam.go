@@ -71,7 +71,8 @@ type Beam struct {
 	phones        []*phone
 	bySession     map[session.ID]*phone
 	byTransaction map[uint64]*phone
-	onAir         map[session.NodeID]mono.Time // when each node last sent a packet to any phone
+	onAir         map[session.NodeID]mono.Time // when each node last served any phone
+	serving       bool                         // the datagram being read has
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time

@@ -17,6 +17,8 @@ const (
 	idlePatience   = 5 * time.Minute
 	// carrierPatience is how long its carrier may be silent while another replica speaks.
 	carrierPatience = 40 * time.Millisecond
+	// onAirPatience is how lately a node must have served some phone to count as alive.
+	onAirPatience = 70 * time.Millisecond
 	// corePatience is how long it probes before it looks for service elsewhere.
 	corePatience = 2 * time.Second
 )
@@ -72,7 +74,7 @@ func (b *Beam) heardFrom(p *phone, node session.NodeID) {
 	if node == p.node {
 		p.carrierAt = b.now
 	}
-	p.heardAt, p.probeAt, p.probingSince = b.now, 0, 0
+	p.heardAt, p.probeAt, p.probingSince, b.serving = b.now, 0, 0, true
 }
 
 // expect sets a time by which the phone should hear something.
@@ -89,14 +91,15 @@ func (b *Beam) stepContact(p *phone) {
 		}
 		// A carrier that is heard speaking to others is slow, not dead. Probes from
 		// all its phones would only slow it more, so they wait, and then are few.
-		alive, waited := b.now.Sub(b.onAir[p.node]) < voicePatience, b.now.Sub(p.probingSince)
+		alive, waited := b.now.Sub(b.onAir[p.node]) < onAirPatience, b.now.Sub(p.probingSince)
 		switch {
-		case waited >= 2*corePatience || !alive && waited >= corePatience:
+		case waited >= 3*corePatience || !alive && waited >= corePatience:
 			b.leave(p, Event{})
 			b.search(p)
 			return
-		case alive && b.now.Sub(max(p.probingSince, p.probedAt)) < dataPatience:
-		default:
+		case !alive:
+			b.probe(p)
+		case b.now.Sub(max(p.probingSince, p.probedAt)) >= corePatience:
 			b.probe(p)
 			p.probedAt = b.now
 		}

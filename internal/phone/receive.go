@@ -15,15 +15,15 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	if !r.Reset(datagram) || r.Stream == 0 || b.cfg.Topology.Node(r.Node) == nil {
 		return
 	}
-	for noted := false; r.Next(); {
-		if r.Kind == radio.KindPacket && !noted {
-			b.onAir[r.Node], noted = now, true
-		}
+	for b.serving = false; r.Next(); {
 		if r.Kind == radio.KindClear {
 			b.clear(r.Node, r.Clear())
 		} else if p := b.bySession[r.Session]; p != nil {
 			b.sealed(p, r)
 		}
+	}
+	if b.serving {
+		b.onAir[r.Node] = now
 	}
 }
 
