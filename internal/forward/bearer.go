@@ -41,6 +41,8 @@ type bearer struct {
 	logAt mono.Time
 	serving.Held
 	*transit
+	passOnUntil mono.Time // when the source is no longer listened to
+	signalsBusy mono.Time // when the limit on signals will have caught up
 }
 
 // serves reports whether this replica may act as the session's owner now.

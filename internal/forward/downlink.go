@@ -14,7 +14,7 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 	switch {
 	case b == nil || f.ip.Destination() != b.Address:
 		p.count(droppedUnknown)
-	case from != b.anchor && (f.Epoch != b.Epoch || from != b.Source && from != p.self.Shard()):
+	case from != b.anchor && (f.Epoch != b.Epoch || from != p.self.Shard() && !p.passingOn(b, from)):
 		p.count(droppedStale)
 	case !p.leased(b):
 		p.count(droppedNoLease)
@@ -33,6 +33,11 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 	default:
 		p.count(droppedStale)
 	}
+}
+
+// passingOn reports whether a shard is the source, and may still have frames to pass on.
+func (p *Path) passingOn(b *bearer, from session.ShardID) bool {
+	return from == b.Source && (b.Phase == serving.Staged || p.now < b.passOnUntil)
 }
 
 // deliver sends a packet to the phone, unless it has had a copy.

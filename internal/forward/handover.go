@@ -15,6 +15,8 @@ const (
 	inCall = 100 * time.Millisecond
 	// copyPatience is how long a source waits to see the anchor copying before it goes on without.
 	copyPatience = 150 * time.Millisecond
+	// passOnFor is how long after the activation a target takes frames from the source.
+	passOnFor = 3 * time.Second
 	// A dormant grant keeps this many packets, for this long, for a phone that may be on its way.
 	maxKept      = 64
 	keptLifetime = 400 * time.Millisecond
@@ -98,15 +100,20 @@ func (p *Path) stop(b *bearer) {
 // tellStopped needs no lease: it repeats a decision that is in the log.
 func (p *Path) tellStopped(b *bearer) {
 	if b.Phase == serving.Surrendered {
-		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof})
+		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof, Pass: b.pass(b.Epoch)})
 		return
 	}
-	m := &radio.Release{Grant: b.Grant, Pass: radio.Pass{Ticket: b.NextTicket}, Taken: b.taken.High()}
+	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Taken: b.taken.High()})
+}
+
+// pass vouches for the spend to whoever is shown it under that epoch.
+func (b *bearer) pass(under session.Epoch) radio.Pass {
+	pass := radio.Pass{Ticket: b.NextTicket}
 	if b.Profile.Prepaid {
-		m.Pass.Spent = b.Spent
+		pass.Spent = b.Spent
 	}
-	m.Pass.Voucher = b.VoucherKey.Vouch(b.Grant.Epoch, m.Pass.Spent)
-	p.signal(b, m)
+	pass.Voucher = b.VoucherKey.Vouch(under, pass.Spent)
+	return pass
 }
 
 // activate is the target's step, and the answer to any probe.
@@ -136,6 +143,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 
 // wake starts serving a grant, and sends on what it kept.
 func (p *Path) wake(b *bearer) {
+	b.passOnUntil = p.now.Add(passOnFor)
 	if !p.leased(b) {
 		b.transit = nil
 		return

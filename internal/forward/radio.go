@@ -2,6 +2,7 @@ package forward
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/flaw"
 	"baton/internal/peer"
@@ -10,6 +11,12 @@ import (
 	"baton/internal/session"
 	"baton/internal/udp"
 	"baton/internal/wire"
+)
+
+// A phone may ask this much of the log; the rest is dropped, and it repeats itself.
+const (
+	signalsPerS = 20
+	signalBurst = 5 * time.Second
 )
 
 // Radio takes a datagram from phones.
@@ -112,6 +119,10 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 	}
 	if b.Phase != serving.Serving {
 		p.count(droppedUnknown)
+		return
+	}
+	if !conforms(&b.signalsBusy, p.now, 1, 8*signalsPerS, signalBurst) {
+		p.count(droppedPolicy)
 		return
 	}
 	switch m := signal.(type) {

@@ -53,6 +53,7 @@ type Claim struct {
 	Held      session.Epoch     // resumption
 	Attempt   uint32            // resumption
 	Proof     session.Tag       // resumption
+	Spent     session.Spend     // resumption: what an owner that may be cut off has not billed yet
 }
 
 // Code implements wire.Coder.
@@ -69,6 +70,7 @@ func (k *Claim) Code(c *wire.Codec) {
 	wire.Int(c, &k.Held)
 	wire.Int(c, &k.Attempt)
 	c.Fixed(k.Proof[:])
+	k.Spent.Code(c)
 }
 
 // olderThan orders claims: later sessions first, then later attempts.
@@ -133,7 +135,7 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 		return
 	}
 	l.attempt, l.whereabouts = k.Attempt, k.Whereabouts
-	s.own(l, k.Shard, admin.ByResume, unixMs)
+	s.own(l, k, admin.ByResume, unixMs)
 }
 
 // begin starts a session in place of old, which is parked or nil. It allocates
@@ -155,7 +157,7 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	s.sessions[l.id], sub.latest = l, l.id
 	s.parked++
 	s.feed(s.grounds.AnchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
-	s.own(l, k.Shard, admin.ByAttach, unixMs)
+	s.own(l, k, admin.ByAttach, unixMs)
 }
 
 // addressInHand returns the address that a new session would get without an allocation, or zero.
@@ -166,8 +168,10 @@ func (s *State) addressInHand(sub *subscriber, old *live) session.Address {
 	return sub.fixed
 }
 
-func (s *State) own(l *live, owner session.ShardID, how admin.How, unixMs int64) {
+func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
 	e := s.issueEpoch(l)
-	s.setOwner(l, owner, e, how, unixMs)
-	s.feed(owner, &peer.Own{Context: s.context(l, e, owner), Ticket: l.ticketKey.Ticket(e, owner)}, true)
+	s.setOwner(l, k.Shard, e, how, unixMs)
+	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
+	own.Context.Spent = own.Context.Spent.Max(k.Spent)
+	s.feed(k.Shard, own, true)
 }

@@ -171,7 +171,10 @@ func (l *Leader) recognise(m *radio.Resume, at session.CoreID) (*Claim, session.
 	case !session.Same(m.Tag, s.root.ResumeTag(m.Held.Epoch, m.Attempt, at)):
 		return nil, session.CauseAuthentication
 	}
-	k := &Claim{Row: s.row, ID: s.id, Held: m.Held.Epoch, Attempt: m.Attempt, Proof: m.Proof}
+	k := &Claim{Row: s.row, ID: s.id, Held: m.Held.Epoch, Attempt: m.Attempt}
+	if key := s.ticketKey.VoucherKey(); session.Same(m.Voucher, key.Vouch(m.Held.Epoch, m.Spent)) {
+		k.Proof, k.Spent = m.Proof, m.Spent
+	}
 	k.Cell = m.Cell
 	return k, session.CauseNone
 }

@@ -88,7 +88,7 @@ func (l *live) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} 
 func (l *live) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
 
 func (s *State) ask(l *live, r *peer.Ask) {
-	if !r.Urgent && s.streams.To(feedKey(r.Target)).Len() >= maxStagingBacklog {
+	if backlog := s.streams.To(feedKey(r.Target)).Len(); backlog >= maxFeedEntries || !r.Urgent && backlog >= maxStagingBacklog {
 		s.feed(l.owner, &peer.Granted{Ref: l.ref()}, false)
 		return
 	}

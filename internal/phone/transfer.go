@@ -178,7 +178,7 @@ func (b *Beam) showTicket(p *phone) {
 
 func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
 	b.leave(p, Event{Stamp: from})
-	p.fence, p.surrendered = p.epoch+1, m.Proof
+	p.fence, p.surrendered, p.pass = p.epoch+1, m.Proof, m.Pass
 	b.search(p)
 }
 
@@ -224,6 +224,7 @@ func (b *Beam) askToResume(p *phone) {
 	b.writer.Clear(b.path(p.node), &radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.root.ResumeTag(p.epoch, p.attempt, p.node.Core()), Proof: p.surrendered,
+		Spent: p.pass.Spent, Voucher: p.pass.Voucher,
 	})
 	b.retry(p, b.now.Add(b.vary(resumeRetry)))
 }

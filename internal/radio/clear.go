@@ -69,6 +69,9 @@ type Resume struct {
 	Cell    session.Cell
 	Tag     session.Tag // RootKey.ResumeTag
 	Proof   session.Tag // of the last owner's surrender, or zero
+	// Spent is the last that an owner vouched for. A Proof counts only with its Voucher.
+	Spent   session.Spend
+	Voucher session.Tag
 }
 
 // Code implements wire.Coder.
@@ -78,6 +81,8 @@ func (m *Resume) Code(c *wire.Codec) {
 	wire.Int(c, &m.Cell)
 	c.Fixed(m.Tag[:])
 	c.Fixed(m.Proof[:])
+	m.Spent.Code(c)
+	c.Fixed(m.Voucher[:])
 }
 
 // Refusal answers an Attach, by its Transaction, or a Response or Resume, by its Session.

@@ -120,10 +120,16 @@ func (m *Release) Code(c *wire.Codec) {
 }
 
 // Surrendered says that the owner has stopped, and released the session to nobody.
-type Surrendered struct{ Proof session.Tag }
+type Surrendered struct {
+	Proof session.Tag
+	Pass  Pass // with no ticket
+}
 
 // Code implements wire.Coder.
-func (m *Surrendered) Code(c *wire.Codec) { c.Fixed(m.Proof[:]) }
+func (m *Surrendered) Code(c *wire.Codec) {
+	c.Fixed(m.Proof[:])
+	m.Pass.Code(c)
+}
 
 // Saved acknowledges a usage record: a quorum has it on disk.
 type Saved struct{ ID session.RecordID }
