@@ -172,6 +172,9 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 	}
 	s.servedEpoch = max(s.servedEpoch, t.Epoch)
 	for _, r := range s.revisions {
+		if r.deleted && r.version == version && s.profiles[version].Barred {
+			break // it is barred for good; later versions belong to the subscription that replaced it
+		}
 		if version < r.version && w.now-r.at > w.revocationLimit {
 			w.fail("revocation", "%v serves %v under version %d; %d was committed by %v", l.id, s.sim.IMSI, version, r.version, r.at)
 		}

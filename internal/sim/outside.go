@@ -37,6 +37,7 @@ func newAccount() account {
 type revision struct {
 	version session.Version
 	at      time.Duration
+	deleted bool // the change was a deletion
 }
 
 // record is a usage record that a phone has submitted.
