@@ -185,6 +185,8 @@ func (l *Leader) claim(k *Claim) session.Cause {
 	sub := st.subscribers.at(k.Row)
 	old := st.sessions[sub.latest]
 	switch {
+	case k.Attach && old != nil && old.id == k.ID && old.owner != k.Shard:
+		return session.CauseChallengeExpired // it was granted where the phone is not
 	case k.Shard == 0 || !st.current(k):
 		return session.CauseNone
 	case k.Attach && st.addressInHand(sub, old) == 0 && st.poolFor(sub, k.Shard) == nil:

@@ -68,6 +68,10 @@ func (b *Beam) askToAttach(p *phone) {
 	if len(p.beacons) == 0 {
 		return // Cover wakes it
 	}
+	if p.state == responding && !p.covered(p.node.Core()) { // the home may grant the session at the core that has gone
+		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
+		p.tries = 0
+	}
 	if !p.covered(p.node.Core()) || p.state == identifying && p.tries > 0 && p.tries%attachTries == 0 {
 		b.tune(p, p.nextCore())
 	} else if p.tries > 0 {

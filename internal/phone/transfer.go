@@ -25,6 +25,9 @@ const (
 	resumeRetry    = 250 * time.Millisecond
 	resumeTries    = 8 // at one core, before another
 	inCallPatience = 100 * time.Millisecond
+	// While a call can still be saved, a dead replica must not cost a whole resumeRetry.
+	callResumeRetry = 70 * time.Millisecond
+	callResumeFor   = 200 * time.Millisecond
 )
 
 // transfer is a phone's progress from one core to another.
@@ -226,7 +229,11 @@ func (b *Beam) askToResume(p *phone) {
 		Tag: p.root.ResumeTag(p.epoch, p.attempt, p.node.Core()), Proof: p.surrendered,
 		Spent: p.pass.Spent, Voucher: p.pass.Voucher,
 	})
-	b.retry(p, b.now.Add(b.vary(resumeRetry)))
+	wait := b.vary(resumeRetry)
+	if p.inCall(p.leftAt) && b.now.Sub(p.leftAt) < callResumeFor {
+		wait = callResumeRetry
+	}
+	b.retry(p, b.now.Add(wait))
 }
 
 // arrive follows a core's first answer.
