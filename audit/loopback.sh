@@ -21,7 +21,9 @@ recorder=$!
 
 sleep 8; crash plane-1.0.0; start plane-1.0.0
 sleep 2; crash ground-1.0.0; rm -r federation/data/ground-1.0.0; start ground-1.0.0
-sleep 2; signal STOP plane-2.0.0 ground-2.0.0; sleep 5; signal CONT plane-2.0.0 ground-2.0.0
+sleep 2; from=$EPOCHREALTIME
+signal STOP plane-2.0.0 ground-2.0.0; sleep 5; signal CONT plane-2.0.0 ground-2.0.0
+fault hurt plane-2 "$from"; fault hurt ground-2 "$from"
 sleep 2; from=$EPOCHREALTIME
 signal STOP plane-3.0.{0,1,2}; sleep 14; signal CONT plane-3.0.{0,1,2}
 fault down plane-3 "$from"

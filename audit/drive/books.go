@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"baton/audit/record"
-	"baton/internal/admin"
 	"baton/internal/api/model"
 	"baton/internal/session"
 )
@@ -16,8 +15,6 @@ import (
 const (
 	readEvery = 700 * time.Millisecond
 	pageLimit = 5000
-	// freeingLimit is how long the homes get to free every address.
-	freeingLimit = 20 * time.Second
 )
 
 // consume reads a ledger until the phones are quiet and it has no more. It
@@ -56,9 +53,8 @@ func (r *run) consume(ctx context.Context, home session.ShardID, quiet *atomic.B
 	}
 }
 
-// closeBooks asks the homes about everyone, deletes them, and counts the addresses that are still held.
+// closeBooks asks the homes about every subscriber, and about their addresses.
 func (r *run) closeBooks(ctx context.Context) error {
-	var deletes []model.Change
 	for cursor := ""; ; {
 		page, err := r.api.Search(ctx, "", cursor, 1000)
 		if err != nil {
@@ -72,26 +68,22 @@ func (r *run) closeBooks(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			deletes = append(deletes, model.Change{Change: admin.Change{IMSI: imsi, Action: admin.Delete}, Home: r.topology.DefaultHome(imsi)})
 		}
 		if cursor = page.Next; cursor == "" {
 			break
 		}
 	}
-	if _, err := r.api.ChangeSubscribers(ctx, deletes); err != nil {
-		return err
-	}
-	giveUp := r.clock() + freeingLimit
 	for _, home := range r.topology.GroundShards {
-		for {
-			status, err := r.api.NodeStatus(ctx, home.Node(0))
+		for replica := range r.topology.Replicas(home) {
+			status, err := r.api.NodeStatus(ctx, home.Node(replica))
 			if err != nil {
 				return err
 			}
-			if status.AddressesHeld == 0 || r.clock() > giveUp || !pause(ctx, readEvery) {
-				r.log.Add(record.Event{Kind: record.Pool, At: r.clock(), Home: home, Units: uint32(status.AddressesHeld)})
-				break
+			var size uint32
+			for _, block := range r.topology.Blocks(home) {
+				size += block.Size
 			}
+			r.log.Add(record.Event{Kind: record.Pool, At: r.clock(), Home: home, Units: size - uint32(status.AddressesFree+status.Sessions)})
 		}
 	}
 	return nil

@@ -54,7 +54,7 @@ type run struct {
 
 func (r *run) clock() time.Duration { return mono.Now().Sub(r.start) }
 
-// Run plays a workload to its end, and deletes its subscribers. The record is good even with an error.
+// Run plays a workload to its end. The record is good even with an error.
 func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err error) {
 	r := &run{Config: cfg, log: log, numbers: map[session.IMSI]int{}}
 	if r.api, err = client.Open(cfg.Dir); err != nil {

@@ -22,6 +22,8 @@ const (
 	Down FaultKind = "down"
 	// Crash: some node of a core lost its memory, and so the bytes that it had not saved.
 	Crash FaultKind = "crash"
+	// Hurt: any other fault of a minority of a core's nodes.
+	Hurt FaultKind = "hurt"
 )
 
 const (
@@ -48,8 +50,8 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 		var core string
 		var from, until float64
 		_, err := fmt.Sscan(line, &kind, &core, &from, &until)
-		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash}, kind) {
-			return nil, fmt.Errorf("%q is not: cut, down or crash, a core's name, and two Unix times", line)
+		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash, Hurt}, kind) {
+			return nil, fmt.Errorf("%q is not: cut, down, crash or hurt, a core's name, and two Unix times", line)
 		}
 		faults = append(faults, Fault{kind, h.Cores[core], span{since(from), since(until)}})
 	}
@@ -60,7 +62,7 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 // a core that lately covered them, or any home or anchor, was cut off or down.
 func (c *court) excuses(s span, phones ...*life) (excused []span) {
 	for _, f := range c.faults {
-		if f.Kind != Crash && (slices.Contains(c.Grounds, f.Core) ||
+		if (f.Kind == Cut || f.Kind == Down) && (slices.Contains(c.Grounds, f.Core) ||
 			slices.ContainsFunc(phones, func(l *life) bool { return c.covered(l, f.Core, span{s.from - mending, s.until}) })) {
 			excused = append(excused, span{f.from - noteError, f.until + mending})
 		}

@@ -139,7 +139,7 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	books := ledgers{}
 	for _, e := range events {
 		switch l := c.lives[e.Phone]; {
-		case l == nil:
+		case l == nil || c.lives[l.Partner] == nil:
 			return nil, fmt.Errorf("an event names phone %d, which the record does not describe", e.Phone)
 		case e.Kind == record.Cover:
 			c.covers[e.Cell] = append(c.covers[e.Cell], e)

@@ -70,7 +70,7 @@ func (l *life) steady() bool {
 // calls measures every silence of a steady call, at its listeners.
 func (c *court) calls(l *life) {
 	partner := c.lives[l.Partner]
-	if !l.Call || partner == nil || !l.steady() || !partner.steady() {
+	if !l.Call || !l.steady() || !partner.steady() {
 		return
 	}
 	var unforeseen []span // the phone had no core, through nobody's fault

@@ -80,9 +80,17 @@ func (c *court) bytes(l *life) {
 	}
 }
 
-// forgivable reports whether a node that counted these packets may have crashed before it saved them.
+// forgivable reports whether a node that counted these packets may have crashed before it saved them,
+// or whether they may be a handover's repeats, which are not billed, of packets that a fault destroyed.
 func (c *court) forgivable(l *life, run *record.Event) bool {
+	arrival := func(e *record.Event) bool {
+		return e.Kind == record.Arrived && run.At >= e.At-overtaken && run.Since <= e.At+overtaken
+	}
 	return slices.ContainsFunc(c.faults, func(f Fault) bool {
+		if run.At >= f.from-noteError && run.Since <= f.until+noteError &&
+			(slices.ContainsFunc(l.events, arrival) || slices.ContainsFunc(c.lives[l.Partner].events, arrival)) {
+			return true
+		}
 		return f.Kind == Crash && run.At >= f.from-meterEvery-noteError && run.Since <= f.until+noteError &&
 			c.covered(l, f.Core, span{run.Since - mending, run.At})
 	})

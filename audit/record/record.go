@@ -69,7 +69,7 @@ const (
 	Commit Kind = "commit"
 	// View is the home's last word on a subscriber: Version, Barred, Balance, Address, Epoch, Core.
 	View Kind = "view"
-	// Pool is a home's count after every subscriber was deleted: Home, Units (addresses held).
+	// Pool is a home's count at the end: Home, Units (the addresses that are neither free nor a session's).
 	Pool Kind = "pool"
 )
 
