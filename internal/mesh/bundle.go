@@ -91,6 +91,7 @@ func (m *Mesh) sendBundle(now mono.Time, p *peer, plain []byte, frames int, segm
 	if frames > 0 {
 		m.count[framesSent] += uint64(frames)
 		m.count[frameDatagramsSent]++
+		p.route.busyUntil = now.Add(busyFor)
 		if p.route.active {
 			p.route.remember(now, p, sealed)
 			m.hedge(now, p, sealed)

@@ -152,7 +152,7 @@ func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
 	}
 	id, rollCall := binary.BigEndian.Uint64(body), body[8] != 0
 	unreached, scouts := body[searchFixed:][:body[9]], body[searchFixed+int(body[9]):]
-	if len(e.via) > 0 && m.overloaded(now) || !m.passing.take(now) {
+	if firstHand := len(e.via) == 0; firstHand && !m.helping.take(now) || !firstHand && (m.overloaded(now) || !m.passing.take(now)) {
 		m.count[searchesShed]++
 		return true
 	}
@@ -181,7 +181,7 @@ func (m *Mesh) passSearch(now mono.Time, e *envelope, body []byte) bool {
 	}
 	// A node that is short of time does not spread a search: overload looks like
 	// silence, and a flood would turn a slow machine into a stopped one.
-	if len(unreached) == 0 || len(e.via) == maxPath || m.overloaded(now) {
+	if len(unreached) == 0 || len(e.via) == maxPath || m.overloaded(now) || now < m.passing.readyAt() {
 		return true
 	}
 	data := m.wrap(e, body)

@@ -20,6 +20,8 @@ const (
 	// on a new path, so that each call is heard without waiting for its next frame.
 	resendSpan = 25 * time.Millisecond
 	maxResend  = 256
+	// busyFor is how long after its last frame a route may have calls that wait for it.
+	busyFor = time.Second
 	// hopGuess is what a relay is assumed to add to a round trip, until measured.
 	hopGuess = 50 * time.Millisecond
 
@@ -44,6 +46,7 @@ type route struct {
 	changedAt mono.Time
 	guessed   bool      // via is the reverse of the peer's path, and has not been tried
 	provedAt  mono.Time // when the latest datagram that was echoed left along via
+	busyUntil mono.Time // until when it counts as carrying frames
 	failed    bool      // a peer has been lost on the direct link
 
 	search

@@ -58,7 +58,9 @@ type explorer struct {
 	hint     session.CoreID   // the first relay of the last detour found
 
 	// In datagrams. The deep rounds of a long search cannot use up what the next cut will need.
-	quick, deep, passing, hedging bucket
+	quick, deep, hedging bucket
+	// For others' searches. A flood cannot use up the answers to roll calls: that would widen the next flood.
+	helping, passing bucket
 
 	salt, lastID         uint64
 	called, calledBefore mono.Time   // the last two roll calls
@@ -73,7 +75,8 @@ func newExplorer(salt uint64) explorer {
 		quick:   bucket{burst: 3500, perSecond: 150},
 		deep:    bucket{burst: 2000, perSecond: 500},
 		hedging: bucket{burst: 4000, perSecond: 100},
-		passing: bucket{burst: 10000, perSecond: 5000},
+		helping: bucket{burst: 10000, perSecond: 5000},
+		passing: bucket{burst: 5000, perSecond: 500},
 	}
 }
 
@@ -114,6 +117,11 @@ func (m *Mesh) suspect(now mono.Time, p *peer) {
 	m.count[searches]++
 	r.failed = r.failed || p.current != nil
 	r.search = search{troubleAt: max(since, r.provedAt), startedAt: now, active: true, roundAt: now}
+	if now >= r.busyUntil && p.current != nil {
+		// No call is waiting, so the siblings have time to answer. Otherwise every plane
+		// would search at once when one node of a home stalls, and swamp the rest of it.
+		r.roundAt = now.Add(p.roundTrip + lostAfter)
+	}
 	for _, core := range m.sample(narrowRound) {
 		// A cut from one ground core is usually a cut from all, so the bet is on planes.
 		if len(r.hedges) < maxHedges && core != r.core && m.topology.Is(core, federation.Plane) {
