@@ -359,3 +359,26 @@ func TestCallsSurviveACutOfALongFeeder(t *testing.T) {
 		return c.longestSilence()
 	})
 }
+
+// Every plane has a quiet link to every home, so all of them notice the same stall.
+func TestAStalledHomeNodeCausesNoSearchByIdlePlanes(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 80)
+	for _, plane := range n.planes {
+		n.node(plane, 0).warm(n.grounds[0])
+	}
+	n.run(3 * time.Second)
+	before, home := n.count(searchDatagramsSent), n.node(n.grounds[0], 0)
+	for range 5 { // at different moments between the probes
+		home.paused = true
+		for _, plane := range n.planes {
+			n.node(plane, 0).send(home, Urgent, []byte("usage"))
+		}
+		n.run(300 * ms)
+		home.resume()
+		n.run(1100 * ms)
+	}
+	if sent := n.count(searchDatagramsSent) - before; sent > 100 || n.count(peersLost) == 0 {
+		t.Errorf("%d search datagrams for %d lost peers", sent, n.count(peersLost))
+	}
+}
