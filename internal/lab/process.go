@@ -39,8 +39,11 @@ func (r *run) command(args ...string) *exec.Cmd {
 // niceness shares out a machine that is short of processors in proportion to
 // need: a crowd, or an anchor, does the work of several nodes of planes.
 func niceness(name string) int {
-	if strings.HasPrefix(name, "plane") {
-		return 7
+	switch {
+	case strings.HasPrefix(name, "plane"):
+		return 12
+	case strings.HasPrefix(name, "ground"):
+		return 5
 	}
 	return 0
 }
