@@ -19,6 +19,9 @@ const (
 
 	// leastSleep is how long a loop takes to come round when it asks to run again at once.
 	leastSleep = 20 * time.Microsecond
+
+	// maxPerSecond ends a run whose messages breed. A sound one has under a fifth as many events in any second.
+	maxPerSecond = 100_000
 )
 
 type event struct {
@@ -34,6 +37,9 @@ type agenda struct {
 	now    time.Duration
 	events []event
 	added  uint64
+
+	countedUntil time.Duration
+	counted      int
 }
 
 func (a *agenda) after(d time.Duration, do func()) {
@@ -79,7 +85,12 @@ func (a *agenda) run(d time.Duration) {
 	end := a.now + d
 	for len(a.events) > 0 && a.events[0].at <= end {
 		e := a.pop()
-		a.now = e.at
+		if a.now = e.at; a.now >= a.countedUntil {
+			a.countedUntil, a.counted = a.now+second, 0
+		}
+		if a.counted++; a.counted > maxPerSecond {
+			panic(&Violation{"runaway", a.now, "messages or timers are feeding on one another"})
+		}
 		e.do()
 	}
 	a.now = end
