@@ -1,36 +1,64 @@
 #!/bin/bash
-# Audits a federation on this machine while its nodes are killed, emptied and paused.
-# Usage: audit/loopback.sh NEW_DIR [FIRST_PORT [SEED]]
+# Audits a federation under one schedule of faults, in a network namespace of its own.
+# Needs root, iproute2 and nftables. Usage: audit/loopback.sh crashes|cuts|loners NEW_DIR [SEED]
 set -euo pipefail
-out=$1 port=${2:-17000} seed=${3:-1}
-mkdir "$out"
-go build -o "$out/" ./cmd/baton ./audit
-cd "$out"
-./baton init --no-orbit --lease 10s --pool 100.64.0.0/20 --port "$port" >/dev/null
+if [[ $1 != --inside ]]; then
+	mkdir "$2"
+	go build -o "$2/" ./cmd/baton ./audit
+	exec unshare --net "$0" --inside "$@"
+fi
+schedule=$2 seed=${4:-1}
+cd "$3"
+ip link set lo up mtu 1500
+nft 'table ip audit { chain in { type filter hook input priority 0; }; }'
+
+# Node N of this list has the address 127.0.0.N, and the recorder has the next.
+nodes=({ground-{1,2},plane-{1,2,3}}.0.{0,1,2})
+./baton init --no-orbit --lease 10s --pool 100.64.0.0/20 --host "$(seq -s, -f 127.0.0.%g 16)" >/dev/null
 
 declare -A pid
 start() { ./baton node --name "$@" 2>>"$1.log" & pid[$1]=$!; disown; }
 signal() { local s=$1 n; shift; for n; do kill "-$s" "${pid[$n]}"; done; }
-fault() { echo "$1 $2 $3 $EPOCHREALTIME" >>faults; }
-crash() { signal KILL "$1"; fault crash "${1%%.*}" "$EPOCHREALTIME"; sleep 2; }
+drop() { nft add rule ip audit in ip saddr "127.0.0.${1/-/-127.0.0.}" ip daddr "127.0.0.${2/-/-127.0.0.}" drop; }
+sever() { drop "$1" "$2"; drop "$2" "$1"; }
+# note KIND CORE... ends a fault, and pause SECONDS leads up to the next.
+note() { local kind=$1 core; shift; for core; do echo "$kind $core $from $EPOCHREALTIME" >>faults; done; }
+pause() { sleep "$1"; from=$EPOCHREALTIME; }
+heal() { sleep "$1"; shift; nft flush chain ip audit in; note "$@"; pause 6; }
+
+crashes() {
+	signal KILL plane-1.0.0; note crash plane-1; sleep 2; start plane-1.0.0; pause 2
+	signal KILL ground-1.0.0; note crash ground-1; sleep 2; rm -r federation/data/ground-1.0.0; start ground-1.0.0; pause 2
+	signal STOP {plane,ground}-2.0.0; sleep 5; signal CONT {plane,ground}-2.0.0; note hurt {plane,ground}-2; pause 2
+	signal STOP plane-3.0.{0,1,2}; sleep 14; signal CONT plane-3.0.{0,1,2}; note down plane-3; pause 8
+	signal KILL ground-2.0.{0,1,2}; note crash ground-2; sleep 3
+	for node in ground-2.0.{0,1,2}; do start "$node"; done; note down ground-2
+}
+
+# Each plane is cut off for longer than its lease: both ways, outwards, inwards.
+cuts() {
+	sever 7-9 1-6; sever 7-9 10-15; heal 14 cut plane-1
+	drop 10-12 1-9; drop 10-12 13-15; heal 14 cut plane-2
+	drop 1-12 13-15; heal 14 cut plane-3
+}
+
+# Single replicas lose their own shard, and nothing else.
+loners() {
+	sever 1 2-3; sever 10 11-12; heal 5 hurt ground-1 plane-2
+	drop 4 5-6; drop 8-9 7; heal 5 hurt ground-2 plane-1
+	sever 15 13-14; sever 8 7; sever 8 9; heal 5 hurt plane-3 plane-1
+	sever 3 1-2; drop 12 10-11; heal 5 hurt ground-1 plane-2
+	drop 4-5 6; sever 13 14-15; heal 5 hurt ground-2 plane-3
+	sever 9 7-8; sever 4 5-6; heal 5 hurt plane-1 ground-2
+}
+
 trap 'kill -KILL "${pid[@]}"' EXIT
-for node in {ground-{1,2},plane-{1,2,3}}.0.{0,1,2}; do start "$node" --first-start; done
+for node in "${nodes[@]}"; do start "$node" --first-start; done
 sleep 2
-./audit record federation record.gz --for 75s --seed "$seed" &
-recorder=$!
-
-sleep 8; crash plane-1.0.0; start plane-1.0.0
-sleep 2; crash ground-1.0.0; rm -r federation/data/ground-1.0.0; start ground-1.0.0
-sleep 2; from=$EPOCHREALTIME
-signal STOP plane-2.0.0 ground-2.0.0; sleep 5; signal CONT plane-2.0.0 ground-2.0.0
-fault hurt plane-2 "$from"; fault hurt ground-2 "$from"
-sleep 2; from=$EPOCHREALTIME
-signal STOP plane-3.0.{0,1,2}; sleep 14; signal CONT plane-3.0.{0,1,2}
-fault down plane-3 "$from"
-sleep 8; from=$EPOCHREALTIME
-signal KILL ground-2.0.{0,1,2}; fault crash ground-2 "$from"; sleep 3
-for node in ground-2.0.{0,1,2}; do start "$node"; done
-fault down ground-2 "$from"
-
-wait "$recorder"
+./audit record federation record.gz --for 85s --seed "$seed" &
+pid[recorder]=$!
+pause 8
+"$schedule"
+wait "${pid[recorder]}"
+unset 'pid[recorder]'
 ./audit judge record.gz faults

@@ -33,6 +33,8 @@ const (
 	// send, and for restFor what has piled up: both are long overtaken.
 	pausedAfter = 200 * time.Millisecond
 	restFor     = 50 * time.Millisecond
+	// aloneAfter is how long a replica forwards once it reaches no majority of its shard.
+	aloneAfter = 50 * time.Millisecond
 )
 
 // batch is the part of a turn's input that is for the packet path.
@@ -58,6 +60,7 @@ type packetLoop struct {
 	orders   mailbox[func()]
 	stopping atomic.Bool
 	retired  bool
+	amongAt  mono.Time // when it last reached a majority of its shard
 
 	tasks    []task
 	submitAt mono.Time
@@ -106,6 +109,7 @@ func (l *packetLoop) run() {
 		if next != 0 && l.now.Sub(max(notBefore, next)) > pausedAfter {
 			l.path.Rest(l.now.Add(restFor))
 		}
+		l.restIfAlone()
 		for stop := min(len(orders), done+ordersPerTurn); done < stop; done++ {
 			orders[done]()
 		}
@@ -114,6 +118,23 @@ func (l *packetLoop) run() {
 		if len(orders) > ordersPerTurn { // more are left, or their wake-up has been used
 			notBefore, next = l.now, l.now
 		}
+	}
+}
+
+// restIfAlone gives way to the rest of the shard long before the forwarding lease ends.
+// Till then phones and peers would cling to a replica that can log and learn nothing.
+func (l *packetLoop) restIfAlone() {
+	shard, reached := l.self.Shard(), 0
+	l.mesh.Warm(l.now, shard)
+	for replica := range l.replicas {
+		if l.mesh.Reachable(shard.Node(replica)) {
+			reached++
+		}
+	}
+	if reached > l.replicas/2 {
+		l.amongAt = l.now
+	} else if l.now.Sub(l.amongAt) > aloneAfter {
+		l.path.Rest(l.now.Add(restFor))
 	}
 }
 
