@@ -106,6 +106,7 @@ func (b *Beam) SendPacket(now mono.Time, i Index, ip []byte) {
 	case p.barred || p.noCredit:
 		// The packet will go unanswered, but the session may have ended unheard.
 		b.transmit(p, s)
+		s.fate = finished // no core has metered it, so a repeat would go free
 		b.expect(p, deniedPatience)
 		b.wake(p, p.probeAt)
 	case s.ip.Voice():
