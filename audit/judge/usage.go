@@ -96,8 +96,16 @@ func (c *court) forgivable(l *life, run *record.Event) bool {
 	})
 }
 
+// failedOver reports whether the phone's meter was lost or left behind between two of a core's messages.
+func (c *court) failedOver(last, next *record.Event) bool {
+	return next.Resumed || next.Kind == record.Attached || next.Epoch == last.Epoch && next.Node != last.Node ||
+		slices.ContainsFunc(c.faults, func(f Fault) bool {
+			return f.Kind == Crash && f.Core == last.Node.Core() && last.At <= f.until && f.until < next.At
+		})
+}
+
 // credit checks a prepaid phone's balance against its bills, and its traffic against what it paid.
-// Each change of carrier without a handover may forget a quarter of the credit, or 2 KiB.
+// Each failover may forget a quarter of the credit, or 2 KiB.
 func (c *court) credit(l *life) {
 	if l.Bytes == 0 {
 		return
@@ -113,7 +121,7 @@ func (c *court) credit(l *life) {
 		case record.Uplink:
 			carried += e.Bytes
 		case record.Attached, record.Arrived, record.Downlink, record.Saved:
-			if carried += e.Bytes; carrier != nil && (e.Resumed || e.Kind == record.Attached || e.Epoch == carrier.Epoch && e.Node != carrier.Node) {
+			if carried += e.Bytes; carrier != nil && c.failedOver(carrier, e) {
 				failovers++
 			}
 			carrier = e
