@@ -41,6 +41,7 @@ type bearer struct {
 	logAt mono.Time
 	serving.Held
 	*transit
+	inherited   session.Spend
 	passOnUntil mono.Time // when the source is no longer listened to
 	signalsBusy mono.Time // when the limit on signals will have caught up
 }
@@ -182,10 +183,5 @@ func (p *Path) sendNotices() mono.Time { return p.notices.run(p.now, p.notify) }
 // logActivation asks for the ticket and the phone's whereabouts to be logged.
 func (p *Path) logActivation(b *bearer) {
 	b.logAt = p.now.Add(logPatience)
-	saved := b.Spent
-	saved.Bytes -= min(saved.Bytes, b.unsaved().Under(saved.CreditVersion))
-	if b.meter.saved {
-		saved.Bytes = 0 // the log counts those bytes when their record arrives
-	}
-	p.control.Signal(&serving.Activate{Ref: b.Ref(), Ticket: b.Ticket, Radio: b.Radio, Spent: saved})
+	p.control.Signal(&serving.Activate{Ref: b.Ref(), Ticket: b.Ticket, Radio: b.Radio, Spent: b.inherited})
 }

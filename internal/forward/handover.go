@@ -120,7 +120,7 @@ func (b *bearer) pass(under session.Epoch) radio.Pass {
 func (p *Path) activate(b *bearer, m *radio.Activate) {
 	vouched := b.Source != 0 && session.Same(m.Pass.Voucher, b.VoucherKey.Vouch(b.Epoch, m.Pass.Spent))
 	if vouched {
-		b.Spent = b.Spent.Max(m.Pass.Spent)
+		b.inherit(m.Pass.Spent)
 	}
 	if b.Phase == serving.Serving {
 		p.signal(b, &radio.Status{})

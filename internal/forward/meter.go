@@ -15,9 +15,11 @@ import (
 const (
 	// MeterEvery is the longest that a count of bytes stays unsaved.
 	MeterEvery = 10 * time.Second
-	// A prepaid count is saved sooner: once it is a quarter of the credit that
-	// is left, and at least this much. That bounds what a failover can overspend.
-	leastPrepaidSave = 2048
+	// A prepaid count is saved sooner, which bounds what a failover can overspend:
+	// once it is a quarter of the credit that is left, and below lowCredit at
+	// once, though no more often than lowCreditEvery.
+	lowCredit      = 1 << 20
+	lowCreditEvery = 200 * time.Millisecond
 
 	voiceBitsPerS = 256_000
 	voiceBurst    = time.Second
@@ -36,12 +38,18 @@ type meter struct {
 	bytes     [2]uint64    // not yet saved, by direction
 	voiceBusy [2]mono.Time // when each rate limit will have caught up
 	dataBusy  [2]mono.Time
-	queued    bool // in Path.unsaved
-	saved     bool // at least once
+	queued    bool      // in Path.unsaved
+	hurried   bool      // in Path.hurried
+	hurryAt   mono.Time // when a low balance may next be saved
 }
 
 func (b *bearer) unsaved() session.Spend {
 	return session.Spend{CreditVersion: b.Profile.CreditVersion, Bytes: b.bytes[up] + b.bytes[down]}
+}
+
+// inherit takes in what no metered record of this epoch will tell the log.
+func (b *bearer) inherit(s session.Spend) {
+	b.inherited, b.Spent = b.inherited.Max(s), b.Spent.Max(s)
 }
 
 func (b *bearer) credit() uint64 {
@@ -77,7 +85,7 @@ func (p *Path) admit(b *bearer, dir direction, ip session.Packet) bool {
 	switch {
 	case !b.entitled(ip):
 	case b.Profile.Prepaid && size > b.credit():
-		b.Spent = b.Spent.Max(session.Spend{CreditVersion: b.Profile.CreditVersion, ShortOf: b.Profile.AllowanceBytes})
+		b.inherit(session.Spend{CreditVersion: b.Profile.CreditVersion, ShortOf: b.Profile.AllowanceBytes})
 		p.logActivation(b)
 		p.runDry(b)
 	case ip.Voice() && !conforms(&b.voiceBusy[dir], p.now, len(ip), voiceBitsPerS, voiceBurst):
@@ -99,10 +107,14 @@ func (p *Path) charge(b *bearer, dir direction, size uint64) {
 		return
 	}
 	b.Spent = b.Spent.Plus(session.Spend{CreditVersion: b.Profile.CreditVersion, Bytes: size})
-	if b.noCredit() {
+	switch left := b.credit(); {
+	case b.noCredit():
 		p.runDry(b)
-	} else if b.unsaved().Bytes >= max(b.credit()/4, leastPrepaidSave) {
+	case b.unsaved().Bytes >= max(left/4, session.MTU) || left < lowCredit && p.now >= b.hurryAt:
+		b.hurryAt = p.now.Add(lowCreditEvery)
 		p.saveMeter(b)
+	case left < lowCredit && !b.hurried:
+		b.hurried, p.hurried = true, append(p.hurried, timer{b: b, at: p.now.Add(lowCreditEvery)})
 	}
 }
 
@@ -124,7 +136,7 @@ func (p *Path) saveMeter(b *bearer) {
 	}
 	bill := b.bill(session.UsageMetered)
 	bill.UplinkBytes, bill.DownlinkBytes, bill.CreditVersion = b.bytes[up], b.bytes[down], b.Profile.CreditVersion
-	b.bytes, b.meter.saved = [2]uint64{}, true
+	b.bytes = [2]uint64{}
 	p.control.Meter(bill)
 }
 
@@ -132,10 +144,14 @@ func (p *Path) saveMeters() mono.Time {
 	if p.holdMeter {
 		return mono.Never
 	}
-	return p.unsaved.run(p.now, func(t timer) {
-		t.b.queued = false
+	next := p.hurried.run(p.now, func(t timer) {
+		t.b.hurried = false
 		p.saveMeter(t.b)
 	})
+	return min(next, p.unsaved.run(p.now, func(t timer) {
+		t.b.queued = false
+		p.saveMeter(t.b)
+	}))
 }
 
 // HoldMeters makes counts grow in place while too many are waiting to be saved.

@@ -68,6 +68,7 @@ type Path struct {
 	bearers   map[session.ID]*bearer
 	onBoard   map[session.Address]*bearer
 	notices   queue
+	hurried   queue
 	unsaved   queue
 	lulls     queue
 	holdMeter bool

@@ -48,11 +48,15 @@ func (b *Beam) stepUsage(p *phone) {
 		for i := range min(len(p.unsaved), submitBurst) {
 			b.signal(p, p.node, &p.unsaved[i])
 		}
-		// Two tries unanswered are worth a probe of every replica. After that the core is probably busy.
-		if p.submits = min(p.submits+1, 6); p.submits == 3 {
-			b.probe(p)
+		// The second try goes by every replica, which gets past a lossy link or a
+		// dead carrier. After that the core is probably busy, and tries slow down.
+		p.submits = min(p.submits+1, 4)
+		for replica := range b.cfg.Topology.Replicas(p.node.Shard()) {
+			if other := p.node.Shard().Node(replica); p.submits == 2 && other != p.node {
+				b.signal(p, other, &p.unsaved[0])
+			}
 		}
-		p.submitAt = b.now.Add(submitRetry << (p.submits / 3))
+		p.submitAt = b.now.Add(submitRetry << (p.submits / 2))
 		b.expect(p, submitRetry*3/4)
 		b.wake(p, p.probeAt)
 	}

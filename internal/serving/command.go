@@ -32,7 +32,7 @@ type Activate struct {
 	session.Ref
 	Ticket session.Ticket
 	Radio  session.Endpoint
-	Spent  session.Spend
+	Spent  session.Spend // before this epoch
 }
 
 // Surrender releases a session to nobody.
@@ -116,7 +116,7 @@ func (s *State) activate(c *Activate) {
 		s.tally.activations++
 		s.report(e, &peer.Confirm{Ref: c.Ref, Ticket: c.Ticket, Radio: c.Radio}, stream.Options{})
 	}
-	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent)
+	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent.Plus(e.metered))
 	s.edge.Hold(e.Held)
 }
 

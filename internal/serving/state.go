@@ -44,9 +44,10 @@ type Held struct {
 
 type entry struct {
 	Held
-	asked bool // for a grant that has not come yet
-	place int  // in State.list
-	notes notes
+	asked   bool          // for a grant that has not come yet
+	metered session.Spend // under this epoch
+	place   int           // in State.list
+	notes   notes
 }
 
 // Edge is the packet path, which follows the state and speaks to the phones.
@@ -202,5 +203,6 @@ func (e *entry) code(c *wire.Codec) {
 	c.Fixed(e.NextTicket[:])
 	wire.Int(c, &e.Carrier)
 	c.Bool(&e.asked)
+	e.metered.Code(c)
 	c.Bool(&e.Reported)
 }

@@ -84,7 +84,8 @@ func (s *State) saveMeters(c *Meters, unixMs int64) {
 		b := &c.Bills[i]
 		s.save(b, unixMs)
 		if e := s.find(session.Ref{ID: b.Session, Epoch: b.Epoch}); e != nil && e.Profile.Prepaid {
-			e.Spent = e.Spent.Plus(session.Spend{CreditVersion: b.CreditVersion, Bytes: b.UplinkBytes + b.DownlinkBytes})
+			more := session.Spend{CreditVersion: b.CreditVersion, Bytes: b.UplinkBytes + b.DownlinkBytes}
+			e.Spent, e.metered = e.Spent.Plus(more), e.metered.Plus(more)
 			s.edge.Hold(e.Held)
 		}
 	}
