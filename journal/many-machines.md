@@ -1,0 +1,54 @@
+# From one machine to 195
+
+**Problem.** One 32-core machine cannot carry Tidewater's 100,000 calls, and the lab's many-host mode had run only over loopback.
+All runs here are on 8-core virtual machines at MTU 1,500, whose network is a user-space tunnel: about 4 µs of CPU a packet, and at most
+about 260,000 packets a second per machine. Processors differ by up to a factor of 2 between machines. Each run was made once.
+
+## Tidewater's peak
+
+The lab needed no change: `one-storm` passed on four machines with a gap p99.9 of 11.6 ms.
+
+The default sizing would give 100,000 calls about 300 anchor nodes and 80 crowds, and too few frames between any two to share a datagram.
+So `tidewater-peak` has 66 anchor nodes, 40 crowds and a 3 ms wait. That gave 11.4 frames a datagram, and 80 machines about a fifth busy.
+No other sizing was tried. The wait is not free: on `one-storm`, the same settings moved the median gap from 4.1 to 6.6 ms and the median delay from 34 to 39 ms.
+
+| run | gap p99.9 | calls dropped | longest silence | generator lag, max |
+|---|---|---|---|---|
+| No fault | 25.4 ms | 0 | 138 ms | 66 ms |
+| A feeder cut and a machine's power cut, at half of all handovers | 21.8 ms | 0 | 243 ms | 73 ms |
+| A feeder cut and two leaders' power cut, at 5% | 156 ms | 0 | 184 ms | 34 ms |
+
+The second row was too good, and its timeline said why. Calls move first, and all had moved 2 s before the faults. The third row was added to meet them.
+
+## Growth: a storm of searches
+
+The first run of `growth` (960 nodes on 100 machines) collapsed 2 s after the clock started, and recovered only when the traffic stopped. Every call dropped,
+and three promises were violated. Nodes sent 13 million datagrams a second without frames, against 1.3 million with. Each plane node started 16 searches
+a second and each ground node 149. Every tunnel was saturated.
+
+The code had two loops that feed themselves, and both grow with the number of planes.
+
+1. Every plane has a quiet link to every home. When one home node stalls, each plane at once sends scouts 64 ways, to two nodes of that core.
+   On the simulated network, five stalls with 80 planes cost 49,305 datagrams.
+2. A relay answered roll calls from the same budget as it passed floods on. Once that was spent it looked absent, which widened the next flood.
+
+Now a route with no frames waits for the core's other nodes to answer before it searches, which brings that test under 100 datagrams. Floods have a budget of their own,
+a tenth of the old one. Routes with calls start their searches as before. The lab also began to spread its dialling over 4 s between the first run and the second, so the
+improvement is not the mesh's alone.
+
+| run | machines for nodes | datagrams without frames, per plane node | handovers stranded | gap p99.9 | calls dropped | `stale_rejected` | generator lag, max |
+|---|---|---|---|---|---|---|---|
+| Before | 100 | 13,678/s | 3,315,367 | 25.7 s | 99,960 | 5,218 | 422 ms |
+| After | 100 | 989/s | 0 | 69 ms | 1,819 | 3 | 90 ms |
+| After, with a 3 ms wait in place of 4 | 160 | not sampled | 0 | 283 ms | 1,542 | 47 | 94 ms |
+| Half the cores and sessions, the same calls | 160 | not sampled | 0 | 145 ms | 0 | 0 | 81 ms |
+
+## What failed, and is still open
+
+- **Stalls of up to 1.6 s remain at 300 cores.** In the second run the worst coincided with copying files off the machines. But the third had no observer and more
+  machines, and was worse. In the half-size run, a probe on every machine saw no pause over 40 ms, and no packet dropped by a tunnel's device during the handovers, while calls fell silent for
+  up to 181 ms. So frozen machines do not explain that run. In the last two runs, silences cluster 0.2 to 0.7 s after the window opens. Pauses inside
+  a node and queues in the network are both possible. Neither has been shown.
+- **`stale_rejected` fails during those stalls.** The examples are old-epoch packets that arrived 259 to 312 ms after a later epoch's, where 250 are allowed. Where they waited is not known.
+- **One replica said that its shard had no leader** when the 90 s wait after the collapse ran out, although no other node failed that wait. Its log was lost, and it has not recurred.
+- **Leaders changed because disks stalled for over a second** while the second run's ledgers were being read. No record was lost.
