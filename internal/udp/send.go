@@ -10,11 +10,12 @@ import (
 const (
 	sendMessages = 256       // per system call
 	sendBytes    = 256 << 10 // per system call
+	lookBack     = 32        // runs searched for one to the same receiver
 	maxRun       = 44        // datagrams per message: what fits the kernel's 64 KiB
 )
 
-// transmitter gathers datagrams for one sendmmsg. Consecutive datagrams of one
-// size for one receiver form a run, which crosses the kernel's stack once (UDP
+// transmitter gathers datagrams for one sendmmsg. A receiver's successive
+// datagrams of one size form a run, which crosses the kernel's stack once (UDP
 // GSO). The last datagram of a run may be shorter.
 type transmitter struct {
 	data     []byte
@@ -27,11 +28,11 @@ type transmitter struct {
 
 type run struct {
 	to        unix.RawSockaddrInet4
-	span      unix.Iovec
 	control   unix.Cmsghdr
 	size      uint16 // the payload of control
 	_         [6]byte
 	datagrams int
+	spans     [maxRun]unix.Iovec // one for each datagram
 }
 
 func (t *transmitter) init() {
@@ -41,8 +42,7 @@ func (t *transmitter) init() {
 		r.control.Level, r.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		r.control.SetLen(unix.CmsgLen(2))
 		m.Name, m.Namelen = (*byte)(unsafe.Pointer(&r.to)), unix.SizeofSockaddrInet4
-		m.Iov, m.Control = &r.span, (*byte)(unsafe.Pointer(&r.control))
-		m.SetIovlen(1)
+		m.Iov, m.Control = &r.spans[0], (*byte)(unsafe.Pointer(&r.control))
 	}
 }
 
@@ -60,21 +60,29 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	start := len(t.data)
 	t.data = append(t.data, data...)
 	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
-	if t.count > 0 {
-		r := &t.runs[t.count-1]
-		whole := int(r.size) * r.datagrams
-		if r.to == name && len(data) <= int(r.size) && int(r.span.Len) == whole && r.datagrams < maxRun {
-			r.datagrams++
-			r.span.SetLen(whole + len(data))
-			t.messages[t.count-1].SetControllen(unix.CmsgSpace(2))
-			return
+	i := t.runFor(name, len(data))
+	r, m := &t.runs[i], &t.messages[i]
+	r.spans[r.datagrams].Base = &t.data[start]
+	r.spans[r.datagrams].SetLen(len(data))
+	r.datagrams++
+	m.SetIovlen(r.datagrams)
+	m.SetControllen(min(r.datagrams-1, 1) * unix.CmsgSpace(2))
+}
+
+// runFor returns the run that a datagram joins. Only a receiver's latest can take it, which keeps their order.
+func (t *transmitter) runFor(to unix.RawSockaddrInet4, size int) int {
+	for i := t.count - 1; i >= max(t.count-lookBack, 0); i-- {
+		if r := &t.runs[i]; r.to == to {
+			if size <= int(r.size) && r.datagrams < maxRun && int(r.spans[r.datagrams-1].Len) == int(r.size) {
+				return i
+			}
+			break
 		}
 	}
 	r := &t.runs[t.count]
-	r.to, r.size, r.datagrams, r.span.Base = name, uint16(len(data)), 1, &t.data[start]
-	r.span.SetLen(len(data))
-	t.messages[t.count].SetControllen(0)
+	r.to, r.size, r.datagrams = to, uint16(size), 0
 	t.count++
+	return t.count - 1
 }
 
 // Flush implements Socket. What the kernel will not take is dropped and counted.
@@ -101,15 +109,13 @@ func (c *Conn) Discard() { c.out.count, c.out.data = 0, c.out.data[:0] }
 // sendSingly sends the datagrams of a refused run one by one. The kernel will
 // not segment for a path with a smaller MTU, but it will fragment.
 func (c *Conn) sendSingly(r *run) {
-	for rest := unsafe.Slice(r.span.Base, r.span.Len); len(rest) > 0; {
-		size := min(len(rest), int(r.size))
-		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&rest[0])), uintptr(size),
+	for _, span := range r.spans[:r.datagrams] {
+		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(span.Base)), uintptr(span.Len),
 			0, uintptr(unsafe.Pointer(&r.to)), unix.SizeofSockaddrInet4)
 		if errno == 0 {
 			c.out.sent++
 		} else {
 			c.out.refused++
 		}
-		rest = rest[size:]
 	}
 }

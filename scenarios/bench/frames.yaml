@@ -1,0 +1,8 @@
+# Voice and little else. Each frame crosses a serving core and an anchor: divide frames.sent by cost.node_cpu_s.
+seed: 22
+federation: {ground: 1, planes: 1, shards: {ground: 1, plane: 1}}
+phones:
+  - {name: all, count: 12000, at: plane-1, calls: 100%}
+run_for: 15s
+expect:
+  calls.dropped: {max: 0}
