@@ -45,6 +45,6 @@ restarted with an old disk. It has not recurred in 300,000 seeds, any of which w
 - Seed 87065 failed `revocation` on a deleted subscriber's old session, which said "barred" under its last version after the
   IMSI had been provisioned again. Later versions belong to the new subscription, so that one barred version is now exempt.
 - Calls between phones were to be billed exactly. A repeat is now free to its receiver, since nobody can tell whether the
-  original was switched on board or fenced. Up to four frames a handover may go unbilled, and none may be billed twice.
+  original was switched on board or fenced. One frame a handover may go unbilled, and none may be billed twice.
 - Every fault-free call was to be silent for at most 120 ms and the retune. Ends on different shards are not paired and
-  reached 152 ms, so that case is held to the promised 300 ms.
+  reached 152 ms, so that case was held to the promised 300 ms for a time. It meets 120 ms now, and that limit is back.

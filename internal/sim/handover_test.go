@@ -50,17 +50,13 @@ func (s scene) faultFreeHandover(kind string, from, to session.CoreID) {
 	s.handOver(to, movers...)
 	s.hush(call)
 	s.requireEachPacketOnce()
-	silence := 120*ms + s.layout.retune
-	if kind == "on-board-sharded" {
-		silence = dropLimit // ends on different shards leave apart, so for a while the call goes by the ground
-	}
-	s.requireNoSilence(a, b, silence)
+	s.requireNoSilence(a, b, 120*ms+s.layout.retune)
 	if b == nil {
 		s.requireExactBills()
 		return
 	}
 	// A repeat is free to the phone that receives it, even when the anchor has fenced its original.
-	s.requireBills(4 * uint64(f.bytes))
+	s.requireBills(uint64(f.bytes))
 }
 
 func TestPacketsOfEverySizeCrossAHandover(t *testing.T) {
