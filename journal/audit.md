@@ -1,0 +1,42 @@
+# A second checker
+
+## The problem
+
+The lab's checker grew up with the code, and judges only what its own crowd records. Both could miss the same things.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A new checker for the lab's history | Rejected. It would inherit the crowd's workload and the lab's faults, which are rules for whole cores and whole nodes. |
+| A new phone as well | Rejected. It would double the access protocol, and its own bugs would drown the findings. |
+| A new recorder on the product's phone and gateway, which also reads radio headers | Chosen. It sees what the phone discards, and needs only a federation's directory. |
+
+The checker learns of faults from a short list and never from the nodes, whose word is what is in question.
+
+## What it found
+
+| fault | how it showed | what was done |
+|---|---|---|
+| The home granted an attach at a core that the phone had left, and ignored the phone until the challenge expired. | One attach of 9,409 took 13 s. | The phone starts again when its core goes, and the home refuses the stale response. |
+| A call resumed through a dead replica, and waited 250 to 375 ms to try another. | Silences of 313 to 360 ms | It tries every 70 ms at first. |
+| A replica that was cut off from its own shard kept its phones for the 3 s of its forwarding lease. | 65 silences of 0.4 to 2.3 s in 12 partitions | It stops after 50 ms with no majority in reach. The same run then had none, and the longest was 141 ms. |
+| Packets that were refused for lack of credit were repeated in a handover, unbilled. | 616 bytes | The phone does not repeat them. |
+
+The third has a price: with two replicas of three paused, the last stops at once. Only withdrawing its claim to be ready would
+have avoided that, but it would have gone on answering its phones' probes, and they would have stayed.
+
+Two findings are left as limits:
+
+- A node that reaches its shard and not the gateway, or not the phones, loses its share of the calls for as long as that lasts.
+  Peers choose a replica by whether they reach it, and not by whether it reaches the next hop.
+- For 3.1 s after a source loses a replica, its requests for grants queue behind reports that wait for that replica. A move that
+  was not foreseen then ends in a surrender and a resumption.
+
+## Rules that were wrong
+
+| first form | why it was wrong | now |
+|---|---|---|
+| No address is held once every subscriber is deleted. | A deleted subscriber's session is parked for 35 minutes, since its phone may not have heard. | On every replica, each address is free or a session's. |
+| Every delivered byte is billed, unless a node crashed. | A repeat is never billed, and a fault can destroy its original. | Packets within 250 ms of a handover are excused during a fault. |
+| A failover shows as a change of carrier. | A carrier can crash and come back under the same name. | A crash at the carrier's core counts too. |
