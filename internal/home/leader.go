@@ -113,6 +113,10 @@ func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
 	if c == nil || c.message.Transaction != i.Transaction || c.message.Session != 0 {
 		return
 	}
+	if sub.deleted { // since it was identified; its keys are gone
+		l.refuse(&c.relay, session.CauseUnknownSubscriber)
+		return
+	}
 	if id == 0 {
 		l.refuse(&c.relay, session.CauseAuthentication)
 		return

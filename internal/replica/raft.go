@@ -114,9 +114,22 @@ func (r *Replica) step(now mono.Time, m *pb.Message) {
 		r.counts.stale++
 		return
 	}
+	r.skipCommitted(m)
 	if err := r.node.Step(m); err != nil {
 		r.err = fmt.Errorf("step Raft with %v: %w", m.GetType(), err)
 	}
+}
+
+// skipCommitted trims an append to start at the commit index, since Raft ignores one that
+// starts below it. A new leader repeats its first append, ever longer, until that is
+// acknowledged. So a follower with a slow disk would apply nothing while it still forwards.
+func (r *Replica) skipCommitted(m *pb.Message) {
+	if m.GetType() != pb.MsgApp || m.GetIndex() >= r.commit || r.commit-m.GetIndex() > uint64(len(m.Entries)) {
+		return
+	}
+	n := r.commit - m.GetIndex()
+	last := m.Entries[n-1]
+	m.Index, m.LogTerm, m.Entries = last.Index, last.Term, m.Entries[n:]
 }
 
 // collect takes everything that Raft has ready.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"baton/internal/admin"
 	"baton/internal/session"
 )
 
@@ -41,4 +42,41 @@ func TestCallSurvivesAResumptionAtACoreWithADeadReplica(t *testing.T) {
 			s.requireNoSilence(a, nil, dropLimit)
 		})
 	}
+}
+
+func TestCallsSurviveMovesToALeaderWhoseDiskHasStalled(t *testing.T) {
+	stage(t, "it gives up leading", 6, usual(), func(s scene) {
+		s.attached(planeB)
+		subs := []*subscriber{s.attached(planeA), s.attached(planeA), s.attached(planeA)}
+		var calls []*talk
+		for _, sub := range subs {
+			calls = append(calls, s.converse(sub, nil, voiceFlow))
+		}
+		s.nodesOfCore(planeB)[0].diskWait = 2 * second
+		s.subscribers[0].handset.submit()
+		s.run(s.between(second, 2*second))
+		s.subscribers[0].handset.submit()
+		s.run(300 * ms)
+		for _, sub := range subs {
+			s.move(sub, 2*second, planeB)
+		}
+		s.run(5 * second)
+		s.hush(calls...)
+		for _, sub := range subs {
+			s.requireNoSilence(sub, nil, dropLimit)
+		}
+	})
+}
+
+func TestDeletionInMidAttachIsNotCalledAWrongKey(t *testing.T) {
+	stage(t, "before the challenge", 40, usual(), func(s scene) {
+		a := s.attached(planeA)
+		a.handset.attach()
+		s.run(s.between(0, 60*ms))
+		s.edit(a, admin.Change{Action: admin.Delete})
+		s.run(second)
+		for _, e := range a.handset.events {
+			s.require(e.Cause != session.CauseAuthentication, "the phone was told: %v", e.Cause)
+		}
+	})
 }
