@@ -9,7 +9,7 @@ phones:
 run_for: 45s
 events:
   - {at: 5s, move: {from: plane-1, to: plane-2, window: 10s, phones: leaving}}
-  - {when: {moved: 30%}, for: 25s, cut: {a: plane-1, b: all}}
+  - {when: {moved: 5%}, for: 25s, cut: {a: plane-1, b: all}}
   - {at: 13s, attach: {phones: arriving, over: 2s}}
 expect:
   groups.leaving.calls.dropped: {min: 1}
