@@ -59,6 +59,14 @@ func (p *Path) partner(b *bearer, id session.ID) {
 // heard is the source's first step. For a call it first has the anchor copy
 // voice to the target, so that the frames of the gap are waiting there.
 func (p *Path) heard(b *bearer, target session.CoreID) {
+	shard := p.topology.ServingShard(target, b.ID)
+	if shard != 0 && p.now.Sub(b.voiceAt[down]) < inCall {
+		p.toAllAnchors(b, &frame{kind: kindCopy, number: session.Number(shard)})
+		if t := b.inTransit(); t.heard == 0 {
+			t.heard, t.copyAskedAt = target, p.now
+			return
+		}
+	}
 	p.passHeard(b, target)
 }
 
