@@ -94,9 +94,6 @@ func (p *Path) Hold(h serving.Held) {
 		p.open(&h)
 		return
 	}
-	if p.awaitLull(b, &h) {
-		return
-	}
 	p.update(b, h)
 }
 
