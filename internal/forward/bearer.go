@@ -94,6 +94,9 @@ func (p *Path) Hold(h serving.Held) {
 		p.open(&h)
 		return
 	}
+	if p.awaitLull(b, &h) {
+		return
+	}
 	p.update(b, h)
 }
 
