@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	heartbeat = 15 * time.Millisecond
+	heartbeat = 100 * time.Millisecond
 	// quorumCheckTicks is the number of heartbeats in which a leader must hear
 	// from a quorum, or finish a transfer of leadership.
 	quorumCheckTicks = 7
 	// loyalty is how long after a leader's last word a follower refuses to vote.
-	loyalty = 60 * time.Millisecond
+	loyalty = 500 * time.Millisecond
 	// The replicas after a silent leader campaign in turn, so that votes are not split.
-	electionTimeout = 80 * time.Millisecond
-	electionStagger = 30 * time.Millisecond
+	electionTimeout = 600 * time.Millisecond
+	electionStagger = 250 * time.Millisecond
 	// candidacyLimit is how long a candidate counts votes. Recovery relies on it.
 	candidacyLimit = 4 * time.Second
 	// A replica that is woken this late first listens for pauseGrace: the

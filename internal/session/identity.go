@@ -89,7 +89,7 @@ func AddressOf(a netip.Addr) Address {
 
 // Replica picks which of a shard's n replicas carries the address's packets
 // while all are well. Every hop picks alike, so frames share datagrams.
-func (a Address) Replica(n int) int { return 0 }
+func (a Address) Replica(n int) int { return int(uint32(a) % uint32(n)) }
 
 // Addr converts to the standard library's type.
 func (a Address) Addr() netip.Addr {

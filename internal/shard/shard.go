@@ -145,9 +145,6 @@ func (s *Shard) follow() {
 // its peers send it calls that its siblings were carrying well.
 func (s *Shard) offerForwarding() {
 	until := s.status.ForwardUntil
-	if !s.status.Leading {
-		until = 0
-	}
 	switch {
 	case s.now >= until:
 		s.returnedAt = 0
@@ -196,7 +193,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
 		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect,
-		Forwarding: s.now < r.ForwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
+		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
 			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
 			"usage_without_warrant": m.unwarranted,
