@@ -1,6 +1,6 @@
 #!/bin/bash
 # Audits a federation under one schedule of faults, in a network namespace of its own.
-# Needs root, iproute2 and nftables. Usage: audit/loopback.sh crashes|cuts|loners NEW_DIR [SEED]
+# Needs root, iproute2 and nftables. Usage: audit/loopback.sh crashes|cuts|loners|splits NEW_DIR [SEED]
 set -euo pipefail
 if [[ $1 != --inside ]]; then
 	mkdir "$2"
@@ -50,6 +50,15 @@ loners() {
 	sever 3 1-2; drop 12 10-11; heal 5 hurt ground-1 plane-2
 	drop 4-5 6; sever 13 14-15; heal 5 hurt ground-2 plane-3
 	sever 9 7-8; sever 4 5-6; heal 5 hurt plane-1 ground-2
+}
+
+# A shard is split, and a plane is left on the side of its minority.
+splits() {
+	drop 4 5-7; drop 8-9 5-7; heal 6 hurt ground-2 plane-1
+	sever 1 2-3; sever 10-12 2-3; heal 6 hurt ground-1
+	drop 6 4-5; drop 13-15 4-5; heal 6 hurt ground-2
+	sever 2 1; sever 2 3; sever 7-9 1; sever 7-9 3; heal 6 hurt ground-1
+	drop 4 5-7; drop 8-9 5-7; heal 6 hurt ground-2 plane-1
 }
 
 trap 'kill -KILL "${pid[@]}"' EXIT
