@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -104,13 +105,29 @@ func (c *court) failedOver(last, next *record.Event) bool {
 		})
 }
 
+// unsaved bounds what the next carrier may not know of: a packet and the last
+// second's traffic, or anything while some core was out of reach.
+func (c *court) unsaved(l *life, last, next *record.Event) int64 {
+	if slices.ContainsFunc(c.faults, func(f Fault) bool {
+		return (f.Kind == Cut || f.Kind == Down) && f.from-noteError <= next.At && last.At <= f.until+noteError
+	}) {
+		return math.MaxInt64
+	}
+	bytes := int64(session.MTU)
+	for _, run := range l.of(record.Uplink, record.Downlink) {
+		if run.At >= last.At-time.Second && run.Since < next.At {
+			bytes += run.Bytes
+		}
+	}
+	return bytes
+}
+
 // credit checks a prepaid phone's balance against its bills, and its traffic against what it paid.
-// Each failover may forget a quarter of the credit, or 2 KiB.
 func (c *court) credit(l *life) {
 	if l.Bytes == 0 {
 		return
 	}
-	paid, billed, carried, failovers := l.Bytes, int64(0), int64(0), int64(0)
+	paid, billed, carried, forgotten := l.Bytes, int64(0), int64(0), int64(0)
 	var carrier *record.Event
 	for _, e := range l.events {
 		switch e.Kind {
@@ -122,12 +139,12 @@ func (c *court) credit(l *life) {
 			carried += e.Bytes
 		case record.Attached, record.Arrived, record.Downlink, record.Saved:
 			if carried += e.Bytes; carrier != nil && c.failedOver(carrier, e) {
-				failovers++
+				forgotten += min(c.unsaved(l, carrier, e), paid/4)
 			}
 			carrier = e
 		case record.View:
 			c.hold(BalanceAddsUp, e.Balance == paid-billed, e, "its balance is %d, after %d paid and %d billed", e.Balance, paid, billed)
-			c.hold(CreditBinds, carried-paid <= failovers*max(paid/4, 2048)+session.MTU, e, "it paid for %d bytes and got %d, over %d failovers", paid, carried, failovers)
+			c.hold(CreditBinds, carried-paid <= forgotten+session.MTU, e, "it paid for %d bytes and got %d; failovers explain %d", paid, carried, forgotten)
 			c.most("largest overspend, bytes", carried-paid)
 		}
 	}
