@@ -164,7 +164,9 @@ func (m *Mesh) takeEcho(now mono.Time, p *peer, echo uint32, held uint16) {
 		// One slow answer is a hiccup; two are a slower link.
 		sample := max(now.Sub(left)-time.Duration(held)*heldUnit, 1)
 		p.roundTrip, p.lastSample = min(sample, cmp.Or(p.lastSample, sample)), sample
-		p.route.provedAt = max(p.route.provedAt, left)
+		if p.vouches() {
+			p.route.provedAt = max(p.route.provedAt, left)
+		}
 		if p.streams != nil {
 			p.streams.sample(now, sample)
 		}

@@ -63,11 +63,17 @@ type reached struct {
 
 func (r *route) upPeer() *peer {
 	for _, p := range r.peers {
-		if p.up {
+		if p.up && p.vouches() {
 			return p
 		}
 	}
 	return nil
+}
+
+// vouches reports whether p's answers show that the route works. One that is not ready
+// leaves that to any sibling that was, since it may be on this side of a partition of its shard.
+func (p *peer) vouches() bool {
+	return p.ready || !slices.ContainsFunc(p.route.peers, func(q *peer) bool { return q.ready })
 }
 
 // watch has explore look after a route.
