@@ -29,6 +29,7 @@ type contact struct {
 	carrierAt    mono.Time // from its carrier
 	probeAt      mono.Time // zero while it expects nothing
 	probingSince mono.Time
+	firstProbeAt mono.Time
 	probedAt     mono.Time
 	deafUntil    mono.Time
 }
@@ -91,17 +92,18 @@ func (b *Beam) stepContact(p *phone) {
 		}
 		// A carrier that is heard speaking to others is slow, not dead. Probes from
 		// all its phones would only slow it more, so they wait, and then are few.
-		alive, waited := b.now.Sub(b.onAir[p.node]) < onAirPatience, b.now.Sub(p.probingSince)
-		switch {
-		case waited >= 3*corePatience || !alive && waited >= corePatience:
+		// Only probes that go unanswered are a reason to leave: a data packet needs no answer.
+		alive, probed := b.now.Sub(b.onAir[p.node]) < onAirPatience, p.firstProbeAt >= p.probingSince
+		switch waited := b.now.Sub(p.firstProbeAt); {
+		case probed && (waited >= 2*corePatience || !alive && waited >= corePatience):
 			b.leave(p, Event{})
 			b.search(p)
 			return
-		case !alive:
+		case !alive || b.now.Sub(max(p.probingSince, p.probedAt)) >= corePatience:
 			b.probe(p)
-		case b.now.Sub(max(p.probingSince, p.probedAt)) >= corePatience:
-			b.probe(p)
-			p.probedAt = b.now
+			if p.probedAt = b.now; !probed {
+				p.firstProbeAt = b.now
+			}
 		}
 		p.probeAt = b.now.Add(signalPatience)
 	}
