@@ -22,6 +22,9 @@ The checker learns of faults from a short list and never from the nodes, whose w
 | A call resumed through a dead replica, and waited 250 to 375 ms to try another. | Silences of 313 to 360 ms | It tries every 70 ms at first. |
 | A replica that was cut off from its own shard kept its phones for the 3 s of its forwarding lease. | 65 silences of 0.4 to 2.3 s in 12 partitions | It stops after 50 ms with no majority in reach. The same run then had none, and the longest was 141 ms. |
 | Packets that were refused for lack of credit were repeated in a handover, unbilled. | 616 bytes | The phone does not repeat them. |
+| A leader that gave way because its disk had stalled applied nothing for 3 s, and went on forwarding. Raft ignores an append that starts below the commit index, and the new leader repeated its first until the slow disk acknowledged it. | 20 silences of up to 1.9 s | The follower trims such an append. Giving up the forwarding lease instead still left 460 ms, and broke the test that a stalled disk keeps forwarding. |
+| A plane that reached only the minority of a split shard took its answers as proof of the route, and sought no detour. | 97 silences of up to 6 s, and 90 phones unserved for over 5 s | A node that is not ready no longer vouches for the route. Both counts fell to 0. |
+| A subscriber who was deleted in mid-attach was told that authentication had failed. | 2 refusals, from a challenge made with the erased keys | The home refuses it as unknown. |
 
 The third has a price: with two replicas of three paused, the last stops at once. Only withdrawing its claim to be ready would
 have avoided that, but it would have gone on answering its phones' probes, and they would have stayed.
@@ -39,4 +42,4 @@ Two findings are left as limits:
 |---|---|---|
 | No address is held once every subscriber is deleted. | A deleted subscriber's session is parked for 35 minutes, since its phone may not have heard. | On every replica, each address is free or a session's. |
 | Every delivered byte is billed, unless a node crashed. | A repeat is never billed, and a fault can destroy its original. | Packets within 250 ms of a handover are excused during a fault. |
-| A failover shows as a change of carrier. | A carrier can crash and come back under the same name. | A crash at the carrier's core counts too. |
+| A failover shows as a change of carrier. | A carrier can crash and come back under the same name. | A crash at the carrier's core counts too, and a failover explains only the last second's traffic. |

@@ -69,10 +69,10 @@ func TestCallsSurviveMovesToALeaderWhoseDiskHasStalled(t *testing.T) {
 }
 
 func TestDeletionInMidAttachIsNotCalledAWrongKey(t *testing.T) {
-	stage(t, "before the challenge", 40, usual(), func(s scene) {
+	stage(t, "before the challenge", 100, usual(), func(s scene) {
 		a := s.attached(planeA)
 		a.handset.attach()
-		s.run(s.between(0, 60*ms))
+		s.run(s.between(0, 40*ms))
 		s.edit(a, admin.Change{Action: admin.Delete})
 		s.run(second)
 		for _, e := range a.handset.events {
