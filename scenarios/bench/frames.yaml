@@ -1,4 +1,4 @@
-# Voice and little else. Each frame crosses a serving core and an anchor: divide frames.sent by cost.node_cpu_s.
+# Voice and little else: 1.2 million frames a second, each through a serving core and an anchor. Read cost.node_cpu_s.
 seed: 22
 federation: {ground: 1, planes: 1, shards: {ground: 1, plane: 1}}
 phones:
