@@ -7,7 +7,7 @@ instead. Machines differ, so each comparison is a single run and rough.
 |---|---|---|
 | Fewer, larger shards, and one anchor for each footprint | With 99 anchor nodes a datagram held 1.2 frames | 138 nodes and about 10 frames a datagram |
 | Prefetch each turn's sessions; routes in an array; huge pages | Maps, sessions and keys missed the cache on every frame | 195 to 116 CPU seconds in the quarter's profiles |
-| Lengthen the turn when wake-ups are late (87b4b14) | A turn costs 20–35 µs | **Worse** in all four pairs of runs, e.g. gap p99.9 632 against 93 ms. Removed. |
+| Lengthen the turn when wake-ups are late (87b4b14) | A turn costs 20–35 µs | **Worse**: gap p99.9 632 to 6,832 ms in four runs with it, 93 and 357 ms in two without. Removed. |
 | A fixed 3 ms wait on crowded machines | The quarter on 8 cores, at 1, 2, 3 and 4 ms | Gap p99.9 169, 99, 29 and 85 ms |
 | Stage no faster than the window needs; less garbage | A sixth of a plane's time went to growing the heap | Not measured alone |
 | Map the heap ahead, in the background | A first touch of a huge page took 6 ms, and 150 ms under contention | Not measured alone |
