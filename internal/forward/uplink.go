@@ -16,10 +16,14 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 		p.count(droppedCopy)
 		return
 	}
-	repeat := kind == radio.KindRepeat && b.repeats < maxRepeats && b.entitled(ip)
-	if repeat {
+	repeat := kind == radio.KindRepeat
+	switch {
+	case repeat && b.repeats < maxRepeats && b.entitled(ip):
 		b.repeats++
-	} else if !p.admit(b, up, ip) {
+	case repeat: // another replica may have metered it, so it is dropped rather than billed
+		p.count(droppedPolicy)
+		return
+	case !p.admit(b, up, ip):
 		return
 	}
 	p.count(packetsUp)

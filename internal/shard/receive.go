@@ -150,7 +150,9 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 	case *peer.Ready:
 		l.serving.Ready(s.now, from.Shard(), m)
 	case *peer.Relay:
-		l.home.Relay(s.cfg.Topology, m)
+		if s.status.Quorum { // a deposed leader would call a new session ended, and the phone would drop it
+			l.home.Relay(s.cfg.Topology, m)
+		}
 	case *peer.Identified:
 		l.home.Identified(s.now, m)
 	case *serving.Heard:

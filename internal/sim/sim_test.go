@@ -105,3 +105,12 @@ func TestSeedReplaysExactly(t *testing.T) {
 		t.Errorf("20 seeds made %d different runs", len(digests))
 	}
 }
+
+// These seeds once failed: a deposed home leader called a live session ended, and repeats past their limit were billed again.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{45182, 83517} {
+		if r := Run(seed, steps()); r.Violation != nil {
+			t.Errorf("seed %d: %v", seed, r.Violation)
+		}
+	}
+}
