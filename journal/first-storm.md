@@ -28,5 +28,7 @@ The first commit that did the whole job is 41f80bd, tagged `first-storm`. Its ga
 - An empty duplicate window took a first number just below zero for an old one. One packet in the first full storm was billed twice.
 - Stopping service when less than a full packet of credit was left was simple, and left up to 1,299 bytes unspent. The spend now records
   the allowance that it fell short of.
+- A leader that had lost its quorum still answered phones, and called a session that it had not seen ended. And repeats past their limit were metered
+  instead of dropped. Each took 100,000 simulated runs to show once.
 - A 30-minute soak overspent 8,017 bytes in all, on balances of 20 kB: killed replicas forgot their counts. Below 1 MiB of credit, a count
   is now saved within 200 ms.
