@@ -35,6 +35,7 @@ type bearer struct {
 	voiceAt [2]mono.Time // when voice last came from the phone, and from the anchor
 	echoed  session.Version
 	present bool  // the phone has spoken to this replica
+	doubted bool  // an earlier life may have taken its records: see doubt.go
 	repeats uint8 // uplink packets taken unmetered
 	spares  uint8 // downlink copies sent whose originals are yet to be metered
 	// logAt is when to ask again for the activation to be logged, or zero once it is.
@@ -130,6 +131,7 @@ func (p *Path) update(b *bearer, h serving.Held) {
 func (p *Path) open(h *serving.Held) {
 	p.Drop(h.ID)
 	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.topology.AnchorOf(h.Address)}
+	b.doubted = p.caughtUpAt == 0
 	p.bearers[b.ID], p.onBoard[b.Address] = b, b
 	p.warm.add(b.anchor, 1)
 	p.warm.add(b.Source, 1)

@@ -19,6 +19,7 @@ const (
 	droppedPolicy
 	droppedCopy
 	droppedOverflow
+	recordsDoubted
 	counterCount
 )
 
@@ -35,6 +36,7 @@ var counterNames = [counterCount]string{
 	droppedPolicy:      "dropped_by_policy",
 	droppedCopy:        "dropped_copies",
 	droppedOverflow:    "dropped_held_overflow",
+	recordsDoubted:     "radio_records_doubted",
 }
 
 func (p *Path) count(c counter) { p.counters[c]++ }

@@ -22,9 +22,10 @@ const (
 	keptLifetime = 400 * time.Millisecond
 )
 
-// transit is the part of a bearer that only handovers and on-board calls need.
+// transit is the part of a bearer that only handovers, restarts and on-board calls need.
 type transit struct {
 	kept      []kept
+	doubtful  []kept // uplink, until the phone shows that it is live
 	arrivedAt mono.Time
 
 	heard       session.CoreID // the target that waits for the anchor to start copying
@@ -175,12 +176,16 @@ func (p *Path) justArrived(b *bearer) bool {
 
 func (p *Path) keep(b *bearer, k kept) {
 	t := b.inTransit()
-	if len(t.kept) == maxKept {
+	t.kept = p.keepIn(t.kept, k)
+}
+
+func (p *Path) keepIn(list []kept, k kept) []kept {
+	if len(list) == maxKept {
 		p.count(droppedOverflow)
-		t.kept = t.kept[1:]
+		list = list[1:]
 	}
 	k.at, k.ip = p.now, slices.Clone(k.ip)
-	t.kept = append(t.kept, k)
+	return append(list, k)
 }
 
 // toAllAnchors shows the ticket to every replica of the anchor, so that each can act at once.

@@ -63,6 +63,7 @@ type Path struct {
 	now          mono.Time
 	forwardUntil mono.Time
 	restUntil    mono.Time
+	caughtUpAt   mono.Time                      // when it was first given a forwarding lease
 	leases       map[session.ShardID]*mono.Time // when each home's lease ends
 
 	bearers   map[session.ID]*bearer
@@ -101,7 +102,11 @@ func (p *Path) Advance(now mono.Time) { p.now = now }
 func (p *Path) SetTopology(t *federation.Topology) { p.topology = t }
 
 // SetForwardUntil sets the end of the forwarding lease.
-func (p *Path) SetForwardUntil(until mono.Time) { p.forwardUntil = until }
+func (p *Path) SetForwardUntil(until mono.Time) {
+	if p.forwardUntil = until; p.caughtUpAt == 0 && until > p.now {
+		p.caughtUpAt = p.now
+	}
+}
 
 // Rest stops forwarding for a moment. A process that has been paused calls it,
 // so that it does not pass on a backlog that its peers have long since routed around.

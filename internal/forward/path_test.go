@@ -210,6 +210,7 @@ func TestEachSignalInEachPhaseIsAnsweredOrCounted(t *testing.T) {
 				&radio.Heard{Target: 3}, &radio.Heard{Target: 999}, &radio.Here{Paged: true}, &radio.Leave{},
 				&radio.Submit{ID: 1, Kind: session.UsageCall}, &radio.Submit{Kind: session.UsageMetered},
 				&radio.Status{}, &radio.Release{}, &radio.Surrendered{}, &radio.Saved{}, &radio.Denied{},
+				&radio.Restarted{}, &radio.Live{},
 			} {
 				b := newBench(federationtest.Plane, 1, phase)
 				b.SetLease(home, leaseEnd)

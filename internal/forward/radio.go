@@ -77,7 +77,9 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
 		return
 	}
 	moved := from != b.Radio
-	b.Radio, b.echoed, b.present = from, max(b.echoed, r.Version), true
+	if b.echoed = max(b.echoed, r.Version); !b.doubted || b.Phase != serving.Serving { // a replay must not divert the downlink
+		b.Radio, b.present = from, true
+	}
 	switch {
 	case b.Phase > serving.Serving:
 		p.tellStopped(b)
@@ -87,6 +89,8 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
 		}
 	case r.Version > b.Profile.Version && !flaw.On(flaw.ProfileFeed):
 		p.count(droppedBehind)
+	case b.doubted:
+		p.takeDoubted(b, from, r.Kind, body)
 	default:
 		if b.Phase == serving.Serving && (moved || b.logAt != 0 && p.now >= b.logAt) {
 			p.logActivation(b)
@@ -113,8 +117,12 @@ func (p *Path) take(b *bearer, kind radio.Kind, body []byte) {
 }
 
 func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
-	if m, ok := signal.(*radio.Activate); ok {
+	switch m := signal.(type) {
+	case *radio.Activate:
 		p.activate(b, m)
+		return
+	case *radio.Live: // the phone answers every Restarted
+		p.count(droppedCopy)
 		return
 	}
 	if b.Phase != serving.Serving {

@@ -96,7 +96,9 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags
 	}
-	if signal != nil {
+	if m, ok := signal.(*radio.Restarted); ok {
+		b.showLife(p, r.Node, r.Stream, m.Age)
+	} else if signal != nil {
 		b.takeSignal(p, from, signal, later)
 	} else if r.Kind == radio.KindPacket {
 		b.takePacket(p, from, body)

@@ -2,7 +2,9 @@ package phone
 
 import (
 	"slices"
+	"time"
 
+	"baton/internal/radio"
 	"baton/internal/session"
 )
 
@@ -37,4 +39,27 @@ func (g *replayGuards) of(node session.NodeID, stream uint64) (records *session.
 	}
 	*guard = replayGuard{stream: stream}
 	return &guard.records, true
+}
+
+// showLife answers a replica that has lost its replay window. That replica has
+// held the phone's packets back, and dropped its requests.
+func (b *Beam) showLife(p *phone, node session.NodeID, stream uint64, age time.Duration) {
+	m := radio.Live{Stream: stream}
+	p.recent.each(func(s *sent) {
+		if m.Oldest == 0 && b.now.Sub(s.at) < age {
+			m.Oldest = s.number
+		}
+	})
+	if b.signal(p, node, &m); node != p.node {
+		return
+	}
+	switch p.state {
+	case detaching:
+		b.signal(p, node, &radio.Leave{Detach: true})
+	case served:
+		if p.submitAt = b.now; p.asks > 0 && p.askAt != 0 {
+			p.askAt = b.now
+		}
+		b.step(p)
+	}
 }

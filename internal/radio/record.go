@@ -11,7 +11,7 @@
 // stream and the counter. Uplink, the stream is zero and the phone counts.
 // Downlink, each process draws its stream at random, so no replica or restart
 // repeats a nonce. The tag also covers the node, which binds an uplink record
-// to one replica's replay window.
+// to one replica's replay window. Restarted and Live rebuild that after a restart.
 package radio
 
 import (
@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	format         = udp.ProtocolRadio | 1
+	format         = udp.ProtocolRadio | 2
 	datagramHeader = 1 + 4 + 8
 	clearHeader    = 2 + 1
 	sealedHeader   = clearHeader + 8 + 4 + 4 + 4

@@ -10,6 +10,7 @@ import (
 var signals = wire.NewUnion(
 	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
+	&Restarted{}, &Live{},
 )
 
 // Pass is what a phone carries from the source to the target.
@@ -142,3 +143,24 @@ type Denied struct{ Cause session.Cause }
 
 // Code implements wire.Coder.
 func (m *Denied) Code(c *wire.Codec) { wire.Int(c, &m.Cause) }
+
+// Restarted says that a replica cannot tell the phone's records from replays of
+// what it took in an earlier life, and asks for a Live.
+type Restarted struct {
+	Age time.Duration // this life has lasted at least so long
+}
+
+// Code implements wire.Coder.
+func (m *Restarted) Code(c *wire.Codec) { wire.Int(c, &m.Age) }
+
+// Live shows that the phone sealed this record after it heard a replica's present life.
+type Live struct {
+	Stream uint64         // of the Restarted
+	Oldest session.Number // the first packet that it sent within the Age, or zero
+}
+
+// Code implements wire.Coder.
+func (m *Live) Code(c *wire.Codec) {
+	wire.Int(c, &m.Stream)
+	wire.Int(c, &m.Oldest)
+}

@@ -113,16 +113,9 @@ func (h *handset) submit() {
 // Send is the phone's radio.
 func (h *handset) Send(to netip.AddrPort, data []byte) {
 	w, at, data := h.w, to.Addr().As4(), slices.Clone(data)
-	n, firstHeardBy := w.nodeByID[session.CoreID(at[1]).Shard(int(at[2])).Node(int(at[3]))], 0
+	n := w.nodeByID[session.CoreID(at[1]).Shard(int(at[2])).Node(int(at[3]))]
 	w.carryRepeatable(&h.up, &w.air, data, func() {
-		n.arrive(func(l *life) {
-			if firstHeardBy == 0 {
-				firstHeardBy = n.lives
-			} else if firstHeardBy != n.lives {
-				w.replayedBytes += uint64(len(data))
-			}
-			l.takeRadio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)})
-		})
+		n.arrive(func(l *life) { l.takeRadio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)}) })
 	})
 }
 

@@ -29,8 +29,6 @@ type checker struct {
 	reader  radio.Reader
 	// onChange, if set, is told when a shard first stages, takes up or gives up an epoch.
 	onChange func(*life)
-	// replayedBytes were replayed to a replica that had restarted, and so lost its replay window.
-	replayedBytes uint64
 	// revocationLimit is a lease unless a test demands less. That holds however
 	// the links behave, and at the shortest lease it is the promised five seconds.
 	revocationLimit time.Duration
@@ -149,6 +147,8 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 		switch signal.(type) {
 		case *radio.Status:
 			w.checkService(l, t, r.Version)
+		case *radio.Restarted:
+			w.mark("a phone is asked to show that it is live")
 		case *radio.Release, *radio.Surrendered:
 			l.mustStop(t, -1)
 		}

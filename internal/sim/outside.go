@@ -176,7 +176,7 @@ func (w *world) checkCharge(c *admin.Charge) {
 		w.fail("usage_exactly_once", "%+v is billed by a shard that did not hold that epoch", *c)
 	}
 	s.billedUp, s.billedDown = s.billedUp+u.UplinkBytes, s.billedDown+u.DownlinkBytes
-	if s.billedUp > s.sentBytes+w.replayedBytes || s.billedDown > s.deliveredBytes+w.replayedBytes {
+	if s.billedUp > s.sentBytes || s.billedDown > s.deliveredBytes {
 		w.fail("usage_exactly_once", "%v is billed %d up and %d down for %d and %d", u.IMSI, s.billedUp, s.billedDown, s.sentBytes, s.deliveredBytes)
 	}
 	if u.Kind == session.UsageMetered {

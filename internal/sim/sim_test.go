@@ -22,6 +22,7 @@ const usualSeeds = 600
 // rareBranches are marks and counters that the seeds must reach, or they prove little.
 var rareBranches = []string{
 	"handed over", "resumed", "found its core again", "a laggard serves", "a phone rejects a stale record",
+	"a phone is asked to show that it is live",
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
 	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
