@@ -16,8 +16,6 @@ const (
 	deniedRetry = 2 * time.Second
 	// attachTries is how often one core is asked before another is.
 	attachTries = 4
-	detachRetry = 250 * time.Millisecond
-	detachTries = 12
 )
 
 type attaching struct {
@@ -28,7 +26,16 @@ type attaching struct {
 // Attach starts a new session, in place of any that the phone has, and keeps trying.
 func (b *Beam) Attach(now mono.Time, i Index) {
 	if p := b.at(now, i); p.state != off {
+		p.abandoned, p.withdrawBy = p.mayHaveSession(), 0
 		b.end(p, session.CauseNone)
+		b.identify(p)
+	}
+}
+
+// startAfresh follows the end of a session that the phone was trying to resume.
+func (b *Beam) startAfresh(p *phone) {
+	b.end(p, session.CauseSessionGone)
+	if p.abandoned = false; p.withdrawBy == 0 {
 		b.identify(p)
 	}
 }
@@ -59,6 +66,7 @@ func (b *Beam) identify(p *phone) {
 
 // request readies a new transaction.
 func (b *Beam) request(p *phone, m radio.Attach) {
+	p.abandoned = p.abandoned || p.state == responding
 	b.forget(p)
 	m.Transaction = b.random.Uint64() | 1
 	p.state, p.attaching, b.byTransaction[m.Transaction] = identifying, &attaching{request: m}, p
@@ -132,35 +140,4 @@ func (b *Beam) attachRefused(p *phone, cause session.Cause) {
 	}
 	p.retryAt = b.now.Add(b.vary(wait))
 	b.wake(p, p.retryAt)
-}
-
-// Detach drops the phone's address at once, and tells the core if it has one.
-// In mid-handover it waits until the phone has arrived.
-func (b *Beam) Detach(now mono.Time, i Index) {
-	switch p := b.at(now, i); p.state {
-	case off, detaching:
-	case served:
-		b.detach(p)
-	case moving:
-		p.quit = true
-	default:
-		b.end(p, session.CauseNone)
-	}
-}
-
-func (b *Beam) detach(p *phone) {
-	b.dropAddress(p, session.CauseNone)
-	b.enter(p, detaching)
-}
-
-func (b *Beam) sayGoodbye(p *phone) {
-	if p.tries == detachTries || !p.covered(p.node.Core()) {
-		b.forget(p)
-		return
-	}
-	if p.tries > 0 {
-		b.turnToNextReplica(p)
-	}
-	b.signal(p, p.node, &radio.Leave{Detach: true})
-	b.retry(p, b.now.Add(detachRetry))
 }

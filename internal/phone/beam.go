@@ -56,6 +56,9 @@ type phone struct {
 	cell    session.Cell
 	beacons []Beacon
 	sim     SIM
+
+	abandoned  bool      // its attach follows a session that it dropped without a word
+	withdrawBy mono.Time // zero unless it is withdrawing: see detach.go
 }
 
 // Beam is a set of phones behind one socket.
@@ -120,6 +123,9 @@ func (b *Beam) forget(p *phone) {
 }
 
 func (b *Beam) emit(p *phone, e Event) {
+	if p.withdrawBy != 0 && e.Kind != Saved {
+		return
+	}
 	e.Session = p.id
 	b.observer.Event(b.now, p.index, e)
 }
@@ -162,7 +168,7 @@ func (b *Beam) step(p *phone) {
 		return
 	}
 	switch was := p.state; {
-	case was == idle || was == off:
+	case was == idle || was == off || p.withdrawBy != 0 && b.now >= p.withdrawBy:
 	case was == served:
 		if b.stepContact(p); p.state == served {
 			b.stepTransfer(p)

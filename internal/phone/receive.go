@@ -48,8 +48,7 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		case p.attaching != nil:
 			b.attachRefused(p, m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:
-			b.end(p, m.Cause)
-			b.identify(p)
+			b.startAfresh(p)
 		default:
 			b.emit(p, Event{Kind: Refused, Cause: m.Cause})
 		}

@@ -188,8 +188,7 @@ func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
 // search looks for a core at which the home will resume the session, starting with the one that lasts longest.
 func (b *Beam) search(p *phone) {
 	if p.quit {
-		b.end(p, session.CauseNone)
-		return
+		b.withdraw(p)
 	}
 	if len(p.beacons) > 0 {
 		best := p.beacons[p.beacon(p.nextCore())]
@@ -207,8 +206,7 @@ func (b *Beam) search(p *phone) {
 func (b *Beam) askToResume(p *phone) {
 	switch {
 	case b.now.Sub(p.heardAt) >= session.AddressLifetime:
-		b.end(p, session.CauseSessionGone)
-		b.identify(p)
+		b.startAfresh(p)
 		return
 	case len(p.beacons) == 0:
 		b.retry(p, p.heardAt.Add(session.AddressLifetime))
@@ -248,7 +246,7 @@ func (b *Beam) arrive(p *phone, from Stamp, s *radio.Status, resumed bool) {
 	p.state, p.address, p.barred, p.noCredit = served, s.Address, s.Barred, s.NoCredit
 	p.node, p.carrierAt, p.servedBy, p.surrendered = from.Node, b.now, from.Node.Shard(), session.Tag{}
 	b.emit(p, e)
-	if p.quit {
+	if p.quit || p.withdrawBy != 0 {
 		b.detach(p)
 		return
 	}

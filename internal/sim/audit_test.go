@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"baton/internal/admin"
 	"baton/internal/session"
@@ -78,5 +79,49 @@ func TestDeletionInMidAttachIsNotCalledAWrongKey(t *testing.T) {
 		for _, e := range a.handset.events {
 			s.require(e.Cause != session.CauseAuthentication, "the phone was told: %v", e.Cause)
 		}
+	})
+}
+
+func TestEarlyDetachLeavesNoSessionBehind(t *testing.T) {
+	for name, begin := range map[string]func(scene, *subscriber){
+		"an attach": func(s scene, a *subscriber) {
+			a.handset.detach()
+			s.run(second)
+			a.handset.attach()
+		},
+		"an attach in place of a session": func(_ scene, a *subscriber) { a.handset.attach() },
+		"a resumption":                    func(s scene, a *subscriber) { s.setCover(a, cover{planeB, never}) },
+	} {
+		for after := time.Duration(0); after <= 300*ms; after += 10 * ms {
+			stage(t, fmt.Sprintf("%v into %s", after, name), 1, usual(), func(s scene) {
+				s.attached(otherGround) // so that the core has its leases
+				a := s.attached(planeA)
+				begin(s, a)
+				s.run(after)
+				a.handset.detach()
+				events := len(a.handset.events)
+				s.run(2 * second)
+				s.require(len(a.handset.events) == events, "after it detached, it saw %+v", a.handset.events[events:])
+
+				s.isolate(planeA)
+				s.isolate(planeB)
+				s.setCover(a, cover{otherGround, never})
+				a.handset.attach()
+				s.servedBy(a, otherGround, second) // and not a lease
+			})
+		}
+	}
+}
+
+func TestDetachedPhoneFallsSilent(t *testing.T) {
+	stage(t, "with its home cut off", 2, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.isolate(ground)
+		a.handset.attach()
+		a.handset.detach()
+		s.run(5 * second)
+		last := a.handset.up.last
+		s.run(time.Minute)
+		s.require(a.handset.up.last == last, "it still transmits at %v", a.handset.up.last)
 	})
 }

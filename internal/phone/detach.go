@@ -1,0 +1,64 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+// A session that its phone drops in silence stays at a core, and if that core is then
+// cut off, the next attach waits out its lease. Only a phone that is served can tell
+// a core. So one that is between cores withdraws: it finishes its attach or
+// resumption, unseen by its user, and then says goodbye.
+const (
+	detachRetry = 250 * time.Millisecond
+	detachTries = 12
+	// withdrawFor is how long it goes on asking. After that it only listens for an answer.
+	withdrawFor = detachTries * detachRetry
+)
+
+// Detach drops the phone's address at once, and has the network end its session.
+// In mid-handover it waits until the phone has arrived.
+func (b *Beam) Detach(now mono.Time, i Index) {
+	switch p := b.at(now, i); {
+	case p.state == off || p.state == detaching || p.withdrawBy != 0:
+	case p.state == served:
+		b.detach(p)
+	case p.state == moving:
+		p.quit = true
+	case p.mayHaveSession():
+		b.withdraw(p)
+	default:
+		b.forget(p)
+	}
+}
+
+// mayHaveSession reports whether a core may hold a session for the phone, or be about to.
+func (p *phone) mayHaveSession() bool {
+	return p.state != idle && (p.state != identifying || p.abandoned)
+}
+
+func (b *Beam) withdraw(p *phone) {
+	b.dropAddress(p, session.CauseNone)
+	p.quit, p.recent, p.withdrawBy = false, recent{}, b.now.Add(withdrawFor)
+}
+
+func (b *Beam) detach(p *phone) {
+	b.dropAddress(p, session.CauseNone)
+	p.withdrawBy = 0
+	b.enter(p, detaching)
+}
+
+func (b *Beam) sayGoodbye(p *phone) {
+	if p.tries == detachTries || !p.covered(p.node.Core()) {
+		b.forget(p)
+		return
+	}
+	if p.tries > 0 {
+		b.turnToNextReplica(p)
+	}
+	b.signal(p, p.node, &radio.Leave{Detach: true})
+	b.retry(p, b.now.Add(detachRetry))
+}
