@@ -58,6 +58,7 @@ func (p *Path) anchorUplink(from session.ShardID, f *frame) {
 		p.count(droppedUnknown)
 	case !r.fence(from, f):
 		p.count(droppedStale)
+		p.reportFenced(r, from, f)
 	case f.kind == kindCopy:
 		r.copyTo, r.copyUntil = session.ShardID(f.number), p.now.Add(copyFor)
 	case len(f.ip) == 0:
@@ -75,7 +76,7 @@ func (p *Path) anchorUplink(from session.ShardID, f *frame) {
 func (p *Path) sendOut(f *frame) {
 	to := f.ip.Destination()
 	if other := p.topology.AnchorOf(to); other != 0 {
-		p.send(p.pick(other, to), &frame{kind: kindPacket, spare: f.spare, number: voiceNumber(f), ip: f.ip})
+		p.send(p.pick(other, to), &frame{kind: kindPacket, spare: f.spare, number: downNumber(f), ip: f.ip})
 		return
 	}
 	p.send(p.pick(p.topology.GatewayFor(to), 0), &frame{kind: kindPacket, ip: f.ip})

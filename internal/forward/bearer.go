@@ -30,7 +30,7 @@ type bearer struct {
 	records session.Window  // uplink counters
 	taken   session.Window  // uplink packet numbers
 	voice   session.Window  // downlink packet numbers
-	spared  session.Window  // those of them that were sent as spares
+	spared  session.Window  // of the packets that the phone may have had only as spares
 	meter
 	voiceAt [2]mono.Time // when voice last came from the phone, and from the anchor
 	echoed  session.Version

@@ -18,9 +18,11 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 		p.count(droppedStale)
 	case !p.leased(b):
 		p.count(droppedNoLease)
+	case f.kind == kindFenced:
+		p.takeFenced(b, f)
 	case b.Phase == serving.Serving:
 		p.deliver(b, f.number, f.ip, f.spare)
-		if from == b.anchor && f.number != 0 {
+		if from == b.anchor && f.ip.Voice() {
 			p.voiceFromAnchor(b, f.kind == kindCopied)
 		}
 	case b.Phase == serving.Staged:
@@ -40,27 +42,24 @@ func (p *Path) passingOn(b *bearer, from session.ShardID) bool {
 	return from == b.Source && (b.Phase == serving.Staged || p.now < b.passOnUntil)
 }
 
-// deliver sends a packet to the phone, unless it has had a copy.
-//
-// Only the original is metered, also when it trails a spare that went in its
-// place. Replicas that disagree on who carries the phone may then each send a
-// copy, which the phone sorts out, but they cannot bill it twice.
+// deliver sends a packet to the phone, unless it has had a copy. Replicas that
+// disagree on who carries the phone may each send one, which the phone sorts out.
 func (p *Path) deliver(b *bearer, n session.Number, ip session.Packet, spare bool) {
-	switch first := b.voice.First(n); {
-	case !first:
-		if p.count(droppedCopy); !spare && !b.spared.First(n) {
-			b.spares -= min(b.spares, 1)
-			p.admit(b, down, ip)
+	voice := n
+	if !ip.Voice() {
+		voice = 0
+	}
+	switch {
+	case !b.voice.First(voice):
+		if p.count(droppedCopy); !spare {
+			p.meterOriginal(b, n, ip)
 		}
 		return
-	case spare && b.spares < maxRepeats && b.entitled(ip):
-		b.spares++
-		b.spared.First(n)
-	case spare || !p.admit(b, down, ip):
+	case spare && !b.sendSpare(n, ip), !spare && !p.admit(b, down, ip):
 		return
 	}
 	if h, ok := b.header(radio.KindPacket); ok {
 		p.count(packetsDown)
-		p.radio.Packet(radio.Path{To: b.Radio, Node: p.self}, b.crypto(), h, n, ip)
+		p.radio.Packet(radio.Path{To: b.Radio, Node: p.self}, b.crypto(), h, voice, ip)
 	}
 }

@@ -21,6 +21,7 @@ const (
 	kindUplink                    // to an anchor; with no packet, it only shows the ticket
 	kindCopy                      // asks an anchor to copy voice to the shard in number
 	kindOnBoard                   // an uplink that visits the other shards of its core
+	kindFenced                    // an original that is only to be metered; with no session, to the receiver's anchor
 	frameKinds
 
 	// spareBit, in the kind, marks a copy whose original may arrive too. It is never metered.
@@ -31,7 +32,7 @@ const (
 	uplinkHeader   = downlinkHeader + 16
 )
 
-var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader}
+var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader, downlinkHeader}
 
 type frame struct {
 	kind   frameKind
@@ -128,6 +129,12 @@ func (p *Path) dispatch(from session.NodeID, f *frame) {
 		p.downlink(from.Shard(), f)
 	case kindUplink, kindCopy:
 		p.anchorUplink(from.Shard(), f)
+	case kindFenced:
+		if f.ID != 0 {
+			p.downlink(from.Shard(), f)
+		} else if p.topology.Is(from.Core(), federation.Ground) {
+			p.routeFenced(f)
+		}
 	case kindOnBoard:
 		if from.Core() == p.self.Core() {
 			p.visit(f)

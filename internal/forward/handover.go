@@ -98,13 +98,25 @@ func (p *Path) stop(b *bearer) {
 	}
 }
 
+// answerStopped follows a record from a phone that has yet to hear of the stop. An echo is no sign
+// that its carrier has failed, and only the carrier knows what it has spent and which packets were taken.
+func (p *Path) answerStopped(b *bearer, kind radio.Kind, body []byte) {
+	if kind == radio.KindSignal && int(b.Carrier) != p.self.Replica() {
+		if m, ok := radio.SignalOf(body).(*radio.Here); ok && !m.Paged {
+			p.count(droppedStale)
+			return
+		}
+	}
+	p.tellStopped(b)
+}
+
 // tellStopped needs no lease: it repeats a decision that is in the log.
 func (p *Path) tellStopped(b *bearer) {
 	if b.Phase == serving.Surrendered {
 		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof, Pass: b.pass(b.Epoch)})
 		return
 	}
-	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Taken: b.taken.High()})
+	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Taken: b.taken})
 }
 
 // pass vouches for the spend to whoever is shown it under that epoch.
@@ -127,8 +139,9 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 		p.signal(b, &radio.Status{})
 		return
 	}
-	if m.LastHeard != 0 {
-		b.voice = session.WindowUpTo(m.LastHeard)
+	if last := m.Heard.High(); last != 0 {
+		// An original that gets here was not metered at the source, so there the phone had a spare.
+		b.voice, b.spared = session.WindowUpTo(last), m.Heard
 		b.inTransit().arrivedAt = p.now
 	}
 	switch {
@@ -164,7 +177,7 @@ func (p *Path) wake(b *bearer) {
 		case p.now.Sub(k.at) > keptLifetime:
 		case k.uplink != 0:
 			p.uplink(b, k.uplink, k.number, k.ip)
-		case k.number == 0 || b.present: // only the phone can say which copies it has heard
+		case !k.ip.Voice() || b.present: // only the phone can say which copies it has heard
 			p.deliver(b, k.number, k.ip, k.spare)
 		}
 	}

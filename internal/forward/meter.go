@@ -38,6 +38,7 @@ type meter struct {
 	bytes     [2]uint64    // not yet saved, by direction
 	voiceBusy [2]mono.Time // when each rate limit will have caught up
 	dataBusy  [2]mono.Time
+	setAside  uint32    // bytes of spares whose originals are yet to be metered
 	queued    bool      // in Path.unsaved
 	hurried   bool      // in Path.hurried
 	hurryAt   mono.Time // when a low balance may next be saved
@@ -54,6 +55,10 @@ func (b *bearer) inherit(s session.Spend) {
 
 func (b *bearer) credit() uint64 {
 	return b.Profile.AllowanceBytes - min(b.Profile.AllowanceBytes, b.Spent.Under(b.Profile.CreditVersion))
+}
+
+func (b *bearer) affords(bytes int) bool {
+	return !b.Profile.Prepaid || uint64(bytes)+uint64(b.setAside) <= b.credit()
 }
 
 // noCredit depends on the spend alone, so every replica and every later owner agrees.
@@ -84,7 +89,7 @@ func (p *Path) admit(b *bearer, dir direction, ip session.Packet) bool {
 	size, rate := uint64(len(ip)), b.Profile.Service.RateBitsPerS
 	switch {
 	case !b.entitled(ip):
-	case b.Profile.Prepaid && size > b.credit():
+	case !b.affords(len(ip)):
 		b.inherit(session.Spend{CreditVersion: b.Profile.CreditVersion, ShortOf: b.Profile.AllowanceBytes})
 		p.logActivation(b)
 		p.runDry(b)

@@ -82,7 +82,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
 	}
 	switch {
 	case b.Phase > serving.Serving:
-		p.tellStopped(b)
+		p.answerStopped(b, r.Kind, body)
 	case !p.leased(b):
 		if p.count(droppedNoLease); p.Forwarding() && r.Kind == radio.KindSignal {
 			p.Answer(from, &radio.Refusal{Session: b.ID, Cause: session.CauseLeaseExpired})

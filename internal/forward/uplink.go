@@ -24,6 +24,7 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 		p.count(droppedPolicy)
 		return
 	case !p.admit(b, up, ip):
+		b.taken.Take(n) // or the phone would repeat it as one that has been metered
 		return
 	}
 	p.count(packetsUp)
@@ -47,6 +48,8 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 		}
 	case ip.Voice():
 		p.switchOnBoard(to, &f, true)
+	case !p.passingOn(to, b.Source): // the two were apart, so only the anchor knows whether the original got through
+		p.send(p.pick(b.anchor, b.Address), &f)
 	}
 }
 
@@ -57,12 +60,12 @@ func (p *Path) switchOnBoard(to *bearer, f *frame, spare bool) {
 	if to.Phase <= serving.Serving {
 		carrier = p.pick(p.self.Shard(), to.Address)
 	}
-	p.send(carrier, &frame{kind: kindDownlink, spare: spare, number: voiceNumber(f), Ref: to.Ref(), ip: f.ip})
+	p.send(carrier, &frame{kind: kindDownlink, spare: spare, number: downNumber(f), Ref: to.Ref(), ip: f.ip})
 }
 
-// voiceNumber returns the number that a phone's packet keeps on its way down: only voice is ever copied.
-func voiceNumber(f *frame) session.Number {
-	if f.ip.Voice() {
+// downNumber returns the number that a phone's packet keeps on its way down. Data needs one only as a spare.
+func downNumber(f *frame) session.Number {
+	if f.ip.Voice() || f.spare {
 		return f.number
 	}
 	return 0

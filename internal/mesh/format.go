@@ -26,7 +26,7 @@ import (
 //	path      count:1 node:4...
 //
 // A mac is HMAC-SHA-256 under the member key, cut short.
-const version = udp.ProtocolMesh | 1
+const version = udp.ProtocolMesh | 2
 
 const (
 	kindSealed = iota

@@ -72,12 +72,12 @@ func (r *recent) doubt(node session.NodeID) {
 
 // sortOut decides, at a release, what to send again. taken is one
 // replica's word, so it settles only the packets that no other can have had.
-func (r *recent) sortOut(now mono.Time, taken session.Number, by session.NodeID) {
+func (r *recent) sortOut(now mono.Time, taken session.Window, by session.NodeID) {
 	r.each(func(s *sent) {
 		switch age, exact := now.Sub(s.at), s.via == by; {
 		case age > recentLifetime:
 			s.fate = finished
-		case exact && (taken == 0 || s.number.After(taken)):
+		case exact && taken.Lacks(s.number):
 			s.fate = unsent
 		case exact && age > overtaking:
 			s.fate = finished

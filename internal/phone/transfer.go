@@ -159,7 +159,7 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 }
 
 func (p *phone) activation() *radio.Activate {
-	return &radio.Activate{Pass: p.pass, LastHeard: p.voice.High()}
+	return &radio.Activate{Pass: p.pass, Heard: p.voice}
 }
 
 func (b *Beam) showTicket(p *phone) {

@@ -30,14 +30,14 @@ func (p *Pass) Code(c *wire.Codec) {
 // Activate shows a core the phone's pass and asks for a Status. It is also the
 // phone's probe, so a replica that missed the activation learns of it at once.
 type Activate struct {
-	Pass      Pass
-	LastHeard session.Number // the last voice packet, or zero
+	Pass  Pass
+	Heard session.Window // the last voice packets
 }
 
 // Code implements wire.Coder.
 func (m *Activate) Code(c *wire.Codec) {
 	m.Pass.Code(c)
-	wire.Int(c, &m.LastHeard)
+	m.Heard.Code(c)
 }
 
 // Heard tells the source that the phone hears a target and wants to go there.
@@ -110,14 +110,14 @@ func (m *Status) Code(c *wire.Codec) {
 type Release struct {
 	Grant session.Grant
 	Pass  Pass
-	Taken session.Number // the last uplink packet that this replica took, or zero
+	Taken session.Window // the last uplink packets that this replica carried
 }
 
 // Code implements wire.Coder.
 func (m *Release) Code(c *wire.Codec) {
 	m.Grant.Code(c)
 	m.Pass.Code(c)
-	wire.Int(c, &m.Taken)
+	m.Taken.Code(c)
 }
 
 // Surrendered says that the owner has stopped, and released the session to nobody.

@@ -1,6 +1,10 @@
 package session
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"baton/internal/wire"
+)
 
 // Packet is an IPv4 packet.
 type Packet []byte
@@ -73,6 +77,28 @@ func (w *Window) First(n Number) bool {
 		w.high, w.seen = uint32(n), w.seen<<-behind|1
 	}
 	return true
+}
+
+// Lacks reports whether a number has certainly not been seen.
+func (w *Window) Lacks(n Number) bool {
+	if behind := w.high - uint32(n); behind < windowSize {
+		return w.seen>>behind&1 == 0
+	}
+	return *w == Window{} || n.After(w.High())
+}
+
+// Take forgets a number, and reports whether it was remembered.
+func (w *Window) Take(n Number) bool {
+	bit := uint64(1) << (w.high - uint32(n))
+	had := w.seen&bit != 0
+	w.seen &^= bit
+	return had
+}
+
+// Code implements wire.Coder.
+func (w *Window) Code(c *wire.Codec) {
+	wire.Int(c, &w.high)
+	wire.Int(c, &w.seen)
 }
 
 func (w *Window) mark(behind uint32) bool {

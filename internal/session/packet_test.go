@@ -46,3 +46,18 @@ func TestFirstLetsThroughWhatItCannotJudge(t *testing.T) {
 		t.Error("the window does not follow another origin")
 	}
 }
+
+func TestTakeAndLacksKnowOnlyTheWindow(t *testing.T) {
+	var w Window
+	if !w.Lacks(1<<31+5) || w.Take(0) {
+		t.Error("an empty window has a number")
+	}
+	w.First(100)
+	w.First(102)
+	if w.Lacks(100) || !w.Lacks(101) || !w.Lacks(103) || w.Lacks(102-windowSize) {
+		t.Errorf("%+v misjudges what it lacks", w)
+	}
+	if w.Take(101) || w.Take(103) || w.Take(102-windowSize) || !w.Take(102) || w.Take(102) || !w.Lacks(102) || w.Lacks(100) {
+		t.Errorf("%+v has given up the wrong numbers", w)
+	}
+}

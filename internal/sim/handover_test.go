@@ -51,12 +51,7 @@ func (s scene) faultFreeHandover(kind string, from, to session.CoreID) {
 	s.hush(call)
 	s.requireEachPacketOnce()
 	s.requireNoSilence(a, b, 120*ms+s.layout.retune)
-	if b == nil {
-		s.requireExactBills()
-		return
-	}
-	// A repeat is free to the phone that receives it, even when the anchor has fenced its original.
-	s.requireBills(uint64(f.bytes))
+	s.requireExactBills()
 }
 
 func TestPacketsOfEverySizeCrossAHandover(t *testing.T) {

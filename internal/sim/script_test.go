@@ -158,17 +158,15 @@ func (s scene) requireNoSilence(a, b *subscriber, limit time.Duration) {
 	}
 }
 
-func (s scene) requireExactBills() { s.requireBills(0) }
-
-// requireBills compares the ledger with what the receivers counted. At most freeDown bytes may be missing.
-func (s scene) requireBills(freeDown uint64) {
+// requireExactBills compares the ledger with what the receivers counted.
+func (s scene) requireExactBills() {
 	s.demandRest()
 	for _, sub := range s.subscribers {
 		var up, down uint64
 		for _, other := range append(slices.Clone(s.subscribers), nil) {
 			up, down = up+s.heardBytes(sub, other, 0), down+s.heardBytes(other, sub, 0)
 		}
-		s.require(sub.billedUp == up && sub.billedDown <= down && sub.billedDown+freeDown >= down,
+		s.require(sub.billedUp == up && sub.billedDown == down,
 			"billed %d up and %d down, for %d and %d", sub.billedUp, sub.billedDown, up, down)
 	}
 }
