@@ -51,4 +51,5 @@ improvement is not the mesh's alone.
   a node and queues in the network are both possible. Neither has been shown.
 - **`stale_rejected` fails during those stalls.** The examples are old-epoch packets that arrived 259 to 312 ms after a later epoch's, where 250 are allowed. Where they waited is not known.
 - **One replica said that its shard had no leader** when the 90 s wait after the collapse ran out, although no other node failed that wait. Its log was lost, and it has not recurred.
+  The search for it found [two other faults](mesh-wedges.md).
 - **Leaders changed because disks stalled for over a second** while the second run's ledgers were being read. No record was lost.

@@ -273,10 +273,13 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 		m.count[peerRestarts]++
 		m.dropMessages(p, mono.Never)
 		p.streams, p.echoing, p.up = nil, false, false
+	}
+	if p.current == nil || p.current.life != k.life {
+		// A late datagram of an earlier life would restart the streams at this end alone.
 		p.all = slices.DeleteFunc(p.all, func(old *keys) bool { return old.life != k.life })
 	}
 	p.current, p.hello, k.welcome, p.heardAt = k, nil, nil, now
-	if p.up {
+	if p.trim(); p.up {
 		m.ping(p)
 		return
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxKeys = 4 // per peer: both sides may start a handshake at once, while old keys are in use
+	maxKeys = 4 // of each kind, per peer: both sides may start a handshake at once, while old keys are in use
 	// renewAfter datagrams, a new handshake starts. It keeps AES-GCM within the limits of RFC 9001 appendix B.1.
 	renewAfter  = 1 << 27
 	windowWords = 64 // a datagram may be overtaken by 64 times this many, less a word
@@ -71,16 +71,25 @@ func (m *Mesh) keys(node session.NodeID, id keysID) (*peer, *keys) {
 	return nil, nil
 }
 
-// add makes room by dropping the oldest keys that were never used, or else the oldest that are not current.
 func (r *keyring) add(k *keys) {
-	if len(r.all) == maxKeys {
-		i := slices.IndexFunc(r.all, func(k *keys) bool { return k.welcome != nil })
-		if i < 0 {
-			i = slices.IndexFunc(r.all, func(k *keys) bool { return k != r.current })
-		}
-		r.all = slices.Delete(r.all, i, i+1)
-	}
 	r.all = append(r.all, k)
+	r.trim()
+}
+
+// trim drops the oldest keys past maxKeys, of those that the peer has used and of those that it has not.
+// The two are counted apart. Replayed hellos then displace no keys in use, and when both sides
+// start a handshake at once, neither drops the keys that the other is about to send under.
+func (r *keyring) trim() {
+	var used, unused int
+	for i, k := range slices.Backward(r.all) {
+		count := &used
+		if k.welcome != nil {
+			count = &unused
+		}
+		if *count++; *count > maxKeys && k != r.current {
+			r.all = slices.Delete(r.all, i, i+1)
+		}
+	}
 }
 
 // window remembers which recent nonces have been accepted.

@@ -45,6 +45,7 @@ type network struct {
 	datagrams       int
 	trace           uint64
 	tap             func(from, to session.NodeID, data []byte)
+	intercept       func(to session.NodeID, data []byte) (taken bool)
 }
 
 type simLink struct {
@@ -253,6 +254,9 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	data = slices.Clone(data)
 	if n.tap != nil {
 		n.tap(from, to, data)
+	}
+	if n.intercept != nil && n.intercept(to, data) {
+		return
 	}
 	k, due := n.link(from.Core(), to.Core()), n.now
 	if k.cut || k.bitsPerS > 0 && k.busyUntil.Sub(n.now) > k.queue {
