@@ -79,7 +79,7 @@ func TestMessagesFlowAfterACollapse(t *testing.T) {
 
 func TestBothSidesRenewTheirKeysAtOnce(t *testing.T) {
 	n := newNetwork(t, 0, 1, 1)
-	a, b := n.node(n.planes[0], 0), n.node(n.planes[0], 1)
+	a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
 	for range 3 * maxKeys {
 		n.requireMessagesFlow([]*node{a, b})
 		for _, ends := range [][2]*node{{a, b}, {b, a}} {
@@ -88,7 +88,10 @@ func TestBothSidesRenewTheirKeysAtOnce(t *testing.T) {
 			d.touch(p)
 			d.wakeAt(n.now)
 		}
-		n.run(time.Second)
+		n.run(30 * time.Second)
+	}
+	if lost := n.count(peersLost); lost > 0 {
+		t.Errorf("a peer was lost %d times", lost)
 	}
 }
 
