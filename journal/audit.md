@@ -32,7 +32,7 @@ have avoided that, but it would have gone on answering its phones' probes, and t
 Two findings are left as limits:
 
 - A node that reaches its shard and not the gateway, or not the phones, loses its share of the calls for as long as that lasts.
-  Peers choose a replica by whether they reach it, and not by whether it reaches the next hop.
+  Peers choose a replica by whether they reach it, and not by whether it reaches the next hop. The gateway's case has [since been fixed](half-connected-nodes.md).
 - For 3.1 s after a source loses a replica, its requests for grants queue behind reports that wait for that replica. A move that
   was not foreseen then ends in a surrender and a resumption.
 

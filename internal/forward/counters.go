@@ -10,6 +10,7 @@ const (
 	packetsUp counter = iota
 	packetsDown
 	packetsAnchored
+	packetsHanded
 	droppedMalformed
 	droppedUnknown
 	droppedStale
@@ -27,6 +28,7 @@ var counterNames = [counterCount]string{
 	packetsUp:          "packets_uplink",
 	packetsDown:        "packets_downlink",
 	packetsAnchored:    "packets_anchored",
+	packetsHanded:      "packets_handed_to_sibling",
 	droppedMalformed:   "dropped_malformed",
 	droppedUnknown:     "dropped_unknown_session",
 	droppedStale:       "dropped_stale_epoch",

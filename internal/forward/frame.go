@@ -12,6 +12,7 @@ import (
 //	packet:             kind(1) number(4) ip
 //	to a serving core:  kind(1) number(4) session(8) epoch(4) ip
 //	the others:         kind(1) number(4) session(8) epoch(4) ticket(16) ip
+//	handed to a sibling: mark(1) shard(4) frame
 type frameKind uint8
 
 const (
@@ -22,7 +23,12 @@ const (
 	kindCopy                      // asks an anchor to copy voice to the shard in number
 	kindOnBoard                   // an uplink that visits the other shards of its core
 	kindFenced                    // an original that is only to be metered; with no session, to the receiver's anchor
+	kindAsk                       // asks a sibling whether it reaches the shard in number
+	kindOffer                     // says that it does
 	frameKinds
+
+	handedMark   = 0x7f
+	handedHeader = 1 + 4
 
 	// spareBit, in the kind, marks a copy whose original may arrive too. It is never metered.
 	spareBit = 0x80
@@ -32,7 +38,11 @@ const (
 	uplinkHeader   = downlinkHeader + 16
 )
 
-var headerBytes = [frameKinds]int{packetHeader, downlinkHeader, downlinkHeader, uplinkHeader, uplinkHeader, uplinkHeader, downlinkHeader}
+var headerBytes = [frameKinds]int{
+	kindPacket: packetHeader, kindAsk: packetHeader, kindOffer: packetHeader,
+	kindDownlink: downlinkHeader, kindCopied: downlinkHeader, kindFenced: downlinkHeader,
+	kindUplink: uplinkHeader, kindCopy: uplinkHeader, kindOnBoard: uplinkHeader,
+}
 
 type frame struct {
 	kind   frameKind
@@ -77,7 +87,7 @@ func (f *frame) parse(b []byte) bool {
 	if header == uplinkHeader {
 		f.ticket = session.Ticket(b[downlinkHeader:])
 	}
-	return f.ip.Valid() || len(f.ip) == 0 && (f.kind == kindUplink || f.kind == kindCopy)
+	return f.ip.Valid() || len(f.ip) == 0 && (f.kind == kindUplink || f.kind == kindCopy || f.kind == kindAsk || f.kind == kindOffer)
 }
 
 // PacketFrameSize returns the size of the frame that takes ip from a gateway to an anchor.
@@ -100,16 +110,20 @@ func (p *Path) send(to session.NodeID, f *frame) {
 	case p.self:
 		p.dispatch(to, f)
 	default:
-		f.put(p.mesh.Frame(p.now, to, f.size()))
+		if p.mesh.Usable(p.now, to) || !p.handToSibling(to.Shard(), f) {
+			f.put(p.mesh.Frame(p.now, to, f.size()))
+		}
 	}
 }
 
 // Frame takes a frame from the mesh.
 func (p *Path) Frame(from session.NodeID, b []byte) {
 	var f frame
-	switch {
+	switch onward, b := splitHanded(b); {
 	case !f.parse(b):
 		p.count(droppedMalformed)
+	case onward != 0 && p.Forwarding():
+		p.sendHanded(from, onward, &f)
 	case p.Forwarding() || len(f.ip) == 0: // a ticket may always raise the fence
 		p.dispatch(from, &f)
 	default:
@@ -135,6 +149,8 @@ func (p *Path) dispatch(from session.NodeID, f *frame) {
 		} else if p.topology.Is(from.Core(), federation.Ground) {
 			p.routeFenced(f)
 		}
+	case kindAsk, kindOffer:
+		p.confer(from, f)
 	case kindOnBoard:
 		if from.Core() == p.self.Core() {
 			p.visit(f)

@@ -26,6 +26,7 @@ import (
 type Mesh interface {
 	Frame(now mono.Time, to session.NodeID, size int) []byte
 	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
+	Usable(now mono.Time, id session.NodeID) bool
 	Warm(now mono.Time, shard session.ShardID)
 }
 
@@ -74,6 +75,7 @@ type Path struct {
 	lulls     queue
 	holdMeter bool
 	warm      warmth
+	outages   map[session.ShardID]outage
 
 	routes     routes
 	prefetcher prefetcher
@@ -88,6 +90,7 @@ func New(cfg Config) *Path {
 		radio:   radio.NewWriter(cfg.Radio, cfg.Boot),
 		leases:  map[session.ShardID]*mono.Time{},
 		bearers: map[session.ID]*bearer{},
+		outages: map[session.ShardID]outage{},
 		onBoard: map[session.Address]*bearer{},
 		routes:  newRoutes(cfg.Topology.PoolOf(cfg.Self.Shard())),
 	}

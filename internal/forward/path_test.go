@@ -52,11 +52,12 @@ func (o *outputs) Frame(_ mono.Time, _ session.NodeID, size int) []byte {
 func (*outputs) Pick(_ mono.Time, s session.ShardID, replica int) session.NodeID {
 	return s.Node(replica)
 }
-func (*outputs) Warm(mono.Time, session.ShardID) {}
-func (o *outputs) Send(netip.AddrPort, []byte)   { o.datagrams++ }
-func (o *outputs) Signal(wire.Coder)             { o.signals++ }
-func (o *outputs) Relay(*peer.Relay)             { o.signals++ }
-func (*outputs) Meter(peer.Bill)                 {}
+func (*outputs) Usable(mono.Time, session.NodeID) bool { return true }
+func (*outputs) Warm(mono.Time, session.ShardID)       {}
+func (o *outputs) Send(netip.AddrPort, []byte)         { o.datagrams++ }
+func (o *outputs) Signal(wire.Coder)                   { o.signals++ }
+func (o *outputs) Relay(*peer.Relay)                   { o.signals++ }
+func (*outputs) Meter(peer.Bill)                       {}
 
 // air keeps the phones' datagrams until the Path takes them.
 type air struct {
@@ -236,6 +237,7 @@ func FuzzFrame(f *testing.F) {
 			data := make([]byte, sample.size())
 			sample.put(data)
 			f.Add(data)
+			f.Add(append(binary.BigEndian.AppendUint32([]byte{handedMark}, uint32(federationtest.Gateway.Shard())), data...))
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -70,17 +71,25 @@ func (l *life) Relay(r *peer.Relay) { l.submit(signalEvery, func() { l.shard.Rel
 func (l *life) Meter(b peer.Bill) { l.submit(signalEvery, func() { l.shard.Meter(b) }) }
 
 type frame struct {
-	to   session.NodeID
-	data []byte
+	to     session.NodeID
+	data   []byte
+	origin session.Ref // if a sibling handed it over
 }
 
 func (l *life) Frame(_ mono.Time, to session.NodeID, size int) []byte {
-	l.frames = append(l.frames, frame{to, make([]byte, size)})
+	l.frames = append(l.frames, frame{to: to, data: make([]byte, size)})
 	return l.frames[len(l.frames)-1].data
 }
 
 func (l *life) Pick(_ mono.Time, shard session.ShardID, preferred int) session.NodeID {
 	return l.w.pick(l.place, shard, preferred)
+}
+
+func (l *life) Usable(_ mono.Time, id session.NodeID) bool {
+	if n := l.w.nodeByID[id]; n != nil {
+		return l.w.seemsUsable(l.place, n.place, n.ready())
+	}
+	return id == l.w.gateway() && l.w.seemsUsable(l.place, l.w.gatewayPlace(), true)
 }
 
 // Warm has nothing to do: simulated links need no handshake.
@@ -93,9 +102,9 @@ func (l *life) sendFrames() {
 			w.log("%v sends %v a frame of kind %#x with %v", l.id, f.to, f.data[0], w.packetIn(f.data))
 		}
 		if to := w.nodeByID[f.to]; to != nil {
-			origin := w.originOf(l, f.data)
+			origin := cmp.Or(f.origin, w.originOf(l, f.data))
 			w.carry(&w.links[l.place][to.place], &w.mesh, f.data, func() {
-				to.arrive(func(r *life) { w.checkFence(r, origin, func() { r.takeFrame(l.id, f.data) }) })
+				to.arrive(func(r *life) { w.checkFrame(r, origin, f.data, func() { r.takeFrame(l.id, f.data) }) })
 			})
 		} else if ip, ok := forward.PacketOfFrame(f.data); ok {
 			w.carry(&w.links[l.place][w.gatewayPlace()], &w.mesh, f.data, func() { w.heard(nil, ip) })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/anchor"
+	"baton/internal/forward"
 	"baton/internal/radio"
 	"baton/internal/replica"
 	"baton/internal/serving"
@@ -202,6 +203,19 @@ func (w *world) originOf(l *life, frame []byte) session.Ref {
 		return session.Ref{ID: p.session, Epoch: l.epochs[p.session]}
 	}
 	return session.Ref{}
+}
+
+// checkFrame follows a frame into a node. One that a sibling hands over keeps its origin, for the anchor's check.
+func (w *world) checkFrame(l *life, origin session.Ref, data []byte, take func()) {
+	if !forward.IsHanded(data) {
+		w.checkFence(l, origin, take)
+		return
+	}
+	w.mark("a frame is handed to a sibling")
+	before := len(l.frames)
+	if take(); len(l.frames) > before {
+		l.frames[before].origin = origin
+	}
 }
 
 // checkFence judges what an anchor does with an uplink frame.

@@ -158,18 +158,18 @@ func (w *world) pick(place int, shard session.ShardID, preferred int) session.No
 	}
 	replicas := w.topology.Replicas(shard)
 	for i := range replicas {
-		if n := w.nodeByID[shard.Node((preferred+i)%replicas)]; w.seemsUsable(place, n) {
+		if n := w.nodeByID[shard.Node((preferred+i)%replicas)]; w.seemsUsable(place, n.place, n.ready()) {
 			return n.id
 		}
 	}
 	return shard.Node(preferred % max(replicas, 1))
 }
 
-func (w *world) seemsUsable(place int, n *node) bool {
-	l := &w.links[place][n.place]
-	usable := n.ready() && l.cuts == 0 && w.links[n.place][place].cuts == 0
+func (w *world) seemsUsable(place, other int, ready bool) bool {
+	l := &w.links[place][other]
+	usable := ready && l.cuts == 0 && w.links[other][place].cuts == 0
 	switch {
-	case place == n.place || usable != l.unusable:
+	case place == other || usable != l.unusable:
 		l.unusable, l.doubted = !usable, 0
 	case l.doubted == 0:
 		l.doubted = w.now
