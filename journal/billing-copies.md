@@ -22,4 +22,7 @@ The first fits the audit's case best, since only one phone in 11 there is prepai
 
 The test also lost a data packet to a phone at the target: its original was fenced, and its repeat dropped. That repeat now goes by the anchor.
 
+Checking the balance as well showed two overspends with no fault. Every replica announced a surrender, so the phone carried on the count of whichever spoke first
+(1,039 bytes): now only the carrier does. And a phone took its partner's carrier for its own when that one called it to move, which started a second meter (27 bytes).
+
 An original that a fault destroys still leaves its copy unbilled.

@@ -93,15 +93,23 @@ func (p *Path) passHeard(b *bearer, target session.CoreID) {
 // the phone has one radio, so a laggard has nobody to serve.
 func (p *Path) stop(b *bearer) {
 	b.transit = nil
-	if p.Forwarding() && (b.Phase == serving.Surrendered || int(b.Carrier) == p.self.Replica()) {
+	if p.Forwarding() && p.carried(b) {
 		p.tellStopped(b)
 	}
 }
 
-// answerStopped follows a record from a phone that has yet to hear of the stop. An echo is no sign
-// that its carrier has failed, and only the carrier knows what it has spent and which packets were taken.
+// carried reports whether this replica carried a session that has stopped. Only the
+// carrier knows what the phone has spent, and which of its packets were taken.
+func (p *Path) carried(b *bearer) bool {
+	if b.Phase == serving.Released {
+		return int(b.Carrier) == p.self.Replica()
+	}
+	return p.pick(p.self.Shard(), b.Address) == p.self
+}
+
+// answerStopped follows a record from a phone that has yet to hear of the stop. An echo is no sign that its carrier has failed.
 func (p *Path) answerStopped(b *bearer, kind radio.Kind, body []byte) {
-	if kind == radio.KindSignal && int(b.Carrier) != p.self.Replica() {
+	if kind == radio.KindSignal && !p.carried(b) {
 		if m, ok := radio.SignalOf(body).(*radio.Here); ok && !m.Paged {
 			p.count(droppedStale)
 			return

@@ -142,8 +142,8 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 
 func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
 	changed := from.Version != p.version || m.Barred != p.barred || m.NoCredit != p.noCredit
-	if p.version = from.Version; m.Want == radio.WantEcho {
-		p.carrierAt = b.now // every replica sends a notice, so the first is no reason to leave the carrier
+	if p.version = from.Version; m.Want == radio.WantEcho || m.Want == radio.WantHeard {
+		p.carrierAt = b.now // any replica may send these, so they are no reason to leave the carrier
 	}
 	b.heardFrom(p, from.Node)
 	if p.state != served {

@@ -17,6 +17,8 @@ func TestPacketThatArrivesAsACopyIsBilledOnce(t *testing.T) {
 				stage(t, fmt.Sprintf("%s/prepaid-%v/stretch-%v", kind, prepaid, stretch), 60, l, func(s scene) {
 					s.moveInACall(kind, prepaid)
 					s.requireEachArrivalBilledOnce()
+					left := s.describe(s.subscribers[0]).BalanceBytes
+					s.require(!prepaid || left >= 0, "the balance is %d", left)
 				})
 			}
 		}
@@ -85,6 +87,23 @@ func TestTopUpAtTheReleaseIsNotOverspent(t *testing.T) {
 		s.run(2 * second)
 		s.hush(call)
 		s.requireExactBills()
+		s.require(s.describe(a).BalanceBytes >= 0, "the balance is %d", s.describe(a).BalanceBytes)
+	})
+}
+
+func TestSurrenderCarriesTheWholeSpend(t *testing.T) {
+	stage(t, "the source cannot reach the target", 30, usual(), func(s scene) {
+		s.attached(planeB)
+		a := s.attached(planeA)
+		s.sever(s.nodesOfCore(planeA), s.nodesOfCore(planeB))
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 8000 + s.random.Uint64N(3000)})
+		call := s.converse(a, nil, voiceFlow)
+		s.run(s.between(300*ms, 500*ms))
+		s.move(a, second, planeB)
+		s.run(3 * second)
+		s.hush(call)
+		s.demandRest()
+		s.require(s.marks["resumed"] == 1 && a.handset.noCredit, "it was resumed %d times", s.marks["resumed"])
 		s.require(s.describe(a).BalanceBytes >= 0, "the balance is %d", s.describe(a).BalanceBytes)
 	})
 }
