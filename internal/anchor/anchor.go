@@ -6,11 +6,11 @@ package anchor
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"baton/internal/peer"
 	"baton/internal/session"
+	"baton/internal/table"
 	"baton/internal/wire"
 )
 
@@ -32,15 +32,26 @@ type Watcher interface {
 
 // State is an anchor shard's replicated state.
 type State struct {
-	routes  map[session.ID]Route
+	routes  table.Table[session.ID, Route]
 	watcher Watcher
+	batch   table.Batch[session.ID, Route]
 }
 
 // New returns an anchor with no sessions.
-func New(w Watcher) *State { return &State{routes: map[session.ID]Route{}, watcher: w} }
+func New(w Watcher) *State { return &State{watcher: w} }
 
 // Len returns how many sessions are anchored here.
-func (s *State) Len() int { return len(s.routes) }
+func (s *State) Len() int { return s.routes.Len() }
+
+// Prefetch brings into the cache what Feed will need for these entries. It changes nothing.
+func (s *State) Prefetch(entries []wire.Coder) {
+	for _, entry := range entries {
+		if e, ok := entry.(*peer.Route); ok {
+			s.batch.Want(e.ID)
+		}
+	}
+	s.batch.Fetch(&s.routes)
+}
 
 // Feed applies a home's feed entry, if it is one for anchors.
 func (s *State) Feed(entry peer.FeedEntry) {
@@ -48,34 +59,34 @@ func (s *State) Feed(entry peer.FeedEntry) {
 	case *peer.Open:
 		s.set(Route{ID: e.ID, Address: e.Address, Barred: e.Barred, TicketKey: e.TicketKey})
 	case *peer.Route:
-		if r, ok := s.routes[e.ID]; ok {
+		if r := s.routes.Get(e.ID); r.ID != 0 {
 			r.Epoch, r.Owner = e.Epoch, e.Owner
 			s.set(r)
 		}
 	case *peer.Bar:
-		if r, ok := s.routes[e.ID]; ok {
+		if r := s.routes.Get(e.ID); r.ID != 0 {
 			r.Barred = e.Barred
 			s.set(r)
 		}
 	case *peer.Close:
-		delete(s.routes, e.ID)
+		s.routes.Delete(e.ID)
 		s.watcher.Closed(e.ID)
 	}
 }
 
 func (s *State) set(r Route) {
-	s.routes[r.ID] = r
+	s.routes.Put(r.ID, r)
 	s.watcher.Routed(r)
 }
 
 func (s *State) sorted() []Route {
-	return slices.SortedFunc(maps.Values(s.routes), func(a, b Route) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.SortedFunc(s.routes.Values(), func(a, b Route) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // Replace tells the watcher how s differs from the state that it replaces.
 func (s *State) Replace(old *State) {
 	for _, r := range old.sorted() {
-		if _, ok := s.routes[r.ID]; !ok {
+		if s.routes.Get(r.ID).ID == 0 {
 			s.watcher.Closed(r.ID)
 		}
 	}
@@ -94,7 +105,7 @@ func (s *State) Code(c *wire.Codec) {
 		wire.Int(c, &r.Owner)
 		c.Bool(&r.Barred)
 		if c.Fixed(r.TicketKey[:]); c.Reading() {
-			s.routes[r.ID] = *r
+			s.routes.Put(r.ID, *r)
 		}
 	})
 }

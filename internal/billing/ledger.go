@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/admin"
 	"baton/internal/flaw"
+	"baton/internal/memory"
 	"baton/internal/session"
 	"baton/internal/wire"
 )
@@ -29,6 +30,7 @@ type Ledger struct {
 	committed uint64
 	bytes     int
 	seen      seen
+	toucher   memory.Toucher
 }
 
 // Full reports whether the ledger refuses more.
@@ -36,6 +38,13 @@ func (l *Ledger) Full() bool { return l.bytes >= MaxBytes }
 
 // Backlog returns how many records are past the cursor.
 func (l *Ledger) Backlog() uint64 { return l.end - l.committed }
+
+// Prefetch brings into the cache what Add will need for a row. It changes nothing.
+func (l *Ledger) Prefetch(row uint32) {
+	if int(row) < len(l.seen.top) {
+		memory.Touch(&l.toucher, &l.seen.top[row], 1)
+	}
+}
 
 // Add appends a record of the subscriber in that row, and reports false for a
 // repeat. A metered record has no identity to repeat: its stream delivers it once.

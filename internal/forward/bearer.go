@@ -40,11 +40,11 @@ type bearer struct {
 	spares  uint8 // downlink copies sent whose originals are yet to be metered
 	// logAt is when to ask again for the activation to be logged, or zero once it is.
 	logAt mono.Time
-	serving.Held
 	*transit
+	signalsBusy mono.Time // when the limit on signals will have caught up
+	serving.Held
 	inherited   session.Spend
 	passOnUntil mono.Time // when the source is no longer listened to
-	signalsBusy mono.Time // when the limit on signals will have caught up
 }
 
 // serves reports whether this replica may act as the session's owner now.
@@ -83,14 +83,14 @@ func (p *Path) signal(b *bearer, m wire.Coder) { p.signalTo(b.Radio, b, m) }
 
 // Tell sends a signal to a phone that this replica may serve.
 func (p *Path) Tell(id session.ID, m wire.Coder) {
-	if b := p.bearers[id]; b != nil && p.serves(b) {
+	if b := p.bearers.Get(id); b != nil && p.serves(b) {
 		p.signal(b, m)
 	}
 }
 
 // Hold brings the bearer into line with the replicated state.
 func (p *Path) Hold(h serving.Held) {
-	b := p.bearers[h.ID]
+	b := p.bearers.Get(h.ID)
 	if b == nil || b.Epoch != h.Epoch {
 		p.open(&h)
 		return
@@ -132,7 +132,8 @@ func (p *Path) open(h *serving.Held) {
 	p.Drop(h.ID)
 	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.topology.AnchorOf(h.Address)}
 	b.doubted = p.caughtUpAt == 0
-	p.bearers[b.ID], p.onBoard[b.Address] = b, b
+	p.bearers.Put(b.ID, b)
+	p.onBoard.Put(b.Address, b)
 	p.warm.add(b.anchor, 1)
 	p.warm.add(b.Source, 1)
 	if p.serves(b) && p.pick(p.self.Shard(), b.Address) == p.self {
@@ -144,15 +145,15 @@ func (p *Path) open(h *serving.Held) {
 
 // Drop forgets a session.
 func (p *Path) Drop(id session.ID) {
-	b := p.bearers[id]
+	b := p.bearers.Get(id)
 	if b == nil {
 		return
 	}
 	p.endLull(b)
 	p.saveMeter(b)
-	delete(p.bearers, id)
-	if p.onBoard[b.Address] == b {
-		delete(p.onBoard, b.Address)
+	p.bearers.Delete(id)
+	if p.onBoard.Get(b.Address) == b {
+		p.onBoard.Delete(b.Address)
 	}
 	p.warm.add(b.anchor, -1)
 	p.warm.add(b.Source, -1)

@@ -10,7 +10,7 @@ import (
 // downlink takes a packet for a phone: from its anchor, from this core, or
 // from the source, which passes on what reaches it after the release.
 func (p *Path) downlink(from session.ShardID, f *frame) {
-	b := p.bearers[f.ID]
+	b := p.bearers.Get(f.ID)
 	switch {
 	case b == nil || f.ip.Destination() != b.Address:
 		p.count(droppedUnknown)

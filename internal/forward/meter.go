@@ -2,7 +2,6 @@ package forward
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -164,7 +163,7 @@ func (p *Path) HoldMeters(hold bool) { p.holdMeter = hold }
 
 // SaveAllMeters hands over every count, before the process stops.
 func (p *Path) SaveAllMeters() {
-	for _, b := range slices.SortedFunc(maps.Values(p.bearers), func(a, b *bearer) int { return cmp.Compare(a.ID, b.ID) }) {
+	for _, b := range slices.SortedFunc(p.bearers.Values(), func(a, b *bearer) int { return cmp.Compare(a.ID, b.ID) }) {
 		p.saveMeter(b)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"baton/internal/peer"
 	"baton/internal/radio"
 	"baton/internal/session"
+	"baton/internal/table"
 	"baton/internal/udp"
 	"baton/internal/wire"
 )
@@ -67,8 +68,8 @@ type Path struct {
 	caughtUpAt   mono.Time                      // when it was first given a forwarding lease
 	leases       map[session.ShardID]*mono.Time // when each home's lease ends
 
-	bearers   map[session.ID]*bearer
-	onBoard   map[session.Address]*bearer
+	bearers   table.Table[session.ID, *bearer]
+	onBoard   table.Table[session.Address, *bearer]
 	notices   queue
 	hurried   queue
 	unsaved   queue
@@ -89,10 +90,8 @@ func New(cfg Config) *Path {
 		self: cfg.Self, topology: cfg.Topology, boot: cfg.Boot, mesh: cfg.Mesh, control: cfg.Control,
 		radio:   radio.NewWriter(cfg.Radio, cfg.Boot),
 		leases:  map[session.ShardID]*mono.Time{},
-		bearers: map[session.ID]*bearer{},
-		outages: map[session.ShardID]outage{},
-		onBoard: map[session.Address]*bearer{},
 		routes:  newRoutes(cfg.Topology.PoolOf(cfg.Self.Shard())),
+		outages: map[session.ShardID]outage{},
 	}
 	p.warm.add(cfg.Self.Shard(), 1)
 	return p

@@ -6,60 +6,79 @@ import (
 	"baton/internal/memory"
 	"baton/internal/radio"
 	"baton/internal/session"
+	"baton/internal/table"
 	"baton/internal/udp"
 )
 
 // hotBytes is the part of a bearer that a packet needs.
 const hotBytes = unsafe.Offsetof(bearer{}.Held) + unsafe.Offsetof(bearer{}.Held.Context) + unsafe.Offsetof(session.Context{}.IMSI)
 
+// prefetcher brings state into the cache ahead of use. Each of its passes is a
+// tight loop, so that the misses overlap. It changes nothing.
 type prefetcher struct {
 	memory.Toucher
-	sessions []session.ID
-	bearers  []*bearer
-	routes   []*route
+	packets, wholes table.Batch[session.ID, *bearer]
+	addresses       table.Batch[session.ID, session.Address]
+	routes          []*route
 }
 
-// Prefetch brings into the cache what Radio and Frame will need for a batch.
-// Each pass is a tight loop, so that its misses overlap. It changes nothing.
+// Prefetch readies what Radio and Frame will need for a batch.
 func (p *Path) Prefetch(datagrams []udp.Datagram, frames [][]byte) {
 	w := &p.prefetcher
-	w.sessions, w.bearers, w.routes = w.sessions[:0], w.bearers[:0], w.routes[:0]
 	for _, d := range datagrams {
 		for p.reader.Reset(d.Data); p.reader.Next(); {
-			if p.reader.Kind != radio.KindClear {
-				w.sessions = append(w.sessions, p.reader.Session)
+			switch p.reader.Kind {
+			case radio.KindClear:
+			case radio.KindSignal:
+				w.wholes.Want(p.reader.Session)
+			default:
+				w.packets.Want(p.reader.Session)
 			}
 		}
 	}
 	for _, b := range frames {
 		var f frame
-		var r *route
 		switch {
-		case !f.parse(b) || len(f.ip) == 0:
+		case !f.parse(b):
+		case len(f.ip) == 0:
+			w.addresses.Want(f.ID)
 		case f.kind == kindPacket:
-			r = p.routes.at(f.ip.Destination())
+			p.ExpectRoute(f.ip.Destination())
 		case f.kind == kindUplink:
-			r = p.routes.at(f.ip.Source())
+			p.ExpectRoute(f.ip.Source())
 		default:
-			w.sessions = append(w.sessions, f.ID)
-		}
-		if r != nil {
-			w.routes = append(w.routes, r)
+			w.packets.Want(f.ID)
 		}
 	}
+	for _, a := range w.addresses.Fetch(&p.routes.addresses) {
+		p.ExpectRoute(a)
+	}
+	w.touchCiphers(table.FetchBehind(&w.packets, &p.bearers, hotBytes))
+	p.PrefetchExpected()
+}
+
+// Expect names a session that is about to be held, dropped or told something.
+func (p *Path) Expect(id session.ID) { p.prefetcher.wholes.Want(id) }
+
+// ExpectRoute names an address whose route is about to be used.
+func (p *Path) ExpectRoute(a session.Address) {
+	if r := p.routes.at(a); r != nil {
+		p.prefetcher.routes = append(p.prefetcher.routes, r)
+	}
+}
+
+// PrefetchExpected readies what has been named since it was last called.
+func (p *Path) PrefetchExpected() {
+	w := &p.prefetcher
 	for _, r := range w.routes {
 		memory.Touch(&w.Toucher, r, unsafe.Sizeof(*r))
 	}
-	for _, id := range w.sessions {
-		if b := p.bearers[id]; b != nil {
-			w.bearers = append(w.bearers, b)
-		}
+	w.routes = w.routes[:0]
+	w.touchCiphers(table.FetchBehind(&w.wholes, &p.bearers, unsafe.Sizeof(bearer{})))
+}
+
+func (w *prefetcher) touchCiphers(bearers []*bearer) {
+	for _, b := range bearers {
+		radio.PrefetchCipher(&w.Toucher, b.cipher)
 	}
-	for _, b := range w.bearers {
-		memory.Touch(&w.Toucher, b, hotBytes)
-	}
-	for _, b := range w.bearers {
-		w.Behind(b.cipher)
-	}
-	clear(w.bearers)
 }

@@ -54,7 +54,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 		return
 	}
 	// A phone that asks for what it already has here missed the answer. Only it can read this one.
-	if b := p.bearers[held.ID]; b != nil && b.Epoch >= held.Epoch && p.serves(b) {
+	if b := p.bearers.Get(held.ID); b != nil && b.Epoch >= held.Epoch && p.serves(b) {
 		p.signalTo(from, b, &radio.Status{Want: radio.WantEcho})
 	} else if p.Forwarding() {
 		p.control.Relay(&peer.Relay{Node: p.self, Radio: from, Message: m})
@@ -62,7 +62,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 }
 
 func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
-	b := p.bearers[r.Session]
+	b := p.bearers.Get(r.Session)
 	switch {
 	case b == nil || r.Epoch > b.Epoch:
 		p.count(droppedUnknown)

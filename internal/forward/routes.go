@@ -3,6 +3,7 @@ package forward
 import (
 	"baton/internal/federation"
 	"baton/internal/session"
+	"baton/internal/table"
 )
 
 const pageRoutes = 1024
@@ -12,11 +13,11 @@ const pageRoutes = 1024
 type routes struct {
 	pool      federation.Block
 	pages     []*[pageRoutes]route // made on first use
-	addresses map[session.ID]session.Address
+	addresses table.Table[session.ID, session.Address]
 }
 
 func newRoutes(pool federation.Block) routes {
-	return routes{pool, make([]*[pageRoutes]route, (uint64(pool.Size)+pageRoutes-1)/pageRoutes), map[session.ID]session.Address{}}
+	return routes{pool: pool, pages: make([]*[pageRoutes]route, (uint64(pool.Size)+pageRoutes-1)/pageRoutes)}
 }
 
 // at returns the place of an address, whose ID is zero if it is not in use, or nil.
@@ -30,7 +31,7 @@ func (t *routes) at(a session.Address) *route {
 // find returns a session's route, or nil. a is its address, or zero if that is not known.
 func (t *routes) find(id session.ID, a session.Address) *route {
 	if a == 0 {
-		a = t.addresses[id]
+		a = t.addresses.Get(id)
 	}
 	if r := t.at(a); r != nil && r.ID == id && id != 0 {
 		return r
@@ -46,12 +47,13 @@ func (t *routes) put(r route) {
 	if page := &t.pages[(r.Address-t.pool.First)/pageRoutes]; *page == nil {
 		*page = new([pageRoutes]route)
 	}
-	*t.at(r.Address), t.addresses[r.ID] = r, r.Address
+	*t.at(r.Address) = r
+	t.addresses.Put(r.ID, r.Address)
 }
 
 func (t *routes) remove(id session.ID) {
 	if r := t.find(id, 0); r != nil {
 		*r = route{}
 	}
-	delete(t.addresses, id)
+	t.addresses.Delete(id)
 }

@@ -33,7 +33,7 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 		p.send(p.pick(b.anchor, b.Address), &f)
 		return
 	}
-	switch to := p.onBoard[ip.Destination()]; {
+	switch to := p.onBoard.Get(ip.Destination()); {
 	case to == nil:
 		p.passToNextShard(&f)
 	case to.Phase == serving.Staged:
@@ -83,7 +83,7 @@ func (p *Path) visit(f *frame) {
 	if p.topology.ServingShard(p.self.Core(), f.ID) == p.self.Shard() {
 		f.kind = kindUplink
 		p.send(p.pick(p.topology.AnchorOf(f.ip.Source()), f.ip.Source()), f)
-	} else if to := p.onBoard[f.ip.Destination()]; to != nil && to.Phase != serving.Staged {
+	} else if to := p.onBoard.Get(f.ip.Destination()); to != nil && to.Phase != serving.Staged {
 		p.switchOnBoard(to, f, f.spare)
 	} else {
 		p.passToNextShard(f)

@@ -81,7 +81,7 @@ func (k *Claim) olderThan(other *Claim) bool {
 // current reports whether a claim is neither a repeat nor overtaken.
 func (s *State) current(k *Claim) bool {
 	sub := s.subscribers.at(k.Row)
-	l := s.sessions[sub.latest]
+	l := s.sessions.Get(sub.latest)
 	switch {
 	case sub.deleted || l != nil && l.waiter != nil && k.olderThan(l.waiter):
 		return false
@@ -100,7 +100,7 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 	if !s.current(k) {
 		return
 	}
-	l := s.sessions[s.subscribers.at(k.Row).latest]
+	l := s.sessions.Get(s.subscribers.at(k.Row).latest)
 	if l == nil {
 		s.begin(k, nil, unixMs)
 		return
@@ -154,7 +154,8 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 		address = p.allocate()
 	}
 	l := &live{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
-	s.sessions[l.id], sub.latest = l, l.id
+	sub.latest = l.id
+	s.sessions.Put(l.id, l)
 	s.parked++
 	s.feed(s.grounds.AnchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
 	s.own(l, k, admin.ByAttach, unixMs)

@@ -70,7 +70,7 @@ func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 // Charge checks that a shard had the right to bill a record, and takes its
 // bytes from the balance. It returns the subscriber's row.
 func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
-	row, known := s.rows[b.IMSI]
+	row, known := s.subscribers.rowOf(b.IMSI)
 	if !known || b.Warrant != session.NewWarrant(&s.key, b.Session, b.IMSI, b.Epoch, from) {
 		return 0, false
 	}
@@ -81,7 +81,7 @@ func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
 	sub.spent += b.UplinkBytes + b.DownlinkBytes
 	// A handover carries the count with it. After a resumption, or once the
 	// balance is gone, the owner may know less than the ledger does.
-	if l := s.sessions[sub.latest]; l != nil && l.epoch > b.Epoch && (l.proved != l.epoch || sub.spent >= sub.allowance) {
+	if l := s.sessions.Get(sub.latest); l != nil && l.epoch > b.Epoch && (l.proved != l.epoch || sub.spent >= sub.allowance) {
 		s.feedProfile(sub)
 	}
 	return row, true

@@ -168,7 +168,7 @@ func (l *Leader) authenticate(m *radio.Response) (*Claim, session.Cause) {
 }
 
 func (l *Leader) recognise(m *radio.Resume, at session.CoreID) (*Claim, session.Cause) {
-	s := l.state.sessions[m.Held.ID]
+	s := l.state.sessions.Get(m.Held.ID)
 	switch {
 	case s == nil || s.doomed:
 		return nil, session.CauseSessionGone
@@ -187,7 +187,7 @@ func (l *Leader) recognise(m *radio.Resume, at session.CoreID) (*Claim, session.
 func (l *Leader) claim(k *Claim) session.Cause {
 	st := l.state
 	sub := st.subscribers.at(k.Row)
-	old := st.sessions[sub.latest]
+	old := st.sessions.Get(sub.latest)
 	switch {
 	case k.Attach && old != nil && old.id == k.ID && old.owner != k.Shard:
 		return session.CauseChallengeExpired // it was granted where the phone is not

@@ -52,14 +52,14 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 }
 
 func (s *State) owned(by session.ShardID, r session.Ref) *live {
-	if l := s.sessions[r.ID]; l != nil && l.owner == by && l.epoch == r.Epoch {
+	if l := s.sessions.Get(r.ID); l != nil && l.owner == by && l.epoch == r.Epoch {
 		return l
 	}
 	return nil
 }
 
 func (s *State) granted(r session.Ref) *live {
-	if l := s.sessions[r.ID]; l != nil && l.grant.Epoch == r.Epoch && r.Epoch != 0 {
+	if l := s.sessions.Get(r.ID); l != nil && l.grant.Epoch == r.Epoch && r.Epoch != 0 {
 		return l
 	}
 	return nil
@@ -165,7 +165,7 @@ func (s *State) take(l *live, unixMs int64) bool {
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
 func (s *State) end(l *live, keep session.Address) {
 	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
-	delete(s.sessions, l.id)
+	s.sessions.Delete(l.id)
 	s.parked--
 	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {
 		s.retire(l.address)

@@ -47,7 +47,7 @@ func (s *State) newProfile(sub *subscriber) {
 }
 
 func (s *State) feedProfile(sub *subscriber) {
-	l := s.sessions[sub.latest]
+	l := s.sessions.Get(sub.latest)
 	if l == nil || l.owner == 0 || l.doomed || flaw.On(flaw.Revocation) {
 		return
 	}
@@ -59,14 +59,14 @@ func (s *State) feedProfile(sub *subscriber) {
 }
 
 func (s *State) feedFull(sub *subscriber) bool {
-	l := s.sessions[sub.latest]
+	l := s.sessions.Get(sub.latest)
 	full := func(to session.ShardID) bool { return to != 0 && s.streams.To(feedKey(to)).Len() >= maxFeedEntries }
 	return l != nil && (full(l.owner) || full(l.grant.Target))
 }
 
 // Put creates or updates a subscriber. It never lowers an SQN, an epoch or a version.
 func (s *State) Put(in *admin.Subscriber) admin.Result {
-	row, known := s.rows[in.IMSI]
+	row, known := s.subscribers.rowOf(in.IMSI)
 	fresh := !known || s.subscribers.at(row).deleted
 	plan := 0
 	if in.Plan != "" {
@@ -79,13 +79,13 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		return admin.Result{Outcome: admin.NoPlan}
 	case fresh && in.KeepKeys:
 		return admin.Result{Outcome: admin.NoSubscriber}
-	case in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.grounds.Grounds, in.Anchor):
+	case in.IMSI.Key() == 0 || in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.grounds.Grounds, in.Anchor):
 		return admin.Result{Outcome: admin.Invalid}
 	case !fresh && s.feedFull(s.subscribers.at(row)):
 		return admin.Result{Outcome: admin.FeedFull}
 	case !known:
 		row = s.subscribers.add()
-		s.rows[in.IMSI], s.subscribers.at(row).imsi = row, in.IMSI
+		s.subscribers.name(row, in.IMSI)
 	case fresh:
 		s.deleted--
 	}
@@ -178,7 +178,7 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	}
 	sub.barred = barred
 	s.newProfile(sub)
-	if l := s.sessions[sub.latest]; l != nil && !flaw.On(flaw.Revocation) {
+	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
 		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
 	}
 	return admin.Updated
@@ -191,14 +191,14 @@ func (s *State) remove(sub *subscriber, unixMs int64) {
 	s.setFixed(sub, 0)
 	sub.deleted, sub.k, sub.opc, sub.msisdn, sub.anchor = true, [16]byte{}, [16]byte{}, session.MSISDN{}, 0
 	s.deleted++
-	if l := s.sessions[sub.latest]; l != nil {
+	if l := s.sessions.Get(sub.latest); l != nil {
 		l.doomed, l.waiter = true, nil
 		s.take(l, unixMs)
 	}
 }
 
 func (s *State) fixAddress(sub *subscriber, a session.Address) admin.Outcome {
-	l := s.sessions[sub.latest]
+	l := s.sessions.Get(sub.latest)
 	switch {
 	case sub.fixed != 0 && (a == 0 || a == sub.fixed):
 		return admin.Unchanged
@@ -225,7 +225,7 @@ func (s *State) setFixed(sub *subscriber, a session.Address) admin.Outcome {
 		return admin.Unchanged
 	}
 	sub.fixed = a
-	if l := s.sessions[sub.latest]; old != 0 && (l == nil || l.address != old) {
+	if l := s.sessions.Get(sub.latest); old != 0 && (l == nil || l.address != old) {
 		s.retire(old)
 	}
 	return admin.Updated

@@ -49,7 +49,7 @@ func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 		Profile: s.profile(sub), BalanceBytes: int64(sub.allowance - sub.spent),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,
 	}
-	if l := s.sessions[sub.latest]; l != nil {
+	if l := s.sessions.Get(sub.latest); l != nil {
 		info.Session = admin.SessionInfo{
 			ID: l.id, Address: l.address, Owner: l.owner, Epoch: l.epoch,
 			Target: l.grant.Target, TargetEpoch: l.grant.Epoch, Recalled: l.recalled,

@@ -30,13 +30,14 @@ func (s *State) Code(c *wire.Codec) {
 		}
 		sub := s.subscribers.at(row)
 		sub.code(c)
-		l := s.sessions[sub.latest]
+		l := s.sessions.Get(sub.latest)
 		if optional(c, &l) {
 			l.code(c)
 		}
 		if c.Reading() {
-			if s.rows[sub.imsi] = row; l != nil {
-				l.id, l.row, s.sessions[sub.latest] = sub.latest, row, l
+			if s.subscribers.name(row, sub.imsi); l != nil {
+				l.id, l.row = sub.latest, row
+				s.sessions.Put(l.id, l)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"baton/internal/peer"
 	"baton/internal/session"
 	"baton/internal/stream"
+	"baton/internal/table"
 )
 
 // Row is a subscriber's place in its shard. It never changes: a deleted
@@ -82,14 +83,13 @@ type State struct {
 	key     [32]byte
 	streams *stream.Set
 
-	subscribers table
-	rows        map[session.IMSI]Row
+	subscribers subscribers
 	deleted     int
 	plans       []admin.Plan
 	topUps      topUps
 
 	serial   uint64
-	sessions map[session.ID]*live
+	sessions table.Table[session.ID, *live]
 	parked   int
 	parkings []parking // oldest first; stale ones are skipped
 	minute   uint64
@@ -97,16 +97,15 @@ type State struct {
 	holders  []*holder
 	holderOf map[session.ShardID]*holder
 
-	scratch []byte
+	scratch    []byte
+	prefetcher prefetcher
 }
 
 // New returns the state of a home shard with no subscribers. key is the homes' private key.
 func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *stream.Set) *State {
 	s := &State{
 		self: self, grounds: t, key: key, streams: streams,
-		rows:     map[session.IMSI]Row{},
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
-		sessions: map[session.ID]*live{},
 		holderOf: map[session.ShardID]*holder{},
 	}
 	for _, block := range t.Blocks(self) {
@@ -117,7 +116,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 
 // find returns a subscriber who exists and has not been deleted, or nil.
 func (s *State) find(imsi session.IMSI) (Row, *subscriber) {
-	row, ok := s.rows[imsi]
+	row, ok := s.subscribers.rowOf(imsi)
 	if !ok || s.subscribers.at(row).deleted {
 		return 0, nil
 	}
@@ -155,7 +154,7 @@ func (s *State) feed(to session.ShardID, e peer.FeedEntry, urgent bool) {
 
 // Describe adds the home's figures to a status.
 func (s *State) Describe(st *admin.NodeStatus) {
-	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, len(s.sessions), s.parked
+	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, s.sessions.Len(), s.parked
 	st.FeedBacklog = s.streams.Backlog(stream.Feed)
 	for i := range s.pools {
 		st.AddressesHeld += int(s.pools[i].held)

@@ -28,10 +28,16 @@ func Touch[T any](t *Toucher, p *T, size uintptr) {
 	t.lines(unsafe.Pointer(p), min(size, unsafe.Sizeof(*p)))
 }
 
-// Behind reads the whole of what v points to. v is nil, or a pointer to something of some size.
-func (t *Toucher) Behind(v any) {
-	if v != nil {
-		p := reflect.ValueOf(v)
-		t.lines(p.UnsafePointer(), p.Type().Elem().Size())
+// Behind reads at those offsets in what v points to, as far as they lie within it. v is nil or a pointer.
+func (t *Toucher) Behind(v any, offsets ...uintptr) {
+	if v == nil {
+		return
+	}
+	p := reflect.ValueOf(v)
+	start, size := p.UnsafePointer(), p.Type().Elem().Size()
+	for _, offset := range offsets {
+		if offset < size {
+			t.sum += *(*byte)(unsafe.Add(start, offset))
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"sync"
 	"time"
 
 	"baton/internal/anchor"
@@ -12,53 +11,51 @@ import (
 	"baton/internal/wire"
 )
 
-// maxOrders bounds what waits for the packet loop. Orders cannot be dropped, so past it the control loop waits.
-const maxOrders = 1 << 18
+// maxOrderBatches bounds what waits for the packet loop. Orders cannot be dropped, so past it the control loop waits.
+const maxOrderBatches = 2048
 
 // edge is the packet loop as the control loop sees it: a shard.Edge and a
 // shard.Network whose calls are queued, in order, and made on the other goroutine.
 type edge struct {
-	loop   *packetLoop
-	orders []func()
-	holds  sync.Pool
+	loop    *packetLoop
+	batches []*orders
 }
 
-func (e *edge) do(order func()) { e.orders = append(e.orders, order) }
+// add queues an order, and returns the batch that it is in.
+func (e *edge) add(o order) *orders {
+	if n := len(e.batches); n == 0 || e.batches[n-1].full() {
+		e.batches = append(e.batches, newOrders())
+	}
+	batch := e.batches[len(e.batches)-1]
+	batch.list = append(batch.list, o)
+	return batch
+}
+
+func (e *edge) do(run func()) { e.add(order{run: run}) }
 
 func (e *edge) flush() {
-	if len(e.orders) == 0 {
+	if len(e.batches) == 0 {
 		return
 	}
-	for waiting := e.loop.order(e.orders...); waiting > maxOrders && !e.loop.stopping.Load(); waiting = e.loop.order() {
+	for waiting := e.loop.queue(e.batches...); waiting > maxOrderBatches && !e.loop.stopping.Load(); waiting = e.loop.queue() {
 		time.Sleep(time.Millisecond)
 	}
-	clear(e.orders)
-	e.orders = e.orders[:0]
-}
-
-// hold is the commonest order and by far the largest, so it is reused.
-type hold struct {
-	held serving.Held
-	run  func()
+	clear(e.batches)
+	e.batches = e.batches[:0]
 }
 
 func (e *edge) Hold(held serving.Held) {
-	h, reused := e.holds.Get().(*hold)
-	if !reused {
-		h = &hold{}
-		fresh := h
-		h.run = func() {
-			e.loop.path.Hold(fresh.held)
-			e.holds.Put(fresh)
-		}
-	}
-	h.held = held
-	e.do(h.run)
+	batch := e.add(order{kind: orderHold, id: held.ID})
+	batch.held = append(batch.held, held)
 }
 
-func (e *edge) Drop(id session.ID)               { e.do(func() { e.loop.path.Drop(id) }) }
-func (e *edge) Tell(id session.ID, m wire.Coder) { e.do(func() { e.loop.path.Tell(id, m) }) }
-func (e *edge) Routed(r anchor.Route)            { e.do(func() { e.loop.path.Routed(r) }) }
+func (e *edge) Routed(r anchor.Route) {
+	batch := e.add(order{kind: orderRoute})
+	batch.routes = append(batch.routes, r)
+}
+
+func (e *edge) Drop(id session.ID)               { e.add(order{kind: orderDrop, id: id}) }
+func (e *edge) Tell(id session.ID, m wire.Coder) { e.add(order{kind: orderTell, id: id, signal: m}) }
 func (e *edge) Closed(id session.ID)             { e.do(func() { e.loop.path.Closed(id) }) }
 func (e *edge) HoldMeters(hold bool)             { e.do(func() { e.loop.path.HoldMeters(hold) }) }
 func (e *edge) SetForwardUntil(until mono.Time)  { e.do(func() { e.loop.setForwardUntil(until) }) }

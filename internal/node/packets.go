@@ -57,7 +57,7 @@ type packetLoop struct {
 	now      mono.Time
 	batch    batch
 
-	orders   mailbox[func()]
+	orders   mailbox[*orders]
 	stopping atomic.Bool
 	retired  bool
 	amongAt  mono.Time // when it last reached a majority of its shard
@@ -82,11 +82,14 @@ func newPacketLoop(o *Options, control *controlLoop) (*packetLoop, error) {
 	return l, nil
 }
 
-// order queues work from another goroutine, and returns how much waits.
-func (l *packetLoop) order(orders ...func()) int {
+// queue takes work from another goroutine, and returns how many batches wait.
+func (l *packetLoop) queue(batches ...*orders) int {
 	defer l.socket.Wake()
-	return l.orders.put(orders...)
+	return l.orders.put(batches...)
 }
+
+// order has the loop call run.
+func (l *packetLoop) order(run func()) { l.queue(&orders{list: []order{{run: run}}}) }
 
 func (l *packetLoop) stop() {
 	l.stopping.Store(true)
@@ -95,14 +98,15 @@ func (l *packetLoop) stop() {
 
 func (l *packetLoop) run() {
 	var (
-		orders          []func()
-		done            int
+		taken, waiting  []*orders
 		notBefore, next mono.Time
 	)
 	for !l.stopping.Load() {
 		datagrams := l.socket.Read(notBefore, next)
-		if done == len(orders) {
-			orders, done = l.orders.take(orders), 0
+		behind := len(waiting) > 0
+		if !behind {
+			taken = l.orders.take(taken)
+			waiting = taken
 		}
 		l.now = mono.Now()
 		l.path.Advance(l.now)
@@ -110,12 +114,13 @@ func (l *packetLoop) run() {
 			l.path.Rest(l.now.Add(restFor))
 		}
 		l.restIfAlone()
-		for stop := min(len(orders), done+ordersPerTurn); done < stop; done++ {
-			orders[done]()
+		for done := 0; done < ordersPerTurn && len(waiting) > 0; waiting = waiting[1:] {
+			done += len(waiting[0].list)
+			waiting[0].carryOut(l.path)
 		}
 		l.receive(datagrams)
 		notBefore, next = l.now.Add(l.turn), l.flush()
-		if len(orders) > ordersPerTurn { // more are left, or their wake-up has been used
+		if behind || len(waiting) > 0 { // more are left, or their wake-up has been used
 			notBefore, next = l.now, l.now
 		}
 	}

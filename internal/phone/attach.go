@@ -108,7 +108,8 @@ func (b *Beam) challenged(p *phone, m *radio.Challenge) {
 	switch answer.Outcome {
 	case aka.Accepted:
 		delete(b.byTransaction, p.request.Transaction)
-		p.id, b.bySession[m.Session] = m.Session, p
+		p.id = m.Session
+		b.bySession.Put(p.id, p)
 		p.root = aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI)
 		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar}
 		b.tune(p, p.node.Core())

@@ -6,6 +6,7 @@ import (
 	"baton/internal/mono"
 	"baton/internal/radio"
 	"baton/internal/session"
+	"baton/internal/table"
 	"baton/internal/udp"
 	"baton/internal/wire"
 )
@@ -72,7 +73,7 @@ type Beam struct {
 	reader   radio.Reader
 
 	phones        []*phone
-	bySession     map[session.ID]*phone
+	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
 	onAir         map[session.NodeID]mono.Time // when each node last served any phone
 	serving       bool                         // the datagram being read has
@@ -87,7 +88,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 	return &Beam{
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
-		bySession: map[session.ID]*phone{}, byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{},
+		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{},
 	}
 }
 
@@ -116,7 +117,7 @@ func (b *Beam) forget(p *phone) {
 	if p.attaching != nil {
 		delete(b.byTransaction, p.request.Transaction)
 	}
-	delete(b.bySession, p.id)
+	b.bySession.Delete(p.id)
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.recent, p.quit = nil, nil, recent{}, false
 	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}

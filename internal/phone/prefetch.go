@@ -6,6 +6,7 @@ import (
 	"baton/internal/memory"
 	"baton/internal/radio"
 	"baton/internal/session"
+	"baton/internal/table"
 	"baton/internal/udp"
 )
 
@@ -14,7 +15,7 @@ const hotBytes = unsafe.Offsetof(phone{}.transfer)
 
 type prefetcher struct {
 	memory.Toucher
-	sessions []session.ID
+	sessions table.Batch[session.ID, *phone]
 	indexes  []Index
 	phones   []*phone
 }
@@ -26,7 +27,7 @@ func (b *Beam) PrefetchSenders(senders []Index) {
 	for _, i := range senders {
 		w.phones = append(w.phones, b.phones[i])
 	}
-	w.touchPhones()
+	w.touch(w.phones, hotBytes)
 	for _, p := range w.phones {
 		if r := &p.recent; len(r.ring) > 0 {
 			memory.Touch(&w.Toucher, &r.ring[r.oldest], unsafe.Sizeof(sent{}))
@@ -38,31 +39,27 @@ func (b *Beam) PrefetchSenders(senders []Index) {
 // datagrams are for, in a slice that is valid until the next call.
 func (b *Beam) PrefetchReceivers(datagrams []udp.Datagram) []Index {
 	w := &b.prefetcher
-	w.sessions, w.indexes, w.phones = w.sessions[:0], w.indexes[:0], w.phones[:0]
+	w.indexes = w.indexes[:0]
 	for _, d := range datagrams {
 		for b.reader.Reset(d.Data); b.reader.Next(); {
 			if b.reader.Kind != radio.KindClear {
-				w.sessions = append(w.sessions, b.reader.Session)
+				w.sessions.Want(b.reader.Session)
 			}
 		}
 	}
-	for _, id := range w.sessions {
-		if p := b.bySession[id]; p != nil {
-			w.phones = append(w.phones, p)
-		}
-	}
-	w.touchPhones()
-	for _, p := range w.phones {
+	phones := w.sessions.Fetch(&b.bySession)
+	w.touch(phones, hotBytes)
+	for _, p := range phones {
 		w.indexes = append(w.indexes, p.index)
 	}
 	return w.indexes
 }
 
-func (w *prefetcher) touchPhones() {
-	for _, p := range w.phones {
-		memory.Touch(&w.Toucher, p, hotBytes)
+func (w *prefetcher) touch(phones []*phone, size uintptr) {
+	for _, p := range phones {
+		memory.Touch(&w.Toucher, p, size)
 	}
-	for _, p := range w.phones {
-		w.Behind(p.cipher)
+	for _, p := range phones {
+		radio.PrefetchCipher(&w.Toucher, p.cipher)
 	}
 }

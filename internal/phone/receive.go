@@ -18,7 +18,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	for b.serving = false; r.Next(); {
 		if r.Kind == radio.KindClear {
 			b.clear(r.Node, r.Clear())
-		} else if p := b.bySession[r.Session]; p != nil {
+		} else if p := b.bySession.Get(r.Session); p != nil {
 			b.sealed(p, r)
 		}
 	}
@@ -35,13 +35,13 @@ func (b *Beam) hears(p *phone, from session.NodeID) bool {
 func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	switch m := message.(type) {
 	case *radio.Challenge:
-		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession[m.Session] == nil && m.Session != 0 {
+		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
 			b.challenged(p, m)
 		}
 	case *radio.Refusal:
 		p := b.byTransaction[m.Transaction]
 		if p == nil {
-			p = b.bySession[m.Session]
+			p = b.bySession.Get(m.Session)
 		}
 		switch {
 		case !b.hears(p, from) || p.state == detaching:

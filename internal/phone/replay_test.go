@@ -16,7 +16,8 @@ func TestAnotherStreamDoesNotLetAReplayIn(t *testing.T) {
 	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
 	p := b.phones[b.Add(SIM{}, 1)]
 	b.Cover(1, p.index, []Beacon{{federationtest.Plane.Core(), mono.Never}})
-	p.state, p.id, p.node, p.address, b.bySession[1] = served, 1, federationtest.Plane, 1, p
+	p.state, p.id, p.node, p.address = served, 1, federationtest.Plane, 1
+	b.bySession.Put(p.id, p)
 	p.setEpoch(1, radio.NewCipher(session.Key{}))
 
 	ip := make(session.Packet, 20)

@@ -19,6 +19,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 
+	"baton/internal/memory"
 	"baton/internal/session"
 	"baton/internal/udp"
 	"baton/internal/wire"
@@ -63,6 +64,10 @@ func NewCipher(k session.Key) Cipher {
 	aead, _ := cipher.NewGCM(block)
 	return aead
 }
+
+// PrefetchCipher brings in the five cache lines of a Cipher's twelve that a voice frame needs: the
+// round keys, the sizes and the hash key. If the library lays them out anew, only speed is lost.
+func PrefetchCipher(t *memory.Toucher, c Cipher) { t.Behind(c, 0, 64, 128, 488, 728) }
 
 // scratch holds a record's nonce and associated data, so that neither is allocated.
 type scratch struct {

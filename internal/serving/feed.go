@@ -27,7 +27,7 @@ func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 		}
 	case *peer.Update:
 		// After a release the source quotes no newer profile: the target may not have it yet.
-		if e := s.sessions[f.ID]; e != nil && e.Phase <= Serving {
+		if e := s.sessions.Get(f.ID); e != nil && e.Phase <= Serving {
 			e.Profile, e.Spent = f.Profile, e.Spent.Max(f.Spent)
 			s.edge.Hold(e.Held)
 		}

@@ -129,7 +129,7 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 		return
 	}
 	e.notes.heardAt, e.notes.carrier, e.notes.pages = now, m.Carrier, 0
-	partner := l.state.sessions[m.Partner]
+	partner := l.state.sessions.Get(m.Partner)
 	switch {
 	case !l.leases.Recent(now, e.ID.Home()):
 		l.refuse(e, session.CauseHomeUnreachable)
@@ -191,8 +191,8 @@ func (l *Leader) Flush(now mono.Time) mono.Time {
 // ReadyRequest is the target's side: a grant is ready if it is durable here and the home has spoken lately.
 func (l *Leader) ReadyRequest(now mono.Time, from session.NodeID, m *peer.ReadyRequest) {
 	answer := &peer.Ready{ID: m.ID, Versions: make([]session.Version, len(m.Grants))}
-	for i, ref := range m.Grants {
-		if e := l.state.in(Staged, ref); e != nil && !l.state.Draining && l.leases.Recent(now, ref.ID.Home()) {
+	for i, ref := range fetched(l.state, m.Grants, (*session.Ref).Session) {
+		if e := l.state.in(Staged, *ref); e != nil && !l.state.Draining && l.leases.Recent(now, ref.ID.Home()) {
 			answer.Versions[i] = e.Profile.Version
 		}
 	}
@@ -209,8 +209,8 @@ func (l *Leader) Ready(now mono.Time, from session.ShardID, m *peer.Ready) {
 	if l.asked = slices.Delete(l.asked, at, at+1); now.Sub(r.askedAt) > readyLifetime || len(m.Versions) != len(r.grants) {
 		return
 	}
-	for i, grant := range r.grants {
-		switch e := l.state.sessions[grant.ID]; {
+	for i, grant := range fetched(l.state, r.grants, (*session.Ref).Session) {
+		switch e := l.state.sessions.Get(grant.ID); {
 		case e == nil || e.Phase != Serving || e.Grant.Epoch != grant.Epoch:
 		case m.Versions[i] < e.Profile.Version && (m.Versions[i] == 0 || !flaw.On(flaw.ProfileFeed)):
 			l.refuse(e, session.CauseTargetNotReady)

@@ -13,6 +13,7 @@ import (
 	"baton/internal/peer"
 	"baton/internal/session"
 	"baton/internal/stream"
+	"baton/internal/table"
 	"baton/internal/wire"
 )
 
@@ -66,13 +67,14 @@ type State struct {
 	streams *stream.Set
 	edge    Edge
 
-	sessions map[session.ID]*entry
+	sessions table.Table[session.ID, *entry]
 	list     []*entry // in an order that every replica shares
 	plan     plan
 	meters   []meterSource // least recently heard first
 
 	tally   tally
 	scratch []byte
+	batch   table.Batch[session.ID, *entry]
 }
 
 // tally counts for the operator. It is not replicated.
@@ -84,14 +86,14 @@ type tally struct {
 // New returns a serving shard with no sessions, as one of its replicas holds it.
 func New(self session.NodeID, streams *stream.Set, edge Edge) *State {
 	return &State{
-		self: self, streams: streams, edge: edge, sessions: map[session.ID]*entry{},
+		self: self, streams: streams, edge: edge,
 		tally: tally{gaps: make([]uint64, len(admin.GapBounds)+1)},
 	}
 }
 
 // find returns the session if it is held under that epoch, or nil.
 func (s *State) find(r session.Ref) *entry {
-	if e := s.sessions[r.ID]; e != nil && e.Epoch == r.Epoch {
+	if e := s.sessions.Get(r.ID); e != nil && e.Epoch == r.Epoch {
 		return e
 	}
 	return nil
@@ -106,9 +108,10 @@ func (s *State) in(phase Phase, r session.Ref) *entry {
 }
 
 func (s *State) add(h Held) {
-	s.remove(s.sessions[h.ID])
+	s.remove(s.sessions.Get(h.ID))
 	e := &entry{Held: h, place: len(s.list)}
-	s.sessions[h.ID], s.list = e, append(s.list, e)
+	s.sessions.Put(h.ID, e)
+	s.list = append(s.list, e)
 	s.edge.Hold(h)
 }
 
@@ -120,7 +123,7 @@ func (s *State) remove(e *entry) {
 	s.list[e.place] = s.list[last]
 	s.list[e.place].place = e.place
 	s.list[last], s.list = nil, s.list[:last]
-	delete(s.sessions, e.ID)
+	s.sessions.Delete(e.ID)
 	s.edge.Drop(e.ID)
 }
 
@@ -131,7 +134,7 @@ func (s *State) report(e *entry, r wire.Coder, opt stream.Options) {
 
 // Inspect describes one session.
 func (s *State) Inspect(id session.ID) admin.Holding {
-	e := s.sessions[id]
+	e := s.sessions.Get(id)
 	if e == nil {
 		return admin.Holding{State: "absent"}
 	}
@@ -164,7 +167,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 func (s *State) Replace(old *State) {
 	s.tally = old.tally
 	for _, e := range old.list {
-		if s.sessions[e.ID] == nil {
+		if s.sessions.Get(e.ID) == nil {
 			s.edge.Drop(e.ID)
 		}
 	}
@@ -183,10 +186,10 @@ func (s *State) Code(c *wire.Codec) {
 	})
 	wire.List(c, &s.list, func(e **entry, c *wire.Codec) {
 		if c.Reading() {
-			*e = &entry{place: len(s.sessions)}
+			*e = &entry{place: s.sessions.Len()}
 		}
 		if (*e).code(c); c.Reading() {
-			s.sessions[(*e).ID] = *e
+			s.sessions.Put((*e).ID, *e)
 		}
 	})
 }

@@ -80,8 +80,7 @@ func (s *State) saveMeters(c *Meters, unixMs int64) {
 		s.meters = slices.Delete(s.meters, 0, 1)
 	}
 	s.meters = append(s.meters, meterSource{c.Boot, c.Number + 1})
-	for i := range c.Bills {
-		b := &c.Bills[i]
+	for _, b := range fetched(s, c.Bills, billed) {
 		s.save(b, unixMs)
 		if e := s.find(session.Ref{ID: b.Session, Epoch: b.Epoch}); e != nil && e.Profile.Prepaid {
 			more := session.Spend{CreditVersion: b.CreditVersion, Bytes: b.UplinkBytes + b.DownlinkBytes}

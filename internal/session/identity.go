@@ -40,6 +40,19 @@ func (i IMSI) String() string { return string(bytes.TrimRight(i[:], "\x00")) }
 
 func (m MSISDN) String() string { return IMSI(m).String() }
 
+// Key returns a number that no other IMSI has, or zero if i is empty or is not digits.
+func (i IMSI) Key() (key uint64) {
+	for _, digit := range i {
+		if key <<= 4; digit != 0 {
+			if digit < '0' || digit > '9' {
+				return 0
+			}
+			key |= uint64(digit-'0') + 1
+		}
+	}
+	return key
+}
+
 // Hash spreads subscribers over shards. It is part of the stored format.
 func (i IMSI) Hash() uint64 {
 	return mix(mix(binary.LittleEndian.Uint64(i[:8])) ^ binary.LittleEndian.Uint64(i[7:]))

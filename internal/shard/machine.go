@@ -102,8 +102,13 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	}
 	var unixMs int64
 	wire.Int(&c, &unixMs)
-	for command := commands.Read(&c); command != nil; command = commands.Read(&c) {
-		r.apply(command, index, unixMs)
+	for c.More() {
+		batch := readSome(commands, &c, r.ahead.commands[:])
+		m.serving.Prefetch(batch)
+		for _, command := range batch {
+			r.apply(command, index, unixMs)
+		}
+		clear(batch)
 	}
 	if err := c.Err(); err != nil {
 		m.failure = fmt.Errorf("log entry %d: %w", index, err)
@@ -141,18 +146,13 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	inbox := m.streams.From(key)
 	switch key.Lane {
 	case stream.Feed:
-		inbox.Accept(&in.batch, func(entry []byte) {
-			if e, ok := peer.FeedEntries.Decode(entry).(peer.FeedEntry); ok && e.Session().Home() == in.from {
-				m.serving.Feed(e, index)
-				m.anchor.Feed(e)
-			}
-		})
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], peer.FeedEntries.Decode, func(entries []wire.Coder) { m.feed(in.from, entries, index) })
 		s.leases.Fed(in.from)
 	case stream.Report:
-		inbox.Accept(&in.batch, func(entry []byte) { m.home.Report(in.from, peer.Reports.Decode(entry), unixMs) })
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], peer.Reports.Decode, func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })
 	case stream.Usage:
 		if !m.ledger.Full() {
-			inbox.Accept(&in.batch, func(entry []byte) { m.bill(in.from, entry) })
+			acceptSome(inbox, &in.batch, s.ahead.bills[:], decodeBill, func(bills []peer.Bill) { m.bill(in.from, bills) })
 		}
 	}
 	if s.lead != nil {
@@ -160,14 +160,32 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	}
 }
 
-func (m *machine) bill(from session.ShardID, entry []byte) {
-	var b peer.Bill
-	c := wire.Reader(entry)
-	b.Code(&c)
-	if row, ok := m.home.Charge(from, &b); ok && c.Err() == nil {
-		m.ledger.Add(uint32(row), from, &b.Usage)
-	} else {
-		m.unwarranted++
+func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64) {
+	m.serving.Prefetch(entries)
+	m.anchor.Prefetch(entries)
+	for _, entry := range entries {
+		if e, ok := entry.(peer.FeedEntry); ok && e.Session().Home() == from {
+			m.serving.Feed(e, index)
+			m.anchor.Feed(e)
+		}
+	}
+}
+
+func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int64) {
+	m.home.PrefetchReports(reports)
+	for _, report := range reports {
+		m.home.Report(from, report, unixMs)
+	}
+}
+
+func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
+	m.home.PrefetchBills(bills, m.ledger.Prefetch)
+	for i := range bills {
+		if row, ok := m.home.Charge(from, &bills[i]); ok {
+			m.ledger.Add(uint32(row), from, &bills[i].Usage)
+		} else {
+			m.unwarranted++
+		}
 	}
 }
 

@@ -17,12 +17,8 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 		s.replica.Receive(s.now, from.Replica(), msg[1:])
 	case len(msg) > 0 && msg[0] == formatShard:
 		c := wire.Reader(msg[1:])
-		for m := messages.Read(&c); m != nil; m = messages.Read(&c) {
-			if passed, ok := m.(*passedOn); ok && from.Shard() == s.cfg.Self.Shard() {
-				s.take(passed.origin, messages.Decode(passed.message), false)
-			} else {
-				s.take(from, m, true)
-			}
+		for c.More() {
+			s.receiveSome(from, readSome(messages, &c, s.ahead.messages[:]))
 		}
 		if c.Err() != nil {
 			s.malformed++
@@ -30,6 +26,18 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 	default:
 		s.malformed++
 	}
+}
+
+func (s *Shard) receiveSome(from session.NodeID, batch []wire.Coder) {
+	s.machine.serving.Prefetch(batch)
+	for _, m := range batch {
+		if passed, ok := m.(*passedOn); ok && from.Shard() == s.cfg.Self.Shard() {
+			s.take(passed.origin, messages.Decode(passed.message), false)
+		} else {
+			s.take(from, m, true)
+		}
+	}
+	clear(batch)
 }
 
 // Signal takes a command or event from this node's packet path.

@@ -89,6 +89,7 @@ type Shard struct {
 	leases  *serving.Leases
 	meters  meters
 	reveals reveals
+	ahead   readAhead
 	early   []*peer.Relay // came before the first lease from their home
 
 	forwardUntil mono.Time // as the packet path has it

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"sync"
+
+	"baton/internal/anchor"
+	"baton/internal/forward"
+	"baton/internal/serving"
+	"baton/internal/session"
+	"baton/internal/table"
+	"baton/internal/wire"
+)
+
+// orderKind sets apart the orders that a storm makes by the million. They need no closure, and their state is prefetched.
+type orderKind uint8
+
+const (
+	orderRun   orderKind = iota
+	orderHold            // the batch's next Held
+	orderRoute           // the batch's next Route
+	orderDrop
+	orderTell
+)
+
+// order is work for the packet loop from another goroutine.
+type order struct {
+	kind   orderKind
+	id     session.ID
+	signal wire.Coder
+	run    func()
+}
+
+// orders is a batch of them, small enough for its state to stay in the cache.
+type orders struct {
+	list   []order
+	held   []serving.Held
+	routes []anchor.Route
+}
+
+var spareOrders = sync.Pool{New: func() any { return new(orders) }}
+
+func newOrders() *orders { return spareOrders.Get().(*orders) }
+
+func (b *orders) full() bool { return len(b.list) == table.BatchSize }
+
+// carryOut obeys the orders, and gives the batch up for reuse.
+func (b *orders) carryOut(path *forward.Path) {
+	for i := range b.list {
+		if id := b.list[i].id; id != 0 {
+			path.Expect(id)
+		}
+	}
+	for i := range b.routes {
+		path.ExpectRoute(b.routes[i].Address)
+	}
+	path.PrefetchExpected()
+	held, routes := b.held, b.routes
+	for _, o := range b.list {
+		switch o.kind {
+		case orderRun:
+			o.run()
+		case orderHold:
+			path.Hold(held[0])
+			held = held[1:]
+		case orderRoute:
+			path.Routed(routes[0])
+			routes = routes[1:]
+		case orderDrop:
+			path.Drop(o.id)
+		case orderTell:
+			path.Tell(o.id, o.signal)
+		}
+	}
+	clear(b.list)
+	b.list, b.held, b.routes = b.list[:0], b.held[:0], b.routes[:0]
+	spareOrders.Put(b)
+}
