@@ -20,6 +20,7 @@ const (
 	droppedPolicy
 	droppedCopy
 	droppedOverflow
+	droppedLate
 	recordsDoubted
 	counterCount
 )
@@ -38,6 +39,7 @@ var counterNames = [counterCount]string{
 	droppedPolicy:      "dropped_by_policy",
 	droppedCopy:        "dropped_copies",
 	droppedOverflow:    "dropped_held_overflow",
+	droppedLate:        "dropped_late",
 	recordsDoubted:     "radio_records_doubted",
 }
 

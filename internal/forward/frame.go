@@ -2,6 +2,7 @@ package forward
 
 import (
 	"encoding/binary"
+	"time"
 
 	"baton/internal/federation"
 	"baton/internal/session"
@@ -116,12 +117,13 @@ func (p *Path) send(to session.NodeID, f *frame) {
 	}
 }
 
-// Frame takes a frame from the mesh.
-func (p *Path) Frame(from session.NodeID, b []byte) {
+// Frame takes a frame from the mesh, which has waited that long for this node.
+func (p *Path) Frame(from session.NodeID, b []byte, waited time.Duration) {
 	var f frame
 	switch onward, b := splitHanded(b); {
 	case !f.parse(b):
 		p.count(droppedMalformed)
+	case len(f.ip) > 0 && f.kind != kindFenced && p.shed(f.ip, waited):
 	case onward != 0 && p.Forwarding():
 		p.sendHanded(from, onward, &f)
 	case p.Forwarding() || len(f.ip) == 0: // a ticket may always raise the fence

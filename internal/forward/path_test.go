@@ -154,7 +154,7 @@ func (b *bench) rounds(l leg) (prepare, forward func()) {
 	return prepare, func() {
 		b.hear()
 		for i := 0; l.from != 0 && i < len(b.held); i++ {
-			b.Path.Frame(l.from, frames[i*size:][:size])
+			b.Path.Frame(l.from, frames[i*size:][:size], 0)
 		}
 		b.Flush()
 	}
@@ -250,14 +250,14 @@ func FuzzFrame(f *testing.F) {
 		}
 		ground := newBench(federationtest.Ground, 1, serving.Serving)
 		ground.Prefetch(nil, [][]byte{data})
-		if ground.Path.Frame(federationtest.Other, data); ground.frames > 0 {
+		if ground.Path.Frame(federationtest.Other, data, 0); ground.frames > 0 {
 			t.Fatal("the anchor has passed on a stranger's frame")
 		}
 		for phase := serving.Staged; phase <= serving.Surrendered; phase++ {
 			plane := newBench(federationtest.Plane, 1, phase)
 			for _, from := range small.Nodes() {
-				plane.Path.Frame(from, data)
-				ground.Path.Frame(from, data)
+				plane.Path.Frame(from, data, 0)
+				ground.Path.Frame(from, data, 0)
 			}
 		}
 	})
@@ -288,7 +288,7 @@ func TestAnAnchorTakesOnlyTheSessionsOwnSourceAddress(t *testing.T) {
 		f := frame{kind: kindUplink, Ref: h.Ref(), ticket: h.Ticket, ip: voice(make([]byte, 20), source, farEnd)}
 		data, before := make([]byte, f.size()), b.frames
 		f.put(data)
-		if b.Path.Frame(federationtest.Plane, data); b.frames-before != want {
+		if b.Path.Frame(federationtest.Plane, data, 0); b.frames-before != want {
 			t.Errorf("from %v, %d packets were passed on", source, b.frames-before)
 		}
 	}

@@ -30,7 +30,7 @@ func (p *Path) Radio(d udp.Datagram) {
 		if r.Kind == radio.KindClear {
 			p.clear(from, r.Clear())
 		} else {
-			p.sealed(from, r)
+			p.sealed(from, r, d.Waited)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 	}
 }
 
-func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
+func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Duration) {
 	b := p.bearers.Get(r.Session)
 	switch {
 	case b == nil || r.Epoch > b.Epoch:
@@ -95,11 +95,11 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader) {
 		if b.Phase == serving.Serving && (moved || b.logAt != 0 && p.now >= b.logAt) {
 			p.logActivation(b)
 		}
-		p.take(b, r.Kind, body)
+		p.take(b, r.Kind, body, waited)
 	}
 }
 
-func (p *Path) take(b *bearer, kind radio.Kind, body []byte) {
+func (p *Path) take(b *bearer, kind radio.Kind, body []byte, waited time.Duration) {
 	if kind == radio.KindSignal {
 		p.takeSignal(b, radio.SignalOf(body))
 		return
@@ -107,6 +107,7 @@ func (p *Path) take(b *bearer, kind radio.Kind, body []byte) {
 	switch n, ip, ok := radio.PacketOf(body); {
 	case !ok || ip.Source() != b.Address:
 		p.count(droppedMalformed)
+	case p.shed(ip, waited):
 	case b.Phase == serving.Staged:
 		p.keep(b, kept{number: n, ip: ip, uplink: kind})
 	default:

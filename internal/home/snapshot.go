@@ -28,6 +28,7 @@ func (s *State) Code(c *wire.Codec) {
 		if c.Reading() {
 			s.subscribers.add()
 		}
+		c.MakeRoom()
 		sub := s.subscribers.at(row)
 		sub.code(c)
 		l := s.sessions.Get(sub.latest)

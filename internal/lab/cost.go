@@ -16,10 +16,11 @@ import (
 type tally struct {
 	cpu                          time.Duration
 	logWrites, frames, datagrams uint64
+	lateTurns, shed              uint64
 }
 
 func (t tally) plus(u tally) tally {
-	return tally{t.cpu + u.cpu, t.logWrites + u.logWrites, t.frames + u.frames, t.datagrams + u.datagrams}
+	return tally{t.cpu + u.cpu, t.logWrites + u.logWrites, t.frames + u.frames, t.datagrams + u.datagrams, t.lateTurns + u.lateTurns, t.shed + u.shed}
 }
 
 // nodeCost adds up a node's lives.
@@ -64,6 +65,7 @@ func (n *node) readCounters(ctx context.Context, patience time.Duration) {
 	}
 	now := &n.cost.present
 	now.frames, now.datagrams = status.Counters["frames_sent"], status.Counters["frame_datagrams_sent"]
+	now.lateTurns, now.shed = status.Counters["late_turns"], status.Counters["dropped_late"]
 	if n.run.topology.Is(n.id.Core(), federation.Ground) {
 		now.logWrites = status.Counters["log_writes"]
 	}
@@ -90,6 +92,7 @@ func (r *run) cost(from, to tally) history.Cost {
 	cost := history.Cost{
 		NodeProcesses: len(r.nodes), NodeCPUSeconds: (to.cpu - from.cpu).Seconds(), HomeLogWrites: to.logWrites - from.logWrites,
 		FramesSent: to.frames - from.frames, FrameDatagrams: to.datagrams - from.datagrams,
+		LateTurns: to.lateTurns - from.lateTurns, PacketsShed: to.shed - from.shed,
 	}
 	for _, n := range r.nodes {
 		n.readUsage()

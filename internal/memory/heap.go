@@ -2,6 +2,8 @@ package memory
 
 import (
 	"context"
+	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -11,36 +13,56 @@ import (
 )
 
 const (
-	// heapBytes is how much of the heap is looked after.
+	// heapBytes is how much of the heap gets huge pages.
 	heapBytes = 4 << 30
-	// Memory is mapped this far ahead of the collector's goal, a huge page at a time.
+	// Memory is mapped this far ahead of the next collection, a huge page at a time.
 	aheadBytes    = 8 << 20
 	hugePageBytes = 2 << 20
 	lookEvery     = 100 * time.Millisecond
+
+	// A collection starts when the garbage is from leastShare to mostShare of
+	// what is live, and at least leastGarbage. The share is drawn each time,
+	// so that processes with the same load do not all collect at once.
+	leastShare, mostShare = 0.35, 0.55
+	leastGarbage          = 24 << 20
+	// backstopPercent is the runtime's own limit, which is never near.
+	backstopPercent = 400
 )
 
 // PrepareHeap makes the heap fit for a packet loop, until ctx ends. Call it once, early.
 //
 // It asks for huge pages, which Go does not: it claims address space, advises
-// it, and gives it back to the heap, which grows into it. And it maps what the
+// it, and gives it back to the heap, which grows into it. It maps what the
 // heap is about to use in the background, because the first touch of a page
 // can stop a virtual machine's thread for many milliseconds. Both are only
 // advice, and a kernel that refuses them loses nothing but speed.
+//
+// It also starts the collections itself, long before the runtime would. The
+// runtime starts one as late as it can, and makes up any shortfall by stopping
+// each goroutine that allocates, for the whole collection if a snapshot has
+// just taken the room.
 func PrepareHeap(ctx context.Context) {
 	space := make([]byte, heapBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(space)))
 	debug.FreeOSMemory()
-	go mapAhead(ctx, start)
+	debug.SetGCPercent(backstopPercent)
+	go keepHeap(ctx, start)
 }
 
-func mapAhead(ctx context.Context, start uintptr) {
-	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+func keepHeap(ctx context.Context, start uintptr) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	for mapped := uintptr(0); ; {
-		metrics.Read(goal)
-		for want := min(uintptr(goal[0].Value.Uint64())+aheadBytes, heapBytes); mapped < want; mapped += hugePageBytes {
+	for mapped, share := uintptr(0), mostShare; ; {
+		metrics.Read(heap)
+		live, held := heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		limit := live + max(uint64(share*float64(live)), leastGarbage)
+		if held >= limit {
+			runtime.GC()
+			share = leastShare + rand.Float64()*(mostShare-leastShare)
+		}
+		for want := min(uintptr(limit)+aheadBytes, heapBytes); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {

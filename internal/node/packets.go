@@ -29,8 +29,9 @@ const (
 	describeEvery = 250 * time.Millisecond
 	// datagramsAtOnce keeps what is prefetched within the processor's own cache.
 	datagramsAtOnce = 32
-	// A loop that is this late has been paused. It drops what it was about to
-	// send, and for restFor what has piled up: both are long overtaken.
+	// A turn is counted as late if a datagram waited this much longer than bundling needs.
+	lateTurn = 20 * time.Millisecond
+	// A loop that is this late has been paused. For restFor it answers nothing that has piled up.
 	pausedAfter = 200 * time.Millisecond
 	restFor     = 50 * time.Millisecond
 	// aloneAfter is how long a replica forwards once it reaches no majority of its shard.
@@ -41,8 +42,14 @@ const (
 type batch struct {
 	radio   []udp.Datagram
 	frames  [][]byte
-	senders []session.NodeID // of frames
-	bytes   []byte           // of frames
+	origins []origin      // of frames
+	bytes   []byte        // of frames
+	waited  time.Duration // of the datagram that the mesh is reading
+}
+
+type origin struct {
+	from   session.NodeID
+	waited time.Duration
 }
 
 // packetLoop drives the socket, the mesh and the packet path.
@@ -62,9 +69,10 @@ type packetLoop struct {
 	retired  bool
 	amongAt  mono.Time // when it last reached a majority of its shard
 
-	tasks    []task
-	submitAt mono.Time
-	shed     uint64
+	tasks     []task
+	submitAt  mono.Time
+	shed      uint64
+	lateTurns uint64
 
 	figures    atomic.Pointer[admin.NodeStatus]
 	describeAt mono.Time
@@ -145,13 +153,17 @@ func (l *packetLoop) restIfAlone() {
 
 // receive gathers a batch's frames, so that their state can be fetched together, and then forwards them.
 func (l *packetLoop) receive(datagrams []udp.Datagram) {
+	if len(datagrams) > 0 && datagrams[0].Waited > l.turn+lateTurn {
+		l.lateTurns++
+	}
 	for part := range slices.Chunk(datagrams, datagramsAtOnce) {
 		b := &l.batch
-		b.radio, b.frames, b.senders, b.bytes = b.radio[:0], b.frames[:0], b.senders[:0], b.bytes[:0]
+		b.radio, b.frames, b.origins, b.bytes = b.radio[:0], b.frames[:0], b.origins[:0], b.bytes[:0]
 		for _, d := range part {
 			if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
 				b.radio = append(b.radio, d)
 			} else {
+				b.waited = d.Waited
 				l.mesh.Receive(l.now, d)
 			}
 		}
@@ -160,7 +172,7 @@ func (l *packetLoop) receive(datagrams []udp.Datagram) {
 			l.path.Radio(d)
 		}
 		for i, frame := range b.frames {
-			l.path.Frame(b.senders[i], frame)
+			l.path.Frame(b.origins[i].from, frame, b.origins[i].waited)
 		}
 	}
 }
@@ -168,7 +180,7 @@ func (l *packetLoop) receive(datagrams []udp.Datagram) {
 func (l *packetLoop) flush() mono.Time {
 	l.mesh.SetReady(l.path.Forwarding())
 	next := min(l.path.Flush(), l.mesh.Flush(l.now))
-	if mono.Now().Sub(l.now) > pausedAfter {
+	if mono.Now().Sub(l.now) > forward.LateAfter { // it was stopped in mid-turn
 		l.socket.Discard()
 	}
 	l.socket.Flush()
@@ -199,7 +211,7 @@ func (l *packetLoop) offer(t task, by mono.Time) {
 func (l *packetLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 	b := &l.batch
 	b.bytes = append(b.bytes, frame...)
-	b.frames, b.senders = append(b.frames, b.bytes[len(b.bytes)-len(frame):]), append(b.senders, from)
+	b.frames, b.origins = append(b.frames, b.bytes[len(b.bytes)-len(frame):]), append(b.origins, origin{from, b.waited})
 }
 
 // Message implements mesh.Handler.
@@ -243,7 +255,7 @@ func (l *packetLoop) retire() {
 
 func (l *packetLoop) publish() {
 	l.describeAt = l.now.Add(describeEvery)
-	st := &admin.NodeStatus{Links: l.mesh.Links(l.now), Counters: map[string]uint64{"tasks_shed": l.shed}}
+	st := &admin.NodeStatus{Links: l.mesh.Links(l.now), Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
 	l.path.Describe(st)
 	l.mesh.Counters(st.Counters)
 	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {

@@ -41,6 +41,7 @@ type phone struct {
 	number   session.Number // of its last packet
 	recent   recent
 	voiceAt  mono.Time // when it last sent voice
+	alarms   alarms
 	barred   bool
 	noCredit bool
 
@@ -51,8 +52,7 @@ type phone struct {
 
 	retryAt mono.Time // of whatever its state is waiting for
 	tries   uint8
-	wakeAt  mono.Time // of its earliest entry in Beam.timers
-	quit    bool      // Detach was called in mid-handover
+	quit    bool // Detach was called in mid-handover
 	root    session.RootKey
 	cell    session.Cell
 	beacons []Beacon
@@ -94,7 +94,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 
 // Add creates a phone that is switched on, hears nothing and has no session.
 func (b *Beam) Add(sim SIM, cell session.Cell) Index {
-	p := &phone{index: Index(len(b.phones)), sim: sim, cell: cell, number: session.Number(b.random.Uint32()), wakeAt: mono.Never}
+	p := &phone{index: Index(len(b.phones)), sim: sim, cell: cell, number: session.Number(b.random.Uint32()), alarms: alarms{mono.Never, mono.Never}}
 	b.phones = append(b.phones, p)
 	return p.index
 }
@@ -152,14 +152,9 @@ func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
 // Flush runs the timers that are due, sends the bundles, and returns when to call it again.
 func (b *Beam) Flush(now mono.Time) (next mono.Time) {
 	b.now = now
-	for n := 0; n < timerBatch && b.timers.next() <= now; n++ {
-		if t := b.timers.pop(); t.at == b.phones[t.phone].wakeAt {
-			b.phones[t.phone].wakeAt = mono.Never
-			b.step(b.phones[t.phone])
-		}
-	}
+	next = b.runTimers()
 	b.writer.Flush()
-	return b.timers.next()
+	return next
 }
 
 // step does whatever is due for a phone, and sets its timer.
@@ -185,14 +180,6 @@ func (b *Beam) step(p *phone) {
 		b.sayGoodbye(p)
 	default:
 		b.askToAttach(p)
-	}
-}
-
-// wake has step called at that time, or sooner.
-func (b *Beam) wake(p *phone, at mono.Time) {
-	if at < p.wakeAt {
-		p.wakeAt = at
-		b.timers.push(timer{at, p.index})
 	}
 }
 

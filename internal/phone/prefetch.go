@@ -18,6 +18,7 @@ type prefetcher struct {
 	sessions table.Batch[session.ID, *phone]
 	indexes  []Index
 	phones   []*phone
+	timers   []timer
 }
 
 // PrefetchSenders brings into the cache what SendPacket will need for these phones. It changes nothing.
@@ -31,6 +32,11 @@ func (b *Beam) PrefetchSenders(senders []Index) {
 	for _, p := range w.phones {
 		if r := &p.recent; len(r.ring) > 0 {
 			memory.Touch(&w.Toucher, &r.ring[r.oldest], unsafe.Sizeof(sent{}))
+		}
+	}
+	for _, p := range w.phones {
+		if r := &p.recent; len(r.ring) > 0 && len(r.ring[r.oldest].ip) > 0 {
+			memory.Touch(&w.Toucher, &r.ring[r.oldest].ip[0], 1)
 		}
 	}
 }

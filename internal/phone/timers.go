@@ -1,26 +1,91 @@
 package phone
 
-import "baton/internal/mono"
+import (
+	"time"
+	"unsafe"
 
-// timerBatch bounds the timers that one Flush runs, so that voice never waits long behind them.
-const timerBatch = 1024
+	"baton/internal/mono"
+	"baton/internal/table"
+)
+
+const (
+	// timerBatches bounds the timers that one Flush runs, so that voice never waits long behind them.
+	timerBatches = 8
+	// Every idle phone has a timer minutes off. Those have a heap of their own, so that the busy one is small.
+	farOff = time.Minute
+)
+
+// alarms are the entries that a phone is known to have in Beam.timers, or mono.Never.
+type alarms struct{ first, last mono.Time }
 
 type timer struct {
 	at    mono.Time
-	phone Index
+	phone *phone
 }
 
-// timers is a binary heap. container/heap would allocate for every entry.
-type timers []timer
+type timers struct{ near, far heap }
 
-func (h timers) next() mono.Time {
+func (t *timers) soonest() *heap {
+	if t.far.next() < t.near.next() {
+		return &t.far
+	}
+	return &t.near
+}
+
+// wake has step called at that time, or sooner.
+func (b *Beam) wake(p *phone, at mono.Time) {
+	a := &p.alarms
+	if at >= a.first {
+		return
+	}
+	if a.first = at; a.last == mono.Never {
+		a.last = at
+	}
+	h := &b.timers.near
+	if at.Sub(b.now) > farOff {
+		h = &b.timers.far
+	}
+	h.push(timer{at, p})
+}
+
+// runTimers steps the phones that are due, and returns when more will be.
+func (b *Beam) runTimers() mono.Time {
+	w := &b.prefetcher
+	for range timerBatches {
+		w.timers, w.phones = w.timers[:0], w.phones[:0]
+		for h := b.timers.soonest(); h.next() <= b.now && len(w.timers) < table.BatchSize; h = b.timers.soonest() {
+			t := h.pop()
+			w.timers, w.phones = append(w.timers, t), append(w.phones, t.phone)
+		}
+		if len(w.timers) == 0 {
+			break
+		}
+		w.touch(w.phones, unsafe.Offsetof(phone{}.root))
+		for _, t := range w.timers {
+			a := &t.phone.alarms
+			if t.at == a.last {
+				a.last = mono.Never
+			}
+			if t.at == a.first {
+				a.first = a.last // it serves for any later time too, so the heaps do not fill with those
+				b.step(t.phone)
+			}
+		}
+	}
+	return b.timers.soonest().next()
+}
+
+// heap is a binary heap. container/heap would allocate for every entry.
+type heap []timer
+
+func (h heap) next() mono.Time {
 	if len(h) == 0 {
 		return mono.Never
 	}
 	return h[0].at
 }
 
-func (h *timers) push(t timer) {
+func (h *heap) push(t timer) {
 	*h = append(*h, t)
 	s, i := *h, len(*h)-1
 	for ; i > 0 && s[(i-1)/2].at > t.at; i = (i - 1) / 2 {
@@ -29,7 +94,7 @@ func (h *timers) push(t timer) {
 	s[i] = t
 }
 
-func (h *timers) pop() timer {
+func (h *heap) pop() timer {
 	s, n := *h, len(*h)-1
 	first, last, i := s[0], s[n], 0
 	for child := 1; child < n; child = 2*i + 1 {

@@ -115,7 +115,7 @@ func (l *life) sendFrames() {
 
 func (l *life) takeFrame(from session.NodeID, data []byte) {
 	l.path.Prefetch(nil, [][]byte{data})
-	l.path.Frame(from, data)
+	l.path.Frame(from, data, 0)
 }
 
 func (l *life) takeRadio(d udp.Datagram) {

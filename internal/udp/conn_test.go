@@ -41,7 +41,7 @@ func gather(t *testing.T, c *Conn, count int) (got []Datagram) {
 			t.Fatalf("%d of %d datagrams arrived", len(got), count)
 		}
 		for _, d := range c.Read(0, deadline) {
-			got = append(got, Datagram{d.From, bytes.Clone(d.Data)})
+			got = append(got, Datagram{From: d.From, Data: bytes.Clone(d.Data)})
 		}
 	}
 	return got
@@ -176,9 +176,6 @@ func TestAClosedSocketIsInert(t *testing.T) {
 
 func TestArrivalsAreTheKernelsNotTheReaders(t *testing.T) {
 	a, b := loopback(t), loopback(t)
-	if err := b.StampArrivals(); err != nil {
-		t.Fatal(err)
-	}
 	// The kernel turns stamping on in the background, and until then stamps at the read.
 	for deadline := mono.Now().Add(patience); mono.Now() < deadline; {
 		before := mono.Now()
@@ -187,7 +184,8 @@ func TestArrivalsAreTheKernelsNotTheReaders(t *testing.T) {
 		a.Flush()
 		read := mono.Now().Add(50 * time.Millisecond)
 		got := b.Read(read, mono.Never)
-		if at := b.Arrivals(); len(got) == 2 && len(at) == 2 && at[0] > before.Add(-time.Millisecond) && at[1] < read.Add(-25*time.Millisecond) {
+		at := func(i int) mono.Time { return b.ReadAt().Add(-got[i].Waited) }
+		if len(got) == 2 && at(0) > before.Add(-time.Millisecond) && at(1) < read.Add(-25*time.Millisecond) {
 			return
 		}
 	}

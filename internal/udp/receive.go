@@ -24,10 +24,9 @@ type receiver struct {
 	messages [receiveMessages]message
 	slots    [receiveMessages]slot
 	batch    []Datagram
-	arrivals []mono.Time
+	readAt   mono.Time
 	backlog  bool // the last batch was full
 	sparse   bool // the last wait outlasted notBefore
-	stamping bool
 
 	received  uint64
 	overflows uint32
@@ -76,29 +75,20 @@ func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
 // Backlog reports whether the last Read probably left datagrams waiting.
 func (c *Conn) Backlog() bool { return c.in.backlog }
 
-// StampArrivals makes the kernel note when each datagram arrives.
-func (c *Conn) StampArrivals() error {
-	c.in.stamping = true
-	return unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
-}
-
-// Arrivals returns when each datagram of the last Read arrived. It needs StampArrivals.
-func (c *Conn) Arrivals() []mono.Time { return c.in.arrivals }
+// ReadAt returns the time up to which the last Read counted Datagram.Waited.
+func (c *Conn) ReadAt() mono.Time { return c.in.readAt }
 
 func (c *Conn) receive() {
 	r := &c.in
-	r.batch, r.arrivals, r.backlog = r.batch[:0], r.arrivals[:0], false
+	r.batch, r.backlog = r.batch[:0], false
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(c.fd),
 		uintptr(unsafe.Pointer(&r.messages[0])), receiveMessages, 0, 0, 0)
 	if errno != 0 {
 		return
 	}
 	r.backlog = n == receiveMessages
-	var now mono.Time
-	var nowUnixNs int64
-	if r.stamping {
-		nowUnixNs, now = time.Now().UnixNano(), mono.Now()
-	}
+	nowUnixNs := time.Now().UnixNano()
+	r.readAt = mono.Now()
 	for i := range int(n) {
 		s, m := &r.slots[i], &r.messages[i]
 		size, arrivedUnixNs := r.parse(s.control[:m.Controllen])
@@ -106,10 +96,7 @@ func (c *Conn) receive() {
 		from := netip.AddrPortFrom(netip.AddrFrom4(s.from.Addr), swapPort(s.from.Port))
 		for rest := r.data[i*slotBytes:][:m.length]; len(rest) > 0; {
 			end := min(size, len(rest))
-			r.batch = append(r.batch, Datagram{from, rest[:end:end]})
-			if r.stamping {
-				r.arrivals = append(r.arrivals, now-mono.Time(max(nowUnixNs-arrivedUnixNs, 0)))
-			}
+			r.batch = append(r.batch, Datagram{from, rest[:end:end], time.Duration(max(nowUnixNs-arrivedUnixNs, 0))})
 			rest = rest[end:]
 		}
 	}

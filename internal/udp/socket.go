@@ -4,6 +4,7 @@ package udp
 
 import (
 	"net/netip"
+	"time"
 
 	"baton/internal/mono"
 )
@@ -23,6 +24,8 @@ const (
 type Datagram struct {
 	From netip.AddrPort
 	Data []byte
+	// Waited is how long before Read returned it the datagram arrived.
+	Waited time.Duration
 }
 
 // Sender queues datagrams. Send copies data and never blocks; delivery is not promised.

@@ -8,6 +8,8 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -148,7 +150,27 @@ func (c *Codec) Bytes(v *[]byte) {
 		*v, c.buf = c.buf[:n:n], c.buf[n:]
 		return
 	}
-	c.buf = append(c.buf, *v...)
+	for piece := range slices.Chunk(*v, pieceBytes) {
+		c.MakeRoom()
+		c.buf = append(c.buf, piece...)
+	}
+}
+
+// pieceBytes is the most that is copied at once. A copy cannot be interrupted, so a
+// garbage collection that began during a long one would stop the whole process until it was done.
+const pieceBytes = 256 << 10
+
+// MakeRoom grows a large buffer that is nearly full, in pieces. Call it before each element of a long encoding.
+func (c *Codec) MakeRoom() {
+	if c.reading || len(c.buf) < 4*pieceBytes || cap(c.buf)-len(c.buf) >= pieceBytes {
+		return
+	}
+	grown := make([]byte, 0, len(c.buf)+len(c.buf)/2)
+	for piece := range slices.Chunk(c.buf, pieceBytes) {
+		grown = append(grown, piece...)
+		runtime.Gosched()
+	}
+	c.buf = grown
 }
 
 // String codes a length and that many bytes of text.
@@ -170,6 +192,7 @@ func List[T any](c *Codec, v *[]T, code func(*T, *Codec)) {
 		}
 	}
 	for i := range *v {
+		c.MakeRoom()
 		code(&(*v)[i], c)
 	}
 }

@@ -55,6 +55,8 @@ func (c *Cost) add(o history.Cost) {
 	c.HomeLogWrites += o.HomeLogWrites
 	c.FramesSent += o.FramesSent
 	c.FrameDatagrams += o.FrameDatagrams
+	c.LateTurns += o.LateTurns
+	c.PacketsShed += o.PacketsShed
 	c.FramesPerDatagram = ratio(float64(c.FramesSent), float64(c.FrameDatagrams))
 }
 

@@ -56,20 +56,37 @@ func (c *Crowd) prefetchFarEnd() {
 // prefetchVoice readies both ends of the next frames that are due.
 func (c *Crowd) prefetchVoice(until mono.Time) {
 	w := &c.prefetcher
-	w.senders, w.others = w.senders[:0], w.others[:0]
 	for r, n := c.voice, 0; n < prefetchFrames; n++ {
 		s := &c.streams[r.next]
 		if r.round.Add(s.phase) > until {
 			break
 		}
-		if s.from != history.Nobody {
-			w.senders = append(w.senders, phone.Index(s.from))
-		} else {
-			w.others = append(w.others, phone.Index(s.to))
-		}
+		w.expect(s.from, s.to)
 		r.advance(len(c.streams), history.FrameSpacing)
 	}
+	c.prefetchExpected()
+}
+
+// prefetchData readies both ends of these packets.
+func (c *Crowd) prefetchData(packets []packet) {
+	for i := range packets {
+		c.prefetcher.expect(packets[i].from, packets[i].to)
+	}
+	c.prefetchExpected()
+}
+
+func (w *prefetcher) expect(from, to int32) {
+	if from != history.Nobody {
+		w.senders = append(w.senders, phone.Index(from))
+	} else {
+		w.others = append(w.others, phone.Index(to))
+	}
+}
+
+func (c *Crowd) prefetchExpected() {
+	w := &c.prefetcher
 	c.touchHandsets(w.senders)
 	c.touchHandsets(w.others)
 	c.beam.PrefetchSenders(w.senders)
+	w.senders, w.others = w.senders[:0], w.others[:0]
 }

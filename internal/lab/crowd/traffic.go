@@ -39,6 +39,7 @@ type talkers struct {
 	upTo   []float64 // the running sum of their rates, in packets a second each way
 	due    mono.Time
 	random *rand.Rand
+	drawn  []packet // and about to be sent
 }
 
 func (t *talkers) add(p int32, perS float64) {
@@ -120,9 +121,15 @@ func (c *Crowd) sendData(until mono.Time) mono.Time {
 		return mono.Never
 	}
 	now := c.clock()
-	for n := 0; n < burst && c.data.due <= until; n++ {
-		if p := c.data.draw(); c.handsets[max(p.from, p.to)].active() {
-			c.send(now, &p)
+	for n := 0; n < burst && c.data.due <= until; n += len(c.data.drawn) {
+		for c.data.drawn = c.data.drawn[:0]; len(c.data.drawn) < prefetchFrames && c.data.due <= until; {
+			c.data.drawn = append(c.data.drawn, c.data.draw())
+		}
+		c.prefetchData(c.data.drawn)
+		for i := range c.data.drawn {
+			if p := &c.data.drawn[i]; c.handsets[max(p.from, p.to)].active() {
+				c.send(now, p)
+			}
 		}
 	}
 	return c.data.due

@@ -105,6 +105,8 @@ type Cost struct {
 	HomeLogWrites    uint64  `json:"home_log_writes"`
 	FramesSent       uint64  `json:"frames_sent"`
 	FrameDatagrams   uint64  `json:"frame_datagrams_sent"`
+	LateTurns        uint64  `json:"late_turns"`   // of packet loops, by over 20 ms
+	PacketsShed      uint64  `json:"packets_shed"` // for having waited too long in a node
 }
 
 // Bound is what the scenario expects of one report field.

@@ -179,6 +179,7 @@ func (l *line) take(now mono.Time) []udp.Datagram {
 	}
 	l.batch = l.batch[:0]
 	for len(l.batch) < maxBatch && l.next() <= now {
+		l.held[0].Waited = now.Sub(l.held[0].due)
 		l.batch = append(l.batch, l.pop())
 	}
 	return l.batch

@@ -259,11 +259,7 @@ func listen(t testing.TB) *udp.Conn {
 func sockets(t testing.TB, rules Rules) (ground, plane *Socket) {
 	conn := listen(t)
 	shape := func(conn *udp.Conn, core session.CoreID, topology *federation.Topology) *Socket {
-		s, err := Shape(conn, Config{Topology: topology, Self: core.Shard(0).Node(0), Rules: rules})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return s
+		return Shape(conn, Config{Topology: topology, Self: core.Shard(0).Node(0), Rules: rules})
 	}
 	ground, plane = shape(conn, ground1, topology(t)), shape(listen(t), plane1, topology(t))
 	plane.SetTopology(topology(t, conn.LocalAddr()))

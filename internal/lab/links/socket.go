@@ -3,7 +3,7 @@
 // sent. Every process shapes its own socket under the same Rules.
 //
 //	conn, err := udp.Listen(address)
-//	sock, err := links.Shape(conn, links.Config{Topology: t, Self: node, Seed: seed, Rules: rules})
+//	sock := links.Shape(conn, links.Config{Topology: t, Self: node, Seed: seed, Rules: rules})
 //	sock.SetRules(worse) // from any goroutine
 //
 // A sender is known by its address in the topology; any other address is a
@@ -13,7 +13,6 @@
 package links
 
 import (
-	"fmt"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -54,13 +53,10 @@ type Socket struct {
 }
 
 // Shape wraps conn, which it then owns.
-func Shape(conn *udp.Conn, cfg Config) (*Socket, error) {
-	if err := conn.StampArrivals(); err != nil {
-		return nil, fmt.Errorf("shape the links of %v: %w", conn.LocalAddr(), err)
-	}
+func Shape(conn *udp.Conn, cfg Config) *Socket {
 	s := &Socket{conn: conn, topology: cfg.Topology, rules: cfg.Rules, line: newLine(cfg)}
 	s.tape.rand = s.line.rand
-	return s, nil
+	return s
 }
 
 func (s *Socket) order(do func(now mono.Time)) {
@@ -183,8 +179,8 @@ func (s *Socket) wait(now, notBefore, until mono.Time) {
 	}
 	for range maxDrains {
 		batch := s.conn.Read(notBefore, until)
-		for i, sent := range s.conn.Arrivals() {
-			s.line.admit(sent, batch[i])
+		for _, d := range batch {
+			s.line.admit(s.conn.ReadAt().Add(-d.Waited), d)
 		}
 		if s.arriving = len(batch) > 0; !s.conn.Backlog() {
 			return

@@ -138,11 +138,9 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 	if err != nil {
 		return nil, err
 	}
-	r.shaped, err = links.Shape(conn, links.Config{Topology: t, Self: self, Seed: setup.Seed, Rules: setup.rules()})
-	if err == nil {
-		r.Socket, err = r.shaped, r.apply(setup)
-	}
-	if err != nil {
+	r.shaped = links.Shape(conn, links.Config{Topology: t, Self: self, Seed: setup.Seed, Rules: setup.rules()})
+	r.Socket = r.shaped
+	if err := r.apply(setup); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	go r.follow(rigFile, changed)
