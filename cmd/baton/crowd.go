@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/cpu"
 	"baton/internal/deploy"
 	"baton/internal/federation"
 	"baton/internal/gateway"
@@ -31,6 +32,7 @@ func crowdCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			cpu.AskForShortSlices()
 			memory.PrepareHeap(cmd.Context())
 			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
 				return err

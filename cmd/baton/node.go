@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/api"
 	"baton/internal/coverage"
+	"baton/internal/cpu"
 	"baton/internal/deploy"
 	"baton/internal/federation"
 	"baton/internal/lab/rig"
@@ -47,6 +48,7 @@ func nodeCommand() *cobra.Command {
 }
 
 func runNode(ctx context.Context, f *nodeFlags) error {
+	cpu.AskForShortSlices()
 	memory.PrepareHeap(ctx)
 	o, err := f.options()
 	if err != nil {

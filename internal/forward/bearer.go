@@ -39,7 +39,9 @@ type bearer struct {
 	repeats uint8 // uplink packets taken unmetered
 	spares  uint8 // downlink copies sent whose originals are yet to be metered
 	// logAt is when to ask again for the activation to be logged, or zero once it is.
-	logAt mono.Time
+	logAt   mono.Time
+	heard   session.CoreID // the target that waits for the anchor to start copying
+	release *serving.Held  // logged, and waiting for a lull
 	*transit
 	signalsBusy mono.Time // when the limit on signals will have caught up
 	serving.Held
@@ -157,7 +159,8 @@ func (p *Path) Drop(id session.ID) {
 	}
 	p.warm.add(b.anchor, -1)
 	p.warm.add(b.Source, -1)
-	b.Phase, b.cipher, b.transit = serving.Surrendered, nil, nil // a timer may still refer to it
+	b.Phase, b.cipher = serving.Surrendered, nil // a timer may still refer to it
+	b.endTransit()
 }
 
 // beginNotices lets the carrier speak first. A phone that learned the version from

@@ -28,10 +28,7 @@ type transit struct {
 	doubtful  []kept // uplink, until the phone shows that it is live
 	arrivedAt mono.Time
 
-	heard       session.CoreID // the target that waits for the anchor to start copying
-	copyAskedAt mono.Time
-
-	release *serving.Held // logged, and waiting for a lull
+	copyAskedAt mono.Time // for bearer.heard
 
 	partnerID session.ID
 	partnerAt mono.Time
@@ -52,6 +49,8 @@ func (b *bearer) inTransit() *transit {
 	return b.transit
 }
 
+func (b *bearer) endTransit() { b.transit, b.heard, b.release = nil, 0, nil }
+
 func (p *Path) partner(b *bearer, id session.ID) {
 	t := b.inTransit()
 	t.partnerID, t.partnerAt = id, p.now
@@ -63,8 +62,8 @@ func (p *Path) heard(b *bearer, target session.CoreID) {
 	shard := p.topology.ServingShard(target, b.ID)
 	if shard != 0 && p.now.Sub(b.voiceAt[down]) < inCall {
 		p.toAllAnchors(b, &frame{kind: kindCopy, number: session.Number(shard)})
-		if t := b.inTransit(); t.heard == 0 {
-			t.heard, t.copyAskedAt = target, p.now
+		if b.heard == 0 {
+			b.heard, b.inTransit().copyAskedAt = target, p.now
 			return
 		}
 	}
@@ -73,18 +72,16 @@ func (p *Path) heard(b *bearer, target session.CoreID) {
 
 func (p *Path) voiceFromAnchor(b *bearer, copied bool) {
 	p.noteVoice(b, down)
-	if t := b.transit; t != nil && t.heard != 0 && (copied || p.now.Sub(t.copyAskedAt) > copyPatience) {
-		p.passHeard(b, t.heard)
+	if b.heard != 0 && (copied || p.now.Sub(b.copyAskedAt) > copyPatience) {
+		p.passHeard(b, b.heard)
 	}
 }
 
 func (p *Path) passHeard(b *bearer, target session.CoreID) {
 	m := &serving.Heard{Ref: b.Ref(), Target: target, Carrier: uint8(p.self.Replica())}
-	if t := b.transit; t != nil {
-		if t.heard = 0; t.partnerID != 0 && p.now.Sub(t.partnerAt) < inCall {
-			m.Partner = t.partnerID
-			p.Tell(m.Partner, &radio.Status{Want: radio.WantHeard})
-		}
+	if b.heard = 0; b.transit != nil && b.partnerID != 0 && p.now.Sub(b.partnerAt) < inCall {
+		m.Partner = b.partnerID
+		p.Tell(m.Partner, &radio.Status{Want: radio.WantHeard})
 	}
 	p.control.Signal(m)
 }
@@ -92,7 +89,7 @@ func (p *Path) passHeard(b *bearer, target session.CoreID) {
 // stop follows a release or a surrender. The carrier waits for no other replica:
 // the phone has one radio, so a laggard has nobody to serve.
 func (p *Path) stop(b *bearer) {
-	b.transit = nil
+	b.endTransit()
 	if p.Forwarding() && p.carried(b) {
 		p.tellStopped(b)
 	}
@@ -167,7 +164,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 func (p *Path) wake(b *bearer) {
 	b.passOnUntil = p.now.Add(passOnFor)
 	if !p.leased(b) {
-		b.transit = nil
+		b.endTransit()
 		return
 	}
 	if b.present {

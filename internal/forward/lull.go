@@ -27,24 +27,23 @@ func (p *Path) awaitLull(b *bearer, h *serving.Held) bool {
 		int(h.Carrier) != p.self.Replica() || p.now.Sub(b.voiceAt[down]) >= inCall {
 		return false
 	}
-	t := b.inTransit()
-	if t.release == nil {
+	if b.release == nil {
 		p.lulls = append(p.lulls, timer{b: b, at: p.now.Add(lullPatience)})
 	}
-	t.release = new(*h)
+	b.release = new(*h)
 	return true
 }
 
 // noteVoice follows a voice frame that has been carried.
 func (p *Path) noteVoice(b *bearer, dir direction) {
 	period, sinceOther := p.now.Sub(b.voiceAt[dir]), p.now.Sub(b.voiceAt[1-dir])
-	if b.voiceAt[dir] = p.now; b.transit != nil && (sinceOther <= period/2+lullSlack || sinceOther >= inCall) {
+	if b.voiceAt[dir] = p.now; b.release != nil && (sinceOther <= period/2+lullSlack || sinceOther >= inCall) {
 		p.endLull(b)
 	}
 }
 
 func (p *Path) endLull(b *bearer) {
-	if b.transit != nil && b.release != nil {
+	if b.release != nil {
 		p.update(b, *b.release)
 	}
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// MeterEvery is the longest that a count of bytes stays unsaved.
 	MeterEvery = 10 * time.Second
+	// meterTick makes counts fall due together, so that they seldom wake the control loop.
+	meterTick = mono.Time(250 * time.Millisecond)
 	// A prepaid count is saved sooner, which bounds what a failover can overspend:
 	// once it is a quarter of the credit that is left, and below lowCredit at
 	// once, though no more often than lowCreditEvery.
@@ -105,7 +107,7 @@ func (p *Path) admit(b *bearer, dir direction, ip session.Packet) bool {
 func (p *Path) charge(b *bearer, dir direction, size uint64) {
 	b.bytes[dir] += size
 	if !b.queued {
-		b.queued, p.unsaved = true, append(p.unsaved, timer{b: b, at: p.now.Add(MeterEvery)})
+		b.queued, p.unsaved = true, append(p.unsaved, timer{b: b, at: p.now.Add(MeterEvery) / meterTick * meterTick})
 	}
 	if !b.Profile.Prepaid {
 		return

@@ -41,9 +41,9 @@ func (r *run) command(args ...string) *exec.Cmd {
 func niceness(name string) int {
 	switch {
 	case strings.HasPrefix(name, "plane"):
-		return 12
+		return 3
 	case strings.HasPrefix(name, "ground"):
-		return 5
+		return 1
 	}
 	return 0
 }

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/mono"
 	"baton/internal/session"
+	"baton/internal/udp"
 )
 
 // Bundles wait for a handshake up to these limits. Then the oldest are dropped.
@@ -49,7 +50,10 @@ func (m *Mesh) Frame(now mono.Time, to session.NodeID, size int) []byte {
 
 // chunk adds a chunk to the peer's bundle and returns the room for its value.
 func (m *Mesh) chunk(now mono.Time, p *peer, kind, size int) []byte {
-	if p.size+chunkHeader+size > maxBody {
+	if room := maxBody - p.size - chunkHeader; size > room {
+		if room >= 0 && room < udp.MaxPadding {
+			clear(m.chunk(now, p, chunkPadding, room))
+		}
 		m.emit(now, p)
 	}
 	if p.size == 0 {
@@ -158,6 +162,8 @@ func (m *Mesh) takeChunk(now mono.Time, p *peer, kind int, value []byte) bool {
 	switch {
 	case kind == chunkFrame:
 		m.handler.Frame(now, p.id, value)
+		return true
+	case kind == chunkPadding:
 		return true
 	case kind == chunkReached:
 		return m.takeReached(now, p, value)

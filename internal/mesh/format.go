@@ -70,7 +70,8 @@ const (
 	chunkReached = 1                         // stamp:4 held:2 path
 	chunkSegment = 2                         // stream:2 number:4 remaining:3 data
 	chunkAck     = chunkSegment + int(lanes) // stream:2 next:4 bitmap:8...
-	chunkTypes   = chunkAck + int(lanes)
+	chunkPadding = chunkAck + int(lanes)     // zeros
+	chunkTypes   = chunkPadding + 1
 )
 
 func appendChunkHeader(b []byte, kind, size int) []byte {

@@ -12,6 +12,7 @@ import (
 	"baton/internal/mesh"
 	"baton/internal/mono"
 	"baton/internal/peer"
+	"baton/internal/serving"
 	"baton/internal/session"
 	"baton/internal/shard"
 	"baton/internal/udp"
@@ -24,6 +25,8 @@ const (
 	// Phones' signals gather for signalEvery before they wake the control loop.
 	signalEvery = 10 * time.Millisecond
 	signalBatch = 512
+	// A usage record waits longer in orbit, where the log does not keep it waiting long.
+	submitInOrbitEvery = 40 * time.Millisecond
 	// maxTasks bounds the control loop's backlog. Past it, messages and signals are shed; their senders repeat them.
 	maxTasks      = 1 << 17
 	describeEvery = 250 * time.Millisecond
@@ -56,6 +59,7 @@ type origin struct {
 type packetLoop struct {
 	self     session.NodeID
 	replicas int
+	inOrbit  bool
 	turn     time.Duration
 	socket   udp.Socket
 	mesh     *mesh.Mesh
@@ -81,6 +85,7 @@ type packetLoop struct {
 func newPacketLoop(o *Options, control *controlLoop) (*packetLoop, error) {
 	self := o.Credentials.Node
 	l := &packetLoop{self: self, replicas: o.Topology.Replicas(self.Shard()), turn: o.Topology.Turn(), socket: o.Socket, control: control, submitAt: mono.Never}
+	l.inOrbit = o.Topology.Is(self.Core(), federation.Plane)
 	l.figures.Store(&admin.NodeStatus{})
 	var err error
 	if l.mesh, err = mesh.New(mesh.Config{Topology: o.Topology, Credentials: o.Credentials, Rand: rand.Reader}, o.Socket, l); err != nil {
@@ -221,7 +226,11 @@ func (l *packetLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
 
 // Signal implements forward.Control.
 func (l *packetLoop) Signal(m wire.Coder) {
-	l.offer(func(s *shard.Shard) { s.Signal(m) }, l.now.Add(signalEvery))
+	wait := signalEvery
+	if _, record := m.(*serving.Submit); record && l.inOrbit {
+		wait = submitInOrbitEvery
+	}
+	l.offer(func(s *shard.Shard) { s.Signal(m) }, l.now.Add(wait))
 }
 
 // Relay implements forward.Control.

@@ -3,7 +3,7 @@
 //
 // A datagram bundles the records of many phones:
 //
-//	datagram: format(1) node(4) stream(8) record...
+//	datagram: format(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
 //	sealed:   length(2) kind(1) session(8) epoch(4) version(4) counter(4) body tag(16)
 //

@@ -12,6 +12,10 @@ import (
 // MaxPayload is the largest datagram that fits a 1,500-byte IPv4 path.
 const MaxPayload = 1472
 
+// MaxPadding is the most that a full datagram is lengthened by. A receiver's
+// datagrams cross the kernel together, at a third of the cost, only while they have one size.
+const MaxPadding = 160
+
 // The high four bits of a datagram's first byte name its protocol, and the low
 // four that protocol's format version.
 const (

@@ -188,19 +188,20 @@ func (c *Crowd) obey(now mono.Time, command Command) error {
 	return nil
 }
 
+// A crowd that is further behind than this only listens, until it has caught up.
+const behindBy = 5 * time.Millisecond
+
 // turn takes in a batch of datagrams and does all that is due. It returns when
 // more will be, and whether slow work is waiting for nothing but its turn.
 func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
-	c.prefetchArrivals(batch)
-	for _, d := range batch {
-		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
-			c.beam.Receive(c.clock(), d.Data)
-		} else {
-			c.gateway.Receive(c.clock(), d)
-		}
+	for part := range slices.Chunk(batch, prefetchDatagrams) {
+		c.listen(part)
 	}
-	c.hearFarEnd()
 	now := c.clock()
+	if n := len(batch); n > 0 && batch[n-1].Waited > c.pace+behindBy {
+		// Answers are waiting unread. Phones that acted now would repeat what has been answered.
+		return now, true
+	}
 	c.fade(now)
 	next = c.sendTraffic(now)
 	if now >= c.end && next >= c.end && !c.progress.Stopped {
@@ -214,6 +215,18 @@ func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 		next = min(next, c.flush())
 	}
 	return min(next, slow), slow <= c.clock()
+}
+
+func (c *Crowd) listen(datagrams []udp.Datagram) {
+	c.prefetchArrivals(datagrams)
+	for _, d := range datagrams {
+		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+			c.beam.Receive(c.clock(), d.Data)
+		} else {
+			c.gateway.Receive(c.clock(), d)
+		}
+	}
+	c.hearFarEnd()
 }
 
 func (c *Crowd) flush() (next mono.Time) {

@@ -14,6 +14,8 @@ import (
 const (
 	reportEvery      = 100 * time.Millisecond
 	stormReportEvery = 2 * time.Millisecond
+	// hurriedPace is how much sooner the next turn comes while slow work waits.
+	hurriedPace = time.Millisecond
 )
 
 // order is a command, or why there will be no more.
@@ -90,8 +92,11 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		default:
 		}
 		var busy bool
-		if next, busy = c.turn(batch); !busy {
+		switch next, busy = c.turn(batch); {
+		case !busy:
 			notBefore = began.Add(c.pace)
+		case c.progress.Dialled: // a slow pace means a crowded machine, where hurrying would silence the nodes
+			notBefore = began.Add(c.pace - hurriedPace)
 		}
 		if began >= c.nextReport(reported) {
 			if reported = began; len(reports) < cap(reports) {

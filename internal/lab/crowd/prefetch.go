@@ -12,8 +12,9 @@ import (
 
 const (
 	// prefetchFrames is how many frames' state is brought into the cache at a time.
-	prefetchFrames = 128
-	streamHotBytes = unsafe.Offsetof(stream{}.times)
+	prefetchFrames    = 128
+	prefetchDatagrams = 24
+	streamHotBytes    = unsafe.Offsetof(stream{}.times)
 )
 
 // prefetcher overlaps the cache misses of a turn, which are most of its cost.

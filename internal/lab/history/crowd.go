@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"baton/internal/session"
 )
@@ -47,6 +48,9 @@ const (
 
 	batchEvents   = 1024
 	queuedBatches = 256
+	// A window's opening makes two events for each phone. While there is room, they
+	// are written at a quarter of the speed, so that they take no processor from a call.
+	restPerWork = 3
 )
 
 // CrowdDir returns where in a history directory one crowd keeps its record.
@@ -95,8 +99,12 @@ func NewLog(dir string, phones []Phone) (*Log, error) {
 	}
 	go func() {
 		for batch := range l.full {
+			began := time.Now()
 			for i := range batch {
 				events.add(&batch[i])
+			}
+			if waiting := len(l.full); waiting > 0 && waiting < queuedBatches/2 {
+				time.Sleep(restPerWork * min(time.Since(began), time.Millisecond))
 			}
 			clear(batch)
 			l.free <- batch[:0]
