@@ -83,6 +83,25 @@ func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 	}
 }
 
+func TestABadNodeIsRefusedWithTheCause(t *testing.T) {
+	file, path := sample(), filepath.Join(t.TempDir(), federation.FileName)
+	if err := file.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, spoilt := range map[string]string{`node address "host-`: " address: host-", `unknown field "adress"`: " adress: "} {
+		if err := os.WriteFile(path, []byte(strings.Replace(string(text), " address: ", spoilt, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := federation.Load(path); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	file, path := sample(), filepath.Join(f.TempDir(), federation.FileName)
 	if err := file.Save(path); err != nil {

@@ -86,6 +86,23 @@ type Node struct {
 	API     string         `yaml:"api,omitempty"` // TCP host:port: operators and monitoring
 }
 
+// UnmarshalYAML reads the address as a string. The decoder walks the whole file for
+// each value that parses its own text, which for a thousand nodes takes seconds.
+func (n *Node) UnmarshalYAML(decode func(any) error) error {
+	var text struct {
+		Address string `yaml:"address"`
+		API     string `yaml:"api"`
+	}
+	if err := decode(&text); err != nil {
+		return err
+	}
+	n.API = text.API
+	if err := n.Address.UnmarshalText([]byte(text.Address)); err != nil {
+		return fmt.Errorf("node address %q: %w", text.Address, err)
+	}
+	return nil
+}
+
 // Load reads and checks a federation file.
 func Load(path string) (*Topology, error) {
 	text, err := os.ReadFile(path)

@@ -46,7 +46,8 @@ func (r *run) startCrowd(c *crowdProcess) error {
 	}
 	cmd.Stdout = stdout
 	c.commands, c.ready, c.storms = json.NewEncoder(stdin), make(chan struct{}), map[int]crowd.Storm{}
-	c.process, err = r.spawn(r.Plan.Federation.CoreName(r.Plan.Crowds[c.index].Gateway), cmd)
+	gateway := r.Plan.Crowds[c.index].Gateway
+	c.process, err = r.spawn(gateway.Shard(0).Node(0), r.Plan.Federation.CoreName(gateway), cmd)
 	if err = errors.Join(err, stdout.Close()); err != nil {
 		return errors.Join(err, reports.Close())
 	}

@@ -71,6 +71,7 @@ type run struct {
 	recorder   *history.Recorder
 	nodes      map[session.NodeID]*node
 	crowds     []*crowdProcess
+	shares     map[session.NodeID]share
 	ownCrowd   []bool // by crowd
 	crowdHosts []int
 	readers    sync.WaitGroup // of the crowds' output
@@ -168,7 +169,11 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	// A request outlasts any fault: its context ends it.
 	r.api.Patience = r.Plan.RunFor + readyPatience
-	r.takeShare()
+	allowed, err := allowedProcessors()
+	if err != nil {
+		return err
+	}
+	r.takeShare(allowed)
 	if err := r.prepareFiles(); err != nil {
 		return err
 	}
@@ -185,14 +190,19 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	return nil
 }
 
-// takeShare works out which processes are this host's.
-func (r *run) takeShare() {
+// takeShare works out which processes are this host's, and shares out its processors among them.
+func (r *run) takeShare(processors []int) {
 	placed := r.place(r.topology)
+	var own []session.NodeID
 	for id, host := range placed {
-		if host == r.HostIndex && !r.topology.Is(id.Core(), federation.Gateway) {
+		if host != r.HostIndex {
+			continue
+		}
+		if own = append(own, id); !r.topology.Is(id.Core(), federation.Gateway) {
 			r.nodes[id] = &node{run: r, id: id, name: r.topology.NodeName(id)}
 		}
 	}
+	r.shares = shareOut(r.topology, own, processors)
 	for i, c := range r.Plan.Crowds {
 		host := placed[c.Gateway.Shard(0).Node(0)]
 		if r.ownCrowd = append(r.ownCrowd, host == r.HostIndex); host == r.HostIndex {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"time"
 
 	"baton/internal/deploy"
 	"baton/internal/federation"
@@ -22,13 +21,6 @@ import (
 const (
 	firstLocalPort = 17000
 	lastLocalPort  = 32000
-)
-
-// A turn of a packet loop costs about as much as thirty frames. Where more than
-// crowdedAbove processes share each processor, they take fewer and fuller turns.
-const (
-	crowdedAbove  = 4
-	crowdedBundle = 3 * time.Millisecond
 )
 
 // describe returns the plan's federation, as yet without addresses.
@@ -78,7 +70,7 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
 	t := &federation.Topology{File: describe(r.Plan)}
 	ids, port := t.Nodes(), r.Port+1
-	if t.Bundle == 0 && len(ids) > crowdedAbove*runtime.NumCPU()*max(len(r.Hosts), 1) {
+	if t.Bundle == 0 && crowded(len(ids), runtime.NumCPU()*len(r.Hosts)) {
 		t.Bundle = crowdedBundle
 	}
 	addresses := make([]netip.Addr, 1)

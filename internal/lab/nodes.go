@@ -66,7 +66,7 @@ func (n *node) start(firstStart bool) error {
 	if firstStart {
 		args = append(args, "--first-start")
 	}
-	p, err := n.run.spawn(n.name, n.run.command(args...))
+	p, err := n.run.spawn(n.id, n.name, n.run.command(args...))
 	if err != nil {
 		return err
 	}

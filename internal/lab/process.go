@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/prometheus/procfs"
+
+	"baton/internal/session"
 )
 
 // process is a child that cannot outlive the runner.
@@ -36,20 +36,8 @@ func (r *run) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-// niceness shares out a machine that is short of processors in proportion to
-// need: a crowd, or an anchor, does the work of several nodes of planes.
-func niceness(name string) int {
-	switch {
-	case strings.HasPrefix(name, "plane"):
-		return 3
-	case strings.HasPrefix(name, "ground"):
-		return 1
-	}
-	return 0
-}
-
 // spawn starts cmd, with its standard error appended to logs/NAME.log.
-func (r *run) spawn(name string, cmd *exec.Cmd) (*process, error) {
+func (r *run) spawn(id session.NodeID, name string, cmd *exec.Cmd) (*process, error) {
 	p := &process{name: name, log: filepath.Join(r.Out, logsDir, name+".log"), cmd: cmd, exited: make(chan struct{})}
 	log, err := os.OpenFile(p.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -61,8 +49,8 @@ func (r *run) spawn(name string, cmd *exec.Cmd) (*process, error) {
 	go func() {
 		// The kernel sends Pdeathsig when the thread that forked ends, so this one must last.
 		runtime.LockOSThread()
-		err := unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness(name)) // the child inherits it
-		if err == nil || errors.Is(err, unix.EACCES) {                            // the lab itself was started nicer still
+		err := r.shares[id].take()
+		if err == nil {
 			err = cmd.Start()
 		}
 		if started <- errors.Join(err, log.Close()); err == nil {

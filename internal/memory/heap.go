@@ -21,10 +21,10 @@ const (
 	lookEvery     = 100 * time.Millisecond
 
 	// A collection starts when the garbage is from leastShare to mostShare of
-	// what is live, and at least leastGarbage. The share is drawn each time,
+	// what is live, or of leastLive. The share is drawn each time,
 	// so that processes with the same load do not all collect at once.
 	leastShare, mostShare = 0.35, 0.55
-	leastGarbage          = 24 << 20
+	leastLive             = 64 << 20
 	// backstopPercent is the runtime's own limit, which is never near.
 	backstopPercent = 400
 )
@@ -57,12 +57,12 @@ func keepHeap(ctx context.Context, start uintptr) {
 	for mapped, share := uintptr(0), mostShare; ; {
 		metrics.Read(heap)
 		live, held := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		limit := live + max(uint64(share*float64(live)), leastGarbage)
-		if held >= limit {
+		limit := func(share float64) uint64 { return live + uint64(share*max(float64(live), leastLive)) }
+		if held >= limit(share) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
-		for want := min(uintptr(limit)+aheadBytes, heapBytes); mapped < want; mapped += hugePageBytes {
+		for want := min(uintptr(limit(mostShare))+aheadBytes, heapBytes); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {

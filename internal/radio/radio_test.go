@@ -93,3 +93,24 @@ func FuzzDatagram(f *testing.F) {
 func FuzzClearMessages(f *testing.F) { wiretest.FuzzUnion(f, clearMessages) }
 
 func FuzzSignals(f *testing.F) { wiretest.FuzzUnion(f, signals) }
+
+func TestNearlyFullDatagramsHaveOneSize(t *testing.T) {
+	datagrams := written(func(w *Writer, p Path) {
+		for i := range 1000 {
+			w.Packet(p, key, header, 1, packet(60+i%53))
+		}
+		w.Packet(p, key, header, 1, packet(session.MTU))
+		w.Packet(p, key, header, 1, packet(200))
+		w.Packet(p, key, header, 1, packet(session.MTU))
+	})
+	sizes := map[int]int{}
+	for _, d := range datagrams[:len(datagrams)-4] {
+		sizes[len(d)]++
+	}
+	if len(sizes) != 1 || sizes[udp.MaxPayload] == 0 {
+		t.Errorf("sizes: %v", sizes)
+	}
+	if roomy := datagrams[len(datagrams)-2]; len(roomy) > 300 {
+		t.Errorf("a datagram with one packet of 200 bytes was padded to %d", len(roomy))
+	}
+}

@@ -16,7 +16,9 @@ import (
 const (
 	// READY is asked for this often, or as soon as readyBatch phones wait. The
 	// releases that follow share a log entry. Neither wait is inside the gap.
-	readyEvery    = 25 * time.Millisecond
+	readyEvery = 50 * time.Millisecond
+	// A full batch shows that phones are in a hurry, so the rest of them wait less.
+	readyInRush   = 10 * time.Millisecond
 	readyBatch    = 512
 	readyLifetime = time.Second
 	// partnerWait is how long one end of an on-board call waits for the other.
@@ -179,12 +181,16 @@ func (l *Leader) Flush(now mono.Time) mono.Time {
 	case now < l.readyAt:
 		return l.readyAt
 	}
+	wait := readyEvery
 	for _, r := range l.gathering {
+		if len(r.grants) >= readyBatch {
+			wait = readyInRush
+		}
 		l.nextID++
 		r.id, r.askedAt = l.nextID, now
 		l.post.ToLeader(r.target, &peer.ReadyRequest{ID: r.id, Grants: r.grants})
 	}
-	l.asked, l.gathering, l.readyAt = append(l.asked, l.gathering...), nil, now.Add(readyEvery)
+	l.asked, l.gathering, l.readyAt = append(l.asked, l.gathering...), nil, now.Add(wait)
 	return mono.Never
 }
 

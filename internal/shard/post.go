@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"baton/internal/mono"
 	"baton/internal/peer"
 	"baton/internal/serving"
@@ -40,7 +42,7 @@ func (m *passedOn) Code(c *wire.Codec) {
 type siblings struct{ *Shard }
 
 func (s siblings) Send(to int, bulk bool, msg []byte) {
-	s.cfg.Network.ToNode(s.cfg.Self.Shard().Node(to), bulk, append([]byte{formatReplica}, msg...))
+	s.cfg.Network.ToNode(s.cfg.Self.Shard().Node(to), bulk, slices.Insert(msg, 0, formatReplica))
 }
 
 type destination struct {

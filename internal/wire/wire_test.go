@@ -54,3 +54,14 @@ func TestMalformedInputIsRefused(t *testing.T) {
 }
 
 func FuzzCodec(f *testing.F) { wiretest.FuzzUnion(f, wire.NewUnion(&everything{})) }
+
+func TestALargeValueSurvivesItsBufferGrowing(t *testing.T) {
+	in := everything{Bytes: make([]byte, 5<<20+3), List: make([]uint32, 2<<20)}
+	for i := range in.List {
+		in.List[i], in.Bytes[2*i] = uint32(i*7919), byte(i%251)
+	}
+	var out everything
+	if err := wire.Decode(wire.Append(nil, &in), &out); err != nil || !reflect.DeepEqual(in, out) {
+		t.Errorf("it came back changed, with the error %v", err)
+	}
+}

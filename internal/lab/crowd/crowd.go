@@ -79,6 +79,7 @@ type Crowd struct {
 	totals   history.Totals
 	progress Progress
 	storms   []Storm
+	watched  bool    // the runner waits for some storm to reach a point
 	changed  []int32 // the storms that the runner has not heard the latest of
 }
 
@@ -94,6 +95,7 @@ func New(cfg Config) (*Crowd, error) {
 		totals: history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups))},
 		storms: make([]Storm, len(plan.Storms)),
 	}
+	c.watched = slices.ContainsFunc(plan.Steps, func(s scenario.Step) bool { return s.Trigger != nil })
 	var err error
 	if c.beam, c.gateway, err = cfg.Connect(c, c.atFarEnd); err != nil {
 		return nil, err

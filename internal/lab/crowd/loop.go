@@ -13,7 +13,7 @@ import (
 
 const (
 	reportEvery      = 100 * time.Millisecond
-	stormReportEvery = 2 * time.Millisecond
+	stormReportEvery = 2 * time.Millisecond // if a fault is to strike at some point of a storm
 	// hurriedPace is how much sooner the next turn comes while slow work waits.
 	hurriedPace = time.Millisecond
 )
@@ -109,7 +109,7 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 }
 
 func (c *Crowd) nextReport(last mono.Time) mono.Time {
-	if len(c.changed) > 0 {
+	if len(c.changed) > 0 && c.watched {
 		return last.Add(stormReportEvery)
 	}
 	return last.Add(reportEvery)

@@ -1,0 +1,38 @@
+package phone
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"baton/internal/federation/federationtest"
+	"baton/internal/mono"
+	"baton/internal/radio"
+	"baton/internal/session"
+)
+
+// Each packet sets a short timer, and each answer a long one.
+func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
+	var w witness
+	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+	p := b.phones[b.Add(SIM{}, 1)]
+	now, ip := mono.Time(time.Hour), append([]byte{0x45}, make([]byte, 19)...)
+	b.Cover(now, p.index, []Beacon{{federationtest.Plane.Core(), mono.Never}})
+	p.state, p.id, p.node, p.address = served, 1, federationtest.Plane, 1
+	p.setEpoch(1, radio.NewCipher(session.Key{}))
+	for range 400 {
+		b.SendPacket(now, p.index, ip)
+		b.heardFrom(p, p.node)
+		now = now.Add(2 * dataPatience)
+		if b.Flush(now); len(b.timers.near)+len(b.timers.far) > 2 {
+			t.Fatalf("one phone has %d timers", len(b.timers.near)+len(b.timers.far))
+		}
+	}
+	due := p.heardAt.Add(idlePatience)
+	for next := b.Flush(now); p.probedAt == 0 && next <= due; {
+		next = b.Flush(next)
+	}
+	if p.probedAt != due {
+		t.Errorf("it probed at %v, want %v", p.probedAt, due)
+	}
+}
