@@ -17,10 +17,10 @@ const (
 	// A machine is crowded if more than crowdedAbove processes share each processor.
 	crowdedAbove = 4
 	// A turn of a packet loop costs about as much as thirty frames, so there they take fewer and fuller turns.
-	crowdedBundle = 3 * time.Millisecond
+	crowdedBundle = 4 * time.Millisecond
 	// A process that wakes on any processor finds none of its state in the caches. So there
 	// each keeps to a group of processors: enough that one of them is usually free.
-	groupProcessors = 4
+	groupProcessors = 8
 )
 
 func crowded(processes, processors int) bool { return processes > crowdedAbove*processors }
@@ -40,14 +40,14 @@ var needs = map[federation.Kind]struct{ work, niceness int }{
 
 // shareOut gives each of a machine's processes its share of the processors that are allowed.
 func shareOut(t *federation.Topology, processes []session.NodeID, allowed []int) map[session.NodeID]share {
-	var groups []unix.CPUSet
+	groups := make([]unix.CPUSet, 1)
 	if crowded(len(processes), len(allowed)) {
-		groups = make([]unix.CPUSet, len(allowed)/groupProcessors)
+		groups = make([]unix.CPUSet, max(len(allowed)/groupProcessors, 1))
+	}
+	for i, processor := range allowed {
+		groups[i*len(groups)/len(allowed)].Set(processor)
 	}
 	work, shares := make([]int, len(groups)), map[session.NodeID]share{}
-	for i := range len(allowed) * min(len(groups), 1) {
-		groups[i*len(groups)/len(allowed)].Set(allowed[i])
-	}
 	workOf := func(id session.NodeID) int { return needs[t.Core(id.Core()).Kind].work }
 	slices.SortFunc(processes, func(a, b session.NodeID) int { return cmp.Or(workOf(b)-workOf(a), cmp.Compare(a, b)) })
 	for _, id := range processes {

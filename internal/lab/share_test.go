@@ -11,10 +11,13 @@ import (
 )
 
 func TestOnlyACrowdedMachineIsSharedOutInGroups(t *testing.T) {
-	cores := slices.Repeat([]federationtest.Core{{Kind: federation.Plane, Shards: 1, Replicas: 3}}, 30)
+	cores := slices.Repeat([]federationtest.Core{{Kind: federation.Plane, Shards: 1, Replicas: 3}}, 60)
 	top := &federation.Topology{File: federationtest.File(100, append(cores, federationtest.Core{Kind: federation.Ground, Shards: 3, Replicas: 3})...)}
-	allowed := []int{2, 3, 4, 5, 8, 9, 10, 11, 12, 13, 40, 41, 42, 43}
-	for _, processors := range [][]int{allowed[:2], allowed[:7]} {
+	var allowed []int
+	for i := range 3*groupProcessors + 2 {
+		allowed = append(allowed, 2*i+1)
+	}
+	for _, processors := range [][]int{allowed[:2], allowed[:2*groupProcessors-1]} {
 		for id, s := range shareOut(top, top.Nodes(), processors) {
 			if s.processors != nil {
 				t.Fatalf("with only %d processors, %v keeps to some", len(processors), id)
