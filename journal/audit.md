@@ -43,3 +43,6 @@ Two findings are left as limits:
 | No address is held once every subscriber is deleted. | A deleted subscriber's session is parked for 35 minutes, since its phone may not have heard. | On every replica, each address is free or a session's. |
 | Every delivered byte is billed, unless a node crashed. | A repeat is never billed, and a fault can destroy its original. | Packets within 250 ms of a handover are excused during a fault. |
 | A failover shows as a change of carrier. | A carrier can crash and come back under the same name. | A crash at the carrier's core counts too, and a failover explains only the last second's traffic. |
+| Any fault excuses all packets near a handover of either end. | Too loose: a fault of a plane that covers neither end destroys nothing of theirs, data from the far end has no copies, and a partner's move repeats no uplink. | Only packets that can be copies are excused, and only for a fault on their path. Six records give the same verdicts under both forms. |
+
+The excuse cannot go altogether while only originals are metered: `loners` leaves 27,115 bytes unbilled with no crash.

@@ -18,7 +18,7 @@ var (
 	home   = session.CoreID(1).Shard(0)
 	first  = session.CoreID(2).Shard(0).Node(0)
 	second = session.CoreID(3).Shard(0).Node(0)
-	header = record.Header{Start: time.Unix(1000, 0), Lease: 10 * s, Grounds: []session.CoreID{1}, Cores: map[string]session.CoreID{"a": 2}}
+	header = record.Header{Start: time.Unix(1000, 0), Lease: 10 * s, Grounds: []session.CoreID{1}, Cores: map[string]session.CoreID{"a": 2, "far": 4}}
 )
 
 // story is a record whose events have names, so that a test can spoil one.
@@ -173,6 +173,29 @@ func TestOnlyTheLossOfACoreExcusesSilence(t *testing.T) {
 		st["down 2"].Since = 3 * s
 		if broken := slices.Contains(st.judge(t, fault).Broken(), CallsSurvive); broken == excused {
 			t.Errorf("%s: broken is %v", fault, broken)
+		}
+	}
+}
+
+func TestOnlyACopyOnAFaultyPathMayGoUnbilled(t *testing.T) {
+	for _, x := range []struct {
+		name, fault    string
+		at             time.Duration
+		voice, excused bool
+	}{
+		{"voice in a handover", "hurt a 1002 1003", 2100 * ms, true, true},
+		{"data from the far end", "hurt a 1002 1003", 2100 * ms, false, false},
+		{"voice after the handover", "hurt a 1002 1003", 2300 * ms, true, false},
+		{"a fault of another plane", "hurt far 1002 1003", 2100 * ms, true, false},
+		{"a later fault", "hurt a 1004 1005", 2100 * ms, true, false},
+		{"data before a crash", "crash a 1004 1005", 2100 * ms, false, true},
+	} {
+		st := sound()
+		st["down 1"].At, st["down 2"].Since = 1500*ms, 3*s
+		e := st.again("down 2", x.at)
+		e.Voice, e.Bytes = x.voice, 50
+		if broken := slices.Contains(st.judge(t, x.fault).Broken(), NotUnderbilled); broken == x.excused {
+			t.Errorf("%s: broken is %v", x.name, broken)
 		}
 	}
 }

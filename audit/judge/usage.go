@@ -82,19 +82,31 @@ func (c *court) bytes(l *life) {
 }
 
 // forgivable reports whether a node that counted these packets may have crashed before it saved them,
-// or whether they may be a handover's repeats, which are not billed, of packets that a fault destroyed.
+// or whether they may be a handover's copies, which are not billed, of packets that a fault destroyed.
 func (c *court) forgivable(l *life, run *record.Event) bool {
-	arrival := func(e *record.Event) bool {
-		return e.Kind == record.Arrived && run.At >= e.At-overtaken && run.Since <= e.At+overtaken
-	}
+	lately := span{run.Since - mending, run.At}
 	return slices.ContainsFunc(c.faults, func(f Fault) bool {
-		if run.At >= f.from-noteError && run.Since <= f.until+noteError &&
-			(slices.ContainsFunc(l.events, arrival) || slices.ContainsFunc(c.lives[l.Partner].events, arrival)) {
-			return true
+		if run.At < f.from-meterEvery-noteError || run.Since > f.until+noteError {
+			return false
 		}
-		return f.Kind == Crash && run.At >= f.from-meterEvery-noteError && run.Since <= f.until+noteError &&
-			c.covered(l, f.Core, span{run.Since - mending, run.At})
+		covered := c.covered(l, f.Core, lately)
+		onPath := covered || slices.Contains(c.Grounds, f.Core) || c.covered(c.lives[l.Partner], f.Core, lately)
+		return f.Kind == Crash && covered || run.At >= f.from-noteError && onPath && c.mayBeCopies(l, run)
 	})
+}
+
+// mayBeCopies reports whether a handover may have copied these packets. A phone that moves repeats
+// its uplink, and is sent copies of voice. Data from the far end is never copied.
+func (c *court) mayBeCopies(l *life, run *record.Event) bool {
+	moved := func(l *life) bool {
+		return slices.ContainsFunc(l.events, func(e *record.Event) bool {
+			return e.Kind == record.Arrived && run.At >= e.At-overtaken && run.Since <= e.At+overtaken
+		})
+	}
+	if run.Kind == record.Uplink {
+		return moved(l)
+	}
+	return run.Voice && moved(l) || l.Partner != l.Phone && moved(c.lives[l.Partner])
 }
 
 // failedOver reports whether the phone's meter was lost or left behind between two of a core's messages.
