@@ -1,13 +1,13 @@
 #!/bin/bash
 # Audits a federation under one schedule of faults, in a network namespace of its own.
-# Needs root, iproute2 and nftables. Usage: audit/loopback.sh crashes|cuts|loners|splits NEW_DIR [SEED]
+# Needs root, iproute2, nftables and curl. Usage: audit/loopback.sh crashes|cuts|loners|splits|halves|overload NEW_DIR [SEED]
 set -euo pipefail
 if [[ $1 != --inside ]]; then
 	mkdir "$2"
 	go build -o "$2/" ./cmd/baton ./audit
 	exec unshare --net "$0" --inside "$@"
 fi
-schedule=$2 seed=${4:-1}
+schedule=$2 seed=${4:-1} missed=
 cd "$3"
 ip link set lo up mtu 1500
 nft 'table ip audit { chain in { type filter hook input priority 0; }; }'
@@ -21,10 +21,29 @@ start() { ./baton node --name "$@" 2>>"$1.log" & pid[$1]=$!; disown; }
 signal() { local s=$1 n; shift; for n; do kill "-$s" "${pid[$n]}"; done; }
 drop() { nft add rule ip audit in ip saddr "127.0.0.${1/-/-127.0.0.}" ip daddr "127.0.0.${2/-/-127.0.0.}" drop; }
 sever() { drop "$1" "$2"; drop "$2" "$1"; }
+unmesh() { nft add rule ip audit in ip saddr "127.0.0.${1/-/-127.0.0.}" ip daddr "127.0.0.${2/-/-127.0.0.}" meta l4proto udp @th,64,4 2 drop; }
 # note KIND CORE... ends a fault, and pause SECONDS leads up to the next.
 note() { local kind=$1 core; shift; for core; do echo "$kind $core $from $EPOCHREALTIME" >>faults; done; }
 pause() { sleep "$1"; from=$EPOCHREALTIME; }
 heal() { sleep "$1"; shift; nft flush chain ip audit in; note "$@"; pause 6; }
+pin() { local cpus=$1 core n; shift; for core; do for n in "$core".0.{0,1,2}; do taskset -apc "$cpus" "${pid[$n]}" >/dev/null; done; done; }
+starve() {
+	local all loops=()
+	all=$(taskset -pc $$) all=${all##* }
+	pin "${all##*[,-]}" "$@"
+	for _ in {1..24}; do timeout 8 taskset -c "${all##*[,-]}" sh -c 'while :; do :; done' & loops+=($!); done
+	wait "${loops[@]}" || true
+	pin "$all" "$@"; note down "$@"; pause 8
+}
+# reached COUNTER notes a schedule that has missed the code that it is meant for.
+reached() {
+	local i total
+	total=$(for i in "${!nodes[@]}"; do
+		curl -s --noproxy '*' -H "Authorization: Bearer $(<federation/secrets/reader.token)" "http://127.0.0.$((i + 1)):$((17000 + i))/metrics"
+	done | awk -v name="$1" '!/^#/ && index($0, name) { n += $NF } END { printf "%d", n }')
+	echo "$1: $total"
+	((total > 0)) || missed=$1
+}
 
 crashes() {
 	signal KILL plane-1.0.0; note crash plane-1; sleep 2; start plane-1.0.0; pause 2
@@ -61,6 +80,25 @@ splits() {
 	drop 4 5-7; drop 8-9 5-7; heal 6 hurt ground-2 plane-1
 }
 
+# Single replicas lose the gateway, and keep their shard and the phones. The recorder plays both from one
+# address, so the filter goes by a datagram's first byte, and must see a run of segments one by one.
+halves() {
+	ip link set lo gso_max_segs 1
+	unmesh 1 16; unmesh 16 1; unmesh 5 16; heal 5 hurt ground-{1,2}
+	unmesh 2 16; unmesh 16 6; heal 5 hurt ground-{1,2}
+	unmesh 16 3; unmesh 4 16; unmesh 16 4; heal 5 hurt ground-{1,2}
+	unmesh 1-2 16; unmesh 16 1-2; heal 5 hurt ground-1
+	unmesh 6 16; unmesh 16 6; sever 6 1-3; sever 6 7-15; heal 5 hurt ground-2
+	unmesh 3 16; unmesh 16 3; sever 3 4-15; heal 5 hurt ground-1
+	reached packets_handed_to_sibling
+}
+
+# Whole cores share one processor with busy loops, so that packets wait in their nodes.
+overload() {
+	starve plane-1; starve ground-1; starve plane-{2,3}; starve ground-{1,2} plane-{1,2,3}
+	reached dropped_late
+}
+
 trap 'kill -KILL "${pid[@]}"' EXIT
 for node in "${nodes[@]}"; do start "$node" --first-start; done
 sleep 2
@@ -71,3 +109,4 @@ pause 8
 wait "${pid[recorder]}"
 unset 'pid[recorder]'
 ./audit judge record.gz faults
+[[ -z $missed ]] || { echo "no node counted $missed, so the run proves nothing" >&2; exit 2; }
