@@ -55,12 +55,18 @@ func describe(p *scenario.Plan) federation.File {
 
 // place returns the host of every process. Nodes and crowds each go round
 // their hosts in turn, so a shard's replicas are apart if there are hosts enough.
+// A lap that ends on a whole shard is followed by one that starts a host
+// further on, or some hosts would get all the first replicas, which lead.
 func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 	hosts := map[bool][]int{false: indexesOf(r.Hosts, runsNodes), true: indexesOf(r.Hosts, runsPhones)}
 	placed, turns := map[session.NodeID]int{}, map[bool]int{}
 	for _, id := range t.Nodes() {
 		crowd := t.Is(id.Core(), federation.Gateway)
-		placed[id] = hosts[crowd][turns[crowd]%len(hosts[crowd])]
+		n, turn := len(hosts[crowd]), turns[crowd]
+		if !crowd && n%t.Replicas(id.Shard()) == 0 {
+			turn += turn / n
+		}
+		placed[id] = hosts[crowd][turn%n]
 		turns[crowd]++
 	}
 	return placed

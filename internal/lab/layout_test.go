@@ -3,6 +3,7 @@ package lab
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,24 @@ func TestReplicasAreOnDifferentHostsAndCrowdsOnTheirOwn(t *testing.T) {
 			t.Fatalf("%s is on host %d", topology.NodeName(id), host)
 		}
 		taken[id.Shard().Node(host)] = true
+	}
+}
+
+func TestLeadersAreSpreadOverTheHosts(t *testing.T) {
+	topology := &federation.Topology{File: describe(planOf(t, "tidewater.yaml"))}
+	for n := 3; n <= 24; n++ {
+		r := &run{Options: Options{Hosts: slices.Repeat([]Host{{Nodes: true, Phones: true}}, n)}}
+		leaders, taken := make([]int, n), map[[2]int]bool{}
+		for id, host := range r.place(topology) {
+			if place := [2]int{int(id.Shard()), host}; taken[place] {
+				t.Fatalf("%d hosts: %s shares one with a sibling", n, topology.NodeName(id))
+			} else if taken[place] = true; id.Replica() == 0 && !topology.Is(id.Core(), federation.Gateway) {
+				leaders[host]++
+			}
+		}
+		if slices.Max(leaders)-slices.Min(leaders) > 1 {
+			t.Errorf("%d hosts have these numbers of first replicas: %v", n, leaders)
+		}
 	}
 }
 

@@ -11,7 +11,9 @@ import (
 const (
 	batchEntries  = 1024
 	windowEntries = 16 * batchEntries
-	lazyEvery     = 100 * time.Millisecond
+	// Lazy batches of all streams leave together, about as often as a home logs them.
+	// A home has streams with every plane, so these are most of its datagrams.
+	lazyEvery = 250 * time.Millisecond
 	// A sender that hears nothing for this long asks with an empty batch. It
 	// repeats entries only when told of a gap: on a slow link, repeating them
 	// on a timer would make it slower. A lazy batch may wait 250 ms to be logged.
@@ -80,7 +82,7 @@ func (s *Sender) Next(now mono.Time, o *Outbox, settled uint64) (Batch, bool) {
 	if s.sent == s.acked || overdue {
 		s.waitingSince = now
 	}
-	s.sent, s.lazyAt = b.End(), now.Add(lazyEvery)
+	s.sent, s.lazyAt = b.End(), (now/mono.Time(lazyEvery)+1)*mono.Time(lazyEvery)
 	return b, true
 }
 
