@@ -64,6 +64,7 @@ func (p *Path) anchorUplink(from session.ShardID, f *frame) {
 	case len(f.ip) == 0:
 	case r.Barred:
 		p.count(droppedPolicy)
+		p.reportFenced(r, from, f)
 	case !r.uplinks.First(f.number):
 		p.count(droppedCopy)
 	default:
@@ -89,7 +90,9 @@ func (p *Path) anchorDownlink(n session.Number, ip session.Packet, spare bool) {
 		p.count(droppedUnknown)
 		return
 	case r.Barred:
-		p.count(droppedPolicy)
+		if p.count(droppedPolicy); n != 0 && !spare { // its sender may yet repeat it on board
+			p.routeFenced(&frame{kind: kindFenced, number: n, ip: ip})
+		}
 		return
 	}
 	p.count(packetsAnchored)

@@ -43,7 +43,8 @@ type bearer struct {
 	heard   session.CoreID // the target that waits for the anchor to start copying
 	release *serving.Held  // logged, and waiting for a lull
 	*transit
-	signalsBusy mono.Time // when the limit on signals will have caught up
+	tally       *radio.Tally // nil until it has something to hold
+	signalsBusy mono.Time    // when the limit on signals will have caught up
 	serving.Held
 	inherited   session.Spend
 	passOnUntil mono.Time // when the source is no longer listened to

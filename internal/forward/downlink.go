@@ -51,11 +51,14 @@ func (p *Path) deliver(b *bearer, n session.Number, ip session.Packet, spare boo
 	}
 	switch {
 	case !b.voice.First(voice):
-		if p.count(droppedCopy); !spare {
-			p.meterOriginal(b, n, ip)
+		if p.count(droppedCopy); !spare && !p.meterOriginal(b, n, ip) {
+			b.refuse(n)
 		}
 		return
-	case spare && !b.sendSpare(n, ip), !spare && !p.admit(b, down, ip):
+	case spare && !b.sendSpare(n, ip):
+		return
+	case !spare && !p.admit(b, down, ip):
+		b.refuse(n)
 		return
 	}
 	if h, ok := b.header(radio.KindPacket); ok {

@@ -121,7 +121,9 @@ func (p *Path) tellStopped(b *bearer) {
 		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof, Pass: b.pass(b.Epoch)})
 		return
 	}
-	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Taken: b.taken})
+	pass := b.pass(b.Grant.Epoch)
+	pass.Tally = b.tallyFor(b.Grant.Epoch)
+	p.signal(b, &radio.Release{Grant: b.Grant, Pass: pass, Taken: b.taken})
 }
 
 // pass vouches for the spend to whoever is shown it under that epoch.
@@ -139,6 +141,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 	vouched := b.Source != 0 && session.Same(m.Pass.Voucher, b.VoucherKey.Vouch(b.Epoch, m.Pass.Spent))
 	if vouched {
 		b.inherit(m.Pass.Spent)
+		b.takeTally(m.Pass.Tally)
 	}
 	if b.Phase == serving.Serving {
 		p.signal(b, &radio.Status{})

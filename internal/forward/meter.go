@@ -36,13 +36,14 @@ const (
 
 // meter is what a bearer has carried, and what it may carry next.
 type meter struct {
-	bytes     [2]uint64    // not yet saved, by direction
-	voiceBusy [2]mono.Time // when each rate limit will have caught up
-	dataBusy  [2]mono.Time
-	setAside  uint32    // bytes of spares whose originals are yet to be metered
-	queued    bool      // in Path.unsaved
-	hurried   bool      // in Path.hurried
-	hurryAt   mono.Time // when a low balance may next be saved
+	bytes      [2]uint64    // not yet saved, by direction
+	voiceBusy  [2]mono.Time // when each rate limit will have caught up
+	dataBusy   [2]mono.Time
+	setAside   uint32    // bytes of spares whose originals are yet to be metered
+	queued     bool      // in Path.unsaved
+	hurried    bool      // in Path.hurried
+	paidUplink bool      // some uplink has been saved
+	hurryAt    mono.Time // when a low balance may next be saved
 }
 
 func (b *bearer) unsaved() session.Spend {
@@ -68,13 +69,15 @@ func (b *bearer) noCredit() bool {
 	return pr.Prepaid && (b.credit() == 0 || b.Spent.CreditVersion == pr.CreditVersion && b.Spent.ShortOf == pr.AllowanceBytes)
 }
 
-// entitled reports whether the profile allows such a packet at all.
-func (b *bearer) entitled(ip session.Packet) bool {
+// allows reports whether the profile allows such a packet at all.
+func (b *bearer) allows(ip session.Packet) bool {
 	if ip.Voice() {
-		return !b.Profile.Barred && b.Profile.Service.Voice && !b.noCredit()
+		return !b.Profile.Barred && b.Profile.Service.Voice
 	}
-	return !b.Profile.Barred && b.Profile.Service.Data && !b.noCredit()
+	return !b.Profile.Barred && b.Profile.Service.Data
 }
+
+func (b *bearer) entitled(ip session.Packet) bool { return b.allows(ip) && !b.noCredit() }
 
 // conforms is the generic cell rate algorithm.
 func conforms(busy *mono.Time, now mono.Time, bytes int, bitsPerS uint64, burst time.Duration) bool {
@@ -142,7 +145,7 @@ func (p *Path) saveMeter(b *bearer) {
 	}
 	bill := b.bill(session.UsageMetered)
 	bill.UplinkBytes, bill.DownlinkBytes, bill.CreditVersion = b.bytes[up], b.bytes[down], b.Profile.CreditVersion
-	b.bytes = [2]uint64{}
+	b.bytes, b.paidUplink = [2]uint64{}, b.paidUplink || b.bytes[up] > 0
 	p.control.Meter(bill)
 }
 

@@ -13,7 +13,7 @@ import (
 
 // sendSpare reports whether a spare may go to the phone, and sets its bytes aside for the original.
 func (b *bearer) sendSpare(n session.Number, ip session.Packet) bool {
-	if b.spares == maxRepeats || !b.entitled(ip) || !b.affords(len(ip)) {
+	if b.spares == maxRepeats || b.refused(n) || !b.entitled(ip) || !b.affords(len(ip)) {
 		return false
 	}
 	b.spares++
@@ -34,8 +34,8 @@ func (p *Path) meterOriginal(b *bearer, n session.Number, ip session.Packet) boo
 	return true
 }
 
-// reportFenced follows the rejection of a former owner's frame. If that was the original of
-// a packet for another phone, the sender's repeat has gone ahead of it as a spare.
+// reportFenced follows the rejection of a former owner's frame, or a barred phone's. If that was the
+// original of a packet for another phone, the sender's repeat may get there as a spare.
 func (p *Path) reportFenced(r *route, from session.ShardID, f *frame) {
 	if len(f.ip) == 0 || f.spare || !session.Same(f.ticket, r.TicketKey.Ticket(f.Epoch, from)) {
 		return
@@ -53,16 +53,26 @@ func (p *Path) routeFenced(f *frame) {
 	}
 }
 
-// takeFenced follows the spare, which may have been sent, passed on or kept.
+// takeFenced follows the spare, which may have been sent, passed on or kept, or may be yet to come.
 func (p *Path) takeFenced(b *bearer, f *frame) {
 	switch {
 	case p.meterOriginal(b, f.number, f.ip):
 	case b.Phase == serving.Released:
 		f.Epoch = b.Grant.Epoch
 		p.send(p.pick(b.Grant.Target, b.Address), f)
-	case b.transit != nil:
-		if i := slices.IndexFunc(b.kept, func(k kept) bool { return k.uplink == 0 && k.number == f.number }); i >= 0 {
-			b.kept[i].spare = false
-		}
+	case !b.promoteKept(f.number):
+		b.refuse(f.number)
 	}
+}
+
+// promoteKept makes a kept spare the original, and reports whether there was one.
+func (b *bearer) promoteKept(n session.Number) bool {
+	if b.transit == nil {
+		return false
+	}
+	i := slices.IndexFunc(b.kept, func(k kept) bool { return k.uplink == 0 && k.number == n })
+	if i >= 0 {
+		b.kept[i].spare = false
+	}
+	return i >= 0
 }

@@ -18,7 +18,7 @@ func (p *Path) uplink(b *bearer, kind radio.Kind, n session.Number, ip session.P
 	}
 	repeat := kind == radio.KindRepeat
 	switch {
-	case repeat && b.repeats < maxRepeats && b.entitled(ip):
+	case repeat && b.repeats < maxRepeats && (b.entitled(ip) || b.paidFor(n, ip)):
 		b.repeats++
 	case repeat: // another replica may have metered it, so it is dropped rather than billed
 		p.count(droppedPolicy)
@@ -60,7 +60,7 @@ func (p *Path) switchOnBoard(to *bearer, f *frame, spare bool) {
 	if to.Phase <= serving.Serving {
 		carrier = p.pick(p.self.Shard(), to.Address)
 	}
-	p.send(carrier, &frame{kind: kindDownlink, spare: spare, number: downNumber(f), Ref: to.Ref(), ip: f.ip})
+	p.send(carrier, &frame{kind: kindDownlink, spare: spare, number: f.number, Ref: to.Ref(), ip: f.ip})
 }
 
 // downNumber returns the number that a phone's packet keeps on its way down. Data needs one only as a spare.

@@ -73,9 +73,17 @@ func (r *recent) doubt(node session.NodeID) {
 // sortOut decides, at a release, what to send again. taken is one
 // replica's word, so it settles only the packets that no other can have had.
 func (r *recent) sortOut(now mono.Time, taken session.Window, by session.NodeID) {
+	var lastVoice mono.Time
+	r.each(func(s *sent) {
+		if s.ip.Voice() && taken.Has(s.number) {
+			lastVoice = s.at
+		}
+	})
 	r.each(func(s *sent) {
 		switch age, exact := now.Sub(s.at), s.via == by; {
 		case age > recentLifetime:
+			s.fate = finished
+		case exact && taken.Lacks(s.number) && s.ip.Voice() && s.at < lastVoice: // it would be paid for, and dropped as out of turn
 			s.fate = finished
 		case exact && taken.Lacks(s.number):
 			s.fate = unsent

@@ -1,6 +1,7 @@
 package radio
 
 import (
+	"fmt"
 	"time"
 
 	"baton/internal/session"
@@ -18,6 +19,7 @@ type Pass struct {
 	Ticket  session.Ticket // zero when the target is to wait for the home's word
 	Spent   session.Spend
 	Voucher session.Tag // for Spent
+	Tally   *Tally      // nil if there is nothing to tell
 }
 
 // Code implements wire.Coder.
@@ -25,6 +27,29 @@ func (p *Pass) Code(c *wire.Codec) {
 	c.Fixed(p.Ticket[:])
 	p.Spent.Code(c)
 	c.Fixed(p.Voucher[:])
+	present := p.Tally != nil
+	if c.Bool(&present); c.Reading() && present {
+		p.Tally = &Tally{}
+	}
+	if present {
+		p.Tally.Code(c)
+	}
+}
+
+// Tally is what the source did with the last packets, whose copies may reach the target.
+type Tally struct {
+	Refused session.Window // downlink, neither sent nor metered
+	Paid    session.Window // uplink, charged to a prepaid balance
+	Receipt session.Tag    // for Paid
+}
+
+func (t Tally) String() string { return fmt.Sprintf("refused %v, paid %v", t.Refused, t.Paid) }
+
+// Code implements wire.Coder.
+func (t *Tally) Code(c *wire.Codec) {
+	t.Refused.Code(c)
+	t.Paid.Code(c)
+	c.Fixed(t.Receipt[:])
 }
 
 // Activate shows a core the phone's pass and asks for a Status. It is also the

@@ -87,6 +87,18 @@ func (w *Window) Lacks(n Number) bool {
 	return *w == Window{} || n.After(w.High())
 }
 
+// Has reports whether a number has certainly been seen.
+func (w *Window) Has(n Number) bool { return w.seen>>(w.high-uint32(n))&1 != 0 }
+
+// Merge records the numbers that another window has, oldest first.
+func (w *Window) Merge(other Window) {
+	for behind := windowSize - 1; behind >= 0; behind-- {
+		if n := other.High() - Number(behind); other.Has(n) {
+			w.First(n)
+		}
+	}
+}
+
 // Take forgets a number, and reports whether it was remembered.
 func (w *Window) Take(n Number) bool {
 	bit := uint64(1) << (w.high - uint32(n))

@@ -47,6 +47,23 @@ func TestFirstLetsThroughWhatItCannotJudge(t *testing.T) {
 	}
 }
 
+func TestMergeKeepsBothWindowsNumbers(t *testing.T) {
+	var w, other Window
+	if w.Merge(other); w != (Window{}) || w.Has(0) {
+		t.Errorf("two empty windows make %+v", w)
+	}
+	w.First(100)
+	w.First(110)
+	other.First(105)
+	other.First(120)
+	w.Merge(other)
+	for n := range Number(300) {
+		if want := n == 100 || n == 105 || n == 110 || n == 120; w.Has(n) != want {
+			t.Errorf("Has(%d) is %v", n, !want)
+		}
+	}
+}
+
 func TestTakeAndLacksKnowOnlyTheWindow(t *testing.T) {
 	var w Window
 	if !w.Lacks(1<<31+5) || w.Take(0) {

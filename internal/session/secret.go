@@ -66,6 +66,11 @@ func (k *VoucherKey) Vouch(to Epoch, s Spend) Tag {
 	return derive(k[:], 'm', uint64(to)<<32|uint64(s.CreditVersion), s.Bytes)
 }
 
+// Receipt authenticates, for the owner of an epoch, the uplink packets that the last owner carried.
+func (k *VoucherKey) Receipt(to Epoch, carried Window) Tag {
+	return derive(k[:], 'p', uint64(to)<<32|uint64(carried.high), carried.seen)
+}
+
 // NewWarrant derives a warrant from the homes' private key.
 func NewWarrant(homeKey *[32]byte, id ID, imsi IMSI, e Epoch, owner ShardID) Warrant {
 	w := derive(homeKey[:], 'w', uint64(id)^imsi.Hash(), uint64(e)<<32|uint64(owner))

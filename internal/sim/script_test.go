@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -37,17 +38,23 @@ func usual() layout {
 // scene is a world that a test scripts. The checker runs throughout, as it does under chaos.
 type scene struct{ *world }
 
+var takes = flag.Uint64("takes", 0, "the fewest seeds under which each script is played")
+
 // stage plays a script under that many seeds, which vary its timing.
 func stage(t *testing.T, name string, seeds uint64, l layout, script func(scene)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		for seed := range seeds {
-			w := newWorld(seed, steps())
-			if v := w.play(func() { w.build(l); script(scene{w}) }); v != nil {
-				t.Fatalf("seed %d: %v", seed, v)
-			}
+		for seed := range max(seeds, *takes) {
+			playSeed(t, seed, l, script)
 		}
 	})
+}
+
+func playSeed(t *testing.T, seed uint64, l layout, script func(scene)) {
+	w := newWorld(seed, steps())
+	if v := w.play(func() { w.build(l); script(scene{w}) }); v != nil {
+		t.Errorf("seed %d: %v", seed, v)
+	}
 }
 
 func (s scene) require(ok bool, format string, args ...any) {

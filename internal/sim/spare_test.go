@@ -25,6 +25,45 @@ func TestPacketThatArrivesAsACopyIsBilledOnce(t *testing.T) {
 	}
 }
 
+// In these, credit runs out in the handover. The anchor fences packets that were
+// paid for, or the phone has frames to send again that later ones have passed.
+func TestUplinkThatWasPaidForArrives(t *testing.T) {
+	for _, c := range []struct {
+		kind    string
+		stretch float64
+		seed    uint64
+	}{
+		{"data", 0.02, 189}, {"data", 1, 189}, {"data", 1, 539}, {"joining", 1, 342}, {"far end", 1, 498},
+		{"together", 0.02, 205}, {"together", 1, 362},
+	} {
+		l := usual()
+		l.stretch = c.stretch
+		playSeed(t, c.seed, l, func(s scene) {
+			s.moveInACall(c.kind, true)
+			s.requireEachArrivalBilledOnce()
+		})
+	}
+}
+
+// A target at the anchor's core raises the fence well before the source's last packets reach the anchor.
+func TestCreditThatRunsOutInAHandoverBuysWholePackets(t *testing.T) {
+	stage(t, "uplink", 40, usual(), func(s scene) {
+		a, upload := s.attached(planeA), &talk{}
+		anchor := s.topology.AnchorOf(a.handset.address).Core()
+		s.stageGrant(a, anchor)
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 27_000 + s.random.Uint64N(3000)})
+		s.run(500 * ms)
+		s.stream(upload, a, nil, flow{bytes: 100, every: 2 * ms})
+		s.run(500 * ms)
+		s.move(a, second, anchor)
+		s.run(2 * second)
+		s.hush(upload)
+		s.require(s.marks["handed over"] == 1 && a.handset.noCredit, "it was handed over %d times", s.marks["handed over"])
+		s.requireExactBills()
+		s.require(s.describe(a).BalanceBytes >= 0, "the balance is %d", s.describe(a).BalanceBytes)
+	})
+}
+
 // requireEachArrivalBilledOnce allows for one thing: a sender pays for what a receiver with no credit is refused.
 func (s scene) requireEachArrivalBilledOnce() {
 	s.demandRest()
