@@ -2,8 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"baton/internal/admin"
 	"baton/internal/session"
 )
 
@@ -39,6 +41,8 @@ func TestCallSurvivesANodeThatReachesOnlyItsShard(t *testing.T) {
 		"carrier and other cores": func(s scene, _, carrier *node) func() { return s.severFromOtherCores(carrier) },
 	} {
 		for _, twoWay := range []bool{true, false} {
+			// Nobody sends to a node that it cannot hear. So an uplink avoids such an anchor, and a phone follows its downlink from such a carrier.
+			steeredRound := name == "anchor and other cores" && !twoWay || name == "carrier and other cores" && twoWay
 			stage(t, fmt.Sprint(name, ", both speak: ", twoWay), 6, usual(), func(s scene) {
 				a, call := s.attached(planeA), &talk{}
 				if s.stream(call, a, nil, voiceFlow); twoWay {
@@ -53,6 +57,7 @@ func TestCallSurvivesANodeThatReachesOnlyItsShard(t *testing.T) {
 				s.run(second)
 				s.hush(call)
 				s.requireNoSilence(a, nil, dropLimit)
+				s.require(handed > 0 || steeredRound, "no frame went by a sibling")
 				s.require(s.marks["a frame is handed to a sibling"] == handed, "frames still go by a sibling")
 				for _, p := range s.packets {
 					s.require(p.copies <= 1, "%v was heard twice", &p)
@@ -61,6 +66,52 @@ func TestCallSurvivesANodeThatReachesOnlyItsShard(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A sibling passes a frame on without looking at its epoch, so the anchor must.
+func TestStaleUplinkHandedToASiblingIsFenced(t *testing.T) {
+	stage(t, "it is held up on its way to the sibling", 10, usual(), func(s scene) {
+		a, call := s.attached(planeA), &talk{}
+		carrier, anchors := s.onPath(planeA.Shard(0), a), s.nodesOfShard(s.topology.AnchorOf(a.handset.address))
+		s.stream(call, a, nil, voiceFlow)
+		heal := s.severFromOtherCores(carrier)
+		s.run(second)
+		call.over = true
+		s.run(50 * ms)
+
+		const late = 3
+		first, links := len(s.packets), s.links[carrier.place]
+		before := slices.Clone(links)
+		for _, sibling := range s.nodesOfShard(carrier.id.Shard()) {
+			links[sibling.place].delay = 5 * second
+		}
+		for range late {
+			s.send(a, nil, voiceFlow)
+		}
+		s.run(2 * radioDelay)
+		copy(links, before)
+		heal()
+		s.run(second)
+		s.handOver(planeB, a)
+
+		handed, fenced := s.marks["a frame is handed to a sibling"], countOn(anchors, "dropped_stale_epoch")
+		s.run(3 * second)
+		handed, fenced = s.marks["a frame is handed to a sibling"]-handed, countOn(anchors, "dropped_stale_epoch")-fenced
+		s.require(handed == late && fenced == late, "of %d late frames, %d reached a sibling and %d were fenced", late, handed, fenced)
+		for _, p := range s.packets[first:] {
+			s.require(p.copies == 0, "%v got through", &p)
+		}
+		s.settle()
+	})
+}
+
+// countOn sums a counter of the nodes' packet paths.
+func countOn(nodes []*node, counter string) int {
+	st := admin.NodeStatus{Counters: map[string]uint64{}}
+	for _, n := range nodes {
+		n.life.path.Describe(&st)
+	}
+	return int(st.Counters[counter])
 }
 
 func TestNothingIsHandedToASiblingThatIsCutOffToo(t *testing.T) {
