@@ -45,9 +45,10 @@ reached() {
 	((total > 0)) || missed=$1
 }
 
+# A crash excuses lost byte counts, so it is an instant. The time for which the node stays dead is a lesser fault.
 crashes() {
-	signal KILL plane-1.0.0; note crash plane-1; sleep 2; start plane-1.0.0; pause 2
-	signal KILL ground-1.0.0; note crash ground-1; sleep 2; rm -r federation/data/ground-1.0.0; start ground-1.0.0; pause 2
+	signal KILL plane-1.0.0; note crash plane-1; sleep 2; start plane-1.0.0; note hurt plane-1; pause 2
+	signal KILL ground-1.0.0; note crash ground-1; sleep 2; rm -r federation/data/ground-1.0.0; start ground-1.0.0; note hurt ground-1; pause 2
 	signal STOP {plane,ground}-2.0.0; sleep 5; signal CONT {plane,ground}-2.0.0; note hurt {plane,ground}-2; pause 2
 	signal STOP plane-3.0.{0,1,2}; sleep 14; signal CONT plane-3.0.{0,1,2}; note down plane-3; pause 8
 	signal KILL ground-2.0.{0,1,2}; note crash ground-2; sleep 3
