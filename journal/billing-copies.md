@@ -26,3 +26,33 @@ Checking the balance as well showed two overspends with no fault. Every replica 
 (1,039 bytes): now only the carrier does. And a phone took its partner's carrier for its own when that one called it to move, which started a second meter (27 bytes).
 
 An original that a fault destroys still leaves its copy unbilled.
+
+## When the profile or the credit changes between a packet and its copy
+
+The audit then found four frames unbilled, when a top-up met a handover. A sweep of top-ups and unbars across a handover failed in 24 of 720 runs,
+and 1,000 seeds of each prepaid kind above had 11 runs in 8,000 with 60 to 180 bytes of uplink billed and lost.
+
+| what happened | now |
+|---|---|
+| The source refused voice, and the target delivered the anchor's copies | The source notes each numbered original that ends unmetered. The phone takes that tally to the target, and the spares are dropped. |
+| A core refused data that it switched on board, and the sender's repeat came by the anchor | On-board data keeps its number, so the same tally covers it. |
+| The anchor refused voice for a barred phone, and the sender joined that phone's core and repeated it | The anchor sends the original on as fenced, which meters a spare that went, or stops one that is to come. |
+| The anchor fenced uplink that was paid for, and the target refused the repeats since the credit had run out | The tally has a receipt for the packets that the source carried, and those repeats need no credit. |
+| After a top-up the phone sent refused voice again, behind later frames. It was billed, and the receiver's core dropped it as out of turn. | The phone gives up a voice frame that a later one has passed. |
+
+| option | verdict |
+|---|---|
+| The source sends refused originals to the target | The phone gets there first: 8 ms against a crosslink's 15. |
+| Meter the spare of a refused original | The phone shows its tally to every replica that it probes, so two could each bill one. |
+| Take any repeat without credit | A phone with no credit would get 64 packets at each handover, for ever. A receipt needs uplink that was paid for in the last epoch. |
+| The phone carries a tally | Chosen. A settled frame does no more work, and a bearer is 512 bytes. Radio signals that hold a pass grow by 1 byte, or about 40 with a tally. |
+
+Now none fails, in 1,000 seeds of each of the sweep's 24 kinds and 1,500 of each prepaid kind. Paid uplink can still be lost to a bar, a plan change or a new balance:
+there the revocation wins.
+
+## A dead replica of the target
+
+The audit's `crashes` had one uplink packet unbilled. In the simulation a phone that is handed to a dead replica sends it 30 ms of new packets, and then repeats
+them to the next, which cannot know whether they were metered. Billing them would bill twice whenever the first replica was only slow.
+The schedule noted the kill and not the 2 s for which the node stayed dead, so it now notes those as `hurt`. That excuses only a handover's copies, as for a paused node.
+Stretching the `crash` instead would have excused every byte of the core's phones. That run was not judged again, so that this was its packet is an inference.
