@@ -1,0 +1,16 @@
+# Collecting garbage before the runtime must
+
+**Problem.** A ground node's packet loop stopped for 591 ms in `tidewater`, on a machine with idle processors. The stall lasted as long as one collection, and
+began when a snapshot allocated its buffer. Go starts a collection as late as it can. When one large allocation takes the room that was left, every goroutine that
+allocates is made to help or wait until the collection ends, and that includes the packet loop.
+
+| option | verdict |
+|---|---|
+| A higher `GOGC` | The runtime still starts late, and 138 processes pay for it in memory. |
+| No allocation in the packet loop | Frames allocate nothing already. Signals and new sessions must. |
+| Start each collection from a goroutine, with the runtime's own limit far away | Chosen (b0b259f). |
+
+A collection starts when garbage is 35 to 55% of the live heap, or of 64 MiB if that is more. The share is drawn each time, because planes with the same load
+otherwise collect at the same moment. The stall did not recur, and `tidewater`'s nodes went from 39 to 33 GiB. The price is that `GOGC` no longer has any effect.
+
+The phones had a fault of the same kind: their heap of timers grew throughout a run. Near and far timers now have a heap each.
