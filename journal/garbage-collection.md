@@ -6,7 +6,7 @@ allocates is made to help or wait until the collection ends, and that includes t
 
 | option | verdict |
 |---|---|
-| A higher `GOGC` | The runtime still starts late, and 138 processes pay for it in memory. |
+| A higher `GOGC` | Not built. The runtime still starts late, and 138 processes pay for it in memory. |
 | No allocation in the packet loop | Frames allocate nothing already. Signals and new sessions must. |
 | Start each collection from a goroutine, with the runtime's own limit far away | Chosen (b0b259f). |
 

@@ -12,8 +12,8 @@ const (
 	// Phones spread their moves over this share of what the window has beyond a
 	// reserve. Calls take the start of that, so they have the longest to try again.
 	windowReserve = time.Second
-	windowShare   = 0.7
-	callsShare    = 0.15
+	windowShare   = 0.85
+	callsShare    = 0.1
 	heardRetry    = 250 * time.Millisecond
 	// heardTries is how often one target is asked for before another is.
 	heardTries = 6
