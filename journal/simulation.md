@@ -48,3 +48,10 @@ restarted with an old disk. It has not recurred in 300,000 seeds, any of which w
   original was switched on board or fenced. One frame a handover may go unbilled, and none may be billed twice.
 - Every fault-free call was to be silent for at most 120 ms and the retune. Ends on different shards are not paired and
   reached 152 ms, so that case was held to the promised 300 ms for a time. It meets 120 ms now, and that limit is back.
+
+## A branch that was reached by luck
+
+Widening the storm made the 600 seeds miss `dropped_profile_behind`, which fails the test. Only 22 seeds in 6,000 reached it, so one change in nine would have done the same.
+The 600 are as they were. Another 300 also stall a carrier while a profile changes, and 16 of the 900 reach the branch.
+
+With those faults, one seed in 100,000 counted an honest message as malformed: a follower's rejection of entries that only the leader's previous life had. It was dropped, which was harmless.

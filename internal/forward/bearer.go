@@ -39,9 +39,12 @@ type bearer struct {
 	repeats uint8 // uplink packets taken unmetered
 	spares  uint8 // downlink copies sent whose originals are yet to be metered
 	// logAt is when to ask again for the activation to be logged, or zero once it is.
-	logAt   mono.Time
-	heard   session.CoreID // the target that waits for the anchor to start copying
-	release *serving.Held  // logged, and waiting for a lull
+	logAt     mono.Time
+	heard     session.CoreID // the target that waits for the anchor to start copying
+	native    bool           // this is its address's replica
+	following bool           // the downlink goes to strayedTo
+	strayedTo session.NodeID // the sibling that the phone last sent to, or zero: see stray.go
+	release   *serving.Held  // logged, and waiting for a lull
 	*transit
 	tally       *radio.Tally // nil until it has something to hold
 	signalsBusy mono.Time    // when the limit on signals will have caught up
@@ -134,14 +137,14 @@ func (p *Path) update(b *bearer, h serving.Held) {
 func (p *Path) open(h *serving.Held) {
 	p.Drop(h.ID)
 	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.topology.AnchorOf(h.Address)}
-	b.doubted = p.caughtUpAt == 0
+	b.doubted, b.native = p.caughtUpAt == 0, b.Address.Replica(p.topology.Replicas(p.self.Shard())) == p.self.Replica()
 	p.bearers.Put(b.ID, b)
 	p.onBoard.Put(b.Address, b)
 	p.warm.add(b.anchor, 1)
 	p.warm.add(b.Source, 1)
 	if p.serves(b) && p.pick(p.self.Shard(), b.Address) == p.self {
 		p.signal(b, &radio.Status{})
-	} else if b.Phase == serving.Staged && b.Address.Replica(p.topology.Replicas(p.self.Shard())) == p.self.Replica() {
+	} else if b.Phase == serving.Staged && b.native {
 		b.crypto() // now, rather than in the storm
 	}
 }

@@ -11,6 +11,7 @@ const (
 	packetsDown
 	packetsAnchored
 	packetsHanded
+	packetsFollowed
 	droppedMalformed
 	droppedUnknown
 	droppedStale
@@ -30,6 +31,7 @@ var counterNames = [counterCount]string{
 	packetsDown:        "packets_downlink",
 	packetsAnchored:    "packets_anchored",
 	packetsHanded:      "packets_handed_to_sibling",
+	packetsFollowed:    "packets_passed_after_phone",
 	droppedMalformed:   "dropped_malformed",
 	droppedUnknown:     "dropped_unknown_session",
 	droppedStale:       "dropped_stale_epoch",

@@ -18,6 +18,7 @@ func (p *Path) downlink(from session.ShardID, f *frame) {
 		p.count(droppedStale)
 	case !p.leased(b):
 		p.count(droppedNoLease)
+	case b.Phase == serving.Serving && p.followStray(b, f):
 	case f.kind == kindFenced:
 		p.takeFenced(b, f)
 	case b.Phase == serving.Serving:

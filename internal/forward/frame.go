@@ -26,6 +26,7 @@ const (
 	kindFenced                    // an original that is only to be metered; with no session, to the receiver's anchor
 	kindAsk                       // asks a sibling whether it reaches the shard in number
 	kindOffer                     // says that it does
+	kindStrayed                   // tells a sibling that its phone sends to this replica
 	frameKinds
 
 	handedMark   = 0x7f
@@ -41,7 +42,7 @@ const (
 
 var headerBytes = [frameKinds]int{
 	kindPacket: packetHeader, kindAsk: packetHeader, kindOffer: packetHeader,
-	kindDownlink: downlinkHeader, kindCopied: downlinkHeader, kindFenced: downlinkHeader,
+	kindDownlink: downlinkHeader, kindCopied: downlinkHeader, kindFenced: downlinkHeader, kindStrayed: downlinkHeader,
 	kindUplink: uplinkHeader, kindCopy: uplinkHeader, kindOnBoard: uplinkHeader,
 }
 
@@ -88,7 +89,7 @@ func (f *frame) parse(b []byte) bool {
 	if header == uplinkHeader {
 		f.ticket = session.Ticket(b[downlinkHeader:])
 	}
-	return f.ip.Valid() || len(f.ip) == 0 && (f.kind == kindUplink || f.kind == kindCopy || f.kind == kindAsk || f.kind == kindOffer)
+	return f.ip.Valid() || len(f.ip) == 0 && (f.kind == kindUplink || f.kind == kindCopy || f.kind >= kindAsk)
 }
 
 // PacketFrameSize returns the size of the frame that takes ip from a gateway to an anchor.
@@ -153,6 +154,8 @@ func (p *Path) dispatch(from session.NodeID, f *frame) {
 		}
 	case kindAsk, kindOffer:
 		p.confer(from, f)
+	case kindStrayed:
+		p.strayed(from, f)
 	case kindOnBoard:
 		if from.Core() == p.self.Core() {
 			p.visit(f)

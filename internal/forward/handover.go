@@ -22,13 +22,15 @@ const (
 	keptLifetime = 400 * time.Millisecond
 )
 
-// transit is the part of a bearer that only handovers, restarts and on-board calls need.
+// transit is the part of a bearer that only handovers, faults and on-board calls need.
 type transit struct {
 	kept      []kept
 	doubtful  []kept // uplink, until the phone shows that it is live
 	arrivedAt mono.Time
 
 	copyAskedAt mono.Time // for bearer.heard
+
+	strayedAt mono.Time // for bearer.strayedTo
 
 	partnerID session.ID
 	partnerAt mono.Time

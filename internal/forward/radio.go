@@ -111,6 +111,7 @@ func (p *Path) take(b *bearer, kind radio.Kind, body []byte, waited time.Duratio
 	case b.Phase == serving.Staged:
 		p.keep(b, kept{number: n, ip: ip, uplink: kind})
 	default:
+		p.claim(b)
 		if p.uplink(b, kind, n, ip); ip.Voice() {
 			p.noteVoice(b, up)
 		}

@@ -17,6 +17,8 @@ const (
 	idlePatience   = 5 * time.Minute
 	// carrierPatience is how long its carrier may be silent while another replica speaks.
 	carrierPatience = 40 * time.Millisecond
+	// carrierFirst is how long the carrier alone has to answer a probe.
+	carrierFirst = 60 * time.Millisecond
 	// onAirPatience is how lately a node must have served some phone to count as alive.
 	onAirPatience = 70 * time.Millisecond
 	// corePatience is how long it probes before it looks for service elsewhere.
@@ -25,13 +27,14 @@ const (
 
 // contact is how a phone knows that its core is still there.
 type contact struct {
-	heardAt      mono.Time // from any replica
-	carrierAt    mono.Time // from its carrier
-	probeAt      mono.Time // zero while it expects nothing
-	probingSince mono.Time
-	firstProbeAt mono.Time
-	probedAt     mono.Time
-	deafUntil    mono.Time
+	heardAt         mono.Time // from any replica
+	carrierAt       mono.Time // from its carrier
+	probeAt         mono.Time // zero while it expects nothing
+	probingSince    mono.Time
+	firstProbeAt    mono.Time
+	probedAt        mono.Time
+	carrierProbedAt mono.Time
+	deafUntil       mono.Time
 }
 
 func (p *phone) beacon(core session.CoreID) int {
@@ -94,18 +97,24 @@ func (b *Beam) stepContact(p *phone) {
 		// all its phones would only slow it more, so they wait, and then are few.
 		// Only probes that go unanswered are a reason to leave: a data packet needs no answer.
 		alive, probed := b.now.Sub(b.onAir[p.node]) < onAirPatience, p.firstProbeAt >= p.probingSince
+		p.probeAt = b.now.Add(signalPatience)
 		switch waited := b.now.Sub(p.firstProbeAt); {
 		case probed && (waited >= 2*corePatience || !alive && waited >= corePatience):
 			b.leave(p, Event{})
 			b.search(p)
 			return
-		case !alive || b.now.Sub(max(p.probingSince, p.probedAt)) >= corePatience:
+		case alive && b.now.Sub(max(p.probingSince, p.probedAt)) < corePatience:
+		case p.carrierProbedAt < p.probingSince && !p.inCall(b.now):
+			// Only the carrier knows which packets it took, so no other replica should answer before it.
+			// A call has no time for that, and needs none: its probes fall between its frames.
+			b.signal(p, p.node, p.activation())
+			p.carrierProbedAt, p.probeAt = b.now, b.now.Add(carrierFirst)
+		default:
 			b.probe(p)
 			if p.probedAt = b.now; !probed {
 				p.firstProbeAt = b.now
 			}
 		}
-		p.probeAt = b.now.Add(signalPatience)
 	}
 	if p.probeAt != 0 {
 		b.wake(p, p.probeAt)

@@ -29,10 +29,10 @@ func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
 		}
 	}
 	due := p.heardAt.Add(idlePatience)
-	for next := b.Flush(now); p.probedAt == 0 && next <= due; {
+	for next := b.Flush(now); p.carrierProbedAt == 0 && next <= due; {
 		next = b.Flush(next)
 	}
-	if p.probedAt != due {
-		t.Errorf("it probed at %v, want %v", p.probedAt, due)
+	if p.carrierProbedAt != due {
+		t.Errorf("it probed at %v, want %v", p.carrierProbedAt, due)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"baton/internal/admin"
@@ -17,17 +18,25 @@ type Result struct {
 	Digest    uint32 // of every byte sent, and when
 }
 
+// FurtherSeeds is the first seed that also draws furtherFaults.
+const FurtherSeeds = 1_000_000_000
+
 // Run draws a federation and a run of faults from a seed, plays them, heals
 // everything and demands progress. trace, which may be nil, gets a line for each step.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
-	v := w.play((&chaos{world: w}).script)
+	c := &chaos{world: w, faults: faults}
+	if seed >= FurtherSeeds {
+		c.faults = slices.Concat(faults, furtherFaults)
+	}
+	v := w.play(c.script)
 	return Result{v, w.marks, w.now, w.digest}
 }
 
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
+	faults  []deed
 	over    bool
 	repairs []func()
 	aim     *node // of the fault that is being drawn, if it has one
@@ -52,6 +61,8 @@ var (
 		{3, (*chaos).cutCores}, {3, (*chaos).cutNode}, {2, (*chaos).silencePhone}, {2, (*chaos).changeWeather},
 		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld},
 	}
+	// furtherFaults are drawn only by the seeds from FurtherSeeds on, so that they do not thin out the others.
+	furtherFaults = []deed{{6, (*chaos).silenceNode}, {6, (*chaos).outdateCarrier}}
 )
 
 func (c *chaos) script() {
@@ -59,7 +70,7 @@ func (c *chaos) script() {
 	c.viewLag = c.between(30*ms, 300*ms)
 	c.populate()
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
-	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
+	c.ambush(c.schedule(c.faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, 4*second, 8*second, 16*second))
 	if c.heal(); c.chance(0.2) {
 		c.outliveMinorities()

@@ -130,6 +130,9 @@ func (l *life) Send(to netip.AddrPort, data []byte) {
 		w.fail("crash", "%v sends a datagram of %d bytes", l.id, len(data))
 	}
 	w.checkRadio(l, slices.Clone(data))
+	if l.mute > 0 {
+		return
+	}
 	w.carryRepeatable(&h.down, &w.air, data, func() {
 		h.do(func(now mono.Time) { h.beam.Receive(now, slices.Clone(data)) })
 	})

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"baton/internal/admin"
 	"baton/internal/session"
 )
 
@@ -105,6 +106,23 @@ func (c *chaos) silencePhone() {
 		c.later(d, func() { l.cuts-- })
 	}
 	c.log("%v has its radio cut (up %d, down %d) for %v", h, h.up.cuts, h.down.cuts, d)
+}
+
+func (c *chaos) silenceNode() {
+	n, deaf, d := c.victim(), c.random.IntN(2), c.awhile()
+	c.log("%v loses the phones (deaf %d) for %v", n.id, deaf, d)
+	c.later(d, n.losePhones(deaf))
+}
+
+// outdateCarrier changes a profile while the replica that carries its phone applies nothing.
+func (c *chaos) outdateCarrier() {
+	s := c.anyone()
+	if n := c.nodeByID[s.handset.stamp.Node]; n != nil && n.life != nil && !s.busy && !s.deleted {
+		d := c.awhile()
+		c.log("%v stalls its control loop for %v", n.id, d)
+		c.later(d, n.life.stall(0, 1))
+		c.change(s, admin.Change{Action: admin.SetPlan, Plan: oneOf(c.world, admin.DefaultPlan, otherPlan)})
+	}
 }
 
 func (c *chaos) changeWeather() {

@@ -114,6 +114,9 @@ func (h *handset) submit() {
 func (h *handset) Send(to netip.AddrPort, data []byte) {
 	w, at, data := h.w, to.Addr().As4(), slices.Clone(data)
 	n := w.nodeByID[session.CoreID(at[1]).Shard(int(at[2])).Node(int(at[3]))]
+	if n.deaf > 0 {
+		return
+	}
 	w.carryRepeatable(&h.up, &w.air, data, func() {
 		n.arrive(func(l *life) { l.takeRadio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)}) })
 	})

@@ -146,6 +146,12 @@ func (w *world) sever(a, b []*node) (heal func()) {
 	return func() { there(); back() }
 }
 
+// losePhones cuts a node's way to the phones and, if deaf is 1, theirs to it.
+func (n *node) losePhones(deaf int) (heal func()) {
+	n.mute, n.deaf = n.mute+1, n.deaf+deaf
+	return func() { n.mute, n.deaf = n.mute-1, n.deaf-deaf }
+}
+
 // isolate cuts a core off from all the others.
 func (w *world) isolate(c session.CoreID) (heal func()) {
 	return w.sever(w.nodesOfCore(c), w.nodesWhere(func(n *node) bool { return n.id.Core() != c }))

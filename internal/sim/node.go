@@ -33,6 +33,8 @@ type node struct {
 	place     int
 	clock     clock
 	wallError time.Duration
+	// While these are above zero, no phone hears it, and it hears none.
+	mute, deaf int
 
 	disk     memdisk.Disk
 	oldDisk  memdisk.Disk

@@ -25,14 +25,14 @@ var rareBranches = []string{
 	"a phone is asked to show that it is live",
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
-	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
+	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy", followed,
 	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),
 	"refused: " + session.CauseTargetNotReady.String(), "refused: " + session.CauseAwaitingOwner.String(),
 	"refused: " + session.CausePoolExhausted.String(), "refused: " + session.CauseChallengeExpired.String(),
 }
 
 var (
-	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs")
+	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs, before half as many with further faults")
 	firstSeed = flag.Uint64("first", 1, "the first of them")
 	traced    = flag.Bool("steps", false, "print every step; for one seed or one test at a time")
 )
@@ -70,7 +70,7 @@ func steps() io.Writer {
 func TestSeeds(t *testing.T) {
 	var simulated time.Duration
 	seedsWith, totals := map[string]int{}, map[string]int{}
-	sweep(*firstSeed, *seedCount, func(seed uint64, r Result) bool {
+	note := func(seed uint64, r Result) bool {
 		if simulated += r.Simulated; r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
@@ -79,8 +79,11 @@ func TestSeeds(t *testing.T) {
 			totals[name] += n
 		}
 		return true
-	})
-	report := fmt.Sprintf("%d seeds, %v simulated", *seedCount, simulated.Round(time.Second))
+	}
+	further := *seedCount / 2
+	sweep(*firstSeed, *seedCount, note)
+	sweep(FurtherSeeds+*firstSeed, further, note)
+	report := fmt.Sprintf("%d seeds, %v simulated", *seedCount+further, simulated.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		report += fmt.Sprintf("\n%8d seeds %12d times  %s", seedsWith[name], totals[name], name)
 	}
