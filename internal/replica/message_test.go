@@ -65,6 +65,23 @@ func (*sink) Restore([][]byte) error { return nil }
 func (*sink) Send(int, bool, []byte) {}
 func (s *sink) Write(w Write)        { s.written = append(s.written, w.ID) }
 
+// A leader that has restarted may be sent the rejection of entries that only its previous life had.
+func TestLateRejectionIsNotMalformed(t *testing.T) {
+	var s sink
+	saved := Saved{State: State{Term: 1, Base: Position{1, 1}, Last: 1}}
+	r, err := New(0, Config{Count: 3, Rand: rand.NewChaCha8([32]byte{})}, saved, &s, &s, &s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.startRaft(0)
+	for want, reject := range []bool{true, false} {
+		r.receiveRaft(0, 1, &pb.Message{Type: pb.MsgAppResp.Enum(), Term: new(uint64(1)), Index: new(uint64(2)), Reject: &reject})
+		if r.counts.malformed != uint64(want) {
+			t.Errorf("reject=%v: %d messages counted as malformed", reject, r.counts.malformed)
+		}
+	}
+}
+
 // FuzzReceive checks that no three messages from a recognised peer crash a
 // follower, a pre-candidate, a candidate or a leader.
 func FuzzReceive(f *testing.F) {

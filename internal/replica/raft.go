@@ -68,7 +68,8 @@ func (r *Replica) plausible(m *pb.Message) bool {
 	case pb.MsgHeartbeatResp:
 		return len(m.GetContext()) == 0
 	case pb.MsgAppResp:
-		return past || m.GetIndex() <= r.log.last().Index
+		// A rejection names the append that it answers, which may be from a leader's previous life.
+		return past || m.GetIndex() <= r.log.last().Index || m.GetReject() && r.role != raft.StateLeader
 	case pb.MsgApp:
 		n := len(m.GetEntries())
 		return (m.GetIndex() == 0 || m.GetLogTerm() > 0) && (n == 0 || m.GetEntries()[n-1].GetTerm() <= m.GetTerm())
