@@ -1,6 +1,6 @@
 #!/bin/bash
 # Audits a federation under one schedule of faults, in a network namespace of its own.
-# Needs root, iproute2, nftables and curl. Usage: audit/loopback.sh crashes|cuts|loners|splits|halves|overload NEW_DIR [SEED]
+# Needs root, iproute2, nftables and curl. Usage: audit/loopback.sh crashes|cuts|loners|splits|halves|mutes|overload NEW_DIR [SEED]
 set -euo pipefail
 if [[ $1 != --inside ]]; then
 	mkdir "$2"
@@ -21,7 +21,10 @@ start() { ./baton node --name "$@" 2>>"$1.log" & pid[$1]=$!; disown; }
 signal() { local s=$1 n; shift; for n; do kill "-$s" "${pid[$n]}"; done; }
 drop() { nft add rule ip audit in ip saddr "127.0.0.${1/-/-127.0.0.}" ip daddr "127.0.0.${2/-/-127.0.0.}" drop; }
 sever() { drop "$1" "$2"; drop "$2" "$1"; }
-unmesh() { nft add rule ip audit in ip saddr "127.0.0.${1/-/-127.0.0.}" ip daddr "127.0.0.${2/-/-127.0.0.}" meta l4proto udp @th,64,4 2 drop; }
+# sift NIBBLE FROM TO drops the datagrams of one protocol.
+sift() { nft add rule ip audit in ip saddr "127.0.0.${2/-/-127.0.0.}" ip daddr "127.0.0.${3/-/-127.0.0.}" meta l4proto udp @th,64,4 "$1" drop; }
+unradio() { sift 1 "$@"; }
+unmesh() { sift 2 "$@"; }
 # note KIND CORE... ends a fault, and pause SECONDS leads up to the next.
 note() { local kind=$1 core; shift; for core; do echo "$kind $core $from $EPOCHREALTIME" >>faults; done; }
 pause() { sleep "$1"; from=$EPOCHREALTIME; }
@@ -92,6 +95,18 @@ halves() {
 	unmesh 6 16; unmesh 16 6; sever 6 1-3; sever 6 7-15; heal 5 hurt ground-2
 	unmesh 3 16; unmesh 16 3; sever 3 4-15; heal 5 hurt ground-1
 	reached packets_handed_to_sibling
+}
+
+# Replicas of planes lose their way to the phones, or both ways, and keep every mesh link. It filters as halves does.
+mutes() {
+	ip link set lo gso_max_segs 1
+	unradio 7 16; unradio 11 16; unradio 15 16; heal 5 hurt plane-{1,2,3}
+	unradio 8 16; unradio 16 8; unradio 12 16; unradio 16 12; heal 5 hurt plane-{1,2}
+	unradio 9 16; unradio 13 16; unradio 16 13; heal 5 hurt plane-{1,3}
+	unradio 10 16; unradio 16 10; unradio 14 16; heal 5 hurt plane-{2,3}
+	unradio 7-8 16; unradio 16 7; heal 5 hurt plane-1
+	unradio 15 16; unradio 16 15; heal 5 hurt plane-3
+	reached packets_passed_after_phone
 }
 
 # Whole cores share one processor with busy loops, so that packets wait in their nodes.
