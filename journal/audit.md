@@ -32,7 +32,7 @@ have avoided that, but it would have gone on answering its phones' probes, and t
 Two findings are left as limits:
 
 - A node that reaches its shard and not the gateway, or not the phones, loses its share of the calls for as long as that lasts.
-  Peers choose a replica by whether they reach it, and not by whether it reaches the next hop. The gateway's case has [since been fixed](half-connected-nodes.md).
+  Peers choose a replica by whether they reach it, and not by whether it reaches the next hop. The [gateway's case](half-connected-nodes.md) and the [phones'](mute-nodes.md) have since been fixed.
 - For 3.1 s after a source loses a replica, its requests for grants queue behind reports that wait for that replica. A move that
   was not foreseen then ends in a surrender and a resumption.
 
@@ -46,3 +46,30 @@ Two findings are left as limits:
 | Any fault excuses all packets near a handover of either end. | Too loose: a fault of a plane that covers neither end destroys nothing of theirs, data from the far end has no copies, and a partner's move repeats no uplink. | Only packets that can be copies are excused, and only for a fault on their path. Six records give the same verdicts under both forms. |
 
 The excuse cannot go altogether while only originals are metered: `loners` leaves 27,115 bytes unbilled with no crash.
+
+## The two cases that `349f044` broke
+
+Both were of `bytes_at_least_delivered`. Neither recurred at `8a818e9`, in one run of each schedule.
+
+| run | unbilled | cause | what was done |
+|---|---|---|---|
+| `halves`, before its first fault | Four voice frames, 352 bytes | A call with no credit was topped up in mid-handover. The source refused the originals, and the target delivered their copies. | `5bf25c4` gives a copy its original's fate. |
+| `crashes` | One uplink packet, 65 bytes | It fits a packet that went to a dead replica of the target, and then to another as a repeat. The schedule noted a 2 s death as an instant. | The schedule notes the 2 s as `hurt`. The product is unchanged, and the manual lists the loss. |
+
+## Nodes that lose the phones
+
+`mutes` passed at its first run, with a longest silence of 183 ms. To show that it can fail, it was also run on `cabfbcb`, the commit before the fix: 209 silences, of up to 5 s.
+
+Its first fault drops only what three nodes send to the phones. Judged without that fault's excuse, four phones are short of uplink, by 94 to 226 bytes. In three the shortfall
+is exactly one packet, which first arrived just after a handover whose ticket came from a sibling of the mute carrier. The likely cause: the carrier had released and no longer
+metered, its ticket was lost, and a sibling's word settles nothing that was sent to the carrier, so the phone called the packet a repeat. The rule excuses it, as a copy in a fault.
+The manual's words for that speak only of a destroyed original and of a dead replica of the target.
+
+## A second reading of two changed tests
+
+Both changes are in `29958c1`.
+
+| test | verdict | evidence |
+|---|---|---|
+| The simulation's 300 further seeds | As strict | Seeds 1 to 600 give the same digests under the old harness and the new. At `8a818e9` they reach all 27 rare branches by themselves, `dropped_profile_behind` in one seed. 15 of the 300 reach it. |
+| The idle phone's probe | Weaker | The old test saw a probe of every replica, and the new sees only that of the carrier. An idle phone that never asks the others passed the tests of `internal/phone` and `internal/sim`. Also demanding `probedAt == due + carrierFirst` catches it. |
