@@ -50,7 +50,7 @@ func (m *Mesh) Frame(now mono.Time, to session.NodeID, size int) []byte {
 
 // chunk adds a chunk to the peer's bundle and returns the room for its value.
 func (m *Mesh) chunk(now mono.Time, p *peer, kind, size int) []byte {
-	if room := maxBody - p.size - chunkHeader; size > room || kind == chunkFrame && p.size > 0 {
+	if room := maxBody - p.size - chunkHeader; size > room {
 		if room >= 0 && room < udp.MaxPadding {
 			clear(m.chunk(now, p, chunkPadding, room))
 		}

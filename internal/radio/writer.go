@@ -72,7 +72,7 @@ func (w *Writer) seal(c Cipher, h *Header, datagram, record []byte) {
 
 func (w *Writer) reserve(p Path, kind Kind, size int) (datagram, record []byte) {
 	b := w.bundle(p)
-	if room := udp.MaxPayload - len(b.buf); size > room || len(b.buf) > sealedHeader+tagBytes {
+	if room := udp.MaxPayload - len(b.buf); size > room {
 		if room <= udp.MaxPadding {
 			b.buf = append(b.buf, make([]byte, room)...)
 		}
