@@ -29,10 +29,10 @@ func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
 		}
 	}
 	due := p.heardAt.Add(idlePatience)
-	for next := b.Flush(now); p.carrierProbedAt == 0 && next <= due; {
+	for next := b.Flush(now); p.probedAt == 0 && next <= due.Add(carrierFirst); {
 		next = b.Flush(next)
 	}
-	if p.carrierProbedAt != due {
-		t.Errorf("it probed at %v, want %v", p.carrierProbedAt, due)
+	if p.carrierProbedAt != due || p.probedAt != due.Add(carrierFirst) {
+		t.Errorf("it probed its carrier at %v and the others at %v, want %v and %v later", p.carrierProbedAt, p.probedAt, due, carrierFirst)
 	}
 }
