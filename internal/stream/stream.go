@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"baton/internal/memory"
 	"baton/internal/session"
 	"baton/internal/wire"
 )
@@ -77,8 +78,8 @@ func (o *Outbox) Len() int { return len(o.marks) }
 
 // Append copies an entry to the end of the stream.
 func (o *Outbox) Append(entry []byte, opt Options) {
-	o.data = append(binary.AppendUvarint(o.data, uint64(len(entry))), entry...)
-	o.marks = append(o.marks, mark{o.offset + uint64(len(o.data)), opt})
+	o.data = append(binary.AppendUvarint(memory.MakeRoom(o.data), uint64(len(entry))), entry...)
+	o.marks = append(memory.MakeRoom(o.marks), mark{o.offset + uint64(len(o.data)), opt})
 	if opt.Urgent {
 		o.urgent = o.End()
 	}

@@ -8,9 +8,10 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
+
+	"baton/internal/memory"
 )
 
 // ErrMalformed reports input that is cut short, too long or out of range.
@@ -150,27 +151,17 @@ func (c *Codec) Bytes(v *[]byte) {
 		*v, c.buf = c.buf[:n:n], c.buf[n:]
 		return
 	}
-	for piece := range slices.Chunk(*v, pieceBytes) {
+	for piece := range slices.Chunk(*v, memory.PieceBytes) {
 		c.MakeRoom()
 		c.buf = append(c.buf, piece...)
 	}
 }
 
-// pieceBytes is the most that is copied at once. A copy cannot be interrupted, so a
-// garbage collection that began during a long one would stop the whole process until it was done.
-const pieceBytes = 256 << 10
-
-// MakeRoom grows a large buffer that is nearly full, in pieces. Call it before each element of a long encoding.
+// MakeRoom keeps a long encoding from stopping the process. Call it before each element of one.
 func (c *Codec) MakeRoom() {
-	if c.reading || len(c.buf) < 4*pieceBytes || cap(c.buf)-len(c.buf) >= pieceBytes {
-		return
+	if !c.reading {
+		c.buf = memory.MakeRoom(c.buf)
 	}
-	grown := make([]byte, 0, len(c.buf)+len(c.buf)/2)
-	for piece := range slices.Chunk(c.buf, pieceBytes) {
-		grown = append(grown, piece...)
-		runtime.Gosched()
-	}
-	c.buf = grown
 }
 
 // String codes a length and that many bytes of text.
