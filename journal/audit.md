@@ -49,7 +49,7 @@ The excuse cannot go altogether while only originals are metered: `loners` leave
 
 ## The two cases that `349f044` broke
 
-Both were of `bytes_at_least_delivered`. Neither recurred at `8a818e9`, in one run of each schedule.
+Both were of `bytes_at_least_delivered`. Neither recurred at `8a818e9` or `e618625`, in one run of each schedule at each.
 
 | run | unbilled | cause | what was done |
 |---|---|---|---|
@@ -63,7 +63,7 @@ Both were of `bytes_at_least_delivered`. Neither recurred at `8a818e9`, in one r
 Its first fault drops only what three nodes send to the phones. Judged without that fault's excuse, four phones are short of uplink, by 94 to 226 bytes. In three the shortfall
 is exactly one packet, which first arrived just after a handover whose ticket came from a sibling of the mute carrier. The likely cause: the carrier had released and no longer
 metered, its ticket was lost, and a sibling's word settles nothing that was sent to the carrier, so the phone called the packet a repeat. The rule excuses it, as a copy in a fault.
-The manual's words for that speak only of a destroyed original and of a dead replica of the target.
+The manual now lists this loss. At `8a818e9`, 95% of the run's unbilled bytes were uplink.
 
 ## A second reading of two changed tests
 
@@ -73,3 +73,5 @@ Both changes are in `29958c1`.
 |---|---|---|
 | The simulation's 300 further seeds | As strict | Seeds 1 to 600 give the same digests under the old harness and the new. At `8a818e9` they reach all 27 rare branches by themselves, `dropped_profile_behind` in one seed. 15 of the 300 reach it. |
 | The idle phone's probe | Weaker | The old test saw a probe of every replica, and the new sees only that of the carrier. An idle phone that never asks the others passed the tests of `internal/phone` and `internal/sim`. Also demanding `probedAt == due + carrierFirst` catches it. |
+
+`c1f07fa` adds that demand, and the test is again as strict as at `cabfbcb`. It fails for a phone that never asks the others, asks them 1 ms late, or skips its carrier.
