@@ -8,6 +8,7 @@ import (
 	"baton/internal/mono"
 	"baton/internal/peer"
 	"baton/internal/radio"
+	"baton/internal/serving"
 	"baton/internal/session"
 )
 
@@ -128,8 +129,9 @@ func (p *Path) charge(b *bearer, dir direction, size uint64) {
 }
 
 func (p *Path) runDry(b *bearer) {
-	p.saveMeter(b)
-	p.signal(b, &radio.Status{})
+	if p.saveMeter(b); b.Phase == serving.Serving { // a spare's original may be metered after the session has left
+		p.signal(b, &radio.Status{})
+	}
 }
 
 func (b *bearer) bill(kind session.UsageKind) peer.Bill {

@@ -110,9 +110,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// These seeds once failed: a deposed home leader called a live session ended, and repeats past their limit were billed again.
+// These seeds once failed: a deposed home leader called a live session ended, repeats past their limit were billed again,
+// and a former owner told a phone that its credit had run out.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{45182, 83517} {
+	for _, seed := range []uint64{45182, 83517, 42317} {
 		if r := Run(seed, steps()); r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
