@@ -1,4 +1,4 @@
-# From one machine to 195
+# From one machine to 235
 
 **Problem.** One 32-core machine cannot carry Tidewater's 100,000 calls, and the lab's many-host mode had run only over loopback.
 All runs here are on 8-core virtual machines at MTU 1,500, whose network is a user-space tunnel: about 4 µs of CPU a packet, and at most
@@ -43,7 +43,7 @@ improvement is not the mesh's alone.
 | After, with a 3 ms wait in place of 4 | 160 | not sampled | 0 | 283 ms | 1,542 | 47 | 94 ms |
 | Half the cores and sessions, the same calls | 160 | not sampled | 0 | 145 ms | 0 | 0 | 81 ms |
 
-## What failed, and is still open
+## What failed at first
 
 - **Stalls of up to 1.6 s remain at 300 cores.** In the second run the worst coincided with copying files off the machines. But the third had no observer and more
   machines, and was worse. In the half-size run, a probe on every machine saw no pause over 40 ms, and no packet dropped by a tunnel's device during the handovers, while calls fell silent for
@@ -53,3 +53,20 @@ improvement is not the mesh's alone.
 - **One replica said that its shard had no leader** when the 90 s wait after the collapse ran out, although no other node failed that wait. Its log was lost, and it has not recurred.
   The search for it found [two other faults](mesh-wedges.md).
 - **Leaders changed because disks stalled for over a second** while the second run's ledgers were being read. No record was lost.
+
+## Growth: the stalls were in the network
+
+Tracing each node's late turns settled it. In a run that dropped 14,564 calls, 960 nodes had 34 late turns between them. The tunnel of a machine is one thread, and some were at 100%.
+
+| run | machines for phones and nodes | gap p99.9 | calls dropped | `stale_rejected` |
+|---|---|---|---|---|
+| Every third machine had all the leaders, since 3 divides 72 | 24 + 72 | 895 ms | 14,564 | 194 |
+| Leaders spread; a home's lazy batches leave together every 250 ms (96f08ab). One tunnel queued for 2 to 3 s. | 20 + 76 | 3,252 ms | 2,916 | 12 |
+| More, smaller machines, with at most one ground node each. The busiest tunnel was at 61% in the second run. | 35 + 200 | 24 and 25 ms | 0 | 0 |
+
+So part of the gain is hardware: 235 machines in place of 135 and 195. The last row also has the wider pacing and the rest of the speed work, which were not tried apart.
+
+A later set of 117 machines dropped 5,000 calls of `tidewater-peak` in each of two runs, with no node late and, in the second, no tunnel saturated. To rule out the changes in between, the older binary
+was run there: it dropped 10,073, and UDP echoes beside it took up to 985 ms. The checker was left as it is, so those two runs count as violating `stale_rejected`.
+
+**Still open.** Nothing turns from a link that delays packets for a moment, in less than the time that a dead one takes to notice.

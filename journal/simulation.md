@@ -55,3 +55,6 @@ Widening the storm made the 600 seeds miss `dropped_profile_behind`, which fails
 The 600 are as they were. Another 300 also stall a carrier while a profile changes, and 16 of the 900 reach the branch.
 
 With those faults, one seed in 100,000 counted an honest message as malformed: a follower's rejection of entries that only the leader's previous life had. It was dropped, which was harmless.
+
+Seed 42317 then broke `single_owner`. A fenced original reached a former owner late and used up the balance, and that replica told the phone so under the epoch that it had given up. The phone had
+fenced it. The replica now only meters the packet.
