@@ -58,3 +58,8 @@ With those faults, one seed in 100,000 counted an honest message as malformed: a
 
 Seed 42317 then broke `single_owner`. A fenced original reached a former owner late and used up the balance, and that replica told the phone so under the epoch that it had given up. The phone had
 fenced it. The replica now only meters the packet.
+
+## A limit that echoes used up
+
+`TestNothingIsLostOrDoubledWhileNodesDie` failed once: one phone saved no record for 40 s. That test tops one subscriber up without a pause. The phone echoes each version, and the echoes
+took all of its 20 signals a second. A scripted flood of top-ups failed the same way in every seed. An echo asks nothing of the log, so it no longer counts.

@@ -126,6 +126,10 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 	case *radio.Live: // the phone answers every Restarted
 		p.count(droppedCopy)
 		return
+	case *radio.Here:
+		if !m.Paged && m.Waited <= 0 { // an echo asks nothing of the log, so it must not use up the limit
+			return
+		}
 	}
 	if b.Phase != serving.Serving {
 		p.count(droppedUnknown)
@@ -141,9 +145,7 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 	case *radio.Leave:
 		p.control.Signal(&serving.Surrender{Ref: b.Ref(), Detach: m.Detach})
 	case *radio.Here:
-		if m.Paged || m.Waited > 0 {
-			p.control.Signal(&serving.Here{Ref: b.Ref(), Waited: m.Waited})
-		}
+		p.control.Signal(&serving.Here{Ref: b.Ref(), Waited: m.Waited})
 	case *radio.Submit:
 		if m.ID == 0 || m.Kind != session.UsageCall && m.Kind != session.UsageEvent {
 			p.count(droppedMalformed)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"baton/internal/admin"
+	"baton/internal/phone"
 	"baton/internal/session"
 )
 
@@ -212,5 +213,24 @@ func TestProfileChangeLosesNoFrame(t *testing.T) {
 		}
 		s.hush(call)
 		s.requireEachPacketOnce()
+	})
+}
+
+// Each top-up makes the phone echo a version, far more often than it may ask anything of the log.
+func TestEchoesDoNotCrowdOutOtherSignals(t *testing.T) {
+	stage(t, "a flood of top-ups", 4, usual(), func(s scene) {
+		a, topUps := s.attached(ground), 0
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1000})
+		s.every(5*ms, func() bool {
+			if topUps++; !a.busy {
+				s.change(a, admin.Change{Action: admin.TopUp, Bytes: 1, Key: fmt.Sprint(topUps)})
+			}
+			return topUps < 1200
+		})
+		s.run(5 * second)
+		for range 8 {
+			a.handset.submit()
+		}
+		s.within(500*ms, "the records are saved", func() bool { return a.handset.count(phone.Saved) == 8 })
 	})
 }
