@@ -49,7 +49,7 @@ The excuse cannot go altogether while only originals are metered: `loners` leave
 
 ## The two cases that `349f044` broke
 
-Both were of `bytes_at_least_delivered`. Neither recurred at `8a818e9`, `e618625` or `89a279b`, in one run of each schedule at each.
+Both were of `bytes_at_least_delivered`. Neither recurred at `8a818e9`, `e618625`, `89a279b` or `d69f801`, in one run of each schedule at each.
 
 | run | unbilled | cause | what was done |
 |---|---|---|---|
