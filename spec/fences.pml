@@ -1,6 +1,6 @@
 /* One handover or surrender, seen from the packet path while the profile changes:
  * a source and a target whose replicas lag by any amount, an anchor and the phone.
- * It follows internal/forward, internal/serving and internal/phone.
+ * It follows internal/dataplane/forward, internal/control/serving and internal/phone.
  *
  * The source serves epoch 1, the target holds the grant of epoch 2, and parking
  * uses epoch 3. The last profile version is a bar. Whatever has been sent on the

@@ -1,6 +1,6 @@
 /* Who owns one session: its home, three serving cores and the phone, through
  * handovers, aborts, recalls, surrenders, parking and resumption. It follows
- * internal/home, internal/serving and internal/phone, and uses their names.
+ * internal/control/home, internal/control/serving and internal/phone, and uses their names.
  *
  * Feeds and reports arrive in order and once, after any delay. A Resume or a
  * ticket may arrive late or again, and any radio message may be lost. A core is

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"baton/internal/api/client"
-	"baton/internal/backup"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/backup"
 )
 
 func init() { commands = append(commands, backupCommand, restoreCommand) }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/admin"
-	"baton/internal/api/client"
-	"baton/internal/charging"
-	"baton/internal/session"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/charging"
+	"baton/internal/protocol/admin"
 )
 
 func init() {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"baton/internal/lab/check"
-	"baton/internal/lab/page"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/page"
 )
 
 func init() { commands = append(commands, checkCommand) }

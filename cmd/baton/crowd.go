@@ -7,18 +7,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/cpu"
-	"baton/internal/deploy"
-	"baton/internal/federation"
-	"baton/internal/gateway"
-	"baton/internal/lab/crowd"
-	"baton/internal/lab/history"
-	"baton/internal/lab/rig"
-	"baton/internal/lab/scenario"
-	"baton/internal/memory"
-	"baton/internal/mesh"
-	"baton/internal/mono"
+	"baton/internal/base/cpu"
+	"baton/internal/base/memory"
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/gateway"
+	"baton/internal/model/federation"
+	"baton/internal/network/mesh"
+	"baton/internal/operator/deploy"
 	"baton/internal/phone"
+	"baton/internal/verify/lab/crowd"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/rig"
+	"baton/internal/verify/lab/scenario"
 )
 
 func init() { commands = append(commands, crowdCommand) }

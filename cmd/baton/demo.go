@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/lab"
-	"baton/internal/lab/scenario"
+	"baton/internal/verify/lab"
+	"baton/internal/verify/lab/scenario"
 )
 
 //go:embed demo.yaml

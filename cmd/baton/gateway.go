@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/deploy"
-	"baton/internal/federation"
-	"baton/internal/session"
-	"baton/internal/tunnel"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
+	"baton/internal/phone/tunnel"
 )
 
 func init() { commands = append(commands, gatewayCommand) }

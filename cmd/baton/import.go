@@ -14,8 +14,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"baton/internal/api/client"
-	"baton/internal/simfile"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/simfile"
 )
 
 func importCommand(dir *string) *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/backup"
-	"baton/internal/deploy"
-	"baton/internal/federation"
+	"baton/internal/model/federation"
+	"baton/internal/operator/backup"
+	"baton/internal/operator/deploy"
 )
 
 func init() { commands = append(commands, initCommand, enrolCommand, addPlaneCommand) }

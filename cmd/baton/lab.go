@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/lab"
-	"baton/internal/lab/check"
-	"baton/internal/lab/scenario"
+	"baton/internal/verify/lab"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/scenario"
 )
 
 func init() { commands = append(commands, labCommand) }

@@ -12,15 +12,15 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/api"
-	"baton/internal/coverage"
-	"baton/internal/cpu"
-	"baton/internal/deploy"
-	"baton/internal/federation"
-	"baton/internal/lab/rig"
-	"baton/internal/memory"
+	"baton/internal/base/cpu"
+	"baton/internal/base/memory"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
 	"baton/internal/node"
-	"baton/internal/udp"
+	"baton/internal/operator/api"
+	"baton/internal/operator/coverage"
+	"baton/internal/operator/deploy"
+	"baton/internal/verify/lab/rig"
 )
 
 func init() { commands = append(commands, nodeCommand) }

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"baton/internal/api/client"
-	"baton/internal/deploy"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
 )
 
 // dirFlag adds --dir to a command and to those below it.

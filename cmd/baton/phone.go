@@ -14,12 +14,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/deploy"
-	"baton/internal/federation"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
+	"baton/internal/operator/simfile"
 	"baton/internal/phone"
-	"baton/internal/session"
-	"baton/internal/simfile"
-	"baton/internal/tunnel"
+	"baton/internal/phone/tunnel"
 )
 
 func init() { commands = append(commands, phoneCommand) }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/lab/check"
-	"baton/internal/lab/page"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/page"
 )
 
 func init() { commands = append(commands, plotCommand) }

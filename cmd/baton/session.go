@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/api/client"
-	"baton/internal/api/model"
-	"baton/internal/session"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
 )
 
 func init() {

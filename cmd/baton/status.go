@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/api/client"
-	"baton/internal/api/model"
-	"baton/internal/federation"
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
 )
 
 func init() { commands = append(commands, statusCommand, drainCommand) }

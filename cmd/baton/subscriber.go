@@ -10,10 +10,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"baton/internal/admin"
-	"baton/internal/api/client"
-	"baton/internal/api/model"
-	"baton/internal/session"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 )
 
 func init() { commands = append(commands, subscriberCommand) }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/api/access"
-	"baton/internal/api/client"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/client"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/api/client"
-	"baton/internal/deploy"
-	"baton/internal/session"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
 )
 
 func init() { commands = append(commands, upCommand, downCommand, restartCommand, replaceCommand) }

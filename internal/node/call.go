@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"baton/internal/admin"
-	"baton/internal/session"
-	"baton/internal/shard"
+	"baton/internal/control/shard"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // A call is repeated after callRetry, and more slowly the larger it is.

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
+	"baton/internal/control/shard"
 	"baton/internal/replica/store"
-	"baton/internal/shard"
 )
 
 // task is work for the control loop.

@@ -3,12 +3,12 @@ package node
 import (
 	"time"
 
-	"baton/internal/anchor"
-	"baton/internal/mesh"
-	"baton/internal/mono"
-	"baton/internal/serving"
-	"baton/internal/session"
-	"baton/internal/wire"
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
+	"baton/internal/control/serving"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
 )
 
 // maxOrderBatches bounds what waits for the packet loop. Orders cannot be dropped, so past it the control loop waits.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"baton/internal/federation"
+	"baton/internal/model/federation"
 )
 
 const rereadEvery = time.Second

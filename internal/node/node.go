@@ -19,13 +19,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"baton/internal/admin"
-	"baton/internal/federation"
-	"baton/internal/mono"
-	"baton/internal/pki"
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/control/shard"
+	"baton/internal/model/federation"
+	"baton/internal/network/pki"
+	"baton/internal/protocol/admin"
 	"baton/internal/replica/store"
-	"baton/internal/shard"
-	"baton/internal/udp"
 )
 
 // stopPatience is how long a stopping node waits for its byte counts to be saved.

@@ -3,12 +3,12 @@ package node
 import (
 	"sync"
 
-	"baton/internal/anchor"
-	"baton/internal/forward"
-	"baton/internal/serving"
-	"baton/internal/session"
-	"baton/internal/table"
-	"baton/internal/wire"
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
+	"baton/internal/control/serving"
+	"baton/internal/dataplane/forward"
+	"baton/internal/model/session"
 )
 
 // orderKind sets apart the orders that a storm makes by the million. They need no closure, and their state is prefetched.

@@ -6,17 +6,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton/internal/admin"
-	"baton/internal/federation"
-	"baton/internal/forward"
-	"baton/internal/mesh"
-	"baton/internal/mono"
-	"baton/internal/peer"
-	"baton/internal/serving"
-	"baton/internal/session"
-	"baton/internal/shard"
-	"baton/internal/udp"
-	"baton/internal/wire"
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/base/wire"
+	"baton/internal/control/serving"
+	"baton/internal/control/shard"
+	"baton/internal/dataplane/forward"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 const (

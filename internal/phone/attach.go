@@ -3,10 +3,10 @@ package phone
 import (
 	"time"
 
-	"baton/internal/aka"
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/radio"
 )
 
 const (

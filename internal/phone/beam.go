@@ -3,12 +3,12 @@ package phone
 import (
 	"math/rand/v2"
 
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
-	"baton/internal/table"
-	"baton/internal/udp"
-	"baton/internal/wire"
+	"baton/internal/base/mono"
+	"baton/internal/base/table"
+	"baton/internal/base/udp"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 type state uint8

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/mono"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
 )
 
 const (

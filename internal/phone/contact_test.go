@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/federation/federationtest"
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // The last phones of a storm hear their source fall quiet, because the others have gone.

@@ -3,9 +3,9 @@ package phone
 import (
 	"time"
 
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // A session that its phone drops in silence stays at a core, and if that core is then

@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"baton/internal/federation"
-	"baton/internal/mono"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
 )
 
 // Config is what the phones of a Beam share.

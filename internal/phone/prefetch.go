@@ -3,11 +3,11 @@ package phone
 import (
 	"unsafe"
 
-	"baton/internal/memory"
-	"baton/internal/radio"
-	"baton/internal/session"
-	"baton/internal/table"
-	"baton/internal/udp"
+	"baton/internal/base/memory"
+	"baton/internal/base/table"
+	"baton/internal/base/udp"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // hotBytes is the part of a phone that a packet needs.

@@ -1,11 +1,11 @@
 package phone
 
 import (
-	"baton/internal/flaw"
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
-	"baton/internal/wire"
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // Receive takes a radio datagram.

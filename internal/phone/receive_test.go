@@ -6,11 +6,11 @@ import (
 	"slices"
 	"testing"
 
-	"baton/internal/federation/federationtest"
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
-	"baton/internal/wire"
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // witness keeps the last datagram sent, and counts what it is told.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/radio"
-	"baton/internal/session"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // maxDisplaced bounds the guards kept beyond those in use. Past it the oldest is forgotten.

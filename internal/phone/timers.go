@@ -4,8 +4,8 @@ import (
 	"time"
 	"unsafe"
 
-	"baton/internal/mono"
-	"baton/internal/table"
+	"baton/internal/base/mono"
+	"baton/internal/base/table"
 )
 
 const (

@@ -3,9 +3,9 @@ package phone
 import (
 	"time"
 
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/mono"
-	"baton/internal/radio"
-	"baton/internal/session"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 const (

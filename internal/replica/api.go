@@ -12,7 +12,7 @@ import (
 	"log/slog"
 	"time"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 // Limits and times that callers rely on.

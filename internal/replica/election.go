@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 const (

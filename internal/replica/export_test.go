@@ -1,6 +1,6 @@
 package replica
 
-import "baton/internal/mono"
+import "baton/internal/base/mono"
 
 // TrustDisk skips recovery, as flaw.Recovery does.
 func (r *Replica) TrustDisk(now mono.Time) { r.startRaft(now) }

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 // A forwarding lease ends no later than ForwardLease after the earlier of two

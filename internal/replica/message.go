@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/wire"
+	"baton/internal/base/wire"
 )
 
 // wireVersion is the first byte of every message.

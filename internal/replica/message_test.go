@@ -10,7 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 const peerLife = 7

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 	"baton/internal/replica"
 	"baton/internal/replica/memdisk"
 )

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 // peer is what a replica knows of another.

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 const (

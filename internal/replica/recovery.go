@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/flaw"
-	"baton/internal/mono"
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
 )
 
 const (

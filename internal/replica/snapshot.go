@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 // A replica that needs a snapshot pulls it piece by piece, with a window of

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"baton/internal/api/model"
-	"baton/internal/mono"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
 	"baton/internal/phone"
-	"baton/internal/session"
 )
 
 func TestARestoreReissuesNothing(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"baton/internal/api/model"
-	"baton/internal/charging"
-	"baton/internal/mono"
+	"baton/internal/base/mono"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/charging"
 	"baton/internal/phone"
 )
 

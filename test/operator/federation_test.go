@@ -19,9 +19,9 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/api/model"
-	"baton/internal/deploy"
-	"baton/internal/federation"
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
 )
 
 var binary string

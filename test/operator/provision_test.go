@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton/internal/api/access"
-	"baton/internal/session"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 )
 
 func TestCheckNeedsNoFederation(t *testing.T) {

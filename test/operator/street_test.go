@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"baton/internal/api/model"
-	"baton/internal/deploy"
-	"baton/internal/gateway"
-	"baton/internal/mesh"
-	"baton/internal/mono"
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/dataplane/gateway"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
 	"baton/internal/phone"
-	"baton/internal/session"
-	"baton/internal/udp"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"baton/internal/flaw"
+	"baton/internal/base/flaw"
+	"baton/internal/base/wire"
 	"baton/internal/replica"
-	"baton/internal/wire"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"baton/internal/mono"
+	"baton/internal/base/mono"
 	"baton/internal/replica"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton/internal/base/wire"
 	"baton/internal/replica"
-	"baton/internal/wire"
 )
 
 // A snapshot file is a series of sealed blocks, each after its length in four

@@ -1,0 +1,79 @@
+// Audit loads a running federation, records what its users see, and judges
+// that record against Baton's promises. It shares no code with the lab.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/verify/audit/drive"
+	"baton/internal/verify/audit/judge"
+	"baton/internal/verify/audit/record"
+)
+
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	root := &cobra.Command{Use: "audit", Short: "Hold a federation to its promises, from outside", SilenceUsage: true}
+	root.AddCommand(recordCommand(), judgeCommand())
+	if err := root.Execute(); errors.Is(err, errBroken) {
+		os.Exit(1)
+	} else if err != nil {
+		os.Exit(2)
+	}
+}
+
+func recordCommand() *cobra.Command {
+	var cfg drive.Config
+	cmd := &cobra.Command{Use: "record FEDERATION_DIR RECORD", Short: "Play a workload, on the gateway's machine", Args: cobra.ExactArgs(2)}
+	cmd.Flags().IntVar(&cfg.Phones, "phones", 4400, "how many phones")
+	cmd.Flags().DurationVar(&cfg.For, "for", time.Minute, "how long they move and talk; end every fault 15 s before that")
+	cmd.Flags().Uint64Var(&cfg.Seed, "seed", 1, "chooses the moves, the traffic and the operator's changes")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		out, err := os.Create(args[1])
+		if err != nil {
+			return err
+		}
+		var log record.Log
+		cfg.Dir = args[0]
+		header, err := drive.Run(cmd.Context(), cfg, &log)
+		return errors.Join(err, log.Write(out, header), out.Close())
+	}
+	return cmd
+}
+
+func judgeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "judge RECORD FAULTS", Short: "Check a record, given the list of faults", Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			in, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			header, events, err := record.Read(in)
+			if err := errors.Join(err, in.Close()); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			text, err := os.ReadFile(args[1])
+			if err != nil {
+				return err
+			}
+			faults, err := judge.ParseFaults(header, string(text))
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[1], err)
+			}
+			verdict, err := judge.Judge(header, events, faults)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			if _, err := fmt.Fprint(cmd.OutOrStdout(), verdict); err != nil || len(verdict.Broken()) == 0 {
+				return err
+			}
+			return errBroken
+		},
+	}
+}

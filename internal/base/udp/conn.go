@@ -1,0 +1,113 @@
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/base/mono"
+)
+
+// bufferBytes is the kernel buffer asked for in each direction. The kernel
+// grants at most net.core.rmem_max and wmem_max.
+const bufferBytes = 16 << 20
+
+// Conn is the real Socket, for Linux and IPv4. It bypasses Go's network poller,
+// which would wake a thread for every datagram that arrives.
+type Conn struct {
+	fd    int
+	local netip.AddrPort
+	in    receiver
+	out   transmitter
+
+	busyAt  mono.Time   // when the last wait began
+	woken   atomic.Bool // a Wake that no Read has answered yet
+	polling atomic.Bool // Wake must ring the bell to be noticed
+	bell    int         // an eventfd
+	closing sync.RWMutex
+	closed  bool
+}
+
+// message is the kernel's struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	length uint32
+}
+
+// Listen opens a socket on addr. Port zero picks a free port.
+func Listen(addr netip.AddrPort) (*Conn, error) {
+	if !addr.Addr().Is4() {
+		return nil, fmt.Errorf("listen on UDP %v: not an IPv4 address", addr)
+	}
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
+	}
+	c := &Conn{fd: fd}
+	if err := c.bind(addr); err != nil {
+		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
+	}
+	open.Add(1)
+	return c, nil
+}
+
+func (c *Conn) bind(addr netip.AddrPort) error {
+	err := errors.Join(
+		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
+		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
+		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
+		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
+		unix.SetsockoptInt(c.fd, unix.SOL_UDP, unix.UDP_GRO, 1),
+		unix.Bind(c.fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}),
+	)
+	if err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(c.fd)
+	if err != nil {
+		return err
+	}
+	c.local = netip.AddrPortFrom(addr.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
+	c.in.init()
+	c.out.init()
+	c.bell, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	return err
+}
+
+// LocalAddr returns the address that the socket is bound to.
+func (c *Conn) LocalAddr() netip.AddrPort { return c.local }
+
+// Close releases the socket. Afterwards Send, Flush and Wake do nothing, and Read returns nothing.
+func (c *Conn) Close() error {
+	c.closing.Lock()
+	defer c.closing.Unlock()
+	if c.closed {
+		return nil
+	}
+	err := errors.Join(unix.Close(c.fd), unix.Close(c.bell))
+	open.Add(-1)
+	c.closed, c.fd, c.bell = true, -1, -1
+	return err
+}
+
+// Counters adds the socket's counters. Call it from the goroutine that drives the socket.
+func (c *Conn) Counters(into map[string]uint64) {
+	into["udp_datagrams_sent"] += c.out.sent
+	into["udp_datagrams_refused"] += c.out.refused
+	into["udp_datagrams_received"] += c.in.received
+	into["udp_receive_overflows"] += uint64(c.in.overflows)
+}
+
+// swapPort converts a port between host and network byte order.
+func swapPort(port uint16) uint16 {
+	if one := uint16(1); *(*byte)(unsafe.Pointer(&one)) == 0 {
+		return port
+	}
+	return bits.ReverseBytes16(port)
+}

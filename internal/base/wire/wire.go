@@ -1,0 +1,194 @@
+// Package wire is the binary encoding of messages, log entries and snapshots.
+//
+// A type lists its fields once, in a Code method that both writes and reads,
+// so the two directions cannot disagree. Reading never panics: the first
+// problem sticks, later fields read as zero, and Err reports it.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"baton/internal/base/memory"
+)
+
+// ErrMalformed reports input that is cut short, too long or out of range.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Codec is a cursor that either appends to a buffer or consumes one.
+type Codec struct {
+	buf     []byte
+	reading bool
+	failed  bool
+}
+
+// Coder is a value that can be written and read.
+type Coder interface{ Code(c *Codec) }
+
+// Writer returns a Codec that appends to buf.
+func Writer(buf []byte) Codec { return Codec{buf: buf} }
+
+// Reader returns a Codec that consumes buf. Byte slices that it yields alias buf.
+func Reader(buf []byte) Codec { return Codec{buf: buf, reading: true} }
+
+// Append returns buf followed by the encoding of v.
+func Append(buf []byte, v Coder) []byte {
+	c := borrow(Writer(buf))
+	defer giveBack(c)
+	v.Code(c)
+	return c.buf
+}
+
+// A Codec that is passed to an interface's method escapes, so those are pooled.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+func borrow(start Codec) *Codec {
+	c := codecs.Get().(*Codec)
+	*c = start
+	return c
+}
+
+func giveBack(c *Codec) {
+	c.buf = nil
+	codecs.Put(c)
+}
+
+// Decode fills v from the whole of buf.
+func Decode(buf []byte, v Coder) error {
+	c := Reader(buf)
+	v.Code(&c)
+	if c.More() {
+		c.Fail()
+	}
+	return c.Err()
+}
+
+// Buffer returns what has been written, or what remains to be read.
+func (c *Codec) Buffer() []byte { return c.buf }
+
+// Reading reports whether c consumes its buffer.
+func (c *Codec) Reading() bool { return c.reading }
+
+// More reports whether input remains.
+func (c *Codec) More() bool { return len(c.buf) > 0 }
+
+// Fail marks the input as malformed.
+func (c *Codec) Fail() { c.failed, c.buf = true, nil }
+
+// Err returns ErrMalformed if reading has failed.
+func (c *Codec) Err() error {
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Integer is any integer type that Int can code.
+type Integer interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64
+}
+
+// Int codes an integer as a varint.
+func Int[T Integer](c *Codec, v *T) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || uint64(T(x)) != x {
+		c.Fail()
+		*v = 0
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// Bool codes a flag.
+func (c *Codec) Bool(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	Int(c, &b)
+	if c.reading {
+		*v = b != 0
+	}
+}
+
+// Fixed codes exactly len(v) bytes in place.
+func (c *Codec) Fixed(v []byte) {
+	switch {
+	case !c.reading:
+		c.buf = append(c.buf, v...)
+	case len(c.buf) < len(v):
+		c.Fail()
+	default:
+		c.buf = c.buf[copy(v, c.buf):]
+	}
+}
+
+// Count codes the length of a list whose elements take at least a byte each,
+// which bounds what hostile input can make a reader allocate.
+func (c *Codec) Count(n int) int {
+	Int(c, &n)
+	if c.reading && (n < 0 || n > len(c.buf)) {
+		c.Fail()
+		return 0
+	}
+	return n
+}
+
+// Bytes codes a length and that many bytes.
+func (c *Codec) Bytes(v *[]byte) {
+	n := c.Count(len(*v))
+	if c.reading {
+		*v, c.buf = c.buf[:n:n], c.buf[n:]
+		return
+	}
+	for piece := range slices.Chunk(*v, memory.PieceBytes) {
+		c.MakeRoom()
+		c.buf = append(c.buf, piece...)
+	}
+}
+
+// MakeRoom keeps a long encoding from stopping the process. Call it before each element of one.
+func (c *Codec) MakeRoom() {
+	if !c.reading {
+		c.buf = memory.MakeRoom(c.buf)
+	}
+}
+
+// String codes a length and that many bytes of text.
+func (c *Codec) String(v *string) {
+	b := []byte(*v)
+	c.Bytes(&b)
+	if c.reading {
+		*v = string(b)
+	}
+}
+
+// List codes a slice, each element with code.
+func List[T any](c *Codec, v *[]T, code func(*T, *Codec)) {
+	n := c.Count(len(*v))
+	if c.reading {
+		*v = nil
+		if n > 0 {
+			*v = make([]T, n)
+		}
+	}
+	for i := range *v {
+		c.MakeRoom()
+		code(&(*v)[i], c)
+	}
+}
+
+// Ints codes a slice of integers.
+func Ints[T Integer](c *Codec, v *[]T) {
+	List(c, v, func(x *T, c *Codec) { Int(c, x) })
+}

@@ -1,0 +1,111 @@
+// Package anchor is the durable half of the role that 5G calls the anchor UPF:
+// which session has each address, and its owner as the home last said. It is a
+// pure state machine. Package forward carries the packets, and also follows
+// tickets, which arrive sooner than the home's word.
+package anchor
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// Route is what an anchor knows of a session.
+type Route struct {
+	ID        session.ID
+	Address   session.Address
+	Epoch     session.Epoch   // the fence
+	Owner     session.ShardID // zero while parked
+	Barred    bool
+	TicketKey session.TicketKey
+}
+
+// Watcher is told of every change.
+type Watcher interface {
+	Routed(r Route)
+	Closed(id session.ID)
+}
+
+// State is an anchor shard's replicated state.
+type State struct {
+	routes  table.Table[session.ID, Route]
+	watcher Watcher
+	batch   table.Batch[session.ID, Route]
+}
+
+// New returns an anchor with no sessions.
+func New(w Watcher) *State { return &State{watcher: w} }
+
+// Len returns how many sessions are anchored here.
+func (s *State) Len() int { return s.routes.Len() }
+
+// Prefetch brings into the cache what Feed will need for these entries. It changes nothing.
+func (s *State) Prefetch(entries []wire.Coder) {
+	for _, entry := range entries {
+		if e, ok := entry.(*peer.Route); ok {
+			s.batch.Want(e.ID)
+		}
+	}
+	s.batch.Fetch(&s.routes)
+}
+
+// Feed applies a home's feed entry, if it is one for anchors.
+func (s *State) Feed(entry peer.FeedEntry) {
+	switch e := entry.(type) {
+	case *peer.Open:
+		s.set(Route{ID: e.ID, Address: e.Address, Barred: e.Barred, TicketKey: e.TicketKey})
+	case *peer.Route:
+		if r := s.routes.Get(e.ID); r.ID != 0 {
+			r.Epoch, r.Owner = e.Epoch, e.Owner
+			s.set(r)
+		}
+	case *peer.Bar:
+		if r := s.routes.Get(e.ID); r.ID != 0 {
+			r.Barred = e.Barred
+			s.set(r)
+		}
+	case *peer.Close:
+		s.routes.Delete(e.ID)
+		s.watcher.Closed(e.ID)
+	}
+}
+
+func (s *State) set(r Route) {
+	s.routes.Put(r.ID, r)
+	s.watcher.Routed(r)
+}
+
+func (s *State) sorted() []Route {
+	return slices.SortedFunc(s.routes.Values(), func(a, b Route) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Replace tells the watcher how s differs from the state that it replaces.
+func (s *State) Replace(old *State) {
+	for _, r := range old.sorted() {
+		if s.routes.Get(r.ID).ID == 0 {
+			s.watcher.Closed(r.ID)
+		}
+	}
+	for _, r := range s.sorted() {
+		s.watcher.Routed(r)
+	}
+}
+
+// Code writes the whole state, or reads it into one fresh from New.
+func (s *State) Code(c *wire.Codec) {
+	routes := s.sorted()
+	wire.List(c, &routes, func(r *Route, c *wire.Codec) {
+		wire.Int(c, &r.ID)
+		wire.Int(c, &r.Address)
+		wire.Int(c, &r.Epoch)
+		wire.Int(c, &r.Owner)
+		c.Bool(&r.Barred)
+		if c.Fixed(r.TicketKey[:]); c.Reading() {
+			s.routes.Put(r.ID, *r)
+		}
+	})
+}

@@ -1,0 +1,125 @@
+// Package billing is a home shard's ledger, the part of 5G's CHF that keeps
+// charging records. It holds each record once, in order, until the billing
+// consumer has committed a cursor past it. It is a pure state machine.
+package billing
+
+import (
+	"slices"
+
+	"baton/internal/base/flaw"
+	"baton/internal/base/memory"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+const (
+	// MaxBytes bounds the records past the cursor: about twenty million. A full
+	// ledger takes no more, and they wait in the serving cores' outboxes.
+	MaxBytes = 1 << 30
+
+	pageRecords = 4096
+)
+
+// Ledger is replicated state. The zero Ledger is empty.
+type Ledger struct {
+	// Pages hold pageRecords each, but for the last. They only grow, so a snapshot shares them.
+	pages     [][]byte
+	first     uint64 // the position of the first record of pages[0]
+	end       uint64
+	committed uint64
+	bytes     int
+	seen      seen
+	toucher   memory.Toucher
+}
+
+// Full reports whether the ledger refuses more.
+func (l *Ledger) Full() bool { return l.bytes >= MaxBytes }
+
+// Backlog returns how many records are past the cursor.
+func (l *Ledger) Backlog() uint64 { return l.end - l.committed }
+
+// Prefetch brings into the cache what Add will need for a row. It changes nothing.
+func (l *Ledger) Prefetch(row uint32) {
+	if int(row) < len(l.seen.top) {
+		memory.Touch(&l.toucher, &l.seen.top[row], 1)
+	}
+}
+
+// Add appends a record of the subscriber in that row, and reports false for a
+// repeat. A metered record has no identity to repeat: its stream delivers it once.
+func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
+	if u.Kind != session.UsageMetered && !l.seen.add(row, u.ID) && !flaw.On(flaw.Deduplication) {
+		return false
+	}
+	if l.end%pageRecords == 0 {
+		l.pages = append(l.pages, nil)
+	}
+	page := &l.pages[len(l.pages)-1]
+	c := wire.Writer(*page)
+	codeCharge(&c, &admin.Charge{Usage: *u, Served: from})
+	l.bytes += len(c.Buffer()) - len(*page)
+	*page = c.Buffer()
+	l.end++
+	return true
+}
+
+func codeCharge(c *wire.Codec, ch *admin.Charge) {
+	wire.Int(c, &ch.Served)
+	ch.Usage.Code(c)
+}
+
+// Read returns up to limit records from a position on, or from the cursor if that is later.
+func (l *Ledger) Read(from uint64, limit int) admin.LedgerPage {
+	from = min(max(from, l.committed), l.end)
+	out := admin.LedgerPage{First: from, Committed: l.committed, End: l.end}
+	stop := min(l.end, from+uint64(min(max(limit, 0), admin.MaxBatch)))
+	var c wire.Codec
+	for p := from - from%pageRecords; p < stop; p++ {
+		if p%pageRecords == 0 {
+			c = wire.Reader(l.pages[(p-l.first)/pageRecords])
+		}
+		var ch admin.Charge
+		if codeCharge(&c, &ch); p >= from {
+			out.Records = append(out.Records, ch)
+		}
+	}
+	return out
+}
+
+// Commit moves the cursor forward and drops the pages behind it.
+func (l *Ledger) Commit(position uint64) error {
+	if position > l.end {
+		return admin.Refusal{Reason: "the cursor is past the end of the ledger"}
+	}
+	l.committed = max(l.committed, position)
+	for l.first+pageRecords <= l.committed {
+		l.bytes -= len(l.pages[0])
+		l.pages[0], l.pages = nil, l.pages[1:]
+		l.first += pageRecords
+	}
+	return nil
+}
+
+// Code writes or reads everything but the pages.
+func (l *Ledger) Code(c *wire.Codec) {
+	wire.Int(c, &l.first)
+	wire.Int(c, &l.end)
+	wire.Int(c, &l.committed)
+	wire.Int(c, &l.bytes)
+	l.seen.code(c)
+}
+
+// Pages returns the records, for a snapshot.
+func (l *Ledger) Pages() [][]byte { return clipped(l.pages) }
+
+// SetPages restores what Pages returned.
+func (l *Ledger) SetPages(pages [][]byte) { l.pages = clipped(pages) }
+
+func clipped(pages [][]byte) [][]byte {
+	out := make([][]byte, len(pages))
+	for i, p := range pages {
+		out[i] = slices.Clip(p)
+	}
+	return out
+}

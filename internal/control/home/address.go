@@ -1,0 +1,107 @@
+package home
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// pool allocates one block in constant time, however full it is: first the
+// addresses never used, then those that have been free the longest.
+type pool struct {
+	federation.Block
+	held  uint32
+	fresh uint32   // offsets from here on have never been handed out
+	freed []uint32 // may list offsets that were since reserved
+	taken []uint64 // a bit for each offset; allocated on first use
+}
+
+// reserve takes one particular address, and reports whether it was free.
+func (p *pool) reserve(a session.Address) bool {
+	if p.taken == nil {
+		p.taken = make([]uint64, (p.Size+63)/64)
+	}
+	offset := a - p.First
+	word, bit := &p.taken[offset/64], uint64(1)<<(offset%64)
+	if *word&bit != 0 {
+		return false
+	}
+	*word |= bit
+	p.held++
+	return true
+}
+
+// allocate takes any address. The pool must not be full.
+func (p *pool) allocate() session.Address {
+	for {
+		offset := p.fresh
+		if p.fresh < p.Size {
+			p.fresh++
+		} else {
+			offset, p.freed = p.freed[0], p.freed[1:]
+		}
+		if a := p.First + session.Address(offset); p.reserve(a) {
+			return a
+		}
+	}
+}
+
+func (p *pool) free(a session.Address) {
+	offset := uint32(a - p.First)
+	p.taken[offset/64] &^= 1 << (offset % 64)
+	p.held--
+	p.freed = append(p.freed, offset)
+}
+
+func (p *pool) code(c *wire.Codec) {
+	wire.Int(c, &p.held)
+	wire.Int(c, &p.fresh)
+	wire.Ints(c, &p.freed)
+	wire.Ints(c, &p.taken)
+}
+
+// poolOf returns the pool of an address, or nil if this shard does not allocate it.
+func (s *State) poolOf(a session.Address) *pool {
+	for i := range s.pools {
+		if s.pools[i].Contains(a) {
+			return &s.pools[i]
+		}
+	}
+	return nil
+}
+
+// poolFor returns a pool with room, or nil. Phones that attach at one core get
+// one anchor: they go on to move together, so their frames share datagrams.
+func (s *State) poolFor(sub *subscriber, at session.ShardID) *pool {
+	anchors := s.grounds.GroundShards
+	first := slices.Index(anchors, at)
+	if first < 0 {
+		first = int(at.Core()) + at.Index()
+	}
+	for i := range anchors {
+		j := (first + i) % len(anchors)
+		if p := &s.pools[j]; p.held < p.Size && (sub.anchor == 0 || sub.anchor == anchors[j].Core()) {
+			return p
+		}
+	}
+	return nil
+}
+
+// retire frees an address once its anchor has applied everything fed to it so far.
+// Owners need no such wait: a session ends only after its owner has stopped.
+func (s *State) retire(a session.Address) {
+	h := s.holder(s.grounds.AnchorOf(a))
+	h.closing = append(h.closing, closing{s.streams.End(feedKey(h.shard)), a})
+	s.FeedTrimmed(h.shard)
+}
+
+// FeedTrimmed frees the addresses that an anchor has now dropped.
+func (s *State) FeedTrimmed(to session.ShardID) {
+	h, dropped := s.holder(to), s.streams.To(feedKey(to)).First()
+	for len(h.closing) > 0 && h.closing[0].after <= dropped {
+		s.poolOf(h.closing[0].address).free(h.closing[0].address)
+		h.closing = h.closing[1:]
+	}
+}

@@ -1,0 +1,178 @@
+package home
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+)
+
+// Issue uses up an SQN and a session serial, so that a challenge can be sent.
+type Issue struct {
+	Row         Row
+	Transaction uint64
+	SQNFloor    uint64 // from a resynchronisation
+}
+
+// Code implements wire.Coder.
+func (i *Issue) Code(c *wire.Codec) {
+	wire.Int(c, &i.Row)
+	wire.Int(c, &i.Transaction)
+	wire.Int(c, &i.SQNFloor)
+}
+
+// Issue returns the session to be and its SQN, or zeros if the SQN's range is used up.
+func (s *State) Issue(i *Issue) (id session.ID, sqn uint64) {
+	if sqn = s.subscribers.at(i.Row).nextSQN(i.SQNFloor); sqn == 0 {
+		return 0, 0
+	}
+	s.serial++
+	return session.NewID(s.self, s.serial), sqn
+}
+
+func (sub *subscriber) nextSQN(floor uint64) uint64 {
+	sqn, ok := aka.NextSQN(max(sub.sqn, floor))
+	if !ok {
+		return 0
+	}
+	sub.sqn = sqn
+	return sqn
+}
+
+// Claim is an authenticated phone's wish to be served by a shard: an attach or a resumption.
+type Claim struct {
+	Row   Row
+	ID    session.ID
+	Shard session.ShardID
+	session.Whereabouts
+
+	Attach    bool
+	Root      session.RootKey   // attach
+	TicketKey session.TicketKey // attach
+	Held      session.Epoch     // resumption
+	Attempt   uint32            // resumption
+	Proof     session.Tag       // resumption
+	Spent     session.Spend     // resumption: what an owner that may be cut off has not billed yet
+}
+
+// Code implements wire.Coder.
+func (k *Claim) Code(c *wire.Codec) {
+	wire.Int(c, &k.Row)
+	wire.Int(c, &k.ID)
+	wire.Int(c, &k.Shard)
+	k.Whereabouts.Code(c)
+	if c.Bool(&k.Attach); k.Attach {
+		c.Fixed(k.Root[:])
+		c.Fixed(k.TicketKey[:])
+		return
+	}
+	wire.Int(c, &k.Held)
+	wire.Int(c, &k.Attempt)
+	c.Fixed(k.Proof[:])
+	k.Spent.Code(c)
+}
+
+// olderThan orders claims: later sessions first, then later attempts.
+func (k *Claim) olderThan(other *Claim) bool {
+	return k.ID < other.ID || k.ID == other.ID && k.Attempt < other.Attempt
+}
+
+// current reports whether a claim is neither a repeat nor overtaken.
+func (s *State) current(k *Claim) bool {
+	sub := s.subscribers.at(k.Row)
+	l := s.sessions.Get(sub.latest)
+	switch {
+	case sub.deleted || l != nil && l.waiter != nil && k.olderThan(l.waiter):
+		return false
+	case k.Attach:
+		return k.ID > sub.latest
+	case l == nil || l.id != k.ID || l.doomed || k.Attempt <= l.attempt || k.Held < l.proved:
+		return false
+	}
+	// A shard that already owns a later epoch answers the phone itself.
+	return l.owner != k.Shard || l.epoch <= k.Held || l.recalled
+}
+
+// Claim grants the session at once if nobody can be serving it. Otherwise it
+// recalls the session, and the claim waits.
+func (s *State) Claim(k *Claim, unixMs int64) {
+	if !s.current(k) {
+		return
+	}
+	l := s.sessions.Get(s.subscribers.at(k.Row).latest)
+	if l == nil {
+		s.begin(k, nil, unixMs)
+		return
+	}
+	l.waiter = k
+	if l.provesSurrender(k) {
+		if k.Held == l.grant.Epoch {
+			s.completeGrant(l, unixMs) // the phone has been to the target and left it again
+		}
+		s.park(l, unixMs)
+	}
+	s.serveWaiter(l, unixMs)
+}
+
+func (l *live) provesSurrender(k *Claim) bool {
+	return !k.Attach && l.owner != 0 && (k.Held == l.epoch || k.Held == l.grant.Epoch && k.Held != 0) &&
+		session.Same(k.Proof, l.ticketKey.SurrenderProof(k.Held))
+}
+
+// serveWaiter carries a waiting claim, or a deletion, as far as it can go now.
+func (s *State) serveWaiter(l *live, unixMs int64) {
+	k := l.waiter
+	if k != nil && !k.Attach && l.owner != 0 && !s.current(k) {
+		k, l.waiter = nil, nil
+	}
+	if k == nil && !l.doomed || !s.take(l, unixMs) || k == nil {
+		return
+	}
+	l.waiter = nil
+	if k.Attach {
+		s.begin(k, l, unixMs)
+		return
+	}
+	l.attempt, l.whereabouts = k.Attempt, k.Whereabouts
+	s.own(l, k, admin.ByResume, unixMs)
+}
+
+// begin starts a session in place of old, which is parked or nil. It allocates
+// the address in the same log entry, and keeps old's if that still suits.
+func (s *State) begin(k *Claim, old *live, unixMs int64) {
+	sub := s.subscribers.at(k.Row)
+	address := s.addressInHand(sub, old)
+	if old != nil {
+		s.end(old, address)
+	}
+	if address == 0 {
+		p := s.poolFor(sub, k.Shard)
+		if p == nil {
+			return
+		}
+		address = p.allocate()
+	}
+	l := &live{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
+	sub.latest = l.id
+	s.sessions.Put(l.id, l)
+	s.parked++
+	s.feed(s.grounds.AnchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
+	s.own(l, k, admin.ByAttach, unixMs)
+}
+
+// addressInHand returns the address that a new session would get without an allocation, or zero.
+func (s *State) addressInHand(sub *subscriber, old *live) session.Address {
+	if sub.fixed == 0 && old != nil && (sub.anchor == 0 || sub.anchor == s.grounds.AnchorOf(old.address).Core()) {
+		return old.address
+	}
+	return sub.fixed
+}
+
+func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
+	e := s.issueEpoch(l)
+	s.setOwner(l, k.Shard, e, how, unixMs)
+	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
+	own.Context.Spent = own.Context.Spent.Max(k.Spent)
+	s.feed(k.Shard, own, true)
+}

@@ -1,0 +1,190 @@
+package home
+
+import (
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+)
+
+const (
+	// parkedMinutes outlasts the time for which an unanswered phone keeps its address.
+	parkedMinutes = uint64(session.AddressLifetime/time.Minute) + 5
+	// maxStagingBacklog, about 2 MB, is the longest feed that staging adds to.
+	// Renewals and revocations then never wait long, however thin the link.
+	maxStagingBacklog = 16384
+)
+
+// Report applies an entry of a serving shard's report stream. A report about
+// an epoch that the sender no longer holds is late, and changes nothing.
+func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
+	switch r := report.(type) {
+	case *peer.Ask:
+		if l := s.owned(from, r.Ref); l != nil && l.grant.Epoch == 0 && !l.recalled && r.Target != from && r.Target.Valid() {
+			s.ask(l, r)
+		}
+	case *peer.Abort:
+		if l := s.granted(r.Ref); l != nil && l.owner == from {
+			s.closeGrant(l)
+		}
+	case *peer.Released:
+		if l := s.granted(r.Ref); l != nil && l.owner == from {
+			s.wake(l, unixMs)
+			s.serveWaiter(l, unixMs)
+		}
+	case *peer.Confirm:
+		if l := s.granted(r.Ref); l != nil && session.Same(r.Ticket, l.ticketKey.Ticket(r.Epoch, from)) {
+			l.proved, l.whereabouts.Radio = r.Epoch, r.Radio
+			s.completeGrant(l, unixMs)
+			s.serveWaiter(l, unixMs)
+		}
+	case *peer.Surrender:
+		if l := s.owned(from, r.Ref); l != nil {
+			s.park(l, unixMs)
+			if r.Detach && l.waiter == nil {
+				s.end(l, 0)
+			}
+			s.serveWaiter(l, unixMs)
+		}
+	}
+}
+
+func (s *State) owned(by session.ShardID, r session.Ref) *live {
+	if l := s.sessions.Get(r.ID); l != nil && l.owner == by && l.epoch == r.Epoch {
+		return l
+	}
+	return nil
+}
+
+func (s *State) granted(r session.Ref) *live {
+	if l := s.sessions.Get(r.ID); l != nil && l.grant.Epoch == r.Epoch && r.Epoch != 0 {
+		return l
+	}
+	return nil
+}
+
+// issueEpoch is the only source of epochs.
+func (s *State) issueEpoch(l *live) session.Epoch {
+	s.subscribers.at(l.row).epoch++
+	return s.subscribers.at(l.row).epoch
+}
+
+func (s *State) context(l *live, e session.Epoch, owner session.ShardID) session.Context {
+	sub := s.subscribers.at(l.row)
+	return session.Context{
+		ID: l.id, Epoch: e, Address: l.address, IMSI: sub.imsi,
+		Profile: s.profile(sub), Spent: sub.spend(), Whereabouts: l.whereabouts,
+		Key:            l.root.EpochKey(e),
+		SurrenderProof: l.ticketKey.SurrenderProof(e),
+		VoucherKey:     l.ticketKey.VoucherKey(),
+		Warrant:        session.NewWarrant(&s.key, l.id, sub.imsi, e, owner),
+	}
+}
+
+func (l *live) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} }
+
+func (l *live) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
+
+func (s *State) ask(l *live, r *peer.Ask) {
+	if backlog := s.streams.To(feedKey(r.Target)).Len(); backlog >= maxFeedEntries || !r.Urgent && backlog >= maxStagingBacklog {
+		s.feed(l.owner, &peer.Granted{Ref: l.ref()}, false)
+		return
+	}
+	s.openGrant(l, r.Target)
+}
+
+func (s *State) openGrant(l *live, target session.ShardID) {
+	l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}
+	ticket := l.ticketKey.Ticket(l.grant.Epoch, target)
+	s.feed(target, &peer.Stage{Context: s.context(l, l.grant.Epoch, target), Digest: ticket.Digest(), Source: l.owner}, true)
+	s.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
+}
+
+// closeGrant needs the source's word that it did not release.
+func (s *State) closeGrant(l *live) {
+	s.feed(l.grant.Target, &peer.Drop{Ref: l.grantRef()}, false)
+	l.grant = session.Grant{}
+}
+
+func (s *State) completeGrant(l *live, unixMs int64) {
+	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
+	grant := l.grant
+	l.grant = session.Grant{}
+	s.setOwner(l, grant.Target, grant.Epoch, admin.ByHandover, unixMs)
+}
+
+// wake completes a grant whose target may never have been shown the ticket.
+func (s *State) wake(l *live, unixMs int64) {
+	s.feed(l.grant.Target, &peer.Wake{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, l.grant.Target)}, true)
+	s.completeGrant(l, unixMs)
+}
+
+func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how admin.How, unixMs int64) {
+	if l.owner == 0 {
+		s.parked--
+	}
+	if owner == 0 {
+		s.parked++
+	}
+	l.owner, l.epoch, l.recalled = owner, e, false
+	copy(l.recent[:], l.recent[1:])
+	l.recent[len(l.recent)-1] = admin.Transfer{To: owner.Core(), How: how, Epoch: e, UnixMs: unixMs}
+	s.feed(s.grounds.AnchorOf(l.address), &peer.Route{Ref: l.ref(), Owner: owner}, how != admin.ByHandover)
+}
+
+// park needs the owner to have stopped without releasing. It uses up an epoch to raise the fence.
+func (s *State) park(l *live, unixMs int64) {
+	if l.grant.Epoch != 0 {
+		s.closeGrant(l)
+	}
+	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
+	s.setOwner(l, 0, s.issueEpoch(l), admin.ByParking, unixMs)
+	if l.waiter == nil {
+		s.parkings = append(s.parkings, parking{l.ref(), s.minute})
+	}
+}
+
+// take works towards parking a session, and reports whether it is parked.
+func (s *State) take(l *live, unixMs int64) bool {
+	for l.owner != 0 && s.holder(l.owner).expired {
+		if l.grant.Epoch != 0 {
+			s.wake(l, unixMs) // the source may have released
+		} else {
+			s.park(l, unixMs)
+		}
+	}
+	if l.owner != 0 && !l.recalled {
+		l.recalled = true
+		s.feed(l.owner, &peer.Recall{Ref: l.ref()}, true)
+	}
+	return l.owner == 0
+}
+
+// end closes a parked session. Its address is retired, unless it is fixed or is keep.
+func (s *State) end(l *live, keep session.Address) {
+	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
+	s.sessions.Delete(l.id)
+	s.parked--
+	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {
+		s.retire(l.address)
+	}
+}
+
+// Minute records that a leader has seen at least a minute pass.
+type Minute struct{}
+
+// Code implements wire.Coder.
+func (*Minute) Code(*wire.Codec) {}
+
+// Minute ends the sessions that have been parked for longer than any phone keeps its address.
+func (s *State) Minute() {
+	s.minute++
+	for len(s.parkings) > 0 && s.parkings[0].minute+parkedMinutes < s.minute {
+		if l := s.owned(0, s.parkings[0].ref); l != nil {
+			s.end(l, 0)
+		}
+		s.parkings = s.parkings[1:]
+	}
+}

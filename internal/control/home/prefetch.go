@@ -1,0 +1,45 @@
+package home
+
+import (
+	"unsafe"
+
+	"baton/internal/base/memory"
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+type prefetcher struct {
+	memory.Toucher
+	sessions table.Batch[session.ID, *live]
+	rows     table.Batch[uint64, Row]
+}
+
+// PrefetchReports brings into the cache what Report will need for these. It changes nothing.
+func (s *State) PrefetchReports(reports []wire.Coder) {
+	w := &s.prefetcher
+	for _, report := range reports {
+		if named, ok := report.(interface{ Session() session.ID }); ok {
+			w.sessions.Want(named.Session())
+		}
+	}
+	for _, l := range table.FetchBehind(&w.sessions, &s.sessions, unsafe.Sizeof(live{})) {
+		memory.Touch(&w.Toucher, s.subscribers.at(l.row), unsafe.Sizeof(subscriber{}))
+	}
+}
+
+// PrefetchBills does the same for Charge, and shows each bill's row to also.
+func (s *State) PrefetchBills(bills []peer.Bill, also func(row uint32)) {
+	w := &s.prefetcher
+	for i := range bills {
+		if w.rows.Want(bills[i].IMSI.Key()); bills[i].Kind == session.UsageMetered {
+			w.sessions.Want(bills[i].Session)
+		}
+	}
+	for _, after := range w.rows.Fetch(&s.subscribers.byIMSI) {
+		memory.Touch(&w.Toucher, s.subscribers.at(after-1), unsafe.Sizeof(subscriber{}))
+		also(uint32(after - 1))
+	}
+	table.FetchBehind(&w.sessions, &s.sessions, 1)
+}

@@ -1,0 +1,232 @@
+package home
+
+import (
+	"math"
+	"slices"
+
+	"baton/internal/base/flaw"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+)
+
+const (
+	maxPlans = 4096
+	// maxFeedEntries bounds what edits can add to the feed of a core that is away. Bars always pass.
+	maxFeedEntries = 1 << 22
+)
+
+func (s *State) planNamed(name string) int {
+	return slices.IndexFunc(s.plans, func(p admin.Plan) bool { return p.Name == name })
+}
+
+// PutPlan creates or changes a plan.
+func (s *State) PutPlan(p admin.Plan) error {
+	i := s.planNamed(p.Name)
+	switch {
+	case i < 0 && len(s.plans) == maxPlans:
+		return admin.Refusal{Reason: "a home holds at most 4,096 plans"}
+	case i < 0:
+		s.plans = append(s.plans, p)
+	case s.plans[i] != p:
+		s.plans[i] = p
+		for row := range Row(s.subscribers.rows) {
+			if sub := s.subscribers.at(row); int(sub.plan) == i {
+				s.newProfile(sub)
+			}
+		}
+	}
+	return nil
+}
+
+// newProfile raises the version and tells the owner and the grantee.
+func (s *State) newProfile(sub *subscriber) {
+	sub.version++
+	s.feedProfile(sub)
+}
+
+func (s *State) feedProfile(sub *subscriber) {
+	l := s.sessions.Get(sub.latest)
+	if l == nil || l.owner == 0 || l.doomed || flaw.On(flaw.Revocation) {
+		return
+	}
+	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend()}
+	s.feed(l.owner, update, true)
+	if l.grant.Epoch != 0 && !flaw.On(flaw.ProfileFeed) {
+		s.feed(l.grant.Target, update, true)
+	}
+}
+
+func (s *State) feedFull(sub *subscriber) bool {
+	l := s.sessions.Get(sub.latest)
+	full := func(to session.ShardID) bool { return to != 0 && s.streams.To(feedKey(to)).Len() >= maxFeedEntries }
+	return l != nil && (full(l.owner) || full(l.grant.Target))
+}
+
+// Put creates or updates a subscriber. It never lowers an SQN, an epoch or a version.
+func (s *State) Put(in *admin.Subscriber) admin.Result {
+	row, known := s.subscribers.rowOf(in.IMSI)
+	fresh := !known || s.subscribers.at(row).deleted
+	plan := 0
+	if in.Plan != "" {
+		plan = s.planNamed(in.Plan)
+	} else if !fresh {
+		plan = int(s.subscribers.at(row).plan)
+	}
+	switch {
+	case plan < 0:
+		return admin.Result{Outcome: admin.NoPlan}
+	case fresh && in.KeepKeys:
+		return admin.Result{Outcome: admin.NoSubscriber}
+	case in.IMSI.Key() == 0 || in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.grounds.Grounds, in.Anchor):
+		return admin.Result{Outcome: admin.Invalid}
+	case !fresh && s.feedFull(s.subscribers.at(row)):
+		return admin.Result{Outcome: admin.FeedFull}
+	case !known:
+		row = s.subscribers.add()
+		s.subscribers.name(row, in.IMSI)
+	case fresh:
+		s.deleted--
+	}
+	sub := s.subscribers.at(row)
+	before := *sub
+	sub.merge(in, uint16(plan))
+	switch {
+	case fresh:
+		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
+		sub.version++
+		sub.creditVersion, sub.allowance, sub.spent = sub.version, in.BalanceBytes, 0
+		return admin.Result{Outcome: admin.Created, Version: sub.version}
+	case *sub == before:
+		return admin.Result{Outcome: admin.Unchanged, Version: sub.version}
+	case sub.plan != before.plan || sub.version != before.version:
+		s.newProfile(sub)
+	}
+	return admin.Result{Outcome: admin.Updated, Version: sub.version}
+}
+
+func (sub *subscriber) merge(in *admin.Subscriber, plan uint16) {
+	if !in.KeepKeys {
+		sub.k, sub.opc = in.K, in.OPc
+	}
+	if in.MSISDN != (session.MSISDN{}) {
+		sub.msisdn = in.MSISDN
+	}
+	if in.Anchor != 0 {
+		sub.anchor = in.Anchor
+	}
+	sub.plan = plan
+	sub.sqn, sub.epoch, sub.version = max(sub.sqn, in.SQN), max(sub.epoch, in.Epoch), max(sub.version, in.Version)
+}
+
+// Change makes one edit.
+func (s *State) Change(ch *admin.Change, unixMs int64) admin.Result {
+	_, sub := s.find(ch.IMSI)
+	if sub == nil {
+		return admin.Result{Outcome: admin.NoSubscriber}
+	}
+	if ch.Action != admin.Bar && ch.Action != admin.Delete && s.feedFull(sub) {
+		return admin.Result{Outcome: admin.FeedFull, Version: sub.version}
+	}
+	outcome := s.edit(sub, ch, unixMs)
+	return admin.Result{Outcome: outcome, Version: sub.version}
+}
+
+func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outcome {
+	switch ch.Action {
+	case admin.Bar, admin.Unbar:
+		return s.setBarred(sub, ch.Action == admin.Bar)
+	case admin.FixAddress:
+		return s.fixAddress(sub, ch.Address)
+	case admin.UnfixAddress:
+		return s.setFixed(sub, 0)
+	case admin.Delete:
+		s.remove(sub, unixMs)
+		return admin.Updated
+	case admin.TopUp:
+		return s.topUp(sub, ch)
+	case admin.SetPlan:
+		plan := s.planNamed(ch.Plan)
+		if plan < 0 {
+			return admin.NoPlan
+		}
+		if plan == int(sub.plan) {
+			return admin.Unchanged
+		}
+		sub.plan = uint16(plan)
+	case admin.SetBalance:
+		if ch.Bytes > math.MaxInt64 {
+			return admin.Invalid
+		}
+		sub.prepaid, sub.creditVersion, sub.allowance, sub.spent = true, sub.version+1, ch.Bytes, 0
+	case admin.SetPostpaid:
+		if !sub.prepaid {
+			return admin.Unchanged
+		}
+		sub.prepaid = false
+	default:
+		return admin.Invalid
+	}
+	s.newProfile(sub)
+	return admin.Updated
+}
+
+func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
+	if sub.barred == barred {
+		return admin.Unchanged
+	}
+	sub.barred = barred
+	s.newProfile(sub)
+	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
+		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
+	}
+	return admin.Updated
+}
+
+// remove bars the subscriber at once and recalls the session. The session then
+// stays parked, because the phone may not have heard and may keep its address.
+func (s *State) remove(sub *subscriber, unixMs int64) {
+	s.setBarred(sub, true)
+	s.setFixed(sub, 0)
+	sub.deleted, sub.k, sub.opc, sub.msisdn, sub.anchor = true, [16]byte{}, [16]byte{}, session.MSISDN{}, 0
+	s.deleted++
+	if l := s.sessions.Get(sub.latest); l != nil {
+		l.doomed, l.waiter = true, nil
+		s.take(l, unixMs)
+	}
+}
+
+func (s *State) fixAddress(sub *subscriber, a session.Address) admin.Outcome {
+	l := s.sessions.Get(sub.latest)
+	switch {
+	case sub.fixed != 0 && (a == 0 || a == sub.fixed):
+		return admin.Unchanged
+	case l != nil && (a == 0 || a == l.address):
+		a = l.address
+	case a == 0:
+		p := s.poolFor(sub, s.self)
+		if p == nil {
+			return admin.AddressTaken
+		}
+		a = p.allocate()
+	case s.poolOf(a) == nil:
+		return admin.AddressForeign
+	case !s.poolOf(a).reserve(a):
+		return admin.AddressTaken
+	}
+	return s.setFixed(sub, a)
+}
+
+// setFixed replaces the fixed address with one that is already held, or with none.
+func (s *State) setFixed(sub *subscriber, a session.Address) admin.Outcome {
+	old := sub.fixed
+	if old == a {
+		return admin.Unchanged
+	}
+	sub.fixed = a
+	if l := s.sessions.Get(sub.latest); old != 0 && (l == nil || l.address != old) {
+		s.retire(old)
+	}
+	return admin.Updated
+}

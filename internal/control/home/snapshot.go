@@ -1,0 +1,116 @@
+package home
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/protocol/admin"
+)
+
+// Code writes the whole state, or reads it into one fresh from New.
+func (s *State) Code(c *wire.Codec) {
+	wire.Int(c, &s.serial)
+	wire.Int(c, &s.minute)
+	wire.Int(c, &s.deleted)
+	wire.Int(c, &s.parked)
+	wire.List(c, &s.plans, func(p *admin.Plan, c *wire.Codec) {
+		c.String(&p.Name)
+		p.Service.Code(c)
+	})
+	s.topUps.code(c)
+	wire.List(c, &s.parkings, func(p *parking, c *wire.Codec) {
+		p.ref.Code(c)
+		wire.Int(c, &p.minute)
+	})
+	for i := range s.pools {
+		s.pools[i].code(c)
+	}
+	wire.List(c, &s.holders, s.codeHolder)
+	for row := range Row(c.Count(s.subscribers.rows)) {
+		if c.Reading() {
+			s.subscribers.add()
+		}
+		c.MakeRoom()
+		sub := s.subscribers.at(row)
+		sub.code(c)
+		l := s.sessions.Get(sub.latest)
+		if optional(c, &l) {
+			l.code(c)
+		}
+		if c.Reading() {
+			if s.subscribers.name(row, sub.imsi); l != nil {
+				l.id, l.row = sub.latest, row
+				s.sessions.Put(l.id, l)
+			}
+		}
+	}
+}
+
+// SubscriberBytes is room enough for the subscribers in a snapshot, less their sessions.
+func (s *State) SubscriberBytes() int { return s.subscribers.rows * 100 }
+
+// optional codes whether a pointer is set, and makes its target when reading.
+func optional[T any](c *wire.Codec, p **T) bool {
+	present := *p != nil
+	if c.Bool(&present); present && c.Reading() {
+		*p = new(T)
+	}
+	return present
+}
+
+func (s *State) codeHolder(p **holder, c *wire.Codec) {
+	if !optional(c, p) {
+		c.Fail()
+		return
+	}
+	h := *p
+	wire.Int(c, &h.shard)
+	c.Bool(&h.expired)
+	wire.List(c, &h.closing, func(x *closing, c *wire.Codec) {
+		wire.Int(c, &x.after)
+		wire.Int(c, &x.address)
+	})
+	s.holderOf[h.shard] = h
+}
+
+func (sub *subscriber) code(c *wire.Codec) {
+	c.Fixed(sub.imsi[:])
+	c.Fixed(sub.msisdn[:])
+	c.Bool(&sub.barred)
+	c.Bool(&sub.prepaid)
+	c.Bool(&sub.deleted)
+	c.Fixed(sub.k[:])
+	c.Fixed(sub.opc[:])
+	wire.Int(c, &sub.plan)
+	wire.Int(c, &sub.anchor)
+	wire.Int(c, &sub.epoch)
+	wire.Int(c, &sub.version)
+	wire.Int(c, &sub.creditVersion)
+	wire.Int(c, &sub.fixed)
+	wire.Int(c, &sub.sqn)
+	wire.Int(c, &sub.allowance)
+	wire.Int(c, &sub.spent)
+	wire.Int(c, &sub.latest)
+}
+
+func (l *live) code(c *wire.Codec) {
+	wire.Int(c, &l.address)
+	wire.Int(c, &l.owner)
+	wire.Int(c, &l.epoch)
+	wire.Int(c, &l.proved)
+	wire.Int(c, &l.attempt)
+	l.grant.Code(c)
+	c.Bool(&l.recalled)
+	c.Bool(&l.doomed)
+	l.whereabouts.Code(c)
+	c.Fixed(l.root[:])
+	c.Fixed(l.ticketKey[:])
+	for i := range l.recent {
+		t := &l.recent[i]
+		wire.Int(c, &t.To)
+		wire.Int(c, &t.How)
+		wire.Int(c, &t.Epoch)
+		wire.Int(c, &t.UnixMs)
+	}
+	if optional(c, &l.waiter) {
+		l.waiter.Code(c)
+	}
+}

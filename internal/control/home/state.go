@@ -1,0 +1,163 @@
+// Package home is the role that 5G calls UDM, UDR and AUSF: subscribers and
+// their keys, profiles, addresses, and who owns each session under which epoch.
+//
+// State is replicated, and changes only by applying log entries. Leader is what
+// the leader of the day keeps beside it: challenges and lease clocks. Both are
+// pure: no clock, socket, goroutine or map order.
+package home
+
+import (
+	"baton/internal/base/table"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+// Row is a subscriber's place in its shard. It never changes: a deleted
+// subscriber keeps its row, so that its epochs and SQN cannot start again.
+type Row uint32
+
+type subscriber struct {
+	imsi          session.IMSI
+	msisdn        session.MSISDN
+	barred        bool
+	prepaid       bool
+	deleted       bool
+	k, opc        [16]byte
+	plan          uint16
+	anchor        session.CoreID
+	epoch         session.Epoch // the highest issued
+	version       session.Version
+	creditVersion session.Version
+	fixed         session.Address
+	sqn           uint64
+	allowance     uint64
+	spent         uint64
+	latest        session.ID // its last session, which may have ended
+}
+
+// live is a session that has not ended.
+type live struct {
+	id          session.ID
+	row         Row
+	address     session.Address
+	owner       session.ShardID // zero while parked
+	epoch       session.Epoch
+	proved      session.Epoch // the highest that the phone is known to have used
+	attempt     uint32        // of the last resumption granted
+	grant       session.Grant
+	recalled    bool
+	doomed      bool // its subscriber was deleted
+	whereabouts session.Whereabouts
+	root        session.RootKey
+	ticketKey   session.TicketKey
+	recent      [4]admin.Transfer
+	waiter      *Claim
+}
+
+// holder is a shard that this home feeds.
+type holder struct {
+	shard session.ShardID
+	// expired means that its lease has ended and is not being renewed, so it serves nothing.
+	expired bool
+	// closing lists the addresses that wait for this anchor to drop them.
+	closing []closing
+}
+
+type closing struct {
+	after   stream.Position
+	address session.Address
+}
+
+type parking struct {
+	ref    session.Ref
+	minute uint64
+}
+
+// State is a home shard's replicated state.
+type State struct {
+	self    session.ShardID
+	grounds *federation.Topology // only its ground cores, which never change, may be consulted
+	key     [32]byte
+	streams *stream.Set
+
+	subscribers subscribers
+	deleted     int
+	plans       []admin.Plan
+	topUps      topUps
+
+	serial   uint64
+	sessions table.Table[session.ID, *live]
+	parked   int
+	parkings []parking // oldest first; stale ones are skipped
+	minute   uint64
+	pools    []pool // by anchor, in the order of GroundShards
+	holders  []*holder
+	holderOf map[session.ShardID]*holder
+
+	scratch    []byte
+	prefetcher prefetcher
+}
+
+// New returns the state of a home shard with no subscribers. key is the homes' private key.
+func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *stream.Set) *State {
+	s := &State{
+		self: self, grounds: t, key: key, streams: streams,
+		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
+		holderOf: map[session.ShardID]*holder{},
+	}
+	for _, block := range t.Blocks(self) {
+		s.pools = append(s.pools, pool{Block: block})
+	}
+	return s
+}
+
+// find returns a subscriber who exists and has not been deleted, or nil.
+func (s *State) find(imsi session.IMSI) (Row, *subscriber) {
+	row, ok := s.subscribers.rowOf(imsi)
+	if !ok || s.subscribers.at(row).deleted {
+		return 0, nil
+	}
+	return row, s.subscribers.at(row)
+}
+
+func (s *State) profile(sub *subscriber) session.Profile {
+	return session.Profile{
+		Version: sub.version, Barred: sub.barred, Service: s.plans[sub.plan].Service,
+		Prepaid: sub.prepaid, AllowanceBytes: sub.allowance, CreditVersion: sub.creditVersion,
+	}
+}
+
+func (sub *subscriber) spend() session.Spend {
+	return session.Spend{CreditVersion: sub.creditVersion, Bytes: sub.spent}
+}
+
+func (s *State) holder(shard session.ShardID) *holder {
+	h := s.holderOf[shard]
+	if h == nil {
+		h = &holder{shard: shard}
+		s.holderOf[shard], s.holders = h, append(s.holders, h)
+	}
+	return h
+}
+
+func feedKey(to session.ShardID) stream.Key { return stream.Key{Peer: to, Lane: stream.Feed} }
+
+// feed appends an entry to a shard's feed.
+func (s *State) feed(to session.ShardID, e peer.FeedEntry, urgent bool) {
+	s.holder(to)
+	s.scratch = peer.FeedEntries.Append(s.scratch[:0], e)
+	s.streams.To(feedKey(to)).Append(s.scratch, stream.Options{Urgent: urgent})
+}
+
+// Describe adds the home's figures to a status.
+func (s *State) Describe(st *admin.NodeStatus) {
+	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, s.sessions.Len(), s.parked
+	st.FeedBacklog = s.streams.Backlog(stream.Feed)
+	for i := range s.pools {
+		st.AddressesHeld += int(s.pools[i].held)
+		st.AddressesFree += int(s.pools[i].Size - s.pools[i].held)
+	}
+}

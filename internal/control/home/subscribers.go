@@ -1,0 +1,40 @@
+package home
+
+import (
+	"baton/internal/base/table"
+	"baton/internal/model/session"
+)
+
+const pageRows = 4096
+
+// subscribers holds the subscribers by row. It grows a page at a time: copying one
+// slice of millions cannot be interrupted, so a garbage collection that began
+// meanwhile would stop the whole process, packets and all, until it was done.
+type subscribers struct {
+	pages  []*[pageRows]subscriber
+	rows   int
+	byIMSI table.Table[uint64, Row] // one more than the row, by IMSI.Key
+}
+
+func (t *subscribers) at(row Row) *subscriber { return &t.pages[row/pageRows][row%pageRows] }
+
+// add appends an empty row.
+func (t *subscribers) add() Row {
+	if t.rows%pageRows == 0 {
+		t.pages = append(t.pages, new([pageRows]subscriber))
+	}
+	t.rows++
+	return Row(t.rows - 1)
+}
+
+// name gives a row its IMSI.
+func (t *subscribers) name(row Row, imsi session.IMSI) {
+	t.at(row).imsi = imsi
+	t.byIMSI.Put(imsi.Key(), row+1)
+}
+
+// rowOf returns the row of an IMSI that has ever been provisioned.
+func (t *subscribers) rowOf(imsi session.IMSI) (row Row, known bool) {
+	row = t.byIMSI.Get(imsi.Key())
+	return row - 1, row != 0
+}

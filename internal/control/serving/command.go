@@ -1,0 +1,151 @@
+package serving
+
+import (
+	"baton/internal/base/flaw"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+// Ask requests a grant to a target, after aborting any to another.
+type Ask struct {
+	session.Ref
+	Target session.ShardID
+	Urgent bool
+}
+
+// Release is the commit of a handover.
+type Release struct {
+	session.Ref
+	Next    session.Epoch
+	Ready   session.Version // the target's profile
+	Carrier uint8
+	ViaHome bool // the baseline: keep the ticket, and let the home wake the target
+}
+
+// ReportRelease tells the home of a release that the target has not confirmed.
+type ReportRelease struct{ session.Ref }
+
+// Activate logs that a replica was shown the ticket, or has heard the phone somewhere new.
+type Activate struct {
+	session.Ref
+	Ticket session.Ticket
+	Radio  session.Endpoint
+	Spent  session.Spend // before this epoch
+}
+
+// Surrender releases a session to nobody.
+type Surrender struct {
+	session.Ref
+	Detach bool
+}
+
+// Apply carries out a command that was logged at index. Each checks the state
+// afresh, so of a release, an abort and a surrender only the first takes effect.
+func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
+	// What lets the home move a session on waits until no replica can be serving it.
+	final := stream.Options{Urgent: true, Barrier: index}
+	switch c := command.(type) {
+	case *Ask:
+		s.ask(c)
+	case *Release:
+		if s.release(c) && c.ViaHome {
+			s.Apply(&ReportRelease{c.Ref}, index, unixMs)
+		}
+	case *ReportRelease:
+		if e := s.in(Released, c.Ref); e != nil && !e.Reported {
+			e.Reported = true
+			s.edge.Hold(e.Held)
+			s.report(e, &peer.Released{Ref: e.grantRef()}, final)
+		}
+	case *Activate:
+		s.activate(c)
+	case *Surrender:
+		if e := s.in(Serving, c.Ref); e != nil {
+			e.Phase, e.Grant, e.NextTicket = Surrendered, session.Grant{}, session.Ticket{}
+			s.edge.Hold(e.Held)
+			s.report(e, &peer.Surrender{Ref: c.Ref, Detach: c.Detach}, final)
+		}
+	case *Submit:
+		s.submit(c, unixMs)
+	case *Meters:
+		s.saveMeters(c, unixMs)
+	}
+}
+
+func (e *entry) grantRef() session.Ref { return session.Ref{ID: e.ID, Epoch: e.Grant.Epoch} }
+
+func (s *State) ask(c *Ask) {
+	e := s.in(Serving, c.Ref)
+	if e == nil || e.asked || e.Grant.Target == c.Target {
+		return
+	}
+	if e.Grant.Epoch != 0 {
+		s.report(e, &peer.Abort{Ref: e.grantRef()}, stream.Options{})
+		e.Grant, e.NextTicket = session.Grant{}, session.Ticket{}
+	}
+	e.asked = true
+	s.report(e, &peer.Ask{Ref: c.Ref, Target: c.Target, Urgent: c.Urgent}, stream.Options{Urgent: c.Urgent})
+}
+
+func (s *State) release(c *Release) bool {
+	e := s.in(Serving, c.Ref)
+	if e == nil || e.Grant.Epoch != c.Next || c.Next == 0 || e.Profile.Version > c.Ready && !flaw.On(flaw.ProfileFeed) {
+		return false
+	}
+	e.Phase, e.Carrier = Released, c.Carrier
+	s.tally.releases++
+	if c.ViaHome {
+		e.NextTicket = session.Ticket{}
+	}
+	s.edge.Hold(e.Held)
+	return true
+}
+
+func (s *State) activate(c *Activate) {
+	e := s.find(c.Ref)
+	switch {
+	case e == nil || e.Phase > Serving:
+		return
+	case e.Phase == Staged:
+		if !session.Same(c.Ticket.Digest(), e.Digest) {
+			return
+		}
+		e.Phase, e.Ticket = Serving, c.Ticket
+		s.tally.activations++
+		s.report(e, &peer.Confirm{Ref: c.Ref, Ticket: c.Ticket, Radio: c.Radio}, stream.Options{})
+	}
+	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent.Plus(e.metered))
+	s.edge.Hold(e.Held)
+}
+
+// Code implements wire.Coder.
+func (m *Ask) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	wire.Int(c, &m.Target)
+	c.Bool(&m.Urgent)
+}
+
+// Code implements wire.Coder.
+func (m *Release) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	wire.Int(c, &m.Next)
+	wire.Int(c, &m.Ready)
+	wire.Int(c, &m.Carrier)
+	c.Bool(&m.ViaHome)
+}
+
+// Code implements wire.Coder.
+func (m *Activate) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	c.Fixed(m.Ticket[:])
+	wire.Int(c, &m.Radio)
+	m.Spent.Code(c)
+}
+
+// Code implements wire.Coder.
+func (m *Surrender) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	c.Bool(&m.Detach)
+}

@@ -1,0 +1,134 @@
+package serving
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+const (
+	renewEvery = 300 * time.Millisecond
+	// recentWord is how long after it was asked for a renewal allows attaches and handovers.
+	recentWord = 1500 * time.Millisecond
+	// maxPendingRenewals bounds those that wait for the feed; the newest replaces the last.
+	maxPendingRenewals = 8
+)
+
+// Leases are one replica's leases, one from each home shard that it deals with.
+type Leases struct {
+	boot     uint64
+	duration time.Duration
+	post     peer.Post
+	fed      func(home session.ShardID) stream.Position
+	extended func(home session.ShardID, until mono.Time)
+
+	byHome map[session.ShardID]*lease
+	list   []*lease
+	askAt  mono.Time
+}
+
+type lease struct {
+	home         session.ShardID
+	held         bool
+	firstAskedAt mono.Time
+	askedAt      mono.Time // of the last renewal that counts
+	echo         peer.Echo
+	echoAt       mono.Time // when the request that brought echo was sent
+	eager        bool      // has asked ahead of the timer since it last ran
+	pending      []peer.LeaseAnswer
+}
+
+// NewLeases returns no leases. fed gives how much of a home's feed this replica
+// has applied, and extended is told whenever a lease grows.
+func NewLeases(boot uint64, duration time.Duration, post peer.Post,
+	fed func(session.ShardID) stream.Position, extended func(session.ShardID, mono.Time)) *Leases {
+	return &Leases{boot: boot, duration: duration, post: post, fed: fed, extended: extended, byHome: map[session.ShardID]*lease{}}
+}
+
+// Want keeps a lease from a home shard from now on.
+func (ls *Leases) Want(home session.ShardID) {
+	if ls.byHome[home] == nil {
+		l := &lease{home: home}
+		ls.byHome[home], ls.list, ls.askAt = l, append(ls.list, l), 0
+	}
+}
+
+func (ls *Leases) ask(now mono.Time, l *lease) {
+	if l.firstAskedAt == 0 {
+		l.firstAskedAt = now
+	}
+	ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo})
+}
+
+// Tick asks for renewals when they are due. Call it only under a forwarding
+// lease: a shard that cannot answer a recall must let its leases run out.
+func (ls *Leases) Tick(now mono.Time) {
+	if now < ls.askAt {
+		return
+	}
+	ls.askAt = now.Add(renewEvery)
+	for _, l := range ls.list {
+		l.eager = false
+		ls.ask(now, l)
+	}
+}
+
+// Answer takes a home's answer.
+func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswer) {
+	l := ls.byHome[home]
+	if l == nil || a.Boot != ls.boot || a.AskedAt > now || a.AskedAt < l.echoAt {
+		return
+	}
+	l.echo, l.echoAt = a.Echo, a.AskedAt
+	switch {
+	case a.Renewed:
+		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], *a)
+		ls.Fed(home)
+	case !l.eager:
+		l.eager = true
+		ls.ask(now, l)
+	}
+}
+
+// Fed counts the renewals whose feed has now been applied, so that a core that
+// was away drops what it lost before it serves again.
+func (ls *Leases) Fed(home session.ShardID) {
+	l := ls.byHome[home]
+	for l != nil && len(l.pending) > 0 && l.pending[0].FeedEnd <= ls.fed(home) {
+		l.held, l.askedAt, l.pending = true, l.pending[0].AskedAt, l.pending[1:]
+		ls.extended(home, l.askedAt.Add(ls.duration))
+	}
+}
+
+// Recent reports whether the home has answered lately.
+func (ls *Leases) Recent(now mono.Time, home session.ShardID) bool {
+	l := ls.byHome[home]
+	return l != nil && l.held && now.Sub(l.askedAt) <= recentWord
+}
+
+// Awaited reports whether the first lease from a home has only just been asked for.
+func (ls *Leases) Awaited(now mono.Time, home session.ShardID) bool {
+	l := ls.byHome[home]
+	return l != nil && !l.held && (l.firstAskedAt == 0 || now.Sub(l.firstAskedAt) < recentWord)
+}
+
+// AllHeld reports whether every lease that is wanted is in force.
+func (ls *Leases) AllHeld(now mono.Time) bool {
+	return !slices.ContainsFunc(ls.list, func(l *lease) bool { return !l.held || now.Sub(l.askedAt) >= ls.duration })
+}
+
+// Describe adds the leases to a status.
+func (ls *Leases) Describe(now mono.Time, st *admin.NodeStatus) {
+	for _, l := range ls.list {
+		lease := admin.Lease{Home: l.home, Recent: ls.Recent(now, l.home)}
+		if l.held {
+			lease.Left = max(0, ls.duration-now.Sub(l.askedAt))
+		}
+		st.Leases = append(st.Leases, lease)
+	}
+}

@@ -1,0 +1,42 @@
+package serving
+
+import (
+	"iter"
+	"unsafe"
+
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// Prefetch brings into the cache the sessions that some messages, commands or feed entries name. It changes nothing.
+func (s *State) Prefetch(items []wire.Coder) {
+	for _, item := range items {
+		if named, ok := item.(interface{ Session() session.ID }); ok {
+			s.batch.Want(named.Session())
+		}
+	}
+	s.fetch()
+}
+
+func (s *State) fetch() { table.FetchBehind(&s.batch, &s.sessions, unsafe.Sizeof(entry{})) }
+
+// fetched lists items, each once the session that it names is in the cache.
+func fetched[T any](s *State, items []T, id func(*T) session.ID) iter.Seq2[int, *T] {
+	return func(yield func(int, *T) bool) {
+		for i := range items {
+			if i%table.BatchSize == 0 {
+				for j := i; j < min(i+table.BatchSize, len(items)); j++ {
+					s.batch.Want(id(&items[j]))
+				}
+				s.fetch()
+			}
+			if !yield(i, &items[i]) {
+				return
+			}
+		}
+	}
+}
+
+func billed(b *peer.Bill) session.ID { return b.Session }

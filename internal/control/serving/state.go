@@ -1,0 +1,211 @@
+// Package serving is the role that 5G calls AMF and I-SMF: the sessions that a
+// core owns or has staged, its half of each transfer, and its usage outbox.
+//
+// State is replicated, and changes only by applying log entries. Leases belong
+// to each replica, and Leader to the leader of the day. All are pure: no clock,
+// socket, goroutine or map order. Package forward carries the packets.
+package serving
+
+import (
+	"slices"
+
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+// Phase is where a session stands at this core. Within an epoch it only moves forward.
+type Phase uint8
+
+// The phases.
+const (
+	Staged      Phase = iota // a dormant grant
+	Serving                  // the owner
+	Released                 // to Grant
+	Surrendered              // to nobody
+)
+
+func (p Phase) String() string { return [...]string{"staged", "serving", "released", "surrendered"}[p] }
+
+// Held is a session as a serving core holds it.
+type Held struct {
+	Phase Phase
+	session.Context
+	Ticket     session.Ticket  // of this epoch; unknown while Staged
+	Digest     session.Tag     // of Ticket
+	Source     session.ShardID // that is to release it to this core, if any
+	Grant      session.Grant
+	NextTicket session.Ticket // of Grant; zero in a release that leaves the decision to the home
+	Carrier    uint8          // the replica that is to tell the phone of the release
+	Reported   bool           // the release, to the home
+}
+
+type entry struct {
+	Held
+	asked   bool          // for a grant that has not come yet
+	metered session.Spend // under this epoch
+	place   int           // in State.list
+	notes   notes
+}
+
+// Edge is the packet path, which follows the state and speaks to the phones.
+type Edge interface {
+	Hold(h Held)
+	Drop(id session.ID)
+	// Tell sends a radio signal if the session is being served.
+	Tell(id session.ID, signal wire.Coder)
+}
+
+// State is a serving shard's replicated state.
+type State struct {
+	Draining bool
+
+	self    session.NodeID
+	streams *stream.Set
+	edge    Edge
+
+	sessions table.Table[session.ID, *entry]
+	list     []*entry // in an order that every replica shares
+	plan     plan
+	meters   []meterSource // least recently heard first
+
+	tally   tally
+	scratch []byte
+	batch   table.Batch[session.ID, *entry]
+}
+
+// tally counts for the operator. It is not replicated.
+type tally struct {
+	activations, releases uint64
+	gaps                  []uint64
+}
+
+// New returns a serving shard with no sessions, as one of its replicas holds it.
+func New(self session.NodeID, streams *stream.Set, edge Edge) *State {
+	return &State{
+		self: self, streams: streams, edge: edge,
+		tally: tally{gaps: make([]uint64, len(admin.GapBounds)+1)},
+	}
+}
+
+// find returns the session if it is held under that epoch, or nil.
+func (s *State) find(r session.Ref) *entry {
+	if e := s.sessions.Get(r.ID); e != nil && e.Epoch == r.Epoch {
+		return e
+	}
+	return nil
+}
+
+// in returns the session if it is held under that epoch and in that phase, or nil.
+func (s *State) in(phase Phase, r session.Ref) *entry {
+	if e := s.find(r); e != nil && e.Phase == phase {
+		return e
+	}
+	return nil
+}
+
+func (s *State) add(h Held) {
+	s.remove(s.sessions.Get(h.ID))
+	e := &entry{Held: h, place: len(s.list)}
+	s.sessions.Put(h.ID, e)
+	s.list = append(s.list, e)
+	s.edge.Hold(h)
+}
+
+func (s *State) remove(e *entry) {
+	if e == nil {
+		return
+	}
+	last := len(s.list) - 1
+	s.list[e.place] = s.list[last]
+	s.list[e.place].place = e.place
+	s.list[last], s.list = nil, s.list[:last]
+	s.sessions.Delete(e.ID)
+	s.edge.Drop(e.ID)
+}
+
+func (s *State) report(e *entry, r wire.Coder, opt stream.Options) {
+	s.scratch = peer.Reports.Append(s.scratch[:0], r)
+	s.streams.To(stream.Key{Peer: e.ID.Home(), Lane: stream.Report}).Append(s.scratch, opt)
+}
+
+// Inspect describes one session.
+func (s *State) Inspect(id session.ID) admin.Holding {
+	e := s.sessions.Get(id)
+	if e == nil {
+		return admin.Holding{State: "absent"}
+	}
+	return admin.Holding{
+		State: e.Phase.String(), Epoch: e.Epoch, Version: e.Profile.Version,
+		Cell: e.Cell, Target: e.Grant.Target, LastRefusal: e.notes.refusal,
+	}
+}
+
+// Describe adds the serving core's figures to a status.
+func (s *State) Describe(st *admin.NodeStatus) {
+	st.Counters["activations"], st.Counters["releases"] = s.tally.activations, s.tally.releases
+	st.GapBuckets = slices.Clone(s.tally.gaps)
+	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)
+	for _, e := range s.list {
+		switch e.Phase {
+		case Staged:
+			st.Staged++
+		case Serving:
+			if st.Serving++; e.Grant.Epoch != 0 {
+				st.Granted++
+			}
+		default:
+			st.Released++
+		}
+	}
+}
+
+// Replace tells the edge how s differs from the state that it replaces.
+func (s *State) Replace(old *State) {
+	s.tally = old.tally
+	for _, e := range old.list {
+		if s.sessions.Get(e.ID) == nil {
+			s.edge.Drop(e.ID)
+		}
+	}
+	for _, e := range s.list {
+		s.edge.Hold(e.Held)
+	}
+}
+
+// Code writes the whole state, or reads it into one fresh from New.
+func (s *State) Code(c *wire.Codec) {
+	c.Bool(&s.Draining)
+	s.plan.code(c)
+	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
+		wire.Int(c, &m.boot)
+		wire.Int(c, &m.next)
+	})
+	wire.List(c, &s.list, func(e **entry, c *wire.Codec) {
+		if c.Reading() {
+			*e = &entry{place: s.sessions.Len()}
+		}
+		if (*e).code(c); c.Reading() {
+			s.sessions.Put((*e).ID, *e)
+		}
+	})
+}
+
+func (e *entry) code(c *wire.Codec) {
+	if wire.Int(c, &e.Phase); e.Phase > Surrendered {
+		c.Fail()
+	}
+	e.Context.Code(c)
+	c.Fixed(e.Ticket[:])
+	c.Fixed(e.Digest[:])
+	wire.Int(c, &e.Source)
+	e.Grant.Code(c)
+	c.Fixed(e.NextTicket[:])
+	wire.Int(c, &e.Carrier)
+	c.Bool(&e.asked)
+	e.metered.Code(c)
+	c.Bool(&e.Reported)
+}

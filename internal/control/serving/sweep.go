@@ -1,0 +1,110 @@
+package serving
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// A sweep visits every session in sweepSteps steps, SweepEvery apart.
+	SweepEvery = 50 * time.Millisecond
+	sweepSteps = 10
+
+	// Grants are staged from stageAheadMs before the window, just fast enough to
+	// be done stageReserveMs before it, so that voice never notices. A step asks
+	// for between stageLeast and stageMost.
+	stageAheadMs   = 5 * 60_000
+	stageReserveMs = 3_000
+	stageLeast     = 20
+	stageMost      = 1250
+	// phoneChoice is how long a grant to the target that a phone chose outranks the plan.
+	phoneChoice = 10 * time.Second
+
+	// A release that the home has not acknowledged by then is reported to it.
+	confirmPatience = 2 * time.Second
+
+	// A phone is paged after its window has closed, or after pageIdle. It is
+	// parked only by its silence, so a wrong wall clock costs only the pages.
+	pageIdle = 10 * time.Minute
+	maxPages = 8
+)
+
+type sweep struct {
+	next   int // in State.list
+	staged int // in this step
+}
+
+// Sweep takes one step of the rounds that stage grants, chase releases and park silent phones.
+func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
+	list := l.state.list
+	l.sweep.staged = 0
+	for range (len(list) + sweepSteps - 1) / sweepSteps {
+		l.sweep.next = (l.sweep.next + 1) % len(list)
+		switch e := list[l.sweep.next]; {
+		case now < e.notes.quietUntil:
+		case e.Phase == Released && !e.Reported:
+			l.chase(now, e)
+		case e.Phase == Serving && l.leases.Recent(now, e.ID.Home()):
+			l.tend(now, unixMs, t, e)
+		}
+	}
+}
+
+func (l *Leader) chase(now mono.Time, e *entry) {
+	if e.notes.seenReleased {
+		l.post.Propose(&ReportRelease{e.Ref()}, false)
+	}
+	e.notes.seenReleased, e.notes.quietUntil = true, now.Add(confirmPatience)
+}
+
+func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *entry) {
+	n := &e.notes
+	if n.knownAt == 0 {
+		n.knownAt, n.knownUnixMs = now, unixMs
+	}
+	closedUnixMs, move := l.state.plan.around(e.Cell, unixMs)
+	if closedUnixMs > n.knownUnixMs || now.Sub(n.knownAt) > pageIdle {
+		l.page(now, e)
+		return
+	}
+	if l.state.Draining {
+		l.state.edge.Tell(e.ID, &radio.Status{Want: radio.WantGone})
+	}
+	if move == nil || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
+		return
+	}
+	steps := max((move.OpensUnixMs-unixMs-stageReserveMs)/SweepEvery.Milliseconds(), 1)
+	budget := min(max(len(l.state.list)/int(steps), stageLeast), stageMost)
+	target := t.ServingShard(move.To, e.ID)
+	if target != 0 && target != e.Grant.Target && target != l.state.self.Shard() && l.sweep.staged < budget {
+		l.sweep.staged++
+		n.quietUntil = now.Add(proposalPatience)
+		l.post.Propose(&Ask{Ref: e.Ref(), Target: target}, false)
+	}
+}
+
+func (l *Leader) page(now mono.Time, e *entry) {
+	e.notes.quietUntil = now.Add(proposalPatience)
+	if e.notes.pages >= maxPages {
+		l.post.Propose(&Surrender{Ref: e.Ref()}, false)
+		return
+	}
+	e.notes.pages++
+	l.state.edge.Tell(e.ID, &radio.Status{Want: radio.WantPage})
+}
+
+// Here notes that a phone is in cover.
+func (l *Leader) Here(m *Here) {
+	if m.Waited > 0 {
+		bucket, _ := slices.BinarySearch(admin.GapBounds, m.Waited)
+		l.state.tally.gaps[bucket]++
+	}
+	if e := l.state.find(m.Ref); e != nil {
+		e.notes.knownAt, e.notes.pages = 0, 0
+	}
+}

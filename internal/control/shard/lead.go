@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/control/home"
+	"baton/internal/control/serving"
+	"baton/internal/model/session"
+	"baton/internal/protocol/stream"
+)
+
+const (
+	// Urgent commands are logged at once, but no more often than this.
+	urgentEvery = 5 * time.Millisecond
+	// Others wait for company. A home waits longest: a storm then costs it four writes a second.
+	lazyInOrbit  = 50 * time.Millisecond
+	lazyOnGround = 250 * time.Millisecond
+
+	entryBytes = 512 << 10
+	// maxWaitingEntries bounds what waits for the log. Past it, requests are shed; all are retried.
+	maxWaitingEntries = 32
+	trimEvery         = 500 * time.Millisecond
+)
+
+// lead is all that a leader keeps for one term. It is dropped whole, with
+// whatever it had yet to propose, when the term ends.
+type lead struct {
+	s       *Shard
+	term    uint64
+	home    *home.Leader
+	serving *serving.Leader
+
+	entry    []byte   // being filled
+	entries  [][]byte // full, and waiting for the log
+	dueAt    mono.Time
+	loggedAt mono.Time
+
+	senders   map[stream.Key]*stream.Sender
+	receivers map[stream.Key]*stream.Receiver
+	toAck     []stream.Key
+	trimAt    mono.Time
+	operating map[uint64]bool
+}
+
+func (s *Shard) newLead() *lead {
+	l := &lead{
+		s: s, term: s.status.Term, dueAt: mono.Never,
+		serving:   serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
+		senders:   map[stream.Key]*stream.Sender{},
+		receivers: map[stream.Key]*stream.Receiver{},
+		operating: map[uint64]bool{},
+	}
+	if s.ground {
+		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, s.random)
+	}
+	return l
+}
+
+func (l *lead) congested() bool { return len(l.entries) >= maxWaitingEntries }
+
+func (l *lead) add(command wire.Coder, urgent bool) {
+	if len(l.entry) == 0 {
+		c, unixMs := wire.Writer([]byte{stateFormat}), l.s.cfg.UnixMs()
+		wire.Int(&c, &unixMs)
+		l.entry = c.Buffer()
+	}
+	l.entry = commands.Append(l.entry, command)
+	switch {
+	case len(l.entry) >= entryBytes:
+		l.seal()
+	case urgent:
+		l.dueAt = min(l.dueAt, l.loggedAt.Add(urgentEvery))
+	case l.s.ground:
+		l.dueAt = min(l.dueAt, l.s.now.Add(lazyOnGround))
+	default:
+		l.dueAt = min(l.dueAt, l.s.now.Add(lazyInOrbit))
+	}
+}
+
+func (l *lead) seal() {
+	l.entries, l.entry = append(l.entries, l.entry), nil
+	l.dueAt, l.loggedAt = mono.Never, l.s.now
+}
+
+// propose hands the log what is due, and returns when more will be.
+func (l *lead) propose() mono.Time {
+	if l.s.now >= l.dueAt {
+		l.seal()
+	}
+	for len(l.entries) > 0 && l.s.replica.Propose(l.entries[0]) {
+		l.entries[0], l.entries = nil, l.entries[1:]
+		l.s.post.logWrites++
+	}
+	return l.dueAt
+}
+
+func (l *lead) tick() {
+	s := l.s
+	if l.congested() {
+		return
+	}
+	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
+		l.home.Tick(s.now)
+	}
+	if s.now < l.trimAt {
+		return
+	}
+	l.trimAt = s.now.Add(trimEvery)
+	for _, o := range s.machine.streams.Outboxes {
+		if settled := of(l.senders, o.Key).Settled; settled > o.First() {
+			l.add(&trim{o.Key, settled}, false)
+		}
+	}
+}
+
+func of[T any](m map[stream.Key]*T, k stream.Key) *T {
+	if m[k] == nil {
+		m[k] = new(T)
+	}
+	return m[k]
+}
+
+// batch takes a batch of another shard's stream.
+func (l *lead) batch(from session.ShardID, b *stream.Batch) {
+	key := stream.Key{Peer: from, Lane: b.Lane}
+	switch next := l.s.machine.streams.Next(key); {
+	case b.Lane == stream.Usage && l.s.machine.ledger.Full():
+	case of(l.receivers, key).Wants(next, b):
+		l.add(&inbound{from, *b}, b.Urgent)
+	default:
+		l.accepted(key, false)
+	}
+}
+
+func (l *lead) accepted(key stream.Key, short bool) {
+	if short {
+		of(l.receivers, key).Refused()
+	}
+	if !slices.Contains(l.toAck, key) {
+		l.toAck = append(l.toAck, key)
+	}
+}
+
+func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
+	key := stream.Key{Peer: from, Lane: a.Lane}
+	if sender := l.senders[key]; sender != nil {
+		sender.Acknowledge(l.s.now, l.s.machine.streams.To(key), a)
+	}
+}
+
+// flush sends what the entries just applied have made due.
+func (l *lead) flush() mono.Time {
+	s, streams := l.s, l.s.machine.streams
+	for _, key := range l.toAck {
+		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Next(key), s.status.Applied, s.status.Settled))
+	}
+	l.toAck = l.toAck[:0]
+	for _, o := range streams.Outboxes {
+		if o.Len() == 0 {
+			continue
+		}
+		for sender := of(l.senders, o.Key); ; {
+			b, due := sender.Next(s.now, o, s.status.Settled)
+			if !due {
+				break
+			}
+			s.post.ToLeader(o.Key.Peer, &b)
+		}
+	}
+	return min(l.serving.Flush(s.now), l.dueAt)
+}

@@ -1,0 +1,233 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
+	"baton/internal/control/billing"
+	"baton/internal/control/home"
+	"baton/internal/control/serving"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+// stateFormat leads every log entry and snapshot.
+const stateFormat = 1
+
+// commands is everything that a log entry can hold, after its format and the leader's wall clock.
+var commands = wire.NewUnion(
+	&inbound{}, &trim{}, &operation{},
+	&home.Issue{}, &home.Claim{}, &home.SetExpired{}, &home.Minute{},
+	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.Activate{},
+	&serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
+)
+
+// inbound logs a batch of another shard's stream.
+type inbound struct {
+	from  session.ShardID
+	batch stream.Batch
+}
+
+func (m *inbound) Code(c *wire.Codec) {
+	wire.Int(c, &m.from)
+	m.batch.Code(c)
+}
+
+// trim logs that the receiver of a stream has everything before a position.
+type trim struct {
+	key    stream.Key
+	before stream.Position
+}
+
+func (m *trim) Code(c *wire.Codec) {
+	m.key.Code(c)
+	wire.Int(c, &m.before)
+}
+
+// machine is a shard's replicated state. A plane has no home, and its anchor and ledger stay empty.
+type machine struct {
+	streams *stream.Set
+	home    *home.State
+	ledger  billing.Ledger
+	anchor  *anchor.State
+	serving *serving.State
+	answers answers
+
+	failure       error
+	unwarranted   uint64
+	snapshotBytes int
+}
+
+// holdings passes the serving state's changes to the edge, and keeps a lease for each session held.
+type holdings struct {
+	Edge
+	leases *serving.Leases
+}
+
+func (h holdings) Hold(held serving.Held) {
+	h.leases.Want(held.ID.Home())
+	h.Edge.Hold(held)
+}
+
+func (s *Shard) newMachine() *machine {
+	m := &machine{streams: &stream.Set{}, anchor: anchor.New(s.cfg.Edge)}
+	m.serving = serving.New(s.cfg.Self, m.streams, holdings{s.cfg.Edge, s.leases})
+	if s.ground {
+		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
+	}
+	return m
+}
+
+// replicated is the Shard as a replica.Machine.
+type replicated struct{ *Shard }
+
+func checkFormat(c *wire.Codec, what string) error {
+	var format uint8
+	if wire.Int(c, &format); format != stateFormat {
+		return fmt.Errorf("%s format %d is unknown; this build reads format %d", what, format, stateFormat)
+	}
+	return nil
+}
+
+func (r replicated) Apply(index uint64, entry []byte) {
+	m, c := r.machine, wire.Reader(entry)
+	if m.failure != nil {
+		return
+	}
+	if m.failure = checkFormat(&c, "log entry"); m.failure != nil {
+		return
+	}
+	var unixMs int64
+	wire.Int(&c, &unixMs)
+	for c.More() {
+		batch := readSome(commands, &c, r.ahead.commands[:])
+		m.serving.Prefetch(batch)
+		for _, command := range batch {
+			r.apply(command, index, unixMs)
+		}
+		clear(batch)
+	}
+	if err := c.Err(); err != nil {
+		m.failure = fmt.Errorf("log entry %d: %w", index, err)
+	}
+}
+
+func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
+	m := s.machine
+	switch c := command.(type) {
+	case *inbound:
+		s.accept(c, index, unixMs)
+	case *trim:
+		if m.streams.To(c.key).Trim(c.before); c.key.Lane == stream.Feed {
+			m.home.FeedTrimmed(c.key.Peer)
+		}
+	case *operation:
+		s.operate(c, unixMs)
+	case *home.Issue:
+		if id, sqn := m.home.Issue(c); s.lead != nil {
+			s.lead.home.Issued(c, id, sqn)
+		}
+	case *home.Claim:
+		m.home.Claim(c, unixMs)
+	case *home.SetExpired:
+		m.home.SetExpired(c)
+	case *home.Minute:
+		m.home.Minute()
+	default:
+		m.serving.Apply(command, index, unixMs)
+	}
+}
+
+func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
+	m, key := s.machine, stream.Key{Peer: in.from, Lane: in.batch.Lane}
+	inbox := m.streams.From(key)
+	switch key.Lane {
+	case stream.Feed:
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], peer.FeedEntries.Decode, func(entries []wire.Coder) { m.feed(in.from, entries, index) })
+		s.leases.Fed(in.from)
+	case stream.Report:
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], peer.Reports.Decode, func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })
+	case stream.Usage:
+		if !m.ledger.Full() {
+			acceptSome(inbox, &in.batch, s.ahead.bills[:], decodeBill, func(bills []peer.Bill) { m.bill(in.from, bills) })
+		}
+	}
+	if s.lead != nil {
+		s.lead.accepted(key, inbox.Next < in.batch.End())
+	}
+}
+
+func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64) {
+	m.serving.Prefetch(entries)
+	m.anchor.Prefetch(entries)
+	for _, entry := range entries {
+		if e, ok := entry.(peer.FeedEntry); ok && e.Session().Home() == from {
+			m.serving.Feed(e, index)
+			m.anchor.Feed(e)
+		}
+	}
+}
+
+func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int64) {
+	m.home.PrefetchReports(reports)
+	for _, report := range reports {
+		m.home.Report(from, report, unixMs)
+	}
+}
+
+func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
+	m.home.PrefetchBills(bills, m.ledger.Prefetch)
+	for i := range bills {
+		if row, ok := m.home.Charge(from, &bills[i]); ok {
+			m.ledger.Add(uint32(row), from, &bills[i].Usage)
+		} else {
+			m.unwarranted++
+		}
+	}
+}
+
+func (m *machine) code(c *wire.Codec) {
+	m.streams.Code(c)
+	m.serving.Code(c)
+	m.answers.code(c)
+	if m.home != nil {
+		m.home.Code(c)
+		m.anchor.Code(c)
+		m.ledger.Code(c)
+	}
+}
+
+// Snapshot returns the state in one chunk, followed by the ledger's pages.
+func (s *Shard) Snapshot() [][]byte {
+	m := s.machine
+	room := m.snapshotBytes + m.snapshotBytes/8
+	if m.home != nil { // after an import; a buffer this large must not have to grow
+		room = max(room, m.home.SubscriberBytes()+m.snapshotBytes/4)
+	}
+	c := wire.Writer(append(make([]byte, 0, room), stateFormat))
+	m.code(&c)
+	m.snapshotBytes = len(c.Buffer())
+	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)
+}
+
+func (r replicated) Restore(chunks [][]byte) error {
+	if len(chunks) == 0 {
+		return errors.New("the snapshot is empty")
+	}
+	m, old, c := r.newMachine(), r.machine, wire.Reader(chunks[0])
+	if err := checkFormat(&c, "snapshot"); err != nil {
+		return err
+	}
+	if m.code(&c); c.Err() != nil || c.More() {
+		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
+	}
+	m.ledger.SetPages(chunks[1:])
+	m.snapshotBytes, m.unwarranted = len(chunks[0]), old.unwarranted
+	r.machine, r.lead = m, nil
+	m.serving.Replace(old.serving)
+	m.anchor.Replace(old.anchor)
+	return nil
+}

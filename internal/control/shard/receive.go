@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/control/serving"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
+	"baton/internal/protocol/stream"
+)
+
+// Receive takes a message that the mesh has authenticated as that node's. It keeps msg.
+func (s *Shard) Receive(from session.NodeID, msg []byte) {
+	switch {
+	case len(msg) > 0 && msg[0] == formatReplica && from.Shard() == s.cfg.Self.Shard():
+		s.replica.Receive(s.now, from.Replica(), msg[1:])
+	case len(msg) > 0 && msg[0] == formatShard:
+		c := wire.Reader(msg[1:])
+		for c.More() {
+			s.receiveSome(from, readSome(messages, &c, s.ahead.messages[:]))
+		}
+		if c.Err() != nil {
+			s.malformed++
+		}
+	default:
+		s.malformed++
+	}
+}
+
+func (s *Shard) receiveSome(from session.NodeID, batch []wire.Coder) {
+	s.machine.serving.Prefetch(batch)
+	for _, m := range batch {
+		if passed, ok := m.(*passedOn); ok && from.Shard() == s.cfg.Self.Shard() {
+			s.take(passed.origin, messages.Decode(passed.message), false)
+		} else {
+			s.take(from, m, true)
+		}
+	}
+	clear(batch)
+}
+
+// Signal takes a command or event from this node's packet path.
+func (s *Shard) Signal(m wire.Coder) {
+	if s.lead != nil {
+		s.take(s.cfg.Self, m, false)
+	} else {
+		s.post.ToLeader(s.cfg.Self.Shard(), m)
+	}
+}
+
+// entitled reports whether a node may say this. A core can act only as itself.
+func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
+	t := s.cfg.Topology
+	if t.Node(from) == nil || t.Is(from.Core(), federation.Gateway) {
+		return false
+	}
+	fromGround, fromOwn := t.Is(from.Core(), federation.Ground), from.Shard() == s.cfg.Self.Shard()
+	switch m := message.(type) {
+	case *stream.Batch:
+		return m.Lane == stream.Feed && fromGround || m.Lane != stream.Feed && s.ground
+	case *stream.Ack, *peer.ReadyRequest, *peer.Ready:
+		return true
+	case *peer.LeaseRequest:
+		return s.ground
+	case *peer.Relay:
+		return s.ground && m.Node == from
+	case *peer.Identified:
+		return s.ground && fromGround
+	case *peer.LeaseAnswer:
+		return fromGround
+	case *peer.Answer:
+		return fromGround || from == s.cfg.Self
+	case *call:
+		return fromGround || fromOwn
+	case *reply:
+		return true // it must quote an identifier that only the shard called was told
+	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Meters:
+		return fromOwn
+	}
+	return false
+}
+
+func (s *Shard) take(from session.NodeID, message wire.Coder, mayPassOn bool) {
+	if !s.entitled(from, message) {
+		s.malformed++
+		return
+	}
+	switch message.(type) {
+	case *stream.Batch, *stream.Ack, *peer.LeaseAnswer, *peer.ReadyRequest, *peer.Ready, *reply:
+		s.post.leaders[from.Shard()] = from.Replica()
+	}
+	switch leader := s.status.Leader; {
+	case s.takeAsReplica(from, message):
+	case s.lead != nil:
+		s.takeAsLeader(from, message)
+	case mayPassOn && leader >= 0 && leader != s.cfg.Self.Replica():
+		to := destination{node: s.cfg.Self.Shard().Node(leader), bulk: isBulk(message)}
+		s.post.put(to, &passedOn{from, messages.Append(nil, message)})
+	}
+}
+
+// takeAsReplica handles what any replica can, and reports whether this was such a message.
+func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
+	switch m := message.(type) {
+	case *peer.LeaseAnswer:
+		s.leases.Answer(s.now, from.Shard(), m)
+	case *peer.Answer:
+		s.cfg.Edge.Answer(m.Radio, m.Message)
+	case *serving.Tell:
+		s.cfg.Edge.Tell(m.ID, m.Signal())
+	case *reply:
+		s.cfg.Answered(m.id, m.answer)
+	case *peer.Relay:
+		_, attach := m.Message.(*radio.Attach)
+		if attach {
+			s.queueReveal(m)
+		}
+		return attach
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
+	l := s.lead
+	switch m := message.(type) {
+	case *stream.Ack:
+		l.acknowledged(from.Shard(), m)
+	case *peer.LeaseRequest:
+		if s.status.Quorum {
+			l.home.Renew(s.now, from, m)
+		}
+	case *peer.ReadyRequest:
+		if s.status.Quorum {
+			l.serving.ReadyRequest(s.now, from, m)
+		}
+	case *serving.Here:
+		l.serving.Here(m)
+	default:
+		if l.congested() {
+			s.shed++
+		} else {
+			s.takeWork(from, message)
+		}
+	}
+}
+
+// takeWork handles what may add to the log.
+func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
+	l := s.lead
+	switch m := message.(type) {
+	case *stream.Batch:
+		if len(m.Data) <= entryBytes {
+			l.batch(from.Shard(), m)
+		}
+	case *peer.Ready:
+		l.serving.Ready(s.now, from.Shard(), m)
+	case *peer.Relay:
+		if s.status.Quorum { // a deposed leader would call a new session ended, and the phone would drop it
+			l.home.Relay(s.cfg.Topology, m)
+		}
+	case *peer.Identified:
+		l.home.Identified(s.now, m)
+	case *serving.Heard:
+		l.serving.Heard(s.now, s.cfg.Topology, m)
+	case *serving.Surrender:
+		l.add(m, true)
+	case *serving.Activate, *serving.Submit, *serving.Meters:
+		l.add(m, false)
+	case *call:
+		s.called(from, m)
+	}
+}

@@ -1,0 +1,233 @@
+// Package shard is the side of a node that has the log. It joins a replica to
+// the state machines of its roles, and routes what other nodes and the packet
+// path say to them.
+//
+// A Shard is a pure state machine for one goroutine. The same code runs in a
+// node and in the simulation.
+package shard
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
+	"baton/internal/control/serving"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+	"baton/internal/replica"
+)
+
+// Edge is the node's packet path. Calls to it and to Network must take effect
+// in the order made: a replica's word that it has applied an entry must not
+// overtake what the entry does to its packet path.
+type Edge interface {
+	serving.Edge
+	anchor.Watcher
+	Answer(to session.Endpoint, m wire.Coder)
+	SetLease(home session.ShardID, until mono.Time)
+	SetForwardUntil(until mono.Time)
+	HoldMeters(hold bool)
+}
+
+// Network carries messages to other nodes, and keeps msg. It may lose, repeat and reorder them.
+type Network interface {
+	ToNode(to session.NodeID, bulk bool, msg []byte)
+	// ToShard sends to the preferred replica, or to another if that one is down.
+	ToShard(to session.ShardID, preferred int, bulk bool, msg []byte)
+}
+
+// Config places a Shard.
+type Config struct {
+	Self               session.NodeID
+	Topology           *federation.Topology
+	HomeKey, BackupKey [32]byte // on the ground
+	FirstStart         bool
+	ViaHome            bool      // the lab's baseline
+	LogBytes           int       // see replica.Config
+	Rand               io.Reader // must differ between lives of the node
+	UnixMs             func() int64
+	Log                *slog.Logger
+
+	Edge    Edge
+	Network Network
+	Disk    replica.Disk
+	// Answered is given the answers to Call.
+	Answered func(id uint64, answer []byte)
+	// DescribeEdge adds the figures of the packet path and the mesh to a status.
+	DescribeEdge func(*admin.NodeStatus)
+}
+
+const (
+	// tickEvery paces the timers that need no precision.
+	tickEvery = serving.SweepEvery
+	// returnPatience is how long a returning replica waits for a home that does not answer.
+	returnPatience = 2 * time.Second
+)
+
+// Shard is one replica of a shard.
+type Shard struct {
+	cfg    Config
+	ground bool
+	random *rand.ChaCha8
+	boot   uint64
+	now    mono.Time
+	tickAt mono.Time
+
+	replica *replica.Replica
+	status  replica.Status
+	machine *machine
+	lead    *lead // nil unless this replica leads
+	post    post
+	leases  *serving.Leases
+	meters  meters
+	reveals reveals
+	ahead   readAhead
+	early   []*peer.Relay // came before the first lease from their home
+
+	forwardUntil mono.Time // as the packet path has it
+	returnedAt   mono.Time // when the replica last gained a forwarding lease
+
+	malformed, shed uint64
+}
+
+// New starts a replica from what its disk held.
+func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
+	s := &Shard{cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
+	s.boot, s.status.Leader = s.random.Uint64(), -1
+	s.post = newPost(s)
+	s.leases = serving.NewLeases(s.boot, cfg.Topology.Lease, &s.post, s.fed, cfg.Edge.SetLease)
+	s.machine = s.newMachine()
+	var err error
+	s.replica, err = replica.New(now, replica.Config{
+		Index: cfg.Self.Replica(), Count: cfg.Topology.Replicas(cfg.Self.Shard()),
+		FirstStart: cfg.FirstStart, Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
+	}, saved, replicated{s}, siblings{s}, cfg.Disk)
+	return s, err
+}
+
+func (s *Shard) fed(home session.ShardID) stream.Position {
+	return s.machine.streams.Next(stream.Key{Peer: home, Lane: stream.Feed})
+}
+
+// Advance sets the time for the calls that follow, up to and including Flush.
+func (s *Shard) Advance(now mono.Time) {
+	s.now = now
+	s.follow()
+}
+
+// SetTopology takes a federation that has grown.
+func (s *Shard) SetTopology(t *federation.Topology) { s.cfg.Topology = t }
+
+// Written reports that a write is durable.
+func (s *Shard) Written(id uint64) { s.replica.Written(s.now, id) }
+
+// follow takes up or lays down the leader's work, and passes on the forwarding lease.
+func (s *Shard) follow() {
+	s.status = s.replica.Status(s.now)
+	s.offerForwarding()
+	switch {
+	case !s.status.Leading:
+		s.lead = nil
+	case s.lead == nil || s.lead.term != s.status.Term:
+		s.lead = s.newLead()
+	}
+}
+
+// offerForwarding passes the forwarding lease to the packet path. A replica that
+// has been away first waits for its homes' leases: once it says that it forwards,
+// its peers send it calls that its siblings were carrying well.
+func (s *Shard) offerForwarding() {
+	until := s.status.ForwardUntil
+	switch {
+	case s.now >= until:
+		s.returnedAt = 0
+	case s.returnedAt == 0:
+		s.returnedAt = s.now
+	}
+	returning := s.now >= s.forwardUntil && s.now.Sub(s.returnedAt) < returnPatience
+	if until < s.forwardUntil || until > s.forwardUntil && (!returning || s.leases.AllHeld(s.now)) {
+		s.forwardUntil = until
+		s.cfg.Edge.SetForwardUntil(until)
+	}
+}
+
+// Flush does all that is due, and returns when to call it again. An error is fatal.
+func (s *Shard) Flush() (next mono.Time, err error) {
+	if s.now >= s.tickAt {
+		s.tickAt = s.now.Add(tickEvery)
+		s.relayEarly()
+		if s.lead != nil {
+			s.lead.tick()
+		}
+	}
+	next = min(s.tickAt, s.reveal())
+	if s.lead != nil {
+		next = min(next, s.lead.propose())
+	}
+	replicaNext, err := s.replica.Flush(s.now)
+	if err == nil {
+		err = s.machine.failure
+	}
+	if err != nil {
+		return 0, err
+	}
+	if s.follow(); s.now < s.status.ForwardUntil {
+		s.leases.Tick(s.now)
+	}
+	s.saveMeters()
+	if s.lead != nil {
+		next = min(next, s.lead.flush())
+	}
+	return min(next, replicaNext, s.post.flush()), nil
+}
+
+// Status describes this node.
+func (s *Shard) Status() admin.NodeStatus {
+	r, m := s.status, s.machine
+	st := admin.NodeStatus{
+		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect,
+		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
+		Counters: map[string]uint64{
+			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
+			"usage_without_warrant": m.unwarranted,
+		},
+	}
+	s.replica.Counters(st.Counters)
+	if m.serving.Describe(&st); s.ground {
+		m.home.Describe(&st)
+	}
+	s.leases.Describe(s.now, &st)
+	s.cfg.DescribeEdge(&st)
+	s.warn(&st)
+	return st
+}
+
+func (s *Shard) warn(st *admin.NodeStatus) {
+	warn := func(code, format string, args ...any) {
+		st.Warnings = append(st.Warnings, admin.Warning{Code: code, Text: fmt.Sprintf(format, args...)})
+	}
+	if s.status.Stalled != "" {
+		warn("shard_stalled", "%s", s.status.Stalled)
+	}
+	for _, l := range st.Leases {
+		if home := s.cfg.Topology.ShardName(l.Home); l.Left == 0 {
+			warn("lease_ended", "no lease from %s: its subscribers are not served here", home)
+		} else if !l.Recent {
+			warn("home_unreachable", "no recent word from %s: no attach or handover; the lease ends in %v", home, l.Left.Round(time.Second))
+		}
+	}
+	if st.OutboxRecords >= serving.MaxOutbox {
+		warn("outbox_full", "usage is not reaching its home, and new records may be refused")
+	}
+	if s.machine.ledger.Full() {
+		warn("ledger_full", "the ledger takes no more records until they are exported")
+	}
+}

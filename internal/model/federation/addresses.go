@@ -1,0 +1,94 @@
+package federation
+
+import (
+	"net/netip"
+	"slices"
+
+	"baton/internal/model/session"
+)
+
+// Block is a run of addresses.
+type Block struct {
+	First session.Address
+	Size  uint32
+}
+
+// Contains reports whether a is in the block.
+func (b Block) Contains(a session.Address) bool { return uint32(a-b.First) < b.Size }
+
+// part returns the stretch between from/whole and to/whole of the block.
+func (b Block) part(from, to, whole uint64) Block {
+	lo, hi := uint64(b.Size)*from/whole, uint64(b.Size)*to/whole
+	return Block{b.First + session.Address(lo), uint32(hi - lo)}
+}
+
+func (p Pool) block() Block { return Block{session.AddressOf(p.First), p.Size} }
+
+type route struct {
+	prefix  netip.Prefix
+	gateway session.ShardID
+}
+
+func (t *Topology) index(c *Core) {
+	for _, prefix := range c.Routes {
+		t.routes = append(t.routes, route{prefix, c.ID.Shard(0)})
+	}
+	if c.Kind != Ground {
+		return
+	}
+	t.Grounds = append(t.Grounds, c.ID)
+	for s := range c.Shards {
+		t.GroundShards = append(t.GroundShards, c.ID.Shard(s))
+		t.pools = append(t.pools, c.Pool.block().part(uint64(s), uint64(s+1), uint64(len(c.Shards))))
+	}
+}
+
+// AnchorOf returns the shard that anchors an address, or zero if it is in no pool.
+func (t *Topology) AnchorOf(a session.Address) session.ShardID {
+	for i, pool := range t.pools {
+		if pool.Contains(a) {
+			return t.GroundShards[i]
+		}
+	}
+	return 0
+}
+
+// PoolOf returns the addresses that a shard anchors: none, unless it is on the ground.
+func (t *Topology) PoolOf(s session.ShardID) Block {
+	if i := slices.Index(t.GroundShards, s); i >= 0 {
+		return t.pools[i]
+	}
+	return Block{}
+}
+
+// GatewayFor returns the gateway with the longest route to a, or zero if there is none.
+func (t *Topology) GatewayFor(a session.Address) session.ShardID {
+	addr := a.Addr()
+	for _, r := range t.routes {
+		if r.prefix.Contains(addr) {
+			return r.gateway
+		}
+	}
+	return 0
+}
+
+// Blocks returns the addresses that only this home shard allocates: one block
+// of each anchor's pool, in the order of GroundShards.
+func (t *Topology) Blocks(home session.ShardID) []Block {
+	var before, whole uint64
+	for _, id := range t.Grounds {
+		if id == home.Core() {
+			before = whole
+		}
+		whole += t.Core(id).weight()
+	}
+	c := t.Core(home.Core())
+	blocks := make([]Block, len(t.pools))
+	for i, pool := range t.pools {
+		share := pool.part(before, before+c.weight(), whole)
+		blocks[i] = share.part(uint64(home.Index()), uint64(home.Index()+1), uint64(len(c.Shards)))
+	}
+	return blocks
+}
+
+func (c *Core) weight() uint64 { return uint64(max(c.Weight, 1)) }

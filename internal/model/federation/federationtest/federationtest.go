@@ -1,0 +1,71 @@
+// Package federationtest makes small federations. Only tests and the simulation import it.
+package federationtest
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+
+	"github.com/cloudflare/circl/dh/x25519"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// HomeKey is the homes' private key.
+var HomeKey = [32]byte{8: 1}
+
+var homePublicKey = func() (public x25519.Key) {
+	x25519.KeyGen(&public, (*x25519.Key)(&HomeKey))
+	return public
+}()
+
+// Core is the shape of a core.
+type Core struct {
+	Kind             federation.Kind
+	Shards, Replicas int
+}
+
+// File describes those cores, numbered from 1, and then a gateway to every address. A node
+// listens at 10.core.shard.replica, and each ground core has a pool of that size.
+func File(pool uint32, cores ...Core) federation.File {
+	f := federation.File{
+		Format: federation.Format, MCC: "001", MNC: "01", HomePublicKey: hex.EncodeToString(homePublicKey[:]), Lease: federation.MinLease,
+	}
+	for i, c := range append(cores[:len(cores):len(cores)], Core{federation.Gateway, 1, 1}) {
+		out := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprintf("%s-%d", c.Kind, i+1), Kind: c.Kind}
+		switch c.Kind {
+		case federation.Ground:
+			out.Pool = federation.Pool{First: netip.AddrFrom4([4]byte{100, 64 + byte(i), 0, 1}), Size: pool}
+		case federation.Gateway:
+			out.Routes = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}
+		}
+		out.Shards = make([]federation.Shard, c.Shards)
+		for s := range out.Shards {
+			for r := range c.Replicas {
+				address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(out.ID), byte(s), byte(r)}), 1)
+				out.Shards[s].Nodes = append(out.Shards[s].Nodes, federation.Node{Address: address})
+			}
+		}
+		f.Cores = append(f.Cores, out)
+	}
+	return f
+}
+
+// The nodes of Small.
+const (
+	Ground  session.NodeID = 1 << 16
+	Plane   session.NodeID = 2 << 16
+	Other   session.NodeID = 3 << 16 // a second plane
+	Gateway session.NodeID = 4 << 16
+)
+
+// Small returns a ground core, two planes and a gateway, of one node each.
+func Small() *federation.Topology {
+	plane := Core{federation.Plane, 1, 1}
+	t, err := federation.New(File(1<<15, Core{federation.Ground, 1, 1}, plane, plane))
+	if err != nil {
+		panic(err)
+	}
+	return t
+}

@@ -1,0 +1,148 @@
+// Package federation reads the federation file and answers who is where:
+// which shard holds a subscriber, serves a session or anchors an address.
+package federation
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"baton/internal/model/orbit"
+	"baton/internal/model/session"
+)
+
+// Format is the version of the federation file that this build reads.
+const Format = 1
+
+// FileName is the federation file's name in a federation's directory.
+const FileName = "federation.yaml"
+
+// DefaultBundle and MaxBundle concern File.Bundle. A longer wait costs delay and saves processor time.
+const (
+	DefaultBundle = time.Millisecond
+	MaxBundle     = 5 * time.Millisecond
+)
+
+// File is the federation file. It holds no secrets.
+type File struct {
+	Format        int           `yaml:"format"`
+	MCC           string        `yaml:"mcc"`
+	MNC           string        `yaml:"mnc"`
+	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
+	Lease         time.Duration `yaml:"lease"`
+	Bundle        time.Duration `yaml:"bundle,omitempty"`     // how long frames wait to share a datagram (default DefaultBundle)
+	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
+	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
+	Restore       Restore       `yaml:"restore,omitempty"`
+	Cores         []Core        `yaml:"cores"`
+}
+
+// Restore is set in a federation that was made from a backup.
+type Restore struct {
+	Backup string `yaml:"backup"` // the id of the backup that it may load
+	// LostSeconds is for how long its forerunners ran with no backup of it. Every
+	// subscriber's SQN, epoch and profile version start above what that time could use.
+	LostSeconds uint64 `yaml:"lost_seconds"`
+}
+
+// Kind says which roles a core has.
+type Kind string
+
+// The kinds of core.
+const (
+	Ground  Kind = "ground"  // home, anchor and serving
+	Plane   Kind = "plane"   // serving only
+	Gateway Kind = "gateway" // the anchors' door to the data network; holds no state
+)
+
+// Core describes one core. Cores are numbered from 1 in file order, so new ones go last.
+type Core struct {
+	ID     session.CoreID `yaml:"id"`
+	Name   string         `yaml:"name"`
+	Kind   Kind           `yaml:"kind"`
+	Pool   Pool           `yaml:"pool,omitempty"`   // ground: the addresses that it anchors
+	Weight int            `yaml:"weight,omitempty"` // ground: its share, as a home, of every pool (default 1)
+	Routes []netip.Prefix `yaml:"routes,omitempty"` // gateway: the destinations behind it
+	Shards []Shard        `yaml:"shards"`
+}
+
+// Pool is a run of addresses.
+type Pool struct {
+	First netip.Addr `yaml:"first"`
+	Size  uint32     `yaml:"size"`
+}
+
+// Shard lists the replicas of one Raft group.
+type Shard struct {
+	Nodes []Node `yaml:"nodes"`
+}
+
+// Node says where one process listens.
+type Node struct {
+	Address netip.AddrPort `yaml:"address"`       // UDP: other nodes and phones
+	API     string         `yaml:"api,omitempty"` // TCP host:port: operators and monitoring
+}
+
+// UnmarshalYAML reads the address as a string. The decoder walks the whole file for
+// each value that parses its own text, which for a thousand nodes takes seconds.
+func (n *Node) UnmarshalYAML(decode func(any) error) error {
+	var text struct {
+		Address string `yaml:"address"`
+		API     string `yaml:"api"`
+	}
+	if err := decode(&text); err != nil {
+		return err
+	}
+	n.API = text.API
+	if err := n.Address.UnmarshalText([]byte(text.Address)); err != nil {
+		return fmt.Errorf("node address %q: %w", text.Address, err)
+	}
+	return nil
+}
+
+// Load reads and checks a federation file.
+func Load(path string) (*Topology, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var f File
+	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	t, err := New(f)
+	if err == nil {
+		_, err = f.Sky()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return t, nil
+}
+
+// Sky returns the constellation that the planes fly in, or nil if the file describes none.
+func (f *File) Sky() (*orbit.Sky, error) {
+	if f.Orbit == nil {
+		return nil, nil
+	}
+	count := map[Kind]int{}
+	for _, c := range f.Cores {
+		count[c.Kind]++
+	}
+	return orbit.New(*f.Orbit, count[Plane], count[Ground])
+}
+
+// Save writes the file, replacing any old one in a single step.
+func (f *File) Save(path string) error {
+	text, err := yaml.Marshal(f)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", text, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

@@ -1,0 +1,83 @@
+package session
+
+import "baton/internal/base/wire"
+
+// Version numbers a subscriber's profiles from 1. It only rises.
+type Version uint32
+
+// Service is what a plan allows.
+type Service struct {
+	Voice        bool   // packets marked Expedited Forwarding, up to the voice rate
+	Data         bool   // all other packets
+	RateBitsPerS uint64 // cap on data in each direction; zero is none
+}
+
+// Profile is what a core must know to decide whether to carry a packet.
+type Profile struct {
+	Version Version
+	Barred  bool
+	Service Service
+	Prepaid bool
+	// AllowanceBytes is all that may be spent under CreditVersion. A top-up
+	// raises it; setting the balance starts a new CreditVersion.
+	AllowanceBytes uint64
+	CreditVersion  Version
+}
+
+// Code implements wire.Coder.
+func (s *Service) Code(c *wire.Codec) {
+	c.Bool(&s.Voice)
+	c.Bool(&s.Data)
+	wire.Int(c, &s.RateBitsPerS)
+}
+
+// Code implements wire.Coder.
+func (p *Profile) Code(c *wire.Codec) {
+	wire.Int(c, &p.Version)
+	c.Bool(&p.Barred)
+	p.Service.Code(c)
+	c.Bool(&p.Prepaid)
+	wire.Int(c, &p.AllowanceBytes)
+	wire.Int(c, &p.CreditVersion)
+}
+
+// Spend is how much of an allowance has been used.
+type Spend struct {
+	CreditVersion Version
+	Bytes         uint64
+	// ShortOf is an allowance whose remainder was too small for a packet, or zero.
+	ShortOf uint64
+}
+
+// Code implements wire.Coder.
+func (s *Spend) Code(c *wire.Codec) {
+	wire.Int(c, &s.CreditVersion)
+	wire.Int(c, &s.Bytes)
+	wire.Int(c, &s.ShortOf)
+}
+
+// Under returns the bytes that count against credit version v.
+func (s Spend) Under(v Version) uint64 {
+	if s.CreditVersion != v {
+		return 0
+	}
+	return s.Bytes
+}
+
+// Plus adds more. Spending under an older credit version is forgotten.
+func (s Spend) Plus(more Spend) Spend {
+	sum := s.Max(more)
+	sum.Bytes = s.Under(sum.CreditVersion) + more.Under(sum.CreditVersion)
+	return sum
+}
+
+// Max returns the later of two readings of one count.
+func (s Spend) Max(other Spend) Spend {
+	switch {
+	case s.CreditVersion > other.CreditVersion:
+		return s
+	case s.CreditVersion < other.CreditVersion:
+		return other
+	}
+	return Spend{s.CreditVersion, max(s.Bytes, other.Bytes), max(s.ShortOf, other.ShortOf)}
+}

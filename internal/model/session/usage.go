@@ -1,0 +1,48 @@
+package session
+
+import "baton/internal/base/wire"
+
+// RecordID names a record that the access side submits: the epoch of the
+// phone's first attach since it was switched on, then a count. It is unique
+// for the subscriber, and the same on every retry to any core.
+type RecordID uint64
+
+// UsageKind says where a usage record comes from.
+type UsageKind uint8
+
+// The kinds of usage.
+const (
+	UsageMetered UsageKind = iota + 1 // bytes that a core carried
+	UsageCall                         // submitted; Units is seconds
+	UsageEvent                        // submitted; Units is a count
+)
+
+// Usage is one usage record.
+type Usage struct {
+	IMSI          IMSI
+	Session       ID
+	Epoch         Epoch
+	Address       Address
+	Kind          UsageKind
+	ID            RecordID // zero for UsageMetered, which only its place in the ledger names
+	Units         uint32
+	UplinkBytes   uint64
+	DownlinkBytes uint64
+	CreditVersion Version
+	SavedUnixMs   int64 // the serving core's wall clock; for people, never for decisions
+}
+
+// Code implements wire.Coder.
+func (u *Usage) Code(c *wire.Codec) {
+	c.Fixed(u.IMSI[:])
+	wire.Int(c, &u.Session)
+	wire.Int(c, &u.Epoch)
+	wire.Int(c, &u.Address)
+	wire.Int(c, &u.Kind)
+	wire.Int(c, &u.ID)
+	wire.Int(c, &u.Units)
+	wire.Int(c, &u.UplinkBytes)
+	wire.Int(c, &u.DownlinkBytes)
+	wire.Int(c, &u.CreditVersion)
+	wire.Int(c, &u.SavedUnixMs)
+}

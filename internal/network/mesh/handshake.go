@@ -1,0 +1,295 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// The handshake is Noise IX: a hello and a welcome, each with the sender's
+// static key and the certificate that names it. A hello can be replayed, so the
+// responder changes nothing until the initiator has used the new keys.
+const (
+	handshakeBurst      = 256
+	handshakesPerSecond = 500
+	handshakesPerFlush  = 4
+
+	// A hello is repeated at an eighth of its age, within these bounds.
+	minHelloRepeat = 60 * time.Millisecond
+	maxHelloRepeat = maxLostProbe
+	// answerEvery spaces the answers to copies of one hello, which a search delivers by many paths.
+	answerEvery = 20 * time.Millisecond
+	// firstRoundTrip caps the guess from a handshake, which may have been repeated.
+	firstRoundTrip = 300 * time.Millisecond
+)
+
+var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+// hello is a handshake that this node has started.
+type hello struct {
+	id             keysID
+	state          *noise.HandshakeState
+	datagram       []byte
+	madeAt, sentAt mono.Time
+	repliedAt      mono.Time // to a datagram under unknown keys that came through relays
+}
+
+func (m *Mesh) newHandshake(initiator, responder session.NodeID, id keysID) (*noise.HandshakeState, error) {
+	prologue := binary.BigEndian.AppendUint64([]byte{version}, uint64(initiator)<<32|uint64(responder))
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite:   suite,
+		Random:        m.entropy,
+		Pattern:       noise.HandshakeIX,
+		Initiator:     initiator == m.self,
+		Prologue:      binary.BigEndian.AppendUint64(prologue, uint64(id)),
+		StaticKeypair: noise.DHKey{Private: m.credentials.MeshKey.Bytes(), Public: m.credentials.MeshKey.PublicKey().Bytes()},
+	})
+}
+
+// introduction is the payload of both handshake messages: life:8 flags:1 certificate.
+func (m *Mesh) introduction(now mono.Time, p *peer) []byte {
+	var flags byte
+	if m.claimsReady(now) {
+		flags = flagReady
+	}
+	return append(append(binary.BigEndian.AppendUint64(nil, p.life), flags), m.credentials.Certificate.Raw...)
+}
+
+// checkIntroduction reports whether the other end of the handshake is that node.
+func (m *Mesh) checkIntroduction(payload []byte, state *noise.HandshakeState, node session.NodeID) bool {
+	if len(payload) < 9 {
+		return false
+	}
+	id, err := m.credentials.Verify(payload[9:])
+	return err == nil && id.Node == node && slices.Equal(id.MeshKey[:], state.PeerStatic())
+}
+
+func newKeys(id keysID, introduction []byte, madeAt mono.Time, send, open *noise.CipherState) (*keys, error) {
+	k := &keys{id: id, life: binary.BigEndian.Uint64(introduction), madeAt: madeAt}
+	var sendErr, openErr error
+	k.send, sendErr = newAEAD(send.UnsafeKey())
+	k.open, openErr = newAEAD(open.UnsafeKey())
+	return k, errors.Join(sendErr, openErr)
+}
+
+// startHello reports whether a handshake is under way.
+func (m *Mesh) startHello(now mono.Time, p *peer) bool {
+	if p.hello != nil {
+		return true
+	}
+	if !m.handshakes.take(now) {
+		m.count[handshakesShed]++
+		return false
+	}
+	h := &hello{id: m.keysID(m.rand.Uint32(), m.self, p.id), madeAt: now}
+	var err error
+	if h.state, err = m.newHandshake(m.self, p.id, h.id); err == nil {
+		h.datagram, _, _, err = h.state.WriteMessage(m.appendLinkHeader(nil, kindHello, h.id), m.introduction(now, p))
+	}
+	if err != nil {
+		m.count[handshakesShed]++
+		return false
+	}
+	h.datagram, p.hello = m.sign(h.datagram), h
+	return true
+}
+
+// shakeHands starts or repeats a hello if need be, and returns when to again.
+func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
+	if p.hello == nil {
+		if p.current != nil && p.current.sent < renewAfter || now >= p.wantedUntil {
+			return mono.Never
+		}
+		if k := p.unusedKeys(now); k != nil && now < k.madeAt.Add(firstRoundTrip) {
+			return k.madeAt.Add(firstRoundTrip)
+		}
+		if m.greetings == 0 {
+			return now
+		}
+		m.greetings--
+		if !m.startHello(now, p) {
+			return now.Add(minHelloRepeat)
+		}
+	}
+	h := p.hello
+	repeatAt := func() mono.Time {
+		return h.sentAt.Add(min(max(h.sentAt.Sub(h.madeAt)/8, minHelloRepeat), maxHelloRepeat))
+	}
+	if h.sentAt == 0 || now >= repeatAt() {
+		h.sentAt = max(now, 1)
+		m.transmit(p, p.route.via, h.datagram)
+	}
+	return repeatAt()
+}
+
+// unusedKeys returns the keys of the last hello answered, if that was lately and the peer has not used them yet.
+func (r *keyring) unusedKeys(now mono.Time) *keys {
+	if n := len(r.all); n > 0 && r.all[n-1].welcome != nil && now.Sub(r.all[n-1].madeAt) < visitFor {
+		return r.all[n-1]
+	}
+	return nil
+}
+
+// reintroduce greets a peer that uses keys which this node does not have, as after a restart.
+func (m *Mesh) reintroduce(now mono.Time, from session.NodeID, id keysID, via path) {
+	if p := m.peer(from); p != nil && p.up || id != m.keysID(uint32(id>>32), m.self, from) {
+		return
+	}
+	p := m.want(now, from, visitFor)
+	if !m.startHello(now, p) {
+		return
+	}
+	m.touch(p)
+	if h := p.hello; len(via) > 0 && now.Sub(h.repliedAt) >= answerEvery {
+		h.repliedAt = now
+		m.transmit(p, via.reversed(), h.datagram)
+	}
+}
+
+// visitor is a hello that waits for its turn, so that a crowd of them cannot hold up frames.
+type visitor struct {
+	from    session.NodeID
+	id      keysID
+	message []byte
+	via     path
+}
+
+func (m *Mesh) takeHello(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
+	data, ok := m.verify(data, linkHeader)
+	switch {
+	case !ok:
+	case id != m.keysID(uint32(id>>32), m.self, from):
+		m.count[forged]++
+	case m.welcome(now, from, id, via):
+	case slices.ContainsFunc(m.visitors, func(v visitor) bool { return v.id == id && (len(v.via) == 0) == (len(via) == 0) }):
+		m.count[replayed]++
+	case len(m.visitors) == handshakeBurst:
+		m.count[handshakesShed]++
+	default:
+		m.visitors = append(m.visitors, visitor{from, id, slices.Clone(data[linkHeader:]), slices.Clone(via)})
+	}
+}
+
+// answerVisitors answers a few of the hellos that wait.
+func (m *Mesh) answerVisitors(now mono.Time) {
+	n := min(len(m.visitors), handshakesPerFlush)
+	for _, v := range m.visitors[:n] {
+		if !m.welcome(now, v.from, v.id, v.via) {
+			m.acceptHello(now, v.from, v.id, v.message)
+			m.welcome(now, v.from, v.id, v.via)
+		}
+	}
+	m.visitors = slices.Delete(m.visitors, 0, n)
+}
+
+// welcome answers a hello, the way that it came. It returns false if no keys have been made for it.
+func (m *Mesh) welcome(now mono.Time, from session.NodeID, id keysID, via path) bool {
+	p, k := m.keys(from, id)
+	if k == nil {
+		return false
+	}
+	answeredAt := &k.welcomedAt[min(len(via), 1)]
+	if k.welcome == nil || now < *answeredAt {
+		m.count[replayed]++
+		return true
+	}
+	// The initiator will send the way that the welcome came. So a relayed hello is
+	// answered along the route only if the first answer did not get back.
+	back := via.reversed()
+	m.transmit(p, back, k.welcome)
+	if !slices.Equal(back, p.route.via) && (len(via) == 0 || *answeredAt != 0) {
+		m.transmit(p, p.route.via, k.welcome)
+	}
+	*answeredAt = now.Add(answerEvery)
+	return true
+}
+
+// acceptHello makes keys for a hello that is genuine.
+func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, message []byte) {
+	state, err := m.newHandshake(from, m.self, id)
+	if err != nil || m.topology.Node(from) == nil || !m.handshakes.take(now) {
+		m.count[handshakesShed]++
+		return
+	}
+	payload, _, _, err := state.ReadMessage(nil, message)
+	if err != nil || !m.checkIntroduction(payload, state, from) {
+		m.count[forged]++
+		return
+	}
+	p := m.want(now, from, visitFor)
+	welcome, open, send, err := state.WriteMessage(m.appendLinkHeader(nil, kindWelcome, id), m.introduction(now, p))
+	var k *keys
+	if err == nil {
+		k, err = newKeys(id, payload, now, send, open)
+	}
+	if err != nil {
+		m.count[forged]++
+		return
+	}
+	k.welcome = m.sign(welcome)
+	p.add(k)
+}
+
+func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
+	data, ok := m.verify(data, linkHeader)
+	if !ok {
+		return
+	}
+	p := m.peer(from)
+	if p == nil || p.hello == nil || p.hello.id != id {
+		m.count[replayed]++
+		return
+	}
+	h := p.hello
+	p.hello = nil // a handshake cannot go on after a bad message
+	m.touch(p)
+	payload, send, open, err := h.state.ReadMessage(nil, data[linkHeader:])
+	if err != nil || !m.checkIntroduction(payload, h.state, from) {
+		m.count[forged]++
+		return
+	}
+	k, err := newKeys(id, payload, h.madeAt, send, open)
+	if err != nil {
+		m.count[forged]++
+		return
+	}
+	p.add(k)
+	if !p.up {
+		p.ready = payload[8]&flagReady != 0
+	}
+	m.establish(now, p, k, via)
+}
+
+// establish starts sending under keys that the peer has proved to hold.
+func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
+	m.count[handshakesDone]++
+	if p.current != nil && p.current.life != k.life {
+		m.count[peerRestarts]++
+		m.dropMessages(p, mono.Never)
+		p.streams, p.echoing, p.up = nil, false, false
+	}
+	if p.current == nil || p.current.life != k.life {
+		// A late datagram of an earlier life would restart the streams at this end alone.
+		p.all = slices.DeleteFunc(p.all, func(old *keys) bool { return old.life != k.life })
+	}
+	p.current, p.hello, k.welcome, p.heardAt = k, nil, nil, now
+	if p.trim(); p.up {
+		m.ping(p)
+		return
+	}
+	// A handshake shows both directions, as an echo does.
+	if r := p.route; len(via) > 0 && r.upPeer() == nil {
+		m.adopt(now, p, via.reversed(), 0)
+	} else if len(via) == 0 && len(r.via) == 0 {
+		r.provedAt = max(r.provedAt, now)
+	}
+	p.marks = queue[mono.Time]{}
+	p.expect(min(now.Sub(k.madeAt), firstRoundTrip))
+	m.regain(p)
+}

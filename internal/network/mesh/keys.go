@@ -1,0 +1,162 @@
+package mesh
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+const (
+	maxKeys = 4 // of each kind, per peer: both sides may start a handshake at once, while old keys are in use
+	// renewAfter datagrams, a new handshake starts. It keeps AES-GCM within the limits of RFC 9001 appendix B.1.
+	renewAfter  = 1 << 27
+	windowWords = 64 // a datagram may be overtaken by 64 times this many, less a word
+)
+
+// keysID names the outcome of one handshake. Its upper half is random, and its
+// lower half a mac, so that a node can tell forgotten keys from an outsider's noise.
+type keysID uint64
+
+func (m *Mesh) keysID(random uint32, a, b session.NodeID) keysID {
+	text := binary.BigEndian.AppendUint32(m.wrapping[:0], random)
+	text = binary.BigEndian.AppendUint64(text, uint64(min(a, b))<<32|uint64(max(a, b)))
+	return keysID(random)<<32 | keysID(binary.BigEndian.Uint32(m.mac(text)))
+}
+
+// keys protects one peer's datagrams. Every handshake makes new ones, so no restart repeats a nonce.
+type keys struct {
+	id         keysID
+	life       uint64 // the peer's
+	send, open cipher.AEAD
+	sent       uint64
+	nonce      [12]byte
+	seen       window
+
+	madeAt     mono.Time
+	welcome    []byte // until the peer has used these keys: the answer to its hello
+	welcomedAt [2]mono.Time
+}
+
+func newAEAD(key [32]byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+// keyring is a peer's keys, and the handshake under way.
+type keyring struct {
+	// life is random for each peer struct. When the other side's changes, it has
+	// restarted or forgotten this node, and the streams start afresh.
+	life    uint64
+	current *keys // for sending
+	all     []*keys
+	hello   *hello
+}
+
+// keys returns a peer's keys by name, or nil.
+func (m *Mesh) keys(node session.NodeID, id keysID) (*peer, *keys) {
+	if p := m.peer(node); p != nil {
+		for _, k := range p.all {
+			if k.id == id {
+				return p, k
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (r *keyring) add(k *keys) {
+	r.all = append(r.all, k)
+	r.trim()
+}
+
+// trim drops the oldest keys past maxKeys, of those that the peer has used and of those that it has not.
+// The two are counted apart. Replayed hellos then displace no keys in use, and when both sides
+// start a handshake at once, neither drops the keys that the other is about to send under.
+func (r *keyring) trim() {
+	var used, unused int
+	for i, k := range slices.Backward(r.all) {
+		count := &used
+		if k.welcome != nil {
+			count = &unused
+		}
+		if *count++; *count > maxKeys && k != r.current {
+			r.all = slices.Delete(r.all, i, i+1)
+		}
+	}
+}
+
+// window remembers which recent nonces have been accepted.
+type window struct {
+	top  uint64
+	bits [windowWords]uint64
+}
+
+// admit reports whether n is new, and remembers it.
+func (w *window) admit(n uint64) bool {
+	word, top := n/64, w.top/64
+	if word+windowWords <= top {
+		return false
+	}
+	for i := min(word, top+windowWords); i > top; i-- {
+		w.bits[i%windowWords] = 0
+	}
+	w.top = max(w.top, n)
+	bits, bit := &w.bits[word%windowWords], uint64(1)<<(n%64)
+	fresh := *bits&bit == 0
+	*bits |= bit
+	return fresh
+}
+
+// seal fills in the stamps at the head of plain and encrypts it. The result is valid until the next call.
+func (m *Mesh) seal(now mono.Time, p *peer, flags byte, plain []byte) []byte {
+	if m.claimsReady(now) {
+		flags |= flagReady
+	}
+	if !p.up || p.doubted {
+		flags |= flagDoubt
+	}
+	p.putStamps(plain, now, flags)
+	k := p.current
+	k.sent++
+	binary.BigEndian.PutUint64(k.nonce[4:], k.sent)
+	header := append(m.appendLinkHeader(m.sealing[:0], kindSealed, k.id), k.nonce[4:]...)
+	return k.send.Seal(header, k.nonce[:], plain, header)
+}
+
+func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, via path, imposed byte) {
+	if len(data) < sealedHeader+stampsSize+tagSize {
+		m.count[malformed]++
+		return
+	}
+	p, k := m.keys(from, id)
+	if k == nil {
+		m.count[unknownKeys]++
+		m.reintroduce(now, from, id, via)
+		return
+	}
+	copy(k.nonce[4:], data[linkHeader:])
+	plain, err := k.open.Open(m.opening[:0], k.nonce[:], data[sealedHeader:], data[:sealedHeader])
+	switch {
+	case err != nil:
+		m.count[forged]++
+		if k.welcome != nil {
+			// The peer may have taken another answer to the same hello, from before a restart.
+			m.reintroduce(now, from, id, via)
+		}
+	case !k.seen.admit(binary.BigEndian.Uint64(data[linkHeader:])):
+		m.count[replayed]++
+	default:
+		if k.welcome != nil {
+			m.establish(now, p, k, via)
+		}
+		plain[0] |= imposed
+		m.unbundle(now, p, plain, via)
+	}
+}

@@ -1,0 +1,305 @@
+// Package mesh is the authenticated, encrypted network between nodes. It carries
+// unreliable frames and reliable messages, knows which peers answer, and detours
+// through other cores around a cut link.
+//
+// A Mesh is a pure state machine for one goroutine: it is told the time, and
+// touches nothing but its Sender, its Handler and Config.Rand. It is layered:
+//
+//	outbox.go inbox.go pace.go   messages: segments, acknowledgements, pacing
+//	bundle.go liveness.go        one peer's datagrams, and whether it hears them
+//	keys.go handshake.go         Noise IX, then AES-GCM with a replay window
+//	route.go search.go relay.go  the way to a core, direct or through others
+//
+// format.go lays out every datagram.
+package mesh
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/pki"
+	"baton/internal/protocol/admin"
+)
+
+// Limits on what callers hand over.
+const (
+	MaxFrame   = maxBody - chunkHeader
+	MaxMessage = 4 << 20
+)
+
+// Lane is a class of messages. Each keeps its own order.
+type Lane uint8
+
+// The lanes.
+const (
+	Urgent Lane = iota // never waits behind Bulk
+	Bulk
+	lanes
+)
+
+const (
+	// A process that runs this much later than it asked to blames silence on itself first.
+	stallSlack = 15 * time.Millisecond
+	// After longStall, its lease may have ended: it does not claim to be ready
+	// until its owner has had rethink to look.
+	longStall = 250 * time.Millisecond
+	rethink   = 50 * time.Millisecond
+)
+
+// Config says who a Mesh is.
+type Config struct {
+	Topology    *federation.Topology
+	Credentials *pki.Credentials
+	// Rand makes keys. It must never yield the same bytes to two runs of a node.
+	Rand io.Reader
+}
+
+// Handler receives what peers send. It may call any method of the Mesh but Receive and Flush.
+type Handler interface {
+	// Frame delivers a frame, which is valid only during the call.
+	Frame(now mono.Time, from session.NodeID, frame []byte)
+	// Message delivers a message, which the handler may keep.
+	Message(now mono.Time, from session.NodeID, msg []byte)
+}
+
+// Mesh is one node's end of the network.
+type Mesh struct {
+	self        session.NodeID
+	topology    *federation.Topology
+	credentials *pki.Credentials
+	entropy     io.Reader
+	rand        *rand.Rand
+	member      hash.Hash // HMAC under the member key
+	out         udp.Sender
+	handler     Handler
+
+	routes []*route // by core; nil for those not talked to
+	peers  []*peer
+	dues   []mono.Time // when each of peers next needs a turn
+	due    mono.Time   // the earliest of dues
+	first  int         // the peer that a Flush begins with
+
+	ready        bool
+	announced    bool      // the readiness that peers are being told
+	unsureUntil  mono.Time // see rethink
+	promised     mono.Time // what the last Flush returned
+	stalledFor   time.Duration
+	stalledUntil mono.Time
+
+	budget      [lanes]int // bytes of messages that this Flush may still send
+	greetings   int        // handshakes that it may still start
+	queuedBytes int
+	handshakes  bucket
+	visitors    []visitor
+	explorer
+	count [counters]uint64
+
+	sealing, opening, wrapping, spare [udp.MaxPayload]byte
+	sum                               [sha256.Size]byte
+}
+
+// New returns a Mesh that talks to nobody yet and is not ready.
+func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
+	if cfg.Topology == nil || cfg.Credentials == nil || cfg.Rand == nil {
+		return nil, errors.New("a mesh needs a topology, credentials and a source of randomness")
+	}
+	if cfg.Topology.Node(cfg.Credentials.Node) == nil {
+		return nil, fmt.Errorf("the credentials are for node %v, which is not in the federation file", cfg.Credentials.Node)
+	}
+	var seed [32]byte
+	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
+		return nil, fmt.Errorf("seed the mesh: %w", err)
+	}
+	m := &Mesh{
+		self:        cfg.Credentials.Node,
+		credentials: cfg.Credentials,
+		entropy:     cfg.Rand,
+		rand:        rand.New(rand.NewChaCha8(seed)),
+		member:      hmac.New(sha256.New, cfg.Credentials.MemberKey[:]),
+		out:         out,
+		handler:     h,
+		promised:    mono.Never,
+		handshakes:  bucket{burst: handshakeBurst, perSecond: handshakesPerSecond},
+	}
+	m.explorer = newExplorer(m.rand.Uint64())
+	m.SetTopology(cfg.Topology)
+	return m, nil
+}
+
+// SetTopology adopts a new federation file. Links to nodes that are still in it carry on.
+func (m *Mesh) SetTopology(t *federation.Topology) {
+	m.topology = t
+	m.routes = grow(m.routes, len(t.Cores)+1)
+	m.listRelays()
+	for _, p := range m.peers {
+		if n := t.Node(p.id); n != nil {
+			p.address = n.Address
+		}
+		m.touch(p)
+	}
+	for _, r := range m.routes {
+		if r == nil {
+			continue
+		}
+		for _, s := range r.shards {
+			if s != nil {
+				s.replicas, s.warmUntil = t.Replicas(s.id), 0
+				m.choose(s)
+			}
+		}
+	}
+}
+
+func grow[T any](s []T, n int) []T {
+	return append(s, make([]T, max(n-len(s), 0))...)
+}
+
+// SetReady says whether this node may be given frames. Peers learn of a change at once.
+func (m *Mesh) SetReady(ready bool) {
+	if ready == m.ready {
+		return
+	}
+	m.ready = ready
+	if s := m.shard(m.self.Shard()); s != nil {
+		m.choose(s)
+	}
+}
+
+// Receive takes a datagram of udp.ProtocolMesh. It neither keeps nor changes d.Data.
+func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
+	m.noticeStall(now)
+	switch {
+	case len(d.Data) < 2 || len(d.Data) > udp.MaxPayload:
+		m.count[malformed]++
+	case d.Data[0] != version:
+		m.count[unknownFormat]++
+	case d.Data[1] >= kindRelay:
+		m.unwrap(now, d.Data)
+	default:
+		m.deliver(now, d.Data, nil, 0)
+	}
+}
+
+// deliver takes a datagram for this node, which came through those relays.
+// A sealed one is read as if it had the imposed flags too.
+func (m *Mesh) deliver(now mono.Time, data []byte, via path, imposed byte) {
+	if len(data) < linkHeader || data[0] != version {
+		m.count[malformed]++
+		return
+	}
+	from := session.NodeID(binary.BigEndian.Uint32(data[2:]))
+	if from == m.self || m.topology.Node(from) == nil {
+		m.count[unknownNode]++
+		return
+	}
+	id := keysID(binary.BigEndian.Uint64(data[6:]))
+	switch data[1] {
+	case kindSealed:
+		m.open(now, from, id, data, via, imposed)
+	case kindHello:
+		m.takeHello(now, from, id, data, via)
+	case kindWelcome:
+		m.takeWelcome(now, from, id, data, via)
+	default:
+		m.count[malformed]++
+	}
+}
+
+// overloaded reports whether this process has been late within the last second.
+func (m *Mesh) overloaded(now mono.Time) bool {
+	return m.stalledFor > 0 && now.Sub(m.stalledUntil) < time.Second
+}
+
+func (m *Mesh) noticeStall(now mono.Time) {
+	if now <= m.promised {
+		return
+	}
+	late := now.Sub(m.promised)
+	m.promised = mono.Never
+	if late > stallSlack {
+		m.stalledFor, m.stalledUntil = late, now
+	}
+	if late > longStall {
+		m.unsureUntil = now.Add(rethink)
+	}
+}
+
+func (m *Mesh) claimsReady(now mono.Time) bool { return m.ready && now >= m.unsureUntil }
+
+// Flush sends what has gathered and runs the timers. Call it after anything
+// else has been called, and no later than the time that it returns.
+func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
+	m.noticeStall(now)
+	if ready := m.claimsReady(now); ready != m.announced {
+		m.announced = ready
+		for _, p := range m.peers {
+			m.ping(p)
+		}
+	}
+	if len(m.visitors) > 0 {
+		m.answerVisitors(now)
+	}
+	if m.due <= now {
+		m.serve(now)
+	}
+	next = m.explore(now)
+	if len(m.visitors) > 0 {
+		next = now
+	}
+	if m.unsureUntil > now {
+		next = min(next, m.unsureUntil)
+	}
+	m.promised = max(min(next, m.due), now)
+	return m.promised
+}
+
+// serve gives a turn to each peer that is due. They take turns to be first, so that none starves.
+func (m *Mesh) serve(now mono.Time) {
+	m.due, m.budget, m.greetings = mono.Never, flushBudget, handshakesPerFlush
+	m.first = (m.first + 1) % max(len(m.peers), 1)
+	var unused []*peer
+	for n := range m.dues {
+		i := m.first + n
+		if i >= len(m.dues) {
+			i -= len(m.dues)
+		}
+		if m.dues[i] <= now {
+			if p := m.peers[i]; m.isUnused(now, p) {
+				unused = append(unused, p)
+			} else {
+				m.dues[i] = m.turn(now, p)
+			}
+		}
+		m.due = min(m.due, m.dues[i])
+	}
+	for _, p := range unused {
+		m.forget(p)
+	}
+}
+
+// Links describes the way to each other core that this node talks to, in order of core.
+func (m *Mesh) Links(mono.Time) []admin.Link {
+	var links []admin.Link
+	for _, r := range m.routes {
+		if r == nil || len(r.peers) == 0 || r.core == m.self.Core() {
+			continue
+		}
+		link := admin.Link{Core: r.core, Up: r.upPeer() != nil}
+		if len(r.via) > 0 {
+			link.Via = r.via[0].Core()
+		}
+		links = append(links, link)
+	}
+	return links
+}

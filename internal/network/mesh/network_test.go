@@ -1,0 +1,453 @@
+package mesh
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/pki"
+)
+
+const (
+	ms       = time.Millisecond
+	replicas = 3
+	tick     = ms // a node takes at most one turn in this time
+)
+
+// network is a simulated federation. Cores are numbered grounds first, then planes, then one gateway.
+type network struct {
+	t               testing.TB
+	now             mono.Time
+	rand            *rand.Rand
+	entropy         *rand.ChaCha8
+	topology        *federation.Topology
+	authority       *pki.Authority
+	grounds, planes []session.CoreID
+	gateway         session.NodeID
+	nodes           map[session.NodeID]*node
+	at              map[netip.AddrPort]session.NodeID
+	events          events
+	serial          int
+	links           map[[2]session.CoreID]*simLink
+	feeder          time.Duration
+	loss            float64
+	datagrams       int
+	trace           uint64
+	tap             func(from, to session.NodeID, data []byte)
+	intercept       func(to session.NodeID, data []byte) (taken bool)
+}
+
+type simLink struct {
+	cut       bool
+	extra     time.Duration
+	bitsPerS  int
+	queue     time.Duration
+	busyUntil mono.Time
+	lastDue   map[[2]session.NodeID]mono.Time
+}
+
+type event struct {
+	at     mono.Time
+	serial int
+	do     func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+}
+func (e *events) Push(x any) { *e = append(*e, x.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+type node struct {
+	*Mesh
+	net         *network
+	id          session.NodeID
+	credentials *pki.Credentials
+	paused      bool
+	inbox       [][]byte
+	turnAt      mono.Time
+	lastTurn    mono.Time
+	turns       int
+	onFrame     func(from session.NodeID, frame []byte)
+	onMessage   func(from session.NodeID, msg []byte)
+}
+
+func testTopology(t testing.TB, grounds, planes int) *federation.Topology {
+	f := federation.File{Format: federation.Format, MCC: "001", MNC: "01", Lease: time.Minute, HomePublicKey: strings.Repeat("00", 32)}
+	for i := range grounds + planes + 1 {
+		c := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprint("core-", i+1), Kind: federation.Plane, Shards: make([]federation.Shard, 1)}
+		for r := range replicas {
+			address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(i >> 8), byte(i), byte(r + 1)}), 7000)
+			c.Shards[0].Nodes = append(c.Shards[0].Nodes, federation.Node{Address: address})
+		}
+		if i < grounds {
+			c.Kind, c.Pool = federation.Ground, federation.Pool{First: netip.AddrFrom4([4]byte{10, byte(i), 0, 1}), Size: 1000}
+		} else if i == grounds+planes {
+			c.Kind, c.Shards[0].Nodes = federation.Gateway, c.Shards[0].Nodes[:1]
+		}
+		f.Cores = append(f.Cores, c)
+	}
+	return must(federation.New(f))(t)
+}
+
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+}
+
+func newNetwork(t testing.TB, seed uint64, grounds, planes int) *network {
+	n := &network{
+		t:        t,
+		rand:     rand.New(rand.NewPCG(seed, 1)),
+		entropy:  rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
+		topology: testTopology(t, grounds, planes),
+		nodes:    map[session.NodeID]*node{},
+		at:       map[netip.AddrPort]session.NodeID{},
+		links:    map[[2]session.CoreID]*simLink{},
+		feeder:   25 * ms,
+	}
+	// Odd seeds cross the wrap of the 32-bit stamps three seconds in; even ones start at time zero.
+	n.now = mono.Time(seed%2) * mono.Time((1<<32)*stampUnit-3*time.Second)
+	n.authority = must(pki.NewAuthority(n.entropy))(t)
+	for _, c := range n.topology.Cores {
+		switch c.Kind {
+		case federation.Ground:
+			n.grounds = append(n.grounds, c.ID)
+		case federation.Plane:
+			n.planes = append(n.planes, c.ID)
+		default:
+			n.gateway = c.ID.Shard(0).Node(0)
+		}
+	}
+	for _, id := range n.topology.Nodes() {
+		n.at[n.topology.Node(id).Address] = id
+		n.nodes[id] = &node{net: n, id: id, credentials: must(n.authority.Issue(id))(t), turnAt: mono.Never}
+		n.nodes[id].start(true)
+	}
+	return n
+}
+
+func (n *network) node(core session.CoreID, replica int) *node {
+	return n.nodes[core.Shard(0).Node(replica)]
+}
+
+func (n *network) after(d time.Duration, do func()) {
+	n.serial++
+	heap.Push(&n.events, event{n.now.Add(d), n.serial, do})
+}
+
+func (n *network) every(d time.Duration, do func()) {
+	n.after(d, func() { do(); n.every(d, do) })
+}
+
+func (n *network) run(d time.Duration) {
+	end := n.now.Add(d)
+	for len(n.events) > 0 && n.events[0].at <= end {
+		e := heap.Pop(&n.events).(event)
+		n.now = e.at
+		e.do()
+	}
+	n.now = end
+}
+
+// until runs until done, and returns how long that took. It fails the test after limit.
+func (n *network) until(limit time.Duration, what string, done func() bool) time.Duration {
+	n.t.Helper()
+	start := n.now
+	for ; !done(); n.run(ms) {
+		if n.now.Sub(start) > limit {
+			n.t.Fatalf("%s: not within %v", what, limit)
+		}
+	}
+	return n.now.Sub(start)
+}
+
+func (n *network) link(from, to session.CoreID) *simLink {
+	key := [2]session.CoreID{from, to}
+	if n.links[key] == nil {
+		n.links[key] = &simLink{lastDue: map[[2]session.NodeID]mono.Time{}}
+	}
+	return n.links[key]
+}
+
+func (n *network) cutOneWay(from, to []session.CoreID, cut bool) {
+	for _, a := range from {
+		for _, b := range to {
+			n.link(a, b).cut = cut && a != b
+		}
+	}
+}
+
+func (n *network) cut(a, b []session.CoreID, cut bool) {
+	n.cutOneWay(a, b, cut)
+	n.cutOneWay(b, a, cut)
+}
+
+func (n *network) cores() []session.CoreID { return slices.Concat(n.grounds, n.planes) }
+
+func (n *network) delay(a, b session.CoreID) time.Duration {
+	switch aFlies, bFlies := n.topology.Is(a, federation.Plane), n.topology.Is(b, federation.Plane); {
+	case aFlies && a == b:
+		return 3 * ms
+	case aFlies && bFlies:
+		return 15 * ms
+	case aFlies || bFlies:
+		return n.feeder
+	case a == b || a == n.gateway.Core() || b == n.gateway.Core():
+		return 0
+	default:
+		return 10 * ms
+	}
+}
+
+func (n *network) count(c counter) (sum int) {
+	for _, d := range n.nodes {
+		if d.Mesh != nil {
+			sum += int(d.count[c])
+		}
+	}
+	return sum
+}
+
+// simSocket and simHandler keep a node's two roles apart from the methods of its Mesh.
+type (
+	simSocket  struct{ *node }
+	simHandler struct{ *node }
+)
+
+func (s simSocket) Send(address netip.AddrPort, data []byte) {
+	n, from, to := s.net, s.id, s.net.at[address]
+	if len(data) > udp.MaxPayload || data[0]&udp.ProtocolMask != udp.ProtocolMesh || from == to {
+		n.t.Fatalf("%v sent %v a datagram of %d bytes that begins %#x", from, to, len(data), data[0])
+	}
+	if data[1] >= kindRelay && (to == n.gateway || from == n.gateway) {
+		n.t.Fatalf("%v involved the gateway in a detour", from)
+	}
+	n.datagrams++
+	h := fnv.New64a()
+	_, _ = h.Write(append(binary.BigEndian.AppendUint64(nil, n.trace^uint64(n.now)), data[max(len(data)-16, 0):]...))
+	n.trace = h.Sum64()
+	data = slices.Clone(data)
+	if n.tap != nil {
+		n.tap(from, to, data)
+	}
+	if n.intercept != nil && n.intercept(to, data) {
+		return
+	}
+	k, due := n.link(from.Core(), to.Core()), n.now
+	if k.cut || k.bitsPerS > 0 && k.busyUntil.Sub(n.now) > k.queue {
+		return
+	}
+	if k.bitsPerS > 0 {
+		k.busyUntil = max(k.busyUntil, n.now).Add(time.Duration(8*(len(data)+28)) * time.Second / time.Duration(k.bitsPerS))
+		due = k.busyUntil
+	}
+	if delay := n.delay(from.Core(), to.Core()); delay > 0 {
+		if n.rand.Float64() < n.loss {
+			return
+		}
+		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(ms))))
+	}
+	pair := [2]session.NodeID{from, to}
+	k.lastDue[pair] = max(k.lastDue[pair], due.Add(k.extra))
+	n.after(k.lastDue[pair].Sub(n.now), func() { n.nodes[to].arrive(data) })
+}
+
+func (h simHandler) Frame(_ mono.Time, from session.NodeID, frame []byte) {
+	if h.onFrame != nil {
+		h.onFrame(from, frame)
+	}
+}
+
+func (h simHandler) Message(_ mono.Time, from session.NodeID, msg []byte) {
+	if h.onMessage != nil {
+		h.onMessage(from, msg)
+	}
+}
+
+func (d *node) start(ready bool) {
+	d.Mesh = must(New(Config{d.net.topology, d.credentials, d.net.entropy}, simSocket{d}, simHandler{d}))(d.net.t)
+	d.SetReady(ready)
+	d.wakeAt(d.net.now)
+}
+
+func (d *node) kill() { d.Mesh, d.inbox = nil, nil }
+
+func (d *node) resume() {
+	d.paused = false
+	d.wakeAt(d.net.now)
+}
+
+func (d *node) running() bool { return d.Mesh != nil && !d.paused }
+
+func (d *node) arrive(data []byte) {
+	if d.Mesh != nil && len(d.inbox) < 4096 {
+		d.inbox = append(d.inbox, data)
+		d.wakeAt(d.net.now)
+	}
+}
+
+func (d *node) wakeAt(at mono.Time) {
+	n := d.net
+	if at = max(at, d.lastTurn.Add(tick), n.now); at >= d.turnAt {
+		return
+	}
+	d.turnAt = at
+	n.after(at.Sub(n.now), func() {
+		if d.turnAt != at {
+			return
+		}
+		if d.turnAt = mono.Never; !d.running() {
+			return
+		}
+		d.lastTurn = n.now
+		d.turns++
+		inbox := d.inbox
+		d.inbox = nil
+		for _, data := range inbox {
+			d.Receive(n.now, udp.Datagram{Data: data})
+		}
+		d.wakeAt(d.Flush(n.now))
+	})
+}
+
+func (d *node) frame(to session.NodeID, frame []byte) {
+	copy(d.Frame(d.net.now, to, len(frame)), frame)
+	d.wakeAt(d.net.now)
+}
+
+func (d *node) send(to *node, lane Lane, msg []byte) {
+	d.Send(d.net.now, to.id, lane, msg)
+	d.wakeAt(d.net.now)
+}
+
+func (d *node) warm(core session.CoreID) {
+	d.Warm(d.net.now, core.Shard(0))
+	d.wakeAt(d.net.now)
+}
+
+func (d *node) usable(other *node) bool { return d.Usable(d.net.now, other.id) }
+
+func (d *node) via(core session.CoreID) path { return d.routes[core].via }
+
+// calls is voice between cores: a frame each way every 20 ms, from the first
+// running replica to the one that it picks.
+type calls struct {
+	net     *network
+	legs    []*leg
+	slowest time.Duration
+	copies  int
+}
+
+type leg struct {
+	sent, heard int
+	seen        map[uint32]bool
+	heardAt     mono.Time
+	silence     time.Duration
+}
+
+func newCalls(n *network) *calls {
+	c := &calls{net: n}
+	for _, d := range n.nodes {
+		d.onFrame = func(_ session.NodeID, frame []byte) {
+			l, number := c.legs[binary.BigEndian.Uint32(frame)], binary.BigEndian.Uint32(frame[4:])
+			if l.seen[number] {
+				c.copies++
+			}
+			l.seen[number] = true
+			if delay := n.now.Sub(mono.Time(binary.BigEndian.Uint64(frame[8:]))); delay <= 400*ms {
+				l.silence, l.heardAt = max(l.silence, n.now.Sub(l.heardAt)), n.now
+				c.slowest = max(c.slowest, delay)
+				l.heard++
+			}
+		}
+	}
+	return c
+}
+
+// dial starts calls between two cores, spread over the first so many replicas.
+func (c *calls) dial(a, b session.CoreID, count, spread int) {
+	for i := range count {
+		c.speak(a, b, i%spread)
+		c.speak(b, a, i%spread)
+	}
+}
+
+func (c *calls) speak(from, to session.CoreID, preferred int) {
+	n, l, index := c.net, &leg{seen: map[uint32]bool{}}, len(c.legs)
+	c.legs = append(c.legs, l)
+	for r := range replicas {
+		n.node(from, r).warm(to)
+	}
+	n.after(time.Duration(n.rand.Int64N(int64(20*ms))), func() {
+		n.every(20*ms, func() {
+			for r := range replicas {
+				if d := n.node(from, (preferred+r)%replicas); d.running() && d.ready {
+					frame := make([]byte, 80)
+					binary.BigEndian.PutUint64(frame, uint64(index)<<32|uint64(l.sent))
+					binary.BigEndian.PutUint64(frame[8:], uint64(n.now))
+					l.sent++
+					d.frame(d.Pick(n.now, to.Shard(0), preferred), frame)
+					return
+				}
+			}
+		})
+	})
+}
+
+// settle lets the calls come up, and forgets what they have seen so far.
+func (c *calls) settle() {
+	c.net.run(2*time.Second + time.Duration(c.net.rand.Int64N(int64(probeTick))))
+	c.longestSilence()
+	c.slowest = 0
+}
+
+// longestSilence is the longest time between two frames of any leg, or since its last, from the previous call on.
+func (c *calls) longestSilence() (longest time.Duration) {
+	for _, l := range c.legs {
+		longest = max(longest, l.silence, c.net.now.Sub(l.heardAt))
+		l.silence = 0
+	}
+	if c.copies > 0 {
+		c.net.t.Errorf("%d frames came twice", c.copies)
+	}
+	return longest
+}
+
+// worst plays a fault once per seed, and checks the longest silence that any of them caused.
+func worst(t *testing.T, seeds int, limit time.Duration, play func(seed uint64) time.Duration) {
+	t.Helper()
+	var longest time.Duration
+	for seed := range uint64(seeds) {
+		silence := play(seed)
+		if silence > limit {
+			t.Errorf("seed %d: %v, more than %v", seed, silence, limit)
+		}
+		longest = max(longest, silence)
+	}
+	t.Logf("worst of %d seeds: %v", seeds, longest.Round(ms))
+}

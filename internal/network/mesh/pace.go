@@ -1,0 +1,186 @@
+package mesh
+
+import (
+	"math"
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+// Messages share links with voice, so they must keep queues short, and they
+// cross radio links, where loss says little about congestion. The window
+// therefore follows delay: it grows while the round trip stays near the least
+// seen, and when it does not, it shrinks by enough to empty the queue.
+const (
+	firstWindow = 32 << 10
+	minWindow   = 4 << 10
+	maxWindow   = maxUnacked * maxSegment
+	// nearWindow is the least inside a core, where delay comes from busy processors more than from links.
+	nearWindow = 256 << 10
+	// rushWindow is what a burst of Urgent may start with, on a link that has never shown a queue.
+	rushWindow = 128 << 10
+	// urgentWindow is what Urgent may have in flight however small the window is.
+	urgentWindow = 24 << 10
+
+	queueTarget = 8 * time.Millisecond // or a sixteenth of the round trip, if that is more
+	// The window is adjusted every step, by the least round trip in it.
+	minStep  = 3 * time.Millisecond // or an eighth of the round trip, if that is more
+	baseLife = 10 * time.Second
+	// When the least window has been cut this many times over, the delay is the link's own.
+	stuckCuts = 3
+	// overshoot is the queue that may build up in the round trip before growth is seen to be too much.
+	overshoot = 15 * time.Millisecond
+
+	// A queue too short to reach the target shows as loss that comes with this much delay.
+	faintQueue = 2500 * time.Microsecond
+	lossSample = 256 // segments
+
+	burstTime  = 2 * time.Millisecond
+	minBurst   = 4 << 10
+	minPaceGap = 500 * time.Microsecond
+	neverCut   = mono.Time(math.MinInt64 / 2)
+	unmeasured = time.Duration(math.MaxInt64)
+)
+
+// pacer decides how fast messages go to one peer.
+type pacer struct {
+	window, floor int
+	credit        [lanes]int // bytes that may be sent now
+	bytesPerS     [lanes]int
+	refilledAt    mono.Time
+
+	base, nextBase time.Duration // the least round trip, and the least since baseAt
+	baseAt         mono.Time
+
+	stepAt    mono.Time
+	least     time.Duration // in this step
+	queued    time.Duration // in the last
+	limitedAt mono.Time     // when the window last held something back
+	cutAt     mono.Time     // when it last shrank
+	cuts      int           // of the least window, with no relief between
+
+	random, crowded losses // without and with a faint queue
+}
+
+type losses struct{ lost, all int }
+
+func newPacer(near bool) pacer {
+	floor := minWindow
+	if near {
+		floor = nearWindow
+	}
+	return pacer{
+		window: max(firstWindow, floor), floor: floor, base: unmeasured, nextBase: unmeasured, least: unmeasured,
+		cutAt: neverCut, random: losses{1, 32},
+	}
+}
+
+func (p *pacer) forgetBase() {
+	p.base, p.nextBase, p.least = unmeasured, unmeasured, unmeasured
+	p.window = min(p.window, max(rushWindow, p.floor))
+}
+
+// note counts segments that have arrived or been lost.
+func (p *pacer) note(arrived, lost int) {
+	l, limit := &p.random, 8*lossSample
+	if p.queued >= faintQueue {
+		l, limit = &p.crowded, lossSample
+	}
+	if l.lost, l.all = l.lost+lost, l.all+arrived+lost; l.all > limit {
+		l.lost, l.all = l.lost/2, l.all/2
+	}
+}
+
+// overrun reports whether there is more loss than chance explains.
+func (p *pacer) overrun() bool {
+	return p.crowded.lost >= 4+2*p.crowded.all*p.random.lost/p.random.all ||
+		p.random.all >= lossSample/4 && 3*p.random.lost > p.random.all
+}
+
+// sample takes a round trip time.
+func (p *pacer) sample(now mono.Time, roundTrip time.Duration) {
+	if now.Sub(p.baseAt) > baseLife {
+		p.base, p.nextBase, p.baseAt = p.nextBase, unmeasured, now
+	}
+	p.base, p.nextBase, p.least = min(p.base, roundTrip), min(p.nextBase, roundTrip), min(p.least, roundTrip)
+	if step := now.Sub(p.stepAt); step >= max(p.base/8, minStep) {
+		p.adjust(now, step)
+		p.stepAt, p.least = now, unmeasured
+	}
+}
+
+func (p *pacer) adjust(now mono.Time, step time.Duration) {
+	before, target, round := p.queued, max(queueTarget, p.base/16), max(p.least, minStep)
+	p.queued = p.least - p.base
+	switch {
+	case now.Sub(p.cutAt) < 2*round: // the last cut has yet to show
+		p.crowded = losses{}
+	case now.Sub(p.limitedAt) > round+step:
+	case min(before, p.queued) > target || p.overrun():
+		if p.cuts++; p.window > p.floor {
+			p.cuts = 0
+		} else if p.cuts >= stuckCuts {
+			p.base, p.nextBase = p.least, p.least
+		}
+		share := 0.85 * float64(p.base+minStep) / float64(p.least+minStep)
+		p.window, p.cutAt = max(int(float64(p.window)*max(share, 0.5)), p.floor), now
+		if 3*p.random.lost > p.random.all {
+			p.random = losses{1, 32}
+		}
+	case p.queued <= target:
+		// Per round trip it grows by a little at first, as it is near what the link
+		// would not carry, and by more the longer that has gone well.
+		gain := min(max(float64(overshoot)/float64(round), 0.2), 0.5, float64(now.Sub(p.cutAt))/float64(round)/64)
+		if p.queued > target*2/3 {
+			gain = 0
+		}
+		rounds := float64(min(step, round)) / float64(round)
+		p.window, p.cuts = min(p.window+int((gain*float64(p.window)+maxSegment/2)*rounds), maxWindow), 0
+	}
+}
+
+// refill spreads each lane's window over a little less than a round trip.
+func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
+	elapsed := min(now.Sub(p.refilledAt), time.Second)
+	p.refilledAt = now
+	for lane, window := range [lanes]int{Urgent: max(p.window, urgentWindow), Bulk: p.window} {
+		rate := float64(window) * 1.125 / max(roundTrip, time.Millisecond).Seconds()
+		burst := max(int(rate*burstTime.Seconds()), minBurst)
+		if Lane(lane) == Urgent {
+			burst += 2 * minBurst
+		}
+		p.bytesPerS[lane] = int(rate)
+		p.credit[lane] = min(p.credit[lane]+int(math.Ceil(rate*elapsed.Seconds())), burst)
+	}
+}
+
+// allowedAt returns when the lane may send, or Never if it must wait for an ack. Bulk makes way for Urgent.
+func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight int) mono.Time {
+	switch {
+	case lane == Urgent && urgentInFlight >= max(p.window, urgentWindow),
+		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= p.window:
+		p.limitedAt = now
+		return mono.Never
+	case p.credit[lane] <= 0:
+		if urgentInFlight+bulkInFlight >= p.window/2 {
+			p.limitedAt = now
+		}
+		return now.Add(max(time.Duration(1-p.credit[lane])*time.Second/time.Duration(p.bytesPerS[lane]), minPaceGap))
+	default:
+		return now
+	}
+}
+
+// rush opens the window for a burst of Urgent.
+func (p *pacer) rush(urgentBytes int) {
+	if p.cutAt == neverCut {
+		p.window = max(p.window, min(urgentBytes, rushWindow))
+	}
+}
+
+func (p *pacer) spend(lane Lane, bytes int) {
+	p.credit[lane] -= bytes
+	if lane == Urgent {
+		p.credit[Bulk] = max(p.credit[Bulk]-bytes, -minBurst)
+	}
+}

@@ -1,0 +1,240 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+const (
+	// A peer is probed for wantedFor after its last use, which spans a
+	// satellite's pass. After that it is kept until it has been silent for keptFor.
+	wantedFor = 10 * time.Minute
+	keptFor   = 30 * time.Second
+	// visitFor is how long a peer is probed because it tried to make contact.
+	visitFor = 3 * time.Second
+	// warmEvery is how often use of a shard is passed on to its peers.
+	warmEvery = 10 * time.Second
+	// Among replicas that are all unusable, those heard within guessSpan of the latest count as equally alive.
+	guessSpan = 60 * time.Millisecond
+)
+
+// peer is another node that this one talks to.
+type peer struct {
+	id      session.NodeID
+	slot    int // in Mesh.peers
+	address netip.AddrPort
+	route   *route
+	shard   *shard
+
+	wantedUntil mono.Time
+	liveness
+	keyring
+	bundle
+	streams *streams // nil until there is a message either way
+	reached reached
+	half    []byte // the first part of a datagram that was split for a long path
+}
+
+// shard caches the choice among one shard's replicas.
+type shard struct {
+	id        session.ShardID
+	replicas  int
+	warmUntil mono.Time
+	choice    [federation.MaxReplicas]session.NodeID // by preferred replica
+	peers     [federation.MaxReplicas]*peer
+}
+
+func (m *Mesh) shard(id session.ShardID) *shard {
+	if core := int(id.Core()); core < len(m.routes) {
+		if r := m.routes[core]; r != nil && id.Index() < len(r.shards) {
+			return r.shards[id.Index()]
+		}
+	}
+	return nil
+}
+
+func (m *Mesh) peer(id session.NodeID) *peer {
+	if s := m.shard(id.Shard()); s != nil && id.Replica() < s.replicas {
+		return s.peers[id.Replica()]
+	}
+	return nil
+}
+
+// needShard returns a shard that must be in the topology.
+func (m *Mesh) needShard(id session.ShardID) *shard {
+	if s := m.shard(id); s != nil {
+		return s
+	}
+	r := m.routes[id.Core()]
+	if r == nil {
+		r = &route{core: id.Core()}
+		m.routes[id.Core()] = r
+	}
+	s := &shard{id: id, replicas: m.topology.Replicas(id)}
+	r.shards = grow(r.shards, id.Index()+1)
+	r.shards[id.Index()] = s
+	m.choose(s)
+	return s
+}
+
+// want returns the peer, which it keeps in touch with for at least that long.
+// It returns nil for this node and for one that does not exist.
+func (m *Mesh) want(now mono.Time, id session.NodeID, span time.Duration) *peer {
+	p := m.peer(id)
+	if p == nil {
+		node := m.topology.Node(id)
+		if node == nil || id == m.self {
+			return nil
+		}
+		s := m.needShard(id.Shard())
+		p = &peer{id: id, slot: len(m.peers), address: node.Address, route: m.routes[id.Core()], shard: s}
+		p.liveness = newLiveness(now)
+		p.life = m.rand.Uint64()
+		s.peers[id.Replica()] = p
+		p.route.peers = append(p.route.peers, p)
+		m.peers, m.dues = append(m.peers, p), append(m.dues, 0)
+	}
+	if p.wantedUntil <= now {
+		m.touch(p)
+	}
+	p.wantedUntil = max(p.wantedUntil, now.Add(span))
+	return p
+}
+
+// touch gives the peer a turn in the next Flush.
+func (m *Mesh) touch(p *peer) { m.dues[p.slot], m.due = 0, 0 }
+
+// wake gives the peer a turn no later than then.
+func (m *Mesh) wake(p *peer, then mono.Time) {
+	m.dues[p.slot], m.due = min(m.dues[p.slot], then), min(m.due, then)
+}
+
+func (p *peer) keptUntil() mono.Time {
+	if p.current == nil {
+		return p.wantedUntil
+	}
+	return max(p.wantedUntil, p.heardAt.Add(keptFor))
+}
+
+func (m *Mesh) isUnused(now mono.Time, p *peer) bool {
+	return now >= p.keptUntil() || m.topology.Node(p.id) == nil
+}
+
+func (m *Mesh) forget(p *peer) {
+	m.dropMessages(p, mono.Never)
+	m.dropHeld(p, mono.Never)
+	last := len(m.peers) - 1
+	m.peers[last].slot = p.slot
+	m.peers[p.slot], m.dues[p.slot] = m.peers[last], m.dues[last]
+	m.peers, m.dues = slices.Delete(m.peers, last, last+1), m.dues[:last]
+	p.shard.peers[p.id.Replica()] = nil
+	m.choose(p.shard)
+	r := p.route
+	r.peers = slices.DeleteFunc(r.peers, func(q *peer) bool { return q == p })
+	if len(r.peers) == 0 {
+		m.routes[r.core] = nil
+		m.troubled = slices.DeleteFunc(m.troubled, func(q *route) bool { return q == r })
+	}
+}
+
+// Warm sets up links to all of a shard's replicas, ahead of need. They are kept
+// for ten minutes after the last Warm or Pick.
+func (m *Mesh) Warm(now mono.Time, id session.ShardID) { m.Pick(now, id, 0) }
+
+// Pick returns the shard's first usable replica from preferred on, wrapping
+// round, or else the best guess. That may be this node. It warms the shard.
+// For a shard that does not exist it returns a node that does not either.
+func (m *Mesh) Pick(now mono.Time, id session.ShardID, preferred int) session.NodeID {
+	if s := m.shard(id); s != nil && now < s.warmUntil && uint(preferred) < uint(s.replicas) {
+		return s.choice[preferred]
+	}
+	return m.warm(now, id, preferred)
+}
+
+func (m *Mesh) warm(now mono.Time, id session.ShardID, preferred int) session.NodeID {
+	replicas := m.topology.Replicas(id)
+	if replicas == 0 {
+		return id.Node(0)
+	}
+	s := m.needShard(id)
+	if now >= s.warmUntil {
+		s.warmUntil = now.Add(warmEvery)
+		for i := range replicas {
+			m.want(now, id.Node(i), wantedFor+warmEvery)
+		}
+	}
+	return s.choice[uint(preferred)%uint(replicas)]
+}
+
+// Usable reports whether a node hears this one, is heard, and last said that it
+// was ready. It is false for a node that nothing has been sent to or warmed.
+func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
+	if id == m.self {
+		return m.ready
+	}
+	p := m.peer(id)
+	return p != nil && p.up && p.ready
+}
+
+// Reachable is Usable without regard to readiness.
+func (m *Mesh) Reachable(id session.NodeID) bool {
+	p := m.peer(id)
+	return id == m.self || p != nil && p.up
+}
+
+// choose works out Pick's answers for a shard whose replicas have changed.
+func (m *Mesh) choose(s *shard) {
+	var latest mono.Time
+	for _, p := range s.peers[:s.replicas] {
+		if p != nil && p.ready {
+			latest = max(latest, p.heardAt)
+		}
+	}
+	var ranks [federation.MaxReplicas]int
+	for i, p := range s.peers[:s.replicas] {
+		switch id := s.id.Node(i); {
+		case m.Usable(0, id):
+			ranks[i] = 3
+		case p != nil && p.ready && latest.Sub(p.heardAt) < guessSpan:
+			ranks[i] = 2
+		case m.Reachable(id):
+			ranks[i] = 1
+		}
+	}
+	for preferred := range s.replicas {
+		best := preferred
+		for step := range s.replicas {
+			if i := (preferred + step) % s.replicas; ranks[i] > ranks[best] {
+				best = i
+			}
+		}
+		s.choice[preferred] = s.id.Node(best)
+	}
+}
+
+// turn does whatever is due for one peer, and returns when more will be.
+func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
+	m.judge(now, p)
+	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
+	if now >= p.probeAt(now < p.wantedUntil) {
+		p.pingDue = true
+		if r := p.route; !p.up && !p.awaited && !r.searching() && r.upPeer() == nil {
+			m.suspect(now, p) // whichever node spoke for the route has been lost since
+		}
+	}
+	if p.streams != nil {
+		next = min(next, m.sendMessages(now, p))
+	}
+	if p.size > 0 || p.current != nil && (p.pingDue || now >= p.answerAt) {
+		m.emit(now, p)
+	}
+	if p.current != nil {
+		next = min(next, p.answerAt, p.probeAt(now < p.wantedUntil))
+	}
+	return min(next, p.verdictAt(), p.keptUntil())
+}

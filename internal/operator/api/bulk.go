@@ -1,0 +1,178 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// compactRequest and compactReply carry the compact bodies of package model.
+type compactRequest struct {
+	RawBody []byte `contentType:"application/octet-stream"`
+}
+
+type compactReply struct {
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+func compact(v wire.Coder) *compactReply { return &compactReply{model.CompactType, model.Encode(v)} }
+
+type subscriberBatch struct {
+	Subscribers []model.NamedSIM `json:"subscribers" maxItems:"10000"`
+}
+
+type changeBatch struct {
+	Changes []model.Edit `json:"changes" maxItems:"10000"`
+}
+
+type resultList struct {
+	Results []model.Result `json:"results" doc:"One for each item, in order"`
+}
+
+type scanRequest struct {
+	ShardPath
+	Cursor uint32 `query:"cursor"`
+}
+
+func (s *server) bulkRoutes() {
+	route(s, changes, http.MethodPost, "/v1/subscribers", "put-subscribers", "Create or update subscribers",
+		func(ctx context.Context, in *reply[subscriberBatch]) (*reply[resultList], error) {
+			return jsonBatch(ctx, s, in.Body.Subscribers, model.NamedSIM.Parse, s.auditedPut)
+		})
+	route(s, changes, http.MethodPost, "/v1/changes", "change-subscribers", "Make changes to subscribers, in order",
+		func(ctx context.Context, in *reply[changeBatch]) (*reply[resultList], error) {
+			return jsonBatch(ctx, s, in.Body.Changes, model.Edit.Parse, s.auditedChange)
+		})
+	route(s, changes, http.MethodPost, "/v1/compact/subscribers", "put-subscribers-compact", "Create or update subscribers, for the CLI",
+		func(ctx context.Context, in *compactRequest) (*compactReply, error) {
+			var batch model.Subscribers
+			return compactBatch(ctx, s, in, &batch, (*[]model.Subscriber)(&batch), s.checkAndUnseal, s.auditedPut)
+		})
+	route(s, changes, http.MethodPost, "/v1/compact/changes", "change-subscribers-compact", "Make changes to subscribers, for the CLI",
+		func(ctx context.Context, in *compactRequest) (*compactReply, error) {
+			var batch model.Changes
+			return compactBatch(ctx, s, in, &batch, (*[]model.Change)(&batch), (*model.Change).Check, s.auditedChange)
+		})
+	route(s, looks, http.MethodGet, "/v1/compact/homes/{shard}/subscribers", "scan-subscribers-compact", "Page through a home shard, for the CLI",
+		func(ctx context.Context, in *scanRequest) (*compactReply, error) { return s.scan(ctx, in, false) })
+	route(s, changes, http.MethodGet, "/v1/compact/homes/{shard}/backup", "back-up-compact", "Page through a home shard with sealed keys, for the CLI",
+		func(ctx context.Context, in *scanRequest) (*compactReply, error) { return s.scan(ctx, in, true) })
+}
+
+// applier carries out a checked batch.
+type applier[T any] func(context.Context, []T) ([]admin.Result, error)
+
+func jsonBatch[J, T any](ctx context.Context, s *server, items []J, parse func(J, *federation.Topology) (T, error), apply applier[T]) (*reply[resultList], error) {
+	t := s.node.Topology()
+	batch := make([]T, len(items))
+	for i, item := range items {
+		var err error
+		if batch[i], err = parse(item, t); err != nil {
+			return nil, invalidItem(i, err)
+		}
+	}
+	results, err := apply(ctx, batch)
+	list := make([]model.Result, len(results))
+	for i, r := range results {
+		list[i] = model.ResultOf(r)
+	}
+	return &reply[resultList]{resultList{list}}, err
+}
+
+func compactBatch[T any](ctx context.Context, s *server, in *compactRequest, body wire.Coder, batch *[]T, check func(*T, *federation.Topology) error, apply applier[T]) (*compactReply, error) {
+	if err := model.Decode(in.RawBody, body); err != nil {
+		return nil, invalid(err)
+	}
+	t := s.node.Topology()
+	for i := range *batch {
+		if err := check(&(*batch)[i], t); err != nil {
+			return nil, invalidItem(i, err)
+		}
+	}
+	results, err := apply(ctx, *batch)
+	return compact((*model.Results)(&results)), err
+}
+
+func invalidItem(i int, err error) error {
+	return invalid(fmt.Errorf("item %d: %w; nothing of this batch was written", i, err))
+}
+
+func (s *server) checkAndUnseal(sub *model.Subscriber, t *federation.Topology) (err error) {
+	if len(sub.SealedKeys) > 0 {
+		if sub.K, sub.OPc, err = s.sealer.OpenKeys(sub.IMSI, sub.SealedKeys); err != nil {
+			return err
+		}
+	}
+	return sub.Check(t)
+}
+
+// auditedPut names every subscriber that was created or updated, and counts the rest.
+func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
+	results, err := s.put(ctx, subscribers)
+	var detail struct {
+		Asked   int      `json:"asked"`
+		Created []string `json:"created,omitempty"`
+		Updated []string `json:"updated,omitempty"`
+		InDoubt []string `json:"in_doubt,omitempty"`
+	}
+	detail.Asked = len(subscribers)
+	lists := [...]*[]string{0: &detail.InDoubt, admin.Created: &detail.Created, admin.Updated: &detail.Updated}
+	for i, r := range results {
+		if int(r.Outcome) < len(lists) {
+			*lists[r.Outcome] = append(*lists[r.Outcome], subscribers[i].IMSI.String())
+		}
+	}
+	audit(ctx, detail)
+	return results, err
+}
+
+func (s *server) auditedChange(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
+	results, err := s.change(ctx, changes)
+	type line struct {
+		model.Edit
+		Outcome string `json:"outcome"`
+	}
+	detail := make([]line, len(changes))
+	for i := range changes {
+		detail[i] = line{changes[i].Edit(), model.OutcomeName(results[i].Outcome)}
+		if err != nil && results[i].Outcome == admin.NoSubscriber {
+			detail[i].Outcome = "in_doubt"
+		}
+	}
+	audit(ctx, detail)
+	return results, err
+}
+
+func (s *server) scan(ctx context.Context, in *scanRequest, withKeys bool) (*compactReply, error) {
+	shard, err := in.home(s.node.Topology())
+	if err != nil {
+		return nil, err
+	}
+	got, err := ask(ctx, s, shard, admin.ScanSubscribers{Cursor: in.Cursor, Limit: maxPerCall, WithKeys: withKeys})
+	if err != nil {
+		return nil, err
+	}
+	page := model.SubscriberPage{Subscribers: make([]model.Provisioned, len(got.Subscribers)), Next: got.Next, End: got.End}
+	for i := range got.Subscribers {
+		page.Subscribers[i] = provisioned(&got.Subscribers[i], shard.Core())
+	}
+	return compact(&page), nil
+}
+
+func provisioned(info *admin.SubscriberInfo, home session.CoreID) model.Provisioned {
+	return model.Provisioned{
+		FixedAddress: info.FixedAddress,
+		Subscriber: model.Subscriber{Home: home, SealedKeys: info.SealedKeys, Subscriber: admin.Subscriber{
+			IMSI: info.IMSI, MSISDN: info.MSISDN, KeepKeys: len(info.SealedKeys) == 0, Plan: info.Plan, Anchor: info.Anchor,
+			Prepaid: info.Profile.Prepaid, BalanceBytes: uint64(max(info.BalanceBytes, 0)), Barred: info.Profile.Barred,
+			SQN: info.SQN, Epoch: info.Epoch, Version: info.Profile.Version,
+		}},
+	}
+}

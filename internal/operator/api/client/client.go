@@ -1,0 +1,104 @@
+// Package client calls the operator's API. It sends each request to the most
+// fitting ground node, and moves on to the next when one is dead or paused.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+)
+
+// Client calls one federation. It is safe for concurrent use.
+type Client struct {
+	// Patience is how long one request is repeated while no node can answer it.
+	// Set these before the first call.
+	Patience time.Duration
+	// FailIfDown ends a request early if no ground node has been listening for a second.
+	FailIfDown bool
+
+	topology   *federation.Topology
+	token      string
+	planeToken string // a plane is never shown an administrator's token if there is a lesser one
+	http       *http.Client
+
+	mu     sync.Mutex
+	failed map[session.NodeID]time.Time
+}
+
+// ErrNoToken reports that no token was given, and that the directory has none.
+var ErrNoToken = errors.New("no token: set BATON_TOKEN, or use the directory that `baton init` made")
+
+// Open returns a client for the federation in dir, with the administrator's token kept there.
+func Open(dir string) (*Client, error) { return OpenAs(dir, "") }
+
+// OpenAs is Open with another token, unless that is empty.
+func OpenAs(dir, token string) (*Client, error) {
+	t, err := federation.Load(filepath.Join(dir, federation.FileName))
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{Patience: 30 * time.Second, topology: t, token: token, planeToken: token, failed: map[session.NodeID]time.Time{}}
+	if token == "" {
+		if c.token, err = access.Secret(dir, access.Admin); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNoToken, err)
+		}
+		reader, err := access.Secret(dir, access.Reader)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		c.planeToken = cmp.Or(reader, c.token)
+	}
+	authority, err := os.ReadFile(filepath.Join(dir, access.AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s holds no certificate", filepath.Join(dir, access.AuthorityFile))
+	}
+	c.http = &http.Client{Transport: &http.Transport{
+		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:       &tls.Config{RootCAs: roots},
+		MaxIdleConnsPerHost:   maxInFlight,
+		IdleConnTimeout:       30 * time.Second,
+		ExpectContinueTimeout: attemptLimit,
+	}}
+	return c, nil
+}
+
+// Topology returns the federation as it was when the client was opened.
+func (c *Client) Topology() *federation.Topology { return c.topology }
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Error is a node's answer that it did not do what was asked.
+type Error struct {
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+	Errors []struct {
+		Message  string `json:"message"`
+		Location string `json:"location"`
+	} `json:"errors"`
+}
+
+func (e *Error) Error() string {
+	text := cmp.Or(e.Detail, http.StatusText(e.Status))
+	for _, more := range e.Errors {
+		text += fmt.Sprintf("; %s: %s", more.Location, more.Message)
+	}
+	return text
+}

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// oneNodeLimit bounds a question that only one node can answer.
+const oneNodeLimit = 2 * time.Second
+
+// Ready asks one node, once, whether it is ready. The error says why not.
+func (c *Client) Ready(ctx context.Context, node session.NodeID) error {
+	return c.send(ctx, node, request{method: http.MethodGet, path: "/readyz"}, oneNodeLimit)
+}
+
+// WaitReady waits until a node has recovered, knows its leader and may forward.
+func (c *Client) WaitReady(ctx context.Context, node session.NodeID) error {
+	why := c.Ready(ctx, node)
+	for why != nil {
+		if sleep(ctx, 50*time.Millisecond) != nil {
+			return fmt.Errorf("%s is not ready: %w", c.topology.NodeName(node), why)
+		}
+		if err := c.Ready(ctx, node); err == nil || ctx.Err() == nil {
+			why = err
+		}
+	}
+	return nil
+}
+
+// ReadyURL returns the address of a ground node that is ready.
+func (c *Client) ReadyURL(ctx context.Context) (string, error) {
+	var why error
+	for _, node := range c.candidates(0) {
+		if why = c.Ready(ctx, node); why == nil {
+			return c.URL(node)
+		}
+	}
+	return "", fmt.Errorf("no ground node is ready; is the federation up? %w", why)
+}
+
+// NodeStatus asks one node, once, for its own status.
+func (c *Client) NodeStatus(ctx context.Context, node session.NodeID) (status admin.NodeStatus, err error) {
+	err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node", answer: &status}, oneNodeLimit)
+	return status, err
+}
+
+// Status returns the status of every shard's leader, as one ground node gathers it.
+func (c *Client) Status(ctx context.Context) (status model.Status, err error) {
+	err = c.do(ctx, request{method: http.MethodGet, path: "/v1/status", answer: &status})
+	return status, err
+}
+
+// Announce adds moves to the coverage plan of every shard of a core.
+func (c *Client) Announce(ctx context.Context, core session.CoreID, moves []session.Move) error {
+	var body model.Moves
+	for _, m := range moves {
+		to := c.topology.Core(m.To)
+		if to == nil {
+			return fmt.Errorf("a move goes to core %d, which does not exist", m.To)
+		}
+		body.Moves = append(body.Moves, model.Move{
+			Cells: m.Cells, To: to.Name, Opens: time.UnixMilli(m.OpensUnixMs), Closes: time.UnixMilli(m.ClosesUnixMs),
+		})
+	}
+	return c.do(ctx, request{http.MethodPost, "/v1/cores/" + c.topology.Core(core).Name + "/moves", core.Shard(0), body, nil})
+}
+
+// Drain makes a core send its phones away and take no more, or ends that.
+func (c *Client) Drain(ctx context.Context, core session.CoreID, on bool) error {
+	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.topology.Core(core).Name + "/drain", core.Shard(0), model.Drain{On: on}, nil})
+}
+
+// ReadLedger returns up to limit records of a home shard's ledger, from a
+// position on or from the oldest kept if that is later. The limit is at most admin.MaxBatch.
+func (c *Client) ReadLedger(ctx context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
+	var page model.LedgerPage
+	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d", c.topology.ShardName(shard), from, limit)
+	err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
+	return admin.LedgerPage(page), err
+}
+
+// CommitLedger moves a home shard's durable cursor forward. The shard drops the records before it.
+func (c *Client) CommitLedger(ctx context.Context, shard session.ShardID, position uint64) error {
+	path := "/v1/ledgers/" + c.topology.ShardName(shard) + "/cursor"
+	return c.do(ctx, request{http.MethodPut, path, shard, model.Cursor{Position: position}, nil})
+}

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+)
+
+const (
+	attemptLimit = 30 * time.Second       // for one request to one node that is alive
+	probeEvery   = 200 * time.Millisecond // while an answer is awaited
+	probeLimit   = 500 * time.Millisecond // for a probe on the first lap; it grows with each
+	shunFor      = 5 * time.Second        // a node that failed goes last for this long
+	lapPause     = 200 * time.Millisecond
+)
+
+// request is one call. Its body and answer are compact if they are wire.Coders, and else JSON.
+type request struct {
+	method, path string
+	near         session.ShardID // its nodes are tried first; may be zero
+	body, answer any
+}
+
+// do repeats a request, node after node, until one answers or patience ends.
+func (c *Client) do(ctx context.Context, r request) error {
+	giveUp, down := time.Now().Add(c.Patience), true
+	var answered error // a node's own word says more than a refused connection
+	for lap := 1; ; lap++ {
+		var last error
+		for _, node := range c.candidates(r.near) {
+			last = c.attempt(ctx, node, r, time.Duration(lap)*probeLimit)
+			down = down && errors.Is(last, syscall.ECONNREFUSED)
+			refusal, isAnswer := errors.AsType[*Error](last)
+			switch {
+			case last == nil || ctx.Err() != nil:
+				return last
+			case !isAnswer:
+				c.shun(node)
+			case refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests:
+				return last
+			default:
+				answered = last
+			}
+			if answered != nil && time.Now().After(giveUp) {
+				return answered
+			}
+		}
+		if answered == nil && time.Now().After(giveUp) || down && c.FailIfDown && time.Duration(lap)*lapPause > time.Second {
+			return fmt.Errorf("no ground node answers; is the federation up? %w", last)
+		}
+		if err := sleep(ctx, lapPause); err != nil {
+			return errors.Join(err, last)
+		}
+	}
+}
+
+// candidates lists the ground nodes: the shard's own first, then its core's, and those that failed lately last.
+func (c *Client) candidates(near session.ShardID) []session.NodeID {
+	var nodes []session.NodeID
+	for _, s := range c.topology.GroundShards {
+		for r := range c.topology.Replicas(s) {
+			nodes = append(nodes, s.Node(r))
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	rank := func(n session.NodeID) int {
+		switch {
+		case now.Sub(c.failed[n]) < shunFor:
+			return 3
+		case n.Shard() == near:
+			return 0
+		case n.Core() == near.Core():
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(nodes, func(a, b session.NodeID) int { return rank(a) - rank(b) })
+	return nodes
+}
+
+func (c *Client) shun(node session.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failed[node] = time.Now()
+}
+
+// attempt sends a request to one node. A paused node still accepts connections,
+// so while the answer is awaited the node is probed, and left if it is silent.
+func (c *Client) attempt(ctx context.Context, node session.NodeID, r request, probeLimit time.Duration) error {
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	go func() {
+		for sleep(ctx, probeEvery) == nil {
+			if err := c.send(ctx, node, request{method: http.MethodGet, path: "/healthz"}, probeLimit); err != nil {
+				leave(errors.New("it does not answer"))
+			}
+		}
+	}()
+	return c.send(ctx, node, r, attemptLimit)
+}
+
+func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	req, err := c.build(ctx, node, r)
+	if err != nil {
+		return err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.topology.NodeName(node), err)
+	}
+	body, err := io.ReadAll(resp.Body)
+	if err := errors.Join(err, resp.Body.Close()); err != nil {
+		return fmt.Errorf("%s: %w", c.topology.NodeName(node), err)
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		refusal := &Error{}
+		if json.Unmarshal(body, refusal) != nil {
+			refusal.Detail = string(bytes.TrimSpace(body))
+		}
+		refusal.Status = resp.StatusCode
+		return refusal
+	}
+	switch answer := r.answer.(type) {
+	case nil:
+		return nil
+	case wire.Coder:
+		return model.Decode(body, answer)
+	default:
+		return json.Unmarshal(body, answer)
+	}
+}
+
+func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*http.Request, error) {
+	base, err := c.URL(node)
+	if err != nil {
+		return nil, err
+	}
+	var body []byte
+	contentType := "application/json"
+	if compact, ok := r.body.(wire.Coder); ok {
+		body, contentType = model.Encode(compact), model.CompactType
+	} else if r.body != nil {
+		if body, err = json.Marshal(r.body); err != nil {
+			return nil, err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	token := c.token
+	if !c.topology.Is(node.Core(), federation.Ground) {
+		token = c.planeToken
+	}
+	req.Header.Set("Authorization", "Bearer "+token)
+	if body != nil {
+		req.Header.Set("Content-Type", contentType)
+		// A paused node never asks for the body, so it cannot wake up and make
+		// a change that a later one has since undone.
+		req.Header.Set("Expect", "100-continue")
+	}
+	return req, nil
+}
+
+// URL returns the scheme and address of a node's API.
+func (c *Client) URL(node session.NodeID) (string, error) {
+	endpoint, err := access.ParseEndpoint(c.topology.Node(node).API)
+	return endpoint.URL(), err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
+)
+
+// clientOf returns a client for one ground shard whose nodes are at these addresses.
+func clientOf(t *testing.T, addresses ...string) *Client {
+	t.Helper()
+	layout := deploy.DefaultLayout()
+	layout.Grounds, layout.Planes, layout.Replicas = 1, 0, len(addresses)
+	f, err := layout.File()
+	must(t, err)
+	for i, address := range addresses {
+		f.Cores[0].Shards[0].Nodes[i].API = address
+	}
+	dir := t.TempDir()
+	_, err = deploy.Create(dir, f)
+	must(t, err)
+	c, err := Open(dir)
+	must(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func answering(t *testing.T, status int, calls *atomic.Int32) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			calls.Add(1)
+			http.Error(w, `{"detail":"as the test says"}`, status)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestAChangeMovesPastPausedDeadAndCutOffNodes(t *testing.T) {
+	paused, err := net.Listen("tcp", "127.0.0.1:0") // the kernel accepts, and nobody reads
+	must(t, err)
+	defer func() { must(t, paused.Close()) }()
+	dead := httptest.NewUnstartedServer(nil)
+	dead.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	dead.Start()
+	defer dead.Close()
+	var cutOff, well atomic.Int32
+	c := clientOf(t, paused.Addr().String(), dead.Listener.Addr().String(), answering(t, http.StatusServiceUnavailable, &cutOff), answering(t, http.StatusOK, &well))
+
+	must(t, c.PutPlan(t.Context(), admin.Plan{Name: "gold"}))
+	if cutOff.Load() != 1 || well.Load() != 1 {
+		t.Errorf("the cut-off node had %d calls and the good one %d", cutOff.Load(), well.Load())
+	}
+	if next := c.candidates(0)[0]; next.Replica() < 2 {
+		t.Errorf("replica %d failed, and is still tried first", next.Replica())
+	}
+	conn, err := paused.Accept()
+	must(t, err)
+	sent, err := io.ReadAll(conn)
+	must(t, errors.Join(err, conn.Close()))
+	if !strings.HasPrefix(string(sent), "PUT /v1/plans/gold") || strings.Contains(string(sent), "voice") {
+		t.Errorf("the paused node wakes to %q; want the request without its body", sent)
+	}
+}
+
+func TestARefusalIsNotRepeatedAndPatienceEnds(t *testing.T) {
+	var calls atomic.Int32
+	c := clientOf(t, answering(t, http.StatusConflict, &calls), answering(t, http.StatusOK, &calls))
+	if err := c.PutPlan(t.Context(), admin.Plan{Name: "gold"}); err == nil || err.Error() != "as the test says" || calls.Load() != 1 {
+		t.Errorf("got %v after %d calls", err, calls.Load())
+	}
+	c = clientOf(t, answering(t, http.StatusServiceUnavailable, &calls))
+	c.Patience = 100 * time.Millisecond
+	refusal, ok := errors.AsType[*Error](c.PutPlan(t.Context(), admin.Plan{Name: "gold"}))
+	if !ok || refusal.Status != http.StatusServiceUnavailable {
+		t.Errorf("got %v", refusal)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

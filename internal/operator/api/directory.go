@@ -1,0 +1,226 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// No table says where an IMSI lives. Each ground core has one shard that could
+// hold it, so finding it means asking that shard of every ground core.
+
+// maxPerCall bounds the subscribers in one request to a shard, which applies
+// them in one go between two voice frames.
+const maxPerCall = 2500
+
+// places groups the positions of a batch's items by shard, in order.
+type places map[session.ShardID][]int
+
+func (p places) add(t *federation.Topology, home session.CoreID, imsi session.IMSI, i int) {
+	shard := t.HomeShard(home, imsi)
+	p[shard] = append(p[shard], i)
+}
+
+// each visits the shards in parallel, and a shard's items in order, maxPerCall
+// at a time. One shard's failure does not stop the others.
+func (p places) each(visit func(shard session.ShardID, items []int) error) error {
+	var group errgroup.Group
+	for shard, items := range p {
+		group.Go(func() error {
+			for len(items) > 0 {
+				n := min(len(items), maxPerCall)
+				if err := visit(shard, items[:n]); err != nil {
+					return err
+				}
+				items = items[n:]
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// pick returns get(i) for each of the items.
+func pick[T any](items []int, get func(i int) T) []T {
+	picked := make([]T, len(items))
+	for j, i := range items {
+		picked[j] = get(i)
+	}
+	return picked
+}
+
+// held returns those of the items whose subscribers the shard holds.
+func (s *server) held(ctx context.Context, shard session.ShardID, items []int, imsi func(i int) session.IMSI) ([]int, error) {
+	infos, err := ask(ctx, s, shard, admin.GetSubscribers{IMSIs: pick(items, imsi)})
+	if err != nil || len(infos) == 0 {
+		return nil, err
+	}
+	present := make(map[session.IMSI]bool, len(infos))
+	for i := range infos {
+		present[infos[i].IMSI] = true
+	}
+	var found []int
+	for _, i := range items {
+		if present[imsi(i)] {
+			found = append(found, i)
+		}
+	}
+	return found, nil
+}
+
+// errFound ends a search: the homes that have not answered no longer matter.
+var errFound = errors.New("found")
+
+// find returns a subscriber and its home, without waiting for the other homes.
+func (s *server) find(ctx context.Context, imsi session.IMSI) (admin.SubscriberInfo, session.CoreID, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	switch info, shard, err := admin.Find(ctx, s.node, s.node.Topology(), imsi); {
+	case err != nil:
+		return info, 0, s.shardError(shard, err)
+	case shard == 0:
+		return info, 0, failure(admin.NoSubscriber)
+	default:
+		return info, shard.Core(), nil
+	}
+}
+
+// change makes each change at its subscriber's home. A home acts as soon as it
+// has answered, so one that is out of reach delays nobody else's subscribers.
+func (s *server) change(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
+	t := s.node.Topology()
+	candidates := places{}
+	results := make([]admin.Result, len(changes))
+	for i, c := range changes {
+		results[i].Outcome = admin.NoSubscriber
+		for _, ground := range t.Grounds {
+			if c.Home == 0 || c.Home == ground {
+				candidates.add(t, ground, c.IMSI, i)
+			}
+		}
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var mu sync.Mutex
+	open := len(changes)
+	settled := make([]bool, len(changes))
+	err := candidates.each(func(shard session.ShardID, items []int) error {
+		items, err := s.held(ctx, shard, items, func(i int) session.IMSI { return changes[i].IMSI })
+		if len(items) == 0 {
+			return err
+		}
+		got, err := ask(ctx, s, shard, admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })})
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for j, i := range items {
+			if !settled[i] {
+				results[i], settled[i] = got[j], true
+				open--
+			}
+		}
+		if open == 0 {
+			stop(errFound)
+		}
+		return nil
+	})
+	if open == 0 {
+		return results, nil
+	}
+	return results, err
+}
+
+// put creates or updates each subscriber at the one home where it lives, or is to live.
+//
+// It looks at the other homes before it creates a subscriber, and again
+// afterwards. Of two requests that race to create an IMSI at two homes, the
+// later to finish therefore sees the other's copy, and withdraws its own.
+func (s *server) put(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
+	t := s.node.Topology()
+	homes := make([]session.CoreID, len(subscribers))
+	all := make([]int, len(subscribers))
+	floors := model.MarginsFor(t.Restore.LostSeconds)
+	for i := range subscribers {
+		floors.Floor(&subscribers[i].Subscriber)
+		homes[i], all[i] = cmp.Or(subscribers[i].Home, t.DefaultHome(subscribers[i].IMSI)), i
+	}
+	others, err := s.elsewhere(ctx, subscribers, homes, all)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]admin.Result, len(subscribers))
+	targets := places{}
+	for i := range subscribers {
+		if others[i] != 0 && subscribers[i].Home != 0 {
+			results[i].Outcome = admin.OtherHome
+			continue
+		}
+		homes[i] = cmp.Or(others[i], homes[i])
+		targets.add(t, homes[i], subscribers[i].IMSI, i)
+	}
+	// From here on, a client that hangs up must not leave a race unsettled.
+	ctx = context.WithoutCancel(ctx)
+	err = targets.each(func(shard session.ShardID, items []int) error {
+		got, err := ask(ctx, s, shard, admin.PutSubscribers{Subscribers: pick(items, func(i int) admin.Subscriber { return subscribers[i].Subscriber })})
+		for j := range got {
+			results[items[j]] = got[j]
+		}
+		return err
+	})
+	return results, cmp.Or(s.withdrawDoubles(ctx, subscribers, homes, results), err)
+}
+
+// withdrawDoubles deletes each subscriber that was just created and is now at another home too.
+func (s *server) withdrawDoubles(ctx context.Context, subscribers []model.Subscriber, homes []session.CoreID, results []admin.Result) error {
+	var created []int
+	for i, r := range results {
+		if r.Outcome == admin.Created {
+			created = append(created, i)
+		}
+	}
+	others, err := s.elsewhere(ctx, subscribers, homes, created)
+	var doubles []model.Change
+	for i, other := range others {
+		if other != 0 {
+			results[i] = admin.Result{Outcome: admin.OtherHome}
+			doubles = append(doubles, model.Change{Change: admin.Change{IMSI: subscribers[i].IMSI, Action: admin.Delete}, Home: homes[i]})
+		}
+	}
+	_, deleteErr := s.change(ctx, doubles)
+	return cmp.Or(err, deleteErr)
+}
+
+// elsewhere returns, for each of the items, a home other than homes[i] that holds it, or zero.
+func (s *server) elsewhere(ctx context.Context, subscribers []model.Subscriber, homes []session.CoreID, items []int) ([]session.CoreID, error) {
+	t := s.node.Topology()
+	candidates := places{}
+	for _, ground := range t.Grounds {
+		for _, i := range items {
+			if ground != homes[i] {
+				candidates.add(t, ground, subscribers[i].IMSI, i)
+			}
+		}
+	}
+	var mu sync.Mutex
+	others := make([]session.CoreID, len(subscribers))
+	err := candidates.each(func(shard session.ShardID, items []int) error {
+		found, err := s.held(ctx, shard, items, func(i int) session.IMSI { return subscribers[i].IMSI })
+		mu.Lock()
+		defer mu.Unlock()
+		for _, i := range found {
+			others[i] = shard.Core()
+		}
+		return err
+	})
+	return others, err
+}

@@ -1,0 +1,166 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/time/rate"
+
+	"baton/internal/operator/api/access"
+)
+
+const maxBodyBytes = 4 << 20
+
+// allowances bounds each token on each node, by its role. A request past a
+// bound is refused at once with 429.
+var allowances = map[access.Role]struct{ perSecond, burst, atOnce int }{
+	access.Reader:  {perSecond: 200, burst: 400, atOnce: 32},
+	access.Billing: {perSecond: 1000, burst: 2000, atOnce: 32},
+	access.AMF:     {perSecond: 5000, burst: 5000, atOnce: 256},
+	access.Admin:   {perSecond: 5000, burst: 10000, atOnce: 256},
+}
+
+// rule says who may use a route, and whether each use is audited.
+type rule struct {
+	role    access.Role // empty: anybody
+	audited bool
+}
+
+// guard stands before every route. It checks the token, the role, the size
+// and the rate, in that order, and keeps the audit log.
+type guard struct {
+	dir   string
+	log   *slog.Logger
+	mux   *http.ServeMux
+	rules map[string]rule // by the mux's pattern
+	audit *auditLog
+
+	tokens     atomic.Pointer[access.Tokens]
+	tokenError string   // the last failure to reload them
+	budgets    sync.Map // access.Token to *budget
+
+	requests, unauthorised, oversized, throttled atomic.Uint64
+}
+
+type budget struct {
+	rate  *rate.Limiter
+	slots chan struct{}
+}
+
+type tokenKey struct{}
+
+func newGuard(cfg Config) (*guard, error) {
+	tokens, err := access.LoadTokens(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	g := &guard{dir: cfg.Dir, log: cfg.Log, mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log)}
+	g.tokens.Store(tokens)
+	return g, nil
+}
+
+// reloadTokens keeps the old tokens if the file is unreadable, as it may be while it is copied.
+func (g *guard) reloadTokens() {
+	tokens, err := access.LoadTokens(g.dir)
+	if err == nil {
+		g.tokens.Store(tokens)
+		g.tokenError = ""
+	} else if err.Error() != g.tokenError {
+		g.tokenError = err.Error()
+		g.log.Warn("keeping the old tokens", "error", err)
+	}
+}
+
+func (g *guard) handle(pattern string, r rule, h http.Handler) {
+	g.rules[pattern] = r
+	g.mux.Handle(pattern, h)
+}
+
+// Counters implements metrics.Counting.
+func (g *guard) Counters(into map[string]uint64) {
+	into["api_requests"] = g.requests.Load()
+	into["api_refused_token"] = g.unauthorised.Load()
+	into["api_refused_size"] = g.oversized.Load()
+	into["api_refused_rate"] = g.throttled.Load()
+	into["api_audit_failures"] = g.audit.failures.Load()
+}
+
+func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	g.requests.Add(1)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	_, pattern := g.mux.Handler(r)
+	rule := g.rules[pattern]
+	if rule.role == "" {
+		g.mux.ServeHTTP(w, r)
+		return
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	token, known := g.tokens.Load().Find(secret)
+	if !known || !strings.EqualFold(scheme, "Bearer") {
+		g.unauthorised.Add(1)
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		refuse(w, http.StatusUnauthorized, "send a valid token as `Authorization: Bearer TOKEN`")
+		return
+	}
+	release, ok := g.admit(token)
+	if !ok {
+		g.throttled.Add(1)
+		w.Header().Set("Retry-After", "1")
+		a := allowances[token.Role]
+		refuse(w, http.StatusTooManyRequests, fmt.Sprintf("this token may make %d requests a second, %d at once", a.perSecond, a.atOnce))
+		return
+	}
+	defer release()
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case !token.Role.Allows(rule.role):
+			g.unauthorised.Add(1)
+			refuse(w, http.StatusForbidden, fmt.Sprintf("this needs a token with the role %s, and this one has %s", rule.role, token.Role))
+		case r.ContentLength > maxBodyBytes:
+			g.oversized.Add(1)
+			refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a body may have %d bytes at most; send smaller batches", maxBodyBytes))
+		default:
+			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), tokenKey{}, token)))
+		}
+	}
+	if rule.audited {
+		g.audit.around(w, r, token, serve)
+		return
+	}
+	serve(w, r)
+}
+
+// admit charges a request to its token's budget.
+func (g *guard) admit(token access.Token) (release func(), ok bool) {
+	found, ok := g.budgets.Load(token)
+	if !ok {
+		a := allowances[token.Role]
+		found, _ = g.budgets.LoadOrStore(token, &budget{rate.NewLimiter(rate.Limit(a.perSecond), a.burst), make(chan struct{}, a.atOnce)})
+	}
+	b := found.(*budget)
+	if !b.rate.Allow() {
+		return nil, false
+	}
+	select {
+	case b.slots <- struct{}{}:
+		return func() { <-b.slots }, true
+	default:
+		return nil, false
+	}
+}
+
+// refuse answers in the form of the routes' own errors.
+func refuse(w http.ResponseWriter, status int, detail string) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(status)
+	// A failed write means that the client has gone, and nobody is left to tell.
+	_ = json.NewEncoder(w).Encode(huma.NewError(status, detail))
+}

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton/internal/operator/api/access"
+)
+
+// Going by the OpenAPI description means that a new route cannot escape this test.
+func TestEveryRouteNeedsTheRightRole(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	var description struct{ Paths map[string]map[string]any }
+	must(t, json.Unmarshal(f.do("", http.MethodGet, "/openapi.json", "").Body.Bytes(), &description))
+	routes := []string{"GET /metrics", "GET /console/overview", "POST /nausf-auth/v1/ue-authentications", "POST /nudm-ueau/v1/x"}
+	for path, methods := range description.Paths {
+		for method := range methods {
+			routes = append(routes, strings.ToUpper(method)+" "+regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "x"))
+		}
+	}
+	if len(routes) < 30 {
+		t.Fatalf("only %d routes are described", len(routes))
+	}
+	for _, route := range routes {
+		method, path, _ := strings.Cut(route, " ")
+		allowed := []access.Role{access.Admin}
+		switch {
+		case path == "/healthz" || path == "/readyz":
+			allowed = append(allowed, "", access.Reader, access.Billing, access.AMF)
+		case strings.HasPrefix(path, "/n"):
+			allowed = append(allowed, access.AMF)
+		case strings.HasSuffix(path, "/cursor"):
+			allowed = append(allowed, access.Billing)
+		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"):
+			allowed = append(allowed, access.Reader, access.Billing)
+		}
+		for _, role := range []access.Role{"", access.Reader, access.Billing, access.AMF, access.Admin} {
+			code := f.do(role, method, path, "").Code
+			if refused := code == http.StatusUnauthorized || code == http.StatusForbidden; refused == slices.Contains(allowed, role) {
+				t.Errorf("%s as %q got %d", route, role, code)
+			}
+		}
+	}
+}
+
+func TestAPlaneServesOnlyItsOwnState(t *testing.T) {
+	f := newFixture(t, "plane-1.0.0")
+	expect(t, f.do(access.Reader, http.MethodGet, "/v1/node", ""), http.StatusOK, `"suspect":true`)
+	expect(t, f.do("", http.MethodGet, "/readyz", ""), http.StatusServiceUnavailable, "recovering")
+	expect(t, f.do(access.Reader, http.MethodGet, "/metrics", ""), http.StatusOK, "api_requests")
+	for _, path := range []string{"/", "/v1/status", "/v1/subscribers", "/v1/ledgers/ground-1.0/records", "/nudm-ueau/v1/x"} {
+		expect(t, f.do(access.Admin, http.MethodGet, path, ""), http.StatusNotFound, "")
+	}
+	if f.cfg.Credentials.HomeKey != [32]byte{} || f.cfg.Credentials.BackupKey != [32]byte{} {
+		t.Error("a plane holds a home's key")
+	}
+}
+
+func TestARevokedTokenStopsWorking(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusOK, `{"name":"test-reader","role":"reader"}`)
+	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error { return tokens.Revoke("test-reader") }))
+	f.server.guard.reloadTokens()
+	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusUnauthorized, "token")
+
+	must(t, os.WriteFile(filepath.Join(f.cfg.Dir, access.TokensFile), []byte("format: 2"), 0o644))
+	f.server.guard.reloadTokens()
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/whoami", ""), http.StatusOK, "admin")
+}
+
+func TestLimitsRefuseOnlyTheTokenThatPassesThem(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.do(access.Admin, http.MethodPost, "/v1/subscribers", strings.Repeat(" ", maxBodyBytes+1)), http.StatusRequestEntityTooLarge, "smaller batches")
+	served := 0
+	for f.do(access.Reader, http.MethodGet, "/v1/whoami", "").Code == http.StatusOK {
+		if served++; served > 100_000 {
+			t.Fatal("the reader was never refused")
+		}
+	}
+	if served < allowances[access.Reader].burst || f.server.guard.throttled.Load() != 1 {
+		t.Errorf("refused after %d requests, with %d counted", served, f.server.guard.throttled.Load())
+	}
+	expect(t, f.put(""), http.StatusOK, "created")
+}
+
+func TestKeysAppearInNoAnswerAndNoAuditLine(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	one := "/v1/subscribers/" + testIMSI
+	seen := f.put("").Body.String() + f.do(access.Admin, http.MethodGet, one, "").Body.String()
+	for _, body := range []string{`{"k":"KEY"`, `{"k":"KEY","ki":"KEY"}`, `{"k":["KEY"]}`, `{"k":"KEY0","opc":"KEY"}`, `["KEY"]`, `{"msisdn":"KEY"}`, `{"home":"KEY"}`} {
+		w := f.do(access.Admin, http.MethodPut, one, strings.ReplaceAll(body, "KEY", testKey))
+		if seen += w.Body.String(); w.Code < http.StatusBadRequest {
+			t.Errorf("%s got %d", body, w.Code)
+		}
+	}
+	if seen += readAudit(t, f); strings.Contains(seen, testKey) {
+		t.Errorf("a key is in %s", seen)
+	}
+}
+
+func readAudit(t *testing.T, f *fixture) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(f.cfg.DataDir, "audit", "audit.jsonl"))
+	must(t, err)
+	return string(text)
+}
+
+func TestChangesAndRefusedAttemptsAreAudited(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.put("")
+	f.do(access.Admin, http.MethodPost, "/v1/subscribers/"+testIMSI+"/top-ups", `{"bytes":7,"key":"pay-1"}`)
+	f.do(access.Reader, http.MethodDelete, "/v1/subscribers/"+testIMSI, "")
+	f.do(access.Reader, http.MethodGet, "/v1/subscribers/"+testIMSI, "")
+	lines := strings.Split(strings.TrimSpace(readAudit(t, f)), "\n")
+	wants := []string{"PUT /v1", `"created":["` + testIMSI, "top-ups", `"bytes":7,"key":"pay-1","outcome":"updated"`, `"token":"test-reader"`, `"status":403`}
+	if len(lines) != len(wants) {
+		t.Fatalf("the log has %q", lines)
+	}
+	for i, want := range wants {
+		if !strings.Contains(lines[i], want) {
+			t.Errorf("line %s lacks %s", lines[i], want)
+		}
+	}
+}
+
+func TestNoChangeIsMadeThatCannotBeAudited(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	must(t, os.WriteFile(filepath.Join(f.cfg.DataDir, "audit"), nil, 0o600))
+	expect(t, f.put(""), http.StatusServiceUnavailable, "audit log")
+	if f.copies() != 0 {
+		t.Error("the change was made")
+	}
+}

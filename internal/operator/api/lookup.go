@@ -1,0 +1,156 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// searchLimit is how long one search request looks before it returns what it has, and a cursor.
+const searchLimit = 2 * time.Second
+
+type searchRequest struct {
+	Prefix string `query:"prefix" pattern:"^[0-9]{0,15}$" patternDescription:"up to 15 digits"`
+	Cursor string `query:"cursor" doc:"The last page's next"`
+	Limit  int    `query:"limit" default:"50" minimum:"1" maximum:"1000"`
+}
+
+func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.SubscriberList], error) {
+	t := s.node.Topology()
+	list := model.SubscriberList{Subscribers: []model.SubscriberView{}}
+	var place, cursor uint32 // the shard's place in GroundShards, and the cursor within it
+	if in.Cursor != "" {
+		if _, err := fmt.Sscanf(in.Cursor, "%d-%d", &place, &cursor); err != nil {
+			return nil, invalid(fmt.Errorf("cursor %.70q is not the `next` of a page", in.Cursor))
+		}
+	} else if len(in.Prefix) == len(session.IMSI{}) {
+		// A whole IMSI needs no scan. If it is not found, it may yet be an MSISDN.
+		if view, err := s.getSubscriber(ctx, &SubscriberPath{in.Prefix}); err == nil {
+			list.Subscribers = append(list.Subscribers, view.Body)
+			return &reply[model.SubscriberList]{list}, nil
+		}
+	}
+	for began := time.Now(); int(place) < len(t.GroundShards); {
+		if len(list.Subscribers) >= in.Limit || time.Since(began) > searchLimit {
+			list.Next = fmt.Sprintf("%d-%d", place, cursor)
+			break
+		}
+		shard := t.GroundShards[place]
+		page, err := ask(ctx, s, shard, admin.ScanSubscribers{Cursor: cursor, Prefix: in.Prefix, Limit: in.Limit - len(list.Subscribers)})
+		if err != nil {
+			return nil, err
+		}
+		for i := range page.Subscribers {
+			list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], shard.Core()))
+		}
+		if cursor = page.Next; page.End {
+			place, cursor = place+1, 0
+		}
+	}
+	return &reply[model.SubscriberList]{list}, nil
+}
+
+func (s *server) lookUp(ctx context.Context, in *SubscriberPath) (admin.SubscriberInfo, session.CoreID, error) {
+	imsi, err := session.ParseIMSI(in.IMSI)
+	if err != nil {
+		return admin.SubscriberInfo{}, 0, invalid(err)
+	}
+	return s.find(ctx, imsi)
+}
+
+func (s *server) getSubscriber(ctx context.Context, in *SubscriberPath) (*reply[model.SubscriberView], error) {
+	info, home, err := s.lookUp(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	return &reply[model.SubscriberView]{subscriberView(s.node.Topology(), &info, home)}, nil
+}
+
+func (s *server) getSession(ctx context.Context, in *SubscriberPath) (*reply[*model.SessionView], error) {
+	info, _, err := s.lookUp(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	view := sessionView(s.node.Topology(), info.Session)
+	if view == nil {
+		return nil, huma.Error404NotFound("the subscriber has no session: its phone is not attached")
+	}
+	var holders []session.ShardID
+	for _, shard := range []session.ShardID{info.Session.Owner, info.Session.Target} {
+		if shard != 0 {
+			holders = append(holders, shard)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	view.Holdings = make([]model.Holding, len(holders))
+	var group sync.WaitGroup
+	for i, shard := range holders {
+		group.Go(func() { view.Holdings[i] = s.holding(ctx, shard, info.Session.ID) })
+	}
+	group.Wait()
+	return &reply[*model.SessionView]{view}, nil
+}
+
+func (s *server) holding(ctx context.Context, shard session.ShardID, id session.ID) model.Holding {
+	h, err := ask(ctx, s, shard, admin.Inspect{Session: id})
+	view := model.Holding{Shard: s.node.Topology().ShardName(shard), State: h.State, Epoch: uint32(h.Epoch), Version: uint32(h.Version), Cell: uint32(h.Cell)}
+	if h.LastRefusal != session.CauseNone {
+		view.LastRefusal = h.LastRefusal.String()
+	}
+	if err != nil {
+		view.Error = err.Error()
+	}
+	return view
+}
+
+func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home session.CoreID) model.SubscriberView {
+	view := model.SubscriberView{
+		IMSI: info.IMSI.String(), MSISDN: info.MSISDN.String(), Plan: info.Plan, Home: coreName(t, home), Anchor: coreName(t, info.Anchor),
+		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid, BalanceBytes: info.BalanceBytes,
+		Version: uint32(info.Profile.Version), Epoch: uint32(info.Epoch), SQN: info.SQN, Session: sessionView(t, info.Session),
+	}
+	if info.FixedAddress != 0 {
+		view.FixedAddress = info.FixedAddress.String()
+	}
+	return view
+}
+
+var howNames = map[admin.How]string{admin.ByAttach: "attach", admin.ByHandover: "handover", admin.ByResume: "resume", admin.ByParking: "parking"}
+
+func sessionView(t *federation.Topology, info admin.SessionInfo) *model.SessionView {
+	if info.ID == 0 {
+		return nil
+	}
+	view := &model.SessionView{
+		ID: fmt.Sprintf("%016x", uint64(info.ID)), Address: info.Address.String(), Anchor: shardName(t, t.AnchorOf(info.Address)),
+		Owner: shardName(t, info.Owner), Epoch: uint32(info.Epoch), Target: shardName(t, info.Target), TargetEpoch: uint32(info.TargetEpoch),
+		Parked: info.Owner == 0, Recalled: info.Recalled, Recent: make([]model.Transfer, len(info.Recent)),
+	}
+	for i, r := range info.Recent {
+		view.Recent[i] = model.Transfer{To: coreName(t, r.To), How: howNames[r.How], Epoch: uint32(r.Epoch), At: time.UnixMilli(r.UnixMs).UTC()}
+	}
+	return view
+}
+
+func coreName(t *federation.Topology, id session.CoreID) string {
+	if c := t.Core(id); c != nil {
+		return c.Name
+	}
+	return ""
+}
+
+func shardName(t *federation.Topology, id session.ShardID) string {
+	if id == 0 {
+		return ""
+	}
+	return t.ShardName(id)
+}

@@ -1,0 +1,146 @@
+// Package model holds the bodies of the operator's API, for its server and its client.
+//
+// Every route speaks JSON. Those that move millions of items have a compact
+// twin, whose bodies are a format byte and then package wire's encoding.
+package model
+
+import (
+	"errors"
+	"fmt"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// CompactFormat is the version of the compact bodies that this build speaks.
+const CompactFormat = 1
+
+// CompactType is the media type of a compact body.
+const CompactType = "application/octet-stream"
+
+// Subscriber is a subscriber to create or update.
+type Subscriber struct {
+	admin.Subscriber
+	Home       session.CoreID // zero: wherever the IMSI lives, or else its default home
+	SealedKeys []byte         // from a backup, in place of K and OPc
+}
+
+// Change is an edit of one subscriber.
+type Change struct {
+	admin.Change
+	Home session.CoreID // zero: the API finds it
+}
+
+// Subscribers is a compact body.
+type Subscribers []Subscriber
+
+// Changes is a compact body.
+type Changes []Change
+
+// Results is a compact body: one result for each subscriber or change, in order.
+type Results []admin.Result
+
+// SubscriberPage is a compact body: a stretch of one home shard, as requests that would recreate it.
+type SubscriberPage struct {
+	Subscribers []Provisioned
+	Next        uint32
+	End         bool
+}
+
+// Provisioned is a subscriber as a home holds it, less the session.
+type Provisioned struct {
+	Subscriber
+	FixedAddress session.Address
+}
+
+// LedgerPage is a compact body.
+type LedgerPage admin.LedgerPage
+
+// Encode returns v as a compact body.
+func Encode(v wire.Coder) []byte { return wire.Append([]byte{CompactFormat}, v) }
+
+// Decode fills v from a compact body.
+func Decode(body []byte, v wire.Coder) error {
+	if len(body) == 0 {
+		return errors.New("the body is empty")
+	}
+	if body[0] != CompactFormat {
+		return fmt.Errorf("compact format %d is unknown; this build speaks format %d", body[0], CompactFormat)
+	}
+	return wire.Decode(body[1:], v)
+}
+
+// batch codes a list, and refuses one over admin.MaxBatch before making room for it.
+func batch[T any](c *wire.Codec, v *[]T, code func(*T, *wire.Codec)) {
+	if peek := *c; c.Reading() && peek.Count(0) > admin.MaxBatch {
+		c.Fail()
+	}
+	wire.List(c, v, code)
+}
+
+// Code implements wire.Coder.
+func (s *Subscriber) Code(c *wire.Codec) {
+	c.Fixed(s.IMSI[:])
+	c.Fixed(s.MSISDN[:])
+	c.Bool(&s.KeepKeys)
+	c.Bytes(&s.SealedKeys)
+	if !s.KeepKeys && len(s.SealedKeys) == 0 {
+		c.Fixed(s.K[:])
+		c.Fixed(s.OPc[:])
+	}
+	c.String(&s.Plan)
+	wire.Int(c, &s.Home)
+	wire.Int(c, &s.Anchor)
+	c.Bool(&s.Prepaid)
+	wire.Int(c, &s.BalanceBytes)
+	c.Bool(&s.Barred)
+	wire.Int(c, &s.SQN)
+	wire.Int(c, &s.Epoch)
+	wire.Int(c, &s.Version)
+}
+
+// Code implements wire.Coder.
+func (v *Subscribers) Code(c *wire.Codec) { batch(c, (*[]Subscriber)(v), (*Subscriber).Code) }
+
+// Code implements wire.Coder.
+func (v *Changes) Code(c *wire.Codec) {
+	batch(c, (*[]Change)(v), func(x *Change, c *wire.Codec) {
+		c.Fixed(x.IMSI[:])
+		wire.Int(c, &x.Home)
+		wire.Int(c, &x.Action)
+		c.String(&x.Plan)
+		wire.Int(c, &x.Bytes)
+		c.String(&x.Key)
+		wire.Int(c, &x.Address)
+	})
+}
+
+// Code implements wire.Coder.
+func (v *Results) Code(c *wire.Codec) {
+	batch(c, (*[]admin.Result)(v), func(x *admin.Result, c *wire.Codec) {
+		wire.Int(c, &x.Outcome)
+		wire.Int(c, &x.Version)
+	})
+}
+
+// Code implements wire.Coder.
+func (p *SubscriberPage) Code(c *wire.Codec) {
+	batch(c, &p.Subscribers, func(x *Provisioned, c *wire.Codec) {
+		x.Code(c)
+		wire.Int(c, &x.FixedAddress)
+	})
+	wire.Int(c, &p.Next)
+	c.Bool(&p.End)
+}
+
+// Code implements wire.Coder.
+func (p *LedgerPage) Code(c *wire.Codec) {
+	wire.Int(c, &p.First)
+	wire.Int(c, &p.Committed)
+	wire.Int(c, &p.End)
+	batch(c, &p.Records, func(x *admin.Charge, c *wire.Codec) {
+		x.Usage.Code(c)
+		wire.Int(c, &x.Served)
+	})
+}

@@ -1,0 +1,136 @@
+package model
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+)
+
+// Limits on what a request may name.
+const (
+	MaxPlanName = 64      // bytes
+	MaxTopUpKey = 128     // bytes
+	MaxBytes    = 1 << 53 // of a balance or a top-up: exact in any JSON reader
+)
+
+// A name begins with a letter or digit, so that no spreadsheet takes it for a formula.
+var planPattern = regexp.MustCompile(`^[\pL\pN]([\pL\pM\pN\pP\pS ]*[\pL\pM\pN\pP\pS])?$`)
+
+// CheckPlanName says what is wrong with a plan's name, if anything.
+func CheckPlanName(name string) error {
+	if strings.ContainsRune(name, utf8.RuneError) {
+		return fmt.Errorf("plan %.70q is not UTF-8 text; in a spreadsheet, save as \"CSV UTF-8\"", name)
+	}
+	if len(name) > MaxPlanName || !planPattern.MatchString(name) {
+		return fmt.Errorf("plan %.70q must begin with a letter or digit, and be printable text of at most %d bytes", name, MaxPlanName)
+	}
+	return nil
+}
+
+// KeyPattern matches text that may be a SIM key.
+var KeyPattern = regexp.MustCompile(`[0-9A-Fa-f]{32}`)
+
+// ParseKey reads 32 hex digits. Its error does not quote them.
+func ParseKey(what, text string) (key [16]byte, err error) {
+	if text == "" {
+		return key, fmt.Errorf("%s is empty; it must be 32 hex digits", what)
+	}
+	if len(text) != 2*len(key) {
+		return key, fmt.Errorf("%s has %d characters; it must be 32 hex digits", what, utf8.RuneCountInString(text))
+	}
+	if _, err := hex.Decode(key[:], []byte(text)); err != nil {
+		return key, fmt.Errorf("%s has a character that is not a hex digit", what)
+	}
+	return key, nil
+}
+
+// ParseKeys reads K and exactly one of OP and OPc, and returns K and OPc.
+func ParseKeys(kText, opText, opcText string) (k, opc [16]byte, err error) {
+	if k, err = ParseKey("k", kText); err != nil {
+		return k, opc, err
+	}
+	switch {
+	case opText != "" && opcText != "":
+		err = errors.New("both op and opc are given; give exactly one")
+	case opText != "":
+		opc, err = ParseKey("op", opText)
+		opc = aka.DeriveOPc(k, opc)
+	case opcText != "":
+		opc, err = ParseKey("opc", opcText)
+	default:
+		err = errors.New("neither op nor opc is given; give exactly one")
+	}
+	return k, opc, err
+}
+
+// CheckNetwork refuses an IMSI that the federation's SIMs could not conceal in a SUCI.
+func CheckNetwork(t *federation.Topology, imsi session.IMSI) error {
+	network := len(t.MCC) + len(t.MNC)
+	if string(imsi[:len(t.MCC)]) != t.MCC || string(imsi[len(t.MCC):network]) != t.MNC || imsi[network] == 0 {
+		return fmt.Errorf("IMSI %v is not of this network: it must be MCC %s, MNC %s and then the subscriber's number, or its SIM could never attach", imsi, t.MCC, t.MNC)
+	}
+	return nil
+}
+
+// GroundNamed returns the ground core with that name, or zero for an empty name.
+func GroundNamed(t *federation.Topology, what, name string) (session.CoreID, error) {
+	if name == "" {
+		return 0, nil
+	}
+	c := t.CoreNamed(name)
+	if c == nil || c.Kind != federation.Ground {
+		return 0, fmt.Errorf("%s %.70q is not a ground core, such as %s", what, name, t.Core(t.Grounds[0]).Name)
+	}
+	return c.ID, nil
+}
+
+// Check says what is wrong with a subscriber, if anything. The plan's name
+// is left to the home, which knows only plans with valid names.
+func (s *Subscriber) Check(t *federation.Topology) error {
+	switch {
+	case !digitsOnly(s.IMSI) || !digitsOnly(s.MSISDN):
+		return errors.New("an IMSI or MSISDN holds something other than digits")
+	case s.Home != 0 && !t.Is(s.Home, federation.Ground), s.Anchor != 0 && !t.Is(s.Anchor, federation.Ground):
+		return fmt.Errorf("the home and anchor of %v must be ground cores", s.IMSI)
+	case len(s.Plan) > MaxPlanName:
+		return CheckPlanName(s.Plan)
+	case s.BalanceBytes > MaxBytes || s.SQN > aka.MaxSQN:
+		return fmt.Errorf("the balance of %v is above 2^53, or its SQN above 48 bits", s.IMSI)
+	}
+	return CheckNetwork(t, s.IMSI)
+}
+
+// Check says what is wrong with a change, if anything.
+func (c *Change) Check(t *federation.Topology) error {
+	switch {
+	case ActionName(c.Action) == "":
+		return fmt.Errorf("action %d is unknown", c.Action)
+	case c.Home != 0 && !t.Is(c.Home, federation.Ground):
+		return fmt.Errorf("the home of %v must be a ground core", c.IMSI)
+	case c.Bytes > MaxBytes:
+		return fmt.Errorf("%d bytes are more than the most, 2^53", c.Bytes)
+	case c.Action == admin.TopUp && c.Key == "", len(c.Key) > MaxTopUpKey:
+		return fmt.Errorf("a top-up needs a key of 1 to %d bytes, the same on every retry", MaxTopUpKey)
+	case c.Action == admin.SetPlan && (c.Plan == "" || len(c.Plan) > MaxPlanName):
+		return CheckPlanName(c.Plan)
+	}
+	return nil
+}
+
+func digitsOnly(d [15]byte) bool {
+	for _, b := range bytes.TrimRight(d[:], "\x00") {
+		if b < '0' || b > '9' {
+			return false
+		}
+	}
+	return true
+}

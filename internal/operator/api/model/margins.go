@@ -1,0 +1,50 @@
+package model
+
+import (
+	"fmt"
+	"math"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+)
+
+// The most that one subscriber is taken to use in a second, on average over
+// the time that a restore has lost. A phone uses about one epoch in 400 s.
+const (
+	sqnPerSecond      = 100 * 32 // 100 authentications
+	epochsPerSecond   = 20
+	versionsPerSecond = 20
+)
+
+// MaxLostSeconds is the longest time whose margins leave half of every number's range.
+const MaxLostSeconds = math.MaxUint32 / 2 / max(epochsPerSecond, versionsPerSecond)
+
+// Margins bounds what one subscriber can have used in some time.
+type Margins struct {
+	SQN     uint64
+	Epoch   session.Epoch
+	Version session.Version
+}
+
+// MarginsFor returns the margins for that many seconds.
+func MarginsFor(seconds uint64) Margins {
+	seconds = min(seconds, MaxLostSeconds)
+	return Margins{seconds * sqnPerSecond, session.Epoch(seconds * epochsPerSecond), session.Version(seconds * versionsPerSecond)}
+}
+
+// Floor makes a subscriber's numbers no less than the margins. That protects
+// one who was created after the backup, and is now being provisioned again.
+func (m Margins) Floor(s *admin.Subscriber) {
+	s.SQN, s.Epoch, s.Version = max(s.SQN, m.SQN), max(s.Epoch, m.Epoch), max(s.Version, m.Version)
+}
+
+// Raise adds the margins to the numbers of a subscriber from a backup. An SQN
+// stops at the top of its range, where no further vector can be made.
+func (m Margins) Raise(s *admin.Subscriber) error {
+	if s.Epoch > math.MaxUint32-m.Epoch || s.Version > math.MaxUint32-m.Version {
+		return fmt.Errorf("the epoch or profile version of %v is too high to raise", s.IMSI)
+	}
+	s.SQN, s.Epoch, s.Version = min(s.SQN+m.SQN, aka.MaxSQN), s.Epoch+m.Epoch, s.Version+m.Version
+	return nil
+}

@@ -1,0 +1,130 @@
+package model
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Service is what a plan allows.
+type Service struct {
+	Voice        bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
+	Data         bool   `json:"data" doc:"Carry all other packets"`
+	RateBitsPerS uint64 `json:"rate_bits_per_s" required:"false" doc:"Cap on data in each direction; 0 is none"`
+}
+
+// Plan is a named service.
+type Plan struct {
+	Name string `json:"name"`
+	Service
+}
+
+// Plans lists the federation's plans.
+type Plans struct {
+	Plans []Plan `json:"plans"`
+}
+
+// SubscriberView is what the API tells of a subscriber. It holds no keys.
+type SubscriberView struct {
+	IMSI         string       `json:"imsi"`
+	MSISDN       string       `json:"msisdn"`
+	Plan         string       `json:"plan"`
+	Home         string       `json:"home"`
+	Anchor       string       `json:"anchor"`
+	Barred       bool         `json:"barred"`
+	Prepaid      bool         `json:"prepaid"`
+	BalanceBytes int64        `json:"balance_bytes" doc:"As of the usage that has reached the ledger; below zero after an overspend"`
+	FixedAddress string       `json:"fixed_address,omitempty"`
+	Version      uint32       `json:"version" doc:"The profile version"`
+	Epoch        uint32       `json:"epoch" doc:"The highest epoch issued"`
+	SQN          uint64       `json:"sqn"`
+	Session      *SessionView `json:"session,omitempty"`
+}
+
+// SubscriberList is a page of a search.
+type SubscriberList struct {
+	Subscribers []SubscriberView `json:"subscribers"`
+	Next        string           `json:"next" doc:"The cursor of the next page; empty at the end"`
+}
+
+// SessionView is a session as its home sees it.
+type SessionView struct {
+	ID          string     `json:"id"`
+	Address     string     `json:"address"`
+	Anchor      string     `json:"anchor" doc:"The shard that anchors the address"`
+	Owner       string     `json:"owner" doc:"The serving shard; empty while parked"`
+	Epoch       uint32     `json:"epoch"`
+	Target      string     `json:"target,omitempty" doc:"The shard that holds the open grant"`
+	TargetEpoch uint32     `json:"target_epoch,omitempty"`
+	Parked      bool       `json:"parked"`
+	Recalled    bool       `json:"recalled"`
+	Recent      []Transfer `json:"recent" doc:"The last few changes of owner, oldest first"`
+	Holdings    []Holding  `json:"holdings,omitempty" doc:"What the owner and the target themselves say"`
+}
+
+// Transfer is one change of owner.
+type Transfer struct {
+	To    string    `json:"to" doc:"Empty when parked"`
+	How   string    `json:"how" enum:"attach,handover,resume,parking"`
+	Epoch uint32    `json:"epoch"`
+	At    time.Time `json:"at"`
+}
+
+// Holding is a serving shard's word on a session.
+type Holding struct {
+	Shard       string `json:"shard"`
+	State       string `json:"state,omitempty"`
+	Epoch       uint32 `json:"epoch,omitempty"`
+	Version     uint32 `json:"version,omitempty"`
+	Cell        uint32 `json:"cell,omitempty"`
+	LastRefusal string `json:"last_refusal,omitempty" doc:"Why it last refused a handover"`
+	Error       string `json:"error,omitempty" doc:"Set if the shard did not answer"`
+}
+
+// Move is one line of a core's coverage plan.
+type Move struct {
+	Cells  []session.Cell `json:"cells" minItems:"1"`
+	To     string         `json:"to" doc:"The core that also covers the cells from opens on"`
+	Opens  time.Time      `json:"opens"`
+	Closes time.Time      `json:"closes" doc:"When this core stops covering them"`
+}
+
+// Moves adds to a core's coverage plan.
+type Moves struct {
+	Moves []Move `json:"moves" maxItems:"10000"`
+}
+
+// Drain turns a core's draining on or off.
+type Drain struct {
+	On bool `json:"on"`
+}
+
+// Status is every shard's own word on itself.
+type Status struct {
+	Shards []ShardStatus `json:"shards"`
+}
+
+// ShardStatus is the status of a shard's leader, or why there is none.
+type ShardStatus struct {
+	Name   string            `json:"name"`
+	Core   string            `json:"core"`
+	Kind   string            `json:"kind"`
+	Error  string            `json:"error,omitempty"`
+	Leader *admin.NodeStatus `json:"leader,omitempty"`
+}
+
+// ReplicasUp counts the replicas that a node hears, itself included.
+func ReplicasUp(status *admin.NodeStatus) (n int) {
+	for _, up := range status.ReplicasUp {
+		if up {
+			n++
+		}
+	}
+	return n
+}
+
+// Cursor is a ledger's durable cursor.
+type Cursor struct {
+	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
+}

@@ -1,0 +1,106 @@
+// Package api is the operator's HTTP API. It holds no state: it checks a
+// request, turns it into requests of package admin, and has the node carry
+// those to the right shards.
+//
+// A ground node serves all of it. A plane's node serves only its own health,
+// readiness, metrics and status.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"baton/internal/model/federation"
+	"baton/internal/network/pki"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
+)
+
+// Node is the process that the API runs in.
+type Node interface {
+	admin.Caller
+	Status() admin.NodeStatus
+	Topology() *federation.Topology
+}
+
+// Config is what Serve needs.
+type Config struct {
+	Dir         string // the federation's directory
+	DataDir     string // the node's; the audit log goes in its folder "audit"
+	Node        Node
+	Credentials *pki.Credentials
+	Log         *slog.Logger
+}
+
+const maxConnections = 2048 // further ones wait in the kernel's queue
+
+// Serve serves the node's API until ctx ends, and then returns nil. A node
+// with no `api` address serves nothing.
+func Serve(ctx context.Context, cfg Config) error {
+	t := cfg.Node.Topology()
+	address := t.Node(cfg.Credentials.Node).API
+	if address == "" {
+		<-ctx.Done()
+		return nil
+	}
+	endpoint, err := access.ParseEndpoint(address)
+	if err != nil {
+		return err
+	}
+	s, err := newServer(cfg)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           s.guard,
+		ReadHeaderTimeout: 5 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+		Protocols:         new(http.Protocols),
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(!endpoint.TLS)
+	serve := server.Serve
+	if endpoint.TLS {
+		nodeDir := deploy.NodeDir(cfg.Dir, t.NodeName(cfg.Credentials.Node))
+		certificate, err := tls.LoadX509KeyPair(filepath.Join(nodeDir, access.CertificateFile), filepath.Join(nodeDir, access.KeyFile))
+		if err != nil {
+			return fmt.Errorf("the API at %s needs TLS; `baton enrol` issues a certificate: %w", address, err)
+		}
+		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
+	}
+	listener, err := net.Listen("tcp", endpoint.Address())
+	if err != nil {
+		return fmt.Errorf("the API: %w", err)
+	}
+	cfg.Log.Info("serving the API", "url", endpoint.URL())
+	ended := make(chan error, 1)
+	go func() { ended <- serve(netutil.LimitListener(listener, maxConnections)) }()
+	reload := time.NewTicker(time.Second)
+	defer reload.Stop()
+	for {
+		select {
+		case <-reload.C:
+			s.guard.reloadTokens()
+		case err := <-ended:
+			return errors.Join(err, s.guard.audit.close())
+		case <-ctx.Done():
+			return errors.Join(server.Close(), s.guard.audit.close())
+		}
+	}
+}

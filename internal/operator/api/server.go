@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/console"
+	"baton/internal/operator/metrics"
+	"baton/internal/operator/sbi"
+	"baton/internal/protocol/admin"
+)
+
+// How long a shard may take before the answer is 503.
+const (
+	callLimit   = 5 * time.Second
+	statusLimit = 1500 * time.Millisecond // for questions whose answer may be "it is silent"
+)
+
+// server holds the routes of one node.
+type server struct {
+	node   Node
+	sealer admin.KeySealer
+	guard  *guard
+	api    huma.API
+}
+
+func newServer(cfg Config) (*server, error) {
+	g, err := newGuard(cfg)
+	if err != nil {
+		return nil, err
+	}
+	config := huma.DefaultConfig("Baton", "1")
+	config.Info.Description = "Provisioning, billing and operations. Any ground node takes any request. Every request is safe to repeat."
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
+	config.Transformers = []huma.Transformer{withoutValues}
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	s := &server{cfg.Node, admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config)}
+
+	s.nodeRoutes()
+	counting := []metrics.Counting{g}
+	if cfg.Node.Topology().Is(cfg.Credentials.Node.Core(), federation.Ground) {
+		s.subscriberRoutes()
+		s.bulkRoutes()
+		s.planRoutes()
+		s.coreRoutes()
+		s.ledgerRoutes()
+		doors := sbi.New(cfg.Node, cfg.Credentials.HomeKey)
+		counting = append(counting, doors)
+		g.handle("/nausf-auth/", rule{role: access.AMF}, doors)
+		g.handle("/nudm-ueau/", rule{role: access.AMF}, doors)
+		g.handle("GET /console/overview", looks, console.Overview(cfg.Node))
+		g.handle("GET /{$}", public, console.Pages())
+		g.handle("GET /{file}", public, console.Pages())
+	}
+	g.handle("GET /metrics", looks, metrics.Handler(cfg.Node, counting...))
+	return s, nil
+}
+
+// withoutValues keeps an error from quoting the request, which may hold SIM keys.
+func withoutValues(_ huma.Context, _ string, v any) (any, error) {
+	if problem, ok := v.(*huma.ErrorModel); ok {
+		for _, detail := range problem.Errors {
+			detail.Value = nil
+		}
+	}
+	return v, nil
+}
+
+// The rules of routes.
+var (
+	public  = rule{}
+	looks   = rule{role: access.Reader}
+	changes = rule{role: access.Admin, audited: true}
+)
+
+// reply is an answer with a JSON body.
+type reply[T any] struct{ Body T }
+
+// route adds a route to the mux, the guard and the OpenAPI description.
+func route[I, O any](s *server, r rule, method, path, id, summary string, handler func(context.Context, *I) (*O, error)) {
+	op := huma.Operation{OperationID: id, Method: method, Path: path, Summary: summary, MaxBodyBytes: maxBodyBytes, BodyReadTimeout: 30 * time.Second}
+	if r.role != "" {
+		op.Security = []map[string][]string{{"token": {string(r.role)}}}
+	}
+	s.guard.rules[method+" "+path] = r
+	huma.Register(s.api, op, handler)
+}
+
+// ask carries a request to a shard, and turns its failure into the API's answer.
+func ask[A any](ctx context.Context, s *server, shard session.ShardID, request admin.Request[A]) (A, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	answer, err := admin.Do(ctx, s.node, shard, request)
+	if err != nil {
+		err = s.shardError(shard, err)
+	}
+	return answer, err
+}
+
+// shardError is the answer to give for a shard's refusal or silence.
+func (s *server) shardError(shard session.ShardID, err error) error {
+	name := s.node.Topology().ShardName(shard)
+	if refusal, ok := errors.AsType[admin.Refusal](err); ok {
+		return huma.Error409Conflict(name + " refused: " + refusal.Reason)
+	}
+	return huma.NewError(http.StatusServiceUnavailable, name+": "+err.Error())
+}
+
+// invalid answers that a request cannot be met as it is written. The value that
+// the error quotes may be a key in the wrong field.
+func invalid(err error) error {
+	return huma.Error422UnprocessableEntity(model.KeyPattern.ReplaceAllString(err.Error(), "…"))
+}

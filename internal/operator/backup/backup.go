@@ -1,0 +1,142 @@
+// Package backup copies the homes' data while they run, and loads such a copy
+// into a new federation.
+//
+// A backup is a directory: the federation file, one file of subscribers and one
+// of unexported charging records for each home shard, and last of all a
+// manifest with the plans and every other file's hash. SIM keys are sealed with
+// the homes' backup key, which is not in it.
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/charging"
+	"baton/internal/protocol/admin"
+)
+
+const (
+	format         = 1
+	manifestFile   = "manifest.json"
+	subscribersExt = ".subscribers"
+	recordsExt     = ".records.jsonl"
+)
+
+// Manifest describes a whole backup.
+type Manifest struct {
+	Format      int               `json:"format"`
+	ID          string            `json:"id"`
+	Began       time.Time         `json:"began"`
+	Subscribers int               `json:"subscribers"`
+	Records     int               `json:"records"`
+	Plans       []model.Plan      `json:"plans"`
+	SHA256      map[string]string `json:"sha256"` // by file name
+}
+
+type writer struct {
+	dir      string
+	client   *client.Client
+	mu       sync.Mutex
+	manifest Manifest
+}
+
+// Write backs up every home into dir, which must be new or empty.
+func Write(ctx context.Context, c *client.Client, dir string) (*Manifest, error) {
+	if entries, err := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty; name a new directory", dir)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	w := &writer{dir: dir, client: c, manifest: Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}}}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for _, home := range c.Topology().GroundShards {
+		group.Go(func() error { return w.home(groupCtx, home) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("the backup in %s is incomplete; delete it: %w", dir, err)
+	}
+	err := w.file(federation.FileName, func(out io.Writer) error { return yaml.NewEncoder(out).Encode(c.Topology().File) })
+	if err != nil {
+		return nil, err
+	}
+	// Plans are never deleted, so those read last cover every subscriber read before.
+	if w.manifest.Plans, err = c.Plans(ctx); err != nil {
+		return nil, err
+	}
+	text, err := json.MarshalIndent(w.manifest, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return &w.manifest, renameio.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
+}
+
+func (w *writer) home(ctx context.Context, home session.ShardID) error {
+	t := w.client.Topology()
+	var subscribers, records int
+	err := w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
+		return w.client.Scan(ctx, home, true, func(page *model.SubscriberPage) error {
+			subscribers += len(page.Subscribers)
+			body := model.Encode(page)
+			_, err := out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = w.file(t.ShardName(home)+recordsExt, func(out io.Writer) error {
+		lines, err := charging.NewWriter(out, charging.JSONLines)
+		if err != nil {
+			return err
+		}
+		return errors.Join(charging.Peek(ctx, w.client, home, func(page admin.LedgerPage) error {
+			records += len(page.Records)
+			return lines.Write(charging.Records(t, home, page))
+		}), lines.Close())
+	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.manifest.Subscribers += subscribers
+	w.manifest.Records += records
+	return err
+}
+
+// file writes one file to disk, and notes its hash.
+func (w *writer) file(name string, fill func(io.Writer) error) error {
+	file, err := os.OpenFile(filepath.Join(w.dir, name), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	hash := sha256.New()
+	out := bufio.NewWriter(io.MultiWriter(file, hash))
+	err = errors.Join(fill(out), out.Flush(), file.Sync(), file.Close())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.manifest.SHA256[name] = hex.EncodeToString(hash.Sum(nil))
+	return err
+}

@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+)
+
+// clockSlack is added to the lost time, for wall clocks that disagree.
+const clockSlack = time.Hour
+
+// Successor checks that the federation laid out in f may take over from the
+// backup's, which stopped for good at that time, and marks f as its successor.
+func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now time.Time) error {
+	old := b.Topology
+	public := aka.PublicKey(homeKey)
+	switch {
+	case hex.EncodeToString(public[:]) != old.HomePublicKey:
+		return errors.New("these are not the keys of the federation that the backup was taken from")
+	case f.MCC != old.MCC || f.MNC != old.MNC:
+		return fmt.Errorf("the backup's SIMs are of MCC %s and MNC %s", old.MCC, old.MNC)
+	case stopped.After(now):
+		return fmt.Errorf("the old federation cannot have stopped at %s, which is yet to come", stopped.Format(time.RFC3339))
+	case stopped.Before(b.Began.Truncate(time.Second)):
+		return fmt.Errorf("the old federation still ran at %s, when the backup began", b.Began.Format(time.RFC3339))
+	}
+	// A plane serves for a lease after its homes have gone, and a phone keeps its address for longer still.
+	free := stopped.Add(old.Lease + session.AddressLifetime)
+	for _, id := range old.Grounds {
+		was := old.Core(id)
+		if !slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return c.Name == was.Name && c.Kind == federation.Ground }) {
+			return fmt.Errorf("the new federation has no ground core %s, which is a home in the backup", was.Name)
+		}
+		for _, c := range f.Cores {
+			if now.Before(free) && overlap(c.Pool, was.Pool) {
+				return fmt.Errorf("phones may hold addresses of the old pool of %s until %s; wait until then, or give the new federation other addresses with --pool",
+					was.Name, free.UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	lost := old.Restore.LostSeconds + uint64((now.Sub(b.Began) + clockSlack).Seconds())
+	if lost > model.MaxLostSeconds {
+		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
+	}
+	f.Restore = federation.Restore{Backup: b.ID, LostSeconds: lost}
+	f.Generation = max(now.Unix(), old.Generation+1)
+	return nil
+}
+
+func overlap(a, b federation.Pool) bool {
+	if !a.First.Is4() || !b.First.Is4() {
+		return false
+	}
+	x, y := session.AddressOf(a.First), session.AddressOf(b.First)
+	return federation.Block{First: x, Size: a.Size}.Contains(y) || federation.Block{First: y, Size: b.Size}.Contains(x)
+}
+
+// CheckStopped fails if anything still listens at the API address of one of the old federation's ground nodes.
+func (b *Backup) CheckStopped(ctx context.Context) error {
+	var group errgroup.Group
+	for _, id := range b.Topology.Nodes() {
+		endpoint, err := access.ParseEndpoint(b.Topology.Node(id).API)
+		if err != nil || !b.Topology.Is(id.Core(), federation.Ground) {
+			continue
+		}
+		group.Go(func() error {
+			conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, "tcp", endpoint.Address())
+			if err != nil {
+				return ctx.Err()
+			}
+			return errors.Join(fmt.Errorf("%s of the old federation still listens at %s; stop every old node for good", b.Topology.NodeName(id), endpoint.Address()), conn.Close())
+		})
+	}
+	return group.Wait()
+}
+
+// Restored says what a restore did.
+type Restored struct {
+	Subscribers int
+	// Unfixed lists the subscribers whose fixed address the new federation could not give them.
+	Unfixed []session.IMSI
+}
+
+// Restore loads the backup into its successor. It is safe to run again.
+func (b *Backup) Restore(ctx context.Context, c *client.Client, progress func(subscribers int)) (done Restored, err error) {
+	t := c.Topology()
+	if t.Restore.Backup != b.ID {
+		return done, errors.New("this federation was not made for this backup; make a new one with `baton init --from-backup`")
+	}
+	for _, plan := range b.Plans {
+		if err := c.PutPlan(ctx, admin.Plan{Name: plan.Name, Service: session.Service(plan.Service)}); err != nil {
+			return done, err
+		}
+	}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for _, home := range b.Topology.GroundShards {
+		group.Go(func() error {
+			var batch []model.Provisioned
+			flush := func() error {
+				unfixed, err := b.load(ctx, c, batch)
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				done.Subscribers, done.Unfixed = done.Subscribers+len(batch), append(done.Unfixed, unfixed...)
+				progress(len(batch))
+				batch = batch[:0]
+				return nil
+			}
+			err := b.pages(home, func(page []model.Provisioned) error {
+				if batch = append(batch, page...); len(batch) < 40_000 {
+					return nil
+				}
+				return flush()
+			})
+			if err != nil {
+				return err
+			}
+			return flush()
+		})
+	}
+	err = group.Wait()
+	return done, err
+}
+
+func (b *Backup) load(ctx context.Context, c *client.Client, batch []model.Provisioned) (unfixed []session.IMSI, err error) {
+	t := c.Topology()
+	margins := model.MarginsFor(t.Restore.LostSeconds - b.Topology.Restore.LostSeconds)
+	renumbered := map[session.CoreID]session.CoreID{}
+	for _, id := range b.Topology.Grounds {
+		if renumbered[id], err = model.GroundNamed(t, "home", b.Topology.Core(id).Name); err != nil {
+			return nil, err
+		}
+	}
+	subscribers := make([]model.Subscriber, len(batch))
+	var fixes []model.Change
+	for i := range batch {
+		s := batch[i].Subscriber
+		s.Home, s.Anchor = renumbered[s.Home], renumbered[s.Anchor]
+		if err := margins.Raise(&s.Subscriber); err != nil {
+			return nil, err
+		}
+		if subscribers[i] = s; batch[i].FixedAddress != 0 {
+			fixes = append(fixes, model.Change{Home: s.Home, Change: admin.Change{IMSI: s.IMSI, Action: admin.FixAddress, Address: batch[i].FixedAddress}})
+		}
+	}
+	results, err := c.PutSubscribers(ctx, subscribers)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range results {
+		if err := model.Failure(r.Outcome); err != nil {
+			return nil, fmt.Errorf("%v: %w", subscribers[i].IMSI, err)
+		}
+	}
+	if results, err = c.ChangeSubscribers(ctx, fixes); err != nil {
+		return nil, err
+	}
+	for i, r := range results {
+		if model.Failure(r.Outcome) != nil {
+			unfixed = append(unfixed, fixes[i].IMSI)
+		}
+	}
+	return unfixed, nil
+}

@@ -1,0 +1,131 @@
+package charging
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"baton/internal/model/session"
+)
+
+const fileRecords = 1_000_000
+
+// Files delivers records as files in a directory. A file passes through three names:
+//
+//	.NAME.part    being written; a restart throws it away
+//	.NAME.ready   whole and on disk; a restart commits the cursor again and goes on
+//	NAME          the cursor is past it, so it will never be written again
+//
+// Whoever reads the directory may therefore take away any file with no dot in front.
+type Files struct {
+	dir    string
+	format Format
+	lock   *flock.Flock
+}
+
+// OpenFiles claims a directory for this process.
+func OpenFiles(dir string, format Format) (*Files, error) {
+	if _, err := NewWriter(io.Discard, format); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dir, ".lock"))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("another export is writing to %s", dir)
+	}
+	return &Files{dir, format, lock}, nil
+}
+
+// Close gives up the directory.
+func (f *Files) Close() error { return f.lock.Unlock() }
+
+// Deliver writes out what the ledgers hold now, and returns how many records it wrote.
+func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
+	return eachLedger(src, func(home session.ShardID) (written uint64, err error) {
+		if err := f.recover(ctx, src, home); err != nil {
+			return 0, err
+		}
+		from, end, err := bounds(ctx, src, home)
+		for err == nil && from < end {
+			to := min(end, from+fileRecords)
+			name := fmt.Sprintf("%s_%012d-%012d.%s", LedgerName(src.Topology(), home), from, to-1, f.format)
+			if err := f.write(ctx, src, home, name, from, to); err != nil {
+				return written, err
+			}
+			written += to - from
+			from, err = to, f.publish(ctx, src, home, name, to)
+		}
+		return written, err
+	})
+}
+
+func (f *Files) hidden(name, state string) string { return filepath.Join(f.dir, "."+name+state) }
+
+func (f *Files) write(ctx context.Context, src Source, home session.ShardID, name string, from, to uint64) error {
+	file, err := os.OpenFile(f.hidden(name, ".part"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o640)
+	if err != nil {
+		return err
+	}
+	w, err := NewWriter(file, f.format)
+	if err == nil {
+		err = errors.Join(read(ctx, src, home, from, to, w.Write), w.Close())
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return f.rename(file.Name(), f.hidden(name, ".ready"))
+}
+
+func (f *Files) publish(ctx context.Context, src Source, home session.ShardID, name string, to uint64) error {
+	if err := src.CommitLedger(ctx, home, to); err != nil {
+		return err
+	}
+	return f.rename(f.hidden(name, ".ready"), filepath.Join(f.dir, name))
+}
+
+// rename returns once the new name is on disk.
+func (f *Files) rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	dir, err := os.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// recover finishes what an earlier run left undone.
+func (f *Files) recover(ctx context.Context, src Source, home session.ShardID) error {
+	entries, err := os.ReadDir(f.dir)
+	if err != nil {
+		return err
+	}
+	ledger := LedgerName(src.Topology(), home) + "_"
+	for _, entry := range entries {
+		rest, ours := strings.CutPrefix(entry.Name(), "."+ledger)
+		if !ours {
+			continue
+		}
+		var first, last uint64
+		if rest, ready := strings.CutSuffix(rest, ".ready"); !ready {
+			err = os.Remove(filepath.Join(f.dir, entry.Name()))
+		} else if _, err = fmt.Sscanf(rest, "%d-%d.", &first, &last); err == nil {
+			err = f.publish(ctx, src, home, ledger+rest, last+1)
+		}
+		if err != nil {
+			return fmt.Errorf("finishing %s: %w", entry.Name(), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package charging
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Source is the federation's ledgers, as the API's client gives them.
+type Source interface {
+	Topology() *federation.Topology
+	ReadLedger(ctx context.Context, home session.ShardID, from uint64, limit int) (admin.LedgerPage, error)
+	CommitLedger(ctx context.Context, home session.ShardID, position uint64) error
+}
+
+const (
+	pageRecords   = 5000
+	ledgersAtOnce = 8
+)
+
+// eachLedger runs deliver for every home shard, and adds up what it returns.
+// A home that is out of reach does not hold up the others.
+func eachLedger(src Source, deliver func(home session.ShardID) (records uint64, err error)) (uint64, error) {
+	var total atomic.Uint64
+	var group errgroup.Group
+	group.SetLimit(ledgersAtOnce)
+	for _, home := range src.Topology().GroundShards {
+		group.Go(func() error {
+			n, err := deliver(home)
+			total.Add(n)
+			if err != nil {
+				return fmt.Errorf("the ledger of %s: %w", src.Topology().ShardName(home), err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return total.Load(), err
+}
+
+// bounds returns a ledger's durable cursor, and the position after its last record.
+func bounds(ctx context.Context, src Source, home session.ShardID) (committed, end uint64, err error) {
+	page, err := src.ReadLedger(ctx, home, 0, 1)
+	return page.Committed, page.End, err
+}
+
+// read calls each with exactly the records from one position up to another.
+func read(ctx context.Context, src Source, home session.ShardID, from, to uint64, each func([]Record) error) error {
+	for from < to {
+		page, err := src.ReadLedger(ctx, home, from, int(min(to-from, pageRecords)))
+		if err != nil {
+			return err
+		}
+		if page.First != from || len(page.Records) == 0 {
+			return fmt.Errorf("it no longer has the records from %d on, but starts at %d: another consumer has moved the cursor, and a ledger has room for one only", from, page.First)
+		}
+		if err := each(Records(src.Topology(), home, page)); err != nil {
+			return err
+		}
+		from += uint64(len(page.Records))
+	}
+	return nil
+}
+
+// Peek calls each with the records that a ledger holds now, and leaves its
+// cursor alone. It passes over any that the consumer takes meanwhile.
+func Peek(ctx context.Context, src Source, home session.ShardID, each func(admin.LedgerPage) error) error {
+	from, end, err := bounds(ctx, src, home)
+	for err == nil && from < end {
+		var page admin.LedgerPage
+		if page, err = src.ReadLedger(ctx, home, from, pageRecords); err != nil || len(page.Records) == 0 {
+			break
+		}
+		from, err = page.First+uint64(len(page.Records)), each(page)
+	}
+	return err
+}

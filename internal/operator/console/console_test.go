@@ -1,0 +1,161 @@
+package console_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/model/orbit"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/console/browsertest"
+	"baton/internal/protocol/admin"
+)
+
+// stillSky stays at its time zero, which lies ahead, so that every run sees the same feeders.
+var stillSky = orbit.Config{Start: time.Now().Add(time.Hour)}
+
+func (f *fake) open(t *testing.T, role access.Role) *browsertest.Browser {
+	return browsertest.Open(t, f.url+"/#token="+f.token(t, role))
+}
+
+func TestNothingIsShownWithoutAToken(t *testing.T) {
+	f := startFake(t, 2, nil)
+	response, err := http.Get(f.url + "/console/overview")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := response.Body.Close(); err != nil || response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("the overview without a token: %s, %v", response.Status, err)
+	}
+
+	b := browsertest.Open(t, f.url)
+	b.Type("#token", "wrong\r")
+	b.Shows("#sign-in-error", "valid token")
+	b.Has("#cores tr", 0)
+	b.Type("#token", f.token(t, access.Reader)+"\r")
+	b.Shows("#health", "All well")
+
+	b.Click("#found button")
+	b.Shows("#outcome", "can only look")
+	b.Has("#actions button:enabled", 0)
+}
+
+func TestTheMapFollowsStormsAndFaults(t *testing.T) {
+	for name, c := range map[string]struct {
+		planes, footprints int
+		sky                *orbit.Config
+		sessions           string
+	}{
+		"no orbit":   {planes: 4, sessions: "10,000"},
+		"few planes": {planes: 4, footprints: 4, sky: &stillSky, sessions: "10,000"},
+		"whole ring": {planes: 40, footprints: 40, sky: &stillSky, sessions: "100,000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, c.planes, c.sky)
+			b := f.open(t, access.Admin)
+			b.Shows("#health", "All well")
+			if address := b.Eval("location.href"); address != f.url+"/" {
+				t.Errorf("the address bar still holds %s", address)
+			}
+			b.Shows("#tiles", "Sessions"+c.sessions+"of 100,000 subscribers")
+			b.Shows("#tiles", "≤ 10 msp99.9 ≤ 30 ms")
+			b.Shows("#tiles", "58 sof 60 s")
+			b.Has("#map .core", grounds+c.planes)
+			b.Has("#map .footprint", c.footprints)
+			b.Has("#map .halo, #map .cut, #map .detoured, #storms .bar", 0)
+
+			f.with(func() {
+				f.storm = true
+				f.statuses[plane(1)].Links = []admin.Link{{Core: 1, Up: true, Via: plane(2)}, {Core: 2, Up: true, Via: plane(2)}}
+				f.statuses[plane(2)].ReplicasUp = []bool{true, false, true}
+				f.statuses[plane(3)].Links = []admin.Link{{Core: 2}}
+				f.statuses[plane(3)].Leases = []admin.Lease{{Home: f.topology.GroundShards[1]}}
+				f.statuses[plane(4)] = nil
+			})
+			b.Has("#map .halo", 2)
+			b.Has("#map .detoured", 2)
+			b.Has("#map .cut", 1)
+			b.Shows("#storms", "a second")
+			b.Shows("#tiles", "Shortest leaseended")
+			b.Shows("#health", "4 problems")
+			for _, trouble := range []string{
+				"plane-1 reaches ground-1, ground-2 by a detour", "plane-2.0.1 is down", "plane-3 has no path to ground-2", "plane-4.0: the shard did not answer",
+			} {
+				b.Shows("#troubles", trouble)
+			}
+			b.CheckClean()
+
+			f.stop()
+			b.Shows("#health", "No answer from this node")
+		})
+	}
+}
+
+func TestADetourThatTheOrbitCallsForIsNoProblem(t *testing.T) {
+	f := startFake(t, 40, &stillSky)
+	sky, err := f.topology.Sky()
+	if err != nil {
+		t.Fatal(err)
+	}
+	outages := sky.Outages(0, time.Minute)
+	i := slices.IndexFunc(outages, func(o orbit.Outage) bool { return o.From == 0 && o.Until == time.Minute })
+	if i < 0 {
+		t.Fatal("every plane sees a station")
+	}
+	f.with(func() { f.statuses[plane(outages[i].Plane+1)].Links = []admin.Link{{Core: 1, Up: true, Via: plane(1)}} })
+	b := f.open(t, access.Reader)
+	b.Shows("#health", "All well")
+	b.Has("#map .detoured", 0)
+	b.CheckClean()
+}
+
+func TestSearchBarAndTopUp(t *testing.T) {
+	f := startFake(t, 2, nil)
+	b := f.open(t, access.Admin)
+	b.Shows("#search-note", "The first 20.")
+	b.Type("#search", "00101000000002")
+	b.Has("#found tr", 10)
+	b.Type("#search", "999")
+	b.Shows("#search-note", "No subscriber matches")
+	b.Type("#search", "001010000000007")
+	b.Shows("#facts", "10.0.0.8 · epoch 2")
+	b.Shows("#facts", "plane-1 → plane-2")
+
+	b.Click("#bar")
+	b.Shows("#facts", "001010000000007 · barred")
+	b.Click("#bar")
+	b.Shows("#facts", "on plane-2.0")
+	b.Click("#top-up")
+	b.Shows("#facts", "Balance105 MB")
+	b.Shows("#outcome", "Added 100 MB")
+	b.CheckClean()
+
+	// The home adds the amount, but its answer is lost. Trying again must not add it twice.
+	f.with(func() { f.loseAnswer = true })
+	b.Type("#megabytes", "20\r")
+	b.Shows("#outcome", "did not answer")
+	b.Click("#top-up")
+	b.Shows("#outcome", "Added 20 MB")
+	f.with(func() {
+		if got := f.subscribers[7].BalanceBytes; got != 125e6 {
+			t.Errorf("the balance is %d, want 125 MB", got)
+		}
+	})
+}
+
+func TestTextStaysText(t *testing.T) {
+	f := startFake(t, 2, nil)
+	f.with(func() {
+		f.subscribers[0].Plan = browsertest.Hostile
+		f.statuses[plane(1)].Warnings = []admin.Warning{{Code: "disk", Text: browsertest.Hostile}}
+	})
+	b := f.open(t, access.Admin)
+	b.Click("#found button")
+	for _, place := range []string{"#found", "#facts", "#troubles", "#map"} {
+		b.Shows(place, browsertest.Hostile)
+	}
+	b.Type("#search", browsertest.Hostile)
+	b.Shows("#search-note", "digits only")
+	b.CheckClean()
+}

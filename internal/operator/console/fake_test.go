@@ -1,0 +1,200 @@
+package console_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
+	"baton/internal/model/session"
+	"baton/internal/operator/api"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
+)
+
+const grounds = 2
+
+// fake answers for every shard of a federation, behind the real API.
+type fake struct {
+	topology *federation.Topology
+	dir, url string
+	stop     func()
+
+	mu          sync.Mutex
+	statuses    map[session.CoreID]*admin.NodeStatus // nil: the core is silent
+	storm       bool                                 // plane-1 hands over to plane-2
+	subscribers []admin.SubscriberInfo               // of ground-1
+	topUps      map[string]bool
+	loseAnswer  bool // of the next change
+}
+
+func plane(n int) session.CoreID { return session.CoreID(grounds + n) }
+
+func federationFile(planes int, sky *orbit.Config) federation.File {
+	f := federation.File{MCC: "001", MNC: "01", Lease: time.Minute, Orbit: sky}
+	for i := range grounds + planes {
+		core := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprint("plane-", i+1-grounds), Kind: federation.Plane, Shards: make([]federation.Shard, 1)}
+		if i < grounds {
+			core.Name, core.Kind = fmt.Sprint("ground-", i+1), federation.Ground
+			core.Pool = federation.Pool{First: netip.AddrFrom4([4]byte{10, byte(i), 0, 1}), Size: 1000}
+		}
+		for r := range 3 {
+			address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(20000+3*i+r))
+			core.Shards[0].Nodes = append(core.Shards[0].Nodes, federation.Node{Address: address})
+		}
+		f.Cores = append(f.Cores, core)
+	}
+	return f
+}
+
+func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
+	spare := httptest.NewServer(http.NotFoundHandler())
+	spare.Close()
+	f := &fake{dir: t.TempDir(), url: spare.URL, statuses: map[session.CoreID]*admin.NodeStatus{}, topUps: map[string]bool{}}
+	file := federationFile(planes, sky)
+	file.Cores[0].Shards[0].Nodes[0].API = spare.Listener.Addr().String()
+	var err error
+	if f.topology, err = deploy.Create(f.dir, file); err != nil {
+		t.Fatal(err)
+	}
+	f.populate()
+	credentials, err := deploy.Credentials(f.dir, "ground-1.0.0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, Credentials: credentials, Log: slog.New(slog.DiscardHandler)}
+	serving.Go(func() {
+		if err := api.Serve(ctx, config); err != nil {
+			t.Error(err)
+		}
+	})
+	f.stop = func() { cancel(); serving.Wait() }
+	t.Cleanup(f.stop)
+	operator, err := client.Open(f.dir)
+	if err == nil {
+		defer operator.Close()
+		err = operator.WaitReady(ctx, credentials.Node)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f *fake) populate() {
+	for _, core := range f.topology.Cores {
+		status := &admin.NodeStatus{Node: core.ID.Shard(0).Node(0), Forwarding: true, ReplicasUp: []bool{true, true, true}, Counters: map[string]uint64{}}
+		if core.Kind == federation.Ground {
+			status.Subscribers, status.LedgerRecords = 50000, 1200
+		} else {
+			status.Serving, status.Staged, status.OutboxRecords = 2500, 100, 10
+			status.GapBuckets = []uint64{10, 700, 200, 40, 5, 0, 0, 0, 0}
+			for _, home := range f.topology.GroundShards {
+				status.Leases = append(status.Leases, admin.Lease{Home: home, Left: 58 * time.Second, Recent: true})
+				status.Links = append(status.Links, admin.Link{Core: home.Core(), Up: true})
+			}
+		}
+		f.statuses[core.ID] = status
+	}
+	for i := range 30 {
+		imsi, _ := session.ParseIMSI(fmt.Sprintf("00101%010d", i))
+		f.subscribers = append(f.subscribers, admin.SubscriberInfo{
+			IMSI: imsi, Plan: admin.DefaultPlan, Profile: session.Profile{Version: 1, Prepaid: true}, BalanceBytes: 5e6,
+			Session: admin.SessionInfo{ID: 1, Address: 0x0a000001 + session.Address(i), Owner: plane(2).Shard(0), Epoch: 2, Recent: []admin.Transfer{
+				{To: plane(1), How: admin.ByAttach, Epoch: 1}, {To: plane(2), How: admin.ByHandover, Epoch: 2},
+			}},
+		})
+	}
+}
+
+func (f *fake) token(t *testing.T, role access.Role) string {
+	text, err := os.ReadFile(access.SecretPath(f.dir, role))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(string(text))
+}
+
+// with runs a step of the test while no request is being answered.
+func (f *fake) with(step func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	step()
+}
+
+func (f *fake) Topology() *federation.Topology { return f.topology }
+
+func (f *fake) Status() (status admin.NodeStatus) {
+	f.with(func() { status = *f.statuses[1] })
+	return status
+}
+
+func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	held := func(prefix string) (found []admin.SubscriberInfo) {
+		for _, s := range f.subscribers {
+			if shard.Core() == 1 && strings.HasPrefix(s.IMSI.String(), prefix) {
+				found = append(found, s)
+			}
+		}
+		return found
+	}
+	switch r := request.(type) {
+	case admin.GetStatus:
+		return f.status(shard.Core())
+	case admin.GetSubscribers:
+		return held(r.IMSIs[0].String()), nil
+	case admin.ScanSubscribers:
+		found := held(r.Prefix)
+		return admin.SubscriberPage{Subscribers: found[:min(len(found), r.Limit)], End: len(found) <= r.Limit}, nil
+	case admin.ChangeSubscribers:
+		return f.change(r.Changes[0])
+	}
+	return nil, admin.Refusal{Reason: fmt.Sprintf("the console has no use for %T", request)}
+}
+
+func (f *fake) status(core session.CoreID) (admin.NodeStatus, error) {
+	status := f.statuses[core]
+	if status == nil {
+		return admin.NodeStatus{}, admin.ErrUnavailable
+	}
+	if counter := map[session.CoreID]string{plane(1): "releases", plane(2): "activations"}[core]; f.storm && counter != "" {
+		status.Counters = map[string]uint64{counter: status.Counters[counter] + 500}
+	}
+	return *status, nil
+}
+
+func (f *fake) change(c admin.Change) ([]admin.Result, error) {
+	for i := range f.subscribers {
+		s := &f.subscribers[i]
+		if s.IMSI != c.IMSI {
+			continue
+		}
+		s.Profile.Version++
+		if c.Action != admin.TopUp {
+			s.Profile.Barred = c.Action == admin.Bar
+		} else if !f.topUps[c.Key] {
+			f.topUps[c.Key] = true
+			s.BalanceBytes += int64(c.Bytes)
+		}
+	}
+	if f.loseAnswer {
+		f.loseAnswer = false
+		return nil, admin.ErrUnavailable
+	}
+	return []admin.Result{{Outcome: admin.Updated}}, nil
+}

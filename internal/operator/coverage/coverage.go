@@ -1,0 +1,96 @@
+// Package coverage keeps a plane's coverage plan filled from the orbit model.
+// Each shard's leader works out its own moves, so that no other core is needed.
+package coverage
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// notice is how long before its window a move is announced, at the sky's true speed.
+const notice = 3 * time.Minute
+
+// Node is the process whose shard gets the plan.
+type Node interface {
+	admin.Caller
+	Status() admin.NodeStatus
+	Topology() *federation.Topology
+}
+
+// Follow announces the shard's coming moves whenever the node leads it, until
+// ctx ends. It does nothing while the federation file has no orbit.
+func Follow(ctx context.Context, node Node, log *slog.Logger) {
+	f := follower{node: node}
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-tick.C:
+			if err := f.announce(ctx, now); err != nil && ctx.Err() == nil {
+				log.Warn("cannot announce the coming moves", "error", err)
+			}
+		}
+	}
+}
+
+type follower struct {
+	node     Node
+	topology *federation.Topology
+	sky      *orbit.Sky
+	planes   []session.CoreID
+	term     uint64
+	until    time.Duration // every move that opens before this has been announced in that term
+}
+
+func (f *follower) announce(ctx context.Context, now time.Time) error {
+	if t := f.node.Topology(); t != f.topology {
+		sky, err := t.Sky()
+		*f = follower{node: f.node, topology: t, sky: sky}
+		if err != nil {
+			return err
+		}
+		for _, c := range t.Cores {
+			if c.Kind == federation.Plane {
+				f.planes = append(f.planes, c.ID)
+			}
+		}
+	}
+	if f.sky == nil {
+		return nil
+	}
+	status := f.node.Status()
+	plane := slices.Index(f.planes, status.Node.Core())
+	if plane < 0 || status.Leader != status.Node.Replica() {
+		return nil
+	}
+	ahead := time.Duration(float64(notice) / max(f.topology.Orbit.Speed, 1))
+	at := now.Sub(f.sky.Start())
+	from, to := max(at-ahead, 0), at+ahead // a new leader repeats those whose windows may still be open
+	if status.Term == f.term && f.until <= to {
+		from = max(from, f.until)
+	}
+	var moves []session.Move
+	for _, m := range f.sky.Moves(from, max(to, 0)) {
+		if m.From == plane && m.Closes > at {
+			moves = append(moves, m.Plan(f.planes[m.To], f.sky.Start()))
+		}
+	}
+	if len(moves) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		if _, err := admin.Do(ctx, f.node, status.Node.Shard(), admin.Announce{Moves: moves}); err != nil {
+			return err
+		}
+	}
+	f.term, f.until = status.Term, to
+	return nil
+}

@@ -1,0 +1,161 @@
+// Package deploy lays out a federation's directory and runs its nodes on one machine.
+//
+//	federation.yaml, tokens.yaml, api-ca.pem   every machine; no secrets
+//	nodes/NAME/                                that node's machine only
+//	secrets/                                   the operator's machine only
+//	data/NAME/, run/                           what running nodes write
+package deploy
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/pki"
+	"baton/internal/operator/api/access"
+	"baton/internal/protocol/aka"
+)
+
+// Create makes a federation in dir with new home keys: its file, its
+// authorities, every node's credentials, and a token of each role.
+func Create(dir string, f federation.File) (*federation.Topology, error) {
+	return CreateWithKeys(dir, f, NewHomeKeys())
+}
+
+// CreateWithKeys is Create for a federation that takes over another's SIMs and backups.
+func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.Topology, error) {
+	public := aka.PublicKey(keys.Home)
+	f.HomePublicKey = hex.EncodeToString(public[:])
+	f.Format = cmp.Or(f.Format, federation.Format)
+	f.Generation = cmp.Or(f.Generation, time.Now().Unix())
+	t, err := federation.New(f)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{federation.FileName, access.SecretsDir, "nodes"} {
+		if path := filepath.Join(dir, name); exists(path) {
+			return nil, fmt.Errorf("%s exists, and a new federation would lose its keys; choose another directory", path)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(authorityDir(dir), 0o700); err != nil {
+		return nil, err
+	}
+	authority, err := pki.NewAuthority(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(authority.Save(authorityDir(dir)), keys.save(dir), createAPIAuthority(dir), createTokens(dir)); err != nil {
+		return nil, err
+	}
+	if _, err := Enrol(dir, t); err != nil {
+		return nil, err
+	}
+	return t, t.Save(filepath.Join(dir, federation.FileName))
+}
+
+func createTokens(dir string) error {
+	var tokens access.Tokens
+	for _, role := range []access.Role{access.Admin, access.Reader} {
+		secret, err := tokens.Add(string(role), role)
+		if err != nil {
+			return err
+		}
+		if err := writeSecret(access.SecretPath(dir, role), []byte(secret+"\n")); err != nil {
+			return err
+		}
+	}
+	return tokens.Save(dir)
+}
+
+// Enrol gives credentials to each node of t that has none in dir, and a TLS
+// certificate to each that needs one. It returns the nodes that got either.
+func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
+	authority, err := pki.LoadAuthority(authorityDir(dir))
+	if err != nil {
+		return nil, fmt.Errorf("enrolling needs the %s folder that `baton init` made: %w", access.SecretsDir, err)
+	}
+	keys, err := LoadHomeKeys(dir)
+	if err != nil {
+		return nil, err
+	}
+	var enrolled []session.NodeID
+	for _, id := range t.Nodes() {
+		nodeDir := NodeDir(dir, t.NodeName(id))
+		isNew := !exists(nodeDir)
+		if isNew {
+			credentials, err := authority.Issue(id)
+			if err != nil {
+				return enrolled, err
+			}
+			if t.Is(id.Core(), federation.Ground) {
+				credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
+			}
+			if err := saveCredentials(nodeDir, credentials); err != nil {
+				return enrolled, err
+			}
+		}
+		certified, err := certify(dir, nodeDir, t.Node(id).API)
+		if err != nil {
+			return enrolled, fmt.Errorf("%s: %w", t.NodeName(id), err)
+		}
+		if isNew || certified {
+			enrolled = append(enrolled, id)
+		}
+	}
+	return enrolled, nil
+}
+
+// saveCredentials makes the node's directory appear whole or not at all.
+func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
+	draft := nodeDir + ".new"
+	if err := os.MkdirAll(draft, 0o700); err != nil {
+		return err
+	}
+	if err := credentials.Save(draft); err != nil {
+		return err
+	}
+	return os.Rename(draft, nodeDir)
+}
+
+// Credentials loads a node's credentials from a federation's directory.
+func Credentials(dir, nodeName string) (*pki.Credentials, error) {
+	credentials, err := pki.Load(NodeDir(dir, nodeName))
+	if err != nil {
+		return nil, fmt.Errorf("the credentials of %s (`baton enrol` issues them): %w", nodeName, err)
+	}
+	return credentials, nil
+}
+
+// Load reads the federation file of a federation's directory.
+func Load(dir string) (*federation.Topology, error) {
+	t, err := federation.Load(filepath.Join(dir, federation.FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no %s; name the federation's directory with --dir, or make one with `baton init`", dir, federation.FileName)
+	}
+	return t, err
+}
+
+// NodeDir returns the directory of a node's credentials.
+func NodeDir(dir, nodeName string) string { return filepath.Join(dir, "nodes", nodeName) }
+
+// DataDir returns the default directory of a node's state.
+func DataDir(dir, nodeName string) string { return filepath.Join(dir, "data", nodeName) }
+
+func authorityDir(dir string) string { return filepath.Join(dir, access.SecretsDir, "authority") }
+
+// exists also says yes when it cannot tell, so that nothing is overwritten in doubt.
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}

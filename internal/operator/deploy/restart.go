@@ -1,0 +1,97 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// settle lets phones and other cores find a restarted node before its neighbour goes.
+const settle = time.Second
+
+// Restart restarts the nodes one at a time, each only while the rest of its
+// shard is ready. It takes leaders last, so that a shard has one election.
+func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted func(name string, took time.Duration)) error {
+	var followers, leaders []session.NodeID
+	for _, id := range nodes {
+		if pid, err := m.process(id).pid(); err != nil {
+			return err
+		} else if pid == 0 {
+			return fmt.Errorf("%s was not started by `baton up`, or has stopped; start it first", m.Topology.NodeName(id))
+		}
+		status, err := m.Prober.NodeStatus(ctx, id)
+		if err != nil {
+			return err
+		}
+		if status.Leader == id.Replica() {
+			leaders = append(leaders, id)
+		} else {
+			followers = append(followers, id)
+		}
+	}
+	// Going across the shards first lets one settle while the next is worked on.
+	slices.SortStableFunc(followers, func(a, b session.NodeID) int { return a.Replica() - b.Replica() })
+	settled := map[session.ShardID]time.Time{}
+	for _, id := range append(followers, leaders...) {
+		if err := pause(ctx, time.Until(settled[id.Shard()])); err != nil {
+			return err
+		}
+		began := time.Now()
+		if err := m.restart(ctx, id); err != nil {
+			return err
+		}
+		settled[id.Shard()] = time.Now().Add(settle)
+		restarted(m.Topology.NodeName(id), time.Since(began))
+	}
+	return nil
+}
+
+func (m *Machine) restart(ctx context.Context, id session.NodeID) error {
+	if err := m.await(ctx, id, m.peersReady); err != nil {
+		return err
+	}
+	before, err := m.Prober.NodeStatus(ctx, id)
+	if err != nil {
+		return err
+	}
+	// An interrupt waits until the node has been started again.
+	if _, err := m.process(id).stop(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
+	if err := m.process(id).start(m.Executable, false); err != nil {
+		return err
+	}
+	leases := map[session.ShardID]bool{}
+	for _, lease := range before.Leases {
+		leases[lease.Home] = lease.Recent
+	}
+	return m.await(ctx, id, func(ctx context.Context, id session.NodeID) error { return m.serving(ctx, id, leases) })
+}
+
+// serving fails until the node is ready and has its leases back from the homes that it was hearing from.
+func (m *Machine) serving(ctx context.Context, id session.NodeID, had map[session.ShardID]bool) error {
+	if err := m.Prober.Ready(ctx, id); err != nil {
+		return err
+	}
+	status, err := m.Prober.NodeStatus(ctx, id)
+	for _, lease := range status.Leases {
+		if had[lease.Home] && lease.Left == 0 {
+			return fmt.Errorf("it has no lease from %s yet", m.Topology.ShardName(lease.Home))
+		}
+	}
+	return err
+}
+
+func (m *Machine) peersReady(ctx context.Context, id session.NodeID) error {
+	for r := range m.Topology.Replicas(id.Shard()) {
+		if peer := id.Shard().Node(r); peer != id {
+			if err := m.Prober.Ready(ctx, peer); err != nil {
+				return fmt.Errorf("stopping %s would stall its shard, because %s is not ready: %w", m.Topology.NodeName(id), m.Topology.NodeName(peer), err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package deploy
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"baton/internal/operator/api/access"
+)
+
+const certificateYears = 10
+
+func apiAuthorityFiles(dir string) (certificate, key string) {
+	return filepath.Join(dir, access.AuthorityFile), filepath.Join(dir, access.SecretsDir, "api-ca.key")
+}
+
+// createAPIAuthority makes the authority that browsers and the CLI trust for the nodes' APIs.
+func createAPIAuthority(dir string) error {
+	certificate, key := apiAuthorityFiles(dir)
+	return issue(certificate, key, nil, &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Baton API authority"},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		KeyUsage:              x509.KeyUsageCertSign,
+	})
+}
+
+// certify issues a node's TLS certificate if its API needs one and it has none.
+func certify(dir, nodeDir, api string) (issued bool, err error) {
+	certificate := filepath.Join(nodeDir, access.CertificateFile)
+	if api == "" || exists(certificate) {
+		return false, nil
+	}
+	endpoint, err := access.ParseEndpoint(api)
+	if err != nil || !endpoint.TLS {
+		return false, err
+	}
+	authority, err := tls.LoadX509KeyPair(apiAuthorityFiles(dir))
+	if err != nil {
+		return false, err
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: filepath.Base(nodeDir)},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	if ip := net.ParseIP(endpoint.Host); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = []string{endpoint.Host}
+	}
+	return true, issue(certificate, filepath.Join(nodeDir, access.KeyFile), &authority, template)
+}
+
+// issue writes a new key and its certificate, which signs itself if there is no authority.
+func issue(certificatePath, keyPath string, authority *tls.Certificate, template *x509.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().AddDate(0, 0, -1), time.Now().AddDate(certificateYears, 0, 0)
+	der, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	if err != nil {
+		return err
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := writeSecret(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})); err != nil {
+		return err
+	}
+	return renameio.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644)
+}

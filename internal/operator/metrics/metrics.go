@@ -1,0 +1,187 @@
+// Package metrics shows one node's admin.NodeStatus to Prometheus. It keeps no
+// state: every scrape reads the status afresh. alerts.yaml holds the alert rules.
+package metrics
+
+import (
+	"maps"
+	"math"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Node is what the metrics are read from.
+type Node interface {
+	Status() admin.NodeStatus
+	Topology() *federation.Topology
+}
+
+// Counting is a part of the process, outside the node, that adds counters of its own.
+type Counting interface {
+	Counters(into map[string]uint64)
+}
+
+// Handler serves the metrics of the node, the other parts, the process and the Go runtime.
+func Handler(node Node, others ...Counting) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collector{node, others},
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+type collector struct {
+	node   Node
+	others []Counting
+}
+
+// Describe sends nothing, which makes the collector unchecked: the node names its own counters.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	status, t := c.node.Status(), c.node.Topology()
+	s := scrape{out: out, topology: t, labels: prometheus.Labels{
+		"shard": t.ShardName(status.Node.Shard()),
+		"node":  t.NodeName(status.Node),
+	}}
+	s.labels["core"] = s.coreName(status.Node.Core())
+	s.replica(status)
+	s.serving(status)
+	if t.Is(status.Node.Core(), federation.Ground) {
+		s.ground(status)
+	}
+	s.links(status.Links)
+	s.voiceGap(status.GapBuckets)
+	counters := map[string]uint64{}
+	maps.Copy(counters, status.Counters)
+	for _, other := range c.others {
+		other.Counters(counters)
+	}
+	for name, value := range counters {
+		s.send(s.desc(name+"_total", "Count of "+name+" since the process started."), prometheus.CounterValue, float64(value))
+	}
+}
+
+// scrape writes the metrics of one status.
+type scrape struct {
+	out      chan<- prometheus.Metric
+	topology *federation.Topology
+	labels   prometheus.Labels
+}
+
+func (s scrape) replica(status admin.NodeStatus) {
+	up := 0
+	for _, heard := range status.ReplicasUp {
+		up += count(heard)
+	}
+	s.gauge("leader", "1 if this node leads its shard.", count(status.Leader == status.Node.Replica()))
+	s.gauge("has_leader", "1 if this node knows its shard's leader.", count(status.Leader >= 0))
+	s.gauge("suspect", "1 while this node recovers from a restart.", count(status.Suspect))
+	s.gauge("forwarding", "1 while this node holds a forwarding lease.", count(status.Forwarding))
+	s.gauge("draining", "1 while the shard sends its phones away.", count(status.Draining))
+	s.gauge("replicas", "Nodes in the shard.", s.topology.Replicas(status.Node.Shard()))
+	s.gauge("replicas_up", "Nodes of the shard that this node hears.", up)
+	s.send(s.desc("raft_term", "The shard's Raft term."), prometheus.GaugeValue, float64(status.Term))
+	s.send(s.desc("raft_applied_index", "The last log entry that this node applied."), prometheus.GaugeValue, float64(status.Applied))
+
+	// A code can be raised several times, for instance once for each home.
+	warnings := map[string]int{}
+	for _, w := range status.Warnings {
+		warnings[w.Code]++
+	}
+	for code, n := range warnings {
+		s.gaugeBy("warnings", "Health warnings now raised, by code.", "code", code, float64(n))
+	}
+}
+
+func (s scrape) serving(status admin.NodeStatus) {
+	const help = "Sessions that the shard holds as a serving core, by state."
+	s.gaugeBy("sessions", help, "state", "serving", float64(status.Serving))
+	s.gaugeBy("sessions", help, "state", "staged", float64(status.Staged))
+	s.gaugeBy("sessions", help, "state", "released", float64(status.Released))
+	s.gauge("open_grants", "Served sessions whose next owner is already granted.", status.Granted)
+	s.gauge("outbox_records", "Usage records saved here and not yet in a home's ledger.", status.OutboxRecords)
+	for _, lease := range status.Leases {
+		home := s.topology.ShardName(lease.Home)
+		s.gaugeBy("lease_left_seconds", "Time left on the lease from a home shard.", "home", home, lease.Left.Seconds())
+		s.gaugeBy("lease_recent", "1 if word from the home is recent enough for attaches and handovers.", "home", home, float64(count(lease.Recent)))
+	}
+}
+
+func (s scrape) ground(status admin.NodeStatus) {
+	s.gauge("home_subscribers", "Subscribers that the shard holds.", status.Subscribers)
+	s.gauge("home_sessions", "Sessions of the shard's subscribers.", status.Sessions)
+	s.gauge("home_parked_sessions", "Sessions that no core serves.", status.Parked)
+	s.gauge("home_addresses_free", "Addresses that the shard can still allocate.", status.AddressesFree)
+	s.gauge("home_addresses_held", "Addresses that the shard has allocated or reserved.", status.AddressesHeld)
+	s.gauge("home_feed_backlog", "Feed entries that their cores have not acknowledged.", status.FeedBacklog)
+	s.gauge("ledger_records", "Charging records past the billing consumer's cursor.", int(status.LedgerRecords))
+	s.gauge("anchor_sessions", "Sessions whose address the shard anchors.", status.Anchored)
+}
+
+func (s scrape) links(links []admin.Link) {
+	for _, link := range links {
+		peer := s.coreName(link.Core)
+		s.gaugeBy("link_up", "1 if some path reaches the peer core.", "peer", peer, float64(count(link.Up)))
+		s.gaugeBy("link_detoured", "1 if the path to the peer core goes through another core.", "peer", peer, float64(count(link.Via != 0)))
+	}
+}
+
+// voiceGap sends a histogram whose sum is NaN, because the node keeps only the buckets.
+func (s scrape) voiceGap(buckets []uint64) {
+	var total uint64
+	cumulative := map[float64]uint64{}
+	for i, bound := range admin.GapBounds {
+		if i < len(buckets) {
+			total += buckets[i]
+		}
+		cumulative[bound.Seconds()] = total
+	}
+	if len(buckets) > len(admin.GapBounds) {
+		total += buckets[len(admin.GapBounds)]
+	}
+	desc := s.desc("voice_gap_seconds", "How long a phone in a call went unserved at a handover, as the phone reports it.")
+	s.out <- prometheus.MustNewConstHistogram(desc, total, math.NaN(), cumulative)
+}
+
+func (s scrape) gauge(name, help string, value int) {
+	s.send(s.desc(name, help), prometheus.GaugeValue, float64(value))
+}
+
+func (s scrape) gaugeBy(name, help, label, labelValue string, value float64) {
+	s.send(s.desc(name, help, label), prometheus.GaugeValue, value, labelValue)
+}
+
+func (s scrape) desc(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("baton_"+name, help, labels, s.labels)
+}
+
+func (s scrape) send(desc *prometheus.Desc, kind prometheus.ValueType, value float64, labels ...string) {
+	metric, err := prometheus.NewConstMetric(desc, kind, value, labels...)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	s.out <- metric
+}
+
+func (s scrape) coreName(id session.CoreID) string {
+	if core := s.topology.Core(id); core != nil {
+		return core.Name
+	}
+	return id.Shard(0).String()
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,112 @@
+package sbi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"regexp"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+const authType = "5G_AKA"
+
+var servingNetworkPattern = regexp.MustCompile(`^5G:mnc\d{3}\.mcc\d{3}\.3gppnetwork\.org(:[A-F0-9]{11})?$`)
+
+// vectorRequest is what the two services' requests have in common.
+type vectorRequest struct {
+	ServingNetworkName string `json:"servingNetworkName"`
+	Resynchronization  *struct {
+		RAND string `json:"rand"`
+		AUTS string `json:"auts"`
+	} `json:"resynchronizationInfo"`
+}
+
+func checkServingNetwork(name string) *problem {
+	if name == "" {
+		return missing("servingNetworkName")
+	}
+	if !servingNetworkPattern.MatchString(name) {
+		return incorrect("servingNetworkName must look like 5G:mnc001.mcc001.3gppnetwork.org")
+	}
+	return nil
+}
+
+func (r vectorRequest) parse() (admin.NewVector, *problem) {
+	request := admin.NewVector{ServingNetwork: r.ServingNetworkName, Resync: r.Resynchronization != nil}
+	p := checkServingNetwork(r.ServingNetworkName)
+	if request.Resync {
+		p = cmp.Or(p, unhex("rand", r.Resynchronization.RAND, request.RAND[:]), unhex("auts", r.Resynchronization.AUTS, request.AUTS[:]))
+	}
+	return request, p
+}
+
+// vector has the subscriber's home make a vector, which uses up an SQN.
+func (s *Server) vector(ctx context.Context, supiOrSuci string, r vectorRequest) (imsi session.IMSI, v admin.Vector, p *problem) {
+	request, p := r.parse()
+	if p != nil {
+		return imsi, v, p
+	}
+	imsi, routing, p := identify(supiOrSuci, s.homeKey)
+	if p != nil {
+		return imsi, v, p
+	}
+	request.IMSI = imsi
+	// Many SIMs carry a routing indicator that means nothing here, so it is only a hint.
+	if t := s.node.Topology(); t.Is(routing, federation.Ground) {
+		if v, p = s.ask(ctx, t.HomeShard(routing, imsi), request); v.Cause != session.CauseUnknownSubscriber {
+			return imsi, v, p
+		}
+	}
+	home, p := s.findHome(ctx, imsi)
+	if p == nil {
+		v, p = s.ask(ctx, home, request)
+	}
+	return imsi, v, p
+}
+
+func (s *Server) ask(ctx context.Context, home session.ShardID, request admin.NewVector) (admin.Vector, *problem) {
+	v, err := admin.Do(ctx, s.node, home, request)
+	if err != nil {
+		return v, callProblem(err)
+	}
+	return v, causeProblem(v.Cause)
+}
+
+func (s *Server) findHome(ctx context.Context, imsi session.IMSI) (session.ShardID, *problem) {
+	switch _, home, err := admin.Find(ctx, s.node, s.node.Topology(), imsi); {
+	case err != nil:
+		return 0, callProblem(err)
+	case home == 0:
+		return 0, causeProblem(session.CauseUnknownSubscriber)
+	default:
+		return home, nil
+	}
+}
+
+func callProblem(err error) *problem {
+	if errors.Is(err, admin.ErrUnavailable) {
+		return causeProblem(session.CauseHomeUnreachable)
+	}
+	return refuse(http.StatusInternalServerError, "AV_GENERATION_PROBLEM", err.Error())
+}
+
+func causeProblem(cause session.Cause) *problem {
+	switch cause {
+	case session.CauseNone:
+		return nil
+	case session.CauseUnknownSubscriber:
+		return refuse(http.StatusNotFound, "USER_NOT_FOUND", cause.String())
+	case session.CauseBarred, session.CauseAuthentication:
+		return refuse(http.StatusForbidden, "AUTHENTICATION_REJECTED", cause.String())
+	case session.CauseHomeBusy:
+		return refuse(http.StatusServiceUnavailable, "NF_CONGESTION", cause.String())
+	case session.CauseHomeUnreachable:
+		return refuse(http.StatusServiceUnavailable, "", cause.String())
+	default:
+		return refuse(http.StatusInternalServerError, "AV_GENERATION_PROBLEM", cause.String())
+	}
+}

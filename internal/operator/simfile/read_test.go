@@ -1,0 +1,141 @@
+package simfile
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"baton/internal/operator/api/model"
+)
+
+// Test set 1 of TS 35.207.
+const (
+	k   = "465b5ce8b199b49faa5f0a2ee238a6bc"
+	op  = "cdc202d5123e20f62b6d676ac72cb318"
+	opc = "cd63cb71954a9f4e48a5994e37a02baf"
+)
+
+var withKeys = strings.NewReplacer("{K}", k, "{OPC}", opc, "{OP}", op, "{UPPER_K}", strings.ToUpper(k))
+
+func TestEveryOrdinaryFormGivesTheSameSubscriber(t *testing.T) {
+	const plain = "imsi,k,opc,msisdn,plan\n001010000000001,{K},{OPC},447700900001,Básico\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(withKeys.Replace(strings.ReplaceAll(plain, ",", "\t")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range map[string]string{
+		"plain":              plain,
+		"no last newline":    strings.TrimSpace(plain),
+		"Windows":            "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
+		"Macintosh":          strings.ReplaceAll(plain, "\n", "\r"),
+		"Unicode text":       utf16,
+		"semicolons":         "sep=;\n" + strings.ReplaceAll(plain, ",", ";"),
+		"bars":               strings.ReplaceAll(plain, ",", " | "),
+		"titles and blanks":  "Batch 7, IMSI list\n\n,,,,\n" + plain + ",,,,\n\n# end\n\x1a",
+		"joined files":       plain + "\ufeffIMSI,K,OPc,MSISDN,Plan\n",
+		"op for opc":         "imsi,k,op,msisdn,plan\n001010000000001,{K},{OP},447700900001,Básico\n",
+		"both columns":       "imsi,k,op,opc,msisdn,plan\n001010000000001,{K},,{OPC},447700900001,Básico\n",
+		"a vendor's columns": "#,Plan,ICCID,OPc (hex),Ki,PIN1, IMSI ,MSISDN,,\n#1,Básico,8.9E+18,0x{OPC},{UPPER_K},0000,001010000000001,+44 7700 900-001,,\n",
+		"guarded as text":    "imsi,k,opc,msisdn,plan\n=\"001010000000001\",\"{K}\",'{OPC},\"=\"\"447700900001\"\"\",\u00a0Básico \n",
+		"prefixed":           "supi,k,opc,msisdn,plan\nimsi-001010000000001,{K},{OPC},msisdn-447700900001,Básico\n",
+		"shown as numbers":   "imsi,k,opc,msisdn,plan\n001-01-0000000001,{K},{OPC},\"447,700,900,001.00\",Básico\n",
+		"a whole exponent":   "imsi,k,opc,msisdn,plan\n001 01 0000000001,{K},{OPC},4.47700900001E+11,Básico\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			file, err := Read(strings.NewReader(withKeys.Replace(text)))
+			if err != nil || len(file.Rows) != 1 {
+				t.Fatalf("got %+v, %v", file, err)
+			}
+			r := file.Rows[0]
+			got := fmt.Sprintln(r.IMSI, hex.EncodeToString(r.K[:]), hex.EncodeToString(r.OPc[:]), r.MSISDN, r.Plan)
+			if want := fmt.Sprintln("001010000000001", k, opc, "447700900001", "Básico"); got != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		})
+	}
+}
+
+func TestDamageIsRefusedWithItsLineAndCause(t *testing.T) {
+	const head = "A title\nimsi,k,opc,msisdn,plan\n310150000000009,{K},{OPC},,\n\n"
+	for _, c := range []struct{ text, want string }{
+		{head + "3.1E+14,{K},{OPC},,", `line 5: IMSI "3.1E+14" is in scientific notation`},
+		{head + "3.10150000000000E+14,{K},{OPC},,", "line 5: IMSI \"3.10150000000000E+14\" is in scientific"},
+		{head + "1010000000001,{K},{OPC},,", "line 5: IMSI \"1010000000001\" has lost its leading zeros"},
+		{head + "3101500000000011,{K},{OPC},,", "has 16 digits"},
+		{head + "#REF!,{K},{OPC},,", `line 5: IMSI "#REF!" must be digits`},
+		{head + ",{K},{OPC},,", "line 5: the IMSI is empty"},
+		{head + "310150000000009,{K},{OPC},,", "line 5: IMSI 310150000000009 is a duplicate of line 3"},
+		{head + "{K},310150000000001,{OPC},,", "line 5: IMSI has 32 characters"},
+		{head + "310150000000001,{K}0,{OPC},,", "line 5: k has 33 characters"},
+		{head + "310150000000001,1.12233E+31,{OPC},,", "line 5: k was turned into a number"},
+		{head + "310150000000001,{K},11223344556677800000000000000000,,", "line 5: opc was turned into a number"},
+		{head + "310150000000001,{K},,,", "line 5: neither op nor opc"},
+		{head + "310150000000001,{K},unchanged,,", "line 5: opc has 9 characters"},
+		{head + "310150000000001,{K},{OPC},4.47701E+11,", "line 5: MSISDN \"4.47701E+11\" is in scientific"},
+		{head + "310150000000001,{K},{OPC},-654,", "line 5: MSISDN \"-654\" must be digits"},
+		{head + "310150000000001,{K},{OPC},+44 (0)20 7946 0000,", "line 5: the MSISDN has a (0)"},
+		{head + "310150000000001,{K},{OPC},,{OP}", "line 5: the plan, home or anchor looks like a key"},
+		{head + "310150000000001,{K},{OPC},,=cmd()", "must begin with a letter or digit"},
+		{head + "310150000000001,{K},{OPC},,B\xe1sico", "is not UTF-8"},
+		{head + "310150000000001,{K},{OPC},,gold,extra", "line 5: it has 6 cells and the header has 5"},
+		{"imsi,k,opc,note\n310150000000001,{K},{OPC},\"open\n310150000000002,{K},{OPC},", "line 2: a quotation mark in column 4 is never closed"},
+		{"imsi,k,op,opc\n310150000000001,{K},{OP},{OPC}", "line 2: both op and opc"},
+		{"imsi,k,msisdn\n310150000000001,{K},1", "line 1: the header has no column op or opc"},
+		{"imsi,k,ki,opc\n", "line 1: columns 2 and 3 are both ki"},
+		{"310150000000001,{K},{OPC}", "found no header"},
+		{"PK\x03\x04", "workbook"},
+	} {
+		_, err := Read(strings.NewReader(withKeys.Replace(c.text)))
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q gave %v, want %q", c.text, err, c.want)
+		} else if model.KeyPattern.MatchString(err.Error()) {
+			t.Errorf("%q quotes a key", err)
+		}
+	}
+}
+
+func TestReadingStopsAtManyProblems(t *testing.T) {
+	_, err := Read(strings.NewReader("imsi,k,opc\n" + strings.Repeat("x,y,z\n", 10*maxProblems)))
+	if err == nil || strings.Count(err.Error(), "\n") != maxProblems {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	sample, err := os.ReadFile("testdata/sims.csv")
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(sample)
+	f.Add(bytes.ReplaceAll(sample, []byte("\n"), []byte("\r")))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		file, err := Read(bytes.NewReader(text))
+		if err != nil {
+			return
+		}
+		for _, row := range file.Rows {
+			if imsi := row.IMSI.String(); len(imsi) < 6 || !isDigits(imsi+row.MSISDN.String()) || row.Labels == nil {
+				t.Fatalf("accepted %+v", row)
+			}
+		}
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	const rows = 100_000
+	text := []byte("imsi,k,op,msisdn,plan\n")
+	for i := range rows {
+		text = fmt.Appendf(text, "00101%010d,%s,%s,4477%08d,gold\n", i, k, op, i)
+	}
+	for b.Loop() {
+		if _, err := Read(bytes.NewReader(text)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N*rows)/b.Elapsed().Seconds(), "rows/s")
+}

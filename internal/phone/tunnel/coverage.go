@@ -1,0 +1,138 @@
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+// Coverage stands in for a phone's radio.
+type Coverage interface {
+	// Beacons returns the cores that the phone hears, best first, and when to ask again.
+	Beacons(now mono.Time) (heard []phone.Beacon, next mono.Time)
+}
+
+// ServingCore returns the core with that name, which must be one that serves phones.
+func ServingCore(t *federation.Topology, name string) (session.CoreID, error) {
+	if c := t.CoreNamed(name); c != nil && c.Kind != federation.Gateway {
+		return c.ID, nil
+	}
+	return 0, fmt.Errorf("the federation has no plane or ground core named %q", name)
+}
+
+// steerDelay is the longest that a tour takes to notice a Steer.
+const steerDelay = 50 * time.Millisecond
+
+// Tour is coverage that passes from core to core on a schedule, or when it is steered.
+type Tour struct {
+	cores          []session.CoreID
+	every, overlap time.Duration
+
+	mu       sync.Mutex
+	steered  session.CoreID // where to go next, ahead of the schedule
+	stop     int            // the last place in cores that the schedule went to
+	at, to   session.CoreID // to is zero between moves
+	closes   mono.Time      // of the move under way
+	nextMove mono.Time      // zero before the first call of Beacons
+}
+
+// NewTour starts under the first of the cores. With several, it opens a move to
+// the next one each time that `every` has passed. In a move, both cores cover
+// the phone for the overlap.
+func NewTour(cores []session.CoreID, every, overlap time.Duration) (*Tour, error) {
+	switch {
+	case len(cores) == 0:
+		return nil, errors.New("name at least one core")
+	case overlap <= 0:
+		return nil, fmt.Errorf("the overlap, %v, must be above zero", overlap)
+	case len(cores) > 1 && every < overlap:
+		return nil, fmt.Errorf("a move every %v leaves no room for an overlap of %v", every, overlap)
+	}
+	return &Tour{cores: cores, every: every, overlap: overlap, at: cores[0]}, nil
+}
+
+// Steer opens a move to a core, once any move under way has closed. Any goroutine may call it.
+func (t *Tour) Steer(to session.CoreID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.steered = to
+}
+
+// Beacons implements Coverage.
+func (t *Tour) Beacons(now mono.Time) ([]phone.Beacon, mono.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.nextMove == 0 {
+		t.nextMove = now.Add(t.every)
+	}
+	if t.to != 0 && now >= t.closes {
+		t.at, t.to = t.to, 0
+	}
+	if t.to == 0 {
+		t.open(now)
+	}
+	if t.to != 0 {
+		return []phone.Beacon{{Core: t.at, Until: t.closes}, {Core: t.to, Until: mono.Never}}, t.closes
+	}
+	return []phone.Beacon{{Core: t.at, Until: mono.Never}}, now.Add(steerDelay)
+}
+
+func (t *Tour) open(now mono.Time) {
+	to := t.steered
+	if to == 0 && len(t.cores) > 1 && now >= t.nextMove {
+		t.stop = (t.stop + 1) % len(t.cores)
+		to = t.cores[t.stop]
+	}
+	if to == 0 {
+		return
+	}
+	t.steered, t.nextMove = 0, now.Add(t.every)
+	if to != t.at {
+		t.to, t.closes = to, now.Add(t.overlap)
+	}
+}
+
+// underSky is the coverage of one cell of the orbit model.
+type underSky struct {
+	sky    *orbit.Sky
+	cell   session.Cell
+	planes []session.CoreID
+	since  func(time.Time) time.Duration // time.Since
+}
+
+// UnderSky returns the coverage that the federation's orbit gives a cell.
+func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
+	sky, err := t.Sky()
+	switch {
+	case err != nil:
+		return nil, err
+	case sky == nil:
+		return nil, errors.New("the federation file has no orbit; name the cores that cover the phone with --at")
+	case int(cell) >= len(sky.Cells()):
+		return nil, fmt.Errorf("the orbit has no cell %d; its cells are 0 to %d", cell, len(sky.Cells())-1)
+	}
+	u := &underSky{sky: sky, cell: cell, since: time.Since}
+	for _, c := range t.Cores {
+		if c.Kind == federation.Plane {
+			u.planes = append(u.planes, c.ID)
+		}
+	}
+	return u, nil
+}
+
+func (u *underSky) Beacons(now mono.Time) ([]phone.Beacon, mono.Time) {
+	at := max(u.since(u.sky.Start()), 0)
+	move := u.sky.NextMove(u.cell, at)
+	if at < move.Opens {
+		return []phone.Beacon{{Core: u.planes[move.From], Until: mono.Never}}, now.Add(move.Opens - at)
+	}
+	closes := now.Add(move.Closes - at)
+	return []phone.Beacon{{Core: u.planes[move.From], Until: closes}, {Core: u.planes[move.To], Until: mono.Never}}, closes
+}

@@ -1,0 +1,107 @@
+package tunnel
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+func second(s float64) mono.Time { return mono.Time(s * float64(time.Second)) }
+
+func alone(core session.CoreID) []phone.Beacon {
+	return []phone.Beacon{{Core: core, Until: mono.Never}}
+}
+
+func moving(from, to session.CoreID, closes mono.Time) []phone.Beacon {
+	return []phone.Beacon{{Core: from, Until: closes}, {Core: to, Until: mono.Never}}
+}
+
+func TestATourKeepsItsScheduleAndCanBeSteered(t *testing.T) {
+	tour, err := NewTour([]session.CoreID{3, 4}, 10*time.Second, 2*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		at    float64
+		steer session.CoreID
+		want  []phone.Beacon
+	}{
+		{at: 1, want: alone(3)},
+		{at: 10.9, want: alone(3)},
+		{at: 11, want: moving(3, 4, second(13))},
+		{at: 12, steer: 1, want: moving(3, 4, second(13))},
+		{at: 13, want: moving(4, 1, second(15))},
+		{at: 15, steer: 1, want: alone(1)},
+		{at: 25, want: moving(1, 3, second(27))},
+	} {
+		if step.steer != 0 {
+			tour.Steer(step.steer)
+		}
+		if got, next := tour.Beacons(second(step.at)); !slices.Equal(got, step.want) || next <= second(step.at) {
+			t.Fatalf("at %v s the phone hears %v until %v, want %v", step.at, got, next, step.want)
+		}
+	}
+}
+
+func TestATourRefusesMovesThatWouldOverlap(t *testing.T) {
+	if _, err := NewTour([]session.CoreID{3, 4}, time.Second, 2*time.Second); err == nil {
+		t.Error("a move every second, each lasting two, was accepted")
+	}
+}
+
+// smallTopology has a ground core, a gateway and three planes.
+func smallTopology(t *testing.T, sky *orbit.Config) *federation.Topology {
+	f := federation.File{Format: federation.Format, MCC: "001", MNC: "01", HomePublicKey: strings.Repeat("01", 32), Lease: time.Minute, Orbit: sky, Cores: []federation.Core{
+		{Name: "ground", Kind: federation.Ground, Pool: federation.Pool{First: netip.MustParseAddr("100.64.0.2"), Size: 6}},
+		{Name: "gateway", Kind: federation.Gateway, Routes: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("192.0.2.0/24")}},
+		{Name: "a", Kind: federation.Plane}, {Name: "b", Kind: federation.Plane}, {Name: "c", Kind: federation.Plane},
+	}}
+	for i := range f.Cores {
+		node := federation.Node{Address: netip.AddrPortFrom(netip.MustParseAddr("198.51.100.1"), uint16(7000+i))}
+		f.Cores[i].ID, f.Cores[i].Shards = session.CoreID(i+1), []federation.Shard{{Nodes: []federation.Node{node}}}
+	}
+	topology, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return topology
+}
+
+func TestTheSkyPassesACellFromPlaneToPlane(t *testing.T) {
+	coverage, err := UnderSky(smallTopology(t, &orbit.Config{}), 5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var now mono.Time
+	coverage.(*underSky).since = func(time.Time) time.Duration { return time.Duration(now) }
+	heard, next := coverage.Beacons(now)
+	visited := map[session.CoreID]bool{}
+	for range 12 {
+		last := heard[len(heard)-1].Core
+		now = next
+		if heard, next = coverage.Beacons(now); heard[0].Core != last || next <= now || heard[len(heard)-1].Until != mono.Never {
+			t.Fatalf("after core %d, at %v, the phone hears %v until %v", last, now, heard, next)
+		}
+		visited[last] = true
+	}
+	if len(visited) != 3 || !visited[3] || !visited[4] || !visited[5] {
+		t.Errorf("the cell was covered by %v, want the three planes", visited)
+	}
+}
+
+func TestTheSkyRefusesWhatItLacks(t *testing.T) {
+	if _, err := UnderSky(smallTopology(t, nil), 0); err == nil {
+		t.Error("a federation without an orbit gave coverage")
+	}
+	if _, err := UnderSky(smallTopology(t, &orbit.Config{}), 1000); err == nil {
+		t.Error("a cell that does not exist has coverage")
+	}
+}

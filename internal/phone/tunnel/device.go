@@ -1,0 +1,151 @@
+// Package tunnel puts real applications through Baton. It joins a TUN
+// interface to one phone, or to a gateway:
+//
+//	application → kernel → TUN → reader goroutine → packet loop → UDP socket
+//	application ← kernel ← TUN ←─────────────────── packet loop ← UDP socket
+//
+// The interface may live in another network namespace than the socket, which
+// lets a phone and its far end share a machine.
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+	"golang.zx2c4.com/wireguard/tun"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// Place says where to make a TUN interface.
+type Place struct {
+	Name      string
+	Namespace string // as `ip netns` names it; empty is this process's own
+}
+
+// device is a TUN interface. It goes, with its address and routes, when it is closed.
+type device struct {
+	tun.Device
+	place   Place
+	netlink *netlink.Handle
+	link    netlink.Link
+}
+
+func openDevice(place Place) (*device, error) {
+	d := &device{place: place}
+	opened := make(chan error)
+	go func() {
+		// The thread may enter another namespace, so it stays locked and ends with this goroutine.
+		runtime.LockOSThread()
+		opened <- d.open()
+	}()
+	err := <-opened
+	if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("%w; run this as root", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("making the interface %s: %w", place.Name, err)
+	}
+	return d, nil
+}
+
+func (d *device) open() (err error) {
+	if d.place.Namespace != "" {
+		if err := enter(d.place.Namespace); err != nil {
+			return err
+		}
+	}
+	if _, err := net.InterfaceByName(d.place.Name); err == nil {
+		return errors.New("it exists; choose another name with --interface")
+	}
+	if d.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		return err
+	}
+	if d.Device, err = tun.CreateTUN(d.place.Name, session.MTU); err != nil {
+		d.netlink.Close()
+		return err
+	}
+	if d.link, err = d.netlink.LinkByName(d.place.Name); err == nil {
+		err = d.netlink.LinkSetUp(d.link)
+	}
+	if err != nil {
+		return errors.Join(err, d.Close())
+	}
+	return nil
+}
+
+func enter(namespace string) error {
+	handle, err := netns.GetFromName(namespace)
+	if err != nil {
+		return fmt.Errorf("network namespace %q (`ip netns add` makes one): %w", namespace, err)
+	}
+	return errors.Join(netns.Set(handle), handle.Close())
+}
+
+func (d *device) Close() error {
+	d.netlink.Close()
+	return d.Device.Close()
+}
+
+func (d *device) addAddress(a netip.Addr) error {
+	if err := d.netlink.AddrAdd(d.link, &netlink.Addr{IPNet: netipx.AddrIPNet(a)}); err != nil {
+		return fmt.Errorf("giving %s the address %v: %w", d.place.Name, a, err)
+	}
+	return nil
+}
+
+// dropAddress removes the interface's only address, and so makes the kernel drop its routes.
+func (d *device) dropAddress(a netip.Addr) error {
+	if err := d.netlink.AddrDel(d.link, &netlink.Addr{IPNet: netipx.AddrIPNet(a)}); err != nil {
+		return fmt.Errorf("taking the address %v from %s: %w", a, d.place.Name, err)
+	}
+	return nil
+}
+
+// route sends the prefixes into the interface. It fails if the traffic to the
+// federation's own nodes would then go round in a circle.
+func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
+	index := d.link.Attrs().Index
+	for _, prefix := range prefixes {
+		route := netlink.Route{LinkIndex: index, Scope: netlink.SCOPE_LINK, Dst: netipx.PrefixIPNet(prefix.Masked())}
+		if err := d.netlink.RouteAdd(&route); err != nil {
+			return fmt.Errorf("routing %v to %s (--netns keeps it apart from this machine's routes): %w", prefix, d.place.Name, err)
+		}
+	}
+	if d.place.Namespace != "" {
+		return nil
+	}
+	for _, node := range t.Nodes() {
+		address := t.Node(node).Address.Addr()
+		// An error means that no route leads there, so none of ours does.
+		if routes, err := d.netlink.RouteGet(address.AsSlice()); err == nil && routes[0].LinkIndex == index {
+			return fmt.Errorf("the routes of %s would swallow the way to %s at %v; add a route to it first, or use --netns", d.place.Name, t.NodeName(node), address)
+		}
+	}
+	return nil
+}
+
+// pools returns the addresses that phones can have.
+func pools(t *federation.Topology) *netipx.IPSetBuilder {
+	var set netipx.IPSetBuilder
+	for _, id := range t.Grounds {
+		pool := t.Core(id).Pool
+		last := session.AddressOf(pool.First) + session.Address(pool.Size-1)
+		set.AddRange(netipx.IPRangeFrom(pool.First, last.Addr()))
+	}
+	return &set
+}
+
+func prefixes(builder *netipx.IPSetBuilder) []netip.Prefix {
+	set, _ := builder.IPSet() // fails only for an invalid range, which no checked topology holds
+	return set.Prefixes()
+}

@@ -1,0 +1,63 @@
+package tunnel
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log"
+	"net/netip"
+
+	"baton/internal/base/udp"
+	"baton/internal/dataplane/gateway"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/network/pki"
+)
+
+// Gateway is the anchors' door to a data network, through a TUN interface.
+type Gateway struct {
+	Topology    *federation.Topology
+	Credentials *pki.Credentials
+	Place       Place
+	Address     netip.Addr // of the interface, if it is to have one
+	Log         *log.Logger
+}
+
+// Run routes the phones' addresses into the interface, and carries packets until ctx ends.
+func (g Gateway) Run(ctx context.Context) (err error) {
+	if g.Address.IsValid() {
+		if a := session.AddressOf(g.Address); g.Topology.AnchorOf(a) != 0 || g.Topology.GatewayFor(a) != g.Credentials.Node.Shard() {
+			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
+		}
+	}
+	socket, err := udp.Listen(g.Topology.Node(g.Credentials.Node).Address)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, socket.Close()) }()
+	device, err := openDevice(g.Place)
+	if err != nil {
+		return err
+	}
+	l := newLoop(device, socket)
+	defer func() { err = errors.Join(err, l.close()) }()
+	if g.Address.IsValid() {
+		if err := device.addAddress(g.Address); err != nil {
+			return err
+		}
+	}
+	routes := prefixes(pools(g.Topology))
+	if err := device.route(routes, g.Topology); err != nil {
+		return err
+	}
+	door, err := gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, l.deliver)
+	if err != nil {
+		return err
+	}
+	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
+	err = l.run(ctx, door)
+	g.Log.Print(l.traffic)
+	return err
+}

@@ -1,0 +1,190 @@
+package tunnel
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log"
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+// detachTime is how long a phone that is stopping stays to repeat its detach.
+const detachTime = 500 * time.Millisecond
+
+// Phone is one subscriber with a TUN interface.
+type Phone struct {
+	Topology *federation.Topology
+	SIM      phone.SIM
+	Cell     session.Cell
+	Coverage Coverage
+	Place    Place
+	Routes   []netip.Prefix // to send into the interface; see DefaultRoutes
+	Log      *log.Logger    // is told, for people, what happens to the phone
+}
+
+// DefaultRoutes returns the other phones' addresses and what lies behind the
+// gateways. A route to everything is left out unless the interface has a
+// namespace of its own: the machine's other traffic must not change its way unasked.
+func DefaultRoutes(t *federation.Topology, place Place) []netip.Prefix {
+	set := pools(t)
+	for _, core := range t.Cores {
+		for _, route := range core.Routes {
+			if route.Bits() > 0 || place.Namespace != "" {
+				set.AddPrefix(route)
+			}
+		}
+	}
+	return prefixes(set)
+}
+
+// Run attaches the phone and carries its packets until ctx ends. Then it detaches.
+func (p Phone) Run(ctx context.Context) (err error) {
+	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, socket.Close()) }()
+	device, err := openDevice(p.Place)
+	if err != nil {
+		return err
+	}
+	running, fail := context.WithCancel(ctx)
+	defer fail()
+	h := &handset{Phone: p, device: device, loop: newLoop(device, socket), fail: fail}
+	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, Rand: rand.Reader}, socket, h)
+	h.index = h.beam.Add(p.SIM, p.Cell)
+	h.attachAt = mono.Now()
+	err = h.loop.run(running, h)
+	if err == nil {
+		h.stopping = true
+		h.beam.Detach(mono.Now(), h.index)
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), detachTime)
+		defer cancel()
+		err = h.loop.run(last, h)
+	}
+	p.Log.Print(h.loop.traffic)
+	return errors.Join(h.err, err, h.loop.close())
+}
+
+// handset is a running Phone: the loop's endpoint and the beam's observer.
+type handset struct {
+	Phone
+	device *device
+	loop   *loop
+	beam   *phone.Beam
+	index  phone.Index
+	fail   func() // ends the loop, after err is set
+	err    error
+
+	heard       []phone.Beacon
+	listenAt    mono.Time // when to ask the coverage again
+	attachAt    mono.Time // or mono.Never, once the beam has been told to attach
+	stopping    bool
+	address     session.Address
+	leftAt      mono.Time
+	refusal     session.Cause // the last that was logged
+	barred, dry bool          // as last logged; dry is out of credit
+}
+
+func (h *handset) SendPacket(now mono.Time, ip []byte) { h.beam.SendPacket(now, h.index, ip) }
+
+func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d.Data) }
+
+func (h *handset) Flush(now mono.Time) mono.Time {
+	if now >= h.listenAt {
+		var heard []phone.Beacon
+		if heard, h.listenAt = h.Coverage.Beacons(now); !slices.Equal(heard, h.heard) {
+			h.heard = heard
+			h.beam.Cover(now, h.index, heard)
+		}
+	}
+	if now >= h.attachAt {
+		h.attachAt = mono.Never
+		h.Log.Printf("attaching at %s", h.Topology.Core(h.heard[0].Core).Name)
+		h.beam.Attach(now, h.index)
+	}
+	return min(h.beam.Flush(now), h.listenAt, h.attachAt)
+}
+
+func (h *handset) Packet(now mono.Time, _ phone.Index, _ phone.Stamp, ip []byte) {
+	h.loop.deliver(now, ip)
+}
+
+func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
+	from := h.Topology.ShardName(e.Stamp.Node.Shard())
+	switch e.Kind {
+	case phone.Attached:
+		h.setAddress(e.Address)
+		h.Log.Printf("attached at %s with address %v on %s, epoch %d", from, e.Address, h.Place.Name, e.Stamp.Epoch)
+	case phone.Left:
+		h.leftAt = now
+		return
+	case phone.Arrived:
+		how := "handed over to"
+		if e.Resumed {
+			how = "resumed by the home at"
+		}
+		h.Log.Printf("%s %s after %v with address %v, epoch %d", how, from, now.Sub(h.leftAt).Round(10*time.Microsecond), e.Address, e.Stamp.Epoch)
+	case phone.Told:
+	case phone.Refused:
+		if e.Cause != h.refusal {
+			h.refusal = e.Cause
+			h.Log.Printf("refused, and trying again: %v", e.Cause)
+		}
+		return
+	case phone.Ended:
+		h.ended(now, e.Cause)
+		return
+	default:
+		return
+	}
+	h.refusal = session.CauseNone
+	h.note(&h.barred, e.Barred, "barred: no packet will be carried", "the bar is lifted")
+	h.note(&h.dry, e.NoCredit, "out of credit: no packet will be carried", "there is credit again")
+}
+
+func (h *handset) ended(now mono.Time, cause session.Cause) {
+	h.setAddress(0)
+	if h.stopping {
+		h.Log.Print("detached")
+		return
+	}
+	h.Log.Printf("lost the session: %v", cause)
+	h.attachAt = now.Add(time.Second)
+}
+
+// note logs a change in one of the profile's conditions.
+func (h *handset) note(known *bool, now bool, begins, ends string) {
+	switch {
+	case now && !*known:
+		h.Log.Print(begins)
+	case !now && *known:
+		h.Log.Print(ends)
+	}
+	*known = now
+}
+
+// setAddress gives the interface an address and its routes, or with zero takes them away.
+func (h *handset) setAddress(a session.Address) {
+	var err error
+	if h.address != 0 {
+		err = h.device.dropAddress(h.address.Addr())
+	}
+	if h.address = a; a != 0 && err == nil {
+		if err = h.device.addAddress(a.Addr()); err == nil {
+			err = h.device.route(h.Routes, h.Topology)
+		}
+	}
+	if err != nil && h.err == nil {
+		h.err = err
+		h.fail()
+	}
+}

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// gob writes a byte array one reflected element at a time, which is most of
+// what an import would cost a home. The bulk requests and answers code themselves.
+
+// Code implements wire.Coder.
+func (r *PutSubscribers) Code(c *wire.Codec) {
+	wire.List(c, &r.Subscribers, func(s *Subscriber, c *wire.Codec) {
+		c.Fixed(s.IMSI[:])
+		c.Fixed(s.MSISDN[:])
+		c.Fixed(s.K[:])
+		c.Fixed(s.OPc[:])
+		c.Bool(&s.KeepKeys)
+		c.String(&s.Plan)
+		wire.Int(c, &s.Anchor)
+		c.Bool(&s.Prepaid)
+		wire.Int(c, &s.BalanceBytes)
+		c.Bool(&s.Barred)
+		wire.Int(c, &s.SQN)
+		wire.Int(c, &s.Epoch)
+		wire.Int(c, &s.Version)
+	})
+}
+
+// Code implements wire.Coder.
+func (r *GetSubscribers) Code(c *wire.Codec) {
+	wire.List(c, &r.IMSIs, func(imsi *session.IMSI, c *wire.Codec) { c.Fixed(imsi[:]) })
+}
+
+// GobEncode implements gob.GobEncoder.
+func (r PutSubscribers) GobEncode() ([]byte, error) { return wire.Append(nil, &r), nil }
+
+// GobDecode implements gob.GobDecoder.
+func (r *PutSubscribers) GobDecode(b []byte) error { return wire.Decode(b, r) }
+
+// GobEncode implements gob.GobEncoder.
+func (r GetSubscribers) GobEncode() ([]byte, error) { return wire.Append(nil, &r), nil }
+
+// GobDecode implements gob.GobDecoder.
+func (r *GetSubscribers) GobDecode(b []byte) error { return wire.Decode(b, r) }

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"context"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// Find asks every home for a subscriber at once, so that one which is down
+// delays only its own. It returns the shard that holds the subscriber, or else
+// one that failed, with its error, or else zero.
+func Find(ctx context.Context, c Caller, t *federation.Topology, imsi session.IMSI) (info SubscriberInfo, shard session.ShardID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		shard session.ShardID
+		held  []SubscriberInfo
+		err   error
+	}
+	replies := make(chan reply, len(t.Grounds))
+	for _, core := range t.Grounds {
+		go func() {
+			r := reply{shard: t.HomeShard(core, imsi)}
+			r.held, r.err = Do(ctx, c, r.shard, GetSubscribers{IMSIs: []session.IMSI{imsi}})
+			replies <- r
+		}()
+	}
+	for range t.Grounds {
+		switch r := <-replies; {
+		case len(r.held) > 0:
+			return r.held[0], r.shard, nil
+		case r.err != nil:
+			shard, err = r.shard, r.err
+		}
+	}
+	return info, shard, err
+}

@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// Announce adds lines to a serving shard's coverage plan. Send it to every shard of the core.
+type Announce struct{ Moves []session.Move }
+
+// Drain makes a serving shard send its phones away and take no more, or ends that.
+type Drain struct{ On bool }
+
+// Inspect asks a serving shard about a session.
+type Inspect struct{ Session session.ID }
+
+// Holding answers Inspect.
+type Holding struct {
+	State       string // "absent", "staged", "serving", "released" or "surrendered"
+	Epoch       session.Epoch
+	Version     session.Version
+	Cell        session.Cell
+	Target      session.ShardID
+	LastRefusal session.Cause // of a handover
+}
+
+// GetStatus asks a shard for its leader's NodeStatus.
+type GetStatus struct{}
+
+// NodeStatus is one node's view of itself and its shard.
+type NodeStatus struct {
+	Node       session.NodeID `json:"node"`
+	Leader     int            `json:"leader"` // replica index, or -1
+	Term       uint64         `json:"term"`
+	Applied    uint64         `json:"applied"`
+	Suspect    bool           `json:"suspect"`     // restarted, and still recovering
+	Forwarding bool           `json:"forwarding"`  // holds a forwarding lease
+	ReplicasUp []bool         `json:"replicas_up"` // by replica index, as this node hears them
+	Draining   bool           `json:"draining"`
+	Warnings   []Warning      `json:"warnings"`
+
+	// Sessions, as a serving core.
+	Serving       int     `json:"serving"`
+	Staged        int     `json:"staged"`
+	Released      int     `json:"released"`
+	Granted       int     `json:"granted"` // of Serving, those with an open grant
+	OutboxRecords int     `json:"outbox_records"`
+	Leases        []Lease `json:"leases"`
+
+	// As a home.
+	Subscribers int `json:"subscribers"`
+	Sessions    int `json:"sessions"`
+	Parked      int `json:"parked"`
+	// The two add up to the shard's blocks.
+	AddressesFree int    `json:"addresses_free"`
+	AddressesHeld int    `json:"addresses_held"`
+	FeedBacklog   int    `json:"feed_backlog"`
+	LedgerRecords uint64 `json:"ledger_records"` // past the durable cursor
+	Anchored      int    `json:"anchored"`       // sessions, as an anchor
+
+	Links    []Link            `json:"links"`
+	Counters map[string]uint64 `json:"counters"` // since the process started; names are fit for metrics
+	// GapBuckets counts activations of phones in calls by how long the phone
+	// says it went unserved: up to each of GapBounds, then above them all.
+	GapBuckets []uint64 `json:"gap_buckets"`
+}
+
+// GapBounds are the upper bounds of NodeStatus.GapBuckets.
+var GapBounds = []time.Duration{
+	5 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond,
+	30 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond,
+}
+
+// Warning names a cause of trouble. Code is stable.
+type Warning struct {
+	Code string `json:"code"`
+	Text string `json:"text"`
+}
+
+// Lease is a node's lease from one home shard.
+type Lease struct {
+	Home   session.ShardID `json:"home"`
+	Left   time.Duration   `json:"left_ns"` // zero once it has ended
+	Recent bool            `json:"recent"`  // recent word: attaches and handovers are allowed
+}
+
+// Link is how a node reaches a core that it talks to.
+type Link struct {
+	Core session.CoreID `json:"core"`
+	Up   bool           `json:"up"`
+	Via  session.CoreID `json:"via"` // the first core of a detour, or zero if direct
+}
+
+func (Announce) answer() (a Done)        { return a }
+func (Drain) answer() (a Done)           { return a }
+func (Inspect) answer() (a Holding)      { return a }
+func (GetStatus) answer() (a NodeStatus) { return a }

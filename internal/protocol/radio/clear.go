@@ -1,0 +1,109 @@
+package radio
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{})
+
+// maxSUCIBytes fits profile A's scheme output for any IMSI.
+const maxSUCIBytes = 64
+
+// Attach opens 5G-AKA. After a synchronisation failure it also carries the AUTS.
+type Attach struct {
+	Transaction uint64
+	Home        session.CoreID // the routing indicator
+	SUCI        []byte
+	Resync      bool
+	RAND        [16]byte
+	AUTS        [14]byte
+}
+
+// Code implements wire.Coder.
+func (m *Attach) Code(c *wire.Codec) {
+	wire.Int(c, &m.Transaction)
+	wire.Int(c, &m.Home)
+	if c.Bytes(&m.SUCI); len(m.SUCI) > maxSUCIBytes {
+		c.Fail()
+	}
+	if c.Bool(&m.Resync); m.Resync {
+		c.Fixed(m.RAND[:])
+		c.Fixed(m.AUTS[:])
+	}
+}
+
+// Challenge is the home's authentication request. It names the session to be.
+type Challenge struct {
+	Transaction uint64
+	Session     session.ID
+	RAND, AUTN  [16]byte
+}
+
+// Code implements wire.Coder.
+func (m *Challenge) Code(c *wire.Codec) {
+	wire.Int(c, &m.Transaction)
+	wire.Int(c, &m.Session)
+	c.Fixed(m.RAND[:])
+	c.Fixed(m.AUTN[:])
+}
+
+// Response answers a Challenge. The core's first Status completes the attach.
+type Response struct {
+	Session session.ID
+	Cell    session.Cell
+	RESStar [16]byte
+}
+
+// Code implements wire.Coder.
+func (m *Response) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Cell)
+	c.Fixed(m.RESStar[:])
+}
+
+// Resume asks the home, through a core, to grant a session to that core.
+type Resume struct {
+	Held    session.Ref // the highest epoch that the phone knows
+	Attempt uint32      // rises whenever the phone asks for something new
+	Cell    session.Cell
+	Tag     session.Tag // RootKey.ResumeTag
+	Proof   session.Tag // of the last owner's surrender, or zero
+	// Spent is the last that an owner vouched for. A Proof counts only with its Voucher.
+	Spent   session.Spend
+	Voucher session.Tag
+}
+
+// Code implements wire.Coder.
+func (m *Resume) Code(c *wire.Codec) {
+	m.Held.Code(c)
+	wire.Int(c, &m.Attempt)
+	wire.Int(c, &m.Cell)
+	c.Fixed(m.Tag[:])
+	c.Fixed(m.Proof[:])
+	m.Spent.Code(c)
+	c.Fixed(m.Voucher[:])
+}
+
+// Refusal answers an Attach, by its Transaction, or a Response or Resume, by its Session.
+type Refusal struct {
+	Transaction uint64
+	Session     session.ID
+	Cause       session.Cause
+}
+
+// Code implements wire.Coder.
+func (m *Refusal) Code(c *wire.Codec) {
+	wire.Int(c, &m.Transaction)
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Cause)
+}
+
+// Relayed codes a clear message that travels between a serving core and a home.
+func Relayed(c *wire.Codec, m *wire.Coder) {
+	if !c.Reading() {
+		*c = wire.Writer(clearMessages.Append(c.Buffer(), *m))
+	} else if *m = clearMessages.Read(c); *m == nil {
+		c.Fail()
+	}
+}

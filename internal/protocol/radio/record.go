@@ -1,0 +1,148 @@
+// Package radio is the access protocol between phones and cores: its datagrams,
+// records, protection and messages. It holds no protocol state.
+//
+// A datagram bundles the records of many phones:
+//
+//	datagram: format(1) node(4) stream(8) record... zeros
+//	clear:    length(2) kind(1) message
+//	sealed:   length(2) kind(1) session(8) epoch(4) version(4) counter(4) body tag(16)
+//
+// A body is sealed with AES-128-GCM under the epoch's key, and the nonce is the
+// stream and the counter. Uplink, the stream is zero and the phone counts.
+// Downlink, each process draws its stream at random, so no replica or restart
+// repeats a nonce. The tag also covers the node, which binds an uplink record
+// to one replica's replay window. Restarted and Live rebuild that after a restart.
+package radio
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+
+	"baton/internal/base/memory"
+	"baton/internal/base/udp"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+const (
+	format         = udp.ProtocolRadio | 2
+	datagramHeader = 1 + 4 + 8
+	clearHeader    = 2 + 1
+	sealedHeader   = clearHeader + 8 + 4 + 4 + 4
+	tagBytes       = 16
+	numberBytes    = 4
+)
+
+// Kind says what a record holds.
+type Kind uint8
+
+// The kinds of record.
+const (
+	KindClear  Kind = iota // a message of a phone that has no key for this core
+	KindSignal             // a sealed message
+	KindPacket             // a sealed number and IP packet
+	KindRepeat             // like KindPacket, for one that a core may have taken already
+)
+
+// Header is the readable part of a record. A clear record has only its Kind.
+type Header struct {
+	Kind    Kind
+	Session session.ID
+	Epoch   session.Epoch
+	Version session.Version // downlink, the profile served under; uplink, the highest seen
+	Counter uint32
+}
+
+// Cipher protects records under one epoch's key.
+type Cipher = cipher.AEAD
+
+// NewCipher expands a key.
+func NewCipher(k session.Key) Cipher {
+	// Neither constructor can fail with a key of this length.
+	block, _ := aes.NewCipher(k[:])
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}
+
+// PrefetchCipher brings in the five cache lines of a Cipher's twelve that a voice frame needs: the
+// round keys, the sizes and the hash key. If the library lays them out anew, only speed is lost.
+func PrefetchCipher(t *memory.Toucher, c Cipher) { t.Behind(c, 0, 64, 128, 488, 728) }
+
+// scratch holds a record's nonce and associated data, so that neither is allocated.
+type scratch struct {
+	nonce [12]byte
+	data  [4 + sealedHeader]byte
+}
+
+func (s *scratch) fill(datagram, record []byte) {
+	*(*[8]byte)(s.nonce[:]) = [8]byte(datagram[5:])
+	*(*[4]byte)(s.nonce[8:]) = [4]byte(record[sealedHeader-4:])
+	*(*[4]byte)(s.data[:]) = [4]byte(datagram[1:])
+	*(*[sealedHeader]byte)(s.data[4:]) = [sealedHeader]byte(record)
+}
+
+// Reader walks the records of a datagram. Keep one and Reset it.
+type Reader struct {
+	Node   session.NodeID // the core's end: sender or addressee
+	Stream uint64
+	Header // of the current record
+
+	datagram, record, rest []byte
+	scratch                scratch
+}
+
+// Reset starts on a datagram, and reports whether its format is known.
+func (r *Reader) Reset(datagram []byte) bool {
+	if len(datagram) < datagramHeader || datagram[0] != format {
+		r.rest = nil
+		return false
+	}
+	r.Node = session.NodeID(binary.BigEndian.Uint32(datagram[1:]))
+	r.Stream = binary.BigEndian.Uint64(datagram[5:])
+	r.datagram, r.rest = datagram, datagram[datagramHeader:]
+	return true
+}
+
+// Next moves to the next record, and reports whether there is a whole one.
+func (r *Reader) Next() bool {
+	if len(r.rest) < clearHeader {
+		return false
+	}
+	size, kind := int(binary.BigEndian.Uint16(r.rest)), Kind(r.rest[2])
+	if size < clearHeader || size > len(r.rest) || kind > KindRepeat || kind != KindClear && size < sealedHeader+tagBytes {
+		return false
+	}
+	r.record, r.rest = r.rest[:size], r.rest[size:]
+	r.Header = Header{Kind: kind}
+	if kind != KindClear {
+		r.Session = session.ID(binary.BigEndian.Uint64(r.record[3:]))
+		r.Epoch = session.Epoch(binary.BigEndian.Uint32(r.record[11:]))
+		r.Version = session.Version(binary.BigEndian.Uint32(r.record[15:]))
+		r.Counter = binary.BigEndian.Uint32(r.record[19:])
+	}
+	return true
+}
+
+// Clear returns the message of a clear record, or nil if it is malformed.
+func (r *Reader) Clear() wire.Coder { return clearMessages.Decode(r.record[clearHeader:]) }
+
+// Open authenticates a sealed record and decrypts it in place.
+func (r *Reader) Open(c Cipher) (body []byte, ok bool) {
+	r.scratch.fill(r.datagram, r.record)
+	sealed := r.record[sealedHeader:]
+	body, err := c.Open(sealed[:0], r.scratch.nonce[:], sealed, r.scratch.data[:])
+	return body, err == nil
+}
+
+// SignalOf returns the message in the body of a KindSignal record, or nil if it is malformed.
+func SignalOf(body []byte) wire.Coder { return signals.Decode(body) }
+
+// PacketOf splits the body of a KindPacket or KindRepeat record.
+func PacketOf(body []byte) (n session.Number, p session.Packet, ok bool) {
+	if len(body) < numberBytes {
+		return 0, nil, false
+	}
+	p = body[numberBytes:]
+	return session.Number(binary.BigEndian.Uint32(body)), p, p.Valid()
+}

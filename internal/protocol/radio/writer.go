@@ -1,0 +1,122 @@
+package radio
+
+import (
+	"encoding/binary"
+
+	"baton/internal/base/udp"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// Path is where a record goes, and which node is the core's end of it.
+type Path struct {
+	To   session.Endpoint
+	Node session.NodeID
+}
+
+// Writer bundles records by destination until Flush.
+type Writer struct {
+	Records, Datagrams uint64 // sent so far
+
+	out     udp.Sender
+	stream  uint64
+	bundles []bundle // the first len(index) are open; the rest keep their buffers
+	index   map[session.Endpoint]int
+	last    int
+	scratch scratch
+	message []byte
+}
+
+type bundle struct {
+	to  session.Endpoint
+	buf []byte
+}
+
+// NewWriter returns a Writer. A phone's stream is zero; a core's is random and not zero.
+func NewWriter(out udp.Sender, stream uint64) *Writer {
+	return &Writer{out: out, stream: stream, index: map[session.Endpoint]int{}}
+}
+
+// Clear queues a message without protection.
+func (w *Writer) Clear(p Path, m wire.Coder) {
+	w.message = clearMessages.Append(w.message[:0], m)
+	_, record := w.reserve(p, KindClear, clearHeader+len(w.message))
+	copy(record[clearHeader:], w.message)
+}
+
+// Signal queues a sealed message.
+func (w *Writer) Signal(p Path, c Cipher, h Header, m wire.Coder) {
+	w.message = signals.Append(w.message[:0], m)
+	datagram, record := w.reserve(p, KindSignal, sealedHeader+len(w.message)+tagBytes)
+	copy(record[sealedHeader:], w.message)
+	w.seal(c, &h, datagram, record)
+}
+
+// Packet queues a sealed, valid IP packet. h.Kind is KindPacket or KindRepeat.
+func (w *Writer) Packet(p Path, c Cipher, h Header, n session.Number, ip session.Packet) {
+	datagram, record := w.reserve(p, h.Kind, sealedHeader+numberBytes+len(ip)+tagBytes)
+	binary.BigEndian.PutUint32(record[sealedHeader:], uint32(n))
+	copy(record[sealedHeader+numberBytes:], ip)
+	w.seal(c, &h, datagram, record)
+}
+
+func (w *Writer) seal(c Cipher, h *Header, datagram, record []byte) {
+	binary.BigEndian.PutUint64(record[3:], uint64(h.Session))
+	binary.BigEndian.PutUint32(record[11:], uint32(h.Epoch))
+	binary.BigEndian.PutUint32(record[15:], uint32(h.Version))
+	binary.BigEndian.PutUint32(record[19:], h.Counter)
+	w.scratch.fill(datagram, record)
+	body := record[sealedHeader : len(record)-tagBytes]
+	c.Seal(body[:0], w.scratch.nonce[:], body, w.scratch.data[:])
+}
+
+func (w *Writer) reserve(p Path, kind Kind, size int) (datagram, record []byte) {
+	b := w.bundle(p)
+	if room := udp.MaxPayload - len(b.buf); size > room {
+		if room <= udp.MaxPadding {
+			b.buf = append(b.buf, make([]byte, room)...)
+		}
+		w.send(b)
+	}
+	start := len(b.buf)
+	b.buf = b.buf[:start+size]
+	record = b.buf[start:]
+	binary.BigEndian.PutUint16(record, uint16(size))
+	record[2] = byte(kind)
+	w.Records++
+	return b.buf, record
+}
+
+func (w *Writer) bundle(p Path) *bundle {
+	if w.last < len(w.index) && w.bundles[w.last].to == p.To {
+		return &w.bundles[w.last]
+	}
+	i, open := w.index[p.To]
+	if !open {
+		i = len(w.index)
+		w.index[p.To] = i
+		if i == len(w.bundles) {
+			w.bundles = append(w.bundles, bundle{buf: make([]byte, datagramHeader, udp.MaxPayload)})
+		}
+		b := &w.bundles[i]
+		b.to, b.buf[0] = p.To, format
+		binary.BigEndian.PutUint32(b.buf[1:], uint32(p.Node))
+		binary.BigEndian.PutUint64(b.buf[5:], w.stream)
+	}
+	w.last = i
+	return &w.bundles[i]
+}
+
+func (w *Writer) send(b *bundle) {
+	w.out.Send(b.to.AddrPort(), b.buf)
+	w.Datagrams++
+	b.buf = b.buf[:datagramHeader]
+}
+
+// Flush sends every open bundle.
+func (w *Writer) Flush() {
+	for i := range len(w.index) {
+		w.send(&w.bundles[i])
+	}
+	clear(w.index)
+}

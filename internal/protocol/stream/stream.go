@@ -1,0 +1,254 @@
+// Package stream carries entries from one shard's state to another's, in order
+// and exactly once, over a network that may lose, repeat and reorder.
+//
+// Both ends are replicated state: the sender keeps each entry until it has
+// logged that the receiver has it, and the receiver logs a batch before it acts
+// on it. Only the pacing, in Sender and Receiver, belongs to the leader of the
+// day. The package is pure.
+package stream
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"baton/internal/base/memory"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// Lane separates the streams between two shards.
+type Lane uint8
+
+// The lanes.
+const (
+	Feed   Lane = iota // home to owners, grantees and anchors
+	Report             // serving core to home
+	Usage              // serving core to the home's ledger
+	lanes
+)
+
+// Key names a stream by its other end.
+type Key struct {
+	Peer session.ShardID
+	Lane Lane
+}
+
+// Code implements wire.Coder.
+func (k *Key) Code(c *wire.Codec) {
+	wire.Int(c, &k.Peer)
+	if wire.Int(c, &k.Lane); k.Lane >= lanes {
+		c.Fail()
+	}
+}
+
+// Position counts a stream's entries from zero.
+type Position uint64
+
+// Options say how an entry travels.
+type Options struct {
+	Urgent bool // it does not wait for a batch to fill
+	// Barrier is a log index. The entry, and all behind it, wait until every
+	// replica of the sender has applied that index or stopped forwarding.
+	Barrier uint64
+}
+
+type mark struct {
+	end uint64 // of the entry's bytes, counted from the start of the stream
+	Options
+}
+
+// Outbox is the sending end of a stream.
+type Outbox struct {
+	Key    Key
+	first  Position
+	offset uint64 // of data[0], counted from the start of the stream
+	data   []byte // each entry is a length and its bytes
+	marks  []mark
+	urgent Position // one past the last urgent entry
+}
+
+// First returns the position before which every replica of the receiver has applied everything.
+func (o *Outbox) First() Position { return o.first }
+
+// End returns the position that the next entry will get.
+func (o *Outbox) End() Position { return o.first + Position(len(o.marks)) }
+
+// Len returns how many entries are kept.
+func (o *Outbox) Len() int { return len(o.marks) }
+
+// Append copies an entry to the end of the stream.
+func (o *Outbox) Append(entry []byte, opt Options) {
+	o.data = append(binary.AppendUvarint(memory.MakeRoom(o.data), uint64(len(entry))), entry...)
+	o.marks = append(memory.MakeRoom(o.marks), mark{o.offset + uint64(len(o.data)), opt})
+	if opt.Urgent {
+		o.urgent = o.End()
+	}
+}
+
+// Trim drops the entries before p.
+func (o *Outbox) Trim(p Position) {
+	if p <= o.first || p > o.End() {
+		return
+	}
+	cut := o.start(p)
+	o.data, o.marks = drop(o.data, int(cut)), drop(o.marks, int(p-o.first))
+	o.first, o.offset = p, o.offset+cut
+}
+
+// drop removes the first n elements. A steady stream keeps its buffer, one that
+// has drained gives it up, and a long backlog is not copied.
+func drop[T any](s []T, n int) []T {
+	switch left := len(s) - n; {
+	case left > 4*n:
+		return s[n:]
+	case len(s) < cap(s)/16:
+		return slices.Clone(s[n:])
+	default:
+		return s[:copy(s, s[n:])]
+	}
+}
+
+// start returns where in data the entry at p begins.
+func (o *Outbox) start(p Position) uint64 {
+	if p == o.first {
+		return 0
+	}
+	return o.marks[p-o.first-1].end - o.offset
+}
+
+func (o *Outbox) code(c *wire.Codec) {
+	o.Key.Code(c)
+	wire.Int(c, &o.first)
+	wire.Int(c, &o.offset)
+	wire.Int(c, &o.urgent)
+	c.Bytes(&o.data)
+	if c.Reading() {
+		o.data = append([]byte(nil), o.data...)
+	}
+	wire.List(c, &o.marks, func(m *mark, c *wire.Codec) {
+		wire.Int(c, &m.end)
+		wire.Int(c, &m.Barrier)
+		c.Bool(&m.Urgent)
+	})
+}
+
+// Batch is a run of entries. An empty one only asks for an Ack.
+type Batch struct {
+	Lane   Lane
+	From   Position
+	Count  uint32
+	Urgent bool
+	Data   []byte
+}
+
+// Code implements wire.Coder.
+func (b *Batch) Code(c *wire.Codec) {
+	if wire.Int(c, &b.Lane); b.Lane >= lanes {
+		c.Fail()
+	}
+	wire.Int(c, &b.From)
+	wire.Int(c, &b.Count)
+	c.Bool(&b.Urgent)
+	c.Bytes(&b.Data)
+}
+
+// End returns the position after the batch's last entry.
+func (b *Batch) End() Position { return b.From + Position(b.Count) }
+
+// Inbox is the receiving end of a stream.
+type Inbox struct {
+	Key  Key
+	Next Position
+}
+
+// Accept passes on the entries of b that are next in order, and ignores the rest.
+func (in *Inbox) Accept(b *Batch, apply func(entry []byte)) {
+	c := wire.Reader(b.Data)
+	for p := b.From; p <= in.Next && c.More(); p++ {
+		var entry []byte
+		if c.Bytes(&entry); c.Err() == nil && p == in.Next {
+			in.Next++
+			apply(entry)
+		}
+	}
+}
+
+// Set is all the streams of a shard. The zero Set is empty.
+type Set struct {
+	Outboxes []*Outbox // in order of first use
+	inboxes  []*Inbox
+	out      map[Key]*Outbox
+	in       map[Key]*Inbox
+}
+
+// To returns an outbox, creating it if need be.
+func (s *Set) To(k Key) *Outbox {
+	if s.out[k] == nil {
+		if s.out == nil {
+			s.out = map[Key]*Outbox{}
+		}
+		s.out[k] = &Outbox{Key: k}
+		s.Outboxes = append(s.Outboxes, s.out[k])
+	}
+	return s.out[k]
+}
+
+// From returns an inbox, creating it if need be.
+func (s *Set) From(k Key) *Inbox {
+	if s.in[k] == nil {
+		if s.in == nil {
+			s.in = map[Key]*Inbox{}
+		}
+		s.in[k] = &Inbox{Key: k}
+		s.inboxes = append(s.inboxes, s.in[k])
+	}
+	return s.in[k]
+}
+
+// End returns the end of an outbox without creating it.
+func (s *Set) End(k Key) Position {
+	if o := s.out[k]; o != nil {
+		return o.End()
+	}
+	return 0
+}
+
+// Next returns the position of an inbox without creating it.
+func (s *Set) Next(k Key) Position {
+	if in := s.in[k]; in != nil {
+		return in.Next
+	}
+	return 0
+}
+
+// Backlog returns how many entries wait in a lane's outboxes.
+func (s *Set) Backlog(lane Lane) (n int) {
+	for _, o := range s.Outboxes {
+		if o.Key.Lane == lane {
+			n += o.Len()
+		}
+	}
+	return n
+}
+
+// Code implements wire.Coder. It reads into an empty Set.
+func (s *Set) Code(c *wire.Codec) {
+	for i := range c.Count(len(s.Outboxes)) {
+		if !c.Reading() {
+			s.Outboxes[i].code(c)
+			continue
+		}
+		var o Outbox
+		o.code(c)
+		*s.To(o.Key) = o
+	}
+	for i := range c.Count(len(s.inboxes)) {
+		var in Inbox
+		if !c.Reading() {
+			in = *s.inboxes[i]
+		}
+		in.Key.Code(c)
+		wire.Int(c, &in.Next)
+		*s.From(in.Key) = in
+	}
+}

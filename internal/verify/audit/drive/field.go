@@ -1,0 +1,170 @@
+package drive
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/dataplane/gateway"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+	"baton/internal/protocol/radio"
+	"baton/internal/verify/audit/record"
+)
+
+const (
+	tick       = time.Millisecond
+	frameTicks = 20 // between two voice frames; each phone acts once in so many ticks
+	voiceBytes = 88
+)
+
+// field is the phones and their far ends. It belongs to one goroutine.
+type field struct {
+	*run
+	random    *rand.Rand
+	socket    *udp.Conn
+	beam      *phone.Beam
+	door      *gateway.Gateway
+	users     []user
+	cells     []cell
+	bySession map[session.ID]int
+	air       map[onAir]*record.Event
+	reader    radio.Reader
+	packet    [session.MTU]byte
+	now       mono.Time
+}
+
+// user is one phone's habits, and what it believes.
+type user struct {
+	call, restless bool
+	partner        int
+	wanted         bool // it has been told to attach
+	address        session.Address
+	epoch          session.Epoch
+	sentUp         int64
+	sentDown       int64
+	arrived        []bool // by the number of each packet that it or its far end sent
+	runs           [2][2]record.Event
+}
+
+func (f *field) elapsed() time.Duration { return f.now.Sub(f.start) }
+
+func (f *field) note(i int, e record.Event) {
+	e.At, e.Phone = f.elapsed(), i
+	f.log.Add(e)
+}
+
+// populate gives out habits by coprime strides, so that every mix of them occurs.
+func (f *field) populate() {
+	f.users, f.cells = make([]user, f.Phones), make([]cell, cellCount)
+	for i := range f.users {
+		u := &f.users[i]
+		u.call, u.restless, u.partner = i%7 == 0, i%5 == 0, i
+		if other := (i/7 ^ 1) * 7; u.call && i/7%4 >= 2 && other < f.Phones {
+			u.partner = other
+		}
+		c := session.Cell(i / 63 % cellCount) // some pairs straddle two cells
+		f.cells[c].phones = append(f.cells[c].phones, f.beam.Add(f.sims[i], c))
+		f.note(i, record.Event{Kind: record.Phone, Cell: c, Core: f.sims[i].Home, Call: u.call, Partner: u.partner, Bytes: firstBalance(i)})
+	}
+}
+
+func (f *field) play(ctx context.Context) {
+	f.now = mono.Now()
+	f.populate()
+	f.rise()
+	due, ticks, called := f.now, 0, false
+	for ctx.Err() == nil && f.elapsed() < f.For+rollCall+settle {
+		f.beam.Flush(f.now)
+		f.door.Flush(f.now)
+		f.socket.Flush()
+		datagrams := f.socket.Read(due, due)
+		f.now = mono.Now()
+		for _, d := range datagrams {
+			if d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+				f.listen(d.Data)
+				f.beam.Receive(f.now, d.Data)
+			} else {
+				f.door.Receive(f.now, d)
+			}
+		}
+		if !called && f.elapsed() >= f.For {
+			called = true
+			f.note(0, record.Event{Kind: record.RollCall})
+		}
+		for ; due <= f.now; due, ticks = due.Add(tick), ticks+1 {
+			f.turnSky(ctx)
+			for i := ticks % frameTicks; i < len(f.users); i += frameTicks {
+				f.act(i, ticks/frameTicks)
+			}
+		}
+	}
+	f.closeRuns()
+}
+
+// once is true about once in every d of a phone's turns.
+func (f *field) once(d time.Duration) bool { return f.random.Int64N(int64(d/tick/frameTicks)) == 0 }
+
+func (f *field) act(i, turn int) {
+	u, p := &f.users[i], phone.Index(i)
+	if f.elapsed() >= f.For {
+		if f.elapsed() < f.For+rollCall && (turn+i)%50 == 0 {
+			f.send(i, i, session.MTU, false)
+			f.sendDown(i, session.MTU, false)
+		}
+		return
+	}
+	switch restless := u.restless && f.elapsed() < f.For-calmEnd; {
+	case turn == i%97, restless && f.once(12*time.Second): // on an attached phone too
+		u.wanted = true
+		f.note(i, record.Event{Kind: record.Attach})
+		f.beam.Attach(f.now, p)
+	case restless && u.wanted && f.once(12*time.Second):
+		u.wanted = false
+		f.note(i, record.Event{Kind: record.Detach})
+		f.beam.Detach(f.now, p)
+	}
+	if u.call {
+		if f.send(i, u.partner, voiceBytes, true); u.partner == i {
+			f.sendDown(i, voiceBytes, true)
+		}
+	}
+	if f.once(time.Second) {
+		f.send(i, u.partner, 64+f.random.IntN(200), false)
+	}
+	if f.once(time.Second) {
+		f.sendDown(i, min(200+f.random.IntN(1400), session.MTU), false)
+	}
+	if u.address != 0 && f.once(4*time.Second) {
+		units := 1 + f.random.Uint32N(1000)
+		if id, ok := f.beam.Submit(f.now, p, session.UsageEvent, units); ok {
+			f.note(i, record.Event{Kind: record.Submit, Record: id, Units: units})
+		}
+	}
+}
+
+var eventKinds = map[phone.EventKind]record.Kind{
+	phone.Attached: record.Attached, phone.Left: record.Left, phone.Arrived: record.Arrived, phone.Saved: record.Saved,
+	phone.Refused: record.Refused, phone.Ended: record.Ended, phone.Stale: record.Rejected,
+}
+
+// Event implements phone.Observer.
+func (f *field) Event(_ mono.Time, p phone.Index, e phone.Event) {
+	u := &f.users[p]
+	switch e.Kind {
+	case phone.Told:
+		return
+	case phone.Attached, phone.Arrived:
+		u.address, u.epoch, f.bySession[e.Session] = e.Address, e.Stamp.Epoch, int(p)
+	case phone.Left:
+		u.epoch = max(u.epoch, e.NextEpoch)
+	case phone.Ended:
+		u.address = 0
+	}
+	f.note(int(p), record.Event{
+		Kind: eventKinds[e.Kind], Node: e.Stamp.Node, Epoch: e.Stamp.Epoch, Version: e.Stamp.Version, Session: e.Session,
+		Address: e.Address, Core: e.Target, Next: e.NextEpoch, Resumed: e.Resumed, Record: e.Record, Cause: e.Cause,
+	})
+}

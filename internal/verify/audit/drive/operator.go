@@ -1,0 +1,142 @@
+package drive
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/phone"
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/audit/record"
+)
+
+// desks is how many of the operator's clerks work at once. No two share a subscriber.
+const desks = 12
+
+// A subscriber's number modulo fates says what the operator does to it. The rest are left alone.
+const (
+	barring = iota
+	replanning
+	toppingUp
+	deleting
+	emptying
+	fates = 11
+)
+
+var plans = []admin.Plan{
+	{Name: "both", Service: session.Service{Voice: true, Data: true}},
+	{Name: "voice", Service: session.Service{Voice: true}},
+	{Name: "data", Service: session.Service{Data: true}},
+}
+
+func firstBalance(i int) int64 {
+	if i%fates == toppingUp {
+		return 8000 + int64(i%9)*4000
+	}
+	return 0
+}
+
+func (r *run) subscriber(i int) model.Subscriber {
+	sim, balance := r.sims[i], uint64(firstBalance(i))
+	return model.Subscriber{Home: sim.Home, Subscriber: admin.Subscriber{
+		IMSI: sim.IMSI, K: sim.K, OPc: sim.OPc, Prepaid: balance > 0, BalanceBytes: balance,
+	}}
+}
+
+func (r *run) provision(ctx context.Context) error {
+	for _, plan := range plans {
+		if err := r.api.PutPlan(ctx, plan); err != nil {
+			return err
+		}
+	}
+	t, all := r.topology, make([]model.Subscriber, r.Phones)
+	for i := range all {
+		imsi, err := session.ParseIMSI(fmt.Sprintf("%s%s%0*d", t.MCC, t.MNC, 12-len(t.MNC), i))
+		if err != nil {
+			return err
+		}
+		sim := phone.SIM{IMSI: imsi, Home: t.DefaultHome(imsi), OPc: [16]byte{1}}
+		binary.BigEndian.PutUint64(sim.K[:], uint64(i)+1)
+		r.sims, r.numbers[imsi] = append(r.sims, sim), i
+		all[i] = r.subscriber(i)
+	}
+	results, err := r.api.PutSubscribers(ctx, all)
+	for i := 0; err == nil && i < len(results); i++ {
+		if results[i].Outcome != admin.Created {
+			err = fmt.Errorf("%v is not new; the audit needs a federation of its own", r.sims[i].IMSI)
+		}
+	}
+	return err
+}
+
+// operate changes one desk's subscribers in turn. Each keeps a change for longer than the 5 s in which it must bite.
+func (r *run) operate(ctx context.Context, desk int) {
+	const round = 9 * time.Second
+	var mine []int
+	for i := range r.Phones {
+		if i%fates <= emptying && i/fates%desks == desk {
+			mine = append(mine, i)
+		}
+	}
+	random := rand.New(rand.NewPCG(r.Seed, uint64(desk)+1))
+	denied := map[int]bool{}
+	for n := 0; len(mine) > 0 && pause(ctx, round/time.Duration(len(mine))) && r.clock() < r.For-calmEnd; n++ {
+		i := mine[n%len(mine)]
+		if random.IntN(4) == 0 {
+			continue
+		}
+		deny := !denied[i]
+		denied[i] = deny
+		change, e := admin.Change{IMSI: r.sims[i].IMSI}, record.Event{NoVoice: deny, NoData: deny}
+		switch i % fates {
+		case barring:
+			change.Action, e.Barred = either(deny, admin.Bar, admin.Unbar), deny
+		case emptying:
+			change.Action = either(deny, admin.SetBalance, admin.SetPostpaid)
+		case deleting:
+			change.Action = either(deny, admin.Delete, 0)
+		case replanning:
+			plan := plans[random.IntN(len(plans))]
+			change.Action, change.Plan, e.NoVoice, e.NoData = admin.SetPlan, plan.Name, !plan.Service.Voice, !plan.Service.Data
+		case toppingUp:
+			e = record.Event{Bytes: 1 + random.Int64N(12000)}
+			change.Action, change.Bytes, change.Key = admin.TopUp, uint64(e.Bytes), fmt.Sprintf("payment-%d-%d", desk, n)
+		}
+		r.change(ctx, i, change, e)
+	}
+}
+
+func either(first bool, a, b admin.Action) admin.Action {
+	if first {
+		return a
+	}
+	return b
+}
+
+// change makes a change, or with no action creates the subscriber again. It sends a top-up twice.
+func (r *run) change(ctx context.Context, i int, change admin.Change, e record.Event) {
+	e.Kind, e.Phone, e.Since, e.Text = record.Change, i, r.clock(), model.ActionName(change.Action)
+	var results []admin.Result
+	var err error
+	if change.Action == 0 {
+		e.Text = record.Create
+		results, err = r.api.PutSubscribers(ctx, []model.Subscriber{r.subscriber(i)})
+	} else {
+		changes := []model.Change{{Change: change, Home: r.sims[i].Home}}
+		if results, err = r.api.ChangeSubscribers(ctx, changes); err == nil && change.Action == admin.TopUp {
+			results, err = r.api.ChangeSubscribers(ctx, changes)
+		}
+	}
+	// The client repeats a request whose answer was lost, and the repeat of a delete finds nobody.
+	if err == nil && (change.Action != admin.Delete || results[0].Outcome != admin.NoSubscriber) {
+		e.Version, err = results[0].Version, model.Failure(results[0].Outcome)
+	}
+	if e.At = r.clock(); err != nil {
+		e.Kind, e.Text = record.Failed, e.Text+": "+err.Error()
+	}
+	r.log.Add(e)
+}

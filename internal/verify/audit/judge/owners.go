@@ -1,0 +1,174 @@
+package judge
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/verify/audit/record"
+)
+
+const (
+	// laggard is how long a replica may forward without what its shard has committed.
+	laggard = 3100 * time.Millisecond
+	// overtaken is how far one packet may fall behind another that was sent after it.
+	overtaken = 250 * time.Millisecond
+	// outageLimit is how long a phone in reach of working cores may go without one.
+	outageLimit = 5 * time.Second
+)
+
+// owners uses all that cores transmitted and billed, and not only what the phone accepted.
+func (c *court) owners(l *life) {
+	owner, named := map[session.Epoch]session.ShardID{}, map[session.Epoch]session.ID{}
+	for _, e := range l.of(record.Attached, record.Arrived, record.Air, record.Bill) {
+		if owner[e.Epoch] == 0 {
+			owner[e.Epoch], named[e.Epoch] = e.Node.Shard(), e.Session
+		}
+		c.hold(OneCorePerEpoch, owner[e.Epoch] == e.Node.Shard() && named[e.Epoch] == e.Session, e,
+			"%s: shard %v used epoch %d for session %d, and %v for %d", e.Kind, e.Node.Shard(), e.Epoch, e.Session, owner[e.Epoch], named[e.Epoch])
+	}
+	air := l.of(record.Air)
+	for _, next := range l.of(record.Attached, record.Arrived) {
+		// The home hands a session on only once every replica has stopped. A ticket waits for one.
+		grace, last := overtaken, next
+		if next.Kind == record.Arrived && !next.Resumed {
+			grace = laggard
+		}
+		for _, e := range air {
+			if e.Bytes > 0 && e.Epoch < next.Epoch && e.At > last.At && (grace == laggard || e.Epoch >= heldBefore(l, next)) {
+				last = e
+			}
+		}
+		c.most("old owner on air after the new, ms", (last.At - next.At).Milliseconds())
+		c.hold(OldOwnerStops, last.At-next.At <= grace, last, "node %v sent packets under epoch %d, %v after epoch %d began", last.Node, last.Epoch, last.At-next.At, next.Epoch)
+	}
+}
+
+// heldBefore returns the highest epoch that the phone knew before an arrival.
+func heldBefore(l *life, arrival *record.Event) (held session.Epoch) {
+	for _, e := range l.events {
+		if e == arrival {
+			break
+		}
+		if e.Kind == record.Attached || e.Kind == record.Arrived || e.Kind == record.Left {
+			held = max(held, e.Epoch, e.Next)
+		}
+	}
+	return held
+}
+
+func (c *court) fences(l *life) {
+	var fence, sending session.Epoch
+	var raised time.Duration
+	answered, passed := map[session.Epoch]time.Duration{}, map[session.Epoch]time.Duration{}
+	for _, e := range l.events {
+		switch e.Kind {
+		case record.Rejected:
+			c.Figures["stale messages that phones rejected"]++
+		case record.Left:
+			if e.Next > fence {
+				fence, raised = e.Next, e.At
+			}
+		case record.Attached, record.Arrived, record.Downlink, record.Saved:
+			// A run may end in the very instant in which the fence rises.
+			c.hold(PhoneFences, e.Epoch >= fence || e.Kind == record.Downlink && e.At == raised, e, "%s under epoch %d, after %d", e.Kind, e.Epoch, fence)
+			if e.Epoch > fence {
+				fence, raised = e.Epoch, e.At
+			}
+			if answered[e.Epoch] == 0 {
+				answered[e.Epoch] = e.At
+			}
+		case record.Uplink:
+			if first := passed[e.Epoch]; first == 0 || e.Since < first {
+				passed[e.Epoch] = e.Since
+			}
+			sending = max(sending, e.Epoch)
+		}
+	}
+	for _, e := range l.of(record.Uplink) {
+		for later := e.Epoch + 1; later <= min(sending, e.Epoch+maxEpochStep); later++ {
+			if answered[later] != 0 && passed[later] != 0 {
+				late := e.At - max(answered[later], passed[later])
+				c.hold(AnchorFences, late <= overtaken, e, "a packet of epoch %d arrived %v after epoch %d carried one", e.Epoch, late, later)
+				break
+			}
+		}
+	}
+}
+
+// maxEpochStep bounds the search for the next epoch that carried a packet.
+const maxEpochStep = 1000
+
+// sessions follows the phone from each attach to its end.
+func (c *court) sessions(l *life) {
+	var born, left *record.Event
+	asked := false // for the session to end
+	served := func(at time.Duration) {
+		if left != nil {
+			s := span{left.At, at}
+			outage := longest(s, c.excuses(s, l))
+			c.most("longest unexcused outage, ms", outage.Milliseconds())
+			c.hold(NotStranded, outage <= outageLimit, left, "no core served it for %v", at-left.At)
+		}
+		left = nil
+	}
+	held := map[session.ID]session.Address{}
+	for _, e := range l.events {
+		switch e.Kind {
+		case record.Attach, record.Detach:
+			asked = true
+		case record.Attached:
+			born, asked, held[e.Session] = e, false, e.Address
+		case record.Left:
+			left = e
+		case record.Arrived:
+			c.hold(SameSession, born != nil && e.Session == born.Session && e.Address == born.Address, e, "it arrived as session %d at %v", e.Session, e.Address)
+			c.hold(SessionSurvives, left != nil && e.Epoch >= left.Next, e, "it arrived under epoch %d, below its ticket's", e.Epoch)
+			if c.Figures["handovers and resumptions"]++; e.Resumed {
+				c.Figures["of those, resumptions"]++
+			}
+			served(e.At)
+		case record.Ended:
+			c.hold(SessionSurvives, asked || born != nil && l.deleted(span{born.At - outageLimit, e.At}), e, "its session ended unasked: %v", e.Cause)
+			served(e.At)
+		case record.Bill:
+			address, known := held[e.Session]
+			c.hold(SameSession, !known || address == e.Address, e, "a bill gives session %d the address %v", e.Session, e.Address)
+		case record.Sent:
+			served(e.At)
+		case record.Damaged, record.Downlink, record.Uplink:
+			c.hold(RightPacket, e.Kind != record.Damaged, e, "a packet arrived, but %s", e.Text)
+		case record.Doubled:
+			c.Figures["packets that arrived twice"]++
+		}
+	}
+}
+
+// deleted reports whether the subscriber may have been deleted during s.
+func (l *life) deleted(s span) bool {
+	for _, e := range l.of(record.Change) {
+		if e.Text == record.Delete && e.Since <= s.until && e.At >= s.from {
+			return true
+		}
+	}
+	return false
+}
+
+// addresses checks that no phone is given an address that another still believes it has.
+func (c *court) addresses(events []*record.Event) {
+	holder, used := map[session.Address]*record.Event{}, map[session.Address]bool{}
+	for _, e := range events {
+		switch last := holder[e.Address]; {
+		case e.Kind == record.Attached:
+			if last == nil {
+				last = e
+			}
+			c.hold(OneHolder, last == e, e, "it was given %v, which phone %d still had", e.Address, last.Phone)
+			if used[e.Address] {
+				c.Figures["addresses given out again"]++
+			}
+			holder[e.Address], used[e.Address] = e, true
+		case e.Kind == record.Ended && last != nil && last.Phone == e.Phone:
+			delete(holder, e.Address)
+		}
+	}
+}

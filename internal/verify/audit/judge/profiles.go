@@ -1,0 +1,108 @@
+package judge
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/verify/audit/record"
+)
+
+const revocationLimit = 5 * time.Second
+
+// versions checks each node's own transmissions, and the phone's owners one after another.
+func (c *court) versions(l *life) {
+	byNode := map[session.NodeID]*record.Event{}
+	var top session.Version
+	for _, e := range l.events {
+		switch e.Kind {
+		case record.Air:
+			if last := byNode[e.Node]; last == nil || e.Version >= last.Version {
+				byNode[e.Node] = e
+			}
+			last := byNode[e.Node]
+			c.hold(VersionsRise, last == e || e.At-last.Since <= reordered, e, "node %v quoted version %d after %d", e.Node, e.Version, last.Version)
+		case record.Attached, record.Arrived:
+			c.hold(VersionsRise, e.Version >= top, e, "node %v began with version %d, after %d", e.Node, e.Version, top)
+			top = max(top, e.Version)
+		case record.Left, record.Saved:
+			top = max(top, e.Version)
+		}
+	}
+}
+
+// reordered is how far one node's datagrams may pass each other.
+const reordered = 20 * time.Millisecond
+
+func forbids(change, run *record.Event) bool {
+	return run.Voice && change.NoVoice || !run.Voice && change.NoData
+}
+
+func (c *court) revocations(l *life) {
+	changes, runs := l.of(record.Change), l.of(record.Uplink, record.Downlink)
+	for i, change := range changes {
+		if !change.NoVoice && !change.NoData {
+			continue
+		}
+		lifted := time.Duration(1<<63 - 1)
+		if i+1 < len(changes) {
+			lifted = changes[i+1].Since
+		}
+		last, obeyed := change.At, true
+		for _, run := range runs {
+			if !forbids(change, run) {
+				continue
+			}
+			if run.At < lifted {
+				last = max(last, run.At)
+			} else if run.Since < lifted {
+				last = max(last, run.Since)
+			}
+			obeyed = obeyed && (run.Kind == record.Uplink || run.Version != change.Version)
+		}
+		c.hold(ProfileObeyed, obeyed, change, "version %d (%s) carried what it forbids", change.Version, change.Text)
+		if lifted-change.At > revocationLimit {
+			s := span{change.At, last}
+			took := longest(s, c.excuses(s, l))
+			c.most("slowest unexcused revocation, ms", took.Milliseconds())
+			c.hold(BitesInTime, took <= revocationLimit, change, "packets passed %v after %s", last-change.At, change.Text)
+		}
+	}
+}
+
+// lastWord checks that the home kept what it acknowledged, and that the phone ends with the service that it should have.
+func (c *court) lastWord(l *life) {
+	profile, view, place := &record.Event{}, &record.Event{}, &record.Event{}
+	var wanted, up, down, noAddress bool
+	for _, e := range l.events {
+		switch e.Kind {
+		case record.Failed:
+			c.hold(ChangesLast, false, e, "%s", e.Text)
+		case record.Change:
+			c.hold(ChangesLast, e.Version >= profile.Version || e.Text == record.Delete, e, "%s made version %d, after %d", e.Text, e.Version, profile.Version)
+			profile = e
+		case record.View:
+			view = e
+		case record.Attach, record.Detach:
+			wanted = e.Kind == record.Attach
+		case record.Attached, record.Arrived, record.Ended:
+			place, noAddress = e, false
+		case record.Refused:
+			noAddress = e.Cause == session.CausePoolExhausted
+		case record.Uplink, record.Downlink:
+			full := e.At > c.rollCall && !e.Voice && e.Bytes >= session.MTU
+			up, down = up || full && e.Kind == record.Uplink, down || full && e.Kind == record.Downlink
+		}
+	}
+	if profile.Text == record.Delete {
+		c.hold(ChangesLast, view.Kind == "", profile, "it was deleted, and is back")
+		return
+	}
+	c.hold(ChangesLast, view.Kind != "" && view.Barred == profile.Barred && (profile.Kind == "" || view.Version == profile.Version), l.Event,
+		"the home ends with version %d, barred %v; it acknowledged version %d (%s)", view.Version, view.Barred, profile.Version, profile.Text)
+	if !wanted || profile.NoData || l.Bytes > 0 || noAddress {
+		return
+	}
+	c.hold(AllAnswer, up && down, place, "a full-size packet passed at the roll call: up %v, down %v", up, down)
+	c.hold(HomeAgrees, view.Address == place.Address && view.Epoch == place.Epoch && view.Core == place.Node.Core(), place,
+		"it has %v under epoch %d at core %d; the home says %v, %d, %d", place.Address, place.Epoch, place.Node.Core(), view.Address, view.Epoch, view.Core)
+}

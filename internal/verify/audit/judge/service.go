@@ -1,0 +1,116 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/verify/audit/record"
+)
+
+const (
+	silenceLimit = 300 * time.Millisecond
+	frameEvery   = 20 * time.Millisecond
+	// recentWord is how long after its last word from the home a core may still attach and release.
+	recentWord = 2 * time.Second
+	// leaseMargin is how much of a lease may have gone when a cut begins.
+	leaseMargin = 3 * time.Second
+	saveLimit   = 2 * time.Second
+	// attachLimit allows for a phone's own pauses between tries.
+	attachLimit = 10 * time.Second
+)
+
+// cutOff judges what a core did to the phone while it had no way to the homes.
+func (c *court) cutOff(l *life) {
+	for _, f := range c.faults {
+		if f.Kind != Cut {
+			continue
+		}
+		from, until := f.from+noteError, f.until-noteError
+		var place, waiting *record.Event
+		for _, e := range l.events {
+			inside := e.Node.Core() == f.Core && e.At > from+recentWord && e.At < until
+			switch e.Kind {
+			case record.Attached, record.Arrived, record.Left, record.Ended, record.Refused:
+				if inside {
+					guessed := e.Kind == record.Attached || e.Resumed || e.Kind == record.Left && e.Next != 0
+					c.hold(CutOffRefuses, !guessed, e, "%s by node %v, %v into the cut", e.Kind, e.Node, e.At-f.from)
+				}
+				if e.Kind != record.Refused {
+					place = e
+				}
+			case record.Downlink, record.Saved:
+				if inside {
+					c.hold(CutOffStops, e.At <= from+c.Lease, e, "%s by node %v, %v into the cut", e.Kind, e.Node, e.At-f.from)
+				}
+			case record.Submit:
+				if e.At > from && e.At < min(f.from+c.Lease-leaseMargin, until)-saveLimit && waiting == nil &&
+					place != nil && place.Kind != record.Left && place.Node.Core() == f.Core && c.stays(l, span{f.from - mending, e.At + saveLimit}) {
+					waiting = e
+				}
+			}
+		}
+		if waiting != nil && l.steady() {
+			saved := slices.ContainsFunc(l.of(record.Saved), func(e *record.Event) bool { return e.Record == waiting.Record && e.At-waiting.At <= saveLimit })
+			c.hold(CutOffServes, saved, waiting, "record %d was not saved in time, though the lease had not ended", waiting.Record)
+		}
+	}
+}
+
+// stays reports whether no new core came over the phone during s.
+func (c *court) stays(l *life, s span) bool {
+	return !slices.ContainsFunc(c.covers[l.Cell], func(e *record.Event) bool { return e.At > s.from && e.At < s.until })
+}
+
+// steady reports whether the phone attached once, and was entitled to everything ever after.
+func (l *life) steady() bool {
+	return l.Bytes == 0 && len(l.of(record.Attach, record.Detach, record.Change)) == 1
+}
+
+// calls measures every silence of a steady call, at its listeners.
+func (c *court) calls(l *life) {
+	partner := c.lives[l.Partner]
+	if !l.Call || !l.steady() || !partner.steady() {
+		return
+	}
+	var unforeseen []span // the phone had no core, through nobody's fault
+	for _, e := range slices.Concat(c.covers[l.Cell], c.covers[partner.Cell]) {
+		if e.Abrupt {
+			unforeseen = append(unforeseen, span{e.At - frameEvery, e.At + outageLimit})
+		}
+	}
+	for _, kind := range []record.Kind{record.Uplink, record.Downlink} {
+		var heard time.Duration
+		for _, run := range append(l.of(kind), &record.Event{Phone: l.Phone, Voice: true, Since: c.rollCall, At: c.rollCall}) {
+			if !run.Voice {
+				continue
+			}
+			if s := (span{heard + frameEvery, run.Since}); heard != 0 {
+				silence := longest(s, append(c.excuses(s, l, partner), unforeseen...))
+				c.most("longest unexcused silence, ms", silence.Milliseconds())
+				c.hold(CallsSurvive, silence <= silenceLimit, run, "%s silent from %.3f s for %v", kind, s.from.Seconds(), s.until-s.from)
+			}
+			heard = run.At
+		}
+	}
+}
+
+// attaches checks that each attach succeeds, is given up, or is refused for a reason that lies with the operator.
+func (c *court) attaches(l *life) {
+	var asked *record.Event
+	for _, e := range l.of(record.Attach, record.Detach, record.Attached, record.Refused, record.Sent) {
+		denied := e.Cause == session.CauseBarred || e.Cause == session.CauseUnknownSubscriber || e.Cause == session.CausePoolExhausted
+		if e.Kind == record.Refused {
+			if c.Figures["refusals: "+e.Cause.String()]++; !denied {
+				continue
+			}
+		}
+		if asked != nil {
+			s := span{asked.At, e.At}
+			c.hold(AttachesEnd, longest(s, c.excuses(s, l)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
+		}
+		if asked = nil; e.Kind == record.Attach {
+			asked = e
+		}
+	}
+}

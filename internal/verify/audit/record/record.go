@@ -1,0 +1,188 @@
+// Package record is the audit's evidence: plain events of what phones, far ends,
+// the operator and the billing consumer sent and got back, all on one clock.
+package record
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// Format is the version of the record that this build reads and writes.
+const Format = 1
+
+// Kind names an event. Each constant lists the fields that it sets, beyond At and Phone.
+type Kind string
+
+// What the driver did.
+const (
+	Phone    Kind = "phone"     // Cell, Core (its home), Call, Partner, Bytes (a prepaid balance)
+	Cover    Kind = "cover"     // Cell, Core, and Abrupt if the last core went with no overlap
+	Attach   Kind = "attach"    //
+	Detach   Kind = "detach"    //
+	Submit   Kind = "submit"    // Record, Units
+	Sent     Kind = "sent"      // Up, Down: all bytes sent from the phone and to it
+	RollCall Kind = "roll_call" // traffic and moves end; every phone now trades full-size packets
+)
+
+// What a phone or its far end saw. Node, Epoch and Version are those of the core's message.
+const (
+	Attached Kind = "attached" // Session, Address
+	Left     Kind = "left"     // with a ticket, Core and Next
+	Arrived  Kind = "arrived"  // Session, Address, Resumed
+	Saved    Kind = "saved"    // Record
+	Refused  Kind = "refused"  // Cause
+	Ended    Kind = "ended"    // Cause
+	Rejected Kind = "rejected" // a stale or replayed message
+	// Downlink is a run of packets that the phone accepted: Since, Voice, Bytes.
+	Downlink Kind = "downlink"
+	// Uplink is a run of the phone's packets that arrived, under the Epoch that
+	// it had when it sent them: Since, Voice, Bytes.
+	Uplink Kind = "uplink"
+	// Air is a run of sealed records that a node transmitted, whether or not
+	// the phone took them: Since, Session, and in Bytes how many were packets.
+	Air     Kind = "air"
+	Doubled Kind = "doubled" // a packet arrived again: Voice
+	Damaged Kind = "damaged" // a packet arrived changed, or at another address: Text
+)
+
+// What the operator and the billing consumer saw.
+const (
+	// Change was asked at Since and answered at At: Text, Version, Bytes (of a top-up),
+	// and Barred, NoVoice and NoData for what is forbidden afterwards.
+	Change Kind = "change"
+	// Failed is a request that was refused or never answered: Text.
+	Failed Kind = "failed"
+	// Bill is one reading of a ledger's entry: Home, Position, Node (the serving shard's
+	// first), Session, Epoch, Address, and Record and Units, or Up and Down.
+	Bill Kind = "bill"
+	// Cursor is where a ledger said that it starts, asked at Since: Home, Position.
+	Cursor Kind = "cursor"
+	// Commit is an acknowledged move of a cursor: Home, Position.
+	Commit Kind = "commit"
+	// View is the home's last word on a subscriber: Version, Barred, Balance, Address, Epoch, Core.
+	View Kind = "view"
+	// Pool is a home's count at the end: Home, Units (the addresses that are neither free nor a session's).
+	Pool Kind = "pool"
+)
+
+// The texts of a Change that the judge tells apart.
+const (
+	TopUp  = "top_up"
+	Delete = "delete"
+	Create = "create"
+)
+
+// Event is one line of the record. Times count from Header.Start.
+type Event struct {
+	Kind     Kind             `json:"kind"`
+	At       time.Duration    `json:"at"`
+	Since    time.Duration    `json:"since,omitempty"`
+	Phone    int              `json:"phone"`
+	Partner  int              `json:"partner,omitempty"` // the phone itself if it calls a far end
+	Cell     session.Cell     `json:"cell,omitempty"`
+	Core     session.CoreID   `json:"core,omitempty"`
+	Home     session.ShardID  `json:"home,omitempty"`
+	Node     session.NodeID   `json:"node,omitempty"`
+	Session  session.ID       `json:"session,omitempty"`
+	Address  session.Address  `json:"address,omitempty"`
+	Epoch    session.Epoch    `json:"epoch,omitempty"`
+	Next     session.Epoch    `json:"next,omitempty"`
+	Version  session.Version  `json:"version,omitempty"`
+	Record   session.RecordID `json:"record,omitempty"`
+	Cause    session.Cause    `json:"cause,omitempty"`
+	Units    uint32           `json:"units,omitempty"`
+	Position uint64           `json:"position,omitempty"`
+	Bytes    int64            `json:"bytes,omitempty"`
+	Up       int64            `json:"up,omitempty"`
+	Down     int64            `json:"down,omitempty"`
+	Balance  int64            `json:"balance,omitempty"`
+	Text     string           `json:"text,omitempty"`
+	Call     bool             `json:"call,omitempty"`
+	Voice    bool             `json:"voice,omitempty"`
+	Abrupt   bool             `json:"abrupt,omitempty"`
+	Resumed  bool             `json:"resumed,omitempty"`
+	Barred   bool             `json:"barred,omitempty"`
+	NoVoice  bool             `json:"no_voice,omitempty"`
+	NoData   bool             `json:"no_data,omitempty"`
+}
+
+// Header is the record's first line.
+type Header struct {
+	Format  int                       `json:"format"`
+	Start   time.Time                 `json:"start"`
+	Lease   time.Duration             `json:"lease"`
+	Cores   map[string]session.CoreID `json:"cores"`
+	Grounds []session.CoreID          `json:"grounds"`
+}
+
+// Log collects events from any goroutine. It keeps them in memory, so that no disk delays a phone.
+type Log struct {
+	mu     sync.Mutex
+	chunks [][]Event
+}
+
+// Add appends an event.
+func (l *Log) Add(e Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n := len(l.chunks); n == 0 || len(l.chunks[n-1]) == cap(l.chunks[n-1]) {
+		l.chunks = append(l.chunks, make([]Event, 0, 4096))
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	*last = append(*last, e)
+}
+
+// Write writes the header and the events as gzipped JSON lines.
+func (l *Log) Write(w io.Writer, h Header) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	zipped, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
+	if err != nil {
+		return err
+	}
+	lines := json.NewEncoder(zipped)
+	h.Format = Format
+	if err := lines.Encode(h); err != nil {
+		return err
+	}
+	for _, chunk := range l.chunks {
+		for i := range chunk {
+			if err := lines.Encode(&chunk[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return zipped.Close()
+}
+
+// Read is the inverse of Log.Write.
+func Read(r io.Reader) (h Header, events []*Event, err error) {
+	plain, err := gzip.NewReader(bufio.NewReader(r))
+	if err != nil {
+		return h, nil, err
+	}
+	lines := json.NewDecoder(plain)
+	if err := lines.Decode(&h); err != nil {
+		return h, nil, err
+	}
+	if h.Format != Format {
+		return h, nil, fmt.Errorf("the record has format %d, and this build reads %d", h.Format, Format)
+	}
+	for {
+		e := &Event{}
+		if err := lines.Decode(e); errors.Is(err, io.EOF) {
+			return h, events, nil
+		} else if err != nil {
+			return h, nil, fmt.Errorf("event %d: %w", len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+}

@@ -1,0 +1,160 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"baton/internal/verify/lab/history"
+)
+
+// Merge makes the report of a run from the summary of each of its hosts. One that had no crowds may be missing.
+func Merge(hosts []*Summary) (*Report, error) {
+	if len(hosts) == 0 {
+		return nil, errors.New("there is no summary to report on")
+	}
+	run := &hosts[0].Run
+	if want := max(run.Hosts, 1); len(hosts) > want {
+		return nil, fmt.Errorf("the run had %d hosts, but there are summaries of %d", want, len(hosts))
+	}
+	all, cost := newSummary(run), Cost{}
+	for i, host := range hosts {
+		holdings, samples := len(all.Holdings), len(all.Samples)
+		if err := all.merge(host); err != nil {
+			return nil, err
+		}
+		for j := holdings; j < len(all.Holdings); j++ {
+			all.Holdings[j].host = i
+		}
+		for j := samples; j < len(all.Samples); j++ {
+			all.Samples[j].Host = i
+		}
+		cost.add(host.Run.Cost)
+	}
+	r := all.report()
+	r.Cost = cost
+	for _, host := range hosts {
+		r.Failures = append(r.Failures, host.Run.Failures...)
+	}
+	r.judgePromises()
+	if err := r.expect(run.Expect); err != nil {
+		return nil, err
+	}
+	r.Passed = len(r.Failures) == 0
+	return r, nil
+}
+
+func (c *Cost) add(o history.Cost) {
+	c.NodeProcesses += o.NodeProcesses
+	c.NodeCPUSeconds += o.NodeCPUSeconds
+	c.NodePeakRSSBytes += o.NodePeakRSSBytes
+	c.HomeLogWrites += o.HomeLogWrites
+	c.FramesSent += o.FramesSent
+	c.FrameDatagrams += o.FrameDatagrams
+	c.LateTurns += o.LateTurns
+	c.PacketsShed += o.PacketsShed
+	c.FramesPerDatagram = ratio(float64(c.FramesSent), float64(c.FrameDatagrams))
+}
+
+// ratio returns a/b to three decimal places, or zero if b is.
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return math.Round(a/b*1000) / 1000
+}
+
+func (s *Summary) report() *Report {
+	attaches := s.AttachTimes.Count()
+	r := &Report{
+		Format: history.Format, Scenario: s.Run.Scenario, Seed: s.Run.Seed, Transfer: s.Run.Transfer,
+		Phones: s.Phones, RunForS: s.Run.End.Sub(s.Run.Start).Seconds(), Failures: []string{},
+		Promises:       s.Promises,
+		Sessions:       Sessions{s.Reattached, milliseconds(s.LongestOutage), s.StaleMessages},
+		Prepaid:        Prepaid{s.OverspentBytes},
+		Attach:         Attach{attaches, ratio(float64(attaches), periods(s.Attaching).total().Seconds()), s.Unattached},
+		AttachMs:       distribution(&s.AttachTimes),
+		RevocationMs:   distribution(&s.Revocation),
+		Usage:          s.Usage,
+		GeneratorLagMs: distribution(&s.Lag),
+		Groups:         map[string]Figures{},
+		Refusals:       s.Refusals,
+		GapHistogram:   []Bar{},
+		Timeline:       Timeline{s.stepLength().Seconds(), s.Steps, s.marks(), append([]Sample{}, s.Samples...)},
+	}
+	r.Addresses.Duplicated = judgeAddresses(s.Holdings, &r.Promises.IdentityAndAddress)
+	whole := newFigures()
+	for i, name := range s.Run.Groups {
+		r.Groups[name] = s.Groups[i].report()
+		whole.merge(&s.Groups[i])
+	}
+	r.Figures = whole.report()
+	for top, n := range whole.Gap.Buckets() {
+		r.GapHistogram = append(r.GapHistogram, Bar{milliseconds(top), n})
+	}
+	return r
+}
+
+func (f *figures) report() Figures {
+	storms := slices.Sorted(maps.Values(f.Storms))
+	quantile := func(q float64) float64 {
+		if len(storms) == 0 {
+			return 0
+		}
+		return storms[history.Rank(q, uint64(len(storms)))-1].Round(time.Microsecond).Seconds()
+	}
+	return Figures{
+		Handovers: f.Handovers, Calls: f.Calls, Frames: f.Frames,
+		VoiceGapMs: distribution(&f.Gap), VoiceDelayMs: distribution(&f.Delay), InterruptionMs: distribution(&f.Interruption),
+		StormS: newDistribution(uint64(len(storms)), quantile),
+	}
+}
+
+func newDistribution(count uint64, quantile func(float64) float64) Distribution {
+	return Distribution{count, quantile(0.5), quantile(0.99), quantile(0.999), quantile(1)}
+}
+
+// distribution sums up a histogram in milliseconds.
+func distribution(h *history.Histogram) Distribution {
+	return newDistribution(h.Count(), func(q float64) float64 { return milliseconds(h.Quantile(q)) })
+}
+
+// marks lists the timeline's marks in order. Moves with one window become one
+// mark, and so do several hosts' notes of one fault.
+func (s *Summary) marks() []Mark {
+	all := slices.Clone(s.Marks)
+	windows := map[[2]float64][]Mark{}
+	for _, m := range s.Moves {
+		windows[[2]float64{m.FromS, m.UntilS}] = append(windows[[2]float64{m.FromS, m.UntilS}], m)
+	}
+	for _, moves := range windows {
+		if len(moves) > 1 {
+			moves[0].Text = fmt.Sprintf("moves from %d cores", len(moves))
+		}
+		all = append(all, moves[0])
+	}
+	slices.SortFunc(all, func(a, b Mark) int { return cmp.Or(cmp.Compare(a.Text, b.Text), cmp.Compare(a.FromS, b.FromS)) })
+	marks := []Mark{}
+	for _, m := range all {
+		if last := len(marks) - 1; last < 0 || !marks[last].absorb(m) {
+			marks = append(marks, m)
+		}
+	}
+	slices.SortStableFunc(marks, func(a, b Mark) int { return cmp.Compare(a.FromS, b.FromS) })
+	return marks
+}
+
+func (r *Report) judgePromises() {
+	if r.Attach.Count == 0 {
+		r.Failures = append(r.Failures, "no phone ever attached, so no promise was judged")
+	}
+	for _, p := range r.Promises.All() {
+		if p.Violations > 0 {
+			r.Failures = append(r.Failures, fmt.Sprintf("%s was violated in %d of %d cases", p.Name, p.Violations, p.Checked))
+		}
+	}
+}

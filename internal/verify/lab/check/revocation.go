@@ -1,0 +1,141 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+)
+
+// revocationLimit is how soon after its commit a change must take effect.
+const revocationLimit = 5 * time.Second
+
+// judgeRevocation judges revocation, and measures revocation_ms and overspending.
+func (l *life) judgeRevocation() {
+	if l.Prepaid {
+		l.judgeSpending(&history.Action{Kind: history.Credit, Bytes: l.BalanceBytes})
+	}
+	for i := range l.account.actions {
+		a := &l.account.actions[i]
+		if a.Answered == forever || l.Silent || len(l.owners) == 0 {
+			continue
+		}
+		// An action is one case, however many ways it fails.
+		if !l.judgeDelay(a) && !l.judgeService(a) && a.Kind == history.Credit {
+			l.judgeSpending(a)
+		} else if a.Kind == history.Credit {
+			l.overspend(a)
+		}
+	}
+}
+
+// forbids reports whether an action's profile rules out any of the packets of a Down or Up.
+func forbids(a *history.Action, e *history.Event) bool {
+	switch a.Kind {
+	case history.Replan:
+		return !a.Voice && e.VoiceBytes > 0 || !a.Data && e.DataBytes > 0
+	case history.Credit:
+		return a.Bytes == 0
+	default:
+		return true
+	}
+}
+
+// effect returns when the phone had been told of an action and was last served without it.
+func (l *life) effect(a *history.Action) mono.Time {
+	told, last := l.world.finish, dawn
+	for _, answer := range l.answers {
+		if answer.version >= a.Version {
+			told = min(told, answer.first)
+		} else {
+			last = max(last, answer.last)
+		}
+	}
+	for _, e := range l.events {
+		switch {
+		case e.Kind == history.Up && e.Version < a.Version && forbids(a, e):
+			last = max(last, e.At)
+		case (e.Kind == history.Ended || e.Kind == history.Detach) && e.At > a.Requested:
+			told = min(told, e.At) // there is no session left to tell
+		}
+	}
+	return max(told, last)
+}
+
+// judgeDelay reports whether an action took effect too late. The home
+// committed it before it answered, so the time is counted from the answer.
+func (l *life) judgeDelay(a *history.Action) (failed bool) {
+	promise, effect := &l.out.Promises.Revocation, l.effect(a)
+	reachable := l.owned(period{a.Requested, effect}, func(r *reach) periods { return r.sure })
+	promise.Checked++
+	overdue := reachable.within(period{a.Answered, effect}).longest()
+	if failed = overdue.length() > revocationLimit; failed {
+		l.fail(promise, overdue.Until, "the %v of %.3f s had not taken effect after %v with its owner in reach", a.Kind, seconds(a.Requested), overdue.length())
+	}
+	if failed || reachable.spans(period{a.Requested, effect}) {
+		l.out.Revocation.Add(effect.Sub(a.Requested))
+	}
+	return failed
+}
+
+// under lists the packets that were surely carried under an action, before the next of its kind.
+// An uplink packet names the version that the phone knew; the core's may be newer.
+func (l *life) under(a *history.Action) (spans []*history.Event) {
+	next := history.Action{Version: ^session.Version(0), Requested: forever}
+	for _, b := range slices.Backward(l.account.actions) {
+		if b.Kind != a.Kind || a.Kind == history.Revoke {
+			continue
+		}
+		if b.Version > a.Version {
+			next.Version, next.Requested = b.Version, min(next.Requested, b.Requested)
+		} else if b.Answered == forever && b.Requested > a.Requested {
+			return nil // it may have been replaced, under a version that nobody learned
+		}
+	}
+	for _, e := range l.events {
+		carried := e.Kind == history.Down || e.Kind == history.Up && e.At < next.Requested
+		if carried && e.Version >= a.Version && e.Version < next.Version {
+			spans = append(spans, e)
+		}
+	}
+	return spans
+}
+
+// judgeService reports whether a core carried packets that it knew an action to forbid.
+func (l *life) judgeService(a *history.Action) (failed bool) {
+	for _, e := range l.under(a) {
+		if forbids(a, e) {
+			l.fail(&l.out.Promises.Revocation, e.At, "%d bytes were carried under profile version %d, against the %v of %.3f s",
+				e.VoiceBytes+e.DataBytes, e.Version, a.Kind, seconds(a.Requested))
+			return true
+		}
+	}
+	return false
+}
+
+// overspend counts the bytes served beyond a balance. It returns by when the
+// balance was surely spent, and when the last packet was carried.
+func (l *life) overspend(credit *history.Action) (empty, last mono.Time) {
+	var spent uint64
+	empty, last = forever, dawn
+	for _, e := range l.under(credit) {
+		if spent, last = spent+e.VoiceBytes+e.DataBytes, e.At; spent >= credit.Bytes {
+			empty = min(empty, e.At)
+		}
+	}
+	l.out.OverspentBytes += spent - min(spent, credit.Bytes)
+	return empty, last
+}
+
+// judgeSpending requires that service stops when a balance is spent.
+func (l *life) judgeSpending(credit *history.Action) {
+	empty, last := l.overspend(credit)
+	if credit.Version == 0 && empty != forever {
+		l.out.Promises.Revocation.Checked++ // the provisioned balance is a case only if it ran out
+	}
+	if last.Sub(empty) > revocationLimit {
+		l.fail(&l.out.Promises.Revocation, last, "it was still served %v after its balance of %d bytes was spent", last.Sub(empty), credit.Bytes)
+	}
+}

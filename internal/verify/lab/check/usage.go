@@ -1,0 +1,81 @@
+package check
+
+import (
+	"slices"
+
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+)
+
+// judgeUsage judges usage_exactly_once: the phone's records, and then its bytes, against the export.
+func (l *life) judgeUsage() {
+	l.judgeRecords()
+	var deliveredUp, deliveredDown uint64
+	for _, e := range l.events {
+		switch e.Kind {
+		case history.Up:
+			deliveredUp += e.VoiceBytes + e.DataBytes
+		case history.Down:
+			deliveredDown += e.VoiceBytes + e.DataBytes
+		}
+	}
+	sentUp, sentDown := l.sentBytes()
+	l.judgeBytes("uplink", sentUp, deliveredUp, l.account.up)
+	l.judgeBytes("downlink", sentDown, deliveredDown, l.account.down)
+}
+
+func (l *life) judgeRecords() {
+	promise, usage, account := &l.out.Promises.UsageExactlyOnce, &l.out.Usage, l.account
+	var saved numberSet
+	var matched, units uint64
+	for _, e := range l.events {
+		if e.Kind != history.Submit && e.Kind != history.Saved {
+			continue
+		}
+		_, billed := account.records.find(uint64(e.Record))
+		if e.Kind == history.Submit {
+			if usage.Submitted++; billed {
+				matched, units = matched+1, units+fingerprint(e.Record, e.Units)
+			}
+		} else if saved.add(uint64(e.Record)) {
+			usage.Acknowledged++
+			if promise.Checked++; !billed {
+				usage.Lost++
+				l.fail(promise, e.At, "%s acknowledged record %#x, which was never billed", l.world.name(e.Node.Core()), uint64(e.Record))
+			}
+		}
+	}
+	usage.Billed += account.billed + uint64(len(account.repeats))
+	usage.Duplicated += uint64(len(account.repeats))
+	slices.Sort(account.repeats)
+	for _, id := range slices.Compact(account.repeats) {
+		l.failRecord(id, saved)
+	}
+	if matched != account.billed || units != account.units {
+		promise.Checked++
+		l.fail(promise, l.world.finish, "its bill has %d records, of which it submitted %d, or their units are not those submitted", account.billed, matched)
+	}
+}
+
+// failRecord counts a record that was billed more than once.
+func (l *life) failRecord(id session.RecordID, saved numberSet) {
+	promise := &l.out.Promises.UsageExactlyOnce
+	if _, counted := saved.find(uint64(id)); !counted {
+		promise.Checked++
+	}
+	l.fail(promise, l.world.finish, "record %#x was billed more than once", uint64(id))
+}
+
+func (l *life) judgeBytes(direction string, sent, delivered, metered uint64) {
+	if sent == 0 && metered == 0 {
+		return
+	}
+	promise, over := &l.out.Promises.UsageExactlyOnce, metered-min(metered, sent)
+	l.out.Usage.add(Usage{
+		SentBytes: sent, DeliveredBytes: delivered, MeteredBytes: metered,
+		UnmeteredBytes: delivered - min(delivered, metered), OverbilledBytes: over,
+	})
+	if promise.Checked++; over > 0 {
+		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but only %d were sent", metered, direction, sent)
+	}
+}

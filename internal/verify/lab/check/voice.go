@@ -1,0 +1,120 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/verify/lab/history"
+)
+
+// dropSilence is the longest silence that a call survives.
+const dropSilence = 300 * time.Millisecond
+
+// judgeVoice measures the phone's calls. If it is the one that answers for them
+// (of a local call's two phones, the one with the lower IMSI), it returns their silences.
+func (l *life) judgeVoice() []period {
+	f := l.figures()
+	for e := range l.each(history.Frames) {
+		f.Frames.add(Frames{
+			Sent: uint64(e.Frames.Sent), Lost: uint64(e.Frames.Sent - min(e.Frames.Heard, e.Frames.Sent)),
+			Late: uint64(e.Frames.Late), Duplicated: uint64(e.Frames.Duplicated),
+		})
+	}
+	var dials []mono.Time
+	for e := range l.each(history.Dial) {
+		dials = append(dials, e.At)
+	}
+	if len(dials) == 0 {
+		return nil
+	}
+	live := l.mayTalk().within(period{dials[0], l.world.end})
+	if l.partner != nil {
+		live = live.and(l.partner.mayTalk())
+	}
+	silences := l.silences(nil, live)
+	if l.partner != nil {
+		silences = l.partner.silences(silences, live)
+	}
+	l.measureGaps(silences, live)
+	if l.partner != nil && l.partner.IMSI.String() < l.IMSI.String() {
+		return nil
+	}
+
+	longest := make([]time.Duration, len(dials))
+	for _, s := range silences {
+		next, _ := slices.BinarySearch(dials, s.From+1)
+		call, step := max(next-1, 0), l.out.step(s.From)
+		longest[call] = max(longest[call], s.length())
+		step.WorstSilenceMs = max(step.WorstSilenceMs, milliseconds(s.length()))
+	}
+	for _, silence := range longest {
+		call := Calls{Count: 1, LongestSilenceMs: milliseconds(silence)}
+		if silence > dropSilence {
+			call.Dropped = 1
+		}
+		f.Calls.add(call)
+	}
+	return silences
+}
+
+// mayTalk returns when the phone was entitled to voice.
+func (l *life) mayTalk() periods {
+	var muted []period
+	from := forever
+	for _, a := range l.account.actions {
+		if a.Kind == history.Replan && !a.Voice {
+			from = min(from, a.Requested)
+		} else if a.Kind == history.Replan {
+			muted, from = append(muted, period{from, a.Answered.Add(revocationLimit)}), forever
+		}
+	}
+	return l.entitled.and(unite(muted, []period{{from, forever}}).not())
+}
+
+// silences appends the recorded times between frames, as far as they fall in live.
+// They overlap, being of both directions.
+func (l *life) silences(into []period, live periods) []period {
+	hungUp := forever
+	for _, e := range l.events {
+		switch e.Kind {
+		case history.Answer:
+			// Before the clock starts, a call that has not been answered is still being set up.
+			into = live.clip(into, period{max(e.Since, 0), e.At})
+		case history.Silent:
+			into = live.clip(into, period{e.Since, e.At})
+		case history.Heard:
+			at := e.At
+			for _, gap := range e.Gaps {
+				into = live.clip(into, period{at, at.Add(gap)})
+				at = at.Add(gap)
+			}
+		case history.HangUp:
+			hungUp = e.At
+		case history.Dial:
+			into, hungUp = live.clip(into, period{hungUp, e.At}), forever
+		}
+	}
+	// A phone hangs up when a core tells it to, and that is no excuse unless the operator gave cause.
+	return live.clip(into, period{hungUp, forever})
+}
+
+// measureGaps finds the voice gap of each handover. A silence that straddles the edge of the window counts whole.
+func (l *life) measureGaps(silences []period, live periods) {
+	for i := range l.transfers {
+		t := &l.transfers[i]
+		if !t.isHandover() || !live.has(t.From) {
+			continue
+		}
+		from, until := t.From.Add(-history.WatchMargin), t.Until.Add(history.WatchMargin)
+		var longest time.Duration
+		for _, s := range silences {
+			if s.From < until && from < s.Until {
+				longest = max(longest, s.length())
+			}
+		}
+		gap, step := max(longest-history.FrameSpacing, 0), l.out.step(t.From)
+		l.figures().Gap.Add(gap)
+		step.WorstGapMs = max(step.WorstGapMs, milliseconds(gap))
+	}
+}

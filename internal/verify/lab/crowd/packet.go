@@ -1,0 +1,128 @@
+package crowd
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// The layout of a packet: IPv4, UDP, a note, and filler.
+const (
+	ipBytes     = 20
+	headerBytes = ipBytes + 8
+	noteBytes   = 36
+	voiceBytes  = headerBytes + 60
+
+	expedited = 46 << 2 // DSCP 46 in the type-of-service byte
+	udpNumber = 17
+	voicePort = 5004
+	dataPort  = 9000
+)
+
+// note is what a packet says about itself, so that its receiver can judge it without a look-up.
+type note struct {
+	crowd    uint32
+	from, to int32 // phones, or history.Nobody for the far end
+	// seq numbers a stream's voice frames from 1. It is zero in data, and in the
+	// tone that is sent until a call is answered and after it has been barred.
+	seq     uint32
+	epoch   session.Epoch   // the sending phone's
+	version session.Version // the highest that the sending phone has seen
+	due     mono.Time
+	stream  uint32 // of voice
+}
+
+// packet is a note and the headers round it.
+type packet struct {
+	note
+	source, destination session.Address
+	voice               bool
+	size                int
+}
+
+var be = binary.BigEndian
+
+// stationery is a buffer to write packets in. Its filler stays from one to the next.
+type stationery [session.MTU]byte
+
+func newStationery() *stationery {
+	var s stationery
+	for i := range s {
+		s[i] = byte(i*151 + i>>8)
+	}
+	return &s
+}
+
+// write returns the packet's bytes, which are valid until the next write.
+func (s *stationery) write(p *packet) []byte {
+	tos, port := uint32(0), uint32(dataPort)
+	if p.voice {
+		tos, port = expedited, voicePort
+	}
+	be.PutUint32(s[0:], 0x45<<24|tos<<16|uint32(p.size))
+	be.PutUint32(s[4:], 0x4000) // don't fragment
+	be.PutUint32(s[8:], 64<<24|udpNumber<<16)
+	be.PutUint32(s[12:], uint32(p.source))
+	be.PutUint32(s[16:], uint32(p.destination))
+	be.PutUint16(s[10:], ^sum(0, s[:ipBytes]))
+	be.PutUint32(s[20:], port<<16|port)
+	be.PutUint32(s[24:], uint32(p.size-ipBytes)<<16)
+
+	n := s[headerBytes : headerBytes+noteBytes]
+	be.PutUint32(n[0:], p.crowd)
+	be.PutUint32(n[4:], uint32(p.from))
+	be.PutUint32(n[8:], uint32(p.to))
+	be.PutUint32(n[12:], p.seq)
+	be.PutUint32(n[16:], uint32(p.epoch))
+	be.PutUint32(n[20:], uint32(p.version))
+	be.PutUint64(n[24:], uint64(p.due))
+	be.PutUint32(n[32:], p.stream)
+
+	ip := s[:p.size]
+	check := ^udpSum(ip)
+	if check == 0 {
+		check = 0xffff // RFC 768 keeps zero for "no checksum"
+	}
+	be.PutUint16(s[26:], check)
+	return ip
+}
+
+// read fills p, and reports whether ip is whole and both its checksums are right.
+func (p *packet) read(ip []byte) bool {
+	if len(ip) < headerBytes+noteBytes || ip[0] != 0x45 || ip[9] != udpNumber || int(be.Uint16(ip[2:])) != len(ip) ||
+		sum(0, ip[:ipBytes]) != 0xffff || udpSum(ip) != 0xffff {
+		return false
+	}
+	n := ip[headerBytes : headerBytes+noteBytes]
+	p.note = note{
+		crowd: be.Uint32(n[0:]), from: int32(be.Uint32(n[4:])), to: int32(be.Uint32(n[8:])), seq: be.Uint32(n[12:]),
+		epoch: session.Epoch(be.Uint32(n[16:])), version: session.Version(be.Uint32(n[20:])), due: mono.Time(be.Uint64(n[24:])),
+		stream: be.Uint32(n[32:]),
+	}
+	p.source, p.destination = session.Address(be.Uint32(ip[12:])), session.Address(be.Uint32(ip[16:]))
+	p.voice, p.size = ip[1]&^3 == expedited, len(ip)
+	return true
+}
+
+// udpSum covers the pseudo-header, whose addresses lie just before the datagram, and the datagram.
+func udpSum(ip []byte) uint16 { return sum(uint64(udpNumber+len(ip)-ipBytes), ip[12:]) }
+
+// sum is the ones' complement sum of RFC 1071.
+func sum(total uint64, b []byte) uint16 {
+	var carry uint64
+	for ; len(b) >= 8; b = b[8:] {
+		total, carry = bits.Add64(total, be.Uint64(b), carry)
+	}
+	var tail uint64
+	for i, x := range b {
+		tail |= uint64(x) << (56 - 8*i)
+	}
+	total, carry = bits.Add64(total, tail, carry)
+	total = total>>32 + total&0xffffffff + carry
+	for total > 0xffff {
+		total = total>>16 + total&0xffff
+	}
+	return uint16(total)
+}

@@ -1,0 +1,169 @@
+package crowd
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+	"baton/internal/verify/lab/history"
+)
+
+// longestSpan bounds how much time one record of packets covers.
+const longestSpan = 5 * time.Second
+
+// flow counts the packets of one phone in one direction.
+type flow struct {
+	sent tally
+
+	// The open span: packets that have arrived under one stamp, and are not in the log yet.
+	arrived     tally
+	since, last mono.Time
+	stamp       phone.Stamp
+}
+
+type tally struct{ voice, data uint64 }
+
+func (t *tally) add(p *packet) {
+	if p.voice {
+		t.voice += uint64(p.size)
+	} else {
+		t.data += uint64(p.size)
+	}
+}
+
+// carry adds an arrival to a phone's flow. Kind is history.Up or history.Down.
+func (c *Crowd) carry(now mono.Time, kind history.Kind, p int32, f *flow, stamp phone.Stamp, pkt *packet) {
+	if stamp.Epoch != f.stamp.Epoch || stamp.Version != f.stamp.Version || stamp.Node.Core() != f.stamp.Node.Core() ||
+		now.Sub(f.since) > longestSpan {
+		c.closeSpan(kind, p, f)
+		f.since, f.stamp = now, stamp
+	}
+	f.last = now
+	f.arrived.add(pkt)
+	c.progress.DeliveredBytes += uint64(pkt.size)
+}
+
+func (c *Crowd) closeSpan(kind history.Kind, p int32, f *flow) {
+	if f.arrived == (tally{}) {
+		return
+	}
+	c.log.Add(history.Event{
+		Kind: kind, At: f.last, Phone: p, Since: f.since, Node: f.stamp.Node, Epoch: f.stamp.Epoch, Version: f.stamp.Version,
+		VoiceBytes: f.arrived.voice, DataBytes: f.arrived.data,
+	})
+	f.arrived = tally{}
+}
+
+// Packet implements phone.Observer.
+func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, ip []byte) {
+	var pkt packet
+	c.answered(now, int32(p), from)
+	if c.examine(now, int32(p), &pkt, pkt.read(ip)) {
+		c.carry(now, history.Down, int32(p), &c.handsets[p].down, from, &pkt)
+		c.arrive(now, &pkt)
+	}
+}
+
+// arrival is a packet that has reached the far end, and waits for the rest of its batch.
+type arrival struct {
+	at       mono.Time
+	packet   packet
+	readable bool
+}
+
+// atFarEnd takes a packet from the gateway.
+func (c *Crowd) atFarEnd(now mono.Time, ip []byte) {
+	c.atGateway = append(c.atGateway, arrival{at: now})
+	a := &c.atGateway[len(c.atGateway)-1]
+	a.readable = a.packet.read(ip)
+}
+
+func (c *Crowd) hearFarEnd() {
+	c.prefetchFarEnd()
+	for i := range c.atGateway {
+		if a := &c.atGateway[i]; c.examine(a.at, history.Nobody, &a.packet, a.readable) {
+			c.arrive(a.at, &a.packet)
+		}
+	}
+	c.atGateway = c.atGateway[:0]
+}
+
+// examine records what is wrong, if anything, with a packet that was delivered to a phone or the far end.
+func (c *Crowd) examine(now mono.Time, receiver int32, pkt *packet, readable bool) bool {
+	c.totals.Packets++
+	var damage history.Damage
+	switch {
+	case !readable:
+		damage = history.Corrupt
+	case pkt.crowd != uint32(c.index) || pkt.to != receiver:
+		damage = history.WrongPhone
+	case !c.couldHaveSent(pkt):
+		damage = history.Corrupt
+	case pkt.destination != c.addressOf(receiver) || !c.held(pkt.from, pkt.source):
+		damage = history.WrongAddress
+	default:
+		return true
+	}
+	c.log.Add(history.Event{Kind: history.BadPacket, At: now, Phone: receiver, Damage: damage})
+	return false
+}
+
+func (c *Crowd) couldHaveSent(pkt *packet) bool {
+	if pkt.from < history.Nobody || int(pkt.from) >= len(c.handsets) || pkt.from == pkt.to {
+		return false
+	}
+	if !pkt.voice {
+		return true
+	}
+	if pkt.stream >= uint32(len(c.streams)) {
+		return false
+	}
+	s := &c.streams[pkt.stream]
+	return s.from == pkt.from && s.to == pkt.to && pkt.seq <= s.counts.Sent
+}
+
+func (c *Crowd) addressOf(p int32) session.Address {
+	if p == history.Nobody {
+		return c.farEnd
+	}
+	return c.handsets[p].address
+}
+
+// held reports whether a sender has the address, or had it last: its session may end while a packet is on its way.
+func (c *Crowd) held(p int32, a session.Address) bool {
+	return a == c.addressOf(p) || p != history.Nobody && a == c.handsets[p].former
+}
+
+// arrive credits a sound packet to its sender and its call.
+func (c *Crowd) arrive(now mono.Time, pkt *packet) {
+	if pkt.from != history.Nobody {
+		c.carry(now, history.Up, pkt.from, &c.handsets[pkt.from].up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)
+	}
+	if !pkt.voice {
+		return
+	}
+	s, delay := &c.streams[pkt.stream], now.Sub(pkt.due)
+	if pkt.seq != 0 {
+		if !s.arrive(pkt.seq, delay) {
+			return
+		}
+		c.progress.FramesHeard++
+		c.totals.VoiceDelay[s.group].Add(delay)
+	}
+	if !s.live || delay > history.HeardWithin {
+		return
+	}
+	if !s.answered && c.opposite(s).answered {
+		c.progress.CallsUp++
+	}
+	s.hear(now, c.log)
+}
+
+// opposite returns the other direction of a stream's call.
+func (c *Crowd) opposite(s *stream) *stream {
+	if s.to != history.Nobody {
+		return &c.streams[c.handsets[s.to].speaks]
+	}
+	return &c.streams[c.handsets[s.from].hears]
+}

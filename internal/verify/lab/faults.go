@@ -1,0 +1,202 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/rig"
+	"baton/internal/verify/lab/scenario"
+)
+
+// fault strikes, waits out the fault's length or the run's, and heals. Every
+// host records it, and each does it to its own processes.
+func (p *player) fault(step *scenario.Step, at time.Duration) error {
+	f, nodes := p.describeFault(step.Action)
+	if nodes != nil {
+		var err error
+		f.Nodes, err = decide(p.timed, p.run, noteOf("nodes", step.Index), func() ([]session.NodeID, error) { return p.choose(step, *nodes), nil })
+		if p.timed.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		f.Text = p.nodeNames(f.Nodes) + f.Text
+	}
+	f.Text, f.From, f.Until = step.Action.Name()+" "+f.Text, mono.Now(), mono.Never
+	p.sayAt("%s", f.Text)
+	index := p.record(f)
+	strike, heal := p.effects(step.Action)
+	if err := p.onOwn(f.Nodes, strike); err != nil {
+		return err
+	}
+	if err := p.setRig(func(s *rig.Setup) { s.Faults[step.Index] = f }); err != nil {
+		return err
+	}
+	if f.Kind == history.Replay {
+		// Every process must have seen it before it is taken down again.
+		_ = sleep(p.timed, time.Second)
+	} else if lasts := min(step.For, p.Plan.RunFor); p.sleepUntil(p.timed, at+lasts) == nil {
+		p.sayAt("end of %s", f.Text)
+	}
+	if err := p.setRig(func(s *rig.Setup) { delete(s.Faults, step.Index) }); err != nil || p.whole.Err() != nil {
+		return err
+	}
+	err := p.onOwn(f.Nodes, heal)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.faults[index].Until = mono.Now()
+	p.markStopped(step.Action, f.Nodes, -1)
+	return err
+}
+
+// tapeLead is how long before a release a replay reaches back.
+const tapeLead = 3 * time.Second
+
+// tapeReleases has each core that will be replayed keep what it sends whenever
+// it may release: in its storms, and while phones attach anew or detach.
+func (p *player) tapeReleases() {
+	replayed := map[session.CoreID]bool{}
+	for _, step := range p.Plan.Steps {
+		if replay, ok := step.Action.(scenario.Replay); ok {
+			for _, core := range replay.Cores {
+				replayed[core] = true
+			}
+		}
+	}
+	for core := range replayed {
+		for _, storm := range p.Plan.Storms {
+			if storm.From == core && storm.Phones > 0 {
+				p.tape(core, storm.Opens, storm.Closes)
+			}
+		}
+		for _, step := range p.Plan.Steps {
+			switch a := step.Action.(type) {
+			case scenario.Attach:
+				p.tape(core, step.At, step.At+a.Over)
+			case scenario.Detach:
+				p.tape(core, step.At, step.At+a.Over)
+			}
+		}
+	}
+}
+
+func (p *player) tape(core session.CoreID, from, until time.Duration) {
+	p.in(p.timed, &p.tasks, func(ctx context.Context) error {
+		turn := func(at time.Duration, change int) error {
+			if err := p.sleepUntil(ctx, at); err != nil {
+				return err
+			}
+			return p.setRig(func(s *rig.Setup) { s.Taping[core] += change })
+		}
+		if err := turn(from-tapeLead, +1); err != nil {
+			return err
+		}
+		return turn(until, -1)
+	})
+}
+
+// record adds a fault to the history, and returns its place in run.faults.
+func (r *run) record(f history.Fault) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.faults = append(r.faults, f)
+	return len(r.faults) - 1
+}
+
+// describeFault returns a fault as history and rig know it, and for a fault of nodes, how to pick them.
+func (r *run) describeFault(action scenario.Action) (f history.Fault, nodes *scenario.Nodes) {
+	switch a := action.(type) {
+	case scenario.Cut:
+		f = history.Fault{A: a.A, B: a.B, OneWay: a.OneWay, Text: r.coreNames(a.A) + " from " + r.coreNames(a.B)}
+		if a.OneWay {
+			f.Text += " (one way)"
+		}
+	case scenario.Degrade:
+		f = history.Fault{A: a.A, B: a.B, Phones: a.Phones, Delay: a.Delay, Loss: a.Loss.Fraction(), RateBitsPerS: a.RateBitsPerS}
+		f.Text = fmt.Sprintf("%s to %s (+%v, %.3g%% lost", r.coreNames(a.A), cmp.Or(r.coreNames(a.B), "phones"), a.Delay, 100*f.Loss)
+		if a.RateBitsPerS > 0 {
+			f.Text += fmt.Sprintf(", %gMbit", float64(a.RateBitsPerS)/1e6)
+		}
+		f.Text += ")"
+	case scenario.Replay:
+		f = history.Fault{A: a.Cores, Text: r.coreNames(a.Cores)}
+	case scenario.Kill:
+		f.Text, nodes = fmt.Sprintf(" (disk: %s)", a.Disk), &a.Nodes
+	case scenario.Skew:
+		f.Text, f.Delay, nodes = fmt.Sprintf(" by %v", a.By), a.By, &a.Nodes
+	case scenario.SlowDisk:
+		f.Text, f.Delay, nodes = fmt.Sprintf(" (+%v a sync)", a.Delay), a.Delay, &a.Nodes
+	case scenario.Pause:
+		nodes = &a.Nodes
+	case scenario.FullDisk:
+		nodes = &a.Nodes
+	case scenario.FailDisk:
+		nodes = &a.Nodes
+	}
+	f.Kind = history.FaultKind(action.Name())
+	return f, nodes
+}
+
+func (r *run) coreNames(cores []session.CoreID) string {
+	if len(cores) == r.Plan.Federation.Cores() {
+		return "all"
+	}
+	names := make([]string, len(cores))
+	for i, core := range cores {
+		names[i] = r.Plan.Federation.CoreName(core)
+	}
+	return abridge(names)
+}
+
+// effects returns what a fault does to a node's process. The rig does the rest from within.
+func (p *player) effects(action scenario.Action) (strike, heal func(*node) error) {
+	switch a := action.(type) {
+	case scenario.Kill:
+		return func(n *node) error {
+			n.readCounters(p.whole, 20*time.Millisecond)
+			return n.kill(a.Disk)
+		}, (*node).revive
+	case scenario.Pause:
+		return func(n *node) error { n.pause(+1); return nil }, func(n *node) error { n.pause(-1); return nil }
+	case scenario.FullDisk, scenario.FailDisk:
+		// A node may stop for such a disk. As an operator would, the lab mends the disk and restarts the node.
+		return func(n *node) error { n.count(&n.brokenDisks, +1); return nil }, func(n *node) error {
+			err := n.kill(scenario.PowerLoss)
+			n.count(&n.brokenDisks, -1)
+			return cmp.Or(err, n.revive())
+		}
+	}
+	return nil, nil
+}
+
+func (r *run) onOwn(ids []session.NodeID, do func(*node) error) error {
+	return inParallel(ids, func(id session.NodeID) error {
+		if n := r.nodes[id]; n != nil && do != nil {
+			return do(n)
+		}
+		return nil
+	})
+}
+
+// setRig changes what every process on this host is told, and has them read it.
+func (r *run) setRig(change func(*rig.Setup)) error {
+	r.rigMu.Lock()
+	change(&r.rig)
+	err := r.rig.Save(r.rigFile())
+	r.rigMu.Unlock()
+	for _, c := range r.crowds {
+		if c.process != nil {
+			c.signal(rig.Reread)
+		}
+	}
+	for _, n := range r.nodes {
+		// A node that is being killed holds its lock for long, and must not delay the others.
+		go n.signal(rig.Reread)
+	}
+	return err
+}

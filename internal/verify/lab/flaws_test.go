@@ -1,0 +1,44 @@
+//go:build flaws
+
+package lab_test
+
+import (
+	"testing"
+
+	"baton/internal/base/flaw"
+)
+
+const buildTags = "flaws"
+
+// Each scenario passes with its safeguard, so what fails without it is that safeguard's doing.
+func TestTheCheckerNamesThePromiseThatEachFlawBreaks(t *testing.T) {
+	for name, c := range map[string]struct {
+		broken  flaw.Flaw
+		promise string
+	}{
+		"fencing":       {flaw.Fencing, "stale_rejected"},
+		"deduplication": {flaw.Deduplication, "usage_exactly_once"},
+		"fsync":         {flaw.Fsync, "usage_exactly_once"},
+		"lease_expiry":  {flaw.LeaseExpiry, "cut_off"},
+		"recovery":      {flaw.Recovery, "usage_exactly_once"},
+		"stale_staging": {flaw.ProfileFeed, "profile_order"},
+		"profile_feed":  {flaw.ProfileFeed, "revocation"},
+		"revocation":    {flaw.Revocation, "revocation"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := "flaws/" + name + ".yaml"
+			sound, flawed := start(t, file), start(t, file, "BATON_FLAW="+string(c.broken))
+			sound.exit(0)
+			var violations uint64
+			for _, p := range flawed.report(1).Promises.All() {
+				if p.Name == c.promise {
+					violations = p.Violations
+				}
+			}
+			if violations == 0 {
+				t.Errorf("%s held", c.promise)
+			}
+		})
+	}
+}

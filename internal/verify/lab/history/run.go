@@ -1,0 +1,163 @@
+// Package history is the record of a lab run: what phones, far ends, the
+// operator's client and the billing export saw, and what the lab did to the
+// federation. It writes and reads the files that docs/history.md describes,
+// and judges nothing.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// Format is the version of the history that this build writes and reads.
+const Format = 1
+
+// The lab's definitions of voice.
+const (
+	FrameSpacing = 20 * time.Millisecond
+	HeardWithin  = 400 * time.Millisecond // a frame that takes longer is lost
+	WatchMargin  = time.Second            // every frame is recorded this long before and after a handover
+	LongSilence  = 40 * time.Millisecond  // a longer time between frames is always recorded
+)
+
+// Dir returns the history directory of a run's output directory.
+func Dir(out string) string { return filepath.Join(out, "history") }
+
+// Run describes one host's part in a run. Its times, like all in the history,
+// are on that host's monotonic clock.
+type Run struct {
+	Format   int    `json:"format"`
+	Scenario string `json:"scenario"` // the file's name
+	Seed     uint64 `json:"seed"`
+	Transfer string `json:"transfer"`
+	Hosts    int    `json:"hosts"`  // machines that share the run; zero means one
+	Crowds   []int  `json:"crowds"` // the crowds of this host
+
+	Start  mono.Time `json:"start_ns"`  // the scenario's clock reads zero
+	End    mono.Time `json:"end_ns"`    // run_for is over: traffic stops and faults heal
+	Finish mono.Time `json:"finish_ns"` // the phones stop listening
+
+	Lease time.Duration `json:"lease_ns"`
+	// Radio is the longest that a datagram takes between a phone and a core
+	// when no fault is in force: delay, jitter and retune.
+	Radio time.Duration `json:"radio_ns"`
+	Loss  float64       `json:"loss"` // of every link, from 0 to 1
+
+	Cores  []Core           `json:"cores"`  // ground cores and planes, without gateways
+	Groups []string         `json:"groups"` // indexed by Phone.Group
+	Faults []Fault          `json:"faults"`
+	Cost   Cost             `json:"cost"`
+	Expect map[string]Bound `json:"expect"` // by the report field's path
+	// Failures is what the runner itself saw go wrong, such as a node that exited unasked. Each fails the run.
+	Failures []string `json:"failures"`
+}
+
+// Core is a core that can serve phones.
+type Core struct {
+	ID       session.CoreID `json:"id"`
+	Name     string         `json:"name"`
+	Replicas int            `json:"replicas"` // of each shard
+}
+
+// FaultKind is the scenario's name for a fault.
+type FaultKind string
+
+// The kinds of fault that the checker tells apart. Any other kind, such as
+// slow_disk, is taken to put its Nodes out of action, as Kill and Pause do.
+const (
+	Cut     FaultKind = "cut"
+	Degrade FaultKind = "degrade"
+	Kill    FaultKind = "kill"
+	Pause   FaultKind = "pause"
+	Skew    FaultKind = "skew"
+	Replay  FaultKind = "replay"
+)
+
+// Fault is one thing that the lab did to the federation, as it really happened.
+type Fault struct {
+	Kind  FaultKind `json:"kind"`
+	Text  string    `json:"text"` // for people, such as "kill plane-3.0.1 (disk: old)"
+	From  mono.Time `json:"from_ns"`
+	Until mono.Time `json:"until_ns"` // when it was healed, at Run.End if not before
+
+	A      []session.CoreID `json:"a,omitempty"`       // cut, degrade, replay
+	B      []session.CoreID `json:"b,omitempty"`       // cut, degrade
+	OneWay bool             `json:"one_way,omitempty"` // cut: only from A to B
+	Phones bool             `json:"phones,omitempty"`  // degrade: the radio links of A
+	Delay  time.Duration    `json:"delay_ns,omitempty"`
+	Loss   float64          `json:"loss,omitempty"` // from 0 to 1
+	// RateBitsPerS is a degraded link's cap, or zero.
+	RateBitsPerS uint64           `json:"rate_bits_per_s,omitempty"`
+	Nodes        []session.NodeID `json:"nodes,omitempty"` // any other kind
+}
+
+// Cost is what this host's nodes used between Start and End. Memory is over the whole run.
+type Cost struct {
+	NodeProcesses    int     `json:"node_processes"`
+	NodeCPUSeconds   float64 `json:"node_cpu_s"`
+	NodePeakRSSBytes uint64  `json:"node_peak_rss_bytes"` // summed over the nodes
+	HomeLogWrites    uint64  `json:"home_log_writes"`
+	FramesSent       uint64  `json:"frames_sent"`
+	FrameDatagrams   uint64  `json:"frame_datagrams_sent"`
+	LateTurns        uint64  `json:"late_turns"`   // of packet loops, by over 20 ms
+	PacketsShed      uint64  `json:"packets_shed"` // for having waited too long in a node
+}
+
+// Bound is what the scenario expects of one report field.
+type Bound struct {
+	Min *float64 `json:"min,omitempty"`
+	Max *float64 `json:"max,omitempty"`
+}
+
+// ScenarioFile is the scenario as it was played, overrides included. The crowds read it; the checker does not.
+const ScenarioFile = "scenario.yaml"
+
+const (
+	runFile    = "run.json"
+	longestRun = 30 * 24 * time.Hour
+)
+
+// ReadRun reads the description of the run in a history directory.
+func ReadRun(dir string) (*Run, error) {
+	var run Run
+	if err := ReadJSON(filepath.Join(dir, runFile), &run); err != nil {
+		return nil, err
+	}
+	if run.Start > run.End || run.End > run.Finish || run.Start < 0 || run.Finish.Sub(run.Start) > longestRun {
+		return nil, fmt.Errorf("%s: start_ns, end_ns and finish_ns are out of order, or over %v apart", filepath.Join(dir, runFile), longestRun)
+	}
+	return &run, nil
+}
+
+// ReadJSON reads a JSON file of the lab into v, unless its "format" is unknown.
+func ReadJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var head struct{ Format int }
+	if err := json.Unmarshal(text, &head); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if head.Format != Format {
+		return fmt.Errorf("%s: history format %d is unknown; this build reads format %d", path, head.Format, Format)
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

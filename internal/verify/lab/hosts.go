@@ -1,0 +1,234 @@
+package lab
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/deploy"
+	"baton/internal/verify/lab/meet"
+)
+
+// Host is one machine of a run.
+type Host struct {
+	Name          string
+	Nodes, Phones bool // what it runs
+}
+
+// ParseHosts reads entries of the form NAME, NAME=nodes and NAME=phones.
+func ParseHosts(entries []string) ([]Host, error) {
+	var hosts []Host
+	for _, entry := range entries {
+		name, role, marked := strings.Cut(entry, "=")
+		if name == "" || marked && role != "nodes" && role != "phones" {
+			return nil, fmt.Errorf("host %q is not NAME, NAME=nodes or NAME=phones", entry)
+		}
+		hosts = append(hosts, Host{name, role != "phones", role != "nodes"})
+	}
+	if len(hosts) > 0 && (len(indexesOf(hosts, runsNodes)) == 0 || len(indexesOf(hosts, runsPhones)) == 0) {
+		return nil, errors.New("some host must run nodes, and some host phones")
+	}
+	return hosts, nil
+}
+
+func runsNodes(h Host) bool  { return h.Nodes }
+func runsPhones(h Host) bool { return h.Phones }
+func anyHost(Host) bool      { return true }
+
+func indexesOf(hosts []Host, is func(Host) bool) (indexes []int) {
+	for i, h := range hosts {
+		if is(h) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// hostPatience is how long a host may be silent, or take to start, before the run is given up.
+const hostPatience = 5 * time.Minute
+
+// first reports whether this is the host that keeps the board and decides when a phase is over.
+func (r *run) first() bool { return r.HostIndex == 0 }
+
+func (r *run) shared() bool { return len(r.Hosts) > 1 }
+
+// openBoard serves the board or reaches it, and returns what closes it.
+func (r *run) openBoard() (closeBoard func() error, err error) {
+	key := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v %q", r.Plan.Text, r.Hosts, r.Secret)))
+	local := &meet.Local{}
+	r.board = local
+	if !r.first() {
+		r.board = meet.NewRemote(net.JoinHostPort(r.Hosts[0].Name, strconv.Itoa(r.Port)), key, hostPatience)
+	}
+	if !r.first() || !r.shared() {
+		return func() error { return nil }, nil
+	}
+	listener, err := net.Listen("tcp4", ":"+strconv.Itoa(r.Port))
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another --port", err)
+	}
+	server := &http.Server{Handler: local.Handler(key), ReadHeaderTimeout: 10 * time.Second}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			r.abort(err)
+		}
+	}()
+	return server.Close, nil
+}
+
+func noteOf(name string, host int) string { return name + "/" + strconv.Itoa(host) }
+
+// decide has the first host work something out, and gives every host the result.
+func decide[T any](ctx context.Context, r *run, name string, work func() (T, error)) (T, error) {
+	if !r.first() {
+		return meet.Await[T](ctx, r.board, name)
+	}
+	value, err := work()
+	if err != nil {
+		return value, err
+	}
+	return value, meet.Post(ctx, r.board, name, value)
+}
+
+// phase returns once the first host has seen the phase through.
+func (r *run) phase(ctx context.Context, name string, work func() error) error {
+	_, err := decide(ctx, r, name, func() (bool, error) { return true, work() })
+	return err
+}
+
+// barrier returns once every host has reached it.
+func (r *run) barrier(ctx context.Context, name string) error {
+	if err := meet.Post(ctx, r.board, noteOf(name, r.HostIndex), true); err != nil {
+		return err
+	}
+	return r.phase(ctx, name, func() error {
+		_, err := collect[bool](ctx, r, name, indexesOf(r.Hosts, anyHost), 2*hostPatience)
+		return err
+	})
+}
+
+// collect returns the notes of those hosts that write theirs in time, and an error that names the others.
+func collect[T any](ctx context.Context, r *run, name string, hosts []int, patience time.Duration) (notes []T, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("nothing came in %v", patience))
+	defer cancel()
+	for _, host := range hosts {
+		if note, missing := meet.Await[T](ctx, r.board, noteOf(name, host)); missing == nil {
+			notes = append(notes, note)
+		} else {
+			err = errors.Join(err, fmt.Errorf("waiting for %q from host %d (%s): %w", name, host, r.Hosts[host].Name, missing))
+		}
+	}
+	return notes, err
+}
+
+// join tells the first host that this one is there, and finds out whether it has been there before.
+// It passes on the first host's address too, since a machine often knows its own name as loopback.
+func (r *run) join(ctx context.Context) error {
+	before, err := meet.Peek[bool](ctx, r.board, noteOf("started", r.HostIndex))
+	if err != nil || r.first() {
+		return err
+	}
+	if r.rejoined = before != nil; r.rejoined && r.Hosts[r.HostIndex].Phones {
+		return errors.New("a host that runs phones cannot come back: their keys and history are gone")
+	}
+	address, err := resolve(ctx, r.Hosts[0].Name)
+	if err != nil {
+		return err
+	}
+	return meet.Post(ctx, r.board, noteOf("joined", r.HostIndex), address)
+}
+
+func resolve(ctx context.Context, name string) (netip.Addr, error) {
+	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return found[0].Unmap(), nil
+}
+
+// hostAddresses waits for the other hosts, and returns every host's address.
+func (r *run) hostAddresses(ctx context.Context) ([]netip.Addr, error) {
+	r.say("waiting for %d other hosts", len(r.Hosts)-1)
+	addresses, err := collect[netip.Addr](ctx, r, "joined", indexesOf(r.Hosts, anyHost)[1:], hostPatience)
+	if err != nil {
+		return nil, err
+	}
+	addresses = addresses[:1]
+	for _, h := range r.Hosts[1:] {
+		address, err := resolve(ctx, h.Name)
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+// files maps paths in a federation's directory to their content.
+type files map[string][]byte
+
+// handOut gives each other host the files that all need, and the credentials of its own processes.
+func (r *run) handOut(ctx context.Context, t *federation.Topology) error {
+	paths := map[string][]string{"files": {
+		federation.FileName, access.TokensFile, access.AuthorityFile, access.SecretPath("", access.Admin), access.SecretPath("", access.Reader),
+	}}
+	for id, host := range r.place(t) {
+		paths[noteOf("files", host)] = append(paths[noteOf("files", host)], deploy.NodeDir("", t.NodeName(id)))
+	}
+	names := []string{"files"}
+	for host := range r.Hosts[1:] {
+		names = append(names, noteOf("files", host+1))
+	}
+	dir := os.DirFS(r.federationDir())
+	for _, name := range slices.Backward(names) {
+		bundle := files{}
+		for _, root := range paths[name] {
+			err := fs.WalkDir(dir, root, func(path string, entry fs.DirEntry, err error) error {
+				if err == nil && !entry.IsDir() {
+					bundle[path], err = fs.ReadFile(dir, path)
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if err := meet.Post(ctx, r.board, name, bundle); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchFiles is the other end of handOut.
+func (r *run) fetchFiles(ctx context.Context) error {
+	for _, name := range []string{"files", noteOf("files", r.HostIndex)} {
+		bundle, err := meet.Await[files](ctx, r.board, name)
+		if err != nil {
+			return err
+		}
+		for path, content := range bundle {
+			if !filepath.IsLocal(path) {
+				return fmt.Errorf("the first host sent a file outside the federation's directory: %q", path)
+			}
+			path = filepath.Join(r.federationDir(), path)
+			if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

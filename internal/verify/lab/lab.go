@@ -1,0 +1,372 @@
+// Package lab runs a scenario: it starts a federation and its crowds as
+// processes, provisions and bills through the operator's API, injects the
+// faults, and has the history checked.
+//
+// Every host of a run goes through the same phases, each with its own share of
+// the processes. The first host decides when a phase is over, and one machine
+// alone is simply a run whose only host is the first.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/crowd"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/meet"
+	"baton/internal/verify/lab/rig"
+	"baton/internal/verify/lab/scenario"
+)
+
+// Options says what to run, and where.
+type Options struct {
+	Plan     *scenario.Plan
+	Out      string    // the directory for the report, the history and the logs
+	Data     string    // where the nodes' disks go (default: in Out); they are removed afterwards
+	Binary   string    // the baton executable
+	Progress io.Writer // lines for a person to follow
+	Profile  bool      // have every process profile the timed part
+
+	Hosts     []Host // empty for one machine
+	HostIndex int
+	Port      int    // where the first host listens; the processes take the ports after it
+	Secret    string // that all hosts share; may be empty
+}
+
+const (
+	// setUpPatience is how long attaching or dialling may stand still.
+	setUpPatience = 30 * time.Second
+	// settlePatience is the same for the last handovers and records, once all is healed.
+	settlePatience = 10 * time.Second
+	// startLead is the time that hosts and crowds are given to hear of the start.
+	startLead = 500 * time.Millisecond
+)
+
+// run is one host's part in a run.
+type run struct {
+	Options
+	began     time.Time
+	abort     context.CancelCauseFunc
+	board     meet.Board
+	leftovers []string     // paths that an earlier run may have left
+	rejoined  bool         // this host was in the run before it lost power or was replaced
+	watched   map[int]bool // the storms that a `when` waits for
+
+	topology   *federation.Topology
+	api        *client.Client
+	recorder   *history.Recorder
+	nodes      map[session.NodeID]*node
+	crowds     []*crowdProcess
+	shares     map[session.NodeID]share
+	ownCrowd   []bool // by crowd
+	crowdHosts []int
+	readers    sync.WaitGroup // of the crowds' output
+	billing    billing
+	start      atomic.Int64 // the mono.Time at which the scenario's clock reads zero
+
+	rigMu sync.Mutex
+	rig   rig.Setup
+
+	mu       sync.Mutex
+	faults   []history.Fault
+	failures []string
+}
+
+// Run makes the run and returns its report. An error says that it could not be made.
+func Run(ctx context.Context, o Options) (report *check.Report, err error) {
+	if len(o.Hosts) == 0 {
+		o.Hosts = []Host{{Name: "localhost", Nodes: true, Phones: true}}
+	}
+	if o.HostIndex < 0 || o.HostIndex >= len(o.Hosts) {
+		return nil, fmt.Errorf("host index %d is not from 0 to %d", o.HostIndex, len(o.Hosts)-1)
+	}
+	r := &run{Options: o, began: time.Now(), watched: map[int]bool{}, nodes: map[session.NodeID]*node{}}
+	fields := check.Fields(r.groupNames())
+	if err := o.Plan.CheckExpect(func(field string) bool { return slices.Contains(fields, field) }); err != nil {
+		return nil, err
+	}
+	release, err := r.claimOut()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, release()) }()
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	closeBoard, err := r.openBoard()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, closeBoard()) }()
+	go r.watchOthers(ctx)
+
+	report, err = r.phases(ctx)
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		r.tellOthers(ctx, err)
+	}
+	r.abort(err)
+	return report, errors.Join(err, r.stopAll())
+}
+
+func (r *run) phases(ctx context.Context) (*check.Report, error) {
+	if err := r.setUp(ctx); err != nil {
+		return nil, err
+	}
+	if !r.rejoined {
+		if err := r.warmUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	wallStart, err := r.startClock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	from, to, err := r.play(ctx, wallStart)
+	if err != nil {
+		return nil, err
+	}
+	finish, err := r.windDown(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.judge(ctx, r.describeRun(finish, r.cost(from, to)))
+}
+
+// setUp lays out the federation, and starts this host's processes.
+func (r *run) setUp(ctx context.Context) (err error) {
+	if err := r.join(ctx); err != nil {
+		return err
+	}
+	if err := r.clearOut(); err != nil {
+		return err
+	}
+	if r.first() {
+		if r.topology, err = r.createFederation(ctx); err == nil && r.shared() {
+			err = r.handOut(ctx, r.topology)
+		}
+	} else if err = r.fetchFiles(ctx); err == nil {
+		r.topology, err = deploy.Load(r.federationDir())
+	}
+	if err != nil {
+		return err
+	}
+	if r.api, err = client.Open(r.federationDir()); err != nil {
+		return err
+	}
+	// A request outlasts any fault: its context ends it.
+	r.api.Patience = r.Plan.RunFor + readyPatience
+	allowed, err := allowedProcessors()
+	if err != nil {
+		return err
+	}
+	r.takeShare(allowed)
+	if err := r.prepareFiles(); err != nil {
+		return err
+	}
+	if err := meet.Post(ctx, r.board, noteOf("started", r.HostIndex), true); err != nil {
+		return err
+	}
+	r.say("starting %d nodes and %d crowds for %d cores", len(r.nodes), len(r.crowds), r.Plan.Federation.Cores())
+	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(func(n *node) error { return n.start(!r.rejoined) })); err != nil {
+		return err
+	}
+	if !r.first() && len(r.crowds) > 0 {
+		go func() { r.abort(r.reportStanding(ctx)) }()
+	}
+	return nil
+}
+
+// takeShare works out which processes are this host's, and shares out its processors among them.
+func (r *run) takeShare(processors []int) {
+	placed := r.place(r.topology)
+	var own []session.NodeID
+	for id, host := range placed {
+		if host != r.HostIndex {
+			continue
+		}
+		if own = append(own, id); !r.topology.Is(id.Core(), federation.Gateway) {
+			r.nodes[id] = &node{run: r, id: id, name: r.topology.NodeName(id)}
+		}
+	}
+	r.shares = shareOut(r.topology, own, processors)
+	for i, c := range r.Plan.Crowds {
+		host := placed[c.Gateway.Shard(0).Node(0)]
+		if r.ownCrowd = append(r.ownCrowd, host == r.HostIndex); host == r.HostIndex {
+			r.crowds = append(r.crowds, &crowdProcess{index: i})
+		}
+		if !slices.Contains(r.crowdHosts, host) {
+			r.crowdHosts = append(r.crowdHosts, host)
+		}
+	}
+	if len(r.crowds) > 0 {
+		r.billing.cursors = map[session.ShardID]uint64{}
+		for _, shard := range r.topology.GroundShards {
+			r.billing.cursors[shard] = 0
+		}
+	}
+	for _, step := range r.Plan.Steps {
+		if step.Trigger != nil {
+			for _, storm := range step.Trigger.Storms {
+				r.watched[storm] = true
+			}
+		}
+	}
+}
+
+// warmUp provisions the subscribers, attaches the phones and dials their calls.
+func (r *run) warmUp(ctx context.Context) error {
+	steps := []func() error{
+		func() error { return r.awaitNodes(ctx) },
+		func() error { return r.barrier(ctx, "ready") },
+		r.showConsole,
+		func() error {
+			r.say("provisioning %d subscribers", r.Plan.Subscribers)
+			return r.provision(ctx)
+		},
+		func() error { return r.barrier(ctx, "provisioned") },
+		func() error {
+			r.say("attaching the phones")
+			return r.tell(ctx, crowd.Command{Do: crowd.Attach})
+		},
+		func() error {
+			return r.settle(ctx, "phones to attach", setUpPatience, func(s standing) int { return s.ToAttach - s.Attached })
+		},
+		r.keepOldDisks,
+		func() error { return r.awaitNodes(ctx) },
+		func() error { return r.barrier(ctx, "copied") },
+		func() error {
+			r.say("dialling")
+			return r.tell(ctx, crowd.Command{Do: crowd.Dial})
+		},
+		func() error {
+			return r.settle(ctx, "calls to come up", setUpPatience, func(s standing) int { return unless(s.Dialled, s.Calls-s.CallsUp, r.Plan.Phones) })
+		},
+	}
+	for _, step := range steps {
+		if err := cmp.Or(step(), context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unless returns n if it is known yet, and otherwise the most that it could be.
+func unless(known bool, n, most int) int {
+	if known {
+		return n
+	}
+	return most
+}
+
+// settle is the phase that lasts until nothing is left of something that the phones do.
+func (r *run) settle(ctx context.Context, what string, patience time.Duration, left func(standing) int) error {
+	return r.phase(ctx, strings.ReplaceAll(what, " ", "-"), func() error { return r.awaitPhones(ctx, what, patience, left) })
+}
+
+// startClock announces what the cores know from the start, and agrees on when that is.
+func (r *run) startClock(ctx context.Context) (wallStart time.Time, err error) {
+	wallStart = time.Now().Add(2 * startLead)
+	start, err := decide(ctx, r, "start", func() (mono.Time, error) {
+		limited, cancel := context.WithTimeout(ctx, readyPatience)
+		defer cancel()
+		if err := errors.Join(r.announce(limited, r.announcements()[0], wallStart), r.alignSky(wallStart)); err != nil {
+			return 0, err
+		}
+		return mono.Now().Add(max(time.Until(wallStart), startLead)), nil
+	})
+	if err != nil {
+		return wallStart, err
+	}
+	ahead, err := r.board.Ahead(ctx)
+	if err != nil {
+		return wallStart, err
+	}
+	r.start.Store(int64(start.Add(ahead)))
+	r.say("the clock starts, and runs for %v", r.Plan.RunFor)
+	return wallStart, r.tell(ctx, crowd.Command{Do: crowd.Start, At: start.Add(ahead)})
+}
+
+// windDown waits for the healed federation to catch up, stops the phones and drains the usage. It returns when the phones stopped.
+func (r *run) windDown(ctx context.Context) (finish mono.Time, err error) {
+	r.say("all is healed; waiting for the last handovers and records")
+	if err := r.eachNode(func(n *node) error { return n.start(false) }); err != nil {
+		return 0, err
+	}
+	if err := r.awaitNodes(ctx); err != nil {
+		r.fail(err)
+	}
+	err = r.phase(ctx, "settled", func() error {
+		// Whoever is still waiting after this is for the checker to count.
+		err := r.awaitPhones(ctx, "handovers and records to finish", settlePatience, func(s standing) int {
+			return unless(s.Stopped, s.Moving+s.Unsaved, r.Plan.Phones)
+		})
+		if errors.Is(err, errStalled) {
+			r.say("%v", err)
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if err := r.tell(ctx, crowd.Command{Do: crowd.Finish}); err != nil {
+		return 0, err
+	}
+	finish = mono.Now()
+	r.say("draining usage to billing")
+	if err := r.drain(ctx); err != nil {
+		return 0, err
+	}
+	r.sample()
+	return finish, r.awaitCrowds(ctx)
+}
+
+// stopAll kills whatever still runs.
+func (r *run) stopAll() error {
+	err := r.eachNode(func(n *node) error { return n.kill(scenario.Keep) })
+	for _, c := range r.crowds {
+		if c.process != nil {
+			c.kill()
+		}
+	}
+	r.readers.Wait()
+	if r.api != nil {
+		r.api.Close()
+	}
+	return err
+}
+
+// fail notes something that makes the run's verdict a failure, and lets the run go on.
+func (r *run) fail(err error) {
+	r.say("FAILURE: %v", err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first, _, _ := strings.Cut(err.Error(), " says:\n")
+	r.failures = append(r.failures, first)
+}
+
+// say prints a line of progress. A run is not given up because nobody is reading.
+func (r *run) say(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, _ = fmt.Fprintf(r.Progress, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// sayAt is say with the scenario's time.
+func (r *run) sayAt(format string, args ...any) {
+	r.say("at %5.1fs  %s", r.clock().Seconds(), fmt.Sprintf(format, args...))
+}

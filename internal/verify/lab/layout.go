@@ -1,0 +1,135 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
+	"baton/internal/verify/lab/scenario"
+)
+
+// A run on one machine takes its ports from here: above the default of runs
+// on many, and below the kernel's range for outgoing connections.
+const (
+	firstLocalPort = 17000
+	lastLocalPort  = 32000
+)
+
+// describe returns the plan's federation, as yet without addresses.
+func describe(p *scenario.Plan) federation.File {
+	fed := p.Federation
+	f := federation.File{MCC: scenario.MCC, MNC: scenario.MNC, Lease: fed.Lease, Bundle: fed.Bundle}
+	if p.Orbit != nil {
+		f.Orbit = new(p.Orbit.Config)
+	}
+	add := func(c federation.Core, shards, replicas int) {
+		c.ID = session.CoreID(len(f.Cores) + 1)
+		c.Name = fed.CoreName(c.ID)
+		for range shards {
+			c.Shards = append(c.Shards, federation.Shard{Nodes: make([]federation.Node, replicas)})
+		}
+		f.Cores = append(f.Cores, c)
+	}
+	nextPool := session.AddressOf(netip.AddrFrom4([4]byte{10, 0, 0, 1}))
+	for i, size := range p.CoreSizes() {
+		c := federation.Core{Kind: federation.Plane}
+		if i < fed.Ground {
+			c = federation.Core{Kind: federation.Ground, Weight: size.Weight, Pool: federation.Pool{First: nextPool.Addr(), Size: size.Pool}}
+			nextPool += session.Address(size.Pool)
+		}
+		add(c, size.Shards, fed.Replicas)
+	}
+	for _, crowd := range p.Crowds {
+		add(federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, 1)
+	}
+	return f
+}
+
+// place returns the host of every process. Nodes and crowds each go round
+// their hosts in turn, so a shard's replicas are apart if there are hosts enough.
+// A lap that ends on a whole shard is followed by one that starts a host
+// further on, or some hosts would get all the first replicas, which lead.
+func (r *run) place(t *federation.Topology) map[session.NodeID]int {
+	hosts := map[bool][]int{false: indexesOf(r.Hosts, runsNodes), true: indexesOf(r.Hosts, runsPhones)}
+	placed, turns := map[session.NodeID]int{}, map[bool]int{}
+	for _, id := range t.Nodes() {
+		crowd := t.Is(id.Core(), federation.Gateway)
+		n, turn := len(hosts[crowd]), turns[crowd]
+		if !crowd && n%t.Replicas(id.Shard()) == 0 {
+			turn += turn / n
+		}
+		placed[id] = hosts[crowd][turn%n]
+		turns[crowd]++
+	}
+	return placed
+}
+
+// createFederation gives every process a port of its own, for both UDP and TCP, and writes the federation's directory.
+func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
+	t := &federation.Topology{File: describe(r.Plan)}
+	ids, port := t.Nodes(), r.Port+1
+	if t.Bundle == 0 && crowded(len(ids), runtime.NumCPU()*len(r.Hosts)) {
+		t.Bundle = crowdedBundle
+	}
+	addresses := make([]netip.Addr, 1)
+	var err error
+	if r.shared() {
+		addresses, err = r.hostAddresses(ctx)
+	} else {
+		addresses[0], port, err = freeLoopback(len(ids))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if port+len(ids) > math.MaxUint16 {
+		return nil, fmt.Errorf("%d processes need more ports than there are above --port", len(ids))
+	}
+	placed := r.place(t)
+	for i, id := range ids {
+		node := t.Node(id)
+		node.Address = netip.AddrPortFrom(addresses[placed[id]], uint16(port+i))
+		if !t.Is(id.Core(), federation.Gateway) {
+			node.API = node.Address.String()
+		}
+	}
+	return deploy.Create(r.federationDir(), t.File)
+}
+
+// freeLoopback picks one of 16 million loopback addresses, which keeps runs
+// apart without a lock, and n ports in a row that nothing holds on all addresses.
+func freeLoopback(n int) (address netip.Addr, port int, err error) {
+	if n >= lastLocalPort-firstLocalPort {
+		return address, 0, fmt.Errorf("%d processes are too many for one machine", n)
+	}
+	for range 20 {
+		address = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), byte(1 + rand.N(254))})
+		port, err = firstLocalPort+rand.N(lastLocalPort-firstLocalPort-n), nil
+		for i := 0; i < n && err == nil; i++ {
+			err = probe(netip.AddrPortFrom(address, uint16(port+i)).String())
+		}
+		if err == nil {
+			return address, port, nil
+		}
+	}
+	return address, 0, fmt.Errorf("no %d free ports in a row: %w", n, err)
+}
+
+func probe(address string) error {
+	stream, err := net.Listen("tcp4", address)
+	if err != nil {
+		return err
+	}
+	packets, err := net.ListenPacket("udp4", address)
+	if err == nil {
+		err = packets.Close()
+	}
+	return errors.Join(err, stream.Close())
+}

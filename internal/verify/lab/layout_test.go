@@ -1,0 +1,94 @@
+package lab
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/scenario"
+)
+
+func planOf(t *testing.T, name string, overrides ...string) *scenario.Plan {
+	t.Helper()
+	p, err := scenario.Load(filepath.Join("..", "..", "..", "scenarios", name), overrides...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestReplicasAreOnDifferentHostsAndCrowdsOnTheirOwn(t *testing.T) {
+	hosts, err := ParseHosts([]string{"a=phones", "b=nodes", "c=nodes", "d=nodes", "e=nodes", "f=phones"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &run{Options: Options{Hosts: hosts}}
+	topology := &federation.Topology{File: describe(planOf(t, "tidewater.yaml"))}
+	taken := map[session.NodeID]bool{}
+	for id, host := range r.place(topology) {
+		if topology.Is(id.Core(), federation.Gateway) != hosts[host].Phones || taken[id.Shard().Node(host)] {
+			t.Fatalf("%s is on host %d", topology.NodeName(id), host)
+		}
+		taken[id.Shard().Node(host)] = true
+	}
+}
+
+func TestLeadersAreSpreadOverTheHosts(t *testing.T) {
+	topology := &federation.Topology{File: describe(planOf(t, "tidewater.yaml"))}
+	for n := 3; n <= 24; n++ {
+		r := &run{Options: Options{Hosts: slices.Repeat([]Host{{Nodes: true, Phones: true}}, n)}}
+		leaders, taken := make([]int, n), map[[2]int]bool{}
+		for id, host := range r.place(topology) {
+			if place := [2]int{int(id.Shard()), host}; taken[place] {
+				t.Fatalf("%d hosts: %s shares one with a sibling", n, topology.NodeName(id))
+			} else if taken[place] = true; id.Replica() == 0 && !topology.Is(id.Core(), federation.Gateway) {
+				leaders[host]++
+			}
+		}
+		if slices.Max(leaders)-slices.Min(leaders) > 1 {
+			t.Errorf("%d hosts have these numbers of first replicas: %v", n, leaders)
+		}
+	}
+}
+
+func TestBadHostListsAreRefused(t *testing.T) {
+	for _, list := range []string{"a=nodes,b=nodes", "a=phones", "a,b=routers", "a,,b"} {
+		if _, err := ParseHosts(strings.Split(list, ",")); err == nil {
+			t.Errorf("%q was accepted", list)
+		}
+	}
+}
+
+func TestMovesAreAnnouncedTheirNoticeAhead(t *testing.T) {
+	r := &run{Options: Options{Plan: planOf(t, "directions.yaml", "events.1.move.notice=2s")}}
+	groups := r.announcements()
+	if len(groups) != 2 || len(groups[0]) != 13 || len(groups[1]) != 1 || learnsAt(groups[1][0]) != 4*time.Second {
+		t.Errorf("got %v", groups)
+	}
+}
+
+func TestTheOutputDirectoryIsLockedAndOthersFilesAreSpared(t *testing.T) {
+	r := &run{Options: Options{Out: t.TempDir()}}
+	release, err := r.claimOut()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.claimOut(); err == nil || !strings.Contains(err.Error(), "another run is using") {
+		t.Errorf("a second run got %v", err)
+	}
+	if err := release(); err != nil {
+		t.Fatal(err)
+	}
+	r.Out = t.TempDir()
+	if err := os.Mkdir(filepath.Join(r.Out, logsDir), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.claimOut(); err == nil || !strings.Contains(err.Error(), "no lab run made it") {
+		t.Errorf("a directory with somebody's logs got %v", err)
+	}
+}

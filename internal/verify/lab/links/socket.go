@@ -1,0 +1,190 @@
+// Package links puts the lab's network below a process's socket: delay,
+// jitter, loss, cuts and rate caps on what it receives, and replay of what it
+// sent. Every process shapes its own socket under the same Rules.
+//
+//	conn, err := udp.Listen(address)
+//	sock := links.Shape(conn, links.Config{Topology: t, Self: node, Seed: seed, Rules: rules})
+//	sock.SetRules(worse) // from any goroutine
+//
+// A sender is known by its address in the topology; any other address is a
+// phone. The radio protocol always takes the radio link, so one socket can be a
+// gateway and hold phones too. Delay counts from the kernel's time of arrival,
+// so the pace of the reading loop does not add to it.
+package links
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// maxDrains bounds the system calls with which one turn empties the real socket.
+const maxDrains = 16
+
+// Config says whose socket is shaped.
+type Config struct {
+	Topology *federation.Topology
+	Self     session.NodeID // a node, a gateway with or without phones, or zero for phones alone
+	Seed     uint64
+	Rules    Rules
+}
+
+// Socket is a udp.Socket at the far end of the lab's links. Any goroutine may
+// call Wake, SetRules, SetTopology, Record and Replay.
+type Socket struct {
+	conn     *udp.Conn
+	topology *federation.Topology
+	rules    Rules
+	line     *line
+	tape     tape
+	backlog  bool
+	arriving bool // the last look at the real socket found something
+	closed   bool
+	woken    atomic.Bool
+
+	ordered atomic.Bool
+	mutex   sync.Mutex
+	orders  []func(now mono.Time) // from other goroutines, for the one that reads
+}
+
+// Shape wraps conn, which it then owns.
+func Shape(conn *udp.Conn, cfg Config) *Socket {
+	s := &Socket{conn: conn, topology: cfg.Topology, rules: cfg.Rules, line: newLine(cfg)}
+	s.tape.rand = s.line.rand
+	return s
+}
+
+func (s *Socket) order(do func(now mono.Time)) {
+	s.mutex.Lock()
+	s.orders = append(s.orders, do)
+	s.mutex.Unlock()
+	s.ordered.Store(true)
+	s.conn.Wake()
+}
+
+func (s *Socket) obey(now mono.Time) {
+	if !s.ordered.Load() {
+		return
+	}
+	s.ordered.Store(false)
+	s.mutex.Lock()
+	orders := s.orders
+	s.orders = nil
+	s.mutex.Unlock()
+	for _, do := range orders {
+		do(now)
+	}
+}
+
+// SetRules replaces the rules. It keeps their slices.
+func (s *Socket) SetRules(rules Rules) {
+	s.order(func(mono.Time) {
+		s.rules = rules
+		s.line.configure(s.topology, &s.rules)
+	})
+}
+
+// SetTopology makes new nodes known.
+func (s *Socket) SetTopology(t *federation.Topology) {
+	s.order(func(mono.Time) {
+		s.topology = t
+		s.line.configure(t, &s.rules)
+	})
+}
+
+// Record starts or stops keeping a sample of everything sent, for Replay.
+func (s *Socket) Record(on bool) { s.order(func(mono.Time) { s.tape.recording = on }) }
+
+// Replay sends everything kept once more, to the same receivers, a few datagrams a millisecond.
+func (s *Socket) Replay() { s.order(s.tape.rewind) }
+
+// Send implements udp.Socket.
+func (s *Socket) Send(to netip.AddrPort, data []byte) {
+	s.conn.Send(to, data)
+	if s.tape.recording {
+		s.tape.note(mono.Now(), to, data)
+	}
+}
+
+// Flush implements udp.Socket.
+func (s *Socket) Flush() { s.conn.Flush() }
+
+// Discard implements udp.Socket.
+func (s *Socket) Discard() { s.conn.Discard() }
+
+// Wake implements udp.Socket.
+func (s *Socket) Wake() {
+	s.woken.Store(true)
+	s.conn.Wake()
+}
+
+// Close implements udp.Socket.
+func (s *Socket) Close() error {
+	s.closed = true
+	return s.conn.Close()
+}
+
+// LocalAddr returns the address that the socket is bound to.
+func (s *Socket) LocalAddr() netip.AddrPort { return s.conn.LocalAddr() }
+
+// Counters adds the counters of the links and of the real socket. Call it from the goroutine that reads.
+func (s *Socket) Counters(into map[string]uint64) {
+	s.conn.Counters(into)
+	into["links_cut"] += s.line.cut
+	into["links_lost"] += s.line.lost
+	into["links_overflowed"] += s.line.overflowed
+	into["links_replayed"] += s.tape.replayed
+}
+
+// Read implements udp.Socket.
+func (s *Socket) Read(notBefore, until mono.Time) []udp.Datagram {
+	if s.backlog {
+		notBefore = 0
+	}
+	for now := mono.Now(); ; {
+		s.obey(now)
+		s.wait(now, notBefore, until)
+		now = mono.Now()
+		if s.tape.play(now, s.conn) {
+			s.conn.Flush()
+		}
+		if now < notBefore && !s.conn.Backlog() {
+			continue
+		}
+		batch := s.line.take(now)
+		s.backlog = s.line.next() <= now || s.conn.Backlog()
+		// With a link of no delay, every arrival ends the wait. The caller's next
+		// notBefore then keeps that from happening once per datagram.
+		if woken := s.woken.Swap(false); woken || len(batch) > 0 || now >= until || s.line.shortest == 0 || s.closed {
+			return batch
+		}
+	}
+}
+
+// wait sleeps until something may be due, and moves arrivals onto their links.
+func (s *Socket) wait(now, notBefore, until mono.Time) {
+	until = min(until, s.line.next(), s.tape.next())
+	if s.woken.Load() {
+		until = 0
+	}
+	if s.line.shortest > 0 && s.arriving && !s.conn.Backlog() {
+		// Nothing that arrives from now on can be due before the shortest delay has passed.
+		s.conn.Doze(notBefore, min(until, now.Add(s.line.shortest)))
+		until = 0
+	}
+	for range maxDrains {
+		batch := s.conn.Read(notBefore, until)
+		for _, d := range batch {
+			s.line.admit(s.conn.ReadAt().Add(-d.Waited), d)
+		}
+		if s.arriving = len(batch) > 0; !s.conn.Backlog() {
+			return
+		}
+		notBefore, until = 0, 0
+	}
+}

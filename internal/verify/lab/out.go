@@ -1,0 +1,140 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/page"
+	"baton/internal/verify/lab/rig"
+	"baton/internal/verify/lab/scenario"
+)
+
+// What a run keeps in its output directory, beside the history and the report.
+const (
+	logsDir     = "logs"
+	profilesDir = "profiles"
+	workDir     = "work" // the federation's directory and the rig; removed at the end
+	lockFile    = ".baton-lab"
+)
+
+func (r *run) federationDir() string { return filepath.Join(r.Out, workDir, "federation") }
+
+func (r *run) rigFile() string { return filepath.Join(r.Out, workDir, "rig.json") }
+
+// dataDir is named after the federation, so a host that comes back finds its disks and no other run does.
+func (r *run) dataDir() string {
+	return filepath.Join(r.Data, "baton-lab-"+r.topology.HomePublicKey[:12]+fmt.Sprint("-", r.HostIndex))
+}
+
+// claimOut locks the output directory and clears it of an earlier run. It refuses to remove anything else.
+func (r *run) claimOut() (release func() error, err error) {
+	if err := os.MkdirAll(r.Out, 0o755); err != nil {
+		return nil, err
+	}
+	work := filepath.Join(r.Out, workDir)
+	if r.Data == "" {
+		r.Data = work
+	}
+	ours := []string{history.Dir(r.Out), work}
+	for _, name := range []string{logsDir, profilesDir, check.ReportFile, page.File} {
+		ours = append(ours, filepath.Join(r.Out, name))
+	}
+	if !exists(filepath.Join(r.Out, lockFile)) {
+		if i := slices.IndexFunc(ours, exists); i >= 0 {
+			return nil, fmt.Errorf("%s exists and no lab run made it; choose another --out", ours[i])
+		}
+	}
+	lock, err := os.Create(filepath.Join(r.Out, lockFile))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another run is using %s: %w", r.Out, err), lock.Close())
+	}
+	r.leftovers = ours
+	return func() error {
+		var err error
+		if r.topology != nil {
+			err = errors.Join(os.RemoveAll(r.dataDir()), os.RemoveAll(work))
+		}
+		return errors.Join(err, lock.Close())
+	}, nil
+}
+
+// clearOut removes what an earlier run left. A host that has come back keeps its logs and its disks.
+func (r *run) clearOut() (err error) {
+	for _, path := range r.leftovers {
+		if !r.rejoined || path == history.Dir(r.Out) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+// prepareFiles writes what the processes read when they start.
+func (r *run) prepareFiles() (err error) {
+	r.rig = rig.Setup{
+		Seed: r.Plan.Seed, Links: r.Plan.Links, ViaHome: r.Plan.Federation.ViaHome,
+		WatchDisk: slices.ContainsFunc(r.Plan.Steps, needsWatchedDisk),
+		Taping:    map[session.CoreID]int{}, Faults: map[int]history.Fault{},
+	}
+	if r.Profile {
+		r.rig.Profiles = filepath.Join(r.Out, profilesDir)
+		err = os.MkdirAll(r.rig.Profiles, 0o755)
+	}
+	if err := errors.Join(err, os.MkdirAll(filepath.Join(r.Out, logsDir), 0o755), r.rig.Save(r.rigFile())); err != nil {
+		return err
+	}
+	if r.recorder, err = history.NewRecorder(history.Dir(r.Out)); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(history.Dir(r.Out), history.ScenarioFile), r.Plan.Text, 0o644)
+}
+
+func needsWatchedDisk(step scenario.Step) bool {
+	switch a := step.Action.(type) {
+	case scenario.Kill:
+		return a.Disk == scenario.PowerLoss
+	case scenario.SlowDisk, scenario.FullDisk, scenario.FailDisk:
+		return true
+	}
+	return false
+}
+
+// alignSky sets the sky's time zero in the federation file, so that the console's map shows what the phones see.
+func (r *run) alignSky(start time.Time) error {
+	if r.topology.Orbit == nil {
+		return nil
+	}
+	f, sky := r.topology.File, *r.topology.Orbit
+	sky.Start, f.Orbit = start, &sky
+	return f.Save(filepath.Join(r.federationDir(), federation.FileName))
+}
+
+// showConsole prints the console's address, with the read-only token.
+func (r *run) showConsole() error {
+	url, err := r.api.URL(r.topology.GroundShards[0].Node(0))
+	if err != nil {
+		return err
+	}
+	token, err := access.Secret(r.federationDir(), access.Reader)
+	if err == nil && r.first() {
+		r.say("console: %s/#token=%s", url, token)
+	}
+	return err
+}

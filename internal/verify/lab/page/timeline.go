@@ -1,0 +1,121 @@
+package page
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"baton/internal/verify/lab/check"
+)
+
+const (
+	laneHeight  = 20
+	mostColumns = 150
+)
+
+// markColours holds the kinds of mark that are not faults.
+var markColours = map[string]string{
+	"move": blue, "attach": green, "detach": green, "revoke": purple, "replan": purple, "credit": purple,
+}
+
+func clockAxis(r *check.Report) axis {
+	return axis{high: max(r.RunForS, r.Timeline.StepS*float64(len(r.Timeline.Steps)), 1), from: 84, to: chartWidth - 24}
+}
+
+// columns joins steps until each is wide enough to see. It keeps the worst of each.
+func columns(t check.Timeline) (steps []check.Step, stepS float64) {
+	n := max((len(t.Steps)+mostColumns-1)/mostColumns, 1)
+	for run := range slices.Chunk(t.Steps, n) {
+		var joined check.Step
+		for _, step := range run {
+			joined.Handovers += step.Handovers
+			joined.WorstGapMs = max(joined.WorstGapMs, step.WorstGapMs)
+			joined.WorstSilenceMs = max(joined.WorstSilenceMs, step.WorstSilenceMs)
+		}
+		steps = append(steps, joined)
+	}
+	return steps, float64(n) * t.StepS
+}
+
+// timeline draws, on one clock, a lane for each kind of event, what calls heard, and the handovers.
+func timeline(r *check.Report) string {
+	var kinds []string
+	for _, mark := range r.Timeline.Marks {
+		if !slices.Contains(kinds, mark.Kind) {
+			kinds = append(kinds, mark.Kind)
+		}
+	}
+	worst, busiest := float64(droppedMs), 1.0
+	steps, stepS := columns(r.Timeline)
+	for _, step := range steps {
+		worst, busiest = max(worst, step.WorstGapMs, step.WorstSilenceMs), max(busiest, float64(step.Handovers)/stepS)
+	}
+	top := 44 + laneHeight*float64(len(kinds))
+	x := clockAxis(r)
+	voice := axis{low: 1, high: 1.8 * worst, from: top + 190, to: top, log: true}
+	rate := axis{high: 1.05 * busiest, from: top + 320, to: top + 232}
+
+	c := newCanvas(chartWidth, rate.from+30, "Faults and moves against the voice gap")
+	for lane, kind := range kinds {
+		c.text(x.from-8, 19+laneHeight*float64(lane), "end", muted, kind)
+	}
+	for _, mark := range r.Timeline.Marks {
+		left, colour := x.at(mark.FromS), cmp.Or(markColours[mark.Kind], red)
+		width := max(x.at(mark.UntilS)-left, 2)
+		c.rect(left, 8+laneHeight*float64(slices.Index(kinds, mark.Kind)), width, laneHeight-6, colour, 0.6,
+			fmt.Sprintf("%s, %s to %s s", mark.Text, figure(mark.FromS), figure(mark.UntilS)))
+		if colour == red {
+			c.rect(left, voice.to, width, voice.from-voice.to, red, 0.06, "")
+		}
+	}
+
+	c.heading(x.from, voice.to-12, "What calls heard")
+	c.text(x.to-190, voice.to-12, "end", blue, "■ worst voice gap at a handover")
+	c.text(x.to, voice.to-12, "end", orange, "■ longest silence of any call")
+	c.rows(x, voice, " ms")
+	c.heading(x.from, rate.to-12, "Handovers per second")
+	c.rows(x, rate, "")
+	for i, step := range steps {
+		at := float64(i) * stepS
+		bar := func(y axis, value float64, colour string, opacity float64, unit string) {
+			if value > 0 {
+				width := x.at(at+stepS) - x.at(at)
+				c.rect(x.at(at), y.at(value), max(0.85*width, 1), y.from-y.at(value), colour, opacity, fmt.Sprintf("%s%s at %s s", figure(value), unit, figure(at)))
+			}
+		}
+		bar(voice, step.WorstSilenceMs, orange, 0.55, " ms of silence")
+		bar(voice, step.WorstGapMs, blue, 1, " ms of gap")
+		bar(rate, float64(step.Handovers)/stepS, green, 0.9, " handovers a second")
+	}
+	c.limit(x.from, voice.at(droppedMs), x.to, voice.at(droppedMs))
+	c.text(x.to, voice.at(droppedMs)-5, "end", red, "a call drops")
+	c.columns(x, rate, " s")
+	return c.finish()
+}
+
+// resources draws the memory and the disk of each host's nodes.
+func resources(r *check.Report) string {
+	byHost, largest := map[int][]check.Sample{}, 1.0
+	for _, s := range r.Timeline.Samples {
+		byHost[s.Host] = append(byHost[s.Host], s)
+		largest = max(largest, mebibytes(s.RSSBytes), mebibytes(s.DiskBytes))
+	}
+	x, y := clockAxis(r), axis{high: 1.1 * largest, from: 150, to: 32}
+	c := newCanvas(chartWidth, 180, "Memory and disk of the nodes")
+	c.heading(x.from, 18, "Each host's nodes together")
+	c.text(x.to-60, 18, "end", blue, "■ memory")
+	c.text(x.to, 18, "end", orange, "■ disk")
+	c.rows(x, y, " MiB")
+	c.columns(x, y, " s")
+	for _, host := range slices.Sorted(maps.Keys(byHost)) {
+		var memory, disk []point
+		for _, s := range byHost[host] {
+			memory = append(memory, point{x.at(s.AtS), y.at(mebibytes(s.RSSBytes))})
+			disk = append(disk, point{x.at(s.AtS), y.at(mebibytes(s.DiskBytes))})
+		}
+		c.curve(memory, blue)
+		c.curve(disk, orange)
+	}
+	return c.finish()
+}

@@ -1,0 +1,190 @@
+package scenario
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// Event is one entry of `events`.
+type Event struct {
+	At     time.Duration
+	Moved  Share // with Triggered: `when: {moved: …}`, in place of At
+	For    time.Duration
+	Every  time.Duration
+	Times  int
+	Action Action
+
+	Triggered bool
+	line      int
+}
+
+// Action is one of the types below.
+type Action interface {
+	// Name is the action's key in a scenario file.
+	Name() string
+}
+
+// AllGroups in Selection.Group selects every group.
+const AllGroups = -1
+
+// Selection narrows the phones that an action reaches.
+type Selection struct {
+	Group int // an index into Scenario.Groups, or AllGroups
+	Share Share
+
+	sites []session.Cell // if set, only the phones at these places of the orbit model
+}
+
+// Move gives the phones of some cores another core's cover, and ends the old one.
+type Move struct {
+	Selection
+	From   []session.CoreID
+	To     []Weight // nil: the next core of the same kind
+	Window time.Duration
+	Notice time.Duration // Forever: from before the clock starts
+}
+
+// Cut silences the direct links between two sets of cores.
+type Cut struct {
+	A, B   []session.CoreID
+	OneWay bool
+}
+
+// Degrade worsens the links between two sets of cores, or between cores and phones.
+type Degrade struct {
+	A, B         []session.CoreID
+	Phones       bool // in place of B
+	Delay        time.Duration
+	Loss         Share
+	RateBitsPerS uint64 // zero: no cap
+}
+
+// Which picks nodes of a core.
+type Which string
+
+// The ways to pick.
+const (
+	Leader   Which = "leader"
+	Follower Which = "follower"
+	Any      Which = "any"
+	All      Which = "all"
+)
+
+// Nodes picks from each of some cores.
+type Nodes struct {
+	Cores []session.CoreID
+	Which Which
+}
+
+// Disk is what a killed node finds on its disk.
+type Disk string
+
+// The fates of a disk.
+const (
+	Keep      Disk = "keep"
+	PowerLoss Disk = "power_loss"
+	Empty     Disk = "empty"
+	Old       Disk = "old"
+)
+
+// Kill ends nodes with SIGKILL.
+type Kill struct {
+	Nodes
+	Disk Disk
+}
+
+// Pause stops nodes with SIGSTOP.
+type Pause struct{ Nodes }
+
+// Skew shifts nodes' wall clocks.
+type Skew struct {
+	Nodes
+	By time.Duration
+}
+
+// SlowDisk delays each of the nodes' syncs.
+type SlowDisk struct {
+	Nodes
+	Delay time.Duration
+}
+
+// FullDisk makes the nodes' writes fail for want of space.
+type FullDisk struct{ Nodes }
+
+// FailDisk makes the nodes' syncs fail with an I/O error.
+type FailDisk struct{ Nodes }
+
+// Replay delivers again what cores sent before their releases.
+type Replay struct{ Cores []session.CoreID }
+
+// Revoke bars subscribers.
+type Revoke struct{ Selection }
+
+// Replan gives subscribers another plan.
+type Replan struct{ Selection }
+
+// Credit sets the balance of prepaid subscribers.
+type Credit struct {
+	Selection
+	Bytes uint64
+}
+
+// Attach makes phones attach, those with a session too.
+type Attach struct {
+	Selection
+	Over  time.Duration
+	Cores []session.CoreID // nil: where they are. The cells' timelines already put these first.
+}
+
+// Detach makes phones detach.
+type Detach struct {
+	Selection
+	Over  time.Duration
+	Cores []session.CoreID // if set, only the phones that these cover
+}
+
+// Name implements Action.
+func (Move) Name() string { return "move" }
+
+// Name implements Action.
+func (Cut) Name() string { return "cut" }
+
+// Name implements Action.
+func (Degrade) Name() string { return "degrade" }
+
+// Name implements Action.
+func (Kill) Name() string { return "kill" }
+
+// Name implements Action.
+func (Pause) Name() string { return "pause" }
+
+// Name implements Action.
+func (Skew) Name() string { return "skew" }
+
+// Name implements Action.
+func (SlowDisk) Name() string { return "slow_disk" }
+
+// Name implements Action.
+func (FullDisk) Name() string { return "full_disk" }
+
+// Name implements Action.
+func (FailDisk) Name() string { return "fail_disk" }
+
+// Name implements Action.
+func (Replay) Name() string { return "replay" }
+
+// Name implements Action.
+func (Revoke) Name() string { return "revoke" }
+
+// Name implements Action.
+func (Replan) Name() string { return "replan" }
+
+// Name implements Action.
+func (Credit) Name() string { return "credit" }
+
+// Name implements Action.
+func (Attach) Name() string { return "attach" }
+
+// Name implements Action.
+func (Detach) Name() string { return "detach" }

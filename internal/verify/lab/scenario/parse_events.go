@@ -1,0 +1,209 @@
+package scenario
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// defaultWindow is the window of a move that gives none: that of a setting satellite.
+const defaultWindow = 10 * time.Second
+
+func (r *reader) actions() map[string]func(*node) Action {
+	return map[string]func(*node) Action{
+		"move": r.move, "cut": r.cut, "degrade": r.degrade, "kill": r.kill, "skew": r.skew, "slow_disk": r.slowDisk,
+		"pause":     func(n *node) Action { return Pause{r.pick(n, fields{})} },
+		"full_disk": func(n *node) Action { return FullDisk{r.pick(n, fields{})} },
+		"fail_disk": func(n *node) Action { return FailDisk{r.pick(n, fields{})} },
+		"revoke":    func(n *node) Action { return Revoke{r.selection(n, fields{})} },
+		"replan":    func(n *node) Action { return Replan{r.selection(n, fields{})} },
+		"attach":    func(n *node) Action { return r.attach(n) },
+		"detach":    func(n *node) Action { return Detach(r.attach(n)) },
+		"replay":    r.replay, "credit": r.credit,
+	}
+}
+
+func (r *reader) event(n *node) {
+	e := Event{For: Forever, Times: 1, line: n.line}
+	n.name = "an event"
+	known := fields{
+		"at": into(&e.At, r.duration), "for": into(&e.For, r.duration),
+		"every": into(&e.Every, r.atLeast(time.Millisecond)), "times": into(&e.Times, r.between(1, maxSteps)),
+		"when": func(n *node) {
+			e.Triggered = true
+			r.read(n, fields{"moved": into(&e.Moved, r.share)}, "moved")
+		},
+	}
+	actions := r.actions()
+	for name, read := range actions {
+		known[name] = func(n *node) {
+			if e.Action != nil {
+				r.fail(n, "an event has one action, and this has both %s and %s", e.Action.Name(), name)
+			}
+			e.Action = read(n)
+		}
+	}
+	r.read(n, known)
+	if e.Action == nil {
+		r.fail(n, "an event needs an action: one of %q", slices.Sorted(maps.Keys(actions)))
+		return
+	}
+	if e.Every > 0 && n.child("times") == nil {
+		e.Times = math.MaxInt
+	}
+	if !isFault(e.Action) {
+		e.For = 0
+	}
+	r.checkTiming(n, e)
+	r.Events = append(r.Events, e)
+}
+
+// byPhones reports whether the crowds play an action, by their own clocks.
+func byPhones(a Action) bool {
+	switch a.(type) {
+	case Move, Attach, Detach:
+		return true
+	}
+	return false
+}
+
+func isFault(a Action) bool {
+	switch a.(type) {
+	case Revoke, Replan, Credit:
+		return false
+	}
+	return !byPhones(a)
+}
+
+func (r *reader) checkTiming(n *node, e Event) {
+	switch {
+	case e.Triggered == (n.child("at") != nil):
+		r.fail(n, "an event needs either `at` or `when`")
+	case e.At > r.RunFor:
+		r.fail(n, "at: %v is after the end of the run, %v", e.At, r.RunFor)
+	case e.Times > 1 && e.Every == 0:
+		r.fail(n, "`times` needs `every`")
+	case !isFault(e.Action) && n.child("for") != nil:
+		r.fail(n, "only a fault takes `for`, and %s is none", e.Action.Name())
+	case e.Triggered && byPhones(e.Action):
+		r.fail(n, "%s takes `at`, not `when`", e.Action.Name())
+	case e.Triggered && !slices.ContainsFunc(r.Events, func(e Event) bool { _, ok := e.Action.(Move); return ok }):
+		r.fail(n, "`when: {moved: …}` needs a move earlier in the list")
+	}
+}
+
+// selection reads an action that has `phones` and `share` beside its own fields.
+func (r *reader) selection(n *node, own fields, required ...string) Selection {
+	s := Selection{Group: AllGroups, Share: Whole}
+	own["share"] = into(&s.Share, r.share)
+	own["phones"] = func(n *node) {
+		if s.Group = r.groupNamed(r.text(n)); s.Group < 0 && n.text != "all" {
+			r.fail(n, "phones: no group is named %q", n.text)
+		}
+	}
+	r.read(n, own, required...)
+	return s
+}
+
+// pick reads an action that has `core` and `node` beside its own fields.
+func (r *reader) pick(n *node, own fields, required ...string) Nodes {
+	nodes := Nodes{Which: Any}
+	own["core"], own["node"] = into(&nodes.Cores, r.cores), into(&nodes.Which, oneOf(r, Leader, Follower, Any, All))
+	r.read(n, own, append(required, "core")...)
+	if nodes.Which == Follower && r.Federation.Replicas == 1 {
+		r.fail(n, "node: with one replica there is no follower")
+	}
+	return nodes
+}
+
+func (r *reader) move(n *node) Action {
+	m := Move{Window: defaultWindow, Notice: Forever}
+	m.Selection = r.selection(n, fields{
+		"from": into(&m.From, r.cores), "window": into(&m.Window, r.duration), "notice": into(&m.Notice, r.duration),
+		"to": func(n *node) {
+			if n.text != "next" {
+				m.To = r.weights(n)
+			}
+		},
+	}, "from", "to")
+	m.From = slices.DeleteFunc(m.From, func(from session.CoreID) bool { return len(r.Federation.targets(m, from)) == 0 })
+	if len(m.From) == 0 {
+		r.fail(n, "move: `to` names no core other than `from`")
+	}
+	return m
+}
+
+func (r *reader) cut(n *node) Action {
+	var c Cut
+	r.read(n, fields{"a": into(&c.A, r.cores), "b": into(&c.B, r.cores), "one_way": into(&c.OneWay, r.flag)}, "a", "b")
+	r.checkLink(n, c.A, c.B)
+	return c
+}
+
+func (r *reader) checkLink(n *node, a, b []session.CoreID) {
+	if len(a) == 1 && slices.Equal(a, b) {
+		r.fail(n, "%s: `a` and `b` are the same core, so no link joins them", n.name)
+	}
+}
+
+func (r *reader) degrade(n *node) Action {
+	var d Degrade
+	r.read(n, fields{
+		"a": into(&d.A, r.cores), "delay": into(&d.Delay, r.duration), "loss": into(&d.Loss, r.share), "rate": into(&d.RateBitsPerS, r.rate),
+		"b": func(n *node) {
+			if d.Phones = n.text == "phones"; !d.Phones {
+				d.B = r.cores(n)
+			}
+		},
+	}, "a", "b")
+	r.checkLink(n, d.A, d.B)
+	if len(n.items) == 2 {
+		r.fail(n, "degrade needs `delay`, `loss` or `rate`")
+	}
+	return d
+}
+
+func (r *reader) kill(n *node) Action {
+	k := Kill{Disk: Keep}
+	k.Nodes = r.pick(n, fields{"disk": into(&k.Disk, oneOf(r, Keep, PowerLoss, Empty, Old))})
+	return k
+}
+
+func (r *reader) skew(n *node) Action {
+	var s Skew
+	s.Nodes = r.pick(n, fields{"by": into(&s.By, r.offset)}, "by")
+	return s
+}
+
+func (r *reader) slowDisk(n *node) Action {
+	var s SlowDisk
+	s.Nodes = r.pick(n, fields{"delay": into(&s.Delay, r.duration)}, "delay")
+	return s
+}
+
+func (r *reader) replay(n *node) Action {
+	var replay Replay
+	r.read(n, fields{"core": into(&replay.Cores, r.cores)}, "core")
+	return replay
+}
+
+func (r *reader) credit(n *node) Action {
+	var c Credit
+	c.Selection = r.selection(n, fields{"bytes": into(&c.Bytes, r.bytes)}, "bytes")
+	for i, g := range r.Groups {
+		if c.includes(i) && g.Prepaid > 0 {
+			return c
+		}
+	}
+	r.fail(n, "credit: none of these phones is prepaid")
+	return c
+}
+
+func (r *reader) attach(n *node) Attach {
+	var a Attach
+	a.Selection = r.selection(n, fields{"over": into(&a.Over, r.duration), "core": into(&a.Cores, r.cores)})
+	return a
+}

@@ -1,0 +1,158 @@
+package scenario
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// Random draws moves and faults from the seed, round after round.
+//
+// It stays within what the promises assume. A core has one node fault in a
+// round at most, healed before the round's last quarter, and after a disk has
+// been wiped or rolled back the core is left alone for the next round too.
+type Random struct {
+	Every   time.Duration // the length of a round
+	Faults  int           // in each round
+	Actions []string      // the names of those to draw from
+	line    int
+}
+
+var randomActions = []string{
+	"cut", "degrade", "kill", "pause", "skew", "slow_disk", "full_disk", "fail_disk", "replay", "revoke", "replan", "credit", "detach",
+}
+
+func (r *reader) random(n *node) {
+	o := &Random{Every: 10 * time.Second, Faults: 3, Actions: randomActions, line: n.line}
+	r.read(n, fields{
+		"every": into(&o.Every, r.atLeast(4*time.Second)), "faults": into(&o.Faults, r.between(0, 100)),
+		"actions": func(n *node) {
+			o.Actions = nil
+			for _, item := range r.list(n) {
+				o.Actions = append(o.Actions, oneOf(r, randomActions...)(item))
+			}
+		},
+	})
+	switch {
+	case r.Federation.Cores() < 2 || r.Federation.Replicas < 3:
+		r.fail(n, "random needs at least two cores and three replicas")
+	case len(o.Actions) == 0:
+		r.fail(n, "random: `actions` is empty")
+	case r.RunFor < o.Every || int(r.RunFor/o.Every)*(o.Faults+1) > maxSteps:
+		r.fail(n, "random: run_for must hold at least one round of %v, and at most %d events", o.Every, maxSteps)
+	}
+	r.Random = o
+}
+
+// chaos draws the events of a Random.
+type chaos struct {
+	*Scenario
+	*rand.Rand
+	events []Event
+	rested map[session.CoreID]time.Duration // when a core may have its next node fault
+}
+
+func (c *compiler) randomEvents() []Event {
+	x := chaos{Scenario: c.Scenario, Rand: rand.New(rand.NewPCG(c.Seed, drawFaults)), rested: map[session.CoreID]time.Duration{}}
+	every := c.Random.Every
+	for start := time.Duration(0); start+every <= c.RunFor; start += every {
+		x.add(start, 0, x.move())
+		for range c.Random.Faults {
+			// Phones leave in the first half of a window, so that is when faults strike.
+			at := start + x.upTo(every/2)
+			x.fault(choose(x, c.Random.Actions...), at, every/20+x.upTo(start+every*7/10-at), start+every)
+		}
+	}
+	return x.events
+}
+
+func choose[T any](x chaos, choices ...T) T { return choices[x.IntN(len(choices))] }
+
+func (x *chaos) upTo(d time.Duration) time.Duration {
+	return time.Duration(x.Int64N(int64(d))).Truncate(time.Millisecond)
+}
+
+func (x *chaos) add(at, lasts time.Duration, a Action) {
+	x.events = append(x.events, Event{At: at, For: lasts, Times: 1, Action: a, line: x.Random.line})
+}
+
+// two returns two different cores.
+func (x *chaos) two() (a, b session.CoreID) {
+	n := x.Federation.Cores()
+	first := x.IntN(n)
+	return session.CoreID(first + 1), session.CoreID((first+1+x.IntN(n-1))%n + 1)
+}
+
+// move fills its round, so that the next follows without a pause.
+func (x *chaos) move() Move {
+	every, fed := x.Random.Every, x.Federation
+	m := Move{Selection: Selection{Group: AllGroups, Share: Whole}, From: coreRange(1, fed.Cores()), Window: every, Notice: choose(*x, 0, every/4, every, 2*every)}
+	if x.IntN(2) == 0 {
+		a, b := x.two()
+		m.To, m.Share = []Weight{{a, 1 + x.IntN(4)}, {b, 1}}, choose(*x, Whole/4, Whole/2, Whole)
+	}
+	m.From = slices.DeleteFunc(m.From, func(from session.CoreID) bool { return len(fed.targets(m, from)) == 0 })
+	return m
+}
+
+func (x *chaos) fault(name string, at, lasts, roundEnd time.Duration) {
+	fed := x.Federation
+	a, b := x.two()
+	one, some := []session.CoreID{a}, Selection{Group: AllGroups, Share: Whole / 50}
+	others := choose(*x, []session.CoreID{b}, append(coreRange(1, fed.Ground), b), coreRange(1, fed.Cores()))
+	switch name {
+	case "cut":
+		if x.IntN(2) == 0 {
+			one, others = others, one
+		}
+		x.add(at, lasts, Cut{one, others, x.IntN(3) == 0})
+	case "degrade":
+		d := Degrade{A: one, Phones: x.IntN(3) == 0, Delay: x.upTo(60 * time.Millisecond), Loss: Share(x.Int64N(int64(Whole / 25)))}
+		if !d.Phones {
+			d.B, d.RateBitsPerS = others, choose[uint64](*x, 0, 0, 50e6)
+		}
+		x.add(at, lasts, d)
+	case "replay":
+		x.add(at, 0, Replay{one})
+	case "revoke":
+		// A bar is for good, so a whole run bars about a tenth of the phones at most.
+		some.Share = min(some.Share, Whole/10*Share(len(x.Random.Actions))/Share(int(x.RunFor/x.Random.Every)*x.Random.Faults))
+		x.add(at, 0, Revoke{some})
+	case "replan":
+		x.add(at, 0, Replan{some})
+	case "credit":
+		x.add(at, 0, Credit{some, choose[uint64](*x, 0, 20_000, AmpleBalance)})
+	case "detach":
+		x.add(at, 0, Detach{Selection: some})
+		x.add(at+lasts, 0, Attach{Selection: some})
+	default:
+		if x.rested[a] <= at {
+			x.rested[a] = roundEnd
+			x.add(at, lasts, x.nodeFault(name, Nodes{one, choose(*x, Leader, Leader, Follower, Any)}))
+		}
+	}
+}
+
+func (x *chaos) nodeFault(name string, nodes Nodes) Action {
+	switch name {
+	case "pause":
+		return Pause{nodes}
+	case "skew":
+		return Skew{nodes, x.upTo(2*time.Hour) - time.Hour}
+	case "slow_disk":
+		return SlowDisk{nodes, x.upTo(500 * time.Millisecond)}
+	case "full_disk":
+		return FullDisk{nodes}
+	case "fail_disk":
+		return FailDisk{nodes}
+	}
+	kill := Kill{nodes, choose(*x, Keep, PowerLoss, Empty, Old)}
+	if kill.Disk == Empty || kill.Disk == Old {
+		x.rested[nodes.Cores[0]] += x.Random.Every
+	} else if x.IntN(5) == 0 {
+		kill.Which = All
+	}
+	return kill
+}

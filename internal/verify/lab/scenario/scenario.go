@@ -1,0 +1,131 @@
+// Package scenario reads a lab scenario and compiles it into a Plan: who the
+// phones are, what covers them when, and whom each event reaches. A Plan is a
+// pure function of the scenario, so runner, crowds and checker each compute
+// their own. All times are offsets from the start of the run's clock.
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+// Forever is the length of what lasts to the end, and the end of what has none.
+const Forever time.Duration = math.MaxInt64
+
+// Scenario is a checked scenario file, with its defaults filled in.
+type Scenario struct {
+	Path        string
+	Text        []byte // YAML that parses to this scenario, overrides included
+	Seed        uint64
+	Federation  Federation
+	Subscribers int
+	Links       Links
+	Groups      []Group
+	RunFor      time.Duration
+	Events      []Event
+	Expect      []Bound
+	Orbit       *Orbit
+	Random      *Random
+	Sizing      Sizing
+}
+
+// Federation describes the cores. Ground cores have ids from 1, and planes follow them.
+type Federation struct {
+	Ground, Planes, Replicas  int
+	GroundShards, PlaneShards int // zero: chosen for the load
+	Lease                     time.Duration
+	Bundle                    time.Duration // zero: chosen for the machines
+	ViaHome                   bool
+	AddressPool               int // zero: ample
+}
+
+// Cores counts the ground cores and the planes.
+func (f Federation) Cores() int { return f.Ground + f.Planes }
+
+// IsGround reports whether c is a ground core.
+func (f Federation) IsGround(c session.CoreID) bool { return int(c) <= f.Ground }
+
+// Plane returns the id of plane-n.
+func (f Federation) Plane(n int) session.CoreID { return session.CoreID(f.Ground + n) }
+
+// CoreName returns a name such as "plane-1". The crowds' gateways follow the planes.
+func (f Federation) CoreName(c session.CoreID) string {
+	switch n := int(c); {
+	case n <= f.Ground:
+		return fmt.Sprintf("ground-%d", n)
+	case n <= f.Cores():
+		return fmt.Sprintf("plane-%d", n-f.Ground)
+	default:
+		return fmt.Sprintf("crowd-%d", n-f.Cores())
+	}
+}
+
+// Links holds the one-way delays and the loss of every link.
+type Links struct {
+	Radio, Feeder, Crosslink, Terrestrial, InPlane, Jitter, Retune time.Duration
+	Loss                                                           Share
+}
+
+// Share is a part of a whole, in millionths.
+type Share int64
+
+// Whole is 100%.
+const Whole Share = 1_000_000
+
+// Of returns that share of n, to the nearest.
+func (s Share) Of(n int) int { return int((int64(n)*int64(s) + int64(Whole)/2) / int64(Whole)) }
+
+// Fraction returns the share as a number from 0 to 1.
+func (s Share) Fraction() float64 { return float64(s) / float64(Whole) }
+
+// Weight is a core's part in a weighted choice.
+type Weight struct {
+	Core   session.CoreID
+	Weight int
+}
+
+// Group is one entry of `phones`.
+type Group struct {
+	Name                                     string
+	Count                                    int // on each core of At
+	At                                       []session.CoreID
+	Homes                                    []Weight
+	Anchor                                   session.CoreID // zero: the home chooses
+	Calls, LocalCalls, Data, Prepaid, Silent Share
+	Attached                                 bool
+	line                                     int
+}
+
+// Sizing is how much load the lab gives one process.
+type Sizing struct {
+	ShardFrames, ShardSessions int // voice frames/s and sessions for one shard
+	CrowdFrames, CrowdPhones   int // voice frames/s and phones for one crowd
+}
+
+// Bound is one entry of `expect`. A side that was not given is infinite.
+type Bound struct {
+	Field    string // a path in the report, such as "calls.dropped"
+	Min, Max float64
+	line     int
+}
+
+// CheckExpect reports the first bound on a field that the report does not have.
+func (s *Scenario) CheckExpect(inReport func(field string) bool) error {
+	for _, b := range s.Expect {
+		if !inReport(b.Field) {
+			return s.errorAt(b.line, "the report has no field %q; docs/lab.md lists them", b.Field)
+		}
+	}
+	return nil
+}
+
+// errorAt names the line, or the command line for what came from an override.
+func (s *Scenario) errorAt(line int, format string, args ...any) error {
+	if line == 0 {
+		return fmt.Errorf("%s: --set: %s", s.Path, fmt.Sprintf(format, args...))
+	}
+	return fmt.Errorf("%s:%d: %s", s.Path, line, fmt.Sprintf(format, args...))
+}

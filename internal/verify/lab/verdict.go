@@ -1,0 +1,184 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/meet"
+	"baton/internal/verify/lab/page"
+)
+
+// farewell is how long the first host waits for one that a fault from outside may have taken.
+const farewell = 15 * time.Second
+
+func (r *run) groupNames() (names []string) {
+	for _, g := range r.Plan.Groups {
+		names = append(names, g.Name)
+	}
+	return names
+}
+
+// describeRun returns this host's part in the run, for its history.
+func (r *run) describeRun(finish mono.Time, cost history.Cost) history.Run {
+	p, start := r.Plan, mono.Time(r.start.Load())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	run := history.Run{
+		Scenario: filepath.Base(p.Path), Seed: p.Seed, Transfer: "prestaged", Hosts: len(r.Hosts),
+		Start: start, End: start.Add(p.RunFor), Finish: finish,
+		Lease: p.Federation.Lease, Radio: p.Links.Radio + p.Links.Jitter + p.Links.Retune, Loss: p.Links.Loss.Fraction(),
+		Groups: r.groupNames(), Faults: slices.Clone(r.faults), Failures: r.failures, Cost: cost, Expect: map[string]history.Bound{},
+	}
+	if p.Federation.ViaHome {
+		run.Transfer = "via_home"
+	}
+	for i, f := range run.Faults {
+		if f.Until == mono.Never {
+			run.Faults[i].Until = max(run.End, f.From)
+		}
+	}
+	for _, c := range r.crowds {
+		run.Crowds = append(run.Crowds, c.index)
+	}
+	for id := range session.CoreID(p.Federation.Cores()) {
+		run.Cores = append(run.Cores, history.Core{ID: id + 1, Name: p.Federation.CoreName(id + 1), Replicas: p.Federation.Replicas})
+	}
+	finite := func(v float64) *float64 {
+		if math.IsInf(v, 0) {
+			return nil
+		}
+		return &v
+	}
+	for _, b := range p.Expect {
+		run.Expect[b.Field] = history.Bound{Min: finite(b.Min), Max: finite(b.Max)}
+	}
+	return run
+}
+
+// judge closes this host's history and checks it. The first host merges the summaries, and every host saves the report.
+func (r *run) judge(ctx context.Context, run history.Run) (*check.Report, error) {
+	// Other hosts may still be reading the ledgers from this one's nodes.
+	if err := r.awaitBilled(ctx); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.stopAll(), r.recorder.Close(run)); err != nil {
+		return nil, err
+	}
+	r.say("checking the history")
+	own, err := check.Summarize(history.Dir(r.Out))
+	if err == nil && !r.first() {
+		err = meet.Post(ctx, r.board, noteOf("summary", r.HostIndex), own)
+	}
+	if err != nil {
+		return nil, err
+	}
+	report, err := decide(ctx, r, "report", func() (*check.Report, error) { return r.merge(ctx, own) })
+	if err != nil {
+		return nil, err
+	}
+	r.leave(ctx)
+	r.say("report: %s", filepath.Join(r.Out, page.File))
+	return report, errors.Join(report.Save(r.Out), page.Save(r.Out, report))
+}
+
+func (r *run) awaitBilled(ctx context.Context) error {
+	if err := meet.Post(ctx, r.board, noteOf("billed", r.HostIndex), true); err != nil {
+		return err
+	}
+	return r.phase(ctx, "billed", func() error {
+		_, err := collect[bool](ctx, r, "billed", r.crowdHosts, hostPatience)
+		return err
+	})
+}
+
+// merge needs the summary of every host with phones. One with only nodes adds only their cost.
+func (r *run) merge(ctx context.Context, own *check.Summary) (*check.Report, error) {
+	var needed, optional []int
+	for host := 1; host < len(r.Hosts); host++ {
+		if slices.Contains(r.crowdHosts, host) {
+			needed = append(needed, host)
+		} else {
+			optional = append(optional, host)
+		}
+	}
+	summaries, err := collect[*check.Summary](ctx, r, "summary", needed, hostPatience+r.Plan.RunFor)
+	if err != nil {
+		return nil, err
+	}
+	more, missing := collect[*check.Summary](ctx, r, "summary", optional, farewell)
+	if missing != nil {
+		r.say("`cost` leaves out some hosts: %v", missing)
+	}
+	summaries = append(summaries, more...)
+	if err := r.keepSummaries(summaries); err != nil {
+		return nil, err
+	}
+	return check.Merge(append([]*check.Summary{own}, summaries...))
+}
+
+// keepSummaries saves the other hosts' summaries in the history, for `baton check`.
+func (r *run) keepSummaries(summaries []*check.Summary) error {
+	dir := filepath.Join(history.Dir(r.Out), check.HostsDir)
+	for i, s := range summaries {
+		text, err := json.Marshal(s)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, fmt.Sprintf("%d.json", i+1)), text, 0o644)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leave keeps the board open until the other hosts have read how the run ended.
+// Those that cannot be reached give up by themselves, so errors change nothing.
+func (r *run) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	defer cancel()
+	if r.first() {
+		_, _ = collect[bool](ctx, r, "left", indexesOf(r.Hosts, anyHost)[1:], farewell)
+	} else {
+		_ = meet.Post(ctx, r.board, noteOf("left", r.HostIndex), true)
+	}
+}
+
+// watchOthers ends this host's part when another says that the run has failed.
+func (r *run) watchOthers(ctx context.Context) {
+	why, err := meet.Await[string](ctx, r.board, "failed")
+	if err == nil {
+		err = failedElsewhere(why)
+	}
+	r.abort(err)
+}
+
+type failedElsewhere string
+
+func (f failedElsewhere) Error() string { return string(f) }
+
+// tellOthers says that the run has failed here. A host of nodes only that is
+// interrupted keeps quiet: to the others, that is one more fault from outside.
+func (r *run) tellOthers(ctx context.Context, err error) {
+	_, known := errors.AsType[failedElsewhere](err)
+	if !r.first() && !r.Hosts[r.HostIndex].Phones && errors.Is(err, context.Canceled) {
+		return
+	}
+	if !known {
+		limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+		defer cancel()
+		// If the first host cannot be told, it finds out by waiting.
+		_ = meet.Post(limited, r.board, "failed", fmt.Sprintf("host %d (%s): %v", r.HostIndex, r.Hosts[r.HostIndex].Name, err))
+	}
+	r.leave(ctx)
+}

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Result is what one seed came to.
+type Result struct {
+	Violation *Violation     // nil if every check held
+	Marks     map[string]int // how often each noted branch was reached, and the nodes' counters
+	Simulated time.Duration
+	Digest    uint32 // of every byte sent, and when
+}
+
+// FurtherSeeds is the first seed that also draws furtherFaults.
+const FurtherSeeds = 1_000_000_000
+
+// Run draws a federation and a run of faults from a seed, plays them, heals
+// everything and demands progress. trace, which may be nil, gets a line for each step.
+func Run(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	c := &chaos{world: w, faults: faults}
+	if seed >= FurtherSeeds {
+		c.faults = slices.Concat(faults, furtherFaults)
+	}
+	v := w.play(c.script)
+	return Result{v, w.marks, w.now, w.digest}
+}
+
+// chaos is a world with the faults that it suffers now.
+type chaos struct {
+	*world
+	faults  []deed
+	over    bool
+	repairs []func()
+	aim     *node // of the fault that is being drawn, if it has one
+	// windowsClose is when the last move ends.
+	windowsClose time.Duration
+}
+
+// deed is something that can happen, and how often it does in a world that has it at all.
+type deed struct {
+	weight int
+	do     func(*chaos)
+}
+
+var (
+	everyday = []deed{
+		{10, (*chaos).moveCell}, {2, (*chaos).jump}, {1, (*chaos).loseCover}, {4, (*chaos).converseAnew}, {6, (*chaos).submitRecords},
+		{2, (*chaos).attachAnew}, {1, (*chaos).detachOne}, {1, (*chaos).changePhone}, {6, (*chaos).editSubscriber},
+		{1, (*chaos).editPlan}, {1, (*chaos).drainCore}, {1, (*chaos).exportBills},
+	}
+	faults = []deed{
+		{4, (*chaos).killNode}, {1, (*chaos).restartCore}, {3, (*chaos).stallNode}, {1, (*chaos).slowDisk}, {1, (*chaos).copyDisks},
+		{3, (*chaos).cutCores}, {3, (*chaos).cutNode}, {2, (*chaos).silencePhone}, {2, (*chaos).changeWeather},
+		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld},
+	}
+	// furtherFaults are drawn only by the seeds from FurtherSeeds on, so that they do not thin out the others.
+	furtherFaults = []deed{{6, (*chaos).silenceNode}, {6, (*chaos).outdateCarrier}}
+)
+
+func (c *chaos) script() {
+	c.build(c.drawLayout())
+	c.viewLag = c.between(30*ms, 300*ms)
+	c.populate()
+	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
+	c.ambush(c.schedule(c.faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
+	c.run(oneOf(c.world, 4*second, 8*second, 16*second))
+	if c.heal(); c.chance(0.2) {
+		c.outliveMinorities()
+	}
+	c.settle()
+	for _, n := range c.nodes {
+		n.life.markCounters()
+	}
+}
+
+func (c *chaos) drawLayout() layout {
+	w := c.world
+	l := layout{
+		pool: oneOf[uint32](w, 4, 8, 64), lease: federation.MinLease, logBytes: oneOf(w, 1<<10, 4<<10, 1<<20),
+		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
+	}
+	add := func(kind federation.Kind, count int) {
+		for range count {
+			drawn := coreOf(kind, 1, oneOf(w, 1, 3, 3))
+			if w.chance(0.1) {
+				drawn.Shards = 2
+			} else if w.chance(0.03) {
+				drawn.Replicas = oneOf(w, 2, 5)
+			}
+			l.cores = append(l.cores, drawn)
+		}
+	}
+	add(federation.Ground, oneOf(w, 1, 1, 2))
+	add(federation.Plane, oneOf(w, 2, 2, 3))
+	return l
+}
+
+func (c *chaos) populate() {
+	cells := []session.CoreID{c.anyCore(), c.anyCore()}
+	for range 2 + c.random.IntN(4) {
+		s := c.newSubscriber(oneOf(c.world, c.topology.Grounds...), oneOf(c.world, cells...))
+		if c.chance(0.2) {
+			s.sim.Home = 0 // for its next phone, which the homes must then search for
+		}
+		c.provision(s)
+	}
+	c.putPlan(otherPlan, session.Service{Voice: true})
+	c.finishCalls()
+	for _, s := range c.subscribers {
+		s.handset.attach()
+	}
+	c.converseAnew()
+}
+
+// schedule does deeds at random, that far apart on average. Each world has only some kinds,
+// so that the others do not always hide what those few can do.
+func (c *chaos) schedule(deeds []deed, apart time.Duration) (urn []func(*chaos)) {
+	for i, d := range deeds {
+		if i == 0 || c.chance(0.6) {
+			for range d.weight {
+				urn = append(urn, d.do)
+			}
+		}
+	}
+	var next func()
+	next = func() {
+		c.after(time.Duration(c.random.ExpFloat64()*float64(apart)), func() {
+			if !c.over {
+				oneOf(c.world, urn...)(c)
+				next()
+			}
+		})
+	}
+	next()
+	return urn
+}
+
+// ambush follows that share of the steps of a transfer with a fault, aimed at the node that took the step.
+// The moments that matter last milliseconds, and faults at random seldom find them.
+func (c *chaos) ambush(urn []func(*chaos), share float64) {
+	c.onChange = func(l *life) {
+		if !c.chance(share) {
+			return
+		}
+		c.after(c.between(0, oneOf(c.world, 0, 10*ms, 100*ms)), func() {
+			if !c.over {
+				c.aim = l.node
+				oneOf(c.world, urn...)(c)
+				c.aim = nil
+			}
+		})
+	}
+}
+
+// outliveMinorities demands service while one replica of each shard of three or more is down.
+func (c *chaos) outliveMinorities() {
+	c.demandService()
+	if !c.await(serviceLimit, func() bool { return len(c.nodesWhere(func(n *node) bool { return !n.ready() })) == 0 }) {
+		c.fail("progress", "a node does not forward")
+	}
+	var down []*node
+	for _, n := range c.nodes {
+		if siblings := c.nodesOfShard(n.id.Shard()); n.id.Replica() == 0 && len(siblings) >= 3 {
+			down = append(down, oneOf(c.world, siblings...))
+			down[len(down)-1].kill(diskPowerCut)
+		}
+	}
+	for _, s := range c.subscribers {
+		c.setCover(s, cover{c.anyCore(), never})
+		s.handset.submit()
+	}
+	c.demandService()
+	for _, n := range down {
+		n.start()
+	}
+}
+
+// awhile returns the length of a fault: a blink, about an election, or around a lease.
+func (c *chaos) awhile() time.Duration {
+	return c.between(ms, oneOf(c.world, 200*ms, 2*second, 2*second, 2*c.layout.lease))
+}
+
+// later calls repair once: after that long, or when the chaos ends.
+func (c *chaos) later(d time.Duration, repair func()) {
+	done := false
+	once := func() {
+		if !done {
+			done = true
+			repair()
+		}
+	}
+	c.repairs = append(c.repairs, once)
+	c.after(d, once)
+}
+
+// heal ends every fault, and entitles every subscriber to service.
+func (c *chaos) heal() {
+	c.log("healing")
+	c.over, c.mesh, c.air = true, weather{}, weather{}
+	for _, repair := range c.repairs {
+		repair()
+	}
+	for _, s := range c.subscribers {
+		s.hangUp()
+	}
+	c.finishCalls()
+	for i := range c.layout.cores {
+		if c.marks["drained"] > 0 {
+			c.tellCore(session.CoreID(i+1), admin.Drain{})
+		}
+	}
+	for _, s := range c.subscribers {
+		if s.deleted {
+			c.provision(s)
+		} else if len(s.revisions) > 0 {
+			c.change(s, admin.Change{Action: admin.Unbar})
+			c.change(s, admin.Change{Action: admin.SetPostpaid})
+			c.change(s, admin.Change{Action: admin.SetPlan, Plan: admin.DefaultPlan})
+		}
+	}
+	c.finishCalls()
+	c.await(maxWindow, func() bool { return c.now > c.windowsClose })
+}

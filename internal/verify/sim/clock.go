@@ -1,0 +1,144 @@
+// Package sim runs a small federation on simulated time, links and disks. The
+// shards, replicas, packet paths and phones are the product's own; only the
+// mesh, the sockets and the disks are stand-ins. One goroutine runs one world,
+// and all its randomness comes from one seed, so a seed replays exactly.
+//
+// The product never imports this package.
+package sim
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
+	never  = time.Duration(mono.Never)
+
+	// leastSleep is how long a loop takes to come round when it asks to run again at once.
+	leastSleep = 20 * time.Microsecond
+
+	// maxPerSecond ends a run whose messages breed. A sound one has under a fifth as many events in any second.
+	maxPerSecond = 100_000
+)
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+func (e *event) before(f *event) bool { return e.at < f.at || e.at == f.at && e.order < f.order }
+
+// agenda is true time, which no node can read, and a heap of what is yet to happen.
+type agenda struct {
+	now    time.Duration
+	events []event
+	added  uint64
+
+	countedUntil time.Duration
+	counted      int
+}
+
+func (a *agenda) after(d time.Duration, do func()) {
+	a.added++
+	e, i := event{a.now + d, a.added, do}, len(a.events)
+	a.events = append(a.events, e)
+	for ; i > 0 && e.before(&a.events[(i-1)/2]); i = (i - 1) / 2 {
+		a.events[i] = a.events[(i-1)/2]
+	}
+	a.events[i] = e
+}
+
+// every calls do at that interval for as long as it returns true.
+func (a *agenda) every(d time.Duration, do func() bool) {
+	var tick func()
+	tick = func() {
+		if do() {
+			a.after(d, tick)
+		}
+	}
+	a.after(d, tick)
+}
+
+func (a *agenda) pop() event {
+	h, n := a.events, len(a.events)-1
+	first, last, i := h[0], h[n], 0
+	for child := 1; child < n; child = 2*i + 1 {
+		if child+1 < n && h[child+1].before(&h[child]) {
+			child++
+		}
+		if !h[child].before(&last) {
+			break
+		}
+		h[i], i = h[child], child
+	}
+	h[i] = last
+	h[n], a.events = event{}, h[:n]
+	return first
+}
+
+// run lets that much time pass.
+func (a *agenda) run(d time.Duration) {
+	end := a.now + d
+	for len(a.events) > 0 && a.events[0].at <= end {
+		e := a.pop()
+		if a.now = e.at; a.now >= a.countedUntil {
+			a.countedUntil, a.counted = a.now+second, 0
+		}
+		if a.counted++; a.counted > maxPerSecond {
+			panic(&Violation{"runaway", a.now, "messages or timers are feeding on one another"})
+		}
+		e.do()
+	}
+	a.now = end
+}
+
+// await lets time pass until done holds, for at most limit, and reports whether it does.
+func (a *agenda) await(limit time.Duration, done func() bool) bool {
+	for end := a.now + limit; !done(); a.run(50 * ms) {
+		if a.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+// clock is one machine's monotonic clock.
+type clock struct {
+	agenda   *agenda
+	offset   time.Duration
+	driftPPM time.Duration
+}
+
+func (c clock) at(t time.Duration) mono.Time { return mono.Time(c.offset + t + t*c.driftPPM/1e6) }
+
+func (c clock) read() mono.Time { return c.at(c.agenda.now) }
+
+// alarm wakes a loop by the time that it asked for.
+type alarm struct {
+	clock clock
+	ring  func()
+	due   time.Duration // in true time; zero when it is not set
+}
+
+func (a *alarm) set(next mono.Time) {
+	if next == mono.Never {
+		return
+	}
+	wait, agenda := next.Sub(a.clock.read()), a.clock.agenda
+	wait = max(wait-wait*a.clock.driftPPM/1e6+time.Microsecond, leastSleep)
+	due := agenda.now + wait
+	if a.due != 0 && a.due <= due+leastSleep {
+		return
+	}
+	a.due = due
+	agenda.after(wait, func() {
+		if a.due == due {
+			a.due = 0
+			a.ring()
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// victim picks a node, with a leaning towards those that have most to lose.
+func (c *chaos) victim() *node {
+	n := oneOf(c.world, c.nodes...)
+	switch h := c.anyone().handset; {
+	case c.aim != nil:
+		return c.aim
+	case h.served && c.chance(0.3):
+		return c.nodeByID[h.stamp.Node]
+	case n.life != nil && c.chance(0.5):
+		if leader := n.status().Leader; leader >= 0 {
+			return c.nodeByID[n.id.Shard().Node(leader)]
+		}
+	}
+	return n
+}
+
+func (c *chaos) killNode() {
+	n, fate := c.victim(), oneOf(c.world, diskKept, diskPowerCut, diskOld, diskEmpty)
+	if (fate == diskOld || fate == diskEmpty) && !n.mayWipe() {
+		fate = diskPowerCut
+	}
+	c.killFor(n, fate, c.awhile())
+}
+
+func (c *chaos) killFor(n *node, fate diskFate, d time.Duration) {
+	if n.life != nil {
+		n.kill(fate)
+		c.later(d, n.start)
+	}
+}
+
+func (c *chaos) restartCore() {
+	c.mark("a whole core restarts")
+	down := c.awhile()
+	for _, n := range c.nodesOfCore(c.victim().id.Core()) {
+		c.killFor(n, diskPowerCut, down+c.between(0, 300*ms))
+	}
+}
+
+func (c *chaos) stallNode() {
+	if n := c.victim(); n.life != nil {
+		loops, d := oneOf(c.world, [2]int{1, 1}, [2]int{1, 1}, [2]int{0, 1}, [2]int{1, 0}), c.awhile()
+		c.log("%v stalls its packet and control loops %v for %v", n.id, loops, d)
+		c.later(d, n.life.stall(loops[0], loops[1]))
+	}
+}
+
+func (c *chaos) slowDisk() {
+	n := c.victim()
+	n.diskWait = c.between(0, oneOf(c.world, 50*ms, 2*second))
+	c.log("%v has a disk that takes %v", n.id, n.diskWait)
+	c.later(c.awhile(), func() { n.diskWait = 0 })
+}
+
+func (c *chaos) copyDisks() {
+	for _, n := range c.nodes {
+		n.oldDisk = *n.disk.Clone()
+	}
+}
+
+func (c *chaos) cutCores() {
+	core, other := c.victim().id.Core(), c.anyCore()
+	far := c.nodesOfCore(other)
+	if other == core || c.chance(0.5) {
+		far = c.nodesWhere(func(n *node) bool { return n.id.Core() != core })
+	}
+	c.cutFor(c.nodesOfCore(core), far)
+}
+
+func (c *chaos) cutNode() {
+	n := c.victim()
+	c.cutFor([]*node{n}, oneOf(c.world, c.nodes, c.nodesOfShard(n.id.Shard()), []*node{oneOf(c.world, c.nodesOfShard(n.id.Shard())...)}))
+}
+
+func (c *chaos) cutFor(a, b []*node) {
+	d, cut, how := c.awhile(), c.sever, "both ways"
+	if c.chance(0.4) {
+		if cut, how = c.cut, "one way"; c.chance(0.5) {
+			a, b = b, a
+		}
+	}
+	c.log("%v to %v is cut %s for %v", idsOf(a), idsOf(b), how, d)
+	c.later(d, cut(a, b))
+}
+
+func idsOf(nodes []*node) (ids []session.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+func (c *chaos) silencePhone() {
+	h, d := c.anyone().handset, c.awhile()
+	for _, l := range oneOf(c.world, []*link{&h.up}, []*link{&h.down}, []*link{&h.up, &h.down}) {
+		l.cuts++
+		c.later(d, func() { l.cuts-- })
+	}
+	c.log("%v has its radio cut (up %d, down %d) for %v", h, h.up.cuts, h.down.cuts, d)
+}
+
+func (c *chaos) silenceNode() {
+	n, deaf, d := c.victim(), c.random.IntN(2), c.awhile()
+	c.log("%v loses the phones (deaf %d) for %v", n.id, deaf, d)
+	c.later(d, n.losePhones(deaf))
+}
+
+// outdateCarrier changes a profile while the replica that carries its phone applies nothing.
+func (c *chaos) outdateCarrier() {
+	s := c.anyone()
+	if n := c.nodeByID[s.handset.stamp.Node]; n != nil && n.life != nil && !s.busy && !s.deleted {
+		d := c.awhile()
+		c.log("%v stalls its control loop for %v", n.id, d)
+		c.later(d, n.life.stall(0, 1))
+		c.change(s, admin.Change{Action: admin.SetPlan, Plan: oneOf(c.world, admin.DefaultPlan, otherPlan)})
+	}
+}
+
+func (c *chaos) changeWeather() {
+	w := c.world
+	sky := oneOf(w, &c.mesh, &c.air)
+	*sky = weather{
+		loss: oneOf(w, 0, 0.02, 0.1, 0.3), repeat: oneOf(w, 0, 0.05, 0.5),
+		late: oneOf(w, 0, 0.01, 0.1), lateBy: c.awhile(), shuffle: oneOf(w, 0, 5*ms, 50*ms),
+	}
+	c.log("the mesh is %+v and the air %+v", c.mesh, c.air)
+}
+
+func (c *chaos) jumpWallClock() {
+	most := oneOf(c.world, 5*second, time.Hour, 10000*time.Hour)
+	n := c.victim()
+	n.wallError = c.between(-most, most)
+	c.log("%v has a wall clock that is out by %v", n.id, n.wallError)
+}
+
+func (c *chaos) replayOld() {
+	c.log("old messages are replayed")
+	c.replay()
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+// subscriber is a SIM, where it is, and all that has been seen of it.
+type subscriber struct {
+	sim     phone.SIM
+	home    session.ShardID
+	cell    session.Cell
+	cover   []cover
+	handset *handset // the one that its owner uses now
+	talk    *talk
+
+	busy    bool // the operator awaits an answer about it
+	deleted bool
+	account
+}
+
+// cover is a core that a subscriber hears until a true time.
+type cover struct {
+	core  session.CoreID
+	until time.Duration
+}
+
+// handset is one phone from switching on to switching off. It has a Beam to
+// itself, so that it has its own radio link.
+type handset struct {
+	w        *world
+	sub      *subscriber
+	endpoint netip.AddrPort
+	clock    clock
+	alarm    alarm
+	beam     *phone.Beam
+	up, down link
+	wanted   bool // it should have a session
+	view
+}
+
+func (h *handset) String() string {
+	return fmt.Sprintf("phone %v/%d", h.sub.sim.IMSI, h.endpoint.Port())
+}
+
+// newSubscriber makes a SIM and its phone under a core. The home does not know it yet.
+func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
+	imsi, err := session.ParseIMSI(fmt.Sprintf("001%s%0*d", w.layout.mnc, 12-len(w.layout.mnc), len(w.subscribers)))
+	if err != nil {
+		w.fail("crash", "%v", err)
+	}
+	s := &subscriber{
+		sim:  phone.SIM{IMSI: imsi, K: [16]byte{byte(len(w.subscribers)), 1}, OPc: [16]byte{2}, Home: home},
+		home: w.topology.HomeShard(home, imsi), cell: session.Cell(under), cover: []cover{{under, never}}, account: newAccount(),
+	}
+	w.subscribers, w.byIMSI[imsi] = append(w.subscribers, s), s
+	w.switchOn(s)
+	return s
+}
+
+// switchOn gives a subscriber a new phone. The old one, if it is still on, has a copy of the SIM.
+func (w *world) switchOn(s *subscriber) *handset {
+	h := &handset{w: w, sub: s, clock: w.newClock(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
+	w.handsets, s.handset = append(w.handsets, h), h
+	h.endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1}), uint16(len(w.handsets)))
+	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
+	h.beam = phone.NewBeam(phone.Config{Topology: w.topology, Retune: w.layout.retune, Rand: w.entropy}, h, h)
+	h.beam.Add(s.sim, s.cell)
+	w.setCover(s, s.cover...)
+	return h
+}
+
+func (h *handset) do(act func(now mono.Time)) {
+	act(h.clock.read())
+	h.alarm.ring()
+}
+
+func (h *handset) attach() {
+	h.w.log("%v attaches", h)
+	h.wanted = true
+	h.do(func(now mono.Time) { h.beam.Attach(now, 0) })
+}
+
+func (h *handset) detach() {
+	h.w.log("%v detaches", h)
+	h.wanted = false
+	h.do(func(now mono.Time) { h.beam.Detach(now, 0) })
+}
+
+func (h *handset) switchOff() {
+	h.w.log("%v is switched off", h)
+	h.wanted, h.served, h.address = false, false, 0
+	h.beam.SwitchOff(0)
+}
+
+// submit hands in a usage record, if the phone takes one.
+func (h *handset) submit() {
+	units := h.w.random.Uint32N(1000)
+	h.do(func(now mono.Time) {
+		if id, ok := h.beam.Submit(now, 0, oneOf(h.w, session.UsageCall, session.UsageEvent), units); ok {
+			h.noteSubmitted(id, units)
+		}
+	})
+}
+
+// Send is the phone's radio.
+func (h *handset) Send(to netip.AddrPort, data []byte) {
+	w, at, data := h.w, to.Addr().As4(), slices.Clone(data)
+	n := w.nodeByID[session.CoreID(at[1]).Shard(int(at[2])).Node(int(at[3]))]
+	if n.deaf > 0 {
+		return
+	}
+	w.carryRepeatable(&h.up, &w.air, data, func() {
+		n.arrive(func(l *life) { l.takeRadio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)}) })
+	})
+}
+
+func (w *world) setCover(s *subscriber, covers ...cover) {
+	s.cover = covers
+	h, beacons := s.handset, make([]phone.Beacon, len(covers))
+	for i, c := range covers {
+		if beacons[i] = (phone.Beacon{Core: c.core, Until: mono.Never}); c.until != never {
+			beacons[i].Until = h.clock.at(c.until)
+		}
+	}
+	w.log("%v hears %v", h, covers)
+	h.do(func(now mono.Time) { h.beam.Cover(now, 0, beacons) })
+}
+
+// move opens a window: the cores that cover s now go when it closes, and the targets stay.
+func (w *world) move(s *subscriber, window time.Duration, targets ...session.CoreID) {
+	var covers []cover
+	for _, c := range s.cover {
+		if !slices.Contains(targets, c.core) {
+			covers = append(covers, cover{c.core, min(c.until, w.now+window)})
+		}
+	}
+	for _, to := range targets {
+		covers = append(covers, cover{to, never})
+	}
+	w.setCover(s, covers...)
+	w.after(window, func() {
+		w.setCover(s, slices.DeleteFunc(slices.Clone(s.cover), func(c cover) bool { return c.until <= w.now })...)
+	})
+}

@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"time"
+
+	"baton/internal/control/anchor"
+	"baton/internal/control/serving"
+	"baton/internal/dataplane/forward"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+	"baton/internal/replica"
+)
+
+// This file checks what no phone can see: what each replica holds, and what it
+// sends whether or not anybody hears it.
+
+const (
+	// laggardLimit is how long after a release or a surrender another replica may not know of it.
+	laggardLimit = replica.ForwardLease + 10*ms
+	// lullLimit is how long the carrier of a call may put off a release that the home has not been told of.
+	lullLimit = 46 * ms
+	// leaseSlack allows for a holder's clock that runs slow by one part in this many.
+	leaseSlack = 2000
+)
+
+// checker is what the checks share.
+type checker struct {
+	byIMSI  map[session.IMSI]*subscriber
+	tenures map[session.Ref]*tenure
+	reader  radio.Reader
+	// onChange, if set, is told when a shard first stages, takes up or gives up an epoch.
+	onChange func(*life)
+	// revocationLimit is a lease unless a test demands less. That holds however
+	// the links behave, and at the shortest lease it is the promised five seconds.
+	revocationLimit time.Duration
+}
+
+func newChecker() checker {
+	return checker{byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}}
+}
+
+// tenure is one epoch of one subscriber.
+type tenure struct {
+	session.Ref
+	sub       *subscriber
+	shard     session.ShardID
+	cipher    radio.Cipher
+	phase     serving.Phase // the furthest on any replica
+	stoppedAt time.Duration // when a replica first applied its release or surrender
+}
+
+// witness is what the checker knows of one life.
+type witness struct {
+	epochs    map[session.ID]session.Epoch // the last that it held
+	fences    map[session.ID]session.Epoch // as an anchor
+	versions  map[*subscriber]session.Version
+	stopped   map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
+	counters  map[*tenure]uint32
+	wordAt    map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
+	delivered map[*subscriber]uint64            // bytes of data
+}
+
+func newWitness() witness {
+	return witness{
+		map[session.ID]session.Epoch{}, map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
+		map[*tenure]time.Duration{}, map[*tenure]uint32{}, map[session.ShardID]time.Duration{}, map[*subscriber]uint64{},
+	}
+}
+
+func (v *witness) noteWord(from session.ShardID, sentAt time.Duration) {
+	v.wordAt[from] = max(v.wordAt[from], sentAt)
+}
+
+func (l *life) noteRoute(r anchor.Route) {
+	l.w.log("%v routes %x epoch %d to %v", l.id, r.ID, r.Epoch, r.Owner)
+	l.fences[r.ID] = r.Epoch
+}
+
+// leaseLimit is the longest that anybody may act on one word from a home.
+func (w *world) leaseLimit() time.Duration { return w.layout.lease + w.layout.lease/leaseSlack }
+
+func (w *world) checkHold(l *life, h *serving.Held) {
+	w.log("%v holds %x epoch %d %v version %d grant %v", l.id, h.ID, h.Epoch, h.Phase, h.Profile.Version, h.Grant)
+	s := w.byIMSI[h.IMSI]
+	t := s.tenures[h.Epoch]
+	if w.onChange != nil && (t == nil || h.Phase > t.phase) {
+		w.onChange(l)
+	}
+	if t == nil {
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never}
+		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
+	}
+	known, seen := s.profiles[h.Profile.Version]
+	switch {
+	case t.ID != h.ID || t.shard != l.id.Shard():
+		w.fail("single_owner", "epoch %d of %v was issued to %v and to %v", h.Epoch, h.IMSI, t.shard, l.id.Shard())
+	case h.Epoch < l.epochs[h.ID] || l.stopped[t] != 0 && h.Phase <= serving.Serving:
+		w.fail("single_owner", "%v has revived epoch %d of %v", l.id, h.Epoch, h.IMSI)
+	case h.Profile.Version < l.versions[s]:
+		w.fail("profile_order", "%v has version %d of %v after %d", l.id, h.Profile.Version, h.IMSI, l.versions[s])
+	case seen && known != h.Profile:
+		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
+	}
+	l.epochs[h.ID], l.versions[s], s.profiles[h.Profile.Version] = h.Epoch, h.Profile.Version, h.Profile
+	if t.phase = max(t.phase, h.Phase); h.Phase <= serving.Serving {
+		return
+	}
+	t.stoppedAt = min(t.stoppedAt, w.now)
+	if h.Phase == serving.Released && !h.Reported && int(h.Carrier) == l.id.Replica() {
+		l.mustStop(t, lullLimit)
+	} else {
+		l.mustStop(t, 0) // what it has sealed already may still leave in this turn
+	}
+}
+
+func (l *life) mustStop(t *tenure, within time.Duration) {
+	if by := l.runningTime() + within; l.stopped[t] == 0 || by < l.stopped[t] {
+		l.stopped[t] = by
+	}
+}
+
+// checkRadio reads a datagram that a node sends to phones.
+func (w *world) checkRadio(l *life, datagram []byte) {
+	r := &w.reader
+	w.mark("radio datagram")
+	for r.Reset(datagram); r.Next(); {
+		if r.Kind == radio.KindClear {
+			m := r.Clear()
+			w.log("%v says %T%+[2]v", l.id, m)
+			if _, ok := m.(*radio.Challenge); ok {
+				w.mark("challenge")
+			}
+			continue
+		}
+		t := w.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
+		body, ok := r.Open(t.cipher)
+		if !ok || r.Counter <= l.counters[t] {
+			w.fail("stale_rejected", "%v has sealed record %d of %+v wrongly or twice", l.id, r.Counter, t.Ref)
+		}
+		l.counters[t] = r.Counter
+		if r.Kind != radio.KindSignal {
+			w.checkService(l, t, r.Version)
+			w.checkDelivery(l, t.sub, r.Version, body)
+			continue
+		}
+		signal := radio.SignalOf(body)
+		w.log("%v says %T%+[2]v under %x", l.id, signal, t.Ref)
+		switch signal.(type) {
+		case *radio.Status:
+			w.checkService(l, t, r.Version)
+		case *radio.Restarted:
+			w.mark("a phone is asked to show that it is live")
+		case *radio.Release, *radio.Surrendered:
+			l.mustStop(t, -1)
+		}
+	}
+}
+
+// checkService judges a replica that acts as a session's owner.
+func (w *world) checkService(l *life, t *tenure, version session.Version) {
+	s, home := t.sub, t.ID.Home()
+	switch {
+	case l.stopped[t] != 0 && l.runningTime() > l.stopped[t]:
+		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
+	case w.now-t.stoppedAt > laggardLimit:
+		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)
+	case t.Epoch < s.servedEpoch && t.stoppedAt == never:
+		w.fail("single_owner", "%v serves %v under epoch %d, and another has under %d", l.id, s.sim.IMSI, t.Epoch, s.servedEpoch)
+	case home != l.id.Shard() && w.now-l.wordAt[home] > w.leaseLimit():
+		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, l.wordAt[home])
+	case t.stoppedAt != never:
+		w.mark("a laggard serves")
+	}
+	s.servedEpoch = max(s.servedEpoch, t.Epoch)
+	for _, r := range s.revisions {
+		if r.deleted && r.version == version && s.profiles[version].Barred {
+			break // it is barred for good; later versions belong to the subscription that replaced it
+		}
+		if version < r.version && w.now-r.at > w.revocationLimit {
+			w.fail("revocation", "%v serves %v under version %d; %d was committed by %v", l.id, s.sim.IMSI, version, r.version, r.at)
+		}
+	}
+}
+
+func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, body []byte) {
+	_, ip, _ := radio.PacketOf(body)
+	if p := s.profiles[version]; p.Barred || ip.Voice() && !p.Service.Voice || !ip.Voice() && !p.Service.Data {
+		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, p)
+	}
+	p := w.packetIn(ip)
+	w.log("%v delivers %v", l.id, p)
+	if p.deliveries++; p.deliveries == 1 {
+		s.deliveredBytes += uint64(len(ip))
+		if !ip.Voice() && p.from == nil { // anything else may be a spare copy, which is not metered
+			l.delivered[s] += uint64(len(ip))
+		}
+	}
+}
+
+// originOf returns the session and epoch under which a serving replica sends a phone's packet, or zeros.
+func (w *world) originOf(l *life, frame []byte) session.Ref {
+	if p := w.packetIn(frame); p != nil && p.from != nil && p.to == nil {
+		return session.Ref{ID: p.session, Epoch: l.epochs[p.session]}
+	}
+	return session.Ref{}
+}
+
+// checkFrame follows a frame into a node. One that a sibling hands over keeps its origin, for the anchor's check.
+func (w *world) checkFrame(l *life, origin session.Ref, data []byte, take func()) {
+	if !forward.IsHanded(data) {
+		w.checkFence(l, origin, take)
+		return
+	}
+	w.mark("a frame is handed to a sibling")
+	before := len(l.frames)
+	if take(); len(l.frames) > before {
+		l.frames[before].origin = origin
+	}
+}
+
+// checkFence judges what an anchor does with an uplink frame.
+func (w *world) checkFence(l *life, origin session.Ref, take func()) {
+	before := len(l.frames)
+	if take(); len(l.frames) > before && origin.Epoch < l.fences[origin.ID] {
+		w.fail("stale_rejected", "%v passes on a packet of %+v behind its fence, %d", l.id, origin, l.fences[origin.ID])
+	}
+}

@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// This file is what must come true once the faults have ended.
+
+const (
+	// serviceLimit covers a recovery, an election, a lease that runs out, and a phone's slowest retry.
+	serviceLimit = 30 * second
+	restLimit    = 20 * second
+)
+
+var pingFlow = flow{bytes: 40, every: 200 * ms}
+
+// demandService waits until every phone that wants service exchanges packets
+// with the far end, and has had all its records acknowledged.
+func (w *world) demandService() {
+	since, pings := w.now, &talk{}
+	for _, s := range w.subscribers {
+		w.stream(pings, s, nil, pingFlow)
+		w.stream(pings, nil, s, pingFlow)
+	}
+	var waiting string
+	if !w.await(serviceLimit, func() bool {
+		for _, s := range w.subscribers {
+			if waiting = w.lack(s, since); waiting != "" {
+				waiting = fmt.Sprintf("%v %s; its last refusal: %v", s.handset, waiting, s.handset.refusal)
+				return false
+			}
+		}
+		return true
+	}) {
+		w.fail("progress", "%s", waiting)
+	}
+	pings.over = true
+}
+
+// lack says what a subscriber is still waiting for.
+func (w *world) lack(s *subscriber, since time.Duration) string {
+	switch h := s.handset; {
+	case !h.wanted || h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home):
+	case !h.served:
+		return "is not served"
+	case s.lastUplink <= since:
+		return "has no uplink"
+	case s.lastDownlink <= since:
+		return "has no downlink"
+	case h.barred || h.noCredit:
+		return "believes that it is barred or out of credit"
+	case slices.ContainsFunc(s.records, func(r *record) bool { return r.by == h && !r.saved }):
+		return "has a record that is not acknowledged"
+	}
+	return ""
+}
+
+func (w *world) poolIsFull(home session.ShardID) bool {
+	return slices.ContainsFunc(w.nodesOfShard(home), func(n *node) bool { return n.ready() && n.status().AddressesFree == 0 })
+}
+
+// demandRest waits until nothing is in transit, and then checks the books.
+func (w *world) demandRest() {
+	var waiting string
+	var owed [][]uint64 // at each look since the last unrest
+	if !w.await(restLimit, func() bool {
+		if waiting = w.unrest(); waiting != "" {
+			owed = nil
+		}
+		owed = append(owed, w.owed())
+		return len(owed) > 2 // long enough for the first look's counts to reach a queue that unrest can see
+	}) {
+		w.fail("progress", "%s", waiting)
+	}
+	w.checkAgreement()
+	w.checkBills(owed[0])
+}
+
+// unrest says what is still in transit. It also has every replica save its byte counts.
+func (w *world) unrest() string {
+	var sessions, parked, anchored, serving, staged, granted int
+	for _, n := range w.nodes {
+		n.arrive(func(l *life) { l.path.SaveAllMeters() })
+	}
+	for _, n := range w.nodes {
+		if !n.life.shard.MetersSaved() {
+			return fmt.Sprintf("%v has byte counts to save", n.id)
+		}
+	}
+	var first admin.NodeStatus
+	for _, n := range w.nodes {
+		st := n.status()
+		if n.id.Replica() == 0 {
+			first = st
+			sessions, parked, anchored = sessions+st.Sessions, parked+st.Parked, anchored+st.Anchored
+			serving, staged, granted = serving+st.Serving, staged+st.Staged, granted+st.Granted
+		}
+		if !st.Forwarding || st.Applied != first.Applied || st.Released+st.OutboxRecords+st.FeedBacklog > 0 {
+			return fmt.Sprintf("%v is not at rest: %+v", n.id, st)
+		}
+	}
+	if anchored != sessions || serving != sessions-parked || staged != granted {
+		return fmt.Sprintf("the homes have %d sessions, %d of them parked; %d are anchored, %d served, %d granted and %d staged",
+			sessions, parked, anchored, serving, granted, staged)
+	}
+	return ""
+}
+
+// checkAgreement compares the state of replicas that have applied the same entries.
+func (w *world) checkAgreement() {
+	var first [][]byte
+	for _, n := range w.nodes {
+		if state := n.life.shard.Snapshot(); n.id.Replica() == 0 {
+			first = state
+		} else if !slices.EqualFunc(state, first, bytes.Equal) {
+			w.fail("agreement", "%v and replica 0 have applied the same entries and differ:\n%x\n%x", n.id, state, first)
+		}
+	}
+}
+
+// owed returns, by subscriber, the bytes of data that the replicas which are still running have delivered.
+func (w *world) owed() []uint64 {
+	owed := make([]uint64, len(w.subscribers))
+	for i, s := range w.subscribers {
+		for _, n := range w.nodes {
+			owed[i] += n.life.delivered[s]
+		}
+	}
+	return owed
+}
+
+// checkBills demands every saved record, and the bytes that are owed.
+func (w *world) checkBills(owed []uint64) {
+	for _, home := range w.topology.GroundShards {
+		w.export(home)
+	}
+	w.finishCalls()
+	for i, s := range w.subscribers {
+		if s.billedDown < owed[i] {
+			w.fail("usage_exactly_once", "%v is billed %d bytes down; running replicas delivered %d", s.sim.IMSI, s.billedDown, owed[i])
+		}
+		for _, r := range s.records {
+			if r.saved && !r.billed {
+				w.fail("usage_exactly_once", "record %x of %v was acknowledged and is not in the ledger", r.id, s.sim.IMSI)
+			}
+		}
+	}
+}
+
+// checkAddresses compares each home's allocator with the sessions and fixed addresses that it knows of.
+func (w *world) checkAddresses() {
+	for _, home := range w.topology.GroundShards {
+		var imsis []session.IMSI
+		for _, s := range w.subscribers {
+			imsis = append(imsis, s.sim.IMSI)
+		}
+		holders := map[session.Address]session.IMSI{}
+		for _, info := range ask(w, home, admin.GetSubscribers{IMSIs: imsis}) {
+			for _, a := range []session.Address{info.Session.Address, info.FixedAddress} {
+				if other, held := holders[a]; a != 0 && held && other != info.IMSI {
+					w.fail("identity_and_address", "%v has given %v to %v and to %v", home, a, other, info.IMSI)
+				}
+				holders[a] = info.IMSI
+			}
+			if h := w.byIMSI[info.IMSI].handset; h.served && (h.session != info.Session.ID || h.address != info.Session.Address) {
+				w.fail("identity_and_address", "%v is served as %x on %v, and its home says %+v", h, h.session, h.address, info.Session)
+			}
+		}
+		delete(holders, 0)
+		size, st := 0, w.nodeByID[home.Node(0)].status()
+		for _, b := range w.topology.Blocks(home) {
+			size += int(b.Size)
+		}
+		if st.AddressesHeld != len(holders) || st.AddressesHeld+st.AddressesFree != size {
+			w.fail("identity_and_address", "%v has %d addresses in use, %d held and %d free, of %d", home, len(holders), st.AddressesHeld, st.AddressesFree, size)
+		}
+	}
+}
+
+// settle demands progress, and then that the books balance.
+func (w *world) settle() {
+	for refused := true; refused; {
+		since := w.now
+		w.demandService()
+		w.demandRest()
+		// An address may have come free meanwhile for a phone that the pool had refused.
+		refused = slices.ContainsFunc(w.subscribers, func(s *subscriber) bool { return w.lack(s, since) != "" })
+	}
+	w.checkAddresses()
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+const usualSeeds = 600
+
+// rareBranches are marks and counters that the seeds must reach, or they prove little.
+var rareBranches = []string{
+	"handed over", "resumed", "found its core again", "a laggard serves", "a phone rejects a stale record",
+	"a phone is asked to show that it is live",
+	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
+	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
+	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy", followed,
+	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),
+	"refused: " + session.CauseTargetNotReady.String(), "refused: " + session.CauseAwaitingOwner.String(),
+	"refused: " + session.CausePoolExhausted.String(), "refused: " + session.CauseChallengeExpired.String(),
+}
+
+var (
+	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs, before half as many with further faults")
+	firstSeed = flag.Uint64("first", 1, "the first of them")
+	traced    = flag.Bool("steps", false, "print every step; for one seed or one test at a time")
+)
+
+// sweep runs seeds on every processor, and gives each result to note, one at a time.
+func sweep(first, count uint64, note func(seed uint64, r Result) (more bool)) {
+	var (
+		next    atomic.Uint64
+		stop    atomic.Bool
+		mu      sync.Mutex
+		workers sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count && !stop.Load(); i = next.Add(1) - 1 {
+				r := Run(first+i, steps())
+				mu.Lock()
+				if !note(first+i, r) {
+					stop.Store(true)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func steps() io.Writer {
+	if *traced {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	var simulated time.Duration
+	seedsWith, totals := map[string]int{}, map[string]int{}
+	note := func(seed uint64, r Result) bool {
+		if simulated += r.Simulated; r.Violation != nil {
+			t.Errorf("seed %d: %v", seed, r.Violation)
+		}
+		for name, n := range r.Marks {
+			seedsWith[name] += min(n, 1)
+			totals[name] += n
+		}
+		return true
+	}
+	further := *seedCount / 2
+	sweep(*firstSeed, *seedCount, note)
+	sweep(FurtherSeeds+*firstSeed, further, note)
+	report := fmt.Sprintf("%d seeds, %v simulated", *seedCount+further, simulated.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		report += fmt.Sprintf("\n%8d seeds %12d times  %s", seedsWith[name], totals[name], name)
+	}
+	t.Log(report)
+	for _, name := range rareBranches {
+		if *seedCount >= usualSeeds && seedsWith[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint32]bool{}
+	for seed := range uint64(20) {
+		var first, again bytes.Buffer
+		a, b, untraced := Run(seed, &first), Run(seed, &again), Run(seed, nil)
+		if !bytes.Equal(first.Bytes(), again.Bytes()) || a.Digest != b.Digest || a.Digest != untraced.Digest {
+			t.Errorf("seed %d went three ways: digests %x, %x and %x", seed, a.Digest, b.Digest, untraced.Digest)
+		}
+		digests[a.Digest] = true
+	}
+	if len(digests) != 20 {
+		t.Errorf("20 seeds made %d different runs", len(digests))
+	}
+}
+
+// These seeds once failed: a deposed home leader called a live session ended, repeats past their limit were billed again,
+// and a former owner told a phone that its credit had run out.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{45182, 83517, 42317} {
+		if r := Run(seed, steps()); r.Violation != nil {
+			t.Errorf("seed %d: %v", seed, r.Violation)
+		}
+	}
+}

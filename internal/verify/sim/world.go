@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+)
+
+// layout says what a world is made of.
+type layout struct {
+	cores    []federationtest.Core // numbered from 1; a gateway is added last
+	pool     uint32                // addresses at each ground core
+	lease    time.Duration
+	logBytes int
+	viaHome  bool
+	retune   time.Duration
+	stretch  float64 // of the delays between cores
+	mnc      string
+}
+
+func coreOf(kind federation.Kind, shards, replicas int) federationtest.Core {
+	return federationtest.Core{Kind: kind, Shards: shards, Replicas: replicas}
+}
+
+// Violation is a broken promise, or one of the simulation's own demands: "progress", "agreement" or "crash".
+type Violation struct {
+	Promise string
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Promise, v.At, v.Detail) }
+
+// world is one federation with its phones, its operator and the data network.
+type world struct {
+	agenda
+	layout   layout
+	topology *federation.Topology
+	entropy  *rand.ChaCha8
+	random   *rand.Rand
+	trace    io.Writer // may be nil
+	marks    map[string]int
+
+	network
+	nodes       []*node
+	nodeByID    map[session.NodeID]*node
+	subscribers []*subscriber
+	handsets    []*handset
+	packets     []packet
+	operator
+	checker
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
+	w.random = rand.New(w.entropy)
+	w.operator, w.checker = newOperator(), newChecker()
+	return w
+}
+
+// play runs a script, and returns the first violation, or nil.
+func (w *world) play(script func()) (v *Violation) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *Violation:
+			v = cause
+		default:
+			v = &Violation{"crash", w.now, fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+	}()
+	script()
+	return nil
+}
+
+// fail ends the run.
+func (w *world) fail(promise, format string, args ...any) {
+	panic(&Violation{promise, w.now, fmt.Sprintf(format, args...)})
+}
+
+// mark notes that a branch was reached.
+func (w *world) mark(name string) { w.marks[name]++ }
+
+func (w *world) log(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...)) // a lost trace changes no result
+	}
+}
+
+// build makes the federation and starts every node for the first time.
+func (w *world) build(l layout) {
+	w.layout = l
+	w.revocationLimit = w.leaseLimit()
+	w.log("layout %+v", l)
+	file := federationtest.File(l.pool, l.cores...)
+	file.MNC, file.Lease = l.mnc, l.lease
+	t, err := federation.New(file)
+	if err != nil {
+		w.fail("crash", "%v", err)
+	}
+	w.topology = t
+	for _, id := range t.Nodes() {
+		if !t.Is(id.Core(), federation.Gateway) {
+			n := &node{w: w, id: id, place: len(w.nodes), clock: w.newClock()}
+			w.nodes, w.nodeByID[id] = append(w.nodes, n), n
+		}
+	}
+	w.connect()
+	for _, n := range w.nodes {
+		n.start()
+	}
+}
+
+// newClock returns a clock whose rate is within the one part in a thousand that two may differ by.
+func (w *world) newClock() clock {
+	return clock{&w.agenda, w.between(second, 100*time.Hour), w.between(-490, 490)}
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
+
+func oneOf[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func (w *world) anyCore() session.CoreID {
+	return session.CoreID(1 + w.random.IntN(len(w.layout.cores)))
+}
+
+func (w *world) nodesWhere(match func(*node) bool) (nodes []*node) {
+	for _, n := range w.nodes {
+		if match(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (w *world) nodesOfCore(c session.CoreID) []*node {
+	return w.nodesWhere(func(n *node) bool { return n.id.Core() == c })
+}
+
+func (w *world) nodesOfShard(s session.ShardID) []*node {
+	return w.nodesWhere(func(n *node) bool { return n.id.Shard() == s })
+}
