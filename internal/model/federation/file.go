@@ -82,8 +82,9 @@ type Shard struct {
 
 // Node says where one process listens.
 type Node struct {
-	Address netip.AddrPort `yaml:"address"`       // UDP: other nodes and phones
-	API     string         `yaml:"api,omitempty"` // TCP host:port: operators and monitoring
+	Address netip.AddrPort `yaml:"address"`        // UDP: other nodes and phones
+	API     string         `yaml:"api,omitempty"`  // TCP host:port: operators and monitoring
+	Site    string         `yaml:"site,omitempty"` // ground and gateway: the building that it is in (ground default: the core's name)
 }
 
 // UnmarshalYAML reads the address as a string. The decoder walks the whole file for
@@ -92,11 +93,12 @@ func (n *Node) UnmarshalYAML(decode func(any) error) error {
 	var text struct {
 		Address string `yaml:"address"`
 		API     string `yaml:"api"`
+		Site    string `yaml:"site"`
 	}
 	if err := decode(&text); err != nil {
 		return err
 	}
-	n.API = text.API
+	n.API, n.Site = text.API, text.Site
 	if err := n.Address.UnmarshalText([]byte(text.Address)); err != nil {
 		return fmt.Errorf("node address %q: %w", text.Address, err)
 	}

@@ -20,6 +20,7 @@ type Topology struct {
 
 	pools  []Block // of GroundShards, in the same order
 	routes []route // longest prefix first
+	sites  siteIndex
 }
 
 // New checks f and indexes it.
@@ -31,7 +32,7 @@ func New(f File) (*Topology, error) {
 	if err != nil || len(key) != 32 {
 		return nil, errors.New("home_public_key must be 64 hex digits")
 	}
-	t := &Topology{File: f, HomeKey: [32]byte(key)}
+	t := &Topology{File: f, HomeKey: [32]byte(key), sites: indexSites(f.Cores)}
 	for i := range t.Cores {
 		t.index(&t.Cores[i])
 	}

@@ -59,7 +59,7 @@ func (f *File) validate() error {
 	if len(grounds) == 0 {
 		return errors.New("a federation needs at least one ground core")
 	}
-	return nil
+	return f.validateSites()
 }
 
 func (c *Core) validate(addresses map[netip.AddrPort]bool, grounds []*Core) error {

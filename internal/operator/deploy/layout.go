@@ -50,6 +50,7 @@ func (l Layout) File() (federation.File, error) {
 			return f, err
 		}
 	}
+	l.spread(&f)
 	for i := range l.Planes {
 		if err := p.add(&f, fmt.Sprintf("plane-%d", i+1), federation.Plane, 1, l.Replicas); err != nil {
 			return f, err
@@ -63,6 +64,38 @@ func (l Layout) File() (federation.File, error) {
 		f.Orbit = &orbit.Config{Start: time.Now().UTC().Truncate(time.Second)}
 	}
 	return f, SharePool(&f, l.Pool)
+}
+
+// spread gives each ground core a site and spreads its replicas from there, if there can be three sites.
+// A machine is at one site, so the hosts are dealt out to the sites, and the nodes to their site's hosts.
+// A single host is a trial, and stands for every site.
+func (l Layout) spread(f *federation.File) {
+	sites := l.Grounds
+	if len(l.Hosts) > 1 {
+		sites = min(sites, len(l.Hosts))
+	}
+	if sites < federation.MinSites {
+		return
+	}
+	f.Spread(sites)
+	if len(l.Hosts) == 1 {
+		return
+	}
+	hosts, placed := map[string][]netip.Addr{}, map[string]int{}
+	for i, host := range l.Hosts {
+		site := federation.NumberedSite(i%sites + 1)
+		hosts[site] = append(hosts[site], host)
+	}
+	for _, c := range f.Cores {
+		for _, shard := range c.Shards {
+			for r := range shard.Nodes {
+				n := &shard.Nodes[r]
+				n.Address = netip.AddrPortFrom(hosts[n.Site][placed[n.Site]%len(hosts[n.Site])], n.Address.Port())
+				n.API = n.Address.String()
+				placed[n.Site]++
+			}
+		}
+	}
 }
 
 // SharePool gives each ground core an equal part of a prefix, less its first and last address.

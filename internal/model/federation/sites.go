@@ -1,0 +1,123 @@
+package federation
+
+import (
+	"cmp"
+	"fmt"
+
+	"baton/internal/model/session"
+)
+
+// SiteID numbers a site: nodes that fail together, and are close to each other. A plane
+// is a site of its own. Sites count from 1 in file order, so an id holds for one Topology only.
+type SiteID uint16
+
+// MinSites is the fewest sites over which a shard can keep its majority whichever one is lost.
+const MinSites = 3
+
+// Spread puts the replicas of the i-th ground core at site-i and the sites that follow it,
+// going round that many sites. With fewer than MinSites, each core stays whole at one site.
+func (f *File) Spread(sites int) {
+	ground := 0
+	for _, c := range f.Cores {
+		if c.Kind != Ground {
+			continue
+		}
+		for _, shard := range c.Shards {
+			for r := range shard.Nodes {
+				site := ground
+				if sites >= MinSites {
+					site += r
+				}
+				shard.Nodes[r].Site = NumberedSite(site%sites + 1)
+			}
+		}
+		ground++
+	}
+}
+
+// NumberedSite returns the name that Spread gives its n-th site, counting from 1.
+func NumberedSite(n int) string { return fmt.Sprintf("site-%d", n) }
+
+// siteOf names a node's site. Only a gateway's can be empty.
+func (c *Core) siteOf(n Node) string {
+	if c.Kind == Gateway {
+		return n.Site
+	}
+	return cmp.Or(n.Site, c.Name)
+}
+
+// validateSites refuses a site on a plane, and a ground site with a plane's name.
+func (f *File) validateSites() error {
+	planes := map[string]bool{}
+	for _, c := range f.Cores {
+		planes[c.Name] = c.Kind == Plane
+	}
+	for _, c := range f.Cores {
+		for _, shard := range c.Shards {
+			for _, n := range shard.Nodes {
+				switch {
+				case n.Site == "":
+				case c.Kind == Plane:
+					return fmt.Errorf("core %q: a plane's nodes fly together and have no site; remove site %q", c.Name, n.Site)
+				case !namePattern.MatchString(n.Site):
+					return fmt.Errorf("core %q: site %q is not lower-case letters, digits and hyphens", c.Name, n.Site)
+				case planes[n.Site]:
+					return fmt.Errorf("core %q: site %q has the name of a plane", c.Name, n.Site)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// siteIndex finds sites by name and by node.
+type siteIndex struct {
+	names []string // by SiteID - 1
+	ids   map[string]SiteID
+	nodes map[session.NodeID]SiteID
+}
+
+func indexSites(cores []Core) siteIndex {
+	x := siteIndex{ids: map[string]SiteID{}, nodes: map[session.NodeID]SiteID{}}
+	for _, c := range cores {
+		for s, shard := range c.Shards {
+			for r, n := range shard.Nodes {
+				name := c.siteOf(n)
+				if name != "" && x.ids[name] == 0 {
+					x.names = append(x.names, name)
+					x.ids[name] = SiteID(len(x.names))
+				}
+				x.nodes[c.ID.Shard(s).Node(r)] = x.ids[name]
+			}
+		}
+	}
+	return x
+}
+
+// Site returns a node's site: zero for a gateway that has none, or a node that does not exist.
+func (t *Topology) Site(n session.NodeID) SiteID { return t.sites.nodes[n] }
+
+// CoreSite returns a core's own site, which is that of its first node.
+func (t *Topology) CoreSite(c session.CoreID) SiteID { return t.Site(c.Shard(0).Node(0)) }
+
+// SiteNamed returns a site, or zero if no node is at a site with that name.
+func (t *Topology) SiteNamed(name string) SiteID { return t.sites.ids[name] }
+
+// SiteName is the inverse of SiteNamed.
+func (t *Topology) SiteName(s SiteID) string {
+	if s == 0 || int(s) > len(t.sites.names) {
+		return ""
+	}
+	return t.sites.names[s-1]
+}
+
+// NodesAt lists a site's nodes, gateways included, in file order.
+func (t *Topology) NodesAt(s SiteID) []session.NodeID {
+	var nodes []session.NodeID
+	for _, n := range t.Nodes() {
+		if t.Site(n) == s {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
