@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"encoding/gob"
+	"reflect"
 )
 
 func init() {
@@ -12,7 +13,12 @@ func init() {
 		Done{}, Refusal{}, []Plan{}, []Result{}, []SubscriberInfo{}, SubscriberPage{}, Vector{},
 		LedgerPage{}, Holding{}, NodeStatus{},
 	} {
-		gob.Register(v)
+		// gob would name a type by its package's path, which must be free to change.
+		name := reflect.TypeOf(v).String()
+		if reflect.TypeOf(v).Name() != "" {
+			name = "baton/internal/" + name
+		}
+		gob.RegisterName(name, v)
 	}
 }
 
