@@ -39,12 +39,12 @@ func (n *Node) Call(ctx context.Context, to session.ShardID, request any) (any, 
 	retry := time.NewTicker(callRetry + time.Duration(len(encoded))*callRetryPerByte)
 	defer retry.Stop()
 	for {
-		n.control.submit(func(s *shard.Shard) { s.Call(to, id, encoded) })
+		n.driver.Submit(func(s *shard.Shard) { s.Call(to, id, encoded) })
 		select {
 		case <-retry.C:
 		case <-ctx.Done():
 			return nil, admin.ErrUnavailable
-		case <-n.control.stopped:
+		case <-n.stopped:
 			return nil, admin.ErrUnavailable
 		case encoded := <-answers:
 			answer, err := admin.Decode(encoded)

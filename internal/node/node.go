@@ -1,8 +1,5 @@
-// Package node is one process of a core. It joins the pure parts to a socket, a
-// disk and the clocks, on two goroutines that share only a pair of mailboxes:
-//
-//	packets.go   socket, mesh and package forward; never waits for the log
-//	control.go   package shard: the log and the state machines
+// Package node is one process of a core. It gives package driver a socket, a disk
+// and the clocks, and runs each of its two loops on a goroutine.
 package node
 
 import (
@@ -21,9 +18,9 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/network/pki"
+	"baton/internal/node/driver"
 	"baton/internal/protocol/admin"
 	"baton/internal/replica/store"
 )
@@ -47,10 +44,16 @@ type Options struct {
 // Node is a running node.
 type Node struct {
 	topology atomic.Pointer[federation.Topology]
-	packets  *packetLoop
-	control  *controlLoop
+	driver   *driver.Driver
+	socket   udp.Socket
+	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
-	loops    sync.WaitGroup
+
+	loops       sync.WaitGroup
+	controlWake chan struct{}
+	stopping    atomic.Bool
+	stopped     chan struct{} // closed when the control loop has ended
+	failure     error         // why it ended by itself
 }
 
 // Start opens the node's disk and starts its loops. The node closes the socket when it stops.
@@ -64,24 +67,21 @@ func Start(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{control: newControlLoop(disk)}
+	n := &Node{socket: o.Socket, disk: disk, controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
-	if n.packets, err = newPacketLoop(&o, n.control); err != nil {
-		return nil, errors.Join(err, disk.Close())
-	}
-	n.control.edge = &edge{loop: n.packets}
-	n.loops.Go(n.packets.run)
-	n.control.shard, err = shard.New(mono.Now(), shard.Config{
-		Self: self, Topology: o.Topology, HomeKey: o.Credentials.HomeKey, BackupKey: o.Credentials.BackupKey,
-		FirstStart: o.FirstStart, ViaHome: o.ViaHome, Rand: rand.Reader, Log: o.Log,
-		UnixMs: func() int64 { return o.WallClock().UnixMilli() },
-		Edge:   n.control.edge, Network: n.control.edge, Disk: disk,
-		Answered: n.answered, DescribeEdge: n.packets.describe,
+	n.driver, err = driver.New(driver.Config{
+		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
+		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
+		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
 	}
-	n.loops.Go(n.control.run)
+	n.loops.Go(n.runPackets)
+	n.loops.Go(func() {
+		defer close(n.stopped)
+		n.failure = n.runControl()
+	})
 	return n, nil
 }
 
@@ -91,28 +91,29 @@ func (n *Node) Wait(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		n.retire()
-	case <-n.control.stopped:
+	case <-n.stopped:
 	}
 	return n.close()
 }
 
 func (n *Node) retire() {
-	deadline := time.After(stopPatience)
-	n.packets.order(func() { n.packets.retire() })
+	saved := make(chan struct{})
+	n.driver.Retire(func() { close(saved) })
 	select {
-	case <-n.control.metersSaved:
-	case <-n.control.stopped:
-	case <-deadline:
+	case <-saved:
+	case <-n.stopped:
+	case <-time.After(stopPatience):
 	}
 }
 
 func (n *Node) close() error {
-	close(n.control.stop)
-	n.packets.stop()
+	n.stopping.Store(true)
+	n.wakeControl()
+	n.socket.Wake()
 	n.loops.Wait()
-	closeErr := errors.Join(n.control.disk.Close(), n.packets.socket.Close())
-	if n.control.err != nil {
-		return n.control.err
+	closeErr := errors.Join(n.disk.Close(), n.socket.Close())
+	if n.failure != nil {
+		return n.failure
 	}
 	return closeErr
 }
@@ -134,19 +135,18 @@ func (n *Node) SetTopology(t *federation.Topology) error {
 		}
 	}
 	n.topology.Store(t)
-	n.packets.order(func() { n.packets.setTopology(t) })
-	n.control.submit(func(s *shard.Shard) { s.SetTopology(t) })
+	n.driver.SetTopology(t)
 	return nil
 }
 
 // Status describes this node. It is empty once the node has stopped.
 func (n *Node) Status() admin.NodeStatus {
 	status := make(chan admin.NodeStatus, 1)
-	n.control.submit(func(s *shard.Shard) { status <- s.Status() })
+	n.driver.Describe(func(st admin.NodeStatus) { status <- st })
 	select {
 	case st := <-status:
 		return st
-	case <-n.control.stopped:
+	case <-n.stopped:
 		return admin.NodeStatus{Leader: -1}
 	}
 }

@@ -1,7 +1,6 @@
-package node
+package driver
 
 import (
-	"crypto/rand"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,9 +26,7 @@ const (
 	signalBatch = 512
 	// A usage record waits longer in orbit, where the log does not keep it waiting long.
 	submitInOrbitEvery = 40 * time.Millisecond
-	// maxTasks bounds the control loop's backlog. Past it, messages and signals are shed; their senders repeat them.
-	maxTasks      = 1 << 17
-	describeEvery = 250 * time.Millisecond
+	describeEvery      = 250 * time.Millisecond
 	// datagramsAtOnce keeps what is prefetched within the processor's own cache.
 	datagramsAtOnce = 32
 	// A turn is counted as late if a datagram waited this much longer than bundling needs.
@@ -55,23 +52,28 @@ type origin struct {
 	waited time.Duration
 }
 
-// packetLoop drives the socket, the mesh and the packet path.
-type packetLoop struct {
+// PacketLoop drives the mesh and the packet path. Only one goroutine may call its methods.
+type PacketLoop struct {
 	self     session.NodeID
 	replicas int
 	inOrbit  bool
 	turn     time.Duration
-	socket   udp.Socket
+	socket   Socket
+	clock    func() mono.Time
+	wake     func()
+	tap      Tap
 	mesh     *mesh.Mesh
 	path     *forward.Path
-	control  *controlLoop
+	control  *ControlLoop
 	now      mono.Time
 	batch    batch
 
-	orders   mailbox[*orders]
-	stopping atomic.Bool
-	retired  bool
-	amongAt  mono.Time // when it last reached a majority of its shard
+	orders  mailbox[*orders]
+	taken   []*orders
+	waiting []*orders // those of taken that are not carried out yet
+	dueAt   mono.Time // when this turn was to start
+	retired bool
+	amongAt mono.Time // when it last reached a majority of its shard
 
 	tasks     []task
 	submitAt  mono.Time
@@ -82,66 +84,65 @@ type packetLoop struct {
 	describeAt mono.Time
 }
 
-func newPacketLoop(o *Options, control *controlLoop) (*packetLoop, error) {
-	self := o.Credentials.Node
-	l := &packetLoop{self: self, replicas: o.Topology.Replicas(self.Shard()), turn: o.Topology.Turn(), socket: o.Socket, control: control, submitAt: mono.Never}
-	l.inOrbit = o.Topology.Is(self.Core(), federation.Plane)
+func newPacketLoop(cfg *Config, control *ControlLoop) (*PacketLoop, error) {
+	self, t := cfg.Credentials.Node, cfg.Topology
+	l := &PacketLoop{
+		self: self, replicas: t.Replicas(self.Shard()), inOrbit: t.Is(self.Core(), federation.Plane), turn: t.Turn(),
+		socket: cfg.Socket, clock: cfg.Now, wake: cfg.WakePackets, tap: cfg.Tap, control: control, dueAt: mono.Never, submitAt: mono.Never,
+	}
 	l.figures.Store(&admin.NodeStatus{})
 	var err error
-	if l.mesh, err = mesh.New(mesh.Config{Topology: o.Topology, Credentials: o.Credentials, Rand: rand.Reader}, o.Socket, l); err != nil {
+	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand}, cfg.Socket, l)
+	if err != nil {
 		return nil, err
 	}
-	l.path = forward.New(forward.Config{Self: self, Topology: o.Topology, Boot: random64() | 1, Radio: o.Socket, Mesh: l.mesh, Control: l})
+	boot := session.NewRandom(cfg.Rand).Uint64() | 1
+	l.path = forward.New(forward.Config{Self: self, Topology: t, Boot: boot, Radio: cfg.Socket, Mesh: l.mesh, Control: l})
 	return l, nil
 }
 
-// queue takes work from another goroutine, and returns how many batches wait.
-func (l *packetLoop) queue(batches ...*orders) int {
-	defer l.socket.Wake()
-	return l.orders.put(batches...)
+// Path returns the packet path, to be used between turns.
+func (l *PacketLoop) Path() *forward.Path { return l.path }
+
+// queue takes work from another goroutine.
+func (l *PacketLoop) queue(batches ...*orders) {
+	l.orders.put(batches...)
+	l.wake()
 }
 
 // order has the loop call run.
-func (l *packetLoop) order(run func()) { l.queue(&orders{list: []order{{run: run}}}) }
+func (l *PacketLoop) order(run func()) { l.queue(&orders{list: []order{{run: run}}}) }
 
-func (l *packetLoop) stop() {
-	l.stopping.Store(true)
-	l.socket.Wake()
-}
-
-func (l *packetLoop) run() {
-	var (
-		taken, waiting  []*orders
-		notBefore, next mono.Time
-	)
-	for !l.stopping.Load() {
-		datagrams := l.socket.Read(notBefore, next)
-		behind := len(waiting) > 0
-		if !behind {
-			taken = l.orders.take(taken)
-			waiting = taken
-		}
-		l.now = mono.Now()
-		l.path.Advance(l.now)
-		if next != 0 && l.now.Sub(max(notBefore, next)) > pausedAfter {
-			l.path.Rest(l.now.Add(restFor))
-		}
-		l.restIfAlone()
-		for done := 0; done < ordersPerTurn && len(waiting) > 0; waiting = waiting[1:] {
-			done += len(waiting[0].list)
-			waiting[0].carryOut(l.path)
-		}
-		l.receive(datagrams)
-		notBefore, next = l.now.Add(l.turn), l.flush()
-		if behind || len(waiting) > 0 { // more are left, or their wake-up has been used
-			notBefore, next = l.now, l.now
-		}
+// Turn takes orders and what has arrived, and sends what follows. The next turn is due
+// at next, or when there is more to take; but not before notBefore, so that traffic gathers into bundles.
+func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
+	behind := len(l.waiting) > 0
+	if !behind {
+		l.taken = l.orders.take(l.taken)
+		l.waiting = l.taken
 	}
+	l.now = l.clock()
+	l.path.Advance(l.now)
+	if l.now.Sub(l.dueAt) > pausedAfter {
+		l.path.Rest(l.now.Add(restFor))
+	}
+	l.restIfAlone()
+	for done := 0; done < ordersPerTurn && len(l.waiting) > 0; l.waiting = l.waiting[1:] {
+		done += len(l.waiting[0].list)
+		l.waiting[0].carryOut(l.path, l.tap)
+	}
+	l.receive(datagrams)
+	notBefore, next = l.now.Add(l.turn), l.flush()
+	if behind || len(l.waiting) > 0 { // more are left, or their wake-up has been used
+		notBefore, next = l.now, l.now
+	}
+	l.dueAt = max(notBefore, next)
+	return notBefore, next
 }
 
 // restIfAlone gives way to the rest of the shard long before the forwarding lease ends.
 // Till then phones and peers would cling to a replica that can log and learn nothing.
-func (l *packetLoop) restIfAlone() {
+func (l *PacketLoop) restIfAlone() {
 	shard, reached := l.self.Shard(), 0
 	l.mesh.Warm(l.now, shard)
 	for replica := range l.replicas {
@@ -157,7 +158,7 @@ func (l *packetLoop) restIfAlone() {
 }
 
 // receive gathers a batch's frames, so that their state can be fetched together, and then forwards them.
-func (l *packetLoop) receive(datagrams []udp.Datagram) {
+func (l *PacketLoop) receive(datagrams []udp.Datagram) {
 	if len(datagrams) > 0 && datagrams[0].Waited > l.turn+lateTurn {
 		l.lateTurns++
 	}
@@ -177,15 +178,18 @@ func (l *packetLoop) receive(datagrams []udp.Datagram) {
 			l.path.Radio(d)
 		}
 		for i, frame := range b.frames {
+			if l.tap != nil {
+				l.tap.FrameArrived(b.origins[i].from, frame)
+			}
 			l.path.Frame(b.origins[i].from, frame, b.origins[i].waited)
 		}
 	}
 }
 
-func (l *packetLoop) flush() mono.Time {
+func (l *PacketLoop) flush() mono.Time {
 	l.mesh.SetReady(l.path.Forwarding())
 	next := min(l.path.Flush(), l.mesh.Flush(l.now))
-	if mono.Now().Sub(l.now) > forward.LateAfter { // it was stopped in mid-turn
+	if l.clock().Sub(l.now) > forward.LateAfter { // it was stopped in mid-turn
 		l.socket.Discard()
 	}
 	l.socket.Flush()
@@ -200,12 +204,12 @@ func (l *packetLoop) flush() mono.Time {
 	return min(next, l.submitAt, l.describeAt)
 }
 
-func (l *packetLoop) submit(t task, by mono.Time) {
+func (l *PacketLoop) submit(t task, by mono.Time) {
 	l.tasks, l.submitAt = append(l.tasks, t), min(l.submitAt, by)
 }
 
-func (l *packetLoop) offer(t task, by mono.Time) {
-	if l.control.backlog.Load() >= maxTasks {
+func (l *PacketLoop) offer(t task, by mono.Time) {
+	if l.control.overloaded() {
 		l.shed++
 		return
 	}
@@ -213,19 +217,28 @@ func (l *packetLoop) offer(t task, by mono.Time) {
 }
 
 // Frame implements mesh.Handler.
-func (l *packetLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
+func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 	b := &l.batch
 	b.bytes = append(b.bytes, frame...)
 	b.frames, b.origins = append(b.frames, b.bytes[len(b.bytes)-len(frame):]), append(b.origins, origin{from, b.waited})
 }
 
 // Message implements mesh.Handler.
-func (l *packetLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
-	l.offer(func(s *shard.Shard) { s.Receive(from, msg) }, now)
+func (l *PacketLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
+	if l.tap == nil || l.tap.MessageArrived(from, msg) {
+		l.offer(func(s *shard.Shard) { s.Receive(from, msg) }, now)
+	}
+}
+
+func (l *PacketLoop) send(to session.NodeID, lane mesh.Lane, msg []byte) {
+	if l.tap != nil {
+		l.tap.MessageSent(to, msg)
+	}
+	l.mesh.Send(l.now, to, lane, msg)
 }
 
 // Signal implements forward.Control.
-func (l *packetLoop) Signal(m wire.Coder) {
+func (l *PacketLoop) Signal(m wire.Coder) {
 	wait := signalEvery
 	if _, record := m.(*serving.Submit); record && l.inOrbit {
 		wait = submitInOrbitEvery
@@ -234,35 +247,34 @@ func (l *packetLoop) Signal(m wire.Coder) {
 }
 
 // Relay implements forward.Control.
-func (l *packetLoop) Relay(r *peer.Relay) {
+func (l *PacketLoop) Relay(r *peer.Relay) {
 	l.offer(func(s *shard.Shard) { s.Relay(r) }, l.now.Add(signalEvery))
 }
 
 // Meter implements forward.Control. Nobody repeats a count, so it is never shed.
-func (l *packetLoop) Meter(b peer.Bill) {
+func (l *PacketLoop) Meter(b peer.Bill) {
 	l.submit(func(s *shard.Shard) { s.Meter(b) }, l.now.Add(signalEvery))
 }
 
-func (l *packetLoop) setForwardUntil(until mono.Time) {
+func (l *PacketLoop) setForwardUntil(until mono.Time) {
 	if !l.retired {
 		l.path.SetForwardUntil(until)
 	}
 }
 
-func (l *packetLoop) setTopology(t *federation.Topology) {
+func (l *PacketLoop) setTopology(t *federation.Topology) {
 	l.mesh.SetTopology(t)
 	l.path.SetTopology(t)
 }
 
-// retire stops forwarding for good, which peers learn at once, and hands over the byte counts.
-func (l *packetLoop) retire() {
+func (l *PacketLoop) retire(saved func()) {
 	l.setForwardUntil(0)
 	l.retired = true
 	l.path.SaveAllMeters()
-	l.submit(func(*shard.Shard) { l.control.retiring = true }, l.now)
+	l.submit(func(*shard.Shard) { l.control.retired = saved }, l.now)
 }
 
-func (l *packetLoop) publish() {
+func (l *PacketLoop) publish() {
 	l.describeAt = l.now.Add(describeEvery)
 	st := &admin.NodeStatus{Links: l.mesh.Links(l.now), Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
 	l.path.Describe(st)
@@ -278,7 +290,7 @@ func (l *packetLoop) publish() {
 }
 
 // describe adds the figures last published to a status. Any goroutine may call it.
-func (l *packetLoop) describe(st *admin.NodeStatus) {
+func (l *PacketLoop) describe(st *admin.NodeStatus) {
 	figures := l.figures.Load()
 	st.Links, st.ReplicasUp = figures.Links, figures.ReplicasUp
 	for name, n := range figures.Counters {

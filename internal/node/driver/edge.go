@@ -1,8 +1,6 @@
-package node
+package driver
 
 import (
-	"time"
-
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
@@ -11,13 +9,13 @@ import (
 	"baton/internal/network/mesh"
 )
 
-// maxOrderBatches bounds what waits for the packet loop. Orders cannot be dropped, so past it the control loop waits.
+// maxOrderBatches bounds what waits for the packet loop. See Driver.Congested.
 const maxOrderBatches = 2048
 
 // edge is the packet loop as the control loop sees it: a shard.Edge and a
-// shard.Network whose calls are queued, in order, and made on the other goroutine.
+// shard.Network whose calls are queued, in order, and made in a turn of that loop.
 type edge struct {
-	loop    *packetLoop
+	loop    *PacketLoop
 	batches []*orders
 }
 
@@ -37,9 +35,7 @@ func (e *edge) flush() {
 	if len(e.batches) == 0 {
 		return
 	}
-	for waiting := e.loop.queue(e.batches...); waiting > maxOrderBatches && !e.loop.stopping.Load(); waiting = e.loop.queue() {
-		time.Sleep(time.Millisecond)
-	}
+	e.loop.queue(e.batches...)
 	clear(e.batches)
 	e.batches = e.batches[:0]
 }
@@ -76,9 +72,9 @@ func lane(bulk bool) mesh.Lane {
 }
 
 func (e *edge) ToNode(to session.NodeID, bulk bool, msg []byte) {
-	e.do(func() { e.loop.mesh.Send(e.loop.now, to, lane(bulk), msg) })
+	e.do(func() { e.loop.send(to, lane(bulk), msg) })
 }
 
 func (e *edge) ToShard(to session.ShardID, preferred int, bulk bool, msg []byte) {
-	e.do(func() { e.loop.mesh.Send(e.loop.now, e.loop.mesh.Pick(e.loop.now, to, preferred), lane(bulk), msg) })
+	e.do(func() { e.loop.send(e.loop.mesh.Pick(e.loop.now, to, preferred), lane(bulk), msg) })
 }

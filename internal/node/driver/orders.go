@@ -1,4 +1,4 @@
-package node
+package driver
 
 import (
 	"sync"
@@ -44,7 +44,7 @@ func newOrders() *orders { return spareOrders.Get().(*orders) }
 func (b *orders) full() bool { return len(b.list) == table.BatchSize }
 
 // carryOut obeys the orders, and gives the batch up for reuse.
-func (b *orders) carryOut(path *forward.Path) {
+func (b *orders) carryOut(path *forward.Path, tap Tap) {
 	for i := range b.list {
 		if id := b.list[i].id; id != 0 {
 			path.Expect(id)
@@ -60,9 +60,15 @@ func (b *orders) carryOut(path *forward.Path) {
 		case orderRun:
 			o.run()
 		case orderHold:
+			if tap != nil {
+				tap.Held(&held[0])
+			}
 			path.Hold(held[0])
 			held = held[1:]
 		case orderRoute:
+			if tap != nil {
+				tap.Routed(&routes[0])
+			}
 			path.Routed(routes[0])
 			routes = routes[1:]
 		case orderDrop:

@@ -1,0 +1,103 @@
+// Package driver joins a node's pure parts into two loops, and says what one turn of each does:
+//
+//	packets.go   the mesh and the packet path; it never waits for the log
+//	control.go   package shard: the log and the state machines
+//
+// The loops share only a mailbox each way: orders go to the packet loop, and tasks
+// to the control loop. Each may therefore have a goroutine to itself, or both may
+// share one. The package starts none, and is given its clock, socket and disk, so
+// the same code runs in a node and in the simulation.
+package driver
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/control/shard"
+	"baton/internal/model/federation"
+	"baton/internal/network/pki"
+	"baton/internal/protocol/admin"
+	"baton/internal/replica"
+)
+
+// Socket is the sending half of a udp.Socket. If it has a method Counters, a status includes them.
+type Socket interface {
+	udp.Sender
+	Flush()
+	Discard()
+}
+
+// Config says what a node is and what it runs on.
+type Config struct {
+	Topology    *federation.Topology
+	Credentials *pki.Credentials
+	FirstStart  bool
+	ViaHome     bool // the lab's baseline
+	LogBytes    int  // see replica.Config
+	MaxTasks    int  // the control loop's backlog past which tasks are shed; zero is the default
+
+	Now    func() mono.Time
+	UnixMs func() int64
+	Rand   io.Reader // both loops read it
+	Log    *slog.Logger
+	Socket Socket
+	Disk   replica.Disk
+	Tap    Tap // nil outside the simulation
+
+	// WakePackets and WakeControl ask for a turn of that loop, and must not take it themselves.
+	WakePackets, WakeControl func()
+	// Answered is given the answers to shard.Shard.Call, on the control loop.
+	Answered func(id uint64, answer []byte)
+}
+
+// Driver is one life of a node. Any goroutine may call its own methods.
+type Driver struct {
+	Packets *PacketLoop
+	Control *ControlLoop
+}
+
+// New starts a node from what its disk held. Each loop is then due a turn.
+func New(cfg Config, saved replica.Saved) (*Driver, error) {
+	control := &ControlLoop{clock: cfg.Now, wake: cfg.WakeControl, maxTasks: cmp.Or(cfg.MaxTasks, defaultMaxTasks)}
+	packets, err := newPacketLoop(&cfg, control)
+	if err != nil {
+		return nil, err
+	}
+	control.edge = &edge{loop: packets}
+	control.shard, err = shard.New(cfg.Now(), shard.Config{
+		Self: cfg.Credentials.Node, Topology: cfg.Topology, HomeKey: cfg.Credentials.HomeKey, BackupKey: cfg.Credentials.BackupKey,
+		FirstStart: cfg.FirstStart, ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
+		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, DescribeEdge: packets.describe,
+	}, saved)
+	if err != nil {
+		return nil, err
+	}
+	return &Driver{Packets: packets, Control: control}, nil
+}
+
+// Submit has the control loop call do. It is never shed.
+func (d *Driver) Submit(do func(*shard.Shard)) { d.Control.submit(do) }
+
+// Describe has the control loop pass the node's status to take.
+func (d *Driver) Describe(take func(admin.NodeStatus)) {
+	d.Submit(func(s *shard.Shard) { take(s.Status()) })
+}
+
+// SetTopology gives both loops a new federation file.
+func (d *Driver) SetTopology(t *federation.Topology) {
+	d.Packets.order(func() { d.Packets.setTopology(t) })
+	d.Submit(func(s *shard.Shard) { s.SetTopology(t) })
+}
+
+// Retire stops forwarding for good, which peers learn at once.
+// The control loop calls saved when the node's byte counts are in the log.
+func (d *Driver) Retire(saved func()) {
+	d.Packets.order(func() { d.Packets.retire(saved) })
+}
+
+// Congested reports whether too many orders wait for the packet loop. They
+// cannot be dropped, so the control loop must take no turn until it is false.
+func (d *Driver) Congested() bool { return d.Packets.orders.len() > maxOrderBatches }

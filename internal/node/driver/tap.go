@@ -1,0 +1,20 @@
+package driver
+
+import (
+	"baton/internal/control/anchor"
+	"baton/internal/control/serving"
+	"baton/internal/model/session"
+)
+
+// Tap shows the simulation what passes through the packet loop, where the wire shows only ciphertext.
+// Its methods are called on that loop, and must not keep a frame.
+type Tap interface {
+	// Held and Routed come just before the packet path is told.
+	Held(h *serving.Held)
+	Routed(r *anchor.Route)
+	// FrameArrived comes just before the packet path takes the frame.
+	FrameArrived(from session.NodeID, frame []byte)
+	MessageSent(to session.NodeID, msg []byte)
+	// MessageArrived reports whether the control loop is to have the message.
+	MessageArrived(from session.NodeID, msg []byte) bool
+}
