@@ -11,7 +11,7 @@ import (
 var signals = wire.NewUnion(
 	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
-	&Restarted{}, &Live{},
+	&Restarted{}, &Live{}, &Counted{},
 )
 
 // Pass is what a phone carries from the source to the target.
@@ -189,3 +189,9 @@ func (m *Live) Code(c *wire.Codec) {
 	wire.Int(c, &m.Stream)
 	wire.Int(c, &m.Oldest)
 }
+
+// Counted acknowledges a report of byte counts: a quorum has it on disk.
+type Counted struct{ Report uint32 }
+
+// Code implements wire.Coder.
+func (m *Counted) Code(c *wire.Codec) { wire.Int(c, &m.Report) }

@@ -1,0 +1,76 @@
+package session
+
+import "baton/internal/base/wire"
+
+// Account names the traffic of one session under one credit version. Its counts start at zero.
+type Account struct {
+	Session ID
+	Credit  Version
+}
+
+// CountKind says which bytes a Count is of.
+type CountKind uint8
+
+// The kinds of count.
+const (
+	// Received is the downlink that the account's phone has taken.
+	Received CountKind = iota + 1
+	// SentToPhones is all that the account's phone has sent to other phones. It is
+	// not billed. It limits what those phones' receipts can add to its bill.
+	SentToPhones
+	// Receipt is the account's uplink that one other phone has taken.
+	Receipt
+)
+
+// Count is a running count of bytes. Two readings of one count are merged by
+// taking the greater, so a count may be reported any number of times, by any core.
+type Count struct {
+	Account
+	Kind CountKind
+	// Receiver tells one Receipt of an account from another. The receiving phone draws it at random.
+	Receiver uint64
+	Bytes    uint64
+}
+
+// Same reports whether two readings are of one count.
+func (n Count) Same(other Count) bool {
+	return n.Account == other.Account && n.Kind == other.Kind && n.Receiver == other.Receiver
+}
+
+// Code implements wire.Coder.
+func (a *Account) Code(c *wire.Codec) {
+	wire.Int(c, &a.Session)
+	wire.Int(c, &a.Credit)
+}
+
+// Code implements wire.Coder.
+func (n *Count) Code(c *wire.Codec) {
+	n.Account.Code(c)
+	wire.Int(c, &n.Kind)
+	wire.Int(c, &n.Receiver)
+	wire.Int(c, &n.Bytes)
+}
+
+// Reading is what one replica's meter has for the log: a phone's report, raised to what the replica knows itself.
+type Reading struct {
+	Ref     // under which the replica holds the session
+	IMSI    IMSI
+	Address Address
+	Warrant Warrant
+	Spent   Spend
+	// Counts may name the subscriber's earlier sessions. A Receipt names another subscriber's.
+	Counts []Count
+	// Report numbers the phone's report, which is acknowledged once the reading is saved. It is zero if there was none.
+	Report uint32
+}
+
+// Code implements wire.Coder.
+func (r *Reading) Code(c *wire.Codec) {
+	r.Ref.Code(c)
+	c.Fixed(r.IMSI[:])
+	wire.Int(c, &r.Address)
+	wire.Int(c, &r.Warrant)
+	r.Spent.Code(c)
+	wire.List(c, &r.Counts, (*Count).Code)
+	wire.Int(c, &r.Report)
+}
