@@ -47,11 +47,38 @@ func (p *player) chooseAmong(step *scenario.Step, which scenario.Which, nodes []
 		nodes = prefer(nodes, func(id session.NodeID) bool {
 			return id.Shard() == leader.Shard() && (id == leader) == (which == scenario.Leader)
 		})
-		i := rand.New(rand.NewPCG(p.Plan.Seed, uint64(step.Index)<<32|uint64(nodes[0].Core()))).IntN(len(nodes))
+		i := p.dice(step, nodes[0].Core()).IntN(len(nodes))
 		nodes = nodes[i : i+1]
 	}
 	p.markStopped(step.Action, nodes, +1)
 	return nodes
+}
+
+// dice returns the random numbers of one step in one core. They are the same on every host.
+func (r *run) dice(step *scenario.Step, core session.CoreID) *rand.Rand {
+	return rand.New(rand.NewPCG(r.Plan.Seed, uint64(step.Index)<<32|uint64(core)))
+}
+
+// chooseCrowds picks one crowd or all, and returns their gateways.
+func (r *run) chooseCrowds(step *scenario.Step, which scenario.Which) (gateways []session.NodeID) {
+	for _, c := range r.Plan.Crowds {
+		gateways = append(gateways, c.Gateway.Shard(0).Node(0))
+	}
+	if which == scenario.All {
+		return gateways
+	}
+	i := r.dice(step, gateways[0].Core()).IntN(len(gateways))
+	return gateways[i : i+1]
+}
+
+// drawPeers picks the processes at the far ends of a share of the links of some others.
+func (r *run) drawPeers(step *scenario.Step, links scenario.Share, of []session.NodeID) []session.NodeID {
+	peers := r.topology.Nodes()
+	if len(of) == 1 {
+		peers = slices.DeleteFunc(peers, func(id session.NodeID) bool { return id == of[0] })
+	}
+	r.dice(step, 0).Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:links.Of(len(peers))]
 }
 
 // prefer returns the nodes that fit, or all of them if none does.
@@ -65,7 +92,7 @@ func prefer(nodes []session.NodeID, fits func(session.NodeID) bool) []session.No
 // markStopped counts the kills and pauses that each node is under. The caller holds run.mu.
 func (p *player) markStopped(action scenario.Action, nodes []session.NodeID, change int) {
 	switch action.(type) {
-	case scenario.Kill, scenario.Pause:
+	case scenario.Kill, scenario.Pause, scenario.Lose:
 		for _, id := range nodes {
 			p.stopped[id] += change
 		}

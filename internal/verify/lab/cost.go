@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/links"
 )
 
 // tally is what a node has used and done.
@@ -17,10 +18,15 @@ type tally struct {
 	cpu                          time.Duration
 	logWrites, frames, datagrams uint64
 	lateTurns, shed              uint64
+	links                        history.LinkBytes
+	crowdCPU                     time.Duration // only in the tally of a host
 }
 
 func (t tally) plus(u tally) tally {
-	return tally{t.cpu + u.cpu, t.logWrites + u.logWrites, t.frames + u.frames, t.datagrams + u.datagrams, t.lateTurns + u.lateTurns, t.shed + u.shed}
+	return tally{
+		t.cpu + u.cpu, t.logWrites + u.logWrites, t.frames + u.frames, t.datagrams + u.datagrams, t.lateTurns + u.lateTurns, t.shed + u.shed,
+		t.links.Plus(u.links), t.crowdCPU + u.crowdCPU,
+	}
 }
 
 // nodeCost adds up a node's lives.
@@ -66,13 +72,20 @@ func (n *node) readCounters(ctx context.Context, patience time.Duration) {
 	now := &n.cost.present
 	now.frames, now.datagrams = status.Counters["frames_sent"], status.Counters["frame_datagrams_sent"]
 	now.lateTurns, now.shed = status.Counters["late_turns"], status.Counters["dropped_late"]
+	now.links = history.LinkBytes{
+		Radio: status.Counters[links.RadioBytes], Feeder: status.Counters[links.FeederBytes],
+		Crosslink: status.Counters[links.CrosslinkBytes], Terrestrial: status.Counters[links.TerrestrialBytes],
+	}
 	if n.run.topology.Is(n.id.Core(), federation.Ground) {
 		now.logWrites = status.Counters["log_writes"]
 	}
 }
 
-// tally returns what this host's nodes have used so far.
+// tally returns what this host's processes have used so far.
 func (r *run) tally(ctx context.Context) (sum tally) {
+	for _, c := range r.crowds {
+		sum.crowdCPU += c.usage().cpu
+	}
 	// Neither reading can fail.
 	_ = r.eachNode(func(n *node) error {
 		n.readUsage()
@@ -93,6 +106,7 @@ func (r *run) cost(from, to tally) history.Cost {
 		NodeProcesses: len(r.nodes), NodeCPUSeconds: (to.cpu - from.cpu).Seconds(), HomeLogWrites: to.logWrites - from.logWrites,
 		FramesSent: to.frames - from.frames, FrameDatagrams: to.datagrams - from.datagrams,
 		LateTurns: to.lateTurns - from.lateTurns, PacketsShed: to.shed - from.shed,
+		CrowdCPUSeconds: (to.crowdCPU - from.crowdCPU).Seconds(), LinkBytes: to.links.Minus(from.links),
 	}
 	for _, n := range r.nodes {
 		n.readUsage()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -16,7 +17,7 @@ import (
 // fault strikes, waits out the fault's length or the run's, and heals. Every
 // host records it, and each does it to its own processes.
 func (p *player) fault(step *scenario.Step, at time.Duration) error {
-	f, nodes := p.describeFault(step.Action)
+	f, nodes := p.describeFault(step)
 	if nodes != nil {
 		var err error
 		f.Nodes, err = decide(p.timed, p.run, noteOf("nodes", step.Index), func() ([]session.NodeID, error) { return p.choose(step, *nodes), nil })
@@ -26,6 +27,13 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 			return err
 		}
 		f.Text = p.nodeNames(f.Nodes) + f.Text
+	} else {
+		p.mu.Lock()
+		p.markStopped(step.Action, f.Nodes, +1)
+		p.mu.Unlock()
+	}
+	if stall, ok := step.Action.(scenario.Stall); ok {
+		f.Peers = p.drawPeers(step, stall.Links, f.Nodes)
 	}
 	f.Text, f.From, f.Until = step.Action.Name()+" "+f.Text, mono.Now(), mono.Never
 	p.sayAt("%s", f.Text)
@@ -109,22 +117,33 @@ func (r *run) record(f history.Fault) int {
 }
 
 // describeFault returns a fault as history and rig know it, and for a fault of nodes, how to pick them.
-func (r *run) describeFault(action scenario.Action) (f history.Fault, nodes *scenario.Nodes) {
-	switch a := action.(type) {
+func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenario.Nodes) {
+	switch a := step.Action.(type) {
 	case scenario.Cut:
-		f = history.Fault{A: a.A, B: a.B, OneWay: a.OneWay, Text: r.coreNames(a.A) + " from " + r.coreNames(a.B)}
+		f, nodes = r.describeLinks(a.Between, "from")
+		f.OneWay = a.OneWay
 		if a.OneWay {
 			f.Text += " (one way)"
 		}
 	case scenario.Degrade:
-		f = history.Fault{A: a.A, B: a.B, Phones: a.Phones, Delay: a.Delay, Loss: a.Loss.Fraction(), RateBitsPerS: a.RateBitsPerS}
-		f.Text = fmt.Sprintf("%s to %s (+%v, %.3g%% lost", r.coreNames(a.A), cmp.Or(r.coreNames(a.B), "phones"), a.Delay, 100*f.Loss)
+		f, nodes = r.describeLinks(a.Between, "to")
+		f.Delay, f.Loss, f.RateBitsPerS = a.Delay, a.Loss.Fraction(), a.RateBitsPerS
+		f.Text += fmt.Sprintf(" (+%v, %.3g%% lost", a.Delay, 100*f.Loss)
 		if a.RateBitsPerS > 0 {
 			f.Text += fmt.Sprintf(", %gMbit", float64(a.RateBitsPerS)/1e6)
 		}
 		f.Text += ")"
+	case scenario.Stall:
+		f.Text, nodes = fmt.Sprintf(" (%.3g%% of the links)", 100*a.Links.Fraction()), &a.Nodes
+		if a.Crowd {
+			f.Nodes, nodes = r.chooseCrowds(step, a.Which), nil
+			f.Text = r.nodeNames(f.Nodes) + f.Text
+		}
+	case scenario.Lose:
+		f.Nodes = slices.DeleteFunc(r.topology.Nodes(), func(id session.NodeID) bool { return !slices.Contains(a.Sites, r.Plan.Federation.SiteOf(id)) })
+		f.Text = fmt.Sprintf("%s (disk: %s)", r.sideName(scenario.Side{Sites: a.Sites}), a.Disk)
 	case scenario.Replay:
-		f = history.Fault{A: a.Cores, Text: r.coreNames(a.Cores)}
+		f = history.Fault{A: a.Cores, Text: r.sideName(scenario.Side{Cores: a.Cores})}
 	case scenario.Kill:
 		f.Text, nodes = fmt.Sprintf(" (disk: %s)", a.Disk), &a.Nodes
 	case scenario.Skew:
@@ -138,17 +157,37 @@ func (r *run) describeFault(action scenario.Action) (f history.Fault, nodes *sce
 	case scenario.FailDisk:
 		nodes = &a.Nodes
 	}
-	f.Kind = history.FaultKind(action.Name())
+	f.Kind = history.FaultKind(step.Action.Name())
 	return f, nodes
 }
 
-func (r *run) coreNames(cores []session.CoreID) string {
-	if len(cores) == r.Plan.Federation.Cores() {
+// describeLinks is describeFault for the two sides of a cut or a degrade.
+func (r *run) describeLinks(l scenario.Between, preposition string) (history.Fault, *scenario.Nodes) {
+	f := history.Fault{SitesA: l.A.Sites, B: l.B.Cores, SitesB: l.B.Sites, Phones: l.Phones, Gateways: l.Gateways}
+	other := r.sideName(l.B)
+	if l.Phones {
+		other = "phones"
+	} else if l.Gateways {
+		other = "the gateways"
+	}
+	f.Text = " " + preposition + " " + other
+	if l.Which != scenario.All {
+		return f, &scenario.Nodes{Cores: l.A.Cores, Which: l.Which}
+	}
+	f.A, f.Text = l.A.Cores, r.sideName(l.A)+f.Text
+	return f, nil
+}
+
+func (r *run) sideName(s scenario.Side) string {
+	if len(s.Cores) == r.Plan.Federation.Cores() {
 		return "all"
 	}
-	names := make([]string, len(cores))
-	for i, core := range cores {
-		names[i] = r.Plan.Federation.CoreName(core)
+	var names []string
+	for _, site := range s.Sites {
+		names = append(names, scenario.SiteName(site))
+	}
+	for _, core := range s.Cores {
+		names = append(names, r.Plan.Federation.CoreName(core))
 	}
 	return abridge(names)
 }
@@ -161,6 +200,17 @@ func (p *player) effects(action scenario.Action) (strike, heal func(*node) error
 			n.readCounters(p.whole, 20*time.Millisecond)
 			return n.kill(a.Disk)
 		}, (*node).revive
+	case scenario.Lose:
+		// A machine without power refuses no connection. So the process is frozen now, and only killed when the power is back.
+		return func(n *node) error {
+				n.readCounters(p.whole, 20*time.Millisecond)
+				n.pause(+1)
+				return nil
+			}, func(n *node) error {
+				err := n.kill(a.Disk)
+				n.pause(-1)
+				return cmp.Or(err, n.revive())
+			}
 	case scenario.Pause:
 		return func(n *node) error { n.pause(+1); return nil }, func(n *node) error { n.pause(-1); return nil }
 	case scenario.FullDisk, scenario.FailDisk:

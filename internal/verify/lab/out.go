@@ -89,7 +89,7 @@ func exists(path string) bool {
 // prepareFiles writes what the processes read when they start.
 func (r *run) prepareFiles() (err error) {
 	r.rig = rig.Setup{
-		Seed: r.Plan.Seed, Links: r.Plan.Links, ViaHome: r.Plan.Federation.ViaHome,
+		Seed: r.Plan.Seed, Links: r.Plan.Links, Federation: r.Plan.Federation,
 		WatchDisk: slices.ContainsFunc(r.Plan.Steps, needsWatchedDisk),
 		Taping:    map[session.CoreID]int{}, Faults: map[int]history.Fault{},
 	}
@@ -109,6 +109,8 @@ func (r *run) prepareFiles() (err error) {
 func needsWatchedDisk(step scenario.Step) bool {
 	switch a := step.Action.(type) {
 	case scenario.Kill:
+		return a.Disk == scenario.PowerLoss
+	case scenario.Lose:
 		return a.Disk == scenario.PowerLoss
 	case scenario.SlowDisk, scenario.FullDisk, scenario.FailDisk:
 		return true

@@ -40,6 +40,9 @@ func (r *run) describeRun(finish mono.Time, cost history.Cost) history.Run {
 		Lease: p.Federation.Lease, Radio: p.Links.Radio + p.Links.Jitter + p.Links.Retune, Loss: p.Links.Loss.Fraction(),
 		Groups: r.groupNames(), Faults: slices.Clone(r.faults), Failures: r.failures, Cost: cost, Expect: map[string]history.Bound{},
 	}
+	if p.Federation.Spreads() {
+		run.Radio += p.Links.Terrestrial // to a ground core's replicas at other sites
+	}
 	if p.Federation.ViaHome {
 		run.Transfer = "via_home"
 	}
@@ -52,7 +55,7 @@ func (r *run) describeRun(finish mono.Time, cost history.Cost) history.Run {
 		run.Crowds = append(run.Crowds, c.index)
 	}
 	for id := range session.CoreID(p.Federation.Cores()) {
-		run.Cores = append(run.Cores, history.Core{ID: id + 1, Name: p.Federation.CoreName(id + 1), Replicas: p.Federation.Replicas})
+		run.Cores = append(run.Cores, r.describeCore(id+1))
 	}
 	finite := func(v float64) *float64 {
 		if math.IsInf(v, 0) {
@@ -64,6 +67,17 @@ func (r *run) describeRun(finish mono.Time, cost history.Cost) history.Run {
 		run.Expect[b.Field] = history.Bound{Min: finite(b.Min), Max: finite(b.Max)}
 	}
 	return run
+}
+
+func (r *run) describeCore(id session.CoreID) history.Core {
+	fed := r.Plan.Federation
+	core := history.Core{ID: id, Name: fed.CoreName(id), Replicas: fed.Replicas, Shards: len(r.topology.Core(id).Shards)}
+	if fed.IsGround(id) {
+		for replica := range fed.Replicas {
+			core.Sites = append(core.Sites, fed.SiteOf(id.Shard(0).Node(replica)))
+		}
+	}
+	return core
 }
 
 // judge closes this host's history and checks it. The first host merges the summaries, and every host saves the report.

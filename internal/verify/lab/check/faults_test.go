@@ -17,6 +17,21 @@ func TestCutOff(t *testing.T) {
 			a.usage(40_000, 1)
 			return figuresWanted{checked: 0}
 		},
+		"one node cut from all is no cut-off, and excuses nothing": func(s *tale) figuresWanted {
+			s.cut(1000, 50_000, nil, ground, plane1, plane2, plane3).Nodes = []session.NodeID{plane1.Shard(0).Node(0), plane1.Shard(0).Node(1)}
+			a := s.phone()
+			a.operate(history.Revoke, 5000)
+			a.told(30_000).Barred = true
+			return figuresWanted{checked: 0, "promises.revocation.violations": 1}
+		},
+		"a home is cut off with its second site, and not with its first": func(s *tale) figuresWanted {
+			s.run.Cores[0].Sites = []int{1, 2, 3}
+			s.cut(1000, 50_000, nil, ground, plane1, plane2, plane3).SitesA = []int{1}
+			s.cut(20_000, 50_000, nil, ground, plane1, plane2, plane3).SitesA = []int{2}
+			s.unattached().attached(13_000)
+			s.unattached().attached(23_000)
+			return figuresWanted{violations: 1}
+		},
 		"served through the lease, refused, and stopped": func(s *tale) figuresWanted {
 			s.isolate(1000, 50_000, plane1)
 			a := s.phone()

@@ -57,6 +57,8 @@ func (c *Cost) add(o history.Cost) {
 	c.FrameDatagrams += o.FrameDatagrams
 	c.LateTurns += o.LateTurns
 	c.PacketsShed += o.PacketsShed
+	c.CrowdCPUSeconds += o.CrowdCPUSeconds
+	c.LinkBytes = c.LinkBytes.Plus(o.LinkBytes)
 	c.FramesPerDatagram = ratio(float64(c.FramesSent), float64(c.FrameDatagrams))
 }
 

@@ -31,16 +31,19 @@ type world struct {
 	faults      []history.Fault
 	cores       []coreState // by id
 	lossy       bool        // some radio link lost datagrams
+	eras        []era
 	homes       []func() []reach
 }
 
 // coreState is when a core was not itself.
 type coreState struct {
 	name     string
-	troubled periods       // any node was out of action
-	down     periods       // some shard had no majority
-	deaf     periods       // its radio was too bad to judge
-	radio    time.Duration // the longest that a datagram took to or from a phone
+	nodes    []history.Party
+	out      map[session.NodeID]periods // when each node was out of action
+	troubled periods                    // any node was out of action
+	down     periods                    // some shard had no majority
+	deaf     periods                    // its radio was too bad to judge
+	radio    time.Duration              // the longest that a datagram took to or from a phone
 }
 
 // reach is how one core stood to one home.
@@ -62,13 +65,15 @@ func newWorld(run *history.Run) (*world, error) {
 		f.From, f.Until = f.From-run.Start, min(f.Until, run.Finish)-run.Start
 		named := slices.Concat(f.A, f.B)
 		for _, n := range f.Nodes {
-			named = append(named, n.Core())
+			if f.Kind != history.Stall || w.has(n.Core()) { // a stall may be a crowd's
+				named = append(named, n.Core())
+			}
 		}
 		if i := slices.IndexFunc(named, func(c session.CoreID) bool { return !w.has(c) }); i >= 0 {
 			return nil, fmt.Errorf("the fault %q names core %d, which the run does not list", f.Text, named[i])
 		}
 		w.faults = append(w.faults, f)
-		w.lossy = w.lossy || f.Phones && f.Loss > 0
+		w.lossy = w.lossy || f.Phones && (f.Loss > 0 || f.Kind == history.Cut)
 	}
 	for i, c := range run.Cores {
 		if int(c.ID) != i+1 {
@@ -77,6 +82,7 @@ func newWorld(run *history.Run) (*world, error) {
 		w.cores[c.ID] = w.stateOf(c)
 		w.homes[c.ID] = sync.OnceValue(func() []reach { return w.reachOf(c.ID) })
 	}
+	w.findEras()
 	return w, nil
 }
 
@@ -87,38 +93,67 @@ func (w *world) name(c session.CoreID) string { return w.cores[c].name }
 func (w *world) reach(core, home session.CoreID) *reach { return &w.homes[home]()[core] }
 
 func (w *world) stateOf(c history.Core) coreState {
-	state := coreState{name: c.Name}
-	out := map[session.NodeID][]period{}
-	var deaf []period
-	for _, f := range w.faults {
-		p := period{f.From, f.Until}
-		if f.Kind == history.Degrade && f.Phones && slices.Contains(f.A, c.ID) {
-			delay := f.Delay
-			if f.RateBitsPerS > 0 {
-				delay += queueDelay
+	state := coreState{name: c.Name, out: map[session.NodeID]periods{}}
+	for shard := range max(c.Shards, 1) {
+		var nodes []periods
+		deaf := periods{{dawn, forever}}
+		for replica := range c.Replicas {
+			p := history.Party{Node: c.ID.Shard(shard).Node(replica)}
+			if replica < len(c.Sites) {
+				p.Site = c.Sites[replica]
 			}
-			state.radio = max(state.radio, delay)
-			if f.Loss >= badRadioLoss || delay >= badRadioDelay {
-				deaf = append(deaf, p)
-			}
+			delay, bad := w.radioOf(p)
+			state.radio, deaf = max(state.radio, delay), deaf.and(bad)
+			state.nodes, state.out[p.Node] = append(state.nodes, p), w.outOfAction(p.Node)
+			nodes = append(nodes, state.out[p.Node])
 		}
-		for _, n := range f.Nodes {
-			if n.Core() == c.ID && f.Kind != history.Skew {
-				out[n] = append(out[n], p)
-			}
-		}
+		troubled, down := shardTrouble(nodes, c.Replicas)
+		state.troubled, state.down, state.deaf = unite(state.troubled, troubled), unite(state.down, down), unite(state.deaf, deaf)
 	}
 	state.radio += w.run.Radio
-	state.deaf = unite(deaf)
-	shards := map[session.ShardID][]periods{}
-	for n, list := range out {
-		shards[n.Shard()] = append(shards[n.Shard()], unite(list).prolonged(recovery))
-	}
-	for _, nodes := range shards {
-		troubled, down := shardTrouble(nodes, c.Replicas)
-		state.troubled, state.down = unite(state.troubled, troubled), unite(state.down, down)
-	}
 	return state
+}
+
+// outOfAction returns when a fault held a node, or it was recovering from one.
+func (w *world) outOfAction(n session.NodeID) periods {
+	var out []period
+	for i := range w.faults {
+		f := &w.faults[i]
+		if f.Kind != history.Skew && f.Kind != history.Cut && f.Kind != history.Degrade && slices.Contains(f.Nodes, n) {
+			out = append(out, period{f.From, f.Until})
+		}
+	}
+	return unite(out).prolonged(recovery)
+}
+
+// radioOf returns the most that a fault delayed a node's radio links, and when they were too bad to judge.
+func (w *world) radioOf(node history.Party) (longest time.Duration, bad periods) {
+	phones := history.Party{Role: history.OfPhones}
+	for i := range w.faults {
+		f := &w.faults[i]
+		if f.Kind == history.Stall && w.stallsRadio(f, node) {
+			longest = max(longest, f.Until.Sub(f.From))
+		}
+		if !f.Strikes(node, phones) {
+			continue
+		}
+		delay := f.Delay
+		if f.RateBitsPerS > 0 {
+			delay += queueDelay
+		}
+		longest = max(longest, delay)
+		if f.Kind == history.Cut || f.Loss >= badRadioLoss || delay >= badRadioDelay {
+			bad = append(bad, period{f.From, f.Until})
+		}
+	}
+	return longest, unite(bad)
+}
+
+// stallsRadio reports whether a stall held the link between a node and any crowd.
+func (w *world) stallsRadio(f *history.Fault, node history.Party) bool {
+	return slices.ContainsFunc(slices.Concat(f.Nodes, f.Peers), func(n session.NodeID) bool {
+		return !w.has(n.Core()) && f.Strikes(node, history.Party{Role: history.OfPhones, Node: n})
+	})
 }
 
 // shardTrouble returns when any of the nodes was out, and when their shard could
@@ -142,50 +177,24 @@ func shardTrouble(nodes []periods, replicas int) (troubled, down periods) {
 	return troubled, unite(down)
 }
 
-func severs(f *history.Fault) bool {
-	return f.Kind == history.Cut || f.Kind == history.Degrade && !f.Phones && f.Loss >= 1
-}
-
 // reachOf works out how every core stood to one home.
 func (w *world) reachOf(home session.CoreID) []reach {
-	var changes []mono.Time
-	for i := range w.faults {
-		if f := &w.faults[i]; severs(f) {
-			changes = append(changes, f.From, f.Until)
-		}
-	}
-	for _, c := range w.cores {
-		for _, p := range c.down {
-			changes = append(changes, p.From, p.Until)
-		}
-	}
-	slices.Sort(changes)
-	changes = slices.Compact(changes)
-
-	n := len(w.cores)
-	cutOff, apart := make([][]period, n), make([][]period, n)
-	for i := 1; i < len(changes); i++ {
-		p := period{changes[i-1], changes[i]}
-		cut := w.linksCutAt(p.From)
-		linked := joined(n, int(home), func(a, b int) bool { return !cut[a*n+b] })
-		down := make([]bool, n)
-		for c := range down {
-			down[c] = w.cores[c].down.has(p.From)
-		}
-		working := joined(n, int(home), func(a, b int) bool { return !cut[a*n+b] && !down[a] && !down[b] })
-		for c := 1; c < n; c++ {
-			if !linked[c] {
-				cutOff[c] = append(cutOff[c], p)
+	all := make([]reach, len(w.cores))
+	for c := 1; c < len(all); c++ {
+		var cutOff, apart, split []period
+		for _, e := range w.eras {
+			if e.linked[c] == nowhere || e.linked[c] != e.linked[home] {
+				cutOff = append(cutOff, e.period)
 			}
-			if !working[c] || down[c] {
-				apart[c] = append(apart[c], p)
+			if e.working[c] == nowhere || e.working[c] != e.working[home] {
+				apart = append(apart, e.period)
+			}
+			if e.working[c] == nowhere {
+				split = append(split, e.period)
 			}
 		}
-	}
-	all := make([]reach, n)
-	for c := 1; c < n; c++ {
 		core := &w.cores[c]
-		all[c] = reach{cutOff: unite(cutOff[c]), sure: unite(apart[c], core.deaf).not(), bound: w.bound(core, unite(apart[c]))}
+		all[c] = reach{cutOff: unite(cutOff), sure: unite(apart, core.deaf).not(), bound: w.bound(core, unite(apart)).and(unite(split).not())}
 	}
 	return all
 }
@@ -202,45 +211,4 @@ func (w *world) bound(core *coreState, apart periods) periods {
 		excused = append(excused, period{from, p.Until})
 	}
 	return unite(excused, core.down, core.deaf).not()
-}
-
-// linksCutAt returns a matrix that says whether the link from a to b, at a*len(cores)+b, carried nothing.
-func (w *world) linksCutAt(t mono.Time) []bool {
-	n := len(w.cores)
-	cut := make([]bool, n*n)
-	for i := range w.faults {
-		f := &w.faults[i]
-		if !severs(f) || t < f.From || t >= f.Until {
-			continue
-		}
-		for _, a := range f.A {
-			for _, b := range f.B {
-				cut[int(a)*n+int(b)] = true
-				cut[int(b)*n+int(a)] = cut[int(b)*n+int(a)] || !f.OneWay
-			}
-		}
-	}
-	return cut
-}
-
-// joined says which of the cores 1 to n-1 have a path from the home and a path back.
-func joined(n, home int, link func(from, to int) bool) []bool {
-	out, back := reachable(n, home, link), reachable(n, home, func(a, b int) bool { return link(b, a) })
-	for c := range out {
-		out[c] = out[c] && back[c]
-	}
-	return out
-}
-
-func reachable(n, start int, link func(from, to int) bool) []bool {
-	seen, queue := make([]bool, n), []int{start}
-	seen[start] = true
-	for i := 0; i < len(queue) && len(queue) < n-1; i++ {
-		for c := 1; c < n; c++ {
-			if !seen[c] && link(queue[i], c) {
-				seen[c], queue = true, append(queue, c)
-			}
-		}
-	}
-	return seen
 }

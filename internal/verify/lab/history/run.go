@@ -63,38 +63,8 @@ type Core struct {
 	ID       session.CoreID `json:"id"`
 	Name     string         `json:"name"`
 	Replicas int            `json:"replicas"` // of each shard
-}
-
-// FaultKind is the scenario's name for a fault.
-type FaultKind string
-
-// The kinds of fault that the checker tells apart. Any other kind, such as
-// slow_disk, is taken to put its Nodes out of action, as Kill and Pause do.
-const (
-	Cut     FaultKind = "cut"
-	Degrade FaultKind = "degrade"
-	Kill    FaultKind = "kill"
-	Pause   FaultKind = "pause"
-	Skew    FaultKind = "skew"
-	Replay  FaultKind = "replay"
-)
-
-// Fault is one thing that the lab did to the federation, as it really happened.
-type Fault struct {
-	Kind  FaultKind `json:"kind"`
-	Text  string    `json:"text"` // for people, such as "kill plane-3.0.1 (disk: old)"
-	From  mono.Time `json:"from_ns"`
-	Until mono.Time `json:"until_ns"` // when it was healed, at Run.End if not before
-
-	A      []session.CoreID `json:"a,omitempty"`       // cut, degrade, replay
-	B      []session.CoreID `json:"b,omitempty"`       // cut, degrade
-	OneWay bool             `json:"one_way,omitempty"` // cut: only from A to B
-	Phones bool             `json:"phones,omitempty"`  // degrade: the radio links of A
-	Delay  time.Duration    `json:"delay_ns,omitempty"`
-	Loss   float64          `json:"loss,omitempty"` // from 0 to 1
-	// RateBitsPerS is a degraded link's cap, or zero.
-	RateBitsPerS uint64           `json:"rate_bits_per_s,omitempty"`
-	Nodes        []session.NodeID `json:"nodes,omitempty"` // any other kind
+	Shards   int            `json:"shards"`
+	Sites    []int          `json:"sites,omitempty"` // of a ground core: where each replica of a shard is
 }
 
 // Cost is what this host's nodes used between Start and End. Memory is over the whole run.
@@ -107,6 +77,27 @@ type Cost struct {
 	FrameDatagrams   uint64  `json:"frame_datagrams_sent"`
 	LateTurns        uint64  `json:"late_turns"`   // of packet loops, by over 20 ms
 	PacketsShed      uint64  `json:"packets_shed"` // for having waited too long in a node
+
+	CrowdCPUSeconds float64   `json:"crowd_cpu_s"`
+	LinkBytes       LinkBytes `json:"link_bytes"`
+}
+
+// LinkBytes is the UDP payload that was sent over each kind of link, both ways.
+type LinkBytes struct {
+	Radio       uint64 `json:"radio"`
+	Feeder      uint64 `json:"feeder"`
+	Crosslink   uint64 `json:"crosslink"`
+	Terrestrial uint64 `json:"terrestrial"`
+}
+
+// Plus returns the sum of two counts.
+func (a LinkBytes) Plus(b LinkBytes) LinkBytes {
+	return LinkBytes{a.Radio + b.Radio, a.Feeder + b.Feeder, a.Crosslink + b.Crosslink, a.Terrestrial + b.Terrestrial}
+}
+
+// Minus returns what was counted since b.
+func (a LinkBytes) Minus(b LinkBytes) LinkBytes {
+	return LinkBytes{a.Radio - b.Radio, a.Feeder - b.Feeder, a.Crosslink - b.Crosslink, a.Terrestrial - b.Terrestrial}
 }
 
 // Bound is what the scenario expects of one report field.

@@ -2,7 +2,6 @@ package links
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -11,26 +10,24 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
 )
 
 const (
-	maxHeldBytes  = 256 << 20 // beyond this, arrivals are dropped
-	maxPhoneAddrs = 4096      // beyond this, phones' sockets share one order of arrival
-	maxBatch      = 512
-	headerBytes   = 28 // IPv4 and UDP
-	bufferStep    = 256
+	maxHeldBytes = 256 << 20 // beyond this, arrivals are dropped
+	maxBatch     = 512
+	headerBytes  = 28 // IPv4 and UDP
+	bufferStep   = 256
 )
 
 // line holds the datagrams that are on their way to one socket. It is told the time.
 type line struct {
 	self     session.NodeID
-	phones   bool // the socket serves phones, rather than a core
+	siteOf   func(session.NodeID) int
 	rand     *rand.Rand
-	links    []link // to this socket's core, by sending core
-	radios   []link // to this socket's phones, by sending core
-	senders  map[uint64]*sender
-	stranger sender
-	limit    int           // of senders
+	peers    map[uint64]*peer // by address
+	stranger peer             // any other address
+	queues   map[queueKey]*mono.Time
 	shortest time.Duration // no datagram is delayed by less
 
 	held      []parcel // a heap, earliest first
@@ -40,17 +37,35 @@ type line struct {
 	spare     [udp.MaxPayload/bufferStep + 1][][]byte
 
 	cut, lost, overflowed uint64
+	bytes                 [kinds]uint64 // sent, or received from a crowd, which counts none itself
 }
 
+// peer is another process, and the two links from it. Between two nodes, nothing takes the radio link.
+type peer struct {
+	mesh, radio link
+	crowd       bool
+}
+
+// link is one direction of the way from one process to this one. It keeps its datagrams in order.
 type link struct {
 	condition
-	sharers   int       // sockets among which a cap is shared out
-	busyUntil mono.Time // when a capped link will have sent what it holds
+	sharers   int        // sockets among which a cap is shared out
+	busyUntil *mono.Time // when a capped link will have sent what it holds
+	lastDue   mono.Time
+	waiting   []parcel // while it is stalled
 }
 
-type sender struct {
-	core                  session.CoreID
-	lastDue, lastRadioDue mono.Time
+// queueKey names the queue in front of a cap, which the nodes of one core share, as do all phones.
+type queueKey struct {
+	from session.CoreID
+	kind kind
+}
+
+func (p *peer) linkFor(datagram []byte) *link {
+	if len(datagram) > 0 && datagram[0]&udp.ProtocolMask == udp.ProtocolRadio {
+		return &p.radio
+	}
+	return &p.mesh
 }
 
 type parcel struct {
@@ -65,12 +80,11 @@ func (p *parcel) before(q *parcel) bool {
 
 func newLine(cfg Config) *line {
 	l := &line{
-		self:    cfg.Self,
-		phones:  cfg.Self == 0 || cfg.Topology.Is(cfg.Self.Core(), federation.Gateway),
-		rand:    rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
-		senders: map[uint64]*sender{},
+		self: cfg.Self, siteOf: cfg.SiteOf,
+		rand:  rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
+		peers: map[uint64]*peer{}, queues: map[queueKey]*mono.Time{},
 	}
-	l.configure(cfg.Topology, &cfg.Rules)
+	l.configure(0, cfg.Topology, &cfg.Rules)
 	return l
 }
 
@@ -79,51 +93,88 @@ func addressKey(a netip.AddrPort) uint64 {
 	return uint64(binary.BigEndian.Uint32(ip[:]))<<16 | uint64(a.Port())
 }
 
-func (l *line) configure(t *federation.Topology, rules *Rules) {
-	nodes, siblings, gateways := t.Nodes(), 0, 0
+// party returns what a process is at the end of a link. A crowd is one thing on the radio, and another in the mesh.
+func (l *line) party(t *federation.Topology, n session.NodeID, crowdRole history.Role) history.Party {
+	if n == 0 || t.Is(n.Core(), federation.Gateway) {
+		return history.Party{Role: crowdRole, Node: n}
+	}
+	return history.Party{Node: n, Site: l.siteOf(n)}
+}
+
+func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
+	nodes := t.Nodes()
+	set := func(k *link, sender session.NodeID, crowdRole history.Role) {
+		from, to := l.party(t, sender, crowdRole), l.party(t, l.self, crowdRole)
+		k.condition, k.sharers = rules.between(from, to), 0
+		if !k.stalled {
+			l.release(now, k)
+		}
+		if k.rateBitsPerS == 0 {
+			return
+		}
+		k.busyUntil = l.queue(from, k.kind)
+		for _, n := range nodes {
+			other := l.party(t, n, crowdRole)
+			alike := n.Core() == l.self.Core() || to.Role != history.OfCore && other.Role == to.Role
+			if alike && rules.between(from, other).rateBitsPerS != 0 {
+				k.sharers++
+			}
+		}
+	}
+	set(&l.stranger.mesh, 0, history.OfPhones)
+	set(&l.stranger.radio, 0, history.OfPhones)
+	l.stranger.crowd, l.shortest = true, l.stranger.radio.delay
 	for _, n := range nodes {
-		l.sender(addressKey(t.Node(n).Address), math.MaxInt).core = n.Core()
-		if n.Core() == l.self.Core() {
-			siblings++
+		key := addressKey(t.Node(n).Address)
+		if l.peers[key] == nil {
+			l.peers[key] = &peer{crowd: t.Is(n.Core(), federation.Gateway)}
 		}
-		if t.Is(n.Core(), federation.Gateway) {
-			gateways++
-		}
-	}
-	l.limit = len(nodes) + maxPhoneAddrs
-	for len(l.links) <= len(t.Cores) {
-		l.links, l.radios = append(l.links, link{}), append(l.radios, link{})
-	}
-	l.shortest = math.MaxInt64
-	for core := range l.links {
-		k, radio := &l.links[core], &l.radios[core]
-		k.condition, k.sharers = rules.between(t, session.CoreID(core), l.self.Core()), max(siblings, 1)
-		radio.condition, radio.sharers = rules.between(t, session.CoreID(core), Phones), max(gateways, 1)
-		l.shortest = min(l.shortest, k.delay)
+		p := l.peers[key]
+		set(&p.mesh, n, history.OfGateway)
+		set(&p.radio, n, history.OfPhones)
+		l.shortest = min(l.shortest, p.mesh.delay, p.radio.delay)
 	}
 }
 
-func (l *line) sender(key uint64, limit int) *sender {
-	s := l.senders[key]
-	if s == nil {
-		if len(l.senders) >= limit {
-			return &l.stranger
-		}
-		s = &sender{core: Phones}
-		l.senders[key] = s
+func (l *line) queue(from history.Party, k kind) *mono.Time {
+	key := queueKey{kind: k}
+	if from.Role == history.OfCore {
+		key.from = from.Node.Core()
 	}
-	return s
+	if l.queues[key] == nil {
+		l.queues[key] = new(mono.Time)
+	}
+	return l.queues[key]
+}
+
+// release lets go of what a stall has held.
+func (l *line) release(now mono.Time, k *link) {
+	for _, p := range k.waiting {
+		p.due = max(p.due, now)
+		k.lastDue = max(k.lastDue, p.due)
+		l.push(p)
+	}
+	k.waiting = nil
+}
+
+func (l *line) peerAt(address netip.AddrPort) *peer {
+	if p := l.peers[addressKey(address)]; p != nil {
+		return p
+	}
+	return &l.stranger
+}
+
+// countSent counts a datagram that this socket sends.
+func (l *line) countSent(to netip.AddrPort, data []byte) {
+	l.bytes[l.peerAt(to).linkFor(data).kind] += uint64(len(data))
 }
 
 // admit copies a datagram that was sent at that time onto its link.
 func (l *line) admit(sent mono.Time, d udp.Datagram) {
-	s := l.sender(addressKey(d.From), l.limit)
-	k, lastDue := &l.links[s.core], &s.lastDue
-	if l.self == 0 || len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
-		k, lastDue = &l.links[Phones], &s.lastRadioDue
-		if l.phones {
-			k = &l.radios[s.core]
-		}
+	from := l.peerAt(d.From)
+	k := from.linkFor(d.Data)
+	if from.crowd {
+		l.bytes[k.kind] += uint64(len(d.Data))
 	}
 	switch {
 	case k.cut:
@@ -134,8 +185,8 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 		return
 	case k.rateBitsPerS != 0:
 		bits := uint64(8 * (len(d.Data) + headerBytes) * k.sharers)
-		k.busyUntil = max(k.busyUntil, sent).Add(time.Duration(bits * uint64(time.Second) / k.rateBitsPerS))
-		sent = k.busyUntil
+		sent = max(*k.busyUntil, sent).Add(time.Duration(bits * uint64(time.Second) / k.rateBitsPerS))
+		*k.busyUntil = sent
 	}
 	if k.loss > 0 && l.rand.Float64() < k.loss {
 		l.lost++
@@ -145,10 +196,14 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	if k.jitter > 0 {
 		due += mono.Time(l.rand.Int64N(int64(k.jitter) + 1))
 	}
-	*lastDue = max(*lastDue, due)
+	k.lastDue = max(k.lastDue, due)
 	l.admitted++
 	d.Data = append(l.buffer(len(d.Data)), d.Data...)
-	l.push(parcel{*lastDue, l.admitted, d})
+	if p := (parcel{k.lastDue, l.admitted, d}); k.stalled {
+		k.waiting = append(k.waiting, p)
+	} else {
+		l.push(p)
+	}
 }
 
 func (l *line) buffer(size int) []byte {

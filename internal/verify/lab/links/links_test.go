@@ -2,10 +2,9 @@ package links
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
-	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,12 +13,15 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/scenario"
 )
 
 const ms = time.Millisecond
 
 const (
-	ground1 session.CoreID = iota + 1
+	phones session.CoreID = iota
+	ground1
 	ground2
 	plane1
 	plane2
@@ -27,9 +29,11 @@ const (
 )
 
 var (
-	defaults     = Rules{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms}
+	defaults     = Rules{Links: scenario.Links{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms}}
 	phoneAddress = netip.MustParseAddrPort("127.9.9.9:1")
 )
+
+var siteOf = scenario.Federation{Ground: 2}.SiteOf
 
 func cores(ids ...session.CoreID) []session.CoreID { return ids }
 
@@ -61,8 +65,8 @@ type wire struct {
 }
 
 func newWire(t testing.TB, rules Rules, from, to session.CoreID) wire {
-	cfg, address := Config{Topology: topology(t), Rules: rules, Self: to.Shard(0).Node(0)}, phoneAddress
-	if from != Phones {
+	cfg, address := Config{Topology: topology(t), Rules: rules, Self: to.Shard(0).Node(0), SiteOf: siteOf}, phoneAddress
+	if from != phones {
 		address = cfg.Topology.Node(from.Shard(0).Node(1)).Address
 	}
 	return wire{newLine(cfg), address}
@@ -93,14 +97,14 @@ func delayOf(t *testing.T, rules Rules, from, to session.CoreID, protocol byte) 
 }
 
 func TestEachKindOfLinkHasItsDelay(t *testing.T) {
-	lossy := Rules{Jitter: ms, Loss: 1}
+	lossy := Rules{Links: scenario.Links{Jitter: ms, Loss: scenario.Whole}}
 	for _, k := range []struct {
 		a, b     session.CoreID
 		protocol byte
 		want     time.Duration
 	}{
-		{Phones, plane1, udp.ProtocolRadio, 4 * ms},
-		{Phones, ground1, udp.ProtocolRadio, 4 * ms},
+		{phones, plane1, udp.ProtocolRadio, 4 * ms},
+		{phones, ground1, udp.ProtocolRadio, 4 * ms},
 		{gateway, plane1, udp.ProtocolRadio, 4 * ms}, // phones that share a gateway's socket
 		{gateway, ground1, udp.ProtocolRadio, 4 * ms},
 		{gateway, ground1, udp.ProtocolMesh, 0},
@@ -122,12 +126,11 @@ func TestEachKindOfLinkHasItsDelay(t *testing.T) {
 func TestCutsAndDegradesReachTheirLinksOnly(t *testing.T) {
 	all := cores(ground1, ground2, plane1, plane2)
 	rules := defaults
-	rules.Cuts = []Cut{{A: cores(plane1), B: all}, {A: cores(plane2), B: cores(ground1), OneWay: true}}
-	rules.Degrades = []Degrade{{A: cores(ground2), B: all, Delay: 100 * ms}, {A: cores(ground1), B: cores(ground2, Phones), Delay: 200 * ms}}
-	text, err := json.Marshal(rules)
-	var decoded Rules
-	if err != nil || json.Unmarshal(text, &decoded) != nil || !reflect.DeepEqual(decoded, rules) {
-		t.Fatalf("the rules did not survive JSON: %s, %v", text, err)
+	rules.Faults = []history.Fault{
+		{Kind: history.Cut, A: cores(plane1), B: all},
+		{Kind: history.Cut, A: cores(plane2), B: cores(ground1), OneWay: true},
+		{Kind: history.Degrade, A: cores(ground2), B: all, Delay: 100 * ms},
+		{Kind: history.Degrade, A: cores(ground1), B: cores(ground2), Phones: true, Delay: 200 * ms},
 	}
 	for _, k := range []struct {
 		from, to session.CoreID
@@ -137,7 +140,7 @@ func TestCutsAndDegradesReachTheirLinksOnly(t *testing.T) {
 		{plane1, ground1, udp.ProtocolMesh, never},
 		{plane2, plane1, udp.ProtocolMesh, never},
 		{plane1, plane1, udp.ProtocolMesh, 3 * ms},
-		{plane1, Phones, udp.ProtocolRadio, 4 * ms},
+		{plane1, phones, udp.ProtocolRadio, 4 * ms},
 		{plane2, ground1, udp.ProtocolMesh, never},
 		{ground1, plane2, udp.ProtocolMesh, 25 * ms},
 		{plane2, ground2, udp.ProtocolMesh, 125 * ms},
@@ -153,10 +156,93 @@ func TestCutsAndDegradesReachTheirLinksOnly(t *testing.T) {
 	}
 }
 
+func TestFaultsOfSingleNodesAndSites(t *testing.T) {
+	spread := scenario.Federation{Ground: 3, Planes: 1, Spread: true}
+	node := func(core session.CoreID, replica int) history.Party {
+		id := core.Shard(0).Node(replica)
+		return history.Party{Node: id, Site: spread.SiteOf(id)}
+	}
+	handsets, farEnds := history.Party{Role: history.OfPhones}, history.Party{Role: history.OfGateway}
+	picked, all := []session.NodeID{node(1, 0).Node}, cores(1, 2, 3, 4)
+	for name, k := range map[string]struct {
+		fault history.Fault
+		a, b  history.Party
+		want  time.Duration
+	}{
+		"siblings at two sites":             {history.Fault{}, node(1, 0), node(1, 1), 10 * ms},
+		"two cores at one site":             {history.Fault{}, node(1, 1), node(2, 0), 0},
+		"a phone and its own site":          {history.Fault{}, handsets, node(2, 0), 4 * ms},
+		"a phone and another site":          {history.Fault{}, handsets, node(2, 1), 14 * ms},
+		"a far end and any site":            {history.Fault{}, farEnds, node(2, 1), 0},
+		"the node and a plane":              {history.Fault{Nodes: picked, B: all}, node(1, 0), node(4, 0), never},
+		"the node and its sibling":          {history.Fault{Nodes: picked, B: all}, node(1, 0), node(1, 1), 10 * ms},
+		"its sibling and a plane":           {history.Fault{Nodes: picked, B: all}, node(1, 1), node(4, 0), 25 * ms},
+		"all leaves out the gateways":       {history.Fault{Nodes: picked, B: all}, node(1, 0), farEnds, 0},
+		"the node and the phones":           {history.Fault{Nodes: picked, Phones: true}, node(1, 0), handsets, never},
+		"phones leaves out the gateways":    {history.Fault{Nodes: picked, Phones: true}, node(1, 0), farEnds, 0},
+		"the node and the gateways":         {history.Fault{Nodes: picked, Gateways: true}, node(1, 0), farEnds, never},
+		"gateway leaves out the phones":     {history.Fault{Nodes: picked, Gateways: true}, node(1, 0), handsets, 4 * ms},
+		"a site and its siblings elsewhere": {history.Fault{SitesA: []int{1}, B: all}, node(1, 0), node(1, 1), never},
+		"inside the site":                   {history.Fault{SitesA: []int{1}, B: all}, node(1, 0), node(3, 1), 0},
+		"outside the site":                  {history.Fault{A: all, SitesB: []int{1}}, node(1, 1), node(1, 2), 10 * ms},
+	} {
+		k.fault.Kind = history.Cut
+		rules := Rules{defaults.Links, []history.Fault{k.fault}}
+		for _, c := range []condition{rules.between(k.a, k.b), rules.between(k.b, k.a)} {
+			if c.cut != (k.want == never) || !c.cut && c.delay != k.want {
+				t.Errorf("%s: %+v, want %v", name, c, k.want)
+			}
+		}
+	}
+}
+
+func TestAStallHoldsItsLinksAndThenDeliversInOrder(t *testing.T) {
+	stalled, sender := defaults, plane1.Shard(0).Node(1)
+	stalled.Faults = []history.Fault{{Kind: history.Stall, Nodes: []session.NodeID{ground1.Shard(0).Node(0)}, Peers: []session.NodeID{sender}}}
+	if got := delayOf(t, stalled, plane2, ground1, udp.ProtocolMesh); got != 25*ms {
+		t.Errorf("another link took %v", got)
+	}
+	w := newWire(t, stalled, plane1, ground1)
+	w.send(0, udp.ProtocolMesh, 0, 10)
+	w.send(100*ms, udp.ProtocolMesh, 1, 10)
+	w.send(490*ms, udp.ProtocolMesh, 2, 10)
+	if w.next() != mono.Never {
+		t.Fatal("a stalled link delivers")
+	}
+	w.configure(mono.Time(500*ms), topology(t), &defaults)
+	w.send(501*ms, udp.ProtocolMesh, 3, 10)
+	var times []time.Duration
+	w.drain(func(at time.Duration, number int) {
+		if number != len(times) {
+			t.Errorf("%d came in place %d", number, len(times))
+		}
+		times = append(times, at)
+	})
+	if want := []time.Duration{500 * ms, 500 * ms, 515 * ms, 526 * ms}; !slices.Equal(times, want) {
+		t.Errorf("they came at %v, want %v", times, want)
+	}
+}
+
+func TestANodeCountsWhatItSendsAndWhatCrowdsSendIt(t *testing.T) {
+	w, top := newWire(t, defaults, gateway, plane1), topology(t)
+	send := func(to session.CoreID, protocol byte, size int) {
+		w.countSent(top.Node(to.Shard(0).Node(1)).Address, append([]byte{protocol}, make([]byte, size-1)...))
+	}
+	w.send(0, udp.ProtocolRadio, 0, 10)
+	send(gateway, udp.ProtocolRadio, 200)
+	send(ground1, udp.ProtocolMesh, 30)
+	send(plane2, udp.ProtocolMesh, 40)
+	w.from = top.Node(ground1.Shard(0).Node(1)).Address
+	w.send(0, udp.ProtocolMesh, 0, 1000)
+	if want := [kinds]uint64{radio: 210, feeder: 30, crosslink: 40}; w.bytes != want {
+		t.Errorf("counted %v, want %v", w.bytes, want)
+	}
+}
+
 func TestJitterAndLossKeepTheOrder(t *testing.T) {
 	rules := defaults
-	rules.Jitter, rules.Loss = 5*ms, 0.1
-	rules.Degrades = []Degrade{{A: cores(plane1), B: cores(ground1), Loss: 0.5}}
+	rules.Jitter, rules.Loss = 5*ms, scenario.Whole/10
+	rules.Faults = []history.Fault{{Kind: history.Degrade, A: cores(plane1), B: cores(ground1), Loss: 0.5}}
 	w := newWire(t, rules, plane1, ground1)
 	const count = 10_000
 	for i := range count {
@@ -177,7 +263,10 @@ func TestJitterAndLossKeepTheOrder(t *testing.T) {
 
 func TestACapIsSharedOutAndItsQueueIsFinite(t *testing.T) {
 	rules := defaults
-	rules.Degrades = []Degrade{{A: cores(plane1), B: cores(ground1), RateBitsPerS: 20e6}, {A: cores(ground1), B: cores(plane1), RateBitsPerS: 90e6}}
+	rules.Faults = []history.Fault{
+		{Kind: history.Degrade, A: cores(plane1), B: cores(ground1), RateBitsPerS: 20e6},
+		{Kind: history.Degrade, A: cores(ground1), B: cores(plane1), RateBitsPerS: 90e6},
+	}
 	w := newWire(t, rules, plane1, ground1)
 	const gap, size = 200 * time.Microsecond, 1250 - headerBytes // 50 Mbit/s, for one second
 	for i := range 5000 {
@@ -259,7 +348,7 @@ func listen(t testing.TB) *udp.Conn {
 func sockets(t testing.TB, rules Rules) (ground, plane *Socket) {
 	conn := listen(t)
 	shape := func(conn *udp.Conn, core session.CoreID, topology *federation.Topology) *Socket {
-		return Shape(conn, Config{Topology: topology, Self: core.Shard(0).Node(0), Rules: rules})
+		return Shape(conn, Config{Topology: topology, Self: core.Shard(0).Node(0), SiteOf: siteOf, Rules: rules})
 	}
 	ground, plane = shape(conn, ground1, topology(t)), shape(listen(t), plane1, topology(t))
 	plane.SetTopology(topology(t, conn.LocalAddr()))
@@ -295,7 +384,7 @@ func TestAShapedSocket(t *testing.T) {
 	ground.Read(0, 0)
 
 	cut := defaults
-	cut.Cuts = []Cut{{A: cores(ground1), B: cores(plane1)}}
+	cut.Faults = []history.Fault{{Kind: history.Cut, A: cores(ground1), B: cores(plane1)}}
 	plane.SetRules(cut)
 	send("cut")
 	expect("", 50*ms)

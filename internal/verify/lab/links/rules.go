@@ -1,107 +1,98 @@
 package links
 
 import (
-	"slices"
 	"time"
 
-	"baton/internal/model/federation"
-	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/scenario"
 )
-
-// Phones stands for the phones wherever a Degrade lists cores.
-const Phones session.CoreID = 0
 
 // Rules is the state of every link. The zero value is a perfect network.
 type Rules struct {
-	// One-way delays.
-	Radio       time.Duration `json:"radio"`       // phone and core
-	Feeder      time.Duration `json:"feeder"`      // plane and ground
-	Crosslink   time.Duration `json:"crosslink"`   // two planes
-	Terrestrial time.Duration `json:"terrestrial"` // two ground cores
-	InPlane     time.Duration `json:"in_plane"`    // nodes of one plane
-
-	// Jitter and Loss apply to the five kinds of link above. Links inside a
-	// ground core, and between a gateway and the ground, have neither.
-	Jitter time.Duration `json:"jitter"`
-	Loss   float64       `json:"loss"` // from 0 to 1
-
-	Cuts     []Cut     `json:"cuts,omitempty"`
-	Degrades []Degrade `json:"degrades,omitempty"`
-}
-
-// Cut stops the links between two sets of cores. The sets may overlap: links
-// inside a core, and radio links, are never cut. Datagrams already under way arrive.
-type Cut struct {
-	A      []session.CoreID `json:"a"`
-	B      []session.CoreID `json:"b"`
-	OneWay bool             `json:"one_way,omitempty"` // only from A to B
-}
-
-// Degrade worsens each link between two sets of cores, both ways. Where several
-// apply, delays add up, losses compound and the lowest rate holds.
-type Degrade struct {
-	A     []session.CoreID `json:"a"`
-	B     []session.CoreID `json:"b"`
-	Delay time.Duration    `json:"delay,omitempty"`
-	Loss  float64          `json:"loss,omitempty"`
-	// RateBitsPerS caps a whole link, IP and UDP headers included; zero is no cap.
-	// Each receiving socket gets an equal share, with a queue of QueueTime.
-	RateBitsPerS uint64 `json:"rate_bits_per_s,omitempty"`
+	// Links has the delay of each kind of link. Its jitter and loss apply to
+	// all of them. Links inside a site, and between a gateway and the ground, have none of the three.
+	scenario.Links
+	// Faults are those in force. Datagrams already under way arrive. Where several
+	// degrade one link, delays add up, losses compound and the lowest rate holds.
+	// A rate includes IP and UDP headers. Each receiving socket gets an equal share of it, with a queue of QueueTime.
+	Faults []history.Fault
 }
 
 // QueueTime is how much traffic a capped link holds before it drops what arrives.
 const QueueTime = 100 * time.Millisecond
 
+// kind is a kind of link.
+type kind uint8
+
+const (
+	radio kind = iota
+	feeder
+	crosslink
+	terrestrial
+	inPlane
+	local
+	kinds
+)
+
+// The counters of UDP payload bytes on each kind of link. Summed over all nodes, they count each datagram once.
+const (
+	RadioBytes       = "links_radio_bytes"
+	FeederBytes      = "links_feeder_bytes"
+	CrosslinkBytes   = "links_crosslink_bytes"
+	TerrestrialBytes = "links_terrestrial_bytes"
+)
+
+func flies(p history.Party) bool { return p.Role == history.OfCore && p.Site == 0 }
+
+func kindOf(a, b history.Party) kind {
+	switch {
+	case a.Role == history.OfPhones || b.Role == history.OfPhones:
+		return radio
+	case flies(a) && a.Node.Core() == b.Node.Core():
+		return inPlane
+	case flies(a) && flies(b):
+		return crosslink
+	case flies(a) || flies(b):
+		return feeder
+	case a.Site == b.Site || a.Role == history.OfGateway || b.Role == history.OfGateway:
+		return local
+	default:
+		return terrestrial
+	}
+}
+
+// remote reports whether a ground node is away from its core's own site, where the core's phones are.
+func remote(p history.Party) bool { return p.Site != 0 && p.Site != int(p.Node.Core()) }
+
 // condition is what the rules make of one direction of one link.
 type condition struct {
-	cut           bool
+	kind          kind
+	cut, stalled  bool
 	delay, jitter time.Duration
 	loss          float64
 	rateBitsPerS  uint64
 }
 
-func (r *Rules) between(t *federation.Topology, from, to session.CoreID) condition {
-	var c condition
-	if delay, shaped := r.delay(t, from, to); shaped {
-		c = condition{delay: delay, jitter: r.Jitter, loss: r.Loss}
+func (r *Rules) between(from, to history.Party) condition {
+	c := condition{kind: kindOf(from, to)}
+	if c.kind != local {
+		delays := [...]time.Duration{radio: r.Radio, feeder: r.Feeder, crosslink: r.Crosslink, terrestrial: r.Terrestrial, inPlane: r.InPlane}
+		c.delay, c.jitter, c.loss = delays[c.kind], r.Jitter, r.Loss.Fraction()
 	}
-	if from == to {
-		return c
+	if c.kind == radio && (remote(from) || remote(to)) {
+		c.delay += r.Terrestrial
 	}
-	joins := func(a, b []session.CoreID) bool { return slices.Contains(a, from) && slices.Contains(b, to) }
-	for _, cut := range r.Cuts {
-		if from != Phones && to != Phones && (joins(cut.A, cut.B) || !cut.OneWay && joins(cut.B, cut.A)) {
-			c.cut = true
-		}
-	}
-	for _, d := range r.Degrades {
-		if !joins(d.A, d.B) && !joins(d.B, d.A) {
+	for i := range r.Faults {
+		f := &r.Faults[i]
+		if !f.Strikes(from, to) {
 			continue
 		}
-		c.delay += d.Delay
-		c.loss = 1 - (1-c.loss)*(1-d.Loss)
-		if d.RateBitsPerS != 0 && (c.rateBitsPerS == 0 || d.RateBitsPerS < c.rateBitsPerS) {
-			c.rateBitsPerS = d.RateBitsPerS
+		c.cut, c.stalled = c.cut || f.Kind == history.Cut, c.stalled || f.Kind == history.Stall
+		c.delay += f.Delay
+		c.loss = 1 - (1-c.loss)*(1-f.Loss)
+		if f.RateBitsPerS != 0 && (c.rateBitsPerS == 0 || f.RateBitsPerS < c.rateBitsPerS) {
+			c.rateBitsPerS = f.RateBitsPerS
 		}
 	}
 	return c
-}
-
-// delay returns a link's own delay, and false for a link that has no delay, jitter or loss.
-func (r *Rules) delay(t *federation.Topology, a, b session.CoreID) (time.Duration, bool) {
-	aFlies, bFlies := t.Is(a, federation.Plane), t.Is(b, federation.Plane)
-	switch {
-	case a == Phones || b == Phones:
-		return r.Radio, true
-	case aFlies && a == b:
-		return r.InPlane, true
-	case aFlies && bFlies:
-		return r.Crosslink, true
-	case aFlies || bFlies:
-		return r.Feeder, true
-	case a == b || t.Is(a, federation.Gateway) || t.Is(b, federation.Gateway):
-		return 0, false
-	default:
-		return r.Terrestrial, true
-	}
 }

@@ -1,9 +1,9 @@
 // Package links puts the lab's network below a process's socket: delay,
-// jitter, loss, cuts and rate caps on what it receives, and replay of what it
+// jitter, loss, cuts, stalls and rate caps on what it receives, and replay of what it
 // sent. Every process shapes its own socket under the same Rules.
 //
 //	conn, err := udp.Listen(address)
-//	sock := links.Shape(conn, links.Config{Topology: t, Self: node, Seed: seed, Rules: rules})
+//	sock := links.Shape(conn, links.Config{Topology: t, Self: node, SiteOf: siteOf, Seed: seed, Rules: rules})
 //	sock.SetRules(worse) // from any goroutine
 //
 // A sender is known by its address in the topology; any other address is a
@@ -29,7 +29,8 @@ const maxDrains = 16
 // Config says whose socket is shaped.
 type Config struct {
 	Topology *federation.Topology
-	Self     session.NodeID // a node, a gateway with or without phones, or zero for phones alone
+	Self     session.NodeID           // a node, or a gateway with or without phones
+	SiteOf   func(session.NodeID) int // of a ground node, from 1; zero for a plane's
 	Seed     uint64
 	Rules    Rules
 }
@@ -83,17 +84,17 @@ func (s *Socket) obey(now mono.Time) {
 
 // SetRules replaces the rules. It keeps their slices.
 func (s *Socket) SetRules(rules Rules) {
-	s.order(func(mono.Time) {
+	s.order(func(now mono.Time) {
 		s.rules = rules
-		s.line.configure(s.topology, &s.rules)
+		s.line.configure(now, s.topology, &s.rules)
 	})
 }
 
 // SetTopology makes new nodes known.
 func (s *Socket) SetTopology(t *federation.Topology) {
-	s.order(func(mono.Time) {
+	s.order(func(now mono.Time) {
 		s.topology = t
-		s.line.configure(t, &s.rules)
+		s.line.configure(now, t, &s.rules)
 	})
 }
 
@@ -106,6 +107,7 @@ func (s *Socket) Replay() { s.order(s.tape.rewind) }
 // Send implements udp.Socket.
 func (s *Socket) Send(to netip.AddrPort, data []byte) {
 	s.conn.Send(to, data)
+	s.line.countSent(to, data)
 	if s.tape.recording {
 		s.tape.note(mono.Now(), to, data)
 	}
@@ -139,6 +141,10 @@ func (s *Socket) Counters(into map[string]uint64) {
 	into["links_lost"] += s.line.lost
 	into["links_overflowed"] += s.line.overflowed
 	into["links_replayed"] += s.tape.replayed
+	into[RadioBytes] += s.line.bytes[radio]
+	into[FeederBytes] += s.line.bytes[feeder]
+	into[CrosslinkBytes] += s.line.bytes[crosslink]
+	into[TerrestrialBytes] += s.line.bytes[terrestrial]
 }
 
 // Read implements udp.Socket.

@@ -38,15 +38,15 @@ const Reread = syscall.SIGWINCH
 
 // Setup is the rig file.
 type Setup struct {
-	Format    int
-	Seed      uint64
-	Links     scenario.Links
-	ViaHome   bool
-	WatchDisk bool                   // some fault needs the disk that knows what was synced
-	Profiles  string                 // the directory for CPU and heap profiles, or empty for none
-	Timed     bool                   // the scenario's clock runs
-	Taping    map[session.CoreID]int // above zero: the core may release soon, so keep what it sends for a replay
-	Faults    map[int]history.Fault  // in force, by step; a skew or a slow disk has its amount in Delay
+	Format     int
+	Seed       uint64
+	Links      scenario.Links
+	Federation scenario.Federation
+	WatchDisk  bool                   // some fault needs the disk that knows what was synced
+	Profiles   string                 // the directory for CPU and heap profiles, or empty for none
+	Timed      bool                   // the scenario's clock runs
+	Taping     map[session.CoreID]int // above zero: the core may release soon, so keep what it sends for a replay
+	Faults     map[int]history.Fault  // in force, by step; a skew or a slow disk has its amount in Delay
 }
 
 // Save replaces the rig file in a single step.
@@ -79,21 +79,9 @@ func load(path string) (*Setup, error) {
 
 // rules returns the state of the links.
 func (s *Setup) rules() links.Rules {
-	l := s.Links
-	rules := links.Rules{
-		Radio: l.Radio, Feeder: l.Feeder, Crosslink: l.Crosslink, Terrestrial: l.Terrestrial, InPlane: l.InPlane,
-		Jitter: l.Jitter, Loss: l.Loss.Fraction(),
-	}
+	rules := links.Rules{Links: s.Links}
 	for _, step := range slices.Sorted(maps.Keys(s.Faults)) {
-		switch f := s.Faults[step]; f.Kind {
-		case history.Cut:
-			rules.Cuts = append(rules.Cuts, links.Cut{A: f.A, B: f.B, OneWay: f.OneWay})
-		case history.Degrade:
-			if f.Phones {
-				f.B = []session.CoreID{links.Phones}
-			}
-			rules.Degrades = append(rules.Degrades, links.Degrade{A: f.A, B: f.B, Delay: f.Delay, Loss: f.Loss, RateBitsPerS: f.RateBitsPerS})
-		}
+		rules.Faults = append(rules.Faults, s.Faults[step])
 	}
 	return rules
 }
@@ -122,7 +110,7 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 	if err != nil {
 		return nil, err
 	}
-	r := &Rig{FS: vfs.Default, ViaHome: setup.ViaHome, self: self, name: t.NodeName(self), applied: setup}
+	r := &Rig{FS: vfs.Default, ViaHome: setup.Federation.ViaHome, self: self, name: t.NodeName(self), applied: setup}
 	r.WallClock = func() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
 	if setup.WatchDisk && !t.Is(self.Core(), federation.Gateway) {
 		if r.disk, err = newDisk(marksDir(rigFile, r.name)); err != nil {
@@ -138,7 +126,7 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 	if err != nil {
 		return nil, err
 	}
-	r.shaped = links.Shape(conn, links.Config{Topology: t, Self: self, Seed: setup.Seed, Rules: setup.rules()})
+	r.shaped = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Seed: setup.Seed, Rules: setup.rules()})
 	r.Socket = r.shaped
 	if err := r.apply(setup); err != nil {
 		return nil, errors.Join(err, conn.Close())

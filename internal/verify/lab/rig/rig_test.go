@@ -123,8 +123,8 @@ func FuzzLoad(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		rigFile := filepath.Join(t.TempDir(), "rig.json")
 		must(t, os.WriteFile(rigFile, []byte(text), 0o600))
-		if s, err := load(rigFile); err == nil && len(s.rules().Cuts)+len(s.rules().Degrades) > len(s.Faults) {
-			t.Error("there are more rules than faults")
+		if s, err := load(rigFile); err == nil && len(s.rules().Faults) != len(s.Faults) {
+			t.Error("the links do not have every fault")
 		}
 	})
 }

@@ -212,18 +212,40 @@ func (c *compiler) checkWipes() error {
 	}
 	slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 	for _, s := range steps {
-		kill, ok := s.Action.(Kill)
-		if !ok || kill.Disk != Empty && kill.Disk != Old {
-			continue
-		}
-		for _, core := range kill.Cores {
+		disk, cores := c.wipedBy(s.Action)
+		for _, core := range cores {
 			down := slices.DeleteFunc(healed[core], func(t time.Duration) bool { return t <= s.At })
 			healed[core] = append(down, s.At+min(s.For, c.RunFor+1))
-			if kill.Which == All || len(healed[core]) > c.Federation.Replicas/2 {
+			if len(healed[core]) > c.Federation.Replicas/2 {
 				return c.errorAt(s.line, "`disk: %s` here loses a majority of the %d replicas of %s at once, which no replication survives",
-					kill.Disk, c.Federation.Replicas, c.Federation.CoreName(core))
+					disk, c.Federation.Replicas, c.Federation.CoreName(core))
 			}
 		}
 	}
 	return nil
+}
+
+// wipedBy lists a core once for each replica of its shards whose disk an action wipes or rolls back.
+func (c *compiler) wipedBy(action Action) (disk Disk, cores []session.CoreID) {
+	fed := c.Federation
+	switch a := action.(type) {
+	case Kill:
+		disk, cores = a.Disk, a.Cores
+		if a.Which == All {
+			cores = slices.Repeat(cores, fed.Replicas)
+		}
+	case Lose:
+		disk = a.Disk
+		for _, core := range coreRange(1, fed.Ground) {
+			for replica := range fed.Replicas {
+				if slices.Contains(a.Sites, fed.SiteOf(core.Shard(0).Node(replica))) {
+					cores = append(cores, core)
+				}
+			}
+		}
+	}
+	if disk != Empty && disk != Old {
+		return disk, nil
+	}
+	return disk, cores
 }

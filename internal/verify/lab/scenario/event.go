@@ -45,19 +45,49 @@ type Move struct {
 	Notice time.Duration // Forever: from before the clock starts
 }
 
-// Cut silences the direct links between two sets of cores.
+// Side is the cores and sites at one end of some links.
+type Side struct {
+	Cores []session.CoreID
+	Sites []int
+}
+
+// Between is the direct links from A to B, or from A to the phones or the gateways.
+type Between struct {
+	A, B             Side
+	Which            Which // of each core in A
+	Phones, Gateways bool
+}
+
+// BetweenCores returns all the links between two sets of cores.
+func BetweenCores(a, b []session.CoreID) Between {
+	return Between{A: Side{Cores: a}, B: Side{Cores: b}, Which: All}
+}
+
+// Cut silences links.
 type Cut struct {
-	A, B   []session.CoreID
+	Between
 	OneWay bool
 }
 
-// Degrade worsens the links between two sets of cores, or between cores and phones.
+// Degrade worsens links.
 type Degrade struct {
-	A, B         []session.CoreID
-	Phones       bool // in place of B
+	Between
 	Delay        time.Duration
 	Loss         Share
 	RateBitsPerS uint64 // zero: no cap
+}
+
+// Stall holds the datagrams on a share of the links of nodes, or of one crowd, until it ends.
+type Stall struct {
+	Nodes
+	Crowd bool // in place of Nodes
+	Links Share
+}
+
+// Lose cuts the power of every node at some sites.
+type Lose struct {
+	Sites []int
+	Disk  Disk
 }
 
 // Which picks nodes of a core.
@@ -152,6 +182,12 @@ func (Cut) Name() string { return "cut" }
 
 // Name implements Action.
 func (Degrade) Name() string { return "degrade" }
+
+// Name implements Action.
+func (Stall) Name() string { return "stall" }
+
+// Name implements Action.
+func (Lose) Name() string { return "lose" }
 
 // Name implements Action.
 func (Kill) Name() string { return "kill" }

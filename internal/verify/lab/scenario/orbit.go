@@ -84,7 +84,7 @@ func (c *compiler) orbitEvents() (events []Event) {
 		return events
 	}
 	for _, out := range o.sky.Outages(0, c.RunFor) {
-		cut := Cut{A: []session.CoreID{fed.Plane(out.Plane + 1)}, B: coreRange(1, fed.Ground)}
+		cut := Cut{Between: BetweenCores([]session.CoreID{fed.Plane(out.Plane + 1)}, coreRange(1, fed.Ground))}
 		events = append(events, Event{At: out.From, For: out.Until - out.From, Times: 1, Action: cut, line: o.line})
 	}
 	return events

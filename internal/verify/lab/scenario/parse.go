@@ -51,7 +51,7 @@ func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
 
 func (r *reader) scenario(root *node) {
 	const ms = time.Millisecond
-	r.Federation = Federation{Ground: 1, Replicas: 3, Lease: time.Minute}
+	r.Federation = Federation{Ground: 1, Replicas: 3, Lease: time.Minute, Spread: true}
 	r.Links = Links{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms, Jitter: ms}
 	r.Sizing = Sizing{ShardFrames: 1_300_000, ShardSessions: 450_000, CrowdFrames: 150_000, CrowdPhones: 50_000}
 	// These depend on other sections, wherever those stand in the file.
@@ -99,6 +99,7 @@ func (r *reader) federation(n *node) {
 				r.fail(n, "bundle: %v is more than the most, %v", f.Bundle, federation.MaxBundle)
 			}
 		},
+		"spread":       into(&f.Spread, r.flag),
 		"address_pool": into(&f.AddressPool, r.between(1, maxAddresses)),
 		"transfer":     func(n *node) { f.ViaHome = oneOf(r, "prestaged", "via_home")(n) == "via_home" },
 		"shards": func(n *node) {

@@ -22,7 +22,7 @@ func (r *reader) actions() map[string]func(*node) Action {
 		"replan":    func(n *node) Action { return Replan{r.selection(n, fields{})} },
 		"attach":    func(n *node) Action { return r.attach(n) },
 		"detach":    func(n *node) Action { return Detach(r.attach(n)) },
-		"replay":    r.replay, "credit": r.credit,
+		"replay":    r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose,
 	}
 }
 
@@ -111,12 +111,17 @@ func (r *reader) selection(n *node, own fields, required ...string) Selection {
 // pick reads an action that has `core` and `node` beside its own fields.
 func (r *reader) pick(n *node, own fields, required ...string) Nodes {
 	nodes := Nodes{Which: Any}
-	own["core"], own["node"] = into(&nodes.Cores, r.cores), into(&nodes.Which, oneOf(r, Leader, Follower, Any, All))
+	own["core"], own["node"] = into(&nodes.Cores, r.cores), into(&nodes.Which, r.which)
 	r.read(n, own, append(required, "core")...)
-	if nodes.Which == Follower && r.Federation.Replicas == 1 {
+	return nodes
+}
+
+func (r *reader) which(n *node) Which {
+	which := oneOf(r, Leader, Follower, Any, All)(n)
+	if which == Follower && r.Federation.Replicas == 1 {
 		r.fail(n, "node: with one replica there is no follower")
 	}
-	return nodes
+	return which
 }
 
 func (r *reader) move(n *node) Action {
@@ -136,34 +141,58 @@ func (r *reader) move(n *node) Action {
 	return m
 }
 
-func (r *reader) cut(n *node) Action {
-	var c Cut
-	r.read(n, fields{"a": into(&c.A, r.cores), "b": into(&c.B, r.cores), "one_way": into(&c.OneWay, r.flag)}, "a", "b")
-	r.checkLink(n, c.A, c.B)
-	return c
+// ends reads an action that has `a`, `b` and `node` beside its own fields.
+func (r *reader) ends(n *node, own fields) Between {
+	l := Between{Which: All}
+	own["a"], own["node"] = into(&l.A, r.side), into(&l.Which, r.which)
+	own["b"] = func(n *node) {
+		l.Phones, l.Gateways = n.text == "phones", n.text == "gateway"
+		if !l.Phones && !l.Gateways {
+			l.B = r.side(n)
+		}
+	}
+	r.read(n, own, "a", "b")
+	switch alone := len(l.A.Cores)+len(l.A.Sites) == 1; {
+	case alone && slices.Equal(l.A.Cores, l.B.Cores) && slices.Equal(l.A.Sites, l.B.Sites):
+		r.fail(n, "%s: `a` and `b` are the same, so no link joins them", n.name)
+	case l.Which != All && len(l.A.Sites) > 0:
+		r.fail(n, "%s: `node` picks from cores, and `a` names a site", n.name)
+	}
+	return l
 }
 
-func (r *reader) checkLink(n *node, a, b []session.CoreID) {
-	if len(a) == 1 && slices.Equal(a, b) {
-		r.fail(n, "%s: `a` and `b` are the same core, so no link joins them", n.name)
-	}
+func (r *reader) cut(n *node) Action {
+	var c Cut
+	c.Between = r.ends(n, fields{"one_way": into(&c.OneWay, r.flag)})
+	return c
 }
 
 func (r *reader) degrade(n *node) Action {
 	var d Degrade
-	r.read(n, fields{
-		"a": into(&d.A, r.cores), "delay": into(&d.Delay, r.duration), "loss": into(&d.Loss, r.share), "rate": into(&d.RateBitsPerS, r.rate),
-		"b": func(n *node) {
-			if d.Phones = n.text == "phones"; !d.Phones {
-				d.B = r.cores(n)
-			}
-		},
-	}, "a", "b")
-	r.checkLink(n, d.A, d.B)
-	if len(n.items) == 2 {
+	d.Between = r.ends(n, fields{"delay": into(&d.Delay, r.duration), "loss": into(&d.Loss, r.share), "rate": into(&d.RateBitsPerS, r.rate)})
+	if n.child("delay") == nil && n.child("loss") == nil && n.child("rate") == nil {
 		r.fail(n, "degrade needs `delay`, `loss` or `rate`")
 	}
 	return d
+}
+
+func (r *reader) stall(n *node) Action {
+	s := Stall{Links: Whole}
+	own := fields{"links": into(&s.Links, r.share)}
+	if core := n.child("core"); core == nil || core.text != "phones" {
+		s.Nodes = r.pick(n, own)
+		return s
+	}
+	own["core"] = func(*node) { s.Crowd = true }
+	own["node"] = into(&s.Which, oneOf(r, Any, All))
+	r.read(n, own)
+	return s
+}
+
+func (r *reader) lose(n *node) Action {
+	l := Lose{Disk: PowerLoss}
+	r.read(n, fields{"site": into(&l.Sites, r.sites), "disk": into(&l.Disk, oneOf(r, PowerLoss, Empty))}, "site")
+	return l
 }
 
 func (r *reader) kill(n *node) Action {

@@ -44,6 +44,13 @@ func TestBadScenariosGetTheirLineAndCause(t *testing.T) {
 		"events:\n- {at: 1s, degrade: {a: planes, b: ground, rate: 20Mbps}}":       `test.yaml:6: rate: "20Mbps" is not a rate`,
 		"events:\n- {at: 1s, kill: {core: plane-1, node: all, disk: empty}}":       "test.yaml:6: `disk: empty` here loses a majority",
 		"events:\n- {at: 1s, every: 2s, for: 3s, kill: {core: ground, disk: old}}": "test.yaml:6: `disk: old` here loses a majority",
+		"events:\n- {at: 1s, lose: {site: site-1, disk: empty}}":                   "test.yaml:6: `disk: empty` here loses a majority",
+		"events:\n- {at: 1s, lose: {site: site-3}}":                                `test.yaml:6: site: "site-3" is not among the sites`,
+		"events:\n- {at: 1s, lose: {site: ground-1}}":                              `test.yaml:6: site takes sites`,
+		"events:\n- {at: 1s, cut: {a: site-1, node: any, b: all}}":                 "test.yaml:6: cut: `node` picks from cores",
+		"events:\n- {at: 1s, cut: {a: site-1, b: site-1}}":                         "test.yaml:6: cut: `a` and `b` are the same",
+		"events:\n- {at: 1s, degrade: {a: plane-1, node: any, b: all}}":            "test.yaml:6: degrade needs",
+		"events:\n- {at: 1s, stall: {core: phones, node: leader}}":                 `test.yaml:6: node: "leader" is not one of`,
 	} {
 		if _, err := Parse("test.yaml", []byte(small+more)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", more, err, want)

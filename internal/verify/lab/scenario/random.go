@@ -107,11 +107,11 @@ func (x *chaos) fault(name string, at, lasts, roundEnd time.Duration) {
 		if x.IntN(2) == 0 {
 			one, others = others, one
 		}
-		x.add(at, lasts, Cut{one, others, x.IntN(3) == 0})
+		x.add(at, lasts, Cut{BetweenCores(one, others), x.IntN(3) == 0})
 	case "degrade":
-		d := Degrade{A: one, Phones: x.IntN(3) == 0, Delay: x.upTo(60 * time.Millisecond), Loss: Share(x.Int64N(int64(Whole / 25)))}
+		d := Degrade{Between: Between{A: Side{Cores: one}, Which: All, Phones: x.IntN(3) == 0}, Delay: x.upTo(60 * time.Millisecond), Loss: Share(x.Int64N(int64(Whole / 25)))}
 		if !d.Phones {
-			d.B, d.RateBitsPerS = others, choose[uint64](*x, 0, 0, 50e6)
+			d.B.Cores, d.RateBitsPerS = others, choose[uint64](*x, 0, 0, 50e6)
 		}
 		x.add(at, lasts, d)
 	case "replay":

@@ -39,8 +39,31 @@ type Federation struct {
 	Lease                     time.Duration
 	Bundle                    time.Duration // zero: chosen for the machines
 	ViaHome                   bool
-	AddressPool               int // zero: ample
+	AddressPool               int  // zero: ample
+	Spread                    bool // with three ground cores or more, each has its replicas at different sites
 }
+
+// minSpreadSites is the fewest sites of which any one can be lost.
+const minSpreadSites = 3
+
+// Spreads reports whether the ground cores have replicas away from their own sites.
+func (f Federation) Spreads() bool { return f.Spread && f.Ground >= minSpreadSites }
+
+// SiteOf returns a ground node's site, from 1, and zero for any other. Site i is ground-i's own.
+func (f Federation) SiteOf(n session.NodeID) int {
+	own := int(n.Core())
+	switch {
+	case own > f.Ground:
+		return 0
+	case f.Spreads():
+		return (own-1+n.Replica())%f.Ground + 1
+	default:
+		return own
+	}
+}
+
+// SiteName returns a name such as "site-1".
+func SiteName(site int) string { return fmt.Sprintf("site-%d", site) }
 
 // Cores counts the ground cores and the planes.
 func (f Federation) Cores() int { return f.Ground + f.Planes }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"regexp"
@@ -212,6 +213,43 @@ func (r *reader) coresNamed(n *node, name string) []session.CoreID {
 		first, last = first+offset, last+offset
 	}
 	return coreRange(first, last)
+}
+
+var sitePattern = regexp.MustCompile(`^site-([1-9]\d{0,3})(?:\.\.(?:site-)?([1-9]\d{0,3}))?$`)
+
+// side reads what cores reads, with sites and ranges of sites among them.
+func (r *reader) side(n *node) (s Side) {
+	switch m := sitePattern.FindStringSubmatch(n.text); {
+	case n.kind == list && len(n.items) > 0:
+		for _, item := range n.items {
+			part := r.side(item)
+			s.Cores, s.Sites = append(s.Cores, part.Cores...), append(s.Sites, part.Sites...)
+		}
+	case m == nil:
+		s.Cores = r.cores(n)
+	default:
+		// The pattern admits only digits.
+		first, _ := strconv.Atoi(m[1])
+		last, _ := strconv.Atoi(cmp.Or(m[2], m[1]))
+		if first > last || last > r.Federation.Ground {
+			r.fail(n, "%s: %q is not among the sites, which are site-1..%d: one for each ground core", n.name, n.text, r.Federation.Ground)
+			return s
+		}
+		for site := first; site <= last; site++ {
+			s.Sites = append(s.Sites, site)
+		}
+	}
+	slices.Sort(s.Cores)
+	slices.Sort(s.Sites)
+	return Side{slices.Compact(s.Cores), slices.Compact(s.Sites)}
+}
+
+func (r *reader) sites(n *node) []int {
+	s := r.side(n)
+	if len(s.Cores) > 0 {
+		r.fail(n, "%s takes sites, such as site-1, and no cores", n.name)
+	}
+	return s.Sites
 }
 
 func coreRange(first, last int) (ids []session.CoreID) {
