@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/rig"
@@ -184,7 +185,7 @@ func (r *run) sideName(s scenario.Side) string {
 	}
 	var names []string
 	for _, site := range s.Sites {
-		names = append(names, scenario.SiteName(site))
+		names = append(names, federation.NumberedSite(site))
 	}
 	for _, core := range s.Cores {
 		names = append(names, r.Plan.Federation.CoreName(core))

@@ -33,8 +33,14 @@ func describe(p *scenario.Plan) federation.File {
 	add := func(c federation.Core, shards, replicas int) {
 		c.ID = session.CoreID(len(f.Cores) + 1)
 		c.Name = fed.CoreName(c.ID)
-		for range shards {
-			c.Shards = append(c.Shards, federation.Shard{Nodes: make([]federation.Node, replicas)})
+		for shard := range shards {
+			nodes := make([]federation.Node, replicas)
+			for replica := range nodes {
+				if c.Kind == federation.Ground {
+					nodes[replica].Site = federation.NumberedSite(fed.SiteOf(c.ID.Shard(shard).Node(replica)))
+				}
+			}
+			c.Shards = append(c.Shards, federation.Shard{Nodes: nodes})
 		}
 		f.Cores = append(f.Cores, c)
 	}

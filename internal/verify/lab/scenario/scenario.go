@@ -62,9 +62,6 @@ func (f Federation) SiteOf(n session.NodeID) int {
 	}
 }
 
-// SiteName returns a name such as "site-1".
-func SiteName(site int) string { return fmt.Sprintf("site-%d", site) }
-
 // Cores counts the ground cores and the planes.
 func (f Federation) Cores() int { return f.Ground + f.Planes }
 
