@@ -113,7 +113,7 @@ func (p *Path) send(to session.NodeID, f *frame) {
 		p.dispatch(to, f)
 	default:
 		if p.mesh.Usable(p.now, to) || !p.handToSibling(to.Shard(), f) {
-			f.put(p.mesh.Frame(p.now, to, f.size()))
+			f.put(p.mesh.Frame(p.now, to, 0, f.size()))
 		}
 	}
 }

@@ -25,7 +25,7 @@ import (
 
 // Mesh is the links to other nodes.
 type Mesh interface {
-	Frame(now mono.Time, to session.NodeID, size int) []byte
+	Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte
 	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
 	Usable(now mono.Time, id session.NodeID) bool
 	Warm(now mono.Time, shard session.ShardID)

@@ -44,7 +44,7 @@ type outputs struct {
 	room                       [udp.MaxPayload]byte
 }
 
-func (o *outputs) Frame(_ mono.Time, _ session.NodeID, size int) []byte {
+func (o *outputs) Frame(_ mono.Time, _ session.NodeID, _ session.Leg, size int) []byte {
 	o.frames++
 	return o.room[:size]
 }

@@ -51,7 +51,7 @@ func (p *Path) handToSibling(shard session.ShardID, f *frame) bool {
 		return false
 	}
 	p.count(packetsHanded)
-	b := p.mesh.Frame(p.now, o.sibling, handedHeader+f.size())
+	b := p.mesh.Frame(p.now, o.sibling, 0, handedHeader+f.size())
 	b[0] = handedMark
 	binary.BigEndian.PutUint32(b[1:], uint32(shard))
 	f.put(b[handedHeader:])
@@ -99,6 +99,6 @@ func (p *Path) sendHanded(from session.NodeID, shard session.ShardID, f *frame) 
 		address = f.ip.Source()
 	}
 	if to := p.pick(shard, address); to != 0 {
-		f.put(p.mesh.Frame(p.now, to, f.size()))
+		f.put(p.mesh.Frame(p.now, to, 0, f.size()))
 	}
 }

@@ -56,7 +56,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	}
 	if anchor := g.topology.AnchorOf(ip.Destination()); anchor != 0 {
 		to := g.mesh.Pick(now, anchor, ip.Destination().Replica(g.topology.Replicas(anchor)))
-		forward.PutPacketFrame(g.mesh.Frame(now, to, forward.PacketFrameSize(ip)), ip)
+		forward.PutPacketFrame(g.mesh.Frame(now, to, 0, forward.PacketFrameSize(ip)), ip)
 	}
 }
 

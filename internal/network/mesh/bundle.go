@@ -34,7 +34,7 @@ type heldBundle struct {
 // Frame returns room for one unreliable frame to another node, to be filled
 // before the next call to the Mesh. A frame longer than MaxFrame, or for a node
 // that does not exist, is dropped and counted.
-func (m *Mesh) Frame(now mono.Time, to session.NodeID, size int) []byte {
+func (m *Mesh) Frame(now mono.Time, to session.NodeID, _ session.Leg, size int) []byte {
 	p := m.peer(to)
 	if p == nil || p.frames == 0 {
 		p = m.want(now, to, wantedFor)

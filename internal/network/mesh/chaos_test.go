@@ -50,7 +50,7 @@ func TestChaos(t *testing.T) {
 						t.Fatalf("message %d came after %d", number, last[key])
 					}
 					last[key] = number
-					copy(d.Frame(n.now, from, 4), msg)
+					copy(d.Frame(n.now, from, 0, 4), msg)
 				}
 				nodes = append(nodes, d)
 			}

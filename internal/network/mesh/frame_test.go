@@ -111,7 +111,7 @@ func busyTurn(t testing.TB, frames int) (turn func(), receiver *end) {
 	turn = func() {
 		now = now.Add(ms)
 		for range frames {
-			copy(a.Mesh.Frame(now, b.self, 84), filler)
+			copy(a.Mesh.Frame(now, b.self, 0, 84), filler)
 		}
 		a.flushTo(now, b)
 		b.flushTo(now, a)
@@ -159,7 +159,7 @@ func BenchmarkPick(b *testing.B) {
 func BenchmarkHandshake(b *testing.B) {
 	x, y := newEnds(b, testTopology(b, 2, 0))
 	for now := mono.Time(time.Hour); b.Loop(); now = now.Add(time.Second) {
-		x.Mesh.Frame(now, y.self, 1)
+		x.Mesh.Frame(now, y.self, 0, 1)
 		x.flushTo(now, y)
 		y.flushTo(now, x)
 		if !x.Reachable(y.self) {

@@ -29,7 +29,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
-	"baton/internal/protocol/admin"
 )
 
 // Limits on what callers hand over.
@@ -288,14 +287,21 @@ func (m *Mesh) serve(now mono.Time) {
 	}
 }
 
+// Link is how this node reaches a core that it talks to.
+type Link struct {
+	Core session.CoreID
+	Up   bool
+	Via  session.CoreID // the first core of a detour, or zero if direct
+}
+
 // Links describes the way to each other core that this node talks to, in order of core.
-func (m *Mesh) Links(mono.Time) []admin.Link {
-	var links []admin.Link
+func (m *Mesh) Links(mono.Time) []Link {
+	var links []Link
 	for _, r := range m.routes {
 		if r == nil || len(r.peers) == 0 || r.core == m.self.Core() {
 			continue
 		}
-		link := admin.Link{Core: r.core, Up: r.upPeer() != nil}
+		link := Link{Core: r.core, Up: r.upPeer() != nil}
 		if len(r.via) > 0 {
 			link.Via = r.via[0].Core()
 		}

@@ -336,7 +336,7 @@ func (d *node) wakeAt(at mono.Time) {
 }
 
 func (d *node) frame(to session.NodeID, frame []byte) {
-	copy(d.Frame(d.net.now, to, len(frame)), frame)
+	copy(d.Frame(d.net.now, to, 0, len(frame)), frame)
 	d.wakeAt(d.net.now)
 }
 

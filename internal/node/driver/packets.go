@@ -276,7 +276,10 @@ func (l *PacketLoop) retire(saved func()) {
 
 func (l *PacketLoop) publish() {
 	l.describeAt = l.now.Add(describeEvery)
-	st := &admin.NodeStatus{Links: l.mesh.Links(l.now), Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
+	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
+	for _, link := range l.mesh.Links(l.now) {
+		st.Links = append(st.Links, admin.Link(link))
+	}
 	l.path.Describe(st)
 	l.mesh.Counters(st.Counters)
 	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {

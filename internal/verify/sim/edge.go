@@ -76,7 +76,7 @@ type frame struct {
 	origin session.Ref // if a sibling handed it over
 }
 
-func (l *life) Frame(_ mono.Time, to session.NodeID, size int) []byte {
+func (l *life) Frame(_ mono.Time, to session.NodeID, _ session.Leg, size int) []byte {
 	l.frames = append(l.frames, frame{to: to, data: make([]byte, size)})
 	return l.frames[len(l.frames)-1].data
 }
