@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,11 +39,12 @@ type lead struct {
 	dueAt    mono.Time
 	loggedAt mono.Time
 
-	senders   map[stream.Key]*stream.Sender
-	receivers map[stream.Key]*stream.Receiver
-	toAck     []stream.Key
-	trimAt    mono.Time
-	operating map[uint64]bool
+	senders    map[stream.Key]*stream.Sender
+	receivers  map[stream.Key]*stream.Receiver
+	toAck      []stream.Key
+	trimAt     mono.Time
+	operating  map[uint64]bool // the calls whose operations are on their way into the log
+	unreadable string          // says which batch was last refused for that
 }
 
 func (s *Shard) newLead() *lead {
@@ -126,6 +128,13 @@ func of[T any](m map[stream.Key]*T, k stream.Key) *T {
 // batch takes a batch of another shard's stream.
 func (l *lead) batch(from session.ShardID, b *stream.Batch) {
 	key := stream.Key{Peer: from, Lane: b.Lane}
+	// What would halt the replicas is neither logged nor acknowledged: it stays with its sender, who cannot stop this shard.
+	err := checkReadable(b)
+	if err != nil {
+		l.s.malformed++
+		l.unreadable = fmt.Sprintf("a stream from %s has stopped: %v", l.s.cfg.Topology.ShardName(from), err)
+		return
+	}
 	switch next := l.s.machine.streams.Next(key); {
 	case b.Lane == stream.Usage && l.s.machine.ledger.Full():
 	case of(l.receivers, key).Wants(next, b):

@@ -19,10 +19,11 @@ const stateFormat = 1
 
 // commands is everything that a log entry can hold, after its format and the leader's wall clock.
 var commands = wire.NewUnion(
-	&inbound{}, &trim{}, &operation{},
+	&inbound{}, &trim{}, &gobOperation{},
 	&home.Issue{}, &home.Claim{}, &home.SetExpired{}, &home.Minute{},
 	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.Activate{},
 	&serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
+	&operation{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -55,6 +56,8 @@ type machine struct {
 	anchor  *anchor.State
 	serving *serving.State
 	answers answers
+
+	gobAnswers gobAnswers
 
 	failure       error
 	unwarranted   uint64
@@ -102,15 +105,42 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	}
 	var unixMs int64
 	wire.Int(&c, &unixMs)
-	for c.More() {
+	for c.More() && m.failure == nil {
+		rest := c.Buffer()
 		batch := readSome(commands, &c, r.ahead.commands[:])
+		if c.Err() != nil {
+			m.halt(index, unknown("command", skip(commands, rest, len(batch))))
+			return
+		}
 		m.serving.Prefetch(batch)
 		for _, command := range batch {
 			r.apply(command, index, unixMs)
 		}
 		clear(batch)
 	}
-	if err := c.Err(); err != nil {
+	m.halt(index, c.Err())
+}
+
+// skip returns what follows the first n values in buf.
+func skip(u *wire.Union, buf []byte, n int) []byte {
+	c := wire.Reader(buf)
+	for range n {
+		u.Read(&c)
+	}
+	return c.Buffer()
+}
+
+// unknown names a member of a union that does not decode.
+func unknown(what string, encoded []byte) error {
+	if len(encoded) == 0 {
+		return fmt.Errorf("an empty %s", what)
+	}
+	return fmt.Errorf("this build cannot read the %s of kind %d; run the release that wrote it", what, encoded[0])
+}
+
+// halt stops the replica for good if err is not nil. To skip what it cannot apply would lose what its shard has acknowledged.
+func (m *machine) halt(index uint64, err error) {
+	if err != nil && m.failure == nil {
 		m.failure = fmt.Errorf("log entry %d: %w", index, err)
 	}
 }
@@ -125,7 +155,9 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 			m.home.FeedTrimmed(c.key.Peer)
 		}
 	case *operation:
-		s.operate(c, unixMs)
+		m.halt(index, s.operate(c, unixMs))
+	case *gobOperation:
+		m.halt(index, m.operateGob(c, unixMs))
 	case *home.Issue:
 		if id, sqn := m.home.Issue(c); s.lead != nil {
 			s.lead.home.Issued(c, id, sqn)
@@ -146,10 +178,10 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	inbox := m.streams.From(key)
 	switch key.Lane {
 	case stream.Feed:
-		acceptSome(inbox, &in.batch, s.ahead.entries[:], peer.FeedEntries.Decode, func(entries []wire.Coder) { m.feed(in.from, entries, index) })
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) { m.feed(in.from, entries, index) })
 		s.leases.Fed(in.from)
 	case stream.Report:
-		acceptSome(inbox, &in.batch, s.ahead.entries[:], peer.Reports.Decode, func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })
 	case stream.Usage:
 		if !m.ledger.Full() {
 			acceptSome(inbox, &in.batch, s.ahead.bills[:], decodeBill, func(bills []peer.Bill) { m.bill(in.from, bills) })
@@ -158,6 +190,42 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	if s.lead != nil {
 		s.lead.accepted(key, inbox.Next < in.batch.End())
 	}
+}
+
+// lanes says what the feed and the report stream hold.
+var lanes = map[stream.Lane]struct {
+	what    string
+	entries *wire.Union
+}{
+	stream.Feed:   {"feed entry", peer.FeedEntries},
+	stream.Report: {"report", peer.Reports},
+}
+
+// decoder decodes the entries of a logged batch, and halts the replica at one that it cannot read.
+func (m *machine) decoder(lane stream.Lane, index uint64) func([]byte) wire.Coder {
+	holds := lanes[lane]
+	return func(entry []byte) wire.Coder {
+		decoded := holds.entries.Decode(entry)
+		if decoded == nil {
+			m.halt(index, unknown(holds.what, entry))
+		}
+		return decoded
+	}
+}
+
+// checkReadable says which entry of a batch would halt a replica, if any.
+func checkReadable(b *stream.Batch) (err error) {
+	holds, listed := lanes[b.Lane]
+	if !listed {
+		return nil
+	}
+	inbox := stream.Inbox{Next: b.From}
+	inbox.Accept(b, func(entry []byte) {
+		if err == nil && holds.entries.Decode(entry) == nil {
+			err = unknown(holds.what, entry)
+		}
+	})
+	return err
 }
 
 func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64) {
@@ -192,11 +260,15 @@ func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
 func (m *machine) code(c *wire.Codec) {
 	m.streams.Code(c)
 	m.serving.Code(c)
-	m.answers.code(c)
+	m.gobAnswers.code(c)
 	if m.home != nil {
 		m.home.Code(c)
 		m.anchor.Code(c)
 		m.ledger.Code(c)
+	}
+	// The first release's snapshots end here. A new section goes last.
+	if !c.Reading() || c.More() {
+		m.answers.code(c)
 	}
 }
 

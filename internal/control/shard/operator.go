@@ -1,8 +1,9 @@
 package shard
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -25,8 +26,10 @@ type reply struct {
 
 // operation logs a request that changes something.
 type operation struct {
-	call
+	call   // whose request is a member of admin.Changes
 	origin session.NodeID
+	name   uint64 // the same in every repeat
+	after  uint64 // see admin.Once
 	random [16]byte
 }
 
@@ -45,6 +48,8 @@ func (m *reply) Code(c *wire.Codec) {
 func (m *operation) Code(c *wire.Codec) {
 	m.call.Code(c)
 	wire.Int(c, &m.origin)
+	wire.Int(c, &m.name)
+	wire.Int(c, &m.after)
 	c.Fixed(m.random[:])
 }
 
@@ -63,10 +68,6 @@ func (s *Shard) answer(to session.NodeID, id uint64, answer any) {
 }
 
 func (s *Shard) called(from session.NodeID, c *call) {
-	if earlier := s.machine.answers.byID[c.id]; earlier != nil {
-		s.answer(from, c.id, earlier)
-		return
-	}
 	if !s.status.Quorum || s.lead.operating[c.id] {
 		return
 	}
@@ -75,17 +76,56 @@ func (s *Shard) called(from session.NodeID, c *call) {
 		s.answer(from, c.id, admin.Refusal{Reason: "the request does not decode: " + err.Error()})
 		return
 	}
-	if answer := s.read(request); answer != nil {
-		s.answer(from, c.id, answer)
-		return
+	once, wrapped := request.(admin.Once)
+	if !wrapped {
+		once.Request = request
 	}
-	op := &operation{call: *c, origin: from}
-	_, _ = s.random.Read(op.random[:]) // ChaCha8 never fails
-	s.lead.operating[c.id] = true
-	s.lead.add(op, true)
+	change := admin.AsChange(once.Request)
+	switch {
+	case change == nil:
+		s.answer(from, c.id, s.read(once.Request))
+	case !s.ground && forHomes(change):
+		s.answer(from, c.id, notAHome)
+	default:
+		s.propose(&operation{call: call{id: c.id}, origin: from, after: once.After}, once.Key, change)
+	}
 }
 
-// read answers a request that changes nothing, and returns nil for one that must be logged.
+var notAHome = admin.Refusal{Reason: "a plane is not a home"}
+
+func forHomes(change wire.Coder) bool {
+	switch change.(type) {
+	case *admin.Announce, *admin.Drain:
+		return false
+	}
+	return true
+}
+
+// propose completes an operation and logs it, unless it may be a repeat.
+func (s *Shard) propose(op *operation, key string, change wire.Coder) {
+	op.name, op.request = op.id, admin.Changes.Append(nil, change)
+	if key != "" {
+		digest := sha256.Sum256(append([]byte(key+"\x00"), op.request...))
+		op.name = binary.BigEndian.Uint64(digest[:])
+	}
+	switch {
+	case len(op.request) > MaxRequestBytes:
+		s.answer(op.origin, op.id, admin.Refusal{Reason: fmt.Sprintf("the request takes %d bytes in the log; the most is %d", len(op.request), MaxRequestBytes)})
+	case !s.machine.answers.isNew(op.name, op.after):
+		s.answerOperation(op)
+	default:
+		_, _ = s.random.Read(op.random[:]) // ChaCha8 never fails
+		s.lead.operating[op.id] = true
+		s.lead.add(op, true)
+	}
+}
+
+// answerOperation says what an operation answered when it was carried out, or that this is in doubt.
+func (s *Shard) answerOperation(op *operation) {
+	s.answer(op.origin, op.id, admin.AsAnswer(admin.Answers.Decode(s.machine.answers.byName[op.name])))
+}
+
+// read answers a request that changes nothing.
 func (s *Shard) read(request any) any {
 	m := s.machine
 	switch r := request.(type) {
@@ -93,11 +133,11 @@ func (s *Shard) read(request any) any {
 		return s.Status()
 	case admin.Inspect:
 		return m.serving.Inspect(r.Session)
-	case admin.Announce, admin.Drain:
-		return nil
+	case admin.CountOperations:
+		return admin.OperationCount{Count: m.answers.count()}
 	}
 	if !s.ground {
-		return admin.Refusal{Reason: "a plane is not a home"}
+		return notAHome
 	}
 	switch r := request.(type) {
 	case admin.ListPlans:
@@ -109,100 +149,59 @@ func (s *Shard) read(request any) any {
 	case admin.ReadLedger:
 		return m.ledger.Read(r.From, r.Limit)
 	}
-	return nil
+	return admin.Refusal{Reason: fmt.Sprintf("%T is not a request", request)}
 }
 
 // operate applies a logged request, once: a late repeat of a bar must not undo the unbar that followed.
-func (s *Shard) operate(op *operation, unixMs int64) {
-	answers := &s.machine.answers
-	answer := answers.byID[op.id]
-	if answer == nil {
-		request, _ := admin.Decode(op.request) // the leader decoded it before it was logged
-		answer = s.machine.write(request, op.random, unixMs)
-		answers.add(op.id, answer)
+func (s *Shard) operate(op *operation, unixMs int64) error {
+	m := s.machine
+	change := admin.Changes.Decode(op.request)
+	if change == nil {
+		return unknown("operator's request", op.request)
 	}
+	if m.answers.isNew(op.name, op.after) {
+		m.answers.add(op.name, admin.Answers.Append(nil, m.write(change, op.random, unixMs)))
+	}
+	m.gobAnswers = gobAnswers{} // no gobOperation follows an operation
 	if s.lead != nil {
 		delete(s.lead.operating, op.id)
-		s.answer(op.origin, op.id, answer)
+		s.answerOperation(op)
 	}
+	return nil
 }
 
-func (m *machine) write(request any, random [16]byte, unixMs int64) any {
+// write carries out a member of admin.Changes, and returns a member of admin.Answers.
+func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.Coder {
 	var err error
-	switch r := request.(type) {
-	case admin.PutSubscribers:
-		results := make([]admin.Result, len(r.Subscribers))
-		for i := range results {
-			results[i] = m.home.Put(&r.Subscribers[i])
-		}
-		return results
-	case admin.ChangeSubscribers:
-		results := make([]admin.Result, len(r.Changes))
-		for i := range results {
-			results[i] = m.home.Change(&r.Changes[i], unixMs)
-		}
-		return results
-	case admin.NewVector:
-		return m.home.NewVector(&r, random)
-	case admin.PutPlan:
+	switch r := change.(type) {
+	case *admin.PutSubscribers:
+		return each(r.Subscribers, m.home.Put)
+	case *admin.ChangeSubscribers:
+		return each(r.Changes, func(ch *admin.Change) admin.Result { return m.home.Change(ch, unixMs) })
+	case *admin.NewVector:
+		vector := m.home.NewVector(r, random)
+		return &vector
+	case *admin.PutPlan:
 		err = m.home.PutPlan(r.Plan)
-	case admin.CommitLedger:
+	case *admin.CommitLedger:
 		err = m.ledger.Commit(r.Position)
-	case admin.Announce:
+	case *admin.Announce:
 		err = m.serving.Announce(r.Moves, unixMs)
-	case admin.Drain:
+	case *admin.Drain:
 		m.serving.Draining = r.On
 	default:
-		err = fmt.Errorf("%T is not a request", request)
+		err = fmt.Errorf("%T is not a request", change)
 	}
 	if err != nil {
-		return admin.Refusal{Reason: err.Error()}
+		return &admin.Refusal{Reason: err.Error()}
 	}
-	return admin.Done{OK: true}
+	return &admin.Done{OK: true}
 }
 
-// maxAnswerWeight keeps the last 4,096 small operations, or about a quarter of a million results.
-const (
-	maxAnswerWeight  = 1 << 18
-	baseAnswerWeight = 64
-)
-
-// answers remembers the latest operations and what they answered.
-type answers struct {
-	order  []uint64
-	byID   map[uint64]any
-	weight int
-}
-
-func weigh(answer any) int {
-	results, _ := answer.([]admin.Result)
-	return baseAnswerWeight + len(results)
-}
-
-func (a *answers) add(id uint64, answer any) {
-	if a.byID == nil {
-		a.byID = map[uint64]any{}
+func each[T any](items []T, do func(*T) admin.Result) *admin.Results {
+	results := make(admin.Results, len(items))
+	for i := range items {
+		results[i] = do(&items[i])
 	}
-	a.order, a.byID[id] = append(a.order, id), answer
-	for a.weight += weigh(answer); a.weight > maxAnswerWeight; a.order = a.order[1:] {
-		a.weight -= weigh(a.byID[a.order[0]])
-		delete(a.byID, a.order[0])
-	}
-}
-
-func (a *answers) code(c *wire.Codec) {
-	order := slices.Clone(a.order)
-	wire.List(c, &order, func(id *uint64, c *wire.Codec) {
-		var encoded []byte
-		if wire.Int(c, id); !c.Reading() {
-			encoded, _ = admin.Encode(a.byID[*id]) // write returns only registered types
-		}
-		if c.Bytes(&encoded); c.Reading() {
-			answer, err := admin.Decode(encoded)
-			if err != nil {
-				c.Fail()
-			}
-			a.add(*id, answer)
-		}
-	})
+	return &results
 }

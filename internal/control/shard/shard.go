@@ -217,6 +217,9 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 	if s.status.Stalled != "" {
 		warn("shard_stalled", "%s", s.status.Stalled)
 	}
+	if s.lead != nil && s.lead.unreadable != "" {
+		warn("stream_unreadable", "%s", s.lead.unreadable)
+	}
 	for _, l := range st.Leases {
 		if home := s.cfg.Topology.ShardName(l.Home); l.Left == 0 {
 			warn("lease_ended", "no lease from %s: its subscribers are not served here", home)

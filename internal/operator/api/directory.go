@@ -113,11 +113,12 @@ func (s *server) change(ctx context.Context, changes []model.Change) ([]admin.Re
 	open := len(changes)
 	settled := make([]bool, len(changes))
 	err := candidates.each(func(shard session.ShardID, items []int) error {
+		part := items[0]
 		items, err := s.held(ctx, shard, items, func(i int) session.IMSI { return changes[i].IMSI })
 		if len(items) == 0 {
 			return err
 		}
-		got, err := ask(ctx, s, shard, admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })})
+		got, err := ask(forPart(ctx, part), s, shard, admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })})
 		if err != nil {
 			return err
 		}
@@ -171,7 +172,7 @@ func (s *server) put(ctx context.Context, subscribers []model.Subscriber) ([]adm
 	// From here on, a client that hangs up must not leave a race unsettled.
 	ctx = context.WithoutCancel(ctx)
 	err = targets.each(func(shard session.ShardID, items []int) error {
-		got, err := ask(ctx, s, shard, admin.PutSubscribers{Subscribers: pick(items, func(i int) admin.Subscriber { return subscribers[i].Subscriber })})
+		got, err := ask(forPart(ctx, items[0]), s, shard, admin.PutSubscribers{Subscribers: pick(items, func(i int) admin.Subscriber { return subscribers[i].Subscriber })})
 		for j := range got {
 			results[items[j]] = got[j]
 		}

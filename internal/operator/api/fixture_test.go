@@ -38,6 +38,12 @@ func (h *homes) Status() admin.NodeStatus {
 }
 
 func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
+	switch r := request.(type) {
+	case admin.CountOperations:
+		return admin.OperationCount{}, nil
+	case admin.Once:
+		request = r.Request
+	}
 	if h.before != nil {
 		if err := h.before(ctx, shard, request); err != nil {
 			return nil, err

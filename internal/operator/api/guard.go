@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
 )
 
 const maxBodyBytes = 4 << 20
@@ -128,7 +129,8 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			g.oversized.Add(1)
 			refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a body may have %d bytes at most; send smaller batches", maxBodyBytes))
 		default:
-			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), tokenKey{}, token)))
+			ctx := withRepeatKey(r.Context(), token.Name, r.Header.Get(model.RepeatHeader))
+			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, tokenKey{}, token)))
 		}
 	}
 	if rule.audited {

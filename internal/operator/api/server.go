@@ -43,7 +43,7 @@ func newServer(cfg Config) (*server, error) {
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Transformers = []huma.Transformer{withoutValues}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	s := &server{cfg.Node, admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config)}
+	s := &server{newOnceOnly(cfg.Node), admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config)}
 
 	s.nodeRoutes()
 	counting := []metrics.Counting{g}
@@ -53,7 +53,7 @@ func newServer(cfg Config) (*server, error) {
 		s.planRoutes()
 		s.coreRoutes()
 		s.ledgerRoutes()
-		doors := sbi.New(cfg.Node, cfg.Credentials.HomeKey)
+		doors := sbi.New(s.node, cfg.Credentials.HomeKey)
 		counting = append(counting, doors)
 		g.handle("/nausf-auth/", rule{role: access.AMF}, doors)
 		g.handle("/nudm-ueau/", rule{role: access.AMF}, doors)

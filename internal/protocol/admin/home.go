@@ -165,6 +165,8 @@ type NewVector struct {
 	Resync         bool // if so, RAND and AUTS are set
 	RAND           [16]byte
 	AUTS           [14]byte
+	// RefusedSQN is for the home's leader to set: the SQN of the challenge that AUTS answers, if that is its latest.
+	RefusedSQN uint64
 }
 
 // Vector answers NewVector. Cause is CauseNone on success.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,9 +35,13 @@ type request struct {
 	body, answer any
 }
 
+// repeatKey is the context key of the name that every attempt at one request bears.
+type repeatKey struct{}
+
 // do repeats a request, node after node, until one answers or patience ends.
 func (c *Client) do(ctx context.Context, r request) error {
 	giveUp, down := time.Now().Add(c.Patience), true
+	ctx = context.WithValue(ctx, repeatKey{}, rand.Text())
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
 		var last error
@@ -170,6 +175,10 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 		token = c.planeToken
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
+	name, named := ctx.Value(repeatKey{}).(string)
+	if named {
+		req.Header.Set(model.RepeatHeader, name)
+	}
 	if body != nil {
 		req.Header.Set("Content-Type", contentType)
 		// A paused node never asks for the body, so it cannot wake up and make

@@ -19,6 +19,9 @@ const CompactFormat = 1
 // CompactType is the media type of a compact body.
 const CompactType = "application/octet-stream"
 
+// RepeatHeader names a request. A change that comes again under the same name, at any node, is not made again.
+const RepeatHeader = "Idempotency-Key"
+
 // Subscriber is a subscriber to create or update.
 type Subscriber struct {
 	admin.Subscriber

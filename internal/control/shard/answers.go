@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+)
+
+// maxOperations is how many operations a shard remembers by name. Only tests change it.
+var maxOperations = 1 << 16
+
+const (
+	// An answer of up to smallAnswerBytes is kept as long as its name, so that bulk
+	// changes cannot crowd it out. Larger ones share maxLargeAnswerBytes.
+	smallAnswerBytes    = 128
+	maxLargeAnswerBytes = 2 << 20
+)
+
+// answers remembers the latest operations, and what they answered. admin.Once says why.
+type answers struct {
+	forgotten uint64            // how many operations came before those in order
+	order     []uint64          // the operations' names, oldest first
+	byName    map[uint64][]byte // a member of admin.Answers, or empty once a large one is dropped
+
+	large      []uint64 // the names whose large answers are kept, oldest first
+	largeBytes int
+}
+
+func (a *answers) count() uint64 { return a.forgotten + uint64(len(a.order)) }
+
+// isNew reports whether an operation, first sent after that many others, has certainly not been carried out.
+func (a *answers) isNew(name, after uint64) bool {
+	_, remembered := a.byName[name]
+	return !remembered && after >= a.forgotten
+}
+
+func (a *answers) add(name uint64, answer []byte) {
+	if a.byName == nil {
+		a.byName = map[uint64][]byte{}
+	}
+	if len(a.order) == maxOperations {
+		a.forgetOldest()
+	}
+	a.order, a.byName[name] = append(a.order, name), answer
+	if len(answer) > smallAnswerBytes {
+		a.large, a.largeBytes = append(a.large, name), a.largeBytes+len(answer)
+	}
+	for a.largeBytes > maxLargeAnswerBytes {
+		a.dropOldestLarge()
+	}
+}
+
+func (a *answers) forgetOldest() {
+	if len(a.large) > 0 && a.large[0] == a.order[0] {
+		a.dropOldestLarge()
+	}
+	delete(a.byName, a.order[0])
+	a.order, a.forgotten = a.order[1:], a.forgotten+1
+}
+
+func (a *answers) dropOldestLarge() {
+	a.largeBytes -= len(a.byName[a.large[0]])
+	a.byName[a.large[0]], a.large = nil, a.large[1:]
+}
+
+func (a *answers) code(c *wire.Codec) {
+	wire.Int(c, &a.forgotten)
+	order := a.order
+	wire.List(c, &order, func(name *uint64, c *wire.Codec) {
+		wire.Int(c, name)
+		answer := a.byName[*name]
+		c.Bytes(&answer)
+		if c.Reading() {
+			a.add(*name, slices.Clone(answer))
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// Changes is every request that a shard logs, and Answers every answer that it remembers.
+// Both are stored formats: a new member goes last, and a new field at the end of its member.
+var (
+	Changes = wire.NewUnion(&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{})
+	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{})
+)
+
+// AsChange returns a request as a member of Changes, or nil if it changes nothing.
+func AsChange(request any) wire.Coder {
+	switch r := request.(type) {
+	case PutSubscribers:
+		return &r
+	case ChangeSubscribers:
+		return &r
+	case NewVector:
+		return &r
+	case PutPlan:
+		return &r
+	case CommitLedger:
+		return &r
+	case Announce:
+		return &r
+	case Drain:
+		return &r
+	}
+	return nil
+}
+
+// Results is the stored form of a []Result.
+type Results []Result
+
+// AsAnswer returns a member of Answers as its caller expects it.
+func AsAnswer(stored wire.Coder) any {
+	switch a := stored.(type) {
+	case *Results:
+		return []Result(*a)
+	case *Vector:
+		return *a
+	case *Done:
+		return *a
+	case *Refusal:
+		return *a
+	}
+	return InDoubt{}
+}
+
+// Code implements wire.Coder.
+func (r *ChangeSubscribers) Code(c *wire.Codec) {
+	wire.List(c, &r.Changes, func(ch *Change, c *wire.Codec) {
+		c.Fixed(ch.IMSI[:])
+		wire.Int(c, &ch.Action)
+		c.String(&ch.Plan)
+		wire.Int(c, &ch.Bytes)
+		c.String(&ch.Key)
+		wire.Int(c, &ch.Address)
+	})
+}
+
+// Code implements wire.Coder.
+func (r *NewVector) Code(c *wire.Codec) {
+	c.Fixed(r.IMSI[:])
+	c.String(&r.ServingNetwork)
+	c.Bool(&r.Resync)
+	c.Fixed(r.RAND[:])
+	c.Fixed(r.AUTS[:])
+	wire.Int(c, &r.RefusedSQN)
+}
+
+// Code implements wire.Coder.
+func (r *PutPlan) Code(c *wire.Codec) {
+	c.String(&r.Plan.Name)
+	r.Plan.Service.Code(c)
+}
+
+// Code implements wire.Coder.
+func (r *CommitLedger) Code(c *wire.Codec) { wire.Int(c, &r.Position) }
+
+// Code implements wire.Coder.
+func (r *Announce) Code(c *wire.Codec) { wire.List(c, &r.Moves, (*session.Move).Code) }
+
+// Code implements wire.Coder.
+func (r *Drain) Code(c *wire.Codec) { c.Bool(&r.On) }
+
+// Code implements wire.Coder.
+func (a *Results) Code(c *wire.Codec) {
+	wire.List(c, (*[]Result)(a), func(r *Result, c *wire.Codec) {
+		wire.Int(c, &r.Outcome)
+		wire.Int(c, &r.Version)
+	})
+}
+
+// Code implements wire.Coder.
+func (a *Vector) Code(c *wire.Codec) {
+	wire.Int(c, &a.Cause)
+	c.Fixed(a.RAND[:])
+	c.Fixed(a.AUTN[:])
+	c.Fixed(a.XRESStar[:])
+	c.Fixed(a.KAUSF[:])
+}
+
+// Code implements wire.Coder.
+func (a *Done) Code(c *wire.Codec) { c.Bool(&a.OK) }
+
+// Code implements wire.Coder.
+func (r *Refusal) Code(c *wire.Codec) { c.String(&r.Reason) }
