@@ -98,7 +98,7 @@ func newEnds(t testing.TB, topology *federation.Topology, out ...udp.Sender) (a,
 	out = append(out, ends[0], ends[1])
 	for i, e := range ends {
 		credentials := must(authority.Issue(session.CoreID(i + 1).Shard(0).Node(0)))(t)
-		e.Mesh = must(New(Config{topology, credentials, cryptorand.Reader}, out[i], e))(t)
+		e.Mesh = must(New(Config{Topology: topology, Credentials: credentials, Rand: cryptorand.Reader}, out[i], e))(t)
 		e.SetReady(true)
 	}
 	return ends[0], ends[1]

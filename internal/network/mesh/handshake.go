@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/network/pki"
 )
 
 // The handshake is Noise IX: a hello and a welcome, each with the sender's
@@ -29,7 +30,16 @@ const (
 	firstRoundTrip = 300 * time.Millisecond
 )
 
-var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+// Asymmetric is the public-key cryptography of a handshake.
+type Asymmetric interface {
+	noise.DHFunc
+	Verify(certificate []byte) (pki.Identity, error)
+}
+
+type x25519 struct {
+	noise.DHFunc
+	*pki.Credentials
+}
 
 // hello is a handshake that this node has started.
 type hello struct {
@@ -43,7 +53,7 @@ type hello struct {
 func (m *Mesh) newHandshake(initiator, responder session.NodeID, id keysID) (*noise.HandshakeState, error) {
 	prologue := binary.BigEndian.AppendUint64([]byte{version}, uint64(initiator)<<32|uint64(responder))
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite:   suite,
+		CipherSuite:   noise.NewCipherSuite(m.asymmetric, noise.CipherAESGCM, noise.HashSHA256),
 		Random:        m.entropy,
 		Pattern:       noise.HandshakeIX,
 		Initiator:     initiator == m.self,
@@ -66,7 +76,7 @@ func (m *Mesh) checkIntroduction(payload []byte, state *noise.HandshakeState, no
 	if len(payload) < 9 {
 		return false
 	}
-	id, err := m.credentials.Verify(payload[9:])
+	id, err := m.asymmetric.Verify(payload[9:])
 	return err == nil && id.Node == node && slices.Equal(id.MeshKey[:], state.PeerStatic())
 }
 

@@ -14,6 +14,7 @@
 package mesh
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,6 +24,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/flynn/noise"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -62,6 +65,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	// Rand makes keys. It must never yield the same bytes to two runs of a node.
 	Rand io.Reader
+	// Asymmetric is nil in a real node. The simulation gives a cheap stand-in, as handshakes would be half its cost.
+	Asymmetric Asymmetric
 }
 
 // Handler receives what peers send. It may call any method of the Mesh but Receive and Flush.
@@ -78,6 +83,7 @@ type Mesh struct {
 	topology    *federation.Topology
 	credentials *pki.Credentials
 	entropy     io.Reader
+	asymmetric  Asymmetric
 	rand        *rand.Rand
 	member      hash.Hash // HMAC under the member key
 	out         udp.Sender
@@ -124,6 +130,7 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 		self:        cfg.Credentials.Node,
 		credentials: cfg.Credentials,
 		entropy:     cfg.Rand,
+		asymmetric:  cmp.Or[Asymmetric](cfg.Asymmetric, x25519{noise.DH25519, cfg.Credentials}),
 		rand:        rand.New(rand.NewChaCha8(seed)),
 		member:      hmac.New(sha256.New, cfg.Credentials.MemberKey[:]),
 		out:         out,

@@ -290,7 +290,7 @@ func (h simHandler) Message(_ mono.Time, from session.NodeID, msg []byte) {
 }
 
 func (d *node) start(ready bool) {
-	d.Mesh = must(New(Config{d.net.topology, d.credentials, d.net.entropy}, simSocket{d}, simHandler{d}))(d.net.t)
+	d.Mesh = must(New(Config{Topology: d.net.topology, Credentials: d.credentials, Rand: d.net.entropy}, simSocket{d}, simHandler{d}))(d.net.t)
 	d.SetReady(ready)
 	d.wakeAt(d.net.now)
 }

@@ -18,6 +18,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
+	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
 	"baton/internal/protocol/admin"
 	"baton/internal/replica"
@@ -45,7 +46,10 @@ type Config struct {
 	Log    *slog.Logger
 	Socket Socket
 	Disk   replica.Disk
-	Tap    Tap // nil outside the simulation
+
+	// These are nil outside the simulation.
+	Tap        Tap
+	Asymmetric mesh.Asymmetric
 
 	// WakePackets and WakeControl ask for a turn of that loop, and must not take it themselves.
 	WakePackets, WakeControl func()

@@ -92,7 +92,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (*PacketLoop, error) {
 	}
 	l.figures.Store(&admin.NodeStatus{})
 	var err error
-	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand}, cfg.Socket, l)
+	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric}, cfg.Socket, l)
 	if err != nil {
 		return nil, err
 	}

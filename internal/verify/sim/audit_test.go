@@ -31,7 +31,7 @@ func TestCallSurvivesAResumptionAtACoreWithADeadReplica(t *testing.T) {
 		stage(t, fmt.Sprint("replica ", replica), 3, usual(), func(s scene) {
 			a := s.attached(planeA)
 			s.nodesOfCore(planeB)[replica].kill(diskKept)
-			for range 6 { // simulated nodes learn of a death only by having something to send
+			for range 6 {
 				s.attached(planeB)
 			}
 			call := s.converse(a, nil, voiceFlow)

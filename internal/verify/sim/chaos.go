@@ -67,7 +67,6 @@ var (
 
 func (c *chaos) script() {
 	c.build(c.drawLayout())
-	c.viewLag = c.between(30*ms, 300*ms)
 	c.populate()
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(c.faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
@@ -85,7 +84,8 @@ func (c *chaos) drawLayout() layout {
 	w := c.world
 	l := layout{
 		pool: oneOf[uint32](w, 4, 8, 64), lease: federation.MinLease, logBytes: oneOf(w, 1<<10, 4<<10, 1<<20),
-		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
+		maxTasks: oneOf(w, 0, 0, 16),
+		viaHome:  w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
 	}
 	add := func(kind federation.Kind, count int) {
 		for range count {

@@ -1,6 +1,6 @@
 // Package sim runs a small federation on simulated time, links and disks. The
-// shards, replicas, packet paths and phones are the product's own; only the
-// mesh, the sockets and the disks are stand-ins. One goroutine runs one world,
+// nodes' drivers, the mesh, the gateway and the phones are the product's own; only
+// the sockets and the disks are stand-ins. One goroutine runs one world,
 // and all its randomness comes from one seed, so a seed replays exactly.
 //
 // The product never imports this package.
@@ -117,25 +117,43 @@ func (c clock) at(t time.Duration) mono.Time { return mono.Time(c.offset + t + t
 
 func (c clock) read() mono.Time { return c.at(c.agenda.now) }
 
-// alarm wakes a loop by the time that it asked for.
+// alarm gives a loop its turns.
 type alarm struct {
-	clock clock
-	ring  func()
-	due   time.Duration // in true time; zero when it is not set
+	clock     clock
+	ring      func()
+	due       time.Duration // in true time; zero when it is not set
+	notBefore time.Duration // likewise
 }
 
+// trueTime returns when the alarm's clock will have reached t.
+func (a *alarm) trueTime(t mono.Time) time.Duration {
+	wait := t.Sub(a.clock.read())
+	return a.clock.agenda.now + max(wait-wait*a.clock.driftPPM/1e6+time.Microsecond, leastSleep)
+}
+
+// wake rings as soon as the loop allows.
+func (a *alarm) wake() { a.ringAt(a.clock.agenda.now + time.Microsecond) }
+
+// set rings by the time that the loop asked for.
 func (a *alarm) set(next mono.Time) {
-	if next == mono.Never {
-		return
+	if next != mono.Never {
+		a.ringAt(a.trueTime(next))
 	}
-	wait, agenda := next.Sub(a.clock.read()), a.clock.agenda
-	wait = max(wait-wait*a.clock.driftPPM/1e6+time.Microsecond, leastSleep)
-	due := agenda.now + wait
+}
+
+// sleep is set for a loop that takes no turn before notBefore, even if it is woken.
+func (a *alarm) sleep(notBefore, next mono.Time) {
+	a.notBefore = a.trueTime(notBefore)
+	a.set(next)
+}
+
+func (a *alarm) ringAt(due time.Duration) {
+	due = max(due, a.notBefore)
 	if a.due != 0 && a.due <= due+leastSleep {
 		return
 	}
 	a.due = due
-	agenda.after(wait, func() {
+	a.clock.agenda.after(due-a.clock.agenda.now, func() {
 		if a.due == due {
 			a.due = 0
 			a.ring()

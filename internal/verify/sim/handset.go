@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/udp"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
@@ -69,7 +68,7 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 func (w *world) switchOn(s *subscriber) *handset {
 	h := &handset{w: w, sub: s, clock: w.newClock(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
-	h.endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1}), uint16(len(w.handsets)))
+	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
 	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
 	h.beam = phone.NewBeam(phone.Config{Topology: w.topology, Retune: w.layout.retune, Rand: w.entropy}, h, h)
 	h.beam.Add(s.sim, s.cell)
@@ -112,14 +111,8 @@ func (h *handset) submit() {
 
 // Send is the phone's radio.
 func (h *handset) Send(to netip.AddrPort, data []byte) {
-	w, at, data := h.w, to.Addr().As4(), slices.Clone(data)
-	n := w.nodeByID[session.CoreID(at[1]).Shard(int(at[2])).Node(int(at[3]))]
-	if n.deaf > 0 {
-		return
-	}
-	w.carryRepeatable(&h.up, &w.air, data, func() {
-		n.arrive(func(l *life) { l.takeRadio(udp.Datagram{From: h.endpoint, Data: slices.Clone(data)}) })
-	})
+	n, data := h.w.nodes[h.w.places[to]], slices.Clone(data)
+	h.w.sendOnAir(&h.up, &n.fromPhones, data, func() { n.arrive(h.endpoint, data) })
 }
 
 func (w *world) setCover(s *subscriber, covers ...cover) {

@@ -3,9 +3,7 @@ package sim
 import (
 	"time"
 
-	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
-	"baton/internal/dataplane/forward"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 	"baton/internal/replica"
@@ -25,9 +23,10 @@ const (
 
 // checker is what the checks share.
 type checker struct {
-	byIMSI  map[session.IMSI]*subscriber
-	tenures map[session.Ref]*tenure
-	reader  radio.Reader
+	byIMSI    map[session.IMSI]*subscriber
+	tenures   map[session.Ref]*tenure
+	firstSent map[letter]time.Duration
+	reader    radio.Reader
 	// onChange, if set, is told when a shard first stages, takes up or gives up an epoch.
 	onChange func(*life)
 	// revocationLimit is a lease unless a test demands less. That holds however
@@ -36,7 +35,7 @@ type checker struct {
 }
 
 func newChecker() checker {
-	return checker{byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}}
+	return checker{byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}, firstSent: map[letter]time.Duration{}}
 }
 
 // tenure is one epoch of one subscriber.
@@ -52,7 +51,6 @@ type tenure struct {
 // witness is what the checker knows of one life.
 type witness struct {
 	epochs    map[session.ID]session.Epoch // the last that it held
-	fences    map[session.ID]session.Epoch // as an anchor
 	versions  map[*subscriber]session.Version
 	stopped   map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
 	counters  map[*tenure]uint32
@@ -62,18 +60,9 @@ type witness struct {
 
 func newWitness() witness {
 	return witness{
-		map[session.ID]session.Epoch{}, map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
+		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
 		map[*tenure]time.Duration{}, map[*tenure]uint32{}, map[session.ShardID]time.Duration{}, map[*subscriber]uint64{},
 	}
-}
-
-func (v *witness) noteWord(from session.ShardID, sentAt time.Duration) {
-	v.wordAt[from] = max(v.wordAt[from], sentAt)
-}
-
-func (l *life) noteRoute(r anchor.Route) {
-	l.w.log("%v routes %x epoch %d to %v", l.id, r.ID, r.Epoch, r.Owner)
-	l.fences[r.ID] = r.Epoch
 }
 
 // leaseLimit is the longest that anybody may act on one word from a home.
@@ -194,34 +183,5 @@ func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, b
 		if !ip.Voice() && p.from == nil { // anything else may be a spare copy, which is not metered
 			l.delivered[s] += uint64(len(ip))
 		}
-	}
-}
-
-// originOf returns the session and epoch under which a serving replica sends a phone's packet, or zeros.
-func (w *world) originOf(l *life, frame []byte) session.Ref {
-	if p := w.packetIn(frame); p != nil && p.from != nil && p.to == nil {
-		return session.Ref{ID: p.session, Epoch: l.epochs[p.session]}
-	}
-	return session.Ref{}
-}
-
-// checkFrame follows a frame into a node. One that a sibling hands over keeps its origin, for the anchor's check.
-func (w *world) checkFrame(l *life, origin session.Ref, data []byte, take func()) {
-	if !forward.IsHanded(data) {
-		w.checkFence(l, origin, take)
-		return
-	}
-	w.mark("a frame is handed to a sibling")
-	before := len(l.frames)
-	if take(); len(l.frames) > before {
-		l.frames[before].origin = origin
-	}
-}
-
-// checkFence judges what an anchor does with an uplink frame.
-func (w *world) checkFence(l *life, origin session.Ref, take func()) {
-	before := len(l.frames)
-	if take(); len(l.frames) > before && origin.Epoch < l.fences[origin.ID] {
-		w.fail("stale_rejected", "%v passes on a packet of %+v behind its fence, %d", l.id, origin, l.fences[origin.ID])
 	}
 }

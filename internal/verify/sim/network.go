@@ -2,8 +2,12 @@ package sim
 
 import (
 	"hash/crc32"
+	"net/netip"
+	"slices"
 	"time"
 
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
@@ -26,39 +30,54 @@ type weather struct {
 	shuffle      time.Duration // any may be overtaken by what is sent this much later
 }
 
-// link is one direction between two parties.
+// link is one direction between two parties. Each fault adds to its fields, and takes that away when it heals.
 type link struct {
-	delay time.Duration
-	cuts  int
-	last  time.Duration // when the last thing sent in order arrives
-
-	// The sender's view of whether the receiver is usable follows the truth after network.viewLag.
-	unusable bool
-	doubted  time.Duration
+	delay     time.Duration
+	cuts      int
+	lossPct   int
+	heldUntil time.Duration // nothing arrives before this
+	last      time.Duration // when the last thing sent in order arrives
 }
 
-// network stands in for the mesh and the air.
+// station is a node or a gateway, as the links see it.
+type station struct {
+	id      session.NodeID
+	address netip.AddrPort
+	arrive  func(from netip.AddrPort, data []byte)
+}
+
+// phonesAddress is every phone's. Its port is its place in world.handsets, from 1.
+var phonesAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
+
+// network is the links between machines, and the air.
 type network struct {
-	links   [][]link // by node.place; the gateway is last
-	mesh    weather
-	air     weather
-	viewLag time.Duration
+	stations []station // by place; the gateways are last
+	places   map[netip.AddrPort]int
+	links    [][]link // by place
+	mesh     weather
+	air      weather
+	// intercept, if set, is shown each message that the mesh delivers, and reports whether it has taken it.
+	intercept func(from, to session.NodeID, msg []byte) bool
 
 	recorded    []func() // a sample of past deliveries, to replay
 	recordLimit int
-	digest      uint32 // of all that was sent, and when
+	digest      uint32         // of all that was sent, and when
+	datagrams   []udp.Datagram // of the turn under way
+}
+
+// plugIn returns the place of a new station.
+func (w *world) plugIn(id session.NodeID, arrive func(netip.AddrPort, []byte)) int {
+	w.stations = append(w.stations, station{id, w.topology.Node(id).Address, arrive})
+	return len(w.stations) - 1
 }
 
 func (w *world) connect() {
-	w.viewLag, w.recordLimit = 60*ms, 512
-	w.links = make([][]link, len(w.nodes)+1)
-	for i := range w.links {
-		w.links[i] = make([]link, len(w.nodes)+1)
-		for j := range w.links[i] {
-			w.links[i][j].delay = inGroundDelay
-			if i < len(w.nodes) && j < len(w.nodes) {
-				w.links[i][j].delay = w.delay(w.nodes[i].id.Core(), w.nodes[j].id.Core())
-			}
+	w.recordLimit, w.places = 512, map[netip.AddrPort]int{}
+	for i, from := range w.stations {
+		w.places[from.address] = i
+		w.links = append(w.links, make([]link, len(w.stations)))
+		for j, to := range w.stations {
+			w.links[i][j].delay = w.delay(from.id.Core(), to.id.Core())
 		}
 	}
 }
@@ -71,6 +90,8 @@ func (w *world) delay(a, b session.CoreID) time.Duration {
 		return inPlaneDelay
 	case a == b:
 		return inGroundDelay
+	case !aFlies && !bFlies && (w.topology.Is(a, federation.Gateway) || w.topology.Is(b, federation.Gateway)):
+		return inGroundDelay
 	case aFlies && bFlies:
 		d = crosslinkDelay
 	case aFlies || bFlies:
@@ -79,19 +100,20 @@ func (w *world) delay(a, b session.CoreID) time.Duration {
 	return time.Duration(float64(d) * w.layout.stretch)
 }
 
-func (w *world) gatewayPlace() int { return len(w.nodes) }
-
-func (w *world) gateway() session.NodeID {
-	return session.CoreID(len(w.topology.Cores)).Shard(0).Node(0)
-}
-
-// carry sends data over a link once. deliver runs when it arrives.
+// carry sends data over a link. deliver runs each time that it arrives.
 func (w *world) carry(l *link, sky *weather, data []byte, deliver func()) {
 	w.digest = crc32.Update(w.digest+uint32(w.now), crc32.IEEETable, data)
-	if l.cuts > 0 || w.chance(sky.loss) {
+	w.carryOnce(l, sky, deliver)
+	if w.chance(sky.repeat) {
+		w.carryOnce(l, sky, deliver)
+	}
+}
+
+func (w *world) carryOnce(l *link, sky *weather, deliver func()) {
+	if l.cuts > 0 || w.chance(sky.loss) || w.chance(float64(l.lossPct)/100) {
 		return
 	}
-	l.last = max(l.last, w.now+l.delay+w.between(0, min(l.delay, ms)))
+	l.last = max(l.last, l.heldUntil, w.now+l.delay+w.between(0, min(l.delay, ms)))
 	wait := l.last - w.now
 	if sky.shuffle > 0 {
 		wait += w.between(0, sky.shuffle)
@@ -102,23 +124,45 @@ func (w *world) carry(l *link, sky *weather, data []byte, deliver func()) {
 	w.after(wait, deliver)
 }
 
-// carryRepeatable is carry for what may also arrive twice, or be replayed long afterwards.
-// Frames are not: the mesh's own replay window drops their copies.
-func (w *world) carryRepeatable(l *link, sky *weather, data []byte, deliver func()) {
-	if w.carry(l, sky, data, deliver); w.chance(sky.repeat) {
-		w.carry(l, sky, data, deliver)
+// sendOnMesh sends a datagram from the station in one place to another. It keeps data.
+func (w *world) sendOnMesh(from int, address netip.AddrPort, data []byte) {
+	const recordedShare = 0.05 // the rest of the sample is messages and the radio, which have more to fear
+	to := w.places[address]
+	deliver := func() { w.stations[to].arrive(w.stations[from].address, data) }
+	w.carry(&w.links[from][to], &w.mesh, data, deliver)
+	if w.links[from][to].cuts == 0 && w.chance(recordedShare) {
+		w.record(deliver)
 	}
-	if l.cuts > 0 {
-		return
+}
+
+// sendOnAir sends a datagram over a phone's link and a node's.
+func (w *world) sendOnAir(phone, node *link, data []byte, deliver func()) {
+	w.carry(phone, &w.air, data, func() { w.carryOnce(node, &weather{}, deliver) })
+	if phone.cuts+node.cuts == 0 {
+		w.record(deliver)
 	}
+}
+
+func (l *life) sendToPhone(h *handset, data []byte) {
+	l.w.checkRadio(l, slices.Clone(data))
+	l.w.sendOnAir(&h.down, &l.toPhones, data, func() {
+		h.do(func(now mono.Time) { h.beam.Receive(now, slices.Clone(data)) })
+	})
+}
+
+// record keeps a sample of deliveries.
+func (w *world) record(deliver func()) {
 	if len(w.recorded) < w.recordLimit {
 		w.recorded = append(w.recorded, deliver)
-	} else if i := w.random.IntN(8 * w.recordLimit); i < w.recordLimit {
+		return
+	}
+	i := w.random.IntN(8 * w.recordLimit)
+	if i < w.recordLimit {
 		w.recorded[i] = deliver
 	}
 }
 
-// replay delivers old messages and radio datagrams again.
+// replay delivers old messages and datagrams again.
 func (w *world) replay() {
 	for _, deliver := range w.recorded {
 		w.after(w.between(0, 200*ms), deliver)
@@ -148,39 +192,15 @@ func (w *world) sever(a, b []*node) (heal func()) {
 
 // losePhones cuts a node's way to the phones and, if deaf is 1, theirs to it.
 func (n *node) losePhones(deaf int) (heal func()) {
-	n.mute, n.deaf = n.mute+1, n.deaf+deaf
-	return func() { n.mute, n.deaf = n.mute-1, n.deaf-deaf }
+	n.toPhones.cuts++
+	n.fromPhones.cuts += deaf
+	return func() {
+		n.toPhones.cuts--
+		n.fromPhones.cuts -= deaf
+	}
 }
 
 // isolate cuts a core off from all the others.
 func (w *world) isolate(c session.CoreID) (heal func()) {
 	return w.sever(w.nodesOfCore(c), w.nodesWhere(func(n *node) bool { return n.id.Core() != c }))
-}
-
-// pick is the mesh's Pick for the party in that place.
-func (w *world) pick(place int, shard session.ShardID, preferred int) session.NodeID {
-	if shard == w.gateway().Shard() {
-		return w.gateway()
-	}
-	replicas := w.topology.Replicas(shard)
-	for i := range replicas {
-		if n := w.nodeByID[shard.Node((preferred+i)%replicas)]; w.seemsUsable(place, n.place, n.ready()) {
-			return n.id
-		}
-	}
-	return shard.Node(preferred % max(replicas, 1))
-}
-
-func (w *world) seemsUsable(place, other int, ready bool) bool {
-	l := &w.links[place][other]
-	usable := ready && l.cuts == 0 && w.links[other][place].cuts == 0
-	switch {
-	case place == other || usable != l.unusable:
-		l.unusable, l.doubted = !usable, 0
-	case l.doubted == 0:
-		l.doubted = w.now
-	case w.now-l.doubted >= 2*l.delay+w.viewLag:
-		l.unusable, l.doubted = !usable, 0
-	}
-	return !l.unusable
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -54,8 +55,9 @@ func call[A any](w *world, to session.ShardID, request admin.Request[A], then fu
 	}
 	doors := w.nodesWhere(func(n *node) bool { return w.topology.Is(n.id.Core(), federation.Ground) })
 	try := func() bool {
-		if w.calls[id] != nil {
-			oneOf(w, doors...).arrive(func(l *life) { l.submit(0, func() { l.shard.Call(to, id, encoded) }) })
+		l := oneOf(w, doors...).life
+		if l != nil && w.calls[id] != nil {
+			l.driver.Submit(func(s *shard.Shard) { s.Call(to, id, encoded) })
 		}
 		return w.calls[id] != nil
 	}

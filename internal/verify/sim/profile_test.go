@@ -65,7 +65,7 @@ func TestAnchorEnforcesABarThatTheOwnerHasMissed(t *testing.T) {
 		ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, KeepKeys: true, Anchor: otherGround}}})
 		a.handset.attach()
 		s.demandService()
-		s.sever(s.nodesOfCore(planeA), s.nodesOfCore(ground))
+		s.loseMessages(planeA, ground)
 		s.converse(a, nil, voiceFlow)
 		s.run(second)
 		s.edit(a, admin.Change{Action: admin.Bar})

@@ -116,6 +116,13 @@ func (s scene) handOver(to session.CoreID, subs ...*subscriber) {
 	s.require(s.marks["handed over"] == before+len(subs), "%d of %d phones were handed over", s.marks["handed over"]-before, len(subs))
 }
 
+// loseMessages loses every message between two cores. A cut would not, as the mesh detours.
+func (s scene) loseMessages(a, b session.CoreID) {
+	s.intercept = func(from, to session.NodeID, _ []byte) bool {
+		return from.Core() == a && to.Core() == b || from.Core() == b && to.Core() == a
+	}
+}
+
 // hush ends traffic, and waits for what is on its way.
 func (s scene) hush(talks ...*talk) {
 	for _, t := range talks {

@@ -86,7 +86,8 @@ func (w *world) demandRest() {
 func (w *world) unrest() string {
 	var sessions, parked, anchored, serving, staged, granted int
 	for _, n := range w.nodes {
-		n.arrive(func(l *life) { l.path.SaveAllMeters() })
+		n.life.driver.Packets.Path().SaveAllMeters()
+		n.life.packetAlarm.wake()
 	}
 	for _, n := range w.nodes {
 		if !n.life.shard.MetersSaved() {

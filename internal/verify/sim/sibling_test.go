@@ -11,20 +11,13 @@ import (
 
 // severFromGateway cuts a node's link with the gateway, in one direction or both.
 func (s scene) severFromGateway(n *node, in, out int) (heal func()) {
-	there, back := &s.links[n.place][s.gatewayPlace()], &s.links[s.gatewayPlace()][n.place]
+	there, back := &s.links[n.place][s.gateways[0].place], &s.links[s.gateways[0].place][n.place]
 	there.cuts, back.cuts = there.cuts+out, back.cuts+in
 	return func() { there.cuts, back.cuts = there.cuts-out, back.cuts-in }
 }
 
 func (s scene) severFromOtherCores(n *node) (heal func()) {
 	others := s.nodesWhere(func(other *node) bool { return other.id.Core() != n.id.Core() })
-	// The real mesh probes a silent peer's siblings too. A simulated node learns only of those that it looks at.
-	s.every(20*ms, func() bool {
-		for _, other := range others {
-			n.life.Usable(0, other.id)
-		}
-		return true
-	})
 	return s.sever([]*node{n}, others)
 }
 
@@ -109,7 +102,7 @@ func TestStaleUplinkHandedToASiblingIsFenced(t *testing.T) {
 func countOn(nodes []*node, counter string) int {
 	st := admin.NodeStatus{Counters: map[string]uint64{}}
 	for _, n := range nodes {
-		n.life.path.Describe(&st)
+		n.life.driver.Packets.Path().Describe(&st)
 	}
 	return int(st.Counters[counter])
 }

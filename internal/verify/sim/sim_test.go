@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,6 +66,12 @@ func steps() io.Writer {
 		return os.Stdout
 	}
 	return nil
+}
+
+// A world is small and short-lived, so at the usual pace the collector would run all the time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	m.Run()
 }
 
 func TestSeeds(t *testing.T) {

@@ -134,7 +134,7 @@ func TestSurrenderCarriesTheWholeSpend(t *testing.T) {
 	stage(t, "the source cannot reach the target", 30, usual(), func(s scene) {
 		s.attached(planeB)
 		a := s.attached(planeA)
-		s.sever(s.nodesOfCore(planeA), s.nodesOfCore(planeB))
+		s.loseMessages(planeA, planeB)
 		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 8000 + s.random.Uint64N(3000)})
 		call := s.converse(a, nil, voiceFlow)
 		s.run(s.between(300*ms, 500*ms))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/forward"
 	"baton/internal/model/session"
 )
 
@@ -90,23 +89,13 @@ func (w *world) send(from, to *subscriber, f flow) {
 	binary.BigEndian.PutUint32(ip[len(ip)-4:], uint32(len(w.packets)))
 	w.packets = append(w.packets, packet{number: len(w.packets), from: from, to: to, bytes: f.bytes, sentAt: w.now})
 	if from == nil {
-		w.sendFromGateway(ip)
+		w.gateways[0].sendPacket(ip)
 		return
 	}
 	h := from.handset
 	w.packets[len(w.packets)-1].session = h.session
 	from.sentBytes += uint64(f.bytes)
 	h.do(func(now mono.Time) { h.beam.SendPacket(now, 0, ip) })
-}
-
-func (w *world) sendFromGateway(ip session.Packet) {
-	anchor := w.topology.AnchorOf(ip.Destination())
-	to := w.nodeByID[w.pick(w.gatewayPlace(), anchor, ip.Destination().Replica(w.topology.Replicas(anchor)))]
-	data := make([]byte, forward.PacketFrameSize(ip))
-	forward.PutPacketFrame(data, ip)
-	w.carry(&w.links[w.gatewayPlace()][to.place], &w.mesh, data, func() {
-		to.arrive(func(l *life) { l.takeFrame(w.gateway(), data) })
-	})
 }
 
 // packetIn returns the packet that data ends with, or nil.

@@ -19,6 +19,7 @@ type layout struct {
 	pool     uint32                // addresses at each ground core
 	lease    time.Duration
 	logBytes int
+	maxTasks int
 	viaHome  bool
 	retune   time.Duration
 	stretch  float64 // of the delays between cores
@@ -50,6 +51,7 @@ type world struct {
 
 	network
 	nodes       []*node
+	gateways    []*gatewayNode
 	nodeByID    map[session.NodeID]*node
 	subscribers []*subscriber
 	handsets    []*handset
@@ -109,14 +111,22 @@ func (w *world) build(l layout) {
 	}
 	w.topology = t
 	for _, id := range t.Nodes() {
-		if !t.Is(id.Core(), federation.Gateway) {
-			n := &node{w: w, id: id, place: len(w.nodes), clock: w.newClock()}
+		if t.Is(id.Core(), federation.Gateway) {
+			g := &gatewayNode{w: w, id: id, clock: w.newClock()}
+			g.place = w.plugIn(id, g.arrive)
+			w.gateways = append(w.gateways, g)
+		} else {
+			n := &node{w: w, id: id, clock: w.newClock()}
+			n.place = w.plugIn(id, n.arrive)
 			w.nodes, w.nodeByID[id] = append(w.nodes, n), n
 		}
 	}
 	w.connect()
 	for _, n := range w.nodes {
 		n.start()
+	}
+	for _, g := range w.gateways {
+		g.start()
 	}
 }
 

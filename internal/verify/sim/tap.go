@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"baton/internal/control/anchor"
+	"baton/internal/control/serving"
+	"baton/internal/control/shard"
+	"baton/internal/dataplane/forward"
+	"baton/internal/model/session"
+)
+
+// This file is a life as a driver.Tap. It shows the checker what the mesh
+// encrypts, and does to messages what shard.Network allows and the mesh seldom does.
+
+// letter identifies a message between two shards.
+type letter struct {
+	from, to session.NodeID
+	hash     uint64
+}
+
+var letterSeed = maphash.MakeSeed()
+
+// Held implements driver.Tap.
+func (l *life) Held(h *serving.Held) { l.w.checkHold(l, h) }
+
+// Routed implements driver.Tap.
+func (l *life) Routed(r *anchor.Route) {
+	l.w.log("%v routes %x epoch %d to %v", l.id, r.ID, r.Epoch, r.Owner)
+}
+
+// FrameArrived implements driver.Tap.
+func (l *life) FrameArrived(from session.NodeID, frame []byte) {
+	if forward.IsHanded(frame) {
+		l.w.mark("a frame is handed to a sibling")
+	}
+	if l.w.trace != nil {
+		l.w.log("%v has from %v a frame of kind %#x with %v", l.id, from, frame[0], l.w.packetIn(frame))
+	}
+}
+
+// MessageSent implements driver.Tap.
+func (l *life) MessageSent(to session.NodeID, msg []byte) {
+	if to.Shard() == l.id.Shard() {
+		return
+	}
+	key := letter{l.id, to, maphash.Bytes(letterSeed, msg)}
+	if l.w.firstSent[key] == 0 {
+		l.w.firstSent[key] = l.w.now
+	}
+}
+
+// MessageArrived implements driver.Tap.
+func (l *life) MessageArrived(from session.NodeID, msg []byte) bool {
+	w, n, kept := l.w, l.node, slices.Clone(msg)
+	if w.intercept != nil && w.intercept(from, n.id, kept) {
+		return false
+	}
+	again := func() { n.inject(from, kept) }
+	w.record(again)
+	if w.chance(w.mesh.repeat) {
+		w.after(w.between(0, w.mesh.shuffle), again)
+	}
+	if w.chance(w.mesh.late) {
+		w.after(w.between(0, w.mesh.lateBy), again)
+		return false
+	}
+	l.noteWord(from, msg)
+	return true
+}
+
+// inject gives the node's present life a message that the mesh did not just deliver.
+func (n *node) inject(from session.NodeID, msg []byte) {
+	if n.life != nil {
+		n.life.noteWord(from, msg)
+		n.life.driver.Submit(func(s *shard.Shard) { s.Receive(from, slices.Clone(msg)) })
+	}
+}
+
+func (l *life) noteWord(from session.NodeID, msg []byte) {
+	if from.Shard() != l.id.Shard() {
+		sentAt := l.w.firstSent[letter{from, l.id, maphash.Bytes(letterSeed, msg)}]
+		l.wordAt[from.Shard()] = max(l.wordAt[from.Shard()], sentAt)
+	}
+}
