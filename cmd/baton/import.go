@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"baton/internal/base/durable"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/simfile"
 )
@@ -120,15 +120,12 @@ func exportCommand(dir *string) *cobra.Command {
 		if _, err := os.Lstat(args[0]); err == nil {
 			return fmt.Errorf("%s exists; name a new file", args[0])
 		}
-		file, err := renameio.NewPendingFile(args[0], renameio.WithPermissions(0o600))
-		if err != nil {
+		var rows int
+		err := durable.Write(args[0], 0o600, func(file io.Writer) (err error) {
+			rows, err = simfile.Export(cmd.Context(), c, file, *prefixes)
 			return err
-		}
-		rows, err := simfile.Export(cmd.Context(), c, file, *prefixes)
-		if err == nil {
-			err = file.CloseAtomicallyReplace()
-		}
-		if err := errors.Join(err, file.Cleanup()); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 		return say(cmd, "Wrote %s subscribers to %s.", count(rows), args[0])

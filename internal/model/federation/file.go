@@ -3,13 +3,10 @@
 package federation
 
 import (
-	"fmt"
 	"net/netip"
-	"os"
 	"time"
 
-	"github.com/goccy/go-yaml"
-
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 )
@@ -87,40 +84,28 @@ type Node struct {
 	Site    string         `yaml:"site,omitempty"` // ground and gateway: the building that it is in (ground default: the core's name)
 }
 
-// UnmarshalYAML reads the address as a string. The decoder walks the whole file for
-// each value that parses its own text, which for a thousand nodes takes seconds.
-func (n *Node) UnmarshalYAML(decode func(any) error) error {
-	var text struct {
-		Address string `yaml:"address"`
-		API     string `yaml:"api"`
-		Site    string `yaml:"site"`
-	}
-	if err := decode(&text); err != nil {
-		return err
-	}
-	n.API, n.Site = text.API, text.Site
-	if err := n.Address.UnmarshalText([]byte(text.Address)); err != nil {
-		return fmt.Errorf("node address %q: %w", text.Address, err)
-	}
-	return nil
-}
-
 // Load reads and checks a federation file.
 func Load(path string) (*Topology, error) {
-	text, err := os.ReadFile(path)
+	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
+	return Parse(path, text)
+}
+
+// Parse is Load for text in memory.
+func Parse(path string, text []byte) (t *Topology, err error) {
 	var f File
-	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	t, err := New(f)
-	if err == nil {
+	err = yamlfile.Decode(path, text, &f, func() (err error) {
+		t, err = New(f)
+		if err != nil {
+			return err
+		}
 		_, err = f.Sky()
-	}
+		return yamlfile.At(err, "orbit")
+	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	return t, nil
 }
@@ -138,13 +123,4 @@ func (f *File) Sky() (*orbit.Sky, error) {
 }
 
 // Save writes the file, replacing any old one in a single step.
-func (f *File) Save(path string) error {
-	text, err := yaml.Marshal(f)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(path+".new", text, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
+func (f *File) Save(path string) error { return yamlfile.Save(path, f, 0o644) }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/session"
 )
 
@@ -30,7 +31,7 @@ func New(f File) (*Topology, error) {
 	}
 	key, err := hex.DecodeString(f.HomePublicKey)
 	if err != nil || len(key) != 32 {
-		return nil, errors.New("home_public_key must be 64 hex digits")
+		return nil, yamlfile.At(errors.New("home_public_key must be 64 hex digits"), "home_public_key")
 	}
 	t := &Topology{File: f, HomeKey: [32]byte(key), sites: indexSites(f.Cores)}
 	for i := range t.Cores {

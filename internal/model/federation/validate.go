@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"time"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/session"
 )
 
@@ -15,6 +16,7 @@ import (
 const (
 	MinLease    = 5 * time.Second
 	MaxReplicas = 7
+	MaxWeight   = 400_000 // so that the weights of all cores add up within 32 bits
 	MaxShards   = 256
 	MaxCores    = 9999 // a SUCI's routing indicator has four digits
 )
@@ -28,29 +30,31 @@ var (
 func (f *File) validate() error {
 	switch {
 	case f.Format != Format:
-		return fmt.Errorf("federation file format %d is unknown; this build reads format %d", f.Format, Format)
-	case !mccPattern.MatchString(f.MCC) || !mncPattern.MatchString(f.MNC):
-		return fmt.Errorf("mcc %q must have 3 digits and mnc %q 2 or 3; quote them to keep leading zeros", f.MCC, f.MNC)
+		return yamlfile.At(fmt.Errorf("federation file format %d is unknown; this build reads format %d", f.Format, Format), "format")
+	case !mccPattern.MatchString(f.MCC):
+		return yamlfile.At(fmt.Errorf("mcc %q must have 3 digits; keep leading zeros", f.MCC), "mcc")
+	case !mncPattern.MatchString(f.MNC):
+		return yamlfile.At(fmt.Errorf("mnc %q must have 2 or 3 digits; keep leading zeros", f.MNC), "mnc")
 	case f.Lease < MinLease:
-		return fmt.Errorf("lease %v is below the least, %v", f.Lease, MinLease)
+		return yamlfile.At(fmt.Errorf("lease %v is below the least, %v", f.Lease, MinLease), "lease")
 	case f.Bundle < 0 || f.Bundle > MaxBundle:
-		return fmt.Errorf("bundle %v must be from 0 to %v", f.Bundle, MaxBundle)
+		return yamlfile.At(fmt.Errorf("bundle %v must be from 0 to %v", f.Bundle, MaxBundle), "bundle")
 	case len(f.Cores) > MaxCores:
-		return fmt.Errorf("%d cores are more than the most, %d", len(f.Cores), MaxCores)
+		return yamlfile.At(fmt.Errorf("%d cores are more than the most, %d", len(f.Cores), MaxCores), "cores")
 	}
 	names, addresses := map[string]bool{}, map[netip.AddrPort]bool{}
 	var grounds []*Core
 	for i := range f.Cores {
 		c := &f.Cores[i]
 		if int(c.ID) != i+1 {
-			return fmt.Errorf("core %q has id %d in place %d; ids count from 1 in order, so add new cores last", c.Name, c.ID, i+1)
+			return yamlfile.At(fmt.Errorf("core %q has id %d in place %d; ids count from 1 in order, so add new cores last", c.Name, c.ID, i+1), "cores", i, "id")
 		}
 		if names[c.Name] {
-			return fmt.Errorf("two cores are named %q", c.Name)
+			return yamlfile.At(fmt.Errorf("two cores are named %q", c.Name), "cores", i, "name")
 		}
 		names[c.Name] = true
 		if err := c.validate(addresses, grounds); err != nil {
-			return fmt.Errorf("core %q: %w", c.Name, err)
+			return yamlfile.At(fmt.Errorf("core %q: %w", c.Name, err), "cores", i)
 		}
 		if c.Kind == Ground {
 			grounds = append(grounds, c)
@@ -65,29 +69,29 @@ func (f *File) validate() error {
 func (c *Core) validate(addresses map[netip.AddrPort]bool, grounds []*Core) error {
 	switch {
 	case !namePattern.MatchString(c.Name):
-		return errors.New("a name is lower-case letters, digits and hyphens")
+		return yamlfile.At(errors.New("a name is lower-case letters, digits and hyphens"), "name")
 	case c.Kind != Ground && c.Kind != Plane && c.Kind != Gateway:
-		return fmt.Errorf("kind %q is not ground, plane or gateway", c.Kind)
+		return yamlfile.At(fmt.Errorf("kind %q is not ground, plane or gateway", c.Kind), "kind")
 	case len(c.Shards) == 0 || len(c.Shards) > MaxShards:
-		return fmt.Errorf("it has %d shards; it must have 1 to %d", len(c.Shards), MaxShards)
+		return yamlfile.At(fmt.Errorf("it has %d shards; it must have 1 to %d", len(c.Shards), MaxShards), "shards")
+	case c.Weight < 0 || c.Weight > MaxWeight:
+		return yamlfile.At(fmt.Errorf("weight %d must be from 1 to %d", c.Weight, MaxWeight), "weight")
+	case c.Kind != Gateway && len(c.Routes) > 0:
+		return yamlfile.At(errors.New("only a gateway has routes"), "routes")
 	}
-	for _, s := range c.Shards {
-		if len(s.Nodes) == 0 || len(s.Nodes) > MaxReplicas {
-			return fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(s.Nodes), MaxReplicas)
+	for s, shard := range c.Shards {
+		if len(shard.Nodes) == 0 || len(shard.Nodes) > MaxReplicas {
+			return yamlfile.At(fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas), "shards", s)
 		}
-		for _, n := range s.Nodes {
-			if !n.Address.Addr().Is4() || n.Address.Port() == 0 {
-				return fmt.Errorf("node address %q is not an IPv4 address and port", n.Address)
+		for r, n := range shard.Nodes {
+			if err := n.validate(addresses); err != nil {
+				return yamlfile.At(err, "shards", s, "nodes", r)
 			}
-			if addresses[n.Address] {
-				return fmt.Errorf("two nodes have the address %v", n.Address)
-			}
-			addresses[n.Address] = true
 		}
 	}
-	for _, r := range c.Routes {
+	for i, r := range c.Routes {
 		if !r.Addr().Is4() {
-			return fmt.Errorf("route %v is not IPv4", r)
+			return yamlfile.At(fmt.Errorf("route %v is not IPv4", r), "routes", i)
 		}
 	}
 	if c.Kind != Ground {
@@ -95,12 +99,27 @@ func (c *Core) validate(addresses map[netip.AddrPort]bool, grounds []*Core) erro
 	}
 	if !c.Pool.First.Is4() || c.Pool.First.IsUnspecified() || c.Pool.Size == 0 ||
 		uint64(session.AddressOf(c.Pool.First))+uint64(c.Pool.Size) > math.MaxUint32 {
-		return errors.New("a ground core needs a pool: a first IPv4 address and a size that fits after it")
+		return yamlfile.At(errors.New("a ground core needs a pool: a first IPv4 address and a size that fits after it"), "pool")
 	}
 	for _, other := range grounds {
 		if a, b := c.Pool.block(), other.Pool.block(); a.Contains(b.First) || b.Contains(a.First) {
-			return fmt.Errorf("its pool overlaps that of %q", other.Name)
+			return yamlfile.At(fmt.Errorf("its pool overlaps that of %q", other.Name), "pool")
 		}
 	}
 	return nil
+}
+
+func (n Node) validate(addresses map[netip.AddrPort]bool) error {
+	switch {
+	case !n.Address.Addr().Is4() || n.Address.Addr().IsUnspecified() || n.Address.Port() == 0:
+		return yamlfile.At(fmt.Errorf("node address %q is not the IPv4 address of a machine, and a port", n.Address), "address")
+	case addresses[n.Address]:
+		return yamlfile.At(fmt.Errorf("two nodes have the address %v", n.Address), "address")
+	}
+	addresses[n.Address] = true
+	if n.API == "" {
+		return nil
+	}
+	_, err := ParseEndpoint(n.API)
+	return yamlfile.At(err, "api")
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/goccy/go-yaml"
+	"baton/internal/base/yamlfile"
 )
 
 func mustSky(t testing.TB, cfg Config, planes int) *Sky {
@@ -144,7 +144,7 @@ func TestConfigFromYAML(t *testing.T) {
 		"{overlap: 5m}":                 "cannot keep cells",
 	} {
 		var cfg Config
-		if err := yaml.UnmarshalWithOptions([]byte(text), &cfg, yaml.Strict()); err != nil {
+		if err := yamlfile.Decode("orbit", []byte(text), &cfg, func() error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 		if err := cfg.Validate(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
@@ -155,12 +155,12 @@ func TestConfigFromYAML(t *testing.T) {
 
 func TestConfigSurvivesSaving(t *testing.T) {
 	for _, cfg := range []Config{{}, {Start: time.Unix(1800000000, 0), Speed: 20, InclinationDeg: new(0.0), Overlap: time.Minute}} {
-		text, err := yaml.Marshal(cfg)
+		text, err := yamlfile.Encode(cfg)
 		if err != nil {
 			t.Fatal(err)
 		}
 		var again Config
-		if err := yaml.UnmarshalWithOptions(text, &again, yaml.Strict()); err != nil {
+		if err := yamlfile.Decode("orbit", text, &again, func() error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 		a, b := mustSky(t, cfg, 3), mustSky(t, again, 3)

@@ -4,10 +4,11 @@ import (
 	"crypto/ecdsa"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"baton/internal/base/durable"
 )
 
 // format is the version of a key file. It is a header of each block that is Baton's own.
@@ -44,19 +45,10 @@ func writeKeys(path string, key *ecdsa.PrivateKey, secrets []secret) error {
 
 // replace writes a file that only its owner can read, all at once or not at all.
 func replace(path string, text []byte) error {
-	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(text)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return errors.Join(err, os.Remove(f.Name()))
-	}
-	return os.Rename(f.Name(), path)
+	return durable.WriteFile(path, text, 0o600)
 }
 
 // readBlocks returns the PEM blocks of a file by label.

@@ -53,7 +53,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		<-ctx.Done()
 		return nil
 	}
-	endpoint, err := access.ParseEndpoint(address)
+	endpoint, err := federation.ParseEndpoint(address)
 	if err != nil {
 		return err
 	}

@@ -24,10 +24,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/goccy/go-yaml"
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/base/durable"
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
@@ -68,7 +68,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Manifest, error)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	w := &writer{dir: dir, client: c, manifest: Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}}}
@@ -80,7 +80,13 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Manifest, error)
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("the backup in %s is incomplete; delete it: %w", dir, err)
 	}
-	err := w.file(federation.FileName, func(out io.Writer) error { return yaml.NewEncoder(out).Encode(c.Topology().File) })
+	err := w.file(federation.FileName, func(out io.Writer) error {
+		text, err := yamlfile.Encode(c.Topology().File)
+		if err == nil {
+			_, err = out.Write(text)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +98,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Manifest, error)
 	if err != nil {
 		return nil, err
 	}
-	return &w.manifest, renameio.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
+	return &w.manifest, durable.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
 }
 
 func (w *writer) home(ctx context.Context, home session.ShardID) error {

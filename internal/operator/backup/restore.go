@@ -14,7 +14,6 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -74,7 +73,7 @@ func overlap(a, b federation.Pool) bool {
 func (b *Backup) CheckStopped(ctx context.Context) error {
 	var group errgroup.Group
 	for _, id := range b.Topology.Nodes() {
-		endpoint, err := access.ParseEndpoint(b.Topology.Node(id).API)
+		endpoint, err := federation.ParseEndpoint(b.Topology.Node(id).API)
 		if err != nil || !b.Topology.Is(id.Core(), federation.Ground) {
 			continue
 		}

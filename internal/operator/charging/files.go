@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"baton/internal/base/durable"
 	"baton/internal/model/session"
 )
 
@@ -34,7 +35,7 @@ func OpenFiles(dir string, format Format) (*Files, error) {
 	if _, err := NewWriter(io.Discard, format); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o750); err != nil {
+	if err := durable.MkdirAll(dir, 0o750); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(dir, ".lock"))
@@ -83,26 +84,14 @@ func (f *Files) write(ctx context.Context, src Source, home session.ShardID, nam
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return f.rename(file.Name(), f.hidden(name, ".ready"))
+	return durable.Rename(file.Name(), f.hidden(name, ".ready"))
 }
 
 func (f *Files) publish(ctx context.Context, src Source, home session.ShardID, name string, to uint64) error {
 	if err := src.CommitLedger(ctx, home, to); err != nil {
 		return err
 	}
-	return f.rename(f.hidden(name, ".ready"), filepath.Join(f.dir, name))
-}
-
-// rename returns once the new name is on disk.
-func (f *Files) rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	dir, err := os.Open(f.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.Rename(f.hidden(name, ".ready"), filepath.Join(f.dir, name))
 }
 
 // recover finishes what an earlier run left undone.

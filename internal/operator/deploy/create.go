@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"baton/internal/base/durable"
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
@@ -32,11 +34,7 @@ func Create(dir string, f federation.File) (*federation.Topology, error) {
 
 // CreateWithKeys is Create for a federation that takes over another's SIMs and backups.
 func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.Topology, error) {
-	public := aka.PublicKey(keys.Home)
-	f.HomePublicKey = hex.EncodeToString(public[:])
-	f.Format = cmp.Or(f.Format, federation.Format)
-	f.Generation = cmp.Or(f.Generation, time.Now().Unix())
-	t, err := federation.New(f)
+	t, err := complete(f, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +43,10 @@ func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.T
 			return nil, fmt.Errorf("%s exists, and a new federation would lose its keys; choose another directory", path)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(authorityDir(dir), 0o700); err != nil {
+	if err := durable.MkdirAll(authorityDir(dir), 0o700); err != nil {
 		return nil, err
 	}
 	authority, err := pki.NewAuthority(rand.Reader)
@@ -62,6 +60,18 @@ func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.T
 		return nil, err
 	}
 	return t, t.Save(filepath.Join(dir, federation.FileName))
+}
+
+// complete fills in what belongs to one particular federation, and checks the whole.
+func complete(f federation.File, keys HomeKeys) (*federation.Topology, error) {
+	public := aka.PublicKey(keys.Home)
+	f.HomePublicKey = hex.EncodeToString(public[:])
+	f.Format = cmp.Or(f.Format, federation.Format)
+	f.Generation = cmp.Or(f.Generation, time.Now().Unix())
+	if _, err := f.Sky(); err != nil {
+		return nil, yamlfile.At(err, "orbit")
+	}
+	return federation.New(f)
 }
 
 func createTokens(dir string) error {
@@ -119,13 +129,13 @@ func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
 // saveCredentials makes the node's directory appear whole or not at all.
 func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
 	draft := nodeDir + ".new"
-	if err := os.MkdirAll(draft, 0o700); err != nil {
+	if err := durable.MkdirAll(draft, 0o700); err != nil {
 		return err
 	}
 	if err := credentials.Save(draft); err != nil {
 		return err
 	}
-	return os.Rename(draft, nodeDir)
+	return durable.Rename(draft, nodeDir)
 }
 
 // Credentials loads a node's credentials from a federation's directory.

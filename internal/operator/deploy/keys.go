@@ -9,8 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
+	"baton/internal/base/durable"
 	"baton/internal/operator/api/access"
 )
 
@@ -57,5 +56,5 @@ func (k *HomeKeys) files(dir string) map[string]*[32]byte {
 }
 
 func writeSecret(path string, content []byte) error {
-	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, content, 0o600)
 }

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/goccy/go-yaml"
-
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
@@ -188,14 +186,10 @@ func (p *placer) add(f *federation.File, name string, kind federation.Kind, shar
 // ReadLayout reads a federation file that need not have a key yet, and drops
 // whatever in it belongs to one particular federation.
 func ReadLayout(path string) (f federation.File, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return f, err
-	}
-	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
-		return f, fmt.Errorf("%s: %w", path, err)
-	}
-	f.HomePublicKey, f.Generation, f.Restore = "", 0, federation.Restore{}
-	_, err = f.Sky()
+	err = yamlfile.Load(path, &f, func() error {
+		f.HomePublicKey, f.Generation, f.Restore = "", 0, federation.Restore{}
+		_, err := complete(f, HomeKeys{})
+		return err
+	})
 	return f, err
 }

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/base/durable"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/access"
 	"baton/internal/protocol/admin"
 )
 
@@ -74,7 +74,7 @@ func (m *Machine) checkPorts(id session.NodeID) error {
 	if err := tryUDP(node.Address); err != nil || node.API == "" {
 		return err
 	}
-	endpoint, err := access.ParseEndpoint(node.API)
+	endpoint, err := federation.ParseEndpoint(node.API)
 	if err != nil {
 		return err
 	}
@@ -200,5 +200,5 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 		return "", err
 	}
 	aside = filepath.Join(m.Dir, "data", fmt.Sprintf("%s.replaced-%d", p.name, time.Now().Unix()))
-	return aside, os.Rename(DataDir(m.Dir, p.name), aside)
+	return aside, durable.Rename(DataDir(m.Dir, p.name), aside)
 }

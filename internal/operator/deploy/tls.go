@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"baton/internal/base/durable"
+	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
 )
 
@@ -40,7 +40,7 @@ func certify(dir, nodeDir, api string) (issued bool, err error) {
 	if api == "" || exists(certificate) {
 		return false, nil
 	}
-	endpoint, err := access.ParseEndpoint(api)
+	endpoint, err := federation.ParseEndpoint(api)
 	if err != nil || !endpoint.TLS {
 		return false, err
 	}
@@ -82,5 +82,5 @@ func issue(certificatePath, keyPath string, authority *tls.Certificate, template
 	if err := writeSecret(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})); err != nil {
 		return err
 	}
-	return renameio.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644)
+	return durable.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644)
 }

@@ -10,12 +10,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
-	"github.com/goccy/go-yaml"
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
+
+	"baton/internal/base/yamlfile"
 )
 
 // Role is what a token allows.
@@ -42,7 +44,16 @@ const TokensFile = "tokens.yaml"
 // SecretsDir holds what only the operator's own machine needs.
 const SecretsDir = "secrets"
 
+// Files that TLS uses: the first in the federation's directory, the others in a node's.
+const (
+	AuthorityFile   = "api-ca.pem"
+	CertificateFile = "api.pem"
+	KeyFile         = "api.key"
+)
+
 const tokensFormat = 1
+
+var namePattern = regexp.MustCompile(`^\PC{1,64}$`)
 
 // Token is one line of TokensFile.
 type Token struct {
@@ -59,34 +70,33 @@ type Tokens struct {
 
 // LoadTokens reads a federation directory's tokens.
 func LoadTokens(dir string) (*Tokens, error) {
-	path := filepath.Join(dir, TokensFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
+	var t Tokens
+	if err := yamlfile.Load(filepath.Join(dir, TokensFile), &t, t.validate); err != nil {
 		return nil, err
 	}
-	var t Tokens
-	if err := yaml.UnmarshalWithOptions(text, &t, yaml.Strict()); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
+	return &t, nil
+}
+
+func (t *Tokens) validate() error {
 	if t.Format != tokensFormat {
-		return nil, fmt.Errorf("%s: token file format %d is unknown; this build reads format %d", path, t.Format, tokensFormat)
+		return yamlfile.At(fmt.Errorf("token file format %d is unknown; this build reads format %d", t.Format, tokensFormat), "format")
 	}
-	for _, k := range t.Tokens {
-		if !k.Role.known() {
-			return nil, fmt.Errorf("%s: token %q has the unknown role %q", path, k.Name, k.Role)
+	for i, k := range t.Tokens {
+		hash, err := hex.DecodeString(k.SHA256)
+		switch {
+		case !k.Role.known():
+			return yamlfile.At(fmt.Errorf("token %q has the unknown role %q", k.Name, k.Role), "tokens", i, "role")
+		case err != nil || len(hash) != sha256.Size:
+			return yamlfile.At(fmt.Errorf("the sha256 of token %q is not 64 hex digits", k.Name), "tokens", i, "sha256")
 		}
 	}
-	return &t, nil
+	return nil
 }
 
 // Save writes the tokens, replacing the old file in a single step.
 func (t *Tokens) Save(dir string) error {
 	t.Format = tokensFormat
-	text, err := yaml.Marshal(t)
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(filepath.Join(dir, TokensFile), text, 0o644)
+	return yamlfile.Save(filepath.Join(dir, TokensFile), t, 0o644)
 }
 
 // EditTokens changes a federation directory's tokens. It holds a lock, so that
@@ -112,6 +122,9 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 	if !role.known() {
 		return "", fmt.Errorf("role %q is not %s, %s, %s or %s", role, Reader, Billing, AMF, Admin)
 	}
+	if !namePattern.MatchString(name) || !utf8.ValidString(name) {
+		return "", errors.New("a token's name is 1 to 64 printable characters")
+	}
 	if slices.ContainsFunc(t.Tokens, func(k Token) bool { return k.Name == name }) {
 		return "", fmt.Errorf("a token named %q exists; revoke it first", name)
 	}
@@ -120,13 +133,13 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 	return secret, nil
 }
 
-// Revoke removes a token.
+// Revoke removes every token of that name: a file that was merged by hand may have several.
 func (t *Tokens) Revoke(name string) error {
-	i := slices.IndexFunc(t.Tokens, func(k Token) bool { return k.Name == name })
-	if i < 0 {
+	had := len(t.Tokens)
+	t.Tokens = slices.DeleteFunc(t.Tokens, func(k Token) bool { return k.Name == name })
+	if len(t.Tokens) == had {
 		return fmt.Errorf("no token is named %q", name)
 	}
-	t.Tokens = slices.Delete(t.Tokens, i, i+1)
 	return nil
 }
 

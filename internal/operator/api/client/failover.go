@@ -16,7 +16,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 )
 
@@ -190,7 +189,7 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 
 // URL returns the scheme and address of a node's API.
 func (c *Client) URL(node session.NodeID) (string, error) {
-	endpoint, err := access.ParseEndpoint(c.topology.Node(node).API)
+	endpoint, err := federation.ParseEndpoint(c.topology.Node(node).API)
 	return endpoint.URL(), err
 }
 

@@ -1,16 +1,13 @@
 package scenario
 
 import (
-	"bytes"
 	"math"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/goccy/go-yaml"
-
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
@@ -24,7 +21,7 @@ const (
 
 // Load reads a scenario file and compiles it. Each override is "path=value", such as "links.retune=30ms".
 func Load(path string, overrides ...string) (*Plan, error) {
-	text, err := os.ReadFile(path)
+	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -34,14 +31,14 @@ func Load(path string, overrides ...string) (*Plan, error) {
 // Parse is Load for text in memory. Its errors begin "path:line:".
 func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
 	r := reader{Scenario: &Scenario{Path: path, Text: text}}
-	root := r.readTree(bytes.TrimPrefix(text, []byte("\ufeff")))
+	root := r.readTree(text)
 	root.name = "a scenario"
 	for _, setting := range overrides {
 		r.override(root, setting)
 	}
 	r.scenario(root)
 	if r.err == nil && len(overrides) > 0 {
-		r.Text, r.err = yaml.Marshal(root.plain())
+		r.Text, r.err = yamlfile.Encode(root.plain())
 	}
 	if r.err != nil {
 		return nil, r.err

@@ -14,20 +14,22 @@ run_for: 20s
 
 func TestBadScenariosGetTheirLineAndCause(t *testing.T) {
 	for more, want := range map[string]string{
-		"sed: 1":                     `test.yaml:5: unknown key "sed"`,
-		"run_for: 3s":                `test.yaml:5: mapping key "run_for" already defined`,
-		"links:\n  radio: 4":         `test.yaml:6: radio: "4" is not a time with a unit`,
-		"links:\n  loss: 0.1":        `test.yaml:6: loss: "0.1" is not a share`,
-		"links: {loss: 101%}":        `test.yaml:5: loss: 101% is more than 100%`,
-		"links: {radio: -1ms}":       `test.yaml:5: radio: -1ms is less than 0s`,
-		"links: [1]":                 `test.yaml:5: links must be a map`,
-		"links: {radio: 1ms":         `test.yaml:5: `,
-		"subscribers: 9":             `test.yaml:5: subscribers: 9 are fewer than the 10 phones`,
-		"expect:\n  a.b: {mx: 1}":    `test.yaml:6: unknown key "mx"`,
-		"expect:\n  a.b: {}":         `test.yaml:6: a.b needs a`,
-		"expect: {a: {max: lots}}":   `test.yaml:5: max: "lots" is not a number`,
-		"events:\n- {at: 1s}":        `test.yaml:6: an event needs an action`,
-		"events:\n- {at: 1s, x: {}}": `test.yaml:6: unknown key "x"`,
+		"sed: 1":                                 `test.yaml:5: unknown key "sed"`,
+		"links: !x y":                            `test.yaml:5: the tag !x has no meaning`,
+		"links: " + strings.Repeat("[", 200_000): `test.yaml:5: exceeded max depth`,
+		"run_for: 3s":                            `test.yaml:5: mapping key "run_for" already defined`,
+		"links:\n  radio: 4":                     `test.yaml:6: radio: "4" is not a time with a unit`,
+		"links:\n  loss: 0.1":                    `test.yaml:6: loss: "0.1" is not a share`,
+		"links: {loss: 101%}":                    `test.yaml:5: loss: 101% is more than 100%`,
+		"links: {radio: -1ms}":                   `test.yaml:5: radio: -1ms is less than 0s`,
+		"links: [1]":                             `test.yaml:5: links must be a map`,
+		"links: {radio: 1ms":                     `test.yaml:5: `,
+		"subscribers: 9":                         `test.yaml:5: subscribers: 9 are fewer than the 10 phones`,
+		"expect:\n  a.b: {mx: 1}":                `test.yaml:6: unknown key "mx"`,
+		"expect:\n  a.b: {}":                     `test.yaml:6: a.b needs a`,
+		"expect: {a: {max: lots}}":               `test.yaml:5: max: "lots" is not a number`,
+		"events:\n- {at: 1s}":                    `test.yaml:6: an event needs an action`,
+		"events:\n- {at: 1s, x: {}}":             `test.yaml:6: unknown key "x"`,
 		"events:\n- at: 1s\n  move:\n    from: plane-1\n    to: plane-3":           `test.yaml:9: to: there is no plane-3`,
 		"events:\n- {at: 1s, move: {from: plane-1, to: plane-1}}":                  "test.yaml:6: move: `to` names no core other",
 		"events:\n- {at: 1s, move: {from: plane-1}}":                               "test.yaml:6: move needs `to`",
@@ -53,7 +55,7 @@ func TestBadScenariosGetTheirLineAndCause(t *testing.T) {
 		"events:\n- {at: 1s, stall: {core: phones, node: leader}}":                 `test.yaml:6: node: "leader" is not one of`,
 	} {
 		if _, err := Parse("test.yaml", []byte(small+more)); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%q: got %v, want %q", more, err, want)
+			t.Errorf("%.80q: got %v, want %q", more, err, want)
 		}
 	}
 }

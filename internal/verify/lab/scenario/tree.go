@@ -1,14 +1,13 @@
 package scenario
 
 import (
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/parser"
+	"go.yaml.in/yaml/v4"
+
+	"baton/internal/base/yamlfile"
 )
 
 // node is YAML reduced to what a scenario needs: text, lists and maps, each with its line.
@@ -29,9 +28,6 @@ const (
 	mapping
 )
 
-// maxNodes bounds a file once its aliases are expanded.
-const maxNodes = 1_000_000
-
 func (n *node) child(name string) *node {
 	if i := slices.IndexFunc(n.items, func(c *node) bool { return c.name == name }); i >= 0 {
 		return n.items[i]
@@ -41,68 +37,32 @@ func (n *node) child(name string) *node {
 
 // readTree parses one YAML document.
 func (r *reader) readTree(text []byte) *node {
-	file, err := parser.ParseBytes(text, 0)
-	var bad yaml.Error
-	switch {
-	case errors.As(err, &bad):
-		r.failAt(bad.GetToken().Position.Line, "%s", bad.GetMessage())
-	case err != nil:
-		r.failAt(1, "%v", err)
-	case len(file.Docs) > 1 && file.Docs[1].Body != nil:
-		r.failAt(file.Docs[1].Body.GetToken().Position.Line, "a scenario is one YAML document")
-	case len(file.Docs) > 0 && file.Docs[0].Body != nil:
-		return r.convert(file.Docs[0].Body, "", map[string]ast.Node{})
+	root, fault := yamlfile.Parse(text)
+	if fault != nil {
+		r.failAt(fault.Line, "%s", fault.Text)
+		return &node{line: 1}
 	}
-	return &node{line: 1}
+	return convert(root, "")
 }
 
-func (r *reader) convert(from ast.Node, name string, anchors map[string]ast.Node) *node {
-	n := &node{name: name, line: from.GetToken().Position.Line}
-	if r.nodes++; r.nodes > maxNodes {
-		r.fail(n, "the file has more than %d values", maxNodes)
-	}
-	if r.err != nil {
-		return n
-	}
-	switch v := from.(type) {
-	case *ast.NullNode:
-	case *ast.AnchorNode:
-		key := v.Name.GetToken().Value
-		delete(anchors, key)
-		n = r.convert(v.Value, name, anchors)
-		anchors[key] = v.Value
-	case *ast.AliasNode:
-		key := v.Value.GetToken().Value
-		target, ok := anchors[key]
-		if !ok {
-			r.fail(n, "no anchor is named %q", key)
-			break
-		}
-		delete(anchors, key) // so that it cannot contain itself
-		n = r.convert(target, name, anchors)
-		anchors[key] = target
-	case *ast.SequenceNode:
+func convert(from *yaml.Node, name string) *node {
+	n := &node{name: name, line: from.Line}
+	switch {
+	case yamlfile.IsNull(from):
+	case from.Kind == yaml.SequenceNode:
 		n.kind = list
-		for _, item := range v.Values {
-			n.items = append(n.items, r.convert(item, name, anchors))
+		for _, item := range from.Content {
+			n.items = append(n.items, convert(item, name))
 		}
-	case *ast.MappingNode:
+	case from.Kind == yaml.MappingNode:
 		n.kind = mapping
-		var merged []*node
-		for _, entry := range v.Values {
-			item := r.convert(entry.Value, entry.Key.GetToken().Value, anchors)
-			item.line = entry.Key.GetToken().Position.Line
-			if entry.Key.IsMergeKey() && item.kind == mapping {
-				merged = append(merged, item.items...)
-			} else {
-				n.items = append(n.items, item)
-			}
+		for key, value := range yamlfile.Entries(from) {
+			item := convert(value, key.Value)
+			item.line = key.Line
+			n.items = append(n.items, item)
 		}
-		n.items = append(n.items, slices.DeleteFunc(merged, func(m *node) bool { return n.child(m.name) != nil })...)
-	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode:
-		n.kind, n.text = scalar, v.GetToken().Value
 	default:
-		r.fail(n, "%s: a YAML %s has no meaning in a scenario", name, strings.ToLower(from.Type().String()))
+		n.kind, n.text = scalar, from.Value
 	}
 	return n
 }
@@ -165,22 +125,26 @@ func (n *node) forgetLines() {
 }
 
 // plain converts the tree to what the YAML encoder takes.
-func (n *node) plain() any {
+func (n *node) plain() *yaml.Node {
 	switch n.kind {
+	case nothing:
+		return &yaml.Node{Kind: yaml.ScalarNode, Value: "null"}
 	case scalar:
-		return n.text
-	case list:
-		items := []any{}
-		for _, item := range n.items {
-			items = append(items, item.plain())
-		}
-		return items
-	case mapping:
-		items := yaml.MapSlice{}
-		for _, item := range n.items {
-			items = append(items, yaml.MapItem{Key: item.name, Value: item.plain()})
-		}
-		return items
+		return plainText(n.text)
 	}
-	return nil
+	plain := &yaml.Node{Kind: yaml.SequenceNode}
+	if n.kind == mapping {
+		plain.Kind = yaml.MappingNode
+	}
+	for _, item := range n.items {
+		if n.kind == mapping {
+			plain.Content = append(plain.Content, plainText(item.name))
+		}
+		plain.Content = append(plain.Content, item.plain())
+	}
+	return plain
+}
+
+func plainText(text string) *yaml.Node {
+	return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
 }

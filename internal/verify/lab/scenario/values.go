@@ -16,8 +16,7 @@ import (
 // reader turns nodes into values. It keeps the first error and carries on with harmless values.
 type reader struct {
 	*Scenario
-	err   error
-	nodes int
+	err error
 }
 
 // maxDuration keeps sums of times far from overflow.

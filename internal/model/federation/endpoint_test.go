@@ -1,4 +1,4 @@
-package access
+package federation
 
 import "testing"
 

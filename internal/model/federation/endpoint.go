@@ -1,17 +1,11 @@
-package access
+package federation
 
 import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
-)
-
-// Files that TLS uses: the first in the federation's directory, the others in a node's.
-const (
-	AuthorityFile   = "api-ca.pem"
-	CertificateFile = "api.pem"
-	KeyFile         = "api.key"
 )
 
 // Endpoint is where a node's API listens.
@@ -27,6 +21,10 @@ func ParseEndpoint(api string) (Endpoint, error) {
 	host, port, err := net.SplitHostPort(rest)
 	if err != nil || host == "" {
 		return Endpoint{}, fmt.Errorf("api address %q is not HOST:PORT or https://HOST:PORT", api)
+	}
+	number, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || number == 0 {
+		return Endpoint{}, fmt.Errorf("api address %q must have a port from 1 to 65535", api)
 	}
 	addr, err := netip.ParseAddr(host)
 	loopback := host == "localhost" || err == nil && addr.IsLoopback()

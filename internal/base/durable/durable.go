@@ -1,0 +1,69 @@
+// Package durable changes files so that the change survives a loss of power once the
+// call has returned. That takes a sync of the directory too, which holds the name.
+package durable
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// Write makes or replaces a file, whole or not at all, with what fill writes.
+func Write(path string, perm fs.FileMode, fill func(io.Writer) error) (err error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(perm), renameio.WithExistingPermissions(), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if err := fill(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return syncParent(path)
+}
+
+// WriteFile is Write for content that is at hand.
+func WriteFile(path string, content []byte, perm fs.FileMode) error {
+	return Write(path, perm, func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+}
+
+// Rename gives a file or a directory another name in the same directory.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return syncParent(to)
+}
+
+// MkdirAll makes a directory, and any above it that are missing.
+func MkdirAll(dir string, perm fs.FileMode) error {
+	dir = filepath.Clean(dir)
+	_, err := os.Stat(dir)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(dir, perm) // fails unless it is a directory
+	}
+	if err := MkdirAll(filepath.Dir(dir), perm); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, perm); err != nil {
+		return err
+	}
+	return syncParent(dir)
+}
+
+func syncParent(path string) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,185 @@
+package yamlfile
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"io/fs"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"baton/internal/base/durable"
+)
+
+// Load reads a file into the struct that v points to, and then calls check.
+// Its errors begin "path:line:", unless the file could not be read at all.
+func Load(path string, v any, check func() error) error {
+	text, err := ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return Decode(path, text, v, check)
+}
+
+// Decode is Load for text in memory.
+func Decode(path string, text []byte, v any, check func() error) error {
+	if fault := decode(text, v, check); fault != nil {
+		return fmt.Errorf("%s:%d: %s", path, fault.Line, fault.Text)
+	}
+	return nil
+}
+
+func decode(text []byte, v any, check func() error) *Error {
+	root, fault := Parse(text)
+	if fault != nil {
+		return fault
+	}
+	if fault := fits(root, reflect.TypeOf(v), "the file"); fault != nil {
+		return fault
+	}
+	if err := root.Load(v); err != nil {
+		return libraryError(err)
+	}
+	if err := check(); err != nil {
+		return errorAt(lineOf(root, err), "%v", err)
+	}
+	return nil
+}
+
+// YAML would read 026 as 22, and put 1.000 in an integer as 1.
+var wholeNumber = regexp.MustCompile(`^[-+]?(0|[1-9][0-9_]*|0x[0-9a-fA-F_]+)$`)
+
+// fits refuses what the library would pass over or read as something else: an
+// unknown key, an empty item of a list, and a number that is not plainly one.
+func fits(n *yaml.Node, t reflect.Type, name string) *Error {
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	value := reflect.New(t)
+	_, isText := value.Interface().(encoding.TextUnmarshaler)
+	switch {
+	case IsNull(n) || isText:
+	case t.Kind() == reflect.Struct:
+		return fitsStruct(n, t, name)
+	case t.Kind() == reflect.Slice:
+		return fitsList(n, t.Elem(), name)
+	case n.Kind != yaml.ScalarNode:
+		return errorAt(n.Line, "%s must be a single value", name)
+	case t == reflect.TypeFor[time.Duration]():
+		if _, err := time.ParseDuration(n.Value); err != nil {
+			return errorAt(n.Line, "%s: %.40q is not a time with a unit, such as 60s", name, n.Value)
+		}
+		n.Tag = "!!str" // also a bare 0
+	case value.Elem().CanInt() || value.Elem().CanUint():
+		if !wholeNumber.MatchString(n.Value) {
+			return errorAt(n.Line, "%s: %.40q is not a whole number; write digits only, with no leading zero", name, n.Value)
+		}
+		n.Tag, n.Style = "!!int", 0 // also if it is quoted
+	case value.Elem().CanFloat() && n.ShortTag() == "!!int":
+		if !wholeNumber.MatchString(n.Value) {
+			return errorAt(n.Line, "%s: write %.40q with no leading zero", name, n.Value)
+		}
+	}
+	return nil
+}
+
+func fitsStruct(n *yaml.Node, t reflect.Type, name string) *Error {
+	if n.Kind != yaml.MappingNode {
+		return errorAt(n.Line, "%s must be a map, such as {key: value}", name)
+	}
+	keys := make([]string, t.NumField())
+	for i := range keys {
+		keys[i], _, _ = strings.Cut(t.Field(i).Tag.Get("yaml"), ",")
+	}
+	for key, value := range Entries(n) {
+		i := slices.Index(keys, key.Value)
+		if i < 0 {
+			return errorAt(key.Line, "unknown field %.40q; the fields here are %s", key.Value, strings.Join(keys, ", "))
+		}
+		if fault := fits(value, t.Field(i).Type, key.Value); fault != nil {
+			return fault
+		}
+	}
+	return nil
+}
+
+func fitsList(n *yaml.Node, element reflect.Type, name string) *Error {
+	if n.Kind != yaml.SequenceNode {
+		return errorAt(n.Line, "%s must be a list", name)
+	}
+	for _, item := range n.Content {
+		if IsNull(item) {
+			return errorAt(item.Line, "an item of %s is empty", name)
+		}
+		if fault := fits(item, element, "an item of "+name); fault != nil {
+			return fault
+		}
+	}
+	return nil
+}
+
+// At marks an error of Load's check with the value that it is about, so that it gets that
+// value's line. A step of the path is a key or a place in a list. Outer marks lead inner ones.
+func At(err error, path ...any) error {
+	if err == nil {
+		return nil
+	}
+	return &marked{err, path}
+}
+
+type marked struct {
+	error
+	path []any
+}
+
+func (m *marked) Unwrap() error { return m.error }
+
+// lineOf follows an error's marks as far as the file has those values.
+func lineOf(n *yaml.Node, err error) int {
+	m, ok := errors.AsType[*marked](err)
+	if !ok {
+		return n.Line
+	}
+	for _, step := range m.path {
+		next := child(n, step)
+		if next == nil {
+			return n.Line
+		}
+		n = next
+	}
+	return lineOf(n, m.error)
+}
+
+func child(n *yaml.Node, step any) *yaml.Node {
+	if i, ok := step.(int); ok && n.Kind == yaml.SequenceNode && i < len(n.Content) {
+		return n.Content[i]
+	}
+	for key, value := range Entries(n) {
+		if key.Value == step {
+			return value
+		}
+	}
+	return nil
+}
+
+// Encode returns v as YAML.
+func Encode(v any) ([]byte, error) {
+	return yaml.Dump(v, yaml.WithQuotePreference(yaml.QuoteDouble))
+}
+
+// Save makes or replaces a file durably, in a single step.
+func Save(path string, v any, perm fs.FileMode) error {
+	text, err := Encode(v)
+	if err != nil {
+		return err
+	}
+	if len(text) > MaxBytes {
+		return fmt.Errorf("%s would be larger than %d MiB", path, MaxBytes>>20)
+	}
+	return durable.WriteFile(path, text, perm)
+}
