@@ -16,8 +16,8 @@ import (
 const (
 	// billEvery is how often the export is consumed while the clock runs.
 	billEvery = time.Minute
-	// meterPeriod is the longest that a core holds metered bytes unsaved, with a margin.
-	meterPeriod = 12 * time.Second
+	// meterPeriod is the longest that a phone and its core together hold metered bytes unsaved, with a margin.
+	meterPeriod = 15 * time.Second
 	// drainPatience is how long the outboxes may stay as full as they are, or a ledger silent.
 	drainPatience = 30 * time.Second
 )

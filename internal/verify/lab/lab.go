@@ -139,11 +139,11 @@ func (r *run) phases(ctx context.Context) (*check.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	finish, err := r.windDown(ctx)
+	settled, finish, err := r.windDown(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return r.judge(ctx, r.describeRun(finish, r.cost(from, to)))
+	return r.judge(ctx, r.describeRun(settled, finish, r.cost(from, to)))
 }
 
 // setUp lays out the federation, and starts this host's processes.
@@ -300,11 +300,12 @@ func (r *run) startClock(ctx context.Context) (wallStart time.Time, err error) {
 	return wallStart, r.tell(ctx, crowd.Command{Do: crowd.Start, At: start.Add(ahead)})
 }
 
-// windDown waits for the healed federation to catch up, stops the phones and drains the usage. It returns when the phones stopped.
-func (r *run) windDown(ctx context.Context) (finish mono.Time, err error) {
+// windDown waits for the healed federation to catch up, drains the usage and stops the phones.
+// Phones and gateways report usage themselves, so they go last.
+func (r *run) windDown(ctx context.Context) (settled, finish mono.Time, err error) {
 	r.say("all is healed; waiting for the last handovers and records")
 	if err := r.eachNode(func(n *node) error { return n.start(false) }); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if err := r.awaitNodes(ctx); err != nil {
 		r.fail(err)
@@ -321,18 +322,18 @@ func (r *run) windDown(ctx context.Context) (finish mono.Time, err error) {
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	if err := r.tell(ctx, crowd.Command{Do: crowd.Finish}); err != nil {
-		return 0, err
-	}
-	finish = mono.Now()
+	settled = mono.Now()
 	r.say("draining usage to billing")
 	if err := r.drain(ctx); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	r.sample()
-	return finish, r.awaitCrowds(ctx)
+	if err := r.tell(ctx, crowd.Command{Do: crowd.Finish}); err != nil {
+		return 0, 0, err
+	}
+	return settled, mono.Now(), r.awaitCrowds(ctx)
 }
 
 // stopAll kills whatever still runs.

@@ -30,13 +30,13 @@ func (r *run) groupNames() (names []string) {
 }
 
 // describeRun returns this host's part in the run, for its history.
-func (r *run) describeRun(finish mono.Time, cost history.Cost) history.Run {
+func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.Run {
 	p, start := r.Plan, mono.Time(r.start.Load())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	run := history.Run{
 		Scenario: filepath.Base(p.Path), Seed: p.Seed, Transfer: "prestaged", Hosts: len(r.Hosts),
-		Start: start, End: start.Add(p.RunFor), Finish: finish,
+		Start: start, End: start.Add(p.RunFor), Settled: settled, Finish: finish,
 		Lease: p.Federation.Lease, Radio: p.Links.Radio + p.Links.Jitter + p.Links.Retune, Loss: p.Links.Loss.Fraction(),
 		Groups: r.groupNames(), Faults: slices.Clone(r.faults), Failures: r.failures, Cost: cost, Expect: map[string]history.Bound{},
 	}
@@ -75,6 +75,10 @@ func (r *run) describeCore(id session.CoreID) history.Core {
 	if fed.IsGround(id) {
 		for replica := range fed.Replicas {
 			core.Sites = append(core.Sites, fed.SiteOf(id.Shard(0).Node(replica)))
+		}
+		for shard := range core.Shards {
+			pool := r.topology.PoolOf(id.Shard(shard))
+			core.Pools = append(core.Pools, history.Pool{First: pool.First, Size: pool.Size})
 		}
 	}
 	return core

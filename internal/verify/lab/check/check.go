@@ -112,11 +112,13 @@ func summarize(dir string, shareEvents uint64) (*Summary, error) {
 	var group errgroup.Group
 	var mu sync.Mutex
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
-	for _, c := range crowds {
+	for n, c := range crowds {
+		// The gateways follow the cores, in the order of their crowds.
+		gateway := session.CoreID(len(run.Cores) + 1 + run.Crowds[n]).Shard(0).Node(0)
 		shares := min(int(c.Totals.Events/shareEvents), len(c.Phones)) + 1
 		for i := range shares {
 			group.Go(func() error {
-				part, err := share{c, i, shares}.judge(w, accounts)
+				part, err := share{c, gateway, i, shares}.judge(w, accounts)
 				if err != nil {
 					return err
 				}
@@ -155,9 +157,14 @@ func openCrowds(dir string, w *world, s *Summary) ([]*history.Crowd, accounts, e
 			}
 			all[p.IMSI], store = &store[0], store[1:]
 		}
-		if len(c.Totals.VoiceDelay) > len(s.Groups) {
-			return nil, nil, fmt.Errorf("%s: it has delays of %d groups, but the run has %d", where, len(c.Totals.VoiceDelay), len(s.Groups))
+		if groups := max(len(c.Totals.VoiceDelay), len(c.Totals.Delayed)); groups > len(s.Groups) {
+			return nil, nil, fmt.Errorf("%s: it has delays of %d groups, but the run has %d", where, groups, len(s.Groups))
 		}
+		for g, frames := range c.Totals.Delayed {
+			s.Groups[g].Frames.Delayed += frames
+		}
+		s.Data.add(Data{Sent: c.Totals.DataSent, Duplicated: c.Totals.DataDuplicated})
+		s.DataDelay.Merge(&c.Totals.DataDelay)
 		for g := range c.Totals.VoiceDelay {
 			s.Groups[g].Delay.Merge(&c.Totals.VoiceDelay[g])
 		}
@@ -169,6 +176,7 @@ func openCrowds(dir string, w *world, s *Summary) ([]*history.Crowd, accounts, e
 // share is one of several parts of a crowd. Partners are in the same one.
 type share struct {
 	*history.Crowd
+	gateway   session.NodeID
 	index, of int
 }
 
@@ -235,7 +243,7 @@ func (s share) judge(w *world, all accounts) (*Summary, error) {
 	lag := s.Totals.Lag.Quantile(1)
 	arranged := func(phone int32) *life {
 		p := &s.Phones[phone]
-		l := &life{Phone: p, world: w, lag: lag, account: all[p.IMSI], events: events[phone], out: out}
+		l := &life{Phone: p, world: w, gateway: s.gateway, lag: lag, account: all[p.IMSI], events: events[phone], out: out}
 		l.arrange()
 		return l
 	}

@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// repeatWindow is how long after a handover a packet of the old epoch may
-	// still reach the other end: the phone repeats its last few under the new
-	// one, and those overtake or trail its fresh ones.
-	repeatWindow = 250 * time.Millisecond
 	// overtaking is how long a packet of one core may trail a later one, besides the radio's own delay.
 	overtaking = 20 * time.Millisecond
 )
@@ -81,26 +77,21 @@ func (l *life) judgeOwners() {
 	}
 }
 
-// judgeFarEnd judges stale_rejected at the other end of the phone's packets.
+// judgeFarEnd judges stale_rejected at each last receiver of the phone's packets: the far end, and the other phone of its call.
 func (l *life) judgeFarEnd() {
 	stale := &l.out.Promises.StaleRejected
-	epochs := sightings[session.Epoch]{}
-	for e := range l.each(history.Up) {
-		epochs.see(e.Epoch, e.Since, e.At)
-	}
-	epochs.each(func(epoch session.Epoch, last, superseded mono.Time) {
-		if superseded == forever {
-			return
+	highest := map[bool]session.Epoch{}
+	for e := range l.each(history.Carried) {
+		before := highest[e.ToPhone]
+		highest[e.ToPhone] = max(before, e.Epoch)
+		if before == 0 || e.Epoch == before {
+			continue
 		}
 		stale.Checked++
-		// The phone may go on repeating until the new core has answered.
-		if i := slices.IndexFunc(l.tenures, func(t tenure) bool { return t.began.Epoch > epoch }); i >= 0 {
-			superseded = max(superseded, l.tenures[i].From.Add(l.transit(l.tenures[i].core)))
+		if e.Epoch < before {
+			l.fail(stale, e.At, "the other end took a packet carried under epoch %d after one carried under %d", e.Epoch, before)
 		}
-		if last > superseded.Add(repeatWindow) {
-			l.fail(stale, last, "a packet sent under epoch %d reached the other end %v after a later epoch's", epoch, last.Sub(superseded))
-		}
-	})
+	}
 }
 
 // judgeProfileOrder requires that no answer quotes an older profile than an earlier one did.

@@ -163,7 +163,19 @@ func TestRevocation(t *testing.T) {
 			a.told(5100)
 			a.packets(history.Down, 5100, 6000, 700)
 			a.packets(history.Up, 5100, 6030, 388)
-			return figuresWanted{"prepaid.overspent_bytes": 88}
+			return figuresWanted{violations: 1, "prepaid.overspent_bytes": 88}
+		},
+		"a node's death excuses 100 ms beyond a balance, and another core's nothing": func(s *tale) figuresWanted {
+			s.kill(5500, 7000, plane1, 0)
+			s.kill(5500, 7000, plane2, 0)
+			for _, over := range []uint64{188, 189} {
+				a := s.phone()
+				a.talk(false, 0, 1000+over)
+				a.operate(history.Credit, 5000).Bytes = 1000
+				a.told(5100)
+				a.packets(history.Down, 5100, 6000, 1000+over)
+			}
+			return figuresWanted{violations: 1}
 		},
 		"far beyond a balance": func(s *tale) figuresWanted {
 			a := s.phone()

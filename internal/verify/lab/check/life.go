@@ -15,7 +15,8 @@ import (
 type life struct {
 	*history.Phone
 	world   *world
-	lag     time.Duration // the worst of the phone's crowd
+	lag     time.Duration  // the worst of the phone's crowd
+	gateway session.NodeID // which names the phone's crowd
 	account *account
 	partner *life
 	events  []*history.Event // in order of time
@@ -306,6 +307,7 @@ func (l *life) judge() {
 	l.judgeCutOff(l.judgeVoice())
 	l.judgeRevocation()
 	l.judgeUsage()
+	l.countLostData()
 }
 
 func seconds(t mono.Time) float64 { return time.Duration(t).Seconds() }

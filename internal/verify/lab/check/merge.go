@@ -82,6 +82,8 @@ func (s *Summary) report() *Report {
 		AttachMs:       distribution(&s.AttachTimes),
 		RevocationMs:   distribution(&s.Revocation),
 		Usage:          s.Usage,
+		Data:           Data{s.Data.Sent - s.DataExcused, s.Data.Lost, s.Data.Duplicated},
+		DataDelayMs:    distribution(&s.DataDelay),
 		GeneratorLagMs: distribution(&s.Lag),
 		Groups:         map[string]Figures{},
 		Refusals:       s.Refusals,
@@ -109,8 +111,10 @@ func (f *figures) report() Figures {
 		}
 		return storms[history.Rank(q, uint64(len(storms)))-1].Round(time.Microsecond).Seconds()
 	}
+	calls := f.Calls
+	calls.SilenceMs = distribution(&f.Silence)
 	return Figures{
-		Handovers: f.Handovers, Calls: f.Calls, Frames: f.Frames,
+		Handovers: f.Handovers, Calls: calls, Frames: f.Frames,
 		VoiceGapMs: distribution(&f.Gap), VoiceDelayMs: distribution(&f.Delay), InterruptionMs: distribution(&f.Interruption),
 		StormS: newDistribution(uint64(len(storms)), quantile),
 	}

@@ -12,9 +12,9 @@ func TestSingleOwnerAndStaleRejected(t *testing.T) {
 		"a clean handover, and a replay that the phone rejects": func(s *tale) figuresWanted {
 			a := s.phone()
 			a.packets(history.Down, 0, 11_999, 10)
-			a.packets(history.Up, 0, 12_100, 10) // repeated under the new epoch
+			a.do(history.Carried, 0)
 			a.hop(12_000)
-			a.packets(history.Up, 12_040, 15_000, 10)
+			a.do(history.Carried, 12_040)
 			a.do(history.Stale, 16_000).Epoch = 1
 			return figuresWanted{"promises.single_owner.checked": 2, "promises.stale_rejected.checked": 3, "sessions.stale_messages": 1}
 		},
@@ -36,12 +36,19 @@ func TestSingleOwnerAndStaleRejected(t *testing.T) {
 			a.hop(12_000)
 			return figuresWanted{"promises.stale_rejected.violations": 1}
 		},
-		"a replayed packet reaches the far end": func(s *tale) figuresWanted {
+		"the far end takes an old epoch in the same instant as a later one": func(s *tale) figuresWanted {
 			a := s.phone()
-			a.packets(history.Up, 16_000, 16_000, 10)
 			a.hop(12_000)
-			a.packets(history.Up, 12_040, 17_000, 10)
+			a.do(history.Carried, 12_040)
+			a.do(history.Carried, 12_040).Epoch--
 			return figuresWanted{"promises.stale_rejected.violations": 1}
+		},
+		"each receiver has a fence of its own": func(s *tale) figuresWanted {
+			a, _ := s.pair()
+			a.hop(12_000)
+			a.do(history.Carried, 12_015).ToPhone = true
+			a.do(history.Carried, 12_030).Epoch--
+			return figuresWanted{}
 		},
 	})
 }
@@ -152,6 +159,7 @@ func TestUsageExactlyOnce(t *testing.T) {
 		"a metered record exported twice": func(s *tale) figuresWanted {
 			a := s.phone()
 			a.sent(true, 100)
+			a.packets(history.Up, 0, 1, 10)
 			s.bills = append(s.bills, *a.bill(session.Usage{Kind: session.UsageMetered, UplinkBytes: 10}))
 			return figuresWanted{violations: 1}
 		},
@@ -163,9 +171,53 @@ func TestUsageExactlyOnce(t *testing.T) {
 			a.packets(history.Down, 0, 1, 800)
 			a.bill(session.Usage{Kind: session.UsageMetered, UplinkBytes: 800, DownlinkBytes: 100})
 			return figuresWanted{
-				violations: 1, "usage.sent_bytes": 1000, "usage.delivered_bytes": 900, "usage.metered_bytes": 900,
-				"usage.overbilled_bytes": 700, "usage.unmetered_bytes": 700,
+				violations: 2, "usage.sent_bytes": 1000, "usage.delivered_bytes": 900, "usage.metered_bytes": 900,
+				"usage.overbilled_bytes": 700, "usage.unmetered_bytes": 700, "usage.undelivered_bytes": 700,
 			}
+		},
+		"one byte too few, and one too many": func(s *tale) figuresWanted {
+			s.phone().talk(true, 50_000, 49_999)
+			s.phone().talk(false, 50_000, 50_001)
+			s.phone().talk(false, 50_000, 50_000)
+			return figuresWanted{violations: 2, "usage.unmetered_bytes": 1, "usage.undelivered_bytes": 1}
+		},
+		"a dead majority on the path excuses a second, to the packet": func(s *tale) figuresWanted {
+			s.kill(5000, 6000, ground, 0, 1)
+			s.phone().talk(true, 50_000, 50_000-1088)
+			s.phone().talk(true, 50_000, 50_000-1089)
+			return figuresWanted{violations: 1}
+		},
+		"a dead node excuses no unbilled byte, nor does a dead core that it had left or never used": func(s *tale) figuresWanted {
+			s.kill(5000, 6000, plane1, 0)
+			s.kill(5000, 6000, plane3, 0, 1, 2)
+			s.kill(30_000, 31_000, plane1, 0, 1, 2)
+			a := s.phone()
+			a.talk(true, 50_000, 49_999)
+			a.hop(12_000)
+			return figuresWanted{violations: 1}
+		},
+		"each fault on the path excuses 200 ms that did not arrive, and another's fault none": func(s *tale) figuresWanted {
+			s.kill(5000, 6000, plane1, 0)
+			s.cut(7000, 8000, []session.CoreID{plane1}, ground)
+			s.isolate(9000, 10_000, plane3)
+			s.phone().talk(true, 50_000, 50_488)
+			s.phone().talk(true, 50_000, 50_489)
+			return figuresWanted{violations: 1}
+		},
+		"a lossy radio excuses downlink only": func(s *tale) figuresWanted {
+			s.run.Loss = 0.1
+			s.phone().talk(false, 54_000, 60_000)
+			s.phone().talk(true, 54_000, 54_001)
+			return figuresWanted{violations: 1, "usage.undelivered_bytes": 6001}
+		},
+		"data that is lost after a bar is not counted": func(s *tale) figuresWanted {
+			s.totals.DataSent = 10
+			a := s.phone()
+			a.do(history.DataLost, 1000)
+			a.operate(history.Revoke, 5000)
+			a.told(5100).Barred = true
+			a.do(history.DataLost, 6000)
+			return figuresWanted{"data.sent": 9, "data.lost": 1}
 		},
 	})
 }

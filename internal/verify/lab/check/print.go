@@ -25,12 +25,18 @@ func (r *Report) Print(w io.Writer) error {
 	spread("storm", "s", r.StormS)
 	if r.Calls.Count > 0 {
 		row("  calls\t%d, %d dropped, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.LongestSilenceMs)
-		row("  frames\t%d, %d lost, %d duplicated", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated)
+		row("  frames\t%d, %d lost, %d duplicated, %d delayed", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated, r.Frames.Delayed)
 	}
+	spread("longest silence", "ms", r.Calls.SilenceMs)
+	if r.Data.Sent > 0 {
+		row("  data\t%d packets, %d lost, %d duplicated", r.Data.Sent, r.Data.Lost, r.Data.Duplicated)
+	}
+	spread("data delay", "ms", r.DataDelayMs)
 	row("  sessions\t%d attaches at %.0f/s, %d made anew, longest outage %.1f ms", r.Attach.Count, r.Attach.PerS, r.Sessions.Reattached, r.Sessions.LongestOutageMs)
 	spread("revocation", "ms", r.RevocationMs)
 	row("  usage\t%d acknowledged, %d billed, %d lost, %d duplicated", r.Usage.Acknowledged, r.Usage.Billed, r.Usage.Lost, r.Usage.Duplicated)
-	row("  bytes\t%d delivered, %d not metered, %d beyond a balance", r.Usage.DeliveredBytes, r.Usage.UnmeteredBytes, r.Prepaid.OverspentBytes)
+	row("  bytes\t%d delivered, %d not billed, %d billed and not delivered, %d beyond a balance",
+		r.Usage.DeliveredBytes, r.Usage.UnmeteredBytes, r.Usage.UndeliveredBytes, r.Prepaid.OverspentBytes)
 	spread("generator lag", "ms", r.GeneratorLagMs)
 	row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
 		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)

@@ -29,6 +29,8 @@ type Report struct {
 	AttachMs       Distribution `json:"attach_ms"`
 	RevocationMs   Distribution `json:"revocation_ms"`
 	Usage          Usage        `json:"usage"`
+	Data           Data         `json:"data"`
+	DataDelayMs    Distribution `json:"data_delay_ms"`
 	GeneratorLagMs Distribution `json:"generator_lag_ms"`
 	Cost           Cost         `json:"cost"`
 
@@ -105,9 +107,10 @@ type Handovers struct {
 
 // Calls counts calls. A local call is two phones and one call.
 type Calls struct {
-	Count            uint64  `json:"count"`
-	Dropped          uint64  `json:"dropped"`
-	LongestSilenceMs float64 `json:"longest_silence_ms"`
+	Count            uint64       `json:"count"`
+	Dropped          uint64       `json:"dropped"`
+	LongestSilenceMs float64      `json:"longest_silence_ms"`
+	SilenceMs        Distribution `json:"silence_ms"` // each call's longest
 }
 
 // Frames counts voice frames in both directions.
@@ -115,6 +118,14 @@ type Frames struct {
 	Sent       uint64 `json:"sent"`
 	Lost       uint64 `json:"lost"`
 	Late       uint64 `json:"late"` // of Lost, those that did arrive in the end
+	Duplicated uint64 `json:"duplicated"`
+	Delayed    uint64 `json:"delayed"` // heard over history.DelayedBy later than their call's median
+}
+
+// Data counts the data packets of entitled phones, in both directions.
+type Data struct {
+	Sent       uint64 `json:"sent"`
+	Lost       uint64 `json:"lost"`
 	Duplicated uint64 `json:"duplicated"`
 }
 
@@ -151,11 +162,12 @@ type Usage struct {
 	Lost         uint64 `json:"lost"`
 	Duplicated   uint64 `json:"duplicated"`
 
-	SentBytes       uint64 `json:"sent_bytes"`
-	DeliveredBytes  uint64 `json:"delivered_bytes"`
-	MeteredBytes    uint64 `json:"metered_bytes"`
-	UnmeteredBytes  uint64 `json:"unmetered_bytes"`  // delivered but not billed, summed over phones and directions
-	OverbilledBytes uint64 `json:"overbilled_bytes"` // billed but never sent, likewise
+	SentBytes        uint64 `json:"sent_bytes"`
+	DeliveredBytes   uint64 `json:"delivered_bytes"`
+	MeteredBytes     uint64 `json:"metered_bytes"`
+	UnmeteredBytes   uint64 `json:"unmetered_bytes"`   // delivered but not billed, summed over phones and directions
+	UndeliveredBytes uint64 `json:"undelivered_bytes"` // billed but not delivered, likewise
+	OverbilledBytes  uint64 `json:"overbilled_bytes"`  // billed but never sent, likewise
 }
 
 // Cost is what the nodes used.

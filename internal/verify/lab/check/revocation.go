@@ -115,27 +115,29 @@ func (l *life) judgeService(a *history.Action) (failed bool) {
 	return false
 }
 
-// overspend counts the bytes served beyond a balance. It returns by when the
-// balance was surely spent, and when the last packet was carried.
-func (l *life) overspend(credit *history.Action) (empty, last mono.Time) {
-	var spent uint64
-	empty, last = forever, dawn
+// overspend counts the bytes delivered beyond a balance. It returns all that were delivered under it, and when.
+func (l *life) overspend(credit *history.Action) (spent uint64, when period) {
+	when = period{forever, dawn}
 	for _, e := range l.under(credit) {
-		if spent, last = spent+e.VoiceBytes+e.DataBytes, e.At; spent >= credit.Bytes {
-			empty = min(empty, e.At)
-		}
+		spent += e.VoiceBytes + e.DataBytes
+		when = period{min(when.From, e.Since), max(when.Until, e.At)}
 	}
-	l.out.OverspentBytes += spent - min(spent, credit.Bytes)
-	return empty, last
+	l.out.OverspentBytes += beyond(spent, credit.Bytes)
+	return spent, when
 }
 
 // judgeSpending requires that service stops when a balance is spent.
 func (l *life) judgeSpending(credit *history.Action) {
-	empty, last := l.overspend(credit)
-	if credit.Version == 0 && empty != forever {
-		l.out.Promises.Revocation.Checked++ // the provisioned balance is a case only if it ran out
+	promise := &l.out.Promises.Revocation
+	spent, when := l.overspend(credit)
+	if credit.Version == 0 && spent > 0 && spent >= credit.Bytes {
+		promise.Checked++ // the provisioned balance is a case only if it ran out
 	}
-	if last.Sub(empty) > revocationLimit {
-		l.fail(&l.out.Promises.Revocation, last, "it was still served %v after its balance of %d bytes was spent", last.Sub(empty), credit.Bytes)
+	if spent <= credit.Bytes {
+		return
+	}
+	grace := time.Duration(l.nodeDeaths(when)) * overspentPerDeath
+	if allowed := l.traffic(true, grace) + l.traffic(false, grace); spent-credit.Bytes > allowed {
+		l.fail(promise, when.Until, "%d bytes were delivered under a balance of %d; its faults allow %d more", spent, credit.Bytes, allowed)
 	}
 }

@@ -115,7 +115,7 @@ func (l *life) measureOutages() {
 	l.out.LongestOutage = max(l.out.LongestOutage, outages.longest().length())
 
 	// The end is looked at twice: before the lab heals its faults, and after. A crowd may finish a moment early.
-	for _, end := range []mono.Time{l.world.end, l.world.finish.Add(-clockSpread)} {
+	for _, end := range []mono.Time{l.world.end, l.world.settled.Add(-clockSpread)} {
 		if p, ok := outages.at(end - 1); ok && p.length() > strandedAfter && l.hadChoice(period{end.Add(-strandedAfter), end}) {
 			l.figures().Handovers.Stranded++
 			return

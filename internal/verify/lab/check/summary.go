@@ -34,6 +34,9 @@ type Summary struct {
 	OverspentBytes uint64            `json:"overspent_bytes"`
 	LongestOutage  time.Duration     `json:"longest_outage_ns"`
 	Usage          Usage             `json:"usage"`
+	Data           Data              `json:"data"`
+	DataExcused    uint64            `json:"data_excused"` // of Data.Sent, lost while their phones were not entitled
+	DataDelay      history.Histogram `json:"data_delay"`
 	Refusals       map[string]uint64 `json:"refusals"`
 	Attaching      []period          `json:"attaching"`
 	AttachTimes    history.Histogram `json:"attach_times"`
@@ -52,6 +55,7 @@ type figures struct {
 	Calls        Calls                   `json:"calls"`
 	Frames       Frames                  `json:"frames"`
 	Gap          history.Histogram       `json:"gap"`
+	Silence      history.Histogram       `json:"silence"`
 	Delay        history.Histogram       `json:"delay"`
 	Interruption history.Histogram       `json:"interruption"`
 	Storms       map[int32]time.Duration `json:"storms"`
@@ -127,6 +131,9 @@ func (s *Summary) merge(o *Summary) error {
 	s.OverspentBytes += o.OverspentBytes
 	s.LongestOutage = max(s.LongestOutage, o.LongestOutage)
 	s.Usage.add(o.Usage)
+	s.Data.add(o.Data)
+	s.DataExcused += o.DataExcused
+	s.DataDelay.Merge(&o.DataDelay)
 	for cause, n := range o.Refusals {
 		s.Refusals[cause] += n
 	}
@@ -153,6 +160,7 @@ func (f *figures) merge(o *figures) {
 	f.Calls.add(o.Calls)
 	f.Frames.add(o.Frames)
 	f.Gap.Merge(&o.Gap)
+	f.Silence.Merge(&o.Silence)
 	f.Delay.Merge(&o.Delay)
 	f.Interruption.Merge(&o.Interruption)
 	for move, d := range o.Storms {
@@ -176,11 +184,15 @@ func (p *Promise) merge(o *Promise) {
 }
 
 func (c *Calls) add(o Calls) {
-	*c = Calls{c.Count + o.Count, c.Dropped + o.Dropped, max(c.LongestSilenceMs, o.LongestSilenceMs)}
+	*c = Calls{Count: c.Count + o.Count, Dropped: c.Dropped + o.Dropped, LongestSilenceMs: max(c.LongestSilenceMs, o.LongestSilenceMs)}
 }
 
 func (f *Frames) add(o Frames) {
-	*f = Frames{f.Sent + o.Sent, f.Lost + o.Lost, f.Late + o.Late, f.Duplicated + o.Duplicated}
+	*f = Frames{f.Sent + o.Sent, f.Lost + o.Lost, f.Late + o.Late, f.Duplicated + o.Duplicated, f.Delayed + o.Delayed}
+}
+
+func (d *Data) add(o Data) {
+	*d = Data{d.Sent + o.Sent, d.Lost + o.Lost, d.Duplicated + o.Duplicated}
 }
 
 func (u *Usage) add(o Usage) {
@@ -193,5 +205,6 @@ func (u *Usage) add(o Usage) {
 	u.DeliveredBytes += o.DeliveredBytes
 	u.MeteredBytes += o.MeteredBytes
 	u.UnmeteredBytes += o.UnmeteredBytes
+	u.UndeliveredBytes += o.UndeliveredBytes
 	u.OverbilledBytes += o.OverbilledBytes
 }

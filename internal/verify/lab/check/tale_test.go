@@ -46,7 +46,7 @@ func newTale(t testing.TB) *tale {
 		Scenario: "tale.yaml", Crowds: []int{0}, Start: at(0), End: at(taleEnd), Finish: at(taleEnd + 2000),
 		Lease: millis(taleLease), Radio: millis(5), Groups: []string{"a", "b"},
 		Cores: []history.Core{
-			{ID: ground, Name: "ground-1", Replicas: 3}, {ID: plane1, Name: "plane-1", Replicas: 3},
+			{ID: ground, Name: "ground-1", Replicas: 3, Pools: []history.Pool{{First: 0x0a000001, Size: 1 << 20}}}, {ID: plane1, Name: "plane-1", Replicas: 3},
 			{ID: plane2, Name: "plane-2", Replicas: 3}, {ID: plane3, Name: "plane-3", Replicas: 3},
 		},
 	}}
@@ -188,6 +188,19 @@ func (a *actor) packets(kind history.Kind, from, until float64, bytes uint64) *h
 func (a *actor) sent(uplink bool, bytes uint64) {
 	e := a.do(history.Sent, taleEnd+2000)
 	e.Uplink, e.DataBytes = uplink, bytes
+}
+
+// talk has one direction carry voice at 1,000 bytes a second throughout, of which some is delivered and some billed.
+func (a *actor) talk(uplink bool, delivered, billed uint64) {
+	sent := a.do(history.Sent, taleEnd+2000)
+	sent.Uplink, sent.VoiceBytes = uplink, taleEnd
+	if uplink {
+		a.packets(history.Up, 0, 1, delivered)
+		a.bill(session.Usage{Kind: session.UsageMetered, UplinkBytes: billed})
+	} else {
+		a.packets(history.Down, 0, 1, delivered)
+		a.bill(session.Usage{Kind: session.UsageMetered, DownlinkBytes: billed})
+	}
 }
 
 // call lasts from before the clock starts to the end.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
@@ -20,8 +21,8 @@ func (l *life) judgeUsage() {
 		}
 	}
 	sentUp, sentDown := l.sentBytes()
-	l.judgeBytes("uplink", sentUp, deliveredUp, l.account.up)
-	l.judgeBytes("downlink", sentDown, deliveredDown, l.account.down)
+	l.judgeBytes(true, sentUp, deliveredUp, l.account.up)
+	l.judgeBytes(false, sentDown, deliveredDown, l.account.down)
 }
 
 func (l *life) judgeRecords() {
@@ -66,16 +67,48 @@ func (l *life) failRecord(id session.RecordID, saved numberSet) {
 	l.fail(promise, l.world.finish, "record %#x was billed more than once", uint64(id))
 }
 
-func (l *life) judgeBytes(direction string, sent, delivered, metered uint64) {
+// beyond returns by how much a exceeds b.
+func beyond(a, b uint64) uint64 { return a - min(a, b) }
+
+// judgeBytes compares the bill for one direction with what was delivered.
+func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 	if sent == 0 && metered == 0 {
 		return
 	}
-	promise, over := &l.out.Promises.UsageExactlyOnce, metered-min(metered, sent)
-	l.out.Usage.add(Usage{
+	u := Usage{
 		SentBytes: sent, DeliveredBytes: delivered, MeteredBytes: metered,
-		UnmeteredBytes: delivered - min(delivered, metered), OverbilledBytes: over,
-	})
-	if promise.Checked++; over > 0 {
+		UnmeteredBytes: beyond(delivered, metered), UndeliveredBytes: beyond(metered, delivered), OverbilledBytes: beyond(metered, sent),
+	}
+	l.out.Usage.add(u)
+	promise, direction := &l.out.Promises.UsageExactlyOnce, "downlink"
+	if uplink {
+		direction = "uplink"
+	}
+	promise.Checked++
+	var allowed uint64
+	switch {
+	case u.OverbilledBytes > 0:
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but only %d were sent", metered, direction, sent)
+		return
+	case u.UnmeteredBytes > 0:
+		allowed = l.traffic(uplink, time.Duration(l.losses())*unbilledPerLoss)
+	case u.UndeliveredBytes > 0 && uplink:
+		allowed = l.traffic(uplink, time.Duration(l.faultsOnPath())*undeliveredPerFault)
+	case u.UndeliveredBytes > 0:
+		allowed = l.traffic(uplink, time.Duration(l.faultsOnPath())*undeliveredPerFault+l.lossyRadio())
+	}
+	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
+		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but %d were delivered; its faults allow a difference of %d", metered, direction, delivered, allowed)
+	}
+}
+
+// countLostData counts the lost packets that the phone was entitled to for as long as one may be under way.
+func (l *life) countLostData() {
+	for e := range l.each(history.DataLost) {
+		if l.entitled.spans(period{e.At, e.At.Add(history.HeardWithin)}) {
+			l.out.Data.Lost++
+		} else {
+			l.out.DataExcused++
+		}
 	}
 }

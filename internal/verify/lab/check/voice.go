@@ -54,6 +54,7 @@ func (l *life) judgeVoice() []period {
 			call.Dropped = 1
 		}
 		f.Calls.add(call)
+		f.Silence.Add(silence)
 	}
 	return silences
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,13 +27,13 @@ const (
 // world is what the lab did to the federation. All times in this package are
 // on the scenario's clock, so they are negative while the first phones attach.
 type world struct {
-	run         *history.Run
-	end, finish mono.Time
-	faults      []history.Fault
-	cores       []coreState // by id
-	lossy       bool        // some radio link lost datagrams
-	eras        []era
-	homes       []func() []reach
+	run                  *history.Run
+	end, settled, finish mono.Time
+	faults               []history.Fault
+	cores                []coreState // by id
+	lossy                bool        // some radio link lost datagrams
+	eras                 []era
+	homes                []func() []reach
 }
 
 // coreState is when a core was not itself.
@@ -58,7 +59,7 @@ type reach struct {
 }
 
 func newWorld(run *history.Run) (*world, error) {
-	w := &world{run: run, end: run.End - run.Start, finish: run.Finish - run.Start, lossy: run.Loss > 0}
+	w := &world{run: run, end: run.End - run.Start, settled: cmp.Or(run.Settled, run.Finish) - run.Start, finish: run.Finish - run.Start, lossy: run.Loss > 0}
 	w.cores = make([]coreState, len(run.Cores)+1)
 	w.homes = make([]func() []reach, len(w.cores))
 	for _, f := range run.Faults {

@@ -43,7 +43,7 @@ type Progress struct {
 	Unsaved     int    `json:"unsaved"`      // records that phones with a session are still repeating
 	FramesSent  uint64 `json:"frames_sent"`  // voice, both directions
 	FramesHeard uint64 `json:"frames_heard"` // of those
-	// DeliveredBytes is all that arrived at either end, as the cores should meter it.
+	// DeliveredBytes is all that arrived at either end, without copies, as the cores should meter it.
 	DeliveredBytes uint64 `json:"delivered_bytes"`
 	Refusal        string `json:"refusal,omitempty"` // the last that a phone was given
 

@@ -37,6 +37,9 @@ type Gateway interface {
 	Flush(now mono.Time) (next mono.Time)
 }
 
+// FarEnds takes a packet from the gateway, with the epoch that it was carried under.
+type FarEnds func(now mono.Time, carried session.Epoch, ip []byte)
+
 // Config says which crowd to play, and with what.
 type Config struct {
 	Plan       *scenario.Plan
@@ -47,7 +50,7 @@ type Config struct {
 	// Pace is the least time between turns. A longer one costs less, but adds to every delay that the crowd measures.
 	Pace time.Duration
 	// Connect makes the phones and the gateway, which send through Socket and deliver to its arguments.
-	Connect func(phones phone.Observer, farEnds func(now mono.Time, ip []byte)) (Beam, Gateway, error)
+	Connect func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error)
 }
 
 // Crowd is some phones and their far ends. One goroutine drives it.
@@ -89,10 +92,10 @@ func New(cfg Config) (*Crowd, error) {
 	c := &Crowd{
 		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock, pace: cfg.Pace,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,
-		data:       talkers{random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index)))},
+		data:       talkers{random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
 		stationery: newStationery(),
 		start:      mono.Never, end: mono.Never,
-		totals: history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups))},
+		totals: history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups)), Delayed: make([]uint64, len(plan.Groups))},
 		storms: make([]Storm, len(plan.Storms)),
 	}
 	c.watched = slices.ContainsFunc(plan.Steps, func(s scenario.Step) bool { return s.Trigger != nil })
@@ -162,6 +165,12 @@ func (c *Crowd) sortStreams() {
 		}
 		if to := c.streams[i].to; to != history.Nobody {
 			c.handsets[to].hears = i
+		}
+	}
+	for i := range c.streams {
+		if s := &c.streams[i]; s.delays == nil {
+			s.delays = new(delays)
+			c.opposite(s).delays = s.delays
 		}
 	}
 }
@@ -257,6 +266,8 @@ func (c *Crowd) finish(now mono.Time) error {
 		e := c.streams[i].event(history.Frames, now)
 		e.Frames = c.streams[i].counts
 		c.log.Add(e)
+		c.countDelayed(&c.streams[i])
 	}
+	c.recordLostData()
 	return c.log.Close(c.totals)
 }

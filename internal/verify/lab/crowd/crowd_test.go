@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/check"
 	"baton/internal/verify/lab/history"
@@ -110,6 +111,59 @@ func TestACallThatNeverComesBack(t *testing.T) {
 	r := s.end()
 	if r.Calls.Dropped != 1 || r.Calls.LongestSilenceMs < 3000 || r.Calls.LongestSilenceMs > 3020 || r.Frames.Duplicated < 23*150 {
 		t.Errorf("calls %+v, frames %+v", r.Calls, r.Frames)
+	}
+}
+
+func TestCopiesCountOnceAndLostDataIsCounted(t *testing.T) {
+	s := newStage(t, storm)
+	s.begin()
+	var lost, doubled uint64
+	s.meddle = func(_ phone.Index, ip []byte) int {
+		switch {
+		case ip[1] == expedited:
+		case lost < 5:
+			lost++
+			return 0
+		default:
+			doubled++
+		}
+		return 2
+	}
+	r := s.end()
+	if r.Data != (check.Data{Sent: r.DataDelayMs.Count + lost, Lost: lost, Duplicated: doubled}) || doubled < 300 || r.DataDelayMs.P50 < 30 || r.DataDelayMs.P50 > 31.1 {
+		t.Errorf("data %+v with delays %+v; %d were lost and %d doubled", r.Data, r.DataDelayMs, lost, doubled)
+	}
+	// The toy bills what it loses.
+	if u := r.Usage; u.UnmeteredBytes != 0 || u.UndeliveredBytes < 100*lost || u.UndeliveredBytes > 1300*lost || r.Promises.UsageExactlyOnce.Violations == 0 {
+		t.Errorf("usage %+v, %+v", u, r.Promises.UsageExactlyOnce)
+	}
+}
+
+func TestFramesThatAHandoverHeldBackAreDelayed(t *testing.T) {
+	for pause, each := range map[time.Duration]uint64{50 * time.Millisecond: 0, 161 * time.Millisecond: 5} {
+		s := newStage(t, strings.Replace(storm, "local_calls: 2%, ", "", 1))
+		s.pause = pause
+		s.begin()
+		r := s.end()
+		// The toy's turns can tip a few frames more over the line.
+		if want := 2 * r.Calls.Count * each; r.Frames.Delayed < want || r.Frames.Delayed > want+want/20 || r.Frames.Lost != 0 || r.Calls.SilenceMs.Count != 20 || r.Calls.SilenceMs.P50 < float64(pause.Milliseconds()) {
+			t.Errorf("with a pause of %v: frames %+v, calls %+v", pause, r.Frames, r.Calls)
+		}
+	}
+}
+
+func TestOnePacketUnderAnOldEpochIsNoticed(t *testing.T) {
+	s := newStage(t, storm)
+	s.begin()
+	s.runFor(5 * time.Second)
+	s.farEnds = func(now mono.Time, carried session.Epoch, ip []byte) {
+		if ip[1] == expedited {
+			s.farEnds, carried = s.crowd.atFarEnd, carried-1
+		}
+		s.crowd.atFarEnd(now, carried, ip)
+	}
+	if p := s.end().Promises.StaleRejected; p.Violations != 1 {
+		t.Errorf("%+v", p)
 	}
 }
 
@@ -274,7 +328,7 @@ type mirror struct {
 	crowd *Crowd
 }
 
-func (m mirror) SendPacket(now mono.Time, _ phone.Index, ip []byte) { m.crowd.atFarEnd(now, ip) }
+func (m mirror) SendPacket(now mono.Time, _ phone.Index, ip []byte) { m.crowd.atFarEnd(now, 1, ip) }
 
 type mirrorGateway struct {
 	toyGateway

@@ -34,6 +34,8 @@ type handset struct {
 	rushing     bool // it holds a place in the window of first attaches
 
 	up, down flow
+	// The epochs that its latest packets were carried under.
+	atFarEnd, atPartner session.Epoch
 }
 
 var eventKinds = [...]history.Kind{
@@ -207,6 +209,7 @@ func (c *Crowd) reviewCall(now mono.Time, p int32) {
 		return
 	case live:
 		c.progress.Calls++
+		c.countDelayed(out)
 		out.dial(now)
 		in.dial(now)
 	default:

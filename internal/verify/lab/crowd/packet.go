@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
 )
 
 // The layout of a packet: IPv4, UDP, a note, and filler.
@@ -13,7 +14,7 @@ const (
 	ipBytes     = 20
 	headerBytes = ipBytes + 8
 	noteBytes   = 36
-	voiceBytes  = headerBytes + 60
+	voiceBytes  = history.VoiceBytes
 
 	expedited = 46 << 2 // DSCP 46 in the type-of-service byte
 	udpNumber = 17
@@ -25,8 +26,8 @@ const (
 type note struct {
 	crowd    uint32
 	from, to int32 // phones, or history.Nobody for the far end
-	// seq numbers a stream's voice frames from 1. It is zero in data, and in the
-	// tone that is sent until a call is answered and after it has been barred.
+	// seq numbers a stream's voice frames from 1. It is zero in the tone that is sent
+	// until a call is answered and after it has been barred. Data is numbered across the crowd.
 	seq     uint32
 	epoch   session.Epoch   // the sending phone's
 	version session.Version // the highest that the sending phone has seen

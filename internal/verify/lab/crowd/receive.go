@@ -57,24 +57,29 @@ func (c *Crowd) closeSpan(kind history.Kind, p int32, f *flow) {
 
 // Packet implements phone.Observer.
 func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, ip []byte) {
+	c.atPhone(now, p, from, 0, ip)
+}
+
+// atPhone takes a packet from a phone's core. One from another phone comes with the epoch that it was carried under.
+func (c *Crowd) atPhone(now mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
 	var pkt packet
 	c.answered(now, int32(p), from)
-	if c.examine(now, int32(p), &pkt, pkt.read(ip)) {
+	if c.examine(now, int32(p), &pkt, pkt.read(ip)) && c.arrive(now, carried, &pkt) {
 		c.carry(now, history.Down, int32(p), &c.handsets[p].down, from, &pkt)
-		c.arrive(now, &pkt)
 	}
 }
 
 // arrival is a packet that has reached the far end, and waits for the rest of its batch.
 type arrival struct {
 	at       mono.Time
+	carried  session.Epoch
 	packet   packet
 	readable bool
 }
 
 // atFarEnd takes a packet from the gateway.
-func (c *Crowd) atFarEnd(now mono.Time, ip []byte) {
-	c.atGateway = append(c.atGateway, arrival{at: now})
+func (c *Crowd) atFarEnd(now mono.Time, carried session.Epoch, ip []byte) {
+	c.atGateway = append(c.atGateway, arrival{at: now, carried: carried})
 	a := &c.atGateway[len(c.atGateway)-1]
 	a.readable = a.packet.read(ip)
 }
@@ -83,7 +88,7 @@ func (c *Crowd) hearFarEnd() {
 	c.prefetchFarEnd()
 	for i := range c.atGateway {
 		if a := &c.atGateway[i]; c.examine(a.at, history.Nobody, &a.packet, a.readable) {
-			c.arrive(a.at, &a.packet)
+			c.arrive(a.at, a.carried, &a.packet)
 		}
 	}
 	c.atGateway = c.atGateway[:0]
@@ -114,7 +119,7 @@ func (c *Crowd) couldHaveSent(pkt *packet) bool {
 		return false
 	}
 	if !pkt.voice {
-		return true
+		return uint64(pkt.seq) <= c.totals.DataSent
 	}
 	if pkt.stream >= uint32(len(c.streams)) {
 		return false
@@ -135,29 +140,54 @@ func (c *Crowd) held(p int32, a session.Address) bool {
 	return a == c.addressOf(p) || p != history.Nobody && a == c.handsets[p].former
 }
 
-// arrive credits a sound packet to its sender and its call.
-func (c *Crowd) arrive(now mono.Time, pkt *packet) {
-	if pkt.from != history.Nobody {
-		c.carry(now, history.Up, pkt.from, &c.handsets[pkt.from].up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)
+// arrive credits a sound packet to its sender and its call, and reports whether it is the first copy.
+func (c *Crowd) arrive(now mono.Time, carried session.Epoch, pkt *packet) (first bool) {
+	if pkt.voice {
+		first = c.arriveVoice(now, pkt)
+	} else {
+		first = c.arriveDatum(now, pkt)
 	}
-	if !pkt.voice {
-		return
+	if pkt.from == history.Nobody {
+		return first
 	}
+	h, toPhone := &c.handsets[pkt.from], pkt.to != history.Nobody
+	last := &h.atFarEnd
+	if toPhone {
+		last = &h.atPartner
+	}
+	if carried != *last {
+		*last = carried
+		c.log.Add(history.Event{Kind: history.Carried, At: now, Phone: pkt.from, ToPhone: toPhone, Epoch: carried})
+	}
+	if first {
+		c.carry(now, history.Up, pkt.from, &h.up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)
+	}
+	return first
+}
+
+// arriveVoice counts a copy of a frame or a tone, and reports whether it is the first.
+func (c *Crowd) arriveVoice(now mono.Time, pkt *packet) bool {
 	s, delay := &c.streams[pkt.stream], now.Sub(pkt.due)
-	if pkt.seq != 0 {
-		if !s.arrive(pkt.seq, delay) {
-			return
-		}
+	first, heard := s.isFirst(pkt.due), delay <= history.HeardWithin
+	switch {
+	case pkt.seq == 0:
+	case !first:
+		s.counts.Duplicated++
+	case !heard:
+		s.counts.Late++
+	default:
+		s.counts.Heard++
+		s.delays.add(delay)
 		c.progress.FramesHeard++
 		c.totals.VoiceDelay[s.group].Add(delay)
 	}
-	if !s.live || delay > history.HeardWithin {
-		return
+	if first && heard && s.live {
+		if !s.answered && c.opposite(s).answered {
+			c.progress.CallsUp++
+		}
+		s.hear(now, c.log)
 	}
-	if !s.answered && c.opposite(s).answered {
-		c.progress.CallsUp++
-	}
-	s.hear(now, c.log)
+	return first
 }
 
 // opposite returns the other direction of a stream's call.

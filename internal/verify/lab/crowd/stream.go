@@ -28,7 +28,8 @@ type stream struct {
 	watchers uint8
 
 	counts  history.FrameCounts
-	highest uint32 // the highest frame that has arrived
+	highest uint64  // the latest turn of the stream whose packet has arrived
+	delays  *delays // shared with the other direction
 
 	last       mono.Time // when it was last heard, or else dialled
 	watchUntil mono.Time
@@ -53,23 +54,21 @@ func (s *stream) dial(now mono.Time) {
 	s.live, s.answered, s.last, s.longest = true, false, now, 0
 }
 
-// arrive counts a copy of a frame, and reports whether that makes it heard.
-func (s *stream) arrive(seq uint32, delay time.Duration) bool {
-	for s.highest < seq {
+// isFirst reports whether a packet, frame or tone, is the first copy of the one that was due then.
+func (s *stream) isFirst(due mono.Time) bool {
+	turn := uint64(time.Duration(due) / history.FrameSpacing)
+	if turn > s.highest+seenFrames {
+		s.highest = turn - seenFrames
+	}
+	for s.highest < turn {
 		s.highest++
 		s.seen[s.highest%seenFrames/64] &^= 1 << (s.highest % 64)
 	}
-	word, bit := &s.seen[seq%seenFrames/64], uint64(1)<<(seq%64)
-	if s.highest-seq >= seenFrames || *word&bit != 0 {
-		s.counts.Duplicated++
+	word, bit := &s.seen[turn%seenFrames/64], uint64(1)<<(turn%64)
+	if s.highest-turn >= seenFrames || *word&bit != 0 {
 		return false
 	}
 	*word |= bit
-	if delay > history.HeardWithin {
-		s.counts.Late++
-		return false
-	}
-	s.counts.Heard++
 	return true
 }
 

@@ -28,7 +28,7 @@ type toy struct {
 
 	now      mono.Time
 	observer phone.Observer
-	farEnds  func(mono.Time, []byte)
+	farEnds  FarEnds
 	phones   []toyPhone
 	holders  map[session.Address]phone.Index
 	agenda   []errand
@@ -96,7 +96,7 @@ func (y *toy) carry(ip []byte) {
 		from, fromPhone := y.holders[session.Address(be.Uint32(ip[12:]))]
 		to, toPhone := y.holders[session.Address(be.Uint32(ip[16:]))]
 		switch sender, receiver := &y.phones[from], &y.phones[to]; {
-		case !fromPhone && !toPhone, !toPhone && ip[16] == 10, fromPhone && sender.barred, toPhone && receiver.barred:
+		case !fromPhone && !toPhone, !fromPhone && ip[12] == 10, !toPhone && ip[16] == 10, fromPhone && sender.barred, toPhone && receiver.barred:
 			return
 		case fromPhone && sender.moving, toPhone && receiver.moving:
 			y.at(y.now.Add(toyTurn), deliver)
@@ -106,7 +106,7 @@ func (y *toy) carry(ip []byte) {
 			y.phones[from].up += uint64(len(ip))
 		}
 		if !toPhone {
-			y.farEnds(y.now, ip)
+			y.farEnds(y.now, y.phones[from].stamp.Epoch, ip)
 			return
 		}
 		y.phones[to].down += uint64(len(ip))
@@ -234,7 +234,7 @@ func newStage(t testing.TB, text string) *stage {
 	must(t, err)
 	s.crowd, err = New(Config{
 		Plan: plan, HistoryDir: history.Dir(s.out), Socket: y, Clock: func() mono.Time { return y.now },
-		Connect: func(phones phone.Observer, farEnds func(mono.Time, []byte)) (Beam, Gateway, error) {
+		Connect: func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error) {
 			y.observer, y.farEnds = phones, farEnds
 			return toyBeam{y}, toyGateway{y}, nil
 		},

@@ -35,11 +35,12 @@ func (r *rota) advance(members int, period time.Duration) {
 
 // talkers draws data packets as one Poisson process, and the phone for each by its rate.
 type talkers struct {
-	phones []int32
-	upTo   []float64 // the running sum of their rates, in packets a second each way
-	due    mono.Time
-	random *rand.Rand
-	drawn  []packet // and about to be sent
+	phones  []int32
+	upTo    []float64 // the running sum of their rates, in packets a second each way
+	due     mono.Time
+	random  *rand.Rand
+	drawn   []packet            // and about to be sent
+	missing map[uint32]underWay // by number
 }
 
 func (t *talkers) add(p int32, perS float64) {
@@ -128,7 +129,7 @@ func (c *Crowd) sendData(until mono.Time) mono.Time {
 		c.prefetchData(c.data.drawn)
 		for i := range c.data.drawn {
 			if p := &c.data.drawn[i]; c.handsets[max(p.from, p.to)].active() {
-				c.send(now, p)
+				c.sendDatum(now, p)
 			}
 		}
 	}

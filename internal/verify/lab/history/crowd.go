@@ -35,10 +35,15 @@ func (p *Phone) code(l *line) {
 type Totals struct {
 	Format     int         `json:"format"`
 	Events     uint64      `json:"events"`
-	Stalls     uint64      `json:"stalls"`      // times that the crowd waited for its own record to be written
-	Packets    uint64      `json:"packets"`     // that arrived at either end, and were examined
-	VoiceDelay []Histogram `json:"voice_delay"` // by group
+	Stalls     uint64      `json:"stalls"`         // times that the crowd waited for its own record to be written
+	Packets    uint64      `json:"packets"`        // that arrived at either end, and were examined
+	VoiceDelay []Histogram `json:"voice_delay"`    // by group
+	Delayed    []uint64    `json:"frames_delayed"` // by group
 	Lag        Histogram   `json:"lag"`
+
+	DataSent       uint64    `json:"data_sent"`
+	DataDuplicated uint64    `json:"data_duplicated"`
+	DataDelay      Histogram `json:"data_delay"`
 }
 
 const (

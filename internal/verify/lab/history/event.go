@@ -39,6 +39,8 @@ const (
 	Up        // between Since and At these bytes reached the other end, sent under one epoch and version
 	BadPacket // a packet arrived with Damage
 	Sent      // all the bytes that were sent in one direction
+	Carried   // the last receiver of the phone's packets took one that was carried under Epoch, unlike the one before
+	DataLost  // the data packet that was due at At never arrived
 
 	// Voice, in one direction of a call.
 
@@ -52,6 +54,7 @@ var kindWords = []string{
 	Attach: "attach", Detach: "detach", SwitchOff: "switch_off", Cover: "cover", Move: "move", Submit: "submit",
 	Dial: "dial", HangUp: "hang_up", Attached: "attached", Left: "left", Arrived: "arrived", Told: "told",
 	Saved: "saved", Refused: "refused", Ended: "ended", Stale: "stale", Waited: "waited", Down: "down", Up: "up",
+	Carried: "carried", DataLost: "data_lost",
 	BadPacket: "bad_packet", Sent: "sent", Answer: "answer", Heard: "heard", Silent: "silent", Frames: "frames",
 }
 
@@ -83,6 +86,7 @@ type Event struct {
 	Kind  Kind
 
 	Uplink   bool // the direction is away from the phone
+	ToPhone  bool // the receiver is the other phone of a local call, and not the far end
 	Resumed  bool
 	Barred   bool
 	NoCredit bool
@@ -145,6 +149,11 @@ func (e *Event) code(l *line) {
 		e.codeNews(l)
 	case Waited:
 		number(l, "since", &e.Since)
+	case Carried:
+		flag(l, "to_phone", &e.ToPhone)
+		number(l, "epoch", &e.Epoch)
+	case DataLost:
+		flag(l, "uplink", &e.Uplink)
 	case Down, Up, BadPacket, Sent:
 		e.codePackets(l)
 	case Answer, Heard, Silent, Frames:

@@ -14,14 +14,16 @@ type FaultKind string
 // The kinds of fault that the checker tells apart. Any other kind, such as
 // slow_disk, is taken to put its Nodes out of action, as Kill and Pause do.
 const (
-	Cut     FaultKind = "cut"
-	Degrade FaultKind = "degrade"
-	Stall   FaultKind = "stall"
-	Kill    FaultKind = "kill"
-	Lose    FaultKind = "lose"
-	Pause   FaultKind = "pause"
-	Skew    FaultKind = "skew"
-	Replay  FaultKind = "replay"
+	Cut      FaultKind = "cut"
+	Degrade  FaultKind = "degrade"
+	Stall    FaultKind = "stall"
+	Kill     FaultKind = "kill"
+	Lose     FaultKind = "lose"
+	Pause    FaultKind = "pause"
+	FullDisk FaultKind = "full_disk"
+	FailDisk FaultKind = "fail_disk"
+	Skew     FaultKind = "skew"
+	Replay   FaultKind = "replay"
 )
 
 // Fault is one thing that the lab did to the federation, as it really happened.

@@ -35,7 +35,7 @@ func everyEvent() []Event {
 	events := eventLayouts()
 	for i := range events {
 		events[i] = Event{
-			Kind: events[i].Kind, At: 1 << 50, Since: 2, Until: 3, Uplink: true, Resumed: true, Barred: true, NoCredit: true,
+			Kind: events[i].Kind, At: 1 << 50, Since: 2, Until: 3, Uplink: true, ToPhone: true, Resumed: true, Barred: true, NoCredit: true,
 			Cause: 4, Damage: WrongAddress, Core: 5, Target: 6, Node: 7, Epoch: 8, NextEpoch: 9, Version: 10, Address: 1<<32 - 1,
 			Move: 11, Units: 12, Session: 1<<64 - 1, Record: 13, VoiceBytes: 14, DataBytes: 15, Frames: FrameCounts{16, 17, 18, 19},
 			Cores: []session.CoreID{20, 21}, Gaps: []time.Duration{22, 23},

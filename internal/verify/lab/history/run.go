@@ -24,6 +24,8 @@ const (
 	HeardWithin  = 400 * time.Millisecond // a frame that takes longer is lost
 	WatchMargin  = time.Second            // every frame is recorded this long before and after a handover
 	LongSilence  = 40 * time.Millisecond  // a longer time between frames is always recorded
+	DelayedBy    = 60 * time.Millisecond  // a frame that takes this much longer than its call's median is delayed
+	VoiceBytes   = 88                     // IPv4, UDP and 60 bytes of speech
 )
 
 // Dir returns the history directory of a run's output directory.
@@ -39,9 +41,11 @@ type Run struct {
 	Hosts    int    `json:"hosts"`  // machines that share the run; zero means one
 	Crowds   []int  `json:"crowds"` // the crowds of this host
 
-	Start  mono.Time `json:"start_ns"`  // the scenario's clock reads zero
-	End    mono.Time `json:"end_ns"`    // run_for is over: traffic stops and faults heal
-	Finish mono.Time `json:"finish_ns"` // the phones stop listening
+	Start mono.Time `json:"start_ns"` // the scenario's clock reads zero
+	End   mono.Time `json:"end_ns"`   // run_for is over: traffic stops and faults heal
+	// Settled is when the last handovers and records were done, or given up on. Zero means Finish.
+	Settled mono.Time `json:"settled_ns"`
+	Finish  mono.Time `json:"finish_ns"` // the phones stop listening
 
 	Lease time.Duration `json:"lease_ns"`
 	// Radio is the longest that a datagram takes between a phone and a core
@@ -65,6 +69,13 @@ type Core struct {
 	Replicas int            `json:"replicas"` // of each shard
 	Shards   int            `json:"shards"`
 	Sites    []int          `json:"sites,omitempty"` // of a ground core: where each replica of a shard is
+	Pools    []Pool         `json:"pools,omitempty"` // of a ground core: what each shard anchors
+}
+
+// Pool is a run of addresses.
+type Pool struct {
+	First session.Address `json:"first"`
+	Size  uint32          `json:"size"`
 }
 
 // Cost is what this host's nodes used between Start and End. Memory is over the whole run.

@@ -1,0 +1,193 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+)
+
+// How much of a phone's own traffic may go wrong, each time that something happens on its own path.
+const (
+	unbilledPerLoss     = time.Second            // a majority of a shard dies, or the phone is switched off
+	undeliveredPerFault = 200 * time.Millisecond // any fault
+	overspentPerDeath   = 100 * time.Millisecond // a node dies
+)
+
+// route is the shards that carried a phone's packets for some time.
+type route struct {
+	period
+	serving, anchor session.ShardID
+}
+
+// routes lists the phone's routes. Each lasts until the next core has answered, so two overlap in a handover.
+func (l *life) routes() []route {
+	routes := make([]route, len(l.tenures))
+	for i, t := range l.tenures {
+		routes[i] = route{t.period, t.began.Node.Shard(), l.world.anchorOf(t.began.Address)}
+		if out := l.transferFrom(t); out != nil {
+			routes[i].Until = max(t.Until, out.Until)
+		}
+		for _, in := range l.transfers {
+			if in.arrived == t.began {
+				routes[i].From = in.From
+			}
+		}
+	}
+	return routes
+}
+
+// path is the phone's routes, and those of the other phone of its local call.
+func (l *life) path() []route {
+	if l.partner == nil {
+		return l.routes()
+	}
+	return append(l.routes(), l.partner.routes()...)
+}
+
+// carriers returns when each shard was on the phone's path.
+func (l *life) carriers() map[session.ShardID]periods {
+	when := map[session.ShardID]periods{}
+	for _, r := range l.path() {
+		when[r.serving] = unite(when[r.serving], periods{r.period})
+		when[r.anchor] = unite(when[r.anchor], periods{r.period})
+	}
+	return when
+}
+
+func (w *world) anchorOf(a session.Address) session.ShardID {
+	for _, c := range w.run.Cores {
+		for shard, pool := range c.Pools {
+			if uint32(a-pool.First) < pool.Size {
+				return c.ID.Shard(shard)
+			}
+		}
+	}
+	return 0
+}
+
+func (w *world) nodesOf(shard session.ShardID) []history.Party {
+	return slices.DeleteFunc(slices.Clone(w.cores[shard.Core()].nodes), func(p history.Party) bool { return p.Node.Shard() != shard })
+}
+
+// deaths returns when a node was dead. A node with a full or failing disk may stop, and is restarted.
+func (w *world) deaths(n session.NodeID) periods {
+	var dead []period
+	for i := range w.faults {
+		f := &w.faults[i]
+		if slices.Contains([]history.FaultKind{history.Kill, history.Lose, history.FullDisk, history.FailDisk}, f.Kind) && slices.Contains(f.Nodes, n) {
+			dead = append(dead, period{f.From, f.Until + 1})
+		}
+	}
+	return unite(dead)
+}
+
+// nodeDeaths counts the deaths, within a period, of nodes on the phone's path.
+func (l *life) nodeDeaths(within period) (count int) {
+	for shard, when := range l.carriers() {
+		for _, node := range l.world.nodesOf(shard) {
+			for _, dead := range l.world.deaths(node.Node) {
+				if when.has(dead.From) && within.has(dead.From) {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
+
+// losses counts the times that a majority of a shard on the phone's path died, or the phone was switched off.
+func (l *life) losses() (count int) {
+	for shard, when := range l.carriers() {
+		var nodes []periods
+		for _, node := range l.world.nodesOf(shard) {
+			nodes = append(nodes, l.world.deaths(node.Node))
+		}
+		_, down := shardTrouble(nodes, len(nodes))
+		for _, p := range down {
+			if when.has(p.From) {
+				count++
+			}
+		}
+	}
+	for range l.each(history.SwitchOff) {
+		count++
+	}
+	return count
+}
+
+// faultsOnPath counts the faults that struck a node or a link of the phone's path while it was in use.
+func (l *life) faultsOnPath() (count int) {
+	path := l.path()
+	for i := range l.world.faults {
+		f := &l.world.faults[i]
+		if slices.ContainsFunc(path, func(r route) bool { return f.From < r.Until && r.From <= f.Until && l.strikes(f, r) }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *life) strikes(f *history.Fault, r route) bool {
+	serving, anchor := l.world.nodesOf(r.serving), l.world.nodesOf(r.anchor)
+	if !f.OfLinks() {
+		return f.Kind != history.Skew && slices.ContainsFunc(slices.Concat(serving, anchor), func(p history.Party) bool { return slices.Contains(f.Nodes, p.Node) })
+	}
+	farEnds := []history.Party{{Role: history.OfGateway, Node: l.gateway}}
+	return strikesAny(f, l.radio(), serving) || strikesAny(f, serving, anchor) || strikesAny(f, anchor, farEnds)
+}
+
+func (l *life) radio() []history.Party {
+	return []history.Party{{Role: history.OfPhones, Node: l.gateway}}
+}
+
+func strikesAny(f *history.Fault, these, those []history.Party) bool {
+	for _, a := range these {
+		if slices.ContainsFunc(those, func(b history.Party) bool { return f.Strikes(a, b) || f.Strikes(b, a) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// lossyRadio returns for how long the phone's radio link was one that loses datagrams.
+func (l *life) lossyRadio() time.Duration {
+	var lossy []period
+	for _, r := range l.routes() {
+		if l.world.run.Loss > 0 {
+			lossy = append(lossy, r.period)
+		}
+		for i := range l.world.faults {
+			f := &l.world.faults[i]
+			if (f.Kind == history.Cut || f.Loss > 0 || f.RateBitsPerS > 0) && strikesAny(f, l.radio(), l.world.nodesOf(r.serving)) {
+				lossy = append(lossy, period{max(f.From, r.From), min(f.Until, r.Until)})
+			}
+		}
+	}
+	return unite(lossy).total()
+}
+
+// traffic returns the bytes that were sent in one direction in a time of that length, at the phone's own mean rate.
+// Traffic comes in whole packets, so any time above zero holds the largest one too.
+func (l *life) traffic(uplink bool, d time.Duration) (bytes uint64) {
+	if d == 0 {
+		return 0
+	}
+	var present []period
+	for _, r := range l.routes() {
+		present = append(present, r.period)
+	}
+	sending := max(unite(present).within(period{0, l.world.end}).total(), d)
+	for e := range l.each(history.Sent) {
+		if e.Uplink != uplink {
+			continue
+		}
+		largest := uint64(history.VoiceBytes)
+		if e.DataBytes > 0 {
+			largest = session.MTU
+		}
+		bytes += uint64(float64(e.VoiceBytes+e.DataBytes)*d.Seconds()/sending.Seconds()) + largest
+	}
+	return bytes
+}

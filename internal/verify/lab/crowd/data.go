@@ -1,0 +1,43 @@
+package crowd
+
+import (
+	"maps"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/verify/lab/history"
+)
+
+// underWay is a data packet that has been sent, and has not arrived.
+type underWay struct {
+	due    mono.Time
+	phone  int32
+	uplink bool
+}
+
+// sendDatum numbers a data packet and sends it. One that has no address to go with is lost.
+func (c *Crowd) sendDatum(now mono.Time, p *packet) {
+	c.totals.DataSent++
+	p.seq = uint32(c.totals.DataSent)
+	c.data.missing[p.seq] = underWay{p.due, max(p.from, p.to), p.to == history.Nobody}
+	c.send(now, p)
+}
+
+// arriveDatum counts a copy of a data packet, and reports whether it is the first.
+func (c *Crowd) arriveDatum(now mono.Time, p *packet) bool {
+	if _, first := c.data.missing[p.seq]; !first {
+		c.totals.DataDuplicated++
+		return false
+	}
+	delete(c.data.missing, p.seq)
+	c.totals.DataDelay.Add(now.Sub(p.due))
+	return true
+}
+
+// recordLostData writes down each packet that never arrived. Only the checker knows whether its phone was entitled to it.
+func (c *Crowd) recordLostData() {
+	for _, seq := range slices.Sorted(maps.Keys(c.data.missing)) {
+		p := c.data.missing[seq]
+		c.log.Add(history.Event{Kind: history.DataLost, At: p.due, Phone: p.phone, Uplink: p.uplink})
+	}
+}
