@@ -112,6 +112,9 @@ func (h *handset) submit() {
 // Send is the phone's radio.
 func (h *handset) Send(to netip.AddrPort, data []byte) {
 	n, data := h.w.nodes[h.w.places[to]], slices.Clone(data)
+	if h.w.onlooker != nil {
+		h.w.onlooker.onAir(h, n, true, data)
+	}
 	h.w.sendOnAir(&h.up, &n.fromPhones, data, func() { n.arrive(h.endpoint, data) })
 }
 

@@ -145,6 +145,9 @@ func (w *world) sendOnAir(phone, node *link, data []byte, deliver func()) {
 
 func (l *life) sendToPhone(h *handset, data []byte) {
 	l.w.checkRadio(l, slices.Clone(data))
+	if l.w.onlooker != nil {
+		l.w.onlooker.onAir(h, l.node, false, data)
+	}
 	l.w.sendOnAir(&h.down, &l.toPhones, data, func() {
 		h.do(func(now mono.Time) { h.beam.Receive(now, slices.Clone(data)) })
 	})
@@ -167,40 +170,4 @@ func (w *world) replay() {
 	for _, deliver := range w.recorded {
 		w.after(w.between(0, 200*ms), deliver)
 	}
-}
-
-// cut loses what one set of nodes sends to another, and returns what heals that.
-func (w *world) cut(from, to []*node) (heal func()) {
-	change := func(by int) {
-		for _, a := range from {
-			for _, b := range to {
-				if a != b {
-					w.links[a.place][b.place].cuts += by
-				}
-			}
-		}
-	}
-	change(1)
-	return func() { change(-1) }
-}
-
-// sever is cut in both directions.
-func (w *world) sever(a, b []*node) (heal func()) {
-	there, back := w.cut(a, b), w.cut(b, a)
-	return func() { there(); back() }
-}
-
-// losePhones cuts a node's way to the phones and, if deaf is 1, theirs to it.
-func (n *node) losePhones(deaf int) (heal func()) {
-	n.toPhones.cuts++
-	n.fromPhones.cuts += deaf
-	return func() {
-		n.toPhones.cuts--
-		n.fromPhones.cuts -= deaf
-	}
-}
-
-// isolate cuts a core off from all the others.
-func (w *world) isolate(c session.CoreID) (heal func()) {
-	return w.sever(w.nodesOfCore(c), w.nodesWhere(func(n *node) bool { return n.id.Core() != c }))
 }

@@ -83,6 +83,9 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 	w := h.w
 	w.log("%v sees %+v", h, e)
 	h.events = append(h.events, e)
+	if w.onlooker != nil {
+		w.onlooker.event(h, e)
+	}
 	switch e.Kind {
 	case phone.Attached:
 		h.checkAttached(&e)

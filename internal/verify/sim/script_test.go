@@ -123,6 +123,11 @@ func (s scene) loseMessages(a, b session.CoreID) {
 	}
 }
 
+// onPath returns the replica of a shard that a phone's packets prefer.
+func (s scene) onPath(shard session.ShardID, a *subscriber) *node {
+	return s.nodeByID[shard.Node(a.handset.address.Replica(s.topology.Replicas(shard)))]
+}
+
 // hush ends traffic, and waits for what is on its way.
 func (s scene) hush(talks ...*talk) {
 	for _, t := range talks {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -19,11 +18,6 @@ func (s scene) severFromGateway(n *node, in, out int) (heal func()) {
 func (s scene) severFromOtherCores(n *node) (heal func()) {
 	others := s.nodesWhere(func(other *node) bool { return other.id.Core() != n.id.Core() })
 	return s.sever([]*node{n}, others)
-}
-
-// onPath returns the replica of a shard that carries a phone's packets.
-func (s scene) onPath(shard session.ShardID, a *subscriber) *node {
-	return s.nodeByID[shard.Node(a.handset.address.Replica(s.topology.Replicas(shard)))]
 }
 
 func TestCallSurvivesANodeThatReachesOnlyItsShard(t *testing.T) {

@@ -23,7 +23,12 @@ type letter struct {
 var letterSeed = maphash.MakeSeed()
 
 // Held implements driver.Tap.
-func (l *life) Held(h *serving.Held) { l.w.checkHold(l, h) }
+func (l *life) Held(h *serving.Held) {
+	l.w.checkHold(l, h)
+	if l.w.onlooker != nil {
+		l.w.onlooker.held(l, h)
+	}
+}
 
 // Routed implements driver.Tap.
 func (l *life) Routed(r *anchor.Route) {

@@ -8,9 +8,11 @@ import (
 	"runtime/debug"
 	"time"
 
+	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
 // layout says what a world is made of.
@@ -39,6 +41,14 @@ type Violation struct {
 
 func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Promise, v.At, v.Detail) }
 
+// onlooker is shown what a transcript tells of.
+type onlooker interface {
+	held(l *life, h *serving.Held)
+	// onAir is shown a datagram that leaves a phone, or a node, and must not change it.
+	onAir(h *handset, n *node, uplink bool, datagram []byte)
+	event(h *handset, e phone.Event)
+}
+
 // world is one federation with its phones, its operator and the data network.
 type world struct {
 	agenda
@@ -47,6 +57,7 @@ type world struct {
 	entropy  *rand.ChaCha8
 	random   *rand.Rand
 	trace    io.Writer // may be nil
+	onlooker onlooker  // likewise
 	marks    map[string]int
 
 	network
