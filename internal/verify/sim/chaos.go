@@ -2,7 +2,6 @@ package sim
 
 import (
 	"io"
-	"slices"
 	"time"
 
 	"baton/internal/model/federation"
@@ -18,17 +17,11 @@ type Result struct {
 	Digest    uint32 // of every byte sent, and when
 }
 
-// FurtherSeeds is the first seed that also draws furtherFaults.
-const FurtherSeeds = 1_000_000_000
-
 // Run draws a federation and a run of faults from a seed, plays them, heals
 // everything and demands progress. trace, which may be nil, gets a line for each step.
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
-	c := &chaos{world: w, faults: faults}
-	if seed >= FurtherSeeds {
-		c.faults = slices.Concat(faults, furtherFaults)
-	}
+	c := &chaos{world: w}
 	v := w.play(c.script)
 	return Result{v, w.marks, w.now, w.digest}
 }
@@ -36,7 +29,6 @@ func Run(seed uint64, trace io.Writer) Result {
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
-	faults  []deed
 	over    bool
 	repairs []func()
 	aim     *node // of the fault that is being drawn, if it has one
@@ -59,17 +51,16 @@ var (
 	faults = []deed{
 		{4, (*chaos).killNode}, {1, (*chaos).restartCore}, {3, (*chaos).stallNode}, {1, (*chaos).slowDisk}, {1, (*chaos).copyDisks},
 		{3, (*chaos).cutCores}, {3, (*chaos).cutNode}, {2, (*chaos).silencePhone}, {2, (*chaos).changeWeather},
-		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld},
+		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld}, {3, (*chaos).silenceNode}, {3, (*chaos).outdateCarrier},
+		{4, (*chaos).troubleNode}, {2, (*chaos).troubleCore}, {3, (*chaos).stallLinks}, {2, (*chaos).fadeRadio}, {1, (*chaos).loseSite},
 	}
-	// furtherFaults are drawn only by the seeds from FurtherSeeds on, so that they do not thin out the others.
-	furtherFaults = []deed{{6, (*chaos).silenceNode}, {6, (*chaos).outdateCarrier}}
 )
 
 func (c *chaos) script() {
 	c.build(c.drawLayout())
 	c.populate()
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
-	c.ambush(c.schedule(c.faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
+	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, 4*second, 8*second, 16*second))
 	if c.heal(); c.chance(0.2) {
 		c.outliveMinorities()
@@ -98,7 +89,11 @@ func (c *chaos) drawLayout() layout {
 			l.cores = append(l.cores, drawn)
 		}
 	}
-	add(federation.Ground, oneOf(w, 1, 1, 2))
+	grounds := oneOf(w, 1, 1, 1, 2, 2, 3)
+	if w.chance(0.3) {
+		l.sites = federation.MinSites
+	}
+	add(federation.Ground, grounds)
 	add(federation.Plane, oneOf(w, 2, 2, 3))
 	return l
 }
@@ -123,8 +118,9 @@ func (c *chaos) populate() {
 // schedule does deeds at random, that far apart on average. Each world has only some kinds,
 // so that the others do not always hide what those few can do.
 func (c *chaos) schedule(deeds []deed, apart time.Duration) (urn []func(*chaos)) {
+	share := oneOf(c.world, 0.25, 0.6)
 	for i, d := range deeds {
-		if i == 0 || c.chance(0.6) {
+		if i == 0 || c.chance(share) {
 			for range d.weight {
 				urn = append(urn, d.do)
 			}

@@ -146,3 +146,72 @@ func (c *chaos) replayOld() {
 	c.log("old messages are replayed")
 	c.replay()
 }
+
+// drawTrouble returns a cut, or a link that is lossy or slow, up to far beyond what any timer expects.
+func (c *chaos) drawTrouble() trouble {
+	w := c.world
+	return oneOf(w, trouble{cuts: 1}, trouble{lossPct: oneOf(w, 5, 30, 60, 90)}, trouble{delay: c.between(0, oneOf(w, 100*ms, second, 4*second))})
+}
+
+// troubleNode strikes one kind of a node's links, and leaves those to its own core as they are.
+func (c *chaos) troubleNode() {
+	n, t, d := c.victim(), c.drawTrouble(), c.awhile()
+	kinds := [][]*link{c.linksBeyond([]*node{n}, n.id.Core()), c.linksBetween([]*node{n}, c.nodesOfCore(c.anyCore())), n.gatewayLinks(), n.radioLinks()}
+	kind := c.random.IntN(len(kinds))
+	c.log("%v has %+v on its links to %s for %v", n.id, t, [...]string{"other cores", "one core", "the gateway", "the phones"}[kind], d)
+	c.mark("a node's links are in trouble")
+	c.later(d, c.afflict(kinds[kind], t))
+}
+
+// troubleCore strikes a core's feeders or crosslinks to one other core.
+func (c *chaos) troubleCore() {
+	a, b, t, d := c.victim().id.Core(), c.anyCore(), c.drawTrouble(), c.awhile()
+	c.log("cores %d and %d have %+v between them for %v", a, b, t, d)
+	c.later(d, c.afflict(c.linksBetween(c.nodesOfCore(a), c.nodesOfCore(b)), t))
+}
+
+// stallLinks has some or all of a node's links hold every datagram, and then deliver them in order.
+func (c *chaos) stallLinks() {
+	n, share, d := c.victim(), oneOf(c.world, 0.15, 0.5, 1), c.between(50*ms, 1500*ms)
+	c.log("%v has a share of %v of its links stalled for %v", n.id, share, d)
+	c.mark("links stall")
+	pairs := [][]*link{n.gatewayLinks(), n.radioLinks()}
+	for _, other := range c.nodes {
+		pairs = append(pairs, c.linksBetween([]*node{n}, []*node{other}))
+	}
+	for _, pair := range pairs {
+		if c.chance(share) {
+			c.hold(pair, d)
+		}
+	}
+}
+
+// fadeRadio takes a phone's radio away again and again, for moments.
+func (c *chaos) fadeRadio() {
+	h, period, end := c.anyone().handset, c.between(40*ms, 600*ms), c.now+c.awhile()
+	c.log("%v fades every %v until %v", h, period, end)
+	c.mark("a radio fades")
+	c.every(period, func() bool {
+		if c.over || c.now > end {
+			return false
+		}
+		c.later(c.between(0, period), h.fade())
+		return true
+	})
+}
+
+// loseSite cuts the power of every node at one site. It empties the disks of those that their shards can spare.
+func (c *chaos) loseSite() {
+	site, wipe, d := c.topology.Site(oneOf(c.world, c.nodesOfCore(oneOf(c.world, c.topology.Grounds...))...).id), c.chance(0.3), c.awhile()
+	c.log("site %d is lost for %v", site, d)
+	if c.layout.sites > 0 {
+		c.mark("one of several sites is lost")
+	}
+	for _, n := range c.nodesAt(site) {
+		if wipe && n.mayWipe() {
+			c.killFor(n, diskEmpty, d)
+		} else {
+			c.killFor(n, diskPowerCut, d)
+		}
+	}
+}

@@ -77,26 +77,33 @@ func (w *world) connect() {
 		w.places[from.address] = i
 		w.links = append(w.links, make([]link, len(w.stations)))
 		for j, to := range w.stations {
-			w.links[i][j].delay = w.delay(from.id.Core(), to.id.Core())
+			w.links[i][j].delay = w.delay(from.id, to.id)
+		}
+	}
+	for _, n := range w.nodes {
+		if w.topology.Site(n.id) != w.topology.CoreSite(n.id.Core()) { // its phones are at the core's own site
+			w.afflict(n.radioLinks(), trouble{delay: w.stretched(terrestrialDelay)})
 		}
 	}
 }
 
-func (w *world) delay(a, b session.CoreID) time.Duration {
-	aFlies, bFlies := w.topology.Is(a, federation.Plane), w.topology.Is(b, federation.Plane)
-	d := terrestrialDelay
+func (w *world) delay(a, b session.NodeID) time.Duration {
+	t := w.topology
+	aFlies, bFlies := t.Is(a.Core(), federation.Plane), t.Is(b.Core(), federation.Plane)
 	switch {
-	case a == b && aFlies:
+	case aFlies && a.Core() == b.Core():
 		return inPlaneDelay
-	case a == b:
-		return inGroundDelay
-	case !aFlies && !bFlies && (w.topology.Is(a, federation.Gateway) || w.topology.Is(b, federation.Gateway)):
-		return inGroundDelay
 	case aFlies && bFlies:
-		d = crosslinkDelay
+		return w.stretched(crosslinkDelay)
 	case aFlies || bFlies:
-		d = feederDelay
+		return w.stretched(feederDelay)
+	case t.Site(a) == t.Site(b) || t.Is(a.Core(), federation.Gateway) || t.Is(b.Core(), federation.Gateway):
+		return inGroundDelay
 	}
+	return w.stretched(terrestrialDelay)
+}
+
+func (w *world) stretched(d time.Duration) time.Duration {
 	return time.Duration(float64(d) * w.layout.stretch)
 }
 

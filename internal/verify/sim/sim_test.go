@@ -18,13 +18,14 @@ import (
 	"baton/internal/model/session"
 )
 
-const usualSeeds = 600
+const usualSeeds = 900
 
 // rareBranches are marks and counters that the seeds must reach, or they prove little.
 var rareBranches = []string{
 	"handed over", "resumed", "found its core again", "a laggard serves", "a phone rejects a stale record",
 	"a phone is asked to show that it is live",
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
+	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
 	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy", followed,
 	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),
@@ -33,7 +34,7 @@ var rareBranches = []string{
 }
 
 var (
-	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs, before half as many with further faults")
+	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs")
 	firstSeed = flag.Uint64("first", 1, "the first of them")
 	traced    = flag.Bool("steps", false, "print every step; for one seed or one test at a time")
 )
@@ -87,10 +88,8 @@ func TestSeeds(t *testing.T) {
 		}
 		return true
 	}
-	further := *seedCount / 2
 	sweep(*firstSeed, *seedCount, note)
-	sweep(FurtherSeeds+*firstSeed, further, note)
-	report := fmt.Sprintf("%d seeds, %v simulated", *seedCount+further, simulated.Round(time.Second))
+	report := fmt.Sprintf("%d seeds, %v simulated", *seedCount, simulated.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		report += fmt.Sprintf("\n%8d seeds %12d times  %s", seedsWith[name], totals[name], name)
 	}
@@ -114,15 +113,5 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 	if len(digests) != 20 {
 		t.Errorf("20 seeds made %d different runs", len(digests))
-	}
-}
-
-// These seeds once failed: a deposed home leader called a live session ended, repeats past their limit were billed again,
-// and a former owner told a phone that its credit had run out.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{45182, 83517, 42317} {
-		if r := Run(seed, steps()); r.Violation != nil {
-			t.Errorf("seed %d: %v", seed, r.Violation)
-		}
 	}
 }

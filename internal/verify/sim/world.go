@@ -26,6 +26,7 @@ type layout struct {
 	retune   time.Duration
 	stretch  float64 // of the delays between cores
 	mnc      string
+	sites    int // over which the ground shards are spread, or zero for a site to each core
 }
 
 func coreOf(kind federation.Kind, shards, replicas int) federationtest.Core {
@@ -116,6 +117,9 @@ func (w *world) build(l layout) {
 	w.log("layout %+v", l)
 	file := federationtest.File(l.pool, l.cores...)
 	file.MNC, file.Lease = l.mnc, l.lease
+	if l.sites > 0 {
+		file.Spread(l.sites)
+	}
 	t, err := federation.New(file)
 	if err != nil {
 		w.fail("crash", "%v", err)
@@ -169,6 +173,10 @@ func (w *world) nodesWhere(match func(*node) bool) (nodes []*node) {
 
 func (w *world) nodesOfCore(c session.CoreID) []*node {
 	return w.nodesWhere(func(n *node) bool { return n.id.Core() == c })
+}
+
+func (w *world) nodesAt(site federation.SiteID) []*node {
+	return w.nodesWhere(func(n *node) bool { return w.topology.Site(n.id) == site })
 }
 
 func (w *world) nodesOfShard(s session.ShardID) []*node {
