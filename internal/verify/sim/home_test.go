@@ -75,3 +75,24 @@ func TestHomeAndAnchorOutliveAnyOneSite(t *testing.T) {
 		})
 	}
 }
+
+func TestOverloadedNodeShedsMessagesAndLosesNoRecord(t *testing.T) {
+	l := usual()
+	l.maxTasks = 4
+	stage(t, "its control loop is slow", 4, l, func(s scene) {
+		a := s.attached(planeA)
+		leader := s.leaderOf(planeA.Shard(0))
+		for range 10 {
+			resume := leader.life.stall(0, 1)
+			for range 8 {
+				a.handset.submit()
+				s.run(25 * ms)
+			}
+			resume()
+			s.run(300 * ms)
+		}
+		s.settle()
+		shed := leader.status().Counters["tasks_shed"]
+		s.require(shed > 0 && s.marks["record billed"] == 80, "%d tasks were shed, and %d records billed", shed, s.marks["record billed"])
+	})
+}
