@@ -20,7 +20,7 @@ func labCommand() *cobra.Command {
 		Use: "lab", Short: "Try a federation against a scenario", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return errors.New("try `baton lab run SCENARIO.yaml --out DIR`") },
 	}
-	cmd.AddCommand(labRunCommand())
+	cmd.AddCommand(labRunCommand(), labSweepCommand())
 	return cmd
 }
 
@@ -29,6 +29,7 @@ func labRunCommand() *cobra.Command {
 		options         lab.Options
 		settings, hosts []string
 		seed            uint64
+		variant         string
 	)
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO.yaml --out DIR",
@@ -42,6 +43,9 @@ func labRunCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if cmd.Flags().Changed("seed") {
 				settings = append(settings, "seed="+strconv.FormatUint(seed, 10))
+			}
+			if variant != "" {
+				settings = append(settings, scenario.PickVariant(variant))
 			}
 			if options.Plan, err = scenario.Load(args[0], settings...); err != nil {
 				return err
@@ -58,6 +62,7 @@ func labRunCommand() *cobra.Command {
 	flags.StringVar(&options.Data, "data", "", "where the nodes' disks go until the run ends (default: in --out)")
 	flags.Uint64Var(&seed, "seed", 0, "use this seed in place of the scenario's")
 	flags.StringArrayVar(&settings, "set", nil, "override a key of the scenario, as in links.retune=30ms or phones.gulf.count=500")
+	flags.StringVar(&variant, "variant", "", "play this one of the scenario's variants")
 	flags.BoolVar(&options.Profile, "profile", false, "have every process write CPU and heap profiles of the timed part")
 	flags.StringSliceVar(&hosts, "hosts", nil, "the machines that share the run: NAME, NAME=nodes or NAME=phones")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this machine's place in --hosts, from 0")

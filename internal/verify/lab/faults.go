@@ -122,9 +122,11 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 	switch a := step.Action.(type) {
 	case scenario.Cut:
 		f, nodes = r.describeLinks(a.Between, "from")
-		f.OneWay = a.OneWay
+		f.OneWay, f.Reverse = a.OneWay, a.Reverse
 		if a.OneWay {
 			f.Text += " (one way)"
+		} else if a.Reverse {
+			f.Text += " (one way, in reverse)"
 		}
 	case scenario.Degrade:
 		f, nodes = r.describeLinks(a.Between, "to")

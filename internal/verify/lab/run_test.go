@@ -70,6 +70,19 @@ func TestTheBaselineRunsAndAMissedBoundIsStatusOne(t *testing.T) {
 	}
 }
 
+func TestASweepPrintsARowForEachVariant(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	sweep := exec.Command(baton, "lab", "sweep", filepath.Join("testdata", "tiny.yaml"), "--out", out, "--at-once", "2", "--only", "^[ab]$",
+		"--set", "variants={a: {}, b: {set: {expect.attach.count: {max: 1}}}, c: {}}")
+	said, _ := sweep.CombinedOutput() // the status is checked below
+	rows := strings.Split(strings.TrimSpace(string(said)), "\n")
+	if sweep.ProcessState.ExitCode() != 1 || len(rows) != 4 || !strings.HasPrefix(rows[2], "| a | 40 of 40 |") || !strings.HasSuffix(rows[2], "|  |") ||
+		!strings.HasSuffix(rows[3], "| attach.count |") {
+		t.Errorf("the sweep ended with %v, and said:\n%s", sweep.ProcessState, said)
+	}
+}
+
 func TestAnInvalidScenarioIsStatusTwoWithItsLine(t *testing.T) {
 	r := start(t, "misspelt.yaml")
 	r.await(`misspelt.yaml:6: the report has no field "calls.droped"`)

@@ -135,7 +135,7 @@ func (w *world) radioOf(node history.Party) (longest time.Duration, bad periods)
 		if f.Kind == history.Stall && w.stallsRadio(f, node) {
 			longest = max(longest, f.Until.Sub(f.From))
 		}
-		if !f.Strikes(node, phones) {
+		if !f.Strikes(node, phones) && !f.Strikes(phones, node) {
 			continue
 		}
 		delay := f.Delay

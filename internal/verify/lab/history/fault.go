@@ -46,9 +46,10 @@ type Fault struct {
 	Phones   bool             `json:"phones,omitempty"`
 	Gateways bool             `json:"gateways,omitempty"`
 
-	OneWay bool          `json:"one_way,omitempty"` // cut: only from the first side to the second
-	Delay  time.Duration `json:"delay_ns,omitempty"`
-	Loss   float64       `json:"loss,omitempty"` // from 0 to 1
+	OneWay  bool          `json:"one_way,omitempty"` // cut: only from the first side to the second
+	Reverse bool          `json:"reverse,omitempty"` // cut: only from the second side to the first
+	Delay   time.Duration `json:"delay_ns,omitempty"`
+	Loss    float64       `json:"loss,omitempty"` // from 0 to 1
 	// RateBitsPerS is a degraded link's cap, or zero.
 	RateBitsPerS uint64 `json:"rate_bits_per_s,omitempty"`
 }
@@ -75,7 +76,7 @@ func (f *Fault) OfLinks() bool { return f.Kind == Cut || f.Kind == Degrade || f.
 
 // Strikes reports whether the fault affects what one party sends to another.
 func (f *Fault) Strikes(from, to Party) bool {
-	return f.OfLinks() && (f.joins(from, to) || !f.OneWay && f.joins(to, from))
+	return f.OfLinks() && (!f.Reverse && f.joins(from, to) || !f.OneWay && f.joins(to, from))
 }
 
 // Touches reports whether a party is on either side of the fault.

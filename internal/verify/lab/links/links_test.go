@@ -129,6 +129,7 @@ func TestCutsAndDegradesReachTheirLinksOnly(t *testing.T) {
 	rules.Faults = []history.Fault{
 		{Kind: history.Cut, A: cores(plane1), B: all},
 		{Kind: history.Cut, A: cores(plane2), B: cores(ground1), OneWay: true},
+		{Kind: history.Cut, A: cores(plane2), Phones: true, Reverse: true},
 		{Kind: history.Degrade, A: cores(ground2), B: all, Delay: 100 * ms},
 		{Kind: history.Degrade, A: cores(ground1), B: cores(ground2), Phones: true, Delay: 200 * ms},
 	}
@@ -141,6 +142,8 @@ func TestCutsAndDegradesReachTheirLinksOnly(t *testing.T) {
 		{plane2, plane1, udp.ProtocolMesh, never},
 		{plane1, plane1, udp.ProtocolMesh, 3 * ms},
 		{plane1, phones, udp.ProtocolRadio, 4 * ms},
+		{phones, plane2, udp.ProtocolRadio, never},
+		{plane2, phones, udp.ProtocolRadio, 4 * ms},
 		{plane2, ground1, udp.ProtocolMesh, never},
 		{ground1, plane2, udp.ProtocolMesh, 25 * ms},
 		{plane2, ground2, udp.ProtocolMesh, 125 * ms},

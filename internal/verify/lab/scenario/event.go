@@ -66,7 +66,8 @@ func BetweenCores(a, b []session.CoreID) Between {
 // Cut silences links.
 type Cut struct {
 	Between
-	OneWay bool
+	OneWay  bool // only from A
+	Reverse bool // only towards A
 }
 
 // Degrade worsens links.

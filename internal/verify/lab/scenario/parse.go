@@ -36,6 +36,7 @@ func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
 	for _, setting := range overrides {
 		r.override(root, setting)
 	}
+	r.variants(root)
 	r.scenario(root)
 	if r.err == nil && len(overrides) > 0 {
 		r.Text, r.err = yamlfile.Encode(root.plain())

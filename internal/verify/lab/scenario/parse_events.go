@@ -163,7 +163,10 @@ func (r *reader) ends(n *node, own fields) Between {
 
 func (r *reader) cut(n *node) Action {
 	var c Cut
-	c.Between = r.ends(n, fields{"one_way": into(&c.OneWay, r.flag)})
+	c.Between = r.ends(n, fields{"one_way": func(n *node) {
+		way := oneOf(r, "true", "false", "reverse")(n)
+		c.OneWay, c.Reverse = way == "true", way == "reverse"
+	}})
 	return c
 }
 

@@ -81,6 +81,24 @@ func TestOverridesSurviveInTheText(t *testing.T) {
 		[]any{30 * time.Millisecond, Whole / 2, true, "calls.dropped", 2.0})
 }
 
+func TestAVariantAddsItsEventsAndOverrides(t *testing.T) {
+	const text = small + `events: [{at: 1s, revoke: {}}]
+variants:
+  plain:
+  slow: {set: {links.retune: 50ms, expect.calls.dropped: {max: 2}}, events: [{at: 2s, pause: {core: plane-1}}]}
+  wrong: {set: {phones.golf.count: 1}}
+`
+	base := mustParse(t, text)
+	equal(t, "the base", []any{base.Variants, len(base.Steps), base.Links.Retune}, []any{[]string{"plain", "slow", "wrong"}, 1, time.Duration(0)})
+	slow := mustParse(t, string(mustParse(t, text, PickVariant("slow")).Text))
+	equal(t, "a variant", []any{len(slow.Variants), len(slow.Steps), slow.Links.Retune, slow.Expect[0].Max}, []any{0, 2, 50 * time.Millisecond, 2.0})
+	for name, want := range map[string]string{"wrong": "test.yaml:9: phones.golf.count", "fast": `--set: no variant is named "fast"`} {
+		if _, err := Parse("test.yaml", []byte(text), PickVariant(name)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", name, err, want)
+		}
+	}
+}
+
 func TestUnknownReportFieldGetsItsLine(t *testing.T) {
 	err := mustParse(t, small+"expect:\n  calls.droped: {max: 0}").CheckExpect(func(field string) bool { return field == "calls.dropped" })
 	if err == nil || !strings.Contains(err.Error(), `test.yaml:6: the report has no field "calls.droped"`) {

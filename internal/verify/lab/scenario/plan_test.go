@@ -37,6 +37,11 @@ func TestEveryShippedScenarioCompiles(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		for _, name := range p.Variants {
+			if _, err := Load(path, PickVariant(name)); err != nil {
+				t.Error(err)
+			}
+		}
 		again := mustParse(t, string(p.Text), "seed="+"9")
 		equal(t, path+" after an override", mustParse(t, string(again.Text)).Cells, again.Cells)
 		t.Logf("%s: %d phones, %d crowds, %d cells, %d steps, %v", path, p.Phones, len(p.Crowds), len(p.Cells), len(p.Steps), p.CoreSizes()[:2])
@@ -201,7 +206,7 @@ func TestTheSkyMovesEveryPlanesPhonesAndNeverLeavesThemUncovered(t *testing.T) {
 
 func TestASoakDrawsEveryActionAndStaysSmall(t *testing.T) {
 	for _, seed := range []string{"1", "2", "3"} {
-		p := mustParse(t, mixed+"random: {}", "run_for=30m", "seed="+seed)
+		p := mustParse(t, mixed+"random: {}", "run_for=30m", "federation.ground=3", "seed="+seed)
 		drawn := map[string]bool{}
 		for _, s := range p.Steps {
 			drawn[s.Action.Name()] = true

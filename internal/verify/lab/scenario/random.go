@@ -20,8 +20,16 @@ type Random struct {
 	line    int
 }
 
+// The worst that a Random does to a link.
+const (
+	longestDelay = 800 * time.Millisecond
+	heaviestLoss = Whole * 2 / 5
+	longestStall = 1500 * time.Millisecond
+	longestFade  = 3 * time.Second // of all a core's radio links
+)
+
 var randomActions = []string{
-	"cut", "degrade", "kill", "pause", "skew", "slow_disk", "full_disk", "fail_disk", "replay", "revoke", "replan", "credit", "detach",
+	"cut", "degrade", "kill", "pause", "skew", "slow_disk", "full_disk", "fail_disk", "replay", "revoke", "replan", "credit", "detach", "stall", "lose",
 }
 
 func (r *reader) random(n *node) {
@@ -35,7 +43,12 @@ func (r *reader) random(n *node) {
 			}
 		},
 	})
+	if n.child("actions") == nil && !r.Federation.Spreads() {
+		o.Actions = slices.DeleteFunc(slices.Clone(o.Actions), func(name string) bool { return name == "lose" })
+	}
 	switch {
+	case slices.Contains(o.Actions, "lose") && !r.Federation.Spreads():
+		r.fail(n, "random: `lose` needs ground cores that are spread over three sites or more")
 	case r.Federation.Cores() < 2 || r.Federation.Replicas < 3:
 		r.fail(n, "random needs at least two cores and three replicas")
 	case len(o.Actions) == 0:
@@ -98,22 +111,26 @@ func (x *chaos) move() Move {
 }
 
 func (x *chaos) fault(name string, at, lasts, roundEnd time.Duration) {
-	fed := x.Federation
-	a, b := x.two()
+	a, _ := x.two()
 	one, some := []session.CoreID{a}, Selection{Group: AllGroups, Share: Whole / 50}
-	others := choose(*x, []session.CoreID{b}, append(coreRange(1, fed.Ground), b), coreRange(1, fed.Cores()))
 	switch name {
 	case "cut":
-		if x.IntN(2) == 0 {
-			one, others = others, one
+		way := x.IntN(4)
+		cut := Cut{Between: x.links(), OneWay: way == 0, Reverse: way == 1}
+		if cut.Phones && cut.Which == All {
+			lasts = min(lasts, x.upTo(longestFade))
 		}
-		x.add(at, lasts, Cut{BetweenCores(one, others), x.IntN(3) == 0})
+		x.add(at, lasts, cut)
 	case "degrade":
-		d := Degrade{Between: Between{A: Side{Cores: one}, Which: All, Phones: x.IntN(3) == 0}, Delay: x.upTo(60 * time.Millisecond), Loss: Share(x.Int64N(int64(Whole / 25)))}
-		if !d.Phones {
-			d.B.Cores, d.RateBitsPerS = others, choose[uint64](*x, 0, 0, 50e6)
+		x.add(at, lasts, x.degrade())
+	case "stall":
+		stall := Stall{Nodes: Nodes{one, Any}, Links: choose(*x, Whole/8, Whole*2/5, Whole)}
+		if x.IntN(4) == 0 {
+			stall.Cores, stall.Crowd = nil, true
 		}
-		x.add(at, lasts, d)
+		x.add(at, min(lasts, x.upTo(longestStall)), stall)
+	case "lose":
+		x.lose(at, lasts, roundEnd)
 	case "replay":
 		x.add(at, 0, Replay{one})
 	case "revoke":
@@ -133,6 +150,56 @@ func (x *chaos) fault(name string, at, lasts, roundEnd time.Duration) {
 			x.add(at, lasts, x.nodeFault(name, Nodes{one, choose(*x, Leader, Leader, Follower, Any)}))
 		}
 	}
+}
+
+// links draws the links of a core, of one of its nodes, or of a site.
+func (x *chaos) links() Between {
+	fed := x.Federation
+	a, b := x.two()
+	l := Between{A: Side{Cores: []session.CoreID{a}}, Which: choose(*x, All, All, All, Leader, Any)}
+	if l.Which == All && fed.Spreads() && x.IntN(4) == 0 {
+		l.A = Side{Sites: []int{1 + x.IntN(fed.Ground)}}
+	}
+	switch far := x.IntN(8); {
+	case far < 2:
+		l.Phones = true
+	case far == 2 && fed.IsGround(a):
+		l.Gateways = true
+	default:
+		l.B.Cores = choose(*x, []session.CoreID{b}, append(coreRange(1, fed.Ground), b), coreRange(1, fed.Cores()))
+	}
+	return l
+}
+
+// degrade draws links that are a little worse, very slow or very lossy.
+func (x *chaos) degrade() Degrade {
+	const ms = time.Millisecond
+	d := Degrade{
+		Between: x.links(),
+		Delay:   x.upTo(choose(*x, 60*ms, 60*ms, longestDelay)),
+		Loss:    Share(x.Int64N(int64(choose(*x, Whole/25, Whole/25, heaviestLoss)))),
+	}
+	if !d.Phones {
+		d.RateBitsPerS = choose[uint64](*x, 0, 0, 50e6)
+	}
+	return d
+}
+
+// lose is a node fault in every ground core, so all must have rested.
+func (x *chaos) lose(at, lasts, roundEnd time.Duration) {
+	grounds := coreRange(1, x.Federation.Ground)
+	if slices.ContainsFunc(grounds, func(c session.CoreID) bool { return x.rested[c] > at }) {
+		return
+	}
+	lose := Lose{Sites: []int{1 + x.IntN(len(grounds))}, Disk: PowerLoss}
+	mostAtOneSite := ceilDiv(x.Federation.Replicas, len(grounds))
+	if 2*mostAtOneSite < x.Federation.Replicas && x.IntN(2) == 0 {
+		lose.Disk, roundEnd = Empty, roundEnd+x.Random.Every
+	}
+	for _, c := range grounds {
+		x.rested[c] = roundEnd
+	}
+	x.add(at, lasts, lose)
 }
 
 func (x *chaos) nodeFault(name string, nodes Nodes) Action {

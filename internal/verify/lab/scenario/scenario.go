@@ -30,6 +30,7 @@ type Scenario struct {
 	Orbit       *Orbit
 	Random      *Random
 	Sizing      Sizing
+	Variants    []string // their names, in the order of the file
 }
 
 // Federation describes the cores. Ground cores have ids from 1, and planes follow them.

@@ -81,6 +81,12 @@ func (r *reader) override(root *node, setting string) {
 		r.failAt(0, "the value of %s is not YAML", path)
 		return
 	}
+	value.forgetLines()
+	r.set(root, path, value)
+}
+
+// set puts a value in the place that a path names.
+func (r *reader) set(root *node, path string, value *node) {
 	steps := strings.Split(path, ".")
 	if steps[0] == "expect" {
 		steps = strings.SplitN(path, ".", 2)
@@ -89,14 +95,14 @@ func (r *reader) override(root *node, setting string) {
 	for _, step := range steps {
 		next := at.descend(step)
 		if next == nil {
-			r.failAt(0, "%s: %s has no entry %q", path, at.name, step)
+			r.fail(value, "%s: %s has no entry %q", path, at.name, step)
 			return
 		}
 		at = next
 	}
-	value.name = at.name
+	name := at.name
 	*at = *value
-	at.forgetLines()
+	at.name = name
 }
 
 func (n *node) descend(step string) *node {
