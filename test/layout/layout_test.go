@@ -71,3 +71,20 @@ func TestAFolderImportsOnlyThoseAboveIt(t *testing.T) {
 		}
 	}
 }
+
+// forbidden lists imports that the order of the layers would allow. Each name stands for a package and all below it.
+var forbidden = []struct{ from, to, why string }{
+	{"control/home", "protocol/radio", "the access protocol ends in control/shard"},
+}
+
+func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }
+
+func TestForbiddenImports(t *testing.T) {
+	for _, e := range imports(t) {
+		for _, rule := range forbidden {
+			if within(e.from, rule.from) && within(e.to, rule.to) {
+				t.Errorf("%s imports %s: %s", e.file, e.to, rule.why)
+			}
+		}
+	}
+}

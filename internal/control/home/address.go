@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -72,9 +73,18 @@ func (s *State) poolOf(a session.Address) *pool {
 	return nil
 }
 
-// poolFor returns a pool with room, or nil. Phones that attach at one core get
-// one anchor: they go on to move together, so their frames share datagrams.
+// poolFor returns a pool with room, or nil. It is a silent anchor's only if no other has room.
 func (s *State) poolFor(sub *subscriber, at session.ShardID) *pool {
+	return cmp.Or(s.poolAmong(sub, at, false), s.poolAmong(sub, at, true))
+}
+
+func (sub *subscriber) mayAnchorAt(anchor session.ShardID) bool {
+	return sub.anchor == 0 || sub.anchor == anchor.Core()
+}
+
+// poolAmong chooses among the anchors that are silent, or those that are not. Phones that attach
+// at one core get one anchor: they go on to move together, so their frames share datagrams.
+func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *pool {
 	anchors := s.grounds.GroundShards
 	first := slices.Index(anchors, at)
 	if first < 0 {
@@ -82,7 +92,8 @@ func (s *State) poolFor(sub *subscriber, at session.ShardID) *pool {
 	}
 	for i := range anchors {
 		j := (first + i) % len(anchors)
-		if p := &s.pools[j]; p.held < p.Size && (sub.anchor == 0 || sub.anchor == anchors[j].Core()) {
+		p := &s.pools[j]
+		if p.held < p.Size && sub.mayAnchorAt(anchors[j]) && s.silent[anchors[j]] == silent {
 			return p
 		}
 	}

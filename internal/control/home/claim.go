@@ -4,41 +4,8 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
 )
-
-// Issue uses up an SQN and a session serial, so that a challenge can be sent.
-type Issue struct {
-	Row         Row
-	Transaction uint64
-	SQNFloor    uint64 // from a resynchronisation
-}
-
-// Code implements wire.Coder.
-func (i *Issue) Code(c *wire.Codec) {
-	wire.Int(c, &i.Row)
-	wire.Int(c, &i.Transaction)
-	wire.Int(c, &i.SQNFloor)
-}
-
-// Issue returns the session to be and its SQN, or zeros if the SQN's range is used up.
-func (s *State) Issue(i *Issue) (id session.ID, sqn uint64) {
-	if sqn = s.subscribers.at(i.Row).nextSQN(i.SQNFloor); sqn == 0 {
-		return 0, 0
-	}
-	s.serial++
-	return session.NewID(s.self, s.serial), sqn
-}
-
-func (sub *subscriber) nextSQN(floor uint64) uint64 {
-	sqn, ok := aka.NextSQN(max(sub.sqn, floor))
-	if !ok {
-		return 0
-	}
-	sub.sqn = sqn
-	return sqn
-}
 
 // Claim is an authenticated phone's wish to be served by a shard: an attach or a resumption.
 type Claim struct {
@@ -142,7 +109,7 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 // the address in the same log entry, and keeps old's if that still suits.
 func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	sub := s.subscribers.at(k.Row)
-	address := s.addressInHand(sub, old)
+	address := s.addressInHand(sub, old, k.Shard)
 	if old != nil {
 		s.end(old, address)
 	}
@@ -162,11 +129,15 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 }
 
 // addressInHand returns the address that a new session would get without an allocation, or zero.
-func (s *State) addressInHand(sub *subscriber, old *live) session.Address {
-	if sub.fixed == 0 && old != nil && (sub.anchor == 0 || sub.anchor == s.grounds.AnchorOf(old.address).Core()) {
-		return old.address
+func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) session.Address {
+	if sub.fixed != 0 || old == nil {
+		return sub.fixed
 	}
-	return sub.fixed
+	anchor := s.grounds.AnchorOf(old.address)
+	if !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
+		return 0
+	}
+	return old.address
 }
 
 func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {

@@ -146,8 +146,8 @@ func (s *State) park(l *live, unixMs int64) {
 	}
 }
 
-// take works towards parking a session, and reports whether it is parked.
-func (s *State) take(l *live, unixMs int64) bool {
+// takeFromExpired leaves a session parked, or with an owner that has a lease.
+func (s *State) takeFromExpired(l *live, unixMs int64) {
 	for l.owner != 0 && s.holder(l.owner).expired {
 		if l.grant.Epoch != 0 {
 			s.wake(l, unixMs) // the source may have released
@@ -155,6 +155,11 @@ func (s *State) take(l *live, unixMs int64) bool {
 			s.park(l, unixMs)
 		}
 	}
+}
+
+// take works towards parking a session, and reports whether it is parked.
+func (s *State) take(l *live, unixMs int64) bool {
+	s.takeFromExpired(l, unixMs)
 	if l.owner != 0 && !l.recalled {
 		l.recalled = true
 		s.feed(l.owner, &peer.Recall{Ref: l.ref()}, true)

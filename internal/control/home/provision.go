@@ -64,6 +64,20 @@ func (s *State) feedFull(sub *subscriber) bool {
 	return l != nil && (full(l.owner) || full(l.grant.Target))
 }
 
+// Provision is Put, and ends a session that was begun under keys that the subscriber no longer has.
+func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
+	_, sub := s.find(in.IMSI)
+	if sub == nil {
+		return s.Put(in)
+	}
+	keys := sub.keys()
+	result := s.Put(in)
+	if sub.keys() != keys {
+		s.doom(sub, unixMs)
+	}
+	return result
+}
+
 // Put creates or updates a subscriber. It never lowers an SQN, an epoch or a version.
 func (s *State) Put(in *admin.Subscriber) admin.Result {
 	row, known := s.subscribers.rowOf(in.IMSI)
@@ -92,11 +106,15 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	sub := s.subscribers.at(row)
 	before := *sub
 	sub.merge(in, uint16(plan))
+	s.subscribers.renumbered(before.msisdn, sub.msisdn)
 	switch {
 	case fresh:
 		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
 		sub.version++
 		sub.creditVersion, sub.allowance, sub.spent = sub.version, in.BalanceBytes, 0
+		for _, past := range in.TopUps {
+			s.topUps.add(sub.imsi, past)
+		}
 		return admin.Result{Outcome: admin.Created, Version: sub.version}
 	case *sub == before:
 		return admin.Result{Outcome: admin.Unchanged, Version: sub.version}
@@ -184,17 +202,28 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	return admin.Updated
 }
 
-// remove bars the subscriber at once and recalls the session. The session then
-// stays parked, because the phone may not have heard and may keep its address.
+// remove bars a subscriber at once, erases its keys and ends its session.
 func (s *State) remove(sub *subscriber, unixMs int64) {
 	s.setBarred(sub, true)
 	s.setFixed(sub, 0)
+	s.subscribers.renumbered(sub.msisdn, session.MSISDN{})
 	sub.deleted, sub.k, sub.opc, sub.msisdn, sub.anchor = true, [16]byte{}, [16]byte{}, session.MSISDN{}, 0
 	s.deleted++
-	if l := s.sessions.Get(sub.latest); l != nil {
-		l.doomed, l.waiter = true, nil
-		s.take(l, unixMs)
+	s.doom(sub, unixMs)
+}
+
+// doom recalls a subscriber's session for good, and has its anchor bar it, in case the owner is out of reach.
+// The session then stays parked, because the phone may not have heard and may keep its address.
+func (s *State) doom(sub *subscriber, unixMs int64) {
+	l := s.sessions.Get(sub.latest)
+	if l == nil {
+		return
 	}
+	if !sub.barred {
+		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: true}, true)
+	}
+	l.doomed, l.waiter = true, nil
+	s.take(l, unixMs)
 }
 
 func (s *State) fixAddress(sub *subscriber, a session.Address) admin.Outcome {

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/aka"
 )
 
 // scanRows bounds the work of one scan, so that a search cannot hold up a storm.
@@ -14,6 +13,27 @@ const scanRows = 200_000
 
 // Plans returns a copy of the plans.
 func (s *State) Plans() []admin.Plan { return slices.Clone(s.plans) }
+
+// Has reports whether this shard holds a subscriber.
+func (s *State) Has(imsi session.IMSI) bool {
+	_, sub := s.find(imsi)
+	return sub != nil
+}
+
+// NumbersTaken returns the places in q of the numbers that some other subscriber of this shard has.
+func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
+	for i, wish := range q.Numbers {
+		holders := s.subscribers.holdersOf(wish.MSISDN)
+		if holders == 0 {
+			continue
+		}
+		_, sub := s.find(wish.IMSI)
+		if holders > 1 || sub == nil || sub.msisdn != wish.MSISDN {
+			taken.Places = append(taken.Places, i)
+		}
+	}
+	return taken
+}
 
 // Get describes those of the subscribers that this shard holds.
 func (s *State) Get(imsis []session.IMSI) (found []admin.SubscriberInfo) {
@@ -28,14 +48,17 @@ func (s *State) Get(imsis []session.IMSI) (found []admin.SubscriberInfo) {
 // Scan returns a page of subscribers.
 func (s *State) Scan(q *admin.ScanSubscribers, sealer admin.KeySealer) (page admin.SubscriberPage) {
 	prefix, row := []byte(q.Prefix), int(q.Cursor)
-	for stop := min(s.subscribers.rows, row+scanRows); row < stop && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
+	topUps := 0
+	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.MaxPastTopUps && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
 		if sub.deleted || !bytes.HasPrefix(sub.imsi[:], prefix) && !bytes.HasPrefix(sub.msisdn[:], prefix) {
 			continue
 		}
 		info := s.info(sub)
 		if q.WithKeys {
-			info.SealedKeys = sealer.SealKeys(sub.imsi, sub.k, sub.opc)
+			// They are read with the balance, so that a backup has both a top-up's bytes and its key, or neither.
+			past := s.topUps.of(sub.imsi)
+			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: past}), topUps+len(past)
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}
@@ -57,38 +80,4 @@ func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 		}
 	}
 	return info
-}
-
-func (sub *subscriber) keys() aka.Keys { return aka.Keys{K: sub.k, OPc: sub.opc} }
-
-// vet says whether a subscriber may be challenged, and above which SQN.
-func vet(sub *subscriber, resync bool, rand [16]byte, auts [14]byte) (floor uint64, cause session.Cause) {
-	switch {
-	case sub == nil:
-		return 0, session.CauseUnknownSubscriber
-	case sub.barred:
-		return 0, session.CauseBarred
-	case !resync:
-		return 0, session.CauseNone
-	}
-	floor, ok := aka.Resync(sub.keys(), rand, auts)
-	if !ok {
-		return 0, session.CauseAuthentication
-	}
-	return floor, session.CauseNone
-}
-
-// NewVector uses up an SQN for a third party's AMF. rand comes from the log entry.
-func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
-	_, sub := s.find(q.IMSI)
-	floor, cause := vet(sub, q.Resync, q.RAND, q.AUTS)
-	if cause != session.CauseNone {
-		return admin.Vector{Cause: cause}
-	}
-	sqn := sub.nextSQN(floor)
-	if sqn == 0 {
-		return admin.Vector{Cause: session.CauseAuthentication}
-	}
-	v := aka.NewVector(sub.keys(), sqn, rand, q.ServingNetwork)
-	return admin.Vector{RAND: v.RAND, AUTN: v.AUTN, XRESStar: v.XRESStar, KAUSF: v.KAUSF}
 }

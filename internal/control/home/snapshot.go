@@ -1,7 +1,10 @@
 package home
 
 import (
+	"slices"
+
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -36,11 +39,22 @@ func (s *State) Code(c *wire.Codec) {
 			l.code(c)
 		}
 		if c.Reading() {
-			if s.subscribers.name(row, sub.imsi); l != nil {
+			s.subscribers.name(row, sub.imsi)
+			s.subscribers.renumbered(session.MSISDN{}, sub.msisdn)
+			if l != nil {
 				l.id, l.row = sub.latest, row
 				s.sessions.Put(l.id, l)
 			}
 		}
+	}
+}
+
+// CodeSilent writes or reads which anchors are silent.
+func (s *State) CodeSilent(c *wire.Codec) {
+	silent := slices.DeleteFunc(slices.Clone(s.grounds.GroundShards), func(anchor session.ShardID) bool { return !s.silent[anchor] })
+	wire.Ints(c, &silent)
+	for _, anchor := range silent {
+		s.silent[anchor] = true
 	}
 }
 

@@ -49,7 +49,7 @@ type live struct {
 	attempt     uint32        // of the last resumption granted
 	grant       session.Grant
 	recalled    bool
-	doomed      bool // its subscriber was deleted
+	doomed      bool // its subscriber was deleted, or given other keys
 	whereabouts session.Whereabouts
 	root        session.RootKey
 	ticketKey   session.TicketKey
@@ -96,6 +96,7 @@ type State struct {
 	pools    []pool // by anchor, in the order of GroundShards
 	holders  []*holder
 	holderOf map[session.ShardID]*holder
+	silent   map[session.ShardID]bool // by anchor
 
 	scratch    []byte
 	prefetcher prefetcher
@@ -107,6 +108,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 		self: self, grounds: t, key: key, streams: streams,
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
 		holderOf: map[session.ShardID]*holder{},
+		silent:   map[session.ShardID]bool{},
 	}
 	for _, block := range t.Blocks(self) {
 		s.pools = append(s.pools, pool{Block: block})

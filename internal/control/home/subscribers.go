@@ -11,9 +11,10 @@ const pageRows = 4096
 // slice of millions cannot be interrupted, so a garbage collection that began
 // meanwhile would stop the whole process, packets and all, until it was done.
 type subscribers struct {
-	pages  []*[pageRows]subscriber
-	rows   int
-	byIMSI table.Table[uint64, Row] // one more than the row, by IMSI.Key
+	pages    []*[pageRows]subscriber
+	rows     int
+	byIMSI   table.Table[uint64, Row]    // one more than the row, by IMSI.Key
+	byNumber table.Table[uint64, uint32] // how many have each MSISDN
 }
 
 func (t *subscribers) at(row Row) *subscriber { return &t.pages[row/pageRows][row%pageRows] }
@@ -37,4 +38,25 @@ func (t *subscribers) name(row Row, imsi session.IMSI) {
 func (t *subscribers) rowOf(imsi session.IMSI) (row Row, known bool) {
 	row = t.byIMSI.Get(imsi.Key())
 	return row - 1, row != 0
+}
+
+func numberKey(n session.MSISDN) uint64 { return session.IMSI(n).Key() }
+
+// holdersOf returns how many subscribers have a number.
+func (t *subscribers) holdersOf(n session.MSISDN) uint32 { return t.byNumber.Get(numberKey(n)) }
+
+// renumbered notes that a subscriber has one number in place of another. Either may be empty.
+func (t *subscribers) renumbered(from, to session.MSISDN) {
+	if from == to {
+		return
+	}
+	switch holders := t.holdersOf(from); {
+	case holders > 1:
+		t.byNumber.Put(numberKey(from), holders-1)
+	case holders == 1:
+		t.byNumber.Delete(numberKey(from))
+	}
+	if numberKey(to) != 0 {
+		t.byNumber.Put(numberKey(to), t.holdersOf(to)+1)
+	}
 }

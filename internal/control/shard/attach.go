@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"slices"
+	"time"
+
 	"baton/internal/base/mono"
+	"baton/internal/control/home"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
@@ -9,53 +13,87 @@ import (
 	"baton/internal/protocol/radio"
 )
 
+// This file follows a phone's clear messages from the node that hears them to the home. It is
+// where the access protocol ends: package home knows nothing of the radio.
+
 const (
-	// A SUCI costs a scalar multiplication, so a turn reveals only this many,
-	// and an attach rush never holds up the log. Past maxReveals it is refused.
+	// A SUCI costs a scalar multiplication, and anybody can send one. A node reveals at most
+	// revealsPerTurn of them every revealEvery, so that they never hold up the log or the leases.
 	revealsPerTurn = 64
-	maxReveals     = 16384
+	revealEvery    = 8 * time.Millisecond
+	// maxReveals bounds those that wait. One sender gets a quarter of it, and is then refused.
+	maxReveals = 1 << 16
 	// maxEarly bounds the messages that wait for a first lease. Past it they are refused.
 	maxEarly = 16384
 )
 
 // reveals is the attaches whose SUCI is yet to be decrypted.
-type reveals []*peer.Relay
+type reveals struct {
+	waiting  fairQueue
+	left     int // how many more may be revealed before refillAt
+	refillAt mono.Time
+}
 
 // Relay takes a phone's clear message from this node's packet path. Without
 // recent word from the home it refuses, and says why.
 func (s *Shard) Relay(r *peer.Relay) {
+	homes := s.homesFor(r)
+	switch {
+	case len(homes) == 0:
+		s.refuse(r, session.CauseSessionGone)
+		return
+	case s.machine.serving.Draining:
+		s.refuse(r, session.CauseDraining)
+		return
+	}
+	for _, home := range homes {
+		s.leases.Want(home)
+		switch {
+		case s.leases.Awaited(s.now, home) && len(s.early) < maxEarly:
+			s.early = append(s.early, r)
+			return
+		case s.leases.Recent(s.now, home):
+			s.relayTo(home, r)
+			return
+		}
+	}
+	s.refuse(r, session.CauseHomeUnreachable)
+}
+
+// homesFor lists the home shards that can take a message, in the order in which to try them.
+// Any shard can reveal a SUCI, so one that is down keeps out only its own subscribers.
+func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 	t := s.cfg.Topology
 	var home session.ShardID
 	switch m := r.Message.(type) {
 	case *radio.Attach:
-		core := m.Home
-		if !t.Is(core, federation.Ground) {
-			core = t.Grounds[m.Transaction>>48%uint64(len(t.Grounds))]
+		homes := t.GroundShards
+		if t.Is(m.Home, federation.Ground) {
+			homes = slices.DeleteFunc(slices.Clone(homes), func(h session.ShardID) bool { return h.Core() != m.Home })
 		}
-		home = core.Shard(int(m.Transaction >> 32 % uint64(len(t.Core(core).Shards))))
+		first := m.Transaction >> 32 % uint64(len(homes))
+		return slices.Concat(homes[first:], homes[:first])
 	case *radio.Response:
 		home = m.Session.Home()
 	case *radio.Resume:
 		home = m.Held.ID.Home()
 	}
 	if !t.Is(home.Core(), federation.Ground) || t.Replicas(home) == 0 {
-		s.refuse(r, session.CauseSessionGone)
-		return
+		return nil
 	}
-	s.leases.Want(home)
-	switch attach, ok := r.Message.(*radio.Attach); {
-	case s.machine.serving.Draining:
-		s.refuse(r, session.CauseDraining)
-	case s.leases.Awaited(s.now, home) && len(s.early) < maxEarly:
-		s.early = append(s.early, r)
-	case !s.leases.Recent(s.now, home):
-		s.refuse(r, session.CauseHomeUnreachable)
-	case ok && home == s.cfg.Self.Shard():
-		s.queueReveal(r)
-	case ok: // any node of the home can reveal the SUCI, so they share the work
-		s.post.put(destination{node: home.Node(int(attach.Transaction >> 8 % uint64(t.Replicas(home)))), anyReplica: true}, r)
-	default:
+	return []session.ShardID{home}
+}
+
+func (s *Shard) relayTo(home session.ShardID, r *peer.Relay) {
+	attach, isAttach := r.Message.(*radio.Attach)
+	switch {
+	case !isAttach:
 		s.post.ToLeader(home, r)
+	case home == s.cfg.Self.Shard():
+		s.queueReveal(r)
+	default: // any node of the home can reveal the SUCI, so they share the work
+		replica := attach.Transaction >> 8 % uint64(s.cfg.Topology.Replicas(home))
+		s.post.put(destination{node: home.Node(int(replica)), anyReplica: true}, r)
 	}
 }
 
@@ -70,19 +108,20 @@ func (s *Shard) relayEarly() {
 func (s *Shard) refuse(r *peer.Relay, cause session.Cause) { s.post.ToNode(r.Node, r.Refuse(cause)) }
 
 func (s *Shard) queueReveal(r *peer.Relay) {
-	if len(s.reveals) == maxReveals {
+	if !s.reveals.waiting.add(r, sendersOf(r), maxReveals) {
 		s.shed++
 		s.refuse(r, session.CauseHomeBusy)
-		return
 	}
-	s.reveals = append(s.reveals, r)
 }
 
+// reveal does a turn's share of the reveals, and returns when more are due.
 func (s *Shard) reveal() mono.Time {
-	t := s.cfg.Topology
-	for i := 0; i < revealsPerTurn && len(s.reveals) > 0; i++ {
-		r := s.reveals[0]
-		s.reveals[0], s.reveals = nil, s.reveals[1:]
+	t, rs := s.cfg.Topology, &s.reveals
+	if s.now >= rs.refillAt {
+		rs.left, rs.refillAt = revealsPerTurn, s.now.Add(revealEvery)
+	}
+	for ; rs.left > 0 && rs.waiting.length > 0; rs.left-- {
+		r := rs.waiting.next()
 		attach := r.Message.(*radio.Attach)
 		imsi, err := aka.Reveal(t.MCC, t.MNC, attach.SUCI, s.cfg.HomeKey)
 		if err != nil {
@@ -90,10 +129,77 @@ func (s *Shard) reveal() mono.Time {
 			continue
 		}
 		attach.SUCI = nil
-		s.post.ToLeader(t.HomeShard(s.cfg.Self.Core(), imsi), &peer.Identified{Relay: *r, IMSI: imsi})
+		m := peer.Identified{Relay: *r, IMSI: imsi}
+		if t.Is(attach.Home, federation.Ground) {
+			s.post.ToLeader(t.HomeShard(attach.Home, imsi), &m)
+		} else {
+			s.search(m)
+		}
 	}
-	if len(s.reveals) > 0 {
-		return s.now
+	if rs.waiting.length > 0 {
+		return rs.refillAt
 	}
 	return mono.Never
 }
+
+// search offers an attach to every home at once, so that one which is down delays nobody else's subscribers. Those
+// that lack the IMSI say nothing. A roll call goes from home to home meanwhile, to tell the phone if all of them lack it.
+func (s *Shard) search(m peer.Identified) {
+	t := s.cfg.Topology
+	m.Purpose = peer.Offer
+	for _, core := range t.Grounds {
+		s.post.ToLeader(t.HomeShard(core, m.IMSI), &m)
+	}
+	m.Purpose = peer.RollCall
+	s.post.ToLeader(t.HomeShard(t.DefaultHome(m.IMSI), m.IMSI), &m)
+}
+
+// identified takes an attach at the leader of a shard that may have its IMSI.
+func (s *Shard) identified(m *peer.Identified) {
+	t, held := s.cfg.Topology, s.machine.home.Has(m.IMSI)
+	attach, isAttach := m.Message.(*radio.Attach)
+	switch {
+	case !isAttach, held && m.Purpose == peer.RollCall, !held && m.Purpose == peer.Offer:
+	case held:
+		m.Message = &radio.Attach{Transaction: attach.Transaction} // all that a refusal needs
+		s.lead.home.Attach(s.now, &home.Attach{
+			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction},
+			IMSI:   m.IMSI, Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,
+		})
+	case m.Purpose == peer.Named:
+		s.search(*m)
+	case int(m.Tried)+1 < len(t.Grounds):
+		m.Tried++
+		next := t.Grounds[(slices.Index(t.Grounds, s.cfg.Self.Core())+1)%len(t.Grounds)]
+		s.post.ToLeader(t.HomeShard(next, m.IMSI), m)
+	default:
+		s.refuse(&m.Relay, session.CauseUnknownSubscriber)
+	}
+}
+
+// claimed takes a phone's Response or Resume at its home's leader.
+func (s *Shard) claimed(r *peer.Relay) {
+	place := func(id session.ID, cell session.Cell) home.Place {
+		return home.Place{Shard: s.cfg.Topology.ServingShard(r.Node.Core(), id), Whereabouts: session.Whereabouts{Cell: cell, Radio: r.Radio}}
+	}
+	var cause session.Cause
+	switch m := r.Message.(type) {
+	case *radio.Response:
+		cause = s.lead.home.Respond(m.Session, m.RESStar, place(m.Session, m.Cell))
+	case *radio.Resume:
+		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
+		cause = s.lead.home.Resume(resume, place(m.Held.ID, m.Cell))
+	}
+	if cause != session.CauseNone {
+		s.refuse(r, cause)
+	}
+}
+
+// phones is the Shard as a home.Phones.
+type phones struct{ *Shard }
+
+func (p phones) Challenge(to *home.Caller, c home.Challenge) {
+	p.post.ToNode(to.Relay.Node, to.Relay.Reply(&radio.Challenge{Transaction: to.Transaction, Session: c.Session, RAND: c.RAND, AUTN: c.AUTN}))
+}
+
+func (p phones) Refuse(to *home.Caller, cause session.Cause) { p.refuse(&to.Relay, cause) }

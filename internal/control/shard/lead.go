@@ -56,7 +56,7 @@ func (s *Shard) newLead() *lead {
 		operating: map[uint64]bool{},
 	}
 	if s.ground {
-		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, s.random)
+		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 	}
 	return l
 }
@@ -154,6 +154,9 @@ func (l *lead) accepted(key stream.Key, short bool) {
 }
 
 func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
+	if l.s.ground && a.Lane == stream.Feed {
+		l.home.Acknowledged(l.s.now, from)
+	}
 	key := stream.Key{Peer: from, Lane: a.Lane}
 	if sender := l.senders[key]; sender != nil {
 		sender.Acknowledge(l.s.now, l.s.machine.streams.To(key), a)

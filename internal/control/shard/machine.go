@@ -23,7 +23,7 @@ var commands = wire.NewUnion(
 	&home.Issue{}, &home.Claim{}, &home.SetExpired{}, &home.Minute{},
 	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.Activate{},
 	&serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
-	&operation{},
+	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -164,6 +164,14 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *home.Claim:
 		m.home.Claim(c, unixMs)
+	case *home.Authenticated:
+		m.home.Authenticated(c, unixMs)
+	case *home.Resync:
+		m.home.Resync(c)
+	case *home.SetSilent:
+		m.home.SetSilent(c)
+	case *home.Reclaim:
+		m.home.Reclaim(c, unixMs)
 	case *home.SetExpired:
 		m.home.SetExpired(c)
 	case *home.Minute:
@@ -269,6 +277,9 @@ func (m *machine) code(c *wire.Codec) {
 	// The first release's snapshots end here. A new section goes last.
 	if !c.Reading() || c.More() {
 		m.answers.code(c)
+	}
+	if m.home != nil && (!c.Reading() || c.More()) {
+		m.home.CodeSilent(c)
 	}
 }
 

@@ -108,6 +108,11 @@ func (s *Shard) propose(op *operation, key string, change wire.Coder) {
 		digest := sha256.Sum256(append([]byte(key+"\x00"), op.request...))
 		op.name = binary.BigEndian.Uint64(digest[:])
 	}
+	vector, isVector := change.(*admin.NewVector)
+	if isVector {
+		s.lead.home.VetVector(s.now, vector)
+		op.request = admin.Changes.Append(nil, vector)
+	}
 	switch {
 	case len(op.request) > MaxRequestBytes:
 		s.answer(op.origin, op.id, admin.Refusal{Reason: fmt.Sprintf("the request takes %d bytes in the log; the most is %d", len(op.request), MaxRequestBytes)})
@@ -144,6 +149,8 @@ func (s *Shard) read(request any) any {
 		return m.home.Plans()
 	case admin.GetSubscribers:
 		return m.home.Get(r.IMSIs[:min(len(r.IMSIs), admin.MaxBatch)])
+	case admin.CheckNumbers:
+		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
 		return m.home.Scan(&r, admin.NewKeySealer(s.cfg.BackupKey))
 	case admin.ReadLedger:
@@ -160,7 +167,12 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 		return unknown("operator's request", op.request)
 	}
 	if m.answers.isNew(op.name, op.after) {
-		m.answers.add(op.name, admin.Answers.Append(nil, m.write(change, op.random, unixMs)))
+		answer := m.write(change, op.random, unixMs)
+		m.answers.add(op.name, admin.Answers.Append(nil, answer))
+		vector, isVector := change.(*admin.NewVector)
+		if isVector && s.lead != nil {
+			s.lead.home.VectorMade(s.now, vector.IMSI, answer.(*admin.Vector))
+		}
 	}
 	m.gobAnswers = gobAnswers{} // no gobOperation follows an operation
 	if s.lead != nil {
@@ -175,7 +187,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	var err error
 	switch r := change.(type) {
 	case *admin.PutSubscribers:
-		return each(r.Subscribers, m.home.Put)
+		return each(r.Subscribers, func(sub *admin.Subscriber) admin.Result { return m.home.Provision(sub, unixMs) })
 	case *admin.ChangeSubscribers:
 		return each(r.Changes, func(ch *admin.Change) admin.Result { return m.home.Change(ch, unixMs) })
 	case *admin.NewVector:

@@ -159,10 +159,10 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Ready(s.now, from.Shard(), m)
 	case *peer.Relay:
 		if s.status.Quorum { // a deposed leader would call a new session ended, and the phone would drop it
-			l.home.Relay(s.cfg.Topology, m)
+			s.claimed(m)
 		}
 	case *peer.Identified:
-		l.home.Identified(s.now, m)
+		s.identified(m)
 	case *serving.Heard:
 		l.serving.Heard(s.now, s.cfg.Topology, m)
 	case *serving.Surrender:

@@ -104,9 +104,10 @@ func invalidItem(i int, err error) error {
 	return invalid(fmt.Errorf("item %d: %w; nothing of this batch was written", i, err))
 }
 
-func (s *server) checkAndUnseal(sub *model.Subscriber, t *federation.Topology) (err error) {
+func (s *server) checkAndUnseal(sub *model.Subscriber, t *federation.Topology) error {
 	if len(sub.SealedKeys) > 0 {
-		if sub.K, sub.OPc, err = s.sealer.OpenKeys(sub.IMSI, sub.SealedKeys); err != nil {
+		err := s.sealer.OpenKeys(&sub.Subscriber, sub.SealedKeys)
+		if err != nil {
 			return err
 		}
 	}

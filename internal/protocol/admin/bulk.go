@@ -25,6 +25,18 @@ func (r *PutSubscribers) Code(c *wire.Codec) {
 		wire.Int(c, &s.Epoch)
 		wire.Int(c, &s.Version)
 	})
+	if c.Reading() && !c.More() { // as the first release logged it
+		return
+	}
+	for i := range r.Subscribers {
+		wire.List(c, &r.Subscribers[i].TopUps, (*PastTopUp).Code)
+	}
+}
+
+// Code implements wire.Coder.
+func (u *PastTopUp) Code(c *wire.Codec) {
+	c.Fixed(u.Key[:])
+	wire.Int(c, &u.Bytes)
 }
 
 // Code implements wire.Coder.

@@ -30,10 +30,20 @@ type Subscriber struct {
 	Prepaid      bool
 	BalanceBytes uint64
 	Barred       bool
+	TopUps       []PastTopUp // from a backup: those that BalanceBytes includes
 	// These are floors: they raise the home's numbers and never lower them.
 	SQN     uint64
 	Epoch   session.Epoch
 	Version session.Version
+}
+
+// MaxPastTopUps is the most top-ups of one subscriber that a backup keeps.
+const MaxPastTopUps = 16384
+
+// PastTopUp is what a home remembers of a top-up, so that a repeat adds nothing.
+type PastTopUp struct {
+	Key   session.Tag // a digest of the operator's
+	Bytes uint64
 }
 
 // PutSubscribers creates or updates subscribers.
@@ -84,7 +94,9 @@ const (
 	AddressForeign // not in federation.Topology.Blocks of this shard
 	FeedFull       // a core that holds the session has been away for too many changes
 	Invalid
-	OtherHome // the IMSI lives at another home; the API says this, never a shard
+	OtherHome    // the IMSI lives at another home; the API says this, never a shard
+	NumberTaken  // another subscriber has the MSISDN; likewise
+	NumberShared // it was stored, and another subscriber got the MSISDN at the same moment; likewise
 )
 
 // Result is an Outcome, and the profile version after it.
@@ -123,7 +135,7 @@ type SubscriberInfo struct {
 	FixedAddress session.Address
 	SQN          uint64
 	Epoch        session.Epoch // the highest issued
-	SealedKeys   []byte        // K then OPc, under the homes' backup key; see OpenKeys
+	SealedKeys   []byte        // K, OPc and the top-ups, under the homes' backup key; see OpenKeys
 	Session      SessionInfo
 }
 

@@ -5,7 +5,7 @@ import (
 	"crypto/cipher"
 	"errors"
 
-	"baton/internal/model/session"
+	"baton/internal/base/wire"
 )
 
 // KeySealer protects SIM keys on their way into a backup. Only homes hold its key.
@@ -19,16 +19,27 @@ func NewKeySealer(backupKey [32]byte) KeySealer {
 	return KeySealer{aead}
 }
 
-// SealKeys makes SubscriberInfo.SealedKeys.
-func (s KeySealer) SealKeys(imsi session.IMSI, k, opc [16]byte) []byte {
-	return s.aead.Seal(nil, nil, append(k[:], opc[:]...), imsi[:])
+// SealKeys makes SubscriberInfo.SealedKeys of a subscriber's IMSI, K, OPc and TopUps.
+func (s KeySealer) SealKeys(sub *Subscriber) []byte {
+	return s.aead.Seal(nil, nil, wire.Append(nil, (*sealed)(sub)), sub.IMSI[:])
 }
 
-// OpenKeys is the inverse of SealKeys.
-func (s KeySealer) OpenKeys(imsi session.IMSI, sealed []byte) (k, opc [16]byte, err error) {
-	plain, err := s.aead.Open(nil, nil, sealed, imsi[:])
-	if err != nil || len(plain) != 32 {
-		return k, opc, errors.New("the keys were sealed by another federation's homes, or are damaged")
+// OpenKeys is the inverse of SealKeys. It needs the subscriber's IMSI, and fills in the rest.
+func (s KeySealer) OpenKeys(sub *Subscriber, keys []byte) error {
+	plain, err := s.aead.Open(nil, nil, keys, sub.IMSI[:])
+	if err != nil || wire.Decode(plain, (*sealed)(sub)) != nil {
+		return errors.New("the keys were sealed by another federation's homes, or are damaged")
 	}
-	return [16]byte(plain[:16]), [16]byte(plain[16:]), nil
+	return nil
+}
+
+// sealed is the part of a subscriber that is sealed.
+type sealed Subscriber
+
+func (s *sealed) Code(c *wire.Codec) {
+	c.Fixed(s.K[:])
+	c.Fixed(s.OPc[:])
+	if len(s.TopUps) > 0 || c.Reading() && c.More() {
+		wire.List(c, &s.TopUps, (*PastTopUp).Code)
+	}
 }

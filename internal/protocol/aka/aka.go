@@ -16,6 +16,10 @@ const MaxSQN = 1<<48 - 1
 // sqnStep raises SEQ by one and keeps the 5-bit IND (TS 33.102 Annex C.3).
 const sqnStep = 32
 
+// MaxStep is the most by which a SIM lets one challenge raise its SQN (TS 33.102 Annex C.2.1),
+// so that no challenge can use up its range.
+const MaxStep = 1 << 28
+
 // separationBit marks, in the first byte of the AMF field, a challenge that is
 // not for 3G (TS 33.102 Annex H).
 const separationBit = 0x80
@@ -79,7 +83,7 @@ type Response struct {
 	AUTS    [14]byte // after SyncFailure
 }
 
-// Respond answers a challenge as a SIM that accepts any SQN above highestSQN.
+// Respond answers a challenge as a SIM that accepts an SQN above highestSQN, by at most MaxStep.
 func Respond(k Keys, highestSQN uint64, rand, autn [16]byte, servingNetwork string) Response {
 	m := newMilenage(k, rand)
 	res, ak := m.resAndAK()
@@ -91,7 +95,7 @@ func Respond(k Keys, highestSQN uint64, rand, autn [16]byte, servingNetwork stri
 	switch sqn := sqnNumber(plain); {
 	case subtle.ConstantTimeCompare(mac[:], autn[8:]) != 1 || amf[0]&separationBit == 0:
 		r.Outcome = MACFailure
-	case sqn <= highestSQN:
+	case sqn <= highestSQN || sqn-highestSQN > MaxStep:
 		r.Outcome, r.AUTS = SyncFailure, m.auts(sqnBytes(highestSQN))
 	default:
 		r.Outcome, r.SQN = Accepted, sqn
@@ -101,8 +105,8 @@ func Respond(k Keys, highestSQN uint64, rand, autn [16]byte, servingNetwork stri
 }
 
 // Resync returns the highest SQN of the SIM that answered rand with auts, or
-// false if auts is not genuine. An old AUTS is still genuine, so the home must
-// keep the greater of its own SQN and this one.
+// false if auts is not genuine. An old AUTS is still genuine, so a home may lower
+// its SQN to this one only if rand is of its latest challenge.
 func Resync(k Keys, rand [16]byte, auts [14]byte) (sqn uint64, ok bool) {
 	m := newMilenage(k, rand)
 	plain := xorSQN([6]byte(auts[:6]), m.akStar())

@@ -52,9 +52,20 @@ type Relay struct {
 // Identified is an Attach whose SUCI a ground node has revealed, on its way to the shard that has the IMSI.
 type Identified struct {
 	Relay
-	IMSI  session.IMSI
-	Tried uint16 // ground cores that did not have it
+	IMSI    session.IMSI
+	Purpose Purpose
+	Tried   uint16 // in a RollCall: the ground cores that did not have it
 }
+
+// Purpose says why a shard is sent an Identified.
+type Purpose uint8
+
+// The purposes.
+const (
+	Named    Purpose = iota // the SIM names this home
+	Offer                   // every home is sent it, and only the one that has the IMSI acts
+	RollCall                // it is passed on until a home has the IMSI, and refused if none has
+)
 
 // Code implements wire.Coder.
 func (e *Echo) Code(c *wire.Codec) {
@@ -101,6 +112,7 @@ func (r *Relay) Code(c *wire.Codec) {
 func (m *Identified) Code(c *wire.Codec) {
 	m.Relay.Code(c)
 	c.Fixed(m.IMSI[:])
+	wire.Int(c, &m.Purpose)
 	wire.Int(c, &m.Tried)
 }
 

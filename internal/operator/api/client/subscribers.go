@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +17,10 @@ import (
 )
 
 const (
-	batchSize   = 2500 // small enough that a shard applies one between two voice frames
-	maxInFlight = 24   // batches of one bulk call
-	lanesPerPut = 4    // batches in flight to one shard
+	batchSize   = 2500      // small enough that a shard applies one between two voice frames
+	maxInFlight = 24        // batches of one bulk call
+	batchBytes  = 900 << 10 // of sealed keys, which hold a subscriber's top-ups
+	lanesPerPut = 4         // batches in flight to one shard
 )
 
 // PutSubscribers creates or updates any number of subscribers, and returns a
@@ -29,6 +29,7 @@ const (
 func (c *Client) PutSubscribers(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
 	return bulk(ctx, c, "/v1/compact/subscribers", subscribers, lanesPerPut,
 		func(s *model.Subscriber) (session.CoreID, session.IMSI) { return s.Home, s.IMSI },
+		func(s *model.Subscriber) int { return len(s.SealedKeys) },
 		func(batch []model.Subscriber) wire.Coder { return (*model.Subscribers)(&batch) })
 }
 
@@ -37,12 +38,13 @@ func (c *Client) PutSubscribers(ctx context.Context, subscribers []model.Subscri
 func (c *Client) ChangeSubscribers(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
 	return bulk(ctx, c, "/v1/compact/changes", changes, 1,
 		func(x *model.Change) (session.CoreID, session.IMSI) { return x.Home, x.IMSI },
+		func(x *model.Change) int { return len(x.Key) },
 		func(batch []model.Change) wire.Coder { return (*model.Changes)(&batch) })
 }
 
 // bulk sends items in batches, each to a node of the shard that most likely holds them.
 func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes int,
-	key func(*T) (session.CoreID, session.IMSI), body func([]T) wire.Coder,
+	key func(*T) (session.CoreID, session.IMSI), bytes func(*T) int, body func([]T) wire.Coder,
 ) ([]admin.Result, error) {
 	places := map[session.ShardID][]int{}
 	for i := range items {
@@ -76,7 +78,7 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 	for lane := range lanes {
 		for shard, indexes := range places {
 			group.Go(func() error {
-				batches := slices.Collect(slices.Chunk(indexes, batchSize))
+				batches := batchesOf(indexes, func(i int) int { return bytes(&items[i]) })
 				for b := lane; b < len(batches); b += lanes {
 					if err := send(ctx, shard, batches[b]); err != nil {
 						return err
@@ -87,6 +89,18 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 		}
 	}
 	return results, group.Wait()
+}
+
+// batchesOf cuts a list into batches of at most batchSize items and, but for a single item, batchBytes.
+func batchesOf(indexes []int, bytes func(i int) int) (batches [][]int) {
+	for len(indexes) > 0 {
+		n, total := 1, bytes(indexes[0])
+		for n < min(len(indexes), batchSize) && total+bytes(indexes[n]) <= batchBytes {
+			n, total = n+1, total+bytes(indexes[n])
+		}
+		batches, indexes = append(batches, indexes[:n]), indexes[n:]
+	}
+	return batches
 }
 
 // Subscriber returns what the home says of one subscriber.

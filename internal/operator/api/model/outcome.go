@@ -24,6 +24,8 @@ var outcomes = map[admin.Outcome]struct{ name, cause string }{
 	admin.FeedFull:       {"feed_full", "a core that holds the session has missed too many changes; try again when it is back"},
 	admin.Invalid:        {"invalid", "the home found the request invalid"},
 	admin.OtherHome:      {"other_home", "the IMSI lives at another home; name that home or none, or delete it there first"},
+	admin.NumberTaken:    {"number_taken", "another subscriber has this MSISDN; give that one another first, or delete it"},
+	admin.NumberShared:   {"number_shared", "it was stored, but another subscriber was given this MSISDN at the same moment; give one of them another"},
 }
 
 // OutcomeName returns an outcome's name in JSON.

@@ -1,0 +1,311 @@
+package home
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+)
+
+// This file is the home's half of 5G-AKA.
+
+const (
+	challengeLifetime = 10 * time.Second
+	// maxChallenges bounds the attaches begun within challengeLifetime. Past it they are refused.
+	maxChallenges = 1 << 20
+	// Anybody can ask for a challenge in any subscriber's name. After maxUnanswered in a row, the last one is
+	// sent again while it is good. That costs no SQN and no log write, and the true SIM can still answer it.
+	maxUnanswered = 4
+)
+
+// Issue uses up an SQN and a session serial, so that a challenge can be sent.
+type Issue struct {
+	Row         Row
+	Transaction uint64
+	SQNFloor    uint64 // the SIM's highest SQN, from a resynchronisation
+}
+
+// Code implements wire.Coder.
+func (i *Issue) Code(c *wire.Codec) {
+	wire.Int(c, &i.Row)
+	wire.Int(c, &i.Transaction)
+	wire.Int(c, &i.SQNFloor)
+}
+
+// Issue returns the session to be and its SQN, or zeros if the SQN's range is used up.
+func (s *State) Issue(i *Issue) (id session.ID, sqn uint64) {
+	sqn = s.subscribers.at(i.Row).nextSQN(i.SQNFloor)
+	if sqn == 0 {
+		return 0, 0
+	}
+	s.serial++
+	return session.NewID(s.self, s.serial), sqn
+}
+
+func (sub *subscriber) nextSQN(floor uint64) uint64 {
+	sqn, ok := aka.NextSQN(max(sub.sqn, floor))
+	if !ok {
+		return 0
+	}
+	sub.sqn = sqn
+	return sqn
+}
+
+// Resync sets a subscriber's SQN to its SIM's (TS 33.102 clause 6.3.5). It is the only thing that lowers an SQN.
+//
+// An AUTS stays genuine for ever, so a recorded one must not count. The leader proposes this only for an AUTS
+// that answers a challenge which is still good, and it applies only if no SQN has been used since that challenge's.
+type Resync struct {
+	Row        Row
+	RefusedSQN uint64
+	SIMSQN     uint64
+}
+
+// Code implements wire.Coder.
+func (r *Resync) Code(c *wire.Codec) {
+	wire.Int(c, &r.Row)
+	wire.Int(c, &r.RefusedSQN)
+	wire.Int(c, &r.SIMSQN)
+}
+
+// Resync applies the command.
+func (s *State) Resync(r *Resync) {
+	sub := s.subscribers.at(r.Row)
+	if r.RefusedSQN != 0 && sub.sqn == r.RefusedSQN {
+		sub.sqn = r.SIMSQN
+	}
+}
+
+// Authenticated is the Claim of an attach. It counts only while the subscriber has the keys that the phone proved.
+type Authenticated struct {
+	Claim
+	Keys keyDigest
+}
+
+// Code implements wire.Coder.
+func (a *Authenticated) Code(c *wire.Codec) {
+	a.Claim.Code(c)
+	c.Fixed(a.Keys[:])
+}
+
+// Authenticated applies the command.
+func (s *State) Authenticated(a *Authenticated, unixMs int64) {
+	if s.subscribers.at(a.Row).keyDigest() == a.Keys {
+		s.Claim(&a.Claim, unixMs)
+	}
+}
+
+type keyDigest [8]byte
+
+func (sub *subscriber) keys() aka.Keys { return aka.Keys{K: sub.k, OPc: sub.opc} }
+
+func (sub *subscriber) keyDigest() keyDigest {
+	digest := sha256.Sum256(append(sub.k[:], sub.opc[:]...))
+	return keyDigest(digest[:])
+}
+
+// vet says whether a subscriber may be challenged, and above which SQN.
+func vet(sub *subscriber, resync bool, rand [16]byte, auts [14]byte) (floor uint64, cause session.Cause) {
+	switch {
+	case sub == nil:
+		return 0, session.CauseUnknownSubscriber
+	case sub.barred:
+		return 0, session.CauseBarred
+	case !resync:
+		return 0, session.CauseNone
+	}
+	floor, ok := aka.Resync(sub.keys(), rand, auts)
+	if !ok {
+		return 0, session.CauseAuthentication
+	}
+	return floor, session.CauseNone
+}
+
+// NewVector uses up an SQN for a third party's AMF. rand comes from the log entry.
+func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
+	row, sub := s.find(q.IMSI)
+	floor, cause := vet(sub, q.Resync, q.RAND, q.AUTS)
+	if cause != session.CauseNone {
+		return admin.Vector{Cause: cause}
+	}
+	s.Resync(&Resync{row, q.RefusedSQN, floor})
+	sqn := sub.nextSQN(floor)
+	if sqn == 0 {
+		return admin.Vector{Cause: session.CauseAuthentication}
+	}
+	v := aka.NewVector(sub.keys(), sqn, rand, q.ServingNetwork)
+	return admin.Vector{RAND: v.RAND, AUTN: v.AUTN, XRESStar: v.XRESStar, KAUSF: v.KAUSF}
+}
+
+// Caller is a phone that awaits a challenge. Only the home's Phones look inside Relay.
+type Caller struct {
+	Relay       peer.Relay
+	Transaction uint64
+}
+
+// Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.
+type Attach struct {
+	Caller
+	IMSI   session.IMSI
+	Resync bool
+	RAND   [16]byte
+	AUTS   [14]byte
+}
+
+// Challenge is an authentication request. It names the session to be.
+type Challenge struct {
+	Session    session.ID
+	RAND, AUTN [16]byte
+}
+
+// Phones speaks the access protocol for the home.
+type Phones interface {
+	Challenge(to *Caller, c Challenge)
+	Refuse(to *Caller, cause session.Cause)
+}
+
+type challenge struct {
+	Challenge
+	row        Row
+	at         mono.Time
+	sqn        uint64 // zero until it is logged
+	keys       keyDigest
+	caller     Caller
+	unanswered int // in a row, up to and including this one
+	xres       [16]byte
+	root       session.RootKey
+}
+
+// challenges are those of the last challengeLifetime.
+type challenges struct {
+	toPhone   map[Row]*challenge // each subscriber's latest
+	toAMF     map[Row]*challenge // likewise, of the vectors for third parties
+	bySession map[session.ID]*challenge
+	expiring  []*challenge // oldest first
+}
+
+func newChallenges() challenges {
+	return challenges{toPhone: map[Row]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{}}
+}
+
+func (cs *challenges) expire(now mono.Time) {
+	for len(cs.expiring) > 0 && now.Sub(cs.expiring[0].at) > challengeLifetime {
+		c := cs.expiring[0]
+		if cs.toPhone[c.row] == c {
+			delete(cs.toPhone, c.row)
+		}
+		if cs.toAMF[c.row] == c {
+			delete(cs.toAMF, c.row)
+		}
+		delete(cs.bySession, c.Session)
+		cs.expiring[0], cs.expiring = nil, cs.expiring[1:]
+	}
+}
+
+// refusedSQN returns the SQN of the challenge that had this RAND, or zero unless that is logged, the latest and still good.
+func refusedSQN(now mono.Time, latest *challenge, rand [16]byte) uint64 {
+	if latest == nil || latest.RAND != rand || now.Sub(latest.at) > challengeLifetime {
+		return 0
+	}
+	return latest.sqn
+}
+
+// Attach starts 5G-AKA.
+func (l *Leader) Attach(now mono.Time, a *Attach) {
+	row, sub := l.state.find(a.IMSI)
+	simSQN, cause := vet(sub, a.Resync, a.RAND, a.AUTS)
+	if cause != session.CauseNone {
+		l.phones.Refuse(&a.Caller, cause)
+		return
+	}
+	last := l.challenges.toPhone[row]
+	if last == nil || last.keys != sub.keyDigest() {
+		last = &challenge{}
+	}
+	var refused uint64
+	if a.Resync {
+		refused = refusedSQN(now, last, a.RAND)
+	}
+	repeat := last.at != 0 && last.caller.Transaction == a.Transaction
+	if repeat {
+		last.caller = a.Caller
+	}
+	switch {
+	case repeat || last.unanswered >= maxUnanswered && refused == 0:
+		if last.sqn != 0 {
+			l.phones.Challenge(&a.Caller, last.Challenge)
+		}
+	case len(l.challenges.expiring) >= maxChallenges:
+		l.phones.Refuse(&a.Caller, session.CauseHomeBusy)
+	default:
+		c := &challenge{row: row, at: now, keys: sub.keyDigest(), caller: a.Caller, unanswered: last.unanswered + 1}
+		l.challenges.toPhone[row], l.challenges.expiring = c, append(l.challenges.expiring, c)
+		if refused != 0 {
+			l.post.Propose(&Resync{row, refused, simSQN}, true)
+		}
+		l.post.Propose(&Issue{Row: row, Transaction: a.Transaction, SQNFloor: simSQN}, true)
+	}
+}
+
+// Issued sends the challenge whose SQN is now durable.
+func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
+	c, sub := l.challenges.toPhone[i.Row], l.state.subscribers.at(i.Row)
+	switch {
+	case c == nil || c.caller.Transaction != i.Transaction || c.sqn != 0:
+	case sub.deleted: // since it was identified; its keys are gone
+		l.phones.Refuse(&c.caller, session.CauseUnknownSubscriber)
+	case id == 0:
+		l.phones.Refuse(&c.caller, session.CauseAuthentication)
+	default:
+		v := aka.NewVector(sub.keys(), sqn, l.random16(), l.network)
+		c.Challenge, c.sqn, c.keys = Challenge{id, v.RAND, v.AUTN}, sqn, sub.keyDigest()
+		c.xres, c.root = v.XRESStar, aka.KAMF(aka.KSEAF(v.KAUSF, l.network), sub.imsi)
+		l.challenges.bySession[id] = c
+		l.phones.Challenge(&c.caller, c.Challenge)
+	}
+}
+
+// Respond takes a phone's answer to the challenge for a session, and says why it is refused or waits.
+func (l *Leader) Respond(id session.ID, resStar [16]byte, at Place) session.Cause {
+	c := l.challenges.bySession[id]
+	if c == nil {
+		return session.CauseChallengeExpired
+	}
+	sub := l.state.subscribers.at(c.row)
+	switch {
+	case !session.Same(resStar, c.xres):
+		return session.CauseAuthentication
+	case sub.barred:
+		return session.CauseBarred
+	case sub.keyDigest() != c.keys:
+		return session.CauseAuthentication
+	}
+	c.unanswered = 0
+	a := &Authenticated{Keys: c.keys, Claim: Claim{
+		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.root, TicketKey: l.random16(),
+	}}
+	return l.claim(&a.Claim, a)
+}
+
+// VetVector completes a request for a vector before it is logged.
+func (l *Leader) VetVector(now mono.Time, q *admin.NewVector) {
+	row, sub := l.state.find(q.IMSI)
+	q.RefusedSQN = 0
+	if sub != nil && q.Resync {
+		q.RefusedSQN = refusedSQN(now, l.challenges.toAMF[row], q.RAND)
+	}
+}
+
+// VectorMade notes the vector that has just been made for a subscriber, whose SIM may refuse it.
+func (l *Leader) VectorMade(now mono.Time, imsi session.IMSI, v *admin.Vector) {
+	row, sub := l.state.find(imsi)
+	if v.Cause == session.CauseNone && len(l.challenges.expiring) < maxChallenges {
+		c := &challenge{Challenge: Challenge{RAND: v.RAND}, row: row, at: now, sqn: sub.sqn}
+		l.challenges.toAMF[row], l.challenges.expiring = c, append(l.challenges.expiring, c)
+	}
+}
