@@ -69,6 +69,9 @@ func codeCharge(c *wire.Codec, ch *admin.Charge) {
 	ch.Usage.Code(c)
 }
 
+// Settle says that no record is still to come from before the subscriber's phone had that epoch.
+func (l *Ledger) Settle(row uint32, e session.Epoch) { l.seen.settle(row, e) }
+
 // Read returns up to limit records from a position on, or from the cursor if that is later.
 func (l *Ledger) Read(from uint64, limit int) admin.LedgerPage {
 	from = min(max(from, l.committed), l.end)

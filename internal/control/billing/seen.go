@@ -11,8 +11,12 @@ import (
 // span is the identities from first to last, inclusive. The zero span is empty.
 type span struct{ first, last session.RecordID }
 
-// seen is every record identity that each subscriber has ever been billed for.
-// Phones number in order, so that is one span for each time a phone was switched on.
+// maxSpans bounds what one phone can make its home remember.
+const maxSpans = 256
+
+// seen is every record identity that each subscriber has been billed for, or can no longer be.
+// Phones number in order, so that is one span for each time a phone was switched on, until it is settled.
+// Spans are only ever joined, never dropped, so no repeat is ever billed.
 type seen struct {
 	top   []span            // by row: the highest span
 	below map[uint32][]span // by row: the others, in order
@@ -32,9 +36,41 @@ func (s *seen) add(row uint32, id session.RecordID) bool {
 		return true
 	}
 	spans, fresh := insert(append(s.below[row], s.top[row]), id)
+	s.keep(row, spans, max(len(spans)-maxSpans, 0))
+	return fresh
+}
+
+// settle closes the gaps before the switch-on under which a phone had that epoch.
+func (s *seen) settle(row uint32, e session.Epoch) {
+	if len(s.below[row]) == 0 {
+		return
+	}
+	spans := append(s.below[row], s.top[row])
+	switchedOn := func(p span) session.Epoch { return session.Epoch(p.first >> 32) }
+	last := sort.Search(len(spans), func(i int) bool { return switchedOn(spans[i]) > e }) - 1
+	if last < 0 {
+		return
+	}
+	first := sort.Search(last, func(i int) bool { return switchedOn(spans[i]) == switchedOn(spans[last]) })
+	if first == 0 {
+		return
+	}
+	// That switch-on may still be going on, so a gap at its start stays open.
+	start := spans[first].first>>32<<32 + 1
+	if spans[first].first > start {
+		first--
+	}
+	s.keep(row, spans, first)
+}
+
+// keep stores a row's spans, with all up to and including that index joined into one.
+func (s *seen) keep(row uint32, spans []span, joined int) {
+	if joined > 0 {
+		spans[joined].first = spans[0].first
+		spans = slices.Clone(spans[joined:])
+	}
 	s.top[row] = spans[len(spans)-1]
 	s.setBelow(row, spans[:len(spans)-1])
-	return fresh
 }
 
 func (s *seen) setBelow(row uint32, spans []span) {

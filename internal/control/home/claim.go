@@ -93,6 +93,9 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 	if k != nil && !k.Attach && l.owner != 0 && !s.current(k) {
 		k, l.waiter = nil, nil
 	}
+	if k != nil && k.Attach && l.owner != 0 && s.holder(l.owner).expired {
+		s.holdBack(l)
+	}
 	if k == nil && !l.doomed || !s.take(l, unixMs) || k == nil {
 		return
 	}
@@ -143,7 +146,7 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
 	e := s.issueEpoch(l)
 	s.setOwner(l, k.Shard, e, how, unixMs)
-	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
+	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard), Received: s.received(l)}
 	own.Context.Spent = own.Context.Spent.Max(k.Spent)
 	s.feed(k.Shard, own, true)
 }

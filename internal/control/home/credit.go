@@ -8,8 +8,8 @@ import (
 // Charge checks that a shard had the right to bill a record, and takes its
 // bytes from the balance. It returns the subscriber's row.
 func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
-	row, known := s.subscribers.rowOf(b.IMSI)
-	if !known || b.Warrant != session.NewWarrant(&s.key, b.Session, b.IMSI, b.Epoch, from) {
+	row, warranted := s.warranted(from, session.Ref{ID: b.Session, Epoch: b.Epoch}, b.IMSI, b.Warrant)
+	if !warranted {
 		return 0, false
 	}
 	sub := s.subscribers.at(row)

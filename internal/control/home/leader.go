@@ -44,7 +44,7 @@ func (l *Leader) Tick(now mono.Time) {
 	l.probeAnchors(now)
 	l.reclaim(now)
 	l.challenges.expire(now)
-	if len(l.state.parkings) > 0 && now.Sub(l.minuteAt) >= time.Minute {
+	if len(l.state.parkings)+l.state.books.tabs.Ended() > 0 && now.Sub(l.minuteAt) >= time.Minute {
 		l.minuteAt = now
 		l.post.Propose(&Minute{}, false)
 	}

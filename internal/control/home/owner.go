@@ -98,7 +98,7 @@ func (s *State) ask(l *live, r *peer.Ask) {
 func (s *State) openGrant(l *live, target session.ShardID) {
 	l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}
 	ticket := l.ticketKey.Ticket(l.grant.Epoch, target)
-	s.feed(target, &peer.Stage{Context: s.context(l, l.grant.Epoch, target), Digest: ticket.Digest(), Source: l.owner}, true)
+	s.feed(target, &peer.Stage{Context: s.context(l, l.grant.Epoch, target), Digest: ticket.Digest(), Source: l.owner, Received: s.received(l)}, true)
 	s.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
 }
 
@@ -117,7 +117,10 @@ func (s *State) completeGrant(l *live, unixMs int64) {
 
 // wake completes a grant whose target may never have been shown the ticket.
 func (s *State) wake(l *live, unixMs int64) {
-	s.feed(l.grant.Target, &peer.Wake{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, l.grant.Target)}, true)
+	s.feed(l.grant.Target, &peer.Wake{
+		Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, l.grant.Target),
+		Spent: s.subscribers.at(l.row).spend(), Received: s.received(l),
+	}, true)
 	s.completeGrant(l, unixMs)
 }
 
@@ -140,6 +143,7 @@ func (s *State) park(l *live, unixMs int64) {
 		s.closeGrant(l)
 	}
 	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
+	s.noteOwner(l)
 	s.setOwner(l, 0, s.issueEpoch(l), admin.ByParking, unixMs)
 	if l.waiter == nil {
 		s.parkings = append(s.parkings, parking{l.ref(), s.minute})
@@ -170,6 +174,7 @@ func (s *State) take(l *live, unixMs int64) bool {
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
 func (s *State) end(l *live, keep session.Address) {
 	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
+	s.endTab(l)
 	s.sessions.Delete(l.id)
 	s.parked--
 	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {

@@ -51,7 +51,7 @@ func (s *State) feedProfile(sub *subscriber) {
 	if l == nil || l.owner == 0 || l.doomed || flaw.On(flaw.Revocation) {
 		return
 	}
-	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend()}
+	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend(), Received: s.received(l)}
 	s.feed(l.owner, update, true)
 	if l.grant.Epoch != 0 && !flaw.On(flaw.ProfileFeed) {
 		s.feed(l.grant.Target, update, true)
@@ -111,7 +111,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	case fresh:
 		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
 		sub.version++
-		sub.creditVersion, sub.allowance, sub.spent = sub.version, in.BalanceBytes, 0
+		s.newCredit(sub, sub.version, in.BalanceBytes)
 		for _, past := range in.TopUps {
 			s.topUps.add(sub.imsi, past)
 		}
@@ -177,7 +177,8 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 		if ch.Bytes > math.MaxInt64 {
 			return admin.Invalid
 		}
-		sub.prepaid, sub.creditVersion, sub.allowance, sub.spent = true, sub.version+1, ch.Bytes, 0
+		sub.prepaid = true
+		s.newCredit(sub, sub.version+1, ch.Bytes)
 	case admin.SetPostpaid:
 		if !sub.prepaid {
 			return admin.Unchanged

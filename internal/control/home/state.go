@@ -25,6 +25,7 @@ type subscriber struct {
 	barred        bool
 	prepaid       bool
 	deleted       bool
+	doubted       bool // listed in books.doubted
 	k, opc        [16]byte
 	plan          uint16
 	anchor        session.CoreID
@@ -34,7 +35,9 @@ type subscriber struct {
 	fixed         session.Address
 	sqn           uint64
 	allowance     uint64
-	spent         uint64
+	spent         uint64 // billed or written off
+	reported      uint64 // the greatest spend that an owner has counted
+	writtenOff    uint64
 	latest        session.ID // its last session, which may have ended
 }
 
@@ -87,6 +90,7 @@ type State struct {
 	deleted     int
 	plans       []admin.Plan
 	topUps      topUps
+	books       books
 
 	serial   uint64
 	sessions table.Table[session.ID, *live]
@@ -132,10 +136,6 @@ func (s *State) profile(sub *subscriber) session.Profile {
 	}
 }
 
-func (sub *subscriber) spend() session.Spend {
-	return session.Spend{CreditVersion: sub.creditVersion, Bytes: sub.spent}
-}
-
 func (s *State) holder(shard session.ShardID) *holder {
 	h := s.holderOf[shard]
 	if h == nil {
@@ -157,6 +157,8 @@ func (s *State) feed(to session.ShardID, e peer.FeedEntry, urgent bool) {
 // Describe adds the home's figures to a status.
 func (s *State) Describe(st *admin.NodeStatus) {
 	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, s.sessions.Len(), s.parked
+	st.OutboxRecords += s.books.tabs.Unrecorded()
+	st.Counters["counts_refused"] = s.books.refused
 	st.FeedBacklog = s.streams.Backlog(stream.Feed)
 	for i := range s.pools {
 		st.AddressesHeld += int(s.pools[i].held)

@@ -71,6 +71,8 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		s.submit(c, unixMs)
 	case *Meters:
 		s.saveMeters(c, unixMs)
+	case *Readings:
+		s.saveReadings(c)
 	}
 }
 

@@ -41,6 +41,7 @@ type Held struct {
 	NextTicket session.Ticket // of Grant; zero in a release that leaves the decision to the home
 	Carrier    uint8          // the replica that is to tell the phone of the release
 	Reported   bool           // the release, to the home
+	Received   uint64         // the greatest saved count of downlink under the profile's credit version
 }
 
 type entry struct {
@@ -148,7 +149,7 @@ func (s *State) Inspect(id session.ID) admin.Holding {
 func (s *State) Describe(st *admin.NodeStatus) {
 	st.Counters["activations"], st.Counters["releases"] = s.tally.activations, s.tally.releases
 	st.GapBuckets = slices.Clone(s.tally.gaps)
-	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)
+	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)+s.streams.Backlog(stream.Counts)
 	for _, e := range s.list {
 		switch e.Phase {
 		case Staged:

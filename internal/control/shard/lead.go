@@ -32,6 +32,7 @@ type lead struct {
 	s       *Shard
 	term    uint64
 	home    *home.Leader
+	books   *home.Bookkeeper
 	serving *serving.Leader
 
 	entry    []byte   // being filled
@@ -57,6 +58,7 @@ func (s *Shard) newLead() *lead {
 	}
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
+		l.books = home.NewBookkeeper(s.machine.home, &s.post, l.term<<32)
 	}
 	return l
 }
@@ -106,6 +108,7 @@ func (l *lead) tick() {
 	}
 	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
 		l.home.Tick(s.now)
+		l.books.Tick(s.now, s.cfg.Topology)
 	}
 	if s.now < l.trimAt {
 		return

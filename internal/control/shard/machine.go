@@ -24,6 +24,7 @@ var commands = wire.NewUnion(
 	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.Activate{},
 	&serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
 	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
+	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -176,6 +177,15 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.SetExpired(c)
 	case *home.Minute:
 		m.home.Minute()
+	case *home.Delivered:
+		s.applyDelivered(c)
+	case *home.Beat:
+		m.home.Beat(&m.ledger, unixMs)
+	case *home.WriteOff:
+		m.home.WriteOff(c)
+	case *serving.Readings:
+		m.serving.Apply(c, index, unixMs)
+		s.readingsApplied(c)
 	default:
 		m.serving.Apply(command, index, unixMs)
 	}
@@ -190,6 +200,8 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 		s.leases.Fed(in.from)
 	case stream.Report:
 		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })
+	case stream.Counts:
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) { m.count(in.from, entries) })
 	case stream.Usage:
 		if !m.ledger.Full() {
 			acceptSome(inbox, &in.batch, s.ahead.bills[:], decodeBill, func(bills []peer.Bill) { m.bill(in.from, bills) })
@@ -200,13 +212,14 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	}
 }
 
-// lanes says what the feed and the report stream hold.
+// lanes says what the streams hold, but for the usage stream.
 var lanes = map[stream.Lane]struct {
 	what    string
 	entries *wire.Union
 }{
 	stream.Feed:   {"feed entry", peer.FeedEntries},
 	stream.Report: {"report", peer.Reports},
+	stream.Counts: {"count", peer.CountEntries},
 }
 
 // decoder decodes the entries of a logged batch, and halts the replica at one that it cannot read.
@@ -254,6 +267,16 @@ func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int6
 	}
 }
 
+func (m *machine) count(from session.ShardID, entries []wire.Coder) {
+	m.home.PrefetchCounts(entries)
+	for _, entry := range entries {
+		counts, ok := entry.(*peer.Counts)
+		if ok {
+			m.home.Counts(from, counts)
+		}
+	}
+}
+
 func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
 	m.home.PrefetchBills(bills, m.ledger.Prefetch)
 	for i := range bills {
@@ -280,6 +303,12 @@ func (m *machine) code(c *wire.Codec) {
 	}
 	if m.home != nil && (!c.Reading() || c.More()) {
 		m.home.CodeSilent(c)
+	}
+	if !c.Reading() || c.More() {
+		m.serving.CodeReceived(c)
+	}
+	if m.home != nil && (!c.Reading() || c.More()) {
+		m.home.CodeBooks(c)
 	}
 }
 

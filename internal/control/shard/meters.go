@@ -28,7 +28,9 @@ type meters struct {
 func (s *Shard) Meter(b peer.Bill) { s.meters.waiting = append(s.meters.waiting, b) }
 
 // MetersSaved reports whether every count that Meter was given is in the log.
-func (s *Shard) MetersSaved() bool { return s.meters.inFlight == nil && len(s.meters.waiting) == 0 }
+func (s *Shard) MetersSaved() bool {
+	return s.meters.inFlight == nil && len(s.meters.waiting) == 0 && s.ReadingsSaved()
+}
 
 func (s *Shard) saveMeters() {
 	m := &s.meters

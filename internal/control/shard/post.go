@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/serving"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -25,6 +26,7 @@ var messages = wire.NewUnion(
 	&peer.Relay{}, &peer.Identified{}, &peer.Answer{},
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},
 	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
+	&serving.Readings{}, &peer.Delivered{}, &peer.Poll{}, &peer.Polled{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -72,7 +74,9 @@ func newPost(s *Shard) post {
 func isBulk(m wire.Coder) bool {
 	switch m := m.(type) {
 	case *stream.Batch:
-		return m.Lane == stream.Usage
+		return m.Lane == stream.Usage || m.Lane == stream.Counts
+	case *peer.Delivered:
+		return true
 	case *call:
 		return len(m.request) > envelopeBytes/8
 	case *reply:
@@ -92,6 +96,10 @@ func (p *post) put(d destination, m wire.Coder) {
 
 // ToNode implements peer.Post.
 func (p *post) ToNode(to session.NodeID, m wire.Coder) {
+	if p.s.cfg.Topology.Is(to.Core(), federation.Gateway) {
+		p.s.cfg.Network.ToNode(to, false, peer.GatewayMessage(m))
+		return
+	}
 	p.put(destination{node: to, bulk: isBulk(m)}, m)
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -23,6 +24,8 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 		if c.Err() != nil {
 			s.malformed++
 		}
+	case len(msg) > 0 && msg[0] == peer.FormatGateway:
+		s.take(from, peer.ReadGatewayMessage(msg), true)
 	default:
 		s.malformed++
 	}
@@ -52,8 +55,11 @@ func (s *Shard) Signal(m wire.Coder) {
 // entitled reports whether a node may say this. A core can act only as itself.
 func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 	t := s.cfg.Topology
-	if t.Node(from) == nil || t.Is(from.Core(), federation.Gateway) {
+	if t.Node(from) == nil {
 		return false
+	}
+	if t.Is(from.Core(), federation.Gateway) {
+		return s.ground && gatewayMaySay(message)
 	}
 	fromGround, fromOwn := t.Is(from.Core(), federation.Ground), from.Shard() == s.cfg.Self.Shard()
 	switch m := message.(type) {
@@ -61,13 +67,13 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return m.Lane == stream.Feed && fromGround || m.Lane != stream.Feed && s.ground
 	case *stream.Ack, *peer.ReadyRequest, *peer.Ready:
 		return true
-	case *peer.LeaseRequest:
+	case *peer.LeaseRequest, *peer.Polled:
 		return s.ground
 	case *peer.Relay:
 		return s.ground && m.Node == from
 	case *peer.Identified:
 		return s.ground && fromGround
-	case *peer.LeaseAnswer:
+	case *peer.LeaseAnswer, *peer.Poll:
 		return fromGround
 	case *peer.Answer:
 		return fromGround || from == s.cfg.Self
@@ -75,7 +81,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || fromOwn
 	case *reply:
 		return true // it must quote an identifier that only the shard called was told
-	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Meters:
+	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Meters, *serving.Readings:
 		return fromOwn
 	}
 	return false
@@ -117,6 +123,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 			s.queueReveal(m)
 		}
 		return attach
+	case *peer.Delivered:
+		return s.acknowledgeDelivered(from, m)
 	default:
 		return false
 	}
@@ -138,6 +146,13 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 		}
 	case *serving.Here:
 		l.serving.Here(m)
+	case *peer.Poll:
+		if s.status.Quorum {
+			end := s.machine.streams.End(stream.Key{Peer: from.Shard(), Lane: stream.Counts})
+			s.post.ToNode(from, &peer.Polled{Round: m.Round, End: uint64(end)})
+		}
+	case *peer.Polled:
+		l.books.Polled(s.cfg.Topology, from, m)
 	default:
 		if l.congested() {
 			s.shed++
@@ -167,8 +182,10 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Heard(s.now, s.cfg.Topology, m)
 	case *serving.Surrender:
 		l.add(m, true)
-	case *serving.Activate, *serving.Submit, *serving.Meters:
+	case *serving.Activate, *serving.Submit, *serving.Meters, *serving.Readings:
 		l.add(m, false)
+	case *peer.Delivered:
+		l.add(&home.Delivered{Gateway: from, Delivered: *m}, false)
 	case *call:
 		s.called(from, m)
 	}

@@ -81,16 +81,17 @@ type Shard struct {
 	now    mono.Time
 	tickAt mono.Time
 
-	replica *replica.Replica
-	status  replica.Status
-	machine *machine
-	lead    *lead // nil unless this replica leads
-	post    post
-	leases  *serving.Leases
-	meters  meters
-	reveals reveals
-	ahead   readAhead
-	early   []*peer.Relay // came before the first lease from their home
+	replica  *replica.Replica
+	status   replica.Status
+	machine  *machine
+	lead     *lead // nil unless this replica leads
+	post     post
+	leases   *serving.Leases
+	meters   meters
+	readings readings
+	reveals  reveals
+	ahead    readAhead
+	early    []*peer.Relay // came before the first lease from their home
 
 	forwardUntil mono.Time // as the packet path has it
 	returnedAt   mono.Time // when the replica last gained a forwarding lease
@@ -183,6 +184,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 		s.leases.Tick(s.now)
 	}
 	s.saveMeters()
+	s.saveReadings()
 	if s.lead != nil {
 		next = min(next, s.lead.flush())
 	}

@@ -72,6 +72,9 @@ func NewID(home ShardID, serial uint64) ID {
 // Home returns the shard that issues the session's epochs.
 func (id ID) Home() ShardID { return ShardID(id >> serialBits) }
 
+// Serial returns the session's number at its home.
+func (id ID) Serial() uint64 { return uint64(id) & (1<<serialBits - 1) }
+
 // Shard picks which of a core's n shards serves the session.
 func (id ID) Shard(n int) int { return int(uint32(mix(uint64(id))) % uint32(n)) }
 

@@ -21,15 +21,17 @@ type FeedEntry interface {
 
 // Own makes the receiver the owner, after an attach or a resumption.
 type Own struct {
-	Context session.Context
-	Ticket  session.Ticket
+	Context  session.Context
+	Ticket   session.Ticket
+	Received uint64 // the downlink that the ledger knows of, under the profile's credit version
 }
 
 // Stage gives the target a dormant grant.
 type Stage struct {
-	Context session.Context
-	Digest  session.Tag // of its ticket
-	Source  session.ShardID
+	Context  session.Context
+	Digest   session.Tag // of its ticket
+	Source   session.ShardID
+	Received uint64
 }
 
 // Granted gives the source the ticket of the grant that it asked for. With no grant, it means "ask later".
@@ -39,17 +41,21 @@ type Granted struct {
 	Ticket session.Ticket
 }
 
-// Wake is the home's word that a dormant grant is now the owner.
+// Wake is the home's word that a dormant grant is now the owner. No voucher comes
+// with it, so it says what the ledger has learnt since the grant was staged.
 type Wake struct {
 	session.Ref
-	Ticket session.Ticket
+	Ticket   session.Ticket
+	Spent    session.Spend
+	Received uint64
 }
 
-// Update carries a profile, and what the ledger knows to have been spent.
+// Update carries a profile, and what the ledger knows to have been spent and received.
 type Update struct {
-	ID      session.ID
-	Profile session.Profile
-	Spent   session.Spend
+	ID       session.ID
+	Profile  session.Profile
+	Spent    session.Spend
+	Received uint64
 }
 
 // Recall asks the owner to surrender.
@@ -103,6 +109,7 @@ func (e *Close) Session() session.ID { return e.ID }
 func (e *Own) Code(c *wire.Codec) {
 	e.Context.Code(c)
 	c.Fixed(e.Ticket[:])
+	codeReceived(c, &e.Received)
 }
 
 // Code implements wire.Coder.
@@ -110,6 +117,7 @@ func (e *Stage) Code(c *wire.Codec) {
 	e.Context.Code(c)
 	c.Fixed(e.Digest[:])
 	wire.Int(c, &e.Source)
+	codeReceived(c, &e.Received)
 }
 
 // Code implements wire.Coder.
@@ -123,6 +131,10 @@ func (e *Granted) Code(c *wire.Codec) {
 func (e *Wake) Code(c *wire.Codec) {
 	e.Ref.Code(c)
 	c.Fixed(e.Ticket[:])
+	if extended(c, e.Spent != session.Spend{} || e.Received != 0) {
+		e.Spent.Code(c)
+		wire.Int(c, &e.Received)
+	}
 }
 
 // Code implements wire.Coder.
@@ -130,6 +142,21 @@ func (e *Update) Code(c *wire.Codec) {
 	wire.Int(c, &e.ID)
 	e.Profile.Code(c)
 	e.Spent.Code(c)
+	codeReceived(c, &e.Received)
+}
+
+// extended codes whether an entry goes on past where those of the first release end.
+func extended(c *wire.Codec, goesOn bool) bool {
+	if goesOn || c.Reading() && c.More() {
+		c.Bool(&goesOn)
+	}
+	return goesOn
+}
+
+func codeReceived(c *wire.Codec, received *uint64) {
+	if extended(c, *received != 0) {
+		wire.Int(c, received)
+	}
 }
 
 // Code implements wire.Coder.

@@ -23,7 +23,8 @@ type Lane uint8
 const (
 	Feed   Lane = iota // home to owners, grantees and anchors
 	Report             // serving core to home
-	Usage              // serving core to the home's ledger
+	Usage              // serving core to the home's ledger: submitted records
+	Counts             // serving core to home: running counts, which a full ledger does not hold up
 	lanes
 )
 
@@ -209,6 +210,14 @@ func (s *Set) From(k Key) *Inbox {
 func (s *Set) End(k Key) Position {
 	if o := s.out[k]; o != nil {
 		return o.End()
+	}
+	return 0
+}
+
+// Kept returns how many entries an outbox keeps, without creating it.
+func (s *Set) Kept(k Key) int {
+	if o := s.out[k]; o != nil {
+		return o.Len()
 	}
 	return 0
 }

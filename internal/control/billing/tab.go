@@ -1,0 +1,169 @@
+package billing
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+const (
+	// MaxCount is more than any session can carry. Refusing a greater count keeps every sum from overflowing.
+	MaxCount = 1 << 50
+	// MaxArrears is how much a session's former owners may add to its counts, over and above what its
+	// owners add while they own it. It is more than a minute's lease at 400 Mbit/s.
+	MaxArrears = 4 << 30
+
+	// maxAccounts is how many of its latest credit versions a session can be billed under.
+	maxAccounts = 64
+
+	// A tab tells leastReceipts receivers apart, and one more for each bytesPerReceipt that its phone has sent.
+	leastReceipts   = 32
+	bytesPerReceipt = 256
+	mostReceipts    = 1024
+)
+
+// Tenure is a serving shard, and the epoch that it served a session under.
+type Tenure struct {
+	Shard session.ShardID
+	Epoch session.Epoch
+}
+
+// Tab is the greatest reading that a home has seen of each of a session's counts.
+type Tab struct {
+	Session session.ID
+	Row     uint32 // of the subscriber
+	Address session.Address
+	Tenure  Tenure // the latest that is known
+
+	index    int       // in Tabs.list
+	arrears  uint64    // see MaxArrears
+	accounts []account // oldest first
+	phones   *toPhones // nil until there is a count of that kind
+}
+
+type account struct {
+	credit session.Version
+	since  session.Epoch // an owner of an earlier epoch never served under this credit version
+	place  int           // one more than the index in Tabs.unrecorded, or zero
+
+	received uint64
+	overCap  uint64 // bytes of receipts that wait for the sender's count to cover them
+}
+
+// toPhones is a session's uplink to other phones. Their receipts are billed as far as the sender's own
+// count covers them. That count runs over the whole session, because a phone and its core do not change
+// to a new credit version at the same packet.
+type toPhones struct {
+	sent, billed uint64
+	receipts     []receipt // the least recently raised first
+}
+
+type receipt struct {
+	credit   session.Version
+	receiver uint64
+	bytes    uint64
+}
+
+func (t *Tab) account(credit session.Version) *account {
+	for i := len(t.accounts) - 1; i >= 0; i-- {
+		if t.accounts[i].credit == credit {
+			return &t.accounts[i]
+		}
+	}
+	return nil
+}
+
+// OpenAccount starts the counts of a new credit version, which no owner before that epoch has been told of.
+func (t *Tab) OpenAccount(credit session.Version, since session.Epoch) {
+	if len(t.accounts) == maxAccounts {
+		t.accounts = slices.Delete(t.accounts, 0, 1)
+	}
+	t.accounts = append(t.accounts, account{credit: credit, since: since})
+}
+
+// Received returns the downlink that has been billed under a credit version. A nil Tab has none.
+func (t *Tab) Received(credit session.Version) uint64 {
+	if t == nil || t.account(credit) == nil {
+		return 0
+	}
+	return t.account(credit).received
+}
+
+// raise merges a reading into a count, and returns by how much that rose. What an
+// owner reports makes up for arrears, since an honest phone's count is never behind.
+func (t *Tab) raise(count *uint64, reading uint64, byOwner bool) uint64 {
+	rise := reading - min(reading, *count)
+	if byOwner {
+		t.arrears -= min(t.arrears, rise)
+	} else {
+		rise = min(rise, MaxArrears-t.arrears)
+		t.arrears += rise
+	}
+	*count += rise
+	return rise
+}
+
+func (t *Tab) toPhones() *toPhones {
+	if t.phones == nil {
+		t.phones = &toPhones{}
+	}
+	return t.phones
+}
+
+// receipt merges a receiver's count. When there are too many receivers, the stalest is forgotten.
+// Its count is then taken as new if it comes again, but still only as far as the sender's covers it.
+func (t *Tab) receipt(a *account, n session.Count) {
+	p := t.toPhones()
+	known := uint64(0)
+	i := slices.IndexFunc(p.receipts, func(r receipt) bool { return r.receiver == n.Receiver && r.credit == n.Credit })
+	if i >= 0 {
+		known = p.receipts[i].bytes
+	}
+	switch {
+	case n.Bytes <= known:
+		return
+	case i >= 0:
+		p.receipts = slices.Delete(p.receipts, i, i+1)
+	case len(p.receipts) >= t.roomForReceipts():
+		p.receipts = slices.Delete(p.receipts, 0, 1)
+	}
+	p.receipts = append(p.receipts, receipt{n.Credit, n.Receiver, n.Bytes})
+	a.overCap = min(a.overCap+n.Bytes-known, MaxCount)
+}
+
+// roomForReceipts grows with the sender's own count, so that strangers cannot make a tab large.
+func (t *Tab) roomForReceipts() int {
+	return int(min(leastReceipts+t.phones.sent/bytesPerReceipt, mostReceipts))
+}
+
+func (t *Tenure) code(c *wire.Codec) {
+	wire.Int(c, &t.Shard)
+	wire.Int(c, &t.Epoch)
+}
+
+func (t *Tab) code(c *wire.Codec) {
+	wire.Int(c, &t.Session)
+	wire.Int(c, &t.Row)
+	wire.Int(c, &t.Address)
+	t.Tenure.code(c)
+	wire.Int(c, &t.arrears)
+	wire.List(c, &t.accounts, func(a *account, c *wire.Codec) {
+		wire.Int(c, &a.credit)
+		wire.Int(c, &a.since)
+		wire.Int(c, &a.received)
+		wire.Int(c, &a.overCap)
+	})
+	present := t.phones != nil
+	c.Bool(&present)
+	if !present {
+		return
+	}
+	wire.Int(c, &t.toPhones().sent)
+	wire.Int(c, &t.phones.billed)
+	wire.List(c, &t.phones.receipts, func(r *receipt, c *wire.Codec) {
+		wire.Int(c, &r.credit)
+		wire.Int(c, &r.receiver)
+		wire.Int(c, &r.bytes)
+	})
+}

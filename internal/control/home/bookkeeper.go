@@ -1,0 +1,159 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/control/billing"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+const (
+	// countsSavedAfter is how long a byte may take to reach a log or a gateway's batch:
+	// a second in the phone, ten in the replica, and a margin.
+	countsSavedAfter = 12 * time.Second
+	pollEvery        = time.Second
+	// giveUpAfter is how long, beyond its lease, a silent core can hold up write-offs.
+	giveUpAfter = 10 * time.Minute
+	// maxWriteOffs keeps a round within a log entry.
+	maxWriteOffs = 16384
+)
+
+// Bookkeeper is what a home shard's leader keeps for one term, to pace the ledger's records and to write off lost spend.
+//
+// A write-off is safe only when every count of that spend has arrived, and no timer can tell that: a gateway or a plane
+// may be cut off with counts in hand. So it goes in rounds. A round notes the spends that are in doubt, waits until
+// their counts must have been saved somewhere, and asks every gateway and serving shard how much it has for this home.
+// Once all of that has been applied, whatever the noted spend exceeds the bill by was lost.
+type Bookkeeper struct {
+	state  *State
+	post   peer.Post
+	beatAt mono.Time
+
+	round   uint64
+	noted   []RowSpend // empty between rounds
+	notedAt mono.Time
+	polling bool
+	pollAt  mono.Time
+	sources map[session.NodeID]*countSource // a gateway node, or the first replica of a shard
+}
+
+// countSource is where a gateway or a serving shard stands in the round.
+type countSource struct {
+	answer       *peer.Polled
+	awaitedSince mono.Time // zero unless it has been polled and has not caught up since
+}
+
+// NewBookkeeper begins a term. firstRound must differ from term to term.
+func NewBookkeeper(s *State, post peer.Post, firstRound uint64) *Bookkeeper {
+	return &Bookkeeper{state: s, post: post, round: firstRound, sources: map[session.NodeID]*countSource{}}
+}
+
+// Tick runs the timers.
+func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
+	if now >= b.beatAt && b.state.needsBeat() {
+		b.beatAt = now.Add(billing.BeatEvery)
+		b.post.Propose(&Beat{}, false)
+	}
+	if now < b.pollAt {
+		return
+	}
+	b.pollAt = now.Add(pollEvery)
+	b.noted = slices.DeleteFunc(b.noted, func(r RowSpend) bool {
+		sub := b.state.subscribers.at(r.Row)
+		return sub.excess(r.Under(sub.creditVersion)) == 0
+	})
+	switch {
+	case len(b.noted) == 0:
+		b.noted, b.notedAt, b.polling = b.state.spendsInDoubt(), now, false
+	case !b.polling && now.Sub(b.notedAt) >= countsSavedAfter:
+		b.polling = true
+		b.round++
+	}
+	if b.poll(now, t) && b.polling {
+		b.post.Propose(&WriteOff{Spends: b.noted}, false)
+		b.noted, b.polling = nil, false
+	}
+}
+
+// spendsInDoubt takes the subscribers that are no longer in doubt off the list, and returns the first of the others.
+func (s *State) spendsInDoubt() (spends []RowSpend) {
+	s.books.doubted = slices.DeleteFunc(s.books.doubted, func(row Row) bool {
+		sub := s.subscribers.at(row)
+		sub.doubted = sub.inDoubt()
+		return !sub.doubted
+	})
+	for _, row := range s.books.doubted[:min(len(s.books.doubted), maxWriteOffs)] {
+		spends = append(spends, RowSpend{row, s.subscribers.at(row).spend()})
+	}
+	return spends
+}
+
+// poll asks the sources that have not caught up, and reports whether all have, or have been given up.
+// Between rounds it goes on asking those that are awaited, so that one which has returned is waited for again.
+func (b *Bookkeeper) poll(now mono.Time, t *federation.Topology) (allIn bool) {
+	if !b.polling && len(b.sources) == 0 {
+		return false
+	}
+	allIn = true
+	for _, node := range t.Nodes() {
+		gateway := t.Is(node.Core(), federation.Gateway)
+		if !gateway && node.Replica() != 0 {
+			continue
+		}
+		source := b.sources[node]
+		if source == nil && b.polling {
+			source = &countSource{}
+			b.sources[node] = source
+		}
+		switch {
+		case source == nil:
+		case !b.caughtUp(node, gateway, source.answer) && (b.polling || source.awaitedSince != 0):
+			b.ask(now, node, gateway)
+			allIn = allIn && now.Sub(source.awaitedSince) > t.Lease+giveUpAfter
+		case b.polling:
+			source.awaitedSince = 0
+		default:
+			delete(b.sources, node)
+		}
+	}
+	return allIn
+}
+
+func (b *Bookkeeper) ask(now mono.Time, node session.NodeID, gateway bool) {
+	source := b.sources[node]
+	if source.awaitedSince == 0 {
+		source.awaitedSince = now
+	}
+	if gateway {
+		b.post.ToNode(node, &peer.Poll{Round: b.round})
+	} else {
+		b.post.ToLeader(node.Shard(), &peer.Poll{Round: b.round})
+	}
+}
+
+func (b *Bookkeeper) caughtUp(node session.NodeID, gateway bool, answer *peer.Polled) bool {
+	switch {
+	case answer == nil || answer.Round != b.round:
+		return false
+	case gateway:
+		return b.state.Batches(node, answer.Boot) >= answer.End
+	}
+	return uint64(b.state.streams.Next(stream.Key{Peer: node.Shard(), Lane: stream.Counts})) >= answer.End
+}
+
+// Polled takes an answer. The first of a round stands, or a busy source would never be caught up with.
+// A gateway that has restarted will never send what it spoke of before, so its new answer replaces that.
+func (b *Bookkeeper) Polled(t *federation.Topology, from session.NodeID, m *peer.Polled) {
+	if !t.Is(from.Core(), federation.Gateway) {
+		from = from.Shard().Node(0)
+	}
+	source := b.sources[from]
+	if source != nil && m.Round == b.round && (source.answer == nil || source.answer.Round != m.Round || source.answer.Boot != m.Boot) {
+		source.answer = m
+	}
+}

@@ -1,0 +1,281 @@
+package home
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"baton/internal/base/memory"
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/control/billing"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+const (
+	// A shard keeps the tabs of leastEndedTabs ended sessions, and endedTabsEach more for each subscriber.
+	leastEndedTabs = 1 << 18
+	endedTabsEach  = 4
+	// maxIncarnations is how many lives of each gateway node a home remembers. No message outlasts so many restarts.
+	maxIncarnations = 16
+)
+
+// books is what a home keeps to bill running counts.
+type books struct {
+	// open is false until the log has a command that the first release did not have. Older entries must not
+	// touch the books, because a replica that has those entries in its snapshot would then differ.
+	open     bool
+	tabs     billing.Tabs
+	gateways []incarnation // the least recently heard first
+
+	// These are not replicated.
+	doubted []Row // the subscribers whose doubted is set
+	refused uint64
+}
+
+// incarnation is one life of a gateway node, and how many of its batches have been applied.
+type incarnation struct {
+	node          session.NodeID
+	boot, batches uint64
+}
+
+// tab returns the tab of a session, or nil if it was never issued or is forgotten.
+// A live session gets its tab when it first needs one, so that an idle one costs nothing.
+func (s *State) tab(id session.ID) *billing.Tab {
+	t := s.books.tabs.Get(id)
+	if t != nil || !s.books.open {
+		return t
+	}
+	l := s.sessions.Get(id)
+	if l == nil {
+		return nil
+	}
+	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Tenure: l.tenure()}
+	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0)
+	s.books.tabs.Open(t)
+	return t
+}
+
+func (l *live) tenure() billing.Tenure { return billing.Tenure{Shard: l.owner, Epoch: l.epoch} }
+
+// received returns the downlink that the ledger knows of in a session's present account.
+func (s *State) received(l *live) uint64 {
+	return s.books.tabs.Get(l.id).Received(s.subscribers.at(l.row).creditVersion)
+}
+
+// noteOwner has a session's tab name the owner that is about to lose it, since counts may follow its parking.
+func (s *State) noteOwner(l *live) {
+	t := s.tab(l.id)
+	if t != nil {
+		t.Tenure = l.tenure()
+	}
+}
+
+// endTab keeps an ended session's tab for the counts that are still on their way.
+func (s *State) endTab(l *live) {
+	if s.tab(l.id) != nil {
+		s.books.tabs.End(l.id, s.minute)
+	}
+}
+
+// Counts applies an entry of a serving shard's counts stream.
+func (s *State) Counts(from session.ShardID, c *peer.Counts) {
+	s.books.open = true
+	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}}
+	row, warranted := s.warranted(from, c.Ref, c.IMSI, c.Warrant)
+	if warranted {
+		by.Owner = s.owned(from, c.Ref) != nil
+		s.noteSpend(row, c.Spent, by)
+	}
+	for _, n := range c.Counts {
+		t := s.tab(n.Session)
+		switch {
+		case t != nil && n.Kind == session.Receipt:
+			s.merge(t, n, billing.Source{})
+		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID:
+			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
+				t.Tenure = by.Tenure
+			}
+			s.merge(t, n, by)
+		default:
+			s.books.refused++
+		}
+	}
+	if by.Owner {
+		s.correct(row, c.Spent)
+	}
+}
+
+// warranted reports whether the home gave a shard the subscriber to serve under that epoch.
+func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI, w session.Warrant) (Row, bool) {
+	row, known := s.subscribers.rowOf(imsi)
+	return row, known && w == session.NewWarrant(&s.key, r.ID, imsi, r.Epoch, from)
+}
+
+func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
+	sub := s.subscribers.at(Row(t.Row))
+	before := sub.standing()
+	received := t.Received(sub.creditVersion)
+	if !s.books.tabs.Merge(t, n, by, sub.charge) {
+		s.books.refused++
+		return
+	}
+	s.tellOwner(sub, before, by.Epoch, t.Session == sub.latest && t.Received(sub.creditVersion) > received)
+}
+
+// charge takes billed bytes from the balance, if they were carried under the present one.
+func (sub *subscriber) charge(credit session.Version, bytes uint64) {
+	if sub.prepaid && credit == sub.creditVersion {
+		sub.spent = min(sub.spent+bytes, math.MaxInt64)
+	}
+}
+
+// Delivered is a gateway's batch as the log holds it.
+type Delivered struct {
+	Gateway session.NodeID
+	peer.Delivered
+}
+
+// Code implements wire.Coder.
+func (d *Delivered) Code(c *wire.Codec) {
+	wire.Int(c, &d.Gateway)
+	d.Delivered.Code(c)
+}
+
+func (b *books) incarnation(node session.NodeID, boot uint64) int {
+	return slices.IndexFunc(b.gateways, func(g incarnation) bool { return g.node == node && g.boot == boot })
+}
+
+// Batches returns the number after that of the last batch applied from one life of a gateway node.
+func (s *State) Batches(node session.NodeID, boot uint64) uint64 {
+	i := s.books.incarnation(node, boot)
+	if i < 0 {
+		return 0
+	}
+	return s.books.gateways[i].batches
+}
+
+// Deliver applies a gateway's batch, unless it is a repeat.
+func (s *State) Deliver(d *Delivered) {
+	s.books.open = true
+	if d.Number < s.Batches(d.Gateway, d.Boot) {
+		return
+	}
+	s.books.noteBatch(incarnation{d.Gateway, d.Boot, d.Number + 1})
+	for part := range slices.Chunk(d.Uplinks, table.BatchSize) {
+		for _, u := range part {
+			s.books.tabs.Want(session.NewID(s.self, u.Serial))
+		}
+		s.prefetchTabs()
+		for _, u := range part {
+			s.addUplink(u)
+		}
+	}
+}
+
+func (b *books) noteBatch(g incarnation) {
+	stale, lives := b.incarnation(g.node, g.boot), 0
+	for _, other := range b.gateways {
+		if other.node == g.node {
+			lives++
+		}
+	}
+	if stale < 0 && lives == maxIncarnations {
+		stale = slices.IndexFunc(b.gateways, func(other incarnation) bool { return other.node == g.node })
+	}
+	if stale >= 0 {
+		b.gateways = slices.Delete(b.gateways, stale, stale+1)
+	}
+	b.gateways = append(b.gateways, g)
+}
+
+func (s *State) addUplink(u peer.Uplink) {
+	t := s.tab(session.NewID(s.self, u.Serial))
+	if t == nil {
+		s.books.refused++
+		return
+	}
+	if u.Epoch > t.Tenure.Epoch {
+		s.followOwner(t, u.Epoch)
+	}
+	sub := s.subscribers.at(Row(t.Row))
+	before := sub.standing()
+	if !s.books.tabs.AddUplink(t, u.Credit, u.Bytes, sub.charge) {
+		s.books.refused++
+		return
+	}
+	s.tellOwner(sub, before, u.Epoch, false)
+}
+
+// followOwner has a tab name the shard that holds an epoch, if that is the session's owner or its grantee.
+func (s *State) followOwner(t *billing.Tab, e session.Epoch) {
+	l := s.sessions.Get(t.Session)
+	switch {
+	case l == nil || l.owner == 0:
+	case e == l.epoch:
+		t.Tenure = l.tenure()
+	case e == l.grant.Epoch:
+		t.Tenure = billing.Tenure{Shard: l.grant.Target, Epoch: e}
+	}
+}
+
+// PrefetchCounts brings into the cache what Counts will need for these. It changes nothing.
+func (s *State) PrefetchCounts(entries []wire.Coder) {
+	for _, entry := range entries {
+		c, ok := entry.(*peer.Counts)
+		if ok {
+			s.books.tabs.Want(c.ID)
+		}
+	}
+	s.prefetchTabs()
+}
+
+func (s *State) prefetchTabs() {
+	for _, t := range s.books.tabs.Prefetch() {
+		memory.Touch(&s.prefetcher.Toucher, s.subscribers.at(Row(t.Row)), unsafe.Sizeof(subscriber{}))
+	}
+}
+
+// Beat records that a leader has seen billing.BeatEvery pass.
+type Beat struct{}
+
+// Code implements wire.Coder.
+func (*Beat) Code(*wire.Codec) {}
+
+// Beat adds the records that are due to the ledger, and forgets what no count can come for any more.
+func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
+	s.books.open = true
+	s.books.tabs.Record(ledger, func(row uint32) session.IMSI { return s.subscribers.at(Row(row)).imsi }, unixMs)
+	for s.books.tabs.Overdue(s.minute, s.endedTabsKept()) {
+		t := s.books.tabs.ForgetOldest()
+		ledger.Settle(t.Row, t.Tenure.Epoch)
+	}
+}
+
+func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }
+
+func (s *State) needsBeat() bool {
+	return !s.books.open || s.books.tabs.Unrecorded() > 0 || s.books.tabs.Overdue(s.minute, s.endedTabsKept())
+}
+
+// CodeBooks writes or reads what Code leaves out, once Code has done the rest.
+func (s *State) CodeBooks(c *wire.Codec) {
+	b := &s.books
+	c.Bool(&b.open)
+	b.tabs.Code(c)
+	wire.List(c, &b.gateways, func(g *incarnation, c *wire.Codec) {
+		wire.Int(c, &g.node)
+		wire.Int(c, &g.boot)
+		wire.Int(c, &g.batches)
+	})
+	for row := range Row(s.subscribers.rows) {
+		c.MakeRoom()
+		sub := s.subscribers.at(row)
+		wire.Int(c, &sub.reported)
+		wire.Int(c, &sub.writtenOff)
+		if c.Reading() {
+			s.doubt(row)
+		}
+	}
+}

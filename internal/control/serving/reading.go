@@ -1,0 +1,99 @@
+package serving
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+// Readings saves a batch of one replica's readings. The replica repeats it until it sees it applied.
+// Every figure in it is merged by maximum, so it does no harm to apply it twice.
+type Readings struct {
+	Boot     uint64 // the replica's incarnation
+	Number   uint64
+	Readings []session.Reading
+}
+
+// Code implements wire.Coder.
+func (m *Readings) Code(c *wire.Codec) {
+	wire.Int(c, &m.Boot)
+	wire.Int(c, &m.Number)
+	wire.List(c, &m.Readings, (*session.Reading).Code)
+}
+
+func countsKey(home session.ShardID) stream.Key { return stream.Key{Peer: home, Lane: stream.Counts} }
+
+// CountsFull reports whether counts for a home are to stay out of the log for now.
+func (s *State) CountsFull(home session.ShardID) bool {
+	return s.streams.Kept(countsKey(home)) >= MaxOutbox
+}
+
+func (s *State) saveReadings(c *Readings) {
+	for _, r := range fetched(s, c.Readings, (*session.Reading).Session) {
+		s.saveReading(r)
+	}
+}
+
+// saveReading passes a reading on whether or not the session is still held here.
+func (s *State) saveReading(r *session.Reading) {
+	e := s.sessions.Get(r.ID)
+	own := peer.Counts{Ref: r.Ref, IMSI: r.IMSI, Warrant: r.Warrant, Spent: r.Spent}
+	learnt := false
+	if e != nil {
+		learnt = e.raiseSpent(r.Spent)
+		own.Spent = e.Spent
+	}
+	for _, n := range r.Counts {
+		switch {
+		case n.Session.Home() != r.ID.Home():
+			if n.Kind == session.Receipt {
+				s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})
+			}
+		case e == nil || n.Kind != session.Received || n.Account != e.account():
+			own.Counts = append(own.Counts, n)
+		case n.Bytes > e.Received:
+			e.Received, learnt = n.Bytes, true
+			own.Counts = append(own.Counts, n)
+		}
+	}
+	if learnt {
+		s.edge.Hold(e.Held)
+	}
+	if len(own.Counts) == 0 && (learnt || e == nil && r.Spent.Bytes > 0) {
+		s.passOn(r.ID.Home(), &own)
+	}
+	for part := range slices.Chunk(own.Counts, peer.MaxCounts) {
+		own.Counts = part
+		s.passOn(r.ID.Home(), &own)
+	}
+}
+
+func (s *State) passOn(home session.ShardID, counts *peer.Counts) {
+	s.scratch = peer.CountEntries.Append(s.scratch[:0], counts)
+	s.streams.To(countsKey(home)).Append(s.scratch, stream.Options{})
+}
+
+func (e *entry) account() session.Account {
+	return session.Account{Session: e.ID, Credit: e.Profile.CreditVersion}
+}
+
+// raiseSpent reports whether a spend was news. One under a credit version that
+// the home has not issued would hide all true spending, so only the present one counts.
+func (e *entry) raiseSpent(spent session.Spend) bool {
+	before := e.Spent
+	if e.Profile.Prepaid && spent.CreditVersion == e.Profile.CreditVersion {
+		e.Spent = e.Spent.Max(spent)
+	}
+	return e.Spent != before
+}
+
+// CodeReceived writes or reads each session's Received, once Code has done the rest.
+func (s *State) CodeReceived(c *wire.Codec) {
+	for _, e := range s.list {
+		c.MakeRoom()
+		wire.Int(c, &e.Received)
+	}
+}

@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/control/serving"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// batchWeight keeps a batch within a log entry. A reading weighs readingWeight, and one more for each count.
+	batchWeight   = 12_000
+	readingWeight = 2
+	// maxMergedCounts is more than an honest phone has. Further counts make a reading of their own.
+	maxMergedCounts = 256
+
+	readingsRetry = 600 * time.Millisecond
+	blockedRetry  = time.Second
+)
+
+// readings is this replica's readings on their way into the log, a batch at a time.
+type readings struct {
+	waiting  readingQueue
+	inFlight *serving.Readings
+	number   uint64
+	retryAt  mono.Time
+
+	blocked   readingQueue // counts whose home's outbox is full
+	unblockAt mono.Time
+}
+
+// readingQueue merges the readings of each session and epoch, so it does not grow while nothing can be saved.
+type readingQueue struct {
+	order  []*session.Reading
+	latest map[session.Ref]*session.Reading
+}
+
+func (q *readingQueue) push(r session.Reading) {
+	into := q.latest[r.Ref]
+	if into == nil || len(into.Counts) >= maxMergedCounts {
+		if q.latest == nil {
+			q.latest = map[session.Ref]*session.Reading{}
+		}
+		q.order, q.latest[r.Ref] = append(q.order, &r), &r
+		return
+	}
+	into.Spent, into.Report = into.Spent.Max(r.Spent), cmp.Or(r.Report, into.Report)
+	for _, n := range r.Counts {
+		i := slices.IndexFunc(into.Counts, n.Same)
+		if i < 0 {
+			into.Counts = append(into.Counts, n)
+		} else {
+			into.Counts[i].Bytes = max(into.Counts[i].Bytes, n.Bytes)
+		}
+	}
+}
+
+func (q *readingQueue) pop() session.Reading {
+	r := q.order[0]
+	q.order[0], q.order = nil, q.order[1:]
+	if q.latest[r.Ref] == r {
+		delete(q.latest, r.Ref)
+	}
+	return *r
+}
+
+func (q *readingQueue) empty() bool { return len(q.order) == 0 }
+
+// SaveReading takes a reading from this node's packet path, and keeps it until it is in the log.
+// The phone is then told that its report has been counted. It keeps r.Counts, and may change them.
+func (s *Shard) SaveReading(r session.Reading) {
+	t := s.cfg.Topology
+	r.Counts = slices.DeleteFunc(r.Counts, func(n session.Count) bool {
+		home := n.Session.Home()
+		return !home.Valid() || !t.Is(home.Core(), federation.Ground) || t.Replicas(home) == 0
+	})
+	s.readings.waiting.push(r)
+}
+
+// ReadingsSaved reports whether every reading that SaveReading was given is in the log.
+func (s *Shard) ReadingsSaved() bool {
+	r := &s.readings
+	return r.inFlight == nil && r.waiting.empty() && r.blocked.empty()
+}
+
+func (s *Shard) saveReadings() {
+	r := &s.readings
+	if !r.blocked.empty() && s.now >= r.unblockAt {
+		r.unblockAt = s.now.Add(blockedRetry)
+		for !r.blocked.empty() {
+			r.waiting.push(r.blocked.pop())
+		}
+	}
+	if r.inFlight == nil && !r.waiting.empty() {
+		s.batchReadings()
+	}
+	if r.inFlight != nil && s.now >= r.retryAt {
+		r.retryAt = s.now.Add(readingsRetry)
+		s.Signal(r.inFlight)
+	}
+}
+
+func (s *Shard) batchReadings() {
+	r := &s.readings
+	var batch []session.Reading
+	for weight := 0; weight < batchWeight && !r.waiting.empty(); {
+		reading, worthSaving := s.withoutBlocked(r.waiting.pop())
+		if worthSaving {
+			batch = append(batch, reading)
+			weight += readingWeight + len(reading.Counts)
+		}
+	}
+	if len(batch) > 0 {
+		r.number++
+		r.inFlight, r.retryAt = &serving.Readings{Boot: s.boot, Number: r.number, Readings: batch}, s.now
+	}
+}
+
+// withoutBlocked sets aside what a reading has for homes whose outboxes are full, and with it the phone's
+// acknowledgement. It returns the rest, which other homes need not wait for, and whether there is any.
+func (s *Shard) withoutBlocked(r session.Reading) (session.Reading, bool) {
+	full := s.machine.serving.CountsFull
+	isBlocked := func(n session.Count) bool { return full(n.Session.Home()) }
+	ownFull := full(r.ID.Home())
+	if !ownFull && !slices.ContainsFunc(r.Counts, isBlocked) {
+		return r, true
+	}
+	blocked := r
+	blocked.Counts = slices.DeleteFunc(slices.Clone(r.Counts), func(n session.Count) bool { return !isBlocked(n) })
+	r.Counts, r.Report = slices.DeleteFunc(r.Counts, isBlocked), 0
+	if ownFull {
+		r.Spent = session.Spend{}
+	} else {
+		blocked.Spent = session.Spend{}
+	}
+	s.readings.blocked.push(blocked)
+	return r, len(r.Counts) > 0 || r.Spent != session.Spend{}
+}
+
+// readingsApplied acknowledges the phones' reports, if the batch is this replica's.
+func (s *Shard) readingsApplied(c *serving.Readings) {
+	r := &s.readings
+	if r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
+		return
+	}
+	r.inFlight = nil
+	for i := range c.Readings {
+		if c.Readings[i].Report != 0 {
+			s.cfg.Edge.Tell(c.Readings[i].ID, &radio.Counted{Report: c.Readings[i].Report})
+		}
+	}
+}
