@@ -137,7 +137,7 @@ func enrolCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "enrol", Short: "Issue what new or moved nodes in the federation file lack: credentials and TLS certificates", Args: cobra.NoArgs}
 	dir := dirFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		t, err := deploy.Load(*dir)
+		t, err := loadChecked(cmd.Context(), *dir)
 		if err != nil {
 			return err
 		}
@@ -162,7 +162,7 @@ func addPlaneCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		t, err := deploy.Load(*dir)
+		t, err := loadChecked(cmd.Context(), *dir)
 		if err != nil {
 			return err
 		}

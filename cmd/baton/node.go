@@ -61,9 +61,12 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn})
 	})
-	go n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), o.Log)
+	g.Go(func() error {
+		n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data)
+		return nil
+	})
 	if f.rigFile == "" { // the lab announces its own moves
 		go coverage.Follow(ctx, n, o.Log)
 	}
@@ -75,7 +78,8 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 		DataDir: f.data, FirstStart: f.firstStart, FS: vfs.Default, WallClock: time.Now,
 		Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", f.name),
 	}
-	if o.Topology, err = deploy.Load(f.dir); err != nil {
+	o.Topology, err = node.StartingTopology(filepath.Join(f.dir, federation.FileName), f.data)
+	if err != nil {
 		return o, err
 	}
 	self, err := o.Topology.NodeNamed(f.name)

@@ -29,14 +29,15 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var troubles []string
-		for _, shard := range status.Shards {
-			troubles = append(troubles, troublesOf(c.Topology(), shard)...)
-		}
+		machines := machineFindings(cmd.Context(), c, status)
+		troubles, notes := diagnose(c.Topology(), status, machines)
 		if *asJSON {
-			err = printJSON(cmd, status)
+			err = printJSON(cmd, struct {
+				model.Status
+				Machines findings `json:"machines,omitempty"`
+			}{status, machines})
 		} else {
-			err = printStatus(cmd, status, troubles)
+			err = printStatus(cmd, status, troubles, notes)
 		}
 		if err == nil && len(troubles) > 0 {
 			return errVerdict
@@ -46,7 +47,7 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
-func printStatus(cmd *cobra.Command, status model.Status, troubles []string) error {
+func printStatus(cmd *cobra.Command, status model.Status, troubles, notes []string) error {
 	var t table
 	t.row("SHARD", "UP", "LEADER", "SERVING", "STAGED", "OUTBOX", "SUBSCRIBERS", "SESSIONS", "PARKED", "UNEXPORTED")
 	for _, shard := range status.Shards {
@@ -68,29 +69,12 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles []string) err
 		return err
 	}
 	if len(troubles) == 0 {
-		return say(cmd, "\nAll is well.")
+		troubles = []string{"All is well."}
+	}
+	for _, note := range notes {
+		troubles = append(troubles, "Note: "+note+".")
 	}
 	return say(cmd, "\n%s", strings.Join(troubles, "\n"))
-}
-
-func troublesOf(t *federation.Topology, shard model.ShardStatus) (troubles []string) {
-	if shard.Leader == nil {
-		return []string{fmt.Sprintf("%s: %s; it has lost its quorum or is cut off", shard.Name, shard.Error)}
-	}
-	for r, up := range shard.Leader.ReplicasUp {
-		if !up {
-			troubles = append(troubles, fmt.Sprintf("%s.%d is down", shard.Name, r))
-		}
-	}
-	for _, link := range shard.Leader.Links {
-		if to, via := t.Core(link.Core), t.Core(link.Via); to != nil && via != nil && link.Up {
-			troubles = append(troubles, fmt.Sprintf("%s reaches %s only by a detour through %s", shard.Name, to.Name, via.Name))
-		}
-	}
-	for _, w := range shard.Leader.Warnings {
-		troubles = append(troubles, fmt.Sprintf("%s: %s (%s)", shard.Name, w.Text, w.Code))
-	}
-	return troubles
 }
 
 func drainCommand() *cobra.Command {

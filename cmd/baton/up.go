@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/deploy"
 )
@@ -21,20 +24,17 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 	dir := dirFlag(cmd)
 	patience := cmd.Flags().Duration("wait", 2*time.Minute, "how long a node may take to become ready")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		t, err := deploy.Load(*dir)
-		if err != nil {
-			return err
-		}
-		// Readiness needs no token, so a machine that holds no secrets can start its nodes.
-		c, err := connect(*dir)
-		if errors.Is(err, client.ErrNoToken) {
-			c, err = client.OpenAs(*dir, "none")
-		}
+		c, err := connectAsAnybody(*dir)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		m := &deploy.Machine{Topology: t, Prober: c, Patience: *patience}
+		if cmd.Name() != "down" { // every other command starts nodes
+			if err := checkFiles(cmd.Context(), *dir, c); err != nil {
+				return err
+			}
+		}
+		m := &deploy.Machine{Topology: c.Topology(), Prober: c, Patience: *patience}
 		if m.Dir, err = filepath.Abs(*dir); err != nil {
 			return err
 		}
@@ -48,6 +48,33 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 		return run(cmd, m, nodes)
 	}
 	return cmd
+}
+
+// connectAsAnybody needs no token, and nor does readiness, so a machine that holds no secrets can start its nodes.
+func connectAsAnybody(dir string) (*client.Client, error) {
+	c, err := connect(dir)
+	if errors.Is(err, client.ErrNoToken) {
+		return client.OpenAs(dir, "none")
+	}
+	return c, err
+}
+
+// checkFiles fails if a node would refuse the federation's files.
+func checkFiles(ctx context.Context, dir string, c *client.Client) error {
+	if _, err := access.LoadTokens(dir); err != nil {
+		return err
+	}
+	return deploy.CheckLayout(ctx, dir, c.Topology(), c)
+}
+
+// loadChecked reads the federation file, and refuses one that the nodes would.
+func loadChecked(ctx context.Context, dir string) (*federation.Topology, error) {
+	c, err := connectAsAnybody(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.Topology(), checkFiles(ctx, dir, c)
 }
 
 func upCommand() *cobra.Command {

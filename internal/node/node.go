@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +47,7 @@ type Node struct {
 	socket   udp.Socket
 	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
+	warnings warnings
 
 	loops       sync.WaitGroup
 	controlWake chan struct{}
@@ -69,10 +69,12 @@ func Start(o Options) (*Node, error) {
 	}
 	n := &Node{socket: o.Socket, disk: disk, controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
+	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
+		DescribeHost: n.describe,
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
@@ -88,12 +90,19 @@ func Start(o Options) (*Node, error) {
 // Wait runs the node until ctx ends or its disk fails. It then hands its
 // packets to the other replicas, saves its byte counts, and stops.
 func (n *Node) Wait(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		n.retire()
-	case <-n.stopped:
+	listen := time.NewTicker(listenEvery)
+	defer listen.Stop()
+	for {
+		select {
+		case <-listen.C:
+			n.driver.Describe(func(admin.NodeStatus) {}) // notes the gateways, though nobody asks
+		case <-ctx.Done():
+			n.retire()
+			return n.close()
+		case <-n.stopped:
+			return n.close()
+		}
 	}
-	return n.close()
 }
 
 func (n *Node) retire() {
@@ -123,16 +132,8 @@ func (n *Node) Topology() *federation.Topology { return n.topology.Load() }
 
 // SetTopology takes a federation file that has gained planes or gateways, or whose nodes have moved.
 func (n *Node) SetTopology(t *federation.Topology) error {
-	old := n.Topology()
-	if t.Lease != old.Lease || t.HomeKey != old.HomeKey || t.ServingNetwork() != old.ServingNetwork() ||
-		!reflect.DeepEqual(t.GroundShards, old.GroundShards) ||
-		!reflect.DeepEqual(t.Blocks(t.GroundShards[0]), old.Blocks(t.GroundShards[0])) {
-		return errors.New("the lease, the network, the home key and the ground cores' shards and pools cannot change")
-	}
-	for _, id := range old.Nodes() {
-		if t.Replicas(id.Shard()) != old.Replicas(id.Shard()) || len(t.Core(id.Core()).Shards) != len(old.Core(id.Core()).Shards) {
-			return fmt.Errorf("%s cannot gain or lose shards or replicas", old.Core(id.Core()).Name)
-		}
+	if err := t.Succeeds(n.Topology()); err != nil {
+		return err
 	}
 	n.topology.Store(t)
 	n.driver.SetTopology(t)

@@ -2,6 +2,7 @@ package federation
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type Topology struct {
 	Grounds      []session.CoreID  // in file order
 	GroundShards []session.ShardID // in file order
 
+	fingerprint [sha256.Size]byte
+
 	pools  []Block // of GroundShards, in the same order
 	routes []route // longest prefix first
 	sites  siteIndex
@@ -33,7 +36,7 @@ func New(f File) (*Topology, error) {
 	if err != nil || len(key) != 32 {
 		return nil, yamlfile.At(errors.New("home_public_key must be 64 hex digits"), "home_public_key")
 	}
-	t := &Topology{File: f, HomeKey: [32]byte(key), sites: indexSites(f.Cores)}
+	t := &Topology{File: f, HomeKey: [32]byte(key), fingerprint: f.hashLayout(), sites: indexSites(f.Cores)}
 	for i := range t.Cores {
 		t.index(&t.Cores[i])
 	}

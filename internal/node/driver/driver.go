@@ -55,6 +55,8 @@ type Config struct {
 	WakePackets, WakeControl func()
 	// Answered is given the answers to shard.Shard.Call, on the control loop.
 	Answered func(id uint64, answer []byte)
+	// DescribeHost, unless it is nil, adds to each status what the process knows of its files and machine.
+	DescribeHost func(*admin.NodeStatus)
 }
 
 // Driver is one life of a node. Any goroutine may call its own methods.
@@ -74,7 +76,13 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 	control.shard, err = shard.New(cfg.Now(), shard.Config{
 		Self: cfg.Credentials.Node, Topology: cfg.Topology, HomeKey: cfg.Credentials.HomeKey, BackupKey: cfg.Credentials.BackupKey,
 		FirstStart: cfg.FirstStart, ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
-		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, DescribeEdge: packets.describe,
+		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered,
+		DescribeEdge: func(st *admin.NodeStatus) {
+			packets.describe(st)
+			if cfg.DescribeHost != nil {
+				cfg.DescribeHost(st)
+			}
+		},
 	}, saved)
 	if err != nil {
 		return nil, err

@@ -121,7 +121,7 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	}
 	credentials, err := deploy.Credentials(dir, nodeName)
 	must(t, err)
-	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, Credentials: credentials, Log: slog.New(slog.DiscardHandler)}
+	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
 	f.server, err = newServer(f.cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, f.server.guard.audit.close()) })

@@ -3,9 +3,10 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,15 +38,14 @@ type rule struct {
 // guard stands before every route. It checks the token, the role, the size
 // and the rate, in that order, and keeps the audit log.
 type guard struct {
-	dir   string
-	log   *slog.Logger
-	mux   *http.ServeMux
-	rules map[string]rule // by the mux's pattern
-	audit *auditLog
+	dir, dataDir string
+	mux          *http.ServeMux
+	rules        map[string]rule // by the mux's pattern
+	audit        *auditLog
 
 	tokens     atomic.Pointer[access.Tokens]
-	tokenError string   // the last failure to reload them
-	budgets    sync.Map // access.Token to *budget
+	remembered *access.Tokens // the copy in dataDir
+	budgets    sync.Map       // access.Token to *budget
 
 	requests, unauthorised, oversized, throttled atomic.Uint64
 }
@@ -57,26 +57,37 @@ type budget struct {
 
 type tokenKey struct{}
 
+// newGuard falls back on the tokens that the node's disk remembers, so that a bad file keeps no node from coming back.
 func newGuard(cfg Config) (*guard, error) {
-	tokens, err := access.LoadTokens(cfg.Dir)
-	if err != nil {
-		return nil, err
+	g := &guard{dir: cfg.Dir, dataDir: cfg.DataDir, mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log)}
+	fileErr := g.reloadTokens()
+	if g.tokens.Load() != nil {
+		return g, nil
 	}
-	g := &guard{dir: cfg.Dir, log: cfg.Log, mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log)}
-	g.tokens.Store(tokens)
+	remembered, err := access.LoadTokens(cfg.DataDir)
+	if err != nil {
+		return nil, errors.Unwrap(fileErr)
+	}
+	g.tokens.Store(remembered)
 	return g, nil
 }
 
 // reloadTokens keeps the old tokens if the file is unreadable, as it may be while it is copied.
-func (g *guard) reloadTokens() {
+func (g *guard) reloadTokens() error {
 	tokens, err := access.LoadTokens(g.dir)
-	if err == nil {
-		g.tokens.Store(tokens)
-		g.tokenError = ""
-	} else if err.Error() != g.tokenError {
-		g.tokenError = err.Error()
-		g.log.Warn("keeping the old tokens", "error", err)
+	if err != nil {
+		return fmt.Errorf("it keeps the old tokens, so no revocation takes effect: %w", err)
 	}
+	g.tokens.Store(tokens)
+	if g.remembered != nil && slices.Equal(g.remembered.Tokens, tokens.Tokens) {
+		return nil
+	}
+	remembered := *tokens
+	if err := remembered.Save(g.dataDir); err != nil {
+		return fmt.Errorf("its disk cannot keep the new tokens: %w", err)
+	}
+	g.remembered = &remembered
+	return nil
 }
 
 func (g *guard) handle(pattern string, r rule, h http.Handler) {

@@ -66,11 +66,13 @@ func TestARevokedTokenStopsWorking(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusOK, `{"name":"test-reader","role":"reader"}`)
 	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error { return tokens.Revoke("test-reader") }))
-	f.server.guard.reloadTokens()
+	must(t, f.server.guard.reloadTokens())
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusUnauthorized, "token")
 
 	must(t, os.WriteFile(filepath.Join(f.cfg.Dir, access.TokensFile), []byte("format: 2"), 0o644))
-	f.server.guard.reloadTokens()
+	if f.server.guard.reloadTokens() == nil {
+		t.Error("a bad file was taken")
+	}
 	expect(t, f.do(access.Admin, http.MethodGet, "/v1/whoami", ""), http.StatusOK, "admin")
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	Node        Node
 	Credentials *pki.Credentials
 	Log         *slog.Logger
+	// Warn raises a warning in the node's status, or lowers it if cause is nil.
+	Warn func(code string, cause error)
 }
 
 const maxConnections = 2048 // further ones wait in the kernel's queue
@@ -96,7 +98,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	for {
 		select {
 		case <-reload.C:
-			s.guard.reloadTokens()
+			cfg.Warn(admin.TokensRejected, s.guard.reloadTokens())
 		case err := <-ended:
 			return errors.Join(err, s.guard.audit.close())
 		case <-ctx.Done():

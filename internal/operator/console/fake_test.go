@@ -75,7 +75,7 @@ func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
-	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, Credentials: credentials, Log: slog.New(slog.DiscardHandler)}
+	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
 	serving.Go(func() {
 		if err := api.Serve(ctx, config); err != nil {
 			t.Error(err)

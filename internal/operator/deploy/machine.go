@@ -186,6 +186,9 @@ func (m *Machine) Down(ctx context.Context, nodes []session.NodeID) (int, error)
 	return int(stopped.Load()), err
 }
 
+// replacedMark is in the name of a disk that was set aside.
+const replacedMark = ".replaced-"
+
 // Wipe moves a stopped node's state aside, so that it starts empty and copies
 // its shard's. It refuses unless the rest of the shard is ready, and returns where the state went.
 func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, err error) {
@@ -199,6 +202,6 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 	if _, err := p.stop(ctx); err != nil || !exists(DataDir(m.Dir, p.name)) {
 		return "", err
 	}
-	aside = filepath.Join(m.Dir, "data", fmt.Sprintf("%s.replaced-%d", p.name, time.Now().Unix()))
+	aside = filepath.Join(m.Dir, "data", fmt.Sprintf("%s%s%d", p.name, replacedMark, time.Now().Unix()))
 	return aside, durable.Rename(DataDir(m.Dir, p.name), aside)
 }

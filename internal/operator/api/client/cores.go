@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -48,6 +50,31 @@ func (c *Client) ReadyURL(ctx context.Context) (string, error) {
 func (c *Client) NodeStatus(ctx context.Context, node session.NodeID) (status admin.NodeStatus, err error) {
 	err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node", answer: &status}, oneNodeLimit)
 	return status, err
+}
+
+// FileInForce returns the federation file that a running ground node goes by. It asks each once.
+func (c *Client) FileInForce(ctx context.Context) (*federation.Topology, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		model.NodeFile
+		err error
+	}
+	nodes := c.candidates(0)
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			var a answer
+			a.err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node/file", answer: &a.NodeFile}, oneNodeLimit)
+			answers <- a
+		}()
+	}
+	for range nodes {
+		if a := <-answers; a.err == nil {
+			return federation.Parse("the file in force", []byte(a.YAML))
+		}
+	}
+	return nil, errors.New("no ground node answers")
 }
 
 // Status returns the status of every shard's leader, as one ground node gathers it.

@@ -114,6 +114,11 @@ type ShardStatus struct {
 	Leader *admin.NodeStatus `json:"leader,omitempty"`
 }
 
+// NodeFile is the federation file that a node goes by.
+type NodeFile struct {
+	YAML string `json:"yaml"`
+}
+
 // ReplicasUp counts the replicas that a node hears, itself included.
 func ReplicasUp(status *admin.NodeStatus) (n int) {
 	for _, up := range status.ReplicasUp {

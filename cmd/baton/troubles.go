@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// finding is one thing that some shards or nodes say. Many often say the same, as of a file that all have read.
+type finding struct {
+	admin.Warning
+	Who []string `json:"who"`
+}
+
+func (f finding) String() string {
+	who := f.Who[0]
+	if len(f.Who) > 1 {
+		who += fmt.Sprintf(" and %d more", len(f.Who)-1)
+	}
+	return fmt.Sprintf("%s: %s (%s)", who, f.Text, f.Code)
+}
+
+type findings []finding
+
+func (all *findings) add(who string, w admin.Warning) {
+	i := slices.IndexFunc(*all, func(f finding) bool { return f.Warning == w })
+	if i < 0 {
+		i, *all = len(*all), append(*all, finding{Warning: w})
+	}
+	(*all)[i].Who = append((*all)[i].Who, who)
+}
+
+// machineFindings asks every node that is up what is wrong with its own files and machine.
+// It passes over a node whose API is out of this machine's reach, unless that leads its shard.
+func machineFindings(ctx context.Context, c *client.Client, status model.Status) (found findings) {
+	t := c.Topology()
+	var nodes []*admin.NodeStatus
+	var asking sync.WaitGroup
+	for _, shard := range status.Shards {
+		if shard.Leader == nil {
+			continue
+		}
+		nodes = append(nodes, shard.Leader)
+		for r, up := range shard.Leader.ReplicasUp {
+			id := shard.Leader.Node.Shard().Node(r)
+			if !up || id == shard.Leader.Node || t.Node(id) == nil {
+				continue
+			}
+			follower := new(admin.NodeStatus)
+			nodes = append(nodes, follower)
+			asking.Go(func() { *follower, _ = c.NodeStatus(ctx, id) })
+		}
+	}
+	asking.Wait()
+	for _, node := range nodes {
+		for _, w := range node.Warnings {
+			if w.OfMachine() {
+				found.add(t.NodeName(node.Node), w)
+			}
+		}
+	}
+	return found
+}
+
+// diagnose returns what is wrong, and what is only worth knowing.
+func diagnose(t *federation.Topology, status model.Status, machines findings) (troubles, notes []string) {
+	var shards findings
+	var links []admin.Link
+	for _, shard := range status.Shards {
+		troubles = append(troubles, troublesOf(t, shard)...)
+		if shard.Leader == nil {
+			continue
+		}
+		links = append(links, shard.Leader.Links...)
+		for _, w := range shard.Leader.Warnings {
+			if !w.OfMachine() {
+				shards.add(shard.Name, w)
+			}
+		}
+	}
+	for _, f := range slices.Concat(shards, machines) {
+		if f.Code == admin.ShortBuffer {
+			notes = append(notes, f.String())
+		} else {
+			troubles = append(troubles, f.String())
+		}
+	}
+	for _, core := range t.Cores {
+		if len(troubles) == 0 && core.Kind == federation.Gateway && !slices.ContainsFunc(links, func(l admin.Link) bool { return l.Core == core.ID }) {
+			notes = append(notes, fmt.Sprintf("%s has not joined, so phones cannot reach %v; `baton gateway` runs it", core.Name, core.Routes))
+		}
+	}
+	return troubles, notes
+}
+
+func troublesOf(t *federation.Topology, shard model.ShardStatus) (troubles []string) {
+	if shard.Leader == nil {
+		return []string{fmt.Sprintf("%s: %s; it has lost its quorum or is cut off", shard.Name, shard.Error)}
+	}
+	for r, up := range shard.Leader.ReplicasUp {
+		if !up {
+			troubles = append(troubles, fmt.Sprintf("%s.%d is down", shard.Name, r))
+		}
+	}
+	for _, link := range shard.Leader.Links {
+		if to, via := t.Core(link.Core), t.Core(link.Via); to != nil && via != nil && link.Up {
+			troubles = append(troubles, fmt.Sprintf("%s reaches %s only by a detour through %s", shard.Name, to.Name, via.Name))
+		}
+	}
+	return troubles
+}

@@ -1,0 +1,55 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"baton/internal/model/federation"
+)
+
+// Witness asks a running node for the federation file that it goes by, as the API's client does.
+type Witness interface {
+	FileInForce(ctx context.Context) (*federation.Topology, error)
+}
+
+const wayOut = "To change that, restore a backup into a new federation"
+
+// CheckLayout fails if t changes the layout that a disk in dir remembers. A machine
+// with no such disk asks the running nodes; if none answers, there is nothing to go by.
+func CheckLayout(ctx context.Context, dir string, t *federation.Topology, running Witness) error {
+	disks, err := os.ReadDir(filepath.Join(dir, "data"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	checked := false
+	for _, disk := range disks {
+		if disk.Type().IsRegular() || strings.Contains(disk.Name(), replacedMark) {
+			continue
+		}
+		dataDir := DataDir(dir, disk.Name())
+		old, err := federation.Remembered(dataDir)
+		if err != nil || old == nil {
+			continue // a damaged copy stops its own node, which can then be replaced
+		}
+		if err := t.Succeeds(old); err != nil {
+			return fmt.Errorf("%s is refused: %w. %s; the last good file is %s", federation.FileName, err, wayOut, federation.RememberedPath(dataDir))
+		}
+		checked = true
+	}
+	if checked {
+		return nil
+	}
+	old, err := running.FileInForce(ctx)
+	if err != nil {
+		return ctx.Err()
+	}
+	if err := t.Succeeds(old); err != nil {
+		return fmt.Errorf("%s is refused: %w. %s; every node's data directory has the last good file", federation.FileName, err, wayOut)
+	}
+	return nil
+}
