@@ -20,7 +20,7 @@ func labCommand() *cobra.Command {
 		Use: "lab", Short: "Try a federation against a scenario", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return errors.New("try `baton lab run SCENARIO.yaml --out DIR`") },
 	}
-	cmd.AddCommand(labRunCommand(), labSweepCommand())
+	cmd.AddCommand(labRunCommand(), labSweepCommand(), labEchoCommand())
 	return cmd
 }
 

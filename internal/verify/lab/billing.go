@@ -3,14 +3,13 @@ package lab
 import (
 	"context"
 	"fmt"
-	"maps"
+	"math"
 	"sync"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
-	"baton/internal/verify/lab/history"
 )
 
 const (
@@ -22,77 +21,62 @@ const (
 	drainPatience = 30 * time.Second
 )
 
-// billing is how far the lab, as the billing consumer, has got.
-type billing struct {
-	mu           sync.Mutex
-	cursors      map[session.ShardID]uint64
-	meteredBytes uint64 // of this host's subscribers
+// ledger is a home shard's part of the billing export, and how far this host has read it.
+type ledger struct {
+	shard  session.ShardID
+	cursor uint64
 }
 
-func (b *billing) standing() (meteredBytes uint64, cursors map[session.ShardID]uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	cursors = map[session.ShardID]uint64{}
-	maps.Copy(cursors, b.cursors)
-	return b.meteredBytes, cursors
-}
-
-// readLedgers records what is new in every ledger for this host's subscribers. One call runs at a time.
-func (r *run) readLedgers(ctx context.Context) error {
-	if len(r.crowds) == 0 {
-		return nil
+// takeLedgers gives this host its share of the ledgers.
+func (r *run) takeLedgers() {
+	for i, shard := range r.topology.GroundShards {
+		if r.crowdHosts[i%len(r.crowdHosts)] == r.HostIndex {
+			r.ledgers = append(r.ledgers, &ledger{shard: shard})
+		}
 	}
-	_, cursors := r.billing.standing()
-	return inParallel(r.topology.GroundShards, func(shard session.ShardID) error {
-		for at, end := cursors[shard], cursors[shard]+1; at < end; {
-			limited, cancel := context.WithTimeout(ctx, drainPatience)
-			page, err := r.api.ReadLedger(limited, shard, at, admin.MaxBatch)
-			if cancel(); err != nil {
-				return fmt.Errorf("reading the ledger of %s: %w", r.topology.ShardName(shard), err)
+}
+
+// readLedgers passes on what is new in this host's ledgers. One call runs at a time.
+func (r *run) readLedgers(ctx context.Context) error {
+	return inParallel(r.ledgers, func(l *ledger) error {
+		// It stops at the end that it first hears of, since a busy ledger has no other.
+		for end := uint64(math.MaxUint64); l.cursor < end; {
+			pageEnd, err := r.readPage(ctx, l)
+			if err != nil {
+				return fmt.Errorf("reading the ledger of %s: %w", r.topology.ShardName(l.shard), err)
 			}
-			if at == cursors[shard] {
-				end = page.End
-			}
-			if len(page.Records) == 0 {
-				return nil
-			}
-			if err := r.recordBills(shard, page); err != nil {
-				return err
-			}
-			at = page.First + uint64(len(page.Records))
+			end = min(end, pageEnd)
 		}
 		return nil
 	})
 }
 
-func (r *run) recordBills(shard session.ShardID, page admin.LedgerPage) error {
-	var metered uint64
-	for i, charge := range page.Records {
-		// A bill for somebody without a phone goes with the first crowd, for the checker to find.
-		if phone, known := r.Plan.PhoneWith(charge.Usage.IMSI); known && !r.holds(phone) || !known && !r.ownCrowd[0] {
-			continue
-		}
-		if err := r.recorder.Bill(history.Bill{Home: shard, Position: page.First + uint64(i), Charge: charge}); err != nil {
-			return err
-		}
-		metered += charge.Usage.UplinkBytes + charge.Usage.DownlinkBytes
+// readPage passes on one page, and returns where the ledger ends.
+func (r *run) readPage(ctx context.Context, l *ledger) (end uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	page, err := r.api.ReadLedger(ctx, l.shard, l.cursor, admin.MaxBatch)
+	switch {
+	case err != nil:
+		return 0, err
+	case len(page.Records) == 0:
+		return l.cursor, nil
+	case page.First < l.cursor:
+		return 0, fmt.Errorf("asked for position %d, it went back to %d", l.cursor, page.First)
 	}
-	r.billing.mu.Lock()
-	defer r.billing.mu.Unlock()
-	r.billing.meteredBytes += metered
-	r.billing.cursors[shard] = page.First + uint64(len(page.Records))
-	return nil
+	if err := r.postBills(ctx, l.shard, page); err != nil {
+		return 0, err
+	}
+	l.cursor = page.First + uint64(len(page.Records))
+	return page.End, nil
 }
 
-// consume reads the export, and on the first host lets the homes drop what every host has recorded.
+// consume reads this host's ledgers, and lets their homes drop what has been recorded.
 func (r *run) consume(ctx context.Context) error {
-	if err := r.readLedgers(ctx); err != nil || !r.first() {
+	if err := r.readLedgers(ctx); err != nil {
 		return err
 	}
-	cursors := r.total(ctx).Cursors
-	return inParallel(r.topology.GroundShards, func(shard session.ShardID) error {
-		return r.api.CommitLedger(ctx, shard, cursors[shard])
-	})
+	return inParallel(r.ledgers, func(l *ledger) error { return r.api.CommitLedger(ctx, l.shard, l.cursor) })
 }
 
 // drain records the export until all usage has reached it, or no more does.

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"baton/internal/model/session"
 	"baton/internal/verify/lab/crowd"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/meet"
@@ -129,7 +128,6 @@ type standing struct {
 	Crowds       int // that have reported
 	Left, Due    map[int]int
 	MeteredBytes uint64
-	Cursors      map[session.ShardID]uint64 // how far each ledger has been recorded
 }
 
 func newStanding() standing {
@@ -155,7 +153,7 @@ func (s *standing) add(p crowd.Progress) {
 
 func (r *run) ownStanding() standing {
 	s := newStanding()
-	s.MeteredBytes, s.Cursors = r.billing.standing()
+	s.MeteredBytes = r.inbox.metered()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, c := range r.crowds {
@@ -190,11 +188,6 @@ func (r *run) total(ctx context.Context) standing {
 		s.Crowds, s.MeteredBytes = s.Crowds+other.Crowds, s.MeteredBytes+other.MeteredBytes
 		for i, due := range other.Due {
 			s.Left[i], s.Due[i] = s.Left[i]+other.Left[i], s.Due[i]+due
-		}
-		for _, shard := range r.topology.GroundShards {
-			if at, reads := s.Cursors[shard]; !reads || other.Cursors[shard] < at {
-				s.Cursors[shard] = other.Cursors[shard]
-			}
 		}
 	}
 	return s

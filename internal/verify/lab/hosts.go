@@ -65,22 +65,26 @@ func (r *run) first() bool { return r.HostIndex == 0 }
 
 func (r *run) shared() bool { return len(r.Hosts) > 1 }
 
-// openBoard serves the board or reaches it, and returns what closes it.
-func (r *run) openBoard() (closeBoard func() error, err error) {
-	key := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v %q", r.Plan.Text, r.Hosts, r.Secret)))
-	local := &meet.Local{}
-	r.board = local
+// key is what the hosts of one run have in common.
+func (r *run) key() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v %q", r.Plan.Text, r.Hosts, r.Secret)))
+}
+
+// openBoard serves the board or joins it, and returns what closes it.
+func (r *run) openBoard(ctx context.Context) (closeBoard func() error, err error) {
+	local := meet.NewLocal()
+	r.board, r.endJoining = local, local.EndJoining
 	if !r.first() {
-		r.board = meet.NewRemote(net.JoinHostPort(r.Hosts[0].Name, strconv.Itoa(r.Port)), key, hostPatience)
+		r.board, err = meet.Join(ctx, net.JoinHostPort(r.Hosts[0].Name, strconv.Itoa(r.Port)), r.key(), hostPatience)
 	}
 	if !r.first() || !r.shared() {
-		return func() error { return nil }, nil
+		return func() error { return nil }, err
 	}
 	listener, err := net.Listen("tcp4", ":"+strconv.Itoa(r.Port))
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another --port", err)
 	}
-	server := &http.Server{Handler: local.Handler(key), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: local.Handler(r.key()), ReadHeaderTimeout: 10 * time.Second}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			r.abort(err)

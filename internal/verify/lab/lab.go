@@ -59,24 +59,26 @@ const (
 // run is one host's part in a run.
 type run struct {
 	Options
-	began     time.Time
-	abort     context.CancelCauseFunc
-	board     meet.Board
-	leftovers []string     // paths that an earlier run may have left
-	rejoined  bool         // this host was in the run before it lost power or was replaced
-	watched   map[int]bool // the storms that a `when` waits for
+	began      time.Time
+	abort      context.CancelCauseFunc
+	board      meet.Board
+	endJoining func()       // on the first host: from now on, a host that asks to join is one of the next run
+	leftovers  []string     // paths that an earlier run may have left
+	rejoined   bool         // this host was in the run before it lost power or was replaced
+	watched    map[int]bool // the storms that a `when` waits for
 
-	topology   *federation.Topology
-	api        *client.Client
-	recorder   *history.Recorder
-	nodes      map[session.NodeID]*node
-	crowds     []*crowdProcess
-	shares     map[session.NodeID]share
-	ownCrowd   []bool // by crowd
-	crowdHosts []int
-	readers    sync.WaitGroup // of the crowds' output
-	billing    billing
-	start      atomic.Int64 // the mono.Time at which the scenario's clock reads zero
+	topology    *federation.Topology
+	api         *client.Client
+	recorder    *history.Recorder
+	nodes       map[session.NodeID]*node
+	crowds      []*crowdProcess
+	shares      map[session.NodeID]share
+	hostOfCrowd []int
+	crowdHosts  []int          // each once
+	readers     sync.WaitGroup // of the crowds' output
+	ledgers     []*ledger      // this host's share
+	inbox       inbox
+	start       atomic.Int64 // the mono.Time at which the scenario's clock reads zero
 
 	rigMu sync.Mutex
 	rig   rig.Setup
@@ -99,14 +101,14 @@ func Run(ctx context.Context, o Options) (report *check.Report, err error) {
 	if err := o.Plan.CheckExpect(func(field string) bool { return slices.Contains(fields, field) }); err != nil {
 		return nil, err
 	}
-	release, err := r.claimOut()
+	release, err := r.claimOut(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, release()) }()
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	closeBoard, err := r.openBoard()
+	closeBoard, err := r.openBoard(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -177,6 +179,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := r.prepareFiles(); err != nil {
 		return err
 	}
+	if err := r.openInbox(ctx); err != nil {
+		return err
+	}
 	if err := meet.Post(ctx, r.board, noteOf("started", r.HostIndex), true); err != nil {
 		return err
 	}
@@ -205,19 +210,15 @@ func (r *run) takeShare(processors []int) {
 	r.shares = shareOut(r.topology, own, processors)
 	for i, c := range r.Plan.Crowds {
 		host := placed[c.Gateway.Shard(0).Node(0)]
-		if r.ownCrowd = append(r.ownCrowd, host == r.HostIndex); host == r.HostIndex {
+		r.hostOfCrowd = append(r.hostOfCrowd, host)
+		if host == r.HostIndex {
 			r.crowds = append(r.crowds, &crowdProcess{index: i})
 		}
 		if !slices.Contains(r.crowdHosts, host) {
 			r.crowdHosts = append(r.crowdHosts, host)
 		}
 	}
-	if len(r.crowds) > 0 {
-		r.billing.cursors = map[session.ShardID]uint64{}
-		for _, shard := range r.topology.GroundShards {
-			r.billing.cursors[shard] = 0
-		}
-	}
+	r.takeLedgers()
 	for _, step := range r.Plan.Steps {
 		if step.Trigger != nil {
 			for _, storm := range step.Trigger.Storms {
@@ -296,7 +297,7 @@ func (r *run) startClock(ctx context.Context) (wallStart time.Time, err error) {
 		return wallStart, err
 	}
 	r.start.Store(int64(start.Add(ahead)))
-	r.say("the clock starts, and runs for %v", r.Plan.RunFor)
+	r.say("the clock starts at %s UTC, and runs for %v", time.Now().Add(-r.clock()).UTC().Format("15:04:05.000"), r.Plan.RunFor)
 	return wallStart, r.tell(ctx, crowd.Command{Do: crowd.Start, At: start.Add(ahead)})
 }
 

@@ -74,11 +74,11 @@ func TestMovesAreAnnouncedTheirNoticeAhead(t *testing.T) {
 
 func TestTheOutputDirectoryIsLockedAndOthersFilesAreSpared(t *testing.T) {
 	r := &run{Options: Options{Out: t.TempDir()}}
-	release, err := r.claimOut()
+	release, err := r.claimOut(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := r.claimOut(); err == nil || !strings.Contains(err.Error(), "another run is using") {
+	if _, err := r.claimOut(t.Context()); err == nil || !strings.Contains(err.Error(), "another run is using") {
 		t.Errorf("a second run got %v", err)
 	}
 	if err := release(); err != nil {
@@ -88,7 +88,7 @@ func TestTheOutputDirectoryIsLockedAndOthersFilesAreSpared(t *testing.T) {
 	if err := os.Mkdir(filepath.Join(r.Out, logsDir), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := r.claimOut(); err == nil || !strings.Contains(err.Error(), "no lab run made it") {
+	if _, err := r.claimOut(t.Context()); err == nil || !strings.Contains(err.Error(), "no lab run made it") {
 		t.Errorf("a directory with somebody's logs got %v", err)
 	}
 }

@@ -63,7 +63,7 @@ func (r *run) provision(ctx context.Context) error {
 func planName(step *scenario.Step) string { return fmt.Sprintf("lab-%d", step.Index) }
 
 // holds reports whether a phone is in one of this host's crowds.
-func (r *run) holds(phone int) bool { return r.ownCrowd[r.Plan.CrowdOf(phone)] }
+func (r *run) holds(phone int) bool { return r.hostOfCrowd[r.Plan.CrowdOf(phone)] == r.HostIndex }
 
 // operate makes a Revoke, Replan or Credit for this host's phones, and records it.
 func (r *run) operate(ctx context.Context, step *scenario.Step) error {

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -37,7 +38,7 @@ func (r *run) dataDir() string {
 }
 
 // claimOut locks the output directory and clears it of an earlier run. It refuses to remove anything else.
-func (r *run) claimOut() (release func() error, err error) {
+func (r *run) claimOut(ctx context.Context) (release func() error, err error) {
 	if err := os.MkdirAll(r.Out, 0o755); err != nil {
 		return nil, err
 	}
@@ -58,7 +59,7 @@ func (r *run) claimOut() (release func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := r.lockOut(ctx, lock); err != nil {
 		return nil, errors.Join(fmt.Errorf("another run is using %s: %w", r.Out, err), lock.Close())
 	}
 	r.leftovers = ours
@@ -69,6 +70,18 @@ func (r *run) claimOut() (release func() error, err error) {
 		}
 		return errors.Join(err, lock.Close())
 	}, nil
+}
+
+// lockOut takes the lock. A host of an earlier run, whose first host went without a word,
+// ends when it finds that another has taken its place. So on many hosts it is worth waiting for.
+func (r *run) lockOut(ctx context.Context, lock *os.File) error {
+	giveUp := time.Now().Add(farewell)
+	for {
+		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil || !r.shared() || time.Now().After(giveUp) || sleep(ctx, 100*time.Millisecond) != nil {
+			return err
+		}
+	}
 }
 
 // clearOut removes what an earlier run left. A host that has come back keeps its logs and its disks.

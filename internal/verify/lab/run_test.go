@@ -4,6 +4,7 @@ package lab_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -142,6 +143,36 @@ func TestHostsShareARunAndOneIsReplacedInMidStorm(t *testing.T) {
 		}
 	}
 	checkAgain(t, all[0])
+}
+
+func TestEachHostStartsTheNextRunAsSoonAsItsLastHasEnded(t *testing.T) {
+	t.Parallel()
+	hosts := fmt.Sprintf("127.%[1]d.%[2]d.1=phones,127.%[1]d.%[2]d.2=phones,127.%[1]d.%[2]d.3=nodes,127.%[1]d.%[2]d.4=nodes", 1+rand.N(250), rand.N(250))
+	port := strconv.Itoa(10000 + rand.N(6000))
+	host := func(i int) *labRun {
+		return start(t, "tiny.yaml", "--set", "sizing.crowd_phones=20", "--set", "phones.few.data=50%", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i))
+	}
+	last := []*labRun{host(0), host(1), host(2), host(3)}
+	// The first host waits for a straggler, with its board open, while two others come back for more.
+	last[3].await("draining usage")
+	if err := last[3].cmd.Process.Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	var next []*labRun
+	for _, i := range []int{1, 2, 0} {
+		last[i].exit(0)
+		next = append(next, host(i))
+	}
+	if err := last[3].cmd.Process.Signal(syscall.SIGCONT); err != nil {
+		t.Fatal(err)
+	}
+	last[3].await("it has begun another run")
+	last[3].exit(2)
+	for _, r := range append(next, host(3)) {
+		if report := r.report(0); report.Usage.MeteredBytes != report.Usage.DeliveredBytes || report.Usage.Billed == 0 {
+			t.Errorf("usage is %+v", report.Usage)
+		}
+	}
 }
 
 // await waits until the run has printed some text.

@@ -101,7 +101,10 @@ func (r *run) judge(ctx context.Context, run history.Run) (*check.Report, error)
 	if err != nil {
 		return nil, err
 	}
-	report, err := decide(ctx, r, "report", func() (*check.Report, error) { return r.merge(ctx, own) })
+	report, err := decide(ctx, r, "report", func() (*check.Report, error) {
+		defer r.endJoining()
+		return r.merge(ctx, own)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +179,7 @@ func (r *run) leave(ctx context.Context) {
 func (r *run) watchOthers(ctx context.Context) {
 	why, err := meet.Await[string](ctx, r.board, "failed")
 	if err == nil {
+		r.endJoining()
 		err = failedElsewhere(why)
 	}
 	r.abort(err)
@@ -188,6 +192,7 @@ func (f failedElsewhere) Error() string { return string(f) }
 // tellOthers says that the run has failed here. A host of nodes only that is
 // interrupted keeps quiet: to the others, that is one more fault from outside.
 func (r *run) tellOthers(ctx context.Context, err error) {
+	r.endJoining()
 	_, known := errors.AsType[failedElsewhere](err)
 	if !r.first() && !r.Hosts[r.HostIndex].Phones && errors.Is(err, context.Canceled) {
 		return

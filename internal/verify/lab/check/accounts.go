@@ -114,7 +114,7 @@ func (all accounts) readActions(dir string, w *world, s *Summary) error {
 }
 
 // readBills charges the accounts, and judges what concerns no one phone.
-func (all accounts) readBills(dir string, w *world, s *Summary) error {
+func (all accounts) readBills(dir string, s *Summary) error {
 	files, err := history.BillFiles(dir)
 	if err != nil {
 		return err
@@ -128,7 +128,6 @@ func (all accounts) readBills(dir string, w *world, s *Summary) error {
 			return history.ReadBills(path, func(b *history.Bill) error {
 				owner, fresh := all[b.Usage.IMSI], positions.add(b.Position)
 				switch {
-				case owner == nil && w.run.Hosts > 1: // another host's phone
 				case owner == nil:
 					verdicts[i].fail(func() string { return fmt.Sprintf("%v has no phone, but was billed", b.Usage.IMSI) })
 				case !fresh && b.Usage.Kind == session.UsageMetered:

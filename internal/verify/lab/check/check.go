@@ -95,7 +95,7 @@ func summarize(dir string, shareEvents uint64) (*Summary, error) {
 	if err := accounts.readActions(dir, w, all); err != nil {
 		return nil, err
 	}
-	if err := accounts.readBills(dir, w, all); err != nil {
+	if err := accounts.readBills(dir, all); err != nil {
 		return nil, err
 	}
 	for _, f := range w.faults {

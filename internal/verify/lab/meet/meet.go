@@ -5,12 +5,14 @@ package meet
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/base/mono"
@@ -55,17 +57,30 @@ func Peek[T any](ctx context.Context, b Board, name string) (value *T, err error
 
 const (
 	// pathPrefix carries the version of this protocol.
-	pathPrefix = "/lab/1/"
+	pathPrefix = "/lab/2/"
+	// runHeader names the run that a request is for.
+	runHeader = "Baton-Run"
 	// longPoll is how long one request waits for a note before it is asked again.
 	longPoll = 5 * time.Second
 	maxNote  = 1 << 30
 )
 
-// Local is the board in the first host's memory. The zero value is empty.
+// Local is the board in the first host's memory.
+//
+// Runs follow each other at one address, often with one key. So a board has a name of
+// its own, which a host learns by joining. It takes no request that was meant for another.
 type Local struct {
+	name  string
+	over  atomic.Bool // nobody may join
 	mu    sync.Mutex
 	slots map[string]*slot
 }
+
+// NewLocal returns an empty board.
+func NewLocal() *Local { return &Local{name: rand.Text(), slots: map[string]*slot{}} }
+
+// EndJoining makes hosts that ask to join wait for the next board. Those that have joined can still read this one.
+func (l *Local) EndJoining() { l.over.Store(true) }
 
 type slot struct {
 	note    []byte
@@ -73,9 +88,6 @@ type slot struct {
 }
 
 func (l *Local) slot(name string) *slot {
-	if l.slots == nil {
-		l.slots = map[string]*slot{}
-	}
 	if l.slots[name] == nil {
 		l.slots[name] = &slot{written: make(chan struct{})}
 	}
@@ -133,11 +145,29 @@ func (l *Local) Handler(key string) http.Handler {
 			http.Error(w, fmt.Sprintf("a note is JSON of at most %d bytes", maxNote), http.StatusBadRequest)
 		}
 	})
+	join := Guard(key, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, l.name) }))
+	joined := Guard(key, mux)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch name := r.Header.Get(runHeader); {
+		case name == "" && l.over.Load():
+			http.Error(w, "its last run is still ending", http.StatusServiceUnavailable)
+		case name == "":
+			join.ServeHTTP(w, r)
+		case name == l.name:
+			joined.ServeHTTP(w, r)
+		default:
+			http.Error(w, "it has begun another run", http.StatusGone)
+		}
+	})
+}
+
+// Guard lets only requests with the key through.
+func Guard(key string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+key)) != 1 {
 			http.Error(w, "it runs with another scenario, list of hosts or secret", http.StatusForbidden)
 			return
 		}
-		mux.ServeHTTP(w, r)
+		next.ServeHTTP(w, r)
 	})
 }

@@ -17,17 +17,32 @@ import (
 // Remote is the board as the other hosts reach it. It rides out partitions by asking again.
 type Remote struct {
 	address, key string
+	name         string // the board's
 	patience     time.Duration
-	http         *http.Client
 }
 
-// NewRemote returns the board at HOST:PORT. A call fails once the first host has been silent for patience.
-func NewRemote(address, key string, patience time.Duration) *Remote {
-	return &Remote{address, key, patience, &http.Client{Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: time.Second}).DialContext,
-		ResponseHeaderTimeout: longPoll + 2*time.Second,
-		MaxIdleConnsPerHost:   16,
-	}}}
+var client = &http.Client{Transport: &http.Transport{
+	DialContext:           (&net.Dialer{Timeout: time.Second}).DialContext,
+	ResponseHeaderTimeout: longPoll + 2*time.Second,
+	MaxIdleConnsPerHost:   16,
+}}
+
+// Join waits for a board at HOST:PORT that takes hosts. It fails, as later calls do, once the first host has been silent for patience.
+func Join(ctx context.Context, address, key string, patience time.Duration) (*Remote, error) {
+	r := &Remote{address: address, key: key, patience: patience}
+	name, err := r.call(ctx, http.MethodGet, "join", nil)
+	r.name = string(name)
+	return r, err
+}
+
+// Deliver posts something once, to a handler behind Guard.
+func Deliver(ctx context.Context, address, key string, body []byte) error {
+	r := Remote{address: address, key: key}
+	status, answer, err := r.try(ctx, http.MethodPost, "", body)
+	if err == nil && status != http.StatusOK {
+		return fmt.Errorf("%s refuses: %s", address, bytes.TrimSpace(answer))
+	}
+	return err
 }
 
 // Put implements Board.
@@ -76,6 +91,9 @@ func (r *Remote) Ahead(ctx context.Context) (ahead time.Duration, err error) {
 func (r *Remote) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	for giveUp := time.Now().Add(r.patience); ; {
 		status, answer, err := r.try(ctx, method, path, body)
+		if status == http.StatusServiceUnavailable {
+			err = errors.New(string(bytes.TrimSpace(answer)))
+		}
 		switch {
 		case err == nil && status == http.StatusOK:
 			return answer, nil
@@ -98,7 +116,8 @@ func (r *Remote) try(ctx context.Context, method, path string, body []byte) (sta
 		return 0, nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+r.key)
-	resp, err := r.http.Do(req)
+	req.Header.Set(runHeader, r.name)
+	resp, err := client.Do(req)
 	if err != nil {
 		return 0, nil, err
 	}

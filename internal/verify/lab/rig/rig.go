@@ -118,11 +118,7 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 		}
 		r.FS = r.disk
 	}
-	address := t.Node(self).Address
-	if !address.Addr().IsLoopback() {
-		address = netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
-	}
-	conn, err := udp.Listen(address)
+	conn, err := udp.Listen(Bound(t.Node(self).Address))
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +129,14 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 	}
 	go r.follow(rigFile, changed)
 	return r, nil
+}
+
+// Bound returns what a process binds to be reached at an address. Another host may know it by one that it does not have.
+func Bound(address netip.AddrPort) netip.AddrPort {
+	if address.Addr().IsLoopback() {
+		return address
+	}
+	return netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
 }
 
 // follow ends the process if it cannot do as it is told: a run without its faults would prove nothing.
