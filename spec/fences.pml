@@ -1,10 +1,11 @@
 /* One handover or surrender, seen from the packet path while the profile changes:
- * a source and a target whose replicas lag by any amount, an anchor and the phone.
- * It follows internal/dataplane/forward, internal/control/serving and internal/phone.
+ * a source and a target whose replicas lag by any amount, the anchor, a gateway and the phone.
+ * It follows internal/dataplane, internal/control/serving and internal/phone.
  *
  * The source serves epoch 1, the target holds the grant of epoch 2, and parking
  * uses epoch 3. The last profile version is a bar. Whatever has been sent on the
- * radio or to the anchor may arrive at any time, again and again, or never. */
+ * radio, to the anchor or to the gateway may arrive at any time, again and again, or never.
+ * So one anchor replica stands for all: what a slow one passes on is just late. */
 #include "check.h"
 
 bit stale_rejected, profile_order, revocation, atomic_handover;
@@ -22,6 +23,7 @@ bit stale_rejected, profile_order, revocation, atomic_handover;
 #define R_READY_VERSION   11 /* breaks atomic_handover: the source releases only to a profile no older than its own */
 #define R_CHECK_ON_APPLY  12 /* breaks atomic_handover: and checks that again when it applies the release */
 #define R_FREEZE          13 /* breaks atomic_handover: it quotes no newer profile afterwards */
+#define R_LAST_FENCE      14 /* breaks stale_rejected: each packet carries its epoch to the last receiver, which fences too */
 
 #define BARRED 3
 #define SOURCE 1 /* a core goes by its epoch */
@@ -50,6 +52,9 @@ bit sourceStopped, shown;
 byte logged = SOURCE, fence = SOURCE;
 bit barred;
 
+/* The gateway's fence, which is the highest epoch that it has taken. */
+byte taken = SOURCE;
+
 /* The phone. */
 byte epoch = SOURCE, floor = SOURCE, seen = 1;
 
@@ -57,7 +62,7 @@ byte epoch = SOURCE, floor = SOURCE, seen = 1;
 byte down;            /* RECORDs to the phone */
 byte stopNotice;      /* the version on a Release or Surrendered */
 byte up;              /* RECORDs from the phone, by the version that they echo */
-bit toAnchor[3];      /* by epoch */
+bit toAnchor[3], toGateway[3]; /* by epoch */
 
 /* What each has had proved to it. */
 byte phoneProved = SOURCE, anchorProved = SOURCE;
@@ -93,9 +98,19 @@ inline anchor(e) {
 		if
 		:: (e == fence || !KEPT(R_ANCHOR_FENCE)) && !(barred && KEPT(R_ANCHOR_BARS)) ->
 			promise(stale_rejected, e >= anchorProved);
-			promise(revocation, !barred)
+			promise(revocation, !barred);
+			toGateway[e] = 1
 		:: else
 		fi
+	}
+}
+
+inline gateway(e) {
+	d_step {
+		toGateway[e] && (e >= taken || !KEPT(R_LAST_FENCE)) ->
+		printf("the gateway takes a packet of epoch %d\n", e);
+		promise(stale_rejected, e >= taken);
+		taken = e
 	}
 }
 
@@ -169,6 +184,8 @@ active proctype anchorReplica() {
 	:: d_step { fence > logged -> printf("the anchor restarts, and forgets the ticket\n"); fence = logged; anchorProved = logged }
 	od
 }
+
+active proctype lastReceiver() { do :: gateway(SOURCE) :: gateway(TARGET) od }
 
 /* The phone may turn its radio to either core at any time. */
 active proctype phone() {
