@@ -15,7 +15,7 @@ import (
 
 func init() {
 	commands = append(commands, func() *cobra.Command {
-		return group("billing", "Take charging records from the homes", billingExportCommand, billingLoadCommand, billingShowCommand)
+		return group("billing", "Take charging records from the homes", billingExportCommand, billingLoadCommand, billingShowCommand, billingRecoverCommand)
 	})
 }
 
@@ -63,7 +63,7 @@ func billingExportCommand(dir *string) *cobra.Command {
 	}
 	format := cmd.Flags().String("format", string(charging.CSV), "csv, jsonl or parquet")
 	return consume(cmd, dir, func(_ context.Context, where string) (consumer, error) {
-		return charging.OpenFiles(where, charging.Format(*format))
+		return charging.OpenFiles(where, charging.Format(*format), func(note string) { cmd.PrintErrln(note) })
 	})
 }
 

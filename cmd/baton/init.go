@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,40 +87,41 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		f, err = o.layout.File()
 		return f, deploy.NewHomeKeys(), err
 	}
-	from := o.from
-	if from == "" {
-		from = filepath.Join(o.fromBackup, federation.FileName)
+	keys = deploy.NewHomeKeys()
+	var b *backup.Backup
+	if o.fromBackup != "" {
+		b, keys, err = openBackup(o.fromBackup, o.keysFrom)
+		if err != nil {
+			return f, keys, err
+		}
+		f = b.Topology.File
+		f.Cores = slices.Clone(f.Cores)
 	}
-	if f, err = deploy.ReadLayout(from); err == nil && cmd.Flags().Changed("pool") {
+	if o.from != "" {
+		f, err = deploy.ReadLayout(o.from)
+	}
+	if err == nil && cmd.Flags().Changed("pool") {
 		err = deploy.SharePool(&f, o.layout.Pool)
 	}
-	if err != nil || o.fromBackup == "" {
-		return f, deploy.NewHomeKeys(), err
+	if err != nil || b == nil {
+		return f, keys, err
 	}
-	keys, err = o.succeed(cmd, &f)
-	return f, keys, err
+	return f, keys, o.succeed(cmd, b, keys, &f)
 }
 
-// succeed makes f the successor of the backup's federation, and returns that one's keys.
-func (o *initOptions) succeed(cmd *cobra.Command, f *federation.File) (keys deploy.HomeKeys, err error) {
-	b, err := backup.Open(o.fromBackup)
-	if err != nil {
-		return keys, err
-	}
-	if keys, err = deploy.LoadHomeKeys(o.keysFrom); err != nil {
-		return keys, err
-	}
+// succeed makes f the successor of the backup's federation.
+func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.HomeKeys, f *federation.File) (err error) {
 	if err := b.CheckStopped(cmd.Context()); err != nil {
-		return keys, err
+		return err
 	}
 	now := time.Now()
 	stopped := now
 	if o.stopped != "now" {
 		if stopped, err = time.Parse(time.RFC3339, o.stopped); err != nil {
-			return keys, fmt.Errorf("--stopped-at %q is not now, or a time such as %s", o.stopped, now.UTC().Format(time.RFC3339))
+			return fmt.Errorf("--stopped-at %q is not now, or a time such as %s", o.stopped, now.UTC().Format(time.RFC3339))
 		}
 	}
-	return keys, b.Successor(f, keys.Home, stopped, now)
+	return b.Successor(f, keys.Home, stopped, now)
 }
 
 func parseHosts(texts []string) ([]netip.Addr, error) {

@@ -29,6 +29,15 @@ func TestARestoreReissuesNothing(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	old.says(0, "5,999 subscribers, 2 plans and 2 charging records", "backup", backup)
 	old.says(2, "not empty", "backup", backup)
+	files, err := filepath.Glob(filepath.Join(backup, "*"))
+	must(t, err)
+	for _, path := range files {
+		for _, clear := range []string{old.imsi(1), "447700900001", "gold", "127.0.0.1"} {
+			if strings.Contains(read(t, path), clear) {
+				t.Errorf("%s has %s in clear", filepath.Base(path), clear)
+			}
+		}
+	}
 
 	// Life goes on after the backup.
 	old.ok("subscriber", "add", old.imsi(2), "--k", simK, "--opc", simOPc)
@@ -51,6 +60,8 @@ func TestARestoreReissuesNothing(t *testing.T) {
 	s.says(2, "not the keys", append(succeed, "--keys-from", stranger.dir)...)
 	s.ok(append(succeed, "--pool", "10.9.0.0/16")...)
 	s.up()
+	s.says(0, `"subscriberIdentifier":"imsi-`+s.imsi(1), "billing", "recover", backup)
+	stranger.says(2, "not the keys", "billing", "recover", backup)
 	s.says(0, s.imsi(11)+" has lost its fixed address", "restore", backup)
 	s.says(0, "Restored 5,999", "restore", backup)
 	s.ok("subscriber", "add", s.imsi(2), "--k", simK, "--opc", simOPc)
@@ -69,7 +80,7 @@ func TestARestoreReissuesNothing(t *testing.T) {
 		t.Errorf("a phone got %s", address)
 	}
 
-	path := filepath.Join(backup, "ground-1.0.subscribers")
+	path := filepath.Join(backup, "ground-1.0.subscribers.sealed")
 	must(t, os.WriteFile(path, []byte(read(t, path)[1:]), 0o600))
-	s.says(2, "ground-1.0.subscribers is damaged", "restore", backup)
+	s.says(2, "ground-1.0.subscribers.sealed is damaged", "restore", backup)
 }

@@ -185,6 +185,34 @@ func TestPostgresGetsEachRecordOnceThoughTheConsumerIsKilled(t *testing.T) {
 	s.says(2, "the database was rolled back", "billing", "load", url)
 }
 
+func TestLoadNeedsFewRightsAndSaysWhoBlocksIt(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	db, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	defer func() { must(t, db.Close(t.Context())) }()
+	execute := func(sql string) {
+		t.Helper()
+		_, err := db.Exec(t.Context(), sql)
+		must(t, err)
+	}
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.says(0, "Delivered 0", "billing", "load", url)
+	s.provision(1)
+	phones := s.street(1)
+	phones.attach("ground-1")
+	phones.submit(3)
+	s.awaitUnexported(3)
+	execute(`create user loader; revoke create on schema public from public;
+		grant insert on charging_records to loader; grant select, insert, update on charging_cursors to loader`)
+	url = strings.Replace(url, "billing@", "loader@", 1)
+
+	execute("set idle_in_transaction_session_timeout = '40s'; begin; update charging_cursors set position = position")
+	s.says(2, fmt.Sprintf("locked by process %d of user billing", db.PgConn().PID()), "billing", "load", url)
+	execute("rollback")
+	s.says(0, "Delivered 3", "billing", "load", url)
+}
+
 func (s *site) awaitUnexported(records int) {
 	s.t.Helper()
 	eventually(s.t, func() error {

@@ -167,5 +167,8 @@ func TestTheFirstReleasesBackupRestores(t *testing.T) {
 			t.Errorf("%+v was restored as %+v", was, is)
 		}
 	}
+	if records := strings.Count(s.ok("billing", "recover", backup), "\n"); records != len(was.Billed) {
+		t.Errorf("the backup gives %d records, not %d", records, len(was.Billed))
+	}
 	s.street(8).attach("plane-1")
 }

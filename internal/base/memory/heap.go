@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// heapBytes is how much of the heap gets huge pages.
-	heapBytes = 4 << 30
+	// mostHeapBytes is how much of the heap gets huge pages, on a large machine.
+	mostHeapBytes = 4 << 30
 	// Memory is mapped this far ahead of the next collection, a huge page at a time.
 	aheadBytes    = 8 << 20
 	hugePageBytes = 2 << 20
@@ -42,15 +42,15 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room.
 func PrepareHeap(ctx context.Context) {
-	space := make([]byte, heapBytes)
+	space := make([]byte, claimable())
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(space)))
+	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
 	debug.SetGCPercent(backstopPercent)
-	go keepHeap(ctx, start)
+	go keepHeap(ctx, start, size)
 }
 
-func keepHeap(ctx context.Context, start uintptr) {
+func keepHeap(ctx context.Context, start, size uintptr) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
@@ -62,7 +62,7 @@ func keepHeap(ctx context.Context, start uintptr) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
-		for want := min(uintptr(limit(mostShare))+aheadBytes, heapBytes); mapped < want; mapped += hugePageBytes {
+		for want := min(uintptr(limit(mostShare))+aheadBytes, size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {

@@ -1,10 +1,10 @@
 // Package backup copies the homes' data while they run, and loads such a copy
 // into a new federation.
 //
-// A backup is a directory: the federation file, one file of subscribers and one
-// of unexported charging records for each home shard, and last of all a
-// manifest with the plans and every other file's hash. SIM keys are sealed with
-// the homes' backup key, which is not in it.
+// A backup is a directory of sealed files: the federation file, the plans and totals, and one
+// of subscribers and one of unexported charging records for each home shard. Last of all comes
+// a manifest, in clear, with each file's hash. Only the home key opens them, and the SIM
+// keys within need the homes' backup key too. Neither is in the backup.
 package backup
 
 import (
@@ -37,21 +37,29 @@ import (
 )
 
 const (
-	format         = 1
+	// In clearFormat only the SIM keys are sealed, and the manifest holds the Contents.
+	clearFormat = 1
+	format      = 2
+
 	manifestFile   = "manifest.json"
+	contentsFile   = "contents.json"
 	subscribersExt = ".subscribers"
 	recordsExt     = ".records.jsonl"
 )
 
-// Manifest describes a whole backup.
+// Manifest names a backup, and lets it be checked for damage without its keys.
 type Manifest struct {
-	Format      int               `json:"format"`
-	ID          string            `json:"id"`
-	Began       time.Time         `json:"began"`
-	Subscribers int               `json:"subscribers"`
-	Records     int               `json:"records"`
-	Plans       []model.Plan      `json:"plans"`
-	SHA256      map[string]string `json:"sha256"` // by file name
+	Format int               `json:"format"`
+	ID     string            `json:"id"`
+	Began  time.Time         `json:"began"`
+	SHA256 map[string]string `json:"sha256"` // by file name
+}
+
+// Contents is what a backup holds besides subscribers and records, and how many of those.
+type Contents struct {
+	Subscribers int          `json:"subscribers"`
+	Records     int          `json:"records"`
+	Plans       []model.Plan `json:"plans"`
 }
 
 type writer struct {
@@ -59,10 +67,11 @@ type writer struct {
 	client   *client.Client
 	mu       sync.Mutex
 	manifest Manifest
+	contents Contents
 }
 
 // Write backs up every home into dir, which must be new or empty.
-func Write(ctx context.Context, c *client.Client, dir string) (*Manifest, error) {
+func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error) {
 	if entries, err := os.ReadDir(dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty; name a new directory", dir)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -91,14 +100,18 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Manifest, error)
 		return nil, err
 	}
 	// Plans are never deleted, so those read last cover every subscriber read before.
-	if w.manifest.Plans, err = c.Plans(ctx); err != nil {
+	w.contents.Plans, err = c.Plans(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.file(contentsFile, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.contents) }); err != nil {
 		return nil, err
 	}
 	text, err := json.MarshalIndent(w.manifest, "", "  ")
 	if err != nil {
 		return nil, err
 	}
-	return &w.manifest, durable.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
+	return &w.contents, durable.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
 }
 
 func (w *writer) home(ctx context.Context, home session.ShardID) error {
@@ -127,22 +140,24 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.manifest.Subscribers += subscribers
-	w.manifest.Records += records
+	w.contents.Subscribers += subscribers
+	w.contents.Records += records
 	return err
 }
 
-// file writes one file to disk, and notes its hash.
+// file writes one sealed file to disk, and notes its hash.
 func (w *writer) file(name string, fill func(io.Writer) error) error {
-	file, err := os.OpenFile(filepath.Join(w.dir, name), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
 	hash := sha256.New()
-	out := bufio.NewWriter(io.MultiWriter(file, hash))
-	err = errors.Join(fill(out), out.Flush(), file.Sync(), file.Close())
+	err := durable.Write(filepath.Join(w.dir, name+sealedExt), 0o600, func(file io.Writer) error {
+		sealed, err := newSealer(io.MultiWriter(file, hash), w.client.Topology().HomeKey, label(w.manifest.ID, name))
+		if err != nil {
+			return err
+		}
+		out := bufio.NewWriterSize(sealed, messageBytes)
+		return errors.Join(fill(out), out.Flush(), sealed.Close())
+	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.manifest.SHA256[name] = hex.EncodeToString(hash.Sum(nil))
+	w.manifest.SHA256[name+sealedExt] = hex.EncodeToString(hash.Sum(nil))
 	return err
 }

@@ -3,9 +3,12 @@ package backup
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +17,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/aka"
 )
 
 func TestASuccessorWaitsUntilNoOldAddressCanBeLive(t *testing.T) {
@@ -65,11 +69,11 @@ func TestASuccessorWaitsUntilNoOldAddressCanBeLive(t *testing.T) {
 
 func TestAnUnfinishedOrNewerBackupIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "not a finished backup") {
+	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "not a finished backup") {
 		t.Errorf("got %v", err)
 	}
-	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format":2}`), 0o600))
-	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "format 2 is unknown") {
+	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format":3}`), 0o600))
+	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "format 3 is unknown") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -90,5 +94,37 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestASealedFileOpensOnlyWholeUnderItsNameAndKey(t *testing.T) {
+	keys, content := deploy.NewHomeKeys(), bytes.Repeat([]byte("001010000000001"), messageBytes/5)
+	var file bytes.Buffer
+	sealed, err := newSealer(&file, aka.PublicKey(keys.Home), label("b", "f"))
+	must(t, err)
+	_, err = sealed.Write(content)
+	must(t, errors.Join(err, sealed.Close()))
+	open := func(file []byte, key [32]byte, name string) ([]byte, error) {
+		opened, err := newUnsealer(bytes.NewReader(file), key, label("b", name))
+		must(t, err)
+		return io.ReadAll(opened)
+	}
+	whole, message := file.Bytes(), 4+messageBytes+sealedOverhead
+	if got, err := open(whole, keys.Home, "f"); err != nil || !bytes.Equal(got, content) {
+		t.Fatalf("%d of %d bytes came back, %v", len(got), len(content), err)
+	}
+	for what, c := range map[string]struct {
+		file []byte
+		key  [32]byte
+		name string
+	}{
+		"another key":      {whole, keys.Backup, "f"},
+		"another name":     {whole, keys.Home, "g"},
+		"no last message":  {whole[:len(whole)-4-sealedOverhead], keys.Home, "f"},
+		"a message is cut": {slices.Delete(slices.Clone(whole), encapsulated+message, encapsulated+2*message), keys.Home, "f"},
+	} {
+		if _, err := open(c.file, c.key, c.name); err == nil {
+			t.Error("it opened with", what)
+		}
 	}
 }

@@ -22,27 +22,41 @@ const maxPageBytes = 16 << 20
 // Backup is a backup whose files have been checked against its manifest.
 type Backup struct {
 	Manifest
+	Contents
 	Topology *federation.Topology // of the federation that it was taken from
 	dir      string
+	homeKey  [32]byte
 }
 
 // Open reads a backup's manifest, and checks that every file is there and undamaged.
-func Open(dir string) (*Backup, error) {
+func Open(dir string, homeKey [32]byte) (*Backup, error) {
 	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
 	}
-	b := &Backup{dir: dir}
+	b := &Backup{dir: dir, homeKey: homeKey}
 	if err := json.Unmarshal(text, &b.Manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
 	}
-	if b.Format != format {
-		return nil, fmt.Errorf("backup format %d is unknown; this build reads format %d", b.Format, format)
+	switch b.Format {
+	case clearFormat:
+	case format:
+		text, err = b.readAll(contentsFile)
+	default:
+		err = fmt.Errorf("backup format %d is unknown; this build reads formats up to %d", b.Format, format)
 	}
-	if err := b.verify(federation.FileName); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if b.Topology, err = federation.Load(filepath.Join(dir, federation.FileName)); err != nil {
+	if err := json.Unmarshal(text, &b.Contents); err != nil {
+		return nil, fmt.Errorf("the plans and totals of %s: %w", dir, err)
+	}
+	text, err = b.readAll(federation.FileName)
+	if err != nil {
+		return nil, err
+	}
+	b.Topology, err = federation.Parse(b.path(federation.FileName), text)
+	if err != nil {
 		return nil, err
 	}
 	for _, home := range b.Topology.GroundShards {
@@ -54,26 +68,71 @@ func Open(dir string) (*Backup, error) {
 	return b, nil
 }
 
+func (b *Backup) path(name string) string {
+	if b.Format != clearFormat {
+		name += sealedExt
+	}
+	return filepath.Join(b.dir, name)
+}
+
 func (b *Backup) verify(name string) error {
-	file, err := os.Open(filepath.Join(b.dir, name))
+	file, err := os.Open(b.path(name))
 	if err != nil {
 		return err
 	}
 	hash := sha256.New()
 	_, err = io.Copy(hash, file)
-	if err == nil && hex.EncodeToString(hash.Sum(nil)) != b.SHA256[name] {
+	if err == nil && hex.EncodeToString(hash.Sum(nil)) != b.SHA256[filepath.Base(file.Name())] {
 		err = fmt.Errorf("%s is damaged: its hash is not the manifest's", file.Name())
 	}
 	return errors.Join(err, file.Close())
 }
 
-// pages calls each with every page of one home shard's subscribers.
-func (b *Backup) pages(home session.ShardID, each func([]model.Provisioned) error) error {
-	file, err := os.Open(filepath.Join(b.dir, b.Topology.ShardName(home)+subscribersExt))
+// read passes the content of one file to use.
+func (b *Backup) read(name string, use func(io.Reader) error) error {
+	file, err := os.Open(b.path(name))
 	if err != nil {
 		return err
 	}
-	return errors.Join(readPages(bufio.NewReader(file), each), file.Close())
+	var content io.Reader = bufio.NewReader(file)
+	if b.Format != clearFormat {
+		content, err = newUnsealer(content, b.homeKey, label(b.ID, name))
+	}
+	if err == nil {
+		err = use(content)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// readAll checks a small file, and returns its content.
+func (b *Backup) readAll(name string) (text []byte, err error) {
+	if err := b.verify(name); err != nil {
+		return nil, err
+	}
+	err = b.read(name, func(content io.Reader) (err error) {
+		text, err = io.ReadAll(content)
+		return err
+	})
+	return text, err
+}
+
+// WriteRecords writes every charging record of the backup, as JSON Lines.
+func (b *Backup) WriteRecords(out io.Writer) error {
+	for _, home := range b.Topology.GroundShards {
+		err := b.read(b.Topology.ShardName(home)+recordsExt, func(content io.Reader) error {
+			_, err := io.Copy(out, content)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pages calls each with every page of one home shard's subscribers.
+func (b *Backup) pages(home session.ShardID, each func([]model.Provisioned) error) error {
+	return b.read(b.Topology.ShardName(home)+subscribersExt, func(content io.Reader) error { return readPages(content, each) })
 }
 
 func readPages(r io.Reader, each func([]model.Provisioned) error) error {

@@ -30,7 +30,7 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 	public := aka.PublicKey(homeKey)
 	switch {
 	case hex.EncodeToString(public[:]) != old.HomePublicKey:
-		return errors.New("these are not the keys of the federation that the backup was taken from")
+		return errWrongKeys
 	case f.MCC != old.MCC || f.MNC != old.MNC:
 		return fmt.Errorf("the backup's SIMs are of MCC %s and MNC %s", old.MCC, old.MNC)
 	case stopped.After(now):

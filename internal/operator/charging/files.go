@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/gofrs/flock"
@@ -24,14 +26,16 @@ const fileRecords = 1_000_000
 //	NAME          the cursor is past it, so it will never be written again
 //
 // Whoever reads the directory may therefore take away any file with no dot in front.
+// So the files cannot show a gap, and .position-LEDGER says how far the directory has come.
 type Files struct {
 	dir    string
 	format Format
 	lock   *flock.Flock
+	note   func(string)
 }
 
-// OpenFiles claims a directory for this process.
-func OpenFiles(dir string, format Format) (*Files, error) {
+// OpenFiles claims a directory for this process. It tells note of what is no error, but may be a surprise.
+func OpenFiles(dir string, format Format, note func(string)) (*Files, error) {
 	if _, err := NewWriter(io.Discard, format); err != nil {
 		return nil, err
 	}
@@ -44,7 +48,7 @@ func OpenFiles(dir string, format Format) (*Files, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("another export is writing to %s", dir)
 	}
-	return &Files{dir, format, lock}, nil
+	return &Files{dir, format, lock, note}, nil
 }
 
 // Close gives up the directory.
@@ -57,6 +61,9 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 			return 0, err
 		}
 		from, end, err := bounds(ctx, src, home)
+		if err == nil {
+			err = f.resume(LedgerName(src.Topology(), home), from)
+		}
 		for err == nil && from < end {
 			to := min(end, from+fileRecords)
 			name := fmt.Sprintf("%s_%012d-%012d.%s", LedgerName(src.Topology(), home), from, to-1, f.format)
@@ -68,6 +75,37 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		}
 		return written, err
 	})
+}
+
+func (f *Files) positionPath(ledger string) string { return filepath.Join(f.dir, ".position-"+ledger) }
+
+func (f *Files) setPosition(ledger string, position uint64) error {
+	return durable.WriteFile(f.positionPath(ledger), fmt.Appendln(nil, position), 0o640)
+}
+
+// resume fails unless the ledger's cursor is where this directory left off.
+func (f *Files) resume(ledger string, committed uint64) error {
+	text, err := os.ReadFile(f.positionPath(ledger))
+	if errors.Is(err, fs.ErrNotExist) {
+		if committed > 0 {
+			f.note(fmt.Sprintf("%s takes up %s at record %d; the earlier ones were exported before.", f.dir, ledger, committed))
+		}
+		return f.setPosition(ledger, committed)
+	}
+	if err != nil {
+		return err
+	}
+	position, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s is damaged: %w", f.positionPath(ledger), err)
+	case position < committed:
+		return fmt.Errorf("%s lacks its records %d to %d: another consumer took them, or the directory was rolled back; to go on without them, delete %s",
+			f.dir, position, committed-1, f.positionPath(ledger))
+	case position > committed:
+		return fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, committed)
+	}
+	return nil
 }
 
 func (f *Files) hidden(name, state string) string { return filepath.Join(f.dir, "."+name+state) }
@@ -89,6 +127,9 @@ func (f *Files) write(ctx context.Context, src Source, home session.ShardID, nam
 
 func (f *Files) publish(ctx context.Context, src Source, home session.ShardID, name string, to uint64) error {
 	if err := src.CommitLedger(ctx, home, to); err != nil {
+		return err
+	}
+	if err := f.setPosition(LedgerName(src.Topology(), home), to); err != nil {
 		return err
 	}
 	return durable.Rename(f.hidden(name, ".ready"), filepath.Join(f.dir, name))

@@ -72,7 +72,7 @@ func (l *ledger) CommitLedger(_ context.Context, _ session.ShardID, position uin
 }
 
 func deliver(t *testing.T, dir string, format Format, l *ledger) error {
-	files, err := OpenFiles(dir, format)
+	files, err := OpenFiles(dir, format, func(note string) { t.Log(note) })
 	must(t, err)
 	_, err = files.Deliver(t.Context(), l)
 	must(t, files.Close())
@@ -119,6 +119,27 @@ func TestACrashAtAnyStepStillGivesEachRecordOnce(t *testing.T) {
 	}
 }
 
+func TestRecordsThatWentElsewhereAreMissed(t *testing.T) {
+	for _, atFirst := range []uint64{0, 10} {
+		l, bill := newLedger(t, atFirst), t.TempDir()
+		must(t, deliver(t, bill, CSV, l))
+		collect(t, bill)
+		l.end = 15
+		must(t, deliver(t, t.TempDir(), CSV, l))
+		for _, l.end = range []uint64{15, 20} {
+			err := deliver(t, bill, CSV, l)
+			if err == nil || !strings.Contains(err.Error(), fmt.Sprintf("lacks its records %d to 14", atFirst)) || l.committed != 15 {
+				t.Fatalf("got %v, with the cursor at %d", err, l.committed)
+			}
+		}
+		must(t, os.Remove(filepath.Join(bill, ".position-ground-1.0_7")))
+		must(t, deliver(t, bill, CSV, l))
+		if l.committed != 20 {
+			t.Errorf("the export went on to %d", l.committed)
+		}
+	}
+}
+
 func TestTheFormatsAgree(t *testing.T) {
 	content := map[Format][]byte{}
 	for _, format := range []Format{CSV, JSONLines, Parquet} {
@@ -151,9 +172,9 @@ func TestTheFormatsAgree(t *testing.T) {
 
 func TestOneDirectoryHasOneWriter(t *testing.T) {
 	dir := t.TempDir()
-	first, err := OpenFiles(dir, CSV)
+	first, err := OpenFiles(dir, CSV, nil)
 	must(t, err)
-	if _, err := OpenFiles(dir, CSV); err == nil {
+	if _, err := OpenFiles(dir, CSV, nil); err == nil {
 		t.Error("a second export was let in")
 	}
 	must(t, first.Close())

@@ -2,6 +2,7 @@ package charging
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -30,18 +31,19 @@ func eachLedger(src Source, deliver func(home session.ShardID) (records uint64, 
 	var total atomic.Uint64
 	var group errgroup.Group
 	group.SetLimit(ledgersAtOnce)
-	for _, home := range src.Topology().GroundShards {
+	failures := make([]error, len(src.Topology().GroundShards))
+	for i, home := range src.Topology().GroundShards {
 		group.Go(func() error {
 			n, err := deliver(home)
 			total.Add(n)
 			if err != nil {
-				return fmt.Errorf("the ledger of %s: %w", src.Topology().ShardName(home), err)
+				failures[i] = fmt.Errorf("the ledger of %s: %w", src.Topology().ShardName(home), err)
 			}
 			return nil
 		})
 	}
 	err := group.Wait()
-	return total.Load(), err
+	return total.Load(), errors.Join(err, errors.Join(failures...))
 }
 
 // bounds returns a ledger's durable cursor, and the position after its last record.

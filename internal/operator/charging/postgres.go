@@ -2,11 +2,13 @@ package charging
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"baton/internal/model/session"
@@ -23,17 +25,72 @@ func OpenPostgres(ctx context.Context, url string) (*Postgres, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := pool.Exec(ctx, schema()); err != nil {
+	p := &Postgres{pool}
+	if err := p.transact(ctx, createTables); err != nil {
 		pool.Close()
 		return nil, err
 	}
-	return &Postgres{pool}, nil
+	return p, nil
+}
+
+// createTables leaves alone a table that exists, since even `if not exists` needs the right to create it.
+func createTables(ctx context.Context, tx pgx.Tx) error {
+	for _, table := range []struct{ name, columns string }{
+		{"charging_records", recordColumns()},
+		{"charging_cursors", "ledger text primary key, position bigint not null"},
+	} {
+		var exists bool
+		if err := tx.QueryRow(ctx, `select to_regclass($1) is not null`, table.name).Scan(&exists); err != nil {
+			return err
+		}
+		if exists {
+			continue
+		}
+		// The lock orders two consumers that start together.
+		_, err := tx.Exec(ctx, `select pg_advisory_xact_lock(hashtext('charging_records')); create table if not exists `+table.name+` (`+table.columns+`)`)
+		if err != nil {
+			return fmt.Errorf("creating the table %s: %w", table.name, err)
+		}
+	}
+	return nil
+}
+
+// transactionSettings hold for each transaction, where the server's own would be unsafe.
+// The home drops records on a commit's word. A consumer gives up on a lock, and the
+// server gives up on a consumer that has frozen with one.
+const transactionSettings = `select set_config(name, wanted, true)
+	from (values ('synchronous_commit', 'off', 'on'), ('lock_timeout', '0', '10s'), ('idle_in_transaction_session_timeout', '0', '2min'))
+	as settings (name, unsafe, wanted) where current_setting(name) = unsafe`
+
+const lockNotAvailable = "55P03"
+
+// transact runs do in a transaction. If that waits too long for a lock, the error says who may hold it.
+func (p *Postgres) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
+	err := pgx.BeginFunc(ctx, p.pool, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, transactionSettings); err != nil {
+			return err
+		}
+		return do(ctx, tx)
+	})
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || refusal.Code != lockNotAvailable {
+		return err
+	}
+	var holders string
+	lookErr := p.pool.QueryRow(ctx, `select coalesce(string_agg(distinct format('process %s of user %s', pid, usename), ', '), 'a session that has now ended')
+		from pg_locks join pg_stat_activity using (pid)
+		where granted and mode <> 'AccessShareLock' and datname = current_database()
+		and (relation in (to_regclass('charging_records'), to_regclass('charging_cursors')) or locktype = 'advisory')`).Scan(&holders)
+	if lookErr != nil {
+		return errors.Join(err, lookErr)
+	}
+	return fmt.Errorf("the tables are locked by %s; if that is abandoned, end it with pg_terminate_backend: %w", holders, err)
 }
 
 // sqlColumns is Columns as SQL folds them, so that queries need no quotes.
 func sqlColumns() []string { return strings.Fields(strings.ToLower(strings.Join(Columns, " "))) }
 
-func schema() string {
+func recordColumns() string {
 	definitions := sqlColumns()
 	for i, value := range new(Record).values() {
 		switch value.(type) {
@@ -45,10 +102,7 @@ func schema() string {
 			definitions[i] += " timestamptz not null"
 		}
 	}
-	// The statements are one transaction. The lock orders two consumers that start together.
-	return `select pg_advisory_xact_lock(hashtext('charging_records'));
-		create table if not exists charging_records (` + strings.Join(definitions, ", ") + `, primary key (recordid));
-		create table if not exists charging_cursors (ledger text primary key, position bigint not null)`
+	return strings.Join(definitions, ", ") + ", primary key (recordid)"
 }
 
 // Close ends the connections.
@@ -67,7 +121,7 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 		ledger := LedgerName(src.Topology(), home)
 		for position := committed; ; {
 			var added uint64
-			err := pgx.BeginFunc(ctx, p.pool, func(tx pgx.Tx) (err error) {
+			err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
 				position, added, err = store(ctx, tx, ledger, committed, func(from uint64, each func([]Record) error) error {
 					return read(ctx, src, home, from, min(end, from+4*pageRecords), each)
 				})
@@ -91,10 +145,6 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 
 // store locks a ledger's cursor, adds the records that follow it, and moves it past them.
 func store(ctx context.Context, tx pgx.Tx, ledger string, committed uint64, next func(from uint64, each func([]Record) error) error) (position, added uint64, err error) {
-	// The home drops records on this commit's word, whatever the server's own setting.
-	if _, err := tx.Exec(ctx, `select set_config('synchronous_commit', 'on', true) where current_setting('synchronous_commit') = 'off'`); err != nil {
-		return 0, 0, err
-	}
 	err = tx.QueryRow(ctx, `insert into charging_cursors values ($1, $2)
 		on conflict (ledger) do update set position = charging_cursors.position returning position`, ledger, committed).Scan(&position)
 	if err != nil {
