@@ -205,6 +205,9 @@ func subscriberListCommand(dir *string) *cobra.Command {
 			if page, err = c.Search(cmd.Context(), strings.TrimPrefix(append(args, "")[0], "+"), page.Next, min(left, 1000)); err != nil {
 				return err
 			}
+			for _, shard := range page.Unreachable {
+				cmd.PrintErrf("%s did not answer, so its subscribers are left out.\n", shard)
+			}
 			for _, s := range page.Subscribers {
 				t.row(subscriberCells(s)...)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -141,6 +142,50 @@ func (s *server) change(ctx context.Context, changes []model.Change) ([]admin.Re
 	return results, err
 }
 
+// located is where a subscriber lives, and its number. Its home is zero if it does not exist.
+type located struct {
+	home   session.CoreID
+	number session.MSISDN
+}
+
+// locate looks for each subscriber at every home. Once it has found them all, the other homes no longer matter.
+func (s *server) locate(ctx context.Context, subscribers []model.Subscriber) ([]located, error) {
+	t := s.node.Topology()
+	candidates := places{}
+	for _, ground := range t.Grounds {
+		for i := range subscribers {
+			candidates.add(t, ground, subscribers[i].IMSI, i)
+		}
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var mu sync.Mutex
+	found, missing := make([]located, len(subscribers)), len(subscribers)
+	err := candidates.each(func(shard session.ShardID, items []int) error {
+		infos, err := ask(ctx, s, shard, admin.GetSubscribers{IMSIs: pick(items, func(i int) session.IMSI { return subscribers[i].IMSI })})
+		mu.Lock()
+		defer mu.Unlock()
+		for _, i := range items { // the answer is in the order of the request
+			if len(infos) == 0 || infos[0].IMSI != subscribers[i].IMSI {
+				continue
+			}
+			if found[i].home == 0 {
+				found[i] = located{shard.Core(), infos[0].MSISDN}
+				missing--
+			}
+			infos = infos[1:]
+		}
+		if missing == 0 {
+			stop(errFound)
+		}
+		return err
+	})
+	if missing == 0 {
+		return found, nil
+	}
+	return found, err
+}
+
 // put creates or updates each subscriber at the one home where it lives, or is to live.
 //
 // It looks at the other homes before it creates a subscriber, and again
@@ -148,25 +193,29 @@ func (s *server) change(ctx context.Context, changes []model.Change) ([]admin.Re
 // later to finish therefore sees the other's copy, and withdraws its own.
 func (s *server) put(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
 	t := s.node.Topology()
-	homes := make([]session.CoreID, len(subscribers))
-	all := make([]int, len(subscribers))
-	floors := model.MarginsFor(t.Restore.LostSeconds)
-	for i := range subscribers {
-		floors.Floor(&subscribers[i].Subscriber)
-		homes[i], all[i] = cmp.Or(subscribers[i].Home, t.DefaultHome(subscribers[i].IMSI)), i
-	}
-	others, err := s.elsewhere(ctx, subscribers, homes, all)
+	found, err := s.locate(ctx, subscribers)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]admin.Result, len(subscribers))
-	targets := places{}
+	homes := make([]session.CoreID, len(subscribers))
+	floors := model.MarginsFor(t.Restore.LostSeconds)
 	for i := range subscribers {
-		if others[i] != 0 && subscribers[i].Home != 0 {
+		sub := &subscribers[i]
+		floors.Floor(&sub.Subscriber)
+		homes[i] = cmp.Or(found[i].home, sub.Home, t.DefaultHome(sub.IMSI))
+		if sub.Home != 0 && sub.Home != homes[i] {
 			results[i].Outcome = admin.OtherHome
-			continue
 		}
-		homes[i] = cmp.Or(others[i], homes[i])
+	}
+	numbered := renumbered(subscribers, found, having(results, 0))
+	refuseRepeatedNumbers(subscribers, numbered, results)
+	err = s.markTakenNumbers(ctx, subscribers, numbered, results, admin.NumberTaken)
+	if err != nil {
+		return nil, err
+	}
+	targets := places{}
+	for _, i := range having(results, 0) {
 		targets.add(t, homes[i], subscribers[i].IMSI, i)
 	}
 	// From here on, a client that hangs up must not leave a race unsettled.
@@ -178,18 +227,24 @@ func (s *server) put(ctx context.Context, subscribers []model.Subscriber) ([]adm
 		}
 		return err
 	})
-	return results, cmp.Or(s.withdrawDoubles(ctx, subscribers, homes, results), err)
+	doublesErr := s.withdrawDoubles(ctx, subscribers, homes, results)
+	numbered = renumbered(subscribers, found, having(results, admin.Created, admin.Updated))
+	return results, cmp.Or(doublesErr, err, s.markTakenNumbers(ctx, subscribers, numbered, results, admin.NumberShared))
+}
+
+// having returns the items whose outcome is one of these. It is zero until an item has been decided.
+func having(results []admin.Result, outcomes ...admin.Outcome) (items []int) {
+	for i, r := range results {
+		if slices.Contains(outcomes, r.Outcome) {
+			items = append(items, i)
+		}
+	}
+	return items
 }
 
 // withdrawDoubles deletes each subscriber that was just created and is now at another home too.
 func (s *server) withdrawDoubles(ctx context.Context, subscribers []model.Subscriber, homes []session.CoreID, results []admin.Result) error {
-	var created []int
-	for i, r := range results {
-		if r.Outcome == admin.Created {
-			created = append(created, i)
-		}
-	}
-	others, err := s.elsewhere(ctx, subscribers, homes, created)
+	others, err := s.elsewhere(ctx, subscribers, homes, having(results, admin.Created))
 	var doubles []model.Change
 	for i, other := range others {
 		if other != 0 {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -44,9 +45,12 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 			break
 		}
 		shard := t.GroundShards[place]
-		page, err := ask(ctx, s, shard, admin.ScanSubscribers{Cursor: cursor, Prefix: in.Prefix, Limit: in.Limit - len(list.Subscribers)})
-		if err != nil {
-			return nil, err
+		page, err := s.searchShard(ctx, shard, admin.ScanSubscribers{Cursor: cursor, Prefix: in.Prefix, Limit: in.Limit - len(list.Subscribers)})
+		switch {
+		case errors.Is(err, admin.ErrUnavailable) && in.Prefix != "" && ctx.Err() == nil:
+			list.Unreachable, page.End = append(list.Unreachable, t.ShardName(shard)), true
+		case err != nil:
+			return nil, s.shardError(shard, err)
 		}
 		for i := range page.Subscribers {
 			list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], shard.Core()))
@@ -56,6 +60,18 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 		}
 	}
 	return &reply[model.SubscriberList]{list}, nil
+}
+
+// searchShard waits out an election, and no longer. A search then goes on without the shard, and
+// names it. A listing, which has no prefix, is whole or fails: programs take it for everybody.
+func (s *server) searchShard(ctx context.Context, shard session.ShardID, scan admin.ScanSubscribers) (admin.SubscriberPage, error) {
+	limit := searchLimit
+	if scan.Prefix == "" {
+		limit = callLimit
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return admin.Do(ctx, s.node, shard, scan)
 }
 
 func (s *server) lookUp(ctx context.Context, in *SubscriberPath) (admin.SubscriberInfo, session.CoreID, error) {

@@ -10,6 +10,11 @@ import (
 
 // Code implements wire.Coder.
 func (r *PutSubscribers) Code(c *wire.Codec) {
+	r.codeSubscribers(c)
+	r.codeTopUps(c)
+}
+
+func (r *PutSubscribers) codeSubscribers(c *wire.Codec) {
 	wire.List(c, &r.Subscribers, func(s *Subscriber, c *wire.Codec) {
 		c.Fixed(s.IMSI[:])
 		c.Fixed(s.MSISDN[:])
@@ -25,9 +30,9 @@ func (r *PutSubscribers) Code(c *wire.Codec) {
 		wire.Int(c, &s.Epoch)
 		wire.Int(c, &s.Version)
 	})
-	if c.Reading() && !c.More() { // as the first release logged it
-		return
-	}
+}
+
+func (r *PutSubscribers) codeTopUps(c *wire.Codec) {
 	for i := range r.Subscribers {
 		wire.List(c, &r.Subscribers[i].TopUps, (*PastTopUp).Code)
 	}
@@ -48,7 +53,14 @@ func (r *GetSubscribers) Code(c *wire.Codec) {
 func (r PutSubscribers) GobEncode() ([]byte, error) { return wire.Append(nil, &r), nil }
 
 // GobDecode implements gob.GobDecoder.
-func (r *PutSubscribers) GobDecode(b []byte) error { return wire.Decode(b, r) }
+func (r *PutSubscribers) GobDecode(b []byte) error {
+	c := wire.Reader(b)
+	r.codeSubscribers(&c)
+	if c.More() { // the first release logged no top-ups
+		r.codeTopUps(&c)
+	}
+	return c.Err()
+}
 
 // GobEncode implements gob.GobEncoder.
 func (r GetSubscribers) GobEncode() ([]byte, error) { return wire.Append(nil, &r), nil }

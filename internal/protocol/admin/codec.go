@@ -22,8 +22,8 @@ func init() {
 	}
 }
 
-// Encode serialises a request, an answer or a Refusal. Requests are stored in
-// shards' logs in this form, so their types and fields keep their names.
+// Encode serialises a request, an answer or a Refusal. The first release stored
+// them in shards' logs in this form, so their types and fields keep their names.
 func Encode(v any) ([]byte, error) {
 	var buf bytes.Buffer
 	err := gob.NewEncoder(&buf).Encode(&v)

@@ -46,6 +46,7 @@ type SubscriberView struct {
 type SubscriberList struct {
 	Subscribers []SubscriberView `json:"subscribers"`
 	Next        string           `json:"next" doc:"The cursor of the next page; empty at the end"`
+	Unreachable []string         `json:"unreachable,omitempty" doc:"Home shards that did not answer, whose subscribers a search has left out"`
 }
 
 // SessionView is a session as its home sees it.

@@ -1,0 +1,113 @@
+package home
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+)
+
+const farAhead = 1 << 40
+
+// doors are the two ways to a challenge. Each takes the last refusal, if there was one.
+var doors = map[string]func(f *fixture, a Attach) Challenge{
+	"radio": (*fixture).challenge,
+	"AMF": func(f *fixture, a Attach) Challenge {
+		q := &admin.NewVector{IMSI: imsi, ServingNetwork: f.grounds.ServingNetwork(), Resync: a.Resync, RAND: a.RAND, AUTS: a.AUTS}
+		f.leader.VetVector(f.now, q)
+		v := f.NewVector(q, f.leader.random16())
+		f.leader.VectorMade(f.now, imsi, &v)
+		return Challenge{RAND: v.RAND, AUTN: v.AUTN}
+	},
+}
+
+func (f *fixture) refusalOf(c Challenge, sqn uint64) Attach {
+	f.t.Helper()
+	answer := f.answer(c, sqn)
+	f.require(answer.Outcome == aka.SyncFailure, "a SIM at %d does not ask to resynchronise", sqn)
+	return Attach{Resync: true, RAND: c.RAND, AUTS: answer.AUTS}
+}
+
+func TestOneResynchronisationBringsAHomeBackToItsSIM(t *testing.T) {
+	for name, challenge := range doors {
+		f := newFixture(t)
+		f.sub().sqn = farAhead
+		refusal := f.refusalOf(challenge(f, Attach{}), 64)
+		f.require(f.answer(challenge(f, refusal), 64).Outcome == aka.Accepted, "%s: the SIM refuses the second challenge too", name)
+		before := f.sub().sqn
+		challenge(f, refusal)
+		f.require(f.sub().sqn > before, "%s: the same AUTS has counted twice", name)
+	}
+}
+
+func TestARecordedAUTSLowersNoSQN(t *testing.T) {
+	for name, challenge := range doors {
+		for since, spoil := range map[string]func(f *fixture){
+			"another challenge":   func(f *fixture) { challenge(f, Attach{}) },
+			"one of another door": func(f *fixture) { f.sub().nextSQN(0) },
+			"its lifetime":        func(f *fixture) { f.now = f.now.Add(challengeLifetime + time.Millisecond) },
+			"an election":         func(f *fixture) { f.elect(2) },
+		} {
+			f := newFixture(t)
+			f.sub().sqn = farAhead
+			refusal := f.refusalOf(challenge(f, Attach{}), 64)
+			spoil(f)
+			challenge(f, refusal)
+			f.require(f.sub().sqn > farAhead, "%s, after %s: the SQN is %d", name, since, f.sub().sqn)
+		}
+	}
+}
+
+func TestAFloodInASubscribersNameCostsLittleAndKeepsNobodyOut(t *testing.T) {
+	f := newFixture(t)
+	flood := func() {
+		for range 1000 {
+			f.challenge(Attach{})
+		}
+	}
+	flood()
+	f.require(f.serial == maxUnanswered, "it cost %d log writes", f.serial)
+	refusal := f.refusalOf(f.challenge(Attach{}), farAhead)
+	flood()
+	c := f.challenge(refusal)
+	flood()
+	f.leader.Respond(c.Session, f.answer(c, farAhead).RESStar, Place{Shard: source})
+	f.commit()
+	f.require(f.sessions.Get(c.Session) != nil, "the true SIM did not get in")
+	f.require(f.challenge(Attach{}) != c, "a challenge that was answered is sent again")
+}
+
+func TestAWrongAnswerOrALateOneBeginsNoSession(t *testing.T) {
+	f := newFixture(t)
+	c := f.challenge(Attach{})
+	f.require(f.leader.Respond(c.Session, [16]byte{}, Place{Shard: source}) == session.CauseAuthentication, "a wrong RES* is taken")
+	f.run(challengeLifetime + time.Second)
+	f.require(f.leader.Respond(c.Session, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseChallengeExpired, "a late one is taken")
+}
+
+func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
+	f := newFixture(t)
+	l := f.attach(source)
+	f.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
+	f.Provision(&admin.Subscriber{IMSI: imsi, KeepKeys: true}, 0)
+	f.require(!l.recalled, "importing the same SIM again has ended its session")
+	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}}, 0)
+	bars := fed[*peer.Bar](f, f.grounds.AnchorOf(l.address))
+	f.require(len(fed[*peer.Recall](f, source)) == 1 && len(bars) == 1 && bars[0].Barred, "the old SIM is served on")
+	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Claim(f.resume(l, l.epoch, source), 0)
+	f.require(l.owner == 0, "the old SIM has resumed")
+}
+
+func TestNewKeysVoidAnAttachInProgress(t *testing.T) {
+	f := newFixture(t)
+	c := f.challenge(Attach{})
+	f.leader.Respond(c.Session, f.answer(c, 0).RESStar, Place{Shard: source})
+	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}}, 0)
+	f.commit()
+	f.require(f.sessions.Len() == 0, "a claim that was on its way into the log has begun a session")
+	f.require(f.leader.Respond(c.Session, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")
+}
