@@ -75,6 +75,7 @@ func TestAFolderImportsOnlyThoseAboveIt(t *testing.T) {
 // forbidden lists imports that the order of the layers would allow. Each name stands for a package and all below it.
 var forbidden = []struct{ from, to, why string }{
 	{"control/home", "protocol/radio", "the access protocol ends in control/shard"},
+	{"network/mesh", "protocol/admin", "the mesh knows nothing of the operator"},
 }
 
 func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"slices"
+	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 )
 
@@ -74,4 +76,31 @@ func (a *answers) code(c *wire.Codec) {
 			a.add(*name, slices.Clone(answer))
 		}
 	})
+}
+
+// pastCounts is this replica's count of operations, once a second for the last maxPastCounts. It is not replicated.
+type pastCounts []pastCount
+
+type pastCount struct {
+	at    mono.Time
+	count uint64
+}
+
+const maxPastCounts = 300
+
+func (p *pastCounts) note(now mono.Time, count uint64) {
+	n := len(*p)
+	if n == 0 || now.Sub((*p)[n-1].at) >= time.Second {
+		*p = append((*p)[max(0, n+1-maxPastCounts):], pastCount{now, count})
+	}
+}
+
+// at returns a count that the shard had reached by then.
+func (p pastCounts) at(then mono.Time) uint64 {
+	for _, past := range slices.Backward(p) {
+		if past.at <= then {
+			return past.count
+		}
+	}
+	return 0
 }

@@ -95,6 +95,21 @@ func TestARepeatThatIsAlreadyInTheLogChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAPastCountIsNeverTooHigh(t *testing.T) {
+	w := newWorld(t, 1, oneOnGround)
+	door := w.nodes[0]
+	for range 2 {
+		w.ask(door, firstHome, provision)
+		w.run(10 * time.Second)
+	}
+	for ago, want := range map[time.Duration]uint64{5 * time.Second: 2, 15 * time.Second: 1, time.Hour: 0} {
+		got := w.ask(door, firstHome, admin.CountOperations{Ago: ago})
+		if got != (admin.OperationCount{Count: want}) {
+			t.Errorf("%v ago: %v", ago, got)
+		}
+	}
+}
+
 func TestLargeAnswersAreBoundedAndTheirNamesKept(t *testing.T) {
 	var a answers
 	for name := range uint64(100) {

@@ -139,6 +139,9 @@ func (s *Shard) read(request any) any {
 	case admin.Inspect:
 		return m.serving.Inspect(r.Session)
 	case admin.CountOperations:
+		if r.Ago > 0 {
+			return admin.OperationCount{Count: s.pastCounts.at(s.now.Add(-r.Ago))}
+		}
 		return admin.OperationCount{Count: m.answers.count()}
 	}
 	if !s.ground {

@@ -96,6 +96,8 @@ type Shard struct {
 	forwardUntil mono.Time // as the packet path has it
 	returnedAt   mono.Time // when the replica last gained a forwarding lease
 
+	pastCounts pastCounts
+
 	malformed, shed uint64
 }
 
@@ -165,6 +167,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.now >= s.tickAt {
 		s.tickAt = s.now.Add(tickEvery)
 		s.relayEarly()
+		s.pastCounts.note(s.now, s.machine.answers.count())
 		if s.lead != nil {
 			s.lead.tick()
 		}

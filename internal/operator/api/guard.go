@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/operator/api/access"
-	"baton/internal/operator/api/model"
 )
 
 const maxBodyBytes = 4 << 20
@@ -140,7 +139,11 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			g.oversized.Add(1)
 			refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a body may have %d bytes at most; send smaller batches", maxBodyBytes))
 		default:
-			ctx := withRepeatKey(r.Context(), token.Name, r.Header.Get(model.RepeatHeader))
+			ctx, err := withRepeat(r.Context(), token.Name, r.Header)
+			if err != nil {
+				refuse(w, http.StatusBadRequest, err.Error())
+				return
+			}
 			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, tokenKey{}, token)))
 		}
 	}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
 	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
 
@@ -33,19 +36,24 @@ func (o *onceOnly) Call(ctx context.Context, shard session.ShardID, request any)
 	if admin.AsChange(request) == nil {
 		return o.Node.Call(ctx, shard, request)
 	}
-	after, err := o.count(ctx, shard)
+	repeat, _ := ctx.Value(repeatKey{}).(repeat)
+	after, err := o.countBefore(ctx, shard, repeat.firstSent)
 	if err != nil {
 		return nil, err
 	}
-	key, _ := ctx.Value(repeatKey{}).(string)
-	answer, err := o.Node.Call(ctx, shard, admin.Once{Key: key, After: after, Request: request})
+	answer, err := o.Node.Call(ctx, shard, admin.Once{Key: repeat.key, After: after, Request: request})
 	if answer == (admin.InDoubt{}) {
 		return nil, fmt.Errorf("%w before it had forgotten whether it made the change", admin.ErrUnavailable)
 	}
 	return answer, err
 }
 
-func (o *onceOnly) count(ctx context.Context, shard session.ShardID) (uint64, error) {
+// countBefore returns a count that a shard had reached when a request was first sent, which is now if that time is zero.
+func (o *onceOnly) countBefore(ctx context.Context, shard session.ShardID, firstSent time.Time) (uint64, error) {
+	if !firstSent.IsZero() { // the question itself may take callLimit to arrive
+		got, err := admin.Do(ctx, o.Node, shard, admin.CountOperations{Ago: time.Since(firstSent) + callLimit})
+		return got.Count, err
+	}
 	cached, _ := o.counts.Load(shard)
 	known, _ := cached.(operationCount)
 	if time.Since(known.at) < countLifetime {
@@ -60,20 +68,36 @@ func (o *onceOnly) count(ctx context.Context, shard session.ShardID) (uint64, er
 
 type repeatKey struct{}
 
-// withRepeatKey makes the name that a token's holder gave a request, if any, the key of the request's changes.
-func withRepeatKey(ctx context.Context, token, name string) context.Context {
+// repeat is what a client has said to let its request be recognised.
+type repeat struct {
+	key       string
+	firstSent time.Time // zero in a first attempt
+}
+
+// withRepeat notes the name that a token's holder gave a request, if any, and when it first sent it.
+func withRepeat(ctx context.Context, token string, header http.Header) (context.Context, error) {
+	name, age := header.Get(model.RepeatHeader), header.Get(model.AgeHeader)
 	if name == "" {
-		return ctx
+		return ctx, nil
 	}
 	digest := sha256.Sum256([]byte(token + "\x00" + name))
-	return context.WithValue(ctx, repeatKey{}, string(digest[:16]))
+	r := repeat{key: string(digest[:16])}
+	if age != "" {
+		ms, err := strconv.ParseUint(age, 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("%s must be a whole number of milliseconds, below 2^32", model.AgeHeader)
+		}
+		r.firstSent = time.Now().Add(-time.Duration(ms) * time.Millisecond)
+	}
+	return context.WithValue(ctx, repeatKey{}, r), nil
 }
 
 // forPart tells the part of a batch that begins at an item from other parts that make the same changes.
 func forPart(ctx context.Context, item int) context.Context {
-	key, named := ctx.Value(repeatKey{}).(string)
+	r, named := ctx.Value(repeatKey{}).(repeat)
 	if !named {
 		return ctx
 	}
-	return context.WithValue(ctx, repeatKey{}, fmt.Sprint(key, item))
+	r.key += strconv.Itoa(item)
+	return context.WithValue(ctx, repeatKey{}, r)
 }

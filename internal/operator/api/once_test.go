@@ -3,20 +3,27 @@ package api
 import (
 	"context"
 	"errors"
+	"net/http"
 	"testing"
+	"time"
 
 	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
 
-// forgetful is a shard that has carried out nine operations, and is in doubt about every change.
+// forgetful is a shard that has carried out nine operations, two of them a minute ago, and is in doubt about every change.
 type forgetful struct {
 	Node
 	got admin.Once
 }
 
 func (f *forgetful) Call(_ context.Context, _ session.ShardID, request any) (any, error) {
-	if request == (admin.CountOperations{}) {
+	count, counts := request.(admin.CountOperations)
+	switch {
+	case counts && count.Ago >= time.Minute:
+		return admin.OperationCount{Count: 2}, nil
+	case counts:
 		return admin.OperationCount{Count: 9}, nil
 	}
 	f.got, _ = request.(admin.Once)
@@ -26,7 +33,9 @@ func (f *forgetful) Call(_ context.Context, _ session.ShardID, request any) (any
 func TestAChangeBearsItsShardsCountAndItsClientsKey(t *testing.T) {
 	shard := &forgetful{}
 	keyOf := func(token, name string, part int) string {
-		_, err := newOnceOnly(shard).Call(forPart(withRepeatKey(t.Context(), token, name), part), 1, admin.Drain{})
+		ctx, err := withRepeat(t.Context(), token, http.Header{model.RepeatHeader: {name}})
+		must(t, err)
+		_, err = newOnceOnly(shard).Call(forPart(ctx, part), 1, admin.Drain{})
 		if !errors.Is(err, admin.ErrUnavailable) || shard.got.After != 9 {
 			t.Fatalf("%+v ended in %v", shard.got, err)
 		}
@@ -38,5 +47,19 @@ func TestAChangeBearsItsShardsCountAndItsClientsKey(t *testing.T) {
 	}
 	if key == keyOf("other desk", "a", 0) || key == keyOf("desk", "b", 0) || key == keyOf("desk", "a", 1) {
 		t.Error("two requests have one key")
+	}
+}
+
+func TestAClientsRepeatBearsTheCountOfItsFirstAttempt(t *testing.T) {
+	shard := &forgetful{}
+	ctx, err := withRepeat(t.Context(), "desk", http.Header{model.RepeatHeader: {"a"}, model.AgeHeader: {"60000"}})
+	must(t, err)
+	_, err = newOnceOnly(shard).Call(ctx, 1, admin.Drain{})
+	if shard.got.After != 2 {
+		t.Errorf("%+v ended in %v", shard.got, err)
+	}
+	_, err = withRepeat(t.Context(), "desk", http.Header{model.RepeatHeader: {"a"}, model.AgeHeader: {"-1"}})
+	if err == nil {
+		t.Error("an age of -1 is taken")
 	}
 }

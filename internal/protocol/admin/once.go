@@ -1,6 +1,9 @@
 package admin
 
-import "encoding/gob"
+import (
+	"encoding/gob"
+	"time"
+)
 
 // A caller repeats a request until it is answered, so a change can reach a shard
 // again after it was made, and after a later change has undone it. A shard
@@ -20,8 +23,8 @@ type Once struct {
 	Request any
 }
 
-// CountOperations asks how many operations a shard has carried out.
-type CountOperations struct{}
+// CountOperations asks how many operations a shard had carried out that long ago. The answer may be too low, but never too high.
+type CountOperations struct{ Ago time.Duration }
 
 // OperationCount answers CountOperations.
 type OperationCount struct{ Count uint64 }

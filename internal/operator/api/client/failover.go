@@ -34,13 +34,29 @@ type request struct {
 	body, answer any
 }
 
-// repeatKey is the context key of the name that every attempt at one request bears.
+// repeatKey is the context key of a request's identity.
 type repeatKey struct{}
+
+// identity lets a shard recognise the attempts at one request, so that it makes the change once.
+type identity struct {
+	name      string
+	firstSent time.Time
+}
+
+// mark puts the identity on an attempt.
+func (id *identity) mark(header http.Header) {
+	header.Set(model.RepeatHeader, id.name)
+	if id.firstSent.IsZero() {
+		id.firstSent = time.Now()
+	} else {
+		header.Set(model.AgeHeader, fmt.Sprint(time.Since(id.firstSent).Milliseconds()))
+	}
+}
 
 // do repeats a request, node after node, until one answers or patience ends.
 func (c *Client) do(ctx context.Context, r request) error {
 	giveUp, down := time.Now().Add(c.Patience), true
-	ctx = context.WithValue(ctx, repeatKey{}, rand.Text())
+	ctx = context.WithValue(ctx, repeatKey{}, &identity{name: rand.Text()})
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
 		var last error
@@ -174,9 +190,9 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 		token = c.planeToken
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
-	name, named := ctx.Value(repeatKey{}).(string)
-	if named {
-		req.Header.Set(model.RepeatHeader, name)
+	id, identified := ctx.Value(repeatKey{}).(*identity)
+	if identified && r.method != http.MethodGet {
+		id.mark(req.Header)
 	}
 	if body != nil {
 		req.Header.Set("Content-Type", contentType)

@@ -22,6 +22,10 @@ const CompactType = "application/octet-stream"
 // RepeatHeader names a request. A change that comes again under the same name, at any node, is not made again.
 const RepeatHeader = "Idempotency-Key"
 
+// AgeHeader says, in a repeat, how many milliseconds ago the request was first sent. A shard
+// whose memory does not go back that far then does nothing, and the answer is 503.
+const AgeHeader = "Idempotency-Age"
+
 // Subscriber is a subscriber to create or update.
 type Subscriber struct {
 	admin.Subscriber
