@@ -75,6 +75,7 @@ func TestAFolderImportsOnlyThoseAboveIt(t *testing.T) {
 // forbidden lists imports that the order of the layers would allow. Each name stands for a package and all below it.
 var forbidden = []struct{ from, to, why string }{
 	{"control/home", "protocol/radio", "the access protocol ends in control/shard"},
+	{"control/billing", "protocol/admin", "the ledger knows nothing of the operator"},
 	{"network/mesh", "protocol/admin", "the mesh knows nothing of the operator"},
 }
 

@@ -4,13 +4,13 @@
 package billing
 
 import (
+	"errors"
 	"slices"
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/memory"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
-	"baton/internal/protocol/admin"
 )
 
 const (
@@ -20,6 +20,20 @@ const (
 
 	pageRecords = 4096
 )
+
+// Charge is a usage record, and the shard that served it.
+type Charge struct {
+	Usage  session.Usage
+	Served session.ShardID
+}
+
+// Page is a run of the ledger's records.
+type Page struct {
+	First     uint64 // the position of Records[0]
+	Committed uint64 // the durable cursor: earlier records are gone
+	End       uint64 // the position that the next record will get
+	Records   []Charge
+}
 
 // Ledger is replicated state. The zero Ledger is empty.
 type Ledger struct {
@@ -57,14 +71,14 @@ func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 	}
 	page := &l.pages[len(l.pages)-1]
 	c := wire.Writer(*page)
-	codeCharge(&c, &admin.Charge{Usage: *u, Served: from})
+	codeCharge(&c, &Charge{Usage: *u, Served: from})
 	l.bytes += len(c.Buffer()) - len(*page)
 	*page = c.Buffer()
 	l.end++
 	return true
 }
 
-func codeCharge(c *wire.Codec, ch *admin.Charge) {
+func codeCharge(c *wire.Codec, ch *Charge) {
 	wire.Int(c, &ch.Served)
 	ch.Usage.Code(c)
 }
@@ -73,16 +87,16 @@ func codeCharge(c *wire.Codec, ch *admin.Charge) {
 func (l *Ledger) Settle(row uint32, e session.Epoch) { l.seen.settle(row, e) }
 
 // Read returns up to limit records from a position on, or from the cursor if that is later.
-func (l *Ledger) Read(from uint64, limit int) admin.LedgerPage {
+func (l *Ledger) Read(from uint64, limit int) Page {
 	from = min(max(from, l.committed), l.end)
-	out := admin.LedgerPage{First: from, Committed: l.committed, End: l.end}
-	stop := min(l.end, from+uint64(min(max(limit, 0), admin.MaxBatch)))
+	out := Page{First: from, Committed: l.committed, End: l.end}
+	stop := min(l.end, from+uint64(max(limit, 0)))
 	var c wire.Codec
 	for p := from - from%pageRecords; p < stop; p++ {
 		if p%pageRecords == 0 {
 			c = wire.Reader(l.pages[(p-l.first)/pageRecords])
 		}
-		var ch admin.Charge
+		var ch Charge
 		if codeCharge(&c, &ch); p >= from {
 			out.Records = append(out.Records, ch)
 		}
@@ -93,7 +107,7 @@ func (l *Ledger) Read(from uint64, limit int) admin.LedgerPage {
 // Commit moves the cursor forward and drops the pages behind it.
 func (l *Ledger) Commit(position uint64) error {
 	if position > l.end {
-		return admin.Refusal{Reason: "the cursor is past the end of the ledger"}
+		return errors.New("the cursor is past the end of the ledger")
 	}
 	l.committed = max(l.committed, position)
 	for l.first+pageRecords <= l.committed {

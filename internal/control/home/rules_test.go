@@ -41,8 +41,8 @@ func TestOnlyTheOwnerReportsAndOnlyOfItsEpoch(t *testing.T) {
 		{target, &peer.Released{Ref: l.grantRef()}},
 		{target, &peer.Abort{Ref: l.grantRef()}},
 		{target, &peer.Surrender{Ref: l.ref()}},
-		{source, &peer.Released{Ref: stale}},
-		{source, &peer.Abort{Ref: stale}},
+		{source, &peer.Released{Ref: l.ref()}}, // of an earlier grant
+		{source, &peer.Abort{Ref: l.ref()}},
 		{source, &peer.Surrender{Ref: stale}},
 	} {
 		f.Report(c.from, c.report, 0)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"baton/internal/base/wire"
+	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -157,9 +158,17 @@ func (s *Shard) read(request any) any {
 	case admin.ScanSubscribers:
 		return m.home.Scan(&r, admin.NewKeySealer(s.cfg.BackupKey))
 	case admin.ReadLedger:
-		return m.ledger.Read(r.From, r.Limit)
+		return ledgerPage(m.ledger.Read(r.From, min(r.Limit, admin.MaxBatch)))
 	}
 	return admin.Refusal{Reason: fmt.Sprintf("%T is not a request", request)}
+}
+
+func ledgerPage(p billing.Page) admin.LedgerPage {
+	page := admin.LedgerPage{First: p.First, Committed: p.Committed, End: p.End, Records: make([]admin.Charge, len(p.Records))}
+	for i, record := range p.Records {
+		page.Records[i] = admin.Charge(record)
+	}
+	return page
 }
 
 // operate applies a logged request, once: a late repeat of a bar must not undo the unbar that followed.
