@@ -76,7 +76,7 @@ func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 	cfg.Socket, cfg.Pace = surroundings.Socket, max(topology.Turn()/2, topology.Turn()-federation.DefaultBundle/2)
 	cfg.Connect = func(phones phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		beam := phone.NewBeam(phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}, cfg.Socket, phones)
-		door, err := gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, cfg.Socket, func(now mono.Time, ip []byte) { farEnds(now, 0, ip) })
+		door, err := gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, cfg.Socket, gateway.Deliver(farEnds))
 		return beam, door, err
 	}
 	return nil

@@ -110,7 +110,8 @@ func (b *Beam) challenged(p *phone, m *radio.Challenge) {
 		delete(b.byTransaction, p.request.Transaction)
 		p.id = m.Session
 		b.bySession.Put(p.id, p)
-		p.root = aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI)
+		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
+		p.root = kamf.Fresh(p.request.Transaction)
 		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar}
 		b.tune(p, p.node.Core())
 		b.enter(p, responding)

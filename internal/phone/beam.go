@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"baton/internal/base/mono"
@@ -25,27 +26,26 @@ const (
 )
 
 type phone struct {
-	state   state
-	index   Index
-	node    session.NodeID // that carries it; its core is the one that the radio is tuned to
-	id      session.ID
-	epoch   session.Epoch // the highest that it knows of
-	fence   session.Epoch // the lowest that it accepts
-	version session.Version
-	address session.Address
-	counter uint32 // of the last record sealed
-	cipher  radio.Cipher
-	streams replayGuards
-
-	voice    session.Window
-	number   session.Number // of its last packet
-	recent   recent
-	voiceAt  mono.Time // when it last sent voice
-	alarms   alarms
-	barred   bool
+	state    state
+	replicas session.Replicas // of its two legs
+	barred   bool             // as it was last told
 	noCredit bool
+	index    Index
+	node     session.NodeID // of leg 0; its core is the one that the radio is tuned to
+	id       session.ID
+	epoch    session.Epoch // the highest that it knows of
+	fence    session.Epoch // the lowest that it accepts
+	version  session.Version
+	address  session.Address
+	counter  uint32 // of the last record sealed
+	cipher   radio.Cipher
+	flows    *flows // nil until the session's first packet
+	profile  session.Profile
+	streams  replayGuards
+	alarms   alarms
 
 	contact
+	books
 	transfer
 	usage
 	*attaching
@@ -80,6 +80,7 @@ type Beam struct {
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time
+	unpacked      [session.MTU]byte
 }
 
 // NewBeam returns a Beam with no phones. It panics if cfg.Rand fails.
@@ -94,7 +95,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 
 // Add creates a phone that is switched on, hears nothing and has no session.
 func (b *Beam) Add(sim SIM, cell session.Cell) Index {
-	p := &phone{index: Index(len(b.phones)), sim: sim, cell: cell, number: session.Number(b.random.Uint32()), alarms: alarms{mono.Never, mono.Never}}
+	p := &phone{index: Index(len(b.phones)), sim: sim, cell: cell, alarms: alarms{mono.Never, mono.Never}}
 	b.phones = append(b.phones, p)
 	return p.index
 }
@@ -119,7 +120,7 @@ func (b *Beam) forget(p *phone) {
 	}
 	b.bySession.Delete(p.id)
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
-	p.attaching, p.cipher, p.recent, p.quit = nil, nil, recent{}, false
+	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, nil, nil, session.Profile{}, false
 	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}
 }
 
@@ -140,13 +141,20 @@ func (b *Beam) path(to session.NodeID) radio.Path {
 	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to}
 }
 
-func (p *phone) header(kind radio.Kind) radio.Header {
+// header returns the header of the phone's next record, unless its key has no nonce left.
+func (p *phone) header(kind radio.Kind) (radio.Header, bool) {
+	if p.counter == math.MaxUint32 {
+		return radio.Header{}, false
+	}
 	p.counter++
-	return radio.Header{Kind: kind, Session: p.id, Epoch: p.epoch, Version: p.version, Counter: p.counter}
+	return radio.Header{Kind: kind, Replicas: p.replicas, Session: p.id, Epoch: p.epoch, Version: p.version, Counter: p.counter}, true
 }
 
 func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
-	b.writer.Signal(b.path(to), p.cipher, p.header(radio.KindSignal), m)
+	h, ok := p.header(radio.KindSignal)
+	if ok {
+		b.writer.Signal(b.path(to), p.cipher, h, m)
+	}
 }
 
 // Flush runs the timers that are due, sends the bundles, and returns when to call it again.
@@ -166,10 +174,7 @@ func (b *Beam) step(p *phone) {
 	switch was := p.state; {
 	case was == idle || was == off || p.withdrawBy != 0 && b.now >= p.withdrawBy:
 	case was == served:
-		if b.stepContact(p); p.state == served {
-			b.stepTransfer(p)
-			b.stepUsage(p)
-		}
+		b.stepServed(p)
 	case b.now < p.retryAt:
 		b.wake(p, p.retryAt)
 	case was == moving:
@@ -180,6 +185,17 @@ func (b *Beam) step(p *phone) {
 		b.sayGoodbye(p)
 	default:
 		b.askToAttach(p)
+	}
+}
+
+// stepServed takes each part's step, for as long as the phone stays with its core.
+func (b *Beam) stepServed(p *phone) {
+	b.stepTrial(p)
+	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepReport} {
+		if p.state != served || p.away != 0 {
+			return
+		}
+		step(b, p)
 	}
 }
 

@@ -42,7 +42,7 @@ func (p *phone) mayHaveSession() bool {
 
 func (b *Beam) withdraw(p *phone) {
 	b.dropAddress(p, session.CauseNone)
-	p.quit, p.recent, p.withdrawBy = false, recent{}, b.now.Add(withdrawFor)
+	p.quit, p.flows, p.withdrawBy = false, nil, b.now.Add(withdrawFor)
 }
 
 func (b *Beam) detach(p *phone) {
@@ -59,6 +59,14 @@ func (b *Beam) sayGoodbye(p *phone) {
 	if p.tries > 0 {
 		b.turnToNextReplica(p)
 	}
-	b.signal(p, p.node, &radio.Leave{Detach: true})
+	b.askToDetach(p)
 	b.retry(p, b.now.Add(detachRetry))
+}
+
+// askToDetach hands over the phone's counts first. The core saves them as it surrenders the session.
+func (b *Beam) askToDetach(p *phone) {
+	if len(p.counts) > 0 {
+		b.report(p)
+	}
+	b.signal(p, p.node, &radio.Leave{Detach: true})
 }

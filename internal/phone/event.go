@@ -91,6 +91,7 @@ type Event struct {
 // Observer is told what phones see. It may not call back into the Beam.
 type Observer interface {
 	Event(now mono.Time, p Index, e Event)
-	// Packet delivers an IP packet, which is valid only during the call.
-	Packet(now mono.Time, p Index, from Stamp, ip []byte)
+	// Packet delivers an IP packet once. It is valid only during the call. carried is
+	// the epoch under which another phone sent it, or zero if it is from the data network.
+	Packet(now mono.Time, p Index, from Stamp, carried session.Epoch, ip []byte)
 }

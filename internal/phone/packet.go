@@ -6,152 +6,182 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
 const (
-	// A phone keeps its last packets, to send again at a new core.
-	maxRecent      = 64
-	recentLifetime = 250 * time.Millisecond
-	// overtaking is how far the target's way to the anchor may be ahead of the
-	// source's. The anchor fences what the source still has in flight then, so
-	// the phone repeats even packets that the source took, and the anchor drops the doubles.
-	overtaking = 80 * time.Millisecond
+	// A phone keeps its last packets, to send again through another replica or core.
+	maxRecent = 64
+	recentFor = 400 * time.Millisecond
+	// overtaking is how far the target's way to a receiver may be ahead of the source's. The receiver
+	// fences what the source still has in flight then, so the phone repeats even packets that the source took.
+	overtaking = 130 * time.Millisecond
+	// lastCounters is how many records are left to a key when the phone starts asking for a new epoch.
+	lastCounters = 1 << 16
 )
 
-// fate says what a core knows of a packet.
-type fate uint8
+// flows is a phone's end of its session's flows.
+type flows struct {
+	voiceAt      mono.Time // when it last sent voice
+	voiceTakenAt mono.Time // and last took a first copy of voice
+	uplink       flow.Outbound
+	recent       recent
+	score        leg.Score
+	sources      []source
+	received     *count
+	sentToPhones *count
+}
 
-const (
-	unsent   fate = iota // no core has taken it
-	inFlight             // a core may have taken and metered it
-	finished             // it needs no repeating
-)
+func (p *phone) active() *flows {
+	if p.flows == nil {
+		p.flows = &flows{}
+	}
+	return p.flows
+}
+
+// inCall reports whether the phone was sending voice at that time.
+func (p *phone) inCall(at mono.Time) bool {
+	return p.flows != nil && p.flows.voiceAt != 0 && at.Sub(p.flows.voiceAt) < inCallPatience
+}
+
+// voiceFlows reports whether it is sending or receiving voice.
+func (p *phone) voiceFlows(at mono.Time) bool {
+	return p.inCall(at) || p.flows != nil && p.flows.voiceTakenAt != 0 && at.Sub(p.flows.voiceTakenAt) < inCallPatience
+}
 
 type sent struct {
 	at     mono.Time
-	number session.Number
-	fate   fate
-	via    session.NodeID // the only replica that may have had it, or zero
-	ip     session.Packet
+	packet frame.Packet
 }
 
-// recent is a ring that grows only while its oldest packet is still needed.
+// recent is a ring that grows only while its oldest packet is younger than keep.
 type recent struct {
 	ring   []sent
 	oldest int
 }
 
-func (r *recent) add(now mono.Time, n session.Number, ip session.Packet) *sent {
-	if len(r.ring) == 0 || len(r.ring) < maxRecent && now.Sub(r.ring[r.oldest].at) < recentLifetime {
+func (r *recent) next(now mono.Time, keep time.Duration) *sent {
+	if len(r.ring) == 0 || len(r.ring) < maxRecent && now.Sub(r.ring[r.oldest].at) < keep {
 		r.ring = slices.Insert(r.ring, r.oldest, sent{})
 	}
 	s := &r.ring[r.oldest]
-	if r.oldest++; r.oldest == len(r.ring) {
+	r.oldest++
+	if r.oldest == len(r.ring) {
 		r.oldest = 0
 	}
-	*s = sent{now, n, unsent, 0, append(s.ip[:0], ip...)}
+	s.at = now
 	return s
-}
-
-func (r *recent) each(visit func(*sent)) {
-	for i := range r.ring {
-		visit(&r.ring[(r.oldest+i)%len(r.ring)])
-	}
-}
-
-// doubt notes that a replica may have restarted, and so forgotten what it took.
-func (r *recent) doubt(node session.NodeID) {
-	r.each(func(s *sent) {
-		if s.via == node {
-			s.via = 0
-		}
-	})
-}
-
-// sortOut decides, at a release, what to send again. taken is one
-// replica's word, so it settles only the packets that no other can have had.
-func (r *recent) sortOut(now mono.Time, taken session.Window, by session.NodeID) {
-	var lastVoice mono.Time
-	r.each(func(s *sent) {
-		if s.ip.Voice() && taken.Has(s.number) {
-			lastVoice = s.at
-		}
-	})
-	r.each(func(s *sent) {
-		switch age, exact := now.Sub(s.at), s.via == by; {
-		case age > recentLifetime:
-			s.fate = finished
-		case exact && taken.Lacks(s.number) && s.ip.Voice() && s.at < lastVoice: // it would be paid for, and dropped as out of turn
-			s.fate = finished
-		case exact && taken.Lacks(s.number):
-			s.fate = unsent
-		case exact && age > overtaking:
-			s.fate = finished
-		}
-	})
 }
 
 // SendPacket sends an IPv4 packet of at most session.MTU bytes. Between cores
 // the phone keeps the last few; without a session it drops them.
-func (b *Beam) SendPacket(now mono.Time, i Index, ip []byte) {
-	p := b.at(now, i)
-	if p.address == 0 || !session.Packet(ip).Valid() {
+func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
+	p, ip := b.at(now, i), session.Packet(packet)
+	if p.address == 0 || !ip.Valid() {
 		return
 	}
-	p.number = p.number.Next()
-	s := p.recent.add(now, p.number, ip)
-	if s.ip.Voice() {
-		p.voiceAt = now
-	}
+	s := b.stamp(p, ip)
 	switch {
+	case s == nil: // the session may have ended unheard
+		if p.state == served {
+			b.expect(p, deniedPatience)
+			b.wake(p, p.probeAt)
+		}
+	case now < p.deafUntil || p.away != 0:
 	case p.state == moving && p.tries > 0:
-		b.transmit(p, s)
+		b.transmit(p, radio.KindPacket, &s.packet)
 	case p.state != served:
-	case p.counter > math.MaxUint32-1<<16: // a new epoch brings a new key
+	case p.counter > math.MaxUint32-lastCounters: // a new epoch brings a new key
 		b.signal(p, p.node, &radio.Leave{})
-	case p.barred || p.noCredit:
-		// The packet will go unanswered, but the session may have ended unheard.
-		b.transmit(p, s)
-		s.fate = finished // no core has metered it, so a repeat would go free
-		b.expect(p, deniedPatience)
+		b.expect(p, signalPatience)
 		b.wake(p, p.probeAt)
-	case s.ip.Voice():
+	case s.packet.Class == frame.Voice:
+		b.transmit(p, radio.KindPacket, &s.packet)
 		// The frames are their own clock, which spares a timer for each.
-		if b.transmit(p, s); p.probeAt != 0 && now >= p.probeAt {
+		if p.probeAt != 0 && now >= p.probeAt {
 			b.step(p)
 		}
 		b.expect(p, voicePatience)
 	default:
-		b.transmit(p, s)
+		b.transmit(p, radio.KindPacket, &s.packet)
 		b.expect(p, dataPatience)
 		b.wake(p, p.probeAt)
 	}
 }
 
-func (b *Beam) transmit(p *phone, s *sent) {
-	kind := radio.KindPacket
-	if s.via = p.node; s.fate == inFlight {
-		kind, s.via = radio.KindRepeat, 0
+// stamp pays for a packet, numbers it and keeps it. It returns nil for one that the profile does not allow.
+func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
+	class, keep := frame.Data, recentFor
+	if ip.Voice() {
+		class = frame.Voice
 	}
-	s.fate = inFlight
-	b.writer.Packet(b.path(p.node), p.cipher, p.header(kind), s.number, s.ip)
-}
-
-// repeat sends a new core the packets that may not have got through the old one.
-func (b *Beam) repeat(p *phone) {
-	p.recent.each(func(s *sent) {
-		if s.fate != finished && b.now.Sub(s.at) <= 2*recentLifetime {
-			b.transmit(p, s)
+	if !meter.Allows(&p.profile, class) || !b.pay(p, len(ip)) {
+		return nil
+	}
+	f := p.active()
+	if class == frame.Voice && p.state == served && p.away == 0 && p.probingSince == 0 {
+		keep = overtaking
+	}
+	s := f.recent.next(b.now, keep)
+	s.packet = f.uplink.Stamp(b.now, s.packet.Bytes, ip)
+	if s.packet.Class == frame.Voice {
+		starting := !p.inCall(b.now)
+		f.voiceAt = b.now
+		if starting && p.state == served && p.askAt != 0 { // calls move first
+			b.plan(p)
 		}
-	})
+	}
+	if b.cfg.Topology.AnchorOf(s.packet.Destination) != 0 {
+		b.count(p, &f.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones}, len(ip))
+	}
+	return s
 }
 
-func (b *Beam) sendUnsent(p *phone) {
-	p.recent.each(func(s *sent) {
-		if s.fate == unsent && b.now.Sub(s.at) <= recentLifetime {
-			b.transmit(p, s)
+// transmit sends voice by both legs, and data by the first.
+func (b *Beam) transmit(p *phone, kind radio.Kind, packet *frame.Packet) {
+	b.transmitTo(p, p.node, kind, packet)
+	if packet.Class == frame.Voice && p.second() != p.node {
+		b.transmitTo(p, p.second(), kind, packet)
+	}
+}
+
+func (b *Beam) transmitTo(p *phone, to session.NodeID, kind radio.Kind, packet *frame.Packet) {
+	h, ok := p.header(kind)
+	if ok {
+		b.writer.Packet(b.path(to), p.cipher, h, nil, packet)
+	}
+}
+
+// eachRecent visits the packets since a time that are still worth sending, oldest first.
+func (b *Beam) eachRecent(p *phone, since mono.Time, visit func(*sent)) {
+	if p.flows == nil {
+		return
+	}
+	r := &p.flows.recent
+	for i := range r.ring {
+		s := &r.ring[(r.oldest+i)%len(r.ring)]
+		if s.at >= since && b.now.Sub(s.at) <= recentFor {
+			visit(s)
+		}
+	}
+}
+
+// repeat sends the packets since a time again. Their receivers drop those that they have.
+func (b *Beam) repeat(p *phone, since mono.Time) {
+	b.eachRecent(p, since, func(s *sent) { b.transmit(p, radio.KindRepeat, &s.packet) })
+}
+
+// repeatData sends a new leg 0 the recent data, and the voice too if the other leg has been silent as well.
+func (b *Beam) repeatData(p *phone) {
+	heard := p.flows != nil && b.now.Sub(p.flows.voiceTakenAt) < voicePatience
+	b.eachRecent(p, 0, func(s *sent) {
+		if s.packet.Class == frame.Data || !heard {
+			b.transmitTo(p, p.node, radio.KindRepeat, &s.packet)
 		}
 	})
 }

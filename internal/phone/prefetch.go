@@ -30,13 +30,9 @@ func (b *Beam) PrefetchSenders(senders []Index) {
 	}
 	w.touch(w.phones, hotBytes)
 	for _, p := range w.phones {
-		if r := &p.recent; len(r.ring) > 0 {
+		if p.flows != nil && len(p.flows.recent.ring) > 0 {
+			r := &p.flows.recent
 			memory.Touch(&w.Toucher, &r.ring[r.oldest], unsafe.Sizeof(sent{}))
-		}
-	}
-	for _, p := range w.phones {
-		if r := &p.recent; len(r.ring) > 0 && len(r.ring[r.oldest].ip) > 0 {
-			memory.Touch(&w.Toucher, &r.ring[r.oldest].ip[0], 1)
 		}
 	}
 }
@@ -66,6 +62,8 @@ func (w *prefetcher) touch(phones []*phone, size uintptr) {
 		memory.Touch(&w.Toucher, p, size)
 	}
 	for _, p := range phones {
-		radio.PrefetchCipher(&w.Toucher, p.cipher)
+		if p.flows != nil {
+			memory.Touch(&w.Toucher, p.flows, unsafe.Sizeof(flows{}))
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -29,7 +30,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 
 // hears reports whether a phone's one radio can take something from that node now.
 func (b *Beam) hears(p *phone, from session.NodeID) bool {
-	return p != nil && from.Core() == p.node.Core() && b.now >= p.deafUntil && (p.state == served || p.covered(from.Core()))
+	return p != nil && from.Core() == p.node.Core() && b.now >= p.deafUntil && p.away == 0 && (p.state == served || p.covered(from.Core()))
 }
 
 func (b *Beam) clear(from session.NodeID, message wire.Coder) {
@@ -38,6 +39,8 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
 			b.challenged(p, m)
 		}
+	case *radio.Ping:
+		b.pinged(b.bySession.Get(m.Session), from.Core(), m)
 	case *radio.Refusal:
 		p := b.byTransaction[m.Transaction]
 		if p == nil {
@@ -84,31 +87,38 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 		p.setEpoch(r.Epoch, cipher)
 		p.pass = radio.Pass{}
 	}
-	records, newStream := p.streams.of(r.Node, r.Stream)
-	if newStream {
-		p.recent.doubt(r.Node)
-	}
-	if !records.Fresh(r.Counter) {
+	if !p.streams.of(r.Node, r.Stream).Fresh(r.Counter) {
 		b.emit(p, Event{Kind: Stale, Stamp: from})
 		return
 	}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags
 	}
-	if m, ok := signal.(*radio.Restarted); ok {
-		b.showLife(p, r.Node, r.Stream, m.Age)
-	} else if signal != nil {
+	switch signal.(type) {
+	case *radio.Restarted:
+		b.showLife(p, r.Node, r.Stream)
+	case nil:
+		if r.Kind == radio.KindPacket {
+			b.takePacket(p, from, r.Hears, body)
+		}
+	default:
 		b.takeSignal(p, from, signal, later)
-	} else if r.Kind == radio.KindPacket {
-		b.takePacket(p, from, body)
+		status, ok := signal.(*radio.Status)
+		if ok && r.Hears && status.Want != radio.WantOtherReplica {
+			b.returnHome(p, r.Node)
+		}
 	}
 }
 
 func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
 	if flaw.On(flaw.Fencing) && r.Kind == radio.KindPacket {
+		var (
+			origin frame.Origin
+			packet frame.Packet
+		)
 		body, _ := r.Open(radio.NewCipher(p.root.EpochKey(r.Epoch)))
-		if _, ip, ok := radio.PacketOf(body); ok {
-			b.observer.Packet(b.now, p.index, from, ip)
+		if packet.Parse(origin.Parse(body)) {
+			b.observer.Packet(b.now, p.index, from, origin.Epoch, packet.Unpack(&b.unpacked))
 			return
 		}
 	}
@@ -116,8 +126,13 @@ func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
 }
 
 func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool) {
+	counted, ok := signal.(*radio.Counted)
+	if ok {
+		b.counted(p, counted.Report)
+	}
 	if p.state == detaching {
-		if _, done := signal.(*radio.Surrendered); done {
+		_, done := signal.(*radio.Surrendered)
+		if done {
 			b.forget(p)
 		}
 		return
@@ -141,40 +156,35 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 }
 
 func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
-	changed := from.Version != p.version || m.Barred != p.barred || m.NoCredit != p.noCredit
-	if p.version = from.Version; m.Want == radio.WantEcho || m.Want == radio.WantHeard {
-		p.carrierAt = b.now // any replica may send these, so they are no reason to leave the carrier
-	}
+	p.takeProfile(m)
+	barred, noCredit := p.profile.Barred, p.credit.Dry(&p.profile)
+	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
+	p.version, p.barred, p.noCredit = from.Version, barred, noCredit
 	b.heardFrom(p, from.Node)
 	if p.state != served {
-		b.arrive(p, from, m, newEpoch)
+		b.arrive(p, from, m.Address, newEpoch)
 	} else if changed {
-		p.barred, p.noCredit = m.Barred, m.NoCredit
-		b.emit(p, Event{Kind: Told, Stamp: from, Barred: m.Barred, NoCredit: m.NoCredit})
+		b.emit(p, Event{Kind: Told, Stamp: from, Barred: barred, NoCredit: noCredit})
 	}
-	switch {
-	case p.state != served:
-	case m.Want == radio.WantEcho || m.Want == radio.WantPage:
-		b.signal(p, from.Node, &radio.Here{Paged: m.Want == radio.WantPage})
-	case m.Want == radio.WantHeard && p.askAt != 0 && p.asks == 0:
-		p.askAt = b.now
-		b.step(p)
-	case m.Want == radio.WantGone && !p.unwelcome:
-		p.unwelcome = true
-		b.plan(p)
+	if p.state == served && p.away == 0 {
+		b.doAsAsked(p, from.Node, m.Want)
 	}
 }
 
-func (b *Beam) takePacket(p *phone, from Stamp, body []byte) {
-	n, ip, ok := radio.PacketOf(body)
-	if !ok || p.state == detaching {
-		return
-	}
-	if p.state != served || from.Version != p.version {
-		// The Status was lost, but a core that carries a packet has said as much.
-		b.takeStatus(p, from, &radio.Status{Address: ip.Destination()}, false)
-	}
-	if b.heardFrom(p, from.Node); p.state == served && p.voice.First(n) {
-		b.observer.Packet(b.now, p.index, from, ip)
+func (b *Beam) doAsAsked(p *phone, by session.NodeID, want radio.Want) {
+	switch {
+	case want == radio.WantEcho || want == radio.WantPage:
+		b.signal(p, by, &radio.Here{Paged: want == radio.WantPage})
+	case want == radio.WantHeard && p.askAt != 0 && p.asks == 0 && p.pings == 0:
+		p.askAt = b.now
+		b.step(p)
+	case want == radio.WantGone && !p.unwelcome:
+		p.unwelcome = true
+		b.plan(p)
+	case want == radio.WantReport:
+		b.report(p, by)
+	case want == radio.WantOtherReplica && by == p.node && b.now.Sub(p.legsProbedAt) >= recentFor:
+		p.legsProbedAt = b.now // if no replica has a way, each packet is repeated only once
+		b.replaceLeg(p, 0)
 	}
 }

@@ -19,8 +19,8 @@ type witness struct {
 	accepted int
 }
 
-func (w *witness) Send(_ netip.AddrPort, data []byte)     { w.datagram = slices.Clone(data) }
-func (w *witness) Packet(mono.Time, Index, Stamp, []byte) { w.accepted++ }
+func (w *witness) Send(_ netip.AddrPort, data []byte)                    { w.datagram = slices.Clone(data) }
+func (w *witness) Packet(mono.Time, Index, Stamp, session.Epoch, []byte) { w.accepted++ }
 
 func (w *witness) Event(_ mono.Time, _ Index, e Event) {
 	if e.Kind != Refused && e.Kind != Stale {

@@ -19,6 +19,7 @@ func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
 	now, ip := mono.Time(time.Hour), append([]byte{0x45}, make([]byte, 19)...)
 	b.Cover(now, p.index, []Beacon{{federationtest.Plane.Core(), mono.Never}})
 	p.state, p.id, p.node, p.address = served, 1, federationtest.Plane, 1
+	p.profile.Service.Data = true
 	p.setEpoch(1, radio.NewCipher(session.Key{}))
 	for range 400 {
 		b.SendPacket(now, p.index, ip)
@@ -29,10 +30,10 @@ func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
 		}
 	}
 	due := p.heardAt.Add(idlePatience)
-	for next := b.Flush(now); p.probedAt == 0 && next <= due.Add(carrierFirst); {
+	for next := b.Flush(now); p.probedAt == 0 && next <= due.Add(legsFirst); {
 		next = b.Flush(next)
 	}
-	if p.carrierProbedAt != due || p.probedAt != due.Add(carrierFirst) {
-		t.Errorf("it probed its carrier at %v and the others at %v, want %v and %v later", p.carrierProbedAt, p.probedAt, due, carrierFirst)
+	if p.legsProbedAt != due || p.probedAt != due.Add(legsFirst) {
+		t.Errorf("it probed its leg at %v and the others at %v, want %v and %v later", p.legsProbedAt, p.probedAt, due, legsFirst)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -20,6 +21,10 @@ const (
 	// A phone still held this close to the end of its cover asks for a surrender.
 	lastMoment = time.Second
 
+	// A phone leaves within lullLeft of a frame, so that it has arrived before the next is due. It waits lullPatience for one.
+	lullLeft     = 8 * time.Millisecond
+	lullPatience = 25 * time.Millisecond
+
 	ticketRetry    = 30 * time.Millisecond
 	homeWordRetry  = 100 * time.Millisecond
 	resumeRetry    = 250 * time.Millisecond
@@ -32,6 +37,8 @@ const (
 
 // transfer is a phone's progress from one core to another.
 type transfer struct {
+	ticket *ticket // that it has been given, and is about to use
+	trial
 	pass radio.Pass // for its present epoch, if a handover brought it
 
 	askAt       mono.Time // when it next asks to move, or zero
@@ -44,11 +51,22 @@ type transfer struct {
 	surrendered session.Tag // the proof
 }
 
+// ticket is a release that waits for a lull in the call.
+type ticket struct {
+	from    Stamp
+	release *radio.Release
+	useBy   mono.Time
+}
+
 // Cover replaces the beacons that a phone hears, best first. The slice is kept and must not change.
 func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
 	p := b.at(now, i)
 	heard := p.covered(p.node.Core())
 	p.beacons = beacons
+	if p.ticket != nil {
+		b.useTicket(p)
+		return
+	}
 	switch lost := !p.covered(p.node.Core()); {
 	case p.state == idle || p.state == off:
 	case !lost && p.state == served:
@@ -80,10 +98,6 @@ func (p *phone) target(n int) session.CoreID {
 	return better[n%len(better)]
 }
 
-func (p *phone) inCall(at mono.Time) bool {
-	return p.voiceAt != 0 && at.Sub(p.voiceAt) < inCallPatience
-}
-
 // plan picks the moment of the next move. Phones pace the storm themselves, as
 // in a time-triggered conditional handover, so the core keeps no schedule.
 func (b *Beam) plan(p *phone) {
@@ -110,24 +124,39 @@ func (b *Beam) plan(p *phone) {
 }
 
 func (b *Beam) stepTransfer(p *phone) {
-	if p.askAt == 0 {
+	if p.askAt == 0 || p.ticket != nil {
 		return
 	}
-	desperate := p.giveUpAt != 0 && b.now >= p.giveUpAt
 	if b.now >= p.askAt {
-		if desperate {
-			b.signal(p, p.node, &radio.Leave{})
-		} else {
-			b.signal(p, p.node, &radio.Heard{Target: p.target(int(p.asks / heardTries))})
-		}
-		p.asks++
-		if p.askAt = b.now.Add(heardRetry); !desperate && p.giveUpAt != 0 {
-			p.askAt = min(p.askAt, p.giveUpAt)
-		}
-		b.expect(p, heardRetry*3/4)
-		b.wake(p, p.probeAt)
+		b.askToMove(p)
 	}
 	b.wake(p, p.askAt)
+}
+
+// askToMove asks for a handover, or in the last moment for a surrender, once a target's radio has answered.
+func (b *Beam) askToMove(p *phone) {
+	target := p.target(int(p.asks / heardTries))
+	if !b.proved(p, target) {
+		if p.pings > 0 && p.pings%pingTries == 0 {
+			p.asks += heardTries
+			target = p.target(int(p.asks / heardTries))
+		}
+		p.askAt = b.tryRadio(p, target)
+		return
+	}
+	both := p.asks > 0 || p.inCall(b.now)
+	p.asks++
+	p.askAt = b.now.Add(heardRetry)
+	if p.giveUpAt != 0 && b.now >= p.giveUpAt {
+		b.signalLegs(p, both, &radio.Leave{})
+	} else {
+		b.signalLegs(p, both, &radio.Heard{Target: target})
+		if p.giveUpAt != 0 {
+			p.askAt = min(p.askAt, p.giveUpAt)
+		}
+	}
+	b.expect(p, heardRetry*3/4)
+	b.wake(p, p.probeAt)
 }
 
 // leave notes that the phone has stopped using its core.
@@ -137,16 +166,36 @@ func (b *Beam) leave(p *phone, e Event) {
 		b.emit(p, e)
 	}
 	p.askAt, p.giveUpAt, p.asks, p.unwelcome = 0, 0, 0, false
-	p.probeAt, p.probingSince = 0, 0
+	p.probeAt, p.probingSince, p.ticket, p.trial = 0, 0, nil, trial{}
 }
 
-// released takes a ticket. From here on the phone never accepts the old epoch.
+// released takes a ticket, and uses it at once or just behind the call's next frame.
 func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
-	if m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
+	if p.ticket != nil || m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
 		return
 	}
-	b.leave(p, Event{Stamp: from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch})
-	p.recent.sortOut(b.now, m.Taken, from.Node)
+	p.ticket = &ticket{from, m, b.now.Add(lullPatience)}
+	if m.Lull && p.state == served && p.flows != nil && b.now.Sub(p.flows.voiceTakenAt) > lullLeft {
+		b.wake(p, p.ticket.useBy)
+		return
+	}
+	b.useTicket(p)
+}
+
+func (b *Beam) stepTicket(p *phone) {
+	switch {
+	case p.ticket == nil:
+	case b.now >= p.ticket.useBy:
+		b.useTicket(p)
+	default:
+		b.wake(p, p.ticket.useBy)
+	}
+}
+
+// useTicket leaves the source. From here on the phone never accepts the old epoch.
+func (b *Beam) useTicket(p *phone) {
+	m := p.ticket.release
+	b.leave(p, Event{Stamp: p.ticket.from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch})
 	p.setEpoch(m.Grant.Epoch, radio.NewCipher(p.root.EpochKey(m.Grant.Epoch)))
 	p.pass, p.servedBy = m.Pass, m.Grant.Target
 	if !p.covered(m.Grant.Target.Core()) {
@@ -158,8 +207,8 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 	b.enter(p, moving)
 }
 
-func (p *phone) activation() *radio.Activate {
-	return &radio.Activate{Pass: p.pass, Heard: p.voice}
+func (b *Beam) activation(p *phone) *radio.Activate {
+	return &radio.Activate{Pass: p.pass, Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice, frame.Data)}
 }
 
 func (b *Beam) showTicket(p *phone) {
@@ -167,11 +216,15 @@ func (b *Beam) showTicket(p *phone) {
 		b.search(p)
 		return
 	}
-	if p.tries > 0 {
-		b.turnToNextReplica(p)
+	if p.voiceFlows(p.leftAt) {
+		b.signalAll(p, b.activation(p))
+	} else {
+		if p.tries > 0 {
+			b.turnToNextReplica(p)
+		}
+		b.signal(p, p.node, b.activation(p))
 	}
-	b.signal(p, p.node, p.activation())
-	b.repeat(p)
+	b.repeat(p, p.leftAt.Add(-overtaking))
 	wait := ticketRetry
 	if p.pass.Ticket == (session.Ticket{}) {
 		wait = homeWordRetry
@@ -180,6 +233,9 @@ func (b *Beam) showTicket(p *phone) {
 }
 
 func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
+	if len(p.counts) > 0 { // the session may be over, and this the last core that it meets
+		b.report(p)
+	}
 	b.leave(p, Event{Stamp: from})
 	p.fence, p.surrendered, p.pass = p.epoch+1, m.Proof, m.Pass
 	b.search(p)
@@ -220,7 +276,7 @@ func (b *Beam) askToResume(p *phone) {
 		b.turnToNextReplica(p)
 	}
 	if p.node.Shard() == p.servedBy && p.fence == p.epoch {
-		b.signal(p, p.node, p.activation()) // its core may be back
+		b.signal(p, p.node, b.activation(p)) // its core may be back
 	}
 	b.writer.Clear(b.path(p.node), &radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
@@ -235,25 +291,30 @@ func (b *Beam) askToResume(p *phone) {
 }
 
 // arrive follows a core's first answer.
-func (b *Beam) arrive(p *phone, from Stamp, s *radio.Status, resumed bool) {
-	e := Event{Kind: Arrived, Stamp: from, Address: s.Address, Resumed: resumed, Barred: s.Barred, NoCredit: s.NoCredit}
+func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed bool) {
+	e := Event{Kind: Arrived, Stamp: from, Address: address, Resumed: resumed, Barred: p.barred, NoCredit: p.noCredit}
 	if p.state == responding {
 		e.Kind, e.Resumed, p.attaching = Attached, false, nil
 		if p.lastRecord == 0 {
 			p.lastRecord = session.RecordID(from.Epoch) << 32
 		}
 	}
-	p.state, p.address, p.barred, p.noCredit = served, s.Address, s.Barred, s.NoCredit
-	p.node, p.carrierAt, p.servedBy, p.surrendered = from.Node, b.now, from.Node.Shard(), session.Tag{}
+	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
+	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
+	b.chooseLegs(p, from.Node, ticketed)
 	b.emit(p, e)
 	if p.quit || p.withdrawBy != 0 {
 		b.detach(p)
 		return
 	}
-	if b.sendUnsent(p); e.Kind == Arrived && p.inCall(p.leftAt) {
+	if !ticketed { // or they have gone with the ticket
+		b.repeat(p, p.leftAt.Add(-overtaking))
+	}
+	if e.Kind == Arrived && p.inCall(p.leftAt) {
 		b.signal(p, p.node, &radio.Here{Waited: max(b.now.Sub(p.leftAt), 1)})
 	}
 	p.submitAt = b.now
+	b.reportSoon(p)
 	b.plan(p)
 	b.step(p)
 }

@@ -33,8 +33,8 @@ func (b *Beam) Submit(now mono.Time, i Index, kind session.UsageKind, units uint
 	}
 	p.lastRecord++
 	p.unsaved = append(p.unsaved, radio.Submit{ID: p.lastRecord, Kind: kind, Units: units})
-	if p.state == served {
-		p.submitAt = now
+	p.submitAt = now
+	if p.state == served && p.away == 0 {
 		b.stepUsage(p)
 	}
 	return p.lastRecord, true
@@ -49,7 +49,7 @@ func (b *Beam) stepUsage(p *phone) {
 			b.signal(p, p.node, &p.unsaved[i])
 		}
 		// The second try goes by every replica, which gets past a lossy link or a
-		// dead carrier. After that the core is probably busy, and tries slow down.
+		// dead replica. After that the core is probably busy, and tries slow down.
 		p.submits = min(p.submits+1, 4)
 		for replica := range b.cfg.Topology.Replicas(p.node.Shard()) {
 			if other := p.node.Shard().Node(replica); p.submits == 2 && other != p.node {

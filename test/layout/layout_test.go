@@ -77,6 +77,7 @@ var forbidden = []struct{ from, to, why string }{
 	{"control/home", "protocol/radio", "the access protocol ends in control/shard"},
 	{"control/billing", "protocol/admin", "the ledger knows nothing of the operator"},
 	{"network/mesh", "protocol/admin", "the mesh knows nothing of the operator"},
+	{"dataplane", "control", "the packet path keeps its own copy of the replicated state"},
 }
 
 func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }

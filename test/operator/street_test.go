@@ -129,7 +129,7 @@ func voice(from, to session.Address, size int) []byte {
 	return ip
 }
 
-func (st *street) atFarEnd(_ mono.Time, ip []byte) {
+func (st *street) atFarEnd(_ mono.Time, _ session.Epoch, ip []byte) {
 	for i := range st.handsets {
 		if h := &st.handsets[i]; h.Address == session.Address(bin.BigEndian.Uint32(ip[12:])) {
 			h.up, h.upQuiet = h.up+int64(len(ip)), 0
@@ -137,7 +137,7 @@ func (st *street) atFarEnd(_ mono.Time, ip []byte) {
 	}
 }
 
-func (st *street) Packet(_ mono.Time, p phone.Index, _ phone.Stamp, ip []byte) {
+func (st *street) Packet(_ mono.Time, p phone.Index, _ phone.Stamp, _ session.Epoch, ip []byte) {
 	h := &st.handsets[p]
 	h.down, h.downQuiet = h.down+int64(len(ip)), 0
 }

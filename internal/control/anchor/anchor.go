@@ -1,6 +1,6 @@
 // Package anchor is the durable half of the role that 5G calls the anchor UPF:
 // which session has each address, and its owner as the home last said. It is a
-// pure state machine. Package forward carries the packets, and also follows
+// pure state machine. Package anchorpath carries the packets, and also follows
 // tickets, which arrive sooner than the home's word.
 package anchor
 
@@ -15,19 +15,12 @@ import (
 )
 
 // Route is what an anchor knows of a session.
-type Route struct {
-	ID        session.ID
-	Address   session.Address
-	Epoch     session.Epoch   // the fence
-	Owner     session.ShardID // zero while parked
-	Barred    bool
-	TicketKey session.TicketKey
-}
+type Route = session.Route
 
 // Watcher is told of every change.
 type Watcher interface {
 	Routed(r Route)
-	Closed(id session.ID)
+	Closed(id session.ID, a session.Address)
 }
 
 // State is an anchor shard's replicated state.
@@ -69,8 +62,8 @@ func (s *State) Feed(entry peer.FeedEntry) {
 			s.set(r)
 		}
 	case *peer.Close:
+		s.watcher.Closed(e.ID, s.routes.Get(e.ID).Address)
 		s.routes.Delete(e.ID)
-		s.watcher.Closed(e.ID)
 	}
 }
 
@@ -87,7 +80,7 @@ func (s *State) sorted() []Route {
 func (s *State) Replace(old *State) {
 	for _, r := range old.sorted() {
 		if s.routes.Get(r.ID).ID == 0 {
-			s.watcher.Closed(r.ID)
+			s.watcher.Closed(r.ID, r.Address)
 		}
 	}
 	for _, r := range s.sorted() {

@@ -12,8 +12,8 @@ import (
 // view is the routes as the packet path has them.
 type view map[session.ID]Route
 
-func (v view) Routed(r Route)       { v[r.ID] = r }
-func (v view) Closed(id session.ID) { delete(v, id) }
+func (v view) Routed(r Route)                          { v[r.ID] = r }
+func (v view) Closed(id session.ID, _ session.Address) { delete(v, id) }
 
 func fedWith(v view, entries ...peer.FeedEntry) *State {
 	s := New(v)

@@ -264,7 +264,8 @@ func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
 	default:
 		v := aka.NewVector(sub.keys(), sqn, l.random16(), l.network)
 		c.Challenge, c.sqn, c.keys = Challenge{id, v.RAND, v.AUTN}, sqn, sub.keyDigest()
-		c.xres, c.root = v.XRESStar, aka.KAMF(aka.KSEAF(v.KAUSF, l.network), sub.imsi)
+		kamf := session.RootKey(aka.KAMF(aka.KSEAF(v.KAUSF, l.network), sub.imsi))
+		c.xres, c.root = v.XRESStar, kamf.Fresh(i.Transaction)
 		l.challenges.bySession[id] = c
 		l.phones.Challenge(&c.caller, c.Challenge)
 	}

@@ -18,6 +18,7 @@ func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 	case *peer.Granted:
 		if e := s.in(Serving, f.Ref); e != nil {
 			e.asked, e.Grant, e.NextTicket = false, f.Grant, f.Ticket
+			s.edge.Hold(e.Held)
 		}
 	case *peer.Wake:
 		if e := s.in(Staged, f.Ref); e != nil {

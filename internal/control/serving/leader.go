@@ -55,20 +55,27 @@ func (m *Here) Code(c *wire.Codec) {
 	wire.Int(c, &m.Waited)
 }
 
-// Tell asks a replica to send a refusal to a phone that it carries.
+// Tell asks a replica to send a phone a refusal, or else a Status with a want.
 type Tell struct {
 	ID    session.ID
 	Cause session.Cause
+	Want  radio.Want
 }
 
 // Code implements wire.Coder.
 func (m *Tell) Code(c *wire.Codec) {
 	wire.Int(c, &m.ID)
 	wire.Int(c, &m.Cause)
+	wire.Int(c, &m.Want)
 }
 
 // Signal returns what the phone is sent.
-func (m *Tell) Signal() wire.Coder { return &radio.Denied{Cause: m.Cause} }
+func (m *Tell) Signal() wire.Coder {
+	if m.Cause == session.CauseNone {
+		return &radio.Status{Want: m.Want}
+	}
+	return &radio.Denied{Cause: m.Cause}
+}
 
 // notes are what a leader remembers of a session. They are not replicated.
 type notes struct {
@@ -77,6 +84,7 @@ type notes struct {
 	knownAt      mono.Time // when the phone was last known to be in cover, or was first seen released
 	knownUnixMs  int64
 	pages        uint8
+	asks         uint8 // how often it has been asked to answer or to leave
 	seenReleased bool
 	waiting      bool // for its partner
 	carrier      uint8
@@ -121,7 +129,7 @@ func NewLeader(s *State, leases *Leases, post peer.Post, viaHome bool, firstID u
 
 func (l *Leader) refuse(e *entry, cause session.Cause) {
 	e.notes.refusal = cause
-	l.post.ToNode(l.state.self.Shard().Node(int(e.notes.carrier)), &Tell{e.ID, cause})
+	l.post.ToNode(l.state.self.Shard().Node(int(e.notes.carrier)), &Tell{ID: e.ID, Cause: cause})
 }
 
 // Heard takes one step towards the release. The phone repeats itself until it has its ticket.

@@ -17,32 +17,16 @@ import (
 	"baton/internal/protocol/stream"
 )
 
-// Phase is where a session stands at this core. Within an epoch it only moves forward.
-type Phase uint8
+// Held is a session as this core holds it.
+type Held = session.Held
 
-// The phases.
+// The phases of a Held.
 const (
-	Staged      Phase = iota // a dormant grant
-	Serving                  // the owner
-	Released                 // to Grant
-	Surrendered              // to nobody
+	Staged      = session.Staged
+	Serving     = session.Serving
+	Released    = session.Released
+	Surrendered = session.Surrendered
 )
-
-func (p Phase) String() string { return [...]string{"staged", "serving", "released", "surrendered"}[p] }
-
-// Held is a session as a serving core holds it.
-type Held struct {
-	Phase Phase
-	session.Context
-	Ticket     session.Ticket  // of this epoch; unknown while Staged
-	Digest     session.Tag     // of Ticket
-	Source     session.ShardID // that is to release it to this core, if any
-	Grant      session.Grant
-	NextTicket session.Ticket // of Grant; zero in a release that leaves the decision to the home
-	Carrier    uint8          // the replica that is to tell the phone of the release
-	Reported   bool           // the release, to the home
-	Received   uint64         // the greatest saved count of downlink under the profile's credit version
-}
 
 type entry struct {
 	Held
@@ -101,7 +85,7 @@ func (s *State) find(r session.Ref) *entry {
 }
 
 // in returns the session if it is held under that epoch and in that phase, or nil.
-func (s *State) in(phase Phase, r session.Ref) *entry {
+func (s *State) in(phase session.Phase, r session.Ref) *entry {
 	if e := s.find(r); e != nil && e.Phase == phase {
 		return e
 	}

@@ -69,11 +69,11 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 	}
 	closedUnixMs, move := l.state.plan.around(e.Cell, unixMs)
 	if closedUnixMs > n.knownUnixMs || now.Sub(n.knownAt) > pageIdle {
-		l.page(now, e)
+		l.page(now, t, e)
 		return
 	}
 	if l.state.Draining {
-		l.state.edge.Tell(e.ID, &radio.Status{Want: radio.WantGone})
+		l.askPhone(t, e, radio.WantGone)
 	}
 	if move == nil || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
 		return
@@ -88,14 +88,22 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 	}
 }
 
-func (l *Leader) page(now mono.Time, e *entry) {
+func (l *Leader) page(now mono.Time, t *federation.Topology, e *entry) {
 	e.notes.quietUntil = now.Add(proposalPatience)
 	if e.notes.pages >= maxPages {
 		l.post.Propose(&Surrender{Ref: e.Ref()}, false)
 		return
 	}
 	e.notes.pages++
-	l.state.edge.Tell(e.ID, &radio.Status{Want: radio.WantPage})
+	l.askPhone(t, e, radio.WantPage)
+}
+
+// askPhone goes through each replica in turn, since the phone may not hear them all.
+func (l *Leader) askPhone(t *federation.Topology, e *entry, want radio.Want) {
+	shard := l.state.self.Shard()
+	n := t.Replicas(shard)
+	l.post.ToNode(shard.Node((e.Address.Replicas(n).Of(0)+int(e.notes.asks))%n), &Tell{ID: e.ID, Want: want})
+	e.notes.asks++
 }
 
 // Here notes that a phone is in cover.

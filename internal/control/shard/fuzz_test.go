@@ -31,11 +31,10 @@ func (void) Hold(serving.Held)                          {}
 func (void) Drop(session.ID)                            {}
 func (void) Tell(session.ID, wire.Coder)                {}
 func (void) Routed(anchor.Route)                        {}
-func (void) Closed(session.ID)                          {}
+func (void) Closed(session.ID, session.Address)         {}
 func (void) Answer(session.Endpoint, wire.Coder)        {}
 func (void) SetLease(session.ShardID, mono.Time)        {}
 func (void) SetForwardUntil(mono.Time)                  {}
-func (void) HoldMeters(bool)                            {}
 func (void) ToNode(session.NodeID, bool, []byte)        {}
 func (void) ToShard(session.ShardID, int, bool, []byte) {}
 

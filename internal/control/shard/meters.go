@@ -11,8 +11,6 @@ import (
 const (
 	meterBatch = 4096
 	meterRetry = 600 * time.Millisecond
-	// Past maxWaitingMeters the packet path stops making records, and lets its counts grow.
-	maxWaitingMeters = 1 << 18
 )
 
 // meters is this replica's byte counts on their way into the log, a batch at a time.
@@ -21,7 +19,6 @@ type meters struct {
 	inFlight *serving.Meters
 	next     uint64
 	retryAt  mono.Time
-	holding  bool
 }
 
 // Meter takes a count of bytes from this node's packet path.
@@ -44,9 +41,5 @@ func (s *Shard) saveMeters() {
 	if m.inFlight != nil && s.now >= m.retryAt {
 		m.retryAt = s.now.Add(meterRetry)
 		s.Signal(m.inFlight)
-	}
-	if hold := len(m.waiting) >= maxWaitingMeters; hold != m.holding {
-		m.holding = hold
-		s.cfg.Edge.HoldMeters(hold)
 	}
 }

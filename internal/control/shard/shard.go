@@ -34,7 +34,6 @@ type Edge interface {
 	Answer(to session.Endpoint, m wire.Coder)
 	SetLease(home session.ShardID, until mono.Time)
 	SetForwardUntil(until mono.Time)
-	HoldMeters(hold bool)
 }
 
 // Network carries messages to other nodes, and keeps msg. It may lose, repeat and reorder them.

@@ -1,75 +1,115 @@
-// Package gateway is the data network's end of the anchors' links, 5G's N6. It
-// holds no session state: it sends each packet to a live replica of the shard
-// whose pool has its destination. It is a pure state machine for one goroutine.
+// Package gateway is the data network's end of the anchors' links, 5G's N6. It is the origin of every packet from the data
+// network, and the last receiver of every packet to it: it drops copies, fences old epochs, and counts the uplink for the bill.
+// It needs no disk, and may be restarted at any time. A Gateway is a pure state machine for one goroutine.
 package gateway
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/dataplane/forward"
-	"baton/internal/model/federation"
+	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
+	"baton/internal/protocol/frame"
 )
 
-// warmEvery keeps the links to idle anchors open.
-const warmEvery = time.Minute
+// Deliver is given each packet from a phone once, with the epoch under which it was carried. The packet is valid only during the call.
+type Deliver func(now mono.Time, carried session.Epoch, ip []byte)
 
 // Gateway exchanges IPv4 packets with the anchors.
 type Gateway struct {
-	topology *federation.Topology
-	mesh     *mesh.Mesh
-	warmAt   mono.Time
+	mesh    *mesh.Mesh
+	links   leg.Links
+	deliver Deliver
+	phones  phones
+	counts  *counts
+	turn    turn
+	waited  time.Duration // of the datagram that the mesh is reading
+
+	packed   [session.MTU + frame.MaxHeader]byte
+	unpacked [session.MTU]byte
 }
 
-// receiver is the gateway's mesh.Handler.
-type receiver struct {
-	topology *federation.Topology
-	deliver  func(now mono.Time, ip []byte)
-}
-
-func (r receiver) Frame(now mono.Time, from session.NodeID, frame []byte) {
-	if ip, ok := forward.PacketOfFrame(frame); ok && r.topology.AnchorOf(ip.Source()) == from.Shard() {
-		r.deliver(now, ip)
-	}
-}
-
-func (receiver) Message(mono.Time, session.NodeID, []byte) {}
-
-// New returns a Gateway. deliver is given each packet from a phone, which is valid only during the call.
-func New(cfg mesh.Config, out udp.Sender, deliver func(now mono.Time, ip []byte)) (*Gateway, error) {
-	m, err := mesh.New(cfg, out, receiver{cfg.Topology, deliver})
+// New returns a Gateway.
+func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
+	g := &Gateway{deliver: deliver}
+	var err error
+	g.mesh, err = mesh.New(cfg, out, handler{g})
 	if err != nil {
 		return nil, err
 	}
-	m.SetReady(true)
-	return &Gateway{topology: cfg.Topology, mesh: m}, nil
+	g.mesh.SetReady(true)
+	random := rand.New(session.NewRandom(cfg.Rand))
+	g.counts = newCounts(random.Uint64(), g.mesh)
+	g.phones = phones{random: random, counts: g.counts}
+	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
+	for _, anchor := range cfg.Topology.GroundShards {
+		g.links.Keep(anchor, 1)
+	}
+	for _, other := range cfg.Topology.GatewayPeers(g.links.Self) {
+		g.links.Keep(other.Shard(), 1)
+	}
+	return g, nil
 }
 
-// SendPacket sends a packet towards a phone. It drops one that is not IPv4, exceeds session.MTU or is for no pool.
+// SendPacket sends a packet towards a phone, by two legs if it is voice. It drops one that is not IPv4, exceeds session.MTU or is for no pool.
 func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	ip := session.Packet(packet)
 	if !ip.Valid() {
 		return
 	}
-	if anchor := g.topology.AnchorOf(ip.Destination()); anchor != 0 {
-		to := g.mesh.Pick(now, anchor, ip.Destination().Replica(g.topology.Replicas(anchor)))
-		forward.PutPacketFrame(g.mesh.Frame(now, to, 0, forward.PacketFrameSize(ip)), ip)
+	a := ip.Destination()
+	anchor := g.links.Topology.AnchorOf(a)
+	if anchor == 0 {
+		return
+	}
+	g.links.Now = now
+	to := g.phones.at(now, a)
+	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: to.origin}, Packet: to.downlink.Stamp(now, g.packed[:], ip)}
+	g.links.Send(g.links.Pick(anchor, a, 0, 0), &f)
+	if f.Packet.Class == frame.Voice {
+		f.Leg = 1
+		g.links.Send(g.links.Pick(anchor, a, 0, 1), &f)
 	}
 }
 
 // Receive takes a datagram of udp.ProtocolMesh.
-func (g *Gateway) Receive(now mono.Time, d udp.Datagram) { g.mesh.Receive(now, d) }
-
-// Flush sends the bundles, and returns when to call it again.
-func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
-	if now >= g.warmAt {
-		g.warmAt = now.Add(warmEvery)
-		for _, anchor := range g.topology.GroundShards {
-			g.mesh.Warm(now, anchor)
-		}
-	}
-	return min(g.mesh.Flush(now), g.warmAt)
+func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
+	g.links.Now, g.waited = now, d.Waited
+	g.mesh.Receive(now, d)
 }
+
+// handler is the Gateway as a mesh.Handler.
+type handler struct{ *Gateway }
+
+func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
+	g.counts.receive(now, from, msg)
+}
+
+func (g handler) Frame(now mono.Time, from session.NodeID, b []byte) {
+	var f frame.Frame
+	if !f.Parse(b) || f.Kind != frame.Outbound || !f.Origin.Phone() || !g.sendsOut(from, &f) {
+		return
+	}
+	phone := g.phones.at(now, f.Packet.Source)
+	if g.phones.take(now, phone, &f) != flow.First {
+		return
+	}
+	ip := f.Packet.Unpack(&g.unpacked)
+	if f.Packet.Class == frame.Voice {
+		phone.downlink.Heard(ip)
+	}
+	g.deliver(now, f.Origin.Epoch, ip)
+}
+
+// Flush sends the bundles and the counts that are due, and returns when to call it again.
+func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
+	g.links.Now = now
+	return min(g.phones.flush(now), g.counts.flush(now), g.links.Flush(), g.mesh.Flush(now))
+}
+
+// Saved reports whether the homes have logged every byte that has been delivered.
+func (g *Gateway) Saved() bool { return len(g.phones.uncounted) == 0 && g.counts.saved() }

@@ -25,13 +25,19 @@ func (b Block) part(from, to, whole uint64) Block {
 func (p Pool) block() Block { return Block{session.AddressOf(p.First), p.Size} }
 
 type route struct {
-	prefix  netip.Prefix
-	gateway session.ShardID
+	prefix netip.Prefix
+	nodes  []session.NodeID // of every gateway with this route, in file order
 }
 
 func (t *Topology) index(c *Core) {
 	for _, prefix := range c.Routes {
-		t.routes = append(t.routes, route{prefix, c.ID.Shard(0)})
+		i := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix == prefix.Masked() })
+		if i < 0 {
+			i, t.routes = len(t.routes), append(t.routes, route{prefix: prefix.Masked()})
+		}
+		for replica := range t.Replicas(c.ID.Shard(0)) {
+			t.routes[i].nodes = append(t.routes[i].nodes, c.ID.Shard(0).Node(replica))
+		}
 	}
 	if c.Kind != Ground {
 		return
@@ -61,15 +67,26 @@ func (t *Topology) PoolOf(s session.ShardID) Block {
 	return Block{}
 }
 
-// GatewayFor returns the gateway with the longest route to a, or zero if there is none.
-func (t *Topology) GatewayFor(a session.Address) session.ShardID {
+// GatewayNodes returns the nodes of the gateways with the longest route to a, in file order. The caller must not change the list.
+func (t *Topology) GatewayNodes(a session.Address) []session.NodeID {
 	addr := a.Addr()
 	for _, r := range t.routes {
 		if r.prefix.Contains(addr) {
-			return r.gateway
+			return r.nodes
 		}
 	}
-	return 0
+	return nil
+}
+
+// GatewayPeers returns the gateway nodes that share a route with one, that one included.
+func (t *Topology) GatewayPeers(id session.NodeID) []session.NodeID {
+	var peers []session.NodeID
+	for _, r := range t.routes {
+		if slices.Contains(r.nodes, id) {
+			peers = append(peers, r.nodes...)
+		}
+	}
+	return peers
 }
 
 // Blocks returns the addresses that only this home shard allocates: one block

@@ -54,7 +54,7 @@ func TestLongestRouteWins(t *testing.T) {
 	near.Routes = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}
 	f.Cores = append(f.Cores, near)
 	for address, want := range map[string]session.CoreID{"192.0.2.7": 5, "192.0.3.7": 4} {
-		if got := topologyOf(t, f).GatewayFor(session.AddressOf(netip.MustParseAddr(address))); got.Core() != want {
+		if got := topologyOf(t, f).GatewayNodes(session.AddressOf(netip.MustParseAddr(address)))[0]; got.Core() != want {
 			t.Errorf("%s goes to %v", address, got)
 		}
 	}

@@ -103,10 +103,6 @@ func AddressOf(a netip.Addr) Address {
 	return Address(binary.BigEndian.Uint32(b[:]))
 }
 
-// Replica picks which of a shard's n replicas carries the address's packets
-// while all are well. Every hop picks alike, so frames share datagrams.
-func (a Address) Replica(n int) int { return int(uint32(a) % uint32(n)) }
-
 // Addr converts to the standard library's type.
 func (a Address) Addr() netip.Addr {
 	var b [4]byte

@@ -6,3 +6,45 @@ type Leg uint8
 
 // Legs is how many legs a call has.
 const Legs = 2
+
+// Replicas names the replica of one shard that each leg uses. The zero Replicas is not known.
+type Replicas uint8
+
+const (
+	replicasKnown = 1 << 7
+	replicaBits   = 3
+)
+
+// NewReplicas names two replicas, which are the same only in a shard of one.
+func NewReplicas(first, second int) Replicas {
+	return Replicas(replicasKnown | first | second<<replicaBits)
+}
+
+// Replicas returns the replicas, of a shard of n, that carry the address's packets while all are well.
+// Every hop picks alike, so frames share datagrams.
+func (a Address) Replicas(n int) Replicas {
+	first := int(uint32(a) % uint32(n))
+	if first == n-1 {
+		return NewReplicas(first, 0)
+	}
+	return NewReplicas(first, first+1)
+}
+
+// Of returns the replica of a leg.
+func (r Replicas) Of(leg Leg) int { return int(r>>(replicaBits*leg)) & (1<<replicaBits - 1) }
+
+// Has reports whether either leg uses that replica.
+func (r Replicas) Has(replica int) bool { return r.Of(0) == replica || r.Of(1) == replica }
+
+// Within reports whether r is known, and names replicas that a shard of n has.
+func (r Replicas) Within(n int) bool { return r&replicasKnown != 0 && r.Of(0) < n && r.Of(1) < n }
+
+// With moves a leg to another replica. If the other leg was there, the two change places.
+func (r Replicas) With(leg Leg, replica int) Replicas {
+	pair := [Legs]int{r.Of(0), r.Of(1)}
+	if pair[1-leg] == replica {
+		pair[1-leg] = pair[leg]
+	}
+	pair[leg] = replica
+	return NewReplicas(pair[0], pair[1])
+}

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 )
 
-// RootKey is the session's K_AMF. The phone and the home hold it; no serving core does.
+// RootKey is the root of a session's keys, made from its K_AMF. The phone and the home hold it; no serving core does.
 type RootKey [32]byte
 
 // Key protects the radio under one epoch.
@@ -39,6 +39,14 @@ func derive(key []byte, purpose byte, a, b uint64) [16]byte {
 	return [16]byte(sum[:16])
 }
 
+// Fresh binds a K_AMF to the transaction number that the phone drew for its attach. A phone that has
+// lost its SQN may accept a recorded challenge, and even then gets keys that it has never used.
+func (r *RootKey) Fresh(transaction uint64) (bound RootKey) {
+	first, second := derive(r[:], 'f', transaction, 0), derive(r[:], 'f', transaction, 1)
+	copy(bound[copy(bound[:], first[:]):], second[:])
+	return bound
+}
+
 // EpochKey returns the radio key of an epoch.
 func (r *RootKey) EpochKey(e Epoch) Key { return derive(r[:], 'k', uint64(e), 0) }
 
@@ -66,9 +74,9 @@ func (k *VoucherKey) Vouch(to Epoch, s Spend) Tag {
 	return derive(k[:], 'm', uint64(to)<<32|uint64(s.CreditVersion), s.Bytes)
 }
 
-// Receipt authenticates, for the owner of an epoch, the uplink packets that the last owner carried.
-func (k *VoucherKey) Receipt(to Epoch, carried Window) Tag {
-	return derive(k[:], 'p', uint64(to)<<32|uint64(carried.high), carried.seen)
+// VouchReceived authenticates, for the owner of an epoch, the downlink that a session owes for under a credit version.
+func (k *VoucherKey) VouchReceived(to Epoch, credit Version, bytes uint64) Tag {
+	return derive(k[:], 'p', uint64(to)<<32|uint64(credit), bytes)
 }
 
 // NewWarrant derives a warrant from the homes' private key.

@@ -52,16 +52,18 @@ func (e *edge) Routed(r anchor.Route) {
 
 func (e *edge) Drop(id session.ID)               { e.add(order{kind: orderDrop, id: id}) }
 func (e *edge) Tell(id session.ID, m wire.Coder) { e.add(order{kind: orderTell, id: id, signal: m}) }
-func (e *edge) Closed(id session.ID)             { e.do(func() { e.loop.path.Closed(id) }) }
-func (e *edge) HoldMeters(hold bool)             { e.do(func() { e.loop.path.HoldMeters(hold) }) }
 func (e *edge) SetForwardUntil(until mono.Time)  { e.do(func() { e.loop.setForwardUntil(until) }) }
 
+func (e *edge) Closed(id session.ID, a session.Address) {
+	e.do(func() { e.loop.path.Anchor.Closed(id, a) })
+}
+
 func (e *edge) Answer(to session.Endpoint, m wire.Coder) {
-	e.do(func() { e.loop.path.Answer(to, m) })
+	e.do(func() { e.loop.path.Serving.Answer(to, m) })
 }
 
 func (e *edge) SetLease(home session.ShardID, until mono.Time) {
-	e.do(func() { e.loop.path.SetLease(home, until) })
+	e.do(func() { e.loop.path.Serving.SetLease(home, until) })
 }
 
 func lane(bulk bool) mesh.Lane {

@@ -45,15 +45,6 @@ func (b *orders) full() bool { return len(b.list) == table.BatchSize }
 
 // carryOut obeys the orders, and gives the batch up for reuse.
 func (b *orders) carryOut(path *forward.Path, tap Tap) {
-	for i := range b.list {
-		if id := b.list[i].id; id != 0 {
-			path.Expect(id)
-		}
-	}
-	for i := range b.routes {
-		path.ExpectRoute(b.routes[i].Address)
-	}
-	path.PrefetchExpected()
 	held, routes := b.held, b.routes
 	for _, o := range b.list {
 		switch o.kind {
@@ -63,18 +54,18 @@ func (b *orders) carryOut(path *forward.Path, tap Tap) {
 			if tap != nil {
 				tap.Held(&held[0])
 			}
-			path.Hold(held[0])
+			path.Serving.Hold(held[0])
 			held = held[1:]
 		case orderRoute:
 			if tap != nil {
 				tap.Routed(&routes[0])
 			}
-			path.Routed(routes[0])
+			path.Anchor.Routed(routes[0])
 			routes = routes[1:]
 		case orderDrop:
-			path.Drop(o.id)
+			path.Serving.Drop(o.id)
 		case orderTell:
-			path.Tell(o.id, o.signal)
+			path.Serving.Tell(o.id, o.signal)
 		}
 	}
 	clear(b.list)

@@ -7,35 +7,23 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/base/wire"
-	"baton/internal/control/serving"
 	"baton/internal/control/shard"
 	"baton/internal/dataplane/forward"
+	"baton/internal/dataplane/leg"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/peer"
 )
 
 const (
 	// ordersPerTurn keeps frames from waiting long behind a storm's changes.
 	ordersPerTurn = 1024
-	// Phones' signals gather for signalEvery before they wake the control loop.
-	signalEvery = 10 * time.Millisecond
-	signalBatch = 512
-	// A usage record waits longer in orbit, where the log does not keep it waiting long.
-	submitInOrbitEvery = 40 * time.Millisecond
-	describeEvery      = 250 * time.Millisecond
+	describeEvery = 250 * time.Millisecond
 	// datagramsAtOnce keeps what is prefetched within the processor's own cache.
 	datagramsAtOnce = 32
 	// A turn is counted as late if a datagram waited this much longer than bundling needs.
 	lateTurn = 20 * time.Millisecond
-	// A loop that is this late has been paused. For restFor it answers nothing that has piled up.
-	pausedAfter = 200 * time.Millisecond
-	restFor     = 50 * time.Millisecond
-	// aloneAfter is how long a replica forwards once it reaches no majority of its shard.
-	aloneAfter = 50 * time.Millisecond
 )
 
 // batch is the part of a turn's input that is for the packet path.
@@ -71,9 +59,7 @@ type PacketLoop struct {
 	orders  mailbox[*orders]
 	taken   []*orders
 	waiting []*orders // those of taken that are not carried out yet
-	dueAt   mono.Time // when this turn was to start
 	retired bool
-	amongAt mono.Time // when it last reached a majority of its shard
 
 	tasks     []task
 	submitAt  mono.Time
@@ -88,7 +74,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (*PacketLoop, error) {
 	self, t := cfg.Credentials.Node, cfg.Topology
 	l := &PacketLoop{
 		self: self, replicas: t.Replicas(self.Shard()), inOrbit: t.Is(self.Core(), federation.Plane), turn: t.Turn(),
-		socket: cfg.Socket, clock: cfg.Now, wake: cfg.WakePackets, tap: cfg.Tap, control: control, dueAt: mono.Never, submitAt: mono.Never,
+		socket: cfg.Socket, clock: cfg.Now, wake: cfg.WakePackets, tap: cfg.Tap, control: control, submitAt: mono.Never,
 	}
 	l.figures.Store(&admin.NodeStatus{})
 	var err error
@@ -96,8 +82,8 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (*PacketLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	boot := session.NewRandom(cfg.Rand).Uint64() | 1
-	l.path = forward.New(forward.Config{Self: self, Topology: t, Boot: boot, Radio: cfg.Socket, Mesh: l.mesh, Control: l})
+	incarnation := session.NewRandom(cfg.Rand).Uint64() | 1
+	l.path = forward.New(forward.Config{Self: self, Topology: t, Incarnation: incarnation, Radio: cfg.Socket, Mesh: l.mesh, Control: signals{l}})
 	return l, nil
 }
 
@@ -123,10 +109,6 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	}
 	l.now = l.clock()
 	l.path.Advance(l.now)
-	if l.now.Sub(l.dueAt) > pausedAfter {
-		l.path.Rest(l.now.Add(restFor))
-	}
-	l.restIfAlone()
 	for done := 0; done < ordersPerTurn && len(l.waiting) > 0; l.waiting = l.waiting[1:] {
 		done += len(l.waiting[0].list)
 		l.waiting[0].carryOut(l.path, l.tap)
@@ -136,25 +118,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	if behind || len(l.waiting) > 0 { // more are left, or their wake-up has been used
 		notBefore, next = l.now, l.now
 	}
-	l.dueAt = max(notBefore, next)
 	return notBefore, next
-}
-
-// restIfAlone gives way to the rest of the shard long before the forwarding lease ends.
-// Till then phones and peers would cling to a replica that can log and learn nothing.
-func (l *PacketLoop) restIfAlone() {
-	shard, reached := l.self.Shard(), 0
-	l.mesh.Warm(l.now, shard)
-	for replica := range l.replicas {
-		if l.mesh.Reachable(shard.Node(replica)) {
-			reached++
-		}
-	}
-	if reached > l.replicas/2 {
-		l.amongAt = l.now
-	} else if l.now.Sub(l.amongAt) > aloneAfter {
-		l.path.Rest(l.now.Add(restFor))
-	}
 }
 
 // receive gathers a batch's frames, so that their state can be fetched together, and then forwards them.
@@ -173,9 +137,8 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram) {
 				l.mesh.Receive(l.now, d)
 			}
 		}
-		l.path.Prefetch(b.radio, b.frames)
 		for _, d := range b.radio {
-			l.path.Radio(d)
+			l.path.Serving.Radio(d)
 		}
 		for i, frame := range b.frames {
 			if l.tap != nil {
@@ -189,7 +152,7 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram) {
 func (l *PacketLoop) flush() mono.Time {
 	l.mesh.SetReady(l.path.Forwarding())
 	next := min(l.path.Flush(), l.mesh.Flush(l.now))
-	if l.clock().Sub(l.now) > forward.LateAfter { // it was stopped in mid-turn
+	if l.clock().Sub(l.now) > leg.LateAfter { // it was stopped in mid-turn
 		l.socket.Discard()
 	}
 	l.socket.Flush()
@@ -237,28 +200,9 @@ func (l *PacketLoop) send(to session.NodeID, lane mesh.Lane, msg []byte) {
 	l.mesh.Send(l.now, to, lane, msg)
 }
 
-// Signal implements forward.Control.
-func (l *PacketLoop) Signal(m wire.Coder) {
-	wait := signalEvery
-	if _, record := m.(*serving.Submit); record && l.inOrbit {
-		wait = submitInOrbitEvery
-	}
-	l.offer(func(s *shard.Shard) { s.Signal(m) }, l.now.Add(wait))
-}
-
-// Relay implements forward.Control.
-func (l *PacketLoop) Relay(r *peer.Relay) {
-	l.offer(func(s *shard.Shard) { s.Relay(r) }, l.now.Add(signalEvery))
-}
-
-// Meter implements forward.Control. Nobody repeats a count, so it is never shed.
-func (l *PacketLoop) Meter(b peer.Bill) {
-	l.submit(func(s *shard.Shard) { s.Meter(b) }, l.now.Add(signalEvery))
-}
-
 func (l *PacketLoop) setForwardUntil(until mono.Time) {
 	if !l.retired {
-		l.path.SetForwardUntil(until)
+		l.path.Serving.SetForwardUntil(until)
 	}
 }
 
@@ -270,7 +214,7 @@ func (l *PacketLoop) setTopology(t *federation.Topology) {
 func (l *PacketLoop) retire(saved func()) {
 	l.setForwardUntil(0)
 	l.retired = true
-	l.path.SaveAllMeters()
+	l.path.Serving.SaveAll()
 	l.submit(func(*shard.Shard) { l.control.retired = saved }, l.now)
 }
 
@@ -280,7 +224,7 @@ func (l *PacketLoop) publish() {
 	for _, link := range l.mesh.Links(l.now) {
 		st.Links = append(st.Links, admin.Link(link))
 	}
-	l.path.Describe(st)
+	l.path.Counters(st.Counters)
 	l.mesh.Counters(st.Counters)
 	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {
 		counting.Counters(st.Counters)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"net/netip"
+	"slices"
 
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/gateway"
@@ -28,7 +29,7 @@ type Gateway struct {
 // Run routes the phones' addresses into the interface, and carries packets until ctx ends.
 func (g Gateway) Run(ctx context.Context) (err error) {
 	if g.Address.IsValid() {
-		if a := session.AddressOf(g.Address); g.Topology.AnchorOf(a) != 0 || g.Topology.GatewayFor(a) != g.Credentials.Node.Shard() {
+		if a := session.AddressOf(g.Address); g.Topology.AnchorOf(a) != 0 || !slices.Contains(g.Topology.GatewayNodes(a), g.Credentials.Node) {
 			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
 		}
 	}

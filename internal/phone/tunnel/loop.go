@@ -144,7 +144,7 @@ func (l *loop) send(now mono.Time, b *batch, e endpoint) error {
 }
 
 // deliver queues a packet for the interface.
-func (l *loop) deliver(_ mono.Time, ip []byte) {
+func (l *loop) deliver(_ mono.Time, _ session.Epoch, ip []byte) {
 	if l.pending == len(l.outgoing) {
 		l.write()
 	}

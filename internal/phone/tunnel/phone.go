@@ -114,8 +114,8 @@ func (h *handset) Flush(now mono.Time) mono.Time {
 	return min(h.beam.Flush(now), h.listenAt, h.attachAt)
 }
 
-func (h *handset) Packet(now mono.Time, _ phone.Index, _ phone.Stamp, ip []byte) {
-	h.loop.deliver(now, ip)
+func (h *handset) Packet(now mono.Time, _ phone.Index, _ phone.Stamp, carried session.Epoch, ip []byte) {
+	h.loop.deliver(now, carried, ip)
 }
 
 func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {

@@ -5,7 +5,7 @@ import (
 	"baton/internal/model/session"
 )
 
-var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{})
+var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{})
 
 // maxSUCIBytes fits profile A's scheme output for any IMSI.
 const maxSUCIBytes = 64
@@ -97,6 +97,18 @@ func (m *Refusal) Code(c *wire.Codec) {
 	wire.Int(c, &m.Transaction)
 	wire.Int(c, &m.Session)
 	wire.Int(c, &m.Cause)
+}
+
+// Ping tries the radio of a core that a phone means to move to. A replica that is forwarding sends it back.
+type Ping struct {
+	Session session.ID
+	Nonce   uint32
+}
+
+// Code implements wire.Coder.
+func (m *Ping) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Nonce)
 }
 
 // Relayed codes a clear message that travels between a serving core and a home.

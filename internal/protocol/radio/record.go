@@ -5,7 +5,8 @@
 //
 //	datagram: format(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
-//	sealed:   length(2) kind(1) session(8) epoch(4) version(4) counter(4) body tag(16)
+//	sealed:   length(2) kind(1) replicas(1) session(8) epoch(4) version(4) counter(4) body tag(16)
+//	body:     a signal; or uplink, a packet; or downlink, its origin and a packet (package frame)
 //
 // A body is sealed with AES-128-GCM under the epoch's key, and the nonce is the
 // stream and the counter. Uplink, the stream is zero and the phone counts.
@@ -19,19 +20,18 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 
-	"baton/internal/base/memory"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
 
 const (
-	format         = udp.ProtocolRadio | 2
+	format         = udp.ProtocolRadio | 3
 	datagramHeader = 1 + 4 + 8
 	clearHeader    = 2 + 1
-	sealedHeader   = clearHeader + 8 + 4 + 4 + 4
+	sealedHeader   = clearHeader + 1 + 8 + 4 + 4 + 4
 	tagBytes       = 16
-	numberBytes    = 4
+	hearsBit       = 0x80 // in the kind
 )
 
 // Kind says what a record holds.
@@ -41,17 +41,21 @@ type Kind uint8
 const (
 	KindClear  Kind = iota // a message of a phone that has no key for this core
 	KindSignal             // a sealed message
-	KindPacket             // a sealed number and IP packet
-	KindRepeat             // like KindPacket, for one that a core may have taken already
+	KindPacket             // a sealed packet
+	KindRepeat             // like KindPacket, for one that the phone has sent before
 )
 
 // Header is the readable part of a record. A clear record has only its Kind.
 type Header struct {
-	Kind    Kind
-	Session session.ID
-	Epoch   session.Epoch
-	Version session.Version // downlink, the profile served under; uplink, the highest seen
-	Counter uint32
+	Kind Kind
+	// Hears, in the downlink, says that the sender has heard the phone in the last 100 ms.
+	Hears bool
+	// Replicas, in the uplink, are those that the phone uses for its two legs.
+	Replicas session.Replicas
+	Session  session.ID
+	Epoch    session.Epoch
+	Version  session.Version // downlink, the profile served under; uplink, the highest seen
+	Counter  uint32
 }
 
 // Cipher protects records under one epoch's key.
@@ -64,10 +68,6 @@ func NewCipher(k session.Key) Cipher {
 	aead, _ := cipher.NewGCM(block)
 	return aead
 }
-
-// PrefetchCipher brings in the five cache lines of a Cipher's twelve that a voice frame needs: the
-// round keys, the sizes and the hash key. If the library lays them out anew, only speed is lost.
-func PrefetchCipher(t *memory.Toucher, c Cipher) { t.Behind(c, 0, 64, 128, 488, 728) }
 
 // scratch holds a record's nonce and associated data, so that neither is allocated.
 type scratch struct {
@@ -109,17 +109,18 @@ func (r *Reader) Next() bool {
 	if len(r.rest) < clearHeader {
 		return false
 	}
-	size, kind := int(binary.BigEndian.Uint16(r.rest)), Kind(r.rest[2])
+	size, kind := int(binary.BigEndian.Uint16(r.rest)), Kind(r.rest[2]&^hearsBit)
 	if size < clearHeader || size > len(r.rest) || kind > KindRepeat || kind != KindClear && size < sealedHeader+tagBytes {
 		return false
 	}
 	r.record, r.rest = r.rest[:size], r.rest[size:]
 	r.Header = Header{Kind: kind}
 	if kind != KindClear {
-		r.Session = session.ID(binary.BigEndian.Uint64(r.record[3:]))
-		r.Epoch = session.Epoch(binary.BigEndian.Uint32(r.record[11:]))
-		r.Version = session.Version(binary.BigEndian.Uint32(r.record[15:]))
-		r.Counter = binary.BigEndian.Uint32(r.record[19:])
+		r.Hears, r.Replicas = r.record[2]&hearsBit != 0, session.Replicas(r.record[3])
+		r.Session = session.ID(binary.BigEndian.Uint64(r.record[4:]))
+		r.Epoch = session.Epoch(binary.BigEndian.Uint32(r.record[12:]))
+		r.Version = session.Version(binary.BigEndian.Uint32(r.record[16:]))
+		r.Counter = binary.BigEndian.Uint32(r.record[20:])
 	}
 	return true
 }
@@ -137,12 +138,3 @@ func (r *Reader) Open(c Cipher) (body []byte, ok bool) {
 
 // SignalOf returns the message in the body of a KindSignal record, or nil if it is malformed.
 func SignalOf(body []byte) wire.Coder { return signals.Decode(body) }
-
-// PacketOf splits the body of a KindPacket or KindRepeat record.
-func PacketOf(body []byte) (n session.Number, p session.Packet, ok bool) {
-	if len(body) < numberBytes {
-		return 0, nil, false
-	}
-	p = body[numberBytes:]
-	return session.Number(binary.BigEndian.Uint32(body)), p, p.Valid()
-}

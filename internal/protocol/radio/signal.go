@@ -1,7 +1,6 @@
 package radio
 
 import (
-	"fmt"
 	"time"
 
 	"baton/internal/base/wire"
@@ -11,7 +10,7 @@ import (
 var signals = wire.NewUnion(
 	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
-	&Restarted{}, &Live{}, &Counted{},
+	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{},
 )
 
 // Pass is what a phone carries from the source to the target.
@@ -19,7 +18,10 @@ type Pass struct {
 	Ticket  session.Ticket // zero when the target is to wait for the home's word
 	Spent   session.Spend
 	Voucher session.Tag // for Spent
-	Tally   *Tally      // nil if there is nothing to tell
+	// Received is the downlink that the session owes for under the credit version Account.
+	Received        uint64
+	Account         session.Version
+	ReceivedVoucher session.Tag
 }
 
 // Code implements wire.Coder.
@@ -27,43 +29,31 @@ func (p *Pass) Code(c *wire.Codec) {
 	c.Fixed(p.Ticket[:])
 	p.Spent.Code(c)
 	c.Fixed(p.Voucher[:])
-	present := p.Tally != nil
-	if c.Bool(&present); c.Reading() && present {
-		p.Tally = &Tally{}
-	}
-	if present {
-		p.Tally.Code(c)
-	}
-}
-
-// Tally is what the source did with the last packets, whose copies may reach the target.
-type Tally struct {
-	Refused session.Window // downlink, neither sent nor metered
-	Paid    session.Window // uplink, charged to a prepaid balance
-	Receipt session.Tag    // for Paid
-}
-
-func (t Tally) String() string { return fmt.Sprintf("refused %v, paid %v", t.Refused, t.Paid) }
-
-// Code implements wire.Coder.
-func (t *Tally) Code(c *wire.Codec) {
-	t.Refused.Code(c)
-	t.Paid.Code(c)
-	c.Fixed(t.Receipt[:])
+	wire.Int(c, &p.Received)
+	wire.Int(c, &p.Account)
+	c.Fixed(p.ReceivedVoucher[:])
 }
 
 // Activate shows a core the phone's pass and asks for a Status. It is also the
 // phone's probe, so a replica that missed the activation learns of it at once.
 type Activate struct {
 	Pass  Pass
-	Heard session.Window // the last voice packets
+	Spent session.Spend // by the phone's own count
+	Taken []Taken
 }
 
 // Code implements wire.Coder.
 func (m *Activate) Code(c *wire.Codec) {
 	m.Pass.Code(c)
-	m.Heard.Code(c)
+	m.Spent.Code(c)
+	codeTaken(c, &m.Taken)
 }
+
+// Away asks a core to keep the phone's downlink while it tries another core's radio. Its next Activate ends that.
+type Away struct{ For time.Duration }
+
+// Code implements wire.Coder.
+func (m *Away) Code(c *wire.Codec) { wire.Int(c, &m.For) }
 
 // Heard tells the source that the phone hears a target and wants to go there.
 type Heard struct{ Target session.CoreID }
@@ -108,41 +98,44 @@ type Want uint8
 
 // The wants.
 const (
-	WantNothing Want = iota
-	WantEcho         // Here, to show that it has this profile version
-	WantPage         // Here, to show that it is still in cover
-	WantHeard        // its Heard now, because its on-board peer is leaving
-	WantGone         // a handover to any other core: this one is draining
+	WantNothing      Want = iota
+	WantEcho              // Here, to show that it has this profile version
+	WantPage              // Here, to show that it is still in cover
+	WantHeard             // its Heard now, because its on-board peer is leaving
+	WantGone              // a handover to any other core: this one is draining
+	WantReport            // a Report now
+	WantOtherReplica      // data through another replica: this one has no way to the anchor
 )
 
 // Status says that the core serves the phone.
 type Status struct {
-	Address  session.Address
-	Barred   bool
-	NoCredit bool
-	Want     Want
+	Address session.Address
+	Profile session.Profile
+	Spent   session.Spend
+	Want    Want
 }
 
 // Code implements wire.Coder.
 func (m *Status) Code(c *wire.Codec) {
 	wire.Int(c, &m.Address)
-	c.Bool(&m.Barred)
-	c.Bool(&m.NoCredit)
+	m.Profile.Code(c)
+	m.Spent.Code(c)
 	wire.Int(c, &m.Want)
 }
 
-// Release says that the source has stopped, and sends the phone to the target.
+// Release says that the source has given the session up, and sends the phone to the target.
 type Release struct {
 	Grant session.Grant
 	Pass  Pass
-	Taken session.Window // the last uplink packets that this replica carried
+	// Lull says that the source will carry the call's next frame, and the phone should leave just behind that.
+	Lull bool
 }
 
 // Code implements wire.Coder.
 func (m *Release) Code(c *wire.Codec) {
 	m.Grant.Code(c)
 	m.Pass.Code(c)
-	m.Taken.Code(c)
+	c.Bool(&m.Lull)
 }
 
 // Surrendered says that the owner has stopped, and released the session to nobody.
@@ -170,28 +163,16 @@ type Denied struct{ Cause session.Cause }
 func (m *Denied) Code(c *wire.Codec) { wire.Int(c, &m.Cause) }
 
 // Restarted says that a replica cannot tell the phone's records from replays of
-// what it took in an earlier life, and asks for a Live.
-type Restarted struct {
-	Age time.Duration // this life has lasted at least so long
-}
+// what it took in an earlier incarnation, and asks for a Live.
+type Restarted struct{}
 
 // Code implements wire.Coder.
-func (m *Restarted) Code(c *wire.Codec) { wire.Int(c, &m.Age) }
+func (*Restarted) Code(*wire.Codec) {}
 
-// Live shows that the phone sealed this record after it heard a replica's present life.
+// Live shows that the phone sealed this record after it heard a replica's present incarnation.
 type Live struct {
-	Stream uint64         // of the Restarted
-	Oldest session.Number // the first packet that it sent within the Age, or zero
+	Stream uint64 // of the Restarted
 }
 
 // Code implements wire.Coder.
-func (m *Live) Code(c *wire.Codec) {
-	wire.Int(c, &m.Stream)
-	wire.Int(c, &m.Oldest)
-}
-
-// Counted acknowledges a report of byte counts: a quorum has it on disk.
-type Counted struct{ Report uint32 }
-
-// Code implements wire.Coder.
-func (m *Counted) Code(c *wire.Codec) { wire.Int(c, &m.Report) }
+func (m *Live) Code(c *wire.Codec) { wire.Int(c, &m.Stream) }

@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 // Path is where a record goes, and which node is the core's end of it.
@@ -52,19 +53,27 @@ func (w *Writer) Signal(p Path, c Cipher, h Header, m wire.Coder) {
 	w.seal(c, &h, datagram, record)
 }
 
-// Packet queues a sealed, valid IP packet. h.Kind is KindPacket or KindRepeat.
-func (w *Writer) Packet(p Path, c Cipher, h Header, n session.Number, ip session.Packet) {
-	datagram, record := w.reserve(p, h.Kind, sealedHeader+numberBytes+len(ip)+tagBytes)
-	binary.BigEndian.PutUint32(record[sealedHeader:], uint32(n))
-	copy(record[sealedHeader+numberBytes:], ip)
+// Packet queues a sealed packet. h.Kind is KindPacket or KindRepeat. origin is nil in the uplink.
+func (w *Writer) Packet(p Path, c Cipher, h Header, origin *frame.Origin, packet *frame.Packet) {
+	w.message = w.message[:0]
+	if origin != nil {
+		w.message = origin.Append(w.message)
+	}
+	datagram, record := w.reserve(p, h.Kind, sealedHeader+len(w.message)+len(packet.Bytes)+tagBytes)
+	body := record[sealedHeader:]
+	copy(body[copy(body, w.message):], packet.Bytes)
 	w.seal(c, &h, datagram, record)
 }
 
 func (w *Writer) seal(c Cipher, h *Header, datagram, record []byte) {
-	binary.BigEndian.PutUint64(record[3:], uint64(h.Session))
-	binary.BigEndian.PutUint32(record[11:], uint32(h.Epoch))
-	binary.BigEndian.PutUint32(record[15:], uint32(h.Version))
-	binary.BigEndian.PutUint32(record[19:], h.Counter)
+	if h.Hears {
+		record[2] |= hearsBit
+	}
+	record[3] = byte(h.Replicas)
+	binary.BigEndian.PutUint64(record[4:], uint64(h.Session))
+	binary.BigEndian.PutUint32(record[12:], uint32(h.Epoch))
+	binary.BigEndian.PutUint32(record[16:], uint32(h.Version))
+	binary.BigEndian.PutUint32(record[20:], h.Counter)
 	w.scratch.fill(datagram, record)
 	body := record[sealedHeader : len(record)-tagBytes]
 	c.Seal(body[:0], w.scratch.nonce[:], body, w.scratch.data[:])

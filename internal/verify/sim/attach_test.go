@@ -145,7 +145,7 @@ func TestIMSIKeepsItsDigitsFromSUCIToBill(t *testing.T) {
 			a.sim.Home = 0 // the homes must search
 			s.switchOn(a).attach()
 			s.settle()
-			s.require(a.billedUp > 0 && len(s.describe(a).IMSI.String()) == 15, "nothing was billed to %v", a.sim.IMSI)
+			s.require(a.up.billed > 0 && len(s.describe(a).IMSI.String()) == 15, "nothing was billed to %v", a.sim.IMSI)
 		})
 	}
 }
@@ -207,7 +207,7 @@ func (s scene) lifeCycle(between func()) {
 	s.requireEachPacketOnce()
 	s.requireExactBills()
 	info := s.describe(a)
-	s.require(info.BalanceBytes == int64(1<<20+1000-a.billedUp-a.billedDown) && info.Session.ID == 0, "it ends as %+v", info)
+	s.require(info.BalanceBytes == int64(1<<20+1000-a.up.billed-a.down.billed) && info.Session.ID == 0, "it ends as %+v", info)
 	s.require(s.marks["record billed"] == 8 && a.handset.count(phone.Attached) == 1, "%d records were billed", s.marks["record billed"])
 }
 

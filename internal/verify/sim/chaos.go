@@ -53,6 +53,7 @@ var (
 		{3, (*chaos).cutCores}, {3, (*chaos).cutNode}, {2, (*chaos).silencePhone}, {2, (*chaos).changeWeather},
 		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld}, {3, (*chaos).silenceNode}, {3, (*chaos).outdateCarrier},
 		{4, (*chaos).troubleNode}, {2, (*chaos).troubleCore}, {3, (*chaos).stallLinks}, {2, (*chaos).fadeRadio}, {1, (*chaos).loseSite},
+		{1, (*chaos).killGateway},
 	}
 )
 
@@ -75,8 +76,8 @@ func (c *chaos) drawLayout() layout {
 	w := c.world
 	l := layout{
 		pool: oneOf[uint32](w, 4, 8, 64), lease: federation.MinLease, logBytes: oneOf(w, 1<<10, 4<<10, 1<<20),
-		maxTasks: oneOf(w, 0, 0, 16),
-		viaHome:  w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
+		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.3),
+		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
 	}
 	add := func(kind federation.Kind, count int) {
 		for range count {

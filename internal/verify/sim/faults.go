@@ -38,6 +38,14 @@ func (c *chaos) killFor(n *node, fate diskFate, d time.Duration) {
 	}
 }
 
+func (c *chaos) killGateway() {
+	g := oneOf(c.world, c.gateways...)
+	if g.gateway != nil {
+		g.kill()
+		c.later(c.awhile(), g.start)
+	}
+}
+
 func (c *chaos) restartCore() {
 	c.mark("a whole core restarts")
 	down := c.awhile()

@@ -18,18 +18,27 @@ type gatewayNode struct {
 	place   int
 	clock   clock
 	alarm   alarm
+	counter *counter         // of its latest life
 	gateway *gateway.Gateway // nil while it is down
 }
 
 func (g *gatewayNode) start() {
 	g.alarm = alarm{clock: g.clock, ring: g.flush}
+	g.counter = newCounter()
 	cfg := mesh.Config{Topology: g.w.topology, Credentials: credentialsOf(g.id), Rand: g.w.entropy, Asymmetric: cheapKeys{}}
 	var err error
-	g.gateway, err = gateway.New(cfg, g, func(_ mono.Time, ip []byte) { g.w.heard(nil, ip) })
+	g.gateway, err = gateway.New(cfg, g, func(_ mono.Time, carried session.Epoch, ip []byte) { g.w.taken(nil, g.counter, carried, ip) })
 	if err != nil {
 		g.w.fail("crash", "%v does not start: %v", g.id, err)
 	}
 	g.alarm.wake()
+}
+
+func (g *gatewayNode) kill() {
+	g.w.log("%v is killed", g.id)
+	g.w.mark("a gateway dies")
+	g.w.lose(g.counter)
+	g.gateway = nil
 }
 
 func (g *gatewayNode) flush() {
@@ -46,10 +55,8 @@ func (g *gatewayNode) arrive(from netip.AddrPort, data []byte) {
 }
 
 func (g *gatewayNode) sendPacket(ip session.Packet) {
-	if g.gateway != nil {
-		g.gateway.SendPacket(g.clock.read(), ip)
-		g.alarm.wake()
-	}
+	g.gateway.SendPacket(g.clock.read(), ip)
+	g.alarm.wake()
 }
 
 // Send implements udp.Sender.

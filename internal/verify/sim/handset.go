@@ -41,6 +41,7 @@ type handset struct {
 	alarm    alarm
 	beam     *phone.Beam
 	up, down link
+	counter  *counter
 	wanted   bool // it should have a session
 	view
 }
@@ -66,7 +67,7 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 
 // switchOn gives a subscriber a new phone. The old one, if it is still on, has a copy of the SIM.
 func (w *world) switchOn(s *subscriber) *handset {
-	h := &handset{w: w, sub: s, clock: w.newClock(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
+	h := &handset{w: w, sub: s, clock: w.newClock(), counter: newCounter(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
 	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
 	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
@@ -96,6 +97,7 @@ func (h *handset) detach() {
 func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
+	h.w.lose(h.counter)
 	h.beam.SwitchOff(0)
 }
 

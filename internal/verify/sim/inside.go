@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
-	"baton/internal/control/serving"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 	"baton/internal/replica"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// laggardLimit is how long after a release or a surrender another replica may not know of it.
 	laggardLimit = replica.ForwardLease + 10*ms
-	// lullLimit is how long the carrier of a call may put off a release that the home has not been told of.
+	// lullLimit is how long a replica may carry a call after a release that the home has not been told of.
 	lullLimit = 46 * ms
 	// leaseSlack allows for a holder's clock that runs slow by one part in this many.
 	leaseSlack = 2000
@@ -44,31 +45,30 @@ type tenure struct {
 	sub       *subscriber
 	shard     session.ShardID
 	cipher    radio.Cipher
-	phase     serving.Phase // the furthest on any replica
+	phase     session.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
 }
 
 // witness is what the checker knows of one life.
 type witness struct {
-	epochs    map[session.ID]session.Epoch // the last that it held
-	versions  map[*subscriber]session.Version
-	stopped   map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
-	counters  map[*tenure]uint32
-	wordAt    map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
-	delivered map[*subscriber]uint64            // bytes of data
+	epochs   map[session.ID]session.Epoch // the last that it held
+	versions map[*subscriber]session.Version
+	stopped  map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
+	counters map[*tenure]uint32
+	wordAt   map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
 }
 
 func newWitness() witness {
 	return witness{
 		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
-		map[*tenure]time.Duration{}, map[*tenure]uint32{}, map[session.ShardID]time.Duration{}, map[*subscriber]uint64{},
+		map[*tenure]time.Duration{}, map[*tenure]uint32{}, map[session.ShardID]time.Duration{},
 	}
 }
 
 // leaseLimit is the longest that anybody may act on one word from a home.
 func (w *world) leaseLimit() time.Duration { return w.layout.lease + w.layout.lease/leaseSlack }
 
-func (w *world) checkHold(l *life, h *serving.Held) {
+func (w *world) checkHold(l *life, h *session.Held) {
 	w.log("%v holds %x epoch %d %v version %d grant %v", l.id, h.ID, h.Epoch, h.Phase, h.Profile.Version, h.Grant)
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
@@ -83,7 +83,7 @@ func (w *world) checkHold(l *life, h *serving.Held) {
 	switch {
 	case t.ID != h.ID || t.shard != l.id.Shard():
 		w.fail("single_owner", "epoch %d of %v was issued to %v and to %v", h.Epoch, h.IMSI, t.shard, l.id.Shard())
-	case h.Epoch < l.epochs[h.ID] || l.stopped[t] != 0 && h.Phase <= serving.Serving:
+	case h.Epoch < l.epochs[h.ID] || l.stopped[t] != 0 && h.Phase <= session.Serving:
 		w.fail("single_owner", "%v has revived epoch %d of %v", l.id, h.Epoch, h.IMSI)
 	case h.Profile.Version < l.versions[s]:
 		w.fail("profile_order", "%v has version %d of %v after %d", l.id, h.Profile.Version, h.IMSI, l.versions[s])
@@ -91,11 +91,11 @@ func (w *world) checkHold(l *life, h *serving.Held) {
 		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
 	}
 	l.epochs[h.ID], l.versions[s], s.profiles[h.Profile.Version] = h.Epoch, h.Profile.Version, h.Profile
-	if t.phase = max(t.phase, h.Phase); h.Phase <= serving.Serving {
+	if t.phase = max(t.phase, h.Phase); h.Phase <= session.Serving {
 		return
 	}
 	t.stoppedAt = min(t.stoppedAt, w.now)
-	if h.Phase == serving.Released && !h.Reported && int(h.Carrier) == l.id.Replica() {
+	if h.Phase == session.Released && !h.Reported {
 		l.mustStop(t, lullLimit)
 	} else {
 		l.mustStop(t, 0) // what it has sealed already may still leave in this turn
@@ -139,7 +139,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 			w.checkService(l, t, r.Version)
 		case *radio.Restarted:
 			w.mark("a phone is asked to show that it is live")
-		case *radio.Release, *radio.Surrendered:
+		case *radio.Surrendered:
 			l.mustStop(t, -1)
 		}
 	}
@@ -172,16 +172,21 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 }
 
 func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, body []byte) {
-	_, ip, _ := radio.PacketOf(body)
-	if p := s.profiles[version]; p.Barred || ip.Voice() && !p.Service.Voice || !ip.Voice() && !p.Service.Data {
-		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, p)
+	var (
+		origin frame.Origin
+		packed frame.Packet
+	)
+	if !packed.Parse(origin.Parse(body)) {
+		w.fail("agreement", "%v sends a phone a malformed packet", l.id)
 	}
-	p := w.packetIn(ip)
+	profile := s.profiles[version]
+	if profile.Barred || !profile.Service.Data && (packed.Class != frame.Voice || !profile.Service.Voice) {
+		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, profile)
+	}
+	p := w.packetIn(body)
 	w.log("%v delivers %v", l.id, p)
-	if p.deliveries++; p.deliveries == 1 {
-		s.deliveredBytes += uint64(len(ip))
-		if !ip.Voice() && p.from == nil { // anything else may be a spare copy, which is not metered
-			l.delivered[s] += uint64(len(ip))
-		}
+	if !slices.Contains(p.radioedTo, s) {
+		p.radioedTo = append(p.radioedTo, s)
+		s.radioedBytes += uint64(p.bytes)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/serving"
 	"baton/internal/control/shard"
 	"baton/internal/model/session"
 	"baton/internal/phone"
@@ -104,7 +103,7 @@ func describe(message wire.Coder) (text string, told bool) {
 	return "", false
 }
 
-func (st *story) held(l *life, h *serving.Held) {
+func (st *story) held(l *life, h *session.Held) {
 	st.say(coreName(l.id.Core())+" logs", "epoch %d %v", h.Epoch, h.Phase)
 }
 
@@ -119,15 +118,8 @@ func (st *story) onAir(h *handset, n *node, uplink bool, datagram []byte) {
 	}
 	var r radio.Reader
 	for r.Reset(slices.Clone(datagram)); r.Next(); {
-		var m wire.Coder
-		switch r.Kind {
-		case radio.KindClear:
-			m = r.Clear()
-		case radio.KindSignal:
-			t := st.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
-			body, _ := r.Open(t.cipher)
-			m = radio.SignalOf(body)
-		default:
+		m := st.messageOf(&r)
+		if m == nil {
 			continue
 		}
 		text, told := describe(m)
@@ -137,6 +129,19 @@ func (st *story) onAir(h *handset, n *node, uplink bool, datagram []byte) {
 			st.say(channel, "Activate epoch %d, with its ticket", r.Epoch)
 		}
 	}
+}
+
+// messageOf returns the message in a record, or nil if it holds a packet or no core has held its key.
+func (s scene) messageOf(r *radio.Reader) wire.Coder {
+	t := s.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
+	switch {
+	case r.Kind == radio.KindClear:
+		return r.Clear()
+	case r.Kind != radio.KindSignal || t == nil:
+		return nil
+	}
+	body, _ := r.Open(t.cipher)
+	return radio.SignalOf(body)
 }
 
 func (st *story) event(h *handset, e phone.Event) {

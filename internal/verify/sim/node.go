@@ -44,6 +44,7 @@ func (n *node) kill(fate diskFate) {
 	n.w.log("%v is killed, disk %s", n.id, fate)
 	n.w.mark("disk " + string(fate))
 	n.life.markCounters()
+	n.w.noteDeath(n)
 	n.life = nil
 	switch fate {
 	case diskKept:

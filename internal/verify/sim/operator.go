@@ -119,6 +119,7 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 	call(w, s.home, admin.ChangeSubscribers{Changes: []admin.Change{ch}}, func(r []admin.Result) {
 		w.log("%v is changed by %+v: %+v", s.sim.IMSI, ch, r[0])
 		s.busy, *result = false, r[0]
+		s.noteChange(ch, r[0])
 		s.revisions = append(s.revisions, revision{r[0].Version, w.now, ch.Action == admin.Delete})
 		if ch.Action == admin.Bar || ch.Action == admin.Delete {
 			s.barredAt = min(s.barredAt, w.now)

@@ -23,14 +23,13 @@ type account struct {
 	mayLoseSession bool
 
 	records []*record
-	// Bytes that its phones sent, that cores sent to them (copies apart), and that were billed.
-	sentBytes, deliveredBytes, billedUp, billedDown uint64
+	books
 	// When the last packets to get through from and to the far end were sent.
 	lastUplink, lastDownlink time.Duration
 }
 
 func newAccount() account {
-	return account{tenures: map[session.Epoch]*tenure{}, profiles: map[session.Version]session.Profile{}, barredAt: never}
+	return account{tenures: map[session.Epoch]*tenure{}, profiles: map[session.Version]session.Profile{}, barredAt: never, books: books{balances: map[session.Version]*balance{}}}
 }
 
 // revision is a profile version, and a time by which the home had committed it.
@@ -119,6 +118,7 @@ func (h *handset) checkAttached(e *phone.Event) {
 	}
 	h.w.mark("attached")
 	h.session, h.address = e.Session, e.Address
+	clear(h.counter.fences) // a new session is a new receiver
 	h.beServed(e)
 }
 
@@ -157,11 +157,12 @@ func (h *handset) checkStamp(s phone.Stamp) {
 }
 
 // Packet implements phone.Observer.
-func (h *handset) Packet(_ mono.Time, _ phone.Index, from phone.Stamp, ip []byte) {
-	if h.checkStamp(from); session.Packet(ip).Destination() != h.address {
+func (h *handset) Packet(_ mono.Time, _ phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
+	h.checkStamp(from)
+	if session.Packet(ip).Destination() != h.address {
 		h.w.fail("identity_and_address", "%v on %v gets a packet for %v", h, h.address, session.Packet(ip).Destination())
 	}
-	h.w.heard(h.sub, ip)
+	h.w.taken(h.sub, h.counter, carried, ip)
 }
 
 // checkBar judges one end of a packet that got through.
@@ -175,15 +176,13 @@ func (w *world) checkBar(s *subscriber, p *packet) {
 func (w *world) checkCharge(c *admin.Charge) {
 	u, s := &c.Usage, w.byIMSI[c.Usage.IMSI]
 	w.log("billed %+v", *c)
-	if t := s.tenures[u.Epoch]; t == nil || t.ID != u.Session || t.shard != c.Served {
-		w.fail("usage_exactly_once", "%+v is billed by a shard that did not hold that epoch", *c)
-	}
-	s.billedUp, s.billedDown = s.billedUp+u.UplinkBytes, s.billedDown+u.DownlinkBytes
-	if s.billedUp > s.sentBytes || s.billedDown > s.deliveredBytes {
-		w.fail("usage_exactly_once", "%v is billed %d up and %d down for %d and %d", u.IMSI, s.billedUp, s.billedDown, s.sentBytes, s.deliveredBytes)
-	}
 	if u.Kind == session.UsageMetered {
+		w.checkBytes(s, u)
 		return
+	}
+	t := s.tenures[u.Epoch]
+	if t == nil || t.ID != u.Session || t.shard != c.Served {
+		w.fail("usage_exactly_once", "%+v is billed by a shard that did not hold that epoch", *c)
 	}
 	r := s.record(u.ID)
 	if r == nil || r.units != u.Units || r.billed {

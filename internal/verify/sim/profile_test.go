@@ -166,8 +166,8 @@ func TestBillEqualsAnIndependentCount(t *testing.T) {
 			s.demandRest()
 			// What the core sends before it hears of the detach is carried, though the phone ignores it.
 			up := s.heardBytes(a, nil, 0)
-			s.require(a.billedUp == up && a.billedDown == a.deliveredBytes && a.billedDown > 10*up,
-				"billed %d up and %d down, for %d and %d", a.billedUp, a.billedDown, up, a.deliveredBytes)
+			s.require(a.up.billed == up && a.down.billed == a.radioedBytes && a.down.billed > 10*up,
+				"billed %d up and %d down, for %d and %d", a.up.billed, a.down.billed, up, a.radioedBytes)
 		})
 	}
 }

@@ -125,7 +125,7 @@ func (s scene) loseMessages(a, b session.CoreID) {
 
 // onPath returns the replica of a shard that a phone's packets prefer.
 func (s scene) onPath(shard session.ShardID, a *subscriber) *node {
-	return s.nodeByID[shard.Node(a.handset.address.Replica(s.topology.Replicas(shard)))]
+	return s.nodeByID[shard.Node(a.handset.address.Replicas(s.topology.Replicas(shard)).Of(0))]
 }
 
 // hush ends traffic, and waits for what is on its way.
@@ -181,12 +181,8 @@ func (s scene) requireNoSilence(a, b *subscriber, limit time.Duration) {
 func (s scene) requireExactBills() {
 	s.demandRest()
 	for _, sub := range s.subscribers {
-		var up, down uint64
-		for _, other := range append(slices.Clone(s.subscribers), nil) {
-			up, down = up+s.heardBytes(sub, other, 0), down+s.heardBytes(other, sub, 0)
-		}
-		s.require(sub.billedUp == up && sub.billedDown == down,
-			"billed %d up and %d down, for %d and %d", sub.billedUp, sub.billedDown, up, down)
+		s.require(sub.up.billed == sub.up.taken && sub.down.billed == sub.down.taken,
+			"billed %d up and %d down, for %d and %d", sub.up.billed, sub.down.billed, sub.up.taken, sub.down.taken)
 	}
 }
 

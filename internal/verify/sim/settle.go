@@ -68,26 +68,32 @@ func (w *world) poolIsFull(home session.ShardID) bool {
 // demandRest waits until nothing is in transit, and then checks the books.
 func (w *world) demandRest() {
 	var waiting string
-	var owed [][]uint64 // at each look since the last unrest
-	if !w.await(restLimit, func() bool {
-		if waiting = w.unrest(); waiting != "" {
-			owed = nil
-		}
-		owed = append(owed, w.owed())
-		return len(owed) > 2 // long enough for the first look's counts to reach a queue that unrest can see
-	}) {
+	atRest := func() bool {
+		waiting = w.unrest()
+		return waiting == ""
+	}
+	if !w.await(restLimit, atRest) {
+		w.fail("progress", "%s", waiting)
+	}
+	w.checkBills()
+	if !w.await(restLimit, atRest) {
 		w.fail("progress", "%s", waiting)
 	}
 	w.checkAgreement()
-	w.checkBills(owed[0])
 }
 
-// unrest says what is still in transit. It also has every replica save its byte counts.
+// unrest says what is still in transit.
 func (w *world) unrest() string {
 	var sessions, parked, anchored, serving, staged, granted int
-	for _, n := range w.nodes {
-		n.life.driver.Packets.Path().SaveAllMeters()
-		n.life.packetAlarm.wake()
+	for _, g := range w.gateways {
+		if !g.gateway.Saved() {
+			return fmt.Sprintf("%v has byte counts to save", g.id)
+		}
+	}
+	for _, h := range w.handsets {
+		if h.served && h.beam.Unsaved(0) {
+			return fmt.Sprintf("%v has byte counts to save", h)
+		}
 	}
 	for _, n := range w.nodes {
 		if !n.life.shard.MetersSaved() {
@@ -125,27 +131,20 @@ func (w *world) checkAgreement() {
 	}
 }
 
-// owed returns, by subscriber, the bytes of data that the replicas which are still running have delivered.
-func (w *world) owed() []uint64 {
-	owed := make([]uint64, len(w.subscribers))
-	for i, s := range w.subscribers {
-		for _, n := range w.nodes {
-			owed[i] += n.life.delivered[s]
-		}
-	}
-	return owed
-}
-
 // checkBills demands every saved record, and the bytes that are owed.
-func (w *world) checkBills(owed []uint64) {
-	for _, home := range w.topology.GroundShards {
-		w.export(home)
-	}
-	w.finishCalls()
-	for i, s := range w.subscribers {
-		if s.billedDown < owed[i] {
-			w.fail("usage_exactly_once", "%v is billed %d bytes down; running replicas delivered %d", s.sim.IMSI, s.billedDown, owed[i])
+func (w *world) checkBills() {
+	billed := func() bool {
+		for _, home := range w.topology.GroundShards {
+			w.export(home)
 		}
+		w.finishCalls()
+		return w.unbilled() == ""
+	}
+	if !w.await(restLimit, billed) {
+		w.fail("usage_exactly_once", "%s", w.unbilled())
+	}
+	for _, s := range w.subscribers {
+		w.checkBalances(s)
 		for _, r := range s.records {
 			if r.saved && !r.billed {
 				w.fail("usage_exactly_once", "record %x of %v was acknowledged and is not in the ledger", r.id, s.sim.IMSI)

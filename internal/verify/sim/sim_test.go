@@ -27,7 +27,7 @@ var rareBranches = []string{
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
 	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
-	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy", followed,
+	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
 	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),
 	"refused: " + session.CauseTargetNotReady.String(), "refused: " + session.CauseAwaitingOwner.String(),
 	"refused: " + session.CausePoolExhausted.String(), "refused: " + session.CauseChallengeExpired.String(),

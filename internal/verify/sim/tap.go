@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/control/anchor"
-	"baton/internal/control/serving"
 	"baton/internal/control/shard"
-	"baton/internal/dataplane/forward"
 	"baton/internal/model/session"
 )
 
@@ -23,7 +21,7 @@ type letter struct {
 var letterSeed = maphash.MakeSeed()
 
 // Held implements driver.Tap.
-func (l *life) Held(h *serving.Held) {
+func (l *life) Held(h *session.Held) {
 	l.w.checkHold(l, h)
 	if l.w.onlooker != nil {
 		l.w.onlooker.held(l, h)
@@ -37,9 +35,6 @@ func (l *life) Routed(r *anchor.Route) {
 
 // FrameArrived implements driver.Tap.
 func (l *life) FrameArrived(from session.NodeID, frame []byte) {
-	if forward.IsHanded(frame) {
-		l.w.mark("a frame is handed to a sibling")
-	}
 	if l.w.trace != nil {
 		l.w.log("%v has from %v a frame of kind %#x with %v", l.id, from, frame[0], l.w.packetIn(frame))
 	}

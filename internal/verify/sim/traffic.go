@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -16,20 +17,20 @@ const farEnd session.Address = 198<<24 | 51<<16 | 100<<8 | 1
 const (
 	trailerMark    = 0x62_61_74_6f_6e_73_69_6d
 	trailerBytes   = 12
-	smallestPacket = 20 + trailerBytes
+	smallestPacket = 28 + trailerBytes
 )
 
 // packet is one IP packet. A nil party is the far end.
 type packet struct {
-	number     int
-	from, to   *subscriber
-	session    session.ID // of the phone that sent it
-	bytes      int
-	sentAt     time.Duration
-	heardAt    time.Duration // of its first copy
-	deliveries int           // by cores to phones
-	accepted   int           // of those
-	copies     int           // that were heard
+	number    int
+	from, to  *subscriber
+	ip        session.Packet
+	bytes     int
+	sentAt    time.Duration
+	heardAt   time.Duration // of its first copy
+	radioedTo []*subscriber // by a core; more than one only if an address changed hands
+	copies    int           // that its addressee took
+	takenBy   []*counter
 }
 
 func (p *packet) String() string {
@@ -79,23 +80,48 @@ func (w *world) send(from, to *subscriber, f flow) {
 	if source == 0 || destination == 0 {
 		return
 	}
-	ip := make(session.Packet, f.bytes)
-	if ip[0] = 0x45; f.voice {
-		ip[1] = 46 << 2
-	}
-	binary.BigEndian.PutUint32(ip[12:], uint32(source))
-	binary.BigEndian.PutUint32(ip[16:], uint32(destination))
-	binary.BigEndian.PutUint64(ip[len(ip)-trailerBytes:], trailerMark)
-	binary.BigEndian.PutUint32(ip[len(ip)-4:], uint32(len(w.packets)))
-	w.packets = append(w.packets, packet{number: len(w.packets), from: from, to: to, bytes: f.bytes, sentAt: w.now})
+	ip := w.newPacket(source, destination, f)
+	w.packets = append(w.packets, packet{number: len(w.packets), from: from, to: to, ip: ip, bytes: f.bytes, sentAt: w.now})
 	if from == nil {
-		w.gateways[0].sendPacket(ip)
+		w.sendFromOutside(slices.Clone(ip))
 		return
 	}
 	h := from.handset
-	w.packets[len(w.packets)-1].session = h.session
-	from.sentBytes += uint64(f.bytes)
-	h.do(func(now mono.Time) { h.beam.SendPacket(now, 0, ip) })
+	h.do(func(now mono.Time) { h.beam.SendPacket(now, 0, slices.Clone(ip)) })
+}
+
+// newPacket makes voice a sound UDP datagram, whose headers are shortened on the way. Data is of no known protocol, and travels whole.
+func (w *world) newPacket(source, destination session.Address, f flow) session.Packet {
+	const udpProtocol, hops, rtpPort = 17, 64, 5004
+	ip, be := make(session.Packet, f.bytes), binary.BigEndian
+	ip[0], ip[8] = 0x45, hops
+	be.PutUint16(ip[2:], uint16(len(ip)))
+	be.PutUint32(ip[12:], uint32(source))
+	be.PutUint32(ip[16:], uint32(destination))
+	if f.voice {
+		ip[1], ip[9] = 46<<2, udpProtocol
+		be.PutUint32(ip[20:], rtpPort<<16|rtpPort)
+		be.PutUint16(ip[24:], uint16(len(ip)-20))
+	}
+	var sum uint32
+	for i := 0; i < 20; i += 2 {
+		sum += uint32(be.Uint16(ip[i:]))
+	}
+	sum = sum>>16 + sum&0xffff
+	be.PutUint16(ip[10:], ^uint16(sum+sum>>16))
+	be.PutUint64(ip[len(ip)-trailerBytes:], trailerMark)
+	be.PutUint32(ip[len(ip)-4:], uint32(len(w.packets)))
+	return ip
+}
+
+// sendFromOutside gives a packet to the first gateway that is running.
+func (w *world) sendFromOutside(ip session.Packet) {
+	for _, g := range w.gateways {
+		if g.gateway != nil {
+			g.sendPacket(ip)
+			return
+		}
+	}
 }
 
 // packetIn returns the packet that data ends with, or nil.
@@ -106,24 +132,33 @@ func (w *world) packetIn(data []byte) *packet {
 	return &w.packets[binary.BigEndian.Uint32(data[len(data)-4:])]
 }
 
-// heard notes that a party has received a packet.
-func (w *world) heard(by *subscriber, ip session.Packet) {
+// taken judges a packet that a last receiver has passed on: a subscriber's phone, or with none, a gateway.
+func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip session.Packet) {
 	p := w.packetIn(ip)
-	if p == nil || len(ip) != p.bytes {
+	if p == nil || !slices.Equal(ip, p.ip) {
 		w.fail("agreement", "a packet arrived that nobody sent: %x", ip)
 		return
 	}
+	w.log("%v is taken, carried under epoch %d", p, carried)
+	// A gateway that starts afresh cannot know what one that has died sent out.
+	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return earlier.lostAt == 0 || by != nil }) {
+		w.fail("each_once", "%v is taken twice", p)
+	}
+	p.takenBy = append(p.takenBy, c)
+	if p.from != nil {
+		w.checkFence(c, origin{p.from, ip.Source()}, carried, p)
+		p.from.up.take(w.now, p.bytes, c)
+	}
 	if by != nil {
-		if p.accepted++; p.accepted > p.deliveries {
-			w.fail("stale_rejected", "%v accepts a replay of %v", by.handset, p)
-		}
+		by.down.take(w.now, p.bytes, c)
 	}
 	w.checkBar(p.from, p)
 	w.checkBar(by, p)
 	if by != p.to {
 		return // the address changed hands while the packet was on its way
 	}
-	if p.copies++; p.copies == 1 {
+	p.copies++
+	if p.copies == 1 {
 		p.heardAt = w.now
 	}
 	if by == nil {
@@ -131,4 +166,14 @@ func (w *world) heard(by *subscriber, ip session.Packet) {
 	} else if p.from == nil {
 		by.lastDownlink = p.sentAt
 	}
+}
+
+func (w *world) checkFence(c *counter, from origin, carried session.Epoch, p *packet) {
+	switch {
+	case from.sub.tenures[carried] == nil:
+		w.fail("single_owner", "%v was carried under epoch %d, which no core has held", p, carried)
+	case carried < c.fences[from]:
+		w.fail("stale_rejected", "%v is taken under epoch %d, after another under %d", p, carried, c.fences[from])
+	}
+	c.fences[from] = carried
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"runtime/debug"
 	"time"
 
-	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -17,16 +17,17 @@ import (
 
 // layout says what a world is made of.
 type layout struct {
-	cores    []federationtest.Core // numbered from 1; a gateway is added last
-	pool     uint32                // addresses at each ground core
-	lease    time.Duration
-	logBytes int
-	maxTasks int
-	viaHome  bool
-	retune   time.Duration
-	stretch  float64 // of the delays between cores
-	mnc      string
-	sites    int // over which the ground shards are spread, or zero for a site to each core
+	cores        []federationtest.Core // numbered from 1; a gateway is added last
+	pool         uint32                // addresses at each ground core
+	lease        time.Duration
+	logBytes     int
+	maxTasks     int
+	viaHome      bool
+	retune       time.Duration
+	stretch      float64 // of the delays between cores
+	mnc          string
+	spareGateway bool // a second gateway node has the same route
+	sites        int  // over which the ground shards are spread, or zero for a site to each core
 }
 
 func coreOf(kind federation.Kind, shards, replicas int) federationtest.Core {
@@ -44,7 +45,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Promis
 
 // onlooker is shown what a transcript tells of.
 type onlooker interface {
-	held(l *life, h *serving.Held)
+	held(l *life, h *session.Held)
 	// onAir is shown a datagram that leaves a phone, or a node, and must not change it.
 	onAir(h *handset, n *node, uplink bool, datagram []byte)
 	event(h *handset, e phone.Event)
@@ -119,6 +120,10 @@ func (w *world) build(l layout) {
 	file.MNC, file.Lease = l.mnc, l.lease
 	if l.sites > 0 {
 		file.Spread(l.sites)
+	}
+	if l.spareGateway {
+		shard := &file.Cores[len(l.cores)].Shards[0]
+		shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.AddrPortFrom(shard.Nodes[0].Address.Addr(), 2)})
 	}
 	t, err := federation.New(file)
 	if err != nil {

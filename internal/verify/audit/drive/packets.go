@@ -87,10 +87,10 @@ func (f *field) take(receiver int, at session.Address, p session.Packet) bool {
 	return true
 }
 
-func (f *field) atFarEnd(_ mono.Time, ip []byte) { f.take(0, farEnd, ip) }
+func (f *field) atFarEnd(_ mono.Time, _ session.Epoch, ip []byte) { f.take(0, farEnd, ip) }
 
 // Packet implements phone.Observer.
-func (f *field) Packet(_ mono.Time, p phone.Index, from phone.Stamp, ip []byte) {
+func (f *field) Packet(_ mono.Time, p phone.Index, from phone.Stamp, _ session.Epoch, ip []byte) {
 	u := &f.users[p]
 	if !f.take(int(p), u.address, ip) {
 		return

@@ -337,7 +337,7 @@ type mirrorGateway struct {
 
 func (m mirrorGateway) SendPacket(now mono.Time, ip []byte) {
 	p := phone.Index(be.Uint16(ip[18:]))
-	m.crowd.Packet(now, p, m.phones[p].stamp, ip)
+	m.crowd.Packet(now, p, m.phones[p].stamp, 0, ip)
 }
 
 func inMirror(t testing.TB, phones string) *stage {

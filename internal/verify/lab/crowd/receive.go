@@ -55,13 +55,8 @@ func (c *Crowd) closeSpan(kind history.Kind, p int32, f *flow) {
 	f.arrived = tally{}
 }
 
-// Packet implements phone.Observer.
-func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, ip []byte) {
-	c.atPhone(now, p, from, 0, ip)
-}
-
-// atPhone takes a packet from a phone's core. One from another phone comes with the epoch that it was carried under.
-func (c *Crowd) atPhone(now mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
+// Packet implements phone.Observer. A packet from another phone comes with the epoch that it was carried under.
+func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
 	var pkt packet
 	c.answered(now, int32(p), from)
 	if c.examine(now, int32(p), &pkt, pkt.read(ip)) && c.arrive(now, carried, &pkt) {

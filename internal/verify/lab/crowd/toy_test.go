@@ -111,7 +111,7 @@ func (y *toy) carry(ip []byte) {
 		}
 		y.phones[to].down += uint64(len(ip))
 		for range y.meddle(to, ip) {
-			y.observer.Packet(y.now, to, y.phones[to].stamp, ip)
+			y.observer.Packet(y.now, to, y.phones[to].stamp, 0, ip)
 		}
 	}
 	y.at(y.now.Add(toyDelay), deliver)

@@ -1,0 +1,82 @@
+package flow
+
+import (
+	"time"
+
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// outlivedFor is how long after a session's last packet the one before it, on the same address, is still fenced.
+const outlivedFor = 5 * time.Second
+
+// Verdict is what a receiver makes of a packet.
+type Verdict uint8
+
+// The verdicts.
+const (
+	First  Verdict = iota
+	Copy           // its number has been taken, or is too old to tell
+	Fenced         // it was carried under an epoch below one that has been taken
+)
+
+// Inbound is a receiver's memory of one origin: its fence, and a window for each class.
+type Inbound struct {
+	Origin  uint64
+	Epoch   session.Epoch // the highest taken
+	TakenAt mono.Time
+	suspect [frame.Classes]bool // nothing of that class has been seen under the latest epoch
+	windows [frame.Classes]*Window
+}
+
+// Window returns the window of a class.
+func (in *Inbound) Window(class frame.Class) *Window {
+	if in.windows[class] == nil {
+		in.windows[class] = new(Window)
+	}
+	return in.windows[class]
+}
+
+// Began reports whether the origin has sent anything of a class.
+func (in *Inbound) Began(class frame.Class) bool { return in.windows[class] != nil }
+
+// Judge says whether a packet may be taken. A packet that is fenced leaves no trace,
+// so that the repeat which its phone sends under the later epoch is the first copy.
+func (in *Inbound) Judge(epoch session.Epoch, p *frame.Packet) Verdict {
+	if epoch < in.Epoch && !flaw.On(flaw.Fencing) {
+		return Fenced
+	}
+	if epoch > in.Epoch {
+		in.suspect = [frame.Classes]bool{true, true}
+	}
+	if in.suspect[p.Class] {
+		in.forgetLeap(p)
+	}
+	if in.Window(p.Class).Has(p.Number) {
+		return Copy
+	}
+	return First
+}
+
+// forgetLeap undoes the work of a former owner that stamped a number far ahead. A phone repeats
+// only its last few packets, so under a later epoch it never sends one that is too old for the window.
+func (in *Inbound) forgetLeap(p *frame.Packet) {
+	in.suspect[p.Class] = false
+	if in.Window(p.Class).tooOld(p.Number) {
+		in.windows[p.Class] = nil
+	}
+}
+
+// Take records a packet that Judge called First.
+func (in *Inbound) Take(now mono.Time, epoch session.Epoch, p *frame.Packet) {
+	in.Epoch, in.TakenAt = max(in.Epoch, epoch), now
+	in.Window(p.Class).Take(p.Number)
+}
+
+// Outlives reports whether another origin with the same source address is a session that this one has
+// replaced. An address has one allocator, whose session IDs rise, and a subscriber's epochs rise too.
+func (in *Inbound) Outlives(now mono.Time, other *frame.Origin) bool {
+	return other.ID < in.Origin && other.Epoch < in.Epoch && now.Sub(in.TakenAt) < outlivedFor
+}

@@ -1,0 +1,61 @@
+// Package flow makes copies of a packet harmless. A flow is the packets of one
+// class from one origin to one last receiver. The origin numbers each packet
+// once, and the receiver takes the first copy of each number and no other. So
+// any hop may copy a packet, and the receiver's count is what was delivered.
+//
+// Its types are pure, and allocate only when a flow begins.
+package flow
+
+import "baton/internal/protocol/frame"
+
+const (
+	windowWords = 16
+	// WindowPackets is how far behind the highest number a packet may still be taken.
+	WindowPackets = (windowWords - 1) * 64
+)
+
+// Window remembers which of a flow's latest numbers have been taken, in a ring of
+// words as in RFC 6479. It fails closed: a number that is too old counts as taken.
+type Window struct {
+	high frame.Number
+	ring [windowWords]uint64
+}
+
+func (w *Window) word(n frame.Number) *uint64 { return &w.ring[n/64%windowWords] }
+
+func (w *Window) tooOld(n frame.Number) bool { return n <= w.high && w.high-n >= WindowPackets }
+
+// Has reports whether a number counts as taken.
+func (w *Window) Has(n frame.Number) bool {
+	return n <= w.high && (w.tooOld(n) || *w.word(n)>>(n%64)&1 != 0)
+}
+
+// Take records a number that Has denies.
+func (w *Window) Take(n frame.Number) {
+	if n > w.high {
+		for ahead := range min(n/64-w.high/64, windowWords) {
+			*w.word(w.high + 64*(ahead+1)) = 0
+		}
+		w.high = n
+	}
+	*w.word(n) |= 1 << (n % 64)
+}
+
+// Latest returns the highest number taken, and a bit for it and each of the 63 before it.
+func (w *Window) Latest() (high frame.Number, taken uint64) {
+	for behind := range min(w.high, 64) {
+		if w.Has(w.high - behind) {
+			taken |= 1 << behind
+		}
+	}
+	return w.high, taken
+}
+
+// Merge records what another window's Latest returned.
+func (w *Window) Merge(high frame.Number, taken uint64) {
+	for behind := range min(high, 64) {
+		if taken>>behind&1 != 0 && !w.Has(high-behind) {
+			w.Take(high - behind)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+// Package leg keeps the two copies of a voice packet apart. A leg is a serving
+// replica, a route and an anchor replica. Each hop picks the next by one rule, with
+// no word from the other leg, so that the two meet only when nothing else is left.
+package leg
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// Mesh is the links to other nodes.
+type Mesh interface {
+	Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte
+	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
+	Usable(now mono.Time, id session.NodeID) bool
+	Warm(now mono.Time, shard session.ShardID)
+}
+
+// Links is one node's way to the others, at one moment.
+type Links struct {
+	Self     session.NodeID
+	Topology *federation.Topology
+	Now      mono.Time
+	Mesh     Mesh
+	// Local takes the frames that this node sends to itself.
+	Local func(from session.NodeID, f frame.Frame)
+
+	header [frame.MaxHeader]byte
+	shards []session.ShardID // ever kept
+	users  map[session.ShardID]int
+	warmAt mono.Time
+}
+
+// Usable reports whether a node answers and is forwarding.
+func (l *Links) Usable(id session.NodeID) bool { return l.Mesh.Usable(l.Now, id) }
+
+// Pick returns the replica of a shard that should get one leg of an address's packets, or zero if there is
+// no such shard. chosen is what the phone uses there, if that is known. In place of a replica that
+// is down, it prefers one that the other leg does not use.
+func (l *Links) Pick(shard session.ShardID, a session.Address, chosen session.Replicas, leg session.Leg) session.NodeID {
+	n := l.Topology.Replicas(shard)
+	if n == 0 {
+		return 0
+	}
+	if !chosen.Within(n) {
+		chosen = a.Replicas(n)
+	}
+	own, other := chosen.Of(leg), chosen.Of(1-leg)
+	if l.Usable(shard.Node(own)) {
+		return shard.Node(own)
+	}
+	for step := 1; step < n; step++ {
+		// Each leg searches the shard in its own direction.
+		replica := (own + step) % n
+		if leg == 1 {
+			replica = (own + n - step) % n
+		}
+		if replica != other && l.Usable(shard.Node(replica)) {
+			return shard.Node(replica)
+		}
+	}
+	if l.Usable(shard.Node(other)) {
+		return shard.Node(other)
+	}
+	return l.Mesh.Pick(l.Now, shard, own)
+}
+
+// Across returns the leg on the far side of the hop between a serving shard and an anchor. That is the same leg, unless
+// both are on the ground and their sites overlap so that one site would be on both legs. used is the phone's replicas, if known.
+func (l *Links) Across(serving, anchor session.ShardID, a session.Address, used session.Replicas, leg session.Leg) session.Leg {
+	t := l.Topology
+	if !t.Is(serving.Core(), federation.Ground) {
+		return leg
+	}
+	if !used.Within(t.Replicas(serving)) {
+		used = a.Replicas(max(t.Replicas(serving), 1))
+	}
+	anchors := a.Replicas(t.Replicas(anchor))
+	together := func(near, far session.Leg) bool {
+		return t.Site(serving.Node(used.Of(near))) == t.Site(anchor.Node(anchors.Of(far)))
+	}
+	if (together(0, 1) || together(1, 0)) && !together(0, 0) && !together(1, 1) {
+		return 1 - leg
+	}
+	return leg
+}
+
+// PickGateway returns the gateway node that sends out the packets for an address: the
+// first that is usable of those with the longest route to it. It is zero if there is no route.
+func (l *Links) PickGateway(a session.Address) session.NodeID {
+	nodes := l.Topology.GatewayNodes(a)
+	for _, id := range nodes {
+		if l.Usable(id) {
+			return id
+		}
+	}
+	if len(nodes) == 0 {
+		return 0
+	}
+	return nodes[0]
+}
+
+// Send sends a frame by its leg's route. A frame for no node is dropped.
+func (l *Links) Send(to session.NodeID, f *frame.Frame) {
+	switch to {
+	case 0:
+	case l.Self:
+		l.Local(to, *f)
+	default:
+		header := f.AppendHeader(l.header[:0])
+		room := l.Mesh.Frame(l.Now, to, f.Leg, len(header)+len(f.Packet.Bytes))
+		copy(room[copy(room, header):], f.Packet.Bytes)
+	}
+}
+
+// SendToAll sends a frame to each replica of a shard.
+func (l *Links) SendToAll(shard session.ShardID, f *frame.Frame) {
+	for replica := range l.Topology.Replicas(shard) {
+		l.Send(shard.Node(replica), f)
+	}
+}
+
+// Keep adds to, or takes from, the users of a shard. Links to a shard that has any
+// are kept open, so that a handover or a failover needs no handshake.
+func (l *Links) Keep(shard session.ShardID, users int) {
+	if shard == 0 {
+		return
+	}
+	had, known := l.users[shard]
+	if !known {
+		if l.users == nil {
+			l.users = map[session.ShardID]int{}
+		}
+		l.shards = append(l.shards, shard)
+	}
+	l.users[shard] = had + users
+	if had == 0 {
+		l.warmAt = 0
+	}
+}
+
+// Flush keeps those links open, and returns when to call it again.
+func (l *Links) Flush() mono.Time {
+	if l.Now < l.warmAt {
+		return l.warmAt
+	}
+	l.warmAt = l.Now.Add(time.Second)
+	for _, shard := range l.shards {
+		if l.users[shard] > 0 {
+			l.Mesh.Warm(l.Now, shard)
+		}
+	}
+	return l.warmAt
+}

@@ -1,0 +1,48 @@
+package meter
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+const (
+	dataBurst = 250 * time.Millisecond
+	// voiceBurst is above all that an origin's own limits let through, and a stall's backlog.
+	voiceBurst = 4 * flow.VoiceBurst
+)
+
+type direction uint8
+
+const (
+	up direction = iota
+	down
+)
+
+// Allows reports whether a profile allows any packet of a class. Voice that the plan lacks is carried as data.
+func Allows(p *session.Profile, class frame.Class) bool {
+	return !p.Barred && (p.Service.Data || class == frame.Voice && p.Service.Voice)
+}
+
+// policy holds a session to its plan's rates.
+type policy struct {
+	voice flow.Rate // uplink. Downlink has been held to its allowance at its origin.
+	data  [2]flow.Rate
+}
+
+func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, p *frame.Packet) bool {
+	service := &profile.Service
+	switch {
+	case profile.Barred:
+		return false
+	case p.Class == frame.Voice && service.Voice && (dir == down || l.voice.Allows(now, flow.Cost(p.Size, flow.VoiceBitsPerS), voiceBurst)):
+		return true
+	case service.RateBitsPerS == 0:
+		return service.Data
+	default:
+		return service.Data && l.data[dir].Allows(now, flow.Cost(p.Size, service.RateBitsPerS), dataBurst)
+	}
+}

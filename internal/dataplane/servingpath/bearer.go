@@ -1,0 +1,216 @@
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/meter"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// A profile is repeated to a phone until the phone echoes its version.
+	noticeEvery = 250 * time.Millisecond
+	noticeTries = 40
+	// logEvery is how long an activation may take to come back through the log, and how often a new address is logged.
+	logEvery = 500 * time.Millisecond
+	// lately is how long after its last record a phone counts as using this replica.
+	lately = 400 * time.Millisecond
+)
+
+// bearer is a session under one epoch, on this replica. A replica makes it at
+// most once in an incarnation, so its counter never repeats a nonce.
+type bearer struct {
+	cipher   radio.Cipher // made on first use: most replicas never need it
+	traffic  *traffic     // likewise
+	lease    *mono.Time
+	records  radio.Window // the phone's counters
+	counter  uint32       // of the last record sealed
+	anchor   session.ShardID
+	heardAt  mono.Time // zero until the phone speaks to this replica
+	wokeAt   mono.Time // when this replica began to serve
+	logAt    mono.Time // when it may next ask for the ticket or the phone's address to be logged
+	signals  flow.Rate
+	echoed   session.Version
+	replicas session.Replicas // that the phone uses
+	doubted  bool             // see doubt.go
+	unlogged bool             // the log lacks the ticket, or has another address for the phone
+
+	// Held is as the log has it, except that Phase, Ticket and Radio may be ahead.
+	session.Held
+}
+
+// traffic is the part of a bearer that only a phone which sends or receives packets needs.
+type traffic struct {
+	meter meter.Meter
+	// inbound is the latest origins of its downlink. Dropping their copies here only saves the radio and spares the meter.
+	inbound  [2]flow.Inbound
+	voiceAt  mono.Time // when it last carried voice, either way
+	anchorAt mono.Time // when voice last came from the anchor
+	askedAt  mono.Time // when the phone was last asked for a report, or to use another replica
+	reading
+	partner
+	transit
+}
+
+func (b *bearer) active() *traffic {
+	if b.traffic == nil {
+		b.traffic = &traffic{meter: meter.New(&b.Held)}
+	}
+	return b.traffic
+}
+
+func (b *bearer) crypto() radio.Cipher {
+	if b.cipher == nil {
+		b.cipher = radio.NewCipher(b.Key)
+	}
+	return b.cipher
+}
+
+// figures returns the most that this replica knows the session to have spent and received.
+func (b *bearer) figures() (session.Spend, uint64) {
+	if b.traffic == nil {
+		return b.Spent, b.Received
+	}
+	return b.traffic.meter.Spent(), b.traffic.meter.Received()
+}
+
+// serves reports whether this replica may act as the session's owner now.
+func (p *Path) serves(b *bearer) bool {
+	return (b.Phase == session.Serving || p.lingers(b)) && p.leased(b)
+}
+
+func (p *Path) leased(b *bearer) bool {
+	return p.Forwarding() && (p.now() < *b.lease || flaw.On(flaw.LeaseExpiry))
+}
+
+// replicasOf returns the replicas that the phone uses, as far as this one knows.
+func (p *Path) replicasOf(b *bearer) session.Replicas {
+	if b.replicas != 0 {
+		return b.replicas
+	}
+	return b.Address.Replicas(p.links.Topology.Replicas(p.links.Self.Shard()))
+}
+
+// first reports whether this replica is the phone's leg 0, or stands in for it.
+func (p *Path) first(b *bearer) bool {
+	return p.links.Pick(p.links.Self.Shard(), b.Address, b.replicas, 0) == p.links.Self
+}
+
+// inUse reports whether this replica should speak to the phone unasked.
+func (p *Path) inUse(b *bearer) bool { return p.within(lately, b.heardAt) || p.first(b) }
+
+// Hold brings a bearer into line with the replicated state.
+func (p *Path) Hold(h session.Held) {
+	b := p.bearers.Get(h.ID)
+	if b == nil || b.Epoch != h.Epoch {
+		p.open(&h)
+		return
+	}
+	was, oldProfile := b.Phase, b.Profile
+	if h.Profile.CreditVersion != oldProfile.CreditVersion || h.Phase > session.Serving {
+		p.save(b)
+	}
+	p.links.Keep(h.Grant.Target, 1)
+	p.links.Keep(b.Grant.Target, -1)
+	p.keepWhatIsAhead(b, &h)
+	b.Held = h
+	if b.traffic != nil {
+		b.traffic.meter.Follow(&h)
+	}
+	switch {
+	case h.Phase > session.Serving:
+		p.stop(b, was)
+	case h.Phase != was:
+		p.wake(b)
+	case h.Profile != oldProfile && p.serves(b):
+		p.beginNotices(b)
+	}
+}
+
+// keepWhatIsAhead amends the log's view with what this replica has from the phone itself.
+func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) {
+	woken := h.Phase == session.Staged && b.Phase == session.Serving
+	moved := h.Radio != b.Radio && b.heardAt != 0 && (b.unlogged || p.within(lately, b.heardAt))
+	if woken {
+		h.Phase, h.Ticket = b.Phase, b.Ticket
+	}
+	if woken || moved {
+		h.Radio = b.Radio
+	}
+	b.unlogged = woken || moved
+}
+
+func (p *Path) open(h *session.Held) {
+	p.Drop(h.ID)
+	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: !p.caughtUp}
+	p.bearers.Put(b.ID, b)
+	other := p.byAddress.Get(b.Address)
+	if other == nil || b.Phase <= session.Serving {
+		p.byAddress.Put(b.Address, b)
+	}
+	p.keepLinks(b, 1)
+	switch {
+	case b.Phase == session.Serving:
+		b.wokeAt = p.now()
+		if p.leased(b) && p.first(b) {
+			p.signal(b, &radio.Status{})
+		}
+	case b.Phase == session.Staged && p.replicasOf(b).Of(0) == p.links.Self.Replica():
+		b.crypto() // now, rather than in the storm
+	}
+}
+
+func (p *Path) keepLinks(b *bearer, users int) {
+	p.links.Keep(b.anchor, users)
+	p.links.Keep(b.Source, users)
+	p.links.Keep(b.Grant.Target, users)
+}
+
+// Drop forgets a session.
+func (p *Path) Drop(id session.ID) {
+	b := p.bearers.Get(id)
+	if b == nil {
+		return
+	}
+	p.save(b)
+	p.bearers.Delete(id)
+	if p.byAddress.Get(b.Address) == b {
+		p.byAddress.Delete(b.Address)
+	}
+	p.keepLinks(b, -1)
+	b.Phase, b.cipher, b.traffic = session.Surrendered, nil, nil // a timer may still refer to it
+}
+
+// beginNotices lets the replicas that the phone uses speak first. A phone that learned the
+// version from another would lose frames both ways until they had applied it too.
+func (p *Path) beginNotices(b *bearer) {
+	if p.inUse(b) {
+		p.signal(b, &radio.Status{Want: radio.WantEcho})
+	}
+	p.notices = append(p.notices, timer{b: b, at: p.now().Add(noticeEvery)})
+}
+
+// notify repeats a profile. Every replica does, so that none need be known to be alive.
+func (p *Path) notify(t timer) {
+	if t.b.Phase != session.Serving || t.b.echoed >= t.b.Profile.Version || t.tries == noticeTries {
+		return
+	}
+	if p.leased(t.b) {
+		p.signal(t.b, &radio.Status{Want: radio.WantEcho})
+	}
+	p.notices = append(p.notices, timer{t.b, p.now().Add(noticeEvery), t.tries + 1})
+}
+
+// log asks for the ticket and the phone's address to be logged, if they are not and it is time.
+func (p *Path) log(b *bearer) {
+	if !b.unlogged || b.Phase != session.Serving || p.now() < b.logAt {
+		return
+	}
+	b.logAt = p.now().Add(logEvery)
+	spent, _ := b.figures()
+	p.control.Activated(b.Ref(), b.Ticket, b.Radio, spent)
+}

@@ -1,0 +1,157 @@
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/stats"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// This many packets are kept, for this long, for a phone that may be on its way.
+	maxKept = 64
+	keptFor = 400 * time.Millisecond
+	// passOnFor is how long after the activation a target takes frames from the source.
+	passOnFor = 3 * time.Second
+)
+
+type kept struct {
+	at     mono.Time
+	origin frame.Origin
+	packet frame.Packet
+}
+
+// Downlink takes a packet for a phone.
+func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
+	b := p.byAddress.Get(f.Packet.Destination)
+	switch {
+	case b == nil:
+		p.counts.Add(stats.Unknown)
+	case !p.maySend(from, b, f):
+		p.counts.Add(stats.Stale)
+	case !p.leased(b):
+		p.counts.Add(stats.NoLease)
+	default:
+		if from == b.anchor && f.Packet.Class == frame.Voice && b.Phase == session.Serving {
+			p.voiceFromAnchor(b, f.Copied)
+		}
+		p.downlink(b, f)
+	}
+}
+
+// maySend reports whether a shard may send the phone a packet: its anchor, the source that passes
+// on what reaches it late, or a shard that serves the other end of an on-board call.
+func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
+	switch from {
+	case b.anchor:
+		return true
+	case b.Source:
+		if b.Phase == session.Staged || p.within(passOnFor, b.wokeAt) {
+			return true
+		}
+	}
+	return f.Origin.Phone() && (from == p.links.Self.Shard() || from == b.Grant.Target)
+}
+
+func (p *Path) downlink(b *bearer, f *frame.Frame) {
+	switch {
+	case b.Phase == session.Staged || b.Phase == session.Serving && b.traffic != nil && p.now() < b.traffic.awayUntil:
+		p.keep(b, f)
+	case b.Phase == session.Serving || p.lingers(b) || flaw.On(flaw.Fencing):
+		p.deliver(b, &f.Origin, &f.Packet)
+	case b.Phase == session.Surrendered:
+		p.counts.Add(stats.Stale)
+	}
+	if b.Phase == session.Released && !f.Copied {
+		p.passOn(b.Grant.Target, f)
+	}
+}
+
+// passOn sends a packet to the other core of a handover.
+func (p *Path) passOn(to session.ShardID, f *frame.Frame) {
+	if f.Hops < frame.MaxHops {
+		p.counts.Add(stats.PassedOn)
+		f.Hops++
+		p.links.Send(p.links.Pick(to, f.Packet.Destination, 0, f.Leg), f)
+	}
+}
+
+// deliver sends a packet to the phone, unless it is known to have had a copy.
+func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
+	t := b.active()
+	in := t.inboundOf(origin.ID)
+	if in.Judge(origin.Epoch, packet) != flow.First {
+		p.counts.Add(stats.Copy)
+		return
+	}
+	if t.meter.WantsReport() {
+		p.ask(b, radio.WantReport)
+	}
+	if !p.carried(b, t.meter.Downlink(p.now(), packet)) {
+		return
+	}
+	in.Take(p.now(), origin.Epoch, packet)
+	if packet.Class == frame.Voice {
+		t.voiceAt = p.now()
+	}
+	h, ok := p.header(b, radio.KindPacket)
+	if ok {
+		p.counts.Add(stats.Downlink)
+		p.writer.Packet(radio.Path{To: b.Radio, Node: p.links.Self}, b.crypto(), h, origin, packet)
+	}
+}
+
+// inboundOf returns what is known of an origin, in place of the one heard least lately if need be.
+func (t *traffic) inboundOf(origin uint64) *flow.Inbound {
+	oldest := &t.inbound[0]
+	for i := range t.inbound {
+		in := &t.inbound[i]
+		if in.Origin == origin {
+			return in
+		}
+		if in.Origin == 0 || oldest.Origin != 0 && in.TakenAt < oldest.TakenAt {
+			oldest = in
+		}
+	}
+	*oldest = flow.Inbound{Origin: origin}
+	return oldest
+}
+
+// noteTaken takes the phone's word of the packets that it has.
+func (t *traffic) noteTaken(taken []radio.Taken) {
+	for _, m := range taken {
+		t.inboundOf(m.Origin).Window(m.Class).Merge(m.High, m.Bits)
+	}
+}
+
+func (p *Path) keep(b *bearer, f *frame.Frame) {
+	t := b.active()
+	for len(t.kept) > 0 && !p.within(keptFor, t.kept[0].at) {
+		t.kept = t.kept[1:]
+	}
+	if len(t.kept) == maxKept {
+		p.counts.Add(stats.Overflow)
+		t.kept = t.kept[1:]
+	}
+	t.kept = append(t.kept, kept{p.now(), f.Origin, f.Packet.Clone()})
+}
+
+// deliverKept follows the phone's arrival, or its return.
+func (p *Path) deliverKept(b *bearer) {
+	t := b.traffic
+	if t == nil {
+		return
+	}
+	waiting := t.kept
+	t.kept, t.awayUntil = nil, 0
+	for i := range waiting {
+		if p.within(keptFor, waiting[i].at) {
+			p.deliver(b, &waiting[i].origin, &waiting[i].packet)
+		}
+	}
+}

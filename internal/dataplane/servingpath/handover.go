@@ -1,0 +1,182 @@
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/dataplane/stats"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// inCall is how lately voice must have flowed for a session to count as in a call.
+	inCall = 100 * time.Millisecond
+	// copyPatience is how long a source waits to see the anchor copying before it goes on without.
+	copyPatience = 150 * time.Millisecond
+	// lingerFor is how long a call is carried after its release: see stop.
+	lingerFor = 45 * time.Millisecond
+)
+
+// transit is the part of a bearer that only a handover needs.
+type transit struct {
+	kept        []kept
+	awayUntil   mono.Time      // the phone is trying another core's radio
+	wanted      session.CoreID // the target, while the anchor is yet to copy voice there
+	copyAskedAt mono.Time
+	lingerUntil mono.Time
+}
+
+// heard is the source's first step. For a call it first has the anchor copy
+// voice to the target, so that the frames of the gap are waiting there.
+func (p *Path) heard(b *bearer, target session.CoreID) {
+	t, shard := b.traffic, p.links.Topology.ServingShard(target, b.ID)
+	if shard != 0 && t != nil && p.within(inCall, t.anchorAt) {
+		p.claim(b, shard)
+		if t.wanted == 0 {
+			t.wanted, t.copyAskedAt = target, p.now()
+			return
+		}
+	}
+	p.passHeard(b, target)
+}
+
+func (p *Path) voiceFromAnchor(b *bearer, copied bool) {
+	t := b.active()
+	t.anchorAt = p.now()
+	if t.wanted != 0 && (copied || !p.within(copyPatience, t.copyAskedAt)) {
+		p.passHeard(b, t.wanted)
+	}
+}
+
+func (p *Path) passHeard(b *bearer, target session.CoreID) {
+	var partner session.ID
+	if b.traffic != nil {
+		b.traffic.wanted = 0
+		if p.inCallOnBoard(b) {
+			partner = b.traffic.partner.id
+			p.Tell(partner, &radio.Status{Want: radio.WantHeard})
+		}
+	}
+	p.control.Heard(b.Ref(), target, partner)
+}
+
+func (p *Path) inCallOnBoard(b *bearer) bool {
+	return p.within(inCall, b.traffic.voiceAt) && p.within(inCall, b.traffic.partner.servedAt)
+}
+
+// stop follows a release or a surrender. No replica waits for another: the phone has one radio, so a laggard has nobody to serve.
+//
+// A phone is without a core for one radio round trip, which is less than the time between two frames. So a replica in a call
+// hands over the ticket and serves on for a moment, and the phone leaves just behind the next frame. That makes the replica a
+// laggard by choice, which the protocol allows for: whatever lets the home act on the release reaches it first, and ends the wait.
+func (p *Path) stop(b *bearer, was session.Phase) {
+	t := b.traffic
+	if t != nil {
+		t.transit = transit{}
+		ticketed := b.Phase == session.Released && !b.Reported && b.NextTicket != session.Ticket{}
+		if was == session.Serving && ticketed && p.within(inCall, t.voiceAt) {
+			t.lingerUntil = p.now().Add(lingerFor)
+		}
+	}
+	if was != b.Phase && p.Forwarding() && p.inUse(b) {
+		p.tellStopped(b)
+	}
+}
+
+func (p *Path) lingers(b *bearer) bool {
+	return b.Phase == session.Released && b.traffic != nil && p.now() < b.traffic.lingerUntil
+}
+
+// answerStopped follows a record from a phone that may not have heard of the stop. signal is nil for a packet.
+func (p *Path) answerStopped(b *bearer, signal wire.Coder) {
+	report, ok := signal.(*radio.Report)
+	if ok {
+		p.report(b, report)
+	}
+	p.tellStopped(b)
+}
+
+// tellStopped needs no lease: it repeats a decision that is in the log.
+func (p *Path) tellStopped(b *bearer) {
+	if b.Phase == session.Surrendered {
+		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof, Pass: b.pass(b.Epoch)})
+		return
+	}
+	// The two ends of an on-board call leave together, since each would otherwise wait for the other's frame.
+	lull := p.lingers(b) && p.within(inCall, b.traffic.anchorAt) && !p.inCallOnBoard(b)
+	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Lull: lull})
+}
+
+// pass vouches for the session's figures to whoever is shown it under that epoch.
+func (b *bearer) pass(under session.Epoch) radio.Pass {
+	pass := radio.Pass{Ticket: b.NextTicket, Account: b.Profile.CreditVersion}
+	pass.Spent, pass.Received = b.figures()
+	if !b.Profile.Prepaid {
+		pass.Spent = session.Spend{}
+	}
+	pass.Voucher = b.VoucherKey.Vouch(under, pass.Spent)
+	pass.ReceivedVoucher = b.VoucherKey.VouchReceived(under, pass.Account, pass.Received)
+	return pass
+}
+
+func (b *bearer) vouchedFor(pass *radio.Pass) bool {
+	return b.Source != 0 && session.Same(pass.Voucher, b.VoucherKey.Vouch(b.Epoch, pass.Spent)) &&
+		session.Same(pass.ReceivedVoucher, b.VoucherKey.VouchReceived(b.Epoch, pass.Account, pass.Received))
+}
+
+// inherit takes in the source's figures, and the phone's own count of its spending.
+func (b *bearer) inherit(pass *radio.Pass, claimed session.Spend) {
+	received := pass.Received
+	if pass.Account != b.Profile.CreditVersion {
+		received = 0
+	}
+	spent := pass.Spent.Max(claimed)
+	if received > b.Received || b.Profile.Prepaid && spent.Max(b.Spent) != b.Spent {
+		b.active().meter.Inherit(spent, received)
+	}
+}
+
+// activate is the target's step, and the answer to any probe.
+func (p *Path) activate(b *bearer, m *radio.Activate) {
+	vouched := b.vouchedFor(&m.Pass)
+	if vouched {
+		b.inherit(&m.Pass, m.Spent)
+	} else {
+		b.inherit(&radio.Pass{}, m.Spent)
+	}
+	if len(m.Taken) > 0 {
+		b.active().noteTaken(m.Taken)
+	}
+	switch {
+	case b.Phase == session.Serving:
+		p.signal(b, &radio.Status{})
+		p.deliverKept(b)
+	case m.Pass.Ticket == session.Ticket{}: // the home's word will wake it
+	case vouched && session.Same(m.Pass.Ticket.Digest(), b.Digest):
+		b.Phase, b.Ticket, b.unlogged = session.Serving, m.Pass.Ticket, true
+		if !p.first(b) { // it logs the ticket only if the first replica has not
+			b.logAt = p.now().Add(logEvery)
+		}
+		p.wake(b)
+		p.log(b)
+	default:
+		p.counts.Add(stats.Unauthentic)
+	}
+}
+
+// wake starts serving a grant, and sends on what it kept.
+func (p *Path) wake(b *bearer) {
+	b.wokeAt = p.now()
+	if !p.leased(b) {
+		return
+	}
+	if b.heardAt != 0 {
+		p.signal(b, &radio.Status{})
+		if p.replicasOf(b).Has(p.links.Self.Replica()) {
+			p.claim(b, 0)
+		}
+	}
+	p.deliverKept(b)
+}

@@ -1,0 +1,132 @@
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/stats"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// A packet for another phone takes every short way that there may be to it, and
+// goes by the anchors as well unless its receiver is known to be served on this core.
+const (
+	// servedFor is how long another shard's word that it serves the receiver holds. It answers every packet.
+	servedFor = 50 * time.Millisecond
+	// A receiver that no shard has found is sought for seekFor in every seekEvery.
+	seekFor   = 60 * time.Millisecond
+	seekEvery = time.Second
+)
+
+// partner is the phone that a bearer last sent to.
+type partner struct {
+	address  session.Address
+	shard    session.ShardID // of this core, that last had it
+	id       session.ID      // if that is this shard
+	foundAt  mono.Time
+	servedAt mono.Time
+	soughtAt mono.Time
+}
+
+// switchOnBoard sends a packet towards a receiver on this core, and reports whether that is sure to be served here.
+func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
+	known := &b.traffic.partner
+	if known.address != f.Packet.Destination {
+		*known = partner{address: f.Packet.Destination}
+	}
+	to := p.byAddress.Get(known.address)
+	if to != nil && to.Phase != session.Surrendered {
+		known.id = to.ID
+		p.found(b, p.links.Self.Shard(), p.offer(to, f))
+		return known.servedAt != 0
+	}
+	known.id, f.Kind = 0, frame.Visit
+	if p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard() {
+		p.links.Send(p.links.Pick(known.shard, known.address, 0, f.Leg), f)
+		return p.within(servedFor, known.servedAt)
+	}
+	p.seek(b, f)
+	return false
+}
+
+// seek sends a packet to every other shard of this core: now and then, or always if there is no other way.
+func (p *Path) seek(b *bearer, f *frame.Frame) {
+	known, self := &b.traffic.partner, p.links.Self
+	if !p.within(seekEvery, known.soughtAt) {
+		known.soughtAt = p.now()
+	}
+	if !p.within(seekFor, known.soughtAt) && p.links.Usable(p.links.Pick(b.anchor, b.Address, 0, f.Leg)) {
+		return
+	}
+	for index := range p.links.Topology.Core(self.Core()).Shards {
+		if index != self.Shard().Index() {
+			p.links.Send(p.links.Pick(self.Core().Shard(index), known.address, 0, f.Leg), f)
+		}
+	}
+}
+
+// Visit takes a packet from another shard of this core, and says so if the receiver is here.
+func (p *Path) Visit(from session.NodeID, f *frame.Frame) {
+	if from.Core() != p.links.Self.Core() || !f.Origin.Phone() {
+		p.counts.Add(stats.Unauthentic)
+		return
+	}
+	to := p.byAddress.Get(f.Packet.Destination)
+	if to != nil {
+		p.links.Send(from, &frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: to.Address, Phase: p.offer(to, f)})
+	}
+}
+
+// Found takes that answer.
+func (p *Path) Found(from session.ShardID, f *frame.Frame) {
+	b := p.bearers.Get(session.ID(f.Origin.ID))
+	if from.Core() == p.links.Self.Core() && b != nil && b.traffic != nil && b.traffic.partner.address == f.Address {
+		p.found(b, from, f.Phase)
+	}
+}
+
+// found notes where a partner stands. A call is shortest while both ends are on one core, so one end follows the other.
+func (p *Path) found(b *bearer, at session.ShardID, phase session.Phase) {
+	known := &b.traffic.partner
+	known.shard, known.foundAt, known.servedAt = at, p.now(), 0
+	switch {
+	case phase == session.Serving:
+		known.servedAt = p.now()
+	case phase == session.Released && b.Phase == session.Serving:
+		p.ask(b, radio.WantHeard)
+	}
+}
+
+// offer takes a packet from a phone on this core to a receiver that this shard holds, and returns the receiver's phase.
+func (p *Path) offer(to *bearer, f *frame.Frame) session.Phase {
+	if !p.leased(to) {
+		return session.Surrendered
+	}
+	down := frame.Frame{Kind: frame.Downlink, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
+	switch to.Phase {
+	case session.Serving:
+		p.links.Send(p.receivingReplica(to, f), &down)
+	case session.Staged: // it may be a moment behind in the same handover, or still far away
+		p.keep(to, &down)
+		p.passOn(to.Source, &down)
+	default:
+		p.downlink(to, &down)
+	}
+	return to.Phase
+}
+
+// receivingReplica pairs the sender's legs with the receiver's, so that no replica is in both pairs.
+func (p *Path) receivingReplica(to *bearer, f *frame.Frame) session.NodeID {
+	self, replicas, leg := p.links.Self, p.replicasOf(to), f.Leg
+	if f.Packet.Class == frame.Voice {
+		if replicas.Has(self.Replica()) {
+			return self
+		}
+		if f.Replicas != 0 && f.Replicas.Has(replicas.Of(leg)) {
+			leg = 1 - leg
+		}
+	}
+	return p.links.Pick(self.Shard(), to.Address, replicas, leg)
+}

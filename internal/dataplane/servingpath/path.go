@@ -1,0 +1,133 @@
+// Package servingpath is a serving replica's share of the packet path: the phones' end of a core.
+//
+//	radio.go     a record arrives, and is opened and fenced
+//	uplink.go    a packet goes to its anchor, or onboard.go switches it to another phone here
+//	downlink.go  a packet goes to its phone, is kept for it, or follows it to the next core
+//	handover.go  the steps of a handover that lie inside the gap, which therefore wait for no disk
+//	readings.go  the phones' counts, on their way to the log
+//	bearer.go    one session, following the replicated state
+//
+// Every replica that holds a session may carry it, with no word to the others. That is safe because
+// copies are harmless: see package flow. A Path is a pure state machine for one goroutine.
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/table"
+	"baton/internal/base/udp"
+	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/stats"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
+)
+
+// Control is the side of the node that has the log. It keeps what it is given.
+// All but Save may be lost on the way, and are then repeated.
+type Control interface {
+	// Relay passes a phone's clear message towards its home.
+	Relay(r *peer.Relay)
+	// Heard is a phone's wish to move. partner is the other end of its on-board call, if that is in this shard.
+	Heard(r session.Ref, target session.CoreID, partner session.ID)
+	// Activated says that this replica has been shown the ticket, or hears the phone at a new address.
+	Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend)
+	// Here says that the phone is in cover, and how long a handover kept its call waiting, if one did.
+	Here(r session.Ref, waited time.Duration)
+	// Leave asks for a surrender.
+	Leave(r session.Ref, detach bool)
+	Submit(b peer.Bill)
+	Save(r session.Reading)
+}
+
+// Path is made by New.
+type Path struct {
+	links       *leg.Links
+	counts      *stats.Counts
+	control     Control
+	incarnation uint64
+	writer      *radio.Writer
+	reader      radio.Reader
+
+	forwardUntil mono.Time
+	caughtUp     bool                           // it has had a forwarding lease
+	leases       map[session.ShardID]*mono.Time // when each home's lease ends
+
+	bearers   table.Table[session.ID, *bearer]
+	byAddress table.Table[session.Address, *bearer]
+
+	notices, readings queue
+}
+
+// New returns a Path that holds nothing and may not forward yet.
+func New(links *leg.Links, counts *stats.Counts, incarnation uint64, out udp.Sender, control Control) *Path {
+	return &Path{
+		links: links, counts: counts, control: control, incarnation: incarnation,
+		writer: radio.NewWriter(out, incarnation), leases: map[session.ShardID]*mono.Time{},
+	}
+}
+
+func (p *Path) now() mono.Time { return p.links.Now }
+
+// within reports whether something happened, and did so less than span ago.
+func (p *Path) within(span time.Duration, at mono.Time) bool {
+	return at != 0 && p.now().Sub(at) < span
+}
+
+// SetForwardUntil sets the end of the forwarding lease.
+func (p *Path) SetForwardUntil(until mono.Time) {
+	p.forwardUntil = until
+	p.caughtUp = p.caughtUp || until > p.now()
+}
+
+// Forwarding reports whether the forwarding lease holds.
+func (p *Path) Forwarding() bool { return p.now() < p.forwardUntil }
+
+// SetLease sets the end of the lease from a home shard.
+func (p *Path) SetLease(home session.ShardID, until mono.Time) { *p.lease(home) = until }
+
+func (p *Path) lease(home session.ShardID) *mono.Time {
+	if p.leases[home] == nil {
+		p.leases[home] = new(mono.Time)
+	}
+	return p.leases[home]
+}
+
+// Flush runs the timers, sends the radio's bundles, and returns when to call it again.
+func (p *Path) Flush() mono.Time {
+	next := min(p.notices.run(p.now(), p.notify), p.readings.run(p.now(), p.readingDue))
+	p.writer.Flush()
+	return next
+}
+
+// Counters adds the radio's counts to others of the same names.
+func (p *Path) Counters(byName map[string]uint64) {
+	byName["radio_records_sent"] += p.writer.Records
+	byName["radio_datagrams_sent"] += p.writer.Datagrams
+}
+
+// timerBatch bounds the timers that one Flush runs, so that frames never wait long behind them.
+const timerBatch = 128
+
+// queue holds bearers in the order of their deadlines. A bearer is in it at most once for each change or reading.
+type queue []timer
+
+type timer struct {
+	b     *bearer
+	at    mono.Time
+	tries uint8
+}
+
+// run calls due for the timers that have come, and returns when the next does.
+func (q *queue) run(now mono.Time, due func(timer)) mono.Time {
+	for i := 0; i < timerBatch && len(*q) > 0 && (*q)[0].at <= now; i++ {
+		t := (*q)[0]
+		(*q)[0], *q = timer{}, (*q)[1:]
+		due(t)
+	}
+	if len(*q) == 0 {
+		return mono.Never
+	}
+	return (*q)[0].at
+}

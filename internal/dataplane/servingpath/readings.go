@@ -1,0 +1,87 @@
+package servingpath
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// SaveEvery is the longest that a phone's report stays unsaved. Meanwhile the phone has it too.
+	SaveEvery = 10 * time.Second
+	// saveTick makes readings fall due together, so that they seldom wake the control loop.
+	saveTick = mono.Time(250 * time.Millisecond)
+	// urgentEvery is how often a reading that cannot wait may be saved.
+	urgentEvery = 200 * time.Millisecond
+	// reporting is how lately a report must have come for another to be expected.
+	reporting = 2 * time.Second
+)
+
+// reading is a meter's progress towards the log.
+type reading struct {
+	queued     bool // in Path.readings
+	savedAt    mono.Time
+	reportedAt mono.Time
+}
+
+// report takes a phone's counts.
+func (p *Path) report(b *bearer, m *radio.Report) {
+	if b.Phase == session.Staged {
+		return
+	}
+	t := b.active()
+	t.noteTaken(m.Taken)
+	wasDry := t.meter.Dry()
+	t.meter.Report(m, b.counter)
+	if t.meter.Dry() && !wasDry && p.serves(b) {
+		p.signal(b, &radio.Status{})
+	}
+	t.reportedAt = p.now()
+	urgent := m.Overdue || b.Phase != session.Serving || t.meter.InDebt() || t.meter.Urgent() && p.first(b)
+	if urgent && !p.within(urgentEvery, t.savedAt) {
+		p.save(b)
+	}
+	p.saveLater(b)
+}
+
+func (p *Path) saveLater(b *bearer) {
+	t := b.traffic
+	if !t.queued && t.meter.Unsaved() {
+		t.queued = true
+		p.readings = append(p.readings, timer{b: b, at: p.now().Add(SaveEvery) / saveTick * saveTick})
+	}
+}
+
+// readingDue saves a reading. A call's second replica leaves that to the first, unless the phone has fallen silent and the log still lacks it.
+func (p *Path) readingDue(due timer) {
+	b, t := due.b, due.b.traffic
+	if t == nil {
+		return
+	}
+	t.queued = false
+	second := b.replicas != 0 && !p.first(b)
+	switch {
+	case second && p.within(reporting, t.reportedAt):
+		p.saveLater(b)
+	case !second || !t.meter.Covered():
+		p.save(b)
+	}
+}
+
+func (p *Path) save(b *bearer) {
+	if b.traffic != nil && b.traffic.meter.Unsaved() {
+		b.traffic.savedAt = p.now()
+		p.control.Save(b.traffic.meter.Reading(&b.Held))
+	}
+}
+
+// SaveAll hands over every reading, before the process stops.
+func (p *Path) SaveAll() {
+	for _, b := range slices.SortedFunc(p.bearers.Values(), func(a, b *bearer) int { return cmp.Compare(a.ID, b.ID) }) {
+		p.save(b)
+	}
+}

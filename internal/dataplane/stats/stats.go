@@ -1,0 +1,58 @@
+// Package stats counts what becomes of packets on one node.
+package stats
+
+// Counter names a count.
+type Counter uint8
+
+// The counters.
+const (
+	Uplink Counter = iota
+	Downlink
+	Anchored
+	PassedOn
+	Malformed
+	Unknown
+	Stale
+	Unauthentic
+	NoLease
+	Behind
+	Policy
+	Copy
+	Overflow
+	Late
+	Unacknowledged
+	Doubted
+	counters
+)
+
+var names = [counters]string{
+	Uplink:         "packets_uplink",
+	Downlink:       "packets_downlink",
+	Anchored:       "packets_anchored",
+	PassedOn:       "packets_passed_on",
+	Malformed:      "dropped_malformed",
+	Unknown:        "dropped_unknown_session",
+	Stale:          "dropped_stale_epoch",
+	Unauthentic:    "dropped_unauthentic",
+	NoLease:        "dropped_no_lease",
+	Behind:         "dropped_profile_behind",
+	Policy:         "dropped_by_policy",
+	Copy:           "dropped_copies",
+	Overflow:       "dropped_held_overflow",
+	Late:           "dropped_late",
+	Unacknowledged: "dropped_unacknowledged",
+	Doubted:        "radio_records_doubted",
+}
+
+// Counts has one count for each Counter.
+type Counts [counters]uint64
+
+// Add counts one.
+func (c *Counts) Add(which Counter) { c[which]++ }
+
+// AddTo adds the counts to others of the same names.
+func (c *Counts) AddTo(byName map[string]uint64) {
+	for which, name := range names {
+		byName[name] += c[which]
+	}
+}

@@ -1,0 +1,64 @@
+package driver
+
+import (
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/control/serving"
+	"baton/internal/control/shard"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+const (
+	// Phones' signals gather for signalEvery before they wake the control loop.
+	signalEvery = 10 * time.Millisecond
+	signalBatch = 512
+	// Usage waits longer in orbit, where the log does not keep it waiting long.
+	usageInOrbitEvery = 40 * time.Millisecond
+)
+
+// signals is the control loop as the packet path sees it: a servingpath.Control.
+type signals struct{ *PacketLoop }
+
+func (l signals) replica() uint8 { return uint8(l.self.Replica()) }
+
+func (l signals) signal(m wire.Coder, wait time.Duration) {
+	l.offer(func(s *shard.Shard) { s.Signal(m) }, l.now.Add(wait))
+}
+
+func (l signals) usageWait() time.Duration {
+	if l.inOrbit {
+		return usageInOrbitEvery
+	}
+	return signalEvery
+}
+
+func (l signals) Relay(r *peer.Relay) {
+	l.offer(func(s *shard.Shard) { s.Relay(r) }, l.now.Add(signalEvery))
+}
+
+func (l signals) Heard(r session.Ref, target session.CoreID, partner session.ID) {
+	l.signal(&serving.Heard{Ref: r, Target: target, Partner: partner, Carrier: l.replica()}, signalEvery)
+}
+
+func (l signals) Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend) {
+	l.signal(&serving.Activate{Ref: r, Ticket: ticket, Radio: at, Spent: spent}, signalEvery)
+}
+
+func (l signals) Here(r session.Ref, waited time.Duration) {
+	l.signal(&serving.Here{Ref: r, Waited: waited}, signalEvery)
+}
+
+func (l signals) Leave(r session.Ref, detach bool) {
+	l.signal(&serving.Surrender{Ref: r, Detach: detach}, signalEvery)
+}
+
+func (l signals) Submit(b peer.Bill) {
+	l.signal(&serving.Submit{Bill: b, Carrier: l.replica()}, l.usageWait())
+}
+
+// Save is never shed: a phone that has been switched off does not repeat its counts.
+func (l signals) Save(r session.Reading) {
+	l.submit(func(s *shard.Shard) { s.SaveReading(r) }, l.now.Add(l.usageWait()))
+}

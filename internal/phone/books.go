@@ -1,0 +1,173 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/meter"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// Counts are reported this soon after they change, and after this much downlink.
+	reportAfter      = 900 * time.Millisecond
+	reportAfterBytes = meter.MaxUnacknowledged / 8
+	// A core saves a report within 10 s. One that it has not is repeated, and then every overdueEvery.
+	overdueAfter = 11 * time.Second
+	overdueEvery = 2 * time.Second
+)
+
+// count is one of a phone's running counts.
+type count struct {
+	session.Count
+	unsaved    bool
+	reportedIn uint32 // the first report that had its present value, or zero
+}
+
+// books are a phone's counts of what it has spent and taken. They outlive its sessions, and it
+// repeats them, to whichever core serves it, until they are saved. So no core's death loses any.
+type books struct {
+	credit     meter.Credit
+	reportAt   mono.Time // zero if no report is due
+	overdue    bool      // the report that is due is a repeat
+	unreported uint32    // bytes of downlink
+	reports    uint32
+	counts     []*count // those not known to be saved, oldest first
+}
+
+// pay spends credit on a packet, and reports whether there was enough. It tells the core when there is not.
+func (b *Beam) pay(p *phone, bytes int) bool {
+	if !p.profile.Prepaid {
+		return true
+	}
+	wasDry := p.credit.Dry(&p.profile)
+	paid := p.credit.Pay(&p.profile, bytes)
+	if !wasDry && p.credit.Dry(&p.profile) {
+		b.reportBy(p, b.now)
+		b.expect(p, signalPatience)
+	}
+	return paid
+}
+
+// takeProfile follows a Status. The core's count of the spending includes copies, so it is
+// taken in only when the phone's own may be behind it: not each time, or the two would raise each other.
+func (p *phone) takeProfile(m *radio.Status) {
+	profile := m.Profile
+	if profile.Version == p.profile.Version { // the home may raise an allowance without a new version
+		profile.AllowanceBytes = max(profile.AllowanceBytes, p.profile.AllowanceBytes)
+	}
+	if p.credit.Spent.CreditVersion > profile.CreditVersion { // its home has been restored from a backup
+		p.credit = meter.Credit{}
+	}
+	theirs := meter.Credit{Spent: m.Spent}
+	if profile.CreditVersion != p.profile.CreditVersion || profile.AllowanceBytes != p.profile.AllowanceBytes || theirs.Dry(&profile) {
+		p.credit.Merge(&profile, m.Spent)
+	}
+	p.profile = profile
+}
+
+// count adds to the running count at *c, which it first replaces if that is not the one named.
+func (b *Beam) count(p *phone, c **count, name session.Count, bytes int) {
+	if *c == nil || !(*c).Same(name) {
+		*c = &count{Count: name}
+	}
+	n := *c
+	n.Bytes += uint64(bytes)
+	n.reportedIn = 0
+	if !n.unsaved {
+		n.unsaved, p.counts = true, append(p.counts, n)
+	}
+	b.reportBy(p, b.now.Add(reportAfter))
+}
+
+func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, bytes int) {
+	b.count(p, &p.flows.received, session.Count{Account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, Kind: session.Received}, bytes)
+	if origin.Phone() {
+		name := session.Count{Account: origin.Account(), Kind: session.Receipt}
+		if s.receipt != nil && s.receipt.Account == name.Account {
+			name.Receiver = s.receipt.Receiver
+		} else {
+			name.Receiver = b.random.Uint64()
+		}
+		b.count(p, &s.receipt, name, bytes)
+	}
+	p.unreported += uint32(bytes)
+	if p.unreported >= reportAfterBytes {
+		b.report(p)
+	}
+}
+
+func (b *Beam) reportBy(p *phone, at mono.Time) {
+	if p.reportAt == 0 || at < p.reportAt {
+		p.reportAt, p.overdue = at, false
+		b.wake(p, at)
+	}
+}
+
+// reportSoon follows a change of replica or core, since the new one lacks what the last was told.
+func (b *Beam) reportSoon(p *phone) {
+	if len(p.counts) > 0 || p.credit.Dry(&p.profile) {
+		b.reportBy(p, b.now.Add(reportAfter))
+	}
+}
+
+func (b *Beam) stepReport(p *phone) {
+	if p.reportAt != 0 && b.now >= p.reportAt {
+		b.report(p)
+	}
+	if p.reportAt != 0 {
+		b.wake(p, p.reportAt)
+	}
+}
+
+// report sends the phone's counts to its legs, and to any other replica that is named.
+func (b *Beam) report(p *phone, others ...session.NodeID) {
+	p.reports++
+	m := radio.Report{Number: p.reports, Overdue: p.overdue && b.now >= p.reportAt, Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice)}
+	for _, n := range p.counts[:min(len(p.counts), radio.MaxCounts)] {
+		m.Counts = append(m.Counts, n.Count)
+		if n.reportedIn == 0 {
+			n.reportedIn = p.reports
+		}
+	}
+	to := append(make([]session.NodeID, 0, 3), p.node)
+	if m.Overdue || p.voiceFlows(b.now) {
+		to = append(to, p.second())
+	}
+	for i, node := range append(to, others...) {
+		if i == 0 || node != p.node {
+			m.Acknowledged = p.streams.latest(node)
+			b.signal(p, node, &m)
+		}
+	}
+	p.unreported, p.reportAt, p.overdue = 0, 0, true
+	switch {
+	case m.Overdue:
+		p.reportAt = b.now.Add(overdueEvery)
+	case len(p.counts) > 0:
+		p.reportAt = b.now.Add(overdueAfter)
+	default:
+		return
+	}
+	b.wake(p, p.reportAt)
+}
+
+// counted forgets the counts that have not changed since a report which has been saved.
+func (b *Beam) counted(p *phone, report uint32) {
+	p.counts = slices.DeleteFunc(p.counts, func(n *count) bool {
+		n.unsaved = n.reportedIn == 0 || n.reportedIn > report
+		return !n.unsaved
+	})
+	switch {
+	case len(p.counts) == 0 && p.overdue:
+		p.reportAt = 0
+	case slices.ContainsFunc(p.counts, func(n *count) bool { return n.reportedIn == 0 }):
+		b.reportSoon(p)
+	}
+}
+
+// Unsaved reports whether a phone holds counts of bytes that no core is known to have saved.
+func (b *Beam) Unsaved(i Index) bool { return len(b.phones[i].counts) > 0 }

@@ -1,0 +1,138 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// maxSources is how many gateways and phones may send to a phone at once. Another is refused until one has been quiet for sourceIdle.
+	maxSources = 24
+	sourceIdle = 10 * time.Second
+)
+
+// source is an origin of the phone's downlink.
+type source struct {
+	flow.Inbound
+	address session.Address // if it is a phone
+	receipt *count
+}
+
+// takePacket takes the first copy of a packet, and counts it for the bill.
+func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
+	var (
+		origin frame.Origin
+		packet frame.Packet
+	)
+	if !packet.Parse(origin.Parse(body)) || p.state == detaching {
+		return
+	}
+	if from.Version != p.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
+		b.askForStatus(p, from.Node)
+		return
+	}
+	if p.state != served { // a core that carries a packet has said as much as a Status
+		b.takeStatus(p, from, &radio.Status{Address: packet.Destination, Profile: p.profile}, false)
+	}
+	if p.state != served {
+		return
+	}
+	b.heardFrom(p, from.Node)
+	f := p.active()
+	voice := packet.Class == frame.Voice
+	if voice && (hears || !p.inCall(b.now)) {
+		for leg := range session.Leg(session.Legs) {
+			if p.replicas.Of(leg) == from.Node.Replica() {
+				f.score.Arrived(leg)
+			}
+		}
+	}
+	s := b.sourceOf(f, &origin, packet.Source)
+	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.pay(p, packet.Size) {
+		return
+	}
+	s.Take(b.now, origin.Epoch, &packet)
+	b.countDownlink(p, s, &origin, packet.Size)
+	ip := packet.Unpack(&b.unpacked)
+	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
+	if voice {
+		f.uplink.Heard(ip)
+		b.tookVoice(p)
+	} else {
+		b.returnHome(p, from.Node)
+	}
+}
+
+func (b *Beam) tookVoice(p *phone) {
+	p.flows.voiceTakenAt = b.now
+	if p.ticket != nil {
+		b.useTicket(p)
+		return
+	}
+	bad, found := p.flows.score.Taken()
+	if found {
+		b.replaceLeg(p, bad)
+	}
+}
+
+// askForStatus probes one replica, no more often than a probe can be answered.
+func (b *Beam) askForStatus(p *phone, node session.NodeID) {
+	if p.state == served && b.now.Sub(p.legsProbedAt) >= legsFirst {
+		p.legsProbedAt = b.now
+		b.signal(p, node, b.activation(p))
+	}
+}
+
+// sourceOf returns what the phone knows of an origin, or nil if it must take nothing from it.
+func (b *Beam) sourceOf(f *flows, origin *frame.Origin, address session.Address) *source {
+	var own, idlest *source
+	for i := range f.sources {
+		s := &f.sources[i]
+		switch {
+		case s.Origin == origin.ID:
+			own = s
+		case origin.Phone() && s.address == address && s.Outlives(b.now, origin):
+			return nil
+		case idlest == nil || s.TakenAt < idlest.TakenAt:
+			idlest = s
+		}
+	}
+	switch {
+	case own != nil:
+		return own
+	case len(f.sources) < maxSources:
+		f.sources = append(f.sources, source{})
+		own = &f.sources[len(f.sources)-1]
+	case b.now.Sub(idlest.TakenAt) >= sourceIdle:
+		own = idlest
+	default:
+		return nil
+	}
+	*own = source{Inbound: flow.Inbound{Origin: origin.ID}}
+	if origin.Phone() {
+		own.address = address
+	}
+	return own
+}
+
+// taken lists the packets that the phone has had lately, of which a replica may hold copies.
+func (b *Beam) taken(p *phone, classes ...frame.Class) []radio.Taken {
+	if p.flows == nil {
+		return nil
+	}
+	var list []radio.Taken
+	for i := range p.flows.sources {
+		s := &p.flows.sources[i]
+		for _, class := range classes {
+			if s.Began(class) && b.now.Sub(s.TakenAt) < recentFor && len(list) < radio.MaxTaken {
+				high, bits := s.Window(class).Latest()
+				list = append(list, radio.Taken{Origin: s.Origin, Class: class, High: high, Bits: bits})
+			}
+		}
+	}
+	return list
+}

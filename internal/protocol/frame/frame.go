@@ -1,0 +1,142 @@
+package frame
+
+import (
+	"encoding/binary"
+	"math"
+
+	"baton/internal/model/session"
+)
+
+// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, a flag and the hops:
+//
+//	uplink:      first(1) replicas(1) session's low bits(2) epoch(varint) credit(varint) [ticket(16)] packet
+//	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
+//	found:       first(1) phase(1) origin address(4)
+//	the others:  first(1) origin packet
+type Kind uint8
+
+// The kinds of frame.
+const (
+	Uplink   Kind = iota // from a serving core to the sender's anchor
+	Outbound             // from an anchor to a gateway
+	Inbound              // from a gateway or the sender's anchor, to the receiver's anchor
+	Downlink             // to the receiver's serving core
+	Claim                // tells an anchor, or a sibling, who serves a session and through which replicas
+	Visit                // a phone's packet, to another shard of its core that may hold the receiver
+	Found                // that shard's answer, if it does
+	kinds
+)
+
+const (
+	kindMask  = 1<<3 - 1
+	legShift  = 3
+	flagBit   = 1 << 4
+	hopsShift = 5
+
+	// MaxHops is how often a frame may be passed on to a node of the same role.
+	MaxHops = 3
+	// MaxHeader is the most that comes before a frame's packet.
+	MaxHeader = 64
+
+	ticketBytes = len(session.Ticket{})
+)
+
+// Frame is what packet paths and gateways send one another over the mesh.
+type Frame struct {
+	Kind Kind
+	Leg  session.Leg
+	Hops uint8
+	// Origin is the sender. In an Uplink that has been parsed, its ID has only the bits that ShortID keeps.
+	Origin Origin
+	Packet Packet
+
+	// Copied says that the anchor has sent this Downlink to the target of a handover too.
+	Copied bool
+	// Replicas are those that the sender uses, in an Uplink or a Claim.
+	Replicas session.Replicas
+	// Ticket proves the epoch of a Claim, and of an Uplink if it is not zero.
+	Ticket session.Ticket
+	// Address is the session's in a Claim, and the receiver's in a Found.
+	Address session.Address
+	// Target, in a Claim, is a shard to which the anchor is to copy voice for a while.
+	Target session.ShardID
+	// Phase is the receiver's, in a Found.
+	Phase session.Phase
+}
+
+// ShortID returns what an Uplink carries of a session's ID. With the source address, it is enough to tell sessions apart.
+func ShortID(id session.ID) uint64 { return uint64(uint16(id)) }
+
+// AppendHeader writes all of the frame but its packet.
+func (f *Frame) AppendHeader(b []byte) []byte {
+	ticketed := f.Kind == Uplink && f.Ticket != session.Ticket{}
+	first := byte(f.Kind) | byte(f.Leg)<<legShift | f.Hops<<hopsShift
+	if ticketed || f.Kind == Downlink && f.Copied {
+		first |= flagBit
+	}
+	b = append(b, first)
+	switch f.Kind {
+	case Uplink:
+		b = be.AppendUint16(append(b, byte(f.Replicas)), uint16(f.Origin.ID))
+		b = f.Origin.appendCarriage(b)
+		if ticketed {
+			b = append(b, f.Ticket[:]...)
+		}
+		return b
+	case Claim:
+		b = append(f.Origin.Append(append(b, byte(f.Replicas))), f.Ticket[:]...)
+		return binary.AppendUvarint(be.AppendUint32(b, uint32(f.Address)), uint64(f.Target))
+	case Found:
+		return be.AppendUint32(f.Origin.Append(append(b, byte(f.Phase))), uint32(f.Address))
+	default:
+		return f.Origin.Append(b)
+	}
+}
+
+// Parse reads a frame, whose packet goes on referring to b, and reports whether it is well formed.
+func (f *Frame) Parse(b []byte) bool {
+	if len(b) < 4 {
+		return false
+	}
+	first := b[0]
+	*f = Frame{Kind: Kind(first & kindMask), Leg: session.Leg(first >> legShift & 1), Hops: first >> hopsShift}
+	if f.Kind >= kinds || f.Hops > MaxHops {
+		return false
+	}
+	switch f.Kind {
+	case Uplink:
+		f.Replicas, f.Origin.ID = session.Replicas(b[1]), uint64(be.Uint16(b[2:]))
+		b = f.Origin.parseCarriage(b[4:])
+		if first&flagBit != 0 {
+			b = f.parseTicket(b)
+		}
+	case Claim:
+		f.Replicas = session.Replicas(b[1])
+		target, rest := varint(f.parseAddress(f.parseTicket(f.Origin.Parse(b[2:]))), math.MaxUint32)
+		f.Target = session.ShardID(target)
+		return rest != nil
+	case Found:
+		f.Phase = session.Phase(b[1])
+		return f.parseAddress(f.Origin.Parse(b[2:])) != nil
+	default:
+		f.Copied = f.Kind == Downlink && first&flagBit != 0
+		b = f.Origin.Parse(b[1:])
+	}
+	return f.Packet.Parse(b)
+}
+
+func (f *Frame) parseTicket(b []byte) []byte {
+	if len(b) < ticketBytes {
+		return nil
+	}
+	f.Ticket = session.Ticket(b)
+	return b[ticketBytes:]
+}
+
+func (f *Frame) parseAddress(b []byte) []byte {
+	if len(b) < 4 {
+		return nil
+	}
+	f.Address = session.Address(be.Uint32(b))
+	return b[4:]
+}

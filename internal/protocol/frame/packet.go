@@ -1,0 +1,177 @@
+// Package frame is how users' packets are written between phones, cores and
+// gateways. It holds no state.
+//
+// A packet's origin packs it once, with its class and number. Every hop passes
+// those bytes on unchanged, and the last receiver unpacks them:
+//
+//	packet: form(1) source(4) destination(4) number(varint) rest
+//
+// The rest leaves out what a receiver can rebuild, which pays for most of a call's second copy:
+//
+//	whole:  the first 12 bytes of the IP header, and all that follows the addresses
+//	UDP:    type of service(1) identification(2) time to live(1) ports(4) UDP checksum(2) payload
+//	plain:  ports(4) UDP checksum(2) payload, if the three fields before them have the usual values of voice
+package frame
+
+import (
+	"encoding/binary"
+
+	"baton/internal/model/session"
+)
+
+// Class is what a packet's origin has judged it to be. Each class has its own numbers.
+type Class uint8
+
+// The classes.
+const (
+	Data Class = iota
+	Voice
+	Classes
+)
+
+// Number is a packet's place in its flow, from 1. Every copy keeps it.
+type Number uint64
+
+// The bits of a packet's first byte.
+const (
+	voiceBit     = 1 << 0
+	udpBit       = 1 << 1
+	plainBit     = 1 << 2 // only with udpBit
+	mayFragment  = 1 << 3 // only with udpBit
+	formBits     = 1<<4 - 1
+	addressesEnd = 1 + 4 + 4
+)
+
+const (
+	ipHeader     = 20
+	udpHeaders   = ipHeader + 8
+	beforeSource = 12
+	udpProtocol  = 17
+	dontFragment = 0x4000
+
+	variableBytes = 4 // type of service, identification and time to live
+	portsAndSum   = 6
+)
+
+// usualVoice is DSCP 46, no identification, and 64 hops.
+var usualVoice = [variableBytes]byte{46 << 2, 0, 0, 64}
+
+var be = binary.BigEndian
+
+// Packet is a packed IPv4 packet, with what a hop needs to know of it.
+type Packet struct {
+	Class               Class
+	Number              Number
+	Source, Destination session.Address
+	// Size is the length of the IP packet, which is what is billed.
+	Size int
+	// Bytes is the packed form, or nil if there is no packet.
+	Bytes []byte
+
+	restAt int
+}
+
+// Pack stamps a valid IP packet and writes it into room. Class may be Voice only if ip.Voice().
+func Pack(room []byte, class Class, number Number, ip session.Packet) Packet {
+	b := append(room[:0], byte(class))
+	b = append(b, ip[beforeSource:ipHeader]...)
+	b = binary.AppendUvarint(b, uint64(number))
+	restAt := len(b)
+	if rebuildable(ip) {
+		b[0] |= udpBit
+		if be.Uint16(ip[6:]) == 0 {
+			b[0] |= mayFragment
+		}
+		variable := [variableBytes]byte{ip[1], ip[4], ip[5], ip[8]}
+		if variable == usualVoice {
+			b[0] |= plainBit
+		} else {
+			b = append(b, variable[:]...)
+		}
+		b = append(b, ip[ipHeader:ipHeader+4]...)
+		b = append(b, ip[udpHeaders-2:]...)
+	} else {
+		b = append(b, ip[:beforeSource]...)
+		b = append(b, ip[ipHeader:]...)
+	}
+	return Packet{Class: class, Number: number, Source: ip.Source(), Destination: ip.Destination(), Size: len(ip), Bytes: b, restAt: restAt}
+}
+
+// rebuildable reports whether ip is one whole UDP datagram whose lengths and header checksum follow from the rest.
+func rebuildable(ip session.Packet) bool {
+	return len(ip) >= udpHeaders && ip[0] == 0x45 && ip[9] == udpProtocol && be.Uint16(ip[6:])&^dontFragment == 0 &&
+		int(be.Uint16(ip[2:])) == len(ip) && int(be.Uint16(ip[24:])) == len(ip)-ipHeader && be.Uint16(ip[10:]) == headerChecksum(ip)
+}
+
+// headerChecksum is that of RFC 791, for a header with no options. It ignores the field that holds it.
+func headerChecksum(ip []byte) uint16 {
+	sum := uint64(be.Uint32(ip)) + uint64(be.Uint32(ip[4:])) + uint64(be.Uint16(ip[8:])) + uint64(be.Uint32(ip[12:])) + uint64(be.Uint32(ip[16:]))
+	for sum > 0xffff {
+		sum = sum>>16 + sum&0xffff
+	}
+	return ^uint16(sum)
+}
+
+// Parse reads a packed packet, which it goes on referring to. It reports whether Unpack would yield a valid one of that class.
+func (p *Packet) Parse(b []byte) bool {
+	if len(b) <= addressesEnd || b[0]&^formBits != 0 {
+		return false
+	}
+	number, length := binary.Uvarint(b[addressesEnd:])
+	if length <= 0 || number == 0 {
+		return false
+	}
+	*p = Packet{
+		Class: Class(b[0] & voiceBit), Number: Number(number), Bytes: b, restAt: addressesEnd + length,
+		Source: session.Address(be.Uint32(b[1:])), Destination: session.Address(be.Uint32(b[5:])),
+	}
+	rest := b[p.restAt:]
+	var marked bool
+	switch b[0] & (udpBit | plainBit) {
+	case udpBit | plainBit:
+		p.Size, marked = udpHeaders+len(rest)-portsAndSum, true
+	case udpBit:
+		p.Size, marked = udpHeaders+len(rest)-portsAndSum-variableBytes, len(rest) > 0 && rest[0]>>2 == usualVoice[0]>>2
+	default:
+		if len(rest) < beforeSource || rest[0]>>4 != 4 || b[0]&^voiceBit != 0 {
+			return false
+		}
+		p.Size = len(rest) + ipHeader - beforeSource
+		return p.Size <= session.MTU && (p.Class == Data || session.Packet(rest).Voice())
+	}
+	return p.Size >= udpHeaders && p.Size <= session.MTU && (p.Class == Data || marked)
+}
+
+// Unpack rebuilds the IP packet in room.
+func (p *Packet) Unpack(room *[session.MTU]byte) session.Packet {
+	ip, form, rest := room[:p.Size], p.Bytes[0], p.Bytes[p.restAt:]
+	copy(ip[beforeSource:], p.Bytes[1:addressesEnd])
+	if form&udpBit == 0 {
+		copy(ip, rest[:beforeSource])
+		copy(ip[ipHeader:], rest[beforeSource:])
+		return ip
+	}
+	variable := usualVoice
+	if form&plainBit == 0 {
+		variable, rest = [variableBytes]byte(rest), rest[variableBytes:]
+	}
+	var fragment uint16
+	if form&mayFragment == 0 {
+		fragment = dontFragment
+	}
+	ip[0], ip[1], ip[4], ip[5], ip[8], ip[9] = 0x45, variable[0], variable[1], variable[2], variable[3], udpProtocol
+	be.PutUint16(ip[2:], uint16(p.Size))
+	be.PutUint16(ip[6:], fragment)
+	be.PutUint16(ip[10:], headerChecksum(ip))
+	copy(ip[ipHeader:], rest[:4])
+	be.PutUint16(ip[24:], uint16(p.Size-ipHeader))
+	copy(ip[udpHeaders-2:], rest[4:])
+	return ip
+}
+
+// Clone returns a copy that has bytes of its own.
+func (p *Packet) Clone() Packet {
+	clone := *p
+	clone.Bytes = append([]byte(nil), p.Bytes...)
+	return clone
+}

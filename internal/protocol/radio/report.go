@@ -1,0 +1,69 @@
+package radio
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// The most that one message holds. With these, it fits a datagram.
+const (
+	MaxCounts = 32
+	MaxTaken  = 4
+)
+
+// Report gives a replica the phone's running counts.
+type Report struct {
+	Number uint32 // rises with each report
+	// Acknowledged is the counter of the last record that the phone has heard from this replica.
+	Acknowledged uint32
+	// Overdue says that the phone has waited long enough for these counts to be saved.
+	Overdue bool
+	Spent   session.Spend
+	Counts  []session.Count // all that are not known to be saved
+	Taken   []Taken
+}
+
+// Code implements wire.Coder.
+func (m *Report) Code(c *wire.Codec) {
+	wire.Int(c, &m.Number)
+	wire.Int(c, &m.Acknowledged)
+	c.Bool(&m.Overdue)
+	m.Spent.Code(c)
+	wire.List(c, &m.Counts, (*session.Count).Code)
+	if len(m.Counts) > MaxCounts {
+		c.Fail()
+	}
+	codeTaken(c, &m.Taken)
+}
+
+// Counted acknowledges a Report: a quorum has it on disk.
+type Counted struct{ Report uint32 }
+
+// Code implements wire.Coder.
+func (m *Counted) Code(c *wire.Codec) { wire.Int(c, &m.Report) }
+
+// Taken is the latest packets that a phone has of one flow, so that a replica need not send them.
+type Taken struct {
+	Origin uint64
+	Class  frame.Class
+	High   frame.Number
+	Bits   uint64 // the lowest is for High, and the others for the numbers before it
+}
+
+func codeTaken(c *wire.Codec, list *[]Taken) {
+	wire.List(c, list, func(t *Taken, c *wire.Codec) {
+		wire.Int(c, &t.Origin)
+		wire.Int(c, &t.Class)
+		wire.Int(c, &t.High)
+		missing := ^t.Bits // mostly zero, which is short
+		wire.Int(c, &missing)
+		t.Bits = ^missing
+		if t.Class >= frame.Classes {
+			c.Fail()
+		}
+	})
+	if len(*list) > MaxTaken {
+		c.Fail()
+	}
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// This file compares each subscriber's bill with what the last receivers took.
+
+const (
+	// unbilledPerLoss is how much of a phone's traffic may go unbilled when a party that counts it is lost.
+	unbilledPerLoss = second
+	// overspentPerDeath is how much may be delivered beyond a balance when a node that carries the phone dies.
+	overspentPerDeath = 100 * ms
+)
+
+// books is one subscriber's bytes.
+type books struct {
+	up, down tally
+	// radioedBytes is the downlink that cores have sent it, each packet once. The radio may have lost some.
+	radioedBytes uint64
+	balances     map[session.Version]*balance // by credit version
+	prepaid      *balance                     // the latest
+	deaths       []time.Duration              // of nodes that carried it
+}
+
+// tally is one direction.
+type tally struct {
+	taken, billed uint64
+	deliveries    []delivery
+}
+
+// delivery is a packet that its last receiver took.
+type delivery struct {
+	at      time.Duration
+	bytes   uint64
+	counter *counter
+}
+
+// counter is a party that counts what it takes: a phone, or one life of a gateway.
+type counter struct {
+	lostAt time.Duration // when it was switched off or died, or zero
+	fences map[origin]session.Epoch
+}
+
+// origin is a subscriber on one address.
+type origin struct {
+	sub     *subscriber
+	address session.Address
+}
+
+// balance is what the operator has paid in under one credit version, and what has been billed to it.
+type balance struct{ paid, billed uint64 }
+
+func newCounter() *counter { return &counter{fences: map[origin]session.Epoch{}} }
+
+// lose notes that a counter has gone, with whatever it had not reported.
+func (w *world) lose(c *counter) {
+	if c.lostAt == 0 {
+		c.lostAt = w.now
+	}
+}
+
+func (t *tally) take(at time.Duration, bytes int, by *counter) {
+	t.taken += uint64(bytes)
+	t.deliveries = append(t.deliveries, delivery{at, uint64(bytes), by})
+}
+
+func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
+	for _, d := range t.deliveries {
+		if match(d) {
+			bytes += d.bytes
+		}
+	}
+	return bytes
+}
+
+// owed is all that was taken, but for the last moments of counters that have been lost.
+func (t *tally) owed() uint64 {
+	return t.bytesWhere(func(d delivery) bool { return d.counter.lostAt == 0 || d.at < d.counter.lostAt-unbilledPerLoss })
+}
+
+// noteChange follows the operator's payments.
+func (b *books) noteChange(ch admin.Change, r admin.Result) {
+	switch {
+	case r.Outcome != admin.Updated:
+	case ch.Action == admin.SetBalance:
+		b.prepaid = b.balance(r.Version)
+		b.prepaid.paid = ch.Bytes
+	case ch.Action == admin.TopUp:
+		b.prepaid.paid += ch.Bytes
+	}
+}
+
+func (b *books) balance(credit session.Version) *balance {
+	if b.balances[credit] == nil {
+		b.balances[credit] = &balance{}
+	}
+	return b.balances[credit]
+}
+
+// checkBytes judges a metered record. No fault excuses a bill for what was never delivered, unless the radio lost it.
+func (w *world) checkBytes(s *subscriber, u *session.Usage) {
+	s.up.billed += u.UplinkBytes
+	s.down.billed += u.DownlinkBytes
+	if s.up.billed > s.up.taken || s.down.billed > s.radioedBytes {
+		w.fail("usage_exactly_once", "%v is billed %d up and %d down; %d were taken up, and %d sent down", u.IMSI, s.up.billed, s.down.billed, s.up.taken, s.radioedBytes)
+	}
+	s.balance(u.CreditVersion).billed += u.UplinkBytes + u.DownlinkBytes
+}
+
+// unbilled says whose bill lacks bytes that it owes.
+func (w *world) unbilled() string {
+	for _, s := range w.subscribers {
+		if s.up.billed < s.up.owed() || s.down.billed < s.down.owed() {
+			return fmt.Sprintf("%v is billed %d up and %d down; %d and %d were taken, and it owes at least %d and %d",
+				s.sim.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken, s.up.owed(), s.down.owed())
+		}
+	}
+	return ""
+}
+
+// checkBalances demands that no balance has bought more than was paid in.
+func (w *world) checkBalances(s *subscriber) {
+	excused := func(d delivery) bool {
+		return slices.ContainsFunc(s.deaths, func(at time.Duration) bool { return d.at <= at && d.at > at-overspentPerDeath })
+	}
+	allowed := s.up.bytesWhere(excused) + s.down.bytesWhere(excused)
+	for _, version := range slices.Sorted(maps.Keys(s.profiles)) {
+		p, b := s.profiles[version], s.balances[version]
+		if p.Prepaid && p.CreditVersion == version && b != nil && b.billed > b.paid+allowed {
+			w.fail("revocation", "%v has used %d bytes of balance %d, which was %d; deaths allow %d more", s.sim.IMSI, b.billed, version, b.paid, allowed)
+		}
+	}
+}
+
+// noteDeath tells the books of each subscriber that a node may have been carrying.
+func (w *world) noteDeath(n *node) {
+	for _, s := range w.subscribers {
+		if s.handset.stamp.Node.Shard() == n.id.Shard() {
+			s.deaths = append(s.deaths, w.now)
+		}
+	}
+}

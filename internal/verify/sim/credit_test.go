@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"baton/internal/protocol/admin"
+)
+
+// The checker demands of every test that no balance is overspent. These bring a balance to its end at the worst moments.
+
+func (s scene) prepay(sub *subscriber, bytes uint64) {
+	s.edit(sub, admin.Change{Action: admin.SetBalance, Bytes: bytes})
+	s.run(200 * ms)
+}
+
+func (sub *subscriber) used() uint64 { return sub.up.taken + sub.down.taken }
+
+// A copy can overtake the first in several ways, each of them a race of a few milliseconds.
+func TestPacketThatArrivesAsACopyIsBilledOnce(t *testing.T) {
+	for _, stretch := range []float64{0.02, 1} {
+		l := usual()
+		l.stretch = stretch
+		for _, kind := range []string{"far end", "together", "joining", "data"} {
+			for _, prepaid := range []bool{false, true} {
+				stage(t, fmt.Sprintf("%s/prepaid-%v/stretch-%v", kind, prepaid, stretch), 20, l, func(s scene) {
+					s.moveInACall(kind, prepaid)
+					s.requireExactBills()
+				})
+			}
+		}
+	}
+}
+
+// moveInACall hands a phone over. If it is prepaid, its credit runs out about then, and may be topped up.
+func (s scene) moveInACall(kind string, prepaid bool) {
+	from, to, f := oneOf(s.world, planeA, ground), oneOf(s.world, planeB, otherGround), voiceFlow
+	a := s.attached(from)
+	var b *subscriber
+	switch kind {
+	case "together":
+		b = s.attached(from)
+	case "joining":
+		b = s.attached(to)
+	case "data":
+		b, f.voice = s.attached(oneOf(s.world, ground, otherGround, planeA, planeB)), false
+	}
+	if prepaid {
+		s.prepay(a, 3000+s.random.Uint64N(2000))
+	}
+	call := s.converse(a, b, f)
+	s.run(500 * ms)
+	s.move(a, second, to)
+	if kind == "together" {
+		s.move(b, second, to)
+	}
+	if prepaid && s.chance(0.5) {
+		s.run(s.between(0, 200*ms))
+		s.edit(a, admin.Change{Action: admin.TopUp, Bytes: 1 + s.random.Uint64N(600), Key: "k"})
+	}
+	s.run(2 * second)
+	s.hush(call)
+}
+
+// A target at the anchor's core raises the fence well before the source's last packets reach the anchor.
+func TestUplinkThatWasPaidForArrives(t *testing.T) {
+	const size = 100
+	stage(t, "credit runs out in a handover", 20, usual(), func(s scene) {
+		a, upload, paid := s.attached(planeA), &talk{}, 27_000+s.random.Uint64N(3000)
+		anchor := s.topology.AnchorOf(a.handset.address).Core()
+		s.stageGrant(a, anchor)
+		s.prepay(a, paid)
+		s.stream(upload, a, nil, flow{bytes: size, every: 2 * ms})
+		s.run(500 * ms)
+		s.move(a, second, anchor)
+		s.run(2 * second)
+		s.hush(upload)
+		s.require(s.marks["handed over"] == 1 && a.handset.noCredit, "it was handed over %d times", s.marks["handed over"])
+		s.require(a.used() == paid/size*size, "%d bytes bought %d", paid, a.used())
+		s.requireExactBills()
+	})
+}
+
+func TestTopUpAtTheReleaseIsNotOverspent(t *testing.T) {
+	stage(t, "in a call", 60, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.stageGrant(a, planeB)
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 8000})
+		call := s.converse(a, nil, voiceFlow)
+		s.run(500 * ms)
+		s.edit(a, admin.Change{Action: admin.TopUp, Bytes: 100, Key: "k"})
+		s.run(s.between(100*ms, 250*ms))
+		s.move(a, second, planeB)
+		s.run(2 * second)
+		s.hush(call)
+		s.requireExactBills()
+		s.require(a.handset.noCredit && s.describe(a).BalanceBytes >= 0, "the balance is %d", s.describe(a).BalanceBytes)
+	})
+}
+
+func TestNoWayIntoServiceUsesAStaleSpend(t *testing.T) {
+	const paid = 300_000 // three seconds of dataFlow both ways
+	l := usual()
+	l.lease = 5 * second
+	for name, leave := range map[string]func(s scene, a *subscriber){
+		"a surrender": func(s scene, a *subscriber) {
+			s.loseMessages(planeA, planeB)
+			s.move(a, second, planeB)
+		},
+		"a grant that the home wakes, as the radio was lost at the release": func(s scene, a *subscriber) {
+			s.onChange = func(*life) {
+				s.onChange = nil
+				s.after(4*second, a.handset.fade())
+			}
+			s.move(a, second, planeB)
+		},
+		"a cut-off plane that is left without a word": func(s scene, a *subscriber) {
+			s.after(10*second, s.isolate(planeA))
+			s.run(300 * ms)
+			s.setCover(a, cover{planeB, never})
+		},
+		"a new attach": func(s scene, a *subscriber) {
+			s.setCover(a, cover{planeB, never})
+			a.handset.attach()
+		},
+	} {
+		for _, onBoard := range []bool{false, true} {
+			stage(t, fmt.Sprintf("%s/to a phone-%v", name, onBoard), 6, l, func(s scene) {
+				s.attached(planeB)
+				a, b := s.attached(planeA), s.attached(planeA)
+				s.prepay(a, paid)
+				s.stageGrant(a, planeB)
+				if !onBoard {
+					b = nil
+				}
+				call := s.converse(a, b, dataFlow)
+				s.run(s.between(second, 2*second))
+				leave(s, a)
+				s.within(30*second, "the credit runs out at the target", func() bool {
+					return a.handset.noCredit && a.handset.stamp.Node.Core() == planeB
+				})
+				s.run(8 * second)
+				s.hush(call)
+				s.require(a.used() <= paid, "%d bytes bought %d", paid, a.used())
+				s.demandRest()
+			})
+		}
+	}
+}
+
+// The source refuses packets, and the target, which has the change, holds their copies.
+func TestServiceRestoredInAHandoverIsBilled(t *testing.T) {
+	for name, changes := range map[string][2]admin.Change{
+		"top-up": {{Action: admin.SetBalance, Bytes: 1000}, {Action: admin.TopUp, Bytes: 1 << 20, Key: "k"}},
+		"unbar":  {{Action: admin.Bar}, {Action: admin.Unbar}},
+	} {
+		for _, kind := range []string{"far end", "together", "joining", "joined", "leaving", "apart"} {
+			for _, voice := range []bool{true, false} {
+				stage(t, fmt.Sprintf("%s/%s/voice-%v", name, kind, voice), 10, usual(), func(s scene) {
+					s.restoreInAHandover(kind, flow{voice, 60, 20 * ms}, changes[0], changes[1])
+				})
+			}
+		}
+	}
+}
+
+// restoreInAHandover denies a phone service in a call, and restores it at about the moment of a handover.
+func (s scene) restoreInAHandover(kind string, f flow, deny, restore admin.Change) {
+	from, to := oneOf(s.world, planeA, ground), oneOf(s.world, planeB, otherGround)
+	a := s.attached(from)
+	denied, movers := a, []*subscriber{a}
+	var b *subscriber
+	switch kind {
+	case "together":
+		b = s.attached(from)
+		movers = append(movers, b)
+	case "joining":
+		b = s.attached(to)
+	case "joined":
+		b = s.attached(to)
+		denied = b
+	case "leaving":
+		b = s.attached(from)
+		denied = oneOf(s.world, a, b)
+	case "apart":
+		b = s.attached(planeA + ground - from)
+		denied = oneOf(s.world, a, b)
+	}
+	s.edit(denied, deny)
+	s.run(500 * ms)
+	call := s.converse(a, b, f)
+	s.run(500 * ms)
+	s.require(denied.handset.barred || denied.handset.noCredit, "the call goes on")
+	for _, sub := range movers {
+		s.move(sub, 2*second, to)
+	}
+	s.within(second, "a grant is staged", func() bool { return a.tenures[a.handset.stamp.Epoch+1] != nil })
+	s.run(s.between(0, oneOf(s.world, 150*ms, 150*ms, 450*ms)))
+	s.edit(denied, restore)
+	s.run(2 * second)
+	s.hush(call)
+	s.require(s.marks["handed over"] == len(movers), "%d phones were handed over", s.marks["handed over"])
+	partner := map[*subscriber]*subscriber{a: b, b: a}[denied]
+	s.require(s.heardBytes(partner, denied, s.now-2*second) > 0, "the call is not restored")
+	s.requireExactBills()
+}

@@ -1,0 +1,215 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// relay is a plane that takes no part in a handover.
+const relay = planeB + 1
+
+func withRelay() layout {
+	l := usual()
+	l.cores = append(l.cores, coreOf(federation.Plane, 1, 3))
+	return l
+}
+
+// The longest silence under one fault: a frame's interval, a gap of 15 ms, and the rise in the shortest path.
+const (
+	silenceToOutside = 20*ms + 15*ms + crosslinkDelay
+	silenceOnBoard   = 120 * ms // the two ends of a call do not move in the same instant
+)
+
+// nodeFaults each strike one node, and return what heals it.
+var nodeFaults = map[string]func(s scene, n *node) (heal func()){
+	"killed":       func(_ scene, n *node) func() { n.kill(diskPowerCut); return n.start },
+	"emptied":      func(_ scene, n *node) func() { n.kill(diskEmpty); return n.start },
+	"paused":       func(_ scene, n *node) func() { return n.life.stall(1, 1) },
+	"log paused":   func(_ scene, n *node) func() { return n.life.stall(0, 1) },
+	"mute":         func(_ scene, n *node) func() { return n.losePhones(0) },
+	"no phones":    func(_ scene, n *node) func() { return n.losePhones(1) },
+	"deaf":         func(s scene, n *node) func() { return s.afflict([]*link{&n.fromPhones}, trouble{cuts: 1}) },
+	"no gateway":   func(s scene, n *node) func() { return s.afflict(n.gatewayLinks(), trouble{cuts: 1}) },
+	"no way out":   func(s scene, n *node) func() { return s.afflict(n.gatewayLinks()[:1], trouble{cuts: 1}) },
+	"no own shard": func(s scene, n *node) func() { return s.sever([]*node{n}, s.nodesOfCore(n.id.Core())) },
+	"no other core": func(s scene, n *node) func() {
+		return s.afflict(s.linksBeyond([]*node{n}, n.id.Core()), trouble{cuts: 1})
+	},
+	"lossy": func(s scene, n *node) func() {
+		return s.afflict(s.linksBeyond([]*node{n}, n.id.Core()), trouble{lossPct: 30})
+	},
+	"stalled": func(s scene, n *node) func() {
+		links := append(s.linksBetween([]*node{n}, s.nodes), append(n.radioLinks(), n.gatewayLinks()...)...)
+		s.hold(links, s.between(100*ms, 1500*ms))
+		return func() {}
+	},
+}
+
+func TestNoFaultOfOneNodeIsHeard(t *testing.T) {
+	for name, strike := range nodeFaults {
+		for _, place := range []string{"source", "target", "anchor", "relay"} {
+			for _, onBoard := range []bool{false, true} {
+				if onBoard && (place == "anchor" || place == "relay") {
+					continue
+				}
+				stage(t, fmt.Sprintf("%s/%s/on-board-%v", name, place, onBoard), 6, withRelay(), func(s scene) {
+					s.moveThroughAFault(onBoard, func(a *subscriber) func() {
+						core := map[string]session.CoreID{"source": planeA, "target": planeB, "anchor": s.topology.AnchorOf(a.handset.address).Core(), "relay": relay}[place]
+						return strike(s, oneOf(s.world, s.nodesOfCore(core)...))
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestNoFaultOfOneLinkIsHeard(t *testing.T) {
+	for name, strike := range map[string]func(s scene, plane, far []*node) func(){
+		"cut":      func(s scene, plane, far []*node) func() { return s.sever(plane, far) },
+		"cut down": func(s scene, plane, far []*node) func() { return s.cut(plane, far) },
+		"cut up":   func(s scene, plane, far []*node) func() { return s.cut(far, plane) },
+		"lossy": func(s scene, plane, far []*node) func() {
+			return s.afflict(s.linksBetween(plane, far), trouble{lossPct: 30})
+		},
+		"slow": func(s scene, plane, far []*node) func() {
+			return s.afflict(s.linksBetween(plane, far), trouble{delay: 300 * ms})
+		},
+		"flapping": func(s scene, plane, far []*node) func() {
+			healed := false
+			s.every(120*ms, func() bool {
+				s.after(60*ms, s.sever(plane, far))
+				return !healed
+			})
+			return func() { healed = true }
+		},
+	} {
+		for place, ends := range map[string][]session.CoreID{
+			"source's feeders": {planeA, ground, otherGround}, "target's feeders": {planeB, ground, otherGround}, "crosslink": {planeA, planeB},
+		} {
+			stage(t, name+"/"+place, 6, withRelay(), func(s scene) {
+				s.moveThroughAFault(false, func(*subscriber) func() {
+					var far []*node
+					for _, core := range ends[1:] {
+						far = append(far, s.nodesOfCore(core)...)
+					}
+					return strike(s, s.nodesOfCore(ends[0]), far)
+				})
+			})
+		}
+	}
+}
+
+// moveThroughAFault hands a call over, with one fault that begins before, in or just after the move.
+func (s scene) moveThroughAFault(onBoard bool, strike func(*subscriber) (heal func())) {
+	a, limit := s.attached(planeA), silenceToOutside
+	movers := []*subscriber{a}
+	var b *subscriber
+	if onBoard {
+		b, limit = s.attached(planeA), silenceOnBoard
+		movers = append(movers, b)
+	}
+	s.stageGrant(a, planeB)
+	call := s.converse(a, b, voiceFlow)
+	s.run(second)
+	s.after(s.between(0, second), func() {
+		s.log("the fault begins")
+		s.after(s.between(second, 3*second), strike(a))
+	})
+	s.run(300 * ms)
+	for _, sub := range movers {
+		s.move(sub, 5*second, planeB)
+	}
+	s.run(6 * second)
+	s.hush(call)
+	s.require(s.marks["handed over"] == len(movers), "%d phones were handed over", s.marks["handed over"])
+	s.requireEachPacketOnce()
+	s.requireNoSilence(a, b, limit)
+	s.requireExactBills()
+}
+
+func TestDataLosesLittleToTheDeathOfAnyNodeAndIsBilledExactly(t *testing.T) {
+	const mostLost = 100 * ms
+	for _, place := range []string{"serving", "anchor"} {
+		for _, fault := range []string{"killed", "paused", "no other core", "no phones"} {
+			stage(t, place+"/"+fault, 6, withRelay(), func(s scene) {
+				a := s.attached(planeA)
+				shard := map[string]session.ShardID{"serving": planeA.Shard(0), "anchor": s.topology.AnchorOf(a.handset.address)}[place]
+				download := s.converse(a, nil, dataFlow)
+				s.run(s.between(second, 2*second))
+				s.after(3*second, nodeFaults[fault](s, s.onPath(shard, a)))
+				s.run(6 * second)
+				s.hush(download)
+				lost := map[*subscriber]time.Duration{}
+				for _, p := range s.packets {
+					lost[p.from] += time.Duration(1-p.copies) * dataFlow.every
+				}
+				s.require(max(lost[a], lost[nil]) <= mostLost, "%v of the uplink was lost, and %v of the downlink", lost[a], lost[nil])
+				s.requireExactBills()
+			})
+		}
+	}
+}
+
+func TestSlowAnchorReplicaLetsNoOldEpochThrough(t *testing.T) {
+	for replica := range 3 {
+		stage(t, fmt.Sprint("replica ", replica), 4, usual(), func(s scene) {
+			a := s.attached(planeA)
+			slow := s.nodeByID[s.topology.AnchorOf(a.handset.address).Node(replica)]
+			calls := []*talk{s.converse(a, nil, voiceFlow), s.converse(a, nil, dataFlow)}
+			s.run(second)
+			// It holds back what it sends out, so no check of its own can help.
+			heal := s.afflict(slow.gatewayLinks()[:1], trouble{delay: 900 * ms})
+			s.run(100 * ms)
+			s.move(a, second, planeB)
+			s.run(2 * second)
+			heal()
+			s.hush(calls...)
+			s.require(s.marks["handed over"] == 1, "it was not handed over")
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestSecondGatewayTakesOver(t *testing.T) {
+	l := usual()
+	l.spareGateway = true
+	for dying := range 2 {
+		stage(t, fmt.Sprint("gateway ", dying, " dies and returns"), 6, l, func(s scene) {
+			a := s.attached(planeA)
+			call := s.converse(a, nil, voiceFlow)
+			s.run(s.between(second, 2*second))
+			s.gateways[dying].kill()
+			s.run(2 * second)
+			s.gateways[dying].start()
+			s.run(2 * second)
+			s.hush(call)
+			s.requireNoSilence(a, nil, 150*ms)
+			s.settle()
+		})
+	}
+}
+
+func TestTargetWithADeadRadioIsNotMovedTo(t *testing.T) {
+	for _, fault := range []string{"mute", "deaf"} {
+		stage(t, fault, 4, usual(), func(s scene) {
+			a := s.attached(planeA)
+			s.stageGrant(a, planeB)
+			call := s.converse(a, nil, voiceFlow)
+			s.run(second)
+			for _, n := range s.nodesOfCore(planeB) {
+				s.after(5*second, nodeFaults[fault](s, n))
+			}
+			s.move(a, 10*second, planeB)
+			s.run(5 * second)
+			s.require(a.handset.served && a.handset.stamp.Node.Core() == planeA, "it has left the source")
+			s.servedBy(a, planeB, 4*second)
+			s.hush(call)
+			s.requireEachPacketOnce()
+			s.requireExactBills()
+		})
+	}
+}
