@@ -25,6 +25,9 @@ const (
 	ForwardLease = 3 * time.Second
 	// QuorumWindow is how old the evidence behind Status.Quorum may be.
 	QuorumWindow = 500 * time.Millisecond
+	// PairLease is how long one of the last two voters forwards without the other, and can vouch
+	// for it after a restart. It is also how long it must wait to go on with a third that returns.
+	PairLease = 20 * time.Second
 )
 
 // Machine is the replicated state. It is called only from New and Flush.
@@ -63,6 +66,8 @@ type Position struct{ Index, Term uint64 }
 type Entry struct {
 	Position
 	Data []byte
+	// Voters is set in an entry that changes them. It has no Data.
+	Voters Voters
 }
 
 // State is what a disk holds besides entries and snapshots.
@@ -132,6 +137,10 @@ type Status struct {
 	// Settled is an index that every replica has applied, or must apply before
 	// it forwards again. It never falls, and rises only while Leading.
 	Settled uint64
+	// Voters are the replicas that this one counts: all, unless one has been voted out.
+	Voters Voters
+	// Paired means that one has been, and that nothing can commit without this replica.
+	Paired bool
 	// Suspect means that this replica has started and not yet recovered.
 	Suspect bool
 	// Stalled says what this replica is waiting for. It is empty when all is well.

@@ -20,7 +20,17 @@ const chaosFor = 40 * time.Second
 // chaos runs a loaded shard through random faults, heals it, and demands progress.
 func chaos(seed uint64, trustDisks bool) *world {
 	counts := []int{3, 3, 3, 5, 5, 1, 2, 3, 4, 7}
-	w := newWorld(seed, counts[seed%uint64(len(counts))])
+	return endure(newWorld(seed, counts[seed%uint64(len(counts))]), trustDisks, chaosFor, (*faults).inject)
+}
+
+// pairChaos keeps one of three replicas away for long stretches, so that the faults hit a pair as it forms, lasts and ends.
+func pairChaos(seed uint64) *world {
+	w := newWorld(seed, 3)
+	w.preferred = []int{0}[:seed%2]
+	return endure(w, false, 3*chaosFor, (*faults).injectIntoPair)
+}
+
+func endure(w *world, trustDisks bool, length time.Duration, inject func(*faults)) *world {
 	w.logBytes, w.ballast = 4<<10<<w.rand.IntN(6), w.rand.IntN(8<<10)
 	w.delay = []time.Duration{ms / 4, ms / 4, 10 * ms, 100 * ms}[w.rand.IntN(4)]
 	f := faults{world: w, trustDisks: trustDisks, old: make([][]*memdisk.Disk, len(w.nodes))}
@@ -31,10 +41,10 @@ func chaos(seed uint64, trustDisks bool) *world {
 	if !w.until(20*time.Second, func() bool { return w.now > time.Second && w.healthy() }) {
 		w.violate("the shard was not founded\n%s", w)
 	}
-	end := w.now + chaosFor
+	end := w.now + length
 	w.load(20*ms, w.rand.IntN(200), end+5*time.Second)
 	for pace := 300 * ms << w.rand.IntN(5); w.now < end; w.run(w.upTo(pace)) {
-		f.inject()
+		inject(&f)
 	}
 	f.heal()
 	w.run(5 * time.Second)
@@ -54,6 +64,40 @@ type faults struct {
 	*world
 	trustDisks bool
 	old        [][]*memdisk.Disk
+}
+
+// injectIntoPair lets a pair form, or nearly, and then strikes it several times.
+func (f *faults) injectIntoPair() {
+	f.heal()
+	f.run(f.upTo(4 * time.Second))
+	order := f.rand.Perm(3)
+	third, pair := order[0], order[1:]
+	f.isolate(third, true)
+	f.run(3*time.Second + f.upTo(2*time.Second))
+	for range 1 + f.rand.IntN(8) {
+		n := f.nodes[pair[f.rand.IntN(2)]]
+		f.old[n.index] = append(f.old[n.index], n.disk.Clone())
+		switch f.rand.IntN(8) {
+		case 0, 1, 2:
+			f.crash(n)
+		case 3:
+			f.inject()
+		case 4: // the other two get the chance to go on without n, and then n is all that one of them can reach
+			f.isolate(third, false)
+			f.isolate(n.index, true)
+			f.run(f.upTo(replica.PairLease * 3 / 2))
+			fallthrough
+		case 5:
+			f.isolate(n.index, false)
+			f.isolate(third, true)
+			f.crash(f.nodes[3-third-n.index])
+		case 6:
+			f.cut[third][n.index], f.cut[n.index][third] = false, false
+		case 7:
+			f.cut[n.index][3-third-n.index] = !f.cut[n.index][3-third-n.index]
+		}
+		f.run(f.upTo(100 * ms << f.rand.IntN(7)))
+	}
 }
 
 func (f *faults) inject() {
@@ -150,6 +194,35 @@ func TestChaos(t *testing.T) {
 				t.Errorf("%v\nreplay with -run TestChaos$ -seed %d -seeds 1", w.violation, seed)
 			}
 		})
+	}
+}
+
+func TestChaosInPairs(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if w := pairChaos(seed); w.violation != nil {
+				t.Errorf("%v\nreplay with -run TestChaosInPairs$ -seed %d -seeds 4", w.violation, seed)
+			}
+		})
+	}
+}
+
+func TestChaosInPairsReachesRareBranches(t *testing.T) {
+	reached := map[string]uint64{}
+	for seed := range uint64(6) {
+		w := pairChaos(seed)
+		for _, name := range []string{"voter_changes", "recoveries_vouched", "orphans_committed", "leadership_transfers"} {
+			reached[name] += w.counter("replica_" + name)
+		}
+		if n := w.counter("replica_malformed_messages"); n > 0 {
+			t.Errorf("seed %d: replicas refused %d of each other's messages", seed, n)
+		}
+	}
+	for name, n := range reached {
+		if n == 0 {
+			t.Errorf("no seed had any %s", name)
+		}
 	}
 }
 

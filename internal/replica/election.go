@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"baton/internal/base/mono"
 )
@@ -29,7 +28,6 @@ const (
 	eagerRetry = 20 * time.Millisecond
 	// unreachableAfter is when a leader stops streaming entries to a silent follower.
 	unreachableAfter = time.Second
-	transferRetry    = 2 * time.Second
 )
 
 // election holds the timers. Raft's own election timeout uses crypto/rand, so
@@ -41,6 +39,7 @@ type election struct {
 	wakeAt              mono.Time // what Flush last returned
 	failures            int       // terms begun since a leader was heard
 	graced              bool
+	preferred           Voters
 }
 
 // eager reports whether this replica need not wait for a leader to fall silent.
@@ -133,28 +132,10 @@ func (r *Replica) tick(now mono.Time) {
 			r.node.ReportUnreachable(raftID(i))
 		}
 	}
-	if r.writer.stall(now) > diskStall && now >= r.election.transferAt {
-		r.transferLeadership(now)
+	r.reviewVoters(now)
+	if now >= r.election.transferAt {
+		r.placeLeader(now)
 	}
 	r.node.Tick()
 	r.collect(now)
-}
-
-// transferLeadership picks the follower with the longest log among those that
-// answer and whose disks are prompt. With none, this replica goes on leading.
-func (r *Replica) transferLeadership(now mono.Time) {
-	var best, longest uint64
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		f := &r.peers[indexOf(id)].follower
-		if indexOf(id) != r.cfg.Index && now.Sub(f.heardAt) < QuorumWindow && f.diskLag < diskStall/2 && progress.Match > longest {
-			best, longest = id, progress.Match
-		}
-	})
-	if best == raft.None {
-		return
-	}
-	r.cfg.Log.Warn("transferring leadership because the disk has stalled", "to", indexOf(best), "stall", r.writer.stall(now))
-	r.counts.transfers++
-	r.election.transferAt = now.Add(transferRetry)
-	r.node.TransferLeader(best)
 }

@@ -48,6 +48,8 @@ type follower struct {
 	acked   stamp
 	applied uint64
 	diskLag time.Duration
+	// steadySince is since when it has kept up at every heartbeat, or zero.
+	steadySince mono.Time
 	// permits cover every lease that the follower may hold, oldest first.
 	permits []permit
 }
@@ -92,6 +94,9 @@ func (r *Replica) sendPulse(now mono.Time, to int, m *pb.Message) {
 	switch f := &r.peers[to].follower; {
 	case r.role == raft.StateLeader:
 		p.sent = r.stamp(now)
+		if r.writer.durable.Term == r.state.Term {
+			p.synced = r.writer.durable.Index
+		}
 		// The bulk lane may be slow, so only a heartbeat uses the request up.
 		if f.asked != 0 && r.hasQuorum(now) {
 			quorumAt := r.timeOf(r.lease.quorumAt)
@@ -124,6 +129,7 @@ func (r *Replica) receivePulse(now mono.Time, from int, p *pulse) {
 		}
 	case from == r.leader:
 		r.lease.echo = max(r.lease.echo, p.sent)
+		r.noteSynced(from, Position{p.synced, p.term})
 		if p.echo != 0 {
 			r.lease.offer(permit{p.index, r.timeOf(p.echo).Add(ForwardLease - p.lag)})
 		}
@@ -157,7 +163,9 @@ func (r *Replica) updateQuorum(now mono.Time) {
 	var room [MaxCount]stamp
 	acks := room[:r.cfg.Count]
 	for i := range acks {
-		acks[i] = r.peers[i].follower.acked
+		if r.voters().Has(i) {
+			acks[i] = r.peers[i].follower.acked
+		}
 	}
 	if r.able(now) {
 		acks[r.cfg.Index] = r.stamp(now)
@@ -178,6 +186,9 @@ func (r *Replica) updateSettled(now mono.Time) {
 		if i != r.cfg.Index && len(f.permits) > 0 {
 			settled = min(settled, max(f.applied, f.permits[0].index))
 		}
+	}
+	if r.pair.bound() { // the partner gives itself leases
+		settled = min(settled, r.peers[r.pair.partner].follower.applied)
 	}
 	r.lease.settled = max(r.lease.settled, settled)
 }

@@ -13,7 +13,19 @@ const entryOverhead = 160
 
 func raftEntry(e Entry) *pb.Entry {
 	at := e.Position
+	if e.Voters != 0 {
+		return &pb.Entry{Index: &at.Index, Term: &at.Term, Type: votersEntry.Enum(), Data: []byte{byte(e.Voters)}}
+	}
 	return &pb.Entry{Index: &at.Index, Term: &at.Term, Data: e.Data}
+}
+
+// entryOf is the inverse of raftEntry.
+func entryOf(e *pb.Entry) Entry {
+	voters := votersIn(e)
+	if voters != 0 {
+		return Entry{Position: positionOf(e), Voters: voters}
+	}
+	return Entry{Position: positionOf(e), Data: e.GetData()}
 }
 
 func positionOf(e *pb.Entry) Position { return Position{e.GetIndex(), e.GetTerm()} }
@@ -95,7 +107,11 @@ type raftStorage struct{ *Replica }
 func (r *Replica) raftSnapshot(at Position) *pb.Snapshot {
 	members := new(pb.ConfState)
 	for i := range r.peers {
-		members.Voters = append(members.Voters, raftID(i))
+		if r.voters().Has(i) {
+			members.Voters = append(members.Voters, raftID(i))
+		} else {
+			members.Learners = append(members.Learners, raftID(i))
+		}
 	}
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: pb.EnsureConfState(members)}}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // wireVersion is the first byte of every message.
-const wireVersion = 1
+const wireVersion = 2
 
 // life is a random, non-zero name for one run of a replica's process.
 type life uint64
@@ -29,6 +29,7 @@ const (
 	kindFetched
 	kindPull
 	kindPiece
+	kindPledge
 )
 
 type body interface {
@@ -78,6 +79,8 @@ func newBody(k kind) body {
 		return new(pull)
 	case kindPiece:
 		return new(piece)
+	case kindPledge:
+		return new(pledge)
 	}
 	return nil
 }
@@ -125,6 +128,8 @@ type pulse struct {
 	echo stamp
 	// index is what a grant requires to be applied, or what a follower has applied.
 	index uint64
+	// synced is the last entry of its term that a leader has on its disk, or zero.
+	synced uint64
 	// lag is the age of a leader's quorum, or how slow a follower's disk is.
 	lag  time.Duration
 	raft *pb.Message // may be nil
@@ -138,6 +143,7 @@ func (p *pulse) Code(c *wire.Codec) {
 	wire.Int(c, &p.sent)
 	wire.Int(c, &p.echo)
 	wire.Int(c, &p.index)
+	wire.Int(c, &p.synced)
 	wire.Int(c, &p.lag)
 	if p.lag < 0 {
 		c.Fail()
@@ -175,17 +181,43 @@ func codeRaft(c *wire.Codec, m *pb.Message) {
 // codeEntries codes the entries that follow prev. Their terms never fall.
 func codeEntries(c *wire.Codec, prev Position, entries *[]*pb.Entry) {
 	wire.List(c, entries, func(e **pb.Entry, c *wire.Codec) {
-		term, data := (*e).GetTerm(), (*e).GetData()
-		wire.Int(c, &term)
-		c.Bytes(&data)
+		entry := entryOf(*e)
+		wire.Int(c, &entry.Term)
+		wire.Int(c, &entry.Voters)
+		c.Bytes(&entry.Data)
 		if c.Reading() {
-			if term < max(prev.Term, 1) || prev.Index+1 == 0 {
+			if entry.Term < max(prev.Term, 1) || prev.Index+1 == 0 {
 				c.Fail()
 			}
-			prev = Position{prev.Index + 1, term}
-			*e = raftEntry(Entry{prev, data})
+			entry.Index = prev.Index + 1
+			prev, *e = entry.Position, raftEntry(entry)
 		}
 	})
+}
+
+type pledgeStep uint8
+
+const (
+	pledgeAsk     pledgeStep = iota // are you still bound?
+	pledgeLeave                     // release me
+	pledgeGive                      // I am, for PairLease from when you asked
+	pledgeRelease                   // I hold no pledge of yours under this entry, and never will
+)
+
+// pledge passes between the two voters that an entry names.
+type pledge struct {
+	entry Position
+	step  pledgeStep
+	asked stamp // on the asker's clock
+}
+
+func (*pledge) kind() kind { return kindPledge }
+
+// Code implements wire.Coder.
+func (p *pledge) Code(c *wire.Codec) {
+	p.entry.Code(c)
+	wire.Int(c, &p.step)
+	wire.Int(c, &p.asked)
 }
 
 // query is a suspect's request for a peer's term and log.
@@ -205,6 +237,8 @@ type answer struct {
 	// founding means that the sender has run since its first start, and has
 	// met no other life of the asker.
 	founding bool
+	// pledge is the entry under which the sender holds a pledge of the asker, or zero.
+	pledge Position
 }
 
 func (*answer) kind() kind { return kindAnswer }
@@ -217,6 +251,7 @@ func (a *answer) Code(c *wire.Codec) {
 	c.Bool(&a.suspect)
 	c.Bool(&a.leading)
 	c.Bool(&a.founding)
+	a.pledge.Code(c)
 }
 
 // fetch is a suspect's request for the entries between after and target.

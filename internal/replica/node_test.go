@@ -54,7 +54,9 @@ func (n *node) boot(firstStart bool) {
 	var err error
 	if n.replica, err = replica.New(n.clock(), cfg, n.disk.Saved(), n, n, n); err != nil {
 		n.w.violate("replica %d cannot start: %v", n.index, err)
+		return
 	}
+	n.replica.Prefer(n.w.preferred)
 }
 
 func (n *node) start(firstStart bool) {

@@ -16,6 +16,8 @@ type peer struct {
 	life  life // zero until one is recognised
 	lives int  // how many have been
 	nonce uint64
+	// pulsedAt is when it last took part in Raft with this replica.
+	pulsedAt mono.Time
 
 	follower follower
 	upload   upload

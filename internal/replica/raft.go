@@ -50,6 +50,7 @@ func (r *Replica) startRaft(now mono.Time) {
 		return
 	}
 	r.node, r.recovery, r.download = node, nil, nil
+	r.pair.doubt.upTo = r.log.last().Index
 	r.awaitLeader(now, -1)
 	if r.eager() {
 		r.election.campaignAt = now
@@ -157,6 +158,7 @@ func (r *Replica) collect(now mono.Time) {
 			r.persist(now, rd.Entries)
 		}
 		r.noteChanges(now, was, role, leader)
+		r.noteAppended(now, rd.Entries)
 		for _, m := range rd.Messages {
 			r.route(now, m)
 		}
@@ -175,6 +177,8 @@ func (r *Replica) route(now mono.Time, m *pb.Message) {
 		}
 	case m.GetTo() == raftID(r.cfg.Index):
 		r.step(now, m)
+	case m.GetType() == pb.MsgAppResp && !m.GetReject() && r.pair.bound() && indexOf(m.GetTo()) == r.pair.partner:
+		r.acknowledge(Position{m.GetIndex(), m.GetTerm()})
 	case m.GetType() == pb.MsgSnap:
 		// Raft need not track the download: it repeats this notice with every
 		// heartbeat until the follower acknowledges the position.
@@ -195,5 +199,9 @@ func (r *Replica) sendOutbox(now mono.Time) {
 	r.outbox = r.outbox[:0]
 	if r.role == raft.StateFollower && r.leader >= 0 && r.lease.reported != r.applied.Index {
 		r.sendPulse(now, r.leader, nil)
+	}
+	if r.role == raft.StateLeader && r.pair.bound() && r.pair.doubt.told != r.writer.durable {
+		r.pair.doubt.told = r.writer.durable
+		r.sendPulse(now, r.pair.partner, nil)
 	}
 }

@@ -33,6 +33,7 @@ type recovery struct {
 	round   uint64 // a nonce
 	mature  bool   // the round began after voteExpiry
 	answers [MaxCount]*answer
+	vouched bool // a partner has answered, which knows all that the previous life promised
 	retryAt mono.Time
 	reason  string
 
@@ -49,17 +50,23 @@ func (r *Replica) beginRound(now mono.Time) {
 	r.download = nil
 }
 
-func (r *Replica) answerQuery(from int, q *query) {
+func (r *Replica) answerQuery(now mono.Time, from int, q *query) {
 	r.send(from, false, &answer{
 		round: q.round, term: r.state.Term, last: r.log.last(),
 		suspect: r.recovery != nil, leading: r.role == raft.StateLeader,
-		founding: r.founder && r.peers[from].lives == 1,
+		founding: r.founder && r.peers[from].lives == 1, pledge: r.pledgeOf(now, from),
 	}, 0)
 }
 
-func (r *Replica) receiveAnswer(from int, a *answer) {
-	if v := r.recovery; v != nil && a.round == v.round {
-		v.answers[from] = a
+func (r *Replica) receiveAnswer(now mono.Time, from int, a *answer) {
+	v := r.recovery
+	if v == nil || a.round != v.round {
+		return
+	}
+	v.answers[from] = a
+	if a.pledge != (Position{}) && r.cfg.Count == pairedCount {
+		v.vouched = true
+		r.inherit(now, a.pledge, from)
 	}
 }
 
@@ -144,7 +151,10 @@ func (r *Replica) decide(now mono.Time) bool {
 	case r.founder && r.state.Term == 0 && !remembered && (everyone || founders+1 >= r.quorum()):
 		// There was no previous life, so there is nothing to make good.
 		r.state.Term, target = 1, Position{}
-	case term > 0 && (everyone || v.mature && r.confirmedLeader(term)):
+	case term > 0 && (everyone || v.vouched || v.mature && r.confirmedLeader(term)):
+		if v.vouched && !everyone {
+			r.counts.vouchedFor++
+		}
 		r.state.Term, r.state.Vote = term, raftID(r.cfg.Index)
 	default:
 		return false

@@ -49,6 +49,8 @@ type Replica struct {
 	outbox   []*pb.Message
 	election election
 	lease    lease
+	logged   Voters // as the last change that this life has seen names them
+	pair     pair
 	download *download
 	streams  uint64 // downloads begun
 	counts   counts
@@ -58,6 +60,7 @@ type counts struct {
 	malformed, stale, refused, heldDropped            uint64
 	campaigns, leaderChanges, transfers               uint64
 	snapshotsTaken, snapshotsSent, snapshotsInstalled uint64
+	voterChanges, vouchedFor, orphansCommitted        uint64
 }
 
 // New starts a replica, as a suspect, from what its disk held. It restores m
@@ -85,9 +88,9 @@ func New(now mono.Time, cfg Config, saved Saved, m Machine, n Network, d Disk) (
 		started: now, founder: empty && cfg.FirstStart, peers: make([]peer, cfg.Count),
 		writer: writer{disk: d, durableTerm: saved.State.Term}, leader: -1,
 	}
-	r.life = life(r.nonce())
+	r.life, r.logged = life(r.nonce()), r.voters()
 	for i := range r.peers {
-		r.peers[i].nonce = r.nonce()
+		r.peers[i].nonce, r.peers[i].pulsedAt = r.nonce(), now
 	}
 	if err := r.load(saved); err != nil {
 		return nil, err
@@ -141,14 +144,17 @@ func (r *Replica) Receive(now mono.Time, from int, msg []byte) {
 	}
 	switch b := e.body.(type) {
 	case *pulse:
-		if r.node != nil {
+		if r.node != nil && (b.raft == nil || !r.shuns(from, b.raft)) {
+			r.peers[from].pulsedAt = now
 			r.receiveRaft(now, from, b.raft)
 			r.receivePulse(now, from, b)
 		}
+	case *pledge:
+		r.receivePledge(now, from, b)
 	case *query:
-		r.answerQuery(from, b)
+		r.answerQuery(now, from, b)
 	case *answer:
-		r.receiveAnswer(from, b)
+		r.receiveAnswer(now, from, b)
 	case *fetch:
 		r.answerFetch(now, from, b)
 	case *fetched:
@@ -185,6 +191,7 @@ func (r *Replica) Flush(now mono.Time) (next mono.Time, err error) {
 	if r.recovery != nil {
 		next = min(next, r.recover(now))
 	}
+	next = min(next, r.runPair(now))
 	if r.node != nil && r.err == nil {
 		next = min(next, r.runTimers(now))
 		r.apply()
@@ -204,7 +211,7 @@ func (r *Replica) apply() {
 	for _, e := range r.log.between(r.applied.Index, r.commit, applyBytes) {
 		r.applied = positionOf(e)
 		r.writer.sinceSnapshot += len(e.GetData()) + entryOverhead
-		if len(e.GetData()) > 0 {
+		if len(e.GetData()) > 0 && votersIn(e) == 0 {
 			r.machine.Apply(r.applied.Index, e.GetData())
 		}
 	}
@@ -225,17 +232,27 @@ func (r *Replica) leading() bool {
 	return r.role == raft.StateLeader && r.applied.Term == r.state.Term
 }
 
+var waitingForPartner = func() (reasons [pairedCount]string) {
+	for i := range reasons {
+		reasons[i] = fmt.Sprintf("waiting for replica %d, the only other voter; after %v of its silence the third may vote again", i, PairLease)
+	}
+	return reasons
+}()
+
 // Status is cheap, and does not allocate.
 func (r *Replica) Status(now mono.Time) Status {
 	s := Status{
 		Leader: r.leader, Term: r.state.Term, Leading: r.leading(), Quorum: r.hasQuorum(now),
 		ForwardUntil: r.lease.until, Applied: r.applied.Index, Settled: r.lease.settled, Suspect: r.recovery != nil,
+		Voters: r.voters(), Paired: now < r.pair.heldUntil,
 	}
 	switch {
 	case r.writer.stall(now) > diskStall:
 		s.Stalled = "waiting for this node's disk"
 	case s.Suspect:
 		s.Stalled = r.recovery.reason
+	case s.Leader < 0 && r.pair.bound():
+		s.Stalled = waitingForPartner[r.pair.partner]
 	case s.Leader < 0:
 		s.Stalled = "waiting for a majority of replicas to elect a leader"
 	case r.download != nil:
@@ -257,6 +274,9 @@ func (r *Replica) Counters(m map[string]uint64) {
 	m["replica_campaigns"] += r.counts.campaigns
 	m["replica_leader_changes"] += r.counts.leaderChanges
 	m["replica_leadership_transfers"] += r.counts.transfers
+	m["replica_voter_changes"] += r.counts.voterChanges
+	m["replica_recoveries_vouched"] += r.counts.vouchedFor
+	m["replica_orphans_committed"] += r.counts.orphansCommitted
 	m["replica_snapshots_taken"] += r.counts.snapshotsTaken
 	m["replica_snapshots_sent"] += r.counts.snapshotsSent
 	m["replica_snapshots_installed"] += r.counts.snapshotsInstalled

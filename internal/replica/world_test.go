@@ -25,6 +25,7 @@ type world struct {
 	nodes  []*node
 
 	logBytes, ballast int
+	preferred         []int
 	delay, jitter     time.Duration // one way
 	loss, repeat      float64
 	straggle          float64 // the share of messages that take up to 8 s more

@@ -32,6 +32,7 @@ type writer struct {
 	progressAt  mono.Time
 	lastWait    time.Duration
 	durableTerm uint64
+	durable     Position // the end of the log, as of the last write that this life has finished
 
 	snapshotID    uint64 // this replica's own snapshot being written, or zero
 	snapshotAt    Position
@@ -41,6 +42,7 @@ type writer struct {
 
 type logWrite struct {
 	id, term uint64
+	last     Position
 	bytes    int
 	held     []*pb.Message
 }
@@ -79,14 +81,14 @@ func (r *Replica) persist(now mono.Time, entries []*pb.Entry) {
 	r.state.Last = r.log.last().Index
 	write := Write{State: r.state, Entries: make([]Entry, len(entries))}
 	for i, e := range entries {
-		write.Entries[i] = Entry{positionOf(e), e.GetData()}
+		write.Entries[i] = entryOf(e)
 	}
 	w, size := &r.writer, entryBytes(entries)
 	if len(w.queue) == 0 {
 		w.progressAt = now
 	}
 	w.bytes += size
-	w.queue = append(w.queue, logWrite{id: w.write(write), term: r.state.Term, bytes: size})
+	w.queue = append(w.queue, logWrite{id: w.write(write), term: r.state.Term, last: r.log.last(), bytes: size})
 }
 
 // hold delivers a vote or acknowledgement once all earlier log writes are durable.
@@ -124,7 +126,7 @@ func (r *Replica) Written(now mono.Time, id uint64) {
 	}
 	w.lastWait, w.progressAt = w.stall(now), now
 	for _, l := range w.queue[:done] {
-		w.bytes, w.durableTerm = w.bytes-l.bytes, l.term
+		w.bytes, w.durableTerm, w.durable = w.bytes-l.bytes, l.term, l.last
 		for _, m := range l.held {
 			r.route(now, m)
 		}

@@ -53,10 +53,13 @@ func (s *stateRecord) Code(c *wire.Codec) {
 
 type entryRecord replica.Entry
 
-// Code implements wire.Coder. The index is in the key.
+// Code implements wire.Coder. The index is in the key. Only an entry that changes the voters has them.
 func (e *entryRecord) Code(c *wire.Codec) {
 	wire.Int(c, &e.Term)
 	c.Bytes(&e.Data)
+	if e.Voters != 0 || len(e.Data) == 0 && c.Reading() && c.More() {
+		wire.Int(c, &e.Voters)
+	}
 }
 
 func (s *Store) get(key []byte) ([]byte, error) {
@@ -110,14 +113,20 @@ func openRecord(o *opener, key, value []byte, into wire.Coder) error {
 	return wire.Decode(plain, into)
 }
 
-func (s *Store) load(o *opener) (saved replica.Saved, err error) {
+// loadState returns the zero State if none was ever written.
+func (s *Store) loadState(o *opener) (state replica.State, err error) {
 	value, err := s.get(stateKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return saved, nil
+		return state, nil
 	}
 	if err == nil {
-		err = openRecord(o, stateKey, value, (*stateRecord)(&saved.State))
+		err = openRecord(o, stateKey, value, (*stateRecord)(&state))
 	}
+	return state, err
+}
+
+func (s *Store) load(o *opener) (saved replica.Saved, err error) {
+	saved.State, err = s.loadState(o)
 	if err == nil {
 		saved.Entries, err = s.loadEntries(o, saved.State)
 	}
@@ -125,9 +134,13 @@ func (s *Store) load(o *opener) (saved replica.Saved, err error) {
 		saved.Chunks, err = s.loadSnapshot(o, saved.State.Base)
 	}
 	if err != nil {
-		return saved, fmt.Errorf("%w; if the shard's other replicas are sound, empty the directory and start again", err)
+		return saved, damaged(err)
 	}
-	return saved, s.removeSnapshots(func(index uint64) bool { return index != saved.State.Base.Index })
+	return saved, nil
+}
+
+func damaged(err error) error {
+	return fmt.Errorf("%w; if the shard's other replicas are sound, empty the directory and start again", err)
 }
 
 func (s *Store) loadEntries(o *opener, state replica.State) (entries []replica.Entry, err error) {

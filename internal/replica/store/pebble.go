@@ -10,9 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func (s *Store) openPebble(log *slog.Logger) (*pebble.DB, error) {
+func (s *Store) openPebble(log *slog.Logger, readOnly bool) (*pebble.DB, error) {
 	options := &pebble.Options{
 		FS:                          haltingFS{s.fs, s},
+		ReadOnly:                    readOnly,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   1 << 20, // the log is read only at start-up
 		MemTableSize:                4 << 20,
@@ -26,8 +27,10 @@ func (s *Store) openPebble(log *slog.Logger) (*pebble.DB, error) {
 	}
 	options.Experimental.FileCacheShards = 1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return pebble.Open(s.fs.PathJoin(s.dir, "log"), options)
+	return pebble.Open(s.logDir(), options)
 }
+
+func (s *Store) logDir() string { return s.fs.PathJoin(s.dir, "log") }
 
 // haltOn turns an error into the store's failure, and then never returns.
 //

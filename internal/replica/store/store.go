@@ -104,7 +104,10 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger) (
 }
 
 func (s *Store) open(key [32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
-	if s.db, err = s.openPebble(log); err != nil {
+	if err = s.freeSpace(key, owner, log); err != nil {
+		return saved, err
+	}
+	if s.db, err = s.openPebble(log, false); err != nil {
 		return saved, err
 	}
 	if err = s.claim(key, owner); err == nil {

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"baton/internal/base/mono"
+)
+
+const (
+	transferRetry = 2 * time.Second
+	// steadyFor is how long a preferred replica must keep up before it is asked to lead,
+	// so that a site which comes and goes does not take the leadership with it each time.
+	steadyFor = 5 * time.Second
+)
+
+// Prefer names the replicas that should lead when they can. With none, the leader stays where it is.
+func (r *Replica) Prefer(replicas []int) {
+	r.election.preferred = 0
+	for _, index := range replicas {
+		r.election.preferred |= 1 << index
+	}
+}
+
+// placeLeader passes the leadership on if this replica's disk has stalled, or if a preferred replica is ready for it.
+func (r *Replica) placeLeader(now mono.Time) {
+	var prompt, steady Voters
+	for i := range r.peers {
+		f := &r.peers[i].follower
+		if i == r.cfg.Index || !r.voters().Has(i) {
+			f.steadySince = 0
+			continue
+		}
+		if now.Sub(f.heardAt) < QuorumWindow && f.diskLag < diskStall/2 {
+			prompt |= 1 << i
+		}
+		switch {
+		case !r.keepsUp(now, i):
+			f.steadySince = 0
+		case f.steadySince == 0:
+			f.steadySince = now
+		case now.Sub(f.steadySince) >= steadyFor:
+			steady |= 1 << i
+		}
+	}
+	switch {
+	case r.writer.stall(now) > diskStall:
+		r.transferLeadership(now, prompt, "this node's disk has stalled")
+	case !r.election.preferred.Has(r.cfg.Index) && steady&r.election.preferred != 0:
+		r.transferLeadership(now, steady&r.election.preferred, "a replica at the core's own site is ready")
+	}
+}
+
+// transferLeadership picks the candidate with the longest log. With none, this replica goes on leading.
+func (r *Replica) transferLeadership(now mono.Time, candidates Voters, reason string) {
+	var best, longest uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if candidates.Has(indexOf(id)) && progress.Match > longest {
+			best, longest = id, progress.Match
+		}
+	})
+	if best == raft.None {
+		return
+	}
+	r.cfg.Log.Info("transferring leadership", "to", indexOf(best), "reason", reason)
+	r.counts.transfers++
+	r.election.transferAt, r.peers[indexOf(best)].follower.steadySince = now.Add(transferRetry), 0
+	r.node.TransferLeader(best)
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+)
+
+// freeSpace removes every snapshot but the one that the log starts from. Pebble writes as it
+// opens, and a node that stopped on a full disk has usually filled it with such a snapshot.
+// So this reads the log without writing, and holds Pebble's lock against another process.
+func (s *Store) freeSpace(key [32]byte, owner string, log *slog.Logger) (err error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, snapshotPrefix) }) {
+		return nil
+	}
+	s.db, err = s.openPebble(log, true)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.db.Close()) }()
+	record, err := s.get(ownerKey)
+	if err != nil {
+		return damaged(err)
+	}
+	if err := checkOwner(record, key, owner); err != nil {
+		return err
+	}
+	state, err := s.loadState(&opener{key: key})
+	if err != nil {
+		return damaged(err)
+	}
+	if err := s.syncLog(); err != nil {
+		return err
+	}
+	return s.removeSnapshots(func(index uint64) bool { return index == 0 || index != state.Base.Index })
+}
+
+// syncLog makes durable what a killed process wrote and did not sync. Otherwise
+// a power cut could bring back a state that names a snapshot which has been removed.
+func (s *Store) syncLog() error {
+	names, err := s.fs.List(s.logDir())
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		file, err := s.fs.Open(s.fs.PathJoin(s.logDir(), name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return syncDir(s.fs, s.logDir())
+}
