@@ -168,9 +168,9 @@ func (c *Crowd) sortStreams() {
 		}
 	}
 	for i := range c.streams {
-		if s := &c.streams[i]; s.delays == nil {
-			s.delays = new(delays)
-			c.opposite(s).delays = s.delays
+		if s := &c.streams[i]; s.delays.call == nil {
+			s.delays.call = new(callDelays)
+			c.opposite(s).delays.call = s.delays.call
 		}
 	}
 }

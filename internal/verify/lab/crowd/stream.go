@@ -28,8 +28,8 @@ type stream struct {
 	watchers uint8
 
 	counts  history.FrameCounts
-	highest uint64  // the latest turn of the stream whose packet has arrived
-	delays  *delays // shared with the other direction
+	highest uint64 // the latest turn of the stream whose packet has arrived
+	delays  delays
 
 	last       mono.Time // when it was last heard, or else dialled
 	watchUntil mono.Time
