@@ -25,23 +25,42 @@ import (
 // Host is one machine of a run.
 type Host struct {
 	Name          string
-	Nodes, Phones bool // what it runs
+	Nodes, Phones bool   // what it runs
+	Site          string // if set, it runs that site's nodes in place of any others
 }
 
-// ParseHosts reads entries of the form NAME, NAME=nodes and NAME=phones.
+// ParseHosts reads entries of the form NAME, NAME=nodes, NAME=phones and NAME=site-N.
 func ParseHosts(entries []string) ([]Host, error) {
 	var hosts []Host
 	for _, entry := range entries {
 		name, role, marked := strings.Cut(entry, "=")
-		if name == "" || marked && role != "nodes" && role != "phones" {
-			return nil, fmt.Errorf("host %q is not NAME, NAME=nodes or NAME=phones", entry)
+		h := Host{Name: name, Nodes: !marked || role == "nodes", Phones: !marked || role == "phones"}
+		if strings.HasPrefix(role, "site-") {
+			h.Site = role
 		}
-		hosts = append(hosts, Host{name, role != "phones", role != "nodes"})
+		if name == "" || !h.Nodes && !h.Phones && h.Site == "" {
+			return nil, fmt.Errorf("host %q is not NAME, NAME=nodes, NAME=phones or NAME=site-N", entry)
+		}
+		hosts = append(hosts, h)
 	}
 	if len(hosts) > 0 && (len(indexesOf(hosts, runsNodes)) == 0 || len(indexesOf(hosts, runsPhones)) == 0) {
 		return nil, errors.New("some host must run nodes, and some host phones")
 	}
 	return hosts, nil
+}
+
+// checkSites refuses a host for a site that the scenario does not have.
+func checkSites(hosts []Host, sites int) error {
+	known := []string{""}
+	for site := range sites {
+		known = append(known, federation.NumberedSite(site+1))
+	}
+	for _, h := range hosts {
+		if !slices.Contains(known, h.Site) {
+			return fmt.Errorf("host %s is for %s, but the scenario has site-1..%d", h.Name, h.Site, sites)
+		}
+	}
+	return nil
 }
 
 func runsNodes(h Host) bool  { return h.Nodes }

@@ -96,6 +96,9 @@ func Run(ctx context.Context, o Options) (report *check.Report, err error) {
 	if o.HostIndex < 0 || o.HostIndex >= len(o.Hosts) {
 		return nil, fmt.Errorf("host index %d is not from 0 to %d", o.HostIndex, len(o.Hosts)-1)
 	}
+	if err := checkSites(o.Hosts, o.Plan.Federation.Ground); err != nil {
+		return nil, err
+	}
 	r := &run{Options: o, began: time.Now(), watched: map[int]bool{}, nodes: map[session.NodeID]*node{}}
 	fields := check.Fields(r.groupNames())
 	if err := o.Plan.CheckExpect(func(field string) bool { return slices.Contains(fields, field) }); err != nil {

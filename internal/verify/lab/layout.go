@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,21 +60,36 @@ func describe(p *scenario.Plan) federation.File {
 	return f
 }
 
-// place returns the host of every process. Nodes and crowds each go round
-// their hosts in turn, so a shard's replicas are apart if there are hosts enough.
+// rotation is some hosts that take processes in turn.
+type rotation struct {
+	hosts []int
+	turn  int
+}
+
+// place returns the host of every process. The crowds, the nodes of each site that has hosts of its own, and the
+// other nodes each go round their hosts in turn, so a shard's replicas are apart if there are hosts enough.
 // A lap that ends on a whole shard is followed by one that starts a host
 // further on, or some hosts would get all the first replicas, which lead.
 func (r *run) place(t *federation.Topology) map[session.NodeID]int {
-	hosts := map[bool][]int{false: indexesOf(r.Hosts, runsNodes), true: indexesOf(r.Hosts, runsPhones)}
-	placed, turns := map[session.NodeID]int{}, map[bool]int{}
+	crowds, others := &rotation{hosts: indexesOf(r.Hosts, runsPhones)}, &rotation{hosts: indexesOf(r.Hosts, runsNodes)}
+	sites := map[string]*rotation{}
+	for _, h := range r.Hosts {
+		if h.Site != "" {
+			sites[h.Site] = &rotation{hosts: indexesOf(r.Hosts, func(other Host) bool { return other.Site == h.Site })}
+		}
+	}
+	placed := map[session.NodeID]int{}
 	for _, id := range t.Nodes() {
-		crowd := t.Is(id.Core(), federation.Gateway)
-		n, turn := len(hosts[crowd]), turns[crowd]
-		if !crowd && n%t.Replicas(id.Shard()) == 0 {
+		among := cmp.Or(sites[t.Node(id).Site], others)
+		if t.Is(id.Core(), federation.Gateway) {
+			among = crowds
+		}
+		n, turn := len(among.hosts), among.turn
+		if among == others && n%t.Replicas(id.Shard()) == 0 {
 			turn += turn / n
 		}
-		placed[id] = hosts[crowd][turn%n]
-		turns[crowd]++
+		placed[id] = among.hosts[turn%n]
+		among.turn++
 	}
 	return placed
 }

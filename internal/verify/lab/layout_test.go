@@ -56,6 +56,25 @@ func TestLeadersAreSpreadOverTheHosts(t *testing.T) {
 	}
 }
 
+func TestASitesHostsRunItsNodesAndNoOthers(t *testing.T) {
+	hosts, err := ParseHosts([]string{"a=phones", "b=site-1", "c=nodes", "d=site-1", "e=site-2"})
+	if err != nil || checkSites(hosts, 6) != nil || checkSites(hosts, 1) == nil {
+		t.Fatalf("%v, %v, %v", err, checkSites(hosts, 6), checkSites(hosts, 1))
+	}
+	r := &run{Options: Options{Hosts: hosts}}
+	topology := &federation.Topology{File: describe(planOf(t, "tidewater-peak.yaml"))}
+	counts := make([]int, len(hosts))
+	for id, host := range r.place(topology) {
+		counts[host]++
+		if site := topology.Node(id).Site; site != hosts[host].Site && (site == "site-1" || site == "site-2" || hosts[host].Site != "") {
+			t.Fatalf("%s of %q is on host %d", topology.NodeName(id), site, host)
+		}
+	}
+	if want := []int{40, 6, 161, 5, 14}; !slices.Equal(counts, want) {
+		t.Errorf("the hosts have %v processes, want %v", counts, want)
+	}
+}
+
 func TestBadHostListsAreRefused(t *testing.T) {
 	for _, list := range []string{"a=nodes,b=nodes", "a=phones", "a,b=routers", "a,,b"} {
 		if _, err := ParseHosts(strings.Split(list, ",")); err == nil {
