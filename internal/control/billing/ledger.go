@@ -1,6 +1,7 @@
-// Package billing is a home shard's ledger, the part of 5G's CHF that keeps
-// charging records. It holds each record once, in order, until the billing
-// consumer has committed a cursor past it. It is a pure state machine.
+// Package billing is the part of 5G's CHF that makes and keeps charging records.
+// Tabs turns running counts of bytes into records. A Ledger holds each record once,
+// in order, until the billing consumer has committed a cursor past it. Both are pure
+// state machines, and know nothing of who may report what: package home decides that.
 package billing
 
 import (
@@ -61,7 +62,7 @@ func (l *Ledger) Prefetch(row uint32) {
 }
 
 // Add appends a record of the subscriber in that row, and reports false for a
-// repeat. A metered record has no identity to repeat: its stream delivers it once.
+// repeat. A metered record has no identity to repeat: it is made once.
 func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 	if u.Kind != session.UsageMetered && !l.seen.add(row, u.ID) && !flaw.On(flaw.Deduplication) {
 		return false

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -71,4 +73,59 @@ func TestCursorReadsEachRecordOnceAndFreesPages(t *testing.T) {
 	if l.Backlog() != 0 || len(l.pages) != 1 || l.bytes != len(l.pages[0]) {
 		t.Errorf("%d records, %d pages and %d bytes are left", l.Backlog(), len(l.pages), l.bytes)
 	}
+}
+
+func recordID(switchedOn session.Epoch, n uint32) session.RecordID {
+	return session.RecordID(switchedOn)<<32 | session.RecordID(n)
+}
+
+func TestSettledSwitchOnsTakeNoMemory(t *testing.T) {
+	const unsettled = 5
+	var s seen
+	for e := session.Epoch(1); e < 1000; e++ {
+		s.add(0, recordID(e, 1))
+		s.add(0, recordID(e, 2))
+		s.settle(0, e-min(e, unsettled))
+		if len(s.below[0]) > unsettled {
+			t.Fatalf("%d spans after %d switch-ons", len(s.below[0]), e)
+		}
+	}
+	s.settle(0, 1000)
+	if len(s.below) != 0 || s.add(0, recordID(7, 1)) {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestAPhoneThatNumbersAtRandomTakesBoundedMemory(t *testing.T) {
+	var s seen
+	for n := range uint32(10 * maxSpans) {
+		s.add(0, recordID(1, 1+2*n))
+	}
+	if len(s.below[0]) >= maxSpans || s.add(0, recordID(1, 1)) {
+		t.Errorf("%d spans", len(s.below[0]))
+	}
+}
+
+// Settling an epoch may refuse only what was numbered before the switch-on that the epoch belongs to.
+func TestSettlingBillsNoRepeatAndRefusesNoRecordThatCanStillCome(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var s seen
+		known, settled := map[session.RecordID]bool{}, session.Epoch(0)
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				switchedOn := session.Epoch(10 * rapid.IntRange(1, 5).Draw(t, "switch-on"))
+				id := recordID(switchedOn, rapid.Uint32Range(1, 6).Draw(t, "number"))
+				fresh := s.add(0, id)
+				if fresh && known[id] || !fresh && !known[id] && switchedOn >= settled/10*10 {
+					t.Fatalf("record %x: fresh is %v, with epoch %d settled", id, fresh, settled)
+				}
+				known[id] = true
+			},
+			"settle": func(t *rapid.T) {
+				e := session.Epoch(rapid.IntRange(10, 59).Draw(t, "epoch"))
+				settled = max(settled, e)
+				s.settle(0, e)
+			},
+		})
+	})
 }

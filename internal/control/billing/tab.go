@@ -10,9 +10,6 @@ import (
 const (
 	// MaxCount is more than any session can carry. Refusing a greater count keeps every sum from overflowing.
 	MaxCount = 1 << 50
-	// MaxArrears is how much a session's former owners may add to its counts, over and above what its
-	// owners add while they own it. It is more than a minute's lease at 400 Mbit/s.
-	MaxArrears = 4 << 30
 
 	// maxAccounts is how many of its latest credit versions a session can be billed under.
 	maxAccounts = 64
@@ -35,9 +32,9 @@ type Tab struct {
 	Row     uint32 // of the subscriber
 	Address session.Address
 	Tenure  Tenure // the latest that is known
+	Arrears Arrears
 
 	index    int       // in Tabs.list
-	arrears  uint64    // see MaxArrears
 	accounts []account // oldest first
 	phones   *toPhones // nil until there is a count of that kind
 }
@@ -90,16 +87,17 @@ func (t *Tab) Received(credit session.Version) uint64 {
 	return t.account(credit).received
 }
 
-// raise merges a reading into a count, and returns by how much that rose. What an
-// owner reports makes up for arrears, since an honest phone's count is never behind.
-func (t *Tab) raise(count *uint64, reading uint64, byOwner bool) uint64 {
-	rise := reading - min(reading, *count)
-	if byOwner {
-		t.arrears -= min(t.arrears, rise)
-	} else {
-		rise = min(rise, MaxArrears-t.arrears)
-		t.arrears += rise
+// Unreceipted returns the bytes that the phone has sent to other phones, and that none has said it took. A nil Tab has none.
+func (t *Tab) Unreceipted() uint64 {
+	if t == nil || t.phones == nil {
+		return 0
 	}
+	return t.phones.sent - t.phones.billed
+}
+
+// raise merges a reading into a count, and returns by how much that rose.
+func (t *Tab) raise(count *uint64, reading uint64, byOwner bool) uint64 {
+	rise := t.Arrears.Admit(reading-min(reading, *count), byOwner)
 	*count += rise
 	return rise
 }
@@ -147,7 +145,7 @@ func (t *Tab) code(c *wire.Codec) {
 	wire.Int(c, &t.Row)
 	wire.Int(c, &t.Address)
 	t.Tenure.code(c)
-	wire.Int(c, &t.arrears)
+	wire.Int(c, &t.Arrears)
 	wire.List(c, &t.accounts, func(a *account, c *wire.Codec) {
 		wire.Int(c, &a.credit)
 		wire.Int(c, &a.since)

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type Bookkeeper struct {
 	state  *State
 	post   peer.Post
 	beatAt mono.Time
+
+	doubtedSince map[Row]mono.Time
 
 	round   uint64
 	noted   []RowSpend // empty between rounds
@@ -69,7 +72,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	})
 	switch {
 	case len(b.noted) == 0:
-		b.noted, b.notedAt, b.polling = b.state.spendsInDoubt(), now, false
+		b.note(now)
 	case !b.polling && now.Sub(b.notedAt) >= countsSavedAfter:
 		b.polling = true
 		b.round++
@@ -80,17 +83,27 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	}
 }
 
-// spendsInDoubt takes the subscribers that are no longer in doubt off the list, and returns the first of the others.
-func (s *State) spendsInDoubt() (spends []RowSpend) {
+// note begins a round, and takes the subscribers that are no longer in doubt off the list.
+// No poll reaches a phone, so the receipts that other phones may still hold are waited for by the clock.
+func (b *Bookkeeper) note(now mono.Time) {
+	s, since := b.state, b.doubtedSince
+	b.noted, b.notedAt, b.polling, b.doubtedSince = nil, now, false, map[Row]mono.Time{}
 	s.books.doubted = slices.DeleteFunc(s.books.doubted, func(row Row) bool {
 		sub := s.subscribers.at(row)
 		sub.doubted = sub.inDoubt()
 		return !sub.doubted
 	})
-	for _, row := range s.books.doubted[:min(len(s.books.doubted), maxWriteOffs)] {
-		spends = append(spends, RowSpend{row, s.subscribers.at(row).spend()})
+	for _, row := range s.books.doubted {
+		sub := s.subscribers.at(row)
+		spend := sub.spend()
+		b.doubtedSince[row] = cmp.Or(since[row], now)
+		if now.Sub(b.doubtedSince[row]) < giveUpAfter {
+			spend.Bytes -= min(spend.Bytes, s.books.tabs.Get(sub.latest).Unreceipted())
+		}
+		if sub.excess(spend.Bytes) > 0 && len(b.noted) < maxWriteOffs {
+			b.noted = append(b.noted, RowSpend{row, spend})
+		}
 	}
-	return spends
 }
 
 // poll asks the sources that have not caught up, and reports whether all have, or have been given up.

@@ -59,7 +59,7 @@ func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch,
 		return
 	}
 	l := s.sessions.Get(sub.latest)
-	if l != nil && (usedUp || !l.knowsOf(under)) {
+	if l != nil && (usedUp || !l.knowsOf(under)) && !s.feedFull(sub) {
 		s.feedProfile(sub)
 	}
 }
@@ -72,7 +72,7 @@ func (l *live) knowsOf(e session.Epoch) bool {
 // correct feeds an owner that has reported less spend than the home knows of.
 func (s *State) correct(row Row, spent session.Spend) {
 	sub := s.subscribers.at(row)
-	if sub.prepaid && spent.CreditVersion == sub.creditVersion && spent.Bytes < sub.spend().Bytes {
+	if sub.prepaid && spent.CreditVersion == sub.creditVersion && spent.Bytes < sub.spend().Bytes && !s.feedFull(sub) {
 		s.feedProfile(sub)
 	}
 }

@@ -8,6 +8,7 @@ package home
 
 import (
 	"baton/internal/base/table"
+	"baton/internal/control/billing"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -38,7 +39,8 @@ type subscriber struct {
 	spent         uint64 // billed or written off
 	reported      uint64 // the greatest spend that an owner has counted
 	writtenOff    uint64
-	latest        session.ID // its last session, which may have ended
+	arrears       billing.Arrears // of its forgotten sessions
+	latest        session.ID      // its last session, which may have ended
 }
 
 // live is a session that has not ended.

@@ -85,6 +85,11 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}}
 	row, warranted := s.warranted(from, c.Ref, c.IMSI, c.Warrant)
 	if warranted {
+		// A warrant covers only the sum of a session and an IMSI, so the session must be checked to be that subscriber's.
+		held := s.tab(c.ID)
+		warranted = held != nil && Row(held.Row) == row
+	}
+	if warranted {
 		by.Owner = s.owned(from, c.Ref) != nil
 		s.noteSpend(row, c.Spent, by)
 	}
@@ -274,6 +279,7 @@ func (s *State) CodeBooks(c *wire.Codec) {
 		sub := s.subscribers.at(row)
 		wire.Int(c, &sub.reported)
 		wire.Int(c, &sub.writtenOff)
+		wire.Int(c, &sub.arrears)
 		if c.Reading() {
 			s.doubt(row)
 		}

@@ -47,7 +47,7 @@ func (*core) Tell(session.ID, wire.Coder)                {}
 func (c *core) ToNode(_ session.NodeID, m wire.Coder)    { c.sent = append(c.sent, m) }
 func (c *core) ToLeader(_ session.ShardID, m wire.Coder) { c.sent = append(c.sent, m) }
 func (c *core) Propose(command wire.Coder, _ bool)       { c.proposed = append(c.proposed, command) }
-func (c *core) phase() session.Phase                             { return c.sessions.Get(owned.ID).Phase }
+func (c *core) phase() session.Phase                     { return c.sessions.Get(owned.ID).Phase }
 func (c *core) wait(d time.Duration)                     { c.now = c.now.Add(d) }
 func (c *core) renewal(askedAt mono.Time) *peer.LeaseAnswer {
 	return &peer.LeaseAnswer{Boot: 1, AskedAt: askedAt, Renewed: true}

@@ -1,0 +1,361 @@
+package home
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"baton/internal/base/wire"
+	"baton/internal/control/billing"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+var (
+	counted                 = federationtest.Small()
+	firstPlane, secondPlane = federationtest.Plane.Shard(), federationtest.Other.Shard()
+)
+
+const startingBalance = 1_000_000
+
+// till is a home with two prepaid subscribers, in rows 0 and 1, and its ledger.
+type till struct {
+	*State
+	ledger  billing.Ledger
+	batches uint64
+	read    map[session.ShardID]*stream.Inbox
+}
+
+func payer(row Row) session.IMSI { return session.IMSI([]byte(fmt.Sprintf("00101%010d", row))) }
+
+func newTill() *till {
+	h := &till{State: New(federationtest.Ground.Shard(), counted, [32]byte{}, &stream.Set{}), read: map[session.ShardID]*stream.Inbox{}}
+	for row := range Row(2) {
+		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: startingBalance})
+	}
+	h.Beat(&h.ledger, 0)
+	return h
+}
+
+func (h *till) liveOf(row Row) *live { return h.sessions.Get(h.subscribers.at(row).latest) }
+
+// holding is what a shard was given to serve a session with.
+type holding struct {
+	session.Context
+	shard session.ShardID
+}
+
+func (h *till) present(row Row) holding {
+	l := h.liveOf(row)
+	return holding{h.context(l, l.epoch, l.owner), l.owner}
+}
+
+// attach begins a session. An earlier one's owner surrenders it, unless its lease has ended.
+func (h *till) attach(row Row, at session.ShardID) holding {
+	id, _ := h.Issue(&Issue{Row: row})
+	h.Claim(&Claim{Row: row, ID: id, Shard: at, Attach: true}, 0)
+	l := h.liveOf(row)
+	if l.id != id {
+		h.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
+	}
+	return h.present(row)
+}
+
+func (h *till) stage(row Row, target session.ShardID) {
+	l := h.liveOf(row)
+	h.Report(l.owner, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+}
+
+func (h *till) handOver(row Row, target session.ShardID) holding {
+	h.stage(row, target)
+	l := h.liveOf(row)
+	h.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
+	return h.present(row)
+}
+
+func (h *till) resume(row Row, at session.ShardID) holding {
+	l := h.liveOf(row)
+	h.Claim(&Claim{Row: row, ID: l.id, Shard: at, Held: l.epoch, Attempt: l.attempt + 1, Proof: l.ticketKey.SurrenderProof(l.epoch)}, 0)
+	return h.present(row)
+}
+
+func (x holding) account() session.Account {
+	return session.Account{Session: x.ID, Credit: x.Profile.CreditVersion}
+}
+
+func (x holding) received(bytes uint64) session.Count {
+	return session.Count{Account: x.account(), Kind: session.Received, Bytes: bytes}
+}
+
+func (h *till) count(by holding, spent uint64, counts ...session.Count) {
+	spend := session.Spend{CreditVersion: by.Profile.CreditVersion, Bytes: spent}
+	h.Counts(by.shard, &peer.Counts{Ref: by.Ref(), IMSI: by.IMSI, Warrant: by.Warrant, Spent: spend, Counts: counts})
+}
+
+func uplinkBatch(number uint64, x holding, bytes uint64) *Delivered {
+	uplink := peer.Uplink{Serial: x.ID.Serial(), Credit: x.Profile.CreditVersion, Epoch: x.Epoch, Bytes: bytes}
+	return &Delivered{federationtest.Gateway, peer.Delivered{Boot: 1, Number: number, Uplinks: []peer.Uplink{uplink}}}
+}
+
+func (h *till) deliver(x holding, bytes uint64) {
+	h.Deliver(uplinkBatch(h.batches, x, bytes))
+	h.batches++
+}
+
+func (h *till) balance(row Row) int64 { return h.info(h.subscribers.at(row)).BalanceBytes }
+
+func (h *till) records() []billing.Charge {
+	for h.needsBeat() {
+		h.Beat(&h.ledger, 0)
+	}
+	return h.ledger.Read(0, math.MaxInt32).Records
+}
+
+func (h *till) billed(row Row) (bytes uint64) {
+	for _, r := range h.records() {
+		if r.Usage.IMSI == payer(row) {
+			bytes += r.Usage.UplinkBytes + r.Usage.DownlinkBytes
+		}
+	}
+	return bytes
+}
+
+func fedSince[E peer.FeedEntry](h *till, to session.ShardID) []E {
+	return fed[E](&fixture{State: h.State, now: 1, read: h.read}, to)
+}
+
+// whole codes all of a home's state.
+type whole struct{ *State }
+
+func (w whole) Code(c *wire.Codec) {
+	w.streams.Code(c)
+	w.State.Code(c)
+	w.CodeBooks(c)
+}
+
+func (h *till) restart(t rapid.TB) {
+	snapshot := wire.Append(nil, whole{h.State})
+	h.State = New(h.self, counted, h.key, &stream.Set{})
+	err := wire.Decode(snapshot, whole{h.State})
+	if err != nil || !bytes.Equal(wire.Append(nil, whole{h.State}), snapshot) {
+		t.Fatalf("the snapshot does not restore to itself: %v", err)
+	}
+}
+
+// An honest phone moves, attaches and gets new balances. Its counts come late, in any order and any number of times.
+func TestLateAndRepeatedCountsAreBilledOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := newTill()
+		x := h.attach(0, firstPlane)
+		var reports []func()
+		var batches []*Delivered
+		var tenures []holding
+		taken, delivered, underCredit := map[session.Account]uint64{}, uint64(0), map[session.Version]int64{}
+		carry := func(t *rapid.T) uint64 {
+			bytes := rapid.Uint64Range(1, 9000).Draw(t, "bytes")
+			delivered, tenures = delivered+bytes, append(tenures, x)
+			underCredit[x.Profile.CreditVersion] += int64(bytes)
+			return bytes
+		}
+		other := func() session.ShardID { return firstPlane + secondPlane - x.shard }
+		t.Repeat(map[string]func(*rapid.T){
+			"downlink": func(t *rapid.T) {
+				taken[x.account()] += carry(t)
+				by, n := x, x.received(taken[x.account()])
+				reports = append(reports, func() { h.count(by, 0, n) }, func() { h.count(x, 0, n) })
+			},
+			"uplink": func(t *rapid.T) { batches = append(batches, uplinkBatch(uint64(len(batches)), x, carry(t))) },
+			"a report arrives": func(t *rapid.T) {
+				if len(reports) > 0 {
+					reports[rapid.IntRange(0, len(reports)-1).Draw(t, "which")]()
+				}
+			},
+			"a batch arrives": func(t *rapid.T) {
+				if len(batches) > 0 {
+					h.Deliver(batches[rapid.Uint64Range(0, min(h.Batches(federationtest.Gateway, 1), uint64(len(batches)-1))).Draw(t, "which")])
+				}
+			},
+			"handover": func(*rapid.T) { x = h.handOver(0, other()) },
+			"resume":   func(*rapid.T) { x = h.resume(0, other()) },
+			"attach":   func(*rapid.T) { x = h.attach(0, other()) },
+			"balance": func(*rapid.T) {
+				h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
+				x = h.present(0)
+			},
+			"beat":    func(*rapid.T) { h.Beat(&h.ledger, 0) },
+			"restart": func(t *rapid.T) { h.restart(t) },
+		})
+		for _, report := range reports {
+			report()
+		}
+		for _, batch := range batches {
+			h.Deliver(batch)
+		}
+		if h.billed(0) != delivered || h.balance(0) != startingBalance-underCredit[x.Profile.CreditVersion] || h.books.refused != 0 {
+			t.Fatalf("%d bytes delivered, %d billed, %d counts refused; the balance is %d", delivered, h.billed(0), h.books.refused, h.balance(0))
+		}
+		for _, r := range h.records() {
+			if r.Served == 0 || r.Usage.Epoch == 0 || r.Usage.Address != x.Address {
+				t.Errorf("a record names no owner, or the wrong address: %+v", r)
+			}
+		}
+	})
+}
+
+func TestOnlyAWarrantOfTheSameSubscriberBillsIt(t *testing.T) {
+	h := newTill()
+	victim, own := h.attach(0, firstPlane), h.attach(1, secondPlane)
+	stolen, forged, misnamed := victim, own, own
+	stolen.shard = secondPlane
+	forged.IMSI, forged.ID = victim.IMSI, own.ID^session.ID(own.IMSI.Hash()^victim.IMSI.Hash())
+	misnamed.IMSI = victim.IMSI
+	for what, by := range map[string]holding{"another's": own, "another shard's": stolen, "a forged": forged, "a misnamed": misnamed, "no": {shard: secondPlane}} {
+		h.count(by, 0, victim.received(100),
+			session.Count{Account: victim.account(), Kind: session.SentToPhones, Bytes: 100},
+			session.Count{Account: victim.account(), Kind: session.Receipt, Bytes: 100})
+		if by.IMSI == victim.IMSI {
+			h.count(by, 5000)
+		}
+		row, charged := h.Charge(by.shard, &peer.Bill{Usage: callRecord(by), Warrant: by.Warrant})
+		if h.billed(0) != 0 || h.subscribers.at(0).spend().Bytes != 0 || charged && row == 0 {
+			t.Fatalf("%s warrant has billed the victim", what)
+		}
+	}
+	h.count(victim, 0, session.Count{Account: session.Account{Session: victim.ID}, Kind: session.SentToPhones, Bytes: 60})
+	if h.billed(0) != 60 {
+		t.Errorf("a receipt for 100 of 60 bytes sent bills %d", h.billed(0))
+	}
+}
+
+func callRecord(x holding) session.Usage {
+	return session.Usage{IMSI: x.IMSI, Session: x.ID, Epoch: x.Epoch, Kind: session.UsageCall, ID: 1, Units: 1}
+}
+
+func TestAFormerOwnerCanBillOnlySoMuch(t *testing.T) {
+	h := newTill()
+	left := h.attach(0, firstPlane)
+	h.handOver(0, secondPlane)
+	for i := range uint64(100) {
+		h.count(left, 0, left.received(i<<30))
+		h.handOver(0, firstPlane)
+		h.handOver(0, secondPlane)
+	}
+	h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
+	h.count(left, 0, h.present(0).received(1000))
+	h.count(left, 0, h.attach(0, secondPlane).received(1000))
+	if h.billed(0) != billing.MaxArrears || h.balance(0) != startingBalance {
+		t.Errorf("it has billed %d bytes, and left a new balance of %d", h.billed(0), h.balance(0))
+	}
+}
+
+func TestAFormerOwnerCanSubmitOnlySoManyRecords(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		h := newTill()
+		left := h.attach(0, firstPlane)
+		present := h.attach(0, secondPlane)
+		if forgotten {
+			h.books.tabs.ForgetOldest()
+		}
+		charged := func(by holding, u session.Usage) bool {
+			_, ok := h.Charge(by.shard, &peer.Bill{Usage: u, Warrant: by.Warrant})
+			return ok
+		}
+		huge := callRecord(left)
+		huge.Kind, huge.UplinkBytes = session.UsageMetered, billing.MaxArrears+1
+		if charged(left, huge) {
+			t.Error("it has put any number of bytes in a record")
+		}
+		records := 0
+		for records < 1<<20 && charged(left, callRecord(left)) {
+			records++
+		}
+		if records != 1<<16 || !charged(present, callRecord(present)) {
+			t.Errorf("it has billed %d records", records)
+		}
+	}
+}
+
+func TestAnEndedSessionIsBilledForAWeekAndNeverTwice(t *testing.T) {
+	h := newTill()
+	old := h.attach(0, firstPlane)
+	present := h.attach(0, secondPlane)
+	for range billing.KeepMinutes {
+		h.Minute()
+	}
+	h.records()
+	h.count(old, 0, old.received(700))
+	h.Minute()
+	if h.billed(0) != 700 || h.books.tabs.Get(old.ID) != nil {
+		t.Fatalf("%d bytes billed; the tab is %+v", h.billed(0), h.books.tabs.Get(old.ID))
+	}
+	h.count(present, 0, old.received(700))
+	if h.billed(0) != 700 || h.books.refused != 1 {
+		t.Errorf("%d bytes billed, and %d counts refused", h.billed(0), h.books.refused)
+	}
+}
+
+func TestForgettingASessionSettlesItsSubscribersEarlierRecords(t *testing.T) {
+	h := newTill()
+	for range 3 {
+		x := h.attach(0, firstPlane)
+		h.ledger.Add(0, firstPlane, &session.Usage{Kind: session.UsageCall, ID: session.RecordID(x.Epoch)<<32 + 1})
+	}
+	before := len(wire.Append(nil, &h.ledger))
+	h.minute += billing.KeepMinutes + 1
+	h.records()
+	if after := len(wire.Append(nil, &h.ledger)); after >= before {
+		t.Errorf("the ledger's state went from %d to %d bytes", before, after)
+	}
+}
+
+func TestAnIdleSessionHasNoTab(t *testing.T) {
+	h := newTill()
+	h.attach(0, firstPlane)
+	x := h.handOver(0, secondPlane)
+	h.Charge(x.shard, &peer.Bill{Usage: callRecord(x), Warrant: x.Warrant})
+	h.count(holding{shard: firstPlane}, 0, session.Count{Account: session.Account{Session: x.ID + 1, Credit: 1}, Kind: session.Receipt, Bytes: 1})
+	if h.books.tabs.Get(x.ID) != nil || h.books.tabs.Get(x.ID+1) != nil {
+		t.Error("there is a tab")
+	}
+}
+
+func TestARestartedGatewaysOldBatchIsNotBilledAgain(t *testing.T) {
+	h := newTill()
+	x := h.attach(0, firstPlane)
+	var last []*Delivered
+	for boot := range uint64(3 * maxIncarnations) {
+		batch := uplinkBatch(0, x, 10)
+		batch.Boot, last = boot, append(last, batch)
+		for _, repeated := range last[max(len(last)-maxIncarnations, 0):] {
+			h.Deliver(repeated)
+		}
+	}
+	if h.billed(0) != 30*maxIncarnations || len(h.books.gateways) != maxIncarnations {
+		t.Errorf("%d bytes billed, and %d incarnations kept", h.billed(0), len(h.books.gateways))
+	}
+}
+
+func BenchmarkDeliver(b *testing.B) {
+	const sessions = 100_000
+	h := newTill()
+	var uplinks []peer.Uplink
+	for row := range Row(sessions) {
+		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: 1 << 60})
+		id := session.NewID(h.self, uint64(row)+1)
+		h.subscribers.at(row).latest = id
+		h.sessions.Put(id, &live{id: id, row: row, owner: firstPlane, epoch: 1})
+		uplinks = append(uplinks, peer.Uplink{Serial: uint64(row)*7919%sessions + 1, Credit: 1, Epoch: 1, Bytes: 2200})
+	}
+	for b.Loop() {
+		h.Deliver(&Delivered{federationtest.Gateway, peer.Delivered{Number: h.batches, Uplinks: uplinks}})
+		h.batches++
+		h.Beat(&h.ledger, 0)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/sessions, "ns/entry")
+}

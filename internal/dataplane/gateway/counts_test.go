@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/protocol/peer"
+)
+
+const countsBoot = 7
+
+var countsHomes = []session.ShardID{1 << 8, 2 << 8}
+
+type countsLetter struct {
+	node session.NodeID // at the home's end
+	msg  []byte
+}
+
+// countsRig is a gateway's counts, and homes that apply each number once.
+type countsRig struct {
+	*counts
+	now     mono.Time
+	sent    []countsLetter
+	answers []countsLetter
+	batches map[session.ShardID]uint64
+	billed  map[session.Account]uint64
+}
+
+func newCountsRig() *countsRig {
+	r := &countsRig{now: 1, batches: map[session.ShardID]uint64{}, billed: map[session.Account]uint64{}}
+	r.counts = newCounts(countsBoot, r)
+	return r
+}
+
+func (r *countsRig) Pick(_ mono.Time, id session.ShardID, preferred int) session.NodeID {
+	return id.Node(preferred % 3)
+}
+
+func (r *countsRig) Send(_ mono.Time, to session.NodeID, _ mesh.Lane, msg []byte) {
+	r.sent = append(r.sent, countsLetter{to, msg})
+}
+
+func (r *countsRig) pass(d time.Duration) {
+	r.now = r.now.Add(d)
+	r.flush(r.now)
+}
+
+// arrive has the home take a batch, and returns the acknowledgement.
+func (r *countsRig) arrive(l countsLetter) countsLetter {
+	d, home := peer.ReadGatewayMessage(l.msg).(*peer.Delivered), l.node.Shard()
+	if d.Number >= r.batches[home] {
+		r.batches[home] = d.Number + 1
+		for _, u := range d.Uplinks {
+			r.billed[session.Account{Session: session.NewID(home, u.Serial), Credit: u.Credit}] += u.Bytes
+		}
+	}
+	return countsLetter{l.node, peer.GatewayMessage(&peer.Logged{Boot: d.Boot, Number: d.Number})}
+}
+
+// exchange lets three seconds pass, and answers what is then sent to the homes that are reachable.
+func (r *countsRig) exchange(reachable func(session.ShardID) bool) {
+	r.sent = nil
+	r.pass(3 * time.Second)
+	for _, l := range r.sent {
+		if reachable(l.node.Shard()) {
+			r.receive(r.now, l.node, r.arrive(l).msg)
+		}
+	}
+}
+
+func everyHome(session.ShardID) bool { return true }
+
+func TestEveryByteIsBilledOnceThroughLossRepeatsAndReordering(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r, delivered := newCountsRig(), map[session.Account]uint64{}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				id := session.NewID(rapid.SampledFrom(countsHomes).Draw(t, "home"), rapid.Uint64Range(1, 3).Draw(t, "serial"))
+				a := session.Account{Session: id, Credit: session.Version(rapid.IntRange(1, 2).Draw(t, "credit"))}
+				bytes := rapid.Uint64Range(1, 1000).Draw(t, "bytes")
+				delivered[a] += bytes
+				r.add(a, 1, bytes)
+			},
+			"wait": func(t *rapid.T) { r.pass(time.Duration(rapid.IntRange(0, 900).Draw(t, "ms")) * time.Millisecond) },
+			"any batch arrives": func(t *rapid.T) {
+				if len(r.sent) > 0 {
+					r.answers = append(r.answers, r.arrive(rapid.SampledFrom(r.sent).Draw(t, "batch")))
+				}
+			},
+			"any answer arrives": func(t *rapid.T) {
+				if len(r.answers) > 0 {
+					l := rapid.SampledFrom(r.answers).Draw(t, "answer")
+					r.receive(r.now, l.node, l.msg)
+				}
+			},
+			"": func(t *rapid.T) {
+				if r.saved() && !maps.Equal(r.billed, delivered) {
+					t.Fatalf("it calls %v saved, with %v billed", delivered, r.billed)
+				}
+			},
+		})
+		r.exchange(everyHome)
+		r.exchange(everyHome)
+		if !r.saved() || !maps.Equal(r.billed, delivered) || r.flush(r.now) != mono.Never {
+			t.Errorf("%v were delivered, and %v billed", delivered, r.billed)
+		}
+	})
+}
+
+func TestBytesForAHomeOutOfReachMergeAndHoldUpNoOther(t *testing.T) {
+	r := newCountsRig()
+	away, near := session.Account{Session: session.NewID(countsHomes[0], 1)}, session.Account{Session: session.NewID(countsHomes[1], 1)}
+	tried := map[session.NodeID]bool{}
+	for range 1000 {
+		r.add(away, 1, 10)
+		r.add(near, 1, 10)
+		r.exchange(func(home session.ShardID) bool { return home == near.Session.Home() })
+		tried[r.sent[0].node] = true
+	}
+	waiting := len(r.byShard[away.Session.Home()].waiting)
+	if r.billed[near] != 10_000 || waiting != 1 || len(tried) != 3 || r.saved() {
+		t.Fatalf("billed %v, with %d entries waiting and %d replicas tried", r.billed, waiting, len(tried))
+	}
+	r.exchange(everyHome)
+	r.exchange(everyHome)
+	if r.billed[away] != 10_000 || !r.saved() {
+		t.Errorf("billed %v", r.billed)
+	}
+}
+
+func TestOnlyItsOwnAcknowledgementEndsABatch(t *testing.T) {
+	r, home := newCountsRig(), countsHomes[0]
+	r.add(session.Account{Session: session.NewID(home, 1)}, 1, 10)
+	r.pass(0)
+	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Boot: countsBoot + 1}))
+	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Boot: countsBoot, Number: 1}))
+	r.receive(r.now, countsHomes[1].Node(0), peer.GatewayMessage(&peer.Logged{Boot: countsBoot}))
+	r.receive(r.now, home.Node(0), nil)
+	if r.saved() {
+		t.Error("the batch is given up")
+	}
+}
+
+func TestAPollNamesTheBatchThatEndsWhatIsCountedNow(t *testing.T) {
+	const sessions = 2*peer.MaxUplinks + 1
+	r, home := newCountsRig(), countsHomes[0]
+	for serial := range uint64(sessions) {
+		r.add(session.Account{Session: session.NewID(home, 1+serial)}, 1, 10)
+	}
+	r.pass(0)
+	r.receive(r.now, home.Node(1), peer.GatewayMessage(&peer.Poll{Round: 9}))
+	polled := *peer.ReadGatewayMessage(r.sent[1].msg).(*peer.Polled)
+	if polled != (peer.Polled{Round: 9, Boot: countsBoot, End: 3}) {
+		t.Fatalf("got %+v", polled)
+	}
+	for range polled.End {
+		r.exchange(everyHome)
+	}
+	if len(r.billed) != sessions {
+		t.Errorf("%d sessions are billed", len(r.billed))
+	}
+}
