@@ -1,0 +1,133 @@
+package flow_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+const (
+	start  = pathtest.Start
+	farEnd = pathtest.FarEnd
+)
+
+var phone = pathtest.Address(0)
+
+func TestAWindowAgreesWithASetAndFailsClosed(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var (
+		w    flow.Window
+		high frame.Number = 2000
+	)
+	taken := map[frame.Number]bool{high: true}
+	w.Take(high)
+	for range 200_000 {
+		n := high + 5 - frame.Number(random.IntN(1200))
+		if random.IntN(500) == 0 {
+			n = high + frame.Number(random.IntN(3000))
+		}
+		want := taken[n] || n+flow.WindowPackets <= high
+		if w.Has(n) != want {
+			t.Fatalf("with %d the highest, Has(%d) should be %v", high, n, want)
+		}
+		if !want {
+			w.Take(n)
+			taken[n], high = true, max(high, n)
+		}
+	}
+}
+
+func TestOneWindowTellsAnotherItsLatest(t *testing.T) {
+	var from, to flow.Window
+	for _, n := range []frame.Number{5, 100, 102, 130} {
+		from.Take(n)
+	}
+	to.Take(101)
+	to.Merge(from.Latest())
+	for n := range frame.Number(140) {
+		want := n >= 100 && n <= 102 || n == 130
+		if to.Has(n) != want {
+			t.Errorf("Has(%d) should be %v", n, want)
+		}
+	}
+}
+
+func TestAReceiverTakesOneCopyAndFencesOldEpochs(t *testing.T) {
+	var in flow.Inbound
+	for i, step := range []struct {
+		epoch  session.Epoch
+		class  frame.Class
+		number frame.Number
+		want   flow.Verdict
+	}{
+		{1, frame.Voice, 1, flow.First},
+		{1, frame.Voice, 1, flow.Copy},
+		{1, frame.Data, 1, flow.First},  // each class has its own numbers
+		{2, frame.Voice, 1, flow.Copy},  // a repeat from the next core
+		{2, frame.Voice, 3, flow.First}, // overtakes what the source has in flight
+		{1, frame.Voice, 2, flow.Fenced},
+		{1, frame.Data, 2, flow.Fenced},
+		{2, frame.Voice, 2, flow.First}, // the fenced copy has left no trace
+		{2, frame.Voice, 1 << 40, flow.First},
+		{2, frame.Data, 1 << 40, flow.First},
+		{2, frame.Voice, 4, flow.Copy},  // an owner can stop the flows of a session that it holds
+		{3, frame.Voice, 5, flow.First}, // but not once it has lost it
+		{3, frame.Data, 3, flow.First},
+		{3, frame.Data, 3, flow.Copy},
+	} {
+		p := pathtest.Packet(phone, farEnd, step.class, step.number)
+		got := in.Judge(step.epoch, &p)
+		if got != step.want {
+			t.Fatalf("step %d, %+v: the verdict is %d", i, step, got)
+		}
+		if got == flow.First {
+			in.Take(start, step.epoch, &p)
+		}
+	}
+}
+
+func TestASessionOutlivesOnlyAnEarlierOneAndNotForEver(t *testing.T) {
+	in := flow.Inbound{Origin: 10, Epoch: 5, TakenAt: start}
+	earlier := &frame.Origin{ID: 9, Epoch: 4}
+	if !in.Outlives(start, earlier) || in.Outlives(start.Add(time.Minute), earlier) || in.Outlives(start, &frame.Origin{ID: 11, Epoch: 1}) {
+		t.Error("only a recent session should fence, and only one that came before it")
+	}
+}
+
+func TestMarkedTCPIsData(t *testing.T) {
+	ip := pathtest.UDP(phone, farEnd, 22, 22, 88, true)
+	ip[9] = 6
+	var out flow.Outbound
+	if out.Stamp(start, nil, ip).Class != frame.Data {
+		t.Error("it is stamped as voice")
+	}
+}
+
+func TestOthersCannotUseUpACallsAllowance(t *testing.T) {
+	var out flow.Outbound
+	const seconds = 20
+	var voiceBytes, frames int
+	for now := start; now < start.Add(seconds*time.Second); now = now.Add(20 * time.Millisecond) {
+		out.Heard(pathtest.UDP(phone, farEnd, 4000, 5000, 88, true))
+		for range 3 { // over 1 Mbit/s, from the same host
+			flood := out.Stamp(now, nil, pathtest.UDP(farEnd, phone, 5002, 4000, 1000, true))
+			if flood.Class == frame.Voice {
+				voiceBytes += flood.Size
+			}
+		}
+		call := out.Stamp(now, nil, pathtest.UDP(farEnd, phone, 5000, 4000, 88, true))
+		if call.Class != frame.Voice {
+			t.Fatalf("frame %d of the call is stamped as data", frames)
+		}
+		voiceBytes, frames = voiceBytes+call.Size, frames+1
+	}
+	most := (seconds + 2) * flow.VoiceBitsPerS / 8
+	if voiceBytes > most || voiceBytes < most/2 {
+		t.Errorf("%d bytes were voice; the allowance is %d", voiceBytes, most)
+	}
+}

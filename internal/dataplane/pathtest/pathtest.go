@@ -1,0 +1,143 @@
+// Package pathtest is what the tests of the packet path's parts share: a federation, packets, and a mesh that records.
+package pathtest
+
+import (
+	"encoding/binary"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/leg"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// The shards of Topology. Each has three replicas, but the gateway, which has one.
+const (
+	Ground  session.ShardID = 1 << 8
+	Plane   session.ShardID = 2 << 8
+	Sibling session.ShardID = 2<<8 | 1 // the second shard of that plane
+	Other   session.ShardID = 3 << 8   // another plane
+	Gateway session.ShardID = 4 << 8
+)
+
+// Start is when the tests' clocks start.
+const Start = mono.Time(time.Hour)
+
+// FarEnd is an address on the data network.
+const FarEnd session.Address = 192<<24 | 2<<8 | 1
+
+// File describes the federation.
+func File() federation.File {
+	return federationtest.File(1<<16,
+		federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3},
+		federationtest.Core{Kind: federation.Plane, Shards: 2, Replicas: 3},
+		federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3})
+}
+
+// Index checks a federation file, which must be sound.
+func Index(f federation.File) *federation.Topology {
+	t, err := federation.New(f)
+	if err != nil {
+		panic(err)
+	}
+	return t
+}
+
+// Topology is File, indexed.
+var Topology = Index(File())
+
+// Address returns the nth of the addresses whose legs are on replicas 0 and 1.
+func Address(n int) session.Address {
+	return (Topology.PoolOf(Ground).First/3 + 1 + session.Address(n)) * 3
+}
+
+// UDP returns a datagram of that size between two ports, marked as voice or not.
+func UDP(from, to session.Address, fromPort, toPort uint16, size int, voice bool) session.Packet {
+	be, ip := binary.BigEndian, make(session.Packet, size)
+	ip[0], ip[6], ip[8], ip[9] = 0x45, 0x40, 64, 17
+	if voice {
+		ip[1] = 46 << 2
+	}
+	be.PutUint16(ip[2:], uint16(size))
+	be.PutUint32(ip[12:], uint32(from))
+	be.PutUint32(ip[16:], uint32(to))
+	var sum uint32
+	for i := 0; i < 20; i += 2 {
+		sum += uint32(be.Uint16(ip[i:]))
+	}
+	sum = sum>>16 + sum&0xffff
+	be.PutUint16(ip[10:], ^uint16(sum+sum>>16))
+	be.PutUint16(ip[20:], fromPort)
+	be.PutUint16(ip[22:], toPort)
+	be.PutUint16(ip[24:], uint16(size-20))
+	return ip
+}
+
+// Packet returns a stamped packet of 88 bytes.
+func Packet(from, to session.Address, class frame.Class, n frame.Number) frame.Packet {
+	return frame.Pack(nil, class, n, UDP(from, to, 5004, 5004, 88, class == frame.Voice))
+}
+
+// Sent is a frame that was given to a Mesh.
+type Sent struct {
+	To session.NodeID
+	frame.Frame
+}
+
+// Mesh is a leg.Mesh that keeps the frames that it is given. Every node is usable but those in Down.
+type Mesh struct {
+	Down  map[session.NodeID]bool
+	to    []session.NodeID
+	ends  []int
+	bytes []byte
+}
+
+// Links returns a node's links through a new Mesh. Frames that it sends itself are kept like any others.
+func Links(self session.NodeID) (*leg.Links, *Mesh) {
+	m := &Mesh{Down: map[session.NodeID]bool{}}
+	return &leg.Links{Self: self, Topology: Topology, Now: Start, Mesh: m, Local: func(to session.NodeID, f frame.Frame) {
+		b := append(f.AppendHeader(nil), f.Packet.Bytes...)
+		copy(m.Frame(0, to, f.Leg, len(b)), b)
+	}}, m
+}
+
+// Frame implements leg.Mesh.
+func (m *Mesh) Frame(_ mono.Time, to session.NodeID, _ session.Leg, size int) []byte {
+	m.bytes = append(m.bytes, make([]byte, size)...)
+	m.to, m.ends = append(m.to, to), append(m.ends, len(m.bytes))
+	return m.bytes[len(m.bytes)-size:]
+}
+
+// Pick implements leg.Mesh.
+func (*Mesh) Pick(_ mono.Time, shard session.ShardID, preferred int) session.NodeID {
+	return shard.Node(preferred)
+}
+
+// Usable implements leg.Mesh.
+func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool { return len(m.Down) == 0 || !m.Down[id] }
+
+// Warm implements leg.Mesh.
+func (*Mesh) Warm(mono.Time, session.ShardID) {}
+
+// Forget drops the frames that are kept, and returns how many there were.
+func (m *Mesh) Forget() int {
+	n := len(m.to)
+	m.to, m.ends, m.bytes = m.to[:0], m.ends[:0], m.bytes[:0]
+	return n
+}
+
+// Take returns the frames that are kept, and forgets them. It panics if one is malformed.
+func (m *Mesh) Take() []Sent {
+	sent, start := make([]Sent, len(m.to)), 0
+	for i, end := range m.ends {
+		sent[i].To = m.to[i]
+		if !sent[i].Parse(append([]byte(nil), m.bytes[start:end]...)) {
+			panic("a malformed frame was sent")
+		}
+		start = end
+	}
+	m.Forget()
+	return sent
+}

@@ -1,0 +1,190 @@
+package servingpath
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+func TestOnlyTheTicketWithItsVouchersWakesAGrant(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*radio.Pass)
+		wakes  bool
+	}{
+		"the source's pass": {func(*radio.Pass) {}, true},
+		"no ticket":         {func(p *radio.Pass) { p.Ticket = session.Ticket{} }, false},
+		"another ticket":    {func(p *radio.Pass) { p.Ticket = ticketKey.Ticket(2, there) }, false},
+		"another spend":     {func(p *radio.Pass) { p.Spent.Bytes++ }, false},
+		"another downlink":  {func(p *radio.Pass) { p.Received++ }, false},
+	} {
+		r := newRig(0)
+		h := r.hold(0, session.Staged)
+		pass := h.pass()
+		c.change(&pass)
+		h.signal(&radio.Activate{Pass: pass})
+		if h.carried() != c.wakes || (r.asked.activated == 1) != c.wakes {
+			t.Errorf("%s: waking should be %v", name, c.wakes)
+		}
+	}
+}
+
+func TestTheTargetStartsFromTheSourcesSpend(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Staged)
+	h.Profile.Prepaid, h.Profile.AllowanceBytes, h.Profile.CreditVersion = true, 1000, 1
+	r.Hold(h.Held)
+	h.Spent = session.Spend{CreditVersion: 1, Bytes: 900}
+	h.signal(&radio.Activate{Pass: h.pass()})
+	if !h.carried() || h.carried() {
+		t.Error("one packet of 88 bytes should fit, and no more")
+	}
+}
+
+func TestTheTargetSendsWhatThePhoneMissed(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Staged)
+	h.downlink(anchor, 1, false)
+	r.wait(keptFor)
+	for n := frame.Number(2); n <= 5; n++ {
+		h.downlink(anchor, n, false)
+		h.downlink(there, n, false)
+	}
+	_, early := h.heard()
+	h.signal(&radio.Activate{Pass: h.pass(), Taken: []radio.Taken{{Origin: 1, Class: frame.Voice, High: 4, Bits: 0b101}}})
+	_, packets := h.heard()
+	if early != nil || !slices.Equal(packets, []frame.Number{3, 5}) {
+		t.Errorf("the phone got %v before its ticket and %v after", early, packets)
+	}
+	h.Radio++
+	r.Hold(h.Held) // the log has yet to hear of the ticket
+	if !h.carried() {
+		t.Error("the log has put the grant back to sleep")
+	}
+}
+
+func TestACallAsksToMoveOnceTheAnchorIsCopying(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	h.downlink(anchor, 1, false)
+	h.signal(&radio.Heard{Target: there.Core()})
+	claims := r.mesh.Take()
+	h.downlink(anchor, 2, false)
+	if len(claims) != 3 || claims[0].Target != there || r.asked.heard != 0 {
+		t.Fatalf("it sent %+v, and asked for %d releases", claims, r.asked.heard)
+	}
+	h.downlink(anchor, 3, true)
+	if r.asked.heard != 1 {
+		t.Error("it has not asked for the release")
+	}
+}
+
+func TestASourceLingersOnlyForAMomentAndNotOnceTheHomeMayAct(t *testing.T) {
+	for name, end := range map[string]func(*rig, *handset){
+		"time passes":             func(r *rig, _ *handset) { r.wait(lingerFor) },
+		"the release is reported": func(r *rig, h *handset) { h.Reported = true; r.Hold(h.Held) },
+	} {
+		r := newRig(0)
+		h := r.hold(0, session.Serving)
+		h.downlink(anchor, 1, true)
+		h.release()
+		h.downlink(anchor, 2, true)
+		signals, packets := h.heard()
+		release := first[*radio.Release](signals)
+		if release == nil || !release.Lull || len(packets) != 2 || r.mesh.Forget() != 0 {
+			t.Fatalf("the phone got %+v and %v", release, packets)
+		}
+		end(r, h)
+		h.downlink(anchor, 3, false)
+		passedOn := shardsOf(r.mesh.Take())
+		carried := h.carried()
+		signals, packets = h.heard()
+		if carried || packets != nil || first[*radio.Release](signals) == nil || !slices.Equal(passedOn, []session.ShardID{there}) {
+			t.Errorf("when %s: carried %v, sent the phone %v and %v, passed on to %v", name, carried, signals, packets, passedOn)
+		}
+	}
+}
+
+func TestAFrameCannotCircleBetweenCores(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	h.release()
+	f, passes := frame.Frame{Kind: frame.Downlink, Origin: frame.Origin{ID: 1}, Packet: pathtest.Packet(pathtest.FarEnd, h.Address, frame.Data, 1)}, 0
+	for r.Downlink(anchor, &f); r.mesh.Forget() > 0 && passes < 100; r.Downlink(anchor, &f) {
+		passes++
+	}
+	if passes != frame.MaxHops {
+		t.Errorf("it was passed on %d times", passes)
+	}
+}
+
+func TestDownlinkIsKeptWhileThePhoneIsAway(t *testing.T) {
+	h := newRig(0).hold(0, session.Serving)
+	h.signal(&radio.Away{For: 100 * time.Millisecond})
+	h.downlink(anchor, 1, false)
+	_, away := h.heard()
+	h.signal(&radio.Activate{})
+	_, back := h.heard()
+	if away != nil || len(back) != 1 {
+		t.Errorf("it got %v while away, and %v on its return", away, back)
+	}
+}
+
+func TestAPacketLeavesTheCoreUnlessItsReceiverIsServedHere(t *testing.T) {
+	for phase, want := range map[session.Phase][]session.ShardID{
+		session.Serving:     {here},
+		session.Staged:      {there, anchor},
+		session.Released:    {there, anchor},
+		session.Surrendered: {pathtest.Sibling, anchor},
+	} {
+		r := newRig(0)
+		sender, receiver := r.hold(0, session.Serving), r.hold(1, phase)
+		if phase == session.Released {
+			receiver.release()
+		}
+		got := shardsOf(sender.send(receiver.Address, frame.Voice))
+		if !slices.Equal(got, want) {
+			t.Errorf("for a receiver that is %v, it goes to %v, want %v", phase, got, want)
+		}
+	}
+}
+
+func TestAnotherShardIsTrustedOnlyWhileItSaysThatItServesTheReceiver(t *testing.T) {
+	r := newRig(0)
+	h, receiver := r.hold(0, session.Serving), pathtest.Address(1)
+	expect := func(when string, want ...session.ShardID) {
+		t.Helper()
+		got := shardsOf(h.send(receiver, frame.Voice))
+		if !slices.Equal(got, want) {
+			t.Errorf("%s it goes to %v, want %v", when, got, want)
+		}
+	}
+	found := &frame.Frame{Origin: frame.Origin{ID: uint64(h.ID)}, Address: receiver, Phase: session.Serving}
+	expect("at first", pathtest.Sibling, anchor)
+	r.Found(there, found)
+	r.wait(seekFor)
+	expect("with no answer from this core", anchor)
+	r.Found(pathtest.Sibling, found)
+	expect("once found", pathtest.Sibling)
+	r.wait(servedFor)
+	expect("when that shard falls silent", pathtest.Sibling, anchor)
+}
+
+func TestTheLegsOfAnOnBoardCallShareNoReplica(t *testing.T) {
+	for _, legs := range []session.Replicas{session.NewReplicas(0, 1), session.NewReplicas(1, 2), session.NewReplicas(2, 0), session.NewReplicas(1, 0)} {
+		var to [session.Legs]int
+		for replica := range to {
+			r := newRig(replica)
+			sender, receiver := r.hold(0, session.Serving), r.hold(1, session.Serving)
+			r.Claim(&frame.Frame{Origin: frame.Origin{ID: uint64(receiver.ID), Epoch: receiver.Epoch}, Replicas: legs})
+			to[replica] = sender.send(receiver.Address, frame.Voice)[0].To.Replica()
+		}
+		if to[0] == to[1] || to[0] == 1 || to[1] == 0 || !legs.Has(to[0]) || !legs.Has(to[1]) {
+			t.Errorf("replicas 0 and 1 send to %v for a receiver on %d and %d", to, legs.Of(0), legs.Of(1))
+		}
+	}
+}
