@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"regexp"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -13,6 +14,9 @@ import (
 )
 
 const authType = "5G_AKA"
+
+// hintLimit is how long the home that a SUCI names may take, before the subscriber is looked for at every home.
+const hintLimit = time.Second
 
 var servingNetworkPattern = regexp.MustCompile(`^5G:mnc\d{3}\.mcc\d{3}\.3gppnetwork\.org(:[A-F0-9]{11})?$`)
 
@@ -56,9 +60,13 @@ func (s *Server) vector(ctx context.Context, supiOrSuci string, r vectorRequest)
 	}
 	request.IMSI = imsi
 	// Many SIMs carry a routing indicator that means nothing here, so it is only a hint.
-	if t := s.node.Topology(); t.Is(routing, federation.Ground) {
-		if v, p = s.ask(ctx, t.HomeShard(routing, imsi), request); v.Cause != session.CauseUnknownSubscriber {
-			return imsi, v, p
+	t := s.node.Topology()
+	if t.Is(routing, federation.Ground) {
+		hinted, cancel := context.WithTimeout(ctx, hintLimit)
+		v, err := admin.Do(hinted, s.node, t.HomeShard(routing, imsi), request)
+		cancel()
+		if err == nil && v.Cause != session.CauseUnknownSubscriber {
+			return imsi, v, causeProblem(v.Cause)
 		}
 	}
 	home, p := s.findHome(ctx, imsi)
