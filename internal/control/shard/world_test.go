@@ -108,6 +108,10 @@ func (m *member) ToShard(to session.ShardID, preferred int, bulk bool, msg []byt
 	}
 }
 
+func (w *world) node(id session.NodeID) *member {
+	return w.nodes[slices.IndexFunc(w.nodes, func(m *member) bool { return m.id == id })]
+}
+
 func (w *world) leader(of session.ShardID) *member {
 	w.t.Helper()
 	i := slices.IndexFunc(w.nodes, func(m *member) bool { return m.id.Shard() == of && m.status.Quorum })
