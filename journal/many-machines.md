@@ -70,3 +70,20 @@ A later set of 117 machines dropped 5,000 calls of `tidewater-peak` in each of t
 was run there: it dropped 10,073, and UDP echoes beside it took up to 985 ms. The checker was left as it is, so those two runs count as violating `stale_rejected`.
 
 **Still open.** Nothing turns from a link that delays packets for a moment, in less than the time that a dead one takes to notice.
+
+## The lab did not keep up
+
+**A run straight after another waited 5 minutes for hosts that never joined.** The first host keeps its board open for a few seconds after the verdict, until every host has said
+that it has read it. A host that was quick started its next run and reached the *old* board. With the same scenario it was taken for a host coming back from a power cut, and with
+another it was refused. Either way it exited, and the new first host waited for it. Over loopback, three runs in a row on eight hosts never showed this, since all left within
+milliseconds. It took a lost host, for which the first waits: then two of three hosts were turned away, and the first waited as it had on real machines.
+A board now has a random name, which a host learns by joining. One that is ending lets nobody join, and a straggler of the last run is told that its run is over.
+
+**A 90 s run of 5 million phones did not finish in 500 s.** That run was not repeated, so the cause is inferred. Each of its 35 hosts with phones read the whole export to find its own
+subscribers: about 50 million records, 35 times, through the homes' tunnels. A filter in the operator's API would spare the network, but the homes would still scan everything 35 times, and
+no carrier needs it. Passing bills through the first host would put the whole export on one link. So the hosts share out the ledgers and post each bill to its subscriber's host.
+
+With 8 hosts over loopback and 420,000 records, one host read 7.7 MB during the drain in place of 22.5 MB. Its processor time barely moved (0.54 s against 0.59 s, one run each on a
+busy machine), so at that size something else, probably the polling, costs more than the records.
+
+**The crowds' own time.** In `one-storm`, 27% of a crowd's time is system calls, and about 40% is the phones' protocol and its prefetching. No change of design was found for the rest.
