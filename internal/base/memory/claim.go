@@ -1,6 +1,21 @@
 package memory
 
-import "golang.org/x/sys/unix"
+import (
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// claim takes address space from the heap and touches next to none of it. A make would
+// clear it all, and so make it resident, whenever it began in pages used before.
+// A Builder's room is never cleared.
+func claim() []byte {
+	var room strings.Builder
+	room.Grow(claimable())
+	room.WriteByte(0) // an empty string need not point anywhere
+	return unsafe.Slice(unsafe.StringData(room.String()), room.Cap())
+}
 
 // claimable returns how much address space the heap may claim in advance: mostHeapBytes,
 // or less on a machine that would not grant four times as much. Go dies if a claim is refused.

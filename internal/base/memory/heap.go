@@ -42,7 +42,7 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room.
 func PrepareHeap(ctx context.Context) {
-	space := make([]byte, claimable())
+	space := claim()
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()

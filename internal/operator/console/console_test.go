@@ -124,7 +124,7 @@ func TestSearchBarAndTopUp(t *testing.T) {
 
 	b.Click("#bar")
 	b.Shows("#facts", "001010000000007 · barred")
-	b.Click("#bar")
+	b.Click("#unbar")
 	b.Shows("#facts", "on plane-2.0")
 	b.Click("#top-up")
 	b.Shows("#facts", "Balance105 MB")
@@ -142,6 +142,49 @@ func TestSearchBarAndTopUp(t *testing.T) {
 			t.Errorf("the balance is %d, want 125 MB", got)
 		}
 	})
+}
+
+func TestOneDeliberateClickMakesOneChangeToThePersonNamed(t *testing.T) {
+	f := startFake(t, 2, nil)
+	b := f.open(t, access.Admin)
+	b.Type("#search", "001010000000007")
+	b.Shows("#facts", "001010000000007")
+	b.Click("#top-up")
+	b.Shows("#outcome", "Added 100 MB")
+	b.ClickAgain("#top-up")
+	b.Type("#megabytes", "20\r")
+	b.Shows("#outcome", "Added 20 MB")
+	b.Press('\r', true)
+	b.Click("#bar")
+	b.Shows("#outcome", "Barred")
+	b.ClickAgain("#bar")
+
+	// A slow home, and an impatient hand.
+	f.with(func() {
+		b.Click("#top-up")
+		b.Click("#top-up")
+		b.Shows("#outcome", "Wait for the answer")
+		b.Type("#search", "9")
+		b.Until(`document.getElementById("bar").checkVisibility()`, "false")
+	})
+	b.Shows("#elsewhere", "001010000000007: Added 20 MB")
+	b.Shows("#search-note", "No subscriber matches")
+	b.Until(`document.getElementById("bar").checkVisibility()`, "false")
+	f.with(func() {
+		if s := f.subscribers[7]; s.BalanceBytes != 145e6 || !s.Profile.Barred || s.Profile.Version != 5 {
+			t.Errorf("three top-ups and a bar left %d bytes and %+v", s.BalanceBytes, s.Profile)
+		}
+	})
+	b.CheckClean()
+}
+
+func TestTheSearchBoxTakesKeysAndLetsGo(t *testing.T) {
+	b := startFake(t, 2, nil).open(t, access.Reader)
+	b.Type("#search", "001010000000029\b")
+	b.Until(`document.getElementById("search").value + "."`, "00101000000002.")
+	b.Has("#found tr", 10)
+	b.Press('\t', false)
+	b.Until(`document.activeElement.id !== "search"`, "true")
 }
 
 func TestTextStaysText(t *testing.T) {

@@ -14,6 +14,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has no leader, so it saves nothing and soon stops forwarding. Bring a majority of its nodes back."
+      - alert: BatonShardDown
+        expr: >-
+          max by (shard) (label_replace(baton_expected_shard, "shard", "$1", "expected", "(.*)"))
+          unless on (shard) baton_leader
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.shard }} answers. Bring a majority of its nodes back."
+      - alert: BatonDown
+        expr: absent(up{job="baton"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of the federation answers."
       - alert: BatonNodeStuckRecovering
         expr: baton_suspect == 1
         for: 2m
@@ -37,6 +51,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has no word from {{ $labels.home }}. It refuses that home's attaches and handovers, and stops serving them when its lease ends."
+      - alert: BatonNoGateway
+        expr: max by (core, shard) (baton_warnings{code="no_gateway"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.shard }} hears no gateway for some route, so its phones cannot reach that network. Run baton status for the name."
       - alert: BatonLongDetour
         expr: max by (core, peer) (baton_link_detoured) == 1
         for: 2h # longer than an orbit, in which a plane may see no station for a while
@@ -44,9 +64,7 @@ groups:
         annotations:
           summary: "{{ $labels.core }} has reached {{ $labels.peer }} only through another core for two hours. Check the direct link."
       - alert: BatonCallsDropped
-        expr: >-
-          sum by (core) (increase(baton_voice_gap_seconds_count[5m]))
-          - sum by (core) (increase(baton_voice_gap_seconds_bucket{le="0.3"}[5m])) > 0
+        expr: sum by (core) (increase(baton_calls_dropped_total[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Phones in calls went unserved for over 300 ms on their way to {{ $labels.core }}."

@@ -58,6 +58,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if t.Is(status.Node.Core(), federation.Ground) {
 		s.ground(status)
 	}
+	s.otherShards(status.Node)
 	s.links(status.Links)
 	s.voiceGap(status.GapBuckets)
 	counters := map[string]uint64{}
@@ -127,6 +128,19 @@ func (s scrape) ground(status admin.NodeStatus) {
 	s.gauge("anchor_sessions", "Sessions whose address the shard anchors.", status.Anchored)
 }
 
+// otherShards names the shards that should be there, since one with every node dead cannot say so itself.
+// The ground speaks for all, and planes for the ground.
+func (s scrape) otherShards(self session.NodeID) {
+	t := s.topology
+	for _, core := range t.Cores {
+		if core.Kind == federation.Ground || core.Kind == federation.Plane && t.Is(self.Core(), federation.Ground) {
+			for i := range core.Shards {
+				s.gaugeBy("expected_shard", "1 for a shard that the federation file has.", "expected", t.ShardName(core.ID.Shard(i)), 1)
+			}
+		}
+	}
+}
+
 func (s scrape) links(links []admin.Link) {
 	for _, link := range links {
 		peer := s.coreName(link.Core)
@@ -145,9 +159,13 @@ func (s scrape) voiceGap(buckets []uint64) {
 		}
 		cumulative[bound.Seconds()] = total
 	}
+	// An alert cannot subtract two buckets for this: Prometheus extrapolates each in its own way.
+	var dropped uint64
 	if len(buckets) > len(admin.GapBounds) {
-		total += buckets[len(admin.GapBounds)]
+		dropped = buckets[len(admin.GapBounds)]
 	}
+	total += dropped
+	s.send(s.desc("calls_dropped_total", "Handovers that left a call unserved for over 300 ms."), prometheus.CounterValue, float64(dropped))
 	desc := s.desc("voice_gap_seconds", "How long a phone in a call went unserved at a handover, as the phone reports it.")
 	s.out <- prometheus.MustNewConstHistogram(desc, total, math.NaN(), cumulative)
 }

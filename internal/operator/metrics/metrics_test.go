@@ -68,6 +68,8 @@ func TestScrapeShowsTheStatus(t *testing.T) {
 		`baton_link_detoured{peer="ground-2"} 1`,
 		`baton_activations_total{} 12`,
 		`baton_knocks_total{} 5`,
+		`baton_calls_dropped_total{} 3`,
+		`baton_expected_shard{expected="ground-2.0"} 1`,
 		`baton_voice_gap_seconds_bucket{le="0.01"} 5`,
 		`baton_voice_gap_seconds_bucket{le="0.3"} 7`,
 		`baton_voice_gap_seconds_count{} 10`,

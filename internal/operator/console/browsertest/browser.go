@@ -3,6 +3,7 @@ package browsertest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 )
 
 // Hostile is text that would run a script or add an element if a page took it for markup.
@@ -81,12 +85,42 @@ func (b *Browser) Click(selector string) {
 	b.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
+// ClickAgain is the second click of a double click, however long after the first.
+func (b *Browser) ClickAgain(selector string) {
+	b.t.Helper()
+	var x, y float64
+	middle := b.Eval(fmt.Sprintf("(r => `${r.x + r.width/2} ${r.y + r.height/2}`)(document.querySelector(%q).getBoundingClientRect())", selector))
+	if _, err := fmt.Sscan(middle, &x, &y); err != nil {
+		b.t.Fatal(err)
+	}
+	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+}
+
 // Type replaces a field's text, key by key.
 func (b *Browser) Type(selector, text string) {
 	b.t.Helper()
 	b.do(chromedp.WaitVisible(chromedp.CSS(selector)))
-	b.Eval(fmt.Sprintf("document.querySelector(%q).value = ''", selector))
-	b.do(chromedp.SendKeys(chromedp.CSS(selector), text))
+	b.Eval(fmt.Sprintf("(e => { e.value = ''; e.focus() })(document.querySelector(%q))", selector))
+	for _, key := range text {
+		b.Press(key, false)
+	}
+}
+
+// Press presses a key, or lets a held one repeat. As from a keyboard, its character comes with
+// the key's going down, so a page that cancels that event gets no character.
+func (b *Browser) Press(key rune, repeat bool) {
+	b.t.Helper()
+	events := kb.Encode(key)
+	down, up := events[0], events[len(events)-1]
+	if len(events) == 3 {
+		down.Text, down.UnmodifiedText = events[1].Text, events[1].UnmodifiedText
+	}
+	down.AutoRepeat = &repeat
+	b.do(chromedp.Func(func(ctx context.Context, t *chromedp.Target) error {
+		_, downErr := cdp.Call(ctx, t, input.DispatchKeyEvent, *down)
+		_, upErr := cdp.Call(ctx, t, input.DispatchKeyEvent, *up)
+		return errors.Join(downErr, upErr)
+	}))
 }
 
 // Eval returns the value of a JavaScript expression, as a string.

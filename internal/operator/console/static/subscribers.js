@@ -7,28 +7,49 @@ const mostFound = 20;
 
 let mayChange = false;
 let shown = null; // the subscriber whose facts are on the page
+let typing; // the timer of the next search
 let searches = 0; // an answer to any search but the latest is dropped
+let changing = false; // a change is on its way, and no other may start
 // A top-up keeps its key until it is answered, so that trying again cannot add twice.
-let unansweredTopUp = null;
+const unansweredTopUps = new Map();
 
 export function startSubscribers(role) {
   mayChange = role === "admin";
-  let typing;
-  byId("search").oninput = () => {
-    clearTimeout(typing);
+  byId("search").addEventListener("input", () => {
+    forgetSearch();
     typing = setTimeout(search, 200);
+  });
+  byId("search").addEventListener("keydown", (event) => {
+    if (event.key === "Enter") search();
+  });
+  // The second click of a double click, and the repeats of a held key, are not meant as more changes.
+  const ignore = (event) => {
+    event.preventDefault();
+    event.stopPropagation();
   };
-  byId("search").onkeydown = (event) => event.key === "Enter" && search();
-  byId("bar").onclick = () => change(shown.barred ? "unbar" : "bar", undefined, shown.barred ? "Unbarred." : "Barred.");
-  byId("actions").onsubmit = topUp;
+  byId("actions").addEventListener("click", (event) => event.detail > 1 && event.target.matches("button") && ignore(event), { capture: true });
+  byId("actions").addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event));
+  // Bar and Unbar are two buttons, so that another desk's change cannot turn one into the other under the pointer.
+  byId("bar").addEventListener("click", () => change("bar", undefined, "Barred."));
+  byId("unbar").addEventListener("click", () => change("unbar", undefined, "Unbarred."));
+  byId("actions").addEventListener("submit", topUp);
   search();
 }
 
+// forgetSearch takes everybody off the page, so that no button acts on somebody whom the search box no longer names.
+function forgetSearch() {
+  clearTimeout(typing);
+  searches++;
+  shown = null;
+  byId("subscriber").hidden = true;
+  byId("found").replaceChildren();
+}
+
 async function search() {
-  const mine = ++searches;
+  forgetSearch();
+  const mine = searches;
   const prefix = byId("search").value.replace(/^\+|[\s-]/g, "");
   const note = (text) => (byId("search-note").textContent = text);
-  byId("found").replaceChildren();
   if (/\D/.test(prefix)) return note("An IMSI or a phone number has digits only.");
   note("Searching…");
   const found = [];
@@ -78,8 +99,8 @@ function show(subscriber) {
   ];
   byId("facts").replaceChildren(...facts.filter(Boolean).flatMap(([name, ...value]) => [html("dt", {}, name), html("dd", {}, ...value)]));
   byId("subscriber").hidden = false;
-  byId("bar").textContent = barred ? "Unbar" : "Bar";
-  byId("bar").disabled = !mayChange;
+  byId("bar").disabled = !mayChange || barred;
+  byId("unbar").disabled = !mayChange || !barred;
   byId("top-up").disabled = byId("megabytes").disabled = !mayChange || !prepaid;
   [...byId("found").rows].find((tr) => tr.dataset.imsi === imsi)?.lastChild.replaceChildren(state(subscriber));
 }
@@ -92,33 +113,42 @@ export async function refreshSubscriber() {
   const { imsi } = shown;
   try {
     const fresh = await call("GET", `v1/subscribers/${imsi}`);
-    if (shown.imsi === imsi && fresh.version >= shown.version) show(fresh);
+    if (shown?.imsi === imsi && fresh.version >= shown.version) show(fresh);
   } catch (error) {
-    if (shown.imsi === imsi) report("bad", error.message);
+    if (shown?.imsi === imsi) report("bad", error.message);
   }
 }
 
 // change reports whether the home made the change.
 async function change(action, body, done) {
+  if (changing) {
+    report("warn", "Wait for the answer to the last change.");
+    return false;
+  }
+  changing = true;
   const { imsi } = shown;
+  // The page may have moved on to somebody else by the time of the answer.
+  const tell = (level, text) => (shown?.imsi === imsi ? report(level, text) : (byId("elsewhere").textContent = `${imsi}: ${text}`));
+  byId("elsewhere").textContent = "";
   report("muted", "Asking the home…");
   try {
     await call("POST", `v1/subscribers/${imsi}/${action}`, body);
+    await refreshSubscriber();
+    tell("good", done);
+    return true;
   } catch (error) {
-    report("bad", error.message);
+    tell("bad", error.message);
     return false;
+  } finally {
+    changing = false;
   }
-  await refreshSubscriber();
-  if (shown.imsi === imsi) report("good", done);
-  return true;
 }
 
 async function topUp(event) {
   event.preventDefault();
   const megabytes = byId("megabytes").valueAsNumber;
   const what = `${shown.imsi} ${megabytes}`;
-  if (unansweredTopUp?.what !== what) {
-    unansweredTopUp = { what, key: `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
-  }
-  if (await change("top-ups", { bytes: megabytes * 1e6, key: unansweredTopUp.key }, `Added ${count(megabytes)} MB.`)) unansweredTopUp = null;
+  const key = unansweredTopUps.get(what) ?? `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
+  unansweredTopUps.set(what, key);
+  if (await change("top-ups", { bytes: megabytes * 1e6, key }, `Added ${count(megabytes)} MB.`)) unansweredTopUps.delete(what);
 }

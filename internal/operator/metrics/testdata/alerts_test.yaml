@@ -13,6 +13,10 @@ tests:
       - {series: 'baton_suspect{core="well"}', values: 0x138 1 1}
       - {series: 'baton_suspect{core="ill"}', values: 1x140}
       - {series: 'baton_warnings{core="ill", code="disk"}', values: 1x140}
+      - {series: 'baton_warnings{core="ill", shard="ill.0", code="no_gateway"}', values: 1x140}
+      - {series: 'baton_calls_dropped_total{core="well"}', values: 1x140}
+      - {series: 'baton_calls_dropped_total{core="ill"}', values: 0+1x140}
+      - {series: 'baton_expected_shard{core="well", shard="well.0", expected="ill.0"}', values: 1x140}
       - {series: 'baton_sessions{core="well", shard="well.0", state="serving"}', values: 10x140}
       - {series: 'baton_sessions{core="ill", shard="ill.0", state="serving"}', values: 10x140}
       - {series: 'baton_lease_recent{core="well", shard="well.0", home="h.0"}', values: 1x140}
@@ -41,4 +45,32 @@ tests:
       - expr: count by (core) (count by (core, alertname) (ALERTS{alertstate="firing"}))
         eval_time: 140m
         exp_samples:
-          - {labels: '{core="ill"}', value: 12}
+          - {labels: '{core="ill"}', value: 13}
+
+  - name: one old dropped call, and then a clean storm
+    interval: 15s
+    input_series:
+      - {series: 'up{job="baton"}', values: 1x40}
+      - {series: 'baton_voice_gap_seconds_bucket{core="p", le="0.3"}', values: 0x37 25000x2}
+      - {series: 'baton_voice_gap_seconds_count{core="p"}', values: 1x37 25001x2}
+      - {series: 'baton_calls_dropped_total{core="p"}', values: 1x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+
+  - name: every node of one shard dies, and then all the others
+    interval: 1m
+    input_series:
+      - {series: 'up{job="baton", instance="g"}', values: 1x10 0x10}
+      - {series: 'up{job="baton", instance="p"}', values: 1x5 0x15}
+      - {series: 'baton_leader{core="g", shard="g.0"}', values: 1x10 stale}
+      - {series: 'baton_leader{core="p", shard="p.0"}', values: 1x5 stale}
+      - {series: 'baton_expected_shard{core="g", shard="g.0", expected="g.0"}', values: 1x10 stale}
+      - {series: 'baton_expected_shard{core="g", shard="g.0", expected="p.0"}', values: 1x10 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="critical"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname, shard) (ALERTS{severity="critical", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="BatonShardDown", shard="p.0"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="BatonDown"}', value: 1}]
