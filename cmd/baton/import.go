@@ -21,8 +21,9 @@ import (
 func importCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Create or update subscribers from a CSV file",
-		Long: "Import takes CSV by its header: imsi, k, one of op and opc, and optionally msisdn, plan, home and anchor. FILE may be - for standard input.\n" +
+		Short: "Create or update subscribers from a SIM file",
+		Long: "Import takes CSV by its header: imsi, k, op or opc, and optionally msisdn, plan, home, anchor, sqn, barred and balance_bytes.\n" +
+			"It also takes SIM vendors' files, srsRAN's user_db.csv, and what Open5GS and Magma export. FILE may be - for standard input.\n" +
 			"It checks the whole file before it writes anything, and is safe to run again: no SQN falls, and bars and balances stay.",
 		Args: cobra.ExactArgs(1),
 	}

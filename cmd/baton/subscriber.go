@@ -135,7 +135,7 @@ func subscriberAddCommand(dir *string) *cobra.Command {
 	var sim model.SIM
 	flags := cmd.Flags()
 	flags.StringVar(&sim.K, "k", "", "the SIM's key, 32 hex digits; leave the keys out to keep an existing subscriber's")
-	flags.StringVar(&sim.OP, "op", "", "the operator's code; exactly one of --op and --opc")
+	flags.StringVar(&sim.OP, "op", "", "the operator's code; give --op or --opc, or both if they agree")
 	flags.StringVar(&sim.OPc, "opc", "", "the code derived from OP and K")
 	flags.StringVar(&sim.MSISDN, "msisdn", "", "the telephone number")
 	flags.StringVar(&sim.Plan, "plan", "", "the plan")

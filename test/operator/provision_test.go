@@ -180,3 +180,19 @@ func TestTheAPIOverTLS(t *testing.T) {
 	must(t, os.Rename(filepath.Join(other.dir, access.AuthorityFile), filepath.Join(s.dir, access.AuthorityFile)))
 	s.says(2, "unknown authority", "status")
 }
+
+func TestAnImportBringsSQNsBarsAndBalancesOnce(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	path := write(t, "imsi,k,op,opc,sqn,barred,balance_bytes\n"+strings.Join([]string{s.imsi(0), simK, simOP, simOPc, "0x1234", "true", "5000"}, ","))
+	s.ok("subscriber", "import", path)
+	if got := s.subscriber(s.imsi(0)); got.SQN < 0x1234 || !got.Barred || !got.Prepaid || got.BalanceBytes != 5000 {
+		t.Errorf("it came as %+v", got)
+	}
+	s.ok("subscriber", "unbar", s.imsi(0))
+	s.ok("subscriber", "set-balance", s.imsi(0), "7kB")
+	s.ok("subscriber", "import", path)
+	if got := s.subscriber(s.imsi(0)); got.Barred || got.BalanceBytes != 7000 {
+		t.Errorf("a second import left %+v", got)
+	}
+}

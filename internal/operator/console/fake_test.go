@@ -153,7 +153,12 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 		}
 		return found
 	}
+	if once, ok := request.(admin.Once); ok {
+		request = once.Request
+	}
 	switch r := request.(type) {
+	case admin.CountOperations:
+		return admin.OperationCount{}, nil
 	case admin.GetStatus:
 		return f.status(shard.Core())
 	case admin.GetSubscribers:

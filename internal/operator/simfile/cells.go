@@ -1,6 +1,8 @@
 package simfile
 
 import (
+	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -90,6 +92,7 @@ func parseIMSI(cell string) (session.IMSI, error) {
 	if cell == "" {
 		return session.IMSI{}, errors.New("the IMSI is empty")
 	}
+	cell = strings.TrimPrefix(cell, "IMSI") // as Magma writes it
 	s, err := digits("IMSI", cell, "")
 	if grouped := strings.Count(cell, "-") == 2 && cell[0] != '-'; err != nil && grouped { // MCC-MNC-MSIN
 		s, err = digits("IMSI", cell, "-")
@@ -105,6 +108,9 @@ func parseIMSI(cell string) (session.IMSI, error) {
 }
 
 func parseMSISDN(cell string) (session.MSISDN, error) {
+	if list, ok := strings.CutPrefix(cell, "["); ok { // Open5GS has a list, of which the first is kept
+		cell, _, _ = strings.Cut(without(list, `]"`), ",")
+	}
 	if strings.Contains(cell, "(0)") {
 		return session.MSISDN{}, errors.New("the MSISDN has a (0) that may or may not belong to it; write the international number without it")
 	}
@@ -129,7 +135,11 @@ func parseKeys(cells [3]string) (k, opc [16]byte, keep bool, err error) {
 	}
 	for i, what := range [3]string{"k", "op", "opc"} {
 		cell := cells[i]
-		if cell != "" && len(cell) != 32 {
+		switch {
+		case len(cell) == 24 && strings.HasSuffix(cell, "=="): // as Magma's API gives it
+			raw, _ := base64.StdEncoding.DecodeString(cell) // what is damaged comes out short
+			cells[i] = hex.EncodeToString(raw)
+		case cell != "" && len(cell) != 32:
 			cells[i] = without(strings.TrimPrefix(strings.ToLower(cell), "0x"), ":-")
 		}
 		if len(cell) != 32 && cell != "" && scientific.MatchString(cell) || len(cell) == 32 && strings.HasSuffix(cell, "00000000") && roundedKey.MatchString(cell) {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -22,12 +24,24 @@ const (
 	colPlan
 	colHome
 	colAnchor
+	colSQN
+	colBarred
+	colBalance
+	colOPOrOPc // colOPType says which
+	colOPType
+	colAlgorithm
 	columns
 )
 
 var columnsByName = map[string]column{
 	"imsi": colIMSI, "supi": colIMSI, "k": colK, "ki": colK, "key": colK, "op": colOP, "opc": colOPc,
-	"msisdn": colMSISDN, "plan": colPlan, "home": colHome, "anchor": colAnchor,
+	"msisdn": colMSISDN, "plan": colPlan, "home": colHome, "anchor": colAnchor, "sqn": colSQN, "barred": colBarred, "balancebytes": colBalance,
+	// srsRAN
+	"opopc": colOPOrOPc, "optype": colOPType,
+	// Open5GS, through mongoexport
+	"securityk": colK, "securityop": colOP, "securityopc": colOPc, "securitysqn": colSQN, "msisdn0": colMSISDN, "subscriberstatus": colBarred,
+	// Magma
+	"authkey": colK, "authopc": colOPc,
 }
 
 // headBytes is how far into a file the header is looked for.
@@ -40,6 +54,8 @@ type header struct {
 	names        []string
 	place        [columns]int // or -1
 	ignored      []string
+	// commentsOut means that a row is left out by a # before it, though it has keys.
+	commentsOut bool
 }
 
 func newReader(r io.Reader, separator rune) *csv.Reader {
@@ -58,24 +74,31 @@ func findHeader(head []byte) (*header, error) {
 		return nil, errors.New("this is a workbook or an archive; save the sheet as \"CSV UTF-8\"")
 	}
 	var nearest error
-	offset, number := 0, 0
-	for line := range bytes.Lines(head) {
-		number++
-		for _, separator := range ",;\t|" {
-			names, err := newReader(bytes.NewReader(line), separator).Read()
-			if err != nil {
-				continue
+	// A title may look like names between spaces, so those are tried only if nothing else fits.
+	for _, separators := range []string{",;\t|", " "} {
+		offset, number := 0, 0
+		for line := range bytes.Lines(head) {
+			number++
+			if srsRANRow.Match(line) {
+				h := srsRANHeader
+				h.offset, h.line, h.commentsOut = offset, number-1, true
+				return &h, nil
 			}
-			h := &header{offset: offset + len(line), line: number, separator: separator, names: names}
-			err = h.match()
-			if err == nil {
-				return h, nil
+			if transportKey.Match(line) {
+				return nil, fmt.Errorf("line %d: the keys are encrypted under a transport key; have them decrypted first", number)
 			}
-			if nearest == nil && len(names) > 1 && (h.has(colIMSI) || h.has(colK)) {
-				nearest = fmt.Errorf("line %d: %w", number, err)
+			offset += len(line)
+			for _, separator := range separators {
+				h := &header{offset: offset, line: number, separator: separator, names: namesIn(line, separator)}
+				err := h.match()
+				if err == nil {
+					return h, nil
+				}
+				if nearest == nil && len(h.names) > 1 && (h.has(colIMSI) || h.has(colK)) && (separator != ' ' || h.has(colK)) {
+					nearest = fmt.Errorf("line %d: %w", number, err)
+				}
 			}
 		}
-		offset += len(line)
 	}
 	if nearest != nil {
 		return nil, nearest
@@ -83,14 +106,64 @@ func findHeader(head []byte) (*header, error) {
 	return nil, errors.New("line 1: found no header; a line must name the columns imsi, k, and op or opc, and the text must be UTF-8, or UTF-16 with a byte order mark")
 }
 
+// srsRAN's user_db.csv has its header only in a comment, if at all.
+var (
+	srsRANRow    = regexp.MustCompile(`(?i)^[^#,]*,(mil|xor),[^,]*,[^,]*,opc?,`)
+	srsRANHeader = mustHeader("Name", "Auth", "IMSI", "Key", "OP_Type", "OP/OPc", "AMF", "SQN", "QCI", "IP_alloc")
+)
+
+// A vendor's output file names its columns as "var_Out: ICCID/IMSI/KI/OPC", and has spaces between its cells.
+var (
+	vendorColumns = regexp.MustCompile(`(?i)^\s*var_out\s*:(.*)`)
+	transportKey  = regexp.MustCompile(`(?i)^\s*transport[_ ]?key\s*:\s*0*[1-9]`)
+)
+
+// namesIn splits a line that may be the header.
+func namesIn(line []byte, separator rune) []string {
+	if separator != ' ' {
+		names, _ := newReader(bytes.NewReader(line), separator).Read() // a line that is not CSV names nothing
+		if len(names) > 0 && strings.HasPrefix(names[0], "#") && slices.Contains(names, "OP_Type") {
+			return nil // srsRAN's comment
+		}
+		return names
+	}
+	if listed := vendorColumns.FindSubmatch(line); listed != nil {
+		line = bytes.ReplaceAll(listed[1], []byte("/"), []byte(" "))
+	}
+	return strings.Fields(string(line))
+}
+
 func (h *header) has(c column) bool { return h.place[c] >= 0 }
+
+// columnNamed gives a common word a meaning only beside the column that shows whose file this is.
+func (h *header) columnNamed(key string) (column, bool) {
+	beside := func(other string) bool {
+		return slices.ContainsFunc(h.names, func(name string) bool { return columnKey(name) == other })
+	}
+	switch {
+	case key == "service" && beside("authkey"):
+		return colBarred, true
+	case key == "auth" && beside("optype"):
+		return colAlgorithm, true
+	}
+	c, known := columnsByName[key]
+	return c, known
+}
+
+func mustHeader(names ...string) header {
+	h := header{names: names, separator: ','}
+	if err := h.match(); err != nil {
+		panic(err)
+	}
+	return h
+}
 
 func (h *header) match() (err error) {
 	for c := range h.place {
 		h.place[c] = -1
 	}
 	for i, name := range h.names {
-		c, known := columnsByName[columnKey(name)]
+		c, known := h.columnNamed(columnKey(name))
 		switch {
 		case known && h.has(c):
 			err = fmt.Errorf("columns %d and %d are both %s; remove one", h.place[c]+1, i+1, columnKey(name))
@@ -105,7 +178,7 @@ func (h *header) match() (err error) {
 		return errors.New("the header has no column imsi")
 	case !h.has(colK):
 		return errors.New("the header has no column k")
-	case !h.has(colOP) && !h.has(colOPc):
+	case !h.has(colOP) && !h.has(colOPc) && (!h.has(colOPOrOPc) || !h.has(colOPType)):
 		return errors.New("the header has no column op or opc; the SIM's vendor knows which of the two you were given")
 	}
 	return err

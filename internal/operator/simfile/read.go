@@ -1,6 +1,6 @@
-// Package simfile reads and writes CSV files of subscribers.
+// Package simfile reads and writes files of subscribers.
 //
-// It takes a file as spreadsheets and SIM vendors save it, and refuses, with
+// It takes a file as spreadsheets, SIM vendors and other cores save it, and refuses, with
 // the line and the cause, any value that has been damaged on the way. No error
 // quotes a key.
 package simfile
@@ -38,6 +38,7 @@ type Row struct {
 	KeepKeys bool
 	K, OPc   [16]byte
 	*Labels
+	Opening *Opening // nil if the row has none
 }
 
 // Labels are the names in a row. Each may be empty.
@@ -71,9 +72,14 @@ func (p *Problems) Err() error {
 	return errors.New(strings.Join(p.lines, "\n"))
 }
 
+// rowFunc takes one row of a file. Its error ends the reading.
+type rowFunc func(line int, cells []string) error
+
+var errEnoughProblems = errors.New("there is no room for more problems")
+
 // Read reads and checks a whole file.
 func Read(r io.Reader) (*File, error) {
-	body, h, err := open(r)
+	h, rows, err := open(r)
 	if err != nil {
 		return nil, err
 	}
@@ -81,50 +87,50 @@ func Read(r io.Reader) (*File, error) {
 	file := &File{Ignored: h.ignored}
 	seen := map[session.IMSI]int32{}
 	var problems Problems
-	for reader := newReader(body, h.separator); ; {
-		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			break
+	err = rows(func(line int, cells []string) error {
+		if h.commentsOut && strings.HasPrefix(cells[0], "#") {
+			return nil
 		}
-		if err != nil {
-			return nil, err
-		}
-		line, _ := reader.FieldPos(0)
 		row, err := p.row(cells)
 		if err != nil && (isBlank(cells) || isComment(cells) || h.repeats(cells)) {
-			continue
+			return nil
 		}
-		row.Line = int32(h.line + line)
+		row.Line = int32(line)
 		if first, again := seen[row.IMSI]; err == nil && again {
 			err = fmt.Errorf("IMSI %v is a duplicate of line %d", row.IMSI, first)
 		}
-		if err != nil {
-			if !problems.Add(row.Line, err) {
-				break
-			}
-			continue
-		}
-		if len(file.Rows) == MaxRows {
-			return nil, fmt.Errorf("line %d: a file may have %d rows at most; split it", row.Line, MaxRows)
-		}
-		if len(file.Rows) == cap(file.Rows) { // append's own small steps would copy millions of rows five times over
+		switch {
+		case err != nil && problems.Add(row.Line, err):
+			return nil
+		case err != nil:
+			return errEnoughProblems
+		case len(file.Rows) == MaxRows:
+			return fmt.Errorf("line %d: a file may have %d rows at most; split it", row.Line, MaxRows)
+		case len(file.Rows) == cap(file.Rows): // append's own small steps would copy millions of rows five times over
 			file.Rows = slices.Grow(file.Rows, len(file.Rows))
 		}
 		seen[row.IMSI] = row.Line
 		file.Rows = append(file.Rows, row)
+		return nil
+	})
+	if errors.Is(err, errEnoughProblems) {
+		err = nil
 	}
-	if err := problems.Err(); err != nil {
+	if err := errors.Join(problems.Err(), err); err != nil {
 		return nil, err
 	}
 	return file, nil
 }
 
-// open decodes the text, finds the header, and returns what follows it.
-func open(r io.Reader) (io.Reader, *header, error) {
+// open decodes the text and finds its columns. rows reads the rest.
+func open(r io.Reader) (h *header, rows func(rowFunc) error, err error) {
 	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), headBytes)
 	head, err := text.Peek(headBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err
+	}
+	if jsonStart.Match(head) {
+		return &jsonHeader, func(each rowFunc) error { return readJSON(text, each) }, nil
 	}
 	var body io.Reader = text
 	if !bytes.Contains(head, []byte("\n")) { // "CSV (Macintosh)" ends its lines with CR alone
@@ -136,12 +142,31 @@ func open(r io.Reader) (io.Reader, *header, error) {
 			return r
 		}))
 	}
-	h, err := findHeader(head)
+	h, err = findHeader(head)
 	if err != nil {
 		return nil, nil, err
 	}
 	_, err = text.Discard(h.offset)
-	return body, h, err
+	return h, func(each rowFunc) error { return h.readTable(body, each) }, err
+}
+
+func (h *header) readTable(body io.Reader, each rowFunc) error {
+	for reader := newReader(body, h.separator); ; {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		line, _ := reader.FieldPos(0)
+		if h.separator == ' ' && !isBlank(cells) {
+			cells = strings.Fields(strings.Join(cells, " ")) // tabs part cells too
+		}
+		if err := each(h.line+line, cells); err != nil {
+			return err
+		}
+	}
 }
 
 // isBlank also takes the end-of-file mark of DOS for nothing.
@@ -151,7 +176,7 @@ func isBlank(cells []string) bool {
 
 // isComment is false of a row with a key in it, whose first cell may be a spreadsheet's #REF! or #####.
 func isComment(cells []string) bool {
-	return strings.HasPrefix(cells[0], "#") && !slices.ContainsFunc(cells, func(cell string) bool { return model.KeyPattern.MatchString(cell) || cell == Unchanged })
+	return (strings.HasPrefix(cells[0], "#") || strings.HasPrefix(cells[0], "*")) && !slices.ContainsFunc(cells, func(cell string) bool { return model.KeyPattern.MatchString(cell) || cell == Unchanged })
 }
 
 type parser struct {
@@ -171,17 +196,40 @@ func (p *parser) row(cells []string) (row Row, err error) {
 	if n := len(p.header.names); len(cells) > n && !isBlank(cells[n:]) {
 		return row, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), n, p.header.separator)
 	}
+	if n := len(p.header.names); len(cells) < n && p.header.separator == ' ' {
+		return row, fmt.Errorf("it has %d cells and the header has %d; between spaces, nothing shows which is missing", len(cells), n)
+	}
 	cell := func(c column) string {
 		if i := p.header.place[c]; i >= 0 && i < len(cells) {
 			return text(cells[i])
 		}
 		return ""
 	}
-	var errs [4]error
+	keys := [3]string{cell(colK), cell(colOP), cell(colOPc)}
+	switch kind := strings.ToLower(cell(colOPType)); {
+	case !p.header.has(colOPOrOPc):
+	case kind == "op":
+		keys[1] = cell(colOPOrOPc)
+	case kind == "opc":
+		keys[2] = cell(colOPOrOPc)
+	default:
+		return row, errors.New("OP_Type must be op or opc")
+	}
+	if p.header.has(colAlgorithm) && !strings.EqualFold(cell(colAlgorithm), "mil") {
+		return row, errors.New("its Auth is not mil, and Milenage is the only algorithm here; put a # before the row to leave it out")
+	}
+	var errs [5]error
 	row.IMSI, errs[0] = parseIMSI(cell(colIMSI))
-	row.K, row.OPc, row.KeepKeys, errs[1] = parseKeys([3]string{cell(colK), cell(colOP), cell(colOPc)})
+	row.K, row.OPc, row.KeepKeys, errs[1] = parseKeys(keys)
 	row.MSISDN, errs[2] = parseMSISDN(cell(colMSISDN))
 	row.Labels, errs[3] = p.share(Labels{cell(colPlan), cell(colHome), cell(colAnchor)})
+	if !row.KeepKeys { // else it is an export of somebody who exists, and these are for reading
+		var opening Opening
+		opening, errs[4] = parseOpening(cell(colSQN), cell(colBarred), cell(colBalance))
+		if opening != (Opening{}) {
+			row.Opening = new(opening)
+		}
+	}
 	return row, cmp.Or(errs[:]...)
 }
 

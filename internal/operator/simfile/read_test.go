@@ -40,6 +40,8 @@ func TestEveryOrdinaryFormGivesTheSameSubscriber(t *testing.T) {
 		"joined files":       plain + "\ufeffIMSI,K,OPc,MSISDN,Plan\n",
 		"op for opc":         "imsi,k,op,msisdn,plan\n001010000000001,{K},{OP},447700900001,Básico\n",
 		"both columns":       "imsi,k,op,opc,msisdn,plan\n001010000000001,{K},,{OPC},447700900001,Básico\n",
+		"both, agreeing":     "imsi,k,op,opc,msisdn,plan\n001010000000001,{K},{OP},{OPC},447700900001,Básico\n",
+		"a title of names":   "[IMSI KI OPC list]\n" + plain,
 		"a vendor's columns": "#,Plan,ICCID,OPc (hex),Ki,PIN1, IMSI ,MSISDN,,\n#1,Básico,8.9E+18,0x{OPC},{UPPER_K},0000,001010000000001,+44 7700 900-001,,\n",
 		"guarded as text":    "imsi,k,opc,msisdn,plan\n=\"001010000000001\",\"{K}\",'{OPC},\"=\"\"447700900001\"\"\",\u00a0Básico \n",
 		"prefixed":           "supi,k,opc,msisdn,plan\nimsi-001010000000001,{K},{OPC},msisdn-447700900001,Básico\n",
@@ -60,7 +62,47 @@ func TestEveryOrdinaryFormGivesTheSameSubscriber(t *testing.T) {
 	}
 }
 
+func TestVendorsAndOtherCoresFilesGiveTheSameSubscribers(t *testing.T) {
+	const bare, numbered = "1  <nil>|2  <nil>|3  <nil>", "1 447700900001 <nil>|2 447700900002 <nil>|3 447700900003 <nil>"
+	const open5GS = "1 447700900001 &{4660 0 false false}|2  <nil>|3  &{0 0 false true}"
+	for name, want := range map[string]string{
+		"spaces.txt":   numbered,
+		"vendor.out":   bare,
+		"user_db.csv":  "1  &{4660 0 false false}|2  <nil>|3  &{255 0 false false}",
+		"open5gs.json": open5GS,
+		"open5gs.csv":  open5GS,
+		"magma.json":   "1 447700900001 <nil>|2  <nil>|3  &{0 0 false true}",
+		"magma.csv":    "1  <nil>|2  <nil>|3  &{0 0 false true}",
+	} {
+		text, err := os.ReadFile("testdata/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		forms := [][]byte{text, append([]byte("\ufeff"), bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))...)}
+		if name == "open5gs.json" {
+			forms = append(forms, fmt.Appendf(nil, "[%s]", bytes.ReplaceAll(bytes.TrimSpace(text), []byte("\n"), []byte(",\n"))))
+		}
+		for _, form := range forms {
+			file, err := Read(bytes.NewReader(form))
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			var got []string
+			for _, r := range file.Rows {
+				if hex.EncodeToString(r.K[:]) != k || hex.EncodeToString(r.OPc[:]) != opc {
+					t.Errorf("%s: line %d has other keys", name, r.Line)
+				}
+				got = append(got, fmt.Sprint(strings.TrimPrefix(r.IMSI.String(), "00101000000000"), " ", r.MSISDN, " ", r.Opening))
+			}
+			if strings.Join(got, "|") != want {
+				t.Errorf("%s gives %q, want %q", name, got, want)
+			}
+		}
+	}
+}
+
 func TestDamageIsRefusedWithItsLineAndCause(t *testing.T) {
+	const open5GS = `{"imsi": "310150000000001", "security": {"k": "{K}", "opc": "{OPC}"}}`
 	const head = "A title\nimsi,k,opc,msisdn,plan\n310150000000009,{K},{OPC},,\n\n"
 	for _, c := range []struct{ text, want string }{
 		{head + "3.1E+14,{K},{OPC},,", `line 5: IMSI "3.1E+14" is in scientific notation`},
@@ -84,7 +126,20 @@ func TestDamageIsRefusedWithItsLineAndCause(t *testing.T) {
 		{head + "310150000000001,{K},{OPC},,B\xe1sico", "is not UTF-8"},
 		{head + "310150000000001,{K},{OPC},,gold,extra", "line 5: it has 6 cells and the header has 5"},
 		{"imsi,k,opc,note\n310150000000001,{K},{OPC},\"open\n310150000000002,{K},{OPC},", "line 2: a quotation mark in column 4 is never closed"},
-		{"imsi,k,op,opc\n310150000000001,{K},{OP},{OPC}", "line 2: both op and opc"},
+		{"imsi,k,op,opc\n310150000000001,{K},{OPC},{OP}", "line 2: both op and opc are given, and they disagree"},
+		{"MSISDN PIN IMSI KI OPC\n1234 310150000000001 {K} {OPC}", "line 2: it has 4 cells and the header has 5"},
+		{"Transport_key: 001\nvar_out: IMSI/KI/OPC\n310150000000001 {K} {OPC}", "line 1: the keys are encrypted"},
+		{"IMSI: 310150000000001\nvar_out: IMSI/KI\n310150000000001 {K}", "line 2: the header has no column op or opc"},
+		{"#\nue1,xor,310150000000001,{K},opc,{OPC},9001,000000001234,7,dynamic", "line 2: its Auth is not mil"},
+		{"imsi,k,opc,sqn\n310150000000001,{K},{OPC},1.2E+9", "line 2: the SQN must"},
+		{"imsi,k,opc,barred\n310150000000001,{K},{OPC},{K}", "line 2: barred is"},
+		{"imsi,k,opc,balance_bytes\n310150000000001,{K},{OPC},5.000", "line 2: balance_bytes is"},
+		{"[\n" + open5GS + ",\n\n" + open5GS + "]", "line 4: IMSI 310150000000001 is a duplicate of line 2"},
+		{"[\n" + open5GS, "the JSON from here on is damaged or cut short"},
+		{open5GS + "\n" + open5GS[:60], "the JSON from here on is damaged or cut short"},
+		{open5GS + "\n" + `{"imsi": 310150000000002}`, "line 2: a field of this subscriber has the wrong type"},
+		{open5GS + "\n" + `{"name": "admin"}`, "line 2: this is no subscriber"},
+		{"{\"subscribers\": {\n\"x\": {\"id\": \"IMSI310150000000001\", \"lte\": {}}}}", "line 2: k "},
 		{"imsi,k,msisdn\n310150000000001,{K},1", "line 1: the header has no column op or opc"},
 		{"imsi,k,ki,opc\n", "line 1: columns 2 and 3 are both ki"},
 		{"310150000000001,{K},{OPC}", "found no header"},
@@ -112,6 +167,8 @@ func FuzzRead(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(sample)
+	f.Add([]byte(withKeys.Replace(`[{"imsi": "310150000000001", "msisdn": [], "security": {"k": "{K}", "op": "{OP}", "sqn": {"$numberLong": "1"}}}]`)))
+	f.Add([]byte(withKeys.Replace("var_out: IMSI/KI/OPC\n310150000000001 {K} {OPC}\n")))
 	f.Add(bytes.ReplaceAll(sample, []byte("\n"), []byte("\r")))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		file, err := Read(bytes.NewReader(text))

@@ -41,6 +41,9 @@ func Import(ctx context.Context, c *client.Client, rows []Row, progress func(row
 			row := &chunk[i]
 			s := resolved[row.Labels]
 			s.IMSI, s.MSISDN, s.K, s.OPc, s.KeepKeys = row.IMSI, row.MSISDN, row.K, row.OPc, row.KeepKeys
+			if o := row.Opening; o != nil {
+				s.SQN, s.Barred, s.Prepaid, s.BalanceBytes = o.SQN, o.Barred, o.Prepaid, o.BalanceBytes
+			}
 			batch = append(batch, s)
 		}
 		results, err := c.PutSubscribers(ctx, batch)

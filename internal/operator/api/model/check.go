@@ -53,23 +53,26 @@ func ParseKey(what, text string) (key [16]byte, err error) {
 	return key, nil
 }
 
-// ParseKeys reads K and exactly one of OP and OPc, and returns K and OPc.
+// ParseKeys reads K and either OP or OPc, or both if they agree, and returns K and OPc.
 func ParseKeys(kText, opText, opcText string) (k, opc [16]byte, err error) {
-	if k, err = ParseKey("k", kText); err != nil {
-		return k, opc, err
-	}
+	k, err = ParseKey("k", kText)
 	switch {
-	case opText != "" && opcText != "":
-		err = errors.New("both op and opc are given; give exactly one")
-	case opText != "":
-		opc, err = ParseKey("op", opText)
-		opc = aka.DeriveOPc(k, opc)
+	case err != nil:
+		return k, opc, err
+	case opText == "" && opcText == "":
+		return k, opc, errors.New("neither op nor opc is given; give one")
 	case opcText != "":
 		opc, err = ParseKey("opc", opcText)
-	default:
-		err = errors.New("neither op nor opc is given; give exactly one")
 	}
-	return k, opc, err
+	if err != nil || opText == "" {
+		return k, opc, err
+	}
+	op, err := ParseKey("op", opText)
+	derived := aka.DeriveOPc(k, op)
+	if err == nil && opcText != "" && derived != opc {
+		err = errors.New("both op and opc are given, and they disagree: one is wrong, they are swapped, or k is still encrypted")
+	}
+	return k, derived, err
 }
 
 // CheckNetwork refuses an IMSI that the federation's SIMs could not conceal in a SUCI.

@@ -15,8 +15,8 @@ import (
 // SIM is what JSON says of a subscriber to create or update, less the IMSI.
 type SIM struct {
 	K            string `json:"k,omitempty" writeOnly:"true" doc:"32 hex digits. Leave out k, op and opc to keep an existing subscriber's keys"`
-	OP           string `json:"op,omitempty" writeOnly:"true" doc:"32 hex digits; exactly one of op and opc"`
-	OPc          string `json:"opc,omitempty" writeOnly:"true" doc:"32 hex digits; exactly one of op and opc"`
+	OP           string `json:"op,omitempty" writeOnly:"true" doc:"32 hex digits; give op or opc, or both if they agree"`
+	OPc          string `json:"opc,omitempty" writeOnly:"true" doc:"32 hex digits; give op or opc, or both if they agree"`
 	MSISDN       string `json:"msisdn,omitempty" doc:"Up to 15 digits, with no plus sign"`
 	Plan         string `json:"plan,omitempty" doc:"Default: the one it has, or else the plan named default"`
 	Home         string `json:"home,omitempty" doc:"A ground core. Default: where it lives, or else by a hash of the IMSI"`

@@ -1,0 +1,53 @@
+package simfile
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/aka"
+)
+
+// Opening is what a subscriber brings from another core. The SQN raises the
+// home's, and the rest applies only to a subscriber who is new.
+type Opening struct {
+	SQN, BalanceBytes uint64
+	Prepaid, Barred   bool
+}
+
+var barredWords = map[string]bool{
+	"": false, "false": false, "no": false, "0": false, "active": false,
+	"true": true, "yes": true, "1": true, "inactive": true,
+}
+
+// sqnHexDigits is how SIM vendors and srsRAN write an SQN.
+const sqnHexDigits = 12
+
+func parseOpening(sqn, barred, balance string) (o Opening, err error) {
+	var known bool
+	o.Barred, known = barredWords[strings.ToLower(barred)]
+	if !known {
+		return o, fmt.Errorf("barred is %.12q; it must be true or false", barred)
+	}
+	if sqn != "" {
+		digits, isHex := strings.CutPrefix(strings.ToLower(sqn), "0x")
+		base := 10
+		if isHex || len(digits) == sqnHexDigits {
+			base = 16
+		}
+		o.SQN, err = strconv.ParseUint(digits, base, 64)
+		if err != nil || o.SQN > aka.MaxSQN {
+			return o, errors.New("the SQN must fit 48 bits: 12 hex digits, 0x and fewer, or a decimal number")
+		}
+	}
+	if balance != "" {
+		o.Prepaid = true
+		o.BalanceBytes, err = strconv.ParseUint(balance, 10, 64)
+		if err != nil || o.BalanceBytes > model.MaxBytes {
+			return o, fmt.Errorf("balance_bytes is %.20q; it must be digits only, up to 2^53", balance)
+		}
+	}
+	return o, nil
+}
