@@ -101,7 +101,9 @@ func (p *Path) first(b *bearer) bool {
 }
 
 // inUse reports whether this replica should speak to the phone unasked.
-func (p *Path) inUse(b *bearer) bool { return p.within(lately, b.heardAt) || p.first(b) }
+func (p *Path) inUse(b *bearer) bool {
+	return p.within(lately, b.heardAt) && p.replicasOf(b).Has(p.links.Self.Replica()) || p.first(b)
+}
 
 // Hold brings a bearer into line with the replicated state.
 func (p *Path) Hold(h session.Held) {
