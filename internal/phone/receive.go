@@ -146,6 +146,10 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 		b.surrenderedBy(p, from, m)
 	case *radio.Status:
 		b.takeStatus(p, from, m, newEpoch)
+	case *radio.Away:
+		if p.leaveBy != 0 {
+			b.goAway(p)
+		}
 	case *radio.Saved:
 		b.heardFrom(p, from.Node)
 		b.saved(p, from, m.ID)

@@ -23,6 +23,7 @@ const (
 // trial is a phone's knowledge of a target's radio.
 type trial struct {
 	provedAt mono.Time
+	leaveBy  mono.Time // set while it waits to hear that its own core keeps its downlink
 	awayAt   mono.Time // when it left its own core
 	backAt   mono.Time // when it will stop waiting for the answer; zero until it has sent the ping
 	nonce    uint32
@@ -52,9 +53,16 @@ func (b *Beam) tryRadio(p *phone, target session.CoreID) mono.Time {
 		return b.now.Add(p.patience())
 	}
 	b.signalLegs(p, p.voiceFlows(b.now), &radio.Away{For: 2*b.cfg.Retune + 2*p.patience()})
-	p.away, p.awayAt, p.backAt, p.returned, p.deafUntil = target, b.now, 0, false, b.now.Add(b.cfg.Retune)
-	b.wake(p, p.deafUntil)
+	p.leaveBy = b.now.Add(pingPatience)
+	b.wake(p, p.leaveBy)
 	return b.now.Add(10*b.cfg.Retune + p.patience())
+}
+
+// goAway retunes for a trial. The core's answer to Away comes behind the last packet that it did not keep.
+func (b *Beam) goAway(p *phone) {
+	p.leaveBy, p.away, p.awayAt, p.backAt, p.returned = 0, p.tried, b.now, 0, false
+	p.deafUntil = b.now.Add(b.cfg.Retune)
+	b.wake(p, p.deafUntil)
 }
 
 // patience is how long the phone waits for the answer to its latest ping. A call that is away cannot wait long.
@@ -93,6 +101,10 @@ func (b *Beam) pinged(p *phone, from session.CoreID, m *radio.Ping) {
 // stepTrial takes a phone that is away through its ping and back. It is not called while the radio is retuning.
 func (b *Beam) stepTrial(p *phone) {
 	switch {
+	case b.now < p.leaveBy:
+		b.wake(p, p.leaveBy)
+	case p.leaveBy != 0:
+		b.goAway(p)
 	case p.away == 0:
 	case p.returned:
 		p.away, p.probeAt, p.probingSince = 0, 0, 0

@@ -160,6 +160,7 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 		p.heard(b, m.Target)
 	case *radio.Away:
 		b.active().awayUntil = p.now().Add(min(m.For, keptFor))
+		p.signal(b, m)
 	case *radio.Leave:
 		p.control.Leave(b.Ref(), m.Detach)
 	case *radio.Here:

@@ -49,7 +49,8 @@ func (m *Activate) Code(c *wire.Codec) {
 	codeTaken(c, &m.Taken)
 }
 
-// Away asks a core to keep the phone's downlink while it tries another core's radio. Its next Activate ends that.
+// Away asks a core to keep the phone's downlink while it tries another core's radio. The core sends it
+// back, and the phone then leaves. Its next Activate ends that.
 type Away struct{ For time.Duration }
 
 // Code implements wire.Coder.
