@@ -158,8 +158,12 @@ func (p *Path) open(h *session.Held) {
 	switch {
 	case b.Phase == session.Serving:
 		b.wokeAt = p.now()
-		if p.leased(b) && p.first(b) {
+		switch {
+		case !p.first(b):
+		case p.leased(b):
 			p.signal(b, &radio.Status{})
+		case p.caughtUp: // this is its first session of that home, and the lease is on its way
+			p.notices = append(p.notices, timer{b: b, at: p.now().Add(noticeEvery)})
 		}
 	case b.Phase == session.Staged && p.replicasOf(b).Of(0) == p.links.Self.Replica():
 		b.crypto() // now, rather than in the storm
