@@ -181,16 +181,25 @@ type challenge struct {
 	root       session.RootKey
 }
 
+// attempt is one phone's request for a challenge.
+type attempt struct {
+	row         Row
+	transaction uint64
+}
+
 // challenges are those of the last challengeLifetime.
 type challenges struct {
-	toPhone   map[Row]*challenge // each subscriber's latest
-	toAMF     map[Row]*challenge // likewise, of the vectors for third parties
+	toPhone   map[Row]*challenge     // each subscriber's latest
+	toAMF     map[Row]*challenge     // likewise, of the vectors for third parties
+	unlogged  map[attempt]*challenge // a later one does not displace it: its phone may be the one that is still there
 	bySession map[session.ID]*challenge
 	expiring  []*challenge // oldest first
 }
 
 func newChallenges() challenges {
-	return challenges{toPhone: map[Row]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{}}
+	return challenges{
+		unlogged: map[attempt]*challenge{}, toPhone: map[Row]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{},
+	}
 }
 
 func (cs *challenges) expire(now mono.Time) {
@@ -203,6 +212,7 @@ func (cs *challenges) expire(now mono.Time) {
 			delete(cs.toAMF, c.row)
 		}
 		delete(cs.bySession, c.Session)
+		delete(cs.unlogged, attempt{c.row, c.caller.Transaction})
 		cs.expiring[0], cs.expiring = nil, cs.expiring[1:]
 	}
 }
@@ -245,6 +255,7 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 	default:
 		c := &challenge{row: row, at: now, keys: sub.keyDigest(), caller: a.Caller, unanswered: last.unanswered + 1}
 		l.challenges.toPhone[row], l.challenges.expiring = c, append(l.challenges.expiring, c)
+		l.challenges.unlogged[attempt{row, a.Transaction}] = c
 		if refused != 0 {
 			l.post.Propose(&Resync{row, refused, simSQN}, true)
 		}
@@ -254,9 +265,10 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 
 // Issued sends the challenge whose SQN is now durable.
 func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
-	c, sub := l.challenges.toPhone[i.Row], l.state.subscribers.at(i.Row)
+	c, sub := l.challenges.unlogged[attempt{i.Row, i.Transaction}], l.state.subscribers.at(i.Row)
+	delete(l.challenges.unlogged, attempt{i.Row, i.Transaction})
 	switch {
-	case c == nil || c.caller.Transaction != i.Transaction || c.sqn != 0:
+	case c == nil:
 	case sub.deleted: // since it was identified; its keys are gone
 		l.phones.Refuse(&c.caller, session.CauseUnknownSubscriber)
 	case id == 0:
