@@ -56,6 +56,7 @@ func (p *phone) voiceFlows(at mono.Time) bool {
 
 type sent struct {
 	at     mono.Time
+	credit session.Version // that paid for it
 	packet frame.Packet
 }
 
@@ -128,6 +129,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		keep = overtaking
 	}
 	s := f.recent.next(b.now, keep)
+	s.credit = p.profile.CreditVersion
 	s.packet = f.uplink.Stamp(b.now, s.packet.Bytes, ip)
 	if s.packet.Class == frame.Voice {
 		starting := !p.inCall(b.now)
@@ -165,7 +167,12 @@ func (b *Beam) eachRecent(p *phone, since mono.Time, visit func(*sent)) {
 	r := &p.flows.recent
 	for i := range r.ring {
 		s := &r.ring[(r.oldest+i)%len(r.ring)]
-		if s.at >= since && b.now.Sub(s.at) <= recentFor {
+		if s.at < since || b.now.Sub(s.at) > recentFor {
+			continue
+		}
+		// If this copy is the first to arrive, it is billed to the present balance.
+		if s.credit == p.profile.CreditVersion || b.pay(p, s.packet.Size) {
+			s.credit = p.profile.CreditVersion
 			visit(s)
 		}
 	}

@@ -33,13 +33,15 @@ func (f *floor) full() bool { return f.sent-f.acknowledged >= MaxUnacknowledged 
 
 func (f *floor) filling() bool { return f.sent-f.acknowledged >= MaxUnacknowledged/2 }
 
+// outstanding returns what has been sent under the present account and not acknowledged.
+func (f *floor) outstanding() uint64 { return f.sent - max(f.acknowledged, f.earlier) }
+
 // restart begins a new account.
 func (f *floor) restart() { f.level, f.earlier = -slack, f.sent }
 
 // raise takes in a figure that the account is known to have reached.
 func (f *floor) raise(received uint64) {
-	outstanding := f.sent - max(f.acknowledged, f.earlier)
-	f.level = max(f.level, int64(min(received, math.MaxInt64/2))-int64(outstanding)-slack)
+	f.level = max(f.level, int64(min(received, math.MaxInt64/2))-int64(f.outstanding())-slack)
 }
 
 // acknowledge takes the phone's word that it has heard up to a record. latest is the last record sent.

@@ -15,8 +15,12 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// maxRepeats is how many packets a phone may send again without paying for them again from its credit.
-const maxRepeats = 64
+const (
+	// maxRepeats is how many packets a phone may send again without paying for them again from its credit.
+	maxRepeats = 64
+	// maxCrossed bounds the uplink that is carried after the credit has run out: see crossed.
+	maxCrossed = 4 * session.MTU
+)
 
 // Outcome is what a Meter makes of a packet.
 type Outcome uint8
@@ -31,12 +35,13 @@ const (
 
 // Meter is made by New.
 type Meter struct {
-	profile session.Profile
-	credit  Credit
-	floor   floor
-	policy  policy
-	repeats uint8
-	unsaved bool
+	profile      session.Profile
+	credit       Credit
+	floor        floor
+	policy       policy
+	repeats      uint8
+	crossedBytes uint64
+	unsaved      bool
 
 	id           session.ID
 	received     uint64 // the phone's word, for the present account
@@ -56,7 +61,7 @@ func New(h *session.Held) Meter {
 // Follow takes in the log's profile and figures. Call Reading first if the credit version is new.
 func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
-		m.received, m.logged = 0, 0
+		m.received, m.logged, m.crossedBytes = 0, 0, 0
 		m.floor.restart()
 	}
 	m.profile, m.logged = h.Profile, max(m.logged, h.Received)
@@ -78,13 +83,22 @@ func (m *Meter) Received() uint64 { return max(m.received, m.logged, m.floor.byt
 // Dry reports whether the credit has run out.
 func (m *Meter) Dry() bool { return m.credit.Dry(&m.profile) }
 
-// Uplink judges a packet from the phone. A repeat is one that the phone says it has sent before.
-func (m *Meter) Uplink(now mono.Time, p *frame.Packet, repeat, toPhone bool) Outcome {
-	if repeat && m.repeats < maxRepeats && Allows(&m.profile, p.Class) {
+// Uplink judges a packet from the phone, which had seen a profile version. A repeat is one that the phone says it has sent before.
+func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, repeat, toPhone bool) Outcome {
+	paidByPhone := seen >= m.profile.CreditVersion
+	switch {
+	case !m.policy.admits(now, &m.profile, up, p):
+		return Refused
+	case repeat && m.repeats < maxRepeats && (paidByPhone || !m.profile.Prepaid):
 		m.repeats++
 		return Carried
+	case !paidByPhone: // the phone's count lacks this packet, so it is not the exact one
+		m.crossedBytes = maxCrossed
 	}
-	outcome := m.admit(now, up, p)
+	outcome := Carried
+	if !m.crossed(p.Size) {
+		outcome = m.pay(p.Size)
+	}
 	if outcome == Carried && toPhone {
 		m.sentToPhones += uint64(p.Size)
 		m.unsaved = true
@@ -92,12 +106,26 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, repeat, toPhone bool) Out
 	return outcome
 }
 
+// crossed reports whether uplink may go on although the credit has run out. The phone and the replica can spend the last
+// of it at once, each on what it sends. The phone then refuses that downlink, so its own packets have been paid for.
+func (m *Meter) crossed(bytes int) bool {
+	total := m.crossedBytes + uint64(bytes)
+	if !m.Dry() || total > min(m.floor.outstanding(), maxCrossed) {
+		return false
+	}
+	m.crossedBytes = total
+	return true
+}
+
 // Downlink judges a packet for the phone.
 func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 	if m.floor.full() {
 		return Unacknowledged
 	}
-	outcome := m.admit(now, down, p)
+	if m.Dry() || !m.policy.admits(now, &m.profile, down, p) {
+		return Refused
+	}
+	outcome := m.pay(p.Size)
 	if outcome == Carried {
 		m.floor.send(p.Size)
 	}
@@ -107,11 +135,11 @@ func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 // WantsReport reports whether so much is unacknowledged that the phone should be asked for a report.
 func (m *Meter) WantsReport() bool { return m.floor.filling() }
 
-func (m *Meter) admit(now mono.Time, dir direction, p *frame.Packet) Outcome {
-	if m.Dry() || !m.policy.admits(now, &m.profile, dir, p) {
+func (m *Meter) pay(bytes int) Outcome {
+	if m.Dry() {
 		return Refused
 	}
-	if !m.credit.Pay(&m.profile, p.Size) {
+	if !m.credit.Pay(&m.profile, bytes) {
 		m.unsaved = true
 		return RanDry
 	}

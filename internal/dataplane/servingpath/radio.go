@@ -106,7 +106,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 	case r.Kind == radio.KindSignal:
 		p.takeSignal(b, signal)
 	default:
-		p.uplink(b, body, r.Kind == radio.KindRepeat, waited)
+		p.uplink(b, &r.Header, body, waited)
 	}
 }
 

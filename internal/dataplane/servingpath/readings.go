@@ -35,9 +35,8 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	}
 	t := b.active()
 	t.noteTaken(m.Taken)
-	wasDry := t.meter.Dry()
 	t.meter.Report(m, b.counter)
-	if t.meter.Dry() && !wasDry && p.serves(b) {
+	if t.meter.Dry() && p.serves(b) {
 		p.signal(b, &radio.Status{})
 	}
 	t.reportedAt = p.now()

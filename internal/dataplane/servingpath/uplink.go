@@ -21,7 +21,7 @@ const (
 )
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
-func (p *Path) uplink(b *bearer, body []byte, repeat bool, waited time.Duration) {
+func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Duration) {
 	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion}, Replicas: p.replicasOf(b)}
 	if !f.Packet.Parse(body) || f.Packet.Source != b.Address {
 		p.counts.Add(stats.Malformed)
@@ -41,7 +41,7 @@ func (p *Path) uplink(b *bearer, body []byte, repeat bool, waited time.Duration)
 	}
 	t := b.active()
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
-	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, repeat, toPhone)) {
+	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, h.Version, h.Kind == radio.KindRepeat, toPhone)) {
 		return
 	}
 	p.counts.Add(stats.Uplink)
