@@ -39,7 +39,8 @@ type phone struct {
 	address  session.Address
 	counter  uint32 // of the last record sealed
 	cipher   radio.Cipher
-	flows    *flows // nil until the session's first packet
+	flows    *flows   // nil until the session's first packet
+	sources  []source // outlive a session, since the next may be sent copies on the same address
 	profile  session.Profile
 	streams  replayGuards
 	alarms   alarms

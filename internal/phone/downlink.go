@@ -51,7 +51,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 			}
 		}
 	}
-	s := b.sourceOf(f, &origin, packet.Source)
+	s := b.sourceOf(p, &origin, packet.Source)
 	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.pay(p, packet.Size) {
 		return
 	}
@@ -88,10 +88,10 @@ func (b *Beam) askForStatus(p *phone, node session.NodeID) {
 }
 
 // sourceOf returns what the phone knows of an origin, or nil if it must take nothing from it.
-func (b *Beam) sourceOf(f *flows, origin *frame.Origin, address session.Address) *source {
+func (b *Beam) sourceOf(p *phone, origin *frame.Origin, address session.Address) *source {
 	var own, idlest *source
-	for i := range f.sources {
-		s := &f.sources[i]
+	for i := range p.sources {
+		s := &p.sources[i]
 		switch {
 		case s.Origin == origin.ID:
 			own = s
@@ -104,9 +104,9 @@ func (b *Beam) sourceOf(f *flows, origin *frame.Origin, address session.Address)
 	switch {
 	case own != nil:
 		return own
-	case len(f.sources) < maxSources:
-		f.sources = append(f.sources, source{})
-		own = &f.sources[len(f.sources)-1]
+	case len(p.sources) < maxSources:
+		p.sources = append(p.sources, source{})
+		own = &p.sources[len(p.sources)-1]
 	case b.now.Sub(idlest.TakenAt) >= sourceIdle:
 		own = idlest
 	default:
@@ -121,12 +121,9 @@ func (b *Beam) sourceOf(f *flows, origin *frame.Origin, address session.Address)
 
 // taken lists the packets that the phone has had lately, of which a replica may hold copies.
 func (b *Beam) taken(p *phone, classes ...frame.Class) []radio.Taken {
-	if p.flows == nil {
-		return nil
-	}
 	var list []radio.Taken
-	for i := range p.flows.sources {
-		s := &p.flows.sources[i]
+	for i := range p.sources {
+		s := &p.sources[i]
 		for _, class := range classes {
 			if s.Began(class) && b.now.Sub(s.TakenAt) < recentFor && len(list) < radio.MaxTaken {
 				high, bits := s.Window(class).Latest()

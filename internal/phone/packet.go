@@ -32,7 +32,6 @@ type flows struct {
 	uplink       flow.Outbound
 	recent       recent
 	score        leg.Score
-	sources      []source
 	received     *count
 	sentToPhones *count
 }

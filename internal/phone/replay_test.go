@@ -35,7 +35,7 @@ func TestAnotherStreamDoesNotLetAReplayIn(t *testing.T) {
 		}
 	}
 	for range 3 {
-		p.flows = nil // or the flow's own window would stop the replays
+		p.sources = nil // or the flow's own window would stop the replays
 		for _, datagram := range recording {
 			b.Receive(2, slices.Clone(datagram))
 		}

@@ -118,7 +118,6 @@ func (h *handset) checkAttached(e *phone.Event) {
 	}
 	h.w.mark("attached")
 	h.session, h.address = e.Session, e.Address
-	clear(h.counter.fences) // a new session is a new receiver
 	h.beServed(e)
 }
 
