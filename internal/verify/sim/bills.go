@@ -44,7 +44,7 @@ type delivery struct {
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
 type counter struct {
-	lostAt time.Duration // when it was switched off or died, or zero
+	lost   bool // it was switched off or died, with whatever it had not reported
 	fences map[origin]session.Epoch
 }
 
@@ -58,13 +58,6 @@ type origin struct {
 type balance struct{ paid, billed uint64 }
 
 func newCounter() *counter { return &counter{fences: map[origin]session.Epoch{}} }
-
-// lose notes that a counter has gone, with whatever it had not reported.
-func (w *world) lose(c *counter) {
-	if c.lostAt == 0 {
-		c.lostAt = w.now
-	}
-}
 
 func (t *tally) take(at time.Duration, bytes int, by *counter) {
 	t.taken += uint64(bytes)
@@ -80,9 +73,28 @@ func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
 	return bytes
 }
 
-// owed is all that was taken, but for the last moments of counters that have been lost.
+// owed is all that was taken, less the busiest second of each counter that has been lost.
 func (t *tally) owed() uint64 {
-	return t.bytesWhere(func(d delivery) bool { return d.counter.lostAt == 0 || d.at < d.counter.lostAt-unbilledPerLoss })
+	owed, peaks := t.taken, map[*counter]uint64{}
+	for i, first := range t.deliveries {
+		if !first.counter.lost {
+			continue
+		}
+		var bytes uint64
+		for _, d := range t.deliveries[i:] {
+			if d.at > first.at+unbilledPerLoss {
+				break
+			}
+			if d.counter == first.counter {
+				bytes += d.bytes
+			}
+		}
+		peaks[first.counter] = max(peaks[first.counter], bytes)
+	}
+	for _, peak := range peaks {
+		owed -= peak
+	}
+	return owed
 }
 
 // noteChange follows the operator's payments.

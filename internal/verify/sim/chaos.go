@@ -224,5 +224,10 @@ func (c *chaos) heal() {
 		}
 	}
 	c.finishCalls()
+	for _, s := range c.subscribers {
+		if !s.handset.wanted && s.handset.beam.Unsaved(0) { // it hands in its counts in its next session
+			s.handset.attach()
+		}
+	}
 	c.await(maxWindow, func() bool { return c.now > c.windowsClose })
 }

@@ -40,6 +40,7 @@ type agenda struct {
 
 	countedUntil time.Duration
 	counted      int
+	replayed     int // events that the last replay may have added
 }
 
 func (a *agenda) after(d time.Duration, do func()) {
@@ -88,7 +89,7 @@ func (a *agenda) run(d time.Duration) {
 		if a.now = e.at; a.now >= a.countedUntil {
 			a.countedUntil, a.counted = a.now+second, 0
 		}
-		if a.counted++; a.counted > maxPerSecond {
+		if a.counted++; a.counted > maxPerSecond+a.replayed {
 			panic(&Violation{"runaway", a.now, "messages or timers are feeding on one another"})
 		}
 		e.do()

@@ -37,7 +37,7 @@ func (g *gatewayNode) start() {
 func (g *gatewayNode) kill() {
 	g.w.log("%v is killed", g.id)
 	g.w.mark("a gateway dies")
-	g.w.lose(g.counter)
+	g.counter.lost = true
 	g.gateway = nil
 }
 

@@ -97,7 +97,7 @@ func (h *handset) detach() {
 func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
-	h.w.lose(h.counter)
+	h.counter.lost = true
 	h.beam.SwitchOff(0)
 }
 

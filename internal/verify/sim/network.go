@@ -174,6 +174,8 @@ func (w *world) record(deliver func()) {
 
 // replay delivers old messages and datagrams again.
 func (w *world) replay() {
+	const eventsEach = 5
+	w.replayed = eventsEach * len(w.recorded)
 	for _, deliver := range w.recorded {
 		w.after(w.between(0, 200*ms), deliver)
 	}

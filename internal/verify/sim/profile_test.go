@@ -93,7 +93,7 @@ func TestOnlyAllowedServicesAreCarried(t *testing.T) {
 			s.handOver(planeB, a)
 			s.hush(talks...)
 			for _, p := range s.packets {
-				allowed := service.Voice == (p.bytes == voiceFlow.bytes)
+				allowed := service.Data || p.bytes == voiceFlow.bytes // voice that a plan lacks is data
 				s.require(allowed == (p.copies == 1), "%d bytes sent at %v were heard %d times", p.bytes, p.sentAt, p.copies)
 			}
 			s.requireExactBills()
@@ -117,6 +117,7 @@ func TestRateLimitHoldsAcrossAHandover(t *testing.T) {
 	})
 	stage(t, "data marked as voice", 1, usual(), func(s scene) {
 		a := s.attached(planeA)
+		s.subscribe(a, session.Service{Voice: true})
 		cheat := s.converse(a, nil, flow{voice: true, bytes: 1000, every: 5 * ms})
 		s.run(10 * second)
 		s.hush(cheat)
@@ -163,11 +164,8 @@ func TestBillEqualsAnIndependentCount(t *testing.T) {
 			}
 			a.handset.detach()
 			s.hush(burst)
-			s.demandRest()
-			// What the core sends before it hears of the detach is carried, though the phone ignores it.
-			up := s.heardBytes(a, nil, 0)
-			s.require(a.up.billed == up && a.down.billed == a.radioedBytes && a.down.billed > 10*up,
-				"billed %d up and %d down, for %d and %d", a.up.billed, a.down.billed, up, a.radioedBytes)
+			s.requireExactBills()
+			s.require(a.down.billed > 10*a.up.billed, "billed %d up and %d down", a.up.billed, a.down.billed)
 		})
 	}
 }

@@ -140,8 +140,8 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		return
 	}
 	w.log("%v is taken, carried under epoch %d", p, carried)
-	// A gateway that starts afresh cannot know what one that has died sent out.
-	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return earlier.lostAt == 0 || by != nil }) {
+	// A gateway cannot know what one that has died sent out, nor a phone what another with its SIM took.
+	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return !earlier.lost && (by == nil || earlier == c) }) {
 		w.fail("each_once", "%v is taken twice", p)
 	}
 	p.takenBy = append(p.takenBy, c)
