@@ -39,8 +39,7 @@ type phone struct {
 	address  session.Address
 	counter  uint32 // of the last record sealed
 	cipher   radio.Cipher
-	flows    *flows   // nil until the session's first packet
-	sources  []source // outlive a session, since the next may be sent copies on the same address
+	flows    *flows // nil until the session's first packet
 	profile  session.Profile
 	streams  replayGuards
 	alarms   alarms

@@ -35,6 +35,7 @@ type books struct {
 	overdue    bool      // the report that is due is a repeat
 	unreported uint32    // bytes of downlink
 	reports    uint32
+	sources    []source // what it has taken: its next session may be sent copies, on the same address
 	counts     []*count // those not known to be saved, oldest first
 }
 

@@ -143,9 +143,14 @@ func (w *world) checkBalances(s *subscriber) {
 		return slices.ContainsFunc(s.deaths, func(at time.Duration) bool { return d.at <= at && d.at > at-overspentPerDeath })
 	}
 	allowed := s.up.bytesWhere(excused) + s.down.bytesWhere(excused)
-	for _, version := range slices.Sorted(maps.Keys(s.profiles)) {
-		p, b := s.profiles[version], s.balances[version]
-		if p.Prepaid && p.CreditVersion == version && b != nil && b.billed > b.paid+allowed {
+	for _, p := range s.profiles {
+		if !p.Prepaid { // it has become postpaid, and its bytes are still billed under that credit version
+			delete(s.balances, p.CreditVersion)
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
+		b := s.balances[version]
+		if b.billed > b.paid+allowed {
 			w.fail("revocation", "%v has used %d bytes of balance %d, which was %d; deaths allow %d more", s.sim.IMSI, b.billed, version, b.paid, allowed)
 		}
 	}

@@ -219,7 +219,7 @@ func (c *chaos) heal() {
 			c.provision(s)
 		} else if len(s.revisions) > 0 {
 			c.change(s, admin.Change{Action: admin.Unbar})
-			c.change(s, admin.Change{Action: admin.SetPostpaid})
+			c.change(s, admin.Change{Action: admin.SetBalance, Bytes: 1 << 30})
 			c.change(s, admin.Change{Action: admin.SetPlan, Plan: admin.DefaultPlan})
 		}
 	}

@@ -81,7 +81,7 @@ func describe(message wire.Coder) (text string, told bool) {
 	case *peer.Granted:
 		return fmt.Sprintf("epoch %d at %s, with its ticket", m.Grant.Epoch, coreName(m.Grant.Target.Core())), true
 	case *peer.Update:
-		return fmt.Sprint("version ", m.Profile.Version), true
+		return fmt.Sprint("version ", m.Profile.Version), m.Profile.Version > 1 // the first comes again only to carry counts
 	case *peer.Route:
 		return fmt.Sprintf("epoch %d to %s", m.Epoch, coreName(m.Owner.Core())), true
 	case *peer.Ask:
