@@ -34,6 +34,7 @@ type Tab struct {
 	Tenure  Tenure // the latest that is known
 	Arrears Arrears
 
+	ended    bool
 	index    int       // in Tabs.list
 	accounts []account // oldest first
 	phones   *toPhones // nil until there is a count of that kind

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// BeatEvery is how often Record is to be called while bytes are unrecorded.
+	// BeatEvery is how often Beat is to be called while bytes are unrecorded.
 	BeatEvery = 500 * time.Millisecond
 	// An account's bytes become a record after recordBeats, or once nothing has been added for quietBeats.
 	recordBeats = 20
@@ -35,7 +35,8 @@ type Tabs struct {
 	unrecorded []unrecorded
 	beat       uint32
 
-	batch table.Batch[session.ID, *Tab]
+	closing []*Tab // ended, and billed or ended by the log entry that is being applied
+	batch   table.Batch[session.ID, *Tab]
 }
 
 type ending struct {
@@ -72,7 +73,11 @@ func (s *Tabs) Open(t *Tab) {
 }
 
 // End notes that a session with a tab has ended.
-func (s *Tabs) End(id session.ID, minute uint64) { s.ended = append(s.ended, ending{id, minute}) }
+func (s *Tabs) End(id session.ID, minute uint64) {
+	t := s.Get(id)
+	t.ended = true
+	s.ended, s.closing = append(s.ended, ending{id, minute}), append(s.closing, t)
+}
 
 // Ended returns how many tabs are of ended sessions.
 func (s *Tabs) Ended() int { return len(s.ended) }
@@ -152,31 +157,58 @@ func (s *Tabs) bill(t *Tab, a *account, by Tenure, up, down uint64, charge Charg
 		u.tenure = by
 	}
 	u.up, u.down, u.last = u.up+up, u.down+down, s.beat
+	if t.ended {
+		s.closing = append(s.closing, t)
+	}
 	charge(a.credit, up+down)
 }
 
 // Unrecorded returns how many accounts have bytes that are not in the ledger yet.
 func (s *Tabs) Unrecorded() int { return len(s.unrecorded) }
 
-// Record counts a beat, and adds the records that are due to the ledger. While that is full, bytes go on merging here.
-func (s *Tabs) Record(l *Ledger, imsiOf func(row uint32) session.IMSI, unixMs int64) {
+// Recorder is where records go.
+type Recorder struct {
+	Ledger *Ledger
+	IMSIOf func(row uint32) session.IMSI
+	UnixMs int64
+}
+
+// Beat counts a beat, and makes the records that are due. While the ledger is full, bytes go on merging here.
+func (s *Tabs) Beat(to Recorder) {
 	s.beat++
-	for i, made := 0, 0; i < len(s.unrecorded) && made < recordsPerBeat && !l.Full(); {
+	for i, made := 0, 0; i < len(s.unrecorded) && made < recordsPerBeat && !to.Ledger.Full(); {
 		u := &s.unrecorded[i]
 		if s.beat-u.opened < recordBeats && s.beat-u.last < quietBeats {
 			i++
 			continue
 		}
-		l.Add(u.row, u.tenure.Shard, &session.Usage{
-			IMSI: imsiOf(u.row), Session: u.Session, Epoch: u.tenure.Epoch, Address: u.address, Kind: session.UsageMetered,
-			UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit, SavedUnixMs: unixMs,
-		})
+		s.record(i, to)
 		made++
-		last := len(s.unrecorded) - 1
-		s.place(s.unrecorded[last].Account, i+1)
-		s.place(u.Account, 0)
-		s.unrecorded[i], s.unrecorded = s.unrecorded[last], s.unrecorded[:last]
 	}
+}
+
+// RecordEnded makes the records of ended sessions, which have nothing to wait for. Call it after each log entry.
+func (s *Tabs) RecordEnded(to Recorder) {
+	for _, t := range s.closing {
+		for i := range t.accounts {
+			if t.accounts[i].place != 0 && s.Get(t.Session) != nil && !to.Ledger.Full() {
+				s.record(t.accounts[i].place-1, to)
+			}
+		}
+	}
+	s.closing = nil
+}
+
+// record moves the unrecorded bytes at an index into the ledger, and the last of the others to that index.
+func (s *Tabs) record(i int, to Recorder) {
+	u, last := &s.unrecorded[i], len(s.unrecorded)-1
+	to.Ledger.Add(u.row, u.tenure.Shard, &session.Usage{
+		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.tenure.Epoch, Address: u.address, Kind: session.UsageMetered,
+		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit, SavedUnixMs: to.UnixMs,
+	})
+	s.place(s.unrecorded[last].Account, i+1)
+	s.place(u.Account, 0)
+	s.unrecorded[i], s.unrecorded = s.unrecorded[last], s.unrecorded[:last]
 }
 
 // place tells an account, unless it has been forgotten, where its unrecorded bytes are.
@@ -219,9 +251,15 @@ func (s *Tabs) Code(c *wire.Codec) {
 	wire.List(c, &s.ended, func(e *ending, c *wire.Codec) {
 		wire.Int(c, &e.session)
 		wire.Int(c, &e.minute)
-		if s.Get(e.session) == nil {
-			c.Fail()
+		if !c.Reading() {
+			return
 		}
+		t := s.Get(e.session)
+		if t == nil || t.ended {
+			c.Fail()
+			return
+		}
+		t.ended = true
 	})
 	wire.List(c, &s.unrecorded, (*unrecorded).code)
 	if c.Reading() {

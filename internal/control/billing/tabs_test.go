@@ -41,9 +41,13 @@ func (b *books) merge(n session.Count, by Source) bool {
 	return b.Merge(b.Get(n.Session), n, by, b.charge)
 }
 
+func (b *books) recorder() Recorder {
+	return Recorder{Ledger: &b.ledger, IMSIOf: func(uint32) session.IMSI { return session.IMSI{} }}
+}
+
 func (b *books) beat(times int) {
 	for range times {
-		b.Record(&b.ledger, func(uint32) session.IMSI { return session.IMSI{} }, 0)
+		b.Beat(b.recorder())
 	}
 }
 
@@ -83,6 +87,20 @@ func TestTheBillIsTheGreatestOfEachCount(t *testing.T) {
 				a, bytes := account(), rapid.Uint64Range(0, 5000).Draw(t, "bytes")
 				gateway[a.Session] += bytes
 				b.AddUplink(b.Get(a.Session), a.Credit, bytes, b.charge)
+			},
+			"end": func(*rapid.T) {
+				id := account().Session
+				if !b.Get(id).ended {
+					b.End(id, 0)
+				}
+			},
+			"": func(t *rapid.T) {
+				b.RecordEnded(b.recorder())
+				for _, u := range b.unrecorded {
+					if b.Get(u.Session).ended {
+						t.Fatalf("the bytes of an ended session wait: %+v", u)
+					}
+				}
 			},
 			"beat": func(*rapid.T) { b.beat(1) },
 			"restart": func(t *rapid.T) {

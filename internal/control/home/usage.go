@@ -2,11 +2,9 @@ package home
 
 import (
 	"math"
-	"slices"
 	"unsafe"
 
 	"baton/internal/base/memory"
-	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/control/billing"
 	"baton/internal/model/session"
@@ -17,8 +15,6 @@ const (
 	// A shard keeps the tabs of leastEndedTabs ended sessions, and endedTabsEach more for each subscriber.
 	leastEndedTabs = 1 << 18
 	endedTabsEach  = 4
-	// maxIncarnations is how many lives of each gateway node a home remembers. No message outlasts so many restarts.
-	maxIncarnations = 16
 )
 
 // books is what a home keeps to bill running counts.
@@ -32,12 +28,6 @@ type books struct {
 	// These are not replicated.
 	doubted []Row // the subscribers whose doubted is set
 	refused uint64
-}
-
-// incarnation is one life of a gateway node, and how many of its batches have been applied.
-type incarnation struct {
-	node          session.NodeID
-	boot, batches uint64
 }
 
 // tab returns the tab of a session, or nil if it was never issued or is forgotten.
@@ -85,7 +75,7 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}}
 	row, warranted := s.warranted(from, c.Ref, c.IMSI, c.Warrant)
 	if warranted {
-		// A warrant covers only the sum of a session and an IMSI, so the session must be checked to be that subscriber's.
+		// A warrant covers only a mix of the session and the IMSI, which another pair can share.
 		held := s.tab(c.ID)
 		warranted = held != nil && Row(held.Row) == row
 	}
@@ -136,95 +126,6 @@ func (sub *subscriber) charge(credit session.Version, bytes uint64) {
 	}
 }
 
-// Delivered is a gateway's batch as the log holds it.
-type Delivered struct {
-	Gateway session.NodeID
-	peer.Delivered
-}
-
-// Code implements wire.Coder.
-func (d *Delivered) Code(c *wire.Codec) {
-	wire.Int(c, &d.Gateway)
-	d.Delivered.Code(c)
-}
-
-func (b *books) incarnation(node session.NodeID, boot uint64) int {
-	return slices.IndexFunc(b.gateways, func(g incarnation) bool { return g.node == node && g.boot == boot })
-}
-
-// Batches returns the number after that of the last batch applied from one life of a gateway node.
-func (s *State) Batches(node session.NodeID, boot uint64) uint64 {
-	i := s.books.incarnation(node, boot)
-	if i < 0 {
-		return 0
-	}
-	return s.books.gateways[i].batches
-}
-
-// Deliver applies a gateway's batch, unless it is a repeat.
-func (s *State) Deliver(d *Delivered) {
-	s.books.open = true
-	if d.Number < s.Batches(d.Gateway, d.Boot) {
-		return
-	}
-	s.books.noteBatch(incarnation{d.Gateway, d.Boot, d.Number + 1})
-	for part := range slices.Chunk(d.Uplinks, table.BatchSize) {
-		for _, u := range part {
-			s.books.tabs.Want(session.NewID(s.self, u.Serial))
-		}
-		s.prefetchTabs()
-		for _, u := range part {
-			s.addUplink(u)
-		}
-	}
-}
-
-func (b *books) noteBatch(g incarnation) {
-	stale, lives := b.incarnation(g.node, g.boot), 0
-	for _, other := range b.gateways {
-		if other.node == g.node {
-			lives++
-		}
-	}
-	if stale < 0 && lives == maxIncarnations {
-		stale = slices.IndexFunc(b.gateways, func(other incarnation) bool { return other.node == g.node })
-	}
-	if stale >= 0 {
-		b.gateways = slices.Delete(b.gateways, stale, stale+1)
-	}
-	b.gateways = append(b.gateways, g)
-}
-
-func (s *State) addUplink(u peer.Uplink) {
-	t := s.tab(session.NewID(s.self, u.Serial))
-	if t == nil {
-		s.books.refused++
-		return
-	}
-	if u.Epoch > t.Tenure.Epoch {
-		s.followOwner(t, u.Epoch)
-	}
-	sub := s.subscribers.at(Row(t.Row))
-	before := sub.standing()
-	if !s.books.tabs.AddUplink(t, u.Credit, u.Bytes, sub.charge) {
-		s.books.refused++
-		return
-	}
-	s.tellOwner(sub, before, u.Epoch, false)
-}
-
-// followOwner has a tab name the shard that holds an epoch, if that is the session's owner or its grantee.
-func (s *State) followOwner(t *billing.Tab, e session.Epoch) {
-	l := s.sessions.Get(t.Session)
-	switch {
-	case l == nil || l.owner == 0:
-	case e == l.epoch:
-		t.Tenure = l.tenure()
-	case e == l.grant.Epoch:
-		t.Tenure = billing.Tenure{Shard: l.grant.Target, Epoch: e}
-	}
-}
-
 // PrefetchCounts brings into the cache what Counts will need for these. It changes nothing.
 func (s *State) PrefetchCounts(entries []wire.Coder) {
 	for _, entry := range entries {
@@ -251,11 +152,21 @@ func (*Beat) Code(*wire.Codec) {}
 // Beat adds the records that are due to the ledger, and forgets what no count can come for any more.
 func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
 	s.books.open = true
-	s.books.tabs.Record(ledger, func(row uint32) session.IMSI { return s.subscribers.at(Row(row)).imsi }, unixMs)
+	s.books.tabs.Beat(s.recorder(ledger, unixMs))
 	for s.books.tabs.Overdue(s.minute, s.endedTabsKept()) {
 		t := s.books.tabs.ForgetOldest()
 		ledger.Settle(t.Row, t.Tenure.Epoch)
 	}
+}
+
+// RecordEnded adds to the ledger what a log entry has billed to ended sessions. Call it after each.
+func (s *State) RecordEnded(ledger *billing.Ledger, unixMs int64) {
+	s.books.tabs.RecordEnded(s.recorder(ledger, unixMs))
+}
+
+func (s *State) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder {
+	imsiOf := func(row uint32) session.IMSI { return s.subscribers.at(Row(row)).imsi }
+	return billing.Recorder{Ledger: ledger, IMSIOf: imsiOf, UnixMs: unixMs}
 }
 
 func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }

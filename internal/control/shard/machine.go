@@ -119,6 +119,9 @@ func (r replicated) Apply(index uint64, entry []byte) {
 		}
 		clear(batch)
 	}
+	if m.home != nil {
+		m.home.RecordEnded(&m.ledger, unixMs)
+	}
 	m.halt(index, c.Err())
 }
 

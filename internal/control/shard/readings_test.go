@@ -116,6 +116,19 @@ func TestAReadingIsAcknowledgedWhereItWasHandedInAndExportedWithinSeconds(t *tes
 	}
 }
 
+func TestAnEndedSessionIsExportedWithinASecond(t *testing.T) {
+	w := newBilledWorld(t)
+	from := w.follower()
+	from.read(homeA, 1, 5000)
+	h := from.held[homeA]
+	from.Signal(&serving.Surrender{Ref: h.Ref(), Detach: true})
+	w.run(time.Second)
+	_, down := w.exported(homeA)
+	if down != 5000 {
+		t.Errorf("%d bytes exported", down)
+	}
+}
+
 func TestReadingsMergeAndWaitUnacknowledgedForAQuorum(t *testing.T) {
 	w := newBilledWorld(t)
 	from := w.follower()
