@@ -14,7 +14,6 @@ import (
 const hotBytes = unsafe.Offsetof(phone{}.transfer)
 
 type prefetcher struct {
-	memory.Toucher
 	sessions table.Batch[session.ID, *phone]
 	indexes  []Index
 	phones   []*phone
@@ -30,11 +29,22 @@ func (b *Beam) PrefetchSenders(senders []Index) {
 	}
 	w.touch(w.phones, hotBytes)
 	for _, p := range w.phones {
-		if p.flows != nil && len(p.flows.recent.ring) > 0 {
-			r := &p.flows.recent
-			memory.Touch(&w.Toucher, &r.ring[r.oldest], unsafe.Sizeof(sent{}))
+		memory.PrefetchAll(p.nextSent())
+	}
+	for _, p := range w.phones {
+		s := p.nextSent()
+		if s != nil {
+			memory.PrefetchBytes(s.packet.Bytes)
 		}
 	}
+}
+
+// nextSent returns what the phone's next packet will probably be written over, or nil.
+func (p *phone) nextSent() *sent {
+	if p.flows == nil || len(p.flows.recent.ring) == 0 {
+		return nil
+	}
+	return &p.flows.recent.ring[p.flows.recent.oldest]
 }
 
 // PrefetchReceivers does the same for Receive, and returns the phones that the
@@ -53,17 +63,20 @@ func (b *Beam) PrefetchReceivers(datagrams []udp.Datagram) []Index {
 	w.touch(phones, hotBytes)
 	for _, p := range phones {
 		w.indexes = append(w.indexes, p.index)
+		memory.PrefetchAll(unsafe.SliceData(p.sources))
+		if p.flows != nil {
+			memory.PrefetchAll(p.flows.received)
+		}
 	}
 	return w.indexes
 }
 
 func (w *prefetcher) touch(phones []*phone, size uintptr) {
 	for _, p := range phones {
-		memory.Touch(&w.Toucher, p, size)
+		memory.Prefetch(p, size)
 	}
 	for _, p := range phones {
-		if p.flows != nil {
-			memory.Touch(&w.Toucher, p.flows, unsafe.Sizeof(flows{}))
-		}
+		memory.PrefetchBehind(p.cipher)
+		memory.PrefetchAll(p.flows)
 	}
 }

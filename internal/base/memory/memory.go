@@ -1,8 +1,8 @@
 // Package memory helps loops that wait mostly for main memory.
 //
-// A call's state is touched once in 20 ms, so on a busy machine it has always
-// left the caches by then, and a frame costs a chain of misses. Touching the
-// state of a whole batch first lets those misses overlap.
+// A call's state is used once in 20 ms, so on a busy machine it has always
+// left the caches by then, and a frame costs a chain of misses. Prefetching the
+// state of a whole batch, one link of the chain at a time, lets those misses overlap.
 package memory
 
 import (
@@ -10,34 +10,23 @@ import (
 	"unsafe"
 )
 
-const lineBytes = 64
-
-// Toucher reads memory only to bring it into the cache. The zero Toucher is ready.
-type Toucher struct{ sum byte }
-
-func (t *Toucher) lines(p unsafe.Pointer, size uintptr) {
-	sum := *(*byte)(unsafe.Add(p, size-1))
-	for offset := uintptr(0); offset < size; offset += lineBytes {
-		sum += *(*byte)(unsafe.Add(p, offset))
+// Prefetch asks the processor for at most the first size bytes of *p, and does not wait. p may be nil.
+func Prefetch[T any](p *T, size uintptr) {
+	if p != nil {
+		prefetch(unsafe.Pointer(p), min(size, unsafe.Sizeof(*p)))
 	}
-	t.sum += sum
 }
 
-// Touch reads at most the first size bytes of *p, which is not nil.
-func Touch[T any](t *Toucher, p *T, size uintptr) {
-	t.lines(unsafe.Pointer(p), min(size, unsafe.Sizeof(*p)))
-}
+// PrefetchAll asks for the whole of *p.
+func PrefetchAll[T any](p *T) { Prefetch(p, unsafe.Sizeof(*p)) }
 
-// Behind reads at those offsets in what v points to, as far as they lie within it. v is nil or a pointer.
-func (t *Toucher) Behind(v any, offsets ...uintptr) {
-	if v == nil {
-		return
-	}
-	p := reflect.ValueOf(v)
-	start, size := p.UnsafePointer(), p.Type().Elem().Size()
-	for _, offset := range offsets {
-		if offset < size {
-			t.sum += *(*byte)(unsafe.Add(start, offset))
-		}
+// PrefetchBytes asks for the whole of b.
+func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+
+// PrefetchBehind asks for the whole of what v points to. v is nil or a pointer.
+func PrefetchBehind(v any) {
+	if v != nil {
+		p := reflect.ValueOf(v)
+		prefetch(p.UnsafePointer(), p.Type().Elem().Size())
 	}
 }

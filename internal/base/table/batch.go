@@ -7,7 +7,6 @@ const BatchSize = 128
 
 // Batch brings the entries of several keys into the cache together. The zero Batch is empty.
 type Batch[K Key, V comparable] struct {
-	memory.Toucher
 	keys  []K
 	found []V
 }
@@ -19,7 +18,7 @@ func (b *Batch[K, V]) Want(k K) { b.keys = append(b.keys, k) }
 func (b *Batch[K, V]) Fetch(t *Table[K, V]) []V {
 	for _, k := range b.keys {
 		if part, first := place(k); len(t.parts[part]) > 0 {
-			memory.Touch(&b.Toucher, &t.parts[part][first&uint64(len(t.parts[part])-1)], 1)
+			memory.Prefetch(&t.parts[part][first&uint64(len(t.parts[part])-1)], 1)
 		}
 	}
 	clear(b.found)
@@ -38,7 +37,7 @@ func (b *Batch[K, V]) Fetch(t *Table[K, V]) []V {
 func FetchBehind[K Key, T any](b *Batch[K, *T], t *Table[K, *T], size uintptr) []*T {
 	found := b.Fetch(t)
 	for _, p := range found {
-		memory.Touch(&b.Toucher, p, size)
+		memory.Prefetch(p, size)
 	}
 	return found
 }

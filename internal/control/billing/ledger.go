@@ -45,7 +45,6 @@ type Ledger struct {
 	committed uint64
 	bytes     int
 	seen      seen
-	toucher   memory.Toucher
 }
 
 // Full reports whether the ledger refuses more.
@@ -57,7 +56,7 @@ func (l *Ledger) Backlog() uint64 { return l.end - l.committed }
 // Prefetch brings into the cache what Add will need for a row. It changes nothing.
 func (l *Ledger) Prefetch(row uint32) {
 	if int(row) < len(l.seen.top) {
-		memory.Touch(&l.toucher, &l.seen.top[row], 1)
+		memory.Prefetch(&l.seen.top[row], 1)
 	}
 }
 

@@ -226,7 +226,7 @@ func (s *Tabs) Want(id session.ID) { s.batch.Want(id) }
 func (s *Tabs) Prefetch() []*Tab {
 	found := table.FetchBehind(&s.batch, &s.bySession, unsafe.Sizeof(Tab{}))
 	for _, t := range found {
-		memory.Touch(&s.batch.Toucher, &t.accounts[len(t.accounts)-1], 1)
+		memory.Prefetch(&t.accounts[len(t.accounts)-1], 1)
 	}
 	return found
 }

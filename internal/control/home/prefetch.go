@@ -11,7 +11,6 @@ import (
 )
 
 type prefetcher struct {
-	memory.Toucher
 	sessions table.Batch[session.ID, *live]
 	rows     table.Batch[uint64, Row]
 }
@@ -25,7 +24,7 @@ func (s *State) PrefetchReports(reports []wire.Coder) {
 		}
 	}
 	for _, l := range table.FetchBehind(&w.sessions, &s.sessions, unsafe.Sizeof(live{})) {
-		memory.Touch(&w.Toucher, s.subscribers.at(l.row), unsafe.Sizeof(subscriber{}))
+		memory.Prefetch(s.subscribers.at(l.row), unsafe.Sizeof(subscriber{}))
 	}
 }
 
@@ -38,7 +37,7 @@ func (s *State) PrefetchBills(bills []peer.Bill, also func(row uint32)) {
 		}
 	}
 	for _, after := range w.rows.Fetch(&s.subscribers.byIMSI) {
-		memory.Touch(&w.Toucher, s.subscribers.at(after-1), unsafe.Sizeof(subscriber{}))
+		memory.Prefetch(s.subscribers.at(after-1), unsafe.Sizeof(subscriber{}))
 		also(uint32(after - 1))
 	}
 	table.FetchBehind(&w.sessions, &s.sessions, 1)

@@ -139,7 +139,7 @@ func (s *State) PrefetchCounts(entries []wire.Coder) {
 
 func (s *State) prefetchTabs() {
 	for _, t := range s.books.tabs.Prefetch() {
-		memory.Touch(&s.prefetcher.Toucher, s.subscribers.at(Row(t.Row)), unsafe.Sizeof(subscriber{}))
+		memory.Prefetch(s.subscribers.at(Row(t.Row)), unsafe.Sizeof(subscriber{}))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton/internal/base/flaw"
+	"baton/internal/base/memory"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/federation"
@@ -32,6 +33,9 @@ type Path struct {
 func New(links *leg.Links, counts *stats.Counts) *Path {
 	return &Path{links: links, counts: counts, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()))}
 }
+
+// Prefetch brings an address's route into the cache.
+func (p *Path) Prefetch(a session.Address) { memory.PrefetchAll(p.routes.place(a)) }
 
 // Routed brings a route into line with the replicated state. The fence never falls.
 func (p *Path) Routed(logged session.Route) {

@@ -27,14 +27,19 @@ func newRoutes(pool federation.Block) routes {
 	return routes{pool: pool, pages: make([]*[pageRoutes]route, (uint64(pool.Size)+pageRoutes-1)/pageRoutes)}
 }
 
-// at returns the route of an address, or nil.
-func (t *routes) at(a session.Address) *route {
+// place returns where an address's route is kept, or nil.
+func (t *routes) place(a session.Address) *route {
 	offset := a - t.pool.First
 	if !t.pool.Contains(a) || t.pages[offset/pageRoutes] == nil {
 		return nil
 	}
-	r := &t.pages[offset/pageRoutes][offset%pageRoutes]
-	if r.ID == 0 {
+	return &t.pages[offset/pageRoutes][offset%pageRoutes]
+}
+
+// at returns the route of an address, or nil.
+func (t *routes) at(a session.Address) *route {
+	r := t.place(a)
+	if r == nil || r.ID == 0 {
 		return nil
 	}
 	return r

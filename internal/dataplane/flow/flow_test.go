@@ -19,11 +19,12 @@ const (
 var phone = pathtest.Address(0)
 
 func TestAWindowAgreesWithASetAndFailsClosed(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var (
-		w    flow.Window
-		high frame.Number = 2000
-	)
+	compareWithASet(t, flow.Window{})
+	compareWithASet(t, flow.NewLongWindow())
+}
+
+func compareWithASet(t *testing.T, w flow.Window) {
+	random, high := rand.New(rand.NewPCG(1, 2)), frame.Number(2000)
 	taken := map[frame.Number]bool{high: true}
 	w.Take(high)
 	for range 200_000 {
@@ -31,7 +32,7 @@ func TestAWindowAgreesWithASetAndFailsClosed(t *testing.T) {
 		if random.IntN(500) == 0 {
 			n = high + frame.Number(random.IntN(3000))
 		}
-		want := taken[n] || n+flow.WindowPackets <= high
+		want := taken[n] || n+w.Packets() <= high
 		if w.Has(n) != want {
 			t.Fatalf("with %d the highest, Has(%d) should be %v", high, n, want)
 		}

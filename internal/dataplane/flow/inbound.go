@@ -28,19 +28,20 @@ type Inbound struct {
 	Epoch   session.Epoch // the highest taken
 	TakenAt mono.Time
 	suspect [frame.Classes]bool // nothing of that class has been seen under the latest epoch
-	windows [frame.Classes]*Window
+	windows [frame.Classes]Window
 }
 
 // Window returns the window of a class.
 func (in *Inbound) Window(class frame.Class) *Window {
-	if in.windows[class] == nil {
-		in.windows[class] = new(Window)
+	w := &in.windows[class]
+	if class == frame.Data && w.long == nil {
+		*w = NewLongWindow()
 	}
-	return in.windows[class]
+	return w
 }
 
 // Began reports whether the origin has sent anything of a class.
-func (in *Inbound) Began(class frame.Class) bool { return in.windows[class] != nil }
+func (in *Inbound) Began(class frame.Class) bool { return in.windows[class].high != 0 }
 
 // Judge says whether a packet may be taken. A packet that is fenced leaves no trace,
 // so that the repeat which its phone sends under the later epoch is the first copy.
@@ -65,7 +66,7 @@ func (in *Inbound) Judge(epoch session.Epoch, p *frame.Packet) Verdict {
 func (in *Inbound) forgetLeap(p *frame.Packet) {
 	in.suspect[p.Class] = false
 	if in.Window(p.Class).tooOld(p.Number) {
-		in.windows[p.Class] = nil
+		in.windows[p.Class] = Window{}
 	}
 }
 

@@ -8,22 +8,39 @@ package flow
 
 import "baton/internal/protocol/frame"
 
+// The words of a window's ring. A call has few packets in flight, and its window lies in one cache line.
 const (
-	windowWords = 16
-	// WindowPackets is how far behind the highest number a packet may still be taken.
-	WindowPackets = (windowWords - 1) * 64
+	shortWords = 4
+	longWords  = 16
 )
 
-// Window remembers which of a flow's latest numbers have been taken, in a ring of
-// words as in RFC 6479. It fails closed: a number that is too old counts as taken.
+// Window remembers which of a flow's latest numbers have been taken, in a ring of words as in
+// RFC 6479. It fails closed: a number that is too old counts as taken. The zero Window is a short one.
 type Window struct {
-	high frame.Number
-	ring [windowWords]uint64
+	high  frame.Number
+	short [shortWords]uint64
+	long  *[longWords]uint64 // used in its place, if it is not nil
 }
 
-func (w *Window) word(n frame.Number) *uint64 { return &w.ring[n/64%windowWords] }
+// NewLongWindow returns a window that is fit for data.
+func NewLongWindow() Window { return Window{long: new([longWords]uint64)} }
 
-func (w *Window) tooOld(n frame.Number) bool { return n <= w.high && w.high-n >= WindowPackets }
+// Packets returns how far behind the highest number a packet may still be taken.
+func (w *Window) Packets() frame.Number {
+	if w.long != nil {
+		return (longWords - 1) * 64
+	}
+	return (shortWords - 1) * 64
+}
+
+func (w *Window) word(n frame.Number) *uint64 {
+	if w.long != nil {
+		return &w.long[n/64%longWords]
+	}
+	return &w.short[n/64%shortWords]
+}
+
+func (w *Window) tooOld(n frame.Number) bool { return n <= w.high && w.high-n >= w.Packets() }
 
 // Has reports whether a number counts as taken.
 func (w *Window) Has(n frame.Number) bool {
@@ -33,7 +50,7 @@ func (w *Window) Has(n frame.Number) bool {
 // Take records a number that Has denies.
 func (w *Window) Take(n frame.Number) {
 	if n > w.high {
-		for ahead := range min(n/64-w.high/64, windowWords) {
+		for ahead := range min(n/64-w.high/64, longWords) {
 			*w.word(w.high + 64*(ahead+1)) = 0
 		}
 		w.high = n

@@ -8,6 +8,7 @@
 package forward
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -19,6 +20,12 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+)
+
+// These keep what is prefetched within the processor's first two caches.
+const (
+	datagramsAtOnce = 4
+	framesAtOnce    = 48
 )
 
 // Config places a Path.
@@ -39,6 +46,7 @@ type Path struct {
 
 	links  leg.Links
 	counts stats.Counts
+	parsed [framesAtOnce]frame.Frame
 }
 
 // New returns a Path that holds nothing and may not forward yet.
@@ -60,21 +68,64 @@ func (p *Path) SetTopology(t *federation.Topology) { p.links.Topology = t }
 // Forwarding reports whether the forwarding lease holds.
 func (p *Path) Forwarding() bool { return p.Serving.Forwarding() }
 
-// Frame takes a frame from the mesh, which has waited that long for this node.
-func (p *Path) Frame(from session.NodeID, b []byte, waited time.Duration) {
-	var f frame.Frame
+// Radio takes datagrams from phones.
+func (p *Path) Radio(datagrams []udp.Datagram) {
+	for batch := range slices.Chunk(datagrams, datagramsAtOnce) {
+		for i := range batch {
+			p.Serving.ExpectRadio(&batch[i])
+		}
+		p.Serving.Prefetch()
+		for _, d := range batch {
+			p.Serving.Radio(d)
+		}
+	}
+}
+
+// Arrival is a frame from the mesh.
+type Arrival struct {
+	From   session.NodeID
+	Bytes  []byte
+	Waited time.Duration // for this node
+}
+
+// Frames takes frames from the mesh.
+func (p *Path) Frames(arrivals []Arrival) {
+	for batch := range slices.Chunk(arrivals, framesAtOnce) {
+		var sound [framesAtOnce]bool
+		for i := range batch {
+			sound[i] = p.admit(&batch[i], &p.parsed[i])
+		}
+		p.Serving.Prefetch()
+		for i := range batch {
+			if sound[i] {
+				p.dispatch(batch[i].From, &p.parsed[i])
+			}
+		}
+	}
+}
+
+// admit parses a frame and reports whether to act on it. If so, it starts fetching the state that it needs.
+func (p *Path) admit(a *Arrival, f *frame.Frame) bool {
 	switch {
-	case !f.Parse(b):
+	case !f.Parse(a.Bytes):
 		p.counts.Add(stats.Malformed)
+		return false
 	case f.Kind == frame.Claim: // a ticket may always raise the fence
-		p.dispatch(from, &f)
+		p.Anchor.Prefetch(f.Address)
 	case !p.Forwarding():
 		p.counts.Add(stats.NoLease)
-	case leg.Late(f.Packet.Class, f.Leg, waited):
+		return false
+	case leg.Late(f.Packet.Class, f.Leg, a.Waited):
 		p.counts.Add(stats.Late)
+		return false
+	case f.Kind == frame.Uplink:
+		p.Anchor.Prefetch(f.Packet.Source)
+	case f.Kind == frame.Inbound:
+		p.Anchor.Prefetch(f.Packet.Destination)
 	default:
-		p.dispatch(from, &f)
+		p.Serving.ExpectDownlink(f.Packet.Destination)
 	}
+	return true
 }
 
 func (p *Path) dispatch(from session.NodeID, f *frame.Frame) {

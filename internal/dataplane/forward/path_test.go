@@ -62,6 +62,8 @@ type bench struct {
 	round   frame.Number
 	waited  time.Duration
 
+	datagrams      []udp.Datagram
+	arrivals       []Arrival
 	packed, header [128]byte
 }
 
@@ -112,16 +114,19 @@ func (b *bench) prepare() {
 
 func (b *bench) forward() {
 	b.Advance(b.links.Now.Add(20 * time.Millisecond))
+	b.datagrams, b.arrivals = b.datagrams[:0], b.arrivals[:0]
 	start := 0
 	for _, end := range b.input.ends {
 		if b.from == 0 {
-			b.Serving.Radio(udp.Datagram{From: antenna, Data: b.input.bytes[start:end], Waited: b.waited})
+			b.datagrams = append(b.datagrams, udp.Datagram{From: antenna, Data: b.input.bytes[start:end], Waited: b.waited})
 		} else {
-			b.Frame(b.from.Node(0), b.input.bytes[start:end], b.waited)
+			b.arrivals = append(b.arrivals, Arrival{b.from.Node(0), b.input.bytes[start:end], b.waited})
 		}
 		start = end
-		b.mesh.Forget()
 	}
+	b.Radio(b.datagrams)
+	b.Frames(b.arrivals)
+	b.mesh.Forget()
 	b.Flush()
 }
 
@@ -167,7 +172,7 @@ func FuzzFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, h := range hops {
 			b := newBench(h, 1)
-			b.Frame(pathtest.Other.Node(0), data, 0)
+			b.Frames([]Arrival{{From: pathtest.Other.Node(0), Bytes: data}})
 			if b.counts[h.carried] != 0 || b.mesh.Forget() != 0 {
 				t.Fatalf("%s acts on a frame from a plane that holds nothing", h.name)
 			}

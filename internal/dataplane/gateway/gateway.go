@@ -29,6 +29,8 @@ type Gateway struct {
 	turn    turn
 	waited  time.Duration // of the datagram that the mesh is reading
 
+	arrivals []frame.Frame
+	bytes    []byte // of arrivals
 	packed   [session.MTU + frame.MaxHeader]byte
 	unpacked [session.MTU]byte
 }
@@ -76,10 +78,27 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	}
 }
 
+// PrefetchReceivers brings into the cache what SendPacket will need for these addresses. It changes nothing.
+func (g *Gateway) PrefetchReceivers(addresses []session.Address) {
+	for _, a := range addresses {
+		g.phones.expected.Want(a)
+	}
+	g.phones.prefetch()
+}
+
 // Receive takes a datagram of udp.ProtocolMesh.
 func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 	g.links.Now, g.waited = now, d.Waited
 	g.mesh.Receive(now, d)
+	g.sendArrivals(now)
+}
+
+func (g *Gateway) sendArrivals(now mono.Time) {
+	g.phones.prefetch()
+	for i := range g.arrivals {
+		g.sendOut(now, &g.arrivals[i])
+	}
+	g.arrivals, g.bytes = g.arrivals[:0], g.bytes[:0]
 }
 
 // handler is the Gateway as a mesh.Handler.
@@ -89,13 +108,19 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	g.counts.receive(now, from, msg)
 }
 
-func (g handler) Frame(now mono.Time, from session.NodeID, b []byte) {
+// Frame keeps a packet until the whole datagram has been read, so that its phones can be prefetched together.
+func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
+	g.bytes = append(g.bytes, b...)
 	var f frame.Frame
-	if !f.Parse(b) || f.Kind != frame.Outbound || !f.Origin.Phone() || !g.sendsOut(from, &f) {
-		return
+	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.sendsOut(from, &f) {
+		g.arrivals = append(g.arrivals, f)
+		g.phones.expected.Want(f.Packet.Source)
 	}
+}
+
+func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 	phone := g.phones.at(now, f.Packet.Source)
-	if g.phones.take(now, phone, &f) != flow.First {
+	if g.phones.take(now, phone, f) != flow.First {
 		return
 	}
 	ip := f.Packet.Unpack(&g.unpacked)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
@@ -38,11 +39,14 @@ type phones struct {
 	random    *rand.Rand
 	counts    *counts
 	byAddress table.Table[session.Address, *phone]
+	expected  table.Batch[session.Address, *phone]
 	all       []*phone
 	looked    int // how far the round of forgetting has got
 	uncounted []*phone
 	countAt   mono.Time
 }
+
+func (ps *phones) prefetch() { table.FetchBehind(&ps.expected, &ps.byAddress, unsafe.Sizeof(phone{})) }
 
 func (ps *phones) at(now mono.Time, a session.Address) *phone {
 	p := ps.byAddress.Get(a)

@@ -40,6 +40,7 @@ func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg
 	before := r.delivered
 	r.links.Now = r.links.Now.Add(20 * time.Millisecond)
 	handler{r.Gateway}.Frame(r.links.Now, from, append(f.AppendHeader(nil), pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, n).Bytes...))
+	r.sendArrivals(r.links.Now)
 	return r.delivered > before
 }
 

@@ -58,6 +58,7 @@ type Path struct {
 	byAddress table.Table[session.Address, *bearer]
 
 	notices, readings queue
+	expected          expected
 }
 
 // New returns a Path that holds nothing and may not forward yet.

@@ -45,6 +45,15 @@ func (b *orders) full() bool { return len(b.list) == table.BatchSize }
 
 // carryOut obeys the orders, and gives the batch up for reuse.
 func (b *orders) carryOut(path *forward.Path, tap Tap) {
+	for i := range b.list {
+		if b.list[i].id != 0 {
+			path.Serving.Expect(b.list[i].id)
+		}
+	}
+	for i := range b.routes {
+		path.Anchor.Prefetch(b.routes[i].Address)
+	}
+	path.Serving.Prefetch()
 	held, routes := b.held, b.routes
 	for _, o := range b.list {
 		switch o.kind {

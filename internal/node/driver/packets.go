@@ -20,7 +20,7 @@ const (
 	// ordersPerTurn keeps frames from waiting long behind a storm's changes.
 	ordersPerTurn = 1024
 	describeEvery = 250 * time.Millisecond
-	// datagramsAtOnce keeps what is prefetched within the processor's own cache.
+	// datagramsAtOnce keeps a batch's frames within the processor's own cache.
 	datagramsAtOnce = 32
 	// A turn is counted as late if a datagram waited this much longer than bundling needs.
 	lateTurn = 20 * time.Millisecond
@@ -28,16 +28,10 @@ const (
 
 // batch is the part of a turn's input that is for the packet path.
 type batch struct {
-	radio   []udp.Datagram
-	frames  [][]byte
-	origins []origin      // of frames
-	bytes   []byte        // of frames
-	waited  time.Duration // of the datagram that the mesh is reading
-}
-
-type origin struct {
-	from   session.NodeID
-	waited time.Duration
+	radio  []udp.Datagram
+	frames []forward.Arrival
+	bytes  []byte        // of frames
+	waited time.Duration // of the datagram that the mesh is reading
 }
 
 // PacketLoop drives the mesh and the packet path. Only one goroutine may call its methods.
@@ -128,7 +122,7 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram) {
 	}
 	for part := range slices.Chunk(datagrams, datagramsAtOnce) {
 		b := &l.batch
-		b.radio, b.frames, b.origins, b.bytes = b.radio[:0], b.frames[:0], b.origins[:0], b.bytes[:0]
+		b.radio, b.frames, b.bytes = b.radio[:0], b.frames[:0], b.bytes[:0]
 		for _, d := range part {
 			if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
 				b.radio = append(b.radio, d)
@@ -137,14 +131,14 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram) {
 				l.mesh.Receive(l.now, d)
 			}
 		}
-		for _, d := range b.radio {
-			l.path.Serving.Radio(d)
+		l.path.Radio(b.radio)
+		if l.tap == nil {
+			l.path.Frames(b.frames)
+			continue
 		}
-		for i, frame := range b.frames {
-			if l.tap != nil {
-				l.tap.FrameArrived(b.origins[i].from, frame)
-			}
-			l.path.Frame(b.origins[i].from, frame, b.origins[i].waited)
+		for i, a := range b.frames {
+			l.tap.FrameArrived(a.From, a.Bytes)
+			l.path.Frames(b.frames[i : i+1])
 		}
 	}
 }
@@ -183,7 +177,7 @@ func (l *PacketLoop) offer(t task, by mono.Time) {
 func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 	b := &l.batch
 	b.bytes = append(b.bytes, frame...)
-	b.frames, b.origins = append(b.frames, b.bytes[len(b.bytes)-len(frame):]), append(b.origins, origin{from, b.waited})
+	b.frames = append(b.frames, forward.Arrival{From: from, Bytes: b.bytes[len(b.bytes)-len(frame):], Waited: b.waited})
 }
 
 // Message implements mesh.Handler.

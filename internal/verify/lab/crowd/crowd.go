@@ -32,6 +32,7 @@ type Beam interface {
 
 // Gateway is the far ends' door to the anchors: a gateway.Gateway.
 type Gateway interface {
+	PrefetchReceivers(addresses []session.Address)
 	SendPacket(now mono.Time, ip []byte)
 	Receive(now mono.Time, d udp.Datagram)
 	Flush(now mono.Time) (next mono.Time)

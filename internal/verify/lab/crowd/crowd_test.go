@@ -335,6 +335,8 @@ type mirrorGateway struct {
 	crowd *Crowd
 }
 
+func (mirrorGateway) PrefetchReceivers([]session.Address) {}
+
 func (m mirrorGateway) SendPacket(now mono.Time, ip []byte) {
 	p := phone.Index(be.Uint16(ip[18:]))
 	m.crowd.Packet(now, p, m.phones[p].stamp, 0, ip)

@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
 )
@@ -13,20 +14,20 @@ import (
 const (
 	// prefetchFrames is how many frames' state is brought into the cache at a time.
 	prefetchFrames    = 128
-	prefetchDatagrams = 24
+	prefetchDatagrams = 6
 	streamHotBytes    = unsafe.Offsetof(stream{}.times)
 )
 
 // prefetcher overlaps the cache misses of a turn, which are most of its cost.
 type prefetcher struct {
-	memory.Toucher
-	senders []phone.Index
-	others  []phone.Index
+	senders   []phone.Index
+	others    []phone.Index
+	addresses []session.Address // of others
 }
 
 func (c *Crowd) touchHandsets(phones []phone.Index) {
 	for _, p := range phones {
-		memory.Touch(&c.prefetcher.Toucher, &c.handsets[p], unsafe.Sizeof(handset{}))
+		memory.Prefetch(&c.handsets[p], unsafe.Sizeof(handset{}))
 	}
 }
 
@@ -36,7 +37,7 @@ func (c *Crowd) prefetchArrivals(batch []udp.Datagram) {
 	c.touchHandsets(receivers)
 	for _, p := range receivers {
 		if s := c.handsets[p].hears; s != none {
-			memory.Touch(&c.prefetcher.Toucher, &c.streams[s], streamHotBytes)
+			memory.Prefetch(&c.streams[s], streamHotBytes)
 		}
 	}
 }
@@ -46,10 +47,10 @@ func (c *Crowd) prefetchFarEnd() {
 	for i := range c.atGateway {
 		a := &c.atGateway[i]
 		if from := a.packet.from; a.readable && from >= 0 && int(from) < len(c.handsets) {
-			memory.Touch(&c.prefetcher.Toucher, &c.handsets[from], unsafe.Sizeof(handset{}))
+			memory.Prefetch(&c.handsets[from], unsafe.Sizeof(handset{}))
 		}
 		if s := a.packet.stream; a.readable && a.packet.voice && int(s) < len(c.streams) {
-			memory.Touch(&c.prefetcher.Toucher, &c.streams[s], streamHotBytes)
+			memory.Prefetch(&c.streams[s], streamHotBytes)
 		}
 	}
 }
@@ -89,5 +90,9 @@ func (c *Crowd) prefetchExpected() {
 	c.touchHandsets(w.senders)
 	c.touchHandsets(w.others)
 	c.beam.PrefetchSenders(w.senders)
-	w.senders, w.others = w.senders[:0], w.others[:0]
+	for _, p := range w.others {
+		w.addresses = append(w.addresses, c.handsets[p].address)
+	}
+	c.gateway.PrefetchReceivers(w.addresses)
+	w.senders, w.others, w.addresses = w.senders[:0], w.others[:0], w.addresses[:0]
 }

@@ -205,6 +205,8 @@ func (y toyBeam) Flush(now mono.Time) mono.Time {
 
 type toyGateway struct{ *toy }
 
+func (toyGateway) PrefetchReceivers([]session.Address) {}
+
 func (y toyGateway) SendPacket(_ mono.Time, ip []byte) { y.carry(ip) }
 func (toyGateway) Receive(mono.Time, udp.Datagram)     {}
 func (toyGateway) Flush(mono.Time) mono.Time           { return mono.Never }

@@ -1,0 +1,57 @@
+package servingpath
+
+import (
+	"unsafe"
+
+	"baton/internal/base/memory"
+	"baton/internal/base/table"
+	"baton/internal/base/udp"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// The parts of a bearer and its traffic that every packet needs.
+const (
+	bearerHotBytes  = unsafe.Offsetof(bearer{}.Held) + unsafe.Offsetof(bearer{}.Held.Context) + unsafe.Offsetof(session.Context{}.IMSI)
+	trafficHotBytes = unsafe.Offsetof(traffic{}.transit)
+)
+
+// expected is the sessions that a batch is about to use.
+type expected struct {
+	packets, signals table.Batch[session.ID, *bearer]
+	addresses        table.Batch[session.Address, *bearer]
+}
+
+// Expect names a session that is about to be held, dropped or told something.
+func (p *Path) Expect(id session.ID) { p.expected.signals.Want(id) }
+
+// ExpectDownlink names an address that is about to be sent a packet.
+func (p *Path) ExpectDownlink(a session.Address) { p.expected.addresses.Want(a) }
+
+// ExpectRadio names the sessions in a datagram.
+func (p *Path) ExpectRadio(d *udp.Datagram) {
+	for p.reader.Reset(d.Data); p.reader.Next(); {
+		switch p.reader.Kind {
+		case radio.KindClear:
+		case radio.KindSignal:
+			p.expected.signals.Want(p.reader.Session)
+		default:
+			p.expected.packets.Want(p.reader.Session)
+		}
+	}
+}
+
+// Prefetch brings into the cache the sessions that have been named since it was last called. It changes nothing.
+func (p *Path) Prefetch() {
+	e := &p.expected
+	for _, bearers := range [...][]*bearer{
+		table.FetchBehind(&e.packets, &p.bearers, bearerHotBytes),
+		table.FetchBehind(&e.addresses, &p.byAddress, bearerHotBytes),
+		table.FetchBehind(&e.signals, &p.bearers, unsafe.Sizeof(bearer{})),
+	} {
+		for _, b := range bearers {
+			memory.PrefetchBehind(b.cipher)
+			memory.Prefetch(b.traffic, trafficHotBytes)
+		}
+	}
+}
