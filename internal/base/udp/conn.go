@@ -64,6 +64,8 @@ func (c *Conn) bind(addr netip.AddrPort) error {
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
 		unix.SetsockoptInt(c.fd, unix.SOL_UDP, unix.UDP_GRO, 1),
+		// A router before a still narrower path then fragments, where it would drop and perhaps not say so.
+		unix.SetsockoptInt(c.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT),
 		unix.Bind(c.fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}),
 	)
 	if err != nil {

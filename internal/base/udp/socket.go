@@ -9,8 +9,8 @@ import (
 	"baton/internal/base/mono"
 )
 
-// MaxPayload is the largest datagram that fits a 1,500-byte IPv4 path.
-const MaxPayload = 1472
+// MaxPayload is the largest datagram that fits a 1,450-byte IPv4 path, such as an overlay on Ethernet.
+const MaxPayload = 1422
 
 // MaxPadding is the most that a full datagram is lengthened by. A receiver's
 // datagrams cross the kernel together, at a third of the cost, only while they have one size.

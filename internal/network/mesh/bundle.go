@@ -1,12 +1,12 @@
 package mesh
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
 
@@ -16,91 +16,161 @@ const (
 	heldFor = 400 * time.Millisecond
 )
 
-// bundle is the datagram that is being filled for a peer.
+// bundle is a datagram that is being filled.
 type bundle struct {
 	size     int
 	frames   int
 	segments bool
-	held     []heldBundle
-	plain    [stampsSize + maxBody]byte
+	plain    [plainHeader + maxBody]byte
 }
 
 type heldBundle struct {
-	at     mono.Time
-	frames int
-	body   []byte
+	at mono.Time
+	bundle
 }
 
-// Frame returns room for one unreliable frame to another node, to be filled
-// before the next call to the Mesh. A frame longer than MaxFrame, or for a node
-// that does not exist, is dropped and counted.
-func (m *Mesh) Frame(now mono.Time, to session.NodeID, _ session.Leg, size int) []byte {
+func (b *bundle) fits(kind, size int) bool { return b.size+chunkSize(kind, size) <= maxBody }
+
+// add adds a chunk that fits, and returns the room for its value.
+func (b *bundle) add(kind, size int) []byte {
+	start := len(appendChunkHeader(b.plain[:plainHeader+b.size], kind, size))
+	b.size = start + size - plainHeader
+	return b.plain[start : start+size : start+size]
+}
+
+func (b *bundle) clear() { b.size, b.frames, b.segments = 0, 0, false }
+
+// Frame returns room for one unreliable frame to another node, to be filled before the
+// next call to the Mesh. Leg 0 takes the primary route. Leg 1 takes the alternate, or the
+// primary if there is none or it is full, and is shed if that is full too. A frame longer
+// than MaxFrame, or for a node that does not exist, is dropped and counted.
+func (m *Mesh) Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte {
 	p := m.peer(to)
-	if p == nil || p.frames == 0 {
+	if p == nil || p.busyUntil < now.Add(busyFor) {
 		p = m.want(now, to, wantedFor)
 	}
 	if p == nil || size > MaxFrame {
 		m.count[framesDropped]++
 		return slices.Grow(m.spare[:0], size)[:size]
 	}
-	room := m.chunk(now, p, chunkFrame, size)
-	p.frames++
+	p.busyUntil = now.Add(busyFor)
+	b := &p.bundle
+	switch t := &p.table; {
+	case leg == 0:
+	case t.second(now) != nil && t.gates[1].admit():
+		if p.second == nil {
+			p.second = new(bundle)
+		}
+		b = p.second
+	case !t.gates[0].admit():
+		m.count[framesShed]++
+		return m.spare[:size]
+	}
+	room := m.chunk(now, p, b, chunkFrame, size)
+	b.frames++
 	return room
 }
 
-// chunk adds a chunk to the peer's bundle and returns the room for its value.
-func (m *Mesh) chunk(now mono.Time, p *peer, kind, size int) []byte {
-	if room := maxBody - p.size - chunkHeader; size > room {
-		if room >= 0 && room < udp.MaxPadding {
-			clear(m.chunk(now, p, chunkPadding, room))
-		}
-		m.emit(now, p)
+// chunk adds a chunk to one of the peer's bundles and returns the room for its value.
+func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
+	if !b.fits(kind, size) {
+		m.emit(now, p, b)
 	}
-	if p.size == 0 {
+	if b.size == 0 {
 		m.touch(p)
 	}
-	start := stampsSize + p.size + chunkHeader
-	appendChunkHeader(p.plain[:start-chunkHeader], kind, size)
-	p.size += chunkHeader + size
-	return p.plain[start : start+size : start+size]
+	return b.add(kind, size)
 }
 
-// emit sends the peer's bundle, even an empty one, along its route.
-func (m *Mesh) emit(now mono.Time, p *peer) {
-	plain := p.plain[:stampsSize+p.size]
-	if p.current != nil {
-		m.sendBundle(now, p, plain, p.frames, p.segments)
-	} else if p.frames > 0 {
+// emit sends one of the peer's bundles along its route, or holds it until there are keys.
+func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
+	switch {
+	case p.current != nil && b == p.second:
+		m.transmit(now, p, cmp.Or(p.table.second(now), p.table.first()), b)
+	case p.current != nil:
+		m.transmit(now, p, p.table.first(), b)
+	case b.frames > 0:
 		if len(p.held) == maxHeld {
 			m.count[framesDropped] += uint64(p.held[0].frames)
 			p.held = p.held[1:]
 		}
-		p.held = append(p.held, heldBundle{now, p.frames, slices.Clone(plain)})
+		p.held = append(p.held, heldBundle{now, *b})
 		m.touch(p)
 	}
-	p.size, p.frames, p.segments = 0, 0, false
+	b.clear()
 }
 
-func (m *Mesh) sendBundle(now mono.Time, p *peer, plain []byte, frames int, segments bool) {
-	var flags byte
+// transmit sends a bundle, even an empty one, by a route. It adds a report if one is due and fits.
+func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
+	flags, bare := r.slot<<routeShift, b.size == 0
 	switch {
-	case p.pingDue:
-		flags = flagAnswer | flagPing
-	case frames > 0 || segments:
-		flags = flagAnswer
+	case r.pingDue:
+		flags |= flagAnswer | flagPing
+	case b.frames > 0 || b.segments:
+		flags |= flagAnswer
 	}
-	p.sent(now, flags)
-	sealed := m.seal(now, p, flags, plain)
-	m.transmit(p, p.route.via, sealed)
-	if frames > 0 {
-		m.count[framesSent] += uint64(frames)
+	if b.frames == 0 || now >= p.answerAt || now.Sub(r.reportedAt) >= reportEvery {
+		p.addReport(now, r, b)
+	}
+	// A peer that has lost its keys, or its own route, can act only on a traced probe.
+	traced := bare && r.pingDue && r.late(now) && !(p.answering && r.state == untried)
+	sealed := m.seal(now, p, flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
+	if traced {
+		m.courier.sendTraced(p.id, r.via, sealed)
+	} else {
+		m.courier.send(p.id, r.via, sealed)
+	}
+	if b.frames > 0 {
+		m.count[framesSent] += uint64(b.frames)
 		m.count[frameDatagramsSent]++
-		p.route.busyUntil = now.Add(busyFor)
-		if p.route.active {
-			p.route.remember(now, p, sealed)
-			m.hedge(now, p, sealed)
+	}
+	b.clear()
+}
+
+func (p *peer) addReport(now mono.Time, r *route, b *bundle) {
+	var room [maxRoutes * entrySize]byte
+	report := p.arrivals.appendReport(room[:0], now)
+	if len(report) > 0 {
+		if !b.fits(chunkReport, len(report)) {
+			return
+		}
+		copy(b.add(chunkReport, len(report)), report)
+	}
+	r.reportedAt = now
+	if r == p.table.primary {
+		p.answerAt = mono.Never
+	}
+}
+
+// sendBundles sends what has gathered for a peer, and the reports and probes that are due. It returns when more will be.
+func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
+	t, wanted, answering := &p.table, now < p.wantedUntil, now >= p.answerAt
+	if p.current != nil {
+		for i := range t.routes {
+			r := &t.routes[i]
+			r.pingDue = now >= t.probeAt(r, wanted)
 		}
 	}
+	if p.second != nil && p.second.size > 0 {
+		m.emit(now, p, p.second)
+	}
+	if p.bundle.size > 0 {
+		m.emit(now, p, &p.bundle)
+	}
+	if p.current == nil {
+		return mono.Never
+	}
+	next := mono.Never
+	for i := range t.routes {
+		r := &t.routes[i]
+		owesReport := r == t.primary && now >= p.answerAt || r == t.alternate && answering && p.answerAll && r.reportedAt < now
+		if r.pingDue || owesReport {
+			m.transmit(now, p, r, &p.bundle)
+		}
+		next = min(next, t.probeAt(r, wanted))
+	}
+	p.answerAll = p.answerAll && !answering
+	return min(next, p.answerAt)
 }
 
 // sendHeld sends the bundles that waited for keys, or returns when the oldest will have waited too long.
@@ -112,8 +182,8 @@ func (m *Mesh) sendHeld(now mono.Time, p *peer) mono.Time {
 	if p.current == nil && len(p.held) > 0 {
 		return p.held[0].at.Add(heldFor)
 	}
-	for _, b := range p.held {
-		m.sendBundle(now, p, b.body, b.frames, false)
+	for i := range p.held {
+		m.transmit(now, p, p.table.primary, &p.held[i].bundle)
 	}
 	p.held = nil
 	return mono.Never
@@ -126,45 +196,38 @@ func (m *Mesh) dropHeld(p *peer, upTo mono.Time) {
 	}
 }
 
-// unbundle acts on an authentic datagram that has not been seen before.
+// unbundle acts on an authentic datagram that has not been seen before. The path is known only if it was traced.
 func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
-	flags, stamp := plain[0], binary.BigEndian.Uint32(plain[1:])
-	if !m.hear(now, p, flags, stamp) {
+	flags, s := plain[0], stamp(binary.BigEndian.Uint32(plain[1:]))
+	if !m.hear(now, p, flags, s, binary.BigEndian.Uint16(plain[5:])) {
 		m.count[replayed]++
 		return
 	}
-	m.takeEcho(now, p, binary.BigEndian.Uint32(plain[5:]), binary.BigEndian.Uint16(plain[9:]))
-	for body := plain[stampsSize:]; len(body) > 0; {
-		if len(body) < chunkHeader {
+	for body := plain[plainHeader:]; len(body) > 0; {
+		kind, value, rest, ok := readChunk(body)
+		if !ok || !m.takeChunk(now, p, s, kind, value) {
 			m.count[malformed]++
 			return
 		}
-		header := int(binary.BigEndian.Uint16(body))
-		kind, end := header>>12, chunkHeader+header&0xfff
-		if kind >= chunkTypes || end > len(body) || !m.takeChunk(now, p, kind, body[chunkHeader:end:end]) {
-			m.count[malformed]++
-			return
-		}
-		body = body[end:]
+		body = rest
 	}
-	if len(via) > 0 {
-		m.followBack(now, p, via)
-	} else {
-		p.directAt = now
+	if len(via) > 0 && !p.up {
+		// The way back is only a guess, since a cut may be one-way, but it saves a round trip on a search.
+		m.try(now, p, via.reversed())
 	}
 	if flags&flagScout != 0 {
-		m.answerScout(now, p, stamp, via)
+		m.answerScout(now, p, s, via)
 	}
 }
 
 // takeChunk reports whether the chunk was well formed.
-func (m *Mesh) takeChunk(now mono.Time, p *peer, kind int, value []byte) bool {
+func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte) bool {
 	switch {
 	case kind == chunkFrame:
 		m.handler.Frame(now, p.id, value)
 		return true
-	case kind == chunkPadding:
-		return true
+	case kind == chunkReport:
+		return m.takeReport(now, p, s, value)
 	case kind == chunkReached:
 		return m.takeReached(now, p, value)
 	case kind < chunkAck:

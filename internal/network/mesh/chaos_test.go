@@ -113,7 +113,7 @@ func TestChaos(t *testing.T) {
 
 			n.cut(n.cores(), n.cores(), false)
 			n.until(time.Second, "healing", everyPair((*node).usable))
-			n.until(4*time.Second, "settling", everyPair(func(a, _ *node) bool { return len(a.troubled) == 0 && a.queuedBytes == 0 }))
+			n.until(4*time.Second, "settling", everyPair(func(a, _ *node) bool { return a.settled() }))
 			n.run(time.Second)
 			turns := nodes[0].turns
 			if n.run(2 * time.Second); nodes[0].turns-turns > 200 {
@@ -128,6 +128,7 @@ func TestNoSingleFaultDropsACall(t *testing.T) {
 	t.Parallel()
 	worst(t, *seeds, 290*ms, func(seed uint64) (longest time.Duration) {
 		n, c := busyPlane(t, seed, 1+int(seed%7), 1+int(seed%3))
+		c.doubled = true
 		for range 4 {
 			planes := n.planes[:1+n.rand.IntN(4)]
 			switch n.rand.IntN(4) {

@@ -2,10 +2,14 @@ package mesh
 
 type counter int
 
+// tally holds a value for each counter.
+type tally [counters]uint64
+
 const (
 	framesSent counter = iota
 	frameDatagramsSent
 	framesDropped
+	framesShed
 	datagramsSent
 	messagesSent
 	messagesDelivered
@@ -34,6 +38,7 @@ var counterNames = [counters]string{
 	framesSent:          "frames_sent",
 	frameDatagramsSent:  "frame_datagrams_sent",
 	framesDropped:       "mesh_frames_dropped",
+	framesShed:          "mesh_frames_shed",
 	datagramsSent:       "mesh_datagrams_sent",
 	messagesSent:        "mesh_messages_sent",
 	messagesDelivered:   "mesh_messages_delivered",

@@ -90,7 +90,7 @@ func TestADeadRelayIsReplaced(t *testing.T) {
 		n.cut(n.planes[:2+seed%3], n.grounds, true) // up to all planes but one
 		n.run(time.Second)
 		c.longestSilence()
-		n.nodes[n.node(n.planes[0], 0).via(n.grounds[0])[0]].kill()
+		n.nodes[n.node(n.planes[0], 0).via(n.node(n.grounds[0], 0))[0]].kill()
 		n.run(time.Second)
 		return c.longestSilence()
 	})
@@ -112,11 +112,13 @@ func TestTheDirectLinkIsTakenAgainAfterAWhile(t *testing.T) {
 		t.Error("it trusted the direct link too soon")
 	}
 	n.run(1500 * ms)
-	relayedBefore := n.count(relayed)
-	n.run(time.Second)
-	if more := n.count(relayed) - relayedBefore; more > 0 {
-		t.Errorf("%d datagrams were still relayed", more)
+	n.tap = func(from, _ session.NodeID, data []byte) {
+		// Only the probes of standing alternates are left, and they are too short to hold a frame.
+		if data[1] > kindHop || data[1] == kindHop && len(data) >= hopHeader+sealedHeader+plainHeader+tagSize+80 {
+			t.Fatalf("%v still sends through a relay", from)
+		}
 	}
+	n.run(time.Second)
 	if silence := c.longestSilence(); silence > 25*ms {
 		t.Errorf("returning silenced a call for %v", silence)
 	}
@@ -127,6 +129,7 @@ func TestTheOnlyFeederAmongFortyPlanesIsFound(t *testing.T) {
 	worst(t, 2, detourLimit, func(seed uint64) time.Duration {
 		n := newNetwork(t, seed, 6, 40)
 		c := newCalls(n)
+		c.doubled = true
 		for i, plane := range n.planes {
 			c.dial(plane, n.grounds[0], 3, 3)
 			c.dial(plane, n.grounds[1+i%5], 1, 1)
@@ -352,6 +355,7 @@ func TestCallsSurviveACutOfALongFeeder(t *testing.T) {
 		n := newNetwork(t, seed, 2, 5)
 		n.feeder = 100 * ms
 		c := newCalls(n)
+		c.doubled = true
 		c.dial(n.planes[0], n.grounds[0], 30, 3)
 		c.settle()
 		n.cut(n.planes[:2], n.grounds, true)

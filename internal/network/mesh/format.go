@@ -1,10 +1,11 @@
 package mesh
 
 import (
-	"crypto/hmac"
 	"encoding/binary"
 	"slices"
+	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
@@ -13,26 +14,28 @@ import (
 //
 // Between two peers:
 //
-//	hello, welcome  from:4 keys:8 noise-message mac:8
-//	sealed          from:4 keys:8 nonce:8 AES-GCM( flags:1 stamp:4 echo:4 held:2 chunk... )
-//	chunk           type:4bits length:12bits value
+//	hello, welcome  from:4 keys:4 noise-message
+//	sealed          from:4 keys:4 nonce:4 AES-GCM( flags:1 stamp:4 number:2 chunk... )
+//	chunk           0:1bit length:7bits frame, or 1:1bit type:3bits length:12bits value
 //
-// Envelopes, which carry one of those through relays:
+// Envelopes, which carry those and show that a member sent them:
 //
-//	relay     part:1 origin:4 target:4 path inner mac:8
+//	hop       target:4 pass:4 sealed
+//	traced    part:1 origin:4 target:4 path inner mac:8
 //	search    turn:1 origin:4 target:4 path id:8 roll-call:1 length:1 unreached scout... mac:8
 //	present   0      origin:4 target:4 path id:8 mac:8
 //	scout     target:4 length:2 inner
 //	path      count:1 node:4...
 //
-// A mac is HMAC-SHA-256 under the member key, cut short.
-const version = udp.ProtocolMesh | 2
+// A hello or a welcome is always in an envelope. courier.go explains pass and mac.
+const version = udp.ProtocolMesh | 3
 
 const (
 	kindSealed = iota
 	kindHello
 	kindWelcome
-	kindRelay
+	kindHop
+	kindTraced
 	kindSearch
 	kindPresent
 )
@@ -40,42 +43,96 @@ const (
 const (
 	macSize       = 8
 	tagSize       = 16
-	linkHeader    = 14
-	sealedHeader  = linkHeader + 8
-	stampsSize    = 11
-	reachedHeader = 6
+	linkHeader    = 10
+	sealedHeader  = linkHeader + 4
+	plainHeader   = 7
 	chunkHeader   = 2
+	hopHeader     = 10
 	envelopeFixed = 12 + macSize
 
-	// roomyPath is how many relays leave room for a full datagram. On a longer path it goes in two parts.
-	roomyPath = 4
-	maxPath   = 64
-	maxInner  = udp.MaxPayload - envelopeFixed - 4*roomyPath
-	maxBody   = maxInner - sealedHeader - stampsSize - tagSize
+	maxPath  = 64
+	maxInner = udp.MaxPayload - hopHeader
+	maxBody  = maxInner - sealedHeader - plainHeader - tagSize
 )
 
-// The flags of a sealed datagram.
+// The flags of a sealed datagram. The two bits above them say which of the sender's routes it took.
 const (
 	flagReady  = 1 << iota // the sender may be given frames
-	flagAnswer             // the sender expects to hear an echo of this stamp
+	flagAnswer             // the sender expects a report of this datagram
 	flagPing               // ... without delay
-	flagDoubt              // the sender misses its echoes, so the receiver should test its own route
-	flagStray              // sent off the sender's route, so its arrival says nothing about that route
+	flagDoubt              // the sender misses its reports, so the receiver should test its own route
+	flagStray              // sent by none of the sender's routes
 	flagScout              // the sender wants to know by which path this came
+
+	routeShift = 6
 )
 
 // The types of chunk. Segments and acks have one type per lane.
 const (
 	chunkFrame   = 0                         // the frame
-	chunkReached = 1                         // stamp:4 held:2 path
-	chunkSegment = 2                         // stream:2 number:4 remaining:3 data
+	chunkReport  = 1                         // ( route:1 stamp:4 held:2 number:2 count:2 )...
+	chunkReached = 2                         // stamp:4 held:2 path
+	chunkSegment = 3                         // stream:2 number:4 remaining:3 data
 	chunkAck     = chunkSegment + int(lanes) // stream:2 next:4 bitmap:8...
-	chunkPadding = chunkAck + int(lanes)     // zeros
-	chunkTypes   = chunkPadding + 1
+	chunkTypes   = chunkAck + int(lanes)
+
+	longChunk = 0x80
 )
 
+// chunkSize returns the room that a chunk takes with a value of that size.
+func chunkSize(kind, size int) int {
+	if kind == chunkFrame && size < longChunk {
+		return 1 + size
+	}
+	return chunkHeader + size
+}
+
 func appendChunkHeader(b []byte, kind, size int) []byte {
-	return binary.BigEndian.AppendUint16(b, uint16(kind<<12|size))
+	if kind == chunkFrame && size < longChunk {
+		return append(b, byte(size))
+	}
+	return binary.BigEndian.AppendUint16(b, uint16(longChunk<<8|kind<<12|size))
+}
+
+// readChunk splits the first chunk off a body that is not empty.
+func readChunk(body []byte) (kind int, value, rest []byte, ok bool) {
+	start, end := 1, 1+int(body[0])
+	if body[0] >= longChunk {
+		if len(body) < chunkHeader {
+			return 0, nil, nil, false
+		}
+		header := int(binary.BigEndian.Uint16(body))
+		kind, start, end = header>>12&7, chunkHeader, chunkHeader+header&0xfff
+	}
+	if kind >= chunkTypes || end > len(body) {
+		return 0, nil, nil, false
+	}
+	return kind, body[start:end:end], body[end:], true
+}
+
+func appendLinkHeader(b []byte, kind byte, from session.NodeID, id keysID) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, version, kind), uint32(from))
+	return binary.BigEndian.AppendUint32(b, uint32(id))
+}
+
+// stamp is a reading of some node's clock, in microseconds. It wraps, so only differences mean anything.
+type stamp uint32
+
+const (
+	stampUnit = time.Microsecond
+	heldUnit  = 64 * time.Microsecond // for how long a node held a stamp before it sent it back
+)
+
+func stampOf(t mono.Time) stamp { return stamp(t / mono.Time(stampUnit)) }
+
+func (s stamp) sub(earlier stamp) time.Duration { return time.Duration(int32(s-earlier)) * stampUnit }
+
+func (s stamp) add(d time.Duration) stamp { return s + stamp(d/stampUnit) }
+
+// time returns the end of the moment that one of this node's past stamps names.
+func (s stamp) time(now mono.Time) mono.Time {
+	unit := mono.Time(stampUnit)
+	return min((now/unit-mono.Time(stampOf(now)-s)+1)*unit-1, now)
 }
 
 // path lists the relays between two nodes, in order. Empty is the direct link.
@@ -108,29 +165,4 @@ func (p path) reversed() path {
 
 func (p path) crosses(core session.CoreID) bool {
 	return slices.ContainsFunc(p, func(n session.NodeID) bool { return n.Core() == core })
-}
-
-// mac is valid until the next call.
-func (m *Mesh) mac(data []byte) []byte {
-	m.member.Reset()
-	m.member.Write(data)
-	return m.member.Sum(m.sum[:0])[:macSize]
-}
-
-// sign appends the mac that shows b to be a member's.
-func (m *Mesh) sign(b []byte) []byte { return append(b, m.mac(b)...) }
-
-// verify checks and strips what sign appended to at least that many bytes.
-func (m *Mesh) verify(data []byte, least int) ([]byte, bool) {
-	end := len(data) - macSize
-	if end < least || !hmac.Equal(m.mac(data[:end]), data[end:]) {
-		m.count[forged]++
-		return nil, false
-	}
-	return data[:end], true
-}
-
-func (m *Mesh) appendLinkHeader(b []byte, kind byte, id keysID) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, version, kind), uint32(m.self))
-	return binary.BigEndian.AppendUint64(b, uint64(id))
 }

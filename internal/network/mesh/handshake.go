@@ -26,6 +26,8 @@ const (
 	maxHelloRepeat = maxLostProbe
 	// answerEvery spaces the answers to copies of one hello, which a search delivers by many paths.
 	answerEvery = 20 * time.Millisecond
+	// firstContact is how long a new peer may take to answer before a detour is sought.
+	firstContact = 120 * time.Millisecond
 	// firstRoundTrip caps the guess from a handshake, which may have been repeated.
 	firstRoundTrip = 300 * time.Millisecond
 )
@@ -97,16 +99,16 @@ func (m *Mesh) startHello(now mono.Time, p *peer) bool {
 		m.count[handshakesShed]++
 		return false
 	}
-	h := &hello{id: m.keysID(m.rand.Uint32(), m.self, p.id), madeAt: now}
+	h := &hello{id: keysID(m.rand.Uint32()), madeAt: now}
 	var err error
 	if h.state, err = m.newHandshake(m.self, p.id, h.id); err == nil {
-		h.datagram, _, _, err = h.state.WriteMessage(m.appendLinkHeader(nil, kindHello, h.id), m.introduction(now, p))
+		h.datagram, _, _, err = h.state.WriteMessage(appendLinkHeader(nil, kindHello, m.self, h.id), m.introduction(now, p))
 	}
 	if err != nil {
 		m.count[handshakesShed]++
 		return false
 	}
-	h.datagram, p.hello = m.sign(h.datagram), h
+	p.hello = h
 	return true
 }
 
@@ -133,7 +135,7 @@ func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
 	}
 	if h.sentAt == 0 || now >= repeatAt() {
 		h.sentAt = max(now, 1)
-		m.transmit(p, p.route.via, h.datagram)
+		m.courier.sendTraced(p.id, p.table.primary.via, h.datagram)
 	}
 	return repeatAt()
 }
@@ -147,8 +149,8 @@ func (r *keyring) unusedKeys(now mono.Time) *keys {
 }
 
 // reintroduce greets a peer that uses keys which this node does not have, as after a restart.
-func (m *Mesh) reintroduce(now mono.Time, from session.NodeID, id keysID, via path) {
-	if p := m.peer(from); p != nil && p.up || id != m.keysID(uint32(id>>32), m.self, from) {
+func (m *Mesh) reintroduce(now mono.Time, from session.NodeID, via path) {
+	if m.Reachable(from) {
 		return
 	}
 	p := m.want(now, from, visitFor)
@@ -158,7 +160,7 @@ func (m *Mesh) reintroduce(now mono.Time, from session.NodeID, id keysID, via pa
 	m.touch(p)
 	if h := p.hello; len(via) > 0 && now.Sub(h.repliedAt) >= answerEvery {
 		h.repliedAt = now
-		m.transmit(p, via.reversed(), h.datagram)
+		m.courier.sendTraced(p.id, via.reversed(), h.datagram)
 	}
 }
 
@@ -171,11 +173,7 @@ type visitor struct {
 }
 
 func (m *Mesh) takeHello(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
-	data, ok := m.verify(data, linkHeader)
 	switch {
-	case !ok:
-	case id != m.keysID(uint32(id>>32), m.self, from):
-		m.count[forged]++
 	case m.welcome(now, from, id, via):
 	case slices.ContainsFunc(m.visitors, func(v visitor) bool { return v.id == id && (len(v.via) == 0) == (len(via) == 0) }):
 		m.count[replayed]++
@@ -212,9 +210,12 @@ func (m *Mesh) welcome(now mono.Time, from session.NodeID, id keysID, via path) 
 	// The initiator will send the way that the welcome came. So a relayed hello is
 	// answered along the route only if the first answer did not get back.
 	back := via.reversed()
-	m.transmit(p, back, k.welcome)
-	if !slices.Equal(back, p.route.via) && (len(via) == 0 || *answeredAt != 0) {
-		m.transmit(p, p.route.via, k.welcome)
+	m.courier.sendTraced(p.id, back, k.welcome)
+	if !slices.Equal(back, p.table.primary.via) && (len(via) == 0 || *answeredAt != 0) {
+		m.courier.sendTraced(p.id, p.table.primary.via, k.welcome)
+	}
+	if *answeredAt == 0 && (len(via) == 0 || k.welcomedAt[0] == 0) {
+		k.welcomedBy = back
 	}
 	*answeredAt = now.Add(answerEvery)
 	return true
@@ -223,7 +224,7 @@ func (m *Mesh) welcome(now mono.Time, from session.NodeID, id keysID, via path) 
 // acceptHello makes keys for a hello that is genuine.
 func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, message []byte) {
 	state, err := m.newHandshake(from, m.self, id)
-	if err != nil || m.topology.Node(from) == nil || !m.handshakes.take(now) {
+	if err != nil || m.chart.topology.Node(from) == nil || !m.handshakes.take(now) {
 		m.count[handshakesShed]++
 		return
 	}
@@ -233,7 +234,7 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 		return
 	}
 	p := m.want(now, from, visitFor)
-	welcome, open, send, err := state.WriteMessage(m.appendLinkHeader(nil, kindWelcome, id), m.introduction(now, p))
+	welcome, open, send, err := state.WriteMessage(appendLinkHeader(nil, kindWelcome, m.self, id), m.introduction(now, p))
 	var k *keys
 	if err == nil {
 		k, err = newKeys(id, payload, now, send, open)
@@ -242,15 +243,11 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 		m.count[forged]++
 		return
 	}
-	k.welcome = m.sign(welcome)
+	k.welcome = welcome
 	p.add(k)
 }
 
 func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
-	data, ok := m.verify(data, linkHeader)
-	if !ok {
-		return
-	}
 	p := m.peer(from)
 	if p == nil || p.hello == nil || p.hello.id != id {
 		m.count[replayed]++
@@ -273,33 +270,33 @@ func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data [
 	if !p.up {
 		p.ready = payload[8]&flagReady != 0
 	}
-	m.establish(now, p, k, via)
+	m.establish(now, p, k, via.reversed())
 }
 
-// establish starts sending under keys that the peer has proved to hold.
+// establish starts sending under keys that the peer has proved to hold, after a handshake along that path.
 func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 	m.count[handshakesDone]++
 	if p.current != nil && p.current.life != k.life {
 		m.count[peerRestarts]++
 		m.dropMessages(p, mono.Never)
-		p.streams, p.echoing, p.up = nil, false, false
+		p.streams, p.stamped, p.arrivals, p.seeker = nil, false, arrivals{}, seeker{}
+		p.up, p.answering, p.detoured = false, false, false
+		p.table.reset(now)
 	}
 	if p.current == nil || p.current.life != k.life {
 		// A late datagram of an earlier life would restart the streams at this end alone.
 		p.all = slices.DeleteFunc(p.all, func(old *keys) bool { return old.life != k.life })
 	}
 	p.current, p.hello, k.welcome, p.heardAt = k, nil, nil, now
-	if p.trim(); p.up {
+	p.trim()
+	if p.up {
 		m.ping(p)
 		return
 	}
-	// A handshake shows both directions, as an echo does.
-	if r := p.route; len(via) > 0 && r.upPeer() == nil {
-		m.adopt(now, p, via.reversed(), 0)
-	} else if len(via) == 0 && len(r.via) == 0 {
-		r.provedAt = max(r.provedAt, now)
+	// A handshake shows both directions, as a report does.
+	if m.chart.allows(p.id, via) {
+		p.seeker = seeker{}
+		m.prove(now, p, now, via, min(now.Sub(k.madeAt), firstRoundTrip))
 	}
-	p.marks = queue[mono.Time]{}
-	p.expect(min(now.Sub(k.madeAt), firstRoundTrip))
-	m.regain(p)
+	m.choose(p.shard)
 }

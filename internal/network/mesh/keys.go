@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"baton/internal/base/mono"
@@ -17,28 +18,22 @@ const (
 	windowWords = 64 // a datagram may be overtaken by 64 times this many, less a word
 )
 
-// keysID names the outcome of one handshake. Its upper half is random, and its
-// lower half a mac, so that a node can tell forgotten keys from an outsider's noise.
-type keysID uint64
-
-func (m *Mesh) keysID(random uint32, a, b session.NodeID) keysID {
-	text := binary.BigEndian.AppendUint32(m.wrapping[:0], random)
-	text = binary.BigEndian.AppendUint64(text, uint64(min(a, b))<<32|uint64(max(a, b)))
-	return keysID(random)<<32 | keysID(binary.BigEndian.Uint32(m.mac(text)))
-}
+// keysID names the outcome of one handshake. Its initiator draws it at random.
+type keysID uint32
 
 // keys protects one peer's datagrams. Every handshake makes new ones, so no restart repeats a nonce.
 type keys struct {
 	id         keysID
 	life       uint64 // the peer's
 	send, open cipher.AEAD
-	sent       uint64
+	sent       uint32
 	nonce      [12]byte
 	seen       window
 
 	madeAt     mono.Time
 	welcome    []byte // until the peer has used these keys: the answer to its hello
 	welcomedAt [2]mono.Time
+	welcomedBy path // the way that the answer was sent: direct, if it was at all
 }
 
 func newAEAD(key [32]byte) (cipher.AEAD, error) {
@@ -114,49 +109,52 @@ func (w *window) admit(n uint64) bool {
 	return fresh
 }
 
-// seal fills in the stamps at the head of plain and encrypts it. The result is valid until the next call.
-func (m *Mesh) seal(now mono.Time, p *peer, flags byte, plain []byte) []byte {
+// seal fills in the head of plain and encrypts it. The result is valid until the next call.
+func (m *Mesh) seal(now mono.Time, p *peer, flags byte, number uint16, plain []byte) []byte {
 	if m.claimsReady(now) {
 		flags |= flagReady
 	}
-	if !p.up || p.doubted {
+	if !p.answering || p.table.primary.late(now) {
 		flags |= flagDoubt
 	}
-	p.putStamps(plain, now, flags)
+	plain[0] = flags
+	binary.BigEndian.PutUint32(plain[1:], uint32(stampOf(now)))
+	binary.BigEndian.PutUint16(plain[5:], number)
 	k := p.current
+	header := appendLinkHeader(m.sealing[:0], kindSealed, m.self, k.id)
+	if k.sent == math.MaxUint32 { // no renewal has succeeded, and no nonce is left: the peer will reject this
+		return append(header, 0, 0, 0, 0)
+	}
 	k.sent++
-	binary.BigEndian.PutUint64(k.nonce[4:], k.sent)
-	header := append(m.appendLinkHeader(m.sealing[:0], kindSealed, k.id), k.nonce[4:]...)
+	binary.BigEndian.PutUint32(k.nonce[8:], k.sent)
+	header = append(header, k.nonce[8:]...)
 	return k.send.Seal(header, k.nonce[:], plain, header)
 }
 
-func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, via path, imposed byte) {
-	if len(data) < sealedHeader+stampsSize+tagSize {
+// open takes a sealed datagram. It returns false if the keys are not, or no longer, shared.
+func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, via path) (shared bool) {
+	if len(data) < sealedHeader+plainHeader+tagSize {
 		m.count[malformed]++
-		return
+		return true
 	}
 	p, k := m.keys(from, id)
 	if k == nil {
 		m.count[unknownKeys]++
-		m.reintroduce(now, from, id, via)
-		return
+		return false
 	}
-	copy(k.nonce[4:], data[linkHeader:])
+	copy(k.nonce[8:], data[linkHeader:])
 	plain, err := k.open.Open(m.opening[:0], k.nonce[:], data[sealedHeader:], data[:sealedHeader])
 	switch {
 	case err != nil:
 		m.count[forged]++
-		if k.welcome != nil {
-			// The peer may have taken another answer to the same hello, from before a restart.
-			m.reintroduce(now, from, id, via)
-		}
-	case !k.seen.admit(binary.BigEndian.Uint64(data[linkHeader:])):
+		return k.welcome == nil // if not, the peer may have taken another answer to the same hello, from before a restart
+	case !k.seen.admit(uint64(binary.BigEndian.Uint32(data[linkHeader:]))):
 		m.count[replayed]++
 	default:
 		if k.welcome != nil {
-			m.establish(now, p, k, via)
+			m.establish(now, p, k, k.welcomedBy)
 		}
-		plain[0] |= imposed
 		m.unbundle(now, p, plain, via)
 	}
+	return true
 }

@@ -1,142 +1,75 @@
 package mesh
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 )
 
-// Every sealed datagram has a stamp, the sender's clock, and echoes the latest
-// stamp that it has heard. An echo proves both directions at once, so traffic is
-// its own probe. A peer is lost when several datagrams, spread over time, have
-// all gone without an echo; one loss is never enough.
 const (
-	answerDelay = 15 * time.Millisecond // an echo waits this long for a datagram to ride on
-	markEvery   = 5 * time.Millisecond  // datagrams closer together count as one
-	pingEvery   = 10 * time.Millisecond // while too few are unanswered to judge by
-	marksToLose = 3
-	doubtAfter  = 35 * time.Millisecond            // past the round trip, from the first unanswered datagram: a search starts
-	lostAfter   = 55 * time.Millisecond            // likewise: frames turn to another replica
-	overdue     = answerDelay + 5*time.Millisecond // past the round trip, for any one datagram
-	maxMarks    = 64
-
-	quietProbe = 500 * time.Millisecond // rounded up to probeTick, so that an idle node wakes seldom
-	probeTick  = 250 * time.Millisecond
-	// A lost peer is probed at an eighth of the time that it has been lost, within these bounds.
-	minLostProbe = 25 * time.Millisecond
-	maxLostProbe = 250 * time.Millisecond
 	// unprobedFor is how long a peer that only the other side wants counts as up without a word.
 	unprobedFor = 1500 * time.Millisecond
-	// firstContact is how long a new peer may take to answer before a detour is sought.
-	firstContact = 120 * time.Millisecond
-	// maxRoundTrip is the age beyond which an answer proves nothing.
-	maxRoundTrip = 3 * time.Second
-
 	// staleAfter is how long after a later datagram one may still be accepted.
 	staleAfter = time.Second
+	// busyFor is how long after its last frame a peer may have calls that wait for it.
+	busyFor = time.Second
 
-	stampUnit = time.Microsecond
-	heldUnit  = 64 * time.Microsecond
-	noEcho    = math.MaxUint16
+	reachedHeader = 6
 )
 
-// liveness is whether a peer hears this node and is heard.
+// liveness is what a peer has said of itself, and what it is owed.
 type liveness struct {
-	up, ready bool
-	pingDue   bool
-	echoing   bool // stamp is valid
+	ready   bool
+	stamped bool      // stamp is valid
+	stamp   stamp     // the latest of the peer's
+	stampAt mono.Time // when that arrived
+	heardAt mono.Time
+
+	arrivals  arrivals
+	answerAt  mono.Time // when a report must leave
+	answerAll bool      // by the alternate too
+
 	excused   bool // this silence has already been put down to a stall of this process
-	doubted   bool // and has already started a search
-	awaited   bool // it is new, and no search has been started for it
-
-	stamp     uint32    // the latest of the peer's
-	stampAt   mono.Time // when that arrived
-	heardAt   mono.Time
-	directAt  mono.Time // when it was last heard with no relay
-	answerAt  mono.Time // when an echo must leave
-	askedAt   mono.Time // when the last datagram that expects an echo left
-	echoed    mono.Time // when the latest datagram that was echoed left
-	lostAt    mono.Time // if not up: when the first unanswered datagram left
 	graceEnds mono.Time
-
-	roundTrip, lastSample time.Duration
-	marks                 queue[mono.Time] // when unanswered datagrams left
 }
 
-func newLiveness(now mono.Time) liveness {
-	return liveness{awaited: true, lostAt: now, answerAt: mono.Never}
-}
-
-func stampOf(t mono.Time) uint32 { return uint32(t / mono.Time(stampUnit)) }
-
-// timeOf returns the end of the moment that one of this node's past stamps names.
-func timeOf(now mono.Time, stamp uint32) mono.Time {
-	unit := mono.Time(stampUnit)
-	return min((now/unit-mono.Time(stampOf(now)-stamp)+1)*unit-1, now)
-}
-
-// putStamps fills in the head of a sealed datagram.
-func (l *liveness) putStamps(b []byte, now mono.Time, flags byte) {
-	held := noEcho
-	if l.echoing {
-		held = int(min(now.Sub(l.stampAt)/heldUnit, noEcho))
-	}
-	b[0] = flags
-	binary.BigEndian.PutUint32(b[1:], stampOf(now))
-	binary.BigEndian.PutUint32(b[5:], l.stamp)
-	binary.BigEndian.PutUint16(b[9:], uint16(held))
-}
-
-// sent notes a datagram that left along the route.
-func (l *liveness) sent(now mono.Time, flags byte) {
-	l.answerAt, l.pingDue = mono.Never, false
-	if flags&flagAnswer == 0 {
-		return
-	}
-	l.askedAt = now
-	if l.marks.len == maxMarks && !l.up {
-		l.marks.pop()
-	}
-	if n := l.marks.len; n == 0 || n < maxMarks && (flags&flagPing != 0 || now.Sub(*l.marks.at(n - 1)) >= markEvery) {
-		l.marks.push(now)
-	}
-}
-
-// expect replaces the round trip with a guess, until the next sample.
-func (l *liveness) expect(roundTrip time.Duration) {
-	l.roundTrip, l.lastSample = roundTrip, 0
-}
-
-func (m *Mesh) ping(p *peer) {
-	p.pingDue = true
-	m.touch(p)
-}
-
-// hear notes an authentic datagram. It returns false for one so late that
+// hear notes the head of an authentic datagram. It returns false for one so late that
 // somebody must have held it back.
-func (m *Mesh) hear(now mono.Time, p *peer, flags byte, stamp uint32) bool {
+func (m *Mesh) hear(now mono.Time, p *peer, flags byte, s stamp, number uint16) bool {
 	// Stamps wrap, so they are compared only while the last is recent.
-	if behind, since := int32(p.stamp-stamp), now.Sub(p.stampAt); p.echoing && behind > 0 && since < wantedFor {
-		return time.Duration(behind)*stampUnit+since < staleAfter
-	}
-	p.heardAt = now
-	if ready := flags&flagReady != 0; ready != p.ready {
-		p.ready = ready
-		m.choose(p.shard)
+	behind, since := p.stamp.sub(s), now.Sub(p.stampAt)
+	if !p.stamped || behind <= 0 || since >= wantedFor {
+		if now.Sub(p.heardAt) > unprobedFor {
+			p.seeker = seeker{} // it is back, so the likeliest detours are worth trying again
+			m.touch(p)
+		}
+		p.stamped, p.stamp, p.stampAt, p.heardAt = true, s, now, now
+		ready := flags&flagReady != 0
+		if ready != p.ready {
+			p.ready = ready
+			m.choose(p.shard)
+		}
+	} else if behind+since >= staleAfter {
+		return false
 	}
 	if flags&flagDoubt != 0 {
 		m.want(now, p.id, visitFor)
-		if p.up && p.marks.len < marksToLose && now.Sub(p.askedAt) >= pingEvery {
+		p.answerAll = true
+		r := p.table.primary
+		if r.state == live && r.marks.len < marksToLose && now.Sub(r.askedAt) >= pingEvery {
 			m.ping(p)
 		}
 	}
 	if flags&flagStray != 0 {
 		return true
 	}
-	p.stamp, p.stampAt, p.echoing = stamp, now, true
+	route := int(flags >> routeShift)
+	if route == 0 {
+		p.table.directAt = now
+	}
+	p.arrivals.note(now, m.arrivedAt, route, s, number)
 	switch {
 	case flags&flagPing != 0:
 		p.answerAt = now
@@ -147,117 +80,186 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, stamp uint32) bool {
 	return true
 }
 
-// takeEcho notes that the peer heard a stamp, and held it that long before answering.
-func (m *Mesh) takeEcho(now mono.Time, p *peer, echo uint32, held uint16) {
-	left := timeOf(now, echo)
-	if held == noEcho || left <= p.echoed || now.Sub(left) > maxRoundTrip {
-		return
+func (m *Mesh) ping(p *peer) {
+	p.table.primary.pingDue = true
+	m.touch(p)
+}
+
+// takeReport learns how this node's routes to a peer are doing.
+func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) bool {
+	if len(value)%entrySize != 0 {
+		return false
 	}
-	p.echoed, p.excused, p.doubted = left, false, false
-	for p.marks.len > 0 && *p.marks.at(0) <= left {
-		p.marks.pop()
+	news := false
+	for b := range slices.Chunk(value, entrySize) {
+		e := readEntry(b)
+		if !p.table.take(now, e, reported) {
+			continue
+		}
+		news = true
+		if p.streams != nil && e.route == int(p.table.primary.slot) {
+			p.streams.sample(now, p.table.primary.lastSample)
+		}
 	}
-	if p.marks.len == 0 {
+	if news {
+		p.excused = false
+		m.steer(now, p)
 		m.touch(p) // to put its timers back
 	}
-	if left >= p.route.changedAt {
-		// One slow answer is a hiccup; two are a slower link.
-		sample := max(now.Sub(left)-time.Duration(held)*heldUnit, 1)
-		p.roundTrip, p.lastSample = min(sample, cmp.Or(p.lastSample, sample)), sample
-		if p.vouches() {
-			p.route.provedAt = max(p.route.provedAt, left)
-		}
-		if p.streams != nil {
-			p.streams.sample(now, sample)
-		}
-	}
-	if !p.up && left >= p.lostAt && !p.route.searching() {
-		m.regain(p)
-	}
-}
-
-func (m *Mesh) regain(p *peer) {
-	p.up, p.awaited, p.doubted = true, false, false
-	m.choose(p.shard)
-	m.ping(p)
-}
-
-// probeAt returns when the peer should be pinged, if nothing else is sent to it first.
-func (l *liveness) probeAt(wanted bool) mono.Time {
-	switch {
-	case l.up && l.marks.len >= marksToLose:
-		return mono.Never
-	case l.up && l.marks.len > 0:
-		return max(l.marks.at(0).Add(l.roundTrip+overdue), l.marks.at(l.marks.len-1).Add(pingEvery))
-	case !wanted:
-		return mono.Never
-	case l.up:
-		tick := mono.Time(probeTick)
-		return (max(l.echoed, l.askedAt).Add(quietProbe)/tick + 1) * tick
-	default:
-		return l.askedAt.Add(min(max(l.askedAt.Sub(l.lostAt)/8, minLostProbe), maxLostProbe))
-	}
-}
-
-// silentAt returns when enough datagrams will have gone unanswered, the first of them for that long past its round trip.
-func (l *liveness) silentAt(margin time.Duration) mono.Time {
-	if l.marks.len < marksToLose {
-		return mono.Never
-	}
-	return max(l.marks.at(0).Add(margin), l.marks.at(marksToLose-1).Add(overdue)).Add(l.roundTrip)
+	return true
 }
 
 // verdictAt returns when the peer will next be judged, if it stays silent.
-func (l *liveness) verdictAt() mono.Time {
-	switch {
-	case l.awaited:
-		return l.lostAt.Add(firstContact)
-	case !l.up:
-		return mono.Never
-	case l.marks.len == 0:
-		return max(l.heardAt.Add(unprobedFor), l.graceEnds)
-	case !l.doubted:
-		return max(l.silentAt(doubtAfter), l.graceEnds)
-	default:
-		return max(l.silentAt(lostAfter), l.graceEnds)
-	}
+func (p *peer) verdictAt() mono.Time {
+	return max(min(p.table.verdictAt(), p.unheardAt()), p.graceEnds)
 }
 
-// judge first doubts the way to a peer that is silent, and then gives the peer up.
+// unheardAt returns when a peer that is asked nothing will have said nothing for too long.
+func (p *peer) unheardAt() mono.Time {
+	if !p.up || p.table.primary.marks.len > 0 {
+		return mono.Never
+	}
+	return p.heardAt.Add(unprobedFor)
+}
+
+// judge gives up the routes to a peer that have fallen silent.
 func (m *Mesh) judge(now mono.Time, p *peer) {
 	if now < p.verdictAt() {
 		return
 	}
-	if p.up && !p.excused && now.Sub(m.stalledUntil) < stallSlack && m.stalledFor > 0 {
+	if p.up && !p.excused && now.Sub(m.stalledUntil) < p.table.primary.roundTrip+silentAfter && m.stalledFor > 0 {
 		// Its answers may be waiting unread, or it may have stalled with this process.
-		p.excused, p.graceEnds = true, now.Add(min(m.stalledFor, p.roundTrip+overdue))
+		p.excused, p.graceEnds = true, now.Add(min(m.stalledFor, p.table.primary.roundTrip+silentAfter))
 		m.ping(p)
 		return
 	}
-	p.awaited, p.doubted = false, true
-	if p.up && now >= p.verdictAt() {
-		m.lose(now, p)
+	p.table.judge(now, now >= p.unheardAt())
+	m.steer(now, p)
+}
+
+// steer chooses a peer's routes anew, and acts on whatever has changed.
+func (m *Mesh) steer(now mono.Time, p *peer) {
+	t := &p.table
+	old := t.primary
+	t.steer(now)
+	if t.primary != old && p.streams != nil {
+		p.streams.forgetBase()
 	}
-	if now < p.wantedUntil {
+	if t.detoured() && !p.detoured {
+		m.count[detoursTaken]++
+	}
+	p.detoured = t.detoured()
+	failed := p.answering && !t.answering()
+	if (failed || t.primary != old && old.state == silent) && now < p.wantedUntil {
+		m.warnSiblings(now, p)
+	}
+	if p.up == t.up() && p.answering == t.answering() {
+		return
+	}
+	if p.up && !t.up() {
+		m.count[peersLost]++
+	}
+	if failed {
+		p.seeker = seeker{}
+	}
+	p.up, p.answering = t.up(), t.answering()
+	if failed && now < p.busyUntil && !m.overloaded(now) {
 		m.suspect(now, p)
 	}
+	m.choose(p.shard)
+	m.touch(p)
 }
 
-// silentSince returns when the first datagram that is still unanswered left.
-func (l *liveness) silentSince(now mono.Time) mono.Time {
-	switch {
-	case !l.up:
-		return l.lostAt
-	case l.marks.len > 0:
-		return *l.marks.at(0)
-	default:
-		return now
+// warnSiblings tests the replicas that frames turn to when p fails, since they may be just as cut.
+func (m *Mesh) warnSiblings(now mono.Time, p *peer) {
+	via, since := p.table.first().via, p.table.troubleAt.Add(alibi)
+	for _, q := range p.shard.peers {
+		if q == nil || q == p || !q.up || q.table.primary.echoed >= since {
+			continue
+		}
+		q.table.pingLive(now)
+		m.touch(q)
+		same := p.table.find(q.table.primary.via)
+		if same != nil && same.state == silent && now.Sub(since) < maxRoundTrip {
+			m.lend(now, q, since, via)
+		}
 	}
 }
 
-func (m *Mesh) lose(now mono.Time, p *peer) {
-	p.lostAt, p.up = p.silentSince(now), false
-	p.expect(p.roundTrip)
-	m.count[peersLost]++
-	m.choose(p.shard)
+// lend has a peer use another's detour, until one of its own routes answers a datagram sent since then.
+func (m *Mesh) lend(now mono.Time, p *peer, since mono.Time, via path) {
+	if len(via) > 0 && p.current != nil && m.chart.allows(p.id, via) {
+		p.table.borrow(now, since, via, m.chart.standsBy(p.id, via))
+		m.touch(p)
+	}
+}
+
+// reached is the path by which a peer's scout last arrived.
+type reached struct {
+	at    mono.Time
+	stamp stamp
+	via   []byte // encoded
+}
+
+// stray seals a datagram to be sent off the routes. It says how the peer's last scout arrived, if that was lately.
+func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
+	plain := m.spare[:plainHeader]
+	r, held := &p.reached, now.Sub(p.reached.at)
+	if r.via != nil && held < maxRoundTrip {
+		plain = binary.BigEndian.AppendUint32(appendChunkHeader(plain, chunkReached, reachedHeader+len(r.via)), uint32(r.stamp))
+		plain = append(binary.BigEndian.AppendUint16(plain, uint16(held/heldUnit)), r.via...)
+	}
+	return m.seal(now, p, flagStray|flags, 0, plain)
+}
+
+// answerScout tells a peer which way its scout came, both back that way and by the primary route.
+func (m *Mesh) answerScout(now mono.Time, p *peer, s stamp, via path) {
+	p.reached = reached{now, s, via.appendTo(p.reached.via[:0])}
+	answer, back := m.stray(now, p, 0), via.reversed()
+	m.courier.sendTraced(p.id, back, answer)
+	if !slices.Equal(back, p.table.primary.via) {
+		m.courier.sendTraced(p.id, p.table.primary.via, answer)
+	}
+}
+
+// takeReached learns that one of this node's scouts got through.
+func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
+	if len(value) < reachedHeader {
+		return false
+	}
+	via, _, ok := readPath(nil, value[reachedHeader:])
+	if !ok || !m.chart.allows(p.id, via) {
+		return false
+	}
+	left := stamp(binary.BigEndian.Uint32(value)).time(now)
+	if p.answering || left < p.table.troubleAt || now.Sub(left) > maxRoundTrip {
+		return true
+	}
+	held := time.Duration(binary.BigEndian.Uint16(value[4:])) * heldUnit
+	m.prove(now, p, left, via, max(now.Sub(left)-held, 1))
+	return true
+}
+
+// prove takes a path that has been seen to work as a route to p. The other peers that are lost try it too.
+func (m *Mesh) prove(now mono.Time, p *peer, left mono.Time, via path, roundTrip time.Duration) {
+	p.table.prove(now, left, via, m.chart.standsBy(p.id, via), roundTrip)
+	m.steer(now, p)
+	m.touch(p)
+	if len(via) == 0 {
+		return
+	}
+	for _, q := range m.peers {
+		if !q.answering && now < q.wantedUntil && (q.shard == p.shard || q.shard.search.active) {
+			m.lend(now, q, left, via)
+		}
+	}
+}
+
+// try has a detour to a peer measured.
+func (m *Mesh) try(now mono.Time, p *peer, via path) {
+	if len(via) > 0 && p.current != nil && m.chart.allows(p.id, via) {
+		p.table.try(now, via, m.chart.standsBy(p.id, via))
+		m.steer(now, p)
+		m.touch(p)
+	}
 }

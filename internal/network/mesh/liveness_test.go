@@ -9,8 +9,8 @@ import (
 
 func TestCallsTurnFromADeadOrPausedReplica(t *testing.T) {
 	t.Parallel()
-	// The round trip, then lostAfter, a frame's spacing on either side, and ticks and jitter.
-	worst(t, 12, 50*ms+lostAfter+45*ms, func(seed uint64) time.Duration {
+	// The round trip, three frames, the wait for a report, a frame's spacing, and ticks and jitter.
+	worst(t, 12, 150*ms, func(seed uint64) time.Duration {
 		n, c := busyPlane(t, seed, []int{1, 30}[seed/2%2], 3)
 		victim := n.node([]session.CoreID{n.grounds[0], n.planes[0]}[seed/4%2], 0)
 		if seed%2 == 0 {
@@ -110,7 +110,7 @@ func TestALinkThatSuddenlySlowsStaysInUse(t *testing.T) {
 	n.run(3 * time.Second)
 	lost := n.count(peersLost)
 	n.run(5 * time.Second)
-	if silence := c.longestSilence(); silence > 160*ms || n.count(peersLost) > lost || len(n.node(n.planes[0], 0).via(n.grounds[0])) > 0 {
+	if silence := c.longestSilence(); silence > 160*ms || n.count(peersLost) > lost || len(n.node(n.planes[0], 0).via(n.node(n.grounds[0], 0))) > 0 {
 		t.Errorf("silence %v, %d peers lost after it settled", silence, n.count(peersLost)-lost)
 	}
 }
@@ -153,7 +153,7 @@ func TestQuietLinksAreProbedSlowlyAndThenForgotten(t *testing.T) {
 	n.until(time.Second, "noticing a quiet peer's death", func() bool { return !a.usable(b) })
 	n.run(wantedFor)
 	for _, d := range n.nodes {
-		if d.Mesh != nil && (len(d.peers) > 0 || len(d.Links(n.now)) > 0 || len(d.troubled) > 0) {
+		if d.Mesh != nil && (len(d.peers) > 0 || len(d.Links(n.now)) > 0 || len(d.sought) > 0) {
 			t.Errorf("%v still keeps %d peers", d.id, len(d.peers))
 		}
 	}

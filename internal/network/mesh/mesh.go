@@ -1,26 +1,27 @@
 // Package mesh is the authenticated, encrypted network between nodes. It carries
-// unreliable frames and reliable messages, knows which peers answer, and detours
-// through other cores around a cut link.
+// unreliable frames and reliable messages, keeps two measured routes to each peer
+// where it can, and finds a way round links that are cut, lossy or full.
 //
 // A Mesh is a pure state machine for one goroutine: it is told the time, and
 // touches nothing but its Sender, its Handler and Config.Rand. It is layered:
 //
-//	outbox.go inbox.go pace.go   messages: segments, acknowledgements, pacing
-//	bundle.go liveness.go        one peer's datagrams, and whether it hears them
-//	keys.go handshake.go         Noise IX, then AES-GCM with a replay window
-//	route.go search.go relay.go  the way to a core, direct or through others
+//	outbox.go inbox.go pace.go     messages: segments, acknowledgements, pacing
+//	bundle.go liveness.go          one peer's datagrams, and whether it hears them
+//	report.go route.go meter.go    what the traffic shows of each route
+//	table.go gate.go               which route each leg takes, and when leg 1 is shed
+//	chart.go seek.go               the likely detours
+//	search.go flood.go             any other detour
+//	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
+//	courier.go                     envelopes, and relaying for others
 //
 // format.go lays out every datagram.
 package mesh
 
 import (
 	"cmp"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -80,16 +81,17 @@ type Handler interface {
 // Mesh is one node's end of the network.
 type Mesh struct {
 	self        session.NodeID
-	topology    *federation.Topology
 	credentials *pki.Credentials
 	entropy     io.Reader
 	asymmetric  Asymmetric
 	rand        *rand.Rand
-	member      hash.Hash // HMAC under the member key
-	out         udp.Sender
+	chart       *chart
+	courier     *courier
+	flood       *flood
 	handler     Handler
 
-	routes []*route // by core; nil for those not talked to
+	shards [][]*shard // by core and index; nil for those not talked to
+	sought []*shard   // those that are being searched for
 	peers  []*peer
 	dues   []mono.Time // when each of peers next needs a turn
 	due    mono.Time   // the earliest of dues
@@ -107,11 +109,10 @@ type Mesh struct {
 	queuedBytes int
 	handshakes  bucket
 	visitors    []visitor
-	explorer
-	count [counters]uint64
+	count       tally
 
-	sealing, opening, wrapping, spare [udp.MaxPayload]byte
-	sum                               [sha256.Size]byte
+	arrivedAt               mono.Time // when the datagram in hand reached the machine
+	sealing, opening, spare [udp.MaxPayload]byte
 }
 
 // New returns a Mesh that talks to nobody yet and is not ready.
@@ -132,33 +133,31 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 		entropy:     cfg.Rand,
 		asymmetric:  cmp.Or[Asymmetric](cfg.Asymmetric, x25519{noise.DH25519, cfg.Credentials}),
 		rand:        rand.New(rand.NewChaCha8(seed)),
-		member:      hmac.New(sha256.New, cfg.Credentials.MemberKey[:]),
-		out:         out,
+		chart:       &chart{self: cfg.Credentials.Node},
 		handler:     h,
 		promised:    mono.Never,
 		handshakes:  bucket{burst: handshakeBurst, perSecond: handshakesPerSecond},
 	}
-	m.explorer = newExplorer(m.rand.Uint64())
+	var err error
+	m.courier, err = newCourier(m.chart, cfg.Credentials.MemberKey[:], out, &m.count)
+	if err != nil {
+		return nil, fmt.Errorf("derive the relays' key: %w", err)
+	}
+	m.flood = newFlood(m.courier, m.rand)
 	m.SetTopology(cfg.Topology)
 	return m, nil
 }
 
 // SetTopology adopts a new federation file. Links to nodes that are still in it carry on.
 func (m *Mesh) SetTopology(t *federation.Topology) {
-	m.topology = t
-	m.routes = grow(m.routes, len(t.Cores)+1)
-	m.listRelays()
+	m.chart.setTopology(t)
+	m.shards = grow(m.shards, len(t.Cores)+1)
 	for _, p := range m.peers {
-		if n := t.Node(p.id); n != nil {
-			p.address = n.Address
-		}
+		p.survey(m.chart)
 		m.touch(p)
 	}
-	for _, r := range m.routes {
-		if r == nil {
-			continue
-		}
-		for _, s := range r.shards {
+	for _, shards := range m.shards {
+		for _, s := range shards {
 			if s != nil {
 				s.replicas, s.warmUntil = t.Replicas(s.id), 0
 				m.choose(s)
@@ -185,38 +184,84 @@ func (m *Mesh) SetReady(ready bool) {
 // Receive takes a datagram of udp.ProtocolMesh. It neither keeps nor changes d.Data.
 func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 	m.noticeStall(now)
+	m.arrivedAt = now.Add(-d.Waited)
 	switch {
 	case len(d.Data) < 2 || len(d.Data) > udp.MaxPayload:
 		m.count[malformed]++
 	case d.Data[0] != version:
 		m.count[unknownFormat]++
-	case d.Data[1] >= kindRelay:
-		m.unwrap(now, d.Data)
+	case d.Data[1] == kindHop:
+		m.courier.relayHop(d.Data)
+	case d.Data[1] > kindHop:
+		m.takeEnvelope(now, d.Data)
 	default:
-		m.deliver(now, d.Data, nil, 0)
+		m.deliver(now, d.Data, nil)
 	}
 }
 
-// deliver takes a datagram for this node, which came through those relays.
-// A sealed one is read as if it had the imposed flags too.
-func (m *Mesh) deliver(now mono.Time, data []byte, via path, imposed byte) {
+func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
+	e, body, ok := m.courier.unwrap(data)
+	switch {
+	case !ok:
+		return
+	case e.kind == kindTraced && e.target == m.self:
+		ok = m.arrive(now, &e, body)
+	case e.kind == kindTraced:
+		ok = m.courier.relayTraced(&e, data)
+	case e.kind == kindSearch:
+		ok = m.flood.passOn(now, &e, body, m.overloaded(now))
+	case e.kind == kindPresent:
+		ok = m.flood.takePresent(now, &e, body)
+	default:
+		ok = false
+	}
+	if !ok {
+		m.count[malformed]++
+	}
+}
+
+// arrive takes what a traced envelope has brought for this node.
+func (m *Mesh) arrive(now mono.Time, e *envelope, inner []byte) bool {
+	if e.detail != partWhole {
+		p := m.peer(e.origin)
+		if p != nil && e.detail == partFirst {
+			p.half = append(p.half[:0], inner...)
+			return true
+		}
+		if p == nil || len(p.half) == 0 {
+			return true
+		}
+		inner = append(p.half, inner...)
+		p.half = inner[:0]
+	}
+	if len(inner) < linkHeader || len(inner) > maxInner || binary.BigEndian.Uint32(inner[2:]) != uint32(e.origin) {
+		return false
+	}
+	m.deliver(now, inner, e)
+	return true
+}
+
+// deliver takes a datagram for this node, and its envelope if it had one.
+// Without one it may be an outsider's, so it can start no handshake.
+func (m *Mesh) deliver(now mono.Time, data []byte, e *envelope) {
 	if len(data) < linkHeader || data[0] != version {
 		m.count[malformed]++
 		return
 	}
-	from := session.NodeID(binary.BigEndian.Uint32(data[2:]))
-	if from == m.self || m.topology.Node(from) == nil {
+	from, id := session.NodeID(binary.BigEndian.Uint32(data[2:])), keysID(binary.BigEndian.Uint32(data[6:]))
+	switch {
+	case from == m.self || m.chart.topology.Node(from) == nil:
 		m.count[unknownNode]++
-		return
-	}
-	id := keysID(binary.BigEndian.Uint64(data[6:]))
-	switch data[1] {
-	case kindSealed:
-		m.open(now, from, id, data, via, imposed)
-	case kindHello:
-		m.takeHello(now, from, id, data, via)
-	case kindWelcome:
-		m.takeWelcome(now, from, id, data, via)
+	case e == nil && data[1] == kindSealed:
+		m.open(now, from, id, data, nil)
+	case e != nil && data[1] == kindSealed:
+		if !m.open(now, from, id, data, e.via) {
+			m.reintroduce(now, from, e.via)
+		}
+	case e != nil && data[1] == kindHello:
+		m.takeHello(now, from, id, data, e.via)
+	case e != nil && data[1] == kindWelcome:
+		m.takeWelcome(now, from, id, data, e.via)
 	default:
 		m.count[malformed]++
 	}
@@ -304,13 +349,19 @@ type Link struct {
 // Links describes the way to each other core that this node talks to, in order of core.
 func (m *Mesh) Links(mono.Time) []Link {
 	var links []Link
-	for _, r := range m.routes {
-		if r == nil || len(r.peers) == 0 || r.core == m.self.Core() {
+	for core, shards := range m.shards {
+		var best *peer
+		for _, s := range shards {
+			if s != nil {
+				best = s.bestReached(best)
+			}
+		}
+		if best == nil || session.CoreID(core) == m.self.Core() {
 			continue
 		}
-		link := Link{Core: r.core, Up: r.upPeer() != nil}
-		if len(r.via) > 0 {
-			link.Via = r.via[0].Core()
+		link := Link{Core: session.CoreID(core), Up: best.up}
+		if best.detoured {
+			link.Via = best.table.primary.via[0].Core()
 		}
 		links = append(links, link)
 	}

@@ -87,8 +87,8 @@ func TestAnEmptyMessageArrives(t *testing.T) {
 	}
 }
 
-// flood keeps a's Bulk lane to b full, and returns a count of the bytes that have arrived.
-func flood(n *network, a, b *node) *int {
+// saturate keeps a's Bulk lane to b full, and returns a count of the bytes that have arrived.
+func saturate(n *network, a, b *node) *int {
 	received, msg := 0, make([]byte, 64<<10)
 	b.onMessage = func(_ session.NodeID, got []byte) { received += len(got) }
 	n.every(5*ms, func() {
@@ -116,7 +116,7 @@ func TestThroughputInSimulatedTime(t *testing.T) {
 			t.Parallel()
 			n, a, b := pair(t, 1)
 			n.feeder, n.loss = c.oneWay, c.loss
-			received := flood(n, a, b)
+			received := saturate(n, a, b)
 			n.run(c.span)
 			rate := float64(*received) / 1e6 / c.span.Seconds()
 			t.Logf("%.1f MB/s, %d of %d datagrams resent", rate, a.count[segmentsResent], a.count[datagramsSent])
@@ -153,7 +153,7 @@ func TestBulkDoesNotHoldUpFramesOnAThinLink(t *testing.T) {
 			c.settle()
 			var received []*int
 			for r := range k.senders {
-				received = append(received, flood(n, n.node(n.planes[0], r), n.node(n.grounds[0], r)))
+				received = append(received, saturate(n, n.node(n.planes[0], r), n.node(n.grounds[0], r)))
 			}
 			const span = 25 * time.Second // long enough for the base delay to be renewed twice
 			n.run(span)
@@ -179,7 +179,7 @@ func TestUrgentDoesNotWaitBehindBulk(t *testing.T) {
 	n, a, b := pair(t, 1)
 	link := n.link(n.planes[0], n.grounds[0])
 	link.bitsPerS, link.queue = 20e6, 100*ms
-	flood(n, a, b)
+	saturate(n, a, b)
 	n.run(2 * time.Second)
 	for range 50 {
 		var arrived bool
@@ -194,7 +194,7 @@ func TestBulkRecoversWhenTheLinkGetsSlower(t *testing.T) {
 	n, a, b := pair(t, 1)
 	link := n.link(n.planes[0], n.grounds[0])
 	link.bitsPerS, link.queue = 20e6, 100*ms
-	received := flood(n, a, b)
+	received := saturate(n, a, b)
 	n.run(2 * time.Second)
 	n.feeder = 60 * ms
 	n.run(5 * time.Second)

@@ -45,11 +45,14 @@ type network struct {
 	datagrams       int
 	trace           uint64
 	tap             func(from, to session.NodeID, data []byte)
+	drop            func(from, to session.NodeID) bool
 	intercept       func(to session.NodeID, data []byte) (taken bool)
 }
 
 type simLink struct {
 	cut       bool
+	loss      float64
+	bytes     int
 	extra     time.Duration
 	bitsPerS  int
 	queue     time.Duration
@@ -77,13 +80,18 @@ func (e *events) Pop() any {
 	return last
 }
 
+type arrival struct {
+	at   mono.Time
+	data []byte
+}
+
 type node struct {
 	*Mesh
 	net         *network
 	id          session.NodeID
 	credentials *pki.Credentials
 	paused      bool
-	inbox       [][]byte
+	inbox       []arrival
 	turnAt      mono.Time
 	lastTurn    mono.Time
 	turns       int
@@ -151,6 +159,16 @@ func newNetwork(t testing.TB, seed uint64, grounds, planes int) *network {
 	return n
 }
 
+// spread puts each ground shard's replicas at different sites.
+func (n *network) spread() {
+	file := n.topology.File
+	file.Spread(len(n.grounds))
+	n.topology = must(federation.New(file))(n.t)
+	for _, d := range n.nodes {
+		d.SetTopology(n.topology)
+	}
+}
+
 func (n *network) node(core session.CoreID, replica int) *node {
 	return n.nodes[core.Shard(0).Node(replica)]
 }
@@ -209,7 +227,8 @@ func (n *network) cut(a, b []session.CoreID, cut bool) {
 
 func (n *network) cores() []session.CoreID { return slices.Concat(n.grounds, n.planes) }
 
-func (n *network) delay(a, b session.CoreID) time.Duration {
+func (n *network) delay(from, to session.NodeID) time.Duration {
+	a, b := from.Core(), to.Core()
 	switch aFlies, bFlies := n.topology.Is(a, federation.Plane), n.topology.Is(b, federation.Plane); {
 	case aFlies && a == b:
 		return 3 * ms
@@ -217,7 +236,7 @@ func (n *network) delay(a, b session.CoreID) time.Duration {
 		return 15 * ms
 	case aFlies || bFlies:
 		return n.feeder
-	case a == b || a == n.gateway.Core() || b == n.gateway.Core():
+	case n.topology.Site(from) == n.topology.Site(to) || a == n.gateway.Core() || b == n.gateway.Core():
 		return 0
 	default:
 		return 10 * ms
@@ -244,8 +263,8 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	if len(data) > udp.MaxPayload || data[0]&udp.ProtocolMask != udp.ProtocolMesh || from == to {
 		n.t.Fatalf("%v sent %v a datagram of %d bytes that begins %#x", from, to, len(data), data[0])
 	}
-	if data[1] >= kindRelay && (to == n.gateway || from == n.gateway) {
-		n.t.Fatalf("%v involved the gateway in a detour", from)
+	if data[1] >= kindSearch && (to == n.gateway || from == n.gateway) || data[1] == kindHop && to == n.gateway || s.id == n.gateway && s.count[relayed] > 0 {
+		n.t.Fatalf("%v involved the gateway in a search, or made it a relay", from)
 	}
 	n.datagrams++
 	h := fnv.New64a()
@@ -255,10 +274,11 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	if n.tap != nil {
 		n.tap(from, to, data)
 	}
-	if n.intercept != nil && n.intercept(to, data) {
+	if n.intercept != nil && n.intercept(to, data) || n.drop != nil && n.drop(from, to) {
 		return
 	}
 	k, due := n.link(from.Core(), to.Core()), n.now
+	k.bytes += len(data)
 	if k.cut || k.bitsPerS > 0 && k.busyUntil.Sub(n.now) > k.queue {
 		return
 	}
@@ -266,8 +286,8 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 		k.busyUntil = max(k.busyUntil, n.now).Add(time.Duration(8*(len(data)+28)) * time.Second / time.Duration(k.bitsPerS))
 		due = k.busyUntil
 	}
-	if delay := n.delay(from.Core(), to.Core()); delay > 0 {
-		if n.rand.Float64() < n.loss {
+	if delay := n.delay(from, to); delay > 0 {
+		if n.rand.Float64() < n.loss+k.loss {
 			return
 		}
 		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(ms))))
@@ -306,7 +326,7 @@ func (d *node) running() bool { return d.Mesh != nil && !d.paused }
 
 func (d *node) arrive(data []byte) {
 	if d.Mesh != nil && len(d.inbox) < 4096 {
-		d.inbox = append(d.inbox, data)
+		d.inbox = append(d.inbox, arrival{d.net.now, data})
 		d.wakeAt(d.net.now)
 	}
 }
@@ -328,8 +348,8 @@ func (d *node) wakeAt(at mono.Time) {
 		d.turns++
 		inbox := d.inbox
 		d.inbox = nil
-		for _, data := range inbox {
-			d.Receive(n.now, udp.Datagram{Data: data})
+		for _, a := range inbox {
+			d.Receive(n.now, udp.Datagram{Data: a.data, Waited: n.now.Sub(a.at)})
 		}
 		d.wakeAt(d.Flush(n.now))
 	})
@@ -352,7 +372,12 @@ func (d *node) warm(core session.CoreID) {
 
 func (d *node) usable(other *node) bool { return d.Usable(d.net.now, other.id) }
 
-func (d *node) via(core session.CoreID) path { return d.routes[core].via }
+// settled reports whether the node has nothing queued, and no search or detour.
+func (d *node) settled() bool {
+	return len(d.sought) == 0 && d.queuedBytes == 0 && !slices.ContainsFunc(d.peers, func(p *peer) bool { return p.detoured })
+}
+
+func (d *node) via(to *node) path { return d.peer(to.id).table.primary.via }
 
 // calls is voice between cores: a frame each way every 20 ms, from the first
 // running replica to the one that it picks.
@@ -361,11 +386,12 @@ type calls struct {
 	legs    []*leg
 	slowest time.Duration
 	copies  int
+	doubled bool // each frame goes by leg 1 too, between the next replicas
 }
 
 type leg struct {
 	sent, heard int
-	seen        map[uint32]bool
+	seen        map[uint32]byte
 	heardAt     mono.Time
 	silence     time.Duration
 }
@@ -375,10 +401,14 @@ func newCalls(n *network) *calls {
 	for _, d := range n.nodes {
 		d.onFrame = func(_ session.NodeID, frame []byte) {
 			l, number := c.legs[binary.BigEndian.Uint32(frame)], binary.BigEndian.Uint32(frame[4:])
-			if l.seen[number] {
+			before := l.seen[number]
+			l.seen[number] |= 1 << frame[16]
+			if l.seen[number] == before {
 				c.copies++
 			}
-			l.seen[number] = true
+			if before != 0 {
+				return
+			}
 			if delay := n.now.Sub(mono.Time(binary.BigEndian.Uint64(frame[8:]))); delay <= 400*ms {
 				l.silence, l.heardAt = max(l.silence, n.now.Sub(l.heardAt)), n.now
 				c.slowest = max(c.slowest, delay)
@@ -398,22 +428,33 @@ func (c *calls) dial(a, b session.CoreID, count, spread int) {
 }
 
 func (c *calls) speak(from, to session.CoreID, preferred int) {
-	n, l, index := c.net, &leg{seen: map[uint32]bool{}}, len(c.legs)
+	n, l, index := c.net, &leg{seen: map[uint32]byte{}}, len(c.legs)
 	c.legs = append(c.legs, l)
 	for r := range replicas {
 		n.node(from, r).warm(to)
 	}
+	send := func(by session.Leg) bool {
+		for r := range replicas {
+			d := n.node(from, (preferred+int(by)+r)%replicas)
+			if d.running() && d.ready {
+				frame := d.Frame(n.now, d.Pick(n.now, to.Shard(0), preferred+int(by)), by, 80)
+				clear(frame)
+				binary.BigEndian.PutUint64(frame, uint64(index)<<32|uint64(l.sent))
+				binary.BigEndian.PutUint64(frame[8:], uint64(n.now))
+				frame[16] = byte(by)
+				d.wakeAt(n.now)
+				return true
+			}
+		}
+		return false
+	}
 	n.after(time.Duration(n.rand.Int64N(int64(20*ms))), func() {
 		n.every(20*ms, func() {
-			for r := range replicas {
-				if d := n.node(from, (preferred+r)%replicas); d.running() && d.ready {
-					frame := make([]byte, 80)
-					binary.BigEndian.PutUint64(frame, uint64(index)<<32|uint64(l.sent))
-					binary.BigEndian.PutUint64(frame[8:], uint64(n.now))
-					l.sent++
-					d.frame(d.Pick(n.now, to.Shard(0), preferred), frame)
-					return
+			if send(0) {
+				if c.doubled {
+					send(1)
 				}
+				l.sent++
 			}
 		})
 	})

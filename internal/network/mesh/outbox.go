@@ -87,7 +87,7 @@ func (s *segment) cost() int { return chunkHeader + segmentHeader + len(s.data) 
 
 func (m *Mesh) needStreams(p *peer) *streams {
 	if p.streams == nil {
-		p.streams = &streams{pacer: newPacer(p.id.Core() == m.self.Core())}
+		p.streams = &streams{pacer: newPacer(m.chart.together(m.self, p.id))}
 	}
 	return p.streams
 }
@@ -162,12 +162,12 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 	s, next := p.streams, mono.Never
 	if p.up {
 		s.rush(s.out[Urgent].bytes)
-		s.refill(now, p.roundTrip)
+		s.refill(now, p.table.primary.roundTrip)
 		for lane := range lanes {
 			next = min(next, m.sendSegments(now, p, lane))
 		}
-	} else if now.Sub(p.lostAt) < keepFor {
-		next = p.lostAt.Add(keepFor)
+	} else if now.Sub(p.table.troubleAt) < keepFor {
+		next = p.table.troubleAt.Add(keepFor)
 	} else {
 		m.dropMessages(p, now.Add(-keepFor))
 		if s.out[Urgent].waiting.len+s.out[Bulk].waiting.len > 0 {
@@ -181,9 +181,9 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 }
 
 func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
-	s, o := p.streams, &p.streams.out[lane]
-	timeout := max(p.roundTrip, p.lastSample)*9/8 + resendMargin
-	s.note(0, o.findLosses(now, timeout, p.echoed))
+	s, o, r := p.streams, &p.streams.out[lane], p.table.primary
+	timeout := max(r.roundTrip, r.lastSample)*9/8 + resendMargin
+	s.note(0, o.findLosses(now, timeout, r.echoed))
 	next := mono.Never
 	for o.lost.len > 0 || o.waiting.len > 0 && o.segments.len < maxUnacked {
 		if next = s.allowedAt(now, lane, s.out[Urgent].inFlight, s.out[Bulk].inFlight); next > now {
@@ -200,12 +200,12 @@ func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 		if seg.resent {
 			m.count[segmentsResent]++
 		}
-		b := m.chunk(now, p, chunkSegment+int(lane), segmentHeader+len(seg.data))
+		b := m.chunk(now, p, &p.bundle, chunkSegment+int(lane), segmentHeader+len(seg.data))
 		binary.BigEndian.PutUint16(b, o.stream)
 		binary.BigEndian.PutUint32(b[2:], number)
 		b[6], b[7], b[8] = byte(seg.remaining>>16), byte(seg.remaining>>8), byte(seg.remaining)
 		copy(b[segmentHeader:], seg.data)
-		p.segments = true
+		p.bundle.segments = true
 
 		o.flown++
 		seg.flying, seg.flight = true, o.flown
@@ -215,7 +215,7 @@ func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 		s.spend(lane, seg.cost())
 	}
 	if o.flights.len > 0 {
-		next = min(next, o.flights.at(0).lostAt(timeout, p.echoed, o.guessedAt))
+		next = min(next, o.flights.at(0).lostAt(timeout, r.echoed, o.guessedAt))
 	}
 	return next
 }

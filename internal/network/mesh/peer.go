@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -25,19 +24,26 @@ const (
 
 // peer is another node that this one talks to.
 type peer struct {
-	id      session.NodeID
-	slot    int // in Mesh.peers
-	address netip.AddrPort
-	route   *route
-	shard   *shard
+	id    session.NodeID
+	slot  int // in Mesh.peers
+	shard *shard
 
-	wantedUntil mono.Time
+	// What the table said when it was last steered.
+	up, answering, detoured bool
+	hasThirdCore            bool // some core could hold a standing alternate
+
+	wantedUntil, busyUntil mono.Time
 	liveness
 	keyring
-	bundle
+	table   table
+	seeker  seeker
 	streams *streams // nil until there is a message either way
 	reached reached
 	half    []byte // the first part of a datagram that was split for a long path
+
+	held   []heldBundle
+	second *bundle // for the alternate route; nil until there is a frame for it
+	bundle bundle  // for the primary
 }
 
 // shard caches the choice among one shard's replicas.
@@ -47,13 +53,13 @@ type shard struct {
 	warmUntil mono.Time
 	choice    [federation.MaxReplicas]session.NodeID // by preferred replica
 	peers     [federation.MaxReplicas]*peer
+	search    search
 }
 
 func (m *Mesh) shard(id session.ShardID) *shard {
-	if core := int(id.Core()); core < len(m.routes) {
-		if r := m.routes[core]; r != nil && id.Index() < len(r.shards) {
-			return r.shards[id.Index()]
-		}
+	core := int(id.Core())
+	if core < len(m.shards) && id.Index() < len(m.shards[core]) {
+		return m.shards[core][id.Index()]
 	}
 	return nil
 }
@@ -70,14 +76,9 @@ func (m *Mesh) needShard(id session.ShardID) *shard {
 	if s := m.shard(id); s != nil {
 		return s
 	}
-	r := m.routes[id.Core()]
-	if r == nil {
-		r = &route{core: id.Core()}
-		m.routes[id.Core()] = r
-	}
-	s := &shard{id: id, replicas: m.topology.Replicas(id)}
-	r.shards = grow(r.shards, id.Index()+1)
-	r.shards[id.Index()] = s
+	s := &shard{id: id, replicas: m.chart.topology.Replicas(id)}
+	m.shards[id.Core()] = grow(m.shards[id.Core()], id.Index()+1)
+	m.shards[id.Core()][id.Index()] = s
 	m.choose(s)
 	return s
 }
@@ -87,16 +88,14 @@ func (m *Mesh) needShard(id session.ShardID) *shard {
 func (m *Mesh) want(now mono.Time, id session.NodeID, span time.Duration) *peer {
 	p := m.peer(id)
 	if p == nil {
-		node := m.topology.Node(id)
-		if node == nil || id == m.self {
+		if m.chart.topology.Node(id) == nil || id == m.self {
 			return nil
 		}
-		s := m.needShard(id.Shard())
-		p = &peer{id: id, slot: len(m.peers), address: node.Address, route: m.routes[id.Core()], shard: s}
-		p.liveness = newLiveness(now)
-		p.life = m.rand.Uint64()
-		s.peers[id.Replica()] = p
-		p.route.peers = append(p.route.peers, p)
+		p = &peer{id: id, slot: len(m.peers), shard: m.needShard(id.Shard())}
+		p.life, p.answerAt = m.rand.Uint64(), mono.Never
+		p.table.reset(now)
+		p.survey(m.chart)
+		p.shard.peers[id.Replica()] = p
 		m.peers, m.dues = append(m.peers, p), append(m.dues, 0)
 	}
 	if p.wantedUntil <= now {
@@ -122,7 +121,7 @@ func (p *peer) keptUntil() mono.Time {
 }
 
 func (m *Mesh) isUnused(now mono.Time, p *peer) bool {
-	return now >= p.keptUntil() || m.topology.Node(p.id) == nil
+	return now >= p.keptUntil() || m.chart.topology.Node(p.id) == nil
 }
 
 func (m *Mesh) forget(p *peer) {
@@ -134,12 +133,22 @@ func (m *Mesh) forget(p *peer) {
 	m.peers, m.dues = slices.Delete(m.peers, last, last+1), m.dues[:last]
 	p.shard.peers[p.id.Replica()] = nil
 	m.choose(p.shard)
-	r := p.route
-	r.peers = slices.DeleteFunc(r.peers, func(q *peer) bool { return q == p })
-	if len(r.peers) == 0 {
-		m.routes[r.core] = nil
-		m.troubled = slices.DeleteFunc(m.troubled, func(q *route) bool { return q == r })
+}
+
+// bestReached returns whichever of best and the shard's replicas is reached best. It may be nil.
+func (s *shard) bestReached(best *peer) *peer {
+	for _, p := range s.peers {
+		if p != nil && (best == nil || p.up && (!best.up || best.detoured && !p.detoured)) {
+			best = p
+		}
 	}
+	return best
+}
+
+// survey notes what the federation file allows.
+func (p *peer) survey(c *chart) {
+	fit, _ := c.thirdCores(p.id)
+	p.hasThirdCore = len(fit) > 0
 }
 
 // Warm sets up links to all of a shard's replicas, ahead of need. They are kept
@@ -157,7 +166,7 @@ func (m *Mesh) Pick(now mono.Time, id session.ShardID, preferred int) session.No
 }
 
 func (m *Mesh) warm(now mono.Time, id session.ShardID, preferred int) session.NodeID {
-	replicas := m.topology.Replicas(id)
+	replicas := m.chart.topology.Replicas(id)
 	if replicas == 0 {
 		return id.Node(0)
 	}
@@ -178,10 +187,10 @@ func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
 		return m.ready
 	}
 	p := m.peer(id)
-	return p != nil && p.up && p.ready
+	return p != nil && p.answering && p.ready
 }
 
-// Reachable is Usable without regard to readiness.
+// Reachable reports whether some route to a node has not fallen silent, whether or not the node is ready.
 func (m *Mesh) Reachable(id session.NodeID) bool {
 	p := m.peer(id)
 	return id == m.self || p != nil && p.up
@@ -220,21 +229,10 @@ func (m *Mesh) choose(s *shard) {
 // turn does whatever is due for one peer, and returns when more will be.
 func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	m.judge(now, p)
-	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
-	if now >= p.probeAt(now < p.wantedUntil) {
-		p.pingDue = true
-		if r := p.route; !p.up && !p.awaited && !r.searching() && r.upPeer() == nil {
-			m.suspect(now, p) // whichever node spoke for the route has been lost since
-		}
-	}
+	next := min(m.shakeHands(now, p), m.sendHeld(now, p), m.seek(now, p))
 	if p.streams != nil {
 		next = min(next, m.sendMessages(now, p))
 	}
-	if p.size > 0 || p.current != nil && (p.pingDue || now >= p.answerAt) {
-		m.emit(now, p)
-	}
-	if p.current != nil {
-		next = min(next, p.answerAt, p.probeAt(now < p.wantedUntil))
-	}
+	next = min(next, m.sendBundles(now, p))
 	return min(next, p.verdictAt(), p.keptUntil())
 }

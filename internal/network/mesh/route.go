@@ -1,221 +1,280 @@
 package mesh
 
 import (
-	"encoding/binary"
-	"slices"
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/session"
 )
 
-// Links are cut between cores, so all of a core's nodes share one route: the
-// detour that is found for one serves the replicas that frames would turn to.
-// Each direction has its own route, which is what gets round a one-way cut.
+// A route is silent when several datagrams, spread over time, have all gone
+// unreported. One loss is never enough.
 const (
-	// A route is cleared of suspicion by the echo of a datagram sent at least
-	// alibi after the first that went unanswered.
-	alibi = answerDelay + pingEvery
-	// The frames of the last resendSpan, up to maxResend datagrams, are sent again
-	// on a new path, so that each call is heard without waiting for its next frame.
-	resendSpan = 25 * time.Millisecond
-	maxResend  = 256
-	// busyFor is how long after its last frame a route may have calls that wait for it.
-	busyFor = time.Second
-	// hopGuess is what a relay is assumed to add to a round trip, until measured.
-	hopGuess = 50 * time.Millisecond
+	markEvery   = 5 * time.Millisecond  // datagrams closer together count as one
+	pingEvery   = 10 * time.Millisecond // while too few are unanswered to judge by
+	marksToLose = 3                     // or one fewer, on a route that has lost nothing for cleanAfter
+	cleanAfter  = 10 * time.Second
+	jumpyFor    = 3 * time.Second
+	maxMarks    = 64
+	overdue     = answerDelay + 5*time.Millisecond // past the round trip, for any one datagram
+	silentAfter = 30 * time.Millisecond            // past the round trip, for the first of them
+	// minSilence gives a short link more patience: there a pause is nearly always a busy processor.
+	minSilence = 70 * time.Millisecond
 
-	// On a detour, the direct link is tried every trialEvery. It is taken again
-	// when it has answered for trialSpan, with no gap above trialGap, and was no
-	// more than trialSlack slower than the detour.
-	trialEvery = 50 * time.Millisecond
-	trialSpan  = 2 * time.Second
-	trialGap   = 3 * trialEvery
-	trialSlack = 20 * time.Millisecond
-	// While it does not answer at all, it is tried less often.
-	idleTrialEvery = 250 * time.Millisecond
+	// A silent route is probed at an eighth of the time that it has been silent, within these bounds.
+	minLostProbe = 25 * time.Millisecond
+	maxLostProbe = 250 * time.Millisecond
+	probeTick    = 250 * time.Millisecond // quiet probes are rounded up to this, so that an idle node wakes seldom
+
+	// Routes are compared by delay. A relay costs this much more, and so does each hundredth that is lost.
+	relayCost   = 20 * time.Millisecond
+	percentCost = 40 * time.Millisecond
+	switchGain  = 10 * time.Millisecond // what a route must gain to displace another
+	poorLoss    = 0.01
+	heavyLoss   = 0.1 // may be the overflow of a queue too short to notice
 )
 
-// route is the way to one core, and what this node knows of that core.
+// routeState orders routes by how much they can be trusted.
+type routeState uint8
+
+const (
+	unused routeState = iota
+	silent
+	untried
+	live
+)
+
+// route is one path to one peer, and what the peer's reports say of it.
 type route struct {
-	core   session.CoreID
-	shards []*shard // by index; nil for those not talked to
-	peers  []*peer
+	via      path
+	slot     byte
+	state    routeState
+	standsBy bool      // see chart.standsBy
+	since    mono.Time // when it was given its path
+	pingDue  bool
 
-	via       path
-	changedAt mono.Time
-	guessed   bool      // via is the reverse of the peer's path, and has not been tried
-	provedAt  mono.Time // when the latest datagram that was echoed left along via
-	busyUntil mono.Time // until when it counts as carrying frames
-	failed    bool      // a peer has been lost on the direct link
+	number      uint16 // of the last datagram sent
+	passedOver  int    // datagrams sent by other routes since the last by this one
+	reportedAt  mono.Time
+	askedAt     mono.Time        // when the last datagram that expects a report left
+	echoed      mono.Time        // when the latest datagram that was reported left
+	lostAt      mono.Time        // if silent: when the first unanswered datagram left
+	falseAlarms [2]mono.Time     // when the last two silences ended with nothing lost
+	marks       queue[mono.Time] // when unanswered datagrams left
 
-	search
-	trialAt             mono.Time
-	goodSince, goodUpTo mono.Time // the run of trials that were answered
+	// roundTrip is the least sample of this step and the last, so that a few slow answers delay no verdict.
+	roundTrip, lastSample, leastSample time.Duration
+	stepAt                             mono.Time
+	loss                               lossMeter
+	delay                              delayMeter
+	probation
 }
 
-// reached is the path by which a peer's scout last arrived.
-type reached struct {
-	at    mono.Time
-	stamp uint32
-	via   []byte // encoded
-}
-
-func (r *route) upPeer() *peer {
-	for _, p := range r.peers {
-		if p.up && p.vouches() {
-			return p
-		}
+// asked notes a datagram that expects a report.
+func (r *route) asked(now mono.Time, ping bool) {
+	r.askedAt, r.pingDue, r.passedOver = now, false, 0
+	if r.marks.len == maxMarks && r.state == silent {
+		r.marks.pop()
 	}
-	return nil
-}
-
-// vouches reports whether p's answers show that the route works. One that is not ready
-// leaves that to any sibling that was, since it may be on this side of a partition of its shard.
-func (p *peer) vouches() bool {
-	return p.ready || !slices.ContainsFunc(p.route.peers, func(q *peer) bool { return q.ready })
-}
-
-// watch has explore look after a route.
-func (m *Mesh) watch(r *route) {
-	if !slices.Contains(m.troubled, r) {
-		m.troubled = append(m.troubled, r)
+	n := r.marks.len
+	if n == 0 || n < maxMarks && (ping || now.Sub(*r.marks.at(n - 1)) >= markEvery) {
+		r.marks.push(now)
 	}
 }
 
-type sentBundle struct {
-	at     mono.Time
-	to     *peer
-	sealed []byte
-}
-
-// remember keeps a datagram of frames that was sent along a route in doubt.
-func (r *route) remember(now mono.Time, p *peer, sealed []byte) {
-	var spare []byte
-	for len(r.recent) == maxResend || len(r.recent) > 0 && now.Sub(r.recent[0].at) > resendSpan {
-		spare, r.recent = r.recent[0].sealed, r.recent[1:]
-	}
-	r.recent = append(r.recent, sentBundle{now, p, append(spare[:0], sealed...)})
-}
-
-// adopt sends a core's traffic along a new path, on the word of one of its
-// nodes. The round trip is zero if the path is a guess.
-func (m *Mesh) adopt(now mono.Time, witness *peer, via path, roundTrip time.Duration) {
-	r := witness.route
-	if slices.Equal(via, r.via) {
-		return
-	}
-	added := time.Duration(max(len(via)-len(r.via), 1)) * hopGuess
-	r.via, r.changedAt, r.guessed = slices.Clone(via), now, roundTrip == 0
-	r.goodSince, r.goodUpTo, r.trialAt = 0, 0, now.Add(trialEvery)
-	for _, p := range r.peers {
-		// The cut may have hidden a death, so those that were silent must speak before they are picked.
-		if p != witness && p.up && p.marks.len > 0 && r.searching() {
-			m.lose(now, p)
-		}
-		p.marks, p.doubted = queue[mono.Time]{}, false
-		if r.guessed {
-			p.expect(p.roundTrip + added)
-		} else {
-			p.expect(roundTrip)
-		}
-		if p.streams != nil {
-			p.streams.forgetBase()
-		}
-		m.ping(p)
-	}
-	if !r.guessed {
-		m.regain(witness)
-	}
-	m.choose(witness.shard)
-	for _, b := range r.recent {
-		m.transmit(b.to, r.via, b.sealed) // the replay window drops what did arrive
-	}
-	if len(via) > 0 {
-		m.count[detoursTaken]++
-		m.watch(r)
-		m.share(r)
-	}
-}
-
-// followBack takes the reverse of a path that a peer's datagram came by, if the
-// route to the peer has evidently failed. That saves a round trip on waiting for
-// this node's own search, which goes on: after a one-way cut the guess may be wrong.
-func (m *Mesh) followBack(now mono.Time, p *peer, via path) {
-	r := p.route
-	if now.Sub(r.changedAt) < p.roundTrip+lostAfter {
-		return
-	}
-	if !r.searching() {
-		if p.up && now < p.silentAt(doubtAfter) || r.provedAt >= p.silentSince(now).Add(alibi) {
-			return
-		}
-		m.suspect(now, p)
-	}
-	if r.changedAt <= r.troubleAt.Add(alibi) { // one guess for each search
-		m.adopt(now, p, via.reversed(), 0)
-	}
-}
-
-// stray seals a datagram to be sent off the route. It says how the peer's last scout arrived, if that was lately.
-func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
-	plain := m.spare[:stampsSize]
-	if r, held := &p.reached, now.Sub(p.reached.at); r.via != nil && held < maxRoundTrip {
-		plain = binary.BigEndian.AppendUint32(appendChunkHeader(plain, chunkReached, reachedHeader+len(r.via)), r.stamp)
-		plain = append(binary.BigEndian.AppendUint16(plain, uint16(held/heldUnit)), r.via...)
-	}
-	return m.seal(now, p, flagStray|flags, plain)
-}
-
-// answerScout tells a peer which way its scout came, both back that way and along the route.
-func (m *Mesh) answerScout(now mono.Time, p *peer, stamp uint32, via path) {
-	p.reached = reached{now, stamp, via.appendTo(p.reached.via[:0])}
-	answer, back := m.stray(now, p, 0), via.reversed()
-	m.transmit(p, back, answer)
-	if !slices.Equal(back, p.route.via) {
-		m.transmit(p, p.route.via, answer)
-	}
-}
-
-// takeReached learns that one of this node's scouts got through.
-func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
-	if len(value) < reachedHeader {
+// take learns from a report, which the peer stamped so. It returns false if that is no news.
+func (r *route) take(now mono.Time, e entry, reported stamp) bool {
+	left := e.stamp.time(now)
+	if r.state == unused || left <= r.echoed || left < r.since || now.Sub(left) > maxRoundTrip {
 		return false
 	}
-	via, _, ok := readPath(nil, value[reachedHeader:])
-	r, left := p.route, timeOf(now, binary.BigEndian.Uint32(value))
-	if !ok || len(via) > 0 && !m.mayDetour(m.self.Core(), r.core) {
-		return false
+	r.echoed = left
+	for r.marks.len > 0 && *r.marks.at(0) <= left {
+		r.marks.pop()
 	}
-	roundTrip := max(now.Sub(left)-time.Duration(binary.BigEndian.Uint16(value[4:]))*heldUnit, 1)
-	switch {
-	case now.Sub(left) > maxRoundTrip:
-	case r.searching() && left >= r.startedAt && (r.guessed || left > r.changedAt):
-		m.adopt(now, p, via, roundTrip)
-		r.guessed = false
-	case p.up && len(via) == 0 && len(r.via) > 0 && left > r.goodUpTo && roundTrip <= p.roundTrip+trialSlack:
-		if left.Sub(r.goodUpTo) > trialGap+trialEvery/2 {
-			r.goodSince, r.trialAt = left, now
+	missing := r.loss.take(now, e.number, e.count)
+	if r.state != live {
+		// An outage is over, and says nothing of the loss to come. But it may happen again.
+		if r.state == silent && missing >= marksToLose {
+			r.blame(now)
 		}
-		r.goodUpTo = left
-		if span := left.Sub(r.goodSince); span >= trialSpan || !r.failed && span >= trialGap {
-			m.adopt(now, p, nil, roundTrip)
+		if r.state == silent && missing == 0 && r.lostAt > r.falseAlarms[1] {
+			r.falseAlarms = [...]mono.Time{r.falseAlarms[1], now}
 		}
+		r.loss.lost, r.loss.all, r.leastSample = 0, 0, 0
+	}
+	r.delay.take(now, reported.add(-e.held)-e.stamp, r.loss.lately(rebaseClean))
+	r.time(now, max(now.Sub(left)-e.held, 1))
+	if left >= r.lostAt && now < r.overdueAt() {
+		r.state = live
 	}
 	return true
 }
 
-// tryDirect sends a scout over the direct link if it is time, and returns when it next is.
-func (m *Mesh) tryDirect(now mono.Time, r *route) mono.Time {
-	if now < r.trialAt {
-		return r.trialAt
+// time takes a sample of the round trip.
+func (r *route) time(now mono.Time, sample time.Duration) {
+	if r.leastSample == 0 || now.Sub(r.stepAt) >= reportFor {
+		r.roundTrip, r.leastSample, r.stepAt = cmp.Or(r.leastSample, sample), sample, now
 	}
-	r.trialAt = now.Add(trialEvery)
-	if now.Sub(r.goodUpTo) > time.Second {
-		r.trialAt = now.Add(idleTrialEvery)
+	r.roundTrip, r.leastSample, r.lastSample = min(r.roundTrip, sample), min(r.leastSample, sample), sample
+}
+
+// jumpy reports whether the route has lately been silent twice for no more than a hiccup, as on an overloaded machine.
+func (r *route) jumpy() bool {
+	return r.falseAlarms[0] != 0 && r.echoed.Sub(r.falseAlarms[0]) < jumpyFor
+}
+
+// enough returns how many unanswered datagrams make the route silent.
+func (r *route) enough() int {
+	if r.state == live && !r.loss.lately(cleanAfter) && !r.jumpy() {
+		return marksToLose - 1
 	}
-	if p := r.upPeer(); p != nil {
-		m.transmit(p, nil, m.stray(now, p, flagScout))
+	return marksToLose
+}
+
+// silentAt returns when the route will be silent if no report comes.
+func (r *route) silentAt() mono.Time {
+	if r.marks.len < r.enough() {
+		return mono.Never
 	}
-	return r.trialAt
+	first, last := r.marks.at(0).Add(max(r.roundTrip+silentAfter, minSilence)), r.marks.at(r.enough()-1).Add(r.roundTrip+overdue)
+	if r.jumpy() {
+		first = first.Add(minSilence)
+	}
+	return max(first, last, r.loss.at.Add(overdue)) // while news keeps coming, it is only slow
+}
+
+// overdueAt returns when a report will be overdue.
+func (r *route) overdueAt() mono.Time {
+	if r.marks.len == 0 {
+		return mono.Never
+	}
+	return r.marks.at(0).Add(r.roundTrip + overdue)
+}
+
+// late reports whether there is reason to doubt the route.
+func (r *route) late(now mono.Time) bool { return r.state != live || now >= r.overdueAt() }
+
+func (r *route) fallSilent(now mono.Time) {
+	r.state, r.lostAt = silent, now
+	if r.marks.len > 0 {
+		r.lostAt = *r.marks.at(0)
+	}
+}
+
+// probeAt returns when the route should be pinged, if nothing else is sent by it first.
+// One that is not in doubt is pinged after that much quiet, or never if that is zero.
+func (r *route) probeAt(quiet time.Duration) mono.Time {
+	switch {
+	case r.pingDue:
+		return 0
+	case r.state == silent && quiet > 0:
+		return r.askedAt.Add(min(max(r.askedAt.Sub(r.lostAt)/8, minLostProbe), maxLostProbe))
+	case r.state == silent || r.marks.len >= marksToLose:
+		return mono.Never
+	case r.state == untried:
+		return r.askedAt.Add(pingEvery)
+	case r.marks.len > 0:
+		return max(r.overdueAt(), r.marks.at(r.marks.len-1).Add(pingEvery))
+	case quiet == 0:
+		return mono.Never
+	default:
+		tick := mono.Time(probeTick)
+		return (max(r.echoed, r.askedAt).Add(quiet)/tick + 1) * tick
+	}
+}
+
+// promise ranks untried routes. A long one was learnt from a path that worked. One that stands by comes last, since leg 1 will take it.
+func (r *route) promise() int {
+	switch {
+	case len(r.via) > 1:
+		return 2
+	case !r.standsBy:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// loaded reports whether the route has lately carried more than probes and a few messages.
+func (r *route) loaded() bool { return r.loss.all > lossWindow/4 }
+
+func (r *route) poor() bool { return r.congested() || r.loss.atLeast() > poorLoss }
+
+// overflows reports whether datagrams are being lost behind a queue, however short.
+func (r *route) overflows() bool { return r.delay.queued() >= faintQueue && r.loss.lately(reportFor) }
+
+func (r *route) full() bool { return r.delay.queues() || r.overflows() }
+
+func (r *route) congested() bool { return r.full() || r.loss.atLeast() > heavyLoss }
+
+// beats reports whether r is clearly better than the route in use. Both are live.
+func (r *route) beats(used *route) bool {
+	if !used.delay.started {
+		return len(r.via) == 0
+	}
+	if !r.delay.started || len(r.via) > 0 && used.echoed.Sub(r.echoed) > reportFor {
+		return false
+	}
+	loss := r.loss.atMost()
+	switch {
+	case len(r.via) >= len(used.via):
+		loss += 1 / max(r.loss.all, 1) // a few probes that all arrive prove little
+	case r.blamed && !r.loss.lately(1):
+		loss = 0 // each loss starts its probation again
+	}
+	gain := used.delay.delay().sub(r.delay.delay()) + time.Duration(len(used.via)-len(r.via))*relayCost
+	gain += max(used.delay.queued()-r.delay.queued()-queueLimit, 0) // it will get worse
+	return gain+time.Duration((used.loss.atLeast()-loss)*100*float64(percentCost)) > switchGain
+}
+
+// A route that has failed is trusted again when it has been the better one for minProbation.
+// That doubles each time that it fails again as soon as it is used.
+const (
+	minProbation = 2 * time.Second
+	maxProbation = 64 * time.Second
+	trialFor     = time.Second
+)
+
+// probation keeps traffic from flapping to and from a route that looks good only while it is not used.
+type probation struct {
+	blamed     bool
+	thin       bool // it had a queue when it was blamed
+	term       time.Duration
+	worseAt    mono.Time // when it was last seen to be no better than the primary
+	pardonedAt mono.Time
+}
+
+func (p *probation) blame(now mono.Time) {
+	if !p.blamed && now.Sub(p.pardonedAt) > maxProbation {
+		p.term = 0
+	}
+	p.blamed, p.worseAt, p.term = true, now, max(p.term, minProbation)
+}
+
+// serve is told from time to time whether the route is the better one and is under load. It reports whether it may be used.
+func (p *probation) serve(now mono.Time, better, loaded bool) bool {
+	switch {
+	case !p.blamed:
+	case !better && loaded && p.onTrial(now):
+		p.worseAt, p.term = now, min(2*p.term, maxProbation)
+	case !better:
+		p.worseAt = now
+	case now.Sub(p.worseAt) >= p.term:
+		p.blamed, p.thin, p.pardonedAt = false, false, now
+	}
+	return !p.blamed
+}
+
+// onTrial reports whether a thin route is near the end of its term. It then carries leg 1,
+// since only load can show whether it is still thin, and leg 1 is load that may be lost.
+func (p *probation) onTrial(now mono.Time) bool {
+	return p.blamed && p.thin && now.Sub(p.worseAt) >= p.term-trialFor
+}
+
+// relapse lengthens the probation of a route that has failed under load, if it has only just served one.
+func (p *probation) relapse(now mono.Time) {
+	if p.pardonedAt != 0 && now.Sub(p.pardonedAt) < relapse {
+		p.term = min(2*p.term, maxProbation)
+	}
 }

@@ -26,7 +26,9 @@ func eventful(t testing.TB) (n *network, a, b *node, record []tapped) {
 	exchange(n, a, b, time.Second)
 	n.cut(n.planes[:1], n.grounds, true)
 	exchange(n, a, b, time.Second)
-	n.cut(n.planes[:1], n.grounds, false)
+	n.cut(n.planes, n.grounds, true)
+	n.run(time.Second)
+	n.cut(n.planes, n.grounds, false)
 	n.run(3 * time.Second)
 	n.tap = nil
 	return n, a, b, record
@@ -47,6 +49,9 @@ func TestNothingTravelsInTheClear(t *testing.T) {
 	kinds := map[byte]bool{}
 	for _, r := range record {
 		kinds[r.data[1]] = true
+		if r.data[1] == kindTraced && r.data[2] == partWhole {
+			kinds[r.data[envelopeFixed-macSize+4*int(r.data[11])+1]] = true
+		}
 		if bytes.Contains(r.data, []byte("message ")) || bytes.Contains(r.data, bytes.Repeat([]byte{7}, 8)) {
 			t.Fatalf("a datagram of kind %d shows its content", r.data[1])
 		}
@@ -230,7 +235,7 @@ func FuzzReceive(f *testing.F) {
 
 // FuzzEnvelope plays a member, who can sign envelopes and handshakes.
 func FuzzEnvelope(f *testing.F) {
-	fuzz(f, addAll(f, macSize), func(a, _ *node, data []byte) []byte { return a.sign(data) })
+	fuzz(f, addAll(f, macSize), func(a, _ *node, data []byte) []byte { return append(data, a.courier.mac(data)...) })
 }
 
 // FuzzBundle plays a peer, who can seal anything.
@@ -238,7 +243,7 @@ func FuzzBundle(f *testing.F) {
 	seeds := func([]tapped) {
 		for kind := range chunkTypes + 1 {
 			for _, value := range [][]byte{nil, make([]byte, 5), make([]byte, 14), {0, 0, 0, 0, 0, 9, 0, 0, 2, 'h', 'i'}} {
-				f.Add(append(appendChunkHeader(make([]byte, stampsSize), kind, len(value)), value...))
+				f.Add(append(appendChunkHeader(make([]byte, plainHeader), kind, len(value)), value...))
 			}
 		}
 	}
@@ -248,7 +253,7 @@ func FuzzBundle(f *testing.F) {
 			return nil
 		}
 		k.sent++
-		header := binary.BigEndian.AppendUint64(a.appendLinkHeader(nil, kindSealed, k.id), k.sent)
-		return k.send.Seal(header, append(make([]byte, 4), header[linkHeader:]...), plain, header)
+		header := binary.BigEndian.AppendUint32(appendLinkHeader(nil, kindSealed, a.id, k.id), k.sent)
+		return k.send.Seal(header, append(make([]byte, 8), header[linkHeader:]...), plain, header)
 	})
 }

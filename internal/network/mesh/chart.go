@@ -1,0 +1,129 @@
+package mesh
+
+import (
+	"slices"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// chart says, from the federation file alone, which nodes could relay between this one and another.
+type chart struct {
+	self            session.NodeID
+	topology        *federation.Topology
+	planes, grounds []session.CoreID
+}
+
+func (c *chart) setTopology(t *federation.Topology) {
+	c.topology, c.planes, c.grounds = t, nil, t.Grounds
+	for i := range t.Cores {
+		if t.Cores[i].Kind == federation.Plane {
+			c.planes = append(c.planes, t.Cores[i].ID)
+		}
+	}
+}
+
+func (c *chart) is(n session.NodeID, kind federation.Kind) bool { return c.topology.Is(n.Core(), kind) }
+
+// together reports whether two nodes are of one core and at one site.
+func (c *chart) together(a, b session.NodeID) bool {
+	return a.Core() == b.Core() && c.topology.Site(a) == c.topology.Site(b)
+}
+
+// mayRelay reports whether a node may relay between two others. A gateway never
+// does, and what it exchanges with a core is relayed only inside that core.
+func (c *chart) mayRelay(relay, a, b session.NodeID) bool {
+	switch {
+	case relay == a || relay == b || c.topology.Node(relay) == nil || c.is(relay, federation.Gateway):
+		return false
+	case c.is(a, federation.Gateway) || c.is(b, federation.Gateway):
+		return relay.Core() == a.Core() || relay.Core() == b.Core()
+	default:
+		return true
+	}
+}
+
+// allows reports whether a path may be taken to a peer.
+func (c *chart) allows(peer session.NodeID, via path) bool {
+	return len(via) <= maxPath && !slices.ContainsFunc(via, func(n session.NodeID) bool { return !c.mayRelay(n, c.self, peer) })
+}
+
+// roams reports whether the way to a peer may lead through third cores.
+func (c *chart) roams(peer session.NodeID) bool {
+	return !c.is(c.self, federation.Gateway) && !c.is(peer, federation.Gateway) && !c.together(c.self, peer)
+}
+
+// siblings lists the other replicas of a node's shard, from the one after it on.
+func (c *chart) siblings(n session.NodeID) []session.NodeID {
+	replicas := c.topology.Replicas(n.Shard())
+	var list []session.NodeID
+	for step := 1; step < replicas; step++ {
+		list = append(list, n.Shard().Node((n.Replica()+step)%replicas))
+	}
+	return list
+}
+
+// standsBy reports whether a path to a peer is fit to be its standing alternate:
+// one relay in a third core, which is a plane if either end is, and on the ground if not.
+func (c *chart) standsBy(peer session.NodeID, via path) bool {
+	if len(via) != 1 || !c.roams(peer) || peer.Shard() == c.self.Shard() {
+		return false
+	}
+	flies := c.is(c.self, federation.Plane) || c.is(peer, federation.Plane)
+	return c.is(via[0], federation.Plane) == flies && via[0].Core() != peer.Core() && via[0].Core() != c.self.Core()
+}
+
+// thirdCores lists the cores through which to look for a route to a peer, best
+// first: those of the kind that standsBy wants, and then the others.
+//
+// The order depends only on the two shards. So the two legs of a call, which run
+// between different replicas, find their first relays in one core and their second
+// in the next, and stay apart when leg 0 has to take a detour. Each plane begins two
+// along from itself. That spreads the relaying evenly, and leaves for last the plane
+// that its phones move to.
+func (c *chart) thirdCores(peer session.NodeID) (fit, others []session.CoreID) {
+	if !c.roams(peer) {
+		return nil, nil
+	}
+	lead, _ := c.ends(peer)
+	fit, others = c.grounds, c.planes
+	if c.is(lead, federation.Plane) {
+		fit, others = others, fit
+	}
+	start := slices.Index(fit, lead.Core()) + 2 + lead.Shard().Index()
+	arrange := func(cores []session.CoreID) []session.CoreID {
+		first := start % max(len(cores), 1)
+		return slices.DeleteFunc(slices.Concat(cores[first:], cores[:first]), func(core session.CoreID) bool {
+			return core == c.self.Core() || core == peer.Core()
+		})
+	}
+	if peer.Shard() == c.self.Shard() {
+		return nil, append(arrange(fit), arrange(others)...)
+	}
+	return arrange(fit), arrange(others)
+}
+
+// ends orders this node and a peer as both would: a plane's node first, or else the lower.
+func (c *chart) ends(peer session.NodeID) (lead, other session.NodeID) {
+	lead, other = min(c.self, peer), max(c.self, peer)
+	if c.is(other, federation.Plane) && !c.is(lead, federation.Plane) {
+		return other, lead
+	}
+	return lead, other
+}
+
+// relayIn returns the node of a third core to try in that turn. The first is at the site of one
+// end if there is such a node, because it adds no delay, and no site that could be lost.
+func (c *chart) relayIn(core session.CoreID, peer session.NodeID, turn int) session.NodeID {
+	lead, other := c.ends(peer)
+	shard := core.Shard((lead.Shard().Index() + int(other.Core())) % len(c.topology.Core(core).Shards))
+	replicas, first := c.topology.Replicas(shard), lead.Replica()
+	for step := range replicas {
+		site := c.topology.Site(shard.Node((first + step) % replicas))
+		if site == c.topology.Site(lead) || site == c.topology.Site(other) {
+			first += step
+			break
+		}
+	}
+	return shard.Node((first + turn) % replicas)
+}

@@ -1,0 +1,120 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// Likely detours are tried a few at a time, at gaps of a quarter of the time that this has gone on.
+const (
+	minSeekGap  = 100 * time.Millisecond
+	maxLostGap  = time.Second      // while there is no route
+	maxSeekGap  = 8 * time.Second  // while there is one
+	seekAnewGap = 20 * time.Second // after so long, the likeliest come first again
+)
+
+// seeker goes through the likely detours to one peer. They are of two kinds. A near one is
+// through a sibling of either end, and gets round a fault of one node's links. A far one
+// is through a third core, and gets round a fault of all the links between two cores.
+type seeker struct {
+	near, far       int // how many of each have been tried
+	beganAt, nextAt mono.Time
+}
+
+// step reports whether it is time for another try, and if so schedules the next.
+func (s *seeker) step(now mono.Time, maxGap time.Duration) bool {
+	if now < s.nextAt {
+		return false
+	}
+	if s.nextAt == 0 || now.Sub(s.nextAt) > seekAnewGap {
+		*s = seeker{beganAt: now}
+	}
+	s.nextAt = now.Add(min(max(now.Sub(s.beganAt)/4, minSeekGap), maxGap))
+	return true
+}
+
+// nextFar returns a detour through one of those cores, or nil. It passes over those that the
+// table has, and those in the primary's core while there is another.
+func (s *seeker) nextFar(c *chart, p *peer, cores []session.CoreID) path {
+	for range 2 * len(cores) {
+		core, turn := cores[s.far%len(cores)], s.far/len(cores)
+		s.far++
+		via := path{c.relayIn(core, p.id, turn)}
+		r := p.table.find(via)
+		fresh := r == nil || r.state == silent && s.far > len(cores)
+		if fresh && (len(cores) == 1 || !p.up || !p.table.primary.via.crosses(core)) {
+			return via
+		}
+	}
+	return nil
+}
+
+// nextNear returns a detour through a sibling, or nil. If the peer's own siblings
+// answer, it is the way to one of them. If not, this node's links may be at fault.
+func (s *seeker) nextNear(c *chart, p *peer) path {
+	var ways []path
+	for _, id := range c.siblings(p.id) {
+		q := p.shard.peers[id.Replica()]
+		if q != nil && q.answering && !q.table.primary.poor() && q.table.echoed >= p.table.troubleAt.Add(alibi) {
+			ways = append(ways, q.table.primary.via, append(slices.Clone(q.table.primary.via), id))
+		}
+	}
+	own, theirs := c.siblings(c.self), c.siblings(p.id)
+	for i := range max(len(own), len(theirs)) {
+		for _, ids := range [...][]session.NodeID{own, theirs} {
+			if i < len(ids) {
+				ways = append(ways, path{ids[i]})
+			}
+		}
+	}
+	ways = slices.DeleteFunc(ways, func(via path) bool { return len(via) == 0 || !c.allows(p.id, via) })
+	if len(ways) == 0 {
+		return nil
+	}
+	// Every other try is of the likeliest, which changes as more is known.
+	s.near++
+	return ways[s.near/2*(1-s.near%2)%len(ways)]
+}
+
+// seek tries more detours to a peer that needs them, and returns when it will again.
+func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
+	t := &p.table
+	rescue := !p.up || now < p.busyUntil && t.primary.poor()
+	if now >= p.wantedUntil || !rescue && !(p.hasThirdCore && p.answering && t.lacksAlternate()) {
+		return mono.Never
+	}
+	if p.current == nil && now < t.troubleAt.Add(firstContact) {
+		return t.troubleAt.Add(firstContact)
+	}
+	maxGap := maxSeekGap
+	if !p.up {
+		maxGap = maxLostGap
+	}
+	if !p.seeker.step(now, maxGap) {
+		return p.seeker.nextAt
+	}
+	cores, others := m.chart.thirdCores(p.id)
+	if rescue {
+		cores = append(cores, others...)
+		m.sound(now, p, p.seeker.nextNear(m.chart, p))
+	}
+	m.sound(now, p, p.seeker.nextFar(m.chart, p, cores))
+	if !p.up {
+		m.suspect(now, p)
+	}
+	return p.seeker.nextAt
+}
+
+// sound tries a detour: as a route, or with a handshake if there are no keys yet.
+func (m *Mesh) sound(now mono.Time, p *peer, via path) {
+	switch {
+	case via == nil:
+	case p.current != nil:
+		m.try(now, p, via)
+	case p.hello != nil:
+		m.courier.sendTraced(p.id, via, p.hello.datagram)
+	}
+}

@@ -1,0 +1,347 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+const (
+	maxRoutes = 4 // the direct link and three detours
+
+	quietProbe     = 500 * time.Millisecond // for the primary route
+	quietAlternate = 3 * time.Second
+	// While traffic flows, a route that is kept in reserve is probed after so many datagrams by the others.
+	passOver = 8
+
+	// A silent route is at fault, and not the peer, once a datagram that left this much later has been reported.
+	alibi = answerDelay + pingEvery
+	// hopGuess is what a relay is assumed to add to a round trip, until measured.
+	hopGuess = 50 * time.Millisecond
+)
+
+// table holds the routes to one peer, and steers between them. Each direction has
+// its own, so a fault one way moves only the traffic that it harms.
+type table struct {
+	routes [maxRoutes]route // the first is the direct link
+	// primary is the best route. It is a guess if no route is live.
+	primary *route
+	// alternate is the best of the others that stand by, or nil.
+	alternate *route
+	gates     [2]gate // for leg 1, on the primary and on the alternate
+
+	// crowded says that the direct link was left when the detours too were full, so it is not to blame.
+	crowded bool
+
+	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
+	borrowed   *route
+	borrowedAt mono.Time
+
+	echoed    mono.Time // the latest of the routes'
+	reported  mono.Time // the same, by reports alone, which cover all routes at once
+	directAt  mono.Time // when the peer was last heard by its direct link
+	troubleAt mono.Time // when the first unanswered datagram left, of the last live primary to fall silent
+}
+
+// reset forgets all that was measured.
+func (t *table) reset(now mono.Time) {
+	*t = table{troubleAt: now}
+	for i := range t.routes {
+		t.routes[i].slot = byte(i)
+	}
+	t.primary = t.direct()
+	t.primary.since = now
+	t.primary.fallSilent(now)
+}
+
+func (t *table) direct() *route { return &t.routes[0] }
+
+// up reports whether the peer may still be in reach.
+func (t *table) up() bool { return t.primary.state == live }
+
+// answering reports whether it is, and has shown that since a route last failed it.
+func (t *table) answering() bool { return t.up() && t.echoed >= t.troubleAt }
+
+func (t *table) find(via path) *route {
+	for i := range t.routes {
+		r := &t.routes[i]
+		if r.state != unused && slices.Equal(r.via, via) {
+			return r
+		}
+	}
+	return nil
+}
+
+// add gives a path a route, in place of one that is trusted less than that. It returns nil if there is none.
+func (t *table) add(now mono.Time, via path, standsBy bool, trust routeState) *route {
+	r := t.find(via)
+	if r != nil {
+		return r
+	}
+	for i := 1; i < maxRoutes; i++ {
+		other := &t.routes[i]
+		if other.state < trust && (r == nil || other.state < r.state || other.state == r.state && other.since < r.since) {
+			r = other
+		}
+	}
+	if r != nil {
+		*r = route{via: slices.Clone(via), slot: r.slot, number: r.number, standsBy: standsBy, since: now, state: silent}
+		r.roundTrip = t.direct().roundTrip + time.Duration(len(via))*hopGuess
+	}
+	return r
+}
+
+// try starts to measure a detour, if there is room for it.
+func (t *table) try(now mono.Time, via path, standsBy bool) {
+	trust := untried
+	if len(via) > 1 {
+		trust = live
+	}
+	r := t.add(now, via, standsBy, trust)
+	if r != nil && r.state == silent && len(via) > 0 {
+		r.state, r.marks = untried, queue[mono.Time]{}
+	}
+}
+
+// borrow is for a peer whose sibling has turned to a detour after a silence that began then. Either the
+// sibling is dead, or the way to both is cut. The detour is right in each case, so it is used until more is known.
+func (t *table) borrow(now, then mono.Time, via path, standsBy bool) {
+	t.add(now, via, standsBy, live)
+	t.try(now, via, standsBy)
+	t.borrowed, t.borrowedAt = t.find(via), then
+}
+
+// first returns the route for leg 0, data and messages.
+func (t *table) first() *route {
+	if t.borrowed != nil && t.borrowed.state > silent && t.primary.echoed < t.borrowedAt {
+		return t.borrowed
+	}
+	return t.primary
+}
+
+// second returns the route for leg 1, or nil if that is to be the same.
+func (t *table) second(now mono.Time) *route {
+	if t.direct().onTrial(now) && t.primary != t.direct() && t.gates[1].wide() {
+		return t.direct()
+	}
+	return t.alternate
+}
+
+// detoured reports whether the direct link has been left, and not just for a moment's doubt.
+func (t *table) detoured() bool {
+	d := t.direct()
+	return t.up() && t.primary != d && (d.blamed || d.echoed == 0 || d.state == live && d.echoed >= t.troubleAt)
+}
+
+// prove notes that a datagram which left at that time has gone by that path and been answered.
+func (t *table) prove(now, left mono.Time, via path, standsBy bool, roundTrip time.Duration) {
+	r := t.add(now, via, standsBy, live)
+	if r != nil && r.state != live && left >= r.lostAt {
+		r.state, r.marks, r.pingDue = live, queue[mono.Time]{}, true
+		r.roundTrip, r.leastSample = roundTrip, 0
+		r.echoed, t.echoed = max(r.echoed, left), max(t.echoed, left)
+	}
+}
+
+// take learns from one entry of a report. It returns false if that is no news.
+func (t *table) take(now mono.Time, e entry, reported stamp) bool {
+	r := &t.routes[e.route]
+	news := r.take(now, e, reported)
+	if news {
+		t.echoed, t.reported = max(t.echoed, r.echoed), max(t.reported, r.echoed)
+	}
+	return news
+}
+
+// sent numbers a datagram that leaves by r with those flags.
+func (t *table) sent(now mono.Time, r *route, flags byte) uint16 {
+	if flags&flagAnswer != 0 {
+		r.asked(now, flags&flagPing != 0)
+	}
+	if flags&(flagAnswer|flagPing) == flagAnswer && t.gates[1].wide() { // where there is no room for leg 1, there is none for probes
+		for _, other := range [...]*route{t.direct(), t.primary, t.alternate} {
+			if other != nil && other != r && other.state == live {
+				other.passedOver++
+				other.pingDue = other.pingDue || other.passedOver >= passOver && now.Sub(other.askedAt) >= pingEvery
+			}
+		}
+	}
+	r.number++
+	return r.number
+}
+
+// probeAt returns when a route should be pinged. Those of a peer that is not wanted are left to their traffic.
+func (t *table) probeAt(r *route, wanted bool) mono.Time {
+	switch {
+	case r.state == unused:
+		return mono.Never
+	case wanted && (r == t.primary || r == t.direct() && !r.blamed):
+		return r.probeAt(quietProbe)
+	case wanted && r == t.direct():
+		return r.probeAt(pingEvery) // which is at every probeTick
+	case wanted && r == t.alternate:
+		return r.probeAt(quietAlternate)
+	default:
+		return r.probeAt(0)
+	}
+}
+
+// silentAt returns when a route will fall silent, if no report comes.
+func (t *table) silentAt(r *route) mono.Time {
+	at := r.silentAt()
+	if r.state != live || r.marks.len == 0 {
+		return at
+	}
+	if !t.answering() && !r.jumpy() {
+		at = r.overdueAt() // another route has already failed
+	}
+	// A detour is timed by reports that come back direct. If those have just stopped, the next will take as long a way round.
+	heard := t.directAt.Sub(*r.marks.at(0))
+	if at != mono.Never && heard < r.roundTrip && heard > -2*reportFor {
+		at = at.Add(max(r.roundTrip-t.direct().roundTrip, 0))
+	}
+	return at
+}
+
+// verdictAt returns when the next route will fall silent, if no report comes.
+func (t *table) verdictAt() mono.Time {
+	next := mono.Never
+	for i := range t.routes {
+		r := &t.routes[i]
+		if r.state > silent {
+			next = min(next, t.silentAt(r))
+		}
+	}
+	return next
+}
+
+// judge gives up the routes that have fallen silent, or all of them.
+func (t *table) judge(now mono.Time, all bool) {
+	for i := range t.routes {
+		r := &t.routes[i]
+		if r.state <= silent || !all && now < t.silentAt(r) {
+			continue
+		}
+		trouble := r == t.primary && t.answering()
+		r.fallSilent(now)
+		if trouble {
+			t.troubleAt = r.lostAt
+		}
+		if trouble && !all {
+			t.pingLive(now)
+		}
+	}
+}
+
+// pingLive tests the live routes that nothing has just been sent by.
+func (t *table) pingLive(now mono.Time) {
+	for i := range t.routes {
+		r := &t.routes[i]
+		r.pingDue = r.pingDue || r.state == live && now.Sub(r.askedAt) > markEvery
+	}
+}
+
+// steer chooses the primary and the alternate from what is known now.
+func (t *table) steer(now mono.Time) {
+	t.choosePrimary(now)
+	t.chooseAlternate()
+	t.adjustGates(now)
+	if !t.answering() {
+		return
+	}
+	// A detour that has been measured and not chosen makes room for the next.
+	for i := 1; i < maxRoutes; i++ {
+		r := &t.routes[i]
+		if r.state == live && r != t.primary && r != t.alternate && r != t.first() && now.Sub(r.since) > maxRoundTrip {
+			r.state = unused
+		}
+	}
+}
+
+func (t *table) adjustGates(now mono.Time) {
+	first, second := t.primary.congested(), t.alternate != nil && t.alternate.congested()
+	// Once the alternate has shed, a full primary shows that there is still no room, though a new detour may not.
+	second = second || t.primary.full() && t.gates[1].shed > 0
+	t.gates[0].adjust(now, first, second || t.primary.overflows())
+	t.gates[1].adjust(now, second, t.primary.full() || second && t.alternate.overflows())
+}
+
+// displaces reports whether r should be the primary rather than best.
+func (t *table) displaces(now mono.Time, r, best *route) bool {
+	better := r.state == live && (r == best || best.state != live || r.beats(best))
+	trusted := r.serve(now, better, r.loaded())
+	switch {
+	case r.state != best.state:
+		return r.state > best.state
+	case r.state == untried:
+		return r.promise() > best.promise()
+	case r.state != live:
+		return false
+	case (r.echoed >= t.troubleAt) != (best.echoed >= t.troubleAt):
+		return r.echoed >= t.troubleAt
+	case r == t.direct():
+		return better && (trusted || best.congested() || t.crowded)
+	default:
+		// If detours have no room for leg 1, leg 0 would only push other calls off their own links.
+		return better && trusted && (t.gates[1].wide() || !best.full())
+	}
+}
+
+func (t *table) choosePrimary(now mono.Time) {
+	old := t.primary
+	for i := range t.routes {
+		r := &t.routes[i]
+		if r.state == silent && r.echoed > 0 && r.marks.len > 0 && t.reported >= r.marks.at(0).Add(alibi) {
+			r.blame(now)
+		}
+		r.thin = r.thin || r.blamed && r.full()
+		if t.displaces(now, r, t.primary) {
+			t.primary = r
+		}
+	}
+	if t.primary.state == silent {
+		t.primary = t.direct()
+	}
+	if t.primary == old {
+		return
+	}
+	t.crowded = old == t.direct() && t.gates[1].shed > 0 && old.full()
+	if old.state == live && old.poor() {
+		old.blame(now)
+	}
+	if old.loaded() {
+		old.relapse(now)
+	}
+}
+
+// chooseAlternate moves leg 1 only to a route that is known to work, unless none is.
+// A route that has just fallen silent may be the only one that does.
+func (t *table) chooseAlternate() {
+	best := t.alternate
+	if best == t.primary || best != nil && (!best.standsBy || best.state == unused ||
+		best.state != live && t.up() && t.primary.echoed >= max(best.lostAt, best.since).Add(alibi)) {
+		best = nil
+	}
+	for i := range t.routes {
+		r := &t.routes[i]
+		if r == t.primary || !r.standsBy || r.state < untried || r.state == untried && t.up() {
+			continue
+		}
+		if best == nil || r.state > best.state || r.state == live && best.poor() && r.beats(best) {
+			best = r
+		}
+	}
+	t.alternate = best
+}
+
+// lacksAlternate reports whether another standing alternate should be tried.
+func (t *table) lacksAlternate() bool {
+	for i := range t.routes {
+		if t.routes[i].state == untried {
+			return false
+		}
+	}
+	a := t.alternate
+	return a == nil || a.state != live || a.delay.queues() || a.loss.atLeast() > poorLoss+2*t.primary.loss.atMost()
+}
