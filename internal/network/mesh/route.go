@@ -15,11 +15,12 @@ const (
 	marksToLose = 3                     // or one fewer, on a route that has lost nothing for cleanAfter
 	cleanAfter  = 10 * time.Second
 	jumpyFor    = 3 * time.Second
+	jumpyExtra  = 70 * time.Millisecond
 	maxMarks    = 64
 	overdue     = answerDelay + 5*time.Millisecond // past the round trip, for any one datagram
 	silentAfter = 30 * time.Millisecond            // past the round trip, for the first of them
 	// minSilence gives a short link more patience: there a pause is nearly always a busy processor.
-	minSilence = 70 * time.Millisecond
+	minSilence = 50 * time.Millisecond
 
 	// A silent route is probed at an eighth of the time that it has been silent, within these bounds.
 	minLostProbe = 25 * time.Millisecond
@@ -139,7 +140,7 @@ func (r *route) silentAt() mono.Time {
 	}
 	first, last := r.marks.at(0).Add(max(r.roundTrip+silentAfter, minSilence)), r.marks.at(r.enough()-1).Add(r.roundTrip+overdue)
 	if r.jumpy() {
-		first = first.Add(minSilence)
+		first = first.Add(jumpyExtra)
 	}
 	return max(first, last, r.loss.at.Add(overdue)) // while news keeps coming, it is only slow
 }
