@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 	"baton/internal/protocol/admin"
 )
 
@@ -37,15 +39,17 @@ type tally struct {
 
 // delivery is a packet that its last receiver took.
 type delivery struct {
-	at      time.Duration
-	bytes   uint64
-	counter *counter
+	at       time.Duration
+	bytes    uint64
+	counters [2]*counter // its receiver and, between phones, its sender
 }
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
 type counter struct {
-	lost   bool // it was switched off or died, with whatever it had not reported
-	fences map[origin]session.Epoch
+	name    string
+	lost    bool   // it was switched off or died, with whatever it had not reported
+	crashes uint64 // of a majority of a shard that it reported to
+	fences  map[origin]session.Epoch
 }
 
 // origin is a subscriber on one address.
@@ -57,11 +61,13 @@ type origin struct {
 // balance is what the operator has paid in under one credit version, and what has been billed to it.
 type balance struct{ paid, billed uint64 }
 
-func newCounter() *counter { return &counter{fences: map[origin]session.Epoch{}} }
+func newCounter(name string) *counter {
+	return &counter{name: name, fences: map[origin]session.Epoch{}}
+}
 
-func (t *tally) take(at time.Duration, bytes int, by *counter) {
+func (t *tally) take(at time.Duration, bytes int, by, sender *counter) {
 	t.taken += uint64(bytes)
-	t.deliveries = append(t.deliveries, delivery{at, uint64(bytes), by})
+	t.deliveries = append(t.deliveries, delivery{at, uint64(bytes), [2]*counter{by, sender}})
 }
 
 func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
@@ -73,28 +79,33 @@ func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
 	return bytes
 }
 
-// owed is all that was taken, less the busiest second of each counter that has been lost.
+// owed is all that was taken, less a second for each counter that has been lost, and another for each crash
+// that it had outlived. A crash alone excuses nothing, since the counter repeats itself.
 func (t *tally) owed() uint64 {
-	owed, peaks := t.taken, map[*counter]uint64{}
-	for i, first := range t.deliveries {
-		if !first.counter.lost {
-			continue
-		}
-		var bytes uint64
-		for _, d := range t.deliveries[i:] {
-			if d.at > first.at+unbilledPerLoss {
-				break
-			}
-			if d.counter == first.counter {
-				bytes += d.bytes
+	owed, excused := t.taken, map[*counter]bool{}
+	for _, d := range t.deliveries {
+		for _, c := range d.counters {
+			if c != nil && c.lost && !excused[c] {
+				excused[c] = true
+				owed -= min(owed, (1+c.crashes)*t.busiestSecond(c))
 			}
 		}
-		peaks[first.counter] = max(peaks[first.counter], bytes)
-	}
-	for _, peak := range peaks {
-		owed -= peak
 	}
 	return owed
+}
+
+func (t *tally) busiestSecond(c *counter) (most uint64) {
+	counted := slices.DeleteFunc(slices.Clone(t.deliveries), func(d delivery) bool { return !slices.Contains(d.counters[:], c) })
+	var bytes uint64
+	first := 0
+	for _, d := range counted {
+		for ; counted[first].at < d.at-unbilledPerLoss; first++ {
+			bytes -= counted[first].bytes
+		}
+		bytes += d.bytes
+		most = max(most, bytes)
+	}
+	return most
 }
 
 // noteChange follows the operator's payments.
@@ -158,9 +169,24 @@ func (w *world) checkBalances(s *subscriber) {
 
 // noteDeath tells the books of each subscriber that a node may have been carrying.
 func (w *world) noteDeath(n *node) {
+	shard := n.id.Shard()
 	for _, s := range w.subscribers {
-		if s.handset.stamp.Node.Shard() == n.id.Shard() {
+		if s.handset.stamp.Node.Shard() == shard {
 			s.deaths = append(s.deaths, w.now)
+		}
+	}
+	running := w.nodesWhere(func(other *node) bool { return other.id.Shard() == shard && other.life != nil })
+	if len(running) != w.topology.Replicas(shard)/2+1 { // it is still among them
+		return
+	}
+	for _, h := range w.handsets {
+		if slices.ContainsFunc(h.events, func(e phone.Event) bool { return e.Stamp.Node.Shard() == shard }) {
+			h.counter.crashes++
+		}
+	}
+	for _, g := range w.gateways {
+		if w.topology.Is(shard.Core(), federation.Ground) {
+			g.counter.crashes++
 		}
 	}
 }

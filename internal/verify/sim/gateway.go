@@ -24,7 +24,7 @@ type gatewayNode struct {
 
 func (g *gatewayNode) start() {
 	g.alarm = alarm{clock: g.clock, ring: g.flush}
-	g.counter = newCounter()
+	g.counter = newCounter(g.id.String())
 	cfg := mesh.Config{Topology: g.w.topology, Credentials: credentialsOf(g.id), Rand: g.w.entropy, Asymmetric: cheapKeys{}}
 	var err error
 	g.gateway, err = gateway.New(cfg, g, func(_ mono.Time, carried session.Epoch, ip []byte) { g.w.taken(nil, g.counter, carried, ip) })

@@ -67,9 +67,10 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 
 // switchOn gives a subscriber a new phone. The old one, if it is still on, has a copy of the SIM.
 func (w *world) switchOn(s *subscriber) *handset {
-	h := &handset{w: w, sub: s, clock: w.newClock(), counter: newCounter(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
+	h := &handset{w: w, sub: s, clock: w.newClock(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
 	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
+	h.counter = newCounter(h.String())
 	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
 	h.beam = phone.NewBeam(phone.Config{Topology: w.topology, Retune: w.layout.retune, Rand: w.entropy}, h, h)
 	h.beam.Add(s.sim, s.cell)

@@ -24,6 +24,7 @@ const (
 type packet struct {
 	number    int
 	from, to  *subscriber
+	sender    *counter // if it is from a phone to a phone
 	ip        session.Packet
 	bytes     int
 	sentAt    time.Duration
@@ -87,6 +88,9 @@ func (w *world) send(from, to *subscriber, f flow) {
 		return
 	}
 	h := from.handset
+	if to != nil {
+		w.packets[len(w.packets)-1].sender = h.counter
+	}
 	h.do(func(now mono.Time) { h.beam.SendPacket(now, 0, slices.Clone(ip)) })
 }
 
@@ -139,7 +143,7 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		w.fail("agreement", "a packet arrived that nobody sent: %x", ip)
 		return
 	}
-	w.log("%v is taken, carried under epoch %d", p, carried)
+	w.log("%v is taken by %s, carried under epoch %d", p, c.name, carried)
 	// A gateway cannot know what one that has died sent out, nor a phone what another with its SIM took.
 	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return !earlier.lost && (by == nil || earlier == c) }) {
 		w.fail("each_once", "%v is taken twice", p)
@@ -147,10 +151,10 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 	p.takenBy = append(p.takenBy, c)
 	if p.from != nil {
 		w.checkFence(c, origin{p.from, ip.Source()}, carried, p)
-		p.from.up.take(w.now, p.bytes, c)
+		p.from.up.take(w.now, p.bytes, c, p.sender)
 	}
 	if by != nil {
-		by.down.take(w.now, p.bytes, c)
+		by.down.take(w.now, p.bytes, c, nil)
 	}
 	w.checkBar(p.from, p)
 	w.checkBar(by, p)
