@@ -134,7 +134,7 @@ func (s scene) moveThroughAFault(onBoard bool, strike func(*subscriber) (heal fu
 func TestDataLosesLittleToTheDeathOfAnyNodeAndIsBilledExactly(t *testing.T) {
 	const mostLost = 100 * ms
 	for _, place := range []string{"serving", "anchor"} {
-		for _, fault := range []string{"killed", "paused", "no other core", "no phones"} {
+		for _, fault := range []string{"killed", "paused", "no other core", "no phones", "deaf"} {
 			stage(t, place+"/"+fault, 6, withRelay(), func(s scene) {
 				a := s.attached(planeA)
 				shard := map[string]session.ShardID{"serving": planeA.Shard(0), "anchor": s.topology.AnchorOf(a.handset.address)}[place]

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"hash/maphash"
 	"slices"
 
@@ -56,6 +57,11 @@ func (l *life) MessageArrived(from session.NodeID, msg []byte) bool {
 	w, n, kept := l.w, l.node, slices.Clone(msg)
 	if w.intercept != nil && w.intercept(from, n.id, kept) {
 		return false
+	}
+	if w.trace != nil {
+		for _, m := range shard.MessagesIn(msg) {
+			w.log("%v has from %v %.200s", n.id, from, fmt.Sprintf("%T%+[1]v", m))
+		}
 	}
 	again := func() { n.inject(from, kept) }
 	w.record(again)
