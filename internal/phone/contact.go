@@ -32,6 +32,7 @@ type contact struct {
 	firstProbeAt mono.Time // of every replica
 	probedAt     mono.Time // likewise
 	legsProbedAt mono.Time
+	unheard      bool      // its latest packet did not show that leg 0 hears it
 	livedAt      mono.Time // when it last repeated itself to a replica that had restarted
 }
 
@@ -67,9 +68,20 @@ func (b *Beam) tune(p *phone, core session.CoreID) {
 func (b *Beam) heardFrom(p *phone, node session.NodeID) {
 	unanswered := p.probingSince != 0 && p.probedAt >= p.probingSince
 	p.heardAt, p.probeAt, p.probingSince, b.serving = b.now, 0, 0, true
+	p.unheard = false
 	if unanswered && p.state == served && node != p.node {
 		b.moveLeg(p, 0, node.Replica())
 	}
+}
+
+// heardPacket notes a downlink packet. It shows that data gets through the other way only if it
+// comes from leg 0, and that replica hears the phone. A call's legs are judged by their copies.
+func (b *Beam) heardPacket(p *phone, node session.NodeID, hears bool) {
+	if p.inCall(b.now) || hears && node == p.node {
+		b.heardFrom(p, node)
+		return
+	}
+	p.heardAt, p.unheard, b.serving = b.now, true, true
 }
 
 // expect sets a time by which the phone should hear something.
@@ -100,7 +112,7 @@ func (b *Beam) answerSilence(p *phone) {
 	// A replica that is heard speaking to others is slow, not dead. Probes from
 	// all its phones would only slow it more, so they wait, and then are few.
 	// Only probes that go unanswered are a reason to leave: a data packet needs no answer.
-	alive, probed := b.now.Sub(b.onAir[p.node]) < onAirPatience, p.firstProbeAt >= p.probingSince
+	alive, probed := !p.unheard && b.now.Sub(b.onAir[p.node]) < onAirPatience, p.firstProbeAt >= p.probingSince
 	waited := b.now.Sub(p.firstProbeAt)
 	p.probeAt = b.now.Add(signalPatience)
 	switch {

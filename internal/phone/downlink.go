@@ -41,7 +41,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if p.state != served {
 		return
 	}
-	b.heardFrom(p, from.Node)
+	b.heardPacket(p, from.Node, hears)
 	f := p.active()
 	voice := packet.Class == frame.Voice
 	if voice && (hears || !p.inCall(b.now)) {
