@@ -76,7 +76,8 @@ func (b *Beam) askToAttach(p *phone) {
 	if len(p.beacons) == 0 {
 		return // Cover wakes it
 	}
-	if p.state == responding && !p.covered(p.node.Core()) { // the home may grant the session at the core that has gone
+	// The home may grant the session at the core that has gone, or may have granted it under keys that somebody else chose.
+	if p.state == responding && (!p.covered(p.node.Core()) || p.tries >= 2*attachTries) {
 		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
 		p.tries = 0
 	}
@@ -112,7 +113,7 @@ func (b *Beam) challenged(p *phone, m *radio.Challenge) {
 		b.bySession.Put(p.id, p)
 		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
 		p.root = kamf.Fresh(p.request.Transaction)
-		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar}
+		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar, Transaction: p.request.Transaction}
 		b.tune(p, p.node.Core())
 		b.enter(p, responding)
 	case aka.SyncFailure:

@@ -134,10 +134,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 			n.reportedIn = p.reports
 		}
 	}
-	to := append(make([]session.NodeID, 0, 3), p.node)
-	if m.Overdue || p.voiceFlows(b.now) {
-		to = append(to, p.second())
-	}
+	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
 			m.Acknowledged = p.streams.latest(node)

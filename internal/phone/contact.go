@@ -33,6 +33,7 @@ type contact struct {
 	probedAt     mono.Time // likewise
 	legsProbedAt mono.Time
 	unheard      bool      // its latest packet did not show that leg 0 hears it
+	sentOnAt     mono.Time // when a replica last sent it on to another
 	livedAt      mono.Time // when it last repeated itself to a replica that had restarted
 }
 

@@ -187,8 +187,8 @@ func (b *Beam) doAsAsked(p *phone, by session.NodeID, want radio.Want) {
 		b.plan(p)
 	case want == radio.WantReport:
 		b.report(p, by)
-	case want == radio.WantOtherReplica && by == p.node && b.now.Sub(p.legsProbedAt) >= recentFor:
-		p.legsProbedAt = b.now // if no replica has a way, each packet is repeated only once
+	case want == radio.WantOtherReplica && by == p.node && b.now.Sub(p.sentOnAt) >= recentFor:
+		p.sentOnAt = b.now // if no replica has a way, each packet is repeated only once
 		b.replaceLeg(p, 0)
 	}
 }

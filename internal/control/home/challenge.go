@@ -178,7 +178,7 @@ type challenge struct {
 	caller     Caller
 	unanswered int // in a row, up to and including this one
 	xres       [16]byte
-	root       session.RootKey
+	kamf       session.RootKey
 }
 
 // attempt is one phone's request for a challenge.
@@ -277,14 +277,14 @@ func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
 		v := aka.NewVector(sub.keys(), sqn, l.random16(), l.network)
 		c.Challenge, c.sqn, c.keys = Challenge{id, v.RAND, v.AUTN}, sqn, sub.keyDigest()
 		kamf := session.RootKey(aka.KAMF(aka.KSEAF(v.KAUSF, l.network), sub.imsi))
-		c.xres, c.root = v.XRESStar, kamf.Fresh(i.Transaction)
+		c.xres, c.kamf = v.XRESStar, kamf
 		l.challenges.bySession[id] = c
 		l.phones.Challenge(&c.caller, c.Challenge)
 	}
 }
 
 // Respond takes a phone's answer to the challenge for a session, and says why it is refused or waits.
-func (l *Leader) Respond(id session.ID, resStar [16]byte, at Place) session.Cause {
+func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, at Place) session.Cause {
 	c := l.challenges.bySession[id]
 	if c == nil {
 		return session.CauseChallengeExpired
@@ -300,7 +300,7 @@ func (l *Leader) Respond(id session.ID, resStar [16]byte, at Place) session.Caus
 	}
 	c.unanswered = 0
 	a := &Authenticated{Keys: c.keys, Claim: Claim{
-		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.root, TicketKey: l.random16(),
+		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}
 	return l.claim(&a.Claim, a)
 }

@@ -74,7 +74,7 @@ func TestAFloodInASubscribersNameCostsLittleAndKeepsNobodyOut(t *testing.T) {
 	flood()
 	c := f.challenge(refusal)
 	flood()
-	f.leader.Respond(c.Session, f.answer(c, farAhead).RESStar, Place{Shard: source})
+	f.leader.Respond(c.Session, 0, f.answer(c, farAhead).RESStar, Place{Shard: source})
 	f.commit()
 	f.require(f.sessions.Get(c.Session) != nil, "the true SIM did not get in")
 	f.require(f.challenge(Attach{}) != c, "a challenge that was answered is sent again")
@@ -83,9 +83,9 @@ func TestAFloodInASubscribersNameCostsLittleAndKeepsNobodyOut(t *testing.T) {
 func TestAWrongAnswerOrALateOneBeginsNoSession(t *testing.T) {
 	f := newFixture(t)
 	c := f.challenge(Attach{})
-	f.require(f.leader.Respond(c.Session, [16]byte{}, Place{Shard: source}) == session.CauseAuthentication, "a wrong RES* is taken")
+	f.require(f.leader.Respond(c.Session, 0, [16]byte{}, Place{Shard: source}) == session.CauseAuthentication, "a wrong RES* is taken")
 	f.run(challengeLifetime + time.Second)
-	f.require(f.leader.Respond(c.Session, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseChallengeExpired, "a late one is taken")
+	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseChallengeExpired, "a late one is taken")
 }
 
 func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
@@ -105,9 +105,9 @@ func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
 func TestNewKeysVoidAnAttachInProgress(t *testing.T) {
 	f := newFixture(t)
 	c := f.challenge(Attach{})
-	f.leader.Respond(c.Session, f.answer(c, 0).RESStar, Place{Shard: source})
+	f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: source})
 	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}}, 0)
 	f.commit()
 	f.require(f.sessions.Len() == 0, "a claim that was on its way into the log has begun a session")
-	f.require(f.leader.Respond(c.Session, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")
+	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")
 }

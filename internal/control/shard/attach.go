@@ -185,7 +185,7 @@ func (s *Shard) claimed(r *peer.Relay) {
 	var cause session.Cause
 	switch m := r.Message.(type) {
 	case *radio.Response:
-		cause = s.lead.home.Respond(m.Session, m.RESStar, place(m.Session, m.Cell))
+		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, place(m.Session, m.Cell))
 	case *radio.Resume:
 		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
 		cause = s.lead.home.Resume(resume, place(m.Held.ID, m.Cell))

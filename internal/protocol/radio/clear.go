@@ -50,9 +50,10 @@ func (m *Challenge) Code(c *wire.Codec) {
 
 // Response answers a Challenge. The core's first Status completes the attach.
 type Response struct {
-	Session session.ID
-	Cell    session.Cell
-	RESStar [16]byte
+	Session     session.ID
+	Cell        session.Cell
+	RESStar     [16]byte
+	Transaction uint64 // that the phone has bound its keys to. One challenge may be sent for several.
 }
 
 // Code implements wire.Coder.
@@ -60,6 +61,7 @@ func (m *Response) Code(c *wire.Codec) {
 	wire.Int(c, &m.Session)
 	wire.Int(c, &m.Cell)
 	c.Fixed(m.RESStar[:])
+	wire.Int(c, &m.Transaction)
 }
 
 // Resume asks the home, through a core, to grant a session to that core.

@@ -236,3 +236,21 @@ func TestAttachAtTheHomeOutlivesAnyOneOfItsNodes(t *testing.T) {
 		})
 	}
 }
+
+// After a few unanswered challenges the home sends the last one again, whoever asks.
+func TestPhoneThatIsGivenAnothersChallengeAttaches(t *testing.T) {
+	stage(t, "after eight that were switched off", 2, usual(), func(s scene) {
+		s.attached(planeA) // so that the core has its leases
+		a := s.provisioned(planeA)
+		for range 8 {
+			a.handset.attach()
+			s.run(20 * ms)
+			a.handset.switchOff()
+			s.run(100 * ms)
+			s.switchOn(a)
+		}
+		a.handset.attach()
+		s.servedBy(a, planeA, 600*ms)
+		s.settle()
+	})
+}

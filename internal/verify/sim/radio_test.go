@@ -196,3 +196,21 @@ func TestUploadToATargetWithADeadReplicaIsBilledExactly(t *testing.T) {
 		s.requireExactBills()
 	})
 }
+
+func TestUploadLeavesAReplicaThatCannotHearItWhileADownloadFlows(t *testing.T) {
+	for _, fault := range []string{"killed", "deaf"} {
+		stage(t, fault, 4, usual(), func(s scene) {
+			a, talking := s.attached(planeA), &talk{}
+			s.stream(talking, nil, a, dataFlow)
+			s.run(second)
+			nodeFaults[fault](s, s.onPath(planeA.Shard(0), a))
+			s.run(second)
+			s.stream(talking, a, nil, dataFlow)
+			s.run(second)
+			since := s.now
+			s.run(second)
+			s.hush(talking)
+			s.require(s.heardBytes(a, nil, since) >= 99*uint64(dataFlow.bytes), "%d bytes got through", s.heardBytes(a, nil, since))
+		})
+	}
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"hash/maphash"
 	"slices"
 
@@ -60,7 +59,7 @@ func (l *life) MessageArrived(from session.NodeID, msg []byte) bool {
 	}
 	if w.trace != nil {
 		for _, m := range shard.MessagesIn(msg) {
-			w.log("%v has from %v %.200s", n.id, from, fmt.Sprintf("%T%+[1]v", m))
+			w.log("%v has from %v %T", n.id, from, m)
 		}
 	}
 	again := func() { n.inject(from, kept) }
