@@ -178,6 +178,13 @@ func TestAUSFGetsAVectorAndReportsTheResult(t *testing.T) {
 	if err != nil || !created.Udm_UEAU_AuthEvent.Success {
 		t.Fatalf("reporting the result gave %+v, %v", created, err)
 	}
+	// Its AUSF reports a failure twice, with no serving network: under the SUCI, and then under the SUPI.
+	for _, identity := range []string{exampleSUCI(0), exampleSUPI} {
+		failure := &models.Udm_UEAU_AuthEvent{NfInstanceId: instance, TimeStamp: new(time.Now()), AuthType: "5G_AKA"}
+		if _, err := client.ConfirmAuthApi.ConfirmAuth(t.Context(), &udm.ConfirmAuthRequest{Supi: &identity, RequestBody: failure}); err != nil {
+			t.Errorf("reporting a failure of %s gave %v", identity, err)
+		}
+	}
 	event.AuthRemovalInd = true
 	removal := &udm.DeleteAuthRequest{Supi: &result.Supi, AuthEventId: new(path.Base(created.Location)), RequestBody: event}
 	if _, err := client.DeleteAuthApi.DeleteAuth(t.Context(), removal); err != nil {

@@ -82,10 +82,13 @@ func (s *Server) readAuthEvent(r *http.Request) (event authEvent, p *problem) {
 	if event.NFInstanceID == "" || event.TimeStamp.IsZero() || event.AuthType == "" {
 		return event, missing("each of nfInstanceId, timeStamp and authType")
 	}
-	if p := checkServingNetwork(event.ServingNetworkName); p != nil {
-		return event, p
+	// free5GC reports a failure with no serving network, and under the SUCI that it was given.
+	if event.Success || event.ServingNetworkName != "" {
+		if p := checkServingNetwork(event.ServingNetworkName); p != nil {
+			return event, p
+		}
 	}
-	imsi, p := parseSUPI(r.PathValue("identity"))
+	imsi, _, p := identify(r.PathValue("identity"), s.homeKey)
 	if p == nil {
 		_, p = s.findHome(r.Context(), imsi)
 	}

@@ -54,8 +54,6 @@ type header struct {
 	names        []string
 	place        [columns]int // or -1
 	ignored      []string
-	// commentsOut means that a row is left out by a # before it, though it has keys.
-	commentsOut bool
 }
 
 func newReader(r io.Reader, separator rune) *csv.Reader {
@@ -80,9 +78,7 @@ func findHeader(head []byte) (*header, error) {
 		for line := range bytes.Lines(head) {
 			number++
 			if srsRANRow.Match(line) {
-				h := srsRANHeader
-				h.offset, h.line, h.commentsOut = offset, number-1, true
-				return &h, nil
+				return &srsRANHeader, nil
 			}
 			if transportKey.Match(line) {
 				return nil, fmt.Errorf("line %d: the keys are encrypted under a transport key; have them decrypted first", number)
@@ -106,7 +102,7 @@ func findHeader(head []byte) (*header, error) {
 	return nil, errors.New("line 1: found no header; a line must name the columns imsi, k, and op or opc, and the text must be UTF-8, or UTF-16 with a byte order mark")
 }
 
-// srsRAN's user_db.csv has its header only in a comment, if at all.
+// srsRAN's user_db.csv may have no header, and then every line of it is a row or a comment.
 var (
 	srsRANRow    = regexp.MustCompile(`(?i)^[^#,]*,(mil|xor),[^,]*,[^,]*,opc?,`)
 	srsRANHeader = mustHeader("Name", "Auth", "IMSI", "Key", "OP_Type", "OP/OPc", "AMF", "SQN", "QCI", "IP_alloc")
@@ -122,8 +118,9 @@ var (
 func namesIn(line []byte, separator rune) []string {
 	if separator != ' ' {
 		names, _ := newReader(bytes.NewReader(line), separator).Read() // a line that is not CSV names nothing
-		if len(names) > 0 && strings.HasPrefix(names[0], "#") && slices.Contains(names, "OP_Type") {
-			return nil // srsRAN's comment
+		if len(names) > 0 && strings.HasPrefix(names[0], "#") { // srsRAN's: # The format: "Name,Auth,…"
+			names[0] = names[0][strings.LastIndex(names[0], `"`)+1:]
+			names[len(names)-1] = strings.TrimRight(names[len(names)-1], `" `)
 		}
 		return names
 	}

@@ -88,7 +88,7 @@ func Read(r io.Reader) (*File, error) {
 	seen := map[session.IMSI]int32{}
 	var problems Problems
 	err = rows(func(line int, cells []string) error {
-		if h.commentsOut && strings.HasPrefix(cells[0], "#") {
+		if h.has(colAlgorithm) && strings.HasPrefix(cells[0], "#") { // srsRAN leaves out such a row, keys and all
 			return nil
 		}
 		row, err := p.row(cells)

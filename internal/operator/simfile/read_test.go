@@ -131,6 +131,7 @@ func TestDamageIsRefusedWithItsLineAndCause(t *testing.T) {
 		{"Transport_key: 001\nvar_out: IMSI/KI/OPC\n310150000000001 {K} {OPC}", "line 1: the keys are encrypted"},
 		{"IMSI: 310150000000001\nvar_out: IMSI/KI\n310150000000001 {K}", "line 2: the header has no column op or opc"},
 		{"#\nue1,xor,310150000000001,{K},opc,{OPC},9001,000000001234,7,dynamic", "line 2: its Auth is not mil"},
+		{"ue1,mil.,310150000000001,{K},opc,{OPC}\nue2,mil,310150000000002,{K},opc,{OPC}", "line 1: its Auth is not mil"},
 		{"imsi,k,opc,sqn\n310150000000001,{K},{OPC},1.2E+9", "line 2: the SQN must"},
 		{"imsi,k,opc,barred\n310150000000001,{K},{OPC},{K}", "line 2: barred is"},
 		{"imsi,k,opc,balance_bytes\n310150000000001,{K},{OPC},5.000", "line 2: balance_bytes is"},
