@@ -79,3 +79,16 @@ func TestDoneMeansDurable(t *testing.T) {
 	s.leavesNothingUnsynced("subscriber", "export", filepath.Join(out, "sims.csv"))
 	s.leavesNothingUnsynced("add-plane")
 }
+
+func TestThePackagesHoldAProgramThatRuns(t *testing.T) {
+	if _, err := exec.LookPath("dpkg-deb"); err != nil {
+		t.Skip("dpkg-deb is not installed")
+	}
+	dir := t.TempDir()
+	out, err := exec.Command("sh", "-ec", `../../deploy/package "$1"; cd "$1"
+		dpkg-deb --extract baton_*.deb root; tar -xzf baton-*.tar.gz --strip-components 1
+		cmp baton root/usr/bin/baton; ./baton version; ls root/usr/lib/systemd/system`, "sh", dir).CombinedOutput()
+	if err != nil || !regexp.MustCompile(`(?s)baton \S+ go1.*baton-gateway@.service`).Match(out) {
+		t.Errorf("%v: %s", err, out)
+	}
+}
