@@ -164,6 +164,9 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 	case admin.GetSubscribers:
 		return held(r.IMSIs[0].String()), nil
 	case admin.ScanSubscribers:
+		if f.statuses[shard.Core()] == nil {
+			return nil, admin.ErrUnavailable
+		}
 		found := held(r.Prefix)
 		return admin.SubscriberPage{Subscribers: found[:min(len(found), r.Limit)], End: len(found) <= r.Limit}, nil
 	case admin.ChangeSubscribers:

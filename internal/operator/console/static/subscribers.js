@@ -53,15 +53,18 @@ async function search() {
   if (/\D/.test(prefix)) return note("An IMSI or a phone number has digits only.");
   note("Searching…");
   const found = [];
+  const silent = [];
   try {
     let cursor = "";
     do {
       const page = await call("GET", `v1/subscribers?${new URLSearchParams({ prefix, cursor, limit: mostFound - found.length })}`);
       if (mine !== searches) return;
       found.push(...(page.subscribers ?? []));
+      silent.push(...(page.unreachable ?? []));
       byId("found").replaceChildren(...found.map(row));
       cursor = page.next;
     } while (cursor && found.length < mostFound);
+    if (silent.length) return note(`${silent.join(", ")} did not answer, so there may be other matches.`);
     note(cursor ? `The first ${found.length}. Type more digits to narrow the search.` : found.length ? "" : "No subscriber matches.");
     if (found.length === 1) select(found[0]);
   } catch (error) {
