@@ -84,7 +84,7 @@ func TestPlanesStageFromTheOrbit(t *testing.T) {
 	must(t, err)
 	var from, to string
 	for _, m := range sky.Moves(0, time.Hour) {
-		if from == "" && m.Cells[0] == 0 {
+		if from == "" && m.Cell == 0 {
 			from, to = fmt.Sprint("plane-", m.From+1), fmt.Sprint("plane-", m.To+1)
 			topology.Orbit.Start = time.Now().Add(time.Minute - m.Opens) // the window is a minute away
 		}

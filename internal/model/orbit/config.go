@@ -2,76 +2,161 @@ package orbit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 )
 
-// Config describes a constellation. The zero value is Tidewater's: a field that
-// is left out takes its default. The angles are pointers because zero is a real angle.
+// Limits of a sky.
+const (
+	MaxCells      = 20_000
+	MaxStations   = 1000
+	MaxWeight     = 1_000_000_000
+	maxSatellites = 1000 // in one plane
+)
+
+// Config describes a constellation and the ground under it. The zero value is the
+// ring: a field that is left out takes its default. Angles that may be zero are pointers.
 type Config struct {
+	// Sky names a shipped sky, which gives the defaults of the other fields.
+	Sky string `yaml:"sky,omitempty"`
 	// Start is the orbital epoch: the wall clock time of the sky's time zero (default: the start of 1970).
 	Start time.Time `yaml:"start,omitempty"`
 	// Speed is how many seconds the sky moves in one real second (default 1).
 	Speed float64 `yaml:"speed,omitempty"`
-	// AltitudeKm is the height of every orbit (default 780).
-	AltitudeKm float64 `yaml:"altitude_km,omitempty"`
-	// InclinationDeg is the tilt of every plane to the equator (default 4).
+	// Shells take the federation's planes in order. Without any, the planes form the ring.
+	Shells []Shell `yaml:"shells,omitempty"`
+	// AltitudeKm (default 780) and InclinationDeg (default 4) shape the ring.
+	AltitudeKm     float64  `yaml:"altitude_km,omitempty"`
 	InclinationDeg *float64 `yaml:"inclination_deg,omitempty"`
 	// MinElevationDeg is how high a satellite must stand to serve a phone (default 20).
 	MinElevationDeg *float64 `yaml:"min_elevation_deg,omitempty"`
-	// FeederElevationDeg is how high it must stand to reach a gateway (default 12, or MinElevationDeg if less).
+	// FeederElevationDeg is how high it must stand to reach a station (default 12, or MinElevationDeg if less).
 	FeederElevationDeg *float64 `yaml:"feeder_elevation_deg,omitempty"`
-	// Overlap is the least time, before Speed shortens it, that two planes share a cell (default 45s).
-	Overlap time.Duration `yaml:"overlap,omitempty"`
+	// CrosslinkKm is the range of a crosslink (default: every two planes always have one).
+	CrosslinkKm float64 `yaml:"crosslink_km,omitempty"`
+	// Overlap is how long, before Speed shortens it, two satellites should share a cell (default 45s).
+	Overlap  time.Duration `yaml:"overlap,omitempty"`
+	Cells    []Place       `yaml:"cells,omitempty"`
+	Stations []Place       `yaml:"stations,omitempty"`
 }
 
-// settings is a Config with its defaults filled in.
-type settings struct {
-	start                                            time.Time
-	speed, altitudeKm, overlapS                      float64
-	inclinationDeg, elevationDeg, feederElevationDeg float64
+// Shell is the Walker pattern i:T/P/F, where T is Planes times Satellites.
+type Shell struct {
+	Planes         int      `yaml:"planes"`
+	Satellites     int      `yaml:"satellites"` // in each plane
+	AltitudeKm     float64  `yaml:"altitude_km"`
+	InclinationDeg *float64 `yaml:"inclination_deg"`
+	// Phasing puts a plane's satellites Phasing/T of a circle ahead of those of the plane before.
+	Phasing int `yaml:"phasing,omitempty"`
+	// SpacingDeg is the angle between neighbouring planes at the equator (default: 360° shared evenly). Polar planes span only half of it.
+	SpacingDeg float64 `yaml:"spacing_deg,omitempty"`
+	// At time zero, the first plane crosses the equator northwards at the longitude
+	// NodeDeg, and its first satellite is AnomalyDeg past that crossing.
+	NodeDeg    float64 `yaml:"node_deg,omitempty"`
+	AnomalyDeg float64 `yaml:"anomaly_deg,omitempty"`
 }
 
-// Validate reports the first thing wrong with c, whatever the number of planes.
-func (c Config) Validate() error {
-	_, err := New(c, minPlanes, 1)
-	return err
+// Place is a cell or a ground station.
+type Place struct {
+	Name   string   `yaml:"name,omitempty"`
+	LatDeg *float64 `yaml:"lat"`
+	LonDeg *float64 `yaml:"lon"`
+	Weight int      `yaml:"weight,omitempty"` // of a cell: its phones, relative to other cells (default 1)
+	Ground int      `yaml:"ground,omitempty"` // of a station: the ground core that it is wired to, from 1 (default: each in turn)
 }
 
-func (c Config) settings() (settings, error) {
-	s := settings{
-		start:          c.Start,
-		speed:          cmp.Or(c.Speed, 1),
-		altitudeKm:     cmp.Or(c.AltitudeKm, 780),
-		overlapS:       cmp.Or(c.Overlap.Seconds(), 45),
-		inclinationDeg: orDefault(c.InclinationDeg, 4),
-		elevationDeg:   orDefault(c.MinElevationDeg, 20),
+// Check reports what is wrong with p, under any sky.
+func (p Place) Check() error {
+	if p.LatDeg == nil || p.LonDeg == nil {
+		return errors.New("a place needs `lat` and `lon`")
 	}
-	s.feederElevationDeg = orDefault(c.FeederElevationDeg, min(12, s.elevationDeg))
-	if s.start.IsZero() {
-		s.start = time.Unix(0, 0)
-	}
-	return s, cmp.Or(
-		within("the year of start", float64(s.start.UTC().Year()), 1970, 2200),
-		within("speed", s.speed, 0.01, 1000),
-		within("altitude_km", s.altitudeKm, 200, 2000),
-		within("overlap, in seconds,", s.overlapS, 1, 600),
-		within("inclination_deg", s.inclinationDeg, 0, 90),
-		within("min_elevation_deg", s.elevationDeg, 0, 80),
-		within("feeder_elevation_deg", s.feederElevationDeg, 0, s.elevationDeg),
+	return cmp.Or(
+		within("the latitude", *p.LatDeg, -90, 90),
+		within("the longitude", *p.LonDeg, -180, 360),
+		within("the weight", cmp.Or(p.Weight, 1), 1, MaxWeight),
+		within("the ground core", cmp.Or(p.Ground, 1), 1, MaxPlanes),
 	)
 }
 
-func orDefault(given *float64, otherwise float64) float64 {
-	if given == nil {
-		return otherwise
+// Names lists the shipped skies.
+func Names() []string { return slices.Sorted(maps.Keys(shipped)) }
+
+// Planes returns how many planes the sky has, or zero for the ring, which takes any number.
+func (c Config) Planes() (planes int) {
+	shells := c.Shells
+	if shells == nil {
+		shells = shipped[c.Sky].Shells
 	}
-	return *given
+	for _, shell := range shells {
+		planes += shell.Planes
+	}
+	return planes
 }
 
-func within(name string, value, least, most float64) error {
+// withDefaults fills in every field but the ring's shell, cells and stations, and checks the numbers.
+func (c Config) withDefaults() (Config, error) {
+	base, known := shipped[cmp.Or(c.Sky, "ring")]
+	if !known {
+		return c, fmt.Errorf("no sky is named %.40q; there are %s", c.Sky, strings.Join(Names(), ", "))
+	}
+	c.Shells, c.Cells, c.Stations = orList(c.Shells, base.Shells), orList(c.Cells, base.Cells), orList(c.Stations, base.Stations)
+	if c.Shells != nil && (c.AltitudeKm != 0 || c.InclinationDeg != nil) {
+		return c, errors.New("altitude_km and inclination_deg shape only the ring; give them in each of `shells`")
+	}
+	if c.Start.IsZero() {
+		c.Start = time.Unix(0, 0)
+	}
+	c.Speed = cmp.Or(c.Speed, 1)
+	c.AltitudeKm = cmp.Or(c.AltitudeKm, 780)
+	c.InclinationDeg = cmp.Or(c.InclinationDeg, new(4.0))
+	c.MinElevationDeg = cmp.Or(c.MinElevationDeg, base.MinElevationDeg, new(20.0))
+	c.FeederElevationDeg = cmp.Or(c.FeederElevationDeg, new(min(*cmp.Or(base.FeederElevationDeg, new(12.0)), *c.MinElevationDeg)))
+	c.CrosslinkKm = cmp.Or(c.CrosslinkKm, base.CrosslinkKm)
+	c.Overlap = cmp.Or(c.Overlap, base.Overlap, 45*time.Second)
+	return c, cmp.Or(
+		within("the year of start", c.Start.UTC().Year(), 1970, 2200),
+		within("speed", c.Speed, 0.01, 1000),
+		within("altitude_km", c.AltitudeKm, 200, 2000),
+		within("overlap, in seconds,", c.Overlap.Seconds(), 1, 600),
+		within("inclination_deg", *c.InclinationDeg, 0, 90),
+		within("min_elevation_deg", *c.MinElevationDeg, 0, 80),
+		within("feeder_elevation_deg", *c.FeederElevationDeg, 0, *c.MinElevationDeg),
+		within("crosslink_km", c.CrosslinkKm, 0, 20_000),
+		within("the number of cells", len(c.Cells), 0, MaxCells),
+		within("the number of stations", len(c.Stations), 0, MaxStations),
+	)
+}
+
+func (s Shell) check() error {
+	if s.InclinationDeg == nil {
+		return errors.New("it needs inclination_deg")
+	}
+	return cmp.Or(
+		within("planes", s.Planes, 1, MaxPlanes),
+		within("satellites", s.Satellites, 1, maxSatellites),
+		within("altitude_km", s.AltitudeKm, 200, 2000),
+		within("inclination_deg", *s.InclinationDeg, 0, 180),
+		within("phasing", s.Phasing, 0, s.Planes-1),
+		within("spacing_deg", s.SpacingDeg, 0, 360),
+		within("node_deg", s.NodeDeg, -360, 360),
+		within("anomaly_deg", s.AnomalyDeg, -360, 360),
+	)
+}
+
+func orList[T any](given, otherwise []T) []T {
+	if len(given) == 0 {
+		return otherwise
+	}
+	return given
+}
+
+func within[T int | float64](name string, value, least, most T) error {
 	if value >= least && value <= most { // false for NaN
 		return nil
 	}
-	return fmt.Errorf("orbit: %s is %v; it must be from %v to %v", name, value, least, most)
+	return fmt.Errorf("%s is %v; it must be from %v to %v", name, value, least, most)
 }

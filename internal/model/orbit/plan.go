@@ -2,16 +2,18 @@ package orbit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"baton/internal/model/session"
 )
 
-// Move passes cells from one plane to another. To covers them from Opens, and
-// From until Closes. A cell's next move opens no earlier than this one closes.
+// Move passes a cell from one plane to another. To covers it from Opens, and From
+// until Closes. A cell's next move opens no earlier than this one closes. There is
+// no move between satellites of one plane, nor across a gap in the cover.
 type Move struct {
-	Cells         []session.Cell
+	Cell          session.Cell
 	From, To      int
 	Opens, Closes time.Duration
 }
@@ -20,7 +22,7 @@ type Move struct {
 // is plane m.To and the wall clock time of time zero.
 func (m Move) Plan(to session.CoreID, start time.Time) session.Move {
 	return session.Move{
-		Cells:        m.Cells,
+		Cells:        []session.Cell{m.Cell},
 		To:           to,
 		OpensUnixMs:  start.Add(m.Opens).UnixMilli(),
 		ClosesUnixMs: start.Add(m.Closes).UnixMilli(),
@@ -31,117 +33,76 @@ func (m Move) Plan(to session.CoreID, start time.Time) session.Move {
 // before to. Adjoining spans therefore give each move once.
 func (s *Sky) Moves(from, to time.Duration) []Move {
 	var moves []Move
-	for _, c := range s.columns {
-		for turn := s.turnAt(c, from); ; turn++ {
-			m := s.move(c, turn)
-			if m.Opens >= to {
-				break
-			}
-			if m.Opens >= from {
-				moves = append(moves, m)
-			}
+	for _, c := range s.cells {
+		moves = append(moves, s.CellMoves(c.ID, from, to)...)
+	}
+	return byOpening(moves)
+}
+
+// MovesFrom returns those of Moves that leave one plane. It looks only at the cells near that plane's orbit.
+func (s *Sky) MovesFrom(plane int, from, to time.Duration) []Move {
+	p := &s.planes[plane]
+	near := math.Sin(min(p.service.angle+earthSpin*s.skyTime(to-from), math.Pi/2))
+	var moves []Move
+	for _, c := range s.cells {
+		if math.Abs(c.vector().after(s.skyTime(from)).dot(p.normal)) <= near {
+			moves = append(moves, slices.DeleteFunc(s.CellMoves(c.ID, from, to), func(m Move) bool { return m.From != plane })...)
 		}
 	}
+	return byOpening(moves)
+}
+
+func byOpening(moves []Move) []Move {
 	slices.SortStableFunc(moves, func(a, b Move) int { return cmp.Compare(a.Opens, b.Opens) })
 	return moves
 }
 
-// NextMove returns the cell's first move that has not closed at that time. Its
-// From is the plane that serves the cell then.
-func (s *Sky) NextMove(cell session.Cell, at time.Duration) Move {
-	c := s.columns[cell/cellsPerColumn]
-	return s.move(c, s.turnAt(c, at))
+// CellMoves returns those of Moves that are of one cell.
+func (s *Sky) CellMoves(cell session.Cell, from, to time.Duration) []Move {
+	return movesOf(cell, s.Passes(cell, from, to), from, to)
 }
 
-// turnAt returns the column's first turn that has not ended at that time.
-func (s *Sky) turnAt(c column, at time.Duration) int {
-	// No satellite still covers the column when the second after it is abeam.
-	turn := max(0, (s.lastAbeam(c.longitude, s.skyTime(at))-c.plane)/s.stride-1)
-	for {
-		if _, sets := s.cover(c, turn); sets > at {
-			return turn
-		}
-		turn++
-	}
-}
-
-// move returns the move that ends the column's turn.
-func (s *Sky) move(c column, turn int) Move {
-	m := Move{Cells: c.cells, From: s.server(c, turn) % s.planes, To: s.server(c, turn+1) % s.planes}
-	if turn > 0 {
-		_, m.Opens = s.cover(c, turn-1)
-	}
-	rises, _ := s.cover(c, turn+1)
-	m.Opens = max(m.Opens, rises)
-	_, m.Closes = s.cover(c, turn)
-	return m
-}
-
-// server returns the satellite that serves the column in that turn.
-func (s *Sky) server(c column, turn int) int { return c.plane + turn*s.stride }
-
-// cover returns the times between which the turn's satellite covers the whole column.
-func (s *Sky) cover(c column, turn int) (rises, sets time.Duration) {
-	n := s.server(c, turn)
-	mid := s.abeam(n, c.longitude)
-	southRises, southSets := s.pass(n, s.cells[c.cells[0]].Position, s.reach, mid)
-	northRises, northSets := s.pass(n, s.cells[c.cells[1]].Position, s.reach, mid)
-	return s.realTime(max(southRises, northRises)), s.realTime(min(southSets, northSets))
-}
-
-// Outage is a span in which a plane sees no gateway. Some other plane always does.
-type Outage struct {
-	Plane       int
-	From, Until time.Duration
-}
-
-// Outages returns the feeder outages between two times, cut to fit, in order of their start.
-func (s *Sky) Outages(from, to time.Duration) []Outage {
-	var outages []Outage
-	for plane := range s.planes {
-		fedUntil := from
-		for _, f := range s.feeds(plane, from, to) {
-			if until := min(f.rises, to); until > fedUntil {
-				outages = append(outages, Outage{plane, fedUntil, until})
-			}
-			fedUntil = max(fedUntil, f.sets)
+func movesOf(cell session.Cell, passes []Pass, from, to time.Duration) []Move {
+	var moves []Move
+	for i := 1; i < len(passes); i++ {
+		old, next := passes[i-1], passes[i]
+		if old.Plane != next.Plane && next.From < old.Until && from <= next.From && next.From < to {
+			moves = append(moves, Move{cell, old.Plane, next.Plane, next.From, old.Until})
 		}
 	}
-	slices.SortStableFunc(outages, func(a, b Outage) int { return cmp.Compare(a.From, b.From) })
-	return outages
+	return moves
 }
 
-// Feeder returns the gateway that has had the plane in sight the longest at that time, or false in an outage.
-func (s *Sky) Feeder(plane int, at time.Duration) (Gateway, bool) {
-	for _, f := range s.feeds(plane, at, at) {
-		if f.rises <= at && at < f.sets {
-			return f.gateway, true
+// Span is a stretch of time.
+type Span struct{ From, Until time.Duration }
+
+// Gaps returns the spans between two times in which no satellite serves a cell.
+func (s *Sky) Gaps(cell session.Cell, from, to time.Duration) []Span {
+	return gapsOf(s.Passes(cell, from, to), from, to)
+}
+
+func gapsOf(passes []Pass, from, to time.Duration) []Span {
+	var gaps []Span
+	for _, p := range passes {
+		if p.From > from {
+			gaps = append(gaps, Span{from, p.From})
+		}
+		from = p.Until
+	}
+	if from < to {
+		gaps = append(gaps, Span{from, to})
+	}
+	return gaps
+}
+
+// FirstCells returns, for each plane, the cells that it serves at time zero. In the ring, every plane has some.
+func (s *Sky) FirstCells() [][]Cell {
+	cells := make([][]Cell, len(s.planes))
+	for _, c := range s.cells {
+		passes := s.Passes(c.ID, 0, 0)
+		if len(passes) > 0 {
+			cells[passes[0].Plane] = append(cells[passes[0].Plane], c)
 		}
 	}
-	return Gateway{}, false
-}
-
-// feed is a pass over a gateway.
-type feed struct {
-	gateway     Gateway
-	rises, sets time.Duration
-}
-
-// feeds returns, in order of rising, the plane's passes over gateways between
-// two times, with at least one more that rises later.
-func (s *Sky) feeds(plane int, from, to time.Duration) []feed {
-	var feeds []feed
-	_, most := halfPasses(s.feederReach, s.inclination)
-	for _, g := range s.gateways {
-		longitude := g.LonDeg * degree
-		for n := s.nearest(plane, longitude+most, s.skyTime(from)); ; n += s.planes {
-			rises, sets := s.pass(n, g.Position, s.feederReach, s.abeam(n, longitude))
-			feeds = append(feeds, feed{g, s.realTime(rises), s.realTime(sets)})
-			if s.realTime(rises) > to {
-				break
-			}
-		}
-	}
-	slices.SortStableFunc(feeds, func(a, b feed) int { return cmp.Compare(a.rises, b.rises) })
-	return feeds
+	return cells
 }

@@ -1,12 +1,7 @@
-// Package orbit models a Walker constellation over a turning Earth. It yields
-// the cells that phones live in, the plan of which plane serves which cell, and
-// the spans when a plane has no feeder. It is pure computation.
-//
-// A plane is one footprint, and footprints that pass in seven minutes are too
-// few to cover the globe, so the planes are tilted only slightly and their
-// satellites form one evenly spaced ring over a tropical band. Where the planes
-// are too few to close the ring, each holds several satellites, and the cells
-// lie along just the stretch of the band that has one of each above it.
+// Package orbit models Walker shells over a turning Earth, with cells and ground
+// stations under them. It yields which satellite serves which cell, the moves
+// between planes that follow from that, and the spans when a plane has no feeder
+// or two planes no crosslink. It is pure computation.
 //
 // Planes and ground cores are numbered from 0, in the order of the federation
 // file. Times are real durations since Config.Start, so Config.Speed is already
@@ -14,118 +9,183 @@
 package orbit
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
+
+	"baton/internal/model/session"
 )
 
 // The limits on the number of planes. Cover cannot be handed on with only one.
 const (
-	minPlanes = 2
-	maxPlanes = 10000
+	MinPlanes = 2
+	MaxPlanes = 10000
 )
 
-// Sky is a constellation with its cells and gateways. It never changes, so
-// goroutines may share it; they must not change the slices that it returns.
+// ErrNoGround is the error of New for shells with nothing under them.
+var ErrNoGround = errors.New("`shells` needs `cells` and `stations`, or a `sky` to take them from")
+
+// Sky is a constellation with its cells and stations. Its answers never change,
+// and goroutines may share it; they must not change the slices that it returns.
 type Sky struct {
-	start  time.Time
-	speed  float64
-	planes int
-	// perPlane satellites in each plane make the ring. A cell goes from one
-	// satellite to the one stride places behind it.
-	perPlane, stride int
-
-	radiusKm   float64
-	groundRate float64 // rad/s at which the ring moves east over the ground
-	// Angles are in radians. firstLongitude is that of satellite 0 at time zero.
-	inclination, reach, feederReach, spacing, firstLongitude float64
-
+	config   Config // with its defaults filled in
+	planes   []plane
 	cells    []Cell
-	columns  []column
-	gateways []Gateway
+	stations []Station
+	// stationVectors are the stations at time zero.
+	stationVectors []vector
+	// longestPass bounds the passes of every plane, in sky seconds.
+	longestPass float64
+	// firstPlanes says, for the ring's own cells, which plane serves each at time zero.
+	firstPlanes []int
+	// recent holds the last two blocks that were worked out for each cell.
+	recent [][2]atomic.Pointer[block]
+}
+
+// Cell is a patch of ground with phones in it, taken as a point.
+type Cell struct {
+	ID   session.Cell `json:"id"`
+	Name string       `json:"name"`
+	Position
+	Weight int `json:"weight"` // its phones, relative to other cells
+}
+
+// Station is a ground station, at the far end of the planes' feeders.
+type Station struct {
+	Name string `json:"name"`
+	Position
+	Ground int `json:"ground"` // the ground core that it is wired to
 }
 
 // New lays out the sky for a federation with that many plane and ground cores.
-// It refuses a geometry that would ever leave a cell without cover.
+// It refuses a cell that no satellite can reach. Survey tells whether the cover has gaps.
 func New(cfg Config, planes, grounds int) (*Sky, error) {
-	set, err := cfg.settings()
-	if err != nil {
-		return nil, err
+	s := &Sky{}
+	if err := s.layOut(cfg, planes, grounds); err != nil {
+		return nil, fmt.Errorf("orbit: %w", err)
 	}
-	if planes < minPlanes || planes > maxPlanes || grounds < 1 {
-		return nil, fmt.Errorf("orbit: it takes %d to %d planes and at least one ground core, not %d and %d", minPlanes, maxPlanes, planes, grounds)
-	}
-	radiusKm := earthRadiusKm + set.altitudeKm
-	s := &Sky{
-		start:       set.start,
-		speed:       set.speed,
-		planes:      planes,
-		radiusKm:    radiusKm,
-		groundRate:  math.Sqrt(earthGM/radiusKm)/radiusKm - earthSpin,
-		inclination: set.inclinationDeg * degree,
-		reach:       reachAt(radiusKm, set.elevationDeg*degree),
-		feederReach: reachAt(radiusKm, set.feederElevationDeg*degree),
-	}
-
-	// A turn, the stride between two satellites that serve a cell, is at most
-	// the shortest pass less the overlap, and more than half of that. Even then
-	// the next satellite must outlast the longest pass by a whole overlap.
-	overlap := set.overlapS * s.groundRate
-	least, most := halfPasses(s.reach, s.inclination)
-	longestTurn := 2*least - overlap
-	if covered := longestTurn/2 >= most-least+overlap; !covered {
-		return nil, fmt.Errorf("orbit: footprints of radius %.1f° on planes tilted by %v° cannot keep cells within %d° of the equator covered with an overlap of %vs; "+
-			"raise altitude_km, or lower inclination_deg, min_elevation_deg or overlap", s.reach/degree, set.inclinationDeg, bandDeg, set.overlapS)
-	}
-	s.perPlane = int(math.Ceil(circle / longestTurn / float64(planes)))
-	s.spacing = circle / float64(planes*s.perPlane)
-	s.stride = max(1, int(longestTurn/s.spacing))
-	s.firstLongitude = westEndDeg*degree + s.stretch() - s.spacing/2 - overlap/2
-	s.placeCells(overlap)
-	s.placeGateways(grounds)
+	s.recent = make([][2]atomic.Pointer[block], len(s.cells))
 	return s, nil
 }
 
-// stretch is how much longitude has cells in it.
-func (s *Sky) stretch() float64 { return circle / float64(s.perPlane) }
+func (s *Sky) layOut(cfg Config, planes, grounds int) error {
+	c, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	if planes < MinPlanes || planes > MaxPlanes || grounds < 1 {
+		return fmt.Errorf("it takes %d to %d planes and at least one ground core, not %d and %d", MinPlanes, MaxPlanes, planes, grounds)
+	}
+	if c.Shells == nil {
+		r, err := newRing(c, planes)
+		if err != nil {
+			return err
+		}
+		if c.Cells == nil {
+			c.Cells, s.firstPlanes = r.cells()
+		}
+		c.Shells, c.Stations = []Shell{r.shell}, orList(c.Stations, r.stations())
+	}
+	s.config = c
+	if err := s.placePlanes(planes); err != nil {
+		return err
+	}
+	if c.Cells == nil || c.Stations == nil {
+		return ErrNoGround
+	}
+	return cmp.Or(s.placeCells(), s.placeStations(grounds))
+}
 
-func (s *Sky) skyTime(t time.Duration) float64 { return t.Seconds() * s.speed }
+func (s *Sky) placePlanes(planes int) error {
+	for i, shell := range s.config.Shells {
+		if err := shell.check(); err != nil {
+			return fmt.Errorf("shell %d: %w", i+1, err)
+		}
+	}
+	if s.config.Planes() != planes {
+		return fmt.Errorf("the sky has %d planes, and the federation has %d", s.config.Planes(), planes)
+	}
+	for _, shell := range s.config.Shells {
+		s.planes = append(s.planes, shell.planes(*s.config.MinElevationDeg, *s.config.FeederElevationDeg)...)
+		s.longestPass = max(s.longestPass, s.planes[len(s.planes)-1].longestPass())
+	}
+	return nil
+}
+
+func (s *Sky) placeCells() error {
+	var highestDeg float64
+	for _, p := range s.planes {
+		highestDeg = max(highestDeg, (math.Asin(p.apex.z)+p.service.angle)/degree)
+	}
+	for i, p := range s.config.Cells {
+		name := cmp.Or(p.Name, fmt.Sprint("cell ", i))
+		if err := p.Check(); err != nil {
+			return fmt.Errorf("cells: %.40q: %w", name, err)
+		}
+		if math.Abs(*p.LatDeg) >= highestDeg {
+			return fmt.Errorf("cells: %.40q is at latitude %v, and no satellite serves beyond %.1f", name, *p.LatDeg, highestDeg)
+		}
+		s.cells = append(s.cells, Cell{session.Cell(i), name, p.position(), cmp.Or(p.Weight, 1)})
+	}
+	return nil
+}
+
+func (s *Sky) placeStations(grounds int) error {
+	for i, p := range s.config.Stations {
+		name := cmp.Or(p.Name, fmt.Sprint("station ", i+1))
+		ground := cmp.Or(p.Ground, i%grounds+1)
+		if err := cmp.Or(p.Check(), within("the ground core", ground, 1, grounds)); err != nil {
+			return fmt.Errorf("stations: %.40q: %w", name, err)
+		}
+		s.stations = append(s.stations, Station{name, p.position(), ground - 1})
+		s.stationVectors = append(s.stationVectors, p.position().vector())
+	}
+	return nil
+}
+
+func (p Place) position() Position { return Position{*p.LatDeg, math.Remainder(*p.LonDeg, 360)} }
+
+func (s *Sky) skyTime(t time.Duration) float64 { return t.Seconds() * s.config.Speed }
 
 func (s *Sky) realTime(t float64) time.Duration {
-	return time.Duration(t / s.speed * float64(time.Second))
+	return time.Duration(t / s.config.Speed * float64(time.Second))
 }
 
 // Planes returns the number of planes.
-func (s *Sky) Planes() int { return s.planes }
+func (s *Sky) Planes() int { return len(s.planes) }
+
+// Shells returns the shells, which hold the planes in order.
+func (s *Sky) Shells() []Shell { return s.config.Shells }
+
+// Cells returns every cell, indexed by its ID.
+func (s *Sky) Cells() []Cell { return s.cells }
+
+// Stations returns the ground stations.
+func (s *Sky) Stations() []Station { return s.stations }
 
 // Start returns the wall clock time of time zero.
-func (s *Sky) Start() time.Time { return s.start }
+func (s *Sky) Start() time.Time { return s.config.Start }
 
-// Period returns how long one orbit takes.
-func (s *Sky) Period() time.Duration { return s.realTime(circle / (s.groundRate + earthSpin)) }
+// Overlap returns how long two satellites share a cell, wherever the geometry allows it.
+func (s *Sky) Overlap() time.Duration { return s.realTime(s.config.Overlap.Seconds()) }
 
-// Turn returns how long a cell stays with one plane, on average.
-func (s *Sky) Turn() time.Duration { return s.realTime(float64(s.stride) * s.spacing / s.groundRate) }
+// Period returns how long one orbit of a plane takes.
+func (s *Sky) Period(plane int) time.Duration { return s.realTime(circle / s.planes[plane].rate) }
 
-// FootprintDeg returns the radius of a footprint, as an angle at the Earth's centre.
-func (s *Sky) FootprintDeg() float64 { return s.reach / degree }
+// FootprintDeg returns the radius of the footprints of a plane, as an angle at the Earth's centre.
+func (s *Sky) FootprintDeg(plane int) float64 { return s.planes[plane].service.angle / degree }
 
-// Satellite returns the centre of a plane's footprint: the point under
-// whichever of its satellites is over the cells.
-func (s *Sky) Satellite(plane int, at time.Duration) Position {
-	t := s.skyTime(at)
-	return s.satellite(s.nearest(plane, westEndDeg*degree+s.stretch()/2, t), t).position()
+// Satellite names one satellite.
+type Satellite struct {
+	Plane int `json:"plane"`
+	Slot  int `json:"slot"` // from 0, in the direction of flight
 }
 
-// Look returns the elevation and slant range, from a place, of the plane's nearest satellite.
-func (s *Sky) Look(plane int, from Position, at time.Duration) (elevationDeg, rangeKm float64) {
+// Under returns the point under a satellite.
+func (s *Sky) Under(sat Satellite, at time.Duration) Position {
 	t := s.skyTime(at)
-	along := s.radiusKm * s.satellite(s.nearest(plane, from.LonDeg*degree, t), t).dot(from.vector())
-	rangeKm = math.Sqrt(s.radiusKm*s.radiusKm + earthRadiusKm*earthRadiusKm - 2*earthRadiusKm*along)
-	return math.Asin(min(1, (along-earthRadiusKm)/rangeKm)) / degree, rangeKm
-}
-
-// nearest returns the plane's satellite that is closest to a longitude at sky time t.
-func (s *Sky) nearest(plane int, longitude, t float64) int {
-	return plane + s.planes*int(math.Round((s.meanLongitude(plane, t)-longitude)/s.stretch()))
+	return s.planes[sat.Plane].satellite(sat.Slot, t).after(-t).position()
 }

@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -43,13 +44,13 @@ func TestNothingIsShownWithoutAToken(t *testing.T) {
 
 func TestTheMapFollowsStormsAndFaults(t *testing.T) {
 	for name, c := range map[string]struct {
-		planes, footprints int
-		sky                *orbit.Config
-		sessions           string
+		planes   int
+		sky      *orbit.Config
+		sessions string
 	}{
 		"no orbit":   {planes: 4, sessions: "10,000"},
-		"few planes": {planes: 4, footprints: 4, sky: &stillSky, sessions: "10,000"},
-		"whole ring": {planes: 40, footprints: 40, sky: &stillSky, sessions: "100,000"},
+		"few planes": {planes: 4, sky: &stillSky, sessions: "10,000"},
+		"whole ring": {planes: 40, sky: &stillSky, sessions: "100,000"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFake(t, c.planes, c.sky)
@@ -62,7 +63,8 @@ func TestTheMapFollowsStormsAndFaults(t *testing.T) {
 			b.Shows("#tiles", "≤ 10 msp99.9 ≤ 30 ms")
 			b.Shows("#tiles", "58 sof 60 s")
 			b.Has("#map .core", grounds+c.planes)
-			b.Has("#map .footprint", c.footprints)
+			b.Has("#map .core .figure", c.planes)
+			b.Until(`document.querySelectorAll("#map .footprint").length >= document.querySelectorAll("#map .body").length`, fmt.Sprint(c.sky != nil))
 			b.Has("#map .halo, #map .cut, #map .detoured, #storms .bar", 0)
 
 			f.with(func() {

@@ -32,24 +32,6 @@ type core struct {
 	Replicas []int           `json:"replicas"` // of each shard
 }
 
-// sky numbers planes and ground cores from 0 in the order of Cores, as package orbit does.
-type sky struct {
-	FootprintDeg float64         `json:"footprint_deg"`
-	Satellites   []satellite     `json:"satellites"`
-	Stations     []orbit.Gateway `json:"stations"`
-	Cells        []cell          `json:"cells"`
-}
-
-type satellite struct {
-	orbit.Position
-	Feeder *orbit.Position `json:"feeder"` // the station that it sees, if any
-}
-
-type cell struct {
-	orbit.Position
-	Moving bool `json:"moving"` // two planes cover it, and its phones are changing over
-}
-
 // Overview serves the federation's cores, and where its satellites are now.
 func Overview(node Node) http.Handler { return &overviewer{node: node} }
 
@@ -95,19 +77,4 @@ func (o *overviewer) skyOf(t *federation.Topology) (*orbit.Sky, error) {
 		o.topology, o.sky = t, model
 	}
 	return o.sky, nil
-}
-
-func skyAt(model *orbit.Sky, at time.Duration) *sky {
-	s := &sky{FootprintDeg: model.FootprintDeg(), Stations: model.Gateways()}
-	for plane := range model.Planes() {
-		sat := satellite{Position: model.Satellite(plane, at)}
-		if station, ok := model.Feeder(plane, at); ok {
-			sat.Feeder = &station.Position
-		}
-		s.Satellites = append(s.Satellites, sat)
-	}
-	for _, c := range model.Cells() {
-		s.Cells = append(s.Cells, cell{c.Position, model.NextMove(c.ID, at).Opens <= at})
-	}
-	return s
 }

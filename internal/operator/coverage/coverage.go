@@ -79,8 +79,8 @@ func (f *follower) announce(ctx context.Context, now time.Time) error {
 		from = max(from, f.until)
 	}
 	var moves []session.Move
-	for _, m := range f.sky.Moves(from, max(to, 0)) {
-		if m.From == plane && m.Closes > at {
+	for _, m := range f.sky.MovesFrom(plane, from, max(to, 0)) {
+		if m.Closes > at {
 			moves = append(moves, m.Plan(f.planes[m.To], f.sky.Start()))
 		}
 	}

@@ -127,12 +127,27 @@ func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
 	return u, nil
 }
 
+// lookAhead is the longest that the sky goes unconsulted.
+const lookAhead = 10 * time.Minute
+
 func (u *underSky) Beacons(now mono.Time) ([]phone.Beacon, mono.Time) {
 	at := max(u.since(u.sky.Start()), 0)
-	move := u.sky.NextMove(u.cell, at)
-	if at < move.Opens {
-		return []phone.Beacon{{Core: u.planes[move.From], Until: mono.Never}}, now.Add(move.Opens - at)
+	var beacons []phone.Beacon
+	changes := at + lookAhead
+	passes := u.sky.Passes(u.cell, at, changes)
+	for i, pass := range passes {
+		if pass.From > at {
+			changes = min(changes, pass.From)
+			break
+		}
+		changes = min(changes, pass.Until)
+		if i > 0 && passes[i-1].Plane == pass.Plane {
+			continue
+		}
+		if i > 0 { // the old plane's beacon says when it ends, once there is another to go to
+			beacons[0].Until = now.Add(passes[0].Until - at)
+		}
+		beacons = append(beacons, phone.Beacon{Core: u.planes[pass.Plane], Until: mono.Never})
 	}
-	closes := now.Add(move.Closes - at)
-	return []phone.Beacon{{Core: u.planes[move.From], Until: closes}, {Core: u.planes[move.To], Until: mono.Never}}, closes
+	return beacons, now.Add(changes - at)
 }

@@ -37,7 +37,11 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 		f.Peers = p.drawPeers(step, stall.Links, f.Nodes)
 	}
 	f.Text, f.From, f.Until = step.Action.Name()+" "+f.Text, mono.Now(), mono.Never
-	p.sayAt("%s", f.Text)
+	say := p.sayAt
+	if f.Foreseen { // a sky makes thousands
+		say = func(string, ...any) {}
+	}
+	say("%s", f.Text)
 	index := p.record(f)
 	strike, heal := p.effects(step.Action)
 	if err := p.onOwn(f.Nodes, strike); err != nil {
@@ -50,7 +54,7 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 		// Every process must have seen it before it is taken down again.
 		_ = sleep(p.timed, time.Second)
 	} else if lasts := min(step.For, p.Plan.RunFor); p.sleepUntil(p.timed, at+lasts) == nil {
-		p.sayAt("end of %s", f.Text)
+		say("end of %s", f.Text)
 	}
 	if err := p.setRig(func(s *rig.Setup) { delete(s.Faults, step.Index) }); err != nil || p.whole.Err() != nil {
 		return err
@@ -122,7 +126,7 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 	switch a := step.Action.(type) {
 	case scenario.Cut:
 		f, nodes = r.describeLinks(a.Between, "from")
-		f.OneWay, f.Reverse = a.OneWay, a.Reverse
+		f.OneWay, f.Reverse, f.Foreseen = a.OneWay, a.Reverse, a.Foreseen
 		if a.OneWay {
 			f.Text += " (one way)"
 		} else if a.Reverse {

@@ -9,13 +9,12 @@ export class Fleet {
   history = []; // of {at, seconds, rate}: handovers per second in the seconds before at
   #last = new Map(); // shard name → its leader's last status, and when it came
   #lastAt = null;
-  #withoutFeeder = new Set(); // planes that the orbit keeps out of sight of every station
+  #foreseen; // whether the orbit calls for a detour between two cores
 
   update(overview, status, at) {
     const byCore = Map.groupBy(status.shards, (shard) => shard.core);
     const names = new Map(overview.cores.map((core) => [core.id, core.name]));
-    const planes = overview.cores.filter((core) => core.kind === "plane");
-    this.#withoutFeeder = new Set(planes.filter((_, i) => overview.sky && !overview.sky.satellites[i].feeder).map((core) => core.id));
+    this.#foreseen = foreseenDetours(overview);
     this.cores = overview.cores
       .filter((core) => core.kind !== "gateway")
       .map((core) => this.#view(core, byCore.get(core.name) ?? [], names, at));
@@ -45,7 +44,7 @@ export class Fleet {
       // A detour is a fault only if the orbit does not call for it.
       links: leaders.flatMap((leader) => leader.links ?? []).map((link) => ({
         ...link,
-        detoured: link.up && link.via > 0 && !this.#withoutFeeder.has(core.id) && !this.#withoutFeeder.has(link.core),
+        detoured: link.up && link.via > 0 && !this.#foreseen(core.id, link.core),
       })),
       arriving: sum(led, (shard) => this.#rate(shard, "activations", at)),
       leaving: sum(led, (shard) => this.#rate(shard, "releases", at)),
@@ -63,8 +62,18 @@ export class Fleet {
   }
 }
 
+function foreseenDetours({ cores, sky }) {
+  const planes = new Map(cores.filter((core) => core.kind === "plane").map((core, i) => [core.id, i]));
+  return (...ends) => {
+    if (!sky) return false;
+    const [later, earlier] = ends.filter((id) => planes.has(id)).map((id) => planes.get(id)).sort((a, b) => b - a);
+    if (later === undefined) return false;
+    return earlier === undefined ? sky.planes[later].unfed : (sky.planes[later].unlinked ?? []).includes(earlier);
+  };
+}
+
 // known shows a total of a core, unless a silent shard leaves it in doubt.
-export const known = (core, field) => (core.silent ? "?" : count(core[field]));
+export const known = (core, field, figure = count) => (core.silent ? "?" : figure(core[field]));
 
 export const worstLevel = (troubles) => ["bad", "warn"].find((level) => troubles.some((t) => t.level === level)) ?? "good";
 

@@ -1,10 +1,10 @@
 // The map: planes above, ground cores in rows below, and the links between.
 // With an orbit model the planes are where their satellites are; without, they stand in rows too.
 
-import { byId, count, draw, label, svg } from "./dom.js";
+import { brief, byId, count, draw, label, svg } from "./dom.js";
 import { known } from "./fleet.js";
+import { comingMoves, projection, setting, skyShapes } from "./sky.js";
 
-const skyHeight = 290;
 const rowHeight = 76;
 const mostPlainLinks = 80; // past this, working links would hide the broken ones
 
@@ -17,35 +17,23 @@ export function drawMap(overview, fleet) {
   const view = sky && projection(sky, width);
   const places = new Map();
 
-  let bottom = skyHeight;
-  if (sky) planes.forEach((core, i) => places.set(core.id, view.place(sky.satellites[i])));
-  else bottom = placeInRows(planes, width, 12, 70, places) + 80;
-  bottom = placeInRows(grounds, width, bottom - 12, 160, places);
+  // A plane stands where its busiest satellite is. One that serves no cell is not drawn.
+  for (const satellite of sky?.satellites.toReversed() ?? []) places.set(planes[satellite.plane].id, { ...view.place(satellite), satellite });
+  const top = sky ? view.height : placeInRows(planes, width, 12, 70, places) + 80;
+  const bottom = placeInRows(grounds, width, top - 12, 160, places);
+  const drawn = planes.filter((core) => places.has(core.id));
+  const others = sky?.satellites.filter((satellite) => places.get(planes[satellite.plane].id).satellite !== satellite) ?? [];
 
-  const roomy = sky ? view.scale * Math.min(360 / planes.length, 18) > 100 : width / planes.length > 110;
+  const roomy = width / drawn.length > (sky ? 160 : 110);
   byId("map-card").classList.toggle("schematic", !sky);
+  byId("coming").replaceChildren(...(sky ? comingMoves(sky, planes) : []));
   draw(picture, bottom - 6, [
-    ...(sky ? skyShapes(sky, view, width, planes, grounds, places) : []),
-    ...links(fleet.cores, places, !sky),
-    ...planes.map((core) => plane(core, places.get(core.id), roomy)),
+    ...(sky ? skyShapes(sky, view, width, grounds, places) : []),
+    ...links(fleet.cores.filter((core) => places.has(core.id)), places, !sky),
+    ...others.map((satellite) => otherSatellite(planes[satellite.plane], view.place(satellite), satellite)),
+    ...drawn.map((core) => plane(core, places.get(core.id), roomy)),
     ...grounds.map((core) => ground(core, places.get(core.id))),
   ]);
-}
-
-// projection is equirectangular, and shows the stretch of the world that has cells.
-function projection(sky, width) {
-  const east = (deg, from) => (((deg - from) % 360) + 360) % 360;
-  const longitudes = sky.cells.map((cell) => cell.lon_deg).sort((a, b) => a - b);
-  const gaps = longitudes.map((deg, i) => east(deg, longitudes.at(i - 1)));
-  const widest = Math.max(...gaps);
-  const centre = widest < 2 * sky.footprint_deg ? 0 : longitudes[gaps.indexOf(widest)] + (360 - widest) / 2;
-  const across = Math.min(360 - widest + 4 * sky.footprint_deg, 360);
-  const scale = Math.min(width / across, skyHeight / (2 * sky.footprint_deg + 12));
-  const place = ({ lat_deg, lon_deg }) => ({
-    x: width / 2 + (east(lon_deg, centre - 180) - 180) * scale,
-    y: skyHeight / 2 - lat_deg * scale,
-  });
-  return { scale, place };
 }
 
 // placeInRows spreads cores evenly, at least room apart, and returns where the last row ends.
@@ -58,40 +46,7 @@ function placeInRows(cores, width, top, room, places) {
   return top + rowHeight * rows;
 }
 
-const line = (a, b, kind) => svg("path", { class: `link ${kind}`, d: `M${a.x} ${a.y}L${b.x} ${b.y}` });
-
 const storming = (core) => core.arriving + core.leaving > 0;
-
-function skyShapes(sky, { scale, place }, width, planes, grounds, places) {
-  const world = 360 * scale;
-  const corner = place({ lat_deg: 60, lon_deg: -180 });
-  const land = [corner.x - world, corner.x].map((x) => svg("image", { href: "land.svg", x, y: corner.y, width: world, height: 120 * scale }));
-  const footprints = planes.map((core) => {
-    const { x, y } = places.get(core.id);
-    return svg("circle", { class: `footprint ${storming(core) ? "storm" : ""}`, cx: x, cy: y, r: sky.footprint_deg * scale });
-  });
-  const cells = sky.cells.map((cell) => {
-    const { x, y } = place(cell);
-    return svg("circle", { class: `cell ${cell.moving ? "storm" : ""}`, cx: x, cy: y, r: Math.max(scale / 4, 1) });
-  });
-  const feeders = sky.satellites.flatMap((satellite) => {
-    if (!satellite.feeder) return [];
-    const [from, to] = [place(satellite), place(satellite.feeder)];
-    to.x -= world * Math.round((to.x - from.x) / world); // the short way round
-    // A plane of several satellites may reach its station through one that is not drawn.
-    return Math.abs(to.x - from.x) < 3 * sky.footprint_deg * scale ? [line(from, to, "")] : [];
-  });
-  const stations = sky.stations.flatMap((station) => {
-    const at = place(station);
-    const core = grounds[station.ground];
-    if (at.x < 0 || at.x > width) return [];
-    return [
-      line(at, places.get(core.id), "wire"),
-      svg("path", { class: "station", d: `M${at.x} ${at.y - 6}l6 10h-12z` }, svg("title", {}, `${station.name}, wired to ${core.name}`)),
-    ];
-  });
-  return [...land, ...footprints, ...cells, ...feeders, ...stations];
-}
 
 // links draws each pair of cores once, in the worst state that either end reports.
 function links(cores, places, withPlain) {
@@ -119,24 +74,34 @@ function marker(core, { x, y }, ...shapes) {
   return svg("g", { class: `core ${core.level}`, transform: `translate(${x} ${y})` }, svg("title", {}, tip.join("\n")), ...shapes);
 }
 
-function flow(core, y) {
-  const parts = [core.arriving > 0 && `+${count(Math.ceil(core.arriving))}`, core.leaving > 0 && `−${count(Math.ceil(core.leaving))}`];
-  return storming(core) ? label(0, y, "storm", `${parts.filter(Boolean).join(" ")} /s`) : null;
+function flow(core, y, roomy) {
+  const figure = roomy ? count : brief;
+  const parts = [core.arriving > 0 && `+${figure(Math.ceil(core.arriving))}`, core.leaving > 0 && `−${figure(Math.ceil(core.leaving))}`].filter(Boolean);
+  if (parts.length === 0) return [];
+  return roomy ? [label(0, y, "storm", `${parts.join(" ")} /s`)] : parts.map((part, i) => label(0, y + 11 * i, "storm small", part));
 }
+
+const body = (scale, satellite) =>
+  svg("path", { class: `body ${satellite && setting(satellite) ? "setting" : ""}`, transform: `scale(${scale})`, d: "M-3 -4h6v8h-6zM-11 -2.5h6.5v5h-6.5zM4.5 -2.5h6.5v5h-6.5z" });
+
+const shortName = (core) => core.name.replace(/^plane-/, "");
 
 function plane(core, at, roomy) {
   return marker(core, at,
     storming(core) ? svg("circle", { class: "halo", r: 13 }) : null,
-    svg("path", { class: "body", transform: `scale(${roomy ? 1.2 : 0.8})`, d: "M-3 -4h6v8h-6zM-11 -2.5h6.5v5h-6.5zM4.5 -2.5h6.5v5h-6.5z" }),
-    label(0, -17, core.level === "good" ? "" : core.level, roomy ? core.name : core.name.replace(/^plane-/, "")),
-    roomy ? label(0, 28, "muted", known(core, "serving")) : null,
-    roomy ? flow(core, 43) : null);
+    body(roomy ? 1.2 : 0.8, at.satellite),
+    label(0, -17, core.level === "good" ? "" : core.level, roomy ? core.name : shortName(core)),
+    label(0, roomy ? 28 : 24, roomy ? "figure muted" : "figure muted small", known(core, "serving", roomy ? count : brief)),
+    ...flow(core, roomy ? 43 : 36, roomy));
 }
+
+const otherSatellite = (core, { x, y }, satellite) =>
+  svg("g", { class: `other ${core.level}`, transform: `translate(${x} ${y})` }, svg("title", {}, `Another satellite of ${core.name}`), body(0.55, satellite), label(0, -6, "muted small", shortName(core)));
 
 function ground(core, at) {
   return marker(core, at,
     svg("rect", { class: "box", x: -76, y: -20, width: 152, height: 40, rx: 6 }),
     label(0, -4, "", core.name),
     label(0, 12, "muted", `${known(core, "subscribers")} subscribers`),
-    flow(core, -26));
+    ...flow(core, -26, true));
 }

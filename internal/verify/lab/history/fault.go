@@ -46,10 +46,11 @@ type Fault struct {
 	Phones   bool             `json:"phones,omitempty"`
 	Gateways bool             `json:"gateways,omitempty"`
 
-	OneWay  bool          `json:"one_way,omitempty"` // cut: only from the first side to the second
-	Reverse bool          `json:"reverse,omitempty"` // cut: only from the second side to the first
-	Delay   time.Duration `json:"delay_ns,omitempty"`
-	Loss    float64       `json:"loss,omitempty"` // from 0 to 1
+	OneWay   bool          `json:"one_way,omitempty"`  // cut: only from the first side to the second
+	Reverse  bool          `json:"reverse,omitempty"`  // cut: only from the second side to the first
+	Foreseen bool          `json:"foreseen,omitempty"` // cut: the orbit calls for it
+	Delay    time.Duration `json:"delay_ns,omitempty"`
+	Loss     float64       `json:"loss,omitempty"` // from 0 to 1
 	// RateBitsPerS is a degraded link's cap, or zero.
 	RateBitsPerS uint64 `json:"rate_bits_per_s,omitempty"`
 }

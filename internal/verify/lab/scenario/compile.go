@@ -52,7 +52,11 @@ func Compile(s *Scenario) (*Plan, error) {
 	}
 	events := slices.Clone(s.Events)
 	if s.Orbit != nil {
-		events = append(events, c.orbitEvents()...)
+		fromSky, err := c.orbitEvents()
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, fromSky...)
 	}
 	if s.Random != nil {
 		events = append(events, c.randomEvents()...)

@@ -66,8 +66,9 @@ func BetweenCores(a, b []session.CoreID) Between {
 // Cut silences links.
 type Cut struct {
 	Between
-	OneWay  bool // only from A
-	Reverse bool // only towards A
+	OneWay   bool // only from A
+	Reverse  bool // only towards A
+	Foreseen bool // the orbit calls for it
 }
 
 // Degrade worsens links.

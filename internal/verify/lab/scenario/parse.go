@@ -38,7 +38,7 @@ func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
 	}
 	r.variants(root)
 	r.scenario(root)
-	if r.err == nil && len(overrides) > 0 {
+	if r.err == nil && (len(overrides) > 0 || r.rewritten) {
 		r.Text, r.err = yamlfile.Encode(root.plain())
 	}
 	if r.err != nil {
@@ -62,10 +62,10 @@ func (r *reader) scenario(root *node) {
 	if r.err != nil {
 		return
 	}
-	r.groups(root)
 	if n := root.child("orbit"); n != nil {
 		r.orbit(n)
 	}
+	r.groups(root)
 	if n := root.child("random"); n != nil {
 		r.random(n)
 	}

@@ -81,7 +81,7 @@ func (r *reader) override(root *node, setting string) {
 		r.failAt(0, "the value of %s is not YAML", path)
 		return
 	}
-	value.forgetLines()
+	value.setLine(0)
 	r.set(root, path, value)
 }
 
@@ -123,10 +123,10 @@ func (n *node) descend(step string) *node {
 	return n.child(step)
 }
 
-func (n *node) forgetLines() {
-	n.line = 0
+func (n *node) setLine(line int) {
+	n.line = line
 	for _, item := range n.items {
-		item.forgetLines()
+		item.setLine(line)
 	}
 }
 

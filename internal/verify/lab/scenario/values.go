@@ -16,7 +16,8 @@ import (
 // reader turns nodes into values. It keeps the first error and carries on with harmless values.
 type reader struct {
 	*Scenario
-	err error
+	err       error
+	rewritten bool // the tree no longer matches the text
 }
 
 // maxDuration keeps sums of times far from overflow.
@@ -188,6 +189,8 @@ func (r *reader) coresNamed(n *node, name string) []session.CoreID {
 	first, last := 1, f.Cores()
 	switch m := corePattern.FindStringSubmatch(name); {
 	case name == "all":
+	case name == "sky":
+		return r.underSky(n)
 	case name == "ground":
 		last = f.Ground
 	case name == "planes":

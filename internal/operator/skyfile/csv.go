@@ -1,0 +1,116 @@
+package skyfile
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"baton/internal/model/orbit"
+)
+
+// mostTitleLines is how far into a file the header is looked for.
+const mostTitleLines = 100
+
+// header is the line that names the columns.
+type header struct {
+	line      int // from 1
+	separator rune
+	titles    []string
+	columns   map[field]int
+}
+
+func newReader(text string, separator rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return reader
+}
+
+// findHeader returns the first line that names a latitude and a longitude. Titles and notes may come before it.
+func findHeader(lines []string) (header, error) {
+	for i, line := range lines[:min(len(lines), mostTitleLines)] {
+		for _, separator := range ",;\t|" {
+			titles, _ := newReader(line, separator).Read() // a line that is not CSV has no titles
+			h := header{line: i + 1, separator: separator, titles: trimmed(titles), columns: map[field]int{}}
+			var twice error
+			for column, title := range h.titles {
+				f, known := fieldTitled(title)
+				other, again := h.columns[f]
+				if known && again {
+					twice = fmt.Errorf("line %d: the columns %.40q and %.40q mean the same; rename one", h.line, h.titles[other], title)
+				}
+				if known {
+					h.columns[f] = column
+				}
+			}
+			if h.has(lat) && h.has(lon) {
+				return h, twice
+			}
+		}
+	}
+	return header{}, errors.New("no line names the columns `lat` and `lon`; the file must be CSV with a header such as name,lat,lon,weight, or GeoJSON")
+}
+
+func (h header) has(f field) bool {
+	_, has := h.columns[f]
+	return has
+}
+
+func trimmed(cells []string) []string {
+	for i, cell := range cells {
+		cells[i] = strings.Trim(cell, " \t\u00a0\u200b\ufeff\x1a")
+	}
+	return cells
+}
+
+func parseCSV(text string) ([]orbit.Place, error) {
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+	h, err := findHeader(lines)
+	if err != nil {
+		return nil, err
+	}
+	clear(lines[:h.line]) // they stay as empty lines, so that the reader counts lines as the file does
+	reader := newReader(strings.Join(lines, "\n"), h.separator)
+	var places []orbit.Place
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return places, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		cells = trimmed(cells)
+		if strings.Join(cells, "") == "" || isComment(cells) || slices.Equal(cells, h.titles) {
+			continue
+		}
+		place, err := h.place(cells)
+		if err != nil {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		places = append(places, place)
+	}
+}
+
+// isComment is false of a row that begins with a spreadsheet's #REF! or #####.
+func isComment(cells []string) bool { return cells[0] == "#" || strings.HasPrefix(cells[0], "# ") }
+
+func (h header) place(cells []string) (orbit.Place, error) {
+	if len(cells) > len(h.titles) && strings.Join(cells[len(h.titles):], "") != "" {
+		return orbit.Place{}, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), len(h.titles), h.separator)
+	}
+	var r record
+	for f, column := range h.columns {
+		if column < len(cells) {
+			r[f] = cells[column]
+		}
+	}
+	latDeg, latErr := parseDegrees("latitude", r[lat], "NS")
+	lonDeg, lonErr := parseDegrees("longitude", r[lon], "EW")
+	place, err := r.place(orbit.Position{LatDeg: latDeg, LonDeg: lonDeg})
+	return place, cmp.Or(latErr, lonErr, err)
+}
