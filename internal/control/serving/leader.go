@@ -82,6 +82,7 @@ type notes struct {
 	quietUntil   mono.Time // nothing more is proposed for it before then
 	heardAt      mono.Time
 	knownAt      mono.Time // when the phone was last known to be in cover, or was first seen released
+	waitingSince mono.Time
 	knownUnixMs  int64
 	pages        uint8
 	asks         uint8 // how often it has been asked to answer or to leave
@@ -155,7 +156,8 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 		l.gather(e)
 		l.gather(partner)
 	default:
-		e.notes.waiting, l.pairings = true, append(l.pairings, pairing{m.Ref, now})
+		e.notes.waiting, e.notes.waitingSince = true, now
+		l.pairings = append(l.pairings, pairing{m.Ref, now})
 	}
 }
 
@@ -176,7 +178,7 @@ func (l *Leader) gather(e *entry) {
 // Flush asks targets for READY when a batch is due, and returns when to call it again.
 func (l *Leader) Flush(now mono.Time) mono.Time {
 	for ; len(l.pairings) > 0 && now.Sub(l.pairings[0].since) >= partnerWait; l.pairings = l.pairings[1:] {
-		if e := l.state.in(Serving, l.pairings[0].ref); e != nil && e.notes.waiting {
+		if e := l.state.in(Serving, l.pairings[0].ref); e != nil && e.notes.waiting && e.notes.waitingSince == l.pairings[0].since {
 			l.gather(e)
 		}
 	}

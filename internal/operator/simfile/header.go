@@ -118,7 +118,7 @@ var (
 func namesIn(line []byte, separator rune) []string {
 	if separator != ' ' {
 		names, _ := newReader(bytes.NewReader(line), separator).Read() // a line that is not CSV names nothing
-		if len(names) > 0 && strings.HasPrefix(names[0], "#") { // srsRAN's: # The format: "Name,Auth,…"
+		if len(names) > 0 && strings.HasPrefix(names[0], "#") {        // srsRAN's: # The format: "Name,Auth,…"
 			names[0] = names[0][strings.LastIndex(names[0], `"`)+1:]
 			names[len(names)-1] = strings.TrimRight(names[len(names)-1], `" `)
 		}

@@ -265,7 +265,7 @@ func (c *Crowd) finish(now mono.Time) error {
 	}
 	for i := range c.streams {
 		e := c.streams[i].event(history.Frames, now)
-		e.Frames = c.streams[i].counts
+		e.Frames = c.streams[i].frames()
 		c.log.Add(e)
 		c.countDelayed(&c.streams[i])
 	}

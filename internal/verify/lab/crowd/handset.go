@@ -217,6 +217,7 @@ func (c *Crowd) reviewCall(now mono.Time, p int32) {
 		if c.progress.Calls--; out.answered && in.answered {
 			c.progress.CallsUp--
 		}
+		out.stopped, in.stopped = stopped, stopped
 		out.hangUp(now, c.log)
 		in.hangUp(now, c.log)
 	}

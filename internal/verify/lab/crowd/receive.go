@@ -164,6 +164,7 @@ func (c *Crowd) arrive(now mono.Time, carried session.Epoch, pkt *packet) (first
 func (c *Crowd) arriveVoice(now mono.Time, pkt *packet) bool {
 	s, delay := &c.streams[pkt.stream], now.Sub(pkt.due)
 	first, heard := s.isFirst(pkt.due), delay <= history.HeardWithin
+	s.arrived = max(s.arrived, pkt.seq)
 	switch {
 	case pkt.seq == 0:
 	case !first:

@@ -13,6 +13,8 @@ const (
 	recalled = 128
 	// seenFrames is how far back a stream can tell a late frame from a second copy: 20 s.
 	seenFrames = 1024
+	// inFlight is the most frames that a bar or an empty balance may stop before the phone has heard of it: 100 ms.
+	inFlight = 5
 )
 
 // stream is one direction of a call. It records every time between two frames
@@ -30,6 +32,10 @@ type stream struct {
 	counts  history.FrameCounts
 	highest uint64 // the latest turn of the stream whose packet has arrived
 	delays  delays
+
+	arrived uint32 // the highest frame that has
+	stopped bool   // it was hung up for a bar or an empty balance
+	barred  uint32 // frames that earlier such hang-ups stopped on their way
 
 	last       mono.Time // when it was last heard, or else dialled
 	watchUntil mono.Time
@@ -50,7 +56,25 @@ func (s *stream) event(kind history.Kind, at mono.Time) history.Event {
 	return history.Event{Kind: kind, At: at, Phone: s.to}
 }
 
+// settle sets apart the last frames of a call that a bar or an empty balance ended. The core
+// is bound to refuse those that were still on their way, so they count as tones and not as lost.
+func (s *stream) settle() {
+	if s.stopped {
+		s.barred += min(s.counts.Sent-s.arrived, inFlight)
+		s.stopped, s.arrived = false, s.counts.Sent
+	}
+}
+
+// frames returns what became of the stream's frames.
+func (s *stream) frames() history.FrameCounts {
+	s.settle()
+	counts := s.counts
+	counts.Sent -= s.barred
+	return counts
+}
+
 func (s *stream) dial(now mono.Time) {
+	s.settle()
 	s.live, s.answered, s.last, s.longest = true, false, now, 0
 }
 
