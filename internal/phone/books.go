@@ -47,6 +47,7 @@ func (b *Beam) pay(p *phone, bytes int) bool {
 	wasDry := p.credit.Dry(&p.profile)
 	paid := p.credit.Pay(&p.profile, bytes)
 	if !wasDry && p.credit.Dry(&p.profile) {
+		b.countSpend(p)
 		b.reportBy(p, b.now)
 		b.expect(p, signalPatience)
 	}
@@ -55,8 +56,8 @@ func (b *Beam) pay(p *phone, bytes int) bool {
 
 // takeProfile follows a Status. The core's count of the spending includes copies, so it is
 // taken in only when the phone's own may be behind it: not each time, or the two would raise each other.
-func (p *phone) takeProfile(m *radio.Status) {
-	profile := m.Profile
+func (b *Beam) takeProfile(p *phone, m *radio.Status) {
+	profile, before := m.Profile, p.credit.Spent
 	if profile.Version == p.profile.Version { // the home may raise an allowance without a new version
 		profile.AllowanceBytes = max(profile.AllowanceBytes, p.profile.AllowanceBytes)
 	}
@@ -68,6 +69,19 @@ func (p *phone) takeProfile(m *radio.Status) {
 		p.credit.Merge(&profile, m.Spent)
 	}
 	p.profile = profile
+	if p.credit.Spent != before {
+		b.countSpend(p)
+	}
+}
+
+// countSpend has the home told what the phone has spent by its own count, so that it can give back what never arrived.
+func (b *Beam) countSpend(p *phone) {
+	credit := p.profile.CreditVersion
+	spent := p.credit.Spent.Under(credit)
+	if spent > 0 {
+		p.counts = slices.DeleteFunc(p.counts, func(n *count) bool { return n.Kind == session.Spent })
+		b.count(p, new(*count), session.Count{Account: session.Account{Session: p.id, Credit: credit}, Kind: session.Spent}, int(spent))
+	}
 }
 
 // count adds to the running count at *c, which it first replaces if that is not the one named.

@@ -160,7 +160,7 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 }
 
 func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
-	p.takeProfile(m)
+	b.takeProfile(p, m)
 	barred, noCredit := p.profile.Barred, p.credit.Dry(&p.profile)
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit

@@ -3,7 +3,7 @@ package billing
 import "baton/internal/model/session"
 
 const (
-	// MaxArrears is more than a core carries for one phone in a minute's lease at 400 Mbit/s.
+	// MaxArrears covers a minute's lease at 200 Mbit/s, counted by both the phone and its replicas.
 	MaxArrears = 4 << 30
 	// recordWeight is what a submitted record counts for, which allows 65,536 of them.
 	recordWeight = 64 << 10

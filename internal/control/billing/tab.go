@@ -37,6 +37,7 @@ type Tab struct {
 	ended    bool
 	index    int       // in Tabs.list
 	accounts []account // oldest first
+	shares   shares
 	phones   *toPhones // nil until there is a count of that kind
 }
 
@@ -45,7 +46,7 @@ type account struct {
 	since  session.Epoch // an owner of an earlier epoch never served under this credit version
 	place  int           // one more than the index in Tabs.unrecorded, or zero
 
-	received uint64
+	downlink witnessed
 	overCap  uint64 // bytes of receipts that wait for the sender's count to cover them
 }
 
@@ -53,8 +54,9 @@ type account struct {
 // count covers them. That count runs over the whole session, because a phone and its core do not change
 // to a new credit version at the same packet.
 type toPhones struct {
-	sent, billed uint64
-	receipts     []receipt // the least recently raised first
+	sent     witnessed
+	billed   uint64
+	receipts []receipt // the least recently raised first
 }
 
 type receipt struct {
@@ -80,27 +82,12 @@ func (t *Tab) OpenAccount(credit session.Version, since session.Epoch) {
 	t.accounts = append(t.accounts, account{credit: credit, since: since})
 }
 
-// Received returns the downlink that has been billed under a credit version. A nil Tab has none.
-func (t *Tab) Received(credit session.Version) uint64 {
-	if t == nil || t.account(credit) == nil {
-		return 0
-	}
-	return t.account(credit).received
-}
-
 // Unreceipted returns the bytes that the phone has sent to other phones, and that none has said it took. A nil Tab has none.
 func (t *Tab) Unreceipted() uint64 {
 	if t == nil || t.phones == nil {
 		return 0
 	}
-	return t.phones.sent - t.phones.billed
-}
-
-// raise merges a reading into a count, and returns by how much that rose.
-func (t *Tab) raise(count *uint64, reading uint64, byOwner bool) uint64 {
-	rise := t.Arrears.Admit(reading-min(reading, *count), byOwner)
-	*count += rise
-	return rise
+	return t.phones.sent.bytes() - t.phones.billed
 }
 
 func (t *Tab) toPhones() *toPhones {
@@ -133,7 +120,7 @@ func (t *Tab) receipt(a *account, n session.Count) {
 
 // roomForReceipts grows with the sender's own count, so that strangers cannot make a tab large.
 func (t *Tab) roomForReceipts() int {
-	return int(min(leastReceipts+t.phones.sent/bytesPerReceipt, mostReceipts))
+	return int(min(leastReceipts+t.phones.sent.bytes()/bytesPerReceipt, mostReceipts))
 }
 
 func (t *Tenure) code(c *wire.Codec) {
@@ -150,15 +137,16 @@ func (t *Tab) code(c *wire.Codec) {
 	wire.List(c, &t.accounts, func(a *account, c *wire.Codec) {
 		wire.Int(c, &a.credit)
 		wire.Int(c, &a.since)
-		wire.Int(c, &a.received)
+		a.downlink.code(c)
 		wire.Int(c, &a.overCap)
 	})
+	t.shares.code(c)
 	present := t.phones != nil
 	c.Bool(&present)
 	if !present {
 		return
 	}
-	wire.Int(c, &t.toPhones().sent)
+	t.toPhones().sent.code(c)
 	wire.Int(c, &t.phones.billed)
 	wire.List(c, &t.phones.receipts, func(r *receipt, c *wire.Codec) {
 		wire.Int(c, &r.credit)

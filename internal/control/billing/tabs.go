@@ -103,14 +103,15 @@ func (s *Tabs) Merge(t *Tab, n session.Count, by Source, charge Charger) bool {
 	switch {
 	case n.Bytes > MaxCount:
 		return false
-	case n.Kind == session.SentToPhones:
-		t.raise(&t.toPhones().sent, n.Bytes, by.Owner)
+	case n.Kind == session.SentToPhones || n.Kind == session.CarriedToPhones:
+		n.Credit = 0
+		t.witness(&t.toPhones().sent, n, by)
 		s.billReceipts(t, by.Tenure, charge)
 	case n.Kind == session.Receipt && a != nil:
 		t.receipt(a, n)
 		s.billReceipts(t, t.Tenure, charge)
-	case n.Kind == session.Received && a != nil && by.Epoch >= a.since:
-		s.bill(t, a, by.Tenure, 0, t.raise(&a.received, n.Bytes, by.Owner), charge)
+	case (n.Kind == session.Received || n.Kind == session.Acknowledged) && a != nil && by.Epoch >= a.since:
+		s.bill(t, a, by.Tenure, 0, t.witness(&a.downlink, n, by), charge)
 	default:
 		return false
 	}
@@ -121,7 +122,7 @@ func (s *Tabs) Merge(t *Tab, n session.Count, by Source, charge Charger) bool {
 func (s *Tabs) billReceipts(t *Tab, by Tenure, charge Charger) {
 	for i := range t.accounts {
 		a := &t.accounts[i]
-		covered := min(a.overCap, t.phones.sent-t.phones.billed)
+		covered := min(a.overCap, t.Unreceipted())
 		a.overCap -= covered
 		t.phones.billed += covered
 		s.bill(t, a, by, covered, 0, charge)

@@ -202,6 +202,43 @@ func TestStrangersReceiptsNeitherGrowATabNorBillMoreThanWasSent(t *testing.T) {
 	}
 }
 
+// Replicas report in any order. A lying phone pays the sum of their data, and each epoch's voice once.
+func TestAPhoneThatSaysLessPaysWhatItsReplicasWitnessed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b, greatest := newBooks(1), map[[2]uint64]uint64{}
+		kinds := rapid.SampledFrom([][2]session.CountKind{{session.Received, session.Acknowledged}, {session.SentToPhones, session.CarriedToPhones}}).Draw(t, "kinds")
+		b.merge(count(session.Receipt, 1, 7, MaxCount), Source{})
+		claimed, epochs := rapid.Uint64Range(0, 9000).Draw(t, "claimed"), rapid.Uint64Range(1, 6).Draw(t, "epochs")
+		b.merge(count(kinds[0], 1, 0, claimed), owner)
+		for range rapid.IntRange(0, 60).Draw(t, "readings") {
+			e, share := rapid.Uint64Range(1, epochs).Draw(t, "epoch"), rapid.Uint64Range(0, 3).Draw(t, "share")
+			bytes := rapid.Uint64Range(0, 1000).Draw(t, "bytes")
+			greatest[[2]uint64{e, share}] = max(greatest[[2]uint64{e, share}], bytes)
+			b.merge(count(kinds[1], 1, share, bytes), Source{Tenure: Tenure{Shard: owner.Shard, Epoch: session.Epoch(e)}})
+		}
+		var sum uint64
+		for _, bytes := range greatest {
+			sum += bytes
+		}
+		want, forgetful := max(claimed, sum), len(greatest) > keptShares
+		if b.charged[1] > want || b.charged[1] < want && !forgetful || len(b.Get(1).shares.list) > keptShares {
+			t.Errorf("%d bytes are charged, of %d", b.charged[1], want)
+		}
+	})
+}
+
+func TestALongSessionsEpochsAddUpInBoundedMemory(t *testing.T) {
+	b := newBooks(1)
+	for e := range session.Epoch(100) {
+		for _, reporter := range []session.Epoch{e + 2, e + 1, 1} {
+			b.merge(count(session.Acknowledged, 1, session.VoiceShare, 10), Source{Tenure: Tenure{Shard: owner.Shard, Epoch: reporter}})
+		}
+	}
+	if b.charged[1] != 1010 || len(b.Get(1).shares.list) > keptShares {
+		t.Errorf("%d bytes are charged, and %d shares kept", b.charged[1], len(b.Get(1).shares.list))
+	}
+}
+
 func TestASessionKeepsItsLatestCreditVersions(t *testing.T) {
 	b := newBooks(1)
 	b.merge(count(session.Received, 1, 0, 10), owner)

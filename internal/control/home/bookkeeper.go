@@ -27,7 +27,7 @@ const (
 // Bookkeeper is what a home shard's leader keeps for one term, to pace the ledger's records and to write off lost spend.
 //
 // A write-off is safe only when every count of that spend has arrived, and no timer can tell that: a gateway or a plane
-// may be cut off with counts in hand. So it goes in rounds. A round notes the spends that are in doubt, waits until
+// may be cut off with counts in hand. So it goes in rounds. A round notes the phones' spends that are in doubt, waits until
 // their counts must have been saved somewhere, and asks every gateway and serving shard how much it has for this home.
 // Once all of that has been applied, whatever the noted spend exceeds the bill by was lost.
 type Bookkeeper struct {
@@ -95,7 +95,7 @@ func (b *Bookkeeper) note(now mono.Time) {
 	})
 	for _, row := range s.books.doubted {
 		sub := s.subscribers.at(row)
-		spend := sub.spend()
+		spend := session.Spend{CreditVersion: sub.creditVersion, Bytes: sub.admitted}
 		b.doubtedSince[row] = cmp.Or(since[row], now)
 		if now.Sub(b.doubtedSince[row]) < giveUpAfter {
 			spend.Bytes -= min(spend.Bytes, s.books.tabs.Get(sub.latest).Unreceipted())

@@ -146,7 +146,7 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
 	e := s.issueEpoch(l)
 	s.setOwner(l, k.Shard, e, how, unixMs)
-	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard), Received: s.received(l)}
+	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
 	own.Context.Spent = own.Context.Spent.Max(k.Spent)
 	s.feed(k.Shard, own, true)
 }

@@ -93,7 +93,7 @@ func (s *State) addUplink(u peer.Uplink) {
 		s.books.refused++
 		return
 	}
-	s.tellOwner(sub, before, u.Epoch, false)
+	s.tellOwner(sub, before, u.Epoch)
 }
 
 // followOwner has a tab name the shard that holds an epoch, if that is the session's owner or its grantee.

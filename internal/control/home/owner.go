@@ -98,7 +98,7 @@ func (s *State) ask(l *live, r *peer.Ask) {
 func (s *State) openGrant(l *live, target session.ShardID) {
 	l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}
 	ticket := l.ticketKey.Ticket(l.grant.Epoch, target)
-	s.feed(target, &peer.Stage{Context: s.context(l, l.grant.Epoch, target), Digest: ticket.Digest(), Source: l.owner, Received: s.received(l)}, true)
+	s.feed(target, &peer.Stage{Context: s.context(l, l.grant.Epoch, target), Digest: ticket.Digest(), Source: l.owner}, true)
 	s.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
 }
 
@@ -119,7 +119,7 @@ func (s *State) completeGrant(l *live, unixMs int64) {
 func (s *State) wake(l *live, unixMs int64) {
 	s.feed(l.grant.Target, &peer.Wake{
 		Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, l.grant.Target),
-		Spent: s.subscribers.at(l.row).spend(), Received: s.received(l),
+		Spent: s.subscribers.at(l.row).spend(),
 	}, true)
 	s.completeGrant(l, unixMs)
 }

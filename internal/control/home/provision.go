@@ -51,7 +51,7 @@ func (s *State) feedProfile(sub *subscriber) {
 	if l == nil || l.owner == 0 || l.doomed || flaw.On(flaw.Revocation) {
 		return
 	}
-	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend(), Received: s.received(l)}
+	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend()}
 	s.feed(l.owner, update, true)
 	if l.grant.Epoch != 0 && !flaw.On(flaw.ProfileFeed) {
 		s.feed(l.grant.Target, update, true)

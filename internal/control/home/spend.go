@@ -31,7 +31,7 @@ func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uin
 		s.tab(l.id).OpenAccount(credit, l.epoch)
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
-	sub.spent, sub.reported, sub.writtenOff = 0, 0, 0
+	sub.spent, sub.reported, sub.admitted, sub.writtenOff = 0, 0, 0, 0
 }
 
 // noteSpend merges the spend that a serving shard reports.
@@ -42,8 +42,17 @@ func (s *State) noteSpend(row Row, spent session.Spend, by billing.Source) {
 	}
 	before := sub.standing()
 	sub.reported = max(sub.reported, min(spent.Bytes, sub.allowance))
-	s.tellOwner(sub, before, by.Epoch, false)
+	s.tellOwner(sub, before, by.Epoch)
 	s.doubt(row)
+}
+
+// noteOwnSpend merges the phone's own count of its spending.
+func (s *State) noteOwnSpend(row Row, spent session.Spend, by billing.Source) {
+	sub := s.subscribers.at(row)
+	if sub.prepaid {
+		sub.admitted = max(sub.admitted, min(spent.Under(sub.creditVersion), sub.allowance))
+	}
+	s.noteSpend(row, spent, by)
 }
 
 // standing is a subscriber's spend and bill at one moment.
@@ -53,9 +62,9 @@ func (sub *subscriber) standing() standing { return standing{sub.spend().Bytes, 
 
 // tellOwner feeds the owner if a count that was made under an epoch has told the home something that the owner
 // cannot know. Replicas merge their spends by maximum, so only the bill adds up what a phone sends through several.
-func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch, moreReceived bool) {
+func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch) {
 	usedUp := before.spend < sub.allowance && sub.spent >= sub.allowance
-	if !usedUp && !moreReceived && sub.spend().Bytes == before.spend {
+	if !usedUp && (sub.spend().Bytes == before.spend || under == sub.epoch) { // the usual case, which need not touch the session
 		return
 	}
 	l := s.sessions.Get(sub.latest)
@@ -78,13 +87,13 @@ func (s *State) correct(row Row, spent session.Spend) {
 }
 
 // holdBack counts half of a balance as spent, when a phone starts afresh while its last owner is silent. That owner
-// may have carried bytes on board that nobody else knows of. What it did not carry returns by a write-off.
+// may have carried bytes on board that nobody else knows of. The phone takes
+// the figure for its own, so what was not carried returns by a write-off.
 func (s *State) holdBack(l *live) {
 	sub := s.subscribers.at(l.row)
 	spend := sub.spend().Bytes
 	if s.books.open && sub.prepaid && spend < sub.allowance {
 		sub.reported = spend + (sub.allowance-spend+1)/2
-		s.doubt(l.row)
 	}
 }
 
@@ -101,7 +110,7 @@ func (sub *subscriber) excess(spend uint64) uint64 {
 
 // inDoubt reports whether a write-off would matter: it would give back at least about as much as is left.
 func (sub *subscriber) inDoubt() bool {
-	excess := sub.excess(sub.reported)
+	excess := sub.excess(sub.admitted)
 	return excess > 0 && sub.allowance-sub.reported < excess+session.MTU
 }
 

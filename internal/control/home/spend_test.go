@@ -14,33 +14,33 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-func TestEveryRouteIntoServiceHasTheLedgersCounts(t *testing.T) {
-	const spent, received = 900_000, 600_000
-	check := func(route string, spend session.Spend, got uint64) {
+func TestEveryRouteIntoServiceHasTheHomesSpend(t *testing.T) {
+	const spent = 900_000
+	check := func(route string, spend session.Spend) {
 		t.Helper()
-		if spend.Bytes != spent || got != received {
-			t.Errorf("%s has a spend of %d, and %d received", route, spend.Bytes, got)
+		if spend.Bytes != spent {
+			t.Errorf("%s has a spend of %d", route, spend.Bytes)
 		}
 	}
 	h := newTill()
 	x := h.attach(0, firstPlane)
 	h.stage(0, secondPlane)
-	h.count(x, spent, x.received(received))
+	h.count(x, spent, x.received(600_000))
 	h.Report(firstPlane, &peer.Released{Ref: h.liveOf(0).grantRef()}, 0)
 	wake := fedSince[*peer.Wake](h, secondPlane)[0]
-	check("a wake", wake.Spent, wake.Received)
+	check("a wake", wake.Spent)
 
 	h.resume(0, firstPlane)
 	own := fedSince[*peer.Own](h, firstPlane)[1]
-	check("a resumption", own.Context.Spent, own.Received)
+	check("a resumption", own.Context.Spent)
 
 	h.stage(0, secondPlane)
 	stage := fedSince[*peer.Stage](h, secondPlane)[0]
-	check("a grant", stage.Context.Spent, stage.Received)
+	check("a grant", stage.Context.Spent)
 
 	h.attach(0, secondPlane)
 	own = fedSince[*peer.Own](h, secondPlane)[0]
-	check("an attach", own.Context.Spent, received+own.Received)
+	check("an attach", own.Context.Spent)
 }
 
 func TestTheOwnerIsFedWhatItCannotKnowAndNothingElse(t *testing.T) {
@@ -224,6 +224,17 @@ func TestAPhoneThatNeverAcknowledgesIsNotRefundedForEver(t *testing.T) {
 	}
 }
 
+func TestOnlyThePhonesOwnSpendIsWrittenOff(t *testing.T) {
+	o := newOffice()
+	x := o.attach(0, firstPlane)
+	o.count(x, 700_000)
+	o.Counts(x.shard, &peer.Counts{Ref: x.Ref(), IMSI: x.IMSI, Warrant: x.Warrant, Spent: session.Spend{CreditVersion: 1, Bytes: startingBalance}})
+	o.run(3 * oneRound)
+	if o.credit() != 700_000 {
+		t.Errorf("%d bytes are given back", o.credit())
+	}
+}
+
 func TestAWriteOffDoesNotTouchANewBalance(t *testing.T) {
 	o := newOffice()
 	o.count(o.attach(0, firstPlane), startingBalance)
@@ -241,7 +252,8 @@ func TestHalfABalanceIsHeldBackUntilASilentOwnerReports(t *testing.T) {
 	left := o.attach(0, firstPlane)
 	o.silent[federationtest.Plane] = true
 	o.SetExpired(&SetExpired{Shard: firstPlane, Expired: true})
-	o.attach(0, secondPlane)
+	x := o.attach(0, secondPlane)
+	o.count(x, x.Spent.Bytes)
 	o.run(time.Minute)
 	given := fedSince[*peer.Own](o.till, secondPlane)[0].Context.Spent.Bytes
 	if given != startingBalance/2 || o.credit() != startingBalance/2 || o.balance(0) != startingBalance {

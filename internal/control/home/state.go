@@ -38,6 +38,7 @@ type subscriber struct {
 	allowance     uint64
 	spent         uint64 // billed or written off
 	reported      uint64 // the greatest spend that an owner has counted
+	admitted      uint64 // the greatest that the phone has
 	writtenOff    uint64
 	arrears       billing.Arrears // of its forgotten sessions
 	latest        session.ID      // its last session, which may have ended

@@ -49,11 +49,6 @@ func (s *State) tab(id session.ID) *billing.Tab {
 
 func (l *live) tenure() billing.Tenure { return billing.Tenure{Shard: l.owner, Epoch: l.epoch} }
 
-// received returns the downlink that the ledger knows of in a session's present account.
-func (s *State) received(l *live) uint64 {
-	return s.books.tabs.Get(l.id).Received(s.subscribers.at(l.row).creditVersion)
-}
-
 // noteOwner has a session's tab name the owner that is about to lose it, since counts may follow its parking.
 func (s *State) noteOwner(l *live) {
 	t := s.tab(l.id)
@@ -88,6 +83,8 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 		switch {
 		case t != nil && n.Kind == session.Receipt:
 			s.merge(t, n, billing.Source{})
+		case warranted && n.Kind == session.Spent:
+			s.noteOwnSpend(row, session.Spend{CreditVersion: n.Credit, Bytes: n.Bytes}, by)
 		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID:
 			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
 				t.Tenure = by.Tenure
@@ -111,12 +108,11 @@ func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI
 func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	sub := s.subscribers.at(Row(t.Row))
 	before := sub.standing()
-	received := t.Received(sub.creditVersion)
 	if !s.books.tabs.Merge(t, n, by, sub.charge) {
 		s.books.refused++
 		return
 	}
-	s.tellOwner(sub, before, by.Epoch, t.Session == sub.latest && t.Received(sub.creditVersion) > received)
+	s.tellOwner(sub, before, by.Epoch)
 }
 
 // charge takes billed bytes from the balance, if they were carried under the present one.
@@ -189,6 +185,7 @@ func (s *State) CodeBooks(c *wire.Codec) {
 		c.MakeRoom()
 		sub := s.subscribers.at(row)
 		wire.Int(c, &sub.reported)
+		wire.Int(c, &sub.admitted)
 		wire.Int(c, &sub.writtenOff)
 		wire.Int(c, &sub.arrears)
 		if c.Reading() {

@@ -93,8 +93,10 @@ func (x holding) received(bytes uint64) session.Count {
 	return session.Count{Account: x.account(), Kind: session.Received, Bytes: bytes}
 }
 
+// count is a reading in which the phone and the replica agree on the spend.
 func (h *till) count(by holding, spent uint64, counts ...session.Count) {
 	spend := session.Spend{CreditVersion: by.Profile.CreditVersion, Bytes: spent}
+	counts = append(counts, session.Count{Account: by.account(), Kind: session.Spent, Bytes: spent})
 	h.Counts(by.shard, &peer.Counts{Ref: by.Ref(), IMSI: by.IMSI, Warrant: by.Warrant, Spent: spend, Counts: counts})
 }
 

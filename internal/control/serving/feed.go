@@ -12,9 +12,9 @@ import (
 func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 	switch f := entry.(type) {
 	case *peer.Own:
-		s.add(Held{Phase: Serving, Context: f.Context, Ticket: f.Ticket, Received: f.Received})
+		s.add(Held{Phase: Serving, Context: f.Context, Ticket: f.Ticket})
 	case *peer.Stage:
-		s.add(Held{Phase: Staged, Context: f.Context, Digest: f.Digest, Source: f.Source, Received: f.Received})
+		s.add(Held{Phase: Staged, Context: f.Context, Digest: f.Digest, Source: f.Source})
 	case *peer.Granted:
 		if e := s.in(Serving, f.Ref); e != nil {
 			e.asked, e.Grant, e.NextTicket = false, f.Grant, f.Ticket
@@ -23,17 +23,14 @@ func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 	case *peer.Wake:
 		if e := s.in(Staged, f.Ref); e != nil {
 			e.Phase, e.Ticket = Serving, f.Ticket
-			e.Spent, e.Received = e.Spent.Max(f.Spent), max(e.Received, f.Received)
+			e.Spent = e.Spent.Max(f.Spent)
 			s.tally.activations++
 			s.edge.Hold(e.Held)
 		}
 	case *peer.Update:
 		// After a release the source quotes no newer profile: the target may not have it yet.
 		if e := s.sessions.Get(f.ID); e != nil && e.Phase <= Serving {
-			if f.Profile.CreditVersion != e.Profile.CreditVersion {
-				e.Received = 0
-			}
-			e.Profile, e.Spent, e.Received = f.Profile, e.Spent.Max(f.Spent), max(e.Received, f.Received)
+			e.Profile, e.Spent = f.Profile, e.Spent.Max(f.Spent)
 			s.edge.Hold(e.Held)
 		}
 	case *peer.Recall:

@@ -41,28 +41,21 @@ func (s *State) saveReadings(c *Readings) {
 func (s *State) saveReading(r *session.Reading) {
 	e := s.sessions.Get(r.ID)
 	own := peer.Counts{Ref: r.Ref, IMSI: r.IMSI, Warrant: r.Warrant, Spent: r.Spent}
-	learnt := false
 	if e != nil {
-		learnt = e.raiseSpent(r.Spent)
+		if e.raiseSpent(r.Spent) {
+			s.edge.Hold(e.Held)
+		}
 		own.Spent = e.Spent
 	}
 	for _, n := range r.Counts {
 		switch {
-		case n.Session.Home() != r.ID.Home():
-			if n.Kind == session.Receipt {
-				s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})
-			}
-		case e == nil || n.Kind != session.Received || n.Account != e.account():
+		case n.Session.Home() == r.ID.Home():
 			own.Counts = append(own.Counts, n)
-		case n.Bytes > e.Received:
-			e.Received, learnt = n.Bytes, true
-			own.Counts = append(own.Counts, n)
+		case n.Kind == session.Receipt:
+			s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})
 		}
 	}
-	if learnt {
-		s.edge.Hold(e.Held)
-	}
-	if len(own.Counts) == 0 && (learnt || e == nil && r.Spent.Bytes > 0) {
+	if len(own.Counts) == 0 && r.Spent.Bytes > 0 {
 		s.passOn(r.ID.Home(), &own)
 	}
 	for part := range slices.Chunk(own.Counts, peer.MaxCounts) {
@@ -76,10 +69,6 @@ func (s *State) passOn(home session.ShardID, counts *peer.Counts) {
 	s.streams.To(countsKey(home)).Append(s.scratch, stream.Options{})
 }
 
-func (e *entry) account() session.Account {
-	return session.Account{Session: e.ID, Credit: e.Profile.CreditVersion}
-}
-
 // raiseSpent reports whether a spend was news. One under a credit version that
 // the home has not issued would hide all true spending, so only the present one counts.
 func (e *entry) raiseSpent(spent session.Spend) bool {
@@ -88,12 +77,4 @@ func (e *entry) raiseSpent(spent session.Spend) bool {
 		e.Spent = e.Spent.Max(spent)
 	}
 	return e.Spent != before
-}
-
-// CodeReceived writes or reads each session's Received, once Code has done the rest.
-func (s *State) CodeReceived(c *wire.Codec) {
-	for _, e := range s.list {
-		c.MakeRoom()
-		wire.Int(c, &e.Received)
-	}
 }

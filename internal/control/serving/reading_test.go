@@ -31,7 +31,7 @@ func (r *meterRig) Tell(session.ID, wire.Coder) {}
 func newMeterRig() *meterRig {
 	r := &meterRig{}
 	r.State = New(3<<16, &stream.Set{}, r)
-	r.Feed(&peer.Own{Context: metered, Received: 50}, 1)
+	r.Feed(&peer.Own{Context: metered}, 1)
 	r.holds = 0
 	return r
 }
@@ -51,7 +51,7 @@ func received(credit session.Version, bytes uint64) session.Count {
 	return session.Count{Account: session.Account{Session: metered.ID, Credit: credit}, Kind: session.Received, Bytes: bytes}
 }
 
-func TestOnlyNewsReachesTheReplicasAndTheHome(t *testing.T) {
+func TestOnlyAHigherSpendReachesTheReplicas(t *testing.T) {
 	r := newMeterRig()
 	r.save(session.Spend{}, received(2, 50))
 	r.save(session.Spend{CreditVersion: 2, Bytes: 300}, received(2, 200))
@@ -59,7 +59,7 @@ func TestOnlyNewsReachesTheReplicasAndTheHome(t *testing.T) {
 	r.save(session.Spend{CreditVersion: 2, Bytes: 100}, received(2, 60))
 	r.save(session.Spend{CreditVersion: 2, Bytes: 400})
 	entries := r.passedOn(ownHome)
-	if r.holds != 2 || r.held.Received != 200 || r.held.Spent.Bytes != 400 || len(entries) != 2 || entries[1].Spent.Bytes != 400 {
+	if r.holds != 2 || r.held.Spent.Bytes != 400 || len(entries) != 5 || entries[3].Spent.Bytes != 300 || entries[4].Spent.Bytes != 400 {
 		t.Errorf("%d holds, the last %+v, and %d entries", r.holds, r.held, len(entries))
 	}
 }
@@ -68,23 +68,8 @@ func TestASpendUnderAnInventedCreditVersionHidesNothing(t *testing.T) {
 	r := newMeterRig()
 	r.save(session.Spend{CreditVersion: 2, Bytes: 300})
 	r.save(session.Spend{CreditVersion: 9}, received(9, 500))
-	if r.held.Spent.Under(2) != 300 || r.held.Received != 50 {
+	if r.held.Spent.Under(2) != 300 {
 		t.Errorf("it holds %+v", r.held)
-	}
-}
-
-func TestReceivedStartsAgainUnderANewCreditVersion(t *testing.T) {
-	r, profile := newMeterRig(), metered.Profile
-	profile.Version++
-	r.Feed(&peer.Update{ID: metered.ID, Profile: profile, Received: 40}, 2)
-	if r.held.Received != 50 {
-		t.Fatalf("a top-up has made it %d", r.held.Received)
-	}
-	profile.CreditVersion++
-	r.Feed(&peer.Update{ID: metered.ID, Profile: profile}, 3)
-	r.save(session.Spend{}, received(2, 900))
-	if r.held.Received != 0 || len(r.passedOn(ownHome)) != 1 {
-		t.Errorf("it is %d, and %d entries were passed on", r.held.Received, len(r.passedOn(ownHome)))
 	}
 }
 
@@ -107,9 +92,9 @@ func TestEachCountGoesToItsOwnSessionsHomeEvenAfterADrop(t *testing.T) {
 
 func TestAWakeBringsAStagedSessionUpToDate(t *testing.T) {
 	r := newMeterRig()
-	r.Feed(&peer.Stage{Context: metered, Received: 10}, 2)
-	r.Feed(&peer.Wake{Ref: metered.Ref(), Spent: session.Spend{CreditVersion: 2, Bytes: 900}, Received: 700}, 3)
-	if r.held.Phase != Serving || r.held.Spent.Bytes != 900 || r.held.Received != 700 {
+	r.Feed(&peer.Stage{Context: metered}, 2)
+	r.Feed(&peer.Wake{Ref: metered.Ref(), Spent: session.Spend{CreditVersion: 2, Bytes: 900}}, 3)
+	if r.held.Phase != Serving || r.held.Spent.Bytes != 900 {
 		t.Errorf("it holds %+v", r.held)
 	}
 }

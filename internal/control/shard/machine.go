@@ -307,9 +307,6 @@ func (m *machine) code(c *wire.Codec) {
 	if m.home != nil && (!c.Reading() || c.More()) {
 		m.home.CodeSilent(c)
 	}
-	if !c.Reading() || c.More() {
-		m.serving.CodeReceived(c)
-	}
 	if m.home != nil && (!c.Reading() || c.More()) {
 		m.home.CodeBooks(c)
 	}

@@ -104,15 +104,9 @@ func TestAReadingIsAcknowledgedWhereItWasHandedInAndExportedWithinSeconds(t *tes
 		t.Errorf("%d bytes exported, with %d records waiting", down, w.waiting())
 	}
 	for _, r := range w.replicas {
-		if r.held[homeA].Received != 5000 || slices.Equal(r.counted, []uint32{7}) != (r == from) {
-			t.Errorf("%v holds %d, and has acknowledged %v", r.id, r.held[homeA].Received, r.counted)
+		if r.held[homeA].Spent.Bytes != 5000 || slices.Equal(r.counted, []uint32{7}) != (r == from) {
+			t.Errorf("%v holds %d, and has acknowledged %v", r.id, r.held[homeA].Spent.Bytes, r.counted)
 		}
-	}
-	restored := replicated{from.Shard}
-	clear(from.held)
-	err := restored.Restore(restored.Snapshot())
-	if err != nil || from.held[homeA].Received != 5000 {
-		t.Errorf("a snapshot gives %d: %v", from.held[homeA].Received, err)
 	}
 }
 
@@ -218,7 +212,8 @@ func TestAWriteOffWaitsForACutOffCoreAndThenReachesTheOwner(t *testing.T) {
 	w.lost = func(a, b session.NodeID) bool {
 		return a.Shard() != b.Shard() && (a.Shard() == homeB || b.Shard() == homeB)
 	}
-	from.SaveReading(session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Warrant: h.Warrant, Spent: session.Spend{CreditVersion: 1, Bytes: 100_000}})
+	spent := session.Count{Account: session.Account{Session: h.ID, Credit: 1}, Kind: session.Spent, Bytes: 100_000}
+	from.SaveReading(session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Warrant: h.Warrant, Counts: []session.Count{spent}})
 	w.runGateway(30 * time.Second)
 	if from.held[homeA].Profile != h.Profile {
 		t.Fatalf("it is served under %+v", from.held[homeA].Profile)

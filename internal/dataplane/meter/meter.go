@@ -3,7 +3,7 @@
 // The bill is made from the counts of last receivers, so a Meter counts nothing that an honest phone's report
 // would not. It keeps that report until it is saved, so that two parties know each byte. And it holds a
 // dishonest phone to its plan (policy.go), to its balance (credit.go) and to the downlink that it has
-// acknowledged (floor.go). It is pure: the time is passed in.
+// acknowledged (downlink.go). It is pure: the time is passed in.
 package meter
 
 import (
@@ -37,48 +37,39 @@ const (
 type Meter struct {
 	profile      session.Profile
 	credit       Credit
-	floor        floor
+	downlink     downlink
 	policy       policy
 	repeats      uint8
 	crossedBytes uint64
 	unsaved      bool
 
-	id           session.ID
-	received     uint64 // the phone's word, for the present account
-	logged       uint64 // the log's
-	sentToPhones uint64
-	report       uint32          // the number of the phone's latest
-	others       []session.Count // in that report: receipts, and counts of earlier accounts
+	toPhones byClass
+	report   uint32          // the number of the phone's latest
+	counts   []session.Count // in that report
 }
 
 // New returns the Meter of a session as the log has it.
 func New(h *session.Held) Meter {
-	m := Meter{id: h.ID, profile: h.Profile, floor: newFloor()}
+	m := Meter{profile: h.Profile}
 	m.Follow(h)
 	return m
 }
 
-// Follow takes in the log's profile and figures. Call Reading first if the credit version is new.
+// Follow takes in the log's profile and spend. Call Reading first if the credit version is new.
 func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
-		m.received, m.logged, m.crossedBytes = 0, 0, 0
-		m.floor.restart()
+		m.crossedBytes = 0
+		m.downlink.restart()
 	}
-	m.profile, m.logged = h.Profile, max(m.logged, h.Received)
-	m.Inherit(h.Spent, h.Received)
+	m.profile = h.Profile
+	m.Inherit(h.Spent)
 }
 
-// Inherit takes in what another replica or owner knows of the present account.
-func (m *Meter) Inherit(spent session.Spend, received uint64) {
-	m.credit.Merge(&m.profile, spent)
-	m.floor.raise(received)
-}
+// Inherit takes in what another replica or owner knows to have been spent.
+func (m *Meter) Inherit(spent session.Spend) { m.credit.Merge(&m.profile, spent) }
 
 // Spent returns the most that the session is known to have spent.
 func (m *Meter) Spent() session.Spend { return m.credit.Spent }
-
-// Received returns the downlink that the present account owes for.
-func (m *Meter) Received() uint64 { return max(m.received, m.logged, m.floor.bytes()) }
 
 // Dry reports whether the credit has run out.
 func (m *Meter) Dry() bool { return m.credit.Dry(&m.profile) }
@@ -100,7 +91,7 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 		outcome = m.pay(p.Size)
 	}
 	if outcome == Carried && toPhone {
-		m.sentToPhones += uint64(p.Size)
+		m.toPhones[p.Class] += uint64(p.Size)
 		m.unsaved = true
 	}
 	return outcome
@@ -110,7 +101,7 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 // of it at once, each on what it sends. The phone then refuses that downlink, so its own packets have been paid for.
 func (m *Meter) crossed(bytes int) bool {
 	total := m.crossedBytes + uint64(bytes)
-	if !m.Dry() || total > min(m.floor.outstanding(), maxCrossed) {
+	if !m.Dry() || total > min(m.downlink.outstanding(), maxCrossed) {
 		return false
 	}
 	m.crossedBytes = total
@@ -119,7 +110,7 @@ func (m *Meter) crossed(bytes int) bool {
 
 // Downlink judges a packet for the phone.
 func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
-	if m.floor.full() {
+	if m.downlink.unacknowledged() >= MaxUnacknowledged {
 		return Unacknowledged
 	}
 	if m.Dry() || !m.policy.admits(now, &m.profile, down, p) {
@@ -127,13 +118,13 @@ func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 	}
 	outcome := m.pay(p.Size)
 	if outcome == Carried {
-		m.floor.send(p.Size)
+		m.downlink.send(p)
 	}
 	return outcome
 }
 
 // WantsReport reports whether so much is unacknowledged that the phone should be asked for a report.
-func (m *Meter) WantsReport() bool { return m.floor.filling() }
+func (m *Meter) WantsReport() bool { return m.downlink.unacknowledged() >= MaxUnacknowledged/2 }
 
 func (m *Meter) pay(bytes int) Outcome {
 	if m.Dry() {
@@ -149,57 +140,44 @@ func (m *Meter) pay(bytes int) Outcome {
 
 // Report takes a phone's report. counter is that of the last record which this replica has sent the phone.
 func (m *Meter) Report(r *radio.Report, counter uint32) {
-	m.floor.acknowledge(r.Acknowledged, counter)
+	m.downlink.acknowledge(r.Acknowledged, counter)
 	m.credit.Merge(&m.profile, r.Spent)
 	if r.Number < m.report {
 		return
 	}
-	m.report, m.others, m.unsaved = r.Number, m.others[:0], true
-	for _, n := range r.Counts {
-		switch {
-		case n.Same(m.receivedCount()):
-			m.received = max(m.received, n.Bytes)
-			m.floor.raise(n.Bytes)
-		case n.Same(m.sentCount()):
-			m.sentToPhones = max(m.sentToPhones, n.Bytes)
-		default:
-			m.others = append(m.others, n)
-		}
-	}
-}
-
-func (m *Meter) receivedCount() session.Count {
-	return session.Count{Account: session.Account{Session: m.id, Credit: m.profile.CreditVersion}, Kind: session.Received, Bytes: m.Received()}
-}
-
-func (m *Meter) sentCount() session.Count {
-	return session.Count{Account: session.Account{Session: m.id}, Kind: session.SentToPhones, Bytes: m.sentToPhones}
+	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
 }
 
 // Unsaved reports whether a Reading would tell the log something.
 func (m *Meter) Unsaved() bool { return m.unsaved }
 
-// Covered reports whether the log has the downlink already, from another replica.
-func (m *Meter) Covered() bool { return m.Received() <= m.logged && len(m.others) == 0 }
-
-// InDebt reports whether the phone has acknowledged more downlink than it, or the log, has counted.
-func (m *Meter) InDebt() bool { return m.floor.bytes() > max(m.received, m.logged) }
-
-// Urgent reports whether the reading should not wait its turn: the credit is gone, or it holds counts that are final.
-func (m *Meter) Urgent() bool {
-	final := func(n session.Count) bool { return n.Kind != session.Receipt }
-	return m.unsaved && (m.Dry() || len(m.others) > radio.MaxCounts/2 || slices.ContainsFunc(m.others, final))
+// Urgent reports whether the reading should not wait its turn: the credit is gone, or it holds many counts, or some that are final.
+func (m *Meter) Urgent(id session.ID) bool {
+	final := func(n session.Count) bool {
+		switch n.Kind {
+		case session.Received:
+			return n.Account != session.Account{Session: id, Credit: m.profile.CreditVersion}
+		case session.SentToPhones:
+			return n.Session != id
+		}
+		return n.Kind == session.Spent
+	}
+	return m.unsaved && (m.Dry() || len(m.counts) > radio.MaxCounts/2 || slices.ContainsFunc(m.counts, final))
 }
 
-// Reading returns what the log should be told, and takes it as told.
-func (m *Meter) Reading(h *session.Held) session.Reading {
-	counts := append(make([]session.Count, 0, len(m.others)+2), m.others...)
-	if m.Received() > m.logged {
-		counts = append(counts, m.receivedCount())
+// Reading returns what the log should be told by one of the shard's replicas, and takes it as told.
+func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
+	counts := slices.Clone(m.counts)
+	account := session.Account{Session: h.ID, Credit: m.profile.CreditVersion}
+	witness := func(kind session.CountKind, share, bytes uint64) {
+		if bytes > 0 {
+			counts = append(counts, session.Count{Account: account, Kind: kind, Receiver: share, Bytes: bytes})
+		}
 	}
-	if m.sentToPhones > 0 {
-		counts = append(counts, m.sentCount())
-	}
+	witness(session.Acknowledged, session.VoiceShare, m.downlink.taken(frame.Voice))
+	witness(session.Acknowledged, session.DataShare(replica), m.downlink.taken(frame.Data))
+	witness(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
+	witness(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	m.unsaved = false
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }

@@ -70,12 +70,12 @@ func (b *bearer) crypto() radio.Cipher {
 	return b.cipher
 }
 
-// figures returns the most that this replica knows the session to have spent and received.
-func (b *bearer) figures() (session.Spend, uint64) {
+// spent returns the most that this replica knows the session to have spent.
+func (b *bearer) spent() session.Spend {
 	if b.traffic == nil {
-		return b.Spent, b.Received
+		return b.Spent
 	}
-	return b.traffic.meter.Spent(), b.traffic.meter.Received()
+	return b.traffic.meter.Spent()
 }
 
 // serves reports whether this replica may act as the session's owner now.
@@ -217,6 +217,5 @@ func (p *Path) log(b *bearer) {
 		return
 	}
 	b.logAt = p.now().Add(logEvery)
-	spent, _ := b.figures()
-	p.control.Activated(b.Ref(), b.Ticket, b.Radio, spent)
+	p.control.Activated(b.Ref(), b.Ticket, b.Radio, b.spent())
 }

@@ -109,32 +109,25 @@ func (p *Path) tellStopped(b *bearer) {
 	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Lull: lull})
 }
 
-// pass vouches for the session's figures to whoever is shown it under that epoch.
+// pass vouches for the session's spend to whoever is shown it under that epoch.
 func (b *bearer) pass(under session.Epoch) radio.Pass {
-	pass := radio.Pass{Ticket: b.NextTicket, Account: b.Profile.CreditVersion}
-	pass.Spent, pass.Received = b.figures()
-	if !b.Profile.Prepaid {
-		pass.Spent = session.Spend{}
+	pass := radio.Pass{Ticket: b.NextTicket}
+	if b.Profile.Prepaid {
+		pass.Spent = b.spent()
 	}
 	pass.Voucher = b.VoucherKey.Vouch(under, pass.Spent)
-	pass.ReceivedVoucher = b.VoucherKey.VouchReceived(under, pass.Account, pass.Received)
 	return pass
 }
 
 func (b *bearer) vouchedFor(pass *radio.Pass) bool {
-	return b.Source != 0 && session.Same(pass.Voucher, b.VoucherKey.Vouch(b.Epoch, pass.Spent)) &&
-		session.Same(pass.ReceivedVoucher, b.VoucherKey.VouchReceived(b.Epoch, pass.Account, pass.Received))
+	return b.Source != 0 && session.Same(pass.Voucher, b.VoucherKey.Vouch(b.Epoch, pass.Spent))
 }
 
-// inherit takes in the source's figures, and the phone's own count of its spending.
+// inherit takes in the source's count of the spending, and the phone's own.
 func (b *bearer) inherit(pass *radio.Pass, claimed session.Spend) {
-	received := pass.Received
-	if pass.Account != b.Profile.CreditVersion {
-		received = 0
-	}
 	spent := pass.Spent.Max(claimed)
-	if received > b.Received || b.Profile.Prepaid && spent.Max(b.Spent) != b.Spent {
-		b.active().meter.Inherit(spent, received)
+	if b.Profile.Prepaid && spent.Max(b.Spent) != b.Spent {
+		b.active().meter.Inherit(spent)
 	}
 }
 

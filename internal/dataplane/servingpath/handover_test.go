@@ -20,7 +20,6 @@ func TestOnlyTheTicketWithItsVouchersWakesAGrant(t *testing.T) {
 		"no ticket":         {func(p *radio.Pass) { p.Ticket = session.Ticket{} }, false},
 		"another ticket":    {func(p *radio.Pass) { p.Ticket = ticketKey.Ticket(2, there) }, false},
 		"another spend":     {func(p *radio.Pass) { p.Spent.Bytes++ }, false},
-		"another downlink":  {func(p *radio.Pass) { p.Received++ }, false},
 	} {
 		r := newRig(0)
 		h := r.hold(0, session.Staged)

@@ -202,7 +202,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 	status, ok := m.(*radio.Status)
 	if ok {
 		status.Address, status.Profile = b.Address, b.Profile
-		status.Spent, _ = b.figures()
+		status.Spent = b.spent()
 	}
 	h, ok := p.header(b, radio.KindSignal)
 	if ok {

@@ -19,11 +19,14 @@ const (
 	urgentEvery = 200 * time.Millisecond
 	// reporting is how lately a report must have come for another to be expected.
 	reporting = 2 * time.Second
+	// maxDeferrals is how many of its turns in a row a call's second replica lets pass.
+	maxDeferrals = 5
 )
 
 // reading is a meter's progress towards the log.
 type reading struct {
 	queued     bool // in Path.readings
+	deferrals  uint8
 	savedAt    mono.Time
 	reportedAt mono.Time
 }
@@ -40,7 +43,7 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 		p.signal(b, &radio.Status{})
 	}
 	t.reportedAt = p.now()
-	urgent := m.Overdue || b.Phase != session.Serving || t.meter.InDebt() || t.meter.Urgent() && p.first(b)
+	urgent := m.Overdue || b.Phase != session.Serving || t.meter.Urgent(b.ID) && p.first(b)
 	if urgent && !p.within(urgentEvery, t.savedAt) {
 		p.save(b)
 	}
@@ -55,7 +58,8 @@ func (p *Path) saveLater(b *bearer) {
 	}
 }
 
-// readingDue saves a reading. A call's second replica leaves that to the first, unless the phone has fallen silent and the log still lacks it.
+// readingDue saves a reading. A call's second replica leaves that to the first, unless the phone
+// has fallen silent. It does so only for a while, since a phone could tell each replica that it is the second.
 func (p *Path) readingDue(due timer) {
 	b, t := due.b, due.b.traffic
 	if t == nil {
@@ -63,18 +67,18 @@ func (p *Path) readingDue(due timer) {
 	}
 	t.queued = false
 	second := b.replicas != 0 && !p.first(b)
-	switch {
-	case second && p.within(reporting, t.reportedAt):
+	if second && p.within(reporting, t.reportedAt) && t.deferrals < maxDeferrals {
+		t.deferrals++
 		p.saveLater(b)
-	case !second || !t.meter.Covered():
-		p.save(b)
+		return
 	}
+	p.save(b)
 }
 
 func (p *Path) save(b *bearer) {
 	if b.traffic != nil && b.traffic.meter.Unsaved() {
-		b.traffic.savedAt = p.now()
-		p.control.Save(b.traffic.meter.Reading(&b.Held))
+		b.traffic.savedAt, b.traffic.deferrals = p.now(), 0
+		p.control.Save(b.traffic.meter.Reading(&b.Held, p.links.Self.Replica()))
 	}
 }
 

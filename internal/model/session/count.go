@@ -20,6 +20,13 @@ const (
 	SentToPhones
 	// Receipt is the account's uplink that one other phone has taken.
 	Receipt
+	// Acknowledged is a replica's word for Received, under the epoch of its reading.
+	// The sum over the epochs and shares takes the place of a Received that is too low.
+	Acknowledged
+	// CarriedToPhones is likewise a replica's word for SentToPhones.
+	CarriedToPhones
+	// Spent is the phone's own count of its spending. Only that can be written off: a replica's includes copies.
+	Spent
 )
 
 // Count is a running count of bytes. Two readings of one count are merged by
@@ -28,9 +35,16 @@ type Count struct {
 	Account
 	Kind CountKind
 	// Receiver tells one Receipt of an account from another. The receiving phone draws it at random.
+	// In a replica's word it is the share: VoiceShare or a DataShare.
 	Receiver uint64
 	Bytes    uint64
 }
+
+// VoiceShare is the share of an epoch's traffic that is voice. Two replicas carry all of it, so their counts are of one share.
+const VoiceShare = 0
+
+// DataShare returns the share that is one replica's data, which no other carries.
+func DataShare(replica int) uint64 { return 1 + uint64(replica) }
 
 // Same reports whether two readings are of one count.
 func (n Count) Same(other Count) bool {
@@ -51,7 +65,7 @@ func (n *Count) Code(c *wire.Codec) {
 	wire.Int(c, &n.Bytes)
 }
 
-// Reading is what one replica's meter has for the log: a phone's report, raised to what the replica knows itself.
+// Reading is what one replica's meter has for the log: a phone's report, and the replica's own word.
 type Reading struct {
 	Ref     // under which the replica holds the session
 	IMSI    IMSI

@@ -17,7 +17,6 @@ func (p Phase) String() string { return [...]string{"staged", "serving", "releas
 type Held struct {
 	Phase Phase
 	Context
-	Received   uint64  // the downlink that is known to be billed under the profile's credit version
 	Ticket     Ticket  // of this epoch; unknown while Staged
 	Digest     Tag     // of Ticket
 	Source     ShardID // that is to release it to this core, if any

@@ -74,11 +74,6 @@ func (k *VoucherKey) Vouch(to Epoch, s Spend) Tag {
 	return derive(k[:], 'm', uint64(to)<<32|uint64(s.CreditVersion), s.Bytes)
 }
 
-// VouchReceived authenticates, for the owner of an epoch, the downlink that a session owes for under a credit version.
-func (k *VoucherKey) VouchReceived(to Epoch, credit Version, bytes uint64) Tag {
-	return derive(k[:], 'p', uint64(to)<<32|uint64(credit), bytes)
-}
-
 // NewWarrant derives a warrant from the homes' private key.
 func NewWarrant(homeKey *[32]byte, id ID, imsi IMSI, e Epoch, owner ShardID) Warrant {
 	w := derive(homeKey[:], 'w', uint64(id)^imsi.Hash(), uint64(e)<<32|uint64(owner))

@@ -21,17 +21,15 @@ type FeedEntry interface {
 
 // Own makes the receiver the owner, after an attach or a resumption.
 type Own struct {
-	Context  session.Context
-	Ticket   session.Ticket
-	Received uint64 // the downlink that the ledger knows of, under the profile's credit version
+	Context session.Context
+	Ticket  session.Ticket
 }
 
 // Stage gives the target a dormant grant.
 type Stage struct {
-	Context  session.Context
-	Digest   session.Tag // of its ticket
-	Source   session.ShardID
-	Received uint64
+	Context session.Context
+	Digest  session.Tag // of its ticket
+	Source  session.ShardID
 }
 
 // Granted gives the source the ticket of the grant that it asked for. With no grant, it means "ask later".
@@ -42,20 +40,18 @@ type Granted struct {
 }
 
 // Wake is the home's word that a dormant grant is now the owner. No voucher comes
-// with it, so it says what the ledger has learnt since the grant was staged.
+// with it, so it says what the ledger now knows to have been spent.
 type Wake struct {
 	session.Ref
-	Ticket   session.Ticket
-	Spent    session.Spend
-	Received uint64
+	Ticket session.Ticket
+	Spent  session.Spend
 }
 
-// Update carries a profile, and what the ledger knows to have been spent and received.
+// Update carries a profile, and what the ledger knows to have been spent.
 type Update struct {
-	ID       session.ID
-	Profile  session.Profile
-	Spent    session.Spend
-	Received uint64
+	ID      session.ID
+	Profile session.Profile
+	Spent   session.Spend
 }
 
 // Recall asks the owner to surrender.
@@ -109,7 +105,6 @@ func (e *Close) Session() session.ID { return e.ID }
 func (e *Own) Code(c *wire.Codec) {
 	e.Context.Code(c)
 	c.Fixed(e.Ticket[:])
-	codeReceived(c, &e.Received)
 }
 
 // Code implements wire.Coder.
@@ -117,7 +112,6 @@ func (e *Stage) Code(c *wire.Codec) {
 	e.Context.Code(c)
 	c.Fixed(e.Digest[:])
 	wire.Int(c, &e.Source)
-	codeReceived(c, &e.Received)
 }
 
 // Code implements wire.Coder.
@@ -131,9 +125,13 @@ func (e *Granted) Code(c *wire.Codec) {
 func (e *Wake) Code(c *wire.Codec) {
 	e.Ref.Code(c)
 	c.Fixed(e.Ticket[:])
-	if extended(c, e.Spent != session.Spend{} || e.Received != 0) {
+	// The first release's entries end here.
+	hasSpent := e.Spent != session.Spend{}
+	if hasSpent || c.Reading() && c.More() {
+		c.Bool(&hasSpent)
+	}
+	if hasSpent {
 		e.Spent.Code(c)
-		wire.Int(c, &e.Received)
 	}
 }
 
@@ -142,21 +140,6 @@ func (e *Update) Code(c *wire.Codec) {
 	wire.Int(c, &e.ID)
 	e.Profile.Code(c)
 	e.Spent.Code(c)
-	codeReceived(c, &e.Received)
-}
-
-// extended codes whether an entry goes on past where those of the first release end.
-func extended(c *wire.Codec, goesOn bool) bool {
-	if goesOn || c.Reading() && c.More() {
-		c.Bool(&goesOn)
-	}
-	return goesOn
-}
-
-func codeReceived(c *wire.Codec, received *uint64) {
-	if extended(c, *received != 0) {
-		wire.Int(c, received)
-	}
 }
 
 // Code implements wire.Coder.

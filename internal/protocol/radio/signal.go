@@ -18,10 +18,6 @@ type Pass struct {
 	Ticket  session.Ticket // zero when the target is to wait for the home's word
 	Spent   session.Spend
 	Voucher session.Tag // for Spent
-	// Received is the downlink that the session owes for under the credit version Account.
-	Received        uint64
-	Account         session.Version
-	ReceivedVoucher session.Tag
 }
 
 // Code implements wire.Coder.
@@ -29,9 +25,6 @@ func (p *Pass) Code(c *wire.Codec) {
 	c.Fixed(p.Ticket[:])
 	p.Spent.Code(c)
 	c.Fixed(p.Voucher[:])
-	wire.Int(c, &p.Received)
-	wire.Int(c, &p.Account)
-	c.Fixed(p.ReceivedVoucher[:])
 }
 
 // Activate shows a core the phone's pass and asks for a Status. It is also the

@@ -54,10 +54,9 @@ func (f sendTo) Send(to netip.AddrPort, data []byte) { f(to, data) }
 
 func TestTargetChecksTheTicketAndTheVoucher(t *testing.T) {
 	for name, alter := range map[string]func(*radio.Pass){
-		"unaltered":     func(*radio.Pass) {},
-		"ticket":        func(p *radio.Pass) { p.Ticket[0] ^= 1 },
-		"less spent":    func(p *radio.Pass) { p.Spent.Bytes-- },
-		"less received": func(p *radio.Pass) { p.Received-- },
+		"unaltered":  func(*radio.Pass) {},
+		"ticket":     func(p *radio.Pass) { p.Ticket[0] ^= 1 },
+		"less spent": func(p *radio.Pass) { p.Spent.Bytes-- },
 	} {
 		stage(t, name, 2, usual(), func(s scene) {
 			a, air := s.attached(planeA), s.startRecording()

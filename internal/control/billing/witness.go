@@ -1,0 +1,96 @@
+package billing
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+const (
+	// keptShares is how many shares a tab remembers, unless they are all of its latest epoch.
+	keptShares = 8
+	// maxShare is above that of any replica.
+	maxShare = 16
+)
+
+// witnessed is bytes that both a phone and its replicas count. The phone's count is the exact one. The
+// replicas' sum stays below it if the phone is honest, and takes its place if the phone says less.
+type witnessed struct{ byPhone, byReplicas uint64 }
+
+func (w *witnessed) bytes() uint64 { return max(w.byPhone, w.byReplicas) }
+
+// shares is the greatest reading of each part of the replicas' sums. Only the latest
+// epochs' are kept. Earlier ones are ignored from then on, which only a lying phone gains by.
+type shares struct {
+	since session.Epoch
+	list  []share
+}
+
+type share struct {
+	epoch  session.Epoch
+	credit session.Version
+	kind   session.CountKind
+	index  uint8
+	bytes  uint64
+}
+
+// witness merges a phone's or a replica's count, and returns by how much that has raised w.
+func (t *Tab) witness(w *witnessed, n session.Count, by Source) uint64 {
+	before := w.bytes()
+	switch {
+	case n.Kind == session.Received || n.Kind == session.SentToPhones:
+		t.raise(&w.byPhone, n.Bytes, by)
+	case by.Epoch >= t.shares.since && n.Receiver < maxShare:
+		part := t.shares.find(share{epoch: by.Epoch, credit: n.Credit, kind: n.Kind, index: uint8(n.Receiver)})
+		w.byReplicas = min(w.byReplicas+t.raise(&part.bytes, n.Bytes, by), MaxCount)
+		t.shares.trim()
+	}
+	return w.bytes() - before
+}
+
+// raise merges a reading into a count, and returns by how much that rose.
+func (t *Tab) raise(count *uint64, reading uint64, by Source) uint64 {
+	rise := t.Arrears.Admit(reading-min(reading, *count), by.Owner)
+	*count += rise
+	return rise
+}
+
+// find returns the share of that name, which it adds if need be. The list is in order of epoch.
+func (s *shares) find(name share) *share {
+	place := 0
+	for i, other := range s.list {
+		other.bytes = 0
+		if other == name {
+			return &s.list[i]
+		}
+		if other.epoch <= name.epoch {
+			place = i + 1
+		}
+	}
+	s.list = slices.Insert(s.list, place, name)
+	return &s.list[place]
+}
+
+func (s *shares) trim() {
+	for len(s.list) > keptShares && s.list[0].epoch < s.list[len(s.list)-1].epoch {
+		s.since = s.list[0].epoch + 1
+		s.list = slices.DeleteFunc(s.list, func(old share) bool { return old.epoch < s.since })
+	}
+}
+
+func (w *witnessed) code(c *wire.Codec) {
+	wire.Int(c, &w.byPhone)
+	wire.Int(c, &w.byReplicas)
+}
+
+func (s *shares) code(c *wire.Codec) {
+	wire.Int(c, &s.since)
+	wire.List(c, &s.list, func(x *share, c *wire.Codec) {
+		wire.Int(c, &x.epoch)
+		wire.Int(c, &x.credit)
+		wire.Int(c, &x.kind)
+		wire.Int(c, &x.index)
+		wire.Int(c, &x.bytes)
+	})
+}

@@ -1,0 +1,56 @@
+package meter
+
+import "baton/internal/protocol/frame"
+
+const (
+	// MaxUnacknowledged is how much downlink a replica sends before it waits for the phone.
+	MaxUnacknowledged = 256 << 10
+	// slack covers the copies that this replica sent and the phone already had from another.
+	slack = 32 << 10
+)
+
+// byClass is bytes of each class.
+type byClass [frame.Classes]uint64
+
+func (b *byClass) total() uint64 { return b[frame.Voice] + b[frame.Data] }
+
+// downlink is what this replica has sent the phone, and how much of that the phone has acknowledged.
+//
+// The phone acknowledges records by their counter, and one that acknowledges nothing is soon sent nothing. So
+// whatever count it gives, it has taken about this much. That is never more than an honest phone's count,
+// unless the radio loses packets.
+type downlink struct {
+	sent, acknowledged byClass
+	earlier            byClass // of sent, those under earlier accounts
+	markSent           byClass // as of the record markCounter
+	markCounter        uint32
+}
+
+func (d *downlink) send(p *frame.Packet) { d.sent[p.Class] += uint64(p.Size) }
+
+func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowledged.total() }
+
+// outstanding returns what has been sent under the present account and not acknowledged.
+func (d *downlink) outstanding() uint64 {
+	return d.sent.total() - max(d.acknowledged.total(), d.earlier.total())
+}
+
+// restart begins a new account.
+func (d *downlink) restart() { d.earlier = d.sent }
+
+// taken returns the least that the phone has taken of a class under the present account.
+func (d *downlink) taken(class frame.Class) uint64 {
+	return d.acknowledged[class] - min(d.acknowledged[class], d.earlier[class]+slack)
+}
+
+// acknowledge takes the phone's word that it has heard up to a record. latest is the last record sent.
+// Only one earlier record's bytes are remembered, so an acknowledgement may take the next to count in full.
+func (d *downlink) acknowledge(heard, latest uint32) {
+	if heard >= latest {
+		d.markSent = d.sent
+	} else if heard < d.markCounter {
+		return
+	}
+	d.acknowledged = d.markSent
+	d.markSent, d.markCounter = d.sent, latest
+}

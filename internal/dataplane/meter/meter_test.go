@@ -1,0 +1,241 @@
+package meter
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// replica is a Meter, and the records that it has sent the phone.
+type replica struct {
+	Meter
+	held    session.Held
+	now     mono.Time
+	counter uint32
+	reports uint32
+}
+
+func newReplica(allowance uint64) *replica {
+	r := &replica{now: 1}
+	r.held.ID = 7
+	r.held.Profile = session.Profile{
+		Version: 1, CreditVersion: 1, Service: session.Service{Voice: true, Data: true}, Prepaid: allowance > 0, AllowanceBytes: allowance,
+	}
+	r.Meter = New(&r.held)
+	return r
+}
+
+func (r *replica) down(class frame.Class, size int) Outcome {
+	outcome := r.Downlink(r.now, &frame.Packet{Class: class, Size: size})
+	if outcome == Carried {
+		r.counter++
+	}
+	return outcome
+}
+
+func (r *replica) up(class frame.Class, size int, repeat bool) Outcome {
+	return r.Uplink(r.now, &frame.Packet{Class: class, Size: size}, r.held.Profile.Version, repeat, true)
+}
+
+func (r *replica) hear(m radio.Report) {
+	r.reports++
+	m.Number = r.reports
+	r.Report(&m, r.counter)
+}
+
+// word returns the replica's own counts of a kind, by share.
+func (r *replica) word(kind session.CountKind) map[uint64]uint64 {
+	shares := map[uint64]uint64{}
+	for _, n := range r.Reading(&r.held, 2).Counts {
+		if n.Kind == kind && n.Credit == r.held.Profile.CreditVersion {
+			shares[n.Receiver] = n.Bytes
+		}
+	}
+	return shares
+}
+
+func (r *replica) newBalance() {
+	r.held.Profile.Version++
+	r.held.Profile.CreditVersion = r.held.Profile.Version
+	r.Follow(&r.held)
+}
+
+// The phone acknowledges whichever records it likes. The replica's word never exceeds what it had
+// sent up to one of them, and it never sends much more than its word.
+func TestTheReplicasWordFollowsWhatWasAcknowledged(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r, sentUpTo, heard := newReplica(0), []uint64{0}, uint32(0)
+		t.Repeat(map[string]func(*rapid.T){
+			"downlink": func(t *rapid.T) {
+				class, size := frame.Class(rapid.IntRange(0, 1).Draw(t, "class")), rapid.IntRange(20, session.MTU).Draw(t, "size")
+				for range rapid.IntRange(1, 150).Draw(t, "packets") {
+					if r.down(class, size) == Carried {
+						sentUpTo = append(sentUpTo, sentUpTo[len(sentUpTo)-1]+uint64(size))
+					}
+				}
+			},
+			"report": func(t *rapid.T) {
+				counter := rapid.Uint32Range(0, r.counter).Draw(t, "acknowledged")
+				heard = max(heard, counter)
+				r.hear(radio.Report{Acknowledged: counter})
+			},
+			"": func(t *rapid.T) {
+				word := r.word(session.Acknowledged)
+				billed := word[session.VoiceShare] + word[session.DataShare(2)]
+				if billed > sentUpTo[heard] || sentUpTo[r.counter]-billed > MaxUnacknowledged+session.MTU+2*slack {
+					t.Fatalf("%d bytes sent, %d acknowledged and %d billed", sentUpTo[r.counter], sentUpTo[heard], billed)
+				}
+			},
+		})
+	})
+}
+
+func TestAPhoneThatAcknowledgesNothingIsAskedAndThenSentNothing(t *testing.T) {
+	r, sent := newReplica(0), 0
+	for ; r.down(frame.Data, 1024) == Carried; sent += 1024 {
+		if r.WantsReport() != (sent+1024 >= MaxUnacknowledged/2) {
+			t.Fatalf("after %d bytes, it wants a report: %v", sent, r.WantsReport())
+		}
+	}
+	if sent != MaxUnacknowledged || r.down(frame.Voice, 80) != Unacknowledged {
+		t.Fatalf("it has stopped after %d bytes", sent)
+	}
+	r.hear(radio.Report{Acknowledged: r.counter})
+	if r.down(frame.Data, 1024) != Carried || r.word(session.Acknowledged)[session.DataShare(2)] != MaxUnacknowledged-slack {
+		t.Errorf("its word is %v", r.word(session.Acknowledged))
+	}
+}
+
+func TestDownlinkUnderAnOldBalanceIsNotCountedUnderTheNew(t *testing.T) {
+	r := newReplica(1 << 20)
+	for range 100 {
+		r.down(frame.Data, 1000)
+	}
+	r.newBalance()
+	for range 50 {
+		r.down(frame.Data, 1000)
+	}
+	r.hear(radio.Report{Acknowledged: r.counter})
+	if r.word(session.Acknowledged)[session.DataShare(2)] != 50_000-slack || r.Spent().Bytes != 50_000 {
+		t.Errorf("its word is %v, with %+v spent", r.word(session.Acknowledged), r.Spent())
+	}
+}
+
+// Whatever a phone sends and says, one replica carries no more than the allowance and its fixed margins.
+func TestALyingPhoneIsHeldToItsAllowance(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const allowance = 20_000
+		r, carried, repeats := newReplica(allowance), 0, 0
+		t.Repeat(map[string]func(*rapid.T){
+			"packets": func(t *rapid.T) {
+				size, way := rapid.IntRange(20, session.MTU).Draw(t, "size"), rapid.SampledFrom([]string{"down", "up", "repeat"}).Draw(t, "way")
+				for range rapid.IntRange(1, 30).Draw(t, "packets") {
+					switch {
+					case way == "down" && r.down(frame.Data, size) != Carried:
+					case way != "down" && r.up(frame.Data, size, way == "repeat") != Carried:
+					case way == "repeat" && repeats < maxRepeats:
+						repeats++
+					default:
+						carried += size
+					}
+				}
+			},
+			"report": func(t *rapid.T) {
+				spent := session.Spend{CreditVersion: session.Version(rapid.IntRange(0, 3).Draw(t, "credit")), Bytes: rapid.Uint64Range(0, 99).Draw(t, "spent")}
+				r.hear(radio.Report{Acknowledged: rapid.Uint32Range(0, r.counter+1).Draw(t, "acknowledged"), Spent: spent})
+			},
+			"": func(t *rapid.T) {
+				if carried > allowance+maxCrossed {
+					t.Fatalf("%d bytes are carried", carried)
+				}
+			},
+		})
+	})
+}
+
+func TestCreditStopsAtTheFirstPacketThatDoesNotFitUntilTheAllowanceChanges(t *testing.T) {
+	r := newReplica(1500)
+	got := [...]Outcome{r.up(frame.Data, 1000, false), r.up(frame.Data, 1000, false), r.up(frame.Data, 20, false), r.down(frame.Data, 20)}
+	if got != [...]Outcome{Carried, RanDry, Refused, Refused} || !r.Urgent(r.held.ID) {
+		t.Fatalf("got %v", got)
+	}
+	r.held.Profile.AllowanceBytes += 500
+	r.Follow(&r.held)
+	if r.up(frame.Data, 1000, false) != Carried || !r.Dry() {
+		t.Errorf("after a top-up, %+v is spent", r.Spent())
+	}
+}
+
+func TestUplinkToPhonesIsWitnessedByClassWithoutItsRepeats(t *testing.T) {
+	r := newReplica(0)
+	r.up(frame.Voice, 80, false)
+	r.up(frame.Voice, 80, true)
+	r.up(frame.Data, 500, false)
+	r.Uplink(r.now, &frame.Packet{Class: frame.Data, Size: 700}, 1, false, false)
+	word := r.word(session.CarriedToPhones)
+	if len(word) != 2 || word[session.VoiceShare] != 80 || word[session.DataShare(2)] != 500 {
+		t.Errorf("its word is %v", word)
+	}
+}
+
+func TestAReadingHasTheLatestReportAndIsUrgentOnlyForFinalCounts(t *testing.T) {
+	r := newReplica(0)
+	present := session.Count{Account: session.Account{Session: r.held.ID, Credit: 1}, Kind: session.Received, Bytes: 900}
+	r.Report(&radio.Report{Number: 5, Counts: []session.Count{present}}, 0)
+	r.Report(&radio.Report{Number: 4}, 0)
+	if !r.Unsaved() || r.Urgent(r.held.ID) {
+		t.Fatalf("unsaved is %v, and urgent %v", r.Unsaved(), r.Urgent(r.held.ID))
+	}
+	reading := r.Reading(&r.held, 0)
+	if reading.Report != 5 || len(reading.Counts) != 1 || reading.Counts[0] != present || r.Unsaved() {
+		t.Fatalf("got %+v", reading)
+	}
+	earlier, spent := present, present
+	earlier.Session, spent.Kind = r.held.ID-1, session.Spent
+	for _, final := range []session.Count{earlier, spent} {
+		r.Report(&radio.Report{Number: 6, Counts: []session.Count{final}}, 0)
+		if !r.Urgent(r.held.ID) || reading.Counts[0] != present {
+			t.Errorf("%+v waits its turn, or has changed the last reading", final)
+		}
+	}
+}
+
+func TestThePlanDecidesWhatIsCarried(t *testing.T) {
+	for what, c := range map[string]struct {
+		profile     session.Profile
+		voice, data Outcome
+	}{
+		"barred":     {session.Profile{Barred: true, Service: session.Service{Voice: true, Data: true}}, Refused, Refused},
+		"voice only": {session.Profile{Service: session.Service{Voice: true}}, Carried, Refused},
+		"data only":  {session.Profile{Service: session.Service{Data: true}}, Carried, Carried},
+		"nothing":    {session.Profile{}, Refused, Refused},
+	} {
+		r := newReplica(0)
+		r.held.Profile = c.profile
+		r.Follow(&r.held)
+		if r.up(frame.Voice, 80, true) != c.voice || r.down(frame.Voice, 80) != c.voice || r.up(frame.Data, 80, true) != c.data || r.down(frame.Data, 80) != c.data {
+			t.Errorf("%s: a packet has the wrong outcome", what)
+		}
+	}
+}
+
+func TestDataIsHeldToThePlansRate(t *testing.T) {
+	r, carried := newReplica(0), 0
+	r.held.Profile.Service.RateBitsPerS = 80_000
+	r.Follow(&r.held)
+	for range 10_000 {
+		r.now = r.now.Add(time.Millisecond)
+		if r.up(frame.Data, 100, false) == Carried {
+			carried += 100
+		}
+	}
+	if carried < 100_000 || carried > 102_700 {
+		t.Errorf("%d bytes are carried in 10 s", carried)
+	}
+}
