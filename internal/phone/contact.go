@@ -93,6 +93,9 @@ func (b *Beam) expect(p *phone, within time.Duration) {
 }
 
 func (b *Beam) stepContact(p *phone) {
+	if p.leaveBy != 0 { // a probe would end the keeping of its downlink
+		return
+	}
 	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= idlePatience || p.probeAt != 0 && b.now >= p.probeAt {
 		b.answerSilence(p)
 	}

@@ -24,10 +24,10 @@ const (
 func (b *Beam) Detach(now mono.Time, i Index) {
 	switch p := b.at(now, i); {
 	case p.state == off || p.state == detaching || p.withdrawBy != 0:
+	case p.state == moving || p.ticket != nil:
+		p.quit = true
 	case p.state == served:
 		b.detach(p)
-	case p.state == moving:
-		p.quit = true
 	case p.mayHaveSession():
 		b.withdraw(p)
 	default:
@@ -47,7 +47,7 @@ func (b *Beam) withdraw(p *phone) {
 
 func (b *Beam) detach(p *phone) {
 	b.dropAddress(p, session.CauseNone)
-	p.withdrawBy = 0
+	p.withdrawBy, p.trial = 0, trial{}
 	b.enter(p, detaching)
 }
 

@@ -131,9 +131,12 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 		b.counted(p, counted.Report)
 	}
 	if p.state == detaching {
-		_, done := signal.(*radio.Surrendered)
-		if done {
+		switch m := signal.(type) {
+		case *radio.Surrendered:
 			b.forget(p)
+		case *radio.Release: // it must say goodbye at the target
+			p.withdrawBy = b.now.Add(withdrawFor)
+			b.released(p, from, m)
 		}
 		return
 	}

@@ -107,10 +107,17 @@ func (p *Path) claimOf(b *bearer) frame.Frame {
 func (p *Path) claim(b *bearer, target session.ShardID) {
 	f := p.claimOf(b)
 	f.Ticket, f.Target = b.Ticket, target
-	if !p.first(b) {
-		f.Leg = 1
+	// It reaches leg 1's replica by leg 1's route. By a shorter one, it would fence the source's frames before the phone's repeats could replace them.
+	first, second := p.first(b), p.links.Pick(b.anchor, b.Address, 0, 1)
+	replicas := p.links.Topology.Replicas(b.anchor)
+	for replica := range replicas {
+		to := b.anchor.Node(replica)
+		f.Leg = 0
+		if !first || to == second && replicas > 1 {
+			f.Leg = 1
+		}
+		p.links.Send(to, &f)
 	}
-	p.links.SendToAll(b.anchor, &f)
 }
 
 // tellSiblings says which replicas the phone now uses.

@@ -254,3 +254,23 @@ func TestPhoneThatIsGivenAnothersChallengeAttaches(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestPhoneThatDetachesWithATicketInHandStaysDetached(t *testing.T) {
+	stage(t, "or on its way", 20, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.stageGrant(a, planeB)
+		call := s.converse(a, nil, voiceFlow)
+		s.run(second)
+		s.onChange = func(*life) {
+			s.onChange = nil
+			s.after(s.between(0, 20*ms), func() {
+				a.handset.detach()
+				s.setCover(a, a.cover...)
+			})
+		}
+		s.move(a, second, planeB)
+		s.run(5 * second)
+		s.hush(call)
+		s.require(!a.handset.served && s.describe(a).Session.ID == 0, "it has a session")
+	})
+}

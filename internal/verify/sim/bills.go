@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/model/federation"
+	"baton/internal/dataplane/servingpath"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/protocol/admin"
@@ -17,6 +17,8 @@ import (
 const (
 	// unbilledPerLoss is how much of a phone's traffic may go unbilled when a party that counts it is lost.
 	unbilledPerLoss = second
+	// unsavedFor is how long only a phone and its two replicas know of its downlink.
+	unsavedFor = servingpath.SaveEvery + second
 	// overspentPerDeath is how much may be delivered beyond a balance when a node that carries the phone dies.
 	overspentPerDeath = 100 * ms
 )
@@ -46,10 +48,14 @@ type delivery struct {
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
 type counter struct {
-	name    string
-	lost    bool   // it was switched off or died, with whatever it had not reported
-	crashes uint64 // of a majority of a shard that it reported to
-	fences  map[origin]session.Epoch
+	name  string
+	since time.Duration
+	lost  bool // it was switched off or died, with whatever it had not reported
+	// deaths counts those of the replicas that a phone has reported to. The only one counts as both.
+	deaths int
+	// hindered says that it could not hand in its counts: a gateway that died amid other faults, or a phone with no session.
+	hindered bool
+	fences   map[origin]session.Epoch
 }
 
 // origin is a subscriber on one address.
@@ -61,8 +67,8 @@ type origin struct {
 // balance is what the operator has paid in under one credit version, and what has been billed to it.
 type balance struct{ paid, billed uint64 }
 
-func newCounter(name string) *counter {
-	return &counter{name: name, fences: map[origin]session.Epoch{}}
+func (w *world) newCounter(name string) *counter {
+	return &counter{name: name, since: w.now, fences: map[origin]session.Epoch{}}
 }
 
 func (t *tally) take(at time.Duration, bytes int, by, sender *counter) {
@@ -79,27 +85,43 @@ func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
 	return bytes
 }
 
-// owed is all that was taken, less a second for each counter that has been lost, and another for each crash
-// that it had outlived. A crash alone excuses nothing, since the counter repeats itself.
+// owed is all that was taken, less what only parties that have been lost knew of.
 func (t *tally) owed() uint64 {
 	owed, excused := t.taken, map[*counter]bool{}
 	for _, d := range t.deliveries {
 		for _, c := range d.counters {
-			if c != nil && c.lost && !excused[c] {
+			if c != nil && !excused[c] {
 				excused[c] = true
-				owed -= min(owed, (1+c.crashes)*t.busiestSecond(c))
+				owed -= min(owed, t.busiest(c, c.unbilledFor()))
 			}
 		}
 	}
 	return owed
 }
 
-func (t *tally) busiestSecond(c *counter) (most uint64) {
+// unbilledFor returns how much of a counter's traffic may be missing from the bill. No death of nodes alone excuses any.
+func (c *counter) unbilledFor() time.Duration {
+	switch {
+	case c.hindered:
+		return time.Hour
+	case c.lost && c.deaths >= session.Legs:
+		return unsavedFor
+	case c.lost:
+		return unbilledPerLoss
+	}
+	return 0
+}
+
+// busiest returns the most bytes that a counter counted within a span.
+func (t *tally) busiest(c *counter, span time.Duration) (most uint64) {
+	if span == 0 {
+		return 0
+	}
 	counted := slices.DeleteFunc(slices.Clone(t.deliveries), func(d delivery) bool { return !slices.Contains(d.counters[:], c) })
 	var bytes uint64
 	first := 0
 	for _, d := range counted {
-		for ; counted[first].at < d.at-unbilledPerLoss; first++ {
+		for ; counted[first].at < d.at-span; first++ {
 			bytes -= counted[first].bytes
 		}
 		bytes += d.bytes
@@ -175,18 +197,9 @@ func (w *world) noteDeath(n *node) {
 			s.deaths = append(s.deaths, w.now)
 		}
 	}
-	running := w.nodesWhere(func(other *node) bool { return other.id.Shard() == shard && other.life != nil })
-	if len(running) != w.topology.Replicas(shard)/2+1 { // it is still among them
-		return
-	}
 	for _, h := range w.handsets {
 		if slices.ContainsFunc(h.events, func(e phone.Event) bool { return e.Stamp.Node.Shard() == shard }) {
-			h.counter.crashes++
-		}
-	}
-	for _, g := range w.gateways {
-		if w.topology.Is(shard.Core(), federation.Ground) {
-			g.counter.crashes++
+			h.counter.deaths += max(session.Legs+1-w.topology.Replicas(shard), 1)
 		}
 	}
 }

@@ -31,7 +31,9 @@ type chaos struct {
 	*world
 	over    bool
 	repairs []func()
-	aim     *node // of the fault that is being drawn, if it has one
+	// repairedBy is when the last fault so far is to end.
+	repairedBy time.Duration
+	aim        *node // of the fault that is being drawn, if it has one
 	// windowsClose is when the last move ends.
 	windowsClose time.Duration
 }
@@ -185,6 +187,12 @@ func (c *chaos) awhile() time.Duration {
 	return c.between(ms, oneOf(c.world, 200*ms, 2*second, 2*second, 2*c.layout.lease))
 }
 
+// troubled reports whether a fault is under way, or has ended too lately for its effects to have.
+func (c *chaos) troubled() bool {
+	const aftermath = 3 * second // an election, and a slow repeat
+	return c.mesh != weather{} || c.repairedBy != 0 && c.now < c.repairedBy+aftermath
+}
+
 // later calls repair once: after that long, or when the chaos ends.
 func (c *chaos) later(d time.Duration, repair func()) {
 	done := false
@@ -194,6 +202,7 @@ func (c *chaos) later(d time.Duration, repair func()) {
 			repair()
 		}
 	}
+	c.repairedBy = max(c.repairedBy, c.now+d)
 	c.repairs = append(c.repairs, once)
 	c.after(d, once)
 }

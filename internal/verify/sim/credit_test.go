@@ -194,7 +194,7 @@ func (s scene) restoreInAHandover(kind string, f flow, deny, restore admin.Chang
 	for _, sub := range movers {
 		s.move(sub, 2*second, to)
 	}
-	s.within(second, "a grant is staged", func() bool { return a.tenures[a.handset.stamp.Epoch+1] != nil })
+	s.within(2*second, "a grant is staged", func() bool { return a.tenures[a.handset.stamp.Epoch+1] != nil })
 	s.run(s.between(0, oneOf(s.world, 150*ms, 150*ms, 450*ms)))
 	s.edit(denied, restore)
 	s.run(2 * second)

@@ -42,6 +42,7 @@ func (c *chaos) killGateway() {
 	g := oneOf(c.world, c.gateways...)
 	if g.gateway != nil {
 		g.kill()
+		g.counter.hindered = c.troubled()
 		c.later(c.awhile(), g.start)
 	}
 }
@@ -192,6 +193,7 @@ func (c *chaos) stallLinks() {
 			c.hold(pair, d)
 		}
 	}
+	c.later(d, func() {})
 }
 
 // fadeRadio takes a phone's radio away again and again, for moments.

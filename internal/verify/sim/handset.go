@@ -70,7 +70,7 @@ func (w *world) switchOn(s *subscriber) *handset {
 	h := &handset{w: w, sub: s, clock: w.newClock(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
 	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
-	h.counter = newCounter(h.String())
+	h.counter = w.newCounter(h.String())
 	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
 	h.beam = phone.NewBeam(phone.Config{Topology: w.topology, Retune: w.layout.retune, Rand: w.entropy}, h, h)
 	h.beam.Add(s.sim, s.cell)

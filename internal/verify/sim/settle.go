@@ -133,6 +133,9 @@ func (w *world) checkAgreement() {
 
 // checkBills demands every saved record, and the bytes that are owed.
 func (w *world) checkBills() {
+	for _, h := range w.handsets {
+		h.counter.hindered = !h.counter.lost && !h.served && h.beam.Unsaved(0)
+	}
 	billed := func() bool {
 		for _, home := range w.topology.GroundShards {
 			w.export(home)

@@ -144,8 +144,7 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		return
 	}
 	w.log("%v is taken by %s, carried under epoch %d", p, c.name, carried)
-	// A gateway cannot know what one that has died sent out, nor a phone what another with its SIM took.
-	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return !earlier.lost && (by == nil || earlier == c) }) {
+	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return earlier == c || by == nil && w.gatewaysAgree(earlier, c) }) {
 		w.fail("each_once", "%v is taken twice", p)
 	}
 	p.takenBy = append(p.takenBy, c)
