@@ -17,3 +17,9 @@ A copy cannot be interrupted, and a collection that starts during one stops the 
 forgotten. `bench/backlog` then had five silences of 70 to 141 ms, the last four each a quarter later than the one before, which is how a slice grows. With both in pieces its longest silence is 29 ms.
 
 The phones had a fault of the same kind: their heap of timers grew throughout a run. Near and far timers now have a heap each.
+
+## The claim of address space
+
+To get huge pages, a node claims address space from the heap, advises it, and frees it. Claiming 4 GiB with `make` failed in two ways. A small machine refused it, and the
+process died; the claim is now a quarter of what a trial `mmap` is granted. And in 3 lab runs of 8, some node had 4 GiB resident from its start: Go clears a whole
+span if its first page was used before. A `strings.Builder` grows without clearing. A first test, which freed 64 MiB and then claimed, passed without the fix; claiming twice fails it every time.

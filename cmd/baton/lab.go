@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/base/udp"
 	"baton/internal/verify/lab"
 	"baton/internal/verify/lab/check"
 	"baton/internal/verify/lab/scenario"
@@ -78,6 +79,9 @@ func runLab(cmd *cobra.Command, options lab.Options) (err error) {
 	}
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
+	}
+	if short := udp.CheckBuffers(); short != nil {
+		cmd.PrintErrf("Note: %v.\n", short)
 	}
 	options.Progress = cmd.ErrOrStderr()
 	report, err := lab.Run(cmd.Context(), options)

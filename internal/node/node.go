@@ -70,6 +70,9 @@ func Start(o Options) (*Node, error) {
 	n := &Node{socket: o.Socket, disk: disk, controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
+	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
+		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
+	}
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,

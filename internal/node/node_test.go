@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -163,5 +164,19 @@ func TestNodeStopsWhenItsDiskFails(t *testing.T) {
 	err = c.nodes[0].Wait(c.ctx)
 	if err == nil || !strings.Contains(err.Error(), "storage in data") || c.ctx.Err() != nil {
 		t.Errorf("the node ended with %v, and its context with %v", err, c.ctx.Err())
+	}
+}
+
+type shortSocket struct{ udp.Socket }
+
+func (shortSocket) CheckBuffer() error { return errors.New("too short") }
+
+func TestAShortBufferIsInTheStatus(t *testing.T) {
+	c := newCore(t, 1)
+	c.options[0].Socket = shortSocket{c.options[0].Socket}
+	c.start()
+	defer c.stop()
+	if warnings := c.nodes[0].Status().Warnings; !slices.Contains(warnings, admin.Warning{Code: admin.ShortBuffer, Text: "too short"}) {
+		t.Errorf("the warnings are %v", warnings)
 	}
 }
