@@ -41,7 +41,8 @@ func newServer(cfg Config) (*server, error) {
 	config := huma.DefaultConfig("Baton", "1")
 	config.Info.Description = "Provisioning, billing and operations. Any ground node takes any request. Every request is safe to repeat."
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
-	config.Transformers = []huma.Transformer{withoutValues}
+	config.Transformers = []huma.Transformer{shortRefusals}
+	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	s := &server{newOnceOnly(cfg.Node), admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config)}
 
@@ -63,16 +64,6 @@ func newServer(cfg Config) (*server, error) {
 	}
 	g.handle("GET /metrics", looks, metrics.Handler(cfg.Node, counting...))
 	return s, nil
-}
-
-// withoutValues keeps an error from quoting the request, which may hold SIM keys.
-func withoutValues(_ huma.Context, _ string, v any) (any, error) {
-	if problem, ok := v.(*huma.ErrorModel); ok {
-		for _, detail := range problem.Errors {
-			detail.Value = nil
-		}
-	}
-	return v, nil
 }
 
 // The rules of routes.
