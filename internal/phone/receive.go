@@ -174,17 +174,17 @@ func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) 
 		b.emit(p, Event{Kind: Told, Stamp: from, Barred: barred, NoCredit: noCredit})
 	}
 	if p.state == served && p.away == 0 {
-		b.doAsAsked(p, from.Node, m.Want)
+		b.doAsAsked(p, from.Node, m)
 	}
 }
 
-func (b *Beam) doAsAsked(p *phone, by session.NodeID, want radio.Want) {
+func (b *Beam) doAsAsked(p *phone, by session.NodeID, m *radio.Status) {
+	want := m.Want
 	switch {
 	case want == radio.WantEcho || want == radio.WantPage:
 		b.signal(p, by, &radio.Here{Paged: want == radio.WantPage})
-	case want == radio.WantHeard && p.askAt != 0 && p.asks == 0 && p.pings == 0:
-		p.askAt = b.now
-		b.step(p)
+	case want == radio.WantHeard:
+		b.followPartner(p, m.Proved)
 	case want == radio.WantGone && !p.unwelcome:
 		p.unwelcome = true
 		b.plan(p)

@@ -159,6 +159,19 @@ func (b *Beam) askToMove(p *phone) {
 	b.wake(p, p.probeAt)
 }
 
+// followPartner brings the phone's next request forward, so that both ends of an on-board call
+// move together. It takes its partner's word for the target's radio, which spares the call a second trial.
+func (b *Beam) followPartner(p *phone, proved session.CoreID) {
+	if p.askAt == 0 || p.pings > 0 || p.asks > 0 && p.askAt.Sub(b.now) > heardRetry/2 {
+		return
+	}
+	if proved != 0 {
+		p.tried, p.provedAt = proved, b.now
+	}
+	p.askAt = b.now
+	b.step(p)
+}
+
 // leave notes that the phone has stopped using its core.
 func (b *Beam) leave(p *phone, e Event) {
 	if p.state == served {

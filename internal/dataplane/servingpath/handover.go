@@ -15,6 +15,8 @@ const (
 	inCall = 100 * time.Millisecond
 	// copyPatience is how long a source waits to see the anchor copying before it goes on without.
 	copyPatience = 150 * time.Millisecond
+	// leavingFor is how long after a phone's request its release may come.
+	leavingFor = 1200 * time.Millisecond
 	// lingerFor is how long a call is carried after its release: see stop.
 	lingerFor = 45 * time.Millisecond
 )
@@ -25,6 +27,7 @@ type transit struct {
 	awayUntil   mono.Time      // the phone is trying another core's radio
 	wanted      session.CoreID // the target, while the anchor is yet to copy voice there
 	copyAskedAt mono.Time
+	leavingAt   mono.Time // when the phone last asked to move
 	lingerUntil mono.Time
 }
 
@@ -32,7 +35,10 @@ type transit struct {
 // voice to the target, so that the frames of the gap are waiting there.
 func (p *Path) heard(b *bearer, target session.CoreID) {
 	t, shard := b.traffic, p.links.Topology.ServingShard(target, b.ID)
-	if shard != 0 && t != nil && p.within(inCall, t.anchorAt) {
+	if t != nil {
+		t.leavingAt = p.now()
+	}
+	if shard != 0 && t != nil && p.within(inCall, t.voiceAt) && !p.inCallOnBoard(b) {
 		p.claim(b, shard)
 		if t.wanted == 0 {
 			t.wanted, t.copyAskedAt = target, p.now()
@@ -56,7 +62,7 @@ func (p *Path) passHeard(b *bearer, target session.CoreID) {
 		b.traffic.wanted = 0
 		if p.inCallOnBoard(b) {
 			partner = b.traffic.partner.id
-			p.Tell(partner, &radio.Status{Want: radio.WantHeard})
+			p.Tell(partner, &radio.Status{Want: radio.WantHeard, Proved: target})
 		}
 	}
 	p.control.Heard(b.Ref(), target, partner)
@@ -83,6 +89,14 @@ func (p *Path) stop(b *bearer, was session.Phase) {
 	if was != b.Phase && p.Forwarding() && p.inUse(b) {
 		p.tellStopped(b)
 	}
+}
+
+// leaving reports whether the phone has left for its grant's target, or may do so before this replica hears of it.
+func (p *Path) leaving(b *bearer) bool {
+	if b.Phase != session.Serving {
+		return b.Phase == session.Released
+	}
+	return b.traffic != nil && p.within(leavingFor, b.traffic.leavingAt)
 }
 
 func (p *Path) lingers(b *bearer) bool {

@@ -1,8 +1,10 @@
 package servingpath
 
 import (
+	"slices"
 	"time"
 
+	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/stats"
@@ -103,21 +105,30 @@ func (p *Path) claimOf(b *bearer) frame.Frame {
 	return frame.Frame{Kind: frame.Claim, Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch}, Replicas: b.replicas, Address: b.Address}
 }
 
-// claim shows the ticket to every replica of the anchor, so that each can act at once. With a target, it asks for copies of voice there.
+// claim shows the ticket to the anchor's replicas, so that each can act at once. With a target, it asks for copies of voice there.
+//
+// On waking, a call's leg 0 leaves out the replica of leg 1. By the quicker way, the ticket would
+// fence the source's last frames on the slower leg before their repeats could get there.
 func (p *Path) claim(b *bearer, target session.ShardID) {
 	f := p.claimOf(b)
 	f.Ticket, f.Target = b.Ticket, target
-	// It reaches leg 1's replica by leg 1's route. By a shorter one, it would fence the source's frames before the phone's repeats could replace them.
-	first, second := p.first(b), p.links.Pick(b.anchor, b.Address, 0, 1)
-	replicas := p.links.Topology.Replicas(b.anchor)
-	for replica := range replicas {
-		to := b.anchor.Node(replica)
-		f.Leg = 0
-		if !first || to == second && replicas > 1 {
-			f.Leg = 1
-		}
-		p.links.Send(to, &f)
+	var skipped session.NodeID
+	switch {
+	case !p.first(b):
+		f.Leg = 1
+	case target == 0 && b.wokeAt == p.now() && b.traffic != nil && b.traffic.hasVoice():
+		skipped = p.links.Pick(b.anchor, b.Address, 0, p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, b.replicas, 1))
 	}
+	for replica := range p.links.Topology.Replicas(b.anchor) {
+		if b.anchor.Node(replica) != skipped {
+			p.links.Send(b.anchor.Node(replica), &f)
+		}
+	}
+}
+
+// hasVoice reports whether the session is known to have received voice.
+func (t *traffic) hasVoice() bool {
+	return slices.ContainsFunc(t.inbound[:], func(in flow.Inbound) bool { return in.Began(frame.Voice) })
 }
 
 // tellSiblings says which replicas the phone now uses.

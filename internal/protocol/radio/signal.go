@@ -107,6 +107,8 @@ type Status struct {
 	Profile session.Profile
 	Spent   session.Spend
 	Want    Want
+	// Proved, with WantHeard, is a core whose radio has just answered the other end of the call.
+	Proved session.CoreID
 }
 
 // Code implements wire.Coder.
@@ -115,6 +117,7 @@ func (m *Status) Code(c *wire.Codec) {
 	m.Profile.Code(c)
 	m.Spent.Code(c)
 	wire.Int(c, &m.Want)
+	wire.Int(c, &m.Proved)
 }
 
 // Release says that the source has given the session up, and sends the phone to the target.
