@@ -7,6 +7,7 @@ phones:
   - {name: sky, count: 100, at: sky, calls: 10%, local_calls: 2%, data: 20%, prepaid: 30%}
 run_for: 280s
 expect:
+  handovers.completed: {min: 6300}
   handovers.stranded: {max: 0}
   calls.dropped: {max: 0}
   sessions.reattached: {max: 0}

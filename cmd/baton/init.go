@@ -1,16 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
 	"baton/internal/operator/backup"
 	"baton/internal/operator/deploy"
 )
@@ -21,7 +24,8 @@ type initOptions struct {
 	layout                        deploy.Layout
 	pool                          string
 	hosts                         []string
-	from                          string
+	from, sky                     string
+	ground                        *groundFiles
 	fromBackup, keysFrom, stopped string
 }
 
@@ -45,6 +49,11 @@ func initCommand() *cobra.Command {
 	flags.DurationVar(&l.Lease, "lease", l.Lease, "how long a cut-off core keeps serving")
 	flags.Uint16Var(&l.FirstPort, "port", l.FirstPort, "the first node's port, UDP and TCP; the others follow")
 	flags.BoolVar(&l.WithoutOrbit, "no-orbit", false, "leave out the constellation; coverage plans then come through the API")
+	flags.StringVar(&o.sky, "sky", "", "the constellation: a YAML file, or one of "+strings.Join(orbit.Names(), ", ")+" (default ring); its shells set the number of planes")
+	o.ground = groundFlags(cmd)
+	for _, part := range []string{"sky", "cells", "stations"} {
+		cmd.MarkFlagsMutuallyExclusive(part, "no-orbit")
+	}
 	flags.StringSliceVar(&o.hosts, "host", []string{l.Hosts[0].String()}, "IPv4 addresses that the nodes are dealt out to; with several, the APIs listen there too, under TLS")
 	flags.StringVar(&o.pool, "pool", l.Pool.String(), "the phones' addresses, shared out among the ground cores")
 	flags.StringVar(&o.from, "from", "", "take the cores, nodes and pools from this federation file")
@@ -52,7 +61,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&o.keysFrom, "keys-from", "", "with --from-backup: the directory that has the old federation's secrets/home.key and secrets/backup.key")
 	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
 	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
-	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "host"} {
+	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "cells", "stations", "host"} {
 		cmd.MarkFlagsMutuallyExclusive(shape, "from")
 		cmd.MarkFlagsMutuallyExclusive(shape, "from-backup")
 	}
@@ -84,7 +93,7 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		return f, keys, err
 	}
 	if o.from == "" && o.fromBackup == "" {
-		f, err = o.layout.File()
+		f, err = o.fresh(cmd)
 		return f, deploy.NewHomeKeys(), err
 	}
 	keys = deploy.NewHomeKeys()
@@ -107,6 +116,23 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		return f, keys, err
 	}
 	return f, keys, o.succeed(cmd, b, keys, &f)
+}
+
+// fresh returns the federation file that the layout and the sky make.
+func (o *initOptions) fresh(cmd *cobra.Command) (federation.File, error) {
+	if o.sky == "" && *o.ground == (groundFiles{}) {
+		return o.layout.File()
+	}
+	sky, err := o.ground.under(o.sky, nil)
+	if err != nil {
+		return federation.File{}, err
+	}
+	if !cmd.Flags().Changed("planes") {
+		o.layout.Planes = cmp.Or(sky.Planes(), o.layout.Planes)
+	}
+	f, err := o.layout.File()
+	f.Orbit = sky
+	return f, err
 }
 
 // succeed makes f the successor of the backup's federation.

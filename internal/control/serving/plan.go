@@ -1,7 +1,6 @@
 package serving
 
 import (
-	"cmp"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -21,17 +20,11 @@ type plan struct {
 	byCell map[session.Cell][]*session.Move
 }
 
-func compareMoves(a, b session.Move) int {
-	return cmp.Or(cmp.Compare(a.ClosesUnixMs, b.ClosesUnixMs), cmp.Compare(a.OpensUnixMs, b.OpensUnixMs),
-		cmp.Compare(a.To, b.To), slices.Compare(a.Cells, b.Cells))
-}
-
 // Announce adds moves to the plan, and forgets those long past.
 func (s *State) Announce(moves []session.Move, unixMs int64) error {
 	all := slices.Concat(s.plan.moves, moves)
 	all = slices.DeleteFunc(all, func(m session.Move) bool { return m.ClosesUnixMs < unixMs-planMemoryMs })
-	slices.SortFunc(all, compareMoves)
-	all = slices.CompactFunc(all, func(a, b session.Move) bool { return compareMoves(a, b) == 0 })
+	all = session.SortMoves(all)
 	cells := 0
 	for _, m := range all {
 		cells += max(len(m.Cells), 1)
@@ -42,6 +35,39 @@ func (s *State) Announce(moves []session.Move, unixMs int64) error {
 	s.plan.moves = all
 	s.plan.index()
 	return nil
+}
+
+// Withdraw takes out of the plan what a filter picks. A session that is staged already keeps its grant, which does no harm.
+func (s *State) Withdraw(filter admin.MoveFilter) {
+	var kept []session.Move
+	for _, m := range s.plan.moves {
+		_, m.Cells = filter.Split(m)
+		if len(m.Cells) > 0 {
+			kept = append(kept, m)
+		}
+	}
+	s.plan.moves = session.SortMoves(kept)
+	s.plan.index()
+}
+
+// Moves returns one page of the plan.
+func (s *State) Moves(r *admin.ListMoves) (page admin.MovePage) {
+	cells := 0
+	for _, m := range s.plan.moves {
+		if r.After != nil && session.CompareMoves(m, *r.After) <= 0 {
+			continue
+		}
+		picked := m
+		picked.Cells, _ = r.Filter.Split(m)
+		if len(picked.Cells) > 0 {
+			page.Moves, cells = append(page.Moves, picked), cells+len(picked.Cells)
+		}
+		if cells >= admin.MaxBatch {
+			page.Next = &m
+			break
+		}
+	}
+	return page
 }
 
 func (p *plan) index() {

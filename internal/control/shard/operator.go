@@ -96,7 +96,7 @@ var notAHome = admin.Refusal{Reason: "a plane is not a home"}
 
 func forHomes(change wire.Coder) bool {
 	switch change.(type) {
-	case *admin.Announce, *admin.Drain:
+	case *admin.Announce, *admin.Withdraw, *admin.Drain:
 		return false
 	}
 	return true
@@ -137,6 +137,8 @@ func (s *Shard) read(request any) any {
 	switch r := request.(type) {
 	case admin.GetStatus:
 		return s.Status()
+	case admin.ListMoves:
+		return m.serving.Moves(&r)
 	case admin.Inspect:
 		return m.serving.Inspect(r.Session)
 	case admin.CountOperations:
@@ -211,6 +213,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		err = m.ledger.Commit(r.Position)
 	case *admin.Announce:
 		err = m.serving.Announce(r.Moves, unixMs)
+	case *admin.Withdraw:
+		m.serving.Withdraw(r.Filter)
 	case *admin.Drain:
 		m.serving.Draining = r.On
 	default:

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // Limits of a sky.
@@ -73,6 +74,9 @@ type Place struct {
 func (p Place) Check() error {
 	if p.LatDeg == nil || p.LonDeg == nil {
 		return errors.New("a place needs `lat` and `lon`")
+	}
+	if strings.ContainsFunc(p.Name, unicode.IsControl) {
+		return errors.New("its name has a control character in it")
 	}
 	return cmp.Or(
 		within("the latitude", *p.LatDeg, -90, 90),

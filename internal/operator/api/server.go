@@ -53,6 +53,7 @@ func newServer(cfg Config) (*server, error) {
 		s.bulkRoutes()
 		s.planRoutes()
 		s.coreRoutes()
+		s.moveRoutes()
 		s.ledgerRoutes()
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey)
 		counting = append(counting, doors)

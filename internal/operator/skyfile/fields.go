@@ -45,9 +45,11 @@ type record [fields]string
 // wholeNumber refuses 1.200 and 1,200 alike: either may be twelve hundred, or a little over one.
 var wholeNumber = regexp.MustCompile(`^\+?([0-9]{1,10})(?:[.,]00?)?$`)
 
+func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
+
 // place reads all but the position.
 func (r record) place(at orbit.Position) (orbit.Place, error) {
-	p := orbit.Place{Name: strings.Join(strings.Fields(r[name]), " "), LatDeg: &at.LatDeg, LonDeg: &at.LonDeg}
+	p := orbit.Place{Name: strings.Join(strings.FieldsFunc(r[name], isBlank), " "), LatDeg: &at.LatDeg, LonDeg: &at.LonDeg}
 	for _, number := range []struct {
 		what, text string
 		into       *int
@@ -55,7 +57,7 @@ func (r record) place(at orbit.Position) (orbit.Place, error) {
 		if number.text == "" {
 			continue
 		}
-		digits := wholeNumber.FindStringSubmatch(number.text)
+		digits := wholeNumber.FindStringSubmatch(strings.Join(strings.Fields(number.text), ""))
 		if digits != nil {
 			*number.into, _ = strconv.Atoi(digits[1]) // the pattern admits only digits
 		}

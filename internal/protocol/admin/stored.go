@@ -8,7 +8,7 @@ import (
 // Changes is every request that a shard logs, and Answers every answer that it remembers.
 // Both are stored formats: a new member goes last, and a new field at the end of its member.
 var (
-	Changes = wire.NewUnion(&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{})
+	Changes = wire.NewUnion(&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{}, &Withdraw{})
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{})
 )
 
@@ -26,6 +26,8 @@ func AsChange(request any) wire.Coder {
 	case CommitLedger:
 		return &r
 	case Announce:
+		return &r
+	case Withdraw:
 		return &r
 	case Drain:
 		return &r

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// someMoves names part of a core's coverage plan.
+type someMoves struct {
+	Core  string    `path:"core" doc:"A core's name, such as plane-1"`
+	To    string    `query:"to" doc:"Only the moves to this core"`
+	Opens time.Time `query:"opens" doc:"Only the moves that open at this time"`
+	Cells []uint32  `query:"cells" maxItems:"100" doc:"Only these cells of each move"`
+}
+
+func (s *server) moveRoutes() {
+	route(s, looks, http.MethodGet, "/v1/cores/{core}/moves", "list-moves", "Show a core's coverage plan", s.listMoves)
+	route(s, changes, http.MethodDelete, "/v1/cores/{core}/moves", "withdraw-moves", "Take moves out of a core's coverage plan", s.withdraw)
+}
+
+func (in *someMoves) resolve(t *federation.Topology) (*federation.Core, admin.MoveFilter, error) {
+	var filter admin.MoveFilter
+	for _, name := range []string{in.Core, in.To} {
+		c := t.CoreNamed(name)
+		if name != "" && (c == nil || c.Kind == federation.Gateway) {
+			return nil, filter, huma.Error404NotFound(fmt.Sprintf("no core that serves phones is named %.70q", name))
+		}
+	}
+	if in.To != "" {
+		filter.To = t.CoreNamed(in.To).ID
+	}
+	if !in.Opens.IsZero() {
+		filter.OpensUnixMs = in.Opens.UnixMilli()
+		if filter.OpensUnixMs <= 0 {
+			return nil, filter, huma.Error422UnprocessableEntity("opens must be after the start of 1970")
+		}
+	}
+	for _, cell := range in.Cells {
+		filter.Cells = append(filter.Cells, session.Cell(cell))
+	}
+	return t.CoreNamed(in.Core), filter, nil
+}
+
+func (s *server) withdraw(ctx context.Context, in *someMoves) (*nothing, error) {
+	core, filter, err := in.resolve(s.node.Topology())
+	if err != nil {
+		return nil, err
+	}
+	audit(ctx, map[string]any{"to": in.To, "opens": in.Opens, "cells": in.Cells})
+	return nil, s.tell(ctx, shardsOf(core), admin.Withdraw{Filter: filter})
+}
+
+// listMoves joins the plans of a core's shards, which differ only after a request that reached some of them.
+func (s *server) listMoves(ctx context.Context, in *someMoves) (*reply[model.CoveragePlan], error) {
+	t := s.node.Topology()
+	core, filter, err := in.resolve(t)
+	if err != nil {
+		return nil, err
+	}
+	type held struct {
+		session.Move
+		shards int
+	}
+	var all []held
+	for _, shard := range shardsOf(core) {
+		moves, err := s.movesOf(ctx, shard, filter)
+		if err != nil {
+			return nil, err
+		}
+		known := all
+		for _, m := range moves {
+			i, found := slices.BinarySearchFunc(known, m, func(h held, m session.Move) int { return session.CompareMoves(h.Move, m) })
+			if found {
+				all[i].shards++
+			} else {
+				all = append(all, held{m, 1})
+			}
+		}
+		slices.SortFunc(all, func(a, b held) int { return session.CompareMoves(a.Move, b.Move) })
+	}
+	plan := model.CoveragePlan{Moves: []model.PlannedMove{}}
+	for _, m := range all {
+		move := model.Move{Cells: m.Cells, To: t.Core(m.To).Name, Opens: time.UnixMilli(m.OpensUnixMs).UTC(), Closes: time.UnixMilli(m.ClosesUnixMs).UTC()}
+		plan.Moves = append(plan.Moves, model.PlannedMove{Move: move, Partial: m.shards < len(core.Shards)})
+	}
+	return &reply[model.CoveragePlan]{plan}, nil
+}
+
+// movesOf returns a shard's moves that have not closed, in order and each once.
+func (s *server) movesOf(ctx context.Context, shard session.ShardID, filter admin.MoveFilter) ([]session.Move, error) {
+	var moves []session.Move
+	request := admin.ListMoves{Filter: filter, After: &session.Move{ClosesUnixMs: time.Now().UnixMilli()}}
+	for request.After != nil {
+		page, err := ask(ctx, s, shard, request)
+		if err != nil {
+			return nil, err
+		}
+		moves, request.After = append(moves, page.Moves...), page.Next
+	}
+	return session.SortMoves(moves), nil
+}
