@@ -163,7 +163,11 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 }
 
 func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
+	credit := p.profile.CreditVersion
 	b.takeProfile(p, m)
+	if p.profile.CreditVersion != credit { // what was on the air meanwhile is billed to the new balance, so that pays for it
+		b.eachRecent(p, b.now.Add(-legsFirst), func(*sent) {})
+	}
 	barred, noCredit := p.profile.Barred, p.credit.Dry(&p.profile)
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit

@@ -20,8 +20,10 @@ const (
 	// leastSleep is how long a loop takes to come round when it asks to run again at once.
 	leastSleep = 20 * time.Microsecond
 
-	// maxPerSecond ends a run whose messages breed. A sound one has under a fifth as many events in any second.
+	// A run whose messages breed is ended at maxPerSecond events in a second, and maxPerLink more
+	// for each link, which the mesh probes hard when every delay is erratic.
 	maxPerSecond = 100_000
+	maxPerLink   = 200
 )
 
 type event struct {
@@ -40,6 +42,7 @@ type agenda struct {
 
 	countedUntil time.Duration
 	counted      int
+	probes       int // see maxPerLink
 	replayed     int // events that the last replay may have added
 }
 
@@ -89,7 +92,7 @@ func (a *agenda) run(d time.Duration) {
 		if a.now = e.at; a.now >= a.countedUntil {
 			a.countedUntil, a.counted = a.now+second, 0
 		}
-		if a.counted++; a.counted > maxPerSecond+a.replayed {
+		if a.counted++; a.counted > maxPerSecond+a.probes+a.replayed {
 			panic(&Violation{"runaway", a.now, "messages or timers are feeding on one another"})
 		}
 		e.do()

@@ -129,7 +129,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 		l.counters[t] = r.Counter
 		if r.Kind != radio.KindSignal {
 			w.checkService(l, t, r.Version)
-			w.checkDelivery(l, t.sub, r.Version, body)
+			w.checkDelivery(l, t, r.Version, body)
 			continue
 		}
 		signal := radio.SignalOf(body)
@@ -171,7 +171,8 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 	}
 }
 
-func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, body []byte) {
+func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body []byte) {
+	s := t.sub
 	var (
 		origin frame.Origin
 		packed frame.Packet
@@ -185,8 +186,8 @@ func (w *world) checkDelivery(l *life, s *subscriber, version session.Version, b
 	}
 	p := w.packetIn(body)
 	w.log("%v delivers %v", l.id, p)
-	if !slices.Contains(p.radioedTo, s) {
-		p.radioedTo = append(p.radioedTo, s)
+	if !slices.Contains(p.radioedTo, t.ID) {
+		p.radioedTo = append(p.radioedTo, t.ID)
 		s.radioedBytes += uint64(p.bytes)
 	}
 }

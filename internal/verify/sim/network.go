@@ -72,6 +72,7 @@ func (w *world) plugIn(id session.NodeID, arrive func(netip.AddrPort, []byte)) i
 }
 
 func (w *world) connect() {
+	w.probes = maxPerLink * len(w.stations) * len(w.stations)
 	w.recordLimit, w.places = 512, map[netip.AddrPort]int{}
 	for i, from := range w.stations {
 		w.places[from.address] = i

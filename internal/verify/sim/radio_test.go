@@ -14,9 +14,12 @@ import (
 )
 
 // recorder is an onlooker that keeps what is sent on the air.
-type recorder struct{ up, down [][]byte }
+type recorder struct {
+	up, down [][]byte
+	holds    int // changes to a session that any replica has applied
+}
 
-func (*recorder) held(*life, *session.Held)   {}
+func (r *recorder) held(*life, *session.Held) { r.holds++ }
 func (*recorder) event(*handset, phone.Event) {}
 
 func (r *recorder) onAir(_ *handset, _ *node, uplink bool, datagram []byte) {
@@ -129,17 +132,16 @@ func TestPhoneThatAlternatesPortsCostsFewLogWrites(t *testing.T) {
 	const mostPerS = 20 // a phone's limit on signals
 	stage(t, "with every packet", 2, usual(), func(s scene) {
 		a := s.attached(planeA)
-		h, leader := a.handset, s.leaderOf(planeA.Shard(0))
+		h, log := a.handset, s.startRecording()
 		s.handsets = append(s.handsets, h)
 		ports := []netip.AddrPort{h.endpoint, netip.AddrPortFrom(phonesAddress, uint16(len(s.handsets)))}
-		before := leader.status().Counters["log_writes"]
 		for i := range 2000 {
 			h.endpoint = ports[i%2]
 			s.send(a, nil, flow{bytes: 100})
 			s.run(5 * ms)
 		}
 		s.run(second)
-		writes := leader.status().Counters["log_writes"] - before
+		writes := log.holds / len(s.nodesOfCore(planeA))
 		s.require(writes > 0 && writes <= 10*mostPerS, "%d log writes in ten seconds", writes)
 		s.requireEachPacketOnce()
 	})

@@ -25,7 +25,7 @@ var rareBranches = []string{
 	"handed over", "resumed", "found its core again", "a laggard serves", "a phone rejects a stale record",
 	"a phone is asked to show that it is live",
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
-	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed",
+	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed", "a gateway dies",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
 	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
 	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),

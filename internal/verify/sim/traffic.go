@@ -29,7 +29,7 @@ type packet struct {
 	bytes     int
 	sentAt    time.Duration
 	heardAt   time.Duration // of its first copy
-	radioedTo []*subscriber // by a core; more than one only if an address changed hands
+	radioedTo []session.ID  // by a core; more than one only if an address changed hands
 	copies    int           // that its addressee took
 	takenBy   []*counter
 }
