@@ -121,6 +121,9 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		m.courier.send(p.id, r.via, sealed)
 	}
 	if b.frames > 0 {
+		if !m.overloaded(now) {
+			p.table.keepReserves(now, r)
+		}
 		m.count[framesSent] += uint64(b.frames)
 		m.count[frameDatagramsSent]++
 	}
@@ -163,7 +166,7 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 	next := mono.Never
 	for i := range t.routes {
 		r := &t.routes[i]
-		owesReport := r == t.primary && now >= p.answerAt || r == t.alternate && answering && p.answerAll && r.reportedAt < now
+		owesReport := r == t.primary && now >= p.answerAt || answering && p.answerAll && r.reportedAt < now && (r == t.alternate || r == t.direct() && !p.up)
 		if r.pingDue || owesReport {
 			m.transmit(now, p, r, &p.bundle)
 		}
@@ -211,9 +214,10 @@ func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
 		}
 		body = rest
 	}
-	if len(via) > 0 && !p.up {
-		// The way back is only a guess, since a cut may be one-way, but it saves a round trip on a search.
+	if flags&flagDoubt != 0 && !p.up {
+		// It awaits an answer, so now is the time for a guess. The way back is wrong if a cut is one-way.
 		m.try(now, p, via.reversed())
+		m.try(now, p, p.ownWay())
 	}
 	if flags&flagScout != 0 {
 		m.answerScout(now, p, s, via)

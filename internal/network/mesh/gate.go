@@ -25,6 +25,11 @@ type gate struct {
 	at, shutAt, openedAt mono.Time
 }
 
+// senses reports whether a route, which may be nil, is congested. Once the gate sheds, a shorter queue or a first loss is enough.
+func (g *gate) senses(r *route) bool {
+	return r != nil && (r.congested() || g.shed > 0 && (r.delay.queued() > 2*faintQueue || r.loss.begins()))
+}
+
 // adjust follows the route's state. Congestion is certain if there is a second sign of it.
 func (g *gate) adjust(now mono.Time, congested, certain bool) {
 	switch {

@@ -135,7 +135,11 @@ func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
 	}
 	if h.sentAt == 0 || now >= repeatAt() {
 		h.sentAt = max(now, 1)
-		m.courier.sendTraced(p.id, p.table.primary.via, h.datagram)
+		own := p.ownWay()
+		m.courier.sendTraced(p.id, own, h.datagram)
+		if len(own) > 0 {
+			m.courier.sendTraced(p.id, nil, h.datagram)
+		}
 	}
 	return repeatAt()
 }
@@ -211,8 +215,9 @@ func (m *Mesh) welcome(now mono.Time, from session.NodeID, id keysID, via path) 
 	// answered along the route only if the first answer did not get back.
 	back := via.reversed()
 	m.courier.sendTraced(p.id, back, k.welcome)
-	if !slices.Equal(back, p.table.primary.via) && (len(via) == 0 || *answeredAt != 0) {
-		m.courier.sendTraced(p.id, p.table.primary.via, k.welcome)
+	own := p.ownWay()
+	if !slices.Equal(back, own) && (len(via) == 0 || *answeredAt != 0) {
+		m.courier.sendTraced(p.id, own, k.welcome)
 	}
 	if *answeredAt == 0 && (len(via) == 0 || k.welcomedAt[0] == 0) {
 		k.welcomedBy = back
@@ -296,7 +301,11 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 	// A handshake shows both directions, as a report does.
 	if m.chart.allows(p.id, via) {
 		p.seeker = seeker{}
+		likeliest := p.ownWay()
 		m.prove(now, p, now, via, min(now.Sub(k.madeAt), firstRoundTrip))
+		if len(via) > 0 {
+			m.try(now, p, likeliest) // after a one-way cut, the hello and the welcome took different paths
+		}
 	}
 	m.choose(p.shard)
 }

@@ -236,12 +236,45 @@ func TestNoSingleFaultLosesAFrame(t *testing.T) {
 					n, c := callingPlane(t, seed, planes, 90, 2)
 					fault.strike(n)
 					o := c.during(4 * time.Second)
-					t.Log(o)
+					if seed == 0 {
+						t.Log(o)
+					}
 					if o.lost > 0 || o.slowest > 46*ms || o.dataLost > fault.dataLost {
-						t.Errorf("seed %d: that is too much", seed)
+						t.Errorf("seed %d: %v", seed, o)
 					}
 				}
 			})
+		}
+	}
+}
+
+// A link to the gateway stalls, and soon afterwards so does the sibling that had carried its detour.
+func TestADetourEndsWithTheStallThatCausedIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 0)
+	c := newTraffic(n, 2)
+	c.dial(n.grounds[0], n.gateway.Core(), 30)
+	n.run(2 * time.Second)
+	for _, replica := range []int{1, 2, 0, 2, 1} {
+		id, held := n.node(n.grounds[0], replica).id, []func(){}
+		var from session.NodeID
+		n.tap = func(sender, _ session.NodeID, _ []byte) { from = sender }
+		n.intercept = func(to session.NodeID, data []byte) bool {
+			stalled := from == id && to == n.gateway || from == n.gateway && to == id
+			if stalled {
+				held = append(held, func() { n.nodes[to].arrive(data) })
+			}
+			return stalled
+		}
+		n.after(600*ms, func() {
+			n.intercept = nil
+			for _, deliver := range held {
+				deliver()
+			}
+		})
+		o := c.during(500 * ms)
+		if o.lost > 0 || o.slowest > 5*ms {
+			t.Errorf("replica %d: %v", replica, o)
 		}
 	}
 }
@@ -334,6 +367,10 @@ func TestTheSecondLegCausesNoOverload(t *testing.T) {
 						}
 						n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = bitsPerS, queue })
 						n.run(time.Second)
+						if queue < queueLimit {
+							// So short a queue overflows before any report of it is back, and a few routes then detour for their probation.
+							n.run(3 * time.Second)
+						}
 						return c.during(10 * time.Second)
 					}
 					one, two := play(1), play(2)

@@ -150,7 +150,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	}
 	p.detoured = t.detoured()
 	failed := p.answering && !t.answering()
-	if (failed || t.primary != old && old.state == silent) && now < p.wantedUntil {
+	if (failed || t.primary != old && old.state != live) && now < p.wantedUntil {
 		m.warnSiblings(now, p)
 	}
 	if p.up == t.up() && p.answering == t.answering() {
@@ -212,13 +212,14 @@ func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
 	return m.seal(now, p, flagStray|flags, 0, plain)
 }
 
-// answerScout tells a peer which way its scout came, both back that way and by the primary route.
+// answerScout tells a peer which way its scout came, both back that way and by this node's own.
 func (m *Mesh) answerScout(now mono.Time, p *peer, s stamp, via path) {
 	p.reached = reached{now, s, via.appendTo(p.reached.via[:0])}
 	answer, back := m.stray(now, p, 0), via.reversed()
 	m.courier.sendTraced(p.id, back, answer)
-	if !slices.Equal(back, p.table.primary.via) {
-		m.courier.sendTraced(p.id, p.table.primary.via, answer)
+	own := p.ownWay()
+	if !slices.Equal(back, own) {
+		m.courier.sendTraced(p.id, own, answer)
 	}
 }
 

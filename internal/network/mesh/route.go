@@ -31,6 +31,7 @@ const (
 	relayCost   = 20 * time.Millisecond
 	percentCost = 40 * time.Millisecond
 	switchGain  = 10 * time.Millisecond // what a route must gain to displace another
+	fewProbes   = 64
 	poorLoss    = 0.01
 	heavyLoss   = 0.1 // may be the overflow of a queue too short to notice
 )
@@ -52,13 +53,14 @@ type route struct {
 	state    routeState
 	standsBy bool      // see chart.standsBy
 	since    mono.Time // when it was given its path
+	bypassed bool      // it is silent, and the peer answers by another route
 	pingDue  bool
 
 	number      uint16 // of the last datagram sent
-	passedOver  int    // datagrams sent by other routes since the last by this one
 	reportedAt  mono.Time
 	askedAt     mono.Time        // when the last datagram that expects a report left
 	echoed      mono.Time        // when the latest datagram that was reported left
+	fullAt      mono.Time        // when it was last seen to be full
 	lostAt      mono.Time        // if silent: when the first unanswered datagram left
 	falseAlarms [2]mono.Time     // when the last two silences ended with nothing lost
 	marks       queue[mono.Time] // when unanswered datagrams left
@@ -73,7 +75,7 @@ type route struct {
 
 // asked notes a datagram that expects a report.
 func (r *route) asked(now mono.Time, ping bool) {
-	r.askedAt, r.pingDue, r.passedOver = now, false, 0
+	r.askedAt, r.pingDue = now, false
 	if r.marks.len == maxMarks && r.state == silent {
 		r.marks.pop()
 	}
@@ -96,7 +98,8 @@ func (r *route) take(now mono.Time, e entry, reported stamp) bool {
 	missing := r.loss.take(now, e.number, e.count)
 	if r.state != live {
 		// An outage is over, and says nothing of the loss to come. But it may happen again.
-		if r.state == silent && missing >= marksToLose {
+		// A stall, which loses nothing, is forgiven: on real networks one link's is soon followed by another's.
+		if r.state == silent && (missing >= marksToLose || missing > 0 && r.bypassed) {
 			r.blame(now)
 		}
 		if r.state == silent && missing == 0 && r.lostAt > r.falseAlarms[1] {
@@ -106,8 +109,11 @@ func (r *route) take(now mono.Time, e entry, reported stamp) bool {
 	}
 	r.delay.take(now, reported.add(-e.held)-e.stamp, r.loss.lately(rebaseClean))
 	r.time(now, max(now.Sub(left)-e.held, 1))
+	if r.full() {
+		r.fullAt = now
+	}
 	if left >= r.lostAt && now < r.overdueAt() {
-		r.state = live
+		r.state, r.bypassed = live, false
 	}
 	return true
 }
@@ -207,6 +213,8 @@ func (r *route) overflows() bool { return r.delay.queued() >= faintQueue && r.lo
 
 func (r *route) full() bool { return r.delay.queues() || r.overflows() }
 
+func (r *route) wasFull(now mono.Time) bool { return r.fullAt != 0 && now.Sub(r.fullAt) < relapse }
+
 func (r *route) congested() bool { return r.full() || r.loss.atLeast() > heavyLoss }
 
 // beats reports whether r is clearly better than the route in use. Both are live.
@@ -221,11 +229,12 @@ func (r *route) beats(used *route) bool {
 	switch {
 	case len(r.via) >= len(used.via):
 		loss += 1 / max(r.loss.all, 1) // a few probes that all arrive prove little
-	case r.blamed && !r.loss.lately(1):
-		loss = 0 // each loss starts its probation again
+	case r.blamed && r.loss.all < fewProbes && !r.loss.lately(1):
+		loss = 0 // the estimate would take too long to forget, and each loss starts the probation again
 	}
-	gain := used.delay.delay().sub(r.delay.delay()) + time.Duration(len(used.via)-len(r.via))*relayCost
-	gain += max(used.delay.queued()-r.delay.queued()-queueLimit, 0) // it will get worse
+	quicker := used.delay.delay().sub(r.delay.delay())
+	gain := quicker + time.Duration(len(used.via)-len(r.via))*relayCost
+	gain += max(min(used.delay.queued()-queueLimit, quicker), 0) // a queue counts twice, as it will get worse
 	return gain+time.Duration((used.loss.atLeast()-loss)*100*float64(percentCost)) > switchGain
 }
 

@@ -52,16 +52,41 @@ func (s *seeker) nextFar(c *chart, p *peer, cores []session.CoreID) path {
 	return nil
 }
 
+// siblingsWays lists the ways to a peer that its siblings show to work: the path to each
+// that answers, and the same path and on through that sibling. Some may be empty.
+func (p *peer) siblingsWays() (ways []path) {
+	for step := range len(p.shard.peers) {
+		q := p.shard.peers[(p.id.Replica()+step)%len(p.shard.peers)]
+		if q == nil || q == p || !q.answering || q.table.primary.poor() || q.table.echoed < p.table.troubleAt.Add(alibi) {
+			continue
+		}
+		via := q.table.primary.via
+		through := slices.Index(via, p.id)
+		if through >= 0 {
+			ways = append(ways, via[:through])
+		} else {
+			ways = append(ways, via, append(slices.Clone(via), q.id))
+		}
+	}
+	return ways
+}
+
+// ownWay returns the path most likely to reach a peer: its primary's while that is live, or else a sibling's, or else the direct link.
+func (p *peer) ownWay() path {
+	if p.up {
+		return p.table.primary.via
+	}
+	ways := p.siblingsWays()
+	if len(ways) == 0 {
+		return nil
+	}
+	return ways[0]
+}
+
 // nextNear returns a detour through a sibling, or nil. If the peer's own siblings
 // answer, it is the way to one of them. If not, this node's links may be at fault.
 func (s *seeker) nextNear(c *chart, p *peer) path {
-	var ways []path
-	for _, id := range c.siblings(p.id) {
-		q := p.shard.peers[id.Replica()]
-		if q != nil && q.answering && !q.table.primary.poor() && q.table.echoed >= p.table.troubleAt.Add(alibi) {
-			ways = append(ways, q.table.primary.via, append(slices.Clone(q.table.primary.via), id))
-		}
-	}
+	ways := p.siblingsWays()
 	own, theirs := c.siblings(c.self), c.siblings(p.id)
 	for i := range max(len(own), len(theirs)) {
 		for _, ids := range [...][]session.NodeID{own, theirs} {

@@ -12,8 +12,7 @@ const (
 
 	quietProbe     = 500 * time.Millisecond // for the primary route
 	quietAlternate = 3 * time.Second
-	// While traffic flows, a route that is kept in reserve is probed after so many datagrams by the others.
-	passOver = 8
+	reserveProbe   = 25 * time.Millisecond // while frames go by another route
 
 	// A silent route is at fault, and not the peer, once a datagram that left this much later has been reported.
 	alibi = answerDelay + pingEvery
@@ -30,9 +29,6 @@ type table struct {
 	// alternate is the best of the others that stand by, or nil.
 	alternate *route
 	gates     [2]gate // for leg 1, on the primary and on the alternate
-
-	// crowded says that the direct link was left when the detours too were full, so it is not to blame.
-	crowded bool
 
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
 	borrowed   *route
@@ -131,7 +127,7 @@ func (t *table) second(now mono.Time) *route {
 // detoured reports whether the direct link has been left, and not just for a moment's doubt.
 func (t *table) detoured() bool {
 	d := t.direct()
-	return t.up() && t.primary != d && (d.blamed || d.echoed == 0 || d.state == live && d.echoed >= t.troubleAt)
+	return t.up() && t.primary != d && (d.blamed || d.bypassed || d.echoed == 0 || d.state == live && d.echoed >= t.troubleAt)
 }
 
 // prove notes that a datagram which left at that time has gone by that path and been answered.
@@ -147,7 +143,12 @@ func (t *table) prove(now, left mono.Time, via path, standsBy bool, roundTrip ti
 // take learns from one entry of a report. It returns false if that is no news.
 func (t *table) take(now mono.Time, e entry, reported stamp) bool {
 	r := &t.routes[e.route]
+	first := !r.delay.started
 	news := r.take(now, e, reported)
+	if news && first && t.direct().delay.queues() {
+		// This route may begin behind the same queue, which must not pass for its own delay.
+		r.delay.base = lesser(r.delay.base, t.direct().delay.base.add(time.Duration(len(r.via))*hopGuess/2))
+	}
 	if news {
 		t.echoed, t.reported = max(t.echoed, r.echoed), max(t.reported, r.echoed)
 	}
@@ -159,16 +160,21 @@ func (t *table) sent(now mono.Time, r *route, flags byte) uint16 {
 	if flags&flagAnswer != 0 {
 		r.asked(now, flags&flagPing != 0)
 	}
-	if flags&(flagAnswer|flagPing) == flagAnswer && t.gates[1].wide() { // where there is no room for leg 1, there is none for probes
-		for _, other := range [...]*route{t.direct(), t.primary, t.alternate} {
-			if other != nil && other != r && other.state == live {
-				other.passedOver++
-				other.pingDue = other.pingDue || other.passedOver >= passOver && now.Sub(other.askedAt) >= pingEvery
-			}
-		}
-	}
 	r.number++
 	return r.number
+}
+
+// keepReserves probes the routes that a datagram of frames by r has passed over, so that a fault
+// of one is known as soon as a fault of r. Where there is no room for leg 1, there is none for that.
+func (t *table) keepReserves(now mono.Time, r *route) {
+	if !t.gates[1].wide() || r.jumpy() {
+		return
+	}
+	for _, other := range [...]*route{t.direct(), t.primary, t.alternate} {
+		if other != nil && other != r && other.state == live && now.Sub(other.askedAt) >= reserveProbe {
+			other.pingDue = true
+		}
+	}
 }
 
 // probeAt returns when a route should be pinged. Those of a peer that is not wanted are left to their traffic.
@@ -260,11 +266,11 @@ func (t *table) steer(now mono.Time) {
 }
 
 func (t *table) adjustGates(now mono.Time) {
-	first, second := t.primary.congested(), t.alternate != nil && t.alternate.congested()
+	first, second := t.gates[0].senses(t.primary), t.gates[1].senses(t.alternate) || t.alternateLoses()
 	// Once the alternate has shed, a full primary shows that there is still no room, though a new detour may not.
 	second = second || t.primary.full() && t.gates[1].shed > 0
 	t.gates[0].adjust(now, first, second || t.primary.overflows())
-	t.gates[1].adjust(now, second, t.primary.full() || second && t.alternate.overflows())
+	t.gates[1].adjust(now, second, t.primary.full() || t.alternate != nil && t.alternate.overflows())
 }
 
 // displaces reports whether r should be the primary rather than best.
@@ -281,10 +287,10 @@ func (t *table) displaces(now mono.Time, r, best *route) bool {
 	case (r.echoed >= t.troubleAt) != (best.echoed >= t.troubleAt):
 		return r.echoed >= t.troubleAt
 	case r == t.direct():
-		return better && (trusted || best.congested() || t.crowded)
+		return better && (trusted || best.congested()) || t.gates[1].shed > 0 && best.wasFull(now) && !r.congested()
 	default:
 		// If detours have no room for leg 1, leg 0 would only push other calls off their own links.
-		return better && trusted && (t.gates[1].wide() || !best.full())
+		return better && trusted && (t.gates[1].wide() && !r.wasFull(now) || !best.wasFull(now) && t.gates[1].shed < 1)
 	}
 }
 
@@ -292,7 +298,8 @@ func (t *table) choosePrimary(now mono.Time) {
 	old := t.primary
 	for i := range t.routes {
 		r := &t.routes[i]
-		if r.state == silent && r.echoed > 0 && r.marks.len > 0 && t.reported >= r.marks.at(0).Add(alibi) {
+		r.bypassed = r.state == silent && (r.bypassed || r.marks.len > 0 && t.reported >= r.marks.at(0).Add(alibi))
+		if r.bypassed && r.full() {
 			r.blame(now)
 		}
 		r.thin = r.thin || r.blamed && r.full()
@@ -306,7 +313,6 @@ func (t *table) choosePrimary(now mono.Time) {
 	if t.primary == old {
 		return
 	}
-	t.crowded = old == t.direct() && t.gates[1].shed > 0 && old.full()
 	if old.state == live && old.poor() {
 		old.blame(now)
 	}
@@ -343,5 +349,11 @@ func (t *table) lacksAlternate() bool {
 		}
 	}
 	a := t.alternate
-	return a == nil || a.state != live || a.delay.queues() || a.loss.atLeast() > poorLoss+2*t.primary.loss.atMost()
+	return a == nil || a.state != live || a.delay.queues() || t.alternateLoses()
+}
+
+// alternateLoses reports whether the alternate loses more than two links like the primary would.
+func (t *table) alternateLoses() bool {
+	a := t.alternate
+	return a != nil && a.loss.lately(relapse) && a.loss.atLeast() > poorLoss/2+2*t.primary.loss.atMost()
 }
