@@ -154,11 +154,11 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 			r.pingDue = now >= t.probeAt(r, wanted)
 		}
 	}
-	if p.second != nil && p.second.size > 0 {
-		m.emit(now, p, p.second)
-	}
 	if p.bundle.size > 0 {
 		m.emit(now, p, &p.bundle)
+	}
+	if p.second != nil && p.second.size > 0 {
+		m.emit(now, p, p.second)
 	}
 	if p.current == nil {
 		return mono.Never

@@ -107,7 +107,6 @@ func TestChaos(t *testing.T) {
 					inReach[[2]session.CoreID{a, b}] = n.connected(a, b) && n.connected(b, a)
 				}
 			}
-			defer debugChaos(t, n, nodes, inReach)
 			n.until(5*time.Second, "reaching all that can be", everyPair(func(a, b *node) bool {
 				return a.usable(b) == inReach[[2]session.CoreID{a.id.Core(), b.id.Core()}]
 			}))

@@ -11,8 +11,9 @@ const (
 	hiccup = 40 * time.Millisecond
 	// Congestion that comes back within relapse of a gate's opening is taken to be its own doing.
 	relapse = 1500 * time.Millisecond
-	// refill is how long a gate takes from no frames to all of them.
-	refill = 20 * time.Second
+	// A gate refills slowly where every link is thin, and quickly where it may be just one relay's.
+	slowRefill  = 20 * time.Second
+	quickRefill = 4 * time.Second
 )
 
 // gate lets second legs onto a route only as far as they cause no queue there. It is shut
@@ -25,13 +26,14 @@ type gate struct {
 	at, shutAt, openedAt mono.Time
 }
 
-// senses reports whether a route, which may be nil, is congested. Once the gate sheds, a shorter queue or a first loss is enough.
+// senses reports whether a route, which may be nil, is congested. Once the gate sheds, a shorter queue is enough.
 func (g *gate) senses(r *route) bool {
-	return r != nil && (r.congested() || g.shed > 0 && (r.delay.queued() > 2*faintQueue || r.loss.begins()))
+	return r != nil && (r.congested() || g.shed > 0 && r.delay.queued() > 2*faintQueue)
 }
 
-// adjust follows the route's state. Congestion is certain if there is a second sign of it.
-func (g *gate) adjust(now mono.Time, congested, certain bool) {
+// adjust follows the route's state. Congestion is certain if there is a second sign of it, or if it goes on.
+// refill is how long the gate may take from no frames to all of them.
+func (g *gate) adjust(now mono.Time, congested, certain bool, refill time.Duration) {
 	switch {
 	case congested && !g.shut:
 		g.shutAt = now
@@ -42,7 +44,7 @@ func (g *gate) adjust(now mono.Time, congested, certain bool) {
 		} else if g.openedAt != 0 && g.shutAt.Sub(g.openedAt) < relapse {
 			g.shed = 1
 		}
-	case congested && g.lasting && certain && g.shed == 0:
+	case congested && g.lasting && g.shed == 0 && (certain || now.Sub(g.shutAt) > relapse/3):
 		g.shed = 1
 	case !congested && g.lasting:
 		g.lasting, g.openedAt = false, now

@@ -26,10 +26,10 @@ const (
 
 // lossMeter estimates the share of a route's datagrams that are lost.
 type lossMeter struct {
-	started               bool
-	number, count         uint16 // in the last report
-	at, missedAt, beganAt mono.Time
-	lost, all             float64
+	started       bool
+	number, count uint16 // in the last report
+	at, missedAt  mono.Time
+	lost, all     float64
 }
 
 // take notes that count datagrams had arrived when the one with that number did. It returns how many more are missing.
@@ -41,9 +41,6 @@ func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 		l.lost, l.all = max(l.lost*keep+float64(missing), 0), l.all*keep+float64(sent)
 	}
 	if missing > 0 {
-		if now.Sub(l.missedAt) > relapse {
-			l.beganAt = now
-		}
 		l.missedAt = now
 	}
 	l.started, l.number, l.count, l.at = true, number, count, now
@@ -54,9 +51,6 @@ func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 func (l *lossMeter) lately(span time.Duration) bool {
 	return l.missedAt != 0 && l.at.Sub(l.missedAt) < span
 }
-
-// begins reports whether loss has just begun, after a time without.
-func (l *lossMeter) begins() bool { return l.beganAt != 0 && l.at.Sub(l.beganAt) < reportFor }
 
 // atLeast and atMost bound the share, allowing for chance.
 func (l *lossMeter) atLeast() float64 { return max(l.lost-2*math.Sqrt(l.lost), 0) / max(l.all, 1) }

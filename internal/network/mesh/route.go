@@ -70,7 +70,7 @@ type route struct {
 	stepAt                             mono.Time
 	loss                               lossMeter
 	delay                              delayMeter
-	probation
+	probation                          probation
 }
 
 // asked notes a datagram that expects a report.
@@ -110,7 +110,7 @@ func (r *route) take(now mono.Time, e entry, reported stamp) bool {
 	r.delay.take(now, reported.add(-e.held)-e.stamp, r.loss.lately(rebaseClean))
 	r.time(now, max(now.Sub(left)-e.held, 1))
 	if r.full() {
-		r.fullAt = now
+		r.fullAt, r.probation.thin = now, r.probation.on
 	}
 	if left >= r.lostAt && now < r.overdueAt() {
 		r.state, r.bypassed = live, false
@@ -206,6 +206,8 @@ func (r *route) promise() int {
 // loaded reports whether the route has lately carried more than probes and a few messages.
 func (r *route) loaded() bool { return r.loss.all > lossWindow/4 }
 
+func (r *route) blame(now mono.Time) { r.probation.begin(now, r.wasFull(now), r.loaded()) }
+
 func (r *route) poor() bool { return r.congested() || r.loss.atLeast() > poorLoss }
 
 // overflows reports whether datagrams are being lost behind a queue, however short.
@@ -229,62 +231,11 @@ func (r *route) beats(used *route) bool {
 	switch {
 	case len(r.via) >= len(used.via):
 		loss += 1 / max(r.loss.all, 1) // a few probes that all arrive prove little
-	case r.blamed && r.loss.all < fewProbes && !r.loss.lately(1):
+	case r.probation.on && r.loss.all < fewProbes && !r.loss.lately(1):
 		loss = 0 // the estimate would take too long to forget, and each loss starts the probation again
 	}
 	quicker := used.delay.delay().sub(r.delay.delay())
 	gain := quicker + time.Duration(len(used.via)-len(r.via))*relayCost
 	gain += max(min(used.delay.queued()-queueLimit, quicker), 0) // a queue counts twice, as it will get worse
 	return gain+time.Duration((used.loss.atLeast()-loss)*100*float64(percentCost)) > switchGain
-}
-
-// A route that has failed is trusted again when it has been the better one for minProbation.
-// That doubles each time that it fails again as soon as it is used.
-const (
-	minProbation = 2 * time.Second
-	maxProbation = 64 * time.Second
-	trialFor     = time.Second
-)
-
-// probation keeps traffic from flapping to and from a route that looks good only while it is not used.
-type probation struct {
-	blamed     bool
-	thin       bool // it had a queue when it was blamed
-	term       time.Duration
-	worseAt    mono.Time // when it was last seen to be no better than the primary
-	pardonedAt mono.Time
-}
-
-func (p *probation) blame(now mono.Time) {
-	if !p.blamed && now.Sub(p.pardonedAt) > maxProbation {
-		p.term = 0
-	}
-	p.blamed, p.worseAt, p.term = true, now, max(p.term, minProbation)
-}
-
-// serve is told from time to time whether the route is the better one and is under load. It reports whether it may be used.
-func (p *probation) serve(now mono.Time, better, loaded bool) bool {
-	switch {
-	case !p.blamed:
-	case !better && loaded && p.onTrial(now):
-		p.worseAt, p.term = now, min(2*p.term, maxProbation)
-	case !better:
-		p.worseAt = now
-	case now.Sub(p.worseAt) >= p.term:
-		p.blamed, p.thin, p.pardonedAt = false, false, now
-	}
-	return !p.blamed
-}
-
-// onTrial reports whether a thin route is near the end of its term. It then carries leg 1,
-// since only load can show whether it is still thin, and leg 1 is load that may be lost.
-func (p *probation) onTrial(now mono.Time) bool {
-	return p.blamed && p.thin && now.Sub(p.worseAt) >= p.term-trialFor
-}
-
-// relapse lengthens the probation of a route that has failed under load, if it has only just served one.
-func (p *probation) relapse(now mono.Time) {
-	if p.pardonedAt != 0 && now.Sub(p.pardonedAt) < relapse {
-		p.term = min(2*p.term, maxProbation)
-	}
 }

@@ -118,8 +118,9 @@ func (t *table) first() *route {
 
 // second returns the route for leg 1, or nil if that is to be the same.
 func (t *table) second(now mono.Time) *route {
-	if t.direct().onTrial(now) && t.primary != t.direct() && t.gates[1].wide() {
-		return t.direct()
+	d := t.direct()
+	if d.probation.onTrial(now) && d.state == live && t.primary != d && t.gates[1].wide() {
+		return d
 	}
 	return t.alternate
 }
@@ -127,7 +128,7 @@ func (t *table) second(now mono.Time) *route {
 // detoured reports whether the direct link has been left, and not just for a moment's doubt.
 func (t *table) detoured() bool {
 	d := t.direct()
-	return t.up() && t.primary != d && (d.blamed || d.bypassed || d.echoed == 0 || d.state == live && d.echoed >= t.troubleAt)
+	return t.up() && t.primary != d && (d.probation.on || d.bypassed || d.echoed == 0 || d.state == live && d.echoed >= t.troubleAt)
 }
 
 // prove notes that a datagram which left at that time has gone by that path and been answered.
@@ -182,7 +183,7 @@ func (t *table) probeAt(r *route, wanted bool) mono.Time {
 	switch {
 	case r.state == unused:
 		return mono.Never
-	case wanted && (r == t.primary || r == t.direct() && !r.blamed):
+	case wanted && (r == t.primary || r == t.direct() && !r.probation.on):
 		return r.probeAt(quietProbe)
 	case wanted && r == t.direct():
 		return r.probeAt(pingEvery) // which is at every probeTick
@@ -269,14 +270,18 @@ func (t *table) adjustGates(now mono.Time) {
 	first, second := t.gates[0].senses(t.primary), t.gates[1].senses(t.alternate) || t.alternateLoses()
 	// Once the alternate has shed, a full primary shows that there is still no room, though a new detour may not.
 	second = second || t.primary.full() && t.gates[1].shed > 0
-	t.gates[0].adjust(now, first, second || t.primary.overflows())
-	t.gates[1].adjust(now, second, t.primary.full() || t.alternate != nil && t.alternate.overflows())
+	refill := slowRefill
+	if t.gates[0].wide() {
+		refill = quickRefill
+	}
+	t.gates[0].adjust(now, first, second || t.primary.overflows(), slowRefill)
+	t.gates[1].adjust(now, second, t.primary.full() || t.alternate != nil && t.alternate.overflows(), refill)
 }
 
 // displaces reports whether r should be the primary rather than best.
 func (t *table) displaces(now mono.Time, r, best *route) bool {
 	better := r.state == live && (r == best || best.state != live || r.beats(best))
-	trusted := r.serve(now, better, r.loaded())
+	trusted := r.state == live && r.probation.serve(now, better, r.loaded())
 	switch {
 	case r.state != best.state:
 		return r.state > best.state
@@ -302,7 +307,6 @@ func (t *table) choosePrimary(now mono.Time) {
 		if r.bypassed && r.full() {
 			r.blame(now)
 		}
-		r.thin = r.thin || r.blamed && r.full()
 		if t.displaces(now, r, t.primary) {
 			t.primary = r
 		}
@@ -315,9 +319,6 @@ func (t *table) choosePrimary(now mono.Time) {
 	}
 	if old.state == live && old.poor() {
 		old.blame(now)
-	}
-	if old.loaded() {
-		old.relapse(now)
 	}
 }
 
