@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ func gatewayCommand() *cobra.Command {
 	dir, place := dirFlag(cmd), placeFlags(cmd, "baton-gw")
 	address := cmd.Flags().String("address", "", "give the interface this IPv4 address, at which phones reach this machine")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		g := tunnel.Gateway{Place: *place, Log: narrator(cmd)}
+		g := tunnel.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, Log: narrator(cmd)}
 		if *address != "" {
 			if g.Address, err = netip.ParseAddr(*address); err != nil || !g.Address.Is4() {
 				return fmt.Errorf("--address %q is not an IPv4 address", *address)

@@ -63,10 +63,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn})
 	})
-	g.Go(func() error {
-		n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data)
-		return nil
-	})
+	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
 	if f.rigFile == "" { // the lab announces its own moves
 		go coverage.Follow(ctx, n, o.Log)
 	}

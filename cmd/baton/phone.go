@@ -8,6 +8,7 @@ import (
 	"log"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ func phoneCommand() *cobra.Command {
 	flags.StringSliceVar(&o.routes, "route", nil, "`prefixes` to send through the phone (default: other phones and the gateways' routes; 0.0.0.0/0 only with --netns)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, Log: narrator(cmd)}
+		p.File = filepath.Join(*dir, federation.FileName)
 		if p.Topology, err = deploy.Load(*dir); err != nil {
 			return err
 		}

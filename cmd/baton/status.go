@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,13 +69,35 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles, notes []stri
 	if err := t.print(cmd); err != nil {
 		return err
 	}
+	if err := printSites(cmd, status.Sites); err != nil {
+		return err
+	}
 	if len(troubles) == 0 {
 		troubles = []string{"All is well."}
+	}
+	for _, risk := range status.Risks {
+		troubles = append(troubles, fmt.Sprintf("Warning: %s (%s).", risk.Text, risk.Code))
 	}
 	for _, note := range notes {
 		troubles = append(troubles, "Note: "+note+".")
 	}
 	return say(cmd, "\n%s", strings.Join(troubles, "\n"))
+}
+
+// printSites prints nothing where each site is one whole core, as the shards' lines then say it all.
+func printSites(cmd *cobra.Command, sites []model.SiteStatus) error {
+	if !slices.ContainsFunc(sites, func(s model.SiteStatus) bool { return len(s.Cores) != 1 || s.Cores[0] != s.Name }) {
+		return nil
+	}
+	var t table
+	t.row("SITE", "UP", "LEADERS", "CORES", "GATEWAYS")
+	for _, s := range sites {
+		t.row(s.Name, fmt.Sprintf("%d/%d", s.NodesUp, s.Nodes), s.Leaders, strings.Join(s.Cores, ","), strings.Join(s.Gateways, ","))
+	}
+	if err := say(cmd, ""); err != nil {
+		return err
+	}
+	return t.print(cmd)
 }
 
 func drainCommand() *cobra.Command {

@@ -72,6 +72,11 @@ func machineFindings(ctx context.Context, c *client.Client, status model.Status)
 func diagnose(t *federation.Topology, status model.Status, machines findings) (troubles, notes []string) {
 	var shards findings
 	var links []admin.Link
+	for _, site := range status.Sites {
+		if site.Lost {
+			troubles = append(troubles, fmt.Sprintf("%[1]s is lost: no shard hears its nodes there. If it stays away, run `baton repair %[1]s`", site.Name))
+		}
+	}
 	for _, shard := range status.Shards {
 		troubles = append(troubles, troublesOf(t, shard)...)
 		if shard.Leader == nil {
@@ -104,8 +109,13 @@ func troublesOf(t *federation.Topology, shard model.ShardStatus) (troubles []str
 		return []string{fmt.Sprintf("%s: %s; it has lost its quorum or is cut off", shard.Name, shard.Error)}
 	}
 	for r, up := range shard.Leader.ReplicasUp {
-		if !up {
+		switch votedOut := slices.Contains(shard.Leader.VotedOut, r); {
+		case !up && votedOut:
+			troubles = append(troubles, fmt.Sprintf("%s.%d is down, and has been voted out until it returns", shard.Name, r))
+		case !up:
 			troubles = append(troubles, fmt.Sprintf("%s.%d is down", shard.Name, r))
+		case votedOut:
+			troubles = append(troubles, fmt.Sprintf("%s.%d is catching up, and does not vote yet", shard.Name, r))
 		}
 	}
 	for _, link := range shard.Leader.Links {

@@ -34,11 +34,8 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 				return err
 			}
 		}
-		m := &deploy.Machine{Topology: c.Topology(), Prober: c, Patience: *patience}
-		if m.Dir, err = filepath.Abs(*dir); err != nil {
-			return err
-		}
-		if m.Executable, err = os.Executable(); err != nil {
+		m, err := thisMachine(*dir, c, *patience)
+		if err != nil {
 			return err
 		}
 		nodes, err := m.Select(names)
@@ -48,6 +45,16 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 		return run(cmd, m, nodes)
 	}
 	return cmd
+}
+
+func thisMachine(dir string, c *client.Client, patience time.Duration) (m *deploy.Machine, err error) {
+	m = &deploy.Machine{Topology: c.Topology(), Prober: c, Patience: patience}
+	m.Dir, err = filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	m.Executable, err = os.Executable()
+	return m, err
 }
 
 // connectAsAnybody needs no token, and nor does readiness, so a machine that holds no secrets can start its nodes.

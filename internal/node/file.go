@@ -1,17 +1,13 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"time"
 
-	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 )
-
-const rereadEvery = time.Second
 
 // StartingTopology returns the federation file at path, unless that is unreadable or
 // changes the layout that the disk remembers. Then it returns what the disk
@@ -30,53 +26,36 @@ func StartingTopology(path, dataDir string) (*federation.Topology, error) {
 
 // follower keeps a node, and its disk's memory, in step with the federation file.
 type follower struct {
-	node          *Node
-	path, dataDir string
+	node    *Node
+	dataDir string
 
-	text       []byte // as last read
-	rejection  error  // of that text
-	member     bool   // the disk has been part of its shard
+	member     bool // the disk has been part of its shard
 	remembered *federation.Topology
 }
 
 // FollowFile adopts each new federation file until ctx ends. A bad one raises a warning and changes nothing.
-func (n *Node) FollowFile(ctx context.Context, path, dataDir string) {
-	f := follower{node: n, path: path, dataDir: dataDir}
-	for {
-		n.Warn(admin.FileRejected, f.reread())
+// It returns an error, and the node must stop, when a repair has given the node's name to a process elsewhere.
+func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
+	f, watcher := follower{node: n, dataDir: dataDir}, federation.Watcher{Path: path}
+	self := n.Status().Node
+	started := n.Topology().Node(self)
+	for ctx.Err() == nil && started != nil { // a node that has stopped has no status
+		n.Warn(admin.FileRejected, watcher.Check(n.SetTopology))
 		n.Warn(admin.FileNotSaved, f.remember())
-		wait := rereadEvery
+		now := n.Topology().Node(self)
+		if now.Address != started.Address && (now.MovedFrom != nil || started.MovedFrom != nil) {
+			return fmt.Errorf("a repair has moved this node to %v; start it there", now.Address)
+		}
+		wait := federation.RereadEvery
 		if !f.member {
 			wait /= 50
 		}
 		select {
 		case <-ctx.Done():
-			return
 		case <-time.After(wait):
 		}
 	}
-}
-
-func (f *follower) reread() error {
-	text, err := yamlfile.ReadFile(f.path)
-	if err == nil {
-		if f.text == nil || !bytes.Equal(text, f.text) {
-			f.text, f.rejection = text, f.adopt(text)
-		}
-		err = f.rejection
-	}
-	if err != nil {
-		return fmt.Errorf("it keeps the last good federation file: %w", err)
-	}
 	return nil
-}
-
-func (f *follower) adopt(text []byte) error {
-	t, err := federation.Parse(federation.FileName, text)
-	if err != nil {
-		return err
-	}
-	return f.node.SetTopology(t)
 }
 
 // remember waits until an empty disk has joined its shard. One that was started with

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/table"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -209,3 +210,6 @@ func (b *Beam) retry(p *phone, at mono.Time) {
 	p.retryAt, p.tries = at, min(p.tries, 254)+1
 	b.wake(p, at)
 }
+
+// SetTopology takes a federation that has grown, or whose nodes have moved.
+func (b *Beam) SetTopology(t *federation.Topology) { b.cfg.Topology = t }

@@ -61,22 +61,19 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
 	if voice {
 		f.uplink.Heard(ip)
-		b.tookVoice(p)
+		b.tookVoice(p, from.Node)
 	} else {
 		b.returnHome(p, from.Node)
 	}
 }
 
-func (b *Beam) tookVoice(p *phone) {
+func (b *Beam) tookVoice(p *phone, from session.NodeID) {
 	p.flows.voiceTakenAt = b.now
 	if p.ticket != nil {
 		b.useTicket(p)
 		return
 	}
-	bad, found := p.flows.score.Taken()
-	if found {
-		b.replaceLeg(p, bad)
-	}
+	b.judgeLegs(p, from)
 }
 
 // askForStatus probes one replica, no more often than a probe can be answered.

@@ -64,6 +64,20 @@ func (b *Beam) replaceLeg(p *phone, leg session.Leg) {
 	}
 }
 
+// judgeLegs scores a voice packet that has come from a replica. If the anchor has had to
+// do without both legs, the uplink is getting nowhere, and that replica is known to work.
+func (b *Beam) judgeLegs(p *phone, from session.NodeID) {
+	score := &p.flows.score
+	bad, found := score.Taken()
+	switch {
+	case score.BothSilent() && !p.replicas.Has(from.Replica()):
+		score.Moved(0)
+		b.moveLeg(p, 0, from.Replica())
+	case found:
+		b.replaceLeg(p, bad)
+	}
+}
+
 // returnHome takes a phone that is not in a call back to its address's replica, once that speaks again.
 func (b *Beam) returnHome(p *phone, from session.NodeID) {
 	if from != p.node && p.state == served && !p.voiceFlows(b.now) && from.Replica() == p.address.Replicas(b.shardSize(p)).Of(0) {

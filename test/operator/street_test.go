@@ -4,12 +4,14 @@ import (
 	"crypto/rand"
 	bin "encoding/binary"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/gateway"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/operator/api/model"
@@ -45,6 +47,10 @@ type street struct {
 	gateway  *gateway.Gateway
 	handsets []handset
 	calling  bool
+
+	topology *federation.Topology // as at the start
+	watcher  federation.Watcher
+	rereadAt mono.Time
 }
 
 // street attaches nobody yet. Its phones are subscribers 0 to n-1.
@@ -56,7 +62,8 @@ func (s *site) street(n int) *street {
 	must(s.t, err)
 	socket, err := udp.Listen(t.Node(id).Address)
 	must(s.t, err)
-	st := &street{site: s, handsets: make([]handset, n)}
+	st := &street{site: s, handsets: make([]handset, n), topology: t}
+	st.watcher.Path = filepath.Join(s.dir, federation.FileName)
 	st.beam = phone.NewBeam(phone.Config{Topology: t, Rand: rand.Reader}, socket, st)
 	st.gateway, err = gateway.New(mesh.Config{Topology: t, Credentials: credentials, Rand: rand.Reader}, socket, st.atFarEnd)
 	must(s.t, err)
@@ -97,6 +104,17 @@ func (st *street) turn(socket udp.Socket, nextFrame mono.Time) mono.Time {
 		} else {
 			st.gateway.Receive(now, d)
 		}
+	}
+	if now >= st.rereadAt {
+		st.rereadAt = now.Add(federation.RereadEvery)
+		_ = st.watcher.Check(func(t *federation.Topology) error { // some tests spoil the file
+			err := t.Succeeds(st.topology)
+			if err == nil {
+				st.beam.SetTopology(t)
+				st.gateway.SetTopology(t)
+			}
+			return err
+		})
 	}
 	if now >= nextFrame {
 		nextFrame = now.Add(frameEvery)

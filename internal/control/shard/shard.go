@@ -112,7 +112,11 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 		Index: cfg.Self.Replica(), Count: cfg.Topology.Replicas(cfg.Self.Shard()),
 		FirstStart: cfg.FirstStart, Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
 	}, saved, replicated{s}, siblings{s}, cfg.Disk)
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	s.SetTopology(cfg.Topology)
+	return s, nil
 }
 
 func (s *Shard) fed(home session.ShardID) stream.Position {
@@ -125,8 +129,11 @@ func (s *Shard) Advance(now mono.Time) {
 	s.follow()
 }
 
-// SetTopology takes a federation that has grown.
-func (s *Shard) SetTopology(t *federation.Topology) { s.cfg.Topology = t }
+// SetTopology takes a federation that has grown, or whose nodes have moved.
+func (s *Shard) SetTopology(t *federation.Topology) {
+	s.cfg.Topology = t
+	s.replica.Prefer(t.PreferredLeaders(s.cfg.Self.Shard()))
+}
 
 // Written reports that a write is durable.
 func (s *Shard) Written(id uint64) { s.replica.Written(s.now, id) }
@@ -203,6 +210,11 @@ func (s *Shard) Status() admin.NodeStatus {
 			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
 			"usage_without_warrant": m.unwarranted,
 		},
+	}
+	for i := range s.cfg.Topology.Replicas(s.cfg.Self.Shard()) {
+		if r.Paired && !r.Voters.Has(i) {
+			st.VotedOut = append(st.VotedOut, i)
+		}
 	}
 	s.replica.Counters(st.Counters)
 	if m.serving.Describe(&st); s.ground {

@@ -11,6 +11,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -55,6 +56,12 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 		g.links.Keep(other.Shard(), 1)
 	}
 	return g, nil
+}
+
+// SetTopology takes a federation whose nodes have moved.
+func (g *Gateway) SetTopology(t *federation.Topology) {
+	g.links.Topology = t
+	g.mesh.SetTopology(t)
 }
 
 // SendPacket sends a packet towards a phone, by two legs if it is voice. It drops one that is not IPv4, exceeds session.MTU or is for no pool.

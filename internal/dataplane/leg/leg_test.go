@@ -123,3 +123,25 @@ func TestTheSecondCopyIsShedFirstAndTheFirstLast(t *testing.T) {
 		t.Errorf("a second copy is shed after %v, data after %v, and a first copy after %v", second, data, first)
 	}
 }
+
+func TestTwoSilentLegsAreNoticedWithinTheirGrace(t *testing.T) {
+	var score leg.Score
+	for range 200 { // leg 1 is replaced again and again, so its grace grows
+		score.Arrived(0)
+		score.Taken()
+		if score.BothSilent() {
+			t.Fatal("a leg that delivers counts as silent")
+		}
+	}
+	for range 3 {
+		score.Taken()
+	}
+	if !score.BothSilent() {
+		t.Error("three packets have come by neither leg, unnoticed")
+	}
+	score.Moved(0)
+	score.Taken()
+	if score.BothSilent() {
+		t.Error("a leg that has just moved counts as silent")
+	}
+}

@@ -82,6 +82,15 @@ type Node struct {
 	Address netip.AddrPort `yaml:"address"`        // UDP: other nodes and phones
 	API     string         `yaml:"api,omitempty"`  // TCP host:port: operators and monitoring
 	Site    string         `yaml:"site,omitempty"` // ground and gateway: the building that it is in (ground default: the core's name)
+	// MovedFrom is where the node was until `baton repair` moved it, and where `baton repair --return` puts it back.
+	MovedFrom *Place `yaml:"moved_from,omitempty"`
+}
+
+// Place is where a node once listened.
+type Place struct {
+	Address netip.AddrPort `yaml:"address"`
+	API     string         `yaml:"api,omitempty"`
+	Site    string         `yaml:"site"`
 }
 
 // Load reads and checks a federation file.

@@ -121,3 +121,17 @@ func (t *Topology) NodesAt(s SiteID) []session.NodeID {
 	}
 	return nodes
 }
+
+// PreferredLeaders lists a shard's replicas at its core's own site, if it has others elsewhere.
+func (t *Topology) PreferredLeaders(s session.ShardID) []int {
+	var replicas []int
+	for r := range t.Replicas(s) {
+		if t.Site(s.Node(r)) == t.CoreSite(s.Core()) {
+			replicas = append(replicas, r)
+		}
+	}
+	if len(replicas) == t.Replicas(s) {
+		return nil
+	}
+	return replicas
+}

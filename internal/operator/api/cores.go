@@ -103,7 +103,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 		})
 	}
 	group.Wait()
-	return &reply[model.Status]{model.Status{Shards: all}}, nil
+	return &reply[model.Status]{model.StatusOf(t, all)}, nil
 }
 
 func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*nothing, error) {

@@ -54,10 +54,9 @@ func (l Layout) File() (federation.File, error) {
 			return f, err
 		}
 	}
-	if err := p.add(&f, "gateway", federation.Gateway, 1, 1); err != nil {
+	if err := p.addGateways(&f); err != nil {
 		return f, err
 	}
-	f.Cores[len(f.Cores)-1].Routes = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}
 	if !l.WithoutOrbit && l.Planes >= 2 {
 		f.Orbit = &orbit.Config{Start: time.Now().UTC().Truncate(time.Second)}
 	}
@@ -118,7 +117,7 @@ func SharePool(f *federation.File, pool netip.Prefix) error {
 // WithPlane returns t with one more plane, shaped like the last one. Its nodes
 // go on the given hosts, or else on those that the federation has, at the next free ports.
 func WithPlane(t *federation.Topology, name string, hosts []netip.Addr) (*federation.Topology, error) {
-	p := placer{hosts: hosts}
+	p := placer{hosts: hosts, port: lastPort(t) + 1}
 	like, planes := t.Core(t.Grounds[0]).Shards[:1], 0
 	for _, c := range t.Cores {
 		if c.Kind == federation.Plane {
@@ -127,7 +126,6 @@ func WithPlane(t *federation.Topology, name string, hosts []netip.Addr) (*federa
 	}
 	for _, id := range t.Nodes() {
 		address := t.Node(id).Address
-		p.port = max(p.port, int(address.Port())+1)
 		if len(hosts) == 0 && !t.Is(id.Core(), federation.Gateway) && !slices.Contains(p.hosts, address.Addr()) {
 			p.hosts = append(p.hosts, address.Addr())
 		}
@@ -180,6 +178,27 @@ func (p *placer) add(f *federation.File, name string, kind federation.Kind, shar
 		}
 	}
 	f.Cores = append(f.Cores, core)
+	return nil
+}
+
+// addGateways adds a gateway to every address. If the ground cores are spread, it
+// has a node at each of the first two sites.
+func (p *placer) addGateways(f *federation.File) error {
+	var beside []federation.Node
+	for _, c := range f.Cores[:min(2, len(f.Cores))] {
+		if first := c.Shards[0].Nodes[0]; first.Site != "" {
+			beside = append(beside, first)
+		}
+	}
+	if err := p.add(f, "gateway", federation.Gateway, 1, max(len(beside), 1)); err != nil {
+		return err
+	}
+	gateway := &f.Cores[len(f.Cores)-1]
+	gateway.Routes = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}
+	for i, neighbour := range beside {
+		n := &gateway.Shards[0].Nodes[i]
+		n.Site, n.Address = neighbour.Site, netip.AddrPortFrom(neighbour.Address.Addr(), n.Address.Port())
+	}
 	return nil
 }
 

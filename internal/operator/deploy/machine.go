@@ -42,7 +42,7 @@ func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.T
 // or all of them if there are no names. Gateways are not nodes in this sense.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
-		return m.Topology.Is(id.Core(), federation.Gateway) || tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Address.Addr(), 0)) != nil
+		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id)
 	})
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")
@@ -58,6 +58,11 @@ func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	return slices.DeleteFunc(local, func(id session.NodeID) bool {
 		return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return covers(name, id) })
 	}), nil
+}
+
+// Has reports whether a node's address is one of this machine's.
+func (m *Machine) Has(id session.NodeID) bool {
+	return tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Address.Addr(), 0)) == nil
 }
 
 func tryUDP(address netip.AddrPort) error {
@@ -189,14 +194,22 @@ func (m *Machine) Down(ctx context.Context, nodes []session.NodeID) (int, error)
 // replacedMark is in the name of a disk that was set aside.
 const replacedMark = ".replaced-"
 
-// Wipe moves a stopped node's state aside, so that it starts empty and copies
-// its shard's. It refuses unless the rest of the shard is ready, and returns where the state went.
+// Wipe stops a node and moves its state aside, so that it starts empty and copies its shard's. It returns
+// where the state went. It stops a running node only if the rest of the shard is ready.
 func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, err error) {
 	p := m.process(id)
 	if m.Topology.Replicas(id.Shard()) < 3 {
 		return "", fmt.Errorf("the shard of %s has fewer than three nodes, so it could not rebuild one", p.name)
 	}
-	if err := m.peersReady(ctx, id); err != nil {
+	pid, err := p.pid()
+	if err != nil {
+		return "", err
+	}
+	check := m.peersReady
+	if pid == 0 {
+		check = m.canRebuild
+	}
+	if err := check(ctx, id); err != nil {
 		return "", err
 	}
 	if _, err := p.stop(ctx); err != nil || !exists(DataDir(m.Dir, p.name)) {

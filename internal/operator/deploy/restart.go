@@ -12,8 +12,8 @@ import (
 // settle lets phones and other cores find a restarted node before its neighbour goes.
 const settle = time.Second
 
-// Restart restarts the nodes one at a time, each only while the rest of its
-// shard is ready. It takes leaders last, so that a shard has one election.
+// Restart restarts the nodes one at a time, each only while its shard
+// can do without it. It takes leaders last, so that a shard has one election.
 func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted func(name string, took time.Duration)) error {
 	var followers, leaders []session.NodeID
 	for _, id := range nodes {
@@ -50,7 +50,7 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 }
 
 func (m *Machine) restart(ctx context.Context, id session.NodeID) error {
-	if err := m.await(ctx, id, m.peersReady); err != nil {
+	if err := m.await(ctx, id, m.canSpare); err != nil {
 		return err
 	}
 	before, err := m.Prober.NodeStatus(ctx, id)
@@ -83,15 +83,4 @@ func (m *Machine) serving(ctx context.Context, id session.NodeID, had map[sessio
 		}
 	}
 	return err
-}
-
-func (m *Machine) peersReady(ctx context.Context, id session.NodeID) error {
-	for r := range m.Topology.Replicas(id.Shard()) {
-		if peer := id.Shard().Node(r); peer != id {
-			if err := m.Prober.Ready(ctx, peer); err != nil {
-				return fmt.Errorf("stopping %s would stall its shard, because %s is not ready: %w", m.Topology.NodeName(id), m.Topology.NodeName(peer), err)
-			}
-		}
-	}
-	return nil
 }

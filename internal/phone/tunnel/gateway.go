@@ -20,6 +20,7 @@ import (
 // Gateway is the anchors' door to a data network, through a TUN interface.
 type Gateway struct {
 	Topology    *federation.Topology
+	File        string // that Topology came from
 	Credentials *pki.Credentials
 	Place       Place
 	Address     netip.Addr // of the interface, if it is to have one
@@ -58,6 +59,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		return err
 	}
 	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
+	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)
 	g.Log.Print(l.traffic)
 	return err

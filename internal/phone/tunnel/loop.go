@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -31,6 +34,7 @@ type endpoint interface {
 	SendPacket(now mono.Time, ip []byte)
 	Receive(now mono.Time, d udp.Datagram)
 	Flush(now mono.Time) (next mono.Time)
+	SetTopology(t *federation.Topology)
 }
 
 // traffic counts whole IP packets, as the cores meter them.
@@ -63,6 +67,7 @@ type loop struct {
 	outgoing   [][]byte // to the interface; the first `pending` are filled
 	pending    int
 	reader     sync.WaitGroup
+	topology   atomic.Pointer[federation.Topology] // one that the endpoint has yet to be given
 }
 
 func newLoop(device tun.Device, socket udp.Socket) *loop {
@@ -106,10 +111,39 @@ func (l *loop) read() {
 	}
 }
 
+// follow passes on each new federation file that succeeds t, until ctx ends, so that nodes are found where they have moved.
+func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, story *log.Logger) {
+	watcher := federation.Watcher{Path: path}
+	adopt := func(next *federation.Topology) error {
+		err := next.Succeeds(t)
+		if err == nil {
+			t = next
+			l.topology.Store(t)
+		}
+		return err
+	}
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(federation.RereadEvery):
+		}
+		err := watcher.Check(adopt)
+		if err != nil && !failing {
+			story.Print(err)
+		}
+		failing = err != nil
+	}
+}
+
 // run turns the loop until ctx ends, and then returns nil.
 func (l *loop) run(ctx context.Context, e endpoint) error {
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	for now := mono.Now(); ctx.Err() == nil; {
+		t := l.topology.Swap(nil)
+		if t != nil {
+			e.SetTopology(t)
+		}
 		next := e.Flush(now)
 		l.socket.Flush()
 		l.write()

@@ -22,6 +22,7 @@ const detachTime = 500 * time.Millisecond
 // Phone is one subscriber with a TUN interface.
 type Phone struct {
 	Topology *federation.Topology
+	File     string // that Topology came from
 	SIM      phone.SIM
 	Cell     session.Cell
 	Coverage Coverage
@@ -62,6 +63,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, Rand: rand.Reader}, socket, h)
 	h.index = h.beam.Add(p.SIM, p.Cell)
 	h.attachAt = mono.Now()
+	go h.loop.follow(running, p.File, p.Topology, p.Log)
 	err = h.loop.run(running, h)
 	if err == nil {
 		h.stopping = true
@@ -97,6 +99,11 @@ type handset struct {
 func (h *handset) SendPacket(now mono.Time, ip []byte) { h.beam.SendPacket(now, h.index, ip) }
 
 func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d.Data) }
+
+func (h *handset) SetTopology(t *federation.Topology) {
+	h.Topology = t
+	h.beam.SetTopology(t)
+}
 
 func (h *handset) Flush(now mono.Time) mono.Time {
 	if now >= h.listenAt {

@@ -34,9 +34,10 @@ type NodeStatus struct {
 	Leader     int            `json:"leader"` // replica index, or -1
 	Term       uint64         `json:"term"`
 	Applied    uint64         `json:"applied"`
-	Suspect    bool           `json:"suspect"`     // restarted, and still recovering
-	Forwarding bool           `json:"forwarding"`  // holds a forwarding lease
-	ReplicasUp []bool         `json:"replicas_up"` // by replica index, as this node hears them
+	Suspect    bool           `json:"suspect"`             // restarted, and still recovering
+	Forwarding bool           `json:"forwarding"`          // holds a forwarding lease
+	ReplicasUp []bool         `json:"replicas_up"`         // by replica index, as this node hears them
+	VotedOut   []int          `json:"voted_out,omitempty"` // replicas that the rest do without, so that one of those may restart
 	Draining   bool           `json:"draining"`
 	Warnings   []Warning      `json:"warnings"`
 
@@ -96,3 +97,8 @@ func (Announce) answer() (a Done)        { return a }
 func (Drain) answer() (a Done)           { return a }
 func (Inspect) answer() (a Holding)      { return a }
 func (GetStatus) answer() (a NodeStatus) { return a }
+
+// Hears reports whether the node hears another of its shard.
+func (s *NodeStatus) Hears(n session.NodeID) bool {
+	return n.Replica() < len(s.ReplicasUp) && s.ReplicasUp[n.Replica()]
+}

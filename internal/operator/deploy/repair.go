@@ -1,0 +1,159 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+)
+
+// A repair changes where nodes listen, and nothing else: a moved node keeps its name and its
+// credentials, and recovers like any node with an empty disk. Peers answer a name only at the address
+// in their file, so the process that it leaves behind can never take part again, even if it still runs.
+
+// Host is a machine that can take a node.
+type Host struct {
+	Site    string
+	Address netip.Addr
+}
+
+// HostsAt lists the machines that have a ground node at a site.
+func HostsAt(t *federation.Topology, site string) []Host {
+	var hosts []Host
+	for _, id := range GroundNodesAt(t, site) {
+		host := Host{site, t.Node(id).Address.Addr()}
+		if !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// GroundNodesAt lists the nodes of ground cores that are at a site.
+func GroundNodesAt(t *federation.Topology, site string) []session.NodeID {
+	return slices.DeleteFunc(t.NodesAt(t.SiteNamed(site)), func(id session.NodeID) bool { return !t.Is(id.Core(), federation.Ground) })
+}
+
+// MovedFrom lists the nodes that a repair has moved away from a site.
+func MovedFrom(t *federation.Topology, site string) []session.NodeID {
+	return slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool {
+		from := t.Node(id).MovedFrom
+		return from == nil || from.Site != site
+	})
+}
+
+// WithoutSite returns t with a site's ground nodes moved to those hosts, at ports that are new to the federation.
+// Each goes to the site that has the fewest of its shard, and there to the host that has the fewest nodes.
+func WithoutSite(t *federation.Topology, site string, hosts []Host) (*federation.Topology, error) {
+	if len(hosts) == 0 {
+		return nil, errors.New("no other site is up; name a machine with --to SITE=ADDRESS")
+	}
+	f, port, load := cloneNodes(t.File), lastPort(t), map[Host]int{}
+	for _, id := range t.Nodes() {
+		load[Host{t.SiteName(t.Site(id)), t.Node(id).Address.Addr()}]++
+	}
+	nodes := GroundNodesAt(t, site)
+	if port+len(nodes) > math.MaxUint16 {
+		return nil, errors.New("the moved nodes' ports would pass 65535")
+	}
+	for _, id := range nodes {
+		core := &f.Cores[id.Core()-1]
+		siblings, held := core.Shards[id.Shard().Index()].Nodes, map[string]int{}
+		for _, sibling := range siblings {
+			held[cmp.Or(sibling.Site, core.Name)]++
+		}
+		host := slices.MinFunc(hosts, func(a, b Host) int { return cmp.Or(held[a.Site]-held[b.Site], load[a]-load[b]) })
+		load[host]++
+		port++
+		n := &siblings[id.Replica()]
+		n.MovedFrom = cmp.Or(n.MovedFrom, &federation.Place{Address: n.Address, API: n.API, Site: site})
+		n.Site, n.Address = host.Site, netip.AddrPortFrom(host.Address, uint16(port))
+		if n.API != "" {
+			n.API = n.Address.String()
+		}
+	}
+	return spreadAfterMoving(f, nodes, "name a machine at a further site with --to SITE=ADDRESS")
+}
+
+// WithSiteBack returns t with the nodes that were moved away from a site where they were before.
+func WithSiteBack(t *federation.Topology, site string) (*federation.Topology, error) {
+	f, nodes := cloneNodes(t.File), MovedFrom(t, site)
+	for _, id := range nodes {
+		n := &f.Cores[id.Core()-1].Shards[id.Shard().Index()].Nodes[id.Replica()]
+		*n = federation.Node{Address: n.MovedFrom.Address, API: n.MovedFrom.API, Site: site}
+	}
+	return spreadAfterMoving(f, nodes, "first return the nodes that other repairs have moved there")
+}
+
+// spreadAfterMoving refuses to leave a majority at one site. Entries would then commit
+// there alone, and be lost with it, while a shard with a replica down keeps them at two.
+func spreadAfterMoving(f federation.File, moved []session.NodeID, advice string) (*federation.Topology, error) {
+	t, err := federation.New(f)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range moved {
+		site := t.CriticalSite(id.Shard())
+		if site != 0 {
+			return nil, fmt.Errorf("nothing was moved, because %s would hold the majority of %s; %s", t.SiteName(site), t.ShardName(id.Shard()), advice)
+		}
+	}
+	return t, nil
+}
+
+func cloneNodes(f federation.File) federation.File {
+	f.Cores = slices.Clone(f.Cores)
+	for i := range f.Cores {
+		c := &f.Cores[i]
+		c.Shards = slices.Clone(c.Shards)
+		for s := range c.Shards {
+			c.Shards[s].Nodes = slices.Clone(c.Shards[s].Nodes)
+		}
+	}
+	return f
+}
+
+// lastPort returns the highest port that a node has, or would have again on its return.
+func lastPort(t *federation.Topology) (port int) {
+	note := func(address netip.AddrPort, api string) {
+		port = max(port, int(address.Port()))
+		endpoint, err := netip.ParseAddrPort(api) // an API at a host name shares no address that we give out
+		if err == nil {
+			port = max(port, int(endpoint.Port()))
+		}
+	}
+	for _, id := range t.Nodes() {
+		n := t.Node(id)
+		note(n.Address, n.API)
+		if n.MovedFrom != nil {
+			note(n.MovedFrom.Address, n.MovedFrom.API)
+		}
+	}
+	return port
+}
+
+// SaveMoves certifies the moved nodes' APIs at their new addresses, and then writes the federation file.
+func SaveMoves(dir string, t *federation.Topology, moved []session.NodeID) error {
+	if _, err := Enrol(dir, t); err != nil { // fails, before anything is removed, where there are no secrets
+		return err
+	}
+	for _, id := range moved {
+		err := os.Remove(filepath.Join(NodeDir(dir, t.NodeName(id)), access.CertificateFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if _, err := Enrol(dir, t); err != nil {
+		return err
+	}
+	return t.Save(filepath.Join(dir, federation.FileName))
+}
