@@ -85,6 +85,7 @@ func (b *Beam) askToAttach(p *phone) {
 		b.tune(p, p.nextCore())
 	} else if p.tries > 0 {
 		b.turnToNextReplica(p)
+		b.skipSilentReplica(p)
 	}
 	switch {
 	case b.now < p.deafUntil:
@@ -96,6 +97,15 @@ func (b *Beam) askToAttach(p *phone) {
 		b.writer.Clear(b.path(p.node), &p.response)
 	}
 	b.retry(p, b.now.Add(b.vary(attachRetry<<min(p.tries/2, 2))))
+}
+
+// skipSilentReplica saves an early retry from a replica that is not on the air, if the next one is.
+// Later retries go to every replica in turn, since a silent one may only be idle.
+func (b *Beam) skipSilentReplica(p *phone) {
+	next := p.node.Shard().Node((p.node.Replica() + 1) % b.shardSize(p))
+	if p.tries < attachTries-1 && b.now.Sub(b.onAir[p.node]) > signalPatience && b.now.Sub(b.onAir[next]) <= signalPatience {
+		b.turnToNextReplica(p)
+	}
 }
 
 // vary spreads retries, so that phones that failed together do not return together.
@@ -114,7 +124,11 @@ func (b *Beam) challenged(p *phone, m *radio.Challenge) {
 		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
 		p.root = kamf.Fresh(p.request.Transaction)
 		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar, Transaction: p.request.Transaction}
+		asked := p.node
 		b.tune(p, p.node.Core())
+		if p.node.Shard() == asked.Shard() { // that replica has just shown that it works
+			p.use(0, asked.Replica())
+		}
 		b.enter(p, responding)
 	case aka.SyncFailure:
 		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI, Resync: true, RAND: m.RAND, AUTS: answer.AUTS})
