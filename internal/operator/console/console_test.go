@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/console/browsertest"
@@ -202,5 +203,28 @@ func TestTextStaysText(t *testing.T) {
 	}
 	b.Type("#search", browsertest.Hostile)
 	b.Shows("#search-note", "digits only")
+	b.CheckClean()
+}
+
+func TestALostSiteIsShown(t *testing.T) {
+	f := startFake(t, 2, nil)
+	b := f.open(t, access.Reader)
+	b.Shows("#sites", "ground-23 of 31ground-2")
+
+	file := f.topology.File
+	file.Cores = federationFile(2, nil).Cores
+	file.Spread(3)
+	spread, err := federation.New(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.with(func() {
+		f.topology = spread
+		f.statuses[1].ReplicasUp = []bool{true, true, false}
+		f.statuses[2].ReplicasUp = []bool{true, false, true}
+	})
+	b.Has("#sites tr", 3)
+	b.Shows("#sites", "site-30 of 20ground-1, ground-2")
+	b.Shows("#troubles", "site-3 is lost")
 	b.CheckClean()
 }

@@ -135,7 +135,10 @@ func (f *fake) with(step func()) {
 	step()
 }
 
-func (f *fake) Topology() *federation.Topology { return f.topology }
+func (f *fake) Topology() (t *federation.Topology) {
+	f.with(func() { t = f.topology })
+	return t
+}
 
 func (f *fake) Status() (status admin.NodeStatus) {
 	f.with(func() { status = *f.statuses[1] })

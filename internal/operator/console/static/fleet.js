@@ -6,6 +6,8 @@ export const historySeconds = 120;
 
 export class Fleet {
   cores = [];
+  sites = [];
+  siteTroubles = [];
   history = []; // of {at, seconds, rate}: handovers per second in the seconds before at
   #last = new Map(); // shard name → its leader's last status, and when it came
   #lastAt = null;
@@ -18,6 +20,11 @@ export class Fleet {
     this.cores = overview.cores
       .filter((core) => core.kind !== "gateway")
       .map((core) => this.#view(core, byCore.get(core.name) ?? [], names, at));
+    this.sites = status.sites;
+    this.siteTroubles = [
+      ...status.sites.filter((site) => site.lost).map((site) => ({ level: "bad", text: `${site.name} is lost` })),
+      ...(status.risks ?? []).map((risk) => ({ level: "warn", text: risk.text })),
+    ];
     for (const { name, leader } of status.shards) if (leader) this.#last.set(name, { leader, at });
     if (this.#lastAt !== null) this.history.push({ at, seconds: at - this.#lastAt, rate: sum(this.cores, (core) => core.arriving) });
     this.history = this.history.filter((sample) => sample.at > at - historySeconds);

@@ -1,4 +1,4 @@
-// The figures around the map: tiles, troubles, the two charts and the table of cores.
+// The figures around the map: tiles, troubles, the two charts and the tables of cores and sites.
 
 import { byId, count, draw, html, label, plural, sum, svg } from "./dom.js";
 import { historySeconds, known, worstLevel } from "./fleet.js";
@@ -8,11 +8,12 @@ const baseline = chartHeight - 20;
 
 export function drawPanels(overview, fleet) {
   const gaps = gapBuckets(overview, fleet.cores);
-  drawTroubles(fleet.cores.flatMap((core) => core.troubles));
+  drawTroubles([...fleet.siteTroubles, ...fleet.cores.flatMap((core) => core.troubles)]);
   drawTiles(overview, fleet, gaps);
   drawStorms(fleet.history);
   drawGaps(gaps);
   drawCores(overview, fleet.cores);
+  drawSites(fleet.sites);
 }
 
 export function showHealth(level, text) {
@@ -99,9 +100,20 @@ function drawGaps(buckets) {
   draw(picture, chartHeight, [rule(baseline, picture.clientWidth), ...shapes]);
 }
 
+const cell = (kind, ...content) => html("td", { class: kind }, ...content);
+
+function drawSites(sites) {
+  const level = (site) => (site.nodes_up === 0 ? "bad" : site.nodes_up < site.nodes ? "warn" : "good");
+  byId("sites").replaceChildren(...sites.map((site) => html("tr", {},
+    cell("", html("span", { class: level(site) }, "● "), site.name),
+    cell(site.nodes_up < site.nodes ? "warn" : "", `${site.nodes_up} of ${site.nodes}`),
+    cell("", count(site.leaders)),
+    cell("", site.cores.join(", ")),
+    cell("", site.gateways?.join(", ") ?? "–"))));
+}
+
 function drawCores(overview, cores) {
   const rank = (core) => ["bad", "warn", "good"].indexOf(core.level);
-  const cell = (kind, ...content) => html("td", { class: kind }, ...content);
   const max = overview.lease_ns;
   byId("cores").replaceChildren(...cores.toSorted((a, b) => rank(a) - rank(b)).map((core) => html("tr", {},
     cell("", html("span", { class: core.level }, "● "), core.name),
