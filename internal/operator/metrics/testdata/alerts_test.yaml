@@ -48,11 +48,11 @@ tests:
           - {labels: '{core="ill"}', value: 13}
 
   - name: one old dropped call, and then a clean storm
-    interval: 15s
+    interval: 17s # out of step with the rules, as scrapes are, so that Prometheus extrapolates
     input_series:
       - {series: 'up{job="baton"}', values: 1x40}
-      - {series: 'baton_voice_gap_seconds_bucket{core="p", le="0.3"}', values: 0x37 25000x2}
-      - {series: 'baton_voice_gap_seconds_count{core="p"}', values: 1x37 25001x2}
+      - {series: 'baton_voice_gap_seconds_bucket{core="p", le="0.3"}', values: 0x30 25000x9}
+      - {series: 'baton_voice_gap_seconds_count{core="p"}', values: 1x30 25001x9}
       - {series: 'baton_calls_dropped_total{core="p"}', values: 1x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
