@@ -3,7 +3,7 @@
 **Problem.** The handover's races last milliseconds and need two or three faults at once. A run of real processes takes
 minutes and cannot be repeated.
 
-**Choice.** The real shards, replicas, packet paths and phones, on a stand-in mesh. The real mesh would add handshakes,
+**Choice.** (The stand-in mesh was later given up: see [simulation-real-mesh.md](simulation-real-mesh.md).) The real shards, replicas, packet paths and phones, on a stand-in mesh. The real mesh would add handshakes,
 encryption and probes to every seed, and by resending it would hide the loss and reordering that the layers above must
 bear. A seed costs about 35 ms of CPU for 15 simulated seconds.
 

@@ -53,6 +53,8 @@ type counter struct {
 	lost  bool // it was switched off or died, with whatever it had not reported
 	// deaths counts those of the replicas that a phone has reported to. The only one counts as both.
 	deaths int
+	// amidFaults says that a phone was switched off when its reports may not have been getting through.
+	amidFaults bool
 	// hindered says that it could not hand in its counts: a gateway that died amid other faults, or a phone with no session.
 	hindered bool
 	fences   map[origin]session.Epoch
@@ -104,7 +106,7 @@ func (c *counter) unbilledFor() time.Duration {
 	switch {
 	case c.hindered:
 		return time.Hour
-	case c.lost && c.deaths >= session.Legs:
+	case c.lost && (c.amidFaults || c.deaths >= session.Legs):
 		return unsavedFor
 	case c.lost:
 		return unbilledPerLoss

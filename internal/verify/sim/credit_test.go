@@ -204,3 +204,40 @@ func (s scene) restoreInAHandover(kind string, f flow, deny, restore admin.Chang
 	s.require(s.heardBytes(partner, denied, s.now-2*second) > 0, "the call is not restored")
 	s.requireExactBills()
 }
+
+// The checker allows a phone that is switched off one second, and a dead replica nothing.
+func TestPhoneAndOneReplicaMayBeLostTogether(t *testing.T) {
+	for replica := range 3 {
+		stage(t, fmt.Sprint("replica ", replica), 4, usual(), func(s scene) {
+			a := s.attached(planeA)
+			download := s.converse(a, nil, dataFlow)
+			s.run(s.between(4*second, 9*second))
+			a.handset.switchOff()
+			s.interrupt(s.nodesOfCore(planeA)[replica], "killed", second)
+			s.hush(download)
+			s.run(second)
+			s.demandRest()
+			s.require(a.down.billed > 0 && a.up.billed == a.up.taken, "billed %d up and %d down", a.up.billed, a.down.billed)
+		})
+	}
+}
+
+func TestWholePlaneThatLosesPowerLosesNoByteOfAnyBill(t *testing.T) {
+	for _, onBoard := range []bool{false, true} {
+		stage(t, fmt.Sprint("on board: ", onBoard), 4, usual(), func(s scene) {
+			a, b := s.attached(planeA), s.attached(planeA)
+			if !onBoard {
+				b = nil
+			}
+			talks := []*talk{s.converse(a, b, dataFlow), s.converse(a, b, voiceFlow)}
+			s.run(s.between(4*second, 9*second))
+			for _, n := range s.nodesOfCore(planeA) {
+				s.interrupt(n, "killed", 2*second)
+			}
+			s.run(6 * second)
+			s.hush(talks...)
+			s.settle()
+			s.requireExactBills()
+		})
+	}
+}
