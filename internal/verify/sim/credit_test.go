@@ -14,7 +14,7 @@ func (s scene) prepay(sub *subscriber, bytes uint64) {
 	s.run(200 * ms)
 }
 
-func (sub *subscriber) used() uint64 { return sub.up.taken + sub.down.taken }
+func (s *subscriber) used() uint64 { return s.up.taken + s.down.taken }
 
 // A copy can overtake the first in several ways, each of them a race of a few milliseconds.
 func TestPacketThatArrivesAsACopyIsBilledOnce(t *testing.T) {
