@@ -21,9 +21,10 @@ const (
 	// A phone still held this close to the end of its cover asks for a surrender.
 	lastMoment = time.Second
 
-	// A phone leaves within lullLeft of a frame, so that it has arrived before the next is due. It waits lullPatience for one.
+	// A phone leaves within lullLeft of a frame, so that it has arrived before the next is due. It waits for one until
+	// lullPatience after the last, which allows for a frame that only the slower leg brings.
 	lullLeft     = 8 * time.Millisecond
-	lullPatience = 25 * time.Millisecond
+	lullPatience = 45 * time.Millisecond
 
 	ticketRetry    = 30 * time.Millisecond
 	homeWordRetry  = 100 * time.Millisecond
@@ -187,12 +188,11 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 	if p.ticket != nil || m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
 		return
 	}
-	p.ticket = &ticket{from, m, b.now.Add(lullPatience)}
+	p.ticket = &ticket{from: from, release: m}
 	if m.Lull && p.state == served && p.flows != nil && b.now.Sub(p.flows.voiceTakenAt) > lullLeft {
-		b.wake(p, p.ticket.useBy)
-		return
+		p.ticket.useBy = p.flows.voiceTakenAt.Add(lullPatience)
 	}
-	b.useTicket(p)
+	b.stepTicket(p)
 }
 
 func (b *Beam) stepTicket(p *phone) {

@@ -22,7 +22,7 @@ type Score [session.Legs]struct {
 	debt      int16
 	age       uint16 // packets since the leg was chosen
 	doublings uint8
-	missed uint8 // packets since its last copy
+	missed    uint8 // packets since its last copy
 }
 
 // Taken notes the first copy of a packet. It returns a leg to replace, if one has become bad.

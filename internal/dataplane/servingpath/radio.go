@@ -161,6 +161,9 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 	case *radio.Away:
 		b.active().awayUntil = p.now().Add(min(m.For, keptFor))
 		p.signal(b, m)
+		if p.inCallOnBoard(b) { // two trials at once silence the call for no longer than one
+			p.Tell(b.traffic.partner.id, &radio.Status{Want: radio.WantHeard})
+		}
 	case *radio.Leave:
 		p.control.Leave(b.Ref(), m.Detach)
 	case *radio.Here:
