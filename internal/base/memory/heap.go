@@ -16,15 +16,15 @@ const (
 	// mostHeapBytes is how much of the heap gets huge pages, on a large machine.
 	mostHeapBytes = 4 << 30
 	// Memory is mapped this far ahead of the next collection, a huge page at a time.
-	aheadBytes    = 8 << 20
+	aheadBytes    = 2 << 20
 	hugePageBytes = 2 << 20
 	lookEvery     = 100 * time.Millisecond
 
 	// A collection starts when the garbage is from leastShare to mostShare of
 	// what is live, or of leastLive. The share is drawn each time,
 	// so that processes with the same load do not all collect at once.
-	leastShare, mostShare = 0.35, 0.55
-	leastLive             = 64 << 20
+	leastShare, mostShare = 0.2, 0.3
+	leastLive             = 32 << 20
 	// backstopPercent is the runtime's own limit, which is never near.
 	backstopPercent = 400
 )
