@@ -114,7 +114,7 @@ type Config struct {
 	Rand io.Reader
 	// Log may be nil.
 	Log *slog.Logger
-	// LogBytes is the least size of log that causes a snapshot, and the size
+	// LogBytes is the least size of log that causes a snapshot, and the most that is
 	// kept in memory for replicas that lag. Zero means 16 MiB.
 	LogBytes int
 }

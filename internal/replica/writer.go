@@ -149,12 +149,14 @@ func (r *Replica) compact(now mono.Time) {
 		r.counts.snapshotsTaken++
 	}
 
-	slack := r.cfg.LogBytes / 4 // trimming copies, so it waits until it is worth it
+	// Entries are kept to spare a lagging replica a snapshot, which is worth little while that is small.
+	kept := min(max(w.snapshotBytes/8, r.cfg.LogBytes/16), r.cfg.LogBytes)
+	slack := kept / 4 // trimming copies, so it waits until it is worth it
 	size := r.log.bytesAfter(r.log.base.Index)
-	if size <= r.cfg.LogBytes+slack {
+	if size <= kept+slack {
 		return
 	}
-	upTo := min(r.applied.Index, r.log.tail(r.cfg.LogBytes))
+	upTo := min(r.applied.Index, r.log.tail(kept))
 	oldest := r.log.tail(max(16*r.cfg.LogBytes, w.snapshotBytes))
 	for i := range r.peers {
 		if p := &r.peers[i]; now < p.needsUntil && p.needs >= oldest {

@@ -16,7 +16,7 @@ func (s *Store) openPebble(log *slog.Logger, readOnly bool) (*pebble.DB, error) 
 		ReadOnly:                    readOnly,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   1 << 20, // the log is read only at start-up
-		MemTableSize:                4 << 20,
+		MemTableSize:                2 << 20,
 		MemTableStopWritesThreshold: 8,
 		L0CompactionThreshold:       12, // so that most entries are deleted before they are rewritten
 		L0StopWritesThreshold:       1000,
