@@ -1,6 +1,7 @@
 package home
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -93,9 +94,12 @@ func (s *State) Reclaim(r *Reclaim, unixMs int64) {
 	s.serveWaiter(l, unixMs)
 }
 
-// reclaim takes one step of the round of all sessions.
+// reclaim takes one step of the round of all sessions, while any core's lease has expired.
 func (l *Leader) reclaim(now mono.Time) {
 	st := l.state
+	if !slices.ContainsFunc(st.holders, func(h *holder) bool { return h.expired }) {
+		return
+	}
 	for range min(reclaimRows, st.subscribers.rows) {
 		l.reclaimRow = (l.reclaimRow + 1) % Row(st.subscribers.rows)
 		s := st.sessions.Get(st.subscribers.at(l.reclaimRow).latest)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
@@ -14,6 +15,7 @@ const (
 	// A sweep visits every session in sweepSteps steps, SweepEvery apart.
 	SweepEvery = 50 * time.Millisecond
 	sweepSteps = 10
+	sweepAhead = 8 // sessions, which are on their way into the cache
 
 	// Grants are staged from stageAheadMs before the window, just fast enough to
 	// be done stageReserveMs before it, so that voice never notices. A step asks
@@ -45,6 +47,7 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 	l.sweep.staged = 0
 	for range (len(list) + sweepSteps - 1) / sweepSteps {
 		l.sweep.next = (l.sweep.next + 1) % len(list)
+		memory.PrefetchAll(list[(l.sweep.next+sweepAhead)%len(list)])
 		switch e := list[l.sweep.next]; {
 		case now < e.notes.quietUntil:
 		case e.Phase == Released && !e.Reported:
