@@ -24,8 +24,8 @@ const (
 // bearer is a session under one epoch, on this replica. A replica makes it at
 // most once in an incarnation, so its counter never repeats a nonce.
 type bearer struct {
-	cipher   radio.Cipher // made on first use: most replicas never need it
-	traffic  *traffic     // likewise
+	cipher   radio.Cipher // see cipher.go
+	traffic  *traffic     // made on first use: most replicas never need it
 	lease    *mono.Time
 	records  radio.Window // the phone's counters
 	counter  uint32       // of the last record sealed
@@ -61,13 +61,6 @@ func (b *bearer) active() *traffic {
 		b.traffic = &traffic{meter: meter.New(&b.Held)}
 	}
 	return b.traffic
-}
-
-func (b *bearer) crypto() radio.Cipher {
-	if b.cipher == nil {
-		b.cipher = radio.NewCipher(b.Key)
-	}
-	return b.cipher
 }
 
 // spent returns the most that this replica knows the session to have spent.
@@ -155,18 +148,16 @@ func (p *Path) open(h *session.Held) {
 		p.byAddress.Put(b.Address, b)
 	}
 	p.keepLinks(b, 1)
+	if b.Phase != session.Serving {
+		return
+	}
+	b.wokeAt = p.now()
 	switch {
-	case b.Phase == session.Serving:
-		b.wokeAt = p.now()
-		switch {
-		case !p.first(b):
-		case p.leased(b):
-			p.signal(b, &radio.Status{})
-		case p.caughtUp: // this is its first session of that home, and the lease is on its way
-			p.notices = append(p.notices, timer{b: b, at: p.now().Add(noticeEvery)})
-		}
-	case b.Phase == session.Staged && p.replicasOf(b).Of(0) == p.links.Self.Replica():
-		b.crypto() // now, rather than in the storm
+	case !p.first(b):
+	case p.leased(b):
+		p.signal(b, &radio.Status{})
+	case p.caughtUp: // this is its first session of that home, and the lease is on its way
+		p.notices = append(p.notices, timer{b: b, at: p.now().Add(noticeEvery)})
 	}
 }
 

@@ -57,6 +57,7 @@ type Path struct {
 	bearers   table.Table[session.ID, *bearer]
 	byAddress table.Table[session.Address, *bearer]
 
+	ciphers           ciphers
 	notices, readings queue
 	expected          expected
 }

@@ -78,7 +78,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 		p.counts.Add(stats.Stale)
 		return
 	}
-	body, ok := r.Open(b.crypto())
+	body, ok := r.Open(p.ciphers.of(b))
 	if !ok || !b.records.Fresh(r.Counter) {
 		p.counts.Add(stats.Unauthentic)
 		return
@@ -209,7 +209,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 	}
 	h, ok := p.header(b, radio.KindSignal)
 	if ok {
-		p.writer.Signal(radio.Path{To: to, Node: p.links.Self}, b.crypto(), h, m)
+		p.writer.Signal(radio.Path{To: to, Node: p.links.Self}, p.ciphers.of(b), h, m)
 	}
 }
 
