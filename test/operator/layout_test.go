@@ -83,7 +83,7 @@ func TestNoNodeAdoptsAnotherLayout(t *testing.T) {
 
 	s.supervise("ground-1.0.0")
 	s.supervise("ground-1.0.1")
-	s.supervise("ground-1.0.2")
+	stop := s.supervise("ground-1.0.2")
 	s.reports("file_rejected")
 	api, err := client.Open(s.dir)
 	must(t, err)
@@ -94,6 +94,25 @@ func TestNoNodeAdoptsAnotherLayout(t *testing.T) {
 		t.Errorf("after a restart the home is %+v", home)
 	}
 	undo()
+	s.allIsWell()
+
+	// A node with no disk has nothing to remember with. The others shun it, and it keeps no trace of the mistake.
+	stop()
+	stopStranger := operator.supervise("ground-1.0.2")
+	stranger := s.topology().Nodes()[2]
+	eventually(t, func() error {
+		status, err := api.NodeStatus(t.Context(), stranger)
+		if err == nil && status.Counters["mesh_rejected_forged"] < 5 && status.Term == 0 {
+			return fmt.Errorf("it has not been refused yet: %v", status.Counters)
+		}
+		if err == nil && status.Term > 0 {
+			t.Fatal("a node with another pool has joined the shard")
+		}
+		return err
+	})
+	stopStranger()
+	must(t, s.topology().Save(filepath.Join(operator.dir, federation.FileName)))
+	operator.supervise("ground-1.0.2")
 	s.allIsWell()
 }
 
