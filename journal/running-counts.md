@@ -29,13 +29,22 @@ A maximum is only as good as the memory of it. Forgetting one and then meeting t
 A live session gets its tab with its first count, so an idle one has none. Accounts are opened only by the operator's changes of balance, never by a count that names one, so a phone cannot crowd out its own.
 
 The sender's cap on receipts was first kept for each account. That loses bytes at every new balance: the phone and its replica change version at different packets, and the maximum never makes up the difference. It now runs over the session.
-A replica's own count of that traffic starts again in each epoch, so merged by maximum it made a lying phone pay for its largest epoch only. The home sums it over epochs.
 
 Records are made on a logged beat, twice a second while bytes wait, because replicas must make the same records and wall clocks decide nothing. That made a bill 2 s late after a detach,
 where the manual shows it after one. An ended session's bytes are now recorded by the entry that bills them.
 
-A gateway's entry costs BENCH ns to apply, with its share of the records, among 100,000 prepaid sessions (`go test ./internal/control/home -bench Deliver`, on a busy machine).
+A gateway's entry costs 113 to 138 ns to apply, with its share of the records, among 100,000 prepaid sessions (`go test ./internal/control/home -bench Deliver`, on a busy machine).
 It was 364 ns while every entry looked at its session to see whether the owner needed telling.
+
+## A phone that lies
+
+| option | verdict |
+|---|---|
+| Each replica keeps a floor under the phone's count, rebased on every figure that it sees, and floors merge by maximum | Built first. The model showed a phone that shares its data between two replicas getting 12 packets for 5. Uplink to phones was billed for its largest epoch only. The figure also had to travel in the log, four feed entries and the pass, under a MAC of its own. |
+| Each life of a replica reports what was acknowledged, with voice at half | The home could never forget a life without risking a second bill, and a phone that acknowledges one leg pays half. |
+| Each replica reports for its epoch; data is summed, and voice merged by maximum | Chosen. Epochs are ordered, so the home forgets old ones behind a mark. Nothing passes between replicas or owners. |
+
+A phone can still share its voice among replicas, and pay for the largest share of at most 256 kbit/s. The price of the sum is that data which two replicas both deliver counts twice in their sum. That takes a broken link, and is covered up to 32 kB for each.
 
 ## A former owner
 
@@ -47,6 +56,8 @@ A warrant never expires, because a plane may be cut off for days. So the amount 
 | A rate times the length of each tenure | It needs every tenure remembered, and an uncapped plan has no rate. |
 | An allowance that each handover renews | The plane would draw it again every few minutes, for ever. |
 | One allowance for each session, which only an owner's own reports renew | Chosen: 4 GiB, or 65,536 records. |
+
+The last reading of every session comes from a former owner, and 10 s of a 4 Gbit/s download is more than that allowance. So a replica also saves after every 64 MiB.
 
 Writing the dishonest plane's test showed that a warrant covers only the session's number XOR the IMSI's hash. A plane could aim its own warrant at any subscriber by inventing a session.
 Stored warrants must stay valid, so the derivation stays, and the home checks that the session is that subscriber's.

@@ -17,6 +17,9 @@ A spend is merged by maximum, so it cannot fall. The home raises the allowance, 
 With the polls taken out, the property test overspends within its first hundred runs. The price is that any silent core delays every write-off, until it is given up after a lease and 10 minutes.
 It is given up once, not for each round, and the home goes on asking it so that it is waited for again when it returns.
 
+The first version wrote off the merged spend. A replica's includes downlink that was lost, and the model found a phone taking bytes through another replica
+that vanished in the maximum. Only the phone's own figure is written off now. It travels as one more running count, so it is repeated until it is saved.
+
 No poll reaches a phone. What was sent to other phones and has no receipt is therefore left out of the write-off for 10 minutes.
 
 A phone that never acknowledges its downlink is billed nothing for the last 256 kB, and would get that back in every round. So write-offs stop at 16 MiB more than was paid in.

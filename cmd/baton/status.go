@@ -62,7 +62,7 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles, notes []stri
 			name += " (draining)"
 		}
 		if shard.Kind == string(federation.Ground) {
-			home = []any{count(s.Subscribers), count(s.Sessions), count(s.Parked), count(s.LedgerRecords)}
+			home = []any{count(s.Subscribers), count(s.Sessions), count(s.Parked), count(s.LedgerRecords + uint64(s.UnrecordedAccounts))}
 		}
 		t.row(append([]any{name, fmt.Sprintf("%d/%d", model.ReplicasUp(s), len(s.ReplicasUp)), s.Leader, count(s.Serving), count(s.Staged), count(s.OutboxRecords)}, home...)...)
 	}

@@ -33,6 +33,7 @@ type books struct {
 	credit     meter.Credit
 	reportAt   mono.Time // zero if no report is due
 	overdue    bool      // the report that is due is a repeat
+	closed     bool      // it is about to be switched off, and handles no more packets
 	unreported uint32    // bytes of downlink
 	reports    uint32
 	sources    []source // what it has taken: its next session may be sent copies, on the same address
@@ -41,8 +42,8 @@ type books struct {
 
 // pay spends credit on a packet, and reports whether there was enough. It tells the core when there is not.
 func (b *Beam) pay(p *phone, bytes int) bool {
-	if !p.profile.Prepaid {
-		return true
+	if p.closed || !p.profile.Prepaid {
+		return !p.closed
 	}
 	wasDry := p.credit.Dry(&p.profile)
 	paid := p.credit.Pay(&p.profile, bytes)
@@ -151,7 +152,9 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
-			m.Acknowledged = p.streams.latest(node)
+			if !p.closed && p.state != detaching { // or it would acknowledge packets that it has not taken
+				m.Acknowledged = p.streams.latest(node)
+			}
 			b.signal(p, node, &m)
 		}
 	}
@@ -178,6 +181,17 @@ func (b *Beam) counted(p *phone, report uint32) {
 		p.reportAt = 0
 	case slices.ContainsFunc(p.counts, func(n *count) bool { return n.reportedIn == 0 }):
 		b.reportSoon(p)
+	}
+}
+
+// CloseBooks makes a phone's counts final, and asks for them to be saved at once. It sends and takes no packet afterwards.
+// Call it until Unsaved is false, and then Detach: a core cannot acknowledge counts once the session has ended.
+func (b *Beam) CloseBooks(now mono.Time, i Index) {
+	p := b.at(now, i)
+	p.closed = true
+	if p.state == served && len(p.counts) > 0 {
+		p.reportAt, p.overdue = now, true
+		b.report(p)
 	}
 }
 

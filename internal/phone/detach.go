@@ -35,6 +35,9 @@ func (b *Beam) Detach(now mono.Time, i Index) {
 	}
 }
 
+// Idle reports whether a phone has no session, and is not trying to get one or to end one.
+func (b *Beam) Idle(i Index) bool { return b.phones[i].state == idle }
+
 // mayHaveSession reports whether a core may hold a session for the phone, or be about to.
 func (p *phone) mayHaveSession() bool {
 	return p.state != idle && (p.state != identifying || p.abandoned)

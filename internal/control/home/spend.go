@@ -64,7 +64,7 @@ func (sub *subscriber) standing() standing { return standing{sub.spend().Bytes, 
 // cannot know. Replicas merge their spends by maximum, so only the bill adds up what a phone sends through several.
 func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch) {
 	usedUp := before.spend < sub.allowance && sub.spent >= sub.allowance
-	if !usedUp && (sub.spend().Bytes == before.spend || under == sub.epoch) { // the usual case, which need not touch the session
+	if !usedUp && (sub.spend().Bytes == before.spend || under >= sub.epoch) { // the usual case, which need not touch the session
 		return
 	}
 	l := s.sessions.Get(sub.latest)

@@ -160,7 +160,7 @@ func (s *State) feed(to session.ShardID, e peer.FeedEntry, urgent bool) {
 // Describe adds the home's figures to a status.
 func (s *State) Describe(st *admin.NodeStatus) {
 	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, s.sessions.Len(), s.parked
-	st.OutboxRecords += s.books.tabs.Unrecorded()
+	st.UnrecordedAccounts = s.books.tabs.Unrecorded()
 	st.Counters["counts_refused"] = s.books.refused
 	st.FeedBacklog = s.streams.Backlog(stream.Feed)
 	for i := range s.pools {

@@ -32,7 +32,7 @@ type Activate struct {
 	session.Ref
 	Ticket session.Ticket
 	Radio  session.Endpoint
-	Spent  session.Spend // before this epoch
+	Spent  session.Spend
 }
 
 // Surrender releases a session to nobody.
@@ -69,10 +69,12 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *Submit:
 		s.submit(c, unixMs)
-	case *Meters:
-		s.saveMeters(c, unixMs)
 	case *Readings:
 		s.saveReadings(c)
+	case *AddBytes:
+		s.addBytes(c, unixMs)
+	case *ActivateAdding:
+		s.activateAdding(c)
 	}
 }
 
@@ -118,7 +120,7 @@ func (s *State) activate(c *Activate) {
 		s.tally.activations++
 		s.report(e, &peer.Confirm{Ref: c.Ref, Ticket: c.Ticket, Radio: c.Radio}, stream.Options{})
 	}
-	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent.Plus(e.metered))
+	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent)
 	s.edge.Hold(e.Held)
 }
 

@@ -7,7 +7,6 @@ import (
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
-	"baton/internal/protocol/peer"
 )
 
 // Prefetch brings into the cache the sessions that some messages, commands or feed entries name. It changes nothing.
@@ -38,5 +37,3 @@ func fetched[T any](s *State, items []T, id func(*T) session.ID) iter.Seq2[int, 
 		}
 	}
 }
-
-func billed(b *peer.Bill) session.ID { return b.Session }

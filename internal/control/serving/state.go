@@ -31,7 +31,7 @@ const (
 type entry struct {
 	Held
 	asked   bool          // for a grant that has not come yet
-	metered session.Spend // under this epoch
+	metered session.Spend // by AddBytes, under this epoch
 	place   int           // in State.list
 	notes   notes
 }
@@ -55,7 +55,7 @@ type State struct {
 	sessions table.Table[session.ID, *entry]
 	list     []*entry // in an order that every replica shares
 	plan     plan
-	meters   []meterSource // least recently heard first
+	meters   []meterSource // of AddBytes, least recently heard first
 
 	tally   tally
 	scratch []byte

@@ -21,10 +21,10 @@ const stateFormat = 1
 var commands = wire.NewUnion(
 	&inbound{}, &trim{}, &gobOperation{},
 	&home.Issue{}, &home.Claim{}, &home.SetExpired{}, &home.Minute{},
-	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.Activate{},
-	&serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
+	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.ActivateAdding{},
+	&serving.Surrender{}, &serving.Submit{}, &serving.AddBytes{},
 	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
-	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{},
+	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{}, &serving.Activate{},
 )
 
 // inbound logs a batch of another shard's stream.

@@ -25,7 +25,7 @@ var messages = wire.NewUnion(
 	&peer.LeaseRequest{}, &peer.LeaseAnswer{}, &peer.ReadyRequest{}, &peer.Ready{},
 	&peer.Relay{}, &peer.Identified{}, &peer.Answer{},
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},
-	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{}, &serving.Meters{},
+	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{},
 	&serving.Readings{}, &peer.Delivered{}, &peer.Poll{}, &peer.Polled{},
 )
 

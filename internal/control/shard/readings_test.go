@@ -83,7 +83,8 @@ func (w billedWorld) exported(of session.ShardID) (up, down uint64) {
 
 func (w billedWorld) waiting() (records int) {
 	for _, shard := range []session.ShardID{homeA, homeB, servingPlane} {
-		records += w.leader(shard).Status().OutboxRecords
+		st := w.leader(shard).Status()
+		records += st.OutboxRecords + st.UnrecordedAccounts
 	}
 	return records
 }
@@ -95,8 +96,9 @@ func TestAReadingIsAcknowledgedWhereItWasHandedInAndExportedWithinSeconds(t *tes
 	from.read(homeA, 7, 5000, nowhere)
 	w.run(time.Second)
 	balance := w.leader(homeA).machine.home.Get([]session.IMSI{imsi})[0].BalanceBytes
-	if balance != 95_000 || w.leader(homeA).Status().OutboxRecords == 0 {
-		t.Errorf("the balance is %d, and status shows %d waiting", balance, w.leader(homeA).Status().OutboxRecords)
+	st := w.leader(homeA).Status()
+	if balance != 95_000 || st.UnrecordedAccounts != 1 || st.OutboxRecords != 0 {
+		t.Errorf("the balance is %d, and the status %+v", balance, st)
 	}
 	w.run(2 * time.Second)
 	_, down := w.exported(homeA)

@@ -81,7 +81,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || fromOwn
 	case *reply:
 		return true // it must quote an identifier that only the shard called was told
-	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Meters, *serving.Readings:
+	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings:
 		return fromOwn
 	}
 	return false
@@ -182,7 +182,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Heard(s.now, s.cfg.Topology, m)
 	case *serving.Surrender:
 		l.add(m, true)
-	case *serving.Activate, *serving.Submit, *serving.Meters, *serving.Readings:
+	case *serving.Activate, *serving.Submit, *serving.Readings:
 		l.add(m, false)
 	case *peer.Delivered:
 		l.add(&home.Delivered{Gateway: from, Delivered: *m}, false)

@@ -86,7 +86,6 @@ type Shard struct {
 	lead     *lead // nil unless this replica leads
 	post     post
 	leases   *serving.Leases
-	meters   meters
 	readings readings
 	reveals  reveals
 	ahead    readAhead
@@ -192,7 +191,6 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.follow(); s.now < s.status.ForwardUntil {
 		s.leases.Tick(s.now)
 	}
-	s.saveMeters()
 	s.saveReadings()
 	if s.lead != nil {
 		next = min(next, s.lead.flush())

@@ -44,6 +44,7 @@ type phones struct {
 	looked    int // how far the round of forgetting has got
 	uncounted []*phone
 	countAt   mono.Time
+	closed    bool // no more uplink is taken
 }
 
 func (ps *phones) prefetch() { table.FetchBehind(&ps.expected, &ps.byAddress, unsafe.Sizeof(phone{})) }
@@ -61,6 +62,9 @@ func (ps *phones) at(now mono.Time, a session.Address) *phone {
 
 // take judges an uplink packet, and counts it if it is to be sent out.
 func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
+	if ps.closed {
+		return flow.Fenced
+	}
 	if f.Origin.ID != p.uplink.Origin {
 		if p.uplink.Outlives(now, &f.Origin) {
 			return flow.Fenced
@@ -82,6 +86,12 @@ func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
 	}
 	p.uncounted += uint64(f.Packet.Size)
 	return flow.First
+}
+
+// Retire makes the gateway's counts final before it stops. It sends out no more packets, and the anchors turn to another, if there is one.
+func (g *Gateway) Retire() {
+	g.phones.closed, g.phones.countAt = true, 0
+	g.mesh.SetReady(false)
 }
 
 func (ps *phones) count(p *phone) {

@@ -20,6 +20,8 @@ const (
 	maxRepeats = 64
 	// maxCrossed bounds the uplink that is carried after the credit has run out: see crossed.
 	maxCrossed = 4 * session.MTU
+	// maxUnsavedBytes keeps a fast stream's last reading far below what a home takes from a former owner.
+	maxUnsavedBytes = 64 << 20
 )
 
 // Outcome is what a Meter makes of a packet.
@@ -43,9 +45,10 @@ type Meter struct {
 	crossedBytes uint64
 	unsaved      bool
 
-	toPhones byClass
-	report   uint32          // the number of the phone's latest
-	counts   []session.Count // in that report
+	toPhones         byClass
+	carriedAtReading uint64
+	report           uint32          // the number of the phone's latest
+	counts           []session.Count // in that report
 }
 
 // New returns the Meter of a session as the log has it.
@@ -151,7 +154,7 @@ func (m *Meter) Report(r *radio.Report, counter uint32) {
 // Unsaved reports whether a Reading would tell the log something.
 func (m *Meter) Unsaved() bool { return m.unsaved }
 
-// Urgent reports whether the reading should not wait its turn: the credit is gone, or it holds many counts, or some that are final.
+// Urgent reports whether the reading should not wait its turn: the credit is gone, or it holds many bytes, many counts, or some that are final.
 func (m *Meter) Urgent(id session.ID) bool {
 	final := func(n session.Count) bool {
 		switch n.Kind {
@@ -162,8 +165,11 @@ func (m *Meter) Urgent(id session.ID) bool {
 		}
 		return n.Kind == session.Spent
 	}
-	return m.unsaved && (m.Dry() || len(m.counts) > radio.MaxCounts/2 || slices.ContainsFunc(m.counts, final))
+	large := m.carried()-m.carriedAtReading >= maxUnsavedBytes || len(m.counts) > radio.MaxCounts/2
+	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))
 }
+
+func (m *Meter) carried() uint64 { return m.downlink.sent.total() + m.toPhones.total() }
 
 // Reading returns what the log should be told by one of the shard's replicas, and takes it as told.
 func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
@@ -178,6 +184,6 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	witness(session.Acknowledged, session.DataShare(replica), m.downlink.taken(frame.Data))
 	witness(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	witness(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
-	m.unsaved = false
+	m.unsaved, m.carriedAtReading = false, m.carried()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }

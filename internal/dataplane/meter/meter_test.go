@@ -206,6 +206,21 @@ func TestAReadingHasTheLatestReportAndIsUrgentOnlyForFinalCounts(t *testing.T) {
 	}
 }
 
+func TestAFastDownloadIsSavedLongBeforeItsTurn(t *testing.T) {
+	r, readings := newReplica(0), 0
+	for range 3 * maxUnsavedBytes / 1024 {
+		r.down(frame.Data, 1024)
+		r.hear(radio.Report{Acknowledged: r.counter})
+		if r.Urgent(r.held.ID) {
+			r.Reading(&r.held, 0)
+			readings++
+		}
+	}
+	if readings != 3 {
+		t.Errorf("%d readings", readings)
+	}
+}
+
 func TestThePlanDecidesWhatIsCarried(t *testing.T) {
 	for what, c := range map[string]struct {
 		profile     session.Profile

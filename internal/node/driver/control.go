@@ -45,7 +45,7 @@ func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 	}
 	next, err = c.shard.Flush()
 	c.edge.flush()
-	if c.retired != nil && c.shard.MetersSaved() {
+	if c.retired != nil && c.shard.ReadingsSaved() {
 		c.retired()
 		c.retired = nil
 	}

@@ -149,18 +149,18 @@ func TestABarStopsADownload(t *testing.T) {
 		t.Errorf("the download did not survive the bar: %v", download)
 	}
 
-	// The phone stops with a full TCP window in flight, so the bill lies between what the two ends saw.
+	// The phone stops with a full TCP window in flight, which is not billed.
 	phoneSent, phoneReceived := stop(n.phone)
 	gatewaySent, gatewayReceived := stop(n.gateway)
 	var up, down int64
-	within := func() bool {
+	exact := func() bool {
 		up, down = n.bill()
-		return gatewayReceived <= up && up <= phoneSent && phoneReceived <= down && down <= gatewaySent
+		return up == gatewayReceived && down == phoneReceived
 	}
 	bounds := func() string {
 		return fmt.Sprintf("uplink: %d sent, %d billed, %d delivered; downlink: %d sent, %d billed, %d delivered", phoneSent, up, gatewayReceived, gatewaySent, down, phoneReceived)
 	}
-	eventually(t, within, bounds)
+	eventually(t, exact, bounds)
 	t.Log(bounds())
 }
 

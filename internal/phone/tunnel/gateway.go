@@ -27,7 +27,7 @@ type Gateway struct {
 	Log         *log.Logger
 }
 
-// Run routes the phones' addresses into the interface, and carries packets until ctx ends.
+// Run routes the phones' addresses into the interface, and carries packets until ctx ends. Then it hands in its last counts.
 func (g Gateway) Run(ctx context.Context) (err error) {
 	if g.Address.IsValid() {
 		if a := session.AddressOf(g.Address); g.Topology.AnchorOf(a) != 0 || !slices.Contains(g.Topology.GatewayNodes(a), g.Credentials.Node) {
@@ -61,6 +61,14 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)
+	saved := false
+	if err == nil {
+		door.Retire()
+		saved, err = l.finish(ctx, door, door.Saved)
+	}
+	if !saved {
+		g.Log.Print(unsavedWarning)
+	}
 	g.Log.Print(l.traffic)
 	return err
 }

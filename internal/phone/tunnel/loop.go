@@ -27,6 +27,11 @@ const (
 	headroom = 16
 	// mergedBytes is the room in which the segments of one TCP stream are joined for the kernel.
 	mergedBytes = 1 << 16
+	// A phone or a gateway that is stopping stays this long for its counts to be saved, and a phone as long again for its detach.
+	lastWordsFor   = 3 * time.Second
+	lastWordsEvery = 100 * time.Millisecond
+
+	unsavedWarning = "its last counts were not saved, so some bytes may not be billed"
 )
 
 // endpoint is the protocol's side of a tunnel.
@@ -37,7 +42,7 @@ type endpoint interface {
 	SetTopology(t *federation.Topology)
 }
 
-// traffic counts whole IP packets, as the cores meter them.
+// traffic counts whole IP packets, as they are billed.
 type traffic struct {
 	sentBytes     uint64 // taken from the interface
 	receivedBytes uint64 // handed to it
@@ -159,6 +164,23 @@ func (l *loop) run(ctx context.Context, e endpoint) error {
 		}
 	}
 	return nil
+}
+
+// finish turns the loop for up to lastWordsFor more, and reports whether it has ended because done said so.
+// done is asked every lastWordsEvery.
+func (l *loop) finish(ctx context.Context, e endpoint, done func() bool) (bool, error) {
+	for range lastWordsFor / lastWordsEvery {
+		if done() {
+			return true, nil
+		}
+		moment, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWordsEvery)
+		err := l.run(moment, e)
+		cancel()
+		if err != nil {
+			return false, err
+		}
+	}
+	return done(), nil
 }
 
 func (l *loop) send(now mono.Time, b *batch, e endpoint) error {

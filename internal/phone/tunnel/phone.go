@@ -16,9 +16,6 @@ import (
 	"baton/internal/phone"
 )
 
-// detachTime is how long a phone that is stopping stays to repeat its detach.
-const detachTime = 500 * time.Millisecond
-
 // Phone is one subscriber with a TUN interface.
 type Phone struct {
 	Topology *federation.Topology
@@ -66,11 +63,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	go h.loop.follow(running, p.File, p.Topology, p.Log)
 	err = h.loop.run(running, h)
 	if err == nil {
-		h.stopping = true
-		h.beam.Detach(mono.Now(), h.index)
-		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), detachTime)
-		defer cancel()
-		err = h.loop.run(last, h)
+		err = h.stop(ctx)
 	}
 	p.Log.Print(h.loop.traffic)
 	return errors.Join(h.err, err, h.loop.close())
@@ -94,6 +87,24 @@ type handset struct {
 	leftAt      mono.Time
 	refusal     session.Cause // the last that was logged
 	barred, dry bool          // as last logged; dry is out of credit
+}
+
+// stop has the phone's counts saved, and then detaches it.
+func (h *handset) stop(ctx context.Context) error {
+	h.stopping, h.attachAt = true, mono.Never
+	saved, err := h.loop.finish(ctx, h, func() bool {
+		h.beam.CloseBooks(mono.Now(), h.index)
+		return !h.beam.Unsaved(h.index)
+	})
+	if !saved {
+		h.Log.Print(unsavedWarning)
+	}
+	if err != nil {
+		return err
+	}
+	h.beam.Detach(mono.Now(), h.index)
+	_, err = h.loop.finish(ctx, h, func() bool { return h.beam.Idle(h.index) })
+	return err
 }
 
 func (h *handset) SendPacket(now mono.Time, ip []byte) { h.beam.SendPacket(now, h.index, ip) }

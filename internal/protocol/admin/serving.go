@@ -54,11 +54,13 @@ type NodeStatus struct {
 	Sessions    int `json:"sessions"`
 	Parked      int `json:"parked"`
 	// The two add up to the shard's blocks.
-	AddressesFree int    `json:"addresses_free"`
-	AddressesHeld int    `json:"addresses_held"`
-	FeedBacklog   int    `json:"feed_backlog"`
-	LedgerRecords uint64 `json:"ledger_records"` // past the durable cursor
-	Anchored      int    `json:"anchored"`       // sessions, as an anchor
+	AddressesFree int `json:"addresses_free"`
+	AddressesHeld int `json:"addresses_held"`
+	FeedBacklog   int `json:"feed_backlog"`
+	// UnrecordedAccounts have been billed bytes that are not in a record yet.
+	UnrecordedAccounts int    `json:"unrecorded_accounts"`
+	LedgerRecords      uint64 `json:"ledger_records"` // past the durable cursor
+	Anchored           int    `json:"anchored"`       // sessions, as an anchor
 
 	Links    []Link            `json:"links"`
 	Counters map[string]uint64 `json:"counters"` // since the process started; names are fit for metrics

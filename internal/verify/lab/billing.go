@@ -140,7 +140,7 @@ func (r *run) outboxRecords(ctx context.Context) (records int) {
 		if shard.Leader == nil {
 			records++
 		} else {
-			records += shard.Leader.OutboxRecords
+			records += shard.Leader.OutboxRecords + shard.Leader.UnrecordedAccounts
 		}
 	}
 	return records

@@ -96,7 +96,7 @@ func (w *world) unrest() string {
 		}
 	}
 	for _, n := range w.nodes {
-		if !n.life.shard.MetersSaved() {
+		if !n.life.shard.ReadingsSaved() {
 			return fmt.Sprintf("%v has byte counts to save", n.id)
 		}
 	}
@@ -108,7 +108,7 @@ func (w *world) unrest() string {
 			sessions, parked, anchored = sessions+st.Sessions, parked+st.Parked, anchored+st.Anchored
 			serving, staged, granted = serving+st.Serving, staged+st.Staged, granted+st.Granted
 		}
-		if !st.Forwarding || st.Applied != first.Applied || st.Released+st.OutboxRecords+st.FeedBacklog > 0 {
+		if !st.Forwarding || st.Applied != first.Applied || st.Released+st.OutboxRecords+st.UnrecordedAccounts+st.FeedBacklog > 0 {
 			return fmt.Sprintf("%v is not at rest: %+v", n.id, st)
 		}
 	}

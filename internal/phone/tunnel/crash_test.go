@@ -1,0 +1,114 @@
+package tunnel_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// kill is `kill -9` of a node that `baton up` started.
+func (n *network) kill(node string) {
+	n.t.Helper()
+	text, err := os.ReadFile(filepath.Join(n.dir, "federation", "run", node+".pid"))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	err = syscall.Kill(pid, syscall.SIGKILL)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// countDelivered has a host's kernel count the IP packets that it takes from Baton's interface. The tunnel would
+// join TCP segments, which the kernel then counts with one header. So the host sends each alone, and pushed.
+func (h *host) countDelivered(device string) {
+	h.run("ip", "link", "set", device, "gso_max_segs", "1")
+	h.run("nft", fmt.Sprintf(`table ip test { counter delivered {};
+		chain in { type filter hook prerouting priority -450; iifname %q counter name delivered; };
+		chain out { type filter hook output priority 0; tcp flags == ack @th,104,8 set 0x18; }; }`, device))
+}
+
+func (h *host) delivered() int64 {
+	_, counted := h.counter("delivered")
+	return counted
+}
+
+// export adds up what `baton billing export` has written so far, after one more run of it.
+func (n *network) export() (up, down int64) {
+	n.operate("billing", "export", "bill", "--format", "jsonl")
+	files, err := filepath.Glob(filepath.Join(n.dir, "bill", "*.jsonl"))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		for line := range bytes.Lines(text) {
+			var record struct{ DataVolumeUplink, DataVolumeDownlink int64 }
+			err := json.Unmarshal(line, &record)
+			if err != nil {
+				n.t.Fatal(err)
+			}
+			up, down = up+record.DataVolumeUplink, down+record.DataVolumeDownlink
+		}
+	}
+	return up, down
+}
+
+func TestTheExportEqualsTheKernelsCountsThroughTheDeathOfEachNode(t *testing.T) {
+	n := newNetwork(t, "iperf3").connect()
+	n.handset.countDelivered("baton0")
+	n.internet.countDelivered("baton-gw")
+	flows := func() {
+		t.Helper()
+		for _, h := range []*host{n.handset, n.internet} {
+			before := h.delivered()
+			eventually(t, func() bool { return h.delivered() > before+1e6 }, func() string { return "a stream does not flow" })
+		}
+	}
+	streams := []*process{n.iperf("5201", "--time", "0", "--bitrate", "40M"), n.iperf("5202", "--time", "0", "--bitrate", "40M", "--reverse")}
+	flows()
+	for _, core := range []string{"plane-1", "ground-1"} {
+		for replica := range 3 {
+			n.kill(fmt.Sprintf("%s.0.%d", core, replica))
+			flows()
+			n.operate("up")
+			flows()
+		}
+	}
+	for _, stream := range streams {
+		if !stream.running() {
+			t.Fatalf("a stream has ended: %v", stream)
+		}
+	}
+
+	// Both stop in mid-stream, so each must hand over its last counts as it goes.
+	stop(n.gateway)
+	stop(n.phone)
+	wantUp, wantDown := n.internet.delivered(), n.handset.delivered()
+	var up, down int64
+	exported := func() bool {
+		up, down = n.export()
+		return up >= wantUp && down >= wantDown
+	}
+	compared := func() string {
+		return fmt.Sprintf("the kernels took %d bytes up and %d down, and the export has %d and %d", wantUp, wantDown, up, down)
+	}
+	eventually(t, exported, compared)
+	if up != wantUp || down != wantDown {
+		t.Error(compared())
+	}
+	t.Log(compared())
+}
