@@ -22,13 +22,14 @@ type Deliver func(now mono.Time, carried session.Epoch, ip []byte)
 
 // Gateway exchanges IPv4 packets with the anchors.
 type Gateway struct {
-	mesh    *mesh.Mesh
-	links   leg.Links
-	deliver Deliver
-	phones  phones
-	counts  *counts
-	turn    turn
-	waited  time.Duration // of the datagram that the mesh is reading
+	mesh         *mesh.Mesh
+	links        leg.Links
+	deliver      Deliver
+	phones       phones
+	counts       *counts
+	peers        []session.NodeID // that share a route with this one, in order of precedence
+	sendingSince mono.Time        // zero if another may have been sending out since this one last did
+	waited       time.Duration    // of the datagram that the mesh is reading
 
 	arrivals []frame.Frame
 	bytes    []byte // of arrivals
@@ -52,7 +53,8 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	for _, anchor := range cfg.Topology.GroundShards {
 		g.links.Keep(anchor, 1)
 	}
-	for _, other := range cfg.Topology.GatewayPeers(g.links.Self) {
+	g.peers = cfg.Topology.GatewayPeers(g.links.Self)
+	for _, other := range g.peers {
 		g.links.Keep(other.Shard(), 1)
 	}
 	return g, nil
@@ -60,7 +62,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 
 // SetTopology takes a federation whose nodes have moved.
 func (g *Gateway) SetTopology(t *federation.Topology) {
-	g.links.Topology = t
+	g.links.Topology, g.peers = t, t.GatewayPeers(g.links.Self)
 	g.mesh.SetTopology(t)
 }
 
@@ -140,6 +142,7 @@ func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
+	g.watchOthers()
 	return min(g.phones.flush(now), g.counts.flush(now), g.links.Flush(), g.mesh.Flush(now))
 }
 

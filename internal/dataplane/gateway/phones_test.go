@@ -23,6 +23,7 @@ type rig struct {
 	*Gateway
 	sent      *pathtest.Mesh
 	delivered int
+	repeats   bool // the packets are the phone's repeats
 }
 
 func newRig(self session.NodeID, t *federation.Topology) *rig {
@@ -30,13 +31,14 @@ func newRig(self session.NodeID, t *federation.Topology) *rig {
 	links.Topology = t
 	r := &rig{sent: sent}
 	r.Gateway = &Gateway{links: *links, counts: newCounts(1, nil), deliver: func(mono.Time, session.Epoch, []byte) { r.delivered++ }}
+	r.peers = t.GatewayPeers(self)
 	r.phones = phones{random: rand.New(rand.NewPCG(1, 1)), counts: r.counts}
 	return r
 }
 
 // takes offers the node a voice packet, 20 ms after the last, and reports whether it goes out.
 func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg session.Leg, n frame.Number) bool {
-	f := frame.Frame{Kind: frame.Outbound, Leg: leg, Origin: frame.Origin{ID: uint64(a.Session), Epoch: e, Credit: a.Credit}}
+	f := frame.Frame{Kind: frame.Outbound, Leg: leg, Repeat: r.repeats, Origin: frame.Origin{ID: uint64(a.Session), Epoch: e, Credit: a.Credit}}
 	before := r.delivered
 	r.links.Now = r.links.Now.Add(20 * time.Millisecond)
 	handler{r.Gateway}.Frame(r.links.Now, from, append(f.AppendHeader(nil), pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, n).Bytes...))
@@ -145,5 +147,22 @@ func TestANodeThatWasPausedOrStalledDropsItsBacklog(t *testing.T) {
 	r.sent.Down[anAnchor] = false
 	if paused || stalled || !r.takes(anAnchor, account, 1, 0, 3) {
 		t.Errorf("after a pause: %v; after a stall: %v; %d went out", paused, stalled, r.delivered)
+	}
+}
+
+func TestANodeThatTakesOverLeavesOutRepeatsOfWhatTheLastMayHaveSent(t *testing.T) {
+	topology, first, second := pair()
+	r := newRig(second, topology)
+	r.repeats = true
+	for n := frame.Number(1); n < 10; n += 2 {
+		r.sent.Down[first] = false
+		r.watchOthers()
+		r.sent.Down[first] = true
+		early := r.takes(anAnchor, account, 1, 0, n)
+		r.links.Now = r.links.Now.Add(repeatsApart)
+		r.watchOthers()
+		if early || !r.takes(anAnchor, account, 1, 0, n+1) {
+			t.Fatalf("a repeat went out at once: %v; %d went out in all", early, r.delivered)
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -17,10 +16,9 @@ const (
 	takeoverAfter = 40 * time.Millisecond
 	// legsApart is how much later than the first a packet's second copy may come.
 	legsApart = 60 * time.Millisecond
+	// repeatsApart is how much later a phone's repeat may come.
+	repeatsApart = 500 * time.Millisecond
 )
-
-// turn is this node's present spell of sending packets out.
-type turn struct{ since, latest mono.Time }
 
 // sendsOut reports whether this node is to send a packet out. If another is, it passes the packet on.
 func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame) bool {
@@ -33,18 +31,33 @@ func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame) bool {
 	case !fromAnchor && !slices.Contains(nodes, from):
 		return false
 	case g.waited > takeoverAfter || !g.links.Usable(from): // this node was paused or stalled, and another may have sent out the other copy
+		g.sendingSince = 0
 		return false
 	}
 	first := g.links.PickGateway(f.Packet.Destination)
-	if first != g.links.Self && fromAnchor {
-		g.links.Send(first, f)
+	if first != g.links.Self {
+		if fromAnchor {
+			g.links.Send(first, f)
+		}
 		return false
 	}
-	// A node that has just taken over leaves out second copies, whose first may have gone out through the last.
-	now := g.links.Now
-	if now.Sub(g.turn.latest) > takeoverAfter {
-		g.turn.since = now
+	// A node that has just taken over leaves out the copies whose first may have gone out through the last.
+	if g.sendingSince == 0 {
+		g.sendingSince = g.links.Now
 	}
-	g.turn.latest = now
-	return f.Leg == 0 || now.Sub(g.turn.since) > legsApart
+	age := g.links.Now.Sub(g.sendingSince)
+	return (f.Leg == 0 || age > legsApart) && (!f.Repeat || age > repeatsApart)
+}
+
+// watchOthers notes when another node may be sending out in this one's place: while one that
+// comes before it answers, or while no anchor does.
+func (g *Gateway) watchOthers() {
+	if len(g.peers) <= 1 {
+		return
+	}
+	earlier := g.peers[:slices.Index(g.peers, g.links.Self)]
+	reached := func(anchor session.ShardID) bool { return g.links.Usable(g.links.Pick(anchor, 0, 0, 0)) }
+	if slices.ContainsFunc(earlier, g.links.Usable) || !slices.ContainsFunc(g.links.Topology.GroundShards, reached) {
+		g.sendingSince = 0
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"baton/internal/model/session"
 )
 
-// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, a flag and the hops:
+// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, the hops and two flags:
 //
 //	uplink:      first(1) replicas(1) session's low bits(2) epoch(varint) credit(varint) [ticket(16)] packet
 //	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
@@ -32,6 +32,7 @@ const (
 	legShift  = 3
 	flagBit   = 1 << 4
 	hopsShift = 5
+	repeatBit = 1 << 7
 
 	// MaxHops is how often a frame may be passed on to a node of the same role.
 	MaxHops = 3
@@ -50,6 +51,8 @@ type Frame struct {
 	Origin Origin
 	Packet Packet
 
+	// Repeat says that the phone has sent this packet before, in an Uplink or an Outbound.
+	Repeat bool
 	// Copied says that the anchor has sent this Downlink to the target of a handover too.
 	Copied bool
 	// Replicas are those that the sender uses, in an Uplink or a Claim.
@@ -73,6 +76,9 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 	first := byte(f.Kind) | byte(f.Leg)<<legShift | f.Hops<<hopsShift
 	if ticketed || f.Kind == Downlink && f.Copied {
 		first |= flagBit
+	}
+	if f.Repeat {
+		first |= repeatBit
 	}
 	b = append(b, first)
 	switch f.Kind {
@@ -99,8 +105,8 @@ func (f *Frame) Parse(b []byte) bool {
 		return false
 	}
 	first := b[0]
-	*f = Frame{Kind: Kind(first & kindMask), Leg: session.Leg(first >> legShift & 1), Hops: first >> hopsShift}
-	if f.Kind >= kinds || f.Hops > MaxHops {
+	*f = Frame{Kind: Kind(first & kindMask), Leg: session.Leg(first >> legShift & 1), Hops: first >> hopsShift & MaxHops, Repeat: first&repeatBit != 0}
+	if f.Kind >= kinds {
 		return false
 	}
 	switch f.Kind {
