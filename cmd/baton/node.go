@@ -87,7 +87,7 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 		return o, err
 	}
 	if f.rigFile == "" {
-		o.Socket, err = udp.Listen(o.Topology.Node(self).Address)
+		o.Socket, err = udp.Listen(o.Topology.Node(self).Bound())
 		return o, err
 	}
 	r, err := rig.Open(f.rigFile, o.Topology, self)

@@ -36,11 +36,12 @@ type follower struct {
 // FollowFile adopts each new federation file until ctx ends. A bad one raises a warning and changes nothing.
 // It returns an error, and the node must stop, when a repair has given the node's name to a process elsewhere.
 func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
-	f, watcher := follower{node: n, dataDir: dataDir}, federation.Watcher{Path: path}
+	f, watcher := follower{node: n, dataDir: dataDir}, federation.Watcher{Path: path, InForce: n.Topology()}
 	self := n.Status().Node
 	started := n.Topology().Node(self)
 	for ctx.Err() == nil && started != nil { // a node that has stopped has no status
 		n.Warn(admin.FileRejected, watcher.Check(n.SetTopology))
+		n.Warn(admin.NameUnresolved, watcher.Unresolved)
 		n.Warn(admin.FileNotSaved, f.remember())
 		now := n.Topology().Node(self)
 		if now.Address != started.Address && (now.MovedFrom != nil || started.MovedFrom != nil) {

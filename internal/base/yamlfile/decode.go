@@ -98,7 +98,8 @@ func fitsStruct(n *yaml.Node, t reflect.Type, name string) *Error {
 	}
 	for key, value := range Entries(n) {
 		i := slices.Index(keys, key.Value)
-		if i < 0 {
+		if i < 0 || key.Value == "-" {
+			keys = slices.DeleteFunc(keys, func(key string) bool { return key == "-" })
 			return errorAt(key.Line, "unknown field %.40q; the fields here are %s", key.Value, strings.Join(keys, ", "))
 		}
 		if fault := fits(value, t.Field(i).Type, key.Value); fault != nil {

@@ -10,8 +10,8 @@ import (
 
 // Endpoint is where a node's API listens.
 type Endpoint struct {
-	Host, Port string
-	TLS        bool
+	Host, Port    string
+	Loopback, TLS bool
 }
 
 // ParseEndpoint reads a node's `api` address. It is plain HTTP only if it is
@@ -28,7 +28,7 @@ func ParseEndpoint(api string) (Endpoint, error) {
 	}
 	addr, err := netip.ParseAddr(host)
 	loopback := host == "localhost" || err == nil && addr.IsLoopback()
-	return Endpoint{host, port, asked || !loopback}, nil
+	return Endpoint{host, port, loopback, asked || !loopback}, nil
 }
 
 // Address returns HOST:PORT.

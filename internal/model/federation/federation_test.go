@@ -92,7 +92,7 @@ func TestABadNodeIsRefusedWithTheCause(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for want, spoilt := range map[string]string{`"host-`: " address: host-", `unknown field "adress"`: " adress: "} {
+	for want, spoilt := range map[string]string{`node address "host/`: " address: host/", `unknown field "adress"`: " adress: "} {
 		if err := os.WriteFile(path, []byte(strings.Replace(string(text), " address: ", spoilt, 1)), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -3,6 +3,8 @@
 package federation
 
 import (
+	"context"
+	"net"
 	"net/netip"
 	"time"
 
@@ -77,32 +79,31 @@ type Shard struct {
 	Nodes []Node `yaml:"nodes"`
 }
 
-// Node says where one process listens.
+// Node says where one process is reached, and where it listens if that differs.
 type Node struct {
-	Address netip.AddrPort `yaml:"address"`        // UDP: other nodes and phones
-	API     string         `yaml:"api,omitempty"`  // TCP host:port: operators and monitoring
-	Site    string         `yaml:"site,omitempty"` // ground and gateway: the building that it is in (ground default: the core's name)
+	Address netip.AddrPort `yaml:"address"`          // UDP: other nodes and phones
+	Host    string         `yaml:"-"`                // the name that Address was resolved from, if any
+	Listen  netip.Addr     `yaml:"listen,omitempty"` // behind NAT: the machine's own address
+	API     string         `yaml:"api,omitempty"`    // TCP host:port: operators and monitoring
+	Site    string         `yaml:"site,omitempty"`   // ground and gateway: the building that it is in (ground default: the core's name)
 	// MovedFrom is where the node was until `baton repair` moved it, and where `baton repair --return` puts it back.
-	MovedFrom *Place `yaml:"moved_from,omitempty"`
+	MovedFrom *Node `yaml:"moved_from,omitempty"`
 }
 
-// Place is where a node once listened.
-type Place struct {
-	Address netip.AddrPort `yaml:"address"`
-	API     string         `yaml:"api,omitempty"`
-	Site    string         `yaml:"site"`
-}
-
-// Load reads and checks a federation file.
+// Load reads and checks a federation file, and looks up its names. A node whose name does not resolve is at Nowhere.
 func Load(path string) (*Topology, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, text)
+	t, err := Parse(path, text)
+	if err == nil {
+		t, _ = t.Resolve(context.Background(), net.DefaultResolver, t)
+	}
+	return t, err
 }
 
-// Parse is Load for text in memory.
+// Parse is Load for text in memory, and looks up no name.
 func Parse(path string, text []byte) (t *Topology, err error) {
 	var f File
 	err = yamlfile.Decode(path, text, &f, func() (err error) {

@@ -63,6 +63,8 @@ func TestWhatCouldBeMisreadIsRefusedWithItsLine(t *testing.T) {
 		{"mnc: 026", "mnc: 1", "f.yaml:3: mnc"},
 		{":8000", ":99999", "f.yaml:20: core \"ground-1\": api address"},
 		{"1:17000", "1:99999", "f.yaml:19: "},
+		{"10.0.0.1:17000", "10.0.0.256:17000", "f.yaml:19: node address"},
+		{"api: 10.0.0.1:8000", "listen: 0.0.0.0", "f.yaml:20: "},
 		{"10.0.0.1:17000", "0.0.0.0:17000", "f.yaml:19: "},
 		{"      - nodes:\n", "      - nodes:\n          -\n", "f.yaml:19: an item of nodes is empty"},
 		{"cores:\n", "cores: !x y\nrest:\n", "f.yaml:9: the tag !x has no meaning"},

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/netip"
 	"regexp"
 	"time"
 
@@ -42,7 +41,7 @@ func (f *File) validate() error {
 	case len(f.Cores) > MaxCores:
 		return yamlfile.At(fmt.Errorf("%d cores are more than the most, %d", len(f.Cores), MaxCores), "cores")
 	}
-	names, addresses := map[string]bool{}, map[netip.AddrPort]bool{}
+	names, addresses := map[string]bool{}, map[writtenAddress]bool{}
 	var grounds []*Core
 	for i := range f.Cores {
 		c := &f.Cores[i]
@@ -66,7 +65,7 @@ func (f *File) validate() error {
 	return f.validateSites()
 }
 
-func (c *Core) validate(addresses map[netip.AddrPort]bool, grounds []*Core) error {
+func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) error {
 	switch {
 	case !namePattern.MatchString(c.Name):
 		return yamlfile.At(errors.New("a name is lower-case letters, digits and hyphens"), "name")
@@ -109,14 +108,16 @@ func (c *Core) validate(addresses map[netip.AddrPort]bool, grounds []*Core) erro
 	return nil
 }
 
-func (n Node) validate(addresses map[netip.AddrPort]bool) error {
+func (n Node) validate(addresses map[writtenAddress]bool) error {
 	switch {
 	case !n.Address.Addr().Is4() || n.Address.Addr().IsUnspecified() || n.Address.Port() == 0:
 		return yamlfile.At(fmt.Errorf("node address %q is not the IPv4 address of a machine, and a port", n.Address), "address")
-	case addresses[n.Address]:
+	case n.Listen.IsValid() && (!n.Listen.Is4() || n.Listen.IsUnspecified()):
+		return yamlfile.At(fmt.Errorf("listen %v is not the IPv4 address of a machine", n.Listen), "listen")
+	case addresses[writtenAddress{n.Host, n.Address}]:
 		return yamlfile.At(fmt.Errorf("two nodes have the address %v", n.Address), "address")
 	}
-	addresses[n.Address] = true
+	addresses[writtenAddress{n.Host, n.Address}] = true
 	if n.API == "" {
 		return nil
 	}

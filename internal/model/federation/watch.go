@@ -2,7 +2,10 @@ package federation
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"baton/internal/base/yamlfile"
@@ -11,12 +14,21 @@ import (
 // RereadEvery is how often a running process looks at the federation file.
 const RereadEvery = time.Second
 
-// Watcher notices changes to a federation file.
+// resolveEvery is how often it looks up the file's names.
+const resolveEvery = 10 * time.Second
+
+// Watcher notices changes to a federation file, and to the addresses of its names.
 type Watcher struct {
 	Path string
+	// InForce is what the process goes by. A name that fails keeps the address that it has there.
+	InForce *Topology
+	// Unresolved lists the names that failed when they were last looked up.
+	Unresolved error
 
 	text      []byte // as last read
 	rejection error  // of that text
+	resolveAt time.Time
+	resolver  Resolver // nil outside tests
 }
 
 // Check gives the file to adopt if it has changed. It fails for as long as the file is unreadable, bad or refused by adopt.
@@ -33,13 +45,32 @@ func (w *Watcher) reread(adopt func(*Topology) error) error {
 	if err != nil {
 		return err
 	}
-	if w.text != nil && bytes.Equal(text, w.text) {
-		return w.rejection
+	if w.text == nil || !bytes.Equal(text, w.text) {
+		w.text, w.rejection = text, w.take(text, adopt)
 	}
+	if w.InForce != nil && time.Now().After(w.resolveAt) {
+		if moved := w.resolve(w.InForce); moved != w.InForce && adopt(moved) == nil {
+			w.InForce = moved
+		}
+	}
+	return w.rejection
+}
+
+func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	t, err := Parse(FileName, text)
-	if err == nil {
-		err = adopt(t)
+	if err != nil {
+		return err
 	}
-	w.text, w.rejection = text, err
-	return err
+	t = w.resolve(t)
+	if err := adopt(t); err != nil {
+		return err
+	}
+	w.InForce = t
+	return nil
+}
+
+func (w *Watcher) resolve(t *Topology) *Topology {
+	w.resolveAt = time.Now().Add(resolveEvery)
+	t, w.Unresolved = t.Resolve(context.Background(), cmp.Or[Resolver](w.resolver, net.DefaultResolver), cmp.Or(w.InForce, t))
+	return t
 }

@@ -86,7 +86,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
 		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
 	}
-	listener, err := net.Listen("tcp", endpoint.Address())
+	listener, err := net.Listen("tcp", t.Node(cfg.Credentials.Node).BoundAPI(endpoint))
 	if err != nil {
 		return fmt.Errorf("the API: %w", err)
 	}

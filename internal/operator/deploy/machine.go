@@ -62,10 +62,13 @@ func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 
 // Has reports whether a node's address is one of this machine's.
 func (m *Machine) Has(id session.NodeID) bool {
-	return tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Address.Addr(), 0)) == nil
+	return tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Bound().Addr(), 0)) == nil
 }
 
 func tryUDP(address netip.AddrPort) error {
+	if address.Addr() == federation.Nowhere {
+		return errors.New("its name does not resolve")
+	}
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return err
@@ -76,14 +79,14 @@ func tryUDP(address netip.AddrPort) error {
 // checkPorts finds a clash before any node starts, so that no shard is left half made.
 func (m *Machine) checkPorts(id session.NodeID) error {
 	node := m.Topology.Node(id)
-	if err := tryUDP(node.Address); err != nil || node.API == "" {
+	if err := tryUDP(node.Bound()); err != nil || node.API == "" {
 		return err
 	}
 	endpoint, err := federation.ParseEndpoint(node.API)
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", endpoint.Address())
+	listener, err := net.Listen("tcp", node.BoundAPI(endpoint))
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,12 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -24,13 +26,20 @@ import (
 type Host struct {
 	Site    string
 	Address netip.Addr
+	Name    string     // that Address was resolved from, if any
+	Listen  netip.Addr // if it is behind NAT
+}
+
+func hostOf(t *federation.Topology, id session.NodeID) Host {
+	n := t.Node(id)
+	return Host{t.SiteName(t.Site(id)), n.Address.Addr(), n.Host, n.Listen}
 }
 
 // HostsAt lists the machines that have a ground node at a site.
 func HostsAt(t *federation.Topology, site string) []Host {
 	var hosts []Host
 	for _, id := range GroundNodesAt(t, site) {
-		host := Host{site, t.Node(id).Address.Addr()}
+		host := hostOf(t, id)
 		if !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
@@ -57,9 +66,9 @@ func WithoutSite(t *federation.Topology, site string, hosts []Host) (*federation
 	if len(hosts) == 0 {
 		return nil, errors.New("no other site is up; name a machine with --to SITE=ADDRESS")
 	}
-	f, port, load := cloneNodes(t.File), lastPort(t), map[Host]int{}
+	f, port, load := t.Clone(), lastPort(t), map[Host]int{}
 	for _, id := range t.Nodes() {
-		load[Host{t.SiteName(t.Site(id)), t.Node(id).Address.Addr()}]++
+		load[hostOf(t, id)]++
 	}
 	nodes := GroundNodesAt(t, site)
 	if port+len(nodes) > math.MaxUint16 {
@@ -75,10 +84,12 @@ func WithoutSite(t *federation.Topology, site string, hosts []Host) (*federation
 		load[host]++
 		port++
 		n := &siblings[id.Replica()]
-		n.MovedFrom = cmp.Or(n.MovedFrom, &federation.Place{Address: n.Address, API: n.API, Site: site})
-		n.Site, n.Address = host.Site, netip.AddrPortFrom(host.Address, uint16(port))
+		was := *n
+		was.Site = site
+		n.MovedFrom = cmp.Or(n.MovedFrom, &was)
+		n.Site, n.Host, n.Listen, n.Address = host.Site, host.Name, host.Listen, netip.AddrPortFrom(host.Address, uint16(port))
 		if n.API != "" {
-			n.API = n.Address.String()
+			n.API = n.Reached()
 		}
 	}
 	return spreadAfterMoving(f, nodes, "name a machine at a further site with --to SITE=ADDRESS")
@@ -86,10 +97,10 @@ func WithoutSite(t *federation.Topology, site string, hosts []Host) (*federation
 
 // WithSiteBack returns t with the nodes that were moved away from a site where they were before.
 func WithSiteBack(t *federation.Topology, site string) (*federation.Topology, error) {
-	f, nodes := cloneNodes(t.File), MovedFrom(t, site)
+	f, nodes := t.Clone(), MovedFrom(t, site)
 	for _, id := range nodes {
 		n := &f.Cores[id.Core()-1].Shards[id.Shard().Index()].Nodes[id.Replica()]
-		*n = federation.Node{Address: n.MovedFrom.Address, API: n.MovedFrom.API, Site: site}
+		*n = *n.MovedFrom
 	}
 	return spreadAfterMoving(f, nodes, "first return the nodes that other repairs have moved there")
 }
@@ -101,6 +112,7 @@ func spreadAfterMoving(f federation.File, moved []session.NodeID, advice string)
 	if err != nil {
 		return nil, err
 	}
+	t, _ = t.Resolve(context.Background(), net.DefaultResolver, t) // a node that returns may have a name; if that fails, the node is not started
 	for _, id := range moved {
 		site := t.CriticalSite(id.Shard())
 		if site != 0 {
@@ -108,18 +120,6 @@ func spreadAfterMoving(f federation.File, moved []session.NodeID, advice string)
 		}
 	}
 	return t, nil
-}
-
-func cloneNodes(f federation.File) federation.File {
-	f.Cores = slices.Clone(f.Cores)
-	for i := range f.Cores {
-		c := &f.Cores[i]
-		c.Shards = slices.Clone(c.Shards)
-		for s := range c.Shards {
-			c.Shards[s].Nodes = slices.Clone(c.Shards[s].Nodes)
-		}
-	}
-	return f
 }
 
 // lastPort returns the highest port that a node has, or would have again on its return.

@@ -11,10 +11,12 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"log"
 	"net"
 	"net/netip"
 	"os"
 	"runtime"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -38,10 +40,16 @@ type device struct {
 	place   Place
 	netlink *netlink.Handle
 	link    netlink.Link
+	closing chan struct{}
+	mending sync.WaitGroup
+
+	mu      sync.Mutex // guards netlink, and what the interface should have:
+	address netip.Addr
+	routes  []netip.Prefix
 }
 
-func openDevice(place Place) (*device, error) {
-	d := &device{place: place}
+func openDevice(place Place, log *log.Logger) (*device, error) {
+	d := &device{place: place, closing: make(chan struct{})}
 	opened := make(chan error)
 	go func() {
 		// The thread may enter another namespace, so it stays locked and ends with this goroutine.
@@ -55,6 +63,7 @@ func openDevice(place Place) (*device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making the interface %s: %w", place.Name, err)
 	}
+	d.mending.Go(func() { d.keepMended(log) })
 	return d, nil
 }
 
@@ -92,11 +101,20 @@ func enter(namespace string) error {
 }
 
 func (d *device) Close() error {
+	close(d.closing)
+	d.mending.Wait()
 	d.netlink.Close()
 	return d.Device.Close()
 }
 
 func (d *device) addAddress(a netip.Addr) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.address = a
+	return d.putAddress(a)
+}
+
+func (d *device) putAddress(a netip.Addr) error {
 	if err := d.netlink.AddrAdd(d.link, &netlink.Addr{IPNet: netipx.AddrIPNet(a)}); err != nil {
 		return fmt.Errorf("giving %s the address %v: %w", d.place.Name, a, err)
 	}
@@ -105,8 +123,20 @@ func (d *device) addAddress(a netip.Addr) error {
 
 // dropAddress removes the interface's only address, and so makes the kernel drop its routes.
 func (d *device) dropAddress(a netip.Addr) error {
-	if err := d.netlink.AddrDel(d.link, &netlink.Addr{IPNet: netipx.AddrIPNet(a)}); err != nil {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.address, d.routes = netip.Addr{}, nil
+	err := d.netlink.AddrDel(d.link, &netlink.Addr{IPNet: netipx.AddrIPNet(a)})
+	if err != nil && !errors.Is(err, unix.EADDRNOTAVAIL) {
 		return fmt.Errorf("taking the address %v from %s: %w", a, d.place.Name, err)
+	}
+	return nil
+}
+
+func (d *device) putRoute(prefix netip.Prefix) error {
+	route := netlink.Route{LinkIndex: d.link.Attrs().Index, Scope: netlink.SCOPE_LINK, Dst: netipx.PrefixIPNet(prefix.Masked())}
+	if err := d.netlink.RouteAdd(&route); err != nil {
+		return fmt.Errorf("routing %v to %s (--netns keeps it apart from this machine's routes): %w", prefix, d.place.Name, err)
 	}
 	return nil
 }
@@ -114,11 +144,13 @@ func (d *device) dropAddress(a netip.Addr) error {
 // route sends the prefixes into the interface. It fails if the traffic to the
 // federation's own nodes would then go round in a circle.
 func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
-	index := d.link.Attrs().Index
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.routes = prefixes
 	for _, prefix := range prefixes {
-		route := netlink.Route{LinkIndex: index, Scope: netlink.SCOPE_LINK, Dst: netipx.PrefixIPNet(prefix.Masked())}
-		if err := d.netlink.RouteAdd(&route); err != nil {
-			return fmt.Errorf("routing %v to %s (--netns keeps it apart from this machine's routes): %w", prefix, d.place.Name, err)
+		// An interface that is down gets its routes when it comes up.
+		if err := d.putRoute(prefix); err != nil && !errors.Is(err, unix.ENETDOWN) {
+			return err
 		}
 	}
 	if d.place.Namespace != "" {
@@ -127,7 +159,7 @@ func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
 	for _, node := range t.Nodes() {
 		address := t.Node(node).Address.Addr()
 		// An error means that no route leads there, so none of ours does.
-		if routes, err := d.netlink.RouteGet(address.AsSlice()); err == nil && routes[0].LinkIndex == index {
+		if routes, err := d.netlink.RouteGet(address.AsSlice()); err == nil && routes[0].LinkIndex == d.link.Attrs().Index {
 			return fmt.Errorf("the routes of %s would swallow the way to %s at %v; add a route to it first, or use --netns", d.place.Name, t.NodeName(node), address)
 		}
 	}

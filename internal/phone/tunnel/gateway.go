@@ -34,12 +34,15 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
 		}
 	}
-	socket, err := udp.Listen(g.Topology.Node(g.Credentials.Node).Address)
+	socket, err := udp.Listen(g.Topology.Node(g.Credentials.Node).Bound())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, socket.Close()) }()
-	device, err := openDevice(g.Place)
+	if short := socket.CheckBuffer(); short != nil {
+		g.Log.Print(short)
+	}
+	device, err := openDevice(g.Place, g.Log)
 	if err != nil {
 		return err
 	}

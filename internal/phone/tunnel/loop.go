@@ -118,7 +118,7 @@ func (l *loop) read() {
 
 // follow passes on each new federation file that succeeds t, until ctx ends, so that nodes are found where they have moved.
 func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, story *log.Logger) {
-	watcher := federation.Watcher{Path: path}
+	watcher := federation.Watcher{Path: path, InForce: t}
 	adopt := func(next *federation.Topology) error {
 		err := next.Succeeds(t)
 		if err == nil {

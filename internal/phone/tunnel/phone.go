@@ -50,7 +50,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, socket.Close()) }()
-	device, err := openDevice(p.Place)
+	device, err := openDevice(p.Place, p.Log)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,82 @@
+package tunnel
+
+import (
+	"errors"
+	"log"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+)
+
+// The kernel drops an interface's routes when it goes down, and tells nobody of that. So they are looked at this often.
+const mendEvery = 500 * time.Millisecond
+
+// keepMended puts back the address and the routes whenever the interface is up without them, until it is closed.
+func (d *device) keepMended(log *log.Logger) {
+	ticker := time.NewTicker(mendEvery)
+	defer ticker.Stop()
+	for trouble := ""; ; {
+		select {
+		case <-d.closing:
+			return
+		case <-ticker.C:
+		}
+		mended, err := d.mend()
+		switch {
+		case err != nil && err.Error() != trouble:
+			trouble = err.Error()
+			log.Printf("%s carries nothing: %v", d.place.Name, err)
+		case err == nil && mended:
+			trouble = ""
+			log.Printf("%s had lost its address or routes, and has them again", d.place.Name)
+		}
+	}
+}
+
+func (d *device) mend() (mended bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	link, err := d.netlink.LinkByIndex(d.link.Attrs().Index)
+	if err != nil {
+		return false, err
+	}
+	if link.Attrs().Flags&net.FlagUp == 0 {
+		return false, errors.New("it is down")
+	}
+	addresses, err := d.netlink.AddrList(link, netlink.FAMILY_V4)
+	if err != nil {
+		return false, err
+	}
+	if d.address.IsValid() && !slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(d.address.AsSlice()) }) {
+		if err := d.putAddress(d.address); err != nil {
+			return false, err
+		}
+		mended = true
+	}
+	present, err := d.netlink.RouteList(link, netlink.FAMILY_V4)
+	if err != nil {
+		return mended, err
+	}
+	for _, prefix := range d.routes {
+		if slices.ContainsFunc(present, func(r netlink.Route) bool { return destination(r) == prefix.Masked() }) {
+			continue
+		}
+		if err := d.putRoute(prefix); err != nil {
+			return mended, err
+		}
+		mended = true
+	}
+	return mended, nil
+}
+
+func destination(r netlink.Route) netip.Prefix {
+	if r.Dst == nil {
+		return netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+	}
+	prefix, _ := netipx.FromStdIPNet(r.Dst) // an invalid one equals none of ours
+	return prefix
+}

@@ -1,0 +1,54 @@
+package tunnel_test
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"testing"
+
+	"baton/internal/model/federation"
+)
+
+func TestRoutesComeBackWithTheirInterface(t *testing.T) {
+	n := newNetwork(t).connect()
+	for name, end := range map[string]struct {
+		*host
+		*process
+	}{"baton0": {n.handset, n.phone}, "baton-gw": {n.internet, n.gateway}} {
+		end.run("ip", "link", "set", name, "down")
+		end.says("carries nothing: it is down", 1)
+		end.run("ip", "link", "set", name, "up")
+		end.says("has them again", 1)
+		end.run("ip", "address", "flush", "dev", name)
+		end.says("has them again", 2)
+	}
+	n.handset.run("ping", "-c", "1", "-w", "20", farEnd)
+}
+
+// Each node but the gateway listens on a private address and is reached at a public one. The gateway is known by name.
+func TestNodesWorkBehindOneToOneNATAndByName(t *testing.T) {
+	n := newNetwork(t)
+	path := filepath.Join(n.dir, "federation", federation.FileName)
+	topology, err := federation.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.core.run("ip", "address", "add", "10.7.0.1/32", "dev", "lo")
+	n.core.run("ip", "route", "add", "203.0.113.1/32", "dev", "lo", "src", "10.7.0.1")
+	n.core.run("nft", `table ip nat { chain out { type nat hook output priority -100; ip daddr 203.0.113.1 dnat to 10.7.0.1; }; }`)
+	for _, id := range topology.Nodes() {
+		node := topology.Node(id)
+		if topology.Is(id.Core(), federation.Gateway) {
+			node.Host = "localhost"
+			continue
+		}
+		node.Address = netip.AddrPortFrom(netip.MustParseAddr("203.0.113.1"), node.Address.Port())
+		node.Listen, node.API = netip.MustParseAddr("10.7.0.1"), fmt.Sprint(node.Address)
+	}
+	if err := topology.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	n.operate("enrol")
+	n.connect().move("plane-2")
+	n.handset.run("ping", "-c", "1", "-w", "20", farEnd)
+}
