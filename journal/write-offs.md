@@ -17,6 +17,9 @@ A spend is merged by maximum, so it cannot fall. The home raises the allowance, 
 With the polls taken out, the property test overspends within its first hundred runs. The price is that any silent core delays every write-off, until it is given up after a lease and 10 minutes.
 It is given up once, not for each round, and the home goes on asking it so that it is waited for again when it returns.
 
+At first a round both waited and polled. In the lab, 300 callers ran dry within 2 s of one another behind a dead anchor, and nearly all missed the first round:
+they had service again after 23 s. With a clock for each spend it is 15 s, and nothing is overspent either way.
+
 The first version wrote off the merged spend. A replica's includes downlink that was lost, and the model found a phone taking bytes through another replica
 that vanished in the maximum. Only the phone's own figure is written off now. It travels as one more running count, so it is repeated until it is saved.
 

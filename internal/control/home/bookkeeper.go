@@ -1,7 +1,6 @@
 package home
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,22 +26,25 @@ const (
 // Bookkeeper is what a home shard's leader keeps for one term, to pace the ledger's records and to write off lost spend.
 //
 // A write-off is safe only when every count of that spend has arrived, and no timer can tell that: a gateway or a plane
-// may be cut off with counts in hand. So it goes in rounds. A round notes the phones' spends that are in doubt, waits until
-// their counts must have been saved somewhere, and asks every gateway and serving shard how much it has for this home.
+// may be cut off with counts in hand. So it notes each spend that is in doubt, and waits until its counts must have
+// been saved somewhere. Then a round asks every gateway and serving shard how much it has for this home.
 // Once all of that has been applied, whatever the noted spend exceeds the bill by was lost.
 type Bookkeeper struct {
 	state  *State
 	post   peer.Post
 	beatAt mono.Time
 
-	doubtedSince map[Row]mono.Time
-
+	doubts  map[Row]doubt
 	round   uint64
-	noted   []RowSpend // empty between rounds
-	notedAt mono.Time
-	polling bool
+	polled  []RowSpend // empty between rounds
 	pollAt  mono.Time
 	sources map[session.NodeID]*countSource // a gateway node, or the first replica of a shard
+}
+
+// doubt is a phone's spend, and when this leader first knew of it.
+type doubt struct {
+	spend session.Spend
+	since mono.Time
 }
 
 // countSource is where a gateway or a serving shard stands in the round.
@@ -53,7 +55,7 @@ type countSource struct {
 
 // NewBookkeeper begins a term. firstRound must differ from term to term.
 func NewBookkeeper(s *State, post peer.Post, firstRound uint64) *Bookkeeper {
-	return &Bookkeeper{state: s, post: post, round: firstRound, sources: map[session.NodeID]*countSource{}}
+	return &Bookkeeper{state: s, post: post, round: firstRound, doubts: map[Row]doubt{}, sources: map[session.NodeID]*countSource{}}
 }
 
 // Tick runs the timers.
@@ -66,50 +68,56 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 		return
 	}
 	b.pollAt = now.Add(pollEvery)
-	b.noted = slices.DeleteFunc(b.noted, func(r RowSpend) bool {
-		sub := b.state.subscribers.at(r.Row)
-		return sub.excess(r.Under(sub.creditVersion)) == 0
-	})
-	switch {
-	case len(b.noted) == 0:
-		b.note(now)
-	case !b.polling && now.Sub(b.notedAt) >= countsSavedAfter:
-		b.polling = true
-		b.round++
+	b.noteDoubts(now)
+	if !b.polling() {
+		b.beginRound(now)
 	}
-	if b.poll(now, t) && b.polling {
-		b.post.Propose(&WriteOff{Spends: b.noted}, false)
-		b.noted, b.polling = nil, false
+	if b.poll(now, t) && b.polling() {
+		b.post.Propose(&WriteOff{Spends: b.polled}, false)
+		b.polled = nil
 	}
 }
 
-// note begins a round, and takes the subscribers that are no longer in doubt off the list.
-// No poll reaches a phone, so the receipts that other phones may still hold are waited for by the clock.
-func (b *Bookkeeper) note(now mono.Time) {
-	s, since := b.state, b.doubtedSince
-	b.noted, b.notedAt, b.polling, b.doubtedSince = nil, now, false, map[Row]mono.Time{}
+func (b *Bookkeeper) polling() bool { return len(b.polled) > 0 }
+
+// noteDoubts starts the clock of each new spend, and takes the subscribers that are no longer in doubt off the list.
+func (b *Bookkeeper) noteDoubts(now mono.Time) {
+	s := b.state
 	s.books.doubted = slices.DeleteFunc(s.books.doubted, func(row Row) bool {
 		sub := s.subscribers.at(row)
+		spend := session.Spend{CreditVersion: sub.creditVersion, Bytes: sub.admitted}
 		sub.doubted = sub.inDoubt()
+		switch {
+		case !sub.doubted:
+			delete(b.doubts, row)
+		case b.doubts[row].spend != spend:
+			b.doubts[row] = doubt{spend, now}
+		}
 		return !sub.doubted
 	})
-	for _, row := range s.books.doubted {
-		sub := s.subscribers.at(row)
-		spend := session.Spend{CreditVersion: sub.creditVersion, Bytes: sub.admitted}
-		b.doubtedSince[row] = cmp.Or(since[row], now)
-		if now.Sub(b.doubtedSince[row]) < giveUpAfter {
-			spend.Bytes -= min(spend.Bytes, s.books.tabs.Get(sub.latest).Unreceipted())
+}
+
+// beginRound takes the spends whose counts must have been saved by now, if there are any.
+// No poll reaches a phone, so the receipts that other phones may still hold are waited for by the clock.
+func (b *Bookkeeper) beginRound(now mono.Time) {
+	for _, row := range b.state.books.doubted {
+		sub, d := b.state.subscribers.at(row), b.doubts[row]
+		if now.Sub(d.since) < giveUpAfter {
+			d.spend.Bytes -= min(d.spend.Bytes, b.state.books.tabs.Get(sub.latest).Unreceipted())
 		}
-		if sub.excess(spend.Bytes) > 0 && len(b.noted) < maxWriteOffs {
-			b.noted = append(b.noted, RowSpend{row, spend})
+		if now.Sub(d.since) >= countsSavedAfter && sub.excess(d.spend.Bytes) > 0 && len(b.polled) < maxWriteOffs {
+			b.polled = append(b.polled, RowSpend{row, d.spend})
 		}
+	}
+	if b.polling() {
+		b.round++
 	}
 }
 
 // poll asks the sources that have not caught up, and reports whether all have, or have been given up.
 // Between rounds it goes on asking those that are awaited, so that one which has returned is waited for again.
 func (b *Bookkeeper) poll(now mono.Time, t *federation.Topology) (allIn bool) {
-	if !b.polling && len(b.sources) == 0 {
+	if !b.polling() && len(b.sources) == 0 {
 		return false
 	}
 	allIn = true
@@ -119,16 +127,16 @@ func (b *Bookkeeper) poll(now mono.Time, t *federation.Topology) (allIn bool) {
 			continue
 		}
 		source := b.sources[node]
-		if source == nil && b.polling {
+		if source == nil && b.polling() {
 			source = &countSource{}
 			b.sources[node] = source
 		}
 		switch {
 		case source == nil:
-		case !b.caughtUp(node, gateway, source.answer) && (b.polling || source.awaitedSince != 0):
+		case !b.caughtUp(node, gateway, source.answer) && (b.polling() || source.awaitedSince != 0):
 			b.ask(now, node, gateway)
 			allIn = allIn && now.Sub(source.awaitedSince) > t.Lease+giveUpAfter
-		case b.polling:
+		case b.polling():
 			source.awaitedSince = 0
 		default:
 			delete(b.sources, node)

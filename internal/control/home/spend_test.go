@@ -155,6 +155,17 @@ func TestWhatWasSpentAndNeverDeliveredIsGivenBack(t *testing.T) {
 	}
 }
 
+func TestAWriteOffDoesNotWaitForAnotherSubscribers(t *testing.T) {
+	o := newOffice()
+	o.count(o.attach(1, firstPlane), startingBalance)
+	o.run(2 * pollEvery)
+	o.count(o.attach(0, firstPlane), startingBalance)
+	o.run(oneRound)
+	if o.credit() != startingBalance {
+		t.Errorf("%d bytes are given back", o.credit())
+	}
+}
+
 func TestNothingIsGivenBackWhileCountsMayBeOnTheirWay(t *testing.T) {
 	for what, hinder := range map[string]func(*office){
 		"a silent gateway":       func(o *office) { o.silent[federationtest.Gateway] = true },
@@ -238,11 +249,10 @@ func TestOnlyThePhonesOwnSpendIsWrittenOff(t *testing.T) {
 func TestAWriteOffDoesNotTouchANewBalance(t *testing.T) {
 	o := newOffice()
 	o.count(o.attach(0, firstPlane), startingBalance)
-	o.run(pollEvery)
-	noted := &WriteOff{o.keeper.noted}
+	noted := &WriteOff{[]RowSpend{{0, o.present(0).Spent}}}
 	o.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 5000}, 0)
 	o.WriteOff(noted)
-	if len(noted.Spends) != 1 || o.present(0).Profile.AllowanceBytes != 5000 || o.credit() != 5000 {
+	if o.present(0).Profile.AllowanceBytes != 5000 || o.credit() != 5000 {
 		t.Errorf("it is served under %+v", o.present(0).Profile)
 	}
 }
