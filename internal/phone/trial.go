@@ -43,6 +43,9 @@ func (b *Beam) proved(p *phone, target session.CoreID) bool {
 
 // tryRadio starts a trial, and returns when to start the next if it goes unanswered.
 func (b *Beam) tryRadio(p *phone, target session.CoreID) mono.Time {
+	if b.cfg.Retune > 0 && b.otherEndIsAway(p) {
+		return b.now.Add(lullLeft)
+	}
 	if p.tried != target || p.pings == 0 {
 		p.nonce = b.random.Uint32()
 	}
@@ -56,6 +59,15 @@ func (b *Beam) tryRadio(p *phone, target session.CoreID) mono.Time {
 	p.leaveBy = b.now.Add(pingPatience)
 	b.wake(p, p.leaveBy)
 	return b.now.Add(10*b.cfg.Retune + p.patience())
+}
+
+// otherEndIsAway reports whether a call has just fallen silent. The other end may be on a trial of its own, and two in a row would be one long silence.
+func (b *Beam) otherEndIsAway(p *phone) bool {
+	if !p.inCall(b.now) || p.flows.voiceTakenAt == 0 {
+		return false
+	}
+	silence := b.now.Sub(p.flows.voiceTakenAt)
+	return silence > lullPatience && silence < 2*b.cfg.Retune+2*pingPatience
 }
 
 // goAway retunes for a trial. The core's answer to Away comes behind the last packet that it did not keep.
