@@ -12,7 +12,7 @@ const (
 	// How long a phone waits for any word before it probes.
 	voicePatience  = 45 * time.Millisecond
 	signalPatience = 250 * time.Millisecond
-	dataPatience   = 60 * time.Millisecond
+	dataPatience   = 45 * time.Millisecond
 	deniedPatience = 5 * time.Second // while it is barred or out of credit
 	idlePatience   = 5 * time.Minute
 	// legsFirst is how long the replicas that it uses have to answer a probe, before the others are asked.

@@ -45,7 +45,7 @@ func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
 }
 
 // maySend reports whether a shard may send the phone a packet: its anchor, the source that passes
-// on what reaches it late, or a shard that serves the other end of an on-board call.
+// on what reaches it late, a sibling that does likewise, or a shard that serves the other end of an on-board call.
 func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
 	switch from {
 	case b.anchor:
@@ -55,13 +55,18 @@ func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
 			return true
 		}
 	}
-	return f.Origin.Phone() && (from == p.links.Self.Shard() || from == b.Grant.Target)
+	if from == p.links.Self.Shard() {
+		return f.Origin.Phone() || f.Hops > 0
+	}
+	return f.Origin.Phone() && from == b.Grant.Target
 }
 
 func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	switch {
 	case b.Phase == session.Staged || b.Phase == session.Serving && b.traffic != nil && p.now() < b.traffic.awayUntil:
 		p.keep(b, f)
+	case b.Phase == session.Serving && f.Packet.Class == frame.Data && f.Hops == 0 && !p.first(b):
+		p.follow(b, *f)
 	case b.Phase == session.Serving || p.lingers(b) || flaw.On(flaw.Fencing):
 		p.deliver(b, &f.Origin, &f.Packet)
 	case b.Phase == session.Surrendered:
@@ -70,6 +75,12 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	if !f.Copied && p.leaving(b) && (f.Hops == 0 || b.Phase == session.Released) {
 		p.passOn(b.Grant.Target, f)
 	}
+}
+
+// follow passes data to the replica that the phone has turned to, until the anchor has learned of that. Voice has its other leg.
+func (p *Path) follow(b *bearer, f frame.Frame) {
+	f.Hops++
+	p.links.Send(p.links.Pick(p.links.Self.Shard(), b.Address, b.replicas, 0), &f)
 }
 
 // passOn sends a packet to the other core of a handover. That is a detour already, so leg 1 takes the shortest route as well as its own.

@@ -143,7 +143,7 @@ func (p *Path) tellSiblings(b *bearer) {
 // Claim takes a sibling's word of which replicas a phone uses.
 func (p *Path) Claim(f *frame.Frame) {
 	b := p.bearers.Get(session.ID(f.Origin.ID))
-	if b != nil && b.Epoch == f.Origin.Epoch && !p.within(hearsFor, b.heardAt) && f.Replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {
+	if b != nil && b.Epoch == f.Origin.Epoch && f.Replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {
 		b.replicas = f.Replicas
 	}
 }
