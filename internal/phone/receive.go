@@ -149,6 +149,8 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 		b.surrenderedBy(p, from, m)
 	case *radio.Status:
 		b.takeStatus(p, from, m, newEpoch)
+	case *radio.Dormant:
+		b.showTicketAgain(p, from.Node)
 	case *radio.Away:
 		if p.leaveBy != 0 {
 			b.goAway(p)

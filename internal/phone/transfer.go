@@ -245,6 +245,19 @@ func (b *Beam) showTicket(p *phone) {
 	b.retry(p, b.now.Add(wait<<min(p.tries/3, 3)))
 }
 
+// showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.
+func (b *Beam) showTicketAgain(p *phone, to session.NodeID) {
+	if p.pass.Ticket == (session.Ticket{}) || p.state != served && p.state != moving {
+		return
+	}
+	b.signal(p, to, b.activation(p))
+	b.eachRecent(p, p.leftAt.Add(-overtaking), func(s *sent) {
+		if to == p.node || s.packet.Class == frame.Voice {
+			b.transmitTo(p, to, radio.KindRepeat, &s.packet)
+		}
+	})
+}
+
 func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
 	if len(p.counts) > 0 { // the session may be over, and this the last core that it meets
 		b.report(p)

@@ -32,7 +32,7 @@ type bearer struct {
 	anchor   session.ShardID
 	heardAt  mono.Time // zero until the phone speaks to this replica
 	wokeAt   mono.Time // when this replica began to serve
-	logAt    mono.Time // when it may next ask for the ticket or the phone's address to be logged
+	logAt    mono.Time // when it may next ask the phone for the ticket, or ask for that or the phone's address to be logged
 	signals  flow.Rate
 	echoed   session.Version
 	replicas session.Replicas // that the phone uses

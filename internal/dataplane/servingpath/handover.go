@@ -15,6 +15,8 @@ const (
 	inCall = 100 * time.Millisecond
 	// copyPatience is how long a source waits to see the anchor copying before it goes on without.
 	copyPatience = 150 * time.Millisecond
+	// dormantEvery is how often a replica asks for the ticket.
+	dormantEvery = 15 * time.Millisecond
 	// leavingFor is how long after a phone's request its release may come.
 	leavingFor = 1200 * time.Millisecond
 	// lingerFor is how long a call is carried after its release: see stop.
@@ -163,13 +165,20 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 	case m.Pass.Ticket == session.Ticket{}: // the home's word will wake it
 	case vouched && session.Same(m.Pass.Ticket.Digest(), b.Digest):
 		b.Phase, b.Ticket, b.unlogged = session.Serving, m.Pass.Ticket, true
-		if !p.first(b) { // it logs the ticket only if the first replica has not
-			b.logAt = p.now().Add(logEvery)
-		}
+		b.logAt = 0
 		p.wake(b)
 		p.log(b)
 	default:
 		p.counts.Add(stats.Unauthentic)
+	}
+}
+
+// askForTicket answers a packet for a dormant grant. The phone may have been served by another replica, and think that all have its ticket.
+func (p *Path) askForTicket(b *bearer) {
+	p.counts.Add(stats.Unknown)
+	if p.now() >= b.logAt {
+		b.logAt = p.now().Add(dormantEvery)
+		p.signal(b, &radio.Dormant{})
 	}
 }
 

@@ -217,3 +217,15 @@ func TestTheQuickerLegDoesNotFenceTheSlower(t *testing.T) {
 		t.Errorf("it sent %+v", sent)
 	}
 }
+
+func TestAReplicaThatMissedTheTicketAsksForItAndLogsItAtOnce(t *testing.T) {
+	r := newRig(1)
+	h := r.hold(0, session.Staged)
+	h.carried()
+	h.carried()
+	signals, _ := h.heard()
+	h.signal(&radio.Activate{Pass: h.pass()})
+	if len(signals) != 1 || first[*radio.Dormant](signals) == nil || r.asked.activated != 1 {
+		t.Errorf("it answered %v, and then asked for %d activations to be logged", signals, r.asked.activated)
+	}
+}

@@ -105,6 +105,8 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 		p.takeDoubted(b, from, r.Replicas, signal)
 	case r.Kind == radio.KindSignal:
 		p.takeSignal(b, signal)
+	case b.Phase == session.Staged:
+		p.askForTicket(b)
 	default:
 		p.uplink(b, &r.Header, body, waited)
 	}

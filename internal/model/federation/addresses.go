@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"go4.org/netipx"
+
 	"baton/internal/model/session"
 )
 
@@ -49,15 +51,53 @@ func (t *Topology) index(c *Core) {
 	}
 }
 
-// AnchorOf returns the shard that anchors an address, or zero if it is in no pool.
-func (t *Topology) AnchorOf(a session.Address) session.ShardID {
-	for i, pool := range t.pools {
-		if pool.Contains(a) {
-			return t.GroundShards[i]
+// stretch is the addresses from first up to the next stretch. They have one anchor, or none, and one longest route.
+type stretch struct {
+	first    session.Address
+	anchor   session.ShardID
+	gateways []session.NodeID
+}
+
+// divide cuts the address space wherever a pool or a route begins or ends. The routes must be in order.
+func (t *Topology) divide() {
+	cuts := []session.Address{0}
+	for _, pool := range t.pools {
+		cuts = append(cuts, pool.First, pool.First+session.Address(pool.Size))
+	}
+	for _, r := range t.routes {
+		cuts = append(cuts, session.AddressOf(r.prefix.Addr()), session.AddressOf(netipx.PrefixLastIP(r.prefix))+1)
+	}
+	slices.Sort(cuts)
+	for _, first := range slices.Compact(cuts) {
+		s := stretch{first: first}
+		pool := slices.IndexFunc(t.pools, func(b Block) bool { return b.Contains(first) })
+		if pool >= 0 {
+			s.anchor = t.GroundShards[pool]
+		}
+		longest := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix.Contains(first.Addr()) })
+		if longest >= 0 {
+			s.gateways = t.routes[longest].nodes
+		}
+		t.stretches = append(t.stretches, s)
+	}
+}
+
+// stretchOf is asked for every packet, several times.
+func (t *Topology) stretchOf(a session.Address) *stretch {
+	s := t.stretches
+	for len(s) > 1 {
+		half := len(s) / 2
+		if s[half].first <= a {
+			s = s[half:]
+		} else {
+			s = s[:half]
 		}
 	}
-	return 0
+	return &s[0]
 }
+
+// AnchorOf returns the shard that anchors an address, or zero if it is in no pool.
+func (t *Topology) AnchorOf(a session.Address) session.ShardID { return t.stretchOf(a).anchor }
 
 // PoolOf returns the addresses that a shard anchors: none, unless it is on the ground.
 func (t *Topology) PoolOf(s session.ShardID) Block {
@@ -68,15 +108,7 @@ func (t *Topology) PoolOf(s session.ShardID) Block {
 }
 
 // GatewayNodes returns the nodes of the gateways with the longest route to a, in file order. The caller must not change the list.
-func (t *Topology) GatewayNodes(a session.Address) []session.NodeID {
-	addr := a.Addr()
-	for _, r := range t.routes {
-		if r.prefix.Contains(addr) {
-			return r.nodes
-		}
-	}
-	return nil
-}
+func (t *Topology) GatewayNodes(a session.Address) []session.NodeID { return t.stretchOf(a).gateways }
 
 // GatewayPeers returns the gateway nodes that share a route with one, that one included.
 func (t *Topology) GatewayPeers(id session.NodeID) []session.NodeID {

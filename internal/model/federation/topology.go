@@ -22,9 +22,10 @@ type Topology struct {
 
 	fingerprint [sha256.Size]byte
 
-	pools  []Block // of GroundShards, in the same order
-	routes []route // longest prefix first
-	sites  siteIndex
+	pools     []Block // of GroundShards, in the same order
+	routes    []route // longest prefix first
+	stretches []stretch
+	sites     siteIndex
 }
 
 // New checks f and indexes it.
@@ -41,6 +42,7 @@ func New(f File) (*Topology, error) {
 		t.index(&t.Cores[i])
 	}
 	slices.SortStableFunc(t.routes, func(a, b route) int { return b.prefix.Bits() - a.prefix.Bits() })
+	t.divide()
 	return t, nil
 }
 

@@ -10,7 +10,7 @@ import (
 var signals = wire.NewUnion(
 	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
-	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{},
+	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{}, &Dormant{},
 )
 
 // Pass is what a phone carries from the source to the target.
@@ -41,6 +41,12 @@ func (m *Activate) Code(c *wire.Codec) {
 	m.Spent.Code(c)
 	codeTaken(c, &m.Taken)
 }
+
+// Dormant answers a packet at a replica that has not seen the ticket, and asks for an Activate.
+type Dormant struct{}
+
+// Code implements wire.Coder.
+func (*Dormant) Code(*wire.Codec) {}
 
 // Away asks a core to keep the phone's downlink while it tries another core's radio. The core sends it
 // back, and the phone then leaves. Its next Activate ends that.
