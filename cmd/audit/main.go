@@ -29,17 +29,26 @@ func main() {
 
 func recordCommand() *cobra.Command {
 	var cfg drive.Config
-	cmd := &cobra.Command{Use: "record FEDERATION_DIR RECORD", Short: "Play a workload, on the gateway's machine", Args: cobra.ExactArgs(2)}
+	cmd := &cobra.Command{Use: "record FEDERATION_DIR RECORD", Short: "Play a workload, on the gateway's machine, and print each move that it plans", Args: cobra.ExactArgs(2)}
 	cmd.Flags().IntVar(&cfg.Phones, "phones", 4400, "how many phones")
 	cmd.Flags().DurationVar(&cfg.For, "for", time.Minute, "how long they move and talk; end every fault 15 s before that")
 	cmd.Flags().Uint64Var(&cfg.Seed, "seed", 1, "chooses the moves, the traffic and the operator's changes")
+	cmd.Flags().BoolVar(&cfg.Bulk, "bulk", false, "keep the first home busy with a bulk change")
+	gatewayFaults := cmd.Flags().StringSlice("gateway", nil, "kill or pause a gateway node, as kill:REPLICA:AT:FOR, such as pause:0:20s:5s")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		for _, text := range *gatewayFaults {
+			fault, err := drive.ParseGatewayFault(text)
+			if err != nil {
+				return err
+			}
+			cfg.GatewayFaults = append(cfg.GatewayFaults, fault)
+		}
 		out, err := os.Create(args[1])
 		if err != nil {
 			return err
 		}
 		var log record.Log
-		cfg.Dir = args[0]
+		cfg.Dir, cfg.Moves = args[0], cmd.OutOrStdout()
 		header, err := drive.Run(cmd.Context(), cfg, &log)
 		return errors.Join(err, log.Write(out, header), out.Close())
 	}

@@ -53,6 +53,24 @@ func (r *run) consume(ctx context.Context, home session.ShardID, quiet *atomic.B
 	}
 }
 
+// awaitDrain returns when the traffic is over and no node has usage on its way to a ledger, or when it is too late for that.
+func (r *run) awaitDrain(ctx context.Context) {
+	end := r.For + rollCall + settle
+	pause(ctx, end-r.clock())
+	// Usage that passes from one node to another can slip through one round of questions.
+	for clean := 0; clean < 2 && r.clock() < end+drainLimit && pause(ctx, readEvery); {
+		clean++
+		for _, core := range r.serving() {
+			for replica := range r.topology.Replicas(core.Shard(0)) {
+				status, err := r.api.NodeStatus(ctx, core.Shard(0).Node(replica))
+				if err != nil || status.OutboxRecords+status.UnrecordedAccounts > 0 {
+					clean = 0
+				}
+			}
+		}
+	}
+}
+
 // closeBooks asks the homes about every subscriber, and about their addresses.
 func (r *run) closeBooks(ctx context.Context) error {
 	for cursor := ""; ; {
@@ -62,10 +80,15 @@ func (r *run) closeBooks(ctx context.Context) error {
 		}
 		for _, view := range page.Subscribers {
 			imsi, err := session.ParseIMSI(view.IMSI)
-			if err == nil {
-				err = r.noteView(r.numbers[imsi], view)
-			}
 			if err != nil {
+				return err
+			}
+			i, hasPhone := r.numbers[imsi]
+			if !hasPhone {
+				r.contest.noteView(imsi, view)
+				continue
+			}
+			if err := r.noteView(i, view); err != nil {
 				return err
 			}
 		}

@@ -4,41 +4,42 @@ package drive
 
 import (
 	"context"
-	crand "crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/udp"
-	"baton/internal/dataplane/gateway"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/network/mesh"
 	"baton/internal/operator/api/client"
-	"baton/internal/operator/deploy"
 	"baton/internal/phone"
 	"baton/internal/verify/audit/record"
 )
 
 const (
-	gatewayNode = "gateway.0.0"
-	warmUp      = 3 * time.Second // in which the phones attach, before the first move
-	rollCall    = 4 * time.Second
-	// settle outlasts the 10 s in which a core saves its meters.
+	warmUp   = 3 * time.Second // in which the phones attach, before the first move
+	rollCall = 4 * time.Second
+	// settle outlasts the second in which a phone reports its counts, and the 10 s in which a core saves them.
 	settle = 13 * time.Second
+	// drainLimit is how long after that the counts may take to reach the ledgers.
+	drainLimit = 30 * time.Second
 )
 
 // Config is a workload.
 type Config struct {
-	Dir    string // of a running federation that has no subscribers yet
-	Phones int
-	For    time.Duration // until the roll call
-	Seed   uint64
+	Dir           string // of a running federation that has no subscribers yet
+	Phones        int
+	For           time.Duration // until the roll call
+	Seed          uint64
+	Bulk          bool // a bulk change keeps the first home busy
+	GatewayFaults []GatewayFault
+	// Moves is told of each move as it is planned, so that faults can be aimed at it.
+	// A line has the Unix time at which the move opens, and the names of the two cores.
+	Moves io.Writer
 }
 
 // run is what the players share.
@@ -50,6 +51,7 @@ type run struct {
 	start    mono.Time
 	sims     []phone.SIM
 	numbers  map[session.IMSI]int
+	contest  *contest
 }
 
 func (r *run) clock() time.Duration { return mono.Now().Sub(r.start) }
@@ -68,20 +70,26 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 	if err := r.provision(ctx); err != nil {
 		return h, fmt.Errorf("provisioning: %w", err)
 	}
+	r.contest, err = r.newContest(ctx)
+	if err != nil {
+		return h, fmt.Errorf("provisioning: %w", err)
+	}
 	f, err := r.newField()
 	if err != nil {
 		return h, err
 	}
-	defer func() { err = errors.Join(err, f.socket.Close()) }()
+	defer func() { err = errors.Join(err, f.close()) }()
 	r.start = mono.Now()
-	h = record.Header{Start: time.Now(), Lease: r.topology.Lease, Grounds: r.topology.Grounds, Cores: map[string]session.CoreID{}}
+	h = record.Header{Start: time.Now(), Lease: r.topology.Lease, Cores: map[string]session.CoreID{}}
 	for _, c := range r.topology.Cores {
 		h.Cores[c.Name] = c.ID
 	}
 
-	var quiet atomic.Bool
+	var drained, quiet atomic.Bool
 	players, playing := errgroup.WithContext(ctx)
-	players.Go(func() error { defer quiet.Store(true); f.play(playing); return nil })
+	players.Go(func() error { defer quiet.Store(true); return f.play(playing, &drained) })
+	players.Go(func() error { defer drained.Store(true); r.awaitDrain(playing); return nil })
+	players.Go(func() error { r.contest.play(playing); return nil })
 	for desk := range desks {
 		players.Go(func() error { r.operate(playing, desk); return nil })
 	}
@@ -92,23 +100,6 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 		return h, err
 	}
 	return h, r.closeBooks(ctx)
-}
-
-func (r *run) newField() (*field, error) {
-	credentials, err := deploy.Credentials(r.Dir, gatewayNode)
-	if err != nil {
-		return nil, err
-	}
-	f := &field{run: r, random: rand.New(rand.NewPCG(r.Seed, 0)), bySession: map[session.ID]int{}, air: map[onAir]*record.Event{}}
-	if f.socket, err = udp.Listen(r.topology.Node(credentials.Node).Address); err != nil {
-		return nil, err
-	}
-	f.beam = phone.NewBeam(phone.Config{Topology: r.topology, Retune: 2 * time.Millisecond, Rand: crand.Reader}, f.socket, f)
-	f.door, err = gateway.New(mesh.Config{Topology: r.topology, Credentials: credentials, Rand: crand.Reader}, f.socket, f.atFarEnd)
-	if err != nil {
-		return nil, errors.Join(err, f.socket.Close())
-	}
-	return f, nil
 }
 
 // pause waits, and reports whether the run goes on.

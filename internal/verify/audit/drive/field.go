@@ -2,12 +2,15 @@ package drive
 
 import (
 	"context"
+	crand "crypto/rand"
+	"errors"
 	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/dataplane/gateway"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/protocol/radio"
@@ -18,6 +21,9 @@ const (
 	tick       = time.Millisecond
 	frameTicks = 20 // between two voice frames; each phone acts once in so many ticks
 	voiceBytes = 88
+	// phonesPort is added to the first gateway node's port, so that a packet filter can tell the phones' socket.
+	phonesPort = 100
+	lagNoted   = 50 * time.Millisecond
 )
 
 // field is the phones and their far ends. It belongs to one goroutine.
@@ -26,7 +32,7 @@ type field struct {
 	random    *rand.Rand
 	socket    *udp.Conn
 	beam      *phone.Beam
-	door      *gateway.Gateway
+	gateways  []*gatewayNode
 	users     []user
 	cells     []cell
 	bySession map[session.ID]int
@@ -34,6 +40,7 @@ type field struct {
 	reader    radio.Reader
 	packet    [session.MTU]byte
 	now       mono.Time
+	latest    time.Duration // the last instant given to an event
 }
 
 // user is one phone's habits, and what it believes.
@@ -43,25 +50,48 @@ type user struct {
 	wanted         bool // it has been told to attach
 	address        session.Address
 	epoch          session.Epoch
-	sentUp         int64
-	sentDown       int64
-	arrived        []bool // by the number of each packet that it or its far end sent
+	packets        []sentPacket // that it or its far end sent, by number
 	runs           [2][2]record.Event
 }
 
+func (r *run) newField() (*field, error) {
+	f := &field{run: r, random: rand.New(rand.NewPCG(r.Seed, 0)), bySession: map[session.ID]int{}, air: map[onAir]*record.Event{}}
+	if err := f.openGateways(); err != nil {
+		return nil, errors.Join(err, f.closeGateways())
+	}
+	beside := f.gateways[0].socket.LocalAddr()
+	var err error
+	f.socket, err = udp.Listen(netip.AddrPortFrom(beside.Addr(), beside.Port()+phonesPort))
+	if err != nil {
+		return nil, errors.Join(err, f.closeGateways())
+	}
+	f.beam = phone.NewBeam(phone.Config{Topology: r.topology, Retune: 2 * time.Millisecond, Rand: crand.Reader}, f.socket, f)
+	return f, nil
+}
+
+func (f *field) close() error { return errors.Join(f.socket.Close(), f.closeGateways()) }
+
 func (f *field) elapsed() time.Duration { return f.now.Sub(f.start) }
 
+// instant is the time of an event. Those of one tick are a nanosecond apart, which keeps their order.
+func (f *field) instant() time.Duration {
+	f.latest = max(f.latest+1, f.elapsed())
+	return f.latest
+}
+
 func (f *field) note(i int, e record.Event) {
-	e.At, e.Phone = f.elapsed(), i
+	e.At, e.Phone = f.instant(), i
 	f.log.Add(e)
 }
+
+func inCall(i int) bool { return i%7 == 0 }
 
 // populate gives out habits by coprime strides, so that every mix of them occurs.
 func (f *field) populate() {
 	f.users, f.cells = make([]user, f.Phones), make([]cell, cellCount)
 	for i := range f.users {
 		u := &f.users[i]
-		u.call, u.restless, u.partner = i%7 == 0, i%5 == 0, i
+		u.call, u.restless, u.partner = inCall(i), i%5 == 0, i
 		if other := (i/7 ^ 1) * 7; u.call && i/7%4 >= 2 && other < f.Phones {
 			u.partner = other
 		}
@@ -71,24 +101,27 @@ func (f *field) populate() {
 	}
 }
 
-func (f *field) play(ctx context.Context) {
+func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 	f.now = mono.Now()
 	f.populate()
 	f.rise()
 	due, ticks, called := f.now, 0, false
-	for ctx.Err() == nil && f.elapsed() < f.For+rollCall+settle {
+	for ctx.Err() == nil && !drained.Load() {
 		f.beam.Flush(f.now)
-		f.door.Flush(f.now)
 		f.socket.Flush()
+		f.flushGateways()
 		datagrams := f.socket.Read(due, due)
 		f.now = mono.Now()
+		if f.now.Sub(due) > lagNoted {
+			f.note(0, record.Event{Kind: record.Lag, Since: due.Sub(f.start)})
+			due = f.now.Add(-frameTicks * tick) // to catch up would only put it further behind
+		}
 		for _, d := range datagrams {
-			if d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
-				f.listen(d.Data)
-				f.beam.Receive(f.now, d.Data)
-			} else {
-				f.door.Receive(f.now, d)
-			}
+			f.listen(d.Data)
+			f.beam.Receive(f.now, d.Data)
+		}
+		if err := f.runGateways(); err != nil {
+			return err
 		}
 		if !called && f.elapsed() >= f.For {
 			called = true
@@ -102,6 +135,7 @@ func (f *field) play(ctx context.Context) {
 		}
 	}
 	f.closeRuns()
+	return nil
 }
 
 // once is true about once in every d of a phone's turns.
@@ -163,8 +197,12 @@ func (f *field) Event(_ mono.Time, p phone.Index, e phone.Event) {
 	case phone.Ended:
 		u.address = 0
 	}
+	core := e.Target
+	if e.Kind == phone.Attached {
+		core = f.topology.AnchorOf(e.Address).Core()
+	}
 	f.note(int(p), record.Event{
 		Kind: eventKinds[e.Kind], Node: e.Stamp.Node, Epoch: e.Stamp.Epoch, Version: e.Stamp.Version, Session: e.Session,
-		Address: e.Address, Core: e.Target, Next: e.NextEpoch, Resumed: e.Resumed, Record: e.Record, Cause: e.Cause,
+		Address: e.Address, Core: core, Next: e.NextEpoch, Resumed: e.Resumed, Record: e.Record, Cause: e.Cause,
 	})
 }

@@ -31,13 +31,17 @@ var plans = []admin.Plan{
 	{Name: "both", Service: session.Service{Voice: true, Data: true}},
 	{Name: "voice", Service: session.Service{Voice: true}},
 	{Name: "data", Service: session.Service{Data: true}},
+	{Name: "neither"},
 }
 
 func firstBalance(i int) int64 {
-	if i%fates == toppingUp {
-		return 8000 + int64(i%9)*4000
+	switch {
+	case i%fates != toppingUp:
+		return 0
+	case inCall(i) && i%3 != 0: // it lasts for between 10 s and a minute, so a stale count of its spending would be far behind
+		return 100_000 + int64(i%13)*35_000
 	}
-	return 0
+	return 8000 + int64(i%9)*4000
 }
 
 func (r *run) subscriber(i int) model.Subscriber {
@@ -55,7 +59,7 @@ func (r *run) provision(ctx context.Context) error {
 	}
 	t, all := r.topology, make([]model.Subscriber, r.Phones)
 	for i := range all {
-		imsi, err := session.ParseIMSI(fmt.Sprintf("%s%s%0*d", t.MCC, t.MNC, 12-len(t.MNC), i))
+		imsi, err := r.imsi(i)
 		if err != nil {
 			return err
 		}
@@ -64,10 +68,19 @@ func (r *run) provision(ctx context.Context) error {
 		r.sims, r.numbers[imsi] = append(r.sims, sim), i
 		all[i] = r.subscriber(i)
 	}
+	return r.create(ctx, all)
+}
+
+func (r *run) imsi(i int) (session.IMSI, error) {
+	t := r.topology
+	return session.ParseIMSI(fmt.Sprintf("%s%s%0*d", t.MCC, t.MNC, 12-len(t.MNC), i))
+}
+
+func (r *run) create(ctx context.Context, all []model.Subscriber) error {
 	results, err := r.api.PutSubscribers(ctx, all)
 	for i := 0; err == nil && i < len(results); i++ {
 		if results[i].Outcome != admin.Created {
-			err = fmt.Errorf("%v is not new; the audit needs a federation of its own", r.sims[i].IMSI)
+			err = fmt.Errorf("%v is not new; the audit needs a federation of its own", all[i].IMSI)
 		}
 	}
 	return err
@@ -101,7 +114,8 @@ func (r *run) operate(ctx context.Context, desk int) {
 			change.Action = either(deny, admin.Delete, 0)
 		case replanning:
 			plan := plans[random.IntN(len(plans))]
-			change.Action, change.Plan, e.NoVoice, e.NoData = admin.SetPlan, plan.Name, !plan.Service.Voice, !plan.Service.Data
+			change.Action, change.Plan = admin.SetPlan, plan.Name
+			e.NoVoice, e.NoData = plan.Service == session.Service{}, !plan.Service.Data // voice that a plan lacks passes as data
 		case toppingUp:
 			e = record.Event{Bytes: 1 + random.Int64N(12000)}
 			change.Action, change.Bytes, change.Key = admin.TopUp, uint64(e.Bytes), fmt.Sprintf("payment-%d-%d", desk, n)

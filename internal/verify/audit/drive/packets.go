@@ -12,12 +12,11 @@ import (
 	"baton/internal/verify/audit/record"
 )
 
-// A packet is an IPv4 header, these numbers, padding, and a checksum of all that.
+// A packet is an IPv4 and a UDP header, these numbers, padding, and a checksum of all that.
 const (
-	ownerAt  = 20 // the phone that sent it, or whose far end did
-	forAt    = 24 // the phone that it is meant for; the owner if that is a far end
-	numberAt = 28
-	epochAt  = 32 // the sender's, or zero from a far end
+	ownerAt  = 28 // the phone that sent it, or whose far end did
+	numberAt = 32
+	epochAt  = 36 // the sender's, or zero from a far end
 
 	farEnd = session.Address(192<<24 | 2<<8 | 1)
 
@@ -26,21 +25,46 @@ const (
 	runLongest = time.Second
 )
 
+// sentPacket is what became of a packet.
+type sentPacket struct {
+	atMs                       int32
+	voice, fromFarEnd, arrived bool
+}
+
+func (p sentPacket) direction() string {
+	if p.fromFarEnd {
+		return string(record.Downlink)
+	}
+	return string(record.Uplink)
+}
+
 var order = binary.BigEndian
 
-func (f *field) build(owner, to int, source, destination session.Address, epoch session.Epoch, size int, voice bool) []byte {
+func (f *field) build(owner int, source, destination session.Address, epoch session.Epoch, size int, voice bool) []byte {
 	u, p := &f.users[owner], f.packet[:size]
-	p[0], p[1], p[8], p[9] = 0x45, 0, 64, 253
+	p[0], p[1], p[8], p[9] = 0x45, 0, 64, 17
 	if voice {
 		p[1] = 46 << 2
 	}
 	order.PutUint16(p[2:], uint16(size))
-	for i, v := range [...]uint32{uint32(source), uint32(destination), uint32(owner), uint32(to), uint32(len(u.arrived)), uint32(epoch)} {
+	const ports = 5004<<16 | 5004
+	for i, v := range [...]uint32{uint32(source), uint32(destination), ports, uint32(size-20) << 16, uint32(owner), uint32(len(u.packets)), uint32(epoch)} {
 		order.PutUint32(p[12+4*i:], v)
 	}
+	setHeaderChecksum(p[:20])
 	order.PutUint32(p[size-4:], crc32.ChecksumIEEE(p[:size-4]))
-	u.arrived = append(u.arrived, false)
+	u.packets = append(u.packets, sentPacket{atMs: int32(f.elapsed().Milliseconds()), voice: voice, fromFarEnd: source == farEnd})
 	return p
+}
+
+func setHeaderChecksum(header []byte) {
+	order.PutUint16(header[10:], 0)
+	var sum uint32
+	for i := 0; i < len(header); i += 2 {
+		sum += uint32(order.Uint16(header[i:]))
+	}
+	sum = sum>>16 + sum&0xffff
+	order.PutUint16(header[10:], ^uint16(sum+sum>>16))
 }
 
 // send sends from phone i to phone `to`, or to the far end if that is i.
@@ -52,53 +76,54 @@ func (f *field) send(i, to, size int, voice bool) {
 	if u.address == 0 || destination == 0 {
 		return
 	}
-	if u.sentUp += int64(size); to != i {
-		f.users[to].sentDown += int64(size)
-	}
-	f.beam.SendPacket(f.now, phone.Index(i), f.build(i, to, u.address, destination, u.epoch, size, voice))
+	f.beam.SendPacket(f.now, phone.Index(i), f.build(i, u.address, destination, u.epoch, size, voice))
 }
 
 func (f *field) sendDown(i, size int, voice bool) {
 	if u := &f.users[i]; u.address != 0 {
-		u.sentDown += int64(size)
-		f.door.SendPacket(f.now, f.build(i, i, farEnd, u.address, 0, size, voice))
+		f.route(f.build(i, farEnd, u.address, 0, size, voice))
 	}
 }
 
-// take checks a packet that reached an address, and reports whether it is sound and the first copy.
-func (f *field) take(receiver int, at session.Address, p session.Packet) bool {
+// take checks a packet that reached an address. It returns the packet's owner, and whether it is sound and the first copy.
+func (f *field) take(receiver int, at session.Address, carried session.Epoch, p session.Packet) (owner int, first bool) {
 	if len(p) < epochAt+8 || order.Uint32(p[len(p)-4:]) != crc32.ChecksumIEEE(p[:len(p)-4]) {
 		f.note(receiver, record.Event{Kind: record.Damaged, Text: "it was changed on the way"})
-		return false
+		return 0, false
 	}
 	if p.Destination() != at {
 		f.note(receiver, record.Event{Kind: record.Damaged, Text: "it was for " + p.Destination().String()})
-		return false
+		return 0, false
 	}
-	owner := int(order.Uint32(p[ownerAt:]))
-	arrived := &f.users[owner].arrived[order.Uint32(p[numberAt:])]
-	if *arrived {
-		f.note(owner, record.Event{Kind: record.Doubled, Voice: p.Voice()})
-		return false
+	owner = int(order.Uint32(p[ownerAt:]))
+	if carried < session.Epoch(order.Uint32(p[epochAt:])) {
+		f.note(owner, record.Event{Kind: record.Damaged, Text: "under an epoch that its sender had left"})
 	}
-	if *arrived = true; p.Source() != farEnd {
-		f.extend(owner, 0, record.Event{Kind: record.Uplink, Epoch: session.Epoch(order.Uint32(p[epochAt:]))}, p)
+	sent := &f.users[owner].packets[order.Uint32(p[numberAt:])]
+	if sent.arrived {
+		f.note(owner, record.Event{Kind: record.Doubled, Voice: sent.voice, Text: sent.direction()})
+		return owner, false
 	}
-	return true
+	sent.arrived = true
+	if at == farEnd {
+		receiver = owner
+	}
+	if !sent.fromFarEnd {
+		f.extend(owner, 0, record.Event{Kind: record.Uplink, Epoch: carried, Partner: receiver}, p)
+	}
+	return owner, true
 }
 
-func (f *field) atFarEnd(_ mono.Time, _ session.Epoch, ip []byte) { f.take(0, farEnd, ip) }
+func (f *field) atFarEnd(_ mono.Time, carried session.Epoch, ip []byte) {
+	f.take(0, farEnd, carried, ip)
+}
 
 // Packet implements phone.Observer.
-func (f *field) Packet(_ mono.Time, p phone.Index, from phone.Stamp, _ session.Epoch, ip []byte) {
-	u := &f.users[p]
-	if !f.take(int(p), u.address, ip) {
-		return
+func (f *field) Packet(_ mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
+	sender, first := f.take(int(p), f.users[p].address, carried, ip)
+	if first {
+		f.extend(int(p), 1, record.Event{Kind: record.Downlink, Node: from.Node, Epoch: from.Epoch, Version: from.Version, Partner: sender}, ip)
 	}
-	if order.Uint32(ip[forAt:]) != uint32(p) { // the address changed hands while it travelled
-		u.sentDown += int64(len(ip))
-	}
-	f.extend(int(p), 1, record.Event{Kind: record.Downlink, Node: from.Node, Epoch: from.Epoch, Version: from.Version}, ip)
 }
 
 func (f *field) extend(i, direction int, e record.Event, p session.Packet) {
@@ -106,15 +131,15 @@ func (f *field) extend(i, direction int, e record.Event, p session.Packet) {
 	if e.Phone, e.Voice, e.Bytes = i, p.Voice(), int64(len(p)); e.Voice {
 		class = 1
 	}
-	f.merge(&f.users[i].runs[direction][class], e)
+	f.merge(&f.users[i].runs[direction][class], e, f.instant())
 }
 
 // merge adds e to a run, or logs that run and starts another.
-func (f *field) merge(run *record.Event, e record.Event) {
-	now := f.elapsed()
+func (f *field) merge(run *record.Event, e record.Event, now time.Duration) {
 	if run.Kind != "" {
-		if run.Node == e.Node && run.Epoch == e.Epoch && run.Version == e.Version && now-run.At <= runGap && now-run.Since <= runLongest {
-			run.At, run.Bytes = now, run.Bytes+e.Bytes
+		alike := run.Node == e.Node && run.Epoch == e.Epoch && run.Version == e.Version && run.Partner == e.Partner
+		if alike && now-run.At <= runGap && now-run.Since <= runLongest {
+			run.At, run.Bytes, run.Units = now, run.Bytes+e.Bytes, run.Units+e.Units
 			return
 		}
 		f.log.Add(*run)
@@ -144,7 +169,7 @@ func (f *field) listen(datagram []byte) {
 		if r.Kind == radio.KindPacket {
 			e.Bytes = 1
 		}
-		f.merge(f.air[key], e)
+		f.merge(f.air[key], e, f.instant())
 	}
 }
 
@@ -159,6 +184,21 @@ func (f *field) closeRuns() {
 				f.log.Add(run)
 			}
 		}
-		f.note(i, record.Event{Kind: record.Sent, Up: u.sentUp, Down: u.sentDown})
+		f.noteLosses(i)
+		f.note(i, record.Event{Kind: record.End})
+	}
+}
+
+func (f *field) noteLosses(i int) {
+	for _, kind := range []sentPacket{{}, {voice: true}, {fromFarEnd: true}, {voice: true, fromFarEnd: true}} {
+		var run record.Event
+		for _, p := range f.users[i].packets {
+			if !p.arrived && p.voice == kind.voice && p.fromFarEnd == kind.fromFarEnd {
+				f.merge(&run, record.Event{Kind: record.Lost, Phone: i, Voice: p.voice, Units: 1, Text: p.direction()}, time.Duration(p.atMs)*time.Millisecond)
+			}
+		}
+		if run.Kind != "" {
+			f.log.Add(run)
+		}
 	}
 }

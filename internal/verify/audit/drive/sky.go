@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"baton/internal/base/mono"
@@ -25,8 +26,8 @@ type cell struct {
 	opens, closes mono.Time // equal for a move with no overlap
 }
 
-func (f *field) serving() (cores []session.CoreID) {
-	for _, c := range f.topology.Cores {
+func (r *run) serving() (cores []session.CoreID) {
+	for _, c := range r.topology.Cores {
 		if c.Kind != federation.Gateway {
 			cores = append(cores, c.ID)
 		}
@@ -95,6 +96,7 @@ func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
 	}
 	c.next, c.opens, c.closes = other(), f.now.Add(dwell), f.now.Add(dwell+overlap)
 	opens := time.Now().Add(dwell)
+	_, _ = fmt.Fprintf(f.Moves, "%.3f %s %s\n", float64(opens.UnixMilli())/1000, f.topology.Core(c.core).Name, f.topology.Core(c.next).Name)
 	move := session.Move{Cells: []session.Cell{id}, To: c.next, OpensUnixMs: opens.UnixMilli(), ClosesUnixMs: opens.Add(window).UnixMilli()}
 	switch f.random.IntN(6) {
 	case 0, 1:

@@ -20,15 +20,23 @@ const (
 	Cut FaultKind = "cut"
 	// Down: a core lacks a majority, or phones or other cores cannot reach it.
 	Down FaultKind = "down"
-	// Crash: some node of a core lost its memory, and so the bytes that it had not saved.
+	// Crash: one node of a core lost its memory.
 	Crash FaultKind = "crash"
+	// Blackout: a majority of a core's nodes lost their memory at once.
+	Blackout FaultKind = "blackout"
 	// Hurt: any other fault of a minority of a core's nodes.
 	Hurt FaultKind = "hurt"
+
+	// The recorder plays the gateway, and so notes its faults itself.
+	gatewayKilled FaultKind = "gateway killed"
+	gatewayPaused FaultKind = "gateway paused"
 )
 
 const (
 	// noteError is how far a fault's noted times may be from the true ones.
-	noteError = time.Second
+	noteError = 100 * time.Millisecond
+	// overlap is how long two cores cover a cell that moves.
+	overlap = 2500 * time.Millisecond
 	// mending is how long service may take to return after a fault.
 	mending = 5 * time.Second
 )
@@ -50,29 +58,81 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 		var core string
 		var from, until float64
 		_, err := fmt.Sscan(line, &kind, &core, &from, &until)
-		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash, Hurt}, kind) {
-			return nil, fmt.Errorf("%q is not: cut, down, crash or hurt, a core's name, and two Unix times", line)
+		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash, Blackout, Hurt}, kind) {
+			return nil, fmt.Errorf("%q is not: cut, down, crash, blackout or hurt, a core's name, and two Unix times", line)
 		}
 		faults = append(faults, Fault{kind, h.Cores[core], span{since(from), since(until)}})
 	}
 	return faults, nil
 }
 
-// excuses returns the times at which these phones may go without service during s: while
-// a core that lately covered them, or any home or anchor, was cut off or down.
-func (c *court) excuses(s span, phones ...*life) (excused []span) {
+func gatewayFault(e *record.Event) Fault {
+	if e.Text == record.Kill {
+		return Fault{gatewayKilled, e.Core, span{e.Since, e.Since}}
+	}
+	return Fault{gatewayPaused, e.Core, span{e.Since, e.At}}
+}
+
+func (f Fault) stopsCore() bool { return f.Kind == Cut || f.Kind == Down }
+
+// mended is the fault and the time that service may take to return.
+func (f Fault) mended() span { return span{f.from - noteError, f.until + mending} }
+
+// unreachable returns the times during s at which the phone's own home, or a core that
+// lately covered it, was cut off or down. It may then be unable to attach, move or hear of a change.
+func (c *court) unreachable(s span, l *life) (excused []span) {
 	for _, f := range c.faults {
-		if (f.Kind == Cut || f.Kind == Down) && (slices.Contains(c.Grounds, f.Core) ||
-			slices.ContainsFunc(phones, func(l *life) bool { return c.covered(l, f.Core, span{s.from - mending, s.until}) })) {
-			excused = append(excused, span{f.from - noteError, f.until + mending})
+		if f.stopsCore() && (f.Core == l.Core || c.covered(l, f.Core, span{s.from - mending, s.until})) {
+			excused = append(excused, f.mended())
 		}
 	}
 	return excused
 }
 
+// unserved returns the times during s at which the phone may carry no packet. Its own anchor or a core
+// that lately covered it was cut off or down. Or its home was, and it had to move, or its lease ran out.
+func (c *court) unserved(s span, l *life) (excused []span) {
+	for _, f := range c.faults {
+		x := f.mended()
+		switch {
+		case !f.stopsCore():
+		case l.anchoredAt(f.Core, s) || c.covered(l, f.Core, span{s.from - mending, s.until}):
+			excused = append(excused, x)
+		case f.Core == l.Core:
+			stops := f.from + c.Lease - leaseMargin
+			for _, move := range c.covers[l.Cell] {
+				if move.At+overlap >= x.from {
+					stops = min(stops, max(move.At, x.from))
+				}
+			}
+			if stops < f.until+recentWord {
+				excused = append(excused, span{stops, x.until})
+			}
+		}
+	}
+	return excused
+}
+
+// carries reports whether the fault was of something that carried the phone's packets at the time.
+func (c *court) carries(f Fault, l *life) bool {
+	if f.Kind == gatewayKilled || f.Kind == gatewayPaused {
+		return true
+	}
+	return l.anchoredAt(f.Core, f.span) || c.covered(l, f.Core, span{f.from - overlap - time.Second, f.until})
+}
+
+// anchoredAt reports whether the core was the anchor of one of the phone's sessions during s.
+func (l *life) anchoredAt(core session.CoreID, s span) bool {
+	return lastOrDuring(l.attaches, core, s)
+}
+
 // covered reports whether a core came over the phone's cell during s, or was the last to before it.
 func (c *court) covered(l *life, core session.CoreID, s span) bool {
-	for _, e := range slices.Backward(c.covers[l.Cell]) {
+	return lastOrDuring(c.covers[l.Cell], core, s)
+}
+
+func lastOrDuring(events []*record.Event, core session.CoreID, s span) bool {
+	for _, e := range slices.Backward(events) {
 		if e.At <= s.until && e.Core == core {
 			return true
 		}

@@ -23,7 +23,7 @@ const (
 	OldOwnerStops   Rule = "single_owner/old_owner_stops"
 	HomeAgrees      Rule = "single_owner/home_agrees"
 	PhoneFences     Rule = "stale_rejected/at_the_phone"
-	AnchorFences    Rule = "stale_rejected/at_the_far_end"
+	ReceiverFences  Rule = "stale_rejected/at_the_last_receiver"
 	SameSession     Rule = "identity_and_address/kept"
 	OneHolder       Rule = "identity_and_address/one_holder"
 	RightPacket     Rule = "identity_and_address/packets"
@@ -31,7 +31,7 @@ const (
 	SessionSurvives Rule = "atomic_handover/session_survives"
 	NotStranded     Rule = "atomic_handover/not_stranded"
 	RecordsOnce     Rule = "usage_exactly_once/records"
-	NotOverbilled   Rule = "usage_exactly_once/bytes_at_most_sent"
+	NotOverbilled   Rule = "usage_exactly_once/bytes_at_most_delivered"
 	NotUnderbilled  Rule = "usage_exactly_once/bytes_at_least_delivered"
 	LedgerStands    Rule = "usage_exactly_once/ledger"
 	CutOffRefuses   Rule = "cut_off/refuses"
@@ -41,8 +41,10 @@ const (
 	BitesInTime     Rule = "revocation/within_5s"
 	ProfileObeyed   Rule = "revocation/profile_obeyed"
 	ChangesLast     Rule = "operator/changes_last"
+	BarStands       Rule = "operator/bar_stands"
 	BalanceAddsUp   Rule = "prepaid/balance_adds_up"
 	CreditBinds     Rule = "prepaid/overspend"
+	ArrivesOnce     Rule = "packets/arrive_once"
 	CallsSurvive    Rule = "calls/no_300ms_silence"
 	AttachesEnd     Rule = "service/attaches_end"
 	AllAnswer       Rule = "service/roll_call"
@@ -50,9 +52,10 @@ const (
 
 // Rules lists every rule.
 var Rules = []Rule{
-	OneCorePerEpoch, OldOwnerStops, HomeAgrees, PhoneFences, AnchorFences, SameSession, OneHolder, RightPacket, NoLeak,
+	OneCorePerEpoch, OldOwnerStops, HomeAgrees, PhoneFences, ReceiverFences, SameSession, OneHolder, RightPacket, NoLeak,
 	SessionSurvives, NotStranded, RecordsOnce, NotOverbilled, NotUnderbilled, LedgerStands, CutOffRefuses, CutOffServes,
-	CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BalanceAddsUp, CreditBinds, CallsSurvive, AttachesEnd, AllAnswer,
+	CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, BalanceAddsUp, CreditBinds, ArrivesOnce, CallsSurvive,
+	AttachesEnd, AllAnswer,
 }
 
 const examples = 8
@@ -93,7 +96,8 @@ func (v *Verdict) String() string {
 // life is one phone's description and events, in the order in which they ended.
 type life struct {
 	*record.Event
-	events []*record.Event
+	events   []*record.Event
+	attaches []*record.Event // those that succeeded
 }
 
 func (l *life) of(kinds ...record.Kind) []*record.Event {
@@ -125,7 +129,7 @@ func (c *court) most(figure string, n int64) { c.Figures[figure] = max(c.Figures
 
 // Judge applies every rule. It refuses a record that was cut short.
 func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, error) {
-	c := &court{Header: h, faults: faults, lives: map[int]*life{}, covers: map[session.Cell][]*record.Event{}}
+	c := &court{Header: h, faults: slices.Clone(faults), lives: map[int]*life{}, covers: map[session.Cell][]*record.Event{}}
 	c.Verdict = Verdict{map[Rule]*Tally{}, map[string]int64{}}
 	for _, r := range Rules {
 		c.Tallies[r] = &Tally{}
@@ -145,10 +149,19 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 			c.covers[e.Cell] = append(c.covers[e.Cell], e)
 		case e.Kind == record.RollCall:
 			c.rollCall = e.At
+		case e.Kind == record.Gateway:
+			c.faults = append(c.faults, gatewayFault(e))
+		case e.Kind == record.Lag:
+			c.most("the recorder's own longest stall, ms", (e.At - e.Since).Milliseconds())
+		case e.Kind == record.Rebarred:
+			c.hold(BarStands, e.Barred, e, "the bar of %s, answered at %.3f s, was undone by the unbar before it", e.Text, e.Since.Seconds())
 		case e.Kind == record.Pool:
 			c.hold(NoLeak, e.Units == 0, e, "home %v holds %d addresses for nobody", e.Home, e.Units)
 		case e.Home == 0 || c.ledger(books, e):
 			l.events = append(l.events, e)
+			if e.Kind == record.Attached {
+				l.attaches = append(l.attaches, e)
+			}
 		}
 	}
 	if c.rollCall == 0 || c.Tallies[NoLeak].Cases == 0 {
@@ -157,7 +170,8 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	c.addresses(events)
 	for _, i := range slices.Sorted(maps.Keys(c.lives)) {
 		for _, check := range []func(*life){
-			c.owners, c.fences, c.sessions, c.records, c.bytes, c.cutOff, c.versions, c.revocations, c.lastWord, c.credit, c.calls, c.attaches,
+			c.owners, c.phoneFence, c.receiverFence, c.sessions, c.records, c.bytes, c.cutOff, c.versions, c.revocations,
+			c.lastWord, c.credit, c.calls, c.losses, c.attaches,
 		} {
 			check(c.lives[i])
 		}

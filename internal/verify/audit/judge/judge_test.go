@@ -18,7 +18,8 @@ var (
 	home   = session.CoreID(1).Shard(0)
 	first  = session.CoreID(2).Shard(0).Node(0)
 	second = session.CoreID(3).Shard(0).Node(0)
-	header = record.Header{Start: time.Unix(1000, 0), Lease: 10 * s, Grounds: []session.CoreID{1}, Cores: map[string]session.CoreID{"a": 2, "far": 4}}
+	cores  = map[string]session.CoreID{"home": 1, "a": 2, "b": 3, "far": 4, "anchor": 5}
+	header = record.Header{Start: time.Unix(1000, 0), Lease: 10 * s, Cores: cores}
 )
 
 // story is a record whose events have names, so that a test can spoil one.
@@ -28,10 +29,10 @@ type story map[string]*record.Event
 // and of one that sits out a cut. It gives every rule a case.
 func sound() story {
 	return story{
-		"caller":    {Kind: record.Phone, Call: true},
+		"caller":    {Kind: record.Phone, Call: true, Core: 1},
 		"cover":     {Kind: record.Cover, Core: 2},
 		"attach":    {Kind: record.Attach, At: 1 * ms},
-		"attached":  {Kind: record.Attached, At: 1 * s, Node: first, Epoch: 1, Version: 2, Session: 7, Address: 70},
+		"attached":  {Kind: record.Attached, At: 1 * s, Node: first, Epoch: 1, Version: 2, Session: 7, Address: 70, Core: 5},
 		"air":       {Kind: record.Air, Since: 1 * s, At: 2 * s, Node: first, Epoch: 1, Version: 2, Session: 7, Bytes: 50},
 		"up 1":      {Kind: record.Uplink, Since: 1 * s, At: 2 * s, Epoch: 1, Voice: true, Bytes: 100},
 		"down 1":    {Kind: record.Downlink, Since: 1 * s, At: 2 * s, Node: first, Epoch: 1, Version: 2, Voice: true, Bytes: 100},
@@ -44,13 +45,13 @@ func sound() story {
 		"full up":   {Kind: record.Uplink, Since: 61 * s, At: 61 * s, Epoch: 2, Bytes: 1300},
 		"full down": {Kind: record.Downlink, Since: 61 * s, At: 61 * s, Node: second, Epoch: 2, Version: 2, Bytes: 1300},
 		"bytes":     {Kind: record.Bill, At: 70 * s, Home: home, Node: second, Epoch: 2, Session: 7, Address: 70, Up: 1500, Down: 1500},
-		"sent":      {Kind: record.Sent, At: 80 * s, Up: 1500, Down: 1500},
+		"end":       {Kind: record.End, At: 80 * s},
 		"view":      {Kind: record.View, At: 81 * s, Version: 2, Address: 70, Epoch: 2, Core: 3},
 
 		"payer":          {Kind: record.Phone, Phone: 1, Partner: 1, Bytes: 5000},
 		"payer attached": {Kind: record.Attached, Phone: 1, At: 2 * s, Node: second, Epoch: 1, Version: 1, Session: 8, Address: 80},
 		"bar":            {Kind: record.Change, Phone: 1, Since: 3 * s, At: 3 * s, Version: 2, Barred: true, NoVoice: true, NoData: true},
-		"payer down":     {Kind: record.Downlink, Phone: 1, Since: 2 * s, At: 4 * s, Node: second, Epoch: 1, Version: 1, Bytes: 4000},
+		"payer down":     {Kind: record.Downlink, Phone: 1, Since: 2 * s, At: 4 * s, Node: second, Epoch: 1, Version: 1, Bytes: 4000, Partner: 1},
 		"payer bytes":    {Kind: record.Bill, Phone: 1, At: 71 * s, Home: home, Position: 1, Node: second, Epoch: 1, Session: 8, Address: 80, Down: 4000},
 		"payer view":     {Kind: record.View, Phone: 1, At: 81 * s, Version: 2, Barred: true, Balance: 1000},
 
@@ -64,9 +65,10 @@ func sound() story {
 		"record":          {Kind: record.Bill, Phone: 2, At: 72 * s, Home: home, Position: 2, Node: first, Epoch: 1, Session: 9, Address: 90, Record: 5, Units: 3},
 		"sitter view":     {Kind: record.View, Phone: 2, At: 81 * s, Version: 1},
 
-		"commit": {Kind: record.Commit, At: 73 * s, Home: home, Position: 2},
-		"cursor": {Kind: record.Cursor, At: 74 * s, Home: home, Position: 2},
-		"pool":   {Kind: record.Pool, At: 82 * s, Home: home},
+		"commit":   {Kind: record.Commit, At: 73 * s, Home: home, Position: 2},
+		"cursor":   {Kind: record.Cursor, At: 74 * s, Home: home, Position: 2},
+		"rebarred": {Kind: record.Rebarred, At: 81 * s, Barred: true},
+		"pool":     {Kind: record.Pool, At: 82 * s, Home: home},
 	}
 }
 
@@ -117,7 +119,9 @@ var spoilers = []struct {
 	{OldOwnerStops, "after a resumption", func(st story) { st["left"].Next, st["arrived"].Resumed = 0, true; st.again("air", 2500*ms) }},
 	{HomeAgrees, "other owner", func(st story) { st["view"].Core = 2 }},
 	{PhoneFences, "after the ticket", func(st story) { st.again("down 1", 2005*ms) }},
-	{AnchorFences, "late uplink", func(st story) { st.again("up 1", 2400*ms) }},
+	{ReceiverFences, "a nanosecond late", func(st story) { st.again("up 1", 2020*ms+1) }},
+	{ArrivesOnce, "doubled", func(st story) { st["x"] = &record.Event{Kind: record.Doubled, At: 5 * s} }},
+	{BarStands, "undone", func(st story) { st["rebarred"].Barred = false }},
 	{SameSession, "new address", func(st story) { st["arrived"].Address++ }},
 	{SameSession, "billed address", func(st story) { st["bytes"].Address++ }},
 	{OneHolder, "shared", func(st story) { st["payer attached"].Address = 70 }},
@@ -131,7 +135,7 @@ var spoilers = []struct {
 	{RecordsOnce, "twice", func(st story) { st.again("record", 75*s).Position++ }},
 	{RecordsOnce, "changed", func(st story) { st["record"].Units++ }},
 	{NotOverbilled, "one byte", func(st story) { st["bytes"].Up++ }},
-	{NotUnderbilled, "a packet", func(st story) { st["bytes"].Down -= 1300 }},
+	{NotUnderbilled, "one byte", func(st story) { st["bytes"].Down-- }},
 	{LedgerStands, "gap", func(st story) { st["record"].Position++ }},
 	{LedgerStands, "rewritten", func(st story) { st.again("bytes", 75*s).Up++ }},
 	{LedgerStands, "cursor fell", func(st story) { st["cursor"].Position-- }},
@@ -146,7 +150,11 @@ var spoilers = []struct {
 	{ChangesLast, "version fell", func(st story) { st.again("bar", 9*s).Version-- }},
 	{ChangesLast, "undeleted", func(st story) { st["bar"].Text = record.Delete }},
 	{BalanceAddsUp, "top-up twice", func(st story) { st["payer view"].Balance++ }},
-	{CreditBinds, "no failover", func(st story) { st["payer down"].Bytes = 7000 }},
+	{CreditBinds, "one byte", func(st story) { st["payer down"].Bytes = 5001 }},
+	{CreditBinds, "paid for later", func(st story) {
+		st["payer down"].Bytes = 6000
+		st["x"] = &record.Event{Kind: record.Change, Phone: 1, Since: 9 * s, At: 9 * s, Version: 2, Bytes: 2000}
+	}},
 	{CallsSurvive, "in the handover", func(st story) { st["down 2"].Since = 2330 * ms }},
 	{CallsSurvive, "to the end", func(st story) { st["up 2"].At = 59 * s }},
 	{AttachesEnd, "slow", func(st story) { st["sitter attached"].At = 11 * s }},
@@ -167,41 +175,79 @@ func TestEveryRuleCanFail(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLossOfACoreExcusesSilence(t *testing.T) {
-	for fault, excused := range map[string]bool{"down a 1002 1003": true, "crash a 1002 1003": false, "hurt a 1002 1003": false, "down a 1010 1011": false} {
+func TestOnlyTheLossOfOneOfItsOwnCoresExcusesAPhonesSilence(t *testing.T) {
+	for _, x := range []struct {
+		fault    string
+		silentAt time.Duration // for a second
+		excused  bool
+	}{
+		{"down b 1005 1006", 5 * s, true},
+		{"down anchor 1005 1006", 5 * s, true},
+		{"down far 1005 1006", 5 * s, false},
+		{"crash b 1005 1005", 5 * s, false},
+		{"hurt b 1005 1006", 5 * s, false},
+		{"down b 1010 1011", 5 * s, false},
+		{"down home 1002 1003", 2500 * ms, true}, // it was moving
+		{"down home 1005 1006", 5 * s, false},
+		{"down home 1005 1016", 8 * s, false},
+		{"down home 1005 1016", 13 * s, true}, // its lease may have ended
+	} {
 		st := sound()
-		st["down 2"].Since = 3 * s
-		if broken := slices.Contains(st.judge(t, fault).Broken(), CallsSurvive); broken == excused {
+		st.again("down 2", x.silentAt).Since = 2020 * ms
+		st["down 2"].Since = x.silentAt + s
+		if broken := slices.Contains(st.judge(t, x.fault).Broken(), CallsSurvive); broken == x.excused {
+			t.Errorf("%+v: broken is %v", x, broken)
+		}
+	}
+}
+
+// The caller takes 1,000 bytes a second each way, at core b.
+func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
+	killed := &record.Event{Kind: record.Gateway, Since: 10 * s, At: 12 * s, Text: record.Kill}
+	paused := &record.Event{Kind: record.Gateway, Since: 10 * s, At: 12 * s, Text: record.Pause}
+	for _, x := range []struct {
+		fault    string
+		gateway  *record.Event
+		up, down int64 // billed beyond what was delivered
+		allowed  bool
+	}{
+		{"blackout b 1010 1010", nil, -1000, -1000, true},
+		{"blackout anchor 1010 1010", nil, -1000, 0, true},
+		{"blackout b 1010 1010", nil, 0, -1100, false},
+		{"blackout far 1010 1010", nil, 0, -1, false},
+		{"crash b 1010 1010", nil, 0, -1, false},
+		{"", killed, -1000, 0, true},
+		{"", killed, 0, -1, false},
+		{"", paused, -1, 0, false},
+		{"hurt b 1010 1015", nil, 200, 200, true},
+		{"hurt b 1010 1015", nil, 0, 300, false},
+		{"hurt far 1010 1015", nil, 0, 1, false},
+	} {
+		st := sound()
+		st["up 2"].Bytes, st["down 2"].Bytes = 58000, 58000
+		st["bytes"].Up, st["bytes"].Down = 59400+x.up, 59400+x.down
+		if x.gateway != nil {
+			st["gateway"] = x.gateway
+		}
+		if broken := st.judge(t, x.fault).Broken(); len(broken) == 0 != x.allowed {
+			t.Errorf("%+v: %v are broken", x, broken)
+		}
+	}
+}
+
+// The payer takes 2,600 bytes a second, and ends 200 over its balance.
+func TestOnlyADeathOnItsPathAllowsAnOverspend(t *testing.T) {
+	for fault, allowed := range map[string]bool{"crash b 1003 1003": true, "hurt b 1003 1003": false, "crash far 1003 1003": false, "cut b 1003 1004": false} {
+		st := sound()
+		st["payer down"].Voice, st["payer down"].Bytes = true, 5200
+		if broken := slices.Contains(st.judge(t, fault).Broken(), CreditBinds); broken == allowed {
 			t.Errorf("%s: broken is %v", fault, broken)
 		}
 	}
 }
 
-func TestOnlyACopyOnAFaultyPathMayGoUnbilled(t *testing.T) {
-	for _, x := range []struct {
-		name, fault    string
-		at             time.Duration
-		voice, excused bool
-	}{
-		{"voice in a handover", "hurt a 1002 1003", 2100 * ms, true, true},
-		{"data from the far end", "hurt a 1002 1003", 2100 * ms, false, false},
-		{"voice after the handover", "hurt a 1002 1003", 2300 * ms, true, false},
-		{"a fault of another plane", "hurt far 1002 1003", 2100 * ms, true, false},
-		{"a later fault", "hurt a 1004 1005", 2100 * ms, true, false},
-		{"data before a crash", "crash a 1004 1005", 2100 * ms, false, true},
-	} {
-		st := sound()
-		st["down 1"].At, st["down 2"].Since = 1500*ms, 3*s
-		e := st.again("down 2", x.at)
-		e.Voice, e.Bytes = x.voice, 50
-		if broken := slices.Contains(st.judge(t, x.fault).Broken(), NotUnderbilled); broken == x.excused {
-			t.Errorf("%s: broken is %v", x.name, broken)
-		}
-	}
-}
-
 func TestBadInputIsRefused(t *testing.T) {
-	for _, line := range []string{"cut b 1 2", "melt a 1 2", "cut a 2 1", "cut a 1"} {
+	for _, line := range []string{"cut c 1 2", "melt a 1 2", "cut a 2 1", "cut a 1"} {
 		if _, err := ParseFaults(header, line); err == nil {
 			t.Errorf("%q was accepted", line)
 		}

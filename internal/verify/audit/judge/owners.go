@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"baton/internal/model/session"
@@ -56,47 +58,33 @@ func heldBefore(l *life, arrival *record.Event) (held session.Epoch) {
 	return held
 }
 
-func (c *court) fences(l *life) {
-	var fence, sending session.Epoch
-	var raised time.Duration
-	answered, passed := map[session.Epoch]time.Duration{}, map[session.Epoch]time.Duration{}
+func (c *court) phoneFence(l *life) {
+	var fence session.Epoch
 	for _, e := range l.events {
 		switch e.Kind {
 		case record.Rejected:
 			c.Figures["stale messages that phones rejected"]++
 		case record.Left:
-			if e.Next > fence {
-				fence, raised = e.Next, e.At
-			}
+			fence = max(fence, e.Next)
 		case record.Attached, record.Arrived, record.Downlink, record.Saved:
-			// A run may end in the very instant in which the fence rises.
-			c.hold(PhoneFences, e.Epoch >= fence || e.Kind == record.Downlink && e.At == raised, e, "%s under epoch %d, after %d", e.Kind, e.Epoch, fence)
-			if e.Epoch > fence {
-				fence, raised = e.Epoch, e.At
-			}
-			if answered[e.Epoch] == 0 {
-				answered[e.Epoch] = e.At
-			}
-		case record.Uplink:
-			if first := passed[e.Epoch]; first == 0 || e.Since < first {
-				passed[e.Epoch] = e.Since
-			}
-			sending = max(sending, e.Epoch)
-		}
-	}
-	for _, e := range l.of(record.Uplink) {
-		for later := e.Epoch + 1; later <= min(sending, e.Epoch+maxEpochStep); later++ {
-			if answered[later] != 0 && passed[later] != 0 {
-				late := e.At - max(answered[later], passed[later])
-				c.hold(AnchorFences, late <= overtaken, e, "a packet of epoch %d arrived %v after epoch %d carried one", e.Epoch, late, later)
-				break
-			}
+			c.hold(PhoneFences, e.Epoch >= fence, e, "%s under epoch %d, after %d", e.Kind, e.Epoch, fence)
+			fence = max(fence, e.Epoch)
 		}
 	}
 }
 
-// maxEpochStep bounds the search for the next epoch that carried a packet.
-const maxEpochStep = 1000
+// receiverFence checks that no receiver took a packet of the phone's after one that was carried under a later epoch.
+func (c *court) receiverFence(l *life) {
+	runs := l.of(record.Uplink)
+	begun := slices.SortedFunc(slices.Values(runs), func(a, b *record.Event) int { return cmp.Compare(a.Since, b.Since) })
+	fences := map[int]session.Epoch{} // by receiver
+	for _, run := range runs {
+		for ; len(begun) > 0 && begun[0].Since < run.At; begun = begun[1:] {
+			fences[begun[0].Partner] = max(fences[begun[0].Partner], begun[0].Epoch)
+		}
+		c.hold(ReceiverFences, run.Epoch >= fences[run.Partner], run, "a packet of epoch %d was taken after one of %d", run.Epoch, fences[run.Partner])
+	}
+}
 
 // sessions follows the phone from each attach to its end.
 func (c *court) sessions(l *life) {
@@ -105,7 +93,7 @@ func (c *court) sessions(l *life) {
 	served := func(at time.Duration) {
 		if left != nil {
 			s := span{left.At, at}
-			outage := longest(s, c.excuses(s, l))
+			outage := longest(s, c.unreachable(s, l))
 			c.most("longest unexcused outage, ms", outage.Milliseconds())
 			c.hold(NotStranded, outage <= outageLimit, left, "no core served it for %v", at-left.At)
 		}
@@ -133,12 +121,11 @@ func (c *court) sessions(l *life) {
 		case record.Bill:
 			address, known := held[e.Session]
 			c.hold(SameSession, !known || address == e.Address, e, "a bill gives session %d the address %v", e.Session, e.Address)
-		case record.Sent:
+		case record.End:
 			served(e.At)
-		case record.Damaged, record.Downlink, record.Uplink:
+		case record.Damaged, record.Doubled, record.Downlink, record.Uplink:
 			c.hold(RightPacket, e.Kind != record.Damaged, e, "a packet arrived, but %s", e.Text)
-		case record.Doubled:
-			c.Figures["packets that arrived twice"]++
+			c.hold(ArrivesOnce, e.Kind != record.Doubled, e, "a packet of its %s arrived again (voice: %v)", e.Text, e.Voice)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (c *court) revocations(l *life) {
 		c.hold(ProfileObeyed, obeyed, change, "version %d (%s) carried what it forbids", change.Version, change.Text)
 		if lifted-change.At > revocationLimit {
 			s := span{change.At, last}
-			took := longest(s, c.excuses(s, l))
+			took := longest(s, c.unreachable(s, l))
 			c.most("slowest unexcused revocation, ms", took.Milliseconds())
 			c.hold(BitesInTime, took <= revocationLimit, change, "packets passed %v after %s", last-change.At, change.Text)
 		}
@@ -97,7 +97,9 @@ func (c *court) lastWord(l *life) {
 		c.hold(ChangesLast, view.Kind == "", profile, "it was deleted, and is back")
 		return
 	}
-	c.hold(ChangesLast, view.Kind != "" && view.Barred == profile.Barred && (profile.Kind == "" || view.Version == profile.Version), l.Event,
+	// The home makes a version of its own when it writes off what a prepaid phone sent in vain.
+	same := profile.Kind == "" || view.Version == profile.Version || l.Bytes > 0 && view.Version > profile.Version
+	c.hold(ChangesLast, view.Kind != "" && view.Barred == profile.Barred && same, l.Event,
 		"the home ends with version %d, barred %v; it acknowledged version %d (%s)", view.Version, view.Barred, profile.Version, profile.Text)
 	if !wanted || profile.NoData || l.Bytes > 0 || noAddress {
 		return

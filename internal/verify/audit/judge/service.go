@@ -11,8 +11,10 @@ import (
 const (
 	silenceLimit = 300 * time.Millisecond
 	frameEvery   = 20 * time.Millisecond
+	// cutTakes is how long it may take to lay or lift the rules of a cut.
+	cutTakes = 500 * time.Millisecond
 	// recentWord is how long after its last word from the home a core may still attach and release.
-	recentWord = 2 * time.Second
+	recentWord = 1500 * time.Millisecond
 	// leaseMargin is how much of a lease may have gone when a cut begins.
 	leaseMargin = 3 * time.Second
 	saveLimit   = 2 * time.Second
@@ -26,7 +28,7 @@ func (c *court) cutOff(l *life) {
 		if f.Kind != Cut {
 			continue
 		}
-		from, until := f.from+noteError, f.until-noteError
+		from, until := f.from+cutTakes, f.until-cutTakes
 		var place, waiting *record.Event
 		for _, e := range l.events {
 			inside := e.Node.Core() == f.Core && e.At > from+recentWord && e.At < until
@@ -67,17 +69,43 @@ func (l *life) steady() bool {
 	return l.Bytes == 0 && len(l.of(record.Attach, record.Detach, record.Change)) == 1
 }
 
-// calls measures every silence of a steady call, at its listeners.
-func (c *court) calls(l *life) {
-	partner := c.lives[l.Partner]
-	if !l.Call || !l.steady() || !partner.steady() {
+// steadyCall reports whether the phone and its partner should have heard each other all the time.
+func (c *court) steadyCall(l *life) bool { return l.Call && l.steady() && c.lives[l.Partner].steady() }
+
+// mute returns the times at which the phone and its partner may be unable to exchange packets during s.
+func (c *court) mute(s span, l *life) (excused []span) {
+	for _, end := range []*life{l, c.lives[l.Partner]} {
+		excused = append(excused, c.unserved(s, end)...)
+		for _, e := range c.covers[end.Cell] {
+			if e.Abrupt { // the phone had no core, through nobody's fault
+				excused = append(excused, span{e.At - frameEvery, e.At + outageLimit})
+			}
+		}
+	}
+	return excused
+}
+
+// losses counts the packets that steady phones lost. No promise bounds them.
+func (c *court) losses(l *life) {
+	if !l.steady() || !c.lives[l.Partner].steady() || len(l.attaches) == 0 {
 		return
 	}
-	var unforeseen []span // the phone had no core, through nobody's fault
-	for _, e := range slices.Concat(c.covers[l.Cell], c.covers[partner.Cell]) {
-		if e.Abrupt {
-			unforeseen = append(unforeseen, span{e.At - frameEvery, e.At + outageLimit})
+	for _, run := range l.of(record.Lost) {
+		s := span{run.Since, run.At + 1}
+		switch {
+		case run.Since < l.attaches[0].At+time.Second || longest(s, c.mute(s, l)) <= 0:
+		case run.Voice:
+			c.Figures["voice frames lost with no excuse"] += int64(run.Units)
+		default:
+			c.Figures["data packets lost with no excuse"] += int64(run.Units)
 		}
+	}
+}
+
+// calls measures every silence of a steady call, at its listeners.
+func (c *court) calls(l *life) {
+	if !c.steadyCall(l) {
+		return
 	}
 	for _, kind := range []record.Kind{record.Uplink, record.Downlink} {
 		var heard time.Duration
@@ -86,7 +114,7 @@ func (c *court) calls(l *life) {
 				continue
 			}
 			if s := (span{heard + frameEvery, run.Since}); heard != 0 {
-				silence := longest(s, append(c.excuses(s, l, partner), unforeseen...))
+				silence := longest(s, c.mute(s, l))
 				c.most("longest unexcused silence, ms", silence.Milliseconds())
 				c.hold(CallsSurvive, silence <= silenceLimit, run, "%s silent from %.3f s for %v", kind, s.from.Seconds(), s.until-s.from)
 			}
@@ -98,7 +126,7 @@ func (c *court) calls(l *life) {
 // attaches checks that each attach succeeds, is given up, or is refused for a reason that lies with the operator.
 func (c *court) attaches(l *life) {
 	var asked *record.Event
-	for _, e := range l.of(record.Attach, record.Detach, record.Attached, record.Refused, record.Sent) {
+	for _, e := range l.of(record.Attach, record.Detach, record.Attached, record.Refused, record.End) {
 		denied := e.Cause == session.CauseBarred || e.Cause == session.CauseUnknownSubscriber || e.Cause == session.CausePoolExhausted
 		if e.Kind == record.Refused {
 			if c.Figures["refusals: "+e.Cause.String()]++; !denied {
@@ -107,7 +135,7 @@ func (c *court) attaches(l *life) {
 		}
 		if asked != nil {
 			s := span{asked.At, e.At}
-			c.hold(AttachesEnd, longest(s, c.excuses(s, l)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
+			c.hold(AttachesEnd, longest(s, c.unreachable(s, l)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
 		}
 		if asked = nil; e.Kind == record.Attach {
 			asked = e

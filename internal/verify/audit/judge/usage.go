@@ -1,16 +1,18 @@
 package judge
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/verify/audit/record"
 )
 
-// meterEvery is how long a core may keep a count of bytes unsaved.
-const meterEvery = 10 * time.Second
+// How much of a phone's traffic one fault may cost.
+const (
+	unbilledByDeath   = time.Second
+	overbilledByFault = 200 * time.Millisecond
+	overspentByDeath  = 100 * time.Millisecond
+)
 
 type book struct {
 	entries   []record.Event
@@ -57,107 +59,81 @@ func (c *court) records(l *life) {
 	}
 }
 
-// bytes holds each direction's bill between what arrived and what was sent.
+// bytes holds each direction's bill to what arrived.
 func (c *court) bytes(l *life) {
-	var billed, owed, delivered [2]int64
-	for _, e := range l.events {
-		switch direction := slices.Index([]record.Kind{record.Uplink, record.Downlink}, e.Kind); {
-		case e.Kind == record.Bill:
-			billed[0], billed[1] = billed[0]+e.Up, billed[1]+e.Down
-		case direction >= 0:
-			if delivered[direction] += e.Bytes; !c.forgivable(l, e) {
-				owed[direction] += e.Bytes
+	var up, down int64
+	for _, e := range l.of(record.Bill) {
+		up, down = up+e.Up, down+e.Down
+	}
+	for _, end := range l.of(record.End) {
+		c.direction(l, end, record.Uplink, up)
+		c.direction(l, end, record.Downlink, down)
+	}
+}
+
+func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed int64) {
+	var delivered, under, over int64
+	for _, run := range l.of(kind) {
+		delivered += run.Bytes
+		for _, f := range c.faults {
+			if !c.carries(f, l) && !c.carries(f, c.lives[run.Partner]) {
+				continue
 			}
+			// The gateway counts only the uplink to the data network.
+			if f.Kind == Blackout || f.Kind == gatewayKilled && kind == record.Uplink && run.Partner == l.Phone {
+				under += within(run, span{f.from - unbilledByDeath, f.until})
+			}
+			over += within(run, span{f.from - overbilledByFault, f.from})
 		}
 	}
-	for _, e := range l.of(record.Sent) {
-		for direction, sent := range [2]int64{e.Up, e.Down} {
-			name := [2]string{"uplink", "downlink"}[direction]
-			c.hold(NotOverbilled, billed[direction] <= sent, e, "%s: billed %d bytes, sent %d", name, billed[direction], sent)
-			c.hold(NotUnderbilled, billed[direction] >= owed[direction], e, "%s: billed %d bytes, delivered %d", name, billed[direction], owed[direction])
-			c.Figures["bytes delivered"] += delivered[direction]
-			c.Figures["bytes delivered and not billed"] += max(delivered[direction]-billed[direction], 0)
-		}
-	}
+	c.hold(NotOverbilled, billed <= delivered+over, end, "%s: billed %d bytes, delivered %d; its faults allow %d more", kind, billed, delivered, over)
+	c.hold(NotUnderbilled, billed >= delivered-under, end, "%s: billed %d bytes, delivered %d; its faults allow %d fewer", kind, billed, delivered, under)
+	c.Figures["bytes delivered"] += delivered
+	c.Figures["bytes delivered and not billed"] += max(delivered-billed, 0)
+	c.Figures["bytes billed and not delivered"] += max(billed-delivered, 0)
 }
 
-// forgivable reports whether a node that counted these packets may have crashed before it saved them,
-// or whether they may be a handover's copies, which are not billed, of packets that a fault destroyed.
-func (c *court) forgivable(l *life, run *record.Event) bool {
-	lately := span{run.Since - mending, run.At}
-	return slices.ContainsFunc(c.faults, func(f Fault) bool {
-		if run.At < f.from-meterEvery-noteError || run.Since > f.until+noteError {
-			return false
-		}
-		covered := c.covered(l, f.Core, lately)
-		onPath := covered || slices.Contains(c.Grounds, f.Core) || c.covered(c.lives[l.Partner], f.Core, lately)
-		return f.Kind == Crash && covered || run.At >= f.from-noteError && onPath && c.mayBeCopies(l, run)
-	})
+// within returns the bytes of a run that arrived during s. Those of voice came evenly; data counts whole.
+func within(run *record.Event, s span) int64 {
+	shared := min(run.At, s.until) - max(run.Since, s.from)
+	switch {
+	case shared < 0:
+		return 0
+	case !run.Voice:
+		return run.Bytes
+	}
+	return run.Bytes * int64(shared+frameEvery) / int64(run.At-run.Since+frameEvery)
 }
 
-// mayBeCopies reports whether a handover may have copied these packets. A phone that moves repeats
-// its uplink, and is sent copies of voice. Data from the far end is never copied.
-func (c *court) mayBeCopies(l *life, run *record.Event) bool {
-	moved := func(l *life) bool {
-		return slices.ContainsFunc(l.events, func(e *record.Event) bool {
-			return e.Kind == record.Arrived && run.At >= e.At-overtaken && run.Since <= e.At+overtaken
-		})
-	}
-	if run.Kind == record.Uplink {
-		return moved(l)
-	}
-	return run.Voice && moved(l) || l.Partner != l.Phone && moved(c.lives[l.Partner])
-}
-
-// failedOver reports whether the phone's meter was lost or left behind between two of a core's messages.
-func (c *court) failedOver(last, next *record.Event) bool {
-	return next.Resumed || next.Kind == record.Attached || next.Epoch == last.Epoch && next.Node != last.Node ||
-		slices.ContainsFunc(c.faults, func(f Fault) bool {
-			return f.Kind == Crash && f.Core == last.Node.Core() && last.At <= f.until && f.until < next.At
-		})
-}
-
-// unsaved bounds what the next carrier may not know of: a packet and the last
-// second's traffic, or anything while some core was out of reach.
-func (c *court) unsaved(l *life, last, next *record.Event) int64 {
-	if slices.ContainsFunc(c.faults, func(f Fault) bool {
-		return (f.Kind == Cut || f.Kind == Down) && f.from-noteError <= next.At && last.At <= f.until+noteError
-	}) {
-		return math.MaxInt64
-	}
-	bytes := int64(session.MTU)
-	for _, run := range l.of(record.Uplink, record.Downlink) {
-		if run.At >= last.At-time.Second && run.Since < next.At {
-			bytes += run.Bytes
-		}
-	}
-	return bytes
-}
-
-// credit checks a prepaid phone's balance against its bills, and its traffic against what it paid.
+// credit checks a prepaid phone's balance against its bills, and that its traffic was never ahead of what it had paid.
 func (c *court) credit(l *life) {
 	if l.Bytes == 0 {
 		return
 	}
-	paid, billed, carried, forgotten := l.Bytes, int64(0), int64(0), int64(0)
-	var carrier *record.Event
+	topUps := l.of(record.Change)
+	paid, billed, carried, forgiven := l.Bytes, int64(0), int64(0), int64(0)
+	worst, ahead := l.Event, int64(0)
 	for _, e := range l.events {
+		for ; len(topUps) > 0 && topUps[0].Since <= e.At; topUps = topUps[1:] {
+			paid += topUps[0].Bytes
+		}
 		switch e.Kind {
-		case record.Change:
-			paid += e.Bytes
 		case record.Bill:
 			billed += e.Up + e.Down
-		case record.Uplink:
+		case record.Uplink, record.Downlink:
 			carried += e.Bytes
-		case record.Attached, record.Arrived, record.Downlink, record.Saved:
-			if carried += e.Bytes; carrier != nil && c.failedOver(carrier, e) {
-				forgotten += min(c.unsaved(l, carrier, e), paid/4)
+			for _, f := range c.faults {
+				if (f.Kind == Crash || f.Kind == Blackout) && c.carries(f, l) {
+					forgiven += within(e, span{f.from - overspentByDeath, f.from})
+				}
 			}
-			carrier = e
+			c.most("largest overspend, bytes", carried-paid)
+			if carried-paid-forgiven > ahead {
+				worst, ahead = e, carried-paid-forgiven
+			}
 		case record.View:
 			c.hold(BalanceAddsUp, e.Balance == paid-billed, e, "its balance is %d, after %d paid and %d billed", e.Balance, paid, billed)
-			c.hold(CreditBinds, carried-paid <= forgotten+session.MTU, e, "it paid for %d bytes and got %d; failovers explain %d", paid, carried, forgotten)
-			c.most("largest overspend, bytes", carried-paid)
+			c.hold(CreditBinds, ahead == 0, worst, "it had got %d bytes more than it had paid for and its faults allow", ahead)
 		}
 	}
 }

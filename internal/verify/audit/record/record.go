@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of the record that this build reads and writes.
-const Format = 1
+const Format = 2
 
 // Kind names an event. Each constant lists the fields that it sets, beyond At and Phone.
 type Kind string
@@ -28,29 +28,35 @@ const (
 	Attach   Kind = "attach"    //
 	Detach   Kind = "detach"    //
 	Submit   Kind = "submit"    // Record, Units
-	Sent     Kind = "sent"      // Up, Down: all bytes sent from the phone and to it
 	RollCall Kind = "roll_call" // traffic and moves end; every phone now trades full-size packets
+	End      Kind = "end"       // the phone's record ends
+	Gateway  Kind = "gateway"   // a gateway node was killed or paused from Since until At: Core, Text
+	Lag      Kind = "lag"       // the recorder itself did not run from Since until At
 )
 
 // What a phone or its far end saw. Node, Epoch and Version are those of the core's message.
 const (
-	Attached Kind = "attached" // Session, Address
+	Attached Kind = "attached" // Session, Address, Core (its anchor)
 	Left     Kind = "left"     // with a ticket, Core and Next
 	Arrived  Kind = "arrived"  // Session, Address, Resumed
 	Saved    Kind = "saved"    // Record
 	Refused  Kind = "refused"  // Cause
 	Ended    Kind = "ended"    // Cause
 	Rejected Kind = "rejected" // a stale or replayed message
-	// Downlink is a run of packets that the phone accepted: Since, Voice, Bytes.
+	// Downlink is a run of packets that the phone accepted: Since, Voice, Bytes, and
+	// Partner (the sender, or the phone itself for its far end).
 	Downlink Kind = "downlink"
-	// Uplink is a run of the phone's packets that arrived, under the Epoch that
-	// it had when it sent them: Since, Voice, Bytes.
+	// Uplink is a run of the phone's packets that arrived, and the Epoch under which they were
+	// carried: Since, Voice, Bytes, and Partner (the receiver, or the phone itself for its far end).
 	Uplink Kind = "uplink"
+	// Lost is a run of packets from the phone or its far end that never arrived,
+	// by the times at which they were sent: Since, Voice, Units (how many), Text (the direction).
+	Lost Kind = "lost"
 	// Air is a run of sealed records that a node transmitted, whether or not
 	// the phone took them: Since, Session, and in Bytes how many were packets.
 	Air     Kind = "air"
-	Doubled Kind = "doubled" // a packet arrived again: Voice
-	Damaged Kind = "damaged" // a packet arrived changed, or at another address: Text
+	Doubled Kind = "doubled" // a packet arrived again: Voice, Text (the direction)
+	Damaged Kind = "damaged" // a packet arrived changed, at another address, or under an epoch older than its sender's: Text
 )
 
 // What the operator and the billing consumer saw.
@@ -69,18 +75,23 @@ const (
 	Commit Kind = "commit"
 	// View is the home's last word on a subscriber: Version, Barred, Balance, Address, Epoch, Core.
 	View Kind = "view"
+	// Rebarred is the home's last word on a subscriber that one desk unbarred, and that
+	// another then read and barred: Since (when the bar was answered), Barred, Text (the IMSI).
+	Rebarred Kind = "rebarred"
 	// Pool is a home's count at the end: Home, Units (the addresses that are neither free nor a session's).
 	Pool Kind = "pool"
 )
 
-// The texts of a Change that the judge tells apart.
+// The texts that the judge tells apart.
 const (
+	Kill   = "kill"
+	Pause  = "pause"
 	TopUp  = "top_up"
 	Delete = "delete"
 	Create = "create"
 )
 
-// Event is one line of the record. Times count from Header.Start.
+// Event is one line of the record. Times count from Header.Start. No two things that phones and far ends saw have the same time.
 type Event struct {
 	Kind     Kind             `json:"kind"`
 	At       time.Duration    `json:"at"`
@@ -116,11 +127,10 @@ type Event struct {
 
 // Header is the record's first line.
 type Header struct {
-	Format  int                       `json:"format"`
-	Start   time.Time                 `json:"start"`
-	Lease   time.Duration             `json:"lease"`
-	Cores   map[string]session.CoreID `json:"cores"`
-	Grounds []session.CoreID          `json:"grounds"`
+	Format int                       `json:"format"`
+	Start  time.Time                 `json:"start"`
+	Lease  time.Duration             `json:"lease"`
+	Cores  map[string]session.CoreID `json:"cores"`
 }
 
 // Log collects events from any goroutine. It keeps them in memory, so that no disk delays a phone.

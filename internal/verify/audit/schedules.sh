@@ -1,0 +1,139 @@
+# The audit's schedules of faults. loopback.sh has the verbs. Each must end 15 s before the traffic does.
+# shellcheck shell=bash disable=SC2034
+schedules=(calm crashes blackouts cuts leaders loners links radios fades stalls sites gateways desks overload)
+length=100
+declare -A options=(
+	[desks]=--bulk
+	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms'
+)
+
+calm() { :; }
+
+# Leaders die or pause as calls move, and come back with a kept, an empty or an old disk.
+crashes() {
+	local n
+	keep_disk ground-2.0.0; keep_disk plane-3.0.0; note hurt ground-2.0.0 plane-3.0.0
+	n=$(leader plane-1); aim plane-1 ''; crash "$n"; sleep 2; revive "$n"; pause 2
+	n=$(leader plane-2); aim '' plane-2; crash "$n"; sleep 2; wipe "$n"; revive "$n"; pause 2
+	n=$(leader ground-1); aim plane plane; crash "$n"; sleep 2; wipe "$n"; revive "$n"; pause 2
+	aim plane plane; crash ground-2.0.0; sleep 2; old_disk ground-2.0.0; revive ground-2.0.0; pause 2
+	aim plane-3 ''; crash plane-3.0.0; sleep 2; old_disk plane-3.0.0; revive plane-3.0.0; pause 2
+	n=$(leader plane-1); aim '' plane-1; freeze "$n" 4; pause 2
+	n=$(leader ground-3); aim plane plane; freeze "$n" 4; pause 2
+	# With one node dead for some time, another restarts with an empty disk.
+	crash plane-2.0.0; sleep 6; note hurt plane-2.0.0; pause 0
+	crash plane-2.0.1; sleep 0.5; wipe plane-2.0.1; start plane-2.0.1; sleep 3; start plane-2.0.0; note hurt plane-2
+}
+
+# Whole cores die or pause, and one plane's nodes crash in turn.
+blackouts() {
+	local n
+	aim plane-1 ''; crash plane-1 blackout; sleep 3; revive plane-1 down; pause 7
+	freeze plane-3 14 down; pause 7
+	aim plane plane; crash ground-2 blackout; sleep 14; revive ground-2 down; pause 8
+	for n in plane-2.0.{0,1,2,0}; do crash "$n"; sleep 0.5; revive "$n"; pause 2.5; done
+}
+
+# Each plane is cut off for longer than its lease: both ways, outwards, inwards.
+cuts() {
+	aim plane-1 ''; sever plane-1 "$(but 'ground plane' plane-1)"; heal 14 cut plane-1; pause 6
+	aim '' plane-2; drop plane-2 "$(but 'ground plane' plane-2)"; heal 14 cut plane-2; pause 6
+	aim plane-3 ''; drop "$(but 'ground plane' plane-3)" plane-3; heal 14 cut plane-3
+}
+
+# A leader keeps its own shard and loses every other core, for longer than a lease.
+leaders() {
+	local n
+	n=$(leader ground-1); aim plane plane; sever "$n" "$(but 'ground plane gateway' ground-1)"; heal 16 hurt "$n"; pause 3
+	n=$(leader plane-1); aim plane-1 ''; sever "$n" "$(but 'ground plane' plane-1)"; heal 16 hurt "$n"; pause 3
+	n=$(leader ground-2); aim plane plane; drop "$n" "$(but 'ground plane gateway' ground-2)"; heal 8 hurt "$n"; pause 3
+	n=$(leader plane-2); aim '' plane-2; drop "$(but 'ground plane' plane-2)" "$n"; heal 8 hurt "$n"
+}
+
+# A leader loses its own shard. Then a shard is split, and a plane is left on the side of its minority.
+loners() {
+	local n core
+	for core in ground-1 plane-2; do
+		n=$(leader $core); aim plane-2 ''; sever "$n" "$(but $core "$n")"; heal 5 hurt "$n"; pause 2
+		n=$(leader $core); aim '' plane-2; drop "$(but $core "$n")" "$n"; heal 4 hurt "$n"; pause 2
+	done
+	n=$(leader ground-2); aim plane-1 ''; sever "$n plane-1" "$(but ground-2 "$n")"; heal 6 hurt ground-2 plane-1; pause 3
+	n=$(leader ground-3); aim '' plane-3; drop "$n plane-3" "$(but ground-3 "$n")"; heal 6 hurt ground-3 plane-3
+}
+
+# Single links and feeders are cut or lossy, and anchors lose the gateway.
+links() {
+	ip link set lo gso_max_segs 1
+	aim plane-1 ''; sever plane-1 ground; heal 4 hurt plane-1; pause 1
+	aim '' plane-2; drop ground plane-2; heal 4 hurt plane-2; pause 1
+	aim plane-3 ''; drop plane-3 ground 30; drop ground plane-3 30; heal 4 hurt plane-3; pause 1
+	aim plane plane; sever plane-1 'plane-2 plane-3'; heal 4 hurt plane; pause 1
+	aim plane-2 ''; drop plane-2.0.0 ground-1; heal 4 hurt plane-2 ground-1; pause 1
+	aim plane plane; sever ground-1.0.0 gateway; heal 4 hurt ground-1; pause 1
+	aim plane plane; drop gateway ground-2.0.1; heal 4 hurt ground-2; pause 1
+	aim plane plane; drop ground-3.0.0 gateway; heal 4 hurt ground-3
+}
+
+# One node of a core is mute, deaf or both on the radio, and keeps every other link.
+radios() {
+	local n
+	n=$(leader plane-1); aim plane-1 ''; drop "$n" phones; heal 6 hurt "$n"; pause 1
+	n=$(leader plane-2); aim '' plane-2; drop phones "$n"; heal 6 hurt "$n"; pause 1
+	n=$(leader plane-3); aim plane-3 ''; sever phones "$n"; heal 6 hurt "$n"; pause 1
+	n=$(follower plane-1); aim plane-1 ''; drop phones "$n"; heal 5 hurt "$n"; pause 1
+	n=$(follower plane-2); aim '' plane-2; drop "$n" phones; heal 5 hurt "$n"; pause 1
+	n=$(leader ground-1); aim '' ground-1; sever phones "$n"; heal 5 hurt "$n"
+}
+
+# The phones stop hearing a whole core just as it releases them, so that no ticket arrives.
+fades() {
+	local core
+	for core in plane-{1,2,3,1,2,3}; do
+		aim $core ''; drop $core phones; heal 3 down $core; pause 5
+	done
+}
+
+# Some or all of a node's links hold their datagrams.
+stalls() {
+	local n
+	ip link set lo txqueuelen 30000
+	tc qdisc add dev lo root handle 1: htb
+	for n in plane-1.0.0 ground-1.0.0 plane-2.0.1 ground-2.0.1; do
+		aim "${n%%.*}" ''; stall $n "$(but 'ground plane gateway phones' $n)" 0.9; note hurt $n; pause 1
+		aim '' "${n%%.*}"; stall $n "$(but ground $n)" 1.5; note hurt $n; pause 1
+	done
+	aim plane plane; stall ground-3.0.0 gateway 0.9; note hurt ground-3; pause 1
+	aim plane-3 ''; stall plane-3.0.0 phones 0.9; note hurt plane-3
+}
+
+# A whole site dies and returns with empty disks, is cut off and runs on, or is paused.
+sites() {
+	aim plane plane; crash "$(site 1)"; sleep 14; wipe "$(site 1)"; revive "$(site 1)"; pause 10
+	aim plane plane; sever "$(site 2)" "$(but 'ground plane gateway' "$(site 2)")"; heal 14 hurt "$(site 2)"; pause 8
+	aim plane plane; freeze "$(site 3)" 6
+}
+
+# The recorder kills and pauses two gateway nodes. Then the first is cut off, and then some of its links stall.
+gateways() {
+	ip link set lo txqueuelen 30000
+	tc qdisc add dev lo root handle 1: htb
+	pause 54
+	sever gateway.0.0 'ground gateway.0.1'; heal 3 hurt ground; pause 4
+	stall gateway.0.0 "$(site 1) gateway.0.1" 0.9; note hurt ground; pause 4
+	stall gateway.0.0 'ground gateway.0.1' 0.9; note hurt ground
+}
+
+# Nodes that have passed an operator's change on stop hearing the home's leader, while a bulk change runs.
+desks() {
+	local n
+	for _ in 1 2 3 4; do
+		n=$(leader ground-1); pause 0; drop "$n" "$(follower ground-1)"; heal 3.5 hurt ground-1; pause 3
+		drop "$(but 'ground plane' ground-3.0.2)" ground-3.0.2; heal 3.5 hurt ground-3; pause 3
+	done
+}
+
+# Whole cores share one processor with busy loops, so that packets wait in their nodes.
+overload() {
+	starve plane-1; pause 8; starve ground-1; pause 8; starve plane-{2,3}; pause 8; starve ground plane
+	reached dropped_late
+}
