@@ -8,7 +8,8 @@
 //	outbox.go inbox.go pace.go     messages: segments, acknowledgements, pacing
 //	bundle.go liveness.go          one peer's datagrams, and whether it hears them
 //	report.go route.go meter.go    what the traffic shows of each route
-//	table.go gate.go probation.go  which route each leg takes, and when leg 1 is shed
+//	table.go steer.go probation.go which route each leg takes
+//	gate.go                        when leg 1 is shed
 //	chart.go seek.go               the likely detours
 //	search.go flood.go             any other detour
 //	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
