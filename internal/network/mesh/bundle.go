@@ -109,7 +109,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	case b.frames > 0 || b.segments:
 		flags |= flagAnswer
 	}
-	if b.frames == 0 || now >= p.answerAt || now.Sub(r.reportedAt) >= reportEvery {
+	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
 		p.addReport(now, r, b)
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
@@ -142,12 +142,14 @@ func (p *peer) addReport(now mono.Time, r *route, b *bundle) {
 	r.reportedAt = now
 	if r == p.table.primary {
 		p.answerAt = mono.Never
+	} else if r == p.table.backup() {
+		p.alsoAt = mono.Never
 	}
 }
 
 // sendBundles sends what has gathered for a peer, and the reports and probes that are due. It returns when more will be.
 func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
-	t, wanted, answering := &p.table, now < p.wantedUntil, now >= p.answerAt
+	t, wanted := &p.table, now < p.wantedUntil
 	if p.current != nil {
 		for i := range t.routes {
 			r := &t.routes[i]
@@ -166,14 +168,16 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 	next := mono.Never
 	for i := range t.routes {
 		r := &t.routes[i]
-		owesReport := r == t.primary && now >= p.answerAt || answering && p.answerAll && r.reportedAt < now && (r == t.alternate || r == t.direct() && !p.up)
+		owesReport := r == t.primary && now >= p.answerAt || r == t.backup() && now >= p.alsoAt
 		if r.pingDue || owesReport {
 			m.transmit(now, p, r, &p.bundle)
 		}
 		next = min(next, t.probeAt(r, wanted))
 	}
-	p.answerAll = p.answerAll && !answering
-	return min(next, p.answerAt)
+	if now >= p.alsoAt {
+		p.alsoAt = mono.Never // there is no second route
+	}
+	return min(next, p.answerAt, p.alsoAt)
 }
 
 // sendHeld sends the bundles that waited for keys, or returns when the oldest will have waited too long.
@@ -228,6 +232,7 @@ func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
 func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte) bool {
 	switch {
 	case kind == chunkFrame:
+		p.framesAt = now
 		m.handler.Frame(now, p.id, value)
 		return true
 	case kind == chunkReport:

@@ -18,6 +18,7 @@ const voiceFrame = 83
 type traffic struct {
 	net     *network
 	legs    int
+	skew    int // how far the sending replicas are from the receiving ones: if at all, no two nodes send frames both ways
 	streams []*stream
 }
 
@@ -73,7 +74,7 @@ func (c *traffic) speak(from, to session.CoreID, call int) {
 		n.node(from, r).warm(to)
 	}
 	send := func(leg session.Leg, class byte, number int) {
-		d := c.choose(from, call, leg, (*node).running)
+		d := c.choose(from, call+c.skew, leg, (*node).running)
 		if !d.running() {
 			return
 		}
@@ -229,11 +230,13 @@ func TestNoSingleFaultLosesAFrame(t *testing.T) {
 		}, 100 * ms},
 	}
 	for name, fault := range faults {
-		for _, planes := range []int{2, 5} {
-			t.Run(fmt.Sprint(name, "/", planes, " planes"), func(t *testing.T) {
+		for _, shape := range []struct{ planes, skew int }{{2, 0}, {5, 0}, {4, 1}} {
+			t.Run(fmt.Sprint(name, "/", shape.planes, " planes"), func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(max(*seeds/6, 1)) {
-					n, c := callingPlane(t, seed, planes, 90, 2)
+					n, c := callingPlane(t, seed, shape.planes, 90, 2)
+					c.skew = shape.skew
+					n.run(time.Duration(shape.skew) * 2 * time.Second)
 					fault.strike(n)
 					o := c.during(4 * time.Second)
 					if seed == 0 {

@@ -27,9 +27,11 @@ type liveness struct {
 	stampAt mono.Time // when that arrived
 	heardAt mono.Time
 
-	arrivals  arrivals
-	answerAt  mono.Time // when a report must leave
-	answerAll bool      // by the alternate too
+	arrivals arrivals
+	// When a report must leave by the primary, and by the alternate. The second is for a peer that sends frames or
+	// doubts: if the way back is cut, it must not take its own detours for silent.
+	answerAt, alsoAt mono.Time
+	framesAt         mono.Time // when it last sent a frame
 
 	excused   bool // this silence has already been put down to a stall of this process
 	graceEnds mono.Time
@@ -56,7 +58,6 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, s stamp, number uint16) 
 	}
 	if flags&flagDoubt != 0 {
 		m.want(now, p.id, visitFor)
-		p.answerAll = true
 		r := p.table.primary
 		if r.state == live && r.marks.len < marksToLose && now.Sub(r.askedAt) >= pingEvery {
 			m.ping(p)
@@ -70,13 +71,18 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, s stamp, number uint16) 
 		p.table.directAt = now
 	}
 	p.arrivals.note(now, m.arrivedAt, route, s, number)
-	switch {
-	case flags&flagPing != 0:
-		p.answerAt = now
-	case flags&flagAnswer != 0:
-		p.answerAt = min(p.answerAt, now.Add(answerDelay))
+	if flags&flagAnswer == 0 {
+		return true
 	}
-	m.wake(p, p.answerAt)
+	due := now.Add(answerDelay)
+	if flags&flagPing != 0 {
+		due = now
+	}
+	p.answerAt = min(p.answerAt, due)
+	if flags&flagDoubt != 0 || route != 0 && now.Sub(p.framesAt) < busyFor {
+		p.alsoAt = min(p.alsoAt, due)
+	}
+	m.wake(p, min(p.answerAt, p.alsoAt))
 	return true
 }
 

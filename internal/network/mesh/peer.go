@@ -92,7 +92,7 @@ func (m *Mesh) want(now mono.Time, id session.NodeID, span time.Duration) *peer 
 			return nil
 		}
 		p = &peer{id: id, slot: len(m.peers), shard: m.needShard(id.Shard())}
-		p.life, p.answerAt = m.rand.Uint64(), mono.Never
+		p.life, p.answerAt, p.alsoAt = m.rand.Uint64(), mono.Never, mono.Never
 		p.table.reset(now)
 		p.survey(m.chart)
 		p.shard.peers[id.Replica()] = p

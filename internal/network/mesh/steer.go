@@ -85,7 +85,7 @@ func (t *table) chooseAlternate() {
 	}
 	for i := range t.routes {
 		r := &t.routes[i]
-		if r == t.primary || !r.standsBy || r.state < untried || r.state == untried && t.up() {
+		if r == t.primary || !r.standsBy || r.state == unused || r.state != live && t.up() {
 			continue
 		}
 		if best == nil || r.state > best.state || r.state == live && best.poor() && r.beats(best) {

@@ -122,6 +122,17 @@ func (t *table) second(now mono.Time) *route {
 	if d.probation.onTrial(now) && d.state == live && t.primary != d && t.gates[1].wide() {
 		return d
 	}
+	if t.alternate == nil && t.primary.standsBy && t.first() != t.primary {
+		return t.primary
+	}
+	return t.alternate
+}
+
+// backup returns the second route for reports, or nil. While the primary is only a guess, that is the direct link.
+func (t *table) backup() *route {
+	if !t.up() && t.primary != t.direct() {
+		return t.direct()
+	}
 	return t.alternate
 }
 
