@@ -148,7 +148,7 @@ func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
 
 // unusedKeys returns the keys of the last hello answered, if that was lately and the peer has not used them yet.
 func (r *keyring) unusedKeys(now mono.Time) *keys {
-	if n := len(r.all); n > 0 && r.all[n-1].welcome != nil && now.Sub(r.all[n-1].madeAt) < visitFor {
+	if n := len(r.all); n > 0 && r.all[n-1].welcome != nil && now.Sub(max(r.all[n-1].welcomedAt[0], r.all[n-1].welcomedAt[1])) < visitFor {
 		return r.all[n-1]
 	}
 	return nil

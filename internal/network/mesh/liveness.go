@@ -185,9 +185,10 @@ func (m *Mesh) warnSiblings(now mono.Time, p *peer) {
 		}
 		q.table.pingLive(now)
 		m.touch(q)
-		same := p.table.find(q.table.primary.via)
-		if same != nil && same.state == silent && now.Sub(since) < maxRoundTrip {
-			m.lend(now, q, since, via)
+		// One that answers by a detour has already found its own way.
+		settled := q.answering && q.table.primary != q.table.direct()
+		if !settled && p.table.direct().state == silent && now.Sub(since) < maxRoundTrip {
+			m.lend(now, q, now.Add(-markEvery), via)
 		}
 	}
 }

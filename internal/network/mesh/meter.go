@@ -14,7 +14,8 @@ const (
 
 	// Delay is the least of one to two delaySteps, so that a hiccup is not taken for a queue.
 	delayStep = 10 * time.Millisecond
-	delayLife = time.Second
+	// A sample or a loss says little of the present after this long.
+	outdated = time.Second
 	// A route with this much more than its least delay has a queue.
 	queueLimit = 15 * time.Millisecond
 	// The least delay rises by a thousandth of the time that passes, which outruns orbits and clocks.
@@ -79,7 +80,7 @@ func (d *delayMeter) take(now mono.Time, sample stamp, lossy bool) {
 	step := now.Sub(d.stepAt)
 	if step >= delayStep {
 		d.before, d.least, d.stepAt = d.least, sample, now
-		if step > delayLife {
+		if step > outdated {
 			d.before = sample
 		}
 		if !lossy || d.queued() < faintQueue {

@@ -227,15 +227,18 @@ func (r *route) beats(used *route) bool {
 	if !r.delay.started || len(r.via) > 0 && used.echoed.Sub(r.echoed) > reportFor {
 		return false
 	}
-	loss := r.loss.atMost()
+	loss := r.loss.atMost() // beyond that of the route in use
 	switch {
 	case len(r.via) >= len(used.via):
 		loss += 1 / max(r.loss.all, 1) // a few probes that all arrive prove little
-	case r.probation.on && r.loss.all < fewProbes && !r.loss.lately(1):
+	case r.loss.all < fewProbes && (r.probation.on && !r.loss.lately(1) || !r.loss.lately(minProbation)):
 		loss = 0 // the estimate would take too long to forget, and each loss starts the probation again
+	}
+	if used.loss.lately(outdated) {
+		loss -= used.loss.atLeast()
 	}
 	quicker := used.delay.delay().sub(r.delay.delay())
 	gain := quicker + time.Duration(len(used.via)-len(r.via))*relayCost
 	gain += max(min(used.delay.queued()-queueLimit, quicker), 0) // a queue counts twice, as it will get worse
-	return gain+time.Duration((used.loss.atLeast()-loss)*100*float64(percentCost)) > switchGain
+	return gain-time.Duration(loss*100*float64(percentCost)) > switchGain
 }

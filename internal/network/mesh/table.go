@@ -212,12 +212,17 @@ func (t *table) silentAt(r *route) mono.Time {
 	if r.state != live || r.marks.len == 0 {
 		return at
 	}
-	if !t.answering() && !r.jumpy() {
+	switch {
+	case at == mono.Never && t.answering():
+		return at
+	case at != mono.Never && !t.gates[1].wide() && r.wasFull(r.echoed):
+		return at.Add(jumpyExtra) // every route is full, so leaving this one would gain nothing
+	case !t.answering() && !r.jumpy():
 		at = r.overdueAt() // another route has already failed
 	}
 	// A detour is timed by reports that come back direct. If those have just stopped, the next will take as long a way round.
 	heard := t.directAt.Sub(*r.marks.at(0))
-	if at != mono.Never && heard < r.roundTrip && heard > -2*reportFor {
+	if at != mono.Never && heard < r.roundTrip && (heard > -2*reportFor || r.echoed < t.troubleAt) {
 		at = at.Add(max(r.roundTrip-t.direct().roundTrip, 0))
 	}
 	return at
