@@ -119,7 +119,7 @@ func troublesOf(t *federation.Topology, shard model.ShardStatus) (troubles []str
 		}
 	}
 	for _, link := range shard.Leader.Links {
-		if to, via := t.Core(link.Core), t.Core(link.Via); to != nil && via != nil && link.Up {
+		if to, via := t.Core(link.Core), t.Core(link.Via); to != nil && via != nil && link.Up && !link.Foreseen {
 			troubles = append(troubles, fmt.Sprintf("%s reaches %s only by a detour through %s", shard.Name, to.Name, via.Name))
 		}
 	}

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/peer"
 )
 
 func (s *site) moves(core string, flags ...string) []model.PlannedMove {
@@ -73,4 +75,31 @@ func TestMovesAreReadBackAndWithdrawn(t *testing.T) {
 	listed("plane-1[2] 0s false; plane-2[1] 1h0m0s false")
 	s.says(0, "withdrawn: 2.", "moves", "withdraw", "ground-1", "--all")
 	listed("")
+}
+
+func TestTheGroundKnowsOfCallsAndTheirDrops(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
+	s.provision(3)
+	st := s.street(3)
+	st.attach("plane-1")
+	st.call()
+	c, err := client.Open(s.dir)
+	must(t, err)
+	defer c.Close()
+	await := func(wanted func(peer.Calls) bool) {
+		t.Helper()
+		eventually(t, func() error {
+			status, err := c.NodeStatus(t.Context(), s.topology().GroundShards[0].Node(0))
+			if err == nil && (len(status.Calls) != 1 || !wanted(status.Calls[0].Calls)) {
+				err = fmt.Errorf("the ground has heard %+v", status.Calls)
+			}
+			return err
+		})
+	}
+	await(func(calls peer.Calls) bool { return calls.Talking == 3 })
+	s.signal("plane-1.0.0", syscall.SIGSTOP)
+	await(func(calls peer.Calls) bool { return calls.Talking == 0 && calls.Silent == 3 })
+	s.signal("plane-1.0.0", syscall.SIGCONT)
+	await(func(calls peer.Calls) bool { return calls.Talking == 3 && calls.Lately.Drops >= 3 })
 }

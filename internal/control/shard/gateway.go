@@ -10,7 +10,7 @@ import (
 // gatewayMaySay reports whether a message is one that a gateway has for a home.
 func gatewayMaySay(message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.Delivered, *peer.Polled:
+	case *peer.Delivered, *peer.Polled, *peer.Calls:
 		return true
 	}
 	return false

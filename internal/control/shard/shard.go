@@ -97,11 +97,12 @@ type Shard struct {
 	pastCounts pastCounts
 
 	malformed, shed uint64
+	calls           callReports
 }
 
 // New starts a replica from what its disk held.
 func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
-	s := &Shard{cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
+	s := &Shard{calls: callReports{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.boot, s.status.Leader = s.random.Uint64(), -1
 	s.post = newPost(s)
 	s.leases = serving.NewLeases(s.boot, cfg.Topology.Lease, &s.post, s.fed, cfg.Edge.SetLease)
@@ -219,6 +220,7 @@ func (s *Shard) Status() admin.NodeStatus {
 		m.home.Describe(&st)
 	}
 	s.leases.Describe(s.now, &st)
+	s.calls.describe(s.now, &st)
 	s.cfg.DescribeEdge(&st)
 	s.warn(&st)
 	return st

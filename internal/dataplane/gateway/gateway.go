@@ -27,6 +27,7 @@ type Gateway struct {
 	deliver      Deliver
 	phones       phones
 	counts       *counts
+	calls        calls
 	peers        []session.NodeID // that share a route with this one, in order of precedence
 	sendingSince mono.Time        // zero if another may have been sending out since this one last did
 	waited       time.Duration    // of the datagram that the mesh is reading
@@ -82,6 +83,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: to.origin}, Packet: to.downlink.Stamp(now, g.packed[:], ip)}
 	g.links.Send(g.links.Pick(anchor, a, 0, 0), &f)
 	if f.Packet.Class == frame.Voice {
+		g.calls.sent(now, &to.call)
 		f.Leg = 1
 		g.links.Send(g.links.Pick(anchor, a, 0, 1), &f)
 	}
@@ -135,6 +137,7 @@ func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 	ip := f.Packet.Unpack(&g.unpacked)
 	if f.Packet.Class == frame.Voice {
 		phone.downlink.Heard(ip)
+		g.calls.heard(now, &phone.call, f.Packet.Number)
 	}
 	g.deliver(now, f.Origin.Epoch, ip)
 }
@@ -143,7 +146,7 @@ func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
 	g.watchOthers()
-	return min(g.phones.flush(now), g.counts.flush(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }
 
 // Saved reports whether the homes have logged every byte that has been delivered.

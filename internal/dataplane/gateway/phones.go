@@ -29,6 +29,7 @@ type phone struct {
 	origin   uint64 // of its downlink: new whenever the numbers start again
 	downlink flow.Outbound
 
+	call      call
 	uplink    flow.Inbound
 	credit    session.Version
 	uncounted uint64 // bytes of uplink under that session and credit version
@@ -70,7 +71,7 @@ func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
 			return flow.Fenced
 		}
 		ps.count(p)
-		p.uplink = flow.Inbound{Origin: f.Origin.ID}
+		p.uplink, p.call = flow.Inbound{Origin: f.Origin.ID}, call{}
 	}
 	verdict := p.uplink.Judge(f.Origin.Epoch, &f.Packet)
 	if verdict != flow.First {

@@ -216,7 +216,7 @@ func (l *PacketLoop) publish() {
 	l.describeAt = l.now.Add(describeEvery)
 	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
 	for _, link := range l.mesh.Links(l.now) {
-		st.Links = append(st.Links, admin.Link(link))
+		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via})
 	}
 	l.path.Counters(st.Counters)
 	l.mesh.Counters(st.Counters)

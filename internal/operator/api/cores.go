@@ -16,6 +16,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
+	"baton/internal/operator/coverage"
 	"baton/internal/protocol/admin"
 )
 
@@ -98,6 +99,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 			if status, err := admin.Do(ctx, s.node, shard, admin.GetStatus{}); err != nil {
 				all[i].Error = err.Error()
 			} else {
+				status.Links = coverage.Of(t).Marked(status.Node.Core(), status.Links)
 				all[i].Leader = &status
 			}
 		})

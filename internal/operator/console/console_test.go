@@ -83,14 +83,14 @@ func TestTheMapFollowsStormsAndFaults(t *testing.T) {
 			b.Shows("#tiles", "Shortest leaseended")
 			b.Shows("#health", "4 problems")
 			for _, trouble := range []string{
-				"plane-1 reaches ground-1, ground-2 by a detour", "plane-2.0.1 is down", "plane-3 has no path to ground-2", "plane-4.0: the shard did not answer",
+				"plane-1 reaches ground-1, ground-2 by a detour", "plane-2.0.1 is down", "plane-3 has no path to ground-2", "plane-4.0 does not answer",
 			} {
 				b.Shows("#troubles", trouble)
 			}
 			b.CheckClean()
 
 			f.stop()
-			b.Shows("#health", "No answer from this node")
+			b.Shows("#health", "No answer from ground-1.0.0")
 		})
 	}
 }

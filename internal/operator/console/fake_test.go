@@ -36,6 +36,7 @@ type fake struct {
 	storm       bool                                 // plane-1 hands over to plane-2
 	subscribers []admin.SubscriberInfo               // of ground-1
 	topUps      map[string]bool
+	homeDown    bool // it answers nothing about subscribers
 	loseAnswer  bool // of the next change
 }
 
@@ -64,6 +65,10 @@ func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
 	f := &fake{dir: t.TempDir(), url: spare.URL, statuses: map[session.CoreID]*admin.NodeStatus{}, topUps: map[string]bool{}}
 	file := federationFile(planes, sky)
 	file.Cores[0].Shards[0].Nodes[0].API = spare.Listener.Addr().String()
+	// This stands for another node's console.
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<p>another console") }))
+	t.Cleanup(other.Close)
+	file.Cores[1].Shards[0].Nodes[0].API = other.Listener.Addr().String()
 	var err error
 	if f.topology, err = deploy.Create(f.dir, file); err != nil {
 		t.Fatal(err)
@@ -111,8 +116,9 @@ func (f *fake) populate() {
 	}
 	for i := range 30 {
 		imsi, _ := session.ParseIMSI(fmt.Sprintf("00101%010d", i))
+		number, _ := session.ParseMSISDN(fmt.Sprintf("1555123%04d", i))
 		f.subscribers = append(f.subscribers, admin.SubscriberInfo{
-			IMSI: imsi, Plan: admin.DefaultPlan, Profile: session.Profile{Version: 1, Prepaid: true}, BalanceBytes: 5e6,
+			IMSI: imsi, MSISDN: number, Plan: admin.DefaultPlan, Profile: session.Profile{Version: 1, Prepaid: true}, BalanceBytes: 5e6,
 			Session: admin.SessionInfo{ID: 1, Address: 0x0a000001 + session.Address(i), Owner: plane(2).Shard(0), Epoch: 2, Recent: []admin.Transfer{
 				{To: plane(1), How: admin.ByAttach, Epoch: 1}, {To: plane(2), How: admin.ByHandover, Epoch: 2},
 			}},
@@ -150,7 +156,7 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 	defer f.mu.Unlock()
 	held := func(prefix string) (found []admin.SubscriberInfo) {
 		for _, s := range f.subscribers {
-			if shard.Core() == 1 && strings.HasPrefix(s.IMSI.String(), prefix) {
+			if shard.Core() == 1 && (strings.HasPrefix(s.IMSI.String(), prefix) || strings.HasPrefix(s.MSISDN.String(), prefix)) {
 				found = append(found, s)
 			}
 		}
@@ -158,6 +164,9 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 	}
 	if once, ok := request.(admin.Once); ok {
 		request = once.Request
+	}
+	if _, status := request.(admin.GetStatus); f.homeDown && !status {
+		return nil, admin.ErrUnavailable
 	}
 	switch r := request.(type) {
 	case admin.CountOperations:

@@ -3,26 +3,37 @@ package console
 import (
 	"encoding/json"
 	"net/http"
-	"sync"
+	"net/netip"
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/orbit"
 	"baton/internal/model/session"
+	"baton/internal/operator/coverage"
 	"baton/internal/protocol/admin"
 )
 
-// Node knows the federation.
-type Node interface{ Topology() *federation.Topology }
+// Node is the process that serves the console.
+type Node interface {
+	Topology() *federation.Topology
+	Status() admin.NodeStatus
+}
 
 // overview is what the map is drawn from. It comes from the federation file
 // and the clock alone, so it answers at once whatever is down.
 type overview struct {
-	Network     string          `json:"network"`
-	LeaseNs     time.Duration   `json:"lease_ns"`
-	GapBoundsNs []time.Duration `json:"gap_bounds_ns"`
-	Cores       []core          `json:"cores"`
-	Sky         *sky            `json:"sky,omitempty"`
+	Network      string          `json:"network"`
+	Node         string          `json:"node"`   // that serves this page
+	Others       []other         `json:"others"` // that could
+	LeaseNs      time.Duration   `json:"lease_ns"`
+	CallsFreshNs time.Duration   `json:"calls_fresh_ns"`
+	GapBoundsNs  []time.Duration `json:"gap_bounds_ns"`
+	Cores        []core          `json:"cores"`
+	Sky          *sky            `json:"sky,omitempty"`
+}
+
+type other struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
 }
 
 type core struct {
@@ -33,24 +44,16 @@ type core struct {
 }
 
 // Overview serves the federation's cores, and where its satellites are now.
-func Overview(node Node) http.Handler { return &overviewer{node: node} }
-
-type overviewer struct {
-	node Node
-
-	mu       sync.Mutex
-	topology *federation.Topology // that sky was laid out for
-	sky      *orbit.Sky
+func Overview(node Node) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Cache-Control", "no-store")
+		_ = json.NewEncoder(w).Encode(overviewOf(node.Topology(), node.Status().Node)) // fails only when the browser has gone
+	})
 }
 
-func (o *overviewer) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	t := o.node.Topology()
-	model, err := o.skyOf(t)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	view := overview{Network: t.MCC + "-" + t.MNC, LeaseNs: t.Lease, GapBoundsNs: admin.GapBounds}
+func overviewOf(t *federation.Topology, self session.NodeID) overview {
+	view := overview{Network: t.MCC + "-" + t.MNC, Node: t.NodeName(self), LeaseNs: t.Lease, CallsFreshNs: admin.CallsFreshFor, GapBoundsNs: admin.GapBounds}
 	for _, c := range t.Cores {
 		var replicas []int
 		for _, shard := range c.Shards {
@@ -58,23 +61,20 @@ func (o *overviewer) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 		}
 		view.Cores = append(view.Cores, core{c.ID, c.Name, c.Kind, replicas})
 	}
-	if model != nil {
-		view.Sky = skyAt(model, max(time.Since(model.Start()), 0))
-	}
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store")
-	_ = json.NewEncoder(w).Encode(view) // fails only when the browser has gone
-}
-
-func (o *overviewer) skyOf(t *federation.Topology) (*orbit.Sky, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.topology != t {
-		model, err := t.Sky()
-		if err != nil {
-			return nil, err
+	for _, id := range t.Nodes() {
+		endpoint, err := federation.ParseEndpoint(t.Node(id).API)
+		if err != nil || id == self || !t.Is(id.Core(), federation.Ground) {
+			continue
 		}
-		o.topology, o.sky = t, model
+		host, _ := netip.ParseAddr(endpoint.Host) // a name is not unspecified
+		if host.IsUnspecified() {
+			endpoint.Host = t.Node(id).Address.Addr().String()
+		}
+		view.Others = append(view.Others, other{t.NodeName(id), endpoint.URL()})
 	}
-	return o.sky, nil
+	forecast := coverage.Of(t)
+	if forecast.Sky != nil {
+		view.Sky = skyAt(forecast.Sky, forecast.At(time.Now()))
+	}
+	return view
 }

@@ -9,15 +9,12 @@ import (
 	"baton/internal/model/orbit"
 )
 
-// detourLingers is how long after a link's return the mesh may still go round it.
-const detourLingers = 10 * time.Second
-
 // sky numbers planes and ground cores from 0 in the order of the overview's cores, as package orbit does.
 type sky struct {
-	Satellites []satellite     `json:"satellites"` // those that serve a cell; the busiest of each plane first
-	Planes     []plane         `json:"planes"`
-	Stations   []orbit.Station `json:"stations"`
-	Cells      []cell          `json:"cells"`
+	Satellites []satellite         `json:"satellites"` // those that serve a cell; the busiest of each plane first
+	Feeders    [][2]orbit.Position `json:"feeders"`    // from those satellites to stations
+	Stations   []orbit.Station     `json:"stations"`
+	Cells      []cell              `json:"cells"`
 }
 
 type satellite struct {
@@ -35,13 +32,6 @@ type handing struct {
 	OpensIn time.Duration   `json:"opens_in_ns"` // of the first to go; below zero once it has begun
 }
 
-type plane struct {
-	Feeder []orbit.Position `json:"feeder"` // its two ends, or none
-	// The orbit calls for a detour to the ground, and to these planes, or did a moment ago.
-	Unfed    bool  `json:"unfed"`
-	Unlinked []int `json:"unlinked"`
-}
-
 type cell struct {
 	orbit.Position
 	Name   string `json:"name"`
@@ -50,7 +40,7 @@ type cell struct {
 }
 
 func skyAt(model *orbit.Sky, at time.Duration) *sky {
-	s := &sky{Stations: model.Stations()}
+	s := &sky{Satellites: []satellite{}, Stations: model.Stations()}
 	satellites := map[orbit.Satellite]*satellite{}
 	for _, c := range model.Cells() {
 		serving := model.Passes(c.ID, at, at)
@@ -76,7 +66,10 @@ func skyAt(model *orbit.Sky, at time.Duration) *sky {
 		s.Satellites = append(s.Satellites, *sat)
 	}
 	for i := range model.Planes() {
-		s.Planes = append(s.Planes, planeAt(model, i, at))
+		feeder, fed := model.Feeder(i, at)
+		if fed && satellites[feeder.Satellite] != nil {
+			s.Feeders = append(s.Feeders, [2]orbit.Position{satellites[feeder.Satellite].Position, s.Stations[feeder.Station].Position})
+		}
 	}
 	return s
 }
@@ -88,20 +81,4 @@ func (s *satellite) hand(to orbit.Satellite, opensIn time.Duration) {
 	}
 	s.Handing[i].Cells++
 	s.Handing[i].OpensIn = min(s.Handing[i].OpensIn, opensIn)
-}
-
-func planeAt(model *orbit.Sky, n int, at time.Duration) plane {
-	// The statuses that this is compared with are read a little earlier or later.
-	from, to := max(at-detourLingers, 0), at+time.Second
-	p := plane{Unfed: len(model.PlaneOutages(n, from, to)) > 0}
-	feeder, fed := model.Feeder(n, at)
-	if fed {
-		p.Feeder = []orbit.Position{model.Under(feeder.Satellite, at), model.Stations()[feeder.Station].Position}
-	}
-	for other := range n {
-		if len(model.CrosslinkOutages(n, other, from, to)) > 0 {
-			p.Unlinked = append(p.Unlinked, other)
-		}
-	}
-	return p
 }

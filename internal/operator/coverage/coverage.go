@@ -1,5 +1,6 @@
 // Package coverage keeps a plane's coverage plan filled from the orbit model.
 // Each shard's leader works out its own moves, so that no other core is needed.
+// It also tells the detours that the orbit calls for from those that a fault does.
 package coverage
 
 import (
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -45,43 +45,33 @@ func Follow(ctx context.Context, node Node, log *slog.Logger) {
 type follower struct {
 	node     Node
 	topology *federation.Topology
-	sky      *orbit.Sky
-	planes   []session.CoreID
-	term     uint64
-	until    time.Duration // every move that opens before this has been announced in that term
+	Forecast
+	term  uint64
+	until time.Duration // every move that opens before this has been announced in that term
 }
 
 func (f *follower) announce(ctx context.Context, now time.Time) error {
 	if t := f.node.Topology(); t != f.topology {
-		sky, err := t.Sky()
-		*f = follower{node: f.node, topology: t, sky: sky}
-		if err != nil {
-			return err
-		}
-		for _, c := range t.Cores {
-			if c.Kind == federation.Plane {
-				f.planes = append(f.planes, c.ID)
-			}
-		}
+		*f = follower{node: f.node, topology: t, Forecast: Of(t)}
 	}
-	if f.sky == nil {
+	if f.Sky == nil {
 		return nil
 	}
 	status := f.node.Status()
-	plane := slices.Index(f.planes, status.Node.Core())
+	plane := slices.Index(f.Planes, status.Node.Core())
 	if plane < 0 || status.Leader != status.Node.Replica() {
 		return nil
 	}
 	ahead := time.Duration(float64(notice) / max(f.topology.Orbit.Speed, 1))
-	at := now.Sub(f.sky.Start())
+	at := now.Sub(f.Sky.Start())
 	from, to := max(at-ahead, 0), at+ahead // a new leader repeats those whose windows may still be open
 	if status.Term == f.term && f.until <= to {
 		from = max(from, f.until)
 	}
 	var moves []session.Move
-	for _, m := range f.sky.MovesFrom(plane, from, max(to, 0)) {
+	for _, m := range f.Sky.MovesFrom(plane, from, max(to, 0)) {
 		if m.Closes > at {
-			moves = append(moves, m.Plan(f.planes[m.To], f.sky.Start()))
+			moves = append(moves, m.Plan(f.Planes[m.To], f.Sky.Start()))
 		}
 	}
 	if len(moves) > 0 {

@@ -58,8 +58,8 @@ groups:
         annotations:
           summary: "{{ $labels.shard }} hears no gateway for some route, so its phones cannot reach that network. Run baton status for the name."
       - alert: BatonLongDetour
-        expr: max by (core, peer) (baton_link_detoured) == 1
-        for: 2h # longer than an orbit, in which a plane may see no station for a while
+        expr: max by (core, peer) (baton_link_detoured unless baton_link_detour_foreseen == 1) == 1
+        for: 2h # longer than an orbit, since a federation file without one cannot say when a plane sees no station
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.core }} has reached {{ $labels.peer }} only through another core for two hours. Check the direct link."
@@ -68,6 +68,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Phones in calls went unserved for over 300 ms on their way to {{ $labels.core }}."
+      - alert: BatonCallsSilent
+        expr: >-
+          max by (gateway) (baton_gateway_calls_silent) >= 0.2 * max by (gateway) (baton_gateway_calls_talking)
+          and max by (gateway) (baton_gateway_calls_silent) > 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} calls through {{ $labels.gateway }} are silent now."
+      - alert: BatonCallsDropping
+        expr: max by (gateway) (increase(baton_gateway_call_drops_total[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Calls through {{ $labels.gateway }} fell silent for over 300 ms in the last minute."
+      - alert: BatonVoiceFramesLost
+        expr: max by (gateway) (1 - rate(baton_gateway_frames_heard_total[1m]) / rate(baton_gateway_frames_sent_total[1m])) > 0.01
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of phones' voice frames do not reach {{ $labels.gateway }}. Check the radio links and the feeders."
       - alert: BatonVoiceGapHigh
         expr: histogram_quantile(0.99, sum by (core, le) (rate(baton_voice_gap_seconds_bucket[10m]))) > 0.05
         for: 10m

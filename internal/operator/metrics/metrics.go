@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/coverage"
 	"baton/internal/protocol/admin"
 )
 
@@ -59,7 +60,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.ground(status)
 	}
 	s.otherShards(status.Node)
-	s.links(status.Links)
+	s.links(coverage.Of(t).Marked(status.Node.Core(), status.Links))
+	s.calls(status.Calls)
 	s.voiceGap(status.GapBuckets)
 	counters := map[string]uint64{}
 	maps.Copy(counters, status.Counters)
@@ -146,6 +148,25 @@ func (s scrape) links(links []admin.Link) {
 		peer := s.coreName(link.Core)
 		s.gaugeBy("link_up", "1 if some path reaches the peer core.", "peer", peer, float64(count(link.Up)))
 		s.gaugeBy("link_detoured", "1 if the path to the peer core goes through another core.", "peer", peer, float64(count(link.Via != 0)))
+		s.gaugeBy("link_detour_foreseen", "1 if the orbit calls for that detour.", "peer", peer, float64(count(link.Foreseen)))
+	}
+}
+
+// calls passes on what the gateways hear, since they serve no metrics themselves.
+func (s scrape) calls(reports []admin.GatewayCalls) {
+	for _, r := range reports {
+		if r.Age >= admin.CallsFreshFor {
+			continue
+		}
+		gateway := s.topology.NodeName(r.Gateway)
+		counter := func(name, help string, value uint64) {
+			s.send(s.desc(name, help, "gateway"), prometheus.CounterValue, float64(value), gateway)
+		}
+		s.gaugeBy("gateway_calls_talking", "Phones whose voice reached the gateway in the last second.", "gateway", gateway, float64(r.Talking))
+		s.gaugeBy("gateway_calls_silent", "Phones unheard for over 300 ms while the far end talks on.", "gateway", gateway, float64(r.Silent))
+		counter("gateway_call_drops_total", "Silences of over 300 ms in a call, counted as they end.", r.Total.Drops)
+		counter("gateway_frames_sent_total", "Voice frames that phones sent, going by the numbers of those that arrived.", r.Total.Sent)
+		counter("gateway_frames_heard_total", "Voice frames that reached the gateway.", r.Total.Heard)
 	}
 }
 

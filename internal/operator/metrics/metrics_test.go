@@ -1,6 +1,8 @@
 package metrics_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +16,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/metrics"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 // groundNode is replica 1 of ground-1, with something to show in every field.
@@ -32,8 +35,12 @@ func (groundNode) Status() admin.NodeStatus {
 		Node: session.CoreID(1).Shard(0).Node(1), Leader: 1, ReplicasUp: []bool{true, true, false},
 		Warnings: []admin.Warning{{Code: "home_silent", Text: "one"}, {Code: "home_silent", Text: "another"}},
 		Serving:  25, Staged: 7, OutboxRecords: 3, LedgerRecords: 900, AddressesFree: 75, AddressesHeld: 25,
-		Leases:     []admin.Lease{{Home: session.CoreID(2).Shard(0), Left: 1500 * time.Millisecond}},
-		Links:      []admin.Link{{Core: 2, Up: true, Via: 3}},
+		Leases: []admin.Lease{{Home: session.CoreID(2).Shard(0), Left: 1500 * time.Millisecond}},
+		Links:  []admin.Link{{Core: 2, Up: true, Via: 3}},
+		Calls: []admin.GatewayCalls{
+			{Gateway: session.CoreID(2).Shard(0).Node(0), Calls: peer.Calls{Talking: 9, Silent: 2, Total: peer.Voice{Sent: 100, Heard: 90, Drops: 4}}},
+			{Gateway: session.CoreID(2).Shard(0).Node(1), Age: time.Minute},
+		},
 		Counters:   map[string]uint64{"activations": 12},
 		GapBuckets: []uint64{1, 4, 0, 0, 0, 0, 0, 2, 3},
 	}
@@ -67,6 +74,8 @@ func TestScrapeShowsTheStatus(t *testing.T) {
 		`baton_lease_recent{home="ground-2.0"} 0`,
 		`baton_link_detoured{peer="ground-2"} 1`,
 		`baton_activations_total{} 12`,
+		`baton_gateway_calls_silent{gateway="ground-2.0.0"} 2`,
+		`baton_gateway_call_drops_total{gateway="ground-2.0.0"} 4`,
 		`baton_knocks_total{} 5`,
 		`baton_calls_dropped_total{} 3`,
 		`baton_expected_shard{expected="ground-2.0"} 1`,
@@ -85,6 +94,39 @@ func TestAlertsUseOnlyMetricsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	checkNames(t, rules)
+}
+
+func TestTheDashboardsQueriesParseAndUseOnlyMetricsThatExist(t *testing.T) {
+	text, err := os.ReadFile("dashboard.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkNames(t, text)
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	if err := json.Unmarshal(text, &dashboard); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	rules := "groups:\n- name: dashboard\n  rules:\n"
+	for i, panel := range dashboard.Panels {
+		for j, target := range panel.Targets {
+			rules += fmt.Sprintf("  - {record: panel%d_%d, expr: %q}\n", i, j, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+		}
+	}
+	promtool := exec.Command("promtool", "check", "rules", "/dev/stdin")
+	promtool.Stdin = strings.NewReader(rules)
+	if out, err := promtool.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+func checkNames(t *testing.T, rules []byte) {
+	t.Helper()
 	text, names := scrape(t), regexp.MustCompile(`baton_\w+`).FindAllString(string(rules), -1)
 	if len(names) == 0 {
 		t.Fatal("the rules name no metric")
@@ -100,7 +142,7 @@ func TestPromtoolAcceptsTheMetricsAndTheAlertsFire(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed; Debian has it in the package prometheus")
 	}
-	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", "alerts.yaml"}, {"test", "rules", "testdata/alerts_test.yaml"}} {
+	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", "alerts.yaml"}, {"test", "rules", "testdata/alerts_test.yaml", "testdata/calls_test.yaml"}} {
 		promtool := exec.Command("promtool", args...)
 		promtool.Stdin = strings.NewReader(scrape(t))
 		if out, err := promtool.CombinedOutput(); err != nil {

@@ -62,6 +62,7 @@ type NodeStatus struct {
 	LedgerRecords      uint64 `json:"ledger_records"` // past the durable cursor
 	Anchored           int    `json:"anchored"`       // sessions, as an anchor
 
+	Calls    []GatewayCalls    `json:"calls,omitempty"` // at a ground core's first shard
 	Links    []Link            `json:"links"`
 	Counters map[string]uint64 `json:"counters"` // since the process started; names are fit for metrics
 	// GapBuckets counts activations of phones in calls by how long the phone
@@ -93,6 +94,8 @@ type Link struct {
 	Core session.CoreID `json:"core"`
 	Up   bool           `json:"up"`
 	Via  session.CoreID `json:"via"` // the first core of a detour, or zero if direct
+	// Foreseen says that the orbit calls for the detour. Only the federation's status has it, not a node's own.
+	Foreseen bool `json:"foreseen,omitempty"`
 }
 
 func (Announce) answer() (a Done)        { return a }

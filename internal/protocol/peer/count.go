@@ -39,9 +39,9 @@ func (e *Counts) Code(c *wire.Codec) {
 // FormatGateway is the first byte of a message between a gateway and a home.
 const FormatGateway = 0x41
 
-var gatewayMessages = wire.NewUnion(&Delivered{}, &Logged{}, &Poll{}, &Polled{})
+var gatewayMessages = wire.NewUnion(&Delivered{}, &Logged{}, &Poll{}, &Polled{}, &Calls{})
 
-// GatewayMessage encodes a Delivered, a Logged, a Poll or a Polled.
+// GatewayMessage encodes a Delivered, a Logged, a Poll, a Polled or a Calls.
 func GatewayMessage(m wire.Coder) []byte { return gatewayMessages.Append([]byte{FormatGateway}, m) }
 
 // ReadGatewayMessage is the inverse of GatewayMessage. It returns nil for anything else.

@@ -17,12 +17,32 @@ export function takeTokenFromAddress() {
   return true;
 }
 
-// call returns the answer, or throws an Error with the API's reason and the HTTP status.
-export async function call(method, path, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` };
+// openElsewhere goes to another node's console, under the same token.
+export const openElsewhere = (url) => location.assign(`${url}/#${new URLSearchParams({ token: sessionStorage.getItem(tokenKey) })}`);
+
+// The API's own reasons are written for programs, which can retry and read its description.
+const reasons = {
+  401: "That is not a valid token, or it has been revoked.",
+  403: "This token is not allowed to do that.",
+  404: "There is no such subscriber now.",
+  429: "The node is too busy. Try again in a moment.",
+  503: "The subscriber's home did not answer.",
+};
+
+const failure = (text, status) => Object.assign(new Error(text), { status, inDoubt: status === undefined || status >= 500 });
+
+// call returns the answer, or throws an Error with a reason for people, the HTTP status if there
+// was one, and whether a change may have been made all the same.
+export async function call(method, path, body, patienceMs = 15000) {
+  const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.getItem(tokenKey))}` };
   if (body) headers["Content-Type"] = "application/json";
-  const response = await fetch(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(15000) });
-  if (response.ok) return response.json();
+  let response;
+  try {
+    response = await fetch(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(patienceMs) });
+    if (response.ok) return await response.json();
+  } catch {
+    throw failure("The node that serves this page did not answer.");
+  }
   const problem = await response.json().catch(() => ({}));
-  throw Object.assign(new Error(problem.detail ?? `HTTP ${response.status}`), { status: response.status });
+  throw failure(reasons[response.status] ?? `The node refused: ${problem.detail ?? response.statusText}.`, response.status);
 }

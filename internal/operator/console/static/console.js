@@ -1,13 +1,17 @@
 // Signs in, then keeps the page up to date.
 
-import { call, dropToken, hasToken, setToken, takeTokenFromAddress } from "./api.js";
-import { byId } from "./dom.js";
+import { call, dropToken, hasToken, openElsewhere, setToken, takeTokenFromAddress } from "./api.js";
+import { byId, html } from "./dom.js";
 import { Fleet } from "./fleet.js";
 import { drawMap } from "./map.js";
 import { drawPanels, showHealth } from "./panels.js";
-import { refreshSubscriber, startSubscribers } from "./subscribers.js";
+import { refreshSubscribers, startSubscribers } from "./subscribers.js";
 
 const main = document.querySelector("main");
+const patienceMs = 4000; // a node answers within 1.5 s, whatever else is down
+const mostOthers = 8;
+
+let last; // the last overview, and when it was answered
 
 function signOut() {
   dropToken();
@@ -25,25 +29,39 @@ function askForToken(reason) {
 async function everySecond(step) {
   for (;;) {
     const rest = new Promise((resume) => setTimeout(resume, 1000));
-    if (!document.hidden) await step();
+    if (!document.hidden) await step().catch((error) => showHealth("bad", `The page has failed: ${error.message}`));
     await rest;
   }
 }
 
 async function refresh(fleet, who) {
   const at = performance.now() / 1000;
+  let overview, status;
   try {
-    const [overview, status] = await Promise.all([call("GET", "console/overview"), call("GET", "v1/status")]);
-    fleet.update(overview, status, at);
-    byId("who").textContent = `network ${overview.network} · ${who.name === who.role ? who.name : `${who.name} (${who.role})`}`;
-    main.classList.remove("stale");
-    drawMap(overview, fleet);
-    drawPanels(overview, fleet);
+    [overview, status] = await Promise.all(["console/overview", "v1/status"].map((path) => call("GET", path, undefined, patienceMs)));
   } catch (error) {
-    if (error.status === 401) return signOut();
-    main.classList.add("stale");
-    showHealth("bad", `No answer from this node: ${error.message}`);
+    return error.status === 401 ? signOut() : showStale(fleet, error);
   }
+  last = { overview, answered: new Date() };
+  fleet.update(overview, status, at);
+  byId("who").textContent = `network ${overview.network} · via ${overview.node} · ${who.name === who.role ? who.name : `${who.name} (${who.role})`}`;
+  byId("stale").hidden = true;
+  main.classList.remove("stale");
+  drawMap(overview, fleet);
+  drawPanels(overview, fleet);
+}
+
+// showStale says whose figures these are and how old, and offers the other nodes, those last known to be well first.
+function showStale(fleet, error) {
+  const node = last?.overview.node ?? location.host;
+  main.classList.add("stale");
+  showHealth("bad", error.status ? `${node}: ${error.message}` : `No answer from ${node}`);
+  if (!last || !byId("stale").hidden) return;
+  const doubtful = ({ name }) => fleet.silentShards.includes(name.replace(/\.\d+$/, "")) || fleet.troubles.some(({ text }) => text === `${name} is down`);
+  byId("stale-text").textContent = `These figures are from ${last.answered.toLocaleTimeString("en-GB")}. The page goes on trying ${node}.`;
+  byId("others").replaceChildren(...(last.overview.others ?? []).toSorted((a, b) => doubtful(a) - doubtful(b)).slice(0, mostOthers).map(({ name, url }) =>
+    Object.assign(html("button", {}, `Open ${name}`), { onclick: () => openElsewhere(url) })));
+  byId("stale").hidden = false;
 }
 
 async function start() {
@@ -52,17 +70,20 @@ async function start() {
   try {
     who = await call("GET", "v1/whoami");
   } catch (error) {
-    return askForToken(error.message);
+    if (error.status === 401 || error.status === 403) return askForToken(error.message);
+    showHealth("bad", `No answer from ${location.host}`);
+    return setTimeout(start, 1000);
   }
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = main.hidden = false;
   const fleet = new Fleet();
   startSubscribers(who.role);
   everySecond(() => refresh(fleet, who));
-  everySecond(refreshSubscriber);
+  everySecond(refreshSubscribers);
 }
 
 byId("sign-out").onclick = signOut;
+byId("token").addEventListener("input", () => (byId("sign-in-error").textContent = ""));
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   setToken(byId("token").value.trim());

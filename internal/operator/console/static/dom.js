@@ -26,6 +26,8 @@ export const count = (n) => Math.round(n).toLocaleString("en-US");
 // brief takes four characters at most, such as 2.5K.
 export const brief = (n) => n.toLocaleString("en-US", { notation: "compact" });
 
+export const percent = (share) => share.toLocaleString("en-US", { style: "percent", maximumSignificantDigits: 2 });
+
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
 export const sum = (items, value = (item) => item) => items.reduce((total, item) => total + value(item), 0);

@@ -1,46 +1,67 @@
-// Turns the shards' statuses into one view of each core. It touches no page.
+// Turns the shards' statuses into one view of each core, and of the calls. It touches no page.
 
-import { count, plural, sum } from "./dom.js";
+import { count, percent, plural, sum } from "./dom.js";
 
 export const historySeconds = 120;
+
+// Shares of frames lost, and of calls silent, that count as trouble. A call that is hung up is silent for a moment.
+const lossLevels = [["bad", 0.05], ["warn", 0.01]];
+const silentLevels = [["bad", 0.2], ["warn", 0.02]];
+
+const levelOf = (share, levels) => levels.find(([, least]) => share >= least)?.[0] ?? "";
 
 export class Fleet {
   cores = [];
   sites = [];
-  siteTroubles = [];
-  history = []; // of {at, seconds, rate}: handovers per second in the seconds before at
+  silentShards = []; // by name
+  calls;
+  troubles = [];
+  history = []; // of {at, seconds, rate, dropped}: handovers per second in the seconds before at, and those that dropped a call
   #last = new Map(); // shard name → its leader's last status, and when it came
   #lastAt = null;
-  #foreseen; // whether the orbit calls for a detour between two cores
 
   update(overview, status, at) {
     const byCore = Map.groupBy(status.shards, (shard) => shard.core);
+    const led = status.shards.filter((shard) => shard.leader);
+    this.silentShards = status.shards.filter((shard) => !shard.leader).map((shard) => shard.name);
+    this.cores = overview.cores.filter((core) => core.kind !== "gateway").map((core) => this.#view(core, byCore.get(core.name) ?? [], at));
     const names = new Map(overview.cores.map((core) => [core.id, core.name]));
-    this.#foreseen = foreseenDetours(overview);
-    this.cores = overview.cores
-      .filter((core) => core.kind !== "gateway")
-      .map((core) => this.#view(core, byCore.get(core.name) ?? [], names, at));
+    const gone = new Set(this.cores.filter((core) => core.gone).map((core) => core.id));
+    for (const core of this.cores) {
+      // That a core which answers nobody cannot be reached is its own trouble, not its neighbours'.
+      core.troubles.push(...linkTroubles(core.name, core.links.filter((link) => !gone.has(link.core)), names));
+      core.level = worstLevel(core.troubles);
+    }
+    if (this.#lastAt !== null) {
+      const dropped = sum(led, (shard) => this.#growth(shard, (leader) => leader.gap_buckets?.[overview.gap_bounds_ns.length]));
+      this.history.push({ at, seconds: at - this.#lastAt, rate: sum(this.cores, (core) => core.arriving), dropped });
+    }
+    for (const { name, leader } of led) this.#last.set(name, { leader, at });
+    this.history = this.history.filter((sample) => sample.at > at - historySeconds);
+    this.#lastAt = at;
+    this.calls = callsOf(led, overview, sum(this.history.filter((sample) => sample.at > at - 60), (sample) => sample.dropped));
     this.sites = status.sites;
-    this.siteTroubles = [
+    const sites = [
       ...status.sites.filter((site) => site.lost).map((site) => ({ level: "bad", text: `${site.name} is lost` })),
       ...(status.risks ?? []).map((risk) => ({ level: "warn", text: risk.text })),
     ];
-    for (const { name, leader } of status.shards) if (leader) this.#last.set(name, { leader, at });
-    if (this.#lastAt !== null) this.history.push({ at, seconds: at - this.#lastAt, rate: sum(this.cores, (core) => core.arriving) });
-    this.history = this.history.filter((sample) => sample.at > at - historySeconds);
-    this.#lastAt = at;
+    this.troubles = [...callTroubles(this.calls), ...sites, ...worstFirst(this.cores).flatMap((core) => core.troubles)];
   }
 
-  #view(core, shards, names, at) {
+  #view(core, shards, at) {
     const led = shards.filter((shard) => shard.leader);
     const leaders = led.map((shard) => shard.leader);
     const total = (field) => sum(leaders, (leader) => leader[field]);
     const leases = leaders.flatMap((leader) => leader.leases ?? []);
-    const view = {
+    const heard = leaders.flatMap((leader) => leader.replicas_up ?? []);
+    const rate = (counter) => sum(led, (shard) => this.#growth(shard, (leader) => leader.counters?.[counter]) / (at - (this.#last.get(shard.name)?.at ?? -1)));
+    return {
       ...core,
       silent: led.length < core.replicas.length,
+      gone: led.length === 0,
       nodes: sum(core.replicas),
-      nodesUp: leaders.flatMap((leader) => leader.replicas_up ?? []).filter(Boolean).length,
+      nodesUp: heard.filter(Boolean).length,
+      nodesUnknown: sum(core.replicas) - heard.length, // only a leader says which nodes are up
       serving: total("serving"),
       staged: total("staged"),
       subscribers: total("subscribers"),
@@ -48,44 +69,55 @@ export class Fleet {
       ledger: total("ledger_records"),
       leaseNs: Math.min(...leases.map((lease) => lease.left_ns)),
       gaps: leaders.map((leader) => leader.gap_buckets ?? []),
-      // A detour is a fault only if the orbit does not call for it.
-      links: leaders.flatMap((leader) => leader.links ?? []).map((link) => ({
-        ...link,
-        detoured: link.up && link.via > 0 && !this.#foreseen(core.id, link.core),
-      })),
-      arriving: sum(led, (shard) => this.#rate(shard, "activations", at)),
-      leaving: sum(led, (shard) => this.#rate(shard, "releases", at)),
+      links: leaders.flatMap((leader) => leader.links ?? []).map((link) => ({ ...link, detoured: link.up && link.via > 0 && !link.foreseen })),
+      arriving: rate("activations"),
+      leaving: rate("releases"),
+      troubles: shards.flatMap(shardTroubles),
     };
-    view.troubles = [...shards.flatMap(shardTroubles), ...linkTroubles(view, names)];
-    view.level = worstLevel(view.troubles);
-    return view;
   }
 
-  // Counters belong to a process, so there is no rate across a change of leader.
-  #rate({ name, leader }, counter, at) {
-    const last = this.#last.get(name);
-    if (last?.leader.node !== leader.node) return 0;
-    return Math.max((leader.counters?.[counter] ?? 0) - (last.leader.counters?.[counter] ?? 0), 0) / (at - last.at);
+  // Counters belong to a process, so there is no growth across a change of leader.
+  #growth({ name, leader }, counter) {
+    const last = this.#last.get(name)?.leader;
+    return last?.node === leader.node ? Math.max((counter(leader) ?? 0) - (counter(last) ?? 0), 0) : 0;
   }
 }
 
-function foreseenDetours({ cores, sky }) {
-  const planes = new Map(cores.filter((core) => core.kind === "plane").map((core, i) => [core.id, i]));
-  return (...ends) => {
-    if (!sky) return false;
-    const [later, earlier] = ends.filter((id) => planes.has(id)).map((id) => planes.get(id)).sort((a, b) => b - a);
-    if (later === undefined) return false;
-    return earlier === undefined ? sky.planes[later].unfed : (sky.planes[later].unlinked ?? []).includes(earlier);
+// callsOf adds up the gateways' latest reports, of which each ground core has a copy.
+function callsOf(led, overview, droppedInHandovers) {
+  const reports = led.flatMap((shard) => shard.leader.calls ?? []).toSorted((a, b) => b.age_ns - a.age_ns);
+  const latest = [...new Map(reports.map((report) => [report.gateway, report])).values()];
+  const fresh = latest.filter((report) => report.age_ns < overview.calls_fresh_ns);
+  const [talking, silent] = [sum(fresh, (r) => r.talking), sum(fresh, (r) => r.silent)];
+  const sent = sum(fresh, (r) => r.lately.sent);
+  const lost = Math.max(sent - sum(fresh, (r) => r.lately.heard), 0);
+  return {
+    talking, silent, sent, lost,
+    unheard: sum(latest, (r) => (fresh.includes(r) ? 0 : r.talking + r.silent)), // calls of gateways that have stopped reporting
+    // Gateways hear nothing of calls between phones. Handovers that drop those are counted by the cores.
+    drops: Math.max(sum(fresh, (r) => r.lately.drops), droppedInHandovers),
+    lossLevel: levelOf(lost / sent, lossLevels),
+    silentLevel: levelOf(silent / Math.max(talking, silent), silentLevels),
   };
 }
+
+const callTroubles = ({ silent, silentLevel, drops, lost, sent, lossLevel }) => [
+  silentLevel && { level: silentLevel, text: `${plural(silent, "call")} silent now` },
+  drops > 0 && { level: "bad", text: `${plural(drops, "drop")} of a call in the last minute` },
+  lossLevel && { level: lossLevel, text: `${percent(lost / sent)} of voice frames lost in the last 10 s` },
+].filter(Boolean);
 
 // known shows a total of a core, unless a silent shard leaves it in doubt.
 export const known = (core, field, figure = count) => (core.silent ? "?" : figure(core[field]));
 
 export const worstLevel = (troubles) => ["bad", "warn"].find((level) => troubles.some((t) => t.level === level)) ?? "good";
 
-function shardTroubles({ name, leader, error }) {
-  if (!leader) return [{ level: "bad", text: `${name}: ${error}` }];
+const rank = (core) => (core.silent ? -1 : ["bad", "warn", "good"].indexOf(core.level));
+
+export const worstFirst = (cores) => cores.toSorted((a, b) => rank(a) - rank(b));
+
+function shardTroubles({ name, leader }) {
+  if (!leader) return [{ level: "bad", text: `${name} does not answer: most of its nodes are down, or it is cut off` }];
   const troubles = (leader.warnings ?? []).map((warning) => ({ level: "warn", text: `${name}: ${warning.text}` }));
   (leader.replicas_up ?? []).forEach((up, replica) => {
     if (!up) troubles.push({ level: "warn", text: `${name}.${replica} is down` });
@@ -94,12 +126,12 @@ function shardTroubles({ name, leader, error }) {
   return troubles;
 }
 
-function linkTroubles(core, names) {
-  const peers = (wanted) => [...new Set(core.links.filter(wanted).map((link) => names.get(link.core)))].join(", ");
+function linkTroubles(name, links, names) {
+  const peers = (wanted) => [...new Set(links.filter(wanted).map((link) => names.get(link.core)))].join(", ");
   const cut = peers((link) => !link.up);
   const detoured = peers((link) => link.detoured);
   return [
-    cut && { level: "bad", text: `${core.name} has no path to ${cut}` },
-    detoured && { level: "warn", text: `${core.name} reaches ${detoured} by a detour` },
+    cut && { level: "bad", text: `${name} has no path to ${cut}` },
+    detoured && { level: "warn", text: `${name} reaches ${detoured} by a detour` },
   ].filter(Boolean);
 }

@@ -1,14 +1,14 @@
 // The figures around the map: tiles, troubles, the two charts and the tables of cores and sites.
 
-import { byId, count, draw, html, label, plural, sum, svg } from "./dom.js";
-import { historySeconds, known, worstLevel } from "./fleet.js";
+import { byId, count, draw, html, label, percent, plural, sum, svg } from "./dom.js";
+import { historySeconds, known, worstFirst, worstLevel } from "./fleet.js";
 
 const chartHeight = 130;
 const baseline = chartHeight - 20;
 
 export function drawPanels(overview, fleet) {
   const gaps = gapBuckets(overview, fleet.cores);
-  drawTroubles([...fleet.siteTroubles, ...fleet.cores.flatMap((core) => core.troubles)]);
+  drawTroubles(fleet.troubles);
   drawTiles(overview, fleet, gaps);
   drawStorms(fleet.history);
   drawGaps(gaps);
@@ -22,8 +22,8 @@ export function showHealth(level, text) {
 
 function drawTroubles(troubles) {
   showHealth(worstLevel(troubles), troubles.length ? plural(troubles.length, "problem") : "All well");
-  const worstFirst = troubles.toSorted((a, b) => a.level.localeCompare(b.level));
-  byId("troubles").replaceChildren(...worstFirst.map(({ level, text }) => html("li", { class: level }, text)));
+  const sorted = troubles.toSorted((a, b) => a.level.localeCompare(b.level));
+  byId("troubles").replaceChildren(...sorted.map(({ level, text }) => html("li", { class: level }, text)));
 }
 
 function gapBuckets(overview, cores) {
@@ -45,20 +45,32 @@ const leaseText = (ns) => (ns === Infinity ? "–" : ns === 0 ? "ended" : `${Mat
 
 const leaseLevel = (ns, overview) => (ns === 0 ? "bad" : ns < overview.lease_ns / 2 ? "warn" : "");
 
-function drawTiles(overview, { cores, history }, gaps) {
+function drawTiles(overview, { cores, calls, history, silentShards }, gaps) {
   const total = (field) => sum(cores, (core) => core[field]);
   const tile = (name, value, note, level = "") =>
     html("div", { class: "card" }, html("span", { class: "muted" }, name), html("strong", { class: level }, value), html("small", {}, note));
+  // A total over the shards says so when it lacks some.
+  const missing = silentShards.length === 1 ? silentShards[0] : plural(silentShards.length, "shard");
+  const totalTile = (name, value, note, level) =>
+    silentShards.length ? tile(name, `≥ ${value}`, `no word from ${missing}`, "warn") : tile(name, value, note, level);
   const rate = history.at(-1)?.rate ?? 0;
   const [median, tail] = [quantile(gaps, 0.5), quantile(gaps, 0.999)];
   const leaseNs = Math.min(...cores.map((core) => core.leaseNs));
+  const callsKnown = cores.some((core) => core.kind === "ground" && !core.silent);
+  const callTile = (name, ...rest) => (callsKnown ? tile(name, ...rest) : tile(name, "?", "no ground core answers", "warn"));
+  const [up, unknown] = [total("nodesUp"), total("nodesUnknown")];
   byId("tiles").replaceChildren(
-    tile("Sessions", count(total("serving")), `of ${plural(total("subscribers"), "subscriber")}`),
-    tile("Handovers", `${count(Math.ceil(rate))} /s`, `${count(total("staged"))} staged ahead`, rate > 0 ? "storm" : ""),
-    tile("Voice gap, median", median?.name ?? "–", tail ? `p99.9 ${tail.name}` : "no call has moved yet", median?.level),
-    tile("Nodes up", `${total("nodesUp")} of ${total("nodes")}`, `in ${plural(cores.length, "core")}`, total("nodesUp") < total("nodes") ? "warn" : ""),
-    tile("Shortest lease", leaseText(leaseNs), `of ${leaseText(overview.lease_ns)}`, leaseLevel(leaseNs, overview)),
-    tile("Billing backlog", count(total("outbox") + total("ledger")), `${count(total("outbox"))} on their way home`),
+    totalTile("Sessions", count(total("serving")), `of ${plural(total("subscribers"), "subscriber")}`),
+    calls.unheard
+      ? callTile("Calls", `≥ ${count(calls.talking)}`, `no word of ${count(calls.unheard)} more`, "warn")
+      : callTile("Calls", count(calls.talking), `${count(calls.silent)} silent now`, calls.silentLevel),
+    callTile("Drops", count(calls.drops), "in the last minute", calls.drops ? "bad" : ""),
+    callTile("Frames lost", calls.sent ? percent(calls.lost / calls.sent) : "–", "in the last 10 s", calls.lossLevel),
+    totalTile("Handovers", `${count(Math.ceil(rate))} /s`, `${count(total("staged"))} staged ahead`, rate > 0 ? "storm" : ""),
+    tile("Handover gap", median?.name ?? "–", silentShards.length ? `no word from ${missing}` : tail ? `p99.9 ${tail.name}` : "no call has moved", tail?.level === "good" ? "" : tail?.level),
+    tile("Nodes up", `${unknown ? "≥ " : ""}${count(up)}`, `of ${count(total("nodes"))}${unknown ? `; ${count(unknown)} unknown` : ""}`, up < total("nodes") ? "warn" : ""),
+    tile("Shortest lease", leaseText(leaseNs), silentShards.length ? `no word from ${missing}` : `of ${leaseText(overview.lease_ns)}`, leaseLevel(leaseNs, overview)),
+    totalTile("Billing backlog", count(total("outbox") + total("ledger")), `${count(total("outbox"))} on their way home`),
   );
 }
 
@@ -113,15 +125,14 @@ function drawSites(sites) {
 }
 
 function drawCores(overview, cores) {
-  const rank = (core) => ["bad", "warn", "good"].indexOf(core.level);
   const max = overview.lease_ns;
-  byId("cores").replaceChildren(...cores.toSorted((a, b) => rank(a) - rank(b)).map((core) => html("tr", {},
+  byId("cores").replaceChildren(...worstFirst(cores).map((core) => html("tr", {},
     cell("", html("span", { class: core.level }, "● "), core.name),
-    cell(core.nodesUp < core.nodes ? "warn" : "", `${core.nodesUp} of ${core.nodes}`),
+    cell(core.nodesUp < core.nodes ? "warn" : "", core.silent ? `? of ${core.nodes}` : `${core.nodesUp} of ${core.nodes}`),
     cell("", known(core, "serving")),
     cell("", known(core, "staged")),
     cell(leaseLevel(core.leaseNs, overview),
-      core.leaseNs === Infinity ? null : html("meter", { value: core.leaseNs, max, low: max / 4, high: max / 2, optimum: max }), leaseText(core.leaseNs)),
+      core.leaseNs === Infinity ? null : html("meter", { value: core.leaseNs, max, low: max / 4, high: max / 2, optimum: max }), core.gone ? "?" : leaseText(core.leaseNs)),
     cell("", known(core, "outbox")),
     cell("", core.kind === "ground" ? known(core, "ledger") : "–"))));
 }

@@ -3,7 +3,7 @@
 import { html, plural, svg } from "./dom.js";
 
 const mostHeight = 440;
-const mostComing = 8;
+const mostComing = 4; // beside those that have begun
 const radians = Math.PI / 180;
 
 // projection is equirectangular, and shows the part of the world that has cells.
@@ -59,9 +59,7 @@ export function skyShapes(sky, { scale, place, beside }, width, grounds, places)
     const kind = cell.served ? (cell.moving ? "storm" : "") : "bad";
     return svg("circle", { class: `cell ${kind}`, cx: x, cy: y, r: Math.max(scale / 3, 1) }, svg("title", {}, cell.served ? cell.name : `${cell.name}: no satellite serves it`));
   });
-  // A plane may reach its station through a satellite that serves no cell, and so is not drawn.
-  const drawn = (end) => sky.satellites.some((satellite) => satellite.lat_deg === end.lat_deg && satellite.lon_deg === end.lon_deg);
-  const feeders = sky.planes.filter(({ feeder }) => feeder && drawn(feeder[0])).map(({ feeder }) => line(place(feeder[0]), beside(place(feeder[0]), feeder[1]), ""));
+  const feeders = (sky.feeders ?? []).map(([from, to]) => line(place(from), beside(place(from), to), ""));
   const stations = sky.stations.flatMap((station) => {
     const at = place(station);
     const core = grounds[station.ground];
@@ -81,10 +79,9 @@ export function skyShapes(sky, { scale, place, beside }, width, grounds, places)
 export function comingMoves(sky, planes) {
   const all = sky.satellites.flatMap((from) => (from.handing ?? []).map((handing) => ({ from, ...handing })));
   const pairs = [...Map.groupBy(all.toSorted((a, b) => a.opens_in_ns - b.opens_in_ns), ({ from, to }) => `${from.plane} ${to.plane}`).values()];
-  const items = pairs.slice(0, mostComing).map(([first, ...rest]) => {
+  return pairs.slice(0, pairs.filter(([first]) => begun(first)).length + mostComing).map(([first, ...rest]) => {
     const cells = plural(rest.reduce((n, handing) => n + handing.cells, first.cells), "cell");
     const when = begun(first) ? "now" : `in ${Math.ceil(first.opens_in_ns / 1e9)} s`;
     return html("li", { class: begun(first) ? "storm" : "" }, `${planes[first.from.plane].name} → ${planes[first.to.plane].name} `, html("small", {}, `${cells}, ${when}`));
   });
-  return pairs.length > mostComing ? [...items, html("li", { class: "muted" }, `and ${pairs.length - mostComing} more`)] : items;
 }

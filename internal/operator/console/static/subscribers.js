@@ -9,6 +9,8 @@ let mayChange = false;
 let shown = null; // the subscriber whose facts are on the page
 let typing; // the timer of the next search
 let searches = 0; // an answer to any search but the latest is dropped
+let searchFailed = false;
+let failedChange = null; // the last change, if it failed: {version, inDoubt}
 let changing = false; // a change is on its way, and no other may start
 // A top-up keeps its key until it is answered, so that trying again cannot add twice.
 const unansweredTopUps = new Map();
@@ -40,15 +42,17 @@ export function startSubscribers(role) {
 function forgetSearch() {
   clearTimeout(typing);
   searches++;
+  searchFailed = false;
   shown = null;
   byId("subscriber").hidden = true;
   byId("found").replaceChildren();
+  byId("found-at").textContent = "";
 }
 
 async function search() {
   forgetSearch();
   const mine = searches;
-  const prefix = byId("search").value.replace(/^\+|[\s-]/g, "");
+  const prefix = byId("search").value.normalize("NFKC").replace(/[\s().\p{Pd}\p{Cf}]/gu, "").replace(/^\+/, "");
   const note = (text) => (byId("search-note").textContent = text);
   if (/\D/.test(prefix)) return note("An IMSI or a phone number has digits only.");
   note("Searching…");
@@ -62,13 +66,16 @@ async function search() {
       found.push(...(page.subscribers ?? []));
       silent.push(...(page.unreachable ?? []));
       byId("found").replaceChildren(...found.map(row));
+      byId("found-at").textContent = `listed at ${new Date().toLocaleTimeString("en-GB")}; choose one to follow it`;
       cursor = page.next;
     } while (cursor && found.length < mostFound);
     if (silent.length) return note(`${silent.join(", ")} did not answer, so there may be other matches.`);
     note(cursor ? `The first ${found.length}. Type more digits to narrow the search.` : found.length ? "" : "No subscriber matches.");
     if (found.length === 1) select(found[0]);
   } catch (error) {
-    if (mine === searches) note(`The search failed: ${error.message}`);
+    if (mine !== searches) return;
+    searchFailed = true;
+    note(`${error.status === 503 ? "A home did not answer, so some subscribers may be missing." : error.message} The page will try again.`);
   }
 }
 
@@ -85,16 +92,21 @@ function row(subscriber) {
   return html("tr", { "data-imsi": subscriber.imsi }, ...cells.map((content) => html("td", {}, content)));
 }
 
+const clearOutcome = () => report("muted", mayChange ? "" : "This token can only look.");
+
 function select(subscriber) {
-  report("muted", mayChange ? "" : "This token can only look.");
+  failedChange = null;
+  byId("out-of-date").textContent = "";
+  clearOutcome();
   show(subscriber);
 }
 
 function show(subscriber) {
   shown = subscriber;
-  const { imsi, plan, home, barred, prepaid, balance_bytes, session } = subscriber;
+  const { imsi, msisdn, plan, home, barred, prepaid, balance_bytes, session } = subscriber;
   const facts = [
     ["IMSI", `${imsi} · `, state(subscriber)],
+    ["Number", msisdn ? `+${msisdn}` : "none"],
     ["Plan", `${plan} · home ${home}`],
     ["Balance", prepaid ? `${(balance_bytes / 1e6).toLocaleString("en-US", { maximumFractionDigits: 3 })} MB` : "postpaid"],
     session && ["Session", `${session.address} · epoch ${count(session.epoch)}${session.target ? ` · staged on ${session.target}` : ""}`],
@@ -110,15 +122,21 @@ function show(subscriber) {
 
 const report = (level, text) => Object.assign(byId("outcome"), { className: level, textContent: text });
 
-// refreshSubscriber reads the shown subscriber again.
-export async function refreshSubscriber() {
+// refreshSubscribers reads the shown subscriber again, or else repeats a search that failed.
+export const refreshSubscribers = () => (searchFailed && !shown ? search() : refreshSubscriber());
+
+async function refreshSubscriber() {
   if (!shown) return;
   const { imsi } = shown;
   try {
     const fresh = await call("GET", `v1/subscribers/${imsi}`);
-    if (shown?.imsi === imsi && fresh.version >= shown.version) show(fresh);
+    if (shown?.imsi !== imsi) return;
+    byId("out-of-date").textContent = "";
+    if (fresh.version >= shown.version) show(fresh);
+    if (failedChange?.inDoubt) report("muted", "The home did not answer that change, but answers now. If it is not shown above, it is safe to repeat.");
+    else if (failedChange && fresh.version > failedChange.version) clearOutcome();
   } catch (error) {
-    if (shown?.imsi === imsi) report("bad", error.message);
+    if (shown?.imsi === imsi) byId("out-of-date").textContent = `${error.message} This may be out of date.`;
   }
 }
 
@@ -129,7 +147,8 @@ async function change(action, body, done) {
     return false;
   }
   changing = true;
-  const { imsi } = shown;
+  failedChange = null;
+  const { imsi, version } = shown;
   // The page may have moved on to somebody else by the time of the answer.
   const tell = (level, text) => (shown?.imsi === imsi ? report(level, text) : (byId("elsewhere").textContent = `${imsi}: ${text}`));
   byId("elsewhere").textContent = "";
@@ -140,7 +159,8 @@ async function change(action, body, done) {
     tell("good", done);
     return true;
   } catch (error) {
-    tell("bad", error.message);
+    tell("bad", error.inDoubt ? `${error.message} The change may have been made. It is safe to repeat.` : error.message);
+    if (shown?.imsi === imsi) failedChange = { version, inDoubt: error.inDoubt };
     return false;
   } finally {
     changing = false;

@@ -99,7 +99,11 @@ func summarize(dir string, shareEvents uint64) (*Summary, error) {
 		return nil, err
 	}
 	for _, f := range w.faults {
-		all.Marks = append(all.Marks, Mark{string(f.Kind), f.Text, seconds(f.From), seconds(f.Until)})
+		kind := string(f.Kind)
+		if f.Foreseen {
+			kind = SkyCut
+		}
+		all.Marks = append(all.Marks, Mark{kind, f.Text, seconds(f.From), seconds(f.Until)})
 	}
 	err = history.ReadSamples(dir, func(s *history.Sample) error {
 		all.Samples = append(all.Samples, Sample{AtS: seconds(s.At - run.Start), RSSBytes: s.RSSBytes, DiskBytes: s.DiskBytes})

@@ -205,9 +205,12 @@ type Step struct {
 	WorstSilenceMs float64 `json:"worst_silence_ms"` // of any call; zero unless a frame was over 20 ms late or near a handover
 }
 
+// SkyCut is the kind of a Mark for a cut that the orbit calls for.
+const SkyCut = "sky cut"
+
 // Mark is a fault, a move or an operator's action.
 type Mark struct {
-	Kind   string  `json:"kind"` // the scenario's name for the action
+	Kind   string  `json:"kind"` // the scenario's name for the action, or SkyCut
 	Text   string  `json:"text"`
 	FromS  float64 `json:"from_s"`
 	UntilS float64 `json:"until_s"`

@@ -44,7 +44,7 @@ func (l *life) judgeVoice() []period {
 	longest := make([]time.Duration, len(dials))
 	for _, s := range silences {
 		next, _ := slices.BinarySearch(dials, s.From+1)
-		call, step := max(next-1, 0), l.out.step(s.From)
+		call, step := max(next-1, 0), l.out.step(s.From.Add(history.FrameSpacing)) // when the first frame was missed
 		longest[call] = max(longest[call], s.length())
 		step.WorstSilenceMs = max(step.WorstSilenceMs, milliseconds(s.length()))
 	}
@@ -108,13 +108,13 @@ func (l *life) measureGaps(silences []period, live periods) {
 			continue
 		}
 		from, until := t.From.Add(-history.WatchMargin), t.Until.Add(history.WatchMargin)
-		var longest time.Duration
+		longest, began := time.Duration(0), t.From
 		for _, s := range silences {
-			if s.From < until && from < s.Until {
-				longest = max(longest, s.length())
+			if s.From < until && from < s.Until && s.length() > longest {
+				longest, began = s.length(), s.From.Add(history.FrameSpacing)
 			}
 		}
-		gap, step := max(longest-history.FrameSpacing, 0), l.out.step(t.From)
+		gap, step := max(longest-history.FrameSpacing, 0), l.out.step(began)
 		l.figures().Gap.Add(gap)
 		step.WorstGapMs = max(step.WorstGapMs, milliseconds(gap))
 	}

@@ -19,8 +19,8 @@ const File = "report.html"
 var source string
 
 var layout = template.Must(template.New(File).Funcs(template.FuncMap{
-	"count":     thousands,
-	"figure":    figure,
+	"count":        thousands,
+	"marksThatAre": marksThatAre, "figure": figure,
 	"mebibytes": mebibytes,
 }).Parse(source))
 

@@ -79,7 +79,25 @@ func TestALongRunKeepsItsWorstMoment(t *testing.T) {
 	r.RunForS, r.Timeline.Steps = 1800, make([]check.Step, 1800)
 	r.Timeline.Steps[1204].WorstGapMs, r.Timeline.Steps[1205].WorstGapMs = 450, 12
 	b := open(t, r)
-	b.Shows("#timeline svg", "450 ms of gap at 1,200 s")
+	b.Shows("#timeline svg", "450 ms of gap at 1,204 s")
+}
+
+func TestHarmIsDrawnAfterItsCauseAndFaultsStandApart(t *testing.T) {
+	r := stormReport()
+	r.RunForS, r.Timeline.StepS, r.Timeline.Steps = 120, 0.1, make([]check.Step, 1200)
+	r.Timeline.Steps[647].WorstSilenceMs = 900
+	r.Timeline.Marks = []check.Mark{{Kind: "kill", Text: "kill plane-1", FromS: 64.75, UntilS: 70}}
+	for i := range 100 {
+		r.Timeline.Marks = append(r.Timeline.Marks, check.Mark{Kind: []string{"move", check.SkyCut}[i%2], Text: "routine", FromS: float64(i), UntilS: float64(i + 5)})
+	}
+	b := open(t, r)
+	left := `(text => [...document.querySelectorAll("#timeline rect")].find(r => r.textContent.startsWith(text)).getBBox().x)`
+	b.Until(`(d => d >= 0 && d < 2)(`+left+`("900 ms") - `+left+`("kill plane-1"))`, "true")
+	b.Shows("#faults td", "kill plane-1")
+	b.Has("#faults tr", 2)
+	b.Click("#events summary")
+	b.Shows("#events td", "routine")
+	b.CheckClean()
 }
 
 func TestAnEmptyRunHasAPage(t *testing.T) {

@@ -16,40 +16,73 @@ const (
 
 // markColours holds the kinds of mark that are not faults.
 var markColours = map[string]string{
-	"move": blue, "attach": green, "detach": green, "revoke": purple, "replan": purple, "credit": purple,
+	"move": blue, check.SkyCut: muted, "attach": green, "detach": green, "revoke": purple, "replan": purple, "credit": purple,
 }
 
 func clockAxis(r *check.Report) axis {
 	return axis{high: max(r.RunForS, r.Timeline.StepS*float64(len(r.Timeline.Steps)), 1), from: 84, to: chartWidth - 24}
 }
 
-// columns joins steps until each is wide enough to see. It keeps the worst of each.
-func columns(t check.Timeline) (steps []check.Step, stepS float64) {
-	n := max((len(t.Steps)+mostColumns-1)/mostColumns, 1)
-	for run := range slices.Chunk(t.Steps, n) {
-		var joined check.Step
-		for _, step := range run {
-			joined.Handovers += step.Handovers
-			joined.WorstGapMs = max(joined.WorstGapMs, step.WorstGapMs)
-			joined.WorstSilenceMs = max(joined.WorstSilenceMs, step.WorstSilenceMs)
-		}
-		steps = append(steps, joined)
+// isFault reports whether a kind of mark is something going wrong.
+func isFault(kind string) bool { return markColours[kind] == "" }
+
+// marksThatAre returns the marks that are faults, or else the others.
+func marksThatAre(faults bool, marks []check.Mark) []check.Mark {
+	return slices.DeleteFunc(slices.Clone(marks), func(m check.Mark) bool { return isFault(m.Kind) != faults })
+}
+
+// peak is the worst of something in a column, and when it began. Drawn from the
+// start of its column, or even of its step, harm would come before its cause.
+type peak struct{ ms, atS float64 }
+
+func (p *peak) note(ms, atS float64) {
+	if ms > p.ms {
+		*p = peak{ms, atS}
 	}
-	return steps, float64(n) * t.StepS
+}
+
+// column is as many steps as it takes to be wide enough to see.
+type column struct {
+	handovers    uint64
+	gap, silence peak
+}
+
+func columns(t check.Timeline) (all []column, widthS float64) {
+	n := max((len(t.Steps)+mostColumns-1)/mostColumns, 1)
+	all = make([]column, (len(t.Steps)+n-1)/n)
+	struckS := map[int]float64{} // by step: when its last fault struck
+	for _, fault := range marksThatAre(true, t.Marks) {
+		i := int(fault.FromS / t.StepS)
+		struckS[i] = max(struckS[i], fault.FromS)
+	}
+	for i, step := range t.Steps {
+		c, atS := &all[i/n], max(float64(i)*t.StepS, struckS[i])
+		c.handovers += step.Handovers
+		c.gap.note(step.WorstGapMs, atS)
+		c.silence.note(step.WorstSilenceMs, atS)
+	}
+	return all, float64(n) * t.StepS
+}
+
+// lanes lists the kinds of mark, with the faults last, next to the harm that they do.
+func lanes(marks []check.Mark) []string {
+	kinds := map[bool][]string{}
+	for _, mark := range marks {
+		fault := isFault(mark.Kind)
+		if !slices.Contains(kinds[fault], mark.Kind) {
+			kinds[fault] = append(kinds[fault], mark.Kind)
+		}
+	}
+	return append(kinds[false], kinds[true]...)
 }
 
 // timeline draws, on one clock, a lane for each kind of event, what calls heard, and the handovers.
 func timeline(r *check.Report) string {
-	var kinds []string
-	for _, mark := range r.Timeline.Marks {
-		if !slices.Contains(kinds, mark.Kind) {
-			kinds = append(kinds, mark.Kind)
-		}
-	}
+	kinds := lanes(r.Timeline.Marks)
 	worst, busiest := float64(droppedMs), 1.0
 	steps, stepS := columns(r.Timeline)
 	for _, step := range steps {
-		worst, busiest = max(worst, step.WorstGapMs, step.WorstSilenceMs), max(busiest, float64(step.Handovers)/stepS)
+		worst, busiest = max(worst, step.gap.ms, step.silence.ms), max(busiest, float64(step.handovers)/stepS)
 	}
 	top := 44 + laneHeight*float64(len(kinds))
 	x := clockAxis(r)
@@ -63,9 +96,13 @@ func timeline(r *check.Report) string {
 	for _, mark := range r.Timeline.Marks {
 		left, colour := x.at(mark.FromS), cmp.Or(markColours[mark.Kind], red)
 		width := max(x.at(mark.UntilS)-left, 2)
-		c.rect(left, 8+laneHeight*float64(slices.Index(kinds, mark.Kind)), width, laneHeight-6, colour, 0.6,
+		opacity := 0.85
+		if mark.Kind == "move" || mark.Kind == check.SkyCut { // they lie many deep
+			opacity = 0.25
+		}
+		c.rect(left, 8+laneHeight*float64(slices.Index(kinds, mark.Kind)), width, laneHeight-6, colour, opacity,
 			fmt.Sprintf("%s, %s to %s s", mark.Text, figure(mark.FromS), figure(mark.UntilS)))
-		if colour == red {
+		if isFault(mark.Kind) {
 			c.rect(left, voice.to, width, voice.from-voice.to, red, 0.06, "")
 		}
 	}
@@ -77,16 +114,15 @@ func timeline(r *check.Report) string {
 	c.heading(x.from, rate.to-12, "Handovers per second")
 	c.rows(x, rate, "")
 	for i, step := range steps {
-		at := float64(i) * stepS
-		bar := func(y axis, value float64, colour string, opacity float64, unit string) {
+		bar := func(y axis, value, at float64, colour string, opacity float64, unit string) {
 			if value > 0 {
 				width := x.at(at+stepS) - x.at(at)
 				c.rect(x.at(at), y.at(value), max(0.85*width, 1), y.from-y.at(value), colour, opacity, fmt.Sprintf("%s%s at %s s", figure(value), unit, figure(at)))
 			}
 		}
-		bar(voice, step.WorstSilenceMs, orange, 0.55, " ms of silence")
-		bar(voice, step.WorstGapMs, blue, 1, " ms of gap")
-		bar(rate, float64(step.Handovers)/stepS, green, 0.9, " handovers a second")
+		bar(voice, step.silence.ms, step.silence.atS, orange, 0.55, " ms of silence")
+		bar(voice, step.gap.ms, step.gap.atS, blue, 1, " ms of gap")
+		bar(rate, float64(step.handovers)/stepS, float64(i)*stepS, green, 0.9, " handovers a second")
 	}
 	c.limit(x.from, voice.at(droppedMs), x.to, voice.at(droppedMs))
 	c.text(x.to, voice.at(droppedMs)-5, "end", red, "a call drops")

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/network/mesh"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/peer"
+)
+
+const (
+	// A silence of over dropAfter in a call is a drop. After overAfter the call has ended, and the next frame begins another.
+	dropAfter = 300 * time.Millisecond
+	overAfter = time.Minute
+	// mostSkipped is the frames of overAfter at 100 a second. A longer leap is a new numbering.
+	mostSkipped = 6000
+	// A report covers this many seconds of frames, and of drops.
+	frameSeconds = 10
+	dropSeconds  = 60
+)
+
+// call is what a gateway knows of one phone's voice.
+type call struct {
+	heardAt mono.Time // the last first copy from the phone
+	high    frame.Number
+	// The far end has sent voice without a pause from farFrom to farUntil.
+	farFrom, farUntil mono.Time
+	// The seconds, as calls counts them, in which it was last counted as talking and as silent.
+	talkingIn, silentIn uint32
+}
+
+// awaited reports whether the far end has gone on talking ever since the phone was last heard.
+func (c *call) awaited(now mono.Time) bool {
+	return c.farFrom <= c.heardAt && now.Sub(c.farUntil) <= dropAfter
+}
+
+// calls measures what the data network hears of phones in calls, for operators. The gateway is
+// the last receiver, so this includes every loss on the way, and none that a second leg made good.
+//
+// A phone may simply stop talking. So a silence is a drop only if the phone's numbers show
+// frames missing, or the far end talked throughout.
+type calls struct {
+	total           peer.Voice
+	past            [dropSeconds]peer.Voice // total, at the end of each of the last seconds
+	second          uint32
+	talking, silent uint32 // in this second
+	reportAt        mono.Time
+}
+
+// heard notes the first copy of a voice frame from a phone.
+func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
+	silence := now.Sub(c.heardAt)
+	if c.heardAt == 0 || silence > overAfter || max(n, c.high)-min(n, c.high) > mostSkipped {
+		c.high, silence = n-1, 0
+	}
+	if silence > dropAfter && (n > c.high+1 || c.awaited(now)) {
+		cs.total.Drops++
+	}
+	if n > c.high {
+		cs.total.Sent += uint64(n - c.high)
+		c.high = n
+	}
+	cs.total.Heard++
+	c.heardAt = now
+	cs.count(&c.talkingIn, &cs.talking)
+}
+
+// sent notes a voice frame from the far end.
+func (cs *calls) sent(now mono.Time, c *call) {
+	if now.Sub(c.farUntil) > dropAfter || c.farUntil == 0 {
+		c.farFrom = now
+	}
+	c.farUntil = now
+	silence := now.Sub(c.heardAt)
+	if silence > dropAfter && silence <= overAfter && c.awaited(now) {
+		cs.count(&c.silentIn, &cs.silent)
+	}
+}
+
+// count counts a call once in each second.
+func (cs *calls) count(countedIn, n *uint32) {
+	if *countedIn != cs.second+1 {
+		*countedIn = cs.second + 1
+		*n++
+	}
+}
+
+// report returns each second's figures once it is over, from the first call on, and when to call it again.
+func (cs *calls) report(now mono.Time) (report *peer.Calls, next mono.Time) {
+	switch {
+	case cs.total.Heard == 0:
+		return nil, mono.Never
+	case cs.reportAt == 0:
+		cs.reportAt = now.Add(time.Second)
+	case now >= cs.reportAt:
+		lately, oldest := cs.past[(cs.second+dropSeconds-frameSeconds)%dropSeconds], &cs.past[cs.second%dropSeconds]
+		report = &peer.Calls{Talking: cs.talking, Silent: cs.silent, Total: cs.total, Lately: peer.Voice{
+			Sent: cs.total.Sent - lately.Sent, Heard: cs.total.Heard - lately.Heard, Drops: cs.total.Drops - oldest.Drops,
+		}}
+		*oldest = cs.total
+		cs.second, cs.talking, cs.silent, cs.reportAt = cs.second+1, 0, 0, now.Add(time.Second)
+	}
+	return report, cs.reportAt
+}
+
+// reportCalls tells every node of each ground core's first shard, since any may be asked. It returns when to call it again.
+func (g *Gateway) reportCalls(now mono.Time) mono.Time {
+	report, next := g.calls.report(now)
+	if report == nil {
+		return next
+	}
+	t, message := g.links.Topology, peer.GatewayMessage(report)
+	for _, core := range t.Grounds {
+		for replica := range t.Replicas(core.Shard(0)) {
+			g.mesh.Send(now, core.Shard(0).Node(replica), mesh.Bulk, message)
+		}
+	}
+	return next
+}
