@@ -46,6 +46,10 @@ It was 364 ns while every entry looked at its session to see whether the owner n
 
 A phone can still share its voice among replicas, and pay for the largest share of at most 256 kbit/s. The price of the sum is that data which two replicas both deliver counts twice in their sum. That takes a broken link, and is covered up to 32 kB for each.
 
+A fixed limit of 256 kB unacknowledged held one TCP download to 193 Mbit/s, beside an upload of 2,070, because TCP takes each refusal for congestion. The limit now grows by a sixteenth of what
+the phone has acknowledged, which it must pay for: 2,114 and 2,494 Mbit/s in two runs. It starts again in each epoch, so with a handover every second the download makes 654 and 831.
+All are from `go test ./internal/phone/tunnel -bench TCP`, on an overloaded machine.
+
 ## A former owner
 
 A warrant never expires, because a plane may be cut off for days. So the amount is limited, and not the time.

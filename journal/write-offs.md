@@ -40,4 +40,7 @@ A phone that loses its memory forgets what it spent on board a cut-off plane, an
 | Hold back half, on an attach | Chosen. It overspends only if more than half of the credit went on board within one lease, and is stopped early only if it spends the other half before the plane reports. |
 
 The held half is simply counted as spent, so the write-off returns it, with no mechanism of its own. For that, a write-off became due when the doubtful amount is as large as the credit left, and not only when none is left.
+The simulation found one case more, once in 8,000 seeds, of 1,000 bytes. A phone attaches anew while its owner is in reach, and its own count lacks bytes that only the replica paid for. The new session starts
+before that replica's last reading has reached the home, about half a second later. Making each prepaid attach wait for that reading would close it, and has not been built.
+
 A phone that lies, and resumes, is still not held: it is billed when the plane returns.

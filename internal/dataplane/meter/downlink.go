@@ -3,8 +3,11 @@ package meter
 import "baton/internal/protocol/frame"
 
 const (
-	// MaxUnacknowledged is how much downlink a replica sends before it waits for the phone.
+	// MaxUnacknowledged is how much downlink a replica sends before it waits for a phone that has acknowledged none.
 	MaxUnacknowledged = 256 << 10
+	// A fast stream needs more in flight, so that grows by one part in trustDivisor of what is acknowledged, up to maxTrust.
+	trustDivisor = 16
+	maxTrust     = 8 << 20
 	// slack covers the copies that this replica sent and the phone already had from another.
 	slack = 32 << 10
 )
@@ -29,6 +32,11 @@ type downlink struct {
 func (d *downlink) send(p *frame.Packet) { d.sent[p.Class] += uint64(p.Size) }
 
 func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowledged.total() }
+
+// limit returns how much may be unacknowledged.
+func (d *downlink) limit() uint64 {
+	return MaxUnacknowledged + min(d.acknowledged.total()/trustDivisor, maxTrust)
+}
 
 // outstanding returns what has been sent under the present account and not acknowledged.
 func (d *downlink) outstanding() uint64 {

@@ -113,7 +113,7 @@ func (m *Meter) crossed(bytes int) bool {
 
 // Downlink judges a packet for the phone.
 func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
-	if m.downlink.unacknowledged() >= MaxUnacknowledged {
+	if m.downlink.unacknowledged() >= m.downlink.limit() {
 		return Unacknowledged
 	}
 	if m.Dry() || !m.policy.admits(now, &m.profile, down, p) {
@@ -127,7 +127,7 @@ func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 }
 
 // WantsReport reports whether so much is unacknowledged that the phone should be asked for a report.
-func (m *Meter) WantsReport() bool { return m.downlink.unacknowledged() >= MaxUnacknowledged/2 }
+func (m *Meter) WantsReport() bool { return m.downlink.unacknowledged() >= m.downlink.limit()/2 }
 
 func (m *Meter) pay(bytes int) Outcome {
 	if m.Dry() {

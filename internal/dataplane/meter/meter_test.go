@@ -88,7 +88,7 @@ func TestTheReplicasWordFollowsWhatWasAcknowledged(t *testing.T) {
 			"": func(t *rapid.T) {
 				word := r.word(session.Acknowledged)
 				billed := word[session.VoiceShare] + word[session.DataShare(2)]
-				if billed > sentUpTo[heard] || sentUpTo[r.counter]-billed > MaxUnacknowledged+session.MTU+2*slack {
+				if billed > sentUpTo[heard] || sentUpTo[r.counter]-billed > MaxUnacknowledged+sentUpTo[heard]/trustDivisor+session.MTU+2*slack {
 					t.Fatalf("%d bytes sent, %d acknowledged and %d billed", sentUpTo[r.counter], sentUpTo[heard], billed)
 				}
 			},
@@ -109,6 +109,21 @@ func TestAPhoneThatAcknowledgesNothingIsAskedAndThenSentNothing(t *testing.T) {
 	r.hear(radio.Report{Acknowledged: r.counter})
 	if r.down(frame.Data, 1024) != Carried || r.word(session.Acknowledged)[session.DataShare(2)] != MaxUnacknowledged-slack {
 		t.Errorf("its word is %v", r.word(session.Acknowledged))
+	}
+}
+
+func TestMoreMayBeInFlightToAPhoneThatHasAcknowledgedMore(t *testing.T) {
+	r, inFlight := newReplica(0), []int{}
+	for range 80 {
+		sent := 0
+		for r.down(frame.Data, 1024) == Carried {
+			sent += 1024
+		}
+		inFlight = append(inFlight, sent)
+		r.hear(radio.Report{Acknowledged: r.counter})
+	}
+	if inFlight[1] != MaxUnacknowledged+MaxUnacknowledged/trustDivisor || inFlight[79] != MaxUnacknowledged+maxTrust {
+		t.Errorf("got %v", inFlight)
 	}
 }
 
