@@ -175,7 +175,8 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 	stopPaying := s.pay(70)
 	before := read(t, filepath.Join(s.dir, "federation.yaml"))
 
-	// The lost site's machines have their own copy of everything, and will come back with it.
+	// The lost site's machines have their own copy of everything, and will come back with it:
+	// one node after a restart, and the others as they were, since they were only cut off.
 	lost, stranded := s.nodesAt("site-1"), newSite(t)
 	s.kill(lost...)
 	must(t, os.CopyFS(deploy.NodeDir(stranded.dir, ""), os.DirFS(deploy.NodeDir(s.dir, ""))))
@@ -186,14 +187,24 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 	for _, name := range []string{"federation.yaml", "tokens.yaml", "api-ca.pem"} {
 		must(t, os.WriteFile(filepath.Join(stranded.dir, name), []byte(read(t, filepath.Join(s.dir, name))), 0o600))
 	}
+	t.Cleanup(func() { stranded.ok("down") })
+	stranded.ok(append([]string{"up"}, lost...)...)
+	s.statusShows("All is well", "site-1 3/3 1")
+	stranded.kill(lost[2])
+	for _, node := range lost[:2] {
+		stranded.signal(node, syscall.SIGSTOP)
+	}
 	s.statusShows("site-1 is lost")
 	s.says(0, "3 nodes are ready at other sites", "repair", "site-1")
 	s.says(0, "3 nodes are ready at other sites", "repair", "site-1")
 	s.allIsWell()
 	phones.noCallDropped("a repair")
 
-	t.Cleanup(func() { stranded.ok("down") })
-	stranded.says(2, "is recovering", append([]string{"up", "--wait", "3s"}, lost...)...)
+	for _, node := range lost[:2] {
+		stranded.signal(node, syscall.SIGCONT)
+	}
+	stranded.says(2, "is recovering", "up", "--wait", "3s", lost[2])
+	s.says(0, "All is well", "status")
 	second := s.nodesAt("site-2")
 	s.kill(second...)
 	s.statusShows("site-2 is lost")
