@@ -60,8 +60,14 @@ func (c *Client) do(ctx context.Context, r request) error {
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
 		var last error
-		for _, node := range c.candidates(r.near) {
-			last = c.attempt(ctx, node, r, time.Duration(lap)*probeLimit)
+		for i, node := range c.candidates(r.near) {
+			// A node at a site that is cut off is alive, and would hold the request for seconds. So the first
+			// is left as soon as it is not ready. The rest are not, or a stalled federation could not be asked why.
+			probe := "/healthz"
+			if lap == 1 && i == 0 {
+				probe = "/readyz"
+			}
+			last = c.attempt(ctx, node, r, probe, time.Duration(lap)*probeLimit)
 			down = down && errors.Is(last, syscall.ECONNREFUSED)
 			refusal, isAnswer := errors.AsType[*Error](last)
 			switch {
@@ -120,13 +126,13 @@ func (c *Client) shun(node session.NodeID) {
 }
 
 // attempt sends a request to one node. A paused node still accepts connections,
-// so while the answer is awaited the node is probed, and left if it is silent.
-func (c *Client) attempt(ctx context.Context, node session.NodeID, r request, probeLimit time.Duration) error {
+// so while the answer is awaited the node is probed, and left if the probe fails.
+func (c *Client) attempt(ctx context.Context, node session.NodeID, r request, probe string, probeLimit time.Duration) error {
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
 	go func() {
 		for sleep(ctx, probeEvery) == nil {
-			if err := c.send(ctx, node, request{method: http.MethodGet, path: "/healthz"}, probeLimit); err != nil {
+			if err := c.send(ctx, node, request{method: http.MethodGet, path: probe}, probeLimit); err != nil {
 				leave(errors.New("it does not answer"))
 			}
 		}

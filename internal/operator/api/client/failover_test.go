@@ -92,3 +92,29 @@ func must(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestARequestDoesNotWaitAtANodeThatIsCutOff(t *testing.T) {
+	var left atomic.Bool
+	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/healthz":
+		case "/readyz":
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			_, _ = io.Copy(io.Discard, r.Body) // only then does the server notice a client that leaves
+			select {
+			case <-r.Context().Done():
+				left.Store(true)
+			case <-time.After(10 * time.Second):
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}
+	}))
+	var well atomic.Int32
+	c := clientOf(t, cutOff.Listener.Addr().String(), answering(t, http.StatusOK, &well))
+	must(t, c.PutPlan(t.Context(), admin.Plan{Name: "gold"}))
+	cutOff.Close()
+	if !left.Load() || well.Load() != 1 {
+		t.Errorf("left the cut-off node: %v; the good one had %d calls", left.Load(), well.Load())
+	}
+}
