@@ -32,6 +32,10 @@ bit one_leader, commits_survive, recovers;
 #define R_PARTNER_ONLY   18 /* breaks commits_survive: and the third never does */
 #define R_OLD_APPENDS    19 /* breaks commits_survive: nor one that it gets from a leader whose next life it has answered */
 
+/* The search for a dropped rule's failure looks only at runs with a pair, or only at those without. */
+#define WITH_PAIR (DROP == 0 || DROP >= R_PLEDGE)
+#define WITHOUT_PAIR (DROP < R_PLEDGE)
+
 #define me _pid
 #define N 3
 #ifndef RESTARTS
@@ -151,15 +155,18 @@ inline restart() {
 	fi
 }
 
+#define MAY_RESTART (restarts < RESTARTS && (WITHOUT_PAIR || out < N))
+
 /* The one assumption: disks are lost one at a time. */
-#define MAY_ROLL_BACK (restarts < RESTARTS && (!damaged || damaged == me + 1))
+#define MAY_ROLL_BACK (MAY_RESTART && (!damaged || damaged == me + 1))
 inline rollBack() { voted[me] = 0; damaged = me + 1; restart() }
 
 /* lead makes the winner of an election its leader, which votes a replica out unless that is N.
  * To keep the search small, only 0 does so, to 2, before any restart and unopposed by 1. */
 inline lead(gone) {
 	d_step {
-		candidate[me] && !dirty[me] && COUNTS(backed[AT(term[me], me)]) && (gone == N || term[me] == 1 && me == 0 && !restarts && !asked[AT(1, 1)]) ->
+		candidate[me] && !dirty[me] && COUNTS(backed[AT(term[me], me)]) &&
+		(gone == N && (WITHOUT_PAIR || out < N) || gone < N && WITH_PAIR && term[me] == 1 && me == 0 && !restarts && !asked[AT(1, 1)]) ->
 		printf("%d leads term %d and sends its entry\n", me, term[me]);
 		promise(one_leader, !appended[term[me]]);
 		stepDown();
@@ -211,7 +218,7 @@ active [N] proctype replica() {
 	:: vote(2, 0) :: vote(2, 1) :: vote(2, 2)
 	:: acknowledge(1) :: acknowledge(2)
 	:: d_step {
-		restarts < RESTARTS ->
+		MAY_RESTART ->
 		log[me] = DISK_LOG(me);
 		if
 		:: dirty[me] && candidate[me] -> stepDown(); term[me]--

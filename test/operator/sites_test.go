@@ -70,10 +70,13 @@ func (s *site) pay(subscribers int) (stop func()) {
 			}
 			out, err := s.command("subscriber", "show", payer, "--json").Output()
 			var view model.SubscriberView
-			if err != nil || json.Unmarshal(out, &view) != nil || view.BalanceBytes != paid {
-				return fmt.Errorf("%d top-ups of one byte left %s: %v", paid, out, err)
+			if err == nil {
+				err = json.Unmarshal(out, &view)
 			}
-			return nil
+			if err == nil && view.BalanceBytes != paid {
+				return fmt.Errorf("%d top-ups of one byte made a balance of %d", paid, view.BalanceBytes)
+			}
+			return err
 		})
 	}
 	return func() {
