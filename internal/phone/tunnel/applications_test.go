@@ -77,7 +77,9 @@ func TestApplicationsRunThroughTenHandoversAndAFeederCut(t *testing.T) {
 }
 
 // dial starts a SIPp call whose far end echoes the RTP. Both hosts mark RTP as voice, as a phone's stack would.
-func (n *network) dial() *process {
+func (n *network) dial() *process { return n.dialFor(callSeconds) }
+
+func (n *network) dialFor(seconds int) *process {
 	n.handset.run("nft", `table ip test { counter rtp_sent {}; counter rtp_echoed {};
 		chain out { type filter hook output priority 0; udp dport 6000 ip dscp set ef counter name rtp_sent; };
 		chain in { type filter hook input priority 0; udp sport 6000 counter name rtp_echoed; }; }`)
@@ -89,7 +91,7 @@ func (n *network) dial() *process {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	return n.handset.start("sipp", "-nostdin", "-sf", scenario, "-i", n.address, "-mi", n.address, "-mp", "7000", "-m", "1", "-d", fmt.Sprint(callSeconds*1000), farEnd)
+	return n.handset.start("sipp", "-nostdin", "-sf", scenario, "-i", n.address, "-mi", n.address, "-mp", "7000", "-m", "1", "-d", fmt.Sprint(seconds*1000), farEnd)
 }
 
 // sweep pings with packets of many sizes, others for each step of the tour.

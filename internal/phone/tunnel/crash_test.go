@@ -112,3 +112,45 @@ func TestTheExportEqualsTheKernelsCountsThroughTheDeathOfEachNode(t *testing.T) 
 	}
 	t.Log(compared())
 }
+
+func TestACallLosesAndDoublesNoFrameThroughHandoversAndTheDeathOfEachNode(t *testing.T) {
+	n := newNetwork(t, "sipp").connect()
+	call := n.dialFor(600)
+	// An RTP header has its sequence number 10 bytes into the datagram.
+	n.handset.run("nft", `table ip test { counter doubled {}; set seen { typeof @th,80,16; flags dynamic; size 65536; };
+		chain once { type filter hook input priority 1; udp sport 6000 @th,80,16 @seen counter name doubled; udp sport 6000 add @seen { @th,80,16 }; }; }`)
+	frames := func(name string) int64 {
+		count, _ := n.handset.counter(name)
+		return count
+	}
+	talk := func() {
+		t.Helper()
+		before := frames("rtp_echoed")
+		eventually(t, func() bool { return frames("rtp_echoed") > before+framesPerS/2 }, func() string { return "the call is silent: " + call.String() })
+	}
+	talk()
+	planes := []string{"plane-2", "plane-1"}
+	for _, core := range []string{"plane-1", "plane-2", "ground-1"} { // as source and as target, in turn
+		for replica := range 3 {
+			n.kill(fmt.Sprintf("%s.0.%d", core, replica))
+			talk()
+			n.operate("up")
+			talk()
+			n.move(planes[n.moves%2])
+			talk()
+		}
+	}
+	err := call.cmd.Process.Kill()
+	if err != nil {
+		t.Fatal(err)
+	}
+	call.finish()
+	account := func() string {
+		return fmt.Sprintf("%d RTP frames were sent, %d came back, and %d of those were copies", frames("rtp_sent"), frames("rtp_echoed"), frames("doubled"))
+	}
+	eventually(t, func() bool { return frames("rtp_echoed") >= frames("rtp_sent") }, account)
+	if frames("doubled") != 0 || frames("rtp_echoed") != frames("rtp_sent") || !strings.Contains(n.handset.run("nft", "list", "set", "ip", "test", "seen"), "elements") {
+		t.Error(account())
+	}
+	t.Log(account())
+}
