@@ -148,6 +148,20 @@ func BenchmarkFrames(b *testing.B) {
 	}
 }
 
+// BenchmarkRelay counts what a relay does for one full datagram, without the socket.
+func BenchmarkRelay(b *testing.B) {
+	origin, relay := newEnds(b, testTopology(b, 3, 0))
+	sealed := append(appendLinkHeader(nil, kindSealed, origin.self, 1), filler[:maxInner-linkHeader]...)
+	origin.courier.send(session.CoreID(3).Shard(0).Node(0), path{relay.self}, sealed)
+	for b.Loop() {
+		relay.Receive(1, udp.Datagram{Data: origin.sent[0][:origin.sizes[0]]})
+		relay.sent, relay.sizes = relay.sent[:0], relay.sizes[:0]
+	}
+	if int(relay.count[relayed]) != b.N {
+		b.Fatalf("%d of %d were relayed", relay.count[relayed], b.N)
+	}
+}
+
 func BenchmarkPick(b *testing.B) {
 	a, _ := newEnds(b, testTopology(b, 6, 40))
 	for i := 0; b.Loop(); i++ {

@@ -62,7 +62,7 @@ type route struct {
 	echoed      mono.Time        // when the latest datagram that was reported left
 	fullAt      mono.Time        // when it was last seen to be full
 	lostAt      mono.Time        // if silent: when the first unanswered datagram left
-	falseAlarms [2]mono.Time     // when the last two silences ended with nothing lost
+	falseAlarms [2]mono.Time     // when the last two silences ended with next to nothing lost
 	marks       queue[mono.Time] // when unanswered datagrams left
 
 	// roundTrip is the least sample of this step and the last, so that a few slow answers delay no verdict.
@@ -102,7 +102,7 @@ func (r *route) take(now mono.Time, e entry, reported stamp) bool {
 		if r.state == silent && (missing >= marksToLose || missing > 0 && r.bypassed) {
 			r.blame(now)
 		}
-		if r.state == silent && missing == 0 && r.lostAt > r.falseAlarms[1] {
+		if r.state == silent && missing < marksToLose && r.lostAt > r.falseAlarms[1] {
 			r.falseAlarms = [...]mono.Time{r.falseAlarms[1], now}
 		}
 		r.loss.lost, r.loss.all, r.leastSample = 0, 0, 0

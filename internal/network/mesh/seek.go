@@ -20,7 +20,8 @@ const (
 // through a sibling of either end, and gets round a fault of one node's links. A far one
 // is through a third core, and gets round a fault of all the links between two cores.
 type seeker struct {
-	near, far       int // how many of each have been tried
+	near, far       int // how many of each have been gone through
+	tries           int // of far ones
 	beganAt, nextAt mono.Time
 }
 
@@ -39,13 +40,22 @@ func (s *seeker) step(now mono.Time, maxGap time.Duration) bool {
 // nextFar returns a detour through one of those cores, or nil. It passes over those that the
 // table has, and those in the primary's core while there is another.
 func (s *seeker) nextFar(c *chart, p *peer, cores []session.CoreID) path {
+	s.tries++
+	primary := p.table.primary
+	if p.up && primary.standsBy && s.tries%3 == 0 {
+		// Few cores seem to have a link, so settle for another node of the one that does.
+		others := c.siblings(primary.via[0])
+		if len(others) > 0 {
+			return path{others[(s.tries/3-1)%len(others)]}
+		}
+	}
 	for range 2 * len(cores) {
 		core, turn := cores[s.far%len(cores)], s.far/len(cores)
 		s.far++
 		via := path{c.relayIn(core, p.id, turn)}
 		r := p.table.find(via)
 		fresh := r == nil || r.state == silent && s.far > len(cores)
-		if fresh && (len(cores) == 1 || !p.up || !p.table.primary.via.crosses(core)) {
+		if fresh && (len(cores) == 1 || !p.up || !primary.via.crosses(core)) {
 			return via
 		}
 	}
