@@ -121,6 +121,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		m.courier.send(p.id, r.via, sealed)
 	}
 	if b.frames > 0 {
+		r.framesAt = now
 		if !m.overloaded(now) {
 			p.table.keepReserves(now, r)
 		}
@@ -217,6 +218,9 @@ func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
 			return
 		}
 		body = rest
+	}
+	if flags&flagStray == 0 {
+		p.table.heard(now, int(flags>>routeShift), p.framesAt == now)
 	}
 	if flags&flagDoubt != 0 && !p.up {
 		// It awaits an answer, so now is the time for a guess. The way back is wrong if a cut is one-way.

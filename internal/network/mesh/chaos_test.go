@@ -128,7 +128,6 @@ func TestNoSingleFaultDropsACall(t *testing.T) {
 	t.Parallel()
 	worst(t, *seeds, 290*ms, func(seed uint64) (longest time.Duration) {
 		n, c := busyPlane(t, seed, 1+int(seed%7), 1+int(seed%3))
-		c.doubled = true
 		for range 4 {
 			planes := n.planes[:1+n.rand.IntN(4)]
 			switch n.rand.IntN(4) {

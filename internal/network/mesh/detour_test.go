@@ -129,7 +129,6 @@ func TestTheOnlyFeederAmongFortyPlanesIsFound(t *testing.T) {
 	worst(t, 2, detourLimit, func(seed uint64) time.Duration {
 		n := newNetwork(t, seed, 6, 40)
 		c := newCalls(n)
-		c.doubled = true
 		for i, plane := range n.planes {
 			c.dial(plane, n.grounds[0], 3, 3)
 			c.dial(plane, n.grounds[1+i%5], 1, 1)
@@ -355,7 +354,6 @@ func TestCallsSurviveACutOfALongFeeder(t *testing.T) {
 		n := newNetwork(t, seed, 2, 5)
 		n.feeder = 100 * ms
 		c := newCalls(n)
-		c.doubled = true
 		c.dial(n.planes[0], n.grounds[0], 30, 3)
 		c.settle()
 		n.cut(n.planes[:2], n.grounds, true)

@@ -387,6 +387,23 @@ func TestTheSecondLegCausesNoOverload(t *testing.T) {
 	}
 }
 
+// A gateway's own link is full, whichever ground node is at the other end.
+func TestAFullGatewayLinkShedsTheSecondLegAndTakesNoDetour(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 0)
+	c := newTraffic(n, 2)
+	gateway := []session.CoreID{n.gateway.Core()}
+	c.dial(n.grounds[0], gateway[0], 300)
+	n.run(2 * time.Second)
+	n.degrade(n.grounds, gateway, func(k *simLink) { k.bitsPerS, k.queue = 17e6, 100*ms }) // one leg takes about 13 Mbit/s
+	before := n.count(relayed)
+	o := c.during(5 * time.Second)
+	t.Logf("%v; %d frames shed, %d datagrams relayed", o, n.count(framesShed), n.count(relayed)-before)
+	if o.lost > 0 || o.dataLost > 0 || n.count(framesShed) == 0 || n.count(relayed)-before > 300 {
+		t.Error("that is too much")
+	}
+}
+
 func TestGroundCoresKeepAnAlternateThroughAThird(t *testing.T) {
 	for _, spread := range []bool{false, true} {
 		n := newNetwork(t, 1, 3, 1)

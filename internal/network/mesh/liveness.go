@@ -67,9 +67,6 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, s stamp, number uint16) 
 		return true
 	}
 	route := int(flags >> routeShift)
-	if route == 0 {
-		p.table.directAt = now
-	}
 	p.arrivals.note(now, m.arrivedAt, route, s, number)
 	if flags&flagAnswer == 0 {
 		return true

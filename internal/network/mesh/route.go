@@ -60,6 +60,7 @@ type route struct {
 	reportedAt  mono.Time
 	askedAt     mono.Time        // when the last datagram that expects a report left
 	echoed      mono.Time        // when the latest datagram that was reported left
+	framesAt    mono.Time        // when the last frame left
 	fullAt      mono.Time        // when it was last seen to be full
 	lostAt      mono.Time        // if silent: when the first unanswered datagram left
 	falseAlarms [2]mono.Time     // when the last two silences ended with next to nothing lost
@@ -204,7 +205,9 @@ func (r *route) promise() int {
 }
 
 // loaded reports whether the route has lately carried more than probes and a few messages.
-func (r *route) loaded() bool { return r.loss.all > lossWindow/4 }
+func (r *route) loaded() bool {
+	return r.loss.all > lossWindow/4 && r.echoed.Sub(r.framesAt) < reportFor
+}
 
 func (r *route) blame(now mono.Time) { r.probation.begin(now, r.wasFull(now), r.loaded()) }
 

@@ -21,7 +21,7 @@ const (
 // is through a third core, and gets round a fault of all the links between two cores.
 type seeker struct {
 	near, far       int // how many of each have been gone through
-	tries           int // of far ones
+	tries           int // of far ones, since there was last an alternate
 	beganAt, nextAt mono.Time
 }
 
@@ -119,6 +119,9 @@ func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
 	t := &p.table
 	rescue := !p.up || now < p.busyUntil && t.primary.poor()
 	if now >= p.wantedUntil || !rescue && !(p.hasThirdCore && p.answering && t.lacksAlternate()) {
+		if t.alternate != nil {
+			p.seeker.tries = 0
+		}
 		return mono.Never
 	}
 	if p.current == nil && now < t.troubleAt.Add(firstContact) {

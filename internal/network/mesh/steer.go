@@ -57,7 +57,7 @@ func (t *table) choosePrimary(now mono.Time) {
 	for i := range t.routes {
 		r := &t.routes[i]
 		r.bypassed = r.state == silent && (r.bypassed || r.marks.len > 0 && t.reported >= r.marks.at(0).Add(alibi))
-		if r.bypassed && r.full() && t.gates[1].wide() {
+		if r.bypassed && r.full() && t.roomy() {
 			r.blame(now)
 		}
 		if t.displaces(now, r, t.primary) {

@@ -37,6 +37,7 @@ type table struct {
 	echoed    mono.Time // the latest of the routes'
 	reported  mono.Time // the same, by reports alone, which cover all routes at once
 	directAt  mono.Time // when the peer was last heard by its direct link
+	flowing   bool      // and whether frames were coming by it
 	troubleAt mono.Time // when the first unanswered datagram left, of the last live primary to fall silent
 }
 
@@ -108,6 +109,24 @@ func (t *table) borrow(now, then mono.Time, via path, standsBy bool) {
 	t.borrowed, t.borrowedAt = t.find(via), then
 }
 
+// heard notes that a datagram has come by one of the peer's routes. If its frames have stopped coming
+// direct while a detour still delivers, the link is probably cut both ways. That shows half a round
+// trip sooner than a missing report does, so the alternate stands in until the reports can tell.
+func (t *table) heard(now mono.Time, route int, frames bool) {
+	if route == 0 {
+		t.directAt, t.flowing = now, frames || t.flowing && now.Sub(t.directAt) < silentAfter
+		return
+	}
+	quiet := now.Sub(t.directAt)
+	if !t.flowing || quiet < minSilence {
+		return
+	}
+	t.flowing = false
+	if quiet < reportFor+minSilence && t.primary == t.direct() && t.alternate != nil && t.gates[1].wide() {
+		t.borrowed, t.borrowedAt = t.alternate, now
+	}
+}
+
 // first returns the route for leg 0, data and messages.
 func (t *table) first() *route {
 	if t.borrowed != nil && t.borrowed.state > silent && t.primary.echoed < t.borrowedAt {
@@ -176,6 +195,9 @@ func (t *table) sent(now mono.Time, r *route, flags byte) uint16 {
 	return r.number
 }
 
+// roomy reports whether the detours may have room. With no alternate to show that, the primary's state is the best guide.
+func (t *table) roomy() bool { return t.gates[1].wide() && (t.alternate != nil || t.gates[0].wide()) }
+
 // keepReserves probes the routes that a datagram of frames by r has passed over, so that a fault
 // of one is known as soon as a fault of r. Where there is no room for leg 1, it does so seldom.
 func (t *table) keepReserves(now mono.Time, r *route) {
@@ -215,7 +237,7 @@ func (t *table) silentAt(r *route) mono.Time {
 	switch {
 	case at == mono.Never && t.answering():
 		return at
-	case at != mono.Never && !t.gates[1].wide() && r.wasFull(r.echoed):
+	case at != mono.Never && !t.roomy() && r.wasFull(r.echoed):
 		return at.Add(jumpyExtra) // every route is full, so leaving this one would gain nothing
 	case !t.answering() && !r.jumpy():
 		at = r.overdueAt() // another route has already failed
