@@ -151,10 +151,12 @@ func (p *peer) addReport(now mono.Time, r *route, b *bundle) {
 // sendBundles sends what has gathered for a peer, and the reports and probes that are due. It returns when more will be.
 func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 	t, wanted := &p.table, now < p.wantedUntil
+	patience := m.patience(now)
+	probeAt := func(r *route) mono.Time { return max(t.probeAt(r, wanted), r.askedAt.Add(patience)) }
 	if p.current != nil {
 		for i := range t.routes {
 			r := &t.routes[i]
-			r.pingDue = now >= t.probeAt(r, wanted)
+			r.pingDue = now >= probeAt(r)
 		}
 	}
 	if p.bundle.size > 0 {
@@ -173,7 +175,7 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 		if r.pingDue || owesReport {
 			m.transmit(now, p, r, &p.bundle)
 		}
-		next = min(next, t.probeAt(r, wanted))
+		next = min(next, probeAt(r))
 	}
 	if now >= p.alsoAt {
 		p.alsoAt = mono.Never // there is no second route

@@ -326,18 +326,7 @@ func TestOverloadCausesNoStormOfSearches(t *testing.T) {
 		}
 	}
 	c.settle()
-	for _, id := range n.topology.Nodes() {
-		d := n.nodes[id]
-		var stall func()
-		stall = func() {
-			d.paused = true
-			n.after(time.Duration(n.rand.ExpFloat64()*float64(25*ms)), func() {
-				d.resume()
-				n.after(time.Duration(n.rand.IntN(100))*ms, stall)
-			})
-		}
-		n.after(time.Duration(n.rand.IntN(100))*ms, stall)
-	}
+	n.starve(25 * ms)
 	n.run(10 * time.Second) // uses up what was saved for a burst
 	all, searching, relaying := n.datagrams, n.count(searchDatagramsSent), n.count(relayed)
 	n.run(5 * time.Second)
@@ -382,5 +371,50 @@ func TestAStalledHomeNodeCausesNoSearchByIdlePlanes(t *testing.T) {
 	}
 	if sent := n.count(searchDatagramsSent) - before; sent > 100 || n.count(peersLost) == 0 {
 		t.Errorf("%d search datagrams for %d lost peers", sent, n.count(peersLost))
+	}
+}
+
+func TestAStarvedMachineSendsNoMoreThanACalmOne(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 3, 12)
+	c := newCalls(n)
+	c.doubled = true
+	for _, plane := range n.planes {
+		c.dial(plane, n.grounds[0], 3, 3)
+		for replica := range 3 {
+			for _, ground := range n.grounds {
+				n.node(plane, replica).warm(ground)
+			}
+		}
+	}
+	c.settle()
+	sent := func() int {
+		n.run(5 * time.Second)
+		before := n.datagrams
+		n.run(5 * time.Second)
+		return n.datagrams - before
+	}
+	calm := sent()
+	n.starve(50 * ms)
+	starved := sent()
+	t.Logf("%d datagrams when calm, and %d when starved", calm, starved)
+	if starved > calm {
+		t.Error("the mesh adds to the overload")
+	}
+}
+
+// starve has every node stall again and again, for that long on average.
+func (n *network) starve(mean time.Duration) {
+	for _, id := range n.topology.Nodes() {
+		d := n.nodes[id]
+		var stall func()
+		stall = func() {
+			d.paused = true
+			n.after(time.Duration(n.rand.ExpFloat64()*float64(mean)), func() {
+				d.resume()
+				n.after(time.Duration(n.rand.IntN(100))*ms, stall)
+			})
+		}
+		n.after(time.Duration(n.rand.IntN(100))*ms, stall)
 	}
 }

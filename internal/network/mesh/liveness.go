@@ -113,8 +113,12 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 }
 
 // verdictAt returns when the peer will next be judged, if it stays silent.
-func (p *peer) verdictAt() mono.Time {
-	return max(min(p.table.verdictAt(), p.unheardAt()), p.graceEnds)
+func (p *peer) verdictAt(patience time.Duration) mono.Time {
+	at := min(p.table.verdictAt(), p.unheardAt())
+	if at == mono.Never {
+		return at
+	}
+	return max(at.Add(patience), p.graceEnds)
 }
 
 // unheardAt returns when a peer that is asked nothing will have said nothing for too long.
@@ -127,7 +131,7 @@ func (p *peer) unheardAt() mono.Time {
 
 // judge gives up the routes to a peer that have fallen silent.
 func (m *Mesh) judge(now mono.Time, p *peer) {
-	if now < p.verdictAt() {
+	if now < p.verdictAt(m.patience(now)) {
 		return
 	}
 	if p.up && !p.excused && now.Sub(m.stalledUntil) < p.table.primary.roundTrip+silentAfter && m.stalledFor > 0 {

@@ -55,6 +55,9 @@ const (
 const (
 	// A process that runs this much later than it asked to blames silence on itself first.
 	stallSlack = 15 * time.Millisecond
+	// One that has stalled starvedStalls times within a second waits starvedPatience longer before it doubts a route.
+	starvedStalls   = 3
+	starvedPatience = 300 * time.Millisecond
 	// After longStall, its lease may have ended: it does not claim to be ready
 	// until its owner has had rethink to look.
 	longStall = 250 * time.Millisecond
@@ -104,6 +107,7 @@ type Mesh struct {
 	promised     mono.Time // what the last Flush returned
 	stalledFor   time.Duration
 	stalledUntil mono.Time
+	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first
 
 	budget      [lanes]int // bytes of messages that this Flush may still send
 	greetings   int        // handshakes that it may still start
@@ -273,6 +277,15 @@ func (m *Mesh) overloaded(now mono.Time) bool {
 	return m.stalledFor > 0 && now.Sub(m.stalledUntil) < time.Second
 }
 
+// patience is zero unless this process keeps stalling. Then it cannot tell a peer's silence from its own,
+// and the probes and searches that follow a verdict would take more of the time that it is short of.
+func (m *Mesh) patience(now mono.Time) time.Duration {
+	if m.stalls[0] != 0 && now.Sub(m.stalls[0]) < time.Second {
+		return starvedPatience
+	}
+	return 0
+}
+
 func (m *Mesh) noticeStall(now mono.Time) {
 	if now <= m.promised {
 		return
@@ -281,6 +294,8 @@ func (m *Mesh) noticeStall(now mono.Time) {
 	m.promised = mono.Never
 	if late > stallSlack {
 		m.stalledFor, m.stalledUntil = late, now
+		copy(m.stalls[:], m.stalls[1:])
+		m.stalls[starvedStalls-1] = now
 	}
 	if late > longStall {
 		m.unsureUntil = now.Add(rethink)

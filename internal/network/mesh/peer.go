@@ -229,10 +229,13 @@ func (m *Mesh) choose(s *shard) {
 // turn does whatever is due for one peer, and returns when more will be.
 func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	m.judge(now, p)
-	next := min(m.shakeHands(now, p), m.sendHeld(now, p), m.seek(now, p))
+	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
+	if !p.up || m.patience(now) == 0 {
+		next = min(next, m.seek(now, p))
+	}
 	if p.streams != nil {
 		next = min(next, m.sendMessages(now, p))
 	}
 	next = min(next, m.sendBundles(now, p))
-	return min(next, p.verdictAt(), p.keptUntil())
+	return min(next, p.verdictAt(m.patience(now)), p.keptUntil())
 }
