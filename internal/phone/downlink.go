@@ -68,7 +68,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 }
 
 func (b *Beam) tookVoice(p *phone, from session.NodeID) {
-	p.flows.voiceTakenAt = b.now
+	p.flows.voiceTakenAt, p.flows.refusedUntil = b.now, 0
 	if p.ticket != nil {
 		b.useTicket(p)
 		return

@@ -21,6 +21,8 @@ const (
 	// overtaking is how far the target's way to a receiver may be ahead of the source's. The receiver
 	// fences what the source still has in flight then, so the phone repeats even packets that the source took.
 	overtaking = 130 * time.Millisecond
+	// redialAfter is about how long a phone holds back a call that its core has no room for.
+	redialAfter = 2 * time.Second
 	// lastCounters is how many records are left to a key when the phone starts asking for a new epoch.
 	lastCounters = 1 << 16
 )
@@ -29,6 +31,7 @@ const (
 type flows struct {
 	voiceAt      mono.Time // when it last sent voice
 	voiceTakenAt mono.Time // and last took a first copy of voice
+	refusedUntil mono.Time // it sends no voice before then, unless it receives some
 	uplink       flow.Outbound
 	recent       recent
 	score        leg.Score
@@ -51,6 +54,16 @@ func (p *phone) inCall(at mono.Time) bool {
 // voiceFlows reports whether it is sending or receiving voice.
 func (p *phone) voiceFlows(at mono.Time) bool {
 	return p.inCall(at) || p.flows != nil && p.flows.voiceTakenAt != 0 && at.Sub(p.flows.voiceTakenAt) < inCallPatience
+}
+
+// callRefused follows a replica's word that it is full. If another has let the call in, the phone shows that it has begun.
+func (b *Beam) callRefused(p *phone, by session.NodeID) {
+	f := p.active()
+	if f.voiceTakenAt != 0 && b.now.Sub(f.voiceTakenAt) < recentFor {
+		b.signal(p, by, b.activation(p))
+		return
+	}
+	f.refusedUntil = b.now.Add(b.vary(redialAfter))
 }
 
 type sent struct {
@@ -120,7 +133,8 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	if ip.Voice() {
 		class = frame.Voice
 	}
-	if !meter.Allows(&p.profile, class) || !b.pay(p, len(ip)) {
+	refused := class == frame.Voice && p.flows != nil && b.now < p.flows.refusedUntil
+	if refused || !meter.Allows(&p.profile, class) || !b.pay(p, len(ip)) {
 		return nil
 	}
 	f := p.active()

@@ -160,6 +160,9 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 		b.saved(p, from, m.ID)
 	case *radio.Denied:
 		b.heardFrom(p, from.Node)
+		if m.Cause == session.CauseFull {
+			b.callRefused(p, from.Node)
+		}
 		b.emit(p, Event{Kind: Refused, Stamp: from, Cause: m.Cause})
 	}
 }

@@ -100,6 +100,9 @@ func (p *Path) passOn(to session.ShardID, f *frame.Frame) {
 // deliver sends a packet to the phone, unless it is known to have had a copy.
 func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 	t := b.active()
+	if packet.Class == frame.Voice && !p.admits(b) {
+		return
+	}
 	in := t.inboundOf(origin.ID)
 	if in.Judge(origin.Epoch, packet) != flow.First {
 		p.counts.Add(stats.Copy)
@@ -139,8 +142,11 @@ func (t *traffic) inboundOf(origin uint64) *flow.Inbound {
 }
 
 // noteTaken takes the phone's word of the packets that it has.
-func (t *traffic) noteTaken(taken []radio.Taken) {
+func (t *traffic) noteTaken(now mono.Time, taken []radio.Taken) {
 	for _, m := range taken {
+		if m.Class == frame.Voice {
+			t.calledAt = now
+		}
 		t.inboundOf(m.Origin).Window(m.Class).Merge(m.High, m.Bits)
 	}
 }

@@ -156,7 +156,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 		b.inherit(&radio.Pass{}, m.Spent)
 	}
 	if len(m.Taken) > 0 {
-		b.active().noteTaken(m.Taken)
+		b.active().noteTaken(p.now(), m.Taken)
 	}
 	switch {
 	case b.Phase == session.Serving:

@@ -5,6 +5,7 @@
 //	downlink.go  a packet goes to its phone, is kept for it, or follows it to the next core
 //	handover.go  the steps of a handover that lie inside the gap, which therefore wait for no disk
 //	readings.go  the phones' counts, on their way to the log
+//	admission.go a full replica refuses new calls
 //	bearer.go    one session, following the replicated state
 //
 // Every replica that holds a session may carry it, with no word to the others. That is safe because
@@ -57,6 +58,7 @@ type Path struct {
 	bearers   table.Table[session.ID, *bearer]
 	byAddress table.Table[session.Address, *bearer]
 
+	admission         admission
 	ciphers           ciphers
 	notices, readings queue
 	expected          expected

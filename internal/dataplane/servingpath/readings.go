@@ -37,7 +37,7 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 		return
 	}
 	t := b.active()
-	t.noteTaken(m.Taken)
+	t.noteTaken(p.now(), m.Taken)
 	t.meter.Report(m, b.counter)
 	if t.meter.Dry() && p.serves(b) {
 		p.signal(b, &radio.Status{})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/meter"
@@ -43,6 +44,10 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		return
 	}
 	t := b.active()
+	if voice && !p.admits(b) {
+		p.nag(b, &radio.Denied{Cause: session.CauseFull})
+		return
+	}
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
 	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, h.Version, f.Repeat, toPhone)) {
 		return
@@ -95,10 +100,13 @@ func (p *Path) carried(b *bearer, outcome meter.Outcome) bool {
 	return false
 }
 
-func (p *Path) ask(b *bearer, want radio.Want) {
+func (p *Path) ask(b *bearer, want radio.Want) { p.nag(b, &radio.Status{Want: want}) }
+
+// nag sends a signal that every packet would otherwise repeat.
+func (p *Path) nag(b *bearer, m wire.Coder) {
 	if !p.within(askEvery, b.traffic.askedAt) {
 		b.traffic.askedAt = p.now()
-		p.signal(b, &radio.Status{Want: want})
+		p.signal(b, m)
 	}
 }
 

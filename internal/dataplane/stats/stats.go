@@ -22,6 +22,7 @@ const (
 	Late
 	Unacknowledged
 	Doubted
+	Full
 	counters
 )
 
@@ -41,6 +42,7 @@ var names = [counters]string{
 	Overflow:       "dropped_held_overflow",
 	Late:           "dropped_late",
 	Unacknowledged: "dropped_unacknowledged",
+	Full:           "dropped_new_call",
 	Doubted:        "radio_records_doubted",
 }
 

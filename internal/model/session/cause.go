@@ -21,6 +21,7 @@ const (
 	CauseOutboxFull
 	CauseDraining
 	CauseLeaseExpired
+	CauseFull
 )
 
 var causeTexts = [...]string{
@@ -40,6 +41,7 @@ var causeTexts = [...]string{
 	CauseOutboxFull:        "the usage outbox is full",
 	CauseDraining:          "the core is draining",
 	CauseLeaseExpired:      "the lease from the subscriber's home has ended",
+	CauseFull:              "the core has no room for another call",
 }
 
 func (c Cause) String() string {

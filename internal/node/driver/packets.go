@@ -109,6 +109,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	}
 	l.receive(datagrams)
 	notBefore, next = l.now.Add(l.turn), l.flush()
+	l.path.Serving.Worked(l.clock().Sub(l.now))
 	if behind || len(l.waiting) > 0 { // more are left, or their wake-up has been used
 		notBefore, next = l.now, l.now
 	}

@@ -159,7 +159,7 @@ type Saved struct{ ID session.RecordID }
 // Code implements wire.Coder.
 func (m *Saved) Code(c *wire.Codec) { wire.Int(c, &m.ID) }
 
-// Denied refuses a Heard or a Submit for now.
+// Denied refuses a Heard, a Submit or a new call for now.
 type Denied struct{ Cause session.Cause }
 
 // Code implements wire.Coder.

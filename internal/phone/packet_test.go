@@ -1,0 +1,38 @@
+package phone
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+func TestARefusedCallIsHeldBackUnlessItHasBegun(t *testing.T) {
+	const start = mono.Time(time.Hour)
+	for _, begun := range []bool{false, true} {
+		var w witness
+		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+		p := b.at(start, b.Add(SIM{}, 1))
+		p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, start
+		p.profile.Service = session.Service{Voice: true, Data: true}
+		p.setEpoch(1, radio.NewCipher(session.Key{}))
+		sends := func(after time.Duration, voice bool) bool {
+			before := p.counter
+			b.SendPacket(start.Add(after), p.index, pathtest.UDP(1, pathtest.FarEnd, 1, 1, 88, voice))
+			return p.counter > before
+		}
+		if begun {
+			p.active().voiceTakenAt = start
+		}
+		b.takeSignal(p, Stamp{Node: p.node}, &radio.Denied{Cause: session.CauseFull}, false)
+		told := p.counter > 0
+		if told != begun || sends(time.Second, true) != begun || !sends(time.Second, false) || !sends(2*redialAfter, true) {
+			t.Errorf("with the call begun: %v, the wrong packets are sent", begun)
+		}
+	}
+}
