@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame) bool {
 	fromAnchor := t.AnchorOf(f.Packet.Source) == from.Shard()
 	switch {
 	case len(nodes) <= 1:
-		return fromAnchor
+		return fromAnchor && g.isNew(f)
 	case !fromAnchor && !slices.Contains(nodes, from):
 		return false
 	case g.waited > takeoverAfter || !g.links.Usable(from): // this node was paused or stalled, and another may have sent out the other copy
@@ -41,7 +42,11 @@ func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame) bool {
 		}
 		return false
 	}
-	// A node that has just taken over leaves out the copies whose first may have gone out through the last.
+	return g.isNew(f)
+}
+
+// isNew reports whether a packet cannot have gone out before this node took over, from another or from its own last life.
+func (g *Gateway) isNew(f *frame.Frame) bool {
 	if g.sendingSince == 0 {
 		g.sendingSince = g.links.Now
 	}
@@ -53,6 +58,7 @@ func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame) bool {
 // comes before it answers, or while no anchor does.
 func (g *Gateway) watchOthers() {
 	if len(g.peers) <= 1 {
+		g.sendingSince = cmp.Or(g.sendingSince, g.links.Now)
 		return
 	}
 	earlier := g.peers[:slices.Index(g.peers, g.links.Self)]
