@@ -8,8 +8,8 @@ import (
 
 	"baton/internal/dataplane/servingpath"
 	"baton/internal/model/session"
-	"baton/internal/phone"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 // This file compares each subscriber's bill with what the last receivers took.
@@ -48,16 +48,16 @@ type delivery struct {
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
 type counter struct {
-	name  string
-	since time.Duration
-	lost  bool // it was switched off or died, with whatever it had not reported
-	// deaths counts those of the replicas that a phone has reported to. The only one counts as both.
-	deaths int
-	// amidFaults says that a phone was switched off when its reports may not have been getting through.
+	name   string
+	lostAt time.Duration // when it was switched off or died, or zero
+	fences map[origin]session.Epoch
+
+	// For a phone: when the replicas that held its reports died, and when a report last may not have got through.
+	deaths    []time.Duration
+	unheardAt time.Duration
+	// For a gateway: when each home first logged each of its batches, and whether it died amid other faults.
+	logged     map[session.ShardID][]time.Duration
 	amidFaults bool
-	// hindered says that it could not hand in its counts: a gateway that died amid other faults, or a phone with no session.
-	hindered bool
-	fences   map[origin]session.Epoch
 }
 
 // origin is a subscriber on one address.
@@ -69,8 +69,8 @@ type origin struct {
 // balance is what the operator has paid in under one credit version, and what has been billed to it.
 type balance struct{ paid, billed uint64 }
 
-func (w *world) newCounter(name string) *counter {
-	return &counter{name: name, since: w.now, fences: map[origin]session.Epoch{}}
+func newCounter(name string) *counter {
+	return &counter{name: name, logged: map[session.ShardID][]time.Duration{}, fences: map[origin]session.Epoch{}}
 }
 
 func (t *tally) take(at time.Duration, bytes int, by, sender *counter) {
@@ -87,38 +87,41 @@ func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
 	return bytes
 }
 
-// owed is all that was taken, less what only parties that have been lost knew of.
-func (t *tally) owed() uint64 {
+// owed is all that was taken, less what only parties that have been lost knew of. No death of nodes alone excuses any.
+func (t *tally) owed(home session.ShardID) uint64 {
 	owed, excused := t.taken, map[*counter]bool{}
 	for _, d := range t.deliveries {
 		for _, c := range d.counters {
-			if c != nil && !excused[c] {
+			if c != nil && c.lostAt != 0 && !excused[c] {
 				excused[c] = true
-				owed -= min(owed, t.busiest(c, c.unbilledFor()))
+				owed -= min(owed, t.lostWith(c, home))
 			}
 		}
 	}
 	return owed
 }
 
-// unbilledFor returns how much of a counter's traffic may be missing from the bill. No death of nodes alone excuses any.
-func (c *counter) unbilledFor() time.Duration {
+// lostWith returns the most that can have been lost with a counter.
+func (t *tally) lostWith(c *counter, home session.ShardID) uint64 {
+	near := func(at time.Duration) bool { return at != 0 && (at-c.lostAt).Abs() < unsavedFor }
+	deaths := slices.DeleteFunc(slices.Clone(c.deaths), func(at time.Duration) bool { return !near(at) })
 	switch {
-	case c.hindered:
-		return time.Hour
-	case c.lost && (c.amidFaults || c.deaths >= session.Legs):
-		return unsavedFor
-	case c.lost:
-		return unbilledPerLoss
+	case c.amidFaults:
+		// A batch is cut once the one before it is logged, so the last that was logged has all until then.
+		var savedUpTo time.Duration
+		batches := c.logged[home]
+		if len(batches) > 1 {
+			savedUpTo = batches[len(batches)-2] - unbilledPerLoss
+		}
+		return t.bytesWhere(func(d delivery) bool { return d.counters[0] == c && d.at > savedUpTo })
+	case near(c.unheardAt) || len(deaths) >= session.Legs:
+		return t.busiest(c, unsavedFor)
 	}
-	return 0
+	return t.busiest(c, unbilledPerLoss)
 }
 
 // busiest returns the most bytes that a counter counted within a span.
 func (t *tally) busiest(c *counter, span time.Duration) (most uint64) {
-	if span == 0 {
-		return 0
-	}
 	counted := slices.DeleteFunc(slices.Clone(t.deliveries), func(d delivery) bool { return !slices.Contains(d.counters[:], c) })
 	var bytes uint64
 	first := 0
@@ -164,9 +167,9 @@ func (w *world) checkBytes(s *subscriber, u *session.Usage) {
 // unbilled says whose bill lacks bytes that it owes.
 func (w *world) unbilled() string {
 	for _, s := range w.subscribers {
-		if s.up.billed < s.up.owed() || s.down.billed < s.down.owed() {
+		if s.up.billed < s.up.owed(s.home) || s.down.billed < s.down.owed(s.home) {
 			return fmt.Sprintf("%v is billed %d up and %d down; %d and %d were taken, and it owes at least %d and %d",
-				s.sim.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken, s.up.owed(), s.down.owed())
+				s.sim.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken, s.up.owed(s.home), s.down.owed(s.home))
 		}
 	}
 	return ""
@@ -200,8 +203,19 @@ func (w *world) noteDeath(n *node) {
 		}
 	}
 	for _, h := range w.handsets {
-		if slices.ContainsFunc(h.events, func(e phone.Event) bool { return e.Stamp.Node.Shard() == shard }) {
-			h.counter.deaths += max(session.Legs+1-w.topology.Replicas(shard), 1)
+		sentAt, sent := h.sentAt[shard]
+		if sent && w.now-sentAt < unsavedFor {
+			for range max(session.Legs+1-w.topology.Replicas(shard), 1) { // the only replica counts as both
+				h.counter.deaths = append(h.counter.deaths, w.now)
+			}
 		}
+	}
+}
+
+// noteLogged follows a home's acknowledgements to a gateway.
+func (g *gatewayNode) noteLogged(home session.ShardID, msg []byte) {
+	m, ok := peer.ReadGatewayMessage(msg).(*peer.Logged)
+	if ok && g.gateway != nil && int(m.Number) == len(g.counter.logged[home]) {
+		g.counter.logged[home] = append(g.counter.logged[home], g.w.now)
 	}
 }

@@ -190,7 +190,7 @@ func (c *chaos) awhile() time.Duration {
 // troubled reports whether a fault is under way, or has ended too lately for its effects to have.
 func (c *chaos) troubled() bool {
 	const aftermath = 3 * second // an election, and a slow repeat
-	return c.mesh != weather{} || c.air != weather{} || c.repairedBy != 0 && c.now < c.repairedBy+aftermath
+	return c.mesh != weather{} || c.repairedBy != 0 && c.now < c.repairedBy+aftermath
 }
 
 // later calls repair once: after that long, or when the chaos ends.

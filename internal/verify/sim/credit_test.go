@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -237,6 +238,19 @@ func TestWholePlaneThatLosesPowerLosesNoByteOfAnyBill(t *testing.T) {
 			s.run(6 * second)
 			s.hush(talks...)
 			s.settle()
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestDeletedSubscriberIsBilledToTheLastByte(t *testing.T) {
+	for _, core := range []session.CoreID{ground, planeA} {
+		stage(t, fmt.Sprint("under core ", core), 4, usual(), func(s scene) {
+			a := s.attached(core)
+			download := s.converse(a, nil, dataFlow)
+			s.run(s.between(second, 2*second))
+			s.edit(a, admin.Change{Action: admin.Delete})
+			s.hush(download)
 			s.requireExactBills()
 		})
 	}

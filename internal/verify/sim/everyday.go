@@ -91,16 +91,12 @@ func (c *chaos) detachOne() {
 func (c *chaos) changePhone() {
 	s := c.anyone()
 	old := s.handset
-	switchOff := func() {
-		old.counter.amidFaults = c.troubled()
-		old.switchOff()
-	}
 	if c.chance(0.3) {
 		c.mark("one SIM in two phones")
 		s.mayLoseSession = true
-		c.later(c.awhile(), switchOff)
+		c.later(c.awhile(), old.switchOff)
 	} else {
-		switchOff()
+		old.switchOff()
 	}
 	if c.switchOn(s); c.chance(0.5) {
 		c.setCover(s, cover{c.anyCore(), never})

@@ -42,7 +42,7 @@ func (c *chaos) killGateway() {
 	g := oneOf(c.world, c.gateways...)
 	if g.gateway != nil {
 		g.kill()
-		g.counter.hindered = c.troubled()
+		g.counter.amidFaults = c.troubled()
 		c.later(c.awhile(), g.start)
 	}
 }

@@ -24,7 +24,7 @@ type gatewayNode struct {
 
 func (g *gatewayNode) start() {
 	g.alarm = alarm{clock: g.clock, ring: g.flush}
-	g.counter = g.w.newCounter(g.id.String())
+	g.counter = newCounter(g.id.String())
 	cfg := mesh.Config{Topology: g.w.topology, Credentials: credentialsOf(g.id), Rand: g.w.entropy, Asymmetric: cheapKeys{}}
 	var err error
 	g.gateway, err = gateway.New(cfg, g, func(_ mono.Time, carried session.Epoch, ip []byte) { g.w.taken(nil, g.counter, carried, ip) })
@@ -37,7 +37,7 @@ func (g *gatewayNode) start() {
 func (g *gatewayNode) kill() {
 	g.w.log("%v is killed", g.id)
 	g.w.mark("a gateway dies")
-	g.counter.lost = true
+	g.counter.lostAt = g.w.now
 	g.gateway = nil
 }
 
@@ -62,10 +62,4 @@ func (g *gatewayNode) sendPacket(ip session.Packet) {
 // Send implements udp.Sender.
 func (g *gatewayNode) Send(to netip.AddrPort, data []byte) {
 	g.w.sendOnMesh(g.place, to, slices.Clone(data))
-}
-
-// gatewaysAgree reports whether two gateways must have known which of them was to send a packet out. They share
-// no memory of packets, so they cannot when one has just died or started, or the link between them is unsound.
-func (w *world) gatewaysAgree(earlier, later *counter) bool {
-	return !earlier.lost && w.now-later.since > second && w.mesh == weather{}
 }

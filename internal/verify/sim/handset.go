@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -42,7 +43,8 @@ type handset struct {
 	beam     *phone.Beam
 	up, down link
 	counter  *counter
-	wanted   bool // it should have a session
+	sentAt   map[session.ShardID]time.Duration // when it last sent to each
+	wanted   bool                              // it should have a session
 	view
 }
 
@@ -67,10 +69,10 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 
 // switchOn gives a subscriber a new phone. The old one, if it is still on, has a copy of the SIM.
 func (w *world) switchOn(s *subscriber) *handset {
-	h := &handset{w: w, sub: s, clock: w.newClock(), up: link{delay: radioDelay}, down: link{delay: radioDelay}}
+	h := &handset{w: w, sub: s, clock: w.newClock(), sentAt: map[session.ShardID]time.Duration{}, up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
 	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
-	h.counter = w.newCounter(h.String())
+	h.counter = newCounter(h.String())
 	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
 	h.beam = phone.NewBeam(phone.Config{Topology: w.topology, Retune: w.layout.retune, Rand: w.entropy}, h, h)
 	h.beam.Add(s.sim, s.cell)
@@ -98,7 +100,7 @@ func (h *handset) detach() {
 func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
-	h.counter.lost = true
+	h.counter.lostAt = cmp.Or(h.counter.lostAt, h.w.now)
 	h.beam.SwitchOff(0)
 }
 
@@ -118,6 +120,11 @@ func (h *handset) Send(to netip.AddrPort, data []byte) {
 	if h.w.onlooker != nil {
 		h.w.onlooker.onAir(h, n, true, data)
 	}
+	heard := h.up.sound(h.w.now) && n.fromPhones.sound(h.w.now) && h.w.air == weather{} && n.ready()
+	if h.served && !heard {
+		h.counter.unheardAt = h.w.now
+	}
+	h.sentAt[n.id.Shard()] = h.w.now
 	h.w.sendOnAir(&h.up, &n.fromPhones, data, func() { n.arrive(h.endpoint, data) })
 }
 

@@ -213,3 +213,48 @@ func TestTargetWithADeadRadioIsNotMovedTo(t *testing.T) {
 		})
 	}
 }
+
+// The phone judges its legs by the downlink, which such a call may lack.
+func TestCallInWhichOneEndSpeaksSurvivesAHalfConnectedNode(t *testing.T) {
+	for _, fault := range []string{"no gateway", "no way out", "no other core", "deaf", "killed"} {
+		for _, place := range []string{"anchor", "serving"} {
+			for _, uplink := range []bool{true, false} {
+				stage(t, fmt.Sprint(fault, "/", place, "/uplink-", uplink), 3, usual(), func(s scene) {
+					a, call := s.attached(planeA), &talk{}
+					if uplink {
+						s.stream(call, a, nil, voiceFlow)
+					} else {
+						s.stream(call, nil, a, voiceFlow)
+					}
+					s.run(s.between(second, 2*second))
+					shard := map[string]session.ShardID{"serving": planeA.Shard(0), "anchor": s.topology.AnchorOf(a.handset.address)}[place]
+					s.after(6*second, nodeFaults[fault](s, s.onPath(shard, a)))
+					s.run(8 * second)
+					s.hush(call)
+					s.requireEachPacketOnce()
+					s.requireNoSilence(a, nil, dropLimit)
+					s.requireExactBills()
+				})
+			}
+		}
+	}
+}
+
+func TestGatewayThatRestartsInAHandoverSendsNothingOutTwice(t *testing.T) {
+	stage(t, "the phone repeats what its last life took", 10, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.stageGrant(a, planeB)
+		call := s.converse(a, nil, voiceFlow)
+		s.run(second)
+		s.onChange = func(*life) {
+			s.onChange = nil
+			s.after(0, func() {
+				s.gateways[0].kill()
+				s.gateways[0].start()
+			})
+		}
+		s.handOver(planeB, a)
+		s.hush(call)
+		s.settle()
+	})
+}

@@ -39,6 +39,11 @@ type link struct {
 	last      time.Duration // when the last thing sent in order arrives
 }
 
+// sound reports whether nothing that is sent now will be lost or held.
+func (l *link) sound(now time.Duration) bool {
+	return l.cuts == 0 && l.lossPct == 0 && l.heldUntil <= now
+}
+
 // station is a node or a gateway, as the links see it.
 type station struct {
 	id      session.NodeID

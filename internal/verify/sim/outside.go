@@ -100,6 +100,9 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 	case phone.Refused:
 		w.mark("refused: " + e.Cause.String())
 		h.refusal = e.Cause
+		if e.Cause == session.CauseLeaseExpired { // its core drops its reports
+			h.counter.unheardAt = w.now
+		}
 	case phone.Ended:
 		if e.Cause != session.CauseNone && !h.sub.mayLoseSession {
 			w.fail("identity_and_address", "%v has lost its session: %v", h, e.Cause)

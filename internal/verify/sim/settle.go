@@ -133,8 +133,11 @@ func (w *world) checkAgreement() {
 
 // checkBills demands every saved record, and the bytes that are owed.
 func (w *world) checkBills() {
-	for _, h := range w.handsets {
-		h.counter.hindered = !h.counter.lost && !h.served && h.beam.Unsaved(0)
+	for _, s := range w.subscribers {
+		h := s.handset
+		if h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home) {
+			h.switchOff() // it can hand in nothing more
+		}
 	}
 	billed := func() bool {
 		for _, home := range w.topology.GroundShards {
