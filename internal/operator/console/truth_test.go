@@ -51,6 +51,7 @@ func TestADeadPlaneIsBlamedAndLeavesTheTotalsInDoubt(t *testing.T) {
 		f.statuses[plane(3)] = nil
 	})
 	b := f.open(t, access.Reader)
+	b.Has("#map .cut", 1)
 	b.Shows("#health", "1 problem")
 	b.Shows("#cores tr:first-child", "plane-3? of 3")
 	b.Has("#cores .bad", 1)
@@ -104,7 +105,7 @@ func TestErrorsAreForPeopleAndGoWithTheirCause(t *testing.T) {
 	b := f.open(t, access.Admin)
 	f.with(func() { f.homeDown = true })
 	b.Type("#search", "+1 (555) 123-0007")
-	b.Shows("#search-note", "A home did not answer")
+	b.Shows("#search-note", "did not answer")
 	f.with(func() { f.homeDown = false })
 	b.Shows("#facts", "001010000000007")
 	b.Shows("#facts", "Number+15551230007")

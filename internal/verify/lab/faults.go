@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/base/mono"
@@ -37,9 +38,9 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 		f.Peers = p.drawPeers(step, stall.Links, f.Nodes)
 	}
 	f.Text, f.From, f.Until = step.Action.Name()+" "+f.Text, mono.Now(), mono.Never
-	say := p.sayAt
+	say, setRig := p.sayAt, p.setRig
 	if f.Foreseen { // a sky makes thousands
-		say = func(string, ...any) {}
+		say, setRig = func(string, ...any) {}, p.setRigWithOthers
 	}
 	say("%s", f.Text)
 	index := p.record(f)
@@ -47,7 +48,7 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 	if err := p.onOwn(f.Nodes, strike); err != nil {
 		return err
 	}
-	if err := p.setRig(func(s *rig.Setup) { s.Faults[step.Index] = f }); err != nil {
+	if err := setRig(func(s *rig.Setup) { s.Faults[step.Index] = f }); err != nil {
 		return err
 	}
 	if f.Kind == history.Replay {
@@ -56,7 +57,7 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 	} else if lasts := min(step.For, p.Plan.RunFor); p.sleepUntil(p.timed, at+lasts) == nil {
 		say("end of %s", f.Text)
 	}
-	if err := p.setRig(func(s *rig.Setup) { delete(s.Faults, step.Index) }); err != nil || p.whole.Err() != nil {
+	if err := setRig(func(s *rig.Setup) { delete(s.Faults, step.Index) }); err != nil || p.whole.Err() != nil {
 		return err
 	}
 	err := p.onOwn(f.Nodes, heal)
@@ -256,4 +257,22 @@ func (r *run) setRig(change func(*rig.Setup)) error {
 		go n.signal(rig.Reread)
 	}
 	return err
+}
+
+// rigBatch is how long setRigWithOthers waits for more changes. Every process reads the whole file at each change.
+const rigBatch = 200 * time.Millisecond
+
+// setRigWithOthers is setRig for changes that come in crowds.
+func (r *run) setRigWithOthers(change func(*rig.Setup)) error {
+	r.rigMu.Lock()
+	change(&r.rig)
+	if r.rigSaved == nil {
+		r.rigSaved = sync.OnceValue(func() error {
+			time.Sleep(rigBatch)
+			return r.setRig(func(*rig.Setup) { r.rigSaved = nil })
+		})
+	}
+	saved := r.rigSaved
+	r.rigMu.Unlock()
+	return saved()
 }

@@ -80,8 +80,9 @@ type run struct {
 	inbox       inbox
 	start       atomic.Int64 // the mono.Time at which the scenario's clock reads zero
 
-	rigMu sync.Mutex
-	rig   rig.Setup
+	rigMu    sync.Mutex
+	rigSaved func() error // waits for the batch of changes that is open, if any
+	rig      rig.Setup
 
 	mu       sync.Mutex
 	faults   []history.Fault

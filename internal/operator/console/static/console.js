@@ -79,7 +79,7 @@ async function start() {
   const fleet = new Fleet();
   startSubscribers(who.role);
   everySecond(() => refresh(fleet, who));
-  everySecond(refreshSubscribers);
+  everySecond(() => refreshSubscribers(byId("stale").hidden && !fleet.cores.some((core) => core.kind === "ground" && core.silent)));
 }
 
 byId("sign-out").onclick = signOut;

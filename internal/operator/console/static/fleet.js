@@ -69,11 +69,19 @@ export class Fleet {
       ledger: total("ledger_records"),
       leaseNs: Math.min(...leases.map((lease) => lease.left_ns)),
       gaps: leaders.map((leader) => leader.gap_buckets ?? []),
-      links: leaders.flatMap((leader) => leader.links ?? []).map((link) => ({ ...link, detoured: link.up && link.via > 0 && !link.foreseen })),
+      links: led.flatMap((shard) => this.#links(shard)),
       arriving: rate("activations"),
       leaving: rate("releases"),
       troubles: shards.flatMap(shardTroubles),
     };
+  }
+
+  // A link is also down while it is being set up, so it counts as cut only once it has been seen down twice.
+  #links({ name, leader }) {
+    const wasDown = new Set((this.#last.get(name)?.leader.links ?? []).filter((link) => !link.up).map((link) => link.core));
+    return (leader.links ?? [])
+      .filter((link) => link.up || wasDown.has(link.core))
+      .map((link) => ({ ...link, detoured: link.up && link.via > 0 && !link.foreseen }));
   }
 
   // Counters belong to a process, so there is no growth across a change of leader.
@@ -112,7 +120,8 @@ export const known = (core, field, figure = count) => (core.silent ? "?" : figur
 
 export const worstLevel = (troubles) => ["bad", "warn"].find((level) => troubles.some((t) => t.level === level)) ?? "good";
 
-const rank = (core) => (core.silent ? -1 : ["bad", "warn", "good"].indexOf(core.level));
+// Of the cores that are well, idle planes come last: in a real sky they are the most.
+const rank = (core) => (core.silent ? -1 : ["bad", "warn", "good"].indexOf(core.level) + (core.kind === "plane" && core.serving === 0 ? 0.5 : 0));
 
 export const worstFirst = (cores) => cores.toSorted((a, b) => rank(a) - rank(b));
 

@@ -69,7 +69,8 @@ async function search() {
       byId("found-at").textContent = `listed at ${new Date().toLocaleTimeString("en-GB")}; choose one to follow it`;
       cursor = page.next;
     } while (cursor && found.length < mostFound);
-    if (silent.length) return note(`${silent.join(", ")} did not answer, so there may be other matches.`);
+    searchFailed = silent.length > 0;
+    if (searchFailed) return note(`${silent.join(", ")} did not answer, so there may be other matches.`);
     note(cursor ? `The first ${found.length}. Type more digits to narrow the search.` : found.length ? "" : "No subscriber matches.");
     if (found.length === 1) select(found[0]);
   } catch (error) {
@@ -122,8 +123,14 @@ function show(subscriber) {
 
 const report = (level, text) => Object.assign(byId("outcome"), { className: level, textContent: text });
 
-// refreshSubscribers reads the shown subscriber again, or else repeats a search that failed.
-export const refreshSubscribers = () => (searchFailed && !shown ? search() : refreshSubscriber());
+// refreshSubscribers reads the shown subscriber again, or else repeats a search that failed, once it can succeed.
+export function refreshSubscribers(homesAnswer) {
+  if (!searchFailed || !homesAnswer) return refreshSubscriber();
+  if (!shown) return search();
+  searchFailed = false;
+  byId("search-note").textContent = "Every home answers now. Press Enter in the box for the whole list.";
+  return refreshSubscriber();
+}
 
 async function refreshSubscriber() {
   if (!shown) return;
