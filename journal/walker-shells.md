@@ -26,11 +26,11 @@ than the orbit turns, and is next looked at when the margin could have reached z
 ## The shipped skies
 
 Tidewater's description gives only the planes, the inclination and the pass. Of 200 patterns with 7 to 12 satellites a plane, followed for six hours,
-137 had no gap and no short window. 9 satellites with phasing 14 had the best shortest pass of those with under 10: 6m19s. Its crosslinks never break
+131 had no gap and no short window. 9 satellites with phasing 14 had the best shortest pass of those with under 10: 6m19s. Its crosslinks never break
 at a range of 2,500 km; at 2,250 km there are 862 outages in half an hour, which is the point of the exercise. The polar planes at an even 30° left 66 gaps a day,
 of up to 76 s. At 31.6°, which narrows the seam where planes fly in opposite directions, they leave none.
 
 ## The lab
 
 Each cut made every process read the rig file again. With Tidewater's crosslinks at speed 20 that was 19 times a second, and 22% of the planes' processor time.
-Over a hundred cuts also strike at time zero, and on a busy machine that stalled calls for 700 ms. The orbit's cuts now go in batches of 200 ms.
+Over a hundred cuts also strike at time zero, and one run on an overloaded machine had 700 ms of silence just then. The orbit's cuts now go in batches of 200 ms.
