@@ -185,6 +185,7 @@ func addPlaneCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-plane [NAME]", Short: "Add a plane to the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1)}
 	dir := dirFlag(cmd)
 	hostTexts := cmd.Flags().StringSlice("host", nil, "IPv4 addresses for its nodes (default: the hosts that the federation has)")
+	sky := cmd.Flags().String("sky", "", "a YAML file of the sky with the new plane in it; the ring needs none")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		hosts, err := parseHosts(*hostTexts)
 		if err != nil {
@@ -193,6 +194,12 @@ func addPlaneCommand() *cobra.Command {
 		t, err := loadChecked(cmd.Context(), *dir)
 		if err != nil {
 			return err
+		}
+		if *sky != "" {
+			t.Orbit, err = new(groundFiles).under(*sky, t.Orbit)
+			if err != nil {
+				return err
+			}
 		}
 		if t, err = deploy.WithPlane(t, append(args, "")[0], hosts); err != nil {
 			return err

@@ -34,14 +34,21 @@ func groundFlags(cmd *cobra.Command) *groundFiles {
 	return &g
 }
 
-// under returns the sky of that name or file, or else the present one, over this ground. A sky that names no start keeps the present one's.
+// under returns the sky of that name or file, or else the present one, over this ground. The present one's start is kept unless the new one
+// gives its own. So are its cells and stations, unless the new one gives its own or is a shipped sky.
 func (g *groundFiles) under(name string, present *orbit.Config) (*orbit.Config, error) {
 	sky := *cmp.Or(present, &orbit.Config{Start: time.Now().UTC().Truncate(time.Second)})
 	var errs [3]error
 	if name != "" {
-		start := sky.Start
+		old := sky
 		sky, errs[0] = skyfile.Open(name)
-		sky.Start = cmp.Or(sky.Start, start)
+		sky.Start = cmp.Or(sky.Start, old.Start)
+		if sky.Sky == "" && sky.Cells == nil {
+			sky.Cells = old.Cells
+		}
+		if sky.Sky == "" && sky.Stations == nil {
+			sky.Stations = old.Stations
+		}
 	}
 	if g.cells != "" {
 		sky.Cells, errs[1] = skyfile.ReadPlaces(g.cells)

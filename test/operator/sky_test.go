@@ -43,6 +43,9 @@ func TestAnOperatorsOwnSkyIsReportedAndFlown(t *testing.T) {
 		}
 		return errors.New("no plane has announced a move of the new cell")
 	})
+	s.says(2, "the sky has 3 planes, and the federation has 4", "add-plane")
+	s.ok("add-plane", "--sky", write(t, strings.Replace(read(t, sky), "planes: 3", "planes: 4", 1)))
+	s.says(0, "2 cells and 1 stations", "sky", "report")
 }
 
 func TestMovesAreReadBackAndWithdrawn(t *testing.T) {

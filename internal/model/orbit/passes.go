@@ -2,6 +2,7 @@ package orbit
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/model/session"
@@ -27,10 +28,22 @@ type Pass struct {
 	Rises, From, Until, Sets time.Duration
 }
 
-// block is the passes that were chosen for a cell in one block.
-type block struct {
-	number int
-	passes []Pass
+// recent remembers something of a cell's last few blocks.
+type recent[T any] [3]atomic.Pointer[remembered[T]]
+
+type remembered[T any] struct {
+	block int
+	items []T
+}
+
+func (r *recent[T]) of(block int, workOut func() []T) []T {
+	slot := &r[block%len(r)]
+	known := slot.Load()
+	if known == nil || known.block != block {
+		known = &remembered[T]{block, workOut()}
+		slot.Store(known)
+	}
+	return known.items
 }
 
 // Passes returns, in order, the passes that serve a cell at any time from one time to another, both included.
@@ -38,7 +51,7 @@ func (s *Sky) Passes(cell session.Cell, from, to time.Duration) []Pass {
 	var passes []Pass
 	// A pass may be chosen in one block, and be served in the next or the one before.
 	for n := s.blockAt(cell, s.skyTime(from)-s.longestPass); n <= s.blockAt(cell, s.skyTime(to)+s.longestPass); n++ {
-		for _, p := range s.block(cell, n) {
+		for _, p := range s.passes[cell].of(n, func() []Pass { return s.block(cell, n) }) {
 			if p.From <= to && p.Until > from {
 				passes = append(passes, p)
 			}
@@ -71,28 +84,22 @@ func (s *Sky) blockStart(cell session.Cell, n int) float64 {
 
 // block returns the passes that are chosen in one block. Their ends depend on those of its neighbours.
 func (s *Sky) block(cell session.Cell, n int) []Pass {
-	recent := &s.recent[cell][n%len(s.recent[cell])]
-	known := recent.Load()
-	if known != nil && known.number == n {
-		return known.passes
-	}
 	var chosen []choice
 	for m := max(n-1, 0); m <= n+1; m++ {
-		for _, c := range s.choose(cell, m) {
+		for _, c := range s.choices[cell].of(m, func() []choice { return s.choose(cell, m) }) {
 			if len(chosen) == 0 || c.sets > chosen[len(chosen)-1].sets+outlastSeconds { // a block may begin with the last choice of the one before
 				chosen = append(chosen, c)
 			}
 		}
 	}
 	chosen = s.share(s.withoutNeedless(chosen))
-	made := &block{number: n}
+	var passes []Pass
 	for _, c := range chosen {
 		if c.block == n {
-			made.passes = append(made.passes, Pass{c.Satellite, s.realTime(c.rises), s.realTime(c.from), s.realTime(c.until), s.realTime(c.sets)})
+			passes = append(passes, Pass{c.Satellite, s.realTime(c.rises), s.realTime(c.from), s.realTime(c.until), s.realTime(c.sets)})
 		}
 	}
-	recent.Store(made)
-	return made.passes
+	return passes
 }
 
 // choice is a Pass in sky seconds, with the block that chose it.

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/model/session"
@@ -41,8 +40,9 @@ type Sky struct {
 	longestPass float64
 	// firstPlanes says, for the ring's own cells, which plane serves each at time zero.
 	firstPlanes []int
-	// recent holds the last two blocks that were worked out for each cell.
-	recent [][2]atomic.Pointer[block]
+	// What has lately been worked out for each cell.
+	choices []recent[choice]
+	passes  []recent[Pass]
 }
 
 // Cell is a patch of ground with phones in it, taken as a point.
@@ -67,7 +67,7 @@ func New(cfg Config, planes, grounds int) (*Sky, error) {
 	if err := s.layOut(cfg, planes, grounds); err != nil {
 		return nil, fmt.Errorf("orbit: %w", err)
 	}
-	s.recent = make([][2]atomic.Pointer[block], len(s.cells))
+	s.choices, s.passes = make([]recent[choice], len(s.cells)), make([]recent[Pass], len(s.cells))
 	return s, nil
 }
 
@@ -76,8 +76,8 @@ func (s *Sky) layOut(cfg Config, planes, grounds int) error {
 	if err != nil {
 		return err
 	}
-	if planes < MinPlanes || planes > MaxPlanes || grounds < 1 {
-		return fmt.Errorf("it takes %d to %d planes and at least one ground core, not %d and %d", MinPlanes, MaxPlanes, planes, grounds)
+	if err := cmp.Or(within("the number of planes", planes, MinPlanes, MaxPlanes), within("the number of ground cores", grounds, 1, MaxPlanes)); err != nil {
+		return err
 	}
 	if c.Shells == nil {
 		r, err := newRing(c, planes)

@@ -66,7 +66,7 @@ func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
 	file := federationFile(planes, sky)
 	file.Cores[0].Shards[0].Nodes[0].API = spare.Listener.Addr().String()
 	// This stands for another node's console.
-	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<p>another console") }))
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, "<p>another console") }))
 	t.Cleanup(other.Close)
 	file.Cores[1].Shards[0].Nodes[0].API = other.Listener.Addr().String()
 	var err error

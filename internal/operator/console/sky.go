@@ -9,6 +9,9 @@ import (
 	"baton/internal/model/orbit"
 )
 
+// mostDrawnCells keeps the page quick. Beyond it the map shows an even sample, though the satellites count all.
+const mostDrawnCells = 3000
+
 // sky numbers planes and ground cores from 0 in the order of the overview's cores, as package orbit does.
 type sky struct {
 	Satellites []satellite         `json:"satellites"` // those that serve a cell; the busiest of each plane first
@@ -42,9 +45,12 @@ type cell struct {
 func skyAt(model *orbit.Sky, at time.Duration) *sky {
 	s := &sky{Satellites: []satellite{}, Stations: model.Stations()}
 	satellites := map[orbit.Satellite]*satellite{}
+	drawEvery := (len(model.Cells()) + mostDrawnCells - 1) / mostDrawnCells
 	for _, c := range model.Cells() {
 		serving := model.Passes(c.ID, at, at)
-		s.Cells = append(s.Cells, cell{c.Position, c.Name, len(serving) > 0, len(serving) > 1 && serving[0].Plane != serving[1].Plane})
+		if int(c.ID)%drawEvery == 0 {
+			s.Cells = append(s.Cells, cell{c.Position, c.Name, len(serving) > 0, len(serving) > 1 && serving[0].Plane != serving[1].Plane})
+		}
 		for _, pass := range serving {
 			if satellites[pass.Satellite] == nil {
 				satellites[pass.Satellite] = &satellite{Satellite: pass.Satellite, Position: model.Under(pass.Satellite, at), FootprintDeg: model.FootprintDeg(pass.Plane)}

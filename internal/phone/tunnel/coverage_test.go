@@ -105,3 +105,25 @@ func TestTheSkyRefusesWhatItLacks(t *testing.T) {
 		t.Error("a cell that does not exist has coverage")
 	}
 }
+
+func TestAPhoneHearsEachPlaneOnceAndNothingInAGap(t *testing.T) {
+	here := []orbit.Place{{LatDeg: new(30.0), LonDeg: new(0.0)}}
+	shell := orbit.Shell{Planes: 3, Satellites: 30, AltitudeKm: 780, InclinationDeg: new(53.0)}
+	coverage, err := UnderSky(smallTopology(t, &orbit.Config{Shells: []orbit.Shell{shell}, Cells: here, Stations: here}), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var now mono.Time
+	coverage.(*underSky).since = func(time.Time) time.Duration { return time.Duration(now) }
+	seen := map[int]bool{}
+	for now < mono.Time(24*time.Hour) {
+		heard, next := coverage.Beacons(now)
+		if next <= now || len(heard) > 2 || len(heard) == 2 && heard[0].Core == heard[1].Core {
+			t.Fatalf("at %v the phone hears %v until %v", now, heard, next)
+		}
+		seen[len(heard)], now = true, next
+	}
+	if !seen[0] || !seen[1] {
+		t.Errorf("the numbers of planes heard were %v", seen)
+	}
+}

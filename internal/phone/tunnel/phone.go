@@ -124,6 +124,9 @@ func (h *handset) Flush(now mono.Time) mono.Time {
 			h.beam.Cover(now, h.index, heard)
 		}
 	}
+	if now >= h.attachAt && len(h.heard) == 0 { // the sky has a gap here
+		h.attachAt = h.listenAt
+	}
 	if now >= h.attachAt {
 		h.attachAt = mono.Never
 		h.Log.Printf("attaching at %s", h.Topology.Core(h.heard[0].Core).Name)
