@@ -1,5 +1,7 @@
 # Getting round a cut within one call's patience
 
+This is the design that [standing routes](mesh-routes.md) replaced. Its search remains, as the last resort.
+
 **Problem.** A call dies after 300 ms of silence. At the default delays, noticing a cut takes 60 to 85 ms from the last
 frame heard, a search through a neighbour 80 ms, and the first frame on the new path 40 ms plus up to 20 ms of frame
 spacing. That leaves little for loss, a second fault or a busy machine. All figures are the longest silence of any call

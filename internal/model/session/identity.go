@@ -94,7 +94,7 @@ type Address uint32
 // AddressLifetime is how long a phone keeps its address without an answer from any core.
 const AddressLifetime = 30 * time.Minute
 
-// MTU is the largest IP packet that a session carries. With every header, it fits a 1,500-byte path.
+// MTU is the largest IP packet that a session carries. With every header, it fits a 1,450-byte path.
 const MTU = 1300
 
 // AddressOf converts an IPv4 address.

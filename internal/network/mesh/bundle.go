@@ -113,7 +113,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		p.addReport(now, r, b)
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
-	traced := bare && r.pingDue && r.late(now) && !(p.answering && r.state == untried)
+	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
 	sealed := m.seal(now, p, flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
 	if traced {
 		m.courier.sendTraced(p.id, r.via, sealed)

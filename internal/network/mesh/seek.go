@@ -118,7 +118,8 @@ func (s *seeker) nextNear(c *chart, p *peer) path {
 func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
 	t := &p.table
 	rescue := !p.up || now < p.busyUntil && t.primary.poor()
-	if now >= p.wantedUntil || !rescue && !(p.hasThirdCore && p.answering && t.lacksAlternate()) {
+	lacking := p.hasThirdCore && p.answering && t.lacksAlternate()
+	if now >= p.wantedUntil || !rescue && !lacking {
 		if t.alternate != nil {
 			p.seeker.tries = 0
 		}
