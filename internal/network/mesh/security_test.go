@@ -113,6 +113,43 @@ func TestAnyChangedByteIsRejected(t *testing.T) {
 	}
 }
 
+func TestAChangedByteIsRejectedByTheRelayOrElseByTheTarget(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 2)
+	a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
+	exchange(n, a, b, time.Second)
+	n.run(time.Second)
+	relay := a.relayTo(b)
+	var hop []byte
+	n.intercept = func(to session.NodeID, data []byte) bool {
+		taken := to == relay.id && data[1] == kindHop && len(data) > 1000
+		if taken {
+			hop = data
+		}
+		return taken
+	}
+	clear(a.Frame(n.now, b.id, 1, 1000))
+	a.wakeAt(n.now)
+	n.until(10*ms, "sending leg 1", func() bool { return hop != nil })
+	n.intercept = nil
+
+	forbidDelivery(t, b)
+	for i := range hop {
+		damaged, before := slices.Clone(hop), relay.count[relayed]
+		damaged[i] ^= 1 << (i % 8)
+		relay.Receive(n.now, udp.Datagram{Data: damaged})
+		namesKeys := i >= hopHeader+6 && i < hopHeader+linkHeader
+		if i < hopHeader+sealedHeader && !namesKeys && relay.count[relayed] != before {
+			t.Errorf("it was relayed with byte %d changed", i)
+		}
+	}
+	n.run(100 * ms)
+	arrived := false
+	b.onFrame = func(session.NodeID, []byte) { arrived = true }
+	relay.arrive(hop)
+	n.until(100*ms, "the unchanged datagram", func() bool { return arrived })
+}
+
 func TestANodeCanActOnlyAsItself(t *testing.T) {
 	t.Parallel()
 	disguises := map[string]func(n *network, c *pki.Credentials){
