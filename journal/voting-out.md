@@ -51,3 +51,6 @@ time, the tests caught 11, and two more after new tests. Three were not caught: 
 for up to 1.5 s, in 4 of 9 runs. A phone now moves at once to a replica that delivers when neither leg does.
 
 **Result.** `scenarios/two-faults.yaml`: six restarts beside dead nodes, with kept, old and empty disks. Of 500 calls none dropped, and the longest silence was 102 ms.
+
+**Found by 12,000 seeds, and not by 2,000.** While a new leader's disk was stuck, its follower answered each append with a short acknowledgement, and Raft answered that with the append. With a network that
+repeats messages, six seeds never ended. A short acknowledgement is now sent once, and the test limits the number of messages.

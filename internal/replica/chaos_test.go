@@ -235,6 +235,15 @@ func TestChaosWithLongCopies(t *testing.T) {
 	}
 }
 
+// On these seeds a pair has a new leader whose disk is stuck, and the network repeats messages.
+func TestChaosWithAcknowledgementsHeldBack(t *testing.T) {
+	for _, seed := range []uint64{1952, 3321, 3597, 4887, 9120, 9942} {
+		if w := chaos(seed, false); w.violation != nil {
+			t.Errorf("seed %d: %v", seed, w.violation)
+		}
+	}
+}
+
 func TestChaosReplaysAndReachesRareBranches(t *testing.T) {
 	reached := map[string]uint64{}
 	for seed := range uint64(10) {

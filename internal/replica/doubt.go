@@ -18,6 +18,7 @@ import (
 type doubt struct {
 	upTo     uint64   // the partner can have committed nothing later
 	stored   Position // the latest acknowledgement that Raft has made, with the term that it made it in
+	sent     Position // the most of it that has been sent
 	synced   Position // what a leading partner last said is on its disk
 	syncedBy life
 	told     Position // as leader: what the partner was last told is on this disk
@@ -32,6 +33,14 @@ func (r *Replica) acknowledge(stored Position) {
 	index := uint64(0)
 	if d.synced.Term == stored.Term {
 		index = min(stored.Index, d.synced.Index)
+	}
+	// Raft answers a short acknowledgement with the missing entries, so repeating one would never end.
+	sent := Position{index, stored.Term}
+	if index < stored.Index && (index == 0 || !sent.newer(d.sent)) {
+		return
+	}
+	if sent.newer(d.sent) {
+		d.sent = sent
 	}
 	d.upTo = max(d.upTo, index)
 	r.outbox = append(r.outbox, &pb.Message{Type: pb.MsgAppResp.Enum(), To: new(raftID(r.pair.partner)), Term: &stored.Term, Index: &index})

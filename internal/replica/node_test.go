@@ -13,6 +13,9 @@ import (
 	"baton/internal/replica/memdisk"
 )
 
+// maxMessages is many times what any test has reason to send.
+const maxMessages = 1_000_000
+
 var crcTable = crc64.MakeTable(crc64.ECMA)
 
 // node is one machine: a replica's Machine, Network and Disk, and its clock.
@@ -145,6 +148,9 @@ func (n *node) Restore(chunks [][]byte) error {
 func (n *node) Send(to int, bulk bool, data []byte) {
 	w, m := n.w, message{n.index, to, bulk, data}
 	w.sent++
+	if w.sent > maxMessages {
+		w.violate("messages are feeding on one another")
+	}
 	w.trace = crc64.Update(w.trace+uint64(w.now), crcTable, data[:min(len(data), 128)])
 	if len(data) > 4<<20 || !bulk && len(data) > 200 {
 		w.violate("replica %d sent %d bytes, bulk=%v", n.index, len(data), bulk)
