@@ -103,10 +103,6 @@ starve() {
 reached() { local n; for n in "${nodes[@]}"; do metrics "$n"; done | awk -v name="$1" '!/^#/ && index($0, name) { n += $NF } END { exit !n }' || missed=$1; }
 
 baton init --ground 3 --no-orbit --lease 10s --pool 100.64.0.0/20 >/dev/null
-if [[ ${options[$schedule]:-} == *--gateway* ]]; then
-	echo "    - address: 127.0.0.1:${port[gateway.0.1]}" >>federation/federation.yaml
-	baton enrol >/dev/null
-fi
 trap 'kill -KILL "${pid[@]}" 2>/dev/null || true; rm -rf federation/data' EXIT
 start "${nodes[*]}" --first-start
 for core in $(cores ground plane); do leader "$core" >/dev/null; done

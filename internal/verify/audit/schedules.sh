@@ -1,9 +1,10 @@
 # The audit's schedules of faults. loopback.sh has the verbs. Each must end 15 s before the traffic does.
 # shellcheck shell=bash disable=SC2034
-schedules=(calm crashes blackouts cuts leaders loners links radios fades stalls sites gateways desks overload)
+schedules=(gateways sites stalls blackouts cuts leaders crashes loners links radios fades desks overload calm)
 length=100
 declare -A options=(
 	[desks]=--bulk
+	[sites]='--gateway kill:0:5s:14s'
 	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms'
 )
 
@@ -106,10 +107,10 @@ stalls() {
 	aim plane-3 ''; stall plane-3.0.0 phones 0.9; note hurt plane-3
 }
 
-# A whole site dies and returns with empty disks, is cut off and runs on, or is paused.
+# A whole site dies and returns with empty disks, is cut off and runs on, or is paused. The first two have a gateway node each.
 sites() {
-	aim plane plane; crash "$(site 1)"; sleep 14; wipe "$(site 1)"; revive "$(site 1)"; pause 10
-	aim plane plane; sever "$(site 2)" "$(but 'ground plane gateway' "$(site 2)")"; heal 14 hurt "$(site 2)"; pause 8
+	crash "$(site 1)"; sleep 14; wipe "$(site 1)"; revive "$(site 1)"; pause 10
+	aim plane plane; sever "$(site 2) gateway.0.1" "$(but 'ground plane gateway.0.0' "$(site 2)")"; heal 14 hurt "$(site 2)"; pause 8
 	aim plane plane; freeze "$(site 3)" 6
 }
 
