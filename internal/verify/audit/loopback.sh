@@ -71,7 +71,7 @@ sever() { nft "add rule ip audit in $(link "$1" "$2") drop; add rule ip audit in
 stall() {
 	local queue=(dev lo parent 1: classid 1:2 htb quantum 1500)
 	tc class replace "${queue[@]}" rate 100kbit
-	nft "add rule ip audit out $(link "$1" "$2") meta priority set 0001:0002; add rule ip audit out $(link "$2" "$1") meta priority set 0001:0002"
+	nft "add rule ip audit out $(link "$1" "$2") meta priority set 0x10002; add rule ip audit out $(link "$2" "$1") meta priority set 0x10002"
 	sleep "$3"
 	tc class replace "${queue[@]}" rate 10gbit burst 1m cburst 1m
 	sleep 0.3
