@@ -23,6 +23,7 @@ const (
 	// busyEvery takes its place beside a bulk change, so that a request is in flight whenever a node loses its leader.
 	busyEvery = 8 * time.Millisecond
 	lookEvery = 100 * time.Millisecond
+	bulkLanes = 3
 	// contestLimit is how long the second desk looks for the first one's change.
 	contestLimit = 3 * time.Second
 )
@@ -75,7 +76,7 @@ func (r *run) newContest(ctx context.Context) (*contest, error) {
 func (c *contest) play(ctx context.Context) {
 	var desks sync.WaitGroup
 	defer desks.Wait()
-	if c.Bulk {
+	for lane := 0; c.Bulk && lane < bulkLanes; lane++ {
 		desks.Go(func() { c.changeInBulk(ctx) })
 	}
 	var nodes []session.NodeID

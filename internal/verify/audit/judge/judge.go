@@ -96,8 +96,9 @@ func (v *Verdict) String() string {
 // life is one phone's description and events, in the order in which they ended.
 type life struct {
 	*record.Event
-	events   []*record.Event
-	attaches []*record.Event // those that succeeded
+	events     []*record.Event
+	attaches   []*record.Event // those that succeeded
+	lastSecond span            // see switchedOff
 }
 
 func (l *life) of(kinds ...record.Kind) []*record.Event {
@@ -166,6 +167,9 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	}
 	if c.rollCall == 0 || c.Tallies[NoLeak].Cases == 0 {
 		return nil, errors.New("the run did not reach its end")
+	}
+	for _, l := range c.lives {
+		l.lastSecond = l.switchedOff()
 	}
 	c.addresses(events)
 	for _, i := range slices.Sorted(maps.Keys(c.lives)) {

@@ -235,6 +235,20 @@ func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 	}
 }
 
+func TestOnlyAPhoneThatLeavesWithoutAWordMayKeepItsLastSecond(t *testing.T) {
+	for asked, allowed := range map[record.Kind]bool{record.Attach: true, record.Detach: false} {
+		st := sound()
+		st["asked"] = &record.Event{Kind: asked, At: 61500 * ms}
+		st["ended"] = &record.Event{Kind: record.Ended, At: 61501 * ms}
+		for unbilled, lastSecond := range map[int64]bool{1300: true, 1301: false} {
+			st["bytes"].Down = 1500 - unbilled
+			if broken := slices.Contains(st.judge(t, "").Broken(), NotUnderbilled); broken == (allowed && lastSecond) {
+				t.Errorf("%d bytes, after %s: broken is %v", unbilled, asked, broken)
+			}
+		}
+	}
+}
+
 // The payer takes 2,600 bytes a second, and ends 200 over its balance.
 func TestOnlyADeathOnItsPathAllowsAnOverspend(t *testing.T) {
 	for fault, allowed := range map[string]bool{"crash b 1003 1003": true, "hurt b 1003 1003": false, "crash far 1003 1003": false, "cut b 1003 1004": false} {

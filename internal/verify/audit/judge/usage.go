@@ -75,6 +75,11 @@ func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed i
 	var delivered, under, over int64
 	for _, run := range l.of(kind) {
 		delivered += run.Bytes
+		if kind == record.Downlink {
+			under += within(run, l.lastSecond)
+		} else if run.Partner != l.Phone { // only its receiver counts it
+			under += within(run, c.lives[run.Partner].lastSecond)
+		}
 		for _, f := range c.faults {
 			if !c.carries(f, l) && !c.carries(f, c.lives[run.Partner]) {
 				continue
@@ -91,6 +96,30 @@ func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed i
 	c.Figures["bytes delivered"] += delivered
 	c.Figures["bytes delivered and not billed"] += max(delivered-billed, 0)
 	c.Figures["bytes billed and not delivered"] += max(billed-delivered, 0)
+}
+
+// switchedOff returns the last second in which the phone had a core, if it then left its session without a word
+// and never had another. To a core that is the same as being switched off. Otherwise it returns no time.
+func (l *life) switchedOff() (last span) {
+	never := span{-2, -1}
+	var unheard bool // it has no core, or attaches afresh
+	var since time.Duration
+	last = never
+	for _, e := range l.events {
+		switch e.Kind {
+		case record.Attached, record.Arrived:
+			unheard, last = false, never
+		case record.Left, record.Attach:
+			if !unheard {
+				unheard, since = true, e.At
+			}
+		case record.Ended:
+			if unheard && e.Cause == session.CauseNone {
+				last = span{since - unbilledByDeath, e.At}
+			}
+		}
+	}
+	return last
 }
 
 // within returns the bytes of a run that arrived during s. Those of voice came evenly; data counts whole.
