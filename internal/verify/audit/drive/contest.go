@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 	// busyEvery takes its place beside a bulk change, so that a request is in flight whenever a node loses its leader.
 	busyEvery = 8 * time.Millisecond
 	lookEvery = 100 * time.Millisecond
-	bulkLanes = 3
+	bulkLanes = 48
 	// contestLimit is how long the second desk looks for the first one's change.
 	contestLimit = 3 * time.Second
 )
@@ -127,9 +126,9 @@ func (c *contest) barAgain(ctx context.Context, imsi session.IMSI) {
 	}
 }
 
-// changeInBulk has the home make many changes, so that it must forget the answers to earlier ones.
+// changeInBulk has the home answer many requests, so that it must forget its answers to earlier ones.
 func (c *contest) changeInBulk(ctx context.Context) {
-	changes := slices.Repeat([]model.Change{{Change: admin.Change{IMSI: c.subscribers[0], Action: admin.Bar}}}, admin.MaxBatch)
+	changes := []model.Change{{Change: admin.Change{IMSI: c.subscribers[0], Action: admin.Bar}}}
 	for pause(ctx, busyEvery) && c.clock() < c.For-calmEnd {
 		_, _ = c.api.ChangeSubscribers(ctx, changes) // it is only load
 	}
