@@ -99,8 +99,10 @@ starve() {
 	wait "${loops[@]}" || true
 	pin "$all" "$@"; note down "$@"
 }
+# counters sums the running nodes' counts, which help to trace a broken rule.
+counters() { local n; for n in "${nodes[@]}"; do metrics "$n"; done | awk '/^baton.*_total/ && $NF { sum[$1] += $NF } END { for (c in sum) print c, sum[c] }' | sort; }
 # reached COUNTER notes a schedule that has missed the code that it is meant for.
-reached() { local n; for n in "${nodes[@]}"; do metrics "$n"; done | awk -v name="$1" '!/^#/ && index($0, name) { n += $NF } END { exit !n }' || missed=$1; }
+reached() { counters | grep "$1" >/dev/null || missed=$1; }
 
 baton init --ground 3 --no-orbit --lease 10s --pool 100.64.0.0/20 >/dev/null
 trap 'kill -KILL "${pid[@]}" 2>/dev/null || true; rm -rf federation/data' EXIT
@@ -117,6 +119,7 @@ pause 2
 ((SECONDS - began < length - 13)) || missed="its end in time"
 wait "${pid[recorder]}"
 unset 'pid[recorder]'
+counters >counters
 status=0
 audit judge record.gz faults >verdict 2>&1 || status=$?
 [[ -z $missed ]] || { echo "the schedule did not reach $missed, so the run proves nothing" >>verdict; status=2; }

@@ -116,7 +116,11 @@ var spoilers = []struct {
 	{OneCorePerEpoch, "on the air", func(st story) { st.again("air", 3*s).Node = second }},
 	{OneCorePerEpoch, "on a bill", func(st story) { st["bytes"].Node = first }},
 	{OldOwnerStops, "after a ticket", func(st story) { st.again("air", 6*s) }},
-	{OldOwnerStops, "after a resumption", func(st story) { st["left"].Next, st["arrived"].Resumed = 0, true; st.again("air", 2500*ms) }},
+	{OldOwnerStops, "after a resumption", func(st story) {
+		st["left"].Node, st["left"].Next, st["arrived"].Resumed = 0, 0, true
+		st.again("air", 2500*ms)
+	}},
+	{OldOwnerStops, "after a surrender", func(st story) { st["left"].Next, st["arrived"].Resumed = 0, true; st.again("air", 6*s) }},
 	{HomeAgrees, "other owner", func(st story) { st["view"].Core = 2 }},
 	{PhoneFences, "after the ticket", func(st story) { st.again("down 1", 2005*ms) }},
 	{ReceiverFences, "a nanosecond late", func(st story) { st.again("up 1", 2020*ms+1) }},

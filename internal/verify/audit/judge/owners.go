@@ -29,10 +29,15 @@ func (c *court) owners(l *life) {
 			"%s: shard %v used epoch %d for session %d, and %v for %d", e.Kind, e.Node.Shard(), e.Epoch, e.Session, owner[e.Epoch], named[e.Epoch])
 	}
 	air := l.of(record.Air)
-	for _, next := range l.of(record.Attached, record.Arrived) {
-		// The home hands a session on only once every replica has stopped. A ticket waits for one.
+	surrendered := false
+	for _, next := range l.of(record.Attached, record.Left, record.Arrived) {
+		if next.Kind == record.Left {
+			surrendered = next.Node != 0 && next.Next == 0
+			continue
+		}
+		// The home takes a session back only once every replica has stopped. A ticket, or the proof of a surrender, waits for one.
 		grace, last := overtaken, next
-		if next.Kind == record.Arrived && !next.Resumed {
+		if next.Kind == record.Arrived && (!next.Resumed || surrendered) {
 			grace = laggard
 		}
 		for _, e := range air {
