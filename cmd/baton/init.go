@@ -16,6 +16,7 @@ import (
 	"baton/internal/model/orbit"
 	"baton/internal/operator/backup"
 	"baton/internal/operator/deploy"
+	"baton/internal/operator/reshape"
 )
 
 func init() { commands = append(commands, initCommand, enrolCommand, addPlaneCommand) }
@@ -191,26 +192,26 @@ func addPlaneCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		t, err := loadChecked(cmd.Context(), *dir)
-		if err != nil {
-			return err
-		}
-		if *sky != "" {
-			t.Orbit, err = new(groundFiles).under(*sky, t.Orbit)
+		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
+			if err := checkFiles(cmd.Context(), *dir, r.Client); err != nil {
+				return err
+			}
+			t := new(*r.Client.Topology())
+			if *sky != "" {
+				t.Orbit, err = new(groundFiles).under(*sky, t.Orbit)
+				if err != nil {
+					return err
+				}
+			}
+			t, err := deploy.WithPlane(t, append(args, "")[0], hosts)
 			if err != nil {
 				return err
 			}
-		}
-		if t, err = deploy.WithPlane(t, append(args, "")[0], hosts); err != nil {
-			return err
-		}
-		if _, err := deploy.Enrol(*dir, t); err != nil {
-			return err
-		}
-		if err := t.Save(filepath.Join(*dir, federation.FileName)); err != nil {
-			return err
-		}
-		return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s", t.Cores[len(t.Cores)-1].Name, federation.FileName)
+			if err := r.Publish(cmd.Context(), t.File); err != nil {
+				return err
+			}
+			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s", t.Cores[len(t.Cores)-1].Name, federation.FileName)
+		})(cmd, nil)
 	}
 	return cmd
 }

@@ -61,7 +61,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.Offer})
 	})
 	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
 	if f.rigFile == "" { // the lab announces its own moves

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/operator/reshape"
 )
 
 func init() { commands = append(commands, statusCommand, drainCommand) }
@@ -115,48 +115,16 @@ func drainCommand() *cobra.Command {
 		if core == nil {
 			return fmt.Errorf("no core is named %q", args[0])
 		}
-		if err := c.Drain(cmd.Context(), core.ID, !*off); err != nil {
-			return err
-		}
 		if *off {
+			if err := c.Drain(cmd.Context(), core.ID, false); err != nil {
+				return err
+			}
 			return say(cmd, "%s takes phones again.", core.Name)
 		}
-		for giveUp, last := time.Now().Add(*wait), ""; ; {
-			left, err := leftToDrain(cmd.Context(), c, core.Name)
-			switch {
-			case err != nil:
-				return err
-			case left == "":
-				return say(cmd, "%[1]s is drained. `baton drain --off %[1]s` lets it take phones again.", core.Name)
-			case time.Now().After(giveUp):
-				cmd.PrintErrf("%s is still draining: %s.\n", core.Name, left)
-				return errVerdict
-			case left != last:
-				cmd.PrintErrln(left)
-			}
-			last = left
-			time.Sleep(500 * time.Millisecond)
+		if err := reshape.Drain(cmd.Context(), c, core, *wait, narrate(cmd)); err != nil {
+			return verdictOf(cmd, err)
 		}
+		return say(cmd, "%[1]s is drained. `baton drain --off %[1]s` lets it take phones again.", core.Name)
 	})
 	return cmd
-}
-
-// leftToDrain says what a core still holds, which is nothing once it is drained.
-func leftToDrain(ctx context.Context, c *client.Client, core string) (string, error) {
-	status, err := c.Status(ctx)
-	var sessions, records int
-	for _, shard := range status.Shards {
-		if shard.Core != core {
-			continue
-		}
-		if shard.Leader == nil {
-			return shard.Name + " does not answer", nil
-		}
-		sessions += shard.Leader.Serving + shard.Leader.Released
-		records += shard.Leader.OutboxRecords
-	}
-	if sessions+records == 0 {
-		return "", err
-	}
-	return fmt.Sprintf("%s sessions and %s usage records are left", count(sessions), count(records)), nil
 }

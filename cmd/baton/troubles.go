@@ -90,7 +90,7 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 		}
 	}
 	for _, f := range slices.Concat(shards, machines) {
-		if f.Code == admin.ShortBuffer {
+		if f.Code == admin.ShortBuffer || f.Code == admin.FileBehind {
 			notes = append(notes, f.String())
 		} else {
 			troubles = append(troubles, f.String())

@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -28,25 +31,49 @@ func StartingTopology(path, dataDir string) (*federation.Topology, error) {
 type follower struct {
 	node    *Node
 	dataDir string
+	self    session.NodeID
+	started federation.Node
 
 	member     bool // the disk has been part of its shard
 	remembered *federation.Topology
+	dismissal  error // why the process must stop
+}
+
+// offer is a file that did not come by the node's own machine.
+type offer struct {
+	topology *federation.Topology
+	taken    chan error
+}
+
+// Offer has the node adopt a later revision of the federation file, and returns once its disk has it.
+// The caller vouches for its source. FollowFile must be running.
+func (n *Node) Offer(ctx context.Context, t *federation.Topology) error {
+	t, _ = t.Resolve(ctx, net.DefaultResolver, n.Topology()) // FollowFile warns of names that fail
+	o := offer{t, make(chan error, 1)}
+	select {
+	case n.offers <- o:
+		return <-o.taken
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // FollowFile adopts each new federation file until ctx ends. A bad one raises a warning and changes nothing.
-// It returns an error, and the node must stop, when a repair has given the node's name to a process elsewhere.
+// It returns an error, and the node must stop, when a file has no place for this process.
 func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
-	f, watcher := follower{node: n, dataDir: dataDir}, federation.Watcher{Path: path, InForce: n.Topology()}
-	self := n.Status().Node
-	started := n.Topology().Node(self)
-	for ctx.Err() == nil && started != nil { // a node that has stopped has no status
-		n.Warn(admin.FileRejected, watcher.Check(n.SetTopology))
-		n.Warn(admin.NameUnresolved, watcher.Unresolved)
-		n.Warn(admin.FileNotSaved, f.remember())
-		now := n.Topology().Node(self)
-		if now.Address != started.Address && (now.MovedFrom != nil || started.MovedFrom != nil) {
-			return fmt.Errorf("a repair has moved this node to %v; start it there", now.Address)
+	f, watcher := follower{node: n, dataDir: dataDir, self: n.Status().Node}, federation.Watcher{Path: path, InForce: n.Topology()}
+	started := n.Topology().Node(f.self)
+	if started == nil { // a node that has stopped has no status
+		return nil
+	}
+	f.started = *started
+	for ctx.Err() == nil && f.dismissal == nil {
+		f.warn(watcher.Check(f.adopt))
+		if f.dismissal != nil {
+			break
 		}
+		n.Warn(admin.NameUnresolved, watcher.Unresolved)
+		n.Warn(admin.FileNotSaved, f.remember(n.Topology()))
 		wait := federation.RereadEvery
 		if !f.member {
 			wait /= 50
@@ -54,16 +81,61 @@ func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
 		select {
 		case <-ctx.Done():
 		case <-time.After(wait):
+		case o := <-n.offers:
+			o.taken <- f.take(o.topology)
+			watcher = federation.Watcher{Path: path, InForce: n.Topology()}
 		}
+	}
+	return f.dismissal
+}
+
+func (f *follower) warn(rejection error) {
+	var behind error
+	if errors.Is(rejection, federation.ErrBehind) {
+		behind, rejection = rejection, nil
+	}
+	f.node.Warn(admin.FileRejected, rejection)
+	f.node.Warn(admin.FileBehind, behind)
+}
+
+// take passes over a revision that the node has already, so that an offer cannot undo a later edit.
+func (f *follower) take(t *federation.Topology) error {
+	if t.Revision == f.node.Topology().Revision {
+		return nil
+	}
+	if err := f.adopt(t); err != nil {
+		return err
+	}
+	return f.remember(t)
+}
+
+func (f *follower) adopt(t *federation.Topology) error {
+	if err := t.Succeeds(f.node.Topology()); err != nil {
+		return err
+	}
+	f.dismissal = f.checkPlace(t)
+	if f.dismissal != nil {
+		return f.remember(t)
+	}
+	return f.node.SetTopology(t)
+}
+
+// checkPlace fails if the peers that go by t would no longer talk to this process.
+func (f *follower) checkPlace(t *federation.Topology) error {
+	now, was := t.Node(f.self), &f.started
+	switch {
+	case now == nil:
+		return errors.New("this node's plane has been retired")
+	case now.Reached() != was.Reached() && (now.Bound() != was.Bound() || now.MovedFrom != nil || was.MovedFrom != nil):
+		return fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())
 	}
 	return nil
 }
 
 // remember waits until an empty disk has joined its shard. One that was started with
 // the wrong layout never can, and must not hold on to that layout.
-func (f *follower) remember() error {
+func (f *follower) remember(t *federation.Topology) error {
 	f.member = f.member || f.node.Status().Term > 0
-	t := f.node.Topology()
 	if !f.member || t == f.remembered {
 		return nil
 	}

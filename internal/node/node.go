@@ -48,6 +48,7 @@ type Node struct {
 	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
 	warnings warnings
+	offers   chan offer
 
 	loops       sync.WaitGroup
 	controlWake chan struct{}
@@ -67,7 +68,7 @@ func Start(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{socket: o.Socket, disk: disk, controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	n := &Node{socket: o.Socket, disk: disk, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
@@ -133,7 +134,7 @@ func (n *Node) close() error {
 // Topology returns the federation as the node knows it.
 func (n *Node) Topology() *federation.Topology { return n.topology.Load() }
 
-// SetTopology takes a federation file that has gained planes or gateways, or whose nodes have moved.
+// SetTopology takes a federation file that succeeds the one in force.
 func (n *Node) SetTopology(t *federation.Topology) error {
 	if err := t.Succeeds(n.Topology()); err != nil {
 		return err

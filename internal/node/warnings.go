@@ -38,6 +38,7 @@ func (n *Node) describe(st *admin.NodeStatus) {
 	w := &n.warnings
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	st.Revision = n.Topology().Revision
 	w.gateways.warn(n.Topology(), st)
 	for _, code := range slices.Sorted(maps.Keys(w.texts)) {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: code, Text: w.texts[code]})

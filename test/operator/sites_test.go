@@ -220,7 +220,7 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(stranded.dir, "federation.yaml"), []byte(read(t, filepath.Join(s.dir, "federation.yaml"))), 0o600))
 	eventually(t, func() error {
 		for _, node := range lost {
-			if !strings.Contains(read(t, filepath.Join(stranded.dir, "run", node+".log")), "a repair has moved this node") {
+			if !strings.Contains(read(t, filepath.Join(stranded.dir, "run", node+".log")), "the federation file has moved this node") {
 				return fmt.Errorf("the old %s still runs", node)
 			}
 		}
@@ -230,7 +230,7 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 	s.statusShows("All is well", "site-1 3/3 1")
 	phones.noCallDropped("the first site's return")
 	stopPaying()
-	if after := read(t, filepath.Join(s.dir, "federation.yaml")); after != before {
+	if after := read(t, filepath.Join(s.dir, "federation.yaml")); after != strings.Replace(before, "\n", "\nrevision: 2\n", 1) {
 		t.Errorf("the federation file has become:\n%s", after)
 	}
 }

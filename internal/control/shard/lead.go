@@ -9,6 +9,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
 )
@@ -115,10 +116,19 @@ func (l *lead) tick() {
 	}
 	l.trimAt = s.now.Add(trimEvery)
 	for _, o := range s.machine.streams.Outboxes {
-		if settled := of(l.senders, o.Key).Settled; settled > o.First() {
+		settled := of(l.senders, o.Key).Settled
+		if l.retired(o.Key.Peer) {
+			settled = s.machine.streams.End(o.Key)
+		}
+		if settled > o.First() {
 			l.add(&trim{o.Key, settled}, false)
 		}
 	}
+}
+
+// retired reports whether a shard is gone for good. No node has its name, so its streams are thrown away.
+func (l *lead) retired(shard session.ShardID) bool {
+	return l.s.cfg.Topology.Is(shard.Core(), federation.Retired)
 }
 
 func of[T any](m map[stream.Key]*T, k stream.Key) *T {
@@ -174,7 +184,7 @@ func (l *lead) flush() mono.Time {
 	}
 	l.toAck = l.toAck[:0]
 	for _, o := range streams.Outboxes {
-		if o.Len() == 0 {
+		if o.Len() == 0 || l.retired(o.Key.Peer) {
 			continue
 		}
 		for sender := of(l.senders, o.Key); ; {

@@ -28,6 +28,7 @@ const (
 // File is the federation file. It holds no secrets.
 type File struct {
 	Format        int           `yaml:"format"`
+	Revision      uint64        `yaml:"revision,omitempty"` // counts the steps that `baton apply` has taken
 	MCC           string        `yaml:"mcc"`
 	MNC           string        `yaml:"mnc"`
 	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
@@ -55,6 +56,7 @@ const (
 	Ground  Kind = "ground"  // home, anchor and serving
 	Plane   Kind = "plane"   // serving only
 	Gateway Kind = "gateway" // the anchors' door to the data network; holds no state
+	Retired Kind = "retired" // was a plane; it has no nodes, and keeps its id and name from being used again
 )
 
 // Core describes one core. Cores are numbered from 1 in file order, so new ones go last.
@@ -65,7 +67,8 @@ type Core struct {
 	Pool   Pool           `yaml:"pool,omitempty"`   // ground: the addresses that it anchors
 	Weight int            `yaml:"weight,omitempty"` // ground: its share, as a home, of every pool (default 1)
 	Routes []netip.Prefix `yaml:"routes,omitempty"` // gateway: the destinations behind it
-	Shards []Shard        `yaml:"shards"`
+	Retire bool           `yaml:"retire,omitempty"` // plane: asks `baton apply` to retire it
+	Shards []Shard        `yaml:"shards,omitempty"`
 }
 
 // Pool is a run of addresses.

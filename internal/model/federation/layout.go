@@ -12,7 +12,7 @@ import (
 // A federation's layout is the part of its file that stored state rests on. With another
 // pool or weight, two homes would give out one address; with another lease, two cores would
 // own one session; with another number of replicas, two majorities need not meet. So a layout
-// only ever gains planes and gateways. Three things hold it to that: a node's disk keeps the last
+// changes only in the ways that Succeeds lists. Three things hold it to that: a node's disk keeps the last
 // file that it accepted, the commands compare a file with those, and nodes whose
 // layouts differ cannot shake hands, which stops one that has no disk to remember with.
 
@@ -60,21 +60,34 @@ func (c *Core) settings() []setting {
 func compare(was, is []setting) error {
 	for i := range min(len(was), len(is)) {
 		if was[i] != is[i] {
-			return fmt.Errorf("%s cannot change from %s to %s", was[i].name, was[i].value, is[i].value)
+			return fmt.Errorf("%s cannot change from %s to %s, except by restoring a backup into a new federation", was[i].name, was[i].value, is[i].value)
 		}
 	}
 	return nil
 }
 
-// Succeeds fails unless nodes that have run with old may run with t.
+// ErrBehind means that a file is a copy from before a step of `baton apply`.
+var ErrBehind = errors.New("the file is out of date")
+
+// Succeeds fails unless nodes that have run with old may run with t. Any file may add planes and gateways,
+// and move nodes. What must be prepared for needs a higher revision, which only `baton apply` writes.
 func (t *Topology) Succeeds(old *Topology) error {
+	if t.Revision < old.Revision {
+		return fmt.Errorf("%w: it has revision %d, and %d is in force", ErrBehind, t.Revision, old.Revision)
+	}
 	if err := compare(old.shared(), t.shared()); err != nil {
 		return err
 	}
+	applied := t.Revision > old.Revision
 	for _, was := range old.Cores {
 		is := t.Core(was.ID)
-		if is == nil {
-			return fmt.Errorf("%s cannot be removed, though it can be drained and left stopped", was.Name)
+		switch {
+		case is == nil && was.Kind != Plane:
+			return fmt.Errorf("%s cannot be removed", was.Name)
+		case is == nil, is.Kind == Retired && was.Kind == Plane && !applied:
+			return fmt.Errorf("%s cannot be removed by hand: keep it, add `retire: true` to it, and run `baton apply`", was.Name)
+		case is.Kind == Retired && was.Kind == Plane && is.Name == was.Name:
+			continue
 		}
 		if err := compare(was.settings(), is.settings()); err != nil {
 			return err

@@ -16,7 +16,9 @@ func addCore(f *federation.File, kind federation.Kind) {
 	f.Cores = append(f.Cores, federationtest.File(1, cores...).Cores[len(f.Cores)])
 }
 
-func TestALayoutOnlyGainsPlanesAndGateways(t *testing.T) {
+func retire(f *federation.File) { f.Cores[2].Kind, f.Cores[2].Shards = federation.Retired, nil }
+
+func TestWhatALayoutMayGainAndLose(t *testing.T) {
 	old := topologyOf(t, sample())
 	for _, c := range []struct {
 		refusal string
@@ -43,6 +45,9 @@ func TestALayoutOnlyGainsPlanesAndGateways(t *testing.T) {
 		{"shard of ground-1", true, func(f *federation.File) { f.Cores[0].Shards[2].Nodes = f.Cores[0].Shards[2].Nodes[:1] }},
 		{"shard of plane-3", false, func(f *federation.File) { f.Cores[2].Shards[1].Nodes = f.Cores[2].Shards[1].Nodes[:1] }},
 		{"core 3 cannot change", false, func(f *federation.File) { f.Cores[2].Kind = federation.Gateway }},
+		{"", false, func(f *federation.File) { f.Cores[2].Retire = true }},
+		{"plane-3 cannot be removed by hand", false, retire},
+		{"", false, func(f *federation.File) { retire(f); f.Revision++ }},
 		{"gateway-4 cannot be removed", false, func(f *federation.File) { f.Cores = f.Cores[:3] }},
 	} {
 		f := sample()

@@ -57,10 +57,10 @@ func (t *Topology) Core(id session.CoreID) *Core {
 	return &t.Cores[id-1]
 }
 
-// CoreNamed returns a core, or nil if there is none with that name.
+// CoreNamed returns a core, or nil if there is none with that name or it is retired.
 func (t *Topology) CoreNamed(name string) *Core {
 	for i := range t.Cores {
-		if t.Cores[i].Name == name {
+		if t.Cores[i].Name == name && t.Cores[i].Kind != Retired {
 			return &t.Cores[i]
 		}
 	}
@@ -147,7 +147,7 @@ func (t *Topology) DefaultHome(imsi session.IMSI) session.CoreID {
 // or zero if the core serves no phones.
 func (t *Topology) ServingShard(core session.CoreID, id session.ID) session.ShardID {
 	c := t.Core(core)
-	if c == nil || c.Kind == Gateway {
+	if c == nil || c.Kind == Gateway || c.Kind == Retired {
 		return 0
 	}
 	return core.Shard(id.Shard(len(c.Shards)))

@@ -69,6 +69,12 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 	switch {
 	case !namePattern.MatchString(c.Name):
 		return yamlfile.At(errors.New("a name is lower-case letters, digits and hyphens"), "name")
+	case c.Retire && c.Kind != Plane:
+		return yamlfile.At(errors.New("only a plane can be retired"), "retire")
+	case c.Kind == Retired && len(c.Shards)+len(c.Routes) > 0:
+		return yamlfile.At(errors.New("to retire a plane, leave its kind and add `retire: true`"), "kind")
+	case c.Kind == Retired:
+		return nil
 	case c.Kind != Ground && c.Kind != Plane && c.Kind != Gateway:
 		return yamlfile.At(fmt.Errorf("kind %q is not ground, plane or gateway", c.Kind), "kind")
 	case len(c.Shards) == 0 || len(c.Shards) > MaxShards:

@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
@@ -40,11 +39,6 @@ func (s *server) nodeRoutes() {
 	route(s, looks, http.MethodGet, "/v1/node", "get-node", "Show this node's own status",
 		func(context.Context, *nothing) (*reply[admin.NodeStatus], error) {
 			return &reply[admin.NodeStatus]{s.node.Status()}, nil
-		})
-	route(s, looks, http.MethodGet, "/v1/node/file", "get-node-file", "Show the federation file that this node goes by",
-		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
-			text, err := yamlfile.Encode(s.node.Topology().File)
-			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
 		})
 	route(s, looks, http.MethodGet, "/v1/whoami", "whoami", "Show the token's name and role",
 		func(ctx context.Context, _ *nothing) (*reply[access.Token], error) {

@@ -37,7 +37,7 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 			allowed = append(allowed, access.AMF)
 		case strings.HasSuffix(path, "/cursor"):
 			allowed = append(allowed, access.Billing)
-		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"):
+		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"), path == "/v1/node/file": // no token lets an unsigned file in
 			allowed = append(allowed, access.Reader, access.Billing)
 		}
 		for _, role := range []access.Role{"", access.Reader, access.Billing, access.AMF, access.Admin} {
@@ -46,6 +46,13 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 				t.Errorf("%s as %q got %d", route, role, code)
 			}
 		}
+	}
+}
+
+func TestNoTokenReplacesTheFileWithoutTheAuthoritysSignature(t *testing.T) {
+	f := newFixture(t, "plane-1.0.0")
+	for _, role := range []access.Role{access.Reader, access.Billing, access.Admin} {
+		expect(t, f.do(role, http.MethodPut, "/v1/node/file", `{"yaml": "revision: 9", "signature": "AQ=="}`), http.StatusForbidden, "not signed")
 	}
 }
 

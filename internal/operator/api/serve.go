@@ -35,6 +35,9 @@ type Node interface {
 
 // Config is what Serve needs.
 type Config struct {
+	// Offer gives the node a federation file that the authority has signed.
+	Offer func(context.Context, *federation.Topology) error
+
 	Dir         string // the federation's directory
 	DataDir     string // the node's; the audit log goes in its folder "audit"
 	Node        Node

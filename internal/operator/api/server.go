@@ -47,6 +47,7 @@ func newServer(cfg Config) (*server, error) {
 	s := &server{newOnceOnly(cfg.Node), admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config)}
 
 	s.nodeRoutes()
+	s.fileRoutes(cfg)
 	counting := []metrics.Counting{g}
 	if cfg.Node.Topology().Is(cfg.Credentials.Node.Core(), federation.Ground) {
 		s.subscriberRoutes()

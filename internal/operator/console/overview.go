@@ -55,6 +55,9 @@ func Overview(node Node) http.Handler {
 func overviewOf(t *federation.Topology, self session.NodeID) overview {
 	view := overview{Network: t.MCC + "-" + t.MNC, Node: t.NodeName(self), LeaseNs: t.Lease, CallsFreshNs: admin.CallsFreshFor, GapBoundsNs: admin.GapBounds}
 	for _, c := range t.Cores {
+		if c.Kind == federation.Retired {
+			continue
+		}
 		var replicas []int
 		for _, shard := range c.Shards {
 			replicas = append(replicas, len(shard.Nodes))

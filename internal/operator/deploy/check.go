@@ -17,8 +17,6 @@ type Witness interface {
 	FileInForce(ctx context.Context) (*federation.Topology, error)
 }
 
-const wayOut = "To change that, restore a backup into a new federation"
-
 // CheckLayout fails if t changes the layout that a disk in dir remembers. A machine
 // with no such disk asks the running nodes; if none answers, there is nothing to go by.
 func CheckLayout(ctx context.Context, dir string, t *federation.Topology, running Witness) error {
@@ -37,7 +35,7 @@ func CheckLayout(ctx context.Context, dir string, t *federation.Topology, runnin
 			continue // a damaged copy stops its own node, which can then be replaced
 		}
 		if err := t.Succeeds(old); err != nil {
-			return fmt.Errorf("%s is refused: %w. %s; the last good file is %s", federation.FileName, err, wayOut, federation.RememberedPath(dataDir))
+			return fmt.Errorf("%s is refused: %w; the last good file is %s", federation.FileName, err, federation.RememberedPath(dataDir))
 		}
 		checked = true
 	}
@@ -49,7 +47,7 @@ func CheckLayout(ctx context.Context, dir string, t *federation.Topology, runnin
 		return ctx.Err()
 	}
 	if err := t.Succeeds(old); err != nil {
-		return fmt.Errorf("%s is refused: %w. %s; every node's data directory has the last good file", federation.FileName, err, wayOut)
+		return fmt.Errorf("%s is refused: %w; every node's data directory has the last good file", federation.FileName, err)
 	}
 	return nil
 }

@@ -88,12 +88,24 @@ func createTokens(dir string) error {
 	return tokens.Save(dir)
 }
 
+// Authority loads the federation's authority.
+func Authority(dir string) (*pki.Authority, error) {
+	authority, err := pki.LoadAuthority(authorityDir(dir))
+	if err != nil {
+		return nil, fmt.Errorf("this needs the %s folder that `baton init` made: %w", access.SecretsDir, err)
+	}
+	return authority, nil
+}
+
+// Enrolled reports whether dir has a node's credentials.
+func Enrolled(dir, nodeName string) bool { return exists(NodeDir(dir, nodeName)) }
+
 // Enrol gives credentials to each node of t that has none in dir, and a TLS
 // certificate to each that needs one. It returns the nodes that got either.
 func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
-	authority, err := pki.LoadAuthority(authorityDir(dir))
+	authority, err := Authority(dir)
 	if err != nil {
-		return nil, fmt.Errorf("enrolling needs the %s folder that `baton init` made: %w", access.SecretsDir, err)
+		return nil, err
 	}
 	keys, err := LoadHomeKeys(dir)
 	if err != nil {

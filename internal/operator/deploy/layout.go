@@ -120,8 +120,11 @@ func WithPlane(t *federation.Topology, name string, hosts []netip.Addr) (*federa
 	p := placer{hosts: hosts, port: lastPort(t) + 1}
 	like, planes := t.Core(t.Grounds[0]).Shards[:1], 0
 	for _, c := range t.Cores {
-		if c.Kind == federation.Plane {
+		switch c.Kind {
+		case federation.Plane:
 			like, planes = c.Shards, planes+1
+		case federation.Retired:
+			planes++
 		}
 	}
 	for _, id := range t.Nodes() {

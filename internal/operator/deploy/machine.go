@@ -123,7 +123,12 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 	}
 	first := map[session.ShardID]bool{}
 	for shard, n := range inShard {
-		first[shard] = (firstStart || n == m.Topology.Replicas(shard)) && !m.hasTrace(shard)
+		if (firstStart || n == m.Topology.Replicas(shard)) && !m.hasTrace(shard) {
+			if err := os.WriteFile(m.foundingMark(shard), nil, 0o644); err != nil {
+				return 0, err
+			}
+		}
+		first[shard] = exists(m.foundingMark(shard))
 	}
 	for _, id := range stopped {
 		if err := m.process(id).start(m.Executable, first[id.Shard()]); err != nil {
@@ -131,11 +136,22 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 		}
 		started++
 	}
+	for _, id := range nodes {
+		if err := os.RemoveAll(m.foundingMark(id.Shard())); err != nil {
+			return started, err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, id := range nodes {
 		group.Go(func() error { return m.await(ctx, id, m.ready) })
 	}
 	return started, group.Wait()
+}
+
+// foundingMark is a file that exists while a shard's nodes are being given their
+// first start, so that a command which is killed among them can be run again.
+func (m *Machine) foundingMark(shard session.ShardID) string {
+	return filepath.Join(runDir(m.Dir), m.Topology.ShardName(shard)+".founding")
 }
 
 // hasTrace reports whether a node of the shard has ever run here. The pid file outlasts a wiped disk.

@@ -5,17 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/access"
 )
 
 // A repair changes where nodes listen, and nothing else: a moved node keeps its name and its
@@ -139,21 +135,4 @@ func lastPort(t *federation.Topology) (port int) {
 		}
 	}
 	return port
-}
-
-// SaveMoves certifies the moved nodes' APIs at their new addresses, and then writes the federation file.
-func SaveMoves(dir string, t *federation.Topology, moved []session.NodeID) error {
-	if _, err := Enrol(dir, t); err != nil { // fails, before anything is removed, where there are no secrets
-		return err
-	}
-	for _, id := range moved {
-		err := os.Remove(filepath.Join(NodeDir(dir, t.NodeName(id)), access.CertificateFile))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if _, err := Enrol(dir, t); err != nil {
-		return err
-	}
-	return t.Save(filepath.Join(dir, federation.FileName))
 }

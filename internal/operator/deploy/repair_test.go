@@ -73,7 +73,10 @@ func TestAMovedNodeIsCertifiedAtItsNewAddress(t *testing.T) {
 	moved := deploy.GroundNodesAt(first, "site-1")
 	next, err := deploy.WithoutSite(first, "site-1", []deploy.Host{{Site: "spare", Address: netip.MustParseAddr("192.0.2.99")}})
 	if err == nil {
-		err = deploy.SaveMoves(dir, next, moved)
+		_, err = deploy.Enrol(dir, next)
+	}
+	if err == nil {
+		err = next.Save(filepath.Join(dir, federation.FileName))
 	}
 	if err != nil {
 		t.Fatal(err)

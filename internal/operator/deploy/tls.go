@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -34,10 +35,10 @@ func createAPIAuthority(dir string) error {
 	})
 }
 
-// certify issues a node's TLS certificate if its API needs one and it has none.
+// certify issues a node's TLS certificate if its API needs one, and it has none or has moved to another host.
 func certify(dir, nodeDir, api string) (issued bool, err error) {
 	certificate := filepath.Join(nodeDir, access.CertificateFile)
-	if api == "" || exists(certificate) {
+	if api == "" {
 		return false, nil
 	}
 	endpoint, err := federation.ParseEndpoint(api)
@@ -45,7 +46,7 @@ func certify(dir, nodeDir, api string) (issued bool, err error) {
 		return false, err
 	}
 	authority, err := tls.LoadX509KeyPair(apiAuthorityFiles(dir))
-	if err != nil {
+	if err != nil || exists(certificate) && !outdated(certificate, authority.Leaf, endpoint.Host) {
 		return false, err
 	}
 	template := &x509.Certificate{
@@ -59,6 +60,17 @@ func certify(dir, nodeDir, api string) (issued bool, err error) {
 		template.DNSNames = []string{endpoint.Host}
 	}
 	return true, issue(certificate, filepath.Join(nodeDir, access.KeyFile), &authority, template)
+}
+
+// outdated reports whether the authority issued a certificate for another host. The operator's own is never replaced.
+func outdated(path string, authority *x509.Certificate, host string) bool {
+	text, _ := os.ReadFile(path) // what cannot be read is not ours
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return false
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	return err == nil && certificate.CheckSignatureFrom(authority) == nil && certificate.VerifyHostname(host) != nil
 }
 
 // issue writes a new key and its certificate, which signs itself if there is no authority.

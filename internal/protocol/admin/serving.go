@@ -38,6 +38,7 @@ type NodeStatus struct {
 	Forwarding bool           `json:"forwarding"`          // holds a forwarding lease
 	ReplicasUp []bool         `json:"replicas_up"`         // by replica index, as this node hears them
 	VotedOut   []int          `json:"voted_out,omitempty"` // replicas that the rest do without, so that one of those may restart
+	Revision   uint64         `json:"revision,omitempty"`  // of the federation file that it goes by
 	Draining   bool           `json:"draining"`
 	Warnings   []Warning      `json:"warnings"`
 

@@ -5,6 +5,7 @@ import "slices"
 // The codes of warnings about one node's own files and machine. Its shard's leader does not know of them.
 const (
 	FileRejected   = "file_rejected"
+	FileBehind     = "file_behind"
 	FileNotSaved   = "file_not_saved"
 	TokensRejected = "tokens_rejected"
 	NameUnresolved = "name_unresolved"
@@ -13,5 +14,5 @@ const (
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileNotSaved, TokensRejected, NameUnresolved, ShortBuffer}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, NameUnresolved, ShortBuffer}, w.Code)
 }

@@ -82,6 +82,9 @@ func OpenAs(dir, token string) (*Client, error) {
 // Topology returns the federation as it was when the client was opened.
 func (c *Client) Topology() *federation.Topology { return c.topology }
 
+// SetTopology makes the client go by another file. No request may be under way.
+func (c *Client) SetTopology(t *federation.Topology) { c.topology = t }
+
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

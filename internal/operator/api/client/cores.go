@@ -52,26 +52,38 @@ func (c *Client) NodeStatus(ctx context.Context, node session.NodeID) (status ad
 	return status, err
 }
 
+// NodeFile asks one node, once, for the text of the federation file that it goes by.
+func (c *Client) NodeFile(ctx context.Context, node session.NodeID) (string, error) {
+	var file model.NodeFile
+	err := c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node/file", answer: &file}, oneNodeLimit)
+	return file.YAML, err
+}
+
+// OfferFile gives one node, once, a later revision of the federation file.
+func (c *Client) OfferFile(ctx context.Context, node session.NodeID, file model.SignedFile) error {
+	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file", body: file}, oneNodeLimit)
+}
+
 // FileInForce returns the federation file that a running ground node goes by. It asks each once.
 func (c *Client) FileInForce(ctx context.Context) (*federation.Topology, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		model.NodeFile
-		err error
+		text string
+		err  error
 	}
 	nodes := c.candidates(0)
 	answers := make(chan answer, len(nodes))
 	for _, node := range nodes {
 		go func() {
 			var a answer
-			a.err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node/file", answer: &a.NodeFile}, oneNodeLimit)
+			a.text, a.err = c.NodeFile(ctx, node)
 			answers <- a
 		}()
 	}
 	for range nodes {
 		if a := <-answers; a.err == nil {
-			return federation.Parse("the file in force", []byte(a.YAML))
+			return federation.Parse("the file in force", []byte(a.text))
 		}
 	}
 	return nil, errors.New("no ground node answers")

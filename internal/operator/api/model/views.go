@@ -136,3 +136,9 @@ func ReplicasUp(status *admin.NodeStatus) (n int) {
 type Cursor struct {
 	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
 }
+
+// SignedFile is a federation file that the federation's authority vouches for.
+type SignedFile struct {
+	YAML      string `json:"yaml"`
+	Signature []byte `json:"signature"`
+}

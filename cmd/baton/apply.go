@@ -1,0 +1,114 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/reshape"
+)
+
+func init() { commands = append(commands, applyCommand) }
+
+// reshapeFlags adds the flags of a command that starts and awaits nodes through withReshaper.
+func reshapeFlags(cmd *cobra.Command) {
+	cmd.Flags().Duration("wait", 10*time.Minute, "how long a node may take to become ready, or a plane to empty")
+	cmd.Flags().Bool("no-start", false, "start no process: systemd, or another supervisor, runs this machine's nodes")
+}
+
+// withReshaper runs a command that changes the federation file, while no other does.
+func withReshaper(dir *string, run func(*cobra.Command, *reshape.Reshaper) error) func(*cobra.Command, []string) error {
+	return withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		patience, _ := cmd.Flags().GetDuration("wait") // a command without these flags starts and awaits nothing
+		noStart, _ := cmd.Flags().GetBool("no-start")
+		m, err := thisMachine(*dir, c, patience)
+		if err != nil {
+			return err
+		}
+		lock, err := reshape.Lock(*dir)
+		if err != nil {
+			return err
+		}
+		err = run(cmd, &reshape.Reshaper{Client: c, Machine: m, NoStart: noStart, Say: narrate(cmd)})
+		return errors.Join(err, lock.Close())
+	})
+}
+
+// narrate returns what prints a line of progress.
+func narrate(cmd *cobra.Command) func(string, ...any) {
+	return func(format string, args ...any) { cmd.PrintErrf(format+"\n", args...) }
+}
+
+// verdictOf makes a change that has only run out of time exit 1.
+func verdictOf(cmd *cobra.Command, err error) error {
+	if errors.Is(err, reshape.ErrUnfinished) {
+		cmd.PrintErrln(err)
+		return errVerdict
+	}
+	return err
+}
+
+func applyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply [FILE]",
+		Short: "Change a running federation to match an edited federation file",
+		Long: "Apply compares FILE, or else the directory's own federation file, with the one that the nodes go by. It prints the\n" +
+			"changes, and makes them in an order that drops no call. It starts the nodes of this machine that do not run.\n" +
+			"It exits 1 if something is left to wait for, and 2 if it refuses. It is safe to kill, and to run again.",
+		Example: "  cp federation/federation.yaml next.yaml; $EDITOR next.yaml\n  baton apply --check next.yaml\n  baton apply next.yaml",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	dir := dirFlag(cmd)
+	reshapeFlags(cmd)
+	check := cmd.Flags().Bool("check", false, "only check the file, and print what would be done")
+	abandoned := cmd.Flags().StringSlice("abandon", nil, "retire these planes without draining them; the usage that they hold is lost")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		path := append(args, filepath.Join(*dir, federation.FileName))[0]
+		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
+			wish, err := federation.Load(path)
+			if err != nil {
+				return err
+			}
+			r.Abandoned, r.InPlace = *abandoned, sameFile(path, filepath.Join(*dir, federation.FileName))
+			return apply(cmd, r, wish, *check)
+		})(cmd, nil)
+	}
+	return cmd
+}
+
+func sameFile(a, b string) bool {
+	infoA, errA := os.Stat(a)
+	infoB, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
+}
+
+// apply prints the plan for a wish, and carries it out unless it is only to check.
+func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, check bool) error {
+	began := time.Now()
+	plan, err := r.Plan(cmd.Context(), wish)
+	if err != nil {
+		return err
+	}
+	if err := say(cmd, "%s", cmp.Or(strings.Join(plan.Lines, "\n"), "Nothing to change.")); err != nil || check {
+		return err
+	}
+	behind, err := r.Apply(cmd.Context(), plan)
+	if err != nil {
+		return verdictOf(cmd, err)
+	}
+	t := r.Client.Topology()
+	for _, id := range behind {
+		cmd.PrintErrf("%s, at %s, has not taken the file. Copy the file there, or run this again when the node is up.\n", t.NodeName(id), t.Node(id).Reached())
+	}
+	if len(behind) > 0 {
+		return errVerdict
+	}
+	return say(cmd, "Revision %d is in force, after %v.", t.Revision, time.Since(began).Round(100*time.Millisecond))
+}

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"baton/internal/base/yamlfile"
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/model"
+)
+
+// fileRoutes show and replace the node's federation file. The right to replace it lies in
+// the authority's signature, so that no plane need be shown an administrator's token.
+func (s *server) fileRoutes(cfg Config) {
+	route(s, looks, http.MethodGet, "/v1/node/file", "get-node-file", "Show the federation file that this node goes by",
+		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
+			text, err := yamlfile.Encode(s.node.Topology().File)
+			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
+		})
+	route(s, looks, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
+		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
+			if err := cfg.Credentials.VerifyFile(in.Body.YAML, in.Body.Signature); err != nil {
+				return nil, huma.Error403Forbidden(err.Error())
+			}
+			t, err := federation.Parse(federation.FileName, []byte(in.Body.YAML))
+			if err != nil {
+				return nil, invalid(err)
+			}
+			if err := cfg.Offer(ctx, t); err != nil {
+				return nil, huma.Error409Conflict(err.Error())
+			}
+			return nil, nil
+		})
+}

@@ -1,0 +1,106 @@
+package reshape
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
+)
+
+// starts reports whether it falls to this command to start a node.
+func (r *Reshaper) starts(id session.NodeID) bool {
+	return !r.NoStart && r.Machine.Has(id) && !slices.Contains(r.Abandoned, r.Machine.Topology.Core(id.Core()).Name)
+}
+
+// converge brings the processes into line with the file in force. It starts this machine's nodes that
+// do not go by it, waits until the awaited ones are ready, and returns the others that are still behind.
+func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, founded []session.CoreID) (behind []session.NodeID, err error) {
+	t := r.topology()
+	behind, err = r.lagging(ctx)
+	if err != nil {
+		return nil, err
+	}
+	absent := slices.Concat(behind, awaited)
+	slices.Sort(absent)
+	if err := r.start(ctx, slices.Compact(absent), behind, founded); err != nil {
+		return nil, err
+	}
+	for _, id := range awaited {
+		if slices.Contains(behind, id) && !r.starts(id) {
+			what := t.NodeName(id)
+			if slices.Contains(founded, id.Core()) {
+				what += " with --first-start"
+			}
+			r.Say("At %s, put the new file and %s in place, and start %s.", t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what)
+		}
+	}
+	for _, id := range awaited {
+		if t.Node(id).API == "" {
+			continue
+		}
+		if err := await(ctx, r.Machine.Patience, r.Say, func() error { return r.ready(ctx, id) }); err != nil {
+			return nil, err
+		}
+		r.Say("%s is ready.", t.NodeName(id))
+	}
+	if len(behind) == 0 {
+		return nil, nil
+	}
+	return r.lagging(ctx)
+}
+
+// ready is not fooled by a process that has been told to stop, and has yet to: that keeps its old file.
+func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
+	t := r.topology()
+	status, err := r.Client.NodeStatus(ctx, id)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s does not answer", t.NodeName(id))
+	case status.Revision < t.Revision:
+		return fmt.Errorf("%s has revision %d of the file", t.NodeName(id), status.Revision)
+	case r.Client.Ready(ctx, id) != nil:
+		return fmt.Errorf("%s is catching up", t.NodeName(id))
+	}
+	return nil
+}
+
+// start starts this machine's share of the nodes. It first stops any process of theirs that is
+// behind and that its shard does not hear, such as one that is still at the address which it had.
+func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, founded []session.CoreID) error {
+	nodes = slices.DeleteFunc(nodes, func(id session.NodeID) bool { return !r.starts(id) })
+	if len(nodes) == 0 {
+		return nil
+	}
+	status, err := r.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	leaders := status.Leaders()
+	var old, fresh, stale []session.NodeID
+	for _, id := range nodes {
+		leader := leaders[id.Shard()]
+		switch {
+		case slices.Contains(founded, id.Core()):
+			fresh = append(fresh, id)
+		case leader != nil && slices.Contains(behind, id) && !leader.Hears(id):
+			old, stale = append(old, id), append(stale, id)
+		default:
+			old = append(old, id)
+		}
+	}
+	if _, err := r.Machine.Down(ctx, stale); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for firstStart, nodes := range map[bool][]session.NodeID{false: old, true: fresh} {
+		group.Go(func() error {
+			_, err := r.Machine.Up(ctx, nodes, firstStart)
+			return err
+		})
+	}
+	return group.Wait()
+}

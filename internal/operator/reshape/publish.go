@@ -1,0 +1,150 @@
+package reshape
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"baton/internal/base/yamlfile"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
+)
+
+func textOf(f federation.File) (string, error) {
+	text, err := yamlfile.Encode(f)
+	return string(text), err
+}
+
+// reachable lists the nodes that have an API.
+func reachable(t *federation.Topology) []session.NodeID {
+	return slices.DeleteFunc(servers(t), func(id session.NodeID) bool { return t.Node(id).API == "" })
+}
+
+// survey returns the file that each of the nodes goes by. One that does not answer has the empty text.
+func (r *Reshaper) survey(ctx context.Context, nodes []session.NodeID) []string {
+	texts := make([]string, len(nodes))
+	var asking sync.WaitGroup
+	for i, id := range nodes {
+		asking.Go(func() { texts[i], _ = r.Client.NodeFile(ctx, id) })
+	}
+	asking.Wait()
+	return texts
+}
+
+// inForce returns the latest revision that a ground node has, or that a run which was killed had saved and not yet offered.
+// Where nodes differ within a revision, some have read an edit in place. It returns the file of the others.
+func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*federation.Topology, error) {
+	saved := r.topology()
+	wished, err := textOf(wish.File)
+	if err != nil {
+		return nil, err
+	}
+	texts := r.survey(ctx, slices.DeleteFunc(reachable(saved), func(id session.NodeID) bool { return !saved.Is(id.Core(), federation.Ground) }))
+	slices.Sort(texts)
+	var latest *federation.Topology
+	for _, text := range slices.Compact(texts) {
+		if text == "" {
+			continue
+		}
+		t, err := federation.Parse("the file in force", []byte(text))
+		if err != nil {
+			return nil, err
+		}
+		if latest == nil || t.Revision > latest.Revision || t.Revision == latest.Revision && text != wished {
+			latest = t
+		}
+	}
+	switch {
+	case latest == nil:
+		return nil, errors.New("no ground node answers, so the file in force is unknown; is the federation up?")
+	case saved.Revision > latest.Revision:
+		return saved, saved.Succeeds(latest)
+	case saved.Revision < latest.Revision:
+		return nil, fmt.Errorf("this machine's %s is refused: %w; every node's data directory has the last good file", federation.FileName, saved.Succeeds(latest))
+	}
+	latest, _ = latest.Resolve(ctx, net.DefaultResolver, saved) // a node whose name fails is not started
+	return latest, nil
+}
+
+// Publish makes f the next revision: it enrols its nodes, saves it, and offers it to those that run.
+// A file that every node has already keeps its revision.
+func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
+	old := r.topology()
+	f.Revision = old.Revision
+	text, err := textOf(f)
+	if err != nil {
+		return err
+	}
+	oldText, err := textOf(old.File)
+	if err != nil {
+		return err
+	}
+	if text != oldText || slices.ContainsFunc(r.survey(ctx, reachable(old)), func(has string) bool { return has != "" && has != text }) {
+		f.Revision++
+	}
+	t, err := federation.New(f)
+	if err != nil {
+		return err
+	}
+	if _, err := deploy.Enrol(r.Machine.Dir, t); err != nil {
+		return err
+	}
+	if r.InPlace && f.Revision == old.Revision {
+		return nil // the operator's comments stay
+	}
+	if err := t.Save(filepath.Join(r.Machine.Dir, federation.FileName)); err != nil {
+		return err
+	}
+	err = r.offer(ctx, t, reachable(old)) // where they are now, so that those which t moves or retires stop
+	r.goBy(t)
+	elsewhere := slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return !r.Machine.Has(id) })
+	if f.Revision > old.Revision && elsewhere {
+		r.Say("Wrote revision %d. Copy %s to every machine: gateways, and nodes that are down, learn of it in no other way.", t.Revision, federation.FileName)
+	}
+	return err
+}
+
+// offer gives t to those of the nodes that answer. A survey shows which have taken it.
+func (r *Reshaper) offer(ctx context.Context, t *federation.Topology, nodes []session.NodeID) error {
+	authority, err := deploy.Authority(r.Machine.Dir)
+	if err != nil {
+		return err
+	}
+	var file model.SignedFile
+	file.YAML, err = textOf(t.File)
+	if err != nil {
+		return err
+	}
+	file.Signature, err = authority.SignFile(file.YAML)
+	if err != nil {
+		return err
+	}
+	var offering sync.WaitGroup
+	for _, id := range nodes {
+		offering.Go(func() { _ = r.Client.OfferFile(ctx, id, file) })
+	}
+	offering.Wait()
+	return ctx.Err()
+}
+
+// lagging offers the file in force to every node, and returns those that do not go by it afterwards.
+func (r *Reshaper) lagging(ctx context.Context) (behind []session.NodeID, err error) {
+	t := r.topology()
+	nodes := reachable(t)
+	if err := r.offer(ctx, t, nodes); err != nil {
+		return nil, err
+	}
+	text, err := textOf(t.File)
+	for i, has := range r.survey(ctx, nodes) {
+		if has != text {
+			behind = append(behind, nodes[i])
+		}
+	}
+	return behind, err
+}

@@ -1,0 +1,178 @@
+// Package reshape changes a running federation to match an edited federation file.
+//
+// A change is a series of steps. Each is one revision of the file, which is saved in the federation's
+// directory and then offered to every node. The package keeps no record of its own: it works out the
+// next step from the wish and from what the nodes say, so it can be killed anywhere and run again.
+package reshape
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
+)
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// settle lets phones and other cores find a restarted node before its neighbour goes.
+	settle = time.Second
+)
+
+// ErrUnfinished means that patience has ended. Nothing is amiss, and another run goes on from there.
+var ErrUnfinished = errors.New("run this command again to go on waiting")
+
+// Reshaper carries out changes from one machine.
+type Reshaper struct {
+	Client    *client.Client
+	Machine   *deploy.Machine
+	NoStart   bool     // a supervisor runs this machine's nodes
+	InPlace   bool     // the wish is the directory's own file, so no step may hold a part of it back
+	Abandoned []string // planes to retire without a drain
+	Say       func(format string, args ...any)
+}
+
+// Lock keeps other changes out of a federation's directory until it is closed, or the process ends.
+func Lock(dir string) (io.Closer, error) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another command is changing %s: %w", dir, err), folder.Close())
+	}
+	return folder, nil
+}
+
+// Apply carries out a plan. It returns the nodes that it had no need of and that have not taken the new file.
+func (r *Reshaper) Apply(ctx context.Context, p *Plan) (behind []session.NodeID, err error) {
+	r.goBy(p.from)
+	if err := r.resume(ctx, restarts(p.from, p.wish)); err != nil {
+		return nil, err
+	}
+	awaited := slices.DeleteFunc(servers(p.wish), func(id session.NodeID) bool { return !slices.Contains(p.founded, id.Core()) })
+	for founded := p.founded; ; founded, awaited = nil, nil {
+		next, restarted, err := r.nextStep(ctx, p.wish)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.Publish(ctx, next); err != nil {
+			return nil, err
+		}
+		if _, err := r.Machine.Down(ctx, restarted); err != nil {
+			return nil, err
+		}
+		last := len(restarts(r.topology(), p.wish)) == 0
+		if last {
+			awaited = append(awaited, p.Awaited...)
+		}
+		behind, err = r.converge(ctx, append(awaited, restarted...), founded)
+		if err != nil {
+			return nil, err
+		}
+		if last {
+			return r.retire(ctx, behind)
+		}
+	}
+}
+
+// resume starts what a killed run may have left stopped, since the nodes that wait to restart need their shards whole.
+func (r *Reshaper) resume(ctx context.Context, waiting []session.NodeID) error {
+	if len(waiting) == 0 {
+		return nil
+	}
+	behind, err := r.lagging(ctx)
+	if err != nil {
+		return err
+	}
+	behind = slices.DeleteFunc(behind, func(id session.NodeID) bool { return slices.Contains(waiting, id) })
+	return r.start(ctx, slices.Clone(behind), behind, nil)
+}
+
+// nextStep returns the wish, less the restarts that must wait their turn, and the nodes that restart now.
+// Of each shard those are the ones that are down already, or else one, and its leader last.
+func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (next federation.File, now []session.NodeID, err error) {
+	t := r.topology()
+	waiting := restarts(t, wish)
+	if len(waiting) > 0 {
+		time.Sleep(settle)
+		err = await(ctx, r.Machine.Patience, r.Say, func() (err error) {
+			now, err = r.spareable(ctx, waiting)
+			return err
+		})
+	}
+	next = wish.Clone()
+	for _, id := range waiting {
+		if !slices.Contains(now, id) {
+			next.Cores[id.Core()-1].Shards[id.Shard().Index()].Nodes[id.Replica()] = *t.Node(id)
+		}
+	}
+	return next, now, err
+}
+
+// spareable picks from every shard that has nodes waiting, and fails if one can spare none yet.
+func (r *Reshaper) spareable(ctx context.Context, waiting []session.NodeID) (picked []session.NodeID, err error) {
+	status, err := r.Client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leaders := status.Leaders()
+	for i, first := range waiting {
+		if i > 0 && waiting[i-1].Shard() == first.Shard() {
+			continue
+		}
+		leader := leaders[first.Shard()]
+		if leader == nil {
+			return nil, CanSpare(r.topology(), nil, first)
+		}
+		own := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool { return id.Shard() != first.Shard() })
+		down := slices.DeleteFunc(slices.Clone(own), leader.Hears)
+		if len(down) > 0 {
+			picked = append(picked, down...)
+			continue
+		}
+		id := own[max(slices.IndexFunc(own, func(id session.NodeID) bool { return id != leader.Node }), 0)]
+		if err := CanSpare(r.topology(), leader, id); err != nil {
+			return nil, err
+		}
+		picked = append(picked, id)
+	}
+	return picked, nil
+}
+
+func (r *Reshaper) topology() *federation.Topology { return r.Client.Topology() }
+
+func (r *Reshaper) goBy(t *federation.Topology) {
+	r.Client.SetTopology(t)
+	r.Machine.Topology = t
+}
+
+// await polls until check passes, and says each new reason why it does not.
+func await(ctx context.Context, patience time.Duration, say func(string, ...any), check func() error) error {
+	giveUp, said := time.Now().Add(patience), ""
+	for {
+		why := check()
+		switch {
+		case why == nil:
+			return nil
+		case time.Now().After(giveUp):
+			return fmt.Errorf("%w; %w", why, ErrUnfinished)
+		case why.Error() != said:
+			said = why.Error()
+			say("Waiting: %s", said)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollEvery):
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package reshape
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+)
+
+// lastReadings is how long a plane must stay empty before it is removed. A replica may carry packets
+// for three seconds after its shard has let a session go, and then has a reading to save.
+const lastReadings = 4 * time.Second
+
+// retire drains the planes that the file asks to have retired, and takes them out of it.
+func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]session.NodeID, error) {
+	t := r.topology()
+	leaving := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return !c.Retire })
+	if len(leaving) == 0 {
+		return behind, nil
+	}
+	draining := slices.DeleteFunc(leaving, func(c federation.Core) bool { return slices.Contains(r.Abandoned, c.Name) })
+	if err := drain(ctx, r.Client, draining, r.Machine.Patience, lastReadings, r.Say); err != nil {
+		return nil, err
+	}
+	machine := *r.Machine // it knows the nodes that go
+	if err := r.Publish(ctx, afterRetiring(t)); err != nil {
+		return nil, err
+	}
+	gone := slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return !t.Core(id.Core()).Retire })
+	if _, err := machine.Down(ctx, gone); err != nil {
+		return nil, err
+	}
+	return r.lagging(ctx)
+}
+
+// Drain has a core hand its sessions over and take no more, and waits until its usage has reached the homes.
+func Drain(ctx context.Context, c *client.Client, core *federation.Core, patience time.Duration, say func(string, ...any)) error {
+	return drain(ctx, c, []federation.Core{*core}, patience, 0, say)
+}
+
+// drain closes all the cores before it waits for any, so that none hands its sessions to another.
+func drain(ctx context.Context, c *client.Client, cores []federation.Core, patience, quiet time.Duration, say func(string, ...any)) error {
+	if len(cores) == 0 {
+		return nil
+	}
+	for _, core := range cores {
+		if err := c.Drain(ctx, core.ID, true); err != nil {
+			return err
+		}
+	}
+	busyAt := time.Now()
+	return await(ctx, patience+quiet, say, func() error {
+		for _, core := range cores {
+			if err := checkEmpty(ctx, c, core.Name); err != nil {
+				busyAt = time.Now()
+				return fmt.Errorf("%s is still draining: %w", core.Name, err)
+			}
+		}
+		if time.Since(busyAt) < quiet {
+			return fmt.Errorf("no session is left, and the last readings have %v to arrive", quiet)
+		}
+		return nil
+	})
+}
+
+// checkEmpty says what a core still holds.
+func checkEmpty(ctx context.Context, c *client.Client, core string) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var sessions, records int
+	for _, shard := range status.Shards {
+		if shard.Core != core {
+			continue
+		}
+		if shard.Leader == nil {
+			return fmt.Errorf("%s does not answer", shard.Name)
+		}
+		sessions += shard.Leader.Serving + shard.Leader.Released
+		records += shard.Leader.OutboxRecords
+	}
+	if sessions+records > 0 {
+		return fmt.Errorf("%d sessions and %d usage records are left", sessions, records)
+	}
+	return nil
+}

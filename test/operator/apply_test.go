@@ -1,0 +1,215 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/base/yamlfile"
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
+)
+
+// wish writes an edited copy of the federation file, and returns its path.
+func (s *site) wish(change func(*federation.File)) string {
+	f, path := s.topology().Clone(), filepath.Join(s.t.TempDir(), "next.yaml")
+	change(&f)
+	must(s.t, f.Save(path))
+	return path
+}
+
+// killedAgainAndAgain kills a command a little later each time, until it finishes by itself.
+func (s *site) killedAgainAndAgain(args ...string) {
+	s.t.Helper()
+	for life, kills := 10*time.Millisecond, 0; life < time.Minute; life, kills = life*3/2, kills+1 {
+		var out bytes.Buffer
+		cmd := s.command(args...)
+		cmd.Stdout, cmd.Stderr = &out, &out
+		must(s.t, cmd.Start())
+		timer := time.AfterFunc(life, func() { _ = cmd.Process.Kill() })
+		err := cmd.Wait()
+		timer.Stop()
+		switch {
+		case err == nil:
+			s.t.Logf("baton %s finished after %d kills", args[0], kills)
+			return
+		case cmd.ProcessState.Exited():
+			s.t.Fatalf("after %d kills, baton %s: %v\n%s", kills, strings.Join(args, " "), err, &out)
+		}
+	}
+	s.t.Fatalf("baton %s never finished", args[0])
+}
+
+func (s *site) leaders() (status model.Status) {
+	stdout, _, _ := s.run("status", "--json")
+	must(s.t, json.Unmarshal([]byte(stdout), &status))
+	return status
+}
+
+func onPort(port int) federation.Node {
+	address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(port))
+	return federation.Node{Address: address, API: address.String()}
+}
+
+func (s *site) addPlane(f *federation.File) {
+	t, err := federation.New(*f)
+	must(s.t, err)
+	t, err = deploy.WithPlane(t, "", nil)
+	must(s.t, err)
+	*f = t.File
+}
+
+func TestApplyReplacesAPlaneUnderCalls(t *testing.T) {
+	s := start(t, "--ground", "1", "--planes", "1")
+	s.provision(31)
+	phones := s.street(30)
+	phones.attach("plane-1")
+	phones.call()
+	stopPaying := s.pay(31)
+
+	before := read(t, filepath.Join(s.dir, federation.FileName))
+	grown := s.wish(s.addPlane)
+	s.says(0, "Add the plane plane-2.", "apply", "--check", grown)
+	if read(t, filepath.Join(s.dir, federation.FileName)) != before || deploy.Enrolled(s.dir, "plane-2.0.0") {
+		t.Fatal("a check changed the directory")
+	}
+	s.killedAgainAndAgain("apply", grown)
+	s.says(0, "Nothing to change.", "apply", grown)
+	s.allIsWell()
+	phones.noCallDropped("the adding of a plane")
+
+	// The phones hear no other plane, so the first stays.
+	phones.submit(5)
+	s.edit(func(f *federation.File) { f.Cores[1].Retire = true })
+	s.says(1, "plane-1 is still draining: 30 sessions", "apply", "--wait", "1ms")
+	phones.noCallDropped("a retirement that cannot finish")
+
+	phones.cover(false, "plane-1", "plane-2")
+	s.killedAgainAndAgain("apply")
+	phones.servedBy("plane-2")
+	phones.noCallDropped("the retirement of a plane")
+	stopPaying()
+	s.allIsWell()
+	eventually(t, func() error {
+		listener, err := net.Listen("tcp", s.topologyOf(grown).Cores[1].Shards[0].Nodes[0].API)
+		if err == nil {
+			err = listener.Close()
+		}
+		return err
+	})
+	if shards := s.leaders().Shards; len(shards) != 2 || shards[0].Leader.FeedBacklog > 0 {
+		t.Errorf("the shards are %+v", shards)
+	}
+	records, err := json.Marshal(s.exported(t.TempDir()))
+	must(t, err)
+	if n := bytes.Count(records, []byte(`"plane-1`)); n < 30*5 {
+		t.Errorf("%d records name the retired plane:\n%.2000s", n, records)
+	}
+	s.says(2, "core 2 cannot change from the retired plane-1", "apply", grown)
+	s.says(0, "Added plane-3", "add-plane")
+}
+
+func (s *site) topologyOf(path string) *federation.Topology {
+	t, err := federation.Load(path)
+	must(s.t, err)
+	return t
+}
+
+func TestApplyMovesAWholeShardUnderCalls(t *testing.T) {
+	s := start(t, "--ground", "1", "--planes", "1")
+	s.provision(31)
+	phones := s.street(30)
+	phones.attach("plane-1")
+	phones.call()
+	stopPaying := s.pay(31)
+	port := freePorts(t)
+	moved := s.wish(func(f *federation.File) {
+		for r := range 3 {
+			f.Cores[0].Shards[0].Nodes[r] = onPort(port + r)
+			f.Cores[0].Shards[0].Nodes[r].Site = federation.NumberedSite(r + 1)
+			f.Cores[1].Shards[0].Nodes[r] = onPort(port + 3 + r)
+		}
+	})
+	s.killedAgainAndAgain("apply", moved)
+	s.allIsWell()
+	phones.noCallDropped("the move of every node")
+	stopPaying()
+	if got := s.topology().Cores[1].Shards[0].Nodes[2]; got != onPort(port+5) {
+		t.Errorf("plane-1.0.2 is %+v", got)
+	}
+	s.says(2, "would not survive that of site-1", "apply", s.wish(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[1].Site = "site-1" }))
+}
+
+func TestApplyRefusesAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1")
+	s.ok("down", "plane-1", "ground-1.0.2")
+	s.reports("ground-1.0.2 is down")
+	before := read(t, filepath.Join(s.dir, federation.FileName))
+	for refusal, change := range map[string]func(*federation.File){
+		"the pool of ground-1 cannot change": enlargePool,
+		"gateway cannot be removed":          func(f *federation.File) { f.Cores = f.Cores[:2] },
+		"only a plane can be retired":        func(f *federation.File) { f.Cores[0].Retire = true },
+		"--abandon plane-1":                  func(f *federation.File) { f.Cores[1].Retire = true },
+		"must be drained first":              func(f *federation.File) { f.Cores[1].Kind, f.Cores[1].Shards = federation.Retired, nil },
+		"cannot spare ground-1.0.0":          func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0] = onPort(freePorts(t)) },
+	} {
+		s.says(2, refusal, "apply", "--no-start", s.wish(change))
+	}
+	if after := read(t, filepath.Join(s.dir, federation.FileName)); after != before {
+		t.Fatalf("the federation file has become:\n%s", after)
+	}
+	s.says(0, "usage that it holds is lost", "apply", "--abandon", "plane-1", s.wish(func(f *federation.File) { f.Cores[1].Retire = true }))
+	s.allIsWell()
+}
+
+// The operator's machine has no node, so the nodes' own copy of the file never changes.
+func TestApplyReachesNodesOnOtherMachines(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1")
+	operator := s.copyFiles()
+	operator.edit(func(f *federation.File) {
+		f.Cores = append(f.Cores, federation.Core{
+			ID: 4, Name: "peering", Kind: federation.Gateway, Routes: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")},
+			Shards: []federation.Shard{{Nodes: []federation.Node{{Address: onPort(freePorts(t)).Address}}}},
+		})
+	})
+	operator.says(0, "Add the gateway peering.\nRevision 1 is in force", "apply", "--no-start")
+	if !deploy.Enrolled(operator.dir, "peering.0.0") {
+		t.Error("the gateway has no credentials")
+	}
+	s.says(0, "it has revision 0, and 1 is in force", "status")
+	s.says(2, "the file is out of date", "apply")
+
+	api, err := client.Open(operator.dir)
+	must(t, err)
+	defer api.Close()
+	node, unsigned := s.topology().Nodes()[3], operator.topology().File
+	unsigned.Revision++
+	text, err := yamlfile.Encode(unsigned)
+	must(t, err)
+	if err := api.OfferFile(t.Context(), node, model.SignedFile{YAML: string(text), Signature: []byte{1}}); err == nil || !strings.Contains(err.Error(), "not signed") {
+		t.Errorf("an unsigned file got %v", err)
+	}
+
+	s.ok("down", "plane-1.0.0")
+	s.supervise("plane-1.0.0")
+	eventually(t, func() error {
+		status, err := api.NodeStatus(t.Context(), node)
+		if err == nil && status.Revision != 1 {
+			return fmt.Errorf("it restarted with revision %d", status.Revision)
+		}
+		return err
+	})
+	must(t, os.WriteFile(filepath.Join(s.dir, federation.FileName), []byte(read(t, filepath.Join(operator.dir, federation.FileName))), 0o600))
+	s.says(0, "Nothing to change.", "apply", "--check")
+}
