@@ -56,5 +56,10 @@ a replica saves a report only within 10 s, and a gateway is the only party that 
 its subscriber had become postpaid. And 100,000 events a second no longer meant that messages were breeding: with 50 ms of jitter on every link, 21 nodes
 send 55,000 datagrams a second for as long as the jitter lasts.
 
-**Not cured.** Two gateways share no memory of packets. Both sent one packet out in 4 of some 10,000 seeds: when the first restarted during a
-handover, or when the link between them was late. A lease from the anchor would cure it.
+**Allowances that were too wide.** The first ones excused any gateway that died during any fault, for all its life, and any phone that ended with
+counts in hand. A review narrowed them to what that party could not hand in, and 4,000 seeds still passed. Removing the excuse for a gateway that had
+just started needed one fix: a lone gateway now also leaves out repeats for its first 500 ms.
+
+**Not cured.** Spends merge by maximum, which is exact only while the phone has paid for everything. Uplink that it sends before it hears of a new balance,
+and what a SIM's last phone had not reported, are missing from its count: 3 seeds in 18,000, by at most 1,720 bytes. Billing such uplink to the balance
+that the phone paid from should cure the first. Two gateways share no memory of packets, so a late copy can leave by both. A lease from the anchor would narrow that.
