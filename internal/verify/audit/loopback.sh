@@ -100,7 +100,7 @@ starve() {
 	pin "$all" "$@"; note down "$@"
 }
 # counters sums the running nodes' counts, which help to trace a broken rule.
-counters() { local n; for n in "${nodes[@]}"; do metrics "$n"; done | awk '/^baton.*_total/ && $NF { sum[$1] += $NF } END { for (c in sum) print c, sum[c] }' | sort; }
+counters() { local n; for n in "${nodes[@]}"; do metrics "$n"; done | awk '/^baton.*_total/ && $NF { sub(/{.*/, "", $1); sum[$1] += $NF } END { for (c in sum) print c, sum[c] }' | sort; }
 # reached COUNTER notes a schedule that has missed the code that it is meant for.
 reached() { counters | grep "$1" >/dev/null || missed=$1; }
 

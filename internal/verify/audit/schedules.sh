@@ -100,11 +100,11 @@ stalls() {
 	ip link set lo txqueuelen 30000
 	tc qdisc add dev lo root handle 1: htb
 	for n in plane-1.0.0 ground-1.0.0 plane-2.0.1 ground-2.0.1; do
-		aim "${n%%.*}" ''; stall $n "$(but 'ground plane gateway phones' $n)" 0.9; note hurt $n; pause 1
+		aim "${n%%.*}" ''; stall $n "$(but 'ground plane gateway phones' $n)" 0.9; note stall $n; pause 1
 		aim '' "${n%%.*}"; stall $n "$(but ground $n)" 1.5; note hurt $n; pause 1
 	done
 	aim plane plane; stall ground-3.0.0 gateway 0.9; note hurt ground-3; pause 1
-	aim plane-3 ''; stall plane-3.0.0 phones 0.9; note hurt plane-3
+	aim plane-3 ''; stall plane-3.0.0 phones 0.9; note stall plane-3
 }
 
 # A whole site dies and returns with empty disks, is cut off and runs on, or is paused. The first two have a gateway node each.

@@ -24,6 +24,8 @@ const (
 	Crash FaultKind = "crash"
 	// Blackout: a majority of a core's nodes lost their memory at once.
 	Blackout FaultKind = "blackout"
+	// Stall: a node's datagrams to the phones were held up, so that they were heard later than they were sent.
+	Stall FaultKind = "stall"
 	// Hurt: any other fault of a minority of a core's nodes.
 	Hurt FaultKind = "hurt"
 
@@ -58,8 +60,8 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 		var core string
 		var from, until float64
 		_, err := fmt.Sscan(line, &kind, &core, &from, &until)
-		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash, Blackout, Hurt}, kind) {
-			return nil, fmt.Errorf("%q is not: cut, down, crash, blackout or hurt, a core's name, and two Unix times", line)
+		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash, Blackout, Stall, Hurt}, kind) {
+			return nil, fmt.Errorf("%q is not: cut, down, crash, blackout, stall or hurt, a core's name, and two Unix times", line)
 		}
 		faults = append(faults, Fault{kind, h.Cores[core], span{since(from), since(until)}})
 	}
@@ -111,6 +113,16 @@ func (c *court) unserved(s span, l *life) (excused []span) {
 		}
 	}
 	return excused
+}
+
+// sentAt returns the earliest time at which a node may have sent the last record of a run.
+func (c *court) sentAt(air *record.Event) time.Duration {
+	for _, f := range c.faults {
+		if f.Kind == Stall && f.Core == air.Node.Core() && f.from <= air.At && air.At <= f.until {
+			return f.from
+		}
+	}
+	return air.At
 }
 
 // carries reports whether the fault was of something that carried the phone's packets at the time.

@@ -205,6 +205,16 @@ func TestOnlyTheLossOfOneOfItsOwnCoresExcusesAPhonesSilence(t *testing.T) {
 	}
 }
 
+func TestAnOldOwnerMayBeHeardLateOnlyThroughAStallThatBeganInItsTime(t *testing.T) {
+	for fault, excused := range map[string]bool{"stall a 1002 1007": true, "stall a 1003 1007": false, "stall far 1002 1007": false, "hurt a 1002 1007": false} {
+		st := sound()
+		st.again("air", 6*s)
+		if broken := slices.Contains(st.judge(t, fault).Broken(), OldOwnerStops); broken == excused {
+			t.Errorf("%s: broken is %v", fault, broken)
+		}
+	}
+}
+
 // The caller takes 1,000 bytes a second each way, at core b.
 func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 	killed := &record.Event{Kind: record.Gateway, Since: 10 * s, At: 12 * s, Text: record.Kill}

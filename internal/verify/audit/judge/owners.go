@@ -41,7 +41,7 @@ func (c *court) owners(l *life) {
 			grace = laggard
 		}
 		for _, e := range air {
-			if e.Bytes > 0 && e.Epoch < next.Epoch && e.At > last.At && (grace == laggard || e.Epoch >= heldBefore(l, next)) {
+			if e.Bytes > 0 && e.Epoch < next.Epoch && e.At > last.At && c.sentAt(e) > next.At && (grace == laggard || e.Epoch >= heldBefore(l, next)) {
 				last = e
 			}
 		}
