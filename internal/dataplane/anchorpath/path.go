@@ -142,5 +142,10 @@ func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame
 	if f.Packet.Class == frame.Voice {
 		far = p.links.Across(serving, p.links.Self.Shard(), a, used, f.Leg)
 	}
-	p.links.Send(p.links.Pick(serving, a, used, far), f)
+	to := p.links.Pick(serving, a, used, far)
+	p.links.Send(to, f)
+	// Between two phones, one plane's feeder can be on one leg going up and on the other coming down. So each copy takes both routes down.
+	if f.Packet.Class == frame.Voice && f.Origin.Phone() && p.links.Topology.Is(serving.Core(), federation.Plane) {
+		p.links.SendBy(1-f.Leg, to, f)
+	}
 }

@@ -82,14 +82,15 @@ func Packet(from, to session.Address, class frame.Class, n frame.Number) frame.P
 
 // Sent is a frame that was given to a Mesh.
 type Sent struct {
-	To session.NodeID
+	To    session.NodeID
+	Route session.Leg
 	frame.Frame
 }
 
 // Mesh is a leg.Mesh that keeps the frames that it is given. Every node is usable but those in Down.
 type Mesh struct {
 	Down  map[session.NodeID]bool
-	to    []session.NodeID
+	to    []Sent // without their frames
 	ends  []int
 	bytes []byte
 }
@@ -104,9 +105,9 @@ func Links(self session.NodeID) (*leg.Links, *Mesh) {
 }
 
 // Frame implements leg.Mesh.
-func (m *Mesh) Frame(_ mono.Time, to session.NodeID, _ session.Leg, size int) []byte {
+func (m *Mesh) Frame(_ mono.Time, to session.NodeID, route session.Leg, size int) []byte {
 	m.bytes = append(m.bytes, make([]byte, size)...)
-	m.to, m.ends = append(m.to, to), append(m.ends, len(m.bytes))
+	m.to, m.ends = append(m.to, Sent{To: to, Route: route}), append(m.ends, len(m.bytes))
 	return m.bytes[len(m.bytes)-size:]
 }
 
@@ -132,7 +133,7 @@ func (m *Mesh) Forget() int {
 func (m *Mesh) Take() []Sent {
 	sent, start := make([]Sent, len(m.to)), 0
 	for i, end := range m.ends {
-		sent[i].To = m.to[i]
+		sent[i] = m.to[i]
 		if !sent[i].Parse(append([]byte(nil), m.bytes[start:end]...)) {
 			panic("a malformed frame was sent")
 		}

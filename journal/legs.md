@@ -1,0 +1,42 @@
+# Legs: sending voice twice
+
+**Problem.** Six detectors each noticed one kind of fault in about 100 ms, and every frame in that time was lost or late. `single-faults` had a gap p99.9 of 159 ms and lost 613,000 frames.
+No timer can be made short enough: a feeder's round trip is 22 ms, and real machines hold a packet for 30 ms with no fault at all.
+
+## Four forms of protection, on the same traffic
+
+`single-faults`, seeds 9 and 10, each on its own 8-core machine. The last column is `one-storm`, with no fault.
+
+| | commit | gap p99.9, ms | frames lost | calls dropped | feeder MB | with no fault |
+|---|---|---|---|---|---|---|
+| One leg and six detectors, as released | fa446f2 | 159, 160 | 613,239; 614,238 | 0 | 2,675 | 688 |
+| One leg, and only the mesh's failover | f601b98 | 4,622; 4,603 | 234,000; 224,000 | 899; 867 | 1,920 | 495 |
+| A second leg once the first is late | 28bce2a | 138, 138 | 15,455; 15,437 | 0 | 2,160 | 519 |
+| One leg, with parity across many calls' frames | d56d09e | 4,502; 4,763 | 227,000; 246,000 | | 2,442 | 630 |
+| **Two legs, always** | 768cdfc | **21, 29** | **0** | 0 | 3,634 | 937 |
+
+- **The second and fourth rows look worse than the ideas are.** A phone judges a leg by the other leg's copies, so with one leg it never leaves a replica that answers its probes and carries nothing.
+  The first row is the fair figure for one leg. The fourth should be read against the second: parity saved nothing there.
+- **Parity** repairs a frame lost here and there. A dead node or a cut link takes the frames and their parity together.
+- **The late second leg** is cheap, and 40 times better than the release in frames lost. But lateness has to be noticed, and that is a timer again: the gap stayed at 138 ms.
+
+Only two legs meet the goal, so there is no option to choose another form. Packed headers pay for part: a frame takes 85 bytes of feeder, not 120, so two copies cost 1.36 times the release's one.
+Processor time is not paid for: every hop handles twice the frames.
+
+## What broke the legs' independence
+
+Each of these made one fault take both copies. All were found by running the fault table or a scenario, and none on paper.
+
+| what happened | the cure |
+|---|---|
+| The ticket went to every anchor replica by the quick leg, and fenced the source's last frames on the slow one. | On waking, leg 0 leaves out leg 1's anchor replica. |
+| The phone's ACTIVATE was lost on one leg. The other answered, so it never repeated it, and had one leg without knowing. On real machines that was 2.2 s of silence at the next stall. | A dormant replica that gets a packet asks for the ticket. |
+| A link on probation sent leg 0 through a sibling: the replica that carried leg 1. | The mesh keeps the legs' detours apart. |
+| A call between two planes has four stretches. Plane A's feeder was on leg 0 going up, and on leg 1's relay coming down. | Each copy takes both routes down. |
+| Both ends of an on-board call tried the target's radio, one after the other, and each trial was a silence. | One end's proof serves for both. |
+| A gateway that took over had no memory of the flows, and sent a phone's repeats out again. | Repeats are marked, and a new gateway drops them for 500 ms. |
+
+## What was guessed wrong
+
+I expected the gap under a fault to be the no-fault gap. It is 15 ms more: the relay's extra length, which a call pays once when its short leg dies. Delaying the short leg to match would hide
+that, and add 15 ms to every call's delay, so it is not done.
