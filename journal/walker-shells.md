@@ -34,3 +34,14 @@ of up to 76 s. At 31.6°, which narrows the seam where planes fly in opposite di
 
 Each cut made every process read the rig file again. With Tidewater's crosslinks at speed 20 that was 19 times a second, and 22% of the planes' processor time.
 Over a hundred cuts also strike at time zero, and one run on an overloaded machine had 700 ms of silence just then. The orbit's cuts now go in batches of 200 ms.
+
+Every run of the two scenarios, all on a machine with two to eight times as many busy threads as cores:
+
+| scenario | build | calls dropped | what was seen |
+|---|---|---|---|
+| `tidewater-sky` | one route to each peer | 187 of 187 | One silence, at 59 s; the simulated phones themselves stalled for 594 ms. |
+| | two routes | 0 | Longest silence 99 ms. |
+| | two routes, with a browser starting | 101 | One silence, in the first second. |
+| | cuts in batches | 0 | Longest silence 89 ms. Twice the phones for 110 s, with a browser: 0, and 91 ms. |
+| `low-sky` | two routes | 3 of 231 | 341 ms at 270 s, with no cut within a second; the phones lagged by up to 156 ms. The cause was not proved. |
+| | cuts in batches | 0 | Longest silence 86 ms. |
