@@ -101,7 +101,8 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 		}
 		news = true
 		if p.streams != nil && e.route == int(p.table.primary.slot) {
-			p.streams.sample(now, p.table.primary.lastSample)
+			waited := now.Sub(m.arrivedAt) // for this node, which sending less would not shorten
+			p.streams.sample(now, max(p.table.primary.lastSample-waited, 1))
 		}
 	}
 	if news {

@@ -87,7 +87,7 @@ func (s *segment) cost() int { return chunkHeader + segmentHeader + len(s.data) 
 
 func (m *Mesh) needStreams(p *peer) *streams {
 	if p.streams == nil {
-		p.streams = &streams{pacer: newPacer(m.chart.together(m.self, p.id))}
+		p.streams = &streams{pacer: newPacer(p.id.Core() == m.self.Core())}
 	}
 	return p.streams
 }

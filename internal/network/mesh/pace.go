@@ -15,7 +15,7 @@ const (
 	firstWindow = 32 << 10
 	minWindow   = 4 << 10
 	maxWindow   = maxUnacked * maxSegment
-	// nearWindow is the least inside a core and a site, where delay comes from busy processors more than from links.
+	// nearWindow is the least inside a core. Its log goes that way, and must not slow down because its processors are busy.
 	nearWindow = 256 << 10
 	// rushWindow is what a burst of Urgent may start with, on a link that has never shown a queue.
 	rushWindow = 128 << 10
