@@ -28,7 +28,7 @@ type satellite struct {
 	weight       int
 }
 
-// handing is the cells that a satellite will pass to one of another plane.
+// handing is the cells that a satellite is passing to one of another plane, or else those that it has yet to.
 type handing struct {
 	To      orbit.Satellite `json:"to"`
 	Cells   int             `json:"cells"`
@@ -81,7 +81,7 @@ func skyAt(model *orbit.Sky, at time.Duration) *sky {
 }
 
 func (s *satellite) hand(to orbit.Satellite, opensIn time.Duration) {
-	i := slices.IndexFunc(s.Handing, func(h handing) bool { return h.To == to })
+	i := slices.IndexFunc(s.Handing, func(h handing) bool { return h.To == to && (h.OpensIn > 0) == (opensIn > 0) })
 	if i < 0 {
 		i, s.Handing = len(s.Handing), append(s.Handing, handing{To: to, OpensIn: opensIn})
 	}

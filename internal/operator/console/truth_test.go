@@ -72,7 +72,13 @@ func TestTheMapSaysWhichSatelliteIsSettingAndWhereItsPhonesGo(t *testing.T) {
 		move := sky.Moves(100*time.Hour, 200*time.Hour)[0]
 		cfg.Start = time.Now().Add(-move.Opens - time.Second)
 		b := startFake(t, cfg.Planes(), &cfg).open(t, access.Reader)
-		b.Shows("#coming .storm", fmt.Sprintf("plane-%d → plane-%d ", move.From+1, move.To+1))
+		cells := 0
+		for _, m := range sky.MovesFrom(move.From, 0, move.Opens+time.Second) {
+			if m.To == move.To && m.Closes > move.Opens {
+				cells++
+			}
+		}
+		b.Shows("#coming .storm", fmt.Sprintf("plane-%d → plane-%d %d cell", move.From+1, move.To+1, cells))
 		b.Until(`["handing", "body.setting", "cell.storm"].every(kind => document.querySelector("#map ." + kind))`, "true")
 		b.Until(`/^2(.5K|,500)$/.test(document.querySelector("#map .figure").textContent)`, "true")
 		b.CheckClean()

@@ -78,7 +78,7 @@ export function skyShapes(sky, { scale, place, beside }, width, grounds, places)
 // comingMoves lists which planes are giving cells up, or soon will, and to which.
 export function comingMoves(sky, planes) {
   const all = sky.satellites.flatMap((from) => (from.handing ?? []).map((handing) => ({ from, ...handing })));
-  const pairs = [...Map.groupBy(all.toSorted((a, b) => a.opens_in_ns - b.opens_in_ns), ({ from, to }) => `${from.plane} ${to.plane}`).values()];
+  const pairs = [...Map.groupBy(all.toSorted((a, b) => a.opens_in_ns - b.opens_in_ns), (handing) => `${handing.from.plane} ${handing.to.plane} ${begun(handing)}`).values()];
   return pairs.slice(0, pairs.filter(([first]) => begun(first)).length + mostComing).map(([first, ...rest]) => {
     const cells = plural(rest.reduce((n, handing) => n + handing.cells, first.cells), "cell");
     const when = begun(first) ? "now" : `in ${Math.ceil(first.opens_in_ns / 1e9)} s`;
