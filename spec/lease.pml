@@ -2,7 +2,8 @@
  *
  * The holder owns a session until it applies the feed's Drop. The home may take
  * the session once the lease has run out by its own clock. A message may be
- * lost, or wait any time and arrive again and again. */
+ * lost, or wait any time and arrive again and again. The operator may change
+ * the lease at any time, and each leader may go by either length. */
 #include "check.h"
 
 bit single_owner, cut_off_ends;
@@ -15,18 +16,29 @@ bit single_owner, cut_off_ends;
 #define R_NO_RENEW_EXPIRING 6 /* breaks single_owner: no renewal between proposing an expiry and applying it */
 #define R_BOOT              7 /* breaks single_owner: a restarted holder ignores answers to its earlier lives */
 #define R_ECHO              8 /* breaks cut_off_ends: only a request that echoes a recent answer renews */
+#define R_STATED_LENGTH     9 /* breaks single_owner: the holder takes the length from the renewal, not from its own file */
+#define R_LOG_FIRST        10 /* breaks single_owner: no renewal is longer than the log says */
+#define R_KEEP_LONGEST     11 /* breaks single_owner: a short renewal does not cut a long one short */
+#define R_LOGGED_LENGTH    12 /* breaks single_owner: a new leader takes the length from the log, not from its own file */
+#define R_OUTLAST          13 /* breaks single_owner: a shorter length is logged only once no lease would outlast it */
+#define R_PROPOSED_LENGTH  14 /* breaks single_owner: no renewal is longer than a length that has been proposed */
 
 #define LEASE 4
+#define SHORT 1
 #define DRIFT 1  /* the most ticks that the holder's clock loses */
 #define WINDOW 1 /* how long a deposed leader may still believe in its quorum */
 #define RECENT 1 /* the oldest answer that may be echoed */
-#define HOME_LEASE (LEASE + (KEPT(R_MARGIN) -> DRIFT + WINDOW : 0))
+#define AT_HOME(length) (length + (KEPT(R_MARGIN) -> DRIFT + WINDOW : 0))
+#define HOME_LEASE AT_HOME(LEASE)
 
 /* The home. */
 byte homeLeft = HOME_LEASE;
 bit expiring, taken;
 bit deposed;      /* an earlier leader still runs, and knows of nothing since */
 byte deposedLeft; /* ticks in which it may still answer, this one included */
+byte wish = LEASE, logged = LEASE; /* the leader's file, and the log */
+byte proposed;                     /* a length on its way into the log, or zero */
+byte deposedLength;
 
 /* The holder. */
 byte holderLeft = LEASE, lost;
@@ -38,9 +50,10 @@ byte silence; /* since an answer last arrived */
 
 /* One request and one answer in the network. Ages are on the holder's clock, echoes on the home's. */
 bit request, answer, renewed, afterDrop, requestOldLife, answerOldLife;
-byte requestAge, requestEcho, answerAge, answerEcho;
+byte requestAge, requestEcho, answerAge, answerEcho, answerLength;
 
 inline reply(renews, hasDrop) {
+	when(!KEPT(R_STATED_LENGTH), answerLength = LEASE);
 	answer = 1; renewed = renews; afterDrop = hasDrop;
 	answerAge = requestAge; answerOldLife = requestOldLife; answerEcho = 0
 }
@@ -52,6 +65,9 @@ inline tick(holderToo) {
 }
 
 #define FRESH (requestEcho <= RECENT || !KEPT(R_ECHO))
+#define LOGGED (KEPT(R_LOG_FIRST) -> logged : LEASE)
+#define PROPOSED (proposed > 0 && KEPT(R_PROPOSED_LENGTH) -> proposed : LEASE)
+#define LENGTH min(wish, min(LOGGED, PROPOSED))
 
 active proctype world() {
 	do
@@ -63,12 +79,14 @@ active proctype world() {
 	}
 	:: d_step {
 		request ->
+		answerLength = LENGTH;
 		reply(FRESH && !(expiring && KEPT(R_NO_RENEW_EXPIRING)), taken);
 		printf("the home answers; renewed: %d\n", renewed);
-		when(renewed, homeLeft = HOME_LEASE)
+		when(renewed, homeLeft = max((KEPT(R_KEEP_LONGEST) -> homeLeft : 0), AT_HOME(LENGTH)))
 	}
 	:: d_step {
 		request && deposed && (deposedLeft > 0 || !KEPT(R_QUORUM)) ->
+		answerLength = deposedLength;
 		reply(FRESH, false);
 		printf("the deposed leader answers; renewed: %d\n", renewed)
 	}
@@ -78,7 +96,7 @@ active proctype world() {
 		silence = 0;
 		echoAge = min(echoAge, answerEcho);
 		when(renewed && (dropped || !afterDrop || !KEPT(R_FEED_FIRST)),
-			holderLeft = max(holderLeft, LEASE - (KEPT(R_COUNT_FROM_ASKING) && !answerOldLife -> answerAge : 0)))
+			holderLeft = max(holderLeft, answerLength - min(answerLength, (KEPT(R_COUNT_FROM_ASKING) && !answerOldLife -> answerAge : 0))))
 	}
 	:: d_step {
 		!restarted ->
@@ -90,9 +108,17 @@ active proctype world() {
 		printf("the home elects a new leader\n");
 		deposed = 1; silence = 0;
 		deposedLeft = (expiring -> 0 : WINDOW + 1);
-		expiring = 0;
-		homeLeft = (KEPT(R_NEW_LEADER) -> HOME_LEASE : 0)
+		expiring = 0; deposedLength = LENGTH;
+		when(proposed > 0, logged = proposed); /* or it was lost, which is as if it had not been made */
+		proposed = 0;
+		homeLeft = (KEPT(R_NEW_LEADER) -> AT_HOME((KEPT(R_LOGGED_LENGTH) -> logged : wish)) : 0)
 	}
+	:: d_step { wish = LEASE + SHORT - wish; printf("the leader's file now has a lease of %d\n", wish) }
+	:: d_step {
+		proposed == 0 && wish != logged && (homeLeft <= AT_HOME(wish) || !KEPT(R_OUTLAST)) ->
+		printf("the home proposes a longest lease of %d\n", wish); proposed = wish
+	}
+	:: d_step { proposed > 0 -> printf("the home applies that\n"); logged = proposed; proposed = 0 }
 	:: d_step { homeLeft == 0 && !expiring && !taken -> printf("the home proposes the expiry\n"); expiring = 1 }
 	:: d_step { expiring -> printf("the home takes the session\n"); expiring = 0; taken = 1 }
 	:: d_step { taken && !dropped -> printf("the holder applies the Drop\n"); dropped = 1 }

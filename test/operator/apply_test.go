@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
 )
 
 // wish writes an edited copy of the federation file, and returns its path.
@@ -212,4 +214,38 @@ func TestApplyReachesNodesOnOtherMachines(t *testing.T) {
 	})
 	must(t, os.WriteFile(filepath.Join(s.dir, federation.FileName), []byte(read(t, filepath.Join(operator.dir, federation.FileName))), 0o600))
 	s.says(0, "Nothing to change.", "apply", "--check")
+}
+
+// leasesAre waits until the homes have logged that length, and every leader's leases have it.
+func (s *site) leasesAre(length time.Duration) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		for _, shard := range s.leaders().Shards {
+			wrong := func(l admin.Lease) bool { return l.Left > length || l.Left < length-2*time.Second }
+			if shard.Leader == nil || slices.ContainsFunc(shard.Leader.Leases, wrong) ||
+				shard.Kind == "ground" && shard.Leader.LongestLease != length || shard.Kind == "plane" && len(shard.Leader.Leases) == 0 {
+				return fmt.Errorf("%s is %+v", shard.Name, shard.Leader)
+			}
+		}
+		return nil
+	})
+}
+
+func TestApplyChangesTheLeaseUnderCalls(t *testing.T) {
+	s := start(t, "--ground", "1", "--planes", "1", "--lease", "5s")
+	s.provision(30)
+	phones := s.street(30)
+	phones.attach("plane-1")
+	phones.call()
+	s.edit(func(f *federation.File) { f.Lease = 12 * time.Second })
+	s.reports("the lease cannot change from 5s to 12s by hand")
+	s.leasesAre(5 * time.Second)
+	s.says(0, "Lengthen the lease from 5s to 12s.", "apply", "--check")
+	s.killedAgainAndAgain("apply")
+	s.leasesAre(12 * time.Second)
+
+	s.killedAgainAndAgain("apply", s.wish(func(f *federation.File) { f.Lease = 6 * time.Second }))
+	s.kill(s.topology().NodeName(s.leaders().Shards[0].Leader.Node))
+	s.leasesAre(6 * time.Second)
+	phones.noCallDropped("two changes of the lease, and the death of the home's leader")
 }

@@ -106,7 +106,7 @@ func (l *Leader) reclaim(now mono.Time) {
 		if s == nil || s.owner == 0 || !st.holderOf[s.owner].expired {
 			continue
 		}
-		if s.doomed || now.Sub(l.clock(s.owner).renewedAt) > st.grounds.Lease+reclaimAfter {
+		if s.doomed || now.Sub(l.clock(s.owner).end) > reclaimAfter {
 			l.post.Propose(&Reclaim{s.ref()}, false)
 		}
 	}

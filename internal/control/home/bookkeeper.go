@@ -135,7 +135,7 @@ func (b *Bookkeeper) poll(now mono.Time, t *federation.Topology) (allIn bool) {
 		case source == nil:
 		case !b.caughtUp(node, gateway, source.answer) && (b.polling() || source.awaitedSince != 0):
 			b.ask(now, node, gateway)
-			allIn = allIn && now.Sub(source.awaitedSince) > t.Lease+giveUpAfter
+			allIn = allIn && now.Sub(source.awaitedSince) > b.state.longestLease+giveUpAfter
 		case b.polling():
 			source.awaitedSince = 0
 		default:

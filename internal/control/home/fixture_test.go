@@ -53,6 +53,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{State: New(self, topology, [32]byte{3}, &stream.Set{}), t: t, now: mono.Time(time.Hour), read: map[session.ShardID]*stream.Inbox{}}
 	f.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
+	f.SetLongestLease(&SetLongestLease{topology.Lease})
 	f.elect(1)
 	return f
 }
@@ -93,6 +94,8 @@ func (f *fixture) commit() {
 			f.SetSilent(c)
 		case *Reclaim:
 			f.Reclaim(c, 0)
+		case *SetLongestLease:
+			f.SetLongestLease(c)
 		case *Minute:
 			f.Minute()
 		default:
@@ -185,9 +188,11 @@ func (f *fixture) reopened() *State {
 	w := wire.Writer(nil)
 	f.Code(&w)
 	f.CodeSilent(&w)
+	f.CodeLongestLease(&w)
 	s, r := New(self, f.grounds, f.key, f.streams), wire.Reader(w.Buffer())
 	s.Code(&r)
 	s.CodeSilent(&r)
+	s.CodeLongestLease(&r)
 	f.require(r.Err() == nil && !r.More(), "the snapshot does not open")
 	return s
 }

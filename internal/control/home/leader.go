@@ -21,6 +21,7 @@ type Leader struct {
 	since   mono.Time
 
 	leases     map[session.ShardID]*leaseClock
+	lengths    leaseLengths
 	anchors    map[session.ShardID]*anchorClock
 	challenges challenges
 	minuteAt   mono.Time
@@ -32,6 +33,7 @@ func NewLeader(now mono.Time, term uint64, s *State, post peer.Post, phones Phon
 	return &Leader{
 		state: s, post: post, phones: phones, random: random, network: s.grounds.ServingNetwork(), term: term, since: now,
 		leases:     map[session.ShardID]*leaseClock{},
+		lengths:    newLeaseLengths(now, s),
 		anchors:    map[session.ShardID]*anchorClock{},
 		challenges: newChallenges(),
 		minuteAt:   now,
@@ -40,6 +42,7 @@ func NewLeader(now mono.Time, term uint64, s *State, post peer.Post, phones Phon
 
 // Tick runs the leader's timers.
 func (l *Leader) Tick(now mono.Time) {
+	l.logLongestLease(now)
 	l.expireLeases(now)
 	l.probeAnchors(now)
 	l.reclaim(now)

@@ -35,9 +35,52 @@ func (e *SetExpired) Code(c *wire.Codec) {
 // SetExpired applies the command.
 func (s *State) SetExpired(e *SetExpired) { s.holder(e.Shard).expired = e.Expired }
 
+// SetLongestLease records a length that no lease in force exceeds, and no renewal will until the next such entry.
+// A new leader goes by it: its own federation file may have a shorter lease than its predecessor gave.
+type SetLongestLease struct{ Length time.Duration }
+
+// Code implements wire.Coder.
+func (m *SetLongestLease) Code(c *wire.Codec) { wire.Int(c, &m.Length) }
+
+// SetLongestLease applies the command.
+func (s *State) SetLongestLease(m *SetLongestLease) { s.longestLease = m.Length }
+
+// CodeLongestLease writes or reads that length.
+func (s *State) CodeLongestLease(c *wire.Codec) { wire.Int(c, &s.longestLease) }
+
+// leaseEnd returns when the home may count a lease as ended.
+func leaseEnd(renewedAt mono.Time, length time.Duration) mono.Time {
+	return renewedAt.Add(length + length/driftDivisor + takeoverMargin)
+}
+
+// leaseLengths is what a leader knows of the lengths of its leases.
+type leaseLengths struct {
+	wanted       time.Duration // by the federation file
+	proposed     time.Duration // what the log will say once this leader's proposals are applied
+	inheritedEnd mono.Time     // of any lease that an earlier leader gave
+	lastEnd      mono.Time     // of any lease at all
+}
+
+func newLeaseLengths(now mono.Time, s *State) leaseLengths {
+	end := leaseEnd(now, s.longestLease)
+	return leaseLengths{wanted: s.grounds.Lease, proposed: s.longestLease, inheritedEnd: end, lastEnd: end}
+}
+
+// WantLease says how long renewals should be. A shorter length holds at once, and a longer one when it has been logged.
+func (l *Leader) WantLease(length time.Duration) { l.lengths.wanted = length }
+
+// logLongestLease brings the log to the wanted length, once no lease would outlast that.
+func (l *Leader) logLongestLease(now mono.Time) {
+	n := &l.lengths
+	if n.proposed == l.state.longestLease && n.proposed != n.wanted && n.lastEnd <= leaseEnd(now, n.wanted) {
+		n.proposed = n.wanted
+		l.post.Propose(&SetLongestLease{n.wanted}, true)
+	}
+}
+
 // leaseClock is the leader's view of one holder's lease.
 type leaseClock struct {
-	renewedAt mono.Time
+	end mono.Time
 	// expired is what the log will say once this leader's proposals are applied.
 	expired bool
 }
@@ -47,7 +90,7 @@ func (l *Leader) clock(shard session.ShardID) *leaseClock {
 	c := l.leases[shard]
 	if c == nil {
 		h := l.state.holderOf[shard]
-		c = &leaseClock{renewedAt: l.since, expired: h != nil && h.expired}
+		c = &leaseClock{end: l.lengths.inheritedEnd, expired: h != nil && h.expired}
 		l.leases[shard] = c
 	}
 	return c
@@ -64,8 +107,10 @@ func (l *Leader) Renew(now mono.Time, from session.NodeID, r *peer.LeaseRequest)
 			c.expired = false
 			l.post.Propose(&SetExpired{Shard: shard}, true)
 		}
-		if !c.expired {
-			c.renewedAt = now
+		answer.Length = min(l.lengths.wanted, l.lengths.proposed, l.state.longestLease)
+		if !c.expired && answer.Length > 0 {
+			c.end = max(c.end, leaseEnd(now, answer.Length))
+			l.lengths.lastEnd = max(l.lengths.lastEnd, c.end)
 			answer.Renewed, answer.FeedEnd = !logged, l.state.streams.End(feedKey(shard))
 		}
 	}
@@ -73,10 +118,9 @@ func (l *Leader) Renew(now mono.Time, from session.NodeID, r *peer.LeaseRequest)
 }
 
 func (l *Leader) expireLeases(now mono.Time) {
-	lease := l.state.grounds.Lease
 	for _, h := range l.state.holders {
 		c := l.clock(h.shard)
-		if !c.expired && !h.expired && now.Sub(c.renewedAt) > lease+lease/driftDivisor+takeoverMargin {
+		if !c.expired && !h.expired && now > c.end {
 			c.expired = true
 			l.post.Propose(&SetExpired{Shard: h.shard, Expired: true}, true)
 		}

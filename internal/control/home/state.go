@@ -7,6 +7,8 @@
 package home
 
 import (
+	"time"
+
 	"baton/internal/base/table"
 	"baton/internal/control/billing"
 	"baton/internal/model/federation"
@@ -105,6 +107,8 @@ type State struct {
 	holderOf map[session.ShardID]*holder
 	silent   map[session.ShardID]bool // by anchor
 
+	longestLease time.Duration // zero until the first leader has logged it
+
 	scratch    []byte
 	prefetcher prefetcher
 }
@@ -162,6 +166,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, s.sessions.Len(), s.parked
 	st.UnrecordedAccounts = s.books.tabs.Unrecorded()
 	st.Counters["counts_refused"] = s.books.refused
+	st.LongestLease = s.longestLease
 	st.FeedBacklog = s.streams.Backlog(stream.Feed)
 	for i := range s.pools {
 		st.AddressesHeld += int(s.pools[i].held)

@@ -22,7 +22,6 @@ const (
 // Leases are one replica's leases, one from each home shard that it deals with.
 type Leases struct {
 	boot     uint64
-	duration time.Duration
 	post     peer.Post
 	fed      func(home session.ShardID) stream.Position
 	extended func(home session.ShardID, until mono.Time)
@@ -37,6 +36,7 @@ type lease struct {
 	held         bool
 	firstAskedAt mono.Time
 	askedAt      mono.Time // of the last renewal that counts
+	end          mono.Time // of that renewal
 	echo         peer.Echo
 	echoAt       mono.Time // when the request that brought echo was sent
 	eager        bool      // has asked ahead of the timer since it last ran
@@ -44,10 +44,10 @@ type lease struct {
 }
 
 // NewLeases returns no leases. fed gives how much of a home's feed this replica
-// has applied, and extended is told whenever a lease grows.
-func NewLeases(boot uint64, duration time.Duration, post peer.Post,
+// has applied, and extended is told whenever a lease is renewed, perhaps for a shorter time.
+func NewLeases(boot uint64, post peer.Post,
 	fed func(session.ShardID) stream.Position, extended func(session.ShardID, mono.Time)) *Leases {
-	return &Leases{boot: boot, duration: duration, post: post, fed: fed, extended: extended, byHome: map[session.ShardID]*lease{}}
+	return &Leases{boot: boot, post: post, fed: fed, extended: extended, byHome: map[session.ShardID]*lease{}}
 }
 
 // Want keeps a lease from a home shard from now on.
@@ -100,8 +100,9 @@ func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswe
 func (ls *Leases) Fed(home session.ShardID) {
 	l := ls.byHome[home]
 	for l != nil && len(l.pending) > 0 && l.pending[0].FeedEnd <= ls.fed(home) {
-		l.held, l.askedAt, l.pending = true, l.pending[0].AskedAt, l.pending[1:]
-		ls.extended(home, l.askedAt.Add(ls.duration))
+		renewal := l.pending[0]
+		l.held, l.askedAt, l.end, l.pending = true, renewal.AskedAt, renewal.AskedAt.Add(renewal.Length), l.pending[1:]
+		ls.extended(home, l.end)
 	}
 }
 
@@ -119,7 +120,7 @@ func (ls *Leases) Awaited(now mono.Time, home session.ShardID) bool {
 
 // AllHeld reports whether every lease that is wanted is in force.
 func (ls *Leases) AllHeld(now mono.Time) bool {
-	return !slices.ContainsFunc(ls.list, func(l *lease) bool { return !l.held || now.Sub(l.askedAt) >= ls.duration })
+	return !slices.ContainsFunc(ls.list, func(l *lease) bool { return !l.held || now >= l.end })
 }
 
 // Describe adds the leases to a status.
@@ -127,7 +128,7 @@ func (ls *Leases) Describe(now mono.Time, st *admin.NodeStatus) {
 	for _, l := range ls.list {
 		lease := admin.Lease{Home: l.home, Recent: ls.Recent(now, l.home)}
 		if l.held {
-			lease.Left = max(0, ls.duration-now.Sub(l.askedAt))
+			lease.Left = max(0, l.end.Sub(now))
 		}
 		st.Leases = append(st.Leases, lease)
 	}

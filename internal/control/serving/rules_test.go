@@ -50,7 +50,7 @@ func (c *core) Propose(command wire.Coder, _ bool)       { c.proposed = append(c
 func (c *core) phase() session.Phase                     { return c.sessions.Get(owned.ID).Phase }
 func (c *core) wait(d time.Duration)                     { c.now = c.now.Add(d) }
 func (c *core) renewal(askedAt mono.Time) *peer.LeaseAnswer {
-	return &peer.LeaseAnswer{Boot: 1, AskedAt: askedAt, Renewed: true}
+	return &peer.LeaseAnswer{Boot: 1, AskedAt: askedAt, Renewed: true, Length: leaseLength}
 }
 func (c *core) renew() { c.leases.Answer(c.now, homeShard, c.renewal(c.now)) }
 
@@ -64,7 +64,7 @@ func (c *core) require(ok bool, format string, args ...any) {
 func newCore(t *testing.T, feed ...peer.FeedEntry) *core {
 	c := &core{t: t, now: mono.Time(time.Hour)}
 	c.State = New(federationtest.Plane, &stream.Set{}, c)
-	c.leases = NewLeases(1, leaseLength, c, func(session.ShardID) stream.Position { return c.fed },
+	c.leases = NewLeases(1, c, func(session.ShardID) stream.Position { return c.fed },
 		func(_ session.ShardID, until mono.Time) { c.leaseUntil = until })
 	c.leases.Want(homeShard)
 	c.renew()
@@ -194,7 +194,7 @@ func TestALeaseCountsFromWhenThisLifeAskedForIt(t *testing.T) {
 	askedAt := c.now.Add(time.Second)
 	c.wait(10 * time.Second)
 	c.leases.Answer(c.now, homeShard, c.renewal(askedAt))
-	c.leases.Answer(c.now, homeShard, &peer.LeaseAnswer{Boot: 2, AskedAt: c.now, Renewed: true})
+	c.leases.Answer(c.now, homeShard, &peer.LeaseAnswer{Boot: 2, AskedAt: c.now, Renewed: true, Length: leaseLength})
 	c.leases.Answer(c.now, homeShard, c.renewal(c.now.Add(time.Second)))
 	c.leases.Answer(c.now, homeShard, &peer.LeaseAnswer{Boot: 1, AskedAt: c.now})
 	c.require(c.leaseUntil == askedAt.Add(leaseLength), "it runs for %v from its request", c.leaseUntil.Sub(askedAt))

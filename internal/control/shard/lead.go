@@ -108,6 +108,7 @@ func (l *lead) tick() {
 		return
 	}
 	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
+		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
 		l.books.Tick(s.now, s.cfg.Topology)
 	}

@@ -25,6 +25,7 @@ var commands = wire.NewUnion(
 	&serving.Surrender{}, &serving.Submit{}, &serving.AddBytes{},
 	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
 	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{}, &serving.Activate{},
+	&home.SetLongestLease{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -178,6 +179,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.Reclaim(c, unixMs)
 	case *home.SetExpired:
 		m.home.SetExpired(c)
+	case *home.SetLongestLease:
+		m.home.SetLongestLease(c)
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:
@@ -309,6 +312,9 @@ func (m *machine) code(c *wire.Codec) {
 	}
 	if m.home != nil && (!c.Reading() || c.More()) {
 		m.home.CodeBooks(c)
+	}
+	if m.home != nil && (!c.Reading() || c.More()) {
+		m.home.CodeLongestLease(c)
 	}
 }
 

@@ -105,7 +105,7 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 	s := &Shard{calls: callReports{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.boot, s.status.Leader = s.random.Uint64(), -1
 	s.post = newPost(s)
-	s.leases = serving.NewLeases(s.boot, cfg.Topology.Lease, &s.post, s.fed, cfg.Edge.SetLease)
+	s.leases = serving.NewLeases(s.boot, &s.post, s.fed, cfg.Edge.SetLease)
 	s.machine = s.newMachine()
 	var err error
 	s.replica, err = replica.New(now, replica.Config{

@@ -10,8 +10,7 @@ import (
 )
 
 // A federation's layout is the part of its file that stored state rests on. With another
-// pool or weight, two homes would give out one address; with another lease, two cores would
-// own one session; with another number of replicas, two majorities need not meet. So a layout
+// pool or weight, two homes would give out one address; with another number of replicas, two majorities need not meet. So a layout
 // changes only in the ways that Succeeds lists. Three things hold it to that: a node's disk keeps the last
 // file that it accepted, the commands compare a file with those, and nodes whose
 // layouts differ cannot shake hands, which stops one that has no disk to remember with.
@@ -32,7 +31,6 @@ func (f *File) shared() []setting {
 	return append([]setting{
 		{"the network", f.MCC + "-" + f.MNC},
 		{"home_public_key", strings.ToLower(f.HomePublicKey)},
-		{"the lease", f.Lease.String()},
 		{"the generation", fmt.Sprint(f.Generation)},
 		{"restore", fmt.Sprint(f.Restore)},
 		{"the list of ground cores", "[" + strings.Join(grounds, ", ") + "]"},
@@ -79,6 +77,9 @@ func (t *Topology) Succeeds(old *Topology) error {
 		return err
 	}
 	applied := t.Revision > old.Revision
+	if t.Lease != old.Lease && !applied {
+		return fmt.Errorf("the lease cannot change from %v to %v by hand: run `baton apply`", old.Lease, t.Lease)
+	}
 	for _, was := range old.Cores {
 		is := t.Core(was.ID)
 		switch {

@@ -54,7 +54,7 @@ type hello struct {
 
 func (m *Mesh) newHandshake(initiator, responder session.NodeID, id keysID) (*noise.HandshakeState, error) {
 	prologue := binary.BigEndian.AppendUint64([]byte{version}, uint64(initiator)<<32|uint64(responder))
-	layout := m.chart.topology.Fingerprint() // nodes that disagree about pools or leases must not work together
+	layout := m.chart.topology.Fingerprint() // nodes that disagree about pools must not work together
 	prologue = append(prologue, layout[:]...)
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite:   noise.NewCipherSuite(m.asymmetric, noise.CipherAESGCM, noise.HashSHA256),

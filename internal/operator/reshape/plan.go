@@ -185,6 +185,12 @@ func servers(t *federation.Topology) []session.NodeID {
 func (p *Plan) describe(abandoned []string) {
 	from, wish := p.from, p.wish
 	line := func(format string, args ...any) { p.Lines = append(p.Lines, fmt.Sprintf(format, args...)) }
+	switch {
+	case wish.Lease > from.Lease:
+		line("Lengthen the lease from %v to %v.", from.Lease, wish.Lease)
+	case wish.Lease < from.Lease:
+		line("Shorten the lease from %v to %v. The homes honour those already given, for up to %[1]v more.", from.Lease, wish.Lease)
+	}
 	if from.Turn() != wish.Turn() {
 		line("Change the bundle from %v to %v, for each node from its next restart.", from.Turn(), wish.Turn())
 	}

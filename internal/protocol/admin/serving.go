@@ -58,6 +58,8 @@ type NodeStatus struct {
 	AddressesFree int `json:"addresses_free"`
 	AddressesHeld int `json:"addresses_held"`
 	FeedBacklog   int `json:"feed_backlog"`
+	// LongestLease is the longest that a lease in force may be.
+	LongestLease time.Duration `json:"longest_lease_ns,omitempty"`
 	// UnrecordedAccounts have been billed bytes that are not in a record yet.
 	UnrecordedAccounts int    `json:"unrecorded_accounts"`
 	LedgerRecords      uint64 `json:"ledger_records"` // past the durable cursor

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -27,6 +29,7 @@ type LeaseAnswer struct {
 	AskedAt mono.Time
 	Echo    Echo
 	Renewed bool
+	Length  time.Duration   // of the renewal, from AskedAt
 	FeedEnd stream.Position // the renewal counts once the feed is applied up to here
 }
 
@@ -86,6 +89,7 @@ func (m *LeaseAnswer) Code(c *wire.Codec) {
 	wire.Int(c, &m.AskedAt)
 	m.Echo.Code(c)
 	c.Bool(&m.Renewed)
+	wire.Int(c, &m.Length)
 	wire.Int(c, &m.FeedEnd)
 }
 
