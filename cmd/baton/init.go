@@ -105,7 +105,7 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 			return f, keys, err
 		}
 		f = b.Topology.File
-		f.Cores = slices.Clone(f.Cores)
+		f.Cores, f.Revision, f.Credentials = slices.Clone(f.Cores), 0, nil
 	}
 	if o.from != "" {
 		f, err = deploy.ReadLayout(o.from)

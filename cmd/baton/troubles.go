@@ -59,6 +59,9 @@ func machineFindings(ctx context.Context, c *client.Client, status model.Status)
 	}
 	asking.Wait()
 	for _, node := range nodes {
+		if node.Node != 0 && node.Revision < t.Revision {
+			found.add(t.NodeName(node.Node), admin.Warning{Code: "revision_missed", Text: "it goes by an earlier federation file; run `baton apply`"})
+		}
 		for _, w := range node.Warnings {
 			if w.OfMachine() {
 				found.add(t.NodeName(node.Node), w)
@@ -75,6 +78,11 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 	for _, site := range status.Sites {
 		if site.Lost {
 			troubles = append(troubles, fmt.Sprintf("%[1]s is lost: no shard hears its nodes there. If it stays away, run `baton repair %[1]s`", site.Name))
+		}
+	}
+	for _, c := range t.Credentials {
+		if c.Revoked {
+			troubles = append(troubles, fmt.Sprintf("%[1]s is revoked; `baton credentials renew %[1]s` lets it in again with new credentials", c.Node))
 		}
 	}
 	for _, shard := range status.Shards {

@@ -126,6 +126,8 @@ func (f *follower) checkPlace(t *federation.Topology) error {
 	switch {
 	case now == nil:
 		return errors.New("this node's plane has been retired")
+	case !t.Admits(f.self, f.node.serial):
+		return errors.New("this node's credentials have been revoked or renewed")
 	case now.Reached() != was.Reached() && (now.Bound() != was.Bound() || now.MovedFrom != nil || was.MovedFrom != nil):
 		return fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())
 	}

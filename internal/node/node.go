@@ -47,6 +47,7 @@ type Node struct {
 	socket   udp.Socket
 	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
+	serial   uint32   // of its credentials
 	warnings warnings
 	offers   chan offer
 
@@ -68,7 +69,7 @@ func Start(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{socket: o.Socket, disk: disk, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	n := &Node{socket: o.Socket, disk: disk, serial: o.Credentials.Serial, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {

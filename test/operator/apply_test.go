@@ -249,3 +249,65 @@ func TestApplyChangesTheLeaseUnderCalls(t *testing.T) {
 	s.leasesAre(6 * time.Second)
 	phones.noCallDropped("two changes of the lease, and the death of the home's leader")
 }
+
+// hears says whether a shard's leader hears one of its nodes.
+func (s *site) hears(name string) bool {
+	id, err := s.topology().NodeNamed(name)
+	must(s.t, err)
+	status := s.leaders()
+	leader := status.Leaders()[id.Shard()]
+	return leader != nil && leader.Hears(id)
+}
+
+func TestARevokedNodeIsShutOutUnderCalls(t *testing.T) {
+	s := start(t, "--ground", "1", "--planes", "1")
+	s.provision(31)
+	// The node runs from a directory of its own, where it will never learn of its revocation.
+	s.ok("down", "ground-1.0.0")
+	kept := s.copyFiles()
+	stopKept := kept.supervise("ground-1.0.0")
+	s.allIsWell()
+	phones := s.street(30)
+	phones.attach("plane-1")
+	phones.call()
+	stopPaying := s.pay(31)
+	before := s.wish(func(*federation.File) {})
+
+	s.says(2, "would lose its majority", "credentials", "revoke", "ground-1")
+	s.says(2, "is no core, shard or node", "credentials", "revoke", "ground-9")
+	s.says(0, "Revoke the credentials of ground-1.0.0.", "credentials", "revoke", "ground-1.0.0")
+	s.reports("ground-1.0.0 is down, and has been voted out")
+	s.says(0, "Nothing to change.", "apply", before)
+	s.says(0, "Started 0 nodes", "up")
+	phones.noCallDropped("a revocation")
+
+	// Its name gets new credentials, and still the old ones do not get in, though they have the address.
+	stopKept()
+	s.says(1, "ground-1.0.0 does not answer", "credentials", "renew", "ground-1.0.0", "--no-start", "--wait", "1ms")
+	stopKept = kept.supervise("ground-1.0.0")
+	time.Sleep(2 * time.Second)
+	if s.hears("ground-1.0.0") {
+		t.Error("the old credentials have joined the shard")
+	}
+	stopKept()
+	s.ok("apply")
+	s.allIsWell()
+
+	s.killedAgainAndAgain("credentials", "renew", "ground-1", "plane-1")
+	s.allIsWell()
+	phones.noCallDropped("the renewal of every node")
+	stopPaying()
+}
+
+func TestAWholePlaneCanBeRevokedAndRenewed(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1")
+	s.ok("credentials", "revoke", "plane-1")
+	s.reports("plane-1.0.2 is revoked")
+	s.says(2, "are revoked", "up", "plane-1.0.0")
+	s.ok("credentials", "renew", "plane-1")
+	s.allIsWell()
+	s.ok("credentials", "revoke", "plane-1")
+	s.ok("apply", "--abandon", "plane-1", s.wish(func(f *federation.File) { f.Cores[1].Retire = true }))
+	s.allIsWell()
+}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"golang.org/x/sys/unix"
 )
 
 // Write makes or replaces a file, whole or not at all, with what fill writes.
@@ -42,6 +44,14 @@ func Rename(from, to string) error {
 		return err
 	}
 	return syncParent(to)
+}
+
+// Exchange swaps two entries of one directory in a single step.
+func Exchange(a, b string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE); err != nil {
+		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
+	}
+	return syncParent(b)
 }
 
 // MkdirAll makes a directory, and any above it that are missing.

@@ -37,6 +37,7 @@ type File struct {
 	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Restore       Restore       `yaml:"restore,omitempty"`
+	Credentials   []Credential  `yaml:"credentials,omitempty"` // written by `baton credentials`
 	Cores         []Core        `yaml:"cores"`
 }
 

@@ -94,7 +94,7 @@ func (t *Topology) Succeeds(old *Topology) error {
 			return err
 		}
 	}
-	return nil
+	return t.keepsOut(old)
 }
 
 // Fingerprint is the same for a topology and all that succeed it.

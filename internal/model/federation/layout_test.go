@@ -18,6 +18,23 @@ func addCore(f *federation.File, kind federation.Kind) {
 
 func retire(f *federation.File) { f.Cores[2].Kind, f.Cores[2].Shards = federation.Retired, nil }
 
+func revoke(f *federation.File) {
+	f.SetCredential(federation.Credential{Node: "plane-3.0.0", Serial: 1, Revoked: true})
+}
+
+func TestNoLaterFileLetsARevokedCertificateIn(t *testing.T) {
+	f := sample()
+	revoke(&f)
+	old := topologyOf(t, f)
+	f.Revision++
+	for serial, allowed := range []bool{false, false, true} {
+		f.SetCredential(federation.Credential{Node: "plane-3.0.0", Serial: uint32(serial)})
+		if err := topologyOf(t, f).Succeeds(old); (err == nil) != allowed {
+			t.Errorf("serial %d: %v", serial, err)
+		}
+	}
+}
+
 func TestWhatALayoutMayGainAndLose(t *testing.T) {
 	old := topologyOf(t, sample())
 	for _, c := range []struct {
@@ -49,6 +66,8 @@ func TestWhatALayoutMayGainAndLose(t *testing.T) {
 		{"", false, func(f *federation.File) { f.Cores[2].Retire = true }},
 		{"plane-3 cannot be removed by hand", false, retire},
 		{"", false, func(f *federation.File) { retire(f); f.Revision++ }},
+		{"the credentials of plane-3.0.0 cannot change by hand", false, revoke},
+		{"", false, func(f *federation.File) { revoke(f); f.Revision++ }},
 		{"gateway-4 cannot be removed", false, func(f *federation.File) { f.Cores = f.Cores[:3] }},
 	} {
 		f := sample()

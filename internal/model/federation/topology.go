@@ -26,6 +26,9 @@ type Topology struct {
 	routes    []route // longest prefix first
 	stretches []stretch
 	sites     siteIndex
+
+	credentials map[session.NodeID]Credential
+	revoked     []session.NodeID
 }
 
 // New checks f and indexes it.
@@ -43,6 +46,9 @@ func New(f File) (*Topology, error) {
 	}
 	slices.SortStableFunc(t.routes, func(a, b route) int { return b.prefix.Bits() - a.prefix.Bits() })
 	t.divide()
+	if err := t.indexCredentials(); err != nil {
+		return nil, err
+	}
 	return t, nil
 }
 

@@ -59,10 +59,10 @@ func newCourier(c *chart, memberKey []byte, out udp.Sender, count *tally) (*cour
 	return &courier{chart: c, out: out, count: count, member: member, passes: passes}, err
 }
 
-// post sends a datagram straight to a node.
+// post sends a datagram straight to a node. A revoked node gets none, so it has nothing to relay.
 func (c *courier) post(to session.NodeID, data []byte) {
 	node := c.topology.Node(to)
-	if node != nil && to != c.self && len(data) <= udp.MaxPayload {
+	if node != nil && to != c.self && !c.topology.Revoked(to) && len(data) <= udp.MaxPayload {
 		c.count[datagramsSent]++
 		c.out.Send(node.Address, data)
 	}

@@ -75,17 +75,17 @@ func (m *Mesh) introduction(now mono.Time, p *peer) []byte {
 	return append(append(binary.BigEndian.AppendUint64(nil, p.life), flags), m.credentials.Certificate.Raw...)
 }
 
-// checkIntroduction reports whether the other end of the handshake is that node.
-func (m *Mesh) checkIntroduction(payload []byte, state *noise.HandshakeState, node session.NodeID) bool {
+// checkIntroduction reports whether the other end of the handshake is that node, with a certificate that is still good.
+func (m *Mesh) checkIntroduction(payload []byte, state *noise.HandshakeState, node session.NodeID) (serial uint32, ok bool) {
 	if len(payload) < 9 {
-		return false
+		return 0, false
 	}
 	id, err := m.asymmetric.Verify(payload[9:])
-	return err == nil && id.Node == node && slices.Equal(id.MeshKey[:], state.PeerStatic())
+	return id.Serial, err == nil && id.Node == node && m.chart.topology.Admits(node, id.Serial) && slices.Equal(id.MeshKey[:], state.PeerStatic())
 }
 
-func newKeys(id keysID, introduction []byte, madeAt mono.Time, send, open *noise.CipherState) (*keys, error) {
-	k := &keys{id: id, life: binary.BigEndian.Uint64(introduction), madeAt: madeAt}
+func newKeys(id keysID, serial uint32, introduction []byte, madeAt mono.Time, send, open *noise.CipherState) (*keys, error) {
+	k := &keys{id: id, serial: serial, life: binary.BigEndian.Uint64(introduction), madeAt: madeAt}
 	var sendErr, openErr error
 	k.send, sendErr = newAEAD(send.UnsafeKey())
 	k.open, openErr = newAEAD(open.UnsafeKey())
@@ -236,7 +236,8 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 		return
 	}
 	payload, _, _, err := state.ReadMessage(nil, message)
-	if err != nil || !m.checkIntroduction(payload, state, from) {
+	serial, genuine := m.checkIntroduction(payload, state, from)
+	if err != nil || !genuine {
 		m.count[forged]++
 		return
 	}
@@ -244,7 +245,7 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 	welcome, open, send, err := state.WriteMessage(appendLinkHeader(nil, kindWelcome, m.self, id), m.introduction(now, p))
 	var k *keys
 	if err == nil {
-		k, err = newKeys(id, payload, now, send, open)
+		k, err = newKeys(id, serial, payload, now, send, open)
 	}
 	if err != nil {
 		m.count[forged]++
@@ -264,11 +265,12 @@ func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data [
 	p.hello = nil // a handshake cannot go on after a bad message
 	m.touch(p)
 	payload, send, open, err := h.state.ReadMessage(nil, data[linkHeader:])
-	if err != nil || !m.checkIntroduction(payload, h.state, from) {
+	serial, genuine := m.checkIntroduction(payload, h.state, from)
+	if err != nil || !genuine {
 		m.count[forged]++
 		return
 	}
-	k, err := newKeys(id, payload, h.madeAt, send, open)
+	k, err := newKeys(id, serial, payload, h.madeAt, send, open)
 	if err != nil {
 		m.count[forged]++
 		return

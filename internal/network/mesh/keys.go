@@ -24,6 +24,7 @@ type keysID uint32
 // keys protects one peer's datagrams. Every handshake makes new ones, so no restart repeats a nonce.
 type keys struct {
 	id         keysID
+	serial     uint32 // of the peer's certificate
 	life       uint64 // the peer's
 	send, open cipher.AEAD
 	sent       uint32

@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
@@ -128,6 +129,9 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 	if cfg.Topology.Node(cfg.Credentials.Node) == nil {
 		return nil, fmt.Errorf("the credentials are for node %v, which is not in the federation file", cfg.Credentials.Node)
 	}
+	if !cfg.Topology.Admits(cfg.Credentials.Node, cfg.Credentials.Serial) {
+		return nil, fmt.Errorf("these credentials of %s are revoked; `baton credentials renew` issues new ones", cfg.Topology.NodeName(cfg.Credentials.Node))
+	}
 	var seed [32]byte
 	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("seed the mesh: %w", err)
@@ -153,10 +157,15 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 	return m, nil
 }
 
-// SetTopology adopts a new federation file. Links to nodes that are still in it carry on.
+// SetTopology adopts a new federation file. Links to nodes that it still admits carry on.
 func (m *Mesh) SetTopology(t *federation.Topology) {
 	m.chart.setTopology(t)
 	m.shards = grow(m.shards, len(t.Cores)+1)
+	for _, p := range slices.Clone(m.peers) {
+		if slices.ContainsFunc(p.all, func(k *keys) bool { return !t.Admits(p.id, k.serial) }) {
+			m.forget(p)
+		}
+	}
 	for _, p := range m.peers {
 		p.survey(m.chart)
 		m.touch(p)

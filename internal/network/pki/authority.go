@@ -59,12 +59,15 @@ func NewAuthority(rand io.Reader) (*Authority, error) {
 	return a, nil
 }
 
-// Issue makes new credentials for a node.
-func (a *Authority) Issue(node session.NodeID) (*Credentials, error) {
+// Issue makes a node's first credentials.
+func (a *Authority) Issue(node session.NodeID) (*Credentials, error) { return a.Reissue(node, 0) }
+
+// Reissue makes credentials with a serial, by which the federation file tells them from the node's earlier ones.
+func (a *Authority) Reissue(node session.NodeID, serial uint32) (*Credentials, error) {
 	if node.Core() == 0 {
 		return nil, fmt.Errorf("cannot issue credentials to node %v: cores count from 1", node)
 	}
-	c := &Credentials{Node: node, Authority: a.Certificate, MemberKey: a.memberKey}
+	c := &Credentials{Node: node, Serial: serial, Authority: a.Certificate, MemberKey: a.memberKey}
 	var err error
 	if c.Key, err = newSigningKey(a.rand); err != nil {
 		return nil, err
@@ -78,7 +81,7 @@ func (a *Authority) Issue(node session.NodeID) (*Credentials, error) {
 	}
 	c.Certificate, err = a.sign(&x509.Certificate{
 		Subject:  pkix.Name{CommonName: node.String()},
-		URIs:     []*url.URL{Identity{node, [32]byte(c.MeshKey.PublicKey().Bytes())}.uri()},
+		URIs:     []*url.URL{Identity{node, serial, [32]byte(c.MeshKey.PublicKey().Bytes())}.uri()},
 		KeyUsage: x509.KeyUsageDigitalSignature,
 	}, a.Certificate, &c.Key.PublicKey)
 	if err != nil {

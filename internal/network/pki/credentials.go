@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ecdsa"
 	"crypto/x509"
@@ -24,6 +25,7 @@ const (
 // Credentials is everything secret that one node holds.
 type Credentials struct {
 	Node        session.NodeID
+	Serial      uint32
 	Authority   *x509.Certificate
 	Certificate *x509.Certificate
 	Key         *ecdsa.PrivateKey // the certificate's own
@@ -40,11 +42,16 @@ type Credentials struct {
 // Identity is what a certificate vouches for.
 type Identity struct {
 	Node    session.NodeID
+	Serial  uint32
 	MeshKey [32]byte
 }
 
 func (id Identity) uri() *url.URL {
-	return &url.URL{Scheme: uriScheme, Opaque: fmt.Sprintf("%d:%s", id.Node, base64.RawURLEncoding.EncodeToString(id.MeshKey[:]))}
+	opaque := fmt.Sprintf("%d:%s", id.Node, base64.RawURLEncoding.EncodeToString(id.MeshKey[:]))
+	if id.Serial > 0 {
+		opaque += fmt.Sprint(":", id.Serial)
+	}
+	return &url.URL{Scheme: uriScheme, Opaque: opaque}
 }
 
 // Verify checks that this federation's authority issued a certificate, given in DER, to a node.
@@ -58,10 +65,12 @@ func (c *Credentials) Verify(der []byte) (Identity, error) {
 	}
 	if len(cert.URIs) == 1 && cert.URIs[0].Scheme == uriScheme {
 		number, text, _ := strings.Cut(cert.URIs[0].Opaque, ":")
+		text, serialText, _ := strings.Cut(text, ":")
+		serial, serialErr := strconv.ParseUint(cmp.Or(serialText, "0"), 10, 32)
 		node, nodeErr := strconv.ParseUint(number, 10, 32)
 		key, keyErr := base64.RawURLEncoding.DecodeString(text)
-		if nodeErr == nil && keyErr == nil && len(key) == 32 {
-			return Identity{session.NodeID(node), [32]byte(key)}, nil
+		if nodeErr == nil && serialErr == nil && keyErr == nil && len(key) == 32 {
+			return Identity{session.NodeID(node), uint32(serial), [32]byte(key)}, nil
 		}
 	}
 	return Identity{}, errors.New("the certificate names no node")
@@ -103,7 +112,7 @@ func Load(dir string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
-	c.Node = id.Node
+	c.Node, c.Serial = id.Node, id.Serial
 	var meshSecret [32]byte
 	if c.Key, err = readKeys(keyPath, c.Certificate, c.secrets(&meshSecret)); err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ func Authority(dir string) (*pki.Authority, error) {
 // Enrolled reports whether dir has a node's credentials.
 func Enrolled(dir, nodeName string) bool { return exists(NodeDir(dir, nodeName)) }
 
-// Enrol gives credentials to each node of t that has none in dir, and a TLS
+// Enrol gives credentials to each node of t that has no good ones in dir, and a TLS
 // certificate to each that needs one. It returns the nodes that got either.
 func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
 	authority, err := Authority(dir)
@@ -114,18 +114,12 @@ func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
 	var enrolled []session.NodeID
 	for _, id := range t.Nodes() {
 		nodeDir := NodeDir(dir, t.NodeName(id))
-		isNew := !exists(nodeDir)
-		if isNew {
-			credentials, err := authority.Issue(id)
-			if err != nil {
-				return enrolled, err
-			}
-			if t.Is(id.Core(), federation.Ground) {
-				credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
-			}
-			if err := saveCredentials(nodeDir, credentials); err != nil {
-				return enrolled, err
-			}
+		if t.Revoked(id) {
+			continue
+		}
+		isNew, err := issueIfNeeded(authority, keys, t, id, nodeDir)
+		if err != nil {
+			return enrolled, fmt.Errorf("%s: %w", t.NodeName(id), err)
 		}
 		certified, err := certify(dir, nodeDir, t.Node(id).API)
 		if err != nil {
@@ -138,16 +132,57 @@ func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
 	return enrolled, nil
 }
 
-// saveCredentials makes the node's directory appear whole or not at all.
+// issueIfNeeded issues credentials unless nodeDir has some that t admits. New ones keep the storage key, so the node's disk still opens.
+func issueIfNeeded(authority *pki.Authority, keys HomeKeys, t *federation.Topology, id session.NodeID, nodeDir string) (issued bool, err error) {
+	serial := t.Credential(id).Serial
+	var old *pki.Credentials
+	if exists(nodeDir) {
+		if serial == 0 {
+			return false, nil
+		}
+		old, err = pki.Load(nodeDir)
+		if err != nil || old.Serial >= serial {
+			return false, err
+		}
+	}
+	credentials, err := authority.Reissue(id, serial)
+	if err != nil {
+		return false, err
+	}
+	if t.Is(id.Core(), federation.Ground) {
+		credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
+	}
+	if old != nil {
+		credentials.StorageKey = old.StorageKey
+	}
+	return true, saveCredentials(nodeDir, credentials)
+}
+
+// saveCredentials makes the node's directory appear, or change, whole or not at all. It keeps the API's certificate.
 func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
 	draft := nodeDir + ".new"
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
 	if err := durable.MkdirAll(draft, 0o700); err != nil {
 		return err
+	}
+	for _, name := range []string{access.CertificateFile, access.KeyFile} {
+		err := os.Link(filepath.Join(nodeDir, name), filepath.Join(draft, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	if err := credentials.Save(draft); err != nil {
 		return err
 	}
-	return durable.Rename(draft, nodeDir)
+	if !exists(nodeDir) {
+		return durable.Rename(draft, nodeDir)
+	}
+	if err := durable.Exchange(draft, nodeDir); err != nil {
+		return err
+	}
+	return os.RemoveAll(draft)
 }
 
 // Credentials loads a node's credentials from a federation's directory.

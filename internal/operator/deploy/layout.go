@@ -209,7 +209,7 @@ func (p *placer) addGateways(f *federation.File) error {
 // whatever in it belongs to one particular federation.
 func ReadLayout(path string) (f federation.File, err error) {
 	err = yamlfile.Load(path, &f, func() error {
-		f.HomePublicKey, f.Generation, f.Restore = "", 0, federation.Restore{}
+		f.HomePublicKey, f.Generation, f.Restore, f.Revision, f.Credentials = "", 0, federation.Restore{}, 0, nil
 		_, err := complete(f, HomeKeys{})
 		return err
 	})

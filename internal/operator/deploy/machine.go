@@ -39,7 +39,7 @@ type Machine struct {
 func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.Topology.NodeName(id)} }
 
 // Select returns this machine's nodes among the named cores, shards and nodes,
-// or all of them if there are no names. Gateways are not nodes in this sense.
+// or all that are not revoked if there are no names. Gateways are not nodes in this sense.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
 		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id)
@@ -47,15 +47,25 @@ func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")
 	}
-	covers := func(name string, id session.NodeID) bool {
-		return strings.HasPrefix(m.Topology.NodeName(id)+".", name+".")
+	nodes, err := Named(m.Topology, local, names)
+	if err != nil {
+		return nil, fmt.Errorf("on this machine, %w", err)
 	}
+	if len(names) == 0 {
+		nodes = slices.DeleteFunc(nodes, m.Topology.Revoked)
+	}
+	return nodes, nil
+}
+
+// Named returns those of the nodes that are among the named cores, shards and nodes, or all if there are no names.
+func Named(t *federation.Topology, nodes []session.NodeID, names []string) ([]session.NodeID, error) {
+	covers := func(name string, id session.NodeID) bool { return strings.HasPrefix(t.NodeName(id)+".", name+".") }
 	for _, name := range names {
-		if !slices.ContainsFunc(local, func(id session.NodeID) bool { return covers(name, id) }) {
-			return nil, fmt.Errorf("%q is no core, shard or node on this machine, such as %s", name, m.Topology.NodeName(local[0]))
+		if !slices.ContainsFunc(nodes, func(id session.NodeID) bool { return covers(name, id) }) {
+			return nil, fmt.Errorf("%.70q is no core, shard or node, such as %s", name, t.NodeName(nodes[0]))
 		}
 	}
-	return slices.DeleteFunc(local, func(id session.NodeID) bool {
+	return slices.DeleteFunc(nodes, func(id session.NodeID) bool {
 		return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return covers(name, id) })
 	}), nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -25,6 +26,10 @@ type Plan struct {
 
 // Plan compares a wish with the file in force, and refuses what cannot be done or would cost a promise. It changes nothing.
 func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan, error) {
+	if err := checkMajorities(r.topology(), wished); err != nil { // first, since no node that is to be revoked is asked anything
+		return nil, fmt.Errorf("nothing was changed: %w", err)
+	}
+	r.Client.Revoking = slices.DeleteFunc(wished.Nodes(), func(id session.NodeID) bool { return !wished.Revoked(id) })
 	from, err := r.inForce(ctx, wished)
 	if err != nil {
 		return nil, err
@@ -33,6 +38,7 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 	if err != nil {
 		return nil, err
 	}
+	r.Client.Revoking = slices.DeleteFunc(r.Client.Revoking, func(id session.NodeID) bool { return !wish.Revoked(id) })
 	p := &Plan{from: from, wish: wish}
 	for _, c := range wish.Cores {
 		enrolled := func(id session.NodeID) bool {
@@ -63,24 +69,31 @@ func (r *Reshaper) neverRan(ctx context.Context, t *federation.Topology, c *fede
 func carryOver(from, wish *federation.Topology) federation.File {
 	f := wish.Clone()
 	f.Revision = from.Revision
-	for i, c := range f.Cores {
+	for _, id := range wish.Nodes() {
+		if from.Credential(id).Serial > wish.Credential(id).Serial {
+			f.SetCredential(from.Credential(id))
+		}
+	}
+	for _, c := range wish.Cores {
 		if c.Retire && from.Is(c.ID, federation.Retired) {
-			f.Cores[i] = tombstone(c)
+			bury(&f, c)
 		}
 	}
 	return f
 }
 
-func tombstone(c federation.Core) federation.Core {
-	return federation.Core{ID: c.ID, Name: c.Name, Kind: federation.Retired}
+// bury leaves only a plane's id and name in f.
+func bury(f *federation.File, c federation.Core) {
+	f.Cores[c.ID-1] = federation.Core{ID: c.ID, Name: c.Name, Kind: federation.Retired}
+	f.Credentials = slices.DeleteFunc(slices.Clone(f.Credentials), func(of federation.Credential) bool { return strings.HasPrefix(of.Node, c.Name+".") })
 }
 
 // afterRetiring returns t without the planes that it asks to have retired.
 func afterRetiring(t *federation.Topology) federation.File {
 	f := t.Clone()
-	for i, c := range f.Cores {
+	for _, c := range t.Cores {
 		if c.Retire {
-			f.Cores[i] = tombstone(c)
+			bury(&f, c)
 		}
 	}
 	return f
@@ -95,6 +108,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	next := *p.wish
 	next.Revision++
 	if err := next.Succeeds(p.from); err != nil {
+		return err
+	}
+	if err := checkMajorities(p.from, p.wish); err != nil {
 		return err
 	}
 	last := afterRetiring(p.wish)
@@ -115,13 +131,35 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	return r.checkShards(ctx, p)
 }
 
+func checkMajorities(from, wish *federation.Topology) error {
+	for _, shard := range wish.GroundShards {
+		if 2*revokedIn(wish, shard) >= wish.Replicas(shard) && revokedIn(wish, shard) > revokedIn(from, shard) {
+			return fmt.Errorf("%s would lose its majority, and its subscribers their home. Renew or move one node at a time, or restore a backup", wish.ShardName(shard))
+		}
+	}
+	return nil
+}
+
+func revokedIn(t *federation.Topology, shard session.ShardID) (n int) {
+	for r := range t.Replicas(shard) {
+		if t.Revoked(shard.Node(r)) {
+			n++
+		}
+	}
+	return n
+}
+
 // checkShards refuses to restart a node that its shard cannot do without, or to drain a plane that does not answer.
 func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
+	restarting := slices.DeleteFunc(restarts(p.from, p.wish), p.from.Revoked)
+	if len(restarting) == 0 && !slices.ContainsFunc(p.wish.Cores, func(c federation.Core) bool { return c.Retire }) {
+		return nil // a revocation must not wait for the slowest shard
+	}
 	status, err := r.Client.Status(ctx)
 	if err != nil {
 		return err
 	}
-	leaders, restarting := status.Leaders(), restarts(p.from, p.wish)
+	leaders := status.Leaders()
 	for i, id := range restarting {
 		if r.InPlace && i > 0 && restarting[i-1].Shard() == id.Shard() {
 			return fmt.Errorf("the nodes of %s must move one at a time, and each step rewrites %s; apply a copy of it", p.from.ShardName(id.Shard()), federation.FileName)
@@ -169,7 +207,9 @@ func CanSpare(t *federation.Topology, leader *admin.NodeStatus, id session.NodeI
 
 // restarts lists the nodes, other than gateways, that need a new process to get from one file to the other.
 func restarts(from, to *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(servers(to), func(id session.NodeID) bool { return from.Node(id) == nil || !moves(from, to, id) })
+	return slices.DeleteFunc(servers(to), func(id session.NodeID) bool {
+		return from.Node(id) == nil || to.Revoked(id) || !moves(from, to, id) && from.Credential(id) == to.Credential(id)
+	})
 }
 
 func moves(from, to *federation.Topology, id session.NodeID) bool {
@@ -206,6 +246,15 @@ func (p *Plan) describe(abandoned []string) {
 		}
 	}
 	for _, id := range wish.Nodes() {
+		switch {
+		case from.Node(id) == nil || from.Credential(id) == wish.Credential(id):
+		case wish.Revoked(id):
+			line("Revoke the credentials of %s.", wish.NodeName(id))
+		case wish.Is(id.Core(), federation.Gateway):
+			line("Renew the credentials of %s. It is shut out until you restart it with them.", wish.NodeName(id))
+		default:
+			line("Renew the credentials of %s, and restart it.", wish.NodeName(id))
+		}
 		site := wish.SiteName(wish.Site(id))
 		switch {
 		case from.Node(id) == nil:

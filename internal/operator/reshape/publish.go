@@ -21,9 +21,9 @@ func textOf(f federation.File) (string, error) {
 	return string(text), err
 }
 
-// reachable lists the nodes that have an API.
+// reachable lists the nodes that have an API, and are not revoked.
 func reachable(t *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(servers(t), func(id session.NodeID) bool { return t.Node(id).API == "" })
+	return slices.DeleteFunc(servers(t), func(id session.NodeID) bool { return t.Node(id).API == "" || t.Revoked(id) })
 }
 
 // survey returns the file that each of the nodes goes by. One that does not answer has the empty text.

@@ -67,7 +67,7 @@ func (r *Reshaper) Apply(ctx context.Context, p *Plan) (behind []session.NodeID,
 		if err := r.Publish(ctx, next); err != nil {
 			return nil, err
 		}
-		if _, err := r.Machine.Down(ctx, restarted); err != nil {
+		if _, err := r.Machine.Down(ctx, slices.Concat(restarted, r.Client.Revoking)); err != nil {
 			return nil, err
 		}
 		last := len(restarts(r.topology(), p.wish)) == 0
@@ -113,6 +113,7 @@ func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (nex
 	for _, id := range waiting {
 		if !slices.Contains(now, id) {
 			next.Cores[id.Core()-1].Shards[id.Shard().Index()].Nodes[id.Replica()] = *t.Node(id)
+			next.SetCredential(t.Credential(id))
 		}
 	}
 	return next, now, err
@@ -130,16 +131,15 @@ func (r *Reshaper) spareable(ctx context.Context, waiting []session.NodeID) (pic
 			continue
 		}
 		leader := leaders[first.Shard()]
-		if leader == nil {
-			return nil, CanSpare(r.topology(), nil, first)
-		}
 		own := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool { return id.Shard() != first.Shard() })
-		down := slices.DeleteFunc(slices.Clone(own), leader.Hears)
+		down := slices.DeleteFunc(slices.Clone(own), func(id session.NodeID) bool {
+			return !r.topology().Revoked(id) && (leader == nil || leader.Hears(id))
+		})
 		if len(down) > 0 {
 			picked = append(picked, down...)
 			continue
 		}
-		id := own[max(slices.IndexFunc(own, func(id session.NodeID) bool { return id != leader.Node }), 0)]
+		id := own[max(slices.IndexFunc(own, func(id session.NodeID) bool { return leader == nil || id != leader.Node }), 0)]
 		if err := CanSpare(r.topology(), leader, id); err != nil {
 			return nil, err
 		}

@@ -23,6 +23,9 @@ import (
 
 // Client calls one federation. It is safe for concurrent use.
 type Client struct {
+	// Revoking lists nodes that are about to be revoked. Like those that are, they are shown no token.
+	Revoking []session.NodeID
+
 	// Patience is how long one request is repeated while no node can answer it.
 	// Set these before the first call.
 	Patience time.Duration

@@ -59,7 +59,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 	ctx = context.WithValue(ctx, repeatKey{}, &identity{name: rand.Text()})
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
-		var last error
+		last := errors.New("every one is revoked")
 		for i, node := range c.candidates(r.near) {
 			// A node at a site that is cut off is alive, and would hold the request for seconds. So the first
 			// is left as soon as it is not ready. The rest are not, or a stalled federation could not be asked why.
@@ -101,6 +101,7 @@ func (c *Client) candidates(near session.ShardID) []session.NodeID {
 			nodes = append(nodes, s.Node(r))
 		}
 	}
+	nodes = slices.DeleteFunc(nodes, c.revoked)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
@@ -117,6 +118,10 @@ func (c *Client) candidates(near session.ShardID) []session.NodeID {
 	}
 	slices.SortStableFunc(nodes, func(a, b session.NodeID) int { return rank(a) - rank(b) })
 	return nodes
+}
+
+func (c *Client) revoked(node session.NodeID) bool {
+	return c.topology.Revoked(node) || slices.Contains(c.Revoking, node)
 }
 
 func (c *Client) shun(node session.NodeID) {
@@ -174,6 +179,9 @@ func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit
 }
 
 func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*http.Request, error) {
+	if c.revoked(node) {
+		return nil, fmt.Errorf("%s is revoked", c.topology.NodeName(node))
+	}
 	base, err := c.URL(node)
 	if err != nil {
 		return nil, err

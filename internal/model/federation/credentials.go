@@ -1,0 +1,72 @@
+package federation
+
+import (
+	"fmt"
+	"slices"
+
+	"baton/internal/base/yamlfile"
+	"baton/internal/model/session"
+)
+
+// Credential says which of a node's certificates are good. A node that has no entry has serial zero.
+type Credential struct {
+	Node    string `yaml:"node"`
+	Serial  uint32 `yaml:"serial"`            // certificates with a lower one are refused
+	Revoked bool   `yaml:"revoked,omitempty"` // all are refused, and nothing is sent to the node
+}
+
+func (t *Topology) indexCredentials() error {
+	t.credentials = map[session.NodeID]Credential{}
+	for i, c := range t.Credentials {
+		id, err := t.NodeNamed(c.Node)
+		if err != nil {
+			return yamlfile.At(err, "credentials", i)
+		}
+		if t.credentials[id].Node != "" {
+			return yamlfile.At(fmt.Errorf("%s is listed twice", c.Node), "credentials", i)
+		}
+		t.credentials[id] = c
+		if c.Revoked {
+			t.revoked = append(t.revoked, id)
+		}
+	}
+	return nil
+}
+
+// Credential returns a node's entry.
+func (t *Topology) Credential(id session.NodeID) Credential {
+	c := t.credentials[id]
+	c.Node = t.NodeName(id)
+	return c
+}
+
+// Revoked reports whether a node is shut out. It is asked for every datagram, of a list that is nearly always empty.
+func (t *Topology) Revoked(id session.NodeID) bool { return slices.Contains(t.revoked, id) }
+
+// Admits reports whether a node may take part with a certificate of that serial.
+func (t *Topology) Admits(id session.NodeID, serial uint32) bool {
+	return t.Node(id) != nil && !t.Revoked(id) && serial >= t.credentials[id].Serial
+}
+
+// SetCredential replaces a node's entry, in a list of f's own. The order is by name, so that equal files have equal text.
+func (f *File) SetCredential(c Credential) {
+	f.Credentials = slices.DeleteFunc(slices.Clone(f.Credentials), func(old Credential) bool { return old.Node == c.Node })
+	if c != (Credential{Node: c.Node}) {
+		before := slices.IndexFunc(f.Credentials, func(other Credential) bool { return other.Node > c.Node })
+		if before < 0 {
+			before = len(f.Credentials)
+		}
+		f.Credentials = slices.Insert(f.Credentials, before, c)
+	}
+}
+
+// keepsOut fails if t would let in a certificate that old refuses.
+func (t *Topology) keepsOut(old *Topology) error {
+	for _, id := range t.Nodes() {
+		was, is := old.credentials[id], t.credentials[id]
+		if was != is && old.Node(id) != nil && (is.Serial <= was.Serial || t.Revision == old.Revision) {
+			return fmt.Errorf("the credentials of %s cannot change by hand: use `baton credentials`", t.NodeName(id))
+		}
+	}
+	return nil
+}
