@@ -13,6 +13,8 @@ allocates is made to help or wait until the collection ends, and that includes t
 A collection starts when garbage is 35 to 55% of the live heap, or of 64 MiB if that is more. The share is drawn each time, because planes with the same load
 otherwise collect at the same moment. The stall did not recur, and `tidewater`'s nodes went from 39 to 33 GiB. The price is that `GOGC` no longer has any effect.
 
+The share is now 20 to 30%, of at least 32 MiB: see [memory-per-node.md](memory-per-node.md).
+
 A copy cannot be interrupted, and a collection that starts during one stops the process until it ends. Snapshots were made to grow in pieces for that reason, and outboxes were
 forgotten. `bench/backlog` then had five silences of 70 to 141 ms, the last four each a quarter later than the one before, which is how a slice grows. With both in pieces its longest silence is 29 ms.
 
