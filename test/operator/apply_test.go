@@ -13,11 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/phone"
 	"baton/internal/protocol/admin"
 )
 
@@ -111,6 +113,12 @@ func TestApplyReplacesAPlaneUnderCalls(t *testing.T) {
 	if shards := s.leaders().Shards; len(shards) != 2 || shards[0].Leader.FeedBacklog > 0 {
 		t.Errorf("the shards are %+v", shards)
 	}
+	// A phone whose sky is out of date may still hear the plane, and even prefer it.
+	phones.each(func(now mono.Time, p phone.Index, _ *handset) {
+		phones.beam.Cover(now, p, []phone.Beacon{{Core: 2, Until: mono.Never}, {Core: 4, Until: now.Add(time.Minute)}})
+		phones.beam.Attach(now, p)
+	})
+	phones.await("a new session", func(_ int, h handset) bool { return h.attaches == 2 })
 	records, err := json.Marshal(s.exported(t.TempDir()))
 	must(t, err)
 	if n := bytes.Count(records, []byte(`"plane-1`)); n < 30*5 {

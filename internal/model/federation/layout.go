@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -118,4 +119,16 @@ func Remembered(dataDir string) (*Topology, error) {
 		return nil, nil
 	}
 	return t, err
+}
+
+// KeepingPlanesOf returns t with its retired planes as old had them, for a phone that may still be tuned to one.
+func (t *Topology) KeepingPlanesOf(old *Topology) *Topology {
+	kept := *t
+	kept.Cores = slices.Clone(t.Cores)
+	for _, c := range old.Cores {
+		if t.Is(c.ID, Retired) {
+			kept.Cores[c.ID-1] = c
+		}
+	}
+	return &kept
 }

@@ -3,6 +3,7 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -125,6 +126,18 @@ func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
 		}
 	}
 	return u, nil
+}
+
+// dropRetired takes up t's sky if a plane of the old one has been retired, whose passes would be gaps. It reports whether it did.
+func (u *underSky) dropRetired(t *federation.Topology) bool {
+	if !slices.ContainsFunc(u.planes, func(id session.CoreID) bool { return t.Is(id, federation.Retired) }) {
+		return false
+	}
+	next, err := UnderSky(t, u.cell)
+	if err == nil { // with no sky for this cell, the old one's other planes are better than none
+		*u = *next.(*underSky)
+	}
+	return err == nil
 }
 
 // lookAhead is the longest that the sky goes unconsulted.

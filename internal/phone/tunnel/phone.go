@@ -114,6 +114,9 @@ func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d
 func (h *handset) SetTopology(t *federation.Topology) {
 	h.Topology = t
 	h.beam.SetTopology(t)
+	if sky, ok := h.Coverage.(*underSky); ok && sky.dropRetired(t) {
+		h.listenAt = 0
+	}
 }
 
 func (h *handset) Flush(now mono.Time) mono.Time {

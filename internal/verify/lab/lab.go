@@ -86,6 +86,7 @@ type run struct {
 
 	mu       sync.Mutex
 	faults   []history.Fault
+	reshapes []history.Reshape
 	failures []string
 }
 

@@ -41,6 +41,7 @@ type player struct {
 	stopped      map[session.NodeID]int // on the first host; run.mu guards it
 	tasks        sync.WaitGroup
 	requests     sync.WaitGroup
+	reshaping    sync.Mutex // one waits for the one before
 }
 
 // in runs a task. Unless its context has ended, an error of the task ends the run.
@@ -169,7 +170,9 @@ func (p *player) begin(ctx context.Context, step *scenario.Step, at time.Duratio
 	if p.rejoined && p.joinedAt-at > step.For {
 		return nil
 	}
-	switch step.Action.(type) {
+	switch a := step.Action.(type) {
+	case scenario.Reshape:
+		p.in(p.timed, &p.tasks, func(ctx context.Context) error { return p.reshape(ctx, step, a) })
 	case scenario.Move:
 		p.sayMove(step)
 	case scenario.Attach, scenario.Detach:

@@ -46,6 +46,13 @@ func TestAStormThroughEveryKindOfFaultKeepsEveryPromise(t *testing.T) {
 	checkAgain(t, r)
 }
 
+func TestACutOffCoreGoesByTheLeaseOfTheLastReshape(t *testing.T) {
+	t.Parallel()
+	r := start(t, "reshape.yaml")
+	r.report(0)
+	checkAgain(t, r)
+}
+
 // checkAgain expects `baton check` to write the same report from the files alone.
 func checkAgain(t *testing.T, r *labRun) {
 	t.Helper()

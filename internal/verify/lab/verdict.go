@@ -38,7 +38,7 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 		Scenario: filepath.Base(p.Path), Seed: p.Seed, Transfer: "prestaged", Hosts: len(r.Hosts),
 		Start: start, End: start.Add(p.RunFor), Settled: settled, Finish: finish,
 		Lease: p.Federation.Lease, Radio: p.Links.Radio + p.Links.Jitter + p.Links.Retune, Loss: p.Links.Loss.Fraction(),
-		Groups: r.groupNames(), Faults: slices.Clone(r.faults), Failures: r.failures, Cost: cost, Expect: map[string]history.Bound{},
+		Groups: r.groupNames(), Faults: slices.Clone(r.faults), Reshapes: r.reshapes, Failures: r.failures, Cost: cost, Expect: map[string]history.Bound{},
 	}
 	if p.Federation.Spreads() {
 		run.Radio += p.Links.Terrestrial // to a ground core's replicas at other sites

@@ -72,7 +72,8 @@ func (l *life) judgeExpiry() {
 		}
 		judged = append(judged, o.core)
 		for _, cut := range l.reach(o.core).cutOff {
-			expired := period{cut.From.Add(l.world.run.Lease + l.transit(o.core)), cut.Until}
+			lease := slices.Max(l.world.leases(period{cut.From, cut.From}))
+			expired := period{cut.From.Add(lease + l.transit(o.core)), cut.Until}
 			if len(l.ownedBy(o.core).overlapping(expired)) == 0 {
 				continue
 			}
@@ -81,7 +82,7 @@ func (l *life) judgeExpiry() {
 			if i >= 0 {
 				at := min(l.answers[i].last, expired.Until)
 				l.fail(promise, at, "%s still served it %v after it was cut off from %s; the lease is %v",
-					l.world.name(o.core), at.Sub(cut.From), l.world.name(l.Home), l.world.run.Lease)
+					l.world.name(o.core), at.Sub(cut.From), l.world.name(l.Home), lease)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/verify/lab/history"
 )
 
@@ -80,6 +81,7 @@ func (s *Summary) report() *Report {
 		Prepaid:        Prepaid{s.OverspentBytes},
 		Attach:         Attach{attaches, ratio(float64(attaches), periods(s.Attaching).total().Seconds()), s.Unattached},
 		AttachMs:       distribution(&s.AttachTimes),
+		ReshapeS:       reshapeTimes(s.Run.Reshapes),
 		RevocationMs:   distribution(&s.Revocation),
 		Usage:          s.Usage,
 		Data:           Data{s.Data.Sent - s.DataExcused, s.Data.Lost, s.Data.Duplicated},
@@ -122,6 +124,17 @@ func (f *figures) report() Figures {
 
 func newDistribution(count uint64, quantile func(float64) float64) Distribution {
 	return Distribution{count, quantile(0.5), quantile(0.99), quantile(0.999), quantile(1)}
+}
+
+// reshapeTimes sums up, in seconds, the reshapes that finished.
+func reshapeTimes(reshapes []history.Reshape) Distribution {
+	var h history.Histogram
+	for _, r := range reshapes {
+		if r.Until != mono.Never {
+			h.Add(r.Until.Sub(r.From))
+		}
+	}
+	return newDistribution(h.Count(), func(q float64) float64 { return h.Quantile(q).Seconds() })
 }
 
 // distribution sums up a histogram in milliseconds.

@@ -33,6 +33,7 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	spread("data delay", "ms", r.DataDelayMs)
 	row("  sessions\t%d attaches at %.0f/s, %d made anew, longest outage %.1f ms", r.Attach.Count, r.Attach.PerS, r.Sessions.Reattached, r.Sessions.LongestOutageMs)
+	spread("reshape", "s", r.ReshapeS)
 	spread("revocation", "ms", r.RevocationMs)
 	row("  usage\t%d acknowledged, %d billed, %d lost, %d duplicated", r.Usage.Acknowledged, r.Usage.Billed, r.Usage.Lost, r.Usage.Duplicated)
 	row("  bytes\t%d delivered, %d not billed, %d billed and not delivered, %d beyond a balance",

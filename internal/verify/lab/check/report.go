@@ -27,6 +27,7 @@ type Report struct {
 	Prepaid        Prepaid      `json:"prepaid"`
 	Attach         Attach       `json:"attach"`
 	AttachMs       Distribution `json:"attach_ms"`
+	ReshapeS       Distribution `json:"reshape_s"`
 	RevocationMs   Distribution `json:"revocation_ms"`
 	Usage          Usage        `json:"usage"`
 	Data           Data         `json:"data"`

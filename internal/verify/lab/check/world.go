@@ -200,12 +200,26 @@ func (w *world) reachOf(home session.CoreID) []reach {
 	return all
 }
 
+// leases lists the lengths that a core's lease may have had in a period. A change is given the time of a recovery to reach every core.
+func (w *world) leases(p period) []time.Duration {
+	lengths := []time.Duration{w.run.Lease}
+	for _, r := range w.run.Reshapes {
+		switch {
+		case r.Until-w.run.Start < p.From.Add(-recovery):
+			lengths = []time.Duration{r.Lease}
+		case r.From-w.run.Start <= p.Until:
+			lengths = append(lengths, r.Lease)
+		}
+	}
+	return lengths
+}
+
 // bound returns when a core had to serve. A link that is back only briefly need
 // not have renewed the lease, and a node that restarts while apart has none.
 func (w *world) bound(core *coreState, apart periods) periods {
 	var excused []period
 	for _, p := range apart.prolonged(recovery) {
-		from := p.From.Add(w.run.Lease - leaseMargin)
+		from := p.From.Add(slices.Min(w.leases(p)) - leaseMargin)
 		if trouble := core.troubled.within(p); len(trouble) > 0 {
 			from = min(from, trouble[0].From)
 		}

@@ -53,13 +53,21 @@ type Run struct {
 	Radio time.Duration `json:"radio_ns"`
 	Loss  float64       `json:"loss"` // of every link, from 0 to 1
 
-	Cores  []Core           `json:"cores"`  // ground cores and planes, without gateways
-	Groups []string         `json:"groups"` // indexed by Phone.Group
-	Faults []Fault          `json:"faults"`
-	Cost   Cost             `json:"cost"`
-	Expect map[string]Bound `json:"expect"` // by the report field's path
+	Cores    []Core           `json:"cores"`  // ground cores and planes, without gateways
+	Groups   []string         `json:"groups"` // indexed by Phone.Group
+	Faults   []Fault          `json:"faults"`
+	Reshapes []Reshape        `json:"reshapes,omitempty"` // in order; Lease is the lease before the first
+	Cost     Cost             `json:"cost"`
+	Expect   map[string]Bound `json:"expect"` // by the report field's path
 	// Failures is what the runner itself saw go wrong, such as a node that exited unasked. Each fails the run.
 	Failures []string `json:"failures"`
+}
+
+// Reshape is one change of the running federation.
+type Reshape struct {
+	From  mono.Time     `json:"from_ns"`
+	Until mono.Time     `json:"until_ns"` // `baton apply` exited 0; mono.Never if it did not
+	Lease time.Duration `json:"lease_ns"`
 }
 
 // Core is a core that can serve phones.

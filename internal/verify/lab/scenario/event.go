@@ -162,6 +162,9 @@ type Credit struct {
 	Bytes uint64
 }
 
+// Reshape changes the running federation with `baton apply`.
+type Reshape struct{ Lease time.Duration }
+
 // Attach makes phones attach, those with a session too.
 type Attach struct {
 	Selection
@@ -220,6 +223,9 @@ func (Replan) Name() string { return "replan" }
 
 // Name implements Action.
 func (Credit) Name() string { return "credit" }
+
+// Name implements Action.
+func (Reshape) Name() string { return "reshape" }
 
 // Name implements Action.
 func (Attach) Name() string { return "attach" }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -22,7 +23,7 @@ func (r *reader) actions() map[string]func(*node) Action {
 		"replan":    func(n *node) Action { return Replan{r.selection(n, fields{})} },
 		"attach":    func(n *node) Action { return r.attach(n) },
 		"detach":    func(n *node) Action { return Detach(r.attach(n)) },
-		"replay":    r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose,
+		"replay":    r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose, "reshape": r.reshape,
 	}
 }
 
@@ -72,7 +73,7 @@ func byPhones(a Action) bool {
 
 func isFault(a Action) bool {
 	switch a.(type) {
-	case Revoke, Replan, Credit:
+	case Revoke, Replan, Credit, Reshape:
 		return false
 	}
 	return !byPhones(a)
@@ -232,6 +233,16 @@ func (r *reader) credit(n *node) Action {
 	}
 	r.fail(n, "credit: none of these phones is prepaid")
 	return c
+}
+
+func (r *reader) reshape(n *node) Action {
+	var a Reshape
+	known := fields{"lease": into(&a.Lease, r.atLeast(federation.MinLease))}
+	for _, key := range []string{"ground", "planes", "replicas", "shards", "address_pool"} {
+		known[key] = func(n *node) { r.fail(n, "reshape: the lab cannot change `%s` while it runs, only `lease`", key) }
+	}
+	r.read(n, known, "lease")
+	return a
 }
 
 func (r *reader) attach(n *node) Attach {
