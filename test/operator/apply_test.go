@@ -149,6 +149,15 @@ func TestApplyMovesAWholeShardUnderCalls(t *testing.T) {
 			f.Cores[1].Shards[0].Nodes[r] = onPort(port + 3 + r)
 		}
 	})
+	// While the gateway is on a machine that has not been given the file, the first step is the last.
+	watch := func(dir string) {
+		phones.mu.Lock()
+		defer phones.mu.Unlock()
+		phones.watcher.Path = filepath.Join(dir, federation.FileName)
+	}
+	watch(s.copyFiles().dir)
+	s.says(1, "gateway does not reach ground-1.0.", "apply", "--wait", "5s", moved)
+	watch(s.dir)
 	s.killedAgainAndAgain("apply", moved)
 	s.allIsWell()
 	phones.noCallDropped("the move of every node")

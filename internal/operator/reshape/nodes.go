@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
 )
 
 // starts reports whether it falls to this command to start a node.
@@ -64,6 +66,27 @@ func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
 		return fmt.Errorf("%s has revision %d of the file", t.NodeName(id), status.Revision)
 	case r.Client.Ready(ctx, id) != nil:
 		return fmt.Errorf("%s is catching up", t.NodeName(id))
+	}
+	return nil
+}
+
+// checkGateways fails unless the nodes that stay reach each gateway that their leader does. A gateway
+// that has yet to be given the file cannot find those that have moved, and would lose the shard with the last.
+func (r *Reshaper) checkGateways(ctx context.Context, leader *admin.NodeStatus, leaving session.NodeID) error {
+	t := r.topology()
+	for _, id := range reachable(t) {
+		if id.Shard() != leaving.Shard() || id == leaving || !t.Is(id.Core(), federation.Ground) {
+			continue
+		}
+		status, err := r.Client.NodeStatus(ctx, id)
+		if err != nil {
+			return err
+		}
+		for _, link := range leader.Links {
+			if t.Is(link.Core, federation.Gateway) && link.Up && link.Via == 0 && !slices.Contains(status.Links, link) {
+				return fmt.Errorf("%s does not reach %s; copy %s to its machine", t.Core(link.Core).Name, t.NodeName(id), federation.FileName)
+			}
+		}
 	}
 	return nil
 }

@@ -143,6 +143,9 @@ func (r *Reshaper) spareable(ctx context.Context, waiting []session.NodeID) (pic
 		if err := CanSpare(r.topology(), leader, id); err != nil {
 			return nil, err
 		}
+		if err := r.checkGateways(ctx, leader, id); err != nil {
+			return nil, err
+		}
 		picked = append(picked, id)
 	}
 	return picked, nil

@@ -97,6 +97,24 @@ func TestTheSkyPassesACellFromPlaneToPlane(t *testing.T) {
 	}
 }
 
+func TestARetiredPlaneLeavesThePhonesSky(t *testing.T) {
+	old := smallTopology(t, &orbit.Config{})
+	coverage, err := UnderSky(old, 5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := old.Clone()
+	f.Cores[3].Kind, f.Cores[3].Shards = federation.Retired, nil
+	next, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sky := coverage.(*underSky)
+	if sky.dropRetired(old) || !sky.dropRetired(next) || !slices.Equal(sky.planes, []session.CoreID{3, 5}) {
+		t.Errorf("the sky has the planes %v", sky.planes)
+	}
+}
+
 func TestTheSkyRefusesWhatItLacks(t *testing.T) {
 	if _, err := UnderSky(smallTopology(t, nil), 0); err == nil {
 		t.Error("a federation without an orbit gave coverage")
