@@ -45,6 +45,8 @@ Relays prove no identity, so refusing handshakes does not stop a revoked node fr
 
 - To resume after a kill, the first version started every stopped node before it moved any. A repair on one machine then started the lost site's nodes at their old addresses.
 - A phone that still heard a retired plane divided by its number of replicas, zero. A phone now keeps such a plane as it last knew it, and finds it silent.
+- A gateway with an old file would have lost a shard with its last moved node. A check of the moved nodes' links passed all the same: they reach the gateway directly, and its answers came back through a sibling.
+  Gateways now say which revision they have.
 - Revoking a whole ground core said that no ground node answers, since none that is to be revoked is asked. The majority is now checked first.
 
 ## Not built
@@ -52,4 +54,4 @@ Relays prove no identity, so refusing handshakes does not stop a revoked node fr
 **The number of replicas.** Recovery waits for every peer that the file names, and a pair assumes three. A suspect would have to take its members from the newest log that it hears of, which `spec/recovery.pml` does not model.
 
 **A larger pool, and new ground cores.** A home can log further blocks easily. But phones, serving replicas and gateways each ask their own file whether an address is a phone's, and bill by the answer.
-No new address may be given out until all of them agree, and nothing tells the homes which revision a gateway or a phone has.
+No new address may be given out until all of them agree, and nothing tells the homes which revision a phone has.

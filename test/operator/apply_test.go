@@ -156,7 +156,7 @@ func TestApplyMovesAWholeShardUnderCalls(t *testing.T) {
 		phones.watcher.Path = filepath.Join(dir, federation.FileName)
 	}
 	watch(s.copyFiles().dir)
-	s.says(1, "gateway does not reach ground-1.0.", "apply", "--wait", "5s", moved)
+	s.says(1, "gateway does not have revision 1", "apply", "--wait", "5s", moved)
 	watch(s.dir)
 	s.killedAgainAndAgain("apply", moved)
 	s.allIsWell()

@@ -111,6 +111,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	switch m := message.(type) {
 	case *peer.LeaseAnswer:
 		s.leases.Answer(s.now, from.Shard(), m)
+	case *peer.GoesBy:
+		s.gatewayFiles[from] = gatewayFile{s.now, m.Revision}
 	case *peer.Calls:
 		s.calls[from] = callReport{s.now, *m}
 	case *peer.Answer:

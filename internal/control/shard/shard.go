@@ -98,11 +98,12 @@ type Shard struct {
 
 	malformed, shed uint64
 	calls           callReports
+	gatewayFiles    gatewayFiles
 }
 
 // New starts a replica from what its disk held.
 func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
-	s := &Shard{calls: callReports{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
+	s := &Shard{calls: callReports{}, gatewayFiles: gatewayFiles{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.boot, s.status.Leader = s.random.Uint64(), -1
 	s.post = newPost(s)
 	s.leases = serving.NewLeases(s.boot, &s.post, s.fed, cfg.Edge.SetLease)
@@ -221,6 +222,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	}
 	s.leases.Describe(s.now, &st)
 	s.calls.describe(s.now, &st)
+	s.gatewayFiles.describe(s.now, &st)
 	s.cfg.DescribeEdge(&st)
 	s.warn(&st)
 	return st

@@ -46,6 +46,7 @@ type calls struct {
 	second          uint32
 	talking, silent uint32 // in this second
 	reportAt        mono.Time
+	revisionAt      mono.Time // when the gateway next says which file it goes by
 }
 
 // heard notes the first copy of a voice frame from a phone.
@@ -107,6 +108,7 @@ func (cs *calls) report(now mono.Time) (report *peer.Calls, next mono.Time) {
 // reportCalls tells every node of each ground core's first shard, since any may be asked. It returns when to call it again.
 func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 	report, next := g.calls.report(now)
+	next = min(next, g.reportRevision(now))
 	if report == nil {
 		return next
 	}
@@ -117,4 +119,24 @@ func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 		}
 	}
 	return next
+}
+
+// reportRevision tells every ground node each second which file the gateway goes by, once that has
+// been revised. `baton apply` waits for that before it moves a second node of a shard.
+func (g *Gateway) reportRevision(now mono.Time) mono.Time {
+	t := g.links.Topology
+	if t.Revision == 0 {
+		return mono.Never
+	}
+	if now < g.calls.revisionAt {
+		return g.calls.revisionAt
+	}
+	g.calls.revisionAt = now.Add(time.Second)
+	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision})
+	for _, shard := range t.GroundShards {
+		for replica := range t.Replicas(shard) {
+			g.mesh.Send(now, shard.Node(replica), mesh.Bulk, message)
+		}
+	}
+	return g.calls.revisionAt
 }

@@ -70,22 +70,16 @@ func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
 	return nil
 }
 
-// checkGateways fails unless the nodes that stay reach each gateway that their leader does. A gateway
-// that has yet to be given the file cannot find those that have moved, and would lose the shard with the last.
-func (r *Reshaper) checkGateways(ctx context.Context, leader *admin.NodeStatus, leaving session.NodeID) error {
-	t := r.topology()
-	for _, id := range reachable(t) {
-		if id.Shard() != leaving.Shard() || id == leaving || !t.Is(id.Core(), federation.Ground) {
+// checkGateways fails if a gateway that a shard's leader reaches has yet to be given the file.
+// It cannot find the nodes that have moved, and would lose the shard with the last.
+func checkGateways(t *federation.Topology, leader *admin.NodeStatus) error {
+	for _, link := range leader.Links {
+		if t.Revision == 0 || !link.Up || !t.Is(link.Core, federation.Gateway) {
 			continue
 		}
-		status, err := r.Client.NodeStatus(ctx, id)
-		if err != nil {
-			return err
-		}
-		for _, link := range leader.Links {
-			if t.Is(link.Core, federation.Gateway) && link.Up && link.Via == 0 && !slices.Contains(status.Links, link) {
-				return fmt.Errorf("%s does not reach %s; copy %s to its machine", t.Core(link.Core).Name, t.NodeName(id), federation.FileName)
-			}
+		files := slices.DeleteFunc(slices.Clone(leader.GatewayFiles), func(f admin.GatewayFile) bool { return f.Gateway.Core() != link.Core })
+		if len(files) == 0 || slices.ContainsFunc(files, func(f admin.GatewayFile) bool { return f.Revision < t.Revision }) {
+			return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.Core(link.Core).Name, t.Revision, federation.FileName)
 		}
 	}
 	return nil

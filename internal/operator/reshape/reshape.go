@@ -105,7 +105,7 @@ func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (nex
 	if len(waiting) > 0 {
 		time.Sleep(settle)
 		err = await(ctx, r.Machine.Patience, r.Say, func() (err error) {
-			now, err = r.spareable(ctx, waiting)
+			now, err = r.spareable(ctx, wish, waiting)
 			return err
 		})
 	}
@@ -120,7 +120,7 @@ func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (nex
 }
 
 // spareable picks from every shard that has nodes waiting, and fails if one can spare none yet.
-func (r *Reshaper) spareable(ctx context.Context, waiting []session.NodeID) (picked []session.NodeID, err error) {
+func (r *Reshaper) spareable(ctx context.Context, wish *federation.Topology, waiting []session.NodeID) (picked []session.NodeID, err error) {
 	status, err := r.Client.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -143,7 +143,7 @@ func (r *Reshaper) spareable(ctx context.Context, waiting []session.NodeID) (pic
 		if err := CanSpare(r.topology(), leader, id); err != nil {
 			return nil, err
 		}
-		if err := r.checkGateways(ctx, leader, id); err != nil {
+		if err := checkGateways(r.topology(), leader); err != nil && moves(r.topology(), wish, id) {
 			return nil, err
 		}
 		picked = append(picked, id)

@@ -65,7 +65,9 @@ type NodeStatus struct {
 	LedgerRecords      uint64 `json:"ledger_records"` // past the durable cursor
 	Anchored           int    `json:"anchored"`       // sessions, as an anchor
 
-	Calls    []GatewayCalls    `json:"calls,omitempty"` // at a ground core's first shard
+	Calls        []GatewayCalls `json:"calls,omitempty"` // at a ground core's first shard
+	GatewayFiles []GatewayFile  `json:"gateway_files,omitempty"`
+
 	Links    []Link            `json:"links"`
 	Counters map[string]uint64 `json:"counters"` // since the process started; names are fit for metrics
 	// GapBuckets counts activations of phones in calls by how long the phone
@@ -90,6 +92,12 @@ type Lease struct {
 	Home   session.ShardID `json:"home"`
 	Left   time.Duration   `json:"left_ns"` // zero once it has ended
 	Recent bool            `json:"recent"`  // recent word: attaches and handovers are allowed
+}
+
+// GatewayFile is the revision that a running gateway node goes by. One whose file has never been revised gives none.
+type GatewayFile struct {
+	Gateway  session.NodeID `json:"gateway"`
+	Revision uint64         `json:"revision"`
 }
 
 // Link is how a node reaches a core that it talks to.

@@ -39,9 +39,15 @@ func (e *Counts) Code(c *wire.Codec) {
 // FormatGateway is the first byte of a message between a gateway and a home.
 const FormatGateway = 0x41
 
-var gatewayMessages = wire.NewUnion(&Delivered{}, &Logged{}, &Poll{}, &Polled{}, &Calls{})
+var gatewayMessages = wire.NewUnion(&Delivered{}, &Logged{}, &Poll{}, &Polled{}, &Calls{}, &GoesBy{})
 
-// GatewayMessage encodes a Delivered, a Logged, a Poll, a Polled or a Calls.
+// GoesBy is a gateway's word of the revision that its federation file has.
+type GoesBy struct{ Revision uint64 }
+
+// Code implements wire.Coder.
+func (m *GoesBy) Code(c *wire.Codec) { wire.Int(c, &m.Revision) }
+
+// GatewayMessage encodes a Delivered, a Logged, a Poll, a Polled, a Calls or a GoesBy.
 func GatewayMessage(m wire.Coder) []byte { return gatewayMessages.Append([]byte{FormatGateway}, m) }
 
 // ReadGatewayMessage is the inverse of GatewayMessage. It returns nil for anything else.
