@@ -75,3 +75,84 @@ Both changes are in `29958c1`.
 | The idle phone's probe | Weaker | The old test saw a probe of every replica, and the new sees only that of the carrier. An idle phone that never asks the others passed the tests of `internal/phone` and `internal/sim`. Also demanding `probedAt == due + carrierFirst` catches it. |
 
 `c1f07fa` adds that demand, and the test is again as strict as at `cabfbcb`. It fails for a phone that never asks the others, asks them 1 ms late, or skips its carrier.
+
+## The first release's results
+
+These were judged with the excuses that the next section removes, and by schedules that have since been replaced.
+
+These runs are of commit `d69f801`, one of each schedule, on one 32-core AMD EPYC virtual machine, with seed 3, or 4 for `splits`. The first six ran at the same time.
+
+| | `crashes` | `cuts` | `loners` | `splits` | `halves` | `mutes` | `overload` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Handovers and resumptions | 42,202 | 38,615 | 42,233 | 42,541 | 42,437 | 43,015 | 40,204 |
+| Longest unexcused silence in a call, ms | 160 | 49 | 141 | 141 | 123 | 203 | 44 |
+| Longest unexcused time without a core, ms | 3,163 | 58 | 2,525 | 3,577 | 309 | 731 | 57 |
+| Slowest unexcused revocation, ms | 609 | 18 | 503 | 364 | 11 | 53 | 11 |
+| Largest overspend, bytes | 1,100 | 1,131 | 412 | 589 | 0 | 84 | 400 |
+| Bytes delivered and not billed, of 523 to 561 million | 8,329,648 | 880 | 40,328 | 29,353 | 352 | 17,600 | 440 |
+
+`halves` counted 93,170 packets handed to a sibling, `mutes` 91,049 passed after a phone, and `overload` 47,696 dropped as late.
+
+No case was broken. A noted fault excuses every unbilled byte in the first table. Those of `crashes` include the unsaved counts of its killed nodes.
+No overspend is more than the largest packet.
+
+`mutes` can fail: on commit `cabfbcb`, whose nodes do not pass downlink on, it finds 209 silences of over 300 ms, the longest 5 s.
+
+### On 16 machines
+
+Two runs of commit `642ebe2`, with `--for 215s --seed 11` and `--for 265s --seed 12`, had a node or the recorder on each of 16 AMD EPYC virtual machines.
+They added power cuts, slow disks, destroyed machines and wall clocks moved by 3 hours. In 251,913 handovers and resumptions they broke none of that
+commit's rules, and the longest unexcused silence was 147 ms.
+
+### The upgrade
+
+A federation made by 0.1.0 had 1.5 million subscribers, six live sessions, 32 charging records and a snapshot at each home. After the steps in the
+[changelog](../CHANGELOG.md), commit `349f044` showed the same subscribers, balances, plans, sessions, grants and ledgers. It knew the old top-up keys.
+Phones that attached again kept their sessions' addresses, and were billed to the byte.
+
+## Taking out the excuses
+
+The audit broke no rule at `d69f801`, yet a later search found 36 faults in that release. The judge excused every phone whenever any ground core was down,
+and 11 s of everybody's bytes at a crash. It held a bill only between what arrived and what was sent. No schedule aimed at a leader.
+
+| question | options | chosen |
+|---|---|---|
+| Whom does a dead ground core excuse? | Everybody; its subscribers; each phone by role | By role. An anchor excuses its own addresses. A home excuses a call only once that must move, or its lease may have ended. |
+| How much is "1 s of its traffic"? | Its mean rate, as the lab has it; its busiest second, as the simulation has it; what it really took in that second | What it took. It needs no extra packet of slack, and the three checkers stay different. |
+| When is a balance overspent? | At the end; at any time | At any time. A later top-up hid most overspends. |
+| How is the fence judged? | By the sender's epoch, with 250 ms for repeats; by the carried epoch | By the carried one, with nothing allowed. That is the product's own word, so it must also be no lower than the sender's. |
+| How is a gateway killed? | A `baton gateway` process; inside the recorder | Inside, since a TUN interface hides the epoch. A pause leaves its socket unread. |
+| How is a link stalled, with no netem? | SIGSTOP; an HTB class | HTB at 100 kbit/s, then released. A trickle passes. SIGSTOP holds all links, and the kernel's timestamps give it away. |
+
+### At `8f60866`
+
+The recorder was ported to that commit. It has no carried epoch, so the fence was not judged there.
+
+| fault | schedule | found |
+|---|---|---|
+| Bytes unbilled at a crash | `crashes` | 10.1 MB; 1,636 of 8,800 bills short. With no fault, 17.8 MB were billed and not delivered. |
+| A grant woken with its staged spend | `fades` | 5,508 bytes overspent by a caller that had 1,303 left when it resumed. The worst with no fault was 689 in one run, and 7,455 beside lesser faults. |
+| A home's leader, or a plane's, that reaches only its siblings | `leaders` | 20 revocations took over 5 s, some in each fault, and 1,542 phones were stranded, for up to 17.6 s. |
+| An unbar applied again after a bar | `desks` | **Not found.** The race was reached, but the home forgets an answer only after 4,096 requests or 262,144 results, and a crowded machine made at most 1,200 requests or 50,000 results a second. With that memory cut to a sixteenth, the rule broke. |
+
+### In the new packet path
+
+| commit | fault | cause |
+|---|---|---|
+| `7a66c80` | Uplink doubled and billed twice when the gateways' machine paused | The second gateway node took a phone's repeats for new packets. Frames now mark them. |
+| `49f353a` | A deleted subscriber's last second of downlink unbilled | Its last report loses a race with the home's order to drop the session. |
+| `49f353a` | Up to 5,118 bytes overspent after a gateway's death | What it delivered and had not handed in is written off as lost, and given again. |
+| `49f353a` | Uplink doubled and billed twice for 3 s, when a site is cut off and runs on | Its gateway node takes over on the word of a minority of each anchor. |
+| `5653893` | 14 packets of an old epoch after a later one's; 22 doubled | A gateway node whose links had stalled delivered its backlog, and took its turn back at once. |
+| `5653893` | A call silent for the whole of one node's 5 s without its radio | With scheduling jitter the mesh sheds leg 1, and a phone that takes nothing replaces no leg. Reproduced in the simulation. |
+| `6329505` | On crowded processors and with no fault, 586 silences where `8f60866` beside it had 10 | Only partly traced. With one gateway node there were 316. |
+
+### Wrong guesses
+
+- The first packets were not UDP, so none was voice, and the rule for calls judged nothing. A rule with no case now fails a run of all schedules.
+- Doubles at "the" gateway were sought in its window for ten minutes. `baton init` had begun to make two.
+- A recorder that was late sent all the ticks that it had missed, which made it later. It now skips them, and reports its longest stall.
+- `old_owner_stops` took every resumption for one that waits for all replicas. The proof of a surrender is one replica's word, like a ticket, and now has a ticket's 3.1 s.
+  It also took a datagram that a stall had held for one sent late.
+- `attaches_end` demanded a refusal for a deleted subscriber while another home was down. Only all the homes together can give that one.
+- A phone that attaches afresh and never gets a session cannot hand in its last counts. It is now treated as switched off. A deleted one is not.

@@ -111,6 +111,7 @@ type court struct {
 	faults   []Fault
 	lives    map[int]*life
 	covers   map[session.Cell][]*record.Event
+	homes    map[session.CoreID]bool
 	rollCall time.Duration
 }
 
@@ -131,6 +132,7 @@ func (c *court) most(figure string, n int64) { c.Figures[figure] = max(c.Figures
 // Judge applies every rule. It refuses a record that was cut short.
 func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, error) {
 	c := &court{Header: h, faults: slices.Clone(faults), lives: map[int]*life{}, covers: map[session.Cell][]*record.Event{}}
+	c.homes = map[session.CoreID]bool{}
 	c.Verdict = Verdict{map[Rule]*Tally{}, map[string]int64{}}
 	for _, r := range Rules {
 		c.Tallies[r] = &Tally{}
@@ -138,7 +140,7 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	slices.SortStableFunc(events, func(a, b *record.Event) int { return cmp.Compare(a.At, b.At) })
 	for _, e := range events {
 		if e.Kind == record.Phone {
-			c.lives[e.Phone] = &life{Event: e}
+			c.lives[e.Phone], c.homes[e.Core] = &life{Event: e}, true
 		}
 	}
 	books := ledgers{}

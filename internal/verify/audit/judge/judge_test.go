@@ -215,6 +215,17 @@ func TestAnOldOwnerMayBeHeardLateOnlyThroughAStallThatBeganInItsTime(t *testing.
 	}
 }
 
+func TestOnlyADeletedSubscriberMayWaitForAnothersHome(t *testing.T) {
+	for change, excused := range map[string]bool{record.Delete: true, record.Create: false} {
+		st := sound()
+		st["change"] = &record.Event{Kind: record.Change, Phone: 2, Text: change}
+		st["sitter attached"].At = 11 * s
+		if broken := slices.Contains(st.judge(t, "down home 1000 1009").Broken(), AttachesEnd); broken == excused {
+			t.Errorf("after %s: broken is %v", change, broken)
+		}
+	}
+}
+
 // The caller takes 1,000 bytes a second each way, at core b.
 func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 	killed := &record.Event{Kind: record.Gateway, Since: 10 * s, At: 12 * s, Text: record.Kill}

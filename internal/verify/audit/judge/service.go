@@ -123,6 +123,23 @@ func (c *court) calls(l *life) {
 	}
 }
 
+// unanswerable returns the times at which some home was down, if the subscriber
+// had been deleted when s began. Only all the homes together can say that nobody has it.
+func (c *court) unanswerable(s span, l *life) (excused []span) {
+	deleted := false
+	for _, e := range l.of(record.Change) {
+		if e.Since <= s.from {
+			deleted = e.Text == record.Delete
+		}
+	}
+	for _, f := range c.faults {
+		if deleted && f.stopsCore() && c.homes[f.Core] {
+			excused = append(excused, f.mended())
+		}
+	}
+	return excused
+}
+
 // attaches checks that each attach succeeds, is given up, or is refused for a reason that lies with the operator.
 func (c *court) attaches(l *life) {
 	var asked *record.Event
@@ -135,7 +152,7 @@ func (c *court) attaches(l *life) {
 		}
 		if asked != nil {
 			s := span{asked.At, e.At}
-			c.hold(AttachesEnd, longest(s, c.unreachable(s, l)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
+			c.hold(AttachesEnd, longest(s, append(c.unreachable(s, l), c.unanswerable(s, l)...)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
 		}
 		if asked = nil; e.Kind == record.Attach {
 			asked = e
