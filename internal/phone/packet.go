@@ -67,9 +67,9 @@ func (b *Beam) callRefused(p *phone, by session.NodeID) {
 }
 
 type sent struct {
-	at     mono.Time
-	credit session.Version // that paid for it
-	packet frame.Packet
+	at, lastAt mono.Time       // when it was first sent, and last
+	credit     session.Version // that paid for it
+	packet     frame.Packet
 }
 
 // recent is a ring that grows only while its oldest packet is younger than keep.
@@ -87,7 +87,7 @@ func (r *recent) next(now mono.Time, keep time.Duration) *sent {
 	if r.oldest == len(r.ring) {
 		r.oldest = 0
 	}
-	s.at = now
+	s.at, s.lastAt = now, now
 	return s
 }
 
@@ -180,12 +180,12 @@ func (b *Beam) eachRecent(p *phone, since mono.Time, visit func(*sent)) {
 	r := &p.flows.recent
 	for i := range r.ring {
 		s := &r.ring[(r.oldest+i)%len(r.ring)]
-		if s.at < since || b.now.Sub(s.at) > recentFor {
+		if s.lastAt < since || b.now.Sub(s.at) > recentFor {
 			continue
 		}
 		// If this copy is the first to arrive, it is billed to the present balance.
 		if s.credit == p.profile.CreditVersion || b.pay(p, s.packet.Size) {
-			s.credit = p.profile.CreditVersion
+			s.credit, s.lastAt = p.profile.CreditVersion, b.now
 			visit(s)
 		}
 	}

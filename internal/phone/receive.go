@@ -170,13 +170,13 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
 	credit := p.profile.CreditVersion
 	b.takeProfile(p, m)
-	if p.profile.CreditVersion != credit { // what was on the air meanwhile is billed to the new balance, so that pays for it
-		b.eachRecent(p, b.now.Add(-legsFirst), func(*sent) {})
-	}
 	barred, noCredit := p.profile.Barred, p.credit.Dry(&p.profile)
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit
 	b.heardFrom(p, from.Node)
+	if p.state == served && p.profile.Prepaid && p.profile.CreditVersion != credit { // its core has refused what was on the air meanwhile
+		b.repeat(p, b.now.Add(-legsFirst))
+	}
 	if p.state != served {
 		b.arrive(p, from, m.Address, newEpoch)
 	} else if changed {

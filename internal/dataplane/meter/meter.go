@@ -33,6 +33,7 @@ const (
 	Refused                // by the plan, a bar or an empty balance
 	RanDry                 // refused, and the first for which the credit is too little
 	Unacknowledged         // refused until the phone acknowledges what it has been sent
+	Unaware                // refused until the phone knows of the balance that would pay for it
 )
 
 // Meter is made by New.
@@ -79,15 +80,14 @@ func (m *Meter) Dry() bool { return m.credit.Dry(&m.profile) }
 
 // Uplink judges a packet from the phone, which had seen a profile version. A repeat is one that the phone says it has sent before.
 func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, repeat, toPhone bool) Outcome {
-	paidByPhone := seen >= m.profile.CreditVersion
 	switch {
+	case m.profile.Prepaid && seen < m.profile.CreditVersion: // the phone's count would lack it, and that must be the exact one
+		return Unaware
 	case !m.policy.admits(now, &m.profile, up, p):
 		return Refused
-	case repeat && m.repeats < maxRepeats && (paidByPhone || !m.profile.Prepaid):
+	case repeat && m.repeats < maxRepeats:
 		m.repeats++
 		return Carried
-	case !paidByPhone: // the phone's count lacks this packet, so it is not the exact one
-		m.crossedBytes = maxCrossed
 	}
 	outcome := Carried
 	if !m.crossed(p.Size) {

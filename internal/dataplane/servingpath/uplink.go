@@ -92,6 +92,8 @@ func (p *Path) carried(b *bearer, outcome meter.Outcome) bool {
 	case meter.RanDry:
 		p.signal(b, &radio.Status{})
 		p.save(b)
+	case meter.Unaware:
+		p.ask(b, radio.WantEcho)
 	case meter.Unacknowledged:
 		p.counts.Add(stats.Unacknowledged)
 		return false

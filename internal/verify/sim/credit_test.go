@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -252,6 +254,31 @@ func TestDeletedSubscriberIsBilledToTheLastByte(t *testing.T) {
 			s.edit(a, admin.Change{Action: admin.Delete})
 			s.hush(download)
 			s.requireExactBills()
+		})
+	}
+}
+
+// The second leg's replica sees no data, so its voucher leaves the target with only the phone's own count.
+func TestPhoneThatHearsLateOfANewBalanceDoesNotOverspendIt(t *testing.T) {
+	for _, late := range []time.Duration{0, 30 * ms} {
+		stage(t, fmt.Sprint("late by ", late), 10, usual(), func(s scene) {
+			a := s.attached(planeA)
+			s.stageGrant(a, planeB)
+			call := s.converse(a, nil, voiceFlow)
+			s.stream(call, a, nil, flow{bytes: 200, every: 5 * ms})
+			s.run(500 * ms)
+			heal := s.afflict([]*link{&a.handset.down}, trouble{delay: late})
+			s.prepay(a, 150_000)
+			heal()
+			s.run(200 * ms)
+			lost := slices.ContainsFunc(s.packets, func(p packet) bool { return p.from == a && p.copies == 0 && p.sentAt < s.now-100*ms })
+			s.require(!lost || late > 0, "uplink is lost")
+			s.afflict(s.onPath(s.topology.ServingShard(planeA, a.handset.session), a).radioLinks()[:1], trouble{delay: 10 * ms})
+			s.handOver(planeB, a)
+			s.within(5*second, "the credit runs out", func() bool { return a.handset.noCredit })
+			s.hush(call)
+			s.requireExactBills()
+			s.require(s.describe(a).BalanceBytes >= 0, "the balance is %d", s.describe(a).BalanceBytes)
 		})
 	}
 }
