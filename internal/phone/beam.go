@@ -103,7 +103,7 @@ func (b *Beam) Add(sim SIM, cell session.Cell) Index {
 
 // at returns a phone, and sets the time for what is done to it.
 func (b *Beam) at(now mono.Time, i Index) *phone {
-	b.now = now
+	b.advance(now)
 	return b.phones[i]
 }
 
@@ -143,6 +143,8 @@ func (b *Beam) path(to session.NodeID) radio.Path {
 }
 
 // header returns the header of the phone's next record, unless its key has no nonce left.
+func (b *Beam) advance(now mono.Time) { b.now, b.writer.Clock = now, now.Micros() }
+
 func (p *phone) header(kind radio.Kind) (radio.Header, bool) {
 	if p.counter == math.MaxUint32 {
 		return radio.Header{}, false
@@ -160,7 +162,7 @@ func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
 
 // Flush runs the timers that are due, sends the bundles, and returns when to call it again.
 func (b *Beam) Flush(now mono.Time) (next mono.Time) {
-	b.now = now
+	b.advance(now)
 	next = b.runTimers()
 	b.writer.Flush()
 	return next

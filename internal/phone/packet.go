@@ -17,7 +17,7 @@ import (
 const (
 	// A phone keeps its last packets, to send again through another replica or core.
 	maxRecent = 64
-	recentFor = 400 * time.Millisecond
+	recentFor = radio.RepeatsFor
 	// overtaking is how far the target's way to a receiver may be ahead of the source's. The receiver
 	// fences what the source still has in flight then, so the phone repeats even packets that the source took.
 	overtaking = 130 * time.Millisecond

@@ -11,7 +11,7 @@ import (
 
 // Receive takes a radio datagram.
 func (b *Beam) Receive(now mono.Time, datagram []byte) {
-	b.now = now
+	b.advance(now)
 	r := &b.reader
 	if !r.Reset(datagram) || r.Stream == 0 || b.cfg.Topology.Node(r.Node) == nil {
 		return

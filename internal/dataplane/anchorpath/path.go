@@ -99,7 +99,7 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 		return
 	}
 	p.counts.Add(stats.Anchored)
-	out := frame.Frame{Kind: frame.Inbound, Leg: f.Leg, Repeat: f.Repeat, Origin: f.Origin, Packet: f.Packet}
+	out := frame.Frame{Kind: frame.Inbound, Leg: f.Leg, Age: f.Age, Origin: f.Origin, Packet: f.Packet}
 	out.Origin.ID = uint64(r.ID)
 	to := p.links.Pick(p.links.Topology.AnchorOf(f.Packet.Destination), f.Packet.Destination, 0, f.Leg)
 	if to == 0 {

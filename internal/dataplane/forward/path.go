@@ -86,6 +86,7 @@ type Arrival struct {
 	From   session.NodeID
 	Bytes  []byte
 	Waited time.Duration // for this node
+	LateBy time.Duration // on the whole hop
 }
 
 // Frames takes frames from the mesh.
@@ -119,6 +120,7 @@ func (p *Path) admit(a *Arrival, f *frame.Frame) bool {
 		p.counts.Add(stats.Late)
 		return false
 	case f.Kind == frame.Uplink:
+		f.Age += a.LateBy
 		p.Anchor.Prefetch(f.Packet.Source)
 	case f.Kind == frame.Inbound:
 		p.Anchor.Prefetch(f.Packet.Destination)

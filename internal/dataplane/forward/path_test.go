@@ -120,7 +120,7 @@ func (b *bench) forward() {
 		if b.from == 0 {
 			b.datagrams = append(b.datagrams, udp.Datagram{From: antenna, Data: b.input.bytes[start:end], Waited: b.waited})
 		} else {
-			b.arrivals = append(b.arrivals, Arrival{b.from.Node(0), b.input.bytes[start:end], b.waited})
+			b.arrivals = append(b.arrivals, Arrival{From: b.from.Node(0), Bytes: b.input.bytes[start:end], Waited: b.waited})
 		}
 		start = end
 	}

@@ -123,7 +123,11 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 	g.bytes = append(g.bytes, b...)
 	var f frame.Frame
-	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.sendsOut(from, &f) {
+	if !f.Parse(g.bytes[len(g.bytes)-len(b):]) || f.Kind != frame.Outbound || !f.Origin.Phone() {
+		return
+	}
+	f.Age += g.mesh.LateBy().Truncate(frame.AgeUnit)
+	if g.sendsOut(from, &f) {
 		g.arrivals = append(g.arrivals, f)
 		g.phones.expected.Want(f.Packet.Source)
 	}

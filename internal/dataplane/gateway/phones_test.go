@@ -9,7 +9,9 @@ import (
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 var (
@@ -23,14 +25,14 @@ type rig struct {
 	*Gateway
 	sent      *pathtest.Mesh
 	delivered int
-	repeats   bool // the packets are the phone's repeats
+	age       time.Duration // of the packets
 }
 
 func newRig(self session.NodeID, t *federation.Topology) *rig {
 	links, sent := pathtest.Links(self)
 	links.Topology = t
 	r := &rig{sent: sent}
-	r.Gateway = &Gateway{links: *links, counts: newCounts(1, nil), deliver: func(mono.Time, session.Epoch, []byte) { r.delivered++ }}
+	r.Gateway = &Gateway{mesh: &mesh.Mesh{}, links: *links, counts: newCounts(1, nil), deliver: func(mono.Time, session.Epoch, []byte) { r.delivered++ }}
 	r.peers = t.GatewayPeers(self)
 	r.phones = phones{random: rand.New(rand.NewPCG(1, 1)), counts: r.counts}
 	return r
@@ -38,7 +40,7 @@ func newRig(self session.NodeID, t *federation.Topology) *rig {
 
 // takes offers the node a voice packet, 20 ms after the last, and reports whether it goes out.
 func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg session.Leg, n frame.Number) bool {
-	f := frame.Frame{Kind: frame.Outbound, Leg: leg, Repeat: r.repeats, Origin: frame.Origin{ID: uint64(a.Session), Epoch: e, Credit: a.Credit}}
+	f := frame.Frame{Kind: frame.Outbound, Leg: leg, Age: r.age, Origin: frame.Origin{ID: uint64(a.Session), Epoch: e, Credit: a.Credit}}
 	before := r.delivered
 	r.links.Now = r.links.Now.Add(20 * time.Millisecond)
 	handler{r.Gateway}.Frame(r.links.Now, from, append(f.AppendHeader(nil), pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, n).Bytes...))
@@ -153,13 +155,13 @@ func TestANodeThatWasPausedOrStalledDropsItsBacklog(t *testing.T) {
 func TestANodeThatTakesOverLeavesOutRepeatsOfWhatTheLastMayHaveSent(t *testing.T) {
 	topology, first, second := pair()
 	r := newRig(second, topology)
-	r.repeats = true
+	r.age = radio.RepeatsFor
 	for n := frame.Number(1); n < 10; n += 2 {
 		r.sent.Down[first] = false
 		r.watchOthers()
 		r.sent.Down[first] = true
 		early := r.takes(anAnchor, account, 1, 0, n)
-		r.links.Now = r.links.Now.Add(repeatsApart)
+		r.links.Now = r.links.Now.Add(radio.RepeatsFor)
 		r.watchOthers()
 		if early || !r.takes(anAnchor, account, 1, 0, n+1) {
 			t.Fatalf("a repeat went out at once: %v; %d went out in all", early, r.delivered)

@@ -15,10 +15,8 @@ import (
 const (
 	// takeoverAfter is the least time in which the others can have given a node up.
 	takeoverAfter = 40 * time.Millisecond
-	// legsApart is how much later than the first a packet's second copy may come.
+	// legsApart is how much longer a packet's second leg may be than its first, with neither held up.
 	legsApart = 60 * time.Millisecond
-	// repeatsApart is how much later a phone's repeat may come.
-	repeatsApart = 500 * time.Millisecond
 )
 
 // sendsOut reports whether this node is to send a packet out. If another is, it passes the packet on.
@@ -50,8 +48,7 @@ func (g *Gateway) isNew(f *frame.Frame) bool {
 	if g.sendingSince == 0 {
 		g.sendingSince = g.links.Now
 	}
-	age := g.links.Now.Sub(g.sendingSince)
-	return (f.Leg == 0 || age > legsApart) && (!f.Repeat || age > repeatsApart)
+	return f.Age+time.Duration(f.Leg)*legsApart <= g.links.Now.Sub(g.sendingSince)
 }
 
 // watchOthers notes when another node may be sending out in this one's place: while one that

@@ -34,6 +34,7 @@ type bearer struct {
 	wokeAt   mono.Time // when this replica began to serve
 	logAt    mono.Time // when it may next ask the phone for the ticket, or ask for that or the phone's address to be logged
 	signals  flow.Rate
+	late     mono.Lateness // of the phone's datagrams
 	echoed   session.Version
 	replicas session.Replicas // that the phone uses
 	doubted  bool             // see doubt.go

@@ -24,9 +24,13 @@ const (
 )
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
-func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Duration) {
+func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited, lateBy time.Duration) {
 	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion}, Replicas: p.replicasOf(b)}
-	f.Repeat = h.Kind == radio.KindRepeat
+	f.Age = lateBy
+	repeat := h.Kind == radio.KindRepeat
+	if repeat {
+		f.Age += radio.RepeatsFor
+	}
 	if !f.Packet.Parse(body) || f.Packet.Source != b.Address {
 		p.counts.Add(stats.Malformed)
 		return
@@ -49,7 +53,7 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		return
 	}
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
-	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, h.Version, f.Repeat, toPhone)) {
+	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, h.Version, repeat, toPhone)) {
 		return
 	}
 	p.counts.Add(stats.Uplink)

@@ -118,6 +118,7 @@ type Mesh struct {
 	count       tally
 
 	arrivedAt               mono.Time // when the datagram in hand reached the machine
+	lateBy                  time.Duration
 	sealing, opening, spare [udp.MaxPayload]byte
 }
 
@@ -212,6 +213,9 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 		m.deliver(now, d.Data, nil)
 	}
 }
+
+// LateBy tells a Handler how much longer the frame in hand has taken than its sender's quickest, its wait for this node included.
+func (m *Mesh) LateBy() time.Duration { return m.lateBy }
 
 func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
 	e, body, ok := m.courier.unwrap(data)

@@ -178,7 +178,7 @@ func (l *PacketLoop) offer(t task, by mono.Time) {
 func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 	b := &l.batch
 	b.bytes = append(b.bytes, frame...)
-	b.frames = append(b.frames, forward.Arrival{From: from, Bytes: b.bytes[len(b.bytes)-len(frame):], Waited: b.waited})
+	b.frames = append(b.frames, forward.Arrival{From: from, Bytes: b.bytes[len(b.bytes)-len(frame):], Waited: b.waited, LateBy: l.mesh.LateBy()})
 }
 
 // Message implements mesh.Handler.

@@ -3,11 +3,13 @@ package frame
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"baton/internal/model/session"
 )
 
-// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, the hops and two flags:
+// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, the hops and two flags.
+// An age(varint) follows it if one of those says so:
 //
 //	uplink:      first(1) replicas(1) session's low bits(2) epoch(varint) credit(varint) [ticket(16)] packet
 //	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
@@ -32,7 +34,11 @@ const (
 	legShift  = 3
 	flagBit   = 1 << 4
 	hopsShift = 5
-	repeatBit = 1 << 7
+	ageBit    = 1 << 7
+
+	// AgeUnit is what an age is rounded down to, so that a packet which is on time spends no byte on it.
+	AgeUnit = 8 * time.Millisecond
+	maxAge  = 1<<14 - 1
 
 	// MaxHops is how often a frame may be passed on to a node of the same role.
 	MaxHops = 3
@@ -51,8 +57,9 @@ type Frame struct {
 	Origin Origin
 	Packet Packet
 
-	// Repeat says that the phone has sent this packet before, in an Uplink or an Outbound.
-	Repeat bool
+	// Age, in an Uplink or an Outbound, is how much earlier another copy may have passed this way:
+	// the time for which this one has been held up, or kept by its phone.
+	Age time.Duration
 	// Copied says that the anchor has sent this Downlink to the target of a handover too.
 	Copied bool
 	// Replicas are those that the sender uses, in an Uplink or a Claim.
@@ -77,10 +84,11 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 	if ticketed || f.Kind == Downlink && f.Copied {
 		first |= flagBit
 	}
-	if f.Repeat {
-		first |= repeatBit
+	if f.Age >= AgeUnit {
+		b = binary.AppendUvarint(append(b, first|ageBit), uint64(min(f.Age/AgeUnit, maxAge)))
+	} else {
+		b = append(b, first)
 	}
-	b = append(b, first)
 	switch f.Kind {
 	case Uplink:
 		b = be.AppendUint16(append(b, byte(f.Replicas)), uint16(f.Origin.ID))
@@ -101,32 +109,37 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 
 // Parse reads a frame, whose packet goes on referring to b, and reports whether it is well formed.
 func (f *Frame) Parse(b []byte) bool {
-	if len(b) < 4 {
+	if len(b) == 0 {
 		return false
 	}
-	first := b[0]
-	*f = Frame{Kind: Kind(first & kindMask), Leg: session.Leg(first >> legShift & 1), Hops: first >> hopsShift & MaxHops, Repeat: first&repeatBit != 0}
-	if f.Kind >= kinds {
+	first, b := b[0], b[1:]
+	*f = Frame{Kind: Kind(first & kindMask), Leg: session.Leg(first >> legShift & 1), Hops: first >> hopsShift & MaxHops}
+	if first&ageBit != 0 {
+		var age uint64
+		age, b = varint(b, maxAge)
+		f.Age = time.Duration(age) * AgeUnit
+	}
+	if f.Kind >= kinds || len(b) < 3 {
 		return false
 	}
 	switch f.Kind {
 	case Uplink:
-		f.Replicas, f.Origin.ID = session.Replicas(b[1]), uint64(be.Uint16(b[2:]))
-		b = f.Origin.parseCarriage(b[4:])
+		f.Replicas, f.Origin.ID = session.Replicas(b[0]), uint64(be.Uint16(b[1:]))
+		b = f.Origin.parseCarriage(b[3:])
 		if first&flagBit != 0 {
 			b = f.parseTicket(b)
 		}
 	case Claim:
-		f.Replicas = session.Replicas(b[1])
-		target, rest := varint(f.parseAddress(f.parseTicket(f.Origin.Parse(b[2:]))), math.MaxUint32)
+		f.Replicas = session.Replicas(b[0])
+		target, rest := varint(f.parseAddress(f.parseTicket(f.Origin.Parse(b[1:]))), math.MaxUint32)
 		f.Target = session.ShardID(target)
 		return rest != nil
 	case Found:
-		f.Phase = session.Phase(b[1])
-		return f.parseAddress(f.Origin.Parse(b[2:])) != nil
+		f.Phase = session.Phase(b[0])
+		return f.parseAddress(f.Origin.Parse(b[1:])) != nil
 	default:
 		f.Copied = f.Kind == Downlink && first&flagBit != 0
-		b = f.Origin.Parse(b[1:])
+		b = f.Origin.Parse(b)
 	}
 	return f.Packet.Parse(b)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"baton/internal/model/session"
 )
@@ -94,7 +95,7 @@ func examples() []Frame {
 	return []Frame{
 		{Kind: Uplink, Leg: 1, Origin: short, Replicas: session.NewReplicas(2, 0), Packet: packet},
 		{Kind: Uplink, Origin: short, Ticket: session.Ticket{1}, Packet: packet},
-		{Kind: Outbound, Repeat: true, Origin: phone, Packet: packet},
+		{Kind: Outbound, Age: 2 * time.Second, Origin: phone, Packet: packet},
 		{Kind: Inbound, Origin: Origin{ID: MaxGatewayOrigin - 1}, Packet: packet},
 		{Kind: Downlink, Hops: MaxHops, Copied: true, Origin: phone, Packet: packet},
 		{Kind: Claim, Origin: phone, Ticket: session.Ticket{2}, Address: 5, Target: math.MaxUint32, Replicas: session.NewReplicas(0, 1)},

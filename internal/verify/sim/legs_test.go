@@ -258,3 +258,30 @@ func TestGatewayThatRestartsInAHandoverSendsNothingOutTwice(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestCopyThatIsHeldUpAcrossAChangeOfGatewayDoesNotGoOutAgain(t *testing.T) {
+	for hop, links := range map[string]func(s scene, serving, anchor *node) []*link{
+		"radio":   func(_ scene, serving, _ *node) []*link { return serving.radioLinks() },
+		"feeder":  func(s scene, serving, _ *node) []*link { return s.linksBeyond([]*node{serving}, planeA) },
+		"gateway": func(_ scene, _, anchor *node) []*link { return anchor.gatewayLinks() },
+	} {
+		for _, spare := range []bool{false, true} {
+			l := usual()
+			l.spareGateway = spare
+			stage(t, fmt.Sprintf("%s/spare-%v", hop, spare), 4, l, func(s scene) {
+				a := s.attached(planeA)
+				call := s.converse(a, nil, voiceFlow)
+				s.run(second)
+				serving, anchor := s.topology.ServingShard(planeA, a.handset.session), s.topology.AnchorOf(a.handset.address)
+				s.hold(links(s, s.onPath(serving, a), s.onPath(anchor, a)), s.between(500*ms, 900*ms))
+				s.run(150 * ms)
+				s.gateways[0].kill()
+				s.after(s.between(0, 200*ms), s.gateways[0].start)
+				s.run(2 * second)
+				s.hush(call)
+				s.require(a.lastUplink > s.now-2*second, "the call is not restored")
+				s.settle()
+			})
+		}
+	}
+}
