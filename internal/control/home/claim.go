@@ -72,7 +72,11 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 		s.begin(k, nil, unixMs)
 		return
 	}
+	overtakes := l.settling() && l.waiter.ID != k.ID
 	l.waiter = k
+	if overtakes {
+		return
+	}
 	if l.provesSurrender(k) {
 		if k.Held == l.grant.Epoch {
 			s.completeGrant(l, unixMs) // the phone has been to the target and left it again

@@ -46,6 +46,7 @@ func (l *Leader) Tick(now mono.Time) {
 	l.expireLeases(now)
 	l.probeAnchors(now)
 	l.reclaim(now)
+	l.settle(now)
 	l.challenges.expire(now)
 	if len(l.state.parkings)+l.state.books.tabs.Ended() > 0 && now.Sub(l.minuteAt) >= time.Minute {
 		l.minuteAt = now
@@ -104,7 +105,7 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 		return session.CauseNone
 	case k.Attach && st.addressInHand(sub, old, k.Shard) == 0 && st.poolFor(sub, k.Shard) == nil:
 		return session.CausePoolExhausted
-	case old != nil && old.waiter != nil && !old.waiter.olderThan(k) && !st.holder(old.owner).expired && !old.provesSurrender(k):
+	case old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired && !old.provesSurrender(k)):
 		return session.CauseAwaitingOwner
 	}
 	l.post.Propose(command, true)

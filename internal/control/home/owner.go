@@ -46,6 +46,10 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 			if r.Detach && l.waiter == nil {
 				s.end(l, 0)
 			}
+			if s.settles(l) {
+				s.listSettling(l)
+				return
+			}
 			s.serveWaiter(l, unixMs)
 		}
 	}
@@ -145,7 +149,7 @@ func (s *State) park(l *live, unixMs int64) {
 	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	s.noteOwner(l)
 	s.setOwner(l, 0, s.issueEpoch(l), admin.ByParking, unixMs)
-	if l.waiter == nil {
+	if l.waiter == nil || s.settles(l) {
 		s.parkings = append(s.parkings, parking{l.ref(), s.minute})
 	}
 }

@@ -45,6 +45,9 @@ func (s *State) Code(c *wire.Codec) {
 				l.id, l.row = sub.latest, row
 				s.sessions.Put(l.id, l)
 			}
+			if l.settling() {
+				s.listSettling(l)
+			}
 		}
 	}
 }

@@ -109,8 +109,9 @@ type State struct {
 
 	longestLease time.Duration // zero until the first leader has logged it
 
-	scratch    []byte
-	prefetcher prefetcher
+	settlements []settlement
+	scratch     []byte
+	prefetcher  prefetcher
 }
 
 // New returns the state of a home shard with no subscribers. key is the homes' private key.
