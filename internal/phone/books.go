@@ -162,6 +162,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 	switch {
 	case m.Overdue:
 		p.reportAt = b.now.Add(overdueEvery)
+		b.expect(p, overdueEvery) // an idle phone has no other way to learn that its core has lost it
 	case len(p.counts) > 0:
 		p.reportAt = b.now.Add(overdueAfter)
 	default:

@@ -129,6 +129,7 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 	counted, ok := signal.(*radio.Counted)
 	if ok {
 		b.counted(p, counted.Report)
+		b.heardFrom(p, from.Node)
 	}
 	if p.state == detaching {
 		switch m := signal.(type) {

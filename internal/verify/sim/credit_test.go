@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/dataplane/servingpath"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -281,4 +282,68 @@ func TestPhoneThatHearsLateOfANewBalanceDoesNotOverspendIt(t *testing.T) {
 			s.require(s.describe(a).BalanceBytes >= 0, "the balance is %d", s.describe(a).BalanceBytes)
 		})
 	}
+}
+
+func TestSIMInAnotherPhoneDoesNotSpendItsCreditAgain(t *testing.T) {
+	for _, core := range []session.CoreID{ground, planeA} {
+		for _, leaderDies := range []bool{false, true} {
+			stage(t, fmt.Sprintf("from core %d/the home's leader dies-%v", core, leaderDies), 6, usual(), func(s scene) {
+				a := s.attached(core)
+				s.prepay(a, 20_000)
+				call := s.converse(a, nil, voiceFlow)
+				s.run(s.between(300*ms, 800*ms))
+				a.mayLoseSession = true
+				a.handset.switchOff()
+				s.switchOn(a).attach()
+				if leaderDies {
+					s.run(500 * ms)
+					s.interrupt(s.nodeByID[a.home.Node(s.nodeByID[a.home.Node(0)].status().Leader)], "killed", second)
+				}
+				s.servedBy(a, core, 4*second)
+				s.within(10*second, "the credit runs out", func() bool { return a.handset.noCredit })
+				s.hush(call)
+				s.demandRest()
+				s.require(a.used() <= 20_000, "20,000 bytes bought %d", a.used())
+			})
+		}
+	}
+}
+
+// The checker allows a phone that is switched off 11 s of its traffic at most.
+func TestPhoneReportsAsSoonAsItHasACoreAgain(t *testing.T) {
+	l := usual()
+	l.lease = 5 * second
+	stage(t, "and is then switched off", 4, l, func(s scene) {
+		a, download := s.attached(planeA), &talk{}
+		s.stream(download, nil, a, dataFlow)
+		s.run(500 * ms)
+		download.over = true
+		s.run(100 * ms)
+		heal := a.handset.fade()
+		s.setCover(a)
+		s.run(12 * second)
+		heal()
+		s.setCover(a, cover{planeB, never})
+		s.servedBy(a, planeB, 5*second)
+		s.run(20 * ms)
+		a.handset.switchOff()
+		s.run(servingpath.SaveEvery)
+		s.requireExactBills()
+	})
+}
+
+func TestIdlePhoneWhoseCountsAreNotSavedLooksForAnotherCore(t *testing.T) {
+	l := usual()
+	l.lease = 5 * second
+	stage(t, "its plane stays cut off", 4, l, func(s scene) {
+		a := s.attached(planeA)
+		s.send(nil, a, dataFlow)
+		s.run(100 * ms)
+		heal := s.isolate(planeA)
+		s.setCover(a, cover{planeA, never}, cover{planeB, never})
+		s.servedBy(a, planeB, 25*second)
+		heal()
+		s.settle()
+		s.requireExactBills()
+	})
 }
