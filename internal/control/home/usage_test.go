@@ -63,6 +63,7 @@ func (h *till) attach(row Row, at session.ShardID) holding {
 	l := h.liveOf(row)
 	if l.id != id {
 		h.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
+		h.Claim(&Claim{Row: row, ID: id, Shard: at, Attach: true}, 0) // as the leader does once the counts have settled
 	}
 	return h.present(row)
 }

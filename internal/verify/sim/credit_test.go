@@ -309,7 +309,6 @@ func TestSIMInAnotherPhoneDoesNotSpendItsCreditAgain(t *testing.T) {
 	}
 }
 
-// The checker allows a phone that is switched off 11 s of its traffic at most.
 func TestPhoneReportsAsSoonAsItHasACoreAgain(t *testing.T) {
 	l := usual()
 	l.lease = 5 * second
@@ -320,8 +319,9 @@ func TestPhoneReportsAsSoonAsItHasACoreAgain(t *testing.T) {
 		download.over = true
 		s.run(100 * ms)
 		heal := a.handset.fade()
+		s.run(second)
 		s.setCover(a)
-		s.run(12 * second)
+		s.run(7 * second)
 		heal()
 		s.setCover(a, cover{planeB, never})
 		s.servedBy(a, planeB, 5*second)
