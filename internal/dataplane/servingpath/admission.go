@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// A replica is full when its packet loop has worked for fullPercent of a loadWindow.
-	// The rest is for a dead sibling's calls, which add half as many again.
-	fullPercent = 60
+	// A replica is full when its packet loop has fallen behind, or its turns have taken fullPercent of a loadWindow.
+	// The rest is for reading the socket, for the downlink of refused calls, and for a dead sibling's calls.
+	fullPercent = 45
+	fullFor     = time.Second
 	loadWindow  = 100 * time.Millisecond
 	// With fewer voice frames than leastFrames in a window, it is busy with something that refusing calls would not cure.
 	leastFrames = 20_000
@@ -24,29 +25,33 @@ const (
 
 // admission refuses new calls at a replica that is full, so that the calls which it has do not all suffer.
 type admission struct {
-	since  mono.Time // when this window began
-	worked time.Duration
-	frames int
-	full   bool // in the last window
-	starts flow.Rate
+	since     mono.Time // when this window began
+	worked    time.Duration
+	frames    int
+	behind    bool
+	fullUntil mono.Time
+	starts    flow.Rate
 }
 
-// Worked notes how long a turn of the packet loop took.
-func (p *Path) Worked(turn time.Duration) {
+// Worked notes how long a turn of the packet loop took, and whether it began late.
+func (p *Path) Worked(turn time.Duration, late bool) {
 	a := &p.admission
-	a.worked += turn
+	a.worked, a.behind = a.worked+turn, a.behind || late
 	window := p.now().Sub(a.since)
-	if window >= loadWindow {
-		a.full = a.frames >= leastFrames && a.worked >= window/100*fullPercent
-		a.since, a.worked, a.frames = p.now(), 0, 0
+	if window < loadWindow {
+		return
 	}
+	if a.frames >= leastFrames && (a.behind || a.worked >= window/100*fullPercent) {
+		a.fullUntil = p.now().Add(fullFor)
+	}
+	a.since, a.worked, a.frames, a.behind = p.now(), 0, 0, false
 }
 
 // admits reports whether to carry a voice frame. A call that comes from another core or replica is not a new one.
 func (p *Path) admits(b *bearer) bool {
 	a, t := &p.admission, b.traffic
 	begun := p.within(callPause, max(t.voiceAt, t.calledAt)) || b.Source != 0 && p.within(callPause, b.wokeAt)
-	if begun || !a.full && a.starts.Allows(p.now(), admitEvery, admitBurst) {
+	if begun || p.now() >= a.fullUntil && a.starts.Allows(p.now(), admitEvery, admitBurst) {
 		a.frames++
 		return true
 	}

@@ -12,10 +12,10 @@ import (
 
 // work has the replica carry so many frames of voice in one window, and work for that share of it.
 func (r *rig) work(frames int, percent time.Duration) {
-	r.Worked(0)
+	r.Worked(0, false)
 	r.admission.frames = frames
 	r.wait(loadWindow)
-	r.Worked(loadWindow * percent / 100)
+	r.Worked(loadWindow*percent/100, false)
 }
 
 func TestAFullReplicaKeepsItsCallsAndRefusesNewOnes(t *testing.T) {
@@ -39,7 +39,8 @@ func TestAFullReplicaKeepsItsCallsAndRefusesNewOnes(t *testing.T) {
 	if len(dialling.send(pathtest.FarEnd, frame.Data)) == 0 {
 		t.Error("data is refused")
 	}
-	r.work(leastFrames, 50)
+	r.wait(fullFor)
+	r.work(leastFrames, fullPercent-5)
 	if !dialling.carried() {
 		t.Error("a new call is refused although there is room again")
 	}
@@ -70,5 +71,18 @@ func TestCallsAreLetInNoFasterThanTheLoadIsMeasured(t *testing.T) {
 	}
 	if admitted != 2001 {
 		t.Errorf("%d of 3,000 calls began in one instant", admitted)
+	}
+}
+
+// Reading a flooded socket takes time from the turns, so their share alone would show room.
+func TestAReplicaThatIsBehindIsFull(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	r.wait(callPause)
+	r.Worked(0, false)
+	r.Worked(0, true)
+	r.work(leastFrames, 10)
+	if h.carried() {
+		t.Error("a new call is carried")
 	}
 }

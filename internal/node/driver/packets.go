@@ -107,9 +107,13 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 		done += len(l.waiting[0].list)
 		l.waiting[0].carryOut(l.path, l.tap)
 	}
+	late := len(datagrams) > 0 && datagrams[0].Waited > l.turn+lateTurn
+	if late {
+		l.lateTurns++
+	}
 	l.receive(datagrams)
 	notBefore, next = l.now.Add(l.turn), l.flush()
-	l.path.Serving.Worked(l.clock().Sub(l.now))
+	l.path.Serving.Worked(l.clock().Sub(l.now), late)
 	if behind || len(l.waiting) > 0 { // more are left, or their wake-up has been used
 		notBefore, next = l.now, l.now
 	}
@@ -118,9 +122,6 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 
 // receive gathers a batch's frames, so that their state can be fetched together, and then forwards them.
 func (l *PacketLoop) receive(datagrams []udp.Datagram) {
-	if len(datagrams) > 0 && datagrams[0].Waited > l.turn+lateTurn {
-		l.lateTurns++
-	}
 	for part := range slices.Chunk(datagrams, datagramsAtOnce) {
 		b := &l.batch
 		b.radio, b.frames, b.bytes = b.radio[:0], b.frames[:0], b.bytes[:0]
