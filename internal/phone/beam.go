@@ -213,5 +213,7 @@ func (b *Beam) retry(p *phone, at mono.Time) {
 	b.wake(p, at)
 }
 
-// SetTopology takes a federation that has grown, or whose nodes have moved.
-func (b *Beam) SetTopology(t *federation.Topology) { b.cfg.Topology = t }
+// SetTopology takes a federation that has grown, or whose nodes have moved. A plane that it retires falls silent.
+func (b *Beam) SetTopology(t *federation.Topology) {
+	b.cfg.Topology = t.KeepingPlanesOf(b.cfg.Topology)
+}

@@ -110,8 +110,7 @@ func (st *street) turn(socket udp.Socket, nextFrame mono.Time) mono.Time {
 		_ = st.watcher.Check(func(t *federation.Topology) error { // some tests spoil the file
 			err := t.Succeeds(st.topology)
 			if err == nil {
-				st.topology = t.KeepingPlanesOf(st.topology)
-				st.beam.SetTopology(st.topology)
+				st.beam.SetTopology(t)
 				st.gateway.SetTopology(t)
 			}
 			return err

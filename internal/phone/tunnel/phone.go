@@ -112,8 +112,8 @@ func (h *handset) SendPacket(now mono.Time, ip []byte) { h.beam.SendPacket(now, 
 func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d.Data) }
 
 func (h *handset) SetTopology(t *federation.Topology) {
-	h.Topology = t.KeepingPlanesOf(h.Topology)
-	h.beam.SetTopology(h.Topology)
+	h.Topology = t
+	h.beam.SetTopology(t)
 	if sky, ok := h.Coverage.(*underSky); ok && sky.dropRetired(t) {
 		h.listenAt = 0
 	}
