@@ -12,9 +12,11 @@ import (
 const (
 	// Phones spread their moves over this share of what the window has beyond a
 	// reserve. Calls take the start of that, so they have the longest to try again.
+	// A call's move briefly doubles its frames, so they too must not all move at once.
 	windowReserve = time.Second
 	windowShare   = 0.85
-	callsShare    = 0.1
+	callsShare    = 0.35
+	callsAtMost   = 3 * time.Second
 	heardRetry    = 250 * time.Millisecond
 	// heardTries is how often one target is asked for before another is.
 	heardTries = 6
@@ -111,11 +113,12 @@ func (b *Beam) plan(p *phone) {
 		window := until.Sub(b.now)
 		p.giveUpAt = until.Add(-min(lastMoment, window/4))
 		if !p.unwelcome && window > windowReserve {
-			from, to := callsShare, windowShare
+			span := float64(window - windowReserve)
+			from, to := min(callsShare*span, float64(callsAtMost)), windowShare*span
 			if p.inCall(b.now) {
-				from, to = 0, callsShare
+				from, to = 0, from
 			}
-			at = at.Add(time.Duration((from + b.random.Float64()*(to-from)) * float64(window-windowReserve)))
+			at = at.Add(time.Duration(from + b.random.Float64()*(to-from)))
 		}
 	}
 	if p.askAt == 0 || at < p.askAt {
