@@ -30,6 +30,7 @@ type Gateway struct {
 	calls        calls
 	peers        []session.NodeID // that share a route with this one, in order of precedence
 	sendingSince mono.Time        // zero if another may have been sending out since this one last did
+	readyAt      mono.Time        // see announce
 	waited       time.Duration    // of the datagram that the mesh is reading
 
 	arrivals []frame.Frame
@@ -46,7 +47,6 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.mesh.SetReady(true)
 	random := rand.New(session.NewRandom(cfg.Rand))
 	g.counts = newCounts(random.Uint64(), g.mesh)
 	g.phones = phones{random: random, counts: g.counts}
@@ -150,7 +150,7 @@ func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
 	g.watchOthers()
-	return min(g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.announce(now), g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }
 
 // Saved reports whether the homes have logged every byte that has been delivered.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -17,6 +18,8 @@ const (
 	takeoverAfter = 40 * time.Millisecond
 	// legsApart is how much longer a packet's second leg may be than its first, with neither held up.
 	legsApart = 60 * time.Millisecond
+	// peersPatience is how long a node that starts waits to reach those that may have stood in for it.
+	peersPatience = 500 * time.Millisecond
 )
 
 // sendsOut reports whether this node is to send a packet out. If another is, it passes the packet on.
@@ -40,7 +43,25 @@ func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame) bool {
 		}
 		return false
 	}
-	return g.isNew(f)
+	// A node that takes over sends out first copies at once, so one that is about to hand over stops sending out second ones.
+	return g.isNew(f) && (f.Leg == 0 || !slices.ContainsFunc(nodes[:slices.Index(nodes, first)], g.mesh.Unready))
+}
+
+// announce has a node that starts say that it is ready, once those after it have had warning. It returns when to call it again.
+func (g *Gateway) announce(now mono.Time) mono.Time {
+	g.readyAt = cmp.Or(g.readyAt, now.Add(peersPatience))
+	later := g.peers[slices.Index(g.peers, g.links.Self)+1:]
+	switch {
+	case len(later) == 0:
+		g.readyAt = min(g.readyAt, now)
+	case !slices.ContainsFunc(later, func(id session.NodeID) bool { return !g.mesh.Reachable(id) }):
+		g.readyAt = min(g.readyAt, now.Add(takeoverAfter+legsApart))
+	}
+	g.mesh.SetReady(now >= g.readyAt && !g.phones.closed)
+	if now >= g.readyAt {
+		return mono.Never
+	}
+	return g.readyAt
 }
 
 // isNew reports whether a packet cannot have gone out before this node took over, from another or from its own last life.

@@ -190,6 +190,12 @@ func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
 	return p != nil && p.answering && p.ready
 }
 
+// Unready reports whether a node answers, and says that it is not to be given frames.
+func (m *Mesh) Unready(id session.NodeID) bool {
+	p := m.peer(id)
+	return p != nil && p.answering && !p.ready
+}
+
 // Reachable reports whether some route to a node has not fallen silent, whether or not the node is ready.
 func (m *Mesh) Reachable(id session.NodeID) bool {
 	p := m.peer(id)

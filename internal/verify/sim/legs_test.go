@@ -285,3 +285,29 @@ func TestCopyThatIsHeldUpAcrossAChangeOfGatewayDoesNotGoOutAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayThatReturnsDoesNotSendOutAFrameWhoseSecondLegWasQuicker(t *testing.T) {
+	l := usual()
+	l.spareGateway = true
+	stage(t, "the other has stood in", 6, l, func(s scene) {
+		for i, n := range s.nodesOfCore(ground) {
+			s.afflict(n.radioLinks(), trouble{delay: time.Duration(i) * 8 * ms})
+		}
+		phones := []*subscriber{s.attached(ground), s.attached(ground), s.attached(ground)}
+		s.gateways[0].kill()
+		s.run(second)
+		var calls []*talk
+		for _, a := range phones {
+			calls = append(calls, s.converse(a, nil, voiceFlow))
+		}
+		s.run(s.between(second, 2*second))
+		returnedAt := s.now
+		s.gateways[0].start()
+		s.run(2 * second)
+		s.hush(calls...)
+		for _, p := range s.packets {
+			s.require(p.copies == 1 || p.sentAt < returnedAt, "%v is lost", &p)
+		}
+		s.requireExactBills()
+	})
+}
