@@ -344,8 +344,8 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	}
 	p.submitAt = b.now
 	b.reportSoon(p)
-	if !ticketed && len(p.counts) > 0 { // its last core may have had none of them, and this one may not last
-		b.reportBy(p, b.now)
+	if !ticketed && len(p.counts) > 0 { // its last core may have had none of them, so this one is to save them at once
+		p.reportAt, p.overdue = b.now, true
 	}
 	b.plan(p)
 	b.step(p)

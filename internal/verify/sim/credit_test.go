@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/dataplane/servingpath"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -312,7 +311,7 @@ func TestSIMInAnotherPhoneDoesNotSpendItsCreditAgain(t *testing.T) {
 func TestPhoneReportsAsSoonAsItHasACoreAgain(t *testing.T) {
 	l := usual()
 	l.lease = 5 * second
-	stage(t, "and is then switched off", 4, l, func(s scene) {
+	stage(t, "and both are then lost", 4, l, func(s scene) {
 		a, download := s.attached(planeA), &talk{}
 		s.stream(download, nil, a, dataFlow)
 		s.run(500 * ms)
@@ -325,9 +324,12 @@ func TestPhoneReportsAsSoonAsItHasACoreAgain(t *testing.T) {
 		heal()
 		s.setCover(a, cover{planeB, never})
 		s.servedBy(a, planeB, 5*second)
-		s.run(20 * ms)
+		s.run(100 * ms)
 		a.handset.switchOff()
-		s.run(servingpath.SaveEvery)
+		for _, n := range s.nodesOfCore(planeB) {
+			s.interrupt(n, "killed", second)
+		}
+		s.run(2 * second)
 		s.requireExactBills()
 	})
 }
