@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 )
 
@@ -416,5 +417,19 @@ func (n *network) starve(mean time.Duration) {
 			})
 		}
 		n.after(time.Duration(n.rand.IntN(100))*ms, stall)
+	}
+}
+
+func TestALongDetourDisplacesAGuessButNotAnotherThatAwaitsItsAnswer(t *testing.T) {
+	var routes table
+	routes.reset(1)
+	ways := []path{{1}, {2, 3}, {4, 5}, {6, 7}, {8, 9}}
+	for i, via := range ways {
+		routes.try(mono.Time(2+i), via, false)
+	}
+	for i, want := range []bool{false, true, true, true, false} {
+		if (routes.find(ways[i]) != nil) != want {
+			t.Errorf("%v is being tried: %v", ways[i], !want)
+		}
 	}
 }

@@ -91,8 +91,10 @@ func (t *table) add(now mono.Time, via path, standsBy bool, trust routeState) *r
 
 // try starts to measure a detour, if there is room for it.
 func (t *table) try(now mono.Time, via path, standsBy bool) {
+	// A long detour was learnt from a path that worked, so it may displace a guess. If long ones displaced
+	// each other, two nodes that try each other's paths could drop every one before its answer came.
 	trust := untried
-	if len(via) > 1 {
+	if len(via) > 1 && slices.ContainsFunc(t.routes[1:], func(r route) bool { return r.state == untried && len(r.via) == 1 }) {
 		trust = live
 	}
 	r := t.add(now, via, standsBy, trust)
