@@ -88,7 +88,9 @@ func (p *Path) stop(b *bearer, was session.Phase) {
 			t.lingerUntil = p.now().Add(lingerFor)
 		}
 	}
-	if was != b.Phase && p.Forwarding() && p.inUse(b) {
+	// A phone asks until it has its release, but may not expect a surrender. Replicas can disagree about which it uses.
+	unexpected := b.Phase == session.Surrendered && b.heardAt != 0
+	if was != b.Phase && p.Forwarding() && (unexpected || p.inUse(b)) {
 		p.tellStopped(b)
 	}
 }

@@ -229,3 +229,15 @@ func TestAReplicaThatMissedTheTicketAsksForItAndLogsItAtOnce(t *testing.T) {
 		t.Errorf("it answered %v, and then asked for %d activations to be logged", signals, r.asked.activated)
 	}
 }
+
+func TestAReplicaThatHasHeardThePhoneTellsItOfASurrenderThoughItIsOnNeitherLeg(t *testing.T) {
+	h := newRig(2).hold(0, session.Serving)
+	h.signal(&radio.Activate{})
+	h.heard()
+	h.Phase = session.Surrendered
+	h.r.Hold(h.Held)
+	signals, _ := h.heard()
+	if first[*radio.Surrendered](signals) == nil {
+		t.Errorf("it said %v", signals)
+	}
+}
