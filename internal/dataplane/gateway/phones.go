@@ -19,6 +19,9 @@ const (
 	forgetAfter = 5 * time.Minute
 	// forgetBatch is how many phones are looked over for that each time that bytes are handed on.
 	forgetBatch = 1024
+	// A flow that is first seen past the number midFlow has gone out by another node or life until now. Its earlier
+	// packets are refused whatever their age, since a link that has been slow from its first datagram adds none.
+	midFlow = 8
 )
 
 // phone is what a gateway knows of one address.
@@ -80,6 +83,9 @@ func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
 	if f.Origin.Credit != p.credit || f.Origin.Epoch != p.uplink.Epoch {
 		ps.count(p)
 		p.credit = f.Origin.Credit
+	}
+	if f.Packet.Number > midFlow && !p.uplink.Began(f.Packet.Class) {
+		p.uplink.Window(f.Packet.Class).CloseUpTo(f.Packet.Number - 1)
 	}
 	p.uplink.Take(now, f.Origin.Epoch, &f.Packet)
 	if p.uncounted == 0 {

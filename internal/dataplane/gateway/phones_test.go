@@ -168,3 +168,13 @@ func TestANodeThatTakesOverLeavesOutRepeatsOfWhatTheLastMayHaveSent(t *testing.T
 		}
 	}
 }
+
+func TestANodeThatMeetsAFlowInTheMiddleLeavesOutItsEarlierPackets(t *testing.T) {
+	for _, first := range []frame.Number{2, 50, 5000} {
+		r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+		got := [...]bool{r.takes(anAnchor, account, 1, 0, first), r.takes(anAnchor, account, 1, 0, first-1), r.takes(anAnchor, account, 1, 0, first+1)}
+		if got != [...]bool{true, first == 2, true} {
+			t.Errorf("packet %d, the one before it and the next go out: %v", first, got)
+		}
+	}
+}
