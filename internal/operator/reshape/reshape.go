@@ -18,7 +18,9 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
 )
 
 const (
@@ -130,25 +132,36 @@ func (r *Reshaper) spareable(ctx context.Context, wish *federation.Topology, wai
 		if i > 0 && waiting[i-1].Shard() == first.Shard() {
 			continue
 		}
-		leader := leaders[first.Shard()]
 		own := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool { return id.Shard() != first.Shard() })
-		down := slices.DeleteFunc(slices.Clone(own), func(id session.NodeID) bool {
-			return !r.topology().Revoked(id) && (leader == nil || leader.Hears(id))
-		})
-		if len(down) > 0 {
-			picked = append(picked, down...)
-			continue
-		}
-		id := own[max(slices.IndexFunc(own, func(id session.NodeID) bool { return leader == nil || id != leader.Node }), 0)]
-		if err := CanSpare(r.topology(), leader, id); err != nil {
+		spared, err := spareableOf(r.topology(), wish, leaders[first.Shard()], own)
+		if err != nil {
 			return nil, err
 		}
-		if err := checkGateways(r.topology(), leader); err != nil && moves(r.topology(), wish, id) {
-			return nil, err
-		}
-		picked = append(picked, id)
+		picked = append(picked, spared...)
 	}
 	return picked, nil
+}
+
+// spareableOf picks from the waiting nodes of one shard. leader is nil if the shard is silent.
+func spareableOf(t, wish *federation.Topology, leader *admin.NodeStatus, waiting []session.NodeID) ([]session.NodeID, error) {
+	// A leader that has just been cut off hears nobody, while the others may be up and have a leader of their own.
+	if leader != nil && 2*model.ReplicasUp(leader) <= len(leader.ReplicasUp) {
+		leader = nil
+	}
+	down := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool {
+		return !t.Revoked(id) && (leader == nil || leader.Hears(id))
+	})
+	if len(down) > 0 {
+		return down, nil
+	}
+	id := waiting[max(slices.IndexFunc(waiting, func(id session.NodeID) bool { return leader == nil || id != leader.Node }), 0)]
+	if err := CanSpare(t, leader, id); err != nil {
+		return nil, err
+	}
+	if err := checkGateways(t, leader); err != nil && moves(t, wish, id) {
+		return nil, err
+	}
+	return []session.NodeID{id}, nil
 }
 
 func (r *Reshaper) topology() *federation.Topology { return r.Client.Topology() }
