@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -62,7 +63,7 @@ type leaseLengths struct {
 }
 
 func newLeaseLengths(now mono.Time, s *State) leaseLengths {
-	end := leaseEnd(now, s.longestLease)
+	end := leaseEnd(now, cmp.Or(s.longestLease, s.grounds.Lease)) // the first release logged no length, and gave its file's
 	return leaseLengths{wanted: s.grounds.Lease, proposed: s.longestLease, inheritedEnd: end, lastEnd: end}
 }
 

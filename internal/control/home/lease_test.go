@@ -30,6 +30,17 @@ func TestNoRenewalIsLongerThanTheLogSays(t *testing.T) {
 	}
 }
 
+func TestALeaseOfTheFirstReleaseOutlastsTheUpgrade(t *testing.T) {
+	f := newFixture(t)
+	f.attach(source)
+	f.longestLease = 0
+	f.elect(2)
+	f.run(f.grounds.Lease)
+	f.require(!f.holder(source).expired, "the session can be taken from a core that may still serve it")
+	f.run(2 * time.Second)
+	f.require(f.holder(source).expired, "the lease never ends")
+}
+
 func TestALongLeaseOutlastsAChangeToAShortOne(t *testing.T) {
 	for _, elections := range []uint64{0, 1} {
 		f := newFixture(t)
