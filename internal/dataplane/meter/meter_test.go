@@ -88,7 +88,7 @@ func TestTheReplicasWordFollowsWhatWasAcknowledged(t *testing.T) {
 			"": func(t *rapid.T) {
 				word := r.word(session.Acknowledged)
 				billed := word[session.VoiceShare] + word[session.DataShare(2)]
-				if billed > sentUpTo[heard] || sentUpTo[r.counter]-billed > MaxUnacknowledged+sentUpTo[heard]/trustDivisor+session.MTU+2*slack {
+				if billed > sentUpTo[heard] || sentUpTo[r.counter]-billed > MaxUnacknowledged+min(sentUpTo[heard]/trustDivisor, maxTrust)+session.MTU+2*slack {
 					t.Fatalf("%d bytes sent, %d acknowledged and %d billed", sentUpTo[r.counter], sentUpTo[heard], billed)
 				}
 			},

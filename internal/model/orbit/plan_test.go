@@ -27,8 +27,8 @@ func checkPlan(t *testing.T, s *Sky, overlap, until time.Duration) [][]Move {
 			var want []Move
 			passes := s.Passes(c.ID, 0, until)
 			for i, p := range passes {
-				for step := range time.Duration(5) {
-					at := p.From + (p.Until-p.From)*step/4
+				for step := range time.Duration(9) {
+					at := p.From + (p.Until-p.From)*step/8
 					elevation, _ := look(s, p.Satellite, c.Position, at)
 					if !(elevation >= *s.config.MinElevationDeg-0.001) {
 						t.Fatalf("%+v: cell %d sees %+v at %.3f° at %v", s.Shells(), c.ID, p, elevation, at)

@@ -370,7 +370,7 @@ func TestTheSecondLegCausesNoOverload(t *testing.T) {
 						}
 						n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = bitsPerS, queue })
 						n.run(time.Second)
-						if queue < queueLimit {
+						if planes > 1 && queue < queueLimit {
 							// So short a queue overflows before any report of it is back, and a few routes then detour for their probation.
 							n.run(3 * time.Second)
 						}

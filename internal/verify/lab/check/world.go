@@ -219,7 +219,8 @@ func (w *world) leases(p period) []time.Duration {
 func (w *world) bound(core *coreState, apart periods) periods {
 	var excused []period
 	for _, p := range apart.prolonged(recovery) {
-		from := p.From.Add(slices.Min(w.leases(p)) - leaseMargin)
+		cuts := apart.overlapping(p) // a core that is apart keeps the length that it has
+		from := p.From.Add(slices.Min(w.leases(period{p.From, cuts[len(cuts)-1].From})) - leaseMargin)
 		if trouble := core.troubled.within(p); len(trouble) > 0 {
 			from = min(from, trouble[0].From)
 		}
