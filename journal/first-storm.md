@@ -1,6 +1,6 @@
 # The shape of a node, and the first storm
 
-The first commit that did the whole job is 41f80bd, tagged `first-storm`. Its gap was p50 4.7–4.9 ms and p99.9 13.0–13.2 ms.
+The first commit that did the whole job is 41f80bd. Its gap was p50 4.7–4.9 ms and p99.9 13.0–13.2 ms.
 
 **Problem.** Voice must not wait for the log, and the protocol had to run unchanged in a simulation.
 
