@@ -36,6 +36,21 @@ Each of these made one fault take both copies. All were found by running the fau
 | Both ends of an on-board call tried the target's radio, one after the other, and each trial was a silence. | One end's proof serves for both. |
 | A gateway that took over had no memory of the flows, and sent a phone's repeats out again. | Repeats are marked, and a new gateway drops them for 500 ms. |
 
+## On real machines
+
+Tidewater's peak: a million phones and 100,000 calls, all moving at once, on machines whose network is a user-space tunnel.
+
+| machines | calls move within | gap p50 / p99.9, ms | dropped | cause |
+|---|---|---|---|---|
+| 120, with 40 crowds | 0.9 s | p99.9 114 | 390 | The phones' processes ran late. Four phones were stranded; not traced. |
+| 120, with 80 crowds | 0.9 s | p99.9 248 | 80 | The lost ACTIVATE above, and full tunnels on the phones' machines |
+| 240 of 3 cores, 26 of them with two nodes | 0.9 s | 25 / 934 | 4,955 | All were anchored at one shard. Two of its three machines also ran a plane's node, overflowed their sockets, and held plain echoes for up to 471 ms at the same moment. |
+| 266, one process each; three runs | 0.9 s | 14 to 16 / 80, 50, 43 | 0 | |
+| The same | 3.2 s | 9.6 / 37 | 0 | |
+
+A median of 15 ms could not be a tail of stalls: one machine gives 4.5. A moving call has its downlink copied to the target and its last 130 ms of uplink repeated, on both legs, and the tunnels
+queued under that. Calls had been hurried into the first tenth of the window so that they had the longest to try again. Three seconds leaves them seven, and nothing was shed.
+
 ## What was guessed wrong
 
 I expected the gap under a fault to be the no-fault gap. It is 15 ms more: the relay's extra length, which a call pays once when its short leg dies. Delaying the short leg to match would hide

@@ -18,3 +18,6 @@ Calls are let in at 2,000 a second, since a load cannot be measured before it is
 
 **The miss.** The aim was twice the calls of 8f60866, and this is a quarter. Two legs halve it. The downlink of the refused calls still arrives, because the lab's far ends never give up,
 and it counts against the 45%. The limit without that traffic was not measured. Refusing it at the anchor, and a share between 45 and 60%, are the next things to try.
+
+A share of 70% was tried afterwards on a busy Zen 5. It carried 9,187 of `full-shard`'s calls, and the first 5,000 lost 88 frames. But it let all of 12,000 calls in when they came together, and 11,977 then dropped.
+At 45% the same run refused 4,791. So 45% stays, and the lab now plans a shard for 5,000 calls, not 13,000.

@@ -3,7 +3,7 @@ seed: 4
 federation: {ground: 6, planes: 40, bundle: 3ms}
 subscribers: 4000000
 # Few, busy processes: each pair of them then has enough frames to fill a datagram.
-sizing: {shard_frames: 500000, crowd_frames: 125000}
+sizing: {crowd_frames: 125000}
 phones:
   - name: sky
     count: 25000
