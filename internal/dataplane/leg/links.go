@@ -105,14 +105,17 @@ func (l *Links) PickGateway(a session.Address) session.NodeID {
 }
 
 // Send sends a frame by its leg's route. A frame for no node is dropped.
-func (l *Links) Send(to session.NodeID, f *frame.Frame) {
+func (l *Links) Send(to session.NodeID, f *frame.Frame) { l.SendBy(f.Leg, to, f) }
+
+// SendBy sends a frame by the route of either leg.
+func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) {
 	switch to {
 	case 0:
 	case l.Self:
 		l.Local(to, *f)
 	default:
 		header := f.AppendHeader(l.header[:0])
-		room := l.Mesh.Frame(l.Now, to, f.Leg, len(header)+len(f.Packet.Bytes))
+		room := l.Mesh.Frame(l.Now, to, route, len(header)+len(f.Packet.Bytes))
 		copy(room[copy(room, header):], f.Packet.Bytes)
 	}
 }

@@ -67,17 +67,22 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	case b.Phase == session.Surrendered:
 		p.counts.Add(stats.Stale)
 	}
-	if b.Phase == session.Released && !f.Copied {
+	if !f.Copied && p.leaving(b) && (f.Hops == 0 || b.Phase == session.Released) {
 		p.passOn(b.Grant.Target, f)
 	}
 }
 
-// passOn sends a packet to the other core of a handover.
+// passOn sends a packet to the other core of a handover. That is a detour already, so leg 1 takes the shortest route as well as its own.
 func (p *Path) passOn(to session.ShardID, f *frame.Frame) {
-	if f.Hops < frame.MaxHops {
-		p.counts.Add(stats.PassedOn)
-		f.Hops++
-		p.links.Send(p.links.Pick(to, f.Packet.Destination, 0, f.Leg), f)
+	if f.Hops == frame.MaxHops {
+		return
+	}
+	p.counts.Add(stats.PassedOn)
+	f.Hops++
+	node := p.links.Pick(to, f.Packet.Destination, 0, f.Leg)
+	p.links.Send(node, f)
+	if f.Leg != 0 && f.Hops == 1 {
+		p.links.SendBy(0, node, f)
 	}
 }
 

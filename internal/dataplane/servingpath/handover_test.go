@@ -187,3 +187,33 @@ func TestTheLegsOfAnOnBoardCallShareNoReplica(t *testing.T) {
 		}
 	}
 }
+
+// The phone may have its ticket from the other leg before this replica has applied the release.
+func TestOnceThePhoneHasAskedToMoveTheTargetGetsAllThatTheAnchorHasNotCopied(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	h.Grant = session.Grant{Target: there, Epoch: 3}
+	r.Hold(h.Held)
+	h.downlink(anchor, 1, false)
+	before := r.mesh.Forget()
+	h.signal(&radio.Heard{Target: there.Core()})
+	r.mesh.Forget()
+	h.downlink(anchor, 2, false)
+	h.downlink(anchor, 3, true)
+	r.wait(leavingFor)
+	h.downlink(anchor, 4, false)
+	sent := r.mesh.Take()
+	if before != 0 || len(sent) != 1 || sent[0].To.Shard() != there || sent[0].Packet.Number != 2 {
+		t.Errorf("it passed on %d before the request, and then %+v", before, sent)
+	}
+}
+
+func TestTheQuickerLegDoesNotFenceTheSlower(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Staged)
+	h.signal(&radio.Activate{Pass: h.pass(), Taken: []radio.Taken{{Origin: 1, Class: frame.Voice, High: 4, Bits: 1}}})
+	sent := r.mesh.Take()
+	if len(sent) != 2 || sent[0].To != anchor.Node(0) || sent[1].To != anchor.Node(2) {
+		t.Errorf("it sent %+v", sent)
+	}
+}
