@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -44,6 +45,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	b.heardPacket(p, from.Node, hears)
 	f := p.active()
 	voice := packet.Class == frame.Voice
+	if voice && b.now >= f.bothUntil {
+		f.score = leg.Score{}
+	}
 	if voice && (hears || !p.inCall(b.now)) {
 		for leg := range session.Leg(session.Legs) {
 			if p.replicas.Of(leg) == from.Node.Replica() {

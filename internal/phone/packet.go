@@ -28,6 +28,7 @@ const (
 // flows is a phone's end of its session's flows.
 type flows struct {
 	voiceAt      mono.Time // when it last sent voice
+	bothUntil    mono.Time // until when it uses its second leg
 	voiceTakenAt mono.Time // and last took a first copy of voice
 	uplink       flow.Outbound
 	recent       recent
@@ -146,7 +147,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 // transmit sends voice by both legs, and data by the first.
 func (b *Beam) transmit(p *phone, kind radio.Kind, packet *frame.Packet) {
 	b.transmitTo(p, p.node, kind, packet)
-	if packet.Class == frame.Voice && p.second() != p.node {
+	if packet.Class == frame.Voice && p.second() != p.node && b.now < p.flows.bothUntil {
 		b.transmitTo(p, p.second(), kind, packet)
 	}
 }

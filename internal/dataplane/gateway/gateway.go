@@ -72,7 +72,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	to := g.phones.at(now, a)
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: to.origin}, Packet: to.downlink.Stamp(now, g.packed[:], ip)}
 	g.links.Send(g.links.Pick(anchor, a, 0, 0), &f)
-	if f.Packet.Class == frame.Voice {
+	if f.Packet.Class == frame.Voice && now < to.bothUntil {
 		f.Leg = 1
 		g.links.Send(g.links.Pick(anchor, a, 0, 1), &f)
 	}

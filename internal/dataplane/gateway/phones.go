@@ -23,8 +23,9 @@ const (
 
 // phone is what a gateway knows of one address.
 type phone struct {
-	address session.Address
-	usedAt  mono.Time
+	address   session.Address
+	usedAt    mono.Time
+	bothUntil mono.Time // until when it uses its second leg
 
 	origin   uint64 // of its downlink: new whenever the numbers start again
 	downlink flow.Outbound
