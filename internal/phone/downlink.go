@@ -45,6 +45,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	b.heardPacket(p, from.Node, hears)
 	f := p.active()
 	voice := packet.Class == frame.Voice
+	if voice && from.Node == p.second() {
+		f.bothUntil = max(f.bothUntil, b.now.Add(100*time.Millisecond))
+	}
 	if voice && b.now >= f.bothUntil {
 		f.score = leg.Score{}
 	}

@@ -134,6 +134,14 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	if s.packet.Class == frame.Voice {
 		starting := !p.inCall(b.now)
 		f.voiceAt = b.now
+		late := b.now.Sub(f.voiceTakenAt) > 25*time.Millisecond
+		if late && b.now >= f.bothUntil {
+			f.bothUntil = b.now.Add(2 * time.Second)
+			b.eachRecent(p, b.now.Add(-overtaking), func(s *sent) { b.transmitTo(p, p.second(), radio.KindRepeat, &s.packet) })
+		}
+		if late {
+			f.bothUntil = b.now.Add(2 * time.Second)
+		}
 		if starting && p.state == served && p.askAt != 0 { // calls move first
 			b.plan(p)
 		}

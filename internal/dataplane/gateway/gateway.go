@@ -72,6 +72,9 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	to := g.phones.at(now, a)
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: to.origin}, Packet: to.downlink.Stamp(now, g.packed[:], ip)}
 	g.links.Send(g.links.Pick(anchor, a, 0, 0), &f)
+	if now.Sub(to.uplink.TakenAt) > 25*time.Millisecond {
+		to.bothUntil = now.Add(2 * time.Second)
+	}
 	if f.Packet.Class == frame.Voice && now < to.bothUntil {
 		f.Leg = 1
 		g.links.Send(g.links.Pick(anchor, a, 0, 1), &f)
@@ -120,6 +123,9 @@ func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 
 func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 	phone := g.phones.at(now, f.Packet.Source)
+	if f.Leg == 1 && now.Sub(phone.bothUntil) > time.Second {
+		phone.bothUntil = now.Add(2 * time.Second)
+	}
 	if g.phones.take(now, phone, f) != flow.First {
 		return
 	}
