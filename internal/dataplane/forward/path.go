@@ -107,7 +107,7 @@ func (p *Path) Frames(arrivals []Arrival) {
 // admit parses a frame and reports whether to act on it. If so, it starts fetching the state that it needs.
 func (p *Path) admit(a *Arrival, f *frame.Frame) bool {
 	switch {
-	case !f.Parse(a.Bytes):
+	case !f.Parse(p.links.Parity.Take(a.Bytes)):
 		p.counts.Add(stats.Malformed)
 		return false
 	case f.Kind == frame.Claim: // a ticket may always raise the fence

@@ -29,6 +29,7 @@ type Links struct {
 	// Local takes the frames that this node sends to itself.
 	Local func(from session.NodeID, f frame.Frame)
 
+	Parity Parity
 	header [frame.MaxHeader]byte
 	shards []session.ShardID // ever kept
 	users  map[session.ShardID]int
@@ -117,6 +118,13 @@ func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) {
 		header := f.AppendHeader(l.header[:0])
 		room := l.Mesh.Frame(l.Now, to, route, len(header)+len(f.Packet.Bytes))
 		copy(room[copy(room, header):], f.Packet.Bytes)
+		if f.Packet.Class != frame.Voice || len(room) > longestFrame || f.Kind != frame.Uplink && f.Kind != frame.Downlink {
+			return
+		}
+		parity := l.Parity.add(to, room)
+		if parity != nil {
+			copy(l.Mesh.Frame(l.Now, to, 1, len(parity)), parity)
+		}
 	}
 }
 
