@@ -78,6 +78,8 @@ type Beam struct {
 	byTransaction map[uint64]*phone
 	onAir         map[session.NodeID]mono.Time // when each node last served any phone
 	serving       bool                         // the datagram being read has
+	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
+	hearing       bool                         // the datagram being read says so
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time
@@ -90,7 +92,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 	return &Beam{
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
-		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{},
+		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{}, hearingAt: map[session.NodeID]mono.Time{},
 	}
 }
 

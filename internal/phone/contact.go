@@ -130,6 +130,10 @@ func (b *Beam) answerSilence(p *phone) {
 	case p.legsProbedAt < p.probingSince:
 		b.signalLegs(p, p.inCall(b.now), b.activation(p))
 		p.legsProbedAt, p.probeAt = b.now, b.now.Add(legsFirst)
+		if p.inCall(b.now) {
+			p.flows.watches[0].Probed(b.now)
+			p.flows.watches[1].Probed(b.now)
+		}
 	default:
 		b.signalAll(p, b.activation(p))
 		p.probedAt = b.now

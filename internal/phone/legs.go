@@ -26,7 +26,7 @@ func (b *Beam) turnToNextReplica(p *phone) { p.use(0, (p.node.Replica()+1)%b.sha
 // shown its ticket to them all. A phone behind address translation can be reached only from one that it has sent to.
 func (b *Beam) chooseLegs(p *phone, answered session.NodeID, ticketed bool) {
 	if p.flows != nil {
-		p.flows.score = leg.Score{}
+		p.flows.score, p.flows.watches = leg.Score{}, [session.Legs]leg.Watch{}
 	}
 	if ticketed && p.voiceFlows(p.leftAt) {
 		return
@@ -44,7 +44,12 @@ func (b *Beam) chooseLegs(p *phone, answered session.NodeID, ticketed bool) {
 
 // moveLeg changes a replica of a phone that is served. What the old one may not have passed on is sent again.
 func (b *Beam) moveLeg(p *phone, leg session.Leg, replica int) {
+	was := p.replicas
 	p.use(leg, replica)
+	if p.flows != nil {
+		p.flows.rewatch(was, p.replicas)
+		p.flows.watches[leg].Probed(b.now)
+	}
 	b.signal(p, p.node.Shard().Node(replica), b.activation(p))
 	if leg == 0 {
 		b.repeatData(p)
@@ -75,6 +80,50 @@ func (b *Beam) judgeLegs(p *phone, from session.NodeID) {
 		b.moveLeg(p, 0, from.Replica())
 	case found:
 		b.replaceLeg(p, bad)
+	}
+}
+
+// rewatch starts afresh with each leg whose replica has changed.
+func (f *flows) rewatch(was, is session.Replicas) {
+	for l := range session.Leg(session.Legs) {
+		if was.Of(l) != is.Of(l) {
+			f.watches[l] = leg.Watch{}
+		}
+	}
+}
+
+// heardBy notes a record in which a replica says that it hears the phone.
+func (b *Beam) heardBy(p *phone, node session.NodeID) {
+	b.hearing = true
+	for l := range session.Leg(session.Legs) {
+		if p.flows != nil && p.replicas.Of(l) == node.Replica() {
+			p.flows.watches[l].Heard(b.now)
+		}
+	}
+}
+
+// watchLegs follows each voice frame that the phone sends, and replaces a replica that does not answer.
+// The first copy goes up by leg 0, so that is always watched. It may come down by either leg, so leg 1 is
+// watched when nothing does, or when the phone must know whether it can hear anything at all.
+func (b *Beam) watchLegs(p *phone) {
+	if p.state != served || p.ticket != nil || p.leaveBy != 0 || p.second() == p.node {
+		return
+	}
+	f := p.flows
+	if !f.watches[0].Quiet(b.now) && b.now.Sub(f.voiceTakenAt) < leg.QuietAfter {
+		return
+	}
+	for l := range session.Leg(session.Legs) {
+		f.watches[l].Heard(b.hearingAt[p.node.Shard().Node(p.replicas.Of(l))]) // one that answers others is slow, not dead
+	}
+	for l := range session.Leg(session.Legs) {
+		switch w := &f.watches[l]; {
+		case w.Failed(b.now, &f.watches[1-l]):
+			f.score.Moved(l)
+			b.replaceLeg(p, l)
+		case w.Probe(b.now):
+			b.signal(p, p.node.Shard().Node(p.replicas.Of(l)), b.activation(p))
+		}
 	}
 }
 

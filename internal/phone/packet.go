@@ -35,6 +35,7 @@ type flows struct {
 	uplink       flow.Outbound
 	recent       recent
 	score        leg.Score
+	watches      [session.Legs]leg.Watch
 	received     *count
 	sentToPhones *count
 }
@@ -120,6 +121,7 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 			b.step(p)
 		}
 		b.expect(p, voicePatience)
+		b.watchLegs(p)
 	default:
 		b.transmit(p, radio.KindPacket, &s.packet)
 		b.expect(p, dataPatience)

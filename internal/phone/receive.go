@@ -16,7 +16,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	if !r.Reset(datagram) || r.Stream == 0 || b.cfg.Topology.Node(r.Node) == nil {
 		return
 	}
-	for b.serving = false; r.Next(); {
+	for b.serving, b.hearing = false, false; r.Next(); {
 		if r.Kind == radio.KindClear {
 			b.clear(r.Node, r.Clear())
 		} else if p := b.bySession.Get(r.Session); p != nil {
@@ -25,6 +25,9 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	}
 	if b.serving {
 		b.onAir[r.Node] = now
+	}
+	if b.hearing {
+		b.hearingAt[r.Node] = now
 	}
 }
 
@@ -93,6 +96,9 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags
+	}
+	if r.Hears {
+		b.heardBy(p, r.Node)
 	}
 	switch signal.(type) {
 	case *radio.Restarted:

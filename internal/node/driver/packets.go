@@ -77,7 +77,11 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (*PacketLoop, error) {
 		return nil, err
 	}
 	incarnation := session.NewRandom(cfg.Rand).Uint64() | 1
-	l.path = forward.New(forward.Config{Self: self, Topology: t, Incarnation: incarnation, Radio: cfg.Socket, Mesh: l.mesh, Control: signals{l}})
+	var links leg.Mesh = l.mesh
+	if l.tap != nil {
+		links = l.tap.Links(links)
+	}
+	l.path = forward.New(forward.Config{Self: self, Topology: t, Incarnation: incarnation, Radio: cfg.Socket, Mesh: links, Control: signals{l}})
 	return l, nil
 }
 
@@ -139,8 +143,9 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram) {
 			continue
 		}
 		for i, a := range b.frames {
-			l.tap.FrameArrived(a.From, a.Bytes)
-			l.path.Frames(b.frames[i : i+1])
+			if l.tap.FrameArrived(a.From, a.Bytes) {
+				l.path.Frames(b.frames[i : i+1])
+			}
 		}
 	}
 }

@@ -103,13 +103,24 @@ func TestNoFaultOfOneLinkIsHeard(t *testing.T) {
 	}
 }
 
-// moveThroughAFault hands a call over, with one fault that begins before, in or just after the move.
+// moveThroughAFault demands that the fault of callThroughAMove is not heard.
 func (s scene) moveThroughAFault(onBoard bool, strike func(*subscriber) (heal func())) {
-	a, limit := s.attached(planeA), silenceToOutside
-	movers := []*subscriber{a}
-	var b *subscriber
+	limit := silenceToOutside
 	if onBoard {
-		b, limit = s.attached(planeA), silenceOnBoard
+		limit = silenceOnBoard
+	}
+	a, b := s.callThroughAMove(onBoard, strike)
+	s.requireEachPacketOnce()
+	s.requireNoSilence(a, b, limit)
+	s.requireExactBills()
+}
+
+// callThroughAMove hands a call over, with one fault that begins before, in or just after the move. It returns the call's ends.
+func (s scene) callThroughAMove(onBoard bool, strike func(*subscriber) (heal func())) (a, b *subscriber) {
+	a = s.attached(planeA)
+	movers := []*subscriber{a}
+	if onBoard {
+		b = s.attached(planeA)
 		movers = append(movers, b)
 	}
 	s.stageGrant(a, planeB)
@@ -126,9 +137,7 @@ func (s scene) moveThroughAFault(onBoard bool, strike func(*subscriber) (heal fu
 	s.run(6 * second)
 	s.hush(call)
 	s.require(s.marks["handed over"] == len(movers), "%d phones were handed over", s.marks["handed over"])
-	s.requireEachPacketOnce()
-	s.requireNoSilence(a, b, limit)
-	s.requireExactBills()
+	return a, b
 }
 
 func TestDataLosesLittleToTheDeathOfAnyNodeAndIsBilledExactly(t *testing.T) {

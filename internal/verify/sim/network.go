@@ -61,6 +61,7 @@ type network struct {
 	links    [][]link // by place
 	mesh     weather
 	air      weather
+	oneLeg   bool // the mesh sheds all of leg 1, as it does where every link is thin
 	// intercept, if set, is shown each message that the mesh delivers, and reports whether it has taken it.
 	intercept func(from, to session.NodeID, msg []byte) bool
 

@@ -4,9 +4,13 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"baton/internal/base/mono"
 	"baton/internal/control/anchor"
 	"baton/internal/control/shard"
+	"baton/internal/dataplane/leg"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 // This file is a life as a driver.Tap. It shows the checker what the mesh
@@ -34,10 +38,31 @@ func (l *life) Routed(r *anchor.Route) {
 }
 
 // FrameArrived implements driver.Tap.
-func (l *life) FrameArrived(from session.NodeID, frame []byte) {
-	if l.w.trace != nil {
-		l.w.log("%v has from %v a frame of kind %#x with %v", l.id, from, frame[0], l.w.packetIn(frame))
+func (l *life) FrameArrived(from session.NodeID, b []byte) bool {
+	var f frame.Frame
+	if l.w.oneLeg && l.w.topology.Is(from.Core(), federation.Gateway) && f.Parse(b) && f.Leg != 0 { // a gateway has no tap of its own
+		return false
 	}
+	if l.w.trace != nil {
+		l.w.log("%v has from %v a frame of kind %#x with %v", l.id, from, b[0], l.w.packetIn(b))
+	}
+	return true
+}
+
+// Links implements driver.Tap.
+func (l *life) Links(m leg.Mesh) leg.Mesh { return shedding{m, l.w} }
+
+// shedding is a node's mesh, which sheds every frame of leg 1 while the world has one leg.
+type shedding struct {
+	leg.Mesh
+	w *world
+}
+
+func (s shedding) Frame(now mono.Time, to session.NodeID, route session.Leg, size int) []byte {
+	if s.w.oneLeg && route != 0 {
+		return make([]byte, size)
+	}
+	return s.Mesh.Frame(now, to, route, size)
 }
 
 // MessageSent implements driver.Tap.
