@@ -53,6 +53,8 @@ type traffic struct {
 	calledAt mono.Time // when the phone last said that it was receiving voice
 	anchorAt mono.Time // when voice last came from the anchor
 	askedAt  mono.Time // when the phone was last asked for a report, or to use another replica, or was refused a call
+	// strandedAt is when its uplink found no usable anchor, or zero if it has found one since.
+	strandedAt mono.Time
 	reading
 	partner
 	transit

@@ -21,6 +21,8 @@ const (
 	ticketEvery = 32
 	// askEvery is how often a phone is asked for a report, or to use another replica.
 	askEvery = 100 * time.Millisecond
+	// strandedFor is how long a call's first copies may have no usable anchor before the phone is sent to another replica.
+	strandedFor = 90 * time.Millisecond
 )
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
@@ -82,8 +84,15 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	}
 	to := p.links.Pick(b.anchor, b.Address, 0, far)
 	p.links.Send(to, f)
-	if data && !p.links.Usable(to) { // a call's legs are judged by their copies, but data has none
+	// The phone cannot see that its uplink ends here. A call, which may have its other leg, first gives the mesh time to find a way.
+	switch t := b.traffic; {
+	case f.Leg != 0:
+	case p.links.Usable(to):
+		t.strandedAt = 0
+	case data || t.strandedAt != 0 && !p.within(strandedFor, t.strandedAt):
 		p.ask(b, radio.WantOtherReplica)
+	case t.strandedAt == 0:
+		t.strandedAt = p.now()
 	}
 }
 

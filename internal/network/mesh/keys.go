@@ -112,7 +112,7 @@ func (w *window) admit(n uint64) bool {
 
 // seal fills in the head of plain and encrypts it. The result is valid until the next call.
 func (m *Mesh) seal(now mono.Time, p *peer, flags byte, number uint16, plain []byte) []byte {
-	if m.claimsReady(now) {
+	if m.claimsReady(now) && !m.strandedFrom(now, p) {
 		flags |= flagReady
 	}
 	if !p.answering || p.table.primary.late(now) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	staleAfter = time.Second
 	// busyFor is how long after its last frame a peer may have calls that wait for it.
 	busyFor = time.Second
+	// strandedAfter is longer than a shard's replicas go without a word.
+	strandedAfter = 120 * time.Millisecond
 
 	reachedHeader = 6
 )
@@ -273,4 +276,25 @@ func (m *Mesh) try(now mono.Time, p *peer, via path) {
 		m.steer(now, p)
 		m.touch(p)
 	}
+}
+
+// strandedFrom reports whether p is a gateway, and this node is cut off with its site: frames wait for another core that does not
+// answer, and nothing is heard from a sibling or from beyond the site. A gateway relays for nobody, so the downlink
+// that it sent here would be lost until the forwarding lease ended.
+func (m *Mesh) strandedFrom(now mono.Time, p *peer) bool {
+	c := m.chart
+	if len(m.sought) == 0 || !c.is(p.id, federation.Gateway) {
+		return false
+	}
+	site, waiting := c.topology.Site(m.self), false
+	for _, q := range m.peers {
+		switch {
+		case c.is(q.id, federation.Gateway):
+		case now.Sub(q.heardAt) < strandedAfter && (q.id.Shard() == m.self.Shard() || c.topology.Site(q.id) != site):
+			return false
+		case !q.answering && now < q.busyUntil && q.id.Core() != m.self.Core():
+			waiting = true
+		}
+	}
+	return waiting && c.topology.Replicas(m.self.Shard()) > 1
 }
