@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
@@ -143,5 +144,32 @@ func TestTwoSilentLegsAreNoticedWithinTheirGrace(t *testing.T) {
 	score.Taken()
 	if score.BothSilent() {
 		t.Error("a leg that has just moved counts as silent")
+	}
+}
+
+func TestReplicaFailsOnlyByUnansweredProbesWhileTheOtherIsHeard(t *testing.T) {
+	const start, frameEvery = mono.Time(time.Hour), 20 * time.Millisecond
+	for name, c := range map[string]struct{ answers, otherHeard, fails bool }{
+		"it is dead":                     {otherHeard: true, fails: true},
+		"it brings no copy, but answers": {answers: true, otherHeard: true},
+		"the phone hears nobody":         {},
+	} {
+		var w, other leg.Watch
+		w.Heard(start)
+		failedAfter := time.Duration(0)
+		for now := start; now.Sub(start) < time.Second && failedAfter == 0; now = now.Add(frameEvery) {
+			if c.otherHeard {
+				other.Heard(now)
+			}
+			if w.Failed(now, &other) {
+				failedAfter = now.Sub(start)
+			}
+			if w.Probe(now) && c.answers {
+				w.Heard(now.Add(frameEvery / 2))
+			}
+		}
+		if (failedAfter != 0) != c.fails || failedAfter > 6*frameEvery {
+			t.Errorf("%s: it has failed after %v", name, failedAfter)
+		}
 	}
 }
