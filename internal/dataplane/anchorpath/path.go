@@ -111,6 +111,11 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	p.links.Send(to, &out)
 }
 
+// Vote answers a gateway node's call for votes. The answer goes where this replica's packets would.
+func (p *Path) Vote(caller session.NodeID) {
+	p.links.Send(p.links.FirstUsable(p.links.Topology.GatewayPeers(caller)), &frame.Frame{Kind: frame.Vote})
+}
+
 // Inbound takes a packet for one of this anchor's addresses. Only an anchor may say that it is a phone's.
 func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 	sender := federation.Gateway

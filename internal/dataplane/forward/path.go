@@ -116,6 +116,7 @@ func (p *Path) admit(a *Arrival, f *frame.Frame) bool {
 	case !p.Forwarding():
 		p.counts.Add(stats.NoLease)
 		return false
+	case f.Kind == frame.Vote:
 	case leg.Late(f.Packet.Class, f.Leg, a.Waited):
 		p.counts.Add(stats.Late)
 		return false
@@ -142,6 +143,8 @@ func (p *Path) dispatch(from session.NodeID, f *frame.Frame) {
 		p.Serving.Visit(from, f)
 	case frame.Found:
 		p.Serving.Found(from.Shard(), f)
+	case frame.Vote:
+		p.Anchor.Vote(from)
 	case frame.Claim:
 		if from.Shard() == p.links.Self.Shard() {
 			p.Serving.Claim(f)

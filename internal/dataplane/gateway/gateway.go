@@ -5,7 +5,6 @@ package gateway
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -22,16 +21,13 @@ type Deliver func(now mono.Time, carried session.Epoch, ip []byte)
 
 // Gateway exchanges IPv4 packets with the anchors.
 type Gateway struct {
-	mesh         *mesh.Mesh
-	links        leg.Links
-	deliver      Deliver
-	phones       phones
-	counts       *counts
-	calls        calls
-	peers        []session.NodeID // that share a route with this one, in order of precedence
-	sendingSince mono.Time        // zero if another may have been sending out since this one last did
-	readyAt      mono.Time        // see announce
-	waited       time.Duration    // of the datagram that the mesh is reading
+	mesh    *mesh.Mesh
+	links   leg.Links
+	deliver Deliver
+	phones  phones
+	counts  *counts
+	calls   calls
+	takeover
 
 	arrivals []frame.Frame
 	bytes    []byte // of arrivals
@@ -41,7 +37,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
-	g := &Gateway{deliver: deliver}
+	g := &Gateway{deliver: deliver, takeover: takeover{mandates: map[session.ShardID]*mandate{}}}
 	var err error
 	g.mesh, err = mesh.New(cfg, out, handler{g})
 	if err != nil {
@@ -99,7 +95,8 @@ func (g *Gateway) PrefetchReceivers(addresses []session.Address) {
 
 // Receive takes a datagram of udp.ProtocolMesh.
 func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
-	g.links.Now, g.waited = now, d.Waited
+	g.links.Now = now
+	g.noteWait(d.Waited)
 	g.mesh.Receive(now, d)
 	g.sendArrivals(now)
 }
@@ -123,11 +120,15 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 	g.bytes = append(g.bytes, b...)
 	var f frame.Frame
-	if !f.Parse(g.bytes[len(g.bytes)-len(b):]) || f.Kind != frame.Outbound || !f.Origin.Phone() {
+	if !f.Parse(g.bytes[len(g.bytes)-len(b):]) {
 		return
 	}
-	f.Age += g.mesh.LateBy().Truncate(frame.AgeUnit)
-	if g.sendsOut(from, &f) {
+	lateBy := g.mesh.LateBy()
+	if f.Kind == frame.Vote {
+		g.takeVote(from, lateBy)
+	}
+	f.Age += lateBy.Truncate(frame.AgeUnit)
+	if f.Kind == frame.Outbound && f.Origin.Phone() && g.sendsOut(from, &f, lateBy) {
 		g.arrivals = append(g.arrivals, f)
 		g.phones.expected.Want(f.Packet.Source)
 	}
@@ -149,8 +150,7 @@ func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
-	g.watchOthers()
-	return min(g.announce(now), g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.watchOthers(), g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }
 
 // Saved reports whether the homes have logged every byte that has been delivered.

@@ -33,7 +33,7 @@ func newRig(self session.NodeID, t *federation.Topology) *rig {
 	links.Topology = t
 	r := &rig{sent: sent}
 	r.Gateway = &Gateway{mesh: &mesh.Mesh{}, links: *links, counts: newCounts(1, nil), deliver: func(mono.Time, session.Epoch, []byte) { r.delivered++ }}
-	r.peers = t.GatewayPeers(self)
+	r.takeover = takeover{peers: t.GatewayPeers(self), mandates: map[session.ShardID]*mandate{}}
 	r.phones = phones{random: rand.New(rand.NewPCG(1, 1)), counts: r.counts}
 	return r
 }
@@ -46,6 +46,16 @@ func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg
 	handler{r.Gateway}.Frame(r.links.Now, from, append(f.AppendHeader(nil), pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, n).Bytes...))
 	r.sendArrivals(r.links.Now)
 	return r.delivered > before
+}
+
+// elect has some of the anchor's replicas vote for the node, until it could stand in.
+func (r *rig) elect(voters int) {
+	for range 3 {
+		r.links.Now = r.links.Now.Add(canvassEvery)
+		for replica := range voters {
+			r.takeVote(pathtest.Ground.Node(replica), 0)
+		}
+	}
 }
 
 func TestTheBillIsWhatWentOut(t *testing.T) {
@@ -126,6 +136,11 @@ func TestAnEqualRouteTakesOverOnlyFromANodeThatItCannotReach(t *testing.T) {
 	if r.links.PickGateway(pathtest.FarEnd) != second {
 		t.Error("the equal route is not picked")
 	}
+	r.elect(1)
+	if r.takes(anAnchor, account, 1, 0, 1) {
+		t.Error("it takes over on the word of a minority")
+	}
+	r.elect(2)
 	if r.takes(anAnchor, account, 1, 1, 1) {
 		t.Error("on taking over, it sends out a second copy whose first may have gone")
 	}
@@ -142,13 +157,22 @@ func TestAnEqualRouteTakesOverOnlyFromANodeThatItCannotReach(t *testing.T) {
 func TestANodeThatWasPausedOrStalledDropsItsBacklog(t *testing.T) {
 	topology, first, _ := pair()
 	r := newRig(first, topology)
-	r.waited = time.Second
-	paused := r.takes(anAnchor, account, 1, 0, 1)
-	r.waited, r.sent.Down[anAnchor] = 0, true
-	stalled := r.takes(anAnchor, account, 1, 0, 2)
-	r.sent.Down[anAnchor] = false
-	if paused || stalled || !r.takes(anAnchor, account, 1, 0, 3) {
-		t.Errorf("after a pause: %v; after a stall: %v; %d went out", paused, stalled, r.delivered)
+	r.watchOthers()
+	r.links.Now = r.links.Now.Add(time.Minute)
+	f := frame.Frame{Packet: pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, 1)}
+	if r.sendsOut(anAnchor, &f, time.Second) {
+		t.Error("a packet that was stalled goes out")
+	}
+	f.Age = 70 * time.Millisecond
+	if !r.sendsOut(anAnchor, &f, f.Age) {
+		t.Error("a hiccup that is too short for a takeover loses a packet")
+	}
+	r.noteWait(time.Second)
+	if r.sendsOut(anAnchor, &f, f.Age) {
+		t.Error("the end of a pause's backlog goes out")
+	}
+	if !r.takes(anAnchor, account, 1, 0, 3) {
+		t.Error("a fresh packet does not go out")
 	}
 }
 
@@ -160,8 +184,11 @@ func TestANodeThatTakesOverLeavesOutRepeatsOfWhatTheLastMayHaveSent(t *testing.T
 		r.sent.Down[first] = false
 		r.watchOthers()
 		r.sent.Down[first] = true
+		r.elect(2)
 		early := r.takes(anAnchor, account, 1, 0, n)
-		r.links.Now = r.links.Now.Add(radio.RepeatsFor)
+		for end := r.links.Now.Add(radio.RepeatsFor); r.links.Now < end; {
+			r.elect(2)
+		}
 		r.watchOthers()
 		if early || !r.takes(anAnchor, account, 1, 0, n+1) {
 			t.Fatalf("a repeat went out at once: %v; %d went out in all", early, r.delivered)

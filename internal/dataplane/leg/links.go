@@ -92,7 +92,11 @@ func (l *Links) Across(serving, anchor session.ShardID, a session.Address, used 
 // PickGateway returns the gateway node that sends out the packets for an address: the
 // first that is usable of those with the longest route to it. It is zero if there is no route.
 func (l *Links) PickGateway(a session.Address) session.NodeID {
-	nodes := l.Topology.GatewayNodes(a)
+	return l.FirstUsable(l.Topology.GatewayNodes(a))
+}
+
+// FirstUsable returns the first of some nodes that is usable, or else the very first. It is zero if there are none.
+func (l *Links) FirstUsable(nodes []session.NodeID) session.NodeID {
 	for _, id := range nodes {
 		if l.Usable(id) {
 			return id

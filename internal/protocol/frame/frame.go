@@ -14,6 +14,7 @@ import (
 //	uplink:      first(1) replicas(1) session's low bits(2) epoch(varint) credit(varint) [ticket(16)] packet
 //	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
 //	found:       first(1) phase(1) origin address(4)
+//	vote:        first(1)
 //	the others:  first(1) origin packet
 type Kind uint8
 
@@ -26,7 +27,7 @@ const (
 	Claim                // tells an anchor, or a sibling, who serves a session and through which replicas
 	Visit                // a phone's packet, to another shard of its core that may hold the receiver
 	Found                // that shard's answer, if it does
-	kinds
+	Vote                 // from a gateway, asks an anchor replica to send one to the gateway node that it would pick
 )
 
 const (
@@ -100,6 +101,8 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 	case Claim:
 		b = append(f.Origin.Append(append(b, byte(f.Replicas))), f.Ticket[:]...)
 		return binary.AppendUvarint(be.AppendUint32(b, uint32(f.Address)), uint64(f.Target))
+	case Vote:
+		return b
 	case Found:
 		return be.AppendUint32(f.Origin.Append(append(b, byte(f.Phase))), uint32(f.Address))
 	default:
@@ -119,7 +122,10 @@ func (f *Frame) Parse(b []byte) bool {
 		age, b = varint(b, maxAge)
 		f.Age = time.Duration(age) * AgeUnit
 	}
-	if f.Kind >= kinds || len(b) < 3 {
+	if f.Kind == Vote {
+		return b != nil
+	}
+	if len(b) < 3 {
 		return false
 	}
 	switch f.Kind {

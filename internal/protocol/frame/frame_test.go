@@ -101,6 +101,7 @@ func examples() []Frame {
 		{Kind: Claim, Origin: phone, Ticket: session.Ticket{2}, Address: 5, Target: math.MaxUint32, Replicas: session.NewReplicas(0, 1)},
 		{Kind: Visit, Origin: phone, Packet: packet},
 		{Kind: Found, Origin: phone, Address: 6, Phase: session.Released},
+		{Kind: Vote},
 	}
 }
 

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+)
+
+func withSpareGateway() layout {
+	l := usual()
+	l.spareGateway, l.sites = true, 3
+	return l
+}
+
+// gatewayTo returns both directions between a gateway node and some nodes, and between it and the other gateway node.
+func (s scene) gatewayTo(g *gatewayNode, nodes []*node) []*link {
+	a, b := s.gateways[0].place, s.gateways[1].place
+	links := []*link{&s.links[a][b], &s.links[b][a]}
+	for _, n := range nodes {
+		links = append(links, &s.links[n.place][g.place], &s.links[g.place][n.place])
+	}
+	return links
+}
+
+// anchorsAt returns the ground nodes at the site of one replica, and the others.
+func (s scene) anchorsAt(replica int) (there, elsewhere []*node) {
+	site := s.topology.Site(ground.Shard(0).Node(replica))
+	for _, n := range append(s.nodesOfCore(ground), s.nodesOfCore(otherGround)...) {
+		if s.topology.Site(n.id) == site {
+			there = append(there, n)
+		} else {
+			elsewhere = append(elsewhere, n)
+		}
+	}
+	return there, elsewhere
+}
+
+// speakers start three phones that only send, so that no downlink shows a gateway the state of its links.
+func (s scene) speakers(under session.CoreID) (phones []*subscriber, call *talk) {
+	phones, call = []*subscriber{s.attached(under), s.attached(under), s.attached(under)}, &talk{}
+	for _, a := range phones {
+		s.stream(call, a, nil, voiceFlow)
+	}
+	s.run(s.between(second, 2*second))
+	return phones, call
+}
+
+// requireEpochsInOrder judges the far end, which sees what all the gateway nodes send out.
+func (s scene) requireEpochsInOrder() {
+	fences := map[origin]session.Epoch{}
+	for _, g := range s.gateways {
+		g.counter.fences = fences
+	}
+}
+
+func TestGatewayThatWasAwayDeliversNothingOldAndNothingTwice(t *testing.T) {
+	for name, strike := range map[string]func(s scene, d time.Duration){
+		"stalled": func(s scene, d time.Duration) { s.hold(s.gatewayTo(s.gateways[0], s.nodes), d) },
+		"cut": func(s scene, d time.Duration) {
+			s.after(d, s.afflict(s.gatewayTo(s.gateways[0], s.nodes), trouble{cuts: 1}))
+		},
+		"stalled from one site": func(s scene, d time.Duration) {
+			there, _ := s.anchorsAt(0)
+			s.hold(s.gatewayTo(s.gateways[0], there), d)
+		},
+	} {
+		for _, away := range []time.Duration{60 * ms, 120 * ms, 300 * ms, 900 * ms} {
+			stage(t, fmt.Sprint(name, "/", away), 3, withSpareGateway(), func(s scene) {
+				s.requireEpochsInOrder()
+				phones, call := s.speakers(planeA)
+				s.stageGrant(phones[0], planeB)
+				s.onChange = func(*life) {
+					s.onChange = nil
+					strike(s, away)
+				}
+				s.handOver(planeB, phones[0])
+				s.run(second)
+				s.hush(call)
+				for _, a := range phones {
+					s.requireNoSilence(a, nil, 200*ms)
+				}
+				s.requireExactBills()
+			})
+		}
+	}
+}
+
+func TestSiteThatIsCutOffWithItsGatewaySendsNothingOut(t *testing.T) {
+	for i := range 2 {
+		stage(t, fmt.Sprint("gateway ", i), 3, withSpareGateway(), func(s scene) {
+			phones, call := s.speakers(ground)
+			there, elsewhere := s.anchorsAt(i)
+			links := append(s.gatewayTo(s.gateways[i], elsewhere), s.gatewayTo(s.gateways[1-i], there)...)
+			s.after(5*second, s.afflict(append(links, s.linksBetween(there, elsewhere)...), trouble{cuts: 1}))
+			s.run(8 * second)
+			s.hush(call)
+			for _, a := range phones {
+				s.require(a.lastUplink > s.now-2*second, "the call is not restored")
+			}
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestNoFrameIsLostWithASiteWhileTheSendingGatewayLives(t *testing.T) {
+	for replica := range 3 {
+		stage(t, fmt.Sprint("the site of replica ", replica), 3, withSpareGateway(), func(s scene) {
+			_, call := s.speakers(planeA)
+			there, _ := s.anchorsAt(replica)
+			s.gateways[1].kill()
+			for _, n := range there {
+				n.kill(diskPowerCut)
+			}
+			s.run(3 * second)
+			s.hush(call)
+			s.requireEachPacketOnce()
+		})
+	}
+}
+
+func TestStandInCarriesPacketsThatAreFewAndFarBetween(t *testing.T) {
+	stage(t, "one replica has them all", 3, withSpareGateway(), func(s scene) {
+		a, pings := s.attached(planeA), &talk{}
+		s.gateways[0].kill()
+		s.run(2 * second)
+		s.stream(pings, a, nil, flow{bytes: 100, every: 2 * second})
+		s.run(7 * second)
+		s.hush(pings)
+		s.requireEachPacketOnce()
+	})
+}
