@@ -19,6 +19,8 @@ const (
 	logEvery = 500 * time.Millisecond
 	// lately is how long after its last record a phone counts as using this replica.
 	lately = 400 * time.Millisecond
+	// lastReportWithin is how long a surrendered bearer outlives its session, for the counts that the phone answers with.
+	lastReportWithin = 2 * time.Second
 )
 
 // bearer is a session under one epoch, on this replica. A replica makes it at
@@ -38,6 +40,7 @@ type bearer struct {
 	echoed   session.Version
 	replicas session.Replicas // that the phone uses
 	doubted  bool             // see doubt.go
+	dropped  bool             // the log has forgotten it: see Drop
 	unlogged bool             // the log lacks the ticket, or has another address for the phone
 
 	// Held is as the log has it, except that Phase, Ticket and Radio may be ahead.
@@ -105,7 +108,7 @@ func (p *Path) inUse(b *bearer) bool {
 // Hold brings a bearer into line with the replicated state.
 func (p *Path) Hold(h session.Held) {
 	b := p.bearers.Get(h.ID)
-	if b == nil || b.Epoch != h.Epoch {
+	if b == nil || b.Epoch != h.Epoch || b.dropped {
 		p.open(&h)
 		return
 	}
@@ -144,7 +147,7 @@ func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) {
 }
 
 func (p *Path) open(h *session.Held) {
-	p.Drop(h.ID)
+	p.forget(p.bearers.Get(h.ID))
 	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: !p.caughtUp}
 	p.bearers.Put(b.ID, b)
 	other := p.byAddress.Get(b.Address)
@@ -171,14 +174,24 @@ func (p *Path) keepLinks(b *bearer, users int) {
 	p.links.Keep(b.Grant.Target, users)
 }
 
-// Drop forgets a session.
+// Drop forgets a session. A phone that has been told of a surrender may never meet another core, so its last report is waited for.
 func (p *Path) Drop(id session.ID) {
 	b := p.bearers.Get(id)
-	if b == nil {
+	if b == nil || b.Phase != session.Surrendered || b.traffic == nil {
+		p.forget(b)
 		return
 	}
 	p.save(b)
-	p.bearers.Delete(id)
+	b.dropped = true
+	p.drops = append(p.drops, timer{b: b, at: p.now().Add(lastReportWithin)})
+}
+
+func (p *Path) forget(b *bearer) {
+	if b == nil || p.bearers.Get(b.ID) != b {
+		return
+	}
+	p.save(b)
+	p.bearers.Delete(b.ID)
 	if p.byAddress.Get(b.Address) == b {
 		p.byAddress.Delete(b.Address)
 	}

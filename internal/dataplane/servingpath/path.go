@@ -58,10 +58,10 @@ type Path struct {
 	bearers   table.Table[session.ID, *bearer]
 	byAddress table.Table[session.Address, *bearer]
 
-	admission         admission
-	ciphers           ciphers
-	notices, readings queue
-	expected          expected
+	admission                admission
+	ciphers                  ciphers
+	notices, readings, drops queue
+	expected                 expected
 }
 
 // New returns a Path that holds nothing and may not forward yet.
@@ -101,6 +101,7 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 // Flush runs the timers, sends the radio's bundles, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
 	next := min(p.notices.run(p.now(), p.notify), p.readings.run(p.now(), p.readingDue))
+	next = min(next, p.drops.run(p.now(), func(t timer) { p.forget(t.b) }))
 	p.writer.Flush()
 	return next
 }

@@ -258,6 +258,21 @@ func TestDeletedSubscriberIsBilledToTheLastByte(t *testing.T) {
 	}
 }
 
+func TestDeletedSubscriberWhoseLastReportIsSlowIsBilledToTheLastByte(t *testing.T) {
+	for _, core := range []session.CoreID{ground, planeA} {
+		stage(t, fmt.Sprint("under core ", core), 4, usual(), func(s scene) {
+			a := s.attached(core)
+			s.afflict([]*link{&a.handset.up}, trouble{delay: 40 * ms})
+			s.afflict([]*link{&a.handset.down}, trouble{delay: 300 * ms})
+			download := s.converse(a, nil, dataFlow)
+			s.run(s.between(second, 2*second))
+			s.edit(a, admin.Change{Action: admin.Delete})
+			s.hush(download)
+			s.requireExactBills()
+		})
+	}
+}
+
 // The second leg's replica sees no data, so its voucher leaves the target with only the phone's own count.
 func TestPhoneThatHearsLateOfANewBalanceDoesNotOverspendIt(t *testing.T) {
 	for _, late := range []time.Duration{0, 30 * ms} {
