@@ -189,7 +189,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 	case *serving.Activate, *serving.Submit, *serving.Readings:
 		l.add(m, false)
 	case *peer.Delivered:
-		l.add(&home.Delivered{Gateway: from, Delivered: *m}, false)
+		l.add(&home.Delivered{Gateway: from, Delivered: *m}, true) // the gateway holds its next batch until this one is logged
 	case *call:
 		s.called(from, m)
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	batchEvery = 500 * time.Millisecond
-	// A home may take 250 ms to log a batch. Repeats slow down, by up to maxDoublings.
+	// Repeats slow down, by up to maxDoublings.
 	repeatAfter  = 600 * time.Millisecond
 	maxDoublings = 2
 )
@@ -72,6 +72,14 @@ func (c *counts) add(a session.Account, e session.Epoch, bytes uint64) {
 	}
 	u := &h.waiting[place-h.batched]
 	u.Epoch, u.Bytes = max(u.Epoch, e), u.Bytes+bytes
+}
+
+// hurry has a home's next batch cut as soon as the last is logged.
+func (c *counts) hurry(home session.ShardID) {
+	h := c.byShard[home]
+	if h != nil {
+		h.batchAt = 0
+	}
 }
 
 // receive takes a message from a node.

@@ -150,8 +150,10 @@ func (g *Gateway) sendOut(now mono.Time, f *frame.Frame) {
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
-	return min(g.watchOthers(), g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.watchOthers(), g.phones.flushPrepaid(now), g.phones.flush(now), g.counts.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }
 
 // Saved reports whether the homes have logged every byte that has been delivered.
-func (g *Gateway) Saved() bool { return len(g.phones.uncounted) == 0 && g.counts.saved() }
+func (g *Gateway) Saved() bool {
+	return len(g.phones.uncounted)+len(g.phones.prepaid) == 0 && g.counts.saved()
+}

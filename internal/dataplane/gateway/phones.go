@@ -15,6 +15,8 @@ import (
 const (
 	// countEvery is how often bytes are handed on for the homes. It is what a gateway that dies leaves unbilled.
 	countEvery = 400 * time.Millisecond
+	// countPrepaidEvery is shorter, since a prepaid subscriber is given back what goes unbilled, and spends it again.
+	countPrepaidEvery = 40 * time.Millisecond
 	// A phone is forgotten after forgetAfter without a packet: far longer than any copy can be held up.
 	forgetAfter = 5 * time.Minute
 	// forgetBatch is how many phones are looked over for that each time that bytes are handed on.
@@ -48,6 +50,8 @@ type phones struct {
 	looked    int // how far the round of forgetting has got
 	uncounted []*phone
 	countAt   mono.Time
+	prepaid   []*phone // likewise
+	prepaidAt mono.Time
 	closed    bool // no more uplink is taken
 }
 
@@ -88,7 +92,11 @@ func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
 		p.uplink.Window(f.Packet.Class).CloseUpTo(f.Packet.Number - 1)
 	}
 	p.uplink.Take(now, f.Origin.Epoch, &f.Packet)
-	if p.uncounted == 0 {
+	switch {
+	case p.uncounted > 0:
+	case f.Origin.Prepaid:
+		ps.prepaid = append(ps.prepaid, p)
+	default:
 		ps.uncounted = append(ps.uncounted, p)
 	}
 	p.uncounted += uint64(f.Packet.Size)
@@ -97,7 +105,7 @@ func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
 
 // Retire makes the gateway's counts final before it stops. It sends out no more packets, and the anchors turn to another, if there is one.
 func (g *Gateway) Retire() {
-	g.phones.closed, g.phones.countAt = true, 0
+	g.phones.closed, g.phones.countAt, g.phones.prepaidAt = true, 0, 0
 	g.mesh.SetReady(false)
 }
 
@@ -108,7 +116,23 @@ func (ps *phones) count(p *phone) {
 	}
 }
 
-// flush hands on the bytes that are due, forgets idle phones, and returns when to call it again.
+// flushPrepaid hands on the prepaid bytes if they are due, and returns when to call it again.
+func (ps *phones) flushPrepaid(now mono.Time) mono.Time {
+	if len(ps.prepaid) == 0 {
+		return mono.Never
+	}
+	if now < ps.prepaidAt {
+		return ps.prepaidAt
+	}
+	for _, p := range ps.prepaid {
+		ps.count(p)
+		ps.counts.hurry(session.ID(p.uplink.Origin).Home())
+	}
+	ps.prepaid, ps.prepaidAt = ps.prepaid[:0], now.Add(countPrepaidEvery)
+	return mono.Never
+}
+
+// flush hands on the other bytes that are due, forgets idle phones, and returns when to call it again.
 func (ps *phones) flush(now mono.Time) mono.Time {
 	if len(ps.all) == 0 {
 		return mono.Never

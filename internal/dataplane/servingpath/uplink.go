@@ -27,7 +27,7 @@ const (
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
 func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited, lateBy time.Duration) {
-	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion}, Replicas: p.replicasOf(b)}
+	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion, Prepaid: b.Profile.Prepaid}, Replicas: p.replicasOf(b)}
 	f.Age = lateBy
 	repeat := h.Kind == radio.KindRepeat
 	if repeat {

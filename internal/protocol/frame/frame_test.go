@@ -102,6 +102,7 @@ func examples() []Frame {
 		{Kind: Visit, Origin: phone, Packet: packet},
 		{Kind: Found, Origin: phone, Address: 6, Phase: session.Released},
 		{Kind: Vote},
+		{Kind: Outbound, Origin: Origin{ID: phone.ID, Credit: math.MaxUint32, Prepaid: true}, Packet: packet},
 	}
 }
 

@@ -13,6 +13,8 @@ type Origin struct {
 	ID     uint64
 	Epoch  session.Epoch
 	Credit session.Version
+	// Prepaid asks a gateway to hand in the count sooner.
+	Prepaid bool
 }
 
 // MaxGatewayOrigin keeps a gateway's origin within four bytes. Every session's ID is above it.
@@ -26,7 +28,7 @@ func (o *Origin) Account() session.Account {
 	return session.Account{Session: session.ID(o.ID), Credit: o.Credit}
 }
 
-// Append writes id(varint), and for a phone epoch(varint) credit(varint).
+// Append writes id(varint), and for a phone epoch(varint) credit(varint). The credit's lowest bit is Prepaid.
 func (o *Origin) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, o.ID)
 	if o.Phone() {
@@ -36,7 +38,11 @@ func (o *Origin) Append(b []byte) []byte {
 }
 
 func (o *Origin) appendCarriage(b []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(o.Epoch)), uint64(o.Credit))
+	credit := uint64(o.Credit) << 1
+	if o.Prepaid {
+		credit |= 1
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(o.Epoch)), credit)
 }
 
 // Parse reads what Append wrote, and returns what follows it, or nil if it is malformed.
@@ -51,8 +57,8 @@ func (o *Origin) Parse(b []byte) []byte {
 
 func (o *Origin) parseCarriage(b []byte) []byte {
 	epoch, b := varint(b, math.MaxUint32)
-	credit, b := varint(b, math.MaxUint32)
-	o.Epoch, o.Credit = session.Epoch(epoch), session.Version(credit)
+	credit, b := varint(b, math.MaxUint32<<1|1)
+	o.Epoch, o.Credit, o.Prepaid = session.Epoch(epoch), session.Version(credit>>1), credit&1 != 0
 	return b
 }
 

@@ -131,3 +131,19 @@ func TestStandInCarriesPacketsThatAreFewAndFarBetween(t *testing.T) {
 		s.requireEachPacketOnce()
 	})
 }
+
+func TestGatewayThatDiesLeavesLittlePrepaidUplinkUnbilled(t *testing.T) {
+	stage(t, "under a tenth of a second", 8, withSpareGateway(), func(s scene) {
+		a, call := s.attached(planeA), &talk{}
+		s.prepay(a, 1_000_000)
+		s.stream(call, a, nil, voiceFlow)
+		s.run(s.between(second, 2*second))
+		s.gateways[0].kill()
+		s.run(second)
+		s.hush(call)
+		s.gateways[0].start()
+		s.settle()
+		allowed := uint64(voiceFlow.bytes) * uint64(100*ms/voiceFlow.every)
+		s.require(a.up.taken-a.up.billed <= allowed, "%d bytes are billed of %d", a.up.billed, a.up.taken)
+	})
+}
