@@ -41,7 +41,7 @@ type takeover struct {
 	peers     []session.NodeID // that share a route with this one, in order of precedence
 	mandates  map[session.ShardID]*mandate
 	startedAt mono.Time
-	usedAt    mono.Time // when a packet for a shared route last came
+	usedAt    mono.Time // when this node, or an earlier one, last had a packet for a shared route
 	canvassAt mono.Time
 	readyAt   mono.Time // see announce
 }
@@ -84,9 +84,10 @@ func (g *Gateway) sendsOut(from session.NodeID, f *frame.Frame, lateBy time.Dura
 	}
 	place := slices.Index(nodes, first)
 	m := g.renew(anchor, nodes[:place], nodes[place+1:])
-	// A node that takes over sends out first copies at once, so one that is about to hand over stops sending out second ones.
+	// A node that takes over sends out first copies at once, so one that is about to hand over stops sending out any others.
 	handingOver := slices.ContainsFunc(nodes[:place], g.mesh.Unready)
-	return m.sendingSince != 0 && isNew(f, now.Sub(m.sendingSince)) && (f.Leg == 0 || !handingOver)
+	firstCopy := f.Leg == 0 && f.Age <= legsApart
+	return m.sendingSince != 0 && isNew(f, now.Sub(m.sendingSince)) && (firstCopy || !handingOver)
 }
 
 // isNew reports whether a packet cannot have gone out, from another node or life, before this one began so long ago.
@@ -120,8 +121,12 @@ func (g *Gateway) unopposed(anchor session.ShardID, later []session.NodeID) bool
 	return all(later, g.links.Usable) || g.majority(anchor, g.links.Usable)
 }
 
-// takeVote notes that an anchor replica would send its packets here.
+// takeVote notes that an anchor replica would send its packets here. From an earlier node it
+// means that that one is in use. This one then watches it too, so as not to begin only when the anchors give it up.
 func (g *Gateway) takeVote(from session.NodeID, lateBy time.Duration) {
+	if slices.Contains(g.peers[:max(slices.Index(g.peers, g.links.Self), 0)], from) {
+		g.usedAt = g.links.Now
+	}
 	if g.links.Topology.Is(from.Core(), federation.Ground) {
 		m := g.mandate(from.Shard())
 		g.countVotes(from.Shard(), m) // an election that has lapsed must not be revived

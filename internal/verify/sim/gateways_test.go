@@ -147,3 +147,15 @@ func TestGatewayThatDiesLeavesLittlePrepaidUplinkUnbilled(t *testing.T) {
 		s.require(a.up.taken-a.up.billed <= allowed, "%d bytes are billed of %d", a.up.billed, a.up.taken)
 	})
 }
+
+func TestDeathOfTheSendingGatewayIsBrief(t *testing.T) {
+	stage(t, "uplink alone", 10, withSpareGateway(), func(s scene) {
+		phones, call := s.speakers(planeA)
+		s.gateways[0].kill()
+		s.run(second)
+		s.hush(call)
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, 150*ms)
+		}
+	})
+}
