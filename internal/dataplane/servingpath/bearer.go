@@ -42,6 +42,8 @@ type bearer struct {
 	doubted  bool             // see doubt.go
 	dropped  bool             // the log has forgotten it: see Drop
 	unlogged bool             // the log lacks the ticket, or has another address for the phone
+	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
+	claimsDue uint8
 
 	// Held is as the log has it, except that Phase, Ticket and Radio may be ahead.
 	session.Held

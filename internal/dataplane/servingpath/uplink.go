@@ -23,6 +23,9 @@ const (
 	askEvery = 100 * time.Millisecond
 	// strandedFor is how long a call's first copies may have no usable anchor before the phone is sent to another replica.
 	strandedFor = 90 * time.Millisecond
+	// After a call has changed replicas, one frame in reclaimEvery repeats the claim, reclaims times.
+	reclaimEvery = 3
+	reclaims     = 3
 )
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
@@ -84,6 +87,12 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	}
 	to := p.links.Pick(b.anchor, b.Address, 0, far)
 	p.links.Send(to, f)
+	// The anchor replica that sends the downlink may get none of the uplink. The claim is then all that it knows
+	// of the phone's replicas, and that can be lost, or followed by the last frames from the old ones.
+	if !data && f.Leg == 0 && b.claimsDue > 0 && f.Packet.Number%reclaimEvery == 0 {
+		b.claimsDue--
+		p.claim(b, 0)
+	}
 	// The phone cannot see that its uplink ends here. A call, which may have its other leg, first gives the mesh time to find a way.
 	switch t := b.traffic; {
 	case f.Leg != 0:
