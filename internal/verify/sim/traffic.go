@@ -144,8 +144,8 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		return
 	}
 	w.log("%v is taken by %s, carried under epoch %d", p, c.name, carried)
-	// Gateways share no memory of packets, so they must agree which sends out. They cannot while every link is unsound.
-	if slices.ContainsFunc(p.takenBy, func(earlier *counter) bool { return earlier == c || by == nil && w.mesh == weather{} }) {
+	// Gateways share no memory of packets, so they must agree which sends out.
+	if slices.Contains(p.takenBy, c) || by == nil && len(p.takenBy) > 0 {
 		w.fail("each_once", "%v is taken twice", p)
 	}
 	p.takenBy = append(p.takenBy, c)
