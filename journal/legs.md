@@ -51,6 +51,21 @@ Tidewater's peak: a million phones and 100,000 calls, all moving at once, on mac
 A median of 15 ms could not be a tail of stalls: one machine gives 4.5. A moving call has its downlink copied to the target and its last 130 ms of uplink repeated, on both legs, and the tunnels
 queued under that. Calls had been hurried into the first tenth of the window so that they had the longest to try again. Three seconds leaves them seven, and nothing was shed.
 
+## When the second leg is shed
+
+The second row of the first table was a warning that went unread: the mesh sheds leg 1 on thin links, so that row is what users then got. The audit found calls silent for the whole of one fault.
+With leg 1 shed in the simulation (`oneleg_test.go`), 69 plays of the fault table were silent for over 300 ms, most for as long as the fault lasted.
+
+| what happened | the cure | plays that still failed |
+|---|---|---|
+| Legs were scored only when a packet was taken, and any replica's answer ended a probe. So silence replaced no leg, and nor did a lost uplink. | Each leg's replica is watched, and probed when quiet (`leg.Watch`). It is replaced if only the other answers. | 8 |
+| A serving replica at a cut-off site answered its probes, and had no anchor. | It sends a call on after 90 ms, as it already did with data. | 4 |
+| An anchor at a cut-off site took the gateway's downlink until its lease ended, 2.8 s later. | It tells the gateway that it is not ready. Waiting for the mesh to give up every peer took up to 1.2 s, as idle ones are seldom probed, so it goes by when each was last heard. | 0 |
+| Found by other seeds, in 3 of 360 plays. Where the legs cross, the anchor replica that sends the downlink gets no uplink. A last frame from the old replica undid the claim, for good. | The claim is repeated three times. | 0 |
+
+Not counting leg 1's answers as contact would have been shorter. But a lost uplink would still go unnoticed while leg 0 is heard serving others, and a dead leg 1 whenever it brings the only copy.
+The score still moves a leg that merely brings no copies, at times onto the dead replica. The watch moves it back, so one fault can be heard more than once.
+
 ## What was guessed wrong
 
 I expected the gap under a fault to be the no-fault gap. It is 15 ms more: the relay's extra length, which a call pays once when its short leg dies. Delaying the short leg to match would hide

@@ -145,3 +145,21 @@ func TestOnlyAnAnchorMaySendAnyDownlink(t *testing.T) {
 		t.Errorf("the phone got %v", packets)
 	}
 }
+
+func TestACallRepeatsItsNewChoiceOfReplicasAFewTimes(t *testing.T) {
+	r := newRig(2)
+	h := r.hold(0, session.Serving)
+	h.replicas = session.NewReplicas(2, 1)
+	h.signal(&radio.Activate{})
+	repeated := 0
+	for range 50 {
+		for _, s := range h.send(pathtest.FarEnd, frame.Voice) {
+			if s.Kind == frame.Claim && s.To == anchor.Node(1) && s.Replicas == h.replicas {
+				repeated++
+			}
+		}
+	}
+	if repeated != 3 {
+		t.Errorf("an anchor replica that gets no uplink is told %d more times", repeated)
+	}
+}
