@@ -66,6 +66,10 @@ With leg 1 shed in the simulation (`oneleg_test.go`), 69 plays of the fault tabl
 Not counting leg 1's answers as contact would have been shorter. But a lost uplink would still go unnoticed while leg 0 is heard serving others, and a dead leg 1 whenever it brings the only copy.
 The score still moves a leg that merely brings no copies, at times onto the dead replica. The watch moves it back, so one fault can be heard more than once.
 
+Real processes were less kind. 1,000 calls ran on a 60 Mbit/s feeder with no usable relay, through four faults in turn. Dropped calls fell from 215 to 23, and the longest silence from 3,348 ms to 359.
+Frames lost stayed at about 130,000. The likely cause: a failed replica's calls overfill the next one's share of the feeder, whose queue adds 100 ms.
+Sending half of them to leg 1's replica did not help (53 dropped, 321 ms), and was taken out.
+
 ## What was guessed wrong
 
 I expected the gap under a fault to be the no-fault gap. It is 15 ms more: the relay's extra length, which a call pays once when its short leg dies. Delaying the short leg to match would hide
