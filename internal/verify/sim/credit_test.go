@@ -326,27 +326,29 @@ func TestSIMInAnotherPhoneDoesNotSpendItsCreditAgain(t *testing.T) {
 func TestPhoneReportsAsSoonAsItHasACoreAgain(t *testing.T) {
 	l := usual()
 	l.lease = 5 * second
-	stage(t, "and both are then lost", 4, l, func(s scene) {
-		a, download := s.attached(planeA), &talk{}
-		s.stream(download, nil, a, dataFlow)
-		s.run(500 * ms)
-		download.over = true
-		s.run(100 * ms)
-		heal := a.handset.fade()
-		s.run(second)
-		s.setCover(a)
-		s.run(7 * second)
-		heal()
-		s.setCover(a, cover{planeB, never})
-		s.servedBy(a, planeB, 5*second)
-		s.run(100 * ms)
-		a.handset.switchOff()
-		for _, n := range s.nodesOfCore(planeB) {
-			s.interrupt(n, "killed", second)
-		}
-		s.run(2 * second)
-		s.requireExactBills()
-	})
+	for _, outage := range []time.Duration{8 * second, 12 * second} {
+		stage(t, fmt.Sprintf("after %v, and both are then lost", outage), 4, l, func(s scene) {
+			a, download := s.attached(planeA), &talk{}
+			s.stream(download, nil, a, dataFlow)
+			s.run(500 * ms)
+			download.over = true
+			s.run(100 * ms)
+			heal := a.handset.fade()
+			s.run(second)
+			s.setCover(a)
+			s.run(outage - second)
+			heal()
+			s.setCover(a, cover{planeB, never})
+			s.servedBy(a, planeB, 5*second)
+			s.run(100 * ms)
+			a.handset.switchOff()
+			for _, n := range s.nodesOfCore(planeB) {
+				s.interrupt(n, "killed", second)
+			}
+			s.run(2 * second)
+			s.requireExactBills()
+		})
+	}
 }
 
 func TestIdlePhoneWhoseCountsAreNotSavedLooksForAnotherCore(t *testing.T) {
