@@ -38,3 +38,9 @@ federation then sends 75,553 datagrams where a calm one sends 90,043. The price 
 The next suspect was the pacing of a spread core's log. Replicas at different sites had lost the 256 KiB least window, so waits for a processor could shrink it to 24 KiB. They have it again, and a
 node's own wait no longer counts in its round trips. 400,000 phones then attached in 8.7, 9.2 and 14.8 s, against 7.1 to 9.0. That is not proof: the million was not run again, and a
 comparison on a loaded machine showed no gain. The other suspect is the limit of 8,000 SUCIs a second at each node, which the largest home comes close to.
+
+## The whole of Tidewater, on Zen 5
+
+At 69a77a9, with the machine otherwise idle, a million phones attached in 20 s. Then the phones ran up to 10 s late, nodes shed 29 million packets, and all 30,000 calls dropped.
+Nodes took 919 s of processor time and the phones 315 s. Shedding the second leg did not save it, probably because a phone still seals and sends both copies, and a node still reads them.
+Having a phone stop sending the second copy when it is shed has not been tried. 8f60866 was not run beside it.
