@@ -10,19 +10,6 @@ import (
 )
 
 const (
-	// Phones spread their moves over this share of what the window has beyond a
-	// reserve. Calls take the start of that, so they have the longest to try again.
-	// A call's move briefly doubles its frames, so they too must not all move at once.
-	windowReserve = time.Second
-	windowShare   = 0.85
-	callsShare    = 0.35
-	callsAtMost   = 3 * time.Second
-	heardRetry    = 250 * time.Millisecond
-	// heardTries is how often one target is asked for before another is.
-	heardTries = 6
-	// A phone still held this close to the end of its cover asks for a surrender.
-	lastMoment = time.Second
-
 	// A phone leaves within lullLeft of a frame, so that it has arrived before the next is due. It waits for one until
 	// lullPatience after the last, which allows for a frame that only the slower leg brings.
 	lullLeft     = 8 * time.Millisecond
@@ -84,96 +71,6 @@ func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
 		p.retryAt = now
 		b.wake(p, now)
 	}
-}
-
-// target returns the nth of the cores that are better than the phone's own, round and round, or zero.
-func (p *phone) target(n int) session.CoreID {
-	own := p.beacons[p.beacon(p.node.Core())]
-	better := make([]session.CoreID, 0, 4)
-	for _, beacon := range p.beacons {
-		if beacon.Core != own.Core && (beacon.Until > own.Until || p.unwelcome) {
-			better = append(better, beacon.Core)
-		}
-	}
-	if len(better) == 0 {
-		return 0
-	}
-	return better[n%len(better)]
-}
-
-// plan picks the moment of the next move. Phones pace the storm themselves, as
-// in a time-triggered conditional handover, so the core keeps no schedule.
-func (b *Beam) plan(p *phone) {
-	if p.target(0) == 0 {
-		p.askAt, p.giveUpAt = 0, 0
-		return
-	}
-	at, until := b.now, p.beacons[p.beacon(p.node.Core())].Until
-	if p.giveUpAt = 0; until != mono.Never {
-		window := until.Sub(b.now)
-		p.giveUpAt = until.Add(-min(lastMoment, window/4))
-		if !p.unwelcome && window > windowReserve {
-			span := float64(window - windowReserve)
-			from, to := min(callsShare*span, float64(callsAtMost)), windowShare*span
-			if p.inCall(b.now) {
-				from, to = 0, from
-			}
-			at = at.Add(time.Duration(from + b.random.Float64()*(to-from)))
-		}
-	}
-	if p.askAt == 0 || at < p.askAt {
-		p.askAt = at
-	}
-	b.wake(p, p.askAt)
-}
-
-func (b *Beam) stepTransfer(p *phone) {
-	if p.askAt == 0 || p.ticket != nil {
-		return
-	}
-	if b.now >= p.askAt {
-		b.askToMove(p)
-	}
-	b.wake(p, p.askAt)
-}
-
-// askToMove asks for a handover, or in the last moment for a surrender, once a target's radio has answered.
-func (b *Beam) askToMove(p *phone) {
-	target := p.target(int(p.asks / heardTries))
-	if !b.proved(p, target) {
-		if p.pings > 0 && p.pings%pingTries == 0 {
-			p.asks += heardTries
-			target = p.target(int(p.asks / heardTries))
-		}
-		p.askAt = b.tryRadio(p, target)
-		return
-	}
-	both := p.asks > 0 || p.inCall(b.now)
-	p.asks++
-	p.askAt = b.now.Add(heardRetry)
-	if p.giveUpAt != 0 && b.now >= p.giveUpAt {
-		b.signalLegs(p, both, &radio.Leave{})
-	} else {
-		b.signalLegs(p, both, &radio.Heard{Target: target})
-		if p.giveUpAt != 0 {
-			p.askAt = min(p.askAt, p.giveUpAt)
-		}
-	}
-	b.expect(p, heardRetry*3/4)
-	b.wake(p, p.probeAt)
-}
-
-// followPartner brings the phone's next request forward, so that both ends of an on-board call
-// move together. It takes its partner's word for the target's radio, which spares the call a second trial.
-func (b *Beam) followPartner(p *phone, proved session.CoreID) {
-	if p.askAt == 0 || p.pings > 0 || p.asks > 0 && p.askAt.Sub(b.now) > heardRetry/2 {
-		return
-	}
-	if proved != 0 {
-		p.tried, p.provedAt = proved, b.now
-	}
-	p.askAt = b.now
-	b.step(p)
 }
 
 // leave notes that the phone has stopped using its core.
