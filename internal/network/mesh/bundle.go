@@ -104,7 +104,7 @@ func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	flags, bare := r.slot<<routeShift, b.size == 0
 	switch {
-	case r.pingDue:
+	case r.pingDue && (bare || !r.needsBareProbe()):
 		flags |= flagAnswer | flagPing
 	case b.frames > 0 || b.segments:
 		flags |= flagAnswer
@@ -152,7 +152,7 @@ func (p *peer) addReport(now mono.Time, r *route, b *bundle) {
 func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 	t, wanted := &p.table, now < p.wantedUntil
 	patience := m.patience(now)
-	probeAt := func(r *route) mono.Time { return max(t.probeAt(r, wanted), r.askedAt.Add(patience)) }
+	probeAt := func(r *route) mono.Time { return max(t.probeAt(r, wanted), r.testedAt().Add(patience)) }
 	if p.current != nil {
 		for i := range t.routes {
 			r := &t.routes[i]

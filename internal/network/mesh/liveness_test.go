@@ -73,6 +73,26 @@ func TestARestartedPeerIsSoonUsable(t *testing.T) {
 	})
 }
 
+// The sender's frames leave no pause for a probe, and the peer has no sibling to be reached through.
+func TestAPeerThatRestartsUnderOneWayTrafficHearsItAgain(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{ms, 20 * ms} {
+		n := newNetwork(t, 1, 1, 0)
+		a, b := n.node(n.grounds[0], 0), n.nodes[n.gateway]
+		n.node(n.grounds[0], 1).kill()
+		n.node(n.grounds[0], 2).kill()
+		heard := 0
+		b.onFrame = func(session.NodeID, []byte) { heard++ }
+		n.every(every, func() { a.frame(b.id, make([]byte, MaxFrame)) })
+		n.run(time.Second)
+		b.kill()
+		n.run(5 * time.Second)
+		b.start(true)
+		heard = 0
+		n.until(maxLostProbe+50*ms, "a frame", func() bool { return heard > 0 })
+	}
+}
+
 func TestAOneWayCutCountsOnBothSides(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, 1, 1)

@@ -59,6 +59,7 @@ type route struct {
 	number      uint16 // of the last datagram sent
 	reportedAt  mono.Time
 	askedAt     mono.Time        // when the last datagram that expects a report left
+	pingedAt    mono.Time        // when the last probe left
 	echoed      mono.Time        // when the latest datagram that was reported left
 	framesAt    mono.Time        // when the last frame left
 	fullAt      mono.Time        // when it was last seen to be full
@@ -76,7 +77,10 @@ type route struct {
 
 // asked notes a datagram that expects a report.
 func (r *route) asked(now mono.Time, ping bool) {
-	r.askedAt, r.pingDue = now, false
+	r.askedAt = now
+	if ping {
+		r.pingedAt, r.pingDue = now, false
+	}
 	if r.marks.len == maxMarks && r.state == silent {
 		r.marks.pop()
 	}
@@ -170,6 +174,18 @@ func (r *route) fallSilent(now mono.Time) {
 	}
 }
 
+// needsBareProbe reports whether traffic is no probe of the route. The peer may have restarted,
+// and then acts only on a probe that is traced, which one with frames in it is not.
+func (r *route) needsBareProbe() bool { return r.state == silent }
+
+// testedAt returns when the last datagram left that tests the route.
+func (r *route) testedAt() mono.Time {
+	if r.needsBareProbe() {
+		return r.pingedAt
+	}
+	return r.askedAt
+}
+
 // probeAt returns when the route should be pinged, if nothing else is sent by it first.
 // One that is not in doubt is pinged after that much quiet, or never if that is zero.
 func (r *route) probeAt(quiet time.Duration) mono.Time {
@@ -177,7 +193,7 @@ func (r *route) probeAt(quiet time.Duration) mono.Time {
 	case r.pingDue:
 		return 0
 	case r.state == silent && quiet > 0:
-		return r.askedAt.Add(min(max(r.askedAt.Sub(r.lostAt)/8, minLostProbe), maxLostProbe))
+		return r.pingedAt.Add(min(max(r.pingedAt.Sub(r.lostAt)/8, minLostProbe), maxLostProbe))
 	case r.state == silent || r.marks.len >= marksToLose:
 		return mono.Never
 	case r.state == untried:
