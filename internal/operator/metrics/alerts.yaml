@@ -1,4 +1,5 @@
 # Prometheus alert rules for Baton. They expect a scrape job named "baton".
+# A range covers at least a scrape and an evaluation at Prometheus's default intervals of a minute, so no rise falls between two.
 groups:
   - name: baton-nodes
     rules:
@@ -77,12 +78,12 @@ groups:
         annotations:
           summary: "{{ $value }} calls through {{ $labels.gateway }} are silent now."
       - alert: BatonCallsDropping
-        expr: max by (gateway) (increase(baton_gateway_call_drops_total[1m])) > 0
+        expr: max by (gateway) (increase(baton_gateway_call_drops_total[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Calls through {{ $labels.gateway }} fell silent for over 300 ms in the last minute."
+          summary: "Calls through {{ $labels.gateway }} fell silent for over 300 ms in the last five minutes."
       - alert: BatonVoiceFramesLost
-        expr: max by (gateway) (1 - rate(baton_gateway_frames_heard_total[1m]) / rate(baton_gateway_frames_sent_total[1m])) > 0.01
+        expr: max by (gateway) (1 - rate(baton_gateway_frames_heard_total[3m]) / rate(baton_gateway_frames_sent_total[3m])) > 0.01
         labels: {severity: warning}
         annotations:
           summary: "Over 1% of phones' voice frames do not reach {{ $labels.gateway }}. Check the radio links and the feeders."

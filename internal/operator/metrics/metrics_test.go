@@ -142,7 +142,7 @@ func TestPromtoolAcceptsTheMetricsAndTheAlertsFire(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed; Debian has it in the package prometheus")
 	}
-	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", "alerts.yaml"}, {"test", "rules", "testdata/alerts_test.yaml", "testdata/calls_test.yaml"}} {
+	for _, args := range [][]string{{"check", "metrics"}, {"check", "rules", "alerts.yaml"}, {"test", "rules", "testdata/alerts_test.yaml", "testdata/calls_test.yaml", "testdata/intervals_test.yaml"}} {
 		promtool := exec.Command("promtool", args...)
 		promtool.Stdin = strings.NewReader(scrape(t))
 		if out, err := promtool.CombinedOutput(); err != nil {

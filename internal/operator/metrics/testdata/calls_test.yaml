@@ -25,7 +25,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="BatonCallsDropping", gateway="ill"}', value: 1}
           - {labels: '{alertname="BatonVoiceFramesLost", gateway="ill"}', value: 1}
-      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
 
   - name: a plane sees no station for hours
     interval: 1m
