@@ -42,7 +42,7 @@ func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.T
 // or all that are not revoked if there are no names. Gateways are not nodes in this sense.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
-		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id)
+		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id) && !m.runs(id)
 	})
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")
@@ -73,6 +73,12 @@ func Named(t *federation.Topology, nodes []session.NodeID, names []string) ([]se
 // Has reports whether a node's address is one of this machine's.
 func (m *Machine) Has(id session.NodeID) bool {
 	return tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Bound().Addr(), 0)) == nil
+}
+
+// runs reports whether a node has a process here, which it can have after the machine has lost its address.
+func (m *Machine) runs(id session.NodeID) bool {
+	pid, err := m.process(id).pid()
+	return pid != 0 || err != nil
 }
 
 func tryUDP(address netip.AddrPort) error {

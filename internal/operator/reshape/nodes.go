@@ -86,7 +86,7 @@ func checkGateways(t *federation.Topology, leader *admin.NodeStatus) error {
 }
 
 // start starts this machine's share of the nodes. It first stops any process of theirs that is
-// behind and that its shard does not hear, such as one that is still at the address which it had.
+// behind and still at an address that it had: one that its shard does not hear, or whose API is not where the file says.
 func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, founded []session.CoreID) error {
 	nodes = slices.DeleteFunc(nodes, func(id session.NodeID) bool { return !r.starts(id) })
 	if len(nodes) == 0 {
@@ -103,7 +103,7 @@ func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, fo
 		switch {
 		case slices.Contains(founded, id.Core()):
 			fresh = append(fresh, id)
-		case leader != nil && slices.Contains(behind, id) && !leader.Hears(id):
+		case leader != nil && slices.Contains(behind, id) && (!leader.Hears(id) || r.apiHasMoved(ctx, leader, id, stale)):
 			old, stale = append(old, id), append(stale, id)
 		default:
 			old = append(old, id)
@@ -120,4 +120,13 @@ func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, fo
 		})
 	}
 	return group.Wait()
+}
+
+// apiHasMoved reports whether nothing listens at a node's API, and its shard can spare it beside those that are to be stopped.
+func (r *Reshaper) apiHasMoved(ctx context.Context, leader *admin.NodeStatus, id session.NodeID, stopping []session.NodeID) bool {
+	if slices.ContainsFunc(stopping, func(other session.NodeID) bool { return other.Shard() == id.Shard() }) {
+		return false
+	}
+	_, err := r.Client.NodeStatus(ctx, id)
+	return err != nil && CanSpare(r.topology(), leader, id) == nil
 }
