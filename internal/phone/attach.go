@@ -16,7 +16,31 @@ const (
 	deniedRetry = 2 * time.Second
 	// attachTries is how often one core is asked before another is.
 	attachTries = 4
+	// A phone whose sessions keep ending within ousterPatience waits before it attaches again, longer each
+	// time: another device may have its SIM. It does not wait the first freeOusters times.
+	ousterPatience = 4 * time.Minute
+	freeOusters    = 2
+	ousterWait     = time.Second
+	mostDoublings  = 6
 )
+
+// ousters counts the sessions that the network has ended in quick succession.
+type ousters struct {
+	oustedAt mono.Time
+	ousted   uint8
+}
+
+// wait notes one more, and returns how long to stay away.
+func (o *ousters) wait(now mono.Time) time.Duration {
+	if now.Sub(o.oustedAt) > ousterPatience {
+		o.ousted = 0
+	}
+	o.oustedAt, o.ousted = now, min(o.ousted, freeOusters+mostDoublings)+1
+	if o.ousted <= freeOusters {
+		return 0
+	}
+	return ousterWait << (o.ousted - freeOusters - 1)
+}
 
 type attaching struct {
 	request  radio.Attach
@@ -28,7 +52,7 @@ func (b *Beam) Attach(now mono.Time, i Index) {
 	if p := b.at(now, i); p.state != off {
 		p.abandoned, p.withdrawBy = p.mayHaveSession(), 0
 		b.end(p, session.CauseNone)
-		b.identify(p)
+		b.identify(p, 0)
 	}
 }
 
@@ -36,7 +60,7 @@ func (b *Beam) Attach(now mono.Time, i Index) {
 func (b *Beam) startAfresh(p *phone) {
 	b.end(p, session.CauseSessionGone)
 	if p.abandoned = false; p.withdrawBy == 0 {
-		b.identify(p)
+		b.identify(p, p.ousters.wait(b.now))
 	}
 }
 
@@ -53,7 +77,8 @@ func (b *Beam) dropAddress(p *phone, cause session.Cause) {
 	}
 }
 
-func (b *Beam) identify(p *phone) {
+// identify begins an attach, after a wait.
+func (b *Beam) identify(p *phone, wait time.Duration) {
 	var ephemeral [32]byte
 	_, _ = b.entropy.Read(ephemeral[:]) // ChaCha8 never fails
 	t := b.cfg.Topology
@@ -61,7 +86,8 @@ func (b *Beam) identify(p *phone) {
 		b.tune(p, p.beacons[0].Core)
 	}
 	b.request(p, radio.Attach{Home: p.sim.Home, SUCI: aka.Conceal(p.sim.IMSI, len(t.MNC), t.HomeKey, ephemeral)})
-	b.enter(p, identifying)
+	p.tries, p.retryAt = 0, b.now.Add(wait)
+	b.step(p)
 }
 
 // request readies a new transaction.

@@ -58,6 +58,7 @@ type phone struct {
 	cell    session.Cell
 	beacons []Beacon
 	sim     SIM
+	ousters ousters
 
 	abandoned  bool      // its attach follows a session that it dropped without a word
 	withdrawBy mono.Time // zero unless it is withdrawing: see detach.go

@@ -55,6 +55,15 @@ type street struct {
 
 // street attaches nobody yet. Its phones are subscribers 0 to n-1.
 func (s *site) street(n int) *street {
+	subscribers := make([]int, n)
+	for i := range subscribers {
+		subscribers[i] = i
+	}
+	return s.streetOf(subscribers)
+}
+
+// streetOf has a phone for each of the subscribers.
+func (s *site) streetOf(subscribers []int) *street {
 	t := s.topology()
 	id, err := t.NodeNamed("gateway.0.0")
 	must(s.t, err)
@@ -62,12 +71,12 @@ func (s *site) street(n int) *street {
 	must(s.t, err)
 	socket, err := udp.Listen(t.Node(id).Address)
 	must(s.t, err)
-	st := &street{site: s, handsets: make([]handset, n), topology: t}
+	st := &street{site: s, handsets: make([]handset, len(subscribers)), topology: t}
 	st.watcher.Path = filepath.Join(s.dir, federation.FileName)
 	st.beam = phone.NewBeam(phone.Config{Topology: t, Rand: rand.Reader}, socket, st)
 	st.gateway, err = gateway.New(mesh.Config{Topology: t, Credentials: credentials, Rand: rand.Reader}, socket, st.atFarEnd)
 	must(s.t, err)
-	for i := range n {
+	for _, i := range subscribers {
 		sim, err := model.NamedSIM{IMSI: imsiOf(t, i), SIM: model.SIM{K: simK, OPc: simOPc}}.Parse(t)
 		must(s.t, err)
 		st.beam.Add(phone.SIM{IMSI: sim.IMSI, K: sim.K, OPc: sim.OPc}, 0)

@@ -194,11 +194,13 @@ type challenges struct {
 	unlogged  map[attempt]*challenge // a later one does not displace it: its phone may be the one that is still there
 	bySession map[session.ID]*challenge
 	expiring  []*challenge // oldest first
+	contests  contests
 }
 
 func newChallenges() challenges {
 	return challenges{
 		unlogged: map[attempt]*challenge{}, toPhone: map[Row]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{},
+		contests: contests{byRow: map[Row]contest{}},
 	}
 }
 
@@ -297,6 +299,9 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, at
 		return session.CauseBarred
 	case sub.keyDigest() != c.keys:
 		return session.CauseAuthentication
+	}
+	if c.unanswered > 0 && l.state.sessions.Get(sub.latest) != nil {
+		l.challenges.contests.note(c.at, c.row)
 	}
 	c.unanswered = 0
 	a := &Authenticated{Keys: c.keys, Claim: Claim{

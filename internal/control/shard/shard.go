@@ -238,6 +238,11 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 	if s.lead != nil && s.lead.unreadable != "" {
 		warn("stream_unreadable", "%s", s.lead.unreadable)
 	}
+	if s.lead != nil && s.ground {
+		if imsis := s.lead.home.Contested(s.now); len(imsis) > 0 {
+			warn("sim_contested", "%d SIMs keep replacing their own sessions, %v among them: two devices may have one SIM; give it new keys", len(imsis), imsis[0])
+		}
+	}
 	for _, l := range st.Leases {
 		if home := s.cfg.Topology.ShardName(l.Home); l.Left == 0 {
 			warn("lease_ended", "no lease from %s: its subscribers are not served here", home)
