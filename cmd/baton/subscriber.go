@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -47,7 +48,7 @@ func changeCommand(use, short string, action admin.Action, args cobra.Positional
 	return func(dir *string) *cobra.Command {
 		return &cobra.Command{Use: use, Short: short, Args: args,
 			RunE: withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, rest []string) error {
-				return change(cmd, c, imsi, action, append(rest, "")[0], "")
+				return change(cmd, c, imsi, action, append(rest, "")[0], model.Edit{})
 			})}
 	}
 }
@@ -55,19 +56,20 @@ func changeCommand(use, short string, action admin.Action, args cobra.Positional
 func topUpCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "top-up IMSI BYTES", Short: "Add to a prepaid balance, once for each key", Args: cobra.ExactArgs(2)}
 	key := cmd.Flags().String("key", "", "names this top-up, as a payment's reference does; a repeat adds nothing (default: a new one)")
+	paidAt := cmd.Flags().Time("paid-at", time.Time{}, []string{time.RFC3339}, "when the payment was made, as 2027-01-05T14:03:00Z; needed only after restoring a backup of format 1")
 	cmd.RunE = withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, rest []string) error {
 		if *key == "" {
-			*key = rand.Text()
+			*key, *paidAt = rand.Text(), cmp.Or(*paidAt, time.Now())
 			cmd.PrintErrf("To repeat this top-up safely, add --key %s\n", *key)
 		}
-		return change(cmd, c, imsi, admin.TopUp, rest[0], *key)
+		return change(cmd, c, imsi, admin.TopUp, rest[0], model.Edit{Key: *key, PaidAt: *paidAt})
 	})
 	return cmd
 }
 
 // change makes one change, whose value is the command's second argument, and shows the subscriber afterwards.
-func change(cmd *cobra.Command, c *client.Client, imsi session.IMSI, action admin.Action, value, key string) error {
-	edit := model.Edit{IMSI: imsi.String(), Action: model.ActionName(action), Key: key}
+func change(cmd *cobra.Command, c *client.Client, imsi session.IMSI, action admin.Action, value string, edit model.Edit) error {
+	edit.IMSI, edit.Action = imsi.String(), model.ActionName(action)
 	switch action {
 	case admin.SetPlan:
 		edit.Plan = value

@@ -22,7 +22,7 @@ func TestATopUpCountsOnceAcrossABackup(t *testing.T) {
 
 	restored := New(self, f.grounds, f.key, f.streams)
 	restored.Provision(&saved, 0)
-	got := fmt.Sprint(topUp(restored, "first"), topUp(restored, "second"), topUp(restored, "since"), restored.Get([]session.IMSI{imsi})[0].BalanceBytes)
+	got := fmt.Sprint(topUp(restored, "first"), topUp(restored, "second"), topUp(restored, "since"), restored.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].BalanceBytes)
 	f.require(got == fmt.Sprint(admin.Unchanged, admin.Unchanged, admin.Updated, 15), "the outcomes and the balance are %s", got)
 }
 

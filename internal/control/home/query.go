@@ -36,13 +36,26 @@ func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 }
 
 // Get describes those of the subscribers that this shard holds.
-func (s *State) Get(imsis []session.IMSI) (found []admin.SubscriberInfo) {
-	for _, imsi := range imsis {
-		if _, sub := s.find(imsi); sub != nil {
+func (s *State) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
+	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
+		switch _, sub := s.find(imsi); {
+		case sub != nil:
 			found = append(found, s.info(sub))
+		case q.WithDeleted:
+			if left := len(s.topUps.of(imsi)); left > 0 {
+				found = append(found, admin.SubscriberInfo{IMSI: imsi, LeftTopUps: left})
+			}
 		}
 	}
 	return found
+}
+
+// TopUps returns the top-ups that this shard remembers of each subscriber.
+func (s *State) TopUps(q *admin.GetTopUps) (past admin.TopUps) {
+	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
+		past.Of = append(past.Of, s.topUps.of(imsi))
+	}
+	return past
 }
 
 // Scan returns a page of subscribers.

@@ -154,7 +154,9 @@ func (s *Shard) read(request any) any {
 	case admin.ListPlans:
 		return m.home.Plans()
 	case admin.GetSubscribers:
-		return m.home.Get(r.IMSIs[:min(len(r.IMSIs), admin.MaxBatch)])
+		return m.home.Get(&r)
+	case admin.GetTopUps:
+		return m.home.TopUps(&r)
 	case admin.CheckNumbers:
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:

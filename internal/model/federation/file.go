@@ -37,8 +37,10 @@ type File struct {
 	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Restore       Restore       `yaml:"restore,omitempty"`
-	Credentials   []Credential  `yaml:"credentials,omitempty"` // written by `baton credentials`
-	Cores         []Core        `yaml:"cores"`
+	// TopUpsKnownFrom is set after restoring a backup that had no top-ups' keys. An earlier payment may have been credited already.
+	TopUpsKnownFrom time.Time    `yaml:"top_ups_known_from,omitempty"`
+	Credentials     []Credential `yaml:"credentials,omitempty"` // written by `baton credentials`
+	Cores           []Core       `yaml:"cores"`
 }
 
 // Restore is set in a federation that was made from a backup.

@@ -18,9 +18,12 @@ import (
 // No table says where an IMSI lives. Each ground core has one shard that could
 // hold it, so finding it means asking that shard of every ground core.
 
-// maxPerCall bounds the subscribers in one request to a shard, which applies
-// them in one go between two voice frames.
-const maxPerCall = 2500
+const (
+	// maxPerCall bounds the subscribers in one request to a shard, which applies them in one go between two voice frames.
+	maxPerCall = 2500
+	// maxTopUpsPerCall keeps a request within a log entry, and is more than one subscriber brings.
+	maxTopUpsPerCall = 2 * admin.MaxPastTopUps
+)
 
 // places groups the positions of a batch's items by shard, in order.
 type places map[session.ShardID][]int
@@ -33,11 +36,21 @@ func (p places) add(t *federation.Topology, home session.CoreID, imsi session.IM
 // each visits the shards in parallel, and a shard's items in order, maxPerCall
 // at a time. One shard's failure does not stop the others.
 func (p places) each(visit func(shard session.ShardID, items []int) error) error {
+	return p.eachWith(func(session.ShardID, int) int { return 0 }, visit)
+}
+
+// eachWith is each for items that bring past top-ups, of which a part has at most maxTopUpsPerCall.
+func (p places) eachWith(topUps func(shard session.ShardID, i int) int, visit func(shard session.ShardID, items []int) error) error {
 	var group errgroup.Group
 	for shard, items := range p {
 		group.Go(func() error {
 			for len(items) > 0 {
-				n := min(len(items), maxPerCall)
+				n := 1
+				for brought := topUps(shard, items[0]); n < min(len(items), maxPerCall); n++ {
+					if brought += topUps(shard, items[n]); brought > maxTopUpsPerCall {
+						break
+					}
+				}
 				if err := visit(shard, items[:n]); err != nil {
 					return err
 				}
@@ -146,6 +159,8 @@ func (s *server) change(ctx context.Context, changes []model.Change) ([]admin.Re
 type located struct {
 	home   session.CoreID
 	number session.MSISDN
+	// left is how many of its top-ups each home remembers at which it was deleted.
+	left map[session.ShardID]int
 }
 
 // locate looks for each subscriber at every home. Once it has found them all, the other homes no longer matter.
@@ -162,15 +177,18 @@ func (s *server) locate(ctx context.Context, subscribers []model.Subscriber) ([]
 	var mu sync.Mutex
 	found, missing := make([]located, len(subscribers)), len(subscribers)
 	err := candidates.each(func(shard session.ShardID, items []int) error {
-		infos, err := ask(ctx, s, shard, admin.GetSubscribers{IMSIs: pick(items, func(i int) session.IMSI { return subscribers[i].IMSI })})
+		infos, err := ask(ctx, s, shard, admin.GetSubscribers{IMSIs: pick(items, func(i int) session.IMSI { return subscribers[i].IMSI }), WithDeleted: true})
 		mu.Lock()
 		defer mu.Unlock()
 		for _, i := range items { // the answer is in the order of the request
 			if len(infos) == 0 || infos[0].IMSI != subscribers[i].IMSI {
 				continue
 			}
-			if found[i].home == 0 {
-				found[i] = located{shard.Core(), infos[0].MSISDN}
+			switch at := &found[i]; {
+			case infos[0].LeftTopUps > 0:
+				at.noteLeft(shard, infos[0].LeftTopUps)
+			case at.home == 0:
+				at.home, at.number = shard.Core(), infos[0].MSISDN
 				missing--
 			}
 			infos = infos[1:]
@@ -214,13 +232,17 @@ func (s *server) put(ctx context.Context, subscribers []model.Subscriber) ([]adm
 	if err != nil {
 		return nil, err
 	}
+	if err := s.inheritTopUps(ctx, subscribers, found, homes); err != nil {
+		return nil, err
+	}
 	targets := places{}
 	for _, i := range having(results, 0) {
 		targets.add(t, homes[i], subscribers[i].IMSI, i)
 	}
 	// From here on, a client that hangs up must not leave a race unsettled.
 	ctx = context.WithoutCancel(ctx)
-	err = targets.each(func(shard session.ShardID, items []int) error {
+	brings := func(_ session.ShardID, i int) int { return len(subscribers[i].TopUps) }
+	err = targets.eachWith(brings, func(shard session.ShardID, items []int) error {
 		got, err := ask(forPart(ctx, items[0]), s, shard, admin.PutSubscribers{Subscribers: pick(items, func(i int) admin.Subscriber { return subscribers[i].Subscriber })})
 		for j := range got {
 			results[items[j]] = got[j]

@@ -45,7 +45,9 @@ func (h *trueHomes) Call(ctx context.Context, shard session.ShardID, request any
 	var results []admin.Result
 	switch r := request.(type) {
 	case admin.GetSubscribers:
-		return state.Get(r.IMSIs), nil
+		return state.Get(&r), nil
+	case admin.GetTopUps:
+		return state.TopUps(&r), nil
 	case admin.ScanSubscribers:
 		return state.Scan(&r, admin.KeySealer{}), nil
 	case admin.CheckNumbers:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -31,8 +32,9 @@ type balance struct {
 }
 
 type topUp struct {
-	Bytes uint64 `json:"bytes" minimum:"1"`
-	Key   string `json:"key" doc:"Names this top-up, as a payment's reference does. A repeat with the same key adds nothing"`
+	Bytes  uint64    `json:"bytes" minimum:"1"`
+	Key    string    `json:"key" doc:"Names this top-up, as a payment's reference does. A repeat with the same key adds nothing"`
+	PaidAt time.Time `json:"paid_at,omitzero" required:"false" doc:"When the payment was made. Needed only after restoring a backup of format 1"`
 }
 
 type addressChoice struct {
@@ -56,7 +58,7 @@ func (s *server) subscriberRoutes() {
 	editRoute(s, http.MethodPut, one+"/balance", admin.SetBalance, "Set the balance, and make the subscriber prepaid",
 		func(b balance) model.Edit { return model.Edit{Bytes: &b.Bytes} })
 	editRoute(s, http.MethodPost, one+"/top-ups", admin.TopUp, "Add to the balance, once for each key",
-		func(b topUp) model.Edit { return model.Edit{Bytes: &b.Bytes, Key: b.Key} })
+		func(b topUp) model.Edit { return model.Edit{Bytes: &b.Bytes, Key: b.Key, PaidAt: b.PaidAt} })
 	editRoute(s, http.MethodPut, one+"/address", admin.FixAddress, "Fix the subscriber's address from its next attach",
 		func(b addressChoice) model.Edit { return model.Edit{Address: b.Address} })
 }

@@ -57,6 +57,11 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
 	}
 	f.Restore = federation.Restore{Backup: b.ID, LostSeconds: lost}
+	f.TopUpsKnownFrom = old.TopUpsKnownFrom
+	if b.Format == clearFormat { // it has balances without their top-ups' keys, and does not say when it was finished
+		finished := slices.MinFunc([]time.Time{stopped, b.Began.Add(clockSlack)}, time.Time.Compare)
+		f.TopUpsKnownFrom = finished.UTC().Truncate(time.Second).Add(time.Second)
+	}
 	f.Generation = max(now.Unix(), old.Generation+1)
 	return nil
 }

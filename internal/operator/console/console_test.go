@@ -2,8 +2,10 @@ package console_test
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,20 +131,61 @@ func TestSearchBarAndTopUp(t *testing.T) {
 	b.Shows("#facts", "001010000000007 · barred")
 	b.Click("#unbar")
 	b.Shows("#facts", "on plane-2.0")
+	b.Type("#megabytes", "100")
 	b.Click("#top-up")
 	b.Shows("#facts", "Balance105 MB")
 	b.Shows("#outcome", "Added 100 MB")
 	b.CheckClean()
+}
 
-	// The home adds the amount, but its answer is lost. Trying again must not add it twice.
-	f.with(func() { f.loseAnswer = true })
+func (f *fake) hasBalance(t *testing.T, subscriber int, want int64) {
+	t.Helper()
+	f.with(func() {
+		if got := f.subscribers[subscriber].BalanceBytes; got != want {
+			t.Errorf("the balance is %d, want %d", got, want)
+		}
+	})
+}
+
+func TestATopUpWhoseAnswerIsLostCountsOnceAndTheNextCountsToo(t *testing.T) {
+	f := startFake(t, 2, nil)
+	b := f.open(t, access.Admin)
+	b.Type("#search", "001010000000007")
+	b.Shows("#facts", "001010000000007")
+	f.with(func() { f.loseAnswers = true })
 	b.Type("#megabytes", "20\r")
 	b.Shows("#outcome", "did not answer")
-	b.Click("#top-up")
+	b.Type("#megabytes", "20\r")
+	f.with(func() { f.loseAnswers = false })
 	b.Shows("#outcome", "Added 20 MB")
-	f.with(func() {
-		if got := f.subscribers[7].BalanceBytes; got != 125e6 {
-			t.Errorf("the balance is %d, want 125 MB", got)
+	f.hasBalance(t, 7, 25e6)
+
+	b.Type("#megabytes", "20\r")
+	b.Shows("#facts", "Balance45 MB")
+	f.hasBalance(t, 7, 45e6)
+}
+
+func TestAnUnansweredTopUpGoesAlongToAnotherConsole(t *testing.T) {
+	f := startFake(t, 2, nil)
+	b := f.open(t, access.Admin)
+	b.Type("#search", "001010000000007")
+	b.Shows("#facts", "001010000000007")
+	f.with(func() { f.loseAnswers = true })
+	b.Type("#megabytes", "20\r")
+	b.Shows("#outcome", "did not answer")
+	f.stop()
+	b.Click("#others button")
+	b.Shows("p", "another console")
+
+	// A second federation stands for the other node, and its home has not had the top-up.
+	other := startFake(t, 2, nil)
+	_, carried, _ := strings.Cut(b.Eval("location.hash"), "&")
+	b = browsertest.Open(t, other.url+"/#token="+other.token(t, access.Admin)+"&"+carried)
+	b.Shows("#elsewhere", "001010000000007: Added 20 MB")
+	other.hasBalance(t, 7, 25e6)
+	other.with(func() {
+		if !maps.Equal(other.topUps, f.topUps) {
+			t.Errorf("it was sent under the keys %v, and at first under %v", other.topUps, f.topUps)
 		}
 	})
 }
@@ -152,20 +195,22 @@ func TestOneDeliberateClickMakesOneChangeToThePersonNamed(t *testing.T) {
 	b := f.open(t, access.Admin)
 	b.Type("#search", "001010000000007")
 	b.Shows("#facts", "001010000000007")
+	b.Type("#megabytes", "100")
 	b.Click("#top-up")
 	b.Shows("#outcome", "Added 100 MB")
 	b.ClickAgain("#top-up")
 	b.Type("#megabytes", "20\r")
 	b.Shows("#outcome", "Added 20 MB")
 	b.Press('\r', true)
+	b.Press('\r', false)
 	b.Click("#bar")
 	b.Shows("#outcome", "Barred")
 	b.ClickAgain("#bar")
 
 	// A slow home, and an impatient hand.
 	f.with(func() {
-		b.Click("#top-up")
-		b.Click("#top-up")
+		b.Type("#megabytes", "20\r")
+		b.Type("#megabytes", "20\r")
 		b.Shows("#outcome", "Wait for the answer")
 		b.Type("#search", "9")
 		b.Until(`document.getElementById("bar").checkVisibility()`, "false")

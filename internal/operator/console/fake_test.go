@@ -37,7 +37,7 @@ type fake struct {
 	subscribers []admin.SubscriberInfo               // of ground-1
 	topUps      map[string]bool
 	homeDown    bool // it answers nothing about subscribers
-	loseAnswer  bool // of the next change
+	loseAnswers bool // of changes
 }
 
 func plane(n int) session.CoreID { return session.CoreID(grounds + n) }
@@ -212,8 +212,7 @@ func (f *fake) change(c admin.Change) ([]admin.Result, error) {
 			s.BalanceBytes += int64(c.Bytes)
 		}
 	}
-	if f.loseAnswer {
-		f.loseAnswer = false
+	if f.loseAnswers {
 		return nil, admin.ErrUnavailable
 	}
 	return []admin.Result{{Outcome: admin.Updated}}, nil

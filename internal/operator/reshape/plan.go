@@ -234,6 +234,9 @@ func (p *Plan) describe(abandoned []string) {
 	if from.Turn() != wish.Turn() {
 		line("Change the bundle from %v to %v, for each node from its next restart.", from.Turn(), wish.Turn())
 	}
+	if !from.TopUpsKnownFrom.Equal(wish.TopUpsKnownFrom) {
+		line("Change top_ups_known_from. A top-up that the restored backup includes would count again, if it is no longer refused.")
+	}
 	if !reflect.DeepEqual(from.Orbit, wish.Orbit) {
 		line("Change the orbit.")
 	}

@@ -47,6 +47,7 @@ func (u *PastTopUp) Code(c *wire.Codec) {
 // Code implements wire.Coder.
 func (r *GetSubscribers) Code(c *wire.Codec) {
 	wire.List(c, &r.IMSIs, func(imsi *session.IMSI, c *wire.Codec) { c.Fixed(imsi[:]) })
+	c.Bool(&r.WithDeleted)
 }
 
 // GobEncode implements gob.GobEncoder.

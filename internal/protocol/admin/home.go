@@ -30,7 +30,7 @@ type Subscriber struct {
 	Prepaid      bool
 	BalanceBytes uint64
 	Barred       bool
-	TopUps       []PastTopUp // from a backup: those that BalanceBytes includes
+	TopUps       []PastTopUp // from a backup or a former home: those that must not count again
 	// These are floors: they raise the home's numbers and never lower them.
 	SQN     uint64
 	Epoch   session.Epoch
@@ -106,7 +106,11 @@ type Result struct {
 }
 
 // GetSubscribers asks for those of the subscribers that this shard holds.
-type GetSubscribers struct{ IMSIs []session.IMSI }
+type GetSubscribers struct {
+	IMSIs []session.IMSI
+	// WithDeleted adds those that were deleted here and have left top-ups behind. See SubscriberInfo.LeftTopUps.
+	WithDeleted bool
+}
 
 // ScanSubscribers pages through a shard in the order of provisioning. One
 // request looks at a bounded stretch, so a page may be empty before the end.
@@ -137,6 +141,8 @@ type SubscriberInfo struct {
 	Epoch        session.Epoch // the highest issued
 	SealedKeys   []byte        // K, OPc and the top-ups, under the homes' backup key; see OpenKeys
 	Session      SessionInfo
+	// LeftTopUps is how many top-ups the home remembers of a deleted subscriber. If it is not zero, only IMSI is set.
+	LeftTopUps int
 }
 
 // SessionInfo is what a home says of a session. ID is zero if there is none.

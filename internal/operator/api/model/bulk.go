@@ -7,6 +7,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -36,7 +37,8 @@ type Subscriber struct {
 // Change is an edit of one subscriber.
 type Change struct {
 	admin.Change
-	Home session.CoreID // zero: the API finds it
+	Home   session.CoreID // zero: the API finds it
+	PaidAt int64          // of a top-up, in Unix seconds, or zero
 }
 
 // Subscribers is a compact body.
@@ -121,6 +123,12 @@ func (v *Changes) Code(c *wire.Codec) {
 		c.String(&x.Key)
 		wire.Int(c, &x.Address)
 	})
+	dated := func(x Change) bool { return x.PaidAt != 0 }
+	if slices.ContainsFunc(*v, dated) || c.Reading() && c.More() {
+		for i := range *v {
+			wire.Int(c, &(*v)[i].PaidAt)
+		}
+	}
 }
 
 // Code implements wire.Coder.

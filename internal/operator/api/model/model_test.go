@@ -19,7 +19,7 @@ func samples() []wire.Coder {
 	sealed := Subscriber{Subscriber: admin.Subscriber{IMSI: imsi}, SealedKeys: []byte{7}}
 	return []wire.Coder{
 		&Subscribers{full, sealed},
-		&Changes{{admin.Change{IMSI: imsi, Action: admin.TopUp, Plan: "p", Bytes: 1, Key: "k", Address: 2}, 3}},
+		&Changes{{admin.Change{IMSI: imsi, Action: admin.TopUp, Plan: "p", Bytes: 1, Key: "k", Address: 2}, 3, 4}},
 		&Results{{Outcome: admin.Updated, Version: 9}},
 		&SubscriberPage{[]Provisioned{{sealed, 8}}, 9, true},
 		&LedgerPage{First: 1, Committed: 2, End: 3, Records: []admin.Charge{{Usage: session.Usage{IMSI: imsi, UplinkBytes: 4}, Served: 5}}},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -65,12 +66,13 @@ func ActionName(a admin.Action) string {
 
 // Edit is what JSON says of a change.
 type Edit struct {
-	IMSI    string  `json:"imsi"`
-	Action  string  `json:"action" enum:"bar,unbar,set_plan,set_balance,top_up,set_postpaid,fix_address,unfix_address,delete"`
-	Plan    string  `json:"plan,omitempty" doc:"For set_plan"`
-	Bytes   *uint64 `json:"bytes,omitempty" doc:"For set_balance and top_up"`
-	Key     string  `json:"key,omitempty" doc:"For top_up: the same on every retry"`
-	Address string  `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
+	IMSI    string    `json:"imsi"`
+	Action  string    `json:"action" enum:"bar,unbar,set_plan,set_balance,top_up,set_postpaid,fix_address,unfix_address,delete"`
+	Plan    string    `json:"plan,omitempty" doc:"For set_plan"`
+	Bytes   *uint64   `json:"bytes,omitempty" doc:"For set_balance and top_up"`
+	Key     string    `json:"key,omitempty" doc:"For top_up: the same on every retry"`
+	PaidAt  time.Time `json:"paid_at,omitzero" required:"false" doc:"For top_up: when the payment was made. Needed only after restoring a backup of format 1"`
+	Address string    `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
 }
 
 // Parse converts and checks the change.
@@ -83,6 +85,9 @@ func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 		c.Bytes = *j.Bytes
 	} else if c.Action == admin.SetBalance || c.Action == admin.TopUp {
 		return c, errors.New(j.Action + " needs bytes")
+	}
+	if !j.PaidAt.IsZero() {
+		c.PaidAt = j.PaidAt.Unix()
 	}
 	if j.Address != "" {
 		addr, err := netip.ParseAddr(j.Address)
@@ -99,6 +104,9 @@ func (c *Change) Edit() Edit {
 	j := Edit{IMSI: c.IMSI.String(), Action: ActionName(c.Action), Plan: c.Plan, Key: c.Key}
 	if c.Action == admin.SetBalance || c.Action == admin.TopUp {
 		j.Bytes = &c.Bytes
+	}
+	if c.PaidAt != 0 {
+		j.PaidAt = time.Unix(c.PaidAt, 0).UTC()
 	}
 	if c.Address != 0 {
 		j.Address = c.Address.String()

@@ -1,24 +1,34 @@
 // The operator's API, under a token that lasts as long as the browser tab.
 
+import { setUnanswered, unanswered } from "./topups.js";
+
 const tokenKey = "baton-token";
 
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
-export const dropToken = () => sessionStorage.removeItem(tokenKey);
+// dropToken forgets the top-ups too, or the next token would send them.
+export const dropToken = () => sessionStorage.clear();
 
 // takeTokenFromAddress accepts #token=…, and removes it from the address bar and the history.
 export function takeTokenFromAddress() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token === null) return false;
-  setToken(token);
+  const given = new URLSearchParams(location.hash.slice(1));
+  if (!given.has("token")) return false;
+  // Top-ups stay with the token that they came with, so a stranger's link cannot spend under the reader's own.
+  const kept = given.get("token") === sessionStorage.getItem(tokenKey) ? unanswered() : [];
+  setToken(given.get("token"));
+  setUnanswered([...kept, ...JSON.parse(given.get("top-ups") ?? "[]")]);
   history.replaceState(null, "", location.pathname);
   return true;
 }
 
-// openElsewhere goes to another node's console, under the same token.
-export const openElsewhere = (url) => location.assign(`${url}/#${new URLSearchParams({ token: sessionStorage.getItem(tokenKey) })}`);
+// openElsewhere goes to another node's console, under the same token and with the top-ups that have had no answer.
+export function openElsewhere(url) {
+  const carried = { token: sessionStorage.getItem(tokenKey) };
+  if (unanswered().length > 0) carried["top-ups"] = JSON.stringify(unanswered());
+  location.assign(`${url}/#${new URLSearchParams(carried)}`);
+}
 
 // The API's own reasons are written for programs, which can retry and read its description.
 const reasons = {

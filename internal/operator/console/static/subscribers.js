@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { byId, count, html } from "./dom.js";
+import { beginTopUp, settleTopUp, unanswered } from "./topups.js";
 
 const mostFound = 20;
 
@@ -12,8 +13,6 @@ let searches = 0; // an answer to any search but the latest is dropped
 let searchFailed = false;
 let failedChange = null; // the last change, if it failed: {version, inDoubt}
 let changing = false; // a change is on its way, and no other may start
-// A top-up keeps its key until it is answered, so that trying again cannot add twice.
-const unansweredTopUps = new Map();
 
 export function startSubscribers(role) {
   mayChange = role === "admin";
@@ -32,8 +31,8 @@ export function startSubscribers(role) {
   byId("actions").addEventListener("click", (event) => event.detail > 1 && event.target.matches("button") && ignore(event), { capture: true });
   byId("actions").addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event));
   // Bar and Unbar are two buttons, so that another desk's change cannot turn one into the other under the pointer.
-  byId("bar").addEventListener("click", () => change("bar", undefined, "Barred."));
-  byId("unbar").addEventListener("click", () => change("unbar", undefined, "Unbarred."));
+  byId("bar").addEventListener("click", () => setBar("bar", "Barred."));
+  byId("unbar").addEventListener("click", () => setBar("unbar", "Unbarred."));
   byId("actions").addEventListener("submit", topUp);
   search();
 }
@@ -124,7 +123,8 @@ function show(subscriber) {
 const report = (level, text) => Object.assign(byId("outcome"), { className: level, textContent: text });
 
 // refreshSubscribers reads the shown subscriber again, or else repeats a search that failed, once it can succeed.
-export function refreshSubscribers(homesAnswer) {
+export async function refreshSubscribers(homesAnswer) {
+  for (const topUp of unanswered()) if (!changing) await sendTopUp(topUp);
   if (!searchFailed || !homesAnswer) return refreshSubscriber();
   if (!shown) return search();
   searchFailed = false;
@@ -147,38 +147,60 @@ async function refreshSubscriber() {
   }
 }
 
-// change reports whether the home made the change.
-async function change(action, body, done) {
-  if (changing) {
-    report("warn", "Wait for the answer to the last change.");
-    return false;
-  }
+// The page may have moved on to somebody else by the time of an answer.
+const tell = (imsi, level, text) => (shown?.imsi === imsi ? report(level, text) : (byId("elsewhere").textContent = `${imsi}: ${text}`));
+
+// mayBegin reports whether a new change may start, and says so either way.
+function mayBegin() {
+  if (changing) report("warn", "Wait for the answer to the last change.");
+  else report("muted", "Asking the home…");
+  return !changing;
+}
+
+// change returns the error, if the home has not said that it made the change.
+async function change(imsi, action, body) {
   changing = true;
-  failedChange = null;
-  const { imsi, version } = shown;
-  // The page may have moved on to somebody else by the time of the answer.
-  const tell = (level, text) => (shown?.imsi === imsi ? report(level, text) : (byId("elsewhere").textContent = `${imsi}: ${text}`));
-  byId("elsewhere").textContent = "";
-  report("muted", "Asking the home…");
   try {
     await call("POST", `v1/subscribers/${imsi}/${action}`, body);
     await refreshSubscriber();
-    tell("good", done);
-    return true;
+    return null;
   } catch (error) {
-    tell("bad", error.inDoubt ? `${error.message} The change may have been made. It is safe to repeat.` : error.message);
-    if (shown?.imsi === imsi) failedChange = { version, inDoubt: error.inDoubt };
-    return false;
+    return error;
   } finally {
     changing = false;
   }
 }
 
-async function topUp(event) {
+async function setBar(action, done) {
+  if (!mayBegin()) return;
+  const { imsi, version } = shown;
+  failedChange = null;
+  byId("elsewhere").textContent = "";
+  const error = await change(imsi, action);
+  if (!error) return tell(imsi, "good", done);
+  tell(imsi, "bad", error.inDoubt ? `${error.message} The change may have been made. It is safe to repeat.` : error.message);
+  if (shown?.imsi === imsi) failedChange = { version, inDoubt: error.inDoubt };
+}
+
+// topUp empties the box, so that a second Enter has nothing to send.
+function topUp(event) {
   event.preventDefault();
-  const megabytes = byId("megabytes").valueAsNumber;
-  const what = `${shown.imsi} ${megabytes}`;
-  const key = unansweredTopUps.get(what) ?? `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
-  unansweredTopUps.set(what, key);
-  if (await change("top-ups", { bytes: megabytes * 1e6, key }, `Added ${count(megabytes)} MB.`)) unansweredTopUps.delete(what);
+  const waiting = unanswered().find(({ imsi }) => imsi === shown.imsi);
+  if (waiting) return report("warn", `Wait for the answer to the top-up of ${count(waiting.megabytes)} MB.`);
+  if (!mayBegin()) return;
+  failedChange = null;
+  byId("elsewhere").textContent = "";
+  sendTopUp(beginTopUp(shown.imsi, byId("megabytes").valueAsNumber));
+  byId("megabytes").value = "";
+}
+
+async function sendTopUp(topUp) {
+  const { imsi, megabytes, key, paid_at } = topUp;
+  const error = await change(imsi, "top-ups", { bytes: megabytes * 1e6, key, paid_at });
+  if (error?.inDoubt || error?.status === 429) {
+    return tell(imsi, "warn", `${error.message} The page will send the ${count(megabytes)} MB again until it has an answer; do not enter them again.`);
+  }
+  settleTopUp(topUp);
+  if (error) tell(imsi, "bad", error.message);
+  else tell(imsi, "good", `Added ${count(megabytes)} MB.`);
 }
