@@ -22,6 +22,7 @@ type Codec struct {
 	buf     []byte
 	reading bool
 	failed  bool
+	format  uint8 // of stored input, if it says; otherwise zero
 }
 
 // Coder is a value that can be written and read.
@@ -70,6 +71,12 @@ func (c *Codec) Buffer() []byte { return c.buf }
 
 // Reading reports whether c consumes its buffer.
 func (c *Codec) Reading() bool { return c.reading }
+
+// SetFormat says which format the rest of the input was stored in.
+func (c *Codec) SetFormat(format uint8) { c.format = format }
+
+// Since reports whether to code a field that came with that format. Only older input lacks it.
+func (c *Codec) Since(format uint8) bool { return c.format == 0 || c.format >= format }
 
 // More reports whether input remains.
 func (c *Codec) More() bool { return len(c.buf) > 0 }

@@ -34,6 +34,8 @@ type Bookkeeper struct {
 	post   peer.Post
 	beatAt mono.Time
 
+	upgrading bool // it has proposed an Upgrade
+
 	doubts  map[Row]doubt
 	round   uint64
 	polled  []RowSpend // empty between rounds
@@ -60,6 +62,10 @@ func NewBookkeeper(s *State, post peer.Post, firstRound uint64) *Bookkeeper {
 
 // Tick runs the timers.
 func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
+	if !b.state.books.upgraded && !b.upgrading {
+		b.upgrading = true
+		b.post.Propose(&Upgrade{}, true)
+	}
 	if now >= b.beatAt && b.state.needsBeat() {
 		b.beatAt = now.Add(billing.BeatEvery)
 		b.post.Propose(&Beat{}, false)

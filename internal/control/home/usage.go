@@ -22,6 +22,7 @@ type books struct {
 	// open is false until the log has a command that the first release did not have. Older entries must not
 	// touch the books, because a replica that has those entries in its snapshot would then differ.
 	open     bool
+	upgraded bool // see Upgrade
 	tabs     billing.Tabs
 	gateways []incarnation // the least recently heard first
 
@@ -175,6 +176,9 @@ func (s *State) needsBeat() bool {
 func (s *State) CodeBooks(c *wire.Codec) {
 	b := &s.books
 	c.Bool(&b.open)
+	if c.Since(2) {
+		c.Bool(&b.upgraded)
+	}
 	b.tabs.Code(c)
 	wire.List(c, &b.gateways, func(g *incarnation, c *wire.Codec) {
 		wire.Int(c, &g.node)

@@ -14,8 +14,12 @@ import (
 	"baton/internal/protocol/stream"
 )
 
-// stateFormat leads every log entry and snapshot.
-const stateFormat = 1
+const (
+	// stateFormat leads every log entry. It stays as it is while kinds of command are only added.
+	stateFormat = 1
+	// snapshotFormat leads every snapshot. A field that an earlier format lacks is coded under wire.Codec.Since.
+	snapshotFormat = 2
+)
 
 // commands is everything that a log entry can hold, after its format and the leader's wall clock.
 var commands = wire.NewUnion(
@@ -25,7 +29,7 @@ var commands = wire.NewUnion(
 	&serving.Surrender{}, &serving.Submit{}, &serving.AddBytes{},
 	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
 	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{}, &serving.Activate{},
-	&home.SetLongestLease{},
+	&home.SetLongestLease{}, &home.Upgrade{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -89,11 +93,12 @@ func (s *Shard) newMachine() *machine {
 // replicated is the Shard as a replica.Machine.
 type replicated struct{ *Shard }
 
-func checkFormat(c *wire.Codec, what string) error {
+func checkFormat(c *wire.Codec, what string, latest uint8) error {
 	var format uint8
-	if wire.Int(c, &format); format != stateFormat {
-		return fmt.Errorf("%s format %d is unknown; this build reads format %d", what, format, stateFormat)
+	if wire.Int(c, &format); format == 0 || format > latest {
+		return fmt.Errorf("%s format %d is unknown; this build reads up to format %d", what, format, latest)
 	}
+	c.SetFormat(format)
 	return nil
 }
 
@@ -102,7 +107,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	if m.failure != nil {
 		return
 	}
-	if m.failure = checkFormat(&c, "log entry"); m.failure != nil {
+	if m.failure = checkFormat(&c, "log entry", stateFormat); m.failure != nil {
 		return
 	}
 	var unixMs int64
@@ -181,6 +186,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.SetExpired(c)
 	case *home.SetLongestLease:
 		m.home.SetLongestLease(c)
+	case *home.Upgrade:
+		m.home.Upgrade()
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:
@@ -303,7 +310,7 @@ func (m *machine) code(c *wire.Codec) {
 		m.anchor.Code(c)
 		m.ledger.Code(c)
 	}
-	// The first release's snapshots end here. A new section goes last.
+	// A snapshot of format 1 may end before any of these.
 	if !c.Reading() || c.More() {
 		m.answers.code(c)
 	}
@@ -325,7 +332,7 @@ func (s *Shard) Snapshot() [][]byte {
 	if m.home != nil { // after an import; a buffer this large must not have to grow
 		room = max(room, m.home.SubscriberBytes()+m.snapshotBytes/4)
 	}
-	c := wire.Writer(append(make([]byte, 0, room), stateFormat))
+	c := wire.Writer(append(make([]byte, 0, room), snapshotFormat))
 	m.code(&c)
 	m.snapshotBytes = len(c.Buffer())
 	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)
@@ -336,7 +343,7 @@ func (r replicated) Restore(chunks [][]byte) error {
 		return errors.New("the snapshot is empty")
 	}
 	m, old, c := r.newMachine(), r.machine, wire.Reader(chunks[0])
-	if err := checkFormat(&c, "snapshot"); err != nil {
+	if err := checkFormat(&c, "snapshot", snapshotFormat); err != nil {
 		return err
 	}
 	if m.code(&c); c.Err() != nil || c.More() {
