@@ -21,6 +21,8 @@ const (
 	heardTries = 6
 	// A phone still held this close to the end of its cover asks for a surrender.
 	lastMoment = time.Second
+	// Within lastChance of that end, it no longer waits for a proof of the target's radio.
+	lastChance = 450 * time.Millisecond
 )
 
 // target returns the nth of the cores that are better than the phone's own, round and round, or zero.
@@ -65,7 +67,7 @@ func (b *Beam) plan(p *phone) {
 }
 
 func (b *Beam) stepTransfer(p *phone) {
-	if p.askAt == 0 || p.ticket != nil {
+	if p.askAt == 0 || p.ticket != nil || p.leaveBy != 0 {
 		return
 	}
 	if b.now >= p.askAt {
@@ -74,40 +76,54 @@ func (b *Beam) stepTransfer(p *phone) {
 	b.wake(p, p.askAt)
 }
 
-// askToMove asks for a handover, or in the last moment for a surrender, once a target's radio has answered.
+// nextTarget returns the core that the phone is to ask for next.
+func (p *phone) nextTarget() session.CoreID { return p.target(int(p.asks / heardTries)) }
+
+// lastChance returns when the phone stops waiting for a proof, or mono.Never.
+func (p *phone) lastChance() mono.Time {
+	until := p.beacons[p.beacon(p.node.Core())].Until
+	if until == mono.Never {
+		return until
+	}
+	return until.Add(-lastChance)
+}
+
+// askToMove asks for a handover, or in the last moment for a surrender. A phone whose trial costs nothing makes one first.
 func (b *Beam) askToMove(p *phone) {
-	target := p.target(int(p.asks / heardTries))
-	if !b.proved(p, target) {
-		if p.pings > 0 && p.pings%pingTries == 0 {
-			p.asks += heardTries
-			target = p.target(int(p.asks / heardTries))
-		}
-		p.askAt = b.tryRadio(p, target)
+	m := &radio.Heard{Target: p.nextTarget()}
+	switch {
+	case b.proved(p, m.Target):
+		m.Trial = radio.Answered
+	case b.cfg.Retune == 0:
+		b.tryRadio(p)
 		return
+	case b.now < p.lastChance():
+		m.Trial = radio.Untried
 	}
 	both := p.asks > 0 || p.inCall(b.now)
 	p.asks++
 	p.askAt = b.now.Add(heardRetry)
-	if p.giveUpAt != 0 && b.now >= p.giveUpAt {
+	// A core that waits for a proof is in touch with the home and the target, so a surrender would gain nothing.
+	held := p.heldAt != 0 && b.now.Sub(p.heldAt) < 2*heardRetry
+	if p.giveUpAt != 0 && b.now >= p.giveUpAt && !held {
 		b.signalLegs(p, both, &radio.Leave{})
 	} else {
-		b.signalLegs(p, both, &radio.Heard{Target: target})
-		if p.giveUpAt != 0 {
+		b.signalLegs(p, both, m)
+		if b.now < p.giveUpAt {
 			p.askAt = min(p.askAt, p.giveUpAt)
+		}
+		if m.Trial == radio.Untried {
+			p.askAt = min(p.askAt, p.lastChance())
 		}
 	}
 	b.expect(p, heardRetry*3/4)
 	b.wake(p, p.probeAt)
 }
 
-// followPartner brings the phone's next request forward, so that both ends of an on-board call
-// move together. It takes its partner's word for the target's radio, which spares the call a second trial.
-func (b *Beam) followPartner(p *phone, proved session.CoreID) {
+// followPartner brings the phone's next request forward, so that both ends of an on-board call move together.
+func (b *Beam) followPartner(p *phone) {
 	if p.askAt == 0 || p.pings > 0 || p.asks > 0 && p.askAt.Sub(b.now) > heardRetry/2 {
 		return
-	}
-	if proved != 0 {
-		p.tried, p.provedAt = proved, b.now
 	}
 	p.askAt = b.now
 	b.step(p)

@@ -8,44 +8,62 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A phone that has its ticket cannot go back. So before it asks to move, it tries the target's radio
-// with a ping. If retuning takes time, it is away from its own core meanwhile, which keeps its downlink.
+// A move to a core whose radio is dead costs a call a long silence, so somebody first tries that radio with a ping.
+// A phone that retunes in no time always does. Any other does so only when its core asks, since it is away
+// for two retunes, while the core keeps its downlink. See serving/scouts.go for whom the core asks.
 const (
+	// pingPatience is the wait for the first ping's answer, and awayPatience the same for a phone that must retune. Both double with each ping.
 	pingPatience = 30 * time.Millisecond
+	awayPatience = 120 * time.Millisecond
 	// pingTries is how often one target is tried before another is.
 	pingTries = 3
-	// provedFor is how long an answer counts, on top of what it cost in retuning: see proved.
+	// provedFor is how long an answer counts, from when the phone is back.
 	provedFor = 200 * time.Millisecond
-	// A call would not survive a trial with a longer retuning than this, and moves without.
-	longestRetune = 100 * time.Millisecond
+	// longestAbsence is what a call survives. One whose trial would take longer makes none.
+	longestAbsence = 230 * time.Millisecond
 )
 
 // trial is a phone's knowledge of a target's radio.
 type trial struct {
-	provedAt mono.Time
-	leaveBy  mono.Time // set while it waits to hear that its own core keeps its downlink
-	awayAt   mono.Time // when it left its own core
-	backAt   mono.Time // when it will stop waiting for the answer; zero until it has sent the ping
-	nonce    uint32
-	tried    session.CoreID
-	away     session.CoreID // the core that the radio is tuned to, or is returning from, or zero
-	pings    uint8          // since the last answer
-	returned bool           // it is on its way back
+	provedAt  mono.Time
+	leaveBy   mono.Time // set while it waits to hear that its own core keeps its downlink
+	awayAt    mono.Time // when it left its own core
+	backAt    mono.Time // when it will stop waiting for the answer; zero until it has sent the ping
+	heldAt    mono.Time // when its core last said that it has no proof
+	restUntil mono.Time // it makes no trial before then, so that it is at its own core for most of the time
+	nonce     uint32
+	tried     session.CoreID
+	away      session.CoreID // the core that the radio is tuned to, or is returning from, or zero
+	pings     uint8          // since the last answer
+	returned  bool           // it is on its way back
 }
 
-// proved reports whether the phone may ask to move to a target.
+// proved reports whether the target's radio has lately answered this phone.
 func (b *Beam) proved(p *phone, target session.CoreID) bool {
-	if b.cfg.Retune > longestRetune && p.inCall(b.now) {
-		return true
-	}
-	return p.tried == target && p.provedAt != 0 && b.now.Sub(p.provedAt) < provedFor+40*b.cfg.Retune
+	return p.tried == target && p.provedAt != 0 && b.now.Sub(p.provedAt) < provedFor+b.cfg.Retune
 }
 
-// tryRadio starts a trial, and returns when to start the next if it goes unanswered.
-func (b *Beam) tryRadio(p *phone, target session.CoreID) mono.Time {
-	if b.cfg.Retune > 0 && b.otherEndIsAway(p) {
-		return b.now.Add(lullLeft)
+// scout follows the core's request for a trial. A call makes one only if the core insists.
+func (b *Beam) scout(p *phone, insisted bool) {
+	if p.askAt == 0 || p.ticket != nil || p.leaveBy != 0 {
+		return
 	}
+	if p.asks > 0 {
+		p.heldAt = b.now
+	}
+	callForbids := p.voiceFlows(b.now) && (!insisted || 2*b.cfg.Retune+pingPatience > longestAbsence)
+	if !callForbids && b.now >= p.restUntil && b.now < p.lastChance().Add(-2*b.cfg.Retune) {
+		b.tryRadio(p)
+		b.wake(p, p.askAt)
+	}
+}
+
+// tryRadio starts a trial, and sets when the phone goes on if that is not answered.
+func (b *Beam) tryRadio(p *phone) {
+	if p.pings > 0 && p.pings%pingTries == 0 {
+		p.asks += heardTries
+	}
+	target := p.nextTarget()
 	if p.tried != target || p.pings == 0 {
 		p.nonce = b.random.Uint32()
 	}
@@ -53,21 +71,15 @@ func (b *Beam) tryRadio(p *phone, target session.CoreID) mono.Time {
 	p.pings = min(p.pings, 254) + 1
 	if b.cfg.Retune == 0 {
 		b.ping(p, p.pings > 1 || p.inCall(b.now))
-		return b.now.Add(p.patience())
+		p.askAt = b.now.Add(b.patience(p, b.now))
+		return
 	}
-	b.signalLegs(p, p.voiceFlows(b.now), &radio.Away{For: 2*b.cfg.Retune + 2*p.patience()})
-	p.leaveBy = b.now.Add(pingPatience)
+	absence := 2*b.cfg.Retune + b.patience(p, b.now)
+	b.signalLegs(p, p.voiceFlows(b.now), &radio.Away{Target: target, For: absence + awayPatience})
+	p.leaveBy = b.now.Add(awayPatience)
+	p.restUntil = p.leaveBy.Add(2 * absence)
+	p.askAt = min(p.restUntil, p.lastChance())
 	b.wake(p, p.leaveBy)
-	return b.now.Add(10*b.cfg.Retune + p.patience())
-}
-
-// otherEndIsAway reports whether a call has just fallen silent. The other end may be on a trial of its own, and two in a row would be one long silence.
-func (b *Beam) otherEndIsAway(p *phone) bool {
-	if !p.inCall(b.now) || p.flows.voiceTakenAt == 0 {
-		return false
-	}
-	silence := b.now.Sub(p.flows.voiceTakenAt)
-	return silence > lullPatience && silence < 2*b.cfg.Retune+2*pingPatience
 }
 
 // goAway retunes for a trial. The core's answer to Away comes behind the last packet that it did not keep.
@@ -77,12 +89,15 @@ func (b *Beam) goAway(p *phone) {
 	b.wake(p, p.deafUntil)
 }
 
-// patience is how long the phone waits for the answer to its latest ping. A call that is away cannot wait long.
-func (p *phone) patience() time.Duration {
-	if p.away != 0 && p.inCall(p.awayAt) {
-		return pingPatience << min(p.pings-1, 1)
+// patience is how long the phone waits for the answer, in a trial that begins at that time.
+func (b *Beam) patience(p *phone, at mono.Time) time.Duration {
+	switch {
+	case b.cfg.Retune == 0:
+		return pingPatience << min(p.pings-1, 3)
+	case p.voiceFlows(at):
+		return max(min(awayPatience, longestAbsence-2*b.cfg.Retune), pingPatience)
 	}
-	return pingPatience << min(p.pings-1, 3)
+	return max(min(awayPatience<<min(p.pings-1, 1), recentFor-2*b.cfg.Retune-pingPatience), awayPatience) // its packets are kept no longer
 }
 
 func (b *Beam) ping(p *phone, everyReplica bool) {
@@ -124,7 +139,7 @@ func (b *Beam) stepTrial(p *phone) {
 		b.repeat(p, p.awayAt)
 	case p.backAt == 0:
 		b.ping(p, true)
-		p.backAt = b.now.Add(p.patience())
+		p.backAt = b.now.Add(b.patience(p, p.awayAt))
 		b.wake(p, p.backAt)
 	case b.now < p.backAt:
 		b.wake(p, p.backAt)

@@ -30,7 +30,7 @@ const (
 // Heard is a phone's wish to move, passed on by the replica that carries it.
 type Heard struct {
 	session.Ref
-	Target  session.CoreID
+	radio.Heard
 	Partner session.ID // at the other end of an on-board call
 	Carrier uint8
 }
@@ -38,7 +38,7 @@ type Heard struct {
 // Code implements wire.Coder.
 func (m *Heard) Code(c *wire.Codec) {
 	m.Ref.Code(c)
-	wire.Int(c, &m.Target)
+	m.Heard.Code(c)
 	wire.Int(c, &m.Partner)
 	wire.Int(c, &m.Carrier)
 }
@@ -88,6 +88,7 @@ type notes struct {
 	asks         uint8 // how often it has been asked to answer or to leave
 	seenReleased bool
 	waiting      bool // for its partner
+	untried      bool // it goes only on a proof of the target's radio
 	carrier      uint8
 	refusal      session.Cause
 }
@@ -98,6 +99,7 @@ type readiness struct {
 	id      uint64
 	askedAt mono.Time
 	grants  []session.Ref
+	untried bool // some of them are
 }
 
 type pairing struct {
@@ -118,6 +120,7 @@ type Leader struct {
 	nextID    uint64
 	pairings  []pairing // oldest first
 	sweep     sweep
+	scouts    scouts
 }
 
 // NewLeader begins a term. firstID must differ from term to term.
@@ -139,7 +142,11 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 	if e == nil || target == 0 || target == l.state.self.Shard() {
 		return
 	}
-	e.notes.heardAt, e.notes.carrier, e.notes.pages = now, m.Carrier, 0
+	l.scouts.of(target).note(now, m.Trial)
+	if m.Trial == radio.Trying {
+		return
+	}
+	e.notes.heardAt, e.notes.carrier, e.notes.pages, e.notes.untried = now, m.Carrier, 0, m.Trial == radio.Untried
 	partner := l.state.sessions.Get(m.Partner)
 	switch {
 	case !l.leases.Recent(now, e.ID.Home()):
@@ -170,6 +177,7 @@ func (l *Leader) gather(e *entry) {
 		i, l.gathering = len(l.gathering), append(l.gathering, &readiness{target: e.Grant.Target})
 	}
 	l.gathering[i].grants = append(l.gathering[i].grants, e.grantRef())
+	l.gathering[i].untried = l.gathering[i].untried || e.notes.untried
 	if len(l.gathering[i].grants) >= readyBatch {
 		l.readyAt = 0
 	}
@@ -206,7 +214,7 @@ func (l *Leader) Flush(now mono.Time) mono.Time {
 
 // ReadyRequest is the target's side: a grant is ready if it is durable here and the home has spoken lately.
 func (l *Leader) ReadyRequest(now mono.Time, from session.NodeID, m *peer.ReadyRequest) {
-	answer := &peer.Ready{ID: m.ID, Versions: make([]session.Version, len(m.Grants))}
+	answer := &peer.Ready{ID: m.ID, Versions: make([]session.Version, len(m.Grants)), SinceArrival: l.scouts.sinceArrival(now)}
 	for i, ref := range fetched(l.state, m.Grants, (*session.Ref).Session) {
 		if e := l.state.in(Staged, *ref); e != nil && !l.state.Draining && l.leases.Recent(now, ref.ID.Home()) {
 			answer.Versions[i] = e.Profile.Version
@@ -216,7 +224,7 @@ func (l *Leader) ReadyRequest(now mono.Time, from session.NodeID, m *peer.ReadyR
 }
 
 // Ready proposes the releases that a target's fresh answer allows.
-func (l *Leader) Ready(now mono.Time, from session.ShardID, m *peer.Ready) {
+func (l *Leader) Ready(now mono.Time, t *federation.Topology, from session.ShardID, m *peer.Ready) {
 	at := slices.IndexFunc(l.asked, func(r *readiness) bool { return r.id == m.ID && r.target == from })
 	if at < 0 {
 		return
@@ -225,6 +233,7 @@ func (l *Leader) Ready(now mono.Time, from session.ShardID, m *peer.Ready) {
 	if l.asked = slices.Delete(l.asked, at, at+1); now.Sub(r.askedAt) > readyLifetime || len(m.Versions) != len(r.grants) {
 		return
 	}
+	l.keepProofFresh(now, t, r, m.SinceArrival)
 	for i, grant := range fetched(l.state, r.grants, (*session.Ref).Session) {
 		switch e := l.state.sessions.Get(grant.ID); {
 		case e == nil || e.Phase != Serving || e.Grant.Epoch != grant.Epoch:
@@ -232,6 +241,7 @@ func (l *Leader) Ready(now mono.Time, from session.ShardID, m *peer.Ready) {
 			l.refuse(e, session.CauseTargetNotReady)
 		case !l.leases.Recent(now, e.ID.Home()):
 			l.refuse(e, session.CauseHomeUnreachable)
+		case l.heldForProof(now, e):
 		default:
 			l.post.Propose(&Release{e.Ref(), grant.Epoch, m.Versions[i], e.notes.carrier, l.viaHome}, true)
 		}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
 	"baton/internal/protocol/stream"
 )
 
@@ -103,7 +104,7 @@ func (c *core) reports(settled uint64) (list []wire.Coder) {
 // hear has the phone ask to move, and returns the request for READY that follows, or nil.
 func (c *core) hear() *peer.ReadyRequest {
 	c.sent = nil
-	c.leader.Heard(c.now, federationtest.Small(), &Heard{Ref: owned, Target: targetShard.Core()})
+	c.leader.Heard(c.now, federationtest.Small(), &Heard{Ref: owned, Heard: radio.Heard{Target: targetShard.Core()}})
 	c.leader.Flush(c.now)
 	request, _ := c.sent[0].(*peer.ReadyRequest)
 	return request
@@ -154,7 +155,7 @@ func TestAReleaseNeedsAFreshReadyFromItsTargetWithItsProfile(t *testing.T) {
 		source := newSource(t)
 		request := source.hear()
 		source.wait(c.after)
-		source.leader.Ready(source.now, c.from, &peer.Ready{ID: request.ID, Versions: []session.Version{c.version}})
+		source.leader.Ready(source.now, federationtest.Small(), c.from, &peer.Ready{ID: request.ID, Versions: []session.Version{c.version}})
 		source.require(len(source.proposed) == c.releases, "%s: it proposed %v", name, source.proposed)
 	}
 }
@@ -218,7 +219,7 @@ func TestNoStepWithoutRecentWordFromTheHome(t *testing.T) {
 	source.wait(recentWord)
 	request := source.hear()
 	source.wait(time.Millisecond)
-	source.leader.Ready(source.now, targetShard, &peer.Ready{ID: request.ID, Versions: []session.Version{version}})
+	source.leader.Ready(source.now, federationtest.Small(), targetShard, &peer.Ready{ID: request.ID, Versions: []session.Version{version}})
 	source.require(len(source.proposed) == 0, "the source releases")
 	source.wait(readyEvery)
 	source.require(source.hear() == nil && source.Inspect(owned.ID).LastRefusal == session.CauseHomeUnreachable, "the source asks for READY")

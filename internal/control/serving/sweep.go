@@ -110,8 +110,9 @@ func (l *Leader) askPhone(t *federation.Topology, e *entry, want radio.Want) {
 }
 
 // Here notes that a phone is in cover.
-func (l *Leader) Here(m *Here) {
+func (l *Leader) Here(now mono.Time, m *Here) {
 	if m.Waited > 0 {
+		l.scouts.arrivedAt = now
 		bucket, _ := slices.BinarySearch(admin.GapBounds, m.Waited)
 		l.state.tally.gaps[bucket]++
 	}

@@ -149,7 +149,7 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 			l.serving.ReadyRequest(s.now, from, m)
 		}
 	case *serving.Here:
-		l.serving.Here(m)
+		l.serving.Here(s.now, m)
 	case *peer.Poll:
 		if s.status.Quorum {
 			end := s.machine.streams.End(stream.Key{Peer: from.Shard(), Lane: stream.Counts})
@@ -175,7 +175,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 			l.batch(from.Shard(), m)
 		}
 	case *peer.Ready:
-		l.serving.Ready(s.now, from.Shard(), m)
+		l.serving.Ready(s.now, s.cfg.Topology, from.Shard(), m)
 	case *peer.Relay:
 		if s.status.Quorum { // a deposed leader would call a new session ended, and the phone would drop it
 			s.claimed(m)

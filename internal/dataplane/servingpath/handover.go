@@ -26,8 +26,8 @@ const (
 // transit is the part of a bearer that only a handover needs.
 type transit struct {
 	kept        []kept
-	awayUntil   mono.Time      // the phone is trying another core's radio
-	wanted      session.CoreID // the target, while the anchor is yet to copy voice there
+	awayUntil   mono.Time   // the phone is trying another core's radio
+	wanted      radio.Heard // the request, while the anchor is yet to copy voice to its target
 	copyAskedAt mono.Time
 	leavingAt   mono.Time // when the phone last asked to move
 	lingerUntil mono.Time
@@ -35,39 +35,39 @@ type transit struct {
 
 // heard is the source's first step. For a call it first has the anchor copy
 // voice to the target, so that the frames of the gap are waiting there.
-func (p *Path) heard(b *bearer, target session.CoreID) {
-	t, shard := b.traffic, p.links.Topology.ServingShard(target, b.ID)
+func (p *Path) heard(b *bearer, m radio.Heard) {
+	t, shard := b.traffic, p.links.Topology.ServingShard(m.Target, b.ID)
 	if t != nil {
 		t.leavingAt = p.now()
 	}
 	if shard != 0 && t != nil && p.within(inCall, t.voiceAt) && !p.inCallOnBoard(b) {
 		p.claim(b, shard)
-		if t.wanted == 0 {
-			t.wanted, t.copyAskedAt = target, p.now()
+		if t.wanted.Target == 0 {
+			t.wanted, t.copyAskedAt = m, p.now()
 			return
 		}
 	}
-	p.passHeard(b, target)
+	p.passHeard(b, m)
 }
 
 func (p *Path) voiceFromAnchor(b *bearer, copied bool) {
 	t := b.active()
 	t.anchorAt = p.now()
-	if t.wanted != 0 && (copied || !p.within(copyPatience, t.copyAskedAt)) {
+	if t.wanted.Target != 0 && (copied || !p.within(copyPatience, t.copyAskedAt)) {
 		p.passHeard(b, t.wanted)
 	}
 }
 
-func (p *Path) passHeard(b *bearer, target session.CoreID) {
+func (p *Path) passHeard(b *bearer, m radio.Heard) {
 	var partner session.ID
 	if b.traffic != nil {
-		b.traffic.wanted = 0
+		b.traffic.wanted = radio.Heard{}
 		if p.inCallOnBoard(b) {
 			partner = b.traffic.partner.id
-			p.Tell(partner, &radio.Status{Want: radio.WantHeard, Proved: target})
+			p.Tell(partner, &radio.Status{Want: radio.WantHeard})
 		}
 	}
-	p.control.Heard(b.Ref(), target, partner)
+	p.control.Heard(b.Ref(), m, partner)
 }
 
 func (p *Path) inCallOnBoard(b *bearer) bool {

@@ -31,7 +31,7 @@ type Control interface {
 	// Relay passes a phone's clear message towards its home.
 	Relay(r *peer.Relay)
 	// Heard is a phone's wish to move. partner is the other end of its on-board call, if that is in this shard.
-	Heard(r session.Ref, target session.CoreID, partner session.ID)
+	Heard(r session.Ref, m radio.Heard, partner session.ID)
 	// Activated says that this replica has been shown the ticket, or hears the phone at a new address.
 	Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend)
 	// Here says that the phone is in cover, and how long a handover kept its call waiting, if one did.

@@ -161,13 +161,11 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 	switch m := signal.(type) {
 	case *radio.Heard:
-		p.heard(b, m.Target)
+		p.heard(b, *m)
 	case *radio.Away:
 		b.active().awayUntil = p.now().Add(min(m.For, keptFor))
 		p.signal(b, m)
-		if p.inCallOnBoard(b) { // two trials at once silence the call for no longer than one
-			p.Tell(b.traffic.partner.id, &radio.Status{Want: radio.WantHeard})
-		}
+		p.control.Heard(b.Ref(), radio.Heard{Target: m.Target, Trial: radio.Trying}, 0)
 	case *radio.Leave:
 		p.control.Leave(b.Ref(), m.Detach)
 	case *radio.Here:

@@ -39,8 +39,8 @@ func (a *air) Send(to netip.AddrPort, data []byte) {
 // asked counts what a Path asks of the log.
 type asked struct{ heard, activated, here, saved, others int }
 
-func (a *asked) Relay(*peer.Relay)                             { a.others++ }
-func (a *asked) Heard(session.Ref, session.CoreID, session.ID) { a.heard++ }
+func (a *asked) Relay(*peer.Relay)                          { a.others++ }
+func (a *asked) Heard(session.Ref, radio.Heard, session.ID) { a.heard++ }
 func (a *asked) Activated(session.Ref, session.Ticket, session.Endpoint, session.Spend) {
 	a.activated++
 }

@@ -8,6 +8,7 @@ import (
 	"baton/internal/control/shard"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
 )
 
 const (
@@ -38,8 +39,8 @@ func (l signals) Relay(r *peer.Relay) {
 	l.offer(func(s *shard.Shard) { s.Relay(r) }, l.now.Add(signalEvery))
 }
 
-func (l signals) Heard(r session.Ref, target session.CoreID, partner session.ID) {
-	l.signal(&serving.Heard{Ref: r, Target: target, Partner: partner, Carrier: l.replica()}, signalEvery)
+func (l signals) Heard(r session.Ref, m radio.Heard, partner session.ID) {
+	l.signal(&serving.Heard{Ref: r, Heard: m, Partner: partner, Carrier: l.replica()}, signalEvery)
 }
 
 func (l signals) Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend) {

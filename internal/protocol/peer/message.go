@@ -43,6 +43,8 @@ type ReadyRequest struct {
 type Ready struct {
 	ID       uint64
 	Versions []session.Version
+	// SinceArrival is how long ago a call arrived at the target and heard its answer, or zero if none has.
+	SinceArrival time.Duration
 }
 
 // Relay is a phone's clear message on its way to a home, or the answer on its way back.
@@ -103,6 +105,7 @@ func (m *ReadyRequest) Code(c *wire.Codec) {
 func (m *Ready) Code(c *wire.Codec) {
 	wire.Int(c, &m.ID)
 	wire.Ints(c, &m.Versions)
+	wire.Int(c, &m.SinceArrival)
 }
 
 // Code implements wire.Coder.

@@ -50,16 +50,39 @@ func (*Dormant) Code(*wire.Codec) {}
 
 // Away asks a core to keep the phone's downlink while it tries another core's radio. The core sends it
 // back, and the phone then leaves. Its next Activate ends that.
-type Away struct{ For time.Duration }
+type Away struct {
+	Target session.CoreID
+	For    time.Duration
+}
 
 // Code implements wire.Coder.
-func (m *Away) Code(c *wire.Codec) { wire.Int(c, &m.For) }
+func (m *Away) Code(c *wire.Codec) {
+	wire.Int(c, &m.Target)
+	wire.Int(c, &m.For)
+}
+
+// Trial is what a phone knows of a target's radio.
+type Trial uint8
+
+// The states of a trial.
+const (
+	Regardless Trial = iota // its cover is about to end, so it will go with no proof
+	Untried                 // it will go on other phones' proof
+	Trying                  // it is leaving to try the radio, and does not yet ask to move
+	Answered                // the radio has just answered it
+)
 
 // Heard tells the source that the phone hears a target and wants to go there.
-type Heard struct{ Target session.CoreID }
+type Heard struct {
+	Target session.CoreID
+	Trial  Trial
+}
 
 // Code implements wire.Coder.
-func (m *Heard) Code(c *wire.Codec) { wire.Int(c, &m.Target) }
+func (m *Heard) Code(c *wire.Codec) {
+	wire.Int(c, &m.Target)
+	wire.Int(c, &m.Trial)
+}
 
 // Here answers a Status: one that wants an answer, or the first after a handover in a call.
 type Here struct {
@@ -105,6 +128,8 @@ const (
 	WantGone              // a handover to any other core: this one is draining
 	WantReport            // a Report now
 	WantOtherReplica      // data through another replica: this one has no way to the anchor
+	WantScout             // a trial of its target's radio, unless it is in a call
+	WantTrial             // the same, even in a call
 )
 
 // Status says that the core serves the phone.
@@ -113,8 +138,6 @@ type Status struct {
 	Profile session.Profile
 	Spent   session.Spend
 	Want    Want
-	// Proved, with WantHeard, is a core whose radio has just answered the other end of the call.
-	Proved session.CoreID
 }
 
 // Code implements wire.Coder.
@@ -123,7 +146,6 @@ func (m *Status) Code(c *wire.Codec) {
 	m.Profile.Code(c)
 	m.Spent.Code(c)
 	wire.Int(c, &m.Want)
-	wire.Int(c, &m.Proved)
 }
 
 // Release says that the source has given the session up, and sends the phone to the target.
