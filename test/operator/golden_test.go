@@ -30,8 +30,8 @@ type contents struct {
 
 type held struct{ Serving, Staged, Granted, Outbox int }
 
-// goldenSite copies the stored federation, and moves its nodes to free ports.
-func goldenSite(t *testing.T) *site {
+// goldenSite copies a stored federation, and moves its nodes to free ports.
+func goldenSite(t *testing.T, golden string) *site {
 	s := newSite(t)
 	must(t, os.CopyFS(s.dir, os.DirFS(filepath.Join(golden, "federation"))))
 	path, first := filepath.Join(s.dir, "federation.yaml"), freePorts(t)
@@ -51,16 +51,7 @@ func (s *site) contents() (c contents) {
 	api, err := client.Open(s.dir)
 	must(s.t, err)
 	defer api.Close()
-	s.ok("up", "plane-1", "plane-2")
-	c.Planes = map[string]held{}
-	for _, name := range []string{"plane-1.0.0", "plane-1.0.1", "plane-1.0.2", "plane-2.0.0"} {
-		id, err := s.topology().NodeNamed(name)
-		must(s.t, err)
-		status, err := api.NodeStatus(s.t.Context(), id)
-		must(s.t, err)
-		c.Planes[name] = held{status.Serving, status.Staged, status.Granted, status.OutboxRecords}
-	}
-	s.ok("down")
+	c.Planes = s.planesAlone(api)
 
 	s.ok("up", "ground-1", "ground-2")
 	c.Plans, err = api.Plans(s.t.Context())
@@ -70,13 +61,7 @@ func (s *site) contents() (c contents) {
 	c.AtHomes = s.exported(bill)
 
 	s.ok("up")
-	for _, subscriber := range c.Subscribers {
-		if subscriber.Session != nil {
-			var session model.SessionView
-			must(s.t, json.Unmarshal([]byte(s.ok("session", "show", subscriber.IMSI, "--json")), &session))
-			subscriber.Session.Holdings = session.Holdings
-		}
-	}
+	s.addHoldings(c.Subscribers)
 	want := len(c.AtHomes) + c.Planes["plane-1.0.0"].Outbox + c.Planes["plane-2.0.0"].Outbox
 	eventually(s.t, func() error {
 		c.Billed = s.exported(bill)
@@ -87,6 +72,32 @@ func (s *site) contents() (c contents) {
 	})
 	slices.SortFunc(c.Billed, func(a, b charging.Record) int { return cmp.Compare(a.RecordID, b.RecordID) })
 	return c
+}
+
+// planesAlone says what each node of the planes holds while no home runs.
+func (s *site) planesAlone(api *client.Client) map[string]held {
+	s.ok("up", "plane-1", "plane-2")
+	planes := map[string]held{}
+	for _, name := range []string{"plane-1.0.0", "plane-1.0.1", "plane-1.0.2", "plane-2.0.0"} {
+		id, err := s.topology().NodeNamed(name)
+		must(s.t, err)
+		status, err := api.NodeStatus(s.t.Context(), id)
+		must(s.t, err)
+		planes[name] = held{status.Serving, status.Staged, status.Granted, status.OutboxRecords}
+	}
+	s.ok("down")
+	return planes
+}
+
+// addHoldings adds to each session the word of its owner and its target.
+func (s *site) addHoldings(subscribers []model.SubscriberView) {
+	for _, subscriber := range subscribers {
+		if subscriber.Session != nil {
+			var session model.SessionView
+			must(s.t, json.Unmarshal([]byte(s.ok("session", "show", subscriber.IMSI, "--json")), &session))
+			subscriber.Session.Holdings = session.Holdings
+		}
+	}
 }
 
 func (s *site) everybody(api *client.Client) (all []model.SubscriberView) {
@@ -128,34 +139,51 @@ func missing(path string, want, got any) (faults []string) {
 	return faults
 }
 
-func TestTheFirstReleasesDataOpensWhole(t *testing.T) {
-	t.Parallel()
-	s := goldenSite(t)
-	shown, err := json.Marshal(s.contents())
+// differences lists what a release showed of its own data, and this build does not.
+func differences(t *testing.T, golden string, contents any) []string {
+	shown, err := json.Marshal(contents)
 	must(t, err)
 	var want, got any
 	must(t, json.Unmarshal([]byte(read(t, filepath.Join(golden, "contents.json"))), &want))
 	must(t, json.Unmarshal(shown, &got))
-	for _, fault := range missing("contents", want, got) {
+	return missing("contents", want, got)
+}
+
+func TestTheFirstReleasesDataOpensWhole(t *testing.T) {
+	t.Parallel()
+	s := goldenSite(t, golden)
+	for _, fault := range differences(t, golden, s.contents()) {
 		t.Error(fault)
 	}
+	s.remembersItsKeys()
+	s.street(8).attach("plane-2")
+}
 
-	// The top-ups' keys, one in the snapshot and one in the log, are remembered, and the SIMs' keys work.
+// remembersItsKeys repeats two top-ups: one that is in the snapshot, and one that is in the log.
+func (s *site) remembersItsKeys() {
 	for i, key := range map[int]string{0: "in-snapshot", 4: "in-log"} {
 		before := s.subscriber(s.imsi(i)).BalanceBytes
 		s.ok("subscriber", "top-up", s.imsi(i), "1MB", "--key", key)
 		if after := s.subscriber(s.imsi(i)).BalanceBytes; after != before {
-			t.Errorf("the top-up %s was credited again: %d became %d", key, before, after)
+			s.t.Errorf("the top-up %s was credited again: %d became %d", key, before, after)
 		}
 	}
-	s.street(8).attach("plane-2")
 }
 
 func TestTheFirstReleasesBackupRestores(t *testing.T) {
 	t.Parallel()
+	s, was := restored(t, golden)
+	if records := strings.Count(s.ok("billing", "recover", filepath.Join(golden, "backup")), "\n"); records != len(was.Billed) {
+		t.Errorf("the backup gives %d records, not %d", records, len(was.Billed))
+	}
+	s.street(8).attach("plane-1")
+}
+
+// restored makes a federation from a stored backup, and checks its subscribers.
+func restored(t *testing.T, golden string) (*site, contents) {
 	var was contents
 	must(t, json.Unmarshal([]byte(read(t, filepath.Join(golden, "contents.json"))), &was))
-	old, s, backup := goldenSite(t), newSite(t), filepath.Join(golden, "backup")
+	old, s, backup := goldenSite(t, golden), newSite(t), filepath.Join(golden, "backup")
 	s.ok("init", "--from-backup", backup, "--keys-from", old.dir, "--from", filepath.Join(old.dir, "federation.yaml"),
 		"--stopped-at", "now", "--pool", "10.9.0.0/16")
 	s.up()
@@ -167,8 +195,5 @@ func TestTheFirstReleasesBackupRestores(t *testing.T) {
 			t.Errorf("%+v was restored as %+v", was, is)
 		}
 	}
-	if records := strings.Count(s.ok("billing", "recover", backup), "\n"); records != len(was.Billed) {
-		t.Errorf("the backup gives %d records, not %d", records, len(was.Billed))
-	}
-	s.street(8).attach("plane-1")
+	return s, was
 }

@@ -10,7 +10,7 @@ import (
 
 func TestATopUpThatAnOldBackupCannotJudgeIsRefused(t *testing.T) {
 	t.Parallel()
-	old, s, backup := goldenSite(t), newSite(t), filepath.Join(golden, "backup")
+	old, s, backup := goldenSite(t, golden), newSite(t), filepath.Join(golden, "backup")
 	s.ok("init", "--from-backup", backup, "--keys-from", old.dir, "--from", filepath.Join(old.dir, "federation.yaml"), "--stopped-at", "now", "--pool", "10.9.0.0/16")
 	s.up()
 	s.ok("restore", backup)
