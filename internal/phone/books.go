@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,8 @@ type count struct {
 type books struct {
 	credit     meter.Credit
 	reportAt   mono.Time // zero if no report is due
-	overdue    bool      // the report that is due is a repeat
+	savedBy    mono.Time // its reports are overdue from then on; zero until one is waiting to be saved
+	takesData  bool      // it has, so records may come fast
 	closed     bool      // it is about to be switched off, and handles no more packets
 	unreported uint32    // bytes of downlink
 	reports    uint32
@@ -118,16 +120,32 @@ func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, bytes in
 
 func (b *Beam) reportBy(p *phone, at mono.Time) {
 	if p.reportAt == 0 || at < p.reportAt {
-		p.reportAt, p.overdue = at, false
+		p.reportAt = at
 		b.wake(p, at)
 	}
 }
 
-// reportSoon follows a change of replica or core, since the new one lacks what the last was told.
+// reportSoon follows a change of replica or core, or a replica's restart, since it lacks what the last was told.
 func (b *Beam) reportSoon(p *phone) {
-	if len(p.counts) > 0 || p.credit.Dry(&p.profile) {
+	switch {
+	case b.overdue(p):
+		b.reportBy(p, b.now)
+	case len(p.counts) > 0 || p.credit.Dry(&p.profile):
 		b.reportBy(p, b.now.Add(reportAfter))
 	}
+}
+
+func (b *Beam) overdue(p *phone) bool {
+	return len(p.counts) > 0 && p.savedBy != 0 && b.now >= p.savedBy
+}
+
+// reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing.
+func (b *Beam) reportOnArrival(p *phone, ticketed bool) {
+	p.savedBy = 0
+	if !ticketed && len(p.counts) > 0 {
+		p.savedBy = b.now
+	}
+	b.reportSoon(p)
 }
 
 func (b *Beam) stepReport(p *phone) {
@@ -142,7 +160,7 @@ func (b *Beam) stepReport(p *phone) {
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
 	p.reports++
-	m := radio.Report{Number: p.reports, Overdue: p.overdue && b.now >= p.reportAt, Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice)}
+	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice)}
 	for _, n := range p.counts[:min(len(p.counts), radio.MaxCounts)] {
 		m.Counts = append(m.Counts, n.Count)
 		if n.reportedIn == 0 {
@@ -158,15 +176,16 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 			b.signal(p, node, &m)
 		}
 	}
-	p.unreported, p.reportAt, p.overdue = 0, 0, true
+	p.unreported, p.reportAt = 0, 0
 	switch {
+	case len(p.counts) == 0:
+		return
 	case m.Overdue:
 		p.reportAt = b.now.Add(overdueEvery)
 		b.expect(p, overdueEvery) // an idle phone has no other way to learn that its core has lost it
-	case len(p.counts) > 0:
-		p.reportAt = b.now.Add(overdueAfter)
 	default:
-		return
+		p.savedBy = cmp.Or(p.savedBy, b.now.Add(overdueAfter))
+		p.reportAt = p.savedBy
 	}
 	b.wake(p, p.reportAt)
 }
@@ -177,11 +196,14 @@ func (b *Beam) counted(p *phone, report uint32) {
 		n.unsaved = n.reportedIn == 0 || n.reportedIn > report
 		return !n.unsaved
 	})
+	p.savedBy = 0
 	switch {
-	case len(p.counts) == 0 && p.overdue:
-		p.reportAt = 0
 	case slices.ContainsFunc(p.counts, func(n *count) bool { return n.reportedIn == 0 }):
 		b.reportSoon(p)
+	case len(p.counts) > 0:
+		p.savedBy = b.now.Add(overdueAfter)
+	case !p.credit.Dry(&p.profile):
+		p.reportAt = 0
 	}
 }
 
@@ -191,7 +213,7 @@ func (b *Beam) CloseBooks(now mono.Time, i Index) {
 	p := b.at(now, i)
 	p.closed = true
 	if p.state == served && len(p.counts) > 0 {
-		p.reportAt, p.overdue = now, true
+		p.savedBy = now
 		b.report(p)
 	}
 }

@@ -63,6 +63,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		f.uplink.Heard(ip)
 		b.tookVoice(p, from.Node)
 	} else {
+		p.takesData = true
 		b.returnHome(p, from.Node)
 	}
 }

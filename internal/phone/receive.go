@@ -90,9 +90,13 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 		p.setEpoch(r.Epoch, cipher)
 		p.pass = radio.Pass{}
 	}
-	if !p.streams.of(r.Node, r.Stream).Fresh(r.Counter) {
+	records := p.streams.of(r.Node, r.Stream)
+	if !records.Fresh(r.Counter) {
 		b.emit(p, Event{Kind: Stale, Stamp: from})
 		return
+	}
+	if p.takesData {
+		records.Widen()
 	}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags

@@ -240,10 +240,7 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 		b.signal(p, p.node, &radio.Here{Waited: max(b.now.Sub(p.leftAt), 1)})
 	}
 	p.submitAt = b.now
-	b.reportSoon(p)
-	if !ticketed && len(p.counts) > 0 { // its last core may have had none of them, so this one is to save them at once
-		p.reportAt, p.overdue = b.now, true
-	}
+	b.reportOnArrival(p, ticketed)
 	b.plan(p)
 	b.step(p)
 }

@@ -53,6 +53,9 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited, lateBy ti
 		return
 	}
 	t := b.active()
+	if !voice {
+		b.records.Widen()
+	}
 	if voice && !p.admits(b) {
 		p.nag(b, &radio.Denied{Cause: session.CauseFull})
 		return

@@ -1,28 +1,76 @@
 package radio
 
-const windowSize = 64
+// A Window judges the last narrowWindow counters, and wideWindow once it has been widened.
+const (
+	narrowWindow = 64
+	wideWords    = 16
+	wideWindow   = narrowWindow + wideWords*64
+)
 
-// Window remembers which of the last 64 record counters have been seen. The zero Window has seen none.
+// Window remembers which of the latest record counters have been seen. The zero Window has seen none.
 type Window struct {
-	high uint32
-	seen uint64
+	high  uint32
+	seen  uint64             // the lowest bit is for high
+	older *[wideWords]uint64 // a ring, by counter, of those that have left seen; nil unless it has been widened
 }
 
 // High returns the highest counter seen.
 func (w *Window) High() uint32 { return w.high }
 
+// Widen suits the window to a stream of data, in which a record that is a little late is far behind.
+func (w *Window) Widen() {
+	if w.older == nil && w.high >= narrowWindow/2 {
+		w.older = new([wideWords]uint64)
+		w.closeOlder()
+	}
+}
+
 // Fresh records a counter, and reports whether it is certainly new.
 func (w *Window) Fresh(counter uint32) bool {
 	if counter > w.high {
+		if w.older != nil {
+			w.age(counter - w.high)
+		}
 		w.high, w.seen = counter, w.seen<<(counter-w.high)|1
 		return true
 	}
-	behind := w.high - counter
-	bit := uint64(1) << behind
-	fresh := behind < windowSize && w.seen&bit == 0
-	w.seen |= bit
+	word, bit := &w.seen, uint64(1)<<(w.high-counter)
+	if w.high-counter >= narrowWindow {
+		if w.older == nil || w.high-counter >= wideWindow {
+			return false
+		}
+		word, bit = w.place(counter)
+	}
+	fresh := *word&bit == 0
+	*word |= bit
 	return fresh
 }
 
+func (w *Window) place(counter uint32) (word *uint64, bit uint64) {
+	return &w.older[counter/64%wideWords], 1 << (counter % 64)
+}
+
+// age moves to the ring the counters that leave seen when high rises by some.
+func (w *Window) age(by uint32) {
+	for step := by - min(by, wideWords*64); step < by; step++ {
+		word, bit := w.place(w.high - narrowWindow + 1 + step)
+		*word &^= bit
+		if step < narrowWindow && w.seen>>(narrowWindow-1-step)&1 != 0 {
+			*word |= bit
+		}
+	}
+}
+
 // Close counts every counter up to the highest as seen.
-func (w *Window) Close() { w.seen = ^uint64(0) }
+func (w *Window) Close() {
+	w.seen = ^uint64(0)
+	if w.older != nil {
+		w.closeOlder()
+	}
+}
+
+func (w *Window) closeOlder() {
+	for i := range w.older {
+		w.older[i] = ^uint64(0)
+	}
+}
