@@ -195,7 +195,9 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	if sub.barred == barred {
 		return admin.Unchanged
 	}
-	sub.barred = barred
+	if sub.barred = barred; !barred {
+		sub.forgiveDenial()
+	}
 	s.newProfile(sub)
 	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
 		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)

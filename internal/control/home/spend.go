@@ -32,6 +32,7 @@ func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uin
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
 	sub.spent, sub.reported, sub.admitted, sub.writtenOff = 0, 0, 0, 0
+	sub.forgiveDenial()
 }
 
 // noteSpend merges the spend that a serving shard reports.

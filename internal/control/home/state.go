@@ -28,6 +28,7 @@ type subscriber struct {
 	barred        bool
 	prepaid       bool
 	deleted       bool
+	slowed        bool // see denial.go
 	doubted       bool // listed in books.doubted
 	k, opc        [16]byte
 	plan          uint16
@@ -42,6 +43,7 @@ type subscriber struct {
 	reported      uint64 // the greatest spend that an owner has counted
 	admitted      uint64 // the greatest that the phone has
 	writtenOff    uint64
+	denied        int64           // downlink that its phone was sent and says that it did not get, less what is tolerated
 	arrears       billing.Arrears // of its forgotten sessions
 	latest        session.ID      // its last session, which may have ended
 }
@@ -139,7 +141,7 @@ func (s *State) find(imsi session.IMSI) (Row, *subscriber) {
 
 func (s *State) profile(sub *subscriber) session.Profile {
 	return session.Profile{
-		Version: sub.version, Barred: sub.barred, Service: s.plans[sub.plan].Service,
+		Version: sub.version, Barred: sub.barred, Service: s.service(sub),
 		Prepaid: sub.prepaid, AllowanceBytes: sub.allowance, CreditVersion: sub.creditVersion,
 	}
 }

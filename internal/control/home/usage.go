@@ -28,6 +28,7 @@ type books struct {
 
 	// These are not replicated.
 	doubted []Row // the subscribers whose doubted is set
+	slowed  []Row // in order; some may no longer be
 	refused uint64
 }
 
@@ -95,6 +96,9 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 			s.books.refused++
 		}
 	}
+	if warranted {
+		s.judgeDenial(row)
+	}
 	if by.Owner {
 		s.correct(row, c.Spent)
 	}
@@ -109,7 +113,17 @@ func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI
 func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	sub := s.subscribers.at(Row(t.Row))
 	before := sub.standing()
-	if !s.books.tabs.Merge(t, n, by, sub.charge) {
+	if n.Kind == session.SentDown {
+		s.noteSent(t, n, by)
+		return
+	}
+	charge := func(credit session.Version, bytes uint64) {
+		sub.charge(credit, bytes)
+		if n.Kind == session.Received && credit == sub.creditVersion && s.books.upgraded {
+			sub.noteReceived(bytes)
+		}
+	}
+	if !s.books.tabs.Merge(t, n, by, charge) {
 		s.books.refused++
 		return
 	}
@@ -192,8 +206,21 @@ func (s *State) CodeBooks(c *wire.Codec) {
 		wire.Int(c, &sub.admitted)
 		wire.Int(c, &sub.writtenOff)
 		wire.Int(c, &sub.arrears)
+		if c.Since(2) {
+			codeSigned(c, &sub.denied)
+			c.Bool(&sub.slowed)
+		}
 		if c.Reading() {
 			s.doubt(row)
+			s.listSlowed(row)
 		}
+	}
+}
+
+// codeSigned keeps a small negative number short.
+func codeSigned(c *wire.Codec, v *int64) {
+	folded := uint64(*v<<1 ^ *v>>63)
+	if wire.Int(c, &folded); c.Reading() {
+		*v = int64(folded>>1) ^ -int64(folded&1)
 	}
 }

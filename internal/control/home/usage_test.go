@@ -39,7 +39,7 @@ func newTill() *till {
 	for row := range Row(2) {
 		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: startingBalance})
 	}
-	h.Beat(&h.ledger, 0)
+	h.Upgrade()
 	return h
 }
 

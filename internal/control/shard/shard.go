@@ -242,6 +242,10 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 		if imsis := s.lead.home.Contested(s.now); len(imsis) > 0 {
 			warn("sim_contested", "%d SIMs keep replacing their own sessions, %v among them: two devices may have one SIM; give it new keys", len(imsis), imsis[0])
 		}
+		if imsis := s.machine.home.Slowed(); len(imsis) > 0 {
+			warn("downlink_denied", "%d subscribers are slowed, %v among them, because their phones deny much of the downlink that they are sent: "+
+				"bar one that cheats; for a bad radio, bar and unbar it to lift the limit", len(imsis), imsis[:min(len(imsis), 5)])
+		}
 	}
 	for _, l := range st.Leases {
 		if home := s.cfg.Topology.ShardName(l.Home); l.Left == 0 {

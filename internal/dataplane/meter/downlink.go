@@ -8,8 +8,6 @@ const (
 	// A fast stream needs more in flight, so that grows by one part in trustDivisor of what is acknowledged, up to maxTrust.
 	trustDivisor = 16
 	maxTrust     = 8 << 20
-	// slack covers the copies that this replica sent and the phone already had from another.
-	slack = 32 << 10
 )
 
 // byClass is bytes of each class.
@@ -19,9 +17,7 @@ func (b *byClass) total() uint64 { return b[frame.Voice] + b[frame.Data] }
 
 // downlink is what this replica has sent the phone, and how much of that the phone has acknowledged.
 //
-// The phone acknowledges records by their counter, and one that acknowledges nothing is soon sent nothing. So
-// whatever count it gives, it has taken about this much. That is never more than an honest phone's count,
-// unless the radio loses packets.
+// The phone acknowledges records by their counter, and one that acknowledges nothing is soon sent nothing.
 type downlink struct {
 	sent, acknowledged byClass
 	earlier            byClass // of sent, those under earlier accounts
@@ -46,9 +42,9 @@ func (d *downlink) outstanding() uint64 {
 // restart begins a new account.
 func (d *downlink) restart() { d.earlier = d.sent }
 
-// taken returns the least that the phone has taken of a class under the present account.
-func (d *downlink) taken(class frame.Class) uint64 {
-	return d.acknowledged[class] - min(d.acknowledged[class], d.earlier[class]+slack)
+// sentUnderAccount returns what has been sent of a class under the present account.
+func (d *downlink) sentUnderAccount(class frame.Class) uint64 {
+	return d.sent[class] - d.earlier[class]
 }
 
 // acknowledge takes the phone's word that it has heard up to a record. latest is the last record sent.

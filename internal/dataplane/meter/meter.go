@@ -175,15 +175,15 @@ func (m *Meter) carried() uint64 { return m.downlink.sent.total() + m.toPhones.t
 func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	counts := slices.Clone(m.counts)
 	account := session.Account{Session: h.ID, Credit: m.profile.CreditVersion}
-	witness := func(kind session.CountKind, share, bytes uint64) {
+	tell := func(kind session.CountKind, share, bytes uint64) {
 		if bytes > 0 {
 			counts = append(counts, session.Count{Account: account, Kind: kind, Receiver: share, Bytes: bytes})
 		}
 	}
-	witness(session.Acknowledged, session.VoiceShare, m.downlink.taken(frame.Voice))
-	witness(session.Acknowledged, session.DataShare(replica), m.downlink.taken(frame.Data))
-	witness(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
-	witness(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
+	tell(session.SentDown, session.VoiceShare, m.downlink.sentUnderAccount(frame.Voice))
+	tell(session.SentDown, session.DataShare(replica), m.downlink.sentUnderAccount(frame.Data))
+	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
+	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	m.unsaved, m.carriedAtReading = false, m.carried()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }

@@ -66,9 +66,8 @@ func (r *replica) newBalance() {
 	r.Follow(&r.held)
 }
 
-// The phone acknowledges whichever records it likes. The replica's word never exceeds what it had
-// sent up to one of them, and it never sends much more than its word.
-func TestTheReplicasWordFollowsWhatWasAcknowledged(t *testing.T) {
+// The phone acknowledges whichever records it likes. The replica never gets far ahead of that, and its word is all that it has sent.
+func TestAReplicaSendsLittleMoreThanWasAcknowledged(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r, sentUpTo, heard := newReplica(0), []uint64{0}, uint32(0)
 		t.Repeat(map[string]func(*rapid.T){
@@ -86,10 +85,10 @@ func TestTheReplicasWordFollowsWhatWasAcknowledged(t *testing.T) {
 				r.hear(radio.Report{Acknowledged: counter})
 			},
 			"": func(t *rapid.T) {
-				word := r.word(session.Acknowledged)
-				billed := word[session.VoiceShare] + word[session.DataShare(2)]
-				if billed > sentUpTo[heard] || sentUpTo[r.counter]-billed > MaxUnacknowledged+min(sentUpTo[heard]/trustDivisor, maxTrust)+session.MTU+2*slack {
-					t.Fatalf("%d bytes sent, %d acknowledged and %d billed", sentUpTo[r.counter], sentUpTo[heard], billed)
+				word := r.word(session.SentDown)
+				sent, acknowledged := word[session.VoiceShare]+word[session.DataShare(2)], sentUpTo[heard]
+				if sent != sentUpTo[r.counter] || sent-acknowledged > MaxUnacknowledged+min(acknowledged/trustDivisor, maxTrust)+session.MTU {
+					t.Fatalf("%d bytes sent and %d acknowledged; its word is %d", sentUpTo[r.counter], acknowledged, sent)
 				}
 			},
 		})
@@ -107,8 +106,8 @@ func TestAPhoneThatAcknowledgesNothingIsAskedAndThenSentNothing(t *testing.T) {
 		t.Fatalf("it has stopped after %d bytes", sent)
 	}
 	r.hear(radio.Report{Acknowledged: r.counter})
-	if r.down(frame.Data, 1024) != Carried || r.word(session.Acknowledged)[session.DataShare(2)] != MaxUnacknowledged-slack {
-		t.Errorf("its word is %v", r.word(session.Acknowledged))
+	if r.down(frame.Data, 1024) != Carried || r.word(session.SentDown)[session.DataShare(2)] != MaxUnacknowledged+1024 {
+		t.Errorf("its word is %v", r.word(session.SentDown))
 	}
 }
 
@@ -137,8 +136,8 @@ func TestDownlinkUnderAnOldBalanceIsNotCountedUnderTheNew(t *testing.T) {
 		r.down(frame.Data, 1000)
 	}
 	r.hear(radio.Report{Acknowledged: r.counter})
-	if r.word(session.Acknowledged)[session.DataShare(2)] != 50_000-slack || r.Spent().Bytes != 50_000 {
-		t.Errorf("its word is %v, with %+v spent", r.word(session.Acknowledged), r.Spent())
+	if r.word(session.SentDown)[session.DataShare(2)] != 50_000 || r.Spent().Bytes != 50_000 {
+		t.Errorf("its word is %v, with %+v spent", r.word(session.SentDown), r.Spent())
 	}
 }
 

@@ -20,13 +20,16 @@ const (
 	SentToPhones
 	// Receipt is the account's uplink that one other phone has taken.
 	Receipt
-	// Acknowledged is a replica's word for Received, under the epoch of its reading.
-	// The sum over the epochs and shares takes the place of a Received that is too low.
+	// Acknowledged is only in old logs, where it could take the place of a lower Received.
 	Acknowledged
-	// CarriedToPhones is likewise a replica's word for SentToPhones.
+	// CarriedToPhones is a replica's word for SentToPhones, under the epoch of its reading.
+	// The sum over the epochs and shares takes the place of a SentToPhones that is too low.
 	CarriedToPhones
 	// Spent is the phone's own count of its spending. Only that can be written off: a replica's includes copies.
 	Spent
+	// SentDown is the downlink that a replica has sent under the epoch of its reading.
+	// It is not billed. It shows the home a phone that denies what it is sent.
+	SentDown
 )
 
 // Count is a running count of bytes. Two readings of one count are merged by

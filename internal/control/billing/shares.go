@@ -14,8 +14,8 @@ const (
 	maxShare = 16
 )
 
-// witnessed is bytes that both a phone and its replicas count. The phone's count is the exact one. The
-// replicas' sum stays below it if the phone is honest, and takes its place if the phone says less.
+// witnessed is bytes that both a phone and its replicas count. The greater figure stands. It limits what receipts can
+// bill. For downlink the replicas' figure is one that an old log has left, and never rises again.
 type witnessed struct{ byPhone, byReplicas uint64 }
 
 func (w *witnessed) bytes() uint64 { return max(w.byPhone, w.byReplicas) }
@@ -38,15 +38,23 @@ type share struct {
 // witness merges a phone's or a replica's count, and returns by how much that has raised w.
 func (t *Tab) witness(w *witnessed, n session.Count, by Source) uint64 {
 	before := w.bytes()
-	switch {
-	case n.Kind == session.Received || n.Kind == session.SentToPhones:
+	if n.Kind == session.Received || n.Kind == session.SentToPhones {
 		t.raise(&w.byPhone, n.Bytes, by)
-	case by.Epoch >= t.shares.since && n.Receiver < maxShare:
-		part := t.shares.find(share{epoch: by.Epoch, credit: n.Credit, kind: n.Kind, index: uint8(n.Receiver)})
-		w.byReplicas = min(w.byReplicas+t.raise(&part.bytes, n.Bytes, by), MaxCount)
-		t.shares.trim()
+	} else {
+		w.byReplicas = min(w.byReplicas+t.RaiseShare(n, by), MaxCount)
 	}
 	return w.bytes() - before
+}
+
+// RaiseShare merges a replica's count, and returns by how much that has raised the sum of the replicas' counts of its kind.
+func (t *Tab) RaiseShare(n session.Count, by Source) uint64 {
+	if by.Epoch < t.shares.since || n.Receiver >= maxShare {
+		return 0
+	}
+	part := t.shares.find(share{epoch: by.Epoch, credit: n.Credit, kind: n.Kind, index: uint8(n.Receiver)})
+	rise := t.raise(&part.bytes, n.Bytes, by)
+	t.shares.trim()
+	return rise
 }
 
 // raise merges a reading into a count, and returns by how much that rose.

@@ -1,0 +1,77 @@
+package home
+
+import (
+	"slices"
+
+	"baton/internal/control/billing"
+	"baton/internal/model/session"
+)
+
+// Downlink is billed on the phone's word alone, and a core cannot tell a lie from a bad radio. So the home compares that
+// word with what the replicas have sent. A phone that denies too much of it is sent less, and the operator is told.
+
+const (
+	// A phone may deny freeDenial, and one byte more for every deniedOneIn that it has taken.
+	freeDenial  = 16 << 20
+	deniedOneIn = 4
+	// SlowedBitsPerS is the rate of a phone's data from then on, until it is back at half of freeDenial.
+	SlowedBitsPerS = 256_000
+)
+
+// noteSent takes a replica's count of the downlink that it has sent.
+func (s *State) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
+	sub := s.subscribers.at(Row(t.Row))
+	if n.Credit == sub.creditVersion && n.Bytes <= billing.MaxCount {
+		sub.denied = min(sub.denied+int64(t.RaiseShare(n, by)), billing.MaxCount)
+	}
+}
+
+// noteReceived follows the billing of some downlink under the present credit version.
+func (sub *subscriber) noteReceived(bytes uint64) {
+	sub.denied = max(sub.denied-int64(bytes+bytes/deniedOneIn), -billing.MaxCount)
+}
+
+// judgeDenial follows a reading. What a prepaid phone denies past the limit also counts as spent, though it is not billed.
+func (s *State) judgeDenial(row Row) {
+	sub := s.subscribers.at(row)
+	slowed := sub.denied > freeDenial || sub.slowed && sub.denied > freeDenial/2
+	if sub.prepaid && sub.denied > freeDenial {
+		sub.reported = max(sub.reported, min(sub.spent+uint64(sub.denied-freeDenial), sub.allowance))
+	}
+	if slowed == sub.slowed || s.feedFull(sub) {
+		return
+	}
+	sub.slowed = slowed
+	s.listSlowed(row)
+	s.newProfile(sub)
+}
+
+// forgiveDenial is part of a change that gives the subscriber a new profile.
+func (sub *subscriber) forgiveDenial() { sub.denied, sub.slowed = 0, false }
+
+func (s *State) listSlowed(row Row) {
+	i, listed := slices.BinarySearch(s.books.slowed, row)
+	if s.subscribers.at(row).slowed && !listed {
+		s.books.slowed = slices.Insert(s.books.slowed, i, row)
+	}
+}
+
+// Slowed returns the subscribers who are slowed, and are not barred.
+func (s *State) Slowed() (imsis []session.IMSI) {
+	s.books.slowed = slices.DeleteFunc(s.books.slowed, func(row Row) bool { return !s.subscribers.at(row).slowed })
+	for _, row := range s.books.slowed {
+		if sub := s.subscribers.at(row); !sub.barred {
+			imsis = append(imsis, sub.imsi)
+		}
+	}
+	return imsis
+}
+
+// service returns what the subscriber's plan allows, less what it has forfeited.
+func (s *State) service(sub *subscriber) session.Service {
+	service := s.plans[sub.plan].Service
+	if sub.slowed && (service.RateBitsPerS == 0 || service.RateBitsPerS > SlowedBitsPerS) {
+		service.RateBitsPerS = SlowedBitsPerS
+	}
+	return service
+}
