@@ -7,6 +7,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/sim/timers"
 )
 
 // Result is what one seed came to.
@@ -60,6 +61,7 @@ var (
 )
 
 func (c *chaos) script() {
+	c.drawTimers()
 	c.build(c.drawLayout())
 	c.populate()
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
@@ -159,6 +161,23 @@ func (c *chaos) ambush(urn []func(*chaos), share float64) {
 	}
 }
 
+// drawTimers lengthens every wait of the checker's own, if the product's timers are not as written.
+func (c *chaos) drawTimers() {
+	if changed := timers.Changed(); len(changed) > 0 {
+		c.log("timers: %v", changed)
+		c.patience = timers.Most
+	}
+}
+
+// restoreTimers lets drawn timers act on a sound federation awhile. They may starve a phone, so progress is demanded only without them.
+func (c *chaos) restoreTimers() {
+	if c.patience > 1 {
+		c.run(c.between(0, oneOf(c.world, second, 15*second)))
+		c.log("the timers have their own values again")
+		timers.Restore()
+	}
+}
+
 // outliveMinorities demands service while one replica of each shard of three or more is down.
 func (c *chaos) outliveMinorities() {
 	c.demandService()
@@ -214,6 +233,7 @@ func (c *chaos) heal() {
 	for _, repair := range c.repairs {
 		repair()
 	}
+	c.restoreTimers()
 	for _, s := range c.subscribers {
 		s.hangUp()
 	}

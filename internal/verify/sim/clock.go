@@ -39,6 +39,8 @@ type agenda struct {
 	now    time.Duration
 	events []event
 	added  uint64
+	// patience multiplies the checker's limits on waiting, and on events in a second. It is 1 unless the product's timers are drawn.
+	patience time.Duration
 
 	countedUntil time.Duration
 	counted      int
@@ -92,7 +94,7 @@ func (a *agenda) run(d time.Duration) {
 		if a.now = e.at; a.now >= a.countedUntil {
 			a.countedUntil, a.counted = a.now+second, 0
 		}
-		if a.counted++; a.counted > maxPerSecond+a.probes+a.replayed {
+		if a.counted++; a.counted > int(a.patience)*(maxPerSecond+a.probes)+a.replayed {
 			panic(&Violation{"runaway", a.now, "messages or timers are feeding on one another"})
 		}
 		e.do()
@@ -102,7 +104,7 @@ func (a *agenda) run(d time.Duration) {
 
 // await lets time pass until done holds, for at most limit, and reports whether it does.
 func (a *agenda) await(limit time.Duration, done func() bool) bool {
-	for end := a.now + limit; !done(); a.run(50 * ms) {
+	for end := a.now + a.patience*limit; !done(); a.run(50 * ms) {
 		if a.now >= end {
 			return false
 		}

@@ -96,7 +96,7 @@ func (w *world) checkHold(l *life, h *session.Held) {
 	}
 	t.stoppedAt = min(t.stoppedAt, w.now)
 	if h.Phase == session.Released && !h.Reported {
-		l.mustStop(t, lullLimit)
+		l.mustStop(t, w.patience*lullLimit)
 	} else {
 		l.mustStop(t, 0) // what it has sealed already may still leave in this turn
 	}

@@ -34,32 +34,39 @@ var rareBranches = []string{
 }
 
 var (
-	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds runs")
+	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds and TestTimers run")
 	firstSeed = flag.Uint64("first", 1, "the first of them")
 	traced    = flag.Bool("steps", false, "print every step; for one seed or one test at a time")
 )
 
-// sweep runs seeds on every processor, and gives each result to note, one at a time.
-func sweep(first, count uint64, note func(seed uint64, r Result) (more bool)) {
+// eachSeed plays seeds on every processor, until play says to stop.
+func eachSeed(first, count uint64, play func(seed uint64) (more bool)) {
 	var (
 		next    atomic.Uint64
 		stop    atomic.Bool
-		mu      sync.Mutex
 		workers sync.WaitGroup
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count && !stop.Load(); i = next.Add(1) - 1 {
-				r := Run(first+i, steps())
-				mu.Lock()
-				if !note(first+i, r) {
+				if !play(first + i) {
 					stop.Store(true)
 				}
-				mu.Unlock()
 			}
 		})
 	}
 	workers.Wait()
+}
+
+// sweep runs seeds, and gives each result to note, one at a time.
+func sweep(first, count uint64, note func(seed uint64, r Result) (more bool)) {
+	var mu sync.Mutex
+	eachSeed(first, count, func(seed uint64) bool {
+		r := Run(seed, steps())
+		mu.Lock()
+		defer mu.Unlock()
+		return note(seed, r)
+	})
 }
 
 func steps() io.Writer {

@@ -77,7 +77,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
 	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
-	w.random = rand.New(w.entropy)
+	w.random, w.patience = rand.New(w.entropy), 1
 	w.operator, w.checker = newOperator(), newChecker()
 	return w
 }
