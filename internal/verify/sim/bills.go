@@ -6,31 +6,28 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/dataplane/servingpath"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/peer"
 )
 
-// This file compares each subscriber's bill with what the last receivers took.
+// This file compares each subscriber's bill and balance with what the last receivers took.
 
+// How much of a phone's own traffic may go wrong, each time that something happens on its own path.
 const (
-	// unbilledPerLoss is how much of a phone's traffic may go unbilled when a party that counts it is lost.
-	unbilledPerLoss = second
-	// unsavedFor is how long only a phone and its two replicas know of its downlink.
-	unsavedFor = servingpath.SaveEvery + second
-	// overspentPerDeath is how much may be delivered beyond a balance when a node that carries the phone dies.
-	overspentPerDeath = 100 * ms
+	unbilledPerLoss    = second   // the phone is switched off, or a majority of a shard dies
+	unbilledPerGateway = 100 * ms // a gateway dies
+	overspentPerDeath  = 100 * ms // any node dies
 )
 
 // books is one subscriber's bytes.
 type books struct {
-	up, down tally
-	// radioedBytes is the downlink that cores have sent it, each packet once. The radio may have lost some.
-	radioedBytes uint64
+	up, down     tally
 	balances     map[session.Version]*balance // by credit version
 	prepaid      *balance                     // the latest
+	settled      time.Duration                // since when the operator has left that one alone; never while it awaits an answer
 	deaths       []time.Duration              // of nodes that carried it
+	radioedBytes uint64                       // the downlink that cores have sent it, copies included
+	losses       int                          // of majorities that carried it
 }
 
 // tally is one direction.
@@ -43,21 +40,17 @@ type tally struct {
 type delivery struct {
 	at       time.Duration
 	bytes    uint64
-	counters [2]*counter // its receiver and, between phones, its sender
+	receiver *counter
+	sender   *counter // nil for downlink
 }
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
 type counter struct {
-	name   string
-	lostAt time.Duration // when it was switched off or died, or zero
-	fences map[origin]session.Epoch
-
-	// For a phone: when the replicas that held its reports died, and when a report last may not have got through.
-	deaths    []time.Duration
-	unheardAt time.Duration
-	// For a gateway: when each home first logged each of its batches, and whether it died amid other faults.
-	logged     map[session.ShardID][]time.Duration
-	amidFaults bool
+	name     string
+	lostAt   time.Duration // when it was switched off or died, or zero
+	unbilled time.Duration // how much of its traffic may be lost with it
+	lenience time.Duration
+	fences   map[origin]session.Epoch
 }
 
 // origin is a subscriber on one address.
@@ -66,63 +59,38 @@ type origin struct {
 	address session.Address
 }
 
-// balance is what the operator has paid in under one credit version, and what has been billed to it.
-type balance struct{ paid, billed uint64 }
+// balance is what the operator has paid in under one credit version, what has been billed to it, and what was surely delivered under it.
+type balance struct{ paid, billed, delivered uint64 }
 
-func newCounter(name string) *counter {
-	return &counter{name: name, logged: map[session.ShardID][]time.Duration{}, fences: map[origin]session.Epoch{}}
+func newCounter(name string, unbilled time.Duration) *counter {
+	return &counter{name: name, unbilled: unbilled, fences: map[origin]session.Epoch{}}
 }
 
-func (t *tally) take(at time.Duration, bytes int, by, sender *counter) {
-	t.taken += uint64(bytes)
-	t.deliveries = append(t.deliveries, delivery{at, uint64(bytes), [2]*counter{by, sender}})
+func (t *tally) take(d delivery) {
+	t.taken += d.bytes
+	t.deliveries = append(t.deliveries, d)
 }
 
-func (t *tally) bytesWhere(match func(delivery) bool) (bytes uint64) {
+// excused is how many bytes may go unbilled. A majority's death counts only beside that of a party that also knew them.
+func (t *tally) excused(losses int) (bytes uint64) {
+	lost := map[*counter]bool{}
 	for _, d := range t.deliveries {
-		if match(d) {
-			bytes += d.bytes
+		for _, c := range []*counter{d.receiver, d.sender} {
+			if c != nil && c.lostAt != 0 && !lost[c] {
+				lost[c] = true
+				bytes += t.busiest(max(c.unbilled, c.lenience), func(d delivery) bool { return d.receiver == c || d.sender == c })
+			}
 		}
+	}
+	if len(lost) > 0 {
+		bytes += uint64(losses) * t.busiest(unbilledPerLoss, func(delivery) bool { return true })
 	}
 	return bytes
 }
 
-// owed is all that was taken, less what only parties that have been lost knew of. No death of nodes alone excuses any.
-func (t *tally) owed(home session.ShardID) uint64 {
-	owed, excused := t.taken, map[*counter]bool{}
-	for _, d := range t.deliveries {
-		for _, c := range d.counters {
-			if c != nil && c.lostAt != 0 && !excused[c] {
-				excused[c] = true
-				owed -= min(owed, t.lostWith(c, home))
-			}
-		}
-	}
-	return owed
-}
-
-// lostWith returns the most that can have been lost with a counter.
-func (t *tally) lostWith(c *counter, home session.ShardID) uint64 {
-	near := func(at time.Duration) bool { return at != 0 && (at-c.lostAt).Abs() < unsavedFor }
-	deaths := slices.DeleteFunc(slices.Clone(c.deaths), func(at time.Duration) bool { return !near(at) })
-	switch {
-	case c.amidFaults:
-		// A batch is cut once the one before it is logged, so the last that was logged has all until then.
-		var savedUpTo time.Duration
-		batches := c.logged[home]
-		if len(batches) > 1 {
-			savedUpTo = batches[len(batches)-2] - unbilledPerLoss
-		}
-		return t.bytesWhere(func(d delivery) bool { return d.counters[0] == c && d.at > savedUpTo })
-	case near(c.unheardAt) || len(deaths) >= session.Legs:
-		return t.busiest(c, unsavedFor)
-	}
-	return t.busiest(c, unbilledPerLoss)
-}
-
-// busiest returns the most bytes that a counter counted within a span.
-func (t *tally) busiest(c *counter, span time.Duration) (most uint64) {
-	counted := slices.DeleteFunc(slices.Clone(t.deliveries), func(d delivery) bool { return !slices.Contains(d.counters[:], c) })
+// busiest returns the most bytes of some deliveries that fall within one span.
+func (t *tally) busiest(span time.Duration, match func(delivery) bool) (most uint64) {
+	counted := slices.DeleteFunc(slices.Clone(t.deliveries), func(d delivery) bool { return !match(d) })
 	var bytes uint64
 	first := 0
 	for _, d := range counted {
@@ -136,7 +104,10 @@ func (t *tally) busiest(c *counter, span time.Duration) (most uint64) {
 }
 
 // noteChange follows the operator's payments.
-func (b *books) noteChange(ch admin.Change, r admin.Result) {
+func (b *books) noteChange(now time.Duration, ch admin.Change, r admin.Result) {
+	if setsBalance(ch) {
+		b.settled = now
+	}
 	switch {
 	case r.Outcome != admin.Updated:
 	case ch.Action == admin.SetBalance:
@@ -147,6 +118,10 @@ func (b *books) noteChange(ch admin.Change, r admin.Result) {
 	}
 }
 
+func setsBalance(ch admin.Change) bool {
+	return ch.Action == admin.SetBalance || ch.Action == admin.SetPostpaid || ch.Action == admin.Delete
+}
+
 func (b *books) balance(credit session.Version) *balance {
 	if b.balances[credit] == nil {
 		b.balances[credit] = &balance{}
@@ -154,68 +129,114 @@ func (b *books) balance(credit session.Version) *balance {
 	return b.balances[credit]
 }
 
-// checkBytes judges a metered record. No fault excuses a bill for what was never delivered, unless the radio lost it.
+// noteTaken books a packet to its sender and its receiver, either of which may be the far end.
+func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
+	d := delivery{at: w.now, bytes: uint64(p.bytes), receiver: c}
+	if by != nil {
+		by.down.take(d)
+		if c == by.handset.counter {
+			by.spend(by.handset.stamp.Version, p)
+		}
+	}
+	// What a liar says of another's packets is all that anybody knows of them.
+	if s := p.from; s != nil {
+		d.sender = p.sender
+		s.up.take(d)
+		s.spend(p.version, p)
+		s.sentToLiar = s.sentToLiar || by != nil && by.lies
+	}
+}
+
+// spend books a packet to the balance that its phone knew, unless a newer one may have been in force on its way.
+func (s *subscriber) spend(known session.Version, p *packet) {
+	if b := s.balances[s.profiles[known].CreditVersion]; b != nil && b == s.prepaid && s.settled < p.sentAt {
+		b.delivered += uint64(p.bytes)
+	}
+}
+
+// checkBytes judges a metered record. Nothing excuses a bill for what was not delivered.
 func (w *world) checkBytes(s *subscriber, u *session.Usage) {
 	s.up.billed += u.UplinkBytes
 	s.down.billed += u.DownlinkBytes
-	if s.up.billed > s.up.taken || s.down.billed > s.radioedBytes {
-		w.fail("usage_exactly_once", "%v is billed %d up and %d down; %d were taken up, and %d sent down", u.IMSI, s.up.billed, s.down.billed, s.up.taken, s.radioedBytes)
+	if s.up.billed > s.up.taken || s.down.billed > s.down.taken && (!lenient || s.down.billed > s.radioedBytes) {
+		w.fail("usage_exactly_once", "%v is overbilled: %d up and %d down, where %d and %d were taken", u.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken)
 	}
 	s.balance(u.CreditVersion).billed += u.UplinkBytes + u.DownlinkBytes
+}
+
+// owed returns the least that a subscriber must be billed. A liar can deny what it took, but not what a gateway took from it.
+func (s *subscriber) owed() (up, down uint64) {
+	up, down = s.up.taken, s.down.taken
+	if s.lies {
+		down = 0
+	}
+	for _, d := range s.up.deliveries {
+		if (s.lies || s.sentToLiar) && d.receiver.unbilled != unbilledPerGateway {
+			up -= d.bytes
+		}
+	}
+	return up - min(up, s.up.excused(s.losses)), down - min(down, s.down.excused(s.losses))
 }
 
 // unbilled says whose bill lacks bytes that it owes.
 func (w *world) unbilled() string {
 	for _, s := range w.subscribers {
-		if s.up.billed < s.up.owed(s.home) || s.down.billed < s.down.owed(s.home) {
-			return fmt.Sprintf("%v is billed %d up and %d down; %d and %d were taken, and it owes at least %d and %d",
-				s.sim.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken, s.up.owed(s.home), s.down.owed(s.home))
+		if up, down := s.owed(); s.up.billed < up || s.down.billed < down {
+			return fmt.Sprintf("%v is underbilled: %d up and %d down, where %d and %d were taken, and it owes at least %d and %d",
+				s.sim.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken, up, down)
 		}
 	}
 	return ""
 }
 
-// checkBalances demands that no balance has bought more than was paid in.
+// checkBalances demands that no honest phone's balance has bought more than was paid in, billed or not.
 func (w *world) checkBalances(s *subscriber) {
-	excused := func(d delivery) bool {
-		return slices.ContainsFunc(s.deaths, func(at time.Duration) bool { return d.at <= at && d.at > at-overspentPerDeath })
+	if s.lies {
+		return
 	}
-	allowed := s.up.bytesWhere(excused) + s.down.bytesWhere(excused)
+	var allowed uint64
+	for _, at := range s.deaths {
+		for _, t := range []*tally{&s.up, &s.down} {
+			allowed += t.busiest(overspentPerDeath, func(d delivery) bool { return (d.at - at).Abs() < second })
+		}
+	}
 	for _, p := range s.profiles {
 		if !p.Prepaid { // it has become postpaid, and its bytes are still billed under that credit version
 			delete(s.balances, p.CreditVersion)
 		}
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
-		b := s.balances[version]
-		if b.billed > b.paid+allowed {
-			w.fail("revocation", "%v has used %d bytes of balance %d, which was %d; deaths allow %d more", s.sim.IMSI, b.billed, version, b.paid, allowed)
+		if b := s.balances[version]; b.billed > b.paid+allowed || !lenient && b.delivered > b.paid+allowed {
+			w.fail("revocation", "%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
+				s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)
 		}
 	}
 }
 
-// noteDeath tells the books of each subscriber that a node may have been carrying.
+// noteDeath tells the books of each subscriber that a node may have been carrying. The node is still up.
 func (w *world) noteDeath(n *node) {
-	shard := n.id.Shard()
+	shard, up := n.id.Shard(), 0
+	for _, sibling := range w.nodesOfShard(shard) {
+		if sibling.life != nil {
+			up++
+		}
+	}
 	for _, s := range w.subscribers {
 		if s.handset.stamp.Node.Shard() == shard {
 			s.deaths = append(s.deaths, w.now)
 		}
-	}
-	for _, h := range w.handsets {
-		sentAt, sent := h.sentAt[shard]
-		if sent && w.now-sentAt < unsavedFor {
-			for range max(session.Legs+1-w.topology.Replicas(shard), 1) { // the only replica counts as both
-				h.counter.deaths = append(h.counter.deaths, w.now)
-			}
+		if up == w.topology.Replicas(shard)/2+1 && s.carriedBy[shard] {
+			s.losses++
 		}
 	}
 }
 
-// noteLogged follows a home's acknowledgements to a gateway.
-func (g *gatewayNode) noteLogged(home session.ShardID, msg []byte) {
-	m, ok := peer.ReadGatewayMessage(msg).(*peer.Logged)
-	if ok && g.gateway != nil && int(m.Number) == len(g.counter.logged[home]) {
-		g.counter.logged[home] = append(g.counter.logged[home], g.w.now)
+// noteGatewayDeath does the same for the subscribers whose packets a gateway has taken.
+func (w *world) noteGatewayDeath(c *counter) {
+	c.lostAt, c.lenience = w.now, w.lenience
+	for _, s := range w.subscribers {
+		if slices.ContainsFunc(s.up.deliveries, func(d delivery) bool { return d.receiver == c }) {
+			s.deaths = append(s.deaths, w.now)
+		}
 	}
 }

@@ -32,9 +32,7 @@ type chaos struct {
 	*world
 	over    bool
 	repairs []func()
-	// repairedBy is when the last fault so far is to end.
-	repairedBy time.Duration
-	aim        *node // of the fault that is being drawn, if it has one
+	aim     *node // of the fault that is being drawn, if it has one
 	// windowsClose is when the last move ends.
 	windowsClose time.Duration
 }
@@ -50,19 +48,25 @@ var (
 		{10, (*chaos).moveCell}, {2, (*chaos).jump}, {1, (*chaos).loseCover}, {4, (*chaos).converseAnew}, {6, (*chaos).submitRecords},
 		{2, (*chaos).attachAnew}, {1, (*chaos).detachOne}, {1, (*chaos).changePhone}, {6, (*chaos).editSubscriber},
 		{1, (*chaos).editPlan}, {1, (*chaos).drainCore}, {1, (*chaos).exportBills},
+		{2, (*chaos).talkToOne}, {1, (*chaos).flood}, {2, (*chaos).prepay},
 	}
 	faults = []deed{
 		{4, (*chaos).killNode}, {1, (*chaos).restartCore}, {3, (*chaos).stallNode}, {1, (*chaos).slowDisk}, {1, (*chaos).copyDisks},
 		{3, (*chaos).cutCores}, {3, (*chaos).cutNode}, {2, (*chaos).silencePhone}, {2, (*chaos).changeWeather},
 		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld}, {3, (*chaos).silenceNode}, {3, (*chaos).outdateCarrier},
 		{4, (*chaos).troubleNode}, {2, (*chaos).troubleCore}, {3, (*chaos).stallLinks}, {2, (*chaos).fadeRadio}, {1, (*chaos).loseSite},
-		{1, (*chaos).killGateway},
+		{2, (*chaos).killGateway}, {1, (*chaos).stopGateway}, {2, (*chaos).troubleGateway}, {1, (*chaos).reorderRadio}, {1, (*chaos).slewClock},
+		{2, (*chaos).losePlane}, {2, (*chaos).loseRadios}, {1, (*chaos).lie},
 	}
 )
 
 func (c *chaos) script() {
+	c.lenience *= 11
 	c.drawTimers()
 	c.build(c.drawLayout())
+	if c.chance(0.3) {
+		c.skewPaths()
+	}
 	c.populate()
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
@@ -80,7 +84,7 @@ func (c *chaos) drawLayout() layout {
 	w := c.world
 	l := layout{
 		pool: oneOf[uint32](w, 4, 8, 64), lease: federation.MinLease, logBytes: oneOf(w, 1<<10, 4<<10, 1<<20),
-		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.3),
+		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.4), thirdGateway: w.chance(0.2) && !lenient, anyIngress: w.chance(0.5),
 		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
 	}
 	add := func(kind federation.Kind, count int) {
@@ -113,6 +117,7 @@ func (c *chaos) populate() {
 		c.provision(s)
 	}
 	c.putPlan(otherPlan, session.Service{Voice: true})
+	c.putPlan(slowPlan, session.Service{Voice: true, Data: true, RateBitsPerS: 256_000})
 	c.finishCalls()
 	for _, s := range c.subscribers {
 		s.handset.attach()
@@ -206,12 +211,6 @@ func (c *chaos) awhile() time.Duration {
 	return c.between(ms, oneOf(c.world, 200*ms, 2*second, 2*second, 2*c.layout.lease))
 }
 
-// troubled reports whether a fault is under way, or has ended too lately for its effects to have.
-func (c *chaos) troubled() bool {
-	const aftermath = 3 * second // an election, and a slow repeat
-	return c.mesh != weather{} || c.repairedBy != 0 && c.now < c.repairedBy+aftermath
-}
-
 // later calls repair once: after that long, or when the chaos ends.
 func (c *chaos) later(d time.Duration, repair func()) {
 	done := false
@@ -221,7 +220,6 @@ func (c *chaos) later(d time.Duration, repair func()) {
 			repair()
 		}
 	}
-	c.repairedBy = max(c.repairedBy, c.now+d)
 	c.repairs = append(c.repairs, once)
 	c.after(d, once)
 }
@@ -235,7 +233,10 @@ func (c *chaos) heal() {
 	}
 	c.restoreTimers()
 	for _, s := range c.subscribers {
-		s.hangUp()
+		if s.hangUp(); s.lies { // a liar is owed no service, but its subscriber is
+			s.handset.switchOff()
+			c.switchOn(s).attach()
+		}
 	}
 	c.finishCalls()
 	for i := range c.layout.cores {
@@ -254,7 +255,7 @@ func (c *chaos) heal() {
 	}
 	c.finishCalls()
 	for _, s := range c.subscribers {
-		if !s.handset.wanted && s.handset.beam.Unsaved(0) { // it hands in its counts in its next session
+		if lenient && !s.handset.wanted && s.handset.beam.Unsaved(0) { // it hands in its counts in its next session
 			s.handset.attach()
 		}
 	}

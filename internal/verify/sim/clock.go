@@ -114,12 +114,21 @@ func (a *agenda) await(limit time.Duration, done func() bool) bool {
 
 // clock is one machine's monotonic clock.
 type clock struct {
-	agenda   *agenda
-	offset   time.Duration
-	driftPPM time.Duration
+	agenda *agenda
+	*setting
 }
 
-func (c clock) at(t time.Duration) mono.Time { return mono.Time(c.offset + t + t*c.driftPPM/1e6) }
+// setting is shared by all copies of a clock.
+type setting struct{ offset, driftPPM time.Duration }
+
+// setDrift changes the clock's rate from now on.
+func (c clock) setDrift(ppm time.Duration) {
+	before := c.read()
+	c.driftPPM = ppm
+	c.offset += before.Sub(c.read())
+}
+
+func (c clock) at(t time.Duration) mono.Time { return mono.Time(c.offset + t + t/1e3*c.driftPPM/1e3) }
 
 func (c clock) read() mono.Time { return c.at(c.agenda.now) }
 
@@ -134,7 +143,7 @@ type alarm struct {
 // trueTime returns when the alarm's clock will have reached t.
 func (a *alarm) trueTime(t mono.Time) time.Duration {
 	wait := t.Sub(a.clock.read())
-	return a.clock.agenda.now + max(wait-wait*a.clock.driftPPM/1e6+time.Microsecond, leastSleep)
+	return a.clock.agenda.now + max(wait-time.Duration(float64(wait)*float64(a.clock.driftPPM)/float64(1e6+a.clock.driftPPM))+time.Microsecond, leastSleep)
 }
 
 // wake rings as soon as the loop allows.

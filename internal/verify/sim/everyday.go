@@ -10,6 +10,7 @@ import (
 
 const (
 	otherPlan = "other"
+	slowPlan  = "slow"
 	maxWindow = 4 * second
 )
 

@@ -38,15 +38,6 @@ func (c *chaos) killFor(n *node, fate diskFate, d time.Duration) {
 	}
 }
 
-func (c *chaos) killGateway() {
-	g := oneOf(c.world, c.gateways...)
-	if g.gateway != nil {
-		g.kill()
-		g.counter.amidFaults = c.troubled()
-		c.later(c.awhile(), g.start)
-	}
-}
-
 func (c *chaos) restartCore() {
 	c.mark("a whole core restarts")
 	down := c.awhile()

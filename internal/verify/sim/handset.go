@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -43,9 +44,14 @@ type handset struct {
 	beam     *phone.Beam
 	up, down link
 	counter  *counter
-	sentAt   map[session.ShardID]time.Duration // when it last sent to each
-	wanted   bool                              // it should have a session
+	wanted   bool // it should have a session
 	view
+
+	// What makes its Beam again.
+	sim       phone.SIM
+	seed      [32]byte
+	inputs    []input
+	recalling bool // it is being given them, and nobody sees what it does
 }
 
 func (h *handset) String() string {
@@ -69,62 +75,74 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 
 // switchOn gives a subscriber a new phone. The old one, if it is still on, has a copy of the SIM.
 func (w *world) switchOn(s *subscriber) *handset {
-	h := &handset{w: w, sub: s, clock: w.newClock(), sentAt: map[session.ShardID]time.Duration{}, up: link{delay: radioDelay}, down: link{delay: radioDelay}}
-	w.handsets, s.handset = append(w.handsets, h), h
-	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
-	h.counter = newCounter(h.String())
-	h.alarm = alarm{clock: h.clock, ring: func() { h.alarm.set(h.beam.Flush(h.clock.read())) }}
-	h.beam = phone.NewBeam(phone.Config{Topology: w.topology, Retune: w.layout.retune, Rand: w.entropy}, h, h)
-	h.beam.Add(s.sim, s.cell)
+	h := w.newHandset(s, w.newClock())
+	h.sim = s.sim
+	binary.LittleEndian.PutUint64(h.seed[:], w.random.Uint64())
+	h.makeBeam()
 	w.setCover(s, s.cover...)
 	return h
 }
 
-func (h *handset) do(act func(now mono.Time)) {
-	act(h.clock.read())
+// newHandset has no Beam yet.
+func (w *world) newHandset(s *subscriber, c clock) *handset {
+	h := &handset{w: w, sub: s, clock: c, up: link{delay: radioDelay}, down: link{delay: radioDelay}}
+	w.handsets, s.handset = append(w.handsets, h), h
+	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
+	h.counter = newCounter(h.String(), unbilledPerLoss)
+	h.alarm = alarm{clock: h.clock, ring: func() {
+		var next mono.Time
+		h.give(func(b *phone.Beam, now mono.Time) { next = b.Flush(now) })
+		h.alarm.set(next)
+	}}
+	return h
+}
+
+func (h *handset) do(act func(*phone.Beam, mono.Time)) {
+	h.give(act)
 	h.alarm.ring()
 }
 
 func (h *handset) attach() {
 	h.w.log("%v attaches", h)
 	h.wanted = true
-	h.do(func(now mono.Time) { h.beam.Attach(now, 0) })
+	h.do(func(b *phone.Beam, now mono.Time) { b.Attach(now, 0) })
 }
 
 func (h *handset) detach() {
 	h.w.log("%v detaches", h)
 	h.wanted = false
-	h.do(func(now mono.Time) { h.beam.Detach(now, 0) })
+	h.do(func(b *phone.Beam, now mono.Time) { b.Detach(now, 0) })
 }
 
 func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
 	h.counter.lostAt = cmp.Or(h.counter.lostAt, h.w.now)
+	h.counter.lenience = h.w.lenience
 	h.beam.SwitchOff(0)
 }
 
 // submit hands in a usage record, if the phone takes one.
 func (h *handset) submit() {
-	units := h.w.random.Uint32N(1000)
-	h.do(func(now mono.Time) {
-		if id, ok := h.beam.Submit(now, 0, oneOf(h.w, session.UsageCall, session.UsageEvent), units); ok {
-			h.noteSubmitted(id, units)
-		}
-	})
+	kind, units := oneOf(h.w, session.UsageCall, session.UsageEvent), h.w.random.Uint32N(1000)
+	var id session.RecordID
+	var taken bool
+	h.give(func(b *phone.Beam, now mono.Time) { id, taken = b.Submit(now, 0, kind, units) })
+	if taken {
+		h.noteSubmitted(id, units)
+	}
+	h.alarm.ring()
 }
 
 // Send is the phone's radio.
 func (h *handset) Send(to netip.AddrPort, data []byte) {
+	if h.recalling {
+		return
+	}
 	n, data := h.w.nodes[h.w.places[to]], slices.Clone(data)
 	if h.w.onlooker != nil {
 		h.w.onlooker.onAir(h, n, true, data)
 	}
-	heard := h.up.sound(h.w.now) && n.fromPhones.sound(h.w.now) && h.w.air == weather{} && n.ready()
-	if h.served && !heard {
-		h.counter.unheardAt = h.w.now
-	}
-	h.sentAt[n.id.Shard()] = h.w.now
 	h.w.sendOnAir(&h.up, &n.fromPhones, data, func() { n.arrive(h.endpoint, data) })
 }
 
@@ -137,7 +155,7 @@ func (w *world) setCover(s *subscriber, covers ...cover) {
 		}
 	}
 	w.log("%v hears %v", h, covers)
-	h.do(func(now mono.Time) { h.beam.Cover(now, 0, beacons) })
+	h.do(func(b *phone.Beam, now mono.Time) { b.Cover(now, 0, beacons) })
 }
 
 // move opens a window: the cores that cover s now go when it closes, and the targets stay.

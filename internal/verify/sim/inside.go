@@ -1,7 +1,8 @@
 package sim
 
 import (
-	"slices"
+	"cmp"
+	"math/big"
 	"time"
 
 	"baton/internal/model/session"
@@ -53,15 +54,15 @@ type tenure struct {
 type witness struct {
 	epochs   map[session.ID]session.Epoch // the last that it held
 	versions map[*subscriber]session.Version
-	stopped  map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
-	counters map[*tenure]uint32
+	stopped  map[*tenure]time.Duration         // by when it must stop, in the time that its packet loop has run
+	counters map[*tenure]*big.Int              // a bit for each that it has sealed
 	wordAt   map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
 }
 
 func newWitness() witness {
 	return witness{
 		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
-		map[*tenure]time.Duration{}, map[*tenure]uint32{}, map[session.ShardID]time.Duration{},
+		map[*tenure]time.Duration{}, map[*tenure]*big.Int{}, map[session.ShardID]time.Duration{},
 	}
 }
 
@@ -123,10 +124,11 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 		}
 		t := w.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
 		body, ok := r.Open(t.cipher)
-		if !ok || r.Counter <= l.counters[t] {
+		used := cmp.Or(l.counters[t], new(big.Int))
+		if !ok || used.Bit(int(r.Counter)) != 0 {
 			w.fail("stale_rejected", "%v has sealed record %d of %+v wrongly or twice", l.id, r.Counter, t.Ref)
 		}
-		l.counters[t] = r.Counter
+		l.counters[t] = used.SetBit(used, int(r.Counter), 1)
 		if r.Kind != radio.KindSignal {
 			w.checkService(l, t, r.Version)
 			w.checkDelivery(l, t, r.Version, body)
@@ -184,10 +186,6 @@ func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body 
 	if profile.Barred || !profile.Service.Data && (packed.Class != frame.Voice || !profile.Service.Voice) {
 		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, profile)
 	}
-	p := w.packetIn(body)
-	w.log("%v delivers %v", l.id, p)
-	if !slices.Contains(p.radioedTo, t.ID) {
-		p.radioedTo = append(p.radioedTo, t.ID)
-		s.radioedBytes += uint64(p.bytes)
-	}
+	w.log("%v delivers %v", l.id, w.packetIn(body))
+	s.radioedBytes += uint64(packed.Size)
 }

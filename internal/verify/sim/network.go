@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
 // One-way delays, as in the lab.
@@ -33,15 +34,12 @@ type weather struct {
 // link is one direction between two parties. Each fault adds to its fields, and takes that away when it heals.
 type link struct {
 	delay     time.Duration
+	skewed    bool          // its delay has been raised for good
+	straggle  time.Duration // one datagram in 20 comes this much later, out of order
 	cuts      int
 	lossPct   int
 	heldUntil time.Duration // nothing arrives before this
 	last      time.Duration // when the last thing sent in order arrives
-}
-
-// sound reports whether nothing that is sent now will be lost or held.
-func (l *link) sound(now time.Duration) bool {
-	return l.cuts == 0 && l.lossPct == 0 && l.heldUntil <= now
 }
 
 // station is a node or a gateway, as the links see it.
@@ -132,6 +130,9 @@ func (w *world) carryOnce(l *link, sky *weather, deliver func()) {
 	if sky.shuffle > 0 {
 		wait += w.between(0, sky.shuffle)
 	}
+	if l.straggle > 0 && w.chance(0.05) {
+		wait += l.straggle
+	}
 	if w.chance(sky.late) {
 		wait += w.between(0, sky.lateBy)
 	}
@@ -150,9 +151,9 @@ func (w *world) sendOnMesh(from int, address netip.AddrPort, data []byte) {
 }
 
 // sendOnAir sends a datagram over a phone's link and a node's.
-func (w *world) sendOnAir(phone, node *link, data []byte, deliver func()) {
-	w.carry(phone, &w.air, data, func() { w.carryOnce(node, &weather{}, deliver) })
-	if phone.cuts+node.cuts == 0 {
+func (w *world) sendOnAir(own, node *link, data []byte, deliver func()) {
+	w.carry(own, &w.air, data, func() { w.carryOnce(node, &weather{}, deliver) })
+	if own.cuts+node.cuts == 0 {
 		w.record(deliver)
 	}
 }
@@ -163,7 +164,7 @@ func (l *life) sendToPhone(h *handset, data []byte) {
 		l.w.onlooker.onAir(h, l.node, false, data)
 	}
 	l.w.sendOnAir(&h.down, &l.toPhones, data, func() {
-		h.do(func(now mono.Time) { h.beam.Receive(now, slices.Clone(data)) })
+		h.do(func(b *phone.Beam, now mono.Time) { b.Receive(now, slices.Clone(data)) })
 	})
 }
 

@@ -110,6 +110,9 @@ func (w *world) provision(s *subscriber) {
 func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 	result := &admin.Result{}
 	s.busy, ch.IMSI = true, s.sim.IMSI
+	if setsBalance(ch) {
+		s.settled = never
+	}
 	switch ch.Action {
 	case admin.Unbar:
 		s.barredAt = never
@@ -119,7 +122,7 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 	call(w, s.home, admin.ChangeSubscribers{Changes: []admin.Change{ch}}, func(r []admin.Result) {
 		w.log("%v is changed by %+v: %+v", s.sim.IMSI, ch, r[0])
 		s.busy, *result = false, r[0]
-		s.noteChange(ch, r[0])
+		s.noteChange(w.now, ch, r[0])
 		s.revisions = append(s.revisions, revision{r[0].Version, w.now, ch.Action == admin.Delete})
 		if ch.Action == admin.Bar || ch.Action == admin.Delete {
 			s.barredAt = min(s.barredAt, w.now)

@@ -21,6 +21,10 @@ type account struct {
 
 	// mayLoseSession is set once it has been deleted, or its SIM has been in two phones.
 	mayLoseSession bool
+	// lies is set once its phone has split, and sentToLiar once such a phone has taken its packets.
+	lies, sentToLiar bool
+	// carriedBy has every shard that has served or anchored it.
+	carriedBy map[session.ShardID]bool
 
 	records []*record
 	books
@@ -29,7 +33,10 @@ type account struct {
 }
 
 func newAccount() account {
-	return account{tenures: map[session.Epoch]*tenure{}, profiles: map[session.Version]session.Profile{}, barredAt: never, books: books{balances: map[session.Version]*balance{}}}
+	return account{
+		tenures: map[session.Epoch]*tenure{}, profiles: map[session.Version]session.Profile{}, carriedBy: map[session.ShardID]bool{},
+		barredAt: never, books: books{balances: map[session.Version]*balance{}},
+	}
 }
 
 // revision is a profile version, and a time by which the home had committed it.
@@ -79,6 +86,9 @@ func (h *handset) noteSubmitted(id session.RecordID, units uint32) {
 
 // Event implements phone.Observer.
 func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
+	if h.recalling {
+		return
+	}
 	w := h.w
 	w.log("%v sees %+v", h, e)
 	h.events = append(h.events, e)
@@ -100,9 +110,6 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 	case phone.Refused:
 		w.mark("refused: " + e.Cause.String())
 		h.refusal = e.Cause
-		if e.Cause == session.CauseLeaseExpired { // its core drops its reports
-			h.counter.unheardAt = w.now
-		}
 	case phone.Ended:
 		if e.Cause != session.CauseNone && !h.sub.mayLoseSession {
 			w.fail("identity_and_address", "%v has lost its session: %v", h, e.Cause)
@@ -142,6 +149,7 @@ func (h *handset) checkArrived(e *phone.Event) {
 
 func (h *handset) beServed(e *phone.Event) {
 	h.checkStamp(e.Stamp)
+	h.sub.carriedBy[e.Stamp.Node.Shard()], h.sub.carriedBy[h.w.topology.AnchorOf(e.Address)] = true, true
 	h.served, h.target, h.barred, h.noCredit, h.refusal = true, 0, e.Barred, e.NoCredit, session.CauseNone
 }
 
@@ -160,6 +168,9 @@ func (h *handset) checkStamp(s phone.Stamp) {
 
 // Packet implements phone.Observer.
 func (h *handset) Packet(_ mono.Time, _ phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
+	if h.recalling {
+		return
+	}
 	h.checkStamp(from)
 	if session.Packet(ip).Destination() != h.address {
 		h.w.fail("identity_and_address", "%v on %v gets a packet for %v", h, h.address, session.Packet(ip).Destination())

@@ -102,7 +102,7 @@ func TestRecordedAttachMakesARestartedPhoneRepeatNoKey(t *testing.T) {
 		s.run(50 * ms)
 
 		receive := func(_ netip.AddrPort, data []byte) {
-			h.do(func(now mono.Time) { h.beam.Receive(now, slices.Clone(data)) })
+			h.do(func(b *phone.Beam, now mono.Time) { b.Receive(now, slices.Clone(data)) })
 		}
 		challenge.Transaction = lastOf[*radio.Attach](s, air.up).Transaction
 		w := radio.NewWriter(sendTo(receive), 1)

@@ -86,7 +86,7 @@ func (w *world) demandRest() {
 func (w *world) unrest() string {
 	var sessions, parked, anchored, serving, staged, granted int
 	for _, g := range w.gateways {
-		if !g.gateway.Saved() {
+		if g.gateway == nil || g.stopping || !g.gateway.Saved() {
 			return fmt.Sprintf("%v has byte counts to save", g.id)
 		}
 	}
@@ -134,8 +134,7 @@ func (w *world) checkAgreement() {
 // checkBills demands every saved record, and the bytes that are owed.
 func (w *world) checkBills() {
 	for _, s := range w.subscribers {
-		h := s.handset
-		if h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home) {
+		if h := s.handset; lenient && h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home) {
 			h.switchOff() // it can hand in nothing more
 		}
 	}

@@ -70,11 +70,6 @@ func (l *life) MessageSent(to session.NodeID, msg []byte) {
 	if to.Shard() == l.id.Shard() {
 		return
 	}
-	for _, g := range l.w.gateways {
-		if g.id == to {
-			g.noteLogged(l.id.Shard(), msg)
-		}
-	}
 	key := letter{l.id, to, maphash.Bytes(letterSeed, msg)}
 	if l.w.firstSent[key] == 0 {
 		l.w.firstSent[key] = l.w.now

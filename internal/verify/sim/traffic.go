@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
 // farEnd is the address of the party on the data network: 198.51.100.1.
@@ -22,16 +23,16 @@ const (
 
 // packet is one IP packet. A nil party is the far end.
 type packet struct {
-	number    int
-	from, to  *subscriber
-	sender    *counter // if it is from a phone to a phone
-	ip        session.Packet
-	bytes     int
-	sentAt    time.Duration
-	heardAt   time.Duration // of its first copy
-	radioedTo []session.ID  // by a core; more than one only if an address changed hands
-	copies    int           // that its addressee took
-	takenBy   []*counter
+	number   int
+	from, to *subscriber
+	sender   *counter        // if it is from a phone
+	version  session.Version // the profile that its sender knew
+	ip       session.Packet
+	bytes    int
+	sentAt   time.Duration
+	heardAt  time.Duration // of its first copy
+	copies   int           // that its addressee took
+	takenBy  *counter
 }
 
 func (p *packet) String() string {
@@ -77,21 +78,24 @@ func addressOf(s *subscriber) session.Address {
 
 // send sends one packet, if both parties have an address.
 func (w *world) send(from, to *subscriber, f flow) {
-	source, destination := addressOf(from), addressOf(to)
-	if source == 0 || destination == 0 {
-		return
-	}
-	ip := w.newPacket(source, destination, f)
-	w.packets = append(w.packets, packet{number: len(w.packets), from: from, to: to, ip: ip, bytes: f.bytes, sentAt: w.now})
-	if from == nil {
+	if from != nil {
+		w.sendFrom(from.handset, to, f)
+	} else if destination := addressOf(to); destination != 0 {
+		ip := w.newPacket(farEnd, destination, f)
+		w.packets = append(w.packets, packet{number: len(w.packets), to: to, ip: ip, bytes: f.bytes, sentAt: w.now})
 		w.sendFromOutside(slices.Clone(ip))
+	}
+}
+
+func (w *world) sendFrom(h *handset, to *subscriber, f flow) {
+	if h.address == 0 || addressOf(to) == 0 {
 		return
 	}
-	h := from.handset
-	if to != nil {
-		w.packets[len(w.packets)-1].sender = h.counter
-	}
-	h.do(func(now mono.Time) { h.beam.SendPacket(now, 0, slices.Clone(ip)) })
+	ip := w.newPacket(h.address, addressOf(to), f)
+	w.packets = append(w.packets, packet{
+		number: len(w.packets), from: h.sub, to: to, sender: h.counter, version: h.stamp.Version, ip: ip, bytes: f.bytes, sentAt: w.now,
+	})
+	h.do(func(b *phone.Beam, now mono.Time) { b.SendPacket(now, 0, slices.Clone(ip)) })
 }
 
 // newPacket makes voice a sound UDP datagram, whose headers are shortened on the way. Data is of no known protocol, and travels whole.
@@ -118,10 +122,14 @@ func (w *world) newPacket(source, destination session.Address, f flow) session.P
 	return ip
 }
 
-// sendFromOutside gives a packet to the first gateway that is running.
+// sendFromOutside gives a packet to a gateway that is running.
 func (w *world) sendFromOutside(ip session.Packet) {
-	for _, g := range w.gateways {
-		if g.gateway != nil {
+	first := 0
+	if w.layout.anyIngress {
+		first = w.random.IntN(len(w.gateways))
+	}
+	for i := range w.gateways {
+		if g := w.gateways[(first+i)%len(w.gateways)]; g.gateway != nil {
 			g.sendPacket(ip)
 			return
 		}
@@ -144,18 +152,16 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		return
 	}
 	w.log("%v is taken by %s, carried under epoch %d", p, c.name, carried)
-	// Gateways share no memory of packets, so they must agree which sends out.
-	if slices.Contains(p.takenBy, c) || by == nil && len(p.takenBy) > 0 {
-		w.fail("each_once", "%v is taken twice", p)
+	// A liar can take a packet with each of its halves, and send one from each.
+	lied := by != nil && by.lies && p.takenBy != c || p.from != nil && p.from.lies
+	if p.takenBy != nil && !lied && (!lenient || by == nil || p.takenBy == c) {
+		w.fail("each_once", "%v is taken twice: by %s and by %s", p, p.takenBy.name, c.name)
 	}
-	p.takenBy = append(p.takenBy, c)
+	p.takenBy = c
 	if p.from != nil {
 		w.checkFence(c, origin{p.from, ip.Source()}, carried, p)
-		p.from.up.take(w.now, p.bytes, c, p.sender)
 	}
-	if by != nil {
-		by.down.take(w.now, p.bytes, c, nil)
-	}
+	w.noteTaken(p, by, c)
 	w.checkBar(p.from, p)
 	w.checkBar(by, p)
 	if by != p.to {

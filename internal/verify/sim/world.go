@@ -27,6 +27,8 @@ type layout struct {
 	stretch      float64 // of the delays between cores
 	mnc          string
 	spareGateway bool // a second gateway node has the same route
+	thirdGateway bool // and so has a third
+	anyIngress   bool // the data network gives each packet to any gateway node, and not to the first
 	sites        int  // over which the ground shards are spread, or zero for a site to each core
 }
 
@@ -58,8 +60,9 @@ type world struct {
 	topology *federation.Topology
 	entropy  *rand.ChaCha8
 	random   *rand.Rand
-	trace    io.Writer // may be nil
-	onlooker onlooker  // likewise
+	trace    io.Writer     // may be nil
+	onlooker onlooker      // likewise
+	lenience time.Duration // see lenient
 	marks    map[string]int
 
 	network
@@ -78,6 +81,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	binary.LittleEndian.PutUint64(key[:], seed)
 	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
 	w.random, w.patience = rand.New(w.entropy), 1
+	if lenient {
+		w.lenience = second
+	}
 	w.operator, w.checker = newOperator(), newChecker()
 	return w
 }
@@ -121,9 +127,10 @@ func (w *world) build(l layout) {
 	if l.sites > 0 {
 		file.Spread(l.sites)
 	}
-	if l.spareGateway {
-		shard := &file.Cores[len(l.cores)].Shards[0]
-		shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.AddrPortFrom(shard.Nodes[0].Address.Addr(), 2)})
+	for i, added := range []bool{l.spareGateway, l.thirdGateway} {
+		if shard := &file.Cores[len(l.cores)].Shards[0]; added {
+			shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.AddrPortFrom(shard.Nodes[0].Address.Addr(), uint16(2+i))})
+		}
 	}
 	t, err := federation.New(file)
 	if err != nil {
@@ -152,7 +159,7 @@ func (w *world) build(l layout) {
 
 // newClock returns a clock whose rate is within the one part in a thousand that two may differ by.
 func (w *world) newClock() clock {
-	return clock{&w.agenda, w.between(second, 100*time.Hour), w.between(-490, 490)}
+	return clock{&w.agenda, &setting{w.between(second, 100*time.Hour), w.between(-490, 490)}}
 }
 
 func (w *world) between(least, most time.Duration) time.Duration {
