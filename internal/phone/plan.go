@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -55,7 +56,7 @@ func (b *Beam) plan(p *phone) {
 			span := float64(window - windowReserve)
 			from, to := min(callsShare*span, float64(callsAtMost)), windowShare*span
 			if p.inCall(b.now) {
-				from, to = 0, from
+				from, to = b.turnInCall(p, from)
 			}
 			at = at.Add(time.Duration(from + b.random.Float64()*(to-from)))
 		}
@@ -64,6 +65,22 @@ func (b *Beam) plan(p *phone) {
 		p.askAt = at
 	}
 	b.wake(p, p.askAt)
+}
+
+// turnInCall returns the part of the calls' span in which a phone moves. One retune just after another is one long
+// silence, so the two ends of a call between phones keep apart, unless their core moves them at the same instant.
+func (b *Beam) turnInCall(p *phone, span float64) (from, to float64) {
+	for i := range p.flows.recent.ring {
+		packet := &p.flows.recent.ring[i].packet
+		switch {
+		case packet.Class != frame.Voice || b.cfg.Topology.AnchorOf(packet.Destination) == 0:
+		case p.address < packet.Destination:
+			return 0, span / 4
+		default:
+			return span * 3 / 4, span
+		}
+	}
+	return 0, span
 }
 
 func (b *Beam) stepTransfer(p *phone) {
@@ -120,9 +137,9 @@ func (b *Beam) askToMove(p *phone) {
 	b.wake(p, p.probeAt)
 }
 
-// followPartner brings the phone's next request forward, so that both ends of an on-board call move together.
-func (b *Beam) followPartner(p *phone) {
-	if p.askAt == 0 || p.pings > 0 || p.asks > 0 && p.askAt.Sub(b.now) > heardRetry/2 {
+// followPartner brings the phone's next request forward, so that both ends of an on-board call move together if they go to one core.
+func (b *Beam) followPartner(p *phone, target session.CoreID) {
+	if p.askAt == 0 || p.nextTarget() != target || p.pings > 0 || p.asks > 0 && p.askAt.Sub(b.now) > heardRetry/2 {
 		return
 	}
 	p.askAt = b.now

@@ -204,7 +204,7 @@ func (b *Beam) doAsAsked(p *phone, by session.NodeID, m *radio.Status) {
 	case want == radio.WantEcho || want == radio.WantPage:
 		b.signal(p, by, &radio.Here{Paged: want == radio.WantPage})
 	case want == radio.WantHeard:
-		b.followPartner(p)
+		b.followPartner(p, m.Target)
 	case want == radio.WantScout || want == radio.WantTrial:
 		b.scout(p, want == radio.WantTrial)
 	case want == radio.WantGone && !p.unwelcome:

@@ -7,7 +7,6 @@ import (
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
-	"baton/internal/protocol/radio"
 )
 
 // A packet for another phone takes every short way that there may be to it, and
@@ -22,33 +21,46 @@ const (
 
 // partner is the phone that a bearer last sent to.
 type partner struct {
-	address  session.Address
-	shard    session.ShardID // of this core, that last had it
-	id       session.ID      // if that is this shard
-	foundAt  mono.Time
-	servedAt mono.Time
-	soughtAt mono.Time
+	address   session.Address
+	shard     session.ShardID // of this core, that last had it
+	id        session.ID      // if that is this shard
+	foundAt   mono.Time
+	servedAt  mono.Time
+	soughtAt  mono.Time
+	elsewhere *shortcuts // see shortcut.go
 }
 
 // switchOnBoard sends a packet towards a receiver on this core, and reports whether that is sure to be served here.
 func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
-	known := &b.traffic.partner
-	if known.address != f.Packet.Destination {
-		*known = partner{address: f.Packet.Destination}
-	}
-	to := p.byAddress.Get(known.address)
-	if to != nil && to.Phase != session.Surrendered {
+	known := b.traffic.partnerAt(f.Packet.Destination)
+	defer p.briefTarget(b, f)
+	f.Kind, known.id = frame.Visit, 0
+	switch to := p.byAddress.Get(known.address); {
+	case to != nil && to.Phase != session.Surrendered:
 		known.id = to.ID
-		p.found(b, p.links.Self.Shard(), p.offer(to, f))
-		return known.servedAt != 0
-	}
-	known.id, f.Kind = 0, frame.Visit
-	if p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard() {
+		p.found(b, p.links.Self.Shard(), p.offer(to, f), otherPlace(to))
+		if to.Phase == session.Released { // it has been passed on
+			return false
+		}
+	case p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard():
 		p.links.Send(p.links.Pick(known.shard, known.address, 0, f.Leg), f)
-		return p.within(servedFor, known.servedAt)
+	default:
+		known.servedAt = 0
+		p.seek(b, f)
 	}
-	p.seek(b, f)
+	if p.within(servedFor, known.servedAt) {
+		return true
+	}
+	p.takeShortcuts(known, f)
 	return false
+}
+
+// partnerAt returns what is known of the phone at an address, and forgets any other.
+func (t *traffic) partnerAt(a session.Address) *partner {
+	if t.partner.address != a {
+		t.partner = partner{address: a}
+	}
+	return &t.partner
 }
 
 // seek sends a packet to every other shard of this core: now and then, or always if there is no other way.
@@ -67,35 +79,44 @@ func (p *Path) seek(b *bearer, f *frame.Frame) {
 	}
 }
 
-// Visit takes a packet from another shard of this core, and says so if the receiver is here.
+// Visit takes a packet from another shard, and says so if the receiver is here.
 func (p *Path) Visit(from session.NodeID, f *frame.Frame) {
-	if from.Core() != p.links.Self.Core() || !f.Origin.Phone() {
-		p.counts.Add(stats.Unauthentic)
-		return
-	}
 	to := p.byAddress.Get(f.Packet.Destination)
-	if to != nil {
-		p.links.Send(from, &frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: to.Address, Phase: p.offer(to, f)})
+	switch {
+	case !f.Origin.Phone():
+		p.counts.Add(stats.Unauthentic)
+	case to == nil:
+	case from.Core() != p.links.Self.Core():
+		p.visitFromAfar(from, to, f)
+	default:
+		p.links.Send(from, &frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: to.Address, Phase: p.offer(to, f), Target: otherPlace(to)})
 	}
 }
 
-// Found takes that answer.
+// Found takes that answer, or a source's word to a target.
 func (p *Path) Found(from session.ShardID, f *frame.Frame) {
 	b := p.bearers.Get(session.ID(f.Origin.ID))
-	if from.Core() == p.links.Self.Core() && b != nil && b.traffic != nil && b.traffic.partner.address == f.Address {
-		p.found(b, from, f.Phase)
+	switch {
+	case b == nil:
+	case b.Phase == session.Staged && from == b.Source:
+		p.notePlace(b.active().partnerAt(f.Address), f.Target)
+	case b.traffic == nil || b.traffic.partner.address != f.Address:
+	case from.Core() == p.links.Self.Core():
+		p.found(b, from, f.Phase, f.Target)
+	default:
+		p.notePlace(&b.traffic.partner, f.Target)
 	}
 }
 
-// found notes where a partner stands. A call is shortest while both ends are on one core, so one end follows the other.
-func (p *Path) found(b *bearer, at session.ShardID, phase session.Phase) {
+// found notes where on this core a partner stands, and the other shard of its handover.
+func (p *Path) found(b *bearer, at session.ShardID, phase session.Phase, other session.ShardID) {
 	known := &b.traffic.partner
 	known.shard, known.foundAt, known.servedAt = at, p.now(), 0
-	switch {
-	case phase == session.Serving:
+	if phase == session.Serving {
 		known.servedAt = p.now()
-	case phase == session.Released && b.Phase == session.Serving:
-		p.ask(b, radio.WantHeard)
+	}
+	if other != 0 {
+		p.notePlace(known, other)
 	}
 }
 
@@ -110,7 +131,9 @@ func (p *Path) offer(to *bearer, f *frame.Frame) session.Phase {
 		p.links.Send(p.receivingReplica(to, f), &down)
 	case session.Staged: // it may be a moment behind in the same handover, or still far away
 		p.keep(to, &down)
-		p.passOn(to.Source, &down)
+		if f.Packet.Class == frame.Data { // voice takes a shortcut there
+			p.passOn(to.Source, &down)
+		}
 	default:
 		p.downlink(to, &down)
 	}

@@ -104,7 +104,7 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 	case Vote:
 		return b
 	case Found:
-		return be.AppendUint32(f.Origin.Append(append(b, byte(f.Phase))), uint32(f.Address))
+		return binary.AppendUvarint(be.AppendUint32(f.Origin.Append(append(b, byte(f.Phase))), uint32(f.Address)), uint64(f.Target))
 	default:
 		return f.Origin.Append(b)
 	}
@@ -142,7 +142,9 @@ func (f *Frame) Parse(b []byte) bool {
 		return rest != nil
 	case Found:
 		f.Phase = session.Phase(b[0])
-		return f.parseAddress(f.Origin.Parse(b[1:])) != nil
+		target, rest := varint(f.parseAddress(f.Origin.Parse(b[1:])), math.MaxUint32)
+		f.Target = session.ShardID(target)
+		return rest != nil
 	default:
 		f.Copied = f.Kind == Downlink && first&flagBit != 0
 		b = f.Origin.Parse(b)

@@ -138,6 +138,7 @@ type Status struct {
 	Profile session.Profile
 	Spent   session.Spend
 	Want    Want
+	Target  session.CoreID // with WantHeard: where that peer is going
 }
 
 // Code implements wire.Coder.
@@ -146,6 +147,7 @@ func (m *Status) Code(c *wire.Codec) {
 	m.Profile.Code(c)
 	m.Spent.Code(c)
 	wire.Int(c, &m.Want)
+	wire.Int(c, &m.Target)
 }
 
 // Release says that the source has given the session up, and sends the phone to the target.

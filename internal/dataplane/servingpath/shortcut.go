@@ -1,0 +1,100 @@
+package servingpath
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// When the ends of an on-board call part, the way through the anchors is two feeders longer. So its voice also takes a
+// shortcut: a Visit straight to the shard that has the other end. The anchors' copy still goes, so a wrong place costs only time.
+//
+// A place is learned before it is needed. A source tells a leaving phone's target where the other end is, and
+// tells the other end's shard where the phone is going. A place is kept for as long as it answers the Visits.
+
+// rehearseEvery is how many frames apart a source tells a target that is only staged, so that its links are open in time.
+const rehearseEvery = 64
+
+// shortcuts are the shards of other cores that have a phone's partner, or are about to.
+type shortcuts [2]struct {
+	shard   session.ShardID
+	foundAt mono.Time
+}
+
+// notePlace takes word of a shard that has the partner, in place of the stalest.
+func (p *Path) notePlace(known *partner, shard session.ShardID) {
+	if shard.Core() == p.links.Self.Core() || p.links.Topology.Replicas(shard) == 0 {
+		return
+	}
+	if known.elsewhere == nil {
+		known.elsewhere = &shortcuts{}
+	}
+	place, other := &known.elsewhere[0], &known.elsewhere[1]
+	if other.shard == shard || place.shard != shard && other.foundAt < place.foundAt {
+		place = other
+	}
+	if place.shard != shard || !p.within(lately, place.foundAt) {
+		p.links.Mesh.Warm(p.now(), shard)
+	}
+	place.shard, place.foundAt = shard, p.now()
+}
+
+// takeShortcuts sends voice to each place that has answered lately. While the receiver is sought, it tries the others too.
+func (p *Path) takeShortcuts(known *partner, f *frame.Frame) {
+	if known.elsewhere == nil || f.Packet.Class != frame.Voice {
+		return
+	}
+	for _, place := range known.elsewhere {
+		if place.shard != 0 && (p.within(lately, place.foundAt) || p.within(seekFor, known.soughtAt)) {
+			p.links.Send(p.links.Pick(place.shard, known.address, 0, f.Leg), f)
+		}
+	}
+}
+
+// briefTarget follows a voice frame, and tells the sender's next shard each place of its partner.
+func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
+	if b.Grant.Target == 0 || f.Packet.Class != frame.Voice || !p.leaving(b) && f.Packet.Number%rehearseEvery != 0 {
+		return
+	}
+	known := &b.traffic.partner
+	tell := func(shard session.ShardID, foundAt mono.Time) {
+		if p.within(lately, foundAt) && shard.Core() != b.Grant.Target.Core() {
+			word := frame.Frame{Kind: frame.Found, Leg: f.Leg, Origin: f.Origin, Address: known.address, Target: shard}
+			p.links.Send(p.links.Pick(b.Grant.Target, b.Address, 0, f.Leg), &word)
+		}
+	}
+	tell(known.shard, known.foundAt)
+	if known.elsewhere != nil {
+		for _, place := range known.elsewhere {
+			tell(place.shard, place.foundAt)
+		}
+	}
+}
+
+// otherPlace returns the other shard of a handover that a receiver is in or has staged, or zero.
+func otherPlace(to *bearer) session.ShardID {
+	if to.Phase == session.Staged {
+		return to.Source
+	}
+	return to.Grant.Target
+}
+
+// visitFromAfar takes voice from another core, and says where its receiver is or is going.
+func (p *Path) visitFromAfar(from session.NodeID, to *bearer, f *frame.Frame) {
+	if f.Packet.Class != frame.Voice || p.links.Topology.Is(from.Core(), federation.Gateway) {
+		return
+	}
+	if to.traffic != nil && to.traffic.partner.address == f.Packet.Source {
+		p.notePlace(&to.traffic.partner, from.Shard())
+	}
+	answer := frame.Frame{Kind: frame.Found, Leg: f.Leg, Origin: f.Origin, Address: to.Address}
+	if p.offer(to, f) == session.Serving {
+		answer.Target = p.links.Self.Shard()
+		p.links.Send(from, &answer)
+	}
+	if p.leaving(to) {
+		answer.Target = to.Grant.Target
+		p.links.Send(from, &answer)
+	}
+}
