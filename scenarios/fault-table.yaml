@@ -1,9 +1,9 @@
-# Every single fault by place and kind, each struck while calls move, and some pairs. `baton lab sweep` makes the table.
-# plane-1 is the source, plane-2 the target, plane-3 the only relay, and ground-1 the anchor.
+# Every single fault by place and kind, each struck while calls move, some pairs, and whole planes. `baton lab sweep` makes the table.
+# plane-1 is the source, plane-2 the target, plane-3 the only relay, and ground-1 the anchor. A fifth of the calls are between phones.
 seed: 12
 federation: {ground: 2, planes: 3}
 phones:
-  - {name: gulf, count: 2000, at: plane-1, anchor: ground-1, calls: 70%, local_calls: 5%, data: 20%, prepaid: 30%}
+  - {name: gulf, count: 2000, at: plane-1, anchor: ground-1, calls: 50%, local_calls: 25%, data: 20%, prepaid: 30%}
 run_for: 9s
 events:
   - {at: 2s, move: {from: plane-1, to: plane-2, window: 6s}}
@@ -14,6 +14,18 @@ expect:
   frames.lost: {max: 0}
   frames.duplicated: {max: 0}
   usage.unmetered_bytes: {max: 0}
+axes:
+  # The gap may be the retune, a radio round trip, and the detour of the second leg.
+  radio:
+    retune-0-radio-4: {}
+    retune-20-radio-4: {links.retune: 20ms, expect.voice_gap_ms.p999: {max: 45}}
+    retune-100-radio-4: {links.retune: 100ms, expect.voice_gap_ms.p999: {max: 125}}
+    retune-0-radio-25: {links.radio: 25ms, expect.voice_gap_ms.p999: {max: 67}}
+    retune-20-radio-25: {links.retune: 20ms, links.radio: 25ms, expect.voice_gap_ms.p999: {max: 87}}
+    retune-100-radio-25: {links.retune: 100ms, links.radio: 25ms, expect.voice_gap_ms.p999: {max: 167}}
+  ground:
+    ground-2: {}
+    ground-3: {federation.ground: 3}
 variants:
   no-fault: {}
   # One node of the source
@@ -98,9 +110,15 @@ variants:
   target-radio-dead: {events: [{at: 1s, for: 4s, cut: {a: plane-2, b: phones}}], set: *no-drop}
   target-radio-deaf: {events: [{at: 1s, for: 4s, cut: {a: plane-2, b: phones, one_way: reverse}}], set: *no-drop}
   target-radio-mute: {events: [{at: 1s, for: 4s, cut: {a: plane-2, b: phones, one_way: true}}], set: *no-drop}
-  # Two faults, with phones that take 50 ms to retune
+  # A whole plane, or all its radios, in mid-window. The target is back in time for the phones that stayed.
+  source-plane-dies: {events: [{when: {moved: 20%}, kill: {core: plane-1, node: all, disk: power_loss}}], set: &saved {expect: {calls.dropped: {max: 0}, handovers.completed: {min: 2000}}}}
+  source-radios-die: {events: [{when: {moved: 20%}, cut: {a: plane-1, b: phones}}], set: *saved}
+  target-plane-dies: {events: [{when: {moved: 20%}, for: 2s, kill: {core: plane-2, node: all, disk: power_loss}}], set: *saved}
+  target-radios-die: {events: [{when: {moved: 20%}, for: 2s, cut: {a: plane-2, b: phones}}], set: *saved}
+  relay-plane-dies: {events: [{when: {moved: 20%}, for: 4s, kill: {core: plane-3, node: all, disk: power_loss}}]}
+  # Two faults
   source-killed-and-target-killed:
-    set: &two {links.retune: 50ms, expect: {calls.dropped: {max: 0}, calls.longest_silence_ms: {max: 200}, handovers.completed: {min: 2000}}}
+    set: &two {expect: {calls.dropped: {max: 0}, calls.longest_silence_ms: {max: 200}, handovers.completed: {min: 2000}}}
     events: [{at: 3s, for: 4s, kill: {core: plane-1, node: leader}}, {at: 3s, for: 4s, kill: {core: plane-2, node: leader}}]
   source-killed-then-target-killed:
     set: *two

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,10 +17,10 @@ import (
 
 func labSweepCommand() *cobra.Command {
 	var (
-		options  lab.Options
-		settings []string
-		only     string
-		atOnce   int
+		options            lab.Options
+		settings           []string
+		only, slice, other string
+		atOnce             int
 	)
 	cmd := &cobra.Command{
 		Use:     "sweep SCENARIO.yaml --out DIR",
@@ -29,7 +32,7 @@ func labSweepCommand() *cobra.Command {
 			if options.Out == "" || atOnce < 1 {
 				return errors.New("--out DIR is required, and --at-once is at least 1")
 			}
-			variants, err := loadVariants(args[0], only, settings)
+			variants, err := loadVariants(args[0], only, slice, settings)
 			if err != nil {
 				return err
 			}
@@ -37,7 +40,11 @@ func labSweepCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			passed, err := lab.Sweep(cmd.Context(), options, variants, atOnce, cmd.OutOrStdout())
+			run := lab.RunVariant
+			if other != "" {
+				options.Binary, run = other, lab.RunVariantInOtherRelease
+			}
+			passed, err := lab.Sweep(cmd.Context(), options, run, variants, atOnce, cmd.OutOrStdout())
 			switch {
 			case cmd.Context().Err() != nil:
 				return errors.New("the sweep was interrupted")
@@ -51,22 +58,29 @@ func labSweepCommand() *cobra.Command {
 	flags.StringVar(&options.Out, "out", "", "the directory for the runs (required)")
 	flags.StringArrayVar(&settings, "set", nil, "override a key of the scenario in every variant, as for run")
 	flags.StringVar(&only, "only", "", "run only the variants whose names match this regular expression")
+	flags.StringVar(&slice, "slice", "1/1", "K/N: run only every Nth of those variants, starting with the Kth")
+	flags.StringVar(&other, "binary", "", "play them with another release's baton, without their expected bounds")
 	flags.IntVar(&atOnce, "at-once", 1, "how many runs share the machine")
 	return cmd
 }
 
 // loadVariants compiles all the wanted variants, so that a mistake in the last is found before the first runs.
-func loadVariants(path, only string, settings []string) (variants []lab.Variant, err error) {
+func loadVariants(path, only, slice string, settings []string) (variants []lab.Variant, err error) {
 	wanted, err := regexp.Compile(only)
 	if err != nil {
 		return nil, fmt.Errorf("--only: %w", err)
+	}
+	k, n, err := parseSlice(slice)
+	if err != nil {
+		return nil, err
 	}
 	base, err := scenario.Load(path, settings...)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range base.Variants {
-		if !wanted.MatchString(name) {
+	names := slices.DeleteFunc(slices.Clone(base.Variants), func(name string) bool { return !wanted.MatchString(name) })
+	for i, name := range names {
+		if i%n != k-1 {
 			continue
 		}
 		plan, err := scenario.Load(path, append(settings, scenario.PickVariant(name))...)
@@ -79,4 +93,14 @@ func loadVariants(path, only string, settings []string) (variants []lab.Variant,
 		return nil, fmt.Errorf("%s has %d variants, and none to run", path, len(base.Variants))
 	}
 	return variants, nil
+}
+
+func parseSlice(slice string) (k, n int, err error) {
+	first, second, _ := strings.Cut(slice, "/")
+	k, badK := strconv.Atoi(first)
+	n, badN := strconv.Atoi(second)
+	if badK != nil || badN != nil || k < 1 || k > n {
+		return 0, 0, fmt.Errorf("--slice: %q is not K/N with K from 1 to N, such as 2/8", slice)
+	}
+	return k, n, nil
 }

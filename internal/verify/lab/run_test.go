@@ -91,6 +91,16 @@ func TestASweepPrintsARowForEachVariant(t *testing.T) {
 	}
 }
 
+func TestASliceOfASweepRunsInAnotherReleaseWithoutItsBounds(t *testing.T) {
+	t.Parallel()
+	said, err := exec.Command(baton, "lab", "sweep", filepath.Join("testdata", "tiny.yaml"), "--out", t.TempDir(), "--slice", "2/3", "--binary", baton,
+		"--set", "variants={a: {}, b: {set: {expect.attach.count: {max: 1}}}, c: {}}").CombinedOutput()
+	rows := strings.Split(strings.TrimSpace(string(said)), "\n")
+	if err != nil || len(rows) != 3 || !strings.HasPrefix(rows[2], "| b | 40 of 40 |") {
+		t.Errorf("the sweep ended with %v, and said:\n%s", err, said)
+	}
+}
+
 func TestAnInvalidScenarioIsStatusTwoWithItsLine(t *testing.T) {
 	r := start(t, "misspelt.yaml")
 	r.await(`misspelt.yaml:6: the report has no field "calls.droped"`)

@@ -2,11 +2,14 @@ package lab
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -22,9 +25,12 @@ type Variant struct {
 	Plan *scenario.Plan
 }
 
+// VariantRunner makes one run of a sweep in o.Out, and writes to o.Progress what it has to say.
+type VariantRunner func(ctx context.Context, o Options) (*check.Report, error)
+
 // Sweep makes a run of each variant, some at once, each in a directory of its name under o.Out.
 // It writes a Markdown table with a row for each, in order and as they end, and reports whether all passed.
-func Sweep(ctx context.Context, o Options, variants []Variant, atOnce int, table io.Writer) (passed bool, err error) {
+func Sweep(ctx context.Context, o Options, run VariantRunner, variants []Variant, atOnce int, table io.Writer) (passed bool, err error) {
 	type outcome struct {
 		report *check.Report
 		err    error
@@ -38,7 +44,7 @@ func Sweep(ctx context.Context, o Options, variants []Variant, atOnce int, table
 		runs.SetLimit(atOnce)
 		for i, v := range variants {
 			runs.Go(func() error {
-				report, err := runVariant(ctx, o, v)
+				report, err := runVariant(ctx, o, run, v)
 				outcomes[i] <- outcome{report, err}
 				return nil
 			})
@@ -59,17 +65,47 @@ func Sweep(ctx context.Context, o Options, variants []Variant, atOnce int, table
 }
 
 // runVariant keeps what the run would have printed beside its directory.
-func runVariant(ctx context.Context, o Options, v Variant) (*check.Report, error) {
+func runVariant(ctx context.Context, o Options, run VariantRunner, v Variant) (*check.Report, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	var said bytes.Buffer
 	o.Plan, o.Out, o.Progress = v.Plan, filepath.Join(o.Out, v.Name), &said
-	report, err := Run(ctx, o)
-	if err == nil {
-		err = report.Print(&said)
-	}
+	report, err := run(ctx, o)
 	return report, errors.Join(err, os.WriteFile(o.Out+".txt", said.Bytes(), 0o644))
+}
+
+// RunVariant is the VariantRunner of this release.
+func RunVariant(ctx context.Context, o Options) (*check.Report, error) {
+	report, err := Run(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	return report, report.Print(o.Progress)
+}
+
+// RunVariantInOtherRelease is the VariantRunner that leaves the whole run to o.Binary. That may not
+// know every field of the report, so the scenario goes to it with no bounds, and what it lacks reads as zero.
+func RunVariantInOtherRelease(ctx context.Context, o Options) (*check.Report, error) {
+	plan, err := scenario.Parse(o.Plan.Path, o.Plan.Text, "expect={}")
+	if err != nil {
+		return nil, err
+	}
+	path, reportPath := o.Out+".yaml", filepath.Join(o.Out, check.ReportFile)
+	err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, plan.Text, 0o644), os.RemoveAll(reportPath))
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.CommandContext(ctx, o.Binary, "lab", "run", path, "--out", o.Out)
+	cmd.Stdout, cmd.Stderr = o.Progress, o.Progress
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+	ended := cmd.Run() // a run that fails its checks still has a report
+	text, err := os.ReadFile(reportPath)
+	if err != nil {
+		return nil, fmt.Errorf("%s made no report (%w): see %s.txt", o.Binary, cmp.Or(ended, err), o.Out)
+	}
+	var report check.Report
+	return &report, json.Unmarshal(text, &report)
 }
 
 const sweepHeading = `| variant | handovers | gap p99.9, ms | longest silence, ms | frames lost | calls dropped | data lost | bytes billed wrongly | lag max, ms | failed |

@@ -100,6 +100,27 @@ variants:
 	}
 }
 
+func TestAxesCrossEveryVariant(t *testing.T) {
+	const text = small + `axes:
+  retune: {quick: {}, slow: {links.retune: 50ms, links.radio: 9ms}}
+  radio: {near: {}, far: {links.radio: 25ms}}
+variants: {plain: {}, own: {set: {links.retune: 7ms}}}
+`
+	equal(t, "the names", strings.Join(mustParse(t, text).Variants[:5], " "), "plain.quick.near plain.quick.far plain.slow.near plain.slow.far own.quick.near")
+	for name, want := range map[string][2]time.Duration{"plain": {0, 4}, "plain.slow": {50, 9}, "plain.slow.far": {50, 25}, "own.slow.far": {7, 25}} {
+		links := mustParse(t, string(mustParse(t, text, PickVariant(name)).Text)).Links
+		equal(t, name, [2]time.Duration{links.Retune / time.Millisecond, links.Radio / time.Millisecond}, want)
+	}
+	for setting, want := range map[string]string{
+		PickVariant("plain.far"): `the axis retune has no setting "far"`, PickVariant("plain.slow.far.x"): "no variant is named", "axes.radio={}": "has no settings",
+	} {
+		_, err := Parse("test.yaml", []byte(text), setting)
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", setting, err, want)
+		}
+	}
+}
+
 func TestUnknownReportFieldGetsItsLine(t *testing.T) {
 	err := mustParse(t, small+"expect:\n  calls.droped: {max: 0}").CheckExpect(func(field string) bool { return field == "calls.dropped" })
 	if err == nil || !strings.Contains(err.Error(), `test.yaml:6: the report has no field "calls.droped"`) {
