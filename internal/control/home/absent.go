@@ -44,6 +44,7 @@ func (s *State) SetSilent(m *SetSilent) { s.silent[m.Anchor] = m.Silent }
 type anchorClock struct {
 	heardAt, probedAt mono.Time
 	silent            bool // what the log will say once this leader's proposals are applied
+	placing           int  // sessions that it has been chosen for, on their way into the log
 }
 
 func (l *Leader) anchorClock(anchor session.ShardID) *anchorClock {

@@ -82,11 +82,11 @@ func (sub *subscriber) mayAnchorAt(anchor session.ShardID) bool {
 	return sub.anchor == 0 || sub.anchor == anchor.Core()
 }
 
-// poolAmong chooses among the anchors that are silent, or those that are not. Phones that attach
-// at one core get one anchor: they go on to move together, so their frames share datagrams.
+// poolAmong chooses among the anchors that are silent, or those that are not. It starts at the
+// leader's choice. For a log entry that has none, the serving shard says where to start.
 func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *pool {
 	anchors := s.grounds.GroundShards
-	first := slices.Index(anchors, at)
+	first := slices.Index(anchors, cmp.Or(s.chosenAnchor, at))
 	if first < 0 {
 		first = int(at.Core()) + at.Index()
 	}

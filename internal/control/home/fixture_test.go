@@ -86,6 +86,9 @@ func (f *fixture) commit() {
 			f.Resync(c)
 		case *Authenticated:
 			f.Authenticated(c, 0)
+		case *Placed:
+			f.Placed(c, 0)
+			f.leader.Placed(c)
 		case *Claim:
 			f.Claim(c, 0)
 		case *SetExpired:

@@ -108,6 +108,6 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 	case old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired && !old.provesSurrender(k)):
 		return session.CauseAwaitingOwner
 	}
-	l.post.Propose(command, true)
+	l.post.Propose(l.place(command), true)
 	return session.CauseNone
 }

@@ -111,6 +111,8 @@ type State struct {
 
 	longestLease time.Duration // zero until the first leader has logged it
 
+	chosenAnchor session.ShardID // only while a Placed is applied
+
 	settlements []settlement
 	scratch     []byte
 	prefetcher  prefetcher

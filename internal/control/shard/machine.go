@@ -30,6 +30,7 @@ var commands = wire.NewUnion(
 	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
 	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{}, &serving.Activate{},
 	&home.SetLongestLease{}, &home.Upgrade{},
+	&home.Placed{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -176,6 +177,10 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.Claim(c, unixMs)
 	case *home.Authenticated:
 		m.home.Authenticated(c, unixMs)
+	case *home.Placed:
+		if m.home.Placed(c, unixMs); s.lead != nil {
+			s.lead.home.Placed(c)
+		}
 	case *home.Resync:
 		m.home.Resync(c)
 	case *home.SetSilent:

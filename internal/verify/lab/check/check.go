@@ -173,6 +173,7 @@ func openCrowds(dir string, w *world, s *Summary) ([]*history.Crowd, accounts, e
 			s.Groups[g].Delay.Merge(&c.Totals.VoiceDelay[g])
 		}
 		s.Lag.Merge(&c.Totals.Lag)
+		s.Unread.Merge(&c.Totals.Unread)
 	}
 	return crowds, all, nil
 }

@@ -87,6 +87,8 @@ func (s *Summary) report() *Report {
 		Data:           Data{s.Data.Sent - s.DataExcused, s.Data.Lost, s.Data.Duplicated},
 		DataDelayMs:    distribution(&s.DataDelay),
 		GeneratorLagMs: distribution(&s.Lag),
+		Lab:            labOf(&s.Lag, &s.Unread),
+		Anchors:        anchorsOf(s.Run.Cores, s.Anchored),
 		Groups:         map[string]Figures{},
 		Refusals:       s.Refusals,
 		GapHistogram:   []Bar{},

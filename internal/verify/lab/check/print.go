@@ -27,6 +27,9 @@ func (r *Report) Print(w io.Writer) error {
 		row("  calls\t%d, %d dropped, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.LongestSilenceMs)
 		row("  frames\t%d, %d lost, %d duplicated, %d delayed", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated, r.Frames.Delayed)
 	}
+	if r.Calls.Count > 0 && len(r.Anchors.Calls) > 1 {
+		row("  anchors\t%v", r.Anchors)
+	}
 	spread("longest silence", "ms", r.Calls.SilenceMs)
 	if r.Data.Sent > 0 {
 		row("  data\t%d packets, %d lost, %d duplicated", r.Data.Sent, r.Data.Lost, r.Data.Duplicated)
@@ -60,6 +63,9 @@ func (r *Report) Print(w io.Writer) error {
 		for _, example := range p.Examples {
 			row("%s: %s", p.Name, example)
 		}
+	}
+	if r.Lab.WasTheLimit {
+		row("%s", r.labWarning())
 	}
 	for _, failure := range r.Failures {
 		row("FAILED: %s", failure)

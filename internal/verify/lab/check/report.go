@@ -33,6 +33,8 @@ type Report struct {
 	Data           Data         `json:"data"`
 	DataDelayMs    Distribution `json:"data_delay_ms"`
 	GeneratorLagMs Distribution `json:"generator_lag_ms"`
+	Lab            Lab          `json:"lab"`
+	Anchors        Anchors      `json:"anchors"`
 	Cost           Cost         `json:"cost"`
 
 	Groups       map[string]Figures `json:"groups"`

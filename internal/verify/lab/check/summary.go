@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
 )
 
@@ -42,6 +43,9 @@ type Summary struct {
 	AttachTimes    history.Histogram `json:"attach_times"`
 	Revocation     history.Histogram `json:"revocation"`
 	Lag            history.Histogram `json:"lag"`
+	Unread         history.Histogram `json:"unread"`
+
+	Anchored map[session.ShardID]uint64 `json:"anchored"` // calls
 
 	Steps   []Step         `json:"steps"`
 	Moves   map[int32]Mark `json:"moves"`
@@ -64,7 +68,7 @@ type figures struct {
 func newFigures() figures { return figures{Storms: map[int32]time.Duration{}} }
 
 func newSummary(run *history.Run) *Summary {
-	s := &Summary{Format: history.Format, Run: *run, Refusals: map[string]uint64{}, Moves: map[int32]Mark{}}
+	s := &Summary{Format: history.Format, Run: *run, Refusals: map[string]uint64{}, Moves: map[int32]Mark{}, Anchored: map[session.ShardID]uint64{}}
 	for range run.Groups {
 		s.Groups = append(s.Groups, newFigures())
 	}
@@ -141,6 +145,10 @@ func (s *Summary) merge(o *Summary) error {
 	s.AttachTimes.Merge(&o.AttachTimes)
 	s.Revocation.Merge(&o.Revocation)
 	s.Lag.Merge(&o.Lag)
+	s.Unread.Merge(&o.Unread)
+	for anchor, calls := range o.Anchored {
+		s.Anchored[anchor] += calls
+	}
 	s.Steps = append(s.Steps, make([]Step, max(len(o.Steps)-len(s.Steps), 0))...)
 	for i, step := range o.Steps {
 		mine := &s.Steps[i]

@@ -28,6 +28,9 @@ func (l *life) judgeVoice() []period {
 	if len(dials) == 0 {
 		return nil
 	}
+	if l.partner == nil {
+		l.countAnchored(dials)
+	}
 	live := l.mayTalk().within(period{dials[0], l.world.end})
 	if l.partner != nil {
 		live = live.and(l.partner.mayTalk())

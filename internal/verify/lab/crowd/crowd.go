@@ -65,6 +65,7 @@ type Crowd struct {
 	gateway Gateway
 	farEnd  session.Address
 
+	phoneClock phoneClock
 	handsets   []handset
 	streams    []stream // in the order of their phases
 	voice      rota
@@ -200,20 +201,16 @@ func (c *Crowd) obey(now mono.Time, command Command) error {
 	return nil
 }
 
-// A crowd that is further behind than this only listens, until it has caught up.
-const behindBy = 5 * time.Millisecond
-
 // turn takes in a batch of datagrams and does all that is due. It returns when
 // more will be, and whether slow work is waiting for nothing but its turn.
 func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 	for part := range slices.Chunk(batch, prefetchDatagrams) {
 		c.listen(part)
 	}
-	now := c.clock()
-	if n := len(batch); n > 0 && batch[n-1].Waited > c.pace+behindBy {
-		// Answers are waiting unread. Phones that acted now would repeat what has been answered.
-		return now, true
+	if len(batch) == 0 {
+		c.phoneClock.unread = 0
 	}
+	now := c.clock()
 	c.fade(now)
 	next = c.sendTraffic(now)
 	if now >= c.end && next >= c.end && !c.progress.Stopped {
@@ -226,16 +223,19 @@ func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 	if c.log.Events() != events {
 		next = min(next, c.flush())
 	}
-	return min(next, slow), slow <= c.clock()
+	return min(next, slow), slow <= c.clock() || c.phoneClock.unread > 0
 }
 
 func (c *Crowd) listen(datagrams []udp.Datagram) {
 	c.prefetchArrivals(datagrams)
+	now := c.clock()
 	for _, d := range datagrams {
+		c.totals.Unread.Add(d.Waited)
+		c.phoneClock.unread = max(d.Waited-c.pace-behindBy, 0)
 		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
-			c.beam.Receive(c.clock(), d.Data)
+			c.beam.Receive(c.phoneClock.at(now), d.Data)
 		} else {
-			c.gateway.Receive(c.clock(), d)
+			c.gateway.Receive(now, d)
 		}
 	}
 	c.hearFarEnd()
@@ -243,7 +243,7 @@ func (c *Crowd) listen(datagrams []udp.Datagram) {
 
 func (c *Crowd) flush() (next mono.Time) {
 	now := c.clock()
-	next = min(c.beam.Flush(now), c.gateway.Flush(now))
+	next = min(c.beam.Flush(c.phoneClock.at(now)), c.gateway.Flush(now))
 	c.socket.Flush()
 	c.hearFarEnd()
 	return next

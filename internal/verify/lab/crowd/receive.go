@@ -58,6 +58,7 @@ func (c *Crowd) closeSpan(kind history.Kind, p int32, f *flow) {
 // Packet implements phone.Observer. A packet from another phone comes with the epoch that it was carried under.
 func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
 	var pkt packet
+	now = c.phoneClock.actual(now)
 	c.answered(now, int32(p), from)
 	if c.examine(now, int32(p), &pkt, pkt.read(ip)) && c.arrive(now, carried, &pkt) {
 		c.carry(now, history.Down, int32(p), &c.handsets[p].down, from, &pkt)

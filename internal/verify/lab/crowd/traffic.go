@@ -155,7 +155,7 @@ func (c *Crowd) send(now mono.Time, p *packet) {
 	h := &c.handsets[p.from]
 	h.up.sent.add(p)
 	p.epoch, p.version = h.epoch, h.version
-	c.beam.SendPacket(now, phone.Index(p.from), c.stationery.write(p))
+	c.beam.SendPacket(c.phoneClock.at(now), phone.Index(p.from), c.stationery.write(p))
 }
 
 // submitUsage gives each phone its turn, evenly spread.
@@ -182,7 +182,7 @@ func (c *Crowd) submit(now mono.Time, p int32) {
 	if h.speaks != none {
 		kind = session.UsageCall
 	}
-	id, ok := c.beam.Submit(now, phone.Index(p), kind, units)
+	id, ok := c.beam.Submit(c.phoneClock.at(now), phone.Index(p), kind, units)
 	if !ok {
 		return
 	}

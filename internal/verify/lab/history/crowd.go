@@ -40,6 +40,7 @@ type Totals struct {
 	VoiceDelay []Histogram `json:"voice_delay"`    // by group
 	Delayed    []uint64    `json:"frames_delayed"` // by group
 	Lag        Histogram   `json:"lag"`
+	Unread     Histogram   `json:"unread"` // how long datagrams waited to be read
 
 	DataSent       uint64    `json:"data_sent"`
 	DataDuplicated uint64    `json:"data_duplicated"`
