@@ -231,3 +231,13 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(s.events)), "ns/event")
 }
+
+func TestAVerdictThatPassesStillNamesDroppedCalls(t *testing.T) {
+	r := Report{Passed: true}
+	r.Calls = Calls{Count: 5000, Dropped: 4323}
+	var text strings.Builder
+	must(t, r.Print(&text))
+	if want := "PASSED, BUT WITH 4323 of 5000 calls dropped: no promise was violated"; !strings.Contains(text.String(), want) {
+		t.Errorf("it printed:\n%s", &text)
+	}
+}

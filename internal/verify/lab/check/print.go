@@ -20,6 +20,7 @@ func (r *Report) Print(w io.Writer) error {
 	row("%s: %d phones for %g s, seed %d, %s", r.Scenario, r.Phones, r.RunForS, r.Seed, r.Transfer)
 	row("  handovers\t%d of %d completed, %d resumed, %d stranded", r.Handovers.Completed, r.Handovers.Due, r.Handovers.Resumed, r.Handovers.Stranded)
 	spread("voice gap", "ms", r.VoiceGapMs)
+	spread("longest silence", "ms", r.Calls.SilenceMs)
 	spread("voice delay", "ms", r.VoiceDelayMs)
 	spread("interruption", "ms", r.InterruptionMs)
 	spread("storm", "s", r.StormS)
@@ -71,7 +72,7 @@ func (r *Report) Print(w io.Writer) error {
 		row("FAILED: %s", failure)
 	}
 	if r.Passed {
-		row("PASSED: no promise was violated, and all %d expected bounds held", len(r.Expect))
+		row("%s", r.verdict())
 	}
 
 	var text bytes.Buffer
@@ -84,4 +85,34 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	_, err := text.WriteTo(w)
 	return err
+}
+
+// Harm lists what befell the phones that no promise covers. A run passes in spite of it, unless `expect` forbids it.
+func (r *Report) Harm() string {
+	var found []string
+	for _, h := range []struct {
+		count uint64
+		what  string
+	}{
+		{r.Calls.Dropped, fmt.Sprintf("of %d calls dropped", r.Calls.Count)},
+		{r.Handovers.Stranded, "phones stranded"},
+		{r.Frames.Duplicated + r.Data.Duplicated, "packets doubled"},
+	} {
+		if h.count > 0 {
+			found = append(found, fmt.Sprint(h.count, " ", h.what))
+		}
+	}
+	return strings.Join(found, ", ")
+}
+
+// verdict is the last line of a run that passed.
+func (r *Report) verdict() string {
+	held := fmt.Sprintf("no promise was violated, and all %d expected bounds held", len(r.Expect))
+	if len(r.Expect) == 0 {
+		held = "no promise was violated, and the scenario expects nothing more"
+	}
+	if harm := r.Harm(); harm != "" {
+		return fmt.Sprintf("PASSED, BUT WITH %s: %s", harm, held)
+	}
+	return "PASSED: " + held
 }
