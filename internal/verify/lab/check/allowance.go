@@ -10,9 +10,8 @@ import (
 
 // How much of a phone's own traffic may go wrong, each time that something happens on its own path.
 const (
-	unbilledPerLoss     = time.Second            // a majority of a shard dies, or the phone is switched off
-	undeliveredPerFault = 200 * time.Millisecond // any fault
-	overspentPerDeath   = 100 * time.Millisecond // a node dies
+	unbilledPerLoss   = time.Second            // a majority of a shard dies, or the phone is switched off
+	overspentPerDeath = 100 * time.Millisecond // a node dies
 )
 
 // route is the shards that carried a phone's packets for some time.
@@ -115,57 +114,6 @@ func (l *life) losses() (count int) {
 		count++
 	}
 	return count
-}
-
-// faultsOnPath counts the faults that struck a node or a link of the phone's path while it was in use.
-func (l *life) faultsOnPath() (count int) {
-	path := l.path()
-	for i := range l.world.faults {
-		f := &l.world.faults[i]
-		if slices.ContainsFunc(path, func(r route) bool { return f.From < r.Until && r.From <= f.Until && l.strikes(f, r) }) {
-			count++
-		}
-	}
-	return count
-}
-
-func (l *life) strikes(f *history.Fault, r route) bool {
-	serving, anchor := l.world.nodesOf(r.serving), l.world.nodesOf(r.anchor)
-	if !f.OfLinks() {
-		return f.Kind != history.Skew && slices.ContainsFunc(slices.Concat(serving, anchor), func(p history.Party) bool { return slices.Contains(f.Nodes, p.Node) })
-	}
-	farEnds := []history.Party{{Role: history.OfGateway, Node: l.gateway}}
-	return strikesAny(f, l.radio(), serving) || strikesAny(f, serving, anchor) || strikesAny(f, anchor, farEnds)
-}
-
-func (l *life) radio() []history.Party {
-	return []history.Party{{Role: history.OfPhones, Node: l.gateway}}
-}
-
-func strikesAny(f *history.Fault, these, those []history.Party) bool {
-	for _, a := range these {
-		if slices.ContainsFunc(those, func(b history.Party) bool { return f.Strikes(a, b) || f.Strikes(b, a) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// lossyRadio returns for how long the phone's radio link was one that loses datagrams.
-func (l *life) lossyRadio() time.Duration {
-	var lossy []period
-	for _, r := range l.routes() {
-		if l.world.run.Loss > 0 {
-			lossy = append(lossy, r.period)
-		}
-		for i := range l.world.faults {
-			f := &l.world.faults[i]
-			if (f.Kind == history.Cut || f.Loss > 0 || f.RateBitsPerS > 0) && strikesAny(f, l.radio(), l.world.nodesOf(r.serving)) {
-				lossy = append(lossy, period{max(f.From, r.From), min(f.Until, r.Until)})
-			}
-		}
-	}
-	return unite(lossy).total()
 }
 
 // traffic returns the bytes that were sent in one direction in a time of that length, at the phone's own mean rate.

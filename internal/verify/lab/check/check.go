@@ -116,13 +116,11 @@ func summarize(dir string, shareEvents uint64) (*Summary, error) {
 	var group errgroup.Group
 	var mu sync.Mutex
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
-	for n, c := range crowds {
-		// The gateways follow the cores, in the order of their crowds.
-		gateway := session.CoreID(len(run.Cores) + 1 + run.Crowds[n]).Shard(0).Node(0)
+	for _, c := range crowds {
 		shares := min(int(c.Totals.Events/shareEvents), len(c.Phones)) + 1
 		for i := range shares {
 			group.Go(func() error {
-				part, err := share{c, gateway, i, shares}.judge(w, accounts)
+				part, err := share{c, i, shares}.judge(w, accounts)
 				if err != nil {
 					return err
 				}
@@ -181,7 +179,6 @@ func openCrowds(dir string, w *world, s *Summary) ([]*history.Crowd, accounts, e
 // share is one of several parts of a crowd. Partners are in the same one.
 type share struct {
 	*history.Crowd
-	gateway   session.NodeID
 	index, of int
 }
 
@@ -248,7 +245,7 @@ func (s share) judge(w *world, all accounts) (*Summary, error) {
 	lag := s.Totals.Lag.Quantile(1)
 	arranged := func(phone int32) *life {
 		p := &s.Phones[phone]
-		l := &life{Phone: p, world: w, gateway: s.gateway, lag: lag, account: all[p.IMSI], events: events[phone], out: out}
+		l := &life{Phone: p, world: w, lag: lag, account: all[p.IMSI], events: events[phone], out: out}
 		l.arrange()
 		return l
 	}

@@ -15,8 +15,7 @@ import (
 type life struct {
 	*history.Phone
 	world   *world
-	lag     time.Duration  // the worst of the phone's crowd
-	gateway session.NodeID // which names the phone's crowd
+	lag     time.Duration // the worst of the phone's crowd
 	account *account
 	partner *life
 	events  []*history.Event // in order of time

@@ -196,19 +196,13 @@ func TestUsageExactlyOnce(t *testing.T) {
 			a.hop(12_000)
 			return figuresWanted{violations: 1}
 		},
-		"each fault on the path excuses 200 ms that did not arrive, and another's fault none": func(s *tale) figuresWanted {
-			s.kill(5000, 6000, plane1, 0)
-			s.cut(7000, 8000, []session.CoreID{plane1}, ground)
-			s.isolate(9000, 10_000, plane3)
-			s.phone().talk(true, 50_000, 50_488)
-			s.phone().talk(true, 50_000, 50_489)
-			return figuresWanted{violations: 1}
-		},
-		"a lossy radio excuses downlink only": func(s *tale) figuresWanted {
+		"no fault and no loss excuses a byte that did not arrive": func(s *tale) figuresWanted {
 			s.run.Loss = 0.1
-			s.phone().talk(false, 54_000, 60_000)
+			s.kill(5000, 6000, plane1, 0, 1, 2)
+			s.cut(7000, 8000, []session.CoreID{plane1}, ground)
+			s.phone().talk(false, 54_000, 54_001)
 			s.phone().talk(true, 54_000, 54_001)
-			return figuresWanted{violations: 1, "usage.undelivered_bytes": 6001}
+			return figuresWanted{violations: 2, "usage.undelivered_bytes": 2}
 		},
 		"data that is lost after a bar is not counted": func(s *tale) figuresWanted {
 			s.totals.DataSent = 10

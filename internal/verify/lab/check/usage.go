@@ -92,10 +92,6 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 		return
 	case u.UnmeteredBytes > 0:
 		allowed = l.traffic(uplink, time.Duration(l.losses())*unbilledPerLoss)
-	case u.UndeliveredBytes > 0 && uplink:
-		allowed = l.traffic(uplink, time.Duration(l.faultsOnPath())*undeliveredPerFault)
-	case u.UndeliveredBytes > 0:
-		allowed = l.traffic(uplink, time.Duration(l.faultsOnPath())*undeliveredPerFault+l.lossyRadio())
 	}
 	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but %d were delivered; its faults allow a difference of %d", metered, direction, delivered, allowed)
