@@ -34,7 +34,8 @@ func recordCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&cfg.For, "for", time.Minute, "how long they move and talk; end every fault 15 s before that")
 	cmd.Flags().Uint64Var(&cfg.Seed, "seed", 1, "chooses the moves, the traffic and the operator's changes")
 	cmd.Flags().BoolVar(&cfg.Bulk, "bulk", false, "keep the first home busy with a bulk change")
-	gatewayFaults := cmd.Flags().StringSlice("gateway", nil, "kill or pause a gateway node, as kill:REPLICA:AT:FOR, such as pause:0:20s:5s")
+	cmd.Flags().BoolVar(&cfg.Uneven, "uneven", false, "delay what each replica sends by 0, 15 or 70 ms, and one datagram in 20 by 40 ms more")
+	gatewayFaults := cmd.Flags().StringSlice("gateway", nil, "kill, stop, pause, slew or withdraw a gateway node, as kill:REPLICA:AT:FOR, such as pause:0:20s:5s")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for _, text := range *gatewayFaults {
 			fault, err := drive.ParseGatewayFault(text)

@@ -1,11 +1,12 @@
 # The audit's schedules of faults. loopback.sh has the verbs. Each must end 15 s before the traffic does.
 # shellcheck shell=bash disable=SC2034
-schedules=(gateways sites stalls blackouts cuts leaders crashes loners links radios fades desks overload calm)
+schedules=(gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
 length=100
 declare -A options=(
 	[desks]=--bulk
-	[sites]='--gateway kill:0:5s:14s'
-	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms'
+	[sites]='--gateway kill:0:5s:14s,withdraw:1:25s:30s'
+	[uneven]='--uneven --gateway stop:0:8s:5s,kill:1:17s:3s,slew:0:24s:15s,pause:0:42s:400ms,stop:1:47s:5s,kill:0:56s:300ms,slew:1:60s:15s'
+	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms,withdraw:0:54s:20s,stop:1:76s:5s'
 )
 
 calm() { :; }
@@ -122,6 +123,23 @@ gateways() {
 	sever gateway.0.0 'ground gateway.0.1'; heal 3 hurt ground; pause 4
 	stall gateway.0.0 "$(site 1) gateway.0.1" 0.9; note hurt ground; pause 4
 	stall gateway.0.0 'ground gateway.0.1' 0.9; note hurt ground
+}
+
+# Legs and sites differ in delay for good, and datagrams overtake one another. The recorder stops, kills and slews the gateway nodes, and a radio goes mute.
+uneven() {
+	pause 28
+	aim plane-1 ''; drop plane-1.0.0 phones; heal 5 hurt plane-1.0.0; pause 3
+	aim '' plane-2; drop phones plane-2.0.1; heal 5 hurt plane-2.0.1
+}
+
+# A plane dies, or loses its radios, as a move opens. Its phones leave for the core that also covers them.
+planes() {
+	local core
+	for core in plane-{1,2}; do
+		aim $core ''; crash $core blackout; sleep 13; revive $core down; pause 6
+	done
+	aim plane-3 ''; sever plane-3 phones; heal 4 down plane-3; pause 6
+	aim '' plane-1; sever plane-1 "$(but 'ground plane phones' plane-1)"; heal 13 down plane-1
 }
 
 # Nodes that have passed an operator's change on stop hearing the home's leader, while a bulk change runs.

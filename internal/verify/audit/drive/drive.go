@@ -36,6 +36,7 @@ type Config struct {
 	For           time.Duration // until the roll call
 	Seed          uint64
 	Bulk          bool // a bulk change keeps the first home busy
+	Uneven        bool // the ways to the phones and the gateways differ in length, and reorder
 	GatewayFaults []GatewayFault
 	// Moves is told of each move as it is planned, so that faults can be aimed at it.
 	// A line has the Unix time at which the move opens, and the names of the two cores.

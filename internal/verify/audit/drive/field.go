@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	tick       = time.Millisecond
-	frameTicks = 20 // between two voice frames; each phone acts once in so many ticks
-	voiceBytes = 88
+	tick                     = time.Millisecond
+	frameTicks               = 20 // between two voice frames; each phone acts once in so many ticks
+	voiceBytes               = 88
+	floodPackets, floodBytes = 8, 1250 // in each turn
 	// phonesPort is added to the first gateway node's port, so that a packet filter can tell the phones' socket.
 	phonesPort = 100
 	lagNoted   = 50 * time.Millisecond
@@ -31,6 +32,7 @@ type field struct {
 	*run
 	random    *rand.Rand
 	socket    *udp.Conn
+	way       detour
 	beam      *phone.Beam
 	gateways  []*gatewayNode
 	users     []user
@@ -50,8 +52,8 @@ type user struct {
 	wanted         bool // it has been told to attach
 	address        session.Address
 	epoch          session.Epoch
-	packets        []sentPacket // that it or its far end sent, by number
-	runs           [2][2]record.Event
+	packets        []sentPacket   // that it or its far end sent, by number
+	runs           []record.Event // the open one for each direction, class and partner
 }
 
 func (r *run) newField() (*field, error) {
@@ -65,6 +67,7 @@ func (r *run) newField() (*field, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.closeGateways())
 	}
+	f.way = f.newDetour(len(f.gateways))
 	f.beam = phone.NewBeam(phone.Config{Topology: r.topology, Retune: 2 * time.Millisecond, Rand: crand.Reader}, f.socket, f)
 	return f, nil
 }
@@ -85,6 +88,18 @@ func (f *field) note(i int, e record.Event) {
 }
 
 func inCall(i int) bool { return i%7 == 0 }
+
+// listenerOf returns the phone that a talker sends voice to, or i for any other. Each listener has three talkers in one cell, and one in another.
+func listenerOf(i int) int {
+	const group = 280
+	if place := i % group; place >= 67 && place <= 69 || place == 256 {
+		return i - place + 1
+	}
+	return i
+}
+
+// floods reports whether a phone offers 4 Mbit/s on a slow plan. Those are prepaid, and in calls.
+func floods(i int) bool { return i%(14*7*fates) == 35 }
 
 // populate gives out habits by coprime strides, so that every mix of them occurs.
 func (f *field) populate() {
@@ -107,6 +122,7 @@ func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 	f.rise()
 	due, ticks, called := f.now, 0, false
 	for ctx.Err() == nil && !drained.Load() {
+		f.now = mono.Now()
 		f.beam.Flush(f.now)
 		f.socket.Flush()
 		f.flushGateways()
@@ -116,8 +132,13 @@ func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 			f.note(0, record.Event{Kind: record.Lag, Since: due.Sub(f.start)})
 			due = f.now.Add(-frameTicks * tick) // to catch up would only put it further behind
 		}
+		if len(datagrams) > 0 && datagrams[0].Waited > lagNoted {
+			f.note(0, record.Event{Kind: record.Lag, Since: f.elapsed() - datagrams[0].Waited})
+		}
 		for _, d := range datagrams {
 			f.listen(d.Data)
+		}
+		for _, d := range f.way.pass(f.now, datagrams) {
 			f.beam.Receive(f.now, d.Data)
 		}
 		if err := f.runGateways(); err != nil {
@@ -164,6 +185,12 @@ func (f *field) act(i, turn int) {
 		if f.send(i, u.partner, voiceBytes, true); u.partner == i {
 			f.sendDown(i, voiceBytes, true)
 		}
+	}
+	if to := listenerOf(i); to != i {
+		f.send(i, to, voiceBytes, true)
+	}
+	for n := 0; floods(i) && n < floodPackets; n++ {
+		f.send(i, i, floodBytes, false)
 	}
 	if f.once(time.Second) {
 		f.send(i, u.partner, 64+f.random.IntN(200), false)

@@ -4,23 +4,31 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/gateway"
+	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/operator/deploy"
 	"baton/internal/verify/audit/record"
 )
 
-const gatewayShard = "gateway.0"
+const (
+	gatewayShard = "gateway.0"
+	// slewBy is how much faster NTP can make a clock run: one part in this many.
+	slewBy = 12
+)
 
-// GatewayFault stops a gateway node for a time. The nodes run inside the recorder, since only there
-// is the epoch of each packet seen. One that is killed forgets everything; one that is paused leaves its socket unread.
+var gatewayActions = []string{record.Kill, record.Stop, record.Pause, record.Slew, record.Withdraw}
+
+// GatewayFault is done to a gateway node for a time. The nodes run inside the recorder, since only there is the epoch of each packet seen.
 type GatewayFault struct {
-	Action  string // record.Kill or record.Pause
+	Action  string // one of gatewayActions
 	Replica int
 	At, For time.Duration
 }
@@ -28,8 +36,8 @@ type GatewayFault struct {
 // ParseGatewayFault reads ACTION:REPLICA:AT:FOR.
 func ParseGatewayFault(text string) (GatewayFault, error) {
 	parts := strings.Split(text, ":")
-	if len(parts) != 4 || parts[0] != record.Kill && parts[0] != record.Pause {
-		return GatewayFault{}, fmt.Errorf("%q is not kill or pause, a replica and two durations, as in pause:0:20s:5s", text)
+	if len(parts) != 4 || !slices.Contains(gatewayActions, parts[0]) {
+		return GatewayFault{}, fmt.Errorf("%q is not one of %q, a replica and two durations, as in pause:0:20s:5s", text, gatewayActions)
 	}
 	replica, replicaErr := strconv.ParseUint(parts[1], 10, 8)
 	at, atErr := time.ParseDuration(parts[2])
@@ -38,10 +46,26 @@ func ParseGatewayFault(text string) (GatewayFault, error) {
 }
 
 type gatewayNode struct {
-	*gateway.Gateway
-	config mesh.Config
-	socket *udp.Conn
-	fault  *GatewayFault // in force
+	*gateway.Gateway // nil while it is down
+	config           mesh.Config
+	socket           *udp.Conn
+	way              detour
+	boots            uint64
+	fault            *GatewayFault // in force
+	struckAt         mono.Time     // when that began
+	ahead            time.Duration // what earlier slews have added to its clock
+}
+
+func (g *gatewayNode) suffers(action string) bool { return g.fault != nil && g.fault.Action == action }
+
+func (g *gatewayNode) runs() bool { return g.Gateway != nil && !g.suffers(record.Pause) }
+
+// clock returns what the node's own clock reads.
+func (g *gatewayNode) clock(now mono.Time) mono.Time {
+	if g.suffers(record.Slew) {
+		now = now.Add(now.Sub(g.struckAt) / slewBy)
+	}
+	return now.Add(g.ahead)
 }
 
 func (f *field) openGateways() error {
@@ -54,7 +78,7 @@ func (f *field) openGateways() error {
 		if err != nil {
 			return err
 		}
-		g := &gatewayNode{config: mesh.Config{Topology: f.topology, Credentials: credentials, Rand: crand.Reader}}
+		g := &gatewayNode{config: mesh.Config{Topology: f.topology, Credentials: credentials, Rand: crand.Reader}, way: f.newDetour(replica)}
 		g.socket, err = udp.Listen(f.topology.Node(credentials.Node).Address)
 		if err != nil {
 			return err
@@ -73,7 +97,8 @@ func (f *field) openGateways() error {
 }
 
 func (f *field) boot(g *gatewayNode) (err error) {
-	g.Gateway, err = gateway.New(g.config, g.socket, f.atFarEnd)
+	g.boots++
+	g.Gateway, err = gateway.New(g.config, g.socket, func(_ mono.Time, carried session.Epoch, ip []byte) { f.take(0, g, carried, ip) })
 	return err
 }
 
@@ -87,47 +112,72 @@ func (f *field) closeGateways() (err error) {
 // runGateways begins and ends the faults that are due, and gives each running node its datagrams.
 func (f *field) runGateways() error {
 	for replica, g := range f.gateways {
-		ended := g.fault
-		g.fault = nil
+		var due *GatewayFault
 		for i, fault := range f.GatewayFaults {
 			if fault.Replica == replica && fault.At <= f.elapsed() && f.elapsed() < fault.At+fault.For {
-				g.fault = &f.GatewayFaults[i]
+				due = &f.GatewayFaults[i]
 			}
 		}
-		if ended != nil && ended != g.fault {
-			f.note(0, record.Event{Kind: record.Gateway, Since: ended.At, Core: g.config.Credentials.Node.Core(), Text: ended.Action})
-			if ended.Action == record.Kill {
-				if err := f.boot(g); err != nil {
-					return err
-				}
+		if due != g.fault {
+			if err := f.mend(g); err != nil {
+				return err
+			}
+			f.strike(g, due)
+		}
+		if g.suffers(record.Stop) && g.Gateway != nil && g.Saved() {
+			g.Gateway = nil
+		}
+		if g.suffers(record.Pause) {
+			continue
+		}
+		datagrams := g.socket.Read(0, 0)
+		f.now = mono.Now()
+		for _, d := range g.way.pass(f.now, datagrams) {
+			if g.Gateway != nil {
+				g.Receive(g.clock(f.now), d)
 			}
 		}
-		switch {
-		case g.fault == nil:
-			for _, d := range g.socket.Read(0, 0) {
-				g.Receive(f.now, d)
-			}
-		case g.fault.Action == record.Kill:
-			g.socket.Read(0, 0)
-		}
+	}
+	return nil
+}
+
+func (f *field) strike(g *gatewayNode, fault *GatewayFault) {
+	switch g.fault, g.struckAt = fault, f.now; {
+	case g.suffers(record.Kill):
+		g.Gateway = nil
+	case g.suffers(record.Stop):
+		g.Retire()
+	}
+}
+
+// mend ends a node's fault. One that was told to stop, and has not by now, is replaced all the same, and that excuses nothing.
+func (f *field) mend(g *gatewayNode) error {
+	if g.fault == nil {
+		return nil
+	}
+	f.note(0, record.Event{Kind: record.Gateway, Since: g.struckAt.Sub(f.start), Node: g.config.Credentials.Node, Text: g.fault.Action})
+	g.ahead = g.clock(f.now).Sub(f.now)
+	if g.suffers(record.Kill) || g.suffers(record.Stop) {
+		return f.boot(g)
 	}
 	return nil
 }
 
 func (f *field) flushGateways() {
 	for _, g := range f.gateways {
-		if g.fault == nil {
-			g.Flush(f.now)
+		if g.runs() {
+			g.Flush(g.clock(f.now))
 			g.socket.Flush()
 		}
 	}
 }
 
-// route is the data network. It gives a packet to the first gateway node that runs.
-func (f *field) route(packet []byte) {
-	for _, g := range f.gateways {
-		if g.fault == nil {
-			g.SendPacket(f.now, packet)
+// route is the data network. It shares the addresses among the gateway nodes that it has a route to.
+func (f *field) route(packet session.Packet) {
+	for i := range f.gateways {
+		g := f.gateways[(int(packet.Destination())/7+i)%len(f.gateways)]
+		if g.fault == nil || g.suffers(record.Slew) {
+			g.SendPacket(g.clock(f.now), packet)
 			return
 		}
 	}

@@ -34,10 +34,14 @@ var plans = []admin.Plan{
 	{Name: "neither"},
 }
 
+var slowPlan = admin.Plan{Name: "slow", Service: session.Service{Voice: true, Data: true, RateBitsPerS: 256_000}}
+
 func firstBalance(i int) int64 {
 	switch {
 	case i%fates != toppingUp:
 		return 0
+	case floods(i): // it lasts about a minute at the plan's rate
+		return 2_500_000
 	case inCall(i) && i%3 != 0: // it lasts for between 10 s and a minute, so a stale count of its spending would be far behind
 		return 100_000 + int64(i%13)*35_000
 	}
@@ -46,13 +50,15 @@ func firstBalance(i int) int64 {
 
 func (r *run) subscriber(i int) model.Subscriber {
 	sim, balance := r.sims[i], uint64(firstBalance(i))
-	return model.Subscriber{Home: sim.Home, Subscriber: admin.Subscriber{
-		IMSI: sim.IMSI, K: sim.K, OPc: sim.OPc, Prepaid: balance > 0, BalanceBytes: balance,
-	}}
+	s := admin.Subscriber{IMSI: sim.IMSI, K: sim.K, OPc: sim.OPc, Prepaid: balance > 0, BalanceBytes: balance}
+	if floods(i) {
+		s.Plan = slowPlan.Name
+	}
+	return model.Subscriber{Home: sim.Home, Subscriber: s}
 }
 
 func (r *run) provision(ctx context.Context) error {
-	for _, plan := range plans {
+	for _, plan := range append([]admin.Plan{slowPlan}, plans...) {
 		if err := r.api.PutPlan(ctx, plan); err != nil {
 			return err
 		}

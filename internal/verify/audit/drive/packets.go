@@ -3,6 +3,7 @@ package drive
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -85,8 +86,12 @@ func (f *field) sendDown(i, size int, voice bool) {
 	}
 }
 
-// take checks a packet that reached an address. It returns the packet's owner, and whether it is sound and the first copy.
-func (f *field) take(receiver int, at session.Address, carried session.Epoch, p session.Packet) (owner int, first bool) {
+// take checks a packet that reached a phone, or else a gateway node. It returns the packet's owner, and whether it is sound and the first copy.
+func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p session.Packet) (owner int, first bool) {
+	at := farEnd
+	if by == nil {
+		at = f.users[receiver].address
+	}
 	if len(p) < epochAt+8 || order.Uint32(p[len(p)-4:]) != crc32.ChecksumIEEE(p[:len(p)-4]) {
 		f.note(receiver, record.Event{Kind: record.Damaged, Text: "it was changed on the way"})
 		return 0, false
@@ -105,39 +110,40 @@ func (f *field) take(receiver int, at session.Address, carried session.Epoch, p 
 		return owner, false
 	}
 	sent.arrived = true
-	if at == farEnd {
-		receiver = owner
+	run := record.Event{Kind: record.Uplink, Epoch: carried, Partner: receiver}
+	if by != nil {
+		run.Partner, run.Node, run.Position = owner, by.config.Credentials.Node, by.boots
 	}
 	if !sent.fromFarEnd {
-		f.extend(owner, 0, record.Event{Kind: record.Uplink, Epoch: carried, Partner: receiver}, p)
+		f.extend(owner, run, p)
 	}
 	return owner, true
 }
 
-func (f *field) atFarEnd(_ mono.Time, carried session.Epoch, ip []byte) {
-	f.take(0, farEnd, carried, ip)
-}
-
 // Packet implements phone.Observer.
 func (f *field) Packet(_ mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
-	sender, first := f.take(int(p), f.users[p].address, carried, ip)
+	sender, first := f.take(int(p), nil, carried, ip)
 	if first {
-		f.extend(int(p), 1, record.Event{Kind: record.Downlink, Node: from.Node, Epoch: from.Epoch, Version: from.Version, Partner: sender}, ip)
+		f.extend(int(p), record.Event{Kind: record.Downlink, Node: from.Node, Epoch: from.Epoch, Version: from.Version, Partner: sender}, ip)
 	}
 }
 
-func (f *field) extend(i, direction int, e record.Event, p session.Packet) {
-	class := 0
-	if e.Phone, e.Voice, e.Bytes = i, p.Voice(), int64(len(p)); e.Voice {
-		class = 1
+func (f *field) extend(i int, e record.Event, p session.Packet) {
+	u := &f.users[i]
+	e.Phone, e.Voice, e.Bytes, e.Units = i, p.Voice(), int64(len(p)), 1
+	open := slices.IndexFunc(u.runs, func(run record.Event) bool {
+		return run.Kind == e.Kind && run.Voice == e.Voice && run.Partner == e.Partner
+	})
+	if open < 0 {
+		open, u.runs = len(u.runs), append(u.runs, record.Event{})
 	}
-	f.merge(&f.users[i].runs[direction][class], e, f.instant())
+	f.merge(&u.runs[open], e, f.instant())
 }
 
 // merge adds e to a run, or logs that run and starts another.
 func (f *field) merge(run *record.Event, e record.Event, now time.Duration) {
 	if run.Kind != "" {
-		alike := run.Node == e.Node && run.Epoch == e.Epoch && run.Version == e.Version && run.Partner == e.Partner
+		alike := run.Node == e.Node && run.Epoch == e.Epoch && run.Version == e.Version && run.Position == e.Position
 		if alike && now-run.At <= runGap && now-run.Since <= runLongest {
 			run.At, run.Bytes, run.Units = now, run.Bytes+e.Bytes, run.Units+e.Units
 			return
@@ -178,11 +184,8 @@ func (f *field) closeRuns() {
 		f.log.Add(*run)
 	}
 	for i := range f.users {
-		u := &f.users[i]
-		for _, run := range append(u.runs[0][:], u.runs[1][:]...) {
-			if run.Kind != "" {
-				f.log.Add(run)
-			}
+		for _, run := range f.users[i].runs {
+			f.log.Add(run)
 		}
 		f.noteLosses(i)
 		f.note(i, record.Event{Kind: record.End})

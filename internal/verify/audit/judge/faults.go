@@ -28,10 +28,6 @@ const (
 	Stall FaultKind = "stall"
 	// Hurt: any other fault of a minority of a core's nodes.
 	Hurt FaultKind = "hurt"
-
-	// The recorder plays the gateway, and so notes its faults itself.
-	gatewayKilled FaultKind = "gateway killed"
-	gatewayPaused FaultKind = "gateway paused"
 )
 
 const (
@@ -66,13 +62,6 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 		faults = append(faults, Fault{kind, h.Cores[core], span{since(from), since(until)}})
 	}
 	return faults, nil
-}
-
-func gatewayFault(e *record.Event) Fault {
-	if e.Text == record.Kill {
-		return Fault{gatewayKilled, e.Core, span{e.Since, e.Since}}
-	}
-	return Fault{gatewayPaused, e.Core, span{e.Since, e.At}}
 }
 
 func (f Fault) stopsCore() bool { return f.Kind == Cut || f.Kind == Down }
@@ -127,9 +116,6 @@ func (c *court) sentAt(air *record.Event) time.Duration {
 
 // carries reports whether the fault was of something that carried the phone's packets at the time.
 func (c *court) carries(f Fault, l *life) bool {
-	if f.Kind == gatewayKilled || f.Kind == gatewayPaused {
-		return true
-	}
 	return l.anchoredAt(f.Core, f.span) || c.covered(l, f.Core, span{f.from - overlap - time.Second, f.until})
 }
 

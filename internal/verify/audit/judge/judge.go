@@ -44,6 +44,7 @@ const (
 	BarStands       Rule = "operator/bar_stands"
 	BalanceAddsUp   Rule = "prepaid/balance_adds_up"
 	CreditBinds     Rule = "prepaid/overspend"
+	CreditLasts     Rule = "prepaid/whole_balance"
 	ArrivesOnce     Rule = "packets/arrive_once"
 	CallsSurvive    Rule = "calls/no_300ms_silence"
 	AttachesEnd     Rule = "service/attaches_end"
@@ -54,8 +55,8 @@ const (
 var Rules = []Rule{
 	OneCorePerEpoch, OldOwnerStops, HomeAgrees, PhoneFences, ReceiverFences, SameSession, OneHolder, RightPacket, NoLeak,
 	SessionSurvives, NotStranded, RecordsOnce, NotOverbilled, NotUnderbilled, LedgerStands, CutOffRefuses, CutOffServes,
-	CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, BalanceAddsUp, CreditBinds, ArrivesOnce, CallsSurvive,
-	AttachesEnd, AllAnswer,
+	CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, BalanceAddsUp, CreditBinds, CreditLasts, ArrivesOnce,
+	CallsSurvive, AttachesEnd, AllAnswer,
 }
 
 const examples = 8
@@ -96,9 +97,8 @@ func (v *Verdict) String() string {
 // life is one phone's description and events, in the order in which they ended.
 type life struct {
 	*record.Event
-	events     []*record.Event
-	attaches   []*record.Event // those that succeeded
-	lastSecond span            // see switchedOff
+	events   []*record.Event
+	attaches []*record.Event // those that succeeded
 }
 
 func (l *life) of(kinds ...record.Kind) []*record.Event {
@@ -108,11 +108,12 @@ func (l *life) of(kinds ...record.Kind) []*record.Event {
 type court struct {
 	record.Header
 	Verdict
-	faults   []Fault
-	lives    map[int]*life
-	covers   map[session.Cell][]*record.Event
-	homes    map[session.CoreID]bool
-	rollCall time.Duration
+	faults        []Fault
+	gatewayDeaths []*record.Event // the recorder plays the gateways, and so notes these itself
+	lives         map[int]*life
+	covers        map[session.Cell][]*record.Event
+	homes         map[session.CoreID]bool
+	rollCall      time.Duration
 }
 
 // hold judges one case. The words describe it if it is broken.
@@ -153,7 +154,9 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 		case e.Kind == record.RollCall:
 			c.rollCall = e.At
 		case e.Kind == record.Gateway:
-			c.faults = append(c.faults, gatewayFault(e))
+			if e.Text == record.Kill {
+				c.gatewayDeaths = append(c.gatewayDeaths, e)
+			}
 		case e.Kind == record.Lag:
 			c.most("the recorder's own longest stall, ms", (e.At - e.Since).Milliseconds())
 		case e.Kind == record.Rebarred:
@@ -169,9 +172,6 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	}
 	if c.rollCall == 0 || c.Tallies[NoLeak].Cases == 0 {
 		return nil, errors.New("the run did not reach its end")
-	}
-	for _, l := range c.lives {
-		l.lastSecond = l.switchedOff()
 	}
 	c.addresses(events)
 	for _, i := range slices.Sorted(maps.Keys(c.lives)) {

@@ -49,11 +49,13 @@ func sound() story {
 		"view":      {Kind: record.View, At: 81 * s, Version: 2, Address: 70, Epoch: 2, Core: 3},
 
 		"payer":          {Kind: record.Phone, Phone: 1, Partner: 1, Bytes: 5000},
+		"payer attach":   {Kind: record.Attach, Phone: 1, At: 1500 * ms},
 		"payer attached": {Kind: record.Attached, Phone: 1, At: 2 * s, Node: second, Epoch: 1, Version: 1, Session: 8, Address: 80},
 		"bar":            {Kind: record.Change, Phone: 1, Since: 3 * s, At: 3 * s, Version: 2, Barred: true, NoVoice: true, NoData: true},
+		"unbar":          {Kind: record.Change, Phone: 1, Since: 50 * s, At: 50 * s, Version: 3},
 		"payer down":     {Kind: record.Downlink, Phone: 1, Since: 2 * s, At: 4 * s, Node: second, Epoch: 1, Version: 1, Bytes: 4000, Partner: 1},
 		"payer bytes":    {Kind: record.Bill, Phone: 1, At: 71 * s, Home: home, Position: 1, Node: second, Epoch: 1, Session: 8, Address: 80, Down: 4000},
-		"payer view":     {Kind: record.View, Phone: 1, At: 81 * s, Version: 2, Barred: true, Balance: 1000},
+		"payer view":     {Kind: record.View, Phone: 1, At: 81 * s, Version: 3, Balance: 1000},
 
 		"sitter":          {Kind: record.Phone, Phone: 2, Partner: 2, Cell: 1},
 		"sitter cover":    {Kind: record.Cover, Cell: 1, Core: 2},
@@ -150,15 +152,16 @@ var spoilers = []struct {
 	{VersionsRise, "at the next owner", func(st story) { st["arrived"].Version-- }},
 	{BitesInTime, "late", func(st story) { st["payer down"].At = 8100 * ms }},
 	{ProfileObeyed, "barred version", func(st story) { st["payer down"].Version = 2 }},
-	{ChangesLast, "bar lost", func(st story) { st["payer view"].Barred = false }},
+	{ChangesLast, "unbar lost", func(st story) { st["payer view"].Barred = true }},
 	{ChangesLast, "version fell", func(st story) { st.again("bar", 9*s).Version-- }},
-	{ChangesLast, "undeleted", func(st story) { st["bar"].Text = record.Delete }},
+	{ChangesLast, "undeleted", func(st story) { st["unbar"].Text = record.Delete }},
 	{BalanceAddsUp, "top-up twice", func(st story) { st["payer view"].Balance++ }},
 	{CreditBinds, "one byte", func(st story) { st["payer down"].Bytes = 5001 }},
 	{CreditBinds, "paid for later", func(st story) {
 		st["payer down"].Bytes = 6000
 		st["x"] = &record.Event{Kind: record.Change, Phone: 1, Since: 9 * s, At: 9 * s, Version: 2, Bytes: 2000}
 	}},
+	{CreditLasts, "locked up", func(st story) { st["payer view"].Balance = 2600 }},
 	{CallsSurvive, "in the handover", func(st story) { st["down 2"].Since = 2330 * ms }},
 	{CallsSurvive, "to the end", func(st story) { st["up 2"].At = 59 * s }},
 	{AttachesEnd, "slow", func(st story) { st["sitter attached"].At = 11 * s }},
@@ -228,8 +231,10 @@ func TestOnlyADeletedSubscriberMayWaitForAnothersHome(t *testing.T) {
 
 // The caller takes 1,000 bytes a second each way, at core b.
 func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
-	killed := &record.Event{Kind: record.Gateway, Since: 10 * s, At: 12 * s, Text: record.Kill}
-	paused := &record.Event{Kind: record.Gateway, Since: 10 * s, At: 12 * s, Text: record.Pause}
+	own := session.CoreID(6).Shard(0).Node(0)
+	struck := func(node session.NodeID, action string) *record.Event {
+		return &record.Event{Kind: record.Gateway, Node: node, Since: 10 * s, At: 12 * s, Text: action}
+	}
 	for _, x := range []struct {
 		fault    string
 		gateway  *record.Event
@@ -241,15 +246,17 @@ func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 		{"blackout b 1010 1010", nil, 0, -1100, false},
 		{"blackout far 1010 1010", nil, 0, -1, false},
 		{"crash b 1010 1010", nil, 0, -1, false},
-		{"", killed, -1000, 0, true},
-		{"", killed, 0, -1, false},
-		{"", paused, -1, 0, false},
-		{"hurt b 1010 1015", nil, 200, 200, true},
-		{"hurt b 1010 1015", nil, 0, 300, false},
-		{"hurt far 1010 1015", nil, 0, 1, false},
+		{"", struck(own, record.Kill), -100, 0, true},
+		{"", struck(own, record.Kill), -130, 0, false},
+		{"", struck(own, record.Kill), 0, -1, false},
+		{"", struck(own+1, record.Kill), -1, 0, false},
+		{"", struck(own, record.Stop), -1, 0, false},
+		{"", struck(own, record.Pause), -1, 0, false},
+		{"hurt b 1010 1015", nil, 1, 0, false},
+		{"blackout b 1010 1010", nil, 0, 1, false},
 	} {
 		st := sound()
-		st["up 2"].Bytes, st["down 2"].Bytes = 58000, 58000
+		st["up 2"].Node, st["up 2"].Bytes, st["down 2"].Bytes = own, 58000, 58000
 		st["bytes"].Up, st["bytes"].Down = 59400+x.up, 59400+x.down
 		if x.gateway != nil {
 			st["gateway"] = x.gateway
@@ -260,17 +267,21 @@ func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 	}
 }
 
-func TestOnlyAPhoneThatLeavesWithoutAWordMayKeepItsLastSecond(t *testing.T) {
-	for asked, allowed := range map[record.Kind]bool{record.Attach: true, record.Detach: false} {
-		st := sound()
-		st["asked"] = &record.Event{Kind: asked, At: 61500 * ms}
-		st["ended"] = &record.Event{Kind: record.Ended, At: 61501 * ms}
-		for unbilled, lastSecond := range map[int64]bool{1300: true, 1301: false} {
-			st["bytes"].Down = 1500 - unbilled
-			if broken := slices.Contains(st.judge(t, "").Broken(), NotUnderbilled); broken == (allowed && lastSecond) {
-				t.Errorf("%d bytes, after %s: broken is %v", unbilled, asked, broken)
-			}
-		}
+func TestAPhoneThatLeavesWithoutAWordOwesEveryByte(t *testing.T) {
+	st := sound()
+	st["asked"] = &record.Event{Kind: record.Attach, At: 61500 * ms}
+	st["ended"] = &record.Event{Kind: record.Ended, At: 61501 * ms}
+	st["bytes"].Down--
+	if !slices.Contains(st.judge(t, "").Broken(), NotUnderbilled) {
+		t.Error("a byte was excused")
+	}
+}
+
+func TestEachStartOfAGatewayNodeFencesForItself(t *testing.T) {
+	st := sound()
+	st.again("up 1", 3*s).Position++
+	if slices.Contains(st.judge(t, "").Broken(), ReceiverFences) {
+		t.Error("one receiver was held to another's fence")
 	}
 }
 

@@ -82,12 +82,18 @@ func (c *court) phoneFence(l *life) {
 func (c *court) receiverFence(l *life) {
 	runs := l.of(record.Uplink)
 	begun := slices.SortedFunc(slices.Values(runs), func(a, b *record.Event) int { return cmp.Compare(a.Since, b.Since) })
-	fences := map[int]session.Epoch{} // by receiver
+	type receiver struct {
+		partner int
+		gateway session.NodeID
+		boot    uint64
+	}
+	of := func(run *record.Event) receiver { return receiver{run.Partner, run.Node, run.Position} }
+	fences := map[receiver]session.Epoch{}
 	for _, run := range runs {
 		for ; len(begun) > 0 && begun[0].Since < run.At; begun = begun[1:] {
-			fences[begun[0].Partner] = max(fences[begun[0].Partner], begun[0].Epoch)
+			fences[of(begun[0])] = max(fences[of(begun[0])], begun[0].Epoch)
 		}
-		c.hold(ReceiverFences, run.Epoch >= fences[run.Partner], run, "a packet of epoch %d was taken after one of %d", run.Epoch, fences[run.Partner])
+		c.hold(ReceiverFences, run.Epoch >= fences[of(run)], run, "a packet of epoch %d was taken after one of %d", run.Epoch, fences[of(run)])
 	}
 }
 

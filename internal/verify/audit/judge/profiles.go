@@ -101,7 +101,11 @@ func (c *court) lastWord(l *life) {
 	same := profile.Kind == "" || view.Version == profile.Version || l.Bytes > 0 && view.Version > profile.Version
 	c.hold(ChangesLast, view.Kind != "" && view.Barred == profile.Barred && same, l.Event,
 		"the home ends with version %d, barred %v; it acknowledged version %d (%s)", view.Version, view.Barred, profile.Version, profile.Text)
-	if !wanted || profile.NoData || l.Bytes > 0 || noAddress {
+	if !wanted || profile.NoData || noAddress {
+		return
+	}
+	if l.Bytes > 0 { // what is left must be too little for a full-size packet each way, or else they must have passed
+		c.hold(CreditLasts, up && down || view.Balance < 2*session.MTU, place, "it has %d bytes left, and a full-size packet passed: up %v, down %v", view.Balance, up, down)
 		return
 	}
 	c.hold(AllAnswer, up && down, place, "a full-size packet passed at the roll call: up %v, down %v", up, down)

@@ -9,9 +9,9 @@ import (
 
 // How much of a phone's traffic one fault may cost.
 const (
-	unbilledByDeath   = time.Second
-	overbilledByFault = 200 * time.Millisecond
-	overspentByDeath  = 100 * time.Millisecond
+	unbilledByBlackout = time.Second
+	unbilledByGateway  = 100 * time.Millisecond
+	overspentByDeath   = 100 * time.Millisecond
 )
 
 type book struct {
@@ -72,66 +72,44 @@ func (c *court) bytes(l *life) {
 }
 
 func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed int64) {
-	var delivered, under, over int64
+	var delivered, under int64
 	for _, run := range l.of(kind) {
 		delivered += run.Bytes
-		if kind == record.Downlink {
-			under += within(run, l.lastSecond)
-		} else if run.Partner != l.Phone { // only its receiver counts it
-			under += within(run, c.lives[run.Partner].lastSecond)
-		}
+		under += c.lostWithGateway(run, unbilledByGateway)
 		for _, f := range c.faults {
-			if !c.carries(f, l) && !c.carries(f, c.lives[run.Partner]) {
-				continue
+			if f.Kind == Blackout && (c.carries(f, l) || c.carries(f, c.lives[run.Partner])) {
+				under += within(run, span{f.from - unbilledByBlackout, f.until})
 			}
-			// The gateway counts only the uplink to the data network.
-			if f.Kind == Blackout || f.Kind == gatewayKilled && kind == record.Uplink && run.Partner == l.Phone {
-				under += within(run, span{f.from - unbilledByDeath, f.until})
-			}
-			over += within(run, span{f.from - overbilledByFault, f.from})
 		}
 	}
-	c.hold(NotOverbilled, billed <= delivered+over, end, "%s: billed %d bytes, delivered %d; its faults allow %d more", kind, billed, delivered, over)
+	c.hold(NotOverbilled, billed <= delivered, end, "%s: billed %d bytes, delivered %d", kind, billed, delivered)
 	c.hold(NotUnderbilled, billed >= delivered-under, end, "%s: billed %d bytes, delivered %d; its faults allow %d fewer", kind, billed, delivered, under)
 	c.Figures["bytes delivered"] += delivered
 	c.Figures["bytes delivered and not billed"] += max(delivered-billed, 0)
 	c.Figures["bytes billed and not delivered"] += max(billed-delivered, 0)
 }
 
-// switchedOff returns the last second in which the phone had a core, if it then left its session without a word
-// and never had another. To a core that is the same as being switched off. Otherwise it returns no time.
-func (l *life) switchedOff() (last span) {
-	never := span{-2, -1}
-	var unheard bool // it has no core, or attaches afresh
-	var since time.Duration
-	last = never
-	for _, e := range l.events {
-		switch e.Kind {
-		case record.Attached, record.Arrived:
-			unheard, last = false, never
-		case record.Left, record.Attach:
-			if !unheard {
-				unheard, since = true, e.At
-			}
-		case record.Ended:
-			if unheard && e.Cause == session.CauseNone {
-				last = span{since - unbilledByDeath, e.At}
-			}
+// lostWithGateway returns the bytes of a run that a gateway node took within some time of its death.
+func (c *court) lostWithGateway(run *record.Event, last time.Duration) (bytes int64) {
+	for _, death := range c.gatewayDeaths {
+		if run.Kind == record.Uplink && run.Node == death.Node {
+			bytes += within(run, span{death.Since - last, death.Since + time.Millisecond})
 		}
 	}
-	return last
+	return bytes
 }
 
-// within returns the bytes of a run that arrived during s. Those of voice came evenly; data counts whole.
+// within returns the bytes of a run that arrived during s. Voice comes evenly. Data is taken to, and then counted in whole packets.
 func within(run *record.Event, s span) int64 {
 	shared := min(run.At, s.until) - max(run.Since, s.from)
-	switch {
-	case shared < 0:
+	if shared < 0 {
 		return 0
-	case !run.Voice:
-		return run.Bytes
 	}
-	return run.Bytes * int64(shared+frameEvery) / int64(run.At-run.Since+frameEvery)
+	bytes := run.Bytes * int64(shared+frameEvery) / int64(run.At-run.Since+frameEvery)
+	if run.Voice {
+		return bytes
+	}
+	return min(bytes+session.MTU, run.Bytes)
 }
 
 // credit checks a prepaid phone's balance against its bills, and that its traffic was never ahead of what it had paid.
@@ -151,6 +129,7 @@ func (c *court) credit(l *life) {
 			billed += e.Up + e.Down
 		case record.Uplink, record.Downlink:
 			carried += e.Bytes
+			forgiven += c.lostWithGateway(e, overspentByDeath)
 			for _, f := range c.faults {
 				if (f.Kind == Crash || f.Kind == Blackout) && c.carries(f, l) {
 					forgiven += within(e, span{f.from - overspentByDeath, f.from})

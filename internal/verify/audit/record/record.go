@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of the record that this build reads and writes.
-const Format = 2
+const Format = 3
 
 // Kind names an event. Each constant lists the fields that it sets, beyond At and Phone.
 type Kind string
@@ -30,8 +30,8 @@ const (
 	Submit   Kind = "submit"    // Record, Units
 	RollCall Kind = "roll_call" // traffic and moves end; every phone now trades full-size packets
 	End      Kind = "end"       // the phone's record ends
-	Gateway  Kind = "gateway"   // a gateway node was killed or paused from Since until At: Core, Text
-	Lag      Kind = "lag"       // the recorder itself did not run from Since until At
+	Gateway  Kind = "gateway"   // a gateway node had a fault from Since until At: Node, Text
+	Lag      Kind = "lag"       // the recorder itself did not run, or left a datagram unread, from Since until At
 )
 
 // What a phone or its far end saw. Node, Epoch and Version are those of the core's message.
@@ -43,11 +43,12 @@ const (
 	Refused  Kind = "refused"  // Cause
 	Ended    Kind = "ended"    // Cause
 	Rejected Kind = "rejected" // a stale or replayed message
-	// Downlink is a run of packets that the phone accepted: Since, Voice, Bytes, and
+	// Downlink is a run of packets that the phone accepted: Since, Voice, Bytes, Units (how many), and
 	// Partner (the sender, or the phone itself for its far end).
 	Downlink Kind = "downlink"
 	// Uplink is a run of the phone's packets that arrived, and the Epoch under which they were
-	// carried: Since, Voice, Bytes, and Partner (the receiver, or the phone itself for its far end).
+	// carried: Since, Voice, Bytes, Units, and Partner (the receiver, or the phone itself for its far end).
+	// For the far end, Node is the gateway node that took them, and Position counts its starts.
 	Uplink Kind = "uplink"
 	// Lost is a run of packets from the phone or its far end that never arrived,
 	// by the times at which they were sent: Since, Voice, Units (how many), Text (the direction).
@@ -84,8 +85,12 @@ const (
 
 // The texts that the judge tells apart.
 const (
-	Kill   = "kill"
-	Pause  = "pause"
+	Kill     = "kill"     // the node forgets everything
+	Stop     = "stop"     // the same, once it says that it may
+	Pause    = "pause"    // it leaves its socket unread
+	Slew     = "slew"     // its clock runs fast
+	Withdraw = "withdraw" // the data network sends it nothing, as when it has noticed a cut
+
 	TopUp  = "top_up"
 	Delete = "delete"
 	Create = "create"
