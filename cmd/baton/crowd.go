@@ -12,6 +12,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/gateway"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/operator/deploy"
 	"baton/internal/phone"
@@ -64,20 +65,37 @@ func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 	if cfg.Index < 0 || cfg.Index >= len(cfg.Plan.Crowds) || topology.Core(cfg.Plan.Crowds[cfg.Index].Gateway) == nil {
 		return fmt.Errorf("the scenario and the federation have no crowd %d", cfg.Index)
 	}
-	self := cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(0)
-	credentials, err := deploy.Credentials(dir, topology.NodeName(self))
-	if err != nil {
-		return err
+	var nodes []crowd.RouteNode
+	for replica := range cfg.Plan.Federation.Gateways {
+		node, err := rigGateway(topology, cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(replica), dir, rigFile)
+		if err != nil {
+			return err
+		}
+		nodes = append(nodes, node)
 	}
-	surroundings, err := rig.Open(rigFile, topology, self)
-	if err != nil {
-		return err
+	if len(nodes) > 1 {
+		cfg.Route = nodes
 	}
-	cfg.Socket, cfg.Pace = surroundings.Socket, max(topology.Turn()/2, topology.Turn()-federation.DefaultBundle/2)
+	cfg.Socket, cfg.Pace = nodes[0].Socket, max(topology.Turn()/2, topology.Turn()-federation.DefaultBundle/2)
 	cfg.Connect = func(phones phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		beam := phone.NewBeam(phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}, cfg.Socket, phones)
-		door, err := gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, cfg.Socket, gateway.Deliver(farEnds))
+		door, err := nodes[0].Start(farEnds)
 		return beam, door, err
 	}
 	return nil
+}
+
+func rigGateway(topology *federation.Topology, self session.NodeID, dir, rigFile string) (crowd.RouteNode, error) {
+	credentials, err := deploy.Credentials(dir, topology.NodeName(self))
+	if err != nil {
+		return crowd.RouteNode{}, err
+	}
+	surroundings, err := rig.Open(rigFile, topology, self)
+	if err != nil {
+		return crowd.RouteNode{}, err
+	}
+	start := func(farEnds crowd.FarEnds) (crowd.Retiring, error) {
+		return gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, surroundings.Socket, gateway.Deliver(farEnds))
+	}
+	return crowd.RouteNode{Socket: surroundings.Socket, Start: start, Struck: surroundings.Struck}, nil
 }

@@ -137,6 +137,9 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 		f, nodes = r.describeLinks(a.Between, "to")
 		f.Delay, f.Loss, f.RateBitsPerS = a.Delay, a.Loss.Fraction(), a.RateBitsPerS
 		f.Text += fmt.Sprintf(" (+%v, %.3g%% lost", a.Delay, 100*f.Loss)
+		if f.Reorder = a.Reorder.Fraction(); f.Reorder > 0 {
+			f.Text += fmt.Sprintf(", %.3g%% reordered", 100*f.Reorder)
+		}
 		if a.RateBitsPerS > 0 {
 			f.Text += fmt.Sprintf(", %gMbit", float64(a.RateBitsPerS)/1e6)
 		}
@@ -150,6 +153,11 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 	case scenario.Lose:
 		f.Nodes = slices.DeleteFunc(r.topology.Nodes(), func(id session.NodeID) bool { return !slices.Contains(a.Sites, r.Plan.Federation.SiteOf(id)) })
 		f.Text = fmt.Sprintf("%s (disk: %s)", r.sideName(scenario.Side{Sites: a.Sites}), a.Disk)
+	case scenario.EndGateway:
+		for _, c := range r.Plan.Crowds {
+			f.Nodes = append(f.Nodes, c.Gateway.Shard(0).Node(a.Replica))
+		}
+		f.Text = r.nodeNames(f.Nodes)
 	case scenario.Replay:
 		f = history.Fault{A: a.Cores, Text: r.sideName(scenario.Side{Cores: a.Cores})}
 	case scenario.Kill:

@@ -55,7 +55,7 @@ func describe(p *scenario.Plan) federation.File {
 		add(c, size.Shards, fed.Replicas)
 	}
 	for _, crowd := range p.Crowds {
-		add(federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, 1)
+		add(federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, fed.Gateways)
 	}
 	return f
 }
@@ -83,6 +83,10 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 		among := cmp.Or(sites[t.Node(id).Site], others)
 		if t.Is(id.Core(), federation.Gateway) {
 			among = crowds
+		}
+		if among == crowds && id.Replica() > 0 { // one process plays all the nodes of a route
+			placed[id] = placed[id.Shard().Node(0)]
+			continue
 		}
 		n, turn := len(among.hosts), among.turn
 		if among == others && n%t.Replicas(id.Shard()) == 0 {

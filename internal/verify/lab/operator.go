@@ -21,8 +21,9 @@ const provisionChunk = 250_000
 // provision creates this host's part of the subscribers, and on the first host the plans that `replan` needs.
 func (r *run) provision(ctx context.Context) error {
 	for _, step := range r.Plan.Steps {
-		if _, ok := step.Action.(scenario.Replan); ok && r.first() {
-			if err := r.api.PutPlan(ctx, admin.Plan{Name: planName(&step), Service: session.Service{Voice: true, Data: true}}); err != nil {
+		if replan, ok := step.Action.(scenario.Replan); ok && r.first() {
+			service := session.Service{Voice: true, Data: true, RateBitsPerS: replan.RateBitsPerS}
+			if err := r.api.PutPlan(ctx, admin.Plan{Name: planName(&step), Service: service}); err != nil {
 				return fmt.Errorf("creating a plan: %w", err)
 			}
 		}

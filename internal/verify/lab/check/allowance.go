@@ -10,8 +10,9 @@ import (
 
 // How much of a phone's own traffic may go wrong, each time that something happens on its own path.
 const (
-	unbilledPerLoss   = time.Second            // a majority of a shard dies, or the phone is switched off
-	overspentPerDeath = 100 * time.Millisecond // a node dies
+	unbilledPerLoss    = time.Second            // a majority of a shard dies, or the phone is switched off
+	unbilledPerGateway = 100 * time.Millisecond // a gateway node dies; uplink only
+	overspentPerDeath  = 100 * time.Millisecond // a node dies
 )
 
 // route is the shards that carried a phone's packets for some time.
@@ -91,6 +92,16 @@ func (l *life) nodeDeaths(within period) (count int) {
 					count++
 				}
 			}
+		}
+	}
+	return count
+}
+
+// gatewayDeaths counts the kills, within a period, of a node of the phone's route. Each strikes every crowd.
+func (w *world) gatewayDeaths(within period) (count int) {
+	for i := range w.faults {
+		if f := &w.faults[i]; f.Kind == history.KillGateway && within.has(f.From) {
+			count++
 		}
 	}
 	return count

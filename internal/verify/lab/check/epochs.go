@@ -77,13 +77,18 @@ func (l *life) judgeOwners() {
 	}
 }
 
-// judgeFarEnd judges stale_rejected at each last receiver of the phone's packets: the far end, and the other phone of its call.
+// judgeFarEnd judges stale_rejected at each last receiver of the phone's packets: each start of a gateway node, and the phone that it sends to.
 func (l *life) judgeFarEnd() {
 	stale := &l.out.Promises.StaleRejected
-	highest := map[bool]session.Epoch{}
+	type receiver struct {
+		phone   bool
+		gateway uint32
+	}
+	highest := map[receiver]session.Epoch{}
 	for e := range l.each(history.Carried) {
-		before := highest[e.ToPhone]
-		highest[e.ToPhone] = max(before, e.Epoch)
+		at := receiver{e.ToPhone, e.Units}
+		before := highest[at]
+		highest[at] = max(before, e.Epoch)
 		if before == 0 || e.Epoch == before {
 			continue
 		}

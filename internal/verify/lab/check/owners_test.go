@@ -196,6 +196,13 @@ func TestUsageExactlyOnce(t *testing.T) {
 			a.hop(12_000)
 			return figuresWanted{violations: 1}
 		},
+		"a gateway's death excuses 100 ms of uplink, and its clean stop nothing": func(s *tale) figuresWanted {
+			s.run.Faults = []history.Fault{{Kind: history.KillGateway}, {Kind: history.StopGateway}}
+			s.phone().talk(true, 50_000, 50_000-188)
+			s.phone().talk(true, 50_000, 50_000-189)
+			s.phone().talk(false, 50_000, 50_000-1)
+			return figuresWanted{violations: 2}
+		},
 		"no fault and no loss excuses a byte that did not arrive": func(s *tale) figuresWanted {
 			s.run.Loss = 0.1
 			s.kill(5000, 6000, plane1, 0, 1, 2)

@@ -31,7 +31,6 @@ func (r *Report) Print(w io.Writer) error {
 	if r.Calls.Count > 0 && len(r.Anchors.Calls) > 1 {
 		row("  anchors\t%v", r.Anchors)
 	}
-	spread("longest silence", "ms", r.Calls.SilenceMs)
 	if r.Data.Sent > 0 {
 		row("  data\t%d packets, %d lost, %d duplicated", r.Data.Sent, r.Data.Lost, r.Data.Duplicated)
 	}

@@ -91,7 +91,11 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but only %d were sent", metered, direction, sent)
 		return
 	case u.UnmeteredBytes > 0:
-		allowed = l.traffic(uplink, time.Duration(l.losses())*unbilledPerLoss)
+		lost := time.Duration(l.losses()) * unbilledPerLoss
+		if uplink {
+			lost += time.Duration(l.world.gatewayDeaths(period{dawn, forever})) * unbilledPerGateway
+		}
+		allowed = l.traffic(uplink, lost)
 	}
 	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but %d were delivered; its faults allow a difference of %d", metered, direction, delivered, allowed)

@@ -24,6 +24,9 @@ const (
 	queueDelay = time.Second
 )
 
+// ofCrowds lists the faults that may name a crowd, which is no core of the run.
+var ofCrowds = []history.FaultKind{history.Stall, history.KillGateway, history.StopGateway}
+
 // world is what the lab did to the federation. All times in this package are
 // on the scenario's clock, so they are negative while the first phones attach.
 type world struct {
@@ -66,7 +69,7 @@ func newWorld(run *history.Run) (*world, error) {
 		f.From, f.Until = f.From-run.Start, min(f.Until, run.Finish)-run.Start
 		named := slices.Concat(f.A, f.B)
 		for _, n := range f.Nodes {
-			if f.Kind != history.Stall || w.has(n.Core()) { // a stall may be a crowd's
+			if !slices.Contains(ofCrowds, f.Kind) || w.has(n.Core()) {
 				named = append(named, n.Core())
 			}
 		}
@@ -139,6 +142,9 @@ func (w *world) radioOf(node history.Party) (longest time.Duration, bad periods)
 			continue
 		}
 		delay := f.Delay
+		if f.Reorder > 0 {
+			delay += history.StraggleBy
+		}
 		if f.RateBitsPerS > 0 {
 			delay += queueDelay
 		}

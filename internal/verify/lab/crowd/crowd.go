@@ -52,6 +52,8 @@ type Config struct {
 	Pace time.Duration
 	// Connect makes the phones and the gateway, which send through Socket and deliver to its arguments.
 	Connect func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error)
+	// Route, if there is one, takes the place of that gateway.
+	Route []RouteNode
 }
 
 // Crowd is some phones and their far ends. One goroutine drives it.
@@ -63,6 +65,7 @@ type Crowd struct {
 	pace    time.Duration
 	beam    Beam
 	gateway Gateway
+	route   route
 	farEnd  session.Address
 
 	phoneClock phoneClock
@@ -94,7 +97,7 @@ func New(cfg Config) (*Crowd, error) {
 	c := &Crowd{
 		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock, pace: cfg.Pace,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,
-		data:       talkers{random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
+		data:       talkers{listener: history.Nobody, random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
 		stationery: newStationery(),
 		start:      mono.Never, end: mono.Never,
 		totals: history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups)), Delayed: make([]uint64, len(plan.Groups))},
@@ -104,6 +107,9 @@ func New(cfg Config) (*Crowd, error) {
 	var err error
 	if c.beam, c.gateway, err = cfg.Connect(c, c.atFarEnd); err != nil {
 		return nil, err
+	}
+	if c.route = (route{nodes: cfg.Route, farEnds: c.farEndsOf}); cfg.Route != nil {
+		c.gateway = &c.route
 	}
 	phones := slices.Collect(plan.PhonesOf(cfg.Index))
 	if len(phones) == 0 {
@@ -136,7 +142,7 @@ func (c *Crowd) enrol(phones []scenario.Phone) []history.Phone {
 			c.rush.waiting = append(c.rush.waiting, at)
 		}
 		if p.DataPerS > 0 {
-			c.data.add(at, p.DataPerS)
+			c.data.add(at, p)
 		}
 		switch p.Role {
 		case scenario.Call:

@@ -15,11 +15,19 @@ type underWay struct {
 	uplink bool
 }
 
+// phone returns whose data a packet is: its sender's, unless that is the far end.
+func (p *packet) phone() int32 {
+	if p.from == history.Nobody {
+		return p.to
+	}
+	return p.from
+}
+
 // sendDatum numbers a data packet and sends it. One that has no address to go with is lost.
 func (c *Crowd) sendDatum(now mono.Time, p *packet) {
 	c.totals.DataSent++
 	p.seq = uint32(c.totals.DataSent)
-	c.data.missing[p.seq] = underWay{p.due, max(p.from, p.to), p.to == history.Nobody}
+	c.data.missing[p.seq] = underWay{p.due, p.phone(), p.from != history.Nobody}
 	c.send(now, p)
 }
 

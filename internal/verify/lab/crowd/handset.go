@@ -35,7 +35,7 @@ type handset struct {
 
 	up, down flow
 	// The epochs that its latest packets were carried under.
-	atFarEnd, atPartner session.Epoch
+	atFarEnd, atPartner carriage
 }
 
 var eventKinds = [...]history.Kind{

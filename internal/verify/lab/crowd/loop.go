@@ -75,7 +75,7 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 
 func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Progress) error {
 	var notBefore, next, reported mono.Time
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && c.route.err == nil {
 		batch := c.socket.Read(notBefore, next)
 		began := c.clock()
 		select {
@@ -105,7 +105,7 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		}
 		next = min(next, c.nextReport(reported))
 	}
-	return ctx.Err()
+	return errors.Join(ctx.Err(), c.route.err)
 }
 
 func (c *Crowd) nextReport(last mono.Time) mono.Time {

@@ -60,7 +60,7 @@ func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, carried s
 	var pkt packet
 	now = c.phoneClock.actual(now)
 	c.answered(now, int32(p), from)
-	if c.examine(now, int32(p), &pkt, pkt.read(ip)) && c.arrive(now, carried, &pkt) {
+	if c.examine(now, int32(p), &pkt, pkt.read(ip)) && c.arrive(now, carriage{carried, 0}, &pkt) {
 		c.carry(now, history.Down, int32(p), &c.handsets[p].down, from, &pkt)
 	}
 }
@@ -69,6 +69,7 @@ func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, carried s
 type arrival struct {
 	at       mono.Time
 	carried  session.Epoch
+	gateway  uint32 // which start of a gateway node took it, or zero where there is only one
 	packet   packet
 	readable bool
 }
@@ -80,11 +81,19 @@ func (c *Crowd) atFarEnd(now mono.Time, carried session.Epoch, ip []byte) {
 	a.readable = a.packet.read(ip)
 }
 
+// farEndsOf returns atFarEnd for one start of a gateway node.
+func (c *Crowd) farEndsOf(start uint32) FarEnds {
+	return func(now mono.Time, carried session.Epoch, ip []byte) {
+		c.atFarEnd(now, carried, ip)
+		c.atGateway[len(c.atGateway)-1].gateway = start
+	}
+}
+
 func (c *Crowd) hearFarEnd() {
 	c.prefetchFarEnd()
 	for i := range c.atGateway {
 		if a := &c.atGateway[i]; c.examine(a.at, history.Nobody, &a.packet, a.readable) {
-			c.arrive(a.at, a.carried, &a.packet)
+			c.arrive(a.at, carriage{a.carried, a.gateway}, &a.packet)
 		}
 	}
 	c.atGateway = c.atGateway[:0]
@@ -136,8 +145,14 @@ func (c *Crowd) held(p int32, a session.Address) bool {
 	return a == c.addressOf(p) || p != history.Nobody && a == c.handsets[p].former
 }
 
+// carriage is the epoch that a packet was carried under, and the arrival's gateway.
+type carriage struct {
+	epoch   session.Epoch
+	gateway uint32
+}
+
 // arrive credits a sound packet to its sender and its call, and reports whether it is the first copy.
-func (c *Crowd) arrive(now mono.Time, carried session.Epoch, pkt *packet) (first bool) {
+func (c *Crowd) arrive(now mono.Time, carried carriage, pkt *packet) (first bool) {
 	if pkt.voice {
 		first = c.arriveVoice(now, pkt)
 	} else {
@@ -153,7 +168,7 @@ func (c *Crowd) arrive(now mono.Time, carried session.Epoch, pkt *packet) (first
 	}
 	if carried != *last {
 		*last = carried
-		c.log.Add(history.Event{Kind: history.Carried, At: now, Phone: pkt.from, ToPhone: toPhone, Epoch: carried})
+		c.log.Add(history.Event{Kind: history.Carried, At: now, Phone: pkt.from, ToPhone: toPhone, Epoch: carried.epoch, Units: carried.gateway})
 	}
 	if first {
 		c.carry(now, history.Up, pkt.from, &h.up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)

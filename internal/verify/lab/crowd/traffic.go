@@ -9,6 +9,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/scenario"
 )
 
 const (
@@ -35,16 +36,21 @@ func (r *rota) advance(members int, period time.Duration) {
 
 // talkers draws data packets as one Poisson process, and the phone for each by its rate.
 type talkers struct {
-	phones  []int32
-	upTo    []float64 // the running sum of their rates, in packets a second each way
-	due     mono.Time
-	random  *rand.Rand
-	drawn   []packet            // and about to be sent
-	missing map[uint32]underWay // by number
+	phones   []int32
+	upTo     []float64 // the running sum of their rates, in packets a second each way
+	toPhone  []bool    // whether each sends its uplink to the listener
+	listener int32
+	due      mono.Time
+	random   *rand.Rand
+	drawn    []packet            // and about to be sent
+	missing  map[uint32]underWay // by number
 }
 
-func (t *talkers) add(p int32, perS float64) {
-	t.phones, t.upTo = append(t.phones, p), append(t.upTo, t.rate()+perS)
+func (t *talkers) add(at int32, p *scenario.Phone) {
+	t.phones, t.upTo, t.toPhone = append(t.phones, at), append(t.upTo, t.rate()+p.DataPerS), append(t.toPhone, p.DataToPhone)
+	if t.listener == history.Nobody && !p.DataToPhone && p.Role != scenario.Silent {
+		t.listener = at
+	}
 }
 
 func (t *talkers) rate() float64 {
@@ -63,6 +69,8 @@ func (t *talkers) draw() packet {
 		if t.random.IntN(fullSizeEvery) == 0 {
 			p.size = session.MTU
 		}
+	} else if t.toPhone[i] {
+		p.to = t.listener
 	}
 	t.due = t.due.Add(time.Duration(t.random.ExpFloat64() / (2 * t.rate()) * float64(time.Second)))
 	return p
@@ -128,7 +136,7 @@ func (c *Crowd) sendData(until mono.Time) mono.Time {
 		}
 		c.prefetchData(c.data.drawn)
 		for i := range c.data.drawn {
-			if p := &c.data.drawn[i]; c.handsets[max(p.from, p.to)].active() {
+			if p := &c.data.drawn[i]; c.handsets[p.phone()].active() {
 				c.sendDatum(now, p)
 			}
 		}

@@ -86,7 +86,7 @@ type Event struct {
 	Kind  Kind
 
 	Uplink   bool // the direction is away from the phone
-	ToPhone  bool // the receiver is the other phone of a local call, and not the far end
+	ToPhone  bool // the receiver is another phone, and not the far end
 	Resumed  bool
 	Barred   bool
 	NoCredit bool
@@ -152,6 +152,7 @@ func (e *Event) code(l *line) {
 	case Carried:
 		flag(l, "to_phone", &e.ToPhone)
 		number(l, "epoch", &e.Epoch)
+		number(l, "gateway", &e.Units)
 	case DataLost:
 		flag(l, "uplink", &e.Uplink)
 	case Down, Up, BadPacket, Sent:

@@ -24,6 +24,9 @@ const (
 	FailDisk FaultKind = "fail_disk"
 	Skew     FaultKind = "skew"
 	Replay   FaultKind = "replay"
+
+	KillGateway FaultKind = "kill_gateway"
+	StopGateway FaultKind = "stop_gateway"
 )
 
 // Fault is one thing that the lab did to the federation, as it really happened.
@@ -50,10 +53,14 @@ type Fault struct {
 	Reverse  bool          `json:"reverse,omitempty"`  // cut: only from the second side to the first
 	Foreseen bool          `json:"foreseen,omitempty"` // cut: the orbit calls for it
 	Delay    time.Duration `json:"delay_ns,omitempty"`
-	Loss     float64       `json:"loss,omitempty"` // from 0 to 1
+	Loss     float64       `json:"loss,omitempty"`    // from 0 to 1
+	Reorder  float64       `json:"reorder,omitempty"` // likewise
 	// RateBitsPerS is a degraded link's cap, or zero.
 	RateBitsPerS uint64 `json:"rate_bits_per_s,omitempty"`
 }
+
+// StraggleBy is how late a reordered datagram comes.
+const StraggleBy = 40 * time.Millisecond
 
 // Role says what is at one end of a link.
 type Role uint8

@@ -199,7 +199,11 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	k.lastDue = max(k.lastDue, due)
 	l.admitted++
 	d.Data = append(l.buffer(len(d.Data)), d.Data...)
-	if p := (parcel{k.lastDue, l.admitted, d}); k.stalled {
+	p := parcel{k.lastDue, l.admitted, d}
+	if k.reorder > 0 && l.rand.Float64() < k.reorder {
+		p.due = p.due.Add(history.StraggleBy)
+	}
+	if k.stalled {
 		k.waiting = append(k.waiting, p)
 	} else {
 		l.push(p)

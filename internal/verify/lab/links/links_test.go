@@ -242,6 +242,22 @@ func TestANodeCountsWhatItSendsAndWhatCrowdsSendIt(t *testing.T) {
 	}
 }
 
+func TestAReorderingLinkLetsTheRestPass(t *testing.T) {
+	rules := defaults
+	rules.Jitter = 0
+	rules.Faults = []history.Fault{{Kind: history.Degrade, A: cores(plane1), B: cores(ground1), Reorder: 0.05}}
+	w := newWire(t, rules, plane1, ground1)
+	const count = 10_000
+	for i := range count {
+		w.send(time.Duration(i)*ms, udp.ProtocolMesh, i, 10)
+	}
+	delays := map[time.Duration]int{}
+	w.drain(func(at time.Duration, number int) { delays[at-time.Duration(number)*ms]++ })
+	if late := delays[25*ms+history.StraggleBy]; late < 400 || late > 600 || delays[25*ms] != count-late {
+		t.Errorf("delays: %v", delays)
+	}
+}
+
 func TestJitterAndLossKeepTheOrder(t *testing.T) {
 	rules := defaults
 	rules.Jitter, rules.Loss = 5*ms, scenario.Whole/10

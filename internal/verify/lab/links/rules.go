@@ -69,7 +69,7 @@ type condition struct {
 	kind          kind
 	cut, stalled  bool
 	delay, jitter time.Duration
-	loss          float64
+	loss, reorder float64
 	rateBitsPerS  uint64
 }
 
@@ -89,7 +89,7 @@ func (r *Rules) between(from, to history.Party) condition {
 		}
 		c.cut, c.stalled = c.cut || f.Kind == history.Cut, c.stalled || f.Kind == history.Stall
 		c.delay += f.Delay
-		c.loss = 1 - (1-c.loss)*(1-f.Loss)
+		c.loss, c.reorder = 1-(1-c.loss)*(1-f.Loss), max(c.reorder, f.Reorder)
 		if f.RateBitsPerS != 0 && (c.rateBitsPerS == 0 || f.RateBitsPerS < c.rateBitsPerS) {
 			c.rateBitsPerS = f.RateBitsPerS
 		}

@@ -98,6 +98,8 @@ type Rig struct {
 	shaped  *links.Socket
 	disk    *disk // nil unless Setup.WatchDisk
 	skew    atomic.Int64
+	struck  atomic.Pointer[map[string]bool] // by the kind of fault
+	spare   bool                            // it is not the first Rig of its process
 	applied *Setup
 	profile *os.File // while one is being taken
 }
@@ -111,6 +113,7 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 		return nil, err
 	}
 	r := &Rig{FS: vfs.Default, ViaHome: setup.Federation.ViaHome, self: self, name: t.NodeName(self), applied: setup}
+	r.spare = t.Is(self.Core(), federation.Gateway) && self.Replica() > 0
 	r.WallClock = func() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
 	if setup.WatchDisk && !t.Is(self.Core(), federation.Gateway) {
 		if r.disk, err = newDisk(marksDir(rigFile, r.name)); err != nil {
@@ -172,9 +175,13 @@ func (r *Rig) apply(s *Setup) error {
 		r.disk.full.Store(struck[scenario.FullDisk{}.Name()])
 		r.disk.failing.Store(struck[scenario.FailDisk{}.Name()])
 	}
+	r.struck.Store(&struck)
 	r.applied = s
-	return r.setProfiling(s.Timed && s.Profiles != "", filepath.Join(s.Profiles, r.name))
+	return r.setProfiling(s.Timed && s.Profiles != "" && !r.spare, filepath.Join(s.Profiles, r.name))
 }
+
+// Struck reports whether a fault of that kind names this node now.
+func (r *Rig) Struck(kind history.FaultKind) bool { return (*r.struck.Load())[string(kind)] }
 
 // setProfiling starts a CPU profile, or ends it and adds a heap profile.
 func (r *Rig) setProfiling(on bool, stem string) (err error) {

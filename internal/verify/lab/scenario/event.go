@@ -74,9 +74,9 @@ type Cut struct {
 // Degrade worsens links.
 type Degrade struct {
 	Between
-	Delay        time.Duration
-	Loss         Share
-	RateBitsPerS uint64 // zero: no cap
+	Delay         time.Duration
+	Loss, Reorder Share
+	RateBitsPerS  uint64 // zero: no cap
 }
 
 // Stall holds the datagrams on a share of the links of nodes, or of one crowd, until it ends.
@@ -126,6 +126,12 @@ type Kill struct {
 	Disk Disk
 }
 
+// EndGateway kills one gateway node of every crowd's route, or stops it cleanly.
+type EndGateway struct {
+	Replica int
+	Clean   bool
+}
+
 // Pause stops nodes with SIGSTOP.
 type Pause struct{ Nodes }
 
@@ -154,7 +160,10 @@ type Replay struct{ Cores []session.CoreID }
 type Revoke struct{ Selection }
 
 // Replan gives subscribers another plan.
-type Replan struct{ Selection }
+type Replan struct {
+	Selection
+	RateBitsPerS uint64 // its cap on data, or zero
+}
 
 // Credit sets the balance of prepaid subscribers.
 type Credit struct {
@@ -232,3 +241,11 @@ func (Attach) Name() string { return "attach" }
 
 // Name implements Action.
 func (Detach) Name() string { return "detach" }
+
+// Name implements Action.
+func (e EndGateway) Name() string {
+	if e.Clean {
+		return "stop_gateway"
+	}
+	return "kill_gateway"
+}

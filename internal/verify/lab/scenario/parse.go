@@ -49,7 +49,7 @@ func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
 
 func (r *reader) scenario(root *node) {
 	const ms = time.Millisecond
-	r.Federation = Federation{Ground: 1, Replicas: 3, Lease: time.Minute, Spread: true}
+	r.Federation = Federation{Ground: 1, Replicas: 3, Gateways: 1, Lease: time.Minute, Spread: true}
 	r.Links = Links{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms, Jitter: ms}
 	r.Sizing = Sizing{ShardFrames: 500_000, ShardSessions: 450_000, CrowdFrames: 150_000, CrowdPhones: 50_000}
 	// These depend on other sections, wherever those stand in the file.
@@ -91,6 +91,7 @@ func (r *reader) federation(n *node) {
 		"ground":   into(&f.Ground, r.between(1, maxCoresOfKind)),
 		"planes":   into(&f.Planes, r.between(0, maxCoresOfKind)),
 		"replicas": into(&f.Replicas, r.between(1, federation.MaxReplicas)),
+		"gateways": into(&f.Gateways, r.between(1, federation.MaxReplicas)),
 		"lease":    into(&f.Lease, r.atLeast(federation.MinLease)),
 		"bundle": func(n *node) {
 			if f.Bundle = r.atLeast(time.Microsecond)(n); f.Bundle > federation.MaxBundle {
@@ -165,7 +166,7 @@ func (r *reader) group(n *node) Group {
 		"name": into(&g.Name, r.text), "count": into(&g.Count, r.between(1, maxSubscribers)), "at": into(&g.At, r.cores),
 		"homes": into(&g.Homes, r.homes), "anchor": into(&g.Anchor, r.anchor), "attached": into(&g.Attached, r.flag),
 		"calls": into(&g.Calls, r.share), "local_calls": into(&g.LocalCalls, r.share), "silent": into(&g.Silent, r.share),
-		"data": into(&g.Data, r.share), "prepaid": into(&g.Prepaid, r.share),
+		"data": into(&g.Data, r.share), "data_to_phone": into(&g.DataToPhone, r.share), "prepaid": into(&g.Prepaid, r.share),
 	}, "name", "count", "at")
 	switch {
 	case !groupPattern.MatchString(g.Name):

@@ -16,14 +16,15 @@ const defaultWindow = 10 * time.Second
 func (r *reader) actions() map[string]func(*node) Action {
 	return map[string]func(*node) Action{
 		"move": r.move, "cut": r.cut, "degrade": r.degrade, "kill": r.kill, "skew": r.skew, "slow_disk": r.slowDisk,
-		"pause":     func(n *node) Action { return Pause{r.pick(n, fields{})} },
-		"full_disk": func(n *node) Action { return FullDisk{r.pick(n, fields{})} },
-		"fail_disk": func(n *node) Action { return FailDisk{r.pick(n, fields{})} },
-		"revoke":    func(n *node) Action { return Revoke{r.selection(n, fields{})} },
-		"replan":    func(n *node) Action { return Replan{r.selection(n, fields{})} },
-		"attach":    func(n *node) Action { return r.attach(n) },
-		"detach":    func(n *node) Action { return Detach(r.attach(n)) },
-		"replay":    r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose, "reshape": r.reshape,
+		"pause":        func(n *node) Action { return Pause{r.pick(n, fields{})} },
+		"full_disk":    func(n *node) Action { return FullDisk{r.pick(n, fields{})} },
+		"fail_disk":    func(n *node) Action { return FailDisk{r.pick(n, fields{})} },
+		"revoke":       func(n *node) Action { return Revoke{r.selection(n, fields{})} },
+		"kill_gateway": func(n *node) Action { return r.endGateway(n, false) },
+		"stop_gateway": func(n *node) Action { return r.endGateway(n, true) },
+		"attach":       func(n *node) Action { return r.attach(n) },
+		"detach":       func(n *node) Action { return Detach(r.attach(n)) },
+		"replay":       r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose, "reshape": r.reshape, "replan": r.replan,
 	}
 }
 
@@ -173,9 +174,11 @@ func (r *reader) cut(n *node) Action {
 
 func (r *reader) degrade(n *node) Action {
 	var d Degrade
-	d.Between = r.ends(n, fields{"delay": into(&d.Delay, r.duration), "loss": into(&d.Loss, r.share), "rate": into(&d.RateBitsPerS, r.rate)})
-	if n.child("delay") == nil && n.child("loss") == nil && n.child("rate") == nil {
-		r.fail(n, "degrade needs `delay`, `loss` or `rate`")
+	d.Between = r.ends(n, fields{
+		"delay": into(&d.Delay, r.duration), "loss": into(&d.Loss, r.share), "rate": into(&d.RateBitsPerS, r.rate), "reorder": into(&d.Reorder, r.share),
+	})
+	if n.child("delay") == nil && n.child("loss") == nil && n.child("rate") == nil && n.child("reorder") == nil {
+		r.fail(n, "degrade needs `delay`, `loss`, `rate` or `reorder`")
 	}
 	return d
 }
@@ -203,6 +206,21 @@ func (r *reader) kill(n *node) Action {
 	k := Kill{Disk: Keep}
 	k.Nodes = r.pick(n, fields{"disk": into(&k.Disk, oneOf(r, Keep, PowerLoss, Empty, Old))})
 	return k
+}
+
+func (r *reader) endGateway(n *node, clean bool) Action {
+	e := EndGateway{Clean: clean}
+	if r.Federation.Gateways < 2 {
+		r.fail(n, "%s needs `federation: {gateways: 2}` or more", e.Name())
+	}
+	r.read(n, fields{"node": into(&e.Replica, r.between(0, r.Federation.Gateways-1))})
+	return e
+}
+
+func (r *reader) replan(n *node) Action {
+	var p Replan
+	p.Selection = r.selection(n, fields{"rate": into(&p.RateBitsPerS, r.rate)})
+	return p
 }
 
 func (r *reader) skew(n *node) Action {

@@ -45,15 +45,16 @@ type Subscriber struct {
 // Phone is everything that the scenario fixes about one phone.
 type Phone struct {
 	Subscriber
-	Number   int
-	Group    int // an index into Scenario.Groups
-	Crowd    int // an index into Plan.Crowds
-	Cell     session.Cell
-	Role     Role
-	Partner  int     // of a LocalCall, in the same crowd; otherwise -1
-	DataPerS float64 // packets a second in each direction; zero for none
-	Attached bool    // before the clock starts
-	Seed     uint64  // for its own random choices
+	Number      int
+	Group       int // an index into Scenario.Groups
+	Crowd       int // an index into Plan.Crowds
+	Cell        session.Cell
+	Role        Role
+	Partner     int     // of a LocalCall, in the same crowd; otherwise -1
+	DataPerS    float64 // packets a second in each direction; zero for none
+	DataToPhone bool    // its uplink data is for one phone of its crowd, and not the far end
+	Attached    bool    // before the clock starts
+	Seed        uint64  // for its own random choices
 }
 
 // Footprint is the phones of one group that start on one core.
@@ -158,6 +159,7 @@ func (p *Plan) Phone(number int) Phone {
 	}
 	if k := f.talkers.apply(i); k < f.data {
 		phone.DataPerS = float64(f.data) / f.harmonic / float64(k+1)
+		phone.DataToPhone = phone.Role != LocalCall && Share(phone.Seed%uint64(Whole)) < p.Groups[f.Group].DataToPhone
 	}
 	return phone
 }

@@ -206,7 +206,7 @@ func TestTheSkyMovesEveryPlanesPhonesAndNeverLeavesThemUncovered(t *testing.T) {
 
 func TestASoakDrawsEveryActionAndStaysSmall(t *testing.T) {
 	for _, seed := range []string{"1", "2", "3"} {
-		p := mustParse(t, mixed+"random: {}", "run_for=30m", "federation.ground=3", "seed="+seed)
+		p := mustParse(t, mixed+"random: {}", "run_for=30m", "federation.ground=3", "federation.gateways=2", "seed="+seed)
 		drawn := map[string]bool{}
 		for _, s := range p.Steps {
 			drawn[s.Action.Name()] = true

@@ -3,6 +3,7 @@ package scenario
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"baton/internal/model/session"
@@ -30,6 +31,7 @@ const (
 
 var randomActions = []string{
 	"cut", "degrade", "kill", "pause", "skew", "slow_disk", "full_disk", "fail_disk", "replay", "revoke", "replan", "credit", "detach", "stall", "lose",
+	"kill_gateway", "stop_gateway",
 }
 
 func (r *reader) random(n *node) {
@@ -43,10 +45,13 @@ func (r *reader) random(n *node) {
 			}
 		},
 	})
-	if n.child("actions") == nil && !r.Federation.Spreads() {
-		o.Actions = slices.DeleteFunc(slices.Clone(o.Actions), func(name string) bool { return name == "lose" })
+	lacksGateways := func(name string) bool { return strings.HasSuffix(name, "_gateway") && r.Federation.Gateways < 2 }
+	if n.child("actions") == nil {
+		o.Actions = slices.DeleteFunc(slices.Clone(o.Actions), func(name string) bool { return name == "lose" && !r.Federation.Spreads() || lacksGateways(name) })
 	}
 	switch {
+	case slices.ContainsFunc(o.Actions, lacksGateways):
+		r.fail(n, "random: `kill_gateway` and `stop_gateway` need `federation: {gateways: 2}` or more")
 	case slices.Contains(o.Actions, "lose") && !r.Federation.Spreads():
 		r.fail(n, "random: `lose` needs ground cores that are spread over three sites or more")
 	case r.Federation.Cores() < 2 || r.Federation.Replicas < 3:
@@ -131,6 +136,8 @@ func (x *chaos) fault(name string, at, lasts, roundEnd time.Duration) {
 		x.add(at, min(lasts, x.upTo(longestStall)), stall)
 	case "lose":
 		x.lose(at, lasts, roundEnd)
+	case "kill_gateway", "stop_gateway":
+		x.add(at, lasts, EndGateway{x.IntN(x.Federation.Gateways), name == "stop_gateway"})
 	case "replay":
 		x.add(at, 0, Replay{one})
 	case "revoke":
@@ -138,7 +145,7 @@ func (x *chaos) fault(name string, at, lasts, roundEnd time.Duration) {
 		some.Share = min(some.Share, Whole/10*Share(len(x.Random.Actions))/Share(int(x.RunFor/x.Random.Every)*x.Random.Faults))
 		x.add(at, 0, Revoke{some})
 	case "replan":
-		x.add(at, 0, Replan{some})
+		x.add(at, 0, Replan{some, 16_000})
 	case "credit":
 		x.add(at, 0, Credit{some, choose[uint64](*x, 0, 20_000, AmpleBalance)})
 	case "detach":
@@ -178,6 +185,9 @@ func (x *chaos) degrade() Degrade {
 		Between: x.links(),
 		Delay:   x.upTo(choose(*x, 60*ms, 60*ms, longestDelay)),
 		Loss:    Share(x.Int64N(int64(choose(*x, Whole/25, Whole/25, heaviestLoss)))),
+	}
+	if d.Delay%(3*ms) == 0 { // a third of them
+		d.Reorder = Whole / 20
 	}
 	if !d.Phones {
 		d.RateBitsPerS = choose[uint64](*x, 0, 0, 50e6)

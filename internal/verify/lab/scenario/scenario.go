@@ -36,6 +36,7 @@ type Scenario struct {
 // Federation describes the cores. Ground cores have ids from 1, and planes follow them.
 type Federation struct {
 	Ground, Planes, Replicas  int
+	Gateways                  int // nodes that share each crowd's route
 	GroundShards, PlaneShards int // zero: chosen for the load
 	Lease                     time.Duration
 	Bundle                    time.Duration // zero: chosen for the machines
@@ -116,6 +117,7 @@ type Group struct {
 	Homes                                    []Weight
 	Anchor                                   session.CoreID // zero: the home chooses
 	Calls, LocalCalls, Data, Prepaid, Silent Share
+	DataToPhone                              Share // of those with data
 	Attached                                 bool
 	line                                     int
 }
