@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -40,7 +41,8 @@ type phone struct {
 	address  session.Address
 	counter  uint32 // of the last record sealed
 	cipher   radio.Cipher
-	flows    *flows // nil until the session's first packet
+	gateway  frame.Incarnation // of the main route, until its first packet
+	flows    *flows            // nil until the session's first packet
 	profile  session.Profile
 	streams  replayGuards
 	alarms   alarms
@@ -85,6 +87,7 @@ type Beam struct {
 	prefetcher    prefetcher
 	now           mono.Time
 	unpacked      [session.MTU]byte
+	note          [frame.MaxHeader + frame.MaxNote]byte
 }
 
 // NewBeam returns a Beam with no phones. It panics if cfg.Rand fails.
@@ -145,9 +148,9 @@ func (b *Beam) path(to session.NodeID) radio.Path {
 	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to}
 }
 
-// header returns the header of the phone's next record, unless its key has no nonce left.
-func (b *Beam) advance(now mono.Time) { b.now, b.writer.Clock = now, now.Micros() }
+func (b *Beam) advance(now mono.Time) { b.now = now }
 
+// header returns the header of the phone's next record, unless its key has no nonce left.
 func (p *phone) header(kind radio.Kind) (radio.Header, bool) {
 	if p.counter == math.MaxUint32 {
 		return radio.Header{}, false

@@ -38,7 +38,6 @@ type books struct {
 	closed     bool      // it is about to be switched off, and handles no more packets
 	unreported uint32    // bytes of downlink
 	reports    uint32
-	sources    []source // what it has taken: its next session may be sent copies, on the same address
 	counts     []*count // those not known to be saved, oldest first
 }
 

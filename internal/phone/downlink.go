@@ -1,21 +1,13 @@
 package phone
 
 import (
-	"time"
-
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
-const (
-	// maxSources is how many gateways and phones may send to a phone at once. Another is refused until one has been quiet for sourceIdle.
-	maxSources = 24
-	sourceIdle = 10 * time.Second
-)
-
-// source is an origin of the phone's downlink.
+// source is a flow of the phone's downlink.
 type source struct {
 	flow.Inbound
 	address session.Address // if it is a phone
@@ -28,7 +20,13 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		origin frame.Origin
 		packet frame.Packet
 	)
-	if !packet.Parse(origin.Parse(body)) || p.state == detaching {
+	switch {
+	case !packet.Parse(origin.Parse(body)):
+		return
+	case packet.Note():
+		b.takeNote(p, &origin, &packet)
+		return
+	case p.state == detaching:
 		return
 	}
 	if from.Version != p.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
@@ -51,7 +49,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 			}
 		}
 	}
-	s := b.sourceOf(p, &origin, packet.Source)
+	s := b.sourceOf(p, &origin, &packet)
 	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.pay(p, packet.Size) {
 		return
 	}
@@ -60,7 +58,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	ip := packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
 	if voice {
-		f.uplink.Heard(ip)
+		f.classifier.Heard(ip)
 		b.tookVoice(p, from.Node)
 	} else {
 		p.takesData = true
@@ -85,47 +83,18 @@ func (b *Beam) askForStatus(p *phone, node session.NodeID) {
 	}
 }
 
-// sourceOf returns what the phone knows of an origin, or nil if it must take nothing from it.
-func (b *Beam) sourceOf(p *phone, origin *frame.Origin, address session.Address) *source {
-	var own, idlest *source
-	for i := range p.sources {
-		s := &p.sources[i]
-		switch {
-		case s.Origin == origin.ID:
-			own = s
-		case origin.Phone() && s.address == address && s.Outlives(b.now, origin):
-			return nil
-		case idlest == nil || s.TakenAt < idlest.TakenAt:
-			idlest = s
-		}
-	}
-	switch {
-	case own != nil:
-		return own
-	case len(p.sources) < maxSources:
-		p.sources = append(p.sources, source{})
-		own = &p.sources[len(p.sources)-1]
-	case b.now.Sub(idlest.TakenAt) >= sourceIdle:
-		own = idlest
-	default:
-		return nil
-	}
-	*own = source{Inbound: flow.Inbound{Origin: origin.ID}}
-	if origin.Phone() {
-		own.address = address
-	}
-	return own
-}
-
 // taken lists the packets that the phone has had lately, of which a replica may hold copies.
 func (b *Beam) taken(p *phone, classes ...frame.Class) []radio.Taken {
+	if p.flows == nil {
+		return nil
+	}
 	var list []radio.Taken
-	for i := range p.sources {
-		s := &p.sources[i]
+	for i := range p.flows.sources.all {
+		s := &p.flows.sources.all[i]
 		for _, class := range classes {
 			if s.Began(class) && b.now.Sub(s.TakenAt) < recentFor && len(list) < radio.MaxTaken {
 				high, bits := s.Window(class).Latest()
-				list = append(list, radio.Taken{Origin: s.Origin, Class: class, High: high, Bits: bits})
+				list = append(list, radio.Taken{Origin: s.Origin, Receiver: s.Receiver, Class: class, High: high, Bits: bits})
 			}
 		}
 	}

@@ -32,7 +32,9 @@ type flows struct {
 	voiceAt      mono.Time // when it last sent voice
 	voiceTakenAt mono.Time // and last took a first copy of voice
 	refusedUntil mono.Time // it sends no voice before then, unless it receives some
+	classifier   flow.Classifier
 	uplink       flow.Outbound
+	sources      sources
 	recent       recent
 	score        leg.Score
 	watches      [session.Legs]leg.Watch
@@ -70,7 +72,10 @@ func (b *Beam) callRefused(p *phone, by session.NodeID) {
 type sent struct {
 	at, lastAt mono.Time       // when it was first sent, and last
 	credit     session.Version // that paid for it
+	flow       *flow.Flow
 	packet     frame.Packet
+	sends      uint8              // how often it has been transmitted, up to two
+	refused    [session.Legs]bool // see Beam.refused
 }
 
 // recent is a ring that grows only while its oldest packet is younger than keep.
@@ -88,7 +93,7 @@ func (r *recent) next(now mono.Time, keep time.Duration) *sent {
 	if r.oldest == len(r.ring) {
 		r.oldest = 0
 	}
-	s.at, s.lastAt = now, now
+	*s = sent{at: now, lastAt: now, packet: s.packet}
 	return s
 }
 
@@ -101,21 +106,19 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 	}
 	s := b.stamp(p, ip)
 	switch {
-	case s == nil: // the session may have ended unheard
+	case s == nil: // it is held, or the session may have ended unheard
 		if p.state == served {
 			b.expect(p, deniedPatience)
 			b.wake(p, p.probeAt)
 		}
 	case now < p.deafUntil || p.away != 0:
 	case p.state == moving && p.tries > 0:
-		b.transmit(p, radio.KindPacket, &s.packet)
+		b.transmit(p, radio.KindPacket, s)
 	case p.state != served:
 	case p.counter > math.MaxUint32-lastCounters: // a new epoch brings a new key
-		b.signal(p, p.node, &radio.Leave{})
-		b.expect(p, signalPatience)
-		b.wake(p, p.probeAt)
+		b.askForNewEpoch(p)
 	case s.packet.Class == frame.Voice:
-		b.transmit(p, radio.KindPacket, &s.packet)
+		b.transmit(p, radio.KindPacket, s)
 		// The frames are their own clock, which spares a timer for each.
 		if p.probeAt != 0 && now >= p.probeAt {
 			b.step(p)
@@ -123,29 +126,38 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 		b.expect(p, voicePatience)
 		b.watchLegs(p)
 	default:
-		b.transmit(p, radio.KindPacket, &s.packet)
+		b.transmit(p, radio.KindPacket, s)
 		b.expect(p, dataPatience)
 		b.wake(p, p.probeAt)
 	}
 }
 
-// stamp pays for a packet, numbers it and keeps it. It returns nil for one that the profile does not allow.
+func (b *Beam) askForNewEpoch(p *phone) {
+	b.signal(p, p.node, &radio.Leave{})
+	b.expect(p, signalPatience)
+	b.wake(p, p.probeAt)
+}
+
+// stamp pays for a packet, numbers it and keeps it. It returns nil for one that is not allowed, or has to wait for a receiver.
 func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	class, keep := frame.Data, recentFor
 	if ip.Voice() {
 		class = frame.Voice
 	}
 	refused := class == frame.Voice && p.flows != nil && b.now < p.flows.refusedUntil
-	if refused || !meter.Allows(&p.profile, class) || !b.pay(p, len(ip)) {
+	if refused || !meter.Allows(&p.profile, class) {
 		return nil
 	}
-	f := p.active()
+	f, to := p.active(), b.flowTo(p, ip)
+	if to == nil || !b.maySend(p, to, ip) {
+		return nil
+	}
 	if class == frame.Voice && p.state == served && p.away == 0 && p.probingSince == 0 {
 		keep = overtaking
 	}
 	s := f.recent.next(b.now, keep)
-	s.credit = p.profile.CreditVersion
-	s.packet = f.uplink.Stamp(b.now, s.packet.Bytes, ip)
+	s.credit, s.flow = p.profile.CreditVersion, to
+	s.packet = to.Stamp(b.now, s.packet.Bytes, f.classifier.Class(b.now, ip), ip)
 	if s.packet.Class == frame.Voice {
 		starting := !p.inCall(b.now)
 		f.voiceAt = b.now
@@ -153,17 +165,15 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 			b.plan(p)
 		}
 	}
-	if b.cfg.Topology.AnchorOf(s.packet.Destination) != 0 {
-		b.count(p, &f.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones}, len(ip))
-	}
 	return s
 }
 
 // transmit sends voice by both legs, and data by the first.
-func (b *Beam) transmit(p *phone, kind radio.Kind, packet *frame.Packet) {
-	b.transmitTo(p, p.node, kind, packet)
-	if packet.Class == frame.Voice && p.second() != p.node {
-		b.transmitTo(p, p.second(), kind, packet)
+func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
+	s.sends = min(s.sends+1, 2)
+	b.transmitTo(p, p.node, kind, &s.packet)
+	if s.packet.Class == frame.Voice && p.second() != p.node {
+		b.transmitTo(p, p.second(), kind, &s.packet)
 	}
 }
 
@@ -185,9 +195,8 @@ func (b *Beam) eachRecent(p *phone, since mono.Time, visit func(*sent)) {
 		if s.lastAt < since || b.now.Sub(s.at) > recentFor {
 			continue
 		}
-		// If this copy is the first to arrive, it is billed to the present balance.
-		if s.credit == p.profile.CreditVersion || b.pay(p, s.packet.Size) {
-			s.credit, s.lastAt = p.profile.CreditVersion, b.now
+		if b.mayRepeat(p, s) {
+			s.lastAt = b.now
 			visit(s)
 		}
 	}
@@ -195,7 +204,8 @@ func (b *Beam) eachRecent(p *phone, since mono.Time, visit func(*sent)) {
 
 // repeat sends the packets since a time again. Their receivers drop those that they have.
 func (b *Beam) repeat(p *phone, since mono.Time) {
-	b.eachRecent(p, since, func(s *sent) { b.transmit(p, radio.KindRepeat, &s.packet) })
+	b.eachRecent(p, since, func(s *sent) { b.transmit(p, radio.KindRepeat, s) })
+	b.askAgain(p)
 }
 
 // repeatData sends a new leg 0 the recent data, and the voice too if the other leg has been silent as well.
@@ -203,7 +213,9 @@ func (b *Beam) repeatData(p *phone) {
 	heard := p.flows != nil && b.now.Sub(p.flows.voiceTakenAt) < voicePatience
 	b.eachRecent(p, 0, func(s *sent) {
 		if s.packet.Class == frame.Data || !heard {
+			s.sends = min(s.sends+1, 2)
 			b.transmitTo(p, p.node, radio.KindRepeat, &s.packet)
 		}
 	})
+	b.askAgain(p)
 }

@@ -9,6 +9,7 @@ import (
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -21,6 +22,9 @@ func TestARefusedCallIsHeldBackUnlessItHasBegun(t *testing.T) {
 		p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, start
 		p.profile.Service = session.Service{Voice: true, Data: true}
 		p.setEpoch(1, radio.NewCipher(session.Key{}))
+		peer := b.cfg.Topology.PeerOf(pathtest.FarEnd)
+		p.active().uplink.Hold(start, peer, pathtest.UDP(1, pathtest.FarEnd, 1, 1, 88, false))
+		p.flows.uplink.Told(start, peer, pathtest.FarEnd, &frame.Use{To: pathtest.Receiver(pathtest.FarEnd)})
 		sends := func(after time.Duration, voice bool) bool {
 			before := p.counter
 			b.SendPacket(start.Add(after), p.index, pathtest.UDP(1, pathtest.FarEnd, 1, 1, 88, voice))

@@ -63,8 +63,8 @@ func (b *Beam) PrefetchReceivers(datagrams []udp.Datagram) []Index {
 	w.touch(phones, hotBytes)
 	for _, p := range phones {
 		w.indexes = append(w.indexes, p.index)
-		memory.PrefetchAll(unsafe.SliceData(p.sources))
 		if p.flows != nil {
+			memory.PrefetchAll(unsafe.SliceData(p.flows.sources.all))
 			memory.PrefetchAll(p.flows.received)
 		}
 	}

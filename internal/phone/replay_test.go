@@ -28,14 +28,14 @@ func TestAnotherStreamDoesNotLetAReplayIn(t *testing.T) {
 	for counter := range uint32(2) {
 		for life := range uint64(lives) {
 			writer := radio.NewWriter(&air, life+1)
-			packet := frame.Pack(nil, frame.Data, frame.Number(len(recording)+1), ip)
+			packet := frame.Pack(nil, p.incarnation(), frame.Data, frame.Number(len(recording)+1), ip)
 			writer.Packet(radio.Path{To: 1, Node: p.node}, p.cipher, radio.Header{Kind: radio.KindPacket, Session: 1, Epoch: 1, Counter: counter + 1}, &frame.Origin{ID: 1}, &packet)
 			writer.Flush()
 			recording = append(recording, air.datagram)
 		}
 	}
 	for range 3 {
-		p.sources = nil // or the flow's own window would stop the replays
+		p.flows = nil // or the flow's own window would stop the replays
 		for _, datagram := range recording {
 			b.Receive(2, slices.Clone(datagram))
 		}

@@ -233,6 +233,9 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 		b.detach(p)
 		return
 	}
+	if e.Kind == Attached {
+		b.askForGateway(p)
+	}
 	if !ticketed { // or they have gone with the ticket
 		b.repeat(p, p.leftAt.Add(-overtaking))
 	}

@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/memory"
+	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/federation"
@@ -27,11 +28,15 @@ type Path struct {
 	links  *leg.Links
 	counts *stats.Counts
 	routes routes
+
+	gateways    map[session.ShardID]bool // that links are kept to
+	invitations flow.Rate
+	note        [frame.MaxHeader + frame.MaxNote]byte
 }
 
 // New returns a Path with no routes.
 func New(links *leg.Links, counts *stats.Counts) *Path {
-	return &Path{links: links, counts: counts, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()))}
+	return &Path{links: links, counts: counts, gateways: map[session.ShardID]bool{}, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()))}
 }
 
 // Prefetch brings an address's route into the cache.
@@ -94,26 +99,20 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	if r == nil {
 		return
 	}
-	if r.Barred {
+	if r.Barred && !f.Packet.Note() {
 		p.counts.Add(stats.Policy)
 		return
 	}
-	p.counts.Add(stats.Anchored)
-	out := frame.Frame{Kind: frame.Inbound, Leg: f.Leg, Age: f.Age, Origin: f.Origin, Packet: f.Packet}
+	p.count(f)
+	out := frame.Frame{Kind: frame.Outbound, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
 	out.Origin.ID = uint64(r.ID)
-	to := p.links.Pick(p.links.Topology.AnchorOf(f.Packet.Destination), f.Packet.Destination, 0, f.Leg)
-	if to == 0 {
-		out.Kind, to = frame.Outbound, p.links.PickGateway(f.Packet.Destination)
-	}
-	if to == 0 {
+	anchor := p.links.Topology.AnchorOf(f.Packet.Destination)
+	if anchor != 0 {
+		out.Kind = frame.Inbound
+		p.links.Send(p.links.Pick(anchor, f.Packet.Destination, 0, f.Leg), &out)
+	} else if !p.toGateway(&out) {
 		p.counts.Add(stats.Unknown)
 	}
-	p.links.Send(to, &out)
-}
-
-// Vote answers a gateway node's call for votes. The answer goes where this replica's packets would.
-func (p *Path) Vote(caller session.NodeID) {
-	p.links.Send(p.links.FirstUsable(p.links.Topology.GatewayPeers(caller)), &frame.Frame{Kind: frame.Vote})
 }
 
 // Inbound takes a packet for one of this anchor's addresses. Only an anchor may say that it is a phone's.
@@ -123,16 +122,21 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		sender = federation.Ground
 	}
 	a := f.Packet.Destination
-	r := p.routes.at(a)
+	r, ask := p.routes.at(a), f.Packet.Ask()
 	switch {
 	case !p.links.Topology.Is(from.Core(), sender):
 		p.counts.Add(stats.Unauthentic)
 	case r == nil || r.Owner == 0:
 		p.counts.Add(stats.Unknown)
-	case r.Barred:
+	case ask != nil:
+		p.introduce(from, r, f, ask)
+	case f.Packet.Receiver.Phone() && !f.Packet.Receiver.SameReceiver(r.incarnation()): // it is for an earlier session
+		p.counts.Add(stats.Stale)
+		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
+	case r.Barred && !f.Packet.Note():
 		p.counts.Add(stats.Policy)
 	default:
-		p.counts.Add(stats.Anchored)
+		p.count(f)
 		out := frame.Frame{Kind: frame.Downlink, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
 			p.sendDown(r.copyTo, 0, &out)
@@ -140,6 +144,27 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		}
 		p.sendDown(r.Owner, r.replicas, &out)
 	}
+}
+
+// count counts a frame that goes on, unless it is a note.
+func (p *Path) count(f *frame.Frame) {
+	if !f.Packet.Note() {
+		p.counts.Add(stats.Anchored)
+	}
+}
+
+func (r *route) incarnation() frame.Incarnation { return frame.PhoneIncarnation(r.ID, r.Epoch) }
+
+// introduce tells the origin of a frame who has the address that it is for. That spares the phone, and the wait for it.
+func (p *Path) introduce(from session.NodeID, r *route, f *frame.Frame, ask *frame.Ask) {
+	answer := frame.Frame{
+		Kind: frame.Outbound, Leg: f.Leg, Origin: frame.Origin{ID: uint64(r.ID), Epoch: r.Epoch},
+		Packet: frame.PackNote(p.note[:], r.Address, f.Packet.Source, 0, &frame.Use{Ask: *ask, To: r.incarnation()}),
+	}
+	if f.Origin.Phone() {
+		answer.Kind = frame.Inbound
+	}
+	p.links.Send(from, &answer)
 }
 
 func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) {

@@ -103,32 +103,95 @@ func TestASessionOutlivesOnlyAnEarlierOneAndNotForEver(t *testing.T) {
 func TestMarkedTCPIsData(t *testing.T) {
 	ip := pathtest.UDP(phone, farEnd, 22, 22, 88, true)
 	ip[9] = 6
-	var out flow.Outbound
-	if out.Stamp(start, nil, ip).Class != frame.Data {
+	var out flow.Classifier
+	if out.Class(start, ip) != frame.Data {
 		t.Error("it is stamped as voice")
 	}
 }
 
 func TestOthersCannotUseUpACallsAllowance(t *testing.T) {
-	var out flow.Outbound
+	var out flow.Classifier
 	const seconds = 20
 	var voiceBytes, frames int
 	for now := start; now < start.Add(seconds*time.Second); now = now.Add(20 * time.Millisecond) {
 		out.Heard(pathtest.UDP(phone, farEnd, 4000, 5000, 88, true))
 		for range 3 { // over 1 Mbit/s, from the same host
-			flood := out.Stamp(now, nil, pathtest.UDP(farEnd, phone, 5002, 4000, 1000, true))
-			if flood.Class == frame.Voice {
-				voiceBytes += flood.Size
+			flood := out.Class(now, pathtest.UDP(farEnd, phone, 5002, 4000, 1000, true))
+			if flood == frame.Voice {
+				voiceBytes += 1000
 			}
 		}
-		call := out.Stamp(now, nil, pathtest.UDP(farEnd, phone, 5000, 4000, 88, true))
-		if call.Class != frame.Voice {
+		call := out.Class(now, pathtest.UDP(farEnd, phone, 5000, 4000, 88, true))
+		if call != frame.Voice {
 			t.Fatalf("frame %d of the call is stamped as data", frames)
 		}
-		voiceBytes, frames = voiceBytes+call.Size, frames+1
+		voiceBytes, frames = voiceBytes+88, frames+1
 	}
 	most := (seconds + 2) * flow.VoiceBitsPerS / 8
 	if voiceBytes > most || voiceBytes < most/2 {
 		t.Errorf("%d bytes were voice; the allowance is %d", voiceBytes, most)
+	}
+}
+
+func TestSoundKeepsItsPlaceBesideMarkedVideo(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		for _, videoBytes := range []int{400, 1200} {
+			var out flow.Classifier
+			video := 0
+			for now := start; now < start.Add(20*time.Second); now = now.Add(20 * time.Millisecond) {
+				if answered {
+					out.Heard(pathtest.UDP(farEnd, phone, 5002, 4002, 1200, true))
+					out.Heard(pathtest.UDP(farEnd, phone, 5000, 4000, 200, true))
+				}
+				for range 2 {
+					if out.Class(now, pathtest.UDP(phone, farEnd, 4002, 5002, videoBytes, true)) == frame.Voice {
+						video += videoBytes
+					}
+				}
+				if out.Class(now, pathtest.UDP(phone, farEnd, 4000, 5000, 200, true)) != frame.Voice {
+					t.Fatalf("answered: %v; sound is data at %v, beside packets of %d bytes", answered, now.Sub(start), videoBytes)
+				}
+			}
+			if left := 20 * (flow.VoiceBitsPerS/8 - 50*200); video < left*9/10 || video > left*11/10 {
+				t.Errorf("%d bytes of video were voice, where the sound leaves %d", video, left)
+			}
+		}
+	}
+}
+
+func TestAReceiverBeginsNoFlowThatItMayHaveForgotten(t *testing.T) {
+	life := func(n frame.Life) frame.Incarnation { return frame.GatewayIncarnation(pathtest.Gateway.Node(0), n) }
+	lives := flow.LivesFrom(10)
+	if lives.Begins(life(9), life(11)) || lives.Begins(life(12), life(11)) || lives.Begins(frame.GatewayIncarnation(pathtest.Gateway.Node(1), 10), life(11)) {
+		t.Error("it begins a flow for a life that is not its own")
+	}
+	if lives.Forget(life(11), life(11)) || !lives.Begins(life(10), life(11)) {
+		t.Error("it forgets a flow of its current life")
+	}
+	if !lives.Forget(life(10), life(11)) || lives.Begins(life(10), life(11)) || !lives.Begins(life(11), life(11)) {
+		t.Error("forgetting should end that life, and no other")
+	}
+}
+
+func TestAnOriginNeverGivesAReceiverOneNumberTwice(t *testing.T) {
+	var out flow.Outbound
+	peer, ip := pathtest.Topology.PeerOf(farEnd), pathtest.UDP(phone, farEnd, 1, 1, 88, false)
+	if out.FlowTo(start, peer) != nil || !out.Hold(start, peer, ip) || out.Hold(start, peer, ip) {
+		t.Fatal("it should hold its first packets, and ask once")
+	}
+	random, last, released := rand.New(rand.NewPCG(1, 2)), map[frame.Incarnation]frame.Number{}, 0
+	var using frame.Incarnation
+	for i := range 5000 {
+		now, next := start.Add(time.Duration(i)), frame.GatewayIncarnation(pathtest.Gateway.Node(0), 1+frame.Life(random.IntN(100)))
+		released += len(out.Told(now, peer, farEnd, &frame.Use{Ask: frame.Ask{Instead: using}, To: next}))
+		out.Told(now, peer, farEnd, &frame.Use{Ask: frame.Ask{Instead: next + 1}, To: 1}) // overtaken
+		p := out.FlowTo(now, peer).Stamp(now, nil, frame.Data, ip)
+		if p.Receiver != next || p.Number <= last[next] {
+			t.Fatalf("told of %x, whose last was %d, it stamps %x %d", next, last[next], p.Receiver, p.Number)
+		}
+		using, last[next] = next, p.Number
+	}
+	if released != 2 {
+		t.Errorf("it released %d packets of 2", released)
 	}
 }

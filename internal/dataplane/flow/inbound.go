@@ -22,13 +22,14 @@ const (
 	Fenced         // it was carried under an epoch below one that has been taken
 )
 
-// Inbound is a receiver's memory of one origin: its fence, and a window for each class.
+// Inbound is a receiver's memory of one origin's flows to one of its incarnations: its fence, and a window for each class.
 type Inbound struct {
-	Origin  uint64
-	Epoch   session.Epoch // the highest taken
-	TakenAt mono.Time
-	suspect [frame.Classes]bool // nothing of that class has been seen under the latest epoch
-	windows [frame.Classes]Window
+	Origin   uint64
+	Receiver frame.Incarnation
+	Epoch    session.Epoch // the highest taken
+	TakenAt  mono.Time
+	suspect  [frame.Classes]bool // nothing of that class has been seen under the latest epoch
+	windows  [frame.Classes]Window
 }
 
 // Window returns the window of a class.
@@ -80,4 +81,9 @@ func (in *Inbound) Take(now mono.Time, epoch session.Epoch, p *frame.Packet) {
 // replaced. An address has one allocator, whose session IDs rise, and a subscriber's epochs rise too.
 func (in *Inbound) Outlives(now mono.Time, other *frame.Origin) bool {
 	return other.ID < in.Origin && other.Epoch < in.Epoch && now.Sub(in.TakenAt) < outlivedFor
+}
+
+// Fences reports whether a packet in another flow from the same address is stale, given what this one has taken.
+func (in *Inbound) Fences(now mono.Time, other *frame.Origin) bool {
+	return other.ID == in.Origin && other.Epoch < in.Epoch && !flaw.On(flaw.Fencing) || in.Outlives(now, other)
 }

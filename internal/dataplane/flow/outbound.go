@@ -1,85 +1,212 @@
 package flow
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
 const (
-	// VoiceBitsPerS is a session's allowance of voice in each direction. Past it, marked packets are data.
-	VoiceBitsPerS = 256_000
-	// VoiceBurst is how far ahead of that rate a call may get.
-	VoiceBurst = time.Second
+	// maxFlows bounds the flows, and the peers, that an origin remembers. The one used least lately goes first.
+	maxFlows = 64
+	// While it knows no receiver, an origin holds maxHeld packets for HeldFor, and asks at most every askEvery.
+	maxHeld  = 256
+	HeldFor  = time.Second
+	askEvery = 50 * time.Millisecond
+	// TrustedFor is how long an unused stamp for a phone is good. Asking again is cheap, and its address may have a new session.
+	TrustedFor = 5 * time.Second
+	// settleFor is how long an origin stays with a receiver that it was sent to, though another would even out the load.
+	settleFor = 2 * time.Second
 )
 
-// Rate limits something by the generic cell rate algorithm. It is the time when the limit will have caught up.
-type Rate mono.Time
+// Flow is an origin's end of its two flows, one of each class, to one incarnation of a receiver.
+type Flow struct {
+	To frame.Incarnation
+	// Far is an address that leads to the receiver. A phone's incarnation means nothing without it.
+	Far    session.Address
+	UsedAt mono.Time
+	// Last is the latest number of each class. Both begin at Base, which is zero unless the origin has forgotten a flow.
+	Last [frame.Classes]frame.Number
+	Base frame.Number
+}
 
-// Allows reports whether the limit is no further behind than burst, and if so adds cost to it.
-func (r *Rate) Allows(now mono.Time, cost, burst time.Duration) bool {
-	if mono.Time(*r).Sub(now) > burst {
+// Stamp packs a valid packet into room, as the next of its class.
+func (f *Flow) Stamp(now mono.Time, room []byte, class frame.Class, ip session.Packet) frame.Packet {
+	f.UsedAt = now
+	f.Last[class]++
+	return frame.Pack(room, f.To, class, f.Last[class], ip)
+}
+
+// way is how an origin reaches one peer.
+type way struct {
+	peer    federation.Peer
+	flow    *Flow     // nil until a receiver is known
+	sentAt  mono.Time // when it was last sent to another receiver, or last asked for one
+	waiting []waiting
+}
+
+type waiting struct {
+	at mono.Time
+	ip session.Packet
+}
+
+// Outbound is an origin's end of all the flows of one address. It knows which receiver each packet is for.
+type Outbound struct {
+	ways  []way
+	flows []*Flow
+	base  frame.Number // above every number of a flow that has been forgotten, which may be taken up again
+}
+
+// Flows returns the flows that it remembers, in use or not. The caller must not change the list.
+func (o *Outbound) Flows() []*Flow { return o.flows }
+
+func (o *Outbound) find(peer federation.Peer) *way {
+	for i := range o.ways {
+		if o.ways[i].peer == peer {
+			return &o.ways[i]
+		}
+	}
+	return nil
+}
+
+func (o *Outbound) need(peer federation.Peer) *way {
+	w := o.find(peer)
+	if w != nil {
+		return w
+	}
+	if len(o.ways) == maxFlows {
+		idlest := slices.MinFunc(o.ways, func(a, b way) int { return cmp.Compare(a.usedAt(), b.usedAt()) })
+		o.ways = slices.DeleteFunc(o.ways, func(w way) bool { return w.peer == idlest.peer })
+	}
+	o.ways = append(o.ways, way{peer: peer})
+	return &o.ways[len(o.ways)-1]
+}
+
+func (w *way) usedAt() mono.Time {
+	if w.flow == nil {
+		return w.sentAt
+	}
+	return w.flow.UsedAt
+}
+
+// FlowTo returns the flow for a peer's packets, or nil if its receiver has to be asked for.
+func (o *Outbound) FlowTo(now mono.Time, peer federation.Peer) *Flow {
+	w := o.find(peer)
+	if w == nil {
+		return nil
+	}
+	if w.flow != nil && w.flow.To.Phone() && now.Sub(w.flow.UsedAt) > TrustedFor {
+		w.flow = nil
+	}
+	return w.flow
+}
+
+// Hold keeps a copy of a packet for which there is no flow, and reports whether to send an Ask now.
+func (o *Outbound) Hold(now mono.Time, peer federation.Peer, ip session.Packet) (ask bool) {
+	w := o.need(peer)
+	w.expire(now)
+	if len(w.waiting) < maxHeld {
+		w.waiting = append(w.waiting, waiting{now, slices.Clone(ip)})
+	}
+	if len(w.waiting) > 1 && now.Sub(w.sentAt) < askEvery {
 		return false
 	}
-	r.add(now, cost)
+	w.sentAt = now
 	return true
 }
 
-func (r *Rate) add(now mono.Time, cost time.Duration) { *r = Rate(max(mono.Time(*r), now).Add(cost)) }
-
-// Cost returns how long some bytes take at a rate.
-func Cost(bytes int, bitsPerS uint64) time.Duration {
-	return time.Duration(uint64(bytes) * 8 * uint64(time.Second) / bitsPerS)
-}
-
-// conversation is the two ends of a UDP exchange. The addresses are folded into one, which is the same both ways.
-type conversation struct {
-	addresses     session.Address
-	port, ownPort uint16
-}
-
-// Outbound is an origin's end of a session's flows: it classes and numbers each packet.
-//
-// Marked packets that answer voice from the other direction are a call, and have the first
-// claim on the allowance. Others get what is left, so nothing that they send can use it up.
-type Outbound struct {
-	numbers    [frame.Classes]frame.Number
-	calls, all Rate
-	answered   [2]conversation // the latest first
-}
-
-// Heard notes a voice packet that has come the other way.
-func (o *Outbound) Heard(ip session.Packet) {
-	from, to := ip.Ports()
-	c := conversation{ip.Source() ^ ip.Destination(), from, to}
-	if c != o.answered[0] {
-		o.answered = [2]conversation{c, o.answered[0]}
+func (w *way) expire(now mono.Time) {
+	for len(w.waiting) > 0 && now.Sub(w.waiting[0].at) >= HeldFor {
+		w.waiting[0], w.waiting = waiting{}, w.waiting[1:]
 	}
 }
 
-// Stamp packs a valid packet into room, with its class and the next number of that class.
-func (o *Outbound) Stamp(now mono.Time, room []byte, ip session.Packet) frame.Packet {
-	class := o.classOf(now, ip)
-	o.numbers[class]++
-	return frame.Pack(room, class, o.numbers[class], ip)
-}
-
-func (o *Outbound) classOf(now mono.Time, ip session.Packet) frame.Class {
-	if !ip.Voice() {
-		return frame.Data
-	}
-	from, to := ip.Ports()
-	c, cost := conversation{ip.Source() ^ ip.Destination(), to, from}, Cost(len(ip), VoiceBitsPerS)
-	switch {
-	case c != o.answered[0] && c != o.answered[1]:
-		if o.all.Allows(now, cost, VoiceBurst) {
-			return frame.Voice
+// Unanswered drops the packets that have been held too long, and returns an address of each peer for which others still wait.
+func (o *Outbound) Unanswered(now mono.Time) (far []session.Address) {
+	for i := range o.ways {
+		w := &o.ways[i]
+		w.expire(now)
+		if len(w.waiting) > 0 {
+			far = append(far, w.waiting[0].ip.Destination())
 		}
-	case o.calls.Allows(now, cost, VoiceBurst):
-		o.all.add(now, cost)
-		return frame.Voice
 	}
-	return frame.Data
+	return far
+}
+
+// Told takes the answer to an Ask about a peer's address far. It returns the packets that have waited for it.
+// An answer that is about another receiver than the one in use has been overtaken, and changes nothing.
+func (o *Outbound) Told(now mono.Time, peer federation.Peer, far session.Address, m *frame.Use) (released []session.Packet) {
+	w := o.find(peer)
+	switch {
+	case w == nil || m.To == 0:
+		return nil
+	case w.flow == nil:
+	case w.flow.To != m.Instead || m.Optional && now.Sub(w.sentAt) < settleFor:
+		return nil
+	}
+	w.flow, w.sentAt = o.flowFor(now, far, m.To), now
+	w.expire(now)
+	for _, held := range w.waiting {
+		released = append(released, held.ip)
+	}
+	w.waiting = nil
+	return released
+}
+
+// Learn takes a receiver that is known without an Ask, such as a phone that has just sent a packet. It returns the flow
+// to it, or nil if packets are already waiting for the answer, since this one must not overtake them.
+func (o *Outbound) Learn(now mono.Time, peer federation.Peer, far session.Address, to frame.Incarnation) *Flow {
+	w := o.need(peer)
+	w.expire(now)
+	if len(w.waiting) == 0 && w.flow == nil {
+		w.flow = o.flowFor(now, far, to)
+	}
+	return w.flow
+}
+
+// Doubt stops using the stamp for a phone's address, unless it is of the session that has just been heard from there.
+func (o *Outbound) Doubt(far session.Address, heard frame.Incarnation) {
+	w := o.find(federation.PhonePeer(far))
+	if w != nil && w.flow != nil && !w.flow.To.SameReceiver(heard) {
+		w.flow = nil
+	}
+}
+
+// Find returns the flow to a receiver at an address, or nil.
+func (o *Outbound) Find(far session.Address, to frame.Incarnation) *Flow {
+	for _, f := range o.flows {
+		if f.To == to && (f.Far == far || !to.Phone()) {
+			return f
+		}
+	}
+	return nil
+}
+
+// flowFor goes on with the flow to a receiver, or begins one.
+func (o *Outbound) flowFor(now mono.Time, far session.Address, to frame.Incarnation) *Flow {
+	f := o.Find(far, to)
+	if f == nil {
+		if len(o.flows) == maxFlows {
+			o.forget(slices.MinFunc(o.flows, func(a, b *Flow) int { return cmp.Compare(a.UsedAt, b.UsedAt) }))
+		}
+		f = &Flow{To: to, Far: far, Base: o.base, Last: [frame.Classes]frame.Number{o.base, o.base}}
+		o.flows = append(o.flows, f)
+	}
+	f.UsedAt = now
+	return f
+}
+
+func (o *Outbound) forget(f *Flow) {
+	o.base = max(o.base, slices.Max(f.Last[:]))
+	o.flows = slices.DeleteFunc(o.flows, func(other *Flow) bool { return other == f })
+	for i := range o.ways {
+		if o.ways[i].flow == f {
+			o.ways[i].flow = nil
+		}
+	}
 }

@@ -1,5 +1,5 @@
 // Package flow makes copies of a packet harmless. A flow is the packets of one
-// class from one origin to one last receiver. The origin numbers each packet
+// class from one origin to one incarnation of a last receiver. The origin numbers each packet
 // once, and the receiver takes the first copy of each number and no other. So
 // any hop may copy a packet, and the receiver's count is what was delivered.
 //

@@ -86,7 +86,6 @@ type Arrival struct {
 	From   session.NodeID
 	Bytes  []byte
 	Waited time.Duration // for this node
-	LateBy time.Duration // on the whole hop
 }
 
 // Frames takes frames from the mesh.
@@ -116,12 +115,10 @@ func (p *Path) admit(a *Arrival, f *frame.Frame) bool {
 	case !p.Forwarding():
 		p.counts.Add(stats.NoLease)
 		return false
-	case f.Kind == frame.Vote:
-	case leg.Late(f.Packet.Class, f.Leg, a.Waited):
+	case !f.Packet.Note() && leg.Late(f.Packet.Class, f.Leg, a.Waited):
 		p.counts.Add(stats.Late)
 		return false
 	case f.Kind == frame.Uplink:
-		f.Age += a.LateBy
 		p.Anchor.Prefetch(f.Packet.Source)
 	case f.Kind == frame.Inbound:
 		p.Anchor.Prefetch(f.Packet.Destination)
@@ -143,8 +140,6 @@ func (p *Path) dispatch(from session.NodeID, f *frame.Frame) {
 		p.Serving.Visit(from, f)
 	case frame.Found:
 		p.Serving.Found(from.Shard(), f)
-	case frame.Vote:
-		p.Anchor.Vote(from)
 	case frame.Claim:
 		if from.Shard() == p.links.Self.Shard() {
 			p.Serving.Claim(f)

@@ -98,7 +98,7 @@ func (b *bench) prepare() {
 	b.input = tape{b.input.bytes[:0], b.input.ends[:0]}
 	for n := range b.held {
 		i := n * 7919 % len(b.held)
-		f := frame.Frame{Kind: b.kind, Origin: frame.Origin{ID: 1}, Packet: frame.Pack(b.packed[:], frame.Voice, b.round, b.ips[i])}
+		f := frame.Frame{Kind: b.kind, Origin: frame.Origin{ID: 1}, Packet: frame.Pack(b.packed[:], pathtest.Receiver(b.ips[i].Destination()), frame.Voice, b.round, b.ips[i])}
 		if b.kind == frame.Uplink {
 			f.Origin = frame.Origin{ID: uint64(b.held[i].ID), Epoch: 2}
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -13,46 +14,51 @@ import (
 )
 
 const (
-	// countEvery is how often bytes are handed on for the homes. It is what a gateway that dies leaves unbilled.
-	countEvery = 400 * time.Millisecond
-	// countPrepaidEvery is shorter, since a prepaid subscriber is given back what goes unbilled, and spends it again.
-	countPrepaidEvery = 40 * time.Millisecond
-	// A phone is forgotten after forgetAfter without a packet: far longer than any copy can be held up.
-	forgetAfter = 5 * time.Minute
-	// forgetBatch is how many phones are looked over for that each time that bytes are handed on.
-	forgetBatch = 1024
-	// A flow that is first seen past the number midFlow has gone out by another node or life until now. Its earlier
-	// packets are refused whatever their age, since a link that has been slow from its first datagram adds none.
-	midFlow = 8
+	// A flow is forgotten after forgetAfter without a packet, and a node begins a new life as often, so that it may be.
+	forgetAfter = time.Hour
+	// Every sweepEvery, sweepBatch phones are looked over for that.
+	sweepEvery = 400 * time.Millisecond
+	sweepBatch = 1024
+	// firstLives is how many lives a node draws its first from. They fit in four bytes.
+	firstLives = 1 << 28
 )
 
 // phone is what a gateway knows of one address.
 type phone struct {
 	address session.Address
 	usedAt  mono.Time
+	// uplinks has one flow, or more if the address has lately had other sessions. The one begun last is first.
+	uplinks []*uplink
+	call    call
 
-	origin   uint64 // of its downlink: new whenever the numbers start again
-	downlink flow.Outbound
+	origin     uint64 // of its downlink: new whenever the address has been forgotten
+	classifier flow.Classifier
+	downlink   flow.Outbound
+	passedAt   mono.Time // when a node that is stopping last passed the phone on
+}
 
-	call      call
-	uplink    flow.Inbound
-	credit    session.Version
-	uncounted uint64 // bytes of uplink under that session and credit version
+// uplink is the gateway's end of a session's flows to one of its lives.
+type uplink struct {
+	flow.Inbound
+	tally
 }
 
 // phones is the addresses in use. It holds at most one for each address of the pools.
 type phones struct {
+	current   frame.Incarnation
+	lives     flow.Lives
+	agesAt    mono.Time // when the next life begins
 	random    *rand.Rand
-	counts    *counts
 	byAddress table.Table[session.Address, *phone]
 	expected  table.Batch[session.Address, *phone]
 	all       []*phone
-	looked    int // how far the round of forgetting has got
-	uncounted []*phone
-	countAt   mono.Time
-	prepaid   []*phone // likewise
-	prepaidAt mono.Time
-	closed    bool // no more uplink is taken
+	swept     int // how far the round of forgetting has got
+	sweepAt   mono.Time
+}
+
+func newPhones(self session.NodeID, random *rand.Rand) phones {
+	first := 1 + frame.Life(random.Uint32N(firstLives-1))
+	return phones{current: frame.GatewayIncarnation(self, first), lives: flow.LivesFrom(first), random: random}
 }
 
 func (ps *phones) prefetch() { table.FetchBehind(&ps.expected, &ps.byAddress, unsafe.Sizeof(phone{})) }
@@ -68,91 +74,73 @@ func (ps *phones) at(now mono.Time, a session.Address) *phone {
 	return p
 }
 
-// take judges an uplink packet, and counts it if it is to be sent out.
-func (ps *phones) take(now mono.Time, p *phone, f *frame.Frame) flow.Verdict {
-	if ps.closed {
-		return flow.Fenced
-	}
-	if f.Origin.ID != p.uplink.Origin {
-		if p.uplink.Outlives(now, &f.Origin) {
-			return flow.Fenced
+// find returns the flow of a session to an incarnation, or nil.
+func (p *phone) find(origin uint64, to frame.Incarnation) *uplink {
+	for _, u := range p.uplinks {
+		if u.Origin == origin && u.Receiver == to {
+			return u
 		}
-		ps.count(p)
-		p.uplink, p.call = flow.Inbound{Origin: f.Origin.ID}, call{}
 	}
-	verdict := p.uplink.Judge(f.Origin.Epoch, &f.Packet)
-	if verdict != flow.First {
-		return verdict
-	}
-	if f.Origin.Credit != p.credit || f.Origin.Epoch != p.uplink.Epoch {
-		ps.count(p)
-		p.credit = f.Origin.Credit
-	}
-	if f.Packet.Number > midFlow && !p.uplink.Began(f.Packet.Class) {
-		p.uplink.Window(f.Packet.Class).CloseUpTo(f.Packet.Number - 1)
-	}
-	p.uplink.Take(now, f.Origin.Epoch, &f.Packet)
-	switch {
-	case p.uncounted > 0:
-	case f.Origin.Prepaid:
-		ps.prepaid = append(ps.prepaid, p)
-	default:
-		ps.uncounted = append(ps.uncounted, p)
-	}
-	p.uncounted += uint64(f.Packet.Size)
-	return flow.First
+	return nil
 }
 
-// Retire makes the gateway's counts final before it stops. It sends out no more packets, and the anchors turn to another, if there is one.
-func (g *Gateway) Retire() {
-	g.phones.closed, g.phones.countAt, g.phones.prepaidAt = true, 0, 0
-	g.mesh.SetReady(false)
+// uplinkOf returns the flow that a frame belongs to, which it begins if it may. It returns nil if the stamp is not this node's to take.
+func (ps *phones) uplinkOf(now mono.Time, p *phone, f *frame.Frame) *uplink {
+	u := p.find(f.Origin.ID, f.Packet.Receiver)
+	if u != nil || !ps.lives.Begins(f.Packet.Receiver, ps.current) {
+		return u
+	}
+	u = &uplink{Inbound: flow.Inbound{Origin: f.Origin.ID, Receiver: f.Packet.Receiver, TakenAt: now}}
+	if !p.fences(now, &f.Origin) {
+		p.call = call{}
+		p.downlink.Doubt(p.address, frame.PhoneIncarnation(session.ID(f.Origin.ID), f.Origin.Epoch))
+	}
+	p.uplinks = slices.Insert(p.uplinks, 0, u)
+	return u
 }
 
-func (ps *phones) count(p *phone) {
-	if p.uncounted > 0 {
-		ps.counts.add(session.Account{Session: session.ID(p.uplink.Origin), Credit: p.credit}, p.uplink.Epoch, p.uncounted)
-		p.uncounted = 0
-	}
+// fences reports whether any flow of the address has taken a packet that makes this origin's stale.
+func (p *phone) fences(now mono.Time, origin *frame.Origin) bool {
+	return slices.ContainsFunc(p.uplinks, func(u *uplink) bool { return u.Fences(now, origin) })
 }
 
-// flushPrepaid hands on the prepaid bytes if they are due, and returns when to call it again.
-func (ps *phones) flushPrepaid(now mono.Time) mono.Time {
-	if len(ps.prepaid) == 0 {
-		return mono.Never
+// sender returns the incarnation of the phone that has lately sent from the address, or zero.
+func (p *phone) sender(now mono.Time) frame.Incarnation {
+	for _, u := range p.uplinks {
+		if u.Epoch != 0 && now.Sub(u.TakenAt) < flow.TrustedFor {
+			return frame.PhoneIncarnation(session.ID(u.Origin), u.Epoch)
+		}
 	}
-	if now < ps.prepaidAt {
-		return ps.prepaidAt
-	}
-	for _, p := range ps.prepaid {
-		ps.count(p)
-		ps.counts.hurry(session.ID(p.uplink.Origin).Home())
-	}
-	ps.prepaid, ps.prepaidAt = ps.prepaid[:0], now.Add(countPrepaidEvery)
-	return mono.Never
+	return 0
 }
 
-// flush hands on the other bytes that are due, forgets idle phones, and returns when to call it again.
-func (ps *phones) flush(now mono.Time) mono.Time {
+// sweep forgets idle flows and phones, and returns when to call it again.
+func (ps *phones) sweep(now mono.Time) mono.Time {
 	if len(ps.all) == 0 {
 		return mono.Never
 	}
-	if now < ps.countAt {
-		return ps.countAt
+	if now < ps.sweepAt {
+		return ps.sweepAt
 	}
-	ps.countAt = now.Add(countEvery)
-	for _, p := range ps.uncounted {
-		ps.count(p)
+	ps.sweepAt = now.Add(sweepEvery)
+	if now >= ps.agesAt {
+		if ps.agesAt != 0 {
+			ps.current = frame.GatewayIncarnation(ps.current.Gateway(), ps.current.Life()+1)
+		}
+		ps.agesAt = now.Add(forgetAfter)
 	}
-	ps.uncounted = ps.uncounted[:0]
-	for range min(len(ps.all), forgetBatch) {
-		ps.looked = (ps.looked + 1) % len(ps.all)
-		p, last := ps.all[ps.looked], len(ps.all)-1
-		if now.Sub(p.usedAt) > forgetAfter {
+	forget := func(u *uplink) bool {
+		return now.Sub(u.TakenAt) > forgetAfter && ps.lives.Forget(u.Receiver, ps.current)
+	}
+	for range min(len(ps.all), sweepBatch) {
+		ps.swept = (ps.swept + 1) % len(ps.all)
+		p, last := ps.all[ps.swept], len(ps.all)-1
+		p.uplinks = slices.DeleteFunc(p.uplinks, forget)
+		if len(p.uplinks) == 0 && now.Sub(p.usedAt) > forgetAfter {
 			ps.byAddress.Delete(p.address)
-			ps.all[ps.looked], ps.all[last] = ps.all[last], nil
+			ps.all[ps.swept], ps.all[last] = ps.all[last], nil
 			ps.all = ps.all[:last]
 		}
 	}
-	return ps.countAt
+	return ps.sweepAt
 }

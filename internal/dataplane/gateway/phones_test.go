@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
-	"baton/internal/protocol/radio"
 )
 
 var (
@@ -25,37 +25,52 @@ type rig struct {
 	*Gateway
 	sent      *pathtest.Mesh
 	delivered int
-	age       time.Duration // of the packets
+	last      []byte            // that was delivered
+	stamp     frame.Incarnation // of the packets
 }
 
 func newRig(self session.NodeID, t *federation.Topology) *rig {
 	links, sent := pathtest.Links(self)
 	links.Topology = t
 	r := &rig{sent: sent}
-	r.Gateway = &Gateway{mesh: &mesh.Mesh{}, links: *links, counts: newCounts(1, nil), deliver: func(mono.Time, session.Epoch, []byte) { r.delivered++ }}
-	r.takeover = takeover{peers: t.GatewayPeers(self), mandates: map[session.ShardID]*mandate{}}
-	r.phones = phones{random: rand.New(rand.NewPCG(1, 1)), counts: r.counts}
+	r.Gateway = &Gateway{mesh: &mesh.Mesh{}, links: *links, counts: newCounts(1, nil), deliver: func(_ mono.Time, _ session.Epoch, ip []byte) {
+		r.delivered, r.last = r.delivered+1, append(r.last[:0], ip...)
+	}}
+	r.phones, r.tallies = newPhones(self, rand.New(rand.NewPCG(1, 1))), tallies{counts: r.counts}
+	r.stamp = r.phones.current
 	return r
 }
 
-// takes offers the node a voice packet, 20 ms after the last, and reports whether it goes out.
-func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg session.Leg, n frame.Number) bool {
-	f := frame.Frame{Kind: frame.Outbound, Leg: leg, Age: r.age, Origin: frame.Origin{ID: uint64(a.Session), Epoch: e, Credit: a.Credit}}
+// offer gives the node a frame, and reports whether a packet goes out.
+func (r *rig) offer(from session.NodeID, f frame.Frame) bool {
 	before := r.delivered
-	r.links.Now = r.links.Now.Add(20 * time.Millisecond)
-	handler{r.Gateway}.Frame(r.links.Now, from, append(f.AppendHeader(nil), pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, n).Bytes...))
-	r.sendArrivals(r.links.Now)
+	f.Kind = frame.Outbound
+	handler{r.Gateway}.Frame(r.links.Now, from, append(f.AppendHeader(nil), f.Packet.Bytes...))
+	r.takeArrivals(r.links.Now)
 	return r.delivered > before
 }
 
-// elect has some of the anchor's replicas vote for the node, until it could stand in.
-func (r *rig) elect(voters int) {
+// takes offers the node a voice packet, 20 ms after the last.
+func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg session.Leg, n frame.Number) bool {
+	r.links.Now = r.links.Now.Add(20 * time.Millisecond)
+	packet := frame.Pack(nil, r.stamp, frame.Voice, n, pathtest.UDP(caller, pathtest.FarEnd, 5004, 5004, 88, true))
+	return r.offer(from, frame.Frame{Leg: leg, Origin: frame.Origin{ID: uint64(a.Session), Epoch: e, Credit: a.Credit}, Packet: packet})
+}
+
+// idle lets so much time pass that the node forgets everything.
+func (r *rig) idle() {
 	for range 3 {
-		r.links.Now = r.links.Now.Add(canvassEvery)
-		for replica := range voters {
-			r.takeVote(pathtest.Ground.Node(replica), 0)
-		}
+		r.phones.sweep(r.links.Now)
+		r.links.Now = r.links.Now.Add(forgetAfter + time.Second)
 	}
+}
+
+// introduce answers the node's Ask as an anchor would, and returns the packets that it then sends.
+func (r *rig) introduce() []pathtest.Sent {
+	r.sent.Forget()
+	use := &frame.Use{To: frame.PhoneIncarnation(account.Session, 1)}
+	r.offer(anAnchor, frame.Frame{Origin: frame.Origin{ID: uint64(account.Session), Epoch: 1}, Packet: frame.PackNote(nil, caller, pathtest.FarEnd, 0, use)})
+	return r.sent.Take()
 }
 
 func TestTheBillIsWhatWentOut(t *testing.T) {
@@ -86,7 +101,9 @@ func TestTheBillIsWhatWentOut(t *testing.T) {
 			want[step.account] += 88
 		}
 	}
-	r.phones.flush(r.links.Now)
+	for _, u := range r.tallies.uncounted {
+		r.tallies.count(u)
+	}
 	waiting := r.counts.byShard[pathtest.Ground].waiting
 	for _, u := range waiting {
 		a := session.Account{Session: session.NewID(pathtest.Ground, u.Serial), Credit: u.Credit}
@@ -101,107 +118,53 @@ func TestVoiceGoesByTwoAnchorReplicasAndAForgottenAddressGetsANewOrigin(t *testi
 	voice := pathtest.UDP(pathtest.FarEnd, caller, 1, 1, 88, true)
 	r.SendPacket(pathtest.Start, voice)
 	r.SendPacket(pathtest.Start, pathtest.UDP(pathtest.FarEnd, caller, 1, 1, 88, false))
-	sent := r.sent.Take()
+	sent := r.introduce()
 	if len(sent) != 3 || sent[0].To == sent[1].To || sent[1].Leg != 1 || sent[0].Packet.Number != sent[1].Packet.Number || sent[2].Leg != 0 {
 		t.Fatalf("it sent %+v", sent)
 	}
-	later := pathtest.Start.Add(2 * forgetAfter)
-	r.phones.flush(later)
-	r.SendPacket(later, voice)
-	again := r.sent.Take()[0]
+	r.idle()
+	r.SendPacket(r.links.Now, voice)
+	again := r.introduce()[0]
 	if again.Packet.Number != 1 || again.Origin == sent[0].Origin {
 		t.Errorf("after %v it sent %+v", sent[0].Origin, again)
 	}
 }
 
-// pair returns a federation with two gateway cores that have one route, and their nodes.
-func pair() (t *federation.Topology, first, second session.NodeID) {
-	f := pathtest.File()
-	spare := f.Cores[len(f.Cores)-1]
-	spare.ID, spare.Name = spare.ID+1, "spare"
-	spare.Shards = []federation.Shard{{Nodes: []federation.Node{{Address: f.Cores[0].Shards[0].Nodes[0].Address}}}}
-	node := &spare.Shards[0].Nodes[0]
-	node.Address = session.Endpoint(uint64(session.EndpointOf(node.Address)) + 1).AddrPort()
-	f.Cores = append(f.Cores, spare)
-	return pathtest.Index(f), pathtest.Gateway.Node(0), spare.ID.Shard(0).Node(0)
-}
-
-func TestAnEqualRouteTakesOverOnlyFromANodeThatItCannotReach(t *testing.T) {
-	topology, first, second := pair()
-	r := newRig(second, topology)
-	if r.takes(anAnchor, account, 1, 0, 1) || r.sent.Take()[0].To != first {
-		t.Fatal("the second node should pass a packet to the first")
-	}
-	r.sent.Down[first] = true
-	if r.links.PickGateway(pathtest.FarEnd) != second {
-		t.Error("the equal route is not picked")
-	}
-	r.elect(1)
-	if r.takes(anAnchor, account, 1, 0, 1) {
-		t.Error("it takes over on the word of a minority")
-	}
-	r.elect(2)
-	if r.takes(anAnchor, account, 1, 1, 1) {
-		t.Error("on taking over, it sends out a second copy whose first may have gone")
-	}
-	for n := frame.Number(2); n < 6; n++ {
-		if !r.takes(anAnchor, account, 1, 0, n) {
-			t.Errorf("packet %d does not go out", n)
+func TestANodeTakesOnlyItsOwnStampAndNothingThatItHasForgotten(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	refuses := func(what string) {
+		t.Helper()
+		r.sent.Forget()
+		if r.takes(anAnchor, account, 1, 1, 1) {
+			t.Fatalf("it takes %s", what)
+		}
+		want := frame.Use{Ask: frame.Ask{Instead: r.stamp, Refused: frame.Copy{Class: frame.Voice, Number: 1, Leg: 1}}, To: r.phones.current}
+		if got := r.sent.Take()[0].Packet.Body(); *got.(*frame.Use) != want {
+			t.Fatalf("it answers %s with %+v", what, got)
 		}
 	}
-	if !r.takes(anAnchor, account, 1, 1, 6) {
-		t.Error("the second leg stays unused")
+	own := r.stamp
+	r.stamp = frame.GatewayIncarnation(pathtest.Gateway.Node(1), own.Life())
+	refuses("another node's packet")
+	r.stamp = own - 1
+	refuses("a packet for an earlier life")
+	r.stamp = own
+	if !r.takes(anAnchor, account, 1, 0, 1) {
+		t.Fatal("it refuses its own")
 	}
+	r.idle()
+	refuses("a copy of what it has forgotten")
 }
 
-func TestANodeThatWasPausedOrStalledDropsItsBacklog(t *testing.T) {
-	topology, first, _ := pair()
-	r := newRig(first, topology)
-	r.watchOthers()
-	r.links.Now = r.links.Now.Add(time.Minute)
-	f := frame.Frame{Packet: pathtest.Packet(caller, pathtest.FarEnd, frame.Voice, 1)}
-	if r.sendsOut(anAnchor, &f, time.Second) {
-		t.Error("a packet that was stalled goes out")
-	}
-	f.Age = 70 * time.Millisecond
-	if !r.sendsOut(anAnchor, &f, f.Age) {
-		t.Error("a hiccup that is too short for a takeover loses a packet")
-	}
-	r.noteWait(time.Second)
-	if r.sendsOut(anAnchor, &f, f.Age) {
-		t.Error("the end of a pause's backlog goes out")
-	}
-	if !r.takes(anAnchor, account, 1, 0, 3) {
-		t.Error("a fresh packet does not go out")
-	}
-}
-
-func TestANodeThatTakesOverLeavesOutRepeatsOfWhatTheLastMayHaveSent(t *testing.T) {
-	topology, first, second := pair()
-	r := newRig(second, topology)
-	r.age = radio.RepeatsFor
-	for n := frame.Number(1); n < 10; n += 2 {
-		r.sent.Down[first] = false
-		r.watchOthers()
-		r.sent.Down[first] = true
-		r.elect(2)
-		early := r.takes(anAnchor, account, 1, 0, n)
-		for end := r.links.Now.Add(radio.RepeatsFor); r.links.Now < end; {
-			r.elect(2)
-		}
-		r.watchOthers()
-		if early || !r.takes(anAnchor, account, 1, 0, n+1) {
-			t.Fatalf("a repeat went out at once: %v; %d went out in all", early, r.delivered)
-		}
-	}
-}
-
-func TestANodeThatMeetsAFlowInTheMiddleLeavesOutItsEarlierPackets(t *testing.T) {
-	for _, first := range []frame.Number{2, 50, 5000} {
-		r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
-		got := [...]bool{r.takes(anAnchor, account, 1, 0, first), r.takes(anAnchor, account, 1, 0, first-1), r.takes(anAnchor, account, 1, 0, first+1)}
-		if got != [...]bool{true, first == 2, true} {
-			t.Errorf("packet %d, the one before it and the next go out: %v", first, got)
+func TestMarkedTrafficBeyondTheAllowanceLeavesUnmarked(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	for class, stays := range map[frame.Class]bool{frame.Voice: true, frame.Data: false} {
+		for n := range 1 << 12 {
+			marked, want := pathtest.UDP(caller, pathtest.FarEnd+session.Address(n*17), 1, 1, 88, true), pathtest.UDP(caller, pathtest.FarEnd+session.Address(n*17), 1, 1, 88, stays)
+			r.offer(anAnchor, frame.Frame{Origin: frame.Origin{ID: uint64(account.Session), Epoch: 1}, Packet: frame.Pack(nil, r.stamp, class, frame.Number(n+1), marked)})
+			if !bytes.Equal(r.last, want) {
+				t.Fatalf("class %d leaves as %x, want %x", class, r.last, want)
+			}
 		}
 	}
 }

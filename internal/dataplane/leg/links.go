@@ -89,25 +89,6 @@ func (l *Links) Across(serving, anchor session.ShardID, a session.Address, used 
 	return leg
 }
 
-// PickGateway returns the gateway node that sends out the packets for an address: the
-// first that is usable of those with the longest route to it. It is zero if there is no route.
-func (l *Links) PickGateway(a session.Address) session.NodeID {
-	return l.FirstUsable(l.Topology.GatewayNodes(a))
-}
-
-// FirstUsable returns the first of some nodes that is usable, or else the very first. It is zero if there are none.
-func (l *Links) FirstUsable(nodes []session.NodeID) session.NodeID {
-	for _, id := range nodes {
-		if l.Usable(id) {
-			return id
-		}
-	}
-	if len(nodes) == 0 {
-		return 0
-	}
-	return nodes[0]
-}
-
 // Send sends a frame by its leg's route. A frame for no node is dropped.
 func (l *Links) Send(to session.NodeID, f *frame.Frame) { l.SendBy(f.Leg, to, f) }
 

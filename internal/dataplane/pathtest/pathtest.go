@@ -75,9 +75,17 @@ func UDP(from, to session.Address, fromPort, toPort uint16, size int, voice bool
 	return ip
 }
 
+// Receiver returns the stamp of the tests' packets: a life of the gateway, or for a phone none that an anchor would judge.
+func Receiver(a session.Address) frame.Incarnation {
+	if Topology.AnchorOf(a) != 0 {
+		return 0
+	}
+	return frame.GatewayIncarnation(Gateway.Node(0), 1)
+}
+
 // Packet returns a stamped packet of 88 bytes.
 func Packet(from, to session.Address, class frame.Class, n frame.Number) frame.Packet {
-	return frame.Pack(nil, class, n, UDP(from, to, 5004, 5004, 88, class == frame.Voice))
+	return frame.Pack(nil, Receiver(to), class, n, UDP(from, to, 5004, 5004, 88, class == frame.Voice))
 }
 
 // Sent is a frame that was given to a Mesh.

@@ -36,7 +36,6 @@ type bearer struct {
 	wokeAt   mono.Time // when this replica began to serve
 	logAt    mono.Time // when it may next ask the phone for the ticket, or ask for that or the phone's address to be logged
 	signals  flow.Rate
-	late     mono.Lateness // of the phone's datagrams
 	echoed   session.Version
 	replicas session.Replicas // that the phone uses
 	doubted  bool             // see doubt.go
@@ -60,6 +59,7 @@ type traffic struct {
 	askedAt  mono.Time // when the phone was last asked for a report, or to use another replica, or was refused a call
 	// strandedAt is when its uplink found no usable anchor, or zero if it has found one since.
 	strandedAt mono.Time
+	notes      noteRation
 	reading
 	partner
 	transit

@@ -65,7 +65,7 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	switch {
 	case b.Phase == session.Staged || b.Phase == session.Serving && b.traffic != nil && p.now() < b.traffic.awayUntil:
 		p.keep(b, f)
-	case b.Phase == session.Serving && f.Packet.Class == frame.Data && f.Hops == 0 && !p.first(b):
+	case b.Phase == session.Serving && f.Packet.Class == frame.Data && f.Leg == 0 && f.Hops == 0 && !p.first(b):
 		p.follow(b, *f)
 	case b.Phase == session.Serving || p.lingers(b) || flaw.On(flaw.Fencing):
 		p.deliver(b, &f.Origin, &f.Packet)
@@ -99,11 +99,15 @@ func (p *Path) passOn(to session.ShardID, f *frame.Frame) {
 
 // deliver sends a packet to the phone, unless it is known to have had a copy.
 func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
+	if packet.Note() {
+		p.noteDown(b, origin, packet)
+		return
+	}
 	t := b.active()
 	if packet.Class == frame.Voice && !p.admits(b) {
 		return
 	}
-	in := t.inboundOf(origin.ID)
+	in := t.inboundOf(origin.ID, packet.Receiver)
 	if in.Judge(origin.Epoch, packet) != flow.First {
 		p.counts.Add(stats.Copy)
 		return
@@ -125,19 +129,19 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 	}
 }
 
-// inboundOf returns what is known of an origin, in place of the one heard least lately if need be.
-func (t *traffic) inboundOf(origin uint64) *flow.Inbound {
+// inboundOf returns what is known of a flow, in place of the one heard least lately if need be.
+func (t *traffic) inboundOf(origin uint64, to frame.Incarnation) *flow.Inbound {
 	oldest := &t.inbound[0]
 	for i := range t.inbound {
 		in := &t.inbound[i]
-		if in.Origin == origin {
+		if in.Origin == origin && in.Receiver == to {
 			return in
 		}
 		if in.Origin == 0 || oldest.Origin != 0 && in.TakenAt < oldest.TakenAt {
 			oldest = in
 		}
 	}
-	*oldest = flow.Inbound{Origin: origin}
+	*oldest = flow.Inbound{Origin: origin, Receiver: to}
 	return oldest
 }
 
@@ -147,7 +151,7 @@ func (t *traffic) noteTaken(now mono.Time, taken []radio.Taken) {
 		if m.Class == frame.Voice {
 			t.calledAt = now
 		}
-		t.inboundOf(m.Origin).Window(m.Class).Merge(m.High, m.Bits)
+		t.inboundOf(m.Origin, m.Receiver).Window(m.Class).Merge(m.High, m.Bits)
 	}
 }
 

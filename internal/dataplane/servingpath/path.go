@@ -3,6 +3,8 @@
 //	radio.go     a record arrives, and is opened and fenced
 //	uplink.go    a packet goes to its anchor, or onboard.go switches it to another phone here
 //	downlink.go  a packet goes to its phone, is kept for it, or follows it to the next core
+//	notes.go     the ends of a flow talk to each other, free but rationed
+//	gateways.go  it tells phones of the gateway nodes that it has heard of
 //	handover.go  the steps of a handover that lie inside the gap, which therefore wait for no disk
 //	readings.go  the phones' counts, on their way to the log
 //	admission.go a full replica refuses new calls
@@ -57,6 +59,7 @@ type Path struct {
 
 	bearers   table.Table[session.ID, *bearer]
 	byAddress table.Table[session.Address, *bearer]
+	gateways  map[session.NodeID]overheard
 
 	admission                admission
 	ciphers                  ciphers
@@ -68,7 +71,7 @@ type Path struct {
 func New(links *leg.Links, counts *stats.Counts, incarnation uint64, out udp.Sender, control Control) *Path {
 	return &Path{
 		links: links, counts: counts, control: control, incarnation: incarnation,
-		writer: radio.NewWriter(out, incarnation), leases: map[session.ShardID]*mono.Time{},
+		writer: radio.NewWriter(out, incarnation), leases: map[session.ShardID]*mono.Time{}, gateways: map[session.NodeID]overheard{},
 	}
 }
 

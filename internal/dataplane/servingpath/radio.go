@@ -87,7 +87,6 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 	if r.Kind == radio.KindSignal {
 		signal = radio.SignalOf(body)
 	}
-	lateBy := b.late.Of(p.now(), r.Clock)
 	b.echoed = max(b.echoed, r.Version)
 	if !b.doubted || b.Phase != session.Serving { // a replay must not divert the downlink
 		p.hear(b, from, r.Replicas)
@@ -109,7 +108,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 	case b.Phase == session.Staged:
 		p.askForTicket(b)
 	default:
-		p.uplink(b, &r.Header, body, waited, lateBy)
+		p.uplink(b, &r.Header, body, waited)
 	}
 }
 

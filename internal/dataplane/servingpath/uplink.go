@@ -29,13 +29,9 @@ const (
 )
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
-func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited, lateBy time.Duration) {
+func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Duration) {
 	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion, Prepaid: b.Profile.Prepaid}, Replicas: p.replicasOf(b)}
-	f.Age = lateBy
 	repeat := h.Kind == radio.KindRepeat
-	if repeat {
-		f.Age += radio.RepeatsFor
-	}
 	if !f.Packet.Parse(body) || f.Packet.Source != b.Address {
 		p.counts.Add(stats.Malformed)
 		return
@@ -46,6 +42,10 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited, lateBy ti
 	}
 	if b.Phase == session.Staged {
 		p.counts.Add(stats.Unknown)
+		return
+	}
+	if f.Packet.Note() {
+		p.noteUp(b, &f)
 		return
 	}
 	if leg.Late(f.Packet.Class, f.Leg, waited) {
@@ -98,7 +98,7 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	}
 	// The phone cannot see that its uplink ends here. A call, which may have its other leg, first gives the mesh time to find a way.
 	switch t := b.traffic; {
-	case f.Leg != 0:
+	case f.Leg != 0 || f.Packet.Note():
 	case p.links.Usable(to):
 		t.strandedAt = 0
 	case data || t.strandedAt != 0 && !p.within(strandedFor, t.strandedAt):
@@ -112,6 +112,7 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 func (p *Path) carried(b *bearer, outcome meter.Outcome) bool {
 	switch outcome {
 	case meter.Carried:
+		b.traffic.notes.earn()
 		p.saveLater(b)
 		return true
 	case meter.RanDry:

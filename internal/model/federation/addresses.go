@@ -56,6 +56,7 @@ type stretch struct {
 	first    session.Address
 	anchor   session.ShardID
 	gateways []session.NodeID
+	route    Peer
 }
 
 // divide cuts the address space wherever a pool or a route begins or ends. The routes must be in order.
@@ -76,7 +77,8 @@ func (t *Topology) divide() {
 		}
 		longest := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix.Contains(first.Addr()) })
 		if longest >= 0 {
-			s.gateways = t.routes[longest].nodes
+			r := t.routes[longest]
+			s.gateways, s.route = r.nodes, Peer(session.AddressOf(r.prefix.Addr()))<<8|Peer(r.prefix.Bits()+1)
 		}
 		t.stretches = append(t.stretches, s)
 	}
@@ -110,6 +112,26 @@ func (t *Topology) PoolOf(s session.ShardID) Block {
 // GatewayNodes returns the nodes of the gateways with the longest route to a, in file order. The caller must not change the list.
 func (t *Topology) GatewayNodes(a session.Address) []session.NodeID { return t.stretchOf(a).gateways }
 
+// Serves reports whether a node is one of GatewayNodes(a).
+func (t *Topology) Serves(node session.NodeID, a session.Address) bool {
+	return slices.Contains(t.GatewayNodes(a), node)
+}
+
+// Peer stands for the addresses that have the same last receivers: one phone's, or all of a route's. Zero is those with no route.
+type Peer uint64
+
+// PhonePeer returns the Peer of an address in a pool.
+func PhonePeer(a session.Address) Peer { return Peer(a)<<8 | 0xff }
+
+// PeerOf returns the Peer of any address.
+func (t *Topology) PeerOf(a session.Address) Peer {
+	s := t.stretchOf(a)
+	if s.anchor != 0 {
+		return PhonePeer(a)
+	}
+	return s.route
+}
+
 // GatewayPeers returns the gateway nodes that share a route with one, that one included.
 func (t *Topology) GatewayPeers(id session.NodeID) []session.NodeID {
 	var peers []session.NodeID
@@ -141,3 +163,16 @@ func (t *Topology) Blocks(home session.ShardID) []Block {
 }
 
 func (c *Core) weight() uint64 { return uint64(max(c.Weight, 1)) }
+
+// MainRoute returns an address of the default route, or of the only route. It is zero if there is neither.
+func (t *Topology) MainRoute() session.Address {
+	if len(t.routes) == 0 {
+		return 0
+	}
+	widest := t.routes[len(t.routes)-1].prefix
+	last := session.AddressOf(netipx.PrefixLastIP(widest))
+	if len(t.routes) > 1 && widest.Bits() > 0 || t.AnchorOf(last) != 0 {
+		return 0
+	}
+	return last
+}

@@ -31,3 +31,14 @@ func (p Packet) Ports() (source, destination uint16) {
 	}
 	return binary.BigEndian.Uint16(p[at:]), binary.BigEndian.Uint16(p[at+2:])
 }
+
+// Unmark clears the mark of Expedited Forwarding from a packet that has it, and mends its header's checksum (RFC 1624).
+func (p Packet) Unmark() {
+	if p[1]>>2 != expeditedForwarding {
+		return
+	}
+	const mark = expeditedForwarding << 2
+	p[1] &^= mark
+	sum := uint32(^binary.BigEndian.Uint16(p[10:])) + 0xffff - mark
+	binary.BigEndian.PutUint16(p[10:], ^uint16(sum+sum>>16))
+}

@@ -213,7 +213,6 @@ func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
 		m.count[replayed]++
 		return
 	}
-	m.lateBy = p.late.Of(now, uint32(s))
 	for body := plain[plainHeader:]; len(body) > 0; {
 		kind, value, rest, ok := readChunk(body)
 		if !ok || !m.takeChunk(now, p, s, kind, value) {

@@ -289,7 +289,7 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 		m.count[peerRestarts]++
 		m.dropMessages(p, mono.Never)
 		p.streams, p.stamped, p.arrivals, p.seeker = nil, false, arrivals{}, seeker{}
-		p.up, p.answering, p.detoured, p.late = false, false, false, mono.Lateness{}
+		p.up, p.answering, p.detoured = false, false, false
 		p.table.reset(now)
 	}
 	if p.current == nil || p.current.life != k.life {

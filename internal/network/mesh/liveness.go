@@ -29,7 +29,6 @@ type liveness struct {
 	stamp   stamp     // the latest of the peer's
 	stampAt mono.Time // when that arrived
 	heardAt mono.Time
-	late    mono.Lateness
 
 	arrivals arrivals
 	// When a report must leave by the primary, and by the alternate. The second is for a peer that sends frames or

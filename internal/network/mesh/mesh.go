@@ -118,7 +118,6 @@ type Mesh struct {
 	count       tally
 
 	arrivedAt               mono.Time // when the datagram in hand reached the machine
-	lateBy                  time.Duration
 	sealing, opening, spare [udp.MaxPayload]byte
 }
 
@@ -213,9 +212,6 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 		m.deliver(now, d.Data, nil)
 	}
 }
-
-// LateBy tells a Handler how much longer the frame in hand has taken than its sender's quickest, its wait for this node included.
-func (m *Mesh) LateBy() time.Duration { return m.lateBy }
 
 func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
 	e, body, ok := m.courier.unwrap(data)

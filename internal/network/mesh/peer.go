@@ -149,6 +149,9 @@ func (s *shard) bestReached(best *peer) *peer {
 func (p *peer) survey(c *chart) {
 	fit, _ := c.thirdCores(p.id)
 	p.hasThirdCore = len(fit) > 0
+	if c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
+		p.table.leastSilence = gatewaySilence
+	}
 }
 
 // Warm sets up links to all of a shard's replicas, ahead of need. They are kept
@@ -188,12 +191,6 @@ func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
 	}
 	p := m.peer(id)
 	return p != nil && p.answering && p.ready
-}
-
-// Unready reports whether a node answers, and says that it is not to be given frames.
-func (m *Mesh) Unready(id session.NodeID) bool {
-	p := m.peer(id)
-	return p != nil && p.answering && !p.ready
 }
 
 // Reachable reports whether some route to a node has not fallen silent, whether or not the node is ready.

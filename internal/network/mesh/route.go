@@ -21,6 +21,8 @@ const (
 	silentAfter = 30 * time.Millisecond            // past the round trip, for the first of them
 	// minSilence gives a short link more patience: there a pause is nearly always a busy processor.
 	minSilence = 50 * time.Millisecond
+	// gatewaySilence is less, since both of a call's legs end at one gateway node, and its phones have to be told.
+	gatewaySilence = 35 * time.Millisecond
 
 	// A silent route is probed at an eighth of the time that it has been silent, within these bounds.
 	minLostProbe = 25 * time.Millisecond
@@ -145,11 +147,11 @@ func (r *route) enough() int {
 }
 
 // silentAt returns when the route will be silent if no report comes.
-func (r *route) silentAt() mono.Time {
+func (r *route) silentAt(least time.Duration) mono.Time {
 	if r.marks.len < r.enough() {
 		return mono.Never
 	}
-	first, last := r.marks.at(0).Add(max(r.roundTrip+silentAfter, minSilence)), r.marks.at(r.enough()-1).Add(r.roundTrip+overdue)
+	first, last := r.marks.at(0).Add(max(r.roundTrip+silentAfter, least)), r.marks.at(r.enough()-1).Add(r.roundTrip+overdue)
 	if r.jumpy() {
 		first = first.Add(jumpyExtra)
 	}

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 // table holds the routes to one peer, and steers between them. Each direction has
 // its own, so a fault one way moves only the traffic that it harms.
 type table struct {
+	leastSilence time.Duration // in place of minSilence, if it is not zero
+
 	routes [maxRoutes]route // the first is the direct link
 	// primary is the best route. It is a guess if no route is live.
 	primary *route
@@ -43,7 +46,7 @@ type table struct {
 
 // reset forgets all that was measured.
 func (t *table) reset(now mono.Time) {
-	*t = table{troubleAt: now}
+	*t = table{troubleAt: now, leastSilence: t.leastSilence}
 	for i := range t.routes {
 		t.routes[i].slot = byte(i)
 	}
@@ -232,7 +235,7 @@ func (t *table) probeAt(r *route, wanted bool) mono.Time {
 
 // silentAt returns when a route will fall silent, if no report comes.
 func (t *table) silentAt(r *route) mono.Time {
-	at := r.silentAt()
+	at := r.silentAt(cmp.Or(t.leastSilence, minSilence))
 	if r.state != live || r.marks.len == 0 {
 		return at
 	}

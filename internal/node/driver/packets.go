@@ -184,7 +184,7 @@ func (l *PacketLoop) offer(t task, by mono.Time) {
 func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 	b := &l.batch
 	b.bytes = append(b.bytes, frame...)
-	b.frames = append(b.frames, forward.Arrival{From: from, Bytes: b.bytes[len(b.bytes)-len(frame):], Waited: b.waited, LateBy: l.mesh.LateBy()})
+	b.frames = append(b.frames, forward.Arrival{From: from, Bytes: b.bytes[len(b.bytes)-len(frame):], Waited: b.waited})
 }
 
 // Message implements mesh.Handler.

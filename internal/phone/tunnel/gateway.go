@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/gateway"
 	"baton/internal/model/federation"
@@ -27,7 +28,7 @@ type Gateway struct {
 	Log         *log.Logger
 }
 
-// Run routes the phones' addresses into the interface, and carries packets until ctx ends. Then it hands in its last counts.
+// Run routes the phones' addresses into the interface, and carries packets until ctx ends. Then it hands its phones to the other nodes, and hands in its last counts.
 func (g Gateway) Run(ctx context.Context) (err error) {
 	if g.Address.IsValid() {
 		if a := session.AddressOf(g.Address); g.Topology.AnchorOf(a) != 0 || !slices.Contains(g.Topology.GatewayNodes(a), g.Credentials.Node) {
@@ -65,6 +66,9 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)
 	saved := false
+	if err == nil {
+		_, err = l.finish(ctx, door, func() bool { return door.Drain(mono.Now()) })
+	}
 	if err == nil {
 		door.Retire()
 		saved, err = l.finish(ctx, door, door.Saved)

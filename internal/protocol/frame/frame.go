@@ -3,18 +3,15 @@ package frame
 import (
 	"encoding/binary"
 	"math"
-	"time"
 
 	"baton/internal/model/session"
 )
 
-// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, the hops and two flags.
-// An age(varint) follows it if one of those says so:
+// Kind says which step of its way a frame is on. A frame's first byte has the kind, the leg, the hops and a flag:
 //
 //	uplink:      first(1) replicas(1) session's low bits(2) epoch(varint) credit(varint) [ticket(16)] packet
 //	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
-//	found:       first(1) phase(1) origin address(4)
-//	vote:        first(1)
+//	found:       first(1) phase(1) origin address(4) target(varint)
 //	the others:  first(1) origin packet
 type Kind uint8
 
@@ -27,7 +24,6 @@ const (
 	Claim                // tells an anchor, or a sibling, who serves a session and through which replicas
 	Visit                // a phone's packet, to another shard of its core that may hold the receiver
 	Found                // that shard's answer, if it does
-	Vote                 // from a gateway, asks an anchor replica to send one to the gateway node that it would pick
 )
 
 const (
@@ -35,11 +31,6 @@ const (
 	legShift  = 3
 	flagBit   = 1 << 4
 	hopsShift = 5
-	ageBit    = 1 << 7
-
-	// AgeUnit is what an age is rounded down to, so that a packet which is on time spends no byte on it.
-	AgeUnit = 8 * time.Millisecond
-	maxAge  = 1<<14 - 1
 
 	// MaxHops is how often a frame may be passed on to a node of the same role.
 	MaxHops = 3
@@ -58,9 +49,6 @@ type Frame struct {
 	Origin Origin
 	Packet Packet
 
-	// Age, in an Uplink or an Outbound, is how much earlier another copy may have passed this way:
-	// the time for which this one has been held up, or kept by its phone.
-	Age time.Duration
 	// Copied says that the anchor has sent this Downlink to the target of a handover too.
 	Copied bool
 	// Replicas are those that the sender uses, in an Uplink or a Claim.
@@ -85,11 +73,7 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 	if ticketed || f.Kind == Downlink && f.Copied {
 		first |= flagBit
 	}
-	if f.Age >= AgeUnit {
-		b = binary.AppendUvarint(append(b, first|ageBit), uint64(min(f.Age/AgeUnit, maxAge)))
-	} else {
-		b = append(b, first)
-	}
+	b = append(b, first)
 	switch f.Kind {
 	case Uplink:
 		b = be.AppendUint16(append(b, byte(f.Replicas)), uint16(f.Origin.ID))
@@ -99,12 +83,9 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 		}
 		return b
 	case Claim:
-		b = append(f.Origin.Append(append(b, byte(f.Replicas))), f.Ticket[:]...)
-		return binary.AppendUvarint(be.AppendUint32(b, uint32(f.Address)), uint64(f.Target))
-	case Vote:
-		return b
+		return f.appendPlaces(append(f.Origin.Append(append(b, byte(f.Replicas))), f.Ticket[:]...))
 	case Found:
-		return binary.AppendUvarint(be.AppendUint32(f.Origin.Append(append(b, byte(f.Phase))), uint32(f.Address)), uint64(f.Target))
+		return f.appendPlaces(f.Origin.Append(append(b, byte(f.Phase))))
 	default:
 		return f.Origin.Append(b)
 	}
@@ -117,14 +98,6 @@ func (f *Frame) Parse(b []byte) bool {
 	}
 	first, b := b[0], b[1:]
 	*f = Frame{Kind: Kind(first & kindMask), Leg: session.Leg(first >> legShift & 1), Hops: first >> hopsShift & MaxHops}
-	if first&ageBit != 0 {
-		var age uint64
-		age, b = varint(b, maxAge)
-		f.Age = time.Duration(age) * AgeUnit
-	}
-	if f.Kind == Vote {
-		return b != nil
-	}
 	if len(b) < 3 {
 		return false
 	}
@@ -137,14 +110,10 @@ func (f *Frame) Parse(b []byte) bool {
 		}
 	case Claim:
 		f.Replicas = session.Replicas(b[0])
-		target, rest := varint(f.parseAddress(f.parseTicket(f.Origin.Parse(b[1:]))), math.MaxUint32)
-		f.Target = session.ShardID(target)
-		return rest != nil
+		return f.parsePlaces(f.parseTicket(f.Origin.Parse(b[1:])))
 	case Found:
 		f.Phase = session.Phase(b[0])
-		target, rest := varint(f.parseAddress(f.Origin.Parse(b[1:])), math.MaxUint32)
-		f.Target = session.ShardID(target)
-		return rest != nil
+		return f.parsePlaces(f.Origin.Parse(b[1:]))
 	default:
 		f.Copied = f.Kind == Downlink && first&flagBit != 0
 		b = f.Origin.Parse(b)
@@ -160,10 +129,15 @@ func (f *Frame) parseTicket(b []byte) []byte {
 	return b[ticketBytes:]
 }
 
-func (f *Frame) parseAddress(b []byte) []byte {
+func (f *Frame) appendPlaces(b []byte) []byte {
+	return binary.AppendUvarint(be.AppendUint32(b, uint32(f.Address)), uint64(f.Target))
+}
+
+func (f *Frame) parsePlaces(b []byte) bool {
 	if len(b) < 4 {
-		return nil
+		return false
 	}
-	f.Address = session.Address(be.Uint32(b))
-	return b[4:]
+	target, rest := varint(b[4:], math.MaxUint32)
+	f.Address, f.Target = session.Address(be.Uint32(b)), session.ShardID(target)
+	return rest != nil
 }

@@ -6,10 +6,11 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
-	"time"
 
 	"baton/internal/model/session"
 )
+
+var aGateway = GatewayIncarnation(session.CoreID(7).Shard(0).Node(2), 1<<27)
 
 // rtp is a voice frame of 88 bytes, with a right header checksum.
 func rtp(change func(ip []byte)) session.Packet {
@@ -21,7 +22,7 @@ func rtp(change func(ip []byte)) session.Packet {
 
 func roundTrip(t *testing.T, ip session.Packet, class Class) (packedBytes int) {
 	t.Helper()
-	packed := Pack(nil, class, 300, ip)
+	packed := Pack(nil, aGateway, class, 300, ip)
 	var parsed Packet
 	if !parsed.Parse(packed.Bytes) || !reflect.DeepEqual(parsed, packed) {
 		t.Fatalf("%x was packed as %+v, and parsed as %+v", ip, packed, parsed)
@@ -46,10 +47,10 @@ func TestVoiceIsShorterWhenPacked(t *testing.T) {
 		change func([]byte)
 		bytes  int
 	}{
-		"plain":                  {func([]byte) {}, 77},
-		"that may be fragmented": {func(ip []byte) { ip[6] = 0 }, 77},
-		"with an identification": {func(ip []byte) { ip[5] = 9 }, 81},
-		"a first fragment":       {func(ip []byte) { ip[6] = 0x20 }, 91},
+		"plain":                  {func([]byte) {}, 82},
+		"that may be fragmented": {func(ip []byte) { ip[6] = 0 }, 82},
+		"with an identification": {func(ip []byte) { ip[5] = 9 }, 86},
+		"a first fragment":       {func(ip []byte) { ip[6] = 0x20 }, 96},
 	} {
 		got := roundTrip(t, rtp(c.change), Voice)
 		if got != c.bytes {
@@ -82,26 +83,26 @@ func TestEveryPacketComesBackToTheBit(t *testing.T) {
 func TestOnlyMarkedUDPMayBeStampedAsVoice(t *testing.T) {
 	for name, change := range map[string]func([]byte){"TCP": func(ip []byte) { ip[9] = 6 }, "unmarked": func(ip []byte) { ip[1] = 0 }} {
 		var p Packet
-		if p.Parse(Pack(nil, Voice, 1, rtp(change)).Bytes) {
+		if p.Parse(Pack(nil, aGateway, Voice, 1, rtp(change)).Bytes) {
 			t.Errorf("%s passes as voice", name)
 		}
 	}
 }
 
 func examples() []Frame {
-	packet := Pack(nil, Voice, math.MaxUint64, rtp(func([]byte) {}))
+	packet := Pack(nil, GatewayIncarnation(session.CoreID(9999).Shard(0).Node(6), math.MaxUint32), Voice, math.MaxUint64, rtp(func([]byte) {}))
 	phone := Origin{ID: math.MaxUint64, Epoch: math.MaxUint32, Credit: math.MaxUint32}
 	short := Origin{ID: 0xffff, Epoch: 3, Credit: 4}
 	return []Frame{
 		{Kind: Uplink, Leg: 1, Origin: short, Replicas: session.NewReplicas(2, 0), Packet: packet},
 		{Kind: Uplink, Origin: short, Ticket: session.Ticket{1}, Packet: packet},
-		{Kind: Outbound, Age: 2 * time.Second, Origin: phone, Packet: packet},
+		{Kind: Outbound, Origin: phone, Packet: packet},
 		{Kind: Inbound, Origin: Origin{ID: MaxGatewayOrigin - 1}, Packet: packet},
 		{Kind: Downlink, Hops: MaxHops, Copied: true, Origin: phone, Packet: packet},
 		{Kind: Claim, Origin: phone, Ticket: session.Ticket{2}, Address: 5, Target: math.MaxUint32, Replicas: session.NewReplicas(0, 1)},
 		{Kind: Visit, Origin: phone, Packet: packet},
-		{Kind: Found, Origin: phone, Address: 6, Phase: session.Released},
-		{Kind: Vote},
+		{Kind: Found, Origin: phone, Address: 6, Target: 7, Phase: session.Released},
+		{Kind: Inbound, Origin: phone, Packet: PackNote(nil, 1, 2, PhoneIncarnation(3, 4), &Use{Ask{5, true, Copy{Voice, 6, 1}}, 7})},
 		{Kind: Outbound, Origin: Origin{ID: phone.ID, Credit: math.MaxUint32, Prepaid: true}, Packet: packet},
 	}
 }
@@ -128,6 +129,10 @@ func FuzzFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got Frame
 		if !got.Parse(data) || got.Packet.Bytes == nil {
+			return
+		}
+		if got.Packet.Note() {
+			got.Packet.Body()
 			return
 		}
 		p := &got.Packet

@@ -1,10 +1,11 @@
 // Package frame is how users' packets are written between phones, cores and
 // gateways. It holds no state.
 //
-// A packet's origin packs it once, with its class and number. Every hop passes
+// A packet's origin packs it once, with its receiver, class and number. Every hop passes
 // those bytes on unchanged, and the last receiver unpacks them:
 //
-//	packet: form(1) source(4) destination(4) number(varint) rest
+//	packet: form(1) source(4) destination(4) receiver number(varint) rest
+//	note:   form(1) source(4) destination(4) receiver body
 //
 // The rest leaves out what a receiver can rebuild, which pays for most of a call's second copy:
 //
@@ -15,6 +16,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"math"
 
 	"baton/internal/model/session"
 )
@@ -39,6 +41,7 @@ const (
 	plainBit     = 1 << 2 // only with udpBit
 	mayFragment  = 1 << 3 // only with udpBit
 	formBits     = 1<<4 - 1
+	noteForm     = 1 << 4
 	addressesEnd = 1 + 4 + 4
 )
 
@@ -58,8 +61,9 @@ var usualVoice = [variableBytes]byte{46 << 2, 0, 0, 64}
 
 var be = binary.BigEndian
 
-// Packet is a packed IPv4 packet, with what a hop needs to know of it.
+// Packet is a packed IPv4 packet, or a note, with what a hop needs to know of it.
 type Packet struct {
+	Receiver            Incarnation
 	Class               Class
 	Number              Number
 	Source, Destination session.Address
@@ -72,10 +76,10 @@ type Packet struct {
 }
 
 // Pack stamps a valid IP packet and writes it into room. Class may be Voice only if ip.Voice().
-func Pack(room []byte, class Class, number Number, ip session.Packet) Packet {
+func Pack(room []byte, to Incarnation, class Class, number Number, ip session.Packet) Packet {
 	b := append(room[:0], byte(class))
 	b = append(b, ip[beforeSource:ipHeader]...)
-	b = binary.AppendUvarint(b, uint64(number))
+	b = binary.AppendUvarint(to.append(b), uint64(number))
 	restAt := len(b)
 	if rebuildable(ip) {
 		b[0] |= udpBit
@@ -94,7 +98,7 @@ func Pack(room []byte, class Class, number Number, ip session.Packet) Packet {
 		b = append(b, ip[:beforeSource]...)
 		b = append(b, ip[ipHeader:]...)
 	}
-	return Packet{Class: class, Number: number, Source: ip.Source(), Destination: ip.Destination(), Size: len(ip), Bytes: b, restAt: restAt}
+	return Packet{Receiver: to, Class: class, Number: number, Source: ip.Source(), Destination: ip.Destination(), Size: len(ip), Bytes: b, restAt: restAt}
 }
 
 // rebuildable reports whether ip is one whole UDP datagram whose lengths and header checksum follow from the rest.
@@ -112,20 +116,21 @@ func headerChecksum(ip []byte) uint16 {
 	return ^uint16(sum)
 }
 
-// Parse reads a packed packet, which it goes on referring to. It reports whether Unpack would yield a valid one of that class.
+// Parse reads a packed packet, which it goes on referring to. It reports whether Unpack would yield a valid one of that class, or it is a note.
 func (p *Packet) Parse(b []byte) bool {
-	if len(b) <= addressesEnd || b[0]&^formBits != 0 {
+	if len(b) <= addressesEnd {
 		return false
 	}
-	number, length := binary.Uvarint(b[addressesEnd:])
-	if length <= 0 || number == 0 {
+	to, rest := parseIncarnation(b[addressesEnd:])
+	*p = Packet{Receiver: to, Bytes: b, restAt: len(b) - len(rest), Source: session.Address(be.Uint32(b[1:])), Destination: session.Address(be.Uint32(b[5:]))}
+	if b[0] == noteForm {
+		return len(rest) > 0 && len(rest) <= MaxNote
+	}
+	number, rest := varint(rest, math.MaxUint64)
+	if number == 0 || b[0]&^formBits != 0 {
 		return false
 	}
-	*p = Packet{
-		Class: Class(b[0] & voiceBit), Number: Number(number), Bytes: b, restAt: addressesEnd + length,
-		Source: session.Address(be.Uint32(b[1:])), Destination: session.Address(be.Uint32(b[5:])),
-	}
-	rest := b[p.restAt:]
+	p.Class, p.Number, p.restAt = Class(b[0]&voiceBit), Number(number), len(b)-len(rest)
 	var marked bool
 	switch b[0] & (udpBit | plainBit) {
 	case udpBit | plainBit:

@@ -23,7 +23,7 @@ var (
 )
 
 func packet(size int) *frame.Packet {
-	return new(frame.Pack(nil, frame.Data, 1<<40, append([]byte{0x45}, make([]byte, size-1)...)))
+	return new(frame.Pack(nil, frame.GatewayIncarnation(1<<29, 1<<31), frame.Data, 1<<40, append([]byte{0x45}, make([]byte, size-1)...)))
 }
 
 // longest is the origin that takes the most room.

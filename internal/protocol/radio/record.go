@@ -3,7 +3,7 @@
 //
 // A datagram bundles the records of many phones:
 //
-//	datagram: format(1) node(4) stream(8) clock(4) record... zeros
+//	datagram: format(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
 //	sealed:   length(2) kind(1) replicas(1) session(8) epoch(4) version(4) counter(4) body tag(16)
 //	body:     a signal; or uplink, a packet; or downlink, its origin and a packet (package frame)
@@ -13,8 +13,6 @@
 // Downlink, each process draws its stream at random, so no replica or restart
 // repeats a nonce. The tag also covers the node, which binds an uplink record
 // to one replica's replay window. Restarted and Live rebuild that after a restart.
-//
-// Uplink, the clock is the phone's in microseconds. It shows a core that a datagram has been held up.
 package radio
 
 import (
@@ -29,9 +27,8 @@ import (
 )
 
 const (
-	format         = udp.ProtocolRadio | 4
-	datagramHeader = clockAt + 4
-	clockAt        = 1 + 4 + 8
+	format         = udp.ProtocolRadio | 5
+	datagramHeader = 1 + 4 + 8
 	clearHeader    = 2 + 1
 	sealedHeader   = clearHeader + 1 + 8 + 4 + 4 + 4
 	tagBytes       = 16
@@ -79,22 +76,20 @@ func NewCipher(k session.Key) Cipher {
 // scratch holds a record's nonce and associated data, so that neither is allocated.
 type scratch struct {
 	nonce [12]byte
-	data  [4 + 4 + sealedHeader]byte
+	data  [4 + sealedHeader]byte
 }
 
 func (s *scratch) fill(datagram, record []byte) {
 	*(*[8]byte)(s.nonce[:]) = [8]byte(datagram[5:])
 	*(*[4]byte)(s.nonce[8:]) = [4]byte(record[sealedHeader-4:])
 	*(*[4]byte)(s.data[:]) = [4]byte(datagram[1:])
-	*(*[4]byte)(s.data[4:]) = [4]byte(datagram[clockAt:])
-	*(*[sealedHeader]byte)(s.data[8:]) = [sealedHeader]byte(record)
+	*(*[sealedHeader]byte)(s.data[4:]) = [sealedHeader]byte(record)
 }
 
 // Reader walks the records of a datagram. Keep one and Reset it.
 type Reader struct {
 	Node   session.NodeID // the core's end: sender or addressee
 	Stream uint64
-	Clock  uint32
 	Header // of the current record
 
 	datagram, record, rest []byte
@@ -109,7 +104,6 @@ func (r *Reader) Reset(datagram []byte) bool {
 	}
 	r.Node = session.NodeID(binary.BigEndian.Uint32(datagram[1:]))
 	r.Stream = binary.BigEndian.Uint64(datagram[5:])
-	r.Clock = binary.BigEndian.Uint32(datagram[clockAt:])
 	r.datagram, r.rest = datagram, datagram[datagramHeader:]
 	return true
 }

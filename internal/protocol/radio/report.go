@@ -45,15 +45,17 @@ func (m *Counted) Code(c *wire.Codec) { wire.Int(c, &m.Report) }
 
 // Taken is the latest packets that a phone has of one flow, so that a replica need not send them.
 type Taken struct {
-	Origin uint64
-	Class  frame.Class
-	High   frame.Number
-	Bits   uint64 // the lowest is for High, and the others for the numbers before it
+	Origin   uint64
+	Receiver frame.Incarnation
+	Class    frame.Class
+	High     frame.Number
+	Bits     uint64 // the lowest is for High, and the others for the numbers before it
 }
 
 func codeTaken(c *wire.Codec, list *[]Taken) {
 	wire.List(c, list, func(t *Taken, c *wire.Codec) {
 		wire.Int(c, &t.Origin)
+		t.Receiver.Code(c)
 		wire.Int(c, &t.Class)
 		wire.Int(c, &t.High)
 		missing := ^t.Bits // mostly zero, which is short

@@ -18,7 +18,6 @@ type Path struct {
 // Writer bundles records by destination until Flush.
 type Writer struct {
 	Records, Datagrams uint64 // sent so far
-	Clock              uint32 // a phone's, for the datagrams that it begins next
 
 	out     udp.Sender
 	stream  uint64
@@ -112,7 +111,6 @@ func (w *Writer) bundle(p Path) *bundle {
 		b.to, b.buf[0] = p.To, format
 		binary.BigEndian.PutUint32(b.buf[1:], uint32(p.Node))
 		binary.BigEndian.PutUint64(b.buf[5:], w.stream)
-		binary.BigEndian.PutUint32(b.buf[clockAt:], w.Clock)
 	}
 	w.last = i
 	return &w.bundles[i]

@@ -46,10 +46,10 @@ func (g *gatewayNode) kill() {
 func (g *gatewayNode) stop(stopped func()) {
 	g.w.log("%v is told to stop", g.id)
 	g.stopping = true
-	g.gateway.Retire()
-	g.alarm.wake()
+	g.gateway.Drain(g.clock.read())
 	g.w.every(100*ms, func() bool {
-		if !g.gateway.Saved() {
+		g.alarm.wake()
+		if !g.gateway.Drain(g.clock.read()) || !g.gateway.Saved() {
 			return true
 		}
 		g.w.log("%v stops", g.id)

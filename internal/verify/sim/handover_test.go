@@ -41,6 +41,10 @@ func (s scene) faultFreeHandover(kind string, from, to session.CoreID) {
 		b = s.attached(from)
 	case "on-board-joining":
 		b = s.attached(to)
+		s.send(a, b, f) // the first packet to a phone under another core waits to be told who that is
+		s.run(200 * ms)
+		s.requireEachPacketOnce()
+		s.packets = nil
 	}
 	if s.chance(0.5) {
 		s.stageGrant(a, to)

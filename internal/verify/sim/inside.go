@@ -182,6 +182,9 @@ func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body 
 	if !packed.Parse(origin.Parse(body)) {
 		w.fail("agreement", "%v sends a phone a malformed packet", l.id)
 	}
+	if packed.Note() {
+		return
+	}
 	profile := s.profiles[version]
 	if profile.Barred || !profile.Service.Data && (packed.Class != frame.Voice || !profile.Service.Voice) {
 		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, profile)

@@ -1,0 +1,74 @@
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/stats"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// Notes are neither billed nor shed, so a phone's are rationed. It may send one for each packet that this
+// replica has carried for it, up to noteBurst ahead. Besides those it has one every noteEvery.
+const (
+	noteEvery = time.Second / 20
+	noteBurst = 64
+)
+
+// noteRation is what is left of a phone's notes.
+type noteRation struct {
+	rate   flow.Rate
+	earned uint8
+}
+
+func (r *noteRation) earn() { r.earned = min(r.earned+1, noteBurst) }
+
+// mayNote takes a note from a phone's ration. A phone with no traffic asks only who its gateway is, and is rationed as for signals.
+func (p *Path) mayNote(b *bearer) bool {
+	if b.traffic == nil {
+		return b.signals.Allows(p.now(), signalEvery, signalBurst)
+	}
+	r := &b.traffic.notes
+	if r.earned > 0 {
+		r.earned--
+		return true
+	}
+	return r.rate.Allows(p.now(), noteEvery, noteBurst*noteEvery)
+}
+
+// noteUp takes a note from a phone, which goes the way of its packets.
+func (p *Path) noteUp(b *bearer, f *frame.Frame) {
+	switch {
+	case !p.mayNote(b):
+		p.counts.Add(stats.Policy)
+		return
+	case !f.Packet.Bare():
+		p.counts.Add(stats.Malformed)
+		return
+	case p.answerForGateway(b, &f.Packet):
+		return
+	}
+	b.active()
+	if f.Replicas.Of(0) != p.links.Self.Replica() {
+		f.Leg = 1
+	}
+	if p.links.Topology.AnchorOf(f.Packet.Destination) == 0 || !p.switchOnBoard(b, f) {
+		p.toAnchor(b, f)
+	}
+}
+
+// noteDown sends a phone a note.
+func (p *Path) noteDown(b *bearer, origin *frame.Origin, note *frame.Packet) {
+	if !origin.Phone() {
+		p.overhear(note)
+	}
+	p.sendNote(b, origin, note)
+}
+
+func (p *Path) sendNote(b *bearer, origin *frame.Origin, note *frame.Packet) {
+	h, ok := p.header(b, radio.KindPacket)
+	if ok {
+		p.writer.Packet(radio.Path{To: b.Radio, Node: p.links.Self}, p.ciphers.of(b), h, origin, note)
+	}
+}

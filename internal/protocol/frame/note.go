@@ -1,0 +1,105 @@
+package frame
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A note is a short message between the two ends of a flow. It is written as a Packet and travels as one, by
+// either leg, but it has no number and is not billed. It may be lost, copied or overtaken.
+
+// MaxNote is the longest body of a note.
+const MaxNote = 128
+
+var notes = wire.NewUnion(&Ask{}, &Use{})
+
+// PackNote writes a note into room. An anchor sends one for the data network to the gateway node that to names.
+func PackNote(room []byte, source, destination session.Address, to Incarnation, body wire.Coder) Packet {
+	b := be.AppendUint32(be.AppendUint32(append(room[:0], noteForm), uint32(source)), uint32(destination))
+	b = to.append(b)
+	return Packet{Source: source, Destination: destination, Receiver: to, restAt: len(b), Bytes: notes.Append(b, body)}
+}
+
+// Note reports whether p is a note. A note's class is Data, its number and size are zero, and it cannot be unpacked.
+func (p *Packet) Note() bool { return p.Number == 0 && p.Bytes != nil }
+
+// Body returns what a note says, or nil if that is malformed.
+func (p *Packet) Body() wire.Coder { return notes.Decode(p.Bytes[p.restAt:]) }
+
+// Bare reports whether a note is a well-formed body and nothing more.
+func (p *Packet) Bare() bool {
+	body := p.Body()
+	return body != nil && len(notes.Append(make([]byte, 0, MaxNote), body)) == len(p.Bytes)-p.restAt
+}
+
+// Ask asks who is to receive the packets from the note's source to its destination.
+// An origin sends it when it knows nobody. An anchor or a gateway node may send it in a phone's name.
+type Ask struct {
+	// Instead is the incarnation that the origin has been using, or zero.
+	Instead Incarnation
+	// Optional says that Instead still works, and the change would only even out the load.
+	Optional bool
+	// Refused, unless its number is zero, is a copy for Instead that has been dropped unread.
+	Refused Copy
+}
+
+// Copy names the copy of a packet that took one leg.
+type Copy struct {
+	Class  Class
+	Number Number
+	Leg    session.Leg
+}
+
+// Refusal returns the Ask that stands in for a frame whose packet cannot be given to its receiver.
+func (f *Frame) Refusal() *Ask {
+	return &Ask{Instead: f.Packet.Receiver, Refused: Copy{f.Packet.Class, f.Packet.Number, f.Leg}}
+}
+
+// Code implements wire.Coder.
+func (m *Ask) Code(c *wire.Codec) {
+	m.Instead.Code(c)
+	c.Bool(&m.Optional)
+	wire.Int(c, &m.Refused.Class)
+	wire.Int(c, &m.Refused.Number)
+	wire.Int(c, &m.Refused.Leg)
+	if m.Refused.Class >= Classes || m.Refused.Leg >= session.Legs {
+		c.Fail()
+	}
+}
+
+// Use answers an Ask, which it repeats. It comes from the address that was asked about.
+type Use struct {
+	Ask
+	To Incarnation
+}
+
+// Code implements wire.Coder.
+func (m *Use) Code(c *wire.Codec) {
+	m.Ask.Code(c)
+	m.To.Code(c)
+}
+
+// The places of Ask and Use in the union.
+const (
+	askTag = iota
+	useTag
+)
+
+// Ask returns the question in a note, or nil if p is anything else. It allocates nothing then.
+func (p *Packet) Ask() *Ask {
+	ask, _ := p.bodyIf(askTag).(*Ask)
+	return ask
+}
+
+// Use does the same for an answer.
+func (p *Packet) Use() *Use {
+	use, _ := p.bodyIf(useTag).(*Use)
+	return use
+}
+
+func (p *Packet) bodyIf(tag byte) wire.Coder {
+	if !p.Note() || p.Bytes[p.restAt] != tag {
+		return nil
+	}
+	return p.Body()
+}
