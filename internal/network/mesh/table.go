@@ -278,6 +278,10 @@ func (t *table) judge(now mono.Time, all bool) {
 		r.fallSilent(now)
 		if trouble {
 			t.troubleAt = r.lostAt
+			// That datagram may have been lost at the far end. A lone probe that left just after it proves nothing.
+			if t.alternate != nil && now.Sub(t.alternate.framesAt) > busyFor {
+				t.troubleAt = r.lostAt.Add(r.roundTrip / 2)
+			}
 		}
 		if trouble && !all {
 			t.pingLive(now)
