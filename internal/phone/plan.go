@@ -96,6 +96,8 @@ func (b *Beam) stepTransfer(p *phone) {
 // nextTarget returns the core that the phone is to ask for next.
 func (p *phone) nextTarget() session.CoreID { return p.target(int(p.asks / heardTries)) }
 
+func (p *phone) turnToNextTarget() { p.asks += heardTries - p.asks%heardTries }
+
 // lastChance returns when the phone stops waiting for a proof, or mono.Never.
 func (p *phone) lastChance() mono.Time {
 	until := p.beacons[p.beacon(p.node.Core())].Until

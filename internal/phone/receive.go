@@ -205,8 +205,8 @@ func (b *Beam) doAsAsked(p *phone, by session.NodeID, m *radio.Status) {
 		b.signal(p, by, &radio.Here{Paged: want == radio.WantPage})
 	case want == radio.WantHeard:
 		b.followPartner(p, m.Target)
-	case want == radio.WantScout || want == radio.WantTrial:
-		b.scout(p, want == radio.WantTrial)
+	case want == radio.WantScout:
+		b.scout(p)
 	case want == radio.WantGone && !p.unwelcome:
 		p.unwelcome = true
 		b.plan(p)

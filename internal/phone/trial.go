@@ -15,12 +15,10 @@ const (
 	// pingPatience is the wait for the first ping's answer, and awayPatience the same for a phone that must retune. Both double with each ping.
 	pingPatience = 30 * time.Millisecond
 	awayPatience = 120 * time.Millisecond
-	// pingTries is how often one target is tried before another is.
+	// pingTries is how often one target is tried before another is, if that takes no retuning.
 	pingTries = 3
 	// provedFor is how long an answer counts, from when the phone is back.
 	provedFor = 200 * time.Millisecond
-	// longestAbsence is what a call survives. One whose trial would take longer makes none.
-	longestAbsence = 230 * time.Millisecond
 )
 
 // trial is a phone's knowledge of a target's radio.
@@ -43,25 +41,23 @@ func (b *Beam) proved(p *phone, target session.CoreID) bool {
 	return p.tried == target && p.provedAt != 0 && b.now.Sub(p.provedAt) < provedFor+b.cfg.Retune
 }
 
-// scout follows the core's request for a trial. A call makes one only if the core insists.
-func (b *Beam) scout(p *phone, insisted bool) {
+// scout follows the core's request for a trial. A call makes none.
+func (b *Beam) scout(p *phone) {
 	if p.askAt == 0 || p.ticket != nil || p.leaveBy != 0 {
 		return
 	}
 	if p.asks > 0 {
 		p.heldAt = b.now
 	}
-	callForbids := p.voiceFlows(b.now) && (!insisted || 2*b.cfg.Retune+pingPatience > longestAbsence)
-	if !callForbids && b.now >= p.restUntil && b.now < p.lastChance().Add(-2*b.cfg.Retune) {
+	if !p.voiceFlows(b.now) && b.now >= p.restUntil && b.now < p.lastChance().Add(-2*b.cfg.Retune) {
 		b.tryRadio(p)
-		b.wake(p, p.askAt)
 	}
 }
 
 // tryRadio starts a trial, and sets when the phone goes on if that is not answered.
 func (b *Beam) tryRadio(p *phone) {
-	if p.pings > 0 && p.pings%pingTries == 0 {
-		p.asks += heardTries
+	if b.cfg.Retune == 0 && p.pings > 0 && p.pings%pingTries == 0 {
+		p.turnToNextTarget()
 	}
 	target := p.nextTarget()
 	if p.tried != target || p.pings == 0 {
@@ -71,14 +67,14 @@ func (b *Beam) tryRadio(p *phone) {
 	p.pings = min(p.pings, 254) + 1
 	if b.cfg.Retune == 0 {
 		b.ping(p, p.pings > 1 || p.inCall(b.now))
-		p.askAt = b.now.Add(b.patience(p, b.now))
+		p.askAt = b.now.Add(b.patience(p))
 		return
 	}
-	absence := 2*b.cfg.Retune + b.patience(p, b.now)
-	b.signalLegs(p, p.voiceFlows(b.now), &radio.Away{Target: target, For: absence + awayPatience})
+	absence := 2*b.cfg.Retune + b.patience(p)
+	b.signalLegs(p, p.pings > 1, &radio.Away{Target: target, For: absence + awayPatience})
 	p.leaveBy = b.now.Add(awayPatience)
 	p.restUntil = p.leaveBy.Add(2 * absence)
-	p.askAt = min(p.restUntil, p.lastChance())
+	p.askAt = b.now // which waits for its return
 	b.wake(p, p.leaveBy)
 }
 
@@ -89,13 +85,10 @@ func (b *Beam) goAway(p *phone) {
 	b.wake(p, p.deafUntil)
 }
 
-// patience is how long the phone waits for the answer, in a trial that begins at that time.
-func (b *Beam) patience(p *phone, at mono.Time) time.Duration {
-	switch {
-	case b.cfg.Retune == 0:
+// patience is how long the phone waits for the answer to its latest ping.
+func (b *Beam) patience(p *phone) time.Duration {
+	if b.cfg.Retune == 0 {
 		return pingPatience << min(p.pings-1, 3)
-	case p.voiceFlows(at):
-		return max(min(awayPatience, longestAbsence-2*b.cfg.Retune), pingPatience)
 	}
 	return max(min(awayPatience<<min(p.pings-1, 1), recentFor-2*b.cfg.Retune-pingPatience), awayPatience) // its packets are kept no longer
 }
@@ -135,11 +128,14 @@ func (b *Beam) stepTrial(p *phone) {
 	case p.away == 0:
 	case p.returned:
 		p.away, p.probeAt, p.probingSince = 0, 0, 0
+		if p.pings > 0 {
+			p.turnToNextTarget()
+		}
 		b.signalLegs(p, p.inCall(b.now), b.activation(p))
 		b.repeat(p, p.awayAt)
 	case p.backAt == 0:
 		b.ping(p, true)
-		p.backAt = b.now.Add(b.patience(p, p.awayAt))
+		p.backAt = b.now.Add(b.patience(p))
 		b.wake(p, p.backAt)
 	case b.now < p.backAt:
 		b.wake(p, p.backAt)

@@ -20,12 +20,12 @@ const (
 	// Each READY with untried phones asks this many sessions to scout, from a search of at most scoutSearch.
 	scoutsAsked = 8
 	scoutSearch = 256
-	// volunteerWait is how long a scout may take to say that it is leaving, and scoutWait how long to prove the radio.
+	// volunteerWait is how long a scout may take to say that it is leaving, and scoutWait how long its silence counts against the radio.
 	volunteerWait = 150 * time.Millisecond
-	scoutWait     = 2 * time.Second
-	// pioneerWait is how long the call that goes first may take to arrive. If it has not, the radio is suspect for suspectFor.
-	pioneerWait = time.Second
-	suspectFor  = 4 * time.Second
+	scoutWait     = 5 * time.Second
+	// pioneerWait is how long the call that goes first may take to arrive. It doubles with each that does not, up to maxDoublings times.
+	pioneerWait  = 750 * time.Millisecond
+	maxDoublings = 3
 )
 
 // scouting is what a source knows of one target shard's radio.
@@ -35,6 +35,7 @@ type scouting struct {
 	heldAt    mono.Time // when a phone was last held back
 	scoutedAt mono.Time // when a scout last left
 	pioneerAt mono.Time // when a phone was last let go with no proof
+	doublings uint8
 }
 
 // scouts is a leader's part in scouting.
@@ -66,25 +67,24 @@ func (s *scouting) note(now mono.Time, trial radio.Trial) {
 	}
 }
 
-// admit decides on an untried phone. It returns WantNothing if the phone may go, or else what it is to be asked.
-func (s *scouting) admit(now mono.Time) radio.Want {
+// admits reports whether an untried phone may go.
+func (s *scouting) admits(now mono.Time) bool {
 	if within(proofLife, now, s.provedAt) {
-		return radio.WantNothing
+		return true
 	}
 	if s.wantedAt <= s.provedAt || !within(scoutWait, now, s.heldAt) {
-		s.wantedAt = now
+		s.wantedAt, s.doublings = now, 0
 	}
 	s.heldAt = now
-	unanswered := func(span time.Duration, at mono.Time) bool { return at > s.provedAt && within(span, now, at) }
-	switch {
-	case unanswered(volunteerWait, s.wantedAt), unanswered(scoutWait, s.scoutedAt), unanswered(pioneerWait, s.pioneerAt):
-		return radio.WantScout
-	case unanswered(suspectFor, s.pioneerAt):
-		s.scoutedAt = now
-		return radio.WantTrial
+	awaited := func(span time.Duration, at mono.Time) bool { return at > s.provedAt && within(span, now, at) }
+	if awaited(volunteerWait, s.wantedAt) || awaited(scoutWait, s.scoutedAt) || awaited(pioneerWait<<s.doublings, s.pioneerAt) {
+		return false
+	}
+	if s.pioneerAt > s.wantedAt {
+		s.doublings = min(s.doublings+1, maxDoublings)
 	}
 	s.pioneerAt = now
-	return radio.WantNothing
+	return true
 }
 
 // sinceArrival is a target's proof of its own radio, or zero if it has none.
@@ -118,14 +118,10 @@ func (l *Leader) keepProofFresh(now mono.Time, t *federation.Topology, r *readin
 
 // heldForProof reports whether a session must wait for a proof of its target's radio, and if so tells the phone.
 func (l *Leader) heldForProof(now mono.Time, e *entry) bool {
-	if !e.notes.untried {
-		return false
-	}
-	want := l.scouts.of(e.Grant.Target).admit(now)
-	if want == radio.WantNothing {
+	if !e.notes.untried || l.scouts.of(e.Grant.Target).admits(now) {
 		return false
 	}
 	e.notes.refusal = session.CauseTargetNotReady
-	l.post.ToNode(l.state.self.Shard().Node(int(e.notes.carrier)), &Tell{ID: e.ID, Want: want})
+	l.post.ToNode(l.state.self.Shard().Node(int(e.notes.carrier)), &Tell{ID: e.ID, Want: radio.WantScout})
 	return true
 }

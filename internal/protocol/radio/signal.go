@@ -129,7 +129,6 @@ const (
 	WantReport            // a Report now
 	WantOtherReplica      // data through another replica: this one has no way to the anchor
 	WantScout             // a trial of its target's radio, unless it is in a call
-	WantTrial             // the same, even in a call
 )
 
 // Status says that the core serves the phone.
