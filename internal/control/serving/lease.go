@@ -26,6 +26,8 @@ type Leases struct {
 	fed      func(home session.ShardID) stream.Position
 	extended func(home session.ShardID, until mono.Time)
 
+	siblings []session.NodeID
+
 	byHome map[session.ShardID]*lease
 	list   []*lease
 	askAt  mono.Time
@@ -33,10 +35,11 @@ type Leases struct {
 
 type lease struct {
 	home         session.ShardID
-	held         bool
+	held         bool // the home has renewed it in this life
 	firstAskedAt mono.Time
-	askedAt      mono.Time // of the last renewal that counts
-	end          mono.Time // of that renewal
+	askedAt      mono.Time       // of the last renewal that counts
+	end          mono.Time       // of that renewal, or of a sibling's
+	feedEnd      stream.Position // that it waited for
 	echo         peer.Echo
 	echoAt       mono.Time // when the request that brought echo was sent
 	eager        bool      // has asked ahead of the timer since it last ran
@@ -75,6 +78,9 @@ func (ls *Leases) Tick(now mono.Time) {
 	for _, l := range ls.list {
 		l.eager = false
 		ls.ask(now, l)
+		if !l.inForce(now) {
+			ls.askSiblings(now, l)
+		}
 	}
 }
 
@@ -102,6 +108,7 @@ func (ls *Leases) Fed(home session.ShardID) {
 	for l != nil && len(l.pending) > 0 && l.pending[0].FeedEnd <= ls.fed(home) {
 		renewal := l.pending[0]
 		l.held, l.askedAt, l.end, l.pending = true, renewal.AskedAt, renewal.AskedAt.Add(renewal.Length), l.pending[1:]
+		l.feedEnd = renewal.FeedEnd
 		ls.extended(home, l.end)
 	}
 }
@@ -120,15 +127,15 @@ func (ls *Leases) Awaited(now mono.Time, home session.ShardID) bool {
 
 // AllHeld reports whether every lease that is wanted is in force.
 func (ls *Leases) AllHeld(now mono.Time) bool {
-	return !slices.ContainsFunc(ls.list, func(l *lease) bool { return !l.held || now >= l.end })
+	return !slices.ContainsFunc(ls.list, func(l *lease) bool { return !l.inForce(now) })
 }
 
 // Describe adds the leases to a status.
 func (ls *Leases) Describe(now mono.Time, st *admin.NodeStatus) {
 	for _, l := range ls.list {
 		lease := admin.Lease{Home: l.home, Recent: ls.Recent(now, l.home)}
-		if l.held {
-			lease.Left = max(0, l.end.Sub(now))
+		if l.inForce(now) {
+			lease.Left = l.end.Sub(now)
 		}
 		st.Leases = append(st.Leases, lease)
 	}

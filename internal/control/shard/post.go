@@ -22,6 +22,7 @@ const (
 
 var messages = wire.NewUnion(
 	&passedOn{}, &stream.Batch{}, &stream.Ack{}, &call{}, &reply{},
+	&peer.ShareRequest{}, &peer.SharedLease{},
 	&peer.LeaseRequest{}, &peer.LeaseAnswer{}, &peer.ReadyRequest{}, &peer.Ready{},
 	&peer.Relay{}, &peer.Identified{}, &peer.Answer{},
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},

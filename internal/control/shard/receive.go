@@ -79,6 +79,8 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || from == s.cfg.Self
 	case *call:
 		return fromGround || fromOwn
+	case *peer.ShareRequest, *peer.SharedLease:
+		return fromOwn
 	case *reply:
 		return true // it must quote an identifier that only the shard called was told
 	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings:
@@ -111,6 +113,10 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	switch m := message.(type) {
 	case *peer.LeaseAnswer:
 		s.leases.Answer(s.now, from.Shard(), m)
+	case *peer.ShareRequest:
+		s.leases.Share(s.now, from, m)
+	case *peer.SharedLease:
+		s.leases.TakeShared(s.now, m)
 	case *peer.GoesBy:
 		s.gatewayFiles[from] = gatewayFile{s.now, m.Revision}
 	case *peer.Calls:

@@ -134,6 +134,7 @@ func (s *Shard) Advance(now mono.Time) {
 func (s *Shard) SetTopology(t *federation.Topology) {
 	s.cfg.Topology = t
 	s.replica.Prefer(t.PreferredLeaders(s.cfg.Self.Shard()))
+	s.leases.SetSiblings(t.Siblings(s.cfg.Self))
 }
 
 // Written reports that a write is durable.

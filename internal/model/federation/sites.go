@@ -135,3 +135,13 @@ func (t *Topology) PreferredLeaders(s session.ShardID) []int {
 	}
 	return replicas
 }
+
+// Siblings lists the other replicas of a node's shard, from the one after it on.
+func (t *Topology) Siblings(n session.NodeID) []session.NodeID {
+	replicas := t.Replicas(n.Shard())
+	var list []session.NodeID
+	for step := 1; step < replicas; step++ {
+		list = append(list, n.Shard().Node((n.Replica()+step)%replicas))
+	}
+	return list
+}

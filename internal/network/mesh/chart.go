@@ -53,16 +53,6 @@ func (c *chart) roams(peer session.NodeID) bool {
 	return !c.is(c.self, federation.Gateway) && !c.is(peer, federation.Gateway) && !c.together(c.self, peer)
 }
 
-// siblings lists the other replicas of a node's shard, from the one after it on.
-func (c *chart) siblings(n session.NodeID) []session.NodeID {
-	replicas := c.topology.Replicas(n.Shard())
-	var list []session.NodeID
-	for step := 1; step < replicas; step++ {
-		list = append(list, n.Shard().Node((n.Replica()+step)%replicas))
-	}
-	return list
-}
-
 // standsBy reports whether a path to a peer is fit to be its standing alternate:
 // one relay in a third core, which is a plane if either end is, and on the ground if not.
 func (c *chart) standsBy(peer session.NodeID, via path) bool {

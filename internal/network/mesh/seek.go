@@ -44,7 +44,7 @@ func (s *seeker) nextFar(c *chart, p *peer, cores []session.CoreID) path {
 	primary := p.table.primary
 	if p.up && primary.standsBy && s.tries%3 == 0 {
 		// Few cores seem to have a link, so settle for another node of the one that does.
-		others := c.siblings(primary.via[0])
+		others := c.topology.Siblings(primary.via[0])
 		if len(others) > 0 {
 			return path{others[(s.tries/3-1)%len(others)]}
 		}
@@ -97,7 +97,7 @@ func (p *peer) ownWay() path {
 // answer, it is the way to one of them. If not, this node's links may be at fault.
 func (s *seeker) nextNear(c *chart, p *peer) path {
 	ways := p.siblingsWays()
-	own, theirs := c.siblings(c.self), c.siblings(p.id)
+	own, theirs := c.topology.Siblings(c.self), c.topology.Siblings(p.id)
 	for i := range max(len(own), len(theirs)) {
 		for _, ids := range [...][]session.NodeID{own, theirs} {
 			if i < len(ids) {

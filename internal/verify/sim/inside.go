@@ -28,7 +28,9 @@ type checker struct {
 	byIMSI    map[session.IMSI]*subscriber
 	tenures   map[session.Ref]*tenure
 	firstSent map[letter]time.Duration
-	reader    radio.Reader
+	// wordAt is when the latest message was sent that any replica of the first shard has had from the second.
+	wordAt map[[2]session.ShardID]time.Duration
+	reader radio.Reader
 	// onChange, if set, is told when a shard first stages, takes up or gives up an epoch.
 	onChange func(*life)
 	// revocationLimit is a lease unless a test demands less. That holds however
@@ -37,7 +39,10 @@ type checker struct {
 }
 
 func newChecker() checker {
-	return checker{byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}, firstSent: map[letter]time.Duration{}}
+	return checker{
+		byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}, firstSent: map[letter]time.Duration{},
+		wordAt: map[[2]session.ShardID]time.Duration{},
+	}
 }
 
 // tenure is one epoch of one subscriber.
@@ -54,15 +59,14 @@ type tenure struct {
 type witness struct {
 	epochs   map[session.ID]session.Epoch // the last that it held
 	versions map[*subscriber]session.Version
-	stopped  map[*tenure]time.Duration         // by when it must stop, in the time that its packet loop has run
-	counters map[*tenure]*big.Int              // a bit for each that it has sealed
-	wordAt   map[session.ShardID]time.Duration // when the latest message that it has from each shard was sent
+	stopped  map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
+	counters map[*tenure]*big.Int      // a bit for each that it has sealed
 }
 
 func newWitness() witness {
 	return witness{
 		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
-		map[*tenure]time.Duration{}, map[*tenure]*big.Int{}, map[session.ShardID]time.Duration{},
+		map[*tenure]time.Duration{}, map[*tenure]*big.Int{},
 	}
 }
 
@@ -150,6 +154,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 // checkService judges a replica that acts as a session's owner.
 func (w *world) checkService(l *life, t *tenure, version session.Version) {
 	s, home := t.sub, t.ID.Home()
+	wordAt := w.wordAt[[2]session.ShardID{l.id.Shard(), home}]
 	switch {
 	case l.stopped[t] != 0 && l.runningTime() > l.stopped[t]:
 		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
@@ -157,8 +162,8 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)
 	case t.Epoch < s.servedEpoch && t.stoppedAt == never:
 		w.fail("single_owner", "%v serves %v under epoch %d, and another has under %d", l.id, s.sim.IMSI, t.Epoch, s.servedEpoch)
-	case home != l.id.Shard() && w.now-l.wordAt[home] > w.leaseLimit():
-		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, l.wordAt[home])
+	case home != l.id.Shard() && w.now-wordAt > w.leaseLimit():
+		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, wordAt)
 	case t.stoppedAt != never:
 		w.mark("a laggard serves")
 	}

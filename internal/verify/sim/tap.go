@@ -111,6 +111,7 @@ func (n *node) inject(from session.NodeID, msg []byte) {
 func (l *life) noteWord(from session.NodeID, msg []byte) {
 	if from.Shard() != l.id.Shard() {
 		sentAt := l.w.firstSent[letter{from, l.id, maphash.Bytes(letterSeed, msg)}]
-		l.wordAt[from.Shard()] = max(l.wordAt[from.Shard()], sentAt)
+		shards := [2]session.ShardID{l.id.Shard(), from.Shard()}
+		l.w.wordAt[shards] = max(l.w.wordAt[shards], sentAt)
 	}
 }
