@@ -85,6 +85,8 @@ func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
 // emit sends one of the peer's bundles along its route, or holds it until there are keys.
 func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 	switch {
+	case p.current != nil && b == p.second && p.table.secondTwice():
+		m.transmitTwice(now, p, b)
 	case p.current != nil && b == p.second:
 		m.transmit(now, p, cmp.Or(p.table.second(now), p.table.first()), b)
 	case p.current != nil:
@@ -110,7 +112,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		flags |= flagAnswer
 	}
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
-		p.addReport(now, r, b)
+		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell))
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
 	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
@@ -131,9 +133,20 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	b.clear()
 }
 
-func (p *peer) addReport(now mono.Time, r *route, b *bundle) {
+// transmitTwice sends one datagram of frames by the primary and by the alternate. The peer takes the first
+// to arrive, so it can say nothing of either route, and both are probed.
+func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
+	sealed := m.seal(now, p, flagStray, 0, b.plain[:plainHeader+b.size])
+	m.courier.send(p.id, p.table.primary.via, sealed)
+	m.courier.send(p.id, p.table.alternate.via, sealed)
+	p.table.keepReserves(now, nil)
+	m.count[framesSent] += uint64(b.frames)
+	m.count[frameDatagramsSent]++
+}
+
+func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool) {
 	var room [maxRoutes * entrySize]byte
-	report := p.arrivals.appendReport(room[:0], now)
+	report := p.arrivals.appendReport(room[:0], now, crowded)
 	if len(report) > 0 {
 		if !b.fits(chunkReport, len(report)) {
 			return

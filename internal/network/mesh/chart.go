@@ -53,18 +53,47 @@ func (c *chart) roams(peer session.NodeID) bool {
 	return !c.is(c.self, federation.Gateway) && !c.is(peer, federation.Gateway) && !c.together(c.self, peer)
 }
 
-// standsBy reports whether a path to a peer is fit to be its standing alternate:
-// one relay in a third core, which is a plane if either end is, and on the ground if not.
-func (c *chart) standsBy(peer session.NodeID, via path) bool {
-	if len(via) != 1 || !c.roams(peer) || peer.Shard() == c.self.Shard() {
-		return false
+// standing is what the federation file says of a path to a peer.
+type standing struct {
+	// standsBy means that it is fit to be the alternate: one relay, in one of the cores that thirdCores calls fit.
+	// The rest is set only if so.
+	standsBy bool
+	// order is that core's place among them.
+	order int
+	// The legs of a call run between different replicas, so they share no relay as long as each pair of nodes keeps
+	// to the one that relayIn names first. own means that this is it, and foreign that it is another pair's.
+	// Neither holds in a shard of one replica.
+	own, foreign bool
+	// roundabout means that it crosses two feeders where the direct link crosses none.
+	roundabout bool
+}
+
+func (c *chart) standing(peer session.NodeID, via path) standing {
+	if len(via) != 1 {
+		return standing{}
 	}
-	flies := c.is(c.self, federation.Plane) || c.is(peer, federation.Plane)
-	return c.is(via[0], federation.Plane) == flies && via[0].Core() != peer.Core() && via[0].Core() != c.self.Core()
+	fit, _ := c.thirdCores(peer)
+	order := slices.Index(fit, via[0].Core())
+	if order < 0 {
+		return standing{}
+	}
+	lead, other := c.ends(peer)
+	replicated, first := c.topology.Replicas(lead.Shard()) > 1, via[0] == c.relayIn(via[0].Core(), peer, 0)
+	flies := func(n session.NodeID) bool { return c.is(n, federation.Plane) }
+	return standing{
+		standsBy: true, order: order, own: replicated && first, foreign: replicated && !first,
+		roundabout: flies(via[0]) != flies(lead) && flies(via[0]) != flies(other),
+	}
+}
+
+// before reports whether every replica of a shard would prefer the first of two paths that both stand by.
+func (s standing) before(other standing) bool {
+	return s.order < other.order || s.order == other.order && s.own && other.foreign
 }
 
 // thirdCores lists the cores through which to look for a route to a peer, best
-// first: those of the kind that standsBy wants, and then the others.
+// first. Those that are fit to hold the alternate are the planes if either end is one, since a
+// cut takes all of a plane's feeders, and else the ground cores. With none of that kind, the others are.
 //
 // The order depends only on the two shards. So the two legs of a call, which run
 // between different replicas, find their first relays in one core and their second
@@ -87,10 +116,15 @@ func (c *chart) thirdCores(peer session.NodeID) (fit, others []session.CoreID) {
 			return core == c.self.Core() || core == peer.Core()
 		})
 	}
-	if peer.Shard() == c.self.Shard() {
-		return nil, append(arrange(fit), arrange(others)...)
+	fit, others = arrange(fit), arrange(others)
+	switch {
+	case peer.Shard() == c.self.Shard():
+		return nil, append(fit, others...)
+	case len(fit) == 0:
+		return others, nil
+	default:
+		return fit, others
 	}
-	return arrange(fit), arrange(others)
 }
 
 // ends orders this node and a peer as both would: a plane's node first, or else the lower.

@@ -425,7 +425,7 @@ func TestALongDetourDisplacesAGuessButNotAnotherThatAwaitsItsAnswer(t *testing.T
 	routes.reset(1)
 	ways := []path{{1}, {2, 3}, {4, 5}, {6, 7}, {8, 9}}
 	for i, via := range ways {
-		routes.try(mono.Time(2+i), via, false)
+		routes.try(mono.Time(2+i), via, standing{})
 	}
 	for i, want := range []bool{false, true, true, true, false} {
 		if (routes.find(ways[i]) != nil) != want {

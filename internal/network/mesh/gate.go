@@ -54,6 +54,12 @@ func (g *gate) adjust(now mono.Time, congested, certain bool, refill time.Durati
 	g.shut, g.at = congested, now
 }
 
+// close shuts the gate, which will then open by degrees.
+func (g *gate) close(now mono.Time) { *g = gate{shut: true, shed: 1, at: now, shutAt: now} }
+
+// closed reports whether the gate is shut, and will not open wide.
+func (g *gate) closed() bool { return g.shut && g.shed == 1 }
+
 // wide reports whether the gate lets every frame pass.
 func (g *gate) wide() bool { return !g.shut && g.shed == 0 }
 

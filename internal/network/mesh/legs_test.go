@@ -20,6 +20,7 @@ type traffic struct {
 	legs    int
 	skew    int // how far the sending replicas are from the receiving ones: if at all, no two nodes send frames both ways
 	streams []*stream
+	taken   int // frames, copies included
 }
 
 // stream is one direction of a call.
@@ -36,6 +37,7 @@ func newTraffic(n *network, legs int) *traffic {
 	c := &traffic{net: n, legs: legs}
 	for _, d := range n.nodes {
 		d.onFrame = func(_ session.NodeID, frame []byte) {
+			c.taken++
 			s := c.streams[binary.BigEndian.Uint32(frame)]
 			delays, number := [...][]time.Duration{s.voice, s.data}[frame[16]], binary.BigEndian.Uint32(frame[4:])
 			if delays[number] == 0 {
@@ -370,10 +372,6 @@ func TestTheSecondLegCausesNoOverload(t *testing.T) {
 						}
 						n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = bitsPerS, queue })
 						n.run(time.Second)
-						if planes > 1 && queue < queueLimit {
-							// So short a queue overflows before any report of it is back, and a few routes then detour for their probation.
-							n.run(3 * time.Second)
-						}
 						return c.during(10 * time.Second)
 					}
 					one, two := play(1), play(2)
@@ -417,6 +415,71 @@ func TestGroundCoresKeepAnAlternateThroughAThird(t *testing.T) {
 		o := c.during(time.Second)
 		if o.lost > 0 || o.slowest > 25*ms || o.dataLost > 100*ms {
 			t.Errorf("spread %v: %v", spread, o)
+		}
+	}
+}
+
+// With no third core of their own kind, two cores keep an alternate through one of the other kind.
+func TestTwoCoresOfAKindKeepAnAlternateThroughTheOtherKind(t *testing.T) {
+	for name, ends := range map[string]func(n *network) []session.CoreID{
+		"ground cores": func(n *network) []session.CoreID { return n.grounds },
+		"planes":       func(n *network) []session.CoreID { return n.planes },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 1, 2, 2)
+			c, cores := newTraffic(n, 2), ends(n)
+			c.dial(cores[0], cores[1], 30)
+			n.run(2 * time.Second)
+			sent, taken := n.count(framesSent), c.taken
+			n.run(time.Second)
+			if sent, taken = n.count(framesSent)-sent, c.taken-taken; taken > sent+sent/20 {
+				t.Errorf("%d frames were sent, and %d taken", sent, taken)
+			}
+			victim := n.node(cores[1], 0)
+			victim.kill()
+			if o := c.during(time.Second); o.lost > 0 || o.slowest > 20*ms {
+				t.Errorf("a node dies: %v", o)
+			}
+			victim.start(true)
+			n.run(3 * time.Second)
+			n.cut(cores[:1], cores[1:], true)
+			if o := c.during(time.Second); o.lost > 0 {
+				t.Errorf("the link is cut: %v", o)
+			}
+		})
+	}
+}
+
+// The plane has had no feeder for a while, or ever, so both legs are relayed.
+func TestLegsThatAreBothRelayedShareNoRelay(t *testing.T) {
+	faults := map[string]func(n *network, seed uint64){
+		"a relay dies": func(n *network, seed uint64) { n.node(n.planes[len(n.planes)-1], int(seed%replicas)).kill() },
+		"a relay's feeder is cut": func(n *network, seed uint64) {
+			n.cut(n.planes[1+seed%2:][:1], n.grounds, true)
+		},
+	}
+	for name, strike := range faults {
+		for _, planes := range []int{2, 3} {
+			if planes == 2 && name != "a relay dies" {
+				continue
+			}
+			t.Run(fmt.Sprint(name, "/", planes, " planes"), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(*seeds) {
+					n := newNetwork(t, seed, 2, planes)
+					c := newTraffic(n, 2)
+					c.skew = int(seed / 6 % 2)
+					c.dial(n.planes[0], n.grounds[0], 6)
+					n.run(time.Duration(seed/3%2) * 2 * time.Second)
+					n.cut(n.planes[:1], n.grounds, true)
+					n.run(5 * time.Second)
+					strike(n, seed)
+					if o := c.during(time.Second); o.lost > 0 {
+						t.Errorf("seed %d: %v", seed, o)
+					}
+				}
+			})
 		}
 	}
 }
@@ -521,5 +584,29 @@ func TestBackgroundTrafficFollowsThePeers(t *testing.T) {
 	small, large := perPeer(6, 40), perPeer(39, 261)
 	if small > 4 || large > 1.05*small {
 		t.Error("that is too much")
+	}
+}
+
+// Jitter makes peaks of delay on every route, and the links lose a little besides. None of that is a queue.
+func TestJitterIsNotTakenForCrowding(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(max(*seeds/6, 1)) {
+		n := newNetwork(t, seed, 1, 3)
+		n.jitter, n.loss = 5*ms, 0.02
+		c := newTraffic(n, 2)
+		c.dial(n.planes[0], n.grounds[0], 60)
+		n.run(3 * time.Second)
+		o := c.during(5 * time.Second)
+		t.Log(o)
+		if o.lost > o.frames/200 {
+			t.Errorf("seed %d: %v", seed, o)
+		}
+		n.loss = 0.01
+		n.degrade(n.planes[:1], n.grounds, func(k *simLink) { k.loss = 0.3 })
+		o = c.during(5 * time.Second)
+		t.Log(o)
+		if o.lost > o.frames/6 {
+			t.Errorf("seed %d: leg 1 makes good less than half of a feeder's loss: %v", seed, o)
+		}
 	}
 }

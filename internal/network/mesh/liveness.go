@@ -34,6 +34,7 @@ type liveness struct {
 	// When a report must leave by the primary, and by the alternate. The second is for a peer that sends frames or
 	// doubts: if the way back is cut, it must not take its own detours for silent.
 	answerAt, alsoAt mono.Time
+	warnedAt         mono.Time // when it last said that it is crowded
 	framesAt         mono.Time // when it last sent a frame
 
 	excused   bool // this silence has already been put down to a stall of this process
@@ -99,6 +100,9 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 	news := false
 	for b := range slices.Chunk(value, entrySize) {
 		e := readEntry(b)
+		if e.crowded {
+			p.warnedAt = now
+		}
 		if !p.table.take(now, e, reported) {
 			continue
 		}
@@ -117,8 +121,8 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 }
 
 // verdictAt returns when the peer will next be judged, if it stays silent.
-func (p *peer) verdictAt(patience time.Duration) mono.Time {
-	at := min(p.table.verdictAt(), p.unheardAt())
+func (p *peer) verdictAt(now mono.Time, patience time.Duration) mono.Time {
+	at := min(p.table.verdictAt(now), p.unheardAt())
 	if at == mono.Never {
 		return at
 	}
@@ -135,7 +139,7 @@ func (p *peer) unheardAt() mono.Time {
 
 // judge gives up the routes to a peer that have fallen silent.
 func (m *Mesh) judge(now mono.Time, p *peer) {
-	if now < p.verdictAt(m.patience(now)) {
+	if now < p.verdictAt(now, m.patience(now)) {
 		return
 	}
 	if p.up && !p.excused && now.Sub(m.stalledUntil) < p.table.primary.roundTrip+silentAfter && m.stalledFor > 0 {
@@ -151,8 +155,12 @@ func (m *Mesh) judge(now mono.Time, p *peer) {
 // steer chooses a peer's routes anew, and acts on whatever has changed.
 func (m *Mesh) steer(now mono.Time, p *peer) {
 	t := &p.table
-	old := t.primary
+	old, hadAlternate := t.primary, t.alternate != nil
+	m.crowdedAt = max(m.crowdedAt, t.noteCrowding(now, max(m.crowdedAt, p.warnedAt)))
 	t.steer(now)
+	if hadAlternate && t.alternate == nil && t.up() {
+		p.seeker = seeker{}
+	}
 	if t.primary != old && p.streams != nil {
 		p.streams.forgetBase()
 	}
@@ -201,7 +209,7 @@ func (m *Mesh) warnSiblings(now mono.Time, p *peer) {
 // lend has a peer use another's detour, until one of its own routes answers a datagram sent since then.
 func (m *Mesh) lend(now mono.Time, p *peer, since mono.Time, via path) {
 	if len(via) > 0 && p.current != nil && m.chart.allows(p.id, via) {
-		p.table.borrow(now, since, via, m.chart.standsBy(p.id, via))
+		p.table.borrow(now, since, via, m.chart.standing(p.id, via))
 		m.touch(p)
 	}
 }
@@ -255,7 +263,7 @@ func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
 
 // prove takes a path that has been seen to work as a route to p. The other peers that are lost try it too.
 func (m *Mesh) prove(now mono.Time, p *peer, left mono.Time, via path, roundTrip time.Duration) {
-	p.table.prove(now, left, via, m.chart.standsBy(p.id, via), roundTrip)
+	p.table.prove(now, left, via, m.chart.standing(p.id, via), roundTrip)
 	m.steer(now, p)
 	m.touch(p)
 	if len(via) == 0 {
@@ -271,7 +279,7 @@ func (m *Mesh) prove(now mono.Time, p *peer, left mono.Time, via path, roundTrip
 // try has a detour to a peer measured.
 func (m *Mesh) try(now mono.Time, p *peer, via path) {
 	if len(via) > 0 && p.current != nil && m.chart.allows(p.id, via) {
-		p.table.try(now, via, m.chart.standsBy(p.id, via))
+		p.table.try(now, via, m.chart.standing(p.id, via))
 		m.steer(now, p)
 		m.touch(p)
 	}

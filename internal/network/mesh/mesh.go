@@ -106,6 +106,7 @@ type Mesh struct {
 	announced    bool      // the readiness that peers are being told
 	unsureUntil  mono.Time // see rethink
 	promised     mono.Time // what the last Flush returned
+	crowdedAt    mono.Time // when the way to some peer was last seen to be crowded
 	stalledFor   time.Duration
 	stalledUntil mono.Time
 	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first

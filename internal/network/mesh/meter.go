@@ -11,6 +11,7 @@ const (
 	// Loss is judged on the last lossWindow datagrams or so, and forgotten with this half-life.
 	lossWindow   = 512
 	lossHalfLife = 1500 * time.Millisecond
+	recentWindow = 24
 
 	// Delay is the least of one to two delaySteps, so that a hiccup is not taken for a queue.
 	delayStep = 10 * time.Millisecond
@@ -31,6 +32,7 @@ type lossMeter struct {
 	number, count uint16 // in the last report
 	at, missedAt  mono.Time
 	lost, all     float64
+	recent        float64 // lost, of the last recentWindow or so
 }
 
 // take notes that count datagrams had arrived when the one with that number did. It returns how many more are missing.
@@ -39,6 +41,7 @@ func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 		sent := int(number - l.number)
 		missing = sent - int(count-l.count) // below zero once an overtaken one has come
 		keep := math.Exp2(-float64(now.Sub(l.at))/float64(lossHalfLife)) * lossWindow / (lossWindow + float64(sent))
+		l.recent = max(l.recent*recentWindow/(recentWindow+float64(sent))+float64(missing), 0)
 		l.lost, l.all = max(l.lost*keep+float64(missing), 0), l.all*keep+float64(sent)
 	}
 	if missing > 0 {
@@ -51,6 +54,12 @@ func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 // lately reports whether a datagram went missing within that long of the last report.
 func (l *lossMeter) lately(span time.Duration) bool {
 	return l.missedAt != 0 && l.at.Sub(l.missedAt) < span
+}
+
+// unusual reports whether the last few datagrams lost far more than the earlier ones would suggest.
+func (l *lossMeter) unusual() bool {
+	usual := max(l.lost-2*l.recent, 0) / max(l.all, lossWindow/4)
+	return l.recent >= 2+8*recentWindow*usual
 }
 
 // atLeast and atMost bound the share, allowing for chance.

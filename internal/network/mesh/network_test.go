@@ -41,6 +41,7 @@ type network struct {
 	serial          int
 	links           map[[2]session.CoreID]*simLink
 	feeder          time.Duration
+	jitter          time.Duration
 	loss            float64
 	datagrams       int
 	trace           uint64
@@ -137,6 +138,7 @@ func newNetwork(t testing.TB, seed uint64, grounds, planes int) *network {
 		at:       map[netip.AddrPort]session.NodeID{},
 		links:    map[[2]session.CoreID]*simLink{},
 		feeder:   25 * ms,
+		jitter:   ms,
 	}
 	// Odd seeds cross the wrap of the 32-bit stamps three seconds in; even ones start at time zero.
 	n.now = mono.Time(seed%2) * mono.Time((1<<32)*stampUnit-3*time.Second)
@@ -290,7 +292,7 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 		if n.rand.Float64() < n.loss+k.loss {
 			return
 		}
-		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(ms))))
+		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(n.jitter))))
 	}
 	pair := [2]session.NodeID{from, to}
 	k.lastDue[pair] = max(k.lastDue[pair], due.Add(k.extra))

@@ -30,7 +30,7 @@ type peer struct {
 
 	// What the table said when it was last steered.
 	up, answering, detoured bool
-	hasThirdCore            bool // some core could hold a standing alternate
+	thirdCores              int // that could hold a standing alternate
 
 	wantedUntil, busyUntil mono.Time
 	liveness
@@ -148,7 +148,7 @@ func (s *shard) bestReached(best *peer) *peer {
 // survey notes what the federation file allows.
 func (p *peer) survey(c *chart) {
 	fit, _ := c.thirdCores(p.id)
-	p.hasThirdCore = len(fit) > 0
+	p.thirdCores = len(fit)
 	if c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
 		p.table.leastSilence = gatewaySilence
 	}
@@ -240,5 +240,5 @@ func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 		next = min(next, m.sendMessages(now, p))
 	}
 	next = min(next, m.sendBundles(now, p))
-	return min(next, p.verdictAt(m.patience(now)), p.keptUntil())
+	return min(next, p.verdictAt(now, m.patience(now)), p.keptUntil())
 }

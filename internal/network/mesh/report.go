@@ -19,11 +19,14 @@ const (
 	maxRoundTrip = 3 * time.Second
 
 	entrySize = 11
+	// crowdedBit is set in an entry's route by a node that has just found the way to some peer crowded.
+	crowdedBit = 0x80
 )
 
 // entry is one route's part of a report.
 type entry struct {
 	route         int
+	crowded       bool
 	stamp         stamp         // of the latest datagram to arrive
 	held          time.Duration // from its arrival to the report
 	number, count uint16        // its number, and how many have arrived in all
@@ -31,11 +34,12 @@ type entry struct {
 
 func readEntry(b []byte) entry {
 	return entry{
-		route:  int(b[0]) % maxRoutes,
-		stamp:  stamp(binary.BigEndian.Uint32(b[1:])),
-		held:   time.Duration(binary.BigEndian.Uint16(b[5:])) * heldUnit,
-		number: binary.BigEndian.Uint16(b[7:]),
-		count:  binary.BigEndian.Uint16(b[9:]),
+		route:   int(b[0]) % maxRoutes,
+		crowded: b[0]&crowdedBit != 0,
+		stamp:   stamp(binary.BigEndian.Uint32(b[1:])),
+		held:    time.Duration(binary.BigEndian.Uint16(b[5:])) * heldUnit,
+		number:  binary.BigEndian.Uint16(b[7:]),
+		count:   binary.BigEndian.Uint16(b[9:]),
 	}
 }
 
@@ -58,12 +62,16 @@ func (a *arrivals) note(now, arrivedAt mono.Time, route int, s stamp, number uin
 }
 
 // appendReport appends an entry for each route with news.
-func (a *arrivals) appendReport(b []byte, now mono.Time) []byte {
+func (a *arrivals) appendReport(b []byte, now mono.Time, crowded bool) []byte {
+	var flags byte
+	if crowded {
+		flags = crowdedBit
+	}
 	for i := range a {
 		r := &a[i]
 		held := now.Sub(r.arrivedAt)
 		if r.heard && now.Sub(r.readAt) < reportFor && held < maxRoundTrip {
-			b = binary.BigEndian.AppendUint32(append(b, byte(i)), uint32(r.stamp))
+			b = binary.BigEndian.AppendUint32(append(b, byte(i)|flags), uint32(r.stamp))
 			b = binary.BigEndian.AppendUint16(b, uint16(held/heldUnit))
 			b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, r.number), r.count)
 		}

@@ -50,10 +50,10 @@ const (
 
 // route is one path to one peer, and what the peer's reports say of it.
 type route struct {
+	standing
 	via      path
 	slot     byte
 	state    routeState
-	standsBy bool      // see chart.standsBy
 	since    mono.Time // when it was given its path
 	bypassed bool      // it is silent, and the peer answers by another route
 	pingDue  bool
@@ -65,6 +65,8 @@ type route struct {
 	echoed      mono.Time        // when the latest datagram that was reported left
 	framesAt    mono.Time        // when the last frame left
 	fullAt      mono.Time        // when it was last seen to be full
+	spilledAt   mono.Time        // and to lose datagrams to a queue
+	swelledAt   mono.Time        // and to have more peaks than usual
 	lostAt      mono.Time        // if silent: when the first unanswered datagram left
 	falseAlarms [2]mono.Time     // when the last two silences ended with next to nothing lost
 	marks       queue[mono.Time] // when unanswered datagrams left
@@ -74,6 +76,7 @@ type route struct {
 	stepAt                             mono.Time
 	loss                               lossMeter
 	delay                              delayMeter
+	peaks                              peakMeter
 	probation                          probation
 }
 
@@ -93,7 +96,7 @@ func (r *route) asked(now mono.Time, ping bool) {
 }
 
 // take learns from a report, which the peer stamped so. It returns false if that is no news.
-func (r *route) take(now mono.Time, e entry, reported stamp) bool {
+func (r *route) take(now mono.Time, e entry, reported stamp, heardDirect bool) bool {
 	left := e.stamp.time(now)
 	if r.state == unused || left <= r.echoed || left < r.since || now.Sub(left) > maxRoundTrip {
 		return false
@@ -102,6 +105,8 @@ func (r *route) take(now mono.Time, e entry, reported stamp) bool {
 	for r.marks.len > 0 && *r.marks.at(0) <= left {
 		r.marks.pop()
 	}
+	// A cut both ways also loses the reports of the last round trip before it. Late word of those datagrams proves nothing.
+	convincing := left >= r.lostAt.Add(r.roundTrip+overdue) || left >= r.lostAt && (r.marks.len == 0 || heardDirect)
 	missing := r.loss.take(now, e.number, e.count)
 	if r.state != live {
 		// An outage is over, and says nothing of the loss to come. But it may happen again.
@@ -114,12 +119,14 @@ func (r *route) take(now mono.Time, e entry, reported stamp) bool {
 		}
 		r.loss.lost, r.loss.all, r.leastSample = 0, 0, 0
 	}
-	r.delay.take(now, reported.add(-e.held)-e.stamp, r.loss.lately(rebaseClean))
+	oneWay := reported.add(-e.held) - e.stamp
+	r.delay.take(now, oneWay, r.loss.lately(rebaseClean))
 	r.time(now, max(now.Sub(left)-e.held, 1))
+	r.notePeaks(now, oneWay.sub(r.delay.base), missing)
 	if r.full() {
 		r.fullAt, r.probation.thin = now, r.probation.on
 	}
-	if left >= r.lostAt && now < r.overdueAt() {
+	if convincing && now < r.overdueAt() {
 		r.state, r.bypassed = live, false
 	}
 	return true
@@ -232,11 +239,15 @@ func (r *route) blame(now mono.Time) { r.probation.begin(now, r.wasFull(now), r.
 func (r *route) poor() bool { return r.congested() || r.loss.atLeast() > poorLoss }
 
 // overflows reports whether datagrams are being lost behind a queue, however short.
-func (r *route) overflows() bool { return r.delay.queued() >= faintQueue && r.loss.lately(reportFor) }
+func (r *route) overflows() bool {
+	queued := r.delay.queued()
+	beyondJitter := queued >= r.peaks.usual*3/2 || r.loss.unusual()
+	return queued >= faintQueue && beyondJitter && r.loss.lately(reportFor) || within(r.loss.at, r.spilledAt, hiccup)
+}
 
 func (r *route) full() bool { return r.delay.queues() || r.overflows() }
 
-func (r *route) wasFull(now mono.Time) bool { return r.fullAt != 0 && now.Sub(r.fullAt) < relapse }
+func (r *route) wasFull(now mono.Time) bool { return within(now, r.fullAt, relapse) }
 
 func (r *route) congested() bool { return r.full() || r.loss.atLeast() > heavyLoss }
 
@@ -262,4 +273,13 @@ func (r *route) beats(used *route) bool {
 	gain := quicker + time.Duration(len(used.via)-len(r.via))*relayCost
 	gain += max(min(used.delay.queued()-queueLimit, quicker), 0) // a queue counts twice, as it will get worse
 	return gain-time.Duration(loss*100*float64(percentCost)) > switchGain
+}
+
+// precedes reports whether r is as good as the route in use, and comes before it in the order that all replicas share. Both are live.
+func (r *route) precedes(used *route) bool {
+	if !r.standsBy || !used.standsBy || !r.before(used.standing) {
+		return false
+	}
+	measured := r.delay.started && used.delay.started && used.echoed.Sub(r.echoed) <= reportFor
+	return measured && !r.loss.lately(minProbation) && r.delay.delay().sub(used.delay.delay()) < switchGain/2
 }

@@ -42,7 +42,10 @@ func (s *seeker) step(now mono.Time, maxGap time.Duration) bool {
 func (s *seeker) nextFar(c *chart, p *peer, cores []session.CoreID) path {
 	s.tries++
 	primary := p.table.primary
-	if p.up && primary.standsBy && s.tries%3 == 0 {
+	if r := p.table.foreignRoute(); r != nil && p.up && s.tries%3 == 1 {
+		return path{c.relayIn(r.via[0].Core(), p.id, 0)}
+	}
+	if p.up && primary.standsBy && p.table.alternate == nil && s.tries%3 == 0 {
 		// Few cores seem to have a link, so settle for another node of the one that does.
 		others := c.topology.Siblings(primary.via[0])
 		if len(others) > 0 {
@@ -118,8 +121,8 @@ func (s *seeker) nextNear(c *chart, p *peer) path {
 func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
 	t := &p.table
 	rescue := !p.up || now < p.busyUntil && t.primary.poor()
-	lacking := p.hasThirdCore && p.answering && t.lacksAlternate()
-	if now >= p.wantedUntil || !rescue && !lacking {
+	lacking := p.thirdCores > 0 && p.answering && t.lacksAlternate(p.thirdCores)
+	if now >= p.wantedUntil || !rescue && !lacking || p.up && t.crowded(now) {
 		if t.alternate != nil {
 			p.seeker.tries = 0
 		}

@@ -23,6 +23,11 @@ func (t *table) adjustGates(now mono.Time) {
 	first, second := t.gates[0].senses(t.primary), t.gates[1].senses(t.alternate) || t.alternateLoses()
 	// Once the alternate has shed, a full primary shows that there is still no room, though a new detour may not.
 	second = second || t.primary.full() && t.gates[1].shed > 0
+	if t.crowded(now) {
+		t.gates[0].close(now)
+		t.gates[1].close(now)
+		return
+	}
 	refill := slowRefill
 	if t.gates[0].wide() {
 		refill = quickRefill
@@ -33,7 +38,7 @@ func (t *table) adjustGates(now mono.Time) {
 
 // displaces reports whether r should be the primary rather than best.
 func (t *table) displaces(now mono.Time, r, best *route) bool {
-	better := r.state == live && (r == best || best.state != live || r.beats(best))
+	better := r.state == live && (r == best || best.state != live || r.beats(best) || r.precedes(best))
 	trusted := r.state == live && r.probation.serve(now, better, r.loaded())
 	switch {
 	case r.state != best.state:
@@ -42,15 +47,23 @@ func (t *table) displaces(now mono.Time, r, best *route) bool {
 		return r.promise() > best.promise()
 	case r.state != live:
 		return false
-	case (r.echoed >= t.troubleAt) != (best.echoed >= t.troubleAt):
-		return r.echoed >= t.troubleAt
+	case t.answers(r) != t.answers(best):
+		return t.answers(r)
+	case t.crowded(now) && (r == t.direct() || best == t.direct()):
+		return r == t.direct()
 	case r == t.direct():
-		return better && (trusted || best.congested()) || t.gates[1].shed > 0 && best.wasFull(now) && !r.congested()
+		detoursFull := t.gates[1].shed > 0 && best.wasFull(now)
+		return better && (trusted || best.congested()) || detoursFull && !r.congested()
 	default:
 		// If detours have no room for leg 1, leg 0 would only push other calls off their own links.
-		return better && trusted && (t.gates[1].wide() && !r.wasFull(now) || !best.wasFull(now) && t.gates[1].shed < 1)
+		hasRoom := t.gates[1].wide() && !r.wasFull(now)
+		notForRoom := !best.wasFull(now) && t.gates[1].shed < 1
+		return better && trusted && (hasRoom || notForRoom)
 	}
 }
+
+// answers reports whether a route has been echoed since the last primary fell silent.
+func (t *table) answers(r *route) bool { return r.echoed >= t.troubleAt }
 
 func (t *table) choosePrimary(now mono.Time) {
 	old := t.primary
@@ -76,34 +89,64 @@ func (t *table) choosePrimary(now mono.Time) {
 }
 
 // chooseAlternate moves leg 1 only to a route that is known to work, unless none is.
-// A route that has just fallen silent may be the only one that does.
 func (t *table) chooseAlternate() {
 	best := t.alternate
-	if best == t.primary || best != nil && (!best.standsBy || best.state == unused ||
-		best.state != live && t.up() && t.primary.echoed >= max(best.lostAt, best.since).Add(alibi)) {
+	if best != nil && !t.mayStay(best) {
 		best = nil
 	}
 	for i := range t.routes {
 		r := &t.routes[i]
-		if r == t.primary || !r.standsBy || r.state == unused || r.state != live && t.up() {
-			continue
-		}
-		if best == nil || r.state > best.state || r.state == live && best.poor() && r.beats(best) {
+		candidate := r != t.primary && r.standsBy && (r.state == live || r.state != unused && !t.up())
+		if candidate && (best == nil || r.state > best.state || r.state == live && t.standsBetter(r, best)) {
 			best = r
 		}
 	}
 	t.alternate = best
 }
 
-// lacksAlternate reports whether another standing alternate should be tried.
-func (t *table) lacksAlternate() bool {
+// mayStay reports whether the alternate is still fit. One that has just fallen silent may be the only route that works.
+func (t *table) mayStay(a *route) bool {
+	disproved := a.state != live && t.up() && t.primary.echoed >= max(a.lostAt, a.since).Add(alibi)
+	return a != t.primary && a.standsBy && a.state != unused && !disproved
+}
+
+// standsBetter reports whether r should be the alternate rather than best. Both are live.
+func (t *table) standsBetter(r, best *route) bool {
+	switch {
+	case best.poor():
+		return r.beats(best)
+	case t.apart(r) != t.apart(best):
+		return t.apart(r) && !r.poor()
+	default:
+		return r.order == best.order && r.precedes(best)
+	}
+}
+
+// lacksAlternate reports whether another route that stands by should be tried, with that many cores fit for one.
+func (t *table) lacksAlternate(cores int) bool {
 	for i := range t.routes {
 		if t.routes[i].state == untried {
 			return false
 		}
 	}
 	a := t.alternate
-	return a == nil || a.state != live || a.delay.queues() || t.alternateLoses()
+	if a == nil || a.state != live {
+		return true
+	}
+	poor, couldBeApart := a.delay.queues() || t.alternateLoses(), cores > 1 && !t.apart(a)
+	return poor || couldBeApart || t.foreignRoute() != nil
+}
+
+// foreignRoute returns the primary or the alternate if it goes through another pair's relay, and no route in use goes through this pair's in that core.
+func (t *table) foreignRoute() *route {
+	switch a := t.alternate; {
+	case t.primary.foreign && (a == nil || t.apart(a) || !a.own):
+		return t.primary
+	case a != nil && a.foreign && t.apart(a):
+		return a
+	default:
+		return nil
+	}
 }
 
 // alternateLoses reports whether the alternate loses more than two links like the primary would.

@@ -32,6 +32,7 @@ type table struct {
 	// alternate is the best of the others that stand by, or nil.
 	alternate *route
 	gates     [2]gate // for leg 1, on the primary and on the alternate
+	crowding  crowding
 
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
 	borrowed   *route
@@ -40,6 +41,7 @@ type table struct {
 	echoed    mono.Time // the latest of the routes'
 	reported  mono.Time // the same, by reports alone, which cover all routes at once
 	directAt  mono.Time // when the peer was last heard by its direct link
+	resumedAt mono.Time // and when that was first after a gap
 	flowing   bool      // and whether frames were coming by it
 	troubleAt mono.Time // when the first unanswered datagram left, of the last live primary to fall silent
 }
@@ -74,7 +76,7 @@ func (t *table) find(via path) *route {
 }
 
 // add gives a path a route, in place of one that is trusted less than that. It returns nil if there is none.
-func (t *table) add(now mono.Time, via path, standsBy bool, trust routeState) *route {
+func (t *table) add(now mono.Time, via path, s standing, trust routeState) *route {
 	r := t.find(via)
 	if r != nil {
 		return r
@@ -86,21 +88,21 @@ func (t *table) add(now mono.Time, via path, standsBy bool, trust routeState) *r
 		}
 	}
 	if r != nil {
-		*r = route{via: slices.Clone(via), slot: r.slot, number: r.number, standsBy: standsBy, since: now, state: silent}
+		*r = route{via: slices.Clone(via), slot: r.slot, number: r.number, standing: s, since: now, state: silent}
 		r.roundTrip = t.direct().roundTrip + time.Duration(len(via))*hopGuess
 	}
 	return r
 }
 
 // try starts to measure a detour, if there is room for it.
-func (t *table) try(now mono.Time, via path, standsBy bool) {
+func (t *table) try(now mono.Time, via path, s standing) {
 	// A long detour was learnt from a path that worked, so it may displace a guess. If long ones displaced
 	// each other, two nodes that try each other's paths could drop every one before its answer came.
 	trust := untried
 	if len(via) > 1 && slices.ContainsFunc(t.routes[1:], func(r route) bool { return r.state == untried && len(r.via) == 1 }) {
 		trust = live
 	}
-	r := t.add(now, via, standsBy, trust)
+	r := t.add(now, via, s, trust)
 	if r != nil && r.state == silent && len(via) > 0 {
 		r.state, r.marks = untried, queue[mono.Time]{}
 	}
@@ -108,9 +110,9 @@ func (t *table) try(now mono.Time, via path, standsBy bool) {
 
 // borrow is for a peer whose sibling has turned to a detour after a silence that began then. Either the
 // sibling is dead, or the way to both is cut. The detour is right in each case, so it is used until more is known.
-func (t *table) borrow(now, then mono.Time, via path, standsBy bool) {
-	t.add(now, via, standsBy, live)
-	t.try(now, via, standsBy)
+func (t *table) borrow(now, then mono.Time, via path, s standing) {
+	t.add(now, via, s, live)
+	t.try(now, via, s)
 	t.borrowed, t.borrowedAt = t.find(via), then
 }
 
@@ -118,11 +120,14 @@ func (t *table) borrow(now, then mono.Time, via path, standsBy bool) {
 // direct while a detour still delivers, the link is probably cut both ways. That shows half a round
 // trip sooner than a missing report does, so the alternate stands in until the reports can tell.
 func (t *table) heard(now mono.Time, route int, frames bool) {
+	quiet := now.Sub(t.directAt)
 	if route == 0 {
-		t.directAt, t.flowing = now, frames || t.flowing && now.Sub(t.directAt) < silentAfter
+		if quiet >= silentAfter {
+			t.resumedAt, t.flowing = now, false
+		}
+		t.directAt, t.flowing = now, t.flowing || frames
 		return
 	}
-	quiet := now.Sub(t.directAt)
 	if !t.flowing || quiet < minSilence {
 		return
 	}
@@ -134,7 +139,7 @@ func (t *table) heard(now mono.Time, route int, frames bool) {
 
 // first returns the route for leg 0, data and messages.
 func (t *table) first() *route {
-	if t.borrowed != nil && t.borrowed.state > silent && t.primary.echoed < t.borrowedAt {
+	if t.borrowed != nil && !t.gates[1].closed() && t.borrowed.state > silent && t.primary.echoed < t.borrowedAt {
 		return t.borrowed
 	}
 	return t.primary
@@ -149,8 +154,20 @@ func (t *table) second(now mono.Time) *route {
 	if t.alternate == nil && t.primary.standsBy && t.first() != t.primary {
 		return t.primary
 	}
+	if t.alternate != nil && t.primary.own && !t.apart(t.alternate) && t.first() == t.primary && t.up() {
+		return nil // the alternate's relay is a sibling's own, and may carry leg 0 of the same call
+	}
 	return t.alternate
 }
+
+// secondTwice reports whether leg 1 takes the primary as well as the alternate. A roundabout alternate is there for a
+// cut of the link. When only a node on leg 0 fails, a call should not have to wait for it.
+func (t *table) secondTwice() bool {
+	return t.alternate != nil && t.alternate.roundabout && t.first() == t.direct() && t.gates[0].wide()
+}
+
+// apart reports whether a route that stands by keeps out of the primary's cores.
+func (t *table) apart(r *route) bool { return !t.primary.via.crosses(r.via[0].Core()) }
 
 // backup returns the second route for reports, or nil. While the primary is only a guess, that is the direct link.
 func (t *table) backup() *route {
@@ -167,8 +184,8 @@ func (t *table) detoured() bool {
 }
 
 // prove notes that a datagram which left at that time has gone by that path and been answered.
-func (t *table) prove(now, left mono.Time, via path, standsBy bool, roundTrip time.Duration) {
-	r := t.add(now, via, standsBy, live)
+func (t *table) prove(now, left mono.Time, via path, s standing, roundTrip time.Duration) {
+	r := t.add(now, via, s, live)
 	if r != nil && r.state != live && left >= r.lostAt {
 		r.state, r.marks, r.pingDue = live, queue[mono.Time]{}, true
 		r.roundTrip, r.leastSample = roundTrip, 0
@@ -180,7 +197,7 @@ func (t *table) prove(now, left mono.Time, via path, standsBy bool, roundTrip ti
 func (t *table) take(now mono.Time, e entry, reported stamp) bool {
 	r := &t.routes[e.route]
 	first := !r.delay.started
-	news := r.take(now, e, reported)
+	news := r.take(now, e, reported, now.Sub(t.directAt) <= overdue)
 	if news && first && t.direct().delay.queues() {
 		// This route may begin behind the same queue, which must not pass for its own delay.
 		r.delay.base = lesser(r.delay.base, t.direct().delay.base.add(time.Duration(len(r.via))*hopGuess/2))
@@ -203,11 +220,11 @@ func (t *table) sent(now mono.Time, r *route, flags byte) uint16 {
 // roomy reports whether the detours may have room. With no alternate to show that, the primary's state is the best guide.
 func (t *table) roomy() bool { return t.gates[1].wide() && (t.alternate != nil || t.gates[0].wide()) }
 
-// keepReserves probes the routes that a datagram of frames by r has passed over, so that a fault
+// keepReserves probes the routes that a datagram of frames by r, if by any, has passed over, so that a fault
 // of one is known as soon as a fault of r. Where there is no room for leg 1, it does so seldom.
 func (t *table) keepReserves(now mono.Time, r *route) {
 	every := reserveProbe
-	if !t.gates[1].wide() || r.jumpy() {
+	if !t.gates[1].wide() || r != nil && r.jumpy() {
 		every = probeTick
 	}
 	for _, other := range [...]*route{t.direct(), t.primary, t.alternate} {
@@ -234,7 +251,7 @@ func (t *table) probeAt(r *route, wanted bool) mono.Time {
 }
 
 // silentAt returns when a route will fall silent, if no report comes.
-func (t *table) silentAt(r *route) mono.Time {
+func (t *table) silentAt(now mono.Time, r *route) mono.Time {
 	at := r.silentAt(cmp.Or(t.leastSilence, minSilence))
 	if r.state != live || r.marks.len == 0 {
 		return at
@@ -247,21 +264,36 @@ func (t *table) silentAt(r *route) mono.Time {
 	case !t.answering() && !r.jumpy():
 		at = r.overdueAt() // another route has already failed
 	}
-	// A detour is timed by reports that come back direct. If those have just stopped, the next will take as long a way round.
-	heard := t.directAt.Sub(*r.marks.at(0))
-	if at != mono.Never && heard < r.roundTrip && (heard > -2*reportFor || r.echoed < t.troubleAt) {
-		at = at.Add(max(r.roundTrip-t.direct().roundTrip, 0))
+	if at != mono.Never && r != t.direct() && t.reportsRerouted(max(now, at), r) {
+		at = at.Add(t.longerBy(r))
 	}
 	return at
 }
 
+// reportsRerouted reports whether the direct link will then have just gone quiet, or only just come back. A detour is timed by reports that
+// come back direct, and its next report will then take as long a way round as the detour does.
+func (t *table) reportsRerouted(then mono.Time, r *route) bool {
+	quiet := then.Sub(t.directAt) > overdue || then.Sub(t.resumedAt) <= overdue
+	lately := r.marks.at(0).Sub(t.directAt) < 2*reportFor || !t.answers(r)
+	return quiet && lately
+}
+
+// longerBy returns how much longer a detour takes than the direct link, one way.
+func (t *table) longerBy(r *route) time.Duration {
+	d := t.direct()
+	if r.delay.started && d.delay.started {
+		return max(r.delay.base.sub(d.delay.base), 0)
+	}
+	return max(r.roundTrip-d.roundTrip, 0)
+}
+
 // verdictAt returns when the next route will fall silent, if no report comes.
-func (t *table) verdictAt() mono.Time {
+func (t *table) verdictAt(now mono.Time) mono.Time {
 	next := mono.Never
 	for i := range t.routes {
 		r := &t.routes[i]
 		if r.state > silent {
-			next = min(next, t.silentAt(r))
+			next = min(next, t.silentAt(now, r))
 		}
 	}
 	return next
@@ -271,7 +303,7 @@ func (t *table) verdictAt() mono.Time {
 func (t *table) judge(now mono.Time, all bool) {
 	for i := range t.routes {
 		r := &t.routes[i]
-		if r.state <= silent || !all && now < t.silentAt(r) {
+		if r.state <= silent || !all && now < t.silentAt(now, r) {
 			continue
 		}
 		trouble := r == t.primary && t.answering()
