@@ -79,6 +79,7 @@ type Beam struct {
 	phones        []*phone
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
+	byLateSession map[session.ID]*phone        // that wait for an answer to a late report
 	onAir         map[session.NodeID]mono.Time // when each node last served any phone
 	serving       bool                         // the datagram being read has
 	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
@@ -96,6 +97,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 	return &Beam{
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
+		byLateSession: map[session.ID]*phone{},
 		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{}, hearingAt: map[session.NodeID]mono.Time{},
 	}
 }
@@ -129,6 +131,9 @@ func (b *Beam) forget(p *phone) {
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, nil, nil, session.Profile{}, false
 	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}
+	if len(p.counts) > 0 {
+		b.wake(p, b.now)
+	}
 }
 
 func (b *Beam) emit(p *phone, e Event) {
@@ -180,6 +185,7 @@ func (b *Beam) step(p *phone) {
 		b.wake(p, p.deafUntil)
 		return
 	}
+	b.stepLate(p)
 	switch was := p.state; {
 	case was == idle || was == off || p.withdrawBy != 0 && b.now >= p.withdrawBy:
 	case was == served:
@@ -200,7 +206,7 @@ func (b *Beam) step(p *phone) {
 // stepServed takes each part's step, for as long as the phone stays with its core.
 func (b *Beam) stepServed(p *phone) {
 	b.stepTrial(p)
-	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepReport} {
+	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport} {
 		if p.state != served || p.away != 0 {
 			return
 		}

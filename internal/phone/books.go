@@ -31,7 +31,9 @@ type count struct {
 // books are a phone's counts of what it has spent and taken. They outlive its sessions, and it
 // repeats them, to whichever core serves it, until they are saved. So no core's death loses any.
 type books struct {
-	credit     meter.Credit
+	purse
+	outlays    []outlay  // of its session, and any that an earlier one has left open
+	closeAt    mono.Time // their next tick, or zero
 	reportAt   mono.Time // zero if no report is due
 	savedBy    mono.Time // its reports are overdue from then on; zero until one is waiting to be saved
 	takesData  bool      // it has, so records may come fast
@@ -39,60 +41,34 @@ type books struct {
 	unreported uint32    // bytes of downlink
 	reports    uint32
 	counts     []*count // those not known to be saved, oldest first
-}
-
-// pay spends credit on a packet, and reports whether there was enough. It tells the core when there is not.
-func (b *Beam) pay(p *phone, bytes int) bool {
-	if p.closed || !p.profile.Prepaid {
-		return !p.closed
-	}
-	wasDry := p.credit.Dry(&p.profile)
-	paid := p.credit.Pay(&p.profile, bytes)
-	if !wasDry && p.credit.Dry(&p.profile) {
-		b.countSpend(p)
-		b.reportBy(p, b.now)
-		b.expect(p, signalPatience)
-	}
-	return paid
-}
-
-// takeProfile follows a Status. The core's count of the spending includes copies, so it is
-// taken in only when the phone's own may be behind it: not each time, or the two would raise each other.
-func (b *Beam) takeProfile(p *phone, m *radio.Status) {
-	profile, before := m.Profile, p.credit.Spent
-	if profile.Version == p.profile.Version { // the home may raise an allowance without a new version
-		profile.AllowanceBytes = max(profile.AllowanceBytes, p.profile.AllowanceBytes)
-	}
-	if p.credit.Spent.CreditVersion > profile.CreditVersion { // its home has been restored from a backup
-		p.credit = meter.Credit{}
-	}
-	theirs := meter.Credit{Spent: m.Spent}
-	if profile.CreditVersion != p.profile.CreditVersion || profile.AllowanceBytes != p.profile.AllowanceBytes || theirs.Dry(&profile) {
-		p.credit.Merge(&profile, m.Spent)
-	}
-	p.profile = profile
-	if p.credit.Spent != before {
-		b.countSpend(p)
-	}
-}
-
-// countSpend has the home told what the phone has spent by its own count, so that it can give back what never arrived.
-func (b *Beam) countSpend(p *phone) {
-	credit := p.profile.CreditVersion
-	spent := p.credit.Spent.Under(credit)
-	if spent > 0 {
-		p.counts = slices.DeleteFunc(p.counts, func(n *count) bool { return n.Kind == session.Spent })
-		b.count(p, new(*count), session.Count{Account: session.Account{Session: p.id, Credit: credit}, Kind: session.Spent}, int(spent))
-	}
+	late       late
 }
 
 // count adds to the running count at *c, which it first replaces if that is not the one named.
 func (b *Beam) count(p *phone, c **count, name session.Count, bytes int) {
-	if *c == nil || !(*c).Same(name) {
-		*c = &count{Count: name}
+	if *c != nil && (*c).Same(name) {
+		name.Bytes = (*c).Bytes
+	}
+	name.Bytes += uint64(bytes)
+	b.raise(p, c, name)
+}
+
+// raise merges a reading into the running count at *c, which it first replaces if that is another.
+func (b *Beam) raise(p *phone, c **count, reading session.Count) {
+	switch {
+	case *c == nil || !(*c).Same(reading):
+		*c = &count{}
+	case reading.Bytes <= (*c).Bytes:
+		return
+	}
+	if reading.Bytes == 0 {
+		return
+	}
+	if p.late.session != p.id {
+		b.keepLateKey(p)
 	}
 	n := *c
-	n.Bytes += uint64(bytes)
+	n.Count = reading
 	n.reportedIn = 0
 	if !n.unsaved {
 		n.unsaved, p.counts = true, append(p.counts, n)
@@ -103,14 +79,10 @@ func (b *Beam) count(p *phone, c **count, name session.Count, bytes int) {
 func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, bytes int) {
 	b.count(p, &p.flows.received, session.Count{Account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, Kind: session.Received}, bytes)
 	if origin.Phone() {
-		name := session.Count{Account: origin.Account(), Kind: session.Receipt}
-		if s.receipt != nil && s.receipt.Account == name.Account {
-			name.Receiver = s.receipt.Receiver
-		} else {
-			name.Receiver = b.random.Uint64()
-		}
-		b.count(p, &s.receipt, name, bytes)
+		ack := frame.Ack{By: s.Receiver, Credit: origin.Credit}
+		b.count(p, s.receiptUnder(origin.Credit), ack.Receipt(session.ID(origin.ID), p.address), bytes)
 	}
+	b.spend(p, uint64(bytes))
 	p.unreported += uint32(bytes)
 	if p.unreported >= reportAfterBytes {
 		b.report(p)
@@ -135,7 +107,7 @@ func (b *Beam) reportSoon(p *phone) {
 }
 
 func (b *Beam) overdue(p *phone) bool {
-	return len(p.counts) > 0 && p.savedBy != 0 && b.now >= p.savedBy
+	return (len(p.counts) > 0 || p.shortAt != 0) && p.savedBy != 0 && b.now >= p.savedBy
 }
 
 // reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing.
@@ -156,20 +128,24 @@ func (b *Beam) stepReport(p *phone) {
 	}
 }
 
+// nextReport numbers a report, and returns its counts.
+func (p *phone) nextReport() (counts []session.Count) {
+	p.reports++
+	for _, n := range p.counts[:min(len(p.counts), radio.MaxCounts)] {
+		counts = append(counts, n.Count)
+		n.reportedIn = cmp.Or(n.reportedIn, p.reports)
+	}
+	return counts
+}
+
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
-	p.reports++
-	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice)}
-	for _, n := range p.counts[:min(len(p.counts), radio.MaxCounts)] {
-		m.Counts = append(m.Counts, n.Count)
-		if n.reportedIn == 0 {
-			n.reportedIn = p.reports
-		}
-	}
+	counts := p.nextReport()
+	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Counts: counts, Taken: b.taken(p, frame.Voice)}
 	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
-			if !p.closed && p.state != detaching { // or it would acknowledge packets that it has not taken
+			if !p.closed && p.state != detaching && p.shortAt == 0 { // or it would be sent more that it cannot take
 				m.Acknowledged = p.streams.latest(node)
 			}
 			b.signal(p, node, &m)
@@ -207,7 +183,7 @@ func (b *Beam) counted(p *phone, report uint32) {
 }
 
 // CloseBooks makes a phone's counts final, and asks for them to be saved at once. It sends and takes no packet afterwards.
-// Call it until Unsaved is false, and then Detach: a core cannot acknowledge counts once the session has ended.
+// Call it until Unsaved is false, and then Detach.
 func (b *Beam) CloseBooks(now mono.Time, i Index) {
 	p := b.at(now, i)
 	p.closed = true

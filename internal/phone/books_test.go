@@ -24,6 +24,7 @@ type reporter struct {
 	phone   *phone
 	now     mono.Time
 	reports []*radio.Report
+	notes   func(*frame.Packet)
 }
 
 func newReporter() *reporter {
@@ -42,6 +43,10 @@ func (r *reporter) Send(_ netip.AddrPort, data []byte) {
 	var reader radio.Reader
 	for reader.Reset(slices.Clone(data)); reader.Next(); {
 		body, _ := reader.Open(radio.NewCipher(session.Key{}))
+		var note frame.Packet
+		if reader.Kind == radio.KindPacket && note.Parse(body) && r.notes != nil {
+			r.notes(&note)
+		}
 		report, ok := radio.SignalOf(body).(*radio.Report)
 		if ok && reader.Kind == radio.KindSignal {
 			r.reports = append(r.reports, report)
@@ -81,6 +86,7 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 			"packets": func(t *rapid.T) {
 				for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(senders)-1), 1, 50).Draw(t, "senders") {
 					origin := frame.Origin{ID: uint64(session.NewID(federationtest.Ground.Shard(), uint64(i+2))), Epoch: 1, Credit: 1}
+					senders[i].Receiver = r.phone.incarnation()
 					r.beam.countDownlink(r.phone, &senders[i], &origin, 1000)
 					took[session.Count{Account: session.Account{Session: 1, Credit: r.phone.profile.CreditVersion}, Kind: session.Received}] += 1000
 					took[session.Count{Account: origin.Account(), Kind: session.Receipt}] += 1000
@@ -112,35 +118,13 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 	})
 }
 
-func TestAPhoneReportsItsOwnSpendWhenItRunsDryOrTakesOverAHigherOne(t *testing.T) {
-	r := newReporter()
-	spendIs := func(want uint64) {
-		t.Helper()
-		r.wait(time.Second)
-		counts := r.last().Counts
-		if len(counts) != 1 || counts[0].Kind != session.Spent || counts[0].Bytes != want {
-			t.Fatalf("it reports %+v, not a spend of %d", counts, want)
-		}
-	}
-	r.status(1, 5000, 2500)
-	spendIs(2500)
-	if !r.beam.pay(r.phone, 2000) || r.beam.pay(r.phone, 1000) || r.beam.pay(r.phone, 20) {
-		t.Error("it does not stop at the first packet that does not fit")
-	}
-	spendIs(4500)
-	r.status(1, 9000, 0)
-	if !r.beam.pay(r.phone, 4500) || r.beam.pay(r.phone, 20) {
-		t.Error("a core that knows less has lowered its spend")
-	}
-}
-
 func TestClosedBooksAreFinalAndAskToBeSavedAtOnce(t *testing.T) {
 	r := newReporter()
 	r.beam.countDownlink(r.phone, &source{}, &frame.Origin{ID: 1}, 1000)
 	r.phone.streams.of(r.phone.node, 1).Fresh(9)
 	r.beam.CloseBooks(r.now, r.phone.index)
 	r.wait(time.Millisecond)
-	if !r.last().Overdue || r.last().Acknowledged != 0 || r.last().Counts[0].Bytes != 1000 || r.beam.pay(r.phone, 20) {
+	if !r.last().Overdue || r.last().Acknowledged != 0 || r.last().Counts[0].Bytes != 1000 || r.beam.affords(r.phone, 20) {
 		t.Errorf("it reports %+v", r.last())
 	}
 }

@@ -11,7 +11,41 @@ import (
 type source struct {
 	flow.Inbound
 	address session.Address // if it is a phone
-	receipt *count
+	// receipts has one for each of that phone's latest credit versions.
+	receipts []*count
+}
+
+// maxReceipts is as many credit versions as a home remembers of a session.
+const maxReceipts = 64
+
+// receiptUnder returns the place of the count of what the source has sent under a credit version. That is nil if it has sent nothing.
+func (s *source) receiptUnder(credit session.Version) **count {
+	for i := len(s.receipts) - 1; i >= 0; i-- {
+		if s.receipts[i].Credit == credit {
+			return &s.receipts[i]
+		}
+	}
+	s.receipts = append(s.receipts[max(len(s.receipts)+1-maxReceipts, 0):], nil)
+	return &s.receipts[len(s.receipts)-1]
+}
+
+// answerClose raises the floor of another phone's flow, and tells it what has been taken.
+func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m *frame.Close) {
+	if p.state != served || !origin.Phone() {
+		return
+	}
+	s := b.sourceOf(p, origin, note)
+	if s == nil {
+		return
+	}
+	s.Close(origin.Epoch, m)
+	answer := frame.Answer{Ack: frame.Ack{By: s.Receiver, Credit: m.Credit}, Closed: m.Sent}
+	for _, receipt := range s.receipts {
+		if receipt.Credit == m.Credit {
+			answer.Taken = receipt.Bytes
+		}
+	}
+	b.sendNote(p, note.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch), false, &answer)
 }
 
 // takePacket takes the first copy of a packet, and counts it for the bill.
@@ -26,7 +60,10 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	case packet.Note():
 		b.takeNote(p, &origin, &packet)
 		return
-	case p.state == detaching:
+	case origin.Ack.By != 0 && packet.Receiver.SameReceiver(p.incarnation()):
+		b.acknowledged(p, 0, origin.Ack, 0)
+	}
+	if p.state == detaching {
 		return
 	}
 	if from.Version != p.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
@@ -50,7 +87,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		}
 	}
 	s := b.sourceOf(p, &origin, &packet)
-	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.pay(p, packet.Size) {
+	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.affords(p, packet.Size) {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)

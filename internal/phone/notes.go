@@ -27,6 +27,12 @@ func (b *Beam) takeNote(p *phone, origin *frame.Origin, note *frame.Packet) {
 		b.sendNote(p, note.Source, 0, false, &frame.Use{Ask: *m, To: p.incarnation()})
 	case *frame.Use:
 		b.told(p, origin, note.Source, m)
+	case *frame.Close:
+		b.answerClose(p, origin, note, m)
+	case *frame.Answer:
+		if origin.Phone() == m.By.Phone() && note.Receiver.SameReceiver(p.incarnation()) {
+			b.acknowledged(p, note.Source, m.Ack, m.Closed)
+		}
 	}
 }
 
@@ -81,6 +87,7 @@ func (b *Beam) told(p *phone, origin *frame.Origin, far session.Address, m *fram
 	if p.flows == nil {
 		return
 	}
+	p.replaced(far, m)
 	for _, ip := range p.flows.uplink.Told(b.now, b.cfg.Topology.PeerOf(far), far, m) {
 		b.SendPacket(b.now, p.index, ip)
 	}

@@ -33,6 +33,7 @@ type flows struct {
 	voiceTakenAt mono.Time // and last took a first copy of voice
 	refusedUntil mono.Time // it sends no voice before then, unless it receives some
 	classifier   flow.Classifier
+	pace         meter.Pace
 	uplink       flow.Outbound
 	sources      sources
 	recent       recent
@@ -149,7 +150,10 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		return nil
 	}
 	f, to := p.active(), b.flowTo(p, ip)
-	if to == nil || !b.maySend(p, to, ip) {
+	if to == nil {
+		return nil
+	}
+	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, len(ip)) {
 		return nil
 	}
 	if class == frame.Voice && p.state == served && p.away == 0 && p.probingSince == 0 {
@@ -157,7 +161,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	}
 	s := f.recent.next(b.now, keep)
 	s.credit, s.flow = p.profile.CreditVersion, to
-	s.packet = to.Stamp(b.now, s.packet.Bytes, f.classifier.Class(b.now, ip), ip)
+	s.packet = to.Stamp(b.now, s.packet.Bytes, class, ip)
 	if s.packet.Class == frame.Voice {
 		starting := !p.inCall(b.now)
 		f.voiceAt = b.now

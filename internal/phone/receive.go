@@ -42,6 +42,8 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
 			b.challenged(p, m)
 		}
+	case *radio.LateCounted:
+		b.countedLate(from, m)
 	case *radio.Ping:
 		b.pinged(b.bySession.Get(m.Session), from.Core(), m)
 	case *radio.Refusal:
@@ -181,7 +183,7 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
 	credit := p.profile.CreditVersion
 	b.takeProfile(p, m)
-	barred, noCredit := p.profile.Barred, p.credit.Dry(&p.profile)
+	barred, noCredit := p.profile.Barred, p.outOfCredit()
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit
 	b.heardFrom(p, from.Node)

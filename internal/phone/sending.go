@@ -3,22 +3,24 @@ package phone
 import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 // maySend pays for a packet that is about to be numbered in a flow, and reports whether it could.
-func (b *Beam) maySend(p *phone, to *flow.Flow, ip session.Packet) bool {
-	if !b.pay(p, len(ip)) {
+func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, bytes int) bool {
+	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, bytes) || !b.pay(p, to, class, bytes) {
 		return false
 	}
 	if to.To.Phone() {
-		b.count(p, &p.flows.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones}, len(ip))
+		b.count(p, &p.flows.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones}, bytes)
 	}
 	return true
 }
 
-// mayRepeat reports whether a packet is paid for. If this copy is the first to arrive, it is billed to the present balance.
+// mayRepeat reports whether a packet is paid for, and not given up. If this copy is the first to arrive, it is billed to the present balance.
 func (b *Beam) mayRepeat(p *phone, s *sent) bool {
-	if s.credit != p.profile.CreditVersion && !b.pay(p, s.packet.Size) {
+	packet := &s.packet
+	if packet.Number <= s.flow.Closed[packet.Class] || s.credit != p.profile.CreditVersion && !b.pay(p, s.flow, packet.Class, packet.Size) {
 		return false
 	}
 	s.credit = p.profile.CreditVersion

@@ -41,13 +41,13 @@ func (t *Tab) witness(w *witnessed, n session.Count, by Source) uint64 {
 	if n.Kind == session.Received || n.Kind == session.SentToPhones {
 		t.raise(&w.byPhone, n.Bytes, by)
 	} else {
-		w.byReplicas = min(w.byReplicas+t.RaiseShare(n, by), MaxCount)
+		w.byReplicas = min(w.byReplicas+t.raiseShare(n, by), MaxCount)
 	}
 	return w.bytes() - before
 }
 
-// RaiseShare merges a replica's count, and returns by how much that has raised the sum of the replicas' counts of its kind.
-func (t *Tab) RaiseShare(n session.Count, by Source) uint64 {
+// raiseShare merges a replica's count, and returns by how much that has raised the sum of the replicas' counts of its kind.
+func (t *Tab) raiseShare(n session.Count, by Source) uint64 {
 	if by.Epoch < t.shares.since || n.Receiver >= maxShare {
 		return 0
 	}

@@ -33,12 +33,20 @@ type Tab struct {
 	Address session.Address
 	Tenure  Tenure // the latest that is known
 	Arrears Arrears
+	Late    *Late // nil until the session has ended, or its phone has made a late report
 
 	ended    bool
 	index    int       // in Tabs.list
 	accounts []account // oldest first
 	shares   shares
+	gateways gatewayCounts
 	phones   *toPhones // nil until there is a count of that kind
+}
+
+// Late is what a home needs to take the reports of a phone that no core serves.
+type Late struct {
+	Key    session.Key
+	Report uint32 // the latest that has been taken
 }
 
 type account struct {
@@ -47,6 +55,7 @@ type account struct {
 	place  int           // one more than the index in Tabs.unrecorded, or zero
 
 	downlink witnessed
+	sentDown uint64 // by the replicas' word
 	overCap  uint64 // bytes of receipts that wait for the sender's count to cover them
 }
 
@@ -88,6 +97,26 @@ func (t *Tab) Unreceipted() uint64 {
 		return 0
 	}
 	return t.phones.sent.bytes() - t.phones.billed
+}
+
+// Unreceived returns the downlink that replicas have sent under the latest credit version, and that the phone has not said it took.
+func (t *Tab) Unreceived() uint64 {
+	if t == nil {
+		return 0
+	}
+	a := &t.accounts[len(t.accounts)-1]
+	return a.sentDown - min(a.sentDown, a.downlink.bytes())
+}
+
+// NoteSent merges a replica's count of the downlink that it has sent, and returns by how much the replicas' sum has risen.
+func (t *Tab) NoteSent(n session.Count, by Source) uint64 {
+	a := t.account(n.Credit)
+	if a == nil || n.Bytes > MaxCount {
+		return 0
+	}
+	rise := t.raiseShare(n, by)
+	a.sentDown = min(a.sentDown+rise, MaxCount)
+	return rise
 }
 
 func (t *Tab) toPhones() *toPhones {
@@ -139,8 +168,15 @@ func (t *Tab) code(c *wire.Codec) {
 		wire.Int(c, &a.since)
 		a.downlink.code(c)
 		wire.Int(c, &a.overCap)
+		if c.Since(2) {
+			wire.Int(c, &a.sentDown)
+		}
 	})
 	t.shares.code(c)
+	if c.Since(2) {
+		t.gateways.code(c)
+		t.codeLate(c)
+	}
 	present := t.phones != nil
 	c.Bool(&present)
 	if !present {
@@ -153,4 +189,16 @@ func (t *Tab) code(c *wire.Codec) {
 		wire.Int(c, &r.receiver)
 		wire.Int(c, &r.bytes)
 	})
+}
+
+func (t *Tab) codeLate(c *wire.Codec) {
+	present := t.Late != nil
+	if c.Bool(&present); !present {
+		return
+	}
+	if c.Reading() {
+		t.Late = &Late{}
+	}
+	c.Fixed(t.Late.Key[:])
+	wire.Int(c, &t.Late.Report)
 }

@@ -110,6 +110,8 @@ func (s *Tabs) Merge(t *Tab, n session.Count, by Source, charge Charger) bool {
 	case n.Kind == session.Receipt && a != nil:
 		t.receipt(a, n)
 		s.billReceipts(t, t.Tenure, charge)
+	case n.Kind == session.GatewayReceipt && a != nil && by.Epoch >= a.since:
+		return s.claimGateway(t, a, n, by, charge)
 	case (n.Kind == session.Received || n.Kind == session.Acknowledged) && a != nil && by.Epoch >= a.since:
 		s.bill(t, a, by.Tenure, 0, t.witness(&a.downlink, n, by), charge)
 	default:
@@ -129,7 +131,7 @@ func (s *Tabs) billReceipts(t *Tab, by Tenure, charge Charger) {
 	}
 }
 
-// AddUplink bills bytes that a gateway has delivered. It reports false if the tab has no such account.
+// AddUplink bills bytes that an old log says a gateway has delivered. It reports false if the tab has no such account.
 func (s *Tabs) AddUplink(t *Tab, credit session.Version, bytes uint64, charge Charger) bool {
 	a := t.account(credit)
 	if a == nil || bytes > MaxCount {

@@ -179,7 +179,7 @@ func TestCountsThatNobodyCouldHaveMadeAreRefused(t *testing.T) {
 		"a receipt under one":                         count(session.Receipt, 9, 1, 1),
 		"a credit version from after it had left":     count(session.Received, 3, 0, 1),
 		"a count that would overflow":                 count(session.Received, 1, 0, math.MaxUint64),
-		"an unknown kind":                             count(9, 1, 0, 1),
+		"an unknown kind":                             count(99, 1, 0, 1),
 	} {
 		if b.merge(n, former) || len(b.charged) > 0 {
 			t.Errorf("%s is taken", what)

@@ -117,6 +117,7 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	sub := s.subscribers.at(k.Row)
 	address := s.addressInHand(sub, old, k.Shard)
+	s.holdOpenBytes(k.Row, old != nil)
 	if old != nil {
 		s.end(old, address)
 	}

@@ -21,8 +21,9 @@ const (
 // noteSent takes a replica's count of the downlink that it has sent.
 func (s *State) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
 	sub := s.subscribers.at(Row(t.Row))
-	if n.Credit == sub.creditVersion && n.Bytes <= billing.MaxCount {
-		sub.denied = min(sub.denied+int64(t.RaiseShare(n, by)), billing.MaxCount)
+	rise := t.NoteSent(n, by)
+	if n.Credit == sub.creditVersion {
+		sub.denied = min(sub.denied+int64(rise), billing.MaxCount)
 	}
 }
 

@@ -29,7 +29,6 @@ type subscriber struct {
 	prepaid       bool
 	deleted       bool
 	slowed        bool // see denial.go
-	doubted       bool // listed in books.doubted
 	k, opc        [16]byte
 	plan          uint16
 	anchor        session.CoreID
@@ -39,9 +38,8 @@ type subscriber struct {
 	fixed         session.Address
 	sqn           uint64
 	allowance     uint64
-	spent         uint64 // billed or written off
-	reported      uint64 // the greatest spend that an owner has counted
-	admitted      uint64 // the greatest that the phone has
+	spent         uint64 // billed or given back
+	reported      uint64 // the greatest spend that an owner has reported, or a hold has made
 	writtenOff    uint64
 	denied        int64           // downlink that its phone was sent and says that it did not get, less what is tolerated
 	arrears       billing.Arrears // of its forgotten sessions

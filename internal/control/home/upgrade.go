@@ -10,4 +10,10 @@ type Upgrade struct{}
 func (*Upgrade) Code(*wire.Codec) {}
 
 // Upgrade lets the entries that follow do what earlier releases did not.
-func (s *State) Upgrade() { s.books.open, s.books.upgraded = true, true }
+func (s *State) Upgrade() {
+	if s.books.upgraded {
+		return
+	}
+	s.books.open, s.books.upgraded, s.books.gateways = true, true, nil
+	s.holdOldLosses()
+}

@@ -2,6 +2,7 @@ package home
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 
 	"baton/internal/base/memory"
@@ -24,10 +25,10 @@ type books struct {
 	open     bool
 	upgraded bool // see Upgrade
 	tabs     billing.Tabs
-	gateways []incarnation // the least recently heard first
+	holds    holds
+	gateways []incarnation // see old_entries.go; the least recently heard first
 
 	// These are not replicated.
-	doubted []Row // the subscribers whose doubted is set
 	slowed  []Row // in order; some may no longer be
 	refused uint64
 }
@@ -61,7 +62,8 @@ func (s *State) noteOwner(l *live) {
 
 // endTab keeps an ended session's tab for the counts that are still on their way.
 func (s *State) endTab(l *live) {
-	if s.tab(l.id) != nil {
+	if t := s.tab(l.id); t != nil {
+		t.Late = s.LateKey(l.id)
 		s.books.tabs.End(l.id, s.minute)
 	}
 }
@@ -86,7 +88,7 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 		case t != nil && n.Kind == session.Receipt:
 			s.merge(t, n, billing.Source{})
 		case warranted && n.Kind == session.Spent:
-			s.noteOwnSpend(row, session.Spend{CreditVersion: n.Credit, Bytes: n.Bytes}, by)
+			s.noteSpend(row, session.Spend{CreditVersion: n.Credit, Bytes: n.Bytes}, by)
 		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID:
 			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
 				t.Tenure = by.Tenure
@@ -111,23 +113,39 @@ func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI
 }
 
 func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
-	sub := s.subscribers.at(Row(t.Row))
-	before := sub.standing()
 	if n.Kind == session.SentDown {
 		s.noteSent(t, n, by)
 		return
 	}
-	charge := func(credit session.Version, bytes uint64) {
-		sub.charge(credit, bytes)
-		if n.Kind == session.Received && credit == sub.creditVersion && s.books.upgraded {
-			sub.noteReceived(bytes)
-		}
+	sub, under := s.subscribers.at(Row(t.Row)), by.Epoch
+	if s.books.upgraded && n.Kind == session.Receipt && t.Session == sub.latest { // its phone learns of those from the receiver
+		under = sub.epoch
 	}
-	if !s.books.tabs.Merge(t, n, by, charge) {
+	s.bill(t, under, func(charge billing.Charger) bool {
+		return s.books.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64) {
+			charge(credit, bytes)
+			if n.Kind == session.Received && credit == sub.creditVersion && s.books.upgraded {
+				sub.noteReceived(bytes)
+			}
+		})
+	})
+}
+
+// bill has add put a count that was made under an epoch on a tab, and follows that with the balance and the owner.
+func (s *State) bill(t *billing.Tab, under session.Epoch, add func(billing.Charger) bool) {
+	sub := s.subscribers.at(Row(t.Row))
+	before := sub.standing()
+	taken := add(func(credit session.Version, bytes uint64) {
+		sub.charge(credit, bytes)
+		if len(s.books.holds.list) > 0 {
+			s.books.holds.billed(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
+		}
+	})
+	if !taken {
 		s.books.refused++
 		return
 	}
-	s.tellOwner(sub, before, by.Epoch)
+	s.tellOwner(sub, before, under)
 }
 
 // charge takes billed bytes from the balance, if they were carried under the present one.
@@ -164,6 +182,7 @@ func (*Beat) Code(*wire.Codec) {}
 func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
 	s.books.open = true
 	s.books.tabs.Beat(s.recorder(ledger, unixMs))
+	s.beatHolds()
 	for s.books.tabs.Overdue(s.minute, s.endedTabsKept()) {
 		t := s.books.tabs.ForgetOldest()
 		ledger.Settle(t.Row, t.Tenure.Epoch)
@@ -183,7 +202,8 @@ func (s *State) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder 
 func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }
 
 func (s *State) needsBeat() bool {
-	return !s.books.open || s.books.tabs.Unrecorded() > 0 || s.books.tabs.Overdue(s.minute, s.endedTabsKept())
+	return !s.books.open || s.books.tabs.Unrecorded() > 0 || s.books.tabs.Overdue(s.minute, s.endedTabsKept()) ||
+		slices.ContainsFunc(s.books.holds.list, s.running)
 }
 
 // CodeBooks writes or reads what Code leaves out, once Code has done the rest.
@@ -192,6 +212,7 @@ func (s *State) CodeBooks(c *wire.Codec) {
 	c.Bool(&b.open)
 	if c.Since(2) {
 		c.Bool(&b.upgraded)
+		b.holds.code(c)
 	}
 	b.tabs.Code(c)
 	wire.List(c, &b.gateways, func(g *incarnation, c *wire.Codec) {
@@ -203,7 +224,9 @@ func (s *State) CodeBooks(c *wire.Codec) {
 		c.MakeRoom()
 		sub := s.subscribers.at(row)
 		wire.Int(c, &sub.reported)
-		wire.Int(c, &sub.admitted)
+		if !c.Since(2) {
+			wire.Int(c, new(uint64)) // the spend by the phone's own count
+		}
 		wire.Int(c, &sub.writtenOff)
 		wire.Int(c, &sub.arrears)
 		if c.Since(2) {
@@ -211,7 +234,6 @@ func (s *State) CodeBooks(c *wire.Codec) {
 			c.Bool(&sub.slowed)
 		}
 		if c.Reading() {
-			s.doubt(row)
 			s.listSlowed(row)
 		}
 	}

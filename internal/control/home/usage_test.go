@@ -13,6 +13,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
 )
@@ -27,15 +28,15 @@ const startingBalance = 1_000_000
 // till is a home with two prepaid subscribers, in rows 0 and 1, and its ledger.
 type till struct {
 	*State
-	ledger  billing.Ledger
-	batches uint64
-	read    map[session.ShardID]*stream.Inbox
+	ledger billing.Ledger
+	taken  map[session.Account]uint64 // by the gateway
+	read   map[session.ShardID]*stream.Inbox
 }
 
 func payer(row Row) session.IMSI { return session.IMSI([]byte(fmt.Sprintf("00101%010d", row))) }
 
 func newTill() *till {
-	h := &till{State: New(federationtest.Ground.Shard(), counted, [32]byte{}, &stream.Set{}), read: map[session.ShardID]*stream.Inbox{}}
+	h := &till{State: New(federationtest.Ground.Shard(), counted, [32]byte{}, &stream.Set{}), taken: map[session.Account]uint64{}, read: map[session.ShardID]*stream.Inbox{}}
 	for row := range Row(2) {
 		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: startingBalance})
 	}
@@ -94,21 +95,24 @@ func (x holding) received(bytes uint64) session.Count {
 	return session.Count{Account: x.account(), Kind: session.Received, Bytes: bytes}
 }
 
-// count is a reading in which the phone and the replica agree on the spend.
 func (h *till) count(by holding, spent uint64, counts ...session.Count) {
 	spend := session.Spend{CreditVersion: by.Profile.CreditVersion, Bytes: spent}
-	counts = append(counts, session.Count{Account: by.account(), Kind: session.Spent, Bytes: spent})
 	h.Counts(by.shard, &peer.Counts{Ref: by.Ref(), IMSI: by.IMSI, Warrant: by.Warrant, Spent: spend, Counts: counts})
 }
 
-func uplinkBatch(number uint64, x holding, bytes uint64) *Delivered {
-	uplink := peer.Uplink{Serial: x.ID.Serial(), Credit: x.Profile.CreditVersion, Epoch: x.Epoch, Bytes: bytes}
-	return &Delivered{federationtest.Gateway, peer.Delivered{Boot: 1, Number: number, Uplinks: []peer.Uplink{uplink}}}
+var gatewayLife = frame.GatewayIncarnation(federationtest.Gateway, 1)
+
+// take has the gateway take some uplink, and returns its count as it would tell the home, and as it would tell the phone.
+func (h *till) take(x holding, bytes uint64) (*peer.Receipts, session.Count) {
+	h.taken[x.account()] += bytes
+	ack := frame.Ack{By: gatewayLife, Credit: x.Profile.CreditVersion, Taken: h.taken[x.account()]}
+	uplink := peer.Uplink{Serial: x.ID.Serial(), Credit: ack.Credit, Epoch: x.Epoch, Bytes: ack.Taken}
+	return &peer.Receipts{Latest: gatewayLife, Uplinks: []peer.Uplink{uplink}}, ack.Receipt(x.ID, 0)
 }
 
 func (h *till) deliver(x holding, bytes uint64) {
-	h.Deliver(uplinkBatch(h.batches, x, bytes))
-	h.batches++
+	batch, _ := h.take(x, bytes)
+	h.Receipts(batch)
 }
 
 func (h *till) balance(row Row) int64 { return h.info(h.subscribers.at(row)).BalanceBytes }
@@ -157,7 +161,6 @@ func TestLateAndRepeatedCountsAreBilledOnce(t *testing.T) {
 		h := newTill()
 		x := h.attach(0, firstPlane)
 		var reports []func()
-		var batches []*Delivered
 		var tenures []holding
 		taken, delivered, underCredit := map[session.Account]uint64{}, uint64(0), map[session.Version]int64{}
 		carry := func(t *rapid.T) uint64 {
@@ -173,15 +176,16 @@ func TestLateAndRepeatedCountsAreBilledOnce(t *testing.T) {
 				by, n := x, x.received(taken[x.account()])
 				reports = append(reports, func() { h.count(by, 0, n) }, func() { h.count(x, 0, n) })
 			},
-			"uplink": func(t *rapid.T) { batches = append(batches, uplinkBatch(uint64(len(batches)), x, carry(t))) },
+			"uplink": func(t *rapid.T) {
+				batch, n := h.take(x, carry(t))
+				reports = append(reports, func() { h.count(x, 0, n) })
+				if rapid.Bool().Draw(t, "the gateway lives to tell") {
+					reports = append(reports, func() { h.Receipts(batch) })
+				}
+			},
 			"a report arrives": func(t *rapid.T) {
 				if len(reports) > 0 {
 					reports[rapid.IntRange(0, len(reports)-1).Draw(t, "which")]()
-				}
-			},
-			"a batch arrives": func(t *rapid.T) {
-				if len(batches) > 0 {
-					h.Deliver(batches[rapid.Uint64Range(0, min(h.Batches(federationtest.Gateway, 1), uint64(len(batches)-1))).Draw(t, "which")])
 				}
 			},
 			"handover": func(*rapid.T) { x = h.handOver(0, other()) },
@@ -196,9 +200,6 @@ func TestLateAndRepeatedCountsAreBilledOnce(t *testing.T) {
 		})
 		for _, report := range reports {
 			report()
-		}
-		for _, batch := range batches {
-			h.Deliver(batch)
 		}
 		if h.billed(0) != delivered || h.balance(0) != startingBalance-underCredit[x.Profile.CreditVersion] || h.books.refused != 0 {
 			t.Fatalf("%d bytes delivered, %d billed, %d counts refused; the balance is %d", delivered, h.billed(0), h.books.refused, h.balance(0))
@@ -328,13 +329,12 @@ func TestAnIdleSessionHasNoTab(t *testing.T) {
 	}
 }
 
-func TestARestartedGatewaysOldBatchIsNotBilledAgain(t *testing.T) {
+func TestAnOldLogsRepeatedBatchIsNotBilledAgain(t *testing.T) {
 	h := newTill()
 	x := h.attach(0, firstPlane)
 	var last []*Delivered
 	for boot := range uint64(3 * maxIncarnations) {
-		batch := uplinkBatch(0, x, 10)
-		batch.Boot, last = boot, append(last, batch)
+		last = append(last, &Delivered{gateway: federationtest.Gateway, boot: boot, uplinks: []peer.Uplink{{Serial: x.ID.Serial(), Credit: 1, Bytes: 10}}})
 		for _, repeated := range last[max(len(last)-maxIncarnations, 0):] {
 			h.Deliver(repeated)
 		}
@@ -344,7 +344,7 @@ func TestARestartedGatewaysOldBatchIsNotBilledAgain(t *testing.T) {
 	}
 }
 
-func BenchmarkDeliver(b *testing.B) {
+func BenchmarkReceipts(b *testing.B) {
 	const sessions = 100_000
 	h := newTill()
 	var uplinks []peer.Uplink
@@ -356,8 +356,10 @@ func BenchmarkDeliver(b *testing.B) {
 		uplinks = append(uplinks, peer.Uplink{Serial: uint64(row)*7919%sessions + 1, Credit: 1, Epoch: 1, Bytes: 2200})
 	}
 	for b.Loop() {
-		h.Deliver(&Delivered{federationtest.Gateway, peer.Delivered{Number: h.batches, Uplinks: uplinks}})
-		h.batches++
+		for i := range uplinks {
+			uplinks[i].Bytes += 2200
+		}
+		h.Receipts(&peer.Receipts{Latest: gatewayLife, Uplinks: uplinks})
 		h.Beat(&h.ledger, 0)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/sessions, "ns/entry")

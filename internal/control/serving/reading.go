@@ -52,7 +52,7 @@ func (s *State) saveReading(r *session.Reading) {
 		case n.Session.Home() == r.ID.Home():
 			own.Counts = append(own.Counts, n)
 		case n.Kind == session.Receipt:
-			s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})
+			s.PassOnReceipt(n)
 		}
 	}
 	if len(own.Counts) == 0 && r.Spent.Bytes > 0 {
@@ -62,6 +62,11 @@ func (s *State) saveReading(r *session.Reading) {
 		own.Counts = part
 		s.passOn(r.ID.Home(), &own)
 	}
+}
+
+// PassOnReceipt sends a receipt to its sender's home, which needs no warrant for it.
+func (s *State) PassOnReceipt(n session.Count) {
+	s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})
 }
 
 func (s *State) passOn(home session.ShardID, counts *peer.Counts) {

@@ -75,6 +75,8 @@ func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 		return slices.Concat(homes[first:], homes[:first])
 	case *radio.Response:
 		home = m.Session.Home()
+	case *radio.LateReport:
+		home = m.Session.Home()
 	case *radio.Resume:
 		home = m.Held.ID.Home()
 	}
@@ -184,6 +186,8 @@ func (s *Shard) claimed(r *peer.Relay) {
 	}
 	var cause session.Cause
 	switch m := r.Message.(type) {
+	case *radio.LateReport:
+		s.reportedLate(r, m)
 	case *radio.Response:
 		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, place(m.Session, m.Cell))
 	case *radio.Resume:

@@ -7,7 +7,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
-	"baton/internal/control/home"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -16,25 +15,19 @@ import (
 // gatewayMaySay reports whether a message is one that a gateway has for a home.
 func gatewayMaySay(message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.Delivered, *peer.Polled, *peer.Calls, *peer.GoesBy:
+	case *peer.Receipts, *peer.Calls, *peer.GoesBy:
 		return true
 	}
 	return false
 }
 
-// acknowledgeDelivered tells a gateway that its batch is in the log, and reports whether it is. Any replica can.
-func (s *Shard) acknowledgeDelivered(gateway session.NodeID, d *peer.Delivered) bool {
-	logged := d.Number < s.machine.home.Batches(gateway, d.Boot)
-	if logged {
-		s.post.ToNode(gateway, &peer.Logged{Boot: d.Boot, Number: d.Number})
-	}
-	return logged
-}
+// receipts logs a gateway's counts.
+type receipts struct{ peer.Receipts }
 
-func (s *Shard) applyDelivered(d *home.Delivered) {
-	s.machine.home.Deliver(d)
-	if s.lead != nil {
-		s.acknowledgeDelivered(d.Gateway, &d.Delivered)
+func (s *Shard) applyReceipts(c *receipts) {
+	s.machine.home.Receipts(&c.Receipts)
+	if s.lead != nil && s.cfg.Topology.Node(c.Latest.Gateway()) != nil {
+		s.post.ToNode(c.Latest.Gateway(), &peer.Logged{Number: c.Number})
 	}
 }
 

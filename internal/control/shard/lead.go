@@ -59,7 +59,7 @@ func (s *Shard) newLead() *lead {
 	}
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
-		l.books = home.NewBookkeeper(s.machine.home, &s.post, l.term<<32)
+		l.books = home.NewBookkeeper(s.machine.home, &s.post)
 	}
 	return l
 }
@@ -110,7 +110,7 @@ func (l *lead) tick() {
 	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
-		l.books.Tick(s.now, s.cfg.Topology)
+		l.books.Tick(s.now)
 	}
 	if s.now < l.trimAt {
 		return

@@ -31,6 +31,7 @@ var commands = wire.NewUnion(
 	&serving.Readings{}, &home.Delivered{}, &home.Beat{}, &home.WriteOff{}, &serving.Activate{},
 	&home.SetLongestLease{}, &home.Upgrade{},
 	&home.Placed{},
+	&receipts{}, &lateReport{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -196,7 +197,11 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:
-		s.applyDelivered(c)
+		m.home.Deliver(c)
+	case *receipts:
+		s.applyReceipts(c)
+	case *lateReport:
+		s.applyLate(c)
 	case *home.Beat:
 		m.home.Beat(&m.ledger, unixMs)
 	case *home.WriteOff:

@@ -27,7 +27,7 @@ var messages = wire.NewUnion(
 	&peer.Relay{}, &peer.Identified{}, &peer.Answer{},
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},
 	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{},
-	&serving.Readings{}, &peer.Delivered{}, &peer.Poll{}, &peer.Polled{},
+	&serving.Readings{}, &peer.Receipts{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -76,7 +76,7 @@ func isBulk(m wire.Coder) bool {
 	switch m := m.(type) {
 	case *stream.Batch:
 		return m.Lane == stream.Usage || m.Lane == stream.Counts
-	case *peer.Delivered:
+	case *peer.Receipts:
 		return true
 	case *call:
 		return len(m.request) > envelopeBytes/8

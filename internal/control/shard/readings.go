@@ -51,12 +51,7 @@ func (q *readingQueue) push(r session.Reading) {
 	}
 	into.Spent, into.Report = into.Spent.Max(r.Spent), cmp.Or(r.Report, into.Report)
 	for _, n := range r.Counts {
-		i := slices.IndexFunc(into.Counts, n.Same)
-		if i < 0 {
-			into.Counts = append(into.Counts, n)
-		} else {
-			into.Counts[i].Bytes = max(into.Counts[i].Bytes, n.Bytes)
-		}
+		into.Counts = session.MergeCount(into.Counts, n)
 	}
 }
 
@@ -74,12 +69,17 @@ func (q *readingQueue) empty() bool { return len(q.order) == 0 }
 // SaveReading takes a reading from this node's packet path, and keeps it until it is in the log.
 // The phone is then told that its report has been counted. It keeps r.Counts, and may change them.
 func (s *Shard) SaveReading(r session.Reading) {
+	r.Counts = s.withKnownHomes(r.Counts)
+	s.readings.waiting.push(r)
+}
+
+// withKnownHomes drops the counts that name no home of the federation.
+func (s *Shard) withKnownHomes(counts []session.Count) []session.Count {
 	t := s.cfg.Topology
-	r.Counts = slices.DeleteFunc(r.Counts, func(n session.Count) bool {
+	return slices.DeleteFunc(counts, func(n session.Count) bool {
 		home := n.Session.Home()
 		return !home.Valid() || !t.Is(home.Core(), federation.Ground) || t.Replicas(home) == 0
 	})
-	s.readings.waiting.push(r)
 }
 
 // ReadingsSaved reports whether every reading that SaveReading was given is in the log.

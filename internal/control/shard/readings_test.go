@@ -12,6 +12,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
 	"baton/internal/protocol/stream"
@@ -172,18 +173,13 @@ func TestOneHomesFullOutboxHoldsUpNoOthers(t *testing.T) {
 	}
 }
 
-// runGateway lets time pass, and returns what the gateway was sent. It answers polls, and has nothing in hand.
+// runGateway lets time pass, and returns what the gateway was sent.
 func (w billedWorld) runGateway(d time.Duration) (got []wire.Coder) {
 	for range d / step {
 		w.run(step)
 		for _, l := range w.mail {
-			if l.to != billedGateway {
-				continue
-			}
-			got = append(got, peer.ReadGatewayMessage(l.msg))
-			poll, ok := got[len(got)-1].(*peer.Poll)
-			if ok {
-				w.mail = append(w.mail, letter{billedGateway, l.from, peer.GatewayMessage(&peer.Polled{Round: poll.Round})})
+			if l.to == billedGateway {
+				got = append(got, peer.ReadGatewayMessage(l.msg))
 			}
 		}
 	}
@@ -192,38 +188,54 @@ func (w billedWorld) runGateway(d time.Duration) (got []wire.Coder) {
 
 func TestAGatewaysBatchCountsOnceThroughAnyReplicaAndAPlanesNever(t *testing.T) {
 	w := newBilledWorld(t)
-	batch := &peer.Delivered{Boot: 5, Uplinks: []peer.Uplink{{Serial: 1, Credit: 1, Epoch: 1, Bytes: 900}}}
+	batch := &peer.Receipts{Number: 5, Latest: frame.GatewayIncarnation(billedGateway, 1), Uplinks: []peer.Uplink{{Serial: 1, Credit: 1, Epoch: 1, Bytes: 900}}}
 	w.mail = append(w.mail, letter{servingPlane.Node(0), homeA.Node(0), peer.GatewayMessage(batch)}, letter{servingPlane.Node(0), homeA.Node(0), envelopeOf(batch)})
 	for i := range 4 {
 		w.mail = append(w.mail, letter{billedGateway, homeA.Node((w.leader(homeA).id.Replica() + 1 + i) % 3), peer.GatewayMessage(batch)})
 		got := w.runGateway(time.Second)
-		if len(got) != 1 || *got[0].(*peer.Logged) != (peer.Logged{Boot: 5}) {
+		if len(got) != 1 || *got[0].(*peer.Logged) != (peer.Logged{Number: 5}) {
 			t.Fatalf("attempt %d is answered with %v", i, got)
 		}
 	}
+	w.run(time.Second)
 	up, _ := w.exported(homeA)
 	if up != 900 {
 		t.Errorf("%d bytes exported", up)
 	}
 }
 
-func TestAWriteOffWaitsForACutOffCoreAndThenReachesTheOwner(t *testing.T) {
+func TestALateReportIsBilledOnceAndOnlyUnderItsOwnKey(t *testing.T) {
 	w := newBilledWorld(t)
 	from := w.follower()
-	h := from.held[homeA]
-	w.lost = func(a, b session.NodeID) bool {
-		return a.Shard() != b.Shard() && (a.Shard() == homeB || b.Shard() == homeB)
+	own, other := from.held[homeA], from.held[homeB]
+	accountOf := func(h serving.Held) session.Account {
+		return session.Account{Session: h.ID, Credit: h.Profile.CreditVersion}
 	}
-	spent := session.Count{Account: session.Account{Session: h.ID, Credit: 1}, Kind: session.Spent, Bytes: 100_000}
-	from.SaveReading(session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Warrant: h.Warrant, Counts: []session.Count{spent}})
-	w.runGateway(30 * time.Second)
-	if from.held[homeA].Profile != h.Profile {
-		t.Fatalf("it is served under %+v", from.held[homeA].Profile)
+	from.read(homeB, 1, 0, session.Count{Account: accountOf(other), Kind: session.SentToPhones, Bytes: 300})
+	from.Signal(&serving.Surrender{Ref: own.Ref(), Detach: true})
+	w.run(time.Second)
+	report := func(key session.Key, number uint32, received uint64) (writes uint64) {
+		m, before := &radio.LateReport{Session: own.ID, Number: number}, w.leader(homeA).post.logWrites
+		m.Seal(key, []session.Count{
+			{Account: accountOf(own), Kind: session.Received, Bytes: received},
+			{Account: accountOf(other), Kind: session.Receipt, Receiver: 1, Bytes: 300},
+			{Account: accountOf(other), Kind: session.Received, Bytes: 7},
+		})
+		from.Relay(&peer.Relay{Node: from.id, Radio: 1, Message: m})
+		w.run(4 * time.Second)
+		return w.leader(homeA).post.logWrites - before
 	}
-	w.heal()
-	w.runGateway(4 * time.Second)
-	h = from.held[homeA]
-	if h.Profile.AllowanceBytes != 200_000 || h.Spent.Bytes != 100_000 {
-		t.Errorf("it is served under %+v, with %+v spent", h.Profile, h.Spent)
+	key := new(session.RootKey).ReportKey()
+	report(session.Key{}, 3, 9000)
+	report(key, 2, 5000)
+	replayed := report(key, 2, 5000)
+	_, down := w.exported(homeA)
+	up, othersDown := w.exported(homeB)
+	if down != 5000 || up != 300 || othersDown != 0 || replayed != 0 {
+		t.Errorf("it is billed %d, and the other phone %d and %d; a replay costs %d writes", down, up, othersDown, replayed)
+	}
+	want := radio.LateCounted{Session: own.ID, Number: 2, Tag: key.Counted(2)}
+	if len(from.told) != 2 || *from.told[1].Message.(*radio.LateCounted) != want {
+		t.Errorf("the phone is told %+v", from.told)
 	}
 }

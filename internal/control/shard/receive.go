@@ -2,7 +2,6 @@ package shard
 
 import (
 	"baton/internal/base/wire"
-	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -67,13 +66,13 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return m.Lane == stream.Feed && fromGround || m.Lane != stream.Feed && s.ground
 	case *stream.Ack, *peer.ReadyRequest, *peer.Ready:
 		return true
-	case *peer.LeaseRequest, *peer.Polled:
+	case *peer.LeaseRequest:
 		return s.ground
 	case *peer.Relay:
 		return s.ground && m.Node == from
 	case *peer.Identified:
 		return s.ground && fromGround
-	case *peer.LeaseAnswer, *peer.Poll:
+	case *peer.LeaseAnswer:
 		return fromGround
 	case *peer.Answer:
 		return fromGround || from == s.cfg.Self
@@ -133,8 +132,6 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 			s.queueReveal(m)
 		}
 		return attach
-	case *peer.Delivered:
-		return s.acknowledgeDelivered(from, m)
 	default:
 		return false
 	}
@@ -156,13 +153,6 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 		}
 	case *serving.Here:
 		l.serving.Here(s.now, m)
-	case *peer.Poll:
-		if s.status.Quorum {
-			end := s.machine.streams.End(stream.Key{Peer: from.Shard(), Lane: stream.Counts})
-			s.post.ToNode(from, &peer.Polled{Round: m.Round, End: uint64(end)})
-		}
-	case *peer.Polled:
-		l.books.Polled(s.cfg.Topology, from, m)
 	default:
 		if l.congested() {
 			s.shed++
@@ -194,8 +184,10 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.add(m, true)
 	case *serving.Activate, *serving.Submit, *serving.Readings:
 		l.add(m, false)
-	case *peer.Delivered:
-		l.add(&home.Delivered{Gateway: from, Delivered: *m}, true) // the gateway holds its next batch until this one is logged
+	case *peer.Receipts:
+		if m.Latest.Gateway() == from {
+			l.add(&receipts{*m}, len(m.Uplinks) == peer.MaxUplinks) // the gateway has more, and waits for this
+		}
 	case *call:
 		s.called(from, m)
 	}

@@ -18,7 +18,7 @@ type Verdict uint8
 // The verdicts.
 const (
 	First  Verdict = iota
-	Copy           // its number has been taken, or is too old to tell
+	Copy           // its number has been taken or closed, or is too old to tell
 	Fenced         // it was carried under an epoch below one that has been taken
 )
 
@@ -30,6 +30,7 @@ type Inbound struct {
 	TakenAt  mono.Time
 	suspect  [frame.Classes]bool // nothing of that class has been seen under the latest epoch
 	windows  [frame.Classes]Window
+	floor
 }
 
 // Window returns the window of a class.
@@ -49,6 +50,9 @@ func (in *Inbound) Began(class frame.Class) bool { return in.windows[class].high
 func (in *Inbound) Judge(epoch session.Epoch, p *frame.Packet) Verdict {
 	if epoch < in.Epoch && !flaw.On(flaw.Fencing) {
 		return Fenced
+	}
+	if in.closed(epoch, p) {
+		return Copy
 	}
 	if epoch > in.Epoch {
 		in.suspect = [frame.Classes]bool{true, true}

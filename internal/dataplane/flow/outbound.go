@@ -33,6 +33,8 @@ type Flow struct {
 	// Last is the latest number of each class. Both begin at Base, which is zero unless the origin has forgotten a flow.
 	Last [frame.Classes]frame.Number
 	Base frame.Number
+	// Closed is the latest number of each class that must not be sent again.
+	Closed [frame.Classes]frame.Number
 }
 
 // Stamp packs a valid packet into room, as the next of its class.

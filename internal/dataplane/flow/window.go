@@ -58,13 +58,6 @@ func (w *Window) Take(n frame.Number) {
 	*w.word(n) |= 1 << (n % 64)
 }
 
-// CloseUpTo has every number up to n count as taken, in a window that has taken none.
-func (w *Window) CloseUpTo(n frame.Number) {
-	for m := n - min(n, w.Packets()) + 1; m <= n; m++ {
-		w.Take(m)
-	}
-}
-
 // Latest returns the highest number taken, and a bit for it and each of the 63 before it.
 func (w *Window) Latest() (high frame.Number, taken uint64) {
 	for behind := range min(w.high, 64) {

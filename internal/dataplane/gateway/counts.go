@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 )
 
@@ -22,99 +23,68 @@ type messenger interface {
 	Send(now mono.Time, to session.NodeID, lane mesh.Lane, msg []byte)
 }
 
-// counts takes the uplink that a gateway has delivered to the subscribers' homes.
-//
-// Each home gets numbered batches, one at a time, and applies each number once. A batch
-// never changes once it is sent. Bytes counted meanwhile merge by account, so a home that
-// is out of reach costs one entry for each of its sessions, and loses nothing.
+// counts takes a gateway's running counts to the subscribers' homes, and repeats each batch until it is logged.
+// A home that is out of reach costs one entry for each of its sessions, and loses nothing.
 type counts struct {
-	boot      uint64
 	messenger messenger
 	homes     []*homeCounts // in order of first use
 	byShard   map[session.ShardID]*homeCounts
+	number    uint64 // of the last batch. It begins at random, so that an answer to an earlier process matches none.
 }
 
 // homeCounts is what one home shard has yet to log.
 type homeCounts struct {
 	shard   session.ShardID
-	waiting []peer.Uplink           // oldest first
-	place   map[session.Account]int // in waiting, plus batched
-	batched int                     // how many entries have left waiting
+	waiting []*tally // oldest first
 	batchAt mono.Time
 
-	number   uint64 // of the batch in flight, or else of the next
 	inFlight []byte
+	number   uint64
 	repeats  int
 	repeatAt mono.Time
 	replica  int // that last answered
 }
 
-// newCounts starts an incarnation. boot must differ from that of every other.
-func newCounts(boot uint64, m messenger) *counts {
-	return &counts{boot: boot, messenger: m, byShard: map[session.ShardID]*homeCounts{}}
+func newCounts(random uint64, m messenger) *counts {
+	return &counts{number: random, messenger: m, byShard: map[session.ShardID]*homeCounts{}}
 }
 
-// add counts bytes that were delivered under an epoch. The account's home must be a ground shard.
-func (c *counts) add(a session.Account, e session.Epoch, bytes uint64) {
-	if bytes == 0 {
+// add has a tally that has risen sent to its home, which must be a ground shard.
+func (c *counts) add(t *tally) {
+	if t.waiting {
 		return
 	}
-	h := c.byShard[a.Session.Home()]
+	h := c.byShard[t.session.Home()]
 	if h == nil {
-		h = &homeCounts{shard: a.Session.Home(), place: map[session.Account]int{}}
+		h = &homeCounts{shard: t.session.Home()}
 		c.byShard[h.shard], c.homes = h, append(c.homes, h)
 	}
-	place, found := h.place[a]
-	if !found {
-		place = h.batched + len(h.waiting)
-		h.place[a] = place
-		h.waiting = append(h.waiting, peer.Uplink{Serial: a.Session.Serial(), Credit: a.Credit})
-	}
-	u := &h.waiting[place-h.batched]
-	u.Epoch, u.Bytes = max(u.Epoch, e), u.Bytes+bytes
+	t.waiting, h.waiting = true, append(h.waiting, t)
 }
 
-// hurry has a home's next batch cut as soon as the last is logged.
-func (c *counts) hurry(home session.ShardID) {
-	h := c.byShard[home]
-	if h != nil {
+// hurry has each home's next batch cut as soon as the last is logged.
+func (c *counts) hurry() {
+	for _, h := range c.homes {
 		h.batchAt = 0
 	}
 }
 
 // receive takes a message from a node.
-func (c *counts) receive(now mono.Time, from session.NodeID, msg []byte) {
+func (c *counts) receive(from session.NodeID, msg []byte) {
 	h := c.byShard[from.Shard()]
-	switch m := peer.ReadGatewayMessage(msg).(type) {
-	case *peer.Logged:
-		if h != nil && h.inFlight != nil && m.Boot == c.boot && m.Number == h.number {
-			h.inFlight, h.replica = nil, from.Replica()
-			h.number++
-		}
-	case *peer.Poll:
-		answer := &peer.Polled{Round: m.Round, Boot: c.boot}
-		if h != nil {
-			answer.End = h.end()
-		}
-		c.messenger.Send(now, from, mesh.Urgent, peer.GatewayMessage(answer))
+	m, ok := peer.ReadGatewayMessage(msg).(*peer.Logged)
+	if ok && h != nil && m.Number == h.number {
+		h.inFlight, h.replica = nil, from.Replica()
 	}
-}
-
-// end returns the number of batches that will have been logged when all that is counted now has been.
-func (h *homeCounts) end() uint64 {
-	end := h.number + uint64((len(h.waiting)+peer.MaxUplinks-1)/peer.MaxUplinks)
-	if h.inFlight != nil {
-		end++
-	}
-	return end
 }
 
 // flush sends what is due, and returns when to call it again.
-func (c *counts) flush(now mono.Time) mono.Time {
+func (c *counts) flush(now mono.Time, latest frame.Incarnation) mono.Time {
 	next := mono.Never
 	for _, h := range c.homes {
 		if h.inFlight == nil && len(h.waiting) > 0 && now >= h.batchAt {
-			h.cut(now, c.boot)
+			c.number++
+			h.cut(now, &peer.Receipts{Number: c.number, Latest: latest})
 		}
 		if h.inFlight != nil && now >= h.repeatAt {
 			c.send(now, h)
@@ -129,17 +99,18 @@ func (c *counts) flush(now mono.Time) mono.Time {
 	return next
 }
 
-// cut makes the next batch of the oldest entries.
-func (h *homeCounts) cut(now mono.Time, boot uint64) {
-	batch := h.waiting[:min(len(h.waiting), peer.MaxUplinks)]
-	for _, u := range batch {
-		delete(h.place, session.Account{Session: session.NewID(h.shard, u.Serial), Credit: u.Credit})
+// cut fills a batch with the oldest entries.
+func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
+	batch.Uplinks = make([]peer.Uplink, min(len(h.waiting), peer.MaxUplinks))
+	for i := range batch.Uplinks {
+		t := h.waiting[i]
+		t.waiting = false
+		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
 	}
-	h.inFlight = peer.GatewayMessage(&peer.Delivered{Boot: boot, Number: h.number, Uplinks: batch})
-	h.waiting, h.batched = h.waiting[len(batch):], h.batched+len(batch)
-	h.repeats, h.repeatAt = 0, now
+	h.waiting = h.waiting[len(batch.Uplinks):]
+	h.inFlight, h.number, h.repeats, h.repeatAt = peer.GatewayMessage(batch), batch.Number, 0, now
 	if len(h.waiting) == 0 {
-		h.batchAt = now.Add(batchEvery)
+		h.waiting, h.batchAt = nil, now.Add(batchEvery)
 	}
 }
 
@@ -151,7 +122,7 @@ func (c *counts) send(now mono.Time, h *homeCounts) {
 	h.repeats++
 }
 
-// saved reports whether the homes have logged every byte that add was given.
+// saved reports whether the homes have logged every tally that add was given.
 func (c *counts) saved() bool {
 	for _, h := range c.homes {
 		if h.inFlight != nil || len(h.waiting) > 0 {

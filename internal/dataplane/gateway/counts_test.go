@@ -10,10 +10,13 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 )
 
 const countsBoot = 7
+
+var countsLife = frame.GatewayIncarnation(5<<16, 9)
 
 var countsHomes = []session.ShardID{1 << 8, 2 << 8}
 
@@ -22,18 +25,18 @@ type countsLetter struct {
 	msg  []byte
 }
 
-// countsRig is a gateway's counts, and homes that apply each number once.
+// countsRig is a gateway's counts, and homes that keep the greatest of each.
 type countsRig struct {
 	*counts
 	now     mono.Time
 	sent    []countsLetter
 	answers []countsLetter
-	batches map[session.ShardID]uint64
+	tallies map[session.Account]*tally
 	billed  map[session.Account]uint64
 }
 
 func newCountsRig() *countsRig {
-	r := &countsRig{now: 1, batches: map[session.ShardID]uint64{}, billed: map[session.Account]uint64{}}
+	r := &countsRig{now: 1, tallies: map[session.Account]*tally{}, billed: map[session.Account]uint64{}}
 	r.counts = newCounts(countsBoot, r)
 	return r
 }
@@ -48,19 +51,25 @@ func (r *countsRig) Send(_ mono.Time, to session.NodeID, _ mesh.Lane, msg []byte
 
 func (r *countsRig) pass(d time.Duration) {
 	r.now = r.now.Add(d)
-	r.flush(r.now)
+	r.flush(r.now, countsLife)
 }
 
 // arrive has the home take a batch, and returns the acknowledgement.
 func (r *countsRig) arrive(l countsLetter) countsLetter {
-	d, home := peer.ReadGatewayMessage(l.msg).(*peer.Delivered), l.node.Shard()
-	if d.Number >= r.batches[home] {
-		r.batches[home] = d.Number + 1
-		for _, u := range d.Uplinks {
-			r.billed[session.Account{Session: session.NewID(home, u.Serial), Credit: u.Credit}] += u.Bytes
-		}
+	batch := peer.ReadGatewayMessage(l.msg).(*peer.Receipts)
+	for _, u := range batch.Uplinks {
+		a := session.Account{Session: session.NewID(l.node.Shard(), u.Serial), Credit: u.Credit}
+		r.billed[a] = max(r.billed[a], u.Bytes)
 	}
-	return countsLetter{l.node, peer.GatewayMessage(&peer.Logged{Boot: d.Boot, Number: d.Number})}
+	return countsLetter{l.node, peer.GatewayMessage(&peer.Logged{Number: batch.Number})}
+}
+
+func (r *countsRig) take(a session.Account, bytes uint64) {
+	if r.tallies[a] == nil {
+		r.tallies[a] = &tally{Ack: frame.Ack{By: countsLife, Credit: a.Credit}, session: a.Session}
+	}
+	r.tallies[a].Taken += bytes
+	r.add(r.tallies[a])
 }
 
 // exchange lets three seconds pass, and answers what is then sent to the homes that are reachable.
@@ -69,7 +78,7 @@ func (r *countsRig) exchange(reachable func(session.ShardID) bool) {
 	r.pass(3 * time.Second)
 	for _, l := range r.sent {
 		if reachable(l.node.Shard()) {
-			r.receive(r.now, l.node, r.arrive(l).msg)
+			r.receive(l.node, r.arrive(l).msg)
 		}
 	}
 }
@@ -85,7 +94,7 @@ func TestEveryByteIsBilledOnceThroughLossRepeatsAndReordering(t *testing.T) {
 				a := session.Account{Session: id, Credit: session.Version(rapid.IntRange(1, 2).Draw(t, "credit"))}
 				bytes := rapid.Uint64Range(1, 1000).Draw(t, "bytes")
 				delivered[a] += bytes
-				r.add(a, 1, bytes)
+				r.take(a, bytes)
 			},
 			"wait": func(t *rapid.T) { r.pass(time.Duration(rapid.IntRange(0, 900).Draw(t, "ms")) * time.Millisecond) },
 			"any batch arrives": func(t *rapid.T) {
@@ -96,7 +105,7 @@ func TestEveryByteIsBilledOnceThroughLossRepeatsAndReordering(t *testing.T) {
 			"any answer arrives": func(t *rapid.T) {
 				if len(r.answers) > 0 {
 					l := rapid.SampledFrom(r.answers).Draw(t, "answer")
-					r.receive(r.now, l.node, l.msg)
+					r.receive(l.node, l.msg)
 				}
 			},
 			"": func(t *rapid.T) {
@@ -107,7 +116,7 @@ func TestEveryByteIsBilledOnceThroughLossRepeatsAndReordering(t *testing.T) {
 		})
 		r.exchange(everyHome)
 		r.exchange(everyHome)
-		if !r.saved() || !maps.Equal(r.billed, delivered) || r.flush(r.now) != mono.Never {
+		if !r.saved() || !maps.Equal(r.billed, delivered) || r.flush(r.now, countsLife) != mono.Never {
 			t.Errorf("%v were delivered, and %v billed", delivered, r.billed)
 		}
 	})
@@ -118,8 +127,8 @@ func TestBytesForAHomeOutOfReachMergeAndHoldUpNoOther(t *testing.T) {
 	away, near := session.Account{Session: session.NewID(countsHomes[0], 1)}, session.Account{Session: session.NewID(countsHomes[1], 1)}
 	tried := map[session.NodeID]bool{}
 	for range 1000 {
-		r.add(away, 1, 10)
-		r.add(near, 1, 10)
+		r.take(away, 10)
+		r.take(near, 10)
 		r.exchange(func(home session.ShardID) bool { return home == near.Session.Home() })
 		tried[r.sent[0].node] = true
 	}
@@ -136,33 +145,27 @@ func TestBytesForAHomeOutOfReachMergeAndHoldUpNoOther(t *testing.T) {
 
 func TestOnlyItsOwnAcknowledgementEndsABatch(t *testing.T) {
 	r, home := newCountsRig(), countsHomes[0]
-	r.add(session.Account{Session: session.NewID(home, 1)}, 1, 10)
+	r.take(session.Account{Session: session.NewID(home, 1)}, 10)
 	r.pass(0)
-	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Boot: countsBoot + 1}))
-	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Boot: countsBoot, Number: 1}))
-	r.receive(r.now, countsHomes[1].Node(0), peer.GatewayMessage(&peer.Logged{Boot: countsBoot}))
-	r.receive(r.now, home.Node(0), nil)
+	r.receive(home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot}))
+	r.receive(home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 2}))
+	r.receive(countsHomes[1].Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 1}))
+	r.receive(home.Node(0), nil)
 	if r.saved() {
 		t.Error("the batch is given up")
 	}
 }
 
-func TestAPollNamesTheBatchThatEndsWhatIsCountedNow(t *testing.T) {
+func TestManySessionsGoInSeveralBatches(t *testing.T) {
 	const sessions = 2*peer.MaxUplinks + 1
-	r, home := newCountsRig(), countsHomes[0]
+	r := newCountsRig()
 	for serial := range uint64(sessions) {
-		r.add(session.Account{Session: session.NewID(home, 1+serial)}, 1, 10)
+		r.take(session.Account{Session: session.NewID(countsHomes[0], 1+serial)}, 10)
 	}
-	r.pass(0)
-	r.receive(r.now, home.Node(1), peer.GatewayMessage(&peer.Poll{Round: 9}))
-	polled := *peer.ReadGatewayMessage(r.sent[1].msg).(*peer.Polled)
-	if polled != (peer.Polled{Round: 9, Boot: countsBoot, End: 3}) {
-		t.Fatalf("got %+v", polled)
-	}
-	for range polled.End {
+	for range 3 {
 		r.exchange(everyHome)
 	}
-	if len(r.billed) != sessions {
+	if len(r.billed) != sessions || !r.saved() {
 		t.Errorf("%d sessions are billed", len(r.billed))
 	}
 }

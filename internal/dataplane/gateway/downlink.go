@@ -42,6 +42,9 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		return
 	}
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: p.origin}, Packet: to.Stamp(now, g.packed[:], p.classifier.Class(now, ip), ip)}
+	if f.Packet.Class == frame.Voice {
+		f.Origin.Ack = p.owed.ride(now, to.To)
+	}
 	g.links.Send(g.links.Pick(anchor, a, 0, 0), &f)
 	if f.Packet.Class == frame.Voice {
 		g.calls.sent(now, &p.call)

@@ -27,7 +27,7 @@ type Gateway struct {
 	phones  phones
 	counts  *counts
 	calls   calls
-	tallies tallies
+	debts   []debt // oldest first
 	held    held
 	stop    stop
 
@@ -47,7 +47,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	}
 	random := rand.New(session.NewRandom(cfg.Rand))
 	g.counts = newCounts(random.Uint64(), g.mesh)
-	g.phones, g.tallies = newPhones(cfg.Credentials.Node, random), tallies{counts: g.counts}
+	g.phones = newPhones(cfg.Credentials.Node, random)
 	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
 	for _, anchor := range cfg.Topology.GroundShards {
 		g.links.Keep(anchor, 1)
@@ -81,12 +81,12 @@ func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 // handler is the Gateway as a mesh.Handler.
 type handler struct{ *Gateway }
 
-func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
-	g.counts.receive(now, from, msg)
+func (g handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
+	g.counts.receive(from, msg)
 }
 
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
-	return min(g.phones.sweep(now), g.held.flush(now), g.tallies.flush(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.phones.sweep(now), g.held.flush(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }

@@ -9,7 +9,12 @@ import (
 
 // sendNote sends a phone a note by one leg. far is the address on the data network that it is about.
 func (g *Gateway) sendNote(p *phone, far session.Address, leg session.Leg, body wire.Coder) {
-	f := frame.Frame{Kind: frame.Inbound, Leg: leg, Origin: frame.Origin{ID: p.origin}, Packet: frame.PackNote(g.packed[:], far, p.address, 0, body)}
+	g.sendNoteFor(0, p, far, leg, body)
+}
+
+// sendNoteFor does the same with a note that is only for one session.
+func (g *Gateway) sendNoteFor(to frame.Incarnation, p *phone, far session.Address, leg session.Leg, body wire.Coder) {
+	f := frame.Frame{Kind: frame.Inbound, Leg: leg, Origin: frame.Origin{ID: p.origin}, Packet: frame.PackNote(g.packed[:], far, p.address, to, body)}
 	g.links.Send(g.links.Pick(g.links.Topology.AnchorOf(p.address), p.address, 0, leg), &f)
 }
 
@@ -18,6 +23,8 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 	switch m := f.Packet.Body().(type) {
 	case *frame.Ask:
 		g.answer(p, f, m)
+	case *frame.Close:
+		g.close(p, f, m)
 	case *frame.Use:
 		if m.To.SameReceiver(frame.PhoneIncarnation(session.ID(f.Origin.ID), 0)) {
 			for _, ip := range p.downlink.Told(g.links.Now, federation.PhonePeer(p.address), p.address, m) {

@@ -30,6 +30,7 @@ type phone struct {
 	// uplinks has one flow, or more if the address has lately had other sessions. The one begun last is first.
 	uplinks []*uplink
 	call    call
+	owed    owed
 
 	origin     uint64 // of its downlink: new whenever the address has been forgotten
 	classifier flow.Classifier
@@ -40,7 +41,7 @@ type phone struct {
 // uplink is the gateway's end of a session's flows to one of its lives.
 type uplink struct {
 	flow.Inbound
-	tally
+	tallies
 }
 
 // phones is the addresses in use. It holds at most one for each address of the pools.

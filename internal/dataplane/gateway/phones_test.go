@@ -36,7 +36,7 @@ func newRig(self session.NodeID, t *federation.Topology) *rig {
 	r.Gateway = &Gateway{mesh: &mesh.Mesh{}, links: *links, counts: newCounts(1, nil), deliver: func(_ mono.Time, _ session.Epoch, ip []byte) {
 		r.delivered, r.last = r.delivered+1, append(r.last[:0], ip...)
 	}}
-	r.phones, r.tallies = newPhones(self, rand.New(rand.NewPCG(1, 1))), tallies{counts: r.counts}
+	r.phones = newPhones(self, rand.New(rand.NewPCG(1, 1)))
 	r.stamp = r.phones.current
 	return r
 }
@@ -101,13 +101,9 @@ func TestTheBillIsWhatWentOut(t *testing.T) {
 			want[step.account] += 88
 		}
 	}
-	for _, u := range r.tallies.uncounted {
-		r.tallies.count(u)
-	}
 	waiting := r.counts.byShard[pathtest.Ground].waiting
 	for _, u := range waiting {
-		a := session.Account{Session: session.NewID(pathtest.Ground, u.Serial), Credit: u.Credit}
-		if u.Bytes != want[a] || len(waiting) != len(want) {
+		if u.Taken != want[session.Account{Session: u.session, Credit: u.Credit}] || len(waiting) != len(want) {
 			t.Errorf("it counted %+v, want %v", waiting, want)
 		}
 	}

@@ -45,7 +45,7 @@ func (g *Gateway) Drain(now mono.Time) (done bool) {
 // Retire makes the gateway's counts final at once. It sends out no more packets, and the anchors turn to another, if there is one.
 func (g *Gateway) Retire() {
 	g.stop.closed, g.stop.since = true, max(g.stop.since, 1)
-	g.tallies.hurry()
+	g.counts.hurry()
 	g.mesh.SetReady(false)
 }
 

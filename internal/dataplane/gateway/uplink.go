@@ -50,7 +50,6 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
 	if len(p.uplinks) > 1 && p.fences(now, &f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
 		return
 	}
-	g.tallies.add(u, f)
 	u.Take(now, f.Origin.Epoch, &f.Packet)
 	ip := f.Packet.Unpack(&g.unpacked)
 	if f.Packet.Class == frame.Voice {
@@ -60,4 +59,5 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
 		ip.Unmark()
 	}
 	g.deliver(now, f.Origin.Epoch, ip)
+	g.count(p, u, f)
 }

@@ -34,11 +34,6 @@ func (d *downlink) limit() uint64 {
 	return MaxUnacknowledged + min(d.acknowledged.total()/trustDivisor, maxTrust)
 }
 
-// outstanding returns what has been sent under the present account and not acknowledged.
-func (d *downlink) outstanding() uint64 {
-	return d.sent.total() - max(d.acknowledged.total(), d.earlier.total())
-}
-
 // restart begins a new account.
 func (d *downlink) restart() { d.earlier = d.sent }
 

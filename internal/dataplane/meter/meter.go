@@ -1,8 +1,8 @@
 // Package meter is one replica's part in billing one session under one epoch.
 //
-// The bill is made from the counts of last receivers, so a Meter counts nothing that an honest phone's report
-// would not. It keeps that report until it is saved, so that two parties know each byte. And it holds a
-// dishonest phone to its plan (policy.go), to its balance (credit.go) and to the downlink that it has
+// The bill is made from the counts of last receivers, so a Meter counts nothing that is billed. It keeps the phone's
+// report and the gateways' acknowledgements (acks.go) until they are saved, so that two parties know each byte. And it
+// holds a dishonest phone to its plan (policy.go), to its balance (credit.go) and to the downlink that it has
 // acknowledged (downlink.go). It is pure: the time is passed in.
 package meter
 
@@ -10,16 +10,18 @@ import (
 	"slices"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
 const (
-	// maxRepeats is how many packets a phone may send again without paying for them again from its credit.
+	// maxRepeats is how many packets a phone may send again without their being counted again.
 	maxRepeats = 64
-	// maxCrossed bounds the uplink that is carried after the credit has run out: see crossed.
-	maxCrossed = 4 * session.MTU
+	// Once a replica has carried twice the credit that was left, and overdraft more, data goes on at overdrawnBitsPerS.
+	overdraft         = 256 << 10
+	overdrawnBitsPerS = 256_000
 	// maxUnsavedBytes keeps a fast stream's last reading far below what a home takes from a former owner.
 	maxUnsavedBytes = 64 << 20
 )
@@ -31,20 +33,21 @@ type Outcome uint8
 const (
 	Carried        Outcome = iota
 	Refused                // by the plan, a bar or an empty balance
-	RanDry                 // refused, and the first for which the credit is too little
 	Unacknowledged         // refused until the phone acknowledges what it has been sent
 	Unaware                // refused until the phone knows of the balance that would pay for it
 )
 
 // Meter is made by New.
 type Meter struct {
-	profile      session.Profile
-	credit       Credit
-	downlink     downlink
-	policy       policy
-	repeats      uint8
-	crossedBytes uint64
-	unsaved      bool
+	profile  session.Profile
+	credit   Credit
+	downlink downlink
+	policy   policy
+	acks     acks
+	// drawn is what had been spent when the Meter began under this credit version, and half of what it has carried since.
+	drawn   uint64
+	repeats uint8
+	unsaved bool
 
 	toPhones         byClass
 	carriedAtReading uint64
@@ -54,7 +57,7 @@ type Meter struct {
 
 // New returns the Meter of a session as the log has it.
 func New(h *session.Held) Meter {
-	m := Meter{profile: h.Profile}
+	m := Meter{profile: h.Profile, drawn: h.Spent.Under(h.Profile.CreditVersion)}
 	m.Follow(h)
 	return m
 }
@@ -62,7 +65,7 @@ func New(h *session.Held) Meter {
 // Follow takes in the log's profile and spend. Call Reading first if the credit version is new.
 func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
-		m.crossedBytes = 0
+		m.drawn = 0
 		m.downlink.restart()
 	}
 	m.profile = h.Profile
@@ -81,65 +84,54 @@ func (m *Meter) Dry() bool { return m.credit.Dry(&m.profile) }
 // Uplink judges a packet from the phone, which had seen a profile version. A repeat is one that the phone says it has sent before.
 func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, repeat, toPhone bool) Outcome {
 	switch {
-	case m.profile.Prepaid && seen < m.profile.CreditVersion: // the phone's count would lack it, and that must be the exact one
+	case m.profile.Prepaid && seen < m.profile.CreditVersion: // the phone has not paid for it from that balance
 		return Unaware
-	case !m.policy.admits(now, &m.profile, up, p):
+	case !m.admits(now, up, p):
 		return Refused
 	case repeat && m.repeats < maxRepeats:
 		m.repeats++
-		return Carried
-	}
-	outcome := Carried
-	if !m.crossed(p.Size) {
-		outcome = m.pay(p.Size)
-	}
-	if outcome == Carried && toPhone {
+	case toPhone:
 		m.toPhones[p.Class] += uint64(p.Size)
 		m.unsaved = true
 	}
-	return outcome
-}
-
-// crossed reports whether uplink may go on although the credit has run out. The phone and the replica can spend the last
-// of it at once, each on what it sends. The phone then refuses that downlink, so its own packets have been paid for.
-func (m *Meter) crossed(bytes int) bool {
-	total := m.crossedBytes + uint64(bytes)
-	if !m.Dry() || total > min(m.downlink.outstanding(), maxCrossed) {
-		return false
-	}
-	m.crossedBytes = total
-	return true
+	return Carried
 }
 
 // Downlink judges a packet for the phone.
 func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
-	if m.downlink.unacknowledged() >= m.downlink.limit() {
+	switch {
+	case m.downlink.unacknowledged() >= m.downlink.limit():
 		return Unacknowledged
-	}
-	if m.Dry() || !m.policy.admits(now, &m.profile, down, p) {
+	case !m.admits(now, down, p):
 		return Refused
 	}
-	outcome := m.pay(p.Size)
-	if outcome == Carried {
-		m.downlink.send(p)
+	m.downlink.send(p)
+	m.unsaved = m.unsaved || m.profile.Prepaid // see home's holds
+	return Carried
+}
+
+// admits applies the plan and the balance. A replica cannot tell how much of what it carries arrives, so it stops only on
+// the phone's word or the home's. But where neither comes, it slows a session that has had far more than its credit.
+func (m *Meter) admits(now mono.Time, dir direction, p *frame.Packet) bool {
+	if m.Dry() || !m.policy.admits(now, &m.profile, dir, p) {
+		return false
 	}
-	return outcome
+	overdrawn := m.profile.Prepaid && m.drawn > m.profile.AllowanceBytes+overdraft/2
+	if overdrawn && p.Class == frame.Data && !m.policy.overdrawn.Allows(now, flow.Cost(p.Size, overdrawnBitsPerS), dataBurst) {
+		return false
+	}
+	m.drawn += uint64(p.Size / 2)
+	return true
+}
+
+// Acknowledged takes a gateway's count of the phone's uplink.
+func (m *Meter) Acknowledged(ack *frame.Ack) {
+	m.acks.note(ack)
+	m.unsaved = true
 }
 
 // WantsReport reports whether so much is unacknowledged that the phone should be asked for a report.
 func (m *Meter) WantsReport() bool { return m.downlink.unacknowledged() >= m.downlink.limit()/2 }
-
-func (m *Meter) pay(bytes int) Outcome {
-	if m.Dry() {
-		return Refused
-	}
-	if !m.credit.Pay(&m.profile, bytes) {
-		m.unsaved = true
-		return RanDry
-	}
-	m.unsaved = m.unsaved || m.profile.Prepaid
-	return Carried
-}
 
 // Report takes a phone's report. counter is that of the last record which this replica has sent the phone.
 func (m *Meter) Report(r *radio.Report, counter uint32) {
@@ -149,6 +141,7 @@ func (m *Meter) Report(r *radio.Report, counter uint32) {
 		return
 	}
 	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
+	m.counts = slices.DeleteFunc(m.counts, func(n session.Count) bool { return !n.Kind.OfPhone() })
 }
 
 // Unsaved reports whether a Reading would tell the log something.
@@ -163,7 +156,7 @@ func (m *Meter) Urgent(id session.ID) bool {
 		case session.SentToPhones:
 			return n.Session != id
 		}
-		return n.Kind == session.Spent
+		return false
 	}
 	large := m.carried()-m.carriedAtReading >= maxUnsavedBytes || len(m.counts) > radio.MaxCounts/2
 	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))
@@ -173,7 +166,7 @@ func (m *Meter) carried() uint64 { return m.downlink.sent.total() + m.toPhones.t
 
 // Reading returns what the log should be told by one of the shard's replicas, and takes it as told.
 func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
-	counts := slices.Clone(m.counts)
+	counts := m.acks.moveTo(slices.Clone(m.counts), h.ID)
 	account := session.Account{Session: h.ID, Credit: m.profile.CreditVersion}
 	tell := func(kind session.CountKind, share, bytes uint64) {
 		if bytes > 0 {

@@ -136,53 +136,62 @@ func TestDownlinkUnderAnOldBalanceIsNotCountedUnderTheNew(t *testing.T) {
 		r.down(frame.Data, 1000)
 	}
 	r.hear(radio.Report{Acknowledged: r.counter})
-	if r.word(session.SentDown)[session.DataShare(2)] != 50_000 || r.Spent().Bytes != 50_000 {
+	if r.word(session.SentDown)[session.DataShare(2)] != 50_000 {
 		t.Errorf("its word is %v, with %+v spent", r.word(session.SentDown), r.Spent())
 	}
 }
 
-// Whatever a phone sends and says, one replica carries no more than the allowance and its fixed margins.
-func TestALyingPhoneIsHeldToItsAllowance(t *testing.T) {
+// Whatever a phone sends and says, a replica that hears nothing from the home slows it within a fixed margin.
+func TestALyingPhoneIsSlowedSoonAfterItsAllowance(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const allowance = 20_000
-		r, carried, repeats := newReplica(allowance), 0, 0
-		t.Repeat(map[string]func(*rapid.T){
-			"packets": func(t *rapid.T) {
-				size, way := rapid.IntRange(20, session.MTU).Draw(t, "size"), rapid.SampledFrom([]string{"down", "up", "repeat"}).Draw(t, "way")
-				for range rapid.IntRange(1, 30).Draw(t, "packets") {
-					switch {
-					case way == "down" && r.down(frame.Data, size) != Carried:
-					case way != "down" && r.up(frame.Data, size, way == "repeat") != Carried:
-					case way == "repeat" && repeats < maxRepeats:
-						repeats++
-					default:
-						carried += size
-					}
+		r, carried := newReplica(allowance), 0
+		for range 60 {
+			size, way := rapid.IntRange(20, session.MTU).Draw(t, "size"), rapid.SampledFrom([]string{"down", "up", "repeat"}).Draw(t, "way")
+			for range 30 {
+				if way == "down" && r.down(frame.Data, size) == Carried || way != "down" && r.up(frame.Data, size, way == "repeat") == Carried {
+					carried += size &^ 1
 				}
-			},
-			"report": func(t *rapid.T) {
-				spent := session.Spend{CreditVersion: session.Version(rapid.IntRange(0, 3).Draw(t, "credit")), Bytes: rapid.Uint64Range(0, 99).Draw(t, "spent")}
-				r.hear(radio.Report{Acknowledged: rapid.Uint32Range(0, r.counter+1).Draw(t, "acknowledged"), Spent: spent})
-			},
-			"": func(t *rapid.T) {
-				if carried > allowance+maxCrossed {
-					t.Fatalf("%d bytes are carried", carried)
-				}
-			},
-		})
+			}
+			spent := session.Spend{CreditVersion: session.Version(rapid.IntRange(0, 3).Draw(t, "credit")), Bytes: rapid.Uint64Range(0, 99).Draw(t, "spent")}
+			r.hear(radio.Report{Acknowledged: r.counter, Spent: spent})
+		}
+		if carried > 2*allowance+overdraft+overdrawnBitsPerS/8/4+2*session.MTU {
+			t.Fatalf("%d bytes are carried", carried)
+		}
 	})
 }
 
-func TestCreditStopsAtTheFirstPacketThatDoesNotFitUntilTheAllowanceChanges(t *testing.T) {
-	r := newReplica(1500)
-	got := [...]Outcome{r.up(frame.Data, 1000, false), r.up(frame.Data, 1000, false), r.up(frame.Data, 20, false), r.down(frame.Data, 20)}
-	if got != [...]Outcome{Carried, RanDry, Refused, Refused} || !r.Urgent(r.held.ID) {
-		t.Fatalf("got %v", got)
+func TestCreditStopsOnThePhonesWordOrTheHomesUntilTheAllowanceChanges(t *testing.T) {
+	for who, tell := range map[string]func(*replica){
+		"the phone": func(r *replica) {
+			r.hear(radio.Report{Spent: session.Spend{CreditVersion: 1, Bytes: 1000, ShortOf: 1500}})
+		},
+		"the home": func(r *replica) { r.Inherit(session.Spend{CreditVersion: 1, Bytes: 1500}) },
+	} {
+		r := newReplica(1500)
+		tell(r)
+		if r.up(frame.Voice, 20, false) != Refused || r.up(frame.Data, 20, true) != Refused || r.down(frame.Data, 20) != Refused {
+			t.Fatalf("it carries a packet after word from %s", who)
+		}
+		r.held.Profile.AllowanceBytes += 500
+		r.Follow(&r.held)
+		if r.up(frame.Data, 500, false) != Carried {
+			t.Errorf("after a top-up, %+v is spent", r.Spent())
+		}
 	}
-	r.held.Profile.AllowanceBytes += 500
-	r.Follow(&r.held)
-	if r.up(frame.Data, 1000, false) != Carried || !r.Dry() {
-		t.Errorf("after a top-up, %+v is spent", r.Spent())
+}
+
+func TestAReadingHasTheGreatestOfEachGatewaysCount(t *testing.T) {
+	r := newReplica(0)
+	first, second := frame.GatewayIncarnation(5<<16, 1), frame.GatewayIncarnation(5<<16+1, 1)
+	for _, ack := range []frame.Ack{{By: first, Credit: 1, Taken: 900}, {By: second, Credit: 1, Taken: 70}, {By: first, Credit: 1, Taken: 800}} {
+		r.Acknowledged(&ack)
+	}
+	lie := frame.Ack{By: first, Credit: 1, Taken: 5}
+	r.hear(radio.Report{Counts: []session.Count{lie.Receipt(r.held.ID, 0)}})
+	if got := r.word(session.GatewayReceipt); len(got) != 2 || got[uint64(first)] != 900 || got[uint64(second)] != 70 {
+		t.Errorf("it has %v", got)
 	}
 }
 
@@ -210,9 +219,9 @@ func TestAReadingHasTheLatestReportAndIsUrgentOnlyForFinalCounts(t *testing.T) {
 	if reading.Report != 5 || len(reading.Counts) != 1 || reading.Counts[0] != present || r.Unsaved() {
 		t.Fatalf("got %+v", reading)
 	}
-	earlier, spent := present, present
-	earlier.Session, spent.Kind = r.held.ID-1, session.Spent
-	for _, final := range []session.Count{earlier, spent} {
+	earlier, older := present, present
+	earlier.Session, older.Credit = r.held.ID-1, 0
+	for _, final := range []session.Count{earlier, older} {
 		r.Report(&radio.Report{Number: 6, Counts: []session.Count{final}}, 0)
 		if !r.Urgent(r.held.ID) || reading.Counts[0] != present {
 			t.Errorf("%+v waits its turn, or has changed the last reading", final)

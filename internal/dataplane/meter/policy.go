@@ -11,6 +11,8 @@ import (
 
 const (
 	dataBurst = 250 * time.Millisecond
+	// A phone holds itself to a smaller burst, so that jitter on the radio makes its replica drop nothing.
+	phoneBurst = 200 * time.Millisecond
 	// voiceBurst is above all that an origin's own limits let through, and a stall's backlog.
 	voiceBurst = 4 * flow.VoiceBurst
 )
@@ -27,10 +29,19 @@ func Allows(p *session.Profile, class frame.Class) bool {
 	return !p.Barred && (p.Service.Data || class == frame.Voice && p.Service.Voice)
 }
 
+// Pace holds a phone's own uplink to its plan's rate, so that it pays for nothing that its core would drop.
+type Pace struct{ data flow.Rate }
+
+// Allows reports whether a packet is within the rate.
+func (l *Pace) Allows(now mono.Time, service *session.Service, class frame.Class, bytes int) bool {
+	return service.RateBitsPerS == 0 || class == frame.Voice && service.Voice || l.data.Allows(now, flow.Cost(bytes, service.RateBitsPerS), phoneBurst)
+}
+
 // policy holds a session to its plan's rates.
 type policy struct {
-	voice flow.Rate // uplink. Downlink has been held to its allowance at its origin.
-	data  [2]flow.Rate
+	voice     flow.Rate // uplink. Downlink has been held to its allowance at its origin.
+	data      [2]flow.Rate
+	overdrawn flow.Rate // see Meter.admits
 }
 
 func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, p *frame.Packet) bool {

@@ -52,7 +52,7 @@ type bearer struct {
 type traffic struct {
 	meter meter.Meter
 	// inbound is the latest origins of its downlink. Dropping their copies here only saves the radio and spares the meter.
-	inbound  [2]flow.Inbound
+	inbound  []flow.Inbound
 	voiceAt  mono.Time // when it last carried voice, either way
 	calledAt mono.Time // when the phone last said that it was receiving voice
 	anchorAt mono.Time // when voice last came from the anchor

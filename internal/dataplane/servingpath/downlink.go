@@ -16,6 +16,8 @@ const (
 	// This many packets are kept, for this long, for a phone that may be on its way.
 	maxKept = 64
 	keptFor = 400 * time.Millisecond
+	// maxInbound is how many flows to one phone a replica drops the copies of.
+	maxInbound = 64
 	// passOnFor is how long after the activation a target takes frames from the source.
 	passOnFor = 3 * time.Second
 )
@@ -37,6 +39,9 @@ func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
 	case !p.leased(b):
 		p.counts.Add(stats.NoLease)
 	default:
+		if from == b.anchor && (f.Origin.Ack.By != 0 || f.Packet.Note()) {
+			p.keepAck(b, f)
+		}
 		if from == b.anchor && f.Packet.Class == frame.Voice && b.Phase == session.Serving {
 			p.voiceFromAnchor(b, f.Copied)
 		}
@@ -107,7 +112,7 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 	if packet.Class == frame.Voice && !p.admits(b) {
 		return
 	}
-	in := t.inboundOf(origin.ID, packet.Receiver)
+	in := t.inboundOf(p.now(), origin.ID, packet.Receiver)
 	if in.Judge(origin.Epoch, packet) != flow.First {
 		p.counts.Add(stats.Copy)
 		return
@@ -129,19 +134,23 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 	}
 }
 
-// inboundOf returns what is known of a flow, in place of the one heard least lately if need be.
-func (t *traffic) inboundOf(origin uint64, to frame.Incarnation) *flow.Inbound {
-	oldest := &t.inbound[0]
+// inboundOf returns what is known of a flow. It has the place of one that has gone quiet, or at worst of the one heard least lately.
+func (t *traffic) inboundOf(now mono.Time, origin uint64, to frame.Incarnation) *flow.Inbound {
+	var oldest *flow.Inbound
 	for i := range t.inbound {
 		in := &t.inbound[i]
 		if in.Origin == origin && in.Receiver == to {
 			return in
 		}
-		if in.Origin == 0 || oldest.Origin != 0 && in.TakenAt < oldest.TakenAt {
+		if oldest == nil || in.TakenAt < oldest.TakenAt {
 			oldest = in
 		}
 	}
-	*oldest = flow.Inbound{Origin: origin, Receiver: to}
+	if oldest == nil || len(t.inbound) < maxInbound && now.Sub(oldest.TakenAt) < keptFor {
+		t.inbound = append(t.inbound, flow.Inbound{})
+		oldest = &t.inbound[len(t.inbound)-1]
+	}
+	*oldest = flow.Inbound{Origin: origin, Receiver: to, TakenAt: now}
 	return oldest
 }
 
@@ -151,7 +160,7 @@ func (t *traffic) noteTaken(now mono.Time, taken []radio.Taken) {
 		if m.Class == frame.Voice {
 			t.calledAt = now
 		}
-		t.inboundOf(m.Origin, m.Receiver).Window(m.Class).Merge(m.High, m.Bits)
+		t.inboundOf(now, m.Origin, m.Receiver).Window(m.Class).Merge(m.High, m.Bits)
 	}
 }
 

@@ -33,14 +33,16 @@ func TestOnlyTheTicketWithItsVouchersWakesAGrant(t *testing.T) {
 }
 
 func TestTheTargetStartsFromTheSourcesSpend(t *testing.T) {
-	r := newRig(0)
-	h := r.hold(0, session.Staged)
-	h.Profile.Prepaid, h.Profile.AllowanceBytes, h.Profile.CreditVersion = true, 1000, 1
-	r.Hold(h.Held)
-	h.Spent = session.Spend{CreditVersion: 1, Bytes: 900}
-	h.signal(&radio.Activate{Pass: h.pass()})
-	if !h.carried() || h.carried() {
-		t.Error("one packet of 88 bytes should fit, and no more")
+	for spent, carried := range map[uint64]bool{900: true, 1000: false} {
+		r := newRig(0)
+		h := r.hold(0, session.Staged)
+		h.Profile.Prepaid, h.Profile.AllowanceBytes, h.Profile.CreditVersion = true, 1000, 1
+		r.Hold(h.Held)
+		h.Spent = session.Spend{CreditVersion: 1, Bytes: spent}
+		h.signal(&radio.Activate{Pass: h.pass()})
+		if got := r.bearers.Get(h.ID).spent().Bytes; got != spent || h.carried() != carried {
+			t.Errorf("it starts from %d, not %d, or carrying is not %v", got, spent, carried)
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 		return
 	case *radio.Attach:
 		m.SUCI = slices.Clone(m.SUCI)
+	case *radio.LateReport:
+		m.Sealed = slices.Clone(m.Sealed)
 	case *radio.Response:
 		held.ID = m.Session
 	case *radio.Resume:

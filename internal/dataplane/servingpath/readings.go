@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -39,7 +40,7 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	t := b.active()
 	t.noteTaken(p.now(), m.Taken)
 	t.meter.Report(m, b.counter)
-	if t.meter.Dry() && p.serves(b) {
+	if (t.meter.Dry() || t.meter.Spent() != m.Spent && b.Profile.Prepaid && p.first(b)) && p.serves(b) {
 		p.signal(b, &radio.Status{})
 	}
 	t.reportedAt = p.now()
@@ -48,6 +49,22 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 		p.save(b)
 	}
 	p.saveLater(b)
+}
+
+// keepAck takes the gateway's count, if there is one, from a frame that has come from the anchor.
+func (p *Path) keepAck(b *bearer, f *frame.Frame) {
+	ack := &f.Origin.Ack
+	if f.Packet.Note() {
+		answer, ok := f.Packet.Body().(*frame.Answer)
+		if !ok || f.Origin.Phone() {
+			return
+		}
+		ack = &answer.Ack
+	}
+	if b.Phase != session.Staged && f.Packet.Receiver.SameReceiver(frame.PhoneIncarnation(b.ID, b.Epoch)) {
+		b.active().meter.Acknowledged(ack)
+		p.saveLater(b)
+	}
 }
 
 func (p *Path) saveLater(b *bearer) {

@@ -30,7 +30,7 @@ const (
 
 // uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
 func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Duration) {
-	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion, Prepaid: b.Profile.Prepaid}, Replicas: p.replicasOf(b)}
+	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion}, Replicas: p.replicasOf(b)}
 	repeat := h.Kind == radio.KindRepeat
 	if !f.Packet.Parse(body) || f.Packet.Source != b.Address {
 		p.counts.Add(stats.Malformed)
@@ -115,9 +115,6 @@ func (p *Path) carried(b *bearer, outcome meter.Outcome) bool {
 		b.traffic.notes.earn()
 		p.saveLater(b)
 		return true
-	case meter.RanDry:
-		p.signal(b, &radio.Status{})
-		p.save(b)
 	case meter.Unaware:
 		p.ask(b, radio.WantEcho)
 	case meter.Unacknowledged:
@@ -165,7 +162,7 @@ func (p *Path) claim(b *bearer, target session.ShardID) {
 
 // hasVoice reports whether the session is known to have received voice.
 func (t *traffic) hasVoice() bool {
-	return slices.ContainsFunc(t.inbound[:], func(in flow.Inbound) bool { return in.Began(frame.Voice) })
+	return slices.ContainsFunc(t.inbound, func(in flow.Inbound) bool { return in.Began(frame.Voice) })
 }
 
 // tellSiblings says which replicas the phone now uses.

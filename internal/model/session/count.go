@@ -1,6 +1,10 @@
 package session
 
-import "baton/internal/base/wire"
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+)
 
 // Account names the traffic of one session under one credit version. Its counts start at zero.
 type Account struct {
@@ -25,19 +29,26 @@ const (
 	// CarriedToPhones is a replica's word for SentToPhones, under the epoch of its reading.
 	// The sum over the epochs and shares takes the place of a SentToPhones that is too low.
 	CarriedToPhones
-	// Spent is the phone's own count of its spending. Only that can be written off: a replica's includes copies.
+	// Spent is only in old logs. It was the phone's own count of its spending.
 	Spent
 	// SentDown is the downlink that a replica has sent under the epoch of its reading.
 	// It is not billed. It shows the home a phone that denies what it is sent.
 	SentDown
+	// GatewayReceipt is the account's uplink that one incarnation of a gateway has taken.
+	GatewayReceipt
 )
+
+// OfPhone reports whether phones report counts of that kind.
+func (k CountKind) OfPhone() bool {
+	return k == Received || k == SentToPhones || k == Receipt || k == GatewayReceipt
+}
 
 // Count is a running count of bytes. Two readings of one count are merged by
 // taking the greater, so a count may be reported any number of times, by any core.
 type Count struct {
 	Account
 	Kind CountKind
-	// Receiver tells one Receipt of an account from another. The receiving phone draws it at random.
+	// Receiver tells one receipt of an account from another: see frame.Ack.Receipt.
 	// In a replica's word it is the share: VoiceShare or a DataShare.
 	Receiver uint64
 	Bytes    uint64
@@ -52,6 +63,16 @@ func DataShare(replica int) uint64 { return 1 + uint64(replica) }
 // Same reports whether two readings are of one count.
 func (n Count) Same(other Count) bool {
 	return n.Account == other.Account && n.Kind == other.Kind && n.Receiver == other.Receiver
+}
+
+// MergeCount raises the count in a list that n is a reading of, or appends n.
+func MergeCount(counts []Count, n Count) []Count {
+	i := slices.IndexFunc(counts, n.Same)
+	if i < 0 {
+		return append(counts, n)
+	}
+	counts[i].Bytes = max(counts[i].Bytes, n.Bytes)
+	return counts
 }
 
 // Code implements wire.Coder.

@@ -41,7 +41,7 @@ func (p *Profile) Code(c *wire.Codec) {
 	wire.Int(c, &p.CreditVersion)
 }
 
-// Spend is how much of an allowance has been used.
+// Spend is how much of an allowance is known to have been used: bytes that their receivers have taken. It only rises.
 type Spend struct {
 	CreditVersion Version
 	Bytes         uint64

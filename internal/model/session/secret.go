@@ -50,6 +50,12 @@ func (r *RootKey) Fresh(transaction uint64) (bound RootKey) {
 // EpochKey returns the radio key of an epoch.
 func (r *RootKey) EpochKey(e Epoch) Key { return derive(r[:], 'k', uint64(e), 0) }
 
+// ReportKey returns the key of the counts that a phone hands in when no core serves it.
+func (r *RootKey) ReportKey() Key { return derive(r[:], 'c', 0, 0) }
+
+// Counted authenticates the home's answer to such a report.
+func (k *Key) Counted(report uint32) Tag { return derive(k[:], 'a', uint64(report), 0) }
+
 // ResumeTag authenticates a phone's request to resume at a core.
 func (r *RootKey) ResumeTag(held Epoch, attempt uint32, core CoreID) Tag {
 	return derive(r[:], 'r', uint64(held)<<32|uint64(attempt), uint64(core))

@@ -103,7 +103,8 @@ func examples() []Frame {
 		{Kind: Visit, Origin: phone, Packet: packet},
 		{Kind: Found, Origin: phone, Address: 6, Target: 7, Phase: session.Released},
 		{Kind: Inbound, Origin: phone, Packet: PackNote(nil, 1, 2, PhoneIncarnation(3, 4), &Use{Ask{5, true, Copy{Voice, 6, 1}}, 7})},
-		{Kind: Outbound, Origin: Origin{ID: phone.ID, Credit: math.MaxUint32, Prepaid: true}, Packet: packet},
+		{Kind: Outbound, Origin: Origin{ID: phone.ID, Credit: math.MaxUint32}, Packet: packet},
+		{Kind: Downlink, Origin: Origin{ID: 7, Ack: Ack{GatewayIncarnation(5<<16, 9), 3, math.MaxUint64}}, Packet: packet},
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // MaxNote is the longest body of a note.
 const MaxNote = 128
 
-var notes = wire.NewUnion(&Ask{}, &Use{})
+var notes = wire.NewUnion(&Ask{}, &Use{}, &Close{}, &Answer{})
 
 // PackNote writes a note into room. An anchor sends one for the data network to the gateway node that to names.
 func PackNote(room []byte, source, destination session.Address, to Incarnation, body wire.Coder) Packet {

@@ -13,8 +13,8 @@ type Origin struct {
 	ID     uint64
 	Epoch  session.Epoch
 	Credit session.Version
-	// Prepaid asks a gateway to hand in the count sooner.
-	Prepaid bool
+	// Ack, in a gateway's, is of the phone's uplink.
+	Ack Ack
 }
 
 // MaxGatewayOrigin keeps a gateway's origin within four bytes. Every session's ID is above it.
@@ -28,8 +28,14 @@ func (o *Origin) Account() session.Account {
 	return session.Account{Session: session.ID(o.ID), Credit: o.Credit}
 }
 
-// Append writes id(varint), and for a phone epoch(varint) credit(varint). The credit's lowest bit is Prepaid.
+// ackMark comes before an Ack. An origin whose ID would read as the mark has one too.
+const ackMark = 0
+
+// Append writes [ackMark(1) ack] id(varint), and for a phone epoch(varint) credit(varint).
 func (o *Origin) Append(b []byte) []byte {
+	if o.Ack.By != 0 || o.ID == ackMark {
+		b = o.Ack.append(append(b, ackMark))
+	}
 	b = binary.AppendUvarint(b, o.ID)
 	if o.Phone() {
 		b = o.appendCarriage(b)
@@ -38,27 +44,29 @@ func (o *Origin) Append(b []byte) []byte {
 }
 
 func (o *Origin) appendCarriage(b []byte) []byte {
-	credit := uint64(o.Credit) << 1
-	if o.Prepaid {
-		credit |= 1
-	}
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(o.Epoch)), credit)
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(o.Epoch)), uint64(o.Credit))
 }
 
 // Parse reads what Append wrote, and returns what follows it, or nil if it is malformed.
 func (o *Origin) Parse(b []byte) []byte {
 	*o = Origin{}
+	if len(b) > 0 && b[0] == ackMark {
+		b = o.Ack.parse(b[1:])
+	}
 	o.ID, b = varint(b, math.MaxUint64)
-	if o.Phone() {
-		b = o.parseCarriage(b)
+	switch {
+	case o.Ack != Ack{} && (o.Phone() || o.Ack.By.Gateway() == 0):
+		return nil
+	case o.Phone():
+		return o.parseCarriage(b)
 	}
 	return b
 }
 
 func (o *Origin) parseCarriage(b []byte) []byte {
 	epoch, b := varint(b, math.MaxUint32)
-	credit, b := varint(b, math.MaxUint32<<1|1)
-	o.Epoch, o.Credit, o.Prepaid = session.Epoch(epoch), session.Version(credit>>1), credit&1 != 0
+	credit, b := varint(b, math.MaxUint32)
+	o.Epoch, o.Credit = session.Epoch(epoch), session.Version(credit)
 	return b
 }
 

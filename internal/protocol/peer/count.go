@@ -3,6 +3,7 @@ package peer
 import (
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 // CountEntries is everything that the counts stream holds.
@@ -39,7 +40,7 @@ func (e *Counts) Code(c *wire.Codec) {
 // FormatGateway is the first byte of a message between a gateway and a home.
 const FormatGateway = 0x41
 
-var gatewayMessages = wire.NewUnion(&Delivered{}, &Logged{}, &Poll{}, &Polled{}, &Calls{}, &GoesBy{})
+var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{})
 
 // GoesBy is a gateway's word of the revision that its federation file has.
 type GoesBy struct{ Revision uint64 }
@@ -47,7 +48,7 @@ type GoesBy struct{ Revision uint64 }
 // Code implements wire.Coder.
 func (m *GoesBy) Code(c *wire.Codec) { wire.Int(c, &m.Revision) }
 
-// GatewayMessage encodes a Delivered, a Logged, a Poll, a Polled, a Calls or a GoesBy.
+// GatewayMessage encodes one of those.
 func GatewayMessage(m wire.Coder) []byte { return gatewayMessages.Append([]byte{FormatGateway}, m) }
 
 // ReadGatewayMessage is the inverse of GatewayMessage. It returns nil for anything else.
@@ -58,66 +59,43 @@ func ReadGatewayMessage(msg []byte) wire.Coder {
 	return gatewayMessages.Decode(msg[1:])
 }
 
-// MaxUplinks is the most in one Delivered, which must fit a log entry.
+// MaxUplinks is the most in one Receipts, which must fit a log entry.
 const MaxUplinks = 16384
 
-// Delivered tells a home of the uplink that a gateway has sent out since its last batch.
-// The gateway repeats it until it is Logged, and only then sends the next.
-type Delivered struct {
-	Boot    uint64 // the gateway's incarnation
-	Number  uint64 // from zero, for each incarnation and home
+// Receipts gives a home a gateway's running counts of the uplink that it has sent out. It may come any number of times.
+type Receipts struct {
+	Number  uint64            // for the answer to quote
+	Latest  frame.Incarnation // of the gateway
 	Uplinks []Uplink
 }
 
-// Uplink is bytes to add to one account.
+// Uplink is all that one incarnation of a gateway has taken of one account.
 type Uplink struct {
 	Serial uint64 // of the session, at the home that is told
 	Credit session.Version
-	Epoch  session.Epoch // the highest that they were carried under
+	Epoch  session.Epoch // the highest that it was carried under
 	Bytes  uint64
+	Before frame.Life // by how many lives the incarnation comes before the latest
 }
 
 // Code implements wire.Coder.
-func (m *Delivered) Code(c *wire.Codec) {
-	wire.Int(c, &m.Boot)
+func (m *Receipts) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
+	m.Latest.Code(c)
 	wire.List(c, &m.Uplinks, func(u *Uplink, c *wire.Codec) {
 		wire.Int(c, &u.Serial)
 		wire.Int(c, &u.Credit)
 		wire.Int(c, &u.Epoch)
 		wire.Int(c, &u.Bytes)
+		wire.Int(c, &u.Before)
 	})
 	if len(m.Uplinks) > MaxUplinks {
 		c.Fail()
 	}
 }
 
-// Logged acknowledges a Delivered.
-type Logged struct{ Boot, Number uint64 }
+// Logged answers a Receipts that is in the home's log.
+type Logged struct{ Number uint64 }
 
 // Code implements wire.Coder.
-func (m *Logged) Code(c *wire.Codec) {
-	wire.Int(c, &m.Boot)
-	wire.Int(c, &m.Number)
-}
-
-// Poll asks a gateway or a serving shard how much it has to tell the home that asks.
-type Poll struct{ Round uint64 }
-
-// Code implements wire.Coder.
-func (m *Poll) Code(c *wire.Codec) { wire.Int(c, &m.Round) }
-
-// Polled answers a Poll: all that the sender has counted so far comes before End.
-// That is a position in a shard's counts stream, or a number of a gateway's batches.
-type Polled struct {
-	Round uint64
-	Boot  uint64 // of a gateway
-	End   uint64
-}
-
-// Code implements wire.Coder.
-func (m *Polled) Code(c *wire.Codec) {
-	wire.Int(c, &m.Round)
-	wire.Int(c, &m.Boot)
-	wire.Int(c, &m.End)
-}
+func (m *Logged) Code(c *wire.Codec) { wire.Int(c, &m.Number) }

@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 func (s scene) requireNoneLost() {
@@ -81,5 +83,103 @@ func TestRestartsDoNotPutOffAnIdlePhonesBill(t *testing.T) {
 			s.run(6 * second)
 			s.require(s.describe(a).BalanceBytes == 500, "the balance is %d after 13 s", s.describe(a).BalanceBytes)
 		})
+	}
+}
+
+// Only the sender's side can tell the home, so the allowance of 100 ms is all that may go unbilled.
+func TestAGatewayThatDiesOutOfItsHomesReachLosesNoBill(t *testing.T) {
+	for name, f := range map[string]flow{"voice": voiceFlow, "data": dataFlow} {
+		for _, hears := range []bool{true, false} {
+			stage(t, fmt.Sprintf("%s/the phone hears-%v", name, hears), 3, usual(), func(s scene) {
+				a, g := s.attached(planeA), s.gateways[0]
+				s.intercept = func(from, _ session.NodeID, _ []byte) bool { return from == g.id }
+				talk := s.converse(a, nil, f)
+				s.run(second)
+				heal := func() {}
+				if !hears {
+					heal = s.afflict([]*link{&a.handset.down}, trouble{cuts: 1})
+				}
+				s.run(s.between(500*ms, second))
+				g.kill()
+				s.hush(talk)
+				s.intercept = nil
+				heal()
+				g.start()
+				s.demandRest()
+				s.require(a.up.taken-a.up.billed <= uint64(f.bytes)*uint64(100*ms/f.every), "%d bytes are billed, of %d", a.up.billed, a.up.taken)
+			})
+		}
+	}
+}
+
+func TestASubscriberThatIsDeletedWhileItsPhoneIsUnheardIsBilledToTheLastByte(t *testing.T) {
+	for _, returnsTo := range []session.CoreID{planeA, planeB} {
+		stage(t, fmt.Sprint("it returns under core ", returnsTo), 3, usual(), func(s scene) {
+			a, b := s.attached(planeA), s.attached(planeB)
+			talks := []*talk{s.converse(a, nil, dataFlow), s.converse(a, b, voiceFlow)}
+			s.run(s.between(second, 2*second))
+			heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+			s.run(500 * ms)
+			s.edit(a, admin.Change{Action: admin.Delete})
+			s.hush(talks...)
+			s.run(5 * second)
+			s.setCover(a, cover{returnsTo, never})
+			heal()
+			s.run(20 * second)
+			s.requireExactBills()
+			s.require(!a.handset.beam.Unsaved(0), "the phone goes on reporting")
+		})
+	}
+}
+
+// useUp demands that a balance buys all but the last packet, and that the phone says that it has run out only then.
+func (s scene) useUp(a *subscriber, balance uint64, limit time.Duration) {
+	s.within(limit, "the credit runs out", func() bool { return a.handset.noCredit })
+	s.run(second)
+	s.require(a.handset.noCredit && a.used() <= balance && a.used() > balance-session.MTU, "%d bytes bought %d", balance, a.used())
+}
+
+func TestAPhoneAboveItsPlansRateKeepsItsCallAndItsCredit(t *testing.T) {
+	stage(t, "4 Mbit/s on 256 kbit/s", 2, usual(), func(s scene) {
+		const balance = 150_000
+		a := s.attached(planeA)
+		s.subscribe(a, session.Service{Voice: true, Data: true, RateBitsPerS: 256_000})
+		s.prepay(a, balance)
+		began, call := s.now, s.converse(a, nil, voiceFlow)
+		s.stream(call, a, nil, flow{bytes: 1000, every: 2 * ms})
+		s.useUp(a, balance, 5*second)
+		s.hush(call)
+		for _, p := range s.packets {
+			s.require(p.bytes != voiceFlow.bytes || p.copies == 1 || p.sentAt > began+3500*ms, "the call loses %v", &p)
+		}
+		s.requireExactBills()
+	})
+}
+
+func TestWhatIsLostIsGivenBackAtOnce(t *testing.T) {
+	for _, toPhone := range []bool{false, true} {
+		for name, c := range map[string]struct {
+			trouble
+			lasts time.Duration
+		}{"a fifth is lost": {trouble{lossPct: 20}, time.Minute}, "all of the balance is lost": {trouble{cuts: 1}, 1500 * ms}} {
+			stage(t, fmt.Sprintf("%s/to a phone-%v", name, toPhone), 3, usual(), func(s scene) {
+				const balance = 50_000
+				a, b := s.attached(planeA), s.attached(planeB)
+				if !toPhone {
+					b = nil
+				}
+				s.prepay(a, balance)
+				upload := &talk{}
+				s.stream(upload, a, b, dataFlow)
+				s.run(200 * ms)
+				heal := sync.OnceFunc(s.afflict([]*link{&a.handset.up}, c.trouble))
+				s.after(c.lasts, heal)
+				s.within(5*second, "the balance is used", func() bool { return a.used() == balance })
+				heal()
+				s.useUp(a, balance, second)
+				s.hush(upload)
+				s.requireExactBills()
+			})
+		}
 	}
 }

@@ -1,0 +1,49 @@
+package home
+
+import (
+	"math"
+
+	"baton/internal/control/billing"
+	"baton/internal/model/session"
+)
+
+// A phone's last counts may find no core to serve it: it has detached, or its subscriber has been deleted. It then seals
+// them under a key of its last session, and any core relays them. The home keeps that key for as long as the session's tab.
+
+// LateKey returns the key of a session's late reports and the number of the last that was taken, or nil.
+func (s *State) LateKey(id session.ID) *billing.Late {
+	t, l := s.books.tabs.Get(id), s.sessions.Get(id)
+	switch {
+	case t != nil && t.Late != nil:
+		return t.Late
+	case l != nil && s.books.upgraded:
+		return &billing.Late{Key: l.root.ReportKey()}
+	}
+	return nil
+}
+
+// LateReport applies counts that were sealed under a session's key. It returns the receipts among them that are for other homes.
+func (s *State) LateReport(id session.ID, report uint32, counts []session.Count) (foreign []session.Count) {
+	late := s.LateKey(id)
+	if late == nil {
+		return nil
+	}
+	own := s.tab(id)
+	own.Late, late.Report = late, max(late.Report, report)
+	// The phone's own word needs no warrant, and is not limited as a former owner's is.
+	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true}
+	for _, n := range counts {
+		t := s.tab(n.Session)
+		switch {
+		case n.Kind == session.Receipt && n.Session.Home() != s.self:
+			foreign = append(foreign, n)
+		case n.Kind == session.Receipt && t != nil:
+			s.merge(t, n, billing.Source{})
+		case t != nil && t.Row == own.Row && n.Session <= id && n.Kind.OfPhone():
+			s.merge(t, n, phone)
+		default:
+			s.books.refused++
+		}
+	}
+	return foreign
+}

@@ -1,0 +1,99 @@
+package phone
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/meter"
+	"baton/internal/protocol/radio"
+)
+
+// purse is a prepaid phone's credit. It outlives the phone's sessions. A packet, sent or received, must fit
+// beside what receivers have taken and what is still open: sent, and not known to be taken or lost.
+type purse struct {
+	credit meter.Credit
+	open   uint64 // the sum over the outlays of the present credit version
+	told   uint64 // the greatest spend that a core has stated under that version
+	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
+	shortAt mono.Time
+}
+
+// affords reports whether there is credit for a packet.
+func (b *Beam) affords(p *phone, bytes int) bool {
+	switch {
+	case p.closed || !p.profile.Prepaid:
+		return !p.closed
+	case p.shortAt != 0 || p.credit.Dry(&p.profile):
+		return false
+	case p.open+uint64(bytes) <= p.credit.Left(&p.profile):
+		return true
+	}
+	p.shortAt = b.now
+	b.balance(p)
+	b.closeBy(p, b.now)
+	return false
+}
+
+// spend notes bytes that have been taken.
+func (b *Beam) spend(p *phone, bytes uint64) {
+	if p.profile.Prepaid {
+		p.credit.Add(&p.profile, bytes)
+		b.balance(p)
+	}
+}
+
+// refund notes open bytes that never will be.
+func (b *Beam) refund(p *phone, bytes uint64) {
+	p.open, p.shortAt = p.open-bytes, 0
+	b.balance(p)
+	if p.noCredit && !p.credit.Dry(&p.profile) {
+		b.askForStatus(p, p.node)
+	}
+}
+
+// balance follows a change of the figures. What a core has stated may include the open bytes, but
+// the rest of it is spent. Once nothing is open the credit can run out, and the core is then told.
+func (b *Beam) balance(p *phone) {
+	profile := &p.profile
+	if !profile.Prepaid {
+		return
+	}
+	if spent := p.credit.Spent.Under(profile.CreditVersion); p.told > spent+p.open {
+		p.credit.Add(profile, p.told-spent-p.open)
+	}
+	stopped := p.credit.Spent.CreditVersion == profile.CreditVersion && p.credit.Spent.ShortOf == profile.AllowanceBytes
+	if !stopped && p.open == 0 && (p.shortAt != 0 || p.credit.Left(profile) == 0) {
+		p.credit.Stop(profile)
+		b.reportBy(p, b.now)
+		b.expect(p, signalPatience)
+	}
+}
+
+// outOfCredit reports whether the phone has no credit, or none but what a receiver that does not answer keeps open.
+func (p *phone) outOfCredit() bool {
+	return p.credit.Dry(&p.profile) || p.shortAt != 0 && p.waitsInVain()
+}
+
+// takeProfile follows a Status.
+func (b *Beam) takeProfile(p *phone, m *radio.Status) {
+	was := p.profile
+	p.profile = m.Profile
+	profile := &p.profile
+	if profile.Version == was.Version { // the home may raise an allowance without a new version
+		profile.AllowanceBytes = max(profile.AllowanceBytes, was.AllowanceBytes)
+	}
+	if p.credit.Spent.CreditVersion > profile.CreditVersion { // its home has been restored from a backup
+		p.credit = meter.Credit{}
+	}
+	if profile.CreditVersion != was.CreditVersion {
+		p.told, p.open = 0, p.openUnder(profile.CreditVersion)
+	}
+	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
+		p.shortAt = 0
+	}
+	stated := m.Spent
+	p.told = max(p.told, stated.Under(profile.CreditVersion))
+	if was.Version != 0 { // a session's first figure includes what the home holds back, and counts in full
+		stated.Bytes = 0
+	}
+	p.credit.Merge(profile, stated)
+	b.balance(p)
+}

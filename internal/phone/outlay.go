@@ -1,0 +1,254 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// A phone marks where each of its flows stands once in a tick. If bytes from before the mark are still open at the next, it closes
+// the flow up to there. The receiver's answer says what it has taken, and the rest is lost for good. So a flow to a gateway that
+// loses nothing needs no Close. Another phone acknowledges nothing unasked, so it gets one at every tick.
+const (
+	closeEvery = time.Second
+	// hurriedEvery is the tick while as much is open as is left to spend.
+	hurriedEvery = 200 * time.Millisecond
+	// With so many Closes unanswered, a flow takes no more data once stalledBytes are open. After patience it is asked only while that matters.
+	stalledAfter = 3
+	stalledBytes = 64 << 10
+	patience     = 8
+	// Nobody can say what a receiver that has gone took last, except the home, if it has been told. So a phone that is short
+	// of credit waits homeAnswersIn for the home's figure, and then takes the rest back. A silent receiver has gone after goneAfter.
+	homeAnswersIn = 2 * time.Second
+	goneAfter     = 10 * time.Minute
+
+	maxOutlays = 128
+)
+
+// outlay is the sender's books of one flow under one credit version.
+type outlay struct {
+	flow              *flow.Flow
+	account           session.Account
+	sent, taken, lost uint64
+	receipt           *count      // the receiver's count, which the phone reports too
+	mark              frame.Close // where the flow stood at markAt
+	markAt            mono.Time
+	ripe              frame.Close // the mark before that
+	unanswered        uint8       // Closes in a row
+	wanted            bool        // since the last of those
+	gone              bool        // the receiver is known never to answer
+	silentSince       mono.Time   // the first of those
+}
+
+func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
+
+func (p *phone) openUnder(credit session.Version) (bytes uint64) {
+	for i := range p.outlays {
+		if o := &p.outlays[i]; o.account.Credit == credit {
+			bytes += o.open()
+		}
+	}
+	return bytes
+}
+
+func (p *phone) present(o *outlay) bool { return o.account.Credit == p.profile.CreditVersion }
+
+func (p *phone) findOutlay(far session.Address, to frame.Incarnation, credit session.Version) *outlay {
+	for i := len(p.outlays) - 1; i >= 0; i-- {
+		o := &p.outlays[i]
+		if o.flow.To == to && o.account == (session.Account{Session: p.id, Credit: credit}) && (o.flow.Far == far || !to.Phone()) {
+			return o
+		}
+	}
+	return nil
+}
+
+// outlayOf returns the books of a flow under the present credit version.
+func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
+	o := p.findOutlay(f.Far, f.To, p.profile.CreditVersion)
+	if o == nil {
+		b.makeRoomForOutlay(p)
+		p.outlays = append(p.outlays, outlay{account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, flow: f})
+		o = &p.outlays[len(p.outlays)-1]
+	}
+	if f.Base >= o.flow.Base { // the flow may have been forgotten, and taken up again
+		o.flow = f
+	}
+	return o
+}
+
+// makeRoomForOutlay drops the books that nothing depends on, and if need be the idlest, whose open bytes it counts as spent.
+// A flow that goes on after that finds its receiver's count too high, and so gets too little back, never too much.
+func (b *Beam) makeRoomForOutlay(p *phone) {
+	list := slices.DeleteFunc(p.outlays, func(o outlay) bool {
+		return o.account.Session != p.id && (o.open() == 0 || !p.present(&o) || !p.profile.Prepaid)
+	})
+	p.outlays = list
+	if len(list) < maxOutlays {
+		return
+	}
+	idlest := 0
+	for i := range list {
+		if list[i].flow.UsedAt < list[idlest].flow.UsedAt {
+			idlest = i
+		}
+	}
+	b.noteTaken(p, &list[idlest], list[idlest].sent)
+	p.outlays = slices.Delete(list, idlest, idlest+1)
+}
+
+// pay reports whether a packet may be sent in a flow, and if so counts it as open.
+func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
+	o := b.outlayOf(p, f)
+	o.wanted = true
+	if p.closeAt == 0 {
+		b.closeBy(p, b.now.Add(closeEvery))
+	}
+	if class == frame.Data && o.unanswered >= stalledAfter && o.open() >= stalledBytes || !b.affords(p, bytes) {
+		return false
+	}
+	o.sent += uint64(bytes)
+	p.open += uint64(bytes)
+	if p.hurried() {
+		b.closeBy(p, b.now.Add(hurriedEvery))
+	}
+	return true
+}
+
+func (p *phone) hurried() bool {
+	return p.profile.Prepaid && p.open > 0 && (p.shortAt != 0 || 2*p.open >= p.credit.Left(&p.profile))
+}
+
+// acknowledged takes a receiver's count, and the bytes that it has closed.
+func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed uint64) {
+	o := p.findOutlay(far, ack.By, ack.Credit)
+	if o == nil {
+		return
+	}
+	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
+		ack.Taken = min(ack.Taken, o.sent)
+	}
+	o.unanswered = 0
+	b.raise(p, &o.receipt, ack.Receipt(p.id, far))
+	b.noteTaken(p, o, ack.Taken)
+	b.noteLost(p, o, closed-min(closed, ack.Taken))
+}
+
+func (b *Beam) noteTaken(p *phone, o *outlay, taken uint64) {
+	rise := min(taken-min(taken, o.taken), o.open())
+	o.taken += rise
+	if rise > 0 && p.present(o) {
+		p.open -= rise
+		b.spend(p, rise)
+	}
+}
+
+func (b *Beam) noteLost(p *phone, o *outlay, lost uint64) {
+	rise := min(lost-min(lost, o.lost), o.open())
+	o.lost += rise
+	if rise > 0 && p.present(o) {
+		b.refund(p, rise)
+	}
+}
+
+// replaced takes word of a receiver in place of another, which may prove that the other has gone.
+func (p *phone) replaced(far session.Address, m *frame.Use) {
+	restarted := m.To.SameReceiver(m.Instead) && !m.To.SameBoot(m.Instead)
+	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
+		return
+	}
+	o := p.findOutlay(far, m.Instead, p.profile.CreditVersion)
+	if o != nil {
+		o.gone = true
+	}
+}
+
+// waitsInVain reports whether any bytes are open at a receiver that does not answer.
+func (p *phone) waitsInVain() bool {
+	return slices.ContainsFunc(p.outlays, func(o outlay) bool {
+		return p.present(&o) && o.open() > 0 && o.unanswered >= stalledAfter
+	})
+}
+
+func (b *Beam) closeBy(p *phone, at mono.Time) {
+	if p.closeAt == 0 || at < p.closeAt {
+		p.closeAt = at
+		b.wake(p, at)
+	}
+}
+
+// stepOutlays runs the tick. A phone that has just changed cores lets its repeats arrive first.
+func (b *Beam) stepOutlays(p *phone) {
+	if p.closeAt == 0 {
+		return
+	}
+	p.closeAt = max(p.closeAt, p.leftAt.Add(recentFor))
+	if b.now < p.closeAt {
+		b.wake(p, p.closeAt)
+		return
+	}
+	p.closeAt = 0
+	if p.shortAt != 0 && p.open > 0 && b.now.Sub(p.shortAt) < homeAnswersIn {
+		b.reportShortage(p)
+	}
+	for i := range p.outlays {
+		if o := &p.outlays[i]; o.open() > 0 && p.present(o) {
+			b.tick(p, o)
+		}
+	}
+	if p.outOfCredit() != p.noCredit {
+		b.askForStatus(p, p.node)
+	}
+}
+
+// reportShortage has the home told the phone's spend, if that must be checked against the home's own.
+func (b *Beam) reportShortage(p *phone) {
+	if slices.ContainsFunc(p.outlays, func(o outlay) bool { return p.present(&o) && o.open() > 0 && b.hasGone(p, &o) }) {
+		p.savedBy = b.now
+		b.reportBy(p, b.now)
+	}
+}
+
+func (b *Beam) hasGone(p *phone, o *outlay) bool {
+	return o.gone || o.account.Session != p.id || o.unanswered >= patience && b.now.Sub(o.silentSince) >= goneAfter
+}
+
+// tick closes a flow up to its mark, and makes the next.
+func (b *Beam) tick(p *phone, o *outlay) {
+	every := closeEvery
+	if p.hurried() && o.unanswered < patience {
+		every = hurriedEvery
+	}
+	switch gone := b.hasGone(p, o); {
+	case gone && p.shortAt != 0 && b.now.Sub(p.shortAt) >= homeAnswersIn:
+		b.noteLost(p, o, o.sent)
+		return
+	case !p.hurried() && (gone || o.unanswered >= patience) && !o.wanted:
+		return
+	}
+	if b.now.Sub(o.markAt) >= hurriedEvery {
+		o.ripe, o.mark, o.markAt = o.mark, frame.Close{Credit: o.account.Credit, Floors: o.flow.Last, Sent: o.sent}, b.now
+	}
+	if o.account.Session == p.id && (o.taken+o.lost < o.ripe.Sent || o.flow.To.Phone()) {
+		b.close(p, o)
+	}
+	o.wanted = false
+	b.closeBy(p, b.now.Add(every))
+}
+
+func (b *Beam) close(p *phone, o *outlay) {
+	if o.unanswered == 0 {
+		o.silentSince = b.now
+	}
+	note := o.ripe
+	note.Credit = o.account.Credit
+	for class, floor := range note.Floors {
+		o.flow.Closed[class] = max(o.flow.Closed[class], floor)
+	}
+	b.sendNote(p, o.flow.Far, o.flow.To, o.unanswered > 0 || p.hurried(), &note)
+	o.unanswered = min(o.unanswered+1, patience)
+}

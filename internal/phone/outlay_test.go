@@ -1,0 +1,146 @@
+package phone
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// farSide is a gateway's end of a phone's flow, and all that has been sent either way, any of which may arrive at any time.
+type farSide struct {
+	*reporter
+	flow    flow.Flow
+	in      flow.Inbound
+	taken   uint64
+	packets []frame.Packet
+	closes  []frame.Close
+	answers []frame.Answer
+}
+
+func newFarSide(allowance uint64) *farSide {
+	f := &farSide{reporter: newReporter(), flow: flow.Flow{To: frame.GatewayIncarnation(5<<16, 1)}}
+	f.notes = func(note *frame.Packet) {
+		if m, ok := note.Body().(*frame.Close); ok {
+			f.closes = append(f.closes, *m)
+		}
+	}
+	f.status(1, allowance, 0)
+	return f
+}
+
+func (f *farSide) send(bytes int) bool {
+	paid := f.beam.pay(f.phone, &f.flow, frame.Voice, bytes)
+	if paid {
+		f.flow.Last[frame.Voice]++
+		f.packets = append(f.packets, frame.Packet{Class: frame.Voice, Number: f.flow.Last[frame.Voice], Size: bytes})
+	}
+	return paid
+}
+
+func (f *farSide) answer(closed uint64) frame.Answer {
+	f.answers = append(f.answers, frame.Answer{Ack: frame.Ack{By: f.flow.To, Credit: 1, Taken: f.taken}, Closed: closed})
+	return f.answers[len(f.answers)-1]
+}
+
+func (f *farSide) take(p frame.Packet) {
+	if f.in.Judge(1, &p) == flow.First {
+		f.in.Take(f.now, 1, &p)
+		f.taken += uint64(p.Size)
+		f.answer(0)
+	}
+}
+
+func (f *farSide) takeClose(m frame.Close) frame.Answer {
+	f.in.Close(1, &m)
+	return f.answer(m.Sent)
+}
+
+func (f *farSide) hear(m frame.Answer) { f.beam.acknowledged(f.phone, 0, m.Ack, m.Closed) }
+
+func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const allowance, small = 6000, 100
+		f, received := newFarSide(allowance), uint64(0)
+		anyOf := func(n int, do func(int)) {
+			if n > 0 {
+				do(rapid.IntRange(0, n-1).Draw(t, "which"))
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(*rapid.T) { f.send(small * rapid.IntRange(1, 13).Draw(t, "size")) },
+			"downlink": func(*rapid.T) {
+				if f.beam.affords(f.phone, small) {
+					f.beam.countDownlink(f.phone, &source{}, &frame.Origin{ID: 1}, small)
+					received += small
+				}
+			},
+			"wait":   func(*rapid.T) { f.wait(700 * time.Millisecond) },
+			"packet": func(*rapid.T) { anyOf(len(f.packets), func(i int) { f.take(f.packets[i]) }) },
+			"close":  func(*rapid.T) { anyOf(len(f.closes), func(i int) { f.takeClose(f.closes[i]) }) },
+			"answer": func(*rapid.T) { anyOf(len(f.answers), func(i int) { f.hear(f.answers[i]) }) },
+			"the home's figure": func(*rapid.T) {
+				f.status(1, allowance, f.taken+received)
+			},
+		})
+		for round := 0; !f.phone.credit.Dry(&f.phone.profile); round++ {
+			for f.send(small) {
+				f.take(f.packets[len(f.packets)-1])
+			}
+			sent := len(f.closes)
+			if f.wait(time.Second); len(f.closes) > sent {
+				f.hear(f.takeClose(f.closes[len(f.closes)-1]))
+			}
+			if round > 10 {
+				t.Fatalf("%d bytes stay open", f.phone.open)
+			}
+		}
+		for _, p := range f.packets {
+			f.take(p)
+		}
+		if used := f.taken + received; used > allowance || used <= allowance-session.MTU || used != f.phone.credit.Spent.Bytes {
+			t.Errorf("%d bytes are delivered, and %d spent", used, f.phone.credit.Spent.Bytes)
+		}
+	})
+}
+
+func TestWhatASilentReceiverKeepsOpenComesBackLateAndLessWhatTheHomeHasBilled(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarted bool
+		wait      time.Duration
+	}{"silent": {false, goneAfter}, "restarted": {true, homeAnswersIn}} {
+		f := newFarSide(3000)
+		for f.send(1000) {
+		}
+		if c.restarted {
+			f.phone.replaced(0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1<<24})
+		}
+		f.wait(c.wait - time.Second)
+		f.status(1, 3000, 1000)
+		if !f.phone.outOfCredit() || f.send(1000) {
+			t.Fatalf("%s: it has credit", name)
+		}
+		f.wait(3 * time.Second)
+		if got := [...]bool{f.send(1000), f.send(1000), f.send(1000)}; got != [...]bool{true, true, false} {
+			t.Errorf("%s: it may send %v", name, got)
+		}
+	}
+}
+
+func TestDataStopsOnAFlowThatIsNotAnsweredAndGoesOnWhenItIs(t *testing.T) {
+	f := newFarSide(1 << 30)
+	data := func() bool { return f.beam.pay(f.phone, &f.flow, frame.Data, stalledBytes) }
+	data()
+	f.wait((stalledAfter + 1) * closeEvery)
+	if data() || !f.send(100) {
+		t.Fatal("it sends data, or no voice")
+	}
+	f.hear(f.takeClose(f.closes[0]))
+	if !data() {
+		t.Error("it stays stalled")
+	}
+}

@@ -1,0 +1,55 @@
+package radio
+
+import (
+	"encoding/binary"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// LateReport takes the counts of a phone that no core serves to the home of its last session, through any core.
+type LateReport struct {
+	Session session.ID
+	Number  uint32 // as of a Report. No two that differ have the same.
+	Sealed  []byte
+}
+
+// Code implements wire.Coder.
+func (m *LateReport) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Number)
+	c.Bytes(&m.Sealed)
+}
+
+func (m *LateReport) nonce() []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(m.Session)), m.Number)
+}
+
+// Seal puts counts in the report, under the session's report key.
+func (m *LateReport) Seal(key session.Key, counts []session.Count) {
+	m.Sealed = NewCipher(key).Seal(nil, m.nonce(), wire.Append(nil, &Report{Counts: counts}), nil)
+}
+
+// Open returns the counts, and whether they were sealed under that key.
+func (m *LateReport) Open(key session.Key) ([]session.Count, bool) {
+	var report Report
+	plain, err := NewCipher(key).Open(nil, m.nonce(), m.Sealed, nil)
+	if err != nil || wire.Decode(plain, &report) != nil {
+		return nil, false
+	}
+	return report.Counts, true
+}
+
+// LateCounted says that the home has logged a LateReport.
+type LateCounted struct {
+	Session session.ID
+	Number  uint32
+	Tag     session.Tag // Key.Counted
+}
+
+// Code implements wire.Coder.
+func (m *LateCounted) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Number)
+	c.Fixed(m.Tag[:])
+}
