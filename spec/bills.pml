@@ -8,32 +8,36 @@
  * share the packets, as data does and as the two ends of a handover do. */
 #include "check.h"
 
-bit only_delivered, all_billed, liar_pays, never_stuck;
+bit only_delivered, all_billed, liar_pays, honest_free, never_stuck;
 
 #define R_MAXIMUM         1 /* breaks only_delivered: two readings of a count merge by maximum */
-#define R_SLACK           2 /* breaks only_delivered: a replica's word allows for copies that the phone already had */
-#define R_VOICE_ONCE      3 /* breaks only_delivered: the words of a call's two legs are not added up */
-#define R_SEND_ONCE       4 /* breaks only_delivered: a replica sends each stamp once */
-#define R_BATCH_NUMBER    5 /* breaks only_delivered: the home applies each of a gateway's batches once */
-#define R_WARRANT         6 /* breaks only_delivered: a plane reports only on subscribers that it has held */
-#define R_OWN_ACCOUNT     7 /* breaks only_delivered: a phone reports only its own downlink */
-#define R_CAP             8 /* breaks only_delivered: receipts count only up to what the sender sent */
-#define R_UNTIL_COUNTED   9 /* breaks all_billed: the phone repeats a count until a core has saved it */
-#define R_COUNTED_VALUE  10 /* breaks all_billed: an answer to an older report does not end that */
-#define R_ONE_BATCH      11 /* breaks all_billed: a gateway starts a batch only when the home has logged the last */
-#define R_KEEP_RECEIPTS  12 /* breaks all_billed: a receipt above the cap waits for the cap to rise */
-#define R_WORD           13 /* breaks liar_pays: a replica bills what the phone acknowledged, whatever count it gives */
-#define R_LIMIT          14 /* breaks liar_pays: it stops sending when too much is unacknowledged */
-#define R_SUM            15 /* breaks liar_pays: the words of replicas that share the packets are added up */
-#define R_RAISE_CAP      16 /* breaks liar_pays: the cap is at least what the sender's replica carried */
-#define R_PROMPT         17 /* breaks never_stuck: a replica that has stopped sending asks for a report */
+#define R_PHONES_WORD     2 /* breaks only_delivered: downlink is billed on the phone's word, never on its replicas' */
+#define R_FORGOTTEN       3 /* breaks only_delivered: the home refuses a gateway's count that it may have forgotten */
+#define R_WARRANT         4 /* breaks only_delivered: a plane reports only on subscribers that it has held */
+#define R_OWN_KEY         5 /* breaks only_delivered: a phone reports only its own downlink, also when no core serves it */
+#define R_CAP             6 /* breaks only_delivered: receipts count only up to what the sender sent */
+#define R_UNTIL_COUNTED   7 /* breaks all_billed: the phone repeats a count until a core has saved it */
+#define R_COUNTED_VALUE   8 /* breaks all_billed: an answer to an older report does not end that */
+#define R_LATE_REPORT     9 /* breaks all_billed: a phone that has no session reports to its home */
+#define R_NAMED          10 /* breaks all_billed: each incarnation of a gateway has a count of its own */
+#define R_ACK            11 /* breaks all_billed: a gateway acknowledges every second packet at once */
+#define R_REPLICA_KEEPS  12 /* breaks all_billed: the replica saves the acknowledgements that pass it */
+#define R_PHONE_KEEPS    13 /* breaks all_billed: the phone reports them too */
+#define R_OWN_ROAD       14 /* breaks all_billed: the gateway also tells the home itself */
+#define R_KEEP_RECEIPTS  15 /* breaks all_billed: a receipt above the cap waits for the cap to rise */
+#define R_SLOW           16 /* breaks liar_pays: the home slows a phone that denies much of what its replicas sent */
+#define R_LIMIT          17 /* breaks liar_pays: a replica stops sending when too much is unacknowledged */
+#define R_SUM            18 /* breaks liar_pays: the words of replicas that share the packets are added up */
+#define R_RAISE_CAP      19 /* breaks liar_pays: the cap is at least what the sender's replica carried */
+#define R_VOICE_ONCE     20 /* breaks honest_free: the words of a call's two legs are not added up */
+#define R_PROMPT         21 /* breaks never_stuck: a replica that has stopped sending asks for a report */
 
 #ifndef PACKETS
 #define PACKETS 3
 #endif
-#define LIARS_PACKETS 12
-#define SLACK 1 /* at least the copies by which one replica can trail the other, which is one here */
+#define LIARS_PACKETS 8
 #define LIMIT 2
+#define TOLERATED 1 /* of downlink that a phone denies */
 
 #define DOWNLINK 1
 #define TO_GATEWAY 2
@@ -41,122 +45,144 @@ bit only_delivered, all_billed, liar_pays, never_stuck;
 byte way;
 bit lying; /* the subscriber's phone */
 
-byte made, delivered, lostOnRadio, billed;
+byte made, delivered, billed, excused;
+
+#define bill(count) billed = count; promise(only_delivered, billed <= delivered)
 
 /* Downlink. Only the newest packet is still on its way to the replicas. */
-bit taken;
+bit taken, shared, crashed, ends, ended, slowed;
+byte lostOnRadio;
 byte counted;           /* the phone's count that needs no repeating */
 bit news[2];            /* the phone has heard a record from that replica since its last report to it */
-byte heard[2];          /* how many of the unacknowledged records its next report covers */
-bit carried[2], crashed;
-byte unacknowledged[2], reported[2];
-short word[2];          /* what the replica knows to have been acknowledged, less its slack */
-byte copies[2];
-byte logged, loggedWord[2]; /* the greatest of each count in the serving logs */
-bit shared;
+bit carried[2], due[2];
+byte unacknowledged[2], reported[2], word[2]; /* word is what the replica has sent */
+byte logged, loggedWord[2]; /* the greatest of each count in the logs */
 
-#define BELOW_ZERO (KEPT(R_SLACK) -> 0 - SLACK : 0)
 #define ADDED (shared && KEPT(R_SUM) || !KEPT(R_VOICE_ONCE))
 #define WORDS (ADDED -> loggedWord[0] + loggedWord[1] : max(loggedWord[0], loggedWord[1]))
-#define FIGURE (KEPT(R_WORD) -> max(logged, WORDS) : logged)
+#define FIGURE (KEPT(R_PHONES_WORD) -> logged : max(logged, WORDS))
 #define STOPPED(r) (unacknowledged[r] >= LIMIT && KEPT(R_LIMIT))
-
-#define bill(count) billed = count; promise(only_delivered, billed <= delivered + lostOnRadio)
-
-#define SENDS(r) (!STOPPED(r) && (!carried[r] || !KEPT(R_SEND_ONCE)) && (!shared || !taken || copies[r] < SLACK))
+#define SENDS(r) (made && !ended && !slowed && !STOPPED(r) && !carried[r] && !(shared && carried[1 - r]))
 
 inline send(r) {
 	if
 	:: d_step {
 		SENDS(r) ->
 		printf("replica %d sends packet %d\n", r, made);
-		carried[r] = 1; unacknowledged[r]++; heard[r] = unacknowledged[r]; news[r] = 1;
-		when(taken && shared, copies[r]++);
+		carried[r] = 1; unacknowledged[r]++; word[r]++; news[r] = 1;
 		when(!taken, delivered++; taken = 1)
 	}
 	:: d_step {
 		SENDS(r) && !lying && lostOnRadio < LIMIT ->
 		printf("replica %d sends packet %d, and the radio loses it\n", r, made);
-		carried[r] = 1; unacknowledged[r]++; lostOnRadio++
+		carried[r] = 1; unacknowledged[r]++; word[r]++; lostOnRadio++
 	}
-	:: d_step {
-		STOPPED(r) && !lying && !news[r] && KEPT(R_PROMPT) ->
-		printf("replica %d asks for a report\n", r);
-		heard[r] = unacknowledged[r]; news[r] = 1
-	}
+	:: d_step { !ended && STOPPED(r) && !lying && !news[r] && KEPT(R_PROMPT) -> printf("replica %d asks for a report\n", r); news[r] = 1 }
 	fi
 }
 
-/* A liar says that it has received nothing, and acknowledges only to get more. */
+/* A liar acknowledges only to get more, and denies its voice. For data it gives each replica a count that covers what that one has sent. */
 inline report(r) {
 	d_step {
-		(lying -> STOPPED(r) : news[r] || counted < delivered && reported[r] < delivered) ->
-		when(!lying, reported[r] = delivered);
-		printf("the phone reports %d to replica %d, and acknowledges %d\n", reported[r], r, heard[r]);
-		word[r] = word[r] + heard[r];
-		unacknowledged[r] = unacknowledged[r] - heard[r];
-		heard[r] = 0; news[r] = 0;
+		!ended && (lying -> STOPPED(r) : news[r] || counted < delivered && reported[r] < delivered) ->
+		reported[r] = (lying -> (shared -> word[r] : 0) : delivered);
+		printf("the phone reports %d to replica %d\n", reported[r], r);
+		due[r] = lying;
+		when(news[r], unacknowledged[r] = 0; news[r] = 0);
 		when(!KEPT(R_UNTIL_COUNTED), counted = reported[r])
 	}
 }
 
+/* A replica saves a liar's reading because it has reported, so one that never does is seen by nobody. */
 inline save(r) {
 	if
 	:: d_step {
-		reported[r] > logged || word[r] > loggedWord[r] ->
+		reported[r] > logged || word[r] > loggedWord[r] && (!lying || due[r]) ->
+		due[r] = 0;
 		logged = max(logged, reported[r]); loggedWord[r] = max(loggedWord[r], word[r]);
-		printf("replica %d saves %d, and its own word of %d\n", r, logged, loggedWord[r])
+		printf("replica %d saves %d, and that it has sent %d\n", r, logged, loggedWord[r]);
+		slowed = KEPT(R_SLOW) && WORDS > logged + TOLERATED;
+		when(slowed, printf("the home slows the phone\n"))
 	}
 	:: d_step {
-		reported[r] > counted && reported[r] <= logged ->
+		!ended && reported[r] > counted && reported[r] <= logged ->
 		printf("replica %d answers Counted\n", r);
 		counted = (KEPT(R_COUNTED_VALUE) -> reported[r] : delivered)
 	}
 	:: d_step {
 		!lying && !crashed && r == 0 ->
 		printf("replica %d crashes\n", r);
-		crashed = 1; carried[r] = 0; unacknowledged[r] = 0; heard[r] = 0; news[r] = 0; reported[r] = 0; word[r] = BELOW_ZERO
+		crashed = 1; unacknowledged[r] = 0; news[r] = 0; reported[r] = 0; word[r] = 0
 	}
 	fi
 }
 
 proctype downlink() {
-	/* Packet 0 was taken under the account before this one. Its copies are still about. */
-	d_step { taken = 1; word[0] = BELOW_ZERO; word[1] = BELOW_ZERO };
 	do
 	:: d_step {
-		made < (lying -> LIARS_PACKETS : PACKETS) && (carried[0] || carried[1]) ->
+		made < (lying -> LIARS_PACKETS : PACKETS) && (!made || carried[0] || carried[1]) ->
 		made++; taken = 0; carried[0] = 0; carried[1] = 0
 	}
 	:: send(0) :: send(1) :: report(0) :: report(1) :: save(0) :: save(1)
+	:: d_step { ends && !ended -> printf("the session ends\n"); ended = 1 }
+	:: d_step {
+		ended && counted < delivered && KEPT(R_LATE_REPORT) ->
+		printf("the phone reports %d to its home\n", delivered);
+		logged = delivered; counted = delivered
+	}
 	:: d_step {
 		FIGURE > billed || FIGURE > 0 && !KEPT(R_MAXIMUM) ->
 		printf("the home makes it %d\n", FIGURE);
 		bill((KEPT(R_MAXIMUM) -> FIGURE : billed + FIGURE))
 	}
 	:: d_step { !KEPT(R_WARRANT) -> printf("a plane that never held the phone reports for it\n"); bill(PACKETS) }
-	:: d_step { !KEPT(R_OWN_ACCOUNT) -> printf("another phone names its account\n"); bill(PACKETS) }
+	:: d_step { !KEPT(R_OWN_KEY) -> printf("another phone names its account\n"); bill(PACKETS) }
 	od
 }
 
-/* Uplink to the data network. Batches are numbered from 1. */
+/* Uplink to the data network, through two incarnations of a gateway. The first dies, or ends when the home has logged
+ * its count. The home then may forget that. Besides a death, the phone may lie or hear nothing, or its replica may crash. */
+byte took[2], acked[2], atReplica[2], atPhone[2], atHome[2];
+bit life, died, forgotten, acksLost;
+
+#define NAME(i) (KEPT(R_NAMED) -> i : 0)
+
+inline merge(i, count) {
+	printf("the home hears that incarnation %d has taken %d\n", i, count);
+	bill(billed + count - atHome[NAME(i)]);
+	atHome[NAME(i)] = count
+}
+
+#define NEWS(i, count) (count > atHome[NAME(i)] && !(i == 0 && forgotten && KEPT(R_FORGOTTEN)))
+
+inline acknowledge() {
+	acked[life] = took[life];
+	when(!acksLost && KEPT(R_REPLICA_KEEPS), atReplica[life] = took[life]);
+	when(!acksLost && !lying && KEPT(R_PHONE_KEEPS), atPhone[life] = took[life])
+}
+
+inline roads(i) {
+	if
+	:: d_step { NEWS(i, atReplica[i]) -> merge(i, atReplica[i]) }
+	:: d_step { NEWS(i, atPhone[i]) -> merge(i, atPhone[i]) }
+	:: d_step { NEWS(i, took[i]) && !(i == 0 && died) && KEPT(R_OWN_ROAD) -> merge(i, took[i]) }
+	fi
+}
+
 proctype gateway() {
-	byte waiting, batch[PACKETS + 1], batches, applied, n;
 	do
-	:: d_step { delivered < PACKETS -> printf("the gateway sends a packet out\n"); delivered++; waiting++ }
 	:: d_step {
-		waiting && (applied == batches || !KEPT(R_ONE_BATCH)) ->
-		batches++;
-		printf("it sends batch %d, of %d\n", batches, waiting);
-		batch[batches] = waiting; waiting = 0
+		delivered < PACKETS + 1 ->
+		printf("incarnation %d sends a packet out\n", life);
+		delivered++; took[life]++;
+		when(took[life] - acked[life] == 2 && KEPT(R_ACK), acknowledge())
 	}
-	:: atomic {
-		applied < batches ->
-		select(n : 1 .. batches);
-		printf("batch %d reaches the home\n", n);
-		when(n > applied || !KEPT(R_BATCH_NUMBER), bill(billed + batch[n]); applied = max(applied, n));
-		n = 0
-	}
+	:: d_step { acked[life] < took[life] -> printf("it acknowledges %d\n", took[life]); acknowledge() }
+	:: d_step { !life && !acksLost -> printf("it dies\n"); life = 1; died = 1; excused = 1 }
+	:: d_step { !life && atHome[0] == took[0] -> printf("it begins a new life\n"); life = 1 }
+	:: d_step { life && !died && !forgotten && KEPT(R_NAMED) -> printf("the home forgets the first count\n"); forgotten = 1; atHome[0] = 0 }
+	:: d_step { !lying && !crashed -> printf("the replica crashes\n"); crashed = 1; atReplica[0] = 0; atReplica[1] = 0 }
+	:: roads(0) :: roads(1)
 	od
 }
 
@@ -182,14 +208,11 @@ proctype phones() {
 	od
 }
 
-/* What a liar can keep from one replica */
-#define HIDDEN (LIMIT + SLACK)
-
 init {
 	atomic {
 		if
-		:: way = DOWNLINK; if :: skip :: lying = 1 fi; if :: skip :: shared = 1 fi; run downlink()
-		:: way = TO_GATEWAY; run gateway()
+		:: way = DOWNLINK; if :: skip :: lying = 1 :: ends = 1 fi; if :: skip :: shared = 1 fi; run downlink()
+		:: way = TO_GATEWAY; if :: skip :: lying = 1 :: acksLost = 1 fi; run gateway()
 		:: way = TO_PHONE; if :: skip :: lying = 1 :: receiverLies = 1 fi; run phones()
 		fi
 	};
@@ -197,13 +220,14 @@ init {
 		timeout ->
 		printf("nothing more can happen: %d delivered, %d billed\n", delivered, billed);
 		if
-		:: !lying ->
-			promise(all_billed, billed >= delivered);
-			promise(never_stuck, !STOPPED(0) && !STOPPED(1))
+		:: !lying || way == TO_GATEWAY ->
+			promise(all_billed, billed + excused >= delivered);
+			promise(honest_free, lostOnRadio || ended || !slowed);
+			promise(never_stuck, ended || !STOPPED(0) && !STOPPED(1))
 		:: lying && way == TO_PHONE -> promise(liar_pays, billed == delivered)
-		:: shared -> promise(liar_pays, delivered <= billed + 2 * HIDDEN)
-		/* The legs' words merge by maximum, so a liar that stops each leg in turn pays for one share. */
-		:: else -> promise(liar_pays, delivered <= 2 * (billed + HIDDEN))
+		:: lying && shared -> promise(liar_pays, slowed || delivered <= billed + TOLERATED + 2 * (LIMIT - 1))
+		/* The legs' words merge by maximum, so a liar that stops each leg in turn is judged by one share. */
+		:: else -> promise(liar_pays, slowed || delivered <= 2 * (billed + TOLERATED + LIMIT - 1))
 		fi
 	}
 }

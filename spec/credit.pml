@@ -1,126 +1,168 @@
-/* One prepaid balance: the phone, two replicas and the home. It follows internal/phone,
- * internal/dataplane and internal/control/home. Every packet is one unit.
+/* One prepaid balance: the phone, one receiver of its uplink, its replica and the home. It follows
+ * internal/phone, internal/dataplane and internal/control/home. Every packet is one unit.
  *
- * The replicas are the legs of a call, or belong to different cores. Whatever they and
- * the home tell each other may wait for any time, so either may be cut off. The bill
- * trails delivery in the same way; bills.pml shows that it catches up. */
+ * The receiver is a gateway, or a phone, which acknowledges only when it is asked. Packets, Closes and
+ * answers may be lost, or wait for any time and overtake one another. The bill trails delivery in the
+ * same way; bills.pml shows that it catches up. */
 #include "check.h"
 
 bit never_overspent, all_usable, liar_stops;
 
-#define R_PHONE_STOPS   1 /* breaks never_overspent: the phone, where all legs and flows meet, stops at the allowance */
-#define R_PHONE_KEEPS   2 /* breaks never_overspent: it keeps its spend when it leaves a core without a word */
-#define R_COUNTS_IN     3 /* breaks never_overspent: a write-off waits for every count of the spend that it noted */
-#define R_OWN_FIGURE    4 /* breaks never_overspent: it notes the phone's spend, since a replica's includes copies */
-#define R_RAISE_BILL    5 /* breaks never_overspent: what was written off is not written off again */
-#define R_WRITE_OFF     6 /* breaks all_usable: the home gives back what was spent and never delivered */
-#define R_REPLICA_STOPS 7 /* breaks liar_stops: each replica stops at the allowance too */
-#define R_FEED_BILL     8 /* breaks liar_stops: the home feeds its bill, which alone adds up the replicas' spends */
-#define R_BOUNDED       9 /* breaks liar_stops: there is a limit to what is written off */
+#define R_OPEN           1 /* breaks never_overspent: a packet that the phone sends must fit beside what is open */
+#define R_DOWN_FITS      2 /* breaks never_overspent: so must one that it receives */
+#define R_FLOOR          3 /* breaks never_overspent: the receiver takes nothing that has been closed */
+#define R_ANSWER         4 /* breaks never_overspent: while the receiver is there, only its answer gives credit back */
+#define R_PHONE_KEEPS    5 /* breaks never_overspent: the phone keeps its books when it leaves a core without a word */
+#define R_HOME_FIRST     6 /* breaks never_overspent: what is open at a receiver that has gone comes back only after the home's figure */
+#define R_SETTLE         7 /* breaks never_overspent: an attach waits for the gateway's last count */
+#define R_HOLD           8 /* breaks never_overspent: the home holds what the last session left open */
+#define R_HOLD_SHRINKS   9 /* breaks never_overspent: late counts use a hold up */
+#define R_CLOSE         10 /* breaks all_usable: the phone closes what stays open */
+#define R_LESS_OPEN     11 /* breaks all_usable: it takes over the home's figure less what it has open */
+#define R_GONE          12 /* breaks all_usable: it takes back what is open at a receiver that has gone */
+#define R_RELEASE       13 /* breaks all_usable: the home gives back the rest of a hold */
+#define R_REPLICA_STOPS 14 /* breaks liar_stops: a replica stops when the home's spend reaches the allowance */
+#define R_FEED_BILL     15 /* breaks liar_stops: that spend is at least the bill */
+#define R_DENIAL        16 /* breaks liar_stops: downlink that a phone denies past a limit counts as spent */
 
-#define BALANCE 2
-#define MOST_WRITTEN_OFF 2
+#ifndef BALANCE
+#define BALANCE 3
+#endif
 #ifndef FAULTS
 #define FAULTS 2
 #endif
+#define TOLERATED 1 /* of downlink that a phone denies */
+#define LAG 2       /* how many packets a liar gets before the home's word reaches its replica */
 
-bit lying; /* the phone */
+bit lying, toPhone;
 byte faults, delivered;
 
-byte spent, allowed = BALANCE; /* the phone */
+/* The phone, and its books of the flow. Packets are numbered from 1. */
+byte spent, told, allowed = BALANCE, sent, taken, lost;
+bit forgot; /* it has lost its memory, and so has no flow */
 
-/* Each replica: its spend and allowance, the phone's last figure, and whether it was fed a bill that had reached the allowance. */
-byte carried[2], limit[2] = BALANCE, figure[2];
-bit toldDry[2];
+/* What is on its way: a bit for each packet, the Sent of a Close, and an answer. */
+byte flying, closing, answerTaken, answerClosed;
+bit answering;
 
-/* The home. Its bill includes what it has written off. */
-byte allowance = BALANCE, bill, reported, phoneReported;
-byte unbilled;       /* counts that are on their way */
-byte noted, awaited; /* a spend in doubt, and how many of those counts were made before it was noted */
+/* The receiver */
+byte took, floor;
+bit gone;
 
-#define PHONE_MAY (lying || spent < allowed || !KEPT(R_PHONE_STOPS))
-#define REPLICA_MAY(r) (carried[r] < limit[r] || !KEPT(R_REPLICA_STOPS))
-#define FED (KEPT(R_FEED_BILL) -> max(reported, bill) : reported)
-#define DOUBTED (KEPT(R_OWN_FIGURE) -> phoneReported : reported)
-#define ROOM (KEPT(R_BOUNDED) -> BALANCE + MOST_WRITTEN_OFF - allowance : BALANCE)
+/* The home. Its bill includes what it has given back. */
+byte allowance = BALANCE, bill, reported, billedUp, held;
+byte unreported; /* downlink that only the phone knows it took */
 
-inline deliver(by) {
-	carried[by]++; delivered++;
-	promise(never_overspent, lying || delivered <= BALANCE);
-	promise(liar_stops, !toldDry[by] && delivered <= 2 * (BALANCE + MOST_WRITTEN_OFF))
+#define OPEN (sent - taken - lost)
+#define SPEND max(bill, reported)
+#define FAULT (faults < FAULTS)
+
+inline deliver() {
+	delivered++;
+	promise(never_overspent, delivered <= BALANCE)
 }
 
-inline serve(r) {
+inline adopt() { spent = max(spent, told - (KEPT(R_LESS_OPEN) -> min(told, OPEN) : 0)) }
+
+inline answer(closed) { answering = 1; answerTaken = took; answerClosed = closed }
+
+inline arrive(n) {
 	if
 	:: d_step {
-		PHONE_MAY && REPLICA_MAY(r) ->
-		printf("replica %d carries a packet\n", r);
-		when(!lying, spent++);
-		unbilled++;
-		deliver(r)
+		flying & BIT(n) ->
+		flying = flying & ~BIT(n);
+		when(!gone && (n > floor || !KEPT(R_FLOOR)), printf("the receiver takes packet %d\n", n); took++; deliver(); when(!toPhone, answer(0)))
 	}
-	:: d_step { lying && REPLICA_MAY(r) -> printf("the phone takes a packet from replica %d and never acknowledges it\n", r); deliver(r) }
-	:: d_step { !lying && spent < allowed && !REPLICA_MAY(r) -> printf("replica %d refuses the phone's packet\n", r); spent++ }
-	:: d_step {
-		figure[r] < (lying -> limit[r] : spent) ->
-		figure[r] = (lying -> limit[r] : spent);
-		printf("the phone reports %d to replica %d\n", figure[r], r);
-		carried[r] = max(carried[r], figure[r])
-	}
-	:: d_step {
-		!lying && !REPLICA_MAY(r) && spent < carried[r] ->
-		spent = carried[r];
-		printf("replica %d has stopped, and the phone takes its spend of %d\n", r, spent)
-	}
-	:: d_step { allowed < limit[r] && !lying -> allowed = limit[r]; printf("replica %d tells the phone of allowance %d\n", r, allowed) }
-	:: d_step {
-		reported < min(carried[r], allowance) || phoneReported < figure[r] ->
-		printf("the home hears a spend of %d from replica %d\n", carried[r], r);
-		reported = max(reported, min(carried[r], allowance));
-		phoneReported = max(phoneReported, figure[r])
-	}
-	:: d_step {
-		limit[r] < allowance || carried[r] < FED || !toldDry[r] && bill >= allowance ->
-		printf("replica %d is fed a spend of %d and allowance %d\n", r, FED, allowance);
-		limit[r] = allowance; carried[r] = max(carried[r], FED); toldDry[r] = bill >= allowance
-	}
+	:: d_step { flying & BIT(n) && FAULT -> faults++; printf("packet %d is lost\n", n); flying = flying & ~BIT(n) }
 	fi
 }
 
-#define FAULT (!lying && faults < FAULTS)
-
-proctype replicas() {
+proctype honest() {
 	do
-	:: serve(0) :: serve(1)
-	/* The replicas are alike, so the faults strike one. */
-	:: d_step { FAULT && spent < allowed -> faults++; printf("the phone's packet is lost\n"); spent++ }
-	:: d_step { FAULT && REPLICA_MAY(0) -> faults++; printf("replica 0 counts a copy, or downlink that is lost\n"); carried[0]++ }
-	:: d_step { FAULT && carried[0] < limit[0] -> faults++; printf("its plane lies that all is spent\n"); carried[0] = limit[0] }
-	:: d_step { FAULT && carried[0] > reported -> faults++; printf("replica 0 crashes\n"); carried[0] = reported; figure[0] = 0; toldDry[0] = 0 }
-	:: d_step { FAULT && !KEPT(R_PHONE_KEEPS) -> faults++; printf("the phone attaches anew\n"); spent = FED }
+	:: d_step {
+		!forgot && !gone && sent < 6 && spent + (KEPT(R_OPEN) -> OPEN : 0) < allowed ->
+		sent++; flying = flying | BIT(sent);
+		printf("the phone sends packet %d\n", sent)
+	}
+	:: d_step {
+		spent + (KEPT(R_DOWN_FITS) -> OPEN : 0) < allowed ->
+		printf("the phone takes a packet\n");
+		spent++; deliver();
+		if :: forgot -> bill++ :: else -> unreported++ fi
+	}
+	:: arrive(1) :: arrive(2) :: arrive(3) :: arrive(4) :: arrive(5) :: arrive(6)
+	:: d_step { OPEN && !closing && !answering && !gone && KEPT(R_CLOSE) -> closing = sent; printf("the phone closes up to %d\n", sent) }
+	:: d_step {
+		closing && !gone ->
+		printf("the receiver raises its floor to %d\n", closing);
+		floor = max(floor, closing); answer(closing); closing = 0
+	}
+	:: d_step {
+		answering && !forgot ->
+		printf("the phone hears that %d were taken, and %d closed\n", answerTaken, answerClosed);
+		answerTaken = max(answerTaken, taken);
+		when(OPEN, spent = spent + answerTaken - taken; taken = answerTaken; lost = max(lost, answerClosed - min(answerClosed, answerTaken)));
+		adopt();
+		answering = 0; answerTaken = 0; answerClosed = 0
+	}
+	:: d_step { answering && FAULT -> faults++; printf("an answer is lost\n"); answering = 0; answerTaken = 0; answerClosed = 0 }
+	:: d_step { OPEN && !KEPT(R_ANSWER) -> printf("the phone tires of waiting\n"); lost = sent - taken }
+	:: d_step { !forgot && !gone && FAULT && !KEPT(R_PHONE_KEEPS) -> faults++; printf("the phone starts again from the home's spend\n"); spent = SPEND }
+
+	/* What a receiver took and told nobody is left to the allowance for its death. */
+	:: d_step { !gone && FAULT && billedUp == took -> faults++; printf("the receiver goes for good\n"); gone = 1; closing = 0 }
+	:: d_step {
+		gone && OPEN && spent + OPEN >= allowed && KEPT(R_GONE) && (told == SPEND && !unreported || !KEPT(R_HOME_FIRST)) ->
+		printf("the phone takes back %d\n", OPEN);
+		lost = sent - taken; adopt()
+	}
+
+	:: d_step { !forgot && (unreported || reported < spent) -> printf("the home hears the phone's report\n"); bill = bill + unreported; unreported = 0; reported = spent }
+	:: d_step { billedUp < took -> printf("the home hears the receiver's count\n"); billedUp++; bill++; when(KEPT(R_HOLD_SHRINKS), shorter(held)) }
+	:: d_step { told < SPEND && !forgot || allowed < allowance -> printf("the phone is told a spend of %d, of %d\n", SPEND, allowance); when(!forgot, told = SPEND; adopt()); allowed = allowance }
+
+	/* Its replica has told the home what it carried. Downlink that was taken and never reported stays held. */
+	:: d_step {
+		!forgot && FAULT && billedUp >= taken && (toPhone || !flying && billedUp == took || !KEPT(R_SETTLE)) ->
+		faults++; forgot = 1;
+		when(toPhone && KEPT(R_HOLD), held = sent - billedUp);
+		reported = min(SPEND + held + (KEPT(R_HOLD) -> unreported : 0), allowance);
+		held = min(held, reported - bill - min(unreported, reported - bill));
+		printf("the phone loses its memory, and starts from %d\n", reported);
+		spent = reported; sent = 0; taken = 0; lost = 0; closing = 0
+	}
+	:: d_step {
+		held && !flying && billedUp == took && KEPT(R_RELEASE) ->
+		printf("the home gives back %d\n", held);
+		allowance = allowance + held; bill = bill + held; held = 0
+	}
 	od
 }
 
-proctype home() {
+/* A liar reports no spend and no downlink. */
+proctype liar() {
+	byte fed, denied, unheard, unbilled;
 	do
-	:: d_step { unbilled -> printf("a count reaches the home\n"); unbilled--; bill++; shorter(awaited) }
-	:: d_step {
-		!noted && DOUBTED > bill && ROOM > 0 && KEPT(R_WRITE_OFF) ->
-		noted = DOUBTED; awaited = unbilled;
-		printf("the home notes a spend of %d\n", noted)
+	:: atomic {
+		unheard < LAG && (fed < BALANCE || !KEPT(R_REPLICA_STOPS)) ->
+		if
+		:: printf("the phone sends a packet\n"); unbilled++
+		:: printf("the phone takes a packet, and denies it\n"); denied++
+		fi;
+		unheard++; delivered++;
+		promise(liar_stops, delivered < BALANCE + TOLERATED + LAG)
 	}
 	:: d_step {
-		noted && (!awaited || !KEPT(R_COUNTS_IN)) ->
-		noted = min(max(noted - bill, 0), ROOM);
-		printf("the home writes off %d\n", noted);
-		allowance = allowance + noted;
-		when(KEPT(R_RAISE_BILL), bill = bill + noted);
-		noted = 0; awaited = 0
+		unheard ->
+		bill = bill + unbilled; unbilled = 0; unheard = 0;
+		when(denied > TOLERATED && KEPT(R_DENIAL), reported = bill + denied - TOLERATED);
+		fed = (KEPT(R_FEED_BILL) -> SPEND : reported);
+		printf("the replica is fed a spend of %d\n", fed)
 	}
 	od
 }
 
 init {
-	atomic { if :: skip :: lying = 1 fi; run replicas(); run home() };
-	timeout -> promise(all_usable, lying || delivered == BALANCE || ROOM == 0)
+	atomic { if :: run honest() :: toPhone = 1; run honest() :: lying = 1; run liar() fi };
+	timeout -> promise(all_usable, lying || delivered == BALANCE)
 }
