@@ -1,5 +1,5 @@
 /* Who owns one session: its home, three serving cores and the phone, through
- * handovers, aborts, recalls, surrenders, parking and resumption. It follows
+ * handovers, aborts, recalls, surrenders, parking, resumption and renunciation. It follows
  * internal/control/home, internal/control/serving and internal/phone, and uses their names.
  *
  * Feeds and reports arrive in order and once, after any delay. A Resume or a
@@ -8,12 +8,15 @@
  * lease.pml and forwarding.pml justify that.
  *
  * After at most EVENTS events the world may turn calm, with one core dead for
- * good. The phone must then end up served. */
+ * good. The phone must then end up served, although that core's lease never ends.
+ * Only a phone that has lost its memory, and so can renounce nothing, waits for it.
+ * Or else the home is lost for good just as the phone's radio fades, and the
+ * phone must be served again all the same. */
 #include "check.h"
 
-bit single_owner, atomic_handover, served_again;
+bit single_owner, atomic_handover, served_again, address_reuse, cut_off;
 
-#define R_FRESH_EPOCH     1 /* breaks atomic_handover: the epoch of an aborted grant is not issued again */
+#define R_FRESH_EPOCH     1 /* breaks single_owner: the epoch of an aborted grant is not issued again */
 #define R_ONE_DECISION    2 /* breaks single_owner: a source that has released does not surrender */
 #define R_TICKET          3 /* breaks single_owner: a grant wakes only on its ticket or the home's word */
 #define R_READY           4 /* breaks atomic_handover: the source releases only after READY */
@@ -27,20 +30,38 @@ bit single_owner, atomic_handover, served_again;
 #define R_PROOF_EPOCH    12 /* breaks single_owner: a proof of surrender counts only for its own epoch */
 #define R_REPORT_RELEASE 13 /* breaks served_again: a source reports a release that nobody has confirmed */
 #define R_RECALL_AGAIN   14 /* breaks served_again: a new owner is recalled in its turn */
-#define R_ATTEMPT_ONCE   15 /* holds: the home grants each attempt to resume only once; a replay would cost only a needless recall */
+#define R_ATTEMPT_ONCE   15 /* breaks served_again: the home grants each attempt to resume only once */
 #define R_NEW_ATTEMPT    16 /* breaks served_again: a phone that gets no answer makes a new attempt, even at the same core */
 #define R_LEASE_QUORUM   17 /* breaks served_again: a shard that cannot log a surrender does not renew its lease */
+#define R_RENUNCIATION   18 /* breaks single_owner: an offer wakes nothing; the phone's renunciation does */
+#define R_NEVER_AGAIN    19 /* breaks single_owner: the phone takes no offer below an epoch that it has used */
+#define R_ASK_FIRST      20 /* breaks served_again: the phone keeps its epoch while it asks */
+#define R_RECENT_WORD    21 /* breaks cut_off: only a core with recent word from the home offers */
+#define R_LATEST_ANSWER  22 /* breaks cut_off: the phone takes only the answer to its latest request */
+#define R_SPARE          23 /* breaks served_again: the home opens a spare grant where the phone asks, and waits for no owner */
+#define R_SPARE_BESIDE   24 /* breaks atomic_handover: a core keeps a spare beside an earlier epoch, and not in its place */
+#define R_SPARE_PASSED   25 /* breaks single_owner: a spare is withdrawn when a later epoch becomes the owner's */
+#define R_WOKEN_TOO_LATE 26 /* breaks served_again: the waking of a withdrawn grant renounces the owner too */
+#define R_DROP_OWNER     27 /* breaks address_reuse: the renounced owner is told */
+#define R_AWAIT_OWNER    28 /* breaks address_reuse: the address waits for that owner to confirm, or for its lease */
+#define R_AWAIT_GRANTEE  29 /* breaks address_reuse: and likewise for a core whose grant was withdrawn */
+#define R_SPARE_ONLY     30 /* breaks single_owner: a phone with no proof gets a spare even if its session is parked, or its owner expired */
 
 #ifndef EVENTS
+#if DROP == R_NEVER_AGAIN
 #define EVENTS 3
+#else
+#define EVENTS 2
+#endif
 #endif
 #define N 3
 #define NOBODY N
-#define MAX_EPOCH (1 + 3 * EVENTS + 6) /* more would mean that the protocol runs on by itself */
+#define MAX_EPOCH (4 * EVENTS + 10) /* more would mean that the protocol runs on by itself */
 
-mtype = { Own, Stage, Granted, Wake, Recall, Drop, Ask, Abort, Released, Confirm, Surrender };
-chan feed[N] = [2 * EVENTS + 3] of { mtype, byte };
-chan reports[N] = [EVENTS + 2] of { mtype, byte };
+mtype = { Own, Stage, Granted, Wake, Recall, Drop, Ask, Abort, Released, Confirm, Surrender, Spare, AskBack, Renounced };
+#define MAX_FEED (3 * EVENTS + 5)
+chan feed[N] = [MAX_FEED] of { mtype, byte };
+chan reports[N] = [2 * EVENTS + 3] of { mtype, byte };
 /* An entry names an epoch and, in Granted and Ask, a target. */
 #define WITH(e, core) ((e) + 32 * (core))
 #define EPOCH (argument % 32)
@@ -53,7 +74,9 @@ typedef Claim { byte core = NOBODY, held, attempt, proof };
 
 /* The home. */
 byte issued = 1, owner = 0, epoch = 1, target = NOBODY, grant, proved, attempt;
+byte spareAt = NOBODY, spare;
 bit recalled, expired[N];
+bit awaited[N]; /* it may serve an epoch whose Drop it has yet to confirm */
 Claim waiter;
 
 /* The cores. */
@@ -63,7 +86,7 @@ Claim waiter;
 #define SERVING 3
 #define RELEASED 4
 #define SURRENDERED 5
-typedef Core { byte phase, held, to = NOBODY, next; bit asked, reported };
+typedef Core { byte phase, held, to = NOBODY, next, spare; bit asked, reported, renounced };
 Core core[N];
 #define C core[c]
 #define LEASED(n) (!expired[n] || !KEPT(R_LEASE))
@@ -72,12 +95,21 @@ Core core[N];
 /* The phone. */
 byte tuned = 0, known = 1, tries, proof;
 byte ticket, ticketFor = NOBODY; /* the last that it was given, which may be replayed */
-bit searching;
+bit renunciation; /* that ticket is the phone's own secret */
+byte offer, offerFrom = NOBODY; /* the last that was sent, which may be replayed */
+byte sought; /* the spare that the home opened for the present attempt */
+bit offerIsLatest; /* it answers the phone's present attempt */
+bit searching, forgetful;
+bit strict; /* it was forgetful from the start. That search is smaller, and gets one more event. */
 Claim resume; /* on its way to the home */
 
 byte events, dead = NOBODY, highest = 1; /* highest is what the anchor's fence may have reached */
+byte renouncedBelow, fadedAt = NOBODY;
+int withdrawn; /* a bit for each grant that the home has closed */
+int overtaken; /* and for those among them that a later handover has passed */
 bit calm;
-#define EVENT (!calm && events < EVENTS)
+#define HOME_UP (fadedAt == NOBODY)
+#define EVENT (!calm && events < EVENTS + strict)
 
 /* ---- The home ---- */
 
@@ -87,14 +119,35 @@ inline issue(e) {
 	e = issued
 }
 
+inline withdraw(from, e) {
+	feed[from]!Drop(e);
+	withdrawn = withdrawn | BIT(e);
+	when(KEPT(R_AWAIT_GRANTEE) && !expired[from], awaited[from] = 1);
+	from = NOBODY; e = 0
+}
+
+inline closeGrant() { withdraw(target, grant) }
+inline closeSpare() { when(spare, withdraw(spareAt, spare)) }
+
+inline openSpare(at) {
+	promise(served_again, len(feed[at]) < MAX_FEED - 2);
+	closeSpare();
+	issue(spare);
+	spareAt = at;
+	feed[spareAt]!Spare(spare)
+}
+
+inline dismissOwner() {
+	when(owner != NOBODY && KEPT(R_DROP_OWNER), feed[owner]!Drop(epoch); when(KEPT(R_AWAIT_OWNER) && !expired[owner], awaited[owner] = 1))
+}
+
 inline setOwner(o) {
 	owner = o;
+	when(spare < epoch && KEPT(R_SPARE_PASSED), closeSpare());
 	when(KEPT(R_RECALL_AGAIN) || o == NOBODY, recalled = 0);
 	highest = max(highest, epoch);
 	printf("  the home's owner is %d, under epoch %d\n", owner, epoch)
 }
-
-inline closeGrant() { feed[target]!Drop(grant); target = NOBODY; grant = 0 }
 
 inline completeGrant() {
 	feed[owner]!Drop(epoch);
@@ -103,13 +156,30 @@ inline completeGrant() {
 	target = NOBODY; grant = 0
 }
 
-inline wake() { feed[target]!Wake(grant); completeGrant() }
+inline wake() { overtaken = overtaken | withdrawn & (BIT(grant) - 1) | (spare && spare < grant -> BIT(spare) : 0); feed[target]!Wake(grant); completeGrant() }
 
-inline park() {
+inline parkAt(newEpoch) {
 	when(grant, closeGrant());
-	feed[owner]!Drop(epoch);
-	issue(epoch);
+	when(owner != NOBODY, feed[owner]!Drop(epoch));
+	when(newEpoch, issue(epoch));
 	setOwner(NOBODY)
+}
+
+inline park() { parkAt(1) }
+
+/* The phone has woken epoch EPOCH at core c. */
+inline takeRenunciation() {
+	if
+	:: EPOCH == grant || EPOCH == spare ->
+		dismissOwner();
+		if
+		:: EPOCH == grant -> target = NOBODY; grant = 0
+		:: else -> spareAt = NOBODY; spare = 0; when(grant, closeGrant())
+		fi;
+		epoch = EPOCH; proved = epoch;
+		setOwner(c)
+	:: else -> when(KEPT(R_WOKEN_TOO_LATE) && owner != NOBODY, dismissOwner(); park())
+	fi
 }
 
 inline take() {
@@ -126,7 +196,7 @@ inline take() {
 
 #define CURRENT(k) (k.attempt >= waiter.attempt && (k.attempt > attempt || !KEPT(R_ATTEMPT_ONCE)) && k.held >= proved && \
 	(owner != k.core || epoch <= k.held || recalled))
-#define PROVES(k) (k.proof && owner != NOBODY && (k.proof == k.held && (k.held == epoch || k.held == grant) || !KEPT(R_PROOF_EPOCH)))
+#define PROVES(k) (k.proof && owner != NOBODY && (k.proof == k.held && k.held >= epoch || !KEPT(R_PROOF_EPOCH)))
 #define SAME(j, k) (j.core == k.core && j.held == k.held && j.attempt == k.attempt && j.proof == k.proof)
 
 inline set(k, c_, held_, attempt_, proof_) { k.core = c_; k.held = held_; k.attempt = attempt_; k.proof = proof_ }
@@ -150,42 +220,60 @@ inline applyReport() {
 	printf("the home applies %e(%d) from %d\n", kind, EPOCH, c);
 	if
 	:: kind == Ask && owner == c && epoch == EPOCH && !grant && !recalled ->
+		when(spareAt == TARGET, closeSpare());
 		issue(grant);
 		target = TARGET;
 		feed[target]!Stage(grant);
 		feed[owner]!Granted(WITH(grant, target))
+	:: kind == AskBack && owner == c && epoch == EPOCH && grant && !recalled && (spareAt != c || spare < grant) -> openSpare(c)
+	:: kind == Renounced && EPOCH > epoch -> takeRenunciation(); serveWaiter()
 	:: kind == Abort && owner == c && grant == EPOCH ->
 		when(!KEPT(R_FRESH_EPOCH), issued--);
 		closeGrant()
 	:: kind == Released && owner == c && grant == EPOCH -> wake(); serveWaiter()
 	:: kind == Confirm && target == c && grant == EPOCH -> proved = grant; completeGrant(); serveWaiter()
-	:: kind == Surrender && owner == c && epoch == EPOCH -> park(); serveWaiter()
+	:: kind == Surrender && owner == c && epoch == EPOCH -> parkAt(!spare || waiter.core != NOBODY); serveWaiter()
 	:: else
 	fi;
 	kind = 0; argument = 0
 }
 
+/* Only a phone that has no epoch to keep is given one by the home's word. */
+#define HAS_NO_EPOCH (forgetful || PROVES(resume) || owner == NOBODY && resume.proof == resume.held)
+#define OWNER_IS_GONE (owner == NOBODY || expired[owner])
+#define NEEDS_SPARE (!HAS_NO_EPOCH && KEPT(R_SPARE) && (!OWNER_IS_GONE || KEPT(R_SPARE_ONLY)))
+#define ASKED (HOME_UP && resume.core != NOBODY && CURRENT(resume))
+
 proctype home() {
 	do
 	:: d_step {
-		resume.core != NOBODY && CURRENT(resume) && (!SAME(resume, waiter) || expired[owner] || PROVES(resume)) ->
+		ASKED && NEEDS_SPARE && (spareAt != resume.core || spare <= resume.held || resume.proof) ->
+		printf("the home opens a spare for attempt %d at %d\n", resume.attempt, resume.core);
+		attempt = resume.attempt;
+		openSpare(resume.core);
+		when(resume.attempt == tries, sought = spare)
+	}
+	:: d_step { spare && !calm -> printf("the home withdraws the spare\n"); closeSpare() }
+	:: d_step {
+		ASKED && !NEEDS_SPARE && (!SAME(resume, waiter) || expired[owner] || PROVES(resume)) ->
 		printf("the home applies attempt %d to resume at %d\n", resume.attempt, resume.core);
 		set(waiter, resume.core, resume.held, resume.attempt, resume.proof);
-		when(PROVES(resume), when(resume.held == grant, completeGrant()); park());
+		when(PROVES(resume), when(resume.held > epoch, dismissOwner()); park());
 		serveWaiter()
 	}
 	:: d_step { grant && !calm && !KEPT(R_NO_TIMEOUT) -> printf("the home times the grant out\n"); closeGrant() }
 	:: d_step {
-		dead != NOBODY && !expired[dead] && KEPT(R_LEASE_QUORUM) ->
+		dead != NOBODY && forgetful && !expired[dead] && KEPT(R_LEASE_QUORUM) ->
 		printf("the lease of %d expires\n", dead);
-		expired[dead] = 1
+		expired[dead] = 1; awaited[dead] = 0
 	}
 	od
 }
 
 /* ---- A serving core ---- */
 
-inline hold(phase_, e) { C.phase = phase_; C.held = e; C.to = NOBODY; C.next = 0; C.asked = 0; C.reported = 0 }
+inline hold(phase_, e) { C.phase = phase_; C.held = e; C.to = NOBODY; C.next = 0; C.asked = 0; C.reported = 0; C.renounced = 0 }
+inline takeUpSpare() { hold(STAGED, C.spare); C.spare = 0 }
 
 #define MAY_SURRENDER (C.phase == SERVING || C.phase == RELEASED && !KEPT(R_ONE_DECISION))
 inline surrender() { hold(SURRENDERED, C.held); reports[c]!Surrender(C.held) }
@@ -199,39 +287,57 @@ inline applyFeed() {
 	if
 	:: kind == Own -> hold(SERVING, EPOCH)
 	:: kind == Stage -> hold(STAGED, EPOCH)
+	:: kind == Spare -> C.spare = EPOCH; when(C.phase == ABSENT || !KEPT(R_SPARE_BESIDE), takeUpSpare())
 	:: kind == Granted && C.phase == SERVING -> C.asked = 0; C.to = TARGET; C.next = EPOCH
 	:: kind == Wake && C.held == EPOCH && (C.phase <= SHOWN || !KEPT(R_NO_LATE_WAKE)) -> C.phase = SERVING
 	:: kind == Recall && C.held == EPOCH && MAY_SURRENDER -> surrender()
 	:: kind == Recall && C.held == EPOCH && !MAY_SURRENDER && MAY_REPORT -> reportRelease()
-	:: kind == Drop && C.held == EPOCH -> hold(ABSENT, 0)
+	:: kind == Drop && C.held == EPOCH -> hold(ABSENT, 0); when(C.spare, takeUpSpare())
+	:: kind == Drop && C.spare == EPOCH -> C.spare = 0
 	:: else
 	fi;
+	when(len(feed[c]) == 0, awaited[c] = 0);
 	kind = 0; argument = 0
 }
 
-inline ask(t) {
+inline ask(t, inCall) {
 	d_step {
 		EVENT && C.phase == SERVING && !C.asked && C.to != t ->
 		printf("%d asks for a grant to %d\n", c, t);
 		events++;
 		when(C.next, reports[c]!Abort(C.next));
 		C.to = NOBODY; C.next = 0; C.asked = 1;
-		reports[c]!Ask(WITH(C.held, t))
+		reports[c]!Ask(WITH(C.held, t));
+		when(inCall && !forgetful, reports[c]!AskBack(C.held))
 	}
 }
 
 #define HEARS (tuned == c && dead != c)
 
+inline activate(byPhone) { C.phase = SHOWN; C.renounced = byPhone; highest = max(highest, C.held) }
+
+inline logWaking() {
+	C.phase = SERVING;
+	if
+	:: C.renounced -> reports[c]!Renounced(C.held)
+	:: else -> reports[c]!Confirm(C.held)
+	fi
+}
+
+#define ASKS_HERE (HEARS && searching && !forgetful)
+#define OFFERED (C.spare -> C.spare : (C.phase == STAGED -> C.held : 0))
+#define MAY_OFFER (OFFERED && (!proof || OFFERED == sought) && (OFFERED > known || !KEPT(R_NEVER_AGAIN)) && (HOME_UP && !expired[c] || !KEPT(R_RECENT_WORD)))
+
 proctype serving(byte c) {
 	do
-	:: d_step { c != dead && len(feed[c]) > 0 -> applyFeed() }
-	:: d_step { c != dead && len(reports[c]) > 0 -> applyReport() }
-	:: ask((c + 1) % N)
-	:: ask((c + 2) % N)
+	:: d_step { HOME_UP && c != dead && len(feed[c]) > 0 -> applyFeed() }
+	:: d_step { HOME_UP && c != dead && len(reports[c]) > 0 -> applyReport() }
+	:: ask((c + 1) % N, 0) :: ask((c + 1) % N, 1)
+	:: ask((c + 2) % N, 0) :: ask((c + 2) % N, 1)
 	:: d_step {
 		/* The command may be applied long after HEARD and READY, when the phone, the lease and even the grant are gone. */
 		!calm && C.phase == SERVING && C.next && known >= C.held &&
-			(core[C.to].held == C.next || grant != C.next || !KEPT(R_READY)) ->
+			(core[C.to].held >= C.next || grant != C.next || !KEPT(R_READY)) ->
 		printf("%d releases to epoch %d\n", c, C.next);
 		C.phase = RELEASED
 	}
@@ -241,13 +347,26 @@ proctype serving(byte c) {
 		c != dead && LEASED(c) && (C.phase == STAGED || C.phase > SERVING && !KEPT(R_NO_LATE_TICKET)) &&
 			(C.held == ticket && ticketFor == c || !KEPT(R_TICKET)) && (!calm || HEARS) ->
 		printf("%d activates epoch %d\n", c, C.held);
-		C.phase = SHOWN;
-		highest = max(highest, C.held)
+		activate(renunciation && C.held == ticket)
 	}
-	:: d_step { c != dead && C.phase == SHOWN -> printf("%d logs the ticket\n", c); C.phase = SERVING; reports[c]!Confirm(C.held) }
-	:: d_step { EVENT && !expired[c] -> printf("the lease of %d expires\n", c); events++; expired[c] = 1 }
 	:: d_step {
-		c != dead && expired[c] && (len(feed[c]) == 0 || !KEPT(R_FEED_FIRST)) ->
+		/* The earlier epoch leaves the log only when the spare's waking enters it, so here the two are one step. */
+		c != dead && LEASED(c) && C.spare && C.spare == ticket && (!calm || HEARS) ->
+		printf("%d activates its spare, epoch %d\n", c, C.spare);
+		takeUpSpare();
+		activate(1);
+		logWaking()
+	}
+	:: d_step { c != dead && C.phase == SHOWN -> printf("%d logs the ticket\n", c); logWaking() }
+	:: d_step {
+		ASKS_HERE && MAY_OFFER && (offer != OFFERED || !offerIsLatest) ->
+		printf("%d offers epoch %d\n", c, OFFERED);
+		offer = OFFERED; offerFrom = c; offerIsLatest = 1;
+		when(!KEPT(R_RENUNCIATION), when(C.spare, takeUpSpare()); activate(1))
+	}
+	:: d_step { EVENT && !expired[c] -> printf("the lease of %d expires\n", c); events++; expired[c] = 1; awaited[c] = 0 }
+	:: d_step {
+		HOME_UP && c != dead && expired[c] && (len(feed[c]) == 0 || !KEPT(R_FEED_FIRST)) ->
 		printf("the lease of %d is renewed\n", c);
 		expired[c] = 0
 	}
@@ -257,12 +376,12 @@ proctype serving(byte c) {
 /* ---- The phone ---- */
 
 #define T core[tuned]
-#define FENCE (proof == known -> known + 1 : known)
+#define FENCE (proof == known || searching && !KEPT(R_ASK_FIRST) -> known + 1 : known)
 #define IS_SERVED (!searching && T.held == known && SERVES(tuned))
 
 inline search(c_) {
 	printf("the phone searches at %d\n", c_);
-	tuned = c_; searching = 1; tries++
+	tuned = c_; searching = 1; tries++; offerIsLatest = 0; sought = 0
 }
 
 inline wander(c_) { d_step { EVENT -> events++; search(c_) } }
@@ -272,7 +391,7 @@ proctype phone() {
 	:: d_step {
 		tuned != dead && T.phase == RELEASED && T.held == known && FENCE == known ->
 		printf("the phone takes the ticket of epoch %d\n", T.next);
-		known = T.next; ticketFor = T.to; ticket = known; searching = 0;
+		known = T.next; ticketFor = T.to; ticket = known; renunciation = 0; searching = 0; offerIsLatest = 0;
 		tuned = ticketFor
 	}
 	:: d_step {
@@ -284,11 +403,19 @@ proctype phone() {
 	:: d_step {
 		searching && SERVES(tuned) && T.held >= FENCE ->
 		printf("the phone is served by %d under epoch %d\n", tuned, T.held);
-		known = T.held; searching = 0; proof = 0
+		known = T.held; searching = 0; proof = 0; offerIsLatest = 0
 	}
 	:: d_step {
+		searching && !forgetful && offerFrom == tuned && (offerIsLatest || !KEPT(R_LATEST_ANSWER)) &&
+			(offer > known || offer < known && !KEPT(R_NEVER_AGAIN)) ->
+		printf("the phone renounces all below epoch %d\n", offer);
+		renouncedBelow = max(renouncedBelow, offer);
+		known = offer; ticket = known; ticketFor = tuned; renunciation = 1; searching = 0; proof = 0; offerIsLatest = 0
+	}
+	:: d_step { !calm && !forgetful -> printf("the phone loses its memory\n"); forgetful = 1; strict = (events == 0) }
+	:: d_step {
 		/* A core that serves what the phone asks for answers it, and relays nothing. */
-		searching && tuned != dead && !(SERVES(tuned) && T.held >= known) &&
+		HOME_UP && searching && tuned != dead && !(SERVES(tuned) && T.held >= known) &&
 			!(resume.core == tuned && resume.attempt == tries && resume.held == known) ->
 		printf("the phone asks to resume\n");
 		set(resume, tuned, known, tries, proof)
@@ -303,10 +430,25 @@ inline turnCalm(c_) {
 	d_step { !calm -> printf("the world turns calm, with core %d dead\n", c_); calm = 1; events = 0; dead = c_ }
 }
 
+inline fade(c_) {
+	d_step {
+		!calm && IS_SERVED && tuned != c_ ->
+		printf("the home is lost, and the radio fades\n");
+		calm = 1; events = 0; fadedAt = tuned;
+		search(c_)
+	}
+}
+
 /* Once the source has released, the ticket alone lets the target finish. */
-#define ATOMIC (!grant || core[owner].phase != RELEASED || core[owner].next != grant || core[target].held == grant)
-#define FENCED(n) (!SERVES(n) || core[n].held == highest)
-#define SINGLE (FENCED(0) && FENCED(1) && FENCED(2) && SERVES(0) + SERVES(1) + SERVES(2) <= 1)
+#define ATOMIC (!grant || core[owner].phase != RELEASED || core[owner].next != grant || core[target].held == grant || grant < renouncedBelow)
+/* An epoch is valid until it is released, surrendered, expired or renounced. A phone may wake a grant just as the home withdraws it.
+ * That one is fenced, and is alone too, unless the phone had also asked for a later handover, or has since started afresh. */
+#define TOO_LATE(n) (core[n].renounced && (withdrawn & BIT(core[n].held)))
+#define VALID(n) (SERVES(n) && core[n].held >= renouncedBelow && !(TOO_LATE(n) && (forgetful || (overtaken & BIT(core[n].held)))))
+#define FENCED(n) (!VALID(n) || TOO_LATE(n) || core[n].held == highest)
+#define SINGLE (FENCED(0) && FENCED(1) && FENCED(2) && VALID(0) + VALID(1) + VALID(2) <= 1)
+/* A parked session may end at any time, which withdraws its spare. Its address then goes to another, once no core is awaited. */
+#define ADDRESS_SAFE (owner != NOBODY || spare || awaited[0] || awaited[1] || awaited[2] || !SERVES(0) && !SERVES(1) && !SERVES(2))
 
 init {
 	atomic {
@@ -316,10 +458,19 @@ init {
 	do
 	:: !SINGLE -> assert(single_owner)
 	:: !ATOMIC -> assert(atomic_handover)
+	:: SINGLE && !ADDRESS_SAFE -> assert(address_reuse)
+	:: fade(0) :: fade(1) :: fade(2)
+	:: atomic {
+		!HOME_UP && timeout && !IS_SERVED ->
+		if
+		:: tuned != fadedAt -> search(fadedAt)
+		:: else -> assert(cut_off)
+		fi
+	}
 	:: turnCalm(0) :: turnCalm(1) :: turnCalm(2) :: turnCalm(NOBODY)
 	:: atomic {
 		/* Nothing more can happen until the phone's patience ends. */
-		calm && timeout && !IS_SERVED ->
+		calm && HOME_UP && timeout && !IS_SERVED ->
 		if
 		:: tuned == dead -> search((tuned + 1) % N)
 		:: tuned != dead && (!searching || tries <= attempt && KEPT(R_NEW_ATTEMPT)) -> search(tuned)
