@@ -84,6 +84,7 @@ type Beam struct {
 	serving       bool                         // the datagram being read has
 	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
 	hearing       bool                         // the datagram being read says so
+	stopwatches   map[session.CoreID]stopwatch
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time
@@ -98,6 +99,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
 		byLateSession: map[session.ID]*phone{},
+		stopwatches:   map[session.CoreID]stopwatch{},
 		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{}, hearingAt: map[session.NodeID]mono.Time{},
 	}
 }
@@ -137,7 +139,7 @@ func (b *Beam) forget(p *phone) {
 }
 
 func (b *Beam) emit(p *phone, e Event) {
-	if p.withdrawBy != 0 && e.Kind != Saved {
+	if p.withdrawBy != 0 && e.Kind != Saved && !e.Renounced {
 		return
 	}
 	e.Session = p.id

@@ -32,6 +32,7 @@ type contact struct {
 	firstProbeAt mono.Time // of every replica
 	probedAt     mono.Time // likewise
 	legsProbedAt mono.Time
+	testedAt     mono.Time // when its call last probed a silent core
 	unheard      bool      // its latest packet did not show that leg 0 hears it
 	sentOnAt     mono.Time // when a replica last sent it on to another
 	livedAt      mono.Time // when it last repeated itself to a replica that had restarted
@@ -96,6 +97,9 @@ func (b *Beam) stepContact(p *phone) {
 	if p.leaveBy != 0 { // a probe would end the keeping of its downlink
 		return
 	}
+	if b.watchCore(p); p.state != served {
+		return
+	}
 	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= idlePatience || p.probeAt != 0 && b.now >= p.probeAt {
 		b.answerSilence(p)
 	}
@@ -120,9 +124,8 @@ func (b *Beam) answerSilence(p *phone) {
 	waited := b.now.Sub(p.firstProbeAt)
 	p.probeAt = b.now.Add(signalPatience)
 	switch {
-	case probed && (waited >= 2*corePatience || !alive && waited >= corePatience):
-		b.leave(p, Event{})
-		b.search(p)
+	case probed && (waited >= 2*corePatience || !alive && waited >= corePatience || b.now >= b.abandonAt(p, p.firstProbeAt)):
+		b.abandon(p)
 	case alive && b.now.Sub(max(p.probingSince, p.probedAt)) < corePatience:
 		if b.now == p.probingSince && !p.inCall(b.now) { // it has outlived the packet, so it need not be watched meanwhile
 			p.probeAt = b.now.Add(corePatience)

@@ -24,7 +24,7 @@ const (
 func (b *Beam) Detach(now mono.Time, i Index) {
 	switch p := b.at(now, i); {
 	case p.state == off || p.state == detaching || p.withdrawBy != 0:
-	case p.state == moving || p.ticket != nil:
+	case p.state == moving && !p.renounced || p.ticket != nil:
 		p.quit = true
 	case p.state == served:
 		b.detach(p)

@@ -54,7 +54,8 @@ const (
 	// Attached is the first answer of a new session.
 	Attached EventKind = iota + 1
 	// Left: the phone stopped using its core. With a ticket, Target and
-	// NextEpoch say where it goes; otherwise both are zero.
+	// NextEpoch say where it goes; otherwise both are zero. Renounced says that
+	// it has taken an offer, and given up every epoch below NextEpoch. That follows an earlier Left.
 	Left
 	// Arrived is the first answer after Left. Resumed says that the home granted
 	// the session afresh. Its epoch is the old one only if the phone was never
@@ -82,6 +83,7 @@ type Event struct {
 	Target    session.CoreID
 	NextEpoch session.Epoch
 	Resumed   bool
+	Renounced bool // Left
 	Barred    bool // Attached, Arrived, Told
 	NoCredit  bool // Attached, Arrived, Told
 	Record    session.RecordID

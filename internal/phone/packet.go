@@ -126,6 +126,7 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 		}
 		b.expect(p, voicePatience)
 		b.watchLegs(p)
+		b.watchCore(p)
 	default:
 		b.transmit(p, radio.KindPacket, s)
 		b.expect(p, dataPatience)

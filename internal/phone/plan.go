@@ -125,6 +125,7 @@ func (b *Beam) askToMove(p *phone) {
 	// A core that waits for a proof is in touch with the home and the target, so a surrender would gain nothing.
 	held := p.heldAt != 0 && b.now.Sub(p.heldAt) < 2*heardRetry
 	if p.giveUpAt != 0 && b.now >= p.giveUpAt && !held {
+		p.askedToLeave = p.epoch
 		b.signalLegs(p, both, &radio.Leave{})
 	} else {
 		b.signalLegs(p, both, m)

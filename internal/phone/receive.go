@@ -45,7 +45,11 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:
-		b.pinged(b.bySession.Get(m.Session), from.Core(), m)
+		if !b.timed(from.Core(), m) {
+			b.pinged(b.bySession.Get(m.Session), from.Core(), m)
+		}
+	case *radio.Offer:
+		b.offered(b.bySession.Get(m.Grant.ID), from, m)
 	case *radio.Refusal:
 		p := b.byTransaction[m.Transaction]
 		if p == nil {
@@ -53,6 +57,8 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		}
 		switch {
 		case !b.hears(p, from) || p.state == detaching:
+		case m.Cause == session.CauseAwaitingGrant:
+			b.awaitHome(p)
 		case p.attaching != nil:
 			b.attachRefused(p, m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:

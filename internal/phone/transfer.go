@@ -16,29 +16,28 @@ const (
 	lullPatience = 45 * time.Millisecond
 
 	ticketRetry    = 30 * time.Millisecond
+	ticketSlack    = 15 * time.Millisecond // a target is given this much longer than a probe: its first answer costs more
 	homeWordRetry  = 100 * time.Millisecond
-	resumeRetry    = 250 * time.Millisecond
-	resumeTries    = 8 // at one core, before another
 	inCallPatience = 100 * time.Millisecond
-	// While a call can still be saved, a dead replica must not cost a whole resumeRetry.
-	callResumeRetry = 70 * time.Millisecond
-	callResumeFor   = 200 * time.Millisecond
 )
 
 // transfer is a phone's progress from one core to another.
 type transfer struct {
 	ticket *ticket // that it has been given, and is about to use
 	trial
+	visit
 	pass radio.Pass // for its present epoch, if a handover brought it
 
-	askAt       mono.Time // when it next asks to move, or zero
-	giveUpAt    mono.Time // when it asks for a surrender instead, or zero
-	asks        uint16
-	unwelcome   bool // its core is draining
-	leftAt      mono.Time
-	servedBy    session.ShardID // where its present epoch is served
-	attempt     uint32
-	surrendered session.Tag // the proof
+	askAt        mono.Time // when it next asks to move, or zero
+	giveUpAt     mono.Time // when it asks for a surrender instead, or zero
+	asks         uint16
+	unwelcome    bool // its core is draining
+	leftAt       mono.Time
+	servedBy     session.ShardID // where its present epoch is served
+	attempt      uint32
+	askedToLeave session.Epoch // under which it last asked for a surrender
+	renounced    bool          // it has renounced, and not been served since
+	surrendered  session.Tag   // the proof
 }
 
 // ticket is a release that waits for a lull in the call.
@@ -61,6 +60,7 @@ func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
 	case p.state == idle || p.state == off:
 	case !lost && p.state == served:
 		b.plan(p)
+		b.prepare(p)
 	case !lost && heard:
 	case p.state == served:
 		b.leave(p, Event{})
@@ -109,14 +109,19 @@ func (b *Beam) stepTicket(p *phone) {
 func (b *Beam) useTicket(p *phone) {
 	m := p.ticket.release
 	b.leave(p, Event{Stamp: p.ticket.from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch})
-	p.setEpoch(m.Grant.Epoch, radio.NewCipher(p.root.EpochKey(m.Grant.Epoch)))
-	p.pass, p.servedBy = m.Pass, m.Grant.Target
-	if !p.covered(m.Grant.Target.Core()) {
+	p.renounced = false
+	b.moveTo(p, m.Grant, m.Pass)
+}
+
+// moveTo takes up a grant, and shows its target the pass.
+func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
+	p.setEpoch(g.Epoch, radio.NewCipher(p.root.EpochKey(g.Epoch)))
+	p.pass, p.servedBy, p.surrendered = pass, g.Target, session.Tag{}
+	if !p.covered(g.Target.Core()) {
 		b.search(p)
 		return
 	}
-	b.tune(p, m.Grant.Target.Core())
-	p.probingSince = b.now
+	b.tune(p, g.Target.Core())
 	b.enter(p, moving)
 }
 
@@ -125,11 +130,19 @@ func (b *Beam) activation(p *phone) *radio.Activate {
 }
 
 func (b *Beam) showTicket(p *phone) {
-	if b.now.Sub(p.probingSince) >= corePatience {
-		b.search(p)
+	if p.tries == 0 {
+		p.probingSince = b.now
+	}
+	wait, giveUpAt := homeWordRetry, p.probingSince.Add(corePatience)
+	if p.pass.Ticket != (session.Ticket{}) {
+		wait, giveUpAt = ticketRetry, min(giveUpAt, b.abandonAt(p, p.probingSince.Add(ticketSlack)))
+	}
+	if b.now >= giveUpAt {
+		b.abandon(p)
 		return
 	}
 	if p.voiceFlows(p.leftAt) {
+		b.timeRadio(p)
 		b.signalAll(p, b.activation(p))
 	} else {
 		if p.tries > 0 {
@@ -138,11 +151,7 @@ func (b *Beam) showTicket(p *phone) {
 		b.signal(p, p.node, b.activation(p))
 	}
 	b.repeat(p, p.leftAt.Add(-overtaking))
-	wait := ticketRetry
-	if p.pass.Ticket == (session.Ticket{}) {
-		wait = homeWordRetry
-	}
-	b.retry(p, b.now.Add(wait<<min(p.tries/3, 3)))
+	b.retry(p, min(b.now.Add(wait<<min(p.tries/3, 3)), giveUpAt))
 }
 
 // showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.
@@ -167,58 +176,9 @@ func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
 	b.search(p)
 }
 
-// search looks for a core at which the home will resume the session, starting with the one that lasts longest.
-func (b *Beam) search(p *phone) {
-	if p.quit {
-		b.withdraw(p)
-	}
-	if len(p.beacons) > 0 {
-		best := p.beacons[p.beacon(p.nextCore())]
-		for _, beacon := range p.beacons {
-			if beacon.Until > best.Until {
-				best = beacon
-			}
-		}
-		b.tune(p, best.Core)
-	}
-	p.attempt++
-	b.enter(p, searching)
-}
-
-func (b *Beam) askToResume(p *phone) {
-	switch {
-	case b.now.Sub(p.heardAt) >= session.AddressLifetime:
-		b.startAfresh(p)
-		return
-	case len(p.beacons) == 0:
-		b.retry(p, p.heardAt.Add(session.AddressLifetime))
-		return
-	case !p.covered(p.node.Core()) || p.tries >= resumeTries:
-		b.tune(p, p.nextCore())
-		p.attempt++
-		b.enter(p, searching)
-		return
-	case p.tries > 0:
-		b.turnToNextReplica(p)
-	}
-	if p.node.Shard() == p.servedBy && p.fence == p.epoch {
-		b.signal(p, p.node, b.activation(p)) // its core may be back
-	}
-	b.writer.Clear(b.path(p.node), &radio.Resume{
-		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
-		Tag: p.root.ResumeTag(p.epoch, p.attempt, p.node.Core()), Proof: p.surrendered,
-		Spent: p.pass.Spent, Voucher: p.pass.Voucher,
-	})
-	wait := b.vary(resumeRetry)
-	if p.inCall(p.leftAt) && b.now.Sub(p.leftAt) < callResumeFor {
-		wait = callResumeRetry
-	}
-	b.retry(p, b.now.Add(wait))
-}
-
 // arrive follows a core's first answer.
 func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed bool) {
-	e := Event{Kind: Arrived, Stamp: from, Address: address, Resumed: resumed, Barred: p.barred, NoCredit: p.noCredit}
+	e := Event{Kind: Arrived, Stamp: from, Address: address, Resumed: resumed || p.renounced, Barred: p.barred, NoCredit: p.noCredit}
 	if p.state == responding {
 		e.Kind, e.Resumed, p.attaching = Attached, false, nil
 		if p.lastRecord == 0 {
@@ -227,6 +187,7 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	}
 	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
 	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
+	p.renounced = false
 	b.chooseLegs(p, from.Node, ticketed)
 	b.emit(p, e)
 	if p.quit || p.withdrawBy != 0 {
@@ -243,7 +204,8 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 		b.signal(p, p.node, &radio.Here{Waited: max(b.now.Sub(p.leftAt), 1)})
 	}
 	p.submitAt = b.now
-	b.reportOnArrival(p, ticketed)
+	b.reportOnArrival(p, ticketed && !e.Resumed)
 	b.plan(p)
+	b.prepare(p)
 	b.step(p)
 }

@@ -100,19 +100,19 @@ func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *poo
 	return nil
 }
 
-// retire frees an address once its anchor has applied everything fed to it so far.
-// Owners need no such wait: a session ends only after its owner has stopped.
+// retire frees an address once its anchor has applied everything fed to it so far. Serving cores may be awaited too.
 func (s *State) retire(a session.Address) {
 	h := s.holder(s.grounds.AnchorOf(a))
 	h.closing = append(h.closing, closing{s.streams.End(feedKey(h.shard)), a})
 	s.FeedTrimmed(h.shard)
 }
 
-// FeedTrimmed frees the addresses that an anchor has now dropped.
+// FeedTrimmed frees the addresses that an anchor or a serving core has now dropped.
 func (s *State) FeedTrimmed(to session.ShardID) {
 	h, dropped := s.holder(to), s.streams.To(feedKey(to)).First()
+	s.stopAwaiting(h, dropped)
 	for len(h.closing) > 0 && h.closing[0].after <= dropped {
-		s.poolOf(h.closing[0].address).free(h.closing[0].address)
+		s.freeUnlessAwaited(h.closing[0].address)
 		h.closing = h.closing[1:]
 	}
 }

@@ -61,8 +61,8 @@ func (s *State) current(k *Claim) bool {
 	return l.owner != k.Shard || l.epoch <= k.Held || l.recalled
 }
 
-// Claim grants the session at once if nobody can be serving it. Otherwise it
-// recalls the session, and the claim waits.
+// Claim grants the session to a phone that has no epoch to keep: at once if nobody can be serving it,
+// and otherwise after a recall, for which the claim waits. Any other phone gets a spare grant.
 func (s *State) Claim(k *Claim, unixMs int64) {
 	if !s.current(k) {
 		return
@@ -72,12 +72,19 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 		s.begin(k, nil, unixMs)
 		return
 	}
+	if s.books.upgraded && l.needsSpare(k) {
+		s.spareFor(l, k)
+		return
+	}
 	overtakes := l.settling() && l.waiter.ID != k.ID
 	l.waiter = k
 	if overtakes {
 		return
 	}
 	if l.provesSurrender(k) {
+		if k.Held > l.epoch { // it may have got there by renouncing
+			s.dismissOwner(l)
+		}
 		if k.Held == l.grant.Epoch {
 			s.completeGrant(l, unixMs) // the phone has been to the target and left it again
 		}
@@ -87,8 +94,12 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 }
 
 func (l *live) provesSurrender(k *Claim) bool {
-	return !k.Attach && l.owner != 0 && (k.Held == l.epoch || k.Held == l.grant.Epoch && k.Held != 0) &&
-		session.Same(k.Proof, l.ticketKey.SurrenderProof(k.Held))
+	return l.owner != 0 && k.Held >= l.epoch && l.wasSurrendered(k)
+}
+
+// wasSurrendered reports whether a resumption carries the proof that its phone's epoch was surrendered.
+func (l *live) wasSurrendered(k *Claim) bool {
+	return !k.Attach && session.Same(k.Proof, l.ticketKey.SurrenderProof(k.Held))
 }
 
 // serveWaiter carries a waiting claim, or a deletion, as far as it can go now.
@@ -116,6 +127,9 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 // the address in the same log entry, and keeps old's if that still suits.
 func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	sub := s.subscribers.at(k.Row)
+	if old != nil {
+		s.withdraw(old, &old.spare)
+	}
 	address := s.addressInHand(sub, old, k.Shard)
 	s.holdOpenBytes(k.Row, old != nil)
 	if old != nil {
@@ -143,6 +157,9 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 	}
 	anchor := s.grounds.AnchorOf(old.address)
 	if !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
+		return 0
+	}
+	if _, mayBeServed := s.awaited[old.address]; mayBeServed && s.poolFor(sub, at) != nil {
 		return 0
 	}
 	return old.address

@@ -50,5 +50,7 @@ func (s *State) followOwner(t *billing.Tab, e session.Epoch) {
 		t.Tenure = l.tenure()
 	case e == l.grant.Epoch:
 		t.Tenure = billing.Tenure{Shard: l.grant.Target, Epoch: e}
+	case e == l.spare.Epoch:
+		t.Tenure = billing.Tenure{Shard: l.spare.Target, Epoch: e}
 	}
 }

@@ -103,9 +103,11 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 		return session.CauseChallengeExpired // it was granted where the phone is not
 	case k.Shard == 0 || !st.current(k):
 		return session.CauseNone
+	case old != nil && old.hasSpareFor(k):
+		return session.CauseNone
 	case k.Attach && st.addressInHand(sub, old, k.Shard) == 0 && st.poolFor(sub, k.Shard) == nil:
 		return session.CausePoolExhausted
-	case old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired && !old.provesSurrender(k)):
+	case k.Attach && old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired):
 		return session.CauseAwaitingOwner
 	}
 	l.post.Propose(l.place(command), true)

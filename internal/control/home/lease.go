@@ -34,7 +34,12 @@ func (e *SetExpired) Code(c *wire.Codec) {
 }
 
 // SetExpired applies the command.
-func (s *State) SetExpired(e *SetExpired) { s.holder(e.Shard).expired = e.Expired }
+func (s *State) SetExpired(e *SetExpired) {
+	h := s.holder(e.Shard)
+	if h.expired = e.Expired; h.expired { // it will apply its feed before it serves again
+		s.stopAwaiting(h, s.streams.End(feedKey(h.shard)))
+	}
+}
 
 // SetLongestLease records a length that no lease in force exceeds, and no renewal will until the next such entry.
 // A new leader goes by it: its own federation file may have a shorter lease than its predecessor gave.

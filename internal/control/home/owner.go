@@ -27,8 +27,18 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 		}
 	case *peer.Abort:
 		if l := s.granted(r.Ref); l != nil && l.owner == from {
-			s.closeGrant(l)
+			s.withdraw(l, &l.grant)
 		}
+	case *peer.AskBack:
+		if l := s.owned(from, r.Ref); l != nil {
+			s.openWayBack(l)
+		}
+	case *peer.Unwanted:
+		if l := s.sessions.Get(r.ID); l != nil && l.spare == (session.Grant{Target: from, Epoch: r.Epoch}) {
+			s.withdraw(l, &l.spare)
+		}
+	case *peer.Renounced:
+		s.renounced(from, r, unixMs)
 	case *peer.Released:
 		if l := s.granted(r.Ref); l != nil && l.owner == from {
 			s.wake(l, unixMs)
@@ -42,6 +52,10 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 		}
 	case *peer.Surrender:
 		if l := s.owned(from, r.Ref); l != nil {
+			if l.spare.Epoch != 0 && l.waiter == nil && !r.Detach { // the phone may have missed the surrender, and be waking its spare
+				s.parkUnder(l, l.epoch, unixMs)
+				return
+			}
 			s.park(l, unixMs)
 			if r.Detach && l.waiter == nil {
 				s.end(l, 0)
@@ -100,16 +114,12 @@ func (s *State) ask(l *live, r *peer.Ask) {
 }
 
 func (s *State) openGrant(l *live, target session.ShardID) {
+	if l.spare.Target == target { // a core keeps a spare only beside an earlier epoch
+		s.withdraw(l, &l.spare)
+	}
 	l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}
-	ticket := l.ticketKey.Ticket(l.grant.Epoch, target)
-	s.feed(target, &peer.Stage{Context: s.context(l, l.grant.Epoch, target), Digest: ticket.Digest(), Source: l.owner}, true)
+	ticket := s.stage(l, l.grant, l.owner, session.Tag{})
 	s.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
-}
-
-// closeGrant needs the source's word that it did not release.
-func (s *State) closeGrant(l *live) {
-	s.feed(l.grant.Target, &peer.Drop{Ref: l.grantRef()}, false)
-	l.grant = session.Grant{}
 }
 
 func (s *State) completeGrant(l *live, unixMs int64) {
@@ -136,19 +146,22 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 		s.parked++
 	}
 	l.owner, l.epoch, l.recalled = owner, e, false
+	if l.spare.Epoch < e {
+		s.withdraw(l, &l.spare)
+	}
 	copy(l.recent[:], l.recent[1:])
 	l.recent[len(l.recent)-1] = admin.Transfer{To: owner.Core(), How: how, Epoch: e, UnixMs: unixMs}
 	s.feed(s.grounds.AnchorOf(l.address), &peer.Route{Ref: l.ref(), Owner: owner}, how != admin.ByHandover)
 }
 
-// park needs the owner to have stopped without releasing. It uses up an epoch to raise the fence.
-func (s *State) park(l *live, unixMs int64) {
-	if l.grant.Epoch != 0 {
-		s.closeGrant(l)
-	}
+// park needs the owner to have stopped without releasing, or to have been dismissed. It uses up an epoch to raise the fence.
+func (s *State) park(l *live, unixMs int64) { s.parkUnder(l, s.issueEpoch(l), unixMs) }
+
+func (s *State) parkUnder(l *live, fence session.Epoch, unixMs int64) {
+	s.withdraw(l, &l.grant)
 	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	s.noteOwner(l)
-	s.setOwner(l, 0, s.issueEpoch(l), admin.ByParking, unixMs)
+	s.setOwner(l, 0, fence, admin.ByParking, unixMs)
 	if l.waiter == nil || s.settles(l) {
 		s.parkings = append(s.parkings, parking{l.ref(), s.minute})
 	}
@@ -177,6 +190,7 @@ func (s *State) take(l *live, unixMs int64) bool {
 
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
 func (s *State) end(l *live, keep session.Address) {
+	s.withdraw(l, &l.spare)
 	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
 	s.endTab(l)
 	s.sessions.Delete(l.id)

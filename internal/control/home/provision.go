@@ -48,20 +48,24 @@ func (s *State) newProfile(sub *subscriber) {
 
 func (s *State) feedProfile(sub *subscriber) {
 	l := s.sessions.Get(sub.latest)
-	if l == nil || l.owner == 0 || l.doomed || flaw.On(flaw.Revocation) {
+	if l == nil || l.doomed || flaw.On(flaw.Revocation) {
 		return
 	}
 	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend()}
-	s.feed(l.owner, update, true)
-	if l.grant.Epoch != 0 && !flaw.On(flaw.ProfileFeed) {
-		s.feed(l.grant.Target, update, true)
+	if l.owner != 0 {
+		s.feed(l.owner, update, true)
+	}
+	for _, g := range [...]session.Grant{l.grant, l.spare} {
+		if g.Epoch != 0 && g.Target != l.owner && !flaw.On(flaw.ProfileFeed) {
+			s.feed(g.Target, update, true)
+		}
 	}
 }
 
 func (s *State) feedFull(sub *subscriber) bool {
 	l := s.sessions.Get(sub.latest)
 	full := func(to session.ShardID) bool { return to != 0 && s.streams.To(feedKey(to)).Len() >= maxFeedEntries }
-	return l != nil && (full(l.owner) || full(l.grant.Target))
+	return l != nil && (full(l.owner) || full(l.grant.Target) || full(l.spare.Target))
 }
 
 // Provision is Put, and ends a session that was begun under keys that the subscriber no longer has.
@@ -226,6 +230,7 @@ func (s *State) doom(sub *subscriber, unixMs int64) {
 		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: true}, true)
 	}
 	l.doomed, l.waiter = true, nil
+	s.withdraw(l, &l.spare)
 	s.take(l, unixMs)
 }
 

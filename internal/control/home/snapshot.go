@@ -27,6 +27,9 @@ func (s *State) Code(c *wire.Codec) {
 		s.pools[i].code(c)
 	}
 	wire.List(c, &s.holders, s.codeHolder)
+	if c.Since(2) {
+		s.codeAwaited(c)
+	}
 	for row := range Row(c.Count(s.subscribers.rows)) {
 		if c.Reading() {
 			s.subscribers.add()
@@ -81,11 +84,13 @@ func (s *State) codeHolder(p **holder, c *wire.Codec) {
 	h := *p
 	wire.Int(c, &h.shard)
 	c.Bool(&h.expired)
-	wire.List(c, &h.closing, func(x *closing, c *wire.Codec) {
-		wire.Int(c, &x.after)
-		wire.Int(c, &x.address)
-	})
+	wire.List(c, &h.closing, (*closing).code)
 	s.holderOf[h.shard] = h
+}
+
+func (x *closing) code(c *wire.Codec) {
+	wire.Int(c, &x.after)
+	wire.Int(c, &x.address)
 }
 
 func (sub *subscriber) code(c *wire.Codec) {
@@ -115,6 +120,9 @@ func (l *live) code(c *wire.Codec) {
 	wire.Int(c, &l.proved)
 	wire.Int(c, &l.attempt)
 	l.grant.Code(c)
+	if c.Since(2) {
+		l.spare.Code(c)
+	}
 	c.Bool(&l.recalled)
 	c.Bool(&l.doomed)
 	l.whereabouts.Code(c)

@@ -3,6 +3,7 @@ package home
 import (
 	"baton/internal/control/billing"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // A prepaid subscriber has two figures under its allowance. The bill is what has reached the home of the receivers' counts,
@@ -57,7 +58,8 @@ func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch)
 
 // knowsOf reports whether the owner has what was counted under an epoch: its own, or the one that handed it a voucher.
 func (l *live) knowsOf(e session.Epoch) bool {
-	return e >= l.epoch || l.proved == l.epoch && e == l.recent[len(l.recent)-2].Epoch
+	vouched := l.proved == l.epoch && l.recent[len(l.recent)-1].How != admin.ByRenunciation
+	return e >= l.epoch || vouched && e == l.recent[len(l.recent)-2].Epoch
 }
 
 // correct feeds an owner that has reported less spend than the home knows of.

@@ -28,7 +28,7 @@ func TestEveryRouteIntoServiceHasTheHomesSpend(t *testing.T) {
 	check("a resumption", own.Context.Spent)
 
 	h.stage(0, secondPlane)
-	stage := fedSince[*peer.Stage](h, secondPlane)[0]
+	stage := fedSince[*peer.LockedStage](h, secondPlane)[0]
 	check("a grant", stage.Context.Spent)
 
 	h.attach(0, secondPlane)

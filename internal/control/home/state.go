@@ -56,6 +56,7 @@ type live struct {
 	proved      session.Epoch // the highest that the phone is known to have used
 	attempt     uint32        // of the last resumption granted
 	grant       session.Grant
+	spare       session.Grant // see spare.go
 	recalled    bool
 	doomed      bool // its subscriber was deleted, or given other keys
 	whereabouts session.Whereabouts
@@ -72,6 +73,8 @@ type holder struct {
 	expired bool
 	// closing lists the addresses that wait for this anchor to drop them.
 	closing []closing
+	// dropping lists those that wait for this core to drop an epoch: see await.go.
+	dropping []closing
 }
 
 type closing struct {
@@ -103,6 +106,7 @@ type State struct {
 	parkings []parking // oldest first; stale ones are skipped
 	minute   uint64
 	pools    []pool // by anchor, in the order of GroundShards
+	awaited  map[session.Address]awaited
 	holders  []*holder
 	holderOf map[session.ShardID]*holder
 	silent   map[session.ShardID]bool // by anchor
@@ -121,6 +125,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 	s := &State{
 		self: self, grounds: t, key: key, streams: streams,
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
+		awaited:  map[session.Address]awaited{},
 		holderOf: map[session.ShardID]*holder{},
 		silent:   map[session.ShardID]bool{},
 	}

@@ -60,7 +60,17 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 			s.report(e, &peer.Released{Ref: e.grantRef()}, final)
 		}
 	case *Activate:
-		s.activate(c)
+		s.confirm(c)
+	case *Renounced:
+		s.renounced(c)
+	case *AskBack:
+		if e := s.in(Serving, c.Ref); e != nil {
+			s.report(e, &peer.AskBack{Ref: c.Ref}, stream.Options{Urgent: true})
+		}
+	case *GiveBack:
+		if e := s.sessions.Get(c.ID); e != nil {
+			s.report(e, &peer.Unwanted{Ref: c.Ref}, stream.Options{})
+		}
 	case *Surrender:
 		if e := s.in(Serving, c.Ref); e != nil {
 			e.Phase, e.Grant, e.NextTicket = Surrendered, session.Grant{}, session.Ticket{}
@@ -107,21 +117,34 @@ func (s *State) release(c *Release) bool {
 	return true
 }
 
-func (s *State) activate(c *Activate) {
+func (s *State) confirm(c *Activate) {
+	if s.activate(c) {
+		confirmation := c.confirmation()
+		s.report(s.find(c.Ref), &confirmation, stream.Options{})
+	}
+}
+
+func (m *Activate) confirmation() peer.Confirm {
+	return peer.Confirm{Ref: m.Ref, Ticket: m.Ticket, Radio: m.Radio}
+}
+
+// activate reports whether it has woken a grant.
+func (s *State) activate(c *Activate) bool {
 	e := s.find(c.Ref)
-	switch {
-	case e == nil || e.Phase > Serving:
-		return
-	case e.Phase == Staged:
+	if e == nil || e.Phase > Serving {
+		return false
+	}
+	wakes := e.Phase == Staged
+	if wakes {
 		if !session.Same(c.Ticket.Digest(), e.Digest) {
-			return
+			return false
 		}
 		e.Phase, e.Ticket = Serving, c.Ticket
 		s.tally.activations++
-		s.report(e, &peer.Confirm{Ref: c.Ref, Ticket: c.Ticket, Radio: c.Radio}, stream.Options{})
 	}
 	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent)
 	s.edge.Hold(e.Held)
+	return wakes
 }
 
 // Code implements wire.Coder.

@@ -7,7 +7,7 @@ import (
 
 // Feed applies a home's feed entry, logged at index, if it is one for serving cores.
 //
-// Only Own and Stage bring a session here. A feed is applied in order and once,
+// Only Own and the stagings bring a session here. A feed is applied in order and once,
 // and a home issues an epoch once, so nothing can revive an epoch that was given up.
 func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 	switch f := entry.(type) {
@@ -15,6 +15,8 @@ func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 		s.add(Held{Phase: Serving, Context: f.Context, Ticket: f.Ticket})
 	case *peer.Stage:
 		s.add(Held{Phase: Staged, Context: f.Context, Digest: f.Digest, Source: f.Source})
+	case *peer.LockedStage:
+		s.stage(f)
 	case *peer.Granted:
 		if e := s.in(Serving, f.Ref); e != nil {
 			e.asked, e.Grant, e.NextTicket = false, f.Grant, f.Ticket
@@ -28,15 +30,13 @@ func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 			s.edge.Hold(e.Held)
 		}
 	case *peer.Update:
-		// After a release the source quotes no newer profile: the target may not have it yet.
-		if e := s.sessions.Get(f.ID); e != nil && e.Phase <= Serving {
-			e.Profile, e.Spent = f.Profile, e.Spent.Max(f.Spent)
-			s.edge.Hold(e.Held)
+		if e := s.sessions.Get(f.ID); e != nil {
+			s.update(e, f)
 		}
 	case *peer.Recall:
 		s.recall(f.Ref, index)
 	case *peer.Drop:
-		s.remove(s.find(f.Ref))
+		s.drop(f.Ref)
 	}
 }
 

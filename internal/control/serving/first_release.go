@@ -59,6 +59,6 @@ func (s *State) activateAdding(c *ActivateAdding) {
 	e := s.find(c.Ref)
 	if e != nil {
 		c.Spent = c.Spent.Plus(e.metered)
-		s.activate(&c.Activate)
+		s.confirm(&c.Activate)
 	}
 }

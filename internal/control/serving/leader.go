@@ -83,12 +83,15 @@ type notes struct {
 	heardAt      mono.Time
 	knownAt      mono.Time // when the phone was last known to be in cover, or was first seen released
 	waitingSince mono.Time
+	spareUntil   mono.Time
 	knownUnixMs  int64
 	pages        uint8
 	asks         uint8 // how often it has been asked to answer or to leave
 	seenReleased bool
 	waiting      bool // for its partner
 	untried      bool // it goes only on a proof of the target's radio
+	prepared     bool // a way back has been asked for since the last sweep
+	spareSeen    bool // spareUntil allows for its present spare
 	carrier      uint8
 	refusal      session.Cause
 }

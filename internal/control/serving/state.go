@@ -135,6 +135,9 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.GapBuckets = slices.Clone(s.tally.gaps)
 	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)+s.streams.Backlog(stream.Counts)
 	for _, e := range s.list {
+		if e.Spare != nil {
+			st.Staged++
+		}
 		switch e.Phase {
 		case Staged:
 			st.Staged++
@@ -193,4 +196,23 @@ func (e *entry) code(c *wire.Codec) {
 	c.Bool(&e.asked)
 	e.metered.Code(c)
 	c.Bool(&e.Reported)
+	if c.Since(2) {
+		e.codeSpare(c)
+	}
+}
+
+func (e *entry) codeSpare(c *wire.Codec) {
+	present := e.Spare != nil
+	if c.Bool(&present); !present {
+		return
+	}
+	spare := Held{}
+	if !c.Reading() {
+		spare = *e.Spare // the packet path may be reading it
+	}
+	spare.Context.Code(c)
+	c.Fixed(spare.Ticket[:])
+	if c.Fixed(spare.Digest[:]); c.Reading() {
+		e.Spare = &spare
+	}
 }

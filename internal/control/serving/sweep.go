@@ -48,7 +48,9 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 	for range (len(list) + sweepSteps - 1) / sweepSteps {
 		l.sweep.next = (l.sweep.next + 1) % len(list)
 		memory.PrefetchAll(list[(l.sweep.next+sweepAhead)%len(list)])
-		switch e := list[l.sweep.next]; {
+		e := list[l.sweep.next]
+		l.tendSpare(now, e)
+		switch {
 		case now < e.notes.quietUntil:
 		case e.Phase == Released && !e.Reported:
 			l.chase(now, e)

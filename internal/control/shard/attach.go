@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/control/home"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -51,13 +52,47 @@ func (s *Shard) Relay(r *peer.Relay) {
 		switch {
 		case s.leases.Awaited(s.now, home) && len(s.early) < maxEarly:
 			s.early = append(s.early, r)
+			s.askForPatience(r)
 			return
 		case s.leases.Recent(s.now, home):
-			s.relayTo(home, r)
+			if !s.offer(r) {
+				s.relayTo(home, r)
+				s.askForPatience(r)
+			}
 			return
 		}
 	}
 	s.refuse(r, session.CauseHomeUnreachable)
+}
+
+// offer answers a Resume with a grant that is staged here, and reports whether there was one.
+func (s *Shard) offer(r *peer.Relay) bool {
+	m, resumes := r.Message.(*radio.Resume)
+	if !resumes {
+		return false
+	}
+	offer := s.machine.serving.Offer(m)
+	if offer != nil {
+		s.post.ToNode(r.Node, r.Reply(offer))
+	}
+	return offer != nil
+}
+
+// offerSpares offers the grants that phones have asked the home for, as soon as they are staged.
+func (s *Shard) offerSpares(entries []wire.Coder) {
+	for _, entry := range entries {
+		f, staged := entry.(*peer.LockedStage)
+		if staged && f.Request != (session.Tag{}) && s.leases.Recent(s.now, f.Session().Home()) {
+			s.offer(&peer.Relay{Node: s.cfg.Self, Radio: f.Context.Radio, Message: &radio.Resume{Held: session.Ref{ID: f.Session()}, Tag: f.Request}})
+		}
+	}
+}
+
+// askForPatience keeps a resuming phone from taking this core for dead while the home is asked.
+func (s *Shard) askForPatience(r *peer.Relay) {
+	if _, resumes := r.Message.(*radio.Resume); resumes {
+		s.refuse(r, session.CauseAwaitingGrant)
+	}
 }
 
 // homesFor lists the home shards that can take a message, in the order in which to try them.

@@ -32,6 +32,7 @@ var commands = wire.NewUnion(
 	&home.SetLongestLease{}, &home.Upgrade{},
 	&home.Placed{},
 	&receipts{}, &lateReport{},
+	&serving.AskBack{}, &serving.GiveBack{}, &serving.Renounced{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -219,7 +220,10 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	inbox := m.streams.From(key)
 	switch key.Lane {
 	case stream.Feed:
-		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) { m.feed(in.from, entries, index) })
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) {
+			m.feed(in.from, entries, index)
+			s.offerSpares(entries)
+		})
 		s.leases.Fed(in.from)
 	case stream.Report:
 		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })

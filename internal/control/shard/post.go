@@ -28,6 +28,7 @@ var messages = wire.NewUnion(
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},
 	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{},
 	&serving.Readings{}, &peer.Receipts{},
+	&serving.Prepare{}, &serving.Renounced{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -82,7 +82,8 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromOwn
 	case *reply:
 		return true // it must quote an identifier that only the shard called was told
-	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings:
+	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings,
+		*serving.Prepare, *serving.Renounced:
 		return fromOwn
 	}
 	return false
@@ -180,7 +181,9 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		s.identified(m)
 	case *serving.Heard:
 		l.serving.Heard(s.now, s.cfg.Topology, m)
-	case *serving.Surrender:
+	case *serving.Prepare:
+		l.serving.Prepare(s.now, s.cfg.Topology, m)
+	case *serving.Surrender, *serving.Renounced:
 		l.add(m, true)
 	case *serving.Activate, *serving.Submit, *serving.Readings:
 		l.add(m, false)

@@ -50,7 +50,7 @@ func (p *Path) Routed(logged session.Route) {
 		return
 	}
 	r.Barred = logged.Barred
-	if logged.Epoch > r.Epoch {
+	if logged.Epoch > r.Epoch || logged.Epoch == r.Epoch && logged.Owner == 0 {
 		r.move(logged.Epoch, logged.Owner)
 	}
 }

@@ -41,6 +41,8 @@ type bearer struct {
 	doubted  bool             // see doubt.go
 	dropped  bool             // the log has forgotten it: see Drop
 	unlogged bool             // the log lacks the ticket, or has another address for the phone
+	// renounced says that the phone woke it by itself, and spareDoubted that its spare is to be doubted.
+	renounced, spareDoubted bool
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
 	claimsDue uint8
 
@@ -110,6 +112,10 @@ func (p *Path) inUse(b *bearer) bool {
 // Hold brings a bearer into line with the replicated state.
 func (p *Path) Hold(h session.Held) {
 	b := p.bearers.Get(h.ID)
+	if b != nil && b.Epoch > h.Epoch {
+		p.holdAhead(b, &h)
+		return
+	}
 	if b == nil || b.Epoch != h.Epoch || b.dropped {
 		p.open(&h)
 		return
@@ -121,6 +127,7 @@ func (p *Path) Hold(h session.Held) {
 	p.links.Keep(h.Grant.Target, 1)
 	p.links.Keep(b.Grant.Target, -1)
 	p.keepWhatIsAhead(b, &h)
+	p.noteSpare(b, &h)
 	b.Held = h
 	if b.traffic != nil {
 		b.traffic.meter.Follow(&h)
@@ -149,8 +156,10 @@ func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) {
 }
 
 func (p *Path) open(h *session.Held) {
-	p.forget(p.bearers.Get(h.ID))
-	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: !p.caughtUp}
+	old := p.bearers.Get(h.ID)
+	doubted := !p.caughtUp || old != nil && old.spareDoubted && old.SpareEpoch() == h.Epoch
+	p.forget(old)
+	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: doubted, spareDoubted: !p.caughtUp}
 	p.bearers.Put(b.ID, b)
 	other := p.byAddress.Get(b.Address)
 	if other == nil || b.Phase <= session.Serving {
@@ -179,12 +188,15 @@ func (p *Path) keepLinks(b *bearer, users int) {
 // Drop forgets a session. A phone that has been told of a surrender may never meet another core, so its last report is waited for.
 func (p *Path) Drop(id session.ID) {
 	b := p.bearers.Get(id)
+	if b != nil && b.Phase == session.Serving && p.within(lastReportWithin, b.heardAt) {
+		p.dismiss(b)
+	}
 	if b == nil || b.Phase != session.Surrendered || b.traffic == nil {
 		p.forget(b)
 		return
 	}
 	p.save(b)
-	b.dropped = true
+	b.dropped, b.Spare = true, nil
 	p.drops = append(p.drops, timer{b: b, at: p.now().Add(lastReportWithin)})
 }
 
@@ -227,5 +239,9 @@ func (p *Path) log(b *bearer) {
 		return
 	}
 	b.logAt = p.now().Add(logEvery)
+	if b.renounced {
+		p.control.Renounced(b.Ref(), b.Ticket, b.Radio, b.spent())
+		return
+	}
 	p.control.Activated(b.Ref(), b.Ticket, b.Radio, b.spent())
 }

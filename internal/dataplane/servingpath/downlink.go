@@ -90,7 +90,7 @@ func (p *Path) follow(b *bearer, f frame.Frame) {
 
 // passOn sends a packet to the other core of a handover. That is a detour already, so leg 1 takes the shortest route as well as its own.
 func (p *Path) passOn(to session.ShardID, f *frame.Frame) {
-	if f.Hops == frame.MaxHops {
+	if f.Hops == frame.MaxHops || to == 0 { // a spare grant has no source
 		return
 	}
 	p.counts.Add(stats.PassedOn)

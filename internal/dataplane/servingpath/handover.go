@@ -40,6 +40,9 @@ func (p *Path) heard(b *bearer, m radio.Heard) {
 	if t != nil {
 		t.leavingAt = p.now()
 	}
+	if t != nil && p.within(inCall, t.voiceAt) {
+		p.prepare(b, m.Target)
+	}
 	if shard != 0 && t != nil && p.within(inCall, t.voiceAt) && !p.inCallOnBoard(b) {
 		p.claim(b, shard)
 		if t.wanted.Target == 0 {
@@ -166,13 +169,17 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 		p.deliverKept(b)
 	case m.Pass.Ticket == session.Ticket{}: // the home's word will wake it
 	case vouched && session.Same(m.Pass.Ticket.Digest(), b.Digest):
-		b.Phase, b.Ticket, b.unlogged = session.Serving, m.Pass.Ticket, true
-		b.logAt = 0
-		p.wake(b)
-		p.log(b)
-	default:
+		p.takeTicket(b, m.Pass.Ticket)
+	case !p.unlock(b, m.Pass.Ticket):
 		p.counts.Add(stats.Unauthentic)
 	}
+}
+
+func (p *Path) takeTicket(b *bearer, ticket session.Ticket) {
+	b.Phase, b.Ticket, b.unlogged = session.Serving, ticket, true
+	b.logAt = 0
+	p.wake(b)
+	p.log(b)
 }
 
 // askForTicket answers a packet for a dormant grant. The phone may have been served by another replica, and think that all have its ticket.

@@ -6,6 +6,7 @@
 //	notes.go     the ends of a flow talk to each other, free but rationed
 //	gateways.go  it tells phones of the gateway nodes that it has heard of
 //	handover.go  the steps of a handover that lie inside the gap, which therefore wait for no disk
+//	spare.go     a phone wakes a grant by itself, having lost its core
 //	readings.go  the phones' counts, on their way to the log
 //	admission.go a full replica refuses new calls
 //	bearer.go    one session, following the replicated state
@@ -34,6 +35,10 @@ type Control interface {
 	Relay(r *peer.Relay)
 	// Heard is a phone's wish to move. partner is the other end of its on-board call, if that is in this shard.
 	Heard(r session.Ref, m radio.Heard, partner session.ID)
+	// Prepare asks for a way back for a call that is about to move.
+	Prepare(r session.Ref, m radio.Prepare)
+	// Renounced is Activated for a grant that the phone has woken by itself.
+	Renounced(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend)
 	// Activated says that this replica has been shown the ticket, or hears the phone at a new address.
 	Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend)
 	// Here says that the phone is in cover, and how long a handover kept its call waiting, if one did.

@@ -71,7 +71,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 
 // sealed fences and opens a record.
 func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Duration) {
-	b := p.bearers.Get(r.Session)
+	b := p.bearerFor(r)
 	switch {
 	case b == nil || r.Epoch > b.Epoch:
 		p.counts.Add(stats.Unknown)
@@ -167,6 +167,8 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 		b.active().awayUntil = p.now().Add(min(m.For, keptFor))
 		p.signal(b, m)
 		p.control.Heard(b.Ref(), radio.Heard{Target: m.Target, Trial: radio.Trying}, 0)
+	case *radio.Prepare:
+		p.control.Prepare(b.Ref(), *m)
 	case *radio.Leave:
 		p.control.Leave(b.Ref(), m.Detach)
 	case *radio.Here:

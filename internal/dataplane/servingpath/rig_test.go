@@ -41,6 +41,10 @@ type asked struct{ heard, activated, here, saved, others int }
 
 func (a *asked) Relay(*peer.Relay)                          { a.others++ }
 func (a *asked) Heard(session.Ref, radio.Heard, session.ID) { a.heard++ }
+func (*asked) Prepare(session.Ref, radio.Prepare)           {}
+func (a *asked) Renounced(r session.Ref, t session.Ticket, at session.Endpoint, spent session.Spend) {
+	a.Activated(r, t, at, spent)
+}
 func (a *asked) Activated(session.Ref, session.Ticket, session.Endpoint, session.Spend) {
 	a.activated++
 }

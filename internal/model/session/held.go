@@ -17,13 +17,14 @@ func (p Phase) String() string { return [...]string{"staged", "serving", "releas
 type Held struct {
 	Phase Phase
 	Context
-	Ticket     Ticket  // of this epoch; unknown while Staged
+	Ticket     Ticket  // of this epoch; while Staged, only its lock
 	Digest     Tag     // of Ticket
 	Source     ShardID // that is to release it to this core, if any
 	Grant      Grant
 	NextTicket Ticket // of Grant; zero in a release that leaves the decision to the home
 	Carrier    uint8  // the replica that passed on the phone's request for the release
 	Reported   bool   // the release, to the home
+	Spare      *Held  // a later, dormant grant to this same core. It is shared, and so never changed.
 }
 
 // Route is what an anchor knows of a session.

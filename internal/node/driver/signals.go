@@ -36,7 +36,19 @@ func (l signals) usageWait() time.Duration {
 }
 
 func (l signals) Relay(r *peer.Relay) {
-	l.offer(func(s *shard.Shard) { s.Relay(r) }, l.now.Add(signalEvery))
+	by := l.now.Add(signalEvery)
+	if _, resumes := r.Message.(*radio.Resume); resumes { // the phone has no core meanwhile
+		by = l.now
+	}
+	l.offer(func(s *shard.Shard) { s.Relay(r) }, by)
+}
+
+func (l signals) Prepare(r session.Ref, m radio.Prepare) {
+	l.signal(&serving.Prepare{Ref: r, Prepare: m}, signalEvery)
+}
+
+func (l signals) Renounced(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend) {
+	l.signal(&serving.Renounced{Activate: serving.Activate{Ref: r, Ticket: ticket, Radio: at, Spent: spent}}, signalEvery)
 }
 
 func (l signals) Heard(r session.Ref, m radio.Heard, partner session.ID) {

@@ -140,7 +140,7 @@ func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home ses
 	return view
 }
 
-var howNames = map[admin.How]string{admin.ByAttach: "attach", admin.ByHandover: "handover", admin.ByResume: "resume", admin.ByParking: "parking"}
+var howNames = map[admin.How]string{admin.ByAttach: "attach", admin.ByHandover: "handover", admin.ByResume: "resume", admin.ByParking: "parking", admin.ByRenunciation: "renunciation"}
 
 func sessionView(t *federation.Topology, info admin.SessionInfo) *model.SessionView {
 	if info.ID == 0 {

@@ -174,6 +174,7 @@ const (
 	ByHandover
 	ByResume
 	ByParking
+	ByRenunciation
 )
 
 // NewVector asks for a 5G authentication vector, and uses up an SQN.

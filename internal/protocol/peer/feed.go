@@ -11,6 +11,7 @@ import (
 var FeedEntries = wire.NewUnion(
 	&Own{}, &Stage{}, &Granted{}, &Wake{}, &Update{}, &Recall{}, &Drop{},
 	&Open{}, &Route{}, &Bar{}, &Close{},
+	&LockedStage{},
 )
 
 // FeedEntry is an entry of a feed. A home may speak only of its own sessions.

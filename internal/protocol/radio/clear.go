@@ -5,7 +5,7 @@ import (
 	"baton/internal/model/session"
 )
 
-var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{})
+var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Offer{})
 
 // maxSUCIBytes fits profile A's scheme output for any IMSI.
 const maxSUCIBytes = 64
@@ -74,6 +74,8 @@ type Resume struct {
 	// Spent is the last that an owner vouched for. A Proof counts only with its Voucher.
 	Spent   session.Spend
 	Voucher session.Tag
+	// Leaving says that the phone has asked for a surrender, which would close the grant that its owner asked for.
+	Leaving bool
 }
 
 // Code implements wire.Coder.
@@ -85,6 +87,7 @@ func (m *Resume) Code(c *wire.Codec) {
 	c.Fixed(m.Proof[:])
 	m.Spent.Code(c)
 	c.Fixed(m.Voucher[:])
+	c.Bool(&m.Leaving)
 }
 
 // Refusal answers an Attach, by its Transaction, or a Response or Resume, by its Session.

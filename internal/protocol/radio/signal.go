@@ -10,7 +10,7 @@ import (
 var signals = wire.NewUnion(
 	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
-	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{}, &Dormant{},
+	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{}, &Dormant{}, &Prepare{},
 )
 
 // Pass is what a phone carries from the source to the target.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/model/session"
+	"baton/internal/phone"
 	"baton/internal/protocol/admin"
 )
 
@@ -101,7 +103,8 @@ func TestEarlyDetachLeavesNoSessionBehind(t *testing.T) {
 				a.handset.detach()
 				events := len(a.handset.events)
 				s.run(2 * second)
-				s.require(len(a.handset.events) == events, "after it detached, it saw %+v", a.handset.events[events:])
+				seen := slices.DeleteFunc(a.handset.events[events:], func(e phone.Event) bool { return e.Renounced })
+				s.require(len(seen) == 0, "after it detached, it saw %+v", seen)
 
 				s.isolate(planeA)
 				s.isolate(planeB)

@@ -53,6 +53,13 @@ type tenure struct {
 	cipher    radio.Cipher
 	phase     session.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
+	offered   bool          // a phone has renounced for it
+}
+
+// wokenUnknown reports whether the home may have issued the latest epoch without knowing that this one
+// is awake. It can do so only for another phone: one that has begun a new session, or a liar's copy.
+func (t *tenure) wokenUnknown() bool {
+	return t.offered && (t.sub.lies || t.sub.tenures[t.sub.servedEpoch].ID != t.ID)
 }
 
 // witness is what the checker knows of one life.
@@ -76,18 +83,16 @@ func (w *world) leaseLimit() time.Duration { return w.layout.lease + w.layout.le
 func (w *world) checkHold(l *life, h *session.Held) {
 	w.log("%v holds %x epoch %d %v version %d grant %v", l.id, h.ID, h.Epoch, h.Phase, h.Profile.Version, h.Grant)
 	s := w.byIMSI[h.IMSI]
-	t := s.tenures[h.Epoch]
-	if w.onChange != nil && (t == nil || h.Phase > t.phase) {
+	if t := s.tenures[h.Epoch]; w.onChange != nil && (t == nil || h.Phase > t.phase) {
 		w.onChange(l)
 	}
-	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never}
-		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
+	t := w.tenureOf(l, h)
+	if h.Spare != nil {
+		w.tenureOf(l, h.Spare)
+		s.profiles[h.Spare.Profile.Version] = cmp.Or(s.profiles[h.Spare.Profile.Version], h.Spare.Profile)
 	}
 	known, seen := s.profiles[h.Profile.Version]
 	switch {
-	case t.ID != h.ID || t.shard != l.id.Shard():
-		w.fail("single_owner", "epoch %d of %v was issued to %v and to %v", h.Epoch, h.IMSI, t.shard, l.id.Shard())
 	case h.Epoch < l.epochs[h.ID] || l.stopped[t] != 0 && h.Phase <= session.Serving:
 		w.fail("single_owner", "%v has revived epoch %d of %v", l.id, h.Epoch, h.IMSI)
 	case h.Profile.Version < l.versions[s]:
@@ -105,6 +110,20 @@ func (w *world) checkHold(l *life, h *session.Held) {
 	} else {
 		l.mustStop(t, 0) // what it has sealed already may still leave in this turn
 	}
+}
+
+// tenureOf returns the epoch that a life holds, and notes it if it is new.
+func (w *world) tenureOf(l *life, h *session.Held) *tenure {
+	s := w.byIMSI[h.IMSI]
+	t := s.tenures[h.Epoch]
+	if t == nil {
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, false}
+		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
+	}
+	if t.ID != h.ID || t.shard != l.id.Shard() {
+		w.fail("single_owner", "epoch %d of %v was issued to %v and to %v", h.Epoch, h.IMSI, t.shard, l.id.Shard())
+	}
+	return t
 }
 
 func (l *life) mustStop(t *tenure, within time.Duration) {
@@ -146,6 +165,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 		case *radio.Restarted:
 			w.mark("a phone is asked to show that it is live")
 		case *radio.Surrendered:
+			t.stoppedAt = min(t.stoppedAt, w.now)
 			l.mustStop(t, -1)
 		}
 	}
@@ -160,7 +180,7 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
 	case w.now-t.stoppedAt > laggardLimit:
 		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)
-	case t.Epoch < s.servedEpoch && t.stoppedAt == never:
+	case t.Epoch < s.servedEpoch && t.stoppedAt == never && t.Epoch >= s.renouncedBelow && !t.wokenUnknown():
 		w.fail("single_owner", "%v serves %v under epoch %d, and another has under %d", l.id, s.sim.IMSI, t.Epoch, s.servedEpoch)
 	case home != l.id.Shard() && w.now-wordAt > w.leaseLimit():
 		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, wordAt)

@@ -35,7 +35,9 @@ func coreName(c session.CoreID) string {
 	return cast[c-1]
 }
 
-func kindOf(m wire.Coder) string { return reflect.TypeOf(m).Elem().Name() }
+func kindOf(m wire.Coder) string {
+	return strings.TrimPrefix(reflect.TypeOf(m).Elem().Name(), "Locked")
+}
 
 // contents returns the messages in an envelope, with a stream's entries in place of their batch.
 func contents(msg []byte) (list []wire.Coder) {
@@ -61,6 +63,7 @@ func (st *story) message(from, to session.NodeID, msg []byte) (lost bool) {
 	lost = slices.ContainsFunc(list, func(m wire.Coder) bool { return st.losing[channel+" "+kindOf(m)] })
 	for _, m := range list {
 		text, told := describe(m)
+		told = told && !st.hidesWayBack(m)
 		switch {
 		case told && !lost:
 			st.say(channel, "%s", strings.TrimSpace(kindOf(m)+" "+text))
@@ -71,13 +74,31 @@ func (st *story) message(from, to session.NodeID, msg []byte) (lost bool) {
 	return lost
 }
 
+// hidesWayBack reports whether a message is about a call's way back, in a story that is not.
+func (st *story) hidesWayBack(message wire.Coder) bool {
+	switch m := message.(type) {
+	case *peer.AskBack:
+		return !st.tellsWaysBack
+	case *peer.LockedStage:
+		st.hidden[m.Context.Ref()] = !st.tellsWaysBack && m.Source == 0 && m.Request == session.Tag{}
+		return st.hidden[m.Context.Ref()]
+	case *peer.Unwanted:
+		return st.hidden[m.Ref]
+	case *peer.Drop:
+		return st.hidden[m.Ref]
+	}
+	return false
+}
+
 // describe returns what matters in a message, and whether a transcript tells of its kind at all.
 func describe(message wire.Coder) (text string, told bool) {
 	switch m := message.(type) {
 	case *peer.Own:
 		return fmt.Sprint("epoch ", m.Context.Epoch), true
-	case *peer.Stage:
-		return fmt.Sprint("epoch ", m.Context.Epoch), true
+	case *peer.LockedStage:
+		return fmt.Sprint("epoch ", m.Context.Epoch, map[bool]string{true: ", a spare"}[m.Source == 0]), true
+	case *radio.Offer:
+		return fmt.Sprint("epoch ", m.Grant.Epoch), true
 	case *peer.Granted:
 		return fmt.Sprintf("epoch %d at %s, with its ticket", m.Grant.Epoch, coreName(m.Grant.Target.Core())), true
 	case *peer.Update:
@@ -86,7 +107,7 @@ func describe(message wire.Coder) (text string, told bool) {
 		return fmt.Sprintf("epoch %d to %s", m.Epoch, coreName(m.Owner.Core())), true
 	case *peer.Ask:
 		return "for " + coreName(m.Target.Core()), true
-	case *peer.Wake, *peer.Recall, *peer.Drop, *peer.Abort, *peer.Released, *peer.Confirm, *peer.Surrender:
+	case *peer.Wake, *peer.Recall, *peer.Drop, *peer.Abort, *peer.Released, *peer.Confirm, *peer.Surrender, *peer.Renounced, *peer.Unwanted:
 		return fmt.Sprint("epoch ", reflect.ValueOf(m).Elem().FieldByName("Epoch")), true
 	case *peer.Ready:
 		return fmt.Sprint("version ", m.Versions[0]), m.Versions[0] != 0
@@ -96,7 +117,7 @@ func describe(message wire.Coder) (text string, told bool) {
 		return fmt.Sprintf("epoch %d at %s, with its ticket", m.Grant.Epoch, coreName(m.Grant.Target.Core())), true
 	case *radio.Resume:
 		return fmt.Sprint("epoch ", m.Held.Epoch, map[bool]string{true: ", with proof of its surrender"}[m.Proof != session.Tag{}]), true
-	case *peer.Open, *peer.Close, *peer.Bar, *peer.ReadyRequest,
+	case *peer.Open, *peer.Close, *peer.Bar, *peer.ReadyRequest, *peer.AskBack,
 		*radio.Attach, *radio.Challenge, *radio.Response, *radio.Leave, *radio.Surrendered:
 		return "", true
 	}
@@ -104,7 +125,12 @@ func describe(message wire.Coder) (text string, told bool) {
 }
 
 func (st *story) held(l *life, h *session.Held) {
-	st.say(coreName(l.id.Core())+" logs", "epoch %d %v", h.Epoch, h.Phase)
+	if h.Phase != session.Staged || !st.hidden[h.Ref()] {
+		st.say(coreName(l.id.Core())+" logs", "epoch %d %v", h.Epoch, h.Phase)
+	}
+	if h.Spare != nil {
+		st.held(l, h.Spare)
+	}
 }
 
 func (st *story) onAir(h *handset, n *node, uplink bool, datagram []byte) {
@@ -126,7 +152,7 @@ func (st *story) onAir(h *handset, n *node, uplink bool, datagram []byte) {
 		if told {
 			st.say(channel, "%s", strings.TrimSpace(kindOf(m)+" "+text))
 		} else if kindOf(m) == "Activate" && h.target != 0 { // any other is a probe
-			st.say(channel, "Activate epoch %d, with its ticket", r.Epoch)
+			st.say(channel, "Activate epoch %d, with its %s", r.Epoch, map[bool]string{false: "ticket", true: "renunciation"}[h.sub.renouncedBelow == r.Epoch])
 		}
 	}
 }
@@ -149,6 +175,8 @@ func (st *story) event(h *handset, e phone.Event) {
 	switch {
 	case e.Kind == phone.Attached || e.Kind == phone.Arrived:
 		st.say(name+" is", "served by %s under epoch %d", coreName(e.Stamp.Node.Core()), e.Stamp.Epoch)
+	case e.Renounced:
+		st.say(name+" has", "renounced all below epoch %d", e.NextEpoch)
 	case e.Kind == phone.Refused && slices.Contains(st.causes, e.Cause):
 		st.say(name+" is", "refused: %v", e.Cause)
 	}

@@ -13,11 +13,12 @@ import (
 
 // account is what the checker knows of a subscriber.
 type account struct {
-	tenures     map[session.Epoch]*tenure
-	servedEpoch session.Epoch // the highest
-	profiles    map[session.Version]session.Profile
-	revisions   []revision
-	barredAt    time.Duration // never unless it is certainly barred
+	tenures        map[session.Epoch]*tenure
+	servedEpoch    session.Epoch // the highest
+	renouncedBelow session.Epoch // the latest that its phone has taken on an offer
+	profiles       map[session.Version]session.Profile
+	revisions      []revision
+	barredAt       time.Duration // never unless it is certainly barred
 
 	// mayLoseSession is set once it has been deleted, or its SIM has been in two phones.
 	mayLoseSession bool
@@ -102,6 +103,11 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 		h.checkArrived(&e)
 	case phone.Left:
 		h.served, h.target, h.fence = false, e.Target, max(h.fence, e.NextEpoch)
+		if e.Renounced {
+			w.mark("renounced")
+			h.sub.tenures[e.NextEpoch].offered = true
+			h.sub.renouncedBelow = max(h.sub.renouncedBelow, e.NextEpoch)
+		}
 	case phone.Told:
 		h.checkStamp(e.Stamp)
 		h.barred, h.noCredit = e.Barred, e.NoCredit

@@ -22,7 +22,7 @@ const usualSeeds = 900
 
 // rareBranches are marks and counters that the seeds must reach, or they prove little.
 var rareBranches = []string{
-	"handed over", "resumed", "found its core again", "a laggard serves", "a phone rejects a stale record",
+	"handed over", "resumed", "renounced", "found its core again", "a laggard serves", "a phone rejects a stale record",
 	"a phone is asked to show that it is live",
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
 	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed", "a gateway dies",

@@ -32,13 +32,16 @@ type story struct {
 	losing  map[string]bool // by channel and kind
 	call    *talk
 
+	tellsWaysBack bool
+	hidden        map[session.Ref]bool // the ways back that it does not tell of
+
 	lines  []string        // of this block
 	said   []string        // in all blocks, with single spaces
 	causes []session.Cause // those that this block is about
 }
 
 func newStory(w *world) *story {
-	st := &story{scene: scene{w}, names: map[*subscriber]string{}, losing: map[string]bool{}, call: &talk{}}
+	st := &story{scene: scene{w}, names: map[*subscriber]string{}, losing: map[string]bool{}, hidden: map[session.Ref]bool{}, call: &talk{}}
 	w.onlooker, w.intercept = st, st.message
 	return st
 }
@@ -98,6 +101,11 @@ func (st *story) perform(verb string, args []string) {
 		}
 	case "heal":
 		st.heal()
+	case "undo": // heals the last fault only
+		st.repairs[len(st.repairs)-1]()
+		st.repairs = st.repairs[:len(st.repairs)-1]
+	case "tell-ways-back":
+		st.tellsWaysBack = true
 	case "replay":
 		st.replay()
 	case "hangup":
@@ -117,6 +125,12 @@ func (st *story) act(verb string, sub *subscriber, args []string) {
 	case "attach":
 		st.setCover(sub, cover{st.core(args[0]), never})
 		sub.handset.attach()
+	case "restart": // it has no memory of its session
+		sub.handset.switchOff()
+		st.setCover(sub, cover{st.core(args[0]), never})
+		st.switchOn(sub).attach()
+	case "submit":
+		sub.handset.submit()
 	case "detach":
 		sub.handset.detach()
 	case "provision": // naming it has done that
@@ -180,6 +194,8 @@ func (st *story) holds(words []string) bool {
 		return slices.ContainsFunc(st.said, func(line string) bool { return strings.HasPrefix(line, strings.Join(args, " ")) })
 	case "holds":
 		return !slices.ContainsFunc(st.nodesNamed(args[0]), func(n *node) bool { return holding(n.status()) != args[1] })
+	case "addresses":
+		return strconv.Itoa(st.leaderOf(ground.Shard(0)).status().AddressesHeld) == args[0]
 	case "leased":
 		return slices.ContainsFunc(st.nodesNamed(args[0]), func(n *node) bool {
 			return slices.ContainsFunc(n.status().Leases, func(l admin.Lease) bool { return l.Home.Core() == ground && l.Left > 0 })
@@ -192,6 +208,8 @@ func (st *story) holds(words []string) bool {
 		return h.served && h.stamp.Node.Core() == st.core(args[1]) && (len(args) == 2 || strconv.Itoa(int(h.stamp.Epoch)) == args[3])
 	case "refused":
 		return slices.ContainsFunc(h.events, func(e phone.Event) bool { return e.Kind == phone.Refused && e.Cause == causeNames[args[1]] })
+	case "left":
+		return h.count(phone.Left) > 0
 	case "rejected-stale":
 		return h.count(phone.Stale) > 0
 	case "reaches":

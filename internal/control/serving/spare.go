@@ -1,0 +1,155 @@
+package serving
+
+import (
+	"cmp"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
+	"baton/internal/protocol/stream"
+)
+
+// This file is a core's part when a phone leaves by renunciation: it offers the grants that it holds, and keeps a way back for a
+// call that is about to move. A spare grant lies beside any earlier epoch that the core holds, which goes on until the phone chooses.
+
+// A spare is kept for at least leastSpareLife. A way back is kept while this core still covers the phone, up to mostSpareLife.
+const (
+	leastSpareLife = 5 * time.Second
+	mostSpareLife  = 5 * time.Minute
+)
+
+// Prepare is a call's word that it will soon move to a target.
+type Prepare struct {
+	session.Ref
+	radio.Prepare
+}
+
+// Code implements wire.Coder.
+func (m *Prepare) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	m.Prepare.Code(c)
+}
+
+// AskBack requests a spare grant to this shard, later than the grant that it has asked for.
+type AskBack struct{ session.Ref }
+
+// GiveBack asks the home to withdraw the spare grant of this epoch.
+type GiveBack struct{ session.Ref }
+
+// Renounced logs that a phone has woken a grant by itself. The replica has unlocked the ticket.
+type Renounced struct{ Activate }
+
+// stage takes a dormant grant from the feed.
+func (s *State) stage(f *peer.LockedStage) {
+	h := Held{Phase: Staged, Context: f.Context, Ticket: f.Lock, Digest: f.Digest, Source: f.Source}
+	e := s.sessions.Get(h.ID)
+	if e == nil || !h.IsSpare() {
+		s.add(h)
+		return
+	}
+	beside := h
+	e.Spare, e.notes.spareSeen = &beside, false
+	s.edge.Hold(e.Held)
+}
+
+// drop ends one epoch, and leaves whichever other the core holds.
+func (s *State) drop(r session.Ref) {
+	switch e := s.sessions.Get(r.ID); {
+	case e == nil:
+	case e.Epoch == r.Epoch && e.Spare == nil:
+		s.remove(e)
+	case e.Epoch == r.Epoch:
+		e.takeUpSpare()
+		s.edge.Hold(e.Held)
+	case e.Spare != nil && e.Spare.Epoch == r.Epoch:
+		e.Spare = nil
+		s.edge.Hold(e.Held)
+	}
+}
+
+func (e *entry) takeUpSpare() {
+	*e = entry{Held: *e.Spare, place: e.place, notes: notes{spareUntil: e.notes.spareUntil}}
+}
+
+// update takes a profile. After a release the source quotes no newer one: the target may not have it yet.
+func (s *State) update(e *entry, f *peer.Update) {
+	if e.Phase <= Serving {
+		e.Profile, e.Spent = f.Profile, e.Spent.Max(f.Spent)
+	}
+	if e.Spare != nil {
+		spare := *e.Spare // the packet path shares the old one
+		spare.Profile, spare.Spent = f.Profile, spare.Spent.Max(f.Spent)
+		e.Spare = &spare
+	}
+	if e.Phase <= Serving || e.Spare != nil {
+		s.edge.Hold(e.Held)
+	}
+}
+
+func (s *State) renounced(c *Renounced) {
+	e := s.sessions.Get(c.ID)
+	if e != nil && e.Spare != nil && e.Spare.Epoch == c.Epoch && session.Same(c.Ticket.Digest(), e.Spare.Digest) {
+		e.takeUpSpare()
+	}
+	if s.activate(&c.Activate) {
+		s.report(e, &peer.Renounced{Confirm: c.confirmation()}, stream.Options{Urgent: true})
+	}
+}
+
+// spare returns the session's spare grant, or nil.
+func (e *entry) spare() *Held {
+	if e.Spare == nil && e.IsSpare() {
+		return &e.Held
+	}
+	return e.Spare
+}
+
+// Offer returns the grant that answers a resumption, or nil if there is none here. The caller must have recent word from the home.
+// It offers nothing that a surrender is about to close: the proof of one closes every grant, and its report the planned one.
+func (s *State) Offer(m *radio.Resume) *radio.Offer {
+	e := s.sessions.Get(m.Held.ID)
+	if e == nil || s.Draining || m.Proof != (session.Tag{}) {
+		return nil
+	}
+	grant := cmp.Or(e.Spare, &e.Held)
+	if !grant.Locked() || grant.Epoch <= m.Held.Epoch || m.Leaving && !grant.IsSpare() {
+		return nil
+	}
+	version := grant.Profile.Version
+	return &radio.Offer{Grant: grant.Ref(), Version: version, Tag: grant.Key.OfferTag(m.Tag, s.self.Shard(), version)}
+}
+
+// Prepare asks for the grant that a call will need, and for a way back. No release waits for the way back.
+func (l *Leader) Prepare(now mono.Time, t *federation.Topology, m *Prepare) {
+	e, target := l.state.in(Serving, m.Ref), t.ServingShard(m.Target, m.ID)
+	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Draining || !l.leases.Recent(now, e.ID.Home()) {
+		return
+	}
+	e.notes.heardAt, e.notes.spareUntil = now, max(e.notes.spareUntil, now.Add(min(m.CoveredFor, mostSpareLife)))
+	if e.notes.prepared || e.Grant.Target == target && e.HasWayBack() {
+		return
+	}
+	e.notes.prepared = true
+	if e.Grant.Target != target {
+		l.post.Propose(&Ask{Ref: m.Ref, Target: target, Urgent: true}, true)
+	}
+	l.post.Propose(&AskBack{m.Ref}, true)
+}
+
+// tendSpare gives back a spare that has not been woken in its time.
+func (l *Leader) tendSpare(now mono.Time, e *entry) {
+	n, spare := &e.notes, e.spare()
+	n.prepared = false
+	switch {
+	case spare == nil:
+	case !n.spareSeen:
+		n.spareSeen, n.spareUntil = true, max(n.spareUntil, now.Add(leastSpareLife))
+	case now >= n.spareUntil && l.leases.Recent(now, e.ID.Home()):
+		n.spareSeen = false
+		l.post.Propose(&GiveBack{spare.Ref()}, false)
+	}
+}

@@ -1,0 +1,66 @@
+package servingpath
+
+import (
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A spare grant may lie beside a session's bearer. The phone seals a record under it only once it has
+// renounced the bearer's epoch, so the first such record makes the spare this replica's bearer, ahead of the log.
+
+// bearerFor returns the bearer of a sealed record's session, or nil.
+func (p *Path) bearerFor(r *radio.Reader) *bearer {
+	b := p.bearers.Get(r.Session)
+	if b == nil || b.Spare == nil || r.Epoch != b.Spare.Epoch || !r.SealedUnder(b.Spare.Key) {
+		return b
+	}
+	p.open(b.Spare)
+	return p.bearers.Get(r.Session)
+}
+
+// noteSpare follows the log's spare. An earlier incarnation may have served one that came before this one had caught up.
+func (p *Path) noteSpare(b *bearer, h *session.Held) {
+	if h.SpareEpoch() != b.SpareEpoch() {
+		b.spareDoubted = !p.caughtUp
+	}
+	b.Spare = h.Spare
+}
+
+// holdAhead is Hold for a bearer that was a spare, while the log still has the earlier epoch. That is never opened again here.
+func (p *Path) holdAhead(b *bearer, h *session.Held) {
+	if h.SpareEpoch() == b.Epoch {
+		p.Hold(*h.Spare)
+		return
+	}
+	p.noteSpare(b, h)
+	if b.Phase != session.Surrendered {
+		p.dismiss(b)
+	}
+}
+
+// dismiss stops a bearer whose epoch the home has ended unasked. To the phone, that is a surrender.
+func (p *Path) dismiss(b *bearer) {
+	p.save(b)
+	b.Phase = session.Surrendered
+	b.active().transit = transit{}
+	if p.Forwarding() {
+		p.tellStopped(b)
+	}
+}
+
+// unlock wakes a dormant grant on the phone's renunciation, and reports whether that was one.
+func (p *Path) unlock(b *bearer, renunciation session.Ticket) bool {
+	ticket, right := b.Unlock(renunciation)
+	if right {
+		b.renounced = true
+		p.takeTicket(b, ticket)
+	}
+	return right
+}
+
+// prepare asks for a way back for a call that is about to move, unless it has one.
+func (p *Path) prepare(b *bearer, target session.CoreID) {
+	if !b.HasWayBack() || b.Grant.Target.Core() != target {
+		p.control.Prepare(b.Ref(), radio.Prepare{Target: target})
+	}
+}

@@ -1,0 +1,123 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A phone that another core covers does not wait long for a silent one. Silent means that no replica is heard serving
+// anybody, and that a probe has gone unanswered: a core that is only overloaded keeps its phones. Calls give up first.
+// Giving up decides nothing, since the phone keeps its epoch while it asks elsewhere: see search.go.
+const (
+	// A call probes after callSilence, and gives up callSlack after the answer was due.
+	callSilence = 40 * time.Millisecond
+	callSlack   = 25 * time.Millisecond
+	// otherSlack is the same for a phone that is not in a call. It leaves room for a second try.
+	otherSlack = 450 * time.Millisecond
+	// slowestRoundTrip stands in for a radio that has not been timed. One that has is timed again after timeEvery.
+	slowestRoundTrip = 110 * time.Millisecond
+	timeEvery        = time.Second
+)
+
+// stopwatch times the radio of one core, for all the phones of a Beam.
+type stopwatch struct {
+	askedAt          mono.Time
+	nonce            uint32
+	latest, previous time.Duration // zero until measured
+}
+
+// timeRadio pings the core that a phone is tuned to, unless some phone just has.
+func (b *Beam) timeRadio(p *phone) {
+	w := b.stopwatches[p.node.Core()]
+	if w.askedAt != 0 && b.now.Sub(w.askedAt) < timeEvery {
+		return
+	}
+	w.askedAt, w.nonce = b.now, b.random.Uint32()|1
+	b.stopwatches[p.node.Core()] = w
+	b.clearToLegs(p, true, &radio.Ping{Session: p.id, Nonce: w.nonce})
+}
+
+// timed takes the answer to a ping, and reports whether timeRadio had sent it.
+func (b *Beam) timed(from session.CoreID, m *radio.Ping) bool {
+	w := b.stopwatches[from]
+	if w.nonce == 0 || m.Nonce != w.nonce {
+		return false
+	}
+	w.nonce, w.previous, w.latest = 0, w.latest, max(b.now.Sub(w.askedAt), 1)
+	b.stopwatches[from] = w
+	return true
+}
+
+// answerWithin returns how long a phone waits for the core that it is tuned to, if another covers it.
+func (b *Beam) answerWithin(p *phone) time.Duration {
+	roundTrip, slack := slowestRoundTrip, otherSlack
+	switch w := b.stopwatches[p.node.Core()]; {
+	case w.previous != 0:
+		roundTrip = min(w.latest, w.previous)
+	case w.latest != 0:
+		roundTrip = w.latest
+	}
+	if p.inCall(b.now) {
+		slack = callSlack
+	}
+	return roundTrip + slack
+}
+
+func (p *phone) hasOtherCover() bool { return len(p.beacons) > 1 }
+
+// lastOnAir returns when the shard that a phone is tuned to last served it, or any other phone.
+func (b *Beam) lastOnAir(p *phone) mono.Time {
+	at := p.heardAt
+	for replica := range b.shardSize(p) {
+		at = max(at, b.onAir[p.node.Shard().Node(replica)])
+	}
+	return at
+}
+
+// abandonAt returns when a phone that asked its core something at that time should try another, or mono.Never.
+func (b *Beam) abandonAt(p *phone, askedAt mono.Time) mono.Time {
+	if !p.hasOtherCover() {
+		return mono.Never
+	}
+	return max(askedAt, b.lastOnAir(p)).Add(b.answerWithin(p))
+}
+
+// watchCore is a call's test of its core. It follows each frame that the call sends, so only a silence needs a timer.
+func (b *Beam) watchCore(p *phone) {
+	if !p.hasOtherCover() || p.state != served || p.ticket != nil || p.leaveBy != 0 || !p.inCall(b.now) {
+		return
+	}
+	b.timeRadio(p)
+	if b.now.Sub(p.heardAt) < callSilence/2 {
+		return
+	}
+	heardAt := b.lastOnAir(p)
+	switch silence := b.now.Sub(heardAt); {
+	case silence < callSilence/2:
+	case silence < callSilence:
+		b.wake(p, heardAt.Add(callSilence))
+	case p.testedAt <= heardAt || p.testedAt < p.deafUntil: // an answer that came while it was retuning is lost
+		p.testedAt = b.now
+		b.signalLegs(p, true, b.activation(p))
+		b.wake(p, b.abandonAt(p, p.testedAt))
+	case b.now < b.abandonAt(p, p.testedAt):
+		b.wake(p, b.abandonAt(p, p.testedAt))
+	default:
+		b.abandon(p)
+	}
+}
+
+// prepare has a call that will move ask for a way back, so that the target's death costs it no trip to the home.
+func (b *Beam) prepare(p *phone) {
+	if p.askAt == 0 || !p.inCall(b.now) || b.now < p.deafUntil {
+		return
+	}
+	m := &radio.Prepare{Target: p.nextTarget()}
+	if until := p.beacons[p.beacon(p.node.Core())].Until; until != mono.Never {
+		m.CoveredFor = until.Sub(b.now)
+	}
+	b.signalLegs(p, true, m)
+}

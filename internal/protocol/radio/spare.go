@@ -1,0 +1,41 @@
+package radio
+
+import (
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// Offer answers a Resume, in the clear: the core holds a dormant grant, which the phone's renunciation would wake.
+type Offer struct {
+	Grant   session.Ref
+	Version session.Version // of the grant's profile
+	Tag     session.Tag     // Key.OfferTag
+}
+
+// Code implements wire.Coder.
+func (m *Offer) Code(c *wire.Codec) {
+	m.Grant.Code(c)
+	wire.Int(c, &m.Version)
+	c.Fixed(m.Tag[:])
+}
+
+// Prepare says that a call will soon move to a target, and asks for a way back from there.
+type Prepare struct {
+	Target     session.CoreID
+	CoveredFor time.Duration // by its present core, or zero if that is not known
+}
+
+// Code implements wire.Coder.
+func (m *Prepare) Code(c *wire.Codec) {
+	wire.Int(c, &m.Target)
+	wire.Int(c, &m.CoveredFor)
+}
+
+// SealedUnder reports whether a sealed record is authentic under a key, and leaves it sealed.
+func (r *Reader) SealedUnder(k session.Key) bool {
+	r.scratch.fill(r.datagram, r.record)
+	_, err := NewCipher(k).Open(nil, r.scratch.nonce[:], r.record[sealedHeader:], r.scratch.data[:])
+	return err == nil
+}
