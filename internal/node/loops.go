@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"baton/internal/base/mono"
@@ -11,6 +12,16 @@ func (n *Node) runPackets() {
 	var notBefore, next mono.Time
 	for !n.stopping.Load() {
 		notBefore, next = n.driver.Packets.Turn(n.socket.Read(notBefore, next))
+	}
+}
+
+// runForwarder gives a forwarder its turns, from when it is first needed until the node stops.
+func (n *Node) runForwarder(i int) {
+	<-n.crew.needed
+	var notBefore, next mono.Time
+	for !n.stopping.Load() {
+		notBefore, next = n.driver.Forwarders[i].Turn(n.crew.sockets[i].Read(notBefore, next))
+		runtime.Gosched() // the other loops may be waiting for this processor
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package node is one process of a core. It gives package driver a socket, a disk
-// and the clocks, and runs each of its two loops on a goroutine.
+// and the clocks, and runs each of its loops on a goroutine.
 package node
 
 import (
@@ -45,6 +45,7 @@ type Node struct {
 	topology atomic.Pointer[federation.Topology]
 	driver   *driver.Driver
 	socket   udp.Socket
+	crew     crew
 	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
 	serial   uint32   // of its credentials
@@ -75,16 +76,20 @@ func Start(o Options) (*Node, error) {
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
 	}
+	n.Warn(admin.OneForwarder, n.crew.hire(o.Socket))
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
-		DescribeHost: n.describe,
+		DescribeHost: n.describe, Forwarders: n.crew.ports(), Steer: func(on bool) { n.Warn(admin.OneForwarder, n.crew.steer(on)) },
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
 	}
 	n.loops.Go(n.runPackets)
+	for i := range n.driver.Forwarders {
+		n.loops.Go(func() { n.runForwarder(i) })
+	}
 	n.loops.Go(func() {
 		defer close(n.stopped)
 		n.failure = n.runControl()
@@ -124,8 +129,9 @@ func (n *Node) close() error {
 	n.stopping.Store(true)
 	n.wakeControl()
 	n.socket.Wake()
+	n.crew.wake()
 	n.loops.Wait()
-	closeErr := errors.Join(n.disk.Close(), n.socket.Close())
+	closeErr := errors.Join(n.disk.Close(), n.crew.close(), n.socket.Close())
 	if n.failure != nil {
 		return n.failure
 	}

@@ -118,9 +118,9 @@ func (b *Beam) askToAttach(p *phone) {
 		b.retry(p, p.deafUntil)
 		return
 	case p.state == identifying:
-		b.writer.Clear(b.path(p.node), &p.request)
+		b.writer.Clear(b.path(p, p.node), &p.request)
 	default:
-		b.writer.Clear(b.path(p.node), &p.response)
+		b.writer.Clear(b.path(p, p.node), &p.response)
 	}
 	b.retry(p, b.now.Add(b.vary(attachRetry<<min(p.tries/2, 2))))
 }

@@ -32,6 +32,7 @@ type phone struct {
 	replicas session.Replicas // of its two legs
 	barred   bool             // as it was last told
 	noCredit bool
+	place    radio.Place
 	index    Index
 	node     session.NodeID // of leg 0; its core is the one that the radio is tuned to
 	id       session.ID
@@ -85,6 +86,7 @@ type Beam struct {
 	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
 	hearing       bool                         // the datagram being read says so
 	stopwatches   map[session.CoreID]stopwatch
+	spread        table.Table[session.NodeID, bool] // as each node last said
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time
@@ -130,6 +132,7 @@ func (b *Beam) forget(p *phone) {
 		delete(b.byTransaction, p.request.Transaction)
 	}
 	b.bySession.Delete(p.id)
+	p.place = 0
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, nil, nil, session.Profile{}, false
 	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}
@@ -151,8 +154,8 @@ func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
 	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
 }
 
-func (b *Beam) path(to session.NodeID) radio.Path {
-	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to}
+func (b *Beam) path(p *phone, to session.NodeID) radio.Path {
+	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to, Place: p.place, Spread: b.spread.Get(to)}
 }
 
 func (b *Beam) advance(now mono.Time) { b.now = now }
@@ -169,7 +172,7 @@ func (p *phone) header(kind radio.Kind) (radio.Header, bool) {
 func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
 	h, ok := p.header(radio.KindSignal)
 	if ok {
-		b.writer.Signal(b.path(to), p.cipher, h, m)
+		b.writer.Signal(b.path(p, to), p.cipher, h, m)
 	}
 }
 

@@ -58,7 +58,7 @@ func (b *Beam) reportLate(p *phone) {
 		m.Number = p.reports
 		m.Seal(l.key, counts)
 		b.byLateSession[l.session] = p
-		b.writer.Clear(b.path(p.node.Shard().Node(b.random.IntN(b.shardSize(p)))), &m)
+		b.writer.Clear(b.path(p, p.node.Shard().Node(b.random.IntN(b.shardSize(p)))), &m)
 	}
 	l.tries++
 }

@@ -28,6 +28,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	}
 	if b.hearing {
 		b.hearingAt[r.Node] = now
+		b.spread.Put(r.Node, r.Spread)
 	}
 }
 
@@ -109,6 +110,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags
 	}
+	p.place = r.Place
 	if r.Hears {
 		b.heardBy(p, r.Node)
 	}

@@ -118,9 +118,9 @@ func (p *phone) requestTag() session.Tag { return p.root.ResumeTag(p.epoch, p.at
 
 // clearToLegs sends a clear message by leg 0, or by both legs.
 func (b *Beam) clearToLegs(p *phone, both bool, m wire.Coder) {
-	b.writer.Clear(b.path(p.node), m)
+	b.writer.Clear(b.path(p, p.node), m)
 	if both && p.second() != p.node {
-		b.writer.Clear(b.path(p.second()), m)
+		b.writer.Clear(b.path(p, p.second()), m)
 	}
 }
 

@@ -98,7 +98,7 @@ func (b *Beam) ping(p *phone, everyReplica bool) {
 	n := b.cfg.Topology.Replicas(shard)
 	for replica := range n {
 		if everyReplica || replica == p.address.Replicas(n).Of(0) {
-			b.writer.Clear(b.path(shard.Node(replica)), &radio.Ping{Session: p.id, Nonce: p.nonce})
+			b.writer.Clear(b.path(p, shard.Node(replica)), &radio.Ping{Session: p.id, Nonce: p.nonce})
 		}
 	}
 }

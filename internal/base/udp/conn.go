@@ -26,6 +26,9 @@ type Conn struct {
 	in    receiver
 	out   transmitter
 
+	joined          bool // it came from Split
+	others, steered int  // the sockets that Split gave, and how many of those get datagrams
+
 	busyAt  mono.Time   // when the last wait began
 	woken   atomic.Bool // a Wake that no Read has answered yet
 	polling atomic.Bool // Wake must ring the bell to be noticed
@@ -41,7 +44,9 @@ type message struct {
 }
 
 // Listen opens a socket on addr. Port zero picks a free port.
-func Listen(addr netip.AddrPort) (*Conn, error) {
+func Listen(addr netip.AddrPort) (*Conn, error) { return openOn(addr, false) }
+
+func openOn(addr netip.AddrPort, joined bool) (*Conn, error) {
 	if !addr.Addr().Is4() {
 		return nil, fmt.Errorf("listen on UDP %v: not an IPv4 address", addr)
 	}
@@ -49,15 +54,28 @@ func Listen(addr netip.AddrPort) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
 	}
-	c := &Conn{fd: fd}
+	c := &Conn{fd: fd, joined: joined}
 	if err := c.bind(addr); err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
 	}
-	open.Add(1)
+	open.Add(c.readers())
 	return c, nil
 }
 
+// readers returns what the socket adds to open.
+func (c *Conn) readers() int64 {
+	if c.joined {
+		return 0
+	}
+	return 1 + int64(c.steered)
+}
+
 func (c *Conn) bind(addr netip.AddrPort) error {
+	if c.joined {
+		if err := unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
+			return err
+		}
+	}
 	err := errors.Join(
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
@@ -76,8 +94,6 @@ func (c *Conn) bind(addr netip.AddrPort) error {
 		return err
 	}
 	c.local = netip.AddrPortFrom(addr.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
-	c.in.init()
-	c.out.init()
 	c.bell, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	return err
 }
@@ -93,7 +109,7 @@ func (c *Conn) Close() error {
 		return nil
 	}
 	err := errors.Join(unix.Close(c.fd), unix.Close(c.bell))
-	open.Add(-1)
+	open.Add(-c.readers())
 	c.closed, c.fd, c.bell = true, -1, -1
 	return err
 }

@@ -3,6 +3,7 @@ package udp
 import (
 	"encoding/binary"
 	"net/netip"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -38,8 +39,16 @@ type slot struct {
 	control [96]byte
 }
 
+// init maps the buffers outside Go's heap, whose huge pages would make them all resident.
 func (r *receiver) init() {
-	r.data = make([]byte, receiveMessages*slotBytes)
+	data, err := unix.Mmap(-1, 0, receiveMessages*slotBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err == nil {
+		_ = unix.Madvise(data, unix.MADV_NOHUGEPAGE) // only advice
+		runtime.AddCleanup(r, func(data []byte) { _ = unix.Munmap(data) }, data)
+	} else {
+		data = make([]byte, receiveMessages*slotBytes)
+	}
+	r.data = data
 	for i := range r.slots {
 		s, m := &r.slots[i], &r.messages[i]
 		s.span.Base = &r.data[i*slotBytes]
@@ -80,6 +89,9 @@ func (c *Conn) ReadAt() mono.Time { return c.in.readAt }
 
 func (c *Conn) receive() {
 	r := &c.in
+	if r.data == nil { // a socket that is never read costs no memory
+		r.init()
+	}
 	r.batch, r.backlog = r.batch[:0], false
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(c.fd),
 		uintptr(unsafe.Pointer(&r.messages[0])), receiveMessages, 0, 0, 0)

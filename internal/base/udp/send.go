@@ -15,7 +15,7 @@ const (
 )
 
 // transmitter gathers datagrams for one sendmmsg. A receiver's successive
-// datagrams of one size form a run, which crosses the kernel's stack once (UDP
+// datagrams of one size and handling form a run, which crosses the kernel's stack once (UDP
 // GSO). The last datagram of a run may be shorter.
 type transmitter struct {
 	data     []byte
@@ -28,8 +28,12 @@ type transmitter struct {
 
 type run struct {
 	to        unix.RawSockaddrInet4
+	handling  byte
+	marking   unix.Cmsghdr // two control messages follow, each with its payload
+	service   int32
+	_         [4]byte
 	control   unix.Cmsghdr
-	size      uint16 // the payload of control
+	size      uint16
 	_         [6]byte
 	datagrams int
 	spans     [maxRun]unix.Iovec // one for each datagram
@@ -41,8 +45,10 @@ func (t *transmitter) init() {
 		r, m := &t.runs[i], &t.messages[i]
 		r.control.Level, r.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		r.control.SetLen(unix.CmsgLen(2))
+		r.marking.Level, r.marking.Type = unix.IPPROTO_IP, unix.IP_TOS
+		r.marking.SetLen(unix.CmsgLen(4))
 		m.Name, m.Namelen = (*byte)(unsafe.Pointer(&r.to)), unix.SizeofSockaddrInet4
-		m.Iov, m.Control = &r.spans[0], (*byte)(unsafe.Pointer(&r.control))
+		m.Iov, m.Control = &r.spans[0], (*byte)(unsafe.Pointer(&r.marking))
 	}
 }
 
@@ -54,25 +60,28 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 		t.refused++
 		return
 	}
+	if t.data == nil {
+		t.init()
+	}
 	if t.count == sendMessages || len(t.data)+len(data) > sendBytes {
 		c.Flush()
 	}
 	start := len(t.data)
 	t.data = append(t.data, data...)
 	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
-	i := t.runFor(name, len(data))
+	i := t.runFor(name, handlingOf(data), len(data))
 	r, m := &t.runs[i], &t.messages[i]
 	r.spans[r.datagrams].Base = &t.data[start]
 	r.spans[r.datagrams].SetLen(len(data))
 	r.datagrams++
 	m.SetIovlen(r.datagrams)
-	m.SetControllen(min(r.datagrams-1, 1) * unix.CmsgSpace(2))
+	m.SetControllen(unix.CmsgSpace(4) + min(r.datagrams-1, 1)*unix.CmsgSpace(2))
 }
 
-// runFor returns the run that a datagram joins. Only a receiver's latest can take it, which keeps their order.
-func (t *transmitter) runFor(to unix.RawSockaddrInet4, size int) int {
+// runFor returns the run that a datagram joins. Only the latest of that receiver and handling can take it, which keeps their order.
+func (t *transmitter) runFor(to unix.RawSockaddrInet4, handling byte, size int) int {
 	for i := t.count - 1; i >= max(t.count-lookBack, 0); i-- {
-		if r := &t.runs[i]; r.to == to {
+		if r := &t.runs[i]; r.to == to && r.handling == handling {
 			if size <= int(r.size) && r.datagrams < maxRun && int(r.spans[r.datagrams-1].Len) == int(r.size) {
 				return i
 			}
@@ -81,6 +90,7 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, size int) int {
 	}
 	r := &t.runs[t.count]
 	r.to, r.size, r.datagrams = to, uint16(size), 0
+	r.handling, r.service = handling, Mark(handling&markMask).codePoint()<<2
 	t.count++
 	return t.count - 1
 }
@@ -92,7 +102,7 @@ func (c *Conn) Flush() {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),
 			uintptr(unsafe.Pointer(&t.messages[next])), uintptr(t.count-next), 0, 0, 0)
 		if errno != 0 {
-			c.sendSingly(&t.runs[next])
+			c.sendSingly(&t.runs[next], t.messages[next].Msghdr)
 			next++
 			continue
 		}
@@ -108,10 +118,12 @@ func (c *Conn) Discard() { c.out.count, c.out.data = 0, c.out.data[:0] }
 
 // sendSingly sends the datagrams of a refused run one by one. The kernel will
 // not segment for a path with a smaller MTU, but it will fragment.
-func (c *Conn) sendSingly(r *run) {
-	for _, span := range r.spans[:r.datagrams] {
-		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(span.Base)), uintptr(span.Len),
-			0, uintptr(unsafe.Pointer(&r.to)), unix.SizeofSockaddrInet4)
+func (c *Conn) sendSingly(r *run, m unix.Msghdr) {
+	m.SetIovlen(1)
+	m.SetControllen(unix.CmsgSpace(4))
+	for i := range r.datagrams {
+		m.Iov = &r.spans[i]
+		_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.fd), uintptr(unsafe.Pointer(&m)), 0)
 		if errno == 0 {
 			c.out.sent++
 		} else {

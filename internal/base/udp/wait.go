@@ -65,12 +65,13 @@ func (c *Conn) poll(fd int, until mono.Time) bool {
 // doubles the cost of a turn. A garbage collection still interrupts the wait.
 const holdFor = 100 * time.Millisecond
 
-// open counts the process's sockets. Together they hold at most half its processors.
+// open counts the process's sockets that get datagrams. Together they hold at most half its processors.
 var open atomic.Int64
 
 // ppoll may return early, on a signal; its callers look at the clock again.
 func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
-	if held := min(timeout, c.busyAt.Add(holdFor).Sub(mono.Now())); held > 0 && 2*open.Load() <= int64(runtime.GOMAXPROCS(0)) {
+	mayHold := !c.joined && 2*open.Load() <= int64(runtime.GOMAXPROCS(0))
+	if held := min(timeout, c.busyAt.Add(holdFor).Sub(mono.Now())); held > 0 && mayHold {
 		ts := unix.NsecToTimespec(int64(held))
 		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(fds))), uintptr(len(fds)),
 			uintptr(unsafe.Pointer(&ts)), 0, 0, 0)

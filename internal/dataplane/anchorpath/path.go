@@ -36,7 +36,7 @@ type Path struct {
 
 // New returns a Path with no routes.
 func New(links *leg.Links, counts *stats.Counts) *Path {
-	return &Path{links: links, counts: counts, gateways: map[session.ShardID]bool{}, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()))}
+	return &Path{links: links, counts: counts, gateways: map[session.ShardID]bool{}, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()), links.Slice)}
 }
 
 // Prefetch brings an address's route into the cache.

@@ -16,21 +16,27 @@ type route struct {
 	copyUntil mono.Time
 }
 
-// routes is an anchor's table, laid out by address: a packet finds its route
+// routes is an anchor's table for one slice, laid out by address: a packet finds its route
 // with one cache miss, and the garbage collector has nothing to trace.
 type routes struct {
 	pool  federation.Block
+	slice session.Slice
 	pages []*[pageRoutes]route // made on first use
 }
 
-func newRoutes(pool federation.Block) routes {
-	return routes{pool: pool, pages: make([]*[pageRoutes]route, (uint64(pool.Size)+pageRoutes-1)/pageRoutes)}
+func newRoutes(pool federation.Block, slice session.Slice) routes {
+	return routes{pool: pool, slice: slice, pages: make([]*[pageRoutes]route, (uint64(pool.Size)/session.Slices+1)/pageRoutes+1)}
+}
+
+// offset returns an address's place among the pool's addresses of this slice, if it is one of them.
+func (t *routes) offset(a session.Address) (session.Address, bool) {
+	return a/session.Slices - t.pool.First/session.Slices, t.pool.Contains(a) && a.Slice() == t.slice
 }
 
 // place returns where an address's route is kept, or nil.
 func (t *routes) place(a session.Address) *route {
-	offset := a - t.pool.First
-	if !t.pool.Contains(a) || t.pages[offset/pageRoutes] == nil {
+	offset, ours := t.offset(a)
+	if !ours || t.pages[offset/pageRoutes] == nil {
 		return nil
 	}
 	return &t.pages[offset/pageRoutes][offset%pageRoutes]
@@ -47,10 +53,10 @@ func (t *routes) at(a session.Address) *route {
 
 // put stores a route, if its address is of this anchor.
 func (t *routes) put(r session.Route) {
-	if !t.pool.Contains(r.Address) {
+	offset, ours := t.offset(r.Address)
+	if !ours {
 		return
 	}
-	offset := r.Address - t.pool.First
 	page := &t.pages[offset/pageRoutes]
 	if *page == nil {
 		*page = new([pageRoutes]route)

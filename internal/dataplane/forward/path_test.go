@@ -51,7 +51,8 @@ func (nowhere) Send(netip.AddrPort, []byte) {}
 
 // bench is a Path with calls at one hop. It allocates nothing once warm.
 type bench struct {
-	*Path
+	*Forwarder
+	path *Path
 	hop
 	mesh    *pathtest.Mesh
 	held    []session.Held
@@ -70,10 +71,12 @@ type bench struct {
 func newBench(h hop, calls int) *bench {
 	b := &bench{hop: h, mesh: &pathtest.Mesh{}}
 	b.phones = radio.NewWriter(&b.input, 0)
-	b.Path = New(Config{Self: h.at.Node(0), Topology: pathtest.Topology, Incarnation: 1, Radio: nowhere{}, Mesh: b.mesh, Control: nowhere{}})
+	b.Forwarder = NewForwarder(h.at.Node(0), 1, Outlets{Radio: nowhere{}, Mesh: b.mesh, Pass: func(session.Slice, *Parcel) {}})
+	b.path = New(Config{Self: h.at.Node(0), Topology: pathtest.Topology, Incarnation: 1, Control: nowhere{}})
+	b.Take(b.path)
 	b.Advance(pathtest.Start)
-	b.Serving.SetForwardUntil(mono.Never)
-	b.Serving.SetLease(pathtest.Ground, mono.Never)
+	b.path.Serving.SetForwardUntil(mono.Never)
+	b.path.Serving.SetLease(pathtest.Ground, mono.Never)
 	for i := range calls {
 		s := session.Held{Phase: session.Serving}
 		s.ID, s.Epoch, s.Address = session.NewID(pathtest.Ground, uint64(i+1)), 2, pathtest.Address(i)
@@ -84,9 +87,9 @@ func newBench(h hop, calls int) *bench {
 			from, to = to, from
 		}
 		b.held, b.ciphers, b.ips = append(b.held, s), append(b.ciphers, radio.NewCipher(s.Key)), append(b.ips, pathtest.UDP(from, to, 1, 1, 88, true))
-		b.Anchor.Routed(session.Route{ID: s.ID, Address: s.Address, Epoch: 2, Owner: pathtest.Plane})
+		b.path.Anchor.Routed(session.Route{ID: s.ID, Address: s.Address, Epoch: 2, Owner: pathtest.Plane})
 		if h.at == pathtest.Plane {
-			b.Serving.Hold(s)
+			b.path.Serving.Hold(s)
 		}
 	}
 	return b
@@ -104,7 +107,7 @@ func (b *bench) prepare() {
 		}
 		if b.from == 0 {
 			header := radio.Header{Kind: radio.KindPacket, Session: b.held[i].ID, Epoch: 2, Version: 1, Counter: uint32(b.round)}
-			b.phones.Packet(radio.Path{To: 1, Node: b.links.Self}, b.ciphers[i], header, nil, &f.Packet)
+			b.phones.Packet(radio.Path{To: 1, Node: b.self, Place: radio.PlaceOf(0)}, b.ciphers[i], header, nil, &f.Packet)
 		} else {
 			b.input.Send(antenna, append(f.AppendHeader(b.header[:0]), f.Packet.Bytes...))
 		}
@@ -113,7 +116,7 @@ func (b *bench) prepare() {
 }
 
 func (b *bench) forward() {
-	b.Advance(b.links.Now.Add(20 * time.Millisecond))
+	b.Advance(b.now.Add(20 * time.Millisecond))
 	b.datagrams, b.arrivals = b.datagrams[:0], b.arrivals[:0]
 	start := 0
 	for _, end := range b.input.ends {
@@ -131,10 +134,10 @@ func (b *bench) forward() {
 }
 
 func (b *bench) play() (carried uint64) {
-	before := b.counts[b.carried]
+	before := b.path.counts[b.carried]
 	b.prepare()
 	b.forward()
-	return b.counts[b.carried] - before
+	return b.path.counts[b.carried] - before
 }
 
 func TestAVoiceFrameAllocatesNothing(t *testing.T) {
@@ -155,9 +158,9 @@ func TestEveryHopDropsWhatIsLateOrHasNoForwardingLease(t *testing.T) {
 		b.waited = time.Second
 		late := b.play()
 		b.waited = 0
-		b.Serving.SetForwardUntil(0)
+		b.path.Serving.SetForwardUntil(0)
 		unleased := b.play()
-		if late != 0 || unleased != 0 || b.counts[stats.Late] != 1 || b.counts[stats.NoLease] != 1 {
+		if late != 0 || unleased != 0 || b.path.counts[stats.Late] != 1 || b.path.counts[stats.NoLease] != 1 {
 			t.Errorf("%s: it carried %d late and %d without a lease", h.name, late, unleased)
 		}
 	}
@@ -173,7 +176,7 @@ func FuzzFrame(f *testing.F) {
 		for _, h := range hops {
 			b := newBench(h, 1)
 			b.Frames([]Arrival{{From: pathtest.Other.Node(0), Bytes: data}})
-			if b.counts[h.carried] != 0 || b.mesh.Forget() != 0 {
+			if b.path.counts[h.carried] != 0 || b.mesh.Forget() != 0 {
 				t.Fatalf("%s acts on a frame from a plane that holds nothing", h.name)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 
 // Mesh is the links to other nodes.
 type Mesh interface {
-	Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte
+	Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte
 	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
 	Usable(now mono.Time, id session.NodeID) bool
 	Warm(now mono.Time, shard session.ShardID)
@@ -23,6 +23,7 @@ type Mesh interface {
 // Links is one node's way to the others, at one moment.
 type Links struct {
 	Self     session.NodeID
+	Slice    session.Slice // of the packet path that uses them
 	Topology *federation.Topology
 	Now      mono.Time
 	Mesh     Mesh
@@ -100,7 +101,8 @@ func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) {
 		l.Local(to, *f)
 	default:
 		header := f.AppendHeader(l.header[:0])
-		room := l.Mesh.Frame(l.Now, to, route, len(header)+len(f.Packet.Bytes))
+		c := session.Carriage{Route: route, Slice: f.Subject().Slice(), Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil}
+		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(f.Packet.Bytes))
 		copy(room[copy(room, header):], f.Packet.Bytes)
 	}
 }

@@ -30,7 +30,7 @@ const FarEnd session.Address = 192<<24 | 2<<8 | 1
 
 // File describes the federation.
 func File() federation.File {
-	return federationtest.File(1<<16,
+	return federationtest.File(1<<20,
 		federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3},
 		federationtest.Core{Kind: federation.Plane, Shards: 2, Replicas: 3},
 		federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3})
@@ -48,9 +48,10 @@ func Index(f federation.File) *federation.Topology {
 // Topology is File, indexed.
 var Topology = Index(File())
 
-// Address returns the nth of the addresses whose legs are on replicas 0 and 1.
+// Address returns the nth of the addresses whose legs are on replicas 0 and 1, in slice 0.
 func Address(n int) session.Address {
-	return (Topology.PoolOf(Ground).First/3 + 1 + session.Address(n)) * 3
+	const period = 3 * session.Slices * session.Slices
+	return (Topology.PoolOf(Ground).First/period + 1 + session.Address(n)) * period
 }
 
 // UDP returns a datagram of that size between two ports, marked as voice or not.
@@ -108,14 +109,14 @@ func Links(self session.NodeID) (*leg.Links, *Mesh) {
 	m := &Mesh{Down: map[session.NodeID]bool{}}
 	return &leg.Links{Self: self, Topology: Topology, Now: Start, Mesh: m, Local: func(to session.NodeID, f frame.Frame) {
 		b := append(f.AppendHeader(nil), f.Packet.Bytes...)
-		copy(m.Frame(0, to, f.Leg, len(b)), b)
+		copy(m.Carry(0, to, session.Carriage{Route: f.Leg}, len(b)), b)
 	}}, m
 }
 
-// Frame implements leg.Mesh.
-func (m *Mesh) Frame(_ mono.Time, to session.NodeID, route session.Leg, size int) []byte {
+// Carry implements leg.Mesh.
+func (m *Mesh) Carry(_ mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
 	m.bytes = append(m.bytes, make([]byte, size)...)
-	m.to, m.ends = append(m.to, Sent{To: to, Route: route}), append(m.ends, len(m.bytes))
+	m.to, m.ends = append(m.to, Sent{To: to, Route: c.Route}), append(m.ends, len(m.bytes))
 	return m.bytes[len(m.bytes)-size:]
 }
 

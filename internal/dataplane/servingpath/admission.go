@@ -6,16 +6,15 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/stats"
+	"baton/internal/model/session"
 )
 
 const (
-	// A replica is full when its packet loop has fallen behind, or its turns have taken fullPercent of a loadWindow.
-	// The rest is for reading the socket, for the downlink of refused calls, and for a dead sibling's calls.
-	fullPercent = 45
-	fullFor     = time.Second
-	loadWindow  = 100 * time.Millisecond
+	// A replica is full when its loop has fallen behind.
+	fullFor    = time.Second
+	loadWindow = 100 * time.Millisecond
 	// With fewer voice frames than leastFrames in a window, it is busy with something that refusing calls would not cure.
-	leastFrames = 20_000
+	leastFrames = 20_000 / session.Slices
 	// Calls are let in no faster than the load can be measured.
 	admitEvery = 500 * time.Microsecond
 	admitBurst = time.Second
@@ -26,25 +25,24 @@ const (
 // admission refuses new calls at a replica that is full, so that the calls which it has do not all suffer.
 type admission struct {
 	since     mono.Time // when this window began
-	worked    time.Duration
 	frames    int
 	behind    bool
 	fullUntil mono.Time
 	starts    flow.Rate
 }
 
-// Worked notes how long a turn of the packet loop took, and whether it began late.
-func (p *Path) Worked(turn time.Duration, late bool) {
+// Worked notes whether a turn began late.
+func (p *Path) Worked(late bool) {
 	a := &p.admission
-	a.worked, a.behind = a.worked+turn, a.behind || late
+	a.behind = a.behind || late
 	window := p.now().Sub(a.since)
 	if window < loadWindow {
 		return
 	}
-	if a.frames >= leastFrames && (a.behind || a.worked >= window/100*fullPercent) {
+	if a.frames >= leastFrames && a.behind {
 		a.fullUntil = p.now().Add(fullFor)
 	}
-	a.since, a.worked, a.frames, a.behind = p.now(), 0, 0, false
+	a.since, a.frames, a.behind = p.now(), 0, false
 }
 
 // admits reports whether to carry a voice frame. A call that comes from another core or replica is not a new one.

@@ -12,10 +12,10 @@ import (
 
 // work has the replica carry so many frames of voice in one window, and work for that share of it.
 func (r *rig) work(frames int, percent time.Duration) {
-	r.Worked(0, false)
+	r.Worked(false)
 	r.admission.frames = frames
 	r.wait(loadWindow)
-	r.Worked(loadWindow*percent/100, false)
+	r.Worked(percent >= 90)
 }
 
 func TestAFullReplicaKeepsItsCallsAndRefusesNewOnes(t *testing.T) {
@@ -40,7 +40,7 @@ func TestAFullReplicaKeepsItsCallsAndRefusesNewOnes(t *testing.T) {
 		t.Error("data is refused")
 	}
 	r.wait(fullFor)
-	r.work(leastFrames, fullPercent-5)
+	r.work(leastFrames, 40)
 	if !dialling.carried() {
 		t.Error("a new call is refused although there is room again")
 	}
@@ -79,8 +79,8 @@ func TestAReplicaThatIsBehindIsFull(t *testing.T) {
 	r := newRig(0)
 	h := r.hold(0, session.Serving)
 	r.wait(callPause)
-	r.Worked(0, false)
-	r.Worked(0, true)
+	r.Worked(false)
+	r.Worked(true)
 	r.work(leastFrames, 10)
 	if h.carried() {
 		t.Error("a new call is carried")

@@ -67,7 +67,7 @@ func (p *Path) passHeard(b *bearer, m radio.Heard) {
 		b.traffic.wanted = radio.Heard{}
 		if p.inCallOnBoard(b) {
 			partner = b.traffic.partner.id
-			p.Tell(partner, &radio.Status{Want: radio.WantHeard, Target: m.Target})
+			p.TellAny(b.traffic.partner.address, partner, &radio.Status{Want: radio.WantHeard, Target: m.Target})
 		}
 	}
 	p.control.Heard(b.Ref(), m, partner)

@@ -164,7 +164,7 @@ func TestAnotherShardIsTrustedOnlyWhileItSaysThatItServesTheReceiver(t *testing.
 			t.Errorf("%s it goes to %v, want %v", when, got, want)
 		}
 	}
-	found := &frame.Frame{Origin: frame.Origin{ID: uint64(h.ID)}, Address: receiver, Phase: session.Serving}
+	found := &frame.Frame{Origin: frame.Origin{ID: uint64(h.ID)}, Address: receiver, Session: 9, Phase: session.Serving}
 	expect("at first", pathtest.Sibling, anchor)
 	r.Found(there, found)
 	r.wait(seekFor)

@@ -24,6 +24,7 @@ type partner struct {
 	address   session.Address
 	shard     session.ShardID // of this core, that last had it
 	id        session.ID      // if that is this shard
+	phase     session.Phase
 	foundAt   mono.Time
 	servedAt  mono.Time
 	soughtAt  mono.Time
@@ -34,15 +35,13 @@ type partner struct {
 func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
 	known := b.traffic.partnerAt(f.Packet.Destination)
 	defer p.briefTarget(b, f)
-	f.Kind, known.id = frame.Visit, 0
-	switch to := p.byAddress.Get(known.address); {
-	case to != nil && to.Phase != session.Surrendered:
-		known.id = to.ID
-		p.found(b, p.links.Self.Shard(), p.offer(to, f), otherPlace(to))
-		if to.Phase == session.Released { // it has been passed on
+	f.Kind = frame.Visit
+	switch inOtherShard := p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard(); {
+	case p.offerInShard(b, f, inOtherShard):
+		if known.phase == session.Released { // it has been passed on
 			return false
 		}
-	case p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard():
+	case inOtherShard:
 		p.links.Send(p.links.Pick(known.shard, known.address, 0, f.Leg), f)
 	default:
 		known.servedAt = 0
@@ -53,6 +52,27 @@ func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
 	}
 	p.takeShortcuts(known, f)
 	return false
+}
+
+// offerInShard reports whether this shard holds a packet's receiver, and if so has given it the packet.
+// Another slice answers at once if the same loop runs it. If not, the answer to the last packet must do.
+func (p *Path) offerInShard(b *bearer, f *frame.Frame, inOtherShard bool) bool {
+	known := &b.traffic.partner
+	switch to := p.byAddress.Get(known.address); {
+	case to != nil && to.Phase != session.Surrendered:
+		known.id = to.ID
+		p.found(b, p.links.Self.Shard(), p.offer(to, f), otherPlace(to))
+	case inOtherShard || known.address.Slice() == p.links.Slice:
+		known.id = 0
+	default:
+		p.links.Send(p.links.Self, f)
+	}
+	return known.id != 0
+}
+
+// answerTo returns a Found for the sender of a packet.
+func answerTo(f *frame.Frame) frame.Frame {
+	return frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: f.Packet.Destination, Packet: frame.Packet{Source: f.Packet.Source}}
 }
 
 // partnerAt returns what is known of the phone at an address, and forgets any other.
@@ -79,17 +99,21 @@ func (p *Path) seek(b *bearer, f *frame.Frame) {
 	}
 }
 
-// Visit takes a packet from another shard, and says so if the receiver is here.
+// Visit takes a packet from another shard, and says so if the receiver is here. Another slice of this node is always answered.
 func (p *Path) Visit(from session.NodeID, f *frame.Frame) {
 	to := p.byAddress.Get(f.Packet.Destination)
 	switch {
 	case !f.Origin.Phone():
 		p.counts.Add(stats.Unauthentic)
+	case from == p.links.Self && (to == nil || to.Phase == session.Surrendered):
+		p.links.Send(from, new(answerTo(f)))
 	case to == nil:
 	case from.Core() != p.links.Self.Core():
 		p.visitFromAfar(from, to, f)
 	default:
-		p.links.Send(from, &frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: to.Address, Phase: p.offer(to, f), Target: otherPlace(to)})
+		found := answerTo(f)
+		found.Session, found.Phase, found.Target = to.ID, p.offer(to, f), otherPlace(to)
+		p.links.Send(from, &found)
 	}
 }
 
@@ -101,6 +125,10 @@ func (p *Path) Found(from session.ShardID, f *frame.Frame) {
 	case b.Phase == session.Staged && from == b.Source:
 		p.notePlace(b.active().partnerAt(f.Address), f.Target)
 	case b.traffic == nil || b.traffic.partner.address != f.Address:
+	case from == p.links.Self.Shard():
+		if b.traffic.partner.id = f.Session; f.Session != 0 {
+			p.found(b, from, f.Phase, f.Target)
+		}
 	case from.Core() == p.links.Self.Core():
 		p.found(b, from, f.Phase, f.Target)
 	default:
@@ -111,7 +139,7 @@ func (p *Path) Found(from session.ShardID, f *frame.Frame) {
 // found notes where on this core a partner stands, and the other shard of its handover.
 func (p *Path) found(b *bearer, at session.ShardID, phase session.Phase, other session.ShardID) {
 	known := &b.traffic.partner
-	known.shard, known.foundAt, known.servedAt = at, p.now(), 0
+	known.shard, known.phase, known.foundAt, known.servedAt = at, phase, p.now(), 0
 	if phase == session.Serving {
 		known.servedAt = p.now()
 	}

@@ -20,7 +20,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
-	"baton/internal/base/udp"
+	"baton/internal/base/wire"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
@@ -51,12 +51,14 @@ type Control interface {
 
 // Path is made by New.
 type Path struct {
+	// TellAny is Tell for a phone of any slice.
+	TellAny func(a session.Address, id session.ID, m wire.Coder)
+
 	links       *leg.Links
 	counts      *stats.Counts
 	control     Control
 	incarnation uint64
 	writer      *radio.Writer
-	reader      radio.Reader
 
 	forwardUntil mono.Time
 	caughtUp     bool                           // it has had a forwarding lease
@@ -72,13 +74,16 @@ type Path struct {
 	expected                 expected
 }
 
-// New returns a Path that holds nothing and may not forward yet.
-func New(links *leg.Links, counts *stats.Counts, incarnation uint64, out udp.Sender, control Control) *Path {
+// New returns a Path that holds nothing and may not forward yet. It needs a SetWriter before it is used.
+func New(links *leg.Links, counts *stats.Counts, incarnation uint64, control Control) *Path {
 	return &Path{
 		links: links, counts: counts, control: control, incarnation: incarnation,
-		writer: radio.NewWriter(out, incarnation), leases: map[session.ShardID]*mono.Time{}, gateways: map[session.NodeID]overheard{},
+		leases: map[session.ShardID]*mono.Time{}, gateways: map[session.NodeID]overheard{},
 	}
 }
+
+// SetWriter says what bundles its records from now on. The writer's stream is the incarnation, and its owner flushes it.
+func (p *Path) SetWriter(w *radio.Writer) { p.writer = w }
 
 func (p *Path) now() mono.Time { return p.links.Now }
 
@@ -106,22 +111,15 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 	return p.leases[home]
 }
 
-// Flush runs the timers, sends the radio's bundles, and returns when to call it again.
+// Flush runs the timers, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
 	next := min(p.notices.run(p.now(), p.notify), p.readings.run(p.now(), p.readingDue))
 	next = min(next, p.drops.run(p.now(), func(t timer) { p.forget(t.b) }))
-	p.writer.Flush()
 	return next
 }
 
-// Counters adds the radio's counts to others of the same names.
-func (p *Path) Counters(byName map[string]uint64) {
-	byName["radio_records_sent"] += p.writer.Records
-	byName["radio_datagrams_sent"] += p.writer.Datagrams
-}
-
 // timerBatch bounds the timers that one Flush runs, so that frames never wait long behind them.
-const timerBatch = 128
+const timerBatch = 128 / session.Slices
 
 // queue holds bearers in the order of their deadlines. A bearer is in it at most once for each change or reading.
 type queue []timer

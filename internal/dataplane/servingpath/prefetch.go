@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
-	"baton/internal/base/udp"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -28,16 +27,14 @@ func (p *Path) Expect(id session.ID) { p.expected.signals.Want(id) }
 // ExpectDownlink names an address that is about to be sent a packet.
 func (p *Path) ExpectDownlink(a session.Address) { p.expected.addresses.Want(a) }
 
-// ExpectRadio names the sessions in a datagram.
-func (p *Path) ExpectRadio(d *udp.Datagram) {
-	for p.reader.Reset(d.Data); p.reader.Next(); {
-		switch p.reader.Kind {
-		case radio.KindClear:
-		case radio.KindSignal:
-			p.expected.signals.Want(p.reader.Session)
-		default:
-			p.expected.packets.Want(p.reader.Session)
-		}
+// ExpectRecord names the session of the record that a reader has come to.
+func (p *Path) ExpectRecord(r *radio.Reader) {
+	switch r.Kind {
+	case radio.KindClear:
+	case radio.KindSignal:
+		p.expected.signals.Want(r.Session)
+	default:
+		p.expected.packets.Want(r.Session)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/flaw"
-	"baton/internal/base/udp"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
@@ -24,27 +23,22 @@ const (
 	answersPageFor = 2 * time.Second
 )
 
-// Radio takes a datagram from phones.
-func (p *Path) Radio(d udp.Datagram) {
-	r, from := &p.reader, session.EndpointOf(d.From)
-	if !r.Reset(d.Data) || r.Node != p.links.Self || r.Stream != 0 {
-		p.counts.Add(stats.Malformed)
-		return
-	}
-	for r.Next() {
-		if r.Kind == radio.KindClear {
-			p.clear(from, r.Clear())
-		} else {
-			p.sealed(from, r, d.Waited)
-		}
+// Record takes the record that a reader has come to. One that names no slice is shown to all, and the first deals with what none holds.
+func (p *Path) Record(from session.Endpoint, r *radio.Reader, waited time.Duration) {
+	_, placed := r.Place.Slice()
+	switch responsible := placed || p.links.Slice == 0; {
+	case r.Kind == radio.KindClear:
+		p.clear(from, r.Clear(), responsible)
+	case placed || p.bearers.Get(r.Session) != nil:
+		p.sealed(from, r, waited)
 	}
 }
 
-func (p *Path) clear(from session.Endpoint, m wire.Coder) {
+func (p *Path) clear(from session.Endpoint, m wire.Coder, responsible bool) {
 	var held session.Ref
 	switch m := m.(type) {
 	case *radio.Ping:
-		if p.Forwarding() {
+		if responsible && p.Forwarding() {
 			p.Answer(from, m)
 		}
 		return
@@ -64,7 +58,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 	b := p.bearers.Get(held.ID)
 	if b != nil && b.Epoch >= held.Epoch && b.Phase == session.Serving && p.leased(b) {
 		p.signalTo(from, b, &radio.Status{Want: radio.WantEcho})
-	} else if p.Forwarding() {
+	} else if responsible && p.Forwarding() {
 		p.control.Relay(&peer.Relay{Node: p.links.Self, Radio: from, Message: m})
 	}
 }
@@ -185,6 +179,10 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 	}
 }
 
+func (p *Path) wayTo(to session.Endpoint) radio.Path {
+	return radio.Path{To: to, Node: p.links.Self, Place: radio.PlaceOf(p.links.Slice)}
+}
+
 // Answer sends a phone a clear message.
 func (p *Path) Answer(to session.Endpoint, m wire.Coder) {
 	p.writer.Clear(radio.Path{To: to, Node: p.links.Self}, m)
@@ -214,7 +212,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 	}
 	h, ok := p.header(b, radio.KindSignal)
 	if ok {
-		p.writer.Signal(radio.Path{To: to, Node: p.links.Self}, p.ciphers.of(b), h, m)
+		p.writer.Signal(p.wayTo(to), p.ciphers.of(b), h, m)
 	}
 }
 

@@ -71,7 +71,9 @@ func newRig(replica int) *rig {
 func newRestartedRig(replica int) *rig {
 	links, mesh := pathtest.Links(here.Node(replica))
 	r := &rig{mesh: mesh}
-	r.Path = New(links, new(stats.Counts), incarnation, &r.air, &r.asked)
+	r.Path = New(links, new(stats.Counts), incarnation, &r.asked)
+	r.SetWriter(radio.NewWriter(&r.air, incarnation))
+	r.TellAny = func(_ session.Address, id session.ID, m wire.Coder) { r.Tell(id, m) }
 	r.SetLease(anchor, mono.Never)
 	return r
 }
@@ -115,7 +117,7 @@ func (h *handset) write(kind radio.Kind, write func(*radio.Writer, radio.Path, r
 	w := radio.NewWriter(&out, 0)
 	h.counter++
 	header := radio.Header{Kind: kind, Replicas: h.replicas, Session: h.ID, Epoch: h.Epoch, Version: h.Profile.Version, Counter: h.counter}
-	write(w, radio.Path{To: 1, Node: h.r.links.Self}, radio.NewCipher(h.Key), header)
+	write(w, h.r.wayTo(1), radio.NewCipher(h.Key), header)
 	w.Flush()
 	h.last = udp.Datagram{From: h.from, Data: out.datagrams[0].Data, Waited: h.waited}
 	h.r.play(h.last)
@@ -124,6 +126,19 @@ func (h *handset) write(kind radio.Kind, write func(*radio.Writer, radio.Path, r
 func (r *rig) play(d udp.Datagram) {
 	d.Data = slices.Clone(d.Data)
 	r.Radio(d)
+}
+
+// Radio and Flush do as a forward.Forwarder does.
+func (r *rig) Radio(d udp.Datagram) {
+	var reader radio.Reader
+	for reader.Reset(d.Data); reader.Node == r.links.Self && reader.Next(); {
+		r.Record(session.EndpointOf(d.From), &reader, d.Waited)
+	}
+}
+
+func (r *rig) Flush() mono.Time {
+	defer r.writer.Flush()
+	return r.Path.Flush()
 }
 
 func (h *handset) signal(m wire.Coder) {

@@ -60,7 +60,8 @@ func (p *Path) briefTarget(b *bearer, f *frame.Frame) {
 	known := &b.traffic.partner
 	tell := func(shard session.ShardID, foundAt mono.Time) {
 		if p.within(lately, foundAt) && shard.Core() != b.Grant.Target.Core() {
-			word := frame.Frame{Kind: frame.Found, Leg: f.Leg, Origin: f.Origin, Address: known.address, Target: shard}
+			word := answerTo(f)
+			word.Leg, word.Target = f.Leg, shard
 			p.links.Send(p.links.Pick(b.Grant.Target, b.Address, 0, f.Leg), &word)
 		}
 	}
@@ -88,7 +89,8 @@ func (p *Path) visitFromAfar(from session.NodeID, to *bearer, f *frame.Frame) {
 	if to.traffic != nil && to.traffic.partner.address == f.Packet.Source {
 		p.notePlace(&to.traffic.partner, from.Shard())
 	}
-	answer := frame.Frame{Kind: frame.Found, Leg: f.Leg, Origin: f.Origin, Address: to.Address}
+	answer := answerTo(f)
+	answer.Leg = f.Leg
 	if p.offer(to, f) == session.Serving {
 		answer.Target = p.links.Self.Shard()
 		p.links.Send(from, &answer)

@@ -112,7 +112,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		flags |= flagAnswer
 	}
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
-		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell))
+		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell), m.trunk.load())
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
 	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
@@ -144,10 +144,13 @@ func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	m.count[frameDatagramsSent]++
 }
 
-func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool) {
-	var room [maxRoutes * entrySize]byte
+func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool, load byte) {
+	var room [maxRoutes*entrySize + 1]byte
 	report := p.arrivals.appendReport(room[:0], now, crowded)
 	if len(report) > 0 {
+		if load != 0 {
+			report = append(report, load)
+		}
 		if !b.fits(chunkReport, len(report)) {
 			return
 		}
@@ -255,7 +258,7 @@ func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte
 		m.handler.Frame(now, p.id, value)
 		return true
 	case kind == chunkReport:
-		return m.takeReport(now, p, s, value)
+		return m.takeReport(now, p, s, m.takeLoad(p, s, value))
 	case kind == chunkReached:
 		return m.takeReached(now, p, value)
 	case kind < chunkAck:

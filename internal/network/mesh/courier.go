@@ -74,7 +74,7 @@ func (c *courier) send(to session.NodeID, via path, sealed []byte) {
 	case 0:
 		c.post(to, sealed)
 	case 1:
-		b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, kindHop), uint32(to))
+		b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, sealed[1]&udp.HandlingMask|kindHop), uint32(to))
 		c.post(via[0], append(append(b, c.pass(via[0], to, sealed)...), sealed...))
 	default:
 		c.sendTraced(to, via, sealed)
@@ -112,10 +112,11 @@ func (c *courier) relayHop(data []byte) {
 		return
 	}
 	target, sealed := session.NodeID(binary.BigEndian.Uint32(data[2:])), data[hopHeader:]
+	handledAlike := (data[1]^sealed[1])&udp.HandlingMask == 0
 	switch {
 	case subtle.ConstantTimeCompare(data[6:hopHeader], c.pass(c.self, target, sealed)) == 0:
 		c.count[forged]++
-	case sealed[0] != version || sealed[1] != kindSealed || !c.mayRelay(c.self, session.NodeID(binary.BigEndian.Uint32(sealed[2:])), target):
+	case sealed[0] != version || !handledAlike || kindOf(sealed) != kindSealed && kindOf(sealed) != kindSliced || !c.mayRelay(c.self, session.NodeID(binary.BigEndian.Uint32(sealed[2:])), target):
 		c.count[malformed]++
 	default:
 		c.count[relayed]++
@@ -160,7 +161,7 @@ func (c *courier) unwrap(data []byte) (e envelope, body []byte, ok bool) {
 		return e, nil, false
 	}
 	e = envelope{
-		kind:   data[1],
+		kind:   kindOf(data),
 		detail: data[2],
 		origin: session.NodeID(binary.BigEndian.Uint32(data[3:])),
 		target: session.NodeID(binary.BigEndian.Uint32(data[7:])),

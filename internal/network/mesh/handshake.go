@@ -117,7 +117,7 @@ func (m *Mesh) startHello(now mono.Time, p *peer) bool {
 // shakeHands starts or repeats a hello if need be, and returns when to again.
 func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
 	if p.hello == nil {
-		if p.current != nil && p.current.sent < renewAfter || now >= p.wantedUntil {
+		if p.current != nil && !p.current.worn() || now >= p.wantedUntil {
 			return mono.Never
 		}
 		if k := p.unusedKeys(now); k != nil && now < k.madeAt.Add(firstRoundTrip) {
@@ -253,6 +253,7 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 	}
 	k.welcome = welcome
 	p.add(k)
+	m.publish(now, p)
 }
 
 func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {

@@ -30,6 +30,7 @@ type keys struct {
 	sent       uint32
 	nonce      [12]byte
 	seen       window
+	branched   branchedKeys
 
 	madeAt     mono.Time
 	welcome    []byte // until the peer has used these keys: the answer to its hello

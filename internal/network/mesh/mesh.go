@@ -13,6 +13,7 @@
 //	chart.go seek.go               the likely detours
 //	search.go flood.go             any other detour
 //	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
+//	branch.go view.go              frames that other goroutines seal and open
 //	courier.go                     envelopes, and relaying for others
 //
 // format.go lays out every datagram.
@@ -94,6 +95,7 @@ type Mesh struct {
 	courier     *courier
 	flood       *flood
 	handler     Handler
+	trunk       trunk
 
 	shards [][]*shard // by core and index; nil for those not talked to
 	sought []*shard   // those that are being searched for
@@ -155,12 +157,16 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 	}
 	m.flood = newFlood(m.courier, m.rand)
 	m.SetTopology(cfg.Topology)
+	if m.trunk.own, err = m.Branch(out, h); err != nil {
+		return nil, err
+	}
 	return m, nil
 }
 
 // SetTopology adopts a new federation file. Links to nodes that it still admits carry on.
 func (m *Mesh) SetTopology(t *federation.Topology) {
 	m.chart.setTopology(t)
+	m.trunk.setTopology(t)
 	m.shards = grow(m.shards, len(t.Cores)+1)
 	for _, p := range slices.Clone(m.peers) {
 		if slices.ContainsFunc(p.all, func(k *keys) bool { return !t.Admits(p.id, k.serial) }) {
@@ -191,6 +197,7 @@ func (m *Mesh) SetReady(ready bool) {
 		return
 	}
 	m.ready = ready
+	m.trunk.ready.Store(ready)
 	if s := m.shard(m.self.Shard()); s != nil {
 		m.choose(s)
 	}
@@ -205,9 +212,11 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 		m.count[malformed]++
 	case d.Data[0] != version:
 		m.count[unknownFormat]++
-	case d.Data[1] == kindHop:
+	case kindOf(d.Data) == kindSliced:
+		m.trunk.own.Receive(now, d)
+	case kindOf(d.Data) == kindHop:
 		m.courier.relayHop(d.Data)
-	case d.Data[1] > kindHop:
+	case kindOf(d.Data) > kindHop:
 		m.takeEnvelope(now, d.Data)
 	default:
 		m.deliver(now, d.Data, nil)
@@ -267,15 +276,15 @@ func (m *Mesh) deliver(now mono.Time, data []byte, e *envelope) {
 	switch {
 	case from == m.self || m.chart.topology.Node(from) == nil:
 		m.count[unknownNode]++
-	case e == nil && data[1] == kindSealed:
+	case e == nil && kindOf(data) == kindSealed:
 		m.open(now, from, id, data, nil)
-	case e != nil && data[1] == kindSealed:
+	case e != nil && kindOf(data) == kindSealed:
 		if !m.open(now, from, id, data, e.via) {
 			m.reintroduce(now, from, e.via)
 		}
-	case e != nil && data[1] == kindHello:
+	case e != nil && kindOf(data) == kindHello:
 		m.takeHello(now, from, id, data, e.via)
-	case e != nil && data[1] == kindWelcome:
+	case e != nil && kindOf(data) == kindWelcome:
 		m.takeWelcome(now, from, id, data, e.via)
 	default:
 		m.count[malformed]++
@@ -318,6 +327,7 @@ func (m *Mesh) claimsReady(now mono.Time) bool { return m.ready && now >= m.unsu
 // else has been called, and no later than the time that it returns.
 func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 	m.noticeStall(now)
+	m.Run(now, m.trunk.own.Flush(now))
 	if ready := m.claimsReady(now); ready != m.announced {
 		m.announced = ready
 		for _, p := range m.peers {

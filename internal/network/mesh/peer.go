@@ -35,11 +35,13 @@ type peer struct {
 	wantedUntil, busyUntil mono.Time
 	liveness
 	keyring
-	table   table
-	seeker  seeker
-	streams *streams // nil until there is a message either way
-	reached reached
-	half    []byte // the first part of a datagram that was split for a long path
+	table    table
+	seeker   seeker
+	streams  *streams // nil until there is a message either way
+	reached  reached
+	load     byte // as it last said
+	escortAt [session.Legs]mono.Time
+	half     []byte // the first part of a datagram that was split for a long path
 
 	held   []heldBundle
 	second *bundle // for the alternate route; nil until there is a frame for it
@@ -132,6 +134,7 @@ func (m *Mesh) forget(p *peer) {
 	m.peers[p.slot], m.dues[p.slot] = m.peers[last], m.dues[last]
 	m.peers, m.dues = slices.Delete(m.peers, last, last+1), m.dues[:last]
 	p.shard.peers[p.id.Replica()] = nil
+	m.trunk.withdraw(p)
 	m.choose(p.shard)
 }
 
@@ -227,6 +230,7 @@ func (m *Mesh) choose(s *shard) {
 		}
 		s.choice[preferred] = s.id.Node(best)
 	}
+	m.publishShard(s)
 }
 
 // turn does whatever is due for one peer, and returns when more will be.
@@ -240,5 +244,6 @@ func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 		next = min(next, m.sendMessages(now, p))
 	}
 	next = min(next, m.sendBundles(now, p))
+	m.publish(now, p)
 	return min(next, p.verdictAt(now, m.patience(now)), p.keptUntil())
 }

@@ -7,7 +7,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
-	"baton/internal/dataplane/forward"
 	"baton/internal/model/session"
 )
 
@@ -22,12 +21,12 @@ const (
 	orderTell
 )
 
-// order is work for the packet loop from another goroutine.
+// order is work for a slice from another goroutine.
 type order struct {
 	kind   orderKind
 	id     session.ID
 	signal wire.Coder
-	run    func()
+	run    func(*slice)
 }
 
 // orders is a batch of them, small enough for its state to stay in the cache.
@@ -44,7 +43,8 @@ func newOrders() *orders { return spareOrders.Get().(*orders) }
 func (b *orders) full() bool { return len(b.list) == table.BatchSize }
 
 // carryOut obeys the orders, and gives the batch up for reuse.
-func (b *orders) carryOut(path *forward.Path, tap Tap) {
+func (b *orders) carryOut(s *slice, tap Tap) {
+	path := s.path
 	for i := range b.list {
 		if b.list[i].id != 0 {
 			path.Serving.Expect(b.list[i].id)
@@ -58,7 +58,7 @@ func (b *orders) carryOut(path *forward.Path, tap Tap) {
 	for _, o := range b.list {
 		switch o.kind {
 		case orderRun:
-			o.run()
+			o.run(s)
 		case orderHold:
 			if tap != nil {
 				tap.Held(&held[0])

@@ -20,27 +20,33 @@ const (
 )
 
 // signals is the control loop as the packet path sees it: a servingpath.Control.
-type signals struct{ *PacketLoop }
+type signals struct{ *slice }
 
-func (l signals) replica() uint8 { return uint8(l.self.Replica()) }
+// after has the control loop do something within that long, unless it is overloaded.
+func (l signals) after(wait time.Duration, t task) {
+	r := l.runner.Load()
+	r.offer(t, r.now.Add(wait))
+}
+
+func (l signals) replica() uint8 { return uint8(l.runner.Load().node.self.Replica()) }
 
 func (l signals) signal(m wire.Coder, wait time.Duration) {
-	l.offer(func(s *shard.Shard) { s.Signal(m) }, l.now.Add(wait))
+	l.after(wait, func(s *shard.Shard) { s.Signal(m) })
 }
 
 func (l signals) usageWait() time.Duration {
-	if l.inOrbit {
+	if l.runner.Load().node.inOrbit {
 		return usageInOrbitEvery
 	}
 	return signalEvery
 }
 
 func (l signals) Relay(r *peer.Relay) {
-	by := l.now.Add(signalEvery)
+	wait := signalEvery
 	if _, resumes := r.Message.(*radio.Resume); resumes { // the phone has no core meanwhile
-		by = l.now
+		wait = 0
 	}
-	l.offer(func(s *shard.Shard) { s.Relay(r) }, by)
+	l.after(wait, func(s *shard.Shard) { s.Relay(r) })
 }
 
 func (l signals) Prepare(r session.Ref, m radio.Prepare) {
@@ -73,5 +79,6 @@ func (l signals) Submit(b peer.Bill) {
 
 // Save is never shed: a phone that has been switched off does not repeat its counts.
 func (l signals) Save(r session.Reading) {
-	l.submit(func(s *shard.Shard) { s.SaveReading(r) }, l.now.Add(l.usageWait()))
+	loop := l.runner.Load()
+	loop.submit(func(s *shard.Shard) { s.SaveReading(r) }, loop.now.Add(l.usageWait()))
 }

@@ -7,9 +7,11 @@ import (
 	"baton/internal/model/session"
 )
 
-// Tap shows the simulation what passes through the packet loop, where the wire shows only ciphertext.
-// Its methods are called on that loop, and must not keep a frame.
+// Tap shows the simulation what passes through the packet side, where the wire shows only ciphertext.
+// Its methods must not keep a frame.
 type Tap interface {
+	// Ordered comes on the control loop, in the order of the log. Each slice keeps that order, but one may be ahead of another.
+	Ordered(h *serving.Held)
 	// Held and Routed come just before the packet path is told.
 	Held(h *serving.Held)
 	Routed(r *anchor.Route)

@@ -10,9 +10,10 @@ const (
 	TokensRejected = "tokens_rejected"
 	NameUnresolved = "name_unresolved"
 	ShortBuffer    = "short_buffer"
+	OneForwarder   = "one_forwarder"
 )
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, NameUnresolved, ShortBuffer}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, NameUnresolved, ShortBuffer, OneForwarder}, w.Code)
 }

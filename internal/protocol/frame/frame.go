@@ -11,7 +11,7 @@ import (
 //
 //	uplink:      first(1) replicas(1) session's low bits(2) epoch(varint) credit(varint) [ticket(16)] packet
 //	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
-//	found:       first(1) phase(1) origin address(4) target(varint)
+//	found:       first(1) phase(1) sender's address(4) session(8) origin address(4) target(varint)
 //	the others:  first(1) origin packet
 type Kind uint8
 
@@ -37,6 +37,7 @@ const (
 	// MaxHeader is the most that comes before a frame's packet.
 	MaxHeader = 64
 
+	foundBytes  = 1 + 4 + 8
 	ticketBytes = len(session.Ticket{})
 )
 
@@ -59,8 +60,9 @@ type Frame struct {
 	Address session.Address
 	// Target, in a Claim, is a shard to which the anchor is to copy voice for a while.
 	Target session.ShardID
-	// Phase is the receiver's, in a Found.
-	Phase session.Phase
+	// Phase and Session are the receiver's, in a Found. Its Packet has only the Source.
+	Phase   session.Phase
+	Session session.ID
 }
 
 // ShortID returns what an Uplink carries of a session's ID. With the source address, it is enough to tell sessions apart.
@@ -85,7 +87,8 @@ func (f *Frame) AppendHeader(b []byte) []byte {
 	case Claim:
 		return f.appendPlaces(append(f.Origin.Append(append(b, byte(f.Replicas))), f.Ticket[:]...))
 	case Found:
-		return f.appendPlaces(f.Origin.Append(append(b, byte(f.Phase))))
+		b = be.AppendUint64(be.AppendUint32(append(b, byte(f.Phase)), uint32(f.Packet.Source)), uint64(f.Session))
+		return f.appendPlaces(f.Origin.Append(b))
 	default:
 		return f.Origin.Append(b)
 	}
@@ -112,8 +115,11 @@ func (f *Frame) Parse(b []byte) bool {
 		f.Replicas = session.Replicas(b[0])
 		return f.parsePlaces(f.parseTicket(f.Origin.Parse(b[1:])))
 	case Found:
-		f.Phase = session.Phase(b[0])
-		return f.parsePlaces(f.Origin.Parse(b[1:]))
+		if len(b) < foundBytes {
+			return false
+		}
+		f.Phase, f.Packet.Source, f.Session = session.Phase(b[0]), session.Address(be.Uint32(b[1:])), session.ID(be.Uint64(b[5:]))
+		return f.parsePlaces(f.Origin.Parse(b[foundBytes:]))
 	default:
 		f.Copied = f.Kind == Downlink && first&flagBit != 0
 		b = f.Origin.Parse(b)

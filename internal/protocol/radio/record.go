@@ -3,10 +3,13 @@
 //
 // A datagram bundles the records of many phones:
 //
-//	datagram: format(1) node(4) stream(8) record... zeros
+//	datagram: format(1) handling(1) load(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
 //	sealed:   length(2) kind(1) replicas(1) session(8) epoch(4) version(4) counter(4) body tag(16)
 //	body:     a signal; or uplink, a packet; or downlink, its origin and a packet (package frame)
+//
+// A record's kind also has its Place. A core that is spread says so in its load, and is then sent
+// datagrams of one slice each, whose handling (see package udp) takes them to that slice's socket.
 //
 // A body is sealed with AES-128-GCM under the epoch's key, and the nonce is the
 // stream and the counter. Uplink, the stream is zero and the phone counts.
@@ -28,11 +31,17 @@ import (
 
 const (
 	format         = udp.ProtocolRadio | 5
-	datagramHeader = 1 + 4 + 8
+	datagramHeader = streamAt + 8
+	loadAt         = 2
+	nodeAt         = 3
+	streamAt       = nodeAt + 4
 	clearHeader    = 2 + 1
 	sealedHeader   = clearHeader + 1 + 8 + 4 + 4 + 4
 	tagBytes       = 16
 	hearsBit       = 0x80 // in the kind
+	placeShift     = 4
+	kindMask       = 1<<placeShift - 1
+	loadSpread     = 0x80
 )
 
 // Kind says what a record holds.
@@ -45,6 +54,17 @@ const (
 	KindPacket             // a sealed packet
 	KindRepeat             // like KindPacket, for one that the phone has sent before
 )
+
+// Place is the slice of a record's session. A phone learns it from its core's records, and until then has the zero Place.
+type Place uint8
+
+// PlaceOf returns the Place of a slice.
+func PlaceOf(s session.Slice) Place { return Place(1 + s) }
+
+// Slice returns the slice that a Place names, if it names one.
+func (p Place) Slice() (s session.Slice, placed bool) {
+	return session.Slice(p-1) % session.Slices, p != 0
+}
 
 // RepeatsFor is how long after a packet a phone may send it again.
 const RepeatsFor = 400 * time.Millisecond
@@ -76,21 +96,23 @@ func NewCipher(k session.Key) Cipher {
 // scratch holds a record's nonce and associated data, so that neither is allocated.
 type scratch struct {
 	nonce [12]byte
-	data  [4 + sealedHeader]byte
+	data  [2 + 4 + sealedHeader]byte
 }
 
 func (s *scratch) fill(datagram, record []byte) {
-	*(*[8]byte)(s.nonce[:]) = [8]byte(datagram[5:])
+	*(*[8]byte)(s.nonce[:]) = [8]byte(datagram[streamAt:])
 	*(*[4]byte)(s.nonce[8:]) = [4]byte(record[sealedHeader-4:])
-	*(*[4]byte)(s.data[:]) = [4]byte(datagram[1:])
-	*(*[sealedHeader]byte)(s.data[4:]) = [sealedHeader]byte(record)
+	*(*[6]byte)(s.data[:]) = [6]byte(datagram[1:])
+	*(*[sealedHeader]byte)(s.data[6:]) = [sealedHeader]byte(record)
 }
 
 // Reader walks the records of a datagram. Keep one and Reset it.
 type Reader struct {
 	Node   session.NodeID // the core's end: sender or addressee
 	Stream uint64
-	Header // of the current record
+	Spread bool  // the sender is
+	Place  Place // of the current record
+	Header       // of the current record
 
 	datagram, record, rest []byte
 	scratch                scratch
@@ -102,8 +124,9 @@ func (r *Reader) Reset(datagram []byte) bool {
 		r.rest = nil
 		return false
 	}
-	r.Node = session.NodeID(binary.BigEndian.Uint32(datagram[1:]))
-	r.Stream = binary.BigEndian.Uint64(datagram[5:])
+	r.Node = session.NodeID(binary.BigEndian.Uint32(datagram[nodeAt:]))
+	r.Stream = binary.BigEndian.Uint64(datagram[streamAt:])
+	r.Spread = datagram[loadAt]&loadSpread != 0
 	r.datagram, r.rest = datagram, datagram[datagramHeader:]
 	return true
 }
@@ -113,12 +136,12 @@ func (r *Reader) Next() bool {
 	if len(r.rest) < clearHeader {
 		return false
 	}
-	size, kind := int(binary.BigEndian.Uint16(r.rest)), Kind(r.rest[2]&^hearsBit)
+	size, kind := int(binary.BigEndian.Uint16(r.rest)), Kind(r.rest[2]&kindMask)
 	if size < clearHeader || size > len(r.rest) || kind > KindRepeat || kind != KindClear && size < sealedHeader+tagBytes {
 		return false
 	}
 	r.record, r.rest = r.rest[:size], r.rest[size:]
-	r.Header = Header{Kind: kind}
+	r.Header, r.Place = Header{Kind: kind}, Place(r.record[2]&^hearsBit>>placeShift)
 	if kind != KindClear {
 		r.Hears, r.Replicas = r.record[2]&hearsBit != 0, session.Replicas(r.record[3])
 		r.Session = session.ID(binary.BigEndian.Uint64(r.record[4:]))

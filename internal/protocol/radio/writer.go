@@ -11,31 +11,41 @@ import (
 
 // Path is where a record goes, and which node is the core's end of it.
 type Path struct {
-	To   session.Endpoint
-	Node session.NodeID
+	To    session.Endpoint
+	Node  session.NodeID
+	Place Place
+	// Spread says that the node wants datagrams of one slice each.
+	Spread bool
 }
 
 // Writer bundles records by destination until Flush.
 type Writer struct {
 	Records, Datagrams uint64 // sent so far
+	Spread             bool   // a core's, for the datagrams that it begins next
 
 	out     udp.Sender
 	stream  uint64
 	bundles []bundle // the first len(index) are open; the rest keep their buffers
-	index   map[session.Endpoint]int
+	index   map[lane]int
 	last    int
 	scratch scratch
 	message []byte
 }
 
+// lane is an endpoint, with a slot in its top bits.
+type lane uint64
+
+const slotAt = 56
+
 type bundle struct {
-	to  session.Endpoint
-	buf []byte
+	lane lane
+	to   session.Endpoint
+	buf  []byte
 }
 
 // NewWriter returns a Writer. A phone's stream is zero; a core's is random and not zero.
 func NewWriter(out udp.Sender, stream uint64) *Writer {
-	return &Writer{out: out, stream: stream, index: map[session.Endpoint]int{}}
+	return &Writer{out: out, stream: stream, index: map[lane]int{}}
 }
 
 // Clear queues a message without protection.
@@ -91,26 +101,35 @@ func (w *Writer) reserve(p Path, kind Kind, size int) (datagram, record []byte) 
 	b.buf = b.buf[:start+size]
 	record = b.buf[start:]
 	binary.BigEndian.PutUint16(record, uint16(size))
-	record[2] = byte(kind)
+	record[2] = byte(kind) | byte(p.Place)<<placeShift
 	w.Records++
 	return b.buf, record
 }
 
 func (w *Writer) bundle(p Path) *bundle {
-	if w.last < len(w.index) && w.bundles[w.last].to == p.To {
+	slot := udp.Slot(1) // any but the first, so that no packet is in the queue of the core's log
+	if p.Spread && p.Place != 0 {
+		slot = udp.Slot(p.Place)
+	}
+	key := lane(p.To) | lane(slot)<<slotAt
+	if w.last < len(w.index) && w.bundles[w.last].lane == key {
 		return &w.bundles[w.last]
 	}
-	i, open := w.index[p.To]
+	i, open := w.index[key]
 	if !open {
 		i = len(w.index)
-		w.index[p.To] = i
+		w.index[key] = i
 		if i == len(w.bundles) {
 			w.bundles = append(w.bundles, bundle{buf: make([]byte, datagramHeader, udp.MaxPayload)})
 		}
 		b := &w.bundles[i]
-		b.to, b.buf[0] = p.To, format
-		binary.BigEndian.PutUint32(b.buf[1:], uint32(p.Node))
-		binary.BigEndian.PutUint64(b.buf[5:], w.stream)
+		b.lane, b.to = key, p.To
+		b.buf[0], b.buf[1], b.buf[loadAt] = format, udp.Handling(udp.MarkNone, slot), 0
+		if w.Spread {
+			b.buf[loadAt] = loadSpread
+		}
+		binary.BigEndian.PutUint32(b.buf[nodeAt:], uint32(p.Node))
+		binary.BigEndian.PutUint64(b.buf[streamAt:], w.stream)
 	}
 	w.last = i
 	return &w.bundles[i]

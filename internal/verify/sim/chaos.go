@@ -47,7 +47,7 @@ var (
 	everyday = []deed{
 		{10, (*chaos).moveCell}, {2, (*chaos).jump}, {1, (*chaos).loseCover}, {4, (*chaos).converseAnew}, {6, (*chaos).submitRecords},
 		{2, (*chaos).attachAnew}, {1, (*chaos).detachOne}, {1, (*chaos).changePhone}, {6, (*chaos).editSubscriber},
-		{1, (*chaos).editPlan}, {1, (*chaos).drainCore}, {1, (*chaos).exportBills},
+		{1, (*chaos).editPlan}, {1, (*chaos).drainCore}, {1, (*chaos).exportBills}, {4, (*chaos).spreadOrFold},
 		{2, (*chaos).talkToOne}, {1, (*chaos).flood}, {2, (*chaos).prepay},
 	}
 	faults = []deed{

@@ -65,14 +65,14 @@ func (t *tenure) wokenUnknown() bool {
 // witness is what the checker knows of one life.
 type witness struct {
 	epochs   map[session.ID]session.Epoch // the last that it held
-	versions map[*subscriber]session.Version
+	versions map[versionsOf]session.Version
 	stopped  map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
 	counters map[*tenure]*big.Int      // a bit for each that it has sealed
 }
 
 func newWitness() witness {
 	return witness{
-		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
+		map[session.ID]session.Epoch{}, map[versionsOf]session.Version{},
 		map[*tenure]time.Duration{}, map[*tenure]*big.Int{},
 	}
 }
@@ -95,12 +95,11 @@ func (w *world) checkHold(l *life, h *session.Held) {
 	switch {
 	case h.Epoch < l.epochs[h.ID] || l.stopped[t] != 0 && h.Phase <= session.Serving:
 		w.fail("single_owner", "%v has revived epoch %d of %v", l.id, h.Epoch, h.IMSI)
-	case h.Profile.Version < l.versions[s]:
-		w.fail("profile_order", "%v has version %d of %v after %d", l.id, h.Profile.Version, h.IMSI, l.versions[s])
 	case seen && known != h.Profile:
 		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
 	}
-	l.epochs[h.ID], l.versions[s], s.profiles[h.Profile.Version] = h.Epoch, h.Profile.Version, h.Profile
+	l.checkVersion(h, h.Address.Slice())
+	l.epochs[h.ID], s.profiles[h.Profile.Version] = h.Epoch, h.Profile
 	if t.phase = max(t.phase, h.Phase); h.Phase <= session.Serving {
 		return
 	}
@@ -216,4 +215,20 @@ func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body 
 	}
 	w.log("%v delivers %v", l.id, w.packetIn(body))
 	s.radioedBytes += uint64(packed.Size)
+}
+
+// versionsOf names the profiles of one subscriber that a slice is given, or that the log gives out.
+type versionsOf struct {
+	subscriber *subscriber
+	in         session.Slice
+}
+
+const theLog = session.Slices
+
+func (l *life) checkVersion(h *session.Held, in session.Slice) {
+	of := versionsOf{l.w.byIMSI[h.IMSI], in}
+	if h.Profile.Version < l.versions[of] {
+		l.w.fail("profile_order", "%v has version %d of %v after %d", l.id, h.Profile.Version, h.IMSI, l.versions[of])
+	}
+	l.versions[of] = h.Profile.Version
 }

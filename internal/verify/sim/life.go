@@ -13,36 +13,29 @@ import (
 	"baton/internal/replica"
 )
 
-// socketBuffer is how many datagrams wait for a packet loop that is stalled.
-const socketBuffer = 256
-
 // life is one process. It is to the driver what package node is: its socket,
-// its disk, and what gives its two loops their turns. Either may stall alone.
+// its disk, and what gives its loops their turns. The control loop may stall alone, and so may the others.
 type life struct {
 	*node
 	driver *driver.Driver
 	shard  *shard.Shard
 
-	arrivals []arrival
-	written  []uint64 // durable, and not yet reported
-	syncing  bool
+	loops   []*loop // the packet loop, and then the forwarders
+	steered bool
+	written []uint64 // durable, and not yet reported
+	syncing bool
 
-	packetAlarm, controlAlarm   alarm
+	controlAlarm                alarm
 	packetStalls, controlStalls int
 	stalledAt, stalledFor       time.Duration // of the packet loop: when it last began to, and in all
 
 	witness
 }
 
-type arrival struct {
-	udp.Datagram
-	at time.Duration
-}
-
 func (n *node) start() {
 	w := n.w
 	l := &life{node: n, witness: newWitness()}
-	l.packetAlarm = alarm{clock: n.clock, ring: l.turnPackets}
+	ports := l.makeLoops()
 	l.controlAlarm = alarm{clock: n.clock, ring: l.turnControl}
 	n.life, n.lives = l, n.lives+1
 	w.log("%v starts", n.id)
@@ -52,36 +45,18 @@ func (n *node) start() {
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks,
 		Now: n.clock.read, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},
-		WakePackets: l.packetAlarm.wake, WakeControl: l.controlAlarm.wake, Answered: w.answered,
+		Forwarders: ports[1:], Steer: l.steer,
+		WakePackets: ports[0].Wake, WakeControl: l.controlAlarm.wake, Answered: w.answered,
 	}, n.disk.Saved())
 	if err != nil {
 		w.fail("crash", "%v does not start: %v", n.id, err)
 	}
 	l.shard = l.driver.Control.Shard()
-	l.packetAlarm.wake()
+	l.wakeLoops()
+	if w.layout.spread {
+		l.staySpread()
+	}
 	l.controlAlarm.wake()
-}
-
-// arrive puts a datagram in the socket of the node's present life.
-func (n *node) arrive(from netip.AddrPort, data []byte) {
-	l := n.life
-	if l != nil && len(l.arrivals) < socketBuffer {
-		l.arrivals = append(l.arrivals, arrival{udp.Datagram{From: from, Data: slices.Clone(data)}, n.w.now})
-		l.packetAlarm.wake()
-	}
-}
-
-func (l *life) turnPackets() {
-	if l.life != l || l.packetStalls > 0 {
-		return
-	}
-	datagrams := l.w.datagrams[:0]
-	for _, a := range l.arrivals {
-		a.Waited = l.w.now - a.at
-		datagrams = append(datagrams, a.Datagram)
-	}
-	l.w.datagrams, l.arrivals = datagrams, l.arrivals[:0]
-	l.packetAlarm.sleep(l.driver.Packets.Turn(datagrams))
 }
 
 func (l *life) turnControl() {
@@ -113,7 +88,7 @@ func (l *life) stall(packets, control int) (resume func()) {
 		if packets > 0 && l.packetStalls == 0 {
 			l.stalledFor += l.w.now - l.stalledAt
 		}
-		l.packetAlarm.wake()
+		l.wakeLoops()
 		l.controlAlarm.wake()
 	}
 }

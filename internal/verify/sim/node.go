@@ -73,5 +73,5 @@ func (n *node) status() admin.NodeStatus { return n.life.shard.Status() }
 
 // ready reports whether the node forwards.
 func (n *node) ready() bool {
-	return n.life != nil && n.life.packetStalls == 0 && n.life.driver.Packets.Path().Forwarding()
+	return n.life != nil && n.life.packetStalls == 0 && n.life.driver.Forwarding(n.clock.read())
 }

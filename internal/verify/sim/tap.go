@@ -24,6 +24,9 @@ type letter struct {
 
 var letterSeed = maphash.MakeSeed()
 
+// Ordered implements driver.Tap.
+func (l *life) Ordered(h *session.Held) { l.checkVersion(h, theLog) }
+
 // Held implements driver.Tap.
 func (l *life) Held(h *session.Held) {
 	l.w.checkHold(l, h)
@@ -58,11 +61,11 @@ type shedding struct {
 	w *world
 }
 
-func (s shedding) Frame(now mono.Time, to session.NodeID, route session.Leg, size int) []byte {
-	if s.w.oneLeg && route != 0 {
+func (s shedding) Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
+	if s.w.oneLeg && c.Route != 0 {
 		return make([]byte, size)
 	}
-	return s.Mesh.Frame(now, to, route, size)
+	return s.Mesh.Carry(now, to, c, size)
 }
 
 // MessageSent implements driver.Tap.

@@ -23,6 +23,7 @@ type layout struct {
 	logBytes     int
 	maxTasks     int
 	viaHome      bool
+	spread       bool // every node keeps its forwarders at work
 	retune       time.Duration
 	stretch      float64 // of the delays between cores
 	mnc          string

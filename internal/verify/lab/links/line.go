@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"time"
 
 	"baton/internal/base/mono"
@@ -27,8 +28,8 @@ type line struct {
 	rand     *rand.Rand
 	peers    map[uint64]*peer // by address
 	stranger peer             // any other address
-	queues   map[queueKey]*mono.Time
-	shortest time.Duration // no datagram is delayed by less
+	queues   *sync.Map        // of *queue, by queueKey; the sockets of one process share it
+	shortest time.Duration    // no datagram is delayed by less
 
 	held      []parcel // a heap, earliest first
 	heldBytes int
@@ -49,16 +50,32 @@ type peer struct {
 // link is one direction of the way from one process to this one. It keeps its datagrams in order.
 type link struct {
 	condition
-	sharers   int        // sockets among which a cap is shared out
-	busyUntil *mono.Time // when a capped link will have sent what it holds
-	lastDue   mono.Time
-	waiting   []parcel // while it is stalled
+	sharers int    // sockets among which a cap is shared out
+	queue   *queue // if it is capped
+	lastDue mono.Time
+	waiting []parcel // while it is stalled
 }
 
 // queueKey names the queue in front of a cap, which the nodes of one core share, as do all phones.
 type queueKey struct {
 	from session.CoreID
 	kind kind
+}
+
+type queue struct {
+	mutex     sync.Mutex
+	busyUntil mono.Time // when it will have sent what it holds
+}
+
+// enter returns when a datagram that takes so long will have been sent, unless the queue is full.
+func (q *queue) enter(at mono.Time, takes time.Duration) (sent mono.Time, ok bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.busyUntil.Sub(at) > QueueTime {
+		return 0, false
+	}
+	q.busyUntil = max(q.busyUntil, at).Add(takes)
+	return q.busyUntil, true
 }
 
 func (p *peer) linkFor(datagram []byte) *link {
@@ -82,7 +99,7 @@ func newLine(cfg Config) *line {
 	l := &line{
 		self: cfg.Self, siteOf: cfg.SiteOf,
 		rand:  rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
-		peers: map[uint64]*peer{}, queues: map[queueKey]*mono.Time{},
+		peers: map[uint64]*peer{}, queues: new(sync.Map),
 	}
 	l.configure(0, cfg.Topology, &cfg.Rules)
 	return l
@@ -112,7 +129,7 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 		if k.rateBitsPerS == 0 {
 			return
 		}
-		k.busyUntil = l.queue(from, k.kind)
+		k.queue = l.queue(from, k.kind)
 		for _, n := range nodes {
 			other := l.party(t, n, crowdRole)
 			alike := n.Core() == l.self.Core() || to.Role != history.OfCore && other.Role == to.Role
@@ -136,15 +153,13 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 	}
 }
 
-func (l *line) queue(from history.Party, k kind) *mono.Time {
+func (l *line) queue(from history.Party, k kind) *queue {
 	key := queueKey{kind: k}
 	if from.Role == history.OfCore {
 		key.from = from.Node.Core()
 	}
-	if l.queues[key] == nil {
-		l.queues[key] = new(mono.Time)
-	}
-	return l.queues[key]
+	q, _ := l.queues.LoadOrStore(key, new(queue))
+	return q.(*queue)
 }
 
 // release lets go of what a stall has held.
@@ -180,13 +195,16 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	case k.cut:
 		l.cut++
 		return
-	case l.heldBytes > maxHeldBytes || len(d.Data) > udp.MaxPayload || k.rateBitsPerS != 0 && k.busyUntil.Sub(sent) > QueueTime:
+	case l.heldBytes > maxHeldBytes || len(d.Data) > udp.MaxPayload:
 		l.overflowed++
 		return
 	case k.rateBitsPerS != 0:
 		bits := uint64(8 * (len(d.Data) + headerBytes) * k.sharers)
-		sent = max(*k.busyUntil, sent).Add(time.Duration(bits * uint64(time.Second) / k.rateBitsPerS))
-		*k.busyUntil = sent
+		var ok bool
+		if sent, ok = k.queue.enter(sent, time.Duration(bits*uint64(time.Second)/k.rateBitsPerS)); !ok {
+			l.overflowed++
+			return
+		}
 	}
 	if k.loss > 0 && l.rand.Float64() < k.loss {
 		l.lost++

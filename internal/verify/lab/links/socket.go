@@ -14,6 +14,7 @@ package links
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -39,6 +40,8 @@ type Config struct {
 // call Wake, SetRules, SetTopology, Record and Replay.
 type Socket struct {
 	conn     *udp.Conn
+	cfg      Config
+	others   []*Socket // that Split gave, which take the same orders
 	topology *federation.Topology
 	rules    Rules
 	line     *line
@@ -50,19 +53,43 @@ type Socket struct {
 
 	ordered atomic.Bool
 	mutex   sync.Mutex
-	orders  []func(now mono.Time) // from other goroutines, for the one that reads
+	orders  []func(s *Socket, now mono.Time) // from other goroutines, for the one that reads
 }
 
 // Shape wraps conn, which it then owns.
 func Shape(conn *udp.Conn, cfg Config) *Socket {
-	s := &Socket{conn: conn, topology: cfg.Topology, rules: cfg.Rules, line: newLine(cfg)}
+	s := &Socket{conn: conn, cfg: cfg, topology: cfg.Topology, rules: cfg.Rules, line: newLine(cfg)}
 	s.tape.rand = s.line.rand
 	return s
 }
 
-func (s *Socket) order(do func(now mono.Time)) {
+// Split implements udp.Group. The sockets share the queues of capped links.
+func (s *Socket) Split(others int) ([]udp.Socket, error) {
+	sockets, err := s.conn.Split(others)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i, conn := range sockets {
+		cfg := s.cfg
+		cfg.Seed += uint64(i+1) << 32
+		other := Shape(conn.(*udp.Conn), cfg)
+		other.line.queues = s.line.queues
+		other.line.configure(0, cfg.Topology, &other.rules)
+		other.orders = slices.Clone(s.orders) // none has been obeyed yet
+		other.ordered.Store(true)
+		s.others, sockets[i] = append(s.others, other), other
+	}
+	return sockets, err
+}
+
+// Steer implements udp.Group.
+func (s *Socket) Steer(on bool) error { return s.conn.Steer(on) }
+
+func (s *Socket) order(do func(s *Socket, now mono.Time)) {
 	s.mutex.Lock()
 	s.orders = append(s.orders, do)
+	for _, other := range s.others {
+		other.order(do)
+	}
 	s.mutex.Unlock()
 	s.ordered.Store(true)
 	s.conn.Wake()
@@ -78,13 +105,13 @@ func (s *Socket) obey(now mono.Time) {
 	s.orders = nil
 	s.mutex.Unlock()
 	for _, do := range orders {
-		do(now)
+		do(s, now)
 	}
 }
 
 // SetRules replaces the rules. It keeps their slices.
 func (s *Socket) SetRules(rules Rules) {
-	s.order(func(now mono.Time) {
+	s.order(func(s *Socket, now mono.Time) {
 		s.rules = rules
 		s.line.configure(now, s.topology, &s.rules)
 	})
@@ -92,17 +119,17 @@ func (s *Socket) SetRules(rules Rules) {
 
 // SetTopology makes new nodes known.
 func (s *Socket) SetTopology(t *federation.Topology) {
-	s.order(func(now mono.Time) {
+	s.order(func(s *Socket, now mono.Time) {
 		s.topology = t
 		s.line.configure(now, t, &s.rules)
 	})
 }
 
 // Record starts or stops keeping a sample of everything sent, for Replay.
-func (s *Socket) Record(on bool) { s.order(func(mono.Time) { s.tape.recording = on }) }
+func (s *Socket) Record(on bool) { s.order(func(s *Socket, _ mono.Time) { s.tape.recording = on }) }
 
 // Replay sends everything kept once more, to the same receivers, a few datagrams a millisecond.
-func (s *Socket) Replay() { s.order(s.tape.rewind) }
+func (s *Socket) Replay() { s.order(func(s *Socket, now mono.Time) { s.tape.rewind(now) }) }
 
 // Send implements udp.Socket.
 func (s *Socket) Send(to netip.AddrPort, data []byte) {
