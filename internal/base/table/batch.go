@@ -17,8 +17,8 @@ func (b *Batch[K, V]) Want(k K) { b.keys = append(b.keys, k) }
 // Fetch empties the batch, and returns those of its values that are not zero. They are valid until the next Fetch.
 func (b *Batch[K, V]) Fetch(t *Table[K, V]) []V {
 	for _, k := range b.keys {
-		if part, first := place(k); len(t.parts[part]) > 0 {
-			memory.Prefetch(&t.parts[part][first&uint64(len(t.parts[part])-1)], 1)
+		if part, fraction := place(k); len(t.parts[part]) > 0 {
+			memory.Prefetch(&t.parts[part][firstSlot(fraction, len(t.parts[part]))], 1)
 		}
 	}
 	clear(b.found)

@@ -22,7 +22,7 @@ const (
 
 // Table maps keys to values. The zero Table is empty.
 type Table[K Key, V any] struct {
-	parts [1 << partBits][]slot[K, V] // probed linearly, and at most three quarters full
+	parts [1 << partBits][]slot[K, V] // probed linearly, and grown by half when three quarters full
 	used  [1 << partBits]uint32
 }
 
@@ -31,28 +31,36 @@ type slot[K Key, V any] struct {
 	value V
 }
 
-// place returns a key's part, and a number whose low bits are its first slot there.
-func place[K Key](k K) (part int, first uint64) {
+// place returns a key's part, and how far through that its first slot is, out of 2^32.
+func place[K Key](k K) (part int, fraction uint32) {
 	high, low := bits.Mul64(uint64(k)^0xa0761d6478bd642f, 0xe7037ed1a0b428db)
 	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
-	return int((high ^ low) >> (64 - partBits)), high ^ low
+	return int((high ^ low) >> (64 - partBits)), uint32(high ^ low)
+}
+
+func firstSlot(fraction uint32, slots int) int { return int(uint64(fraction) * uint64(slots) >> 32) }
+
+func nextSlot(i, slots int) int {
+	if i+1 == slots {
+		return 0
+	}
+	return i + 1
 }
 
 // find returns the index of k, or else of the free slot where it belongs. There must be slots.
-func find[K Key, V any](slots []slot[K, V], first uint64, k K) uint64 {
-	mask := uint64(len(slots) - 1)
-	i := first & mask
+func find[K Key, V any](slots []slot[K, V], fraction uint32, k K) int {
+	i := firstSlot(fraction, len(slots))
 	for slots[i].key != k && slots[i].key != 0 {
-		i = (i + 1) & mask
+		i = nextSlot(i, len(slots))
 	}
 	return i
 }
 
 // Get returns the value of k, or the zero value.
 func (t *Table[K, V]) Get(k K) (v V) {
-	part, first := place(k)
+	part, fraction := place(k)
 	if slots := t.parts[part]; len(slots) > 0 {
-		v = slots[find(slots, first, k)].value
+		v = slots[find(slots, fraction, k)].value
 	}
 	return v
 }
@@ -62,11 +70,11 @@ func (t *Table[K, V]) Put(k K, v V) {
 	if k == 0 {
 		return
 	}
-	part, first := place(k)
+	part, fraction := place(k)
 	if 4*int(t.used[part]+1) > 3*len(t.parts[part]) {
 		t.grow(part)
 	}
-	s := &t.parts[part][find(t.parts[part], first, k)]
+	s := &t.parts[part][find(t.parts[part], fraction, k)]
 	if s.key == 0 {
 		t.used[part]++
 	}
@@ -74,11 +82,11 @@ func (t *Table[K, V]) Put(k K, v V) {
 }
 
 func (t *Table[K, V]) grow(part int) {
-	slots := make([]slot[K, V], max(2*len(t.parts[part]), leastSlots))
+	slots := make([]slot[K, V], max(len(t.parts[part])*3/2, leastSlots))
 	for _, s := range t.parts[part] {
 		if s.key != 0 {
-			_, first := place(s.key)
-			slots[find(slots, first, s.key)] = s
+			_, fraction := place(s.key)
+			slots[find(slots, fraction, s.key)] = s
 		}
 	}
 	t.parts[part] = slots
@@ -86,18 +94,18 @@ func (t *Table[K, V]) grow(part int) {
 
 // Delete removes k, if it is there.
 func (t *Table[K, V]) Delete(k K) {
-	part, first := place(k)
+	part, fraction := place(k)
 	slots := t.parts[part]
 	if len(slots) == 0 {
 		return
 	}
-	mask, hole := uint64(len(slots)-1), find(slots, first, k)
+	n, hole := len(slots), find(slots, fraction, k)
 	if slots[hole].key == 0 {
 		return
 	}
 	// Keys that had to pass the hole move back into it, so that none is cut off from its first slot.
-	for i := (hole + 1) & mask; slots[i].key != 0; i = (i + 1) & mask {
-		if _, first := place(slots[i].key); (i-first)&mask >= (i-hole)&mask {
+	for i := nextSlot(hole, n); slots[i].key != 0; i = nextSlot(i, n) {
+		if _, fraction := place(slots[i].key); (i-firstSlot(fraction, n)+n)%n >= (i-hole+n)%n {
 			slots[hole], hole = slots[i], i
 		}
 	}
