@@ -76,7 +76,7 @@ func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 	if len(nodes) > 1 {
 		cfg.Route = nodes
 	}
-	cfg.Socket, cfg.Pace = nodes[0].Socket, max(topology.Turn()/2, topology.Turn()-federation.DefaultBundle/2)
+	cfg.Socket, cfg.Turn = nodes[0].Socket, topology.Turn()
 	cfg.Connect = func(phones phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		beam := phone.NewBeam(phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}, cfg.Socket, phones)
 		door, err := nodes[0].Start(farEnds)

@@ -19,7 +19,7 @@ func TestACrowdThatIsBehindKeepsSendingAndIsReported(t *testing.T) {
 	if sent := s.crowd.progress.FramesSent - before; sent != 44*10 {
 		t.Errorf("44 streams sent %d frames in 200 ms", sent)
 	}
-	if slow := s.crowd.phoneClock.slowBy; slow != 200*time.Millisecond-behindBy {
+	if slow := s.crowd.phoneClock.slowBy; slow != 200*time.Millisecond-s.crowd.pace-behindBy {
 		t.Errorf("the phones' clock is %v slow", slow)
 	}
 	r := s.end()

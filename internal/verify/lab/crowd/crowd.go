@@ -48,8 +48,7 @@ type Config struct {
 	HistoryDir string // the run's; the crowd writes in its own history.CrowdDir
 	Socket     udp.Socket
 	Clock      func() mono.Time
-	// Pace is the least time between turns. A longer one costs less, but adds to every delay that the crowd measures.
-	Pace time.Duration
+	Turn       time.Duration // the longest that a node's frames wait for company
 	// Connect makes the phones and the gateway, which send through Socket and deliver to its arguments.
 	Connect func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error)
 	// Route, if there is one, takes the place of that gateway.
@@ -95,7 +94,7 @@ type Crowd struct {
 func New(cfg Config) (*Crowd, error) {
 	plan := cfg.Plan
 	c := &Crowd{
-		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock, pace: cfg.Pace,
+		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,
 		data:       talkers{listener: history.Nobody, random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
 		stationery: newStationery(),
@@ -118,6 +117,7 @@ func New(cfg Config) (*Crowd, error) {
 	if c.log, err = history.NewLog(history.CrowdDir(cfg.HistoryDir, cfg.Index), c.enrol(phones)); err != nil {
 		return nil, err
 	}
+	c.pace = paceFor(len(c.streams), cfg.Turn)
 	first, later := writeScript(plan, phones)
 	for i := range first {
 		c.play(c.clock(), &first[i], first[i].end)

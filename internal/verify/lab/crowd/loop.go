@@ -94,7 +94,7 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		var busy bool
 		switch next, busy = c.turn(batch); {
 		case !busy:
-			notBefore = began.Add(c.pace)
+			notBefore = c.nextBeat(began)
 		case c.progress.Dialled: // a slow pace means a crowded machine, where hurrying would silence the nodes
 			notBefore = began.Add(c.pace - hurriedPace)
 		}

@@ -235,7 +235,7 @@ func newStage(t testing.TB, text string) *stage {
 	y.recorder, err = history.NewRecorder(history.Dir(s.out))
 	must(t, err)
 	s.crowd, err = New(Config{
-		Plan: plan, HistoryDir: history.Dir(s.out), Socket: y, Clock: func() mono.Time { return y.now },
+		Plan: plan, HistoryDir: history.Dir(s.out), Socket: y, Turn: toyTurn, Clock: func() mono.Time { return y.now },
 		Connect: func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error) {
 			y.observer, y.farEnds = phones, farEnds
 			return toyBeam{y}, toyGateway{y}, nil

@@ -1,0 +1,30 @@
+package crowd
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+// A turn costs a crowd as much as a hundred frames, mostly for one datagram to each node that it talks to.
+// A slower pace costs less, but adds to every delay that the crowd measures. So only a busy crowd has one.
+const (
+	quickPace, busyPace = time.Millisecond, 2 * time.Millisecond
+	busyStreams         = 2000
+)
+
+// paceFor returns the time between the turns of a crowd. Nodes that are told to turn slowly are short of processors, and so is it.
+func paceFor(streams int, nodesTurn time.Duration) time.Duration {
+	pace := quickPace
+	if streams >= busyStreams {
+		pace = busyPace
+	}
+	return max(pace, nodesTurn-quickPace/2)
+}
+
+// nextBeat returns when the turn after this one is due. Turns keep a steady beat, so each frame of a
+// stream waits as long as the one before, and the pace adds no jitter to sending. Each crowd has its own.
+func (c *Crowd) nextBeat(now mono.Time) mono.Time {
+	offset := c.pace * time.Duration(c.index) / time.Duration(len(c.plan.Crowds))
+	return now.Add(c.pace - (time.Duration(now)+offset)%c.pace)
+}
