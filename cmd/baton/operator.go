@@ -32,6 +32,7 @@ func connect(dir string) (*client.Client, error) {
 	c, err := client.OpenAs(dir, os.Getenv("BATON_TOKEN"))
 	if err == nil {
 		c.Patience, c.FailIfDown = 10*time.Second, true
+		c.Slowed = func(why error) { fmt.Fprintf(os.Stderr, "Still trying: %v\n", why) }
 	}
 	return c, err
 }

@@ -116,6 +116,11 @@ func (s *server) checkAndUnseal(sub *model.Subscriber, t *federation.Topology) e
 
 // auditedPut names every subscriber that was created or updated, and counts the rest.
 func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
+	leave, err := s.imports.enter(ctx, len(subscribers))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	results, err := s.put(ctx, subscribers)
 	var detail struct {
 		Asked   int      `json:"asked"`

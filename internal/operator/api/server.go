@@ -31,6 +31,8 @@ type server struct {
 	sealer admin.KeySealer
 	guard  *guard
 	api    huma.API
+
+	imports importGate
 }
 
 func newServer(cfg Config) (*server, error) {
@@ -44,7 +46,7 @@ func newServer(cfg Config) (*server, error) {
 	config.Transformers = []huma.Transformer{shortRefusals}
 	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	s := &server{newOnceOnly(cfg.Node), admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config)}
+	s := &server{newOnceOnly(cfg.Node), admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config), newImportGate()}
 
 	s.nodeRoutes()
 	s.fileRoutes(cfg)

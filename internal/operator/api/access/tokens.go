@@ -53,7 +53,8 @@ const (
 
 const tokensFormat = 1
 
-var namePattern = regexp.MustCompile(`^\PC{1,64}$`)
+// A count in the pattern would cost every process 2 MB.
+var namePattern = regexp.MustCompile(`^\PC+$`)
 
 // Token is one line of TokensFile.
 type Token struct {
@@ -122,7 +123,7 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 	if !role.known() {
 		return "", fmt.Errorf("role %q is not %s, %s, %s or %s", role, Reader, Billing, AMF, Admin)
 	}
-	if !namePattern.MatchString(name) || !utf8.ValidString(name) {
+	if !namePattern.MatchString(name) || !utf8.ValidString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", errors.New("a token's name is 1 to 64 printable characters")
 	}
 	if slices.ContainsFunc(t.Tokens, func(k Token) bool { return k.Name == name }) {

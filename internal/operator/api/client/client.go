@@ -31,6 +31,8 @@ type Client struct {
 	Patience time.Duration
 	// FailIfDown ends a request early if no ground node has been listening for a second.
 	FailIfDown bool
+	// Slowed, unless it is nil, is told now and then what an import is waiting for.
+	Slowed func(why error)
 
 	topology   *federation.Topology
 	token      string

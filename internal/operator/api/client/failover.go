@@ -54,8 +54,12 @@ func (id *identity) mark(header http.Header) {
 }
 
 // do repeats a request, node after node, until one answers or patience ends.
-func (c *Client) do(ctx context.Context, r request) error {
+func (c *Client) do(ctx context.Context, r request) error { return c.doPart(ctx, r, nil) }
+
+// doPart is do for a request that is part of an import, if whole is not nil.
+func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 	giveUp, down := time.Now().Add(c.Patience), true
+	tired := func(why error) bool { return time.Now().After(giveUp) && !whole.worthWaiting(why, c.Slowed) }
 	ctx = context.WithValue(ctx, repeatKey{}, &identity{name: rand.Text()})
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
@@ -70,6 +74,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 			last = c.attempt(ctx, node, r, probe, time.Duration(lap)*probeLimit)
 			down = down && errors.Is(last, syscall.ECONNREFUSED)
 			refusal, isAnswer := errors.AsType[*Error](last)
+			whole.note(refusal, last)
 			switch {
 			case last == nil || ctx.Err() != nil:
 				return last
@@ -80,11 +85,11 @@ func (c *Client) do(ctx context.Context, r request) error {
 			default:
 				answered = last
 			}
-			if answered != nil && time.Now().After(giveUp) {
+			if answered != nil && tired(answered) {
 				return answered
 			}
 		}
-		if answered == nil && time.Now().After(giveUp) || down && c.FailIfDown && time.Duration(lap)*lapPause > time.Second {
+		if answered == nil && tired(last) || down && c.FailIfDown && time.Duration(lap)*lapPause > time.Second {
 			return fmt.Errorf("no ground node answers; is the federation up? %w", last)
 		}
 		if err := sleep(ctx, lapPause); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,9 +26,14 @@ const (
 
 // PutSubscribers creates or updates any number of subscribers, and returns a
 // result for each, in order; see model.Failure. It groups them by home shard
-// and sends the batches in parallel, so an IMSI should appear once.
+// and sends the batches in parallel, so an IMSI should appear once. For
+// more than model.SmallBatch, it waits minutes for a shard that is slow.
 func (c *Client) PutSubscribers(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
-	return bulk(ctx, c, "/v1/compact/subscribers", subscribers, lanesPerPut,
+	var whole *headway
+	if len(subscribers) > model.SmallBatch {
+		whole = &headway{at: time.Now()}
+	}
+	return bulk(ctx, c, "/v1/compact/subscribers", subscribers, lanesPerPut, whole,
 		func(s *model.Subscriber) (session.CoreID, session.IMSI) { return s.Home, s.IMSI },
 		func(s *model.Subscriber) int { return len(s.SealedKeys) },
 		func(batch []model.Subscriber) wire.Coder { return (*model.Subscribers)(&batch) })
@@ -36,14 +42,14 @@ func (c *Client) PutSubscribers(ctx context.Context, subscribers []model.Subscri
 // ChangeSubscribers makes any number of changes, and returns a result for
 // each, in order. The changes to one subscriber are made in order if they name the same home.
 func (c *Client) ChangeSubscribers(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
-	return bulk(ctx, c, "/v1/compact/changes", changes, 1,
+	return bulk(ctx, c, "/v1/compact/changes", changes, 1, nil,
 		func(x *model.Change) (session.CoreID, session.IMSI) { return x.Home, x.IMSI },
 		func(x *model.Change) int { return len(x.Key) },
 		func(batch []model.Change) wire.Coder { return (*model.Changes)(&batch) })
 }
 
 // bulk sends items in batches, each to a node of the shard that most likely holds them.
-func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes int,
+func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes int, whole *headway,
 	key func(*T) (session.CoreID, session.IMSI), bytes func(*T) int, body func([]T) wire.Coder,
 ) ([]admin.Result, error) {
 	places := map[session.ShardID][]int{}
@@ -62,7 +68,7 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 			batch[j] = items[i]
 		}
 		var got model.Results
-		if err := c.do(ctx, request{http.MethodPost, path, shard, body(batch), &got}); err != nil {
+		if err := c.doPart(ctx, request{http.MethodPost, path, shard, body(batch), &got}, whole); err != nil {
 			return err
 		}
 		if len(got) != len(batch) {

@@ -17,6 +17,9 @@ import (
 // CompactFormat is the version of the compact bodies that this build speaks.
 const CompactFormat = 1
 
+// SmallBatch is the most subscribers that are not treated as part of an import.
+const SmallBatch = 100
+
 // CompactType is the media type of a compact body.
 const CompactType = "application/octet-stream"
 
