@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +94,18 @@ func (b *Beam) expect(p *phone, within time.Duration) {
 	}
 }
 
+func (b *Beam) idlePatience() time.Duration { return cmp.Or(b.cfg.KeepAlive, idlePatience) }
+
+// Readdressed has a phone show its core at once that its datagrams come from a new address.
+func (b *Beam) Readdressed(now mono.Time, i Index) {
+	p := b.at(now, i)
+	if p.state == served && p.away == 0 {
+		b.signalLegs(p, true, b.activation(p))
+		b.expect(p, signalPatience)
+		b.wake(p, p.probeAt)
+	}
+}
+
 func (b *Beam) stepContact(p *phone) {
 	if p.leaveBy != 0 { // a probe would end the keeping of its downlink
 		return
@@ -100,7 +113,7 @@ func (b *Beam) stepContact(p *phone) {
 	if b.watchCore(p); p.state != served {
 		return
 	}
-	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= idlePatience || p.probeAt != 0 && b.now >= p.probeAt {
+	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= b.idlePatience() || p.probeAt != 0 && b.now >= p.probeAt {
 		b.answerSilence(p)
 	}
 	switch {
@@ -108,7 +121,7 @@ func (b *Beam) stepContact(p *phone) {
 	case p.probeAt != 0:
 		b.wake(p, p.probeAt)
 	default:
-		b.wake(p, p.heardAt.Add(idlePatience))
+		b.wake(p, p.heardAt.Add(b.idlePatience()))
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 type Config struct {
 	Topology *federation.Topology
 	Retune   time.Duration // how long a phone is deaf and mute when it changes core
-	Rand     io.Reader
+	// KeepAlive, if it is not zero, is the longest that a served phone goes without a word from its core before it probes.
+	KeepAlive time.Duration
+	Rand      io.Reader
 }
 
 // SIM is what a phone knows before it attaches.

@@ -52,3 +52,13 @@ func TestNodesWorkBehindOneToOneNATAndByName(t *testing.T) {
 	n.connect().move("plane-2")
 	n.handset.run("ping", "-c", "1", "-w", "20", farEnd)
 }
+
+func TestAnIdlePhoneIsReachedAfterItsMachineChangesAddress(t *testing.T) {
+	n := newNetwork(t).connect()
+	port := numbers(t, `0\.0\.0\.0:(\d+) .*pid=`+fmt.Sprint(n.phone.cmd.Process.Pid)+`,`, n.core.run("ss", "-Hlnup"))[0]
+	n.core.run("nft", fmt.Sprintf(`table ip test { chain old { type filter hook input priority 0; ip daddr 127.0.0.1 udp dport %d drop; }; }`, port))
+	n.core.run("ip", "address", "add", "10.7.0.2/32", "dev", "lo")
+	n.core.run("ip", "route", "replace", "local", "127.0.0.1", "dev", "lo", "table", "local", "src", "10.7.0.2")
+	n.phone.says("now reaches the core from 10.7.0.2", 1)
+	n.internet.run("ping", "-c", "1", "-w", "8", n.address) // sooner than a keep-alive
+}

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/base/mono"
@@ -57,10 +58,11 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	running, fail := context.WithCancel(ctx)
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: newLoop(device, socket), fail: fail}
-	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, Rand: rand.Reader}, socket, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, socket, h)
 	h.index = h.beam.Add(p.SIM, p.Cell)
 	h.attachAt = mono.Now()
 	go h.loop.follow(running, p.File, p.Topology, p.Log)
+	go h.watchAddress(running)
 	err = h.loop.run(running, h)
 	if err == nil {
 		err = h.stop(ctx)
@@ -78,6 +80,9 @@ type handset struct {
 	index  phone.Index
 	fail   func() // ends the loop, after err is set
 	err    error
+
+	way         atomic.Pointer[underlay] // shared with watchAddress, like readdressed
+	readdressed atomic.Bool
 
 	heard       []phone.Beacon
 	listenAt    mono.Time // when to ask the coverage again
@@ -120,6 +125,9 @@ func (h *handset) SetTopology(t *federation.Topology) {
 }
 
 func (h *handset) Flush(now mono.Time) mono.Time {
+	if h.readdressed.Swap(false) {
+		h.beam.Readdressed(now, h.index)
+	}
 	if now >= h.listenAt {
 		var heard []phone.Beacon
 		if heard, h.listenAt = h.Coverage.Beacons(now); !slices.Equal(heard, h.heard) {
@@ -144,6 +152,9 @@ func (h *handset) Packet(now mono.Time, _ phone.Index, _ phone.Stamp, carried se
 
 func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
 	from := h.Topology.ShardName(e.Stamp.Node.Shard())
+	if e.Kind == phone.Attached || e.Kind == phone.Arrived {
+		h.way.Store(underlayTo(h.Topology.Node(e.Stamp.Node)))
+	}
 	switch e.Kind {
 	case phone.Attached:
 		h.setAddress(e.Address)

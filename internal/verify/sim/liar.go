@@ -19,7 +19,7 @@ type input struct {
 
 // makeBeam gives the handset the phone that its inputs so far lead to.
 func (h *handset) makeBeam() {
-	h.beam = phone.NewBeam(phone.Config{Topology: h.w.topology, Retune: h.w.layout.retune, Rand: rand.NewChaCha8(h.seed)}, h, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: h.w.topology, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed)}, h, h)
 	h.beam.Add(h.sim, h.sub.cell)
 	h.recalling = true
 	for _, in := range h.inputs {

@@ -25,6 +25,7 @@ type layout struct {
 	viaHome      bool
 	spread       bool // every node keeps its forwarders at work
 	retune       time.Duration
+	keepAlive    time.Duration
 	stretch      float64 // of the delays between cores
 	mnc          string
 	spareGateway bool // a second gateway node has the same route
