@@ -45,11 +45,14 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	if f.Packet.Class == frame.Voice {
 		f.Origin.Ack = p.owed.ride(now, to.To)
 	}
-	g.links.Send(g.links.Pick(anchor, a, 0, 0), &f)
+	first := g.links.Pick(anchor, a, 0, 0)
+	g.links.Send(first, &f)
 	if f.Packet.Class == frame.Voice {
 		g.calls.sent(now, &p.call)
 		f.Leg = 1
-		g.links.Send(g.links.Pick(anchor, a, 0, 1), &f)
+		second := g.links.Pick(anchor, a, 0, 1)
+		g.links.Send(second, &f)
+		g.resender.keep(now, &f, [...]session.NodeID{first, second})
 	}
 }
 

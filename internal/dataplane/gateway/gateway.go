@@ -21,15 +21,16 @@ type Deliver func(now mono.Time, carried session.Epoch, ip []byte)
 
 // Gateway exchanges IPv4 packets with the anchors.
 type Gateway struct {
-	mesh    *mesh.Mesh
-	links   leg.Links
-	deliver Deliver
-	phones  phones
-	counts  *counts
-	calls   calls
-	debts   []debt // oldest first
-	held    held
-	stop    stop
+	mesh     *mesh.Mesh
+	links    leg.Links
+	deliver  Deliver
+	phones   phones
+	counts   *counts
+	calls    calls
+	debts    []debt // oldest first
+	held     held
+	stop     stop
+	resender resender
 
 	arrivals []frame.Frame
 	bytes    []byte // of arrivals
@@ -39,7 +40,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
-	g := &Gateway{deliver: deliver}
+	g := &Gateway{deliver: deliver, resender: resender{unusable: map[session.NodeID]bool{}}}
 	var err error
 	g.mesh, err = mesh.New(cfg, out, handler{g})
 	if err != nil {
@@ -88,5 +89,6 @@ func (g handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now = now
+	g.resendVoice(now)
 	return min(g.phones.sweep(now), g.held.flush(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }
