@@ -79,12 +79,8 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	b.heardPacket(p, from.Node, hears)
 	f := p.active()
 	voice := packet.Class == frame.Voice
-	if voice && (hears || !p.inCall(b.now)) {
-		for leg := range session.Leg(session.Legs) {
-			if p.replicas.Of(leg) == from.Node.Replica() {
-				f.score.Arrived(leg)
-			}
-		}
+	if voice {
+		b.broughtBy(p, from.Node, hears)
 	}
 	s := b.sourceOf(p, &origin, &packet)
 	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.affords(p, packet.Size) {
@@ -96,20 +92,23 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
 	if voice {
 		f.classifier.Heard(ip)
-		b.tookVoice(p, from.Node)
+		b.tookVoice(p)
 	} else {
 		p.takesData = true
 		b.returnHome(p, from.Node)
 	}
 }
 
-func (b *Beam) tookVoice(p *phone, from session.NodeID) {
+func (b *Beam) tookVoice(p *phone) {
+	if b.now.Sub(p.flows.voiceTakenAt) >= voicePatience {
+		p.flows.silenceEndedAt = b.now
+	}
 	p.flows.voiceTakenAt, p.flows.refusedUntil = b.now, 0
 	if p.ticket != nil {
 		b.useTicket(p)
 		return
 	}
-	b.judgeLegs(p, from)
+	b.watchLegs(p)
 }
 
 // askForStatus probes one replica, no more often than a probe can be answered.

@@ -1,9 +1,11 @@
 package phone
 
 import (
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 // A phone in a call uses two replicas of its core, one for each leg. Data and most signals use leg 0.
@@ -26,7 +28,9 @@ func (b *Beam) turnToNextReplica(p *phone) { p.use(0, (p.node.Replica()+1)%b.sha
 // shown its ticket to them all. A phone behind address translation can be reached only from one that it has sent to.
 func (b *Beam) chooseLegs(p *phone, answered session.NodeID, ticketed bool) {
 	if p.flows != nil {
-		p.flows.score, p.flows.watches = leg.Score{}, [session.Legs]leg.Watch{}
+		for l := range p.flows.watches {
+			p.flows.watches[l].Brought(b.now)
+		}
 	}
 	if ticketed && p.voiceFlows(p.leftAt) {
 		return
@@ -55,6 +59,20 @@ func (b *Beam) moveLeg(p *phone, leg session.Leg, replica int) {
 		b.repeatData(p)
 		b.reportSoon(p)
 	}
+	b.repeatVoice(p, p.node.Shard().Node(replica))
+}
+
+// repeatVoice follows a change of replica in a call that has lately been silent. Both legs were out then, so its own frames were lost too.
+func (b *Beam) repeatVoice(p *phone, to session.NodeID) {
+	f := p.flows
+	if f == nil || b.now.Sub(f.voiceTakenAt) < voicePatience && b.now.Sub(f.silenceEndedAt) >= recentFor {
+		return
+	}
+	b.eachRecent(p, 0, func(s *sent) {
+		if s.packet.Class == frame.Voice {
+			b.repeatTo(p, to, s)
+		}
+	})
 }
 
 // replaceLeg moves a bad leg to a replica that is not in use. If there is none, data at least takes the better leg.
@@ -69,25 +87,11 @@ func (b *Beam) replaceLeg(p *phone, leg session.Leg) {
 	}
 }
 
-// judgeLegs scores a voice packet that has come from a replica. If the anchor has had to
-// do without both legs, the uplink is getting nowhere, and that replica is known to work.
-func (b *Beam) judgeLegs(p *phone, from session.NodeID) {
-	score := &p.flows.score
-	bad, found := score.Taken()
-	switch {
-	case score.BothSilent() && !p.replicas.Has(from.Replica()):
-		score.Moved(0)
-		b.moveLeg(p, 0, from.Replica())
-	case found:
-		b.replaceLeg(p, bad)
-	}
-}
-
 // rewatch starts afresh with each leg whose replica has changed.
 func (f *flows) rewatch(was, is session.Replicas) {
 	for l := range session.Leg(session.Legs) {
 		if was.Of(l) != is.Of(l) {
-			f.watches[l] = leg.Watch{}
+			f.watches[l].Replaced()
 		}
 	}
 }
@@ -102,27 +106,50 @@ func (b *Beam) heardBy(p *phone, node session.NodeID) {
 	}
 }
 
-// watchLegs follows each voice frame that the phone sends, and replaces a replica that does not answer.
-// The first copy goes up by leg 0, so that is always watched. It may come down by either leg, so leg 1 is
-// watched when nothing does, or when the phone must know whether it can hear anything at all.
+// broughtBy notes a copy of a voice frame. A phone that only listens cannot expect to be heard.
+func (b *Beam) broughtBy(p *phone, node session.NodeID, hears bool) {
+	for l := range session.Leg(session.Legs) {
+		if p.replicas.Of(l) == node.Replica() && (hears || !p.inCall(b.now)) {
+			p.flows.watches[l].Brought(b.now)
+		}
+	}
+}
+
+// legIsQuiet reports whether either leg has not been heard lately.
+func (f *flows) legIsQuiet(now mono.Time) bool {
+	return f.watches[0].Quiet(now) || f.watches[1].Quiet(now)
+}
+
+// watchLegs follows each voice frame that the phone sends or takes, and replaces a replica that does not answer.
+// The call needs leg 0, since only its copies are sure to go up, and leg 1 as well when leg 0 or the downlink is silent.
 func (b *Beam) watchLegs(p *phone) {
+	f := p.flows
 	if p.state != served || p.ticket != nil || p.leaveBy != 0 || p.second() == p.node {
 		return
 	}
-	f := p.flows
-	if !f.watches[0].Quiet(b.now) && b.now.Sub(f.voiceTakenAt) < leg.QuietAfter {
+	b.timeRadio(p)
+	if !f.legIsQuiet(b.now) {
 		return
 	}
+	needed := p.inCall(b.now) && (f.watches[0].Quiet(b.now) || b.now.Sub(f.voiceTakenAt) >= leg.QuietAfter)
 	for l := range session.Leg(session.Legs) {
-		f.watches[l].Heard(b.hearingAt[p.node.Shard().Node(p.replicas.Of(l))]) // one that answers others is slow, not dead
-	}
-	for l := range session.Leg(session.Legs) {
-		switch w := &f.watches[l]; {
-		case w.Failed(b.now, &f.watches[1-l]):
-			f.score.Moved(l)
+		w, node, other := &f.watches[l], p.node.Shard().Node(p.replicas.Of(l)), p.node.Shard().Node(p.replicas.Of(1-l))
+		busy := b.now.Sub(b.hearingAt[node]) < leg.QuietAfter
+		switch {
+		case w.Failed(b.now, busy, b.roundTrip(p), max(f.watches[1-l].HeardAt(), b.hearingAt[other], f.voiceTakenAt)):
 			b.replaceLeg(p, l)
-		case w.Probe(b.now):
-			b.signal(p, p.node.Shard().Node(p.replicas.Of(l)), b.activation(p))
+		case w.Probe(b.now, busy, needed):
+			b.signal(p, node, b.activation(p))
+		}
+	}
+}
+
+// sentOn follows a replica's word that it has no way to the anchor. If none has, each packet is repeated only once.
+func (b *Beam) sentOn(p *phone, by session.NodeID) {
+	for l := range session.Leg(session.Legs) {
+		if p.replicas.Of(l) == by.Replica() && b.now.Sub(p.sentOnAt) >= recentFor {
+			p.sentOnAt = b.now
+			b.replaceLeg(p, l)
 		}
 	}
 }

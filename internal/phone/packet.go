@@ -29,18 +29,18 @@ const (
 
 // flows is a phone's end of its session's flows.
 type flows struct {
-	voiceAt      mono.Time // when it last sent voice
-	voiceTakenAt mono.Time // and last took a first copy of voice
-	refusedUntil mono.Time // it sends no voice before then, unless it receives some
-	classifier   flow.Classifier
-	pace         meter.Pace
-	uplink       flow.Outbound
-	sources      sources
-	recent       recent
-	score        leg.Score
-	watches      [session.Legs]leg.Watch
-	received     *count
-	sentToPhones *count
+	voiceAt        mono.Time // when it last sent voice
+	voiceTakenAt   mono.Time // and last took a first copy of voice
+	silenceEndedAt mono.Time // when voice last came after a gap
+	refusedUntil   mono.Time // it sends no voice before then, unless it receives some
+	classifier     flow.Classifier
+	pace           meter.Pace
+	uplink         flow.Outbound
+	sources        sources
+	recent         recent
+	watches        [session.Legs]leg.Watch
+	received       *count
+	sentToPhones   *count
 }
 
 func (p *phone) active() *flows {
@@ -157,7 +157,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, len(ip)) {
 		return nil
 	}
-	if class == frame.Voice && p.state == served && p.away == 0 && p.probingSince == 0 {
+	if class == frame.Voice && p.state == served && p.away == 0 && p.probingSince == 0 && !f.legIsQuiet(b.now) {
 		keep = overtaking
 	}
 	s := f.recent.next(b.now, keep)
@@ -213,14 +213,17 @@ func (b *Beam) repeat(p *phone, since mono.Time) {
 	b.askAgain(p)
 }
 
-// repeatData sends a new leg 0 the recent data, and the voice too if the other leg has been silent as well.
+// repeatData sends a new leg 0 the recent data.
 func (b *Beam) repeatData(p *phone) {
-	heard := p.flows != nil && b.now.Sub(p.flows.voiceTakenAt) < voicePatience
 	b.eachRecent(p, 0, func(s *sent) {
-		if s.packet.Class == frame.Data || !heard {
-			s.sends = min(s.sends+1, 2)
-			b.transmitTo(p, p.node, radio.KindRepeat, &s.packet)
+		if s.packet.Class == frame.Data {
+			b.repeatTo(p, p.node, s)
 		}
 	})
 	b.askAgain(p)
+}
+
+func (b *Beam) repeatTo(p *phone, to session.NodeID, s *sent) {
+	s.sends = min(s.sends+1, 2)
+	b.transmitTo(p, to, radio.KindRepeat, &s.packet)
 }

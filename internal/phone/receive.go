@@ -222,8 +222,7 @@ func (b *Beam) doAsAsked(p *phone, by session.NodeID, m *radio.Status) {
 		b.plan(p)
 	case want == radio.WantReport:
 		b.report(p, by)
-	case want == radio.WantOtherReplica && by == p.node && b.now.Sub(p.sentOnAt) >= recentFor:
-		p.sentOnAt = b.now // if no replica has a way, each packet is repeated only once
-		b.replaceLeg(p, 0)
+	case want == radio.WantOtherReplica:
+		b.sentOn(p, by)
 	}
 }

@@ -57,6 +57,7 @@ func (b *Beam) showLife(p *phone, node session.NodeID, stream uint64) {
 		b.askToDetach(p)
 	case served:
 		b.repeatData(p)
+		b.repeatVoice(p, node)
 		b.reportSoon(p)
 		p.submitAt = b.now
 		if p.asks > 0 && p.askAt != 0 {

@@ -51,19 +51,23 @@ func (b *Beam) timed(from session.CoreID, m *radio.Ping) bool {
 	return true
 }
 
-// answerWithin returns how long a phone waits for the core that it is tuned to, if another covers it.
-func (b *Beam) answerWithin(p *phone) time.Duration {
-	roundTrip, slack := slowestRoundTrip, otherSlack
+// roundTrip returns how long the radio of the core that a phone is tuned to takes to answer.
+func (b *Beam) roundTrip(p *phone) time.Duration {
 	switch w := b.stopwatches[p.node.Core()]; {
 	case w.previous != 0:
-		roundTrip = min(w.latest, w.previous)
+		return min(w.latest, w.previous)
 	case w.latest != 0:
-		roundTrip = w.latest
+		return w.latest
 	}
+	return slowestRoundTrip
+}
+
+// answerWithin returns how long a phone waits for the core that it is tuned to, if another covers it.
+func (b *Beam) answerWithin(p *phone) time.Duration {
 	if p.inCall(b.now) {
-		slack = callSlack
+		return b.roundTrip(p) + callSlack
 	}
-	return roundTrip + slack
+	return b.roundTrip(p) + otherSlack
 }
 
 func (p *phone) hasOtherCover() bool { return len(p.beacons) > 1 }

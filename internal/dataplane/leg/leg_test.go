@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
@@ -68,50 +67,6 @@ func TestNoSiteIsOnBothLegsOfAGroundCall(t *testing.T) {
 	}
 }
 
-// replacements plays a call in which leg 1's copies come one packet late, or not at all.
-func replacements(packets int, lost func(packet int) bool) (first, count int) {
-	var s leg.Score
-	for packet := range packets {
-		s.Arrived(0)
-		bad, found := s.Taken()
-		if found && bad != 1 {
-			return -1, -1
-		}
-		if found && count == 0 {
-			first = packet
-		}
-		if found {
-			count++
-		}
-		if packet > 0 && !lost(packet) {
-			s.Arrived(1)
-		}
-	}
-	return first, count
-}
-
-func TestOnlyABadLegIsReplaced(t *testing.T) {
-	_, count := replacements(10_000, func(packet int) bool { return packet%50 == 0 })
-	if count != 0 {
-		t.Errorf("a leg that loses 2%% is replaced %d times", count)
-	}
-	first, _ := replacements(200, func(packet int) bool { return packet >= 100 })
-	if first < 103 || first > 107 {
-		t.Errorf("a leg that dies at packet 100 is replaced at %d", first)
-	}
-	first, _ = replacements(200, func(packet int) bool { return packet%3 == 0 })
-	if first <= 0 || first > 50 {
-		t.Errorf("a leg that loses a third is replaced at %d", first)
-	}
-}
-
-func TestReplacementsThatDoNotHelpSlowDown(t *testing.T) {
-	_, count := replacements(50*60, func(int) bool { return true })
-	if count < 5 || count > 15 {
-		t.Errorf("a leg that no replica can mend is replaced %d times in a minute", count)
-	}
-}
-
 func TestTheSecondCopyIsShedFirstAndTheFirstLast(t *testing.T) {
 	limit := func(class frame.Class, l session.Leg) (waited time.Duration) {
 		for !leg.Late(class, l, waited) {
@@ -122,54 +77,5 @@ func TestTheSecondCopyIsShedFirstAndTheFirstLast(t *testing.T) {
 	second, data, first := limit(frame.Voice, 1), limit(frame.Data, 0), limit(frame.Voice, 0)
 	if second >= data || data >= first || first > leg.LateAfter+time.Millisecond {
 		t.Errorf("a second copy is shed after %v, data after %v, and a first copy after %v", second, data, first)
-	}
-}
-
-func TestTwoSilentLegsAreNoticedWithinTheirGrace(t *testing.T) {
-	var score leg.Score
-	for range 200 { // leg 1 is replaced again and again, so its grace grows
-		score.Arrived(0)
-		score.Taken()
-		if score.BothSilent() {
-			t.Fatal("a leg that delivers counts as silent")
-		}
-	}
-	for range 3 {
-		score.Taken()
-	}
-	if !score.BothSilent() {
-		t.Error("three packets have come by neither leg, unnoticed")
-	}
-	score.Moved(0)
-	score.Taken()
-	if score.BothSilent() {
-		t.Error("a leg that has just moved counts as silent")
-	}
-}
-
-func TestReplicaFailsOnlyByUnansweredProbesWhileTheOtherIsHeard(t *testing.T) {
-	const start, frameEvery = mono.Time(time.Hour), 20 * time.Millisecond
-	for name, c := range map[string]struct{ answers, otherHeard, fails bool }{
-		"it is dead":                     {otherHeard: true, fails: true},
-		"it brings no copy, but answers": {answers: true, otherHeard: true},
-		"the phone hears nobody":         {},
-	} {
-		var w, other leg.Watch
-		w.Heard(start)
-		failedAfter := time.Duration(0)
-		for now := start; now.Sub(start) < time.Second && failedAfter == 0; now = now.Add(frameEvery) {
-			if c.otherHeard {
-				other.Heard(now)
-			}
-			if w.Failed(now, &other) {
-				failedAfter = now.Sub(start)
-			}
-			if w.Probe(now) && c.answers {
-				w.Heard(now.Add(frameEvery / 2))
-			}
-		}
-		if (failedAfter != 0) != c.fails || failedAfter > 6*frameEvery {
-			t.Errorf("%s: it has failed after %v", name, failedAfter)
-		}
 	}
 }

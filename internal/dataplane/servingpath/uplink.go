@@ -21,7 +21,7 @@ const (
 	ticketEvery = 32
 	// askEvery is how often a phone is asked for a report, or to use another replica.
 	askEvery = 100 * time.Millisecond
-	// strandedFor is how long a call's first copies may have no usable anchor before the phone is sent to another replica.
+	// strandedFor is how long a call's copies may have no usable anchor before the phone is sent to another replica.
 	strandedFor = 90 * time.Millisecond
 	// After a call has changed replicas, one frame in reclaimEvery repeats the claim, reclaims times.
 	reclaimEvery = 3
@@ -98,7 +98,7 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	}
 	// The phone cannot see that its uplink ends here. A call, which may have its other leg, first gives the mesh time to find a way.
 	switch t := b.traffic; {
-	case f.Leg != 0 || f.Packet.Note():
+	case f.Packet.Note():
 	case p.links.Usable(to):
 		t.strandedAt = 0
 	case data || t.strandedAt != 0 && !p.within(strandedFor, t.strandedAt):

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+
+	"baton/internal/model/session"
+)
+
+// Two pauses can take both legs of a call at once. It must soon have them back, and send again what it can.
+func TestCallsLoseLittleWhileThreeCoresEachPauseANode(t *testing.T) {
+	stage(t, "again and again", 3, withRelay(), func(s scene) {
+		phones, talks := s.crowd(6, 0, radioDelay)
+		anchor := s.topology.AnchorOf(phones[0].handset.address).Core()
+		s.moveAll(phones, 10*second, planeB)
+		for range 15 {
+			for _, core := range []session.CoreID{planeA, planeB, anchor} {
+				s.after(400*ms, nodeFaults["paused"](s, oneOf(s.world, s.nodesOfCore(core)...)))
+			}
+			s.run(600 * ms)
+		}
+		s.hush(talks...)
+		lost := map[bool]int{}
+		for _, p := range s.packets {
+			if p.copies == 0 || p.heardAt-p.sentAt > 400*ms {
+				lost[p.from != nil]++
+			}
+		}
+		s.require(100*(lost[true]+lost[false]) < len(s.packets), "of %d frames, %d were lost going up and %d coming down", len(s.packets), lost[true], lost[false])
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, dropLimit)
+		}
+	})
+}
