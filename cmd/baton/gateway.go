@@ -50,13 +50,13 @@ func gatewayCommand() *cobra.Command {
 }
 
 func gatewayNode(t *federation.Topology, names []string) (session.NodeID, error) {
-	for _, node := range t.Nodes() {
-		if t.Is(node.Core(), federation.Gateway) && (len(names) == 0 || t.NodeName(node) == names[0]) {
+	for _, node := range t.GatewaysInService() {
+		if len(names) == 0 || t.NodeName(node) == names[0] {
 			return node, nil
 		}
 	}
 	if len(names) > 0 {
-		return 0, fmt.Errorf("the federation has no gateway node %q; a name is core.shard.replica, such as gateway.0.0", names[0])
+		return 0, fmt.Errorf("the federation has no gateway node %q, or it is retired; a name is core.shard.replica, such as gateway.0.0", names[0])
 	}
-	return 0, errors.New("the federation file has no core of kind gateway")
+	return 0, errors.New("the federation file has no core of kind gateway, or all their nodes are retired")
 }

@@ -72,6 +72,9 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles, notes []stri
 	if err := printSites(cmd, status.Sites); err != nil {
 		return err
 	}
+	if err := printGateways(cmd, status.Gateways); err != nil {
+		return err
+	}
 	if len(troubles) == 0 {
 		troubles = []string{"All is well."}
 	}
@@ -93,6 +96,22 @@ func printSites(cmd *cobra.Command, sites []model.SiteStatus) error {
 	t.row("SITE", "UP", "LEADERS", "CORES", "GATEWAYS")
 	for _, s := range sites {
 		t.row(s.Name, fmt.Sprintf("%d/%d", s.NodesUp, s.Nodes), s.Leaders, strings.Join(s.Cores, ","), strings.Join(s.Gateways, ","))
+	}
+	if err := say(cmd, ""); err != nil {
+		return err
+	}
+	return t.print(cmd)
+}
+
+// printGateways prints nothing until one has joined, as a note then says it all.
+func printGateways(cmd *cobra.Command, nodes []model.GatewayStatus) error {
+	if !slices.ContainsFunc(nodes, func(g model.GatewayStatus) bool { return g.State != model.GatewayNotJoined }) {
+		return nil
+	}
+	var t table
+	t.row("GATEWAY", "STATE", "SITE", "TALKING")
+	for _, g := range nodes {
+		t.row(g.Name, string(g.State), g.Site, count(int(g.Talking)))
 	}
 	if err := say(cmd, ""); err != nil {
 		return err

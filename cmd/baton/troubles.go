@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -105,7 +106,8 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 		}
 	}
 	for _, core := range t.Cores {
-		if len(troubles) == 0 && core.Kind == federation.Gateway && !slices.ContainsFunc(links, func(l admin.Link) bool { return l.Core == core.ID }) {
+		inService := slices.ContainsFunc(t.GatewaysInService(), func(id session.NodeID) bool { return id.Core() == core.ID })
+		if len(troubles) == 0 && inService && !slices.ContainsFunc(links, func(l admin.Link) bool { return l.Core == core.ID }) {
 			notes = append(notes, fmt.Sprintf("%s has not joined, so phones cannot reach %v; `baton gateway` runs it", core.Name, core.Routes))
 		}
 	}

@@ -15,38 +15,51 @@ import (
 const listenEvery = 5 * time.Second
 
 // gateways lists the gateway cores that an anchor has had dealings with in this life.
-// A gateway has no API and no leader, so only the anchors can speak for it.
+// A gateway has no API and no leader, so only the anchors can speak for its nodes.
 type gateways []session.CoreID
 
-// warn notes the gateways among a status's links, and names each noted one that is not heard now.
-func (known *gateways) warn(t *federation.Topology, st *admin.NodeStatus) {
+// describe notes the gateways among a status's links, and adds each of their nodes to it. It warns of those that are not heard now.
+func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
 	if !t.Is(st.Node.Core(), federation.Ground) {
 		return
 	}
-	up := map[session.CoreID]bool{}
+	heard := map[session.CoreID]admin.Link{}
 	for _, link := range st.Links {
-		up[link.Core] = link.Up
+		heard[link.Core] = link
 		if t.Is(link.Core, federation.Gateway) && !slices.Contains(*known, link.Core) {
 			*known = append(*known, link.Core)
 		}
 	}
-	var silent []*federation.Core
 	var served []netip.Prefix
-	for _, id := range *known {
-		if up[id] {
-			served = append(served, t.Core(id).Routes...)
-		} else {
-			silent = append(silent, t.Core(id))
+	for _, id := range t.GatewaysInService() {
+		if !slices.Contains(*known, id.Core()) {
+			continue
+		}
+		node := admin.GatewayNode{Gateway: id, Up: heard[id.Core()].Hears(id)}
+		st.Gateways = append(st.Gateways, node)
+		if node.Up {
+			served = append(served, t.Core(id.Core()).Routes...)
 		}
 	}
-	for _, gateway := range silent {
-		lost := slices.DeleteFunc(slices.Clone(gateway.Routes), func(route netip.Prefix) bool {
-			return slices.ContainsFunc(served, func(other netip.Prefix) bool { return other.Masked() == route.Masked() })
-		})
-		warning := admin.Warning{Code: "gateway_down", Text: gateway.Name + " does not answer; other gateways have its routes"}
-		if len(lost) > 0 {
-			warning = admin.Warning{Code: "no_gateway", Text: fmt.Sprintf("%s does not answer, so phones cannot reach %v", gateway.Name, lost)}
+	for _, node := range st.Gateways {
+		if node.Up {
+			continue
 		}
-		st.Warnings = append(st.Warnings, warning)
+		warning := silence(t, node.Gateway, served)
+		if !slices.Contains(st.Warnings, warning) {
+			st.Warnings = append(st.Warnings, warning)
+		}
 	}
+}
+
+// silence says what it means that a gateway node is not heard, given the routes of those that are.
+func silence(t *federation.Topology, node session.NodeID, served []netip.Prefix) admin.Warning {
+	core := t.Core(node.Core())
+	lost := slices.DeleteFunc(slices.Clone(core.Routes), func(route netip.Prefix) bool {
+		return slices.ContainsFunc(served, func(other netip.Prefix) bool { return other.Masked() == route.Masked() })
+	})
+	if len(lost) > 0 {
+		return admin.Warning{Code: "no_gateway", Text: fmt.Sprintf("%s does not answer, so phones cannot reach %v", core.Name, lost)}
+	}
+	return admin.Warning{Code: "gateway_down", Text: t.NodeName(node) + " does not answer; other gateway nodes carry its share"}
 }

@@ -9,11 +9,13 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-func TestASilentGatewayIsGraveUnlessAnotherHasItsRoutes(t *testing.T) {
-	one := func(kind federation.Kind) federationtest.Core {
-		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
+func TestASilentGatewayNodeIsNamedAndIsGraveUnlessAnotherHasItsRoutes(t *testing.T) {
+	core := func(kind federation.Kind, nodes int) federationtest.Core {
+		return federationtest.Core{Kind: kind, Shards: 1, Replicas: nodes}
 	}
-	topology, err := federation.New(federationtest.File(1, one(federation.Ground), one(federation.Plane), one(federation.Gateway)))
+	file := federationtest.File(1, core(federation.Ground, 1), core(federation.Plane, 1), core(federation.Gateway, 3))
+	file.Cores[2].Shards[0].Nodes[2].Retire = true
+	topology, err := federation.New(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -22,14 +24,15 @@ func TestASilentGatewayIsGraveUnlessAnotherHasItsRoutes(t *testing.T) {
 		want  string
 		links []admin.Link
 	}{
-		{"[]", []admin.Link{{Core: 2}, {Core: 3, Up: true}}},
-		{"[gateway_down]", []admin.Link{{Core: 3}, {Core: 4, Up: true}}},
+		{"[]", []admin.Link{{Core: 2}, {Core: 3, Up: true, Heard: 0b11}}},
+		{"[gateway_down]", []admin.Link{{Core: 3, Up: true, Heard: 0b10}}},
+		{"[gateway_down gateway_down]", []admin.Link{{Core: 3}, {Core: 4, Up: true, Heard: 1}}},
 		{"[no_gateway no_gateway]", []admin.Link{{Core: 3}, {Core: 4}}},
 		{"[no_gateway no_gateway]", nil}, // the mesh has forgotten them
 	} {
 		want, links := step.want, step.links
 		st := admin.NodeStatus{Node: federationtest.Ground, Links: links}
-		known.warn(topology, &st)
+		known.describe(topology, &st)
 		var codes []string
 		for _, w := range st.Warnings {
 			codes = append(codes, w.Code)

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	bin "encoding/binary"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"sync"
 	"time"
@@ -47,6 +48,7 @@ type street struct {
 	gateway  *gateway.Gateway
 	handsets []handset
 	calling  bool
+	onFrame  func(now mono.Time) // if it is not nil, it is called every frameEvery
 
 	topology *federation.Topology // as at the start
 	watcher  federation.Watcher
@@ -54,28 +56,41 @@ type street struct {
 }
 
 // street attaches nobody yet. Its phones are subscribers 0 to n-1.
-func (s *site) street(n int) *street {
+func (s *site) street(n int) *street { return s.streetOf(firstSubscribers(n)) }
+
+// phonesOnly is a street that leaves the gateway to other processes.
+func (s *site) phonesOnly(n int) *street { return s.newStreet(firstSubscribers(n), false) }
+
+func firstSubscribers(n int) []int {
 	subscribers := make([]int, n)
 	for i := range subscribers {
 		subscribers[i] = i
 	}
-	return s.streetOf(subscribers)
+	return subscribers
 }
 
 // streetOf has a phone for each of the subscribers.
-func (s *site) streetOf(subscribers []int) *street {
+func (s *site) streetOf(subscribers []int) *street { return s.newStreet(subscribers, true) }
+
+func (s *site) newStreet(subscribers []int, withGateway bool) *street {
 	t := s.topology()
 	id, err := t.NodeNamed("gateway.0.0")
 	must(s.t, err)
 	credentials, err := deploy.Credentials(s.dir, "gateway.0.0")
 	must(s.t, err)
-	socket, err := udp.Listen(t.Node(id).Address)
+	address := t.Node(id).Address
+	if !withGateway {
+		address = netip.AddrPortFrom(address.Addr(), 0)
+	}
+	socket, err := udp.Listen(address)
 	must(s.t, err)
 	st := &street{site: s, handsets: make([]handset, len(subscribers)), topology: t}
 	st.watcher.Path = filepath.Join(s.dir, federation.FileName)
 	st.beam = phone.NewBeam(phone.Config{Topology: t, Rand: rand.Reader}, socket, st)
-	st.gateway, err = gateway.New(mesh.Config{Topology: t, Credentials: credentials, Rand: rand.Reader}, socket, st.atFarEnd)
-	must(s.t, err)
+	if withGateway {
+		st.gateway, err = gateway.New(mesh.Config{Topology: t, Credentials: credentials, Rand: rand.Reader}, socket, st.atFarEnd)
+		must(s.t, err)
+	}
 	for _, i := range subscribers {
 		sim, err := model.NamedSIM{IMSI: imsiOf(t, i), SIM: model.SIM{K: simK, OPc: simOPc}}.Parse(t)
 		must(s.t, err)
@@ -110,7 +125,7 @@ func (st *street) turn(socket udp.Socket, nextFrame mono.Time) mono.Time {
 	for _, d := range datagrams {
 		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
 			st.beam.Receive(now, d.Data)
-		} else {
+		} else if st.gateway != nil {
 			st.gateway.Receive(now, d)
 		}
 	}
@@ -120,6 +135,8 @@ func (st *street) turn(socket udp.Socket, nextFrame mono.Time) mono.Time {
 			err := t.Succeeds(st.topology)
 			if err == nil {
 				st.beam.SetTopology(t)
+			}
+			if err == nil && st.gateway != nil {
 				st.gateway.SetTopology(t)
 			}
 			return err
@@ -130,13 +147,18 @@ func (st *street) turn(socket udp.Socket, nextFrame mono.Time) mono.Time {
 		st.speak(now)
 	}
 	st.beam.Flush(now)
-	st.gateway.Flush(now)
+	if st.gateway != nil {
+		st.gateway.Flush(now)
+	}
 	socket.Flush()
 	return nextFrame
 }
 
 // speak counts silence in frames sent, so a stall of the test itself is not held against the cores.
 func (st *street) speak(now mono.Time) {
+	if st.onFrame != nil {
+		st.onFrame(now)
+	}
 	for i := range st.handsets {
 		if h := &st.handsets[i]; st.calling && h.Address != 0 {
 			st.beam.SendPacket(now, phone.Index(i), voice(h.Address, farEnd, uplinkBytes))

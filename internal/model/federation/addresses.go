@@ -32,13 +32,10 @@ type route struct {
 }
 
 func (t *Topology) index(c *Core) {
-	for _, prefix := range c.Routes {
-		i := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix == prefix.Masked() })
-		if i < 0 {
-			i, t.routes = len(t.routes), append(t.routes, route{prefix: prefix.Masked()})
-		}
-		for replica := range t.Replicas(c.ID.Shard(0)) {
-			t.routes[i].nodes = append(t.routes[i].nodes, c.ID.Shard(0).Node(replica))
+	for replica := range t.Replicas(c.ID.Shard(0)) {
+		id := c.ID.Shard(0).Node(replica)
+		if c.Kind == Gateway && !t.Node(id).Retire {
+			t.indexGateway(id, c.Routes)
 		}
 	}
 	if c.Kind != Ground {
@@ -50,6 +47,20 @@ func (t *Topology) index(c *Core) {
 		t.pools = append(t.pools, c.Pool.block().part(uint64(s), uint64(s+1), uint64(len(c.Shards))))
 	}
 }
+
+func (t *Topology) indexGateway(id session.NodeID, routes []netip.Prefix) {
+	t.gateways = append(t.gateways, id)
+	for _, prefix := range routes {
+		i := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix == prefix.Masked() })
+		if i < 0 {
+			i, t.routes = len(t.routes), append(t.routes, route{prefix: prefix.Masked()})
+		}
+		t.routes[i].nodes = append(t.routes[i].nodes, id)
+	}
+}
+
+// GatewaysInService returns the gateway nodes that are not retired, in file order. The caller must not change the list.
+func (t *Topology) GatewaysInService() []session.NodeID { return t.gateways }
 
 // stretch is the addresses from first up to the next stretch. They have one anchor, or none, and one longest route.
 type stretch struct {

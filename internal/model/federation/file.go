@@ -92,6 +92,7 @@ type Node struct {
 	Listen  netip.Addr     `yaml:"listen,omitempty"` // behind NAT: the machine's own address
 	API     string         `yaml:"api,omitempty"`    // TCP host:port: operators and monitoring
 	Site    string         `yaml:"site,omitempty"`   // ground and gateway: the building that it is in (ground default: the core's name)
+	Retire  bool           `yaml:"retire,omitempty"` // gateway: it carries no share any more. It keeps its place, since that is its name.
 	// MovedFrom is where the node was until `baton repair` moved it, and where `baton repair --return` puts it back.
 	MovedFrom *Node `yaml:"moved_from,omitempty"`
 }

@@ -43,10 +43,11 @@ func (c *Core) settings() []setting {
 	for i, shard := range c.Shards {
 		replicas[i] = len(shard.Nodes)
 	}
-	settings := []setting{
-		{fmt.Sprint("core ", c.ID), fmt.Sprintf("the %s %s", c.Kind, c.Name)},
-		{"the number of nodes in each shard of " + c.Name, fmt.Sprint(replicas)},
+	settings := []setting{{fmt.Sprint("core ", c.ID), fmt.Sprintf("the %s %s", c.Kind, c.Name)}}
+	if c.Kind == Gateway { // its nodes store nothing, and need no majority
+		return settings
 	}
+	settings = append(settings, setting{"the number of nodes in each shard of " + c.Name, fmt.Sprint(replicas)})
 	if c.Kind != Ground {
 		return settings
 	}
@@ -68,8 +69,8 @@ func compare(was, is []setting) error {
 // ErrBehind means that a file is a copy from before a step of `baton apply`.
 var ErrBehind = errors.New("the file is out of date")
 
-// Succeeds fails unless nodes that have run with old may run with t. Any file may add planes and gateways,
-// and move nodes. What must be prepared for needs a higher revision, which only `baton apply` writes.
+// Succeeds fails unless nodes that have run with old may run with t. Any file may add planes and gateways, add
+// and retire gateway nodes, and move nodes. What must be prepared for needs a higher revision, which only `baton apply` writes.
 func (t *Topology) Succeeds(old *Topology) error {
 	if t.Revision < old.Revision {
 		return fmt.Errorf("%w: it has revision %d, and %d is in force", ErrBehind, t.Revision, old.Revision)
@@ -93,6 +94,9 @@ func (t *Topology) Succeeds(old *Topology) error {
 		}
 		if err := compare(was.settings(), is.settings()); err != nil {
 			return err
+		}
+		if t.Replicas(was.ID.Shard(0)) < old.Replicas(was.ID.Shard(0)) {
+			return fmt.Errorf("a node of %s cannot be deleted, since those after it would change names: keep it, and add `retire: true` to it", was.Name)
 		}
 	}
 	return t.keepsOut(old)

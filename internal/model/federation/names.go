@@ -23,6 +23,7 @@ type writtenNode struct {
 	Listen    *netip.Addr    `yaml:"listen,omitempty"` // the library takes any Addr for empty
 	API       string         `yaml:"api,omitempty"`
 	Site      string         `yaml:"site,omitempty"`
+	Retire    bool           `yaml:"retire,omitempty"`
 	MovedFrom *Node          `yaml:"moved_from,omitempty"`
 }
 
@@ -51,7 +52,7 @@ func (a *writtenAddress) UnmarshalText(text []byte) error {
 
 // MarshalYAML writes a node's name, and not what that stood for.
 func (n Node) MarshalYAML() (any, error) {
-	w := writtenNode{writtenAddress{n.Host, n.Address}, nil, n.API, n.Site, n.MovedFrom}
+	w := writtenNode{writtenAddress{n.Host, n.Address}, nil, n.API, n.Site, n.Retire, n.MovedFrom}
 	if n.Listen.IsValid() {
 		w.Listen = &n.Listen
 	}
@@ -62,7 +63,7 @@ func (n Node) MarshalYAML() (any, error) {
 func (n *Node) UnmarshalYAML(decode func(any) error) error {
 	var w writtenNode
 	err := decode(&w)
-	*n = Node{Address: w.Address.address, Host: w.Address.host, API: w.API, Site: w.Site, MovedFrom: w.MovedFrom}
+	*n = Node{Address: w.Address.address, Host: w.Address.host, API: w.API, Site: w.Site, Retire: w.Retire, MovedFrom: w.MovedFrom}
 	if w.Listen != nil {
 		n.Listen = *w.Listen
 	}

@@ -23,6 +23,7 @@ type Topology struct {
 	fingerprint [sha256.Size]byte
 
 	pools     []Block // of GroundShards, in the same order
+	gateways  []session.NodeID
 	routes    []route // longest prefix first
 	stretches []stretch
 	sites     siteIndex

@@ -89,6 +89,9 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 			return yamlfile.At(fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas), "shards", s)
 		}
 		for r, n := range shard.Nodes {
+			if n.Retire && c.Kind != Gateway {
+				return yamlfile.At(errors.New("only a gateway's nodes can be retired singly"), "shards", s, "nodes", r, "retire")
+			}
 			if err := n.validate(addresses); err != nil {
 				return yamlfile.At(err, "shards", s, "nodes", r)
 			}

@@ -380,6 +380,8 @@ type Link struct {
 	Core session.CoreID
 	Up   bool
 	Via  session.CoreID // the first core of a detour, or zero if direct
+	// Heard has a bit for each node of a gateway core that is reached.
+	Heard uint8
 }
 
 // Links describes the way to each other core that this node talks to, in order of core.
@@ -398,6 +400,9 @@ func (m *Mesh) Links(mono.Time) []Link {
 		link := Link{Core: session.CoreID(core), Up: best.up}
 		if best.detoured {
 			link.Via = best.table.primary.via[0].Core()
+		}
+		if m.chart.is(best.id, federation.Gateway) {
+			link.Heard = best.shard.reached()
 		}
 		links = append(links, link)
 	}

@@ -148,6 +148,16 @@ func (s *shard) bestReached(best *peer) *peer {
 	return best
 }
 
+// reached returns a bit for each of the shard's replicas that is up.
+func (s *shard) reached() (bits uint8) {
+	for i, p := range s.peers {
+		if p != nil && p.up {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
 // survey notes what the federation file allows.
 func (p *peer) survey(c *chart) {
 	fit, _ := c.thirdCores(p.id)
@@ -180,7 +190,9 @@ func (m *Mesh) warm(now mono.Time, id session.ShardID, preferred int) session.No
 	if now >= s.warmUntil {
 		s.warmUntil = now.Add(warmEvery)
 		for i := range replicas {
-			m.want(now, id.Node(i), wantedFor+warmEvery)
+			if !m.chart.topology.Node(id.Node(i)).Retire {
+				m.want(now, id.Node(i), wantedFor+warmEvery)
+			}
 		}
 	}
 	return s.choice[uint(preferred)%uint(replicas)]

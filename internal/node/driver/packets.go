@@ -100,7 +100,7 @@ func (l *PacketLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
 func (l *PacketLoop) describeLinks(st *admin.NodeStatus) {
 	st.Counters["times_spread"] = l.spreads
 	for _, link := range l.mesh.Links(l.now) {
-		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via})
+		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})
 	}
 	for replica := range l.replicas {
 		id := l.node.self.Shard().Node(replica)

@@ -273,3 +273,18 @@ func TestALostSiteIsShown(t *testing.T) {
 	b.Shows("#troubles", "site-3 is lost")
 	b.CheckClean()
 }
+
+func TestEachGatewayNodeIsShown(t *testing.T) {
+	f := startFake(t, 2, nil)
+	b := f.open(t, access.Reader)
+	b.Shows("#gateways", "not joined")
+	node := f.topology.GatewaysInService()[0]
+	for state, heard := range map[string][2]bool{"0.0up": {true, true}, "0.0partly up": {true, false}, "0.0down": {false, false}} {
+		f.with(func() {
+			f.statuses[1].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[0]}}
+			f.statuses[2].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[1]}}
+		})
+		b.Shows("#gateways", state)
+	}
+	b.CheckClean()
+}

@@ -58,6 +58,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} hears no gateway for some route, so its phones cannot reach that network. Run baton status for the name."
+      - alert: BatonGatewayDown
+        expr: max by (gateway) (baton_gateway_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No anchor hears {{ $labels.gateway }}. Start it, or retire it in the federation file."
       - alert: BatonLongDetour
         expr: max by (core, peer) (baton_link_detoured unless baton_link_detour_foreseen == 1) == 1
         for: 2h # longer than an orbit, since a federation file without one cannot say when a plane sees no station

@@ -62,6 +62,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.otherShards(status.Node)
 	s.links(coverage.Of(t).Marked(status.Node.Core(), status.Links))
 	s.calls(status.Calls)
+	s.gateways(status.Gateways)
 	s.voiceGap(status.GapBuckets)
 	counters := map[string]uint64{}
 	maps.Copy(counters, status.Counters)
@@ -149,6 +150,12 @@ func (s scrape) links(links []admin.Link) {
 		s.gaugeBy("link_up", "1 if some path reaches the peer core.", "peer", peer, float64(count(link.Up)))
 		s.gaugeBy("link_detoured", "1 if the path to the peer core goes through another core.", "peer", peer, float64(count(link.Via != 0)))
 		s.gaugeBy("link_detour_foreseen", "1 if the orbit calls for that detour.", "peer", peer, float64(count(link.Foreseen)))
+	}
+}
+
+func (s scrape) gateways(nodes []admin.GatewayNode) {
+	for _, node := range nodes {
+		s.gaugeBy("gateway_up", "1 if this anchor hears the gateway node.", "gateway", s.topology.NodeName(node.Gateway), float64(count(node.Up)))
 	}
 }
 

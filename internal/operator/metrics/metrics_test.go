@@ -35,8 +35,9 @@ func (groundNode) Status() admin.NodeStatus {
 		Node: session.CoreID(1).Shard(0).Node(1), Leader: 1, ReplicasUp: []bool{true, true, false},
 		Warnings: []admin.Warning{{Code: "home_silent", Text: "one"}, {Code: "home_silent", Text: "another"}},
 		Serving:  25, Staged: 7, OutboxRecords: 3, LedgerRecords: 900, AddressesFree: 75, AddressesHeld: 25,
-		Leases: []admin.Lease{{Home: session.CoreID(2).Shard(0), Left: 1500 * time.Millisecond}},
-		Links:  []admin.Link{{Core: 2, Up: true, Via: 3}},
+		Leases:   []admin.Lease{{Home: session.CoreID(2).Shard(0), Left: 1500 * time.Millisecond}},
+		Links:    []admin.Link{{Core: 2, Up: true, Via: 3}},
+		Gateways: []admin.GatewayNode{{Gateway: session.CoreID(2).Shard(0).Node(0), Up: true}},
 		Calls: []admin.GatewayCalls{
 			{Gateway: session.CoreID(2).Shard(0).Node(0), Calls: peer.Calls{Talking: 9, Silent: 2, Total: peer.Voice{Sent: 100, Heard: 90, Drops: 4}}},
 			{Gateway: session.CoreID(2).Shard(0).Node(1), Age: time.Minute},

@@ -128,6 +128,13 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
 	}
+	for _, id := range p.from.GatewaysInService() {
+		for _, route := range p.wish.Core(id.Core()).Routes {
+			if p.wish.Node(id).Retire && len(p.wish.GatewayNodes(session.AddressOf(route.Addr()))) == 0 {
+				return fmt.Errorf("no gateway node would be left for %v; add another first, or take out the route", route)
+			}
+		}
+	}
 	return r.checkShards(ctx, p)
 }
 
@@ -249,6 +256,7 @@ func (p *Plan) describe(abandoned []string) {
 		}
 	}
 	for _, id := range wish.Nodes() {
+		p.describeGateway(id)
 		switch {
 		case from.Node(id) == nil || from.Credential(id) == wish.Credential(id):
 		case wish.Revoked(id):
@@ -274,6 +282,17 @@ func (p *Plan) describe(abandoned []string) {
 		case c.Retire:
 			line("Retire %s: hand its sessions over, wait for its usage, and remove it.", c.Name)
 		}
+	}
+}
+
+// describeGateway says whether a node of a gateway core that exists comes into service, or leaves it.
+func (p *Plan) describeGateway(id session.NodeID) {
+	was, is, name := slices.Contains(p.from.GatewaysInService(), id), slices.Contains(p.wish.GatewaysInService(), id), p.wish.NodeName(id)
+	switch {
+	case is && !was && !slices.Contains(p.founded, id.Core()):
+		p.Lines = append(p.Lines, fmt.Sprintf("Add the gateway node %[1]s. It takes its share when you run `baton gateway %[1]s`.", name))
+	case was && !is:
+		p.Lines = append(p.Lines, fmt.Sprintf("Retire the gateway node %s. Stop it once the data network no longer routes to it.", name))
 	}
 }
 

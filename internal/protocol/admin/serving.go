@@ -65,7 +65,8 @@ type NodeStatus struct {
 	LedgerRecords      uint64 `json:"ledger_records"` // past the durable cursor
 	Anchored           int    `json:"anchored"`       // sessions, as an anchor
 
-	Calls        []GatewayCalls `json:"calls,omitempty"` // at a ground core's first shard
+	Gateways     []GatewayNode  `json:"gateways,omitempty"` // of the cores that it has had dealings with
+	Calls        []GatewayCalls `json:"calls,omitempty"`    // at a ground core's first shard
 	GatewayFiles []GatewayFile  `json:"gateway_files,omitempty"`
 
 	Links    []Link            `json:"links"`
@@ -107,6 +108,17 @@ type Link struct {
 	Via  session.CoreID `json:"via"` // the first core of a detour, or zero if direct
 	// Foreseen says that the orbit calls for the detour. Only the federation's status has it, not a node's own.
 	Foreseen bool `json:"foreseen,omitempty"`
+	// Heard has a bit for each node of a gateway core that is reached.
+	Heard uint8 `json:"-"`
+}
+
+// Hears reports whether a node of the gateway core is reached.
+func (l Link) Hears(gateway session.NodeID) bool { return l.Heard>>gateway.Replica()&1 != 0 }
+
+// GatewayNode says whether an anchor hears a gateway node.
+type GatewayNode struct {
+	Gateway session.NodeID `json:"gateway"`
+	Up      bool           `json:"up"`
 }
 
 func (Announce) answer() (a Done)        { return a }

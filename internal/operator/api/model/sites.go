@@ -21,12 +21,15 @@ type SiteStatus struct {
 	Gateways []string `json:"gateways,omitempty"`
 }
 
-// StatusOf adds the sites to the shards' own word.
+// StatusOf adds the sites and the gateway nodes to the shards' own word.
 func StatusOf(t *federation.Topology, shards []ShardStatus) Status {
 	status := Status{Shards: shards, Risks: risksOf(t)}
 	leaders := status.Leaders()
 	for _, site := range t.GroundSites() {
 		status.Sites = append(status.Sites, siteStatus(t, site, leaders))
+	}
+	for _, id := range t.GatewaysInService() {
+		status.Gateways = append(status.Gateways, gatewayStatus(t, id, shards))
 	}
 	return status
 }
@@ -48,7 +51,9 @@ func siteStatus(t *federation.Topology, site federation.SiteID, leaders map[sess
 	for _, n := range t.NodesAt(site) {
 		core := t.Core(n.Core())
 		if core.Kind == federation.Gateway {
-			s.Gateways = append(s.Gateways, t.NodeName(n))
+			if !t.Node(n).Retire {
+				s.Gateways = append(s.Gateways, t.NodeName(n))
+			}
 			continue
 		}
 		s.Nodes++

@@ -103,9 +103,10 @@ type Drain struct {
 
 // Status is every shard's own word on itself.
 type Status struct {
-	Shards []ShardStatus   `json:"shards"`
-	Sites  []SiteStatus    `json:"sites"`
-	Risks  []admin.Warning `json:"risks,omitempty" doc:"What the loss of one site would take with it"`
+	Shards   []ShardStatus   `json:"shards"`
+	Sites    []SiteStatus    `json:"sites"`
+	Gateways []GatewayStatus `json:"gateways"`
+	Risks    []admin.Warning `json:"risks,omitempty" doc:"What the loss of one site would take with it"`
 }
 
 // ShardStatus is the status of a shard's leader, or why there is none.

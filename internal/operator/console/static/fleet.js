@@ -13,6 +13,7 @@ const levelOf = (share, levels) => levels.find(([, least]) => share >= least)?.[
 export class Fleet {
   cores = [];
   sites = [];
+  gateways = [];
   silentShards = []; // by name
   calls;
   troubles = [];
@@ -41,6 +42,7 @@ export class Fleet {
     this.#lastAt = at;
     this.calls = callsOf(led, overview, sum(this.history.filter((sample) => sample.at > at - 60), (sample) => sample.dropped));
     this.sites = status.sites;
+    this.gateways = status.gateways ?? [];
     const sites = [
       ...status.sites.filter((site) => site.lost).map((site) => ({ level: "bad", text: `${site.name} is lost` })),
       ...(status.risks ?? []).map((risk) => ({ level: "warn", text: risk.text })),

@@ -14,6 +14,7 @@ export function drawPanels(overview, fleet) {
   drawGaps(gaps);
   drawCores(overview, fleet.cores);
   drawSites(fleet.sites);
+  drawGateways(fleet.gateways);
 }
 
 export function showHealth(level, text) {
@@ -122,6 +123,15 @@ function drawSites(sites) {
     cell("", count(site.leaders)),
     cell("", site.cores.join(", ")),
     cell("", site.gateways?.join(", ") ?? "–"))));
+}
+
+function drawGateways(nodes) {
+  const levels = { up: "good", "partly up": "warn", down: "bad", "not joined": "muted" };
+  byId("gateways").replaceChildren(...nodes.map((node) => html("tr", {},
+    cell("", html("span", { class: levels[node.state] }, "● "), node.name),
+    cell("", node.state),
+    cell("", node.site ?? "–"),
+    cell("", count(node.talking)))));
 }
 
 function drawCores(overview, cores) {

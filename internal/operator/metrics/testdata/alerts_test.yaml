@@ -14,6 +14,9 @@ tests:
       - {series: 'baton_suspect{core="ill"}', values: 1x140}
       - {series: 'baton_warnings{core="ill", code="disk"}', values: 1x140}
       - {series: 'baton_warnings{core="ill", shard="ill.0", code="no_gateway"}', values: 1x140}
+      - {series: 'baton_gateway_up{core="well", gateway="well.0.0"}', values: 1x140}
+      - {series: 'baton_gateway_up{core="ill", gateway="well.0.0"}', values: 0x140}
+      - {series: 'baton_gateway_up{core="well", gateway="ill.0.0"}', values: 0x140}
       - {series: 'baton_calls_dropped_total{core="well"}', values: 1x140}
       - {series: 'baton_calls_dropped_total{core="ill"}', values: 0+1x140}
       - {series: 'baton_expected_shard{core="well", shard="well.0", expected="ill.0"}', values: 1x140}
@@ -42,7 +45,10 @@ tests:
       - {series: 'baton_home_addresses_held{core="ill", shard="ill.0"}', values: 95x140}
       - {series: 'baton_home_addresses_free{core="ill", shard="ill.0"}', values: 5x140}
     promql_expr_test:
-      - expr: count by (core) (count by (core, alertname) (ALERTS{alertstate="firing"}))
+      - expr: count by (alertname, gateway) (ALERTS{alertstate="firing", gateway!=""})
+        eval_time: 140m
+        exp_samples: [{labels: '{alertname="BatonGatewayDown", gateway="ill.0.0"}', value: 1}]
+      - expr: count by (core) (count by (core, alertname) (ALERTS{alertstate="firing", gateway=""}))
         eval_time: 140m
         exp_samples:
           - {labels: '{core="ill"}', value: 13}
