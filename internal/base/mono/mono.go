@@ -5,11 +5,12 @@ package mono
 import (
 	"math"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Time is nanoseconds on the machine's monotonic clock. Processes on one
+// Time is nanoseconds on the machine's raw monotonic clock. Processes on one
 // machine agree on it; times from different machines are unrelated.
 type Time int64
 
@@ -22,16 +23,13 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns t-u.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
-var started, startedAt = origin()
-
-func origin() (time.Time, Time) {
+// Now reads the clock. It is the oscillator's own, since leases need clocks whose rates agree to 0.1%,
+// and NTP may slew the ordinary monotonic clock, which Go's is, by 8%.
+func Now() Time {
 	var ts unix.Timespec
-	now := time.Now()
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts); err != nil {
-		panic("mono: no monotonic clock: " + err.Error())
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC_RAW, uintptr(unsafe.Pointer(&ts)), 0)
+	if errno != 0 {
+		panic("mono: no raw monotonic clock: " + errno.Error())
 	}
-	return now, Time(ts.Nano())
+	return Time(ts.Nano())
 }
-
-// Now reads the clock.
-func Now() Time { return startedAt.Add(time.Since(started)) }

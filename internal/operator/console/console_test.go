@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/console/browsertest"
 	"baton/internal/protocol/admin"
@@ -277,8 +279,18 @@ func TestALostSiteIsShown(t *testing.T) {
 func TestEachGatewayNodeIsShown(t *testing.T) {
 	f := startFake(t, 2, nil)
 	b := f.open(t, access.Reader)
+	file := f.topology.Clone()
+	file.Cores = append(file.Cores, federation.Core{
+		ID: session.CoreID(len(file.Cores) + 1), Name: "gateway", Kind: federation.Gateway,
+		Shards: []federation.Shard{{Nodes: []federation.Node{{Address: netip.MustParseAddrPort("127.0.0.1:21000")}}}},
+	})
+	withGateway, err := federation.New(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.with(func() { f.topology = withGateway })
 	b.Shows("#gateways", "not joined")
-	node := f.topology.GatewaysInService()[0]
+	node := withGateway.GatewaysInService()[0]
 	for state, heard := range map[string][2]bool{"0.0up": {true, true}, "0.0partly up": {true, false}, "0.0down": {false, false}} {
 		f.with(func() {
 			f.statuses[1].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[0]}}

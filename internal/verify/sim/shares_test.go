@@ -114,7 +114,7 @@ func TestPhonesReturnToAGatewayNodeThatIsBack(t *testing.T) {
 		s.run(second)
 		s.hush(call)
 		for _, p := range s.packets[from:] {
-			s.require(len(p.takenBy) == 1 && p.takenBy[0] == s.gateways[0].counter, "%v does not go out by its own node", &p)
+			s.require(p.takenBy == s.gateways[0].counter, "%v does not go out by its own node", &p)
 		}
 	})
 }

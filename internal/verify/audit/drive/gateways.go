@@ -124,7 +124,7 @@ func (f *field) runGateways() error {
 			}
 			f.strike(g, due)
 		}
-		if g.suffers(record.Stop) && g.Gateway != nil && g.Saved() {
+		if g.suffers(record.Stop) && g.Gateway != nil && g.Drain(g.clock(f.now)) && g.Saved() {
 			g.Gateway = nil
 		}
 		if g.suffers(record.Pause) {
@@ -142,11 +142,9 @@ func (f *field) runGateways() error {
 }
 
 func (f *field) strike(g *gatewayNode, fault *GatewayFault) {
-	switch g.fault, g.struckAt = fault, f.now; {
-	case g.suffers(record.Kill):
+	g.fault, g.struckAt = fault, f.now
+	if g.suffers(record.Kill) {
 		g.Gateway = nil
-	case g.suffers(record.Stop):
-		g.Retire()
 	}
 }
 

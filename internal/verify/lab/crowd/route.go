@@ -15,7 +15,7 @@ const pollEvery = time.Millisecond
 // Retiring is a Gateway that can stop cleanly.
 type Retiring interface {
 	Gateway
-	Retire()
+	Drain(now mono.Time) (done bool)
 	Saved() bool
 }
 
@@ -50,16 +50,15 @@ func (r *route) start(n *RouteNode) {
 	n.running, n.stopping = running, false
 }
 
-func (r *route) obey(n *RouteNode) {
+func (r *route) obey(now mono.Time, n *RouteNode) {
 	killed, stopped := n.Struck(history.KillGateway), n.Struck(history.StopGateway)
 	switch {
-	case killed || n.stopping && n.running != nil && n.running.Saved():
+	case killed || n.stopping && n.running != nil && n.running.Drain(now) && n.running.Saved():
 		n.running = nil
 	case n.running == nil && !stopped:
 		r.start(n)
 	case n.running != nil && stopped && !n.stopping:
 		n.stopping = true
-		n.running.Retire()
 	}
 }
 
@@ -87,7 +86,7 @@ func (r *route) Flush(now mono.Time) mono.Time {
 	next := now.Add(pollEvery)
 	for i := range r.nodes {
 		n := &r.nodes[i]
-		if r.obey(n); i > 0 {
+		if r.obey(now, n); i > 0 {
 			for _, d := range n.Socket.Read(0, 0) {
 				n.receive(now, d)
 			}
