@@ -111,6 +111,11 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 			notes = append(notes, fmt.Sprintf("%s has not joined, so phones cannot reach %v; `baton gateway` runs it", core.Name, core.Routes))
 		}
 	}
+	for _, g := range status.Gateways {
+		if g.State == model.GatewayNotJoined && slices.ContainsFunc(status.Gateways, func(other model.GatewayStatus) bool { return other.State == model.GatewayUp }) {
+			notes = append(notes, fmt.Sprintf("%[1]s has not joined, and carries no share; `baton gateway %[1]s` runs it", g.Name))
+		}
+	}
 	return troubles, notes
 }
 

@@ -14,9 +14,14 @@ import (
 // listenEvery is well within the time for which the mesh remembers a silent peer.
 const listenEvery = 5 * time.Second
 
-// gateways lists the gateway cores that an anchor has had dealings with in this life.
+const noGateway = "no_gateway"
+
+// gateways is what an anchor has had dealings with in this life.
 // A gateway has no API and no leader, so only the anchors can speak for its nodes.
-type gateways []session.CoreID
+type gateways struct {
+	cores  []session.CoreID
+	joined []session.NodeID // those that it has heard
+}
 
 // describe notes the gateways among a status's links, and adds each of their nodes to it. It warns of those that are not heard now.
 func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
@@ -26,16 +31,20 @@ func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
 	heard := map[session.CoreID]admin.Link{}
 	for _, link := range st.Links {
 		heard[link.Core] = link
-		if t.Is(link.Core, federation.Gateway) && !slices.Contains(*known, link.Core) {
-			*known = append(*known, link.Core)
+		if t.Is(link.Core, federation.Gateway) && !slices.Contains(known.cores, link.Core) {
+			known.cores = append(known.cores, link.Core)
 		}
 	}
 	var served []netip.Prefix
 	for _, id := range t.GatewaysInService() {
-		if !slices.Contains(*known, id.Core()) {
+		if !slices.Contains(known.cores, id.Core()) {
 			continue
 		}
 		node := admin.GatewayNode{Gateway: id, Up: heard[id.Core()].Hears(id)}
+		if node.Up && !slices.Contains(known.joined, id) {
+			known.joined = append(known.joined, id)
+		}
+		node.Joined = slices.Contains(known.joined, id)
 		st.Gateways = append(st.Gateways, node)
 		if node.Up {
 			served = append(served, t.Core(id.Core()).Routes...)
@@ -46,7 +55,7 @@ func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
 			continue
 		}
 		warning := silence(t, node.Gateway, served)
-		if !slices.Contains(st.Warnings, warning) {
+		if (node.Joined || warning.Code == noGateway) && !slices.Contains(st.Warnings, warning) {
 			st.Warnings = append(st.Warnings, warning)
 		}
 	}
@@ -59,7 +68,7 @@ func silence(t *federation.Topology, node session.NodeID, served []netip.Prefix)
 		return slices.ContainsFunc(served, func(other netip.Prefix) bool { return other.Masked() == route.Masked() })
 	})
 	if len(lost) > 0 {
-		return admin.Warning{Code: "no_gateway", Text: fmt.Sprintf("%s does not answer, so phones cannot reach %v", core.Name, lost)}
+		return admin.Warning{Code: noGateway, Text: fmt.Sprintf("%s does not answer, so phones cannot reach %v", core.Name, lost)}
 	}
 	return admin.Warning{Code: "gateway_down", Text: t.NodeName(node) + " does not answer; other gateway nodes carry its share"}
 }

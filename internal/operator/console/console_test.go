@@ -293,8 +293,8 @@ func TestEachGatewayNodeIsShown(t *testing.T) {
 	node := withGateway.GatewaysInService()[0]
 	for state, heard := range map[string][2]bool{"0.0up": {true, true}, "0.0partly up": {true, false}, "0.0down": {false, false}} {
 		f.with(func() {
-			f.statuses[1].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[0]}}
-			f.statuses[2].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[1]}}
+			f.statuses[1].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[0], Joined: true}}
+			f.statuses[2].Gateways = []admin.GatewayNode{{Gateway: node, Up: heard[1], Joined: true}}
 		})
 		b.Shows("#gateways", state)
 	}

@@ -119,6 +119,7 @@ func (l Link) Hears(gateway session.NodeID) bool { return l.Heard>>gateway.Repli
 type GatewayNode struct {
 	Gateway session.NodeID `json:"gateway"`
 	Up      bool           `json:"up"`
+	Joined  bool           `json:"joined"` // it has been heard since the anchor started
 }
 
 func (Announce) answer() (a Done)        { return a }

@@ -1,8 +1,6 @@
 package model
 
 import (
-	"slices"
-
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -16,7 +14,7 @@ const (
 	GatewayUp        GatewayState = "up"         // every anchor that knows of it hears it
 	GatewayPartly    GatewayState = "partly up"  // only some do
 	GatewayDown      GatewayState = "down"       // none does
-	GatewayNotJoined GatewayState = "not joined" // no anchor has had dealings with its core
+	GatewayNotJoined GatewayState = "not joined" // none has heard it since it started itself
 )
 
 // GatewayStatus is a gateway node, as the ground shards' leaders hear it.
@@ -34,8 +32,11 @@ func gatewayStatus(t *federation.Topology, id session.NodeID, shards []ShardStat
 		if shard.Leader == nil {
 			continue
 		}
-		heard = heard || slices.Contains(shard.Leader.Gateways, admin.GatewayNode{Gateway: id, Up: true})
-		missed = missed || slices.Contains(shard.Leader.Gateways, admin.GatewayNode{Gateway: id})
+		for _, node := range shard.Leader.Gateways {
+			if node.Gateway == id {
+				heard, missed = heard || node.Up, missed || node.Joined && !node.Up
+			}
+		}
 		for _, calls := range shard.Leader.Calls {
 			if calls.Gateway == id && calls.Age < admin.CallsFreshFor {
 				g.Talking = calls.Talking
