@@ -55,7 +55,7 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *ReportRelease:
 		if e := s.in(Released, c.Ref); e != nil && !e.Reported {
-			e.Reported = true
+			e.change().Reported = true
 			s.edge.Hold(e.Held)
 			s.report(e, &peer.Released{Ref: e.grantRef()}, final)
 		}
@@ -73,7 +73,8 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *Surrender:
 		if e := s.in(Serving, c.Ref); e != nil {
-			e.Phase, e.Grant, e.NextTicket = Surrendered, session.Grant{}, session.Ticket{}
+			h := e.change()
+			h.Phase, h.Grant, h.NextTicket = Surrendered, session.Grant{}, session.Ticket{}
 			s.edge.Hold(e.Held)
 			s.report(e, &peer.Surrender{Ref: c.Ref, Detach: c.Detach}, final)
 		}
@@ -97,7 +98,8 @@ func (s *State) ask(c *Ask) {
 	}
 	if e.Grant.Epoch != 0 {
 		s.report(e, &peer.Abort{Ref: e.grantRef()}, stream.Options{})
-		e.Grant, e.NextTicket = session.Grant{}, session.Ticket{}
+		h := e.change()
+		h.Grant, h.NextTicket = session.Grant{}, session.Ticket{}
 	}
 	e.asked = true
 	s.report(e, &peer.Ask{Ref: c.Ref, Target: c.Target, Urgent: c.Urgent}, stream.Options{Urgent: c.Urgent})
@@ -108,10 +110,11 @@ func (s *State) release(c *Release) bool {
 	if e == nil || e.Grant.Epoch != c.Next || c.Next == 0 || e.Profile.Version > c.Ready && !flaw.On(flaw.ProfileFeed) {
 		return false
 	}
-	e.Phase, e.Carrier = Released, c.Carrier
+	h := e.change()
+	h.Phase, h.Carrier = Released, c.Carrier
 	s.tally.releases++
 	if c.ViaHome {
-		e.NextTicket = session.Ticket{}
+		h.NextTicket = session.Ticket{}
 	}
 	s.edge.Hold(e.Held)
 	return true
@@ -135,14 +138,15 @@ func (s *State) activate(c *Activate) bool {
 		return false
 	}
 	wakes := e.Phase == Staged
+	if wakes && !session.Same(c.Ticket.Digest(), e.Digest) {
+		return false
+	}
+	h := e.change()
 	if wakes {
-		if !session.Same(c.Ticket.Digest(), e.Digest) {
-			return false
-		}
-		e.Phase, e.Ticket = Serving, c.Ticket
+		h.Phase, h.Ticket = Serving, c.Ticket
 		s.tally.activations++
 	}
-	e.Radio, e.Spent = c.Radio, e.Spent.Max(c.Spent)
+	h.Radio, h.Spent = c.Radio, e.Spent.Max(c.Spent)
 	s.edge.Hold(e.Held)
 	return wakes
 }

@@ -12,20 +12,21 @@ import (
 func (s *State) Feed(entry peer.FeedEntry, index uint64) {
 	switch f := entry.(type) {
 	case *peer.Own:
-		s.add(Held{Phase: Serving, Context: f.Context, Ticket: f.Ticket})
+		s.add(&Held{Phase: Serving, Context: f.Context, Ticket: f.Ticket})
 	case *peer.Stage:
-		s.add(Held{Phase: Staged, Context: f.Context, Digest: f.Digest, Source: f.Source})
+		s.add(&Held{Phase: Staged, Context: f.Context, Digest: f.Digest, Source: f.Source})
 	case *peer.LockedStage:
 		s.stage(f)
 	case *peer.Granted:
 		if e := s.in(Serving, f.Ref); e != nil {
-			e.asked, e.Grant, e.NextTicket = false, f.Grant, f.Ticket
+			h := e.change()
+			e.asked, h.Grant, h.NextTicket = false, f.Grant, f.Ticket
 			s.edge.Hold(e.Held)
 		}
 	case *peer.Wake:
 		if e := s.in(Staged, f.Ref); e != nil {
-			e.Phase, e.Ticket = Serving, f.Ticket
-			e.Spent = e.Spent.Max(f.Spent)
+			h := e.change()
+			h.Phase, h.Ticket, h.Spent = Serving, f.Ticket, h.Spent.Max(f.Spent)
 			s.tally.activations++
 			s.edge.Hold(e.Held)
 		}

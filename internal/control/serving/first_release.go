@@ -49,16 +49,24 @@ func (s *State) addBytes(c *AddBytes, unixMs int64) {
 		e := s.find(session.Ref{ID: b.Session, Epoch: b.Epoch})
 		if e != nil && e.Profile.Prepaid {
 			more := session.Spend{CreditVersion: b.CreditVersion, Bytes: b.UplinkBytes + b.DownlinkBytes}
-			e.Spent, e.metered = e.Spent.Plus(more), e.metered.Plus(more)
+			e.change().Spent = e.Spent.Plus(more)
+			e.metered = new(e.meteredSpend().Plus(more))
 			s.edge.Hold(e.Held)
 		}
 	}
 }
 
+func (e *entry) meteredSpend() session.Spend {
+	if e.metered == nil {
+		return session.Spend{}
+	}
+	return *e.metered
+}
+
 func (s *State) activateAdding(c *ActivateAdding) {
 	e := s.find(c.Ref)
 	if e != nil {
-		c.Spent = c.Spent.Plus(e.metered)
+		c.Spent = c.Spent.Plus(e.meteredSpend())
 		s.confirm(&c.Activate)
 	}
 }

@@ -128,15 +128,15 @@ type Leader struct {
 
 // NewLeader begins a term. firstID must differ from term to term.
 func NewLeader(s *State, leases *Leases, post peer.Post, viaHome bool, firstID uint64) *Leader {
-	for _, e := range s.list {
-		e.notes = notes{}
-	}
+	s.ForgetNotes()
 	return &Leader{state: s, leases: leases, post: post, viaHome: viaHome, nextID: firstID}
 }
 
+func (l *Leader) notes(e *entry) *notes { return l.state.notesOf(e) }
+
 func (l *Leader) refuse(e *entry, cause session.Cause) {
-	e.notes.refusal = cause
-	l.post.ToNode(l.state.self.Shard().Node(int(e.notes.carrier)), &Tell{ID: e.ID, Cause: cause})
+	l.notes(e).refusal = cause
+	l.post.ToNode(l.state.self.Shard().Node(int(l.notes(e).carrier)), &Tell{ID: e.ID, Cause: cause})
 }
 
 // Heard takes one step towards the release. The phone repeats itself until it has its ticket.
@@ -149,30 +149,30 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 	if m.Trial == radio.Trying {
 		return
 	}
-	e.notes.heardAt, e.notes.carrier, e.notes.pages, e.notes.untried = now, m.Carrier, 0, m.Trial == radio.Untried
+	l.notes(e).heardAt, l.notes(e).carrier, l.notes(e).pages, l.notes(e).untried = now, m.Carrier, 0, m.Trial == radio.Untried
 	partner := l.state.sessions.Get(m.Partner)
 	switch {
 	case !l.leases.Recent(now, e.ID.Home()):
 		l.refuse(e, session.CauseHomeUnreachable)
 	case e.Grant.Target != target:
-		e.notes.refusal = session.CauseAwaitingGrant
+		l.notes(e).refusal = session.CauseAwaitingGrant
 		if !e.asked {
 			l.post.Propose(&Ask{Ref: m.Ref, Target: target, Urgent: true}, true)
 		}
-	case e.notes.waiting:
+	case l.notes(e).waiting:
 	case partner == nil || partner.Phase != Serving:
 		l.gather(e)
-	case partner.notes.waiting:
+	case l.notes(partner).waiting:
 		l.gather(e)
 		l.gather(partner)
 	default:
-		e.notes.waiting, e.notes.waitingSince = true, now
+		l.notes(e).waiting, l.notes(e).waitingSince = true, now
 		l.pairings = append(l.pairings, pairing{m.Ref, now})
 	}
 }
 
 func (l *Leader) gather(e *entry) {
-	if e.notes.waiting = false; e.Grant.Epoch == 0 {
+	if l.notes(e).waiting = false; e.Grant.Epoch == 0 {
 		return
 	}
 	i := slices.IndexFunc(l.gathering, func(r *readiness) bool { return r.target == e.Grant.Target })
@@ -180,7 +180,7 @@ func (l *Leader) gather(e *entry) {
 		i, l.gathering = len(l.gathering), append(l.gathering, &readiness{target: e.Grant.Target})
 	}
 	l.gathering[i].grants = append(l.gathering[i].grants, e.grantRef())
-	l.gathering[i].untried = l.gathering[i].untried || e.notes.untried
+	l.gathering[i].untried = l.gathering[i].untried || l.notes(e).untried
 	if len(l.gathering[i].grants) >= readyBatch {
 		l.readyAt = 0
 	}
@@ -189,7 +189,7 @@ func (l *Leader) gather(e *entry) {
 // Flush asks targets for READY when a batch is due, and returns when to call it again.
 func (l *Leader) Flush(now mono.Time) mono.Time {
 	for ; len(l.pairings) > 0 && now.Sub(l.pairings[0].since) >= partnerWait; l.pairings = l.pairings[1:] {
-		if e := l.state.in(Serving, l.pairings[0].ref); e != nil && e.notes.waiting && e.notes.waitingSince == l.pairings[0].since {
+		if e := l.state.in(Serving, l.pairings[0].ref); e != nil && l.notes(e).waiting && l.notes(e).waitingSince == l.pairings[0].since {
 			l.gather(e)
 		}
 	}
@@ -246,7 +246,7 @@ func (l *Leader) Ready(now mono.Time, t *federation.Topology, from session.Shard
 			l.refuse(e, session.CauseHomeUnreachable)
 		case l.heldForProof(now, e):
 		default:
-			l.post.Propose(&Release{e.Ref(), grant.Epoch, m.Versions[i], e.notes.carrier, l.viaHome}, true)
+			l.post.Propose(&Release{e.Ref(), grant.Epoch, m.Versions[i], l.notes(e).carrier, l.viaHome}, true)
 		}
 	}
 }

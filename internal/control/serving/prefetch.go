@@ -4,6 +4,7 @@ import (
 	"iter"
 	"unsafe"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -19,7 +20,11 @@ func (s *State) Prefetch(items []wire.Coder) {
 	s.fetch()
 }
 
-func (s *State) fetch() { table.FetchBehind(&s.batch, &s.sessions, unsafe.Sizeof(entry{})) }
+func (s *State) fetch() {
+	for _, e := range table.FetchBehind(&s.batch, &s.sessions, unsafe.Sizeof(entry{})) {
+		memory.PrefetchAll(e.Held)
+	}
+}
 
 // fetched lists items, each once the session that it names is in the cache.
 func fetched[T any](s *State, items []T, id func(*T) session.ID) iter.Seq2[int, *T] {

@@ -77,9 +77,10 @@ func (s *State) passOn(home session.ShardID, counts *peer.Counts) {
 // raiseSpent reports whether a spend was news. One under a credit version that
 // the home has not issued would hide all true spending, so only the present one counts.
 func (e *entry) raiseSpent(spent session.Spend) bool {
-	before := e.Spent
-	if e.Profile.Prepaid && spent.CreditVersion == e.Profile.CreditVersion {
-		e.Spent = e.Spent.Max(spent)
+	raised := e.Spent.Max(spent)
+	news := e.Profile.Prepaid && spent.CreditVersion == e.Profile.CreditVersion && raised != e.Spent
+	if news {
+		e.change().Spent = raised
 	}
-	return e.Spent != before
+	return news
 }

@@ -24,7 +24,7 @@ type meterRig struct {
 	held  Held
 }
 
-func (r *meterRig) Hold(h Held)                 { r.holds, r.held = r.holds+1, h }
+func (r *meterRig) Hold(h *Held)                { r.holds, r.held = r.holds+1, *h }
 func (r *meterRig) Drop(session.ID)             {}
 func (r *meterRig) Tell(session.ID, wire.Coder) {}
 

@@ -42,7 +42,7 @@ type core struct {
 	sent, proposed []wire.Coder
 }
 
-func (*core) Hold(Held)                                  {}
+func (*core) Hold(*Held)                                 {}
 func (*core) Drop(session.ID)                            {}
 func (*core) Tell(session.ID, wire.Coder)                {}
 func (c *core) ToNode(_ session.NodeID, m wire.Coder)    { c.sent = append(c.sent, m) }

@@ -109,7 +109,7 @@ func (l *Leader) keepProofFresh(now mono.Time, t *federation.Topology, r *readin
 		l.scouts.next = (l.scouts.next + 1) % len(list)
 		e := list[l.scouts.next]
 		mayGoThere := e.Grant.Target == r.target || e.Grant.Target == 0 && t.ServingShard(r.target.Core(), e.ID) == r.target
-		if e.Phase == Serving && mayGoThere && !within(readyLifetime, now, e.notes.heardAt) {
+		if e.Phase == Serving && mayGoThere && !within(readyLifetime, now, l.notes(e).heardAt) {
 			l.askPhone(t, e, radio.WantScout)
 			asked++
 		}
@@ -118,10 +118,10 @@ func (l *Leader) keepProofFresh(now mono.Time, t *federation.Topology, r *readin
 
 // heldForProof reports whether a session must wait for a proof of its target's radio, and if so tells the phone.
 func (l *Leader) heldForProof(now mono.Time, e *entry) bool {
-	if !e.notes.untried || l.scouts.of(e.Grant.Target).admits(now) {
+	if !l.notes(e).untried || l.scouts.of(e.Grant.Target).admits(now) {
 		return false
 	}
-	e.notes.refusal = session.CauseTargetNotReady
-	l.post.ToNode(l.state.self.Shard().Node(int(e.notes.carrier)), &Tell{ID: e.ID, Want: radio.WantScout})
+	l.notes(e).refusal = session.CauseTargetNotReady
+	l.post.ToNode(l.state.self.Shard().Node(int(l.notes(e).carrier)), &Tell{ID: e.ID, Want: radio.WantScout})
 	return true
 }

@@ -45,14 +45,16 @@ type Renounced struct{ Activate }
 
 // stage takes a dormant grant from the feed.
 func (s *State) stage(f *peer.LockedStage) {
-	h := Held{Phase: Staged, Context: f.Context, Ticket: f.Lock, Digest: f.Digest, Source: f.Source}
+	h := &Held{Phase: Staged, Context: f.Context, Ticket: f.Lock, Digest: f.Digest, Source: f.Source}
 	e := s.sessions.Get(h.ID)
 	if e == nil || !h.IsSpare() {
 		s.add(h)
 		return
 	}
-	beside := h
-	e.Spare, e.notes.spareSeen = &beside, false
+	e.change().Spare = h
+	if len(s.notes) > 0 {
+		s.notesOf(e).spareSeen = false
+	}
 	s.edge.Hold(e.Held)
 }
 
@@ -63,37 +65,41 @@ func (s *State) drop(r session.Ref) {
 	case e.Epoch == r.Epoch && e.Spare == nil:
 		s.remove(e)
 	case e.Epoch == r.Epoch:
-		e.takeUpSpare()
+		s.takeUpSpare(e)
 		s.edge.Hold(e.Held)
 	case e.Spare != nil && e.Spare.Epoch == r.Epoch:
-		e.Spare = nil
+		e.change().Spare = nil
 		s.edge.Hold(e.Held)
 	}
 }
 
-func (e *entry) takeUpSpare() {
-	*e = entry{Held: *e.Spare, place: e.place, notes: notes{spareUntil: e.notes.spareUntil}}
+func (s *State) takeUpSpare(e *entry) {
+	*e = entry{Held: e.Spare, place: e.place}
+	if len(s.notes) > 0 {
+		*s.notesOf(e) = notes{spareUntil: s.notesOf(e).spareUntil}
+	}
 }
 
 // update takes a profile. After a release the source quotes no newer one: the target may not have it yet.
 func (s *State) update(e *entry, f *peer.Update) {
-	if e.Phase <= Serving {
-		e.Profile, e.Spent = f.Profile, e.Spent.Max(f.Spent)
+	if e.Phase > Serving && e.Spare == nil {
+		return
 	}
-	if e.Spare != nil {
-		spare := *e.Spare // the packet path shares the old one
-		spare.Profile, spare.Spent = f.Profile, spare.Spent.Max(f.Spent)
-		e.Spare = &spare
+	h := e.change()
+	if h.Phase <= Serving {
+		h.Profile, h.Spent = f.Profile, h.Spent.Max(f.Spent)
 	}
-	if e.Phase <= Serving || e.Spare != nil {
-		s.edge.Hold(e.Held)
+	if h.Spare != nil {
+		h.Spare = h.Spare.Clone()
+		h.Spare.Profile, h.Spare.Spent = f.Profile, h.Spare.Spent.Max(f.Spent)
 	}
+	s.edge.Hold(h)
 }
 
 func (s *State) renounced(c *Renounced) {
 	e := s.sessions.Get(c.ID)
 	if e != nil && e.Spare != nil && e.Spare.Epoch == c.Epoch && session.Same(c.Ticket.Digest(), e.Spare.Digest) {
-		e.takeUpSpare()
+		s.takeUpSpare(e)
 	}
 	if s.activate(&c.Activate) {
 		s.report(e, &peer.Renounced{Confirm: c.confirmation()}, stream.Options{Urgent: true})
@@ -103,7 +109,7 @@ func (s *State) renounced(c *Renounced) {
 // spare returns the session's spare grant, or nil.
 func (e *entry) spare() *Held {
 	if e.Spare == nil && e.IsSpare() {
-		return &e.Held
+		return e.Held
 	}
 	return e.Spare
 }
@@ -115,7 +121,7 @@ func (s *State) Offer(m *radio.Resume) *radio.Offer {
 	if e == nil || s.Draining || m.Proof != (session.Tag{}) {
 		return nil
 	}
-	grant := cmp.Or(e.Spare, &e.Held)
+	grant := cmp.Or(e.Spare, e.Held)
 	if !grant.Locked() || grant.Epoch <= m.Held.Epoch || m.Leaving && !grant.IsSpare() {
 		return nil
 	}
@@ -129,11 +135,11 @@ func (l *Leader) Prepare(now mono.Time, t *federation.Topology, m *Prepare) {
 	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Draining || !l.leases.Recent(now, e.ID.Home()) {
 		return
 	}
-	e.notes.heardAt, e.notes.spareUntil = now, max(e.notes.spareUntil, now.Add(min(m.CoveredFor, mostSpareLife)))
-	if e.notes.prepared || e.Grant.Target == target && e.HasWayBack() {
+	l.notes(e).heardAt, l.notes(e).spareUntil = now, max(l.notes(e).spareUntil, now.Add(min(m.CoveredFor, mostSpareLife)))
+	if l.notes(e).prepared || e.Grant.Target == target && e.HasWayBack() {
 		return
 	}
-	e.notes.prepared = true
+	l.notes(e).prepared = true
 	if e.Grant.Target != target {
 		l.post.Propose(&Ask{Ref: m.Ref, Target: target, Urgent: true}, true)
 	}
@@ -142,7 +148,7 @@ func (l *Leader) Prepare(now mono.Time, t *federation.Topology, m *Prepare) {
 
 // tendSpare gives back a spare that has not been woken in its time.
 func (l *Leader) tendSpare(now mono.Time, e *entry) {
-	n, spare := &e.notes, e.spare()
+	n, spare := l.notes(e), e.spare()
 	n.prepared = false
 	switch {
 	case spare == nil:

@@ -9,6 +9,7 @@ package serving
 import (
 	"slices"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -29,16 +30,22 @@ const (
 )
 
 type entry struct {
-	Held
-	asked   bool          // for a grant that has not come yet
-	metered session.Spend // by AddBytes, under this epoch
-	place   int           // in State.list
-	notes   notes
+	*Held                  // which the packet path shares: write only to what change returns
+	metered *session.Spend // by AddBytes, under this epoch; or nil
+	place   int32          // in State.list
+	asked   bool           // for a grant that has not come yet
+}
+
+// change gives the entry a Held of its own, which may be written until the edge is given it.
+func (e *entry) change() *Held {
+	e.Held = e.Clone()
+	return e.Held
 }
 
 // Edge is the packet path, which follows the state and speaks to the phones.
 type Edge interface {
-	Hold(h Held)
+	// Hold may keep h, which never changes.
+	Hold(h *Held)
 	Drop(id session.ID)
 	// Tell sends a radio signal if the session is being served.
 	Tell(id session.ID, signal wire.Coder)
@@ -54,6 +61,7 @@ type State struct {
 
 	sessions table.Table[session.ID, *entry]
 	list     []*entry // in an order that every replica shares
+	notes    []notes  // by place in list. Only a leader has them.
 	plan     plan
 	meters   []meterSource // of AddBytes, least recently heard first
 
@@ -92,9 +100,9 @@ func (s *State) in(phase session.Phase, r session.Ref) *entry {
 	return nil
 }
 
-func (s *State) add(h Held) {
+func (s *State) add(h *Held) {
 	s.remove(s.sessions.Get(h.ID))
-	e := &entry{Held: h, place: len(s.list)}
+	e := &entry{Held: h, place: int32(len(s.list))}
 	s.sessions.Put(h.ID, e)
 	s.list = append(s.list, e)
 	s.edge.Hold(h)
@@ -105,12 +113,27 @@ func (s *State) remove(e *entry) {
 		return
 	}
 	last := len(s.list) - 1
+	if len(s.notes) > 0 {
+		*s.notesOf(e) = *s.notesOf(s.list[last])
+		s.notes = s.notes[:last]
+	}
 	s.list[e.place] = s.list[last]
 	s.list[e.place].place = e.place
 	s.list[last], s.list = nil, s.list[:last]
 	s.sessions.Delete(e.ID)
 	s.edge.Drop(e.ID)
 }
+
+// notesOf returns the leader's notes of a session. They stay in place until a session is added or removed.
+func (s *State) notesOf(e *entry) *notes {
+	for len(s.notes) < len(s.list) {
+		s.notes = append(memory.MakeRoom(s.notes), notes{})
+	}
+	return &s.notes[e.place]
+}
+
+// ForgetNotes frees what a leader remembered of the sessions.
+func (s *State) ForgetNotes() { s.notes = nil }
 
 func (s *State) report(e *entry, r wire.Coder, opt stream.Options) {
 	s.scratch = peer.Reports.Append(s.scratch[:0], r)
@@ -125,7 +148,7 @@ func (s *State) Inspect(id session.ID) admin.Holding {
 	}
 	return admin.Holding{
 		State: e.Phase.String(), Epoch: e.Epoch, Version: e.Profile.Version,
-		Cell: e.Cell, Target: e.Grant.Target, LastRefusal: e.notes.refusal,
+		Cell: e.Cell, Target: e.Grant.Target, LastRefusal: s.notesOf(e).refusal,
 	}
 }
 
@@ -174,7 +197,7 @@ func (s *State) Code(c *wire.Codec) {
 	})
 	wire.List(c, &s.list, func(e **entry, c *wire.Codec) {
 		if c.Reading() {
-			*e = &entry{place: s.sessions.Len()}
+			*e = &entry{Held: new(Held), place: int32(s.sessions.Len())}
 		}
 		if (*e).code(c); c.Reading() {
 			s.sessions.Put((*e).ID, *e)
@@ -194,7 +217,10 @@ func (e *entry) code(c *wire.Codec) {
 	c.Fixed(e.NextTicket[:])
 	wire.Int(c, &e.Carrier)
 	c.Bool(&e.asked)
-	e.metered.Code(c)
+	metered := e.meteredSpend()
+	if metered.Code(c); metered != (session.Spend{}) {
+		e.metered = new(metered)
+	}
 	c.Bool(&e.Reported)
 	if c.Since(2) {
 		e.codeSpare(c)

@@ -47,11 +47,12 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 	l.sweep.staged = 0
 	for range (len(list) + sweepSteps - 1) / sweepSteps {
 		l.sweep.next = (l.sweep.next + 1) % len(list)
-		memory.PrefetchAll(list[(l.sweep.next+sweepAhead)%len(list)])
+		memory.PrefetchAll(list[(l.sweep.next+2*sweepAhead)%len(list)])
+		memory.PrefetchAll(list[(l.sweep.next+sweepAhead)%len(list)].Held)
 		e := list[l.sweep.next]
 		l.tendSpare(now, e)
 		switch {
-		case now < e.notes.quietUntil:
+		case now < l.notes(e).quietUntil:
 		case e.Phase == Released && !e.Reported:
 			l.chase(now, e)
 		case e.Phase == Serving && l.leases.Recent(now, e.ID.Home()):
@@ -61,14 +62,14 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 }
 
 func (l *Leader) chase(now mono.Time, e *entry) {
-	if e.notes.seenReleased {
+	if l.notes(e).seenReleased {
 		l.post.Propose(&ReportRelease{e.Ref()}, false)
 	}
-	e.notes.seenReleased, e.notes.quietUntil = true, now.Add(confirmPatience)
+	l.notes(e).seenReleased, l.notes(e).quietUntil = true, now.Add(confirmPatience)
 }
 
 func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *entry) {
-	n := &e.notes
+	n := l.notes(e)
 	if n.knownAt == 0 {
 		n.knownAt, n.knownUnixMs = now, unixMs
 	}
@@ -94,12 +95,12 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 }
 
 func (l *Leader) page(now mono.Time, t *federation.Topology, e *entry) {
-	e.notes.quietUntil = now.Add(proposalPatience)
-	if e.notes.pages >= maxPages {
+	l.notes(e).quietUntil = now.Add(proposalPatience)
+	if l.notes(e).pages >= maxPages {
 		l.post.Propose(&Surrender{Ref: e.Ref()}, false)
 		return
 	}
-	e.notes.pages++
+	l.notes(e).pages++
 	l.askPhone(t, e, radio.WantPage)
 }
 
@@ -107,8 +108,8 @@ func (l *Leader) page(now mono.Time, t *federation.Topology, e *entry) {
 func (l *Leader) askPhone(t *federation.Topology, e *entry, want radio.Want) {
 	shard := l.state.self.Shard()
 	n := t.Replicas(shard)
-	l.post.ToNode(shard.Node((e.Address.Replicas(n).Of(0)+int(e.notes.asks))%n), &Tell{ID: e.ID, Want: want})
-	e.notes.asks++
+	l.post.ToNode(shard.Node((e.Address.Replicas(n).Of(0)+int(l.notes(e).asks))%n), &Tell{ID: e.ID, Want: want})
+	l.notes(e).asks++
 }
 
 // Here notes that a phone is in cover.
@@ -119,6 +120,6 @@ func (l *Leader) Here(now mono.Time, m *Here) {
 		l.state.tally.gaps[bucket]++
 	}
 	if e := l.state.find(m.Ref); e != nil {
-		e.notes.knownAt, e.notes.pages = 0, 0
+		l.notes(e).knownAt, l.notes(e).pages = 0, 0
 	}
 }

@@ -27,7 +27,7 @@ var small = federationtest.Small()
 // void is an Edge and a Network that lead nowhere.
 type void struct{}
 
-func (void) Hold(serving.Held)                          {}
+func (void) Hold(*serving.Held)                         {}
 func (void) Drop(session.ID)                            {}
 func (void) Tell(session.ID, wire.Coder)                {}
 func (void) Routed(anchor.Route)                        {}

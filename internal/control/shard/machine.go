@@ -79,7 +79,7 @@ type holdings struct {
 	leases *serving.Leases
 }
 
-func (h holdings) Hold(held serving.Held) {
+func (h holdings) Hold(held *serving.Held) {
 	h.leases.Want(held.ID.Home())
 	h.Edge.Hold(held)
 }

@@ -31,7 +31,7 @@ type reporter struct {
 	counted []uint32
 }
 
-func (r *reporter) Hold(h serving.Held) { r.held[h.ID.Home()] = h }
+func (r *reporter) Hold(h *serving.Held) { r.held[h.ID.Home()] = *h }
 
 func (r *reporter) Tell(_ session.ID, signal wire.Coder) {
 	counted, ok := signal.(*radio.Counted)

@@ -147,6 +147,7 @@ func (s *Shard) follow() {
 	switch {
 	case !s.status.Leading:
 		s.lead = nil
+		s.machine.serving.ForgetNotes()
 	case s.lead == nil || s.lead.term != s.status.Term:
 		s.lead = s.newLead()
 	}

@@ -89,7 +89,7 @@ func newBench(h hop, calls int) *bench {
 		b.held, b.ciphers, b.ips = append(b.held, s), append(b.ciphers, radio.NewCipher(s.Key)), append(b.ips, pathtest.UDP(from, to, 1, 1, 88, true))
 		b.path.Anchor.Routed(session.Route{ID: s.ID, Address: s.Address, Epoch: 2, Owner: pathtest.Plane})
 		if h.at == pathtest.Plane {
-			b.path.Serving.Hold(s)
+			b.path.Serving.Hold(s.Clone())
 		}
 	}
 	return b

@@ -46,8 +46,17 @@ type bearer struct {
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
 	claimsDue uint8
 
-	// Held is as the log has it, except that Phase, Ticket and Radio may be ahead.
-	session.Held
+	// Held is the log's own, so write only to what change returns. In a changed one, Phase, Ticket and Radio may be ahead of the log.
+	*session.Held
+}
+
+// forgotten stands in a bearer that only a timer still refers to.
+var forgotten = &session.Held{Phase: session.Surrendered}
+
+// change gives the bearer a Held of its own, until the log's next word.
+func (b *bearer) change() *session.Held {
+	b.Held = b.Clone()
+	return b.Held
 }
 
 // traffic is the part of a bearer that only a phone which sends or receives packets needs.
@@ -69,7 +78,7 @@ type traffic struct {
 
 func (b *bearer) active() *traffic {
 	if b.traffic == nil {
-		b.traffic = &traffic{meter: meter.New(&b.Held)}
+		b.traffic = &traffic{meter: meter.New(b.Held)}
 	}
 	return b.traffic
 }
@@ -109,15 +118,15 @@ func (p *Path) inUse(b *bearer) bool {
 	return p.within(lately, b.heardAt) && p.replicasOf(b).Has(p.links.Self.Replica()) || p.first(b)
 }
 
-// Hold brings a bearer into line with the replicated state.
-func (p *Path) Hold(h session.Held) {
+// Hold brings a bearer into line with the replicated state. It keeps h, and never changes it.
+func (p *Path) Hold(h *session.Held) {
 	b := p.bearers.Get(h.ID)
 	if b != nil && b.Epoch > h.Epoch {
-		p.holdAhead(b, &h)
+		p.holdAhead(b, h)
 		return
 	}
 	if b == nil || b.Epoch != h.Epoch || b.dropped {
-		p.open(&h)
+		p.open(h)
 		return
 	}
 	was, oldProfile := b.Phase, b.Profile
@@ -126,11 +135,11 @@ func (p *Path) Hold(h session.Held) {
 	}
 	p.links.Keep(h.Grant.Target, 1)
 	p.links.Keep(b.Grant.Target, -1)
-	p.keepWhatIsAhead(b, &h)
-	p.noteSpare(b, &h)
+	h = p.keepWhatIsAhead(b, h)
+	p.noteSpare(b, h)
 	b.Held = h
 	if b.traffic != nil {
-		b.traffic.meter.Follow(&h)
+		b.traffic.meter.Follow(h)
 	}
 	switch {
 	case h.Phase > session.Serving:
@@ -143,23 +152,26 @@ func (p *Path) Hold(h session.Held) {
 }
 
 // keepWhatIsAhead amends the log's view with what this replica has from the phone itself.
-func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) {
+func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) *session.Held {
 	woken := h.Phase == session.Staged && b.Phase == session.Serving
 	moved := h.Radio != b.Radio && b.heardAt != 0 && (b.unlogged || p.within(lately, b.heardAt))
-	if woken {
-		h.Phase, h.Ticket = b.Phase, b.Ticket
-	}
-	if woken || moved {
-		h.Radio = b.Radio
-	}
 	b.unlogged = woken || moved
+	if !b.unlogged {
+		return h
+	}
+	amended := h.Clone()
+	amended.Radio = b.Radio
+	if woken {
+		amended.Phase, amended.Ticket = b.Phase, b.Ticket
+	}
+	return amended
 }
 
 func (p *Path) open(h *session.Held) {
 	old := p.bearers.Get(h.ID)
 	doubted := !p.caughtUp || old != nil && old.spareDoubted && old.SpareEpoch() == h.Epoch
 	p.forget(old)
-	b := &bearer{Held: *h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: doubted, spareDoubted: !p.caughtUp}
+	b := &bearer{Held: h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: doubted, spareDoubted: !p.caughtUp}
 	p.bearers.Put(b.ID, b)
 	other := p.byAddress.Get(b.Address)
 	if other == nil || b.Phase <= session.Serving {
@@ -196,7 +208,7 @@ func (p *Path) Drop(id session.ID) {
 		return
 	}
 	p.save(b)
-	b.dropped, b.Spare = true, nil
+	b.dropped, b.change().Spare = true, nil
 	p.drops = append(p.drops, timer{b: b, at: p.now().Add(lastReportWithin)})
 }
 
@@ -210,7 +222,7 @@ func (p *Path) forget(b *bearer) {
 		p.byAddress.Delete(b.Address)
 	}
 	p.keepLinks(b, -1)
-	b.Phase, b.cipher, b.traffic = session.Surrendered, nil, nil // a timer may still refer to it
+	b.Held, b.cipher, b.traffic = forgotten, nil, nil
 }
 
 // beginNotices lets the replicas that the phone uses speak first. A phone that learned the

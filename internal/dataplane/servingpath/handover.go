@@ -176,7 +176,8 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 }
 
 func (p *Path) takeTicket(b *bearer, ticket session.Ticket) {
-	b.Phase, b.Ticket, b.unlogged = session.Serving, ticket, true
+	h := b.change()
+	h.Phase, h.Ticket, b.unlogged = session.Serving, ticket, true
 	b.logAt = 0
 	p.wake(b)
 	p.log(b)

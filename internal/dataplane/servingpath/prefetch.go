@@ -9,9 +9,9 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// The parts of a bearer and its traffic that every packet needs.
+// The parts of a session and its traffic that every packet needs.
 const (
-	bearerHotBytes  = unsafe.Offsetof(bearer{}.Held) + unsafe.Offsetof(bearer{}.Held.Context) + unsafe.Offsetof(session.Context{}.IMSI)
+	heldHotBytes    = unsafe.Offsetof(session.Held{}.Context) + unsafe.Offsetof(session.Context{}.IMSI)
 	trafficHotBytes = unsafe.Offsetof(traffic{}.transit)
 )
 
@@ -41,12 +41,17 @@ func (p *Path) ExpectRecord(r *radio.Reader) {
 // Prefetch brings into the cache the sessions that have been named since it was last called. It changes nothing.
 func (p *Path) Prefetch() {
 	e := &p.expected
-	for _, bearers := range [...][]*bearer{
-		table.FetchBehind(&e.packets, &p.bearers, bearerHotBytes),
-		table.FetchBehind(&e.addresses, &p.byAddress, bearerHotBytes),
-		table.FetchBehind(&e.signals, &p.bearers, unsafe.Sizeof(bearer{})),
+	const size = unsafe.Sizeof(bearer{})
+	for _, kind := range [...]struct {
+		bearers   []*bearer
+		heldBytes uintptr
+	}{
+		{table.FetchBehind(&e.packets, &p.bearers, size), heldHotBytes},
+		{table.FetchBehind(&e.addresses, &p.byAddress, size), heldHotBytes},
+		{table.FetchBehind(&e.signals, &p.bearers, size), unsafe.Sizeof(session.Held{})},
 	} {
-		for _, b := range bearers {
+		for _, b := range kind.bearers {
+			memory.Prefetch(b.Held, kind.heldBytes)
 			memory.PrefetchBehind(b.cipher)
 			memory.Prefetch(b.traffic, trafficHotBytes)
 		}

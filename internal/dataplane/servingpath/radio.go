@@ -112,7 +112,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 func (p *Path) hear(b *bearer, from session.Endpoint, replicas session.Replicas) {
 	b.heardAt = p.now()
 	if from != b.Radio {
-		b.Radio, b.unlogged = from, true
+		b.change().Radio, b.unlogged = from, true
 	}
 	p.log(b)
 	if replicas == b.replicas || !replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {

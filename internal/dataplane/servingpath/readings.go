@@ -95,7 +95,7 @@ func (p *Path) readingDue(due timer) {
 func (p *Path) save(b *bearer) {
 	if b.traffic != nil && b.traffic.meter.Unsaved() {
 		b.traffic.savedAt, b.traffic.deferrals = p.now(), 0
-		p.control.Save(b.traffic.meter.Reading(&b.Held, p.links.Self.Replica()))
+		p.control.Save(b.traffic.meter.Reading(b.Held, p.links.Self.Replica()))
 	}
 }
 

@@ -187,7 +187,7 @@ func (h *handset) heard() (signals []wire.Coder, packets []frame.Number) {
 
 // pass is what an honest source would give the phone.
 func (h *handset) pass() radio.Pass {
-	source := bearer{Held: h.Held}
+	source := bearer{Held: &h.Held}
 	source.NextTicket = ticketKey.Ticket(h.Epoch, here)
 	return source.pass(h.Epoch)
 }
@@ -208,3 +208,6 @@ func shardsOf(sent []pathtest.Sent) (shards []session.ShardID) {
 	}
 	return shards
 }
+
+// Hold gives the path a copy, so that a test may go on changing its own.
+func (r *rig) Hold(h session.Held) { r.Path.Hold(&h) }

@@ -23,16 +23,16 @@ func (p *Path) noteSpare(b *bearer, h *session.Held) {
 	if h.SpareEpoch() != b.SpareEpoch() {
 		b.spareDoubted = !p.caughtUp
 	}
-	b.Spare = h.Spare
 }
 
 // holdAhead is Hold for a bearer that was a spare, while the log still has the earlier epoch. That is never opened again here.
 func (p *Path) holdAhead(b *bearer, h *session.Held) {
 	if h.SpareEpoch() == b.Epoch {
-		p.Hold(*h.Spare)
+		p.Hold(h.Spare)
 		return
 	}
 	p.noteSpare(b, h)
+	b.change().Spare = h.Spare
 	if b.Phase != session.Surrendered {
 		p.dismiss(b)
 	}
@@ -41,7 +41,7 @@ func (p *Path) holdAhead(b *bearer, h *session.Held) {
 // dismiss stops a bearer whose epoch the home has ended unasked. To the phone, that is a surrender.
 func (p *Path) dismiss(b *bearer) {
 	p.save(b)
-	b.Phase = session.Surrendered
+	b.change().Phase = session.Surrendered
 	b.active().transit = transit{}
 	if p.Forwarding() {
 		p.tellStopped(b)

@@ -13,19 +13,23 @@ const (
 
 func (p Phase) String() string { return [...]string{"staged", "serving", "released", "surrendered"}[p] }
 
-// Held is a session as a serving core holds it.
+// Held is a session as a serving core holds it. The log's state and the packet path share one,
+// on different goroutines. So none is written once it has been handed on: a change is made to a Clone.
 type Held struct {
-	Phase Phase
+	Phase    Phase
+	Carrier  uint8   // the replica that passed on the phone's request for the release
+	Reported bool    // the release, to the home
+	Source   ShardID // that is to release it to this core, if any
 	Context
-	Ticket     Ticket  // of this epoch; while Staged, only its lock
-	Digest     Tag     // of Ticket
-	Source     ShardID // that is to release it to this core, if any
+	Ticket     Ticket // of this epoch; while Staged, only its lock
+	Digest     Tag    // of Ticket
 	Grant      Grant
 	NextTicket Ticket // of Grant; zero in a release that leaves the decision to the home
-	Carrier    uint8  // the replica that passed on the phone's request for the release
-	Reported   bool   // the release, to the home
-	Spare      *Held  // a later, dormant grant to this same core. It is shared, and so never changed.
+	Spare      *Held  // a later, dormant grant to this same core
 }
+
+// Clone returns a copy that may be written.
+func (h *Held) Clone() *Held { return new(*h) }
 
 // Route is what an anchor knows of a session.
 type Route struct {

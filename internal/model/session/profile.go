@@ -16,8 +16,8 @@ type Service struct {
 type Profile struct {
 	Version Version
 	Barred  bool
-	Service Service
 	Prepaid bool
+	Service Service
 	// AllowanceBytes is all that may be spent under CreditVersion. A top-up
 	// raises it; setting the balance starts a new CreditVersion.
 	AllowanceBytes uint64

@@ -55,11 +55,11 @@ func (e *edge) flush() {
 	}
 }
 
-func (e *edge) Hold(held serving.Held) {
+func (e *edge) Hold(held *serving.Held) {
 	batch := e.add(held.Address.Slice(), order{kind: orderHold, id: held.ID})
 	batch.held = append(batch.held, held)
 	if e.node.tap != nil {
-		e.node.tap.Ordered(&batch.held[len(batch.held)-1])
+		e.node.tap.Ordered(held)
 	}
 }
 

@@ -32,7 +32,7 @@ type order struct {
 // orders is a batch of them, small enough for its state to stay in the cache.
 type orders struct {
 	list   []order
-	held   []serving.Held
+	held   []*serving.Held
 	routes []anchor.Route
 }
 
@@ -61,7 +61,7 @@ func (b *orders) carryOut(s *slice, tap Tap) {
 			o.run(s)
 		case orderHold:
 			if tap != nil {
-				tap.Held(&held[0])
+				tap.Held(held[0])
 			}
 			path.Serving.Hold(held[0])
 			held = held[1:]
@@ -78,6 +78,7 @@ func (b *orders) carryOut(s *slice, tap Tap) {
 		}
 	}
 	clear(b.list)
+	clear(b.held)
 	b.list, b.held, b.routes = b.list[:0], b.held[:0], b.routes[:0]
 	spareOrders.Put(b)
 }

@@ -29,12 +29,13 @@ type life struct {
 	packetStalls, controlStalls int
 	stalledAt, stalledFor       time.Duration // of the packet loop: when it last began to, and in all
 
+	handedOn handedOn
 	witness
 }
 
 func (n *node) start() {
 	w := n.w
-	l := &life{node: n, witness: newWitness()}
+	l := &life{node: n, handedOn: handedOn{}, witness: newWitness()}
 	ports := l.makeLoops()
 	l.controlAlarm = alarm{clock: n.clock, ring: l.turnControl}
 	n.life, n.lives = l, n.lives+1

@@ -25,7 +25,10 @@ type letter struct {
 var letterSeed = maphash.MakeSeed()
 
 // Ordered implements driver.Tap.
-func (l *life) Ordered(h *session.Held) { l.checkVersion(h, theLog) }
+func (l *life) Ordered(h *session.Held) {
+	l.checkUnchanged(h)
+	l.checkVersion(h, theLog)
+}
 
 // Held implements driver.Tap.
 func (l *life) Held(h *session.Held) {
