@@ -40,6 +40,7 @@ type election struct {
 	failures            int       // terms begun since a leader was heard
 	graced              bool
 	preferred           Voters
+	succession          succession
 }
 
 // eager reports whether this replica need not wait for a leader to fall silent.
@@ -52,7 +53,7 @@ func (r *Replica) awaitLeader(now mono.Time, leader int) {
 	turn := min((r.cfg.Index-leader-1+r.cfg.Count)%r.cfg.Count, 2)
 	e := &r.election
 	e.heardAt, e.failures, e.graced = now, 0, false
-	e.campaignAt = now.Add(electionTimeout + time.Duration(turn)*electionStagger + r.jitter(electionStagger/10))
+	e.campaignAt = now.Add(e.succession.unrest.electionTimeout() + time.Duration(turn)*electionStagger + r.jitter(electionStagger/10))
 }
 
 // awaitOutcome gives an election time to finish, and more if earlier ones failed.
@@ -81,6 +82,10 @@ func (r *Replica) noteChanges(now mono.Time, was State, role raft.StateType, lea
 	if r.role == raft.StateLeader && role != r.role {
 		r.election.failures, r.election.tickAt = 0, now.Add(heartbeat)
 		r.beginLeading(now)
+		r.succeed(now)
+	}
+	if role == raft.StateLeader && r.role != role {
+		r.election.succession.last = r.life
 	}
 	if r.leader >= 0 && (r.leader != leader || r.state.Term != was.Term) {
 		r.counts.leaderChanges++
@@ -132,6 +137,7 @@ func (r *Replica) tick(now mono.Time) {
 			r.node.ReportUnreachable(raftID(i))
 		}
 	}
+	r.election.succession.calm(now)
 	r.reviewVoters(now)
 	if now >= r.election.transferAt {
 		r.placeLeader(now)

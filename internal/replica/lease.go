@@ -93,7 +93,7 @@ func (r *Replica) sendPulse(now mono.Time, to int, m *pb.Message) {
 	p := pulse{term: r.state.Term, raft: m}
 	switch f := &r.peers[to].follower; {
 	case r.role == raft.StateLeader:
-		p.sent = r.stamp(now)
+		p.sent, p.unrest = r.stamp(now), r.election.succession.unrest
 		if r.writer.durable.Term == r.state.Term {
 			p.synced = r.writer.durable.Index
 		}
@@ -122,12 +122,14 @@ func (r *Replica) receivePulse(now mono.Time, from int, p *pulse) {
 	}
 	switch f := &r.peers[from].follower; {
 	case r.role == raft.StateLeader:
+		r.election.succession.heard(r.peers[from].life)
 		f.heardAt, f.diskLag = now, p.lag
 		f.acked, f.applied = max(f.acked, p.echo), max(f.applied, p.index)
 		if p.sent > f.asked {
 			f.asked, f.askedAt = p.sent, now
 		}
 	case from == r.leader:
+		r.election.succession = succession{unrest: p.unrest, last: r.peers[from].life}
 		r.lease.echo = max(r.lease.echo, p.sent)
 		r.noteSynced(from, Position{p.synced, p.term})
 		if p.echo != 0 {

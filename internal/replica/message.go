@@ -10,7 +10,7 @@ import (
 )
 
 // wireVersion is the first byte of every message.
-const wireVersion = 2
+const wireVersion = 3
 
 // life is a random, non-zero name for one run of a replica's process.
 type life uint64
@@ -131,8 +131,9 @@ type pulse struct {
 	// synced is the last entry of its term that a leader has on its disk, or zero.
 	synced uint64
 	// lag is the age of a leader's quorum, or how slow a follower's disk is.
-	lag  time.Duration
-	raft *pb.Message // may be nil
+	lag    time.Duration
+	unrest unrest      // from a leader
+	raft   *pb.Message // may be nil
 }
 
 func (*pulse) kind() kind { return kindPulse }
@@ -145,7 +146,8 @@ func (p *pulse) Code(c *wire.Codec) {
 	wire.Int(c, &p.index)
 	wire.Int(c, &p.synced)
 	wire.Int(c, &p.lag)
-	if p.lag < 0 {
+	wire.Int(c, &p.unrest)
+	if p.lag < 0 || p.unrest > maxUnrest {
 		c.Fail()
 	}
 	if c.Reading() && c.More() {

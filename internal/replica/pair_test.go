@@ -217,3 +217,71 @@ func TestPreferredReplicaTakesTheLeadershipBack(t *testing.T) {
 		t.Errorf("the leadership moved again\n%s", w)
 	}
 }
+
+// starvedPair returns a pair whose follower has had a stuck disk for so long that the leader has no quorum, and
+// every lease that the leader gave has ended. The follower still forwards, under leases that it gives itself.
+func starvedPair(t *testing.T) (w *world, leader, follower *node) {
+	t.Helper()
+	w, leader, follower = paired(t, 2, (*node).cutOff)
+	follower.diskStuckUntil = w.now + time.Hour
+	w.run(8 * time.Second)
+	if s := leader.status(); !s.Leading || s.Quorum || !follower.forwards() {
+		t.Fatalf("the pair is not starved\n%s", w)
+	}
+	return w, leader, follower
+}
+
+// In the next two, the world checks that nothing counts as settled which a replica that forwards has not applied.
+func TestPartnersOwnLeaseHoldsSettledBack(t *testing.T) {
+	w, leader, follower := starvedPair(t)
+	w.cut[leader.index][follower.index] = true // its acknowledgements commit entries, and it is not told
+	follower.diskStuckUntil = 0
+	w.within(t, time.Second, "commit", w.committing())
+	w.run(replica.ForwardLease)
+}
+
+func TestPartnersOwnLeaseOutlastsItsRelease(t *testing.T) {
+	w, leader, follower := starvedPair(t)
+	w.intercept = func(m message) bool { return m.to == follower.index && replica.RaftType(m.data) != "" }
+	w.isolate(2, false)
+	w.within(t, 2*time.Second, "commit with the third", w.committing())
+	if !follower.forwards() || follower.count == leader.count {
+		t.Fatalf("the follower is not behind under its own lease\n%s", w)
+	}
+	w.run(replica.ForwardLease)
+}
+
+func TestFollowerCommitsNoOrphanThatItsLeaderHadNotSynced(t *testing.T) {
+	w, leader, follower := paired(t, 2, (*node).kill)
+	leader.diskStuckUntil = w.now + time.Hour
+	w.run(300 * ms)
+	synced := leader.disk.Saved().State.Last
+	leader.replica, leader.diskStuckUntil = nil, 0
+	leader.disk.Crash(0)
+	w.intercept = func(m message) bool { return m.bulk } // so that the leader's next life copies nothing
+	leader.start(false)
+	end := w.now + 2*replica.ForwardLease
+	keepsForwarding(t, w, []*node{follower}, time.Minute, "wait for its partner", func() bool { return w.now > end })
+	if stored := follower.disk.Saved().State.Last; stored <= synced || follower.status().Applied > synced {
+		t.Errorf("the follower has stored %d entries and the leader %d\n%s", stored, synced, w)
+	}
+}
+
+// The leader names a pair, and restarts before the entry has reached its partner. It sends the entry on in a later term.
+func TestEntryOfAnEarlierTermBindsNobody(t *testing.T) {
+	w := running(t, 3)
+	w.intercept = func(m message) bool { return m.bulk }
+	w.isolate(2, true)
+	w.within(t, 5*time.Second, "name a pair", func() bool { return w.nodes[0].status().Voters != allThree })
+	w.run(50 * ms)
+	w.nodes[0].kill()
+	w.intercept = func(m message) bool { return m.from != 0 && replica.RaftType(m.data) == "MsgPreVote" }
+	w.isolate(2, false)
+	w.nodes[0].start(false)
+	w.within(t, 5*time.Second, "heal", func() bool {
+		if s := w.nodes[1].status(); s.Voters != allThree {
+			t.Fatalf("replica 1 is bound\n%s", w)
+		}
+		return w.healthy()
+	})
+}

@@ -11,9 +11,9 @@ import (
 
 const (
 	transferRetry = 2 * time.Second
-	// steadyFor is how long a preferred replica must keep up before it is asked to lead,
+	// firstSteadyFor is how long a preferred replica must keep up before it is asked to lead, at the least,
 	// so that a site which comes and goes does not take the leadership with it each time.
-	steadyFor = 5 * time.Second
+	firstSteadyFor = 5 * time.Second
 )
 
 // Prefer names the replicas that should lead when they can. With none, the leader stays where it is.
@@ -27,6 +27,7 @@ func (r *Replica) Prefer(replicas []int) {
 // placeLeader passes the leadership on if this replica's disk has stalled, or if a preferred replica is ready for it.
 func (r *Replica) placeLeader(now mono.Time) {
 	var prompt, steady Voters
+	unrest := r.election.succession.unrest
 	for i := range r.peers {
 		f := &r.peers[i].follower
 		if i == r.cfg.Index || !r.voters().Has(i) {
@@ -41,12 +42,12 @@ func (r *Replica) placeLeader(now mono.Time) {
 			f.steadySince = 0
 		case f.steadySince == 0:
 			f.steadySince = now
-		case now.Sub(f.steadySince) >= steadyFor:
+		case now.Sub(f.steadySince) >= unrest.steadyFor():
 			steady |= 1 << i
 		}
 	}
 	switch {
-	case r.writer.stall(now) > diskStall:
+	case r.writer.stall(now) > unrest.stallPatience(), r.writer.stall(now) > diskStall && r.writer.bytes > maxUnwrittenBytes/2:
 		r.transferLeadership(now, prompt, "this node's disk has stalled")
 	case !r.election.preferred.Has(r.cfg.Index) && steady&r.election.preferred != 0:
 		r.transferLeadership(now, steady&r.election.preferred, "a replica at the core's own site is ready")

@@ -95,6 +95,39 @@ func TestLeaderDoesNotFlap(t *testing.T) {
 	}
 }
 
+// Each trouble comes back every 8 s for three minutes. Leadership that followed it would go through 20 to 40 terms.
+func TestTroubleThatKeepsReturningCostsFewTerms(t *testing.T) {
+	for name, disturb := range map[string]func(w *world){
+		"the preferred replica's disk stalls": func(w *world) { w.nodes[0].diskStuckUntil = w.now + 1500*ms },
+		"the preferred replica is paused":     func(w *world) { w.nodes[0].pausedUntil = w.now + 1500*ms },
+		"each leader's disk stalls":           func(w *world) { w.leader().diskStuckUntil = w.now + 2500*ms },
+		"each leader is paused":               func(w *world) { w.leader().pausedUntil = w.now + 900*ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 3, func(w *world) { w.preferred = []int{0} })
+			first := w.leader().status().Term
+			w.load(50*ms, 8, time.Hour)
+			for range 22 {
+				disturb(w)
+				w.run(7 * time.Second)
+				keepsForwarding(t, w, w.nodes, 2*time.Second, "have a leader", func() bool { return w.leader() != nil })
+				w.run(time.Second)
+			}
+			terms := w.leader().status().Term - first
+			t.Logf("%d terms", terms)
+			if terms > 6 {
+				t.Errorf("%d terms\n%s", terms, w)
+			}
+			old := w.leader()
+			old.kill()
+			rest := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == old })
+			keepsForwarding(t, w, rest, 1600*ms, "replace a dead leader", func() bool { return w.leader() != nil })
+			old.start(false)
+			w.within(t, 10*time.Minute, "prefer replica 0 again", func() bool { return w.leader() == w.nodes[0] })
+		})
+	}
+}
+
 func TestSettledFollowsCommit(t *testing.T) {
 	w := running(t, 3, func(w *world) { w.delay = 5 * ms })
 	leader := w.leader()
