@@ -181,7 +181,13 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	if failed {
 		p.seeker = seeker{}
 	}
+	found := !p.answering && t.answering()
 	p.up, p.answering = t.up(), t.answering()
+	for _, q := range p.shard.peers {
+		if found && q != nil && !q.up && now < q.busyUntil {
+			m.lend(now, q, now, t.primary.via)
+		}
+	}
 	if failed && now < p.busyUntil && !m.overloaded(now) {
 		m.suspect(now, p)
 	}
