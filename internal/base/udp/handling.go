@@ -40,6 +40,9 @@ func handlingOf(datagram []byte) byte {
 	return datagram[1] & HandlingMask
 }
 
+// MarkOf returns a datagram's mark.
+func MarkOf(datagram []byte) Mark { return Mark(handlingOf(datagram) & markMask) }
+
 // SlotOf returns a datagram's slot.
 func SlotOf(datagram []byte) Slot { return Slot(handlingOf(datagram) & slotMask >> slotShift) }
 

@@ -58,8 +58,8 @@ type Errands struct {
 }
 
 type errand struct {
-	to    session.NodeID
-	leg   session.Leg
+	to session.NodeID
+	session.Carriage
 	frame []byte // empty for an escort
 }
 
@@ -75,12 +75,12 @@ func (m *Mesh) Branch(out udp.Sender, h Handler) (*Branch, error) {
 	return b, err
 }
 
-// Carry is Frame for a packet path. It bundles by slice for a peer that is spread.
+// Carry returns room for one unreliable frame, as gather describes. It bundles by slice for a peer that is spread.
 func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
 	if p := m.peer(to); p != nil && p.load&loadSpread != 0 {
 		return m.trunk.own.Carry(now, to, c, size)
 	}
-	return m.Frame(now, to, c.Route, size)
+	return m.gather(now, to, c, size)
 }
 
 // Run does a branch's errands, which may be nil.
@@ -93,7 +93,7 @@ func (m *Mesh) Run(now mono.Time, errands *Errands) {
 	}
 	for _, e := range errands.frames {
 		if len(e.frame) > 0 || m.escortDue(now, e) {
-			copy(m.Frame(now, e.to, e.leg, len(e.frame)), e.frame)
+			copy(m.gather(now, e.to, e.Carriage, len(e.frame)), e.frame)
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (m *Mesh) Run(now mono.Time, errands *Errands) {
 // escortDue lets one escort do for all the branches.
 func (m *Mesh) escortDue(now mono.Time, e errand) bool {
 	p := m.peer(e.to)
-	return p != nil && ticks(now, &p.escortAt[e.leg])
+	return p != nil && ticks(now, &p.escortAt[e.Route])
 }
 
 // ticks reports whether the time for an escort has come, and if so sets the next.
@@ -149,7 +149,7 @@ func (b *Branch) Carry(now mono.Time, to session.NodeID, c session.Carriage, siz
 	l := b.trunk.link(to)
 	if l.current == nil || !l.ways[0].open || size > MaxFrame {
 		e := b.ask()
-		e.frames = append(e.frames, errand{to, c.Route, make([]byte, size)})
+		e.frames = append(e.frames, errand{to, c, make([]byte, size)})
 		return e.frames[len(e.frames)-1].frame
 	}
 	o := b.outlets.Get(to)
@@ -159,7 +159,7 @@ func (b *Branch) Carry(now mono.Time, to session.NodeID, c session.Carriage, siz
 	}
 	if ticks(now, &o.escortAt[c.Route]) {
 		e := b.ask()
-		e.frames = append(e.frames, errand{to: to, leg: c.Route})
+		e.frames = append(e.frames, errand{to: to, Carriage: c})
 	}
 	switch {
 	case c.Route == 0, l.ways[1].open && o.admits(l, 1):
@@ -218,11 +218,14 @@ func (b *Branch) emit(now mono.Time, bundle *slicedBundle) {
 		b.count[framesDropped] += uint64(bundle.frames)
 		return
 	}
+	b.followTopology()
+	if w.twice {
+		b.courier.send(bundle.to, nil, sealed)
+	}
 	var via path
 	if w.relay != 0 {
 		via = append(b.courier.relays[:0], w.relay)
 	}
-	b.followTopology()
 	b.courier.send(bundle.to, via, sealed)
 	b.count[framesSent] += uint64(bundle.frames)
 	b.count[frameDatagramsSent]++

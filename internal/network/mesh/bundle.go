@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
 
@@ -16,8 +17,21 @@ const (
 	heldFor = 400 * time.Millisecond
 )
 
+// The bundles of one peer, in the order that they are sent. Routers may treat each class of traffic differently, so
+// no datagram mixes two. Only reports and acks ride on any.
+const (
+	forUrgent = iota // and for probes, and reports that have nothing to ride on
+	forVoice
+	forSecond // the frames that take the alternate
+	forBulk   // and data
+	bundleKinds
+)
+
+var bundleMarks = [bundleKinds]udp.Mark{udp.MarkSignalling, udp.MarkVoice, udp.MarkVoice, udp.MarkNone}
+
 // bundle is a datagram that is being filled.
 type bundle struct {
+	mark     udp.Mark
 	size     int
 	frames   int
 	segments bool
@@ -40,11 +54,20 @@ func (b *bundle) add(kind, size int) []byte {
 
 func (b *bundle) clear() { b.size, b.frames, b.segments = 0, 0, false }
 
-// Frame returns room for one unreliable frame to another node, to be filled before the
+func (p *peer) bundle(kind int) *bundle {
+	if p.bundles[kind] == nil {
+		p.bundles[kind] = &bundle{mark: bundleMarks[kind]}
+	}
+	return p.bundles[kind]
+}
+
+func (p *peer) gathers(kind int) bool { return p.bundles[kind] != nil && p.bundles[kind].size > 0 }
+
+// gather returns room for one unreliable frame to another node, to be filled before the
 // next call to the Mesh. Leg 0 takes the primary route. Leg 1 takes the alternate, or the
 // primary if there is none or it is full, and is shed if that is full too. A frame longer
 // than MaxFrame, or for a node that does not exist, is dropped and counted.
-func (m *Mesh) Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte {
+func (m *Mesh) gather(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
 	p := m.peer(to)
 	if p == nil || p.busyUntil < now.Add(busyFor) {
 		p = m.want(now, to, wantedFor)
@@ -54,18 +77,19 @@ func (m *Mesh) Frame(now mono.Time, to session.NodeID, leg session.Leg, size int
 		return slices.Grow(m.spare[:0], size)[:size]
 	}
 	p.busyUntil = now.Add(busyFor)
-	b := &p.bundle
+	kind := forBulk
+	if c.Voice {
+		kind = forVoice
+	}
 	switch t := &p.table; {
-	case leg == 0:
+	case c.Route == 0:
 	case t.second(now) != nil && t.gates[1].admit():
-		if p.second == nil {
-			p.second = new(bundle)
-		}
-		b = p.second
+		kind = forSecond
 	case !t.gates[0].admit():
 		m.count[framesShed]++
 		return m.spare[:size]
 	}
+	b := p.bundle(kind)
 	room := m.chunk(now, p, b, chunkFrame, size)
 	b.frames++
 	return room
@@ -85,9 +109,9 @@ func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
 // emit sends one of the peer's bundles along its route, or holds it until there are keys.
 func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 	switch {
-	case p.current != nil && b == p.second && p.table.secondTwice():
+	case p.current != nil && b == p.bundles[forSecond] && p.table.secondTwice():
 		m.transmitTwice(now, p, b)
-	case p.current != nil && b == p.second:
+	case p.current != nil && b == p.bundles[forSecond]:
 		m.transmit(now, p, cmp.Or(p.table.second(now), p.table.first()), b)
 	case p.current != nil:
 		m.transmit(now, p, p.table.first(), b)
@@ -116,7 +140,11 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
 	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
-	sealed := m.seal(now, p, flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
+	mark := b.mark
+	if bare {
+		mark = udp.MarkControl
+	}
+	sealed := m.seal(now, p, mark, flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
 	if traced {
 		m.courier.sendTraced(p.id, r.via, sealed)
 	} else {
@@ -136,7 +164,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 // transmitTwice sends one datagram of frames by the primary and by the alternate. The peer takes the first
 // to arrive, so it can say nothing of either route, and both are probed.
 func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
-	sealed := m.seal(now, p, flagStray, 0, b.plain[:plainHeader+b.size])
+	sealed := m.seal(now, p, b.mark, flagStray, 0, b.plain[:plainHeader+b.size])
 	m.courier.send(p.id, p.table.primary.via, sealed)
 	m.courier.send(p.id, p.table.alternate.via, sealed)
 	p.table.keepReserves(now, nil)
@@ -175,11 +203,10 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 			r.pingDue = now >= probeAt(r)
 		}
 	}
-	if p.bundle.size > 0 {
-		m.emit(now, p, &p.bundle)
-	}
-	if p.second != nil && p.second.size > 0 {
-		m.emit(now, p, p.second)
+	for kind, b := range p.bundles {
+		if p.gathers(kind) {
+			m.emit(now, p, b)
+		}
 	}
 	if p.current == nil {
 		return mono.Never
@@ -189,7 +216,7 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 		r := &t.routes[i]
 		owesReport := r == t.primary && now >= p.answerAt || r == t.backup() && now >= p.alsoAt
 		if r.pingDue || owesReport {
-			m.transmit(now, p, r, &p.bundle)
+			m.transmit(now, p, r, p.bundle(forUrgent))
 		}
 		next = min(next, probeAt(r))
 	}

@@ -100,7 +100,7 @@ func TestLateDatagramOfAnEarlierLifeRestartsNoStream(t *testing.T) {
 	a, b := n.node(n.planes[0], 0), n.node(n.planes[0], 1)
 	var late []byte
 	n.intercept = func(to session.NodeID, data []byte) bool {
-		if to == a.id && data[1] == kindSealed {
+		if to == a.id && kindOf(data) == kindSealed {
 			late = data
 		}
 		return late != nil

@@ -50,6 +50,7 @@ type envelope struct {
 	kind, detail   byte
 	origin, target session.NodeID
 	via            path
+	mark           udp.Mark
 }
 
 func newCourier(c *chart, memberKey []byte, out udp.Sender, count *tally) (*courier, error) {
@@ -83,7 +84,10 @@ func (c *courier) send(to session.NodeID, via path, sealed []byte) {
 
 // sendTraced sends a datagram so that its target learns the path, and that a member sent it.
 func (c *courier) sendTraced(to session.NodeID, via path, inner []byte) {
-	e, first := envelope{kindTraced, partWhole, c.self, to, via}, to
+	e, first := envelope{kindTraced, partWhole, c.self, to, via, udp.MarkControl}, to
+	if kindOf(inner) == kindSealed {
+		e.mark = udp.MarkOf(inner)
+	}
 	if len(via) > 0 {
 		first = via[0]
 	}
@@ -148,7 +152,7 @@ func (c *courier) mac(data []byte) []byte {
 
 // wrap returns a signed envelope, which is valid until the next call.
 func (c *courier) wrap(e *envelope, body []byte) []byte {
-	b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, e.kind, e.detail), uint32(e.origin))
+	b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, udp.Handling(e.mark, 0)|e.kind, e.detail), uint32(e.origin))
 	b = append(e.via.appendTo(binary.BigEndian.AppendUint32(b, uint32(e.target))), body...)
 	return append(b, c.mac(b)...)
 }
@@ -162,6 +166,7 @@ func (c *courier) unwrap(data []byte) (e envelope, body []byte, ok bool) {
 	}
 	e = envelope{
 		kind:   kindOf(data),
+		mark:   udp.MarkOf(data),
 		detail: data[2],
 		origin: session.NodeID(binary.BigEndian.Uint32(data[3:])),
 		target: session.NodeID(binary.BigEndian.Uint32(data[7:])),

@@ -115,7 +115,7 @@ func TestTheDirectLinkIsTakenAgainAfterAWhile(t *testing.T) {
 	n.run(1500 * ms)
 	n.tap = func(from, _ session.NodeID, data []byte) {
 		// Only the probes of standing alternates are left, and they are too short to hold a frame.
-		if data[1] > kindHop || data[1] == kindHop && len(data) >= hopHeader+sealedHeader+plainHeader+tagSize+80 {
+		if kindOf(data) > kindHop || kindOf(data) == kindHop && len(data) >= hopHeader+sealedHeader+plainHeader+tagSize+80 {
 			t.Fatalf("%v still sends through a relay", from)
 		}
 	}

@@ -110,14 +110,18 @@ func (m *Mesh) sendAck(now mono.Time, p *peer, lane Lane) mono.Time {
 	if in.unacked == 0 {
 		return mono.Never
 	}
-	if now < in.ackAt && p.bundle.size == 0 {
+	kind := forUrgent
+	if !p.gathers(forUrgent) && p.gathers(forVoice) {
+		kind = forVoice
+	}
+	if now < in.ackAt && !p.gathers(kind) {
 		return in.ackAt
 	}
 	first, words := in.next&^63, 0
 	if len(in.early) > 0 {
 		words = int(in.end-first+63) / 64
 	}
-	b := m.chunk(now, p, &p.bundle, chunkAck+int(lane), ackHeader+8*words)
+	b := m.chunk(now, p, p.bundle(kind), chunkAck+int(lane), ackHeader+8*words)
 	binary.BigEndian.PutUint16(b, in.stream)
 	binary.BigEndian.PutUint32(b[2:], in.next)
 	for i := range words {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
 
@@ -112,7 +113,7 @@ func (w *window) admit(n uint64) bool {
 }
 
 // seal fills in the head of plain and encrypts it. The result is valid until the next call.
-func (m *Mesh) seal(now mono.Time, p *peer, flags byte, number uint16, plain []byte) []byte {
+func (m *Mesh) seal(now mono.Time, p *peer, mark udp.Mark, flags byte, number uint16, plain []byte) []byte {
 	if m.claimsReady(now) && !m.strandedFrom(now, p) {
 		flags |= flagReady
 	}
@@ -123,7 +124,7 @@ func (m *Mesh) seal(now mono.Time, p *peer, flags byte, number uint16, plain []b
 	binary.BigEndian.PutUint32(plain[1:], uint32(stampOf(now)))
 	binary.BigEndian.PutUint16(plain[5:], number)
 	k := p.current
-	header := appendLinkHeader(m.sealing[:0], kindSealed, m.self, k.id)
+	header := appendLinkHeader(m.sealing[:0], udp.Handling(mark, 0)+kindSealed, m.self, k.id)
 	if k.sent == math.MaxUint32 { // no renewal has succeeded, and no nonce is left: the peer will reject this
 		return append(header, 0, 0, 0, 0)
 	}

@@ -16,11 +16,11 @@ const voiceFrame = 83
 // traffic plays what the data plane sends between two cores: each voice frame by two
 // legs, between different replicas, and beside it a data packet by leg 0 alone.
 type traffic struct {
-	net     *network
-	legs    int
-	skew    int // how far the sending replicas are from the receiving ones: if at all, no two nodes send frames both ways
-	streams []*stream
-	taken   int // frames, copies included
+	net         *network
+	legs        int
+	skew        int // how far the sending replicas are from the receiving ones: if at all, no two nodes send frames both ways
+	streams     []*stream
+	sent, taken int // frames, copies included
 }
 
 // stream is one direction of a call.
@@ -37,6 +37,9 @@ func newTraffic(n *network, legs int) *traffic {
 	c := &traffic{net: n, legs: legs}
 	for _, d := range n.nodes {
 		d.onFrame = func(_ session.NodeID, frame []byte) {
+			if len(frame) == 0 { // an escort
+				return
+			}
 			c.taken++
 			s := c.streams[binary.BigEndian.Uint32(frame)]
 			delays, number := [...][]time.Duration{s.voice, s.data}[frame[16]], binary.BigEndian.Uint32(frame[4:])
@@ -84,6 +87,7 @@ func (c *traffic) speak(from, to session.CoreID, call int) {
 		binary.BigEndian.PutUint64(frame, uint64(index)<<32|uint64(number))
 		binary.BigEndian.PutUint64(frame[8:], uint64(n.now))
 		frame[16] = class
+		c.sent++
 		d.wakeAt(n.now)
 	}
 	n.after(time.Second+time.Duration(n.rand.Int64N(int64(20*ms))), func() {
@@ -423,7 +427,13 @@ func TestGroundCoresKeepAnAlternateThroughAThird(t *testing.T) {
 func TestTwoCoresOfAKindKeepAnAlternateThroughTheOtherKind(t *testing.T) {
 	for name, ends := range map[string]func(n *network) []session.CoreID{
 		"ground cores": func(n *network) []session.CoreID { return n.grounds },
-		"planes":       func(n *network) []session.CoreID { return n.planes },
+		"ground cores whose slices run apart": func(n *network) []session.CoreID {
+			for _, d := range n.nodes {
+				d.SetSpread(true)
+			}
+			return n.grounds
+		},
+		"planes": func(n *network) []session.CoreID { return n.planes },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -431,9 +441,9 @@ func TestTwoCoresOfAKindKeepAnAlternateThroughTheOtherKind(t *testing.T) {
 			c, cores := newTraffic(n, 2), ends(n)
 			c.dial(cores[0], cores[1], 30)
 			n.run(2 * time.Second)
-			sent, taken := n.count(framesSent), c.taken
+			sent, taken := c.sent, c.taken
 			n.run(time.Second)
-			if sent, taken = n.count(framesSent)-sent, c.taken-taken; taken > sent+sent/20 {
+			if sent, taken = c.sent-sent, c.taken-taken; taken > sent+sent/20 {
 				t.Errorf("%d frames were sent, and %d taken", sent, taken)
 			}
 			victim := n.node(cores[1], 0)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 )
 
@@ -235,7 +236,7 @@ func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
 		plain = binary.BigEndian.AppendUint32(appendChunkHeader(plain, chunkReached, reachedHeader+len(r.via)), uint32(r.stamp))
 		plain = append(binary.BigEndian.AppendUint16(plain, uint16(held/heldUnit)), r.via...)
 	}
-	return m.seal(now, p, flagStray|flags, 0, plain)
+	return m.seal(now, p, udp.MarkControl, flagStray|flags, 0, plain)
 }
 
 // answerScout tells a peer which way its scout came, both back that way and by this node's own.

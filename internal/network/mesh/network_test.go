@@ -57,8 +57,9 @@ type simLink struct {
 	extra     time.Duration
 	bitsPerS  int
 	queue     time.Duration
+	favours   bool // marked datagrams pass the queue
 	busyUntil mono.Time
-	lastDue   map[[2]session.NodeID]mono.Time
+	lastDue   map[[3]session.NodeID]mono.Time // by the two nodes, and 1 for those that pass the queue
 }
 
 type event struct {
@@ -209,7 +210,7 @@ func (n *network) until(limit time.Duration, what string, done func() bool) time
 func (n *network) link(from, to session.CoreID) *simLink {
 	key := [2]session.CoreID{from, to}
 	if n.links[key] == nil {
-		n.links[key] = &simLink{lastDue: map[[2]session.NodeID]mono.Time{}}
+		n.links[key] = &simLink{lastDue: map[[3]session.NodeID]mono.Time{}}
 	}
 	return n.links[key]
 }
@@ -265,7 +266,7 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	if len(data) > udp.MaxPayload || data[0]&udp.ProtocolMask != udp.ProtocolMesh || from == to {
 		n.t.Fatalf("%v sent %v a datagram of %d bytes that begins %#x", from, to, len(data), data[0])
 	}
-	if data[1] >= kindSearch && (to == n.gateway || from == n.gateway) || data[1] == kindHop && to == n.gateway || s.id == n.gateway && s.count[relayed] > 0 {
+	if kindOf(data) >= kindSearch && (to == n.gateway || from == n.gateway) || kindOf(data) == kindHop && to == n.gateway || s.id == n.gateway && s.count[relayed] > 0 {
 		n.t.Fatalf("%v involved the gateway in a search, or made it a relay", from)
 	}
 	n.datagrams++
@@ -281,12 +282,17 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	}
 	k, due := n.link(from.Core(), to.Core()), n.now
 	k.bytes += len(data)
-	if k.cut || k.bitsPerS > 0 && k.busyUntil.Sub(n.now) > k.queue {
+	favoured := k.favours && udp.MarkOf(data) != udp.MarkNone
+	if k.cut || k.bitsPerS > 0 && !favoured && k.busyUntil.Sub(n.now) > k.queue {
 		return
 	}
 	if k.bitsPerS > 0 {
 		k.busyUntil = max(k.busyUntil, n.now).Add(time.Duration(8*(len(data)+28)) * time.Second / time.Duration(k.bitsPerS))
 		due = k.busyUntil
+	}
+	pair := [3]session.NodeID{from, to}
+	if favoured {
+		due, pair[2] = n.now, 1
 	}
 	if delay := n.delay(from, to); delay > 0 {
 		if n.rand.Float64() < n.loss+k.loss {
@@ -294,7 +300,6 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 		}
 		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(n.jitter))))
 	}
-	pair := [2]session.NodeID{from, to}
 	k.lastDue[pair] = max(k.lastDue[pair], due.Add(k.extra))
 	n.after(k.lastDue[pair].Sub(n.now), func() { n.nodes[to].arrive(data) })
 }
@@ -355,6 +360,11 @@ func (d *node) wakeAt(at mono.Time) {
 		}
 		d.wakeAt(d.Flush(n.now))
 	})
+}
+
+// Frame returns room for a frame of voice.
+func (m *Mesh) Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte {
+	return m.Carry(now, to, session.Carriage{Route: leg, Voice: true}, size)
 }
 
 func (d *node) frame(to session.NodeID, frame []byte) {

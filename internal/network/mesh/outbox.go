@@ -49,13 +49,14 @@ type outbox struct {
 	first    uint32
 	segments queue[segment] // numbered from first
 
-	flights   queue[flight] // in the order sent
-	flown     uint64
-	landed    uint64    // the latest flight known to have arrived
-	guessedAt mono.Time // when a segment was last taken for lost with no word from the peer
-	lost      queue[uint32]
-	inFlight  int                          // bytes
-	confirmed [maxUnacked/64 + 2]ackedWord // what acks have said so far
+	flights    queue[flight] // in the order sent
+	flown      uint64
+	landed     uint64    // the latest flight known to have arrived
+	landedLeft mono.Time // when that left
+	guessedAt  mono.Time // when a segment was last taken for lost with no word from the peer
+	lost       queue[uint32]
+	inFlight   int                          // bytes
+	confirmed  [maxUnacked/64 + 2]ackedWord // what acks have said so far
 }
 
 type message struct {
@@ -70,6 +71,7 @@ type segment struct {
 	acked     bool
 	resent    bool
 	flight    uint64
+	sentAt    mono.Time
 }
 
 type flight struct {
@@ -200,15 +202,16 @@ func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 		if seg.resent {
 			m.count[segmentsResent]++
 		}
-		b := m.chunk(now, p, &p.bundle, chunkSegment+int(lane), segmentHeader+len(seg.data))
+		bundle := p.bundle([lanes]int{Urgent: forUrgent, Bulk: forBulk}[lane])
+		b := m.chunk(now, p, bundle, chunkSegment+int(lane), segmentHeader+len(seg.data))
 		binary.BigEndian.PutUint16(b, o.stream)
 		binary.BigEndian.PutUint32(b[2:], number)
 		b[6], b[7], b[8] = byte(seg.remaining>>16), byte(seg.remaining>>8), byte(seg.remaining)
 		copy(b[segmentHeader:], seg.data)
-		p.bundle.segments = true
+		bundle.segments = true
 
 		o.flown++
-		seg.flying, seg.flight = true, o.flown
+		seg.flying, seg.flight, seg.sentAt = true, o.flown, now
 		o.flights.push(flight{number, o.flown, now})
 		o.inFlight += seg.cost()
 		m.budget[lane] -= seg.cost()
@@ -282,7 +285,7 @@ func (m *Mesh) takeAck(now mono.Time, p *peer, lane Lane, value []byte) bool {
 		return true
 	}
 	o := &p.streams.out[lane]
-	next, before, acked := binary.BigEndian.Uint32(value[2:]), o.bytes, 0
+	next, before, landed, acked := binary.BigEndian.Uint32(value[2:]), o.bytes, o.landed, 0
 	if int32(next-o.first) > int32(o.segments.len) {
 		return false
 	}
@@ -301,6 +304,9 @@ func (m *Mesh) takeAck(now mono.Time, p *peer, lane Lane, value []byte) bool {
 		}
 	}
 	m.queuedBytes -= before - o.bytes
+	if lane == Bulk && o.landed > landed {
+		p.streams.timeBulk(now, m.arrivedAt.Sub(o.landedLeft)-ackDelay)
+	}
 	if acked > 0 {
 		p.streams.note(acked, 0)
 		m.wake(p, now)
@@ -317,8 +323,8 @@ func (o *outbox) acknowledge(number uint32) int {
 	if s.flying {
 		o.inFlight -= s.cost()
 	}
-	if !s.resent { // otherwise it is unknown which flight arrived
-		o.landed = max(o.landed, s.flight)
+	if !s.resent && s.flight > o.landed { // of one that was resent, it is unknown which flight arrived
+		o.landed, o.landedLeft = s.flight, s.sentAt
 	}
 	o.bytes -= len(s.data)
 	*s = segment{acked: true, remaining: -1}

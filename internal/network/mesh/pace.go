@@ -52,6 +52,9 @@ type pacer struct {
 	base, nextBase time.Duration // the least round trip, and the least since baseAt
 	baseAt         mono.Time
 
+	bulkTrip time.Duration // the latest that an ack of Bulk has shown, at the least
+	bulkAt   mono.Time
+
 	stepAt    mono.Time
 	least     time.Duration // in this step
 	queued    time.Duration // in the last
@@ -97,8 +100,16 @@ func (p *pacer) overrun() bool {
 		p.random.all >= lossSample/4 && 3*p.random.lost > p.random.all
 }
 
+// timeBulk takes a round trip of Bulk's own. Where routers let marked datagrams pass its queue, the route's reports do not show that queue.
+func (p *pacer) timeBulk(now mono.Time, roundTrip time.Duration) {
+	p.bulkTrip, p.bulkAt = roundTrip, now
+}
+
 // sample takes a round trip time.
 func (p *pacer) sample(now mono.Time, roundTrip time.Duration) {
+	if within(now, p.bulkAt, reportFor) {
+		roundTrip = max(roundTrip, p.bulkTrip)
+	}
 	if now.Sub(p.baseAt) > baseLife {
 		p.base, p.nextBase, p.baseAt = p.nextBase, unmeasured, now
 	}

@@ -43,9 +43,8 @@ type peer struct {
 	escortAt [session.Legs]mono.Time
 	half     []byte // the first part of a datagram that was split for a long path
 
-	held   []heldBundle
-	second *bundle // for the alternate route; nil until there is a frame for it
-	bundle bundle  // for the primary
+	held    []heldBundle
+	bundles [bundleKinds]*bundle // each is nil until it is needed
 }
 
 // shard caches the choice among one shard's replicas.

@@ -48,12 +48,12 @@ func TestNothingTravelsInTheClear(t *testing.T) {
 	_, _, _, record := eventful(t)
 	kinds := map[byte]bool{}
 	for _, r := range record {
-		kinds[r.data[1]] = true
-		if r.data[1] == kindTraced && r.data[2] == partWhole {
-			kinds[r.data[envelopeFixed-macSize+4*int(r.data[11])+1]] = true
+		kinds[kindOf(r.data)] = true
+		if kindOf(r.data) == kindTraced && r.data[2] == partWhole {
+			kinds[kindOf(r.data[envelopeFixed-macSize+4*int(r.data[11]):])] = true
 		}
 		if bytes.Contains(r.data, []byte("message ")) || bytes.Contains(r.data, bytes.Repeat([]byte{7}, 8)) {
-			t.Fatalf("a datagram of kind %d shows its content", r.data[1])
+			t.Fatalf("a datagram of kind %d shows its content", kindOf(r.data))
 		}
 	}
 	if len(kinds) != kindPresent+1 {
@@ -122,7 +122,7 @@ func TestAChangedByteIsRejectedByTheRelayOrElseByTheTarget(t *testing.T) {
 	relay := a.relayTo(b)
 	var hop []byte
 	n.intercept = func(to session.NodeID, data []byte) bool {
-		taken := to == relay.id && data[1] == kindHop && len(data) > 1000
+		taken := to == relay.id && kindOf(data) == kindHop && len(data) > 1000
 		if taken {
 			hop = data
 		}
@@ -187,7 +187,7 @@ func TestNoNonceIsUsedTwiceAcrossRestartsAndRenewals(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1)
 	used, keys := map[string]bool{}, map[string]bool{}
 	n.tap = func(from, _ session.NodeID, data []byte) {
-		if data[1] != kindSealed {
+		if kindOf(data) != kindSealed {
 			return
 		}
 		if used[string(data[:sealedHeader])] {

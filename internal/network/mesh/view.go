@@ -45,6 +45,7 @@ type link struct {
 // way is a route that a branch can take.
 type way struct {
 	open  bool           // there is such a route, with at most one relay
+	twice bool           // see table.secondTwice
 	relay session.NodeID // or zero
 	shed  float64        // the share of leg 1 that its gate turns away
 }
@@ -114,6 +115,7 @@ func (m *Mesh) publish(now mono.Time, p *peer) {
 	t := &p.table
 	l := link{usable: m.Usable(now, p.id), load: p.load, current: p.current}
 	l.ways = [...]way{wayOf(t.first(), &t.gates[0]), wayOf(t.second(now), &t.gates[1])}
+	l.ways[1].twice = l.ways[1].relay != 0 && t.secondTwice()
 	copy(l.all[:], p.all)
 	m.trunk.show(p, &l)
 }
