@@ -12,9 +12,13 @@ import (
 // anybody, and that a probe has gone unanswered: a core that is only overloaded keeps its phones. Calls give up first.
 // Giving up decides nothing, since the phone keeps its epoch while it asks elsewhere: see search.go.
 const (
-	// A call probes after callSilence, and gives up callSlack after the answer was due.
-	callSilence = 40 * time.Millisecond
-	callSlack   = 25 * time.Millisecond
+	// A call probes when it has heard nothing for callSilence, and its core has served nobody for
+	// coreSilence. It gives up callSlack after the answer was due.
+	callSilence = 30 * time.Millisecond
+	coreSilence = 20 * time.Millisecond
+	callSlack   = 20 * time.Millisecond
+	// beforeNextFrame is how far ahead a call sets a timer for that. Its next frame does for anything later.
+	beforeNextFrame = 16 * time.Millisecond
 	// otherSlack is the same for a phone that is not in a call. It leaves room for a second try.
 	otherSlack = 450 * time.Millisecond
 	// slowestRoundTrip stands in for a radio that has not been timed. One that has is timed again after timeEvery.
@@ -95,14 +99,15 @@ func (b *Beam) watchCore(p *phone) {
 		return
 	}
 	b.timeRadio(p)
-	if b.now.Sub(p.heardAt) < callSilence/2 {
+	probeAt := p.heardAt.Add(callSilence)
+	if probeAt.Sub(b.now) > beforeNextFrame {
 		return
 	}
 	heardAt := b.lastOnAir(p)
-	switch silence := b.now.Sub(heardAt); {
-	case silence < callSilence/2:
-	case silence < callSilence:
-		b.wake(p, heardAt.Add(callSilence))
+	switch probeAt = max(probeAt, heardAt.Add(coreSilence)); {
+	case probeAt.Sub(b.now) > beforeNextFrame:
+	case b.now < probeAt:
+		b.wake(p, probeAt)
 	case p.testedAt <= heardAt || p.testedAt < p.deafUntil: // an answer that came while it was retuning is lost
 		p.testedAt = b.now
 		b.signalLegs(p, true, b.activation(p))

@@ -87,9 +87,26 @@ func (p *Path) owned(a session.Address, from session.ShardID, f *frame.Frame) *r
 
 // Claim takes an owner's word of its epoch, of its phone's replicas, and of any target to copy voice to.
 func (p *Path) Claim(from session.ShardID, f *frame.Frame) {
+	if f.Target == from {
+		p.copyToGrantee(from, f)
+		return
+	}
 	r := p.owned(f.Address, from, f)
 	if r != nil && f.Target != 0 {
-		r.copyTo, r.copyUntil = f.Target, p.links.Now.Add(copyFor)
+		r.copyTo, r.copyUntil, r.copyUnasked = f.Target, p.links.Now.Add(copyFor), false
+	}
+}
+
+// copyToGrantee takes a shard's word that the phone is asking for its grant. Anybody
+// on the radio can ask, so that moves no fence, and displaces no copies that the owner wants.
+func (p *Path) copyToGrantee(from session.ShardID, f *frame.Frame) {
+	r := p.routes.at(f.Address)
+	if r == nil || f.Origin.Epoch <= r.Epoch || from == r.Owner || p.links.Now < r.copyUntil {
+		return
+	}
+	ticket := r.TicketKey.Ticket(f.Origin.Epoch, from)
+	if session.Same(session.Tag(f.Ticket), ticket.Digest()) {
+		r.copyTo, r.copyUntil, r.copyUnasked = from, p.links.Now.Add(copyFor), true
 	}
 }
 
@@ -140,7 +157,7 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		out := frame.Frame{Kind: frame.Downlink, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
 			p.sendDown(r.copyTo, 0, &out)
-			out.Copied = true
+			out.Copied = !r.copyUnasked
 		}
 		p.sendDown(r.Owner, r.replicas, &out)
 	}

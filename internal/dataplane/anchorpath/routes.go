@@ -11,9 +11,10 @@ const pageRoutes = 1024
 // route is an anchored session. Its epoch and owner may be ahead of the log's.
 type route struct {
 	session.Route
-	replicas  session.Replicas // that the phone uses at its owner
-	copyTo    session.ShardID
-	copyUntil mono.Time
+	replicas    session.Replicas // that the phone uses at its owner
+	copyUnasked bool             // by the owner, whose own target copyTo may not be
+	copyTo      session.ShardID
+	copyUntil   mono.Time
 }
 
 // routes is an anchor's table for one slice, laid out by address: a packet finds its route

@@ -59,6 +59,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder, responsible bool) {
 	if b != nil && b.Epoch >= held.Epoch && b.Phase == session.Serving && p.leased(b) {
 		p.signalTo(from, b, &radio.Status{Want: radio.WantEcho})
 	} else if responsible && p.Forwarding() {
+		p.expectCall(b, held.Epoch)
 		p.control.Relay(&peer.Relay{Node: p.links.Self, Radio: from, Message: m})
 	}
 }

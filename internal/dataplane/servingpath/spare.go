@@ -1,6 +1,8 @@
 package servingpath
 
 import (
+	"cmp"
+
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -63,4 +65,19 @@ func (p *Path) prepare(b *bearer, target session.CoreID) {
 	if !b.HasWayBack() || b.Grant.Target.Core() != target {
 		p.control.Prepare(b.Ref(), radio.Prepare{Target: target})
 	}
+}
+
+// expectCall follows a phone's request for a grant later than the epoch that it holds. If one is staged here, the anchor is asked
+// to copy voice here already, which brings a call's downlink one radio round trip sooner. The ticket's digest shows the grant.
+func (p *Path) expectCall(b *bearer, held session.Epoch) {
+	if b == nil {
+		return
+	}
+	grant := cmp.Or(b.Spare, b.Held)
+	if !grant.Locked() || grant.Epoch <= held || !b.signals.Allows(p.now(), signalEvery, signalBurst) {
+		return
+	}
+	f := p.claimOf(b)
+	f.Origin.Epoch, f.Ticket, f.Target = grant.Epoch, session.Ticket(grant.Digest), p.links.Self.Shard()
+	p.links.SendToAll(b.anchor, &f)
 }

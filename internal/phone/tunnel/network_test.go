@@ -82,11 +82,14 @@ func (n *network) up() *network {
 }
 
 // connect starts the federation and its gateway, and attaches the phone at plane-1.
-func (n *network) connect() *network {
+func (n *network) connect() *network { return n.connectWith("1s") }
+
+// connectWith says for how long both cores cover the phone in a move.
+func (n *network) connectWith(overlap string) *network {
 	n.up()
 	n.gateway = n.core.start(n.baton, "gateway", "--netns", n.internet.name, "--address", farEnd)
 	n.gateway.says("is up", 1)
-	n.phone = n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--steer", "--overlap", "1s")
+	n.phone = n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--steer", "--overlap", overlap)
 	n.phone.says("attached at plane-1", 1)
 	n.address = regexp.MustCompile(`address (\S+) `).FindStringSubmatch(n.phone.output())[1]
 	return n
@@ -106,11 +109,16 @@ func (n *network) operate(args ...string) string {
 // move steers the phone to a core, and waits until it has been handed over.
 func (n *network) move(core string) {
 	n.t.Helper()
+	n.steer(core)
+	n.moves++
+	n.phone.says("handed over to", n.moves)
+}
+
+func (n *network) steer(core string) {
+	n.t.Helper()
 	if _, err := fmt.Fprintln(n.phone.stdin, core); err != nil {
 		n.t.Fatal(err)
 	}
-	n.moves++
-	n.phone.says("handed over to", n.moves)
 }
 
 // cutFeeder drops, and counts as "cut", every datagram between a plane and the ground core.

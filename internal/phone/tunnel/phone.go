@@ -160,12 +160,14 @@ func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
 		h.setAddress(e.Address)
 		h.Log.Printf("attached at %s with address %v on %s, epoch %d", from, e.Address, h.Place.Name, e.Stamp.Epoch)
 	case phone.Left:
-		h.leftAt = now
+		if !e.Renounced { // that follows its leaving
+			h.leftAt = now
+		}
 		return
 	case phone.Arrived:
 		how := "handed over to"
 		if e.Resumed {
-			how = "resumed by the home at"
+			how = "resumed at"
 		}
 		h.Log.Printf("%s %s after %v with address %v, epoch %d", how, from, now.Sub(h.leftAt).Round(10*time.Microsecond), e.Address, e.Stamp.Epoch)
 	case phone.Told:
