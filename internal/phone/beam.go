@@ -86,7 +86,7 @@ type Beam struct {
 	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
 	hearing       bool                         // the datagram being read says so
 	stopwatches   map[session.CoreID]stopwatch
-	spread        table.Table[session.NodeID, bool] // as each node last said
+	loads         table.Table[session.NodeID, load]
 	timers        timers
 	prefetcher    prefetcher
 	now           mono.Time
@@ -155,7 +155,7 @@ func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
 }
 
 func (b *Beam) path(p *phone, to session.NodeID) radio.Path {
-	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to, Place: p.place, Spread: b.spread.Get(to)}
+	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to, Place: p.place, Spread: b.loads.Get(to).Spread}
 }
 
 func (b *Beam) advance(now mono.Time) { b.now = now }

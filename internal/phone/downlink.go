@@ -103,7 +103,7 @@ func (b *Beam) tookVoice(p *phone) {
 	if b.now.Sub(p.flows.voiceTakenAt) >= voicePatience {
 		p.flows.silenceEndedAt = b.now
 	}
-	p.flows.voiceTakenAt, p.flows.refusedUntil = b.now, 0
+	p.flows.voiceTakenAt = b.now
 	if p.ticket != nil {
 		b.useTicket(p)
 		return

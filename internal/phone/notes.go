@@ -25,6 +25,8 @@ func (b *Beam) takeNote(p *phone, origin *frame.Origin, note *frame.Packet) {
 	switch m := note.Body().(type) {
 	case *frame.Ask:
 		b.sendNote(p, note.Source, 0, false, &frame.Use{Ask: *m, To: p.incarnation()})
+	case *frame.Full:
+		b.callRefused(p)
 	case *frame.Use:
 		b.told(p, origin, note.Source, m)
 	case *frame.Close:

@@ -9,6 +9,7 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/meter"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -21,8 +22,6 @@ const (
 	// overtaking is how far the target's way to a receiver may be ahead of the source's. The receiver
 	// fences what the source still has in flight then, so the phone repeats even packets that the source took.
 	overtaking = 130 * time.Millisecond
-	// redialAfter is about how long a phone holds back a call that its core has no room for.
-	redialAfter = 2 * time.Second
 	// lastCounters is how many records are left to a key when the phone starts asking for a new epoch.
 	lastCounters = 1 << 16
 )
@@ -32,7 +31,7 @@ type flows struct {
 	voiceAt        mono.Time // when it last sent voice
 	voiceTakenAt   mono.Time // and last took a first copy of voice
 	silenceEndedAt mono.Time // when voice last came after a gap
-	refusedUntil   mono.Time // it sends no voice before then, unless it receives some
+	standing       triage.Call
 	classifier     flow.Classifier
 	pace           meter.Pace
 	uplink         flow.Outbound
@@ -58,16 +57,6 @@ func (p *phone) inCall(at mono.Time) bool {
 // voiceFlows reports whether it is sending or receiving voice.
 func (p *phone) voiceFlows(at mono.Time) bool {
 	return p.inCall(at) || p.flows != nil && p.flows.voiceTakenAt != 0 && at.Sub(p.flows.voiceTakenAt) < inCallPatience
-}
-
-// callRefused follows a replica's word that it is full. If another has let the call in, the phone shows that it has begun.
-func (b *Beam) callRefused(p *phone, by session.NodeID) {
-	f := p.active()
-	if f.voiceTakenAt != 0 && b.now.Sub(f.voiceTakenAt) < recentFor {
-		b.signal(p, by, b.activation(p))
-		return
-	}
-	f.refusedUntil = b.now.Add(b.vary(redialAfter))
 }
 
 type sent struct {
@@ -146,7 +135,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	if ip.Voice() {
 		class = frame.Voice
 	}
-	refused := class == frame.Voice && p.flows != nil && b.now < p.flows.refusedUntil
+	refused := class == frame.Voice && p.flows != nil && p.flows.standing.Held(b.now)
 	if refused || !meter.Allows(&p.profile, class) {
 		return nil
 	}
@@ -164,6 +153,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	s.credit, s.flow = p.profile.CreditVersion, to
 	s.packet = to.Stamp(b.now, s.packet.Bytes, class, ip)
 	if s.packet.Class == frame.Voice {
+		f.standing.Speak(b.now, &s.packet)
 		starting := !p.inCall(b.now)
 		f.voiceAt = b.now
 		if starting && p.state == served && p.askAt != 0 { // calls move first
@@ -176,9 +166,12 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 // transmit sends voice by both legs, and data by the first.
 func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
 	s.sends = min(s.sends+1, 2)
-	b.transmitTo(p, p.node, kind, &s.packet)
-	if s.packet.Class == frame.Voice && p.second() != p.node {
-		b.transmitTo(p, p.second(), kind, &s.packet)
+	first := b.offer(p, p.node, 0, kind, &s.packet)
+	if s.packet.Class != frame.Voice {
+		return
+	}
+	if second := p.second() != p.node && b.offer(p, p.second(), 1, kind, &s.packet); !first && !second {
+		b.callRefused(p)
 	}
 }
 

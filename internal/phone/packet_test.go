@@ -7,13 +7,14 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
-func TestARefusedCallIsHeldBackUnlessItHasBegun(t *testing.T) {
+func TestARefusedCallIsHeldBackUnlessItIsEstablished(t *testing.T) {
 	const start = mono.Time(time.Hour)
 	for _, begun := range []bool{false, true} {
 		var w witness
@@ -31,11 +32,11 @@ func TestARefusedCallIsHeldBackUnlessItHasBegun(t *testing.T) {
 			return p.counter > before
 		}
 		if begun {
-			p.active().voiceTakenAt = start
+			sends(0, true)
 		}
-		b.takeSignal(p, Stamp{Node: p.node}, &radio.Denied{Cause: session.CauseFull}, false)
-		told := p.counter > 0
-		if told != begun || sends(time.Second, true) != begun || !sends(time.Second, false) || !sends(2*redialAfter, true) {
+		sends(2*time.Second, true)
+		b.takeNote(p, &frame.Origin{}, new(frame.PackNote(nil, pathtest.FarEnd, 1, 0, &frame.Full{})))
+		if sends(2500*time.Millisecond, true) != begun || !sends(2500*time.Millisecond, false) || !sends(2*time.Second+2*triage.RedialAfter, true) {
 			t.Errorf("with the call begun: %v, the wrong packets are sent", begun)
 		}
 	}

@@ -28,7 +28,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	}
 	if b.hearing {
 		b.hearingAt[r.Node] = now
-		b.spread.Put(r.Node, r.Spread)
+		b.loads.Put(r.Node, load{r.Load, now})
 	}
 }
 
@@ -110,7 +110,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags
 	}
-	p.place = r.Place
+	p.place = max(p.place, r.Place)
 	if r.Hears {
 		b.heardBy(p, r.Node)
 	}
@@ -181,9 +181,6 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 		b.saved(p, from, m.ID)
 	case *radio.Denied:
 		b.heardFrom(p, from.Node)
-		if m.Cause == session.CauseFull {
-			b.callRefused(p, from.Node)
-		}
 		b.emit(p, Event{Kind: Refused, Stamp: from, Cause: m.Cause})
 	}
 }

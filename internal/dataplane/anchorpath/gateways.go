@@ -23,8 +23,9 @@ func (p *Path) toGateway(f *frame.Frame) bool {
 		stamped = 0
 	}
 	if stamped != 0 && p.links.Usable(stamped) {
-		p.links.Send(stamped, f)
-		if f.Packet.Number%evenEvery == 1 && f.Leg == 0 {
+		if !p.links.Send(stamped, f) {
+			p.refuse(stamped, f, 0)
+		} else if f.Packet.Number%evenEvery == 1 && f.Leg == 0 {
 			p.even(f)
 		}
 		return true

@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/memory"
+	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
@@ -126,7 +127,9 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	anchor := p.links.Topology.AnchorOf(f.Packet.Destination)
 	if anchor != 0 {
 		out.Kind = frame.Inbound
-		p.links.Send(p.links.Pick(anchor, f.Packet.Destination, 0, f.Leg), &out)
+		if !p.links.Send(p.links.Pick(anchor, f.Packet.Destination, 0, f.Leg), &out) {
+			p.refuse(p.links.Pick(anchor, f.Packet.Destination, 0, 1), &out, 0)
+		}
 	} else if !p.toGateway(&out) {
 		p.counts.Add(stats.Unknown)
 	}
@@ -159,7 +162,9 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 			p.sendDown(r.copyTo, 0, &out)
 			out.Copied = !r.copyUnasked
 		}
-		p.sendDown(r.Owner, r.replicas, &out)
+		if other, sent := p.sendDown(r.Owner, r.replicas, &out); !sent {
+			p.refuse(other, &out, from)
+		}
 	}
 }
 
@@ -174,9 +179,14 @@ func (r *route) incarnation() frame.Incarnation { return frame.PhoneIncarnation(
 
 // introduce tells the origin of a frame who has the address that it is for. That spares the phone, and the wait for it.
 func (p *Path) introduce(from session.NodeID, r *route, f *frame.Frame, ask *frame.Ask) {
+	p.answer(from, r, f, &frame.Use{Ask: *ask, To: r.incarnation()})
+}
+
+// answer sends the origin of an Inbound a note in the name of its receiver.
+func (p *Path) answer(from session.NodeID, r *route, f *frame.Frame, body wire.Coder) {
 	answer := frame.Frame{
 		Kind: frame.Outbound, Leg: f.Leg, Origin: frame.Origin{ID: uint64(r.ID), Epoch: r.Epoch},
-		Packet: frame.PackNote(p.note[:], r.Address, f.Packet.Source, 0, &frame.Use{Ask: *ask, To: r.incarnation()}),
+		Packet: frame.PackNote(p.note[:], r.Address, f.Packet.Source, 0, body),
 	}
 	if f.Origin.Phone() {
 		answer.Kind = frame.Inbound
@@ -184,15 +194,19 @@ func (p *Path) introduce(from session.NodeID, r *route, f *frame.Frame, ask *fra
 	p.links.Send(from, &answer)
 }
 
-func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) {
+// sendDown reports whether the serving replica has room for the frame. If not, it returns the other leg's.
+func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) (other session.NodeID, sent bool) {
 	a, far := f.Packet.Destination, f.Leg
 	if f.Packet.Class == frame.Voice {
 		far = p.links.Across(serving, p.links.Self.Shard(), a, used, f.Leg)
 	}
 	to := p.links.Pick(serving, a, used, far)
-	p.links.Send(to, f)
+	if !p.links.Send(to, f) {
+		return p.links.Pick(serving, a, used, 1-far), false
+	}
 	// Between two phones, one plane's feeder can be on one leg going up and on the other coming down. So each copy takes both routes down.
 	if f.Packet.Class == frame.Voice && f.Origin.Phone() && p.links.Topology.Is(serving.Core(), federation.Plane) {
 		p.links.SendBy(1-f.Leg, to, f)
 	}
+	return 0, true
 }

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -57,13 +58,13 @@ func (w *Forwarder) Take(p *Path) {
 func (w *Forwarder) Release() { w.paths, w.running = [session.Slices]*Path{}, nil }
 
 // SetSpread says whether the node's slices run apart. Phones that share a socket then bundle by slice.
-func (w *Forwarder) SetSpread(spread bool) { w.writer.Spread = spread }
+func (w *Forwarder) SetSpread(spread bool) { w.writer.Load.Spread = spread }
 
-// Advance sets the time for the calls that follow.
-func (w *Forwarder) Advance(now mono.Time) {
-	w.now = now
+// Advance sets the time, and the node's level, for the calls that follow.
+func (w *Forwarder) Advance(now mono.Time, level triage.Level) {
+	w.now, w.writer.Load.Level = now, uint8(level)
 	for _, p := range w.running {
-		p.links.Now = now
+		p.links.Now, p.links.Level = now, level
 	}
 }
 
@@ -88,6 +89,9 @@ func (w *Forwarder) Radio(datagrams []udp.Datagram) {
 }
 
 func (w *Forwarder) expectRadio(d *udp.Datagram) {
+	if triage.Level(w.writer.Load.Level).Hopeless(d.Waited) {
+		return
+	}
 	r := &w.reader
 	for r.Reset(d.Data); r.Next(); {
 		if slice, placed := r.Place.Slice(); placed && w.paths[slice] != nil {
@@ -118,7 +122,7 @@ func (w *Forwarder) radio(d *udp.Datagram) {
 		}
 	}
 	for r.Next() {
-		if r.Kind >= radio.KindPacket {
+		if r.Sheddable() {
 			w.packets++
 		}
 		if slice, placed := r.Place.Slice(); placed {

@@ -47,6 +47,7 @@ type Path struct {
 func New(cfg Config) *Path {
 	p := &Path{slice: cfg.Slice, links: leg.Links{Self: cfg.Self, Slice: cfg.Slice, Topology: cfg.Topology}}
 	p.links.Local = func(from session.NodeID, f frame.Frame) { p.forwarder.local(from, &f) }
+	p.links.Counts = &p.counts
 	p.links.Keep(cfg.Self.Shard(), 1)
 	p.Serving = servingpath.New(&p.links, &p.counts, cfg.Incarnation, cfg.Control)
 	p.Serving.TellAny = func(a session.Address, id session.ID, m wire.Coder) { p.forwarder.tell(a, id, m) }
@@ -60,20 +61,25 @@ func (p *Path) SetTopology(t *federation.Topology) { p.links.Topology = t }
 // Forwarding reports whether the forwarding lease holds.
 func (p *Path) Forwarding() bool { return p.Serving.Forwarding() }
 
+// record takes a phone's record. A packet that is too late is dropped unread, which costs a tenth of carrying it.
 func (p *Path) record(from session.Endpoint, r *radio.Reader, waited time.Duration) {
+	if r.Sheddable() && p.links.Level.Hopeless(waited) {
+		p.counts.Add(stats.Late)
+		return
+	}
 	p.Serving.Record(from, r, waited)
 }
 
 // admits reports whether to act on a frame. If so, it starts fetching the state that it needs.
 func (p *Path) admits(f *frame.Frame, waited time.Duration) bool {
-	switch {
+	switch cause, shed := p.links.Triage(f, waited); {
 	case f.Kind == frame.Claim: // a ticket may always raise the fence
 		p.Anchor.Prefetch(f.Address)
 	case !p.Forwarding():
 		p.counts.Add(stats.NoLease)
 		return false
-	case !f.Packet.Note() && leg.Late(f.Packet.Class, f.Leg, waited):
-		p.counts.Add(stats.Late)
+	case shed:
+		p.counts.Add(cause)
 		return false
 	case f.Kind == frame.Uplink:
 		p.Anchor.Prefetch(f.Packet.Source)

@@ -12,6 +12,7 @@ import (
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/dataplane/servingpath"
 	"baton/internal/dataplane/stats"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -62,6 +63,7 @@ type bench struct {
 	input   tape
 	round   frame.Number
 	waited  time.Duration
+	level   triage.Level
 
 	datagrams      []udp.Datagram
 	arrivals       []Arrival
@@ -74,7 +76,7 @@ func newBench(h hop, calls int) *bench {
 	b.Forwarder = NewForwarder(h.at.Node(0), 1, Outlets{Radio: nowhere{}, Mesh: b.mesh, Pass: func(session.Slice, *Parcel) {}})
 	b.path = New(Config{Self: h.at.Node(0), Topology: pathtest.Topology, Incarnation: 1, Control: nowhere{}})
 	b.Take(b.path)
-	b.Advance(pathtest.Start)
+	b.Advance(pathtest.Start, 0)
 	b.path.Serving.SetForwardUntil(mono.Never)
 	b.path.Serving.SetLease(pathtest.Ground, mono.Never)
 	for i := range calls {
@@ -116,7 +118,7 @@ func (b *bench) prepare() {
 }
 
 func (b *bench) forward() {
-	b.Advance(b.now.Add(20 * time.Millisecond))
+	b.Advance(b.now.Add(20*time.Millisecond), b.level)
 	b.datagrams, b.arrivals = b.datagrams[:0], b.arrivals[:0]
 	start := 0
 	for _, end := range b.input.ends {

@@ -36,7 +36,11 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		return
 	}
 	g.links.Now = now
+	g.packets++
 	p := g.phones.at(now, a)
+	if p.standing.Held(now) && ip.Voice() {
+		return
+	}
 	to := g.flowTo(p, ip)
 	if to == nil {
 		return
@@ -44,16 +48,9 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: p.origin}, Packet: to.Stamp(now, g.packed[:], p.classifier.Class(now, ip), ip)}
 	if f.Packet.Class == frame.Voice {
 		f.Origin.Ack = p.owed.ride(now, to.To)
-	}
-	first := g.links.Pick(anchor, a, 0, 0)
-	g.links.Send(first, &f)
-	if f.Packet.Class == frame.Voice {
 		g.calls.sent(now, &p.call)
-		f.Leg = 1
-		second := g.links.Pick(anchor, a, 0, 1)
-		g.links.Send(second, &f)
-		g.resender.keep(now, &f, [...]session.NodeID{first, second})
 	}
+	g.sendLegs(p, anchor, &f)
 }
 
 // flowTo returns the flow to a phone. If it does not know who has the address, it holds the packet, asks, and returns nil.

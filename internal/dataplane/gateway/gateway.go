@@ -6,10 +6,12 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -31,6 +33,11 @@ type Gateway struct {
 	held     held
 	stop     stop
 	resender resender
+
+	governor triage.Governor
+	gauge    triage.Gauge
+	packets  int           // since Turned
+	waited   time.Duration // of the datagram in hand
 
 	arrivals []frame.Frame
 	bytes    []byte // of arrivals
@@ -74,7 +81,7 @@ func (g *Gateway) keepPeers() {
 
 // Receive takes a datagram of udp.ProtocolMesh.
 func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
-	g.links.Now = now
+	g.links.Now, g.waited = now, d.Waited
 	g.mesh.Receive(now, d)
 	g.takeArrivals(now)
 }

@@ -25,6 +25,8 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 		g.answer(p, f, m)
 	case *frame.Close:
 		g.close(p, f, m)
+	case *frame.Full:
+		g.refused(p)
 	case *frame.Use:
 		if m.To.SameReceiver(frame.PhoneIncarnation(session.ID(f.Origin.ID), 0)) {
 			for _, ip := range p.downlink.Told(g.links.Now, federation.PhonePeer(p.address), p.address, m) {

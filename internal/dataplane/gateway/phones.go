@@ -9,6 +9,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
 	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -28,9 +29,10 @@ type phone struct {
 	address session.Address
 	usedAt  mono.Time
 	// uplinks has one flow, or more if the address has lately had other sessions. The one begun last is first.
-	uplinks []*uplink
-	call    call
-	owed    owed
+	uplinks  []*uplink
+	standing triage.Call // of its downlink
+	call     call
+	owed     owed
 
 	origin     uint64 // of its downlink: new whenever the address has been forgotten
 	classifier flow.Classifier

@@ -11,10 +11,17 @@ import (
 func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 	g.bytes = append(g.bytes, b...)
 	var f frame.Frame
-	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.vouches(from, &f) {
+	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.vouches(from, &f) && !g.sheds(&f) {
 		g.arrivals = append(g.arrivals, f)
 		g.phones.expected.Want(f.Packet.Source)
 	}
+}
+
+// sheds reports whether a phone's frame is dropped for want of room. While there is room, a late one is still worth delivering.
+func (g *Gateway) sheds(f *frame.Frame) bool {
+	g.packets++
+	_, shed := g.links.Triage(f, g.waited)
+	return shed && g.links.Level != 0
 }
 
 // vouches reports whether a node may send this one a phone's frame: its anchor, or a gateway node that passes on an Ask.

@@ -2,14 +2,12 @@ package leg_test
 
 import (
 	"testing"
-	"time"
 
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
-	"baton/internal/protocol/frame"
 )
 
 func ground(replicas int) federationtest.Core {
@@ -64,18 +62,5 @@ func TestNoSiteIsOnBothLegsOfAGroundCall(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestTheSecondCopyIsShedFirstAndTheFirstLast(t *testing.T) {
-	limit := func(class frame.Class, l session.Leg) (waited time.Duration) {
-		for !leg.Late(class, l, waited) {
-			waited += time.Millisecond
-		}
-		return waited
-	}
-	second, data, first := limit(frame.Voice, 1), limit(frame.Data, 0), limit(frame.Voice, 0)
-	if second >= data || data >= first || first > leg.LateAfter+time.Millisecond {
-		t.Errorf("a second copy is shed after %v, data after %v, and a first copy after %v", second, data, first)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/stats"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -17,6 +19,7 @@ type Mesh interface {
 	Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte
 	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
 	Usable(now mono.Time, id session.NodeID) bool
+	Level(id session.NodeID) uint8
 	Warm(now mono.Time, shard session.ShardID)
 }
 
@@ -27,6 +30,9 @@ type Links struct {
 	Topology *federation.Topology
 	Now      mono.Time
 	Mesh     Mesh
+	Level    triage.Level // this node's
+	// Counts, unless it is nil, counts what is shed for other nodes.
+	Counts *stats.Counts
 	// Local takes the frames that this node sends to itself.
 	Local func(from session.NodeID, f frame.Frame)
 
@@ -91,10 +97,17 @@ func (l *Links) Across(serving, anchor session.ShardID, a session.Address, used 
 }
 
 // Send sends a frame by its leg's route. A frame for no node is dropped.
-func (l *Links) Send(to session.NodeID, f *frame.Frame) { l.SendBy(f.Leg, to, f) }
+// It returns false, and sends nothing, if the node would shed the frame.
+func (l *Links) Send(to session.NodeID, f *frame.Frame) bool { return l.SendBy(f.Leg, to, f) }
 
 // SendBy sends a frame by the route of either leg.
-func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) {
+func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) bool {
+	if l.levelOf(to).Sheds(&f.Packet, f.Leg) {
+		if l.Counts != nil {
+			l.Counts.Add(stats.Shed(triage.RankOf(&f.Packet, f.Leg)))
+		}
+		return false
+	}
 	switch to {
 	case 0:
 	case l.Self:
@@ -105,6 +118,7 @@ func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) {
 		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(f.Packet.Bytes))
 		copy(room[copy(room, header):], f.Packet.Bytes)
 	}
+	return true
 }
 
 // SendToAll sends a frame to each replica of a shard.

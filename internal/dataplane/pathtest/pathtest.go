@@ -98,10 +98,11 @@ type Sent struct {
 
 // Mesh is a leg.Mesh that keeps the frames that it is given. Every node is usable but those in Down.
 type Mesh struct {
-	Down  map[session.NodeID]bool
-	to    []Sent // without their frames
-	ends  []int
-	bytes []byte
+	Down   map[session.NodeID]bool
+	Levels map[session.NodeID]uint8
+	to     []Sent // without their frames
+	ends   []int
+	bytes  []byte
 }
 
 // Links returns a node's links through a new Mesh. Frames that it sends itself are kept like any others.
@@ -127,6 +128,9 @@ func (*Mesh) Pick(_ mono.Time, shard session.ShardID, preferred int) session.Nod
 
 // Usable implements leg.Mesh.
 func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool { return len(m.Down) == 0 || !m.Down[id] }
+
+// Level implements leg.Mesh.
+func (m *Mesh) Level(id session.NodeID) uint8 { return m.Levels[id] }
 
 // Warm implements leg.Mesh.
 func (*Mesh) Warm(mono.Time, session.ShardID) {}

@@ -65,9 +65,8 @@ type traffic struct {
 	// inbound is the latest origins of its downlink. Dropping their copies here only saves the radio and spares the meter.
 	inbound  []flow.Inbound
 	voiceAt  mono.Time // when it last carried voice, either way
-	calledAt mono.Time // when the phone last said that it was receiving voice
 	anchorAt mono.Time // when voice last came from the anchor
-	askedAt  mono.Time // when the phone was last asked for a report, or to use another replica, or was refused a call
+	askedAt  mono.Time // when the phone was last asked for a report, or to use another replica, or was told the level
 	// strandedAt is when its uplink found no usable anchor, or zero if it has found one since.
 	strandedAt mono.Time
 	notes      noteRation

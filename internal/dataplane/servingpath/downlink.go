@@ -109,9 +109,6 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 		return
 	}
 	t := b.active()
-	if packet.Class == frame.Voice && !p.admits(b) {
-		return
-	}
 	in := t.inboundOf(p.now(), origin.ID, packet.Receiver)
 	if in.Judge(origin.Epoch, packet) != flow.First {
 		p.counts.Add(stats.Copy)
@@ -157,9 +154,6 @@ func (t *traffic) inboundOf(now mono.Time, origin uint64, to frame.Incarnation) 
 // noteTaken takes the phone's word of the packets that it has.
 func (t *traffic) noteTaken(now mono.Time, taken []radio.Taken) {
 	for _, m := range taken {
-		if m.Class == frame.Voice {
-			t.calledAt = now
-		}
 		t.inboundOf(now, m.Origin, m.Receiver).Window(m.Class).Merge(m.High, m.Bits)
 	}
 }

@@ -8,7 +8,7 @@
 //	handover.go  the steps of a handover that lie inside the gap, which therefore wait for no disk
 //	spare.go     a phone wakes a grant by itself, having lost its core
 //	readings.go  the phones' counts, on their way to the log
-//	admission.go a full replica refuses new calls
+//	overload.go  what is shed when this replica, or an anchor, has no room
 //	bearer.go    one session, following the replicated state
 //
 // Every replica that holds a session may carry it, with no word to the others. That is safe because
@@ -68,7 +68,6 @@ type Path struct {
 	byAddress table.Table[session.Address, *bearer]
 	gateways  map[session.NodeID]overheard
 
-	admission                admission
 	ciphers                  ciphers
 	notices, readings, drops queue
 	expected                 expected

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
@@ -48,17 +47,12 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		p.noteUp(b, &f)
 		return
 	}
-	if leg.Late(f.Packet.Class, f.Leg, waited) {
-		p.counts.Add(stats.Late)
+	if p.sheds(b, &f, waited) {
 		return
 	}
 	t := b.active()
 	if !voice {
 		b.records.Widen()
-	}
-	if voice && !p.admits(b) {
-		p.nag(b, &radio.Denied{Cause: session.CauseFull})
-		return
 	}
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
 	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, h.Version, repeat, toPhone)) {
@@ -89,7 +83,9 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 		far = p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, f.Replicas, f.Leg)
 	}
 	to := p.links.Pick(b.anchor, b.Address, 0, far)
-	p.links.Send(to, f)
+	if !p.links.Send(to, f) {
+		p.shedForAnchor(b, f, far)
+	}
 	// The anchor replica that sends the downlink may get none of the uplink. The claim is then all that it knows
 	// of the phone's replicas, and that can be lost, or followed by the last frames from the old ones.
 	if !data && f.Leg == 0 && b.claimsDue > 0 && f.Packet.Number%reclaimEvery == 0 {

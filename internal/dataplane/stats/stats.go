@@ -1,6 +1,8 @@
 // Package stats counts what becomes of packets on one node.
 package stats
 
+import "baton/internal/dataplane/triage"
+
 // Counter names a count.
 type Counter uint8
 
@@ -22,7 +24,11 @@ const (
 	Late
 	Unacknowledged
 	Doubted
-	Full
+	shedData
+	shedSecondLeg
+	shedNewCall
+	shedCall
+	Refusals
 	counters
 )
 
@@ -42,8 +48,25 @@ var names = [counters]string{
 	Overflow:       "dropped_held_overflow",
 	Late:           "dropped_late",
 	Unacknowledged: "dropped_unacknowledged",
-	Full:           "dropped_new_call",
+	shedData:       "dropped_data_for_room",
+	shedSecondLeg:  "dropped_second_leg",
+	shedNewCall:    "dropped_new_call",
+	shedCall:       "dropped_established_call",
+	Refusals:       "call_refusals_sent",
 	Doubted:        "radio_records_doubted",
+}
+
+// Shed returns the counter of the packets of a rank that are shed.
+func Shed(rank triage.Level) Counter {
+	switch {
+	case rank < triage.SecondLegs:
+		return shedData
+	case rank < triage.NewCalls:
+		return shedSecondLeg
+	case rank < triage.Established:
+		return shedNewCall
+	}
+	return shedCall
 }
 
 // Counts has one count for each Counter.

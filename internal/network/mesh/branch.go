@@ -128,6 +128,9 @@ func (b *Branch) Usable(_ mono.Time, id session.NodeID) bool {
 	return b.trunk.link(id).usable
 }
 
+// Level is as for the Mesh.
+func (b *Branch) Level(id session.NodeID) uint8 { return b.trunk.link(id).load &^ loadSpread }
+
 // Warm is as for the Mesh.
 func (b *Branch) Warm(_ mono.Time, id session.ShardID) {
 	if e := b.ask(); !slices.Contains(e.warm, id) {

@@ -10,6 +10,7 @@ import (
 )
 
 // loadSpread, in the load that ends a report, says that the sender's slices run apart, so it wants its frames bundled by slice.
+// The other bits are its level of overload.
 const loadSpread = 1 << 7
 
 // trunk is what a Mesh shows its branches. Only the Mesh writes it, and only when something has changed.
@@ -20,6 +21,7 @@ type trunk struct {
 	own      *Branch // for the Mesh's own goroutine
 	branches uint32
 	spread   bool
+	level    uint8
 }
 
 // view has a place for each shard of a topology, by core and index.
@@ -55,9 +57,9 @@ var noLink link
 
 func (t *trunk) load() byte {
 	if t.spread {
-		return loadSpread
+		return t.level | loadSpread
 	}
-	return 0
+	return t.level
 }
 
 // setTopology keeps the places of the shards that there were.
@@ -109,6 +111,17 @@ func (m *Mesh) takeLoad(p *peer, s stamp, report []byte) []byte {
 
 // SetSpread says whether this node's slices run on branches of their own. Peers that send to it soon learn that.
 func (m *Mesh) SetSpread(spread bool) { m.trunk.spread = spread }
+
+// SetLevel says how overloaded this node is, in seven bits. The mesh only tells the peers that send to it.
+func (m *Mesh) SetLevel(level uint8) { m.trunk.level = level }
+
+// Level returns how overloaded another node last said that it was.
+func (m *Mesh) Level(id session.NodeID) uint8 {
+	if p := m.peer(id); p != nil {
+		return p.load &^ loadSpread
+	}
+	return 0
+}
 
 // publish shows the branches how things stand with a peer.
 func (m *Mesh) publish(now mono.Time, p *peer) {

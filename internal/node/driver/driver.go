@@ -21,6 +21,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
 	"baton/internal/dataplane/forward"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -87,6 +88,8 @@ type Driver struct {
 	clock       func() mono.Time
 	steer       func(on bool)
 	tap         Tap
+	log         *slog.Logger
+	governor    triage.Governor
 	slices      [session.Slices]*slice
 }
 
@@ -96,7 +99,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 	self := cfg.Credentials.Node
 	d := &Driver{
 		Control: control, self: self, inOrbit: cfg.Topology.Is(self.Core(), federation.Plane),
-		turn: cfg.Topology.Turn(), clock: cfg.Now, steer: cfg.Steer, tap: cfg.Tap,
+		turn: cfg.Topology.Turn(), clock: cfg.Now, steer: cfg.Steer, tap: cfg.Tap, log: cfg.Log,
 	}
 	err := d.makePacketSide(&cfg)
 	if err != nil {

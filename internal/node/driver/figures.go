@@ -24,6 +24,7 @@ func (f *figures) addTo(st *admin.NodeStatus) {
 
 // describe adds the figures of all the loops and slices to a status.
 func (d *Driver) describe(st *admin.NodeStatus) {
+	d.governor.Counters(st.Counters)
 	d.Packets.figures.addTo(st)
 	for _, f := range d.Forwarders {
 		f.figures.addTo(st)

@@ -37,6 +37,7 @@ type PacketLoop struct {
 	forced  *bool     // see Driver.Spread
 	busyAt  mono.Time // when the forwarders last had enough to do
 	spreads uint64
+	logged  load
 
 	watchAt   mono.Time
 	idleLooks [session.Slices]int // by forwarder
@@ -67,6 +68,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	for _, e := range errands {
 		l.mesh.Run(l.now, e)
 	}
+	l.mesh.SetLevel(uint8(l.node.governor.Level()))
 	l.mesh.SetReady(l.watchForwarders() && l.node.Forwarding(l.now))
 	notBefore, next = l.end(min(l.forwarder.Flush(), l.mesh.Flush(l.now), l.watchAt), l.describeLinks)
 	l.balance()
@@ -99,6 +101,7 @@ func (l *PacketLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
 
 func (l *PacketLoop) describeLinks(st *admin.NodeStatus) {
 	st.Counters["times_spread"] = l.spreads
+	l.logLoad()
 	for _, link := range l.mesh.Links(l.now) {
 		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})
 	}

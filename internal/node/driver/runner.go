@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/forward"
 	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/admin"
@@ -46,11 +47,13 @@ type runner struct {
 	slices    []*slice
 	chores    mailbox[func()]
 
-	now    mono.Time
-	behind bool // orders were left over from the last turn
-	late   bool
-	batch  batch
-	gauge  gauge
+	now      mono.Time
+	behind   bool          // orders were left over from the last turn
+	queue    time.Duration // how much longer than bundling needs this turn's first datagram has waited
+	turn     time.Duration // the least time from the last turn to this
+	pressure triage.Gauge
+	batch    batch
+	gauge    gauge
 
 	tasks    []task
 	submitAt mono.Time
@@ -104,7 +107,7 @@ func (r *runner) begin() {
 		s.collect()
 	}
 	r.now = r.node.clock()
-	r.forwarder.Advance(r.now)
+	r.forwarder.Advance(r.now, r.node.governor.Level())
 	for _, s := range r.slices {
 		s.obey(r.node.tap)
 	}
@@ -192,15 +195,18 @@ func (r *runner) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 
 // noteWait looks at how long a turn's first datagram has waited.
 func (r *runner) noteWait(datagrams []udp.Datagram) {
-	r.late = len(datagrams) > 0 && datagrams[0].Waited > r.node.turn+lateTurn
-	if r.late {
+	r.queue = 0
+	if len(datagrams) > 0 {
+		r.queue = datagrams[0].Waited - r.turn
+	}
+	if r.queue > lateTurn {
 		r.lateTurns++
 	}
 }
 
 // end sends what the turn has made, and returns when the next may and must come.
 func (r *runner) end(next mono.Time, describe func(*admin.NodeStatus)) (notBefore, _ mono.Time) {
-	if r.node.clock().Sub(r.now) > leg.LateAfter { // it was stopped in mid-turn
+	if r.node.clock().Sub(r.now) > triage.LateAfter { // it was stopped in mid-turn
 		r.socket.Discard()
 	}
 	r.socket.Flush()
@@ -210,15 +216,14 @@ func (r *runner) end(next mono.Time, describe func(*admin.NodeStatus)) (notBefor
 	if r.now >= r.describeAt {
 		r.publish(describe)
 	}
-	worked := r.node.clock().Sub(r.now)
-	r.gauge.note(r.now, worked, r.forwarder.Packets())
-	for _, s := range r.slices {
-		s.path.Serving.Worked(r.late)
-	}
+	worked, packets := r.node.clock().Sub(r.now), r.forwarder.Packets()
+	r.gauge.note(r.now, worked, packets)
+	r.turn = r.gauge.turn(r.node.turn)
+	r.pressure.Turn(&r.node.governor, r.now, r.queue, packets, r.turn-worked)
 	if r.behind || r.ordersLeft() { // more are left, or their wake-up has been used
 		return r.now, r.now
 	}
-	return r.now.Add(r.gauge.turn(r.node.turn)), min(next, r.submitAt, r.describeAt)
+	return r.now.Add(r.turn), min(next, r.submitAt, r.describeAt)
 }
 
 func (r *runner) submit(t task, by mono.Time) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/control/shard"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 )
 
@@ -81,4 +83,21 @@ func (l *PacketLoop) watchForwarders() (sound bool) {
 		}
 	}
 	return slices.Max(l.idleLooks[:]) < stuckAfter
+}
+
+// load is what the node's log last said of it.
+type load struct {
+	spread bool
+	level  triage.Level
+}
+
+// logLoad has the control loop log a change, since writing the log may block.
+func (l *PacketLoop) logLoad() {
+	now, log := load{l.spread, l.node.governor.Level()}, l.node.log
+	if now != l.logged && log != nil {
+		l.logged = now
+		l.submit(func(*shard.Shard) {
+			log.Info("the load of packets has changed", "spread", now.spread, "level", now.level)
+		}, l.now)
+	}
 }

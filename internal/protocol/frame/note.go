@@ -11,7 +11,7 @@ import (
 // MaxNote is the longest body of a note.
 const MaxNote = 128
 
-var notes = wire.NewUnion(&Ask{}, &Use{}, &Close{}, &Answer{})
+var notes = wire.NewUnion(&Ask{}, &Use{}, &Full{}, &Close{}, &Answer{})
 
 // PackNote writes a note into room. An anchor sends one for the data network to the gateway node that to names.
 func PackNote(room []byte, source, destination session.Address, to Incarnation, body wire.Coder) Packet {
@@ -79,10 +79,17 @@ func (m *Use) Code(c *wire.Codec) {
 	m.To.Code(c)
 }
 
-// The places of Ask and Use in the union.
+// Full tells an origin that some hop has no room for its voice. It comes from the address that the voice was for.
+type Full struct{}
+
+// Code implements wire.Coder.
+func (*Full) Code(*wire.Codec) {}
+
+// The places of Ask, Use and Full in the union.
 const (
 	askTag = iota
 	useTag
+	fullTag
 )
 
 // Ask returns the question in a note, or nil if p is anything else. It allocates nothing then.
@@ -96,6 +103,9 @@ func (p *Packet) Use() *Use {
 	use, _ := p.bodyIf(useTag).(*Use)
 	return use
 }
+
+// Full reports whether p is that note.
+func (p *Packet) Full() bool { return p.bodyIf(fullTag) != nil }
 
 func (p *Packet) bodyIf(tag byte) wire.Coder {
 	if !p.Note() || p.Bytes[p.restAt] != tag {

@@ -40,7 +40,8 @@ const (
 	udpBit       = 1 << 1
 	plainBit     = 1 << 2 // only with udpBit
 	mayFragment  = 1 << 3 // only with udpBit
-	formBits     = 1<<4 - 1
+	unprovedBit  = 1 << 5 // only with voiceBit
+	formBits     = 1<<4 - 1 | unprovedBit
 	noteForm     = 1 << 4
 	addressesEnd = 1 + 4 + 4
 )
@@ -138,7 +139,7 @@ func (p *Packet) Parse(b []byte) bool {
 	case udpBit:
 		p.Size, marked = udpHeaders+len(rest)-portsAndSum-variableBytes, len(rest) > 0 && rest[0]>>2 == usualVoice[0]>>2
 	default:
-		if len(rest) < beforeSource || rest[0]>>4 != 4 || b[0]&^voiceBit != 0 {
+		if len(rest) < beforeSource || rest[0]>>4 != 4 || b[0]&^(voiceBit|unprovedBit) != 0 {
 			return false
 		}
 		p.Size = len(rest) + ipHeader - beforeSource
@@ -146,6 +147,12 @@ func (p *Packet) Parse(b []byte) bool {
 	}
 	return p.Size >= udpHeaders && p.Size <= session.MTU && (p.Class == Data || marked)
 }
+
+// Unproved reports whether a voice packet is of a call that is not established yet: see package triage.
+func (p *Packet) Unproved() bool { return p.Bytes[0]&unprovedBit != 0 }
+
+// MarkUnproved makes it so.
+func (p *Packet) MarkUnproved() { p.Bytes[0] |= unprovedBit }
 
 // Unpack rebuilds the IP packet in room.
 func (p *Packet) Unpack(room *[session.MTU]byte) session.Packet {

@@ -40,7 +40,8 @@ const (
 	tagBytes       = 16
 	hearsBit       = 0x80 // in the kind
 	placeShift     = 4
-	kindMask       = 1<<placeShift - 1
+	noteBit        = 1 << 3 // with KindPacket
+	kindMask       = noteBit - 1
 	loadSpread     = 0x80
 )
 
@@ -64,6 +65,19 @@ func PlaceOf(s session.Slice) Place { return Place(1 + s) }
 // Slice returns the slice that a Place names, if it names one.
 func (p Place) Slice() (s session.Slice, placed bool) {
 	return session.Slice(p-1) % session.Slices, p != 0
+}
+
+// Load is what a core says of itself in each datagram.
+type Load struct {
+	Spread bool
+	Level  uint8 // see package triage
+}
+
+func (l Load) coded() byte {
+	if l.Spread {
+		return l.Level | loadSpread
+	}
+	return l.Level
 }
 
 // RepeatsFor is how long after a packet a phone may send it again.
@@ -110,7 +124,7 @@ func (s *scratch) fill(datagram, record []byte) {
 type Reader struct {
 	Node   session.NodeID // the core's end: sender or addressee
 	Stream uint64
-	Spread bool  // the sender is
+	Load   Load  // of the sender
 	Place  Place // of the current record
 	Header       // of the current record
 
@@ -126,7 +140,7 @@ func (r *Reader) Reset(datagram []byte) bool {
 	}
 	r.Node = session.NodeID(binary.BigEndian.Uint32(datagram[nodeAt:]))
 	r.Stream = binary.BigEndian.Uint64(datagram[streamAt:])
-	r.Spread = datagram[loadAt]&loadSpread != 0
+	r.Load = Load{datagram[loadAt]&loadSpread != 0, datagram[loadAt] &^ loadSpread}
 	r.datagram, r.rest = datagram, datagram[datagramHeader:]
 	return true
 }
@@ -151,6 +165,9 @@ func (r *Reader) Next() bool {
 	}
 	return true
 }
+
+// Sheddable reports whether the current record is a packet, and not a signal or a note. It need not be opened.
+func (r *Reader) Sheddable() bool { return r.Kind >= KindPacket && r.record[2]&noteBit == 0 }
 
 // Clear returns the message of a clear record, or nil if it is malformed.
 func (r *Reader) Clear() wire.Coder { return clearMessages.Decode(r.record[clearHeader:]) }

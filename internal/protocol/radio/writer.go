@@ -21,7 +21,7 @@ type Path struct {
 // Writer bundles records by destination until Flush.
 type Writer struct {
 	Records, Datagrams uint64 // sent so far
-	Spread             bool   // a core's, for the datagrams that it begins next
+	Load               Load   // a core's, for the datagrams that it begins next
 
 	out     udp.Sender
 	stream  uint64
@@ -70,6 +70,9 @@ func (w *Writer) Packet(p Path, c Cipher, h Header, origin *frame.Origin, packet
 		w.message = origin.Append(w.message)
 	}
 	datagram, record := w.reserve(p, h.Kind, sealedHeader+len(w.message)+len(packet.Bytes)+tagBytes)
+	if packet.Note() {
+		record[2] |= noteBit
+	}
 	body := record[sealedHeader:]
 	copy(body[copy(body, w.message):], packet.Bytes)
 	w.seal(c, &h, datagram, record)
@@ -124,10 +127,7 @@ func (w *Writer) bundle(p Path) *bundle {
 		}
 		b := &w.bundles[i]
 		b.lane, b.to = key, p.To
-		b.buf[0], b.buf[1], b.buf[loadAt] = format, udp.Handling(udp.MarkNone, slot), 0
-		if w.Spread {
-			b.buf[loadAt] = loadSpread
-		}
+		b.buf[0], b.buf[1], b.buf[loadAt] = format, udp.Handling(udp.MarkNone, slot), w.Load.coded()
 		binary.BigEndian.PutUint32(b.buf[nodeAt:], uint32(p.Node))
 		binary.BigEndian.PutUint64(b.buf[streamAt:], w.stream)
 	}

@@ -1,0 +1,75 @@
+// Package triage decides what is shed when a process has more packets than it can carry.
+//
+// Every copy of a packet has a rank, which each hop works out alike from the packet alone (rank.go). A process
+// whose queue stands raises its level, and sheds all that ranks below it (governor.go). It tells its neighbours
+// the level, and they then do not send what it would shed. A call's origin holds it back once it is refused (call.go).
+//
+// Its types are pure: they are told the time.
+package triage
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// Level is the lowest rank that a process carries. It fits in seven bits.
+type Level uint8
+
+// The bands of ranks. Each ends where the next begins.
+const (
+	Data        Level = 0
+	SecondLegs  Level = 16
+	NewCalls    Level = 48
+	Established Level = 56
+	// unshed is the rank of notes, and of frames with no packet.
+	unshed Level = 120
+)
+
+// RankOf returns the rank of the copy of a packet that takes one leg.
+func RankOf(p *frame.Packet, leg session.Leg) Level {
+	const golden = 0x9e3779b1
+	// Both directions of a call draw the same lot. Data draws one for each packet, so that every stream slows a little.
+	lot := uint32(p.Source^p.Destination) * golden
+	among := func(first, end Level) Level { return first + Level(uint64(lot)*uint64(end-first)>>32) }
+	switch {
+	case p.Number == 0:
+		return unshed
+	case p.Class == frame.Data:
+		lot += uint32(p.Number) * golden
+		return among(Data, SecondLegs)
+	case leg != 0:
+		return among(SecondLegs, NewCalls)
+	case p.Unproved():
+		return among(NewCalls, Established)
+	default:
+		return among(Established, unshed)
+	}
+}
+
+// Sheds reports whether the copy of a packet that takes one leg is shed at this level.
+func (l Level) Sheds(p *frame.Packet, leg session.Leg) bool { return l != 0 && RankOf(p, leg) < l }
+
+// A packet that has waited too long for a process is dropped: first the second copies of voice, then data.
+const (
+	secondLateAfter = 60 * time.Millisecond
+	dataLateAfter   = 100 * time.Millisecond
+	// LateAfter is the longest that any packet may wait. It rides out a stall.
+	LateAfter = 150 * time.Millisecond
+	// crowdedLateAfter is the limit once calls are being refused, when signals wait in the same queue and it will not drain by itself.
+	crowdedLateAfter = 50 * time.Millisecond
+)
+
+// Hopeless reports whether any packet that has waited so long is dropped, so that it need not be read.
+func (l Level) Hopeless(waited time.Duration) bool {
+	return waited > crowdedLateAfter && (l > NewCalls || waited > LateAfter)
+}
+
+// Late reports whether the copy of a packet that has waited so long is dropped. A note never is.
+func (l Level) Late(p *frame.Packet, leg session.Leg, waited time.Duration) bool {
+	if waited <= crowdedLateAfter || p.Number == 0 {
+		return false
+	}
+	return l.Hopeless(waited) || leg != 0 && waited > secondLateAfter || p.Class == frame.Data && waited > dataLateAfter
+}

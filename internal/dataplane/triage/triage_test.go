@@ -1,0 +1,238 @@
+package triage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+const (
+	start  = mono.Time(time.Hour)
+	ms     = time.Millisecond
+	farEnd = session.Address(0xc0000201)
+)
+
+func packet(from, to session.Address, class frame.Class) *frame.Packet {
+	return &frame.Packet{Source: from, Destination: to, Class: class, Number: 1, Bytes: []byte{0}}
+}
+
+func TestDataGoesFirstThenSecondLegsThenNewCallsAndNeverANote(t *testing.T) {
+	for a := range session.Address(1000) {
+		voice, dialling := packet(a, farEnd, frame.Voice), packet(a, farEnd, frame.Voice)
+		dialling.MarkUnproved()
+		ranks := []Level{RankOf(packet(a, farEnd, frame.Data), 0), RankOf(voice, 1), RankOf(dialling, 0), RankOf(voice, 0)}
+		for i, end := range []Level{SecondLegs, NewCalls, Established, unshed} {
+			if ranks[i] >= end || i+1 < len(ranks) && ranks[i+1] < end {
+				t.Fatalf("the ranks of %v are %v", a, ranks)
+			}
+		}
+		if RankOf(packet(farEnd, a, frame.Voice), 0) != RankOf(voice, 0) {
+			t.Fatalf("the two directions of %v rank apart", a)
+		}
+	}
+	note := frame.PackNote(nil, 1, farEnd, 0, &frame.Full{})
+	if highest.Sheds(&note, 1) || highest.Late(&note, 1, time.Hour) {
+		t.Error("a note is shed")
+	}
+}
+
+func TestALateSecondCopyIsDroppedFirstAndAFirstCopyLast(t *testing.T) {
+	limit := func(class frame.Class, l session.Leg) (waited time.Duration) {
+		for !Level(0).Late(packet(1, farEnd, class), l, waited) {
+			waited += ms
+		}
+		return waited
+	}
+	second, data, first := limit(frame.Voice, 1), limit(frame.Data, 0), limit(frame.Voice, 0)
+	if second >= data || data >= first || first > LateAfter+ms {
+		t.Errorf("a second copy is dropped after %v, data after %v, and a first copy after %v", second, data, first)
+	}
+}
+
+// caller is one direction of a call, at its origin and at its receiver.
+type caller struct {
+	Call
+	address          session.Address
+	heardAt          mono.Time
+	dropped, refused bool
+}
+
+type queued struct {
+	by     *caller
+	packet frame.Packet
+	leg    session.Leg
+	at     mono.Time
+}
+
+// hop is a process that can carry limit calls by both legs. Origins learn its level a round trip late.
+type hop struct {
+	Governor
+	gauge   Gauge
+	now     mono.Time
+	random  *rand.Rand
+	callers []*caller
+	queue   []queued
+	levels  []Level // one for each millisecond
+	stalled bool
+	debt    time.Duration
+}
+
+const (
+	limit     = 1000
+	carryCost = 20 * ms / (2 * limit)
+	dropCost  = carryCost / 6
+	roundTrip = 50
+)
+
+func newHop() *hop {
+	return &hop{now: start, random: rand.New(rand.NewPCG(1, 2)), levels: make([]Level, roundTrip)}
+}
+
+// join adds calls, which are established if they come by a handover.
+func (h *hop) join(calls int, established bool) []*caller {
+	for range calls {
+		c := &caller{address: session.Address(len(h.callers) + 1)}
+		if established {
+			c.spokeAt, c.heardAt = h.now, h.now
+		}
+		h.callers = append(h.callers, c)
+	}
+	return h.callers[len(h.callers)-calls:]
+}
+
+func (h *hop) speak(c *caller) {
+	if c.heardAt != 0 && h.now.Sub(c.heardAt) > 300*ms {
+		c.dropped = true
+	}
+	if c.Held(h.now) {
+		return
+	}
+	p, level := packet(c.address, farEnd, frame.Voice), h.levels[len(h.levels)-roundTrip]
+	c.Speak(h.now, p)
+	for leg := range session.Leg(session.Legs) {
+		if !level.Sheds(p, leg) {
+			h.queue = append(h.queue, queued{c, *p, leg, h.now})
+		}
+	}
+	if level.Sheds(p, 0) && c.Refused(h.now, RedialAfter/2+time.Duration(h.random.Int64N(int64(RedialAfter)))) {
+		c.refused = true
+	}
+}
+
+func (h *hop) turn() {
+	var waited time.Duration
+	if len(h.queue) > 0 {
+		waited = h.now.Sub(h.queue[0].at)
+	}
+	read, level := 0, h.Level()
+	for h.debt = max(h.debt, 0) - ms; h.debt < 0 && read < len(h.queue); read++ {
+		q := &h.queue[read]
+		if h.debt += dropCost; !level.Sheds(&q.packet, q.leg) && !level.Late(&q.packet, q.leg, h.now.Sub(q.at)) {
+			h.debt, q.by.heardAt = h.debt+carryCost-dropCost, h.now
+		}
+	}
+	h.queue = h.queue[read:]
+	h.gauge.Turn(&h.Governor, h.now, waited, read, -h.debt)
+}
+
+func (h *hop) run(d time.Duration) {
+	for range d / ms {
+		h.now = h.now.Add(ms)
+		for i := len(h.levels) % 20; i < len(h.callers); i += 20 {
+			h.speak(h.callers[i])
+		}
+		if !h.stalled {
+			h.turn()
+		}
+		h.levels = append(h.levels, h.Level())
+	}
+}
+
+func count(callers []*caller, holds func(*caller) bool) (n int) {
+	for _, c := range callers {
+		if holds(c) {
+			n++
+		}
+	}
+	return n
+}
+
+func (h *hop) whole(c *caller) bool { return !c.dropped && h.now.Sub(c.heardAt) < 300*ms }
+
+func TestAnOverloadedHopKeepsAsManyCallsAsItCanCarry(t *testing.T) {
+	for _, times := range []int{2, 5} {
+		for _, over := range []time.Duration{0, 5 * time.Second} {
+			t.Run(fmt.Sprintf("%d times its limit, over %v", times, over), func(t *testing.T) {
+				h := newHop()
+				for range 100 {
+					h.join(times*limit/100, true)
+					h.run(over / 100)
+				}
+				h.run(20 * time.Second)
+				kept := count(h.callers, h.whole)
+				if t.Logf("%d calls are whole", kept); kept < limit {
+					t.Errorf("that is fewer than its limit, %d", limit)
+				}
+				h.callers = h.callers[:limit/2]
+				if h.run(6 * time.Second); h.Level() != 0 || count(h.callers, func(c *caller) bool { return h.now.Sub(c.heardAt) > 40*ms }) > 0 {
+					t.Errorf("with room again its level is %d, or some calls have not come back", h.Level())
+				}
+			})
+		}
+	}
+}
+
+func TestAFloodOfNewCallsDropsNoEstablishedOne(t *testing.T) {
+	h := newHop()
+	established := h.join(limit*3/4, true)
+	h.run(time.Second)
+	dialling := h.join(4*limit, false)
+	h.run(20 * time.Second)
+	carried := count(dialling, func(c *caller) bool { return h.now.Sub(c.heardAt) < 40*ms })
+	if kept := count(established, h.whole); kept != len(established) || carried < limit/2 {
+		t.Errorf("%d of %d established calls are whole, and %d new ones are carried", kept, len(established), carried)
+	}
+	counters := map[string]uint64{}
+	if h.Counters(counters); counters["refusing_calls_ms"] < 5000 || counters["overloaded_ms"] < counters["refusing_calls_ms"] {
+		t.Errorf("its counters are %v", counters)
+	}
+}
+
+func TestAStallRefusesNoCall(t *testing.T) {
+	for _, stall := range []time.Duration{30 * ms, 100 * ms, time.Second} {
+		h := newHop()
+		h.join(limit*3/4, false)
+		h.run(200 * ms)
+		h.stalled = true
+		h.run(stall)
+		h.stalled = false
+		h.run(time.Second)
+		if refused := count(h.callers, func(c *caller) bool { return c.refused }); refused > 0 || h.Level() != 0 {
+			t.Errorf("after a stall of %v, %d calls are refused and the level is %d", stall, refused, h.Level())
+		}
+	}
+}
+
+// Its standing is the call's own, so a replica that has never seen it, or hears only one direction, takes it as established.
+func TestACallStaysEstablishedThroughPausesAndBriefRefusals(t *testing.T) {
+	var c Call
+	unproved := func(after time.Duration) bool {
+		p := packet(1, farEnd, frame.Voice)
+		c.Speak(start.Add(after), p)
+		return p.Unproved()
+	}
+	if !unproved(0) || unproved(provedAfter) || unproved(30*time.Second) {
+		t.Fatal("a call is not new at first, or not established later")
+	}
+	if c.Refused(start.Add(30*time.Second), RedialAfter) || c.Refused(start.Add(31*time.Second), RedialAfter) || unproved(32*time.Second) {
+		t.Error("two refusals a second apart have cost it its standing")
+	}
+	if !unproved(33*time.Second + overAfter) {
+		t.Error("the next call is not new")
+	}
+}
