@@ -177,6 +177,9 @@ func (b *Branch) Carry(now mono.Time, to session.NodeID, c session.Carriage, siz
 	}
 	bundle := o.bundleFor(to, c)
 	if !bundle.fits(chunkFrame, size) {
+		if l.ways[0].shed+l.ways[1].shed == 0 {
+			bundle.pad()
+		}
 		b.emit(now, bundle)
 	}
 	if !bundle.listed {
@@ -273,8 +276,11 @@ func (b *Branch) Receive(now mono.Time, d udp.Datagram) {
 		return
 	}
 	from, body := b.open(now, d.Data)
-	for len(body) > 0 && body[0] != 0 { // zeros are padding
+	for len(body) > 0 {
 		kind, frame, rest, ok := readChunk(body)
+		if kind == chunkPadding {
+			return
+		}
 		if !ok || kind != chunkFrame {
 			b.count[malformed]++
 			return

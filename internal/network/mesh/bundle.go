@@ -35,6 +35,7 @@ type bundle struct {
 	size     int
 	frames   int
 	segments bool
+	full bool // more frames follow it at once
 	plain    [plainHeader + maxBody]byte
 }
 
@@ -52,7 +53,14 @@ func (b *bundle) add(kind, size int) []byte {
 	return b.plain[start : start+size : start+size]
 }
 
-func (b *bundle) clear() { b.size, b.frames, b.segments = 0, 0, false }
+// pad gives a bundle that is nearly full the greatest size. A receiver's datagrams then cross the kernel together: see udp.MaxPadding.
+func (b *bundle) pad() {
+	if room := maxBody - b.size - chunkHeader; room >= 0 && room <= udp.MaxPadding {
+		clear(b.add(chunkPadding, room))
+	}
+}
+
+func (b *bundle) clear() { b.size, b.frames, b.segments, b.full = 0, 0, false, false }
 
 func (p *peer) bundle(kind int) *bundle {
 	if p.bundles[kind] == nil {
@@ -98,6 +106,7 @@ func (m *Mesh) gather(now mono.Time, to session.NodeID, c session.Carriage, size
 // chunk adds a chunk to one of the peer's bundles and returns the room for its value.
 func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
 	if !b.fits(kind, size) {
+		b.full = kind == chunkFrame && p.table.roomy()
 		m.emit(now, p, b)
 	}
 	if b.size == 0 {
@@ -138,6 +147,9 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
 		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell), m.trunk.load())
 	}
+	if b.full {
+		b.pad()
+	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
 	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
 	mark := b.mark
@@ -164,6 +176,9 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 // transmitTwice sends one datagram of frames by the primary and by the alternate. The peer takes the first
 // to arrive, so it can say nothing of either route, and both are probed.
 func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
+	if b.full {
+		b.pad()
+	}
 	sealed := m.seal(now, p, b.mark, flagStray, 0, b.plain[:plainHeader+b.size])
 	m.courier.send(p.id, p.table.primary.via, sealed)
 	m.courier.send(p.id, p.table.alternate.via, sealed)
@@ -283,6 +298,8 @@ func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte
 	case kind == chunkFrame:
 		p.framesAt = now
 		m.handler.Frame(now, p.id, value)
+		return true
+	case kind == chunkPadding:
 		return true
 	case kind == chunkReport:
 		return m.takeReport(now, p, s, m.takeLoad(p, s, value))
