@@ -3,7 +3,6 @@ package leg_test
 import (
 	"testing"
 
-	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"

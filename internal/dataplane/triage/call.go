@@ -10,7 +10,7 @@ import (
 const (
 	// A call has proved that there is room for it once no hop has refused it for provedAfter.
 	// It keeps that standing through pauses, handovers and changes of replica, until it has been silent for overAfter.
-	provedAfter = time.Second
+	provedAfter = 400 * time.Millisecond
 	overAfter   = time.Minute
 	// An established call is given up once it has been refused for givenUpAfter, with no break of refusalLasts. It has dropped by then.
 	givenUpAfter = 300 * time.Millisecond

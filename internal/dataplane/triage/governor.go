@@ -23,8 +23,11 @@ const (
 
 	// The level falls by one in each window for each roomPercent of its time that the busiest loop has to spare.
 	roomPercent = 15
-	// With less than half of that, a process that has been refusing some new calls refuses them all.
+	// With less than half of that, a process that has shed all its second legs refuses new calls.
 	tightPercent = roomPercent / 2
+	// It lets new calls in one rank at a time, unless it has ampleRoom. More at once would overfill it, and all be refused again.
+	admitEvery = 250 * time.Millisecond
+	ampleRoom  = 75
 	// Each rise among the established calls sheds one in shedOneIn of those that are left, down to the last few ranks.
 	shedOneIn = 5
 	highest   = unshed - 2
@@ -107,9 +110,8 @@ func (g *Governor) adjust(now mono.Time, stood time.Duration, room int) {
 	case now.Sub(g.raisedAt) < settle:
 	case raised > level:
 		level, g.raisedAt, g.loweredAt, g.leastRoom = raised, now, now, 0
-	case now.Sub(g.loweredAt) >= 2*window: // every loop has had its say
-		steps := int(now.Sub(g.loweredAt)/window) * (g.leastRoom / roomPercent)
-		level, g.loweredAt, g.leastRoom = Level(max(int(level)-steps, 0)), now, 100
+	case now.Sub(g.loweredAt) >= level.fallsEvery(g.leastRoom):
+		level, g.loweredAt, g.leastRoom = level.lowered(now.Sub(g.loweredAt), g.leastRoom), now, 100
 	}
 	g.level.Store(uint32(level))
 }
@@ -121,7 +123,7 @@ func (l Level) raised(stood time.Duration, room int) Level {
 		return min(l+max((unshed-l)/shedOneIn, 1), highest)
 	case l >= Established:
 		return l
-	case l > NewCalls && room < tightPercent, l == NewCalls && stood >= standing:
+	case l >= NewCalls && room < tightPercent:
 		return Established
 	case stood >= standingLong:
 		return NewCalls
@@ -129,4 +131,26 @@ func (l Level) raised(stood time.Duration, room int) Level {
 		return min(l+SecondLegs*3/4, NewCalls)
 	}
 	return l
+}
+
+func (l Level) admits(room int) bool { return l > NewCalls && l <= Established && room < ampleRoom }
+
+// fallsEvery is at least long enough for every loop to have had its say.
+func (l Level) fallsEvery(room int) time.Duration {
+	if l.admits(room) {
+		return admitEvery
+	}
+	return 2 * window
+}
+
+// lowered returns the level after a time in which every loop had that much room.
+func (l Level) lowered(after time.Duration, room int) Level {
+	steps, floor := int(after/window)*(room/roomPercent), Data
+	switch {
+	case l.admits(room):
+		floor = l - 1
+	case l > Established:
+		floor = Established
+	}
+	return Level(max(int(l)-steps, int(floor)))
 }

@@ -193,9 +193,9 @@ func TestAFloodOfNewCallsDropsNoEstablishedOne(t *testing.T) {
 	h.run(time.Second)
 	dialling := h.join(4*limit, false)
 	h.run(20 * time.Second)
-	carried := count(dialling, func(c *caller) bool { return h.now.Sub(c.heardAt) < 40*ms })
+	carried := count(dialling, func(c *caller) bool { return h.now.Sub(c.heardAt) < 40*ms && h.now.Sub(c.provedAt) > 5*time.Second })
 	if kept := count(established, h.whole); kept != len(established) || carried < limit/2 {
-		t.Errorf("%d of %d established calls are whole, and %d new ones are carried", kept, len(established), carried)
+		t.Errorf("%d of %d established calls are whole, and %d new ones have lasted 5 s", kept, len(established), carried)
 	}
 	counters := map[string]uint64{}
 	if h.Counters(counters); counters["refusing_calls_ms"] < 5000 || counters["overloaded_ms"] < counters["refusing_calls_ms"] {

@@ -35,7 +35,7 @@ type bundle struct {
 	size     int
 	frames   int
 	segments bool
-	full bool // more frames follow it at once
+	full     bool // more frames follow it at once
 	plain    [plainHeader + maxBody]byte
 }
 

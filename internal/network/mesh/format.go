@@ -78,7 +78,7 @@ const (
 	chunkReached = 2                         // stamp:4 held:2 path
 	chunkSegment = 3                         // stream:2 number:4 remaining:3 data
 	chunkAck     = chunkSegment + int(lanes) // stream:2 next:4 bitmap:8...
-	chunkPadding = chunkAck + int(lanes) // anything
+	chunkPadding = chunkAck + int(lanes)     // anything
 	chunkTypes   = chunkPadding + 1
 
 	longChunk = 0x80
