@@ -48,7 +48,7 @@ type Governor struct {
 var thresholds = [...]struct {
 	counter string
 	level   Level
-}{{"overloaded_ms", Data}, {"refusing_calls_ms", NewCalls}, {"shedding_calls_ms", Established}}
+}{{"overloaded_milliseconds", Data}, {"refusing_calls_milliseconds", NewCalls}, {"shedding_calls_milliseconds", Established}}
 
 // Level returns the present level.
 func (g *Governor) Level() Level { return Level(g.level.Load()) }

@@ -27,6 +27,19 @@ const (
 	unshed Level = 120
 )
 
+// String says what is shed at a level above zero.
+func (l Level) String() string {
+	switch {
+	case l > Established:
+		return "established calls, new calls, second legs and data"
+	case l > NewCalls:
+		return "new calls, second legs and data"
+	case l > SecondLegs:
+		return "second legs and data"
+	}
+	return "data"
+}
+
 // RankOf returns the rank of the copy of a packet that takes one leg.
 func RankOf(p *frame.Packet, leg session.Leg) Level {
 	const golden = 0x9e3779b1

@@ -198,7 +198,7 @@ func TestAFloodOfNewCallsDropsNoEstablishedOne(t *testing.T) {
 		t.Errorf("%d of %d established calls are whole, and %d new ones have lasted 5 s", kept, len(established), carried)
 	}
 	counters := map[string]uint64{}
-	if h.Counters(counters); counters["refusing_calls_ms"] < 5000 || counters["overloaded_ms"] < counters["refusing_calls_ms"] {
+	if h.Counters(counters); counters["refusing_calls_milliseconds"] < 5000 || counters["overloaded_milliseconds"] < counters["refusing_calls_milliseconds"] {
 		t.Errorf("its counters are %v", counters)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -35,7 +36,7 @@ type bundle struct {
 	size     int
 	frames   int
 	segments bool
-	full     bool // more frames follow it at once
+	full     bool // more frames follow it at once, by a link on which bytes are cheap
 	plain    [plainHeader + maxBody]byte
 }
 
@@ -106,7 +107,7 @@ func (m *Mesh) gather(now mono.Time, to session.NodeID, c session.Carriage, size
 // chunk adds a chunk to one of the peer's bundles and returns the room for its value.
 func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
 	if !b.fits(kind, size) {
-		b.full = kind == chunkFrame && p.table.roomy()
+		b.full = kind == chunkFrame && (m.chart.is(m.self, federation.Gateway) || m.chart.is(p.id, federation.Gateway))
 		m.emit(now, p, b)
 	}
 	if b.size == 0 {

@@ -25,6 +25,9 @@ func (f *figures) addTo(st *admin.NodeStatus) {
 // describe adds the figures of all the loops and slices to a status.
 func (d *Driver) describe(st *admin.NodeStatus) {
 	d.governor.Counters(st.Counters)
+	if level := d.governor.Level(); level != 0 {
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.Overloaded, Text: "it is short of processor time, and sheds " + level.String()})
+	}
 	d.Packets.figures.addTo(st)
 	for _, f := range d.Forwarders {
 		f.figures.addTo(st)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/network/pki"
@@ -42,7 +42,7 @@ func TestATurnThatWasStoppedHalfwaySendsNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for stop, sends := range map[time.Duration]bool{time.Millisecond: true, leg.LateAfter + time.Millisecond: false} {
+	for stop, sends := range map[time.Duration]bool{time.Millisecond: true, triage.LateAfter + time.Millisecond: false} {
 		socket := &slowSocket{now: mono.Time(time.Hour), stop: stop}
 		d, err := New(Config{
 			Topology: topology, Credentials: credentials, FirstStart: true,

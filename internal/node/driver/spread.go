@@ -97,7 +97,7 @@ func (l *PacketLoop) logLoad() {
 	if now != l.logged && log != nil {
 		l.logged = now
 		l.submit(func(*shard.Shard) {
-			log.Info("the load of packets has changed", "spread", now.spread, "level", now.level)
+			log.Info("the load of packets has changed", "spread", now.spread, "level", int(now.level))
 		}, l.now)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/dataplane/stats"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/metrics"
@@ -49,7 +51,11 @@ func (groundNode) Status() admin.NodeStatus {
 
 type door struct{}
 
-func (door) Counters(into map[string]uint64) { into["knocks"] += 5 }
+func (door) Counters(into map[string]uint64) {
+	into["knocks"] += 5
+	new(stats.Counts).AddTo(into)
+	new(triage.Governor).Counters(into)
+}
 
 func scrape(t *testing.T) string {
 	w := httptest.NewRecorder()

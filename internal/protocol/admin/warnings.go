@@ -11,9 +11,10 @@ const (
 	NameUnresolved = "name_unresolved"
 	ShortBuffer    = "short_buffer"
 	OneForwarder   = "one_forwarder"
+	Overloaded     = "overloaded"
 )
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, NameUnresolved, ShortBuffer, OneForwarder}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, NameUnresolved, ShortBuffer, OneForwarder, Overloaded}, w.Code)
 }

@@ -34,6 +34,12 @@ tests:
       - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="0.3"}', values: 0+99x140}
       - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="+Inf"}', values: 0+100x140}
       - {series: 'baton_voice_gap_seconds_count{core="ill"}', values: 0+100x140}
+      - {series: 'baton_overloaded_milliseconds_total{core="well", shard="well.0"}', values: 0+100x140}
+      - {series: 'baton_overloaded_milliseconds_total{core="ill", shard="ill.0"}', values: 0+60000x140}
+      - {series: 'baton_refusing_calls_milliseconds_total{core="well", shard="well.0"}', values: 900x140}
+      - {series: 'baton_refusing_calls_milliseconds_total{core="ill", shard="ill.0"}', values: 0+100x140}
+      - {series: 'baton_shedding_calls_milliseconds_total{core="well", shard="well.0"}', values: 900x140}
+      - {series: 'baton_shedding_calls_milliseconds_total{core="ill", shard="ill.0"}', values: 0+1000x140}
       - {series: 'baton_outbox_records{core="well", shard="well.0"}', values: 0x138 200000 200000}
       - {series: 'baton_outbox_records{core="ill", shard="ill.0"}', values: 0+10000x140}
       - {series: 'baton_ledger_records{core="well", shard="well.0"}', values: 5000x140}
@@ -51,7 +57,7 @@ tests:
       - expr: count by (core) (count by (core, alertname) (ALERTS{alertstate="firing", gateway=""}))
         eval_time: 140m
         exp_samples:
-          - {labels: '{core="ill"}', value: 13}
+          - {labels: '{core="ill"}', value: 16}
 
   - name: one old dropped call, and then a clean storm
     interval: 17s # out of step with the rules, as scrapes are, so that Prometheus extrapolates
