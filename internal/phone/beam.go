@@ -134,7 +134,7 @@ func (b *Beam) forget(p *phone) {
 	b.bySession.Delete(p.id)
 	p.place = 0
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
-	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, nil, nil, session.Profile{}, false
+	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, radio.Cipher{}, nil, session.Profile{}, false
 	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}
 	if len(p.counts) > 0 {
 		b.wake(p, b.now)

@@ -178,7 +178,7 @@ func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
 func (b *Beam) transmitTo(p *phone, to session.NodeID, kind radio.Kind, packet *frame.Packet) {
 	h, ok := p.header(kind)
 	if ok {
-		b.writer.Packet(b.path(p, to), p.cipher, h, nil, packet)
+		b.writer.Packet(b.path(p, to), p.cipher.For(kind), h, nil, packet)
 	}
 }
 

@@ -77,12 +77,12 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 		b.stale(p, r, from)
 		return
 	}
-	cipher, later := p.cipher, r.Epoch > p.epoch
+	cipher, later := p.cipher.For(r.Kind), r.Epoch > p.epoch
 	if !b.hears(p, r.Node) || r.Epoch == 0 || later && p.state != responding && p.state != searching {
 		return
 	}
 	if later {
-		cipher = radio.NewCipher(p.root.EpochKey(r.Epoch))
+		cipher = radio.Cipher{Key: p.root.EpochKey(r.Epoch)}
 	}
 	body, ok := r.Open(cipher)
 	if !ok {

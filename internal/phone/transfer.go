@@ -115,7 +115,7 @@ func (b *Beam) useTicket(p *phone) {
 
 // moveTo takes up a grant, and shows its target the pass.
 func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
-	p.setEpoch(g.Epoch, radio.NewCipher(p.root.EpochKey(g.Epoch)))
+	p.setEpoch(g.Epoch, radio.Cipher{Key: p.root.EpochKey(g.Epoch)})
 	p.pass, p.servedBy, p.surrendered = pass, g.Target, session.Tag{}
 	if !p.covered(g.Target.Core()) {
 		b.search(p)

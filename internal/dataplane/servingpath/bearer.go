@@ -26,8 +26,8 @@ const (
 // bearer is a session under one epoch, on this replica. A replica makes it at
 // most once in an incarnation, so its counter never repeats a nonce.
 type bearer struct {
-	cipher   radio.Cipher // see cipher.go
-	traffic  *traffic     // made on first use: most replicas never need it
+	cipher   radio.PacketCipher // made for its first packet
+	traffic  *traffic           // made on first use: most replicas never need it
 	lease    *mono.Time
 	records  radio.Window // the phone's counters
 	counter  uint32       // of the last record sealed

@@ -2,28 +2,22 @@ package servingpath
 
 import "baton/internal/protocol/radio"
 
-// idleCiphers is enough for a storm's phones to keep theirs from one step of a handover to the next.
-const idleCiphers = 1024
-
-// ciphers expands bearers' keys. An expanded key is larger than all the rest of a session, and most
-// phones speak once in many seconds. So only a bearer with traffic keeps its own; the others take turns.
-type ciphers struct {
-	holders [idleCiphers]*bearer // a ring
-	oldest  int
+// cipherFor returns the bearer's cipher, ready for a kind of record.
+func (b *bearer) cipherFor(kind radio.Kind) radio.Cipher {
+	c := radio.Cipher{Packets: b.cipher}
+	if kind == radio.KindSignal || b.cipher == nil { // a packet has no other use for that part of the session, which is not in the cache
+		c.Key = b.Key
+		b.cipher = c.For(kind).Packets
+	}
+	return c
 }
 
-func (c *ciphers) of(b *bearer) radio.Cipher {
-	if b.cipher == nil {
-		c.expand(b)
+// open opens a record. A forged packet leaves no expanded key behind.
+func (b *bearer) open(r *radio.Reader) (body []byte, ok bool) {
+	before := b.cipher
+	body, ok = r.Open(b.cipherFor(r.Kind))
+	if !ok {
+		b.cipher = before
 	}
-	return b.cipher
-}
-
-func (c *ciphers) expand(b *bearer) {
-	last := c.holders[c.oldest]
-	if last != nil && last.traffic == nil {
-		last.cipher = nil
-	}
-	c.holders[c.oldest], c.oldest = b, (c.oldest+1)%idleCiphers
-	b.cipher = radio.NewCipher(b.Key)
+	return body, ok
 }

@@ -7,20 +7,17 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-func TestOnlyAFewIdlePhonesKeepACipher(t *testing.T) {
+func TestOnlyAPhoneWithPacketsKeepsAnExpandedKey(t *testing.T) {
 	r := newRig(0)
-	talking, idle := r.hold(0, session.Serving), r.hold(1, session.Serving)
-	talking.carried()
-	for n := range 2 * idleCiphers {
-		r.hold(2+n, session.Serving).signal(&radio.Here{})
+	talking, idle, forged := r.hold(0, session.Serving), r.hold(1, session.Serving), r.hold(2, session.Serving)
+	idle.signal(&radio.Here{Paged: true})
+	forged.Key[0]++
+	if !talking.carried() || forged.carried() || r.asked.here != 1 {
+		t.Fatal("a record was not taken as it should be")
 	}
-	kept := 0
 	for b := range r.bearers.Values() {
-		if b.cipher != nil {
-			kept++
+		if kept := b.cipher != nil; kept != (b.ID == talking.ID) {
+			t.Errorf("session %x has an expanded key: %v", b.ID, kept)
 		}
-	}
-	if kept != idleCiphers+1 || r.bearers.Get(talking.ID).cipher == nil || !idle.carried() {
-		t.Errorf("%d ciphers are kept, or the wrong ones", kept)
 	}
 }

@@ -127,7 +127,7 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 	h, ok := p.header(b, radio.KindPacket)
 	if ok {
 		p.counts.Add(stats.Downlink)
-		p.writer.Packet(p.wayTo(b.Radio), p.ciphers.of(b), h, origin, packet)
+		p.writer.Packet(p.wayTo(b.Radio), b.cipherFor(h.Kind), h, origin, packet)
 	}
 }
 

@@ -69,6 +69,6 @@ func (p *Path) noteDown(b *bearer, origin *frame.Origin, note *frame.Packet) {
 func (p *Path) sendNote(b *bearer, origin *frame.Origin, note *frame.Packet) {
 	h, ok := p.header(b, radio.KindPacket)
 	if ok {
-		p.writer.Packet(p.wayTo(b.Radio), p.ciphers.of(b), h, origin, note)
+		p.writer.Packet(p.wayTo(b.Radio), b.cipherFor(h.Kind), h, origin, note)
 	}
 }

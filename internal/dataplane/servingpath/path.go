@@ -68,7 +68,6 @@ type Path struct {
 	byAddress table.Table[session.Address, *bearer]
 	gateways  map[session.NodeID]overheard
 
-	ciphers                  ciphers
 	notices, readings, drops queue
 	expected                 expected
 }

@@ -75,7 +75,7 @@ func (p *Path) sealed(from session.Endpoint, r *radio.Reader, waited time.Durati
 		p.counts.Add(stats.Stale)
 		return
 	}
-	body, ok := r.Open(p.ciphers.of(b))
+	body, ok := b.open(r)
 	if !ok || !b.records.Fresh(r.Counter) {
 		p.counts.Add(stats.Unauthentic)
 		return
@@ -213,7 +213,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 	}
 	h, ok := p.header(b, radio.KindSignal)
 	if ok {
-		p.writer.Signal(p.wayTo(to), p.ciphers.of(b), h, m)
+		p.writer.Signal(p.wayTo(to), b.cipherFor(h.Kind), h, m)
 	}
 }
 

@@ -56,6 +56,13 @@ func (r *RootKey) ReportKey() Key { return derive(r[:], 'c', 0, 0) }
 // Counted authenticates the home's answer to such a report.
 func (k *Key) Counted(report uint32) Tag { return derive(k[:], 'a', uint64(report), 0) }
 
+// SignalKey returns the key of an epoch's signals, so that no key serves two ciphers.
+func (k *Key) SignalKey() [32]byte {
+	in := [1 + len(k)]byte{'s'}
+	copy(in[1:], k[:])
+	return sha256.Sum256(in[:])
+}
+
 // ResumeTag authenticates a phone's request to resume at a core.
 func (r *RootKey) ResumeTag(held Epoch, attempt uint32, core CoreID) Tag {
 	return derive(r[:], 'r', uint64(held)<<32|uint64(attempt), uint64(core))

@@ -3,6 +3,7 @@ package driver
 import (
 	"sync"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
@@ -49,6 +50,9 @@ func (b *orders) carryOut(s *slice, tap Tap) {
 		if b.list[i].id != 0 {
 			path.Serving.Expect(b.list[i].id)
 		}
+	}
+	for _, held := range b.held {
+		memory.PrefetchAll(held)
 	}
 	for i := range b.routes {
 		path.Anchor.Prefetch(b.routes[i].Address)

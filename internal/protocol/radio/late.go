@@ -27,13 +27,13 @@ func (m *LateReport) nonce() []byte {
 
 // Seal puts counts in the report, under the session's report key.
 func (m *LateReport) Seal(key session.Key, counts []session.Count) {
-	m.Sealed = NewCipher(key).Seal(nil, m.nonce(), wire.Append(nil, &Report{Counts: counts}), nil)
+	m.Sealed = NewCipher(key).Packets.Seal(nil, m.nonce(), wire.Append(nil, &Report{Counts: counts}), nil)
 }
 
 // Open returns the counts, and whether they were sealed under that key.
 func (m *LateReport) Open(key session.Key) ([]session.Count, bool) {
 	var report Report
-	plain, err := NewCipher(key).Open(nil, m.nonce(), m.Sealed, nil)
+	plain, err := NewCipher(key).Packets.Open(nil, m.nonce(), m.Sealed, nil)
 	if err != nil || wire.Decode(plain, &report) != nil {
 		return nil, false
 	}

@@ -11,7 +11,7 @@
 // A record's kind also has its Place. A core that is spread says so in its load, and is then sent
 // datagrams of one slice each, whose handling (see package udp) takes them to that slice's socket.
 //
-// A body is sealed with AES-128-GCM under the epoch's key, and the nonce is the
+// A body is sealed under the epoch's key (see Cipher), and the nonce is the
 // stream and the counter. Uplink, the stream is zero and the phone counts.
 // Downlink, each process draws its stream at random, so no replica or restart
 // repeats a nonce. The tag also covers the node, which binds an uplink record
@@ -19,8 +19,6 @@
 package radio
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 	"time"
 
@@ -96,19 +94,9 @@ type Header struct {
 	Counter  uint32
 }
 
-// Cipher protects records under one epoch's key.
-type Cipher = cipher.AEAD
-
-// NewCipher expands a key.
-func NewCipher(k session.Key) Cipher {
-	// Neither constructor can fail with a key of this length.
-	block, _ := aes.NewCipher(k[:])
-	aead, _ := cipher.NewGCM(block)
-	return aead
-}
-
-// scratch holds a record's nonce and associated data, so that neither is allocated.
+// scratch holds a record's key, nonce and associated data, so that none is allocated.
 type scratch struct {
+	key   [32]byte // of a signal
 	nonce [12]byte
 	data  [2 + 4 + sealedHeader]byte
 }
@@ -176,7 +164,7 @@ func (r *Reader) Clear() wire.Coder { return clearMessages.Decode(r.record[clear
 func (r *Reader) Open(c Cipher) (body []byte, ok bool) {
 	r.scratch.fill(r.datagram, r.record)
 	sealed := r.record[sealedHeader:]
-	body, err := c.Open(sealed[:0], r.scratch.nonce[:], sealed, r.scratch.data[:])
+	body, err := c.open(r.Kind, sealed[:0], sealed, &r.scratch)
 	return body, err == nil
 }
 

@@ -36,6 +36,6 @@ func (m *Prepare) Code(c *wire.Codec) {
 // SealedUnder reports whether a sealed record is authentic under a key, and leaves it sealed.
 func (r *Reader) SealedUnder(k session.Key) bool {
 	r.scratch.fill(r.datagram, r.record)
-	_, err := NewCipher(k).Open(nil, r.scratch.nonce[:], r.record[sealedHeader:], r.scratch.data[:])
+	_, err := (&Cipher{Key: k}).open(r.Kind, nil, r.record[sealedHeader:], &r.scratch)
 	return err == nil
 }

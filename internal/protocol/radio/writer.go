@@ -89,7 +89,7 @@ func (w *Writer) seal(c Cipher, h *Header, datagram, record []byte) {
 	binary.BigEndian.PutUint32(record[20:], h.Counter)
 	w.scratch.fill(datagram, record)
 	body := record[sealedHeader : len(record)-tagBytes]
-	c.Seal(body[:0], w.scratch.nonce[:], body, w.scratch.data[:])
+	c.seal(Kind(record[2]&kindMask), body, &w.scratch)
 }
 
 func (w *Writer) reserve(p Path, kind Kind, size int) (datagram, record []byte) {
