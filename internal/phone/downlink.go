@@ -105,7 +105,8 @@ func (b *Beam) tookVoice(p *phone) {
 	}
 	p.flows.voiceTakenAt = b.now
 	if p.ticket != nil {
-		b.useTicket(p)
+		p.ticket.useBy = min(p.ticket.useBy, b.nextLull(p))
+		b.stepTicket(p)
 		return
 	}
 	b.watchLegs(p)

@@ -10,11 +10,6 @@ import (
 )
 
 const (
-	// A phone leaves within lullLeft of a frame, so that it has arrived before the next is due. It waits for one until
-	// lullPatience after the last, which allows for a frame that only the slower leg brings.
-	lullLeft     = 8 * time.Millisecond
-	lullPatience = 45 * time.Millisecond
-
 	ticketRetry    = 30 * time.Millisecond
 	ticketSlack    = 15 * time.Millisecond // a target is given this much longer than a probe: its first answer costs more
 	homeWordRetry  = 100 * time.Millisecond
@@ -89,8 +84,8 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 		return
 	}
 	p.ticket = &ticket{from: from, release: m}
-	if m.Lull && p.state == served && p.flows != nil && b.now.Sub(p.flows.voiceTakenAt) > lullLeft {
-		p.ticket.useBy = p.flows.voiceTakenAt.Add(lullPatience)
+	if m.Lull && p.state == served && p.flows != nil {
+		p.ticket.useBy = b.nextLull(p)
 	}
 	b.stepTicket(p)
 }

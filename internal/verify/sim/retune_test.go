@@ -12,6 +12,9 @@ import (
 // jitterRoom is what the links' jitter and the nodes' turns may add to a silence.
 const jitterRoom = 5 * ms
 
+// lullHides is the least of a move that falls between two frames, and is not heard.
+const lullHides = 11 * ms
+
 // crowd attaches phones under the source, and starts a call with the outside on the first few.
 func (s scene) crowd(calls, idle int, radio time.Duration) (phones []*subscriber, talks []*talk) {
 	for range calls + idle {
@@ -50,7 +53,7 @@ func TestCallPaysForOneRetune(t *testing.T) {
 				s.require(s.marks["handed over"] == len(phones), "%d phones were handed over", s.marks["handed over"])
 				s.requireEachPacketOnce()
 				for _, a := range phones[:count[0]] {
-					s.requireNoSilence(a, nil, voiceFlow.every+l.retune+max(2*radio-jitterRoom, jitterRoom))
+					s.requireNoSilence(a, nil, voiceFlow.every+l.retune+2*radio-lullHides)
 				}
 			})
 		}
@@ -113,4 +116,29 @@ func TestCallMovesWhenItsScoutNeverReturns(t *testing.T) {
 		s.requireEachPacketOnce()
 		s.requireNoSilence(phones[0], nil, voiceFlow.every+l.retune+jitterRoom)
 	})
+}
+
+// With no scout, a call's move is the trial. With a short retune it must survive that.
+func TestCallThatGoesFirstComesBackFromADeadRadio(t *testing.T) {
+	for fault, retune := range map[string]time.Duration{"mute": 20 * ms, "deaf": 50 * ms} {
+		for _, calls := range []int{1, 4} {
+			l := withRelay()
+			l.retune = retune
+			stage(t, fmt.Sprintf("%s/%d-calls/retune-%v", fault, calls, retune), 2, l, func(s scene) {
+				phones, talks := s.crowd(calls, 0, radioDelay)
+				for _, n := range s.nodesOfCore(planeB) {
+					s.after(4*second, nodeFaults[fault](s, n))
+				}
+				s.moveAll(phones, 9*second, planeB)
+				s.run(9 * second)
+				for _, a := range phones {
+					s.servedBy(a, planeB, ms)
+				}
+				s.hush(talks...)
+				for _, a := range phones {
+					s.requireNoSilence(a, nil, dropLimit)
+				}
+			})
+		}
+	}
 }

@@ -1,0 +1,33 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+// A call that has its ticket leaves in a lull, so that the time between two frames hides as much of the move as it can.
+// Coming down, the move costs a retune and a radio round trip from the last frame taken. Going up, a retune from the last frame sent.
+const (
+	// frameEvery is the interval that nearly every voice codec uses. A call with another only finds a worse lull.
+	frameEvery = 20 * time.Millisecond
+	// A lull lasts for lullLeft after a frame is taken. The phone waits for one until lullPatience after the
+	// last, which allows for a frame that only the slower leg brings.
+	lullLeft     = 4 * time.Millisecond
+	lullPatience = 45 * time.Millisecond
+)
+
+// nextLull returns when a call should leave, unless it takes another frame first.
+func (b *Beam) nextLull(p *phone) mono.Time {
+	f := p.flows
+	sinceTaken, sinceSent := b.now.Sub(f.voiceTakenAt), b.now.Sub(f.voiceAt)
+	if sinceTaken > lullLeft {
+		return f.voiceTakenAt.Add(lullPatience)
+	}
+	// To wait for its own next frame shortens the silence going up, and lengthens the one coming down.
+	untilSent := frameEvery - sinceSent + time.Millisecond
+	if untilSent > 0 && sinceSent > b.roundTrip(p)+sinceTaken+untilSent {
+		return b.now.Add(untilSent)
+	}
+	return b.now
+}
