@@ -230,6 +230,6 @@ func (f *field) Event(_ mono.Time, p phone.Index, e phone.Event) {
 	}
 	f.note(int(p), record.Event{
 		Kind: eventKinds[e.Kind], Node: e.Stamp.Node, Epoch: e.Stamp.Epoch, Version: e.Stamp.Version, Session: e.Session,
-		Address: e.Address, Core: core, Next: e.NextEpoch, Resumed: e.Resumed, Record: e.Record, Cause: e.Cause,
+		Address: e.Address, Core: core, Next: e.NextEpoch, Resumed: e.Resumed, Renounced: e.Renounced, Record: e.Record, Cause: e.Cause,
 	})
 }

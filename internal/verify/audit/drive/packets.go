@@ -53,9 +53,14 @@ func (f *field) build(owner int, source, destination session.Address, epoch sess
 		order.PutUint32(p[12+4*i:], v)
 	}
 	setHeaderChecksum(p[:20])
-	order.PutUint32(p[size-4:], crc32.ChecksumIEEE(p[:size-4]))
+	order.PutUint32(p[size-4:], checksum(p))
 	u.packets = append(u.packets, sentPacket{atMs: int32(f.elapsed().Milliseconds()), voice: voice, fromFarEnd: source == farEnd})
 	return p
+}
+
+// checksum leaves out the mark, which a gateway clears beyond the allowance for voice, and so the header's own checksum.
+func checksum(p []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(p[2:10]), crc32.IEEETable, p[12:len(p)-4])
 }
 
 func setHeaderChecksum(header []byte) {
@@ -92,7 +97,7 @@ func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p ses
 	if by == nil {
 		at = f.users[receiver].address
 	}
-	if len(p) < epochAt+8 || order.Uint32(p[len(p)-4:]) != crc32.ChecksumIEEE(p[:len(p)-4]) {
+	if len(p) < epochAt+8 || order.Uint32(p[len(p)-4:]) != checksum(p) {
 		f.note(receiver, record.Event{Kind: record.Damaged, Text: "it was changed on the way"})
 		return 0, false
 	}

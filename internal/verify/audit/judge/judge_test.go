@@ -123,6 +123,8 @@ var spoilers = []struct {
 		st.again("air", 2500*ms)
 	}},
 	{OldOwnerStops, "after a surrender", func(st story) { st["left"].Next, st["arrived"].Resumed = 0, true; st.again("air", 6*s) }},
+	{OldOwnerStops, "after a renunciation", func(st story) { st["left"].Renounced, st["arrived"].Resumed = true, true; st.again("air", 6*s) }},
+	{NotStranded, "an offer came late", func(st story) { st.again("left", 7900*ms).Renounced = true; st["arrived"].At = 8 * s }},
 	{HomeAgrees, "other owner", func(st story) { st["view"].Core = 2 }},
 	{PhoneFences, "after the ticket", func(st story) { st.again("down 1", 2005*ms) }},
 	{ReceiverFences, "a nanosecond late", func(st story) { st.again("up 1", 2020*ms+1) }},

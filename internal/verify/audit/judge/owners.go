@@ -29,15 +29,16 @@ func (c *court) owners(l *life) {
 			"%s: shard %v used epoch %d for session %d, and %v for %d", e.Kind, e.Node.Shard(), e.Epoch, e.Session, owner[e.Epoch], named[e.Epoch])
 	}
 	air := l.of(record.Air)
-	surrendered := false
+	var surrendered, renounced bool
 	for _, next := range l.of(record.Attached, record.Left, record.Arrived) {
 		if next.Kind == record.Left {
-			surrendered = next.Node != 0 && next.Next == 0
+			surrendered, renounced = next.Node != 0 && next.Next == 0, next.Renounced
 			continue
 		}
-		// The home takes a session back only once every replica has stopped. A ticket, or the proof of a surrender, waits for one.
+		// The home takes a session back only once every replica has stopped. A ticket, or the proof of a surrender,
+		// waits for one. A renunciation waits for none, but an old owner whose phone does not acknowledge must fall silent by itself.
 		grace, last := overtaken, next
-		if next.Kind == record.Arrived && (!next.Resumed || surrendered) {
+		if next.Kind == record.Arrived && (!next.Resumed || surrendered || renounced) {
 			grace = laggard
 		}
 		for _, e := range air {
@@ -100,7 +101,7 @@ func (c *court) receiverFence(l *life) {
 // sessions follows the phone from each attach to its end.
 func (c *court) sessions(l *life) {
 	var born, left *record.Event
-	asked := false // for the session to end
+	var attached, asked bool // asked: for the session to end
 	served := func(at time.Duration) {
 		if left != nil {
 			s := span{left.At, at}
@@ -116,8 +117,14 @@ func (c *court) sessions(l *life) {
 		case record.Attach, record.Detach:
 			asked = true
 		case record.Attached:
-			born, asked, held[e.Session] = e, false, e.Address
+			born, attached, asked, held[e.Session] = e, true, false, e.Address
 		case record.Left:
+			if !attached { // a phone that has detached goes on looking for a core, to end its session
+				continue
+			}
+			if left != nil { // it has had no core since the first
+				e = &record.Event{Phone: e.Phone, At: left.At, Next: max(left.Next, e.Next)}
+			}
 			left = e
 		case record.Arrived:
 			c.hold(SameSession, born != nil && e.Session == born.Session && e.Address == born.Address, e, "it arrived as session %d at %v", e.Session, e.Address)
@@ -128,6 +135,7 @@ func (c *court) sessions(l *life) {
 			served(e.At)
 		case record.Ended:
 			c.hold(SessionSurvives, asked || born != nil && l.deleted(span{born.At - outageLimit, e.At}), e, "its session ended unasked: %v", e.Cause)
+			attached = false
 			served(e.At)
 		case record.Bill:
 			address, known := held[e.Session]

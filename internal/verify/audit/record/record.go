@@ -37,7 +37,7 @@ const (
 // What a phone or its far end saw. Node, Epoch and Version are those of the core's message.
 const (
 	Attached Kind = "attached" // Session, Address, Core (its anchor)
-	Left     Kind = "left"     // with a ticket, Core and Next
+	Left     Kind = "left"     // with a ticket or an offer, Core and Next; with an offer, Renounced
 	Arrived  Kind = "arrived"  // Session, Address, Resumed
 	Saved    Kind = "saved"    // Record
 	Refused  Kind = "refused"  // Cause
@@ -98,36 +98,37 @@ const (
 
 // Event is one line of the record. Times count from Header.Start. No two things that phones and far ends saw have the same time.
 type Event struct {
-	Kind     Kind             `json:"kind"`
-	At       time.Duration    `json:"at"`
-	Since    time.Duration    `json:"since,omitempty"`
-	Phone    int              `json:"phone"`
-	Partner  int              `json:"partner,omitempty"` // the phone itself if it calls a far end
-	Cell     session.Cell     `json:"cell,omitempty"`
-	Core     session.CoreID   `json:"core,omitempty"`
-	Home     session.ShardID  `json:"home,omitempty"`
-	Node     session.NodeID   `json:"node,omitempty"`
-	Session  session.ID       `json:"session,omitempty"`
-	Address  session.Address  `json:"address,omitempty"`
-	Epoch    session.Epoch    `json:"epoch,omitempty"`
-	Next     session.Epoch    `json:"next,omitempty"`
-	Version  session.Version  `json:"version,omitempty"`
-	Record   session.RecordID `json:"record,omitempty"`
-	Cause    session.Cause    `json:"cause,omitempty"`
-	Units    uint32           `json:"units,omitempty"`
-	Position uint64           `json:"position,omitempty"`
-	Bytes    int64            `json:"bytes,omitempty"`
-	Up       int64            `json:"up,omitempty"`
-	Down     int64            `json:"down,omitempty"`
-	Balance  int64            `json:"balance,omitempty"`
-	Text     string           `json:"text,omitempty"`
-	Call     bool             `json:"call,omitempty"`
-	Voice    bool             `json:"voice,omitempty"`
-	Abrupt   bool             `json:"abrupt,omitempty"`
-	Resumed  bool             `json:"resumed,omitempty"`
-	Barred   bool             `json:"barred,omitempty"`
-	NoVoice  bool             `json:"no_voice,omitempty"`
-	NoData   bool             `json:"no_data,omitempty"`
+	Kind      Kind             `json:"kind"`
+	At        time.Duration    `json:"at"`
+	Since     time.Duration    `json:"since,omitempty"`
+	Phone     int              `json:"phone"`
+	Partner   int              `json:"partner,omitempty"` // the phone itself if it calls a far end
+	Cell      session.Cell     `json:"cell,omitempty"`
+	Core      session.CoreID   `json:"core,omitempty"`
+	Home      session.ShardID  `json:"home,omitempty"`
+	Node      session.NodeID   `json:"node,omitempty"`
+	Session   session.ID       `json:"session,omitempty"`
+	Address   session.Address  `json:"address,omitempty"`
+	Epoch     session.Epoch    `json:"epoch,omitempty"`
+	Next      session.Epoch    `json:"next,omitempty"`
+	Version   session.Version  `json:"version,omitempty"`
+	Record    session.RecordID `json:"record,omitempty"`
+	Cause     session.Cause    `json:"cause,omitempty"`
+	Units     uint32           `json:"units,omitempty"`
+	Position  uint64           `json:"position,omitempty"`
+	Bytes     int64            `json:"bytes,omitempty"`
+	Up        int64            `json:"up,omitempty"`
+	Down      int64            `json:"down,omitempty"`
+	Balance   int64            `json:"balance,omitempty"`
+	Text      string           `json:"text,omitempty"`
+	Call      bool             `json:"call,omitempty"`
+	Voice     bool             `json:"voice,omitempty"`
+	Abrupt    bool             `json:"abrupt,omitempty"`
+	Resumed   bool             `json:"resumed,omitempty"`
+	Renounced bool             `json:"renounced,omitempty"`
+	Barred    bool             `json:"barred,omitempty"`
+	NoVoice   bool             `json:"no_voice,omitempty"`
+	NoData    bool             `json:"no_data,omitempty"`
 }
 
 // Header is the record's first line.

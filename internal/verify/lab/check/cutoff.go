@@ -47,8 +47,13 @@ func (l *life) judgeRefusals() {
 		}
 	}
 	for _, t := range l.transfers {
-		if t.ticket != nil {
-			judge(t.source(), t.ticket.At, "handed it over")
+		if t.released != nil {
+			judge(t.source(), t.released.At, "handed it over")
+		}
+	}
+	for e := range l.each(history.Left) {
+		if e.Renounced {
+			judge(e.Target, e.At, "offered it a grant")
 		}
 	}
 	for e := range l.each(history.Refused) {

@@ -32,6 +32,18 @@ func TestCutOff(t *testing.T) {
 			s.unattached().attached(23_000)
 			return figuresWanted{violations: 1}
 		},
+		"a phone may leave a core that is cut off, but not for one": func(s *tale) figuresWanted {
+			s.isolate(1000, 50_000, plane1)
+			s.isolate(1000, 50_000, plane3)
+			for _, to := range []session.CoreID{plane2, plane3} {
+				a := s.phone()
+				a.do(history.Left, 12_000)
+				offer := a.do(history.Left, 12_100)
+				offer.Target, offer.NextEpoch, offer.Renounced = to, a.epoch+1, true
+				a.arrive(12_110, to)
+			}
+			return figuresWanted{violations: 1}
+		},
 		"served through the lease, refused, and stopped": func(s *tale) figuresWanted {
 			s.isolate(1000, 50_000, plane1)
 			a := s.phone()

@@ -52,12 +52,13 @@ type ownership struct {
 
 // transfer is a time between two tenures of what should be one session.
 type transfer struct {
-	period                 // until service was back by any means, or the record ended
-	from    *history.Event // what began the tenure that was left
-	ticket  *history.Event // the Left that gave one, if any did
-	arrived *history.Event
-	lost    bool // the session ended unasked
-	forced  bool // a move made it necessary
+	period                  // until service was back by any means, or the record ended
+	from     *history.Event // what began the tenure that was left
+	ticket   *history.Event // the last Left that named a new epoch, by a ticket or an offer
+	released *history.Event // the Left that gave a ticket, if any did
+	arrived  *history.Event
+	lost     bool // the session ended unasked
+	forced   bool // a move made it necessary
 }
 
 func (t *transfer) source() session.CoreID { return t.from.Node.Core() }
@@ -169,6 +170,9 @@ func (l *life) findTenures() {
 			}
 			if moving != nil && e.Target != 0 {
 				moving.ticket = e
+				if !e.Renounced {
+					moving.released = e
+				}
 			}
 			leave(e.At)
 		case history.Attach:
@@ -203,7 +207,8 @@ func (l *life) findOwners() {
 		case history.Attached, history.Arrived:
 			pass(e.At, e.Node.Core())
 		case history.Left:
-			if e.Target != 0 {
+			// A phone that has detached may still take an offer, to end its session.
+			if last := len(l.owners) - 1; e.Target != 0 && last >= 0 && l.owners[last].Until == forever {
 				pass(e.At, e.Target)
 			}
 		case history.Ended, history.Detach, history.SwitchOff:

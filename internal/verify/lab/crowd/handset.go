@@ -50,7 +50,7 @@ func (c *Crowd) Event(now mono.Time, p phone.Index, e phone.Event) {
 		Kind: eventKinds[e.Kind], At: now, Phone: int32(p),
 		Node: e.Stamp.Node, Epoch: e.Stamp.Epoch, Version: e.Stamp.Version,
 		Session: e.Session, Address: e.Address, Target: e.Target, NextEpoch: e.NextEpoch,
-		Resumed: e.Resumed, Barred: e.Barred, NoCredit: e.NoCredit, Record: e.Record, Cause: e.Cause,
+		Resumed: e.Resumed, Renounced: e.Renounced, Barred: e.Barred, NoCredit: e.NoCredit, Record: e.Record, Cause: e.Cause,
 	})
 	h := &c.handsets[p]
 	switch e.Kind {

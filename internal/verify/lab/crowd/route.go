@@ -57,7 +57,7 @@ func (r *route) obey(now mono.Time, n *RouteNode) {
 		n.running = nil
 	case n.running == nil && !stopped:
 		r.start(n)
-	case n.running != nil && stopped && !n.stopping:
+	case stopped:
 		n.stopping = true
 	}
 }

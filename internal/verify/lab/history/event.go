@@ -85,13 +85,14 @@ type Event struct {
 	Phone int32
 	Kind  Kind
 
-	Uplink   bool // the direction is away from the phone
-	ToPhone  bool // the receiver is another phone, and not the far end
-	Resumed  bool
-	Barred   bool
-	NoCredit bool
-	Cause    session.Cause
-	Damage   Damage
+	Uplink    bool // the direction is away from the phone
+	ToPhone   bool // the receiver is another phone, and not the far end
+	Resumed   bool
+	Renounced bool
+	Barred    bool
+	NoCredit  bool
+	Cause     session.Cause
+	Damage    Damage
 
 	Core      session.CoreID
 	Target    session.CoreID
@@ -181,6 +182,7 @@ func (e *Event) codeNews(l *line) {
 	case Left:
 		number(l, "target", &e.Target)
 		number(l, "next_epoch", &e.NextEpoch)
+		flag(l, "renounced", &e.Renounced)
 	case Saved:
 		number(l, "record", &e.Record)
 	case Refused, Ended:
