@@ -156,3 +156,30 @@ The recorder was ported to that commit. It has no carried epoch, so the fence wa
   It also took a datagram that a stall had held for one sent late.
 - `attaches_end` demanded a refusal for a deleted subscriber while another home was down. Only all the homes together can give that one.
 - A phone that attaches afresh and never gets a session cannot hand in its last counts. It is now treated as switched off. A deleted one is not.
+
+## At `211d73d`
+
+One run of each of 14 schedules, with seed 3. Four federations at a time shared 12 cores of a busy AMD EPYC, which kept the recorder itself waiting for 60 to 120 ms.
+
+| rule | broken | of | cause, as found later |
+|---|--:|--:|---|
+| `arrive_once`, and `bytes_at_most_delivered` | 3, and 2 | 13,377,706, and 123,200 | The first gateway node resumed on a timer while its stand-in still sent. |
+| `bytes_at_least_delivered` | 4 | 123,200 | A deleted subscriber's last count stayed in its phone. |
+| `overspend` | 4 | 5,600 | A killed gateway's counts were written off as lost. |
+| `not_stranded`, `attaches_end` | 233, 1 | 647,442, 157,184 | `desks` needs 5.4 processors. |
+| `no_300ms_silence` | 4,257 | 2,214,441 | Starved nodes, and downlink that the recorder went on routing to a gateway node that was cut off. |
+
+## Exact bills
+
+The judge still allowed 200 ms billed and not delivered for any fault, a second at any gateway's death, and a second to a phone that never had another session. The last two hid real faults, and all three went.
+The recorder also had two faults of its own. It gave the gateways their datagrams with a clock that it had read before it served the phones, and its lag left out the time that datagrams waited in the phones' socket.
+
+The kernels that it must run on have no netem, so lasting delays and reordering are made inside the recorder, on what it receives. The radio's headers are noted before that, so the rules about what is on the air need no new slack.
+
+The new schedule `uneven`, with seed 1, on the gateways and bills of `1741d45`:
+
+| found | fault |
+|---|---|
+| 51 frames doubled and billed twice, all within 30 ms of a gateway's clean stop | The stand-in took leg 0 for the quicker. |
+| No uplink for 17 s and then 13 s, from a second after a gateway's clock was slewed | Its check of lateness |
+| 100 of 363 prepaid phones could send nothing, one with 1.98 MB left | Lost and capped packets were spent until they were written off. |
