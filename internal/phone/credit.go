@@ -3,6 +3,7 @@ package phone
 import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/meter"
+	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
 
@@ -14,6 +15,7 @@ type purse struct {
 	told   uint64 // the greatest spend that a core has stated under that version
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
 	shortAt mono.Time
+	ranOut  bool // that has happened under this allowance
 }
 
 // affords reports whether there is credit for a packet.
@@ -26,7 +28,7 @@ func (b *Beam) affords(p *phone, bytes int) bool {
 	case p.open+uint64(bytes) <= p.credit.Left(&p.profile):
 		return true
 	}
-	p.shortAt = b.now
+	p.shortAt, p.ranOut = b.now, true
 	b.balance(p)
 	b.closeBy(p, b.now)
 	return false
@@ -44,7 +46,7 @@ func (b *Beam) spend(p *phone, bytes uint64) {
 func (b *Beam) refund(p *phone, bytes uint64) {
 	p.open, p.shortAt = p.open-bytes, 0
 	b.balance(p)
-	if p.noCredit && !p.credit.Dry(&p.profile) {
+	if p.noCredit && !p.outOfCredit() {
 		b.askForStatus(p, p.node)
 	}
 }
@@ -67,9 +69,10 @@ func (b *Beam) balance(p *phone) {
 	}
 }
 
-// outOfCredit reports whether the phone has no credit, or none but what a receiver that does not answer keeps open.
+// outOfCredit reports what the phone's user is told. The crumbs that come back at the very end are used without a word.
 func (p *phone) outOfCredit() bool {
-	return p.credit.Dry(&p.profile) || p.shortAt != 0 && p.waitsInVain()
+	const crumbs = 4 * session.MTU
+	return p.credit.Dry(&p.profile) || p.shortAt != 0 || p.ranOut && p.credit.Left(&p.profile) < crumbs
 }
 
 // takeProfile follows a Status.
@@ -87,7 +90,7 @@ func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 		p.told, p.open = 0, p.openUnder(profile.CreditVersion)
 	}
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
-		p.shortAt = 0
+		p.shortAt, p.ranOut = 0, false
 	}
 	stated := m.Spent
 	p.told = max(p.told, stated.Under(profile.CreditVersion))

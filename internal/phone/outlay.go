@@ -17,12 +17,16 @@ const (
 	closeEvery = time.Second
 	// hurriedEvery is the tick while as much is open as is left to spend.
 	hurriedEvery = 200 * time.Millisecond
-	// With so many Closes unanswered, a flow takes no more data once stalledBytes are open. After patience it is asked only while that matters.
-	stalledAfter = 3
-	stalledBytes = 64 << 10
-	patience     = 8
-	// Nobody can say what a receiver that has gone took last, except the home, if it has been told. So a phone that is short
+	// With so many Closes unanswered, a flow takes no more data once stalledBytes are open. After patience it is asked only
+	// while that matters, or every idleCloseEvery if credit depends on it.
+	stalledAfter   = 3
+	stalledBytes   = 64 << 10
+	patience       = 8
+	idleCloseEvery = 8 * time.Second
+	// A gateway that has died had acknowledged all but its last packet or two, unless its answers stopped over turnsWithin before the
+	// phone turned to another. Of any other receiver that has gone, only the home can say what it took last. So a phone that is short
 	// of credit waits homeAnswersIn for the home's figure, and then takes the rest back. A silent receiver has gone after goneAfter.
+	turnsWithin   = 500 * time.Millisecond
 	homeAnswersIn = 2 * time.Second
 	goneAfter     = 10 * time.Minute
 
@@ -41,6 +45,7 @@ type outlay struct {
 	unanswered        uint8       // Closes in a row
 	wanted            bool        // since the last of those
 	gone              bool        // the receiver is known never to answer
+	answeredAt        mono.Time   // or when bytes came to be open, if that is later
 	silentSince       mono.Time   // the first of those
 }
 
@@ -105,11 +110,12 @@ func (b *Beam) makeRoomForOutlay(p *phone) {
 func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 	o := b.outlayOf(p, f)
 	o.wanted = true
-	if p.closeAt == 0 {
-		b.closeBy(p, b.now.Add(closeEvery))
-	}
+	b.closeBy(p, b.now.Add(closeEvery))
 	if class == frame.Data && o.unanswered >= stalledAfter && o.open() >= stalledBytes || !b.affords(p, bytes) {
 		return false
+	}
+	if o.open() == 0 {
+		o.answeredAt = b.now
 	}
 	o.sent += uint64(bytes)
 	p.open += uint64(bytes)
@@ -132,7 +138,7 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
 	}
-	o.unanswered = 0
+	o.unanswered, o.answeredAt = 0, b.now
 	b.raise(p, &o.receipt, ack.Receipt(p.id, far))
 	b.noteTaken(p, o, ack.Taken)
 	b.noteLost(p, o, closed-min(closed, ack.Taken))
@@ -156,22 +162,19 @@ func (b *Beam) noteLost(p *phone, o *outlay, lost uint64) {
 }
 
 // replaced takes word of a receiver in place of another, which may prove that the other has gone.
-func (p *phone) replaced(far session.Address, m *frame.Use) {
+func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
 	restarted := m.To.SameReceiver(m.Instead) && !m.To.SameBoot(m.Instead)
 	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
 		return
 	}
 	o := p.findOutlay(far, m.Instead, p.profile.CreditVersion)
-	if o != nil {
-		o.gone = true
+	if o == nil {
+		return
 	}
-}
-
-// waitsInVain reports whether any bytes are open at a receiver that does not answer.
-func (p *phone) waitsInVain() bool {
-	return slices.ContainsFunc(p.outlays, func(o outlay) bool {
-		return p.present(&o) && o.open() > 0 && o.unanswered >= stalledAfter
-	})
+	o.gone = true
+	if restarted && o.flow.UsedAt.Sub(o.answeredAt) < turnsWithin {
+		b.noteLost(p, o, o.sent)
+	}
 }
 
 func (b *Beam) closeBy(p *phone, at mono.Time) {
@@ -227,7 +230,11 @@ func (b *Beam) tick(p *phone, o *outlay) {
 	case gone && p.shortAt != 0 && b.now.Sub(p.shortAt) >= homeAnswersIn:
 		b.noteLost(p, o, o.sent)
 		return
-	case !p.hurried() && (gone || o.unanswered >= patience) && !o.wanted:
+	case p.hurried() || o.wanted:
+	case gone || o.unanswered >= patience && !p.profile.Prepaid:
+		return
+	case o.unanswered >= patience && b.now.Sub(o.markAt) < idleCloseEvery:
+		b.closeBy(p, o.markAt.Add(idleCloseEvery))
 		return
 	}
 	if b.now.Sub(o.markAt) >= hurriedEvery {

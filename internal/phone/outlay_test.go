@@ -117,7 +117,8 @@ func TestWhatASilentReceiverKeepsOpenComesBackLateAndLessWhatTheHomeHasBilled(t 
 		for f.send(1000) {
 		}
 		if c.restarted {
-			f.phone.replaced(0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1<<24})
+			f.flow.UsedAt = f.now.Add(turnsWithin)
+			f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1<<24})
 		}
 		f.wait(c.wait - time.Second)
 		f.status(1, 3000, 1000)
@@ -142,5 +143,19 @@ func TestDataStopsOnAFlowThatIsNotAnsweredAndGoesOnWhenItIs(t *testing.T) {
 	f.hear(f.takeClose(f.closes[0]))
 	if !data() {
 		t.Error("it stays stalled")
+	}
+}
+
+func TestWhatWasSentToAGatewayThatDiedComesBackAsSoonAsItHasRestarted(t *testing.T) {
+	f := newFarSide(3000)
+	for f.send(1000) {
+	}
+	f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1})
+	if f.send(1000) {
+		t.Fatal("a later life of the same process is taken for a restart")
+	}
+	f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1<<24})
+	if !f.send(3000) {
+		t.Errorf("%d bytes are open", f.phone.open)
 	}
 }
