@@ -35,6 +35,7 @@ type books struct {
 	outlays    []outlay  // of its session, and any that an earlier one has left open
 	closeAt    mono.Time // their next tick, or zero
 	reportAt   mono.Time // zero if no report is due
+	reportedAt mono.Time
 	savedBy    mono.Time // its reports are overdue from then on; zero until one is waiting to be saved
 	takesData  bool      // it has, so records may come fast
 	closed     bool      // it is about to be switched off, and handles no more packets
@@ -84,7 +85,9 @@ func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, bytes in
 	}
 	b.spend(p, uint64(bytes))
 	p.unreported += uint32(bytes)
-	if p.unreported >= reportAfterBytes {
+	// After a pause its last report may have been lost to a fade, and a second's wait would put two at risk.
+	paused := p.savedBy != 0 && b.now.Sub(p.reportedAt) > 2*reportAfter
+	if p.unreported >= reportAfterBytes || paused {
 		b.report(p)
 	}
 }
@@ -151,7 +154,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 			b.signal(p, node, &m)
 		}
 	}
-	p.unreported, p.reportAt = 0, 0
+	p.unreported, p.reportAt, p.reportedAt = 0, 0, b.now
 	switch {
 	case len(p.counts) == 0:
 		return

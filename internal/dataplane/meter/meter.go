@@ -39,6 +39,7 @@ const (
 
 // Meter is made by New.
 type Meter struct {
+	id       session.ID
 	profile  session.Profile
 	credit   Credit
 	downlink downlink
@@ -49,7 +50,9 @@ type Meter struct {
 	repeats uint8
 	unsaved bool
 
-	toPhones         byClass
+	toPhones byClass
+	// sentToPhones is the phone's count of that, and what has followed it. It covers the receipts of a phone that is lost before its next report.
+	sentToPhones     uint64
 	carriedAtReading uint64
 	report           uint32          // the number of the phone's latest
 	counts           []session.Count // in that report
@@ -57,7 +60,7 @@ type Meter struct {
 
 // New returns the Meter of a session as the log has it.
 func New(h *session.Held) Meter {
-	m := Meter{profile: h.Profile, drawn: h.Spent.Under(h.Profile.CreditVersion)}
+	m := Meter{id: h.ID, profile: h.Profile, drawn: h.Spent.Under(h.Profile.CreditVersion)}
 	m.Follow(h)
 	return m
 }
@@ -88,12 +91,15 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 		return Unaware
 	case !m.admits(now, up, p):
 		return Refused
+	case !toPhone:
+		return Carried
 	case repeat && m.repeats < maxRepeats:
 		m.repeats++
-	case toPhone:
+	default:
 		m.toPhones[p.Class] += uint64(p.Size)
-		m.unsaved = true
 	}
+	m.sentToPhones += uint64(p.Size)
+	m.unsaved = true
 	return Carried
 }
 
@@ -142,6 +148,11 @@ func (m *Meter) Report(r *radio.Report, counter uint32) {
 	}
 	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
 	m.counts = slices.DeleteFunc(m.counts, func(n session.Count) bool { return !n.Kind.OfPhone() })
+	for _, n := range m.counts {
+		if n.Kind == session.SentToPhones && n.Session == m.id {
+			m.sentToPhones = n.Bytes
+		}
+	}
 }
 
 // Unsaved reports whether a Reading would tell the log something.
@@ -167,6 +178,9 @@ func (m *Meter) carried() uint64 { return m.downlink.sent.total() + m.toPhones.t
 // Reading returns what the log should be told by one of the shard's replicas, and takes it as told.
 func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	counts := m.acks.moveTo(slices.Clone(m.counts), h.ID)
+	if m.sentToPhones > 0 {
+		counts = session.MergeCount(counts, session.Count{Account: session.Account{Session: h.ID}, Kind: session.SentToPhones, Bytes: m.sentToPhones})
+	}
 	account := session.Account{Session: h.ID, Credit: m.profile.CreditVersion}
 	tell := func(kind session.CountKind, share, bytes uint64) {
 		if bytes > 0 {

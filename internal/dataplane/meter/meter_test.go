@@ -207,6 +207,16 @@ func TestUplinkToPhonesIsWitnessedByClassWithoutItsRepeats(t *testing.T) {
 	}
 }
 
+func TestWhatFollowsAPhonesLastReportIsAddedToItsCountOfUplinkToPhones(t *testing.T) {
+	r := newReplica(0)
+	r.up(frame.Voice, 80, false)
+	r.hear(radio.Report{Counts: []session.Count{{Account: session.Account{Session: r.held.ID}, Kind: session.SentToPhones, Bytes: 8000}}})
+	r.up(frame.Voice, 80, true)
+	if got := r.Reading(&r.held, 0).Counts[0]; got.Kind != session.SentToPhones || got.Bytes != 8080 {
+		t.Errorf("it tells of %+v", got)
+	}
+}
+
 func TestAReadingHasTheLatestReportAndIsUrgentOnlyForFinalCounts(t *testing.T) {
 	r := newReplica(0)
 	present := session.Count{Account: session.Account{Session: r.held.ID, Credit: 1}, Kind: session.Received, Bytes: 900}

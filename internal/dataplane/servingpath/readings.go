@@ -18,16 +18,17 @@ const (
 	saveTick = mono.Time(250 * time.Millisecond)
 	// urgentEvery is how often a reading that cannot wait may be saved.
 	urgentEvery = 200 * time.Millisecond
-	// reporting is how lately a report must have come for another to be expected.
-	reporting = 2 * time.Second
-	// maxDeferrals is how many of its turns in a row a call's second replica lets pass.
-	maxDeferrals = 5
+	// An unsaved reading is looked at every lookEvery. reporting is how lately a report must have come for another to be expected.
+	lookEvery = time.Second
+	reporting = 1500 * time.Millisecond
+	// A phone's second replica leaves its reports to the first for up to secondSavesEvery.
+	secondSavesEvery = time.Minute
 )
 
 // reading is a meter's progress towards the log.
 type reading struct {
-	queued     bool // in Path.readings
-	deferrals  uint8
+	queued     bool      // in Path.readings
+	unsavedAt  mono.Time // since when the log has lacked something, or zero
 	savedAt    mono.Time
 	reportedAt mono.Time
 }
@@ -69,32 +70,56 @@ func (p *Path) keepAck(b *bearer, f *frame.Frame) {
 
 func (p *Path) saveLater(b *bearer) {
 	t := b.traffic
-	if !t.queued && t.meter.Unsaved() {
+	if t.meter.Unsaved() && t.unsavedAt == 0 {
+		t.unsavedAt = p.now()
+	}
+	if t.unsavedAt != 0 && !t.queued {
 		t.queued = true
-		p.readings = append(p.readings, timer{b: b, at: p.now().Add(SaveEvery) / saveTick * saveTick})
+		p.readings = append(p.readings, timer{b: b, at: p.now().Add(lookEvery) / saveTick * saveTick})
 	}
 }
 
-// readingDue saves a reading. A call's second replica leaves that to the first, unless the phone
-// has fallen silent. It does so only for a while, since a phone could tell each replica that it is the second.
 func (p *Path) readingDue(due timer) {
 	b, t := due.b, due.b.traffic
 	if t == nil {
 		return
 	}
 	t.queued = false
-	second := b.replicas != 0 && !p.first(b)
-	if second && p.within(reporting, t.reportedAt) && t.deferrals < maxDeferrals {
-		t.deferrals++
-		p.saveLater(b)
-		return
+	if t.unsavedAt != 0 && p.now().Sub(t.unsavedAt) > p.patience(b)-lookEvery {
+		p.save(b)
 	}
-	p.save(b)
+	p.saveLater(b)
+}
+
+// patience is how long a reading may stay unsaved. A report is safe enough while the phone and two replicas know it.
+// The second of those does not wait for ever, since a phone could tell each replica that it is the second.
+func (p *Path) patience(b *bearer) time.Duration {
+	t, second := b.traffic, b.replicas != 0 && !p.first(b)
+	reports := p.within(reporting, t.reportedAt)
+	switch {
+	case p.lacksSibling():
+		return 0
+	case second && reports:
+		return secondSavesEvery
+	case second || reports || p.within(reporting, t.unsavedAt):
+		return SaveEvery
+	}
+	return 0
+}
+
+func (p *Path) lacksSibling() bool {
+	shard := p.links.Self.Shard()
+	for replica := range p.links.Topology.Replicas(shard) {
+		if shard.Node(replica) != p.links.Self && !p.links.Usable(shard.Node(replica)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Path) save(b *bearer) {
 	if b.traffic != nil && b.traffic.meter.Unsaved() {
-		b.traffic.savedAt, b.traffic.deferrals = p.now(), 0
+		b.traffic.savedAt, b.traffic.unsavedAt = p.now(), 0
 		p.control.Save(b.traffic.meter.Reading(b.Held, p.links.Self.Replica()))
 	}
 }

@@ -39,6 +39,28 @@ func TestTheSecondLegSavesTheLastReportOfAPhoneThatFallsSilent(t *testing.T) {
 	}
 }
 
+func TestTheFirstLegSoonSavesAReportThatFewerThanThreeKnow(t *testing.T) {
+	for why, happen := range map[string]func(*handset){
+		"the phone falls silent": func(h *handset) {
+			for range 2 {
+				h.r.wait(time.Second)
+				h.r.Flush()
+			}
+		},
+		"a sibling is down": func(h *handset) {
+			h.r.mesh.Down[h.r.links.Self+1] = true
+			h.keepReporting(time.Second)
+		},
+	} {
+		h := newRig(0).hold(0, session.Serving)
+		early := h.keepReporting(3 * time.Second)
+		happen(h)
+		if early != 0 || h.r.asked.saved != 1 {
+			t.Errorf("%s: %d readings before, and %d after", why, early, h.r.asked.saved)
+		}
+	}
+}
+
 func TestAReportIsSavedAtOnceWhenItCannotWait(t *testing.T) {
 	for why, happen := range map[string]func(*handset){
 		"it is overdue":  func(h *handset) { h.signal(&radio.Report{Number: 99, Overdue: true}) },

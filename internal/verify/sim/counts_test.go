@@ -183,3 +183,23 @@ func TestWhatIsLostIsGivenBackAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPhoneThatIsSwitchedOffLosesOnlyItsLastSecondToLaterDeaths(t *testing.T) {
+	for name, apart := range map[string]time.Duration{"one by one": 2 * second, "together": 0} {
+		stage(t, name, 3, usual(), func(s scene) {
+			a, download := s.attached(planeA), &talk{}
+			s.stream(download, nil, a, dataFlow)
+			s.run(s.between(2*second, 3*second))
+			a.handset.switchOff()
+			s.hush(download)
+			s.run(2 * second)
+			for _, n := range s.nodesOfCore(planeA) {
+				s.interrupt(n, "killed", second)
+				s.run(apart)
+			}
+			s.run(2 * second)
+			s.demandRest()
+			s.require(a.down.taken-a.down.billed <= 100*uint64(dataFlow.bytes), "%d bytes are billed, of %d", a.down.billed, a.down.taken)
+		})
+	}
+}
