@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// Counts are reported this soon after they change, and after this much downlink.
-	reportAfter      = 900 * time.Millisecond
-	reportAfterBytes = meter.MaxUnacknowledged / 8
+	// What a phone that is switched off has not reported goes unbilled. It reports this soon after a count has changed, and
+	// after so many bytes or voice frames. It reports every second packet of data, but no sooner than dataReportAfter.
+	reportAfter       = 600 * time.Millisecond
+	reportAfterBytes  = meter.MaxUnacknowledged / 8
+	reportAfterFrames = 30
+	dataReportAfter   = 80 * time.Millisecond
 	// A core saves a report within 10 s. One that it has not is repeated, and then every overdueEvery.
 	overdueAfter = 11 * time.Second
 	overdueEvery = 2 * time.Second
@@ -39,10 +42,16 @@ type books struct {
 	savedBy    mono.Time // its reports are overdue from then on; zero until one is waiting to be saved
 	takesData  bool      // it has, so records may come fast
 	closed     bool      // it is about to be switched off, and handles no more packets
-	unreported uint32    // bytes of downlink
+	unreported unreported
 	reports    uint32
 	counts     []*count // those not known to be saved, oldest first
 	late       late
+}
+
+// unreported is the downlink since the last report.
+type unreported struct {
+	bytes   uint32
+	packets [frame.Classes]uint16
 }
 
 // count adds to the running count at *c, which it first replaces if that is not the one named.
@@ -77,17 +86,18 @@ func (b *Beam) raise(p *phone, c **count, reading session.Count) {
 	b.reportBy(p, b.now.Add(reportAfter))
 }
 
-func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, bytes int) {
+func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, class frame.Class, bytes int) {
 	b.count(p, &p.flows.received, session.Count{Account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, Kind: session.Received}, bytes)
 	if origin.Phone() {
 		ack := frame.Ack{By: s.Receiver, Credit: origin.Credit}
 		b.count(p, s.receiptUnder(origin.Credit), ack.Receipt(session.ID(origin.ID), p.address), bytes)
 	}
 	b.spend(p, uint64(bytes))
-	p.unreported += uint32(bytes)
-	// After a pause its last report may have been lost to a fade, and a second's wait would put two at risk.
-	paused := p.savedBy != 0 && b.now.Sub(p.reportedAt) > 2*reportAfter
-	if p.unreported >= reportAfterBytes || paused {
+	u, since := &p.unreported, b.now.Sub(p.reportedAt)
+	u.bytes += uint32(bytes)
+	u.packets[class]++
+	callBegins := class == frame.Voice && since > 2*reportAfter // or goes on after a fade, which may have taken its last report
+	if u.bytes >= reportAfterBytes || u.packets[frame.Voice] >= reportAfterFrames || u.packets[frame.Data] >= 2 && since >= dataReportAfter || callBegins {
 		b.report(p)
 	}
 }
@@ -154,7 +164,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 			b.signal(p, node, &m)
 		}
 	}
-	p.unreported, p.reportAt, p.reportedAt = 0, 0, b.now
+	p.unreported, p.reportAt, p.reportedAt = unreported{}, 0, b.now
 	switch {
 	case len(p.counts) == 0:
 		return

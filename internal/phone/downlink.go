@@ -87,7 +87,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)
-	b.countDownlink(p, s, &origin, packet.Size)
+	b.countDownlink(p, s, &origin, packet.Class, packet.Size)
 	ip := packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
 	if voice {
@@ -95,7 +95,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		b.tookVoice(p)
 	} else {
 		p.takesData = true
-		b.returnHome(p, from.Node)
+		b.returnHome(p, from.Node, hears)
 	}
 }
 

@@ -46,7 +46,8 @@ func (b *Beam) stepLate(p *phone) {
 // reportLate tries any replica. A phone that wants no session tries each core too.
 func (b *Beam) reportLate(p *phone) {
 	l := &p.late
-	if p.state == idle && l.tries%2 == 0 && (l.tries > 0 || !p.covered(p.node.Core())) {
+	free := p.state == idle || p.withdrawBy != 0 && b.now >= p.withdrawBy
+	if free && l.tries%2 == 0 && (l.tries > 0 || !p.covered(p.node.Core())) {
 		b.tune(p, p.nextCore())
 		l.at, l.tries = max(b.now, p.deafUntil), l.tries+1
 		return

@@ -154,10 +154,14 @@ func (b *Beam) sentOn(p *phone, by session.NodeID) {
 	}
 }
 
-// returnHome takes a phone that is not in a call back to its address's replica, once that speaks again.
-func (b *Beam) returnHome(p *phone, from session.NodeID) {
-	if from != p.node && p.state == served && !p.voiceFlows(b.now) && from.Replica() == p.address.Replicas(b.shardSize(p)).Of(0) {
+// returnHome takes a phone that is not in a call back to its address's replica, once that speaks again and hears it.
+func (b *Beam) returnHome(p *phone, from session.NodeID, hears bool) {
+	switch {
+	case from == p.node || p.state != served || p.voiceFlows(b.now) || from.Replica() != p.address.Replicas(b.shardSize(p)).Of(0):
+	case hears:
 		b.moveLeg(p, 0, from.Replica())
+	default:
+		b.askForStatus(p, from)
 	}
 }
 

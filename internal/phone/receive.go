@@ -125,7 +125,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 		b.takeSignal(p, from, signal, later)
 		status, ok := signal.(*radio.Status)
 		if ok && r.Hears && status.Want != radio.WantOtherReplica {
-			b.returnHome(p, r.Node)
+			b.returnHome(p, r.Node, true)
 		}
 	}
 }

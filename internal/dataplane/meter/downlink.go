@@ -1,6 +1,11 @@
 package meter
 
-import "baton/internal/protocol/frame"
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/protocol/frame"
+)
 
 const (
 	// MaxUnacknowledged is how much downlink a replica sends before it waits for a phone that has acknowledged none.
@@ -8,6 +13,12 @@ const (
 	// A fast stream needs more in flight, so that grows by one part in trustDivisor of what is acknowledged, up to maxTrust.
 	trustDivisor = 16
 	maxTrust     = 8 << 20
+
+	// A phone whose report is overdue, or which has half of its limit unacknowledged, is asked every askEvery. When it has not
+	// answered maxAsks it is sent no packets, so that it takes less than a second's worth that nobody else knows of.
+	reportDue = 650 * time.Millisecond
+	askEvery  = 100 * time.Millisecond
+	maxAsks   = 3
 )
 
 // byClass is bytes of each class.
@@ -23,9 +34,32 @@ type downlink struct {
 	earlier            byClass // of sent, those under earlier accounts
 	markSent           byClass // as of the record markCounter
 	markCounter        uint32
+	asks               uint8     // since the report fell due
+	unreportedAt       mono.Time // when the first packet since the last report was sent, or zero
+	askedAt            mono.Time
 }
 
-func (d *downlink) send(p *frame.Packet) { d.sent[p.Class] += uint64(p.Size) }
+func (d *downlink) send(now mono.Time, p *frame.Packet) {
+	d.sent[p.Class] += uint64(p.Size)
+	if d.unreportedAt == 0 {
+		d.unreportedAt = now
+	}
+}
+
+// stopped reports whether the phone must report before it is sent more.
+func (d *downlink) stopped() bool { return d.asks > maxAsks || d.unacknowledged() >= d.limit() }
+
+// ask reports whether to ask for a report now.
+func (d *downlink) ask(now mono.Time) bool {
+	due := d.unreportedAt != 0 && now.Sub(d.unreportedAt) >= reportDue
+	if !due && d.unacknowledged() < d.limit()/2 || d.askedAt != 0 && now.Sub(d.askedAt) < askEvery {
+		return false
+	}
+	if d.askedAt = now; due {
+		d.asks = min(d.asks+1, maxAsks+1)
+	}
+	return true
+}
 
 func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowledged.total() }
 
@@ -45,6 +79,7 @@ func (d *downlink) sentUnderAccount(class frame.Class) uint64 {
 // acknowledge takes the phone's word that it has heard up to a record. latest is the last record sent.
 // Only one earlier record's bytes are remembered, so an acknowledgement may take the next to count in full.
 func (d *downlink) acknowledge(heard, latest uint32) {
+	d.unreportedAt, d.asks = 0, 0
 	if heard >= latest {
 		d.markSent = d.sent
 	} else if heard < d.markCounter {

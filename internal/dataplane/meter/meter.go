@@ -106,12 +106,12 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 // Downlink judges a packet for the phone.
 func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 	switch {
-	case m.downlink.unacknowledged() >= m.downlink.limit():
+	case m.downlink.stopped():
 		return Unacknowledged
 	case !m.admits(now, down, p):
 		return Refused
 	}
-	m.downlink.send(p)
+	m.downlink.send(now, p)
 	m.unsaved = m.unsaved || m.profile.Prepaid // see home's holds
 	return Carried
 }
@@ -136,8 +136,8 @@ func (m *Meter) Acknowledged(ack *frame.Ack) {
 	m.unsaved = true
 }
 
-// WantsReport reports whether so much is unacknowledged that the phone should be asked for a report.
-func (m *Meter) WantsReport() bool { return m.downlink.unacknowledged() >= m.downlink.limit()/2 }
+// AskForReport precedes each packet for the phone, and reports whether to ask it for a report now.
+func (m *Meter) AskForReport(now mono.Time) bool { return m.downlink.ask(now) }
 
 // Report takes a phone's report. counter is that of the last record which this replica has sent the phone.
 func (m *Meter) Report(r *radio.Report, counter uint32) {

@@ -98,8 +98,8 @@ func TestAReplicaSendsLittleMoreThanWasAcknowledged(t *testing.T) {
 func TestAPhoneThatAcknowledgesNothingIsAskedAndThenSentNothing(t *testing.T) {
 	r, sent := newReplica(0), 0
 	for ; r.down(frame.Data, 1024) == Carried; sent += 1024 {
-		if r.WantsReport() != (sent+1024 >= MaxUnacknowledged/2) {
-			t.Fatalf("after %d bytes, it wants a report: %v", sent, r.WantsReport())
+		if asks := r.AskForReport(r.now); asks != (sent+1024 == MaxUnacknowledged/2) {
+			t.Fatalf("after %d bytes, it asks for a report: %v", sent, asks)
 		}
 	}
 	if sent != MaxUnacknowledged || r.down(frame.Voice, 80) != Unacknowledged {
@@ -108,6 +108,19 @@ func TestAPhoneThatAcknowledgesNothingIsAskedAndThenSentNothing(t *testing.T) {
 	r.hear(radio.Report{Acknowledged: r.counter})
 	if r.down(frame.Data, 1024) != Carried || r.word(session.SentDown)[session.DataShare(2)] != MaxUnacknowledged+1024 {
 		t.Errorf("its word is %v", r.word(session.SentDown))
+	}
+}
+
+func TestAPhoneThatStopsReportingGetsUnderASecondOfAStreamButEachLonePacket(t *testing.T) {
+	for every, want := range map[time.Duration]int{20 * time.Millisecond: 48, 5 * time.Second: 1 + maxAsks} {
+		r, sent := newReplica(0), 0
+		for r.AskForReport(r.now); r.down(frame.Voice, 80) == Carried; r.AskForReport(r.now) {
+			r.now, sent = r.now.Add(every), sent+1
+		}
+		r.hear(radio.Report{})
+		if sent != want || r.down(frame.Voice, 80) != Carried {
+			t.Errorf("of a packet every %v it gets %d", every, sent)
+		}
 	}
 }
 

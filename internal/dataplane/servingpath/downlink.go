@@ -114,8 +114,8 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 		p.counts.Add(stats.Copy)
 		return
 	}
-	if t.meter.WantsReport() {
-		p.ask(b, radio.WantReport)
+	if t.meter.AskForReport(p.now()) {
+		p.signal(b, &radio.Status{Want: radio.WantReport})
 	}
 	if !p.carried(b, t.meter.Downlink(p.now(), packet)) {
 		return

@@ -18,7 +18,7 @@ const (
 	// that in one frame of ticketEvery, for an anchor replica that has restarted while the home is down.
 	ticketFor   = time.Second
 	ticketEvery = 32
-	// askEvery is how often a phone is asked for a report, or to use another replica.
+	// askEvery is how often a phone is asked to echo a profile, or to use another replica.
 	askEvery = 100 * time.Millisecond
 	// strandedFor is how long a call's copies may have no usable anchor before the phone is sent to another replica.
 	strandedFor = 90 * time.Millisecond

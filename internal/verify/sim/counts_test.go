@@ -203,3 +203,33 @@ func TestAPhoneThatIsSwitchedOffLosesOnlyItsLastSecondToLaterDeaths(t *testing.T
 		})
 	}
 }
+
+// The checker allows one second.
+func TestAPhoneThatIsNotHeardAndThenSwitchedOffLosesOnlyASecondOfItsBill(t *testing.T) {
+	for name, f := range map[string]flow{"voice": voiceFlow, "data": dataFlow} {
+		stage(t, name, 3, usual(), func(s scene) {
+			a, download := s.attached(planeA), &talk{}
+			s.stream(download, nil, a, f)
+			s.run(s.between(second, 2*second))
+			s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+			s.run(3 * second)
+			a.handset.switchOff()
+			s.hush(download)
+			s.demandRest()
+			s.require(a.down.billed > 0, "nothing is billed")
+		})
+	}
+}
+
+func TestAPhoneThatGaveUpDetachingReportsThroughTheNextCoreThatItMeets(t *testing.T) {
+	stage(t, "out of cover", 2, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.send(nil, a, dataFlow)
+		s.run(100 * ms)
+		s.setCover(a)
+		a.handset.detach()
+		s.run(5 * second)
+		s.setCover(a, cover{planeB, never})
+		s.within(5*second, "its count is saved", func() bool { return !a.handset.beam.Unsaved(0) })
+	})
+}

@@ -359,6 +359,7 @@ func TestIdlePhoneWhoseCountsAreNotSavedLooksForAnotherCore(t *testing.T) {
 		s.send(nil, a, dataFlow)
 		s.run(100 * ms)
 		heal := s.isolate(planeA)
+		s.after(l.lease, s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})) // or its count would be saved while the lease lasts
 		s.setCover(a, cover{planeA, never}, cover{planeB, never})
 		s.servedBy(a, planeB, 25*second)
 		heal()
