@@ -46,9 +46,10 @@ bit single_owner, atomic_handover, served_again, address_reuse, cut_off;
 #define R_AWAIT_OWNER    28 /* breaks address_reuse: the address waits for that owner to confirm, or for its lease */
 #define R_AWAIT_GRANTEE  29 /* breaks address_reuse: and likewise for a core whose grant was withdrawn */
 #define R_SPARE_ONLY     30 /* breaks single_owner: a phone with no proof gets a spare even if its session is parked, or its owner expired */
+#define R_WAKE_LAST      31 /* breaks single_owner: the home wakes a released grant only once no withdrawn one can be awake */
 
 #ifndef EVENTS
-#if DROP == R_NEVER_AGAIN
+#if DROP == R_NEVER_AGAIN || DROP == R_WAKE_LAST
 #define EVENTS 3
 #else
 #define EVENTS 2
@@ -75,6 +76,7 @@ typedef Claim { byte core = NOBODY, held, attempt, proof };
 /* The home. */
 byte issued = 1, owner = 0, epoch = 1, target = NOBODY, grant, proved, attempt;
 byte spareAt = NOBODY, spare;
+bit released; /* the source keeps saying that it has released to the grant */
 bit recalled, expired[N];
 bit awaited[N]; /* it may serve an epoch whose Drop it has yet to confirm */
 Claim waiter;
@@ -106,7 +108,6 @@ Claim resume; /* on its way to the home */
 byte events, dead = NOBODY, highest = 1; /* highest is what the anchor's fence may have reached */
 byte renouncedBelow, fadedAt = NOBODY;
 int withdrawn; /* a bit for each grant that the home has closed */
-int overtaken; /* and for those among them that a later handover has passed */
 bit calm;
 #define HOME_UP (fadedAt == NOBODY)
 #define EVENT (!calm && events < EVENTS + strict)
@@ -126,7 +127,7 @@ inline withdraw(from, e) {
 	from = NOBODY; e = 0
 }
 
-inline closeGrant() { withdraw(target, grant) }
+inline closeGrant() { withdraw(target, grant); released = 0 }
 inline closeSpare() { when(spare, withdraw(spareAt, spare)) }
 
 inline openSpare(at) {
@@ -142,7 +143,7 @@ inline dismissOwner() {
 }
 
 inline setOwner(o) {
-	owner = o;
+	owner = o; released = 0;
 	when(spare < epoch && KEPT(R_SPARE_PASSED), closeSpare());
 	when(KEPT(R_RECALL_AGAIN) || o == NOBODY, recalled = 0);
 	highest = max(highest, epoch);
@@ -156,7 +157,7 @@ inline completeGrant() {
 	target = NOBODY; grant = 0
 }
 
-inline wake() { overtaken = overtaken | withdrawn & (BIT(grant) - 1) | (spare && spare < grant -> BIT(spare) : 0); feed[target]!Wake(grant); completeGrant() }
+inline wake() { feed[target]!Wake(grant); completeGrant() }
 
 inline parkAt(newEpoch) {
 	when(grant, closeGrant());
@@ -230,7 +231,7 @@ inline applyReport() {
 	:: kind == Abort && owner == c && grant == EPOCH ->
 		when(!KEPT(R_FRESH_EPOCH), issued--);
 		closeGrant()
-	:: kind == Released && owner == c && grant == EPOCH -> wake(); serveWaiter()
+	:: kind == Released && owner == c && grant == EPOCH -> released = 1; when(spare < grant, closeSpare())
 	:: kind == Confirm && target == c && grant == EPOCH -> proved = grant; completeGrant(); serveWaiter()
 	:: kind == Surrender && owner == c && epoch == EPOCH -> parkAt(!spare || waiter.core != NOBODY); serveWaiter()
 	:: else
@@ -242,6 +243,7 @@ inline applyReport() {
 #define HAS_NO_EPOCH (forgetful || PROVES(resume) || owner == NOBODY && resume.proof == resume.held)
 #define OWNER_IS_GONE (owner == NOBODY || expired[owner])
 #define NEEDS_SPARE (!HAS_NO_EPOCH && KEPT(R_SPARE) && (!OWNER_IS_GONE || KEPT(R_SPARE_ONLY)))
+#define AWAITS (awaited[0] || awaited[1] || awaited[2])
 #define ASKED (HOME_UP && resume.core != NOBODY && CURRENT(resume))
 
 proctype home() {
@@ -252,6 +254,11 @@ proctype home() {
 		attempt = resume.attempt;
 		openSpare(resume.core);
 		when(resume.attempt == tries, sought = spare)
+	}
+	:: d_step {
+		HOME_UP && released && (waiter.core != NOBODY && forgetful || !AWAITS || !KEPT(R_WAKE_LAST)) ->
+		printf("the home wakes the grant\n");
+		wake(); serveWaiter()
 	}
 	:: d_step { spare && !calm -> printf("the home withdraws the spare\n"); closeSpare() }
 	:: d_step {
@@ -442,13 +449,13 @@ inline fade(c_) {
 /* Once the source has released, the ticket alone lets the target finish. */
 #define ATOMIC (!grant || core[owner].phase != RELEASED || core[owner].next != grant || core[target].held == grant || grant < renouncedBelow)
 /* An epoch is valid until it is released, surrendered, expired or renounced. A phone may wake a grant just as the home withdraws it.
- * That one is fenced, and is alone too, unless the phone had also asked for a later handover, or has since started afresh. */
+ * That one is fenced, and is alone too, unless the phone has since started afresh. */
 #define TOO_LATE(n) (core[n].renounced && (withdrawn & BIT(core[n].held)))
-#define VALID(n) (SERVES(n) && core[n].held >= renouncedBelow && !(TOO_LATE(n) && (forgetful || (overtaken & BIT(core[n].held)))))
+#define VALID(n) (SERVES(n) && core[n].held >= renouncedBelow && !(TOO_LATE(n) && forgetful))
 #define FENCED(n) (!VALID(n) || TOO_LATE(n) || core[n].held == highest)
 #define SINGLE (FENCED(0) && FENCED(1) && FENCED(2) && VALID(0) + VALID(1) + VALID(2) <= 1)
 /* A parked session may end at any time, which withdraws its spare. Its address then goes to another, once no core is awaited. */
-#define ADDRESS_SAFE (owner != NOBODY || spare || awaited[0] || awaited[1] || awaited[2] || !SERVES(0) && !SERVES(1) && !SERVES(2))
+#define ADDRESS_SAFE (owner != NOBODY || spare || AWAITS || !SERVES(0) && !SERVES(1) && !SERVES(2))
 
 init {
 	atomic {

@@ -27,6 +27,7 @@ const (
 // contact is how a phone knows that its core is still there.
 type contact struct {
 	heardAt      mono.Time // from any replica
+	answeredAt   mono.Time // by one that hears it
 	probeAt      mono.Time // zero while it expects nothing
 	probingSince mono.Time
 	deafUntil    mono.Time

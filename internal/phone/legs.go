@@ -98,7 +98,7 @@ func (f *flows) rewatch(was, is session.Replicas) {
 
 // heardBy notes a record in which a replica says that it hears the phone.
 func (b *Beam) heardBy(p *phone, node session.NodeID) {
-	b.hearing = true
+	b.hearing, p.answeredAt = true, b.now
 	for l := range session.Leg(session.Legs) {
 		if p.flows != nil && p.replicas.Of(l) == node.Replica() {
 			p.flows.watches[l].Heard(b.now)

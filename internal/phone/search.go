@@ -19,8 +19,10 @@ const (
 	// A call asks this often at its own core, and elsewhere for callResumeFor: a dead replica must not cost it a whole resumeRetry.
 	callResumeRetry = 70 * time.Millisecond
 	callResumeFor   = 300 * time.Millisecond
-	// homePatience is how long it first stays away from its own core, at one that has asked the home.
-	homePatience = 400 * time.Millisecond
+	// These are how long it stays away from its own core, at one that has asked the home. That is brief enough for a call
+	// to outlive a short fade. The grant waits for its next visit.
+	homePatience     = 400 * time.Millisecond
+	callHomePatience = 110 * time.Millisecond
 )
 
 // visit is a searching phone's stay at one core.
@@ -130,11 +132,14 @@ func (b *Beam) awaitHome(p *phone) {
 		return
 	}
 	p.answered = true
-	stay := longestVisit
-	if p.mayReturn() {
-		stay = min(homePatience<<min(p.rounds(), 3), longestVisit)
+	stay := homePatience
+	switch {
+	case !p.mayReturn():
+		stay = longestVisit
+	case p.inCall(b.now):
+		stay = callHomePatience
 	}
-	p.stayUntil = max(p.stayUntil, b.now.Add(stay))
+	p.stayUntil = max(p.stayUntil, b.now.Add(min(stay<<min(p.rounds()/3, 5), longestVisit)))
 }
 
 // offered renounces every epoch below a grant, if the offer answers the latest request. The phone then moves as with a ticket.

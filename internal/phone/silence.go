@@ -8,15 +8,17 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A phone that another core covers does not wait long for a silent one. Silent means that no replica is heard serving
+// A phone that another core covers does not wait long for a silent one. Silent means that no replica shows that it hears
 // anybody, and that a probe has gone unanswered: a core that is only overloaded keeps its phones. Calls give up first.
 // Giving up decides nothing, since the phone keeps its epoch while it asks elsewhere: see search.go.
 const (
-	// A call probes when it has heard nothing for callSilence, and its core has served nobody for
+	// A call probes when it has heard nothing for callSilence, and its core has answered nobody for
 	// coreSilence. It gives up callSlack after the answer was due.
 	callSilence = 30 * time.Millisecond
 	coreSilence = 20 * time.Millisecond
 	callSlack   = 20 * time.Millisecond
+	// ticketSlack is the same at a target, whose first answer costs it more.
+	ticketSlack = 35 * time.Millisecond
 	// beforeNextFrame is how far ahead a call sets a timer for that. Its next frame does for anything later.
 	beforeNextFrame = 16 * time.Millisecond
 	// otherSlack is the same for a phone that is not in a call. It leaves room for a second try.
@@ -68,19 +70,24 @@ func (b *Beam) roundTrip(p *phone) time.Duration {
 
 // answerWithin returns how long a phone waits for the core that it is tuned to, if another covers it.
 func (b *Beam) answerWithin(p *phone) time.Duration {
-	if p.inCall(b.now) {
-		return b.roundTrip(p) + callSlack
+	switch {
+	case !p.inCall(b.now):
+		return b.roundTrip(p) + otherSlack
+	case b.stopwatches[p.node.Core()].latest == 0: // the stand-in has slack of its own
+		return slowestRoundTrip
+	case p.state == moving:
+		return b.roundTrip(p) + ticketSlack
 	}
-	return b.roundTrip(p) + otherSlack
+	return b.roundTrip(p) + callSlack
 }
 
 func (p *phone) hasOtherCover() bool { return len(p.beacons) > 1 }
 
-// lastOnAir returns when the shard that a phone is tuned to last served it, or any other phone.
-func (b *Beam) lastOnAir(p *phone) mono.Time {
-	at := p.heardAt
+// lastAnswer returns when the shard that a phone is tuned to last showed that it hears the phone, or any other.
+func (b *Beam) lastAnswer(p *phone) mono.Time {
+	at := p.answeredAt
 	for replica := range b.shardSize(p) {
-		at = max(at, b.onAir[p.node.Shard().Node(replica)])
+		at = max(at, b.hearingAt[p.node.Shard().Node(replica)])
 	}
 	return at
 }
@@ -90,7 +97,7 @@ func (b *Beam) abandonAt(p *phone, askedAt mono.Time) mono.Time {
 	if !p.hasOtherCover() {
 		return mono.Never
 	}
-	return max(askedAt, b.lastOnAir(p)).Add(b.answerWithin(p))
+	return max(askedAt, b.lastAnswer(p)).Add(b.answerWithin(p))
 }
 
 // watchCore is a call's test of its core. It follows each frame that the call sends, so only a silence needs a timer.
@@ -99,11 +106,11 @@ func (b *Beam) watchCore(p *phone) {
 		return
 	}
 	b.timeRadio(p)
-	probeAt := p.heardAt.Add(callSilence)
+	probeAt := p.answeredAt.Add(callSilence)
 	if probeAt.Sub(b.now) > beforeNextFrame {
 		return
 	}
-	heardAt := b.lastOnAir(p)
+	heardAt := b.lastAnswer(p)
 	switch probeAt = max(probeAt, heardAt.Add(coreSilence)); {
 	case probeAt.Sub(b.now) > beforeNextFrame:
 	case b.now < probeAt:

@@ -11,7 +11,6 @@ import (
 
 const (
 	ticketRetry    = 30 * time.Millisecond
-	ticketSlack    = 15 * time.Millisecond // a target is given this much longer than a probe: its first answer costs more
 	homeWordRetry  = 100 * time.Millisecond
 	inCallPatience = 100 * time.Millisecond
 )
@@ -130,7 +129,7 @@ func (b *Beam) showTicket(p *phone) {
 	}
 	wait, giveUpAt := homeWordRetry, p.probingSince.Add(corePatience)
 	if p.pass.Ticket != (session.Ticket{}) {
-		wait, giveUpAt = ticketRetry, min(giveUpAt, b.abandonAt(p, p.probingSince.Add(ticketSlack)))
+		wait, giveUpAt = ticketRetry, min(giveUpAt, b.abandonAt(p, p.probingSince))
 	}
 	if b.now >= giveUpAt {
 		b.abandon(p)

@@ -28,6 +28,8 @@ func (s *State) await(shard session.ShardID, a session.Address) {
 	s.noteDrop(a)
 }
 
+func (s *State) isAwaited(a session.Address) bool { return s.awaited[a].drops > 0 }
+
 func (s *State) noteDrop(a session.Address) {
 	w := s.awaited[a]
 	w.drops++

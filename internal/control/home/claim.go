@@ -135,6 +135,9 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	if old != nil {
 		s.end(old, address)
 	}
+	if s.isAwaited(address) { // it is fixed, so the phone must ask again
+		return
+	}
 	if address == 0 {
 		p := s.poolFor(sub, k.Shard)
 		if p == nil {
@@ -156,10 +159,7 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 		return sub.fixed
 	}
 	anchor := s.grounds.AnchorOf(old.address)
-	if !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
-		return 0
-	}
-	if _, mayBeServed := s.awaited[old.address]; mayBeServed && s.poolFor(sub, at) != nil {
+	if s.isAwaited(old.address) || !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
 		return 0
 	}
 	return old.address

@@ -105,6 +105,8 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 		return session.CauseNone
 	case old != nil && old.hasSpareFor(k):
 		return session.CauseNone
+	case k.Attach && old == nil && st.isAwaited(sub.fixed):
+		return session.CauseAwaitingOwner
 	case k.Attach && st.addressInHand(sub, old, k.Shard) == 0 && st.poolFor(sub, k.Shard) == nil:
 		return session.CausePoolExhausted
 	case k.Attach && old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired):

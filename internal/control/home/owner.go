@@ -40,7 +40,7 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 	case *peer.Renounced:
 		s.renounced(from, r, unixMs)
 	case *peer.Released:
-		if l := s.granted(r.Ref); l != nil && l.owner == from {
+		if l := s.granted(r.Ref); l != nil && l.owner == from && s.clearToWake(l) {
 			s.wake(l, unixMs)
 			s.serveWaiter(l, unixMs)
 		}

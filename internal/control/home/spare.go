@@ -97,6 +97,15 @@ func (s *State) renounced(from session.ShardID, r *peer.Renounced, unixMs int64)
 	s.serveWaiter(l, unixMs)
 }
 
+// clearToWake reports whether the home may wake a grant that its source has released to. The phone may have missed its ticket and
+// woken an earlier grant, so those are withdrawn and dropped first. The source repeats its report meanwhile. A new phone does not wait.
+func (s *State) clearToWake(l *live) bool {
+	if l.spare.Epoch < l.grant.Epoch {
+		s.withdraw(l, &l.spare)
+	}
+	return !s.isAwaited(l.address) || l.waiter != nil || l.doomed
+}
+
 // dismissOwner tells an owner that its phone has left it. Only the session's address waits for its answer.
 func (s *State) dismissOwner(l *live) {
 	if s.books.upgraded && l.owner != 0 {

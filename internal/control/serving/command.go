@@ -27,6 +27,9 @@ type Release struct {
 // ReportRelease tells the home of a release that the target has not confirmed.
 type ReportRelease struct{ session.Ref }
 
+// RepeatRelease tells it again.
+type RepeatRelease struct{ session.Ref }
+
 // Activate logs that a replica was shown the ticket, or has heard the phone somewhere new.
 type Activate struct {
 	session.Ref
@@ -58,6 +61,10 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 			e.change().Reported = true
 			s.edge.Hold(e.Held)
 			s.report(e, &peer.Released{Ref: e.grantRef()}, final)
+		}
+	case *RepeatRelease:
+		if e := s.in(Released, c.Ref); e != nil && e.Reported {
+			s.report(e, &peer.Released{Ref: e.grantRef()}, stream.Options{Urgent: true})
 		}
 	case *Activate:
 		s.confirm(c)

@@ -9,6 +9,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/radio"
+	"baton/internal/protocol/stream"
 )
 
 const (
@@ -28,7 +29,9 @@ const (
 	phoneChoice = 10 * time.Second
 
 	// A release that the home has not acknowledged by then is reported to it.
+	// The report is repeated, since the home may have to wait for another core, but not into a backlog.
 	confirmPatience = 2 * time.Second
+	repeatBacklog   = 4096
 
 	// A phone is paged after its window has closed, or after pageIdle. It is
 	// parked only by its silence, so a wrong wall clock costs only the pages.
@@ -53,7 +56,7 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 		l.tendSpare(now, e)
 		switch {
 		case now < l.notes(e).quietUntil:
-		case e.Phase == Released && !e.Reported:
+		case e.Phase == Released:
 			l.chase(now, e)
 		case e.Phase == Serving && l.leases.Recent(now, e.ID.Home()):
 			l.tend(now, unixMs, t, e)
@@ -62,8 +65,13 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 }
 
 func (l *Leader) chase(now mono.Time, e *entry) {
-	if l.notes(e).seenReleased {
+	backlog := l.state.streams.Kept(stream.Key{Peer: e.ID.Home(), Lane: stream.Report})
+	switch {
+	case !l.notes(e).seenReleased:
+	case !e.Reported:
 		l.post.Propose(&ReportRelease{e.Ref()}, false)
+	case backlog < repeatBacklog && l.leases.Recent(now, e.ID.Home()):
+		l.post.Propose(&RepeatRelease{e.Ref()}, false)
 	}
 	l.notes(e).seenReleased, l.notes(e).quietUntil = true, now.Add(confirmPatience)
 }

@@ -52,7 +52,6 @@ func (s *Shard) Relay(r *peer.Relay) {
 		switch {
 		case s.leases.Awaited(s.now, home) && len(s.early) < maxEarly:
 			s.early = append(s.early, r)
-			s.askForPatience(r)
 			return
 		case s.leases.Recent(s.now, home):
 			if !s.offer(r) {

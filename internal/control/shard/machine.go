@@ -33,6 +33,7 @@ var commands = wire.NewUnion(
 	&home.Placed{},
 	&receipts{}, &lateReport{},
 	&serving.AskBack{}, &serving.GiveBack{}, &serving.Renounced{},
+	&serving.RepeatRelease{},
 )
 
 // inbound logs a batch of another shard's stream.

@@ -149,3 +149,16 @@ func TestEachCopyOfAnotherPhonesVoiceTakesBothRoutesDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAGranteeGetsCopiesOfVoiceAndMovesNoFence(t *testing.T) {
+	r := newRig()
+	ticket := r.route.TicketKey.Ticket(3, target)
+	for copies, shown := range []session.Ticket{{9}, session.Ticket(ticket.Digest())} {
+		claim := r.frameOf(3, shown)
+		claim.Target = target
+		r.Claim(target, claim)
+		if to := r.downlinkGoesTo(frame.Voice, 0); len(to) != 1+copies || !r.carries(source, 2, session.Ticket{}) {
+			t.Errorf("after %x, voice goes to %v, or the owner is fenced", shown, to)
+		}
+	}
+}
