@@ -49,11 +49,15 @@ func nodeCommand() *cobra.Command {
 
 func runNode(ctx context.Context, f *nodeFlags) error {
 	cpu.AskForShortSlices()
-	memory.PrepareHeap(ctx)
 	o, err := f.options()
 	if err != nil {
 		return err
 	}
+	heap := memory.SmallHeap
+	if o.Topology.Is(o.Credentials.Node.Core(), federation.Ground) {
+		heap = memory.LargeHeap
+	}
+	memory.PrepareHeap(ctx, heap)
 	n, err := node.Start(o)
 	if err != nil {
 		return err

@@ -8,9 +8,9 @@ import (
 )
 
 func TestAClaimOverUsedPagesIsNotMadeResident(t *testing.T) {
-	claim()
+	claim(LargeHeap)
 	runtime.GC()
-	space := claim()
+	space := claim(LargeHeap)
 	var usage unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
 		t.Fatal(err)

@@ -12,11 +12,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// How much of a heap gets huge pages, on a large machine. The runtime spends a thousandth of that on keeping track of it.
 const (
-	// mostHeapBytes is how much of the heap gets huge pages, on a large machine.
-	mostHeapBytes = 4 << 30
-	// Memory is mapped this far ahead of the next collection, a huge page at a time.
-	aheadBytes    = 2 << 20
+	SmallHeap = 512 << 20
+	LargeHeap = 4 << 30
+)
+
+const (
+	// Memory is mapped as far as the next collection, a huge page at a time.
 	hugePageBytes = 2 << 20
 	lookEvery     = 100 * time.Millisecond
 
@@ -41,8 +44,8 @@ const (
 // runtime starts one as late as it can, and makes up any shortfall by stopping
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room.
-func PrepareHeap(ctx context.Context) {
-	space := claim()
+func PrepareHeap(ctx context.Context, hugeBytes int) {
+	space := claim(hugeBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
@@ -62,7 +65,7 @@ func keepHeap(ctx context.Context, start, size uintptr) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
-		for want := min(uintptr(limit(mostShare))+aheadBytes, size); mapped < want; mapped += hugePageBytes {
+		for want := min(uintptr(limit(mostShare)), size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {
