@@ -85,7 +85,7 @@ type Beam struct {
 	serving       bool                         // the datagram being read has
 	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
 	hearing       bool                         // the datagram being read says so
-	stopwatches   map[session.CoreID]stopwatch
+	stopwatches   []stopwatch                  // by core
 	loads         table.Table[session.NodeID, load]
 	timers        timers
 	prefetcher    prefetcher
@@ -101,7 +101,6 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
 		byLateSession: map[session.ID]*phone{},
-		stopwatches:   map[session.CoreID]stopwatch{},
 		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{}, hearingAt: map[session.NodeID]mono.Time{},
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // hotBytes is the part of a phone that a packet needs.
-const hotBytes = unsafe.Offsetof(phone{}.transfer)
+const hotBytes = unsafe.Offsetof(phone{}.transfer) + unsafe.Offsetof(transfer{}.visit)
 
 type prefetcher struct {
 	sessions table.Batch[session.ID, *phone]
@@ -30,11 +30,16 @@ func (b *Beam) PrefetchSenders(senders []Index) {
 	w.touch(w.phones, hotBytes)
 	for _, p := range w.phones {
 		memory.PrefetchAll(p.nextSent())
+		memory.PrefetchAll(unsafe.SliceData(p.outlays))
+		if p.flows != nil {
+			p.flows.uplink.PrefetchWay()
+		}
 	}
 	for _, p := range w.phones {
 		s := p.nextSent()
 		if s != nil {
 			memory.PrefetchBytes(s.packet.Bytes)
+			p.flows.uplink.PrefetchFlow()
 		}
 	}
 }
@@ -66,6 +71,13 @@ func (b *Beam) PrefetchReceivers(datagrams []udp.Datagram) []Index {
 		if p.flows != nil {
 			memory.PrefetchAll(unsafe.SliceData(p.flows.sources.all))
 			memory.PrefetchAll(p.flows.received)
+			memory.PrefetchAll(unsafe.SliceData(p.outlays))
+		}
+	}
+	for _, p := range phones { // for the acknowledgements that ride on voice
+		if len(p.outlays) > 0 {
+			memory.PrefetchAll(p.outlays[0].flow)
+			memory.PrefetchAll(p.outlays[0].receipt)
 		}
 	}
 	return w.indexes

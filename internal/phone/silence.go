@@ -35,31 +35,36 @@ type stopwatch struct {
 	latest, previous time.Duration // zero until measured
 }
 
+func (b *Beam) stopwatchOf(core session.CoreID) *stopwatch {
+	for len(b.stopwatches) <= int(core) {
+		b.stopwatches = append(b.stopwatches, stopwatch{})
+	}
+	return &b.stopwatches[core]
+}
+
 // timeRadio pings the core that a phone is tuned to, unless some phone just has.
 func (b *Beam) timeRadio(p *phone) {
-	w := b.stopwatches[p.node.Core()]
+	w := b.stopwatchOf(p.node.Core())
 	if w.askedAt != 0 && b.now.Sub(w.askedAt) < timeEvery {
 		return
 	}
 	w.askedAt, w.nonce = b.now, b.random.Uint32()|1
-	b.stopwatches[p.node.Core()] = w
 	b.clearToLegs(p, true, &radio.Ping{Session: p.id, Nonce: w.nonce})
 }
 
 // timed takes the answer to a ping, and reports whether timeRadio had sent it.
 func (b *Beam) timed(from session.CoreID, m *radio.Ping) bool {
-	w := b.stopwatches[from]
+	w := b.stopwatchOf(from)
 	if w.nonce == 0 || m.Nonce != w.nonce {
 		return false
 	}
 	w.nonce, w.previous, w.latest = 0, w.latest, max(b.now.Sub(w.askedAt), 1)
-	b.stopwatches[from] = w
 	return true
 }
 
 // roundTrip returns how long the radio of the core that a phone is tuned to takes to answer.
 func (b *Beam) roundTrip(p *phone) time.Duration {
-	switch w := b.stopwatches[p.node.Core()]; {
+	switch w := b.stopwatchOf(p.node.Core()); {
 	case w.previous != 0:
 		return min(w.latest, w.previous)
 	case w.latest != 0:
@@ -73,7 +78,7 @@ func (b *Beam) answerWithin(p *phone) time.Duration {
 	switch {
 	case !p.inCall(b.now):
 		return b.roundTrip(p) + otherSlack
-	case b.stopwatches[p.node.Core()].latest == 0: // the stand-in has slack of its own
+	case b.stopwatchOf(p.node.Core()).latest == 0: // the stand-in has slack of its own
 		return slowestRoundTrip
 	case p.state == moving:
 		return b.roundTrip(p) + ticketSlack

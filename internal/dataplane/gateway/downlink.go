@@ -91,5 +91,5 @@ func (g *Gateway) PrefetchReceivers(addresses []session.Address) {
 	for _, a := range addresses {
 		g.phones.expected.Want(a)
 	}
-	g.phones.prefetch()
+	g.phones.prefetch(false)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
 	"baton/internal/dataplane/flow"
@@ -64,7 +65,24 @@ func newPhones(self session.NodeID, random *rand.Rand) phones {
 	return phones{current: frame.GatewayIncarnation(self, first), lives: flow.LivesFrom(first), random: random}
 }
 
-func (ps *phones) prefetch() { table.FetchBehind(&ps.expected, &ps.byAddress, unsafe.Sizeof(phone{})) }
+// prefetch brings the expected phones into the cache, and then their flows in one direction, a link of the chain at a time.
+func (ps *phones) prefetch(uplink bool) {
+	found := table.FetchBehind(&ps.expected, &ps.byAddress, unsafe.Sizeof(phone{}))
+	for _, p := range found {
+		if uplink {
+			memory.PrefetchAll(unsafe.SliceData(p.uplinks))
+		} else {
+			p.downlink.PrefetchWay()
+		}
+	}
+	for _, p := range found {
+		if !uplink {
+			p.downlink.PrefetchFlow()
+		} else if len(p.uplinks) > 0 {
+			memory.PrefetchAll(p.uplinks[0])
+		}
+	}
+}
 
 func (ps *phones) at(now mono.Time, a session.Address) *phone {
 	p := ps.byAddress.Get(a)

@@ -31,7 +31,7 @@ func (g *Gateway) vouches(from session.NodeID, f *frame.Frame) bool {
 }
 
 func (g *Gateway) takeArrivals(now mono.Time) {
-	g.phones.prefetch()
+	g.phones.prefetch(true)
 	for i := range g.arrivals {
 		f := &g.arrivals[i]
 		p := g.phones.at(now, f.Packet.Source)

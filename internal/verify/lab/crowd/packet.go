@@ -16,10 +16,11 @@ const (
 	noteBytes   = 36
 	voiceBytes  = history.VoiceBytes
 
-	expedited = 46 << 2 // DSCP 46 in the type-of-service byte
-	udpNumber = 17
-	voicePort = 5004
-	dataPort  = 9000
+	expedited    = 46 << 2 // DSCP 46 in the type-of-service byte
+	udpNumber    = 17
+	dontFragment = 0x4000
+	voicePort    = 5004
+	dataPort     = 9000
 )
 
 // note is what a packet says about itself, so that its receiver can judge it without a look-up.
@@ -62,27 +63,27 @@ func (s *stationery) write(p *packet) []byte {
 	if p.voice {
 		tos, port = expedited, voicePort
 	}
-	be.PutUint32(s[0:], 0x45<<24|tos<<16|uint32(p.size))
-	be.PutUint32(s[4:], 0x4000) // don't fragment
-	be.PutUint32(s[8:], 64<<24|udpNumber<<16)
-	be.PutUint32(s[12:], uint32(p.source))
-	be.PutUint32(s[16:], uint32(p.destination))
-	be.PutUint16(s[10:], ^sum(0, s[:ipBytes]))
-	be.PutUint32(s[20:], port<<16|port)
-	be.PutUint32(s[24:], uint32(p.size-ipBytes)<<16)
-
-	n := s[headerBytes : headerBytes+noteBytes]
-	be.PutUint32(n[0:], p.crowd)
-	be.PutUint32(n[4:], uint32(p.from))
-	be.PutUint32(n[8:], uint32(p.to))
-	be.PutUint32(n[12:], p.seq)
-	be.PutUint32(n[16:], uint32(p.epoch))
-	be.PutUint32(n[20:], uint32(p.version))
-	be.PutUint64(n[24:], uint64(p.due))
-	be.PutUint32(n[32:], p.stream)
-
+	// The sums are of the words, since to read back bytes that have just been written stalls the processor.
+	words := [(headerBytes + noteBytes) / 4]uint32{
+		0x45<<24 | tos<<16 | uint32(p.size), dontFragment, 64<<24 | udpNumber<<16, uint32(p.source), uint32(p.destination),
+		port<<16 | port, uint32(p.size-ipBytes) << 16,
+		p.crowd, uint32(p.from), uint32(p.to), p.seq, uint32(p.epoch), uint32(p.version), uint32(p.due >> 32), uint32(p.due), p.stream,
+	}
+	var front, addresses, rest uint64 // of the IP header, and all that follows it
+	for i, word := range &words {
+		be.PutUint32(s[4*i:], word)
+		switch {
+		case i < 3:
+			front += uint64(word)
+		case i < ipBytes/4:
+			addresses += uint64(word)
+		default:
+			rest += uint64(word)
+		}
+	}
+	be.PutUint16(s[10:], ^sum(front+addresses, nil))
 	ip := s[:p.size]
-	check := ^udpSum(ip)
+	check := ^sum(addresses+rest+uint64(udpNumber+p.size-ipBytes), ip[headerBytes+noteBytes:])
 	if check == 0 {
 		check = 0xffff // RFC 768 keeps zero for "no checksum"
 	}
