@@ -88,7 +88,7 @@ func (w *prefetcher) touch(phones []*phone, size uintptr) {
 		memory.Prefetch(p, size)
 	}
 	for _, p := range phones {
-		memory.PrefetchBehind(p.cipher.Packets)
+		radio.PrefetchCipher(p.cipher.Packets)
 		memory.PrefetchAll(p.flows)
 	}
 }

@@ -23,10 +23,19 @@ func PrefetchAll[T any](p *T) { Prefetch(p, unsafe.Sizeof(*p)) }
 // PrefetchBytes asks for the whole of b.
 func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
 
-// PrefetchBehind asks for the whole of what v points to. v is nil or a pointer.
-func PrefetchBehind(v any) {
-	if v != nil {
-		p := reflect.ValueOf(v)
-		prefetch(p.UnsafePointer(), p.Type().Elem().Size())
+// Span is a part of an object.
+type Span struct{ From, Bytes uintptr }
+
+// PrefetchBehind asks for some parts of what v points to. v is nil or a pointer. It leaves out any that lies beyond its end.
+func PrefetchBehind(v any, parts ...Span) {
+	if v == nil {
+		return
+	}
+	p := reflect.ValueOf(v)
+	start, size := p.UnsafePointer(), p.Type().Elem().Size()
+	for _, part := range parts {
+		if part.From+part.Bytes <= size {
+			prefetch(unsafe.Add(start, part.From), part.Bytes)
+		}
 	}
 }

@@ -58,6 +58,9 @@ func (w *Window) Take(n frame.Number) {
 	*w.word(n) |= 1 << (n % 64)
 }
 
+// High returns the highest number taken.
+func (w *Window) High() frame.Number { return w.high }
+
 // Latest returns the highest number taken, and a bit for it and each of the 63 before it.
 func (w *Window) Latest() (high frame.Number, taken uint64) {
 	for behind := range min(w.high, 64) {

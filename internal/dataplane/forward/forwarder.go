@@ -102,6 +102,9 @@ func (w *Forwarder) expectRadio(d *udp.Datagram) {
 
 func (w *Forwarder) prefetch() {
 	for _, p := range w.running {
+		p.Serving.PrefetchCalls()
+	}
+	for _, p := range w.running {
 		p.Serving.Prefetch()
 	}
 }

@@ -86,7 +86,7 @@ func (p *Path) admits(f *frame.Frame, waited time.Duration) bool {
 	case f.Kind == frame.Inbound:
 		p.Anchor.Prefetch(f.Packet.Destination)
 	default:
-		p.Serving.ExpectDownlink(f.Packet.Destination)
+		p.Serving.ExpectDownlink(&f.Packet)
 	}
 	return true
 }

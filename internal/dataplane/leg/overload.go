@@ -33,3 +33,9 @@ func (l *Links) levelOf(id session.NodeID) triage.Level {
 func (l *Links) Refuses(other session.NodeID, f *frame.Frame) bool {
 	return f.Leg == 0 && triage.WorthRefusing(&f.Packet) && (!l.Usable(other) || l.levelOf(other).Sheds(&f.Packet, 1))
 }
+
+// Passes reports whether a frame that has waited so long is neither dropped here nor shed by the node that it is for, and that node is usable.
+func (l *Links) Passes(to session.NodeID, f *frame.Frame, waited time.Duration) bool {
+	_, shed := l.Triage(f, waited)
+	return !shed && l.Usable(to) && !l.levelOf(to).Sheds(&f.Packet, f.Leg)
+}

@@ -61,6 +61,7 @@ func (b *bearer) change() *session.Held {
 
 // traffic is the part of a bearer that only a phone which sends or receives packets needs.
 type traffic struct {
+	call  *call // nil until it first settles
 	meter meter.Meter
 	// inbound is the latest origins of its downlink. Dropping their copies here only saves the radio and spares the meter.
 	inbound  []flow.Inbound
@@ -216,6 +217,7 @@ func (p *Path) forget(b *bearer) {
 		return
 	}
 	p.save(b)
+	p.forgetCall(b)
 	p.bearers.Delete(b.ID)
 	if p.byAddress.Get(b.Address) == b {
 		p.byAddress.Delete(b.Address)

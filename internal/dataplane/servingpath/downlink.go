@@ -30,6 +30,9 @@ type kept struct {
 
 // Downlink takes a packet for a phone.
 func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
+	if p.settledDown(from, f) {
+		return
+	}
 	b := p.byAddress.Get(f.Packet.Destination)
 	switch {
 	case b == nil:
@@ -46,6 +49,9 @@ func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
 			p.voiceFromAnchor(b, f.Copied)
 		}
 		p.downlink(b, f)
+		if from == b.anchor && f.Packet.Class == frame.Voice && !f.Origin.Phone() && f.Packet.Receiver.SameReceiver(frame.PhoneIncarnation(b.ID, b.Epoch)) {
+			p.settle(b, f)
+		}
 	}
 }
 

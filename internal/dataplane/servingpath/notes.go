@@ -22,7 +22,7 @@ type noteRation struct {
 	earned uint8
 }
 
-func (r *noteRation) earn() { r.earned = min(r.earned+1, noteBurst) }
+func (r *noteRation) earn(packets int) { r.earned = uint8(min(int(r.earned)+packets, noteBurst)) }
 
 // mayNote takes a note from a phone's ration. A phone with no traffic asks only who its gateway is, and is rationed as for signals.
 func (p *Path) mayNote(b *bearer) bool {

@@ -1,5 +1,6 @@
 // Package servingpath is a serving replica's share of the packet path: the phones' end of a core.
 //
+//	call.go      the short way, for the frames of a settled call; all else follows
 //	radio.go     a record arrives, and is opened and fenced
 //	uplink.go    a packet goes to its anchor, or onboard.go switches it to another phone here
 //	downlink.go  a packet goes to its phone, is kept for it, or follows it to the next core
@@ -64,8 +65,10 @@ type Path struct {
 	caughtUp     bool                           // it has had a forwarding lease
 	leases       map[session.ShardID]*mono.Time // when each home's lease ends
 
-	bearers   table.Table[session.ID, *bearer]
-	byAddress table.Table[session.Address, *bearer]
+	bearers   index[session.ID]
+	byAddress index[session.Address]
+	calls     table.Table[session.ID, *call]
+	callsAt   table.Table[session.Address, *call]
 	gateways  map[session.NodeID]overheard
 
 	notices, readings, drops queue
@@ -74,10 +77,12 @@ type Path struct {
 
 // New returns a Path that holds nothing and may not forward yet. It needs a SetWriter before it is used.
 func New(links *leg.Links, counts *stats.Counts, incarnation uint64, control Control) *Path {
-	return &Path{
+	p := &Path{
 		links: links, counts: counts, control: control, incarnation: incarnation,
 		leases: map[session.ShardID]*mono.Time{}, gateways: map[session.NodeID]overheard{},
 	}
+	p.bearers.path, p.byAddress.path = p, p
+	return p
 }
 
 // SetWriter says what bundles its records from now on. The writer's stream is the incarnation, and its owner flushes it.
@@ -111,8 +116,8 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 
 // Flush runs the timers, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
-	next := min(p.notices.run(p.now(), p.notify), p.readings.run(p.now(), p.readingDue))
-	next = min(next, p.drops.run(p.now(), func(t timer) { p.forget(t.b) }))
+	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue))
+	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }))
 	return next
 }
 
@@ -129,10 +134,11 @@ type timer struct {
 }
 
 // run calls due for the timers that have come, and returns when the next does.
-func (q *queue) run(now mono.Time, due func(timer)) mono.Time {
-	for i := 0; i < timerBatch && len(*q) > 0 && (*q)[0].at <= now; i++ {
+func (q *queue) run(p *Path, due func(timer)) mono.Time {
+	for i := 0; i < timerBatch && len(*q) > 0 && (*q)[0].at <= p.now(); i++ {
 		t := (*q)[0]
 		(*q)[0], *q = timer{}, (*q)[1:]
+		p.unsettle(t.b)
 		due(t)
 	}
 	if len(*q) == 0 {

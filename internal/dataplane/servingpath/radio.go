@@ -29,6 +29,7 @@ func (p *Path) Record(from session.Endpoint, r *radio.Reader, waited time.Durati
 	switch responsible := placed || p.links.Slice == 0; {
 	case r.Kind == radio.KindClear:
 		p.clear(from, r.Clear(), responsible)
+	case p.settledUp(from, r, waited):
 	case placed || p.bearers.Get(r.Session) != nil:
 		p.sealed(from, r, waited)
 	}
@@ -219,6 +220,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 
 // header returns the header of the next record to the phone, unless the counter is used up.
 func (p *Path) header(b *bearer, kind radio.Kind) (radio.Header, bool) {
+	p.unsettle(b) // it was looked up, but a repeated nonce is too grave to rest on that
 	if b.counter == math.MaxUint32 {
 		return radio.Header{}, false
 	}

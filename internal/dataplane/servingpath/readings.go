@@ -73,7 +73,14 @@ func (p *Path) saveLater(b *bearer) {
 	if t.meter.Unsaved() && t.unsavedAt == 0 {
 		t.unsavedAt = p.now()
 	}
-	if t.unsavedAt != 0 && !t.queued {
+	if t.unsavedAt != 0 {
+		p.remind(b)
+	}
+}
+
+// remind has readingDue called for a bearer.
+func (p *Path) remind(b *bearer) {
+	if t := b.traffic; !t.queued {
 		t.queued = true
 		p.readings = append(p.readings, timer{b: b, at: p.now().Add(lookEvery) / saveTick * saveTick})
 	}
@@ -127,6 +134,7 @@ func (p *Path) save(b *bearer) {
 // SaveAll hands over every reading, before the process stops.
 func (p *Path) SaveAll() {
 	for _, b := range slices.SortedFunc(p.bearers.Values(), func(a, b *bearer) int { return cmp.Compare(a.ID, b.ID) }) {
+		p.unsettle(b)
 		p.save(b)
 	}
 }

@@ -13,7 +13,7 @@ import (
 // bearerFor returns the bearer of a sealed record's session, or nil.
 func (p *Path) bearerFor(r *radio.Reader) *bearer {
 	b := p.bearers.Get(r.Session)
-	if b == nil || b.Spare == nil || r.Epoch != b.Spare.Epoch || !r.SealedUnder(b.Spare.Key) {
+	if b == nil || r.Epoch == b.Epoch || b.Spare == nil || r.Epoch != b.Spare.Epoch || !r.SealedUnder(b.Spare.Key) {
 		return b
 	}
 	p.open(b.Spare)

@@ -70,6 +70,9 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		f.Leg = 1
 		p.toAnchor(b, &f)
 	}
+	if voice && !toPhone {
+		p.settle(b, &f)
+	}
 }
 
 func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
@@ -108,7 +111,7 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 func (p *Path) carried(b *bearer, outcome meter.Outcome) bool {
 	switch outcome {
 	case meter.Carried:
-		b.traffic.notes.earn()
+		b.traffic.notes.earn(1)
 		p.saveLater(b)
 		return true
 	case meter.Unaware:

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"baton/internal/base/memory"
 	"baton/internal/model/session"
 )
 
@@ -28,6 +29,13 @@ func NewCipher(k session.Key) Cipher {
 	packets, _ := cipher.NewGCM(block)
 	return Cipher{k, packets}
 }
+
+// usedOfCipher is the five cache lines, of twelve, that Go's AES-GCM reads for a record as short as voice: the round
+// keys, the sizes, and the last of its table. It is only a hint, which costs time if a release of Go moves them.
+var usedOfCipher = []memory.Span{{From: 0, Bytes: 184}, {From: 488, Bytes: 16}, {From: 728, Bytes: 32}}
+
+// PrefetchCipher starts bringing an expanded key, which may be nil, into the cache.
+func PrefetchCipher(c PacketCipher) { memory.PrefetchBehind(c, usedOfCipher...) }
 
 // For readies c for a kind of record, and returns it.
 func (c *Cipher) For(kind Kind) Cipher {
