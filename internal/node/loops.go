@@ -21,7 +21,9 @@ func (n *Node) runForwarder(i int) {
 	var notBefore, next mono.Time
 	for !n.stopping.Load() {
 		notBefore, next = n.driver.Forwarders[i].Turn(n.crew.sockets[i].Read(notBefore, next))
-		runtime.Gosched() // the other loops may be waiting for this processor
+		if mono.Now() >= notBefore { // it will not sleep, and the other loops may be waiting for its processor
+			runtime.Gosched()
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
@@ -79,7 +80,7 @@ func Start(o Options) (*Node, error) {
 	n.Warn(admin.OneForwarder, n.crew.hire(o.Socket))
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
-		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
+		Now: mono.Now, ThreadTime: cpu.ThreadTime, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, Forwarders: n.crew.ports(), Steer: func(on bool) { n.Warn(admin.OneForwarder, n.crew.steer(on)) },
 	}, saved)

@@ -1,4 +1,4 @@
-// Package cpu tells the kernel's scheduler what a packet loop needs.
+// Package cpu tells the kernel's scheduler what a packet loop needs, and asks what it has had.
 package cpu
 
 import (
@@ -11,6 +11,13 @@ import (
 
 // slice is about as long as a busy turn of a packet loop.
 const slice = 300 * time.Microsecond
+
+// ThreadTime returns how long the calling thread has run. It leaves out time spent waiting for a processor.
+func ThreadTime() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // every Linux has that clock
+	return time.Duration(ts.Nano())
+}
 
 // AskForShortSlices makes this process's threads run soon after they wake, and
 // for a short time, where the kernel would let each run for 3 ms. The share of

@@ -52,12 +52,14 @@ type Config struct {
 	LogBytes    int  // see replica.Config
 	MaxTasks    int  // the control loop's backlog past which tasks are shed; zero is the default
 
-	Now    func() mono.Time
-	UnixMs func() int64
-	Rand   io.Reader // the packet loop and the control loop read it
-	Log    *slog.Logger
-	Socket Socket
-	Disk   replica.Disk
+	Now func() mono.Time
+	// ThreadTime is how long the calling thread has run. Without it, a node spreads only when it is told to.
+	ThreadTime func() time.Duration
+	UnixMs     func() int64
+	Rand       io.Reader // the packet loop and the control loop read it
+	Log        *slog.Logger
+	Socket     Socket
+	Disk       replica.Disk
 	// Forwarders has a Port for each, up to session.Slices. With none, the node never spreads.
 	Forwarders []Port
 	// Steer is told, on the packet loop, whether datagrams with a udp.Slot should now go to the forwarders' sockets.
@@ -86,6 +88,7 @@ type Driver struct {
 	inOrbit     bool
 	turn        time.Duration
 	clock       func() mono.Time
+	threadTime  func() time.Duration
 	steer       func(on bool)
 	tap         Tap
 	log         *slog.Logger
@@ -99,7 +102,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 	self := cfg.Credentials.Node
 	d := &Driver{
 		Control: control, self: self, inOrbit: cfg.Topology.Is(self.Core(), federation.Plane),
-		turn: cfg.Topology.Turn(), clock: cfg.Now, steer: cfg.Steer, tap: cfg.Tap, log: cfg.Log,
+		turn: cfg.Topology.Turn(), clock: cfg.Now, threadTime: cfg.ThreadTime, steer: cfg.Steer, tap: cfg.Tap, log: cfg.Log,
 	}
 	err := d.makePacketSide(&cfg)
 	if err != nil {

@@ -8,34 +8,51 @@ import (
 )
 
 const (
-	gaugeWindow = 50 * time.Millisecond
+	gaugeWindow = 25 * time.Millisecond
+	timedFrom   = 10_000 // packets a second
 	// A turn grows with the packets, and is longestTurn from longestTurnAt of them a second. It is at most lengthening times the file's bundle.
 	longestTurn   = 3 * time.Millisecond
 	longestTurnAt = 60_000
 	lengthening   = 3
 )
 
-// gauge measures how busy a loop is.
+// gauge measures how busy a loop is. It goes by its thread's own time, since a loop that is only kept waiting for a processor gains nothing by more threads.
 type gauge struct {
+	threadTime func() time.Duration // or nil
+	began      time.Duration        // by that clock, or zero if this turn is not timed
+
 	since   mono.Time // when this window began
-	worked  time.Duration
+	ran     time.Duration
 	packets int
 
-	// These are of the last window. Any goroutine may read the first.
-	busyPercent atomic.Int32
+	// These are of the last windows. Any goroutine may read the first.
+	busyPercent atomic.Int32 // the lesser of two, so that one burst does not count
+	lastPercent int32
 	packetsPerS int
 }
 
-// note takes a turn.
-func (g *gauge) note(now mono.Time, worked time.Duration, packets int) {
-	g.worked, g.packets = g.worked+worked, g.packets+packets
+// begin starts a turn. The clock costs a system call, so a loop with few packets is not timed.
+func (g *gauge) begin() {
+	g.began = 0
+	if g.threadTime != nil && g.packetsPerS >= timedFrom {
+		g.began = g.threadTime()
+	}
+}
+
+// end takes a turn that lasted so long. That bounds its time, in case the goroutine has changed threads.
+func (g *gauge) end(now mono.Time, lasted time.Duration, packets int) {
+	if g.began != 0 {
+		g.ran += min(max(g.threadTime()-g.began, 0), lasted)
+	}
+	g.packets += packets
 	window := now.Sub(g.since)
 	if window < gaugeWindow {
 		return
 	}
-	g.busyPercent.Store(int32(100 * g.worked / window))
-	g.packetsPerS = int(time.Duration(g.packets) * time.Second / window)
-	g.since, g.worked, g.packets = now, 0, 0
+	percent := int32(100 * g.ran / window)
+	g.busyPercent.Store(min(percent, g.lastPercent))
+	g.lastPercent, g.packetsPerS = percent, int(time.Duration(g.packets)*time.Second/window)
+	g.since, g.ran, g.packets = now, 0, 0
 }
 
 // turn returns the least time from one turn to the next. A turn costs as much as about a hundred packets, so

@@ -65,6 +65,7 @@ type runner struct {
 
 func (r *runner) init(d *Driver, port Port, net network) {
 	r.node, r.socket, r.wake, r.network, r.submitAt = d, port.Socket, port.Wake, net, mono.Never
+	r.gauge.threadTime = d.threadTime
 	var links leg.Mesh = net
 	if d.tap != nil {
 		links = d.tap.Links(links)
@@ -99,6 +100,7 @@ func (r *runner) handOver(to func(*slice) *runner) {
 
 // begin takes what other goroutines have left, and reads the clock.
 func (r *runner) begin() {
+	r.gauge.begin()
 	for _, chore := range r.chores.take(nil) {
 		chore()
 	}
@@ -217,7 +219,7 @@ func (r *runner) end(next mono.Time, describe func(*admin.NodeStatus)) (notBefor
 		r.publish(describe)
 	}
 	worked, packets := r.node.clock().Sub(r.now), r.forwarder.Packets()
-	r.gauge.note(r.now, worked, packets)
+	r.gauge.end(r.now, worked, packets)
 	r.turn = r.gauge.turn(r.node.turn)
 	r.pressure.Turn(&r.node.governor, r.now, r.queue, packets, r.turn-worked)
 	if r.behind || r.ordersLeft() { // more are left, or their wake-up has been used

@@ -13,12 +13,10 @@ import (
 // More loops mean more turns and thinner bundles. So a node is folded until it is busy: the packet loop
 // runs every slice, and the forwarders sleep. Then it spreads, and the packet loop keeps only the mesh.
 const (
-	// It spreads while there is still room for a dead sibling's calls.
-	spreadAtPercent = 40
-	// With fewer packets than this it is busy with something else, or is kept waiting for a processor.
-	leastPacketsPerS = 50_000
+	// It spreads while there is still room for a dead sibling's calls; or at half of that, if it has had to shed.
+	spreadAtPercent = 50
 	// It folds when all its forwarders together have been less busy than foldAtPercent for foldAfter.
-	foldAtPercent = 25
+	foldAtPercent = 45
 	foldAfter     = 5 * time.Second
 	// A spread node looks at its forwarders every watchEvery, and is not ready while one has taken no turn for stuckAfter looks.
 	watchEvery = 20 * time.Millisecond
@@ -31,7 +29,7 @@ func (d *Driver) Spread(spread bool) { d.Packets.do(func() { d.Packets.forced = 
 // balance spreads or folds if it is time to. It ends a turn.
 func (l *PacketLoop) balance() {
 	forwarders := l.node.Forwarders
-	wanted := l.gauge.busyPercent.Load() >= spreadAtPercent && l.gauge.packetsPerS >= leastPacketsPerS
+	wanted := l.gauge.busyPercent.Load() >= spreadAtPercent || l.node.governor.Level() > 0 && l.gauge.busyPercent.Load() >= spreadAtPercent/2
 	if l.spread {
 		var busy int32
 		for _, f := range forwarders {
