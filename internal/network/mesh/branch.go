@@ -77,7 +77,7 @@ func (m *Mesh) Branch(out udp.Sender, h Handler) (*Branch, error) {
 
 // Carry returns room for one unreliable frame, as gather describes. It bundles by slice for a peer that is spread.
 func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
-	if p := m.peer(to); p != nil && p.load&loadSpread != 0 {
+	if p := m.peer(to); p != nil && p.load.forwarders != 0 {
 		return m.trunk.own.Carry(now, to, c, size)
 	}
 	return m.gather(now, to, c, size)
@@ -129,7 +129,7 @@ func (b *Branch) Usable(_ mono.Time, id session.NodeID) bool {
 }
 
 // Level is as for the Mesh.
-func (b *Branch) Level(id session.NodeID) uint8 { return b.trunk.link(id).load &^ loadSpread }
+func (b *Branch) Level(id session.NodeID) uint8 { return b.trunk.link(id).load.level }
 
 // Warm is as for the Mesh.
 func (b *Branch) Warm(_ mono.Time, id session.ShardID) {
@@ -172,9 +172,7 @@ func (b *Branch) Carry(now mono.Time, to session.NodeID, c session.Carriage, siz
 		b.count[framesShed]++
 		return b.sealing[:size]
 	}
-	if l.load&loadSpread == 0 {
-		c.Slice = session.Slice(b.index % session.Slices) // any will do
-	}
+	c.Slice %= session.Slice(max(l.load.forwarders, 1)) // the slices of one forwarder share datagrams
 	bundle := o.bundleFor(to, c)
 	if !bundle.fits(chunkFrame, size) {
 		if l.ways[0].shed+l.ways[1].shed == 0 {

@@ -146,7 +146,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		flags |= flagAnswer
 	}
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
-		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell), m.trunk.load())
+		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell), m.trunk.load)
 	}
 	if b.full {
 		b.pad()
@@ -188,12 +188,12 @@ func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	m.count[frameDatagramsSent]++
 }
 
-func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool, load byte) {
-	var room [maxRoutes*entrySize + 1]byte
+func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool, own load) {
+	var room [maxRoutes*entrySize + loadSize]byte
 	report := p.arrivals.appendReport(room[:0], now, crowded)
 	if len(report) > 0 {
-		if load != 0 {
-			report = append(report, load)
+		if own != (load{}) {
+			report = append(report, own.level, own.forwarders)
 		}
 		if !b.fits(chunkReport, len(report)) {
 			return

@@ -74,7 +74,7 @@ const (
 // The types of chunk. Segments and acks have one type per lane.
 const (
 	chunkFrame   = 0                         // the frame
-	chunkReport  = 1                         // ( route:1 stamp:4 held:2 number:2 count:2 )... [load:1]
+	chunkReport  = 1                         // ( route:1 stamp:4 held:2 number:2 count:2 )... [level:1 forwarders:1]
 	chunkReached = 2                         // stamp:4 held:2 path
 	chunkSegment = 3                         // stream:2 number:4 remaining:3 data
 	chunkAck     = chunkSegment + int(lanes) // stream:2 next:4 bitmap:8...

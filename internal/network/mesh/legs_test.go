@@ -429,7 +429,7 @@ func TestTwoCoresOfAKindKeepAnAlternateThroughTheOtherKind(t *testing.T) {
 		"ground cores": func(n *network) []session.CoreID { return n.grounds },
 		"ground cores whose slices run apart": func(n *network) []session.CoreID {
 			for _, d := range n.nodes {
-				d.SetSpread(true)
+				d.SetSpread(session.Slices)
 			}
 			return n.grounds
 		},

@@ -17,7 +17,9 @@ func TestEachClassHasItsOwnDatagramsAndMark(t *testing.T) {
 		for _, spread := range []bool{false, true} {
 			n := newNetwork(t, 1, 1, 3)
 			a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
-			b.SetSpread(spread)
+			if spread {
+				b.SetSpread(session.Slices)
+			}
 			n.cut(n.planes[:relays], n.grounds, true)
 			n.cut(n.planes[:relays/2], n.planes[2:], true)
 			a.warm(b.id.Core())

@@ -39,7 +39,7 @@ type peer struct {
 	seeker   seeker
 	streams  *streams // nil until there is a message either way
 	reached  reached
-	load     byte // as it last said
+	load     load // as it last said
 	escortAt [session.Legs]mono.Time
 	half     []byte // the first part of a datagram that was split for a long path
 

@@ -9,9 +9,13 @@ import (
 	"baton/internal/model/session"
 )
 
-// loadSpread, in the load that ends a report, says that the sender's slices run apart, so it wants its frames bundled by slice.
-// The other bits are its level of overload.
-const loadSpread = 1 << 7
+// load is what a node says of itself at the end of each report, unless it is zero.
+type load struct {
+	level      uint8 // of overload
+	forwarders uint8 // that run its slices, or zero if it is folded
+}
+
+const loadSize = 2
 
 // trunk is what a Mesh shows its branches. Only the Mesh writes it, and only when something has changed.
 type trunk struct {
@@ -20,8 +24,7 @@ type trunk struct {
 
 	own      *Branch // for the Mesh's own goroutine
 	branches uint32
-	spread   bool
-	level    uint8
+	load     load
 }
 
 // view has a place for each shard of a topology, by core and index.
@@ -38,7 +41,7 @@ type shardView struct {
 // link is how things stand with a peer. It never changes once it is published.
 type link struct {
 	usable  bool
-	load    byte
+	load    load
 	current *keys
 	all     [2*maxKeys + 1]*keys
 	ways    [session.Legs]way // the primary and the alternate
@@ -54,13 +57,6 @@ type way struct {
 
 // noLink stands for a node that is no peer.
 var noLink link
-
-func (t *trunk) load() byte {
-	if t.spread {
-		return t.level | loadSpread
-	}
-	return t.level
-}
 
 // setTopology keeps the places of the shards that there were.
 func (t *trunk) setTopology(topology *federation.Topology) {
@@ -98,27 +94,27 @@ func (t *trunk) withdraw(p *peer) { t.shard(p.id.Shard()).links[p.id.Replica()].
 
 // takeLoad notes the load with which a report ends, unless it is zero, and returns the rest.
 func (m *Mesh) takeLoad(p *peer, s stamp, report []byte) []byte {
-	var load byte
-	if last := len(report) - 1; last%entrySize == 0 {
-		load, report = report[last], report[:last]
+	var said load
+	if end := len(report) - loadSize; end%entrySize == 0 {
+		said, report = load{report[end], report[end+1]}, report[:end]
 	}
-	if s == p.stamp && load != p.load {
-		p.load = load
+	if s == p.stamp && said != p.load {
+		p.load = said
 		m.touch(p)
 	}
 	return report
 }
 
-// SetSpread says whether this node's slices run on branches of their own. Peers that send to it soon learn that.
-func (m *Mesh) SetSpread(spread bool) { m.trunk.spread = spread }
+// SetSpread says how many branches run this node's slices, or zero. Peers that send to it soon learn that, and bundle for each.
+func (m *Mesh) SetSpread(forwarders int) { m.trunk.load.forwarders = uint8(forwarders) }
 
-// SetLevel says how overloaded this node is, in seven bits. The mesh only tells the peers that send to it.
-func (m *Mesh) SetLevel(level uint8) { m.trunk.level = level }
+// SetLevel says how overloaded this node is. The mesh only tells the peers that send to it.
+func (m *Mesh) SetLevel(level uint8) { m.trunk.load.level = level }
 
 // Level returns how overloaded another node last said that it was.
 func (m *Mesh) Level(id session.NodeID) uint8 {
 	if p := m.peer(id); p != nil {
-		return p.load &^ loadSpread
+		return p.load.level
 	}
 	return 0
 }

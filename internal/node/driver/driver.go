@@ -141,7 +141,7 @@ func (d *Driver) makePacketSide(cfg *Config) (err error) {
 		d.Packets.take(s)
 	}
 	for _, port := range cfg.Forwarders {
-		f, err := newForwarder(d, port)
+		f, err := newForwarder(d, port, len(cfg.Forwarders) == 1)
 		if err != nil {
 			return err
 		}

@@ -17,13 +17,13 @@ type Forwarder struct {
 	turned  atomic.Bool // the packet loop clears it: see watchForwarders
 }
 
-func newForwarder(d *Driver, port Port) (f *Forwarder, err error) {
+func newForwarder(d *Driver, port Port, alone bool) (f *Forwarder, err error) {
 	f = &Forwarder{}
 	if f.branch, err = d.Packets.mesh.Branch(port.Socket, f); err != nil {
 		return nil, err
 	}
 	f.init(d, port, f.branch)
-	f.forwarder.SetSpread(true)
+	f.forwarder.SetSpread(!alone)
 	return f, nil
 }
 

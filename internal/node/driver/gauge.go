@@ -10,9 +10,11 @@ import (
 const (
 	gaugeWindow = 25 * time.Millisecond
 	timedFrom   = 10_000 // packets a second
+	// A datagram that is relayed costs about as much as packetsPerRelayed packets.
+	packetsPerRelayed = 4
 	// A turn grows with the packets, and is longestTurn from longestTurnAt of them a second. It is at most lengthening times the file's bundle.
 	longestTurn   = 3 * time.Millisecond
-	longestTurnAt = 60_000
+	longestTurnAt = 40_000
 	lengthening   = 3
 )
 

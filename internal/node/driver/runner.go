@@ -53,6 +53,7 @@ type runner struct {
 	turn     time.Duration // the least time from the last turn to this
 	pressure triage.Gauge
 	batch    batch
+	relayed  int // datagrams, in this turn
 	gauge    gauge
 
 	tasks    []task
@@ -157,7 +158,10 @@ func (r *runner) sort(d udp.Datagram) {
 		r.batch.radio = append(r.batch.radio, d)
 	case sliced && !slices.Contains(r.slices, r.node.slices[index]):
 		r.passTo(r.node.slices[index], r.keep(d))
-	case sliced || r == &links.runner || mesh.Relays(d.Data):
+	case mesh.Relays(d.Data):
+		r.relayed++
+		r.network.Receive(r.now, d)
+	case sliced || r == &links.runner:
 		r.batch.waited = d.Waited
 		r.network.Receive(r.now, d)
 	default:
@@ -219,7 +223,8 @@ func (r *runner) end(next mono.Time, describe func(*admin.NodeStatus)) (notBefor
 		r.publish(describe)
 	}
 	worked, packets := r.node.clock().Sub(r.now), r.forwarder.Packets()
-	r.gauge.end(r.now, worked, packets)
+	r.gauge.end(r.now, worked, packets+r.relayed*packetsPerRelayed)
+	r.relayed = 0
 	r.turn = r.gauge.turn(r.node.turn)
 	r.pressure.Turn(&r.node.governor, r.now, r.queue, packets, r.turn-worked)
 	if r.behind || r.ordersLeft() { // more are left, or their wake-up has been used

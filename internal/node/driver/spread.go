@@ -52,14 +52,15 @@ func (l *PacketLoop) balance() {
 func (l *PacketLoop) setSpread(spread bool) {
 	forwarders := l.node.Forwarders
 	l.spread, l.busyAt, l.describeAt = spread, l.now, mono.Time(0)
-	l.mesh.SetSpread(spread)
 	l.node.steer(spread)
 	l.wake()
 	if spread {
 		l.spreads++
+		l.mesh.SetSpread(len(forwarders))
 		l.handOver(func(s *slice) *runner { return &forwarders[int(s.index)%len(forwarders)].runner })
 		return
 	}
+	l.mesh.SetSpread(0)
 	for _, f := range forwarders {
 		f.do(func() { f.folding = true })
 	}
