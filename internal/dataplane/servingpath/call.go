@@ -35,9 +35,8 @@ type call struct {
 	version, credit session.Version
 	address         session.Address
 	anchor          session.ShardID
-	to              session.NodeID // the anchor replica of its leg
 	replicas        session.Replicas
-	leg             session.Leg
+	leg, farLeg     session.Leg // here, and at the anchor
 	settled         bool
 
 	// The ends of its flows, which outlast a settling. They are zero until voice has gone that way.
@@ -104,7 +103,7 @@ func (p *Path) settle(b *bearer, f *frame.Frame) {
 	if b.replicas.Of(0) != p.links.Self.Replica() {
 		c.leg = 1
 	}
-	c.to = p.links.Pick(b.anchor, b.Address, 0, p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, b.replicas, c.leg))
+	c.farLeg = p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, b.replicas, c.leg)
 	p.callsAt.Put(b.Address, c)
 	p.remind(b) // so that what it counts is saved, though nothing else may happen
 }
@@ -175,7 +174,8 @@ func (p *Path) settledUp(from session.Endpoint, r *radio.Reader, waited time.Dur
 	}
 	f := frame.Frame{Kind: frame.Uplink, Leg: c.leg, Origin: frame.Origin{ID: uint64(c.id), Epoch: c.epoch, Credit: c.credit}, Replicas: c.replicas}
 	voice := f.Packet.Parse(body) && f.Packet.Class == frame.Voice && f.Packet.Source == c.address && f.Packet.Destination == c.far && c.far != 0
-	if !voice || !p.links.Passes(c.to, &f, waited) {
+	to := p.links.Pick(c.anchor, c.address, 0, c.farLeg)
+	if !voice || !p.links.Passes(to, &f, waited) {
 		p.handBack(c)
 		c.bearer.heardAt = p.now()
 		p.uplink(c.bearer, &r.Header, body, waited)
@@ -186,7 +186,7 @@ func (p *Path) settledUp(from session.Endpoint, r *radio.Reader, waited time.Dur
 	}
 	c.heardAt, c.upFrames, c.upBytes = p.now(), c.upFrames+1, c.upBytes+uint16(f.Packet.Size)
 	p.counts.Add(stats.Uplink)
-	p.links.Send(c.to, &f)
+	p.links.Send(to, &f)
 	return true
 }
 
