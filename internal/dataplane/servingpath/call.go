@@ -48,7 +48,7 @@ type call struct {
 	next                 frame.Number // of the downlink, or zero if that is not settled
 	downAt               mono.Time
 	ack                  frame.Ack
-	upBytes, downBytes   uint16
+	loan                 meter.Loan
 	upFrames, downFrames uint16
 }
 
@@ -72,7 +72,7 @@ func (p *Path) ordinary(b *bearer) bool {
 	served := b.Phase == session.Serving && !b.doubted && !b.unlogged && b.echoed == b.Profile.Version && p.byAddress.Table.Get(b.Address) == b
 	legsSteady := b.replicas != 0 && b.replicas.Of(0) != b.replicas.Of(1) && b.claimsDue == 0 && t.strandedAt == 0
 	moving := p.within(ticketFor, b.wokeAt) || p.leaving(b) || t.wanted.Target != 0 || p.now() < t.awayUntil
-	return served && legsSteady && !moving && t.meter.Lends(p.now())
+	return served && legsSteady && !moving
 }
 
 // settle follows a voice frame that took the general way between a phone and a gateway. It is the last thing done for that frame.
@@ -81,16 +81,20 @@ func (p *Path) settle(b *bearer, f *frame.Frame) {
 	if t == nil || !p.ordinary(b) {
 		return
 	}
+	p.unsettle(b)
+	loan, lent := t.meter.Lend(p.now())
+	if !lent {
+		return
+	}
 	if t.call == nil {
 		t.call = &call{}
 		p.calls.Put(b.ID, t.call)
 	}
-	p.unsettle(b)
 	c, old := t.call, *t.call
 	*c = call{
 		cipher: b.cipherFor(radio.KindPacket).Packets, lease: b.lease, bearer: b, id: b.ID, radio: b.Radio, records: b.records, heardAt: b.heardAt, counter: b.counter,
 		epoch: b.Epoch, version: b.Profile.Version, credit: b.Profile.CreditVersion, address: b.Address, anchor: b.anchor,
-		replicas: b.replicas, settled: true, far: old.far, origin: old.origin, receiver: old.receiver,
+		replicas: b.replicas, settled: true, loan: loan, far: old.far, origin: old.origin, receiver: old.receiver,
 	}
 	if f.Kind == frame.Uplink {
 		c.far = f.Packet.Destination
@@ -141,7 +145,7 @@ func (p *Path) handBack(c *call) {
 		t.meter.Acknowledged(&c.ack)
 	}
 	t.notes.earn(int(c.upFrames + c.downFrames))
-	t.meter.CarriedVoice(p.now(), int(c.upBytes), int(c.downBytes))
+	t.meter.Return(p.now(), &c.loan)
 	p.saveLater(b)
 }
 
@@ -158,7 +162,7 @@ func (p *Path) forgetCall(b *bearer) {
 
 // runs reports whether a call, which may be nil, is settled and may be served now.
 func (p *Path) runs(c *call) bool {
-	return c != nil && c.settled && p.now() < *c.lease && p.Forwarding() && c.upBytes+c.downBytes < meter.VoiceBudget
+	return c != nil && c.settled && p.now() < *c.lease && p.Forwarding() && c.loan.Lasts(p.now())
 }
 
 // settledUp reports whether it has dealt with a phone's record. If not, it has changed nothing.
@@ -184,7 +188,8 @@ func (p *Path) settledUp(from session.Endpoint, r *radio.Reader, waited time.Dur
 	if f.Packet.Number%ticketEvery == 0 {
 		f.Ticket = c.bearer.Ticket
 	}
-	c.heardAt, c.upFrames, c.upBytes = p.now(), c.upFrames+1, c.upBytes+uint16(f.Packet.Size)
+	c.heardAt, c.upFrames = p.now(), c.upFrames+1
+	c.loan.Uplink(&f.Packet)
 	p.counts.Add(stats.Uplink)
 	p.links.Send(to, &f)
 	return true
@@ -207,7 +212,8 @@ func (p *Path) settledDown(from session.ShardID, f *frame.Frame) bool {
 		return false
 	}
 	c.next, c.counter, c.downAt = c.next+1, c.counter+1, p.now()
-	c.downFrames, c.downBytes = c.downFrames+1, c.downBytes+uint16(packet.Size)
+	c.downFrames++
+	c.loan.Downlink(p.now(), packet)
 	p.counts.Add(stats.Downlink)
 	h := radio.Header{Kind: radio.KindPacket, Hears: p.within(hearsFor, c.heardAt), Session: c.id, Epoch: c.epoch, Version: c.version, Counter: c.counter}
 	p.writer.Packet(p.wayTo(c.radio), radio.Cipher{Packets: c.cipher}, h, &f.Origin, packet)

@@ -41,16 +41,17 @@ func playCall(seed uint64, general bool) (o outcome) {
 		func() { down(max(number, 3) - 2) },
 		func() { r.play(h.last) },
 		func() { h.send(pathtest.FarEnd, frame.Data) },
-		func() { h.signal(&radio.Report{Acknowledged: uint32(number)}) },
 		func() { h.Profile.Version, h.Profile.Barred = h.Profile.Version+1, random.IntN(3) == 0; r.Hold(h.Held) },
 		func() { h.replicas = h.replicas.With(1, 1+random.IntN(2)) },
 		func() { r.SetLease(anchor, r.now().Add(time.Duration(random.IntN(8000))*time.Millisecond)) },
 		func() { r.links.Level = [...]triage.Level{0, 0, 0, 100}[random.IntN(4)] },
 	}
-	for range 1500 {
+	for step := range 1500 {
 		r.wait(10 * time.Millisecond)
 		var sent []pathtest.Sent
 		switch choice := random.IntN(40); {
+		case step%40 == 0 && step%600 < 450:
+			h.signal(&radio.Report{Acknowledged: uint32(step)})
 		case choice == 0:
 			rare[random.IntN(len(rare))]()
 		case choice%2 == 0:
