@@ -29,6 +29,8 @@ type Conn struct {
 	joined          bool // it came from Split
 	others, steered int  // the sockets that Split gave, and how many of those get datagrams
 
+	watched, polled []unix.PollFd
+
 	busyAt  mono.Time   // when the last wait began
 	woken   atomic.Bool // a Wake that no Read has answered yet
 	polling atomic.Bool // Wake must ring the bell to be noticed

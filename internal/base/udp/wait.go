@@ -3,6 +3,7 @@ package udp
 import (
 	"encoding/binary"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -22,6 +23,11 @@ func (c *Conn) Wake() {
 	var one [8]byte
 	binary.NativeEndian.PutUint64(one[:], 1)
 	_, _ = unix.Write(c.bell, one[:]) // fails only once the socket is closed
+}
+
+// Watch has a file that is readable wake the socket, so that one goroutine can wait for both.
+func (c *Conn) Watch(fd int) {
+	c.watched = append(c.watched, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 }
 
 // Doze waits as Read does, except that arrivals do not end the wait.
@@ -47,12 +53,17 @@ func (c *Conn) poll(fd int, until mono.Time) bool {
 	if left <= 0 {
 		return false
 	}
-	fds := [2]unix.PollFd{{Fd: int32(c.bell), Events: unix.POLLIN}, {Fd: int32(fd), Events: unix.POLLIN}}
+	fds := append(c.polled[:0], unix.PollFd{Fd: int32(c.bell), Events: unix.POLLIN}, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+	fds = append(fds, c.watched...)
+	c.polled = fds
 	c.polling.Store(true)
 	if !c.woken.Load() {
-		c.ppoll(fds[:], left)
+		c.ppoll(fds, left)
 	}
 	c.polling.Store(false)
+	if slices.ContainsFunc(fds[2:], func(watched unix.PollFd) bool { return watched.Revents != 0 }) {
+		c.woken.Store(true)
+	}
 	if fds[0].Revents != 0 {
 		var count [8]byte
 		_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(c.bell), uintptr(unsafe.Pointer(&count)), 8) // only resets the bell

@@ -1,8 +1,8 @@
 // Package tunnel puts real applications through Baton. It joins a TUN
 // interface to one phone, or to a gateway:
 //
-//	application → kernel → TUN → reader goroutine → packet loop → UDP socket
-//	application ← kernel ← TUN ←─────────────────── packet loop ← UDP socket
+//	application → kernel → TUN → packet loop → UDP socket
+//	application ← kernel ← TUN ← packet loop ← UDP socket
 //
 // The interface may live in another network namespace than the socket, which
 // lets a phone and its far end share a machine.
@@ -22,7 +22,6 @@ import (
 	"github.com/vishvananda/netns"
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/tun"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -34,9 +33,12 @@ type Place struct {
 	Namespace string // as `ip netns` names it; empty is this process's own
 }
 
+// queueLength is how many packets may wait in each queue of the interface: 10 ms of the most that a processor takes.
+const queueLength = 4096
+
 // device is a TUN interface. It goes, with its address and routes, when it is closed.
 type device struct {
-	tun.Device
+	queues  []*queue
 	place   Place
 	netlink *netlink.Handle
 	link    netlink.Link
@@ -48,13 +50,13 @@ type device struct {
 	routes  []netip.Prefix
 }
 
-func openDevice(place Place, log *log.Logger) (*device, error) {
+func openDevice(place Place, queues int, log *log.Logger) (*device, error) {
 	d := &device{place: place, closing: make(chan struct{})}
 	opened := make(chan error)
 	go func() {
 		// The thread may enter another namespace, so it stays locked and ends with this goroutine.
 		runtime.LockOSThread()
-		opened <- d.open()
+		opened <- d.open(queues)
 	}()
 	err := <-opened
 	if errors.Is(err, os.ErrPermission) {
@@ -67,7 +69,7 @@ func openDevice(place Place, log *log.Logger) (*device, error) {
 	return d, nil
 }
 
-func (d *device) open() (err error) {
+func (d *device) open(queues int) (err error) {
 	if d.place.Namespace != "" {
 		if err := enter(d.place.Namespace); err != nil {
 			return err
@@ -79,12 +81,17 @@ func (d *device) open() (err error) {
 	if d.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
 		return err
 	}
-	if d.Device, err = tun.CreateTUN(d.place.Name, session.MTU); err != nil {
-		d.netlink.Close()
-		return err
+	for err == nil && len(d.queues) < queues {
+		var q *queue
+		if q, err = openQueue(d.place.Name, queues > 1); err == nil {
+			d.queues = append(d.queues, q)
+		}
 	}
-	if d.link, err = d.netlink.LinkByName(d.place.Name); err == nil {
-		err = d.netlink.LinkSetUp(d.link)
+	if err == nil {
+		d.link, err = d.netlink.LinkByName(d.place.Name)
+	}
+	if err == nil {
+		err = errors.Join(d.netlink.LinkSetMTU(d.link, session.MTU), d.netlink.LinkSetTxQLen(d.link, queueLength), d.netlink.LinkSetUp(d.link))
 	}
 	if err != nil {
 		return errors.Join(err, d.Close())
@@ -104,7 +111,11 @@ func (d *device) Close() error {
 	close(d.closing)
 	d.mending.Wait()
 	d.netlink.Close()
-	return d.Device.Close()
+	var err error
+	for _, q := range d.queues {
+		err = errors.Join(err, unix.Close(q.fd))
+	}
+	return err
 }
 
 func (d *device) addAddress(a netip.Addr) error {

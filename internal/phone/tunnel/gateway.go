@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"net/netip"
+	"runtime"
 	"slices"
 
 	"baton/internal/base/mono"
@@ -17,6 +18,9 @@ import (
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
 )
+
+// maxQueues is as many as one packet loop can keep busy. More processors need more nodes.
+const maxQueues = 8
 
 // Gateway is the anchors' door to a data network, through a TUN interface.
 type Gateway struct {
@@ -43,12 +47,12 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if short := socket.CheckBuffer(); short != nil {
 		g.Log.Print(short)
 	}
-	device, err := openDevice(g.Place, g.Log)
+	device, err := openDevice(g.Place, min(runtime.GOMAXPROCS(0), maxQueues), g.Log)
 	if err != nil {
 		return err
 	}
-	l := newLoop(device, socket)
-	defer func() { err = errors.Join(err, l.close()) }()
+	l := newLoop(device, socket, g.Topology.Turn())
+	defer func() { err = errors.Join(err, device.Close()) }()
 	if g.Address.IsValid() {
 		if err := device.addAddress(g.Address); err != nil {
 			return err
@@ -58,7 +62,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err := device.route(routes, g.Topology); err != nil {
 		return err
 	}
-	door, err := gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, l.deliver)
+	door, err := gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, l, l.deliver)
 	if err != nil {
 		return err
 	}
@@ -76,6 +80,6 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if !saved {
 		g.Log.Print(unsavedWarning)
 	}
-	g.Log.Print(l.traffic)
+	g.Log.Print(l.totals())
 	return err
 }

@@ -2,14 +2,11 @@ package tunnel
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
-	"sync"
+	"net/netip"
 	"sync/atomic"
 	"time"
-
-	"golang.zx2c4.com/wireguard/tun"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -18,15 +15,10 @@ import (
 )
 
 const (
-	// gather is how long packets may wait to share a system call and a datagram.
-	gather = 250 * time.Microsecond
-	// batchesInFlight bounds what has been read from the interface and not yet sent.
-	// Past it the reader waits, and the kernel's own queue drops and counts.
-	batchesInFlight = 8
-	// headroom precedes each packet, for the header that carries the kernel's offloads.
-	headroom = 16
-	// mergedBytes is the room in which the segments of one TCP stream are joined for the kernel.
-	mergedBytes = 1 << 16
+	// phoneGather is how long a phone's packets may wait to share a system call and a datagram. A gateway's wait as a node's do.
+	phoneGather = 250 * time.Microsecond
+	// With this many packets in a turn, the queues are worked beside the next turn, each on a processor of its own.
+	heavyTurn = 256
 	// A phone or a gateway that is stopping stays this long for its counts to be saved, and a phone as long again for its detach.
 	lastWordsFor   = 3 * time.Second
 	lastWordsEvery = 100 * time.Millisecond
@@ -47,7 +39,7 @@ type traffic struct {
 	sentBytes     uint64 // taken from the interface
 	receivedBytes uint64 // handed to it
 	unsendable    uint64 // packets that were not IPv4, or too long
-	failedWrites  uint64 // batches of which the interface refused some or all
+	failedWrites  uint64 // that the interface refused
 }
 
 func (t traffic) String() string {
@@ -55,65 +47,36 @@ func (t traffic) String() string {
 		t.sentBytes, t.receivedBytes, t.unsendable, t.failedWrites)
 }
 
-// batch is what one read of the interface yields.
-type batch struct {
-	buffers [][]byte
-	sizes   []int
-	n       int
-	err     error
-}
-
 // loop moves packets between an interface and a socket. It belongs to one goroutine.
+//
+// A small packet costs the kernel several times what it costs the protocol. So under load the loop
+// keeps only the protocol, and has other goroutines work the interface's queues meanwhile.
 type loop struct {
 	traffic
-	device     tun.Device
-	socket     udp.Socket
-	full, free chan *batch
-	outgoing   [][]byte // to the interface; the first `pending` are filled
-	pending    int
-	reader     sync.WaitGroup
-	topology   atomic.Pointer[federation.Topology] // one that the endpoint has yet to be given
+	queues []*queue
+	socket udp.Socket
+	gather time.Duration
+	// The protocol fills one shift. The other is idle, or at work.
+	filling, other *shift
+	handled        int                                 // packets to and from the interface in this turn
+	backlog        bool                                // the interface has more
+	topology       atomic.Pointer[federation.Topology] // one that the endpoint has yet to be given
 }
 
-func newLoop(device tun.Device, socket udp.Socket) *loop {
-	l := &loop{
-		device: device, socket: socket, outgoing: buffers(device.BatchSize(), mergedBytes),
-		full: make(chan *batch, batchesInFlight), free: make(chan *batch, batchesInFlight),
+func newLoop(d *device, socket *udp.Conn, gather time.Duration) *loop {
+	for _, q := range d.queues {
+		socket.Watch(q.fd)
 	}
-	for range batchesInFlight {
-		// A whole merged packet fits, in case somebody raises the interface's MTU.
-		l.free <- &batch{buffers: buffers(device.BatchSize(), mergedBytes), sizes: make([]int, device.BatchSize())}
-	}
-	l.reader.Go(l.read)
-	go func() {
-		for range device.Events() { // nothing here depends on them, but they must be taken
-		}
-	}()
-	return l
+	return &loop{queues: d.queues, socket: socket, gather: gather, filling: newShift(d.queues), other: newShift(d.queues)}
 }
 
-func buffers(n, size int) [][]byte {
-	all := make([][]byte, n)
-	for i := range all {
-		all[i] = make([]byte, size)
+// totals returns what the loop has carried. It must not be running.
+func (l *loop) totals() traffic {
+	t := l.traffic
+	for _, q := range l.queues {
+		t.unsendable, t.failedWrites = t.unsendable+q.unreadable, t.failedWrites+q.failedWrites
 	}
-	return all
-}
-
-// read runs until the interface fails or the loop is closed.
-func (l *loop) read() {
-	for b := range l.free {
-		b.n, b.err = l.device.Read(b.buffers, b.sizes, 0)
-		if errors.Is(b.err, tun.ErrTooManySegments) {
-			b.err = nil // the rest are lost, as in any full queue
-		}
-		failed := b.err != nil
-		l.full <- b
-		l.socket.Wake()
-		if failed {
-			return
-		}
-	}
+	return t
 }
 
 // follow passes on each new federation file that succeeds t, until ctx ends, so that nodes are found where they have moved.
@@ -144,26 +107,49 @@ func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, 
 // run turns the loop until ctx ends, and then returns nil.
 func (l *loop) run(ctx context.Context, e endpoint) error {
 	defer context.AfterFunc(ctx, l.socket.Wake)()
+	defer l.settle()
 	for now := mono.Now(); ctx.Err() == nil; {
 		t := l.topology.Swap(nil)
 		if t != nil {
 			e.SetTopology(t)
 		}
-		next := e.Flush(now)
-		l.socket.Flush()
-		l.write()
-		datagrams := l.socket.Read(now.Add(gather), next)
-		now = mono.Now()
+		datagrams, read := l.exchange(now, e.Flush(now))
+		now, l.handled, l.backlog = mono.Now(), 0, false
 		for _, d := range datagrams {
 			e.Receive(now, d)
 		}
-		for range len(l.full) {
-			if err := l.send(now, <-l.full, e); err != nil {
+		for _, s := range read {
+			if err := l.send(now, s, e); err != nil {
 				return fmt.Errorf("reading the interface: %w", err)
 			}
 		}
 	}
 	return nil
+}
+
+// exchange gives the kernel what a turn has made, and returns what the next is to take. A shift that it returns may be nil.
+func (l *loop) exchange(now, until mono.Time) (datagrams []udp.Datagram, read [2]*shift) {
+	if l.handled >= heavyTurn && len(l.queues) > 1 {
+		l.other.finish(l.socket)
+		l.filling, l.other = l.other, l.filling
+		l.other.start()
+		return l.socket.Read(0, 0), [...]*shift{l.filling, nil}
+	}
+	l.settle()
+	notBefore := now.Add(l.gather)
+	if l.backlog || l.other.waiting() > 0 {
+		notBefore, until = 0, 0
+	}
+	datagrams = l.socket.Read(notBefore, until)
+	l.filling.read()
+	return datagrams, [...]*shift{l.other, l.filling}
+}
+
+// settle gives the kernel everything that is waiting for it.
+func (l *loop) settle() {
+	l.other.finish(l.socket)
+	l.filling.write()
+	l.filling.finish(l.socket)
 }
 
 // finish turns the loop for up to lastWordsFor more, and reports whether it has ended because done said so.
@@ -183,46 +169,37 @@ func (l *loop) finish(ctx context.Context, e endpoint, done func() bool) (bool, 
 	return done(), nil
 }
 
-func (l *loop) send(now mono.Time, b *batch, e endpoint) error {
-	if b.err != nil {
-		return b.err
+// send gives the endpoint the packets that a shift has read.
+func (l *loop) send(now mono.Time, s *shift, e endpoint) (err error) {
+	if s == nil {
+		return nil
 	}
-	for i, size := range b.sizes[:b.n] {
-		if ip := session.Packet(b.buffers[i][:size]); ip.Valid() {
-			l.sentBytes += uint64(size)
-			e.SendPacket(now, ip)
-		} else {
-			l.unsendable++
+	more, err := s.take(func(batch *packets) {
+		l.handled += batch.len()
+		for _, ip := range batch.all() {
+			if session.Packet(ip).Valid() {
+				l.sentBytes += uint64(len(ip))
+				e.SendPacket(now, ip)
+			} else {
+				l.unsendable++
+			}
 		}
-	}
-	l.free <- b
-	return nil
+	})
+	l.backlog = l.backlog || more
+	return err
 }
 
-// deliver queues a packet for the interface.
+// deliver queues a packet for the interface. One sender's all take one queue, so they stay in order.
 func (l *loop) deliver(_ mono.Time, _ session.Epoch, ip []byte) {
-	if l.pending == len(l.outgoing) {
-		l.write()
-	}
-	l.outgoing[l.pending] = append(l.outgoing[l.pending][:headroom], ip...)
-	l.pending++
+	var offload [offloadBytes]byte
+	queues := l.filling.queues
+	queues[uint32(session.Packet(ip).Source())%uint32(len(queues))].out.add(offload[:], ip)
+	l.handled++
 	l.receivedBytes += uint64(len(ip))
 }
 
-// write cannot end the loop: a far end's malformed packet is enough to make it fail.
-func (l *loop) write() {
-	if l.pending == 0 {
-		return
-	}
-	if _, err := l.device.Write(l.outgoing[:l.pending], headroom); err != nil {
-		l.failedWrites++
-	}
-	l.pending = 0
-}
-
-// close removes the interface.
-func (l *loop) close() error {
-	close(l.free)
-	defer l.reader.Wait()
-	return l.device.Close()
+// Send implements udp.Sender for the endpoint.
+func (l *loop) Send(to netip.AddrPort, data []byte) {
+	l.filling.datagrams.add(data, nil)
+	l.filling.to = append(l.filling.to, to)
 }

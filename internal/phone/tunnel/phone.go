@@ -51,14 +51,14 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, socket.Close()) }()
-	device, err := openDevice(p.Place, p.Log)
+	device, err := openDevice(p.Place, 1, p.Log)
 	if err != nil {
 		return err
 	}
 	running, fail := context.WithCancel(ctx)
 	defer fail()
-	h := &handset{Phone: p, device: device, loop: newLoop(device, socket), fail: fail}
-	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, socket, h)
+	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, phoneGather), fail: fail}
+	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop, h)
 	h.index = h.beam.Add(p.SIM, p.Cell)
 	h.attachAt = mono.Now()
 	go h.loop.follow(running, p.File, p.Topology, p.Log)
@@ -67,8 +67,8 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	if err == nil {
 		err = h.stop(ctx)
 	}
-	p.Log.Print(h.loop.traffic)
-	return errors.Join(h.err, err, h.loop.close())
+	p.Log.Print(h.loop.totals())
+	return errors.Join(h.err, err, device.Close())
 }
 
 // handset is a running Phone: the loop's endpoint and the beam's observer.
