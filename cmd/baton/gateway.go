@@ -1,10 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +25,8 @@ func gatewayCommand() *cobra.Command {
 		Use:   "gateway [NODE]",
 		Short: "Join the anchors to a data network, through a TUN interface",
 		Long: "Gateway runs one node of a gateway core, by default the federation's first. It routes the phones' addresses\n" +
-			"into a TUN interface and carries its packets until it is interrupted. It must run as root.",
+			"into a TUN interface and carries its packets until it is interrupted. Then it hands its phones to the other\n" +
+			"nodes of its routes, and waits for its counts to be saved. It must run as root.",
 		Example: "  baton gateway\n  baton gateway --netns internet --address 192.0.2.1",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -44,6 +49,7 @@ func gatewayCommand() *cobra.Command {
 		if g.Credentials, err = deploy.Credentials(*dir, g.Topology.NodeName(node)); err != nil {
 			return err
 		}
+		context.AfterFunc(cmd.Context(), func() { signal.Reset(os.Interrupt, syscall.SIGTERM) }) // a second signal ends it at once
 		return g.Run(cmd.Context())
 	}
 	return cmd

@@ -16,6 +16,8 @@ const (
 	// The phones have left when none has been heard for quietFor. A node waits no longer than drainFor for that.
 	quietFor = 300 * time.Millisecond
 	drainFor = 2 * time.Second
+	// SavePatience is how long a node that has retired stays for homes that are out of reach. What it has delivered may be known nowhere else.
+	SavePatience = time.Minute
 )
 
 // stop is how far a node has got with stopping.

@@ -69,17 +69,26 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)
-	saved := false
 	if err == nil {
-		_, err = l.finish(ctx, door, func() bool { return door.Drain(mono.Now()) })
+		err = g.stop(ctx, l, door)
 	}
-	if err == nil {
-		door.Retire()
-		saved, err = l.finish(ctx, door, door.Saved)
-	}
-	if !saved {
+	if !door.Saved() {
 		g.Log.Print(unsavedWarning)
 	}
 	g.Log.Print(l.totals())
+	return err
+}
+
+// stop hands the node's phones to the others, and waits for its counts to be saved.
+func (g Gateway) stop(ctx context.Context, l *loop, door *gateway.Gateway) error {
+	if _, err := l.finish(ctx, door, lastWordsFor, func() bool { return door.Drain(mono.Now()) }); err != nil {
+		return err
+	}
+	door.Retire()
+	saved, err := l.finish(ctx, door, lastWordsFor, door.Saved)
+	if !saved && err == nil {
+		g.Log.Printf("a home has yet to save its counts; it waits up to %v, or until it is interrupted again", gateway.SavePatience)
+		_, err = l.finish(ctx, door, gateway.SavePatience-lastWordsFor, door.Saved)
+	}
 	return err
 }

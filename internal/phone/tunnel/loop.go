@@ -19,7 +19,7 @@ const (
 	phoneGather = 250 * time.Microsecond
 	// With this many packets in a turn, the queues are worked beside the next turn, each on a processor of its own.
 	heavyTurn = 256
-	// A phone or a gateway that is stopping stays this long for its counts to be saved, and a phone as long again for its detach.
+	// A phone that is stopping stays this long for its counts to be saved, and as long again for its detach.
 	lastWordsFor   = 3 * time.Second
 	lastWordsEvery = 100 * time.Millisecond
 
@@ -152,10 +152,10 @@ func (l *loop) settle() {
 	l.filling.finish(l.socket)
 }
 
-// finish turns the loop for up to lastWordsFor more, and reports whether it has ended because done said so.
+// finish turns the loop for up to some time more, and reports whether it has ended because done said so.
 // done is asked every lastWordsEvery.
-func (l *loop) finish(ctx context.Context, e endpoint, done func() bool) (bool, error) {
-	for range lastWordsFor / lastWordsEvery {
+func (l *loop) finish(ctx context.Context, e endpoint, patience time.Duration, done func() bool) (bool, error) {
+	for range patience / lastWordsEvery {
 		if done() {
 			return true, nil
 		}

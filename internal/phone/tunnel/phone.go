@@ -97,7 +97,7 @@ type handset struct {
 // stop has the phone's counts saved, and then detaches it.
 func (h *handset) stop(ctx context.Context) error {
 	h.stopping, h.attachAt = true, mono.Never
-	saved, err := h.loop.finish(ctx, h, func() bool {
+	saved, err := h.loop.finish(ctx, h, lastWordsFor, func() bool {
 		h.beam.CloseBooks(mono.Now(), h.index)
 		return !h.beam.Unsaved(h.index)
 	})
@@ -108,7 +108,7 @@ func (h *handset) stop(ctx context.Context) error {
 		return err
 	}
 	h.beam.Detach(mono.Now(), h.index)
-	_, err = h.loop.finish(ctx, h, func() bool { return h.beam.Idle(h.index) })
+	_, err = h.loop.finish(ctx, h, lastWordsFor, func() bool { return h.beam.Idle(h.index) })
 	return err
 }
 

@@ -171,3 +171,20 @@ func TestPhoneThatNeverMovesTakesFromAnyNumberOfSenders(t *testing.T) {
 		s.requireEachPacketOnce()
 	})
 }
+
+func TestGatewayThatNobodyHearsStopsSendingOut(t *testing.T) {
+	stage(t, "and then dies", 4, usual(), func(s scene) {
+		a, call, g := s.attached(planeA), &talk{}, s.gateways[0]
+		s.stream(call, a, nil, voiceFlow)
+		s.run(s.between(second, 2*second))
+		heal := s.afflict(g.linksOut(), trouble{cuts: 1})
+		s.run(2 * second)
+		g.kill()
+		heal()
+		s.hush(call)
+		g.start()
+		s.settle()
+		allowed := uint64(voiceFlow.bytes) * uint64(100*ms/voiceFlow.every)
+		s.require(a.up.taken-a.up.billed <= allowed, "%d bytes are billed of %d", a.up.billed, a.up.taken)
+	})
+}
