@@ -161,7 +161,7 @@ func (s *shard) reached() (bits uint8) {
 func (p *peer) survey(c *chart) {
 	fit, _ := c.thirdCores(p.id)
 	p.thirdCores = len(fit)
-	if c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
+	if c.is(c.self, federation.Gateway) || c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
 		p.table.leastSilence = gatewaySilence
 	}
 }

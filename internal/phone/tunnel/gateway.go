@@ -66,6 +66,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	l.turned = door.Turned
 	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)

@@ -56,6 +56,8 @@ type loop struct {
 	queues []*queue
 	socket udp.Socket
 	gather time.Duration
+	turned func(now mono.Time, queue, spare time.Duration) // may be nil
+	spare  time.Duration                                   // of the last turn
 	// The protocol fills one shift. The other is idle, or at work.
 	filling, other *shift
 	handled        int                                 // packets to and from the interface in this turn
@@ -115,6 +117,7 @@ func (l *loop) run(ctx context.Context, e endpoint) error {
 		}
 		datagrams, read := l.exchange(now, e.Flush(now))
 		now, l.handled, l.backlog = mono.Now(), 0, false
+		l.report(now, datagrams)
 		for _, d := range datagrams {
 			e.Receive(now, d)
 		}
@@ -133,6 +136,7 @@ func (l *loop) exchange(now, until mono.Time) (datagrams []udp.Datagram, read [2
 		l.other.finish(l.socket)
 		l.filling, l.other = l.other, l.filling
 		l.other.start()
+		l.spare = 0
 		return l.socket.Read(0, 0), [...]*shift{l.filling, nil}
 	}
 	l.settle()
@@ -140,9 +144,21 @@ func (l *loop) exchange(now, until mono.Time) (datagrams []udp.Datagram, read [2
 	if l.backlog || l.other.waiting() > 0 {
 		notBefore, until = 0, 0
 	}
+	l.spare = notBefore.Sub(mono.Now())
 	datagrams = l.socket.Read(notBefore, until)
 	l.filling.read()
 	return datagrams, [...]*shift{l.other, l.filling}
+}
+
+// report tells the endpoint how far behind the loop is, if it wants to know.
+func (l *loop) report(now mono.Time, datagrams []udp.Datagram) {
+	var queue time.Duration
+	if len(datagrams) > 0 {
+		queue = datagrams[0].Waited - l.gather
+	}
+	if l.turned != nil {
+		l.turned(now, queue, l.spare)
+	}
 }
 
 // settle gives the kernel everything that is waiting for it.
