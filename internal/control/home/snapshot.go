@@ -64,8 +64,8 @@ func (s *State) CodeSilent(c *wire.Codec) {
 	}
 }
 
-// SubscriberBytes is room enough for the subscribers in a snapshot, less their sessions.
-func (s *State) SubscriberBytes() int { return s.subscribers.rows * 100 }
+// TableBytes is about what the subscribers and their sessions take in a snapshot.
+func (s *State) TableBytes() int { return s.subscribers.rows*90 + s.sessions.Len()*110 }
 
 // optional codes whether a pointer is set, and makes its target when reading.
 func optional[T any](c *wire.Codec, p **T) bool {

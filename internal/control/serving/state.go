@@ -84,6 +84,9 @@ func New(self session.NodeID, streams *stream.Set, edge Edge) *State {
 	}
 }
 
+// Len returns how many sessions are held.
+func (s *State) Len() int { return len(s.list) }
+
 // find returns the session if it is held under that epoch, or nil.
 func (s *State) find(r session.Ref) *entry {
 	if e := s.sessions.Get(r.ID); e != nil && e.Epoch == r.Epoch {

@@ -69,9 +69,9 @@ type machine struct {
 
 	gobAnswers gobAnswers
 
-	failure       error
-	unwarranted   uint64
-	snapshotBytes int
+	failure     error
+	unwarranted uint64
+	otherBytes  int // what the last snapshot held beyond tableBytes
 }
 
 // holdings passes the serving state's changes to the edge, and keeps a lease for each session held.
@@ -343,14 +343,22 @@ func (m *machine) code(c *wire.Codec) {
 // Snapshot returns the state in one chunk, followed by the ledger's pages.
 func (s *Shard) Snapshot() [][]byte {
 	m := s.machine
-	room := m.snapshotBytes + m.snapshotBytes/8
-	if m.home != nil { // after an import; a buffer this large must not have to grow
-		room = max(room, m.home.SubscriberBytes()+m.snapshotBytes/4)
-	}
-	c := wire.Writer(append(make([]byte, 0, room), snapshotFormat))
+	// A buffer that had to grow would take three times its size, and the process would keep that memory.
+	room := m.tableBytes() + m.otherBytes
+	c := wire.Writer(append(make([]byte, 0, room+room/8), snapshotFormat))
 	m.code(&c)
-	m.snapshotBytes = len(c.Buffer())
+	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
 	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)
+}
+
+// tableBytes is about what the subscribers and sessions take in a snapshot.
+func (m *machine) tableBytes() int {
+	const heldBytes, routeBytes = 170, 40
+	bytes := m.serving.Len()*heldBytes + m.anchor.Len()*routeBytes
+	if m.home != nil {
+		bytes += m.home.TableBytes()
+	}
+	return bytes
 }
 
 func (r replicated) Restore(chunks [][]byte) error {
@@ -365,7 +373,7 @@ func (r replicated) Restore(chunks [][]byte) error {
 		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
 	}
 	m.ledger.SetPages(chunks[1:])
-	m.snapshotBytes, m.unwarranted = len(chunks[0]), old.unwarranted
+	m.otherBytes, m.unwarranted = max(len(chunks[0])-m.tableBytes(), 0), old.unwarranted
 	r.machine, r.lead = m, nil
 	m.serving.Replace(old.serving)
 	m.anchor.Replace(old.anchor)
