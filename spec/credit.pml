@@ -13,7 +13,7 @@ bit never_overspent, all_usable, liar_stops;
 #define R_FLOOR          3 /* breaks never_overspent: the receiver takes nothing that has been closed */
 #define R_ANSWER         4 /* breaks never_overspent: while the receiver is there, only its answer gives credit back */
 #define R_PHONE_KEEPS    5 /* breaks never_overspent: the phone keeps its books when it leaves a core without a word */
-#define R_HOME_FIRST     6 /* breaks never_overspent: what is open at a receiver that has gone comes back only after the home's figure */
+#define R_ASK_HOME       6 /* breaks never_overspent: the phone asks the home what a receiver that has gone took last */
 #define R_SETTLE         7 /* breaks never_overspent: an attach waits for the gateway's last count */
 #define R_HOLD           8 /* breaks never_overspent: the home holds what the last session left open */
 #define R_HOLD_SHRINKS   9 /* breaks never_overspent: late counts use a hold up */
@@ -112,7 +112,8 @@ proctype honest() {
 	/* What a receiver took and told nobody is left to the allowance for its death. */
 	:: d_step { !gone && FAULT && billedUp == took -> faults++; printf("the receiver goes for good\n"); gone = 1; closing = 0 }
 	:: d_step {
-		gone && OPEN && spent + OPEN >= allowed && KEPT(R_GONE) && (told == SPEND && !unreported || !KEPT(R_HOME_FIRST)) ->
+		gone && OPEN && KEPT(R_GONE) ->
+		when(KEPT(R_ASK_HOME), printf("the home says that %d were taken\n", billedUp); spent = spent + billedUp - taken; taken = billedUp);
 		printf("the phone takes back %d\n", OPEN);
 		lost = sent - taken; adopt()
 	}

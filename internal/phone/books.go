@@ -120,7 +120,7 @@ func (b *Beam) reportSoon(p *phone) {
 }
 
 func (b *Beam) overdue(p *phone) bool {
-	return (len(p.counts) > 0 || p.shortAt != 0) && p.savedBy != 0 && b.now >= p.savedBy
+	return len(p.counts) > 0 && p.savedBy != 0 && b.now >= p.savedBy
 }
 
 // reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing.

@@ -20,11 +20,12 @@ import (
 // reporter is a served phone, and the reports that it has sent.
 type reporter struct {
 	witness
-	beam    *Beam
-	phone   *phone
-	now     mono.Time
-	reports []*radio.Report
-	notes   func(*frame.Packet)
+	beam     *Beam
+	phone    *phone
+	now      mono.Time
+	reports  []*radio.Report
+	question uint32 // the latest to its home
+	notes    func(*frame.Packet)
 }
 
 func newReporter() *reporter {
@@ -42,6 +43,12 @@ func newReporter() *reporter {
 func (r *reporter) Send(_ netip.AddrPort, data []byte) {
 	var reader radio.Reader
 	for reader.Reset(slices.Clone(data)); reader.Next(); {
+		if reader.Kind == radio.KindClear {
+			if m, ok := reader.Clear().(*radio.Question); ok {
+				r.question = m.Number
+			}
+			continue
+		}
 		body, _ := reader.Open(radio.NewCipher(session.Key{}))
 		var note frame.Packet
 		if reader.Kind == radio.KindPacket && note.Parse(body) && r.notes != nil {

@@ -14,8 +14,9 @@ type purse struct {
 	open   uint64 // the sum over the outlays of the present credit version
 	told   uint64 // the greatest spend that a core has stated under that version
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
-	shortAt mono.Time
-	ranOut  bool // that has happened under this allowance
+	shortAt     mono.Time
+	lastSession session.ID // that it has had a profile of
+	ranOut      bool       // that has happened under this allowance
 }
 
 // affords reports whether there is credit for a packet.
@@ -96,6 +97,15 @@ func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 	p.told = max(p.told, stated.Under(profile.CreditVersion))
 	if was.Version != 0 { // a session's first figure includes what the home holds back, and counts in full
 		stated.Bytes = 0
+	}
+	own := p.credit.Spent.Under(profile.CreditVersion)
+	if profile.Prepaid && p.lastSession != 0 && p.lastSession != p.id && stated.Under(profile.CreditVersion) > own {
+		remembered := session.Count{Account: session.Account{Session: p.lastSession, Credit: profile.CreditVersion}, Kind: session.Remembered, Bytes: own}
+		p.counts = append(p.counts, &count{Count: remembered, unsaved: true})
+		b.keepLateKey(p)
+	}
+	if p.lastSession = p.id; was.Version == 0 && p.open > 0 {
+		b.closeBy(p, b.now)
 	}
 	p.credit.Merge(profile, stated)
 	b.balance(p)

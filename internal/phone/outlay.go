@@ -23,12 +23,6 @@ const (
 	stalledBytes   = 64 << 10
 	patience       = 8
 	idleCloseEvery = 8 * time.Second
-	// A gateway that has died had acknowledged all but its last packet or two, unless its answers stopped over turnsWithin before the
-	// phone turned to another. Of any other receiver that has gone, only the home can say what it took last. So a phone that is short
-	// of credit waits homeAnswersIn for the home's figure, and then takes the rest back. A silent receiver has gone after goneAfter.
-	turnsWithin   = 500 * time.Millisecond
-	homeAnswersIn = 2 * time.Second
-	goneAfter     = 10 * time.Minute
 
 	maxOutlays = 128
 )
@@ -43,10 +37,10 @@ type outlay struct {
 	markAt            mono.Time
 	ripe              frame.Close // the mark before that
 	unanswered        uint8       // Closes in a row
-	wanted            bool        // since the last of those
-	gone              bool        // the receiver is known never to answer
-	answeredAt        mono.Time   // or when bytes came to be open, if that is later
 	silentSince       mono.Time   // the first of those
+	wanted            bool        // since the last of those
+	goneAt            mono.Time   // since when the receiver is known never to answer, or zero
+	question          uint32      // the latest about it to the home
 }
 
 func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
@@ -114,9 +108,6 @@ func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 	if class == frame.Data && o.unanswered >= stalledAfter && o.open() >= stalledBytes || !b.affords(p, bytes) {
 		return false
 	}
-	if o.open() == 0 {
-		o.answeredAt = b.now
-	}
 	o.sent += uint64(bytes)
 	p.open += uint64(bytes)
 	if p.hurried() {
@@ -138,7 +129,7 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
 	}
-	o.unanswered, o.answeredAt = 0, b.now
+	o.unanswered, o.goneAt = 0, 0
 	b.raise(p, &o.receipt, ack.Receipt(p.id, far))
 	b.noteTaken(p, o, ack.Taken)
 	b.noteLost(p, o, closed-min(closed, ack.Taken))
@@ -161,22 +152,6 @@ func (b *Beam) noteLost(p *phone, o *outlay, lost uint64) {
 	}
 }
 
-// replaced takes word of a receiver in place of another, which may prove that the other has gone.
-func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
-	restarted := m.To.SameReceiver(m.Instead) && !m.To.SameBoot(m.Instead)
-	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
-		return
-	}
-	o := p.findOutlay(far, m.Instead, p.profile.CreditVersion)
-	if o == nil {
-		return
-	}
-	o.gone = true
-	if restarted && o.flow.UsedAt.Sub(o.answeredAt) < turnsWithin {
-		b.noteLost(p, o, o.sent)
-	}
-}
-
 func (b *Beam) closeBy(p *phone, at mono.Time) {
 	if p.closeAt == 0 || at < p.closeAt {
 		p.closeAt = at
@@ -195,9 +170,6 @@ func (b *Beam) stepOutlays(p *phone) {
 		return
 	}
 	p.closeAt = 0
-	if p.shortAt != 0 && p.open > 0 && b.now.Sub(p.shortAt) < homeAnswersIn {
-		b.reportShortage(p)
-	}
 	for i := range p.outlays {
 		if o := &p.outlays[i]; o.open() > 0 && p.present(o) {
 			b.tick(p, o)
@@ -208,30 +180,18 @@ func (b *Beam) stepOutlays(p *phone) {
 	}
 }
 
-// reportShortage has the home told the phone's spend, if that must be checked against the home's own.
-func (b *Beam) reportShortage(p *phone) {
-	if slices.ContainsFunc(p.outlays, func(o outlay) bool { return p.present(&o) && o.open() > 0 && b.hasGone(p, &o) }) {
-		p.savedBy = b.now
-		b.reportBy(p, b.now)
-	}
-}
-
-func (b *Beam) hasGone(p *phone, o *outlay) bool {
-	return o.gone || o.account.Session != p.id || o.unanswered >= patience && b.now.Sub(o.silentSince) >= goneAfter
-}
-
 // tick closes a flow up to its mark, and makes the next.
 func (b *Beam) tick(p *phone, o *outlay) {
 	every := closeEvery
 	if p.hurried() && o.unanswered < patience {
 		every = hurriedEvery
 	}
-	switch gone := b.hasGone(p, o); {
-	case gone && p.shortAt != 0 && b.now.Sub(p.shortAt) >= homeAnswersIn:
-		b.noteLost(p, o, o.sent)
+	switch {
+	case b.hasGone(p, o):
+		b.askHome(p, o)
 		return
 	case p.hurried() || o.wanted:
-	case gone || o.unanswered >= patience && !p.profile.Prepaid:
+	case o.unanswered >= patience && !p.profile.Prepaid:
 		return
 	case o.unanswered >= patience && b.now.Sub(o.markAt) < idleCloseEvery:
 		b.closeBy(p, o.markAt.Add(idleCloseEvery))
@@ -240,7 +200,7 @@ func (b *Beam) tick(p *phone, o *outlay) {
 	if b.now.Sub(o.markAt) >= hurriedEvery {
 		o.ripe, o.mark, o.markAt = o.mark, frame.Close{Credit: o.account.Credit, Floors: o.flow.Last, Sent: o.sent}, b.now
 	}
-	if o.account.Session == p.id && (o.taken+o.lost < o.ripe.Sent || o.flow.To.Phone()) {
+	if o.taken+o.lost < o.ripe.Sent || o.flow.To.Phone() {
 		b.close(p, o)
 	}
 	o.wanted = false
@@ -251,11 +211,10 @@ func (b *Beam) close(p *phone, o *outlay) {
 	if o.unanswered == 0 {
 		o.silentSince = b.now
 	}
-	note := o.ripe
-	note.Credit = o.account.Credit
-	for class, floor := range note.Floors {
+	for class, floor := range o.ripe.Floors {
 		o.flow.Closed[class] = max(o.flow.Closed[class], floor)
 	}
+	note := frame.Close{Credit: o.account.Credit, Floors: o.flow.Closed, Sent: o.ripe.Sent}
 	b.sendNote(p, o.flow.Far, o.flow.To, o.unanswered > 0 || p.hurried(), &note)
 	o.unanswered = min(o.unanswered+1, patience)
 }

@@ -9,6 +9,7 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 // farSide is a gateway's end of a phone's flow, and all that has been sent either way, any of which may arrive at any time.
@@ -108,26 +109,30 @@ func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 	})
 }
 
-func TestWhatASilentReceiverKeepsOpenComesBackLateAndLessWhatTheHomeHasBilled(t *testing.T) {
+func TestWhatIsOpenAtAReceiverThatHasGoneComesBackLessTheHomesCount(t *testing.T) {
 	for name, c := range map[string]struct {
-		restarted bool
-		wait      time.Duration
-	}{"silent": {false, goneAfter}, "restarted": {true, homeAnswersIn}} {
+		next frame.Incarnation
+		wait time.Duration
+	}{"a later life": {1, goneAfter}, "a restart": {1 << 24, 0}} {
 		f := newFarSide(3000)
+		f.beam.bySession.Put(f.phone.id, f.phone)
 		for f.send(1000) {
 		}
-		if c.restarted {
-			f.flow.UsedAt = f.now.Add(turnsWithin)
-			f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1<<24})
-		}
-		f.wait(c.wait - time.Second)
-		f.status(1, 3000, 1000)
-		if !f.phone.outOfCredit() || f.send(1000) {
-			t.Fatalf("%s: it has credit", name)
-		}
+		f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + c.next})
+		f.wait(c.wait + gatewayCountTakes - time.Second)
+		early := f.question
 		f.wait(3 * time.Second)
-		if got := [...]bool{f.send(1000), f.send(1000), f.send(1000)}; got != [...]bool{true, true, false} {
-			t.Errorf("%s: it may send %v", name, got)
+		if early != 0 || f.question == 0 {
+			t.Fatalf("after %s it asks question %d, and then %d", name, early, f.question)
+		}
+		key := f.phone.root.ReportKey()
+		answer := radio.CountIs{LateCounted: radio.LateCounted{Session: f.phone.id, Number: f.question, Tag: key.CountIs(f.question, 1000)}}
+		f.beam.homeAnswered(f.phone.node, &answer)
+		forged := f.send(1000)
+		answer.Bytes = 1000
+		f.beam.homeAnswered(f.phone.node, &answer)
+		if got := [...]bool{forged, f.send(1000), f.send(1000), f.send(1000)}; got != [...]bool{false, true, true, false} {
+			t.Errorf("after %s it may send %v", name, got)
 		}
 	}
 }
@@ -143,19 +148,5 @@ func TestDataStopsOnAFlowThatIsNotAnsweredAndGoesOnWhenItIs(t *testing.T) {
 	f.hear(f.takeClose(f.closes[0]))
 	if !data() {
 		t.Error("it stays stalled")
-	}
-}
-
-func TestWhatWasSentToAGatewayThatDiedComesBackAsSoonAsItHasRestarted(t *testing.T) {
-	f := newFarSide(3000)
-	for f.send(1000) {
-	}
-	f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1})
-	if f.send(1000) {
-		t.Fatal("a later life of the same process is taken for a restart")
-	}
-	f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + 1<<24})
-	if !f.send(3000) {
-		t.Errorf("%d bytes are open", f.phone.open)
 	}
 }

@@ -43,6 +43,8 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
 			b.challenged(p, m)
 		}
+	case *radio.CountIs:
+		b.homeAnswered(from, m)
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:

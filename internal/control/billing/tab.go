@@ -99,6 +99,24 @@ func (t *Tab) Unreceipted() uint64 {
 	return t.phones.sent.bytes() - t.phones.billed
 }
 
+// Heard returns the greatest reading of a phone's or a gateway's receipt.
+func (t *Tab) Heard(n session.Count) (bytes uint64) {
+	for _, c := range t.gateways {
+		if n.Kind == session.GatewayReceipt && uint64(c.to) == n.Receiver && c.credit == n.Credit {
+			bytes = max(bytes, c.bytes)
+		}
+	}
+	if n.Kind != session.Receipt || t.phones == nil {
+		return bytes
+	}
+	for _, r := range t.phones.receipts {
+		if r.receiver == n.Receiver && r.credit == n.Credit {
+			return r.bytes
+		}
+	}
+	return 0
+}
+
 // Unreceived returns the downlink that replicas have sent under the latest credit version, and that the phone has not said it took.
 func (t *Tab) Unreceived() uint64 {
 	if t == nil {

@@ -11,7 +11,8 @@ import (
 // A phone that attaches may have lost its memory, and starts from the home's spend. That lacks what the last session was
 // sent or sent itself, and no receiver has vouched for yet. So the home counts those bytes as spent too. This is a hold.
 // Late counts of the earlier sessions use it up, and the rest is given back once they have had time to come.
-// What is then still open may have been taken by a phone that will never say so, and is kept for longer.
+// A phone that has its memory says so, and gets it back at once.
+// What is still open after the wait may have been taken by a phone that will never say so, and is kept for longer.
 
 const (
 	// holdBeats is 15 s, in which a phone's count gets through a replica and its log. They pass only while every former owner is in reach.
@@ -25,6 +26,7 @@ type hold struct {
 	credit    session.Version
 	last      session.ID // the latest of the earlier sessions
 	added     uint64     // to the spend
+	spend     uint64     // that the phone was given
 	unbilled  uint64     // of the spend as it then was
 	open      uint64     // of the sessions before last
 	displaced bool       // last was not ended by its phone
@@ -65,16 +67,14 @@ func (s *State) holdBack(l *live) {
 	}
 }
 
-// holdOpenBytes precedes a subscriber's next session.
+// holdOpenBytes precedes a subscriber's next session. Even a hold of nothing notes the spend that the phone is given.
 func (s *State) holdOpenBytes(row Row, displaced bool) {
 	sub := s.subscribers.at(row)
-	if !s.books.upgraded || !sub.prepaid {
+	if !s.books.upgraded || !sub.prepaid || sub.latest == 0 {
 		return
 	}
 	open := min(s.openBytes(sub.latest, displaced), sub.allowance-min(sub.spend().Bytes, sub.allowance))
-	if open > 0 {
-		s.hold(row, open).displaced = displaced
-	}
+	s.hold(row, open).displaced = displaced
 }
 
 // openBytes returns what no receiver has vouched for in a session. A phone that ends one itself reports all its downlink.
@@ -100,7 +100,7 @@ func (s *State) hold(row Row, bytes uint64) *hold {
 		h.open += s.openBytes(h.last, h.displaced)
 	}
 	sub.reported = sub.spend().Bytes + bytes
-	h.last, h.minute, h.beats = sub.latest, s.minute, 0
+	h.last, h.spend, h.minute, h.beats = sub.latest, sub.reported, s.minute, 0
 	h.added, h.unbilled = h.added+bytes, sub.reported-sub.spent
 	return h
 }
@@ -152,7 +152,7 @@ func (s *State) beatHolds() {
 // release gives back what it may of a hold, and reports whether that is the end of it.
 func (s *State) release(h *hold) bool {
 	sub := s.subscribers.at(h.row)
-	if !sub.prepaid || sub.deleted || sub.creditVersion != h.credit {
+	if !h.binds(sub) {
 		return true
 	}
 	rest := min(h.added, h.unbilled, math.MaxInt64-sub.allowance)
@@ -160,11 +160,30 @@ func (s *State) release(h *hold) bool {
 	if !s.outlived(h) {
 		due -= min(rest, h.open+s.openBytes(h.last, h.displaced))
 	}
-	if due > 0 {
-		s.giveBack(sub, due)
-		h.added, h.unbilled = h.added-due, h.unbilled-due
-	}
+	s.shrink(h, due)
 	return due == rest
+}
+
+func (h *hold) binds(sub *subscriber) bool {
+	return sub.prepaid && !sub.deleted && sub.creditVersion == h.credit
+}
+
+// remembered takes the word of a phone that knows what it has spent, and itself keeps back what it left open.
+// It has taken over the home's figure all the same, and gets the difference back. The bill still stops it, should it lie.
+func (s *State) remembered(row Row, n session.Count) {
+	sub, h := s.subscribers.at(row), s.books.holds.byRow[row]
+	if h == nil || !h.binds(sub) || n.Account != (session.Account{Session: h.last, Credit: h.credit}) || n.Bytes >= h.spend {
+		return
+	}
+	s.shrink(h, min(h.spend-n.Bytes, math.MaxInt64-sub.allowance))
+	h.spend = 0
+}
+
+func (s *State) shrink(h *hold, by uint64) {
+	if by > 0 {
+		s.giveBack(s.subscribers.at(h.row), by)
+		h.added, h.unbilled = h.added-min(h.added, by), h.unbilled-min(h.unbilled, by)
+	}
 }
 
 // giveBack returns credit. A spend cannot fall, so it raises the allowance instead, and the bill with it, which leaves the balance as it was.
@@ -185,6 +204,7 @@ func (hs *holds) code(c *wire.Codec) {
 		wire.Int(c, &h.credit)
 		wire.Int(c, &h.last)
 		wire.Int(c, &h.added)
+		wire.Int(c, &h.spend)
 		wire.Int(c, &h.unbilled)
 		wire.Int(c, &h.open)
 		c.Bool(&h.displaced)

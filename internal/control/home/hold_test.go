@@ -88,6 +88,21 @@ func TestWhatALostPhoneMayHaveTakenOrSentIsHeldUntilItsReceiversSay(t *testing.T
 	h.requireCredit(t, 925_000, 925_000)
 }
 
+func TestAPhoneThatRemembersGetsItsHoldBackAtOnceAndOnlyOnce(t *testing.T) {
+	h := newTill()
+	left := h.attach(0, firstPlane)
+	x := h.abandon(secondPlane)
+	remembered := session.Count{Account: left.account(), Kind: session.Remembered, Bytes: 200_000}
+	h.count(x, x.Spent.Bytes, session.Count{Account: x.account(), Kind: session.Remembered})
+	h.requireCredit(t, 500_000, startingBalance)
+	h.count(x, x.Spent.Bytes, remembered)
+	h.count(x, x.Spent.Bytes, remembered)
+	h.requireCredit(t, 800_000, startingBalance)
+	h.count(left, 200_000, left.received(200_000))
+	h.run((holdMinutes + 1) * time.Minute)
+	h.requireCredit(t, 800_000, 800_000)
+}
+
 func TestTwoLostPhonesInARowGiveBackNoMoreThanWasUnused(t *testing.T) {
 	h := newTill()
 	first := h.attach(0, firstPlane)

@@ -47,3 +47,12 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 	}
 	return foreign
 }
+
+// Heard returns the greatest reading of a receipt, if it is for the subscriber who has the session that asks.
+func (s *State) Heard(asker session.ID, n session.Count) uint64 {
+	l, t := s.sessions.Get(asker), s.books.tabs.Get(n.Session)
+	if l == nil || t == nil || Row(t.Row) != l.row {
+		return 0
+	}
+	return t.Heard(n)
+}

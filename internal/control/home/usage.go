@@ -113,8 +113,12 @@ func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI
 }
 
 func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
-	if n.Kind == session.SentDown {
+	switch n.Kind {
+	case session.SentDown:
 		s.noteSent(t, n, by)
+		return
+	case session.Remembered:
+		s.remembered(Row(t.Row), n)
 		return
 	}
 	sub, under := s.subscribers.at(Row(t.Row)), by.Epoch

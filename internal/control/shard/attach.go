@@ -109,6 +109,8 @@ func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 		return slices.Concat(homes[first:], homes[:first])
 	case *radio.Response:
 		home = m.Session.Home()
+	case *radio.Question:
+		home = m.Session.Home()
 	case *radio.LateReport:
 		home = m.Session.Home()
 	case *radio.Resume:
@@ -220,6 +222,8 @@ func (s *Shard) claimed(r *peer.Relay) {
 	}
 	var cause session.Cause
 	switch m := r.Message.(type) {
+	case *radio.Question:
+		s.questioned(r, m)
 	case *radio.LateReport:
 		s.reportedLate(r, m)
 	case *radio.Response:

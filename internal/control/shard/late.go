@@ -2,6 +2,7 @@ package shard
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -24,17 +25,37 @@ func (m *lateReport) Code(c *wire.Codec) {
 	wire.Int(c, &m.radio)
 }
 
-// reportedLate takes a late report at its home's leader. A repeat is answered, and costs no log write.
-func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
+// openLate returns the counts in a report and its session's key, or nil if it is not authentic.
+func (s *Shard) openLate(m *radio.LateReport) (*billing.Late, []session.Count) {
 	late := s.machine.home.LateKey(m.Session)
 	if late == nil {
-		return
+		return nil, nil
 	}
 	counts, authentic := m.Open(late.Key)
+	if !authentic {
+		s.malformed++
+		return nil, nil
+	}
+	return late, counts
+}
+
+// questioned answers a phone's question at its home's leader.
+func (s *Shard) questioned(r *peer.Relay, m *radio.Question) {
+	late, counts := s.openLate(&m.LateReport)
+	if late == nil || len(counts) != 1 {
+		return
+	}
+	bytes := s.machine.home.Heard(m.Session, counts[0])
+	answer := radio.LateCounted{Session: m.Session, Number: m.Number, Tag: late.Key.CountIs(m.Number, bytes)}
+	s.post.ToNode(r.Node, r.Reply(&radio.CountIs{LateCounted: answer, Bytes: bytes}))
+}
+
+// reportedLate takes a late report at its home's leader. A repeat is answered, and costs no log write.
+func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
+	late, counts := s.openLate(m)
 	report := &lateReport{m.Session, m.Number, s.withKnownHomes(counts), r.Node, r.Radio}
 	switch {
-	case !authentic:
-		s.malformed++
+	case late == nil:
 	case m.Number <= late.Report:
 		s.answerLate(report)
 	default:

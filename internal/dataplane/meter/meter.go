@@ -167,7 +167,7 @@ func (m *Meter) Urgent(id session.ID) bool {
 		case session.SentToPhones:
 			return n.Session != id
 		}
-		return false
+		return n.Kind == session.Remembered
 	}
 	large := m.carried()-m.carriedAtReading >= maxUnsavedBytes || len(m.counts) > radio.MaxCounts/2
 	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))

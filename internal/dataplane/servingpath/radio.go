@@ -45,6 +45,8 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder, responsible bool) {
 		return
 	case *radio.Attach:
 		m.SUCI = slices.Clone(m.SUCI)
+	case *radio.Question:
+		m.Sealed = slices.Clone(m.Sealed)
 	case *radio.LateReport:
 		m.Sealed = slices.Clone(m.Sealed)
 	case *radio.Response:

@@ -36,11 +36,13 @@ const (
 	SentDown
 	// GatewayReceipt is the account's uplink that one incarnation of a gateway has taken.
 	GatewayReceipt
+	// Remembered says that the account's phone has attached anew with its books, and had spent that much by them.
+	Remembered
 )
 
 // OfPhone reports whether phones report counts of that kind.
 func (k CountKind) OfPhone() bool {
-	return k == Received || k == SentToPhones || k == Receipt || k == GatewayReceipt
+	return k == Received || k == SentToPhones || k == Receipt || k == GatewayReceipt || k == Remembered
 }
 
 // Count is a running count of bytes. Two readings of one count are merged by

@@ -63,6 +63,11 @@ func (k *Key) SignalKey() [32]byte {
 	return sha256.Sum256(in[:])
 }
 
+// CountIs authenticates the home's answer to a question about a count.
+func (k *Key) CountIs(question uint32, bytes uint64) Tag {
+	return derive(k[:], 'i', uint64(question), bytes)
+}
+
 // ResumeTag authenticates a phone's request to resume at a core.
 func (r *RootKey) ResumeTag(held Epoch, attempt uint32, core CoreID) Tag {
 	return derive(r[:], 'r', uint64(held)<<32|uint64(attempt), uint64(core))

@@ -53,3 +53,18 @@ func (m *LateCounted) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	c.Fixed(m.Tag[:])
 }
+
+// Question asks the home how high it has heard one of the phone's receipts go. It holds that count, and reports nothing.
+type Question struct{ LateReport }
+
+// CountIs answers a Question.
+type CountIs struct {
+	LateCounted // its Tag is Key.CountIs
+	Bytes       uint64
+}
+
+// Code implements wire.Coder.
+func (m *CountIs) Code(c *wire.Codec) {
+	m.LateCounted.Code(c)
+	wire.Int(c, &m.Bytes)
+}

@@ -233,3 +233,25 @@ func TestAPhoneThatGaveUpDetachingReportsThroughTheNextCoreThatItMeets(t *testin
 		s.within(5*second, "its count is saved", func() bool { return !a.handset.beam.Unsaved(0) })
 	})
 }
+
+// Downlink is lost and uplink is open, at the gateway and at the other phone, when a session ends.
+func TestAPhoneUsesItsWholeBalanceAfterAnAttach(t *testing.T) {
+	for _, own := range []bool{true, false} {
+		stage(t, fmt.Sprint("its own-", own), 4, usual(), func(s scene) {
+			const balance = 250_000
+			a, b := s.attached(planeA), s.attached(planeB)
+			s.prepay(a, balance)
+			talks := []*talk{s.converse(a, b, voiceFlow), s.converse(a, nil, flow{bytes: 500, every: 50 * ms})}
+			s.run(second)
+			s.after(400*ms, a.handset.fade())
+			s.run(s.between(500*ms, 900*ms))
+			again := map[bool]*subscriber{true: a, false: b}[own]
+			again.mayLoseSession = true
+			again.handset.attach()
+			s.within(20*second, "the balance is used", func() bool { return a.used() > balance-500 })
+			s.useUp(a, balance, second)
+			s.hush(talks...)
+			s.requireExactBills()
+		})
+	}
+}

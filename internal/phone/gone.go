@@ -1,0 +1,78 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// A receiver that has gone answers no Close: a gateway has restarted, or the session of either phone has ended. It takes
+// nothing more, and the last that the home has heard of its count is what is billed. So a prepaid phone asks the home for that.
+
+const (
+	// A receiver that has been silent for goneAfter is taken to have gone.
+	goneAfter = 10 * time.Minute
+	// How long a receiver's last count may take to reach the home. A phone's waits in its replica.
+	gatewayCountTakes = 4 * time.Second
+	phoneCountTakes   = 15 * time.Second
+)
+
+// replaced takes word of a receiver in place of another, which may prove that the other has gone.
+func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
+	restarted := m.To.SameReceiver(m.Instead) && !m.To.SameBoot(m.Instead)
+	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
+		return
+	}
+	o := p.findOutlay(far, m.Instead, p.profile.CreditVersion)
+	if o != nil && o.goneAt == 0 {
+		o.goneAt = b.now
+	}
+}
+
+func (b *Beam) hasGone(p *phone, o *outlay) bool {
+	if o.goneAt == 0 && (o.account.Session != p.id || o.unanswered >= patience && b.now.Sub(o.silentSince) >= goneAfter) {
+		o.goneAt = b.now
+	}
+	return o.goneAt != 0
+}
+
+// askHome is the tick of a flow whose receiver has gone.
+func (b *Beam) askHome(p *phone, o *outlay) {
+	if !p.profile.Prepaid {
+		return
+	}
+	wait, every := gatewayCountTakes, idleCloseEvery
+	if o.flow.To.Phone() {
+		wait = phoneCountTakes
+	}
+	if p.shortAt != 0 {
+		every = closeEvery
+	}
+	due := max(o.goneAt.Add(wait), o.markAt.Add(every))
+	if b.now >= due {
+		p.reports++
+		m := radio.Question{LateReport: radio.LateReport{Session: p.id, Number: p.reports}}
+		ack := frame.Ack{By: o.flow.To, Credit: o.account.Credit}
+		m.Seal(p.root.ReportKey(), []session.Count{ack.Receipt(o.account.Session, o.flow.Far)})
+		b.writer.Clear(b.path(p, p.node), &m)
+		o.question, o.markAt, due = p.reports, b.now, b.now.Add(every)
+	}
+	b.closeBy(p, due)
+}
+
+// homeAnswered takes the home's count in place of the receiver's.
+func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
+	p := b.bySession.Get(m.Session)
+	if !b.hears(p, from) {
+		return
+	}
+	key := p.root.ReportKey()
+	for i := range p.outlays {
+		if o := &p.outlays[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
+			b.noteTaken(p, o, m.Bytes)
+			b.noteLost(p, o, o.sent)
+		}
+	}
+}
