@@ -7,11 +7,10 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"baton/internal/base/mono"
 )
 
 // bufferBytes is the kernel buffer asked for in each direction. The kernel
@@ -31,12 +30,13 @@ type Conn struct {
 
 	watched, polled []unix.PollFd
 
-	busyAt  mono.Time   // when the last wait began
-	woken   atomic.Bool // a Wake that no Read has answered yet
-	polling atomic.Bool // Wake must ring the bell to be noticed
-	bell    int         // an eventfd
-	closing sync.RWMutex
-	closed  bool
+	usualWait time.Duration
+	parking   *parking    // nil until it is needed
+	woken     atomic.Bool // a Wake that no Read has answered yet
+	polling   atomic.Bool // Wake must ring the bell to be noticed
+	bell      int         // an eventfd
+	closing   sync.RWMutex
+	closed    bool
 }
 
 // message is the kernel's struct mmsghdr.
@@ -111,6 +111,9 @@ func (c *Conn) Close() error {
 		return nil
 	}
 	err := errors.Join(unix.Close(c.fd), unix.Close(c.bell))
+	if c.parking != nil {
+		err, c.parking = errors.Join(err, c.parking.close()), nil
+	}
 	open.Add(-c.readers())
 	c.closed, c.fd, c.bell = true, -1, -1
 	return err

@@ -2,10 +2,13 @@ package udp
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -158,6 +161,75 @@ func TestNoWakeIsLost(t *testing.T) {
 		}
 		close(asked)
 		runtime.GOMAXPROCS(before)
+	}
+}
+
+func TestAQuietSocketParksAndMissesNothing(t *testing.T) {
+	c, sender := loopback(t), loopback(t)
+	for c.parking == nil {
+		until := mono.Now().Add(20 * time.Millisecond)
+		if c.Read(0, until); mono.Now() < until {
+			t.Fatal("a wait ended early")
+		}
+	}
+	send := func() {
+		sender.Send(c.LocalAddr(), []byte{1})
+		sender.Flush()
+	}
+	for range 20 {
+		for datagrams, rouse := range []func(){c.Wake, send} {
+			c.usualWait = time.Second
+			var rousing sync.WaitGroup
+			rousing.Go(func() {
+				time.Sleep(time.Millisecond)
+				rouse()
+			})
+			until := mono.Now().Add(time.Minute)
+			got := c.Read(0, until)
+			rousing.Wait()
+			if len(got) != datagrams || mono.Now() >= until {
+				t.Fatalf("it read %d datagrams, want %d", len(got), datagrams)
+			}
+		}
+	}
+	c.usualWait = 0
+	c.ppoll(nil, time.Microsecond)
+	if c.parking.watched != [2]int32{-1, -1} {
+		t.Error("Go's poller would still hear of each arrival at a busy socket")
+	}
+}
+
+func TestMarksReachTheIPHeader(t *testing.T) {
+	c := loopback(t)
+	receiver, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	raw, err := receiver.SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var optionErr error
+	err = raw.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_RECVTOS, 1) })
+	if err = errors.Join(err, optionErr); err != nil {
+		t.Fatal(err)
+	}
+	want := map[Mark]byte{MarkNone: 0, MarkVoice: 46, MarkSignalling: 40, MarkControl: 48}
+	for range 2 { // so that they go in runs
+		for mark := range want {
+			c.Send(receiver.LocalAddr().(*net.UDPAddr).AddrPort(), []byte{ProtocolMesh, Handling(mark, 0)})
+		}
+	}
+	c.Flush()
+	for range 2 * len(want) {
+		data, control := make([]byte, 2), make([]byte, 64)
+		if _, _, _, _, err := receiver.ReadMsgUDP(data, control); err != nil {
+			t.Fatal(err)
+		}
+		if got := control[unix.CmsgLen(0)] >> 2; got != want[MarkOf(data)] {
+			t.Errorf("a datagram with mark %#x has DSCP %d", data[1], got)
+		}
 	}
 }
 

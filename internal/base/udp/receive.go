@@ -62,7 +62,6 @@ func (r *receiver) init() {
 
 // Read implements Socket.
 func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
-	c.busyAt = mono.Now()
 	if !c.in.backlog {
 		if c.in.sparse && until > notBefore && c.fd >= 0 {
 			// Sleeping to notBefore first would probably cost a wake-up for nothing.

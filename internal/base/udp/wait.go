@@ -22,7 +22,7 @@ func (c *Conn) Wake() {
 	defer c.closing.RUnlock()
 	var one [8]byte
 	binary.NativeEndian.PutUint64(one[:], 1)
-	_, _ = unix.Write(c.bell, one[:]) // fails only once the socket is closed
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(c.bell), uintptr(unsafe.Pointer(&one)), 8) // fails only once the socket is closed
 }
 
 // Watch has a file that is readable wake the socket, so that one goroutine can wait for both.
@@ -32,7 +32,6 @@ func (c *Conn) Watch(fd int) {
 
 // Doze waits as Read does, except that arrivals do not end the wait.
 func (c *Conn) Doze(notBefore, until mono.Time) {
-	c.busyAt = mono.Now()
 	if until > notBefore {
 		for !c.woken.Load() && c.poll(-1, until) {
 		}
@@ -71,23 +70,45 @@ func (c *Conn) poll(fd int, until mono.Time) bool {
 	return true
 }
 
-// holdFor is how long a wait keeps its processor from Go's scheduler. Handing
-// it over sets the runtime's monitor thread polling every 20 µs, which more than
-// doubles the cost of a turn. A garbage collection still interrupts the wait.
-const holdFor = 100 * time.Millisecond
+// There are three ways to wait, and Go's monitor thread decides which is cheapest.
+//
+//	holding   keeps the processor from Go's scheduler. A wait costs least, but the monitor interrupts it every 10 ms.
+//	blocking  hands the processor over, which sets the monitor polling every 20 µs. That more than doubles the cost of a turn.
+//	parking   leaves the wait to Go's poller, and lets the monitor sleep. It takes a few more system calls.
+//
+// So a socket parks while its waits last over briskWait on average, and holds its processor while they do not, if it may.
+const (
+	briskWait = 4 * time.Millisecond
+	holdFor   = 10 * time.Millisecond // at one time. A garbage collection still interrupts the wait.
+)
 
 // open counts the process's sockets that get datagrams. Together they hold at most half its processors.
 var open atomic.Int64
 
-// ppoll may return early, on a signal; its callers look at the clock again.
+// ppoll may return early; its callers look at the clock again.
 func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
+	began, brisk := mono.Now(), c.usualWait < briskWait
+	defer func() { c.usualWait += (min(mono.Now().Sub(began), 4*briskWait) - c.usualWait) / 16 }()
+	timeout = min(timeout, time.Hour)
 	mayHold := !c.joined && 2*open.Load() <= int64(runtime.GOMAXPROCS(0))
-	if held := min(timeout, c.busyAt.Add(holdFor).Sub(mono.Now())); held > 0 && mayHold {
-		ts := unix.NsecToTimespec(int64(held))
-		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(fds))), uintptr(len(fds)),
-			uintptr(unsafe.Pointer(&ts)), 0, 0, 0)
+	if brisk && c.parking != nil {
+		_ = c.parking.watch(nil) // if that fails, arrivals only cost more
+	}
+	if mayHold && (brisk || timeout <= briskWait/2) {
+		rawPoll(fds, min(timeout, holdFor))
 		return
 	}
-	ts := unix.NsecToTimespec(int64(min(timeout, time.Hour)))
+	if !brisk && c.park(fds, timeout) {
+		return
+	}
+	ts := unix.NsecToTimespec(int64(timeout))
 	_, _ = unix.Ppoll(fds, &ts, nil)
+}
+
+// park reports whether it could. It cannot for a socket that watches files too.
+func (c *Conn) park(fds []unix.PollFd, timeout time.Duration) bool {
+	if c.parking == nil && c.fd >= 0 && len(c.watched) == 0 {
+		c.parking, _ = newParking()
+	}
+	return c.parking != nil && len(c.watched) == 0 && c.parking.wait(fds, timeout) == nil
 }

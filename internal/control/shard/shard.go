@@ -181,7 +181,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 			s.lead.tick()
 		}
 	}
-	next = min(s.tickAt, s.reveal())
+	next = s.reveal()
 	if s.lead != nil {
 		next = min(next, s.lead.propose())
 	}
@@ -199,7 +199,15 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.lead != nil {
 		next = min(next, s.lead.flush())
 	}
+	if s.needsTicks() {
+		next = min(next, s.tickAt)
+	}
 	return min(next, replicaNext, s.post.flush()), nil
+}
+
+// needsTicks is false for a follower with nothing to retry. Its leader's heartbeats wake it often enough, and each waking costs more than its work.
+func (s *Shard) needsTicks() bool {
+	return s.lead != nil || s.status.Leader < 0 || len(s.early) > 0 || s.readings.inFlight != nil || !s.readings.blocked.empty() || !s.readings.waiting.empty()
 }
 
 // Status describes this node.
