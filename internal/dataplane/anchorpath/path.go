@@ -127,7 +127,7 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	anchor := p.links.Topology.AnchorOf(f.Packet.Destination)
 	if anchor != 0 {
 		out.Kind = frame.Inbound
-		if !p.links.Send(p.links.Pick(anchor, f.Packet.Destination, 0, f.Leg), &out) {
+		if !p.links.Send(p.links.Onward(from, anchor, f), &out) {
 			p.refuse(p.links.Pick(anchor, f.Packet.Destination, 0, 1), &out, 0)
 		}
 	} else if !p.toGateway(&out) {
@@ -200,13 +200,12 @@ func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame
 	if f.Packet.Class == frame.Voice {
 		far = p.links.Across(serving, p.links.Self.Shard(), a, used, f.Leg)
 	}
-	to := p.links.Pick(serving, a, used, far)
-	if !p.links.Send(to, f) {
+	if !p.links.Send(p.links.Pick(serving, a, used, far), f) {
 		return p.links.Pick(serving, a, used, 1-far), false
 	}
-	// Between two phones, one plane's feeder can be on one leg going up and on the other coming down. So each copy takes both routes down.
-	if f.Packet.Class == frame.Voice && f.Origin.Phone() && p.links.Topology.Is(serving.Core(), federation.Plane) {
-		p.links.SendBy(1-f.Leg, to, f)
+	// Between two phones, a feeder, a node or a site can be on one leg going up and on the other coming down. So each copy takes both legs down.
+	if f.Packet.Class == frame.Voice && f.Origin.Phone() {
+		p.links.SendBy(1-f.Leg, p.links.Pick(serving, a, used, 1-far), f)
 	}
 	return 0, true
 }

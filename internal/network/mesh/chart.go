@@ -64,8 +64,9 @@ type standing struct {
 	// to the one that relayIn names first. own means that this is it, and foreign that it is another pair's.
 	// Neither holds in a shard of one replica.
 	own, foreign bool
-	// roundabout means that it crosses two feeders where the direct link crosses none.
-	roundabout bool
+	// linkOnly means that it is good only against a cut of the link. It crosses two feeders where the
+	// direct link crosses none, and so is far slower; or its relay's site may be on the other leg.
+	linkOnly bool
 }
 
 func (c *chart) standing(peer session.NodeID, via path) standing {
@@ -80,10 +81,18 @@ func (c *chart) standing(peer session.NodeID, via path) standing {
 	lead, other := c.ends(peer)
 	replicated, first := c.topology.Replicas(lead.Shard()) > 1, via[0] == c.relayIn(via[0].Core(), peer, 0)
 	flies := func(n session.NodeID) bool { return c.is(n, federation.Plane) }
+	roundabout := flies(via[0]) != flies(lead) && flies(via[0]) != flies(other)
+	site := c.topology.Site
+	thirdSite := !flies(via[0]) && site(via[0]) != site(lead) && site(via[0]) != site(other)
 	return standing{
 		standsBy: true, order: order, own: replicated && first, foreign: replicated && !first,
-		roundabout: flies(via[0]) != flies(lead) && flies(via[0]) != flies(other),
+		linkOnly: roundabout || thirdSite && !flies(lead) && (c.spread(lead) || c.spread(other)),
 	}
+}
+
+// spread reports whether a node has a sibling at another site.
+func (c *chart) spread(n session.NodeID) bool {
+	return slices.ContainsFunc(c.topology.Siblings(n), func(sibling session.NodeID) bool { return !c.together(n, sibling) })
 }
 
 // before reports whether every replica of a shard would prefer the first of two paths that both stand by.

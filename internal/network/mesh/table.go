@@ -160,10 +160,9 @@ func (t *table) second(now mono.Time) *route {
 	return t.alternate
 }
 
-// secondTwice reports whether leg 1 takes the primary as well as the alternate. A roundabout alternate is there for a
-// cut of the link. When only a node on leg 0 fails, a call should not have to wait for it.
+// secondTwice reports whether leg 1 takes the primary as well as the alternate: see standing.linkOnly.
 func (t *table) secondTwice() bool {
-	return t.alternate != nil && t.alternate.roundabout && t.first() == t.direct() && t.gates[0].wide()
+	return t.alternate != nil && t.alternate.linkOnly && t.first() == t.direct() && t.gates[0].wide()
 }
 
 // apart reports whether a route that stands by keeps out of the primary's cores.
