@@ -19,5 +19,24 @@ For the same reason, what the alternate turns away tries the primary before it i
 
 **What failed.** Shutting at the first lost datagram made it worse, 472 against 44. So did copying the alternate's gate to the primary when they swapped.
 
-**Left.** With a 10 ms queue the link overflows before any report is back, and up to 8% of frames are lost for the first second or two. The test skips those 3 s.
+**Left.** With a 10 ms queue the link overflowed before any report was back, and up to 8% of frames were lost for the first second or two: see below.
 Where one leg alone does not fit, two lose 4 to 10% more frames than one.
+
+## Queues of 10 ms
+
+The same test with the skip taken out, on feeders of 6 Mbit/s. Each cell is the least and the most over 4 to 10 seeds.
+
+| step | frames lost | longest silence, ms |
+|---|---|---|
+| Before | 1,791 to 6,240 | 220 to 1,360 |
+| When the direct link and a detour are both full, shed leg 1 for good and keep leg 0 at home | 622 to 2,807 | 120 to 320 |
+| A quicker measure of loss, and waiting for the detour's news before leg 0 moves | 569 to 5,615 | 100 to 2,080 |
+| Take any peak of 5 ms for a queue | 385 to 781 | 100 to 140 |
+| Take only new peaks that come with loss; tell the peers. Chosen. | 341 to 2,679 | 80 to 380; at most 120 in 8 of 10 |
+
+Loss could not be the signal. Calls are periodic, so a full queue drops the same calls each time, and a sender whose frames come at a lucky moment sees a clean link while it starves its neighbour.
+All of them see the peaks. The fourth row is the best here, but jitter makes peaks too: a lossy feeder on a busy machine would have been taken for a crowded one, with leg 1 off and leg 0 pinned to it.
+
+Starting leg 1 slowly would lose nothing at all. It was not built, since calls that move, or whose replica has just died, would have one leg when they most need two. The first round trip is therefore still lost.
+
+Testing for jitter showed an older fault. With 5 ms of it, every lost datagram looked like an overflow, so a feeder that lost 30% had leg 1 shed, and 20 to 29% of frames were lost. Measuring each route's usual wait brought that to 2 to 13%.

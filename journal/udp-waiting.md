@@ -17,3 +17,7 @@ monitor. The 100 ms variant was chosen. A held processor runs nothing else, so s
 **Segmentation.** Twenty 1,400-byte datagrams sent and received add 78 µs to a turn one by one, 44 µs in runs of four with
 GSO, and 32 µs with GRO as well. In runs of 44, 176 of them add 47 µs. Both are on. The kernel's profile for single
 datagrams is flat, so the only further saving is to send fewer.
+
+**A quiet node.** An idle node cost about 1.5% of a processor, and the mesh and Raft were a tenth of that. The rest was waking: over 500 context switches a second, at 25 to 35 µs each on this virtual machine.
+Holding the processor caused many, since the monitor interrupts a held wait every 10 ms and wakes another thread. A quiet socket now parks in Go's poller, behind an epoll descriptor of its own, with a timerfd for precision.
+A follower's 50 ms tick went too. In a storm the mesh's own code is 12% of node time and its probes and Raft's messages are under a tenth of the datagrams, so there was little to gain there.

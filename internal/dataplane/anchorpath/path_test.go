@@ -138,13 +138,13 @@ func TestOnlyGatewaysAndAnchorsMaySendToAnAddress(t *testing.T) {
 	}
 }
 
-func TestEachCopyOfAnotherPhonesVoiceTakesBothRoutesDown(t *testing.T) {
+func TestEachCopyOfAnotherPhonesVoiceTakesBothLegsDown(t *testing.T) {
 	r := newRig()
 	for leg := range session.Leg(session.Legs) {
 		packet := pathtest.Packet(pathtest.Address(1), r.route.Address, frame.Voice, 1)
 		r.Inbound(pathtest.Ground.Node(0), &frame.Frame{Leg: leg, Origin: frame.Origin{ID: uint64(r.route.ID), Epoch: 1}, Packet: packet})
 		sent := r.mesh.Take()
-		if len(sent) != 2 || sent[0].Route == sent[1].Route || sent[0].To != source.Node(int(leg)) || sent[1].To != sent[0].To {
+		if len(sent) != 2 || sent[0].Route == sent[1].Route || sent[0].To != source.Node(int(leg)) || sent[1].To != source.Node(int(1-leg)) {
 			t.Errorf("leg %d: it sent %+v", leg, sent)
 		}
 	}

@@ -9,7 +9,7 @@
 //	bundle.go liveness.go          one peer's datagrams, and whether it hears them
 //	report.go route.go meter.go    what the traffic shows of each route
 //	table.go steer.go probation.go which route each leg takes
-//	gate.go                        when leg 1 is shed
+//	gate.go crowding.go            when leg 1 is shed
 //	chart.go seek.go               the likely detours
 //	search.go flood.go             any other detour
 //	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
