@@ -205,7 +205,7 @@ func TestMarksReachTheIPHeader(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer receiver.Close()
+	t.Cleanup(func() { _ = receiver.Close() })
 	raw, err := receiver.SyscallConn()
 	if err != nil {
 		t.Fatal(err)

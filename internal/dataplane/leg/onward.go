@@ -20,10 +20,10 @@ func (l *Links) Onward(serving, anchor session.ShardID, f *frame.Frame) session.
 	}
 	own, others := l.sitesOfLegs(serving, f)
 	merit := func(id session.NodeID) int {
-		switch site := l.Topology.Site(id); {
-		case site == others[0] || site == others[1]:
+		switch l.Topology.Site(id) {
+		case others[0], others[1]:
 			return 0
-		case site == own[0] || site == own[1]:
+		case own[0], own[1]:
 			return 2
 		default:
 			return 1
