@@ -22,7 +22,7 @@ const (
 	// These are how long it stays away from its own core, at one that has asked the home. That is brief enough for a call
 	// to outlive a short fade. The grant waits for its next visit.
 	homePatience     = 400 * time.Millisecond
-	callHomePatience = 110 * time.Millisecond
+	callHomePatience = 160 * time.Millisecond
 )
 
 // visit is a searching phone's stay at one core.

@@ -178,6 +178,9 @@ func (p *Path) open(h *session.Held) {
 		p.byAddress.Put(b.Address, b)
 	}
 	p.keepLinks(b, 1)
+	if old == nil && b.IsSpare() && p.leased(b) { // a phone is asking for it
+		p.expectCall(b, 0)
+	}
 	if b.Phase != session.Serving {
 		return
 	}
