@@ -16,8 +16,13 @@ func (p *Path) bearerFor(r *radio.Reader) *bearer {
 	if b == nil || r.Epoch == b.Epoch || b.Spare == nil || r.Epoch != b.Spare.Epoch || !r.SealedUnder(b.Spare.Key) {
 		return b
 	}
+	old := b.traffic
 	p.open(b.Spare)
-	return p.bearers.Get(r.Session)
+	b = p.bearers.Get(r.Session)
+	if old != nil && len(old.kept) > 0 {
+		b.active().kept = old.kept
+	}
+	return b
 }
 
 // noteSpare follows the log's spare. An earlier incarnation may have served one that came before this one had caught up.

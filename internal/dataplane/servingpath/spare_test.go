@@ -63,3 +63,16 @@ func TestASpareFromBeforeARestartIsDoubted(t *testing.T) {
 		t.Error("it carries what an earlier incarnation may have carried")
 	}
 }
+
+func TestACallThatTakesItsWayBackIsSentWhatCameMeanwhile(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	next := h.addSpare()
+	h.release()
+	h.downlink(anchor, 1, true)
+	h.heard()
+	next.signal(&radio.Activate{Pass: radio.Pass{Ticket: renunciation}})
+	if _, packets := next.heard(); len(packets) != 1 {
+		t.Errorf("it was sent %v", packets)
+	}
+}
