@@ -11,7 +11,7 @@ import (
 const (
 	// A phone that no core has served for lateAfter sends its counts to its home. Repeats slow down, by up to lateDoublings.
 	lateAfter     = 500 * time.Millisecond
-	lateDoublings = 5
+	lateDoublings = 2
 )
 
 // late is how a phone hands in its counts with no core to serve it, or no session at all.
