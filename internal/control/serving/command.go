@@ -87,6 +87,12 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *Submit:
 		s.submit(c, unixMs)
+	case *Drafts:
+		for i := range c.Readings {
+			s.drafts.keep(&c.Readings[i])
+		}
+	case *AgeDrafts:
+		s.ageDrafts()
 	case *Readings:
 		s.saveReadings(c)
 	case *AddBytes:

@@ -39,6 +39,7 @@ func (s *State) saveReadings(c *Readings) {
 
 // saveReading passes a reading on whether or not the session is still held here.
 func (s *State) saveReading(r *session.Reading) {
+	s.drafts.moveTo(r)
 	e := s.sessions.Get(r.ID)
 	own := peer.Counts{Ref: r.Ref, IMSI: r.IMSI, Warrant: r.Warrant, Spent: r.Spent}
 	if e != nil {

@@ -63,6 +63,7 @@ type State struct {
 	list     []*entry // in an order that every replica shares
 	notes    []notes  // by place in list. Only a leader has them.
 	plan     plan
+	drafts   drafts
 	meters   []meterSource // of AddBytes, least recently heard first
 
 	tally   tally
@@ -159,7 +160,7 @@ func (s *State) Inspect(id session.ID) admin.Holding {
 func (s *State) Describe(st *admin.NodeStatus) {
 	st.Counters["activations"], st.Counters["releases"] = s.tally.activations, s.tally.releases
 	st.GapBuckets = slices.Clone(s.tally.gaps)
-	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)+s.streams.Backlog(stream.Counts)
+	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)+s.streams.Backlog(stream.Counts)+len(s.drafts.byRef)
 	for _, e := range s.list {
 		if e.Spare != nil {
 			st.Staged++
@@ -194,6 +195,9 @@ func (s *State) Replace(old *State) {
 func (s *State) Code(c *wire.Codec) {
 	c.Bool(&s.Draining)
 	s.plan.code(c)
+	if c.Since(2) {
+		s.drafts.code(c)
+	}
 	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
 		wire.Int(c, &m.boot)
 		wire.Int(c, &m.next)

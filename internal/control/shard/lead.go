@@ -30,11 +30,12 @@ const (
 // lead is all that a leader keeps for one term. It is dropped whole, with
 // whatever it had yet to propose, when the term ends.
 type lead struct {
-	s       *Shard
-	term    uint64
-	home    *home.Leader
-	books   *home.Bookkeeper
-	serving *serving.Leader
+	s           *Shard
+	term        uint64
+	home        *home.Leader
+	ageDraftsAt mono.Time
+	books       *home.Bookkeeper
+	serving     *serving.Leader
 
 	entry    []byte   // being filled
 	entries  [][]byte // full, and waiting for the log
@@ -111,6 +112,10 @@ func (l *lead) tick() {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
 		l.books.Tick(s.now)
+	}
+	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {
+		l.ageDraftsAt = s.now.Add(serving.DraftsAgeEvery)
+		l.add(&serving.AgeDrafts{}, false)
 	}
 	if s.now < l.trimAt {
 		return

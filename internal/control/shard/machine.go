@@ -34,6 +34,7 @@ var commands = wire.NewUnion(
 	&receipts{}, &lateReport{},
 	&serving.AskBack{}, &serving.GiveBack{}, &serving.Renounced{},
 	&serving.RepeatRelease{},
+	&serving.Drafts{}, &serving.AgeDrafts{},
 )
 
 // inbound logs a batch of another shard's stream.

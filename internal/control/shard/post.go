@@ -27,7 +27,7 @@ var messages = wire.NewUnion(
 	&peer.Relay{}, &peer.Identified{}, &peer.Answer{},
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},
 	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{},
-	&serving.Readings{}, &peer.Receipts{},
+	&serving.Readings{}, &peer.Receipts{}, &serving.Drafts{},
 	&serving.Prepare{}, &serving.Renounced{},
 )
 

@@ -30,6 +30,8 @@ type readings struct {
 	number   uint64
 	retryAt  mono.Time
 
+	drafts []session.Reading // of this turn
+
 	blocked   readingQueue // counts whose home's outbox is full
 	unblockAt mono.Time
 }
@@ -70,6 +72,10 @@ func (q *readingQueue) empty() bool { return len(q.order) == 0 }
 // The phone is then told that its report has been counted. It keeps r.Counts, and may change them.
 func (s *Shard) SaveReading(r session.Reading) {
 	r.Counts = s.withKnownHomes(r.Counts)
+	if r.Draft {
+		s.readings.drafts = append(s.readings.drafts, r)
+		return
+	}
 	s.readings.waiting.push(r)
 }
 
@@ -90,6 +96,10 @@ func (s *Shard) ReadingsSaved() bool {
 
 func (s *Shard) saveReadings() {
 	r := &s.readings
+	for drafts := range slices.Chunk(r.drafts, batchWeight/(readingWeight+radio.MaxCounts)) {
+		s.Signal(&serving.Drafts{Readings: drafts})
+	}
+	r.drafts = nil
 	if !r.blocked.empty() && s.now >= r.unblockAt {
 		r.unblockAt = s.now.Add(blockedRetry)
 		for !r.blocked.empty() {

@@ -82,7 +82,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromOwn
 	case *reply:
 		return true // it must quote an identifier that only the shard called was told
-	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings,
+	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings, *serving.Drafts,
 		*serving.Prepare, *serving.Renounced:
 		return fromOwn
 	}
@@ -185,7 +185,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Prepare(s.now, s.cfg.Topology, m)
 	case *serving.Surrender, *serving.Renounced:
 		l.add(m, true)
-	case *serving.Activate, *serving.Submit, *serving.Readings:
+	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts:
 		l.add(m, false)
 	case *peer.Receipts:
 		if m.Latest.Gateway() == from {

@@ -194,3 +194,8 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	m.unsaved, m.carriedAtReading = false, m.carried()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }
+
+// Draft returns the phone's latest report, for the log to keep until the next Reading.
+func (m *Meter) Draft(h *session.Held) session.Reading {
+	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Warrant: h.Warrant, Counts: slices.Clone(m.counts), Draft: true}
+}

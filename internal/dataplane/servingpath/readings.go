@@ -14,6 +14,8 @@ import (
 const (
 	// SaveEvery is the longest that a phone's report stays unsaved. Meanwhile the phone has it too.
 	SaveEvery = 10 * time.Second
+	// draftEvery is how often a report is put on the shard's disks until then: see serving.Drafts.
+	draftEvery = time.Second
 	// saveTick makes readings fall due together, so that they seldom wake the control loop.
 	saveTick = mono.Time(250 * time.Millisecond)
 	// urgentEvery is how often a reading that cannot wait may be saved.
@@ -29,6 +31,7 @@ const (
 type reading struct {
 	queued     bool      // in Path.readings
 	unsavedAt  mono.Time // since when the log has lacked something, or zero
+	draftedAt  mono.Time
 	savedAt    mono.Time
 	reportedAt mono.Time
 }
@@ -50,6 +53,10 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 		p.save(b)
 	}
 	p.saveLater(b)
+	if t.unsavedAt != 0 && !p.within(draftEvery/2, t.unsavedAt) && !p.within(draftEvery, t.draftedAt) && p.first(b) {
+		t.draftedAt = p.now()
+		p.control.Save(t.meter.Draft(b.Held))
+	}
 }
 
 // keepAck takes the gateway's count, if there is one, from a frame that has come from the anchor.

@@ -51,7 +51,12 @@ func (a *asked) Activated(session.Ref, session.Ticket, session.Endpoint, session
 func (a *asked) Here(session.Ref, time.Duration) { a.here++ }
 func (a *asked) Leave(session.Ref, bool)         { a.others++ }
 func (a *asked) Submit(peer.Bill)                { a.others++ }
-func (a *asked) Save(session.Reading)            { a.saved++ }
+
+func (a *asked) Save(r session.Reading) {
+	if !r.Draft {
+		a.saved++
+	}
+}
 
 // rig is one replica of a plane, with phones on one side and a mesh on the other.
 type rig struct {

@@ -102,6 +102,8 @@ type Reading struct {
 	Counts []Count
 	// Report numbers the phone's report, which is acknowledged once the reading is saved. It is zero if there was none.
 	Report uint32
+	// Draft, which is not coded, says that it is only for the serving shard to keep until the next.
+	Draft bool
 }
 
 // Code implements wire.Coder.

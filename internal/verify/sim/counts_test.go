@@ -255,3 +255,20 @@ func TestAPhoneUsesItsWholeBalanceAfterAnAttach(t *testing.T) {
 		})
 	}
 }
+
+// The checker allows one second for each.
+func TestAPhoneAndItsWholeShardMayBeLostTogether(t *testing.T) {
+	stage(t, "in a download", 4, usual(), func(s scene) {
+		a, download := s.attached(planeA), &talk{}
+		s.stream(download, nil, a, dataFlow)
+		s.run(s.between(5*second, 9*second))
+		a.handset.switchOff()
+		for _, n := range s.nodesOfCore(planeA) {
+			s.interrupt(n, "killed", second)
+		}
+		s.hush(download)
+		s.run(2 * second)
+		s.demandRest()
+		s.require(a.down.billed > 0, "nothing is billed")
+	})
+}

@@ -1,0 +1,109 @@
+package serving
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A busy phone's counts go home once in ten seconds. Meanwhile a draft of them is logged about every second, in case the
+// phone and its replicas are all lost. A draft stays in this shard. It goes home only if no reading comes to replace it.
+
+// DraftsAgeEvery is how often a leader logs AgeDrafts.
+const DraftsAgeEvery = time.Second
+
+// The ages at which a draft goes home: a reading comes within ten seconds, and at once when its epoch ends.
+const (
+	oldWhileServed = 12
+	oldOtherwise   = 2
+)
+
+// Drafts logs some drafts. Nobody repeats or acknowledges it.
+type Drafts struct{ Readings []session.Reading }
+
+// Code implements wire.Coder.
+func (m *Drafts) Code(c *wire.Codec) { wire.List(c, &m.Readings, (*session.Reading).Code) }
+
+// AgeDrafts sends home the drafts whose readings are overdue.
+type AgeDrafts struct{}
+
+// Code implements wire.Coder.
+func (*AgeDrafts) Code(*wire.Codec) {}
+
+type draft struct {
+	session.Reading // with no counts once it has been replaced
+	age             uint8
+}
+
+type drafts struct {
+	list  []*draft
+	byRef map[session.Ref]*draft
+}
+
+// HasDrafts reports whether AgeDrafts has anything to do.
+func (s *State) HasDrafts() bool { return len(s.drafts.list) > 0 }
+
+func (ds *drafts) keep(r *session.Reading) {
+	d := ds.byRef[r.Ref]
+	switch {
+	case len(r.Counts) == 0:
+	case d == nil:
+		ds.add(&draft{Reading: *r})
+	default:
+		for _, n := range r.Counts {
+			d.Counts = session.MergeCount(d.Counts, n)
+		}
+	}
+}
+
+func (ds *drafts) add(d *draft) {
+	if ds.byRef == nil {
+		ds.byRef = map[session.Ref]*draft{}
+	}
+	if ds.list = append(ds.list, d); len(d.Counts) > 0 {
+		ds.byRef[d.Ref] = d
+	}
+}
+
+// moveTo has a reading replace its session's draft, which may be from another replica and have more.
+func (ds *drafts) moveTo(r *session.Reading) {
+	d := ds.byRef[r.Ref]
+	if d == nil {
+		return
+	}
+	for _, n := range d.Counts {
+		r.Counts = session.MergeCount(r.Counts, n)
+	}
+	d.Counts = nil
+	delete(ds.byRef, r.Ref)
+}
+
+func (s *State) ageDrafts() {
+	s.drafts.list = slices.DeleteFunc(s.drafts.list, func(d *draft) bool {
+		old := uint8(oldOtherwise)
+		if e := s.sessions.Get(d.ID); e != nil && e.Ref() == d.Ref && e.Phase == session.Serving {
+			old = oldWhileServed
+		}
+		if d.age++; d.age >= old && len(d.Counts) > 0 {
+			r := d.Reading
+			r.Counts = nil
+			s.saveReading(&r)
+		}
+		return len(d.Counts) == 0
+	})
+}
+
+func (ds *drafts) code(c *wire.Codec) {
+	for i := range c.Count(len(ds.list)) {
+		d := &draft{}
+		if c.MakeRoom(); !c.Reading() {
+			d = ds.list[i]
+		}
+		d.Code(c)
+		if wire.Int(c, &d.age); c.Reading() {
+			ds.add(d)
+		}
+	}
+}
