@@ -38,6 +38,8 @@ It was 364 ns while every entry looked at its session to see whether the owner n
 
 ## A phone that lies
 
+Since 0.4 a replica's count [changes no bill](acknowledgements.md).
+
 | option | verdict |
 |---|---|
 | Each replica keeps a floor under the phone's count, rebased on every figure that it sees, and floors merge by maximum | Built first. The model showed a phone that shares its data between two replicas getting 12 packets for 5. Uplink to phones was billed for its largest epoch only. The figure also had to travel in the log, four feed entries and the pass, under a MAC of its own. |

@@ -1,5 +1,7 @@
 # Giving back credit that was spent and never delivered
 
+[Acknowledgements](acknowledgements.md) replaced write-offs in 0.4. The hold on a phone that starts afresh remains.
+
 **Problem.** Service must stop on what was *sent*, since only the sender knows that in time. The bill is what *arrived*. After an anchor's outage a prepaid phone has spent
 its allowance while its balance is untouched. The first release billed the loss: 3 MB spent for 0.24 MB delivered.
 
