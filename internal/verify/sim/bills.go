@@ -21,13 +21,12 @@ const (
 
 // books is one subscriber's bytes.
 type books struct {
-	up, down     tally
-	balances     map[session.Version]*balance // by credit version
-	prepaid      *balance                     // the latest
-	settled      time.Duration                // since when the operator has left that one alone; never while it awaits an answer
-	deaths       []time.Duration              // of nodes that carried it
-	radioedBytes uint64                       // the downlink that cores have sent it, copies included
-	losses       int                          // of majorities that carried it
+	up, down tally
+	balances map[session.Version]*balance // by credit version
+	prepaid  *balance                     // the latest
+	settled  time.Duration                // since when the operator has left that one alone; never while it awaits an answer
+	deaths   []time.Duration              // of nodes that carried it
+	losses   int                          // of majorities that carried it
 }
 
 // tally is one direction.
@@ -41,7 +40,8 @@ type delivery struct {
 	at       time.Duration
 	bytes    uint64
 	receiver *counter
-	sender   *counter // nil for downlink
+	sender   *counter    // nil for downlink
+	by       *subscriber // nil for a gateway
 }
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
@@ -49,7 +49,6 @@ type counter struct {
 	name     string
 	lostAt   time.Duration // when it was switched off or died, or zero
 	unbilled time.Duration // how much of its traffic may be lost with it
-	lenience time.Duration
 	fences   map[origin]session.Epoch
 }
 
@@ -78,7 +77,7 @@ func (t *tally) excused(losses int) (bytes uint64) {
 		for _, c := range []*counter{d.receiver, d.sender} {
 			if c != nil && c.lostAt != 0 && !lost[c] {
 				lost[c] = true
-				bytes += t.busiest(max(c.unbilled, c.lenience), func(d delivery) bool { return d.receiver == c || d.sender == c })
+				bytes += t.busiest(c.unbilled, func(d delivery) bool { return d.receiver == c || d.sender == c })
 			}
 		}
 	}
@@ -131,19 +130,17 @@ func (b *books) balance(credit session.Version) *balance {
 
 // noteTaken books a packet to its sender and its receiver, either of which may be the far end.
 func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
-	d := delivery{at: w.now, bytes: uint64(p.bytes), receiver: c}
+	d := delivery{at: w.now, bytes: uint64(p.bytes), receiver: c, by: by}
 	if by != nil {
 		by.down.take(d)
 		if c == by.handset.counter {
 			by.spend(by.handset.stamp.Version, p)
 		}
 	}
-	// What a liar says of another's packets is all that anybody knows of them.
 	if s := p.from; s != nil {
 		d.sender = p.sender
 		s.up.take(d)
 		s.spend(p.version, p)
-		s.sentToLiar = s.sentToLiar || by != nil && by.lies
 	}
 }
 
@@ -158,7 +155,7 @@ func (s *subscriber) spend(known session.Version, p *packet) {
 func (w *world) checkBytes(s *subscriber, u *session.Usage) {
 	s.up.billed += u.UplinkBytes
 	s.down.billed += u.DownlinkBytes
-	if s.up.billed > s.up.taken || s.down.billed > s.down.taken && (!lenient || s.down.billed > s.radioedBytes) {
+	if s.up.billed > s.up.taken || s.down.billed > s.down.taken {
 		w.fail("usage_exactly_once", "%v is overbilled: %d up and %d down, where %d and %d were taken", u.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken)
 	}
 	s.balance(u.CreditVersion).billed += u.UplinkBytes + u.DownlinkBytes
@@ -166,16 +163,21 @@ func (w *world) checkBytes(s *subscriber, u *session.Usage) {
 
 // owed returns the least that a subscriber must be billed. A liar can deny what it took, but not what a gateway took from it.
 func (s *subscriber) owed() (up, down uint64) {
-	up, down = s.up.taken, s.down.taken
+	up, down = s.up.taken-s.deniable(), s.down.taken
 	if s.lies {
 		down = 0
 	}
+	return up - min(up, s.up.excused(s.losses)), down - min(down, s.down.excused(s.losses))
+}
+
+// deniable returns the uplink that only a liar can vouch for: that between two phones, of which one lies.
+func (s *subscriber) deniable() (bytes uint64) {
 	for _, d := range s.up.deliveries {
-		if (s.lies || s.sentToLiar) && d.receiver.unbilled != unbilledPerGateway {
-			up -= d.bytes
+		if d.by != nil && (s.lies || d.by.lies) {
+			bytes += d.bytes
 		}
 	}
-	return up - min(up, s.up.excused(s.losses)), down - min(down, s.down.excused(s.losses))
+	return bytes
 }
 
 // unbilled says whose bill lacks bytes that it owes.
@@ -194,7 +196,7 @@ func (w *world) checkBalances(s *subscriber) {
 	if s.lies {
 		return
 	}
-	var allowed uint64
+	allowed := s.deniable()
 	for _, at := range s.deaths {
 		for _, t := range []*tally{&s.up, &s.down} {
 			allowed += t.busiest(overspentPerDeath, func(d delivery) bool { return (d.at - at).Abs() < second })
@@ -206,7 +208,7 @@ func (w *world) checkBalances(s *subscriber) {
 		}
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
-		if b := s.balances[version]; b.billed > b.paid+allowed || !lenient && b.delivered > b.paid+allowed {
+		if b := s.balances[version]; max(b.billed, b.delivered) > b.paid+allowed {
 			w.fail("revocation", "%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
 				s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)
 		}
@@ -222,7 +224,7 @@ func (w *world) noteDeath(n *node) {
 		}
 	}
 	for _, s := range w.subscribers {
-		if s.handset.stamp.Node.Shard() == shard {
+		if slices.ContainsFunc(w.handsets, func(h *handset) bool { return h.sub == s && h.carriedBy(shard) }) {
 			s.deaths = append(s.deaths, w.now)
 		}
 		if up == w.topology.Replicas(shard)/2+1 && s.carriedBy[shard] {
@@ -231,9 +233,14 @@ func (w *world) noteDeath(n *node) {
 	}
 }
 
+// carriedBy reports whether a shard is the phone's core, or was when the phone was switched off a moment ago.
+func (h *handset) carriedBy(shard session.ShardID) bool {
+	return h.stamp.Node.Shard() == shard && (h.counter.lostAt == 0 || h.w.now-h.counter.lostAt < unbilledPerLoss)
+}
+
 // noteGatewayDeath does the same for the subscribers whose packets a gateway has taken.
 func (w *world) noteGatewayDeath(c *counter) {
-	c.lostAt, c.lenience = w.now, w.lenience
+	c.lostAt = w.now
 	for _, s := range w.subscribers {
 		if slices.ContainsFunc(s.up.deliveries, func(d delivery) bool { return d.receiver == c }) {
 			s.deaths = append(s.deaths, w.now)

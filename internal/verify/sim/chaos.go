@@ -61,7 +61,6 @@ var (
 )
 
 func (c *chaos) script() {
-	c.lenience *= 11
 	c.drawTimers()
 	c.build(c.drawLayout())
 	if c.chance(0.3) {
@@ -84,7 +83,7 @@ func (c *chaos) drawLayout() layout {
 	w := c.world
 	l := layout{
 		pool: oneOf[uint32](w, 4, 8, 64), lease: federation.MinLease, logBytes: oneOf(w, 1<<10, 4<<10, 1<<20),
-		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.4), thirdGateway: w.chance(0.2) && !lenient, anyIngress: w.chance(0.5),
+		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.4), thirdGateway: w.chance(0.2), anyIngress: w.chance(0.5),
 		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
 	}
 	add := func(kind federation.Kind, count int) {
@@ -254,10 +253,5 @@ func (c *chaos) heal() {
 		}
 	}
 	c.finishCalls()
-	for _, s := range c.subscribers {
-		if lenient && !s.handset.wanted && s.handset.beam.Unsaved(0) { // it hands in its counts in its next session
-			s.handset.attach()
-		}
-	}
 	c.await(maxWindow, func() bool { return c.now > c.windowsClose })
 }

@@ -47,9 +47,15 @@ func (g *gatewayNode) stop(stopped func()) {
 	g.w.log("%v is told to stop", g.id)
 	g.stopping = true
 	g.gateway.Drain(g.clock.read())
+	const drainPatience = 3 * second
+	limit, retired := g.w.now+drainPatience, false
 	g.w.every(100*ms, func() bool {
 		g.alarm.wake()
-		if !g.gateway.Drain(g.clock.read()) || !g.gateway.Saved() {
+		if !retired && (g.gateway.Drain(g.clock.read()) || g.w.now >= limit) {
+			g.gateway.Retire()
+			limit, retired = g.w.now+gateway.SavePatience, true
+		}
+		if !retired || !g.gateway.Saved() && g.w.now < limit {
 			return true
 		}
 		g.w.log("%v stops", g.id)

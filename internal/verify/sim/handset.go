@@ -118,7 +118,6 @@ func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
 	h.counter.lostAt = cmp.Or(h.counter.lostAt, h.w.now)
-	h.counter.lenience = h.w.lenience
 	h.beam.SwitchOff(0)
 }
 
@@ -143,6 +142,7 @@ func (h *handset) Send(to netip.AddrPort, data []byte) {
 	if h.w.onlooker != nil {
 		h.w.onlooker.onAir(h, n, true, data)
 	}
+	h.checkUplink(data)
 	h.w.sendOnAir(&h.up, &n.fromPhones, data, func() { n.arrive(h.endpoint, data) })
 }
 

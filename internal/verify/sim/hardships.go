@@ -13,9 +13,6 @@ import (
 
 // skewPaths makes some nodes, radios and sites slower than the others for the whole run, so that a packet's copies arrive far apart.
 func (c *chaos) skewPaths() {
-	if lenient && len(c.gateways) > 1 {
-		return
-	}
 	c.mark("paths differ for good")
 	most := oneOf(c.world, 20*ms, 80*ms, 150*ms)
 	for range 1 + c.random.IntN(3) {
@@ -46,9 +43,6 @@ func (c *chaos) reorderRadio() {
 
 // slewClock changes the rate of a phone's or a gateway's clock as much as NTP can. No lease rests on those.
 func (c *chaos) slewClock() {
-	if lenient && len(c.gateways) > 1 {
-		return
-	}
 	const mostPPM = 83_333
 	slewed := oneOf(c.world, c.anyone().handset.clock, oneOf(c.world, c.gateways...).clock)
 	by := c.between(-mostPPM, mostPPM)
@@ -116,7 +110,7 @@ func (c *chaos) killGateway() {
 }
 
 func (c *chaos) stopGateway() {
-	if g := c.runningGateway(); g != nil && (!lenient || len(c.gateways) == 1) {
+	if g := c.runningGateway(); g != nil {
 		down := c.awhile()
 		g.stop(func() {
 			if c.over {
@@ -130,9 +124,6 @@ func (c *chaos) stopGateway() {
 
 // troubleGateway strikes a gateway node's links, one way or both, or has them hold their datagrams.
 func (c *chaos) troubleGateway() {
-	if lenient && len(c.gateways) > 1 {
-		return
-	}
 	g, t, d := oneOf(c.world, c.gateways...), c.drawTrouble(), c.awhile()
 	kinds := [][]*link{g.linksIn(), g.linksOut(), append(g.linksIn(), g.linksOut()...)}
 	kind := c.random.IntN(len(kinds))

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"math/big"
+	"slices"
 	"time"
 
 	"baton/internal/model/session"
@@ -30,7 +31,9 @@ type checker struct {
 	firstSent map[letter]time.Duration
 	// wordAt is when the latest message was sent that any replica of the first shard has had from the second.
 	wordAt map[[2]session.ShardID]time.Duration
-	reader radio.Reader
+	// servedOn has the sessions that each address was served for, in order, by their first epochs.
+	servedOn map[session.Address][]*tenure
+	reader   radio.Reader
 	// onChange, if set, is told when a shard first stages, takes up or gives up an epoch.
 	onChange func(*life)
 	// revocationLimit is a lease unless a test demands less. That holds however
@@ -41,7 +44,7 @@ type checker struct {
 func newChecker() checker {
 	return checker{
 		byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}, firstSent: map[letter]time.Duration{},
-		wordAt: map[[2]session.ShardID]time.Duration{},
+		wordAt: map[[2]session.ShardID]time.Duration{}, servedOn: map[session.Address][]*tenure{},
 	}
 }
 
@@ -53,7 +56,8 @@ type tenure struct {
 	cipher    radio.Cipher
 	phase     session.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
-	offered   bool          // a phone has renounced for it
+	address   session.Address
+	offered   bool // a phone has renounced for it
 }
 
 // wokenUnknown reports whether the home may have issued the latest epoch without knowing that this one
@@ -116,7 +120,7 @@ func (w *world) tenureOf(l *life, h *session.Held) *tenure {
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
 	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, false}
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, false}
 		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
 	}
 	if t.ID != h.ID || t.shard != l.id.Shard() {
@@ -187,12 +191,38 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 		w.mark("a laggard serves")
 	}
 	s.servedEpoch = max(s.servedEpoch, t.Epoch)
+	w.checkHolder(l, t)
 	for _, r := range s.revisions {
 		if r.deleted && r.version == version && s.profiles[version].Barred {
 			break // it is barred for good; later versions belong to the subscription that replaced it
 		}
 		if version < r.version && w.now-r.at > w.revocationLimit {
 			w.fail("revocation", "%v serves %v under version %d; %d was committed by %v", l.id, s.sim.IMSI, version, r.version, r.at)
+		}
+	}
+}
+
+// checkHolder demands that no session is served on an address once a later one has been.
+// An epoch that was renounced may be, but only while the address is still its subscriber's.
+func (w *world) checkHolder(l *life, t *tenure) {
+	sessions := w.servedOn[t.address]
+	switch i := slices.IndexFunc(sessions, func(first *tenure) bool { return first.ID == t.ID }); {
+	case i < 0:
+		w.servedOn[t.address] = append(sessions, t)
+	case i < len(sessions)-1 && (sessions[len(sessions)-1].sub != t.sub || t.Epoch >= t.sub.renouncedBelow):
+		w.fail("identity_and_address", "%v serves %+v on %v, which has since gone to %+v", l.id, t.Ref, t.address, sessions[len(sessions)-1].Ref)
+	}
+}
+
+// checkUplink demands that a phone seals nothing under an epoch that it has renounced.
+func (h *handset) checkUplink(datagram []byte) {
+	if h.renounced == 0 || h.renouncedAt == h.w.now {
+		return
+	}
+	var r radio.Reader
+	for r.Reset(datagram); r.Next(); {
+		if r.Kind != radio.KindClear && r.Epoch < h.renounced {
+			h.w.fail("single_owner", "%v sends under epoch %d, and has renounced all below %d", h, r.Epoch, h.renounced)
 		}
 	}
 }
@@ -214,7 +244,6 @@ func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body 
 		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, profile)
 	}
 	w.log("%v delivers %v", l.id, w.packetIn(body))
-	s.radioedBytes += uint64(packed.Size)
 }
 
 // versionsOf names the profiles of one subscriber that a slice is given, or that the log gives out.

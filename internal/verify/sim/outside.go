@@ -22,8 +22,8 @@ type account struct {
 
 	// mayLoseSession is set once it has been deleted, or its SIM has been in two phones.
 	mayLoseSession bool
-	// lies is set once its phone has split, and sentToLiar once such a phone has taken its packets.
-	lies, sentToLiar bool
+	// lies is set once its phone has split.
+	lies bool
 	// carriedBy has every shard that has served or anchored it.
 	carriedBy map[session.ShardID]bool
 
@@ -76,6 +76,9 @@ type view struct {
 	noCredit bool
 	refusal  session.Cause // the latest
 	events   []phone.Event
+
+	renounced   session.Epoch // all below this
+	renouncedAt time.Duration
 }
 
 func (h *handset) noteSubmitted(id session.RecordID, units uint32) {
@@ -105,6 +108,7 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 		h.served, h.target, h.fence = false, e.Target, max(h.fence, e.NextEpoch)
 		if e.Renounced {
 			w.mark("renounced")
+			h.renounced, h.renouncedAt = e.NextEpoch, w.now
 			h.sub.tenures[e.NextEpoch].offered = true
 			h.sub.renouncedBelow = max(h.sub.renouncedBelow, e.NextEpoch)
 		}

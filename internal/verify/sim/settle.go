@@ -133,11 +133,6 @@ func (w *world) checkAgreement() {
 
 // checkBills demands every saved record, and the bytes that are owed.
 func (w *world) checkBills() {
-	for _, s := range w.subscribers {
-		if h := s.handset; lenient && h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home) {
-			h.switchOff() // it can hand in nothing more
-		}
-	}
 	billed := func() bool {
 		for _, home := range w.topology.GroundShards {
 			w.export(home)

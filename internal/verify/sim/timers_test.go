@@ -28,9 +28,6 @@ func TestTimers(t *testing.T) {
 		playWithTimers(t, seed)
 		return
 	}
-	if lenient {
-		t.Skip("timers still decide bills; set BATON_STRICT=1")
-	}
 	binary := os.Args[0]
 	if timers.Count() == 0 {
 		binary = filepath.Join(t.TempDir(), "timers.test")

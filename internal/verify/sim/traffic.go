@@ -111,14 +111,27 @@ func (w *world) newPacket(source, destination session.Address, f flow) session.P
 		be.PutUint32(ip[20:], rtpPort<<16|rtpPort)
 		be.PutUint16(ip[24:], uint16(len(ip)-20))
 	}
-	var sum uint32
-	for i := 0; i < 20; i += 2 {
-		sum += uint32(be.Uint16(ip[i:]))
-	}
-	sum = sum>>16 + sum&0xffff
-	be.PutUint16(ip[10:], ^uint16(sum+sum>>16))
+	setChecksum(ip)
 	be.PutUint64(ip[len(ip)-trailerBytes:], trailerMark)
 	be.PutUint32(ip[len(ip)-4:], uint32(len(w.packets)))
+	return ip
+}
+
+func setChecksum(ip session.Packet) {
+	ip[10], ip[11] = 0, 0
+	var sum uint32
+	for i := 0; i < 20; i += 2 {
+		sum += uint32(binary.BigEndian.Uint16(ip[i:]))
+	}
+	sum = sum>>16 + sum&0xffff
+	binary.BigEndian.PutUint16(ip[10:], ^uint16(sum+sum>>16))
+}
+
+// unmarked returns a packet as it leaves a gateway if it was beyond the allowance for voice.
+func unmarked(ip session.Packet) session.Packet {
+	ip = slices.Clone(ip)
+	ip[1] = 0
+	setChecksum(ip)
 	return ip
 }
 
@@ -147,14 +160,14 @@ func (w *world) packetIn(data []byte) *packet {
 // taken judges a packet that a last receiver has passed on: a subscriber's phone, or with none, a gateway.
 func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip session.Packet) {
 	p := w.packetIn(ip)
-	if p == nil || !slices.Equal(ip, p.ip) {
+	if p == nil || !slices.Equal(ip, p.ip) && (by != nil || !slices.Equal(ip, unmarked(p.ip))) {
 		w.fail("agreement", "a packet arrived that nobody sent: %x", ip)
 		return
 	}
 	w.log("%v is taken by %s, carried under epoch %d", p, c.name, carried)
 	// A liar can take a packet with each of its halves, and send one from each.
 	lied := by != nil && by.lies && p.takenBy != c || p.from != nil && p.from.lies
-	if p.takenBy != nil && !lied && (!lenient || by == nil || p.takenBy == c) {
+	if p.takenBy != nil && !lied {
 		w.fail("each_once", "%v is taken twice: by %s and by %s", p, p.takenBy.name, c.name)
 	}
 	p.takenBy = c

@@ -62,9 +62,8 @@ type world struct {
 	topology *federation.Topology
 	entropy  *rand.ChaCha8
 	random   *rand.Rand
-	trace    io.Writer     // may be nil
-	onlooker onlooker      // likewise
-	lenience time.Duration // see lenient
+	trace    io.Writer // may be nil
+	onlooker onlooker  // likewise
 	marks    map[string]int
 
 	network
@@ -83,9 +82,6 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	binary.LittleEndian.PutUint64(key[:], seed)
 	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
 	w.random, w.patience = rand.New(w.entropy), 1
-	if lenient {
-		w.lenience = second
-	}
 	w.operator, w.checker = newOperator(), newChecker()
 	return w
 }
