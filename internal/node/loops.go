@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"time"
 
 	"baton/internal/base/mono"
@@ -21,9 +20,6 @@ func (n *Node) runForwarder(i int) {
 	var notBefore, next mono.Time
 	for !n.stopping.Load() {
 		notBefore, next = n.driver.Forwarders[i].Turn(n.crew.sockets[i].Read(notBefore, next))
-		if mono.Now() >= notBefore { // it will not sleep, and the other loops may be waiting for its processor
-			runtime.Gosched()
-		}
 	}
 }
 

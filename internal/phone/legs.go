@@ -4,6 +4,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -138,6 +139,7 @@ func (b *Beam) watchLegs(p *phone) {
 		switch {
 		case w.Failed(b.now, busy, b.roundTrip(p), max(f.watches[1-l].HeardAt(), b.hearingAt[other], f.voiceTakenAt)):
 			b.replaceLeg(p, l)
+		case l == 1 && busy && !needed && b.levelOf(node) > triage.SecondLegs: // it is alive, and has said why it brings nothing
 		case w.Probe(b.now, busy, needed):
 			b.signal(p, node, b.activation(p))
 		}

@@ -30,16 +30,16 @@ type Outlets struct {
 
 // Forwarder runs some of a node's slices, which then share its bundles.
 type Forwarder struct {
-	self    session.NodeID
-	outlets Outlets
-	writer  *radio.Writer
-	reader  radio.Reader
-	now     mono.Time
-	paths   [session.Slices]*Path // nil where it runs none
-	running []*Path
-	counts  stats.Counts // of what belongs to no slice
-	packets int
-	parsed  [framesAtOnce]frame.Frame
+	self          session.NodeID
+	outlets       Outlets
+	writer        *radio.Writer
+	reader        radio.Reader
+	now           mono.Time
+	paths         [session.Slices]*Path // nil where it runs none
+	running       []*Path
+	counts        stats.Counts // of what belongs to no slice
+	packets, late int
+	parsed        [framesAtOnce]frame.Frame
 }
 
 // NewForwarder returns a Forwarder with no slice. incarnation is that of the node's Paths.
@@ -68,11 +68,10 @@ func (w *Forwarder) Advance(now mono.Time, level triage.Level) {
 	}
 }
 
-// Packets returns how many packets have come since it was last called.
-func (w *Forwarder) Packets() int {
-	n := w.packets
-	w.packets = 0
-	return n
+// Packets returns how many packets have come since it was last called, and how many of those were too late.
+func (w *Forwarder) Packets() (all, late int) {
+	all, late, w.packets, w.late = w.packets, w.late, 0, 0
+	return all, late
 }
 
 // Radio takes datagrams from phones.
@@ -89,7 +88,7 @@ func (w *Forwarder) Radio(datagrams []udp.Datagram) {
 }
 
 func (w *Forwarder) expectRadio(d *udp.Datagram) {
-	if triage.Level(w.writer.Load.Level).Hopeless(d.Waited) {
+	if triage.Hopeless(d.Waited) {
 		return
 	}
 	r := &w.reader

@@ -16,6 +16,7 @@ import (
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/servingpath"
 	"baton/internal/dataplane/stats"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -61,13 +62,19 @@ func (p *Path) SetTopology(t *federation.Topology) { p.links.Topology = t }
 // Forwarding reports whether the forwarding lease holds.
 func (p *Path) Forwarding() bool { return p.Serving.Forwarding() }
 
-// record takes a phone's record. A packet that is too late is dropped unread, which costs a tenth of carrying it.
+// record takes a phone's record. A packet that is too late is dropped unread.
 func (p *Path) record(from session.Endpoint, r *radio.Reader, waited time.Duration) {
-	if r.Sheddable() && p.links.Level.Hopeless(waited) {
-		p.counts.Add(stats.Late)
+	if r.Sheddable() && triage.Hopeless(waited) {
+		p.drop(stats.Late)
 		return
 	}
 	p.Serving.Record(from, r, waited)
+}
+
+func (p *Path) drop(cause stats.Counter) {
+	if p.counts.Add(cause); cause == stats.Late {
+		p.forwarder.late++
+	}
 }
 
 // admits reports whether to act on a frame. If so, it starts fetching the state that it needs.
@@ -79,7 +86,7 @@ func (p *Path) admits(f *frame.Frame, waited time.Duration) bool {
 		p.counts.Add(stats.NoLease)
 		return false
 	case shed:
-		p.counts.Add(cause)
+		p.drop(cause)
 		return false
 	case f.Kind == frame.Uplink:
 		p.Anchor.Prefetch(f.Packet.Source)

@@ -34,10 +34,10 @@ type Gateway struct {
 	stop     stop
 	resender resender
 
-	governor triage.Governor
-	gauge    triage.Gauge
-	packets  int           // since Turned
-	waited   time.Duration // of the datagram in hand
+	governor      triage.Governor
+	gauge         triage.Gauge
+	packets, late int           // since Turned
+	waited        time.Duration // of the datagram in hand
 
 	arrivals []frame.Frame
 	bytes    []byte // of arrivals

@@ -12,8 +12,8 @@ import (
 // Turned follows a turn of the gateway's loop: how much longer than it should its oldest datagram had waited,
 // and how long the loop will now sleep at least. A gateway that is never told sheds only for its anchors.
 func (g *Gateway) Turned(now mono.Time, queue, spare time.Duration) {
-	g.gauge.Turn(&g.governor, now, queue, g.packets, spare)
-	g.packets, g.links.Level = 0, g.governor.Level()
+	g.gauge.Turned(&g.governor, now, triage.Turn{Queue: queue, Spare: spare, Packets: g.packets, Late: g.late})
+	g.packets, g.late, g.links.Level = 0, 0, g.governor.Level()
 	g.mesh.SetLevel(uint8(g.links.Level))
 }
 

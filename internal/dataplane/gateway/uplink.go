@@ -3,6 +3,7 @@ package gateway
 import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -20,7 +21,10 @@ func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 // sheds reports whether a phone's frame is dropped for want of room. While there is room, a late one is still worth delivering.
 func (g *Gateway) sheds(f *frame.Frame) bool {
 	g.packets++
-	_, shed := g.links.Triage(f, g.waited)
+	cause, shed := g.links.Triage(f, g.waited)
+	if shed && cause == stats.Late {
+		g.late++
+	}
 	return shed && g.links.Level != 0
 }
 

@@ -14,7 +14,7 @@ func (l *Links) Triage(f *frame.Frame, waited time.Duration) (cause stats.Counte
 	switch {
 	case l.Level.Sheds(&f.Packet, f.Leg):
 		return stats.Shed(triage.RankOf(&f.Packet, f.Leg)), true
-	case l.Level.Late(&f.Packet, f.Leg, waited):
+	case triage.Late(&f.Packet, f.Leg, waited):
 		return stats.Late, true
 	}
 	return 0, false

@@ -67,7 +67,7 @@ type traffic struct {
 	inbound  []flow.Inbound
 	voiceAt  mono.Time // when it last carried voice, either way
 	anchorAt mono.Time // when voice last came from the anchor
-	askedAt  mono.Time // when the phone was last asked to echo a profile, or to use another replica, or was told the level
+	askedAt  mono.Time // when the phone was last asked to echo a profile, or to use another replica
 	// strandedAt is when its uplink found no usable anchor, or zero if it has found one since.
 	strandedAt mono.Time
 	notes      noteRation

@@ -171,6 +171,9 @@ func (p *Path) settledUp(from session.Endpoint, r *radio.Reader, waited time.Dur
 	if !p.runs(c) || r.Kind != radio.KindPacket || r.Epoch != c.epoch || r.Version != c.version || r.Replicas != c.replicas || from != c.radio {
 		return false
 	}
+	if r.Sheddable() && p.shedsUnread(c) {
+		return true
+	}
 	body, ok := r.Open(radio.Cipher{Packets: c.cipher})
 	if !ok || !c.records.Fresh(r.Counter) {
 		p.counts.Add(stats.Unauthentic)

@@ -44,7 +44,7 @@ func playCall(seed uint64, general bool) (o outcome) {
 		func() { h.Profile.Version, h.Profile.Barred = h.Profile.Version+1, random.IntN(3) == 0; r.Hold(h.Held) },
 		func() { h.replicas = h.replicas.With(1, 1+random.IntN(2)) },
 		func() { r.SetLease(anchor, r.now().Add(time.Duration(random.IntN(8000))*time.Millisecond)) },
-		func() { r.links.Level = [...]triage.Level{0, 0, 0, 100}[random.IntN(4)] },
+		func() { r.links.Level = [...]triage.Level{0, triage.SecondLegs}[random.IntN(2)] },
 	}
 	for step := range 1500 {
 		r.wait(10 * time.Millisecond)

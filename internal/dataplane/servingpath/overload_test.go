@@ -27,9 +27,6 @@ func TestAReplicaThatRefusesNewCallsCarriesAnEstablishedOneThatItMeetsForTheFirs
 	if !talking.carried() || len(dialling.sendPacked(first)) > 0 {
 		t.Error("the wrong call is carried")
 	}
-	if signals, _ := dialling.heard(); len(signals) != 1 {
-		t.Errorf("the phone that is refused hears %v, and so not the level", signals)
-	}
 	dialling.signal(&radio.Submit{ID: 1, Kind: session.UsageCall})
 	if note := frame.PackNote(nil, dialling.Address, pathtest.FarEnd, 0, &frame.Ask{}); len(dialling.sendPacked(note)) != 1 || r.asked.others != 1 {
 		t.Error("a note or a signal is shed")
@@ -51,5 +48,18 @@ func TestAPhoneIsToldWhenNeitherAnchorReplicaHasRoom(t *testing.T) {
 	carried := h.carried()
 	if _, packets := h.heard(); carried || len(packets) != 1 || packets[0] != 0 {
 		t.Errorf("its frame is carried: %v, and it is sent %v", carried, packets)
+	}
+}
+
+func TestASettledCallThatIsShedIsNotEvenOpened(t *testing.T) {
+	r := newRig(1)
+	h := r.hold(0, session.Serving)
+	r.wait(ticketFor)
+	h.carried()
+	r.links.Level, h.Key = triage.NewCalls, session.Key{0xff}
+	counts := map[string]uint64{}
+	h.carried()
+	if r.counts.AddTo(counts); counts["dropped_second_leg"] != 1 || counts["dropped_unauthentic"] != 0 {
+		t.Errorf("it counts %v", counts)
 	}
 }

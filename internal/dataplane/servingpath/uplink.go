@@ -47,7 +47,7 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		p.noteUp(b, &f)
 		return
 	}
-	if p.sheds(b, &f, waited) {
+	if p.sheds(&f, waited) {
 		return
 	}
 	t := b.active()

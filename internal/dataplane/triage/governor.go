@@ -9,28 +9,25 @@ import (
 )
 
 const (
-	window = 20 * time.Millisecond
-	// With fewer packets than this in a window, a loop is slow for some reason that shedding would not cure.
-	leastPackets = 200
-
-	// A queue stands if no turn of a window found less than this in it. It takes a longer one to shed an established call.
-	standing     = 15 * time.Millisecond
-	standingLong = 30 * time.Millisecond
-	// One that has shrunk by draining since the last window will empty by itself, as after a stall.
-	draining = 2 * time.Millisecond
 	// settle is how long the packets that are under way take to show the effect of a rise.
 	settle = 60 * time.Millisecond
+	// Established calls are shed only when a loop has been losing packets for losingFor, or a long queue has stood for crowdedFor.
+	// A shorter spell, such as a garbage collection, costs each call some delay and drops none.
+	losingFor  = 120 * time.Millisecond
+	crowdedFor = 600 * time.Millisecond
+	// Each such rise sheds most of the share that is being lost, within these bounds, down to the last few ranks.
+	// Dropping a packet takes time too, so that share is more than the excess.
+	leastShedPercent, mostShedPercent = 8, 50
+	highest                           = unshed - 2
 
-	// The level falls by one in each window for each roomPercent of its time that the busiest loop has to spare.
+	// The level falls by one every fallEvery for each roomPercent of its time that the busiest loop has to spare.
+	fallEvery   = 3 * window
 	roomPercent = 15
 	// With less than half of that, a process that has shed all its second legs refuses new calls.
 	tightPercent = roomPercent / 2
 	// It lets new calls in one rank at a time, unless it has ampleRoom. More at once would overfill it, and all be refused again.
 	admitEvery = 250 * time.Millisecond
 	ampleRoom  = 75
-	// Each rise among the established calls sheds one in shedOneIn of those that are left, down to the last few ranks.
-	shedOneIn = 5
-	highest   = unshed - 2
 )
 
 // Governor sets the level of a process. Any goroutine may call its methods. The zero Governor sheds nothing.
@@ -62,41 +59,8 @@ func (g *Governor) Counters(byName map[string]uint64) {
 	}
 }
 
-// Gauge follows one loop's queue for a Governor.
-type Gauge struct {
-	since       mono.Time
-	queue, last time.Duration // the least in this window, and in the one before
-	spare       time.Duration
-	packets     int
-}
-
-// Turn takes a turn of the loop: how much longer than it should its oldest datagram
-// had waited, how many packets it read, and how long the loop will now sleep at least.
-func (q *Gauge) Turn(g *Governor, now mono.Time, queue time.Duration, packets int, spare time.Duration) {
-	q.queue, q.packets, q.spare = min(q.queue, queue), q.packets+packets, q.spare+max(spare, 0)
-	span := now.Sub(q.since)
-	if span < window {
-		return
-	}
-	room := int(100 * q.spare / span)
-	if time.Duration(q.packets)*window < leastPackets*span {
-		q.queue, room = 0, 100
-	}
-	stood := q.queue
-	if q.last < standing || q.queue < q.last-draining {
-		stood = 0
-	}
-	if q.queue >= standing {
-		room = 0
-	}
-	if stood >= standing || g.Level() != 0 {
-		g.adjust(now, stood, room)
-	}
-	*q = Gauge{since: now, queue: time.Hour, last: q.queue}
-}
-
-// adjust takes one loop's window: the queue that stood throughout and is not draining, and the share of its time that it had to spare.
-func (g *Governor) adjust(now mono.Time, stood time.Duration, room int) {
+// adjust takes what one loop has found in a window.
+func (g *Governor) adjust(now mono.Time, r reading) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	level := g.Level()
@@ -105,8 +69,8 @@ func (g *Governor) adjust(now mono.Time, stood time.Duration, room int) {
 			g.above[i] += max(now.Sub(g.countedAt), 0)
 		}
 	}
-	g.countedAt, g.leastRoom = max(g.countedAt, now), min(g.leastRoom, room)
-	switch raised := level.raised(stood, room); {
+	g.countedAt, g.leastRoom = max(g.countedAt, now), min(g.leastRoom, r.room)
+	switch raised := level.raised(r); {
 	case now.Sub(g.raisedAt) < settle:
 	case raised > level:
 		level, g.raisedAt, g.loweredAt, g.leastRoom = raised, now, now, 0
@@ -116,18 +80,19 @@ func (g *Governor) adjust(now mono.Time, stood time.Duration, room int) {
 	g.level.Store(uint32(level))
 }
 
-// raised returns the level that a loop's queue and room call for. A long queue passes quickly through what costs no call.
-func (l Level) raised(stood time.Duration, room int) Level {
+// raised returns the level that a loop's reading calls for. A long queue passes quickly through what costs no call.
+func (l Level) raised(r reading) Level {
 	switch {
-	case l >= Established && stood >= standingLong:
-		return min(l+max((unshed-l)/shedOneIn, 1), highest)
+	case l >= Established && (r.losing >= losingFor && r.lostPercent > 0 || r.crowded >= crowdedFor && r.stood > 0):
+		percent := min(max(r.lostPercent*3/4, leastShedPercent), mostShedPercent)
+		return min(l+Level(max(int(unshed-l)*percent/100, 1)), highest)
 	case l >= Established:
 		return l
-	case l >= NewCalls && room < tightPercent:
+	case l >= NewCalls && r.room < tightPercent:
 		return Established
-	case stood >= standingLong:
+	case r.stood >= 2*standing:
 		return NewCalls
-	case stood >= standing:
+	case r.stood >= standing:
 		return min(l+SecondLegs*3/4, NewCalls)
 	}
 	return l
@@ -140,17 +105,17 @@ func (l Level) fallsEvery(room int) time.Duration {
 	if l.admits(room) {
 		return admitEvery
 	}
-	return 2 * window
+	return fallEvery
 }
 
 // lowered returns the level after a time in which every loop had that much room.
 func (l Level) lowered(after time.Duration, room int) Level {
-	steps, floor := int(after/window)*(room/roomPercent), Data
+	steps, floor := int(after/fallEvery)*(room/roomPercent), Data
 	switch {
 	case l.admits(room):
 		floor = l - 1
-	case l > Established:
-		floor = Established
+	case l > Established: // calls that it has shed too hastily can be saved only for a moment
+		steps, floor = 3*steps, Established
 	}
 	return Level(max(int(l)-steps, int(floor)))
 }

@@ -40,25 +40,36 @@ func (l Level) String() string {
 	return "data"
 }
 
+const golden = 0x9e3779b1
+
+// lotOf is the same for both directions of a call.
+func lotOf(a, b session.Address) uint32 { return uint32(a^b) * golden }
+
+// among returns the rank that a lot draws in a band.
+func among(lot uint32, first, end Level) Level {
+	return first + Level(uint64(lot)*uint64(end-first)>>32)
+}
+
 // RankOf returns the rank of the copy of a packet that takes one leg.
 func RankOf(p *frame.Packet, leg session.Leg) Level {
-	const golden = 0x9e3779b1
-	// Both directions of a call draw the same lot. Data draws one for each packet, so that every stream slows a little.
-	lot := uint32(p.Source^p.Destination) * golden
-	among := func(first, end Level) Level { return first + Level(uint64(lot)*uint64(end-first)>>32) }
-	switch {
+	switch lot := lotOf(p.Source, p.Destination); {
 	case p.Number == 0:
 		return unshed
-	case p.Class == frame.Data:
-		lot += uint32(p.Number) * golden
-		return among(Data, SecondLegs)
-	case leg != 0:
-		return among(SecondLegs, NewCalls)
-	case p.Unproved():
-		return among(NewCalls, Established)
+	case p.Class == frame.Data: // each packet draws anew, so that every stream slows a little
+		return among(lot+uint32(p.Number)*golden, Data, SecondLegs)
+	case leg == 0 && p.Unproved():
+		return among(lot, NewCalls, Established)
 	default:
-		return among(Established, unshed)
+		return RankOfCall(p.Source, p.Destination, leg)
 	}
+}
+
+// RankOfCall returns the rank of one leg of an established call.
+func RankOfCall(a, b session.Address, leg session.Leg) Level {
+	if leg != 0 {
+		return among(lotOf(a, b), SecondLegs, NewCalls)
+	}
+	return among(lotOf(a, b), Established, unshed)
 }
 
 // Sheds reports whether the copy of a packet that takes one leg is shed at this level.
@@ -70,19 +81,15 @@ const (
 	dataLateAfter   = 100 * time.Millisecond
 	// LateAfter is the longest that any packet may wait. It rides out a stall.
 	LateAfter = 150 * time.Millisecond
-	// crowdedLateAfter is the limit once calls are being refused, when signals wait in the same queue and it will not drain by itself.
-	crowdedLateAfter = 50 * time.Millisecond
 )
 
 // Hopeless reports whether any packet that has waited so long is dropped, so that it need not be read.
-func (l Level) Hopeless(waited time.Duration) bool {
-	return waited > crowdedLateAfter && (l > NewCalls || waited > LateAfter)
-}
+func Hopeless(waited time.Duration) bool { return waited > LateAfter }
 
 // Late reports whether the copy of a packet that has waited so long is dropped. A note never is.
-func (l Level) Late(p *frame.Packet, leg session.Leg, waited time.Duration) bool {
-	if waited <= crowdedLateAfter || p.Number == 0 {
+func Late(p *frame.Packet, leg session.Leg, waited time.Duration) bool {
+	if waited <= secondLateAfter || p.Number == 0 {
 		return false
 	}
-	return l.Hopeless(waited) || leg != 0 && waited > secondLateAfter || p.Class == frame.Data && waited > dataLateAfter
+	return leg != 0 || Hopeless(waited) || p.Class == frame.Data && waited > dataLateAfter
 }

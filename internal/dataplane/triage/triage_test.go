@@ -36,14 +36,14 @@ func TestDataGoesFirstThenSecondLegsThenNewCallsAndNeverANote(t *testing.T) {
 		}
 	}
 	note := frame.PackNote(nil, 1, farEnd, 0, &frame.Full{})
-	if highest.Sheds(&note, 1) || highest.Late(&note, 1, time.Hour) {
+	if highest.Sheds(&note, 1) || Late(&note, 1, time.Hour) {
 		t.Error("a note is shed")
 	}
 }
 
 func TestALateSecondCopyIsDroppedFirstAndAFirstCopyLast(t *testing.T) {
 	limit := func(class frame.Class, l session.Leg) (waited time.Duration) {
-		for !Level(0).Late(packet(1, farEnd, class), l, waited) {
+		for !Late(packet(1, farEnd, class), l, waited) {
 			waited += ms
 		}
 		return waited
@@ -129,15 +129,19 @@ func (h *hop) turn() {
 	if len(h.queue) > 0 {
 		waited = h.now.Sub(h.queue[0].at)
 	}
-	read, level := 0, h.Level()
+	read, late, level := 0, 0, h.Level()
 	for h.debt = max(h.debt, 0) - ms; h.debt < 0 && read < len(h.queue); read++ {
 		q := &h.queue[read]
-		if h.debt += dropCost; !level.Sheds(&q.packet, q.leg) && !level.Late(&q.packet, q.leg, h.now.Sub(q.at)) {
+		switch h.debt += dropCost; {
+		case level.Sheds(&q.packet, q.leg):
+		case Late(&q.packet, q.leg, h.now.Sub(q.at)):
+			late++
+		default:
 			h.debt, q.by.heardAt = h.debt+carryCost-dropCost, h.now
 		}
 	}
 	h.queue = h.queue[read:]
-	h.gauge.Turn(&h.Governor, h.now, waited, read, -h.debt)
+	h.gauge.Turned(&h.Governor, h.now, Turn{Queue: waited, Spare: -h.debt, Packets: read, Late: late})
 }
 
 func (h *hop) run(d time.Duration) {

@@ -13,7 +13,7 @@ import (
 // More loops mean more turns and thinner bundles. So a node is folded until it is busy: the packet loop
 // runs every slice, and the forwarders sleep. Then it spreads, and the packet loop keeps only the mesh.
 const (
-	// It spreads while there is still room for a dead sibling's calls; or at half of that, if it has had to shed.
+	// It spreads while there is still room for a dead sibling's calls.
 	spreadAtPercent = 50
 	// It folds when all its forwarders together have been less busy than foldAtPercent for foldAfter.
 	foldAtPercent = 45
@@ -29,7 +29,7 @@ func (d *Driver) Spread(spread bool) { d.Packets.do(func() { d.Packets.forced = 
 // balance spreads or folds if it is time to. It ends a turn.
 func (l *PacketLoop) balance() {
 	forwarders := l.node.Forwarders
-	wanted := l.gauge.busyPercent.Load() >= spreadAtPercent || l.node.governor.Level() > 0 && l.gauge.busyPercent.Load() >= spreadAtPercent/2
+	wanted := l.gauge.busyPercent.Load() >= spreadAtPercent
 	if l.spread {
 		var busy int32
 		for _, f := range forwarders {
