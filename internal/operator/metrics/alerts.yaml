@@ -103,19 +103,19 @@ groups:
   - name: baton-capacity
     rules:
       - alert: BatonCallsShed
-        expr: max by (core, shard) (increase(baton_shedding_calls_milliseconds_total[5m])) > 300
+        expr: max by (core, shard) (increase(baton_shedding_calls_seconds_total[5m])) > 0.3
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has ended calls for want of processor time. Give its nodes more processors, or its core more shards."
       - alert: BatonCallsRefused
         expr: >-
-          max by (core, shard) (increase(baton_refusing_calls_milliseconds_total[5m])) > 0
+          max by (core, shard) (increase(baton_refusing_calls_seconds_total[5m])) > 0
           or max by (core, shard) (increase(baton_call_refusals_sent_total[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has refused calls. If no node has the warning `overloaded`, a gateway is short of processor time."
       - alert: BatonOverloaded
-        expr: max by (core, shard) (increase(baton_overloaded_milliseconds_total[5m])) > 30000
+        expr: max by (core, shard) (increase(baton_overloaded_seconds_total[5m])) > 30
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.shard }} has shed data or second legs for 30 s of the last five minutes. Its calls may hear the next fault."

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"net/http"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -70,7 +71,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		other.Counters(counters)
 	}
 	for name, value := range counters {
-		s.send(s.desc(name+"_total", "Count of "+name+" since the process started."), prometheus.CounterValue, float64(value))
+		total := float64(value)
+		if what, isTime := strings.CutSuffix(name, "_milliseconds"); isTime {
+			name, total = what+"_seconds", total/1000
+		}
+		s.send(s.desc(name+"_total", "Count of "+name+" since the process started."), prometheus.CounterValue, total)
 	}
 }
 

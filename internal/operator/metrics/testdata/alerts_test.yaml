@@ -34,12 +34,12 @@ tests:
       - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="0.3"}', values: 0+99x140}
       - {series: 'baton_voice_gap_seconds_bucket{core="ill", le="+Inf"}', values: 0+100x140}
       - {series: 'baton_voice_gap_seconds_count{core="ill"}', values: 0+100x140}
-      - {series: 'baton_overloaded_milliseconds_total{core="well", shard="well.0"}', values: 0+100x140}
-      - {series: 'baton_overloaded_milliseconds_total{core="ill", shard="ill.0"}', values: 0+60000x140}
-      - {series: 'baton_refusing_calls_milliseconds_total{core="well", shard="well.0"}', values: 900x140}
-      - {series: 'baton_refusing_calls_milliseconds_total{core="ill", shard="ill.0"}', values: 0+100x140}
-      - {series: 'baton_shedding_calls_milliseconds_total{core="well", shard="well.0"}', values: 900x140}
-      - {series: 'baton_shedding_calls_milliseconds_total{core="ill", shard="ill.0"}', values: 0+1000x140}
+      - {series: 'baton_overloaded_seconds_total{core="well", shard="well.0"}', values: 0+0.1x140}
+      - {series: 'baton_overloaded_seconds_total{core="ill", shard="ill.0"}', values: 0+60x140}
+      - {series: 'baton_refusing_calls_seconds_total{core="well", shard="well.0"}', values: 0.9x140}
+      - {series: 'baton_refusing_calls_seconds_total{core="ill", shard="ill.0"}', values: 0+0.1x140}
+      - {series: 'baton_shedding_calls_seconds_total{core="well", shard="well.0"}', values: 0.9x140}
+      - {series: 'baton_shedding_calls_seconds_total{core="ill", shard="ill.0"}', values: 0+1x140}
       - {series: 'baton_outbox_records{core="well", shard="well.0"}', values: 0x138 200000 200000}
       - {series: 'baton_outbox_records{core="ill", shard="ill.0"}', values: 0+10000x140}
       - {series: 'baton_ledger_records{core="well", shard="well.0"}', values: 5000x140}
