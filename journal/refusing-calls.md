@@ -1,5 +1,7 @@
 # A full replica refuses new calls
 
+Replaced by [overload.md](overload.md).
+
 **Problem.** Past its limit a replica dropped whatever had waited too long, so every call suffered alike. Baton has no call set-up to refuse: a call is only marked packets.
 
 **Design.** Voice after 5 s of none is a new call. A full replica drops it both ways and tells the phone, which holds it back for about 2 s. A call that fails over or is handed over

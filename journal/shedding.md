@@ -1,5 +1,7 @@
 # Shedding late packets
 
+Replaced by [overload.md](overload.md).
+
 **Problem.** A node that was short of processor time worked through its queue in order. Heartbeats then waited behind voice, leaders changed and leases lapsed, which made
 more work. It also passed on packets that were hundreds of milliseconds old, after a later owner's. So overload broke promises, and not only calls.
 

@@ -1,4 +1,4 @@
-# One shard carries 5,000 calls, and is offered 15,000 more. The first must not suffer. Read groups.first and groups.late.
+# One shard carries 5,000 calls, and is offered 15,000 more. Whether or not it has room, the first must not suffer. Read groups.first and groups.late.
 seed: 25
 federation: {ground: 2, planes: 1, shards: {ground: 1, plane: 1}}
 phones:

@@ -1,0 +1,27 @@
+# Keeping calls whole under overload
+
+**Problem.** A node [dropped what was late](shedding.md), which strikes all calls alike: at 1.9 times its limit a shard dropped every one. [Refusing new calls](refusing-calls.md) at 45% load
+did not help when calls arrived by handover, and wrongly refused those that resumed. This replaces both.
+
+**Design** (2215278). Each copy has a rank that any hop can work out from the packet, and each process has a level. The level travels to the senders, which do the shedding.
+
+**What makes a call established.** A token signed by the replica that admitted the call was the plan. It needs a key that every hop on every future path shares, and bytes in each packet or state at each hop.
+A bit does the same for honest phones: the origin sets it after 400 ms without a refusal. A liar goes ahead of new calls, within its cap on voice. It is not a proof.
+
+**When to shed established calls.** The run is `overload.yaml` with 6,800 calls, and the three nodes of `plane-4` pinned to one processor. They carry about 3,500 calls on two legs. The machine was busy, and each figure is one run.
+
+| rule | calls dropped |
+|---|---|
+| A queue of 30 ms stands (2215278) | 4,477. A garbage collection or a burst of handovers sets it off, and each shed call cost a signal. |
+| Packets are being lost, and a crowded loop drops them at 50 ms | 2,474, 2,954 and 6,013. The early drops themselves broke calls. |
+| Packets have been lost for 120 ms, at the usual 150 ms, or a queue of 40 ms has stood for 600 ms. Chosen. | 1,555, with a delay p99 of 182 ms and bars within 69 ms |
+
+A shed call is gone for 2 s, and a queue only delays. So the cheap ranks go on a queue, and calls go only on loss.
+
+`triage_test.go` has a model of one loop with room for 1,000 calls on two legs. It keeps 1,844 whole when 2,000 come at once, and 1,028 when 5,000 do. Offered gradually, it keeps 2,000 and 1,530.
+
+**Guessed wrong.**
+- Lowering the level through all the ranks of new calls at once let in more than fitted, and all were refused again. They now come in a rank at a time (a08e3d4).
+- The share that is being lost overstates the excess, since dropping takes time too. A step sheds three quarters of it.
+- A phone took its shed second leg for a broken one, and probed it. It now knows the level.
+- The load first rode in every datagram's header. That byte overloaded the narrow feeder of `TestTheSecondLegCausesNoOverload`, so it is in the mesh's reports.
