@@ -2,11 +2,10 @@
 # All planes set twice, three of them onto ground cores, and four faults strike the second storm. It needs many machines.
 #
 # The nodes fit 264 processors: 4 for each of the 36 ground nodes, and 1 for each of the 120 in orbit, four to a machine of 4.
-# The ground has the hosts of its six sites, six each, so that is 66 machines. The phones and far ends need about 60 processors more.
+# The ground has the hosts of its six sites, six each, so that is 66 machines. The phones and far ends are 94 processes, which need a processor each.
 seed: 15
 federation: {ground: 6, planes: 40, shards: {ground: 2, plane: 1}}
 subscribers: 4000000
-sizing: {crowd_frames: 250000}
 phones:
   - {name: coast, count: 40000, at: plane-1..6, homes: {ground-1: 60, ground-2: 25, ground-3: 15}, calls: 16%, local_calls: 1%, data: 20%, prepaid: 30%}
   - {name: inland, count: 30000, at: plane-7..20, homes: {ground-1: 35, ground-2: 25, ground-3: 15, ground-4: 15, ground-5: 10}, calls: 11%, data: 20%, prepaid: 30%}

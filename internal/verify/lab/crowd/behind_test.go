@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/udp"
+	"baton/internal/verify/lab/history"
 )
 
 func TestACrowdThatIsBehindKeepsSendingAndIsReported(t *testing.T) {
@@ -36,5 +37,17 @@ func TestACrowdThatKeepsUpIsNotTheLimit(t *testing.T) {
 	s.crowd.turn([]udp.Datagram{{Data: []byte{udp.ProtocolRadio}, Waited: 50 * time.Millisecond}})
 	if r := s.end(); r.Lab.WasTheLimit || r.Lab.UnreadMs.Count != 1 {
 		t.Errorf("%+v", r.Lab)
+	}
+}
+
+func TestFramesTooLateToBeHeardAreLostWithoutBeingSent(t *testing.T) {
+	s := newStage(t, strings.ReplaceAll(storm, "11s", "3s"))
+	s.begin()
+	s.runFor(time.Second)
+	s.now = s.now.Add(time.Second)
+	r := s.end()
+	tooLate := uint64(44 * (time.Second - history.HeardWithin) / history.FrameSpacing)
+	if unsent := r.Frames.Lost - r.Frames.Late; unsent < tooLate || unsent > tooLate+44 || !r.Lab.WasTheLimit || r.Calls.Dropped != r.Calls.Count {
+		t.Errorf("%+v, %+v, %+v", r.Frames, r.Lab, r.Calls)
 	}
 }

@@ -121,6 +121,10 @@ func (c *Crowd) sendVoice(now, until mono.Time) mono.Time {
 			c.progress.FramesSent++
 			p.seq = s.counts.Sent
 		}
+		if late := now.Sub(due); late > history.HeardWithin { // it is lost already, and would only keep the crowd behind
+			c.totals.Lag.Add(late)
+			continue
+		}
 		c.send(now, &p)
 	}
 }

@@ -51,7 +51,7 @@ func (r *reader) scenario(root *node) {
 	const ms = time.Millisecond
 	r.Federation = Federation{Ground: 1, Replicas: 3, Gateways: 1, Lease: time.Minute, Spread: true}
 	r.Links = Links{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms, Jitter: ms}
-	r.Sizing = Sizing{ShardFrames: 500_000, ShardSessions: 450_000, CrowdFrames: 150_000, CrowdPhones: 50_000}
+	r.Sizing = Sizing{ShardFrames: 500_000, ShardSessions: 450_000, CrowdFrames: 150_000, CrowdPhones: 25_000}
 	// These depend on other sections, wherever those stand in the file.
 	later := func(*node) {}
 	r.read(root, fields{
