@@ -25,3 +25,5 @@ A shed call is gone for 2 s, and a queue only delays. So the cheap ranks go on a
 - The share that is being lost overstates the excess, since dropping takes time too. A step sheds three quarters of it.
 - A phone took its shed second leg for a broken one, and probed it. It now knows the level.
 - The load first rode in every datagram's header. That byte overloaded the narrow feeder of `TestTheSecondLegCausesNoOverload`, so it is in the mesh's reports.
+- A loop with 10,000 packets a second was taken to be worth shedding for. Beside a compiler, a node with 250 calls shed them all and was silent for 7 s. Its packets had used a few hundredths
+  of a processor, so nothing was freed. The floor is now 40,000.

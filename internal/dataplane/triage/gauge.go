@@ -9,7 +9,7 @@ import (
 const (
 	window = 20 * time.Millisecond
 	// With fewer packets than this in a window, a loop is slow for some reason that shedding would not cure.
-	leastPackets = 200
+	leastPackets = 800
 	// A queue stands if no turn of two windows found less than this in it.
 	standing = 15 * time.Millisecond
 	long     = 40 * time.Millisecond
@@ -75,7 +75,7 @@ func (q *Gauge) read(now mono.Time, span time.Duration, level Level) (r reading)
 		r.stood = q.sum.Queue
 	}
 	if q.losingSince == 0 && q.sum.Late > 0 {
-		q.losingSince = q.since
+		q.losingSince = now.Add(-window)
 	}
 	if q.losingSince != 0 {
 		q.packets, q.late = q.packets+q.sum.Packets, q.late+q.sum.Late

@@ -240,3 +240,22 @@ func TestACallStaysEstablishedThroughPausesAndBriefRefusals(t *testing.T) {
 		t.Error("the next call is not new")
 	}
 }
+
+// Another program has most of its processor. Shedding so few calls would free next to nothing.
+func TestAStarvedHopWithFewCallsShedsNone(t *testing.T) {
+	for _, stall := range []time.Duration{20 * ms, 50 * ms, 100 * ms, 200 * ms} {
+		for _, share := range []time.Duration{2, 5, 10, 20} {
+			h := newHop()
+			h.join(limit/4, true)
+			for range 2 * time.Second / stall {
+				h.stalled = true
+				h.run(stall)
+				h.stalled = false
+				h.run(stall / share)
+			}
+			if refused := count(h.callers, func(c *caller) bool { return c.refused }); refused > 0 {
+				t.Errorf("stalled for %v and running for %v in turn, it sheds %d calls", stall, stall/share, refused)
+			}
+		}
+	}
+}
