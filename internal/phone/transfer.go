@@ -120,7 +120,11 @@ func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
 }
 
 func (b *Beam) activation(p *phone) *radio.Activate {
-	return &radio.Activate{Pass: p.pass, Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice, frame.Data)}
+	m := &radio.Activate{Pass: p.pass, Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice, frame.Data)}
+	if p.flows != nil && p.flows.received != nil {
+		m.Received = p.flows.received.Bytes
+	}
+	return m
 }
 
 func (b *Beam) showTicket(p *phone) {

@@ -33,6 +33,7 @@ type downlink struct {
 	sent, acknowledged byClass
 	earlier            byClass // of sent, those under earlier accounts
 	markSent           byClass // as of the record markCounter
+	received           uint64  // by the phone's word, through any replica
 	markCounter        uint32
 	asks               uint8     // since the report fell due
 	unreportedAt       mono.Time // when the first packet since the last report was sent, or zero
@@ -65,8 +66,12 @@ func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowled
 
 // limit returns how much may be unacknowledged.
 func (d *downlink) limit() uint64 {
-	return MaxUnacknowledged + min(d.acknowledged.total()/trustDivisor, maxTrust)
+	return MaxUnacknowledged + min(max(d.acknowledged.total(), d.received)/trustDivisor, maxTrust)
 }
+
+// Trust takes a phone's word of what it has received elsewhere, so that a fast stream keeps its pace at a new replica.
+// It gains a liar nothing that false acknowledgements would not.
+func (m *Meter) Trust(received uint64) { m.downlink.received = received }
 
 // restart begins a new account.
 func (d *downlink) restart() { d.earlier = d.sent }

@@ -139,6 +139,17 @@ func TestMoreMayBeInFlightToAPhoneThatHasAcknowledgedMore(t *testing.T) {
 	}
 }
 
+func TestAFastStreamKeepsItsPaceAtANewReplica(t *testing.T) {
+	r, sent := newReplica(0), 0
+	r.Trust(trustDivisor * MaxUnacknowledged)
+	for r.down(frame.Data, 1024) == Carried {
+		sent += 1024
+	}
+	if sent != 2*MaxUnacknowledged {
+		t.Errorf("it has stopped after %d bytes", sent)
+	}
+}
+
 func TestDownlinkUnderAnOldBalanceIsNotCountedUnderTheNew(t *testing.T) {
 	r := newReplica(1 << 20)
 	for range 100 {

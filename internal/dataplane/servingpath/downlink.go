@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// This many packets are kept, for this long, for a phone that may be on its way.
-	maxKept = 64
+	// This many packets are kept, for this long, for a phone that may be on its way. Its window takes no more out of order.
+	maxKept = 896
 	keptFor = 400 * time.Millisecond
 	// maxInbound is how many flows to one phone a replica drops the copies of.
 	maxInbound = 64
@@ -172,11 +172,14 @@ func (p *Path) keep(b *bearer, f *frame.Frame) {
 	for len(t.kept) > 0 && !p.within(keptFor, t.kept[0].at) {
 		t.kept = t.kept[1:]
 	}
+	var room []byte
 	if len(t.kept) == maxKept {
 		p.counts.Add(stats.Overflow)
-		t.kept = t.kept[1:]
+		room, t.kept = t.kept[0].packet.Bytes, t.kept[1:]
 	}
-	t.kept = append(t.kept, kept{p.now(), f.Origin, f.Packet.Clone()})
+	packet := f.Packet
+	packet.Bytes = append(room[:0], packet.Bytes...)
+	t.kept = append(t.kept, kept{p.now(), f.Origin, packet})
 }
 
 // deliverKept follows the phone's arrival, or its return.
@@ -188,8 +191,18 @@ func (p *Path) deliverKept(b *bearer) {
 	waiting := t.kept
 	t.kept, t.awayUntil = nil, 0
 	for i := range waiting {
-		if p.within(keptFor, waiting[i].at) {
-			p.deliver(b, &waiting[i].origin, &waiting[i].packet)
+		if k := &waiting[i]; p.within(keptFor, k.at) && !p.longPast(t, k) {
+			p.deliver(b, &k.origin, &k.packet)
 		}
 	}
+}
+
+// longPast reports whether a packet is older than any that the phone has said whether it has. It was the last core's to deliver.
+func (p *Path) longPast(t *traffic, k *kept) bool {
+	const told = 64 // as in radio.Taken
+	if k.packet.Note() {
+		return false
+	}
+	high, _ := t.inboundOf(p.now(), k.origin.ID, k.packet.Receiver).Window(k.packet.Class).Latest()
+	return k.packet.Number+told <= high
 }

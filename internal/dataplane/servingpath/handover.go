@@ -162,6 +162,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 	}
 	if len(m.Taken) > 0 {
 		b.active().noteTaken(p.now(), m.Taken)
+		b.traffic.meter.Trust(m.Received)
 	}
 	switch {
 	case b.Phase == session.Serving:

@@ -16,6 +16,8 @@ const (
 	longestTurn   = 3 * time.Millisecond
 	longestTurnAt = 40_000
 	lengthening   = 3
+	// Packets of bulkBytes fill their datagrams without waiting. A longer turn would only slow TCP.
+	bulkBytes = 600
 )
 
 // gauge measures how busy a loop is. It goes by its thread's own time, since a loop that is only kept waiting for a processor gains nothing by more threads.
@@ -26,11 +28,13 @@ type gauge struct {
 	since   mono.Time // when this window began
 	ran     time.Duration
 	packets int
+	bytes   int
 
 	// These are of the last windows. Any goroutine may read the first.
 	busyPercent atomic.Int32 // the lesser of two, so that one burst does not count
 	lastPercent int32
 	packetsPerS int
+	bulk        bool
 }
 
 // begin starts a turn. The clock costs a system call, so a loop with few packets is not timed.
@@ -54,11 +58,15 @@ func (g *gauge) end(now mono.Time, lasted time.Duration, packets int) {
 	percent := int32(100 * g.ran / window)
 	g.busyPercent.Store(min(percent, g.lastPercent))
 	g.lastPercent, g.packetsPerS = percent, int(time.Duration(g.packets)*time.Second/window)
-	g.since, g.ran, g.packets = now, 0, 0
+	g.bulk = g.bytes > g.packets*bulkBytes
+	g.since, g.ran, g.packets, g.bytes = now, 0, 0, 0
 }
 
 // turn returns the least time from one turn to the next. A turn costs as much as about a hundred packets, so
 // a loop that would turn all the time waits longer. Where there are few packets, signals are not kept waiting.
 func (g *gauge) turn(least time.Duration) time.Duration {
+	if g.bulk {
+		return least
+	}
 	return max(least, min(longestTurn*time.Duration(g.packetsPerS)/longestTurnAt, longestTurn, lengthening*least))
 }

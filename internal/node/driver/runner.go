@@ -201,6 +201,9 @@ func (r *runner) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 
 // noteWait looks at how long a turn's first datagram has waited.
 func (r *runner) noteWait(datagrams []udp.Datagram) {
+	for i := range datagrams {
+		r.gauge.bytes += len(datagrams[i].Data)
+	}
 	r.queue = 0
 	if len(datagrams) > 0 {
 		r.queue = datagrams[0].Waited - r.turn

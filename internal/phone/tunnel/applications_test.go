@@ -273,6 +273,7 @@ func BenchmarkTCP(b *testing.B) {
 						n.move(core)
 					}
 					b.ReportMetric(float64(receivedKbitPerS(stream))/1000, "Mbit/s")
+					b.ReportMetric(float64(numbers(b, `(\d+)\s+sender`, stream.output())[0]), "retransmits")
 				}
 				b.ReportMetric(0, "ns/op")
 			})

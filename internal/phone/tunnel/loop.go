@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// phoneGather is how long a phone's packets may wait to share a system call and a datagram. A gateway's wait as a node's do.
-	phoneGather = 250 * time.Microsecond
+	// shortGather is how long a phone's packets may wait to share a system call and a datagram. A gateway's
+	// wait as a node's do, unless they are of bulkBytes on average: those fill their datagrams anyway.
+	bulkBytes   = 400
+	shortGather = 250 * time.Microsecond
 	// With this many packets in a turn, the queues are worked beside the next turn, each on a processor of its own.
 	heavyTurn = 256
 	// A phone that is stopping stays this long for its counts to be saved, and as long again for its detach.
@@ -60,7 +62,8 @@ type loop struct {
 	spare  time.Duration                                   // of the last turn
 	// The protocol fills one shift. The other is idle, or at work.
 	filling, other *shift
-	handled        int                                 // packets to and from the interface in this turn
+	handled        int // packets to and from the interface in this turn
+	handledBytes   int
 	backlog        bool                                // the interface has more
 	topology       atomic.Pointer[federation.Topology] // one that the endpoint has yet to be given
 }
@@ -116,7 +119,7 @@ func (l *loop) run(ctx context.Context, e endpoint) error {
 			e.SetTopology(t)
 		}
 		datagrams, read := l.exchange(now, e.Flush(now))
-		now, l.handled, l.backlog = mono.Now(), 0, false
+		now, l.handled, l.handledBytes, l.backlog = mono.Now(), 0, 0, false
 		l.report(now, datagrams)
 		for _, d := range datagrams {
 			e.Receive(now, d)
@@ -141,6 +144,9 @@ func (l *loop) exchange(now, until mono.Time) (datagrams []udp.Datagram, read [2
 	}
 	l.settle()
 	notBefore := now.Add(l.gather)
+	if l.handledBytes > l.handled*bulkBytes {
+		notBefore = now.Add(shortGather)
+	}
 	if l.backlog || l.other.waiting() > 0 {
 		notBefore, until = 0, 0
 	}
@@ -191,7 +197,7 @@ func (l *loop) send(now mono.Time, s *shift, e endpoint) (err error) {
 		return nil
 	}
 	more, err := s.take(func(batch *packets) {
-		l.handled += batch.len()
+		l.handled, l.handledBytes = l.handled+batch.len(), l.handledBytes+len(batch.bytes)
 		for _, ip := range batch.all() {
 			if session.Packet(ip).Valid() {
 				l.sentBytes += uint64(len(ip))
@@ -210,7 +216,7 @@ func (l *loop) deliver(_ mono.Time, _ session.Epoch, ip []byte) {
 	var offload [offloadBytes]byte
 	queues := l.filling.queues
 	queues[uint32(session.Packet(ip).Source())%uint32(len(queues))].out.add(offload[:], ip)
-	l.handled++
+	l.handled, l.handledBytes = l.handled+1, l.handledBytes+len(ip)
 	l.receivedBytes += uint64(len(ip))
 }
 

@@ -57,7 +57,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	}
 	running, fail := context.WithCancel(ctx)
 	defer fail()
-	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, phoneGather), fail: fail}
+	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
 	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop, h)
 	h.index = h.beam.Add(p.SIM, p.Cell)
 	h.attachAt = mono.Now()

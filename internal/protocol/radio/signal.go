@@ -33,10 +33,13 @@ type Activate struct {
 	Pass  Pass
 	Spent session.Spend // by the phone's own count
 	Taken []Taken
+	// Received is its count of the downlink, by which a replica judges how much may be in flight to it.
+	Received uint64
 }
 
 // Code implements wire.Coder.
 func (m *Activate) Code(c *wire.Codec) {
+	wire.Int(c, &m.Received)
 	m.Pass.Code(c)
 	m.Spent.Code(c)
 	codeTaken(c, &m.Taken)
