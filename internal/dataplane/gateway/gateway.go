@@ -39,6 +39,7 @@ type Gateway struct {
 	packets, late int           // since Turned
 	waited        time.Duration // of the datagram in hand
 
+	unheard  []unheard // oldest first
 	arrivals []frame.Frame
 	bytes    []byte // of arrivals
 	packed   [session.MTU + frame.MaxHeader]byte

@@ -44,6 +44,7 @@ type phone struct {
 // uplink is the gateway's end of a session's flows to one of its lives.
 type uplink struct {
 	flow.Inbound
+	unheard bool // a packet has come since the anchor last heard this node
 	tallies
 }
 

@@ -35,6 +35,7 @@ func (g *Gateway) vouches(from session.NodeID, f *frame.Frame) bool {
 }
 
 func (g *Gateway) takeArrivals(now mono.Time) {
+	g.sendUnheard(now)
 	g.phones.prefetch(true)
 	for i := range g.arrivals {
 		f := &g.arrivals[i]
@@ -48,17 +49,6 @@ func (g *Gateway) takeArrivals(now mono.Time) {
 	g.arrivals, g.bytes = g.arrivals[:0], g.bytes[:0]
 }
 
-// heard reports whether any replica of a phone's anchor hears this node. If none does, what it sent out would be counted nowhere else.
-func (g *Gateway) heard(phone session.Address) bool {
-	anchor := g.links.Topology.AnchorOf(phone)
-	for replica := range g.links.Topology.Replicas(anchor) {
-		if g.links.Usable(anchor.Node(replica)) {
-			return true
-		}
-	}
-	return false
-}
-
 // sendOut delivers the first copy of a packet that is stamped for this node.
 func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
 	u := g.phones.uplinkOf(now, p, f)
@@ -69,7 +59,11 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
 	if g.stop.since != 0 {
 		g.passOn(p, f)
 	}
-	if !g.heard(p.address) || len(p.uplinks) > 1 && p.fences(now, &f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
+	if len(p.uplinks) > 1 && p.fences(now, &f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
+		return
+	}
+	if !g.mayRisk(p, u) {
+		g.keepUnheard(now, f)
 		return
 	}
 	u.Take(now, f.Origin.Epoch, &f.Packet)
