@@ -1,32 +1,29 @@
 /* One uplink voice flow through a handover or a new attach: the phone, two legs, and
- * two gateway nodes, each with a window and a fence. It follows internal/dataplane.
+ * a gateway node with a window and a fence. It follows internal/dataplane. stamps.pml has several nodes.
  *
  * The phone's frames are the clock. A sound leg delivers a frame before the phone
  * sends the next but one. A run has one trouble: a leg that loses, holds, repeats and
- * reorders at will, a change of gateway node, or a source plane that lies. */
+ * reorders at will, or a source plane that lies. */
 #include "check.h"
 
 bit taken_once, stale_rejected, none_lost, flow_recovers;
 
 #define R_WINDOW        1 /* breaks taken_once: the last receiver takes each number once */
 #define R_FAILS_CLOSED  2 /* breaks taken_once: and drops a number that is behind its window */
-#define R_ONE_SENDER    3 /* breaks taken_once: one gateway node at a time sends packets out, whichever one a leg reaches */
-#define R_QUIET         4 /* breaks taken_once: the next starts only when no copy of what the last one sent can still arrive */
-#define R_LAST_FENCE    5 /* breaks stale_rejected: the last receiver fences, since an anchor replica may be slow */
-#define R_BY_SUBSCRIBER 6 /* breaks stale_rejected: its fence outlasts the session */
-#define R_TWO_LEGS      7 /* breaks none_lost: each frame takes both legs */
-#define R_REPEAT        8 /* breaks none_lost: on activation the phone sends its last frames again */
-#define R_FENCE_FIRST   9 /* breaks none_lost: a fenced copy leaves no mark in the window */
-#define R_ANCHOR_CHECKS 10 /* breaks flow_recovers: the anchor passes only the epoch that a core holds */
-#define R_NEW_WINDOW    11 /* breaks flow_recovers: a higher epoch that is behind the window starts it again */
+#define R_LAST_FENCE    3 /* breaks stale_rejected: the last receiver fences, since an anchor replica may be slow */
+#define R_BY_SUBSCRIBER 4 /* breaks stale_rejected: its fence outlasts the session */
+#define R_TWO_LEGS      5 /* breaks none_lost: each frame takes both legs */
+#define R_REPEAT        6 /* breaks none_lost: on activation the phone sends its last frames again */
+#define R_FENCE_FIRST   7 /* breaks none_lost: a fenced copy leaves no mark in the window */
+#define R_ANCHOR_CHECKS 8 /* breaks flow_recovers: the anchor passes only the epoch that a core holds */
+#define R_NEW_WINDOW    9 /* breaks flow_recovers: a higher epoch that is behind the window starts it again */
 
 #define FRAMES 5
 #define SPAN 2 /* the frames that a window holds, a phone repeats and a sound leg has in flight */
 #define FAR 9 /* a number that puts every true one behind the window */
 
 #define BAD_LEG 1 /* leg 0; the two are alike */
-#define TAKEOVER 2
-#define LYING_PLANE 3
+#define LYING_PLANE 2
 byte trouble;
 
 /* The phone numbers its frames from 1. */
@@ -40,15 +37,11 @@ short flying[4];
 #define UP_TO(n) (BIT((n) + 1) - 1)
 #define CLEAR(leg, numbers) (!SOUND(leg) || ((FLYING(leg, 1) | FLYING(leg, 2)) & (numbers)) == 0)
 
-/* Each gateway node keeps these for each origin. A new attach makes a new origin. */
-byte top[4], fence[4];
-short marks[4];
+/* The gateway keeps these for each origin. A new attach makes a new origin. */
+byte top[2], fence[2];
+short marks[2];
 #define ORIGIN(e) (attachedAnew && e > 1)
-#define WINDOW(g, e) ((g) * 2 + ORIGIN(e))
-#define FENCE(g, e) (KEPT(R_BY_SUBSCRIBER) -> (g) * 2 : WINDOW(g, e))
-
-#define NOBODY 2
-byte sender, stoppedAfter; /* which node sends packets out */
+#define FENCE(e) (KEPT(R_BY_SUBSCRIBER) -> 0 : ORIGIN(e))
 
 /* What the data network has seen. */
 short out;
@@ -60,24 +53,24 @@ byte outEpoch;
 
 #define mark(n) top[w] = max(top[w], n); marks[w] = (marks[w] | BIT(n)) & ~UP_TO(max(top[w] - SPAN, 0))
 
-inline receive(g, e, n) {
-	w = WINDOW(g, e);
+inline receive(e, n) {
+	w = ORIGIN(e);
 	behind = n + SPAN <= top[w];
 	if
-	:: behind && e > fence[FENCE(g, e)] && KEPT(R_NEW_WINDOW) -> top[w] = 0; marks[w] = 0; behind = 0
+	:: behind && e > fence[FENCE(e)] && KEPT(R_NEW_WINDOW) -> top[w] = 0; marks[w] = 0; behind = 0
 	:: else
 	fi;
 	if
-	:: e < fence[FENCE(g, e)] && KEPT(R_LAST_FENCE) ->
-		printf("gateway %d fences frame %d of epoch %d\n", g, n, e);
+	:: e < fence[FENCE(e)] && KEPT(R_LAST_FENCE) ->
+		printf("the gateway fences frame %d of epoch %d\n", n, e);
 		when(!KEPT(R_FENCE_FIRST), mark(n))
 	:: else ->
-		fence[FENCE(g, e)] = e;
+		fence[FENCE(e)] = e;
 		if
 		:: behind && KEPT(R_FAILS_CLOSED) || (marks[w] & BIT(n)) && KEPT(R_WINDOW) ->
-			printf("gateway %d drops frame %d of epoch %d\n", g, n, e)
+			printf("the gateway drops frame %d of epoch %d\n", n, e)
 		:: else ->
-			printf("gateway %d sends out frame %d of epoch %d\n", g, n, e);
+			printf("the gateway sends out frame %d of epoch %d\n", n, e);
 			mark(n);
 			/* A plane that lies can double the frames that it has carried. */
 			promise(taken_once, !(out & BIT(n)) || trouble == LYING_PLANE);
@@ -90,7 +83,7 @@ inline receive(g, e, n) {
 }
 
 active proctype phone() {
-	if :: trouble = BAD_LEG :: trouble = TAKEOVER :: trouble = LYING_PLANE fi;
+	if :: trouble = BAD_LEG :: trouble = LYING_PLANE fi;
 	do
 	:: d_step {
 		sent < FRAMES && (sent < SPAN || CLEAR(0, UP_TO(sent + 1 - SPAN)) && CLEAR(1, UP_TO(sent + 1 - SPAN))) ->
@@ -108,33 +101,27 @@ active proctype phone() {
 	od
 }
 
-/* One copy reaches a gateway node. */
+/* One copy reaches the gateway. */
 active proctype legs() {
-	byte leg, under, number, node, w;
+	byte leg, under, number, w;
 	bit behind;
 	do
 	:: atomic {
 		if :: leg = 0 :: leg = 1 fi;
 		if :: under = 1 :: under = 2 fi;
 		select(number : 1 .. FRAMES);
-		if :: node = sender :: trouble == TAKEOVER && !KEPT(R_ONE_SENDER) -> node = 1 fi;
 		d_step {
 			if
 			:: FLYING(leg, under) & BIT(number) ->
 				/* A bad leg keeps the copy, to deliver again or never. */
 				when(SOUND(leg), FLYING(leg, under) = FLYING(leg, under) & ~BIT(number));
-				when(node != NOBODY, receive(node, under, number))
+				receive(under, number)
 			:: else
 			fi;
-			leg = 0; under = 0; number = 0; node = 0
+			leg = 0; under = 0; number = 0
 		}
 	}
 	od
-}
-
-active proctype gateways() {
-	d_step { trouble == TAKEOVER -> printf("gateway 0 stops sending out\n"); sender = NOBODY; stoppedAfter = sent };
-	d_step { sent >= stoppedAfter + SPAN || !KEPT(R_QUIET) -> printf("gateway 1 takes over\n"); sender = 1; stoppedAfter = 0 }
 }
 
 /* The source holds epoch 1. */
@@ -142,8 +129,8 @@ active proctype lyingPlane() {
 	byte w;
 	bit behind;
 	do
-	:: d_step { trouble == LYING_PLANE -> printf("the source stamps a number far ahead\n"); receive(0, 1, FAR) }
-	:: d_step { trouble == LYING_PLANE && !KEPT(R_ANCHOR_CHECKS) -> printf("the source claims epoch 3\n"); receive(0, 3, FAR) }
+	:: d_step { trouble == LYING_PLANE -> printf("the source stamps a number far ahead\n"); receive(1, FAR) }
+	:: d_step { trouble == LYING_PLANE && !KEPT(R_ANCHOR_CHECKS) -> printf("the source claims epoch 3\n"); receive(3, FAR) }
 	od
 }
 
