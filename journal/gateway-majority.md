@@ -1,5 +1,7 @@
 # Which gateway node sends out
 
+This design has been replaced by [stamps](stamps.md).
+
 ## Problem
 
 Two gateway nodes share no memory of flows. Each decided alone: "I send if I cannot reach an earlier node, and reach some anchor."

@@ -41,5 +41,7 @@ func (g *Gateway) answer(p *phone, f *frame.Frame, ask *frame.Ask) {
 	if g.stop.since != 0 && (ask.Optional || g.askSuccessor(f, ask)) || g.stop.closed {
 		return
 	}
-	g.sendNote(p, f.Packet.Destination, f.Leg, &frame.Use{Ask: *ask, To: g.phones.current})
+	for leg := range f.Leg + 1 { // a call may be silent until it comes, and leg 0 is the quicker
+		g.sendNote(p, f.Packet.Destination, leg, &frame.Use{Ask: *ask, To: g.phones.current})
+	}
 }

@@ -22,7 +22,7 @@ const (
 	// minSilence gives a short link more patience: there a pause is nearly always a busy processor.
 	minSilence = 50 * time.Millisecond
 	// gatewaySilence is less, since both of a call's legs end at one gateway node, and its phones have to be told.
-	gatewaySilence = 35 * time.Millisecond
+	gatewaySilence = silentAfter
 
 	// A silent route is probed at an eighth of the time that it has been silent, within these bounds.
 	minLostProbe = 25 * time.Millisecond

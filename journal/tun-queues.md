@@ -1,0 +1,41 @@
+# Small packets and fast downloads through TUN
+
+All figures are from a 32-processor AMD EPYC virtual machine.
+
+## Small packets
+
+A gateway took half a processor for 400 calls, and stopped at 49,000 packets a second with that processor half idle. A goroutine read one packet at a time, and passed it to the loop in one of eight
+buffers, which the loop emptied every 250 µs. The library's file was also in Go's network poller, which wakes a thread for each arrival.
+
+The loop now reads and writes the interface itself, without blocking, and waits for it and the socket in one `ppoll`. The library could not read without blocking, so cutting and joining TCP segments is ours.
+UDP is not joined: calls are all different flows.
+
+Most of what is left is the kernel's, in the `write` that forwards the packet. So under load only the interface's queues go to other goroutines, a turn behind the protocol. Giving each
+goroutine a slice of the addresses, as nodes do, was not built: the kernel picks a packet's queue by its flow, so most downlink would have to change goroutine anyway. The one protocol loop will be the limit
+somewhere past eight processors. More nodes are the answer there, and are cheaper for each packet.
+
+`BenchmarkGateway`: packets of 88 bytes for 20,000 phones, on two legs, which the far end sends back. Both directions count.
+
+| | packets a second, three runs |
+|---|---|
+| Before, one processor (one run) | 49,000 |
+| One processor | 339,000 to 360,000 |
+| Two | 480,000 to 526,000 |
+| Four | 594,000 to 769,000 |
+| Eight | 949,000 to 1,119,000 |
+| Three nodes, of one processor each | 992,000 to 1,033,000 |
+| wireguard-go on one processor: Debian's 0.0.20220316, and a current build (one sweep each) | At most 116,000, and 109,000 |
+
+wireguard-go had the same far end and packets, in 20,000 flows, from a second instance. At 400 calls it takes 0.37 of a processor, and the gateway 0.19, where it took 0.41.
+
+A turn's datagrams now leave only after its packets have been written. Before, a gateway could acknowledge a packet and die without delivering it.
+
+## Downloads
+
+One TCP stream through ten handovers ran at 470 to 660 Mbit/s, where 8f60866 had 2,760 to 2,880. The interface was the first guess, and was not the cause. The nodes' counters and `ss -ti` showed three:
+
+| cause | sign | mend | then, on three processors |
+|---|---|---|---|
+| Each new replica trusted the phone with 256 kB | 15,093 packets dropped as unacknowledged, and 16,137 retransmitted | The activation says how much the phone has received. A flat 8 MiB was simpler, but a flood at a fading phone would then make it look like a liar. | 480 to 1,170 Mbit/s |
+| A busy loop's turn grew to 3 ms | BBR had measured 1.9 ms and was living with 10 | Loops whose packets are large keep the short turn, and so does the gateway | 2,150, and 2,750 with the gateway's |
+| A target kept 64 packets for the gap | About 450 retransmitted in each handover | It keeps 896, and skips those that the phone has long passed | 2,000 to 3,600 retransmitted, from 4,600 |
