@@ -56,4 +56,6 @@ Reports are saved every 10 s, because the phone has them too. The simulation swi
 - **Saying "no credit" only when nothing is open.** A call went silent for a tick first, and then flapped as crumbs came back: 9 calls dropped in `uneven-paths`.
 - **A hold on every attach.** A phone that remembered its spend had its open bytes counted twice, and could not use its whole balance. It now says that it remembers.
 - **Asking the home about a phone's receipts as soon as about a gateway's.** They wait up to 10 s in a replica, so the phone spent them again.
+- **Taking the home's first answer as final.** In the audit a receiver's plane was dead for 14 s, and the sender overspent 1,366 bytes. It now asks again for 10 minutes, and spends what turns up.
+  Waiting those 10 minutes would be exact, and would hold an honest phone's real losses as long.
 - **A replica sends until 256 kB are unacknowledged.** A phone that was not heard took many seconds of voice, and was then switched off. A replica now also stops after 950 ms without a report.

@@ -13,6 +13,8 @@ type purse struct {
 	credit meter.Credit
 	open   uint64 // the sum over the outlays of the present credit version
 	told   uint64 // the greatest spend that a core has stated under that version
+	// adopted is how much of the spend it has on a core's word alone.
+	adopted uint64
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
 	shortAt     mono.Time
 	lastSession session.ID // that it has had a profile of
@@ -60,6 +62,7 @@ func (b *Beam) balance(p *phone) {
 		return
 	}
 	if spent := p.credit.Spent.Under(profile.CreditVersion); p.told > spent+p.open {
+		p.adopted += p.told - spent - p.open
 		p.credit.Add(profile, p.told-spent-p.open)
 	}
 	stopped := p.credit.Spent.CreditVersion == profile.CreditVersion && p.credit.Spent.ShortOf == profile.AllowanceBytes
@@ -88,7 +91,7 @@ func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 		p.credit = meter.Credit{}
 	}
 	if profile.CreditVersion != was.CreditVersion {
-		p.told, p.open = 0, p.openUnder(profile.CreditVersion)
+		p.told, p.adopted, p.open = 0, 0, p.openUnder(profile.CreditVersion)
 	}
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
 		p.shortAt, p.ranOut = 0, false
@@ -104,7 +107,7 @@ func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 		p.counts = append(p.counts, &count{Count: remembered, unsaved: true})
 		b.keepLateKey(p)
 	}
-	if p.lastSession = p.id; was.Version == 0 && p.open > 0 {
+	if p.lastSession = p.id; was.Version == 0 && len(p.outlays) > 0 {
 		b.closeBy(p, b.now)
 	}
 	p.credit.Merge(profile, stated)

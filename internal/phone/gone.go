@@ -10,6 +10,7 @@ import (
 
 // A receiver that has gone answers no Close: a gateway has restarted, or the session of either phone has ended. It takes
 // nothing more, and the last that the home has heard of its count is what is billed. So a prepaid phone asks the home for that.
+// A fault may have kept the count from the home, so the phone asks again, ever less often, for goneAfter.
 
 const (
 	// A receiver that has been silent for goneAfter is taken to have gone.
@@ -47,7 +48,9 @@ func (b *Beam) askHome(p *phone, o *outlay) {
 	if o.flow.To.Phone() {
 		wait = phoneCountTakes
 	}
-	if p.shortAt != 0 {
+	if o.open() == 0 {
+		every = max(every, o.markAt.Sub(o.goneAt)/4)
+	} else if p.shortAt != 0 {
 		every = closeEvery
 	}
 	due := max(o.goneAt.Add(wait), o.markAt.Add(every))
@@ -71,8 +74,23 @@ func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
 	key := p.root.ReportKey()
 	for i := range p.outlays {
 		if o := &p.outlays[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
+			b.takenAfterAll(p, o, m.Bytes)
 			b.noteTaken(p, o, m.Bytes)
+			if o.doubt += o.open(); b.now.Sub(o.goneAt) >= goneAfter {
+				o.doubt = 0
+			}
 			b.noteLost(p, o, o.sent)
 		}
+	}
+}
+
+// takenAfterAll spends what was given back too early, unless a core has already had the phone do so.
+func (b *Beam) takenAfterAll(p *phone, o *outlay, taken uint64) {
+	rise := min(taken-min(taken, o.taken), o.doubt)
+	o.taken, o.lost, o.doubt = o.taken+rise, o.lost-rise, o.doubt-rise
+	if rise > 0 && p.present(o) {
+		known := min(rise, p.adopted)
+		p.adopted -= known
+		b.spend(p, rise-known)
 	}
 }

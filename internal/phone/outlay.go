@@ -41,9 +41,13 @@ type outlay struct {
 	wanted            bool        // since the last of those
 	goneAt            mono.Time   // since when the receiver is known never to answer, or zero
 	question          uint32      // the latest about it to the home
+	doubt             uint64      // of lost, what rests on the home's word
 }
 
 func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
+
+// unsettled reports whether the phone has more to learn about the flow.
+func (o *outlay) unsettled() bool { return o.open() > 0 || o.doubt > 0 }
 
 func (p *phone) openUnder(credit session.Version) (bytes uint64) {
 	for i := range p.outlays {
@@ -84,7 +88,7 @@ func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
 // A flow that goes on after that finds its receiver's count too high, and so gets too little back, never too much.
 func (b *Beam) makeRoomForOutlay(p *phone) {
 	list := slices.DeleteFunc(p.outlays, func(o outlay) bool {
-		return o.account.Session != p.id && (o.open() == 0 || !p.present(&o) || !p.profile.Prepaid)
+		return o.account.Session != p.id && (!o.unsettled() || !p.present(&o) || !p.profile.Prepaid)
 	})
 	p.outlays = list
 	if len(list) < maxOutlays {
@@ -129,7 +133,8 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
 	}
-	o.unanswered, o.goneAt = 0, 0
+	b.takenAfterAll(p, o, ack.Taken)
+	o.unanswered, o.goneAt, o.doubt = 0, 0, 0
 	b.raise(p, &o.receipt, ack.Receipt(p.id, far))
 	b.noteTaken(p, o, ack.Taken)
 	b.noteLost(p, o, closed-min(closed, ack.Taken))
@@ -171,7 +176,7 @@ func (b *Beam) stepOutlays(p *phone) {
 	}
 	p.closeAt = 0
 	for i := range p.outlays {
-		if o := &p.outlays[i]; o.open() > 0 && p.present(o) {
+		if o := &p.outlays[i]; o.unsettled() && p.present(o) {
 			b.tick(p, o)
 		}
 	}

@@ -272,3 +272,28 @@ func TestAPhoneAndItsWholeShardMayBeLostTogether(t *testing.T) {
 		s.require(a.down.billed > 0, "nothing is billed")
 	})
 }
+
+// The sender asks its home before the receipt is there, and is given back what was in fact taken.
+func TestAReceiptThatComesLateIsSpentAfterAll(t *testing.T) {
+	for name, busy := range map[string]bool{"busy": true, "idle": false} {
+		stage(t, name, 4, usual(), func(s scene) {
+			const balance = 300_000
+			a, b := s.attached(planeA), s.attached(planeB)
+			s.prepay(a, balance)
+			call := s.converse(a, b, voiceFlow)
+			s.run(s.between(400*ms, 550*ms))
+			s.after(22*second, b.handset.fade())
+			a.mayLoseSession = true
+			a.handset.attach()
+			s.hush(call)
+			if !busy {
+				s.run(time.Minute)
+			}
+			upload := s.converse(a, nil, flow{bytes: 120, every: 40 * ms})
+			s.within(90*second, "the balance is used", func() bool { return a.used() > balance-500 })
+			s.useUp(a, balance, second)
+			s.hush(upload)
+			s.requireExactBills()
+		})
+	}
+}
