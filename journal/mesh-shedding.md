@@ -32,7 +32,7 @@ The same test with the skip taken out, on feeders of 6 Mbit/s. Each cell is the 
 | When the direct link and a detour are both full, shed leg 1 for good and keep leg 0 at home | 622 to 2,807 | 120 to 320 |
 | A quicker measure of loss, and waiting for the detour's news before leg 0 moves | 569 to 5,615 | 100 to 2,080 |
 | Take any peak of 5 ms for a queue | 385 to 781 | 100 to 140 |
-| Take only new peaks that come with loss; tell the peers. Chosen. | 341 to 2,679 | 80 to 380; at most 120 in 8 of 10 |
+| Take only new peaks that come with loss; tell the peers. Chosen. | 341 to 2,637 | 80 to 480; at most 120 in 8 of 10 |
 
 Loss could not be the signal. Calls are periodic, so a full queue drops the same calls each time, and a sender whose frames come at a lucky moment sees a clean link while it starves its neighbour.
 All of them see the peaks. The fourth row is the best here, but jitter makes peaks too: a lossy feeder on a busy machine would have been taken for a crowded one, with leg 1 off and leg 0 pinned to it.

@@ -20,4 +20,5 @@ datagrams is flat, so the only further saving is to send fewer.
 
 **A quiet node.** An idle node cost about 1.5% of a processor, and the mesh and Raft were a tenth of that. The rest was waking: over 500 context switches a second, at 25 to 35 µs each on this virtual machine.
 Holding the processor caused many, since the monitor interrupts a held wait every 10 ms and wakes another thread. A quiet socket now parks in Go's poller, behind an epoll descriptor of its own, with a timerfd for precision.
-A follower's 50 ms tick went too. In a storm the mesh's own code is 12% of node time and its probes and Raft's messages are under a tenth of the datagrams, so there was little to gain there.
+A follower's 50 ms tick went too. Side by side, 24 idle nodes took 5.6 and 5.7 processor-seconds in 15 s, against 6.3 and 6.4: a gain of only 11%, since the wakings that are left each cost more.
+In a storm the mesh's own code is 12% of node time and its probes and Raft's messages are under a tenth of the datagrams, so there was little to gain there.

@@ -494,6 +494,26 @@ func TestLegsThatAreBothRelayedShareNoRelay(t *testing.T) {
 	}
 }
 
+// A relay that stalls sends its pair of nodes to another's. They must be back before the next fault.
+func TestARelayThatHasStalledIsSoonTakenAgain(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		n := newNetwork(t, seed, 2, 2)
+		c := newTraffic(n, 2)
+		c.dial(n.planes[0], n.grounds[0], 6)
+		n.cut(n.planes[:1], n.grounds, true)
+		n.run(10 * time.Second)
+		stalled := n.node(n.planes[1], int(seed%replicas))
+		stalled.paused = true
+		n.after(time.Duration(100+seed/3%4*100)*ms, stalled.resume)
+		n.run(1500 * ms)
+		n.node(n.planes[1], int(seed+1+seed/6%2)%replicas).kill()
+		if o := c.during(time.Second); o.lost > 0 {
+			t.Errorf("seed %d: %v", seed, o)
+		}
+	}
+}
+
 func TestANodeCutFromAllOtherCoresIsReachedThroughItsSiblings(t *testing.T) {
 	for _, acquainted := range []bool{true, false} {
 		for _, flies := range []bool{true, false} {

@@ -184,10 +184,8 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	}
 	found := !p.answering && t.answering()
 	p.up, p.answering = t.up(), t.answering()
-	for _, q := range p.shard.peers {
-		if found && q != nil && !q.up && now < q.busyUntil {
-			m.lend(now, q, now, t.primary.via)
-		}
+	if found {
+		m.lendToLostSiblings(now, p, t.primary.via)
 	}
 	if failed && now < p.busyUntil && !m.overloaded(now) {
 		m.suspect(now, p)
@@ -209,6 +207,15 @@ func (m *Mesh) warnSiblings(now mono.Time, p *peer) {
 		settled := q.answering && q.table.primary != q.table.direct()
 		if !settled && p.table.direct().state == silent && now.Sub(since) < maxRoundTrip {
 			m.lend(now, q, now.Add(-markEvery), via)
+		}
+	}
+}
+
+// lendToLostSiblings passes on a path that has just reached p, to the replicas that frames are waiting for.
+func (m *Mesh) lendToLostSiblings(now mono.Time, p *peer, via path) {
+	for _, q := range p.shard.peers {
+		if q != nil && !q.up && now < q.busyUntil {
+			m.lend(now, q, q.table.troubleAt, via)
 		}
 	}
 }
@@ -260,7 +267,13 @@ func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
 		return false
 	}
 	left := stamp(binary.BigEndian.Uint32(value)).time(now)
-	if p.answering || left < p.table.troubleAt || now.Sub(left) > maxRoundTrip {
+	if left < p.table.troubleAt || now.Sub(left) > maxRoundTrip {
+		return true
+	}
+	if p.answering {
+		if s := p.shard; !s.answersSince(s.search.troubleAt.Add(alibi)) { // it has only not been judged yet
+			m.lendToLostSiblings(now, p, via)
+		}
 		return true
 	}
 	held := time.Duration(binary.BigEndian.Uint16(value[4:])) * heldUnit

@@ -43,6 +43,20 @@ func (s scene) requireNoLossAfter(calls []*talk, strike func()) {
 	}
 }
 
+// The site returns about when its replicas' forwarding leases end.
+func TestSiteThatReturnsLosesNoFrame(t *testing.T) {
+	l := usual()
+	l.sites, l.cores = 5, slices.Repeat([]federationtest.Core{coreOf(federation.Ground, 1, 3)}, 5)
+	stage(t, "5 sites", 4, l, func(s scene) {
+		site := federation.SiteID(1 + s.random.IntN(l.sites))
+		s.requireNoLossAfter(s.callsEverywhere(s.topology.Grounds, 10), func() {
+			heal := s.sever(s.nodesAt(site), s.nodesWhere(func(n *node) bool { return s.topology.Site(n.id) != site }))
+			s.run(s.between(2700*ms, 3200*ms))
+			heal()
+		})
+	})
+}
+
 func TestNoSiteIsOnBothLegsOfACall(t *testing.T) {
 	for _, sites := range []int{3, 5} {
 		l := usual()
