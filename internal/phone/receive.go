@@ -61,7 +61,7 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		switch {
 		case !b.hears(p, from) || p.state == detaching:
 		case m.Cause == session.CauseAwaitingGrant:
-			b.awaitHome(p)
+			b.awaitOffer(p)
 		case p.attaching != nil:
 			b.attachRefused(p, m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:

@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -19,6 +20,8 @@ const (
 	// A call asks this often at its own core, and elsewhere for callResumeFor: a dead replica must not cost it a whole resumeRetry.
 	callResumeRetry = 70 * time.Millisecond
 	callResumeFor   = 300 * time.Millisecond
+	// lateVoice is the oldest frame that it repeats after leaving a silent core.
+	lateVoice = 25 * time.Millisecond
 	// These are how long it stays away from its own core, at one that has asked the home. That is brief enough for a call
 	// to outlive a short fade. The grant waits for its next visit.
 	homePatience     = 400 * time.Millisecond
@@ -29,7 +32,7 @@ const (
 type visit struct {
 	stayUntil mono.Time
 	visits    uint8 // before this one
-	answered  bool  // the core has asked the home
+	answered  bool  // the core has shown that it is alive
 }
 
 // search starts with the core that lasts longest.
@@ -83,6 +86,9 @@ func (b *Beam) stayFor(p *phone) time.Duration {
 }
 
 func (b *Beam) askToResume(p *phone) {
+	if p.tries > 0 && b.now >= p.stayUntil && b.now.Sub(b.lastAnswer(p)) < b.answerWithin(p) {
+		b.awaitOffer(p) // it is answering others, and a whole footprint may be ahead in the queue
+	}
 	switch {
 	case b.now.Sub(p.heardAt) >= session.AddressLifetime:
 		b.startAfresh(p)
@@ -126,8 +132,8 @@ func (b *Beam) clearToLegs(p *phone, both bool, m wire.Coder) {
 	}
 }
 
-// awaitHome follows a core's word that it has asked the home for a grant.
-func (b *Beam) awaitHome(p *phone) {
+// awaitOffer prolongs a visit, once, at a core that is alive but has not made its offer yet.
+func (b *Beam) awaitOffer(p *phone) {
 	if p.state != searching || p.answered || !p.hasOtherCover() {
 		return
 	}
@@ -142,6 +148,19 @@ func (b *Beam) awaitHome(p *phone) {
 	p.stayUntil = max(p.stayUntil, b.now.Add(min(stay<<min(p.rounds()/3, 5), longestVisit)))
 }
 
+// forgetLateVoice keeps a phone from repeating what a silent core has lost. All its calls
+// arrive elsewhere at once, and frames that are too late to play would hold up those that are not.
+func (b *Beam) forgetLateVoice(p *phone) {
+	if p.flows == nil {
+		return
+	}
+	for i := range p.flows.recent.ring {
+		if s := &p.flows.recent.ring[i]; s.packet.Class == frame.Voice && b.now.Sub(s.at) > lateVoice {
+			s.at = s.at.Add(-recentFor)
+		}
+	}
+}
+
 // offered renounces every epoch below a grant, if the offer answers the latest request. The phone then moves as with a ticket.
 func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
 	if !b.hears(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version {
@@ -150,6 +169,9 @@ func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
 	key := p.root.EpochKey(m.Grant.Epoch)
 	if !session.Same(m.Tag, key.OfferTag(p.requestTag(), from.Shard(), m.Version)) {
 		return
+	}
+	if p.mayReturn() {
+		b.forgetLateVoice(p)
 	}
 	b.emit(p, Event{Kind: Left, Target: from.Core(), NextEpoch: m.Grant.Epoch, Renounced: true})
 	p.heardAt, p.renounced = b.now, true

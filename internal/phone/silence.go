@@ -15,9 +15,9 @@ const (
 	// A call probes when it has heard nothing for callSilence, and its core has answered nobody for
 	// coreSilence. It gives up callSlack after the answer was due.
 	callSilence = 30 * time.Millisecond
-	coreSilence = 20 * time.Millisecond
+	coreSilence = 10 * time.Millisecond
 	callSlack   = 20 * time.Millisecond
-	// ticketSlack is the same at a target, whose first answer costs it more.
+	// ticketSlack is the same at another core, whose first answer costs it more.
 	ticketSlack = 35 * time.Millisecond
 	// beforeNextFrame is how far ahead a call sets a timer for that. Its next frame does for anything later.
 	beforeNextFrame = 16 * time.Millisecond
@@ -80,7 +80,7 @@ func (b *Beam) answerWithin(p *phone) time.Duration {
 		return b.roundTrip(p) + otherSlack
 	case b.stopwatchOf(p.node.Core()).latest == 0: // the stand-in has slack of its own
 		return slowestRoundTrip
-	case p.state == moving:
+	case p.state == moving || p.state == searching && p.node.Shard() != p.servedBy:
 		return b.roundTrip(p) + ticketSlack
 	}
 	return b.roundTrip(p) + callSlack

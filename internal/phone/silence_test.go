@@ -11,6 +11,32 @@ import (
 	"baton/internal/protocol/radio"
 )
 
+func servedUnderTwoCores(start mono.Time) (*Beam, *phone) {
+	var w witness
+	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+	p := b.at(start, b.Add(SIM{}, 1))
+	p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}, {federationtest.Other.Core(), mono.Never}}
+	p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, start
+	p.setEpoch(1, radio.NewCipher(session.Key{}))
+	p.servedBy = p.node.Shard()
+	return b, p
+}
+
+// A whole footprint asks at once, so a live core's offer may be slow. To go back to the dead core would cost a call more.
+func TestACallWaitsForAnOfferFromACoreThatIsAnsweringOthers(t *testing.T) {
+	const start = mono.Time(time.Hour)
+	b, p := servedUnderTwoCores(start)
+	b.stopwatchOf(federationtest.Other.Core()).latest = 8 * time.Millisecond
+	p.active().voiceAt = start
+	b.abandon(p)
+	for now := start; now.Sub(start) < callHomePatience; now = now.Add(time.Millisecond) {
+		p.flows.voiceAt, b.hearingAt[p.node] = now, now
+		if b.Flush(now); p.node.Core() != federationtest.Other.Core() {
+			t.Fatalf("it went back after %v", now.Sub(start))
+		}
+	}
+}
+
 // An overloaded core answers some phones and not others. If those left, they would overload its neighbour too.
 func TestAPhoneStaysWithACoreThatIsAnsweringOthers(t *testing.T) {
 	const start, step, diesAfter = mono.Time(time.Hour), 20 * time.Millisecond, 3 * time.Second
@@ -18,12 +44,7 @@ func TestAPhoneStaysWithACoreThatIsAnsweringOthers(t *testing.T) {
 		inCall bool
 		within time.Duration
 	}{"in a call": {true, 200 * time.Millisecond}, "sending data": {false, time.Second}} {
-		var w witness
-		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
-		p := b.at(start, b.Add(SIM{}, 1))
-		p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}, {federationtest.Other.Core(), mono.Never}}
-		p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, start
-		p.setEpoch(1, radio.NewCipher(session.Key{}))
+		b, p := servedUnderTwoCores(start)
 
 		now := start
 		for ; p.state == served && now.Sub(start) < time.Minute; now = now.Add(step) {
