@@ -24,5 +24,6 @@ A call between phones has four stretches, each on two of three sites, so no choi
 - *Doubting every late report* kept a working alternate out of use behind a flapping feeder: 180 ms. The doubt now applies only while the direct link is quiet.
 - *Trying a second node of the same relay core first.* It filled the table with a route that died with the primary.
 
-**Left.** With one leg, and four of five planes cut from the ground one way, 5 of 250 seeds of `TestNoSingleFaultDropsACall` are silent for 295 to 537 ms. Before this work 2 were, for up to 881 ms.
-The first round of the search misses, and the next is put off because the peer is still heard. It was 7 until a scout's answer from a replica that had not yet been judged was lent to its lost siblings.
+**The search.** With one leg, and four of five planes cut from the ground one way, 2 of 250 seeds of `TestNoSingleFaultDropsACall` had been silent for over 290 ms, and the changes above made it 7.
+The first round of the search missed, and the next was put off because the peer was still heard. Lending a scout's way to the target's lost siblings left 5. Putting off only the third round left none.
+Lent without conditions, the way to a healthy replica overrode the way to an isolated one, which then lost 130 ms of data.

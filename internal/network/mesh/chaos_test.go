@@ -126,7 +126,11 @@ func TestChaos(t *testing.T) {
 // One fault at a time, of any kind that leaves a way through, never drops a call.
 func TestNoSingleFaultDropsACall(t *testing.T) {
 	t.Parallel()
-	worst(t, *seeds, 290*ms, func(seed uint64) (longest time.Duration) {
+	rare := []uint64{122, 164, 242} // the first round of a search misses, while the peer is still heard
+	worst(t, *seeds+len(rare), 290*ms, func(seed uint64) (longest time.Duration) {
+		if seed >= uint64(*seeds) {
+			seed = rare[int(seed)-*seeds]
+		}
 		n, c := busyPlane(t, seed, 1+int(seed%7), 1+int(seed%3))
 		for range 4 {
 			planes := n.planes[:1+n.rand.IntN(4)]

@@ -111,7 +111,7 @@ func (m *Mesh) explore(now mono.Time) mono.Time {
 
 func (m *Mesh) searchRound(now mono.Time, s *shard) {
 	round := s.search.round
-	if round > 0 && s.slow(now) {
+	if round > 1 && s.slow(now) {
 		s.search.roundAt = now.Add(roundGaps[quickRounds-1])
 		return
 	}
