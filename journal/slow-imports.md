@@ -6,7 +6,7 @@ It was made small in two ways, each on 3 processors.
 
 | case | 765f78d | now |
 |---|---|---|
-| 72 ground nodes, and 40 imports of 30,000 rows at once | 9 of 40 failed, in 43 s | All finished, in 44 s |
+| 72 ground nodes, and 40 imports of 30,000 rows at once | 9 of 40 failed, in 43 s | All finished, in 44 s and in 38 s |
 | One import of 1.5 million rows, while two replicas of one shard are stopped for 20 s | Failed | Finished in 31 s, and said twice what it was waiting for |
 
 With 36 nodes and 30 imports, 765f78d did not fail. The fault needs the shards' queues to pass 5 s.
@@ -26,5 +26,8 @@ With 36 nodes and 30 imports, 765f78d did not fail. The fault needs the shards' 
 | Any import waits four minutes for headway, and says every 10 s what for | Chosen. A hundred rows or fewer still fail in 10 s. |
 
 A batch keeps its identity through the wait, so a shard applies it once. Four minutes is within the five for which a shard can tell a repeat.
+
+**Past that.** With 84 nodes on 3 processors the federation itself gives way. The mesh takes three quarters of the time, and shards elect again and again.
+The imports wait, and say so, but none of 40 finished in three minutes.
 
 **Not done.** A snapshot still encodes every subscriber in one turn of the control loop. The run with 300 cores needs separate machines.

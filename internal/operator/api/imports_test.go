@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -52,7 +53,7 @@ func TestLargeBatchesWaitTheirTurnAndSmallOnesDoNot(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	_, err := f.server.imports.enter(ctx, model.SmallBatch+1)
-	if refusal, _ := err.(huma.StatusError); refusal == nil || refusal.GetStatus() != http.StatusTooManyRequests {
+	if refusal, ok := errors.AsType[huma.StatusError](err); !ok || refusal.GetStatus() != http.StatusTooManyRequests {
 		t.Errorf("a batch that finds no place is told %v", err)
 	}
 	mu.Lock()

@@ -20,7 +20,7 @@ type CoreSize struct {
 type load struct{ sessions, frames int }
 
 // CoreSizes returns the size of each core for its peak load, by id less one.
-// Unless a group names an anchor, a phone is taken to be anchored at its home.
+// Unless a group names an anchor, its calls are counted at its homes. They are then spread over all the shards, which are enough in sum.
 func (p *Plan) CoreSizes() []CoreSize {
 	fed := p.Federation
 	loads, sizes := p.peakServing(), make([]CoreSize, fed.Cores())
