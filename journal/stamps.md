@@ -34,10 +34,12 @@ age that the old one never had the packet rests on clocks. Chosen: a refusal nam
 | A refusal of leg 1 is also answered by leg 0 | 140, 154, 157 |
 | 30 ms | 140, 140, 144, 146 |
 
-The votes took about 120 ms. A longer feeder, or a next node at another site, adds its round trip, so 150 ms holds only near the defaults. A false verdict costs little: the phones move, and send again what was refused.
+The votes took about 120 ms. A longer feeder, or a next node at another site, adds its round trip, so 150 ms holds only near the defaults. In `uneven-paths`, where a call can have one leg 70 ms
+and the other 40 ms slower each way, a death costs 273 to 329 ms and can drop a call. The votes had 216 there, and doubled packets. A false verdict costs little: the phones move, and send again what was refused.
 
 **A node that nobody hears.** With its links out cut, a gateway went on delivering for 1.7 s and then died, and nobody could bill that. Dropping its packets after the mesh's verdict mended it, and cost a frame whenever a path
-only became slower. They now wait instead, and the first after a pause does not.
+only became slower. They now wait instead, and the first after a pause does not. The usual verdict left 120 ms unbilled, so gateways were given the quick one for all their links.
+On two processors shared with 14 busy loops, 2 runs of 6 then collapsed, and none of 3 without it. So routing keeps the usual verdict, and packets begin to wait as soon as both legs' answers are overdue.
 
 **The clock.** NTP slews `CLOCK_MONOTONIC` by up to 8%. Go cannot reach `CLOCK_MONOTONIC_RAW` without a system call, which takes 270 ns here. Correcting the fast clock from the raw one now and then would save that,
 but needs a shared maximum to stay monotonic. The clock is read a few times a turn, so it was not built.

@@ -41,7 +41,11 @@ func (g *Gateway) answer(p *phone, f *frame.Frame, ask *frame.Ask) {
 	if g.stop.since != 0 && (ask.Optional || g.askSuccessor(f, ask)) || g.stop.closed {
 		return
 	}
-	for leg := range f.Leg + 1 { // a call may be silent until it comes, and leg 0 is the quicker
+	last := f.Leg
+	if ask.Refused.Class == frame.Voice { // the call is silent until the answer comes, and either leg may be the quicker
+		last = 1
+	}
+	for leg := range last + 1 {
 		g.sendNote(p, f.Packet.Destination, leg, &frame.Use{Ask: *ask, To: g.phones.current})
 	}
 }

@@ -22,11 +22,12 @@ type unheard struct {
 	frame.Frame
 }
 
-// heard reports whether any replica of a phone's anchor hears this node.
+// heard reports whether a replica that takes a phone's acknowledgements is answering on time.
 func (g *Gateway) heard(phone session.Address) bool {
 	anchor := g.links.Topology.AnchorOf(phone)
-	for replica := range g.links.Topology.Replicas(anchor) {
-		if g.links.Usable(anchor.Node(replica)) {
+	for leg := range session.Leg(session.Legs) {
+		replica := g.links.Pick(anchor, phone, 0, leg)
+		if g.links.Usable(replica) && !g.mesh.Overdue(g.links.Now, replica) {
 			return true
 		}
 	}

@@ -161,7 +161,7 @@ func (s *shard) reached() (bits uint8) {
 func (p *peer) survey(c *chart) {
 	fit, _ := c.thirdCores(p.id)
 	p.thirdCores = len(fit)
-	if c.is(c.self, federation.Gateway) || c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
+	if c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
 		p.table.leastSilence = gatewaySilence
 	}
 }
@@ -205,6 +205,12 @@ func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
 	}
 	p := m.peer(id)
 	return p != nil && p.answering && p.ready
+}
+
+// Overdue reports whether a node should have answered something by now. It is a doubt, long before any verdict.
+func (m *Mesh) Overdue(now mono.Time, id session.NodeID) bool {
+	p := m.peer(id)
+	return p != nil && now >= p.table.primary.overdueAt()
 }
 
 // Reachable reports whether some route to a node has not fallen silent, whether or not the node is ready.
