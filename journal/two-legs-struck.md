@@ -11,7 +11,10 @@ No verdict can come in under 50 ms, which is three frames. Three frames, two tim
 | One measure of a leg, and the phone repeats its voice through a new replica if the call has been silent | 0.3% | 2.2% |
 | And the gateway repeats its last 100 ms past an anchor replica that fails | 0.2% | 0.7% |
 
-Real processes then lost 0.34%. The silence is no shorter: it was 165 ms at the longest, as before, and the repeated frames come late.
+The second row's condition was a mistake. Once the gateway mended the downlink, calls were often not silent, and did not repeat: the test's third seed later failed, at 1.08%.
+The phone now repeats at every change of replica. In 16 plays that took the frames lost going up from 489 to 140, and the worst play from 1.5% to 0.6%.
+
+Before that last change, real processes lost 0.34%. The silence is no shorter: it was 165 ms at the longest, as before, and the repeated frames come late.
 
 Sending each anchor's copy to both serving replicas would lose nothing coming down, but doubles the feeder's bytes at all times. It was not built.
 

@@ -100,9 +100,6 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 }
 
 func (b *Beam) tookVoice(p *phone) {
-	if b.now.Sub(p.flows.voiceTakenAt) >= voicePatience {
-		p.flows.silenceEndedAt = b.now
-	}
 	p.flows.voiceTakenAt = b.now
 	if p.ticket != nil {
 		p.ticket.useBy = min(p.ticket.useBy, b.nextLull(p))

@@ -63,12 +63,8 @@ func (b *Beam) moveLeg(p *phone, leg session.Leg, replica int) {
 	b.repeatVoice(p, p.node.Shard().Node(replica))
 }
 
-// repeatVoice follows a change of replica in a call that has lately been silent. Both legs were out then, so its own frames were lost too.
+// repeatVoice gives a new replica the latest voice. The other leg may have lost it too, which the phone cannot see.
 func (b *Beam) repeatVoice(p *phone, to session.NodeID) {
-	f := p.flows
-	if f == nil || b.now.Sub(f.voiceTakenAt) < voicePatience && b.now.Sub(f.silenceEndedAt) >= recentFor {
-		return
-	}
 	b.eachRecent(p, 0, func(s *sent) {
 		if s.packet.Class == frame.Voice {
 			b.repeatTo(p, to, s)

@@ -28,18 +28,17 @@ const (
 
 // flows is a phone's end of its session's flows.
 type flows struct {
-	voiceAt        mono.Time // when it last sent voice
-	voiceTakenAt   mono.Time // and last took a first copy of voice
-	silenceEndedAt mono.Time // when voice last came after a gap
-	standing       triage.Call
-	classifier     flow.Classifier
-	pace           meter.Pace
-	uplink         flow.Outbound
-	sources        sources
-	recent         recent
-	watches        [session.Legs]leg.Watch
-	received       *count
-	sentToPhones   *count
+	voiceAt      mono.Time // when it last sent voice
+	voiceTakenAt mono.Time // and last took a first copy of voice
+	standing     triage.Call
+	classifier   flow.Classifier
+	pace         meter.Pace
+	uplink       flow.Outbound
+	sources      sources
+	recent       recent
+	watches      [session.Legs]leg.Watch
+	received     *count
+	sentToPhones *count
 }
 
 func (p *phone) active() *flows {

@@ -120,7 +120,8 @@ func TestCallMovesWhenItsScoutNeverReturns(t *testing.T) {
 
 // With no scout, a call's move is the trial. With a short retune it must survive that.
 func TestCallThatGoesFirstComesBackFromADeadRadio(t *testing.T) {
-	for fault, retune := range map[string]time.Duration{"mute": 20 * ms, "deaf": 50 * ms} {
+	const retune = 50 * ms
+	for _, fault := range []string{"mute", "deaf"} {
 		for _, calls := range []int{1, 4} {
 			l := withRelay()
 			l.retune = retune
