@@ -27,3 +27,7 @@ A call between phones has four stretches, each on two of three sites, so no choi
 **The search.** With one leg, and four of five planes cut from the ground one way, 2 of 250 seeds of `TestNoSingleFaultDropsACall` had been silent for over 290 ms, and the changes above made it 7.
 The first round of the search missed, and the next was put off because the peer was still heard. Lending a scout's way to the target's lost siblings left 5. Putting off only the third round left none.
 Lent without conditions, the way to a healthy replica overrode the way to an isolated one, which then lost 130 ms of data.
+
+**`busy-site` on three processors.** Its 21 nodes take 30 to 41 processor-seconds in 20 s, where the last release took 22 to 23 and lost 316 to 972 frames. Of 12 runs, 3 lost nothing and 3 lost up to 5 frames.
+The other 6 fell behind, and 4 of them dropped calls, once all 720. Five cores that all talk to each other make thin bundles: 4.4 frames a datagram against 9.4, and three times the datagrams.
+No one change accounts for that. With one anchor there were 5.0 frames a datagram; without the two cures for sites, 4.3; without shortcuts between phones, 4.4.
