@@ -39,3 +39,6 @@ One TCP stream through ten handovers ran at 470 to 660 Mbit/s, where 8f60866 had
 | Each new replica trusted the phone with 256 kB | 15,093 packets dropped as unacknowledged, and 16,137 retransmitted | The activation says how much the phone has received. A flat 8 MiB was simpler, but a flood at a fading phone would then make it look like a liar. | 480 to 1,170 Mbit/s |
 | A busy loop's turn grew to 3 ms | BBR had measured 1.9 ms and was living with 10 | Loops whose packets are large keep the short turn, and so does the gateway | 2,150, and 2,750 with the gateway's |
 | A target kept 64 packets for the gap | About 450 retransmitted in each handover | It keeps 896, and skips those that the phone has long passed | 2,000 to 3,600 retransmitted, from 4,600 |
+
+That is still short of 8f60866. In turn on the same three processors, which both saturate, it is 1,640 to 1,970 Mbit/s against 2,390 to 2,780, with 860 to 2,980 retransmits against 2,120 to 3,630.
+Runs on a busy machine vary by a third. A source also copies the whole stream to the target from the phone's request on, which was about a fifth of all packets. Sparing data that is the next thing to try.
