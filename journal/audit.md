@@ -183,3 +183,17 @@ The new schedule `uneven`, with seed 1, on the gateways and bills of `1741d45`:
 | 51 frames doubled and billed twice, all within 30 ms of a gateway's clean stop | The stand-in took leg 0 for the quicker. |
 | No uplink for 17 s and then 13 s, from a second after a gateway's clock was slewed | Its check of lateness |
 | 100 of 363 prepaid phones could send nothing, one with 1.98 MB left | Lost and capped packets were spent until they were written off. |
+
+With flows, acknowledgements and renunciation in, one run of each of these had seed 1, 1,500 phones and three processors. At 4,400 phones those were too few, and the recorder stalled for a second.
+No run doubled a packet or billed a byte that was not delivered.
+
+| schedule | commit | broken |
+|---|---|---|
+| `gateways`, `uneven`, `cuts`, `fades`, `radios` | `f9ae1da` to `1b4df8c` | Nothing |
+| `planes` | `95d02ac` | One phone overspent 1,366 bytes. It kept attaching anew in a call with another phone. |
+| `sites` | `1b4df8c` | One frame was unbilled. Its phone detached 19 ms after it, and its gateway died 140 ms after that. |
+| `blackouts` | `1b4df8c` | A phone that had attached anew could not use its last 5,075 bytes. |
+| `crashes` | `1b4df8c` | 7 silences, of up to 1,659 ms, with two of a plane's nodes down. The longest at `765f78d` was 156 ms. |
+| `stalls` | `1b4df8c` | 2 silences, of up to 1,009 ms. The longest at `765f78d` was 56 ms. |
+
+`not_stranded` first blamed phones that had detached, since they now take an offer in order to end their session. It ignores a phone that has no address.

@@ -31,3 +31,18 @@ With the simulation of `1741d45` and no allowance beyond the contract's, 12 of s
 
 - The first rewriter scaled `neverCut` and `unmeasured`, which are durations that stand for "never". Constants over a year are now left alone.
 - With all of 200 timers changed at once, few packets get through, and little is tested. Half the seeds now change only a tenth or a third of them.
+
+## What the strict checks then found
+
+Both kinds of seed found these in the new flows and acknowledgements, at one or two seeds in a thousand. Each was mended in the product.
+
+| found | mend |
+|---|---|
+| With `reportAfter` ten times as long, a phone that was switched off took seconds of its bill with it. | It reports by count too. |
+| A deaf core went on sending to a phone that was then switched off. | A replica stops when a report is overdue. |
+| A gateway that could hear and not be heard delivered for 1.7 s, and died. | It sends nothing out unheard. |
+| A gateway stopped cleanly after 3 s, with its homes out of reach. | It stays for a minute. |
+| A detached phone waited 16 s or more between late reports. | 2 s. |
+| With a full pool, a second device got the address on which the first had just woken a grant. | The attach waits. |
+
+At `f382236`, seeds 2,101 to 3,600 all pass with the timers as written. With drawn timers one fails: seed 3271 leaves 600 bytes unbilled, where 360 are allowed.
