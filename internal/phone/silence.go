@@ -23,16 +23,20 @@ const (
 	beforeNextFrame = 16 * time.Millisecond
 	// otherSlack is the same for a phone that is not in a call. It leaves room for a second try.
 	otherSlack = 450 * time.Millisecond
-	// slowestRoundTrip stands in for a radio that has not been timed. One that has is timed again after timeEvery.
+	// slowestRoundTrip stands in for a radio that has not been timed.
 	slowestRoundTrip = 110 * time.Millisecond
-	timeEvery        = time.Second
+	// A radio is timed every timeEvery, or every timeOften where a phone could leave it. The least of the
+	// last second or two counts: a ping that met a storm's queue must not slow every call's escape.
+	timeEvery = time.Second
+	timeOften = 125 * time.Millisecond
 )
 
 // stopwatch times the radio of one core, for all the phones of a Beam.
 type stopwatch struct {
 	askedAt          mono.Time
 	nonce            uint32
-	latest, previous time.Duration // zero until measured
+	since            mono.Time
+	latest, previous time.Duration // the least since then, and in the period before; zero until measured
 }
 
 func (b *Beam) stopwatchOf(core session.CoreID) *stopwatch {
@@ -45,7 +49,11 @@ func (b *Beam) stopwatchOf(core session.CoreID) *stopwatch {
 // timeRadio pings the core that a phone is tuned to, unless some phone just has.
 func (b *Beam) timeRadio(p *phone) {
 	w := b.stopwatchOf(p.node.Core())
-	if w.askedAt != 0 && b.now.Sub(w.askedAt) < timeEvery {
+	every := timeEvery
+	if p.hasOtherCover() && w.nonce == 0 {
+		every = timeOften
+	}
+	if w.askedAt != 0 && b.now.Sub(w.askedAt) < every {
 		return
 	}
 	w.askedAt, w.nonce = b.now, b.random.Uint32()|1
@@ -58,7 +66,11 @@ func (b *Beam) timed(from session.CoreID, m *radio.Ping) bool {
 	if w.nonce == 0 || m.Nonce != w.nonce {
 		return false
 	}
-	w.nonce, w.previous, w.latest = 0, w.latest, max(b.now.Sub(w.askedAt), 1)
+	took := max(b.now.Sub(w.askedAt), 1)
+	if w.latest == 0 || w.askedAt.Sub(w.since) >= timeEvery {
+		w.since, w.previous, w.latest = w.askedAt, w.latest, took
+	}
+	w.nonce, w.latest = 0, min(w.latest, took)
 	return true
 }
 

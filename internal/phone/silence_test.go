@@ -64,3 +64,24 @@ func TestAPhoneStaysWithACoreThatIsAnsweringOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewSlowPingsDoNotSlowAnEscapeButASlowerRadioDoes(t *testing.T) {
+	const start, quick, slow = mono.Time(time.Hour), 8 * time.Millisecond, 60 * time.Millisecond
+	b, p := servedUnderTwoCores(start)
+	pingFor := func(span, roundTrip time.Duration) {
+		for until := b.now.Add(span); b.now < until; b.advance(b.now.Add(timeOften)) {
+			b.timeRadio(p)
+			b.advance(b.now.Add(roundTrip))
+			b.timed(p.node.Core(), &radio.Ping{Nonce: b.stopwatchOf(p.node.Core()).nonce})
+		}
+	}
+	pingFor(timeOften, slow)
+	pingFor(timeOften, quick)
+	pingFor(timeEvery/2, slow)
+	if b.roundTrip(p) != quick {
+		t.Errorf("it reckons with %v", b.roundTrip(p))
+	}
+	if pingFor(2*timeEvery, slow); b.roundTrip(p) != slow {
+		t.Errorf("it still reckons with %v", b.roundTrip(p))
+	}
+}
