@@ -27,5 +27,8 @@ and a replica that answers other phones but not this one. It now also allows for
 One thing is worse. The score replaced a replica whose radio lost a third of its copies within a second. The watch needs three losses in a row and a lost probe,
 which by calculation takes about two seconds. The other leg carries the call meanwhile.
 
+The audit then found a call whose uplink was silent for 1.7 s, with two of its core's replicas down. Leg 0 went only to replicas that were not in use, so it
+alternated between the two dead ones, while leg 1 brought nothing. The simulation showed the same with second copies shed. Leg 0 now takes leg 1's replica when its replacement does not answer.
+
 Three mechanisms stay. The `Hears` bit is what the watch measures. A replica with no way to the anchor still says so itself, and a changed leg is still claimed three times.
 Acknowledgements could replace those only if they said which leg brought each packet, and they do not.

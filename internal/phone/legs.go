@@ -132,8 +132,11 @@ func (b *Beam) watchLegs(p *phone) {
 	for l := range session.Leg(session.Legs) {
 		w, node, other := &f.watches[l], p.node.Shard().Node(p.replicas.Of(l)), p.node.Shard().Node(p.replicas.Of(1-l))
 		busy := b.now.Sub(b.hearingAt[node]) < leg.QuietAfter
+		failed := w.Failed(b.now, busy, b.roundTrip(p), max(f.watches[1-l].HeardAt(), b.hearingAt[other], f.voiceTakenAt))
 		switch {
-		case w.Failed(b.now, busy, b.roundTrip(p), max(f.watches[1-l].HeardAt(), b.hearingAt[other], f.voiceTakenAt)):
+		case failed && l == 0 && w.Unconfirmed(): // its replacement is dead too, and leg 1's copies may be shed
+			b.moveLeg(p, 0, other.Replica())
+		case failed:
 			b.replaceLeg(p, l)
 		case l == 1 && busy && !needed && b.levelOf(node) > triage.SecondLegs: // it is alive, and has said why it brings nothing
 		case w.Probe(b.now, busy, needed):

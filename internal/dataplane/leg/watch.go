@@ -26,6 +26,7 @@ type Watch struct {
 	probedAt mono.Time // the latest
 	answers  uint8     // to probes, since its last copy
 	failures uint8     // replicas in a row that have not been heard on this leg
+	replaced bool
 }
 
 // Heard notes a record in which the replica says that it hears the phone.
@@ -86,5 +87,8 @@ func (w *Watch) Replaced() {
 	if w.heardAt == 0 {
 		failures = min(w.failures+1, maxDoublings)
 	}
-	*w = Watch{failures: failures}
+	*w = Watch{failures: failures, replaced: true}
 }
+
+// Unconfirmed reports whether the replica has replaced another, and has not been heard since.
+func (w *Watch) Unconfirmed() bool { return w.replaced && w.heardAt == 0 }

@@ -31,3 +31,22 @@ func TestCallsLoseLittleWhileThreeCoresEachPauseANode(t *testing.T) {
 		}
 	})
 }
+
+// With second copies shed, only leg 0 carries a call, so that must go to the one replica that is left.
+func TestCallsFindTheLastReplicaOfTheirCore(t *testing.T) {
+	stage(t, "one is dead, and another restarts empty", 3, withRelay(), func(s scene) {
+		s.oneLeg = true
+		phones, talks := s.crowd(3, 0, radioDelay)
+		nodes := s.nodesOfCore(planeA)
+		nodes[0].kill(diskPowerCut)
+		s.run(s.between(6*second, 8*second))
+		s.interrupt(nodes[1], "emptied", s.between(0, 300*ms))
+		s.run(2 * second)
+		nodes[0].start()
+		s.run(2 * second)
+		s.hush(talks...)
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, dropLimit)
+		}
+	})
+}
