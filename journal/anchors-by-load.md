@@ -25,3 +25,4 @@ a plane sends twelve datagrams where it sent one. That anchor has 10,000 calls w
 - **A phone that attaches on the ground stays at its own shard.** Levelling those would add a link to every packet.
 
 **The price.** A lone plane now keeps two anchors busy where it kept one: `one-storm` has 11.8 frames a datagram, from 12.9.
+In ten of Tidewater's planes, one run each, the nodes took 373 s of processor time, against 338 s with `mostAnchors = 1`. The 1.25 was put before that tenth.

@@ -27,4 +27,5 @@ The profile is flat, and mostly waits for memory: a call has about 5 KB, in a do
 serving replica has. The lab would then no longer run the code of a real phone.
 
 What does help is smaller crowds. A crowd is one goroutine. With two of Tidewater's planes it was 85% busy at 765f78d, and 99% with acknowledgements, so the storm put it behind for good and
-every call dropped. A crowd now has 25,000 phones at most.
+every call dropped. A crowd now has 25,000 phones at most. Ten planes then dropped no call, but ten crowds took 177 s where five had taken 111 s at 765f78d.
+They were still turning every 1 ms, so a crowd's idle phones now count towards its pace. A second run, in which the machine's host withheld a third of its processors, dropped every call.

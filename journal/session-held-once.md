@@ -39,7 +39,7 @@ In `burst` the nodes' time fell by 6%, and the phones' by 12%. That is less than
 | nodes' resident memory, summed, MiB | 765f78d | now |
 |---|---|---|
 | `one-storm` | 1,274 and 1,302 | 1,163 and 1,179 |
-| Ten of Tidewater's planes | 7,762 | TWMEM |
+| Ten of Tidewater's planes | 7,762 | 6,902 and 7,094 |
 
 A node maps 30 to 41 MB of the program, by how the kernel has cached the file. A machine holds those pages once, but the sum counts them for each node: in `one-storm`
 they alone are up to 0.38 of the old figure. Unmapping them would lower the sum and free nothing, so it was not done. Of the rest of a plane's node in a storm, half is live heap,

@@ -117,7 +117,7 @@ func New(cfg Config) (*Crowd, error) {
 	if c.log, err = history.NewLog(history.CrowdDir(cfg.HistoryDir, cfg.Index), c.enrol(phones)); err != nil {
 		return nil, err
 	}
-	c.pace = paceFor(len(c.streams), cfg.Turn)
+	c.pace = paceFor(len(c.streams), len(c.handsets), cfg.Turn)
 	first, later := writeScript(plan, phones)
 	for i := range first {
 		c.play(c.clock(), &first[i], first[i].end)

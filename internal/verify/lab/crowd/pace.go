@@ -11,12 +11,14 @@ import (
 const (
 	quickPace, busyPace = time.Millisecond, 2 * time.Millisecond
 	busyStreams         = 2000
+	// This many phones' data and records are about as much work as one stream of voice.
+	phonesPerStream = 25
 )
 
 // paceFor returns the time between the turns of a crowd. Nodes that are told to turn slowly are short of processors, and so is it.
-func paceFor(streams int, nodesTurn time.Duration) time.Duration {
+func paceFor(streams, phones int, nodesTurn time.Duration) time.Duration {
 	pace := quickPace
-	if streams >= busyStreams {
+	if streams+phones/phonesPerStream >= busyStreams {
 		pace = busyPace
 	}
 	return max(pace, nodesTurn-quickPace/2)
