@@ -13,6 +13,8 @@ const (
 	// A queue stands if no turn of two windows found less than this in it.
 	standing = 15 * time.Millisecond
 	long     = 40 * time.Millisecond
+	// A process that sheds no call yet bears a queue that is not long for this time. A busy machine causes many that are shorter.
+	patience = 200 * time.Millisecond
 	// One that has shrunk by draining since the last window will empty by itself, as after a stall.
 	draining = 2 * time.Millisecond
 )
@@ -30,6 +32,7 @@ type Gauge struct {
 	since     mono.Time
 	sum       Turn // with the least Queue
 	lastQueue time.Duration
+	clearAt   mono.Time // when a window last had no standing queue
 
 	// These are of the spell in which the queue has been long, since the level last changed.
 	level         Level
@@ -68,10 +71,12 @@ func (q *Gauge) read(now mono.Time, span time.Duration, level Level) (r reading)
 		q.level, q.longSince, q.losingSince, q.packets, q.late = level, now, 0, 0, 0
 	}
 	if q.sum.Queue < standing {
+		q.clearAt = now
 		return reading{room: int(100 * q.sum.Spare / span)}
 	}
 	r.crowded = now.Sub(q.longSince)
-	if q.lastQueue >= standing && q.sum.Queue >= q.lastQueue-draining {
+	borne := level < NewCalls && q.sum.Queue < long && now.Sub(q.clearAt) < patience
+	if !borne && q.lastQueue >= standing && q.sum.Queue >= q.lastQueue-draining {
 		r.stood = q.sum.Queue
 	}
 	if q.losingSince == 0 && q.sum.Late > 0 {
