@@ -41,6 +41,7 @@ type bearer struct {
 	doubted  bool             // see doubt.go
 	dropped  bool             // the log has forgotten it: see Drop
 	unlogged bool             // the log lacks the ticket, or has another address for the phone
+	lent     bool             // its call is settled: see call.go
 	// renounced says that the phone woke it by itself, and spareDoubted that its spare is to be doubted.
 	renounced, spareDoubted bool
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
@@ -226,7 +227,7 @@ func (p *Path) forget(b *bearer) {
 		p.byAddress.Delete(b.Address)
 	}
 	p.keepLinks(b, -1)
-	b.Held, b.cipher, b.traffic = forgotten, nil, nil
+	b.Held, b.cipher, b.traffic, b.lent = forgotten, nil, nil, false
 }
 
 // beginNotices lets the replicas that the phone uses speak first. A phone that learned the

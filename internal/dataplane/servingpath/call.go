@@ -69,10 +69,10 @@ func (x *index[K]) Get(k K) *bearer {
 // ordinary reports whether a bearer's voice needs nothing but to be counted and passed on.
 func (p *Path) ordinary(b *bearer) bool {
 	t := b.traffic
-	served := b.Phase == session.Serving && !b.doubted && !b.unlogged && b.echoed == b.Profile.Version && p.byAddress.Table.Get(b.Address) == b
+	served := b.Phase == session.Serving && !b.doubted && !b.unlogged && b.echoed == b.Profile.Version
 	legsSteady := b.replicas != 0 && b.replicas.Of(0) != b.replicas.Of(1) && b.claimsDue == 0 && t.strandedAt == 0
 	moving := p.within(ticketFor, b.wokeAt) || p.leaving(b) || t.wanted.Target != 0 || p.now() < t.awayUntil
-	return served && legsSteady && !moving
+	return served && legsSteady && !moving && p.byAddress.Table.Get(b.Address) == b
 }
 
 // settle follows a voice frame that took the general way between a phone and a gateway. It is the last thing done for that frame.
@@ -108,6 +108,7 @@ func (p *Path) settle(b *bearer, f *frame.Frame) {
 		c.leg = 1
 	}
 	c.farLeg = p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, b.replicas, c.leg)
+	b.lent = true
 	p.callsAt.Put(b.Address, c)
 	p.remind(b) // so that what it counts is saved, though nothing else may happen
 }
@@ -123,14 +124,15 @@ func (c *call) inbound() *flow.Inbound {
 
 // unsettle brings a bearer up to date with its call.
 func (p *Path) unsettle(b *bearer) {
-	if b.traffic != nil && b.traffic.call != nil && b.traffic.call.settled {
+	if b.lent {
 		p.handBack(b.traffic.call)
 	}
 }
 
 func (p *Path) handBack(c *call) {
 	b, t := c.bearer, c.bearer.traffic
-	c.settled, b.records, b.heardAt, b.counter = false, c.records, c.heardAt, c.counter
+	c.settled, b.lent = false, false
+	b.records, b.heardAt, b.counter = c.records, c.heardAt, c.counter
 	if c.upFrames > 0 {
 		t.voiceAt = c.heardAt
 	}
