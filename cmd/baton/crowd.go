@@ -34,7 +34,7 @@ func crowdCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			cpu.AskForShortSlices()
-			memory.PrepareHeap(cmd.Context(), memory.LargeHeap)
+			memory.PrepareHeap(cmd.Context(), memory.LargeHeap, func() bool { return false })
 			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
 				return err
 			}

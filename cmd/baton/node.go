@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,11 +58,13 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	if o.Topology.Is(o.Credentials.Node.Core(), federation.Ground) {
 		heap = memory.LargeHeap
 	}
-	memory.PrepareHeap(ctx, heap)
+	var started atomic.Pointer[node.Node]
+	memory.PrepareHeap(ctx, heap, func() bool { return started.Load() != nil && started.Load().Pressed() })
 	n, err := node.Start(o)
 	if err != nil {
 		return err
 	}
+	started.Store(n)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {

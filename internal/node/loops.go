@@ -57,3 +57,6 @@ func (n *Node) wakeControl() {
 	default:
 	}
 }
+
+// Pressed reports whether the node has little time to spare from its packets.
+func (n *Node) Pressed() bool { return n.driver.Pressed() }

@@ -28,6 +28,9 @@ const (
 	// so that processes with the same load do not all collect at once.
 	leastShare, mostShare = 0.2, 0.3
 	leastLive             = 32 << 20
+	// A process that is pressed for time, or was within pressedFor, allows at least this much garbage.
+	pressedBytes = 96 << 20
+	pressedFor   = 5 * time.Second
 	// backstopPercent is the runtime's own limit, which is never near.
 	backstopPercent = 400
 )
@@ -43,29 +46,33 @@ const (
 // It also starts the collections itself, long before the runtime would. The
 // runtime starts one as late as it can, and makes up any shortfall by stopping
 // each goroutine that allocates, for the whole collection if a snapshot has
-// just taken the room.
-func PrepareHeap(ctx context.Context, hugeBytes int) {
+// just taken the room. It starts fewer while pressed, which it calls from another goroutine, reports true.
+func PrepareHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
 	space := claim(hugeBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
 	debug.SetGCPercent(backstopPercent)
-	go keepHeap(ctx, start, size)
+	go keepHeap(ctx, start, size, pressed)
 }
 
-func keepHeap(ctx context.Context, start, size uintptr) {
+func keepHeap(ctx context.Context, start, size uintptr, pressed func() bool) {
+	var pressedAt time.Time
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for mapped, share := uintptr(0), mostShare; ; {
 		metrics.Read(heap)
 		live, held := heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		if pressed() {
+			pressedAt = time.Now()
+		}
 		limit := func(share float64) uint64 { return live + uint64(share*max(float64(live), leastLive)) }
-		if held >= limit(share) {
+		if held >= limit(share) && (time.Since(pressedAt) > pressedFor || held >= live+uint64(share/mostShare*pressedBytes)) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
-		for want := min(uintptr(limit(mostShare)), size); mapped < want; mapped += hugePageBytes {
+		for want := min(uintptr(max(limit(mostShare), held+leastLive/4)), size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {

@@ -58,7 +58,10 @@ func (q *Gauge) Turned(g *Governor, now mono.Time, t Turn) {
 		return
 	}
 	if time.Duration(q.sum.Packets)*window < leastPackets*span {
-		q.sum.Queue, q.sum.Spare = 0, span
+		if q.sum.Spare = 0; q.sum.Queue < standing { // one that is behind has no room either
+			q.sum.Spare = span
+		}
+		q.sum.Queue = 0
 	}
 	if r := q.read(now, span, g.Level()); r.stood >= standing || g.Level() != 0 {
 		g.adjust(now, r)

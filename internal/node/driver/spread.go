@@ -26,6 +26,11 @@ const (
 // Spread has the node spread or fold now, whatever its load. It then goes by its load again.
 func (d *Driver) Spread(spread bool) { d.Packets.do(func() { d.Packets.forced = &spread }) }
 
+// Pressed reports whether the node is spread or sheds anything. Any goroutine may call it.
+func (d *Driver) Pressed() bool {
+	return d.slices[0].runner.Load() != &d.Packets.runner || d.governor.Level() > 0
+}
+
 // balance spreads or folds if it is time to. It ends a turn.
 func (l *PacketLoop) balance() {
 	forwarders := l.node.Forwarders
