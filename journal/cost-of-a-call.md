@@ -11,5 +11,8 @@
 
 **Result.** 2,800 calls for 12 s, beside 765f78d on the same busy processors: 14.4 s of node CPU against 18.8 s. That is 0.43 ms against 0.565, so **the aim was missed**.
 
+With a `bundle` of 4 ms, turns have nothing to gain. `rough-network` on four processors then cost 100 to 114 s against 93 to 103 s for 765f78d, and the lab's phones 56 to 61 s against 46 to 48 s.
+That filled the processors, and it failed four runs of four where 765f78d passed. It passed on eight. The profile's excess is in collections, saved counts, and calls between phones.
+
 **The price.** The delay's median rose from 32.7 to 37.1 ms, some of it in the lab's phones, whose turns lengthen too. The gap's median rose from 2.4 to about 5.2 ms.
 Feeder bytes rose by 7 to 8%, which includes the stamps and acknowledgements that were added at the same time.

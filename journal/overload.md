@@ -14,7 +14,14 @@ A bit does the same for honest phones: the origin sets it after 400 ms without a
 |---|---|
 | A queue of 30 ms stands (2215278) | 4,477. A garbage collection or a burst of handovers sets it off, and each shed call cost a signal. |
 | Packets are being lost, and a crowded loop drops them at 50 ms | 2,474, 2,954 and 6,013. The early drops themselves broke calls. |
-| Packets have been lost for 120 ms, at the usual 150 ms, or a queue of 40 ms has stood for 600 ms. Chosen. | 1,555, with a delay p99 of 182 ms and bars within 69 ms |
+| Packets have been lost for 120 ms, at the usual 150 ms, or a queue of 40 ms has stood for 600 ms. Chosen. | 1,555 at first. Later runs, with small changes: 2,557, 3,691, 4,444, 5,711 and 5,921. |
+| Loss for 800 ms, unless most packets are lost | 5,927, and the model below kept only 741 and 653 at five times its limit |
+| Steps of the loss squared | 3,085 and 6,800; the model kept 811 |
+| After a step, wait until the queue has passed | Not run: the model kept 786 and 871 |
+
+That rig cannot tell these rules apart. Three processes on one processor stall each other for 30 to 90 ms a turn, and one bad moment decides the count.
+A trace of each 100 ms showed two things. Collections came every 0.3 to 1 s, and most bad moments began with one: a pressed node now lets 96 MB of garbage gather.
+And in a storm of handovers, dropping a packet took as long as carrying it had, so a step overshoots. That is not solved.
 
 A shed call is gone for 2 s, and a queue only delays. So the cheap ranks go on a queue, and calls go only on loss.
 
