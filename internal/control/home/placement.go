@@ -13,6 +13,7 @@ import (
 // anchor. But a plane may have many times the calls of another, and an address cannot be moved when that shows.
 // So a plane's shard deals its sessions to a few anchors, and an anchor that has more than its share is passed over.
 // Each home shard levels its own sessions, so the sums are level with no word between homes.
+// None of that begins until there are more sessions than one anchor carries with ease.
 //
 // The leader chooses, and logs its choice. A replica only obeys, so the rule can change without changing any log.
 
@@ -22,6 +23,8 @@ const (
 	// An anchor's share is the mean, one part in shareMargin more, and shareSlack sessions.
 	shareMargin = 20
 	shareSlack  = 16
+	// One anchor carries lightLoad sessions with ease, even if all are in calls. Each home has an equal part of that.
+	lightLoad = 2048
 	// goldenStep is 2^64 divided by the golden ratio. Its multiples spread any run of planes evenly round the anchors.
 	goldenStep = 0x9e3779b97f4a7c15
 )
@@ -81,6 +84,9 @@ func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID, id session.ID
 		default:
 			sum, count = sum+load(i), count+1
 		}
+	}
+	if i := firstAnchor(at, 0, len(anchors)); usable(i) && sum < lightLoad/len(anchors) {
+		return anchors[i]
 	}
 	first := firstAnchor(at, id, len(anchors))
 	for step := range anchors {

@@ -135,3 +135,13 @@ func TestAnAttachWithNoChoiceGetsItsServingShardsAnchor(t *testing.T) {
 		f.require(f.sessions.Get(a.ID).address == want, "attach %d has %v, not %v", i, f.sessions.Get(a.ID).address, want)
 	}
 }
+
+func TestAFewPhonesShareOneAnchor(t *testing.T) {
+	f, used := newCarrier(t, 1, 1), map[session.ShardID]int{}
+	for range 300 {
+		id := f.arrive(plane(0), 0)
+		f.commit()
+		used[f.anchorOf(id)]++
+	}
+	f.require(len(used) == 1, "they are at %v", used)
+}
