@@ -12,9 +12,17 @@ import (
 //
 // A place is learned before it is needed. A source tells a leaving phone's target where the other end is, and
 // tells the other end's shard where the phone is going. A place is kept for as long as it answers the Visits.
+//
+// Between two ground cores there is no shortcut. It would save no feeder, and have each node send to every other.
 
 // rehearseEvery is how many frames apart a source tells a target that is only staged, so that its links are open in time.
 const rehearseEvery = 64
+
+// A place that has stopped answering is tried in the next eagerSeeks searches for the receiver, and then in one of every idleSeeks.
+const (
+	eagerSeeks = 2
+	idleSeeks  = 8
+)
 
 // shortcuts are the shards of other cores that have a phone's partner, or are about to.
 type shortcuts [2]struct {
@@ -45,8 +53,13 @@ func (p *Path) takeShortcuts(known *partner, f *frame.Frame) {
 	if known.elsewhere == nil || f.Packet.Class != frame.Voice {
 		return
 	}
+	grounded := func(core session.CoreID) bool { return p.links.Topology.Is(core, federation.Ground) }
 	for _, place := range known.elsewhere {
-		if place.shard != 0 && (p.within(lately, place.foundAt) || p.within(seekFor, known.soughtAt)) {
+		if place.shard == 0 || grounded(place.shard.Core()) && grounded(p.links.Self.Core()) {
+			continue
+		}
+		seeks := p.now().Sub(place.foundAt) / seekEvery
+		if p.within(lately, place.foundAt) || p.within(seekFor, known.soughtAt) && (seeks < eagerSeeks || seeks%idleSeeks == 0) {
 			p.links.Send(p.links.Pick(place.shard, known.address, 0, f.Leg), f)
 		}
 	}
