@@ -211,7 +211,7 @@ func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool, own l
 // sendBundles sends what has gathered for a peer, and the reports and probes that are due. It returns when more will be.
 func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 	t, wanted := &p.table, now < p.wantedUntil
-	patience := m.patience(now)
+	patience := m.patienceWith(now, p)
 	probeAt := func(r *route) mono.Time { return max(t.probeAt(r, wanted), r.testedAt().Add(patience)) }
 	if p.current != nil {
 		for i := range t.routes {

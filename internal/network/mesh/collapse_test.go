@@ -115,3 +115,48 @@ func TestLateDatagramOfAnEarlierLifeRestartsNoStream(t *testing.T) {
 	n.run(2 * time.Second)
 	n.requireMessagesFlow([]*node{a, b})
 }
+
+// On a machine that is short of processors every node is late, and probing late peers would make them all later.
+func TestStarvedNodesSendNoMoreThanIdleOnes(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 0, 6, 0)
+	var nodes []*node
+	for _, id := range n.topology.Nodes()[:len(n.cores())*replicas] {
+		nodes = append(nodes, n.nodes[id])
+		for _, core := range n.cores() {
+			n.nodes[id].warm(core)
+		}
+	}
+	sentIn := func(d time.Duration) int {
+		n.run(d)
+		before := n.count(datagramsSent)
+		n.run(d)
+		return n.count(datagramsSent) - before
+	}
+	n.every(ms, func() {
+		if a, b := nodes[n.rand.IntN(len(nodes))], nodes[n.rand.IntN(len(nodes))]; a != b {
+			a.send(b, Urgent, []byte("lease"))
+		}
+	})
+	idle, starved := sentIn(8*time.Second), true
+	n.every(5*ms, func() {
+		for _, d := range nodes {
+			if starved && !d.paused {
+				d.paused = true
+				wait := 62 * ms
+				if n.rand.IntN(25) == 0 {
+					wait = 1002 * ms
+				}
+				n.after(wait, d.resume)
+			}
+		}
+	})
+	sent := sentIn(8 * time.Second)
+	t.Logf("%d datagrams, against %d when idle", sent, idle)
+	if sent > idle {
+		t.Error("that is too many")
+	}
+	starved = false
+	n.run(time.Second)
+	n.requireMessagesFlow(nodes)
+}

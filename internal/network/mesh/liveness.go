@@ -140,7 +140,7 @@ func (p *peer) unheardAt() mono.Time {
 
 // judge gives up the routes to a peer that have fallen silent.
 func (m *Mesh) judge(now mono.Time, p *peer) {
-	if now < p.verdictAt(now, m.patience(now)) {
+	if now < p.verdictAt(now, m.patienceWith(now, p)) {
 		return
 	}
 	if p.up && !p.excused && now.Sub(m.stalledUntil) < p.table.primary.roundTrip+silentAfter && m.stalledFor > 0 {

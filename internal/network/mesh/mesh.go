@@ -60,6 +60,11 @@ const (
 	// One that has stalled starvedStalls times within a second waits starvedPatience longer before it doubts a route.
 	starvedStalls   = 3
 	starvedPatience = 300 * time.Millisecond
+	// Each stall adds strainFactor times its length, or longestStrain, to a debt that time pays off, up to maxStrain.
+	strainFactor  = 8
+	longestStrain = 500 * time.Millisecond
+	minStrain     = 2 * time.Second
+	maxStrain     = 8 * time.Second
 	// After longStall, its lease may have ended: it does not claim to be ready
 	// until its owner has had rethink to look.
 	longStall = 250 * time.Millisecond
@@ -112,6 +117,7 @@ type Mesh struct {
 	stalledFor   time.Duration
 	stalledUntil mono.Time
 	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first
+	strainEnds   mono.Time
 
 	budget      [lanes]int // bytes of messages that this Flush may still send
 	greetings   int        // handshakes that it may still start
@@ -305,6 +311,20 @@ func (m *Mesh) patience(now mono.Time) time.Duration {
 	return 0
 }
 
+// strain is zero unless this process has been starved for some seconds. It then grows for as long as that lasts.
+func (m *Mesh) strain(now mono.Time) time.Duration {
+	return max(m.strainEnds.Sub(now)-minStrain, 0) / 2
+}
+
+// patienceWith is longer for a peer that no frames wait for. On a machine that is short of processors, the
+// probes of so many such peers can be all the load that there is.
+func (m *Mesh) patienceWith(now mono.Time, p *peer) time.Duration {
+	if now < p.busyUntil {
+		return m.patience(now)
+	}
+	return max(m.patience(now), m.strain(now))
+}
+
 func (m *Mesh) noticeStall(now mono.Time) {
 	if now <= m.promised {
 		return
@@ -315,6 +335,7 @@ func (m *Mesh) noticeStall(now mono.Time) {
 		m.stalledFor, m.stalledUntil = late, now
 		copy(m.stalls[:], m.stalls[1:])
 		m.stalls[starvedStalls-1] = now
+		m.strainEnds = min(max(m.strainEnds, now).Add(min(strainFactor*late, longestStrain)), now.Add(maxStrain))
 	}
 	if late > longStall {
 		m.unsureUntil = now.Add(rethink)

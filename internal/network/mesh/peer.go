@@ -254,7 +254,7 @@ func (m *Mesh) choose(s *shard) {
 func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	m.judge(now, p)
 	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
-	if !p.up || m.patience(now) == 0 {
+	if !p.up || m.patienceWith(now, p) == 0 {
 		next = min(next, m.seek(now, p))
 	}
 	if p.streams != nil {
@@ -262,5 +262,5 @@ func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	}
 	next = min(next, m.sendBundles(now, p))
 	m.publish(now, p)
-	return min(next, p.verdictAt(now, m.patience(now)), p.keptUntil())
+	return min(next, p.verdictAt(now, m.patienceWith(now, p)), p.keptUntil())
 }

@@ -138,6 +138,9 @@ func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
 	if !p.seeker.step(now, maxGap) {
 		return p.seeker.nextAt
 	}
+	if now >= p.busyUntil {
+		p.seeker.nextAt = p.seeker.nextAt.Add(m.strain(now))
+	}
 	cores, others := m.chart.thirdCores(p.id)
 	if rescue {
 		cores = append(cores, others...)
