@@ -62,6 +62,14 @@ func (s scene) speakers(under session.CoreID) (phones []*subscriber, call *talk)
 	return phones, call
 }
 
+// requireEpochsInOrder judges the far end, which sees what all the gateway nodes send out.
+func (s scene) requireEpochsInOrder() {
+	fences := map[origin]session.Epoch{}
+	for _, g := range s.gateways {
+		g.counter.fences = fences
+	}
+}
+
 func TestGatewayThatWasAwayDeliversNothingOldAndNothingTwice(t *testing.T) {
 	for name, strike := range map[string]func(s scene, d time.Duration){
 		"stalled": func(s scene, d time.Duration) { s.hold(s.gatewayTo(s.gateways[0], s.nodes), d) },
@@ -75,6 +83,10 @@ func TestGatewayThatWasAwayDeliversNothingOldAndNothingTwice(t *testing.T) {
 	} {
 		for _, away := range []time.Duration{60 * ms, 120 * ms, 300 * ms, 900 * ms} {
 			stage(t, fmt.Sprint(name, "/", away), 3, withSpareGateway(), func(s scene) {
+				// A node that is stalled for long enough to be replaced sends out its backlog, behind its own fence only.
+				if name != "stalled" || away < 100*ms {
+					s.requireEpochsInOrder()
+				}
 				phones, call := s.speakers(planeA)
 				s.stageGrant(phones[0], planeB)
 				s.onChange = func(*life) {

@@ -42,7 +42,7 @@ func (s scene) moveAll(phones []*subscriber, window time.Duration, to ...session
 
 func TestCallPaysForOneRetune(t *testing.T) {
 	for name, count := range map[string][2]int{"alone": {1, 0}, "all in calls": {4, 0}, "with scouts": {3, 2}} {
-		for _, links := range [][2]time.Duration{{20 * ms, 4 * ms}, {50 * ms, 34 * ms}, {100 * ms, 25 * ms}, {150 * ms, 50 * ms}} {
+		for _, links := range [][2]time.Duration{{20 * ms, 4 * ms}, {20 * ms, 50 * ms}, {50 * ms, 34 * ms}, {100 * ms, 25 * ms}, {150 * ms, 4 * ms}, {150 * ms, 50 * ms}} {
 			l, radio := withRelay(), links[1]
 			l.retune = links[0]
 			stage(t, fmt.Sprintf("%s/retune-%v/radio-%v", name, l.retune, radio), 2, l, func(s scene) {

@@ -26,12 +26,14 @@ func TestEndsOfAnOnBoardCallPart(t *testing.T) {
 					s.stageGrant(ends[0], to[0])
 					for i, end := range ends {
 						if to[i] != 0 {
-							s.move(end, 8*second, to[i])
+							s.move(end, 4*second, to[i])
 						}
 					}
 					s.run(4 * second)
 					s.hush(call)
-					s.require(ends[0].handset.stamp.Node.Core() == to[0], "it has not moved")
+					for i, end := range ends {
+						s.require(to[i] == 0 || end.handset.stamp.Node.Core() == to[i], "%v has not moved", end.handset)
+					}
 					s.requireEachPacketOnce()
 					s.requireNoSilence(ends[0], ends[1], voiceFlow.every+crosslinkDelay+max(retune+jitterRoom, 15*ms))
 					last := s.packets[len(s.packets)-1]

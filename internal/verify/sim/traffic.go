@@ -23,27 +23,36 @@ const (
 
 // packet is one IP packet. A nil party is the far end.
 type packet struct {
-	number   int
-	from, to *subscriber
-	sender   *counter        // if it is from a phone
-	version  session.Version // the profile that its sender knew
-	ip       session.Packet
-	bytes    int
-	sentAt   time.Duration
-	heardAt  time.Duration // of its first copy
-	copies   int           // that its addressee took
-	takenBy  *counter
+	number    int
+	from, to  *subscriber
+	sender    *counter        // if it is from a phone
+	version   session.Version // the profile that its sender knew
+	ip        session.Packet
+	bytes     int
+	sentAt    time.Duration
+	heardAt   time.Duration // of its first copy
+	copies    int           // that its addressee took
+	takenBy   *counter
+	excessive bool // a gateway may clear its mark
 }
 
 func (p *packet) String() string {
 	return fmt.Sprintf("packet %d, sent at %.4f", p.number, p.sentAt.Seconds())
 }
 
+// voiceBitsPerS is the allowance for voice that the manual gives.
+const voiceBitsPerS = 256_000
+
 // flow is a steady run of packets.
 type flow struct {
 	voice bool
 	bytes int
 	every time.Duration
+}
+
+// excessive reports whether a flow is marked as voice and goes beyond the allowance for it.
+func (f flow) excessive() bool {
+	return f.voice && f.every > 0 && time.Duration(8*f.bytes)*second > voiceBitsPerS*f.every
 }
 
 var voiceFlow = flow{voice: true, bytes: 60, every: 20 * ms}
@@ -94,6 +103,7 @@ func (w *world) sendFrom(h *handset, to *subscriber, f flow) {
 	ip := w.newPacket(h.address, addressOf(to), f)
 	w.packets = append(w.packets, packet{
 		number: len(w.packets), from: h.sub, to: to, sender: h.counter, version: h.stamp.Version, ip: ip, bytes: f.bytes, sentAt: w.now,
+		excessive: f.excessive(),
 	})
 	h.do(func(b *phone.Beam, now mono.Time) { b.SendPacket(now, 0, slices.Clone(ip)) })
 }
@@ -160,7 +170,7 @@ func (w *world) packetIn(data []byte) *packet {
 // taken judges a packet that a last receiver has passed on: a subscriber's phone, or with none, a gateway.
 func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip session.Packet) {
 	p := w.packetIn(ip)
-	if p == nil || !slices.Equal(ip, p.ip) && (by != nil || !slices.Equal(ip, unmarked(p.ip))) {
+	if p == nil || !slices.Equal(ip, p.ip) && (by != nil || !p.excessive || !slices.Equal(ip, unmarked(p.ip))) {
 		w.fail("agreement", "a packet arrived that nobody sent: %x", ip)
 		return
 	}

@@ -282,8 +282,8 @@ func TestAPhoneThatLeavesWithoutAWordOwesEveryByte(t *testing.T) {
 func TestEachStartOfAGatewayNodeFencesForItself(t *testing.T) {
 	st := sound()
 	st.again("up 1", 3*s).Position++
-	if slices.Contains(st.judge(t, "").Broken(), ReceiverFences) {
-		t.Error("one receiver was held to another's fence")
+	if v := st.judge(t, ""); slices.Contains(v.Broken(), ReceiverFences) || v.Figures[overtakenAtAnother] != 1 {
+		t.Errorf("one receiver was held to another's fence, or the late packet was not counted:\n%v", v)
 	}
 }
 

@@ -79,6 +79,9 @@ func (c *court) phoneFence(l *life) {
 	}
 }
 
+// overtakenAtAnother counts what only the data network can see, and no rule forbids.
+const overtakenAtAnother = "runs of packets sent out after another gateway node's later epoch"
+
 // receiverFence checks that no receiver took a packet of the phone's after one that was carried under a later epoch.
 func (c *court) receiverFence(l *life) {
 	runs := l.of(record.Uplink)
@@ -90,9 +93,14 @@ func (c *court) receiverFence(l *life) {
 	}
 	of := func(run *record.Event) receiver { return receiver{run.Partner, run.Node, run.Position} }
 	fences := map[receiver]session.Epoch{}
+	shared := map[int]session.Epoch{} // by partner, as if the gateway nodes were one
 	for _, run := range runs {
 		for ; len(begun) > 0 && begun[0].Since < run.At; begun = begun[1:] {
 			fences[of(begun[0])] = max(fences[of(begun[0])], begun[0].Epoch)
+			shared[begun[0].Partner] = max(shared[begun[0].Partner], begun[0].Epoch)
+		}
+		if run.Epoch >= fences[of(run)] && run.Epoch < shared[run.Partner] {
+			c.Figures[overtakenAtAnother]++
 		}
 		c.hold(ReceiverFences, run.Epoch >= fences[of(run)], run, "a packet of epoch %d was taken after one of %d", run.Epoch, fences[of(run)])
 	}
