@@ -16,3 +16,7 @@ That filled the processors, and it failed four runs of four where 765f78d passed
 
 **The price.** The delay's median rose from 32.7 to 37.1 ms, some of it in the lab's phones, whose turns lengthen too. The gap's median rose from 2.4 to about 5.2 ms.
 Feeder bytes rose by 7 to 8%, which includes the stamps and acknowledgements that were added at the same time.
+
+**Too early.** Turns first reached 3 ms at 40,000 packets a second, which is 600 calls on a shard. `single-faults` then missed its bound on delay: the p99 was 56 to 59 ms, against 55,
+since a second leg has three hops and each waits. They now reach 3 ms at 400,000 for the whole node. With 300,000, the p99 was 53.3 ms and the gap's p99.9 28.8 ms, on busy processors.
+The saving above was measured with the earlier setting, and at 2,800 calls most of it is given back.

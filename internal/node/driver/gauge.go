@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 )
 
 const (
@@ -12,9 +13,9 @@ const (
 	timedFrom   = 10_000 // packets a second
 	// A datagram that is relayed costs about as much as packetsPerRelayed packets.
 	packetsPerRelayed = 4
-	// A turn grows with the packets, and is longestTurn from longestTurnAt of them a second. It is at most lengthening times the file's bundle.
+	// A turn grows with the node's packets, and is longestTurn from longestTurnAt of them a second. It is at most lengthening times the file's bundle.
 	longestTurn   = 3 * time.Millisecond
-	longestTurnAt = 40_000
+	longestTurnAt = 400_000
 	lengthening   = 3
 	// Packets of bulkBytes fill their datagrams without waiting. A longer turn would only slow TCP.
 	bulkBytes = 600
@@ -64,9 +65,11 @@ func (g *gauge) end(now mono.Time, lasted time.Duration, packets int) {
 
 // turn returns the least time from one turn to the next. A turn costs as much as about a hundred packets, so
 // a loop that would turn all the time waits longer. Where there are few packets, signals are not kept waiting.
-func (g *gauge) turn(least time.Duration) time.Duration {
-	if g.bulk {
+// The loop runs so many of the node's slices.
+func (g *gauge) turn(least time.Duration, slices int) time.Duration {
+	if g.bulk || slices == 0 {
 		return least
 	}
-	return max(least, min(longestTurn*time.Duration(g.packetsPerS)/longestTurnAt, longestTurn, lengthening*least))
+	nodePerS := g.packetsPerS * session.Slices / slices
+	return max(least, min(longestTurn*time.Duration(nodePerS)/longestTurnAt, longestTurn, lengthening*least))
 }

@@ -229,7 +229,7 @@ func (r *runner) end(next mono.Time, describe func(*admin.NodeStatus)) (notBefor
 	worked := r.node.clock().Sub(r.now)
 	r.gauge.end(r.now, worked, packets+r.relayed*packetsPerRelayed)
 	r.relayed = 0
-	r.turn = r.gauge.turn(r.node.turn)
+	r.turn = r.gauge.turn(r.node.turn, len(r.slices))
 	r.pressure.Turned(&r.node.governor, r.now, triage.Turn{Queue: r.queue, Spare: r.turn - worked, Packets: packets, Late: late})
 	if r.behind || r.ordersLeft() { // more are left, or their wake-up has been used
 		return r.now, r.now
