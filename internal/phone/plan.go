@@ -20,6 +20,9 @@ const (
 	heardRetry    = 250 * time.Millisecond
 	// heardTries is how often one target is asked for before another is.
 	heardTries = 6
+	// After promptAsks it waits up to slowestAsk, which spreads calls as thinly as an ordinary storm does.
+	promptAsks = 4
+	slowestAsk = 4 * time.Second
 	// A phone still held this close to the end of its cover asks for a surrender.
 	lastMoment = time.Second
 	// Within lastChance of that end, it no longer waits for a proof of the target's radio.
@@ -121,9 +124,9 @@ func (b *Beam) askToMove(p *phone) {
 	}
 	both := p.asks > 0 || p.inCall(b.now)
 	p.asks++
-	p.askAt = b.now.Add(heardRetry)
 	// A core that waits for a proof is in touch with the home and the target, so a surrender would gain nothing.
 	held := p.heldAt != 0 && b.now.Sub(p.heldAt) < 2*heardRetry
+	p.askAt = b.now.Add(b.untilNextAsk(p, held))
 	if p.giveUpAt != 0 && b.now >= p.giveUpAt && !held {
 		p.askedToLeave = p.epoch
 		b.signalLegs(p, both, &radio.Leave{})
@@ -138,6 +141,17 @@ func (b *Beam) askToMove(p *phone) {
 	}
 	b.expect(p, heardRetry*3/4)
 	b.wake(p, p.probeAt)
+}
+
+// untilNextAsk returns how long a phone waits for its release. Phones whose only target stays unready ask ever less
+// often, or they would all move in the instant that it returns. One that is held for a proof has a target that is ready.
+func (b *Beam) untilNextAsk(p *phone, held bool) time.Duration {
+	until := p.beacons[p.beacon(p.node.Core())].Until
+	if held || p.asks <= promptAsks || until == mono.Never || p.target(0) != p.target(1) {
+		return heardRetry
+	}
+	most := min(slowestAsk, until.Sub(b.now)/4)
+	return max(heardRetry, time.Duration((1+b.random.Float64())*float64(most)/2))
 }
 
 // followPartner brings the phone's next request forward, so that both ends of an on-board call move together if they go to one core.

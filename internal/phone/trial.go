@@ -47,7 +47,8 @@ func (b *Beam) scout(p *phone) {
 		return
 	}
 	if p.asks > 0 {
-		p.heldAt = b.now
+		p.heldAt, p.askAt = b.now, min(p.askAt, b.now.Add(heardRetry))
+		b.wake(p, p.askAt)
 	}
 	if !p.voiceFlows(b.now) && b.now >= p.restUntil && b.now < p.lastChance().Add(-2*b.cfg.Retune) {
 		b.tryRadio(p)

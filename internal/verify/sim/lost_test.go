@@ -160,3 +160,19 @@ func TestCallStaysWithACoreWhoseFarEndHasFallenSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsDoNotAllMoveInTheInstantThatTheirTargetReturns(t *testing.T) {
+	stage(t, "ten calls", 2, retuning(), func(s scene) {
+		phones, talks := s.crowd(10, 0, radioDelay)
+		heal := s.strikeCore(planeB, "killed")
+		s.moveAll(phones, 30*second, planeB)
+		s.run(6 * second)
+		heal()
+		s.within(10*second, "three calls have moved", func() bool { return s.marks["handed over"] >= 3 })
+		since := s.now
+		s.within(10*second, "all have", func() bool { return s.marks["handed over"] == len(phones) })
+		s.require(s.now-since > second, "the rest moved within %v", s.now-since)
+		s.hush(talks...)
+		s.requireEachPacketOnce()
+	})
+}
