@@ -40,3 +40,16 @@ All of them see the peaks. The fourth row is the best here, but jitter makes pea
 Starting leg 1 slowly would lose nothing at all. It was not built, since calls that move, or whose replica has just died, would have one leg when they most need two. The first round trip is therefore still lost.
 
 Testing for jitter showed an older fault. With 5 ms of it, every lost datagram looked like an overflow, so a feeder that lost 30% had leg 1 shed, and 20 to 29% of frames were lost. Measuring each route's usual wait brought that to 2 to 13%.
+
+## Links that crawl
+
+The audit held a ground node's links to a trickle, twice in 7 s, and a call's uplink was silent for 1.0 s. Counters and a trace of the gates showed two things. After the first stall leg 1 comes back
+over 20 s, so the second met calls with one leg. And a link that trickles is silent only for a moment: its first late answer made it live again, with a queue of 860 ms, and it got its frames back.
+
+| option | verdict |
+|---|---|
+| Stay silent while the queue lasts | Not built. A path that has become slower for good would be dead, though there may be no other. |
+| Give way to a sibling or a detour that is 150 ms quicker | With every feeder full, 715 frames were lost where 39 had been: a queue of 100 ms each way is still of use. |
+| That only just after a silence, and otherwise at 300 ms of round trip | Chosen. 39 again. |
+
+**Left.** An anchor replica whose links to every node crawl, while its gateway's does not, still gets the downlink, and a call with one leg hears that delay once.

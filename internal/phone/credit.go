@@ -103,7 +103,7 @@ func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 	}
 	own := p.credit.Spent.Under(profile.CreditVersion)
 	if profile.Prepaid && p.lastSession != 0 && p.lastSession != p.id && stated.Under(profile.CreditVersion) > own {
-		remembered := session.Count{Account: session.Account{Session: p.lastSession, Credit: profile.CreditVersion}, Kind: session.Remembered, Bytes: own}
+		remembered := session.Count{Account: session.Account{Session: p.lastSession, Credit: profile.CreditVersion}, Kind: session.Remembered, Bytes: stated.Bytes - own}
 		p.counts = append(p.counts, &count{Count: remembered, unsaved: true})
 		b.keepLateKey(p)
 	}

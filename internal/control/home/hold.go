@@ -19,17 +19,20 @@ const (
 	holdBeats = 30
 	// holdMinutes is the longest that a hold lasts.
 	holdMinutes = 10
+	// maxUnclaimed is how many more attaches may overtake a phone's word that it remembers.
+	maxUnclaimed = 16
 )
 
 type hold struct {
 	row       Row
 	credit    session.Version
-	last      session.ID // the latest of the earlier sessions
-	added     uint64     // to the spend
-	spend     uint64     // that the phone was given
-	unbilled  uint64     // of the spend as it then was
-	open      uint64     // of the sessions before last
-	displaced bool       // last was not ended by its phone
+	last      session.ID   // the latest of the earlier sessions
+	added     uint64       // to the spend
+	unclaimed []session.ID // the earlier sessions that no phone has said it remembers
+	returned  uint64       // since the last attach, with no such word
+	unbilled  uint64       // of the spend as it then was
+	open      uint64       // of the sessions before last
+	displaced bool         // last was not ended by its phone
 	silent    []session.ShardID
 	minute    uint64
 	beats     uint8
@@ -67,7 +70,7 @@ func (s *State) holdBack(l *live) {
 	}
 }
 
-// holdOpenBytes precedes a subscriber's next session. Even a hold of nothing notes the spend that the phone is given.
+// holdOpenBytes precedes a subscriber's next session. Even a hold of nothing lets the phone say that it remembers.
 func (s *State) holdOpenBytes(row Row, displaced bool) {
 	sub := s.subscribers.at(row)
 	if !s.books.upgraded || !sub.prepaid || sub.latest == 0 {
@@ -98,9 +101,10 @@ func (s *State) hold(row Row, bytes uint64) *hold {
 	}
 	if h.last != sub.latest {
 		h.open += s.openBytes(h.last, h.displaced)
+		h.unclaimed = append(h.unclaimed[max(len(h.unclaimed)+1-maxUnclaimed, 0):], sub.latest)
 	}
 	sub.reported = sub.spend().Bytes + bytes
-	h.last, h.spend, h.minute, h.beats = sub.latest, sub.reported, s.minute, 0
+	h.last, h.returned, h.minute, h.beats = sub.latest, 0, s.minute, 0
 	h.added, h.unbilled = h.added+bytes, sub.reported-sub.spent
 	return h
 }
@@ -161,6 +165,7 @@ func (s *State) release(h *hold) bool {
 		due -= min(rest, h.open+s.openBytes(h.last, h.displaced))
 	}
 	s.shrink(h, due)
+	h.returned += due
 	return due == rest
 }
 
@@ -172,11 +177,13 @@ func (h *hold) binds(sub *subscriber) bool {
 // It has taken over the home's figure all the same, and gets the difference back. The bill still stops it, should it lie.
 func (s *State) remembered(row Row, n session.Count) {
 	sub, h := s.subscribers.at(row), s.books.holds.byRow[row]
-	if h == nil || !h.binds(sub) || n.Account != (session.Account{Session: h.last, Credit: h.credit}) || n.Bytes >= h.spend {
+	if h == nil || !h.binds(sub) || n.Credit != h.credit || !slices.Contains(h.unclaimed, n.Session) {
 		return
 	}
-	s.shrink(h, min(h.spend-n.Bytes, math.MaxInt64-sub.allowance))
-	h.spend = 0
+	h.unclaimed = slices.DeleteFunc(h.unclaimed, func(id session.ID) bool { return id == n.Session })
+	had := min(n.Bytes, h.returned)
+	h.returned -= had
+	s.shrink(h, min(n.Bytes-had, sub.spend().Bytes, math.MaxInt64-sub.allowance))
 }
 
 func (s *State) shrink(h *hold, by uint64) {
@@ -204,7 +211,8 @@ func (hs *holds) code(c *wire.Codec) {
 		wire.Int(c, &h.credit)
 		wire.Int(c, &h.last)
 		wire.Int(c, &h.added)
-		wire.Int(c, &h.spend)
+		wire.Ints(c, &h.unclaimed)
+		wire.Int(c, &h.returned)
 		wire.Int(c, &h.unbilled)
 		wire.Int(c, &h.open)
 		c.Bool(&h.displaced)

@@ -92,8 +92,8 @@ func TestAPhoneThatRemembersGetsItsHoldBackAtOnceAndOnlyOnce(t *testing.T) {
 	h := newTill()
 	left := h.attach(0, firstPlane)
 	x := h.abandon(secondPlane)
-	remembered := session.Count{Account: left.account(), Kind: session.Remembered, Bytes: 200_000}
-	h.count(x, x.Spent.Bytes, session.Count{Account: x.account(), Kind: session.Remembered})
+	remembered := session.Count{Account: left.account(), Kind: session.Remembered, Bytes: x.Spent.Bytes - 200_000}
+	h.count(x, x.Spent.Bytes, session.Count{Account: x.account(), Kind: session.Remembered, Bytes: x.Spent.Bytes})
 	h.requireCredit(t, 500_000, startingBalance)
 	h.count(x, x.Spent.Bytes, remembered)
 	h.count(x, x.Spent.Bytes, remembered)

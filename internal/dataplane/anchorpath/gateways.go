@@ -76,3 +76,13 @@ func (p *Path) warm(far session.Address) {
 		}
 	}
 }
+
+// returnAck sends a gateway its Ack back, if a frame has one, since no core will take it. The gateway then tells the home itself.
+// The note is in the name of a phone with no session.
+func (p *Path) returnAck(to session.NodeID, f *frame.Frame) {
+	ack := f.GatewayAck()
+	if ack.By != 0 {
+		note := frame.PackNote(p.note[:], f.Packet.Destination, f.Packet.Source, 0, &frame.Answer{Ack: ack})
+		p.links.Send(to, &frame.Frame{Kind: frame.Outbound, Leg: f.Leg, Origin: frame.Origin{ID: frame.MaxGatewayOrigin}, Packet: note})
+	}
+}

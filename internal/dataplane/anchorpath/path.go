@@ -148,11 +148,13 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		p.counts.Add(stats.Unauthentic)
 	case r == nil || r.Owner == 0:
 		p.counts.Add(stats.Unknown)
+		p.returnAck(from, f)
 	case ask != nil:
 		p.introduce(from, r, f, ask)
 	case f.Packet.Receiver.Phone() && !f.Packet.Receiver.SameReceiver(r.incarnation()): // it is for an earlier session
 		p.counts.Add(stats.Stale)
 		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
+		p.returnAck(from, f)
 	case r.Barred && !f.Packet.Note():
 		p.counts.Add(stats.Policy)
 	default:

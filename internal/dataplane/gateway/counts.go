@@ -12,6 +12,8 @@ import (
 
 const (
 	batchEvery = 500 * time.Millisecond
+	// hurriedEvery is the same for a count that nobody else has.
+	hurriedEvery = 20 * time.Millisecond
 	// Repeats slow down, by up to maxDoublings.
 	repeatAfter  = 600 * time.Millisecond
 	maxDoublings = 2
@@ -37,6 +39,7 @@ type homeCounts struct {
 	shard   session.ShardID
 	waiting []*tally // oldest first
 	batchAt mono.Time
+	cutAt   mono.Time // of the last batch
 
 	inFlight []byte
 	number   uint64
@@ -66,6 +69,14 @@ func (c *counts) add(t *tally) {
 func (c *counts) hurry() {
 	for _, h := range c.homes {
 		h.batchAt = 0
+	}
+}
+
+// hurryTo has one home's next batch cut soon, if anything waits for it.
+func (c *counts) hurryTo(home session.ShardID) {
+	h := c.byShard[home]
+	if h != nil && len(h.waiting) > 0 {
+		h.batchAt = min(h.batchAt, h.cutAt.Add(hurriedEvery))
 	}
 }
 
@@ -107,7 +118,7 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 		t.waiting = false
 		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
 	}
-	h.waiting = h.waiting[len(batch.Uplinks):]
+	h.waiting, h.cutAt = h.waiting[len(batch.Uplinks):], now
 	h.inFlight, h.number, h.repeats, h.repeatAt = peer.GatewayMessage(batch), batch.Number, 0, now
 	if len(h.waiting) == 0 {
 		h.waiting, h.batchAt = nil, now.Add(batchEvery)

@@ -25,6 +25,10 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 		g.answer(p, f, m)
 	case *frame.Close:
 		g.close(p, f, m)
+	case *frame.Answer: // its own, which found the session gone
+		for _, u := range p.uplinks {
+			g.counts.hurryTo(session.ID(u.Origin).Home())
+		}
 	case *frame.Full:
 		g.refused(p)
 	case *frame.Use:

@@ -61,16 +61,9 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 
 // keepAck takes the gateway's count, if there is one, from a frame that has come from the anchor.
 func (p *Path) keepAck(b *bearer, f *frame.Frame) {
-	ack := &f.Origin.Ack
-	if f.Packet.Note() {
-		answer, ok := f.Packet.Body().(*frame.Answer)
-		if !ok || f.Origin.Phone() {
-			return
-		}
-		ack = &answer.Ack
-	}
-	if b.Phase != session.Staged && f.Packet.Receiver.SameReceiver(frame.PhoneIncarnation(b.ID, b.Epoch)) {
-		b.active().meter.Acknowledged(ack)
+	ack := f.GatewayAck()
+	if ack.By != 0 && b.Phase != session.Staged && f.Packet.Receiver.SameReceiver(frame.PhoneIncarnation(b.ID, b.Epoch)) {
+		b.active().meter.Acknowledged(&ack)
 		p.saveLater(b)
 	}
 }

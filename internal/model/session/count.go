@@ -36,7 +36,7 @@ const (
 	SentDown
 	// GatewayReceipt is the account's uplink that one incarnation of a gateway has taken.
 	GatewayReceipt
-	// Remembered says that the account's phone has attached anew with its books, and had spent that much by them.
+	// Remembered says that the account's phone has attached anew with its books, and was told of a spend that is that much above them.
 	Remembered
 )
 

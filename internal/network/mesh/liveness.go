@@ -26,6 +26,7 @@ const (
 // liveness is what a peer has said of itself, and what it is owed.
 type liveness struct {
 	ready   bool
+	lagging bool      // see Mesh.lags
 	stamped bool      // stamp is valid
 	stamp   stamp     // the latest of the peer's
 	stampAt mono.Time // when that arrived
@@ -173,7 +174,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	if (failed || t.primary != old && old.state != live) && now < p.wantedUntil {
 		m.warnSiblings(now, p)
 	}
-	if p.up == t.up() && p.answering == t.answering() {
+	if p.up == t.up() && p.answering == t.answering() && (!p.ready || p.lagging == m.lags(p)) {
 		return
 	}
 	if p.up && !t.up() {

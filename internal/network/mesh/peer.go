@@ -197,14 +197,14 @@ func (m *Mesh) warm(now mono.Time, id session.ShardID, preferred int) session.No
 	return s.choice[uint(preferred)%uint(replicas)]
 }
 
-// Usable reports whether a node hears this one, is heard, and last said that it
+// Usable reports whether a node hears this one, is heard, does not lag, and last said that it
 // was ready. It is false for a node that nothing has been sent to or warmed.
 func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
 	if id == m.self {
 		return m.ready
 	}
 	p := m.peer(id)
-	return p != nil && p.answering && p.ready
+	return p != nil && p.answering && p.ready && !p.lagging
 }
 
 // Overdue reports whether a node should have answered something by now. It is a doubt, long before any verdict.
@@ -224,7 +224,7 @@ func (m *Mesh) choose(s *shard) {
 	var latest mono.Time
 	for _, p := range s.peers[:s.replicas] {
 		if p != nil && p.ready {
-			latest = max(latest, p.heardAt)
+			latest, p.lagging = max(latest, p.heardAt), m.lags(p)
 		}
 	}
 	var ranks [federation.MaxReplicas]int

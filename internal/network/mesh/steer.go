@@ -49,6 +49,8 @@ func (t *table) displaces(now mono.Time, r, best *route) bool {
 		return false
 	case t.answers(r) != t.answers(best):
 		return t.answers(r)
+	case best == t.direct() && r.outruns(best) || r == t.direct() && best.outruns(r):
+		return best == t.direct()
 	case t.crowded(now) && (r == t.direct() || best == t.direct()):
 		return r == t.direct()
 	case r == t.direct():

@@ -67,3 +67,15 @@ func (m *Answer) Code(c *wire.Codec) {
 	wire.Int(c, &m.Taken)
 	wire.Int(c, &m.Closed)
 }
+
+// GatewayAck returns the Ack that a gateway has put in a frame for a phone. Its By is zero if there is none.
+func (f *Frame) GatewayAck() Ack {
+	if !f.Packet.Note() {
+		return f.Origin.Ack
+	}
+	answer, ok := f.Packet.Body().(*Answer)
+	if !ok || f.Origin.Phone() {
+		return Ack{}
+	}
+	return answer.Ack
+}

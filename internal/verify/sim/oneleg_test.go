@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -89,4 +90,19 @@ func (s scene) callWithOneLeg(a *subscriber, serving session.CoreID, strike func
 	s.hush(call)
 	s.requireNoSilence(a, nil, dropLimit)
 	s.requireExactBills()
+}
+
+// The links fall silent for a moment, and then answer again, too late to be of use to a call.
+func TestOneLeggedCallKeepsOffLinksThatCrawl(t *testing.T) {
+	for _, delay := range []time.Duration{350 * ms, 800 * ms} {
+		for replica := range 3 {
+			stage(t, fmt.Sprint(delay, "/replica ", replica), 2, usual(), func(s scene) {
+				a := s.attached(planeA)
+				anchor := s.topology.AnchorOf(a.handset.address).Core()
+				s.callWithOneLeg(a, oneOf(s.world, planeA, ground+otherGround-anchor), func() func() {
+					return s.afflict(s.linksFrom(s.nodes, s.nodesOfCore(anchor)[replica:replica+1]), trouble{delay: delay})
+				})
+			})
+		}
+	}
 }
