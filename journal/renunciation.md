@@ -56,7 +56,7 @@ Its life was first counted in sweeps, and lasted 0.5 s in a small shard. The pho
 Of the 188: 75 to give up, 20 to retune, 5 to ask, 25 to the anchor, up to 20 for its next frame, 29 down, and the rest in turns.
 I had forgotten that the core stays on the air for up to 20 ms after a call's own last frame.
 
-The wait for an answer follows the radio's round trip, which a ping times once a second. Timing the answers to probes would not do: on a slow radio they overlap, and read too short.
+The wait for an answer follows the radio's round trip, which pings time. Timing the answers to probes would not do: on a slow radio they overlap, and read too short.
 A radio that has not been timed counts as 110 ms. So a lone phone that follows its partner into a dead target can make the call silent for longer: 287 ms was seen, when that wait was 145 ms.
 
 Keeping the voice that reaches a source after its release spares a returning call the wait for the anchor. In the fault table at 800 phones, a dead target under a 100 ms retune
@@ -64,6 +64,19 @@ went from 147 calls dropped to none (299 ms), and dead radios with a 25 ms radio
 
 With no grant staged (`unforeseen-death`) the home's two log writes come on top. On a busy machine, a call that waited 110 ms for them went back to its dead core just too soon: 291 of 525 dropped.
 With 160 ms, 90 dropped, and with the anchor told as the spare is staged, 96, but the longest silence fell from 322 ms to 303.
+On 32 quiet cores 44 dropped, at 304 ms. That case is not solved.
+
+## A whole footprint at once
+
+Those runs had several crowds, and nodes that turned every millisecond. With cheaper nodes that turn every 3 ms, the same scenario at full size failed in three ways that 5,000 phones never showed.
+
+| commit | seeds | silence p99.9, ms | dropped | what was wrong, and the cure |
+|---|---|---|---|---|
+| ffa1e1a | 16, 17 | 228, 428 | 0, 399 | Every call repeated a dozen late frames on both legs, again at each retry. Offers queued behind them, so calls went back to the dead core. They now skip that voice, and wait at a core that answers others. |
+| 0c597f4 | 15 to 17 | 188, 240, 196 | 0 | I took the 240 for a slow ping that delayed every call, and kept the quickest of several. That was a guess, and more probably it was the next row's fault. |
+| d6f9037 | 13 to 17 | 281, 209, 287, 810, 767 | 2, 0, 1, 689, 1,064 | No death cost over 201 ms. But when the dead target came back, all calls were asking every 250 ms, and moved in that time. They now ask every 2 to 4 s. |
+
+In `overload`, with 16,000 calls on one shard and ways back staged, no phone left its core without a ticket.
 
 ## A fade costs more with two cores
 
