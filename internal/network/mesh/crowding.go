@@ -17,6 +17,23 @@ const (
 	crowdedAtMost = time.Minute
 )
 
+// lagMeter holds the longest that this node has lately taken to send what it had stamped. On a
+// busy machine that makes peaks on every route at once, just as thin links would.
+type lagMeter struct {
+	longest, before time.Duration // in this spell and the last
+	since           mono.Time
+}
+
+func (l *lagMeter) lately() time.Duration { return max(l.longest, l.before) }
+
+// Sent says that the datagrams of the turn that began at now have left, and how long that took.
+func (m *Mesh) Sent(now mono.Time, took time.Duration) {
+	if now.Sub(m.lag.since) >= sameSpell {
+		m.lag = lagMeter{before: m.lag.longest, since: now}
+	}
+	m.lag.longest = max(m.lag.longest, took)
+}
+
 // peakMeter tells a queue from the route's own jitter.
 type peakMeter struct {
 	usual   time.Duration // the mean wait above the least delay, at times with little loss

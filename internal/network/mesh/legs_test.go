@@ -640,3 +640,21 @@ func TestJitterIsNotTakenForCrowding(t *testing.T) {
 		}
 	}
 }
+
+// A machine that turns busy delays what it sends by every route. If a feeder then loses, leg 1 must make that good.
+func TestSlowTurnsAreNotTakenForCrowding(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(max(*seeds/6, 1)) {
+		n := newNetwork(t, seed, 1, 3)
+		c := newTraffic(n, 2)
+		c.dial(n.planes[0], n.grounds[0], 60)
+		n.run(3 * time.Second)
+		n.slowTurn = 10 * ms
+		n.degrade(n.planes[:1], n.grounds, func(k *simLink) { k.loss = 0.3 })
+		o := c.during(5 * time.Second)
+		t.Log(o)
+		if o.lost > o.frames/100 {
+			t.Errorf("seed %d: %v", seed, o)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 		if e.crowded {
 			p.warnedAt = now
 		}
-		if !p.table.take(now, e, reported) {
+		if !p.table.take(now, e, reported, m.lag.lately()) {
 			continue
 		}
 		news = true

@@ -118,6 +118,7 @@ type Mesh struct {
 	stalledUntil mono.Time
 	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first
 	strainEnds   mono.Time
+	lag          lagMeter
 
 	budget      [lanes]int // bytes of messages that this Flush may still send
 	greetings   int        // handshakes that it may still start

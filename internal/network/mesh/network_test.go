@@ -43,6 +43,7 @@ type network struct {
 	feeder          time.Duration
 	jitter          time.Duration
 	loss            float64
+	slowTurn        time.Duration // one turn in twenty takes this long to send
 	datagrams       int
 	trace           uint64
 	tap             func(from, to session.NodeID, data []byte)
@@ -95,6 +96,7 @@ type node struct {
 	paused      bool
 	inbox       []arrival
 	turnAt      mono.Time
+	took        time.Duration // by this turn, to send
 	lastTurn    mono.Time
 	turns       int
 	onFrame     func(from session.NodeID, frame []byte)
@@ -300,7 +302,7 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 		}
 		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(n.jitter))))
 	}
-	k.lastDue[pair] = max(k.lastDue[pair], due.Add(k.extra))
+	k.lastDue[pair] = max(k.lastDue[pair], due.Add(k.extra+s.took))
 	n.after(k.lastDue[pair].Sub(n.now), func() { n.nodes[to].arrive(data) })
 }
 
@@ -353,12 +355,16 @@ func (d *node) wakeAt(at mono.Time) {
 		}
 		d.lastTurn = n.now
 		d.turns++
+		if d.took = 0; n.slowTurn > 0 && n.rand.IntN(20) == 0 {
+			d.took = n.slowTurn
+		}
 		inbox := d.inbox
 		d.inbox = nil
 		for _, a := range inbox {
 			d.Receive(n.now, udp.Datagram{Data: a.data, Waited: n.now.Sub(a.at)})
 		}
 		d.wakeAt(d.Flush(n.now))
+		d.Sent(n.now, d.took)
 	})
 }
 

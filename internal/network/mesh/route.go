@@ -96,7 +96,8 @@ func (r *route) asked(now mono.Time, ping bool) {
 }
 
 // take learns from a report, which the peer stamped so. It returns false if that is no news.
-func (r *route) take(now mono.Time, e entry, reported stamp, heardDirect bool) bool {
+// Up to lag of any delay may be this node's own.
+func (r *route) take(now mono.Time, e entry, reported stamp, lag time.Duration, heardDirect bool) bool {
 	left := e.stamp.time(now)
 	if r.state == unused || left <= r.echoed || left < r.since || now.Sub(left) > maxRoundTrip {
 		return false
@@ -122,7 +123,7 @@ func (r *route) take(now mono.Time, e entry, reported stamp, heardDirect bool) b
 	oneWay := reported.add(-e.held) - e.stamp
 	r.delay.take(now, oneWay, r.loss.lately(rebaseClean))
 	r.time(now, max(now.Sub(left)-e.held, 1))
-	r.notePeaks(now, oneWay.sub(r.delay.base), missing)
+	r.notePeaks(now, max(oneWay.sub(r.delay.base)-lag, 0), missing)
 	if r.full() {
 		r.fullAt, r.probation.thin = now, r.probation.on
 	}

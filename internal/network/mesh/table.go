@@ -193,10 +193,10 @@ func (t *table) prove(now, left mono.Time, via path, s standing, roundTrip time.
 }
 
 // take learns from one entry of a report. It returns false if that is no news.
-func (t *table) take(now mono.Time, e entry, reported stamp) bool {
+func (t *table) take(now mono.Time, e entry, reported stamp, lag time.Duration) bool {
 	r := &t.routes[e.route]
 	first := !r.delay.started
-	news := r.take(now, e, reported, now.Sub(t.directAt) <= overdue)
+	news := r.take(now, e, reported, lag, now.Sub(t.directAt) <= overdue)
 	if news && first && t.direct().delay.queues() {
 		// This route may begin behind the same queue, which must not pass for its own delay.
 		r.delay.base = lesser(r.delay.base, t.direct().delay.base.add(time.Duration(len(r.via))*hopGuess/2))

@@ -71,6 +71,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	l.mesh.SetLevel(uint8(l.node.governor.Level()))
 	l.mesh.SetReady(l.watchForwarders() && l.node.Forwarding(l.now))
 	notBefore, next = l.end(min(l.forwarder.Flush(), l.mesh.Flush(l.now), l.watchAt), l.describeLinks)
+	l.mesh.Sent(l.now, l.node.clock().Sub(l.now))
 	l.balance()
 	if behind || len(l.unsent) > 0 {
 		return l.now, l.now
