@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 const (
 	gaugeWindow = 25 * time.Millisecond
+	busyWindows = 5
 	timedFrom   = 10_000 // packets a second
 	// A datagram that is relayed costs about as much as packetsPerRelayed packets.
 	packetsPerRelayed = 4
@@ -32,8 +34,8 @@ type gauge struct {
 	bytes   int
 
 	// These are of the last windows. Any goroutine may read the first.
-	busyPercent atomic.Int32 // the lesser of two, so that one burst does not count
-	lastPercent int32
+	busyPercent atomic.Int32 // the least of several, so that a burst or a stall does not count
+	percents    [busyWindows]int32
 	packetsPerS int
 	bulk        bool
 }
@@ -57,8 +59,10 @@ func (g *gauge) end(now mono.Time, lasted time.Duration, packets int) {
 		return
 	}
 	percent := int32(100 * g.ran / window)
-	g.busyPercent.Store(min(percent, g.lastPercent))
-	g.lastPercent, g.packetsPerS = percent, int(time.Duration(g.packets)*time.Second/window)
+	copy(g.percents[1:], g.percents[:])
+	g.percents[0] = percent
+	g.busyPercent.Store(slices.Min(g.percents[:]))
+	g.packetsPerS = int(time.Duration(g.packets) * time.Second / window)
 	g.bulk = g.bytes > g.packets*bulkBytes
 	g.since, g.ran, g.packets, g.bytes = now, 0, 0, 0
 }
@@ -66,10 +70,10 @@ func (g *gauge) end(now mono.Time, lasted time.Duration, packets int) {
 // turn returns the least time from one turn to the next. A turn costs as much as about a hundred packets, so
 // a loop that would turn all the time waits longer. Where there are few packets, signals are not kept waiting.
 // The loop runs so many of the node's slices.
-func (g *gauge) turn(least time.Duration, slices int) time.Duration {
-	if g.bulk || slices == 0 {
+func (g *gauge) turn(least time.Duration, own int) time.Duration {
+	if g.bulk || own == 0 {
 		return least
 	}
-	nodePerS := g.packetsPerS * session.Slices / slices
+	nodePerS := g.packetsPerS * session.Slices / own
 	return max(least, min(longestTurn*time.Duration(nodePerS)/longestTurnAt, longestTurn, lengthening*least))
 }
