@@ -22,3 +22,9 @@ And a forwarder can stall while the packet loop still says that the node is read
 
 **The simulation** runs the same driver with its loops taken in a seeded order, and spreads and folds nodes as a fault. Four seeds then failed `profile_order`, which compared the order in which
 different slices applied changes. Each slice keeps the log's order, and no promise needs more, so the checker now checks that.
+
+**When to spread.** 50 ms of load was enough at first, so page faults in a storm could spread a node that had no need. It now takes 125 ms. With every node of `one-storm` made to spread and fold
+each 1.5 s, no frame was lost and the longest silence was 91 ms. But node CPU was 81 s against 30 s, and the gap's p99.9 was 70 ms against 17 ms, on eight shared processors.
+
+**The miss.** `full-footprint` fails on a machine of 32 hyperthreads: 6,446, 7,771, 10,551 and 14,273 of 24,750 calls dropped, with nodes and phones using 25 of them. With 10,000 phones (twice) and 16,000 (once)
+it drops no call and loses no frame, but the gap's p99.9 is 36, 42 and 83 ms against a bound of 30. `overload` dropped 9,235 at best against a bound of 9,000, and 12,738 to 16,000 in five other runs.
