@@ -139,7 +139,7 @@ func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
 			packet frame.Packet
 		)
 		body, _ := r.Open(radio.NewCipher(p.root.EpochKey(r.Epoch)))
-		if packet.Parse(origin.Parse(body)) {
+		if packet.Parse(origin.Parse(body)) && !packet.Note() {
 			b.observer.Packet(b.now, p.index, from, origin.Epoch, packet.Unpack(&b.unpacked))
 			return
 		}
