@@ -18,6 +18,7 @@ A bit does the same for honest phones: the origin sets it after 400 ms without a
 | Loss for 800 ms, unless most packets are lost | 5,927, and the model below kept only 741 and 653 at five times its limit |
 | Steps of the loss squared | 3,085 and 6,800; the model kept 811 |
 | After a step, wait until the queue has passed | Not run: the model kept 786 and 871 |
+| Small steps while the loop reads fewer packets than it did without a queue | 5,035 and 6,166 |
 
 That rig cannot tell these rules apart. Three processes on one processor stall each other for 30 to 90 ms a turn, and one bad moment decides the count.
 A trace of each 100 ms showed two things. Collections came every 0.3 to 1 s, and most bad moments began with one: a pressed node now lets 96 MB of garbage gather.
