@@ -75,6 +75,7 @@ Those runs had several crowds, and nodes that turned every millisecond. With che
 | ffa1e1a | 16, 17 | 228, 428 | 0, 399 | Every call repeated a dozen late frames on both legs, again at each retry. Offers queued behind them, so calls went back to the dead core. They now skip that voice, and wait at a core that answers others. |
 | 0c597f4 | 15 to 17 | 188, 240, 196 | 0 | I took the 240 for a slow ping that delayed every call, and kept the quickest of several. That was a guess, and more probably it was the next row's fault. |
 | d6f9037 | 13 to 17 | 281, 209, 287, 810, 767 | 2, 0, 1, 689, 1,064 | No death cost over 201 ms. But when the dead target came back, all calls were asking every 250 ms, and moved in that time. They now ask every 2 to 4 s. |
+| bacf367 | 13 to 17 | **194, 191, 184, 184, 193** | 0 | |
 
 In `overload`, with 16,000 calls on one shard and ways back staged, no phone left its core without a ticket.
 
