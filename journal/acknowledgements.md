@@ -60,6 +60,7 @@ Reports are saved every 10 s, because the phone has them too. The simulation swi
   Waiting those 10 minutes would be exact, and would hold an honest phone's real losses as long.
 - **One word of "I remember" at a time.** The home kept only the latest attach's figure, so a word that a second attach overtook was ignored, and the phone paid twice for its last second to another phone.
   The audit found 5,075 bytes that nobody could use, and 7 of 40 simulated phones that attached six times lost up to 4,600. The phone now states the difference, and the home takes it once for each earlier session.
+  Most of those had begun a session that they never heard of. Ignoring the sessions in between mended that, and would have given back what another device had spent, so the phone names its own.
 - **Somebody is there to take an acknowledgement.** Not after a detach: a gateway that was killed 160 ms later took the last frames with it. Cutting a batch whenever a flow pauses would be ten times the home's log writes,
   and a phone that waits before it detaches does nothing for a deletion. So the anchor returns the acknowledgement, and only that hurries a batch.
 - **A replica sends until 256 kB are unacknowledged.** A phone that was not heard took many seconds of voice, and was then switched off. A replica now also stops after 950 ms without a report.

@@ -146,6 +146,7 @@ func (b *Beam) challenged(p *phone, m *radio.Challenge) {
 	case aka.Accepted:
 		delete(b.byTransaction, p.request.Transaction)
 		p.id = m.Session
+		p.noteAttempt(p.id)
 		b.bySession.Put(p.id, p)
 		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
 		p.root = kamf.Fresh(p.request.Transaction)

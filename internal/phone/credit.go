@@ -17,8 +17,9 @@ type purse struct {
 	adopted uint64
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
 	shortAt     mono.Time
-	lastSession session.ID // that it has had a profile of
-	ranOut      bool       // that has happened under this allowance
+	lastSession session.ID   // that it has had a profile of
+	attempts    []session.ID // the sessions that it has asked for since then
+	ranOut      bool         // that has happened under this allowance
 }
 
 // affords reports whether there is credit for a packet.
@@ -103,13 +104,34 @@ func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 	}
 	own := p.credit.Spent.Under(profile.CreditVersion)
 	if profile.Prepaid && p.lastSession != 0 && p.lastSession != p.id && stated.Under(profile.CreditVersion) > own {
-		remembered := session.Count{Account: session.Account{Session: p.lastSession, Credit: profile.CreditVersion}, Kind: session.Remembered, Bytes: stated.Bytes - own}
-		p.counts = append(p.counts, &count{Count: remembered, unsaved: true})
-		b.keepLateKey(p)
+		b.remember(p, stated.Bytes-own)
 	}
-	if p.lastSession = p.id; was.Version == 0 && len(p.outlays) > 0 {
+	if p.lastSession, p.attempts = p.id, nil; was.Version == 0 && len(p.outlays) > 0 {
 		b.closeBy(p, b.now)
 	}
 	p.credit.Merge(profile, stated)
 	b.balance(p)
+}
+
+// noteAttempt notes a session that the home may begin, though the phone may never hear of it.
+func (p *purse) noteAttempt(id session.ID) {
+	const most = 8
+	if p.lastSession != 0 {
+		p.attempts = append(p.attempts[max(len(p.attempts)+1-most, 0):], id)
+	}
+}
+
+// remember tells the home by how much a new session's spend is too high, and that the attempts before it spent nothing.
+func (b *Beam) remember(p *phone, excess uint64) {
+	tell := func(id session.ID, bytes uint64) {
+		account := session.Account{Session: p.lastSession, Credit: p.profile.CreditVersion}
+		p.counts = append(p.counts, &count{Count: session.Count{Account: account, Kind: session.Remembered, Receiver: uint64(id), Bytes: bytes}, unsaved: true})
+	}
+	for _, id := range p.attempts {
+		if id != p.id {
+			tell(id, 0)
+		}
+	}
+	tell(p.id, excess)
+	b.keepLateKey(p)
 }

@@ -19,8 +19,8 @@ const (
 	holdBeats = 30
 	// holdMinutes is the longest that a hold lasts.
 	holdMinutes = 10
-	// maxUnclaimed is how many more attaches may overtake a phone's word that it remembers.
-	maxUnclaimed = 16
+	// maxEarlier is how many more attaches may overtake a phone's word that it remembers.
+	maxEarlier = 16
 )
 
 type hold struct {
@@ -28,7 +28,8 @@ type hold struct {
 	credit    session.Version
 	last      session.ID   // the latest of the earlier sessions
 	added     uint64       // to the spend
-	unclaimed []session.ID // the earlier sessions that no phone has said it remembers
+	earlier   []session.ID // those, oldest first
+	claimed   []session.ID // of them, the ones that a phone has said it remembers
 	returned  uint64       // since the last attach, with no such word
 	unbilled  uint64       // of the spend as it then was
 	open      uint64       // of the sessions before last
@@ -101,7 +102,7 @@ func (s *State) hold(row Row, bytes uint64) *hold {
 	}
 	if h.last != sub.latest {
 		h.open += s.openBytes(h.last, h.displaced)
-		h.unclaimed = append(h.unclaimed[max(len(h.unclaimed)+1-maxUnclaimed, 0):], sub.latest)
+		h.earlier = append(h.earlier[max(len(h.earlier)+1-maxEarlier, 0):], sub.latest)
 	}
 	sub.reported = sub.spend().Bytes + bytes
 	h.last, h.returned, h.minute, h.beats = sub.latest, 0, s.minute, 0
@@ -177,13 +178,23 @@ func (h *hold) binds(sub *subscriber) bool {
 // It has taken over the home's figure all the same, and gets the difference back. The bill still stops it, should it lie.
 func (s *State) remembered(row Row, n session.Count) {
 	sub, h := s.subscribers.at(row), s.books.holds.byRow[row]
-	if h == nil || !h.binds(sub) || n.Credit != h.credit || !slices.Contains(h.unclaimed, n.Session) {
+	if h == nil || !h.binds(sub) || n.Credit != h.credit || !h.precedes(n.Session, session.ID(n.Receiver)) || slices.Contains(h.claimed, n.Session) {
 		return
 	}
-	h.unclaimed = slices.DeleteFunc(h.unclaimed, func(id session.ID) bool { return id == n.Session })
+	if n.Bytes == 0 {
+		h.earlier = slices.DeleteFunc(h.earlier, func(id session.ID) bool { return id == session.ID(n.Receiver) })
+		return
+	}
+	h.claimed = append(slices.DeleteFunc(h.claimed, func(id session.ID) bool { return id < h.earlier[0] }), n.Session)
 	had := min(n.Bytes, h.returned)
 	h.returned -= had
 	s.shrink(h, min(n.Bytes-had, sub.spend().Bytes, math.MaxInt64-sub.allowance))
+}
+
+// precedes reports whether one session came just before another. A session between them may have been another device's.
+func (h *hold) precedes(old, next session.ID) bool {
+	i, _ := slices.BinarySearch(h.earlier, next)
+	return i > 0 && h.earlier[i-1] == old
 }
 
 func (s *State) shrink(h *hold, by uint64) {
@@ -211,7 +222,8 @@ func (hs *holds) code(c *wire.Codec) {
 		wire.Int(c, &h.credit)
 		wire.Int(c, &h.last)
 		wire.Int(c, &h.added)
-		wire.Ints(c, &h.unclaimed)
+		wire.Ints(c, &h.earlier)
+		wire.Ints(c, &h.claimed)
 		wire.Int(c, &h.returned)
 		wire.Int(c, &h.unbilled)
 		wire.Int(c, &h.open)

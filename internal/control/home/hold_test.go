@@ -92,8 +92,8 @@ func TestAPhoneThatRemembersGetsItsHoldBackAtOnceAndOnlyOnce(t *testing.T) {
 	h := newTill()
 	left := h.attach(0, firstPlane)
 	x := h.abandon(secondPlane)
-	remembered := session.Count{Account: left.account(), Kind: session.Remembered, Bytes: x.Spent.Bytes - 200_000}
-	h.count(x, x.Spent.Bytes, session.Count{Account: x.account(), Kind: session.Remembered, Bytes: x.Spent.Bytes})
+	remembered := session.Count{Account: left.account(), Kind: session.Remembered, Receiver: uint64(x.account().Session), Bytes: x.Spent.Bytes - 200_000}
+	h.count(x, x.Spent.Bytes, session.Count{Account: x.account(), Kind: session.Remembered, Receiver: uint64(x.account().Session), Bytes: x.Spent.Bytes})
 	h.requireCredit(t, 500_000, startingBalance)
 	h.count(x, x.Spent.Bytes, remembered)
 	h.count(x, x.Spent.Bytes, remembered)
@@ -101,6 +101,15 @@ func TestAPhoneThatRemembersGetsItsHoldBackAtOnceAndOnlyOnce(t *testing.T) {
 	h.count(left, 200_000, left.received(200_000))
 	h.run((holdMinutes + 1) * time.Minute)
 	h.requireCredit(t, 800_000, 800_000)
+}
+
+func TestAPhoneDoesNotGetBackWhatAnotherDeviceMayHaveSpent(t *testing.T) {
+	h := newTill()
+	first := h.attach(0, firstPlane)
+	h.abandon(secondPlane)
+	x := h.abandon(h.self)
+	h.count(x, x.Spent.Bytes, session.Count{Account: first.account(), Kind: session.Remembered, Receiver: uint64(x.account().Session), Bytes: x.Spent.Bytes})
+	h.requireCredit(t, 250_000, startingBalance)
 }
 
 func TestTwoLostPhonesInARowGiveBackNoMoreThanWasUnused(t *testing.T) {

@@ -36,7 +36,8 @@ const (
 	SentDown
 	// GatewayReceipt is the account's uplink that one incarnation of a gateway has taken.
 	GatewayReceipt
-	// Remembered says that the account's phone has attached anew with its books, and was told of a spend that is that much above them.
+	// Remembered says that the account's phone has attached anew with its books, in the session that Receiver names,
+	// and was told of a spend that is that much above them. With no bytes, it asked for that session and never used it.
 	Remembered
 )
 
