@@ -197,3 +197,41 @@ No run doubled a packet or billed a byte that was not delivered.
 | `stalls` | `1b4df8c` | 2 silences, of up to 1,009 ms. The longest at `765f78d` was 56 ms. |
 
 `not_stranded` first blamed phones that had detached, since they now take an offer in order to end their session. It ignores a phone that has no address.
+
+## A second reading of the tests that changed since `765f78d`
+
+Where a form was weaker, the stricter one was put back and run.
+
+| change | verdict | evidence |
+|---|---|---|
+| Fences are judged for each start of a gateway node | Weaker, and it hid a change in the product | The old test judged the far end, which sees all nodes. It fails for a node stalled 300 or 900 ms, and in some seeds at 120: the backlog goes out after the stand-in's later epoch. The design allows that, but no page said so. The old demand is back for the 9 of 12 cases that meet it. The audit counts the rest: 155 runs of packets in 35 runs. |
+| A gateway may clear a voice mark | Weaker; restored | Any packet could lose its mark in the simulation, and the audit ignored marks and header checksums both ways. Now only a flow beyond the allowance may, and the audit has none. |
+| Nonces are a set | As strict about reuse | Counters fail to rise in 6 of 3,100 seeds, and none repeats. |
+| Overspend of what was sent to a liar is excused | Weaker; stays | No seed of 3,100 needs it, but a script does: an honest caller got 30,420 bytes for 30,000, with no death. The contract has no such allowance. The promises now list it. |
+| A core's death within 1 s of a switch-off counts | Within the contract | No seed of 3,100 needs it. The check now also counts what was delivered and not billed. |
+| `not_stranded` ignores detached phones | As strict | They are owed no service. A second departure no longer restarts its clock, which is stricter. |
+| The lab judges the core that offers | As strict | The source is still judged for every release. |
+| Gateway stops drain | As the real process does | Both recorders withdraw the downlink's route at once, and neither bounds lost frames. Only the simulation demands that a clean stop loses none. |
+| The meter's and the serving path's tests of credit | Weaker, with the design | A replica used to stop a liar at its allowance. Cut off, it now only slows one, after twice the allowance and 256 kB. The test rounds each size down to an even number, and without that misses its bound by 6 bytes. |
+| The phone's tests of spend | One demand was lost; restored | That a core which knows less cannot lower the spend |
+| The home's tests of spend | As strict | Those of write-offs went with the code. Holds, denials and the phone's property test cover the same ground. |
+| `TestCallPaysForOneRetune` | Stricter than the target, at four points | Two corners are added. Of 30 pairs of retune and radio, the target of a retune and a round trip fails only with no retune and a 4 ms radio: 9 to 11 ms against 8. In one other run a phone was not handed over by ticket. |
+| The window of the test of parted calls | Hid nothing | Windows of 1, 2, 4 and 8 s all pass. It now demands that both ends have moved. With a 20 ms retune it allows 25 ms where the target says 15. |
+
+## At `a705438`
+
+The [manual](../docs/audit.md#results) has the figures. No run that reached a verdict was repeated at the same size.
+
+The first five runs had 4,400 phones and kept their processors 90% busy. The recorder stalled in each, so the rest had 1,500. Ten runs were stopped within a minute of their start, with no verdict:
+five more at 4,400, and the first five at 1,500, which had been started on the same processors by mistake. No run at full size on enough processors was made.
+
+| broken | what the record shows |
+|---|---|
+| `old_owner_stops`, `blackouts`, seed 2 | `ground-2` was dead for 14 s, and its phones renounced after 1 s. Within a second of its restart, one replica sent two of them packets under their old epochs. It probably serves what its log holds before it hears of the renunciation. |
+| `old_owner_stops`, `overload`, seed 1 | Every node shared one processor with 24 busy loops. The last packet came 236 ms past the limit, and may have been sealed in time. |
+| `bytes_at_least_delivered`, `gateways`, seed 1 | One frame. It is probably the only one that the stand-in took, just after an unbar and 195 ms before that node was killed. |
+| `bytes_at_least_delivered`, `sites`, 4,400 phones | The four phones that are named last used a gateway node 186 to 395 ms before it was killed. Three had just been deleted, detached or moved to the other node. |
+| `whole_balance`, `planes`, seed 2 | The phone stopped after 11,611 bytes of a top-up of 11,771, while its home showed 9,688 more. The cause was not traced. |
+
+The unbilled frames look like one kind: a flow's last packets can stay known only to their gateway node for longer than 100 ms. None of these faults is mended.
+An earlier run of `gateways`, on shared processors and before the last fixes, had one uplink silent for 350 ms at a gateway node's death, just after a handover. It did not recur at 1,500 phones, and was not traced.
