@@ -64,3 +64,7 @@ Reports are saved every 10 s, because the phone has them too. The simulation swi
 - **Somebody is there to take an acknowledgement.** Not after a detach: a gateway that was killed 160 ms later took the last frames with it. Cutting a batch whenever a flow pauses would be ten times the home's log writes,
   and a phone that waits before it detaches does nothing for a deletion. So the anchor returns the acknowledgement, and only that hurries a batch.
 - **A replica sends until 256 kB are unacknowledged.** A phone that was not heard took many seconds of voice, and was then switched off. A replica now also stops after 950 ms without a report.
+- **One replica's 950 ms bound the phone's.** Each replica has its own, so the one that stood in for a dead one sent for a second more: a scripted call had 5,880 bytes unbilled where 3,060 are allowed.
+  Only the phone sees all replicas. It now takes no packet once it has doubted for 300 ms that it is heard, until a record says that it is. It doubts when a replica that does not hear it
+  asks for a report or sends data in place of leg 0, and when it gives a core up. Doing so only while it searches mended nothing, since each request for a report kept it from giving up.
+  Sparse traffic still exceeds the second: at one packet every 2 s, two go unbilled (four before), where one is allowed. The packet after a pause would have to wait for the phone's report, which was not tried.

@@ -26,3 +26,19 @@ a plane sends twelve datagrams where it sent one. That anchor has 10,000 calls w
 
 **The price.** A lone plane now keeps two anchors busy where it kept one: `one-storm` has 11.8 frames a datagram, from 12.9.
 In ten of Tidewater's planes, one run each, the nodes took 373 s of processor time, against 338 s with `mostAnchors = 1`. The 1.25 was put before that tenth.
+
+## One anchor after all
+
+The price above was measured on loopback, where a further datagram is cheap. On 68 separate machines, at a quarter of the peak, dealing a plane to four anchors took the gap from 28 to 86 ms.
+A storm pays for turns times peers, and four anchors are twelve peers. So the goal of 1.25 was withdrawn (2558c36).
+
+A plane's shard now has one anchor, until that has 60,000 sessions: two full footprints fit, and with one in ten in a call it has room for a dead node. Past that the next with room is used, and the old levelling remains
+for anchors that are all past it. A home does not know an anchor's whole load, so it fills the share that it has of the anchor's pool.
+
+| not chosen | why |
+|---|---|
+| An equal share for each home | A home with 40% of the subscribers would overflow at a fraction of the capacity. |
+| The anchor tells the homes its load | Exact, but a new message for a choice that is only a guess at later calls |
+| The plane's number, modulo the anchors | Level for planes that are all alike, but with phones under every second plane, half the anchors are idle. |
+
+**What it gives up.** A plane with 100% of its phones in calls puts them all on one anchor for each of its shards. Sessions are counted, and calls are not.

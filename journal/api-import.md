@@ -28,3 +28,7 @@ preempted, so a garbage collection that needs to stop the world waits for it wit
 
 The two changes were made together, so their shares are not known. After them, no collection on a ground node stopped the world for over 10 ms.
 A snapshot still encodes every subscriber in one go on the control loop.
+
+In a later run: an import, an export, a backup, a search and a plan change, run one after another against a lab federation in back-to-back storms of 25,000
+phones, dropped no call and broke no promise. The voice gap had a median of 7.3 ms and a p99.9 of 27.7 ms, and the longest silence was 61 ms.
+1,991 of 15 million frames were lost; a change of plan costs a live call a frame or two.

@@ -207,8 +207,8 @@ Where a form was weaker, the stricter one was put back and run.
 | Fences are judged for each start of a gateway node | Weaker, and it hid a change in the product | The old test judged the far end, which sees all nodes. It fails for a node stalled 300 or 900 ms, and in some seeds at 120: the backlog goes out after the stand-in's later epoch. The design allows that, but no page said so. The old demand is back for the 9 of 12 cases that meet it. The audit counts the rest: 155 runs of packets in 35 runs. |
 | A gateway may clear a voice mark | Weaker; restored | Any packet could lose its mark in the simulation, and the audit ignored marks and header checksums both ways. Now only a flow beyond the allowance may, and the audit has none. |
 | Nonces are a set | As strict about reuse | Counters fail to rise in 6 of 3,100 seeds, and none repeats. |
-| Overspend of what was sent to a liar is excused | Weaker; stays | No seed of 3,100 needs it, but a script does: an honest caller got 30,420 bytes for 30,000, with no death. The contract has no such allowance. The promises now list it. |
-| A core's death within 1 s of a switch-off counts | Within the contract | No seed of 3,100 needs it. The check now also counts what was delivered and not billed. |
+| Overspend of what was sent to a liar is excused | Weaker; stays | No seed of 3,100 needs it, but a script does: an honest caller got 30,420 bytes for 30,000, with no death. The promises had no such allowance, and now list it. |
+| A core's death within 1 s of a switch-off counts | Within the promises | No seed of 3,100 needs it. The check now also counts what was delivered and not billed. |
 | `not_stranded` ignores detached phones | As strict | They are owed no service. A second departure no longer restarts its clock, which is stricter. |
 | The lab judges the core that offers | As strict | The source is still judged for every release. |
 | Gateway stops drain | As the real process does | Both recorders withdraw the downlink's route at once, and neither bounds lost frames. Only the simulation demands that a clean stop loses none. |
@@ -220,7 +220,44 @@ Where a form was weaker, the stricter one was put back and run.
 
 ## At `a705438`
 
-The [manual](../docs/audit.md#results) has the figures. No run that reached a verdict was repeated at the same size.
+Commit `a705438` on an AMD EPYC virtual machine, five schedules at a time on 4 to 6 processors each, with `--phones 1500`. Every schedule ran with seeds 1 and 2, and `gateways`, `uneven` and `desks` also with seed 3.
+**Of these 35 runs, 31 broke no rule.** They made 474,309 handovers and resumptions, and the recorder never stalled for over 50 ms.
+
+| promise | cases | broken |
+|---|--:|--:|
+| `single_owner` | 13,732,805 | 3 |
+| `stale_rejected` | 16,640,088 | 0 |
+| `identity_and_address` | 17,466,462 | 0 |
+| `atomic_handover` | 1,060,980 | 0 |
+| `usage_exactly_once` | 6,322,199 | 1 |
+| `cut_off` | 14,070 | 0 |
+| `profile_order` | 11,147,932 | 0 |
+| `revocation` | 147,448 | 0 |
+| The API | 289,324 | 0 |
+| Prepaid credit | 13,904 | 1 |
+| Packets | 14,915,388 | 0 |
+| Calls | 3,483,411 | 0 |
+| Service | 169,188 | 0 |
+
+Of 8.4 GB delivered, 149,675 bytes went unbilled, and no byte was billed that was not delivered. The longest unexcused silence was 199 ms.
+
+| rule | run | broken | what happened |
+|---|---|--:|---|
+| `old_owner_stops` | `blackouts`, seed 2 | 2 of 17,432 | A ground core restarted whole, and sent two phones packets under epochs that they had renounced 13.9 s before. They rejected them. |
+| `old_owner_stops` | `overload`, seed 1 | 1 of 17,713 | A starved node sent under an old epoch 3.34 s after the next began. The phone rejected it. |
+| `bytes_at_least_delivered` | `gateways`, seed 1 | 1 of 3,000 | 88 bytes of uplink went unbilled, outside the last 100 ms of any gateway node. |
+| `whole_balance` | `planes`, seed 2 | 1 of 123 | A phone was refused service with 9,688 bytes left. |
+
+**At the script's own 4,400 phones, those processors were too few, and all five runs failed.** The recorder itself stalled for 0.5 to 1.4 s in each. They were `desks`, `gateways`, `uneven`, `sites` and `stalls`, with seed 1.
+
+| rule | broken | of | worst |
+|---|--:|--:|---|
+| `no_300ms_silence` | 3,884 | 956,196 | 4.4 s |
+| `not_stranded` | 32 | 228,319 | 7.0 s |
+| `attaches_end` | 3 | 56,600 | 11 s |
+| `bytes_at_least_delivered` | 6 | 44,000 | In `sites`. The four that the verdict names are 88 to 176 bytes of uplink, which no stall excuses. |
+
+No run that reached a verdict was repeated at the same size.
 
 The first five runs had 4,400 phones and kept their processors 90% busy. The recorder stalled in each, so the rest had 1,500. Ten runs were stopped within a minute of their start, with no verdict:
 five more at 4,400, and the first five at 1,500, which had been started on the same processors by mistake. No run at full size on enough processors was made.
@@ -235,3 +272,61 @@ five more at 4,400, and the first five at 1,500, which had been started on the s
 
 The unbilled frames look like one kind: a flow's last packets can stay known only to their gateway node for longer than 100 ms. None of these faults is mended.
 An earlier run of `gateways`, on shared processors and before the last fixes, had one uplink silent for 350 ms at a gateway node's death, just after a handover. It did not recur at 1,500 phones, and was not traced.
+
+## Moves, repeats, restores and restarts
+
+The audit broke almost no rule at `26866c5`, yet a search by other means found over 50 faults there. It never moved a subscriber, repeated a request, restored a backup or switched a phone off,
+and any dead core excused every call that it had lately covered.
+
+| question | options | chosen |
+|---|---|---|
+| How are the operator's requests judged? | A search for a linear order; one clerk for each subscriber | One clerk each. The right state is then known after every request, and a backup's must be one that overlaps it in time. Races have their own two rules. |
+| Which client? | The product's; one written from the manual | The second, for the clerks. The product's hides the node and the key of each attempt. |
+| How is a restore seen? | A second record; the same phones, staying on | The same phones. Only they show an old session id meeting a new one. |
+| When does a dead core excuse a call? | Always; only where no other covers it | The second, unless the call's home or anchor is down too. |
+| When has a run starved? | The recorder stalls; the processors are full | Both, differently. Three processors are 95% busy at any load, while the recorder stalls for under 80 ms. So full processors void only a rule about prompt service, and only if it looks broken. At first they voided all the rules about time, which hid an owner that was 10 s late. |
+
+With 4,400 phones on three processors and no fault, the old audit reported 14,502 broken cases and a stall of 2.3 s. The load now follows the processors.
+
+### What the additions find at `26866c5`
+
+One run of each, with seed 1, on 8 processors with 2,200 phones. `restarts` is from 3 processors and 1,100.
+
+| rule | schedule | broken | what happened |
+|---|---|--:|---|
+| `restore/whole` | `backups` | 139 of 1,136 | A subscriber that moved was in the backup twice, so the restore gave up with 2,890 missing. Writes before it replaced accounts. |
+| `restore/once` | `backups` | 7 of 12 | A second restore undid deletions and plans. |
+| `nothing_reissued`, `phones_return` | `backups` | 905 of 906, 131 of 960 | Session ids began again. |
+| `repeats_once` | All | 362 of 2,232 in `backups` | After a delete or a move, a repeat ran again or was answered 404. |
+| `plans_agree` | All | 75 of 86 | Each home kept the rate that reached it last. |
+| `records` | 3 of 7 | 1 or 2 a run | **Not known before.** A phone repeated an unacknowledged record to its subscriber's new home, which billed it again. |
+| `overspend` | 6 of 7 | Up to 6,144 bytes | A phone that was switched off spent its last downlink again. |
+| `bytes_at_least_delivered` | `restarts`, `backlog` | 2 of 2,200; 110 of 4,400 | 71 kB of one phone's uplink was refused after many restarts. A gateway node that no anchor heard went on sending packets out. |
+| `within_5s` | `backlog` | 9 of 3,045 | A paused gateway node sent out its queue 6.7 s after a bar. |
+| `old_owner_stops` | `homes` | 2 of 27,668 | A ground core that had restarted sent under an epoch that was renounced 9 s before. |
+
+`blinks`, `windows` and `strands` dropped no call there on 8 processors, so they have not been shown to find a fault. Their links have no delay, and a retune takes 2 ms.
+
+### What they found in the mended code
+
+| rule | what happened | cause |
+|---|---|---|
+| `overspend` | 39 to 242 bytes in 6 of 23 runs, one with no fault | The hold took the greater of two legs' counts, which is too little when each has missed other frames. |
+| `whole_balance` | A phone that had kept its memory was refused with 14,452 bytes left. | Its word pointed into a socket's buffer, which the simulation never used again. |
+| `old_owner_stops` | A target sent under an old epoch 10.3 s after the phone had taken its way back. | The grant named only the source, and the home and the anchor were dead. |
+| `old_owner_stops` | A starved plane sent 4.4 s late. | It took the copies for its next grant as its old epoch's. |
+| `no_300ms_silence` | A gateway node died just after its anchors had stalled three times, and 70 calls were silent for 335 to 357 ms. With the cause gone the longest was 54 ms. | The mesh added 300 ms to every verdict after three stalls. Runs on full processors had shown this at every gateway's death, and it was taken for the machine's fault until `hiccups` made it happen on idle ones. |
+| `old_owner_stops` | A node sent one batch as it woke from a pause of 14 s. | It had been queued before the pause. |
+
+### Wrong guesses
+
+- `restarts` gave a gateway node 1.5 s to stop, and a stop takes up to 2.3 s. That left 22 bills short, and 30 at `26866c5`, which looked like the fault being sought. The verdict now counts stops that were cut short.
+- `backlog` kept the downlink on a gateway node that it had cut off, which the promises say drops a call.
+- A stall of 160 ms lasted 290 on full processors, because the script waited behind the nodes. It now runs ahead of them.
+- The judge forgot that a subscriber who has moved still waits for the home that its SIM names.
+- It also held a phone to bytes that had died with both the phone and its plane. The promises let those go unbilled, and no node can hold what none knows of. That allowance was added after a run had broken the rule by 424 bytes.
+- A node seemed to quote an older profile, once, half a second after a stall. The stalled queue had probably outlasted its rule and been overtaken. A stall now ends only when its queue is empty.
+- A busy machine stalled the recorder about ten times in one second, each time for under 100 ms, and 19 silences were reported as broken. A run beside it stalled at the same moment. Stalls that come together now count together.
+
+At 0363238, with seed 1, 20 of 23 schedules broke no rule and one could not be judged. In `blackouts` a node that had been paused for 14 s sent what it had queued before; the socket now discards that.
+In `planes` one attach took 10.8 s, probably for the lease of a lost plane that held its grant. That was not traced or mended, and did not recur in three seeds at 2d8995f.

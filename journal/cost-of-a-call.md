@@ -20,3 +20,5 @@ Feeder bytes rose by 7 to 8%, which includes the stamps and acknowledgements tha
 **Too early.** Turns first reached 3 ms at 40,000 packets a second, which is 600 calls on a shard. `single-faults` then missed its bound on delay: the p99 was 56 to 59 ms, against 55,
 since a second leg has three hops and each waits. They now reach 3 ms at 400,000 for the whole node. With 300,000, the p99 was 53.3 ms and the gap's p99.9 28.8 ms, on busy processors.
 The saving above was measured with the earlier setting, and at 2,800 calls most of it is given back.
+
+The settled call's record is gone: see [one-way.md](one-way.md). [turns.md](turns.md) has today's turns.

@@ -26,3 +26,17 @@ and 504, first used for a silent home, is not among the statuses that TS 29.509'
 
 A challenge lasts one radio round trip. Replicating it would add two log writes to the one that the SQN needs, to save an AMF one retry when a node restarts.
 The link in the answer names the node that holds it.
+
+## What TCP got through the interfaces
+
+One uncapped TCP stream at commit 765f78d, from `go test ./internal/phone/tunnel -run '^$' -bench TCP -benchtime 1x -count 1`. Each is one 10 s run, with every process on 12 cores of a
+shared EPYC virtual machine. No link has any delay, so they show what the packet path can carry, and not what TCP would make of a satellite's round trip.
+
+| | standing still | through ten handovers |
+|---|---|---|
+| Upload | 2.5 Gbit/s | 3.0 Gbit/s |
+| Download | 3.1 Gbit/s | 0.85 Gbit/s |
+
+On three busy processors, the download of 0.4.0 through handovers runs at 1.6 to 2.0 Gbit/s, where that commit's ran at 0.5 and 8f60866's at 2.4 to 2.8. Two of the tour's stops are at the ground core, where the path is one hop shorter.
+
+Through ten handovers and a feeder cut, 797 of a SIP call's 800 RTP frames came back, and the longest silence between pings was 90 ms.

@@ -32,9 +32,9 @@ to hold a phone that lies. `fair-bills` overspends nothing, with no refill traff
 
 What it costs: lost uplink counts as spent until the home writes it off, and a phone that lies or loses its memory can spend again what it spent on board a cut-off plane. [The models](flows-model.md) give the bounds.
 
-## What the review found before it ran
+## Found on paper, before it ran
 
-A second reader found 15 counter-examples in the first draft. The ones that changed the design:
+A reading on paper found 15 counter-examples in the first draft. The ones that changed the design:
 
 - Merging a spend by maximum and then adding to it counts a packet twice whenever a figure overtakes it. If the phone also takes in the core's figure, the two raise each other for ever. The phone now takes it in only at a new allowance.
 - A floor built from acknowledged bytes counts copies that the phone already had. Replicas now get the phone's window with each report.

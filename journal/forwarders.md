@@ -28,3 +28,6 @@ each 1.5 s, no frame was lost and the longest silence was 91 ms. But node CPU wa
 
 **The miss.** `full-footprint` fails on a machine of 32 hyperthreads: 6,446, 7,771, 10,551 and 14,273 of 24,750 calls dropped, with nodes and phones using 25 of them. With 10,000 phones (twice) and 16,000 (once)
 it drops no call and loses no frame, but the gap's p99.9 is 36, 42 and 83 ms against a bound of 30. `overload` dropped 9,235 at best against a bound of 9,000, and 12,738 to 16,000 in five other runs.
+
+**Removed** (74c8990). A spread node sent 1.55 times the datagrams, and a storm was enough to spread it, so it did more work just when time was short. On separate machines, taking it out
+alone brought the gap's p99.9 from 94 and 130 ms to 60. With the slices, it was about 1,450 lines. [one-way.md](one-way.md) has what took its place.

@@ -21,3 +21,14 @@ It does not invent numbers. A count that is too high, or a forged acknowledgemen
 
 - The check for a repeated nonce assumed that a node's records leave in order. With two endpoints for one session they do not, and 5 of 900 seeds failed. It now keeps the set.
 - The half that the subscriber kept was first owed service. The other can take the session away from under it, so both are now switched off at the healing.
+
+## A liar that denies to the sender and admits to the home
+
+Two seeds with random timers overdrew an honest sender, by 2,000 and 700 bytes. The liar answers a Close with too little, the sender spends that credit again, and the liar's full receipt is then billed.
+No option was built, because each breaks another promise:
+
+| option | what it breaks |
+|---|---|
+| Give no credit back for packets to phones | An honest sender pays for what the receiver's radio lost. |
+| Give it back once the receiver's session is closed for good | That is a week later. |
+| Bill a receipt only as far as the sender has not been told that it was lost | The balance holds, but as much is delivered beyond it, and is now unbilled too. |

@@ -19,3 +19,6 @@ Two exceptions trade delay for speed. Inside a core the window is at least 256 K
 processors. And a burst of `Urgent` may open the window to 128 KiB on a link that has never shown a queue, because a storm
 cannot wait for the ramp: a megabyte then takes 197 ms over a feeder. On a 5 Mbit/s link the same burst silences calls for
 192 ms, once.
+
+**Policers.** Inside a core the window never fell below 256 kB, and segments that timed out did not count as lost. Behind 20 Mbit/s, a copy of 13 MB was offered as 406 MB. Loss of over a quarter now halves the window past that floor,
+and it does not grow while a fifth is lost. The same copy was offered as 23 MB, and took the 5 s that its bytes need. In simulation a policer of 3 Mbit/s on a short link is still offered about twice its rate.

@@ -53,3 +53,7 @@ over 20 s, so the second met calls with one leg. And a link that trickles is sil
 | That only just after a silence, and otherwise at 300 ms of round trip | Chosen. 39 again. |
 
 **Left.** An anchor replica whose links to every node crawl, while its gateway's does not, still gets the downlink, and a call with one leg hears that delay once.
+
+## Replaced
+
+The two gates and crowding have given way to [one gate](one-gate.md).

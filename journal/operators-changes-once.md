@@ -32,3 +32,23 @@ A replica may replay an old entry from any snapshot, and must reach the state th
 
 The porcupine test shrinks the memory to 64 operations, and demands that some repeats outlive it. It fails with the comparison removed. On nine real ground nodes, with seven pauses
 of 3.5 s and 469 batches of 10,000 changes in 40 s, six clients made 4,097 requests and repeated 95: each of 1,364 profile versions was claimed once, in real-time order.
+
+## Batches that change their own meaning
+
+A shard knew a repeat by a hash of its key and its content. But the content was what the API made of the request: only the items whose subscribers that shard held, with the top-up keys of former homes added.
+So a batch with a delete in it hashed differently the second time, and ran again whole: it undid a later bar and erased a top-up.
+
+| option | verdict |
+|---|---|
+| Send every shard the whole batch | The content is stable, but every home logs every batch, and the inherited top-ups still vary. |
+| Name a part by its first item | Parts are cut by size, so their bounds vary too. |
+| Number the parts at each shard, and remember which items each had | Chosen. The search before a write returns them, at no extra round trip. Two attempts at once learn of each other when one's number is taken. |
+
+A subscriber that has moved is a second case: its new home has never seen the request. Waiting for every home on each keyed request would let one silent home stop all bars.
+So only a subscriber that arrived within its shard's memory waits, and a bar or top-up goes ahead if a home stays silent.
+
+## As written, or refused
+
+`barred` and `balance_bytes` were ignored for a subscriber that exists, with the answer "unchanged". Applying them would let last month's file lift a bar and refill every balance, so they are refused when they
+differ, and a flag chooses. Comparing with the opening balance, in place of the present one, would have let a rerun pass, but it answers "unchanged" to a monthly refill that was not made.
+The price is that an export of a live federation needs `keep` to be imported again.

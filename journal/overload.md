@@ -1,5 +1,7 @@
 # Keeping calls whole under overload
 
+Its levels are now set [by count](overload-by-count.md). The ranks and the standing of a call are as described here.
+
 **Problem.** A node [dropped what was late](shedding.md), which strikes all calls alike: at 1.9 times its limit a shard dropped every one. [Refusing new calls](refusing-calls.md) at 45% load
 did not help when calls arrived by handover, and wrongly refused those that resumed. This replaces both.
 

@@ -1,5 +1,7 @@
 # Tidewater's peak got worse
 
+This is how it stood at 26866c5. [peak-again.md](peak-again.md) has the causes, and what came of mending them.
+
 ## The problem
 
 Stamps, acknowledgements, renunciation, forwarders and levelled anchors were built side by side, and each was measured on a few processors of one machine.

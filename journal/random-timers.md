@@ -19,7 +19,7 @@ usage has drained. So the timers get their values back up to 15 s after the heal
 
 ## At `765f78d`
 
-With the simulation of `1741d45` and no allowance beyond the contract's, 12 of seeds 1 to 300 fail:
+With the simulation of `1741d45` and no allowance beyond those of the promises, 12 of seeds 1 to 300 fail:
 
 | what | seeds |
 |---|---|

@@ -29,3 +29,7 @@ It does so until the leader has sent it as much as may be unacknowledged; then i
 
 **Elections.** Raft draws its timeout from `crypto/rand`, which a seed cannot replay, so followers are never ticked. They
 campaign in a fixed order, 250 ms apart, which leaves room for a 200 ms round trip before the next one starts.
+
+**A queue ended every lease.** A leader first granted only while its quorum was under 500 ms old. With 250 ms of delay each way, the answers all came, but never in time, and
+every follower stopped forwarding. The limit bought nothing, since a grant is shortened by the quorum's age anyway. Without it `forwarding.pml` still holds (1,280,840 states), and still breaks without
+`QUORUM_AGE`. Widening `QuorumWindow` would also have cured it, but a home's renewals rest on that figure.

@@ -69,6 +69,6 @@ took all of its 20 signals a second. A scripted flood of top-ups failed the same
 At commit `61fef81`, seeds 700,001 to 720,000 cover 143 simulated hours, with 82,597 handovers, 126,894 resumptions and 119,081 kills of nodes. None fails.
 About one seed in 30,000 fails `progress` like this: a datagram that was held back for 8 s arrives after the healing, and its bytes reach the ledger just after the 20 s allowed for the queues to drain.
 
-Those seeds had allowances that the contract does not: downlink was held only to what went on the air, a phone whose reports might not have got through was excused 11 s,
+Those seeds had allowances that the promises do not: downlink was held only to what went on the air, a phone whose reports might not have got through was excused 11 s,
 and a gateway that died near any other fault was excused all that it had not handed in. The checker also attached a detached phone again so that it could report, and switched off one that a full pool refused.
 With those taken out, and the new faults put in, 9 of the first 400 seeds failed at once.

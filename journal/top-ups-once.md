@@ -27,6 +27,18 @@ A backup of format 1 does not say when it ended. The line is drawn an hour after
 
 The unanswered top-ups go to another console in the address's fragment. A link could then have made an administrator's open console pay, so they count only beside a token, and are dropped when the token changes.
 
-## What is left
+## No key is forgotten
 
-A backup has no deleted subscribers, and so not their keys. A shard still forgets all but its last million.
+A shard kept its last million keys, and a repeat of an earlier one was credited again. A backup also lacked the keys of deleted subscribers.
+
+| option | outcome |
+|---|---|
+| Refuse top-ups once the table is full | A shard of 300,000 prepaid subscribers would stop taking money within two months. |
+| Forget, and then demand `paid_at` later than what was forgotten | Every payment system that does not send it breaks on the day of the millionth top-up. |
+| Keep a 4-byte fingerprint of each | A sixth of the memory, but a second format for moves and backups, and a small chance of refusing a real payment. |
+| Move the key to a list of its subscriber's, and refuse that subscriber at 16,384 | Chosen. The bound is what one request can carry to another home. |
+
+It costs 24 bytes a top-up for good: 1.2 GB a year over all homes, if two million subscribers pay twice a month. The latest million stay indexed, which is what catches one key used for two subscribers.
+
+The console lost a payment when its clerk signed out, because the unanswered ones were dropped with the token. The browser now lists them too. They are not sent under the next token
+by themselves, since a link could have put them there: an administrator presses Send.

@@ -42,3 +42,23 @@ One TCP stream through ten handovers ran at 470 to 660 Mbit/s, where 8f60866 had
 
 That is still short of 8f60866. In turn on the same three processors, which both saturate, it is 1,640 to 1,970 Mbit/s against 2,390 to 2,780, with 860 to 2,980 retransmits against 2,120 to 3,630.
 Runs on a busy machine vary by a third. A source also copies the whole stream to the target from the phone's request on, which was about a fifth of all packets. Sparing data that is the next thing to try.
+
+## Choosing the queue
+
+The kernel's own choice of queue had two faults. It hashes the ports, which a fragment lacks, so a fifth of a flow with both arrived out of order. And a flood of data filled every queue,
+so a gateway that was short of time lost up to 60% of a call's downlink before it had seen it.
+
+Dropping data early in the loop does not help, since the read is most of a small packet's cost. One queue for all reads keeps the order, and leaves the flood. So a program of 13 instructions now picks the queue,
+by destination and by mark, and each goroutine has one queue for voice and one for data. The price is `CAP_BPF`.
+
+`BenchmarkGateway/voice`, in turn with 26866c5 on a shared machine. The gain on four processors is probably from the datagrams that no longer wait for the writes.
+
+| thousands of packets a second | 26866c5 | now |
+|---|---|---|
+| One processor | 305, 294, 228 | 235, 231, 285 |
+| Four | 455, 517, 454 | 624, 606, 636 |
+
+## Narrow paths
+
+Some kernels give the datagrams of successive GSO runs the same IP identifiers. Once a router fragments them and one fragment is lost, the receiver joins the wrong ones, which tripled the loss.
+Forbidding fragments throughout would break a narrow path that drops ICMP. So one datagram in 10 s forbids them, for each receiver and size. Where ICMP works, the kernel then fragments by itself.

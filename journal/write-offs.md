@@ -1,6 +1,6 @@
 # Giving back credit that was spent and never delivered
 
-[Acknowledgements](acknowledgements.md) replaced write-offs in 0.4. The hold on a phone that starts afresh remains.
+[Acknowledgements](acknowledgements.md) replaced write-offs in 0.4, and [a spend for each session](spend-per-session.md) replaced the hold on half of the credit.
 
 **Problem.** Service must stop on what was *sent*, since only the sender knows that in time. The bill is what *arrived*. After an anchor's outage a prepaid phone has spent
 its allowance while its balance is untouched. The first release billed the loss: 3 MB spent for 0.24 MB delivered.

@@ -1,6 +1,6 @@
 # The whole carrier at its peak (10% in calls: 100,000 of them), with all 40 planes setting at once. It needs many machines.
 seed: 4
-federation: {ground: 6, planes: 40, bundle: 3ms}
+federation: {ground: 6, planes: 40, bundle: 3ms, shards: {ground: 4, plane: 1}}
 subscribers: 4000000
 # Few, busy processes: each pair of them then has enough frames to fill a datagram.
 sizing: {crowd_frames: 125000}

@@ -1,9 +1,9 @@
-/* One prepaid balance: the phone, one receiver of its uplink, its replica and the home. It follows
+/* One prepaid session: the phone, one receiver of its uplink, its replica and the home. It follows
  * internal/phone, internal/dataplane and internal/control/home. Every packet is one unit.
  *
  * The receiver is a gateway, or a phone, which acknowledges only when it is asked. Packets, Closes and
  * answers may be lost, or wait for any time and overtake one another. The bill trails delivery in the
- * same way; bills.pml shows that it catches up. */
+ * same way; bills.pml shows that it catches up. holds.pml has what passes from one session to the next. */
 #include "check.h"
 
 bit never_overspent, all_usable, liar_stops;
@@ -14,16 +14,12 @@ bit never_overspent, all_usable, liar_stops;
 #define R_ANSWER         4 /* breaks never_overspent: while the receiver is there, only its answer gives credit back */
 #define R_PHONE_KEEPS    5 /* breaks never_overspent: the phone keeps its books when it leaves a core without a word */
 #define R_ASK_HOME       6 /* breaks never_overspent: the phone asks the home what a receiver that has gone took last */
-#define R_SETTLE         7 /* breaks never_overspent: an attach waits for the gateway's last count */
-#define R_HOLD           8 /* breaks never_overspent: the home holds what the last session left open */
-#define R_HOLD_SHRINKS   9 /* breaks never_overspent: late counts use a hold up */
-#define R_CLOSE         10 /* breaks all_usable: the phone closes what stays open */
-#define R_LESS_OPEN     11 /* breaks all_usable: it takes over the home's figure less what it has open */
-#define R_GONE          12 /* breaks all_usable: it takes back what is open at a receiver that has gone */
-#define R_RELEASE       13 /* breaks all_usable: the home gives back the rest of a hold */
-#define R_REPLICA_STOPS 14 /* breaks liar_stops: a replica stops when the home's spend reaches the allowance */
-#define R_FEED_BILL     15 /* breaks liar_stops: that spend is at least the bill */
-#define R_DENIAL        16 /* breaks liar_stops: downlink that a phone denies past a limit counts as spent */
+#define R_CLOSE          7 /* breaks all_usable: the phone closes what stays open */
+#define R_LESS_OPEN      8 /* breaks all_usable: it takes over the home's figure less what it has open */
+#define R_GONE           9 /* breaks all_usable: it takes back what is open at a receiver that has gone */
+#define R_REPLICA_STOPS 10 /* breaks liar_stops: a replica stops when the home's spend reaches the allowance */
+#define R_FEED_BILL     11 /* breaks liar_stops: that spend is at least the bill */
+#define R_DENIAL        12 /* breaks liar_stops: downlink that a phone denies past a limit counts as spent */
 
 #ifndef BALANCE
 #define BALANCE 3
@@ -38,8 +34,7 @@ bit lying, toPhone;
 byte faults, delivered;
 
 /* The phone, and its books of the flow. Packets are numbered from 1. */
-byte spent, told, allowed = BALANCE, sent, taken, lost;
-bit forgot; /* it has lost its memory, and so has no flow */
+byte spent, told, sent, taken, lost;
 
 /* What is on its way: a bit for each packet, the Sent of a Close, and an answer. */
 byte flying, closing, answerTaken, answerClosed;
@@ -49,8 +44,8 @@ bit answering;
 byte took, floor;
 bit gone;
 
-/* The home. Its bill includes what it has given back. */
-byte allowance = BALANCE, bill, reported, billedUp, held;
+/* The home */
+byte bill, reported, billedUp;
 byte unreported; /* downlink that only the phone knows it took */
 
 #define OPEN (sent - taken - lost)
@@ -80,15 +75,14 @@ inline arrive(n) {
 proctype honest() {
 	do
 	:: d_step {
-		!forgot && !gone && sent < 6 && spent + (KEPT(R_OPEN) -> OPEN : 0) < allowed ->
+		!gone && sent < 6 && spent + (KEPT(R_OPEN) -> OPEN : 0) < BALANCE ->
 		sent++; flying = flying | BIT(sent);
 		printf("the phone sends packet %d\n", sent)
 	}
 	:: d_step {
-		spent + (KEPT(R_DOWN_FITS) -> OPEN : 0) < allowed ->
+		spent + (KEPT(R_DOWN_FITS) -> OPEN : 0) < BALANCE ->
 		printf("the phone takes a packet\n");
-		spent++; deliver();
-		if :: forgot -> bill++ :: else -> unreported++ fi
+		spent++; unreported++; deliver()
 	}
 	:: arrive(1) :: arrive(2) :: arrive(3) :: arrive(4) :: arrive(5) :: arrive(6)
 	:: d_step { OPEN && !closing && !answering && !gone && KEPT(R_CLOSE) -> closing = sent; printf("the phone closes up to %d\n", sent) }
@@ -98,7 +92,7 @@ proctype honest() {
 		floor = max(floor, closing); answer(closing); closing = 0
 	}
 	:: d_step {
-		answering && !forgot ->
+		answering ->
 		printf("the phone hears that %d were taken, and %d closed\n", answerTaken, answerClosed);
 		answerTaken = max(answerTaken, taken);
 		when(OPEN, spent = spent + answerTaken - taken; taken = answerTaken; lost = max(lost, answerClosed - min(answerClosed, answerTaken)));
@@ -107,7 +101,7 @@ proctype honest() {
 	}
 	:: d_step { answering && FAULT -> faults++; printf("an answer is lost\n"); answering = 0; answerTaken = 0; answerClosed = 0 }
 	:: d_step { OPEN && !KEPT(R_ANSWER) -> printf("the phone tires of waiting\n"); lost = sent - taken }
-	:: d_step { !forgot && !gone && FAULT && !KEPT(R_PHONE_KEEPS) -> faults++; printf("the phone starts again from the home's spend\n"); spent = SPEND }
+	:: d_step { !gone && FAULT && !KEPT(R_PHONE_KEEPS) -> faults++; printf("the phone starts again from the home's spend\n"); spent = SPEND }
 
 	/* What a receiver took and told nobody is left to the allowance for its death. */
 	:: d_step { !gone && FAULT && billedUp == took -> faults++; printf("the receiver goes for good\n"); gone = 1; closing = 0 }
@@ -118,25 +112,9 @@ proctype honest() {
 		lost = sent - taken; adopt()
 	}
 
-	:: d_step { !forgot && (unreported || reported < spent) -> printf("the home hears the phone's report\n"); bill = bill + unreported; unreported = 0; reported = spent }
-	:: d_step { billedUp < took -> printf("the home hears the receiver's count\n"); billedUp++; bill++; when(KEPT(R_HOLD_SHRINKS), shorter(held)) }
-	:: d_step { told < SPEND && !forgot || allowed < allowance -> printf("the phone is told a spend of %d, of %d\n", SPEND, allowance); when(!forgot, told = SPEND; adopt()); allowed = allowance }
-
-	/* Its replica has told the home what it carried. Downlink that was taken and never reported stays held. */
-	:: d_step {
-		!forgot && FAULT && billedUp >= taken && (toPhone || !flying && billedUp == took || !KEPT(R_SETTLE)) ->
-		faults++; forgot = 1;
-		when(toPhone && KEPT(R_HOLD), held = sent - billedUp);
-		reported = min(SPEND + held + (KEPT(R_HOLD) -> unreported : 0), allowance);
-		held = min(held, reported - bill - min(unreported, reported - bill));
-		printf("the phone loses its memory, and starts from %d\n", reported);
-		spent = reported; sent = 0; taken = 0; lost = 0; closing = 0
-	}
-	:: d_step {
-		held && !flying && billedUp == took && KEPT(R_RELEASE) ->
-		printf("the home gives back %d\n", held);
-		allowance = allowance + held; bill = bill + held; held = 0
-	}
+	:: d_step { unreported || reported < spent -> printf("the home hears the phone's report\n"); bill = bill + unreported; unreported = 0; reported = spent }
+	:: d_step { billedUp < took -> printf("the home hears the receiver's count\n"); billedUp++; bill++ }
+	:: d_step { told < SPEND -> printf("the phone is told a spend of %d\n", SPEND); told = SPEND; adopt() }
 	od
 }
 

@@ -17,10 +17,9 @@ bit laggard_stops;
 
 #define LEASE 5
 #define DRIFT 1  /* the most ticks that the replica's clock loses */
-#define WINDOW 2 /* the oldest quorum on which a leader grants */
 #define MARGIN (KEPT(R_MARGIN) -> DRIFT : 0)
 
-/* The leader. */
+/* The leader. It grants on a quorum of any age. */
 bit committed, knownApplied, told;
 byte quorumAge;
 byte oldStateLeft = LEASE + MARGIN; /* until every lease granted before the entry has ended */
@@ -41,8 +40,8 @@ inline offer(age, needsEntry) {
 }
 
 inline tick(replicaToo) {
-	shorter(oldStateLeft); older(quorumAge, WINDOW + 1);
-	when(deposed, older(deposedQuorumAge, WINDOW + 1));
+	shorter(oldStateLeft); older(quorumAge, LEASE);
+	when(deposed, older(deposedQuorumAge, LEASE));
 	when(replicaToo, shorter(left); older(requestAge, LEASE); older(grantAge, LEASE))
 }
 
@@ -55,13 +54,13 @@ active proctype world() {
 	:: d_step { printf("a quorum answers the leader\n"); quorumAge = 0 }
 	:: d_step { printf("the replica asks\n"); request = 1; requestAge = 0 }
 	:: d_step {
-		request && quorumAge <= WINDOW ->
+		request ->
 		printf("the leader grants\n");
 		offer(quorumAge, committed);
 		when(!committed, oldStateLeft = max(oldStateLeft, LEASE + MARGIN - (KEPT(R_QUORUM_AGE) -> quorumAge : 0)))
 	}
 	:: d_step {
-		request && deposed && deposedQuorumAge <= WINDOW ->
+		request && deposed ->
 		printf("the deposed leader grants\n");
 		offer(deposedQuorumAge, false)
 	}
@@ -74,14 +73,14 @@ active proctype world() {
 		!deposed ->
 		printf("the shard elects a new leader\n");
 		deposed = 1; knownApplied = 0;
-		deposedQuorumAge = (committed -> WINDOW + 1 : quorumAge); /* if it knows of the entry, it is as good as the new one */
+		deposedQuorumAge = (committed -> LEASE : quorumAge); /* if it knows of the entry, it is as good as the new one */
 		oldStateLeft = (KEPT(R_NEW_LEADER) -> LEASE + MARGIN : 0)
 	}
 	:: d_step {
 		!restarted ->
 		printf("the replica restarts, and must apply the log again\n");
 		restarted = 1; applied = 0; left = 0; request = 0;
-		when(deposed, deposedQuorumAge = WINDOW + 1); /* recovery teaches it the new term */
+		when(deposed, deposedQuorumAge = LEASE); /* recovery teaches it the new term */
 		when(KEPT(R_LIVES), grant = 0)
 	}
 	:: d_step { !committed -> printf("the shard commits the entry\n"); committed = 1 }

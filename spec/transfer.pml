@@ -14,7 +14,7 @@
  * phone must be served again all the same. */
 #include "check.h"
 
-bit single_owner, atomic_handover, served_again, address_reuse, cut_off;
+bit single_owner, atomic_handover, served_again, address_reuse, cut_off, offer_holds;
 
 #define R_FRESH_EPOCH     1 /* breaks single_owner: the epoch of an aborted grant is not issued again */
 #define R_ONE_DECISION    2 /* breaks single_owner: a source that has released does not surrender */
@@ -37,7 +37,7 @@ bit single_owner, atomic_handover, served_again, address_reuse, cut_off;
 #define R_NEVER_AGAIN    19 /* breaks single_owner: the phone takes no offer below an epoch that it has used */
 #define R_ASK_FIRST      20 /* breaks served_again: the phone keeps its epoch while it asks */
 #define R_RECENT_WORD    21 /* breaks cut_off: only a core with recent word from the home offers */
-#define R_LATEST_ANSWER  22 /* breaks cut_off: the phone takes only the answer to its latest request */
+#define R_LATEST_ANSWER  22 /* breaks cut_off: the phone takes only an answer to its present visit */
 #define R_SPARE          23 /* breaks served_again: the home opens a spare grant where the phone asks, and waits for no owner */
 #define R_SPARE_BESIDE   24 /* breaks atomic_handover: a core keeps a spare beside an earlier epoch, and not in its place */
 #define R_SPARE_PASSED   25 /* breaks single_owner: a spare is withdrawn when a later epoch becomes the owner's */
@@ -47,6 +47,9 @@ bit single_owner, atomic_handover, served_again, address_reuse, cut_off;
 #define R_AWAIT_GRANTEE  29 /* breaks address_reuse: and likewise for a core whose grant was withdrawn */
 #define R_SPARE_ONLY     30 /* breaks single_owner: a phone with no proof gets a spare even if its session is parked, or its owner expired */
 #define R_WAKE_LAST      31 /* breaks single_owner: the home wakes a released grant only once no withdrawn one can be awake */
+#define R_ATTACH_LAST    32 /* breaks single_owner: nor does it name an owner for a phone that has lost its memory until then */
+#define R_AWAIT_SOURCE   33 /* breaks address_reuse: the address also waits for a source, one of whose replicas may lag behind its release */
+#define R_SOUGHT_STAYS   34 /* breaks offer_holds: nothing that the owner says withdraws a spare that the phone has asked for */
 
 #ifndef EVENTS
 #if DROP == R_NEVER_AGAIN || DROP == R_WAKE_LAST
@@ -68,17 +71,19 @@ chan reports[N] = [2 * EVENTS + 3] of { mtype, byte };
 #define EPOCH (argument % 32)
 #define TARGET (argument / 32)
 mtype kind;
-byte argument;
+byte argument, mustStay;
 
 /* A claim is a Resume that has reached the home. */
 typedef Claim { byte core = NOBODY, held, attempt, proof };
 
 /* The home. */
 byte issued = 1, owner = 0, epoch = 1, target = NOBODY, grant, proved, attempt;
-byte spareAt = NOBODY, spare;
+byte spareAt = NOBODY, spare, askedFor; /* askedFor is the last spare that the phone asked for, while that is open */
+byte lastOwned = 1;
 bit released; /* the source keeps saying that it has released to the grant */
 bit recalled, expired[N];
 bit awaited[N]; /* it may serve an epoch whose Drop it has yet to confirm */
+int unsure[N]; /* a bit for each grant among those epochs */
 Claim waiter;
 
 /* The cores. */
@@ -100,7 +105,7 @@ byte ticket, ticketFor = NOBODY; /* the last that it was given, which may be rep
 bit renunciation; /* that ticket is the phone's own secret */
 byte offer, offerFrom = NOBODY; /* the last that was sent, which may be replayed */
 byte sought; /* the spare that the home opened for the present attempt */
-bit offerIsLatest; /* it answers the phone's present attempt */
+bit offerIsLatest; /* it answers an attempt of the phone's present visit */
 bit searching, forgetful;
 bit strict; /* it was forgetful from the start. That search is smaller, and gets one more event. */
 Claim resume; /* on its way to the home */
@@ -123,12 +128,30 @@ inline issue(e) {
 inline withdraw(from, e) {
 	feed[from]!Drop(e);
 	withdrawn = withdrawn | BIT(e);
-	when(KEPT(R_AWAIT_GRANTEE) && !expired[from], awaited[from] = 1);
+	when(!expired[from], unsure[from] = unsure[from] | BIT(e); when(KEPT(R_AWAIT_GRANTEE), awaited[from] = 1));
+	when(askedFor == e, askedFor = 0);
 	from = NOBODY; e = 0
 }
 
 inline closeGrant() { withdraw(target, grant); released = 0 }
 inline closeSpare() { when(spare, withdraw(spareAt, spare)) }
+
+#define UNSURE_ABOVE(e) ((unsure[0] | unsure[1] | unsure[2]) & ~(BIT((e) + 1) - 1))
+#define CLEAR_TO_WAKE (!(UNSURE_ABOVE(epoch) & (BIT(grant) - 1)) || !KEPT(R_WAKE_LAST))
+#define AWAITS_GRANTEES (forgetful && owner == NOBODY && !spare && UNSURE_ABOVE(lastOwned) && KEPT(R_ATTACH_LAST))
+#define SOUGHT(e) ((e) && (e) == askedFor && KEPT(R_SOUGHT_STAYS))
+
+inline stopAwaiting(n) { awaited[n] = 0; unsure[n] = 0 }
+
+inline giveUpGrant() {
+	if
+	:: SOUGHT(grant) ->
+		closeSpare();
+		spare = grant; spareAt = target; target = NOBODY; grant = 0; released = 0;
+		feed[spareAt]!Spare(spare)
+	:: else -> when(grant, closeGrant())
+	fi
+}
 
 inline openSpare(at) {
 	promise(served_again, len(feed[at]) < MAX_FEED - 2);
@@ -144,6 +167,7 @@ inline dismissOwner() {
 
 inline setOwner(o) {
 	owner = o; released = 0;
+	when(o != NOBODY, lastOwned = epoch; when(askedFor == epoch, askedFor = 0));
 	when(spare < epoch && KEPT(R_SPARE_PASSED), closeSpare());
 	when(KEPT(R_RECALL_AGAIN) || o == NOBODY, recalled = 0);
 	highest = max(highest, epoch);
@@ -187,7 +211,12 @@ inline take() {
 	do
 	:: owner != NOBODY && (expired[owner] || !KEPT(R_RECALL)) ->
 		if
-		:: grant && KEPT(R_COMPLETE_FIRST) -> wake()
+		:: grant && KEPT(R_COMPLETE_FIRST) ->
+			when(spare < grant, closeSpare());
+			if
+			:: CLEAR_TO_WAKE -> wake()
+			:: else -> break
+			fi
 		:: else -> park()
 		fi
 	:: else -> break
@@ -205,6 +234,8 @@ inline set(k, c_, held_, attempt_, proof_) { k.core = c_; k.held = held_; k.atte
 inline serveWaiter() {
 	when(waiter.core != NOBODY && owner != NOBODY && !CURRENT(waiter), set(waiter, NOBODY, 0, 0, 0));
 	when(waiter.core != NOBODY, take());
+	when(waiter.core != NOBODY && owner == NOBODY && forgetful, closeSpare());
+	when(AWAITS_GRANTEES, set(waiter, NOBODY, 0, 0, 0));
 	if
 	:: waiter.core != NOBODY && owner == NOBODY ->
 		attempt = waiter.attempt;
@@ -218,29 +249,39 @@ inline serveWaiter() {
 
 inline applyReport() {
 	reports[c]?kind(argument);
+	mustStay = (kind == Ask || kind == AskBack || kind == Abort -> askedFor : 0);
 	printf("the home applies %e(%d) from %d\n", kind, EPOCH, c);
 	if
 	:: kind == Ask && owner == c && epoch == EPOCH && !grant && !recalled ->
-		when(spareAt == TARGET, closeSpare());
-		issue(grant);
+		if
+		:: spareAt == TARGET && KEPT(R_SOUGHT_STAYS) -> grant = spare; spare = 0; spareAt = NOBODY
+		:: else -> when(spareAt == TARGET, closeSpare()); issue(grant)
+		fi;
 		target = TARGET;
 		feed[target]!Stage(grant);
 		feed[owner]!Granted(WITH(grant, target))
-	:: kind == AskBack && owner == c && epoch == EPOCH && grant && !recalled && (spareAt != c || spare < grant) -> openSpare(c)
+	:: kind == AskBack && owner == c && epoch == EPOCH && grant && !recalled && (spareAt != c || spare < grant) && !SOUGHT(spare) -> openSpare(c)
 	:: kind == Renounced && EPOCH > epoch -> takeRenunciation(); serveWaiter()
+	:: kind == Renounced && EPOCH <= epoch -> proved = max(proved, EPOCH)
 	:: kind == Abort && owner == c && grant == EPOCH ->
 		when(!KEPT(R_FRESH_EPOCH), issued--);
-		closeGrant()
+		giveUpGrant()
 	:: kind == Released && owner == c && grant == EPOCH -> released = 1; when(spare < grant, closeSpare())
-	:: kind == Confirm && target == c && grant == EPOCH -> proved = grant; completeGrant(); serveWaiter()
-	:: kind == Surrender && owner == c && epoch == EPOCH -> parkAt(!spare || waiter.core != NOBODY); serveWaiter()
+	:: kind == Confirm && target == c && grant == EPOCH ->
+		when(KEPT(R_AWAIT_SOURCE) && !expired[owner], awaited[owner] = 1);
+		proved = grant; completeGrant(); serveWaiter()
+	:: kind == Surrender && owner == c && epoch == EPOCH ->
+		when(waiter.core == NOBODY, giveUpGrant());
+		parkAt(!spare || waiter.core != NOBODY); serveWaiter()
 	:: else
 	fi;
-	kind = 0; argument = 0
+	promise(offer_holds, !mustStay || mustStay == askedFor);
+	kind = 0; argument = 0; mustStay = 0
 }
 
 /* Only a phone that has no epoch to keep is given one by the home's word. */
-#define HAS_NO_EPOCH (forgetful || PROVES(resume) || owner == NOBODY && resume.proof == resume.held)
+#define TICKET_MAY_BE_OUT (resume.held != lastOwned && resume.held != grant && (grant > resume.held || UNSURE_ABOVE(resume.held)))
+#define HAS_NO_EPOCH (forgetful || (PROVES(resume) || owner == NOBODY && resume.proof == resume.held) && !TICKET_MAY_BE_OUT)
 #define OWNER_IS_GONE (owner == NOBODY || expired[owner])
 #define NEEDS_SPARE (!HAS_NO_EPOCH && KEPT(R_SPARE) && (!OWNER_IS_GONE || KEPT(R_SPARE_ONLY)))
 #define AWAITS (awaited[0] || awaited[1] || awaited[2])
@@ -253,26 +294,27 @@ proctype home() {
 		printf("the home opens a spare for attempt %d at %d\n", resume.attempt, resume.core);
 		attempt = resume.attempt;
 		openSpare(resume.core);
+		askedFor = spare;
 		when(resume.attempt == tries, sought = spare)
 	}
 	:: d_step {
-		HOME_UP && released && (waiter.core != NOBODY && forgetful || !AWAITS || !KEPT(R_WAKE_LAST)) ->
+		HOME_UP && released && (spare >= grant || !spare) && CLEAR_TO_WAKE ->
 		printf("the home wakes the grant\n");
 		wake(); serveWaiter()
 	}
 	:: d_step { spare && !calm -> printf("the home withdraws the spare\n"); closeSpare() }
 	:: d_step {
-		ASKED && !NEEDS_SPARE && (!SAME(resume, waiter) || expired[owner] || PROVES(resume)) ->
+		ASKED && !NEEDS_SPARE && !AWAITS_GRANTEES && (!SAME(resume, waiter) || expired[owner] && (!grant || CLEAR_TO_WAKE) || PROVES(resume)) ->
 		printf("the home applies attempt %d to resume at %d\n", resume.attempt, resume.core);
 		set(waiter, resume.core, resume.held, resume.attempt, resume.proof);
-		when(PROVES(resume), when(resume.held > epoch, dismissOwner()); park());
+		when(PROVES(resume), dismissOwner(); park());
 		serveWaiter()
 	}
 	:: d_step { grant && !calm && !KEPT(R_NO_TIMEOUT) -> printf("the home times the grant out\n"); closeGrant() }
 	:: d_step {
 		dead != NOBODY && forgetful && !expired[dead] && KEPT(R_LEASE_QUORUM) ->
 		printf("the lease of %d expires\n", dead);
-		expired[dead] = 1; awaited[dead] = 0
+		expired[dead] = 1; stopAwaiting(dead)
 	}
 	od
 }
@@ -293,9 +335,9 @@ inline applyFeed() {
 	printf("%d applies %e(%d)\n", c, kind, EPOCH);
 	if
 	:: kind == Own -> hold(SERVING, EPOCH)
-	:: kind == Stage -> hold(STAGED, EPOCH)
-	:: kind == Spare -> C.spare = EPOCH; when(C.phase == ABSENT || !KEPT(R_SPARE_BESIDE), takeUpSpare())
-	:: kind == Granted && C.phase == SERVING -> C.asked = 0; C.to = TARGET; C.next = EPOCH
+	:: kind == Stage && (C.held != EPOCH || !KEPT(R_FRESH_EPOCH)) -> hold(STAGED, EPOCH)
+	:: kind == Spare && C.held != EPOCH -> C.spare = EPOCH; when(C.phase == ABSENT || !KEPT(R_SPARE_BESIDE), takeUpSpare())
+	:: kind == Granted && C.phase == SERVING && C.asked -> C.asked = 0; C.to = TARGET; C.next = EPOCH
 	:: kind == Wake && C.held == EPOCH && (C.phase <= SHOWN || !KEPT(R_NO_LATE_WAKE)) -> C.phase = SERVING
 	:: kind == Recall && C.held == EPOCH && MAY_SURRENDER -> surrender()
 	:: kind == Recall && C.held == EPOCH && !MAY_SURRENDER && MAY_REPORT -> reportRelease()
@@ -303,7 +345,7 @@ inline applyFeed() {
 	:: kind == Drop && C.spare == EPOCH -> C.spare = 0
 	:: else
 	fi;
-	when(len(feed[c]) == 0, awaited[c] = 0);
+	when(len(feed[c]) == 0, stopAwaiting(c));
 	kind = 0; argument = 0
 }
 
@@ -371,7 +413,7 @@ proctype serving(byte c) {
 		offer = OFFERED; offerFrom = c; offerIsLatest = 1;
 		when(!KEPT(R_RENUNCIATION), when(C.spare, takeUpSpare()); activate(1))
 	}
-	:: d_step { EVENT && !expired[c] -> printf("the lease of %d expires\n", c); events++; expired[c] = 1; awaited[c] = 0 }
+	:: d_step { EVENT && !expired[c] -> printf("the lease of %d expires\n", c); events++; expired[c] = 1; stopAwaiting(c) }
 	:: d_step {
 		HOME_UP && c != dead && expired[c] && (len(feed[c]) == 0 || !KEPT(R_FEED_FIRST)) ->
 		printf("the lease of %d is renewed\n", c);
@@ -388,7 +430,8 @@ proctype serving(byte c) {
 
 inline search(c_) {
 	printf("the phone searches at %d\n", c_);
-	tuned = c_; searching = 1; tries++; offerIsLatest = 0; sought = 0
+	offerIsLatest = offerIsLatest && searching && tuned == c_;
+	tuned = c_; searching = 1; tries++; sought = 0
 }
 
 inline wander(c_) { d_step { EVENT -> events++; search(c_) } }
@@ -449,13 +492,15 @@ inline fade(c_) {
 /* Once the source has released, the ticket alone lets the target finish. */
 #define ATOMIC (!grant || core[owner].phase != RELEASED || core[owner].next != grant || core[target].held == grant || grant < renouncedBelow)
 /* An epoch is valid until it is released, surrendered, expired or renounced. A phone may wake a grant just as the home withdraws it.
- * That one is fenced, and is alone too, unless the phone has since started afresh. */
+ * That one is fenced, and is alone too. */
 #define TOO_LATE(n) (core[n].renounced && (withdrawn & BIT(core[n].held)))
-#define VALID(n) (SERVES(n) && core[n].held >= renouncedBelow && !(TOO_LATE(n) && forgetful))
+#define VALID(n) (SERVES(n) && core[n].held >= renouncedBelow)
 #define FENCED(n) (!VALID(n) || TOO_LATE(n) || core[n].held == highest)
 #define SINGLE (FENCED(0) && FENCED(1) && FENCED(2) && VALID(0) + VALID(1) + VALID(2) <= 1)
-/* A parked session may end at any time, which withdraws its spare. Its address then goes to another, once no core is awaited. */
-#define ADDRESS_SAFE (owner != NOBODY || spare || AWAITS || !SERVES(0) && !SERVES(1) && !SERVES(2))
+/* A parked session may end at any time, which withdraws its spare. Its address then goes to another, once no core is awaited.
+ * Until a release has been reported, one of the source's replicas may not have applied it. */
+#define MAY_SERVE(n) (SERVES(n) || core[n].phase == RELEASED && !core[n].reported && LEASED(n) && n != dead)
+#define ADDRESS_SAFE (owner != NOBODY || spare || AWAITS || !MAY_SERVE(0) && !MAY_SERVE(1) && !MAY_SERVE(2))
 
 init {
 	atomic {

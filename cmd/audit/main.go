@@ -15,14 +15,20 @@ import (
 	"baton/internal/verify/audit/record"
 )
 
-var errBroken = errors.New("a promise was broken")
+var (
+	errBroken  = errors.New("a promise was broken")
+	errStarved = errors.New("could not judge: the run was short of processor time; give it more, or fewer phones")
+)
 
 func main() {
 	root := &cobra.Command{Use: "audit", Short: "Hold a federation to its promises, from outside", SilenceUsage: true}
 	root.AddCommand(recordCommand(), judgeCommand())
-	if err := root.Execute(); errors.Is(err, errBroken) {
+	switch err := root.Execute(); {
+	case errors.Is(err, errBroken):
 		os.Exit(1)
-	} else if err != nil {
+	case errors.Is(err, errStarved):
+		os.Exit(3)
+	case err != nil:
 		os.Exit(2)
 	}
 }
@@ -35,6 +41,8 @@ func recordCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&cfg.Seed, "seed", 1, "chooses the moves, the traffic and the operator's changes")
 	cmd.Flags().BoolVar(&cfg.Bulk, "bulk", false, "keep the first home busy with a bulk change")
 	cmd.Flags().BoolVar(&cfg.Uneven, "uneven", false, "delay what each replica sends by 0, 15 or 70 ms, and one datagram in 20 by 40 ms more")
+	cmd.Flags().BoolVar(&cfg.Rebalance, "rebalance", false, "set the balances of four callers 80 times a second")
+	cmd.Flags().StringVar(&cfg.Successor, "successor", "", "take backups, and in the end restore one into the federation that you then make and start in this directory")
 	gatewayFaults := cmd.Flags().StringSlice("gateway", nil, "kill, stop, pause, slew or withdraw a gateway node, as kill:REPLICA:AT:FOR, such as pause:0:20s:5s")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for _, text := range *gatewayFaults {
@@ -80,10 +88,14 @@ func judgeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			if _, err := fmt.Fprint(cmd.OutOrStdout(), verdict); err != nil || len(verdict.Broken()) == 0 {
-				return err
+			_, err = fmt.Fprint(cmd.OutOrStdout(), verdict)
+			switch {
+			case err == nil && len(verdict.Broken()) > 0:
+				return errBroken
+			case err == nil && len(verdict.Unjudged) > 0:
+				return errStarved
 			}
-			return errBroken
+			return err
 		},
 	}
 }

@@ -107,6 +107,9 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 	for _, id := range behind {
 		cmd.PrintErrf("%s, at %s, has not taken the file. Copy the file there, or run this again when the node is up.\n", t.NodeName(id), t.Node(id).Reached())
 	}
+	if err := offerTokens(cmd, r); err != nil {
+		return err
+	}
 	if len(behind) > 0 {
 		return errVerdict
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"baton/internal/operator/api/client"
@@ -17,6 +18,9 @@ func backupCommand() *cobra.Command {
 		m, err := backup.Write(cmd.Context(), c, args[0])
 		if err != nil {
 			return err
+		}
+		if m.Deleted > 0 {
+			cmd.PrintErrf("%s subscribers had just been deleted, and are not in it.\n", count(m.Deleted))
 		}
 		return say(cmd, "Backed up %s subscribers, %d plans and %s charging records to %s.\nIt is sealed, and opening it needs secrets/home.key and secrets/backup.key, which are not in it.",
 			count(m.Subscribers), len(m.Plans), count(m.Records), args[0])
@@ -55,20 +59,50 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		bar := newProgress("restoring", int64(b.Subscribers))
-		done, err := b.Restore(cmd.Context(), c, bar.add)
-		bar.end()
+		stage, err := b.Stage(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
-		for _, imsi := range done.Unfixed {
-			cmd.PrintErrf("%v has lost its fixed address, which is taken or not in the new pools.\n", imsi)
+		if stage == backup.Restored {
+			return say(cmd, "This federation was restored before, and is left as it is.")
+		}
+		subscribers := b.Subscribers
+		if stage == backup.Closed {
+			if subscribers, err = load(cmd, b, c); err != nil {
+				return fmt.Errorf("the restore is unfinished; run it again: %w", err)
+			}
+		}
+		if err := b.OpenHomes(cmd.Context(), c); err != nil {
+			return fmt.Errorf("everything is loaded, but a home is still closed; run the restore again: %w", err)
 		}
 		if b.Records > 0 {
 			cmd.PrintErrf("Give billing the %s records that `baton billing recover %s` prints; it must skip each recordId that it has.\n", count(b.Records), args[0])
 		}
-		return say(cmd, "Restored %s subscribers as they were at %s. Repeat any bars, top-ups and imports since then.",
-			count(done.Subscribers), b.Began.Format("2006-01-02 15:04:05 UTC"))
+		return say(cmd, "Restored %s subscribers. Repeat any bars, deletes, top-ups and imports since %s.",
+			count(subscribers), b.Began.Format("2006-01-02 15:04:05 UTC"))
 	})
 	return cmd
+}
+
+// load says what was lost before any home opens, since a later run cannot.
+func load(cmd *cobra.Command, b *backup.Backup, c *client.Client) (subscribers int, err error) {
+	bar := newProgress("restoring", int64(b.Subscribers))
+	loaded, err := b.Load(cmd.Context(), c, bar.add)
+	bar.end()
+	for _, imsi := range loaded.Unfixed {
+		cmd.PrintErrf("%v has lost its fixed address, which is taken or not in the new pools.\n", imsi)
+	}
+	for _, imsi := range loaded.Unnumbered {
+		cmd.PrintErrf("%v has lost its number, which went to another subscriber during the backup.\n", imsi)
+	}
+	for _, imsi := range loaded.Sharing {
+		cmd.PrintErrf("%v shares its number with another subscriber; give one of them another.\n", imsi)
+	}
+	for _, imsi := range loaded.Barred {
+		cmd.PrintErrf("%v is barred, since it has used up its epochs or profile versions; give its owner another IMSI.\n", imsi)
+	}
+	for _, name := range loaded.MissingPlans {
+		cmd.PrintErrf("The backup lacks the plan %q, which now allows what the default does; set it with `baton plan set`.\n", name)
+	}
+	return loaded.Subscribers, err
 }

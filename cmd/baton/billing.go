@@ -1,8 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +19,8 @@ import (
 
 func init() {
 	commands = append(commands, func() *cobra.Command {
-		return group("billing", "Take charging records from the homes", billingExportCommand, billingLoadCommand, billingShowCommand, billingRecoverCommand)
+		return group("billing", "Take charging records from the homes", billingExportCommand, billingLoadCommand, billingShowCommand, billingRecoverCommand,
+			billingConsumersCommand, billingForgetCommand)
 	})
 }
 
@@ -26,12 +31,18 @@ type consumer interface {
 }
 
 // consume makes cmd deliver what the ledgers hold, once or again and again.
-func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, where string) (consumer, error)) *cobra.Command {
+func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, where string, takeOver bool) (consumer, error)) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	every := cmd.Flags().Duration("every", 0, "keep going, with this pause between rounds, such as 1m")
+	name := cmd.Flags().String("consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
+	takeOver := cmd.Flags().Bool("take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
+		if err := refuseEmpty(cmd, "consumer"); err != nil {
+			return err
+		}
 		ctx := cmd.Context()
-		to, err := open(ctx, args[0])
+		c.Consumer = *name
+		to, err := open(ctx, args[0], *takeOver)
 		if err != nil {
 			return err
 		}
@@ -59,11 +70,15 @@ func billingExportCommand(dir *string) *cobra.Command {
 		Use:   "export DIR",
 		Short: "Move the new records into files",
 		Long: "Export writes each record to a file in DIR exactly once, even if it is killed and run again with the same DIR.\n" +
-			"The homes then drop those records, so the files are the only copy. Leave files that begin with a dot alone.",
+			"The homes drop a record once every consumer has it, so the files may be the only copy. Leave files that begin with a dot alone.",
 	}
 	format := cmd.Flags().String("format", string(charging.CSV), "csv, jsonl or parquet")
-	return consume(cmd, dir, func(_ context.Context, where string) (consumer, error) {
-		return charging.OpenFiles(where, charging.Format(*format), func(note string) { cmd.PrintErrln(note) })
+	return consume(cmd, dir, func(_ context.Context, where string, takeOver bool) (consumer, error) {
+		files, err := charging.OpenFiles(where, charging.Format(*format), func(note string) { cmd.PrintErrln(note) })
+		if err == nil {
+			files.TakeOver = takeOver
+		}
+		return files, err
 	})
 }
 
@@ -71,10 +86,63 @@ func billingLoadCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "load POSTGRES_URL",
 		Short:   "Move the new records into PostgreSQL",
-		Long:    "Load stores each record in the table charging_records exactly once, even if it is killed and run again. The homes then drop those records.",
+		Long:    "Load stores each record in the table charging_records exactly once, even if it is killed and run again. The homes drop a record once every consumer has it.",
 		Example: "  PGPASSWORD=… baton billing load postgres://billing@db/billing --every 5s",
 	}
-	return consume(cmd, dir, func(ctx context.Context, where string) (consumer, error) { return charging.OpenPostgres(ctx, where) })
+	return consume(cmd, dir, func(ctx context.Context, where string, takeOver bool) (consumer, error) {
+		db, err := charging.OpenPostgres(ctx, where)
+		if err == nil {
+			db.TakeOver = takeOver
+		}
+		return db, err
+	})
+}
+
+// waiting returns how many records the ledgers keep for each consumer.
+func waiting(ctx context.Context, c *client.Client) (map[string]uint64, error) {
+	records := map[string]uint64{}
+	for _, home := range c.Topology().GroundShards {
+		page, err := c.ReadLedger(ctx, home, 0, 1)
+		if err != nil {
+			return nil, err
+		}
+		for _, cursor := range page.Cursors {
+			records[cursor.Consumer] += page.End - cursor.Position
+		}
+	}
+	return records, nil
+}
+
+func billingConsumersCommand(dir *string) *cobra.Command {
+	return &cobra.Command{Use: "consumers", Short: "List the consumers, and how many records wait for each", Args: cobra.NoArgs,
+		RunE: withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			records, err := waiting(cmd.Context(), c)
+			if err != nil {
+				return err
+			}
+			var t table
+			t.row("CONSUMER", "WAITING")
+			for _, name := range slices.Sorted(maps.Keys(records)) {
+				t.row(name, count(records[name]))
+			}
+			return t.print(cmd)
+		})}
+}
+
+func billingForgetCommand(dir *string) *cobra.Command {
+	return &cobra.Command{Use: "forget CONSUMER", Short: "End a consumer, and drop the records that only it has yet to take", Args: cobra.ExactArgs(1),
+		RunE: withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
+			records, err := waiting(cmd.Context(), c)
+			if _, known := records[args[0]]; !known {
+				return cmp.Or(err, fmt.Errorf("no consumer is named %q", args[0]))
+			}
+			for _, home := range c.Topology().GroundShards {
+				if err := c.ForgetConsumer(cmd.Context(), home, args[0]); err != nil {
+					return err
+				}
+			}
+			return say(cmd, "Forgot %s, which had %s records to take.", args[0], count(records[args[0]]))
+		})}
 }
 
 func billingShowCommand(dir *string) *cobra.Command {
@@ -96,6 +164,11 @@ func billingShowCommand(dir *string) *cobra.Command {
 				})
 				if err != nil {
 					return err
+				}
+			}
+			if records == 0 { // zeros would pass for the bill of somebody who exists
+				if _, err := c.Subscriber(cmd.Context(), imsi); err != nil {
+					return fmt.Errorf("%v has no unexported records: %w", imsi, err)
 				}
 			}
 			var t table

@@ -30,11 +30,12 @@ func credentialsCommand(verb, short string, revoke bool) func(*string) *cobra.Co
 				if err != nil {
 					return err
 				}
+				r.LeaveRetiring = true
 				f := t.File
 				for _, id := range nodes {
 					c := t.Credential(id)
 					if !revoke || !c.Revoked {
-						f.SetCredential(federation.Credential{Node: c.Node, Serial: c.Serial + 1, Revoked: revoke})
+						f.SetCredential(federation.Credential{Node: c.Node, Serial: c.Serial + 1, Revoked: revoke, API: true})
 					}
 				}
 				wish, err := federation.New(f)

@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/cpu"
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/dataplane/gateway"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -56,7 +57,7 @@ func crowdCommand() *cobra.Command {
 	return cmd
 }
 
-// rigCrowd gives a crowd its socket, its phones and its gateway. They last as long as the process.
+// rigCrowd gives a crowd its sockets, its phones and its gateway. They last as long as the process.
 func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 	topology, err := deploy.Load(dir)
 	if err != nil {
@@ -76,11 +77,24 @@ func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 	if len(nodes) > 1 {
 		cfg.Route = nodes
 	}
-	cfg.Socket, cfg.Turn = nodes[0].Socket, topology.Turn()
-	cfg.Connect = func(phones phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
-		beam := phone.NewBeam(phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}, cfg.Socket, phones)
+	self := cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(0)
+	radio, err := rig.OpenRadio(rigFile, topology, self)
+	if err != nil {
+		return err
+	}
+	cfg.Radio, cfg.Mesh, cfg.Turn = radio.Socket, nodes[0].Socket, topology.Turn()
+	cfg.OwnMachine = topology.HasMachine(self)
+	phones := phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}
+	cfg.Connect = func(observer phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		door, err := nodes[0].Start(farEnds)
-		return beam, door, err
+		return phone.NewBeam(phones, cfg.Radio, observer), door, err
+	}
+	cfg.Alone = func(observer phone.Observer) (crowd.Beam, udp.Socket, error) {
+		own, err := rig.OpenAlone(rigFile, topology, self)
+		if err != nil {
+			return nil, nil, err
+		}
+		return phone.NewBeam(phones, own.Socket, observer), own.Socket, nil
 	}
 	return nil
 }

@@ -1,20 +1,25 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
+	"baton/internal/operator/metrics"
 	"baton/internal/phone/tunnel"
 )
 
@@ -32,8 +37,10 @@ func gatewayCommand() *cobra.Command {
 	}
 	dir, place := dirFlag(cmd), placeFlags(cmd, "baton-gw")
 	address := cmd.Flags().String("address", "", "give the interface this IPv4 address, at which phones reach this machine")
+	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
+	reachFederation := cmd.Flags().Bool("reach-federation", false, "let phones send to the addresses of the federation's own nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		g := tunnel.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, Log: narrator(cmd)}
+		g := tunnel.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, ReachFederation: *reachFederation, Health: &tunnel.Health{}, Log: narrator(cmd)}
 		if *address != "" {
 			if g.Address, err = netip.ParseAddr(*address); err != nil || !g.Address.Is4() {
 				return fmt.Errorf("--address %q is not an IPv4 address", *address)
@@ -49,6 +56,13 @@ func gatewayCommand() *cobra.Command {
 		if g.Credentials, err = deploy.Credentials(*dir, g.Topology.NodeName(node)); err != nil {
 			return err
 		}
+		listener, err := net.Listen("tcp", cmp.Or(*listen, fmt.Sprint("127.0.0.1:", g.Topology.Node(node).Address.Port())))
+		if err != nil {
+			return fmt.Errorf("%w; is this gateway node running already? If not, choose another place for its metrics with --listen", err)
+		}
+		server := &http.Server{Handler: metrics.GatewayHandler(g.Topology, node, g.Health), ReadTimeout: 10 * time.Second}
+		go func() { _ = server.Serve(listener) }() // it ends only when it is closed
+		defer func() { err = errors.Join(err, server.Close()) }()
 		context.AfterFunc(cmd.Context(), func() { signal.Reset(os.Interrupt, syscall.SIGTERM) }) // a second signal ends it at once
 		return g.Run(cmd.Context())
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,8 +16,11 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
 	"baton/internal/operator/simfile"
 )
+
+const replaceKeysUsage = "allow keys other than those that a subscriber has, which ends its old SIM's session"
 
 func importCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
@@ -24,18 +28,25 @@ func importCommand(dir *string) *cobra.Command {
 		Short: "Create or update subscribers from a SIM file",
 		Long: "Import takes CSV by its header: imsi, k, op or opc, and optionally msisdn, plan, home, anchor, sqn, barred and balance_bytes.\n" +
 			"It also takes SIM vendors' files, srsRAN's user_db.csv, and what Open5GS and Magma export. FILE may be - for standard input.\n" +
-			"It checks the whole file before it writes anything, and is safe to run again: no SQN falls, and bars and balances stay.",
+			"It checks the whole file before it writes anything, and is safe to run again: it lowers no SQN, and replaces no keys, bar or balance unasked.",
 		Args: cobra.ExactArgs(1),
 	}
 	check := cmd.Flags().Bool("check", false, "need no federation and write nothing; print one JSON line for each subscriber")
+	var options simfile.Options
+	cmd.Flags().BoolVar(&options.ReplaceKeys, "replace-keys", false, replaceKeysUsage)
+	cmd.Flags().StringVar((*string)(&options.Standing), "bar-and-balance", string(model.RefuseStanding),
+		"for a subscriber that exists with another bar or balance than its row: refuse the row, keep the home's, or replace them")
 	write := withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if !slices.Contains([]model.Standing{model.RefuseStanding, model.KeepStanding, model.ReplaceStanding}, options.Standing) {
+			return fmt.Errorf("--bar-and-balance %q is not refuse, keep or replace", options.Standing)
+		}
 		began := time.Now()
 		rows, err := readSIMFile(cmd, args[0])
 		if err != nil {
 			return err
 		}
 		bar := newProgress("writing", int64(len(rows)))
-		totals, err := simfile.Import(cmd.Context(), c, rows, bar.add)
+		totals, err := simfile.Import(cmd.Context(), c, rows, options, bar.add)
 		bar.end()
 		if err != nil {
 			err = fmt.Errorf("%s:\n%w", args[0], err)

@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
+	"baton/internal/model/session"
 	"baton/internal/operator/backup"
 	"baton/internal/operator/deploy"
 	"baton/internal/operator/reshape"
@@ -75,9 +76,13 @@ func initCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next := "baton up"
+		var in string
 		if cmd.Flags().Changed("dir") {
-			next += " --dir " + *dir
+			in = " --dir " + *dir
+		}
+		next := "baton up" + in
+		if o.fromBackup != "" {
+			next += ", and then baton restore " + o.fromBackup + in
 		}
 		return say(cmd, "Made %s: network %s-%s, %d cores, %d nodes.\nKeep a copy of %s somewhere safe: SIMs and backups are useless without it.\nNext: %s",
 			filepath.Join(*dir, federation.FileName), t.MCC, t.MNC, len(t.Cores), len(t.Nodes()), filepath.Join(*dir, "secrets"), next)
@@ -138,7 +143,7 @@ func (o *initOptions) fresh(cmd *cobra.Command) (federation.File, error) {
 
 // succeed makes f the successor of the backup's federation.
 func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.HomeKeys, f *federation.File) (err error) {
-	if err := b.CheckStopped(cmd.Context()); err != nil {
+	if err := cmp.Or(b.CheckBackupKey(keys.Backup), b.CheckStopped(cmd.Context())); err != nil {
 		return err
 	}
 	now := time.Now()
@@ -210,7 +215,12 @@ func addPlaneCommand() *cobra.Command {
 			if err := r.Publish(cmd.Context(), t.File); err != nil {
 				return err
 			}
-			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s", t.Cores[len(t.Cores)-1].Name, federation.FileName)
+			plane := t.Cores[len(t.Cores)-1]
+			if slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return id.Core() == plane.ID && !r.Machine.Has(id) }) {
+				return say(cmd, "Added %[1]s. Copy %[2]s to every machine, and nodes/%[1]s.* to their own.\nNext, on each of those, at about the same time: baton up --first-start %[1]s",
+					plane.Name, federation.FileName)
+			}
+			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s", plane.Name, federation.FileName)
 		})(cmd, nil)
 	}
 	return cmd

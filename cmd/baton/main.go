@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/fips140"
 	"errors"
 	"fmt"
 	"os"
@@ -29,6 +30,10 @@ func run() int {
 		Short:         "A federated mobile core that hands live sessions from core to core",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+	}
+	if fips140.Enforced() {
+		fmt.Fprintln(os.Stderr, "baton: GODEBUG=fips140=only forbids X25519, ChaCha20-Poly1305 and counted GCM nonces, which the mesh and the radio use; run without it")
+		return 2
 	}
 	for _, command := range commands {
 		root.AddCommand(command())

@@ -39,9 +39,16 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.data, "data", "", "its disk (default DIR/data/NODE)")
 	cmd.Flags().BoolVar(&f.firstStart, "first-start", false, "allow an empty disk to found the shard; only for a shard's very first start")
 	cmd.Flags().StringVar(&f.rigFile, "lab", "", "the lab's rig file")
+	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	cobra.CheckErr(cmd.Flags().MarkHidden("lab"))
+	cobra.CheckErr(cmd.Flags().MarkHidden("pid-file-fd"))
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *pidFile != 0 {
+			if err := deploy.WritePid(*pidFile, os.Getpid()); err != nil {
+				return err
+			}
+		}
 		f.dir, f.data = *dir, cmp.Or(f.data, deploy.DataDir(*dir, f.name))
 		return runNode(cmd.Context(), &f)
 	}

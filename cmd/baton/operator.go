@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -119,13 +121,43 @@ func (p progress) Write(b []byte) (int, error) {
 
 func count[T int | uint64](n T) string { return humanize.Comma(int64(n)) }
 
-// parseBytes reads an amount such as 1500, 20MB or 1.5GiB.
+var amountPattern = regexp.MustCompile(`^(\d+(\.\d+)?) ?((?i:[kmgtp]i?)?[bB]?)$`)
+
+// parseBytes reads an amount such as 1500, 20MB or 1.5GiB. It is exact, which floating point is not for 4.1GB.
 func parseBytes(text string) (uint64, error) {
-	n, err := humanize.ParseBytes(text)
-	if bareFraction := strings.Contains(text, ".") && !strings.ContainsAny(strings.ToLower(text), "kmgtp"); err != nil || bareFraction || strings.Contains(text, ",") {
+	parts := amountPattern.FindStringSubmatch(strings.TrimSpace(text))
+	if parts == nil {
 		return 0, fmt.Errorf("%q is not an amount of bytes, such as 1500, 20MB or 1.5GiB", text)
 	}
-	return n, nil
+	unit, err := humanize.ParseBytes("1" + parts[3])
+	if err != nil {
+		return 0, err
+	}
+	amount, _ := new(big.Rat).SetString(parts[1]) // the pattern admits only decimals
+	amount.Mul(amount, new(big.Rat).SetUint64(unit))
+	whole := new(big.Int).Quo(amount.Num(), amount.Denom())
+	if parts[2] != "" && unit == 1 || !whole.IsUint64() {
+		return 0, fmt.Errorf("%q is not an amount of bytes: it has a point and no unit, or is too large", text)
+	}
+	return whole.Uint64(), nil
+}
+
+// given returns a flag's value, or nil if the flag was left out.
+func given[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}
+
+// refuseEmpty fails if one of these flags was given with no value, as by a script's unset variable.
+func refuseEmpty(cmd *cobra.Command, flags ...string) error {
+	for _, name := range flags {
+		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty; give it a value, or leave it out", name)
+		}
+	}
+	return nil
 }
 
 func yesNo(b bool) string {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
-	"baton/internal/protocol/admin"
 )
 
 func init() {
@@ -30,36 +30,33 @@ func planSetCommand(dir *string) *cobra.Command {
 	voice := cmd.Flags().Bool("voice", true, "carry voice: packets marked DSCP 46")
 	data := cmd.Flags().Bool("data", true, "carry all other packets")
 	rate := cmd.Flags().String("rate", "0", "cap on data in each direction, such as 20Mbit; 0 is none")
+	unanswered := cmd.Flags().String("unanswered", "1MB", "what a phone takes, and pays for, from another phone that it has not answered")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		bits, err := parseRate(*rate)
 		if err != nil {
 			return err
 		}
-		if err := model.CheckPlanName(args[0]); err != nil {
-			return err
-		}
-		plans, err := c.Plans(cmd.Context())
+		bytes, err := parseBytes(*unanswered)
 		if err != nil {
 			return err
 		}
-		plan := model.Plan{Name: args[0], Service: model.Service{Voice: *voice, Data: *data, RateBitsPerS: bits}}
-		if i := slices.IndexFunc(plans, func(p model.Plan) bool { return p.Name == plan.Name }); i >= 0 {
-			keepUnlessGiven(cmd, "voice", &plan.Voice, plans[i].Voice)
-			keepUnlessGiven(cmd, "data", &plan.Data, plans[i].Data)
-			keepUnlessGiven(cmd, "rate", &plan.RateBitsPerS, plans[i].RateBitsPerS)
+		if bytes == 0 {
+			return errors.New("with --unanswered 0 no phone could be called by another; give at least a few kB")
 		}
-		if err := c.PutPlan(cmd.Context(), admin.Plan{Name: plan.Name, Service: session.Service(plan.Service)}); err != nil {
-			return fmt.Errorf("the plan may not have reached every home; run the command again: %w", err)
+		if err := model.CheckPlanName(args[0]); err != nil {
+			return err
+		}
+		edit := model.ServiceEdit{
+			Voice: given(cmd, "voice", voice), Data: given(cmd, "data", data),
+			RateBitsPerS: given(cmd, "rate", &bits), UnansweredBytes: given(cmd, "unanswered", &bytes),
+		}
+		plan, err := c.EditPlan(cmd.Context(), args[0], edit)
+		if err != nil {
+			return err
 		}
 		return printPlans(cmd, plan)
 	})
 	return cmd
-}
-
-func keepUnlessGiven[T any](cmd *cobra.Command, flag string, value *T, old T) {
-	if !cmd.Flags().Changed(flag) {
-		*value = old
-	}
 }
 
 func parseRate(text string) (uint64, error) {
@@ -83,13 +80,13 @@ func planListCommand(dir *string) *cobra.Command {
 
 func printPlans(cmd *cobra.Command, plans ...model.Plan) error {
 	var t table
-	t.row("PLAN", "VOICE", "DATA", "RATE")
+	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED")
 	for _, p := range plans {
 		rate := "unlimited"
 		if p.RateBitsPerS > 0 {
 			rate = humanize.SI(float64(p.RateBitsPerS), "bit/s")
 		}
-		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rate)
+		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rate, humanize.Bytes((*session.Service)(&p.Service).MostUnanswered()))
 	}
 	return t.print(cmd)
 }

@@ -24,13 +24,14 @@ func statusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print everything that the leaders report")
-	cmd.RunE = withClient(dirFlag(cmd), func(cmd *cobra.Command, c *client.Client, _ []string) error {
+	dir := dirFlag(cmd)
+	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		c.Patience = time.Second
 		status, err := c.Status(cmd.Context())
 		if err != nil {
 			return err
 		}
-		machines := machineFindings(cmd.Context(), c, status)
+		machines := machineFindings(cmd.Context(), c, *dir, status)
 		troubles, notes := diagnose(c.Topology(), status, machines)
 		if *asJSON {
 			err = printJSON(cmd, struct {

@@ -58,6 +58,9 @@ func topUpCommand(dir *string) *cobra.Command {
 	key := cmd.Flags().String("key", "", "names this top-up, as a payment's reference does; a repeat adds nothing (default: a new one)")
 	paidAt := cmd.Flags().Time("paid-at", time.Time{}, []string{time.RFC3339}, "when the payment was made, as 2027-01-05T14:03:00Z; needed only after restoring a backup of format 1")
 	cmd.RunE = withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, rest []string) error {
+		if err := refuseEmpty(cmd, "key"); err != nil {
+			return err
+		}
 		if *key == "" {
 			*key, *paidAt = rand.Text(), cmp.Or(*paidAt, time.Now())
 			cmd.PrintErrf("To repeat this top-up safely, add --key %s\n", *key)
@@ -139,12 +142,16 @@ func subscriberAddCommand(dir *string) *cobra.Command {
 	flags.StringVar(&sim.K, "k", "", "the SIM's key, 32 hex digits; leave the keys out to keep an existing subscriber's")
 	flags.StringVar(&sim.OP, "op", "", "the operator's code; give --op or --opc, or both if they agree")
 	flags.StringVar(&sim.OPc, "opc", "", "the code derived from OP and K")
-	flags.StringVar(&sim.MSISDN, "msisdn", "", "the telephone number")
+	flags.BoolVar(&sim.ReplaceKeys, "replace-keys", false, replaceKeysUsage)
+	number := flags.String("msisdn", "", "the telephone number; '' takes it away")
 	flags.StringVar(&sim.Plan, "plan", "", "the plan")
 	flags.StringVar(&sim.Home, "home", "", "a ground core (default: by a hash of the IMSI)")
 	flags.StringVar(&sim.Anchor, "anchor", "", "a ground core (default: the home's choice)")
 	cmd.RunE = withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, _ []string) error {
-		sim.MSISDN = strings.TrimPrefix(sim.MSISDN, "+")
+		if err := refuseEmpty(cmd, "k", "plan", "home", "anchor"); err != nil {
+			return err
+		}
+		sim.MSISDN = given(cmd, "msisdn", number)
 		s, err := model.NamedSIM{IMSI: imsi.String(), SIM: sim}.Parse(c.Topology())
 		if err != nil {
 			return err

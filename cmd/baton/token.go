@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -8,39 +9,83 @@ import (
 
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/reshape"
 )
 
 func init() {
 	commands = append(commands, consoleCommand, func() *cobra.Command {
-		return group("token", "Say who may use the API; nodes read "+access.TokensFile+" again every second", tokenCreateCommand, tokenRevokeCommand, tokenListCommand)
+		return group("token", "Say who may use the API", tokenCreateCommand, tokenRevokeCommand, tokenListCommand)
 	})
 }
 
 func tokenCreateCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print it this once", Args: cobra.ExactArgs(1)}
 	role := cmd.Flags().String("role", string(access.Reader), "reader, billing, amf or admin")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
-			secret, err = t.Add(args[0], access.Role(*role))
+			secret, err = t.Add(name, access.Role(*role))
 			return err
 		})
 		if err != nil {
 			return err
 		}
+		// The token exists whichever nodes have yet to hear of it, and cannot be printed again.
+		if err := offerTokens(cmd, r); err != nil && !errors.Is(err, errVerdict) {
+			cmd.PrintErrln(err)
+		}
 		return say(cmd, "%s", secret)
-	}
+	})
 	return cmd
 }
 
 func tokenRevokeCommand(dir *string) *cobra.Command {
-	return &cobra.Command{Use: "revoke NAME", Short: "End a token", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Revoke(args[0]) }); err != nil {
+	return &cobra.Command{Use: "revoke NAME", Short: "End a token; exits 1 if a node may still take it", Args: cobra.ExactArgs(1),
+		RunE: withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
+			if err := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Revoke(name) }); err != nil {
 				return err
 			}
-			return say(cmd, "Revoked %s. Copy %s to the other machines, if there are any.", args[0], access.TokensFile)
-		}}
+			if err := offerTokens(cmd, r); err != nil {
+				return err
+			}
+			return say(cmd, "Revoked %s.", name)
+		})}
+}
+
+// withTokens runs a command that edits the tokens. It takes no lock on the directory, so it need not wait for `baton apply`.
+func withTokens(dir *string, run func(cmd *cobra.Command, r *reshape.Reshaper, name string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		c, err := connectAsAnybody(*dir)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		m, err := thisMachine(*dir, c, 0)
+		if err != nil {
+			return err
+		}
+		r := &reshape.Reshaper{Client: c, Machine: m}
+		if err := r.CheckTokens(cmd.Context()); err != nil {
+			return err
+		}
+		return run(cmd, r, args[0])
+	}
+}
+
+// offerTokens names the nodes that have not taken the directory's tokens, and makes the command exit 1 if there are any.
+func offerTokens(cmd *cobra.Command, r *reshape.Reshaper) error {
+	behind, err := r.OfferTokens(cmd.Context())
+	if err != nil {
+		return fmt.Errorf("no node was offered %s, so copy it to every machine: %w", access.TokensFile, err)
+	}
+	t := r.Client.Topology()
+	for _, id := range behind {
+		cmd.PrintErrf("%s, at %s, has not taken %s. Copy the file there, or run `baton apply` when the node is up.\n", t.NodeName(id), t.Node(id).Reached(), access.TokensFile)
+	}
+	if len(behind) > 0 {
+		return errVerdict
+	}
+	return nil
 }
 
 func tokenListCommand(dir *string) *cobra.Command {

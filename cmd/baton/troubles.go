@@ -2,12 +2,16 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -39,37 +43,68 @@ func (all *findings) add(who string, w admin.Warning) {
 
 // machineFindings asks every node that is up what is wrong with its own files and machine.
 // It passes over a node whose API is out of this machine's reach, unless that leads its shard.
-func machineFindings(ctx context.Context, c *client.Client, status model.Status) (found findings) {
-	t := c.Topology()
-	var nodes []*admin.NodeStatus
-	var asking sync.WaitGroup
-	for _, shard := range status.Shards {
-		if shard.Leader == nil {
-			continue
-		}
-		nodes = append(nodes, shard.Leader)
-		for r, up := range shard.Leader.ReplicasUp {
-			id := shard.Leader.Node.Shard().Node(r)
-			if !up || id == shard.Leader.Node || t.Node(id) == nil {
-				continue
-			}
-			follower := new(admin.NodeStatus)
-			nodes = append(nodes, follower)
-			asking.Go(func() { *follower, _ = c.NodeStatus(ctx, id) })
+func machineFindings(ctx context.Context, c *client.Client, dir string, status model.Status) (found findings) {
+	t, answers := c.Topology(), askNodes(ctx, c, status)
+	var latest admin.TokensEdition
+	if tokens, err := access.LoadTokens(dir); err == nil { // a client's machine need not have the file
+		latest = tokens.Edition()
+	}
+	for _, a := range answers {
+		if latest.Digest == "" || a.Tokens.Revision > latest.Revision {
+			latest = a.Tokens
 		}
 	}
-	asking.Wait()
-	for _, node := range nodes {
-		if node.Node != 0 && node.Revision < t.Revision {
-			found.add(t.NodeName(node.Node), admin.Warning{Code: "revision_missed", Text: "it goes by an earlier federation file; run `baton apply`"})
+	for _, a := range answers {
+		add := func(code, text string) { found.add(t.NodeName(a.id), admin.Warning{Code: code, Text: text}) }
+		refusal, refused := errors.AsType[*client.Error](a.err)
+		// A plane is shown the reader's token, which may have been revoked on purpose.
+		unknownToken := refused && refusal.Status == http.StatusUnauthorized && t.Is(a.id.Core(), federation.Ground)
+		if unknownToken || a.Tokens.Digest != "" && a.Tokens.Digest != latest.Digest {
+			add("tokens_missed", "it goes by other tokens, and may take one that was revoked; run `baton apply`, or copy "+access.TokensFile+" there")
 		}
-		for _, w := range node.Warnings {
+		if distrust, ok := errors.AsType[*tls.CertificateVerificationError](a.err); ok {
+			add("certificate_refused", "its API's certificate is refused: "+distrust.Err.Error())
+		}
+		if a.Node != 0 && a.Revision < t.Revision {
+			add("revision_missed", "it goes by an earlier federation file; run `baton apply`")
+		}
+		for _, w := range a.Warnings {
 			if w.OfMachine() {
-				found.add(t.NodeName(node.Node), w)
+				found.add(t.NodeName(a.id), w)
 			}
 		}
 	}
 	return found
+}
+
+// nodeAnswer is a node's own status, or why there is none. A leader's is then what the federation's status has.
+type nodeAnswer struct {
+	id session.NodeID
+	admin.NodeStatus
+	err error
+}
+
+func askNodes(ctx context.Context, c *client.Client, status model.Status) (answers []*nodeAnswer) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, shard := range status.Shards {
+		if shard.Leader == nil {
+			continue
+		}
+		for r, up := range shard.Leader.ReplicasUp {
+			a := &nodeAnswer{id: shard.Leader.Node.Shard().Node(r)}
+			if !up || c.Topology().Node(a.id) == nil {
+				continue
+			}
+			answers = append(answers, a)
+			asking.Go(func() {
+				if a.NodeStatus, a.err = c.NodeStatus(ctx, a.id); a.err != nil && a.id == shard.Leader.Node {
+					a.NodeStatus = *shard.Leader
+				}
+			})
+		}
+	}
+	return answers
 }
 
 // diagnose returns what is wrong, and what is only worth knowing.
@@ -99,7 +134,7 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 		}
 	}
 	for _, f := range slices.Concat(shards, machines) {
-		if f.Code == admin.ShortBuffer || f.Code == admin.FileBehind {
+		if f.Code == admin.ShortBuffer || f.Code == admin.FileBehind || f.Code == admin.TokensBehind {
 			notes = append(notes, f.String())
 		} else {
 			troubles = append(troubles, f.String())

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"time"
 
 	"baton/internal/model/federation"
@@ -67,13 +69,15 @@ func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
 		return nil
 	}
 	f.started = *started
+	heard := gatewayKeeper{warnings: &n.warnings, path: filepath.Join(dataDir, heardFile)}
+	heard.load()
 	for ctx.Err() == nil && f.dismissal == nil {
 		f.warn(watcher.Check(f.adopt))
 		if f.dismissal != nil {
 			break
 		}
 		n.Warn(admin.NameUnresolved, watcher.Unresolved)
-		n.Warn(admin.FileNotSaved, f.remember(n.Topology()))
+		n.Warn(admin.FileNotSaved, cmp.Or(f.remember(n.Topology()), heard.save()))
 		wait := federation.RereadEvery
 		if !f.member {
 			wait /= 50
@@ -86,6 +90,7 @@ func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
 			watcher = federation.Watcher{Path: path, InForce: n.Topology()}
 		}
 	}
+	n.Warn(admin.FileNotSaved, heard.save())
 	return f.dismissal
 }
 

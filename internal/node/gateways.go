@@ -3,9 +3,13 @@ package node
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
+	"baton/internal/base/durable"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -16,11 +20,52 @@ const listenEvery = 5 * time.Second
 
 const noGateway = "no_gateway"
 
-// gateways is what an anchor has had dealings with in this life.
+// heardFile lists, in a node's data directory, the gateway nodes that it has ever heard.
+const heardFile = "gateways-heard"
+
+// gateways is what an anchor has had dealings with.
 // A gateway has no API and no leader, so only the anchors can speak for its nodes.
 type gateways struct {
 	cores  []session.CoreID
 	joined []session.NodeID // those that it has heard
+}
+
+// gatewayKeeper keeps on disk which gateway nodes have joined, so that one which is down after a restart does not pass for one that has yet to be set up.
+type gatewayKeeper struct {
+	warnings *warnings
+	path     string
+	saved    int // how many the file lists
+}
+
+func (k *gatewayKeeper) load() {
+	text, _ := os.ReadFile(k.path) // without it, none has joined
+	k.warnings.mu.Lock()
+	defer k.warnings.mu.Unlock()
+	known := &k.warnings.gateways
+	for _, field := range strings.Fields(string(text)) {
+		if id, err := strconv.ParseUint(field, 10, 32); err == nil && !slices.Contains(known.joined, session.NodeID(id)) {
+			known.joined, known.cores = append(known.joined, session.NodeID(id)), append(known.cores, session.NodeID(id).Core())
+			k.saved++
+		}
+	}
+}
+
+func (k *gatewayKeeper) save() error {
+	k.warnings.mu.Lock()
+	joined := slices.Clone(k.warnings.gateways.joined)
+	k.warnings.mu.Unlock()
+	if len(joined) == k.saved {
+		return nil
+	}
+	var text []byte
+	for _, id := range joined {
+		text = fmt.Appendln(text, uint32(id))
+	}
+	if err := durable.WriteFile(k.path, text, 0o644); err != nil {
+		return err
+	}
+	k.saved = len(joined)
+	return nil
 }
 
 // describe notes the gateways among a status's links, and adds each of their nodes to it. It warns of those that are not heard now.
@@ -68,7 +113,7 @@ func silence(t *federation.Topology, node session.NodeID, served []netip.Prefix)
 		return slices.ContainsFunc(served, func(other netip.Prefix) bool { return other.Masked() == route.Masked() })
 	})
 	if len(lost) > 0 {
-		return admin.Warning{Code: noGateway, Text: fmt.Sprintf("%s does not answer, so phones cannot reach %v", core.Name, lost)}
+		return admin.Warning{Code: noGateway, Text: fmt.Sprintf("%s does not answer or is not ready, so phones cannot reach %v", core.Name, lost)}
 	}
-	return admin.Warning{Code: "gateway_down", Text: t.NodeName(node) + " does not answer; other gateway nodes carry its share"}
+	return admin.Warning{Code: "gateway_down", Text: t.NodeName(node) + " does not answer or is not ready; other gateway nodes carry its share"}
 }

@@ -14,15 +14,6 @@ func (n *Node) runPackets() {
 	}
 }
 
-// runForwarder gives a forwarder its turns, from when it is first needed until the node stops.
-func (n *Node) runForwarder(i int) {
-	<-n.crew.needed
-	var notBefore, next mono.Time
-	for !n.stopping.Load() {
-		notBefore, next = n.driver.Forwarders[i].Turn(n.crew.sockets[i].Read(notBefore, next))
-	}
-}
-
 // runControl gives the control loop its turns, until the node stops or fails.
 func (n *Node) runControl() error {
 	timer := time.NewTimer(0)

@@ -34,7 +34,7 @@ type Options struct {
 	Credentials *pki.Credentials
 	DataDir     string
 	FirstStart  bool
-	ViaHome     bool
+	ViaHome     bool // see shard.Config
 	Socket      udp.Socket
 	FS          vfs.FS
 	WallClock   func() time.Time
@@ -46,7 +46,6 @@ type Node struct {
 	topology atomic.Pointer[federation.Topology]
 	driver   *driver.Driver
 	socket   udp.Socket
-	crew     crew
 	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
 	serial   uint32   // of its credentials
@@ -67,7 +66,7 @@ func Start(o Options) (*Node, error) {
 		return nil, fmt.Errorf("%s is not a node of a ground core or a plane", o.Topology.NodeName(self))
 	}
 	owner := fmt.Sprintf("%s of federation %.4x", o.Topology.NodeName(self), sha256.Sum256(o.Credentials.Authority.Raw))
-	disk, saved, err := store.Open(o.FS, o.DataDir, o.Credentials.StorageKey, owner, o.Log)
+	disk, saved, err := store.Open(o.FS, o.DataDir, o.Credentials.StorageKey, owner, o.Log, o.Credentials.FormerStorageKeys...)
 	if err != nil {
 		return nil, err
 	}
@@ -77,20 +76,21 @@ func Start(o Options) (*Node, error) {
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
 	}
-	n.Warn(admin.OneForwarder, n.crew.hire(o.Socket))
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
-		Now: mono.Now, ThreadTime: cpu.ThreadTime, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
+		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
-		DescribeHost: n.describe, Forwarders: n.crew.ports(), Steer: func(on bool) { n.Warn(admin.OneForwarder, n.crew.steer(on)) },
+		DescribeHost: n.describe,
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
 	}
-	n.loops.Go(n.runPackets)
-	for i := range n.driver.Forwarders {
-		n.loops.Go(func() { n.runForwarder(i) })
-	}
+	n.loops.Go(func() {
+		if o.Topology.HasMachine(self) {
+			cpu.RunFirst()
+		}
+		n.runPackets()
+	})
 	n.loops.Go(func() {
 		defer close(n.stopped)
 		n.failure = n.runControl()
@@ -130,9 +130,8 @@ func (n *Node) close() error {
 	n.stopping.Store(true)
 	n.wakeControl()
 	n.socket.Wake()
-	n.crew.wake()
 	n.loops.Wait()
-	closeErr := errors.Join(n.disk.Close(), n.crew.close(), n.socket.Close())
+	closeErr := errors.Join(n.disk.Close(), n.socket.Close())
 	if n.failure != nil {
 		return n.failure
 	}

@@ -118,9 +118,9 @@ func (b *Beam) askToAttach(p *phone) {
 		b.retry(p, p.deafUntil)
 		return
 	case p.state == identifying:
-		b.writer.Clear(b.path(p, p.node), &p.request)
+		b.writer.Clear(b.path(p.node), &p.request)
 	default:
-		b.writer.Clear(b.path(p, p.node), &p.response)
+		b.writer.Clear(b.path(p.node), &p.response)
 	}
 	b.retry(p, b.now.Add(b.vary(attachRetry<<min(p.tries/2, 2))))
 }
@@ -129,7 +129,7 @@ func (b *Beam) askToAttach(p *phone) {
 // Later retries go to every replica in turn, since a silent one may only be idle.
 func (b *Beam) skipSilentReplica(p *phone) {
 	next := p.node.Shard().Node((p.node.Replica() + 1) % b.shardSize(p))
-	if p.tries < attachTries-1 && b.now.Sub(b.onAir[p.node]) > signalPatience && b.now.Sub(b.onAir[next]) <= signalPatience {
+	if p.tries < attachTries-1 && b.now.Sub(b.stationOf(p.node).heardAt) > signalPatience && b.now.Sub(b.stationOf(next).heardAt) <= signalPatience {
 		b.turnToNextReplica(p)
 	}
 }
@@ -146,15 +146,14 @@ func (b *Beam) challenged(p *phone, m *radio.Challenge) {
 	case aka.Accepted:
 		delete(b.byTransaction, p.request.Transaction)
 		p.id = m.Session
-		p.noteAttempt(p.id)
 		b.bySession.Put(p.id, p)
 		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
 		p.root = kamf.Fresh(p.request.Transaction)
-		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar, Transaction: p.request.Transaction}
+		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar, Transaction: p.request.Transaction, Last: p.last.Seal(&p.root)}
 		asked := p.node
 		b.tune(p, p.node.Core())
 		if p.node.Shard() == asked.Shard() { // that replica has just shown that it works
-			p.use(0, asked.Replica())
+			p.use(asked.Shard(), p.replicas.With(0, asked.Replica()))
 		}
 		b.enter(p, responding)
 	case aka.SyncFailure:

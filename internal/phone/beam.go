@@ -27,12 +27,13 @@ const (
 	off
 )
 
+// phone has the fields that every packet needs first: see hotBytes.
 type phone struct {
+	streams  replayGuards
 	state    state
 	replicas session.Replicas // of its two legs
 	barred   bool             // as it was last told
 	noCredit bool
-	place    radio.Place
 	index    Index
 	node     session.NodeID // of leg 0; its core is the one that the radio is tuned to
 	id       session.ID
@@ -42,24 +43,24 @@ type phone struct {
 	address  session.Address
 	counter  uint32 // of the last record sealed
 	cipher   radio.Cipher
-	gateway  frame.Incarnation // of the main route, until its first packet
-	flows    *flows            // nil until the session's first packet
+	flows    *flows // nil until the session's first packet
 	profile  session.Profile
-	streams  replayGuards
-	alarms   alarms
+	beacons  []Beacon
 
 	contact
+	legs
 	books
 	transfer
 	usage
 	*attaching
 
-	retryAt mono.Time // of whatever its state is waiting for
+	alarms  alarms
+	gateway frame.Incarnation // of the main route, until its first packet
+	retryAt mono.Time         // of whatever its state is waiting for
 	tries   uint8
 	quit    bool // Detach was called in mid-handover
 	root    session.RootKey
 	cell    session.Cell
-	beacons []Beacon
 	sim     SIM
 	ousters ousters
 
@@ -80,15 +81,13 @@ type Beam struct {
 	phones        []*phone
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
-	byLateSession map[session.ID]*phone        // that wait for an answer to a late report
-	onAir         map[session.NodeID]mono.Time // when each node last served any phone
-	serving       bool                         // the datagram being read has
-	hearingAt     map[session.NodeID]mono.Time // when each node last said that it hears any phone
-	hearing       bool                         // the datagram being read says so
-	stopwatches   []stopwatch                  // by core
+	byLateSession map[session.ID]*phone // that wait for an answer to a late report
+	airs          table.Table[session.ShardID, *air]
+	secret        uint64 // in its requests for beacons
 	loads         table.Table[session.NodeID, load]
 	timers        timers
-	prefetcher    prefetcher
+	expected      table.Expected[session.ID, phone]
+	alsoFetch     func(i Index, link int) // see Expect
 	now           mono.Time
 	unpacked      [session.MTU]byte
 	note          [frame.MaxHeader + frame.MaxNote]byte
@@ -101,7 +100,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
 		byLateSession: map[session.ID]*phone{},
-		byTransaction: map[uint64]*phone{}, onAir: map[session.NodeID]mono.Time{}, hearingAt: map[session.NodeID]mono.Time{},
+		byTransaction: map[uint64]*phone{}, secret: entropy.Uint64(),
 	}
 }
 
@@ -131,10 +130,10 @@ func (b *Beam) forget(p *phone) {
 		delete(b.byTransaction, p.request.Transaction)
 	}
 	b.bySession.Delete(p.id)
-	p.place = 0
+	p.closePurse()
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, radio.Cipher{}, nil, session.Profile{}, false
-	p.contact, p.transfer = contact{deafUntil: p.deafUntil}, transfer{}
+	p.contact, p.legs, p.transfer = contact{deafUntil: p.deafUntil}, legs{}, transfer{}
 	if len(p.counts) > 0 {
 		b.wake(p, b.now)
 	}
@@ -151,10 +150,11 @@ func (b *Beam) emit(p *phone, e Event) {
 // setEpoch switches to an epoch's key.
 func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
 	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
+	p.unheardAt = 0 // a core has heard it ask for that epoch
 }
 
-func (b *Beam) path(p *phone, to session.NodeID) radio.Path {
-	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to, Place: p.place, Spread: b.loads.Get(to).Spread}
+func (b *Beam) path(to session.NodeID) radio.Path {
+	return radio.Path{To: session.EndpointOf(b.cfg.Topology.Node(to).Address), Node: to}
 }
 
 func (b *Beam) advance(now mono.Time) { b.now = now }
@@ -171,7 +171,7 @@ func (p *phone) header(kind radio.Kind) (radio.Header, bool) {
 func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
 	h, ok := p.header(radio.KindSignal)
 	if ok {
-		b.writer.Signal(b.path(p, to), p.cipher, h, m)
+		b.writer.Signal(b.path(to), p.cipher, h, m)
 	}
 }
 

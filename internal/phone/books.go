@@ -31,21 +31,33 @@ type count struct {
 	reportedIn uint32 // the first report that had its present value, or zero
 }
 
+// reading returns the bytes of a count, which may be nil.
+func (n *count) reading() uint64 {
+	if n == nil {
+		return 0
+	}
+	return n.Bytes
+}
+
 // books are a phone's counts of what it has spent and taken. They outlive its sessions, and it
 // repeats them, to whichever core serves it, until they are saved. So no core's death loses any.
 type books struct {
 	purse
-	outlays    []outlay  // of its session, and any that an earlier one has left open
-	closeAt    mono.Time // their next tick, or zero
-	reportAt   mono.Time // zero if no report is due
-	reportedAt mono.Time
-	savedBy    mono.Time // its reports are overdue from then on; zero until one is waiting to be saved
-	takesData  bool      // it has, so records may come fast
-	closed     bool      // it is about to be switched off, and handles no more packets
-	unreported unreported
-	reports    uint32
-	counts     []*count // those not known to be saved, oldest first
-	late       late
+	outlays     []outlay  // of its session
+	closeAt     mono.Time // their next tick, or zero
+	reportAt    mono.Time // zero if no report is due
+	reportedAt  mono.Time
+	takesData   bool      // it has, so records may come fast
+	unheardAt   mono.Time // since when its reports seem to reach nobody, or zero: see unheard.go
+	closed      bool      // it is about to be switched off, and handles no more packets
+	unreported  unreported
+	reports     uint32
+	late        late
+	last        session.LastSpend
+	shelf       map[session.Count]outlay // those that are idle, by the name of the receipt; nil until there are many
+	savedBy     mono.Time                // its reports are overdue from then on; zero until one is waiting to be saved
+	counts      []*count                 // those not known to be saved, oldest first
+	formerHomes []formerHome
 }
 
 // unreported is the downlink since the last report.
@@ -185,6 +197,9 @@ func (b *Beam) counted(p *phone, report uint32) {
 		return !n.unsaved
 	})
 	p.savedBy = 0
+	if len(p.counts) == 0 {
+		p.unheardAt = 0
+	}
 	switch {
 	case slices.ContainsFunc(p.counts, func(n *count) bool { return n.reportedIn == 0 }):
 		b.reportSoon(p)
@@ -207,4 +222,4 @@ func (b *Beam) CloseBooks(now mono.Time, i Index) {
 }
 
 // Unsaved reports whether a phone holds counts of bytes that no core is known to have saved.
-func (b *Beam) Unsaved(i Index) bool { return len(b.phones[i].counts) > 0 }
+func (b *Beam) Unsaved(i Index) bool { return len(b.phones[i].counts)+len(b.phones[i].formerHomes) > 0 }

@@ -2,95 +2,65 @@ package phone
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 )
 
+// Beacons speak of a whole cell, and only calls listen for them. So a phone also expects a word from its leg 0 after whatever
+// it sends. With none it probes that replica, then them all, and takes the first that answers. In the end it leaves the core.
 const (
-	// How long a phone waits for any word before it probes.
-	voicePatience  = 45 * time.Millisecond
-	signalPatience = 250 * time.Millisecond
+	// How long a phone waits for that word.
 	dataPatience   = 45 * time.Millisecond
-	deniedPatience = 5 * time.Second // while it is barred or out of credit
+	signalPatience = 250 * time.Millisecond // also after voice, and between probes
+	deniedPatience = 5 * time.Second        // while it is barred or out of credit
 	idlePatience   = 5 * time.Minute
-	// legsFirst is how long the replicas that it uses have to answer a probe, before the others are asked.
+	// legsFirst is how long leg 0 has to answer a probe, before the others are asked.
 	legsFirst = 30 * time.Millisecond
-	// onAirPatience is how lately a node must have served some phone to count as alive.
-	onAirPatience = 45 * time.Millisecond
-	// corePatience is how long it probes before it looks for service elsewhere.
+	// corePatience is how long it probes before it looks for service elsewhere; twice that at a core that hears others.
 	corePatience = 2 * time.Second
+	// With another core in cover, a phone that is not in a call gives up one that hears nobody after a round trip and otherSlack.
+	otherSlack = 450 * time.Millisecond
 )
 
-// contact is how a phone knows that its core is still there.
+// contact is how a phone knows that its core still serves it.
 type contact struct {
-	heardAt      mono.Time // from any replica
-	answeredAt   mono.Time // by one that hears it
-	probeAt      mono.Time // zero while it expects nothing
-	probingSince mono.Time
-	deafUntil    mono.Time
-	firstProbeAt mono.Time // of every replica
-	probedAt     mono.Time // likewise
-	legsProbedAt mono.Time
-	testedAt     mono.Time // when its call last probed a silent core
-	unheard      bool      // its latest packet did not show that leg 0 hears it
-	sentOnAt     mono.Time // when a replica last sent it on to another
-	livedAt      mono.Time // when it last repeated itself to a replica that had restarted
+	heardAt   mono.Time // from any replica
+	probeAt   mono.Time // zero while it expects nothing
+	overdue   mono.Time // when the word became overdue, or zero
+	probedAt  mono.Time // first, since then
+	deafUntil mono.Time // it is retuning
+	checkedAt mono.Time // when it last asked a replica for its Status
+	probes    probes
 }
 
-func (p *phone) beacon(core session.CoreID) int {
-	return slices.IndexFunc(p.beacons, func(b Beacon) bool { return b.Core == core })
-}
+// probes says whom a phone has asked since its word became overdue.
+type probes uint8
 
-func (p *phone) covered(core session.CoreID) bool { return p.beacon(core) >= 0 }
+const (
+	probedNone probes = iota
+	probedFirst
+	probedAll
+)
 
-// nextCore returns the covering core after the one that it is tuned to.
-func (p *phone) nextCore() session.CoreID {
-	return p.beacons[(p.beacon(p.node.Core())+1)%len(p.beacons)].Core
-}
-
-// tune points the radio at a core, and at the replicas that should carry the phone there.
-func (b *Beam) tune(p *phone, core session.CoreID) {
-	if p.node != 0 && p.node.Core() != core && b.cfg.Retune > 0 {
-		p.deafUntil = b.now.Add(b.cfg.Retune)
-	}
-	t, id, address := b.cfg.Topology, p.id, p.address
-	if id == 0 {
-		id = session.ID(b.random.Uint64())
-	}
-	if address == 0 {
-		address = session.Address(id)
-	}
-	shard := t.ServingShard(core, id)
-	p.replicas = address.Replicas(t.Replicas(shard))
-	p.node = shard.Node(p.replicas.Of(0))
-}
-
-// heardFrom notes an authentic record. A phone whose legs have not answered takes the first replica that does.
+// heardFrom notes a record that shows that its replica hears the phone.
 func (b *Beam) heardFrom(p *phone, node session.NodeID) {
-	unanswered := p.probingSince != 0 && p.probedAt >= p.probingSince
-	p.heardAt, p.probeAt, p.probingSince, b.serving = b.now, 0, 0, true
-	p.unheard = false
-	if unanswered && p.state == served && node != p.node {
-		b.moveLeg(p, 0, node.Replica())
+	p.heardAt = b.now
+	if node != p.node && p.probes == probedAll && p.state == served {
+		b.shun(p, p.node)
+		b.replaceFirst(p, p.replicas.With(0, node.Replica()), 0, true)
+	}
+	if node == p.node {
+		p.expectNothing()
 	}
 }
 
-// heardPacket notes a downlink packet. It shows that data gets through the other way only if it
-// comes from leg 0, and that replica hears the phone. A call's legs are judged by their copies.
-func (b *Beam) heardPacket(p *phone, node session.NodeID, hears bool) {
-	if p.inCall(b.now) || hears && node == p.node {
-		b.heardFrom(p, node)
-		return
-	}
-	p.heardAt, p.unheard, b.serving = b.now, true, true
-}
+func (p *phone) expectNothing() { p.probeAt, p.overdue, p.probedAt, p.probes = 0, 0, 0, probedNone }
 
-// expect sets a time by which the phone should hear something.
+// expect sets a time by which the phone should hear from its leg 0, unless it is probing already.
 func (b *Beam) expect(p *phone, within time.Duration) {
-	if at := b.now.Add(within); p.probeAt == 0 || at < p.probeAt {
+	if at := b.now.Add(within); p.probeAt == 0 || at < p.probeAt && p.probedAt == 0 {
 		p.probeAt = at
 	}
 }
@@ -117,45 +87,62 @@ func (b *Beam) stepContact(p *phone) {
 	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= b.idlePatience() || p.probeAt != 0 && b.now >= p.probeAt {
 		b.answerSilence(p)
 	}
-	switch {
-	case p.state != served:
-	case p.probeAt != 0:
-		b.wake(p, p.probeAt)
-	default:
-		b.wake(p, p.heardAt.Add(b.idlePatience()))
+	if p.state == served {
+		b.wake(p, cmp.Or(p.probeAt, p.heardAt.Add(b.idlePatience())))
 	}
 }
 
-// answerSilence probes the phone's legs, then every replica, and in the end leaves the core.
+// answerSilence takes the next step for a phone whose word is overdue.
+// A replica that hears other phones is slow and not dead, and probes from them all would only slow it more.
 func (b *Beam) answerSilence(p *phone) {
-	if p.probingSince == 0 {
-		p.probingSince = b.now
+	a, first, inCall := b.airOf(p.node.Shard()), b.stationOf(p.node), p.inCall(b.now)
+	quiet := b.now.Sub(first.hearsAt)
+	slow, full := quiet < first.patience(), a.listened(b.now) && !first.hasRoom()
+	p.overdue, p.probeAt = cmp.Or(p.overdue, b.now), b.now.Add(signalPatience)
+	patience := corePatience
+	if slow {
+		patience *= 2
 	}
-	// A replica that is heard speaking to others is slow, not dead. Probes from
-	// all its phones would only slow it more, so they wait, and then are few.
-	// Only probes that go unanswered are a reason to leave: a data packet needs no answer.
-	alive, probed := !p.unheard && b.now.Sub(b.onAir[p.node]) < onAirPatience, p.firstProbeAt >= p.probingSince
-	waited := b.now.Sub(p.firstProbeAt)
-	p.probeAt = b.now.Add(signalPatience)
+	if slow && full {
+		p.probeAt = b.now.Add(corePatience)
+	}
 	switch {
-	case probed && (waited >= 2*corePatience || !alive && waited >= corePatience || b.now >= b.abandonAt(p, p.firstProbeAt)):
+	case p.probedAt != 0 && (b.now.Sub(p.probedAt) >= patience || !inCall && b.ignored(p, p.probedAt) && b.alternative(p) != 0):
 		b.abandon(p)
-	case alive && b.now.Sub(max(p.probingSince, p.probedAt)) < corePatience:
-		if b.now == p.probingSince && !p.inCall(b.now) { // it has outlived the packet, so it need not be watched meanwhile
-			p.probeAt = b.now.Add(corePatience)
+		return
+	case b.tendLegs(p):
+		return
+	case slow && p.probedAt == 0 && (!inCall || full) && b.now.Sub(p.overdue) < corePatience: // data needs no answer, and voice may be shed
+		if p.probeAt = b.now.Add(dataPatience); quiet < frameEvery || full { // the replica has outlived the packet, or beacons will tell
+			p.probeAt = p.overdue.Add(corePatience)
 		}
-	case p.legsProbedAt < p.probingSince:
-		b.signalLegs(p, p.inCall(b.now), b.activation(p))
-		p.legsProbedAt, p.probeAt = b.now, b.now.Add(legsFirst)
-		if p.inCall(b.now) {
-			p.flows.watches[0].Probed(b.now)
-			p.flows.watches[1].Probed(b.now)
-		}
-	default:
+		return
+	case b.now.Sub(b.silentSince(p, a)) >= beaconPatience: // its beacons will say when it is back
+	case p.probes != probedNone:
+		p.probes = probedAll
 		b.signalAll(p, b.activation(p))
-		p.probedAt = b.now
-		if !probed {
-			p.firstProbeAt = b.now
+	default:
+		p.probes = probedFirst
+		if b.signal(p, p.node, b.activation(p)); !slow {
+			p.probeAt = b.now.Add(legsFirst)
 		}
+	}
+	p.probedAt = cmp.Or(p.probedAt, b.now)
+}
+
+// ignored reports whether the core that a phone asked at that time has shown that it is not listening.
+func (b *Beam) ignored(p *phone, askedAt mono.Time) bool {
+	a := b.airOf(p.node.Shard())
+	if !p.inCall(b.now) {
+		return b.now.Sub(max(askedAt, a.hearsAt)) >= a.roundTrip()+otherSlack
+	}
+	return b.now.Sub(b.silentSince(p, a)) >= steadyGap || a.hearsAt < askedAt && b.now.Sub(askedAt) >= a.roundTrip()+steadyGap
+}
+
+// askForStatus probes one replica, no more often than a probe can be answered.
+func (b *Beam) askForStatus(p *phone, node session.NodeID) {
+	if p.state == served && b.now.Sub(p.checkedAt) >= legsFirst {
+		p.checkedAt = b.now
+		b.signal(p, node, b.activation(p))
 	}
 }

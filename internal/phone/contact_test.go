@@ -27,7 +27,8 @@ func TestAPhoneLeavesOnlyAfterItsProbesGoUnanswered(t *testing.T) {
 		now, probedAt := start, mono.Never
 		for ; p.state == served && now.Sub(start) < time.Minute; now = now.Add(step) {
 			if now.Sub(start) < quietAfter {
-				b.onAir[p.node] = now
+				b.advance(now)
+				b.hearStation(p.node, now)
 			}
 			if b.Flush(now); p.state == served && p.counter > 1 {
 				probedAt = min(probedAt, now)

@@ -7,7 +7,7 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// purse is a prepaid phone's credit. It outlives the phone's sessions. A packet, sent or received, must fit
+// purse is a prepaid session's credit. A packet, sent or received, must fit
 // beside what receivers have taken and what is still open: sent, and not known to be taken or lost.
 type purse struct {
 	credit meter.Credit
@@ -16,10 +16,8 @@ type purse struct {
 	// adopted is how much of the spend it has on a core's word alone.
 	adopted uint64
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
-	shortAt     mono.Time
-	lastSession session.ID   // that it has had a profile of
-	attempts    []session.ID // the sessions that it has asked for since then
-	ranOut      bool         // that has happened under this allowance
+	shortAt mono.Time
+	ranOut  bool // that has happened under this allowance
 }
 
 // affords reports whether there is credit for a packet.
@@ -66,7 +64,7 @@ func (b *Beam) balance(p *phone) {
 		p.adopted += p.told - spent - p.open
 		p.credit.Add(profile, p.told-spent-p.open)
 	}
-	stopped := p.credit.Spent.CreditVersion == profile.CreditVersion && p.credit.Spent.ShortOf == profile.AllowanceBytes
+	stopped := p.credit.Spent.CreditVersion == profile.CreditVersion && p.credit.Spent.ShortOf >= profile.AllowanceBytes
 	if !stopped && p.open == 0 && (p.shortAt != 0 || p.credit.Left(profile) == 0) {
 		p.credit.Stop(profile)
 		b.reportBy(p, b.now)
@@ -80,58 +78,41 @@ func (p *phone) outOfCredit() bool {
 	return p.credit.Dry(&p.profile) || p.shortAt != 0 || p.ranOut && p.credit.Left(&p.profile) < crumbs
 }
 
+// tellOfCredit asks for the Status with which the user is told that the credit has run out, or come back. It reports whether one is needed.
+func (b *Beam) tellOfCredit(p *phone) bool {
+	news := p.outOfCredit() != p.noCredit
+	if news {
+		b.askForStatus(p, p.node)
+	}
+	return news
+}
+
 // takeProfile follows a Status.
 func (b *Beam) takeProfile(p *phone, m *radio.Status) {
 	was := p.profile
 	p.profile = m.Profile
 	profile := &p.profile
-	if profile.Version == was.Version { // the home may raise an allowance without a new version
-		profile.AllowanceBytes = max(profile.AllowanceBytes, was.AllowanceBytes)
-	}
-	if p.credit.Spent.CreditVersion > profile.CreditVersion { // its home has been restored from a backup
-		p.credit = meter.Credit{}
-	}
 	if profile.CreditVersion != was.CreditVersion {
-		p.told, p.adopted, p.open = 0, 0, p.openUnder(profile.CreditVersion)
+		p.told, p.adopted, p.open, p.shelf = 0, 0, 0, nil
 	}
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
 		p.shortAt, p.ranOut = 0, false
 	}
 	stated := m.Spent
-	p.told = max(p.told, stated.Under(profile.CreditVersion))
-	if was.Version != 0 { // a session's first figure includes what the home holds back, and counts in full
-		stated.Bytes = 0
-	}
-	own := p.credit.Spent.Under(profile.CreditVersion)
-	if profile.Prepaid && p.lastSession != 0 && p.lastSession != p.id && stated.Under(profile.CreditVersion) > own {
-		b.remember(p, stated.Bytes-own)
-	}
-	if p.lastSession, p.attempts = p.id, nil; was.Version == 0 && len(p.outlays) > 0 {
-		b.closeBy(p, b.now)
-	}
+	p.told, stated.Bytes = max(p.told, stated.Under(profile.CreditVersion)), 0 // balance takes it, less what is open
 	p.credit.Merge(profile, stated)
 	b.balance(p)
 }
 
-// noteAttempt notes a session that the home may begin, though the phone may never hear of it.
-func (p *purse) noteAttempt(id session.ID) {
-	const most = 8
-	if p.lastSession != 0 {
-		p.attempts = append(p.attempts[max(len(p.attempts)+1-most, 0):], id)
+// closePurse precedes the end of a session, or of an attempt at one. It keeps the figures for the next attach to state.
+func (p *phone) closePurse() {
+	switch credit := p.profile.CreditVersion; {
+	case p.profile.Prepaid:
+		p.last = session.LastSpend{Session: p.id, CreditVersion: credit, Bytes: p.credit.Spent.Under(credit), Open: p.open}
+	case p.profile.Version != 0:
+		p.last = session.LastSpend{}
+	case p.id != 0: // the home may have begun it
+		p.last.Unused = append(p.last.Unused[max(len(p.last.Unused)+1-session.MaxUnused, 0):], p.id)
 	}
-}
-
-// remember tells the home by how much a new session's spend is too high, and that the attempts before it spent nothing.
-func (b *Beam) remember(p *phone, excess uint64) {
-	tell := func(id session.ID, bytes uint64) {
-		account := session.Account{Session: p.lastSession, Credit: p.profile.CreditVersion}
-		p.counts = append(p.counts, &count{Count: session.Count{Account: account, Kind: session.Remembered, Receiver: uint64(id), Bytes: bytes}, unsaved: true})
-	}
-	for _, id := range p.attempts {
-		if id != p.id {
-			tell(id, 0)
-		}
-	}
-	tell(p.id, excess)
-	b.keepLateKey(p)
+	p.purse, p.outlays, p.shelf, p.closeAt = purse{}, nil, nil, 0
 }

@@ -71,5 +71,5 @@ func (b *Beam) askToDetach(p *phone) {
 	if len(p.counts) > 0 {
 		b.report(p)
 	}
-	b.signal(p, p.node, &radio.Leave{Detach: true})
+	b.signal(p, p.node, &radio.Leave{Detach: true, Spent: p.credit.Spent})
 }

@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"slices"
+
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -11,11 +13,12 @@ import (
 type source struct {
 	flow.Inbound
 	address session.Address // if it is a phone
-	// receipts has one for each of that phone's latest credit versions.
+	// receipts has one for each of that phone's latest credit versions. None begins under closed, or before it.
 	receipts []*count
+	closed   session.Version
 }
 
-// maxReceipts is as many credit versions as a home remembers of a session.
+// maxReceipts is how many credit versions a source is counted under. To begin another it closes the earliest.
 const maxReceipts = 64
 
 // receiptUnder returns the place of the count of what the source has sent under a credit version. That is nil if it has sent nothing.
@@ -25,8 +28,16 @@ func (s *source) receiptUnder(credit session.Version) **count {
 			return &s.receipts[i]
 		}
 	}
-	s.receipts = append(s.receipts[max(len(s.receipts)+1-maxReceipts, 0):], nil)
+	if len(s.receipts) == maxReceipts {
+		s.closed, s.receipts = max(s.closed, s.receipts[0].Credit), s.receipts[1:]
+	}
+	s.receipts = append(s.receipts, nil)
 	return &s.receipts[len(s.receipts)-1]
+}
+
+// mayCount reports whether a packet that was paid from a credit version can still be counted. A count never begins twice.
+func (s *source) mayCount(credit session.Version) bool {
+	return s.closed == 0 || credit > s.closed || slices.ContainsFunc(s.receipts, func(n *count) bool { return n.Credit == credit })
 }
 
 // answerClose raises the floor of another phone's flow, and tells it what has been taken.
@@ -58,6 +69,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	case !packet.Parse(origin.Parse(body)):
 		return
 	case packet.Note():
+		if hears && p.state == served {
+			b.heardFrom(p, from.Node)
+		}
 		b.takeNote(p, &origin, &packet)
 		return
 	case origin.Ack.By != 0 && packet.Receiver.SameReceiver(p.incarnation()):
@@ -65,6 +79,13 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	}
 	if p.state == detaching {
 		return
+	}
+	if p.unheard(b.now) {
+		b.checkHearing(p, from.Node)
+		return
+	}
+	if !hears && from.Node != p.node && packet.Class == frame.Data { // it stands in for leg 0, and has begun a second of its own
+		b.checkHearing(p, from.Node)
 	}
 	if from.Version != p.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
 		b.askForStatus(p, from.Node)
@@ -76,44 +97,33 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if p.state != served {
 		return
 	}
-	b.heardPacket(p, from.Node, hears)
-	f := p.active()
-	voice := packet.Class == frame.Voice
-	if voice {
-		b.broughtBy(p, from.Node, hears)
+	if p.heardAt = b.now; hears {
+		b.heardFrom(p, from.Node)
 	}
 	s := b.sourceOf(p, &origin, &packet)
-	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !b.affords(p, packet.Size) {
+	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) || !b.affords(p, packet.Size) {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)
 	b.countDownlink(p, s, &origin, packet.Class, packet.Size)
 	ip := packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
-	if voice {
-		f.classifier.Heard(ip)
+	if packet.Class == frame.Voice {
+		p.flows.classifier.Heard(ip)
 		b.tookVoice(p)
 	} else {
 		p.takesData = true
-		b.returnHome(p, from.Node, hears)
 	}
 }
 
 func (b *Beam) tookVoice(p *phone) {
 	p.flows.voiceTakenAt = b.now
-	if p.ticket != nil {
-		p.ticket.useBy = min(p.ticket.useBy, b.nextLull(p))
-		b.stepTicket(p)
-		return
-	}
-	b.watchLegs(p)
-}
-
-// askForStatus probes one replica, no more often than a probe can be answered.
-func (b *Beam) askForStatus(p *phone, node session.NodeID) {
-	if p.state == served && b.now.Sub(p.legsProbedAt) >= legsFirst {
-		p.legsProbedAt = b.now
-		b.signal(p, node, b.activation(p))
+	switch {
+	case p.ticket != nil:
+		b.awaitLull(p)
+	case !p.inCall(b.now): // or the frames that it sends see to this
+		b.listen(p)
+		b.tendLegs(p)
 	}
 }
 

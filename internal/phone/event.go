@@ -57,7 +57,7 @@ const (
 	Attached EventKind = iota + 1
 	// Left: the phone stopped using its core. With a ticket, Target and
 	// NextEpoch say where it goes; otherwise both are zero. Renounced says that
-	// it has taken an offer, and given up every epoch below NextEpoch. That follows an earlier Left.
+	// it has taken an offer, and given up every epoch below NextEpoch. That follows an earlier Left, as a ticket may.
 	Left
 	// Arrived is the first answer after Left. Resumed says that the home granted
 	// the session afresh. Its epoch is the old one only if the phone was never

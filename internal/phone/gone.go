@@ -8,7 +8,7 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A receiver that has gone answers no Close: a gateway has restarted, or the session of either phone has ended. It takes
+// A receiver that has gone answers no Close: a gateway has restarted, or the other phone's session has ended. It takes
 // nothing more, and the last that the home has heard of its count is what is billed. So a prepaid phone asks the home for that.
 // A fault may have kept the count from the home, so the phone asks again, ever less often, for goneAfter.
 
@@ -22,7 +22,7 @@ const (
 
 // replaced takes word of a receiver in place of another, which may prove that the other has gone.
 func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
-	restarted := m.To.SameReceiver(m.Instead) && !m.To.SameBoot(m.Instead)
+	restarted := m.To.SameReceiver(m.Instead) && m.To != m.Instead
 	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
 		return
 	}
@@ -32,8 +32,17 @@ func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
 	}
 }
 
-func (b *Beam) hasGone(p *phone, o *outlay) bool {
-	if o.goneAt == 0 && (o.account.Session != p.id || o.unanswered >= patience && b.now.Sub(o.silentSince) >= goneAfter) {
+// ended takes an anchor's word that no session has an address. The next packet for it waits until one has.
+func (b *Beam) ended(p *phone, far session.Address, to frame.Incarnation) {
+	o := p.findOutlay(far, to, p.profile.CreditVersion)
+	if o != nil && to.Phone() && o.goneAt == 0 && p.flows != nil {
+		o.goneAt = b.now
+		p.flows.uplink.Doubt(far, 0)
+	}
+}
+
+func (b *Beam) hasGone(o *outlay) bool {
+	if o.goneAt == 0 && o.unanswered >= patience && b.now.Sub(o.silentSince) >= goneAfter {
 		o.goneAt = b.now
 	}
 	return o.goneAt != 0
@@ -57,9 +66,8 @@ func (b *Beam) askHome(p *phone, o *outlay) {
 	if b.now >= due {
 		p.reports++
 		m := radio.Question{LateReport: radio.LateReport{Session: p.id, Number: p.reports}}
-		ack := frame.Ack{By: o.flow.To, Credit: o.account.Credit}
-		m.Seal(p.root.ReportKey(), []session.Count{ack.Receipt(o.account.Session, o.flow.Far)})
-		b.writer.Clear(b.path(p, p.node), &m)
+		m.Seal(p.root.ReportKey(), []session.Count{o.name()})
+		b.writer.Clear(b.path(p.node), &m)
 		o.question, o.markAt, due = p.reports, b.now, b.now.Add(every)
 	}
 	b.closeBy(p, due)

@@ -30,6 +30,7 @@ func (b *Beam) keepLateKey(p *phone) {
 
 // stepLate is called in every state.
 func (b *Beam) stepLate(p *phone) {
+	b.stepFormerHomes(p)
 	l := &p.late
 	switch {
 	case p.state == served || p.state == off || len(p.counts) == 0:
@@ -54,20 +55,26 @@ func (b *Beam) reportLate(p *phone) {
 	}
 	l.at = b.now.Add(b.vary(lateAfter << min(l.tries, lateDoublings)))
 	if p.covered(p.node.Core()) {
-		m := radio.LateReport{Session: l.session}
 		counts := p.nextReport()
-		m.Number = p.reports
-		m.Seal(l.key, counts)
-		b.byLateSession[l.session] = p
-		b.writer.Clear(b.path(p, p.node.Shard().Node(b.random.IntN(b.shardSize(p)))), &m)
+		b.sendLate(p, l, p.reports, counts)
 	}
 	l.tries++
+}
+
+func (b *Beam) sendLate(p *phone, l *late, number uint32, counts []session.Count) {
+	m := radio.LateReport{Session: l.session, Number: number}
+	m.Seal(l.key, counts)
+	b.byLateSession[l.session] = p
+	b.writer.Clear(b.path(p.node.Shard().Node(b.random.IntN(b.shardSize(p)))), &m)
 }
 
 // countedLate takes the home's answer.
 func (b *Beam) countedLate(from session.NodeID, m *radio.LateCounted) {
 	p := b.byLateSession[m.Session]
-	if !b.hears(p, from) || p.late.session != m.Session || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
+	if !b.hears(p, from) {
+		return
+	}
+	if b.countedByFormerHome(p, m); p.late.session != m.Session || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
 		return
 	}
 	delete(b.byLateSession, m.Session)

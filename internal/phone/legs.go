@@ -1,168 +1,229 @@
 package phone
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
-	"baton/internal/dataplane/leg"
-	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
-	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 // A phone in a call uses two replicas of its core, one for each leg. Data and most signals use leg 0.
 // Every record names both, which is how the core and the anchor learn where to send the downlink.
+//
+// A busy node drops second legs, so leg 0 leaves a replica that is down at once. In a call it takes leg 1's, which adds to nobody's
+// load. Any other change waits for the phone's turn, and for room: then it takes the legs that its address gives among those that are up.
+const (
+	// A phone's turn comes once a stall would have passed, and then within up to turnsTake: the busier the shard, the more slowly.
+	stallPasses = 100 * time.Millisecond
+	turnsTake   = 5 * time.Second
+	// A replica has room while it uses less than roomBelow percent of its capacity. A fuller
+	// loop queues at every hiccup, which costs its calls more than second legs would save them.
+	roomBelow = 60
+	// shunFor is how long it keeps off a replica that is up, but has failed it.
+	shunFor = 10 * time.Second
+)
+
+// legs is where a phone stands with the replicas of its core.
+type legs struct {
+	turnAt     mono.Time // zero while it uses those that it should
+	lameAt     mono.Time // when one of its legs was last down
+	shunnedAt  mono.Time
+	sentOnAt   mono.Time // when one last said that it has no way to the anchor
+	repeatedAt [session.Legs]mono.Time
+	shunned    session.ReplicaSet
+}
 
 // second returns the replica of leg 1.
 func (p *phone) second() session.NodeID { return p.node.Shard().Node(p.replicas.Of(1)) }
 
 func (b *Beam) shardSize(p *phone) int { return b.cfg.Topology.Replicas(p.node.Shard()) }
 
-// use puts a leg on a replica.
-func (p *phone) use(leg session.Leg, replica int) {
-	p.replicas = p.replicas.With(leg, replica)
-	p.node = p.node.Shard().Node(p.replicas.Of(0))
+func (p *phone) use(shard session.ShardID, r session.Replicas) {
+	p.replicas, p.node, p.turnAt = r, shard.Node(r.Of(0)), 0
 }
 
-func (b *Beam) turnToNextReplica(p *phone) { p.use(0, (p.node.Replica()+1)%b.shardSize(p)) }
-
-// chooseLegs follows a core's first answer. Leg 0 goes to the replica that gave it, unless the phone has
-// shown its ticket to them all. A phone behind address translation can be reached only from one that it has sent to.
-func (b *Beam) chooseLegs(p *phone, answered session.NodeID, ticketed bool) {
-	if p.flows != nil {
-		for l := range p.flows.watches {
-			p.flows.watches[l].Brought(b.now)
-		}
+// turnToNextReplica is for a request that has had no answer.
+func (b *Beam) turnToNextReplica(p *phone) {
+	n, up := b.shardSize(p), b.usable(p, b.airOf(p.node.Shard()))
+	next := (p.node.Replica() + 1) % n
+	if !up.Has(next) && up.Has((next+1)%n) {
+		next = (next + 1) % n
 	}
-	if ticketed && p.voiceFlows(p.leftAt) {
-		return
-	}
-	usual := p.address.Replicas(b.cfg.Topology.Replicas(answered.Shard()))
-	told := ticketed && p.node == answered
-	if !told {
-		p.node, p.replicas = answered, usual
-		p.use(0, answered.Replica())
-	}
-	if !told && p.replicas != usual {
-		b.signal(p, p.node, b.activation(p))
-	}
+	p.use(p.node.Shard(), p.replicas.With(0, next))
 }
 
-// moveLeg changes a replica of a phone that is served. What the old one may not have passed on is sent again.
-func (b *Beam) moveLeg(p *phone, leg session.Leg, replica int) {
-	was := p.replicas
-	p.use(leg, replica)
-	if p.flows != nil {
-		p.flows.rewatch(was, p.replicas)
-		p.flows.watches[leg].Probed(b.now)
+// usable returns the replicas that are up, less any that the phone shuns if it can afford to.
+func (b *Beam) usable(p *phone, a *air) session.ReplicaSet {
+	up := a.up(b.now)
+	if p.shunned != 0 && b.now.Sub(p.shunnedAt) >= shunFor {
+		p.shunned = 0
 	}
-	b.signal(p, p.node.Shard().Node(replica), b.activation(p))
-	if leg == 0 {
-		b.repeatData(p)
-		b.reportSoon(p)
+	if up&^p.shunned == 0 {
+		return up
 	}
-	b.repeatVoice(p, p.node.Shard().Node(replica))
+	return up &^ p.shunned
 }
 
-// repeatVoice gives a new replica the latest voice. The other leg may have lost it too, which the phone cannot see.
-func (b *Beam) repeatVoice(p *phone, to session.NodeID) {
-	b.eachRecent(p, 0, func(s *sent) {
-		if s.packet.Class == frame.Voice {
-			b.repeatTo(p, to, s)
-		}
-	})
+func (b *Beam) shun(p *phone, node session.NodeID) {
+	p.shunned, p.shunnedAt = p.shunned|1<<node.Replica(), b.now
 }
 
-// replaceLeg moves a bad leg to a replica that is not in use. If there is none, data at least takes the better leg.
-func (b *Beam) replaceLeg(p *phone, leg session.Leg) {
-	n := b.shardSize(p)
-	for step := 1; step < n; step++ {
-		replica := (p.replicas.Of(leg) + step) % n
-		if !p.replicas.Has(replica) || n == session.Legs && leg == 0 {
-			b.moveLeg(p, leg, replica)
-			return
-		}
-	}
-}
-
-// rewatch starts afresh with each leg whose replica has changed.
-func (f *flows) rewatch(was, is session.Replicas) {
-	for l := range session.Leg(session.Legs) {
-		if was.Of(l) != is.Of(l) {
-			f.watches[l].Replaced()
-		}
-	}
-}
-
-// heardBy notes a record in which a replica says that it hears the phone.
-func (b *Beam) heardBy(p *phone, node session.NodeID) {
-	b.hearing, p.answeredAt = true, b.now
-	for l := range session.Leg(session.Legs) {
-		if p.flows != nil && p.replicas.Of(l) == node.Replica() {
-			p.flows.watches[l].Heard(b.now)
-		}
-	}
-}
-
-// broughtBy notes a copy of a voice frame. A phone that only listens cannot expect to be heard.
-func (b *Beam) broughtBy(p *phone, node session.NodeID, hears bool) {
-	for l := range session.Leg(session.Legs) {
-		if p.replicas.Of(l) == node.Replica() && (hears || !p.inCall(b.now)) {
-			p.flows.watches[l].Brought(b.now)
-		}
-	}
-}
-
-// legIsQuiet reports whether either leg has not been heard lately.
-func (f *flows) legIsQuiet(now mono.Time) bool {
-	return f.watches[0].Quiet(now) || f.watches[1].Quiet(now)
-}
-
-// watchLegs follows each voice frame that the phone sends or takes, and replaces a replica that does not answer.
-// The call needs leg 0, since only its copies are sure to go up, and leg 1 as well when leg 0 or the downlink is silent.
-func (b *Beam) watchLegs(p *phone) {
-	f := p.flows
-	if p.state != served || p.ticket != nil || p.leaveBy != 0 || p.second() == p.node {
-		return
-	}
-	b.timeRadio(p)
-	if !f.legIsQuiet(b.now) {
-		return
-	}
-	needed := p.inCall(b.now) && (f.watches[0].Quiet(b.now) || b.now.Sub(f.voiceTakenAt) >= leg.QuietAfter)
-	for l := range session.Leg(session.Legs) {
-		w, node, other := &f.watches[l], p.node.Shard().Node(p.replicas.Of(l)), p.node.Shard().Node(p.replicas.Of(1-l))
-		busy := b.now.Sub(b.hearingAt[node]) < leg.QuietAfter
-		failed := w.Failed(b.now, busy, b.roundTrip(p), max(f.watches[1-l].HeardAt(), b.hearingAt[other], f.voiceTakenAt))
-		switch {
-		case failed && l == 0 && w.Unconfirmed(): // its replacement is dead too, and leg 1's copies may be shed
-			b.moveLeg(p, 0, other.Replica())
-		case failed:
-			b.replaceLeg(p, l)
-		case l == 1 && busy && !needed && b.levelOf(node) > triage.SecondLegs: // it is alive, and has said why it brings nothing
-		case w.Probe(b.now, busy, needed):
-			b.signal(p, node, b.activation(p))
-		}
-	}
-}
-
-// sentOn follows a replica's word that it has no way to the anchor. If none has, each packet is repeated only once.
-func (b *Beam) sentOn(p *phone, by session.NodeID) {
-	for l := range session.Leg(session.Legs) {
-		if p.replicas.Of(l) == by.Replica() && b.now.Sub(p.sentOnAt) >= recentFor {
-			p.sentOnAt = b.now
-			b.replaceLeg(p, l)
-		}
-	}
-}
-
-// returnHome takes a phone that is not in a call back to its address's replica, once that speaks again and hears it.
-func (b *Beam) returnHome(p *phone, from session.NodeID, hears bool) {
+// chooseLegs picks the replicas of a shard that the phone is new to.
+func (b *Beam) chooseLegs(p *phone, shard session.ShardID, address session.Address) {
+	a := b.airOf(shard)
+	up, usual := b.usable(p, a), address.Replicas(len(a.stations))
+	r := address.ReplicasAmong(len(a.stations), up)
 	switch {
-	case from == p.node || p.state != served || p.voiceFlows(b.now) || from.Replica() != p.address.Replicas(b.shardSize(p)).Of(0):
-	case hears:
-		b.moveLeg(p, 0, from.Replica())
-	default:
-		b.askForStatus(p, from)
+	case a.hasRoom(usual, r):
+	case up.Has(usual.Of(0)):
+		r = usual
+	case up.Has(usual.Of(1)):
+		r = usual.With(0, usual.Of(1))
+	}
+	p.use(shard, r)
+}
+
+func (s *station) hasRoom() bool { return s.Busy < roomBelow }
+
+// hasRoom reports whether each replica that a change would add says that it has room.
+func (a *air) hasRoom(inUse, wanted session.Replicas) bool {
+	for leg := range session.Leg(session.Legs) {
+		if replica := wanted.Of(leg); !inUse.Has(replica) && (a.down.Has(replica) || a.stations[replica].SentAt == 0 || !a.stations[replica].hasRoom()) {
+			return false
+		}
+	}
+	return true
+}
+
+// fullness returns how much of its room the busiest replica that is up has used, from 0 to 1.
+func (a *air) fullness() (most float64) {
+	for replica := range a.stations {
+		if !a.down.Has(replica) {
+			most = max(most, min(float64(a.stations[replica].Busy)/roomBelow, 1))
+		}
+	}
+	return most
+}
+
+// tendLegs follows each packet of a phone that is served, and reports whether it has moved leg 0 off a replica that is down.
+func (b *Beam) tendLegs(p *phone) bool {
+	a := b.airOf(p.node.Shard())
+	up := b.usable(p, a)
+	wanted, call := p.address.ReplicasAmong(len(a.stations), up), p.voiceFlows(b.now)
+	narrow := call && b.keepsToOneReplica(p, a)
+	if narrow {
+		wanted = session.NewReplicas(wanted.Of(0), wanted.Of(0))
+	}
+	first, second := p.replicas.Of(0), p.replicas.Of(1)
+	if !up.Has(first) || !up.Has(second) {
+		p.lameAt = b.now
+	}
+	if call && b.now.Sub(p.lameAt) < recentFor && up.Has(first) {
+		b.mendOnlyLeg(p, a)
+	}
+	switch {
+	case up == 0 || p.ticket != nil || p.leaveBy != 0 || p.replicas == wanted:
+		p.turnAt = 0
+	case !up.Has(first):
+		s, carried := &a.stations[first], call && up.Has(second) && b.bringsVoice(p) // by leg 1
+		if carried {
+			wanted = p.replicas.With(0, second)
+		}
+		b.replaceFirst(p, wanted, s.heardAt.Add(-max(s.Quiet, frameEvery)-a.roundTrip()), !carried)
+		return true
+	case narrow || first == second:
+		b.useLegs(p, wanted)
+	case !a.listened(b.now): // it cannot tell whether the replica that it left is back
+	case call && !up.Has(second) && !b.bringsVoice(p): // its one leg is broken, and probably both ways
+		b.useLegs(p, wanted)
+		b.repeatThrough(p, p.second(), b.now.Add(-overtaking), b.stationOf(p.second()).hasRoom())
+	case p.turnAt != 0 && b.now >= p.turnAt && a.hasRoom(p.replicas, wanted):
+		b.useLegs(p, wanted)
+	case b.now >= p.turnAt:
+		p.turnAt = b.now.Add(stallPasses + time.Duration(b.random.Float64()*a.fullness()*float64(turnsTake)))
+	}
+	return false
+}
+
+// keepsToOneReplica reports whether a call is to spare a thin radio. Its one replica carries both legs from there on.
+// Calls go back to two in the order of their addresses, so a queue that returns is short when it is noticed.
+func (b *Beam) keepsToOneReplica(p *phone, a *air) bool {
+	const lots = 64
+	return a.thinAt != 0 && b.now.Sub(a.thinAt) < stallPasses+turnsTake*time.Duration(p.address%lots)/lots
+}
+
+// mendOnlyLeg repeats a call's latest voice if its replica has just had to turn from an anchor replica. With two legs the other would have carried it.
+func (b *Beam) mendOnlyLeg(p *phone, a *air) {
+	s := &a.stations[p.node.Replica()]
+	if b.now.Sub(s.reroutedAt) < overtaking && s.reroutedAt.Sub(p.repeatedAt[0]) > 0 {
+		p.repeatedAt[0] = b.now.Add(radio.BeaconEvery) // the next beacon may put the same event a little later
+		b.repeatThrough(p, p.node, s.reroutedAt.Add(-s.GroundTrip-overtaking-a.roundTrip()), s.hasRoom())
+	}
+}
+
+// bringsVoice reports whether the legs that a call has are enough for its downlink.
+func (b *Beam) bringsVoice(p *phone) bool { return b.now.Sub(p.flows.voiceTakenAt) < beaconPatience }
+
+// useLegs changes the replicas of a phone that is served. A call's next frame tells them, and any other phone says so.
+func (b *Beam) useLegs(p *phone, r session.Replicas) {
+	was := p.node
+	p.use(p.node.Shard(), r)
+	if !p.inCall(b.now) {
+		b.signalLegs(p, p.voiceFlows(b.now), b.activation(p))
+	}
+	if p.node != was {
+		p.expectNothing()
+		b.expect(p, signalPatience)
+		b.wake(p, p.probeAt)
+	}
+}
+
+// replaceFirst moves leg 0 off a replica that has failed, and repeats what that cannot have passed on.
+// Lost voice is repeated only to a replica with room, where it holds up no frame that is in time.
+func (b *Beam) replaceFirst(p *phone, r session.Replicas, failedAt mono.Time, voiceLost bool) {
+	b.useLegs(p, r)
+	b.repeatThrough(p, p.node, failedAt, voiceLost && b.stationOf(p.node).hasRoom())
+	b.reportSoon(p)
+}
+
+// repeatsFor reports whether to repeat what a leg's replica says that it has dropped. It does not while the last repeat is on its way.
+func (b *Beam) repeatsFor(p *phone, node session.NodeID) bool {
+	at := &p.repeatedAt[0]
+	if node != p.node {
+		at = &p.repeatedAt[1]
+	}
+	if b.now.Sub(*at) < legsFirst {
+		return false
+	}
+	*at = b.now
+	return true
+}
+
+// sentOn follows a replica's word that it has no way to the anchor. The phone turns to another, unless that says the same in its beacons.
+func (b *Beam) sentOn(p *phone, by session.NodeID) {
+	p.sentOnAt = b.now
+	a, anchor := b.airOf(by.Shard()), b.cfg.Topology.AnchorOf(p.address)
+	if a.listened(b.now) && !a.reaches(anchor) {
+		return
+	}
+	b.shun(p, by)
+	if up := a.up(b.now) &^ p.shunned; by == p.node && up != 0 {
+		b.replaceFirst(p, p.address.ReplicasAmong(b.shardSize(p), up), 0, true)
+	}
+}
+
+// settleLegs follows a core's first answer. Leg 0 goes to the replica that gave it, unless the phone has
+// shown its ticket to them all. A phone behind address translation can be reached only from one that it has sent to.
+func (b *Beam) settleLegs(p *phone, answered session.NodeID, ticketed bool) {
+	if ticketed && (p.voiceFlows(p.leftAt) || p.node == answered) {
+		return
+	}
+	b.chooseLegs(p, answered.Shard(), p.address)
+	p.use(answered.Shard(), p.replicas.With(0, answered.Replica()))
+	if p.replicas != p.address.Replicas(b.shardSize(p)) {
+		b.signal(p, p.node, b.activation(p))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/protocol/radio"
 )
 
 // A call that has its ticket leaves in a lull, so that the time between two frames hides as much of the move as it can.
@@ -11,10 +12,8 @@ import (
 const (
 	// frameEvery is the interval that nearly every voice codec uses. A call with another only finds a worse lull.
 	frameEvery = 20 * time.Millisecond
-	// A lull lasts for lullLeft after a frame is taken. The phone waits for one until lullPatience after the
-	// last, which allows for a frame that only the slower leg brings.
-	lullLeft     = 4 * time.Millisecond
-	lullPatience = 45 * time.Millisecond
+	// A lull lasts for lullLeft after a frame is taken.
+	lullLeft = 2 * time.Millisecond
 )
 
 // nextLull returns when a call should leave, unless it takes another frame first.
@@ -22,7 +21,7 @@ func (b *Beam) nextLull(p *phone) mono.Time {
 	f := p.flows
 	sinceTaken, sinceSent := b.now.Sub(f.voiceTakenAt), b.now.Sub(f.voiceAt)
 	if sinceTaken > lullLeft {
-		return f.voiceTakenAt.Add(lullPatience)
+		return f.voiceTakenAt.Add(b.lullPatience(p))
 	}
 	// To wait for its own next frame shortens the silence going up, and lengthens the one coming down.
 	untilSent := frameEvery - sinceSent + time.Millisecond
@@ -30,4 +29,14 @@ func (b *Beam) nextLull(p *phone) mono.Time {
 		return b.now.Add(untilSent)
 	}
 	return b.now
+}
+
+// lullPatience returns how long after its last frame a call waits for the next. A move that began inside a silence would
+// add all its length to that. But the call must outlive both, and a source carries on only a phone that it hears.
+func (b *Beam) lullPatience(p *phone) time.Duration {
+	if !p.inCall(b.now) || b.now.Sub(b.silentSince(p, b.airOf(p.node.Shard()))) >= steadyGap {
+		return 2*frameEvery + lullLeft // for a frame that only the slower leg brings
+	}
+	spare := dropsAfter - b.cfg.Retune - 2*b.roundTrip(p) - 2*leastPatience
+	return max(min(spare, radio.LongestLull-beaconPatience), 2*frameEvery+lullLeft)
 }

@@ -29,6 +29,8 @@ func (b *Beam) takeNote(p *phone, origin *frame.Origin, note *frame.Packet) {
 		b.callRefused(p)
 	case *frame.Use:
 		b.told(p, origin, note.Source, m)
+	case *frame.Gone:
+		b.ended(p, note.Source, m.Receiver)
 	case *frame.Close:
 		b.answerClose(p, origin, note, m)
 	case *frame.Answer:
@@ -42,16 +44,18 @@ func (b *Beam) takeNote(p *phone, origin *frame.Origin, note *frame.Packet) {
 func (b *Beam) flowTo(p *phone, ip session.Packet) *flow.Flow {
 	out, far := &p.active().uplink, ip.Destination()
 	peer := b.cfg.Topology.PeerOf(far)
-	to := out.FlowTo(b.now, peer)
-	if to != nil {
-		return to
+	to := out.FlowTo(b.now, peer, ip.Voice())
+	if to == nil {
+		known := b.senderAt(p, far)
+		if p.gateway != 0 && peer == b.cfg.Topology.PeerOf(b.cfg.Topology.MainRoute()) {
+			known, p.gateway = p.gateway, 0
+		}
+		if known != 0 {
+			to = out.Learn(b.now, peer, far, known)
+		}
 	}
-	known := b.senderAt(p, far)
-	if p.gateway != 0 && peer == b.cfg.Topology.PeerOf(b.cfg.Topology.MainRoute()) {
-		known, p.gateway = p.gateway, 0
-	}
-	if known != 0 {
-		to = out.Learn(b.now, peer, far, known)
+	if to != nil && peer.Phone() {
+		p.flows.sources.phones.sentTo(ip)
 	}
 	if to == nil && out.Hold(b.now, peer, ip) && p.state == served {
 		b.sendNote(p, far, 0, true, &frame.Ask{})

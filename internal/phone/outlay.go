@@ -18,13 +18,14 @@ const (
 	// hurriedEvery is the tick while as much is open as is left to spend.
 	hurriedEvery = 200 * time.Millisecond
 	// With so many Closes unanswered, a flow takes no more data once stalledBytes are open. After patience it is asked only
-	// while that matters, or every idleCloseEvery if credit depends on it.
+	// while that matters, or every idleCloseEvery if credit or the bill depends on it.
 	stalledAfter   = 3
 	stalledBytes   = 64 << 10
 	patience       = 8
 	idleCloseEvery = 8 * time.Second
 
-	maxOutlays = 128
+	// With so many outlays, a phone shelves the idle ones.
+	manyOutlays = 128
 )
 
 // outlay is the sender's books of one flow under one credit version.
@@ -33,15 +34,15 @@ type outlay struct {
 	account           session.Account
 	sent, taken, lost uint64
 	receipt           *count      // the receiver's count, which the phone reports too
+	unanswered        uint8       // Closes in a row
+	wanted            bool        // since the last of those
+	question          uint32      // the latest about it to the home
+	goneAt            mono.Time   // since when the receiver is known never to answer, or zero
+	doubt             uint64      // of lost, what rests on the home's word
 	mark              frame.Close // where the flow stood at markAt
 	markAt            mono.Time
 	ripe              frame.Close // the mark before that
-	unanswered        uint8       // Closes in a row
-	silentSince       mono.Time   // the first of those
-	wanted            bool        // since the last of those
-	goneAt            mono.Time   // since when the receiver is known never to answer, or zero
-	question          uint32      // the latest about it to the home
-	doubt             uint64      // of lost, what rests on the home's word
+	silentSince       mono.Time   // the first of the unanswered Closes
 }
 
 func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
@@ -49,13 +50,10 @@ func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
 // unsettled reports whether the phone has more to learn about the flow.
 func (o *outlay) unsettled() bool { return o.open() > 0 || o.doubt > 0 }
 
-func (p *phone) openUnder(credit session.Version) (bytes uint64) {
-	for i := range p.outlays {
-		if o := &p.outlays[i]; o.account.Credit == credit {
-			bytes += o.open()
-		}
-	}
-	return bytes
+// name returns the receiver's count, with no bytes.
+func (o *outlay) name() session.Count {
+	ack := frame.Ack{By: o.flow.To, Credit: o.account.Credit}
+	return ack.Receipt(o.account.Session, o.flow.Far)
 }
 
 func (p *phone) present(o *outlay) bool { return o.account.Credit == p.profile.CreditVersion }
@@ -63,7 +61,7 @@ func (p *phone) present(o *outlay) bool { return o.account.Credit == p.profile.C
 func (p *phone) findOutlay(far session.Address, to frame.Incarnation, credit session.Version) *outlay {
 	for i := len(p.outlays) - 1; i >= 0; i-- {
 		o := &p.outlays[i]
-		if o.flow.To == to && o.account == (session.Account{Session: p.id, Credit: credit}) && (o.flow.Far == far || !to.Phone()) {
+		if o.flow.To == to && o.account.Credit == credit && (o.flow.Far == far || !to.Phone()) {
 			return o
 		}
 	}
@@ -74,9 +72,13 @@ func (p *phone) findOutlay(far session.Address, to frame.Incarnation, credit ses
 func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
 	o := p.findOutlay(f.Far, f.To, p.profile.CreditVersion)
 	if o == nil {
-		b.makeRoomForOutlay(p)
+		p.shelveOutlays()
 		p.outlays = append(p.outlays, outlay{account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, flow: f})
 		o = &p.outlays[len(p.outlays)-1]
+		if shelved, found := p.shelf[o.name()]; found {
+			delete(p.shelf, o.name())
+			*o = shelved
+		}
 	}
 	if f.Base >= o.flow.Base { // the flow may have been forgotten, and taken up again
 		o.flow = f
@@ -84,30 +86,34 @@ func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
 	return o
 }
 
-// makeRoomForOutlay drops the books that nothing depends on, and if need be the idlest, whose open bytes it counts as spent.
-// A flow that goes on after that finds its receiver's count too high, and so gets too little back, never too much.
-func (b *Beam) makeRoomForOutlay(p *phone) {
-	list := slices.DeleteFunc(p.outlays, func(o outlay) bool {
-		return o.account.Session != p.id && (!o.unsettled() || !p.present(&o) || !p.profile.Prepaid)
-	})
-	p.outlays = list
-	if len(list) < maxOutlays {
+// shelveOutlays keeps the list short. It drops none of the present credit version, since its receiver's count goes on from where it was.
+func (p *phone) shelveOutlays() {
+	if len(p.outlays) < manyOutlays {
 		return
 	}
-	idlest := 0
-	for i := range list {
-		if list[i].flow.UsedAt < list[idlest].flow.UsedAt {
-			idlest = i
-		}
+	p.outlays = slices.DeleteFunc(p.outlays, func(o outlay) bool { return !p.present(&o) })
+	if len(p.outlays) < manyOutlays {
+		return
 	}
-	b.noteTaken(p, &list[idlest], list[idlest].sent)
-	p.outlays = slices.Delete(list, idlest, idlest+1)
+	if p.shelf == nil {
+		p.shelf = map[session.Count]outlay{}
+	}
+	p.outlays = slices.DeleteFunc(p.outlays, func(o outlay) bool {
+		idle := !o.unsettled() || o.goneAt != 0 && !p.profile.Prepaid
+		if idle {
+			p.shelf[o.name()] = o
+		}
+		return idle
+	})
 }
 
 // pay reports whether a packet may be sent in a flow, and if so counts it as open.
 func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 	o := b.outlayOf(p, f)
 	o.wanted = true
+	if f.To.Phone() { // the anchor replica that said that it had gone was lagging, or the phone would not have this stamp
+		o.goneAt = 0
+	}
 	b.closeBy(p, b.now.Add(closeEvery))
 	if class == frame.Data && o.unanswered >= stalledAfter && o.open() >= stalledBytes || !b.affords(p, bytes) {
 		return false
@@ -135,6 +141,10 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	}
 	b.takenAfterAll(p, o, ack.Taken)
 	o.unanswered, o.goneAt, o.doubt = 0, 0, 0
+	if ack.By.Phone() && p.present(o) { // the home may have no room for the receipt
+		rise := ack.Taken - min(ack.Taken, o.receipt.reading())
+		b.count(p, &p.active().takenByPhones, session.Count{Account: o.account, Kind: session.TakenByPhones}, int(rise))
+	}
 	b.raise(p, &o.receipt, ack.Receipt(p.id, far))
 	b.noteTaken(p, o, ack.Taken)
 	b.noteLost(p, o, closed-min(closed, ack.Taken))
@@ -164,13 +174,17 @@ func (b *Beam) closeBy(p *phone, at mono.Time) {
 	}
 }
 
-// stepOutlays runs the tick. A phone that has just changed cores lets its repeats arrive first.
+// stepOutlays runs the tick. A phone that has just changed cores lets its repeats arrive first,
+// but its user must not wait as long to hear why a call has stopped.
 func (b *Beam) stepOutlays(p *phone) {
 	if p.closeAt == 0 {
 		return
 	}
 	p.closeAt = max(p.closeAt, p.leftAt.Add(recentFor))
 	if b.now < p.closeAt {
+		if b.tellOfCredit(p) && b.now < p.leftAt.Add(recentFor) {
+			b.wake(p, b.now.Add(legsFirst))
+		}
 		b.wake(p, p.closeAt)
 		return
 	}
@@ -180,9 +194,7 @@ func (b *Beam) stepOutlays(p *phone) {
 			b.tick(p, o)
 		}
 	}
-	if p.outOfCredit() != p.noCredit {
-		b.askForStatus(p, p.node)
-	}
+	b.tellOfCredit(p)
 }
 
 // tick closes a flow up to its mark, and makes the next.
@@ -192,11 +204,11 @@ func (b *Beam) tick(p *phone, o *outlay) {
 		every = hurriedEvery
 	}
 	switch {
-	case b.hasGone(p, o):
+	case b.hasGone(o):
 		b.askHome(p, o)
 		return
 	case p.hurried() || o.wanted:
-	case o.unanswered >= patience && !p.profile.Prepaid:
+	case o.unanswered >= patience && !p.profile.Prepaid && p.shelf == nil:
 		return
 	case o.unanswered >= patience && b.now.Sub(o.markAt) < idleCloseEvery:
 		b.closeBy(p, o.markAt.Add(idleCloseEvery))

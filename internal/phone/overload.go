@@ -15,8 +15,8 @@ const levelLasts = time.Second
 
 // load is what a node last said of itself.
 type load struct {
-	radio.Load
-	at mono.Time
+	Level uint8
+	at    mono.Time
 }
 
 func (b *Beam) levelOf(node session.NodeID) triage.Level {

@@ -7,7 +7,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
@@ -28,17 +27,22 @@ const (
 
 // flows is a phone's end of its session's flows.
 type flows struct {
+	// A packet that is received needs these two,
+	sources  sources
+	received *count
+	// any packet these,
 	voiceAt      mono.Time // when it last sent voice
 	voiceTakenAt mono.Time // and last took a first copy of voice
-	standing     triage.Call
 	classifier   flow.Classifier
-	pace         meter.Pace
-	uplink       flow.Outbound
-	sources      sources
-	recent       recent
-	watches      [session.Legs]leg.Watch
-	received     *count
-	sentToPhones *count
+	// and one that is sent the rest.
+	standing      triage.Call
+	pace          meter.Pace
+	uplink        flow.Outbound
+	recent        recent
+	listenAt      mono.Time // when its call next sees to its beacons
+	strandedAt    mono.Time // see Beam.stranded
+	sentToPhones  *count
+	takenByPhones *count
 }
 
 func (p *phone) active() *flows {
@@ -93,7 +97,13 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 	if p.address == 0 || !ip.Valid() {
 		return
 	}
+	if p.state == served && p.away == 0 && now >= p.deafUntil {
+		b.tendLegs(p)
+	}
 	s := b.stamp(p, ip)
+	if s != nil && s.packet.Class == frame.Voice {
+		b.listen(p)
+	}
 	switch {
 	case s == nil: // it is held, or the session may have ended unheard
 		if p.state == served {
@@ -103,6 +113,9 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 	case now < p.deafUntil || p.away != 0:
 	case p.state == moving && p.tries > 0:
 		b.transmit(p, radio.KindPacket, s)
+		b.leaveTarget(p)
+	case p.state == searching && s.packet.Class == frame.Voice:
+		b.moveOn(p)
 	case p.state != served:
 	case p.counter > math.MaxUint32-lastCounters: // a new epoch brings a new key
 		b.askForNewEpoch(p)
@@ -112,9 +125,13 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 		if p.probeAt != 0 && now >= p.probeAt {
 			b.step(p)
 		}
-		b.expect(p, voicePatience)
-		b.watchLegs(p)
-		b.watchCore(p)
+		if p.ticket != nil {
+			b.awaitLull(p)
+		}
+		if p.state == served {
+			b.expect(p, signalPatience)
+			b.watchCore(p)
+		}
 	default:
 		b.transmit(p, radio.KindPacket, s)
 		b.expect(p, dataPatience)
@@ -145,7 +162,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, len(ip)) {
 		return nil
 	}
-	if class == frame.Voice && p.state == served && p.away == 0 && p.probingSince == 0 && !f.legIsQuiet(b.now) {
+	if class == frame.Voice && p.state == served && p.away == 0 && b.now.Sub(p.heardAt) < steadyGap && b.now.Sub(p.lameAt) > overtaking {
 		keep = overtaking
 	}
 	s := f.recent.next(b.now, keep)
@@ -169,7 +186,14 @@ func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
 	if s.packet.Class != frame.Voice {
 		return
 	}
-	if second := p.second() != p.node && b.offer(p, p.second(), 1, kind, &s.packet); !first && !second {
+	second := p.second() != p.node && b.offer(p, p.second(), 1, kind, &s.packet)
+	if first {
+		b.speakTo(p.node)
+	}
+	if second {
+		b.speakTo(p.second())
+	}
+	if !first && !second {
 		b.callRefused(p)
 	}
 }
@@ -177,7 +201,7 @@ func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
 func (b *Beam) transmitTo(p *phone, to session.NodeID, kind radio.Kind, packet *frame.Packet) {
 	h, ok := p.header(kind)
 	if ok {
-		b.writer.Packet(b.path(p, to), p.cipher.For(kind), h, nil, packet)
+		b.writer.Packet(b.path(to), p.cipher.For(kind), h, nil, packet)
 	}
 }
 
@@ -205,17 +229,15 @@ func (b *Beam) repeat(p *phone, since mono.Time) {
 	b.askAgain(p)
 }
 
-// repeatData sends a new leg 0 the recent data.
-func (b *Beam) repeatData(p *phone) {
-	b.eachRecent(p, 0, func(s *sent) {
-		if s.packet.Class == frame.Data {
-			b.repeatTo(p, p.node, s)
+// repeatThrough sends one replica the packets since a time that its leg carries, with or without the voice.
+func (b *Beam) repeatThrough(p *phone, to session.NodeID, since mono.Time, voice bool) {
+	b.eachRecent(p, since, func(s *sent) {
+		if s.packet.Class == frame.Voice && voice || s.packet.Class == frame.Data && to == p.node {
+			s.sends = min(s.sends+1, 2)
+			b.transmitTo(p, to, radio.KindRepeat, &s.packet)
 		}
 	})
-	b.askAgain(p)
-}
-
-func (b *Beam) repeatTo(p *phone, to session.NodeID, s *sent) {
-	s.sends = min(s.sends+1, 2)
-	b.transmitTo(p, to, radio.KindRepeat, &s.packet)
+	if to == p.node {
+		b.askAgain(p)
+	}
 }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -10,14 +11,17 @@ import (
 )
 
 const (
-	// Phones spread their moves over this share of what the window has beyond a
-	// reserve. Calls take the start of that, so they have the longest to try again.
-	// A call's move briefly doubles its frames, so they too must not all move at once.
+	// Phones spread their moves over windowShare of what the window has beyond a reserve. A call's move briefly doubles its frames,
+	// so calls spread over callsShare. They begin at once, and the others after headStart, so that calls have the longest to try again.
 	windowReserve = time.Second
 	windowShare   = 0.85
-	callsShare    = 0.35
-	callsAtMost   = 3 * time.Second
-	heardRetry    = 250 * time.Millisecond
+	callsShare    = 0.6
+	headStart     = 0.35
+	// spreadAtMost is the span that calls go by in any longer window.
+	spreadAtMost = 9 * time.Second
+	// firstTurnTakes is how long after its turn a phone that must retune may still be moving, having waited for a proof of the radio.
+	firstTurnTakes = 1400 * time.Millisecond
+	heardRetry     = 250 * time.Millisecond
 	// heardTries is how often one target is asked for before another is.
 	heardTries = 6
 	// After promptAsks it waits up to slowestAsk, which spreads calls as thinly as an ordinary storm does.
@@ -57,9 +61,9 @@ func (b *Beam) plan(p *phone) {
 		p.giveUpAt = until.Add(-min(lastMoment, window/4))
 		if !p.unwelcome && window > windowReserve {
 			span := float64(window - windowReserve)
-			from, to := min(callsShare*span, float64(callsAtMost)), windowShare*span
+			from, to := headStart*min(span, float64(spreadAtMost)), windowShare*span
 			if p.inCall(b.now) {
-				from, to = b.turnInCall(p, from)
+				from, to = b.turnInCall(p, callsShare*min(span, float64(spreadAtMost)), float64(window-lastChance))
 			}
 			at = at.Add(time.Duration(from + b.random.Float64()*(to-from)))
 		}
@@ -70,9 +74,9 @@ func (b *Beam) plan(p *phone) {
 	b.wake(p, p.askAt)
 }
 
-// turnInCall returns the part of the calls' span in which a phone moves. One retune just after another is one long
-// silence, so the two ends of a call between phones keep apart, unless their core moves them at the same instant.
-func (b *Beam) turnInCall(p *phone, span float64) (from, to float64) {
+// turnInCall returns the part of the calls' span in which a phone moves. One retune just after another is one long silence, so the two
+// ends of a call between phones keep apart, unless their core moves them at the same instant. The later may go as late as most, when it needs no proof.
+func (b *Beam) turnInCall(p *phone, span, most float64) (from, to float64) {
 	for i := range p.flows.recent.ring {
 		packet := &p.flows.recent.ring[i].packet
 		switch {
@@ -80,7 +84,11 @@ func (b *Beam) turnInCall(p *phone, span float64) (from, to float64) {
 		case p.address < packet.Destination:
 			return 0, span / 4
 		default:
-			return span * 3 / 4, span
+			from = span * 3 / 4
+			if 2*(b.cfg.Retune+b.roundTrip(p)+frameEvery) > dropsAfter-leastPatience { // two in a row would drop the call
+				from = min(max(from, span/4+float64(firstTurnTakes)), most)
+			}
+			return from, min(from+span/4, most)
 		}
 	}
 	return 0, span
@@ -110,10 +118,28 @@ func (p *phone) lastChance() mono.Time {
 	return until.Add(-lastChance)
 }
 
+// lastAsk returns the latest time at which a phone's request leaves room for a second, before it asks for a surrender.
+func (p *phone) lastAsk() mono.Time {
+	if p.giveUpAt == 0 {
+		return mono.Never
+	}
+	return p.giveUpAt.Add(-2 * heardRetry)
+}
+
+// holdsBack reports whether a phone is better off where it is, by the beacons. Its core would
+// remember a request, and release the phone with all the others in the instant that the target returned.
+func (b *Beam) holdsBack(p *phone, target session.CoreID) bool {
+	return b.now < p.lastAsk() && b.hopeless(p, target) && b.able(p, b.airOf(p.node.Shard()))
+}
+
 // askToMove asks for a handover, or in the last moment for a surrender. A phone whose trial costs nothing makes one first.
 func (b *Beam) askToMove(p *phone) {
 	m := &radio.Heard{Target: p.nextTarget()}
 	switch {
+	case b.holdsBack(p, m.Target):
+		p.asks++
+		p.askAt = min(b.now.Add(b.untilNextAsk(p, false)), p.lastAsk())
+		return
 	case b.proved(p, m.Target):
 		m.Trial = radio.Answered
 	case b.cfg.Retune == 0:
@@ -123,11 +149,11 @@ func (b *Beam) askToMove(p *phone) {
 		m.Trial = radio.Untried
 	}
 	both := p.asks > 0 || p.inCall(b.now)
-	p.asks++
+	p.asks, p.requestedAt, p.requestingSince = p.asks+1, b.now, cmp.Or(p.requestingSince, b.now)
 	// A core that waits for a proof is in touch with the home and the target, so a surrender would gain nothing.
 	held := p.heldAt != 0 && b.now.Sub(p.heldAt) < 2*heardRetry
 	p.askAt = b.now.Add(b.untilNextAsk(p, held))
-	if p.giveUpAt != 0 && b.now >= p.giveUpAt && !held {
+	if p.giveUpAt != 0 && b.now >= p.giveUpAt && !held && b.now.Sub(p.requestingSince) >= heardRetry {
 		p.askedToLeave = p.epoch
 		b.signalLegs(p, both, &radio.Leave{})
 	} else {

@@ -4,91 +4,106 @@ import (
 	"unsafe"
 
 	"baton/internal/base/memory"
-	"baton/internal/base/table"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
 
-// hotBytes is the part of a phone that a packet needs.
-const hotBytes = unsafe.Offsetof(phone{}.transfer) + unsafe.Offsetof(transfer{}.visit)
+const (
+	// A packet needs the fields of a phone up to hotBytes, but for the replay guards if it is sent, and then the first few of its transfer.
+	hotBytes         = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.late) + unsafe.Sizeof(late{}.session)
+	transferAt       = unsafe.Offsetof(phone{}.transfer)
+	transferHotBytes = unsafe.Offsetof(transfer{}.trial) + unsafe.Offsetof(trial{}.provedAt)
+	// heardBytes is what a packet that is received needs of the flows: two cache lines, which end after the conversations that it answers.
+	heardBytes = 128
+	// How many links the chains of a phone's state have: see memory.Ahead.
+	SenderLinks   = 5
+	receiverLinks = 4
+	receiverLead  = 2
+)
 
-type prefetcher struct {
-	sessions table.Batch[session.ID, *phone]
-	indexes  []Index
-	phones   []*phone
-	timers   []timer
+// PrefetchSender brings into the cache one link of what SendPacket will need for a phone. It changes nothing.
+func (b *Beam) PrefetchSender(i Index, link int) {
+	if link == 0 {
+		memory.PrefetchAll(&b.phones[i])
+		return
+	}
+	switch p := b.phones[i]; {
+	case link == 1:
+		p.prefetchFrom(unsafe.Offsetof(p.state))
+	case link == 2:
+		p.prefetchFlows(unsafe.Sizeof(flows{}))
+	case p.flows == nil || len(p.flows.recent.ring) == 0:
+	case link == 3:
+		p.flows.uplink.PrefetchWay()
+		memory.PrefetchAll(&p.flows.recent.ring[p.flows.recent.oldest])
+	default:
+		p.flows.uplink.PrefetchFlow()
+		memory.PrefetchBytes(p.flows.recent.ring[p.flows.recent.oldest].packet.Bytes)
+	}
 }
 
-// PrefetchSenders brings into the cache what SendPacket will need for these phones. It changes nothing.
-func (b *Beam) PrefetchSenders(senders []Index) {
-	w := &b.prefetcher
-	w.phones = w.phones[:0]
-	for _, i := range senders {
-		w.phones = append(w.phones, b.phones[i])
-	}
-	w.touch(w.phones, hotBytes)
-	for _, p := range w.phones {
-		memory.PrefetchAll(p.nextSent())
-		memory.PrefetchAll(unsafe.SliceData(p.outlays))
-		if p.flows != nil {
-			p.flows.uplink.PrefetchWay()
-		}
-	}
-	for _, p := range w.phones {
-		s := p.nextSent()
-		if s != nil {
-			memory.PrefetchBytes(s.packet.Bytes)
-			p.flows.uplink.PrefetchFlow()
-		}
+func (p *phone) prefetchFrom(offset uintptr) {
+	memory.PrefetchPart(p, offset, hotBytes)
+	memory.PrefetchPart(p, transferAt, transferAt+transferHotBytes)
+}
+
+func (p *phone) prefetchFlows(size uintptr) {
+	radio.PrefetchCipher(p.cipher.Packets)
+	memory.Prefetch(p.flows, size)
+	memory.Prefetch(unsafe.SliceData(p.outlays), unsafe.Offsetof(outlay{}.mark))
+}
+
+func (t *timers) prefetch(due, link int) {
+	if p := t.due[due].phone; link == 0 {
+		memory.Prefetch(p, unsafe.Offsetof(phone{}.root))
+	} else {
+		p.prefetchFlows(unsafe.Sizeof(flows{}))
 	}
 }
 
-// nextSent returns what the phone's next packet will probably be written over, or nil.
-func (p *phone) nextSent() *sent {
-	if p.flows == nil || len(p.flows.recent.ring) == 0 {
-		return nil
-	}
-	return &p.flows.recent.ring[p.flows.recent.oldest]
-}
-
-// PrefetchReceivers does the same for Receive, and returns the phones that the
-// datagrams are for, in a slice that is valid until the next call.
-func (b *Beam) PrefetchReceivers(datagrams []udp.Datagram) []Index {
-	w := &b.prefetcher
-	w.indexes = w.indexes[:0]
-	for _, d := range datagrams {
-		for b.reader.Reset(d.Data); b.reader.Next(); {
+// Expect says which datagrams Receive will be given next, so that it can fetch each record's phone ahead.
+// That calls also for three links of the caller's own state of the phone.
+func (b *Beam) Expect(datagrams []udp.Datagram, also func(i Index, link int)) {
+	for i := range datagrams {
+		memory.Ahead(i, len(datagrams), 1, 2, func(d, _ int) { memory.PrefetchBytes(datagrams[d].Data) })
+		for b.reader.Reset(datagrams[i].Data); b.reader.Next(); {
 			if b.reader.Kind != radio.KindClear {
-				w.sessions.Want(b.reader.Session)
+				b.expected.Want(b.reader.Session)
 			}
 		}
 	}
-	phones := w.sessions.Fetch(&b.bySession)
-	w.touch(phones, hotBytes)
-	for _, p := range phones {
-		w.indexes = append(w.indexes, p.index)
+	b.expected.Begin(&b.bySession)
+	b.alsoFetch = also
+}
+
+// receiver returns the phone that the next sealed record is for, or nil.
+func (b *Beam) receiver(id session.ID) *phone {
+	if p := b.expected.Next(receiverLinks, receiverLead, b.prefetchReceiver); p != nil && p.id == id && id != 0 {
+		return p
+	}
+	return b.bySession.Get(id)
+}
+
+func (b *Beam) prefetchReceiver(p *phone, link int) {
+	switch link {
+	case 0:
+		p.prefetchFrom(0)
+		return
+	case 1:
+		p.prefetchFlows(heardBytes)
+		for i := 0; p.takesData && i < len(p.streams.inUse); i++ {
+			p.streams.inUse[i].records.Prefetch()
+		}
+	case 2:
 		if p.flows != nil {
 			memory.PrefetchAll(unsafe.SliceData(p.flows.sources.all))
 			memory.PrefetchAll(p.flows.received)
-			memory.PrefetchAll(unsafe.SliceData(p.outlays))
 		}
-	}
-	for _, p := range phones { // for the acknowledgements that ride on voice
-		if len(p.outlays) > 0 {
+		if len(p.outlays) > 0 { // for the acknowledgements that ride on voice
 			memory.PrefetchAll(p.outlays[0].flow)
 			memory.PrefetchAll(p.outlays[0].receipt)
 		}
 	}
-	return w.indexes
-}
-
-func (w *prefetcher) touch(phones []*phone, size uintptr) {
-	for _, p := range phones {
-		memory.Prefetch(p, size)
-	}
-	for _, p := range phones {
-		radio.PrefetchCipher(p.cipher.Packets)
-		memory.PrefetchAll(p.flows)
-	}
+	b.alsoFetch(p.index, link-1)
 }

@@ -13,22 +13,25 @@ import (
 func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	b.advance(now)
 	r := &b.reader
-	if !r.Reset(datagram) || r.Stream == 0 || b.cfg.Topology.Node(r.Node) == nil {
+	if !r.Reset(datagram) || r.Stream == 0 || r.Node.Replica() >= b.cfg.Topology.Replicas(r.Node.Shard()) {
 		return
 	}
-	for b.serving, b.hearing = false, false; r.Next(); {
+	var heard bool
+	var hearsAt mono.Time
+	for r.Next() {
 		if r.Kind == radio.KindClear {
 			b.clear(r.Node, r.Clear())
-		} else if p := b.bySession.Get(r.Session); p != nil {
-			b.sealed(p, r)
+		} else if p := b.receiver(r.Session); p != nil && b.sealed(p, r) {
+			if heard = true; r.Hears {
+				hearsAt = now
+			}
 		}
 	}
-	if b.serving {
-		b.onAir[r.Node] = now
+	if heard {
+		b.hearStation(r.Node, hearsAt)
 	}
-	if b.hearing {
-		b.hearingAt[r.Node] = now
-		b.loads.Put(r.Node, load{r.Load, now})
+	if hearsAt != 0 {
+		b.loads.Put(r.Node, load{r.Level, now})
 	}
 }
 
@@ -39,6 +42,10 @@ func (b *Beam) hears(p *phone, from session.NodeID) bool {
 
 func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	switch m := message.(type) {
+	case *radio.Beacon:
+		b.takeBeacon(from, m)
+	case *radio.Welcome:
+		b.welcomed(from, m)
 	case *radio.Challenge:
 		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
 			b.challenged(p, m)
@@ -48,9 +55,7 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:
-		if !b.timed(from.Core(), m) {
-			b.pinged(b.bySession.Get(m.Session), from.Core(), m)
-		}
+		b.pinged(b.bySession.Get(m.Session), from.Core(), m)
 	case *radio.Offer:
 		b.offered(b.bySession.Get(m.Grant.ID), from, m)
 	case *radio.Refusal:
@@ -60,8 +65,6 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		}
 		switch {
 		case !b.hears(p, from) || p.state == detaching:
-		case m.Cause == session.CauseAwaitingGrant:
-			b.awaitOffer(p)
 		case p.attaching != nil:
 			b.attachRefused(p, m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:
@@ -72,23 +75,23 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	}
 }
 
-// sealed fences and opens a record.
-func (b *Beam) sealed(p *phone, r *radio.Reader) {
+// sealed fences and opens a record, and reports whether it is authentic and fresh.
+func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
 	if r.Epoch < p.fence {
 		b.stale(p, r, from)
-		return
+		return false
 	}
 	cipher, later := p.cipher.For(r.Kind), r.Epoch > p.epoch
 	if !b.hears(p, r.Node) || r.Epoch == 0 || later && p.state != responding && p.state != searching {
-		return
+		return false
 	}
 	if later {
 		cipher = radio.Cipher{Key: p.root.EpochKey(r.Epoch)}
 	}
 	body, ok := r.Open(cipher)
 	if !ok {
-		return
+		return false
 	}
 	var signal wire.Coder
 	if r.Kind == radio.KindSignal {
@@ -96,7 +99,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	}
 	if _, status := signal.(*radio.Status); later {
 		if !status {
-			return
+			return false
 		}
 		p.setEpoch(r.Epoch, cipher)
 		p.pass = radio.Pass{}
@@ -104,18 +107,15 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 	records := p.streams.of(r.Node, r.Stream)
 	if !records.Fresh(r.Counter) {
 		b.emit(p, Event{Kind: Stale, Stamp: from})
-		return
+		return false
 	}
 	if p.takesData {
 		records.Widen()
 	}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
-		return // from a replica that lags
+		return true // from a replica that lags
 	}
-	p.place = max(p.place, r.Place)
-	if r.Hears {
-		b.heardBy(p, r.Node)
-	}
+	b.noteHearing(p, r.Node, r.Hears, signal)
 	switch signal.(type) {
 	case *radio.Restarted:
 		b.showLife(p, r.Node, r.Stream)
@@ -125,11 +125,8 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) {
 		}
 	default:
 		b.takeSignal(p, from, signal, later)
-		status, ok := signal.(*radio.Status)
-		if ok && r.Hears && status.Want != radio.WantOtherReplica {
-			b.returnHome(p, r.Node, true)
-		}
 	}
+	return true
 }
 
 func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
@@ -144,7 +141,9 @@ func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
 			return
 		}
 	}
-	b.emit(p, Event{Kind: Stale, Stamp: from})
+	if p.state != detaching { // its user has seen the last of the session
+		b.emit(p, Event{Kind: Stale, Stamp: from})
+	}
 }
 
 func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool) {

@@ -46,19 +46,21 @@ func (g *replayGuards) latest(node session.NodeID) uint32 {
 }
 
 // showLife answers a replica that has lost its replay window, and has dropped the phone's packets and requests.
+// It says so for each of them, and the phone repeats them once in a round trip.
 func (b *Beam) showLife(p *phone, node session.NodeID, stream uint64) {
 	b.signal(p, node, &radio.Live{Stream: stream})
-	if node != p.node || b.now.Sub(p.livedAt) < legsFirst {
+	if !p.replicas.Has(node.Replica()) || !b.repeatsFor(p, node) {
 		return
 	}
-	p.livedAt = b.now
-	switch p.state {
-	case detaching:
+	switch {
+	case p.state == detaching:
 		b.askToDetach(p)
-	case served:
-		b.repeatData(p)
-		b.repeatVoice(p, node)
+	case p.state == moving || p.state == served && node != p.node:
+		b.repeatThrough(p, node, 0, true)
+	case p.state == served:
+		b.repeatThrough(p, node, 0, true)
 		b.reportSoon(p)
+		b.tellWait(p)
 		p.submitAt = b.now
 		if p.asks > 0 && p.askAt != 0 {
 			p.askAt = b.now

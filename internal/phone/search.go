@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -10,59 +11,60 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A phone with no core visits those that cover it in turn, and asks each to resume its session. Unless it was
+// A phone with no core visits those that cover it, and asks each to resume its session. Unless it was
 // surrendered it keeps its epoch meanwhile, so its own core serves it again if that comes back. It gives
 // the epoch up only for a later one: an Offer, which it takes by renouncing, or the home's own grant.
 const (
-	resumeRetry = 250 * time.Millisecond
-	// longestVisit is how long it asks one core, under one attempt.
-	longestVisit = 2500 * time.Millisecond
-	// A call asks this often at its own core, and elsewhere for callResumeFor: a dead replica must not cost it a whole resumeRetry.
+	// It asks every signalPatience. A call asks every callResumeRetry at its own core, and elsewhere until it has dropped.
 	callResumeRetry = 70 * time.Millisecond
-	callResumeFor   = 300 * time.Millisecond
-	// lateVoice is the oldest frame that it repeats after leaving a silent core.
-	lateVoice = 25 * time.Millisecond
-	// These are how long it stays away from its own core, at one that has asked the home. That is brief enough for a call
-	// to outlive a short fade. The grant waits for its next visit.
-	homePatience     = 400 * time.Millisecond
-	callHomePatience = 160 * time.Millisecond
+	// longestAttempt is how long it asks under one attempt. The home opens only one grant for each.
+	longestAttempt = 2500 * time.Millisecond
+	// answerableAttempts is how many earlier attempts of a visit an offer may answer.
+	answerableAttempts = 4
+	// answerPatience is how long a call that could go back waits for a core that hears it, beyond a round trip. A grant waits for its next visit.
+	answerPatience = 160 * time.Millisecond
 )
 
 // visit is a searching phone's stay at one core.
 type visit struct {
-	stayUntil mono.Time
+	askedAt   mono.Time // first
+	attemptAt mono.Time
 	visits    uint8 // before this one
-	answered  bool  // the core has shown that it is alive
+	renewals  uint8 // how many attempts this visit has had before the present one
 }
 
 // search starts with the core that lasts longest.
-func (b *Beam) search(p *phone) { b.searchAvoiding(p, 0) }
-
-// abandon leaves a silent core, for now.
-func (b *Beam) abandon(p *phone) {
-	b.leave(p, Event{})
-	b.searchAvoiding(p, p.node.Core())
+func (b *Beam) search(p *phone) {
+	var best Beacon
+	if len(p.beacons) > 0 {
+		best = p.beacons[p.beacon(p.nextCore())]
+	}
+	for _, beacon := range p.beacons {
+		if beacon.Until > best.Until {
+			best = beacon
+		}
+	}
+	b.flee(p, best.Core)
 }
 
-func (b *Beam) searchAvoiding(p *phone, silent session.CoreID) {
-	if p.quit {
+// abandon leaves a core that does not answer. With no other worth asking, it asks that one anew.
+func (b *Beam) abandon(p *phone) { b.flee(p, cmp.Or(b.alternative(p), p.node.Core())) }
+
+// flee begins a search at a core, or with none in cover.
+func (b *Beam) flee(p *phone, to session.CoreID) {
+	p.doubtHearing(b.now)
+	if b.leave(p, Event{}); p.quit {
 		b.withdraw(p)
 	}
-	if len(p.beacons) > 0 {
-		best := p.beacons[p.beacon(p.nextCore())]
-		for _, beacon := range p.beacons {
-			if beacon.Until > best.Until && beacon.Core != silent {
-				best = beacon
-			}
-		}
-		b.tune(p, best.Core)
-	}
-	b.beginVisit(p, 0)
+	b.beginVisit(p, to, 0)
 }
 
-// beginVisit makes a new attempt. No answer to an earlier one counts from here on.
-func (b *Beam) beginVisit(p *phone, visits uint8) {
-	p.visit = visit{stayUntil: mono.Never, visits: visits}
+// beginVisit makes a new attempt. No answer to an earlier visit counts from here on: asking here may withdraw its grant.
+func (b *Beam) beginVisit(p *phone, core session.CoreID, visits uint8) {
+	if core != 0 {
+		b.tune(p, core)
+	}
+	p.visit = visit{visits: visits}
 	p.attempt++
 	b.enter(p, searching)
 }
@@ -70,25 +72,73 @@ func (b *Beam) beginVisit(p *phone, visits uint8) {
 // mayReturn reports whether the phone still has an epoch, at a core that covers it.
 func (p *phone) mayReturn() bool { return p.fence == p.epoch && p.covered(p.servedBy.Core()) }
 
-func (p *phone) rounds() int { return int(p.visits) / len(p.beacons) }
+// alternative returns the next core that is worth asking, or zero. A call that may yet be saved goes only to a refuge.
+func (b *Beam) alternative(p *phone) session.CoreID {
+	if to := b.refuge(p); to != 0 || p.inCall(b.now) && (p.state == served || b.now.Sub(p.leftAt) < dropsAfter) {
+		return to
+	}
+	for core := range p.otherCores {
+		// An overloaded core's beacons are late and say the worst, but it may well serve a phone whose epoch it holds.
+		shard := b.shardAt(p, core)
+		worthATry := shard == p.servedBy || p.state == searching && b.now.Sub(p.askedAt) >= longestAttempt
+		if !b.hopeless(p, core) || worthATry && b.now.Sub(b.airOf(shard).heardAt) < radio.ListenLasts {
+			return core
+		}
+	}
+	return 0
+}
 
-// stayFor returns how long to wait at a core that does not answer. It doubles with each
-// round, but little at another core while the phone's own may come back at any moment.
-func (b *Beam) stayFor(p *phone) time.Duration {
-	if !p.hasOtherCover() {
-		return longestVisit
+// moveOn takes a searching phone to another core if it has a reason to, and reports whether it has. A call looks with each frame.
+func (b *Beam) moveOn(p *phone) bool {
+	var to session.CoreID
+	switch {
+	case len(p.beacons) == 0:
+	case !p.covered(p.node.Core()):
+		to = p.nextCore()
+	case p.askedAt == 0:
+	case b.turnsBack(p):
+		to, p.fledFrom = p.servedBy.Core(), 0
+	case b.hasStayedEnough(p):
+		to = b.alternative(p)
 	}
-	doublings := min(p.rounds(), 6)
-	if p.mayReturn() && p.node.Shard() != p.servedBy {
-		doublings /= 3
+	if to != 0 {
+		b.beginVisit(p, to, min(p.visits, 254)+1)
 	}
-	return min(b.answerWithin(p)<<doublings, longestVisit)
+	return to != 0
+}
+
+// turnsBack reports whether a call should return to a core that was only late. If a slow retune leaves
+// little time for that, it first waits for an offer that is due.
+func (b *Beam) turnsBack(p *phone) bool {
+	own := b.airOf(p.servedBy)
+	if p.fledFrom == 0 || !p.mayReturn() || p.node.Shard() == p.servedBy || own.heardAt <= p.deafUntil || b.now.Sub(own.heardAt) > steadyGap {
+		return false
+	}
+	back := b.cfg.Retune + own.roundTrip()
+	inTime := b.now.Sub(p.fledFrom)+back+2*frameEvery < dropsAfter-leastPatience
+	return inTime || back < p.offerTakes-b.now.Sub(p.askedAt) || b.now.Sub(p.askedAt) > p.offerTakes+frameEvery
+}
+
+// hasStayedEnough ends a visit. Each round of visits is twice as patient as the last, for cores that are only slow.
+func (b *Beam) hasStayedEnough(p *phone) bool {
+	stayed, trip, inCall := b.now.Sub(p.askedAt), b.roundTrip(p), p.inCall(b.now)
+	waited := func(patience time.Duration) bool {
+		return stayed >= min((trip+patience)<<min(int(p.visits)/len(p.beacons), 6), longestAttempt)
+	}
+	switch {
+	case !waited(steadyGap):
+		return false
+	case !inCall && !waited(otherSlack):
+		return b.hopeless(p, p.node.Core())
+	case b.ignored(p, p.askedAt) || b.hopeless(p, p.node.Core()):
+		return true
+	case !p.mayReturn():
+		return stayed >= longestAttempt
+	}
+	return p.node.Shard() == p.servedBy || waited(answerPatience)
 }
 
 func (b *Beam) askToResume(p *phone) {
-	if p.tries > 0 && b.now >= p.stayUntil && b.now.Sub(b.lastAnswer(p)) < b.answerWithin(p) {
-		b.awaitOffer(p) // it is answering others, and a whole footprint may be ahead in the queue
-	}
 	switch {
 	case b.now.Sub(p.heardAt) >= session.AddressLifetime:
 		b.startAfresh(p)
@@ -96,84 +146,84 @@ func (b *Beam) askToResume(p *phone) {
 	case len(p.beacons) == 0:
 		b.retry(p, p.heardAt.Add(session.AddressLifetime))
 		return
-	case !p.covered(p.node.Core()) || b.now >= p.stayUntil:
-		b.tune(p, p.nextCore())
-		b.beginVisit(p, min(p.visits, 254)+1)
+	case b.moveOn(p):
 		return
-	case p.tries > 0:
-		b.turnToNextReplica(p)
+	case p.askedAt == 0:
+		p.askedAt, p.attemptAt = b.now, b.now
 	default:
-		p.stayUntil = b.now.Add(b.stayFor(p))
+		b.turnToNextReplica(p)
+	}
+	if b.now.Sub(p.attemptAt) >= longestAttempt {
+		p.attempt, p.attemptAt, p.renewals = p.attempt+1, b.now, min(p.renewals+1, answerableAttempts)
 	}
 	inCall, atOwn := p.inCall(b.now), p.node.Shard() == p.servedBy && p.mayReturn()
-	if atOwn {
-		b.signalLegs(p, inCall, b.activation(p)) // its core may be back
+	switch { // its own core may be back
+	case atOwn && inCall:
+		b.signalAll(p, b.activation(p))
+	case atOwn:
+		b.signal(p, p.node, b.activation(p))
 	}
 	b.clearToLegs(p, inCall, &radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
-		Tag: p.requestTag(), Proof: p.surrendered,
+		Tag: p.requestTag(p.attempt), Proof: p.surrendered,
 		Spent: p.pass.Spent, Voucher: p.pass.Voucher, Leaving: p.askedToLeave == p.epoch,
 	})
-	wait := b.vary(resumeRetry)
-	if inCall && (atOwn || b.now.Sub(p.leftAt) < callResumeFor) {
+	wait := b.vary(signalPatience)
+	if inCall && (atOwn || b.now.Sub(p.leftAt) < dropsAfter) {
 		wait = callResumeRetry
 	}
-	b.retry(p, min(b.now.Add(wait), p.stayUntil))
+	b.retry(p, b.now.Add(wait))
 }
 
-// requestTag names the phone's epoch, its attempt and the core that it is asking.
-func (p *phone) requestTag() session.Tag { return p.root.ResumeTag(p.epoch, p.attempt, p.node.Core()) }
+// requestTag names the phone's epoch, an attempt and the core that it is asking.
+func (p *phone) requestTag(attempt uint32) session.Tag {
+	return p.root.ResumeTag(p.epoch, attempt, p.node.Core())
+}
+
+// answers reports whether an offer answers a request of this visit.
+func (p *phone) answers(m *radio.Offer) bool {
+	key := p.root.EpochKey(m.Grant.Epoch)
+	for ago := range uint32(p.renewals) + 1 {
+		if session.Same(m.Tag, key.OfferTag(p.requestTag(p.attempt-ago), p.node.Shard(), m.Version)) {
+			return true
+		}
+	}
+	return false
+}
 
 // clearToLegs sends a clear message by leg 0, or by both legs.
 func (b *Beam) clearToLegs(p *phone, both bool, m wire.Coder) {
-	b.writer.Clear(b.path(p, p.node), m)
+	b.writer.Clear(b.path(p.node), m)
 	if both && p.second() != p.node {
-		b.writer.Clear(b.path(p, p.second()), m)
+		b.writer.Clear(b.path(p.second()), m)
 	}
-}
-
-// awaitOffer prolongs a visit, once, at a core that is alive but has not made its offer yet.
-func (b *Beam) awaitOffer(p *phone) {
-	if p.state != searching || p.answered || !p.hasOtherCover() {
-		return
-	}
-	p.answered = true
-	stay := homePatience
-	switch {
-	case !p.mayReturn():
-		stay = longestVisit
-	case p.inCall(b.now):
-		stay = callHomePatience
-	}
-	p.stayUntil = max(p.stayUntil, b.now.Add(min(stay<<min(p.rounds()/3, 5), longestVisit)))
 }
 
 // forgetLateVoice keeps a phone from repeating what a silent core has lost. All its calls
-// arrive elsewhere at once, and frames that are too late to play would hold up those that are not.
+// arrive somewhere at once, and frames that are too late to play would hold up those that are not.
 func (b *Beam) forgetLateVoice(p *phone) {
 	if p.flows == nil {
 		return
 	}
 	for i := range p.flows.recent.ring {
-		if s := &p.flows.recent.ring[i]; s.packet.Class == frame.Voice && b.now.Sub(s.at) > lateVoice {
+		if s := &p.flows.recent.ring[i]; s.packet.Class == frame.Voice && b.now.Sub(s.at) > steadyGap {
 			s.at = s.at.Add(-recentFor)
 		}
 	}
 }
 
-// offered renounces every epoch below a grant, if the offer answers the latest request. The phone then moves as with a ticket.
+// offered renounces every epoch below a grant, if the offer answers this visit. The phone then moves as with a ticket.
 func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
-	if !b.hears(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version {
-		return
-	}
-	key := p.root.EpochKey(m.Grant.Epoch)
-	if !session.Same(m.Tag, key.OfferTag(p.requestTag(), from.Shard(), m.Version)) {
+	if !b.hears(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version || !p.answers(m) {
 		return
 	}
 	if p.mayReturn() {
 		b.forgetLateVoice(p)
 	}
 	b.emit(p, Event{Kind: Left, Target: from.Core(), NextEpoch: m.Grant.Epoch, Renounced: true})
+	if !p.renounced { // or it has not been served since the last
+		p.farewell = radio.Farewell{To: p.servedBy, Tag: p.cipher.Key.Farewell()}
+	}
 	p.heardAt, p.renounced = b.now, true
 	pass := radio.Pass{Ticket: p.root.Renunciation(m.Grant.Epoch, from.Shard())}
 	b.moveTo(p, session.Grant{Target: from.Shard(), Epoch: m.Grant.Epoch}, pass)

@@ -19,8 +19,9 @@ const (
 
 // sources is a phone's end of the flows to its session.
 type sources struct {
-	all   []source
-	lives flow.Lives
+	all    []source
+	lives  flow.Lives
+	phones acquaintances
 }
 
 // incarnation returns what senders are to stamp their packets with.
@@ -28,6 +29,14 @@ func (p *phone) incarnation() frame.Incarnation { return frame.PhoneIncarnation(
 
 // sourceOf returns the flow that a packet belongs to, which it begins if it may. It returns nil if the phone must not take the packet.
 func (b *Beam) sourceOf(p *phone, origin *frame.Origin, packet *frame.Packet) *source {
+	s := b.flowOf(p, origin, packet)
+	if s != nil && origin.Phone() && !packet.Note() && s.Judge(origin.Epoch, packet) == flow.First && !b.welcomes(p, origin, packet) {
+		return nil
+	}
+	return s
+}
+
+func (b *Beam) flowOf(p *phone, origin *frame.Origin, packet *frame.Packet) *source {
 	var own *source
 	f := p.active()
 	for i := range f.sources.all {

@@ -2,8 +2,8 @@ package phone
 
 import (
 	"time"
-	"unsafe"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
 )
@@ -23,7 +23,10 @@ type timer struct {
 	phone *phone
 }
 
-type timers struct{ near, far heap }
+type timers struct {
+	near, far heap
+	due       []timer // and about to run
+}
 
 func (t *timers) soonest() *heap {
 	if t.far.next() < t.near.next() {
@@ -50,18 +53,17 @@ func (b *Beam) wake(p *phone, at mono.Time) {
 
 // runTimers steps the phones that are due, and returns when more will be.
 func (b *Beam) runTimers() mono.Time {
-	w := &b.prefetcher
+	w := &b.timers
 	for range timerBatches {
-		w.timers, w.phones = w.timers[:0], w.phones[:0]
-		for h := b.timers.soonest(); h.next() <= b.now && len(w.timers) < table.BatchSize; h = b.timers.soonest() {
-			t := h.pop()
-			w.timers, w.phones = append(w.timers, t), append(w.phones, t.phone)
+		w.due = w.due[:0]
+		for h := b.timers.soonest(); h.next() <= b.now && len(w.due) < table.BatchSize; h = b.timers.soonest() {
+			w.due = append(w.due, h.pop())
 		}
-		if len(w.timers) == 0 {
+		if len(w.due) == 0 {
 			break
 		}
-		w.touch(w.phones, unsafe.Offsetof(phone{}.root))
-		for _, t := range w.timers {
+		for i, t := range w.due {
+			memory.Ahead(i, len(w.due), 2, 2, w.prefetch)
 			a := &t.phone.alarms
 			if t.at == a.last {
 				a.last = mono.Never

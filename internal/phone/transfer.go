@@ -27,11 +27,16 @@ type transfer struct {
 	asks         uint16
 	unwelcome    bool // its core is draining
 	leftAt       mono.Time
+	preparedAt   mono.Time     // when its call asked for its grants
+	fledFrom     mono.Time     // when the core that it has left for its silence was last heard, unless it has turned back
+	offerTakes   time.Duration // at the core that it has fled to
+	arrivedAt    mono.Time
 	servedBy     session.ShardID // where its present epoch is served
 	attempt      uint32
-	askedToLeave session.Epoch // under which it last asked for a surrender
-	renounced    bool          // it has renounced, and not been served since
-	surrendered  session.Tag   // the proof
+	askedToLeave session.Epoch  // under which it last asked for a surrender
+	renounced    bool           // it has renounced, and not been served since
+	farewell     radio.Farewell // to the core that it renounced then
+	surrendered  session.Tag    // the proof
 }
 
 // ticket is a release that waits for a lull in the call.
@@ -41,40 +46,15 @@ type ticket struct {
 	useBy   mono.Time
 }
 
-// Cover replaces the beacons that a phone hears, best first. The slice is kept and must not change.
-func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
-	p := b.at(now, i)
-	heard := p.covered(p.node.Core())
-	p.beacons = beacons
-	if p.ticket != nil {
-		b.useTicket(p)
-		return
-	}
-	switch lost := !p.covered(p.node.Core()); {
-	case p.state == idle || p.state == off:
-	case !lost && p.state == served:
-		b.plan(p)
-		b.prepare(p)
-	case !lost && heard:
-	case p.state == served:
-		b.leave(p, Event{})
-		b.search(p)
-	case p.state == moving:
-		b.search(p)
-	default:
-		p.retryAt = now
-		b.wake(p, now)
-	}
-}
-
 // leave notes that the phone has stopped using its core.
 func (b *Beam) leave(p *phone, e Event) {
 	if p.state == served {
-		e.Kind, p.leftAt = Left, b.now
+		e.Kind, p.leftAt, p.state = Left, b.now, searching
 		b.emit(p, e)
 	}
-	p.askAt, p.giveUpAt, p.asks, p.unwelcome = 0, 0, 0, false
-	p.probeAt, p.probingSince, p.ticket, p.trial = 0, 0, nil, trial{}
+	p.askAt, p.giveUpAt, p.asks, p.unwelcome, p.preparedAt = 0, 0, 0, false, 0
+	p.ticket, p.trial = nil, trial{}
+	p.expectNothing()
 }
 
 // released takes a ticket, and uses it at once or just behind the call's next frame.
@@ -85,6 +65,15 @@ func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
 	p.ticket = &ticket{from: from, release: m}
 	if m.Lull && p.state == served && p.flows != nil {
 		p.ticket.useBy = b.nextLull(p)
+	}
+	b.stepTicket(p)
+}
+
+// awaitLull follows each frame of a call that has its ticket.
+func (b *Beam) awaitLull(p *phone) {
+	p.ticket.useBy = min(p.ticket.useBy, b.nextLull(p))
+	if p.flows.voiceAt == b.now && p.ticket.useBy.Sub(b.now) <= lullLeft { // this is the frame that it was waiting to send
+		p.ticket.useBy = b.now
 	}
 	b.stepTicket(p)
 }
@@ -102,7 +91,11 @@ func (b *Beam) stepTicket(p *phone) {
 // useTicket leaves the source. From here on the phone never accepts the old epoch.
 func (b *Beam) useTicket(p *phone) {
 	m := p.ticket.release
-	b.leave(p, Event{Stamp: p.ticket.from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch})
+	left := Event{Kind: Left, Stamp: p.ticket.from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch}
+	if p.state != served { // it has left once already, with no ticket or with an earlier one
+		b.emit(p, left)
+	}
+	b.leave(p, left)
 	p.renounced = false
 	b.moveTo(p, m.Grant, m.Pass)
 }
@@ -110,13 +103,16 @@ func (b *Beam) useTicket(p *phone) {
 // moveTo takes up a grant, and shows its target the pass.
 func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
 	p.setEpoch(g.Epoch, radio.Cipher{Key: p.root.EpochKey(g.Epoch)})
-	p.pass, p.servedBy, p.surrendered = pass, g.Target, session.Tag{}
-	if !p.covered(g.Target.Core()) {
+	p.pass, p.servedBy, p.surrendered, p.fledFrom = pass, g.Target, session.Tag{}, 0
+	switch target, source := b.airOf(g.Target), b.airOf(p.node.Shard()); {
+	case !p.covered(g.Target.Core()):
 		b.search(p)
-		return
+	case b.now.Sub(b.silentSince(p, target)) >= beaconPatience && b.steady(p, source) && b.able(p, source) && p.covered(p.node.Core()):
+		b.flee(p, p.node.Core()) // it takes its way back without having gone
+	default:
+		b.tune(p, g.Target.Core())
+		b.enter(p, moving)
 	}
-	b.tune(p, g.Target.Core())
-	b.enter(p, moving)
 }
 
 func (b *Beam) activation(p *phone) *radio.Activate {
@@ -124,45 +120,56 @@ func (b *Beam) activation(p *phone) *radio.Activate {
 	if p.flows != nil && p.flows.received != nil {
 		m.Received = p.flows.received.Bytes
 	}
+	if p.renounced {
+		m.Left = p.farewell
+	}
 	return m
 }
 
+// showTicket is a moving phone's step. A call shows it to every replica, and sends its packets only the first time:
+// silence most likely means a queue, and a replica that has missed the ticket asks for both.
 func (b *Beam) showTicket(p *phone) {
 	if p.tries == 0 {
-		p.probingSince = b.now
-	}
-	wait, giveUpAt := homeWordRetry, p.probingSince.Add(corePatience)
-	if p.pass.Ticket != (session.Ticket{}) {
-		wait, giveUpAt = ticketRetry, min(giveUpAt, b.abandonAt(p, p.probingSince))
-	}
-	if b.now >= giveUpAt {
-		b.abandon(p)
+		p.askedAt = b.now
+	} else if b.leaveTarget(p) {
 		return
 	}
-	if p.voiceFlows(p.leftAt) {
-		b.timeRadio(p)
+	wait, call := homeWordRetry, p.voiceFlows(p.leftAt)
+	if p.pass.Ticket != (session.Ticket{}) {
+		wait = ticketRetry
+	}
+	if call {
 		b.signalAll(p, b.activation(p))
+		wait += b.airOf(p.node.Shard()).trip
 	} else {
 		if p.tries > 0 {
 			b.turnToNextReplica(p)
 		}
 		b.signal(p, p.node, b.activation(p))
 	}
-	b.repeat(p, p.leftAt.Add(-overtaking))
-	b.retry(p, min(b.now.Add(wait<<min(p.tries/3, 3)), giveUpAt))
+	if p.tries == 0 || !call {
+		b.repeat(p, p.leftAt.Add(-overtaking))
+	}
+	b.retry(p, b.now.Add(wait<<min(p.tries/3, 3)))
+}
+
+// leaveTarget gives up a target that does not answer the ticket, and reports whether it has.
+func (b *Beam) leaveTarget(p *phone) bool {
+	waited := b.now.Sub(p.askedAt)
+	overdue := b.ignored(p, p.askedAt) || p.inCall(b.now) && waited >= b.roundTrip(p)+answerPatience // it may have dropped the grant
+	if waited < corePatience && (!overdue || p.pass.Ticket == session.Ticket{} || b.alternative(p) == 0) {
+		return false
+	}
+	b.abandon(p)
+	return true
 }
 
 // showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.
 func (b *Beam) showTicketAgain(p *phone, to session.NodeID) {
-	if p.pass.Ticket == (session.Ticket{}) || p.state != served && p.state != moving {
-		return
+	if p.pass.Ticket != (session.Ticket{}) && (p.state == served || p.state == moving) {
+		b.signal(p, to, b.activation(p))
+		b.repeatThrough(p, to, p.leftAt.Add(-overtaking), true)
 	}
-	b.signal(p, to, b.activation(p))
-	b.eachRecent(p, p.leftAt.Add(-overtaking), func(s *sent) {
-		if to == p.node || s.packet.Class == frame.Voice {
-			b.transmitTo(p, to, radio.KindRepeat, &s.packet)
-		}
-	})
 }
 
 func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
@@ -179,14 +186,16 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	e := Event{Kind: Arrived, Stamp: from, Address: address, Resumed: resumed || p.renounced, Barred: p.barred, NoCredit: p.noCredit}
 	if p.state == responding {
 		e.Kind, e.Resumed, p.attaching = Attached, false, nil
-		if p.lastRecord == 0 {
-			p.lastRecord = session.RecordID(from.Epoch) << 32
-		}
+		b.beginSession(p, from.Epoch)
+	}
+	if p.state == searching && !resumed { // it has turned back, perhaps with every other call of the footprint
+		b.forgetLateVoice(p)
 	}
 	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
 	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
-	p.renounced = false
-	b.chooseLegs(p, from.Node, ticketed)
+	p.renounced, p.fledFrom = false, 0
+	p.expectNothing()
+	b.settleLegs(p, from.Node, ticketed)
 	b.emit(p, e)
 	if p.quit || p.withdrawBy != 0 {
 		b.detach(p)
@@ -198,12 +207,18 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	if !ticketed { // or they have gone with the ticket
 		b.repeat(p, p.leftAt.Add(-overtaking))
 	}
-	if e.Kind == Arrived && p.inCall(p.leftAt) {
-		b.signal(p, p.node, &radio.Here{Waited: max(b.now.Sub(p.leftAt), 1)})
-	}
+	p.arrivedAt = b.now
+	b.tellWait(p)
 	p.submitAt = b.now
 	b.reportOnArrival(p, ticketed && !e.Resumed)
 	b.plan(p)
 	b.prepare(p)
 	b.step(p)
+}
+
+// tellWait says how long a call that has just arrived was without a core. That also proves the core's radio for those that follow.
+func (b *Beam) tellWait(p *phone) {
+	if p.leftAt != 0 && p.inCall(p.leftAt) && b.now.Sub(p.arrivedAt) < recentFor {
+		b.signal(p, p.node, &radio.Here{Waited: max(p.arrivedAt.Sub(p.leftAt), 1)})
+	}
 }

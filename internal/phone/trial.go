@@ -23,17 +23,19 @@ const (
 
 // trial is a phone's knowledge of a target's radio.
 type trial struct {
-	provedAt  mono.Time
-	leaveBy   mono.Time // set while it waits to hear that its own core keeps its downlink
-	awayAt    mono.Time // when it left its own core
-	backAt    mono.Time // when it will stop waiting for the answer; zero until it has sent the ping
-	heldAt    mono.Time // when its core last said that it has no proof
-	restUntil mono.Time // it makes no trial before then, so that it is at its own core for most of the time
-	nonce     uint32
-	tried     session.CoreID
-	away      session.CoreID // the core that the radio is tuned to, or is returning from, or zero
-	pings     uint8          // since the last answer
-	returned  bool           // it is on its way back
+	leaveBy         mono.Time      // set while it waits to hear that its own core keeps its downlink
+	away            session.CoreID // the core that the radio is tuned to, or is returning from, or zero
+	provedAt        mono.Time
+	awayAt          mono.Time // when it left its own core
+	backAt          mono.Time // when it will stop waiting for the answer; zero until it has sent the ping
+	requestingSince mono.Time // when it first asked to move
+	requestedAt     mono.Time // and last
+	heldAt          mono.Time // when its core last said that it has no proof
+	restUntil       mono.Time // it makes no trial before then, so that it is at its own core for most of the time
+	nonce           uint32
+	tried           session.CoreID
+	pings           uint8 // since the last answer
+	returned        bool  // it is on its way back
 }
 
 // proved reports whether the target's radio has lately answered this phone.
@@ -46,7 +48,7 @@ func (b *Beam) scout(p *phone) {
 	if p.askAt == 0 || p.ticket != nil || p.leaveBy != 0 {
 		return
 	}
-	if p.asks > 0 {
+	if p.requestedAt != 0 && b.now.Sub(p.requestedAt) < heardRetry { // or the core only wants a volunteer
 		p.heldAt, p.askAt = b.now, min(p.askAt, b.now.Add(heardRetry))
 		b.wake(p, p.askAt)
 	}
@@ -99,7 +101,7 @@ func (b *Beam) ping(p *phone, everyReplica bool) {
 	n := b.cfg.Topology.Replicas(shard)
 	for replica := range n {
 		if everyReplica || replica == p.address.Replicas(n).Of(0) {
-			b.writer.Clear(b.path(p, shard.Node(replica)), &radio.Ping{Session: p.id, Nonce: p.nonce})
+			b.writer.Clear(b.path(shard.Node(replica)), &radio.Ping{Session: p.id, Nonce: p.nonce})
 		}
 	}
 }
@@ -128,7 +130,8 @@ func (b *Beam) stepTrial(p *phone) {
 		b.goAway(p)
 	case p.away == 0:
 	case p.returned:
-		p.away, p.probeAt, p.probingSince = 0, 0, 0
+		p.away = 0
+		p.expectNothing()
 		if p.pings > 0 {
 			p.turnToNextTarget()
 		}

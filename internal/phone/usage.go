@@ -18,10 +18,12 @@ const (
 
 // usage is a phone's records. They outlive its sessions.
 type usage struct {
-	lastRecord session.RecordID
-	unsaved    []radio.Submit
-	submitAt   mono.Time
-	submits    uint8 // since the last was saved
+	lastRecord  session.RecordID
+	unsaved     []radio.Submit
+	sent        int             // how many of those have been
+	recordsHome session.ShardID // of the sessions in which they were
+	submitAt    mono.Time
+	submits     uint8 // since the last was saved
 }
 
 // Submit hands in a usage record, and repeats it, to whichever core serves the
@@ -47,6 +49,7 @@ func (b *Beam) stepUsage(p *phone) {
 	if b.now >= p.submitAt {
 		for i := range min(len(p.unsaved), submitBurst) {
 			b.signal(p, p.node, &p.unsaved[i])
+			p.sent = max(p.sent, i+1)
 		}
 		// The second try goes by every replica, which gets past a lossy link or a
 		// dead replica. After that the core is probably busy, and tries slow down.
@@ -64,8 +67,8 @@ func (b *Beam) stepUsage(p *phone) {
 }
 
 func (b *Beam) saved(p *phone, from Stamp, id session.RecordID) {
-	if i := slices.IndexFunc(p.unsaved, func(s radio.Submit) bool { return s.ID == id }); i >= 0 {
-		p.unsaved, p.submits = slices.Delete(p.unsaved, i, i+1), 0
+	if i := slices.IndexFunc(p.unsaved, func(s radio.Submit) bool { return s.ID == id }); i >= 0 && i < p.sent {
+		p.unsaved, p.sent, p.submits = slices.Delete(p.unsaved, i, i+1), p.sent-1, 0
 		b.emit(p, Event{Kind: Saved, Stamp: from, Record: id})
 	}
 }

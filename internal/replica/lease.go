@@ -79,8 +79,12 @@ func (r *Replica) beginLeading(now mono.Time) {
 	}
 }
 
+// grantsLeases does not ask how old the last quorum is. A lease is shorter by that age, which is all that safety needs,
+// and a limit would let a queue on the links end every replica's lease.
+func (r *Replica) grantsLeases() bool { return r.leading() && r.lease.quorumAt != 0 }
+
 func (r *Replica) hasQuorum(now mono.Time) bool {
-	return r.leading() && r.lease.quorumAt != 0 && now.Sub(r.timeOf(r.lease.quorumAt)) <= QuorumWindow
+	return r.grantsLeases() && now.Sub(r.timeOf(r.lease.quorumAt)) <= QuorumWindow
 }
 
 // able reports whether this replica could acknowledge entries in its term.
@@ -98,7 +102,7 @@ func (r *Replica) sendPulse(now mono.Time, to int, m *pb.Message) {
 			p.synced = r.writer.durable.Index
 		}
 		// The bulk lane may be slow, so only a heartbeat uses the request up.
-		if f.asked != 0 && r.hasQuorum(now) {
+		if f.asked != 0 && r.grantsLeases() {
 			quorumAt := r.timeOf(r.lease.quorumAt)
 			p.echo, p.index, p.lag = f.asked, r.commit, now.Sub(quorumAt)
 			f.permit(permit{r.commit, min(f.askedAt, quorumAt).Add(ForwardLease + driftMargin)})
@@ -149,7 +153,7 @@ func (r *Replica) updateLease(now mono.Time) {
 	if r.leading() {
 		r.updateQuorum(now)
 		r.updateSettled(now)
-		if r.hasQuorum(now) {
+		if r.grantsLeases() {
 			l.offer(permit{r.commit, r.timeOf(l.quorumAt).Add(ForwardLease)})
 		}
 	}

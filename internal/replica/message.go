@@ -10,7 +10,7 @@ import (
 )
 
 // wireVersion is the first byte of every message.
-const wireVersion = 3
+const wireVersion = 4
 
 // life is a random, non-zero name for one run of a replica's process.
 type life uint64
@@ -30,6 +30,8 @@ const (
 	kindPull
 	kindPiece
 	kindPledge
+	kindNudge
+	kindNudged
 )
 
 type body interface {
@@ -81,6 +83,10 @@ func newBody(k kind) body {
 		return new(piece)
 	case kindPledge:
 		return new(pledge)
+	case kindNudge:
+		return new(nudge)
+	case kindNudged:
+		return new(nudged)
 	}
 	return nil
 }
@@ -336,4 +342,26 @@ func (p *piece) Code(c *wire.Codec) {
 		c.Bytes(&f.data)
 		wire.Int(c, &f.rest)
 	})
+}
+
+// nudge asks the source of a copy whether anything is still on its way.
+type nudge struct{ number uint64 }
+
+func (*nudge) kind() kind { return kindNudge }
+
+// Code implements wire.Coder.
+func (n *nudge) Code(c *wire.Codec) { wire.Int(c, &n.number) }
+
+// nudged replies to a nudge, once on each lane.
+type nudged struct {
+	nudge
+	behind bool // it follows every reply to an earlier request
+}
+
+func (*nudged) kind() kind { return kindNudged }
+
+// Code implements wire.Coder.
+func (n *nudged) Code(c *wire.Codec) {
+	n.nudge.Code(c)
+	c.Bool(&n.behind)
 }

@@ -19,8 +19,10 @@ type peer struct {
 	// pulsedAt is when it last took part in Raft with this replica.
 	pulsedAt mono.Time
 
-	follower follower
-	upload   upload
+	follower      follower
+	upload        upload
+	nudge         uint64   // that is yet to be answered, or zero
+	appendedAfter Position // what the last append follows, until it answers one
 
 	// The memory log keeps what follows needs until needsUntil, within a limit.
 	needs      uint64
@@ -65,6 +67,7 @@ func (r *Replica) greet(now mono.Time, from int, e envelope, h *hello) {
 	}
 	if r.recovery != nil {
 		r.recovery.retryAt = now
+		r.recovery.due = r.recovery.due || from == r.recovery.source
 	} else {
 		r.node.ReportUnreachable(raftID(from))
 	}

@@ -90,6 +90,9 @@ func (r *Replica) receiveRaft(now mono.Time, from int, m *pb.Message) {
 		return
 	}
 	m.From, m.To = new(raftID(from)), new(raftID(r.cfg.Index))
+	if m.GetType() == pb.MsgAppResp {
+		r.peers[from].appendedAfter = Position{}
+	}
 	if m.GetType() == pb.MsgSnap {
 		at := Position{m.GetIndex(), m.GetLogTerm()}
 		if at.Index > r.commit && !r.log.has(at) {
@@ -191,8 +194,23 @@ func (r *Replica) route(now mono.Time, m *pb.Message) {
 	}
 }
 
+// spareRepeat empties a long append that repeats the last. Raft repeats one with every heartbeat until it is answered,
+// which would swamp a thin link. The answer to an empty one has Raft send the entries, if they are still needed.
+func (p *peer) spareRepeat(m *pb.Message) {
+	const longRepeatBytes = 8 << 10
+	if len(m.Entries) == 0 {
+		return
+	}
+	after := Position{m.GetIndex(), m.GetTerm()}
+	if after == p.appendedAfter && entryBytes(m.Entries) > longRepeatBytes {
+		m.Entries = nil
+	}
+	p.appendedAfter = after
+}
+
 func (r *Replica) sendOutbox(now mono.Time) {
 	for _, m := range r.outbox {
+		r.peers[indexOf(m.GetTo())].spareRepeat(m)
 		r.sendPulse(now, indexOf(m.GetTo()), m)
 	}
 	clear(r.outbox)

@@ -11,11 +11,8 @@ import (
 
 const (
 	queryRetry = 100 * time.Millisecond
-	fetchRetry = 500 * time.Millisecond
 	// fetchWindow is how many batches of entries a suspect copies in a round trip.
 	fetchWindow = 8
-	// fetchPatience is how long a suspect waits for its source before it asks everyone again.
-	fetchPatience = 3 * time.Second
 	// voteExpiry is when no candidate can still count a vote from this
 	// replica's previous life. Only then may it recover without hearing from all.
 	voteExpiry = candidacyLimit + 2*driftMargin
@@ -38,11 +35,11 @@ type recovery struct {
 	reason  string
 
 	// These are set once the answers suffice.
-	decided    bool
-	source     int
-	target     Position // the end of the log to adopt
-	after      Position // an entry of this log that the source may share
-	progressAt mono.Time
+	decided bool
+	source  int
+	target  Position // the end of the log to adopt
+	after   Position // an entry of this log that the source may share
+	waiting
 }
 
 func (r *Replica) beginRound(now mono.Time) {
@@ -84,16 +81,16 @@ func (r *Replica) recover(now mono.Time) (next mono.Time) {
 		}
 		return mono.Never
 	case r.download != nil || r.writer.full():
-		v.progressAt = now
-		return now.Add(fetchRetry)
-	case now.Sub(v.progressAt) > fetchPatience:
+		v.progress(now)
+		return v.nudgeAt
+	case v.hopeless(now):
 		r.beginRound(now)
 		return now
-	case now >= v.retryAt:
-		v.retryAt = now.Add(fetchRetry)
+	case v.due:
 		r.send(v.source, false, &fetch{v.round, v.after, v.target}, 0)
+		r.asked(now, &v.waiting)
 	}
-	return v.retryAt
+	return r.await(now, &v.waiting, v.source)
 }
 
 func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
@@ -160,7 +157,8 @@ func (r *Replica) decide(now mono.Time) bool {
 		return false
 	}
 	r.persist(now, nil)
-	v.decided, v.source, v.target, v.retryAt, v.progressAt = true, source, target, now, now
+	v.decided, v.source, v.target, v.due = true, source, target, true
+	v.progress(now)
 	v.after = r.log.at(max(min(r.log.last().Index, target.Index), r.log.base.Index))
 	v.reason = fmt.Sprintf("recovering: copying the log of replica %d", source)
 	return true
@@ -187,7 +185,7 @@ func (r *Replica) answerFetch(now mono.Time, from int, f *fetch) {
 	case !r.log.has(f.after) || f.after.Index >= f.target.Index:
 		reply.outcome = fetchConflict
 	default:
-		r.peers[from].need(now, f.after.Index, fetchPatience)
+		r.peers[from].need(now, f.after.Index, copyPatience)
 		for n := 1; ; n++ {
 			reply.entries = r.log.between(reply.after.Index, f.target.Index, r.batchBytes())
 			end := positionOf(reply.entries[len(reply.entries)-1])
@@ -231,10 +229,8 @@ func (r *Replica) receiveFetched(now mono.Time, from int, f *fetched) {
 		r.beginRound(now)
 		return
 	}
-	v.retryAt, v.progressAt = now, now
-	if f.outcome == fetchMore {
-		v.retryAt = now.Add(fetchRetry)
-	}
+	v.progress(now)
+	v.due = f.outcome != fetchMore
 }
 
 // adoptSnapshot is a suspect's use of a download.
@@ -248,5 +244,5 @@ func (r *Replica) adoptSnapshot(now mono.Time) {
 	}
 	r.install()
 	r.persist(now, nil)
-	r.recovery.after, r.recovery.retryAt = at, now
+	r.recovery.after, r.recovery.due = at, true
 }

@@ -52,7 +52,7 @@ type Replica struct {
 	logged   Voters // as the last change that this life has seen names them
 	pair     pair
 	download *download
-	streams  uint64 // downloads begun
+	streams  uint64 // numbers its downloads and its nudges
 	counts   counts
 }
 
@@ -163,6 +163,10 @@ func (r *Replica) Receive(now mono.Time, from int, msg []byte) {
 		r.peers[from].upload.ask(b)
 	case *piece:
 		r.receivePiece(now, from, b)
+	case *nudge:
+		r.peers[from].nudge = b.number
+	case *nudged:
+		r.receiveNudged(now, b)
 	}
 }
 

@@ -235,3 +235,13 @@ func TestIdleShardIsQuiet(t *testing.T) {
 		}
 	}
 }
+
+// Answers then come too late for Status.Quorum, though every one of them comes.
+func TestAQueueEndsNoForwardingLease(t *testing.T) {
+	for _, delay := range []time.Duration{125 * ms, 250 * ms, 300 * ms} {
+		w := running(t, 3)
+		w.delay = delay
+		end := w.now + 10*time.Second
+		keepsForwarding(t, w, w.nodes, time.Minute, "bear a delay of "+delay.String(), func() bool { return w.now > end })
+	}
+}

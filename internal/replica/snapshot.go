@@ -14,9 +14,7 @@ import (
 // pieces outstanding, so a transfer never outruns the link or the receiver.
 // The source takes a snapshot for the purpose, and keeps none otherwise.
 const (
-	pullWindow       = 16
-	pullRetry        = 500 * time.Millisecond
-	downloadPatience = 5 * time.Second
+	pullWindow = 16
 	// uploadPatience is how long a source keeps a snapshot, and the entries
 	// after it, for a receiver that is silent or busy storing it.
 	uploadPatience   = 30 * time.Second
@@ -79,6 +77,9 @@ func (r *Replica) runUploads(now mono.Time) (next mono.Time) {
 			r.send(i, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, size+fragmentOverhead)
 		}
 		u.asked = u.asked[:0]
+		if r.peers[i].nudge != 0 {
+			r.answerNudge(now, i)
+		}
 		if expiry := u.askedAt.Add(uploadPatience); now >= expiry {
 			u.pieces = nil
 		} else if u.pieces != nil {
@@ -91,21 +92,21 @@ func (r *Replica) runUploads(now mono.Time) (next mono.Time) {
 // download is a snapshot on its way here, first from a peer and then to the disk.
 type download struct {
 	Snapshot
+	waiting
 	from        int
 	stream      uint64
 	next, asked uint64 // pieces before next are in Chunks, and those before asked were pulled
 	count       uint64
 	early       [pullWindow]*piece
-	open        bool // the last chunk is incomplete
-	progressAt  mono.Time
-	retryAt     mono.Time
+	open        bool   // the last chunk is incomplete
 	write       uint64 // set once it is complete
 	durable     bool
 }
 
 func (r *Replica) beginDownload(now mono.Time, from int) {
 	r.streams++
-	r.download = &download{from: from, stream: r.streams, count: 1, progressAt: now}
+	r.download = &download{from: from, stream: r.streams, count: 1}
+	r.download.progress(now)
 	r.cfg.Log.Info("copying a snapshot", "from", from, "applied", r.applied.Index)
 }
 
@@ -118,7 +119,7 @@ func (r *Replica) receivePiece(now mono.Time, from int, p *piece) {
 		d.Position, d.count = p.at, p.count
 	}
 	d.early[p.seq%pullWindow] = p
-	d.progressAt, d.retryAt = now, now.Add(pullRetry)
+	d.progress(now)
 	for slot := &d.early[d.next%pullWindow]; *slot != nil; slot = &d.early[d.next%pullWindow] {
 		for _, f := range (*slot).fragments {
 			d.add(f)
@@ -144,20 +145,22 @@ func (r *Replica) runDownload(now mono.Time) (next mono.Time) {
 	d := r.download
 	switch {
 	case d == nil:
-	case r.role == raft.StateLeader, d.write == 0 && now.Sub(d.progressAt) > downloadPatience:
+	case r.role == raft.StateLeader, d.write == 0 && d.hopeless(now):
 		r.download = nil
 		if r.recovery != nil {
 			r.beginRound(now)
 		}
 	case d.write == 0:
-		if now >= d.retryAt {
-			d.retryAt = now.Add(pullRetry)
-			r.pullMissing(d.next, d.asked)
+		from, end := d.asked, min(d.next+pullWindow, d.count)
+		if d.due {
+			from = d.next
 		}
-		end := min(d.next+pullWindow, d.count)
-		r.pullMissing(d.asked, end)
+		if from < end {
+			r.pullMissing(from, end)
+			r.asked(now, &d.waiting)
+		}
 		d.asked = end
-		return d.retryAt
+		return r.await(now, &d.waiting, d.from)
 	case d.durable && r.recovery != nil:
 		r.adoptSnapshot(now)
 		r.download = nil

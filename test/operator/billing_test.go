@@ -213,6 +213,64 @@ func TestLoadNeedsFewRightsAndSaysWhoBlocksIt(t *testing.T) {
 	s.says(0, "Delivered 3", "billing", "load", url)
 }
 
+func TestRecordsThatATriggerFilesElsewhereAreStoredOnce(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	db, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	defer func() { must(t, db.Close(t.Context())) }()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.ok("billing", "load", url)
+	_, err = db.Exec(t.Context(), `create table this_month () inherits (charging_records);
+		create function file() returns trigger language plpgsql as 'begin
+			if exists (select from this_month where recordid = new.recordid) then raise ''% came twice'', new.recordid; end if;
+			insert into this_month values (new.*); return null; end';
+		create trigger file before insert on charging_records for each row execute function file()`)
+	must(t, err)
+	s.provision(1)
+	phones := s.street(1)
+	phones.attach("ground-1")
+	phones.submit(3)
+	s.awaitUnexported(3)
+	s.says(0, "Delivered 3", "billing", "load", url)
+	s.awaitUnexported(0)
+	s.says(2, "no home has this IMSI", "billing", "show", s.imsi(1))
+}
+
+func TestEachConsumerGetsEveryRecordAndNoneTakesAnothers(t *testing.T) {
+	t.Parallel()
+	url, bills, mistake := postgres(t), t.TempDir(), t.TempDir()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	phones := s.street(1)
+	phones.attach("ground-1")
+	s.says(0, "Delivered 0", "billing", "export", bills)
+	phones.submit(3)
+	s.awaitUnexported(3)
+	s.says(2, "have so far gone somewhere else", "billing", "export", mistake)
+	s.says(2, "have so far gone somewhere else", "billing", "load", url)
+
+	// A pooler would hand the session, with whatever was prepared in it, to the next client.
+	db, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	defer func() { must(t, db.Close(t.Context())) }()
+	_, err = db.Exec(t.Context(), `create function shared() returns trigger language plpgsql as 'begin
+			if exists (select from pg_prepared_statements) then raise ''a statement was left in the session''; end if; return new; end';
+		create trigger shared before update on charging_cursors for each row execute function shared()`)
+	must(t, err)
+	s.says(0, "Delivered 3", "billing", "load", url, "--consumer", "warehouse")
+	s.says(0, "default    3\nwarehouse  0", "billing", "consumers")
+	s.says(0, "Delivered 3", "billing", "export", bills)
+	s.awaitUnexported(0)
+
+	phones.submit(2)
+	s.awaitUnexported(2)
+	s.says(0, "Delivered 2", "billing", "export", mistake, "--take-over")
+	s.awaitUnexported(2)
+	s.says(0, "had 2 records to take", "billing", "forget", "warehouse")
+	s.awaitUnexported(0)
+}
+
 func (s *site) awaitUnexported(records int) {
 	s.t.Helper()
 	eventually(s.t, func() error {
@@ -248,7 +306,7 @@ func BenchmarkBilling(b *testing.B) {
 				phones.submit(each)
 				s.awaitUnexported(subscribers * each)
 				b.StartTimer()
-				s.says(0, "Delivered 1,000,000", append([]string{"billing"}, args...)...)
+				s.says(0, "Delivered 1,000,000", slices.Concat([]string{"billing"}, args, []string{"--take-over"})...)
 			}
 		})
 	}

@@ -192,7 +192,7 @@ func TestGatewayNodesShareARouteAndComeAndGoUnderCalls(t *testing.T) {
 		ends[1](syscall.SIGKILL)
 		e.carrying(0, 2)
 	})
-	s.reports("gateway.0.1 does not answer; other gateway nodes carry its share (gateway_down)")
+	s.reports("gateway.0.1 does not answer or is not ready; other gateway nodes carry its share (gateway_down)")
 	s.says(2, "add `retire: true`", "apply", s.wish(func(f *federation.File) { *gatewayNodes(f) = (*gatewayNodes(f))[:2] }))
 	e.during("the dead one and a running one are retired", frameEvery, func() {
 		s.says(0, "Retire the gateway node gateway.0.2", "apply", s.wish(func(f *federation.File) {

@@ -17,6 +17,9 @@ import (
 // goldenCounts holds what commit 765f78d stored, with counts that it had not billed yet. Its README says how it was made.
 const goldenCounts = "testdata/golden-765f78d"
 
+// goldenKilled holds what the nodes of commit 26866c5 left when they were killed, with counts, holds and grants in their logs.
+const goldenKilled = "testdata/golden-26866c5"
+
 // shortChanged is the subscriber who had lost all its credit on the way, and was waiting to get it back.
 const shortChanged = 5
 
@@ -60,9 +63,9 @@ func (s *site) settle(bills map[string]total) (c settled) {
 	return c
 }
 
-func storedBills(t *testing.T) map[string]total {
+func storedBills(t *testing.T, golden string) map[string]total {
 	var was settled
-	must(t, json.Unmarshal([]byte(read(t, filepath.Join(goldenCounts, "contents.json"))), &was))
+	must(t, json.Unmarshal([]byte(read(t, filepath.Join(golden, "contents.json"))), &was))
 	return was.Bills
 }
 
@@ -70,21 +73,34 @@ func TestStoredCountsAreBilledToTheByte(t *testing.T) {
 	t.Parallel()
 	s := goldenSite(t, goldenCounts)
 	refund := regexp.MustCompile(fmt.Sprintf(`^contents.Subscribers\[%d\]\S*[vV]ersion `, shortChanged)) // may have come already
-	for _, fault := range differences(t, goldenCounts, s.settle(storedBills(t))) {
+	for _, fault := range differences(t, goldenCounts, s.settle(storedBills(t, goldenCounts))) {
 		if !refund.MatchString(fault) {
 			t.Error(fault)
 		}
 	}
 	s.remembersItsKeys()
 
-	balance := s.subscriber(s.imsi(shortChanged)).BalanceBytes
-	phones := s.street(8)
+	s.spendsItsWholeBalance(shortChanged, s.street(8))
+}
+
+func TestKilledNodesLogsAreBilledToTheByte(t *testing.T) {
+	t.Parallel()
+	s := goldenSite(t, goldenKilled)
+	for _, fault := range differences(t, goldenKilled, s.settle(storedBills(t, goldenKilled))) {
+		t.Error(fault)
+	}
+	s.spendsItsWholeBalance(0, s.street(4))
+}
+
+// spendsItsWholeBalance has the phones call until this one's credit has run out.
+func (s *site) spendsItsWholeBalance(who int, phones *street) {
+	balance := s.subscriber(s.imsi(who)).BalanceBytes
 	phones.attach("plane-2")
 	phones.setCalling(true)
-	phones.await("the use of a whole balance", func(i int, h handset) bool { return i != shortChanged || h.up+h.down > balance-downlinkBytes })
+	phones.await("the use of a whole balance", func(i int, h handset) bool { return i != who || h.up+h.down > balance-downlinkBytes })
 	phones.setCalling(false)
-	if h := phones.handset(shortChanged); h.up+h.down > balance {
-		t.Errorf("a balance of %d bytes bought %d", balance, h.up+h.down)
+	if h := phones.handset(who); h.up+h.down > balance {
+		s.t.Errorf("a balance of %d bytes bought %d", balance, h.up+h.down)
 	}
 }
 
@@ -97,7 +113,7 @@ func TestABackupWithCountsRestores(t *testing.T) {
 		must(t, json.Unmarshal([]byte(line), &r))
 		records = append(records, r)
 	}
-	if got, want := totals(records), storedBills(t); !maps.Equal(got, want) {
+	if got, want := totals(records), storedBills(t, goldenCounts); !maps.Equal(got, want) {
 		t.Errorf("the backup's records come to %v, not %v", got, want)
 	}
 	s.remembersItsKeys()

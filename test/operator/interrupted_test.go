@@ -1,7 +1,10 @@
 package operator
 
 import (
+	"errors"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -30,5 +33,21 @@ func TestDownStopsNodesWhoseAddressTheMachineHasLost(t *testing.T) {
 		f.Cores[0].Shards[0].Nodes[0] = federation.Node{Address: netip.MustParseAddrPort("192.0.2.1:17000"), API: was.API}
 	})
 	defer undo()
+	s.says(0, "Stopped 1 nodes", "down")
+}
+
+func TestANodeWhoseStarterIsKilledAtOnceCanBeStopped(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.ok("down")
+	// This is all that `baton up` does before it writes the pid.
+	pidFile, err := os.Create(filepath.Join(s.dir, "run", "ground-1.0.0.pid"))
+	must(t, err)
+	must(t, syscall.Flock(int(pidFile.Fd()), syscall.LOCK_EX))
+	node := s.command("node", "--name", "ground-1.0.0", "--pid-file-fd", "3")
+	node.ExtraFiles = []*os.File{pidFile}
+	must(t, errors.Join(node.Start(), pidFile.Close()))
+	defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+	s.allIsWell()
 	s.says(0, "Stopped 1 nodes", "down")
 }

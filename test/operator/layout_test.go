@@ -157,7 +157,10 @@ func TestADeadGatewayIsReported(t *testing.T) {
 	phones.call()
 	s.allIsWell()
 	phones.stop()
-	s.reports("gateway does not answer, so phones cannot reach [0.0.0.0/0] (no_gateway)")
+	s.reports("gateway does not answer or is not ready, so phones cannot reach [0.0.0.0/0] (no_gateway)")
+	s.ok("down")
+	s.ok("up")
+	s.says(1, "no_gateway", "status")
 	s.street(1)
 	s.allIsWell()
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 )
@@ -23,6 +25,8 @@ func TestCheckNeedsNoFederation(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 	s.says(2, `line 2: IMSI "3.1E+14"`, "subscriber", "import", "--check", write(t, "imsi,k,op\n3.1E+14,"+simK+","+simOP))
+	twice := fmt.Sprintf("imsi,k,op,msisdn\n310150000000001,%s,%s,+44 7700 900001\n310150000000002,%[1]s,%[2]s,00447700900001", simK, simOP)
+	s.says(2, "line 3: MSISDN 447700900001 is a duplicate of line 2", "subscriber", "import", "--check", write(t, twice))
 	s.says(2, "baton init", "status")
 }
 
@@ -191,8 +195,26 @@ func TestAnImportBringsSQNsBarsAndBalancesOnce(t *testing.T) {
 	}
 	s.ok("subscriber", "unbar", s.imsi(0))
 	s.ok("subscriber", "set-balance", s.imsi(0), "7kB")
-	s.ok("subscriber", "import", path)
+	s.says(2, "line 2: the subscriber exists, with another bar or balance", "subscriber", "import", path)
+	s.says(0, "1 unchanged", "subscriber", "import", path, "--bar-and-balance", "keep")
 	if got := s.subscriber(s.imsi(0)); got.Barred || got.BalanceBytes != 7000 {
 		t.Errorf("a second import left %+v", got)
 	}
+	edited := write(t, strings.Replace(s.ok("subscriber", "export"), "false,7000", "true,9000", 1))
+	s.says(2, "another bar or balance", "subscriber", "import", edited)
+	s.says(0, "1 updated", "subscriber", "import", edited, "--bar-and-balance", "replace")
+	s.says(0, "1 unchanged", "subscriber", "import", edited)
+	if got := s.subscriber(s.imsi(0)); !got.Barred || got.BalanceBytes != 9000 {
+		t.Errorf("an edited export left %+v", got)
+	}
+}
+
+func TestNoPoolMayHoldANodesAddress(t *testing.T) {
+	t.Parallel()
+	newSite(t).says(2, "holds 10.0.0.1, which is an address of ground-1.0.0", "init", "--host", "10.0.0.1,10.0.0.2,10.0.0.3", "--pool", "10.0.0.0/8")
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1", "--pool", "127.9.0.0/24")
+	s.says(2, "which is an address of plane-1.0.0", "add-plane", "--host", "127.9.0.7")
+	s.says(2, "which is an address of gateway.0.0", "apply", s.wish(func(f *federation.File) {
+		f.Cores[1].Shards[0].Nodes[0].Listen = netip.MustParseAddr("127.9.0.7")
+	}))
 }

@@ -29,8 +29,8 @@ const (
 	leastShare, mostShare = 0.2, 0.3
 	leastLive             = 32 << 20
 	// A process that is pressed for time, or was within pressedFor, allows at least this much garbage.
-	pressedBytes = 96 << 20
-	pressedFor   = 5 * time.Second
+	pressedBytes = 64 << 20
+	pressedFor   = time.Second
 	// backstopPercent is the runtime's own limit, which is never near.
 	backstopPercent = 400
 )

@@ -5,10 +5,7 @@
 // state of a whole batch, one link of the chain at a time, lets those misses overlap.
 package memory
 
-import (
-	"reflect"
-	"unsafe"
-)
+import "unsafe"
 
 // Prefetch asks the processor for at most the first size bytes of *p, and does not wait. p may be nil.
 func Prefetch[T any](p *T, size uintptr) {
@@ -17,25 +14,26 @@ func Prefetch[T any](p *T, size uintptr) {
 	}
 }
 
+// PrefetchPart asks for the bytes of *p between two offsets. p must not be nil.
+// Passing Prefetch the address of a field would wait, since Go first reads from p to see that it is not nil.
+func PrefetchPart[T any](p *T, from, to uintptr) {
+	prefetch(unsafe.Add(unsafe.Pointer(p), from), to-from)
+}
+
 // PrefetchAll asks for the whole of *p.
 func PrefetchAll[T any](p *T) { Prefetch(p, unsafe.Sizeof(*p)) }
 
 // PrefetchBytes asks for the whole of b.
 func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
 
-// Span is a part of an object.
-type Span struct{ From, Bytes uintptr }
+// PrefetchEach asks for the first size bytes, at least one, that each pointer points to. Any may be nil.
+func PrefetchEach[T any](pointers []*T, size uintptr) {
+	prefetchEach(unsafe.Pointer(unsafe.SliceData(pointers)), len(pointers), size)
+}
 
-// PrefetchBehind asks for some parts of what v points to. v is nil or a pointer. It leaves out any that lies beyond its end.
-func PrefetchBehind(v any, parts ...Span) {
-	if v == nil {
-		return
-	}
-	p := reflect.ValueOf(v)
-	start, size := p.UnsafePointer(), p.Type().Elem().Size()
-	for _, part := range parts {
-		if part.From+part.Bytes <= size {
-			prefetch(unsafe.Add(start, part.From), part.Bytes)
-		}
+// PrefetchBehind asks for some cache lines, a bit for each, of what an interface's pointer points to. The interface may be nil.
+func PrefetchBehind[I any](v *I, lines uint64) {
+	if p := (*[2]unsafe.Pointer)(unsafe.Pointer(v))[1]; p != nil {
+		prefetchLines(p, lines)
 	}
 }

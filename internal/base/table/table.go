@@ -49,7 +49,10 @@ func nextSlot(i, slots int) int {
 
 // find returns the index of k, or else of the free slot where it belongs. There must be slots.
 func find[K Key, V any](slots []slot[K, V], fraction uint32, k K) int {
-	i := firstSlot(fraction, len(slots))
+	return probe(slots, firstSlot(fraction, len(slots)), k)
+}
+
+func probe[K Key, V any](slots []slot[K, V], i int, k K) int {
 	for slots[i].key != k && slots[i].key != 0 {
 		i = nextSlot(i, len(slots))
 	}
@@ -67,9 +70,13 @@ func (t *Table[K, V]) Get(k K) (v V) {
 
 // Put sets the value of k. It ignores the key zero, which names nothing.
 func (t *Table[K, V]) Put(k K, v V) {
-	if k == 0 {
-		return
+	if k != 0 {
+		*t.At(k) = v
 	}
+}
+
+// At adds k, which is not zero, if it is missing. It returns the place of its value, which holds until the table changes.
+func (t *Table[K, V]) At(k K) *V {
 	part, fraction := place(k)
 	if 4*int(t.used[part]+1) > 3*len(t.parts[part]) {
 		t.grow(part)
@@ -78,7 +85,8 @@ func (t *Table[K, V]) Put(k K, v V) {
 	if s.key == 0 {
 		t.used[part]++
 	}
-	s.key, s.value = k, v
+	s.key = k
+	return &s.value
 }
 
 func (t *Table[K, V]) grow(part int) {

@@ -59,3 +59,20 @@ func TestBatchReturnsWhatIsThereInOrder(t *testing.T) {
 		t.Errorf("a second fetch returned %v", got)
 	}
 }
+
+func TestExpectedValuesComeInOrderAndAreFetchedFirst(t *testing.T) {
+	var all Table[uint32, *int]
+	var expected Expected[uint32, int]
+	one, two := new(int), new(int)
+	all.Put(1, one)
+	all.Put(2, two)
+	for _, k := range []uint32{2, 3, 1} {
+		expected.Want(k)
+	}
+	expected.Begin(&all)
+	for i, want := range []*int{two, nil, one, nil} {
+		if got := expected.Next(2, 1, func(fetches *int, _ int) { *fetches++ }); got != want || got != nil && *got != 2 {
+			t.Errorf("value %d is %v, not %v with two links fetched", i, got, want)
+		}
+	}
+}

@@ -25,11 +25,9 @@ type Conn struct {
 	in    receiver
 	out   transmitter
 
-	joined          bool // it came from Split
-	others, steered int  // the sockets that Split gave, and how many of those get datagrams
-
 	watched, polled []unix.PollFd
 
+	waits     bool // it has waited, and counts among the waiters
 	usualWait time.Duration
 	parking   *parking    // nil until it is needed
 	woken     atomic.Bool // a Wake that no Read has answered yet
@@ -46,9 +44,7 @@ type message struct {
 }
 
 // Listen opens a socket on addr. Port zero picks a free port.
-func Listen(addr netip.AddrPort) (*Conn, error) { return openOn(addr, false) }
-
-func openOn(addr netip.AddrPort, joined bool) (*Conn, error) {
+func Listen(addr netip.AddrPort) (*Conn, error) {
 	if !addr.Addr().Is4() {
 		return nil, fmt.Errorf("listen on UDP %v: not an IPv4 address", addr)
 	}
@@ -56,28 +52,14 @@ func openOn(addr netip.AddrPort, joined bool) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
 	}
-	c := &Conn{fd: fd, joined: joined}
+	c := &Conn{fd: fd}
 	if err := c.bind(addr); err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
 	}
-	open.Add(c.readers())
 	return c, nil
 }
 
-// readers returns what the socket adds to open.
-func (c *Conn) readers() int64 {
-	if c.joined {
-		return 0
-	}
-	return 1 + int64(c.steered)
-}
-
 func (c *Conn) bind(addr netip.AddrPort) error {
-	if c.joined {
-		if err := unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
-			return err
-		}
-	}
 	err := errors.Join(
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
@@ -114,7 +96,9 @@ func (c *Conn) Close() error {
 	if c.parking != nil {
 		err, c.parking = errors.Join(err, c.parking.close()), nil
 	}
-	open.Add(-c.readers())
+	if c.waits {
+		waiters.Add(-1)
+	}
 	c.closed, c.fd, c.bell = true, -1, -1
 	return err
 }

@@ -84,6 +84,20 @@ func TestSendFlushesWhenItsQueueIsFull(t *testing.T) {
 	}
 }
 
+func TestWhatWasQueuedBeforeALongStopIsNotSent(t *testing.T) {
+	a, b := loopback(t), loopback(t)
+	for range 3 {
+		a.Send(b.LocalAddr(), make([]byte, MaxPayload))
+	}
+	a.out.queuedAt = a.out.queuedAt.Add(-2 * heldAtMost)
+	a.Flush()
+	a.Send(b.LocalAddr(), []byte{1})
+	a.Flush()
+	if got := gather(t, b, 1); len(got[0].Data) != 1 {
+		t.Errorf("a datagram of %d bytes was sent after the stop", len(got[0].Data))
+	}
+}
+
 func TestAWildcardSocketHearsEveryLocalAddress(t *testing.T) {
 	a, b := loopback(t), listen(t, "0.0.0.0:0")
 	a.Send(netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), b.LocalAddr().Port()), []byte("there"))
@@ -218,7 +232,7 @@ func TestMarksReachTheIPHeader(t *testing.T) {
 	want := map[Mark]byte{MarkNone: 0, MarkVoice: 46, MarkSignalling: 40, MarkControl: 48}
 	for range 2 { // so that they go in runs
 		for mark := range want {
-			c.Send(receiver.LocalAddr().(*net.UDPAddr).AddrPort(), []byte{ProtocolMesh, Handling(mark, 0)})
+			c.Send(receiver.LocalAddr().(*net.UDPAddr).AddrPort(), []byte{ProtocolMesh, byte(mark)})
 		}
 	}
 	c.Flush()
@@ -262,6 +276,20 @@ func TestArrivalsAreTheKernelsNotTheReaders(t *testing.T) {
 		}
 	}
 	t.Error("no arrival was stamped near when it was sent")
+}
+
+func TestSettingTheWallClockMakesNoDatagramLate(t *testing.T) {
+	a, b := loopback(t), loopback(t)
+	start := mono.Now()
+	defer func() { wallClock = time.Now }()
+	for _, step := range []time.Duration{0, 0, time.Hour} {
+		wallClock = func() time.Time { return time.Now().Add(step) }
+		a.Send(b.LocalAddr(), []byte("one"))
+		a.Flush()
+		if got := b.Read(0, mono.Never); got[0].Waited > mono.Now().Sub(start) {
+			t.Errorf("after a step of %v, a datagram has waited %v", step, got[0].Waited)
+		}
+	}
 }
 
 func TestATurnAllocatesNothing(t *testing.T) {

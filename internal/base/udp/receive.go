@@ -19,6 +19,8 @@ const (
 	slotBytes = messageBytes + 1600
 )
 
+var wallClock = time.Now // a test sets it forward
+
 // receiver holds the buffers of one recvmmsg. Most of their pages are never touched.
 type receiver struct {
 	data     []byte
@@ -26,8 +28,9 @@ type receiver struct {
 	slots    [receiveMessages]slot
 	batch    []Datagram
 	readAt   mono.Time
-	backlog  bool // the last batch was full
-	sparse   bool // the last wait outlasted notBefore
+	emptyBy  mono.Time // the socket was empty at some time after this
+	backlog  bool      // the last batch was full
+	sparse   bool      // the last wait outlasted notBefore
 
 	received  uint64
 	overflows uint32
@@ -98,8 +101,14 @@ func (c *Conn) receive() {
 		return
 	}
 	r.backlog = n == receiveMessages
-	nowUnixNs := time.Now().UnixNano()
+	nowUnixNs := wallClock().UnixNano()
+	lastRead := r.readAt
 	r.readAt = mono.Now()
+	// The kernel stamps arrivals by the wall clock, which may have been set since. None came before the socket was last empty.
+	longest := r.readAt.Sub(r.emptyBy)
+	if !r.backlog {
+		r.emptyBy = lastRead
+	}
 	for i := range int(n) {
 		s, m := &r.slots[i], &r.messages[i]
 		size, arrivedUnixNs := r.parse(s.control[:m.Controllen])
@@ -107,7 +116,7 @@ func (c *Conn) receive() {
 		from := netip.AddrPortFrom(netip.AddrFrom4(s.from.Addr), swapPort(s.from.Port))
 		for rest := r.data[i*slotBytes:][:m.length]; len(rest) > 0; {
 			end := min(size, len(rest))
-			r.batch = append(r.batch, Datagram{from, rest[:end:end], time.Duration(max(nowUnixNs-arrivedUnixNs, 0))})
+			r.batch = append(r.batch, Datagram{from, rest[:end:end], min(time.Duration(max(nowUnixNs-arrivedUnixNs, 0)), longest)})
 			rest = rest[end:]
 		}
 	}

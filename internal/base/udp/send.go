@@ -2,9 +2,14 @@ package udp
 
 import (
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/base/memory"
+
+	"baton/internal/base/mono"
 )
 
 const (
@@ -12,23 +17,29 @@ const (
 	sendBytes    = 256 << 10 // per system call
 	lookBack     = 32        // runs searched for one to the same receiver
 	maxRun       = 44        // datagrams per message: what fits the kernel's 64 KiB
+	// Only a process that was stopped in mid-turn holds a datagram this long. What it meant to say may no longer be its to say.
+	heldAtMost = time.Second
 )
 
 // transmitter gathers datagrams for one sendmmsg. A receiver's successive
-// datagrams of one size and handling form a run, which crosses the kernel's stack once (UDP
+// datagrams of one size and mark form a run, which crosses the kernel's stack once (UDP
 // GSO). The last datagram of a run may be shorter.
 type transmitter struct {
 	data     []byte
 	count    int
+	queuedAt time.Time // of the first. This clock is read with no system call, at which a process is most likely to be stopped.
 	messages [sendMessages]message
 	runs     [sendMessages]run
+
+	tested   map[pathTest]bool // since testedAt
+	testedAt mono.Time
 
 	sent, refused uint64
 }
 
 type run struct {
 	to        unix.RawSockaddrInet4
-	handling  byte
+	mark      Mark
 	marking   unix.Cmsghdr // two control messages follow, each with its payload
 	service   int32
 	_         [4]byte
@@ -66,10 +77,14 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	if t.count == sendMessages || len(t.data)+len(data) > sendBytes {
 		c.Flush()
 	}
+	if t.count == 0 {
+		t.queuedAt = time.Now()
+	}
 	start := len(t.data)
 	t.data = append(t.data, data...)
+	memory.PrefetchBytes(t.data[len(t.data):min(len(t.data)+len(data), sendBytes)]) // the next one's room
 	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
-	i := t.runFor(name, handlingOf(data), len(data))
+	i := t.runFor(name, MarkOf(data), len(data))
 	r, m := &t.runs[i], &t.messages[i]
 	r.spans[r.datagrams].Base = &t.data[start]
 	r.spans[r.datagrams].SetLen(len(data))
@@ -78,10 +93,10 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	m.SetControllen(unix.CmsgSpace(4) + min(r.datagrams-1, 1)*unix.CmsgSpace(2))
 }
 
-// runFor returns the run that a datagram joins. Only the latest of that receiver and handling can take it, which keeps their order.
-func (t *transmitter) runFor(to unix.RawSockaddrInet4, handling byte, size int) int {
+// runFor returns the run that a datagram joins. Only the latest of that receiver and mark can take it, which keeps their order.
+func (t *transmitter) runFor(to unix.RawSockaddrInet4, mark Mark, size int) int {
 	for i := t.count - 1; i >= max(t.count-lookBack, 0); i-- {
-		if r := &t.runs[i]; r.to == to && r.handling == handling {
+		if r := &t.runs[i]; r.to == to && r.mark == mark {
 			if size <= int(r.size) && r.datagrams < maxRun && int(r.spans[r.datagrams-1].Len) == int(r.size) {
 				return i
 			}
@@ -90,7 +105,7 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, handling byte, size int) 
 	}
 	r := &t.runs[t.count]
 	r.to, r.size, r.datagrams = to, uint16(size), 0
-	r.handling, r.service = handling, Mark(handling&markMask).codePoint()<<2
+	r.mark, r.service = mark, mark.codePoint()<<2
 	t.count++
 	return t.count - 1
 }
@@ -98,11 +113,12 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, handling byte, size int) 
 // Flush implements Socket. What the kernel will not take is dropped and counted.
 func (c *Conn) Flush() {
 	t := &c.out
-	for next := 0; next < t.count; {
+	c.testPaths()
+	for next := 0; next < t.count && !t.stale(); {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),
 			uintptr(unsafe.Pointer(&t.messages[next])), uintptr(t.count-next), 0, 0, 0)
 		if errno != 0 {
-			c.sendSingly(&t.runs[next], t.messages[next].Msghdr)
+			c.sendSingly(t.runs[next].spans[:t.runs[next].datagrams], t.messages[next].Msghdr)
 			next++
 			continue
 		}
@@ -113,16 +129,19 @@ func (c *Conn) Flush() {
 	c.Discard()
 }
 
+// stale precedes each system call that sends.
+func (t *transmitter) stale() bool { return time.Since(t.queuedAt) > heldAtMost }
+
 // Discard implements Socket.
 func (c *Conn) Discard() { c.out.count, c.out.data = 0, c.out.data[:0] }
 
-// sendSingly sends the datagrams of a refused run one by one. The kernel will
+// sendSingly sends datagrams of a run one by one. The kernel will
 // not segment for a path with a smaller MTU, but it will fragment.
-func (c *Conn) sendSingly(r *run, m unix.Msghdr) {
+func (c *Conn) sendSingly(datagrams []unix.Iovec, m unix.Msghdr) {
 	m.SetIovlen(1)
 	m.SetControllen(unix.CmsgSpace(4))
-	for i := range r.datagrams {
-		m.Iov = &r.spans[i]
+	for i := 0; i < len(datagrams) && !c.out.stale(); i++ {
+		m.Iov = &datagrams[i]
 		_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.fd), uintptr(unsafe.Pointer(&m)), 0)
 		if errno == 0 {
 			c.out.sent++

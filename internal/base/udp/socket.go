@@ -1,5 +1,5 @@
 // Package udp is the seam between Baton and the network: a batched datagram
-// socket, driven by one goroutine. A process has one port, which several may share.
+// socket, driven by one goroutine.
 package udp
 
 import (

@@ -82,15 +82,22 @@ const (
 	holdFor   = 10 * time.Millisecond // at one time. A garbage collection still interrupts the wait.
 )
 
-// open counts the process's sockets that get datagrams. Together they hold at most half its processors.
-var open atomic.Int64
+// waiters counts the process's sockets that a goroutine waits on. Together they hold at most half its processors.
+var waiters atomic.Int64
+
+// started is for the clock that needs no system call, where its rate does not matter.
+var started = time.Now()
 
 // ppoll may return early; its callers look at the clock again.
 func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
-	began, brisk := mono.Now(), c.usualWait < briskWait
-	defer func() { c.usualWait += (min(mono.Now().Sub(began), 4*briskWait) - c.usualWait) / 16 }()
+	began, brisk := time.Since(started), c.usualWait < briskWait
+	defer func() { c.usualWait += (min(time.Since(started)-began, 4*briskWait) - c.usualWait) / 16 }()
 	timeout = min(timeout, time.Hour)
-	mayHold := !c.joined && 2*open.Load() <= int64(runtime.GOMAXPROCS(0))
+	if !c.waits {
+		c.waits = true
+		waiters.Add(1)
+	}
+	mayHold := 2*waiters.Load() <= int64(runtime.GOMAXPROCS(0))
 	if brisk && c.parking != nil {
 		_ = c.parking.watch(nil) // if that fails, arrivals only cost more
 	}

@@ -199,3 +199,12 @@ func List[T any](c *Codec, v *[]T, code func(*T, *Codec)) {
 func Ints[T Integer](c *Codec, v *[]T) {
 	List(c, v, func(x *T, c *Codec) { Int(c, x) })
 }
+
+// Optional codes whether a pointer is set, and makes its target when reading. If it is, the caller codes that.
+func Optional[T any](c *Codec, p **T) bool {
+	present := *p != nil
+	if c.Bool(&present); present && c.Reading() {
+		*p = new(T)
+	}
+	return present
+}

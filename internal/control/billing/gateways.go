@@ -8,113 +8,99 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// A gateway's count reaches the home by two roads: from the gateway, and through the sender's core. So the gateway can
-// die, and the sender can lie. A tab remembers the latest counts, and refuses those that it may have forgotten.
-
-// standing is how a tab knows of a gateway's count.
-type standing uint8
+// A gateway's count reaches the home by several roads: from the gateway, through its anchor, and through the sender's core.
+// So the gateway can die, and the sender can lie. An account has a row for each life of a gateway node that has taken its
+// uplink. It drops one only when that life is closed, and no count of a closed life is taken again.
 
 const (
-	claimed   standing = iota // only through the sender's core
-	attested                  // from the gateway itself
-	forgotten                 // it stands for all unknown counts of its process, up to its life and credit version
-	standings
+	// A life is closed once the home has heard from openLives later ones of its node.
+	openLives = 256
+	// A sender's claims may open unheardLives rows of an account for lives that the home has not heard from. A phone can invent those.
+	unheardLives = 64
+	// A process numbers its batches from a random start, and never gets through batchesOfALife.
+	batchesOfALife = 1 << 40
 )
 
-// keptOfEach is how many counts of each standing a tab remembers. A sender's claims thus never crowd out a gateway's word.
-const keptOfEach = 8
-
-type gatewayCount struct {
-	to       frame.Incarnation
-	bytes    uint64
-	credit   session.Version
-	standing standing
+// lives is every life of a gateway node that the home has heard from. It forgets none.
+type lives struct {
+	order  []heardLife
+	latest map[frame.Incarnation]heardLife
+	ofNode map[session.NodeID]int
 }
 
-// gatewayCounts has the least recently raised first.
-type gatewayCounts []gatewayCount
+type heardLife struct {
+	life   frame.Incarnation
+	batch  uint64 // the number of its first
+	number int    // among its node's lives, from one
+}
 
-// AddGateway takes a gateway's own count. It reports false if the tab has no place for it.
+func (l *lives) add(life frame.Incarnation, batch uint64) {
+	if l.latest == nil {
+		l.latest, l.ofNode = map[frame.Incarnation]heardLife{}, map[session.NodeID]int{}
+	}
+	l.ofNode[life.Gateway()]++
+	l.latest[life] = heardLife{life, batch, l.ofNode[life.Gateway()]}
+	l.order = append(l.order, l.latest[life])
+}
+
+func (l *lives) heard(life frame.Incarnation) bool { return l.latest[life].number != 0 }
+
+func (l *lives) closed(life frame.Incarnation) bool {
+	return l.heard(life) && l.ofNode[life.Gateway()]-l.latest[life].number >= openLives
+}
+
+func (l *lives) code(c *wire.Codec) {
+	order := l.order
+	wire.List(c, &order, func(h *heardLife, c *wire.Codec) {
+		h.life.Code(c)
+		if wire.Int(c, &h.batch); c.Reading() {
+			l.add(h.life, h.batch)
+		}
+	})
+}
+
+// Hear notes a life of a gateway node, on that node's own word in a numbered batch.
+// A new process may have drawn the life of one that is long closed. It is then open again.
+func (s *Tabs) Hear(life frame.Incarnation, batch uint64) {
+	another := batch-s.lives.latest[life].batch >= batchesOfALife
+	if !s.old && (!s.lives.heard(life) || s.lives.closed(life) && another) {
+		s.lives.add(life, batch)
+	}
+}
+
+// AddGateway takes a gateway's count from the gateway, or from its anchor. It reports false if its account or its life is closed.
 func (s *Tabs) AddGateway(t *Tab, n session.Count, charge Charger) bool {
+	if s.old {
+		return s.oldAddGateway(t, n, charge)
+	}
 	a := t.account(n.Credit)
-	if a == nil || n.Bytes > MaxCount {
-		return false
-	}
-	count := t.gateways.touch(n, attested)
-	if count == nil {
-		return false
-	}
-	rise := n.Bytes - min(n.Bytes, count.bytes)
-	count.bytes += rise
-	s.bill(t, a, t.Tenure, rise, 0, charge)
-	return true
+	return a != nil && n.Bytes <= MaxCount && s.raiseGateway(t, a, n, t.Tenure, charge)
 }
 
 // claimGateway takes a gateway's count from the sender's core.
 func (s *Tabs) claimGateway(t *Tab, a *account, n session.Count, by Source, charge Charger) bool {
-	count := t.gateways.touch(n, claimed)
-	if count != nil {
-		s.bill(t, a, by.Tenure, t.raise(&count.bytes, n.Bytes, by), 0, charge)
-	}
-	return count != nil
+	full := a.gateways.find(n.Receiver) == nil && !s.lives.heard(frame.Incarnation(n.Receiver)) && s.unheardRows(a) >= unheardLives
+	return !full && s.raiseGateway(t, a, n, by.Tenure, charge)
 }
 
-// touch makes a count the latest, and returns it. It returns nil for one that may have been forgotten.
-func (g *gatewayCounts) touch(n session.Count, known standing) *gatewayCount {
-	count := gatewayCount{to: frame.Incarnation(n.Receiver), credit: n.Credit}
-	i := slices.IndexFunc(*g, func(c gatewayCount) bool {
-		return c.to == count.to && c.credit == count.credit && c.standing != forgotten
-	})
-	switch {
-	case i >= 0 && i == len(*g)-1 && (*g)[i].standing >= known:
-		return &(*g)[i]
-	case i >= 0:
-		count = (*g)[i]
-		*g = slices.Delete(*g, i, i+1)
-	case slices.ContainsFunc(*g, func(c gatewayCount) bool { return c.covers(count) }):
-		return nil
-	}
-	count.standing = max(count.standing, known)
-	g.makeRoom(count.standing)
-	*g = append(*g, count)
-	return &(*g)[len(*g)-1]
-}
-
-func (c *gatewayCount) covers(other gatewayCount) bool {
-	return c.standing == forgotten && c.to.SameBoot(other.to) && other.to.Life() <= c.to.Life() && other.credit <= c.credit
-}
-
-// makeRoom drops the stalest count of a standing, if there are enough. A gateway's own leaves a mark.
-func (g *gatewayCounts) makeRoom(of standing) {
-	var kept [standings]int
-	for _, c := range *g {
-		kept[c.standing]++
-	}
-	if kept[of] < keptOfEach {
-		return
-	}
-	i := slices.IndexFunc(*g, func(c gatewayCount) bool { return c.standing == of })
-	mark := gatewayCount{to: (*g)[i].to, credit: (*g)[i].credit, standing: forgotten}
-	*g = slices.Delete(*g, i, i+1)
-	if of != attested {
-		return
-	}
-	i = slices.IndexFunc(*g, func(c gatewayCount) bool { return c.standing == forgotten && c.to.SameBoot(mark.to) })
-	if i >= 0 {
-		mark.to, mark.credit = max(mark.to, (*g)[i].to), max(mark.credit, (*g)[i].credit)
-		*g = slices.Delete(*g, i, i+1)
-	}
-	g.makeRoom(forgotten)
-	*g = append(*g, mark)
-}
-
-func (g *gatewayCounts) code(c *wire.Codec) {
-	wire.List(c, (*[]gatewayCount)(g), func(n *gatewayCount, c *wire.Codec) {
-		wire.Int(c, &n.to)
-		wire.Int(c, &n.bytes)
-		wire.Int(c, &n.credit)
-		if wire.Int(c, &n.standing); n.standing >= standings {
-			c.Fail()
+func (s *Tabs) unheardRows(a *account) (count int) {
+	for _, r := range a.gateways {
+		if !s.lives.heard(frame.Incarnation(r.receiver)) {
+			count++
 		}
-	})
+	}
+	return count
+}
+
+func (s *Tabs) raiseGateway(t *Tab, a *account, n session.Count, by Tenure, charge Charger) bool {
+	r := a.gateways.find(n.Receiver)
+	if r == nil {
+		if s.lives.closed(frame.Incarnation(n.Receiver)) || s.forgottenByOldRules(t, n) {
+			return false
+		}
+		a.gateways = slices.DeleteFunc(a.gateways, func(r row) bool { return s.lives.closed(frame.Incarnation(r.receiver)) })
+		r = a.gateways.add(n.Receiver)
+	}
+	s.bill(t, a, by, raise(&r.bytes, n.Bytes), 0, charge)
+	return true
 }

@@ -13,41 +13,83 @@ func gatewayReceipt(node session.NodeID, life frame.Life, bytes uint64) session.
 	return count(session.GatewayReceipt, 1, uint64(frame.GatewayIncarnation(node, life)), bytes)
 }
 
-// A session outlasts many lives of three gateway nodes. Any earlier count may come again, by either road.
+// tell has a gateway node tell its own count.
+func (b *books) tell(n session.Count, batch uint64) {
+	b.Hear(frame.Incarnation(n.Receiver), batch)
+	b.AddGateway(b.Get(1), n, b.charge)
+}
+
+// A session outlasts many lives of one gateway node, and one of another. Any earlier count may come again, by either road.
 func TestAGatewaysCountIsBilledOnceHoweverManyLivesFollow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b, past, delivered := newBooks(1), []session.Count{}, uint64(0)
-		for life := range frame.Life(10 * keptOfEach) {
-			n := gatewayReceipt(5<<16+session.NodeID(rapid.IntRange(0, 2).Draw(t, "node")), 100+life, 0)
-			for range 2 {
-				n.Bytes, delivered = n.Bytes+10, delivered+10
-				past = append(past, n)
-				if rapid.Bool().Draw(t, "the phone is first") {
-					b.merge(n, owner)
-				}
-				b.AddGateway(b.Get(1), n, b.charge)
+		steady := gatewayReceipt(5<<16+1, 7, 0)
+		take := func(n *session.Count) {
+			n.Bytes, delivered = n.Bytes+10, delivered+10
+			past = append(past, *n)
+			if rapid.Bool().Draw(t, "the phone is first") {
+				b.merge(*n, owner)
 			}
+			b.tell(*n, n.Bytes)
+		}
+		take(&steady)
+		for life := range frame.Life(openLives + 20) {
+			n := gatewayReceipt(5<<16, (100+life)*7919%1009, 0)
+			take(&n)
+			take(&n)
 			if again := rapid.SampledFrom(past).Draw(t, "again"); rapid.Bool().Draw(t, "from the gateway") {
-				b.AddGateway(b.Get(1), again, b.charge)
+				b.tell(again, again.Bytes)
 			} else {
 				b.merge(again, former)
 			}
 		}
-		if b.charged[1] != delivered || len(b.Get(1).gateways) > keptOfEach+3 {
-			t.Errorf("%d bytes are charged for %d, and %d counts kept", b.charged[1], delivered, len(b.Get(1).gateways))
+		b.restart(t)
+		take(&steady)
+		b.merge(past[1], former)
+		if kept := len(b.Get(1).account(1).gateways); b.charged[1] != delivered || kept > openLives+2 {
+			t.Errorf("%d bytes are charged for %d, and %d counts kept", b.charged[1], delivered, kept)
 		}
 	})
 }
 
+func TestAProcessThatDrawsAClosedLifeIsBilled(t *testing.T) {
+	b := newBooks(1)
+	for life := range frame.Life(openLives + 1) {
+		b.tell(gatewayReceipt(5<<16, life, 1), 5)
+	}
+	if b.tell(gatewayReceipt(5<<16, 0, 1000), 1<<60); b.charged[1] != openLives+1+1000 {
+		t.Errorf("%d bytes are charged", b.charged[1])
+	}
+}
+
 func TestAPhonesInventedCountsDoNotCrowdOutAGateways(t *testing.T) {
 	b := newBooks(1)
-	b.AddGateway(b.Get(1), gatewayReceipt(5<<16, 100, 5000), b.charge)
+	b.tell(gatewayReceipt(5<<16, 100, 5000), 0)
 	for life := range frame.Life(1000) {
 		b.merge(gatewayReceipt(5<<16, 200+life, 1), owner)
 	}
-	b.AddGateway(b.Get(1), gatewayReceipt(5<<16, 100, 6000), b.charge)
-	b.AddGateway(b.Get(1), gatewayReceipt(5<<16, 101, 700), b.charge)
-	if b.charged[1] != 7700 || len(b.Get(1).gateways) != keptOfEach+2 {
-		t.Errorf("%d bytes are charged, and %d counts kept", b.charged[1], len(b.Get(1).gateways))
+	b.tell(gatewayReceipt(5<<16, 100, 6000), 0)
+	b.tell(gatewayReceipt(5<<16, 101, 700), 0)
+	if kept := len(b.Get(1).account(1).gateways); b.charged[1] != 6700+unheardLives || kept != unheardLives+2 {
+		t.Errorf("%d bytes are charged, and %d counts kept", b.charged[1], kept)
+	}
+}
+
+func TestWhatTheOldRulesForgotIsNotBilledAgainAndNewLivesAre(t *testing.T) {
+	b := newBooks(0)
+	b.FollowOldRules()
+	b.Open(&Tab{Session: 1})
+	b.Get(1).OpenAccount(1, 0, 0)
+	const lives = keptOfEach + 3
+	for life := range frame.Life(lives) {
+		b.tell(gatewayReceipt(5<<16, 100+life, 10), 0)
+	}
+	b.TakeUpPresentRules(0)
+	b.restart(t)
+	for life := range frame.Life(lives) {
+		b.merge(gatewayReceipt(5<<16, 100+life, 10), former)
+	}
+	if b.tell(gatewayReceipt(5<<16, 99, 1000), 0); b.charged[1] != 10*lives+1000 {
+		t.Errorf("%d bytes are charged", b.charged[1])
 	}
 }

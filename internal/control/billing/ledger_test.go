@@ -98,7 +98,7 @@ func TestSettledSwitchOnsTakeNoMemory(t *testing.T) {
 
 func TestAPhoneThatNumbersAtRandomTakesBoundedMemory(t *testing.T) {
 	var s seen
-	for n := range uint32(10 * maxSpans) {
+	for n := range uint32(maxSpans + 1000) {
 		s.add(0, recordID(1, 1+2*n))
 	}
 	if len(s.below[0]) >= maxSpans || s.add(0, recordID(1, 1)) {
@@ -128,4 +128,15 @@ func TestSettlingBillsNoRepeatAndRefusesNoRecordThatCanStillCome(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestARecordThatComesAfterAThousandLaterSwitchOnsIsNew(t *testing.T) {
+	var s seen
+	s.add(0, recordID(1, 1))
+	for e := range session.Epoch(1000) {
+		s.add(0, recordID(2+e, 1))
+	}
+	if !s.add(0, recordID(1, 2)) {
+		t.Error("it is taken for a repeat")
+	}
 }

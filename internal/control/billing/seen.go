@@ -11,8 +11,9 @@ import (
 // span is the identities from first to last, inclusive. The zero span is empty.
 type span struct{ first, last session.RecordID }
 
-// maxSpans bounds what one phone can make its home remember.
-const maxSpans = 256
+// maxSpans bounds what a phone that numbers at random can make its home remember. An honest one leaves
+// a gap when it is switched on, or leaves a core whose records are still on their way.
+const maxSpans = 1 << 14
 
 // seen is every record identity that each subscriber has been billed for, or can no longer be.
 // Phones number in order, so that is one span for each time a phone was switched on, until it is settled.
@@ -20,6 +21,7 @@ const maxSpans = 256
 type seen struct {
 	top   []span            // by row: the highest span
 	below map[uint32][]span // by row: the others, in order
+	old   bool              // see old_rules.go
 }
 
 // add records an identity, which is not zero, and reports whether it is new.
@@ -36,7 +38,11 @@ func (s *seen) add(row uint32, id session.RecordID) bool {
 		return true
 	}
 	spans, fresh := insert(append(s.below[row], s.top[row]), id)
-	s.keep(row, spans, max(len(spans)-maxSpans, 0))
+	room := maxSpans
+	if s.old {
+		room = oldMaxSpans
+	}
+	s.keep(row, spans, max(len(spans)-room, 0))
 	return fresh
 }
 

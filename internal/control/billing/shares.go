@@ -57,11 +57,12 @@ func (t *Tab) raiseShare(n session.Count, by Source) uint64 {
 	return rise
 }
 
-// raise merges a reading into a count, and returns by how much that rose.
+// raise merges a reading that a core has sent into a count, and returns by how much that rose.
 func (t *Tab) raise(count *uint64, reading uint64, by Source) uint64 {
-	rise := t.Arrears.Admit(reading-min(reading, *count), by.Owner)
-	*count += rise
-	return rise
+	if t.old != nil {
+		return t.oldRaise(count, reading, by)
+	}
+	return raise(count, reading)
 }
 
 // find returns the share of that name, which it adds if need be. The list is in order of epoch.

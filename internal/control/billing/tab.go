@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -11,13 +12,8 @@ const (
 	// MaxCount is more than any session can carry. Refusing a greater count keeps every sum from overflowing.
 	MaxCount = 1 << 50
 
-	// maxAccounts is how many of its latest credit versions a session can be billed under.
-	maxAccounts = 64
-
-	// A tab tells leastReceipts receivers apart, and one more for each bytesPerReceipt that its phone has sent.
-	leastReceipts   = 32
-	bytesPerReceipt = 256
-	mostReceipts    = 1024
+	// MaxAccounts is how many balances a session may have within KeepMinutes.
+	MaxAccounts = 1 << 16
 )
 
 // Tenure is a serving shard, and the epoch that it served a session under.
@@ -32,15 +28,15 @@ type Tab struct {
 	Row     uint32 // of the subscriber
 	Address session.Address
 	Tenure  Tenure // the latest that is known
-	Arrears Arrears
-	Late    *Late // nil until the session has ended, or its phone has made a late report
+	Late    *Late  // nil until the session has ended, or its phone has made a late report
 
-	ended    bool
-	index    int       // in Tabs.list
-	accounts []account // oldest first
-	shares   shares
-	gateways gatewayCounts
-	phones   *toPhones // nil until there is a count of that kind
+	ended      bool
+	index      int       // in Tabs.list
+	accounts   []account // oldest first
+	shares     shares
+	phones     *toPhones   // nil until there is a count of that kind
+	unreported *unreported // likewise
+	old        *oldTab     // nil unless the old rules apply
 }
 
 // Late is what a home needs to take the reports of a phone that no core serves.
@@ -49,81 +45,104 @@ type Late struct {
 	Report uint32 // the latest that has been taken
 }
 
+// account is a session's counts under one credit version.
 type account struct {
 	credit session.Version
 	since  session.Epoch // an owner of an earlier epoch never served under this credit version
+	minute uint64        // in which it was opened
 	place  int           // one more than the index in Tabs.unrecorded, or zero
 
+	billed   uint64
 	downlink witnessed
 	sentDown uint64 // by the replicas' word
-	overCap  uint64 // bytes of receipts that wait for the sender's count to cover them
+	gateways rows   // by the gateway's life
+	taken    *taken // nil until another phone has taken something
+	overCap  uint64 // bytes of that which wait for the sender's count to cover them
 }
 
-// toPhones is a session's uplink to other phones. Their receipts are billed as far as the sender's own
-// count covers them. That count runs over the whole session, because a phone and its core do not change
-// to a new credit version at the same packet.
-type toPhones struct {
-	sent     witnessed
-	billed   uint64
-	receipts []receipt // the least recently raised first
-}
+// row is the greatest reading of one receiver's count.
+type row struct{ receiver, bytes uint64 }
 
-type receipt struct {
-	credit   session.Version
-	receiver uint64
-	bytes    uint64
-}
+type rows []row
 
-func (t *Tab) account(credit session.Version) *account {
-	for i := len(t.accounts) - 1; i >= 0; i-- {
-		if t.accounts[i].credit == credit {
-			return &t.accounts[i]
+// find returns a receiver's row, or nil.
+func (rs rows) find(receiver uint64) *row {
+	for i := len(rs) - 1; i >= 0; i-- {
+		if rs[i].receiver == receiver {
+			return &rs[i]
 		}
 	}
 	return nil
 }
 
-// OpenAccount starts the counts of a new credit version, which no owner before that epoch has been told of.
-func (t *Tab) OpenAccount(credit session.Version, since session.Epoch) {
-	if len(t.accounts) == maxAccounts {
-		t.accounts = slices.Delete(t.accounts, 0, 1)
-	}
-	t.accounts = append(t.accounts, account{credit: credit, since: since})
+func (rs *rows) add(receiver uint64) *row {
+	*rs = append(*rs, row{receiver: receiver})
+	return &(*rs)[len(*rs)-1]
 }
 
-// Unreceipted returns the bytes that the phone has sent to other phones, and that none has said it took. A nil Tab has none.
-func (t *Tab) Unreceipted() uint64 {
-	if t == nil || t.phones == nil {
+// raise merges a reading into a count, and returns by how much that rose.
+func raise(count *uint64, reading uint64) uint64 {
+	rise := reading - min(reading, *count)
+	*count += rise
+	return rise
+}
+
+// account returns the account of a credit version, or nil if the session never had that, or it is closed.
+func (t *Tab) account(credit session.Version) *account {
+	if latest := &t.accounts[len(t.accounts)-1]; latest.credit == credit {
+		return latest
+	}
+	i, found := slices.BinarySearchFunc(t.accounts, credit, func(a account, v session.Version) int { return cmp.Compare(a.credit, v) })
+	if !found {
+		return nil
+	}
+	return &t.accounts[i]
+}
+
+// OpenAccount starts the counts of a new credit version, which no owner before that epoch has been told of.
+// It closes for good, with all their rows, the accounts that were replaced over KeepMinutes ago.
+func (t *Tab) OpenAccount(credit session.Version, since session.Epoch, minute uint64) {
+	if t.old != nil {
+		t.oldOpenAccount(credit, since)
+		return
+	}
+	t.accounts = append(t.accounts[t.overdueAccounts(minute):], account{credit: credit, since: since, minute: minute})
+}
+
+func (t *Tab) overdueAccounts(minute uint64) (count int) {
+	for count+1 < len(t.accounts) && minute > t.accounts[count+1].minute+KeepMinutes {
+		count++
+	}
+	return count
+}
+
+// AccountsFull reports whether the session must be given no new balance for now. A nil Tab has room.
+func (t *Tab) AccountsFull(minute uint64) bool {
+	return t != nil && len(t.accounts)-t.overdueAccounts(minute) >= MaxAccounts
+}
+
+// Billed returns the bytes that have been billed under a credit version.
+func (t *Tab) Billed(credit session.Version) uint64 {
+	a := t.account(credit)
+	if a == nil {
 		return 0
 	}
-	return t.phones.sent.bytes() - t.phones.billed
+	return a.billed
 }
 
 // Heard returns the greatest reading of a phone's or a gateway's receipt.
-func (t *Tab) Heard(n session.Count) (bytes uint64) {
-	for _, c := range t.gateways {
-		if n.Kind == session.GatewayReceipt && uint64(c.to) == n.Receiver && c.credit == n.Credit {
-			bytes = max(bytes, c.bytes)
-		}
+func (t *Tab) Heard(n session.Count) uint64 {
+	var r *row
+	switch a := t.account(n.Credit); {
+	case a != nil && n.Kind == session.GatewayReceipt:
+		r = a.gateways.find(n.Receiver)
+	case a != nil && n.Kind == session.Receipt && a.taken != nil:
+		r = a.taken.receipts.find(n.Receiver)
 	}
-	if n.Kind != session.Receipt || t.phones == nil {
-		return bytes
-	}
-	for _, r := range t.phones.receipts {
-		if r.receiver == n.Receiver && r.credit == n.Credit {
-			return r.bytes
-		}
-	}
-	return 0
-}
-
-// Unreceived returns the downlink that replicas have sent under the latest credit version, and that the phone has not said it took.
-func (t *Tab) Unreceived() uint64 {
-	if t == nil {
+	if r == nil {
 		return 0
 	}
-	a := &t.accounts[len(t.accounts)-1]
-	return a.sentDown - min(a.sentDown, a.downlink.bytes())
+	return r.bytes
 }
 
 // NoteSent merges a replica's count of the downlink that it has sent, and returns by how much the replicas' sum has risen.
@@ -137,39 +156,6 @@ func (t *Tab) NoteSent(n session.Count, by Source) uint64 {
 	return rise
 }
 
-func (t *Tab) toPhones() *toPhones {
-	if t.phones == nil {
-		t.phones = &toPhones{}
-	}
-	return t.phones
-}
-
-// receipt merges a receiver's count. When there are too many receivers, the stalest is forgotten.
-// Its count is then taken as new if it comes again, but still only as far as the sender's covers it.
-func (t *Tab) receipt(a *account, n session.Count) {
-	p := t.toPhones()
-	known := uint64(0)
-	i := slices.IndexFunc(p.receipts, func(r receipt) bool { return r.receiver == n.Receiver && r.credit == n.Credit })
-	if i >= 0 {
-		known = p.receipts[i].bytes
-	}
-	switch {
-	case n.Bytes <= known:
-		return
-	case i >= 0:
-		p.receipts = slices.Delete(p.receipts, i, i+1)
-	case len(p.receipts) >= t.roomForReceipts():
-		p.receipts = slices.Delete(p.receipts, 0, 1)
-	}
-	p.receipts = append(p.receipts, receipt{n.Credit, n.Receiver, n.Bytes})
-	a.overCap = min(a.overCap+n.Bytes-known, MaxCount)
-}
-
-// roomForReceipts grows with the sender's own count, so that strangers cannot make a tab large.
-func (t *Tab) roomForReceipts() int {
-	return int(min(leastReceipts+t.phones.sent.bytes()/bytesPerReceipt, mostReceipts))
-}
-
 func (t *Tenure) code(c *wire.Codec) {
 	wire.Int(c, &t.Shard)
 	wire.Int(c, &t.Epoch)
@@ -180,43 +166,52 @@ func (t *Tab) code(c *wire.Codec) {
 	wire.Int(c, &t.Row)
 	wire.Int(c, &t.Address)
 	t.Tenure.code(c)
-	wire.Int(c, &t.Arrears)
-	wire.List(c, &t.accounts, func(a *account, c *wire.Codec) {
-		wire.Int(c, &a.credit)
-		wire.Int(c, &a.since)
-		a.downlink.code(c)
-		wire.Int(c, &a.overCap)
-		if c.Since(2) {
-			wire.Int(c, &a.sentDown)
-		}
-	})
-	t.shares.code(c)
-	if c.Since(2) {
-		t.gateways.code(c)
-		t.codeLate(c)
-	}
-	present := t.phones != nil
-	c.Bool(&present)
-	if !present {
+	if !c.Since(3) {
+		t.codeOld(c)
 		return
 	}
-	t.toPhones().sent.code(c)
-	wire.Int(c, &t.phones.billed)
-	wire.List(c, &t.phones.receipts, func(r *receipt, c *wire.Codec) {
-		wire.Int(c, &r.credit)
+	wire.List(c, &t.accounts, (*account).code)
+	t.shares.code(c)
+	t.codeLate(c)
+	if t.codePhones(c); wire.Optional(c, &t.unreported) {
+		t.unreported.code(c)
+	}
+}
+
+func (a *account) code(c *wire.Codec) {
+	wire.Int(c, &a.credit)
+	wire.Int(c, &a.since)
+	a.downlink.code(c)
+	wire.Int(c, &a.overCap)
+	if c.Since(2) {
+		wire.Int(c, &a.sentDown)
+	}
+	if c.Since(3) {
+		wire.Int(c, &a.minute)
+		wire.Int(c, &a.billed)
+		if a.gateways.code(c); wire.Optional(c, &a.taken) {
+			a.taken.code(c)
+		}
+	}
+}
+
+func (rs *rows) code(c *wire.Codec) {
+	wire.List(c, (*[]row)(rs), func(r *row, c *wire.Codec) {
 		wire.Int(c, &r.receiver)
 		wire.Int(c, &r.bytes)
 	})
 }
 
 func (t *Tab) codeLate(c *wire.Codec) {
-	present := t.Late != nil
-	if c.Bool(&present); !present {
-		return
+	if wire.Optional(c, &t.Late) {
+		c.Fixed(t.Late.Key[:])
+		wire.Int(c, &t.Late.Report)
 	}
-	if c.Reading() {
-		t.Late = &Late{}
+}
+
+func (t *Tab) codePhones(c *wire.Codec) {
+	if wire.Optional(c, &t.phones) {
+		t.phones.sent.code(c)
+		wire.Int(c, &t.phones.billed)
 	}
-	c.Fixed(t.Late.Key[:])
-	wire.Int(c, &t.Late.Report)
 }

@@ -18,22 +18,33 @@ const (
 	quietBeats  = 4
 	// recordsPerBeat bounds how long one log entry takes to apply.
 	recordsPerBeat = 1 << 16
+	// mostBytes caps the sum of many invented counts.
+	mostBytes = 1 << 62
 
-	// KeepMinutes is how long the tab of an ended session is kept: a week.
+	// KeepMinutes is how long counts are taken after their session has ended, or their balance has been replaced: a week.
 	KeepMinutes = 7 * 24 * 60
+	// While too many sessions have ended, a tab is kept for only LeastKeepMinutes: a day.
+	// If that is still too many, a subscriber who has had maxEndedEach of them gets no more.
+	LeastKeepMinutes = 24 * 60
+	maxEndedEach     = 1024
 )
 
 // Tabs turns a home's running counts into ledger records. It is replicated state, and the zero Tabs is empty.
 //
 // A count is billed by how far it exceeds the greatest reading so far, so it may come any number of times,
-// in any order. That needs the tab. A count for a session or a credit version that has no tab is refused,
-// so forgetting a tab can never bill anything twice.
+// in any order. That needs the reading, so one is dropped only when its session, its account or its gateway's
+// life is closed, and a count for any of those is refused from then on.
 type Tabs struct {
 	bySession  table.Table[session.ID, *Tab]
 	list       []*Tab   // in an order that every replica shares
 	ended      []ending // oldest first
 	unrecorded []unrecorded
 	beat       uint32
+	lives      lives
+	endedOf    map[uint32]int // by row: how many are in ended
+
+	old   bool                            // see old_rules.go
+	marks map[session.ID]oldGatewayCounts // likewise
 
 	closing []*Tab // ended, and billed or ended by the log entry that is being applied
 	batch   table.Batch[session.ID, *Tab]
@@ -66,8 +77,11 @@ type Charger func(credit session.Version, bytes uint64)
 // Get returns a session's tab, or nil.
 func (s *Tabs) Get(id session.ID) *Tab { return s.bySession.Get(id) }
 
-// Open starts the tab of a session that has none.
+// Open starts the tab of a session that has none. The caller opens its first account.
 func (s *Tabs) Open(t *Tab) {
+	if s.old && t.old == nil {
+		t.old = &oldTab{}
+	}
 	s.bySession.Put(t.Session, t)
 	t.index, s.list = len(s.list), append(memory.MakeRoom(s.list), t)
 }
@@ -75,16 +89,33 @@ func (s *Tabs) Open(t *Tab) {
 // End notes that a session with a tab has ended.
 func (s *Tabs) End(id session.ID, minute uint64) {
 	t := s.Get(id)
-	t.ended = true
+	s.markEnded(t)
 	s.ended, s.closing = append(s.ended, ending{id, minute}), append(s.closing, t)
 }
 
-// Ended returns how many tabs are of ended sessions.
-func (s *Tabs) Ended() int { return len(s.ended) }
+func (s *Tabs) markEnded(t *Tab) {
+	if s.endedOf == nil {
+		s.endedOf = map[uint32]int{}
+	}
+	t.ended = true
+	s.endedOf[t.Row]++
+}
 
-// Overdue reports whether the oldest tab of an ended session is older than KeepMinutes, or one too many.
-func (s *Tabs) Overdue(minute uint64, most int) bool {
-	return len(s.ended) > most || len(s.ended) > 0 && minute > s.ended[0].minute+KeepMinutes
+// Len returns how many tabs there are.
+func (s *Tabs) Len() int { return len(s.list) }
+
+// Overdue reports whether the tab of the session that ended first is to be forgotten, where there is room for that many.
+func (s *Tabs) Overdue(minute uint64, room int) bool {
+	if len(s.ended) == 0 {
+		return false
+	}
+	age := minute - s.ended[0].minute
+	return age > KeepMinutes || len(s.ended) > room && (age > LeastKeepMinutes || s.old)
+}
+
+// Crowds reports whether a subscriber must be given no new session for now, where there is room for that many ended ones.
+func (s *Tabs) Crowds(row uint32, room int) bool {
+	return len(s.ended) > room && s.endedOf[row] >= maxEndedEach
 }
 
 // ForgetOldest drops the tab of the session that ended first, and returns it.
@@ -94,50 +125,34 @@ func (s *Tabs) ForgetOldest() *Tab {
 	s.list[t.index].index = t.index
 	s.list[last], s.list, s.ended = nil, s.list[:last], s.ended[1:]
 	s.bySession.Delete(t.Session)
+	delete(s.marks, t.Session)
+	if s.endedOf[t.Row]--; s.endedOf[t.Row] == 0 {
+		delete(s.endedOf, t.Row)
+	}
 	return t
 }
 
-// Merge takes a reading of one of a tab's counts. It reports false if the source cannot have counted it.
+// Merge takes a reading of one of a tab's counts. It reports false if the source cannot have counted it, or there is no place for it.
 func (s *Tabs) Merge(t *Tab, n session.Count, by Source, charge Charger) bool {
-	a := t.account(n.Credit)
-	switch {
+	if s.old {
+		return s.oldMerge(t, n, by, charge)
+	}
+	switch a := t.account(n.Credit); {
 	case n.Bytes > MaxCount:
 		return false
 	case n.Kind == session.SentToPhones || n.Kind == session.CarriedToPhones:
-		n.Credit = 0
-		t.witness(&t.toPhones().sent, n, by)
-		s.billReceipts(t, by.Tenure, charge)
-	case n.Kind == session.Receipt && a != nil:
-		t.receipt(a, n)
-		s.billReceipts(t, t.Tenure, charge)
-	case n.Kind == session.GatewayReceipt && a != nil && by.Epoch >= a.since:
+		s.mergeSent(t, n, by, charge)
+	case a == nil || n.Kind != session.Receipt && by.Epoch < a.since:
+		return false
+	case n.Kind == session.Receipt || n.Kind == session.TakenByPhones:
+		return s.mergeTaken(t, a, n, charge)
+	case n.Kind == session.GatewayReceipt:
 		return s.claimGateway(t, a, n, by, charge)
-	case (n.Kind == session.Received || n.Kind == session.Acknowledged) && a != nil && by.Epoch >= a.since:
+	case n.Kind == session.Received || n.Kind == session.Acknowledged:
 		s.bill(t, a, by.Tenure, 0, t.witness(&a.downlink, n, by), charge)
 	default:
 		return false
 	}
-	return true
-}
-
-// billReceipts bills as much of the receipts as the sender's count covers.
-func (s *Tabs) billReceipts(t *Tab, by Tenure, charge Charger) {
-	for i := range t.accounts {
-		a := &t.accounts[i]
-		covered := min(a.overCap, t.Unreceipted())
-		a.overCap -= covered
-		t.phones.billed += covered
-		s.bill(t, a, by, covered, 0, charge)
-	}
-}
-
-// AddUplink bills bytes that an old log says a gateway has delivered. It reports false if the tab has no such account.
-func (s *Tabs) AddUplink(t *Tab, credit session.Version, bytes uint64, charge Charger) bool {
-	a := t.account(credit)
-	if a == nil || bytes > MaxCount {
-		return false
-	}
-	s.bill(t, a, t.Tenure, bytes, 0, charge)
 	return true
 }
 
@@ -159,7 +174,8 @@ func (s *Tabs) bill(t *Tab, a *account, by Tenure, up, down uint64, charge Charg
 	if by.Epoch > u.tenure.Epoch {
 		u.tenure = by
 	}
-	u.up, u.down, u.last = u.up+up, u.down+down, s.beat
+	u.up, u.down, u.last = min(u.up+up, mostBytes), u.down+down, s.beat
+	a.billed = min(a.billed+up+down, mostBytes)
 	if t.ended {
 		s.closing = append(s.closing, t)
 	}
@@ -229,14 +245,20 @@ func (s *Tabs) Want(id session.ID) { s.batch.Want(id) }
 func (s *Tabs) Prefetch() []*Tab {
 	found := table.FetchBehind(&s.batch, &s.bySession, unsafe.Sizeof(Tab{}))
 	for _, t := range found {
-		memory.Prefetch(&t.accounts[len(t.accounts)-1], 1)
+		memory.PrefetchAll(&t.accounts[len(t.accounts)-1])
+	}
+	for _, t := range found {
+		memory.PrefetchAll(unsafe.SliceData(t.accounts[len(t.accounts)-1].gateways))
 	}
 	return found
 }
 
 // Code writes everything, or reads it into an empty Tabs.
 func (s *Tabs) Code(c *wire.Codec) {
-	wire.Int(c, &s.beat)
+	if wire.Int(c, &s.beat); c.Since(3) {
+		s.lives.code(c)
+		s.codeMarks(c)
+	}
 	for i := range c.Count(len(s.list)) {
 		c.MakeRoom()
 		if !c.Reading() {
@@ -262,7 +284,7 @@ func (s *Tabs) Code(c *wire.Codec) {
 			c.Fail()
 			return
 		}
-		t.ended = true
+		s.markEnded(t)
 	})
 	wire.List(c, &s.unrecorded, (*unrecorded).code)
 	if c.Reading() {

@@ -28,8 +28,8 @@ func newBooks(n session.ID) *books {
 	b := &books{charged: map[session.Version]uint64{}}
 	for id := session.ID(1); id <= n; id++ {
 		t := &Tab{Session: id, Row: uint32(id), Tenure: owner.Tenure}
-		t.OpenAccount(1, 0)
-		t.OpenAccount(2, 0)
+		t.OpenAccount(1, 0, 0)
+		t.OpenAccount(2, 0, 0)
 		b.Open(t)
 	}
 	return b
@@ -48,6 +48,15 @@ func (b *books) recorder() Recorder {
 func (b *books) beat(times int) {
 	for range times {
 		b.Beat(b.recorder())
+	}
+}
+
+func (b *books) restart(t rapid.TB) {
+	snapshot := wire.Append(nil, &b.Tabs)
+	b.Tabs = Tabs{}
+	err := wire.Decode(snapshot, &b.Tabs)
+	if err != nil || !bytes.Equal(wire.Append(nil, &b.Tabs), snapshot) {
+		t.Fatalf("the snapshot does not restore to itself: %v", err)
 	}
 }
 
@@ -102,15 +111,8 @@ func TestTheBillIsTheGreatestOfEachCount(t *testing.T) {
 					}
 				}
 			},
-			"beat": func(*rapid.T) { b.beat(1) },
-			"restart": func(t *rapid.T) {
-				snapshot := wire.Append(nil, &b.Tabs)
-				b.Tabs = Tabs{}
-				err := wire.Decode(snapshot, &b.Tabs)
-				if err != nil || !bytes.Equal(wire.Append(nil, &b.Tabs), snapshot) {
-					t.Fatalf("the snapshot does not restore to itself: %v", err)
-				}
-			},
+			"beat":    func(*rapid.T) { b.beat(1) },
+			"restart": func(t *rapid.T) { b.restart(t) },
 		})
 		b.beat(quietBeats)
 		var byKind [sessions + 1][4]uint64
@@ -173,7 +175,7 @@ func TestBytesWaitForAFullLedgerAndOutliveTheirTab(t *testing.T) {
 
 func TestCountsThatNobodyCouldHaveMadeAreRefused(t *testing.T) {
 	b := newBooks(1)
-	b.Get(1).OpenAccount(3, owner.Epoch)
+	b.Get(1).OpenAccount(3, owner.Epoch, 0)
 	for what, n := range map[string]session.Count{
 		"a credit version that the session never had": count(session.Received, 9, 0, 1),
 		"a receipt under one":                         count(session.Receipt, 9, 1, 1),
@@ -196,7 +198,7 @@ func TestStrangersReceiptsNeitherGrowATabNorBillMoreThanWasSent(t *testing.T) {
 	for receiver := range uint64(10_000) {
 		b.merge(count(session.Receipt, 1, receiver, MaxCount), Source{})
 	}
-	kept := len(b.Get(1).phones.receipts)
+	kept := len(b.Get(1).account(1).taken.receipts)
 	if b.charged[1] != 1000 || kept > leastReceipts+1000/bytesPerReceipt {
 		t.Errorf("%d bytes charged, and %d receipts kept", b.charged[1], kept)
 	}
@@ -239,26 +241,63 @@ func TestALongSessionsEpochsAddUpInBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestASessionKeepsItsLatestCreditVersions(t *testing.T) {
+// Receipts of more phones than there is room for come in any order, and again. The sender has been shown them all.
+func TestReceiptsThatDoNotFitAreBilledByTheSendersSumAndNoneTwice(t *testing.T) {
+	const receivers, each, lost = mostReceipts + 76, 1000, 5000
 	b := newBooks(1)
-	b.merge(count(session.Received, 1, 0, 10), owner)
-	for credit := range session.Version(maxAccounts - 1) {
-		b.Get(1).OpenAccount(3+credit, 0)
+	b.merge(count(session.SentToPhones, 0, 0, receivers*each+lost), owner)
+	for again := range uint64(2 * receivers) {
+		b.merge(count(session.Receipt, 1, again%receivers, each), Source{})
 	}
+	fitting := b.charged[1]
+	b.restart(t)
+	b.merge(count(session.TakenByPhones, 1, 0, receivers*each), owner)
+	if fitting != mostReceipts*each || b.charged[1] != receivers*each {
+		t.Errorf("%d bytes are charged, and %d with the sender's sum", fitting, b.charged[1])
+	}
+}
+
+func TestABalanceIsBilledForAWeekAfterItIsReplacedHoweverManyFollow(t *testing.T) {
+	b := newBooks(1)
+	tab, credit := b.Get(1), session.Version(3)
+	for ; !tab.AccountsFull(KeepMinutes); credit++ {
+		tab.OpenAccount(credit, 0, KeepMinutes)
+	}
+	if !b.merge(count(session.Received, 1, 0, 10), former) || len(tab.accounts) != MaxAccounts || tab.AccountsFull(KeepMinutes+1) {
+		t.Fatalf("charged %v, with %d accounts", b.charged, len(tab.accounts))
+	}
+	tab.OpenAccount(credit, 0, KeepMinutes+1)
 	b.beat(quietBeats)
 	if b.merge(count(session.Received, 1, 0, 10), owner) || !b.merge(count(session.Received, 2, 0, 10), owner) || len(b.records()) != 1 {
 		t.Errorf("charged %v, with %d records", b.charged, len(b.records()))
 	}
 }
 
-func TestEndedTabsAreKeptForAWeekOrUntilThereAreTooMany(t *testing.T) {
+func TestEndedTabsAreKeptForAWeekOrForADayIfThereAreTooMany(t *testing.T) {
 	b := newBooks(3)
 	b.End(2, 10)
 	b.End(1, 20)
-	if b.Overdue(10+KeepMinutes, 2) || !b.Overdue(11+KeepMinutes, 2) || !b.Overdue(20, 1) {
+	if b.Overdue(10+KeepMinutes, 2) || !b.Overdue(11+KeepMinutes, 2) || b.Overdue(10+LeastKeepMinutes, 1) || !b.Overdue(11+LeastKeepMinutes, 1) {
 		t.Error("the wrong tabs are overdue")
 	}
-	if b.ForgetOldest().Session != 2 || b.Overdue(11+KeepMinutes, 2) || b.Ended() != 1 {
+	if b.ForgetOldest().Session != 2 || b.Overdue(11+KeepMinutes, 2) || b.Len() != 2 {
 		t.Error("the wrong tab is forgotten")
+	}
+}
+
+func TestAFullTableRefusesOnlyTheSubscriberWhoFilledIt(t *testing.T) {
+	b := newBooks(maxEndedEach + 1)
+	b.End(maxEndedEach+1, 0)
+	for id := session.ID(1); id <= maxEndedEach; id++ {
+		b.Get(id).Row = 0
+		b.End(id, 0)
+	}
+	b.restart(t)
+	if !b.Crowds(0, maxEndedEach) || b.Crowds(0, maxEndedEach+1) || b.Crowds(maxEndedEach+1, maxEndedEach) {
+		t.Error("the wrong subscribers are refused")
+	}
+	b.ForgetOldest()
+	if b.ForgetOldest(); b.Crowds(0, 1) {
+		t.Error("it stays refused")
 	}
 }

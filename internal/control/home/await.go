@@ -2,6 +2,7 @@ package home
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -9,45 +10,81 @@ import (
 	"baton/internal/protocol/stream"
 )
 
-// A core that is fed a Drop may not have stopped: its phone has renounced it, or has woken a grant that was being withdrawn.
-// Until it has applied the Drop, or its lease has ended, it could switch packets on board. So the address goes to nobody else.
+// A core that is fed a Drop may not have stopped: its phone has renounced it or has woken a grant that was being withdrawn,
+// or a replica of a source lags behind its release. Until it has applied the Drop, or its lease has ended, two things wait:
+//
+//   - The address goes to no other session, since any of those cores could switch packets to it on board.
+//   - The home names no owner by its own word beside a withdrawn grant that the phone may be using.
+//     It does not wait for the epochs that the phone is known to have left, whose cores are often dead.
+
+// drop is a Drop that its core has not confirmed.
+type drop struct {
+	closing
+	grant session.Epoch // if it withdraws one
+}
+
+func (d *drop) code(c *wire.Codec) {
+	if d.closing.code(c); c.Since(3) {
+		wire.Int(c, &d.grant)
+	}
+}
 
 // awaited is an address that such cores may still be serving.
 type awaited struct {
-	drops   int  // that are not confirmed
+	grants  []session.Epoch // those that the drops withdraw
+	drops   int
 	retired bool // nothing else keeps it from being freed
 }
 
-// await holds an address until a shard has applied everything fed to it so far.
-func (s *State) await(shard session.ShardID, a session.Address) {
+// await holds an address until a shard has applied everything fed to it so far, which withdraws a grant unless that is zero.
+func (s *State) await(shard session.ShardID, a session.Address, grant session.Epoch) {
 	h := s.holder(shard)
 	if !s.books.upgraded || h.expired {
 		return
 	}
-	h.dropping = append(h.dropping, closing{s.streams.End(feedKey(shard)), a})
-	s.noteDrop(a)
+	d := drop{closing{s.streams.End(feedKey(shard)), a}, grant}
+	if s.old {
+		d.grant = 0
+	}
+	h.dropping = append(h.dropping, d)
+	s.noteDrop(d)
 }
 
 func (s *State) isAwaited(a session.Address) bool { return s.awaited[a].drops > 0 }
 
-func (s *State) noteDrop(a session.Address) {
-	w := s.awaited[a]
-	w.drops++
-	s.awaited[a] = w
+// mayBeAwake reports whether a withdrawn grant between two epochs may still be served.
+func (s *State) mayBeAwake(l *live, above, below session.Epoch) bool {
+	return slices.ContainsFunc(s.awaited[l.address].grants, func(e session.Epoch) bool { return above < e && e < below })
+}
+
+// mayBeAwakeAbove is mayBeAwake with no upper bound.
+func (s *State) mayBeAwakeAbove(l *live, e session.Epoch) bool {
+	return s.mayBeAwake(l, e, math.MaxUint32)
+}
+
+func (s *State) noteDrop(d drop) {
+	w := s.awaited[d.address]
+	if w.drops++; d.grant != 0 {
+		w.grants = append(w.grants, d.grant)
+	}
+	s.awaited[d.address] = w
 }
 
 // stopAwaiting follows a shard's confirmation of its feed up to a position.
 func (s *State) stopAwaiting(h *holder, upTo stream.Position) {
 	for ; len(h.dropping) > 0 && h.dropping[0].after <= upTo; h.dropping = h.dropping[1:] {
-		a := h.dropping[0].address
-		w := s.awaited[a]
+		d := h.dropping[0]
+		w := s.awaited[d.address]
+		if i := slices.Index(w.grants, d.grant); i >= 0 {
+			w.grants = slices.Delete(w.grants, i, i+1)
+		}
 		if w.drops--; w.drops > 0 {
-			s.awaited[a] = w
+			s.awaited[d.address] = w
 			continue
 		}
-		delete(s.awaited, a)
+		delete(s.awaited, d.address)
 		if w.retired {
-			s.poolOf(a).free(a)
+			s.poolOf(d.address).free(d.address)
 		}
 	}
 }
@@ -55,7 +92,8 @@ func (s *State) stopAwaiting(h *holder, upTo stream.Position) {
 // freeUnlessAwaited frees an address that its anchor has dropped, now or when the last core has.
 func (s *State) freeUnlessAwaited(a session.Address) {
 	if w, waits := s.awaited[a]; waits {
-		s.awaited[a] = awaited{w.drops, true}
+		w.retired = true
+		s.awaited[a] = w
 		return
 	}
 	s.poolOf(a).free(a)
@@ -67,14 +105,16 @@ func (s *State) codeAwaited(c *wire.Codec) {
 		if h == nil { // the snapshot is malformed
 			return
 		}
-		wire.List(c, &h.dropping, (*closing).code)
+		wire.List(c, &h.dropping, (*drop).code)
 		for i := 0; c.Reading() && i < len(h.dropping); i++ {
-			s.noteDrop(h.dropping[i].address)
+			s.noteDrop(h.dropping[i])
 		}
 	}
 	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(s.awaited)), func(a session.Address) bool { return !s.awaited[a].retired })
 	wire.Ints(c, &retired)
 	for _, a := range retired {
-		s.awaited[a] = awaited{s.awaited[a].drops, true}
+		w := s.awaited[a]
+		w.retired = true
+		s.awaited[a] = w
 	}
 }

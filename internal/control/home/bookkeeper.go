@@ -3,6 +3,7 @@ package home
 import (
 	"baton/internal/base/mono"
 	"baton/internal/control/billing"
+	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
 
@@ -17,14 +18,23 @@ type Bookkeeper struct {
 // NewBookkeeper begins a term.
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper { return &Bookkeeper{state: s, post: post} }
 
-// Tick proposes what is due.
-func (b *Bookkeeper) Tick(now mono.Time) {
-	if !b.state.books.upgraded && !b.upgrading {
+// Tick proposes what is due. retired reports whether a shard is gone for good.
+func (b *Bookkeeper) Tick(now mono.Time, retired func(session.ShardID) bool) {
+	if b.state.old && !b.upgrading {
 		b.upgrading = true
 		b.post.Propose(&Upgrade{}, true)
 	}
-	if now >= b.beatAt && b.state.needsBeat() {
-		b.beatAt = now.Add(billing.BeatEvery)
+	if now < b.beatAt {
+		return
+	}
+	b.beatAt = now.Add(billing.BeatEvery)
+	if b.state.needsBeat() {
 		b.post.Propose(&Beat{}, false)
+	}
+	owners, _ := b.state.AwaitedOwners()
+	for _, owner := range owners {
+		if retired(owner) {
+			b.post.Propose(&Retired{owner}, false)
+		}
 	}
 }

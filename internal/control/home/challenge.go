@@ -229,6 +229,10 @@ func refusedSQN(now mono.Time, latest *challenge, rand [16]byte) uint64 {
 
 // Attach starts 5G-AKA.
 func (l *Leader) Attach(now mono.Time, a *Attach) {
+	if l.state.Closed() {
+		l.phones.Refuse(&a.Caller, session.CauseHomeBusy)
+		return
+	}
 	row, sub := l.state.find(a.IMSI)
 	simSQN, cause := vet(sub, a.Resync, a.RAND, a.AUTS)
 	if cause != session.CauseNone {
@@ -286,7 +290,7 @@ func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
 }
 
 // Respond takes a phone's answer to the challenge for a session, and says why it is refused or waits.
-func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, at Place) session.Cause {
+func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, last session.SealedSpend, at Place) session.Cause {
 	c := l.challenges.bySession[id]
 	if c == nil {
 		return session.CauseChallengeExpired
@@ -307,6 +311,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, at
 	a := &Authenticated{Keys: c.keys, Claim: Claim{
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}
+	a.Last = last.Open(&a.Root)
 	return l.claim(&a.Claim, a)
 }
 

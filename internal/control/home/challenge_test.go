@@ -74,7 +74,7 @@ func TestAFloodInASubscribersNameCostsLittleAndKeepsNobodyOut(t *testing.T) {
 	flood()
 	c := f.challenge(refusal)
 	flood()
-	f.leader.Respond(c.Session, 0, f.answer(c, farAhead).RESStar, Place{Shard: source})
+	f.leader.Respond(c.Session, 0, f.answer(c, farAhead).RESStar, nil, Place{Shard: source})
 	f.commit()
 	f.require(f.sessions.Get(c.Session) != nil, "the true SIM did not get in")
 	f.require(f.challenge(Attach{}) != c, "a challenge that was answered is sent again")
@@ -83,9 +83,9 @@ func TestAFloodInASubscribersNameCostsLittleAndKeepsNobodyOut(t *testing.T) {
 func TestAWrongAnswerOrALateOneBeginsNoSession(t *testing.T) {
 	f := newFixture(t)
 	c := f.challenge(Attach{})
-	f.require(f.leader.Respond(c.Session, 0, [16]byte{}, Place{Shard: source}) == session.CauseAuthentication, "a wrong RES* is taken")
+	f.require(f.leader.Respond(c.Session, 0, [16]byte{}, nil, Place{Shard: source}) == session.CauseAuthentication, "a wrong RES* is taken")
 	f.run(challengeLifetime + time.Second)
-	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseChallengeExpired, "a late one is taken")
+	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source}) == session.CauseChallengeExpired, "a late one is taken")
 }
 
 func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
@@ -94,7 +94,7 @@ func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
 	f.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
 	f.Provision(&admin.Subscriber{IMSI: imsi, KeepKeys: true}, 0)
 	f.require(!l.recalled, "importing the same SIM again has ended its session")
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}}, 0)
+	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
 	bars := fed[*peer.Bar](f, f.grounds.AnchorOf(l.address))
 	f.require(len(fed[*peer.Recall](f, source)) == 1 && len(bars) == 1 && bars[0].Barred, "the old SIM is served on")
 	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
@@ -105,9 +105,9 @@ func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
 func TestNewKeysVoidAnAttachInProgress(t *testing.T) {
 	f := newFixture(t)
 	c := f.challenge(Attach{})
-	f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: source})
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}}, 0)
+	f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source})
+	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
 	f.commit()
 	f.require(f.sessions.Len() == 0, "a claim that was on its way into the log has begun a session")
-	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")
+	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")
 }

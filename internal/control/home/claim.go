@@ -2,6 +2,7 @@ package home
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -17,6 +18,7 @@ type Claim struct {
 	Attach    bool
 	Root      session.RootKey   // attach
 	TicketKey session.TicketKey // attach
+	Last      session.LastSpend // attach
 	Held      session.Epoch     // resumption
 	Attempt   uint32            // resumption
 	Proof     session.Tag       // resumption
@@ -31,7 +33,9 @@ func (k *Claim) Code(c *wire.Codec) {
 	k.Whereabouts.Code(c)
 	if c.Bool(&k.Attach); k.Attach {
 		c.Fixed(k.Root[:])
-		c.Fixed(k.TicketKey[:])
+		if c.Fixed(k.TicketKey[:]); c.Since(3) {
+			k.Last.Code(c)
+		}
 		return
 	}
 	wire.Int(c, &k.Held)
@@ -72,7 +76,7 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 		s.begin(k, nil, unixMs)
 		return
 	}
-	if s.books.upgraded && l.needsSpare(k) {
+	if s.books.upgraded && s.needsSpare(l, k) {
 		s.spareFor(l, k)
 		return
 	}
@@ -82,13 +86,7 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 		return
 	}
 	if l.provesSurrender(k) {
-		if k.Held > l.epoch { // it may have got there by renouncing
-			s.dismissOwner(l)
-		}
-		if k.Held == l.grant.Epoch {
-			s.completeGrant(l, unixMs) // the phone has been to the target and left it again
-		}
-		s.park(l, unixMs)
+		s.parkOnProof(l, k.Held, unixMs)
 	}
 	s.serveWaiter(l, unixMs)
 }
@@ -108,13 +106,17 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 	if k != nil && !k.Attach && l.owner != 0 && !s.current(k) {
 		k, l.waiter = nil, nil
 	}
-	if k != nil && k.Attach && l.owner != 0 && s.holder(l.owner).expired {
-		s.holdBack(l)
+	if k != nil && k.Attach && s.mayTakeFromExpired(l) {
+		s.oldHoldBack(l)
 	}
 	if k == nil && !l.doomed || !s.take(l, unixMs) || k == nil {
 		return
 	}
 	l.waiter = nil
+	if k.Attach && !s.clearToReplace(l) { // the phone must ask again
+		s.listParked(l)
+		return
+	}
 	if k.Attach {
 		s.begin(k, l, unixMs)
 		return
@@ -131,9 +133,9 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 		s.withdraw(old, &old.spare)
 	}
 	address := s.addressInHand(sub, old, k.Shard)
-	s.holdOpenBytes(k.Row, old != nil)
+	s.oldHoldOpenBytes(k.Row, old != nil)
 	if old != nil {
-		s.end(old, address)
+		s.end(old, address, displaced)
 	}
 	if s.isAwaited(address) { // it is fixed, so the phone must ask again
 		return
@@ -146,6 +148,9 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 		address = p.allocate()
 	}
 	l := &live{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
+	if !s.old {
+		s.beginSpend(k.Row, &k.Last)
+	}
 	sub.latest = l.id
 	s.sessions.Put(l.id, l)
 	s.parked++
@@ -166,6 +171,9 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 }
 
 func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
+	if !s.old {
+		s.noteSpend(l.row, l.id, k.Spent, billing.Source{})
+	}
 	e := s.issueEpoch(l)
 	s.setOwner(l, k.Shard, e, how, unixMs)
 	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}

@@ -32,12 +32,20 @@ func (sub *subscriber) noteReceived(bytes uint64) {
 	sub.denied = max(sub.denied-int64(bytes+bytes/deniedOneIn), -billing.MaxCount)
 }
 
+// noteToPhones follows a count, before which a session had sent so much to phones, and been billed so much for it.
+// It is for a session with no room for more receipts, whose bill for that rests on its phone's word too.
+func (sub *subscriber) noteToPhones(t *billing.Tab, sentBefore, billedBefore uint64) {
+	sent, billed := t.ToPhones()
+	sub.denied = min(sub.denied+int64(sent-sentBefore), billing.MaxCount)
+	sub.noteReceived(billed - billedBefore)
+}
+
 // judgeDenial follows a reading. What a prepaid phone denies past the limit also counts as spent, though it is not billed.
 func (s *State) judgeDenial(row Row) {
 	sub := s.subscribers.at(row)
 	slowed := sub.denied > freeDenial || sub.slowed && sub.denied > freeDenial/2
-	if sub.prepaid && sub.denied > freeDenial {
-		sub.reported = max(sub.reported, min(sub.spent+uint64(sub.denied-freeDenial), sub.allowance))
+	if sub.prepaid && sub.denied > freeDenial && (sub.inSession || s.old) {
+		sub.reported = max(sub.reported, min(sub.own+uint64(sub.denied-freeDenial), sub.allowed()))
 	}
 	if slowed == sub.slowed || s.feedFull(sub) {
 		return

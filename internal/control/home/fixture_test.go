@@ -148,7 +148,7 @@ func (f *fixture) answer(c Challenge, sqn uint64) aka.Response {
 func (f *fixture) attach(at session.ShardID) *live {
 	f.t.Helper()
 	c := f.challenge(Attach{})
-	cause := f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, Place{Shard: at})
+	cause := f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: at})
 	f.require(cause == session.CauseNone, "the attach is refused: %v", cause)
 	f.commit()
 	return f.sessions.Get(f.sub().latest)

@@ -12,6 +12,7 @@ import (
 
 // Receipts applies a gateway's counts.
 func (s *State) Receipts(m *peer.Receipts) {
+	s.books.tabs.Hear(m.Latest, m.Number)
 	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
 		for _, u := range part {
 			s.books.tabs.Want(session.NewID(s.self, u.Serial))

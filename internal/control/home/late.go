@@ -30,7 +30,7 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 	}
 	own := s.tab(id)
 	own.Late, late.Report = late, max(late.Report, report)
-	// The phone's own word needs no warrant, and is not limited as a former owner's is.
+	// The phone's own word needs no warrant.
 	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true}
 	for _, n := range counts {
 		t := s.tab(n.Session)
@@ -39,7 +39,7 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 			foreign = append(foreign, n)
 		case n.Kind == session.Receipt && t != nil:
 			s.merge(t, n, billing.Source{})
-		case t != nil && t.Row == own.Row && n.Session <= id && n.Kind.OfPhone():
+		case t != nil && t.Row == own.Row && n.Session <= id && (n.Kind.OfPhone() || n.Kind == session.Remembered):
 			s.merge(t, n, phone)
 		default:
 			s.books.refused++

@@ -48,7 +48,7 @@ func (l *Leader) Tick(now mono.Time) {
 	l.reclaim(now)
 	l.settle(now)
 	l.challenges.expire(now)
-	if len(l.state.parkings)+l.state.books.tabs.Ended() > 0 && now.Sub(l.minuteAt) >= time.Minute {
+	if len(l.state.parkings)+l.state.books.tabs.Len()+len(l.state.books.holds.list) > 0 && now.Sub(l.minuteAt) >= time.Minute {
 		l.minuteAt = now
 		l.post.Propose(&Minute{}, false)
 	}
@@ -105,7 +105,9 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 		return session.CauseNone
 	case old != nil && old.hasSpareFor(k):
 		return session.CauseNone
-	case k.Attach && old == nil && st.isAwaited(sub.fixed):
+	case k.Attach && st.crowdsTabs(k.Row):
+		return session.CauseHomeBusy
+	case k.Attach && old == nil && st.isAwaited(sub.fixed), k.Attach && old != nil && st.awaitsGrantees(old):
 		return session.CauseAwaitingOwner
 	case k.Attach && st.addressInHand(sub, old, k.Shard) == 0 && st.poolFor(sub, k.Shard) == nil:
 		return session.CausePoolExhausted

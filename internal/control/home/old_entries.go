@@ -98,7 +98,7 @@ func (s *State) WriteOff(w *WriteOff) {
 		spend, paid := r.Under(sub.creditVersion), sub.allowance-sub.writtenOff
 		excess := min(spend-min(spend, sub.spent), paid+freeWriteOffs-sub.writtenOff, math.MaxInt64-sub.allowance)
 		if sub.prepaid && !sub.deleted && excess >= leastWriteOff {
-			s.giveBack(sub, excess)
+			s.oldGiveBack(sub, excess)
 		}
 	}
 }

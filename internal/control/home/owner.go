@@ -27,7 +27,7 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 		}
 	case *peer.Abort:
 		if l := s.granted(r.Ref); l != nil && l.owner == from {
-			s.withdraw(l, &l.grant)
+			s.giveUpGrant(l)
 		}
 	case *peer.AskBack:
 		if l := s.owned(from, r.Ref); l != nil {
@@ -37,6 +37,8 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 		if l := s.sessions.Get(r.ID); l != nil && l.spare == (session.Grant{Target: from, Epoch: r.Epoch}) {
 			s.withdraw(l, &l.spare)
 		}
+	case *peer.Counts:
+		s.Counts(from, r)
 	case *peer.Renounced:
 		s.renounced(from, r, unixMs)
 	case *peer.Released:
@@ -47,18 +49,22 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 	case *peer.Confirm:
 		if l := s.granted(r.Ref); l != nil && session.Same(r.Ticket, l.ticketKey.Ticket(r.Epoch, from)) {
 			l.proved, l.whereabouts.Radio = r.Epoch, r.Radio
-			s.completeGrant(l, unixMs)
+			source := l.owner
+			if s.completeGrant(l, unixMs); !s.old { // one of its replicas may not have applied the release
+				s.await(source, l.address, 0)
+			}
 			s.serveWaiter(l, unixMs)
 		}
 	case *peer.Surrender:
 		if l := s.owned(from, r.Ref); l != nil {
-			if l.spare.Epoch != 0 && l.waiter == nil && !r.Detach { // the phone may have missed the surrender, and be waking its spare
+			if (l.spare.Epoch != 0 || l.isSought(l.grant)) && l.waiter == nil && !r.Detach { // the phone may have missed the surrender, and be waking its spare
+				s.giveUpGrant(l)
 				s.parkUnder(l, l.epoch, unixMs)
 				return
 			}
 			s.park(l, unixMs)
 			if r.Detach && l.waiter == nil {
-				s.end(l, 0)
+				s.end(l, 0, detached)
 			}
 			if s.settles(l) {
 				s.listSettling(l)
@@ -103,6 +109,14 @@ func (s *State) context(l *live, e session.Epoch, owner session.ShardID) session
 
 func (l *live) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} }
 
+// lastOwned returns the epoch of the owner, or of the last one if the session is parked.
+func (l *live) lastOwned() session.Epoch {
+	if l.owner != 0 {
+		return l.epoch
+	}
+	return l.recent[len(l.recent)-2].Epoch
+}
+
 func (l *live) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
 
 func (s *State) ask(l *live, r *peer.Ask) {
@@ -114,10 +128,14 @@ func (s *State) ask(l *live, r *peer.Ask) {
 }
 
 func (s *State) openGrant(l *live, target session.ShardID) {
-	if l.spare.Target == target { // a core keeps a spare only beside an earlier epoch
+	if l.spare.Target == target && s.old {
 		s.withdraw(l, &l.spare)
 	}
-	l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}
+	if l.spare.Target == target { // the phone may have been offered it
+		l.grant, l.spare = l.spare, session.Grant{}
+	} else {
+		l.grant = session.Grant{Target: target, Epoch: s.issueEpoch(l)}
+	}
 	ticket := s.stage(l, l.grant, l.owner, session.Tag{})
 	s.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
 }
@@ -141,6 +159,7 @@ func (s *State) wake(l *live, unixMs int64) {
 func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how admin.How, unixMs int64) {
 	if l.owner == 0 {
 		s.parked--
+		l.unheard.grantees = nil
 	}
 	if owner == 0 {
 		s.parked++
@@ -158,18 +177,40 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 func (s *State) park(l *live, unixMs int64) { s.parkUnder(l, s.issueEpoch(l), unixMs) }
 
 func (s *State) parkUnder(l *live, fence session.Epoch, unixMs int64) {
+	s.noteGrantees(l)
 	s.withdraw(l, &l.grant)
 	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	s.noteOwner(l)
 	s.setOwner(l, 0, fence, admin.ByParking, unixMs)
 	if l.waiter == nil || s.settles(l) {
-		s.parkings = append(s.parkings, parking{l.ref(), s.minute})
+		s.listParked(l)
 	}
 }
 
-// takeFromExpired leaves a session parked, or with an owner that has a lease.
+func (s *State) listParked(l *live) { s.parkings = append(s.parkings, parking{l.ref(), s.minute}) }
+
+// parkOnProof parks a session whose phone has shown the proof of a surrender that has not been reported.
+func (s *State) parkOnProof(l *live, held session.Epoch, unixMs int64) {
+	if held > l.epoch || !s.old {
+		s.dismissOwner(l)
+	}
+	if held == l.grant.Epoch { // the phone has been to the target and left it again
+		if s.completeGrant(l, unixMs); !s.old {
+			s.dismissOwner(l)
+		}
+	}
+	s.park(l, unixMs)
+}
+
+// mayTakeFromExpired reports whether the owner's lease has ended, and any grant of its own may be woken.
+func (s *State) mayTakeFromExpired(l *live) bool {
+	return l.owner != 0 && s.holder(l.owner).expired && (s.old || l.grant.Epoch == 0 || s.clearToWake(l))
+}
+
+// takeFromExpired leaves a session parked, or with an owner that has a lease, unless a withdrawn grant has to be waited for.
 func (s *State) takeFromExpired(l *live, unixMs int64) {
-	for l.owner != 0 && s.holder(l.owner).expired {
+	for s.mayTakeFromExpired(l) {
+		s.noteSilentOwner(l)
 		if l.grant.Epoch != 0 {
 			s.wake(l, unixMs) // the source may have released
 		} else {
@@ -189,10 +230,10 @@ func (s *State) take(l *live, unixMs int64) bool {
 }
 
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
-func (s *State) end(l *live, keep session.Address) {
+func (s *State) end(l *live, keep session.Address, how ending) {
 	s.withdraw(l, &l.spare)
 	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
-	s.endTab(l)
+	s.endTab(l, how)
 	s.sessions.Delete(l.id)
 	s.parked--
 	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {
@@ -211,7 +252,7 @@ func (s *State) Minute() {
 	s.minute++
 	for len(s.parkings) > 0 && s.parkings[0].minute+parkedMinutes < s.minute {
 		if l := s.owned(0, s.parkings[0].ref); l != nil {
-			s.end(l, 0)
+			s.end(l, 0, displaced)
 		}
 		s.parkings = s.parkings[1:]
 	}

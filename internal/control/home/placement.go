@@ -10,21 +10,18 @@ import (
 // This file chooses the anchor of a new session.
 //
 // Phones that attach at one shard go on to move together, and their frames share datagrams only if they share an
-// anchor. But a plane may have many times the calls of another, and an address cannot be moved when that shows.
-// So a plane's shard deals its sessions to a few anchors, and an anchor that has more than its share is passed over.
-// Each home shard levels its own sessions, so the sums are level with no word between homes.
-// None of that begins until there are more sessions than one anchor carries with ease.
+// anchor. Every further anchor costs each of their nodes more datagrams in every turn. So a shard's phones get one
+// anchor until that is near its capacity, and then the next that has room. If none has, the anchors are kept level.
+// Each home shard fills its own share of an anchor, so the sums come out right with no word between homes.
 //
 // The leader chooses, and logs its choice. A replica only obeys, so the rule can change without changing any log.
 
 const (
-	// mostAnchors is how many anchors one shard deals its sessions to: this many, or half of all if that is fewer.
-	mostAnchors = 4
-	// An anchor's share is the mean, one part in shareMargin more, and shareSlack sessions.
+	// anchorSessions is near an anchor's capacity: with one in ten in a call, it has room for a dead node.
+	anchorSessions = 60_000
+	// Past that it takes no more than the mean, one part in shareMargin more, and shareSlack sessions.
 	shareMargin = 20
 	shareSlack  = 16
-	// One anchor carries lightLoad sessions with ease, even if all are in calls. Each home has an equal part of that.
-	lightLoad = 2048
 	// goldenStep is 2^64 divided by the golden ratio. Its multiples spread any run of planes evenly round the anchors.
 	goldenStep = 0x9e3779b97f4a7c15
 )
@@ -54,7 +51,7 @@ func (l *Leader) place(command wire.Coder) wire.Coder {
 	if !isAttach {
 		return command
 	}
-	anchor := l.chooseAnchor(l.state.subscribers.at(a.Row), a.Shard, a.ID)
+	anchor := l.chooseAnchor(l.state.subscribers.at(a.Row), a.Shard)
 	if anchor == 0 {
 		return command
 	}
@@ -69,7 +66,7 @@ func (l *Leader) Placed(p *Placed) {
 }
 
 // chooseAnchor returns zero if every anchor that the subscriber may use is silent or full.
-func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID, id session.ID) session.ShardID {
+func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID) session.ShardID {
 	s, anchors := l.state, l.state.grounds.GroundShards
 	load := func(i int) int { return int(s.pools[i].held) + l.anchorClock(anchors[i]).placing }
 	usable := func(i int) bool {
@@ -85,23 +82,18 @@ func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID, id session.ID
 			sum, count = sum+load(i), count+1
 		}
 	}
-	if i := firstAnchor(at, 0, len(anchors)); usable(i) && sum < lightLoad/len(anchors) {
-		return anchors[i]
-	}
-	first := firstAnchor(at, id, len(anchors))
+	// All homes agree on a shard's first anchor, and a core's shards have different ones.
+	first, _ := bits.Mul64(uint64(at.Core())*goldenStep, uint64(len(anchors)))
 	for step := range anchors {
-		i := (first + step) % len(anchors)
-		if usable(i) && load(i) <= (sum+sum/shareMargin)/count+shareSlack {
+		i := (int(first) + at.Index() + step) % len(anchors)
+		if usable(i) && (load(i) < s.shareOfAnchor(i) || load(i) <= (sum+sum/shareMargin)/count+shareSlack) {
 			return anchors[i]
 		}
 	}
 	return 0
 }
 
-// firstAnchor returns the index of the anchor that a session gets unless that one has too many. All homes agree on a shard's anchors.
-func firstAnchor(at session.ShardID, id session.ID, anchors int) int {
-	width := uint64(min(mostAnchors, (anchors+1)/2))
-	start, _ := bits.Mul64(uint64(at.Core())*goldenStep, uint64(anchors))
-	within, _ := bits.Mul64(uint64(id)*goldenStep, width)
-	return int((start + uint64(at.Index())*width + within) % uint64(anchors))
+// shareOfAnchor returns this home's part of anchorSessions, which is as its part of that anchor's pool.
+func (s *State) shareOfAnchor(i int) int {
+	return int(anchorSessions * uint64(s.pools[i].Size) / uint64(s.grounds.PoolOf(s.grounds.GroundShards[i]).Size))
 }

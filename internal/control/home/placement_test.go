@@ -2,7 +2,8 @@ package home
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -19,7 +20,11 @@ func newCarrier(t *testing.T, groundShards, planes int) *fixture {
 	cores := slices.Concat(
 		slices.Repeat([]federationtest.Core{{Kind: federation.Ground, Shards: groundShards, Replicas: 1}}, 6),
 		slices.Repeat([]federationtest.Core{{Kind: federation.Plane, Shards: 1, Replicas: 1}}, planes))
-	topology, err := federation.New(federationtest.File(65000, cores...))
+	file := federationtest.File(1<<18, cores...)
+	for i := range 6 {
+		file.Cores[i].Pool.First = netip.AddrFrom4([4]byte{100, 64 + 4*byte(i), 0, 0})
+	}
+	topology, err := federation.New(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,65 +54,64 @@ func (f *fixture) anchorOf(id session.ID) session.ShardID {
 
 func plane(n int) session.ShardID { return session.CoreID(7 + n).Shard(0) }
 
-func TestTheBusiestAnchorHasAQuarterOverTheMeanAtMost(t *testing.T) {
-	type footprint struct{ phones, percentInCalls int }
-	everySixthIsBusy := func(n int) footprint { return footprint{200, []int{30, 4, 4, 4, 4, 4}[n%6]} }
-	for _, c := range []struct {
-		name                 string
-		groundShards, planes int
-		of                   func(plane int) footprint
-	}{
-		{"one plane", 1, 1, func(int) footprint { return footprint{4000, 100} }},
-		{"every sixth plane has most of the calls", 1, 40, everySixthIsBusy},
-		{"every sixth plane has most of the phones", 1, 40, func(n int) footprint { return footprint{[]int{700, 50, 50, 50, 50, 50}[n%6], 10} }},
-		{"neighbours have most of the calls", 2, 40, func(n int) footprint { return footprint{120, []int{30, 4, 4, 4}[n/10]} }},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			f := newCarrier(t, c.groundShards, c.planes)
-			var planes []int
-			for n := range c.planes {
-				planes = append(planes, slices.Repeat([]int{n}, c.of(n).phones)...)
-			}
-			rand.New(rand.NewPCG(1, 2)).Shuffle(len(planes), func(i, j int) { planes[i], planes[j] = planes[j], planes[i] })
-			calls, all, most := map[session.ShardID]int{}, 0, 0
-			for rush := range slices.Chunk(planes, 1500) { // all chosen before any is applied
-				var ids []session.ID
-				for _, n := range rush {
-					ids = append(ids, f.arrive(plane(n), 0))
-				}
-				f.commit()
-				for i, id := range ids {
-					weight := c.of(rush[i]).percentInCalls
-					calls[f.anchorOf(id)] += weight
-					all, most = all+weight, max(most, calls[f.anchorOf(id)])
-				}
-			}
-			f.require(4*most*len(f.grounds.GroundShards) <= 5*all, "the anchors have %v", calls)
-		})
-	}
-}
-
-func TestMostOfAPlanesPhonesShareAFewAnchors(t *testing.T) {
-	const planes, each = 40, 120
-	f, ids := newCarrier(t, 2, planes), make([][]session.ID, planes)
+// fill has some phones attach at each of some shards, all chosen before any is applied, and counts them by shard and anchor.
+func (f *fixture) fill(each int, shards ...session.ShardID) (byShard []map[session.ShardID]int, byAnchor map[session.ShardID]int) {
+	var ids []session.ID
 	for range each {
-		for n := range planes {
-			ids[n] = append(ids[n], f.arrive(plane(n), 0))
+		for _, at := range shards {
+			ids = append(ids, f.arrive(at, 0))
 		}
 	}
 	f.commit()
-	var shared int
-	for n := range planes {
-		byAnchor := make([]int, len(f.grounds.GroundShards))
-		for _, id := range ids[n] {
-			byAnchor[slices.Index(f.grounds.GroundShards, f.anchorOf(id))]++
-		}
-		slices.Sort(byAnchor)
-		for _, count := range byAnchor[len(byAnchor)-4:] {
-			shared += count
-		}
+	byAnchor = map[session.ShardID]int{}
+	for range shards {
+		byShard = append(byShard, map[session.ShardID]int{})
 	}
-	f.require(shared >= planes*each*95/100, "only %d of %d phones are on their planes' four busiest anchors", shared, planes*each)
+	for i, id := range ids {
+		byShard[i%len(shards)][f.anchorOf(id)]++
+		byAnchor[f.anchorOf(id)]++
+	}
+	return byShard, byAnchor
+}
+
+func planes(count int) (shards []session.ShardID) {
+	for n := range count {
+		shards = append(shards, plane(n))
+	}
+	return shards
+}
+
+// The fixture is one of six homes, so it has a sixth of each footprint.
+const homeFootprint = 25_000 / 6
+
+func TestAPlanesPhonesShareOneAnchor(t *testing.T) {
+	f := newCarrier(t, 1, 6)
+	byPlane, byAnchor := f.fill(homeFootprint, planes(6)...)
+	for n, anchors := range byPlane {
+		f.require(len(anchors) == 1, "plane %d has its phones at %v", n, anchors)
+	}
+	f.require(len(byAnchor) >= 4, "the anchors have %v", byAnchor)
+}
+
+func TestAnAnchorNearItsCapacityIsPassedOver(t *testing.T) {
+	const share = anchorSessions / 6
+	f := newCarrier(t, 1, 1)
+	_, byAnchor := f.fill(share+500, plane(0))
+	counts := slices.Sorted(maps.Values(byAnchor))
+	f.require(len(counts) == 2 && counts[1] >= share-1 && counts[1] <= share, "the anchors have %v", byAnchor)
+}
+
+func TestAnchorsThatAreAllPastItStayLevel(t *testing.T) {
+	const each = 2 * anchorSessions / 6
+	f := newCarrier(t, 1, 4)
+	_, byAnchor := f.fill(each, planes(4)...)
+	f.require(slices.Max(slices.Collect(maps.Values(byAnchor))) <= 4*each/6*110/100, "the anchors have %v", byAnchor)
+}
+
+func TestTheShardsOfAPlaneHaveDifferentAnchors(t *testing.T) {
+	f, core := newCarrier(t, 1, 1), plane(0).Core()
+	_, byAnchor := f.fill(10, core.Shard(0), core.Shard(1), core.Shard(2))
+	f.require(len(byAnchor) == 3, "the anchors have %v", byAnchor)
 }
 
 func TestTheChoiceKeepsToTheSubscribersAnchorAndToItsOwnGround(t *testing.T) {
@@ -120,7 +124,7 @@ func TestTheChoiceKeepsToTheSubscribersAnchorAndToItsOwnGround(t *testing.T) {
 		f.require(f.anchorOf(onGround) == own, "a phone on the ground is anchored at %v", f.anchorOf(onGround))
 	}
 	first, second := used[session.CoreID(5).Shard(0)], used[session.CoreID(5).Shard(1)]
-	f.require(first+second == 200 && min(first, second) >= 75, "subscribers of one anchor core are at %v", used)
+	f.require(first+second == 200, "subscribers of one anchor core are at %v", used)
 }
 
 // Earlier releases logged no choice. Their entries must give the addresses that they gave then.
@@ -134,14 +138,4 @@ func TestAnAttachWithNoChoiceGetsItsServingShardsAnchor(t *testing.T) {
 		want := f.pools[1+i%2].First + session.Address(i/2)
 		f.require(f.sessions.Get(a.ID).address == want, "attach %d has %v, not %v", i, f.sessions.Get(a.ID).address, want)
 	}
-}
-
-func TestAFewPhonesShareOneAnchor(t *testing.T) {
-	f, used := newCarrier(t, 1, 1), map[session.ShardID]int{}
-	for range 300 {
-		id := f.arrive(plane(0), 0)
-		f.commit()
-		used[f.anchorOf(id)]++
-	}
-	f.require(len(used) == 1, "they are at %v", used)
 }

@@ -11,34 +11,8 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-const (
-	maxPlans = 4096
-	// maxFeedEntries bounds what edits can add to the feed of a core that is away. Bars always pass.
-	maxFeedEntries = 1 << 22
-)
-
-func (s *State) planNamed(name string) int {
-	return slices.IndexFunc(s.plans, func(p admin.Plan) bool { return p.Name == name })
-}
-
-// PutPlan creates or changes a plan.
-func (s *State) PutPlan(p admin.Plan) error {
-	i := s.planNamed(p.Name)
-	switch {
-	case i < 0 && len(s.plans) == maxPlans:
-		return admin.Refusal{Reason: "a home holds at most 4,096 plans"}
-	case i < 0:
-		s.plans = append(s.plans, p)
-	case s.plans[i] != p:
-		s.plans[i] = p
-		for row := range Row(s.subscribers.rows) {
-			if sub := s.subscribers.at(row); int(sub.plan) == i {
-				s.newProfile(sub)
-			}
-		}
-	}
-	return nil
-}
+// maxFeedEntries bounds what edits can add to the feed of a core that is away. Bars always pass.
+const maxFeedEntries = 1 << 22
 
 // newProfile raises the version and tells the owner and the grantee.
 func (s *State) newProfile(sub *subscriber) {
@@ -68,19 +42,66 @@ func (s *State) feedFull(sub *subscriber) bool {
 	return l != nil && (full(l.owner) || full(l.grant.Target) || full(l.spare.Target))
 }
 
-// Provision is Put, and ends a session that was begun under keys that the subscriber no longer has.
+// Part makes the changes, and then provisions the subscribers.
+func (s *State) Part(p *admin.Part, unixMs int64) *admin.PartDone {
+	done := &admin.PartDone{Places: p.Places, Results: make([]admin.Result, 0, len(p.Change.Changes)+len(p.Put.Subscribers))}
+	for i := range p.Change.Changes {
+		done.Results = append(done.Results, s.Change(&p.Change.Changes[i], unixMs))
+	}
+	for i := range p.Put.Subscribers {
+		done.Results = append(done.Results, s.Provision(&p.Put.Subscribers[i], unixMs))
+	}
+	return done
+}
+
+// Provision is Put on the request's terms. It ends a session that was begun under keys that the subscriber no longer has.
 func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 	_, sub := s.find(in.IMSI)
 	if sub == nil {
 		return s.Put(in)
 	}
-	keys := sub.keys()
+	keys, changes := sub.keys(), sub.standingChanges(in)
+	switch {
+	case !s.old && !in.KeepKeys && keys != (aka.Keys{K: in.K, OPc: in.OPc}) && !in.Terms.Has(admin.ReplaceKeys):
+		return admin.Result{Outcome: admin.OtherKeys, Version: sub.version}
+	case len(changes) > 0 && !in.Terms.Has(admin.ReplaceStanding):
+		return admin.Result{Outcome: admin.OtherStanding, Version: sub.version}
+	}
 	result := s.Put(in)
+	if result.Outcome != admin.Updated && result.Outcome != admin.Unchanged {
+		return result
+	}
 	if sub.keys() != keys {
 		s.doom(sub, unixMs)
 	}
+	for i := range changes {
+		result = s.apply(sub, &changes[i], unixMs)
+	}
 	return result
 }
+
+// standingChanges returns what would give a subscriber the bar, the way of paying and the balance that a request gives.
+func (sub *subscriber) standingChanges(in *admin.Subscriber) (changes []admin.Change) {
+	switch {
+	case !in.Terms.Has(admin.GivesBar) || in.Barred == sub.barred:
+	case in.Barred:
+		changes = append(changes, admin.Change{Action: admin.Bar})
+	default:
+		changes = append(changes, admin.Change{Action: admin.Unbar})
+	}
+	otherBalance := in.Terms.Has(admin.GivesBalance) && in.BalanceBytes != uint64(max(sub.balance(), 0))
+	switch {
+	case !in.Terms.Has(admin.GivesPayment):
+	case in.Prepaid && (!sub.prepaid || otherBalance):
+		changes = append(changes, admin.Change{Action: admin.SetBalance, Bytes: in.BalanceBytes})
+	case !in.Prepaid && sub.prepaid:
+		changes = append(changes, admin.Change{Action: admin.SetPostpaid})
+	}
+	return changes
+}
+
+// balance is below zero after an overspend.
+func (sub *subscriber) balance() int64 { return int64(sub.allowance - sub.spent) }
 
 // Put creates or updates a subscriber. It never lowers an SQN, an epoch or a version.
 func (s *State) Put(in *admin.Subscriber) admin.Result {
@@ -116,15 +137,18 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
 		sub.version++
 		s.newCredit(sub, sub.version, in.BalanceBytes)
-		for _, past := range in.TopUps {
-			s.topUps.add(sub.imsi, past)
+		s.inheritTopUps(sub.imsi, in.TopUps)
+		if in.Terms.Has(admin.Moved) {
+			s.desk.past(sub.imsi).movedAt = s.desk.operation
 		}
+		sub.edited = s.desk.operation
 		return admin.Result{Outcome: admin.Created, Version: sub.version}
 	case *sub == before:
 		return admin.Result{Outcome: admin.Unchanged, Version: sub.version}
 	case sub.plan != before.plan || sub.version != before.version:
 		s.newProfile(sub)
 	}
+	sub.edited = s.desk.operation
 	return admin.Result{Outcome: admin.Updated, Version: sub.version}
 }
 
@@ -132,13 +156,17 @@ func (sub *subscriber) merge(in *admin.Subscriber, plan uint16) {
 	if !in.KeepKeys {
 		sub.k, sub.opc = in.K, in.OPc
 	}
-	if in.MSISDN != (session.MSISDN{}) {
+	if in.MSISDN != (session.MSISDN{}) || in.Terms.Has(admin.NoNumber) {
 		sub.msisdn = in.MSISDN
 	}
 	if in.Anchor != 0 {
 		sub.anchor = in.Anchor
 	}
 	sub.plan = plan
+	sub.raise(in)
+}
+
+func (sub *subscriber) raise(in *admin.Subscriber) {
 	sub.sqn, sub.epoch, sub.version = max(sub.sqn, in.SQN), max(sub.epoch, in.Epoch), max(sub.version, in.Version)
 }
 
@@ -148,9 +176,14 @@ func (s *State) Change(ch *admin.Change, unixMs int64) admin.Result {
 	if sub == nil {
 		return admin.Result{Outcome: admin.NoSubscriber}
 	}
-	if ch.Action != admin.Bar && ch.Action != admin.Delete && s.feedFull(sub) {
+	if ch.Action != admin.Bar && ch.Action != admin.Delete && ch.Action != admin.DeleteDouble && s.feedFull(sub) {
 		return admin.Result{Outcome: admin.FeedFull, Version: sub.version}
 	}
+	return s.apply(sub, ch, unixMs)
+}
+
+func (s *State) apply(sub *subscriber, ch *admin.Change, unixMs int64) admin.Result {
+	sub.edited = s.desk.operation
 	outcome := s.edit(sub, ch, unixMs)
 	return admin.Result{Outcome: outcome, Version: sub.version}
 }
@@ -166,6 +199,9 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 	case admin.Delete:
 		s.remove(sub, unixMs)
 		return admin.Updated
+	case admin.DeleteDouble:
+		s.remove(sub, unixMs)
+		return admin.OtherHome
 	case admin.TopUp:
 		return s.topUp(sub, ch)
 	case admin.SetPlan:
@@ -180,6 +216,9 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 	case admin.SetBalance:
 		if ch.Bytes > math.MaxInt64 {
 			return admin.Invalid
+		}
+		if !s.hasRoomForBalance(sub) {
+			return admin.AccountsFull
 		}
 		sub.prepaid = true
 		s.newCredit(sub, sub.version+1, ch.Bytes)

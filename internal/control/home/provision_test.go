@@ -16,7 +16,7 @@ func TestATopUpCountsOnceAcrossABackup(t *testing.T) {
 	f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance}, 0)
 	topUp(f.State, "first")
 	topUp(f.State, "second")
-	info := f.reopened().Scan(&admin.ScanSubscribers{Limit: 1, WithKeys: true}, sealer).Subscribers[0]
+	info := f.reopened().Scan(&admin.ScanSubscribers{Limit: 1, WithKeys: true}, 0, sealer).Subscribers[0]
 	saved := admin.Subscriber{IMSI: imsi, Prepaid: true, BalanceBytes: uint64(info.BalanceBytes)}
 	f.require(sealer.OpenKeys(&saved, info.SealedKeys) == nil, "the keys do not open")
 
@@ -42,4 +42,29 @@ func TestANumberIsTakenWhileAnotherSubscriberHasIt(t *testing.T) {
 	f.Provision(&admin.Subscriber{IMSI: other, MSISDN: next}, 0)
 	f.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
 	f.require(!taken(other), "with none")
+}
+
+func TestATopUpCountsOnceHoweverManyFollow(t *testing.T) {
+	defer func(was int) { maxTopUps = was }(maxTopUps)
+	maxTopUps = 2
+	f := newFixture(t)
+	f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance}, 0)
+	topUp := func(s *State, key int, bytes uint64) admin.Outcome {
+		return s.Change(&admin.Change{IMSI: imsi, Action: admin.TopUp, Bytes: bytes, Key: fmt.Sprint(key)}, 0).Outcome
+	}
+	for key := range 5 {
+		f.require(topUp(f.State, key, 1) == admin.Updated, "top-up %d was refused", key)
+	}
+	for _, s := range []*State{f.State, f.reopened()} {
+		for key := range 5 {
+			f.require(topUp(s, key, 1) == admin.Unchanged && topUp(s, key, 2) == admin.KeyReused, "top-up %d was forgotten", key)
+		}
+	}
+	f.inheritTopUps(imsi, func() (pasts []admin.PastTopUp) {
+		for i := range admin.MaxPastTopUps - 5 {
+			pasts = append(pasts, admin.PastTopUp{Key: session.Tag{byte(i), byte(i >> 8)}})
+		}
+		return pasts
+	}())
+	f.require(topUp(f.State, 5, 1) == admin.TopUpsFull && topUp(f.State, 0, 1) == admin.Unchanged, "a full table takes more, or forgets")
 }

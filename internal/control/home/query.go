@@ -11,13 +11,10 @@ import (
 // scanRows bounds the work of one scan, so that a search cannot hold up a storm.
 const scanRows = 200_000
 
-// Plans returns a copy of the plans.
-func (s *State) Plans() []admin.Plan { return slices.Clone(s.plans) }
-
-// Has reports whether this shard holds a subscriber.
+// Has reports whether this shard holds a subscriber. While it is closed, it may be about to hold anybody.
 func (s *State) Has(imsi session.IMSI) bool {
 	_, sub := s.find(imsi)
-	return sub != nil
+	return sub != nil || s.desk.closed
 }
 
 // NumbersTaken returns the places in q of the numbers that some other subscriber of this shard has.
@@ -28,7 +25,7 @@ func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 			continue
 		}
 		_, sub := s.find(wish.IMSI)
-		if holders > 1 || sub == nil || sub.msisdn != wish.MSISDN {
+		if holders > 1 || sub == nil || sub.msisdn.Key() != wish.MSISDN.Key() {
 			taken.Places = append(taken.Places, i)
 		}
 	}
@@ -38,13 +35,9 @@ func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 // Get describes those of the subscribers that this shard holds.
 func (s *State) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
-		switch _, sub := s.find(imsi); {
-		case sub != nil:
-			found = append(found, s.info(sub))
-		case q.WithDeleted:
-			if left := len(s.topUps.of(imsi)); left > 0 {
-				found = append(found, admin.SubscriberInfo{IMSI: imsi, LeftTopUps: left})
-			}
+		row, known := s.subscribers.rowOf(imsi)
+		if known && (q.WithDeleted || !s.subscribers.at(row).deleted) {
+			found = append(found, s.info(s.subscribers.at(row)))
 		}
 	}
 	return found
@@ -53,37 +46,55 @@ func (s *State) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
 // TopUps returns the top-ups that this shard remembers of each subscriber.
 func (s *State) TopUps(q *admin.GetTopUps) (past admin.TopUps) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
-		past.Of = append(past.Of, s.topUps.of(imsi))
+		past.Of = append(past.Of, s.topUpsOf(imsi))
 	}
 	return past
 }
 
-// Scan returns a page of subscribers.
-func (s *State) Scan(q *admin.ScanSubscribers, sealer admin.KeySealer) (page admin.SubscriberPage) {
-	prefix, row := []byte(q.Prefix), int(q.Cursor)
-	topUps := 0
+// Scan returns a page of subscribers, as they are after so many operations.
+func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.KeySealer) admin.SubscriberPage {
+	page := admin.SubscriberPage{Operations: operations, Serial: s.serial}
+	prefix, editedFrom := []byte(q.Prefix), q.EditedFrom
+	if !s.desk.knowsEditsFrom(editedFrom, operations) {
+		editedFrom = 0
+	}
+	row, topUps := int(q.Cursor), 0
 	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.MaxPastTopUps && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
-		if sub.deleted || !bytes.HasPrefix(sub.imsi[:], prefix) && !bytes.HasPrefix(sub.msisdn[:], prefix) {
+		if sub.deleted && !q.WithKeys || sub.edited < editedFrom || !sub.begins(prefix) {
 			continue
 		}
 		info := s.info(sub)
+		info.JustDeleted = sub.deleted && sub.edited > q.Lately
 		if q.WithKeys {
 			// They are read with the balance, so that a backup has both a top-up's bytes and its key, or neither.
-			past := s.topUps.of(sub.imsi)
+			past := s.topUpsOf(sub.imsi)
 			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: past}), topUps+len(past)
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}
-	page.Next, page.End = uint32(row), row >= s.subscribers.rows
+	if page.Next, page.End = uint32(row), row >= s.subscribers.rows; page.End && q.WithKeys {
+		page.Plans = s.Plans()
+	}
 	return page
+}
+
+// begins reports whether the IMSI or the number begins with a prefix, which may have 00 before a number's country code.
+func (sub *subscriber) begins(prefix []byte) bool {
+	number, dialled := bytes.CutPrefix(prefix, []byte("00"))
+	return bytes.HasPrefix(sub.imsi[:], prefix) || bytes.HasPrefix(sub.msisdn[:], prefix) ||
+		dialled && len(number) > 0 && bytes.HasPrefix(sub.msisdn[:], number)
 }
 
 func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
 		IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
-		Profile: s.profile(sub), BalanceBytes: int64(sub.allowance - sub.spent),
+		Profile: s.profile(sub), BalanceBytes: sub.balance(),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,
+		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted,
+	}
+	if sub.deleted {
+		info.LeftTopUps = len(s.topUpsOf(sub.imsi))
 	}
 	if l := s.sessions.Get(sub.latest); l != nil {
 		info.Session = admin.SessionInfo{

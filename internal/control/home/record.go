@@ -6,35 +6,60 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// Charge checks that a shard had the right to bill a record, and returns the subscriber's row.
-// Only the first release put bytes in records. They are taken from the balance as that release took them.
+// arrearsMinutes is how long the operator is told of a shard that has billed notable arrears.
+const arrearsMinutes = 24 * 60
+
+// Charge checks that a shard had the right to bill a record, and returns the subscriber's row. A saved record is billed
+// however late it comes. Only the first release put bytes in records, and an outbox may still hold those.
 func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
 	ref := session.Ref{ID: b.Session, Epoch: b.Epoch}
 	row, warranted := s.warranted(from, ref, b.IMSI, b.Warrant)
-	if !warranted || s.books.open && !s.admitRecord(row, &b.Usage, s.owned(from, ref) != nil) {
+	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: b.Epoch}, Owner: s.owned(from, ref) != nil}
+	switch {
+	case warranted && s.old:
+		return row, s.oldChargeRecord(row, b, by.Owner)
+	case !warranted || max(b.UplinkBytes, b.DownlinkBytes) > billing.MaxCount || !s.mayHaveHad(row, b.Session):
 		return 0, false
 	}
-	sub := s.subscribers.at(row)
-	if b.Kind != session.UsageMetered || !sub.prepaid || b.CreditVersion != sub.creditVersion {
-		return row, true
-	}
-	sub.charge(b.CreditVersion, b.UplinkBytes+b.DownlinkBytes)
-	l := s.sessions.Get(sub.latest)
-	if l != nil && l.epoch > b.Epoch && (l.proved != l.epoch || sub.spent >= sub.allowance) {
-		s.feedProfile(sub)
+	sub, bytes := s.subscribers.at(row), b.UplinkBytes+b.DownlinkBytes
+	s.noteArrears(sub, max(bytes, billing.RecordWeight), by)
+	if before := sub.standing(); b.Kind == session.UsageMetered {
+		s.charge(row, session.Account{Session: b.Session, Credit: b.CreditVersion}, bytes)
+		s.tellOwner(sub, before, b.Epoch)
 	}
 	return row, true
 }
 
-// admitRecord counts a record against its session's arrears. A saved record is billed however
-// late it comes, so one whose session has been forgotten counts against its subscriber's.
-func (s *State) admitRecord(row Row, u *session.Usage, byOwner bool) bool {
-	if byOwner && s.books.tabs.Get(u.Session) == nil {
-		return new(billing.Arrears).AdmitRecord(u, true)
+// mayHaveHad reports whether a session is a subscriber's, or is forgotten and may have been.
+func (s *State) mayHaveHad(row Row, id session.ID) bool {
+	if l := s.sessions.Get(id); l != nil {
+		return l.row == row
 	}
-	t, sub := s.tab(u.Session), s.subscribers.at(row)
-	if t != nil {
-		return Row(t.Row) == row && t.Arrears.AdmitRecord(u, byOwner)
+	if t := s.books.tabs.Get(id); t != nil {
+		return Row(t.Row) == row
 	}
-	return u.Session.Home() == s.self && u.Session <= sub.latest && sub.arrears.AdmitRecord(u, false)
+	return id.Home() == s.self && id <= s.subscribers.at(row).latest
+}
+
+// noteArrears follows the billing of some bytes on a core's word.
+func (s *State) noteArrears(sub *subscriber, bytes uint64, by billing.Source) {
+	if sub.arrears.Note(bytes, by.Owner); !by.Owner && sub.arrears.Notable() {
+		s.books.inArrears = inArrears{by.Shard, sub.imsi, s.minute}
+	}
+}
+
+// inArrears is the last shard to bill a great deal to a subscriber that it no longer served.
+type inArrears struct {
+	shard  session.ShardID
+	imsi   session.IMSI
+	minute uint64
+}
+
+// InArrears returns that shard and subscriber, or zeros if there has been none lately.
+func (s *State) InArrears() (session.ShardID, session.IMSI) {
+	last := &s.books.inArrears
+	if s.minute > last.minute+arrearsMinutes {
+		return 0, session.IMSI{}
+	}
+	return last.shard, last.imsi
 }

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -46,7 +47,7 @@ func TestOnlyTheOwnerReportsAndOnlyOfItsEpoch(t *testing.T) {
 		{source, &peer.Surrender{Ref: stale}},
 	} {
 		f.Report(c.from, c.report, 0)
-		f.require(*l == before, "%T%[1]v from %v changed the session", c.report, c.from)
+		f.require(reflect.DeepEqual(*l, before), "%T%[1]v from %v changed the session", c.report, c.from)
 	}
 }
 
@@ -83,6 +84,7 @@ func TestAProfileGoesToOwnerAndGranteeAndABarToTheAnchor(t *testing.T) {
 
 func TestAnExpiredSourcesGrantIsCompletedFirst(t *testing.T) {
 	f := newFixture(t)
+	f.FollowOldRules() // a resumption now gets a spare
 	l := f.staged()
 	grant := l.grant
 	f.run(time.Minute, target)
@@ -163,6 +165,7 @@ func TestASessionIsTakenOnlyByRecallProofOrExpiry(t *testing.T) {
 		},
 	} {
 		f := newFixture(t)
+		f.FollowOldRules() // a resumption now gets a spare
 		l := f.attach(source)
 		f.Claim(f.resume(l, l.epoch, target), 0)
 		f.Reclaim(&Reclaim{l.ref()}, 0)

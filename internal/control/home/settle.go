@@ -7,8 +7,8 @@ import (
 	"baton/internal/model/session"
 )
 
-// A phone that attaches in place of another has no count of the other's spending, and starts from the home's. Counts merge
-// by maximum, so one that came later would be lost in the new phone's own. But an owner saves its last readings only after
+// A phone that attaches in place of another has no count of the other's spending, and is allowed what the home thinks is left.
+// It might spend that before a late count lowered it. But an owner saves its last readings only after
 // it has surrendered. So a prepaid attach that has displaced an owner waits, with the old session parked, until they are in.
 
 // settleFor covers a reading that has to be repeated, and a gateway's next batch.

@@ -14,11 +14,11 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Int(c, &s.minute)
 	wire.Int(c, &s.deleted)
 	wire.Int(c, &s.parked)
-	wire.List(c, &s.plans, func(p *admin.Plan, c *wire.Codec) {
-		c.String(&p.Name)
-		p.Service.Code(c)
-	})
+	wire.List(c, &s.plans, (*admin.Plan).Code)
 	s.topUps.code(c)
+	if c.Since(3) {
+		s.desk.code(c)
+	}
 	wire.List(c, &s.parkings, func(p *parking, c *wire.Codec) {
 		p.ref.Code(c)
 		wire.Int(c, &p.minute)
@@ -38,7 +38,7 @@ func (s *State) Code(c *wire.Codec) {
 		sub := s.subscribers.at(row)
 		sub.code(c)
 		l := s.sessions.Get(sub.latest)
-		if optional(c, &l) {
+		if wire.Optional(c, &l) {
 			l.code(c)
 		}
 		if c.Reading() {
@@ -67,17 +67,8 @@ func (s *State) CodeSilent(c *wire.Codec) {
 // TableBytes is about what the subscribers and their sessions take in a snapshot.
 func (s *State) TableBytes() int { return s.subscribers.rows*90 + s.sessions.Len()*110 }
 
-// optional codes whether a pointer is set, and makes its target when reading.
-func optional[T any](c *wire.Codec, p **T) bool {
-	present := *p != nil
-	if c.Bool(&present); present && c.Reading() {
-		*p = new(T)
-	}
-	return present
-}
-
 func (s *State) codeHolder(p **holder, c *wire.Codec) {
-	if !optional(c, p) {
+	if !wire.Optional(c, p) {
 		c.Fail()
 		return
 	}
@@ -109,7 +100,9 @@ func (sub *subscriber) code(c *wire.Codec) {
 	wire.Int(c, &sub.fixed)
 	wire.Int(c, &sub.sqn)
 	wire.Int(c, &sub.allowance)
-	wire.Int(c, &sub.spent)
+	if wire.Int(c, &sub.spent); !c.Since(3) {
+		sub.own = sub.spent
+	}
 	wire.Int(c, &sub.latest)
 }
 
@@ -123,6 +116,10 @@ func (l *live) code(c *wire.Codec) {
 	if c.Since(2) {
 		l.spare.Code(c)
 	}
+	if c.Since(3) {
+		wire.Int(c, &l.sought)
+		l.unheard.code(c)
+	}
 	c.Bool(&l.recalled)
 	c.Bool(&l.doomed)
 	l.whereabouts.Code(c)
@@ -135,7 +132,7 @@ func (l *live) code(c *wire.Codec) {
 		wire.Int(c, &t.Epoch)
 		wire.Int(c, &t.UnixMs)
 	}
-	if optional(c, &l.waiter) {
+	if wire.Optional(c, &l.waiter) {
 		l.waiter.Code(c)
 	}
 }

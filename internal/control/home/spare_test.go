@@ -147,3 +147,25 @@ func TestANewSessionIsNotGivenAnAddressThatIsAwaited(t *testing.T) {
 	f.confirmFeeds(source)
 	f.require(f.attach(otherGround).address == l.address, "the fixed address has not come back")
 }
+
+func TestADeadOwnerThatThePhoneHasLeftDelaysNoLaterGrant(t *testing.T) {
+	f, l := upgraded(t)
+	f.renounceFor(l, l.grant)
+	f.Report(target, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
+	f.Report(target, &peer.Released{Ref: l.grantRef()}, 0)
+	f.require(l.owner == otherGround && f.isAwaited(l.address), "the session is now %+v", l)
+}
+
+func TestASpareThatThePhoneAskedForOutlivesItsOwnersSurrender(t *testing.T) {
+	f := newFixture(t)
+	l := f.attach(source)
+	f.Claim(f.resume(l, l.epoch, target), 0)
+	spare := l.spare
+	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	f.require(l.grant == spare, "the grant is %v, and not the spare", l.grant)
+	f.State = f.reopened()
+	l = f.sessions.Get(l.id)
+	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.renounceFor(l, spare)
+	f.require(l.owner == target && len(fed[*peer.Drop](f, target)) == 0, "the session is now %+v", l)
+}

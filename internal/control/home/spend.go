@@ -1,52 +1,90 @@
 package home
 
 import (
+	"math"
+
 	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
-// A prepaid subscriber has two figures under its allowance. The bill is what has reached the home of the receivers' counts,
-// and sets the balance. The spend is the most that anybody knows them to have taken, and is where a new owner starts.
+// A prepaid subscriber's live session has two figures. The bill is what has reached the home of the receivers' counts,
+// and lowers the balance. The spend is the most that anybody knows them to have taken, and is where a new owner starts.
 
 // An owner's figure always trails the home's by what is on its way. It is told of a gap that is over one part in gapOneIn of the credit left.
 const gapOneIn = 64
 
 func (sub *subscriber) spend() session.Spend {
-	return session.Spend{CreditVersion: sub.creditVersion, Bytes: max(sub.spent, sub.reported)}
+	return session.Spend{CreditVersion: sub.creditVersion, Bytes: max(sub.own, sub.reported)}
+}
+
+// allowed returns the allowance of the subscriber's live session, or of its next.
+func (sub *subscriber) allowed() uint64 { return sub.allowance - min(sub.earlier, sub.allowance) }
+
+// charge takes billed bytes from the balance, if they were carried under the present one.
+func (s *State) charge(row Row, a session.Account, bytes uint64) {
+	sub := s.subscribers.at(row)
+	if s.old {
+		sub.oldCharge(a.Credit, bytes)
+		s.books.oldHolds.billed(row, a, bytes)
+		return
+	}
+	if !sub.prepaid || a.Credit != sub.creditVersion {
+		return
+	}
+	bytes = min(bytes, math.MaxInt64-sub.spent)
+	if sub.spent += bytes; sub.isIn(a.Session) {
+		sub.own += bytes
+	} else if h := s.holdOf(row, a.Session); h != nil {
+		s.revise(h, func() { h.billed += bytes })
+	} else {
+		s.setEarlier(sub, sub.earlier+bytes)
+	}
+}
+
+func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == sub.latest }
+
+// hasRoomForBalance reports whether the subscriber's session can keep the counts of another credit version apart.
+func (s *State) hasRoomForBalance(sub *subscriber) bool {
+	return !sub.inSession || !s.books.tabs.Get(sub.latest).AccountsFull(s.minute)
 }
 
 // newCredit starts a credit version. The session's counts under the last one may still be on their way.
 func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uint64) {
 	l := s.sessions.Get(sub.latest)
 	if l != nil && s.tab(l.id) != nil {
-		s.tab(l.id).OpenAccount(credit, l.epoch)
+		s.tab(l.id).OpenAccount(credit, l.epoch, s.minute)
+		l.unheard = unheard{} // they will never hear of this one
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
-	sub.spent, sub.reported, sub.writtenOff = 0, 0, 0
+	sub.spent, sub.own, sub.reported, sub.earlier, sub.writtenOff = 0, 0, 0, 0, 0
 	sub.forgiveDenial()
 }
 
-// noteSpend merges the spend that a serving shard reports.
-func (s *State) noteSpend(row Row, spent session.Spend, by billing.Source) {
+// noteSpend merges the spend of a session that a serving shard reports.
+func (s *State) noteSpend(row Row, id session.ID, spent session.Spend, by billing.Source) {
 	sub := s.subscribers.at(row)
 	if !sub.prepaid || spent.CreditVersion != sub.creditVersion {
 		return
 	}
-	before := sub.standing()
-	sub.reported = max(sub.reported, min(spent.Bytes, sub.allowance))
-	s.tellOwner(sub, before, by.Epoch)
+	if s.old || sub.isIn(id) {
+		before := sub.standing()
+		sub.reported = max(sub.reported, min(spent.Bytes, sub.allowance))
+		s.tellOwner(sub, before, by.Epoch)
+	} else if h := s.holdOf(row, id); h != nil {
+		s.revise(h, func() { h.spend = max(h.spend, min(spent.Bytes, sub.allowance)) })
+	}
 }
 
 // standing is a subscriber's spend and bill at one moment.
 type standing struct{ spend, bill uint64 }
 
-func (sub *subscriber) standing() standing { return standing{sub.spend().Bytes, sub.spent} }
+func (sub *subscriber) standing() standing { return standing{sub.spend().Bytes, sub.own} }
 
 // tellOwner feeds the owner if a count that was made under an epoch has told the home something that the owner
 // cannot know. That the bill has used up the allowance stops a phone that lies.
 func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch) {
-	usedUp := before.spend < sub.allowance && sub.spent >= sub.allowance
+	usedUp := before.spend < sub.allowed() && sub.own >= sub.allowed()
 	if !usedUp && (sub.spend().Bytes == before.spend || under >= sub.epoch) { // the usual case, which need not touch the session
 		return
 	}
@@ -69,7 +107,7 @@ func (s *State) correct(row Row, spent session.Spend) {
 	if !sub.prepaid || spent.CreditVersion != sub.creditVersion || spent.Bytes >= known || s.feedFull(sub) {
 		return
 	}
-	if !s.books.upgraded || known-spent.Bytes >= (sub.allowance-min(known, sub.allowance))/gapOneIn {
+	if !s.books.upgraded || known-spent.Bytes >= (sub.allowed()-min(known, sub.allowed()))/gapOneIn {
 		s.feedProfile(sub)
 	}
 }

@@ -33,7 +33,7 @@ func TestEveryRouteIntoServiceHasTheHomesSpend(t *testing.T) {
 
 	h.attach(0, secondPlane)
 	own = fedSince[*peer.Own](h, secondPlane)[0]
-	check("an attach", own.Context.Spent)
+	check("an attach", session.Spend{Bytes: startingBalance - own.Context.Profile.AllowanceBytes + own.Context.Spent.Bytes})
 }
 
 func TestTheOwnerIsFedWhatItCannotKnowAndNothingElse(t *testing.T) {
@@ -76,7 +76,7 @@ func TestTheOwnerIsFedWhatItCannotKnowAndNothingElse(t *testing.T) {
 		c.do(h, h.attach(0, firstPlane))
 		var got uint64
 		for _, update := range fedSince[*peer.Update](h, h.liveOf(0).owner) {
-			got = update.Spent.Bytes
+			got = startingBalance - update.Profile.AllowanceBytes + update.Spent.Bytes
 		}
 		if got != c.wantsFed {
 			t.Errorf("%s: it is fed a spend of %d, not %d", what, got, c.wantsFed)

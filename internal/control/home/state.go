@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/base/table"
+	"baton/internal/base/wire"
 	"baton/internal/control/billing"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -28,6 +29,7 @@ type subscriber struct {
 	barred        bool
 	prepaid       bool
 	deleted       bool
+	inSession     bool // latest has not ended
 	slowed        bool // see denial.go
 	k, opc        [16]byte
 	plan          uint16
@@ -38,12 +40,15 @@ type subscriber struct {
 	fixed         session.Address
 	sqn           uint64
 	allowance     uint64
-	spent         uint64 // billed or given back
-	reported      uint64 // the greatest spend that an owner has reported, or a hold has made
-	writtenOff    uint64
-	denied        int64           // downlink that its phone was sent and says that it did not get, less what is tolerated
-	arrears       billing.Arrears // of its forgotten sessions
-	latest        session.ID      // its last session, which may have ended
+	spent         uint64 // billed
+	own           uint64 // of that, to its live session
+	reported      uint64 // the greatest spend of that session that an owner has reported
+	earlier       uint64 // the most that its other sessions may have spent: see hold.go
+	writtenOff    uint64 // by the old rules
+	denied        int64  // downlink that its phone was sent and says that it did not get, less what is tolerated
+	arrears       billing.Arrears
+	latest        session.ID // its last session, which may have ended
+	edited        uint64     // the last operation that edited it: see desk
 }
 
 // live is a session that has not ended.
@@ -57,6 +62,8 @@ type live struct {
 	attempt     uint32        // of the last resumption granted
 	grant       session.Grant
 	spare       session.Grant // see spare.go
+	sought      session.Epoch // of the last spare that the phone asked for
+	unheard     unheard
 	recalled    bool
 	doomed      bool // its subscriber was deleted, or given other keys
 	whereabouts session.Whereabouts
@@ -74,7 +81,7 @@ type holder struct {
 	// closing lists the addresses that wait for this anchor to drop them.
 	closing []closing
 	// dropping lists those that wait for this core to drop an epoch: see await.go.
-	dropping []closing
+	dropping []drop
 }
 
 type closing struct {
@@ -93,11 +100,13 @@ type State struct {
 	grounds *federation.Topology // only its ground cores, which never change, may be consulted
 	key     [32]byte
 	streams *stream.Set
+	old     bool // it is applying the log of an earlier release: see upgrade.go
 
 	subscribers subscribers
 	deleted     int
 	plans       []admin.Plan
 	topUps      topUps
+	desk        desk
 	books       books
 
 	serial   uint64
@@ -125,6 +134,8 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 	s := &State{
 		self: self, grounds: t, key: key, streams: streams,
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
+		books:    books{open: true, upgraded: true},
+		desk:     desk{closed: t.Restore.StartsClosed},
 		awaited:  map[session.Address]awaited{},
 		holderOf: map[session.ShardID]*holder{},
 		silent:   map[session.ShardID]bool{},
@@ -147,7 +158,7 @@ func (s *State) find(imsi session.IMSI) (Row, *subscriber) {
 func (s *State) profile(sub *subscriber) session.Profile {
 	return session.Profile{
 		Version: sub.version, Barred: sub.barred, Service: s.service(sub),
-		Prepaid: sub.prepaid, AllowanceBytes: sub.allowance, CreditVersion: sub.creditVersion,
+		Prepaid: sub.prepaid, AllowanceBytes: sub.allowed(), CreditVersion: sub.creditVersion,
 	}
 }
 
@@ -163,7 +174,7 @@ func (s *State) holder(shard session.ShardID) *holder {
 func feedKey(to session.ShardID) stream.Key { return stream.Key{Peer: to, Lane: stream.Feed} }
 
 // feed appends an entry to a shard's feed.
-func (s *State) feed(to session.ShardID, e peer.FeedEntry, urgent bool) {
+func (s *State) feed(to session.ShardID, e wire.Coder, urgent bool) {
 	s.holder(to)
 	s.scratch = peer.FeedEntries.Append(s.scratch[:0], e)
 	s.streams.To(feedKey(to)).Append(s.scratch, stream.Options{Urgent: urgent})
@@ -175,6 +186,9 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.UnrecordedAccounts = s.books.tabs.Unrecorded()
 	st.Counters["counts_refused"] = s.books.refused
 	st.LongestLease = s.longestLease
+	if st.HomeInfo = s.Info(); st.Closed {
+		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})
+	}
 	st.FeedBacklog = s.streams.Backlog(stream.Feed)
 	for i := range s.pools {
 		st.AddressesHeld += int(s.pools[i].held)

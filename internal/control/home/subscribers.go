@@ -40,10 +40,8 @@ func (t *subscribers) rowOf(imsi session.IMSI) (row Row, known bool) {
 	return row - 1, row != 0
 }
 
-func numberKey(n session.MSISDN) uint64 { return session.IMSI(n).Key() }
-
 // holdersOf returns how many subscribers have a number.
-func (t *subscribers) holdersOf(n session.MSISDN) uint32 { return t.byNumber.Get(numberKey(n)) }
+func (t *subscribers) holdersOf(n session.MSISDN) uint32 { return t.byNumber.Get(n.Key()) }
 
 // renumbered notes that a subscriber has one number in place of another. Either may be empty.
 func (t *subscribers) renumbered(from, to session.MSISDN) {
@@ -52,11 +50,11 @@ func (t *subscribers) renumbered(from, to session.MSISDN) {
 	}
 	switch holders := t.holdersOf(from); {
 	case holders > 1:
-		t.byNumber.Put(numberKey(from), holders-1)
+		t.byNumber.Put(from.Key(), holders-1)
 	case holders == 1:
-		t.byNumber.Delete(numberKey(from))
+		t.byNumber.Delete(from.Key())
 	}
-	if numberKey(to) != 0 {
-		t.byNumber.Put(numberKey(to), t.holdersOf(to)+1)
+	if to.Key() != 0 {
+		t.byNumber.Put(to.Key(), t.holdersOf(to)+1)
 	}
 }

@@ -11,8 +11,11 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-// maxTopUps is how many top-up keys a shard remembers.
-const maxTopUps = 1_000_000
+// A top-up counts once because its key is never forgotten. The shard's latest top-ups are indexed by key, which also
+// catches a key that is used for a second subscriber. Earlier ones move to their subscriber's past, at 24 bytes each.
+
+// maxTopUps is how many top-ups are indexed. Only tests change it.
+var maxTopUps = 1_000_000
 
 type topUp struct {
 	admin.PastTopUp
@@ -20,46 +23,37 @@ type topUp struct {
 	previous int // the place of the subscriber's top-up before this one
 }
 
-// topUps remembers the latest top-ups, so that a retry adds nothing. Their places count from one.
+// topUps is the shard's latest top-ups. Their places count from one.
 type topUps struct {
-	order     []topUp
-	forgotten int
-	byKey     map[session.Tag]int
-	latest    table.Table[uint64, int] // by IMSI.Key
+	order   []topUp
+	dropped int
+	byKey   map[session.Tag]int
+	latest  table.Table[uint64, int] // by IMSI.Key
 }
 
-// at returns nil for a place that is zero or forgotten.
+// at returns nil for a place that is zero or dropped.
 func (t *topUps) at(place int) *topUp {
-	if place <= t.forgotten {
+	if place <= t.dropped {
 		return nil
 	}
-	return &t.order[place-t.forgotten-1]
+	return &t.order[place-t.dropped-1]
 }
 
-// add remembers a top-up, unless its key is in use.
+// add indexes a top-up whose key is not in use.
 func (t *topUps) add(imsi session.IMSI, past admin.PastTopUp) {
 	if t.byKey == nil {
 		t.byKey = map[session.Tag]int{}
 	}
-	if t.byKey[past.Key] != 0 {
-		return
-	}
-	if len(t.order) == maxTopUps {
-		delete(t.byKey, t.order[0].Key)
-		t.order, t.forgotten = t.order[1:], t.forgotten+1
-	}
 	t.order = append(t.order, topUp{past, imsi, t.latest.Get(imsi.Key())})
-	t.byKey[past.Key] = t.forgotten + len(t.order)
+	t.byKey[past.Key] = t.dropped + len(t.order)
 	t.latest.Put(imsi.Key(), t.byKey[past.Key])
 }
 
-// of returns as many of a subscriber's latest top-ups as a backup keeps, oldest first.
-func (t *topUps) of(imsi session.IMSI) (list []admin.PastTopUp) {
-	for u := t.at(t.latest.Get(imsi.Key())); u != nil && len(list) < admin.MaxPastTopUps; u = t.at(u.previous) {
-		list = append(list, u.PastTopUp)
-	}
-	slices.Reverse(list)
-	return list
+func (t *topUps) dropOldest() topUp {
+	oldest := t.order[0]
+	delete(t.byKey, oldest.Key)
+	t.order, t.dropped = t.order[1:], t.dropped+1
+	return oldest
 }
 
 func (t *topUps) code(c *wire.Codec) {
@@ -78,21 +72,67 @@ func (t *topUps) code(c *wire.Codec) {
 	})
 }
 
+// topUpsOf returns a subscriber's top-ups, oldest first. Only an earlier release can have taken more than it returns.
+func (s *State) topUpsOf(imsi session.IMSI) (list []admin.PastTopUp) {
+	for u := s.topUps.at(s.topUps.latest.Get(imsi.Key())); u != nil; u = s.topUps.at(u.previous) {
+		list = append(list, u.PastTopUp)
+	}
+	slices.Reverse(list)
+	list = slices.Insert(list, 0, s.desk.peek(imsi).topUps...)
+	return list[max(len(list)-admin.MaxPastTopUps, 0):]
+}
+
+// remember notes a top-up that the subscriber has not had. The old rules forgot what the index had no place for.
+func (s *State) remember(imsi session.IMSI, past admin.PastTopUp) {
+	unindexed := topUp{PastTopUp: past, imsi: imsi}
+	if s.topUps.byKey[past.Key] == 0 {
+		if s.topUps.add(imsi, past); len(s.topUps.order) <= maxTopUps {
+			return
+		}
+		unindexed = s.topUps.dropOldest()
+	}
+	if !s.old {
+		p := s.desk.past(unindexed.imsi)
+		p.topUps = append(p.topUps, unindexed.PastTopUp)
+	}
+}
+
+// inheritTopUps remembers top-ups that were made at another home, or before a backup.
+func (s *State) inheritTopUps(imsi session.IMSI, pasts []admin.PastTopUp) {
+	if len(pasts) == 0 {
+		return
+	}
+	known := map[session.Tag]bool{}
+	for _, past := range s.topUpsOf(imsi) {
+		known[past.Key] = true
+	}
+	for _, past := range pasts {
+		if s.old || !known[past.Key] {
+			known[past.Key] = true
+			s.remember(imsi, past)
+		}
+	}
+}
+
 func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 	digest := sha256.Sum256([]byte(ch.Key))
 	past := admin.PastTopUp{Key: session.Tag(digest[:16]), Bytes: ch.Bytes}
-	earlier := s.topUps.at(s.topUps.byKey[past.Key])
+	own, indexed := s.topUpsOf(sub.imsi), s.topUps.at(s.topUps.byKey[past.Key])
 	switch {
-	case earlier != nil && earlier.PastTopUp == past && earlier.imsi == sub.imsi:
+	case slices.Contains(own, past), indexed != nil && indexed.PastTopUp == past && indexed.imsi == sub.imsi:
 		return admin.Unchanged
-	case earlier != nil:
+	case indexed != nil || slices.ContainsFunc(own, func(u admin.PastTopUp) bool { return u.Key == past.Key }):
 		return admin.KeyReused
 	case !sub.prepaid:
 		return admin.NotPrepaid
 	case ch.Key == "" || ch.Bytes > math.MaxInt64-sub.allowance:
 		return admin.Invalid
+	case !s.old && len(own) == admin.MaxPastTopUps:
+		return admin.TopUpsFull
+	case !s.old && sub.balance()+int64(ch.Bytes) > admin.MaxBalanceBytes:
+		return admin.BalanceFull
 	}
-	s.topUps.add(sub.imsi, past)
+	s.remember(sub.imsi, past)
 	sub.allowance += ch.Bytes
 	s.newProfile(sub)
 	return admin.Updated

@@ -2,14 +2,31 @@ package home
 
 import "baton/internal/base/wire"
 
-// Upgrade marks the place in a log from which it was written for snapshots of format 2. Replicas replay a log from
-// snapshots of different ages, so the entries before it must do just what they did, and touch no field of that format.
+// A log entry of an earlier release must do just what it did: see format.go in package shard. Where a rule has
+// changed, its function starts by handing such an entry to the old rule, which is in one of the files old_*.go.
+
+// FollowOldRules prepares a new State for a log or a snapshot of an earlier release.
+func (s *State) FollowOldRules() {
+	s.old, s.books.open, s.books.upgraded = true, false, false
+	s.books.tabs.FollowOldRules()
+}
+
+// TakeUpPresentRules converts what the old rules have left.
+func (s *State) TakeUpPresentRules() {
+	s.Upgrade()
+	s.upgradeSpends()
+	s.books.tabs.TakeUpPresentRules(s.minute)
+	s.old = false
+}
+
+// Upgrade is what a leader proposes while its state follows the old rules, so that the log has an entry of the
+// present format. In an old log it marks the place from which that was written for snapshots of format 2.
 type Upgrade struct{}
 
 // Code implements wire.Coder.
 func (*Upgrade) Code(*wire.Codec) {}
 
-// Upgrade lets the entries that follow do what earlier releases did not.
+// Upgrade lets the entries that follow touch the fields of format 2.
 func (s *State) Upgrade() {
 	if s.books.upgraded {
 		return

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"math"
 	"slices"
 	"unsafe"
 
@@ -26,11 +25,13 @@ type books struct {
 	upgraded bool // see Upgrade
 	tabs     billing.Tabs
 	holds    holds
+	oldHolds oldHolds
 	gateways []incarnation // see old_entries.go; the least recently heard first
 
 	// These are not replicated.
-	slowed  []Row // in order; some may no longer be
-	refused uint64
+	slowed    []Row // in order; some may no longer be
+	refused   uint64
+	inArrears inArrears
 }
 
 // tab returns the tab of a session, or nil if it was never issued or is forgotten.
@@ -45,8 +46,8 @@ func (s *State) tab(id session.ID) *billing.Tab {
 		return nil
 	}
 	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Tenure: l.tenure()}
-	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0)
 	s.books.tabs.Open(t)
+	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0, s.minute)
 	return t
 }
 
@@ -60,11 +61,14 @@ func (s *State) noteOwner(l *live) {
 	}
 }
 
-// endTab keeps an ended session's tab for the counts that are still on their way.
-func (s *State) endTab(l *live) {
+// endTab keeps an ended session's tab for the counts that are still on their way, and holds what they may come to.
+func (s *State) endTab(l *live, how ending) {
 	if t := s.tab(l.id); t != nil {
 		t.Late = s.LateKey(l.id)
 		s.books.tabs.End(l.id, s.minute)
+	}
+	if !s.old {
+		s.holdEnded(l.row, how, s.silentCores(l, how))
 	}
 }
 
@@ -79,16 +83,21 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 		warranted = held != nil && Row(held.Row) == row
 	}
 	if warranted {
-		by.Owner = s.owned(from, c.Ref) != nil
-		s.noteSpend(row, c.Spent, by)
+		l := s.owned(from, c.Ref)
+		if by.Owner = l != nil; by.Owner && len(l.unheard.owners) > 0 && slices.ContainsFunc(c.Counts, fromReport) {
+			l.unheard = unheard{}
+		}
+		s.noteSpend(row, c.ID, c.Spent, by)
 	}
 	for _, n := range c.Counts {
 		t := s.tab(n.Session)
 		switch {
 		case t != nil && n.Kind == session.Receipt:
 			s.merge(t, n, billing.Source{})
+		case t != nil && n.Kind == session.KeptReceipt && from == s.grounds.AnchorOf(t.Address):
+			s.bill(t, t.Tenure.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, charge) })
 		case warranted && n.Kind == session.Spent:
-			s.noteSpend(row, session.Spend{CreditVersion: n.Credit, Bytes: n.Bytes}, by)
+			s.oldSpendCount(row, n, by)
 		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID:
 			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
 				t.Tenure = by.Tenure
@@ -100,10 +109,16 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 	}
 	if warranted {
 		s.judgeDenial(row)
+		s.holdOpenBytes(row, c.ID)
 	}
 	if by.Owner {
 		s.correct(row, c.Spent)
 	}
+}
+
+// fromReport reports whether a count can only have come in a phone's report, which states its spend too.
+func fromReport(n session.Count) bool {
+	return n.Kind == session.Received || n.Kind == session.TakenByPhones
 }
 
 // warranted reports whether the home gave a shard the subscriber to serve under that epoch.
@@ -117,17 +132,26 @@ func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	case session.SentDown:
 		s.noteSent(t, n, by)
 		return
+	case session.Unreported:
+		t.NoteUnreported(n, by)
+		return
 	case session.Remembered:
-		s.remembered(Row(t.Row), n)
+		s.oldSpendCount(Row(t.Row), n, by)
 		return
 	}
 	sub, under := s.subscribers.at(Row(t.Row)), by.Epoch
 	if s.books.upgraded && n.Kind == session.Receipt && t.Session == sub.latest { // its phone learns of those from the receiver
 		under = sub.epoch
 	}
+	if t.ReceiptsFull() {
+		sent, billed := t.ToPhones()
+		defer sub.noteToPhones(t, sent, billed)
+	}
 	s.bill(t, under, func(charge billing.Charger) bool {
 		return s.books.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64) {
-			charge(credit, bytes)
+			if charge(credit, bytes); by.Shard != 0 && !s.old {
+				s.noteArrears(sub, bytes, by)
+			}
 			if n.Kind == session.Received && credit == sub.creditVersion && s.books.upgraded {
 				sub.noteReceived(bytes)
 			}
@@ -140,23 +164,13 @@ func (s *State) bill(t *billing.Tab, under session.Epoch, add func(billing.Charg
 	sub := s.subscribers.at(Row(t.Row))
 	before := sub.standing()
 	taken := add(func(credit session.Version, bytes uint64) {
-		sub.charge(credit, bytes)
-		if len(s.books.holds.list) > 0 {
-			s.books.holds.billed(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
-		}
+		s.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
 	})
 	if !taken {
 		s.books.refused++
 		return
 	}
 	s.tellOwner(sub, before, under)
-}
-
-// charge takes billed bytes from the balance, if they were carried under the present one.
-func (sub *subscriber) charge(credit session.Version, bytes uint64) {
-	if sub.prepaid && credit == sub.creditVersion {
-		sub.spent = min(sub.spent+bytes, math.MaxInt64)
-	}
 }
 
 // PrefetchCounts brings into the cache what Counts will need for these. It changes nothing.
@@ -187,6 +201,7 @@ func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
 	s.books.open = true
 	s.books.tabs.Beat(s.recorder(ledger, unixMs))
 	s.beatHolds()
+	s.oldBeatHolds()
 	for s.books.tabs.Overdue(s.minute, s.endedTabsKept()) {
 		t := s.books.tabs.ForgetOldest()
 		ledger.Settle(t.Row, t.Tenure.Epoch)
@@ -205,41 +220,42 @@ func (s *State) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder 
 
 func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }
 
+// crowdsTabs reports whether a subscriber has ended so many sessions that it must wait for its next.
+func (s *State) crowdsTabs(row Row) bool { return s.books.tabs.Crowds(uint32(row), s.endedTabsKept()) }
+
 func (s *State) needsBeat() bool {
-	return !s.books.open || s.books.tabs.Unrecorded() > 0 || s.books.tabs.Overdue(s.minute, s.endedTabsKept()) ||
+	return s.books.tabs.Unrecorded() > 0 || s.books.tabs.Overdue(s.minute, s.endedTabsKept()) ||
 		slices.ContainsFunc(s.books.holds.list, s.running)
 }
 
 // CodeBooks writes or reads what Code leaves out, once Code has done the rest.
 func (s *State) CodeBooks(c *wire.Codec) {
-	b := &s.books
-	c.Bool(&b.open)
-	if c.Since(2) {
-		c.Bool(&b.upgraded)
-		b.holds.code(c)
+	if !c.Since(3) {
+		s.codeOldBooks(c)
+		return
 	}
-	b.tabs.Code(c)
-	wire.List(c, &b.gateways, func(g *incarnation, c *wire.Codec) {
-		wire.Int(c, &g.node)
-		wire.Int(c, &g.boot)
-		wire.Int(c, &g.batches)
-	})
+	s.books.holds.code(c)
+	s.books.tabs.Code(c)
 	for row := range Row(s.subscribers.rows) {
 		c.MakeRoom()
 		sub := s.subscribers.at(row)
+		c.Bool(&sub.inSession)
+		wire.Int(c, &sub.own)
 		wire.Int(c, &sub.reported)
-		if !c.Since(2) {
-			wire.Int(c, new(uint64)) // the spend by the phone's own count
-		}
-		wire.Int(c, &sub.writtenOff)
-		wire.Int(c, &sub.arrears)
-		if c.Since(2) {
-			codeSigned(c, &sub.denied)
-			c.Bool(&sub.slowed)
-		}
-		if c.Reading() {
-			s.listSlowed(row)
-		}
+		wire.Int(c, &sub.earlier)
+		s.codeDoubts(c, row)
+	}
+}
+
+// codeDoubts codes what suggests that a subscriber's cores or its phone may be lying.
+func (s *State) codeDoubts(c *wire.Codec, row Row) {
+	sub := s.subscribers.at(row)
+	if wire.Int(c, &sub.arrears); c.Since(2) {
+		codeSigned(c, &sub.denied)
+		c.Bool(&sub.slowed)
+	}
+	if c.Reading() {
+		s.listSlowed(row)
 	}
 }
 

@@ -40,7 +40,6 @@ func newTill() *till {
 	for row := range Row(2) {
 		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: startingBalance})
 	}
-	h.Upgrade()
 	return h
 }
 
@@ -59,14 +58,29 @@ func (h *till) present(row Row) holding {
 
 // attach begins a session. An earlier one's owner surrenders it, unless its lease has ended.
 func (h *till) attach(row Row, at session.ShardID) holding {
+	return h.attachRemembering(row, at, session.LastSpend{})
+}
+
+func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastSpend) holding {
 	id, _ := h.Issue(&Issue{Row: row})
-	h.Claim(&Claim{Row: row, ID: id, Shard: at, Attach: true}, 0)
+	claim := &Claim{Row: row, ID: id, Shard: at, Attach: true, Last: last}
+	h.Claim(claim, 0)
 	l := h.liveOf(row)
 	if l.id != id {
 		h.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
-		h.Claim(&Claim{Row: row, ID: id, Shard: at, Attach: true}, 0) // as the leader does once the counts have settled
+		h.confirmDrops(l)
+		h.Claim(claim, 0) // as the leader does once the counts have settled
 	}
 	return h.present(row)
+}
+
+// confirmDrops has the cores confirm their feeds, until nobody may be serving a session's address.
+func (h *till) confirmDrops(l *live) {
+	for _, holder := range h.holders {
+		if h.isAwaited(l.address) {
+			h.stopAwaiting(holder, h.streams.End(feedKey(holder.shard)))
+		}
+	}
 }
 
 func (h *till) stage(row Row, target session.ShardID) {
@@ -241,47 +255,66 @@ func callRecord(x holding) session.Usage {
 	return session.Usage{IMSI: x.IMSI, Session: x.ID, Epoch: x.Epoch, Kind: session.UsageCall, ID: 1, Units: 1}
 }
 
-func TestAFormerOwnerCanBillOnlySoMuch(t *testing.T) {
+func TestAFormerOwnerIsBilledWholeAndNamedIfThatIsALot(t *testing.T) {
 	h := newTill()
 	left := h.attach(0, firstPlane)
 	h.handOver(0, secondPlane)
-	for i := range uint64(100) {
-		h.count(left, 0, left.received(i<<30))
-		h.handOver(0, firstPlane)
-		h.handOver(0, secondPlane)
-	}
+	h.count(left, 0, left.received(3<<30), left.sentDown(0, 3<<30))
+	early, _ := h.InArrears()
+	h.count(left, 0, left.received(100<<30))
 	h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
 	h.count(left, 0, h.present(0).received(1000))
 	h.count(left, 0, h.attach(0, secondPlane).received(1000))
-	if h.billed(0) != billing.MaxArrears || h.balance(0) != startingBalance {
+	if h.billed(0) != 100<<30 || h.balance(0) != startingBalance {
 		t.Errorf("it has billed %d bytes, and left a new balance of %d", h.billed(0), h.balance(0))
+	}
+	if named, imsi := h.InArrears(); early != 0 || named != firstPlane || imsi != payer(0) {
+		t.Errorf("%v is named, and then %v for %v", early, named, imsi)
 	}
 }
 
-func TestAFormerOwnerCanSubmitOnlySoManyRecords(t *testing.T) {
+func TestAFormerOwnersRecordsAreAllBilled(t *testing.T) {
 	for _, forgotten := range []bool{false, true} {
 		h := newTill()
 		left := h.attach(0, firstPlane)
-		present := h.attach(0, secondPlane)
+		h.attach(0, secondPlane)
 		if forgotten {
 			h.books.tabs.ForgetOldest()
 		}
-		charged := func(by holding, u session.Usage) bool {
-			_, ok := h.Charge(by.shard, &peer.Bill{Usage: u, Warrant: by.Warrant})
-			return ok
+		for i := range 100_000 {
+			if _, ok := h.Charge(left.shard, &peer.Bill{Usage: callRecord(left), Warrant: left.Warrant}); !ok {
+				t.Fatalf("record %d is refused", i)
+			}
 		}
-		huge := callRecord(left)
-		huge.Kind, huge.UplinkBytes = session.UsageMetered, billing.MaxArrears+1
-		if charged(left, huge) {
-			t.Error("it has put any number of bytes in a record")
+		if named, _ := h.InArrears(); named != firstPlane {
+			t.Errorf("%v is named", named)
 		}
-		records := 0
-		for records < 1<<20 && charged(left, callRecord(left)) {
-			records++
-		}
-		if records != 1<<16 || !charged(present, callRecord(present)) {
-			t.Errorf("it has billed %d records", records)
-		}
+	}
+}
+
+func TestAPhoneThatKeepsAttachingEndsNobodyElsesTabAndIsMadeToWait(t *testing.T) {
+	h := newTill()
+	left := h.attach(0, firstPlane)
+	h.attach(0, secondPlane)
+	h.Change(&admin.Change{IMSI: payer(1), Action: admin.SetPostpaid}, 0)
+	for range h.endedTabsKept() + 1 {
+		h.attach(1, secondPlane)
+	}
+	h.records()
+	if h.count(left, 0, left.received(700)); h.billed(0) != 700 || h.crowdsTabs(0) || !h.crowdsTabs(1) {
+		t.Errorf("%d bytes are billed", h.billed(0))
+	}
+}
+
+func TestABalanceThatCouldNotBeKeptApartIsRefused(t *testing.T) {
+	h := newTill()
+	left := h.attach(0, firstPlane)
+	set := 0
+	for h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 1}, 0).Outcome == admin.Updated && set < 2*billing.MaxAccounts {
+		set++
+	}
+	if h.count(left, 0, left.received(700)); h.billed(0) != 700 || set != billing.MaxAccounts-1 {
+		t.Errorf("%d bytes are billed, after %d balances", h.billed(0), set)
 	}
 }
 
@@ -331,6 +364,7 @@ func TestAnIdleSessionHasNoTab(t *testing.T) {
 
 func TestAnOldLogsRepeatedBatchIsNotBilledAgain(t *testing.T) {
 	h := newTill()
+	h.FollowOldRules()
 	x := h.attach(0, firstPlane)
 	var last []*Delivered
 	for boot := range uint64(3 * maxIncarnations) {
@@ -351,7 +385,7 @@ func BenchmarkReceipts(b *testing.B) {
 	for row := range Row(sessions) {
 		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: 1 << 60})
 		id := session.NewID(h.self, uint64(row)+1)
-		h.subscribers.at(row).latest = id
+		h.subscribers.at(row).latest, h.subscribers.at(row).inSession = id, true
 		h.sessions.Put(id, &live{id: id, row: row, owner: firstPlane, epoch: 1})
 		uplinks = append(uplinks, peer.Uplink{Serial: uint64(row)*7919%sessions + 1, Credit: 1, Epoch: 1, Bytes: 2200})
 	}

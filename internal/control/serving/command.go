@@ -42,6 +42,7 @@ type Activate struct {
 type Surrender struct {
 	session.Ref
 	Detach bool
+	Spent  session.Spend // as the phone left it. Its last reading is saved only afterwards.
 }
 
 // Apply carries out a command that was logged at index. Each checks the state
@@ -80,9 +81,11 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *Surrender:
 		if e := s.in(Serving, c.Ref); e != nil {
+			e.raiseSpent(c.Spent)
 			h := e.change()
 			h.Phase, h.Grant, h.NextTicket = Surrendered, session.Grant{}, session.Ticket{}
 			s.edge.Hold(e.Held)
+			s.reportSpend(e)
 			s.report(e, &peer.Surrender{Ref: c.Ref, Detach: c.Detach}, final)
 		}
 	case *Submit:
@@ -191,5 +194,7 @@ func (m *Activate) Code(c *wire.Codec) {
 // Code implements wire.Coder.
 func (m *Surrender) Code(c *wire.Codec) {
 	m.Ref.Code(c)
-	c.Bool(&m.Detach)
+	if c.Bool(&m.Detach); c.Since(3) {
+		m.Spent.Code(c)
+	}
 }

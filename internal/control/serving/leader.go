@@ -160,7 +160,7 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 			l.post.Propose(&Ask{Ref: m.Ref, Target: target, Urgent: true}, true)
 		}
 	case l.notes(e).waiting:
-	case partner == nil || partner.Phase != Serving:
+	case partner == nil || partner.Phase != Serving || partner.Grant.Target != 0 && partner.Grant.Target.Core() != target.Core():
 		l.gather(e)
 	case l.notes(partner).waiting:
 		l.gather(e)

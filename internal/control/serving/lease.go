@@ -34,16 +34,15 @@ type Leases struct {
 }
 
 type lease struct {
-	home         session.ShardID
-	held         bool // the home has renewed it in this life
-	firstAskedAt mono.Time
-	askedAt      mono.Time       // of the last renewal that counts
-	end          mono.Time       // of that renewal, or of a sibling's
-	feedEnd      stream.Position // that it waited for
-	echo         peer.Echo
-	echoAt       mono.Time // when the request that brought echo was sent
-	eager        bool      // has asked ahead of the timer since it last ran
-	pending      []peer.LeaseAnswer
+	home    session.ShardID
+	held    bool            // the home has renewed it in this life
+	askedAt mono.Time       // of the last renewal that counts
+	end     mono.Time       // of that renewal, or of a sibling's
+	feedEnd stream.Position // that it waited for
+	echo    peer.Echo
+	echoAt  mono.Time // when the request that brought echo was sent
+	eager   bool      // has asked ahead of the timer since it last ran
+	pending []peer.LeaseAnswer
 }
 
 // NewLeases returns no leases. fed gives how much of a home's feed this replica
@@ -62,9 +61,6 @@ func (ls *Leases) Want(home session.ShardID) {
 }
 
 func (ls *Leases) ask(now mono.Time, l *lease) {
-	if l.firstAskedAt == 0 {
-		l.firstAskedAt = now
-	}
 	ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo})
 }
 
@@ -117,12 +113,6 @@ func (ls *Leases) Fed(home session.ShardID) {
 func (ls *Leases) Recent(now mono.Time, home session.ShardID) bool {
 	l := ls.byHome[home]
 	return l != nil && l.held && now.Sub(l.askedAt) <= recentWord
-}
-
-// Awaited reports whether the first lease from a home has only just been asked for.
-func (ls *Leases) Awaited(now mono.Time, home session.ShardID) bool {
-	l := ls.byHome[home]
-	return l != nil && !l.held && (l.firstAskedAt == 0 || now.Sub(l.firstAskedAt) < recentWord)
 }
 
 // AllHeld reports whether every lease that is wanted is in force.

@@ -65,6 +65,14 @@ func (s *State) saveReading(r *session.Reading) {
 	}
 }
 
+// reportSpend precedes a report after which the home may begin another session, or forget an earlier owner.
+// The spend may have come with the phone, from a core that is cut off, and the counts stream may be far behind.
+func (s *State) reportSpend(e *entry) {
+	if !s.old && e.Spent.Bytes > 0 {
+		s.report(e, &peer.Counts{Ref: e.Ref(), IMSI: e.IMSI, Warrant: e.Warrant, Spent: e.Spent}, stream.Options{})
+	}
+}
+
 // PassOnReceipt sends a receipt to its sender's home, which needs no warrant for it.
 func (s *State) PassOnReceipt(n session.Count) {
 	s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})

@@ -15,8 +15,8 @@ import (
 //
 // All this only delays a release that READY allows. It decides no owner, and a new leader may forget it.
 const (
-	// proofLife is how long a proof lets phones go untried.
-	proofLife = 200 * time.Millisecond
+	// proofLife is how long a proof lets phones go untried. It outlasts the 250 ms between two requests, so no phone that is held misses it.
+	proofLife = 300 * time.Millisecond
 	// Each READY with untried phones asks this many sessions to scout, from a search of at most scoutSearch.
 	scoutsAsked = 8
 	scoutSearch = 256

@@ -47,6 +47,13 @@ type Renounced struct{ Activate }
 func (s *State) stage(f *peer.LockedStage) {
 	h := &Held{Phase: Staged, Context: f.Context, Ticket: f.Lock, Digest: f.Digest, Source: f.Source}
 	e := s.sessions.Get(h.ID)
+	if e != nil && e.Epoch == h.Epoch { // a spare has become the grant, or the reverse. A replica may have woken it.
+		if e.Phase == Staged {
+			e.change().Source = h.Source
+			s.edge.Hold(e.Held)
+		}
+		return
+	}
 	if e == nil || !h.IsSpare() {
 		s.add(h)
 		return
@@ -102,6 +109,7 @@ func (s *State) renounced(c *Renounced) {
 		s.takeUpSpare(e)
 	}
 	if s.activate(&c.Activate) {
+		s.reportSpend(e)
 		s.report(e, &peer.Renounced{Confirm: c.confirmation()}, stream.Options{Urgent: true})
 	}
 }

@@ -58,6 +58,7 @@ type State struct {
 	self    session.NodeID
 	streams *stream.Set
 	edge    Edge
+	old     bool // it is applying the log of an earlier release: see upgrade.go
 
 	sessions table.Table[session.ID, *entry]
 	list     []*entry // in an order that every replica shares

@@ -24,8 +24,6 @@ const (
 	revealEvery    = 8 * time.Millisecond
 	// maxReveals bounds those that wait. One sender gets a quarter of it, and is then refused.
 	maxReveals = 1 << 16
-	// maxEarly bounds the messages that wait for a first lease. Past it they are refused.
-	maxEarly = 16384
 )
 
 // reveals is the attaches whose SUCI is yet to be decrypted.
@@ -48,20 +46,24 @@ func (s *Shard) Relay(r *peer.Relay) {
 		return
 	}
 	for _, home := range homes {
-		s.leases.Want(home)
-		switch {
-		case s.leases.Awaited(s.now, home) && len(s.early) < maxEarly:
-			s.early = append(s.early, r)
-			return
-		case s.leases.Recent(s.now, home):
+		if s.leases.Recent(s.now, home) {
 			if !s.offer(r) {
 				s.relayTo(home, r)
-				s.askForPatience(r)
 			}
 			return
 		}
 	}
 	s.refuse(r, session.CauseHomeUnreachable)
+}
+
+// LostHomes lists the homes whose phones Relay would refuse.
+func (s *Shard) LostHomes() (lost []session.ShardID) {
+	for _, home := range s.cfg.Topology.GroundShards {
+		if s.machine.serving.Draining || !s.leases.Recent(s.now, home) {
+			lost = append(lost, home)
+		}
+	}
+	return lost
 }
 
 // offer answers a Resume with a grant that is staged here, and reports whether there was one.
@@ -84,13 +86,6 @@ func (s *Shard) offerSpares(entries []wire.Coder) {
 		if staged && f.Request != (session.Tag{}) && s.leases.Recent(s.now, f.Session().Home()) {
 			s.offer(&peer.Relay{Node: s.cfg.Self, Radio: f.Context.Radio, Message: &radio.Resume{Held: session.Ref{ID: f.Session()}, Tag: f.Request}})
 		}
-	}
-}
-
-// askForPatience keeps a resuming phone from taking this core for dead while the home is asked.
-func (s *Shard) askForPatience(r *peer.Relay) {
-	if _, resumes := r.Message.(*radio.Resume); resumes {
-		s.refuse(r, session.CauseAwaitingGrant)
 	}
 }
 
@@ -132,14 +127,6 @@ func (s *Shard) relayTo(home session.ShardID, r *peer.Relay) {
 	default: // any node of the home can reveal the SUCI, so they share the work
 		replica := attach.Transaction >> 8 % uint64(s.cfg.Topology.Replicas(home))
 		s.post.put(destination{node: home.Node(int(replica)), anyReplica: true}, r)
-	}
-}
-
-func (s *Shard) relayEarly() {
-	early := s.early
-	s.early = nil
-	for _, r := range early {
-		s.Relay(r)
 	}
 }
 
@@ -227,7 +214,7 @@ func (s *Shard) claimed(r *peer.Relay) {
 	case *radio.LateReport:
 		s.reportedLate(r, m)
 	case *radio.Response:
-		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, place(m.Session, m.Cell))
+		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, m.Last, place(m.Session, m.Cell))
 	case *radio.Resume:
 		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
 		cause = s.lead.home.Resume(resume, place(m.Held.ID, m.Cell))

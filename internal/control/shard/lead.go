@@ -69,7 +69,7 @@ func (l *lead) congested() bool { return len(l.entries) >= maxWaitingEntries }
 
 func (l *lead) add(command wire.Coder, urgent bool) {
 	if len(l.entry) == 0 {
-		c, unixMs := wire.Writer([]byte{stateFormat}), l.s.cfg.UnixMs()
+		c, unixMs := wire.Writer(append(l.entry, stateFormat)), l.s.cfg.UnixMs()
 		wire.Int(&c, &unixMs)
 		l.entry = c.Buffer()
 	}
@@ -87,7 +87,7 @@ func (l *lead) add(command wire.Coder, urgent bool) {
 }
 
 func (l *lead) seal() {
-	l.entries, l.entry = append(l.entries, l.entry), nil
+	l.entries, l.entry = append(l.entries, slices.Clone(l.entry)), l.entry[:0]
 	l.dueAt, l.loggedAt = mono.Never, l.s.now
 }
 
@@ -111,7 +111,7 @@ func (l *lead) tick() {
 	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
-		l.books.Tick(s.now)
+		l.books.Tick(s.now, l.retired)
 	}
 	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {
 		l.ageDraftsAt = s.now.Add(serving.DraftsAgeEvery)

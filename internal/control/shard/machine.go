@@ -14,13 +14,6 @@ import (
 	"baton/internal/protocol/stream"
 )
 
-const (
-	// stateFormat leads every log entry. It stays as it is while kinds of command are only added.
-	stateFormat = 1
-	// snapshotFormat leads every snapshot. A field that an earlier format lacks is coded under wire.Codec.Since.
-	snapshotFormat = 2
-)
-
 // commands is everything that a log entry can hold, after its format and the leader's wall clock.
 var commands = wire.NewUnion(
 	&inbound{}, &trim{}, &gobOperation{},
@@ -35,6 +28,7 @@ var commands = wire.NewUnion(
 	&serving.AskBack{}, &serving.GiveBack{}, &serving.Renounced{},
 	&serving.RepeatRelease{},
 	&serving.Drafts{}, &serving.AgeDrafts{},
+	&home.Retired{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -68,6 +62,7 @@ type machine struct {
 	serving *serving.State
 	answers answers
 
+	rules      rules
 	gobAnswers gobAnswers
 
 	failure     error
@@ -98,21 +93,12 @@ func (s *Shard) newMachine() *machine {
 // replicated is the Shard as a replica.Machine.
 type replicated struct{ *Shard }
 
-func checkFormat(c *wire.Codec, what string, latest uint8) error {
-	var format uint8
-	if wire.Int(c, &format); format == 0 || format > latest {
-		return fmt.Errorf("%s format %d is unknown; this build reads up to format %d", what, format, latest)
-	}
-	c.SetFormat(format)
-	return nil
-}
-
 func (r replicated) Apply(index uint64, entry []byte) {
 	m, c := r.machine, wire.Reader(entry)
 	if m.failure != nil {
 		return
 	}
-	if m.failure = checkFormat(&c, "log entry", stateFormat); m.failure != nil {
+	if m.failure = m.readFormat(&c, "log entry"); m.failure != nil {
 		return
 	}
 	var unixMs int64
@@ -207,6 +193,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		s.applyLate(c)
 	case *home.Beat:
 		m.home.Beat(&m.ledger, unixMs)
+	case *home.Retired:
+		m.home.Retired(c)
 	case *home.WriteOff:
 		m.home.WriteOff(c)
 	case *serving.Readings:
@@ -285,6 +273,8 @@ func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64)
 		if e, ok := entry.(peer.FeedEntry); ok && e.Session().Home() == from {
 			m.serving.Feed(e, index)
 			m.anchor.Feed(e)
+		} else if plan, ok := entry.(*peer.Plan); ok && m.home != nil {
+			m.home.FedPlan(from, plan)
 		}
 	}
 }
@@ -346,7 +336,8 @@ func (s *Shard) Snapshot() [][]byte {
 	m := s.machine
 	// A buffer that had to grow would take three times its size, and the process would keep that memory.
 	room := m.tableBytes() + m.otherBytes
-	c := wire.Writer(append(make([]byte, 0, room+room/8), snapshotFormat))
+	c := wire.Writer(append(make([]byte, 0, room+room/8), m.snapshotFormat()))
+	c.SetFormat(m.snapshotFormat())
 	m.code(&c)
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
 	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)
@@ -367,7 +358,7 @@ func (r replicated) Restore(chunks [][]byte) error {
 		return errors.New("the snapshot is empty")
 	}
 	m, old, c := r.newMachine(), r.machine, wire.Reader(chunks[0])
-	if err := checkFormat(&c, "snapshot", snapshotFormat); err != nil {
+	if err := m.readFormat(&c, "snapshot"); err != nil {
 		return err
 	}
 	if m.code(&c); c.Err() != nil || c.More() {
@@ -380,3 +371,6 @@ func (r replicated) Restore(chunks [][]byte) error {
 	m.anchor.Replace(old.anchor)
 	return nil
 }
+
+// Applied returns the index of the last log entry that the state reflects.
+func (s *Shard) Applied() uint64 { return s.status.Applied }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -83,6 +82,8 @@ func (s *Shard) called(from session.NodeID, c *call) {
 	}
 	change := admin.AsChange(once.Request)
 	switch {
+	case s.ground && s.machine.home.Closed() && needsOpenHome(once.Request):
+		s.answer(from, c.id, notRestored)
 	case change == nil:
 		s.answer(from, c.id, s.read(once.Request))
 	case !s.ground && forHomes(change):
@@ -92,7 +93,20 @@ func (s *Shard) called(from session.NodeID, c *call) {
 	}
 }
 
-var notAHome = admin.Refusal{Reason: "a plane is not a home"}
+var (
+	notAHome    = admin.Refusal{Reason: "a plane is not a home"}
+	notRestored = admin.Refusal{Reason: "it is closed until `baton restore` has finished"}
+)
+
+// needsOpenHome need only be asked before a request is logged, since a home that is open stays so.
+func needsOpenHome(request any) bool {
+	switch request.(type) {
+	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger,
+		admin.GetStatus, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.Drain:
+		return false
+	}
+	return true
+}
 
 func forHomes(change wire.Coder) bool {
 	switch change.(type) {
@@ -105,9 +119,12 @@ func forHomes(change wire.Coder) bool {
 // propose completes an operation and logs it, unless it may be a repeat.
 func (s *Shard) propose(op *operation, key string, change wire.Coder) {
 	op.name, op.request = op.id, admin.Changes.Append(nil, change)
-	if key != "" {
-		digest := sha256.Sum256(append([]byte(key+"\x00"), op.request...))
-		op.name = binary.BigEndian.Uint64(digest[:])
+	switch part, isPart := change.(*admin.Part); {
+	case key == "":
+	case isPart:
+		op.name = partName(key, part.Number)
+	default:
+		op.name = nameOf(key, op.request)
 	}
 	vector, isVector := change.(*admin.NewVector)
 	if isVector {
@@ -124,6 +141,32 @@ func (s *Shard) propose(op *operation, key string, change wire.Coder) {
 		s.lead.operating[op.id] = true
 		s.lead.add(op, true)
 	}
+}
+
+func nameOf(key string, request []byte) uint64 {
+	digest := sha256.Sum256(append([]byte(key+"\x00"), request...))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func partName(key string, number int) uint64 {
+	return nameOf(key, admin.Changes.Append(nil, &admin.Part{Number: number}))
+}
+
+// survey answers an admin.Survey, or says that what the shard has done of the batch is in doubt.
+func (m *machine) survey(r *admin.Survey) any {
+	found := admin.Surveyed{Held: m.home.Get(&r.Get), Forgotten: m.answers.forgotten}
+	for r.Key != "" {
+		answer, remembered := m.answers.byName[partName(r.Key, len(found.Done))]
+		if !remembered {
+			break
+		}
+		done, kept := admin.Answers.Decode(answer).(*admin.PartDone)
+		if !kept {
+			return admin.InDoubt{}
+		}
+		found.Done = append(found.Done, *done)
+	}
+	return found
 }
 
 // answerOperation says what an operation answered when it was carried out, or that this is in doubt.
@@ -151,6 +194,10 @@ func (s *Shard) read(request any) any {
 		return notAHome
 	}
 	switch r := request.(type) {
+	case admin.GetHome:
+		return m.home.Info()
+	case admin.Survey:
+		return m.survey(&r)
 	case admin.ListPlans:
 		return m.home.Plans()
 	case admin.GetSubscribers:
@@ -160,19 +207,12 @@ func (s *Shard) read(request any) any {
 	case admin.CheckNumbers:
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
-		return m.home.Scan(&r, admin.NewKeySealer(s.cfg.BackupKey))
+		r.Lately = s.pastCounts.at(s.now.Add(-admin.MovePatience))
+		return m.home.Scan(&r, m.answers.count(), admin.NewKeySealer(s.cfg.BackupKey))
 	case admin.ReadLedger:
-		return ledgerPage(m.ledger.Read(r.From, min(r.Limit, admin.MaxBatch)))
+		return m.home.ReadLedger(&m.ledger, &r)
 	}
 	return admin.Refusal{Reason: fmt.Sprintf("%T is not a request", request)}
-}
-
-func ledgerPage(p billing.Page) admin.LedgerPage {
-	page := admin.LedgerPage{First: p.First, Committed: p.Committed, End: p.End, Records: make([]admin.Charge, len(p.Records))}
-	for i, record := range p.Records {
-		page.Records[i] = admin.Charge(record)
-	}
-	return page
 }
 
 // operate applies a logged request, once: a late repeat of a bar must not undo the unbar that followed.
@@ -183,6 +223,9 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 		return unknown("operator's request", op.request)
 	}
 	if m.answers.isNew(op.name, op.after) {
+		if m.home != nil {
+			m.home.BeginOperation(m.answers.count() + 1)
+		}
 		answer := m.write(change, op.random, unixMs)
 		m.answers.add(op.name, admin.Answers.Append(nil, answer))
 		vector, isVector := change.(*admin.NewVector)
@@ -200,19 +243,28 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 
 // write carries out a member of admin.Changes, and returns a member of admin.Answers.
 func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.Coder {
+	var answer wire.Coder = &admin.Done{OK: true}
 	var err error
 	switch r := change.(type) {
 	case *admin.PutSubscribers:
-		return each(r.Subscribers, func(sub *admin.Subscriber) admin.Result { return m.home.Provision(sub, unixMs) })
+		return (*admin.Results)(&m.home.Part(&admin.Part{Put: *r}, unixMs).Results)
 	case *admin.ChangeSubscribers:
-		return each(r.Changes, func(ch *admin.Change) admin.Result { return m.home.Change(ch, unixMs) })
+		return (*admin.Results)(&m.home.Part(&admin.Part{Change: *r}, unixMs).Results)
+	case *admin.Part:
+		return m.home.Part(r, unixMs)
+	case *admin.DefinePlan:
+		answer, err = m.home.DefinePlan(r)
+	case *admin.Load:
+		answer, err = m.home.Load(r)
+	case *admin.Open:
+		m.home.Open(r)
 	case *admin.NewVector:
 		vector := m.home.NewVector(r, random)
 		return &vector
 	case *admin.PutPlan:
 		err = m.home.PutPlan(r.Plan)
 	case *admin.CommitLedger:
-		err = m.ledger.Commit(r.Position)
+		err = m.home.CommitLedger(&m.ledger, r)
 	case *admin.Announce:
 		err = m.serving.Announce(r.Moves, unixMs)
 	case *admin.Withdraw:
@@ -225,7 +277,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	if err != nil {
 		return &admin.Refusal{Reason: err.Error()}
 	}
-	return &admin.Done{OK: true}
+	return answer
 }
 
 func each[T any](items []T, do func(*T) admin.Result) *admin.Results {

@@ -213,7 +213,7 @@ func TestALateReportIsBilledOnceAndOnlyUnderItsOwnKey(t *testing.T) {
 	}
 	from.read(homeB, 1, 0, session.Count{Account: accountOf(other), Kind: session.SentToPhones, Bytes: 300})
 	from.Signal(&serving.Surrender{Ref: own.Ref(), Detach: true})
-	w.run(time.Second)
+	w.run(20 * time.Second) // until the session's hold needs no more writes
 	report := func(key session.Key, number uint32, received uint64) (writes uint64) {
 		m, before := &radio.LateReport{Session: own.ID, Number: number}, w.leader(homeA).post.logWrites
 		m.Seal(key, []session.Count{

@@ -20,7 +20,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
 	"baton/internal/replica"
 )
@@ -49,11 +48,13 @@ type Config struct {
 	Topology           *federation.Topology
 	HomeKey, BackupKey [32]byte // on the ground
 	FirstStart         bool
-	ViaHome            bool      // the lab's baseline
-	LogBytes           int       // see replica.Config
-	Rand               io.Reader // must differ between lives of the node
-	UnixMs             func() int64
-	Log                *slog.Logger
+	// ViaHome keeps the ticket from the phone, so that a target waits for the home's word. It gains nothing, and is off because it puts two trips
+	// to the home in every call's gap. Turn it on only to measure what tickets save, as the lab's `transfer: via_home` does. See journal/via-home.md.
+	ViaHome  bool
+	LogBytes int       // see replica.Config
+	Rand     io.Reader // must differ between lives of the node
+	UnixMs   func() int64
+	Log      *slog.Logger
 
 	Edge    Edge
 	Network Network
@@ -89,7 +90,6 @@ type Shard struct {
 	readings readings
 	reveals  reveals
 	ahead    readAhead
-	early    []*peer.Relay // came before the first lease from their home
 
 	forwardUntil mono.Time // as the packet path has it
 	returnedAt   mono.Time // when the replica last gained a forwarding lease
@@ -135,6 +135,9 @@ func (s *Shard) SetTopology(t *federation.Topology) {
 	s.cfg.Topology = t
 	s.replica.Prefer(t.PreferredLeaders(s.cfg.Self.Shard()))
 	s.leases.SetSiblings(t.Siblings(s.cfg.Self))
+	for _, home := range t.GroundShards { // a call whose core has died has no time to wait for a first lease
+		s.leases.Want(home)
+	}
 }
 
 // Written reports that a write is durable.
@@ -175,7 +178,6 @@ func (s *Shard) offerForwarding() {
 func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.now >= s.tickAt {
 		s.tickAt = s.now.Add(tickEvery)
-		s.relayEarly()
 		s.pastCounts.note(s.now, s.machine.answers.count())
 		if s.lead != nil {
 			s.lead.tick()
@@ -207,7 +209,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 
 // needsTicks is false for a follower with nothing to retry. Its leader's heartbeats wake it often enough, and each waking costs more than its work.
 func (s *Shard) needsTicks() bool {
-	return s.lead != nil || s.status.Leader < 0 || len(s.early) > 0 || s.readings.inFlight != nil || !s.readings.blocked.empty() || !s.readings.waiting.empty()
+	return s.lead != nil || s.status.Leader < 0 || s.readings.inFlight != nil || !s.readings.blocked.empty() || !s.readings.waiting.empty()
 }
 
 // Status describes this node.
@@ -251,6 +253,14 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 	if s.lead != nil && s.ground {
 		if imsis := s.lead.home.Contested(s.now); len(imsis) > 0 {
 			warn("sim_contested", "%d SIMs keep replacing their own sessions, %v among them: two devices may have one SIM; give it new keys", len(imsis), imsis[0])
+		}
+		if former, imsi := s.machine.home.InArrears(); former != 0 {
+			warn("late_usage", "%s has billed over 4 GiB, or 65,536 records, to %v after it had lost the session: "+
+				"revoke its credentials, unless it was cut off", s.cfg.Topology.ShardName(former), imsi)
+		}
+		if owners, sessions := s.machine.home.AwaitedOwners(); sessions > 0 {
+			warn("credit_held", "the credit of %d prepaid sessions is held for cores that may have carried it, %s among them: "+
+				"bring that core back or retire it, or set those balances anew", sessions, s.cfg.Topology.ShardName(owners[0]))
 		}
 		if imsis := s.machine.home.Slowed(); len(imsis) > 0 {
 			warn("downlink_denied", "%d subscribers are slowed, %v among them, because their phones deny much of the downlink that they are sent: "+

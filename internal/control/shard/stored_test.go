@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -40,14 +39,17 @@ func openStored(t *testing.T, node string) (*Shard, replica.Saved) {
 	disk, saved, err := store.Open(vfs.Default, filepath.Join(dir, "data", node), keys.StorageKey, owner, slog.New(slog.DiscardHandler))
 	succeed(t, err)
 	succeed(t, disk.Close())
-	s := &Shard{
-		cfg:    Config{Self: keys.Node, Topology: topology, HomeKey: keys.HomeKey, BackupKey: keys.BackupKey, Edge: void{}},
-		ground: topology.Is(keys.Node.Core(), federation.Ground),
-	}
+	return withoutReplica(Config{Self: keys.Node, Topology: topology, HomeKey: keys.HomeKey, BackupKey: keys.BackupKey}), saved
+}
+
+// withoutReplica returns a shard with no state, to which a test applies entries itself.
+func withoutReplica(cfg Config) *Shard {
+	cfg.Edge = void{}
+	s := &Shard{cfg: cfg, ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.post = newPost(s)
 	s.leases = serving.NewLeases(1, &s.post, s.fed, s.cfg.Edge.SetLease)
 	s.machine = s.newMachine()
-	return s, saved
+	return s
 }
 
 // replay applies the entries after an index, and returns the state.
@@ -79,7 +81,7 @@ func TestAnOldLogLeadsToOneStateFromAnySnapshot(t *testing.T) {
 			"the middle": replay(t, fromMiddle, whole.Entries, middle.State.Base.Index),
 			"the end":    fromEnd.Snapshot(),
 		} {
-			if !bytes.Equal(bytes.Join(got, nil), bytes.Join(want, nil)) {
+			if !sameState(got, want) {
 				t.Errorf("%s: the old snapshot from %s of the log leads to another state than the whole log does", shard, name)
 			}
 		}

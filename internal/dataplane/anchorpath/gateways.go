@@ -1,6 +1,7 @@
 package anchorpath
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/model/session"
@@ -8,48 +9,55 @@ import (
 )
 
 const (
-	// One packet in evenEvery is looked at to see whether its phone is with the right gateway node.
-	evenEvery = 16
+	// One packet in evenEvery is looked at to see whether its phone is with the right gateway node. Data seldom follows the advice.
+	evenEvery     = 16
+	evenDataEvery = 128
 	// A replica has phones invited back at most every inviteEvery, or inviteBurst ahead of that.
 	inviteEvery = time.Second / 5000
 	inviteBurst = 100 * time.Millisecond
 )
 
-// toGateway sends a phone's frame to the node that it is stamped for, and reports whether its destination has a route.
-// If that node cannot be reached, the next is asked to offer itself. The anchor keeps nothing, and safety rests on none of this.
-func (p *Path) toGateway(f *frame.Frame) bool {
+// toGateway sends a phone's frame to the node that it is stamped for, and reports whether there are any nodes for its destination.
+// If that node cannot be reached, the next is asked to offer itself: for voice at once, and for data once the node has gone.
+// Safety rests on none of this.
+func (p *Path) toGateway(nodes []session.NodeID, f *frame.Frame) bool {
 	phone, far, stamped := f.Packet.Source, f.Packet.Destination, f.Packet.Receiver.Gateway()
-	if !p.links.Topology.Serves(stamped, far) {
+	if !slices.Contains(nodes, stamped) {
 		stamped = 0
 	}
 	if stamped != 0 && p.links.Usable(stamped) {
 		if !p.links.Send(stamped, f) {
 			p.refuse(stamped, f, 0)
-		} else if f.Packet.Number%evenEvery == 1 && f.Leg == 0 {
+		} else if n := f.Packet.Number; f.Leg == 0 && (n%evenDataEvery == 1 || n%evenEvery == 1 && f.Packet.Class == frame.Voice) {
 			p.even(f)
 		}
 		return true
 	}
-	nodes, best := p.links.Topology.GatewayNodes(far), p.links.GatewayBesides(0, phone, far)
+	best := p.links.GatewayBesides(0, phone, far)
 	p.warm(far)
+	why := frame.Ended
+	if stamped != 0 && !p.links.Mesh.Gone(p.links.Now, stamped) {
+		why = frame.Silent
+	}
 	switch {
-	case best == 0 && stamped != 0: // it may only be slow, and there is no other
+	case stamped != 0 && (best == 0 || why == frame.Silent && f.Packet.Class == frame.Data): // it may only be slow
 		p.links.Send(stamped, f)
 	case best == 0: // there may be no link to any yet
 		for _, node := range nodes {
-			p.refer(node, f)
+			p.refer(node, f, why)
 		}
 	default:
-		p.refer(best, f)
+		p.refer(best, f, why)
 	}
 	return len(nodes) > 0
 }
 
 // refer asks a node to offer itself to the phone of a frame, which goes no further unless it is that Ask.
-func (p *Path) refer(to session.NodeID, f *frame.Frame) {
+func (p *Path) refer(to session.NodeID, f *frame.Frame, why frame.Reason) {
 	ask := f.Packet.Ask()
 	if ask == nil {
 		ask = f.Refusal()
+		ask.Why = why
 	}
 	p.ask(to, f, ask)
 }
@@ -63,7 +71,7 @@ func (p *Path) even(f *frame.Frame) {
 	p.warm(f.Packet.Destination)
 	best := p.links.GatewayBesides(0, f.Packet.Source, f.Packet.Destination)
 	if best != f.Packet.Receiver.Gateway() && p.invitations.Allows(p.links.Now, inviteEvery, inviteBurst) {
-		p.ask(best, f, &frame.Ask{Instead: f.Packet.Receiver, Optional: true})
+		p.ask(best, f, &frame.Ask{Instead: f.Packet.Receiver, Why: frame.Uneven})
 	}
 }
 
@@ -74,15 +82,5 @@ func (p *Path) warm(far session.Address) {
 			p.gateways[node.Shard()] = true
 			p.links.Keep(node.Shard(), 1)
 		}
-	}
-}
-
-// returnAck sends a gateway its Ack back, if a frame has one, since no core will take it. The gateway then tells the home itself.
-// The note is in the name of a phone with no session.
-func (p *Path) returnAck(to session.NodeID, f *frame.Frame) {
-	ack := f.GatewayAck()
-	if ack.By != 0 {
-		note := frame.PackNote(p.note[:], f.Packet.Destination, f.Packet.Source, 0, &frame.Answer{Ack: ack})
-		p.links.Send(to, &frame.Frame{Kind: frame.Outbound, Leg: f.Leg, Origin: frame.Origin{ID: frame.MaxGatewayOrigin}, Packet: note})
 	}
 }

@@ -3,20 +3,18 @@
 //	uplink:    serving core -> Uplink -> gateway, or the receiver's anchor
 //	downlink:  gateway, or the sender's anchor -> Inbound -> serving core
 //
-// It vouches for the epoch of each uplink packet, and knows where each address is served. It
-// keeps nothing for a packet: copies pass through it, and the last receiver drops them.
+// It vouches for the epoch of each uplink packet, and knows where each address is served. It keeps nothing
+// for a packet: copies pass through it, and the last receiver drops them. frames.go follows a batch from end to end.
 package anchorpath
 
 import (
 	"time"
 
-	"baton/internal/base/flaw"
 	"baton/internal/base/memory"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -32,12 +30,13 @@ type Path struct {
 
 	gateways    map[session.ShardID]bool // that links are kept to
 	invitations flow.Rate
+	kept        keptAcks
 	note        [frame.MaxHeader + frame.MaxNote]byte
 }
 
-// New returns a Path with no routes.
-func New(links *leg.Links, counts *stats.Counts) *Path {
-	return &Path{links: links, counts: counts, gateways: map[session.ShardID]bool{}, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()), links.Slice)}
+// New returns a Path with no routes. save takes a reading to its home.
+func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Path {
+	return &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()))}
 }
 
 // Prefetch brings an address's route into the cache.
@@ -65,25 +64,7 @@ func (p *Path) Closed(id session.ID, a session.Address) {
 }
 
 func (r *route) move(e session.Epoch, owner session.ShardID) {
-	r.Epoch, r.Owner, r.replicas, r.copyUntil = e, owner, 0, 0
-}
-
-// owned returns the route of an address if a frame is from its owner, which a ticket can change.
-func (p *Path) owned(a session.Address, from session.ShardID, f *frame.Frame) *route {
-	r := p.routes.at(a)
-	if r == nil || frame.ShortID(r.ID) != frame.ShortID(session.ID(f.Origin.ID)) {
-		p.counts.Add(stats.Unknown)
-		return nil
-	}
-	if f.Origin.Epoch > r.Epoch && session.Same(f.Ticket, r.TicketKey.Ticket(f.Origin.Epoch, from)) {
-		r.move(f.Origin.Epoch, from)
-	}
-	if (f.Origin.Epoch != r.Epoch || from != r.Owner) && !flaw.On(flaw.Fencing) {
-		p.counts.Add(stats.Stale)
-		return nil
-	}
-	r.replicas = f.Replicas
-	return r
+	r.Epoch, r.Owner, r.former, r.replicas, r.copyUntil = e, owner, r.Owner, 0, 0
 }
 
 // Claim takes an owner's word of its epoch, of its phone's replicas, and of any target to copy voice to.
@@ -94,8 +75,28 @@ func (p *Path) Claim(from session.ShardID, f *frame.Frame) {
 	}
 	r := p.owned(f.Address, from, f)
 	if r != nil && f.Target != 0 {
-		r.copyTo, r.copyUntil, r.copyUnasked = f.Target, p.links.Now.Add(copyFor), false
+		p.copyVoice(r, f.Target, false)
 	}
+}
+
+// copyVoice has a target sent the session's voice for a while. It may have been the owner a moment ago, and must not send that under its old epoch.
+func (p *Path) copyVoice(r *route, to session.ShardID, unasked bool) {
+	if to != r.copyTo || p.links.Now >= r.copyUntil {
+		p.tellFence(to, r)
+	}
+	r.copyTo, r.copyUntil, r.copyUnasked = to, p.links.Now.Add(copyFor), unasked
+}
+
+// Fence answers a shard that serves an epoch below the fence.
+func (p *Path) Fence(from session.ShardID, f *frame.Frame) {
+	r := p.routes.at(f.Address)
+	if r != nil && r.ID == session.ID(f.Origin.ID) && f.Origin.Epoch < r.Epoch {
+		p.tellFence(from, r)
+	}
+}
+
+func (p *Path) tellFence(to session.ShardID, r *route) {
+	p.links.SendToAll(to, &frame.Frame{Kind: frame.Fence, Origin: frame.Origin{ID: uint64(r.ID), Epoch: r.Epoch}, Address: r.Address})
 }
 
 // copyToGrantee takes a shard's word that the phone is asking for its grant. Anybody
@@ -107,73 +108,7 @@ func (p *Path) copyToGrantee(from session.ShardID, f *frame.Frame) {
 	}
 	ticket := r.TicketKey.Ticket(f.Origin.Epoch, from)
 	if session.Same(session.Tag(f.Ticket), ticket.Digest()) {
-		r.copyTo, r.copyUntil, r.copyUnasked = from, p.links.Now.Add(copyFor), true
-	}
-}
-
-// Uplink takes a phone's packet from its serving core.
-func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
-	r := p.owned(f.Packet.Source, from, f)
-	if r == nil {
-		return
-	}
-	if r.Barred && !f.Packet.Note() {
-		p.counts.Add(stats.Policy)
-		return
-	}
-	p.count(f)
-	out := frame.Frame{Kind: frame.Outbound, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
-	out.Origin.ID = uint64(r.ID)
-	anchor := p.links.Topology.AnchorOf(f.Packet.Destination)
-	if anchor != 0 {
-		out.Kind = frame.Inbound
-		if !p.links.Send(p.links.Onward(from, anchor, f), &out) {
-			p.refuse(p.links.Pick(anchor, f.Packet.Destination, 0, 1), &out, 0)
-		}
-	} else if !p.toGateway(&out) {
-		p.counts.Add(stats.Unknown)
-	}
-}
-
-// Inbound takes a packet for one of this anchor's addresses. Only an anchor may say that it is a phone's.
-func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
-	sender := federation.Gateway
-	if f.Origin.Phone() {
-		sender = federation.Ground
-	}
-	a := f.Packet.Destination
-	r, ask := p.routes.at(a), f.Packet.Ask()
-	switch {
-	case !p.links.Topology.Is(from.Core(), sender):
-		p.counts.Add(stats.Unauthentic)
-	case r == nil || r.Owner == 0:
-		p.counts.Add(stats.Unknown)
-		p.returnAck(from, f)
-	case ask != nil:
-		p.introduce(from, r, f, ask)
-	case f.Packet.Receiver.Phone() && !f.Packet.Receiver.SameReceiver(r.incarnation()): // it is for an earlier session
-		p.counts.Add(stats.Stale)
-		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
-		p.returnAck(from, f)
-	case r.Barred && !f.Packet.Note():
-		p.counts.Add(stats.Policy)
-	default:
-		p.count(f)
-		out := frame.Frame{Kind: frame.Downlink, Leg: f.Leg, Origin: f.Origin, Packet: f.Packet}
-		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
-			p.sendDown(r.copyTo, 0, &out)
-			out.Copied = !r.copyUnasked
-		}
-		if other, sent := p.sendDown(r.Owner, r.replicas, &out); !sent {
-			p.refuse(other, &out, from)
-		}
-	}
-}
-
-// count counts a frame that goes on, unless it is a note.
-func (p *Path) count(f *frame.Frame) {
-	if !f.Packet.Note() {
-		p.counts.Add(stats.Anchored)
+		p.copyVoice(r, from, true)
 	}
 }
 
@@ -196,18 +131,9 @@ func (p *Path) answer(from session.NodeID, r *route, f *frame.Frame, body wire.C
 	p.links.Send(from, &answer)
 }
 
-// sendDown reports whether the serving replica has room for the frame. If not, it returns the other leg's.
-func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) (other session.NodeID, sent bool) {
-	a, far := f.Packet.Destination, f.Leg
-	if f.Packet.Class == frame.Voice {
-		far = p.links.Across(serving, p.links.Self.Shard(), a, used, f.Leg)
-	}
-	if !p.links.Send(p.links.Pick(serving, a, used, far), f) {
-		return p.links.Pick(serving, a, used, 1-far), false
-	}
-	// Between two phones, a feeder, a node or a site can be on one leg going up and on the other coming down. So each copy takes both legs down.
-	if f.Packet.Class == frame.Voice && f.Origin.Phone() {
-		p.links.SendBy(1-f.Leg, p.links.Pick(serving, a, used, 1-far), f)
-	}
-	return 0, true
+// sayGone answers a phone's Close for an address that has no session, so that the phone need not wait for its credit.
+// The note is in the name of a phone with no session.
+func (p *Path) sayGone(to session.NodeID, f *frame.Frame) {
+	note := frame.PackNote(p.note[:], f.Packet.Destination, f.Packet.Source, 0, &frame.Gone{Receiver: f.Packet.Receiver})
+	p.links.Send(to, &frame.Frame{Kind: frame.Inbound, Leg: f.Leg, Origin: frame.Origin{ID: frame.MaxGatewayOrigin}, Packet: note})
 }

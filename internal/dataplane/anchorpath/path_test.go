@@ -24,7 +24,7 @@ type rig struct {
 
 func newRig() *rig {
 	links, mesh := pathtest.Links(pathtest.Ground.Node(0))
-	r := &rig{New(links, new(stats.Counts)), mesh, session.Route{
+	r := &rig{New(links, new(stats.Counts), nil), mesh, session.Route{
 		ID: session.NewID(pathtest.Ground, 7), Address: pathtest.Address(0), Epoch: 2, Owner: source, TicketKey: session.TicketKey{1},
 	}}
 	r.Routed(r.route)
@@ -50,6 +50,14 @@ func (r *rig) downlinkGoesTo(class frame.Class, leg session.Leg) (to []session.N
 		to = append(to, sent.To)
 	}
 	return to
+}
+
+// hasFenced reports whether all that has been sent is the route's epoch, to each replica of a shard.
+func (r *rig) hasFenced(shard session.ShardID) bool {
+	sent := r.mesh.Take()
+	return len(sent) == r.links.Topology.Replicas(shard) && !slices.ContainsFunc(sent, func(s pathtest.Sent) bool {
+		return s.Kind != frame.Fence || s.To.Shard() != shard || s.Origin.Epoch != r.route.Epoch
+	})
 }
 
 func TestUplinkGoesOutWithItsWholeOrigin(t *testing.T) {
@@ -108,6 +116,9 @@ func TestDownlinkFollowsThePhonesReplicasAndIsCopiedForAWhile(t *testing.T) {
 	claim := r.frameOf(2, session.Ticket{})
 	claim.Replicas, claim.Target = session.NewReplicas(2, 0), target
 	r.Claim(source, claim)
+	if !r.hasFenced(target) {
+		t.Error("a target that was once the owner would send the copies under its old epoch")
+	}
 	expect := func(class frame.Class, leg session.Leg, want ...session.NodeID) {
 		t.Helper()
 		got := r.downlinkGoesTo(class, leg)
@@ -157,6 +168,9 @@ func TestAGranteeGetsCopiesOfVoiceAndMovesNoFence(t *testing.T) {
 		claim := r.frameOf(3, shown)
 		claim.Target = target
 		r.Claim(target, claim)
+		if r.hasFenced(target) != (copies > 0) {
+			t.Errorf("after %x, the grantee is told the fence only if it gets no copies", shown)
+		}
 		if to := r.downlinkGoesTo(frame.Voice, 0); len(to) != 1+copies || !r.carries(source, 2, session.Ticket{}) {
 			t.Errorf("after %x, voice goes to %v, or the owner is fenced", shown, to)
 		}

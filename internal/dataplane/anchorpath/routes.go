@@ -13,25 +13,25 @@ type route struct {
 	session.Route
 	replicas    session.Replicas // that the phone uses at its owner
 	copyUnasked bool             // by the owner, whose own target copyTo may not be
+	former      session.ShardID  // the owner before, until it has been told of a renunciation
 	copyTo      session.ShardID
 	copyUntil   mono.Time
 }
 
-// routes is an anchor's table for one slice, laid out by address: a packet finds its route
+// routes is an anchor's table, laid out by address: a packet finds its route
 // with one cache miss, and the garbage collector has nothing to trace.
 type routes struct {
 	pool  federation.Block
-	slice session.Slice
 	pages []*[pageRoutes]route // made on first use
 }
 
-func newRoutes(pool federation.Block, slice session.Slice) routes {
-	return routes{pool: pool, slice: slice, pages: make([]*[pageRoutes]route, (uint64(pool.Size)/session.Slices+1)/pageRoutes+1)}
+func newRoutes(pool federation.Block) routes {
+	return routes{pool: pool, pages: make([]*[pageRoutes]route, pool.Size/pageRoutes+1)}
 }
 
-// offset returns an address's place among the pool's addresses of this slice, if it is one of them.
+// offset returns an address's place in the pool, if it has one.
 func (t *routes) offset(a session.Address) (session.Address, bool) {
-	return a/session.Slices - t.pool.First/session.Slices, t.pool.Contains(a) && a.Slice() == t.slice
+	return a - t.pool.First, t.pool.Contains(a)
 }
 
 // place returns where an address's route is kept, or nil.

@@ -48,6 +48,7 @@ type conversation struct {
 // They draw on one bucket, but to different depths, so that none can use up what a more deserving one needs.
 // A conversation that answers voice from the other direction comes before one that does not.
 // Within each kind, a small one such as sound comes before a large one such as video.
+// A small one with a host that is heard counts as answered, since a listener may be muted and still send video.
 type Classifier struct {
 	allowance Rate
 	answered  [2]conversation // the latest first
@@ -73,10 +74,13 @@ func (c *Classifier) Class(now mono.Time, ip session.Packet) frame.Class {
 	}
 	from, to := ip.Ports()
 	talk, depth := conversation{ip.Source() ^ ip.Destination(), to, from}, VoiceBurst/4
+	small := c.small(now, talk, len(ip))
 	if talk == c.answered[0] || talk == c.answered[1] {
 		depth += VoiceBurst / 2
+	} else if small && (talk.addresses == c.answered[0].addresses || talk.addresses == c.answered[1].addresses) {
+		depth += VoiceBurst * 3 / 8
 	}
-	if c.small(now, talk, len(ip)) {
+	if small {
 		depth += VoiceBurst / 4
 	}
 	if c.allowance.Allows(now, Cost(len(ip), VoiceBitsPerS), depth) {

@@ -134,13 +134,15 @@ func TestOthersCannotUseUpACallsAllowance(t *testing.T) {
 }
 
 func TestSoundKeepsItsPlaceBesideMarkedVideo(t *testing.T) {
-	for _, answered := range []bool{false, true} {
+	for _, answered := range []string{"neither", "video", "both"} {
 		for _, videoBytes := range []int{400, 1200} {
 			var out flow.Classifier
 			video := 0
 			for now := start; now < start.Add(20*time.Second); now = now.Add(20 * time.Millisecond) {
-				if answered {
+				if answered != "neither" {
 					out.Heard(pathtest.UDP(farEnd, phone, 5002, 4002, 1200, true))
+				}
+				if answered == "both" {
 					out.Heard(pathtest.UDP(farEnd, phone, 5000, 4000, 200, true))
 				}
 				for range 2 {
@@ -161,8 +163,8 @@ func TestSoundKeepsItsPlaceBesideMarkedVideo(t *testing.T) {
 
 func TestAReceiverBeginsNoFlowThatItMayHaveForgotten(t *testing.T) {
 	life := func(n frame.Life) frame.Incarnation { return frame.GatewayIncarnation(pathtest.Gateway.Node(0), n) }
-	lives := flow.LivesFrom(10)
-	if lives.Begins(life(9), life(11)) || lives.Begins(life(12), life(11)) || lives.Begins(frame.GatewayIncarnation(pathtest.Gateway.Node(1), 10), life(11)) {
+	var lives flow.Lives
+	if lives.Begins(life(12), life(11)) || lives.Begins(frame.GatewayIncarnation(pathtest.Gateway.Node(1), 10), life(11)) {
 		t.Error("it begins a flow for a life that is not its own")
 	}
 	if lives.Forget(life(11), life(11)) || !lives.Begins(life(10), life(11)) {
@@ -176,7 +178,7 @@ func TestAReceiverBeginsNoFlowThatItMayHaveForgotten(t *testing.T) {
 func TestAnOriginNeverGivesAReceiverOneNumberTwice(t *testing.T) {
 	var out flow.Outbound
 	peer, ip := pathtest.Topology.PeerOf(farEnd), pathtest.UDP(phone, farEnd, 1, 1, 88, false)
-	if out.FlowTo(start, peer) != nil || !out.Hold(start, peer, ip) || out.Hold(start, peer, ip) {
+	if out.FlowTo(start, peer, false) != nil || !out.Hold(start, peer, ip) || out.Hold(start, peer, ip) {
 		t.Fatal("it should hold its first packets, and ask once")
 	}
 	random, last, released := rand.New(rand.NewPCG(1, 2)), map[frame.Incarnation]frame.Number{}, 0
@@ -185,7 +187,7 @@ func TestAnOriginNeverGivesAReceiverOneNumberTwice(t *testing.T) {
 		now, next := start.Add(time.Duration(i)), frame.GatewayIncarnation(pathtest.Gateway.Node(0), 1+frame.Life(random.IntN(100)))
 		released += len(out.Told(now, peer, farEnd, &frame.Use{Ask: frame.Ask{Instead: using}, To: next}))
 		out.Told(now, peer, farEnd, &frame.Use{Ask: frame.Ask{Instead: next + 1}, To: 1}) // overtaken
-		p := out.FlowTo(now, peer).Stamp(now, nil, frame.Data, ip)
+		p := out.FlowTo(now, peer, false).Stamp(now, nil, frame.Data, ip)
 		if p.Receiver != next || p.Number <= last[next] {
 			t.Fatalf("told of %x, whose last was %d, it stamps %x %d", next, last[next], p.Receiver, p.Number)
 		}

@@ -8,9 +8,6 @@ import "baton/internal/protocol/frame"
 // of every flow which it has forgotten. So a late copy cannot begin its flow again, however late it is.
 type Lives struct{ forgotten frame.Life }
 
-// LivesFrom returns the Lives of a receiver that knows nothing of those before first.
-func LivesFrom(first frame.Life) Lives { return Lives{first - 1} }
-
 // Begins reports whether the receiver, which is now current, may begin a flow with that stamp.
 func (l *Lives) Begins(stamp, current frame.Incarnation) bool {
 	return stamp.SameReceiver(current) && l.forgotten < stamp.Life() && stamp.Life() <= current.Life()

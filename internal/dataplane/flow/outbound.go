@@ -12,16 +12,21 @@ import (
 )
 
 const (
-	// maxFlows bounds the flows, and the peers, that an origin remembers. The one used least lately goes first.
+	// maxFlows bounds the flows, and the peers, that an origin remembers. The one used least lately goes first, unless it is a gateway in use.
 	maxFlows = 64
-	// While it knows no receiver, an origin holds maxHeld packets for HeldFor, and asks at most every askEvery.
+	// While it knows no receiver, an origin holds maxHeld packets for HeldFor, and asks at most every AskEvery.
 	maxHeld  = 256
 	HeldFor  = time.Second
-	askEvery = 50 * time.Millisecond
+	AskEvery = 50 * time.Millisecond
 	// TrustedFor is how long an unused stamp for a phone is good. Asking again is cheap, and its address may have a new session.
 	TrustedFor = 5 * time.Second
 	// settleFor is how long an origin stays with a receiver that it was sent to, though another would even out the load.
 	settleFor = 2 * time.Second
+	// dataStaysFor is how long data must have been idle to follow such advice. Its connections may be behind the node's address translation.
+	dataStaysFor = 30 * time.Second
+	// Asks for phones that nobody answers may use half of a phone's ration of notes, which its gateways need too.
+	vainAskCost  = 2 * AskEvery
+	vainAskBurst = 32 * vainAskCost
 )
 
 // Flow is an origin's end of its two flows, one of each class, to one incarnation of a receiver.
@@ -46,9 +51,13 @@ func (f *Flow) Stamp(now mono.Time, room []byte, class frame.Class, ip session.P
 
 // way is how an origin reaches one peer.
 type way struct {
-	peer    federation.Peer
-	flow    *Flow     // nil until a receiver is known
-	sentAt  mono.Time // when it was last sent to another receiver, or last asked for one
+	peer   federation.Peer
+	flow   *Flow     // nil until a receiver is known
+	sentAt mono.Time // when it was last sent to another receiver, or last asked for one
+	// left, unless it is nil, is the gateway node that data stays with, though flow has moved on.
+	left    *Flow
+	standIn bool      // flow has moved only because that node was silent
+	dataAt  mono.Time // of the last packet that was not marked as voice
 	waiting []waiting
 }
 
@@ -62,10 +71,8 @@ type Outbound struct {
 	ways  []way
 	flows []*Flow
 	base  frame.Number // above every number of a flow that has been forgotten, which may be taken up again
+	asks  Rate
 }
-
-// Flows returns the flows that it remembers, in use or not. The caller must not change the list.
-func (o *Outbound) Flows() []*Flow { return o.flows }
 
 func (o *Outbound) find(peer federation.Peer) *way {
 	for i := range o.ways {
@@ -81,7 +88,7 @@ func (o *Outbound) need(peer federation.Peer) *way {
 	if w != nil {
 		return w
 	}
-	if len(o.ways) == maxFlows {
+	if len(o.ways) >= maxFlows {
 		idlest := slices.MinFunc(o.ways, func(a, b way) int { return cmp.Compare(a.usedAt(), b.usedAt()) })
 		o.ways = slices.DeleteFunc(o.ways, func(w way) bool { return w.peer == idlest.peer })
 	}
@@ -89,15 +96,20 @@ func (o *Outbound) need(peer federation.Peer) *way {
 	return &o.ways[len(o.ways)-1]
 }
 
+// usedAt orders the ways for forgetting. Those to the data network come last, so no number of phones crowds them out.
 func (w *way) usedAt() mono.Time {
-	if w.flow == nil {
+	switch {
+	case !w.peer.Phone():
+		return mono.Never
+	case w.flow == nil:
 		return w.sentAt
 	}
 	return w.flow.UsedAt
 }
 
-// FlowTo returns the flow for a peer's packets, or nil if its receiver has to be asked for.
-func (o *Outbound) FlowTo(now mono.Time, peer federation.Peer) *Flow {
+// FlowTo returns the flow for a packet to a peer, or nil if its receiver has to be asked for.
+// It goes by the packet's mark and not its class, so that a conversation is never split between two gateway nodes.
+func (o *Outbound) FlowTo(now mono.Time, peer federation.Peer, marked bool) *Flow {
 	w := o.find(peer)
 	if w == nil {
 		return nil
@@ -105,7 +117,14 @@ func (o *Outbound) FlowTo(now mono.Time, peer federation.Peer) *Flow {
 	if w.flow != nil && w.flow.To.Phone() && now.Sub(w.flow.UsedAt) > TrustedFor {
 		w.flow = nil
 	}
-	return w.flow
+	if marked {
+		return w.flow
+	}
+	if w.left != nil && !w.standIn && now.Sub(w.dataAt) >= dataStaysFor {
+		w.left = nil
+	}
+	w.dataAt = now
+	return cmp.Or(w.left, w.flow)
 }
 
 // Hold keeps a copy of a packet for which there is no flow, and reports whether to send an Ask now.
@@ -115,7 +134,7 @@ func (o *Outbound) Hold(now mono.Time, peer federation.Peer, ip session.Packet) 
 	if len(w.waiting) < maxHeld {
 		w.waiting = append(w.waiting, waiting{now, slices.Clone(ip)})
 	}
-	if len(w.waiting) > 1 && now.Sub(w.sentAt) < askEvery {
+	if len(w.waiting) > 1 && now.Sub(w.sentAt) < AskEvery || peer.Phone() && !o.asks.Allows(now, vainAskCost, vainAskBurst) {
 		return false
 	}
 	w.sentAt = now
@@ -148,16 +167,36 @@ func (o *Outbound) Told(now mono.Time, peer federation.Peer, far session.Address
 	case w == nil || m.To == 0:
 		return nil
 	case w.flow == nil:
-	case w.flow.To != m.Instead || m.Optional && now.Sub(w.sentAt) < settleFor:
+		o.asks -= Rate(vainAskCost)
+	case !w.leaves(now, m):
 		return nil
 	}
 	w.flow, w.sentAt = o.flowFor(now, far, m.To), now
+	if w.left == w.flow {
+		w.left = nil
+	}
 	w.expire(now)
 	for _, held := range w.waiting {
 		released = append(released, held.ip)
 	}
 	w.waiting = nil
 	return released
+}
+
+// leaves reports whether to turn to the receiver that a Use names, and settles whether data stays behind.
+func (w *way) leaves(now mono.Time, m *frame.Use) bool {
+	data := cmp.Or(w.left, w.flow)
+	switch {
+	case m.Why == frame.Ended && data.To == m.Instead:
+		w.left = nil
+	case m.Why == frame.Uneven && now.Sub(w.sentAt) < settleFor:
+		return false
+	case w.flow.To == m.Instead || m.Why == frame.Uneven && data.To == m.Instead:
+		w.left, w.standIn = data, m.Why != frame.Uneven
+	default:
+		return false
+	}
+	return true
 }
 
 // Learn takes a receiver that is known without an Ask, such as a phone that has just sent a packet. It returns the flow
@@ -194,7 +233,7 @@ func (o *Outbound) flowFor(now mono.Time, far session.Address, to frame.Incarnat
 	f := o.Find(far, to)
 	if f == nil {
 		if len(o.flows) == maxFlows {
-			o.forget(slices.MinFunc(o.flows, func(a, b *Flow) int { return cmp.Compare(a.UsedAt, b.UsedAt) }))
+			o.forget(slices.MinFunc(o.flows, func(a, b *Flow) int { return cmp.Compare(o.usedAt(a), o.usedAt(b)) }))
 		}
 		f = &Flow{To: to, Far: far, Base: o.base, Last: [frame.Classes]frame.Number{o.base, o.base}}
 		o.flows = append(o.flows, f)
@@ -203,12 +242,20 @@ func (o *Outbound) flowFor(now mono.Time, far session.Address, to frame.Incarnat
 	return f
 }
 
+// usedAt orders the flows for forgetting. Those to the gateway nodes in use come last.
+func (o *Outbound) usedAt(f *Flow) mono.Time {
+	if !f.To.Phone() && slices.ContainsFunc(o.ways, func(w way) bool { return w.flow == f || w.left == f }) {
+		return mono.Never
+	}
+	return f.UsedAt
+}
+
 func (o *Outbound) forget(f *Flow) {
 	o.base = max(o.base, slices.Max(f.Last[:]))
 	o.flows = slices.DeleteFunc(o.flows, func(other *Flow) bool { return other == f })
 	for i := range o.ways {
-		if o.ways[i].flow == f {
-			o.ways[i].flow = nil
+		if w := &o.ways[i]; w.flow == f || w.left == f {
+			w.flow, w.left = nil, nil
 		}
 	}
 }

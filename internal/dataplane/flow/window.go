@@ -6,7 +6,10 @@
 // Its types are pure, and allocate only when a flow begins.
 package flow
 
-import "baton/internal/protocol/frame"
+import (
+	"baton/internal/base/replay"
+	"baton/internal/protocol/frame"
+)
 
 // The words of a window's ring. A call has few packets in flight, and its window lies in one cache line.
 const (
@@ -14,8 +17,7 @@ const (
 	longWords  = 16
 )
 
-// Window remembers which of a flow's latest numbers have been taken, in a ring of words as in
-// RFC 6479. It fails closed: a number that is too old counts as taken. The zero Window is a short one.
+// Window remembers which of a flow's latest numbers have been taken. The zero Window is a short one.
 type Window struct {
 	high  frame.Number
 	short [shortWords]uint64
@@ -26,40 +28,25 @@ type Window struct {
 func NewLongWindow() Window { return Window{long: new([longWords]uint64)} }
 
 // Packets returns how far behind the highest number a packet may still be taken.
-func (w *Window) Packets() frame.Number {
-	if w.long != nil {
-		return (longWords - 1) * 64
-	}
-	return (shortWords - 1) * 64
-}
+func (w *Window) Packets() frame.Number { return frame.Number(w.ring().Reach()) }
 
-func (w *Window) word(n frame.Number) *uint64 {
+func (w *Window) ring() replay.Ring {
 	if w.long != nil {
-		return &w.long[n/64%longWords]
+		return w.long[:]
 	}
-	return &w.short[n/64%shortWords]
+	return w.short[:]
 }
 
 func (w *Window) tooOld(n frame.Number) bool { return n <= w.high && w.high-n >= w.Packets() }
 
 // Has reports whether a number counts as taken.
-func (w *Window) Has(n frame.Number) bool {
-	return n <= w.high && (w.tooOld(n) || *w.word(n)>>(n%64)&1 != 0)
-}
+func (w *Window) Has(n frame.Number) bool { return w.ring().Has(uint64(w.high), uint64(n)) }
 
 // Take records a number that Has denies.
 func (w *Window) Take(n frame.Number) {
-	if n > w.high {
-		for ahead := range min(n/64-w.high/64, longWords) {
-			*w.word(w.high + 64*(ahead+1)) = 0
-		}
-		w.high = n
-	}
-	*w.word(n) |= 1 << (n % 64)
+	w.ring().Take(uint64(w.high), uint64(n))
+	w.high = max(w.high, n)
 }
-
-// High returns the highest number taken.
-func (w *Window) High() frame.Number { return w.high }
 
 // Latest returns the highest number taken, and a bit for it and each of the 63 before it.
 func (w *Window) Latest() (high frame.Number, taken uint64) {

@@ -4,15 +4,14 @@
 //	downlink:  gateway -> anchorpath -> mesh -> servingpath -> phone
 //
 // The parts hold their own copies of what they need from the replicated state, so they share no lock with the log and go
-// on through an election. A Path holds one slice of the addresses, and a Forwarder runs some Paths.
-// Both are pure state machines for one goroutine at a time, and allocate nothing for a frame of a settled session.
+// on through an election. A Path is a pure state machine for one goroutine, and allocates nothing for a frame of a call.
 package forward
 
 import (
-	"time"
-
-	"baton/internal/base/wire"
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/dataplane/anchorpath"
+	"baton/internal/dataplane/beacon"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/servingpath"
 	"baton/internal/dataplane/stats"
@@ -26,103 +25,77 @@ import (
 // Config places a Path.
 type Config struct {
 	Self     session.NodeID
-	Slice    session.Slice
 	Topology *federation.Topology
 	// Incarnation is random, not zero, and new each time that the process starts.
 	Incarnation uint64
+	Radio       udp.Sender
+	Mesh        leg.Mesh
 	Control     servingpath.Control
+	// CookieKey and Describe are for the beacons: see beacon.Config.
+	CookieKey [32]byte
+	Describe  func(*radio.Beacon)
 }
 
-// Path is one slice of a replica's packet path.
+// Path is a replica's packet path.
 type Path struct {
 	Serving *servingpath.Path
 	Anchor  *anchorpath.Path
 
-	links     leg.Links
-	counts    stats.Counts
-	slice     session.Slice
-	forwarder *Forwarder
+	links   leg.Links
+	counts  stats.Counts
+	writer  *radio.Writer
+	beacons *beacon.Sender
+	batches
 }
 
-// New returns a Path that holds nothing and may not forward yet. A Forwarder must Take it before it is used.
+// New returns a Path that holds nothing and may not forward yet.
 func New(cfg Config) *Path {
-	p := &Path{slice: cfg.Slice, links: leg.Links{Self: cfg.Self, Slice: cfg.Slice, Topology: cfg.Topology}}
-	p.links.Local = func(from session.NodeID, f frame.Frame) { p.forwarder.local(from, &f) }
+	p := &Path{links: leg.Links{Self: cfg.Self, Topology: cfg.Topology, Mesh: cfg.Mesh}, writer: radio.NewWriter(cfg.Radio, cfg.Incarnation)}
+	p.links.Local = func(from session.NodeID, f frame.Frame) {
+		p.Serving.Frame(from, &f)
+		p.Anchor.Frame(from, &f)
+	}
 	p.links.Counts = &p.counts
 	p.links.Keep(cfg.Self.Shard(), 1)
-	p.Serving = servingpath.New(&p.links, &p.counts, cfg.Incarnation, cfg.Control)
-	p.Serving.TellAny = func(a session.Address, id session.ID, m wire.Coder) { p.forwarder.tell(a, id, m) }
-	p.Anchor = anchorpath.New(&p.links, &p.counts)
+	p.Serving = servingpath.New(&p.links, &p.counts, p.writer, cfg.Control)
+	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.Control.Save)
+	p.beacons = beacon.NewSender(beacon.Config{Self: cfg.Self, Key: cfg.CookieKey, Writer: p.writer, Forwarding: p.Forwarding, Describe: cfg.Describe})
 	return p
+}
+
+// Advance sets the time, and the node's level, for the calls that follow.
+func (p *Path) Advance(now mono.Time, level triage.Level) {
+	p.links.Now, p.links.Level, p.writer.Level = now, level, uint8(level)
+}
+
+// Turn returns the count of packets since it was last called.
+func (p *Path) Turn() (t triage.Turn) {
+	t, p.links.Turn = p.links.Turn, triage.Turn{}
+	return t
 }
 
 // SetTopology takes a federation that has grown.
 func (p *Path) SetTopology(t *federation.Topology) { p.links.Topology = t }
 
+// Topology returns the federation.
+func (p *Path) Topology() *federation.Topology { return p.links.Topology }
+
+// Uses reports whether a session or a grant of this replica's has to do with a shard.
+func (p *Path) Uses(shard session.ShardID) bool { return p.links.Keeps(shard) }
+
 // Forwarding reports whether the forwarding lease holds.
 func (p *Path) Forwarding() bool { return p.Serving.Forwarding() }
 
-// record takes a phone's record. A packet that is too late is dropped unread.
-func (p *Path) record(from session.Endpoint, r *radio.Reader, waited time.Duration) {
-	if r.Sheddable() && triage.Hopeless(waited) {
-		p.drop(stats.Late)
-		return
-	}
-	p.Serving.Record(from, r, waited)
-}
-
-func (p *Path) drop(cause stats.Counter) {
-	if p.counts.Add(cause); cause == stats.Late {
-		p.forwarder.late++
-	}
-}
-
-// admits reports whether to act on a frame. If so, it starts fetching the state that it needs.
-func (p *Path) admits(f *frame.Frame, waited time.Duration) bool {
-	switch cause, shed := p.links.Triage(f, waited); {
-	case f.Kind == frame.Claim: // a ticket may always raise the fence
-		p.Anchor.Prefetch(f.Address)
-	case !p.Forwarding():
-		p.counts.Add(stats.NoLease)
-		return false
-	case shed:
-		p.drop(cause)
-		return false
-	case f.Kind == frame.Uplink:
-		p.Anchor.Prefetch(f.Packet.Source)
-	case f.Kind == frame.Inbound:
-		p.Anchor.Prefetch(f.Packet.Destination)
-	default:
-		p.Serving.ExpectDownlink(&f.Packet)
-	}
-	return true
-}
-
-func (p *Path) dispatch(from session.NodeID, f *frame.Frame) {
-	switch f.Kind {
-	case frame.Uplink:
-		p.Anchor.Uplink(from.Shard(), f)
-	case frame.Inbound:
-		p.Anchor.Inbound(from, f)
-	case frame.Downlink:
-		p.Serving.Downlink(from.Shard(), f)
-	case frame.Visit:
-		p.Serving.Visit(from, f)
-	case frame.Found:
-		p.Serving.Found(from.Shard(), f)
-	case frame.Claim:
-		if from.Shard() == p.links.Self.Shard() {
-			p.Serving.Claim(f)
-		}
-		if p.links.Topology.AnchorOf(f.Address) == p.links.Self.Shard() {
-			p.Anchor.Claim(from.Shard(), f)
-		}
-	default:
-		p.counts.Add(stats.Malformed)
-	}
+// Flush runs the timers, sends the radio's bundles, and returns when to call it again.
+func (p *Path) Flush() mono.Time {
+	next := min(p.Serving.Flush(), p.Anchor.Flush(), p.links.Flush(), p.beacons.Flush(p.links.Now))
+	p.writer.Flush()
+	return next
 }
 
 // Counters adds the packet path's counts to others of the same names.
 func (p *Path) Counters(byName map[string]uint64) {
 	p.counts.AddTo(byName)
+	byName["radio_records_sent"] += p.writer.Records
+	byName["radio_datagrams_sent"] += p.writer.Datagrams
 }

@@ -23,6 +23,7 @@ const (
 // owed is the Ack that a phone has not been sent.
 type owed struct {
 	tally   *tally // nil if there is none
+	last    *tally // the latest that there has been
 	since   mono.Time
 	sentAt  mono.Time // the last
 	far     session.Address
@@ -32,23 +33,18 @@ type owed struct {
 	leg     session.Leg
 }
 
-// debt is a phone, and when it came to be owed an Ack.
-type debt struct {
-	p     *phone
-	since mono.Time
-}
-
 // owe follows the counting of a packet.
-func (g *Gateway) owe(p *phone, t *tally, packet *frame.Packet) {
+func (g *Gateway) owe(packet *outcome) {
+	p, t := packet.p, packet.tally
 	o, now := &p.owed, g.links.Now
 	if o.tally != nil && o.tally != t {
 		g.acknowledge(p)
 	}
 	if o.tally == nil {
-		o.tally, o.since, o.far, o.packets, o.voice = t, now, packet.Destination, 0, false
-		g.debts = append(g.debts, debt{p, now})
+		o.tally, o.last, o.since, o.far, o.packets, o.voice = t, t, now, packet.far, 0, false
+		g.debts = append(g.debts, queued{p, now})
 	}
-	o.packets, o.voice = min(o.packets+1, packetsPerRide), o.voice || packet.Class == frame.Voice
+	o.packets, o.voice = min(o.packets+1, packetsPerRide), o.voice || packet.voice
 	enough := o.packets == packetsPerRide || o.packets >= packetsPerNote && !o.rode
 	if enough && now.Sub(o.sentAt) >= noteAfter {
 		g.acknowledge(p)
@@ -65,9 +61,27 @@ func (g *Gateway) acknowledge(p *phone) {
 	o.tally, o.sentAt, o.rode = nil, g.links.Now, false
 }
 
-func (g *Gateway) sendAnswer(p *phone, far session.Address, leg session.Leg, t *tally, closed uint64) {
-	g.sendNoteFor(frame.PhoneIncarnation(t.session, t.epoch), p, far, leg, &frame.Answer{Ack: t.Ack, Closed: closed})
+// acknowledgeAgain repeats by both legs the Ack of a flow that has paused, if its home is slow to log the count.
+// No later Ack will stand in for one that was lost, or that died with the replica which kept it. The repeats come ever more slowly.
+func (g *Gateway) acknowledgeAgain(p *phone) {
+	t := p.owed.last
+	if t == nil || t.roseAt < g.counts.byShard[t.session.Home()].unloggedSince() {
+		return
+	}
+	if g.links.Now.Sub(p.owed.sentAt) >= max(2*batchEvery, p.owed.sentAt.Sub(p.owed.since)/2) {
+		p.owed.sentAt = g.links.Now
+		for leg := range session.Leg(session.Legs) {
+			g.sendAnswer(p, p.owed.far, leg, t, 0)
+		}
+	}
 }
+
+func (g *Gateway) sendAnswer(p *phone, far session.Address, leg session.Leg, t *tally, closed uint64) {
+	g.sendNote(frame.PhoneIncarnation(t.session, t.epoch), p, far, leg, &frame.Answer{Ack: t.Ack, Closed: closed})
+}
+
+// logged reports whether the anchors may forget the older Acks that they keep.
+func (g *Gateway) logged() bool { return g.links.Now.Sub(g.loggedUpTo) < frame.LoggedWithin }
 
 // ride returns the Ack for a voice frame to carry to a phone, or none.
 func (o *owed) ride(now mono.Time, to frame.Incarnation) (ack frame.Ack) {
@@ -79,17 +93,15 @@ func (o *owed) ride(now mono.Time, to frame.Incarnation) (ack frame.Ack) {
 
 // payDebts sends the Acks that have waited long enough, and returns when to call it again.
 func (g *Gateway) payDebts(now mono.Time) mono.Time {
-	for len(g.debts) > 0 {
-		d := g.debts[0]
-		if now.Sub(d.since) < loneAfter && !g.stop.closed {
-			return d.since.Add(loneAfter)
-		}
-		g.debts[0], g.debts = debt{}, g.debts[1:]
-		if d.p.owed.tally != nil && d.p.owed.since == d.since {
+	wait := loneAfter
+	if g.stop.closed {
+		wait = 0
+	}
+	return g.debts.take(now, wait, func(d queued) {
+		if d.p.owed.tally != nil && d.p.owed.since == d.at {
 			g.acknowledge(d.p)
 		}
-	}
-	return mono.Never
+	})
 }
 
 // close raises a flow's floor, and tells its sender what has been taken.
@@ -100,5 +112,11 @@ func (g *Gateway) close(p *phone, f *frame.Frame, m *frame.Close) {
 		return
 	}
 	u.Close(f.Origin.Epoch, m)
-	g.sendAnswer(p, f.Packet.Destination, f.Leg, u.tallyOf(m.Credit), m.Sent)
+	t := u.findTally(m.Credit)
+	if t == nil && !u.isClosed(m.Credit) {
+		t = new(u.emptyTally(m.Credit)) // it is not kept, or a phone could name versions until its own was closed
+	}
+	if t != nil {
+		g.follow(&outcome{p: p, tally: t, far: f.Packet.Destination, leg: f.Leg, sent: m.Sent})
+	}
 }

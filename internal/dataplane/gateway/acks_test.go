@@ -70,3 +70,15 @@ func TestAClosedPacketIsNeverTakenButAFormerOwnersCloseEndsWithItsEpoch(t *testi
 		t.Error("the floor binds the wrong packets")
 	}
 }
+
+func TestAnAckIsNotShedWithItsFrame(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	r.takes(anAnchor, account, 1, 0, 1)
+	const all = 119
+	r.sent.Levels = map[session.NodeID]uint8{anAnchor: all, pathtest.Ground.Node(1): all, pathtest.Ground.Node(2): all}
+	r.SendPacket(r.links.Now, pathtest.UDP(pathtest.FarEnd, caller, 5004, 5004, 88, true))
+	r.payDebts(r.links.Now.Add(loneAfter))
+	if got := r.answers(); len(got) != 1 || got[0].Taken != 88 {
+		t.Errorf("it sends %+v", got)
+	}
+}

@@ -12,10 +12,7 @@ import (
 
 const (
 	batchEvery = 500 * time.Millisecond
-	// hurriedEvery is the same for a count that nobody else has.
-	hurriedEvery = 20 * time.Millisecond
-	// Repeats slow down, by up to maxDoublings.
-	repeatAfter  = 600 * time.Millisecond
+	// A batch that is not logged is repeated as often, and then ever more slowly, by up to maxDoublings.
 	maxDoublings = 2
 )
 
@@ -39,9 +36,9 @@ type homeCounts struct {
 	shard   session.ShardID
 	waiting []*tally // oldest first
 	batchAt mono.Time
-	cutAt   mono.Time // of the last batch
 
 	inFlight []byte
+	roseAt   mono.Time // of its oldest tally
 	number   uint64
 	repeats  int
 	repeatAt mono.Time
@@ -53,7 +50,7 @@ func newCounts(random uint64, m messenger) *counts {
 }
 
 // add has a tally that has risen sent to its home, which must be a ground shard.
-func (c *counts) add(t *tally) {
+func (c *counts) add(now mono.Time, t *tally) {
 	if t.waiting {
 		return
 	}
@@ -62,21 +59,13 @@ func (c *counts) add(t *tally) {
 		h = &homeCounts{shard: t.session.Home()}
 		c.byShard[h.shard], c.homes = h, append(c.homes, h)
 	}
-	t.waiting, h.waiting = true, append(h.waiting, t)
+	t.waiting, t.roseAt, h.waiting = true, now, append(h.waiting, t)
 }
 
 // hurry has each home's next batch cut as soon as the last is logged.
 func (c *counts) hurry() {
 	for _, h := range c.homes {
 		h.batchAt = 0
-	}
-}
-
-// hurryTo has one home's next batch cut soon, if anything waits for it.
-func (c *counts) hurryTo(home session.ShardID) {
-	h := c.byShard[home]
-	if h != nil && len(h.waiting) > 0 {
-		h.batchAt = min(h.batchAt, h.cutAt.Add(hurriedEvery))
 	}
 }
 
@@ -116,9 +105,9 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 	for i := range batch.Uplinks {
 		t := h.waiting[i]
 		t.waiting = false
-		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
+		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken}
 	}
-	h.waiting, h.cutAt = h.waiting[len(batch.Uplinks):], now
+	h.waiting, h.roseAt = h.waiting[len(batch.Uplinks):], h.waiting[0].roseAt
 	h.inFlight, h.number, h.repeats, h.repeatAt = peer.GatewayMessage(batch), batch.Number, 0, now
 	if len(h.waiting) == 0 {
 		h.waiting, h.batchAt = nil, now.Add(batchEvery)
@@ -129,16 +118,28 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 func (c *counts) send(now mono.Time, h *homeCounts) {
 	to := c.messenger.Pick(now, h.shard, h.replica+h.repeats)
 	c.messenger.Send(now, to, mesh.Bulk, h.inFlight)
-	h.repeatAt = now.Add(repeatAfter << min(h.repeats, maxDoublings))
+	h.repeatAt = now.Add(batchEvery << min(h.repeats, maxDoublings))
 	h.repeats++
 }
 
-// saved reports whether the homes have logged every tally that add was given.
-func (c *counts) saved() bool {
+// unloggedSince returns when the oldest rise came that a home has yet to log, or mono.Never.
+func (c *counts) unloggedSince() mono.Time {
+	since := mono.Never
 	for _, h := range c.homes {
-		if h.inFlight != nil || len(h.waiting) > 0 {
-			return false
-		}
+		since = min(since, h.unloggedSince())
 	}
-	return true
+	return since
 }
+
+func (h *homeCounts) unloggedSince() mono.Time {
+	switch {
+	case h.inFlight != nil:
+		return h.roseAt
+	case len(h.waiting) > 0:
+		return h.waiting[0].roseAt
+	}
+	return mono.Never
+}
+
+// saved reports whether the homes have logged every tally that add was given.
+func (c *counts) saved() bool { return c.unloggedSince() == mono.Never }

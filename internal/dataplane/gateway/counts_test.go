@@ -69,7 +69,7 @@ func (r *countsRig) take(a session.Account, bytes uint64) {
 		r.tallies[a] = &tally{Ack: frame.Ack{By: countsLife, Credit: a.Credit}, session: a.Session}
 	}
 	r.tallies[a].Taken += bytes
-	r.add(r.tallies[a])
+	r.add(r.now, r.tallies[a])
 }
 
 // exchange lets three seconds pass, and answers what is then sent to the homes that are reachable.

@@ -13,17 +13,6 @@ import (
 // heldBitsPerS bounds the packets that are held for all phones together, so that a scan of the pools cannot fill the memory.
 const heldBitsPerS = 256_000_000
 
-// held is the phones whose packets wait for their anchors to say who they are.
-type held struct {
-	rate  flow.Rate
-	asked []asked // oldest first
-}
-
-type asked struct {
-	p  *phone
-	at mono.Time
-}
-
 // SendPacket sends a packet towards a phone, by two legs if it is voice. It drops one that is not IPv4, exceeds session.MTU or is for no pool.
 func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	ip := session.Packet(packet)
@@ -36,8 +25,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		return
 	}
 	g.links.Now = now
-	g.packets++
-	p := g.phones.at(now, a)
+	p := g.phones.at(now, a, g.receivers.Next(downlinkLinks, downlinkLead, (*phone).prefetchDownlink))
 	if p.standing.Held(now) && ip.Voice() {
 		return
 	}
@@ -46,17 +34,20 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		return
 	}
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: p.origin}, Packet: to.Stamp(now, g.packed[:], p.classifier.Class(now, ip), ip)}
+	owed := p.owed
 	if f.Packet.Class == frame.Voice {
-		f.Origin.Ack = p.owed.ride(now, to.To)
+		f.Origin.Ack, f.Logged = p.owed.ride(now, to.To), g.logged()
 		g.calls.sent(now, &p.call)
 	}
-	g.sendLegs(p, anchor, &f)
+	if !g.sendLegs(p, anchor, &f) {
+		p.owed = owed // an Ack is not shed with its frame
+	}
 }
 
 // flowTo returns the flow to a phone. If it does not know who has the address, it holds the packet, asks, and returns nil.
 func (g *Gateway) flowTo(p *phone, ip session.Packet) *flow.Flow {
 	now, peer := g.links.Now, federation.PhonePeer(p.address)
-	to := p.downlink.FlowTo(now, peer)
+	to := p.downlink.FlowTo(now, peer, true)
 	if to != nil {
 		return to
 	}
@@ -64,32 +55,17 @@ func (g *Gateway) flowTo(p *phone, ip session.Packet) *flow.Flow {
 	if sender != 0 {
 		to = p.downlink.Learn(now, peer, p.address, sender)
 	}
-	if to == nil && g.held.rate.Allows(now, flow.Cost(len(ip), heldBitsPerS), time.Second) && p.downlink.Hold(now, peer, ip) {
-		g.held.asked = append(g.held.asked, asked{p, now})
+	if to == nil && g.heldRate.Allows(now, flow.Cost(len(ip), heldBitsPerS), time.Second) && p.downlink.Hold(now, peer, ip) {
+		g.asked = append(g.asked, queued{p, now})
 		for leg := range session.Leg(session.Legs) {
-			g.sendNote(p, ip.Source(), leg, &frame.Ask{})
+			g.sendNote(0, p, ip.Source(), leg, &frame.Ask{})
 		}
 	}
 	return to
 }
 
-// flush frees the packets that no answer has come for, and returns when to call it again.
-func (h *held) flush(now mono.Time) mono.Time {
+// freeHeld frees the packets that no answer has come for, and returns when to call it again.
+func (g *Gateway) freeHeld(now mono.Time) mono.Time {
 	const freedAfter = 2 * flow.HeldFor // by when those that came just after the Ask have expired too
-	for len(h.asked) > 0 && now.Sub(h.asked[0].at) >= freedAfter {
-		h.asked[0].p.downlink.Unanswered(now)
-		h.asked[0], h.asked = asked{}, h.asked[1:]
-	}
-	if len(h.asked) == 0 {
-		return mono.Never
-	}
-	return h.asked[0].at.Add(freedAfter + flow.HeldFor)
-}
-
-// PrefetchReceivers brings into the cache what SendPacket will need for these addresses. It changes nothing.
-func (g *Gateway) PrefetchReceivers(addresses []session.Address) {
-	for _, a := range addresses {
-		g.phones.expected.Want(a)
-	}
-	g.phones.prefetch(false)
+	return g.asked.take(now, freedAfter, func(q queued) { q.p.downlink.Unanswered(now) })
 }

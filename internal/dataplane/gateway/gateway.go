@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/table"
 	"baton/internal/base/udp"
+	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
@@ -29,26 +31,36 @@ type Gateway struct {
 	phones   phones
 	counts   *counts
 	calls    calls
-	debts    []debt // oldest first
-	held     held
+	debts    queue     // that have come to be owed an Ack
+	asked    queue     // whose packets wait for their anchors to say who they are
+	heldRate flow.Rate // of those packets
 	stop     stop
+	unheard  unheard
 	resender resender
+	figures  struct{ stale, held, resent uint64 }
 
-	governor      triage.Governor
-	gauge         triage.Gauge
-	packets, late int           // since Turned
-	waited        time.Duration // of the datagram in hand
+	writesLater bool
+	unwritten   []outcome // oldest first
+	// The homes have logged all that was counted before loggedUpTo.
+	loggedUpTo mono.Time
 
-	unheard  []unheard // oldest first
-	arrivals []frame.Frame
-	bytes    []byte // of arrivals
-	packed   [session.MTU + frame.MaxHeader]byte
-	unpacked [session.MTU]byte
+	governor triage.Governor
+	gauge    triage.Gauge
+	waited   time.Duration // of the datagram in hand
+
+	senders, receivers table.Expected[session.Address, phone]
+
+	resumedAt mono.Time      // after its last stall, which may have held up what it had sent
+	anchor    session.NodeID // that the arrivals came from
+	arrivals  []frame.Frame
+	bytes     []byte // of arrivals
+	packed    [session.MTU + frame.MaxHeader]byte
+	unpacked  [session.MTU]byte
 }
 
 // New returns a Gateway.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
-	g := &Gateway{deliver: deliver, resender: resender{unusable: map[session.NodeID]bool{}}}
+	g := newGateway(deliver)
 	var err error
 	g.mesh, err = mesh.New(cfg, out, handler{g})
 	if err != nil {
@@ -66,11 +78,33 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	return g, nil
 }
 
+func newGateway(deliver Deliver) *Gateway {
+	return &Gateway{
+		deliver:  deliver,
+		unheard:  unheard{anchors: map[session.ShardID]*hearing{}, packets: ring{keepFor: StaleAfter}},
+		resender: resender{repeated: map[session.NodeID]mono.Time{}, voice: ring{keepFor: resendFor}},
+	}
+}
+
 // SetTopology takes a federation whose nodes have changed.
 func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.links.Topology = t
 	g.mesh.SetTopology(t)
 	g.keepPeers()
+}
+
+// SetStranded says whether the node has lost its way to the data network. The anchors then turn to another, if there is one.
+func (g *Gateway) SetStranded(stranded bool) {
+	g.mesh.SetReady(!stranded && g.stop.unreadyAt == 0 && !g.stop.closed)
+}
+
+// Counters adds the gateway's counts to others of the same names.
+func (g *Gateway) Counters(byName map[string]uint64) {
+	byName["dropped_late"] += g.figures.stale
+	byName["packets_held_unheard"] += g.figures.held
+	byName["voice_frames_resent"] += g.figures.resent
+	g.governor.Counters(byName)
+	g.mesh.Counters(byName)
 }
 
 // keepPeers opens links to the nodes that this one would hand its phones to.
@@ -82,6 +116,9 @@ func (g *Gateway) keepPeers() {
 
 // Receive takes a datagram of udp.ProtocolMesh.
 func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
+	if min(d.Waited, now.Sub(g.links.Now)) > unheardAfter/2 {
+		g.resumedAt = now
+	}
 	g.links.Now, g.waited = now, d.Waited
 	g.mesh.Receive(now, d)
 	g.takeArrivals(now)
@@ -96,7 +133,8 @@ func (g handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
 
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
-	g.links.Now = now
+	g.links.Now, g.loggedUpTo = now, min(now, g.counts.unloggedSince())
+	g.noteOutages(now)
 	g.resendVoice(now)
-	return min(g.phones.sweep(now), g.held.flush(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }

@@ -12,30 +12,38 @@ import (
 // Turned follows a turn of the gateway's loop: how much longer than it should its oldest datagram had waited,
 // and how long the loop will now sleep at least. A gateway that is never told sheds only for its anchors.
 func (g *Gateway) Turned(now mono.Time, queue, spare time.Duration) {
-	g.gauge.Turned(&g.governor, now, triage.Turn{Queue: queue, Spare: spare, Packets: g.packets, Late: g.late})
-	g.packets, g.late, g.links.Level = 0, 0, g.governor.Level()
+	g.links.Turn.Queue, g.links.Turn.Spare = queue, spare
+	g.gauge.Turned(&g.governor, now, g.links.Turn)
+	g.links.Turn, g.links.Level = triage.Turn{}, g.governor.Level()
 	g.mesh.SetLevel(uint8(g.links.Level))
 }
 
-// sendLegs sends a packet to its anchor, by both legs if it is voice, as far as they and this node have room.
-func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) {
+// SetPacketWeight says how many packets each counts for. Only the simulation calls it.
+func (g *Gateway) SetPacketWeight(weight int) { g.gauge.Weight = weight }
+
+// sendLegs sends a packet to its anchor, by both legs if it is voice, as far as they and this node have room. It reports whether any had.
+func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) bool {
 	var to [session.Legs]session.NodeID
 	send := func() bool {
 		to[f.Leg] = g.links.Pick(anchor, p.address, 0, f.Leg)
-		return !g.links.Level.Sheds(&f.Packet, f.Leg) && g.links.Send(to[f.Leg], f)
+		if g.links.Level.Sheds(&f.Packet, f.Leg) {
+			return false
+		}
+		g.links.Turn.Packets++
+		return g.links.Send(to[f.Leg], f)
 	}
 	if f.Packet.Class != frame.Voice {
-		send()
-		return
+		return send()
 	}
 	p.standing.Speak(g.links.Now, &f.Packet)
 	first := send()
 	f.Leg = 1
 	if second := send(); !first && !second {
 		g.refused(p)
-		return
+		return false
 	}
-	g.resender.keep(g.links.Now, f, to)
+	g.resender.voice.keep(g.links.Now, f, to)
+	return true
 }
 
 // refused follows word that there is no room for the voice to a phone.

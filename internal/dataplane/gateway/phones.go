@@ -4,9 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-	"unsafe"
 
-	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
 	"baton/internal/dataplane/flow"
@@ -16,13 +14,14 @@ import (
 )
 
 const (
-	// A flow is forgotten after forgetAfter without a packet, and a node begins a new life as often, so that it may be.
+	// A node has one life until it stops, so that a home keeps one count of it for a session. It therefore keeps the flow
+	// of each address's latest session. It forgets an earlier one's once that has been outlived by forgetAfter, and refuses it from then on.
 	forgetAfter = time.Hour
 	// Every sweepEvery, sweepBatch phones are looked over for that.
 	sweepEvery = 400 * time.Millisecond
 	sweepBatch = 1024
-	// firstLives is how many lives a node draws its first from. They fit in four bytes.
-	firstLives = 1 << 28
+	// lives is how many lives a node draws its own from. They fit in four bytes.
+	lives = 1 << 28
 )
 
 // phone is what a gateway knows of one address.
@@ -30,65 +29,72 @@ type phone struct {
 	address session.Address
 	usedAt  mono.Time
 	// uplinks has one flow, or more if the address has lately had other sessions. The one begun last is first.
-	uplinks  []*uplink
-	standing triage.Call // of its downlink
-	call     call
-	owed     owed
-
-	origin     uint64 // of its downlink: new whenever the address has been forgotten
+	uplinks    []*uplink
+	room       [1]*uplink // for the first of them, which spares a wait for memory
+	call       call
+	owed       owed
 	classifier flow.Classifier
-	downlink   flow.Outbound
-	passedAt   mono.Time // when a node that is stopping last passed the phone on
+
+	// Only its downlink needs these,
+	standing triage.Call
+	origin   uint64 // new whenever the address has been forgotten
+	downlink flow.Outbound
+
+	// and few packets these.
+	forgotten uint64    // no flow begins for a session up to this one
+	passedAt  mono.Time // when a node that is stopping last passed the phone on
 }
 
-// uplink is the gateway's end of a session's flows to one of its lives.
+// uplink is the gateway's end of a session's flows.
 type uplink struct {
 	flow.Inbound
-	unheard bool // a packet has come since the anchor last heard this node
 	tallies
 }
 
 // phones is the addresses in use. It holds at most one for each address of the pools.
 type phones struct {
 	current   frame.Incarnation
-	lives     flow.Lives
-	agesAt    mono.Time // when the next life begins
 	random    *rand.Rand
 	byAddress table.Table[session.Address, *phone]
-	expected  table.Batch[session.Address, *phone]
 	all       []*phone
 	swept     int // how far the round of forgetting has got
 	sweepAt   mono.Time
 }
 
+// queue is phones that each wait as long for something, oldest first.
+type queue []queued
+
+type queued struct {
+	p  *phone
+	at mono.Time
+}
+
+// take removes and visits those that have waited long enough, and returns when the next will have.
+func (q *queue) take(now mono.Time, wait time.Duration, visit func(queued)) mono.Time {
+	for len(*q) > 0 {
+		first := (*q)[0]
+		if due := first.at.Add(wait); now < due {
+			return due
+		}
+		(*q)[0], *q = queued{}, (*q)[1:]
+		visit(first)
+	}
+	return mono.Never
+}
+
 func newPhones(self session.NodeID, random *rand.Rand) phones {
-	first := 1 + frame.Life(random.Uint32N(firstLives-1))
-	return phones{current: frame.GatewayIncarnation(self, first), lives: flow.LivesFrom(first), random: random}
+	return phones{current: frame.GatewayIncarnation(self, 1+frame.Life(random.Uint32N(lives-1))), random: random}
 }
 
-// prefetch brings the expected phones into the cache, and then their flows in one direction, a link of the chain at a time.
-func (ps *phones) prefetch(uplink bool) {
-	found := table.FetchBehind(&ps.expected, &ps.byAddress, unsafe.Sizeof(phone{}))
-	for _, p := range found {
-		if uplink {
-			memory.PrefetchAll(unsafe.SliceData(p.uplinks))
-		} else {
-			p.downlink.PrefetchWay()
-		}
+// at returns the phone of an address, which it adds if need be. expected may be that phone, another, or nil.
+func (ps *phones) at(now mono.Time, a session.Address, expected *phone) *phone {
+	p := expected
+	if p == nil || p.address != a {
+		p = ps.byAddress.Get(a)
 	}
-	for _, p := range found {
-		if !uplink {
-			p.downlink.PrefetchFlow()
-		} else if len(p.uplinks) > 0 {
-			memory.PrefetchAll(p.uplinks[0])
-		}
-	}
-}
-
-func (ps *phones) at(now mono.Time, a session.Address) *phone {
-	p := ps.byAddress.Get(a)
 	if p == nil {
 		p = &phone{address: a, origin: 1 + ps.random.Uint64N(frame.MaxGatewayOrigin-1)}
+		p.uplinks = p.room[:0]
 		ps.byAddress.Put(a, p)
 		ps.all = append(ps.all, p)
 	}
@@ -109,7 +115,7 @@ func (p *phone) find(origin uint64, to frame.Incarnation) *uplink {
 // uplinkOf returns the flow that a frame belongs to, which it begins if it may. It returns nil if the stamp is not this node's to take.
 func (ps *phones) uplinkOf(now mono.Time, p *phone, f *frame.Frame) *uplink {
 	u := p.find(f.Origin.ID, f.Packet.Receiver)
-	if u != nil || !ps.lives.Begins(f.Packet.Receiver, ps.current) {
+	if u != nil || f.Packet.Receiver != ps.current || f.Origin.ID <= p.forgotten {
 		return u
 	}
 	u = &uplink{Inbound: flow.Inbound{Origin: f.Origin.ID, Receiver: f.Packet.Receiver, TakenAt: now}}
@@ -136,8 +142,8 @@ func (p *phone) sender(now mono.Time) frame.Incarnation {
 	return 0
 }
 
-// sweep forgets idle flows and phones, and returns when to call it again.
-func (ps *phones) sweep(now mono.Time) mono.Time {
+// sweep shows visit a batch of the phones, forgets idle flows and phones, and returns when to call it again.
+func (ps *phones) sweep(now mono.Time, visit func(*phone)) mono.Time {
 	if len(ps.all) == 0 {
 		return mono.Never
 	}
@@ -145,24 +151,33 @@ func (ps *phones) sweep(now mono.Time) mono.Time {
 		return ps.sweepAt
 	}
 	ps.sweepAt = now.Add(sweepEvery)
-	if now >= ps.agesAt {
-		if ps.agesAt != 0 {
-			ps.current = frame.GatewayIncarnation(ps.current.Gateway(), ps.current.Life()+1)
-		}
-		ps.agesAt = now.Add(forgetAfter)
-	}
-	forget := func(u *uplink) bool {
-		return now.Sub(u.TakenAt) > forgetAfter && ps.lives.Forget(u.Receiver, ps.current)
-	}
 	for range min(len(ps.all), sweepBatch) {
 		ps.swept = (ps.swept + 1) % len(ps.all)
 		p, last := ps.all[ps.swept], len(ps.all)-1
-		p.uplinks = slices.DeleteFunc(p.uplinks, forget)
+		visit(p)
+		p.forgetEarlierSessions()
 		if len(p.uplinks) == 0 && now.Sub(p.usedAt) > forgetAfter {
 			ps.byAddress.Delete(p.address)
+			p.address = 0 // it may still be expected
 			ps.all[ps.swept], ps.all[last] = ps.all[last], nil
 			ps.all = ps.all[:last]
 		}
 	}
 	return ps.sweepAt
+}
+
+// forgetEarlierSessions drops the flows that another has outlived by forgetAfter. Sessions are numbered as their attaches
+// begin, so one with a lower number may get the address a little later, but not that much.
+func (p *phone) forgetEarlierSessions() {
+	var latest mono.Time
+	for _, u := range p.uplinks {
+		latest = max(latest, u.TakenAt)
+	}
+	p.uplinks = slices.DeleteFunc(p.uplinks, func(u *uplink) bool {
+		forget := latest.Sub(u.TakenAt) > forgetAfter
+		if forget {
+			p.forgotten = max(p.forgotten, u.Origin)
+		}
+		return forget
+	})
 }

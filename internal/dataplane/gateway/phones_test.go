@@ -33,9 +33,10 @@ func newRig(self session.NodeID, t *federation.Topology) *rig {
 	links, sent := pathtest.Links(self)
 	links.Topology = t
 	r := &rig{sent: sent}
-	r.Gateway = &Gateway{mesh: &mesh.Mesh{}, links: *links, counts: newCounts(1, nil), deliver: func(_ mono.Time, _ session.Epoch, ip []byte) {
+	r.Gateway = newGateway(func(_ mono.Time, _ session.Epoch, ip []byte) {
 		r.delivered, r.last = r.delivered+1, append(r.last[:0], ip...)
-	}}
+	})
+	r.mesh, r.links, r.counts = &mesh.Mesh{}, *links, newCounts(1, nil)
 	r.phones = newPhones(self, rand.New(rand.NewPCG(1, 1)))
 	r.stamp = r.phones.current
 	return r
@@ -60,7 +61,7 @@ func (r *rig) takes(from session.NodeID, a session.Account, e session.Epoch, leg
 // idle lets so much time pass that the node forgets everything.
 func (r *rig) idle() {
 	for range 3 {
-		r.phones.sweep(r.links.Now)
+		r.phones.sweep(r.links.Now, func(*phone) {})
 		r.links.Now = r.links.Now.Add(forgetAfter + time.Second)
 	}
 }
@@ -149,7 +150,38 @@ func TestANodeTakesOnlyItsOwnStampAndNothingThatItHasForgotten(t *testing.T) {
 		t.Fatal("it refuses its own")
 	}
 	r.idle()
+	if r.takes(anAnchor, account, 1, 1, 1) || !r.takes(anAnchor, account, 1, 0, 2) || r.phones.current != own {
+		t.Fatal("an idle session does not go on where it was")
+	}
+	r.idle()
+	r.takes(anAnchor, session.Account{Session: account.Session + 1}, 2, 0, 1)
+	r.idle()
 	refuses("a copy of what it has forgotten")
+}
+
+func TestASessionThatGotItsAddressAfterALaterOneIsNotForgotten(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	r.takes(anAnchor, session.Account{Session: account.Session + 1}, 1, 0, 1)
+	r.takes(anAnchor, account, 1, 0, 1)
+	if r.idle(); !r.takes(anAnchor, account, 1, 0, 2) {
+		t.Error("its uplink is refused")
+	}
+}
+
+func TestACountNeverBeginsAgain(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	const versions = 2 * maxTallies
+	for n := range frame.Number(2 * versions) {
+		r.takes(anAnchor, session.Account{Session: account.Session, Credit: session.Version(1 + n%versions)}, 1, 0, n+1)
+	}
+	greatest, billed := map[session.Version]uint64{}, uint64(0)
+	for _, u := range r.counts.byShard[pathtest.Ground].waiting {
+		billed += u.Taken - min(u.Taken, greatest[u.Credit])
+		greatest[u.Credit] = max(greatest[u.Credit], u.Taken)
+	}
+	if billed != uint64(r.delivered)*88 || r.delivered < versions+maxTallies {
+		t.Errorf("%d packets of 88 bytes went out, and %d bytes are billed", r.delivered, billed)
+	}
 }
 
 func TestMarkedTrafficBeyondTheAllowanceLeavesUnmarked(t *testing.T) {
@@ -162,5 +194,16 @@ func TestMarkedTrafficBeyondTheAllowanceLeavesUnmarked(t *testing.T) {
 				t.Fatalf("class %d leaves as %x, want %x", class, r.last, want)
 			}
 		}
+	}
+}
+
+func TestACallThatHasBeenAtAnotherNodeIsNoDrop(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	r.takes(anAnchor, account, 1, 0, 1)
+	r.links.Now = r.links.Now.Add(2 * time.Second)
+	back := &frame.Ask{Instead: frame.GatewayIncarnation(pathtest.Gateway.Node(1), 1), Why: frame.Uneven}
+	r.offer(anAnchor, frame.Frame{Origin: frame.Origin{ID: uint64(account.Session), Epoch: 1}, Packet: frame.PackNote(nil, caller, pathtest.FarEnd, 0, back)})
+	if r.takes(anAnchor, account, 1, 0, 5); r.calls.total.Drops != 0 {
+		t.Error("it counts a drop")
 	}
 }

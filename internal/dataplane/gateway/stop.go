@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/protocol/frame"
 )
 
@@ -12,7 +13,6 @@ import (
 // turn away what still comes for it. A phone sends such a packet again, as a new one.
 
 const (
-	passEvery = 20 * time.Millisecond
 	// The phones have left when none has been heard for quietFor. A node waits no longer than drainFor for that.
 	quietFor = 300 * time.Millisecond
 	drainFor = 2 * time.Second
@@ -54,7 +54,7 @@ func (g *Gateway) Retire() {
 // passOn has a phone that still sends here invited elsewhere.
 func (g *Gateway) passOn(p *phone, f *frame.Frame) {
 	now := g.links.Now
-	if now.Sub(p.passedAt) >= passEvery && g.askSuccessor(f, &frame.Ask{Instead: f.Packet.Receiver}) {
+	if now.Sub(p.passedAt) >= flow.AskEvery && g.askSuccessor(f, &frame.Ask{Instead: f.Packet.Receiver}) {
 		p.passedAt, g.stop.heardAt = now, now
 	}
 }

@@ -3,11 +3,13 @@ package gateway
 import (
 	"slices"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
-// maxTallies is how many credit versions an uplink is counted under. A home remembers no more of a session.
+// maxTallies is how many credit versions an uplink is counted under, besides its first. To begin another it
+// closes the earliest, and takes no more packets under that. Its count still goes home.
 const maxTallies = 64
 
 // tally is the running count of what an uplink has taken under one credit version.
@@ -16,21 +18,19 @@ type tally struct {
 	session session.ID
 	epoch   session.Epoch // the highest that it was carried under
 	waiting bool          // for a batch to its home
+	roseAt  mono.Time     // when it began to wait
 }
 
 // tallies is an uplink's. Most never have a second.
 type tallies struct {
-	first tally
-	later []*tally
+	first  tally
+	later  []*tally
+	closed session.Version // no tally begins under this credit version, or an earlier one
 }
 
-// tallyOf returns the count under a credit version, which it begins if need be.
-func (u *uplink) tallyOf(credit session.Version) *tally {
-	fresh := tally{Ack: frame.Ack{By: u.Receiver, Credit: credit}, session: session.ID(u.Origin)}
-	if u.first.By == 0 {
-		u.first = fresh
-	}
-	if u.first.Credit == credit {
+// findTally returns the count under a credit version, or nil.
+func (u *uplink) findTally(credit session.Version) *tally {
+	if u.first.By != 0 && u.first.Credit == credit {
 		return &u.first
 	}
 	for _, t := range slices.Backward(u.later) {
@@ -38,20 +38,29 @@ func (u *uplink) tallyOf(credit session.Version) *tally {
 			return t
 		}
 	}
-	t := new(tally)
-	*t = fresh
-	u.later = append(u.later[max(len(u.later)+1-maxTallies, 0):], t)
+	return nil
+}
+
+// isClosed reports whether a credit version that has no tally may have had one.
+func (u *uplink) isClosed(credit session.Version) bool { return u.closed != 0 && credit <= u.closed }
+
+func (u *uplink) emptyTally(credit session.Version) tally {
+	return tally{Ack: frame.Ack{By: u.Receiver, Credit: credit}, session: session.ID(u.Origin)}
+}
+
+// tallyOf returns the count under a credit version, which it begins if it may, or nil.
+func (u *uplink) tallyOf(credit session.Version) *tally {
+	t := u.findTally(credit)
+	switch {
+	case t != nil || u.isClosed(credit):
+		return t
+	case u.first.By == 0:
+		u.first = u.emptyTally(credit)
+		return &u.first
+	case len(u.later) == maxTallies:
+		u.closed, u.later = max(u.closed, u.later[0].Credit), u.later[1:]
+	}
+	t = new(u.emptyTally(credit))
+	u.later = append(u.later, t)
 	return t
 }
-
-// count counts a packet that has been sent out, and has both its sender and its home told.
-func (g *Gateway) count(p *phone, u *uplink, f *frame.Frame) {
-	t := u.tallyOf(f.Origin.Credit)
-	t.Taken += uint64(f.Packet.Size)
-	t.epoch = max(t.epoch, f.Origin.Epoch)
-	g.counts.add(t)
-	g.owe(p, t, &f.Packet)
-}
-
-// Saved reports whether the homes have logged every byte that has been delivered.
-func (g *Gateway) Saved() bool { return g.counts.saved() }

@@ -1,30 +1,33 @@
 package gateway
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
+// StaleAfter is the longest that a packet waits at a gateway, or on its way there. Its phone may since have moved, or been barred.
+const StaleAfter = 400 * time.Millisecond
+
 // Frame keeps a packet until the whole datagram has been read, so that its phones can be prefetched together.
 func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
-	g.bytes = append(g.bytes, b...)
-	var f frame.Frame
-	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.vouches(from, &f) && !g.sheds(&f) {
-		g.arrivals = append(g.arrivals, f)
-		g.phones.expected.Want(f.Packet.Source)
+	g.anchor, g.bytes = from, append(g.bytes, b...)
+	g.arrivals = append(g.arrivals, frame.Frame{})
+	f := &g.arrivals[len(g.arrivals)-1]
+	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.vouches(from, f) && !g.sheds(f) {
+		g.phones.byAddress.Prefetch(f.Packet.Source)
+	} else {
+		g.arrivals = g.arrivals[:len(g.arrivals)-1]
 	}
 }
 
 // sheds reports whether a phone's frame is dropped for want of room. While there is room, a late one is still worth delivering.
 func (g *Gateway) sheds(f *frame.Frame) bool {
-	g.packets++
-	cause, shed := g.links.Triage(f, g.waited)
-	if shed && cause == stats.Late {
-		g.late++
-	}
+	g.links.Turn.Packets++
+	_, shed := g.links.Triage(f, g.waited)
 	return shed && g.links.Level != 0
 }
 
@@ -35,22 +38,36 @@ func (g *Gateway) vouches(from session.NodeID, f *frame.Frame) bool {
 }
 
 func (g *Gateway) takeArrivals(now mono.Time) {
-	g.sendUnheard(now)
-	g.phones.prefetch(true)
-	for i := range g.arrivals {
-		f := &g.arrivals[i]
-		p := g.phones.at(now, f.Packet.Source)
-		if f.Packet.Note() {
-			g.takeNote(p, f)
-		} else {
-			g.sendOut(now, p, f)
-		}
+	g.releaseHeard(now)
+	if len(g.arrivals) > 0 {
+		g.take(now)
 	}
 	g.arrivals, g.bytes = g.arrivals[:0], g.bytes[:0]
 }
 
-// sendOut delivers the first copy of a packet that is stamped for this node.
-func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
+func (g *Gateway) take(now mono.Time) {
+	heard, age := g.heard(now, g.anchor)
+	if age > StaleAfter {
+		g.figures.stale += uint64(len(g.arrivals))
+		return
+	}
+	for i := range g.arrivals {
+		g.senders.Want(g.arrivals[i].Packet.Source)
+	}
+	g.senders.Begin(&g.phones.byAddress)
+	for i := range g.arrivals {
+		f := &g.arrivals[i]
+		p := g.phones.at(now, f.Packet.Source, g.senders.Next(uplinkLinks, uplinkLead, (*phone).prefetchUplink))
+		if f.Packet.Note() {
+			g.takeNote(p, f)
+		} else {
+			g.sendOut(now, p, f, heard)
+		}
+	}
+}
+
+// sendOut delivers the first copy of a packet that is stamped for this node, or holds it unless its anchor hears this node.
+func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	u := g.phones.uplinkOf(now, p, f)
 	if u == nil || g.stop.closed {
 		g.answer(p, f, f.Refusal())
@@ -62,8 +79,12 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
 	if len(p.uplinks) > 1 && p.fences(now, &f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
 		return
 	}
-	if !g.mayRisk(p, u) {
-		g.keepUnheard(now, f)
+	t := u.tallyOf(f.Origin.Credit)
+	if t == nil {
+		return
+	}
+	if !heard {
+		g.hold(now.Add(-g.waited), f)
 		return
 	}
 	u.Take(now, f.Origin.Epoch, &f.Packet)
@@ -75,5 +96,5 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame) {
 		ip.Unmark()
 	}
 	g.deliver(now, f.Origin.Epoch, ip)
-	g.count(p, u, f)
+	g.follow(&outcome{p: p, tally: t, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice})
 }

@@ -19,6 +19,7 @@ type Mesh interface {
 	Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte
 	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
 	Usable(now mono.Time, id session.NodeID) bool
+	Gone(now mono.Time, id session.NodeID) bool
 	Level(id session.NodeID) uint8
 	Warm(now mono.Time, shard session.ShardID)
 }
@@ -26,13 +27,14 @@ type Mesh interface {
 // Links is one node's way to the others, at one moment.
 type Links struct {
 	Self     session.NodeID
-	Slice    session.Slice // of the packet path that uses them
 	Topology *federation.Topology
 	Now      mono.Time
 	Mesh     Mesh
 	Level    triage.Level // this node's
 	// Counts, unless it is nil, counts what is shed for other nodes.
 	Counts *stats.Counts
+	// Turn counts the packets of the present turn.
+	Turn triage.Turn
 	// Local takes the frames that this node sends to itself.
 	Local func(from session.NodeID, f frame.Frame)
 
@@ -113,10 +115,10 @@ func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) boo
 	case l.Self:
 		l.Local(to, *f)
 	default:
-		header := f.AppendHeader(l.header[:0])
-		c := session.Carriage{Route: route, Slice: f.Subject().Slice(), Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil}
-		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(f.Packet.Bytes))
-		copy(room[copy(room, header):], f.Packet.Bytes)
+		header, rest := f.Split(l.header[:])
+		c := session.Carriage{Route: route, Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil}
+		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(rest))
+		copy(room[copy(room, header):], rest)
 	}
 	return true
 }
@@ -146,6 +148,9 @@ func (l *Links) Keep(shard session.ShardID, users int) {
 		l.warmAt = 0
 	}
 }
+
+// Keeps reports whether a shard has users.
+func (l *Links) Keeps(shard session.ShardID) bool { return l.users[shard] > 0 }
 
 // Flush keeps those links open, and returns when to call it again.
 func (l *Links) Flush() mono.Time {

@@ -9,15 +9,38 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// Triage reports whether this node is to drop a frame that has waited so long for it, and why.
+// Triage reports whether this node is to drop a frame that has waited so long for it, and why. It notes that in Turn.
 func (l *Links) Triage(f *frame.Frame, waited time.Duration) (cause stats.Counter, shed bool) {
 	switch {
 	case l.Level.Sheds(&f.Packet, f.Leg):
+		l.Turn.Shed++
 		return stats.Shed(triage.RankOf(&f.Packet, f.Leg)), true
 	case triage.Late(&f.Packet, f.Leg, waited):
+		l.Turn.Late++
 		return stats.Late, true
 	}
 	return 0, false
+}
+
+// Drops is Triage, and counts what it drops.
+func (l *Links) Drops(f *frame.Frame, waited time.Duration) bool {
+	if l.Level == 0 && waited <= triage.Prompt {
+		return false
+	}
+	cause, shed := l.Triage(f, waited)
+	if shed {
+		l.Counts.Add(cause)
+	}
+	return shed
+}
+
+// Drop counts a packet that this node drops unread, for its wait, or for the node's own level.
+func (l *Links) Drop(cause stats.Counter) {
+	if l.Counts.Add(cause); cause == stats.Late {
+		l.Turn.Late, l.Turn.Unread = l.Turn.Late+1, l.Turn.Unread+1
+	} else {
+		l.Turn.Shed++
+	}
 }
 
 // levelOf returns the level of a node, as it last said.
@@ -32,10 +55,4 @@ func (l *Links) levelOf(id session.NodeID) triage.Level {
 // other is the node that gets the second copy. While that has room, the call goes on by one leg.
 func (l *Links) Refuses(other session.NodeID, f *frame.Frame) bool {
 	return f.Leg == 0 && triage.WorthRefusing(&f.Packet) && (!l.Usable(other) || l.levelOf(other).Sheds(&f.Packet, 1))
-}
-
-// Passes reports whether a frame that has waited so long is neither dropped here nor shed by the node that it is for, and that node is usable.
-func (l *Links) Passes(to session.NodeID, f *frame.Frame, waited time.Duration) bool {
-	_, shed := l.Triage(f, waited)
-	return !shed && l.Usable(to) && !l.levelOf(to).Sheds(&f.Packet, f.Leg)
 }

@@ -7,9 +7,6 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// maxEarlierAcks is more than the gateways and credit versions that a session meets between two readings.
-const maxEarlierAcks = 8
-
 // acks is the greatest of each gateway's counts that has passed this replica since its last reading.
 // So a gateway's death loses none, even if the phone lies or hears nothing.
 type acks struct {
@@ -30,7 +27,7 @@ func (a *acks) note(ack *frame.Ack) {
 		a.earlier = slices.Delete(a.earlier, i, i+1)
 	}
 	if last.By != 0 {
-		a.earlier = append(a.earlier[max(len(a.earlier)+1-maxEarlierAcks, 0):], last)
+		a.earlier = append(a.earlier, last)
 	}
 }
 

@@ -20,7 +20,7 @@ func (c *Credit) Left(p *session.Profile) uint64 {
 
 // Dry reports whether nothing more may be carried until the allowance changes.
 func (c *Credit) Dry(p *session.Profile) bool {
-	return p.Prepaid && (c.Left(p) == 0 || c.Spent.CreditVersion == p.CreditVersion && c.Spent.ShortOf == p.AllowanceBytes)
+	return p.Prepaid && (c.Left(p) == 0 || c.Spent.CreditVersion == p.CreditVersion && c.Spent.ShortOf >= p.AllowanceBytes)
 }
 
 // Add spends some bytes.

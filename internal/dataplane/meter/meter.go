@@ -8,6 +8,7 @@ package meter
 
 import (
 	"slices"
+	"unsafe"
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
@@ -22,7 +23,7 @@ const (
 	// Once a replica has carried twice the credit that was left, and overdraft more, data goes on at overdrawnBitsPerS.
 	overdraft         = 256 << 10
 	overdrawnBitsPerS = 256_000
-	// maxUnsavedBytes keeps a fast stream's last reading far below what a home takes from a former owner.
+	// maxUnsavedBytes keeps a fast stream's last reading far below what a home warns of, when it comes from a former owner.
 	maxUnsavedBytes = 64 << 20
 )
 
@@ -37,19 +38,19 @@ const (
 	Unaware                // refused until the phone knows of the balance that would pay for it
 )
 
-// Meter is made by New.
+// Meter is made by New. What every packet needs comes first.
 type Meter struct {
-	id       session.ID
-	profile  session.Profile
-	credit   Credit
-	downlink downlink
-	policy   policy
-	acks     acks
+	profile session.Profile
 	// drawn is what had been spent when the Meter began under this credit version, and half of what it has carried since.
-	drawn   uint64
-	repeats uint8
-	unsaved bool
+	drawn    uint64
+	repeats  uint8
+	unsaved  bool
+	credit   Credit
+	policy   policy
+	downlink downlink
+	acks     acks
 
+	id       session.ID
 	toPhones byClass
 	// sentToPhones is the phone's count of that, and what has followed it. It covers the receipts of a phone that is lost before its next report.
 	sentToPhones     uint64
@@ -57,6 +58,9 @@ type Meter struct {
 	report           uint32          // the number of the phone's latest
 	counts           []session.Count // in that report
 }
+
+// UplinkBytes is how much of a Meter is needed for voice to a gateway.
+const UplinkBytes = unsafe.Offsetof(Meter{}.policy) + unsafe.Sizeof(policy{}.voice)
 
 // New returns the Meter of a session as the log has it.
 func New(h *session.Held) Meter {
@@ -167,7 +171,7 @@ func (m *Meter) Urgent(id session.ID) bool {
 		case session.SentToPhones:
 			return n.Session != id
 		}
-		return n.Kind == session.Remembered
+		return false
 	}
 	large := m.carried()-m.carriedAtReading >= maxUnsavedBytes || len(m.counts) > radio.MaxCounts/2
 	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))
@@ -191,6 +195,9 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	tell(session.SentDown, session.DataShare(replica), m.downlink.sentUnderAccount(frame.Data))
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
+	if m.profile.Prepaid {
+		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledged()))
+	}
 	m.unsaved, m.carriedAtReading = false, m.carried()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }

@@ -3,6 +3,7 @@ package pathtest
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -48,9 +49,9 @@ func Index(f federation.File) *federation.Topology {
 // Topology is File, indexed.
 var Topology = Index(File())
 
-// Address returns the nth of the addresses whose legs are on replicas 0 and 1, in slice 0.
+// Address returns the nth of the addresses whose legs are on replicas 0 and 1.
 func Address(n int) session.Address {
-	const period = 3 * session.Slices * session.Slices
+	const period = 48
 	return (Topology.PoolOf(Ground).First/period + 1 + session.Address(n)) * period
 }
 
@@ -100,9 +101,15 @@ type Sent struct {
 type Mesh struct {
 	Down   map[session.NodeID]bool
 	Levels map[session.NodeID]uint8
-	to     []Sent // without their frames
-	ends   []int
+	kept   []kept
 	bytes  []byte
+}
+
+// kept is a frame that ends at a place in the Mesh's bytes.
+type kept struct {
+	to    session.NodeID
+	route session.Leg
+	end   int
 }
 
 // Links returns a node's links through a new Mesh. Frames that it sends itself are kept like any others.
@@ -116,8 +123,8 @@ func Links(self session.NodeID) (*leg.Links, *Mesh) {
 
 // Carry implements leg.Mesh.
 func (m *Mesh) Carry(_ mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
-	m.bytes = append(m.bytes, make([]byte, size)...)
-	m.to, m.ends = append(m.to, Sent{To: to, Route: c.Route}), append(m.ends, len(m.bytes))
+	m.bytes = slices.Grow(m.bytes, size)[:len(m.bytes)+size]
+	m.kept = append(m.kept, kept{to, c.Route, len(m.bytes)})
 	return m.bytes[len(m.bytes)-size:]
 }
 
@@ -129,6 +136,9 @@ func (*Mesh) Pick(_ mono.Time, shard session.ShardID, preferred int) session.Nod
 // Usable implements leg.Mesh.
 func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool { return len(m.Down) == 0 || !m.Down[id] }
 
+// Gone implements leg.Mesh.
+func (m *Mesh) Gone(_ mono.Time, id session.NodeID) bool { return m.Down[id] }
+
 // Level implements leg.Mesh.
 func (m *Mesh) Level(id session.NodeID) uint8 { return m.Levels[id] }
 
@@ -137,20 +147,20 @@ func (*Mesh) Warm(mono.Time, session.ShardID) {}
 
 // Forget drops the frames that are kept, and returns how many there were.
 func (m *Mesh) Forget() int {
-	n := len(m.to)
-	m.to, m.ends, m.bytes = m.to[:0], m.ends[:0], m.bytes[:0]
+	n := len(m.kept)
+	m.kept, m.bytes = m.kept[:0], m.bytes[:0]
 	return n
 }
 
 // Take returns the frames that are kept, and forgets them. It panics if one is malformed.
 func (m *Mesh) Take() []Sent {
-	sent, start := make([]Sent, len(m.to)), 0
-	for i, end := range m.ends {
-		sent[i] = m.to[i]
-		if !sent[i].Parse(append([]byte(nil), m.bytes[start:end]...)) {
+	sent, start := make([]Sent, len(m.kept)), 0
+	for i, k := range m.kept {
+		sent[i].To, sent[i].Route = k.to, k.route
+		if !sent[i].Parse(append([]byte(nil), m.bytes[start:k.end]...)) {
 			panic("a malformed frame was sent")
 		}
-		start = end
+		start = k.end
 	}
 	m.Forget()
 	return sent

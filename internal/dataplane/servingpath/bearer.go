@@ -41,7 +41,6 @@ type bearer struct {
 	doubted  bool             // see doubt.go
 	dropped  bool             // the log has forgotten it: see Drop
 	unlogged bool             // the log lacks the ticket, or has another address for the phone
-	lent     bool             // its call is settled: see call.go
 	// renounced says that the phone woke it by itself, and spareDoubted that its spare is to be doubted.
 	renounced, spareDoubted bool
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
@@ -61,27 +60,39 @@ func (b *bearer) change() *session.Held {
 }
 
 // traffic is the part of a bearer that only a phone which sends or receives packets needs.
+// Its fields are in the order that prefetch.go counts on.
 type traffic struct {
-	call  *call // nil until it first settles
-	meter meter.Meter
-	// inbound is the latest origins of its downlink. Dropping their copies here only saves the radio and spares the meter.
-	inbound  []flow.Inbound
-	voiceAt  mono.Time // when it last carried voice, either way
-	anchorAt mono.Time // when voice last came from the anchor
-	askedAt  mono.Time // when the phone was last asked to echo a profile, or to use another replica
+	voiceAt  mono.Time       // when it last carried voice, either way
+	far      session.Address // to which the phone last sent voice
+	queued   bool            // in Path.readings
+	receiver *bearer         // of its last packet, if that is here. It only says what to fetch.
 	// strandedAt is when its uplink found no usable anchor, or zero if it has found one since.
 	strandedAt mono.Time
 	notes      noteRation
 	reading
-	partner
+	meter meter.Meter
+
+	firstInbound [1]flow.Inbound // the room for inbound, until it has more
+	// inbound is the latest origins of its downlink. Dropping their copies here only saves the radio and spares the meter.
+	inbound  []flow.Inbound
+	anchorAt mono.Time // when voice last came from the anchor
 	transit
+
+	partner
+	askedAt mono.Time // when the phone was last asked to echo a profile, or to use another replica
 }
 
 func (b *bearer) active() *traffic {
 	if b.traffic == nil {
-		b.traffic = &traffic{meter: meter.New(b.Held)}
+		b.traffic = newTraffic(b.Held)
 	}
 	return b.traffic
+}
+
+func newTraffic(h *session.Held) *traffic {
+	t := &traffic{meter: meter.New(h)}
+	t.inbound = t.firstInbound[:0]
+	return t
 }
 
 // spent returns the most that this replica knows the session to have spent.
@@ -136,6 +147,8 @@ func (p *Path) Hold(h *session.Held) {
 	}
 	p.links.Keep(h.Grant.Target, 1)
 	p.links.Keep(b.Grant.Target, -1)
+	p.links.Keep(h.Source, 1)
+	p.links.Keep(b.Source, -1)
 	h = p.keepWhatIsAhead(b, h)
 	p.noteSpare(b, h)
 	b.Held = h
@@ -221,13 +234,12 @@ func (p *Path) forget(b *bearer) {
 		return
 	}
 	p.save(b)
-	p.forgetCall(b)
 	p.bearers.Delete(b.ID)
 	if p.byAddress.Get(b.Address) == b {
 		p.byAddress.Delete(b.Address)
 	}
 	p.keepLinks(b, -1)
-	b.Held, b.cipher, b.traffic, b.lent = forgotten, nil, nil, false
+	b.Held, b.cipher, b.traffic = forgotten, nil, nil
 }
 
 // beginNotices lets the replicas that the phone uses speak first. A phone that learned the

@@ -1,23 +1,46 @@
 package servingpath
 
-import "baton/internal/protocol/radio"
+import (
+	"time"
 
-// cipherFor returns the bearer's cipher, ready for a kind of record.
-func (b *bearer) cipherFor(kind radio.Kind) radio.Cipher {
-	c := radio.Cipher{Packets: b.cipher}
-	if kind == radio.KindSignal || b.cipher == nil { // a packet has no other use for that part of the session, which is not in the cache
-		c.Key = b.Key
-		b.cipher = c.For(kind).Packets
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+const (
+	// A key is replaced before either end has sealed 2^27 records under it, as the mesh's are: see RFC 9001 appendix B.1.
+	// That interrupts the phone for a moment, so it is done early if there is no call to hear it.
+	wornInCall = 1<<27 - 1<<22
+	wornAtRest = 1 << 26
+	// homeNearFor is how long after a home has renewed its lease it can be counted on for a new epoch.
+	homeNearFor = time.Second
+)
+
+// renewKey surrenders a session whose key is worn. The phone resumes it at once, under a new epoch.
+func (p *Path) renewKey(b *bearer) {
+	sealed := max(b.counter, b.records.High())
+	worn := sealed >= wornInCall || sealed >= wornAtRest && !p.within(inCall, b.traffic.voiceAt)
+	if worn && b.Phase == session.Serving && p.within(homeNearFor, p.renewedAt[b.ID.Home()]) {
+		p.control.Leave(b.Ref(), false, b.spent())
 	}
-	return c
+}
+
+// packetCipher returns the bearer's expanded key.
+func (b *bearer) packetCipher() radio.PacketCipher {
+	if b.cipher == nil {
+		b.cipher = radio.NewCipher(b.Key).Packets
+	}
+	return b.cipher
 }
 
 // open opens a record. A forged packet leaves no expanded key behind.
-func (b *bearer) open(r *radio.Reader) (body []byte, ok bool) {
-	before := b.cipher
-	body, ok = r.Open(b.cipherFor(r.Kind))
-	if !ok {
-		b.cipher = before
+func (b *bearer) open(r *radio.Record) (body []byte, ok bool) {
+	if r.Kind == radio.KindSignal {
+		return r.Open(radio.Cipher{Key: b.Key})
+	}
+	first := b.cipher == nil
+	if body, ok = r.OpenWith(b.packetCipher()); first && !ok {
+		b.cipher = nil
 	}
 	return body, ok
 }

@@ -2,6 +2,7 @@ package servingpath
 
 import (
 	"testing"
+	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
@@ -18,6 +19,37 @@ func TestOnlyAPhoneWithPacketsKeepsAnExpandedKey(t *testing.T) {
 	for b := range r.bearers.Values() {
 		if kept := b.cipher != nil; kept != (b.ID == talking.ID) {
 			t.Errorf("session %x has an expanded key: %v", b.ID, kept)
+		}
+	}
+}
+
+func TestAKeyIsRenewedBeforeEitherEndHasSealedTooMuchUnderIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		up, down          uint32
+		inCall, homeIsFar bool
+		renews            bool
+	}{
+		"a new key":            {},
+		"the uplink":           {up: wornAtRest, renews: true},
+		"the downlink":         {down: wornAtRest, renews: true},
+		"early, in a call":     {down: wornAtRest, inCall: true},
+		"late, in a call":      {down: wornInCall, inCall: true, renews: true},
+		"with no home to give": {down: wornInCall, homeIsFar: true},
+	} {
+		r := newRig(0)
+		h := r.hold(0, session.Serving)
+		r.SetLease(anchor, r.now().Add(time.Minute))
+		h.counter, r.bearers.Get(h.ID).counter = c.up, c.down
+		h.signal(&radio.Report{})
+		r.wait(2 * time.Second)
+		if !c.homeIsFar {
+			r.SetLease(anchor, r.now().Add(time.Minute))
+		}
+		if c.inCall {
+			h.carried()
+		}
+		if r.Flush(); (r.asked.others > 0) != c.renews {
+			t.Errorf("%s: it asks for %d surrenders", name, r.asked.others)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package servingpath
 
 import (
+	"math"
 	"time"
 
 	"baton/internal/base/flaw"
@@ -11,6 +12,15 @@ import (
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
+
+// A batch of frames comes down in these stages:
+//
+//  1. Find the bearer of each packet's destination. Its other state and its key are fetched a few frames ahead of their use.
+//  2. Fence the frame by its sender and the leases, and keep the gateway's Ack that it carries.
+//  3. Choose where the packet goes, by the session's phase: to the phone, into keeping until that arrives, or on to its next core.
+//  4. Drop it if the phone has had a copy, hold it to the plan and the balance, and seal it into the radio's datagram.
+//
+// The first stage changes nothing, and lets the batch's waits for memory overlap. The others take one frame at a time, in order.
 
 const (
 	// This many packets are kept, for this long, for a phone that may be on its way. Its window takes no more out of order.
@@ -28,12 +38,44 @@ type kept struct {
 	packet frame.Packet
 }
 
-// Downlink takes a packet for a phone.
-func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
-	if p.settledDown(from, f) {
-		return
+// Frames takes a batch from the mesh, which it changes.
+func (p *Path) Frames(batch []frame.Arrival) {
+	for i := range batch {
+		p.byDestination.Want(batch[i].Packet.Destination)
 	}
-	b := p.byAddress.Get(f.Packet.Destination)
+	bearers := find(&p.byDestination, &p.byAddress)
+	for i := range batch {
+		fetchForFrame(bearers, i)
+		p.frame(bearers[i], batch[i].From, &batch[i].Frame)
+	}
+}
+
+// Frame takes one frame through all the stages. It ignores the kinds that are only for an anchor.
+func (p *Path) Frame(from session.NodeID, f *frame.Frame) {
+	p.frame(p.byAddress.Get(f.Packet.Destination), from, f)
+}
+
+// frame is given the bearer of the packet's destination, or nil.
+func (p *Path) frame(b *bearer, from session.NodeID, f *frame.Frame) {
+	switch f.Kind {
+	case frame.Downlink:
+		p.fence(b, from.Shard(), f)
+	case frame.Visit:
+		p.visit(b, from, f)
+	case frame.Found:
+		p.Found(from.Shard(), f)
+	case frame.Claim:
+		if from.Shard() == p.links.Self.Shard() {
+			p.Claim(f)
+		}
+	case frame.Fence:
+		p.Fence(from.Shard(), f)
+	default:
+	}
+}
+
+// fence takes a packet for a phone, if its sender may send one and this replica may serve the phone.
+func (p *Path) fence(b *bearer, from session.ShardID, f *frame.Frame) {
 	switch {
 	case b == nil:
 		p.counts.Add(stats.Unknown)
@@ -49,9 +91,6 @@ func (p *Path) Downlink(from session.ShardID, f *frame.Frame) {
 			p.voiceFromAnchor(b, f.Copied)
 		}
 		p.downlink(b, f)
-		if from == b.anchor && f.Packet.Class == frame.Voice && !f.Origin.Phone() && f.Packet.Receiver.SameReceiver(frame.PhoneIncarnation(b.ID, b.Epoch)) {
-			p.settle(b, f)
-		}
 	}
 }
 
@@ -78,8 +117,10 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 		p.keep(b, f)
 	case b.Phase == session.Serving && f.Packet.Class == frame.Data && f.Leg == 0 && f.Hops == 0 && !p.first(b):
 		p.follow(b, *f)
+	case b.Phase == session.Serving && p.awaitsPhone(b):
+		p.keep(b, f)
 	case b.Phase == session.Serving || p.lingers(b) || flaw.On(flaw.Fencing):
-		p.deliver(b, &f.Origin, &f.Packet)
+		p.deliver(b, f)
 	case b.Phase == session.Surrendered:
 		p.counts.Add(stats.Stale)
 	}
@@ -112,7 +153,8 @@ func (p *Path) passOn(to session.ShardID, f *frame.Frame) {
 }
 
 // deliver sends a packet to the phone, unless it is known to have had a copy.
-func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
+func (p *Path) deliver(b *bearer, f *frame.Frame) {
+	origin, packet := &f.Origin, &f.Packet
 	if packet.Note() {
 		p.noteDown(b, origin, packet)
 		return
@@ -123,8 +165,15 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 		p.counts.Add(stats.Copy)
 		return
 	}
+	if b.shuns(origin, packet) {
+		p.counts.Add(stats.Policy)
+		return
+	}
 	if t.meter.AskForReport(p.now()) {
 		p.signal(b, &radio.Status{Want: radio.WantReport})
+		if origin.Phone() && !p.within(lately, b.heardAt) {
+			p.askAnchor(b)
+		}
 	}
 	if !p.carried(b, t.meter.Downlink(p.now(), packet)) {
 		return
@@ -133,11 +182,29 @@ func (p *Path) deliver(b *bearer, origin *frame.Origin, packet *frame.Packet) {
 	if packet.Class == frame.Voice {
 		t.voiceAt = p.now()
 	}
-	h, ok := p.header(b, radio.KindPacket)
-	if ok {
+	if p.seal(b, f) {
 		p.counts.Add(stats.Downlink)
-		p.writer.Packet(p.wayTo(b.Radio), b.cipherFor(h.Kind), h, origin, packet)
 	}
+}
+
+// seal puts a frame's packet in the radio's datagram, and reports whether it could.
+func (p *Path) seal(b *bearer, f *frame.Frame) bool {
+	h := radio.Header{Kind: radio.KindPacket}
+	if !p.number(b, &h) {
+		return false
+	}
+	p.writer.Frame(p.wayTo(b.Radio), b.packetCipher(), &h, f)
+	return true
+}
+
+// number fills in the header of the next record to the phone, unless the counter is used up.
+func (p *Path) number(b *bearer, h *radio.Header) bool {
+	if b.counter == math.MaxUint32 {
+		return false
+	}
+	b.counter++
+	h.Hears, h.Session, h.Epoch, h.Version, h.Counter = p.within(hearsFor, b.heardAt), b.ID, b.Epoch, b.Profile.Version, b.counter
+	return true
 }
 
 // inboundOf returns what is known of a flow. It has the place of one that has gone quiet, or at worst of the one heard least lately.
@@ -192,7 +259,7 @@ func (p *Path) deliverKept(b *bearer) {
 	t.kept, t.awayUntil = nil, 0
 	for i := range waiting {
 		if k := &waiting[i]; p.within(keptFor, k.at) && !p.longPast(t, k) {
-			p.deliver(b, &k.origin, &k.packet)
+			p.deliver(b, &frame.Frame{Origin: k.origin, Packet: k.packet})
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (p *Path) overhear(note *frame.Packet) {
 	if use == nil {
 		return
 	}
-	if !use.Optional {
+	if use.Why != frame.Uneven {
 		delete(p.gateways, use.Instead.Gateway())
 	}
 	p.gateways[use.To.Gateway()] = overheard{use.To, p.now()}

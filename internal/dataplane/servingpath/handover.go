@@ -19,7 +19,7 @@ const (
 	dormantEvery = 15 * time.Millisecond
 	// leavingFor is how long after a phone's request its release may come.
 	leavingFor = 1200 * time.Millisecond
-	// lingerFor is how long a call is carried after its release: see stop.
+	// A call is carried after its release until its phone has been quiet for lingerFor, up to radio.LongestLull: see stop.
 	lingerFor = 45 * time.Millisecond
 )
 
@@ -30,7 +30,7 @@ type transit struct {
 	wanted      radio.Heard // the request, while the anchor is yet to copy voice to its target
 	copyAskedAt mono.Time
 	leavingAt   mono.Time // when the phone last asked to move
-	lingerUntil mono.Time
+	releasedAt  mono.Time // if it lingers
 }
 
 // heard is the source's first step. For a call it first has the anchor copy
@@ -67,7 +67,7 @@ func (p *Path) passHeard(b *bearer, m radio.Heard) {
 		b.traffic.wanted = radio.Heard{}
 		if p.inCallOnBoard(b) {
 			partner = b.traffic.partner.id
-			p.TellAny(b.traffic.partner.address, partner, &radio.Status{Want: radio.WantHeard, Target: m.Target})
+			p.Tell(partner, &radio.Status{Want: radio.WantHeard, Target: m.Target})
 		}
 	}
 	p.control.Heard(b.Ref(), m, partner)
@@ -85,16 +85,30 @@ func (p *Path) inCallOnBoard(b *bearer) bool {
 func (p *Path) stop(b *bearer, was session.Phase) {
 	t := b.traffic
 	if t != nil {
+		releasedAt := t.releasedAt // a saved spend or a way back that the log brings meanwhile does not end the wait
+		if was == session.Serving && p.within(inCall, t.voiceAt) {
+			releasedAt = p.now()
+		}
 		t.transit = transit{}
-		ticketed := b.Phase == session.Released && !b.Reported && b.NextTicket != session.Ticket{}
-		if was == session.Serving && ticketed && p.within(inCall, t.voiceAt) {
-			t.lingerUntil = p.now().Add(lingerFor)
+		if b.Phase == session.Released && !b.Reported && b.NextTicket != (session.Ticket{}) {
+			t.releasedAt = releasedAt
 		}
 	}
 	// A phone asks until it has its release, but may not expect a surrender. Replicas can disagree about which it uses.
 	unexpected := b.Phase == session.Surrendered && b.heardAt != 0
 	if was != b.Phase && p.Forwarding() && (unexpected || p.inUse(b)) {
 		p.tellStopped(b)
+		if b.receiver() != nil && p.inCallOnBoard(b) {
+			p.partners = append(p.partners, timer{b: b.receiver(), at: p.now()})
+		}
+	}
+}
+
+// tellPartner follows the log entry that has released one end of an on-board call. Replicas apply
+// it at different times, so each tells both ends: any time by which one leaves later adds to the other's silence.
+func (p *Path) tellPartner(t timer) {
+	if t.b.Phase == session.Released && !p.inUse(t.b) && p.Forwarding() {
+		p.tellStopped(t.b)
 	}
 }
 
@@ -107,7 +121,8 @@ func (p *Path) leaving(b *bearer) bool {
 }
 
 func (p *Path) lingers(b *bearer) bool {
-	return b.Phase == session.Released && b.traffic != nil && p.now() < b.traffic.lingerUntil
+	return b.Phase == session.Released && b.traffic != nil &&
+		p.within(radio.LongestLull, b.traffic.releasedAt) && p.within(lingerFor, max(b.traffic.releasedAt, b.heardAt))
 }
 
 // answerStopped follows a record from a phone that may not have heard of the stop. signal is nil for a packet.
@@ -126,7 +141,7 @@ func (p *Path) tellStopped(b *bearer) {
 		return
 	}
 	// The two ends of an on-board call leave together, since each would otherwise wait for the other's frame.
-	lull := p.lingers(b) && p.within(inCall, b.traffic.anchorAt) && !p.inCallOnBoard(b)
+	lull := p.lingers(b) && !p.inCallOnBoard(b)
 	p.signal(b, &radio.Release{Grant: b.Grant, Pass: b.pass(b.Grant.Epoch), Lull: lull})
 }
 
@@ -171,7 +186,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 	case m.Pass.Ticket == session.Ticket{}: // the home's word will wake it
 	case vouched && session.Same(m.Pass.Ticket.Digest(), b.Digest):
 		p.takeTicket(b, m.Pass.Ticket)
-	case !p.unlock(b, m.Pass.Ticket):
+	case !p.unlock(b, m):
 		p.counts.Add(stats.Unauthentic)
 	}
 }

@@ -86,13 +86,22 @@ func TestACallAsksToMoveOnceTheAnchorIsCopying(t *testing.T) {
 
 func TestASourceLingersOnlyForAMomentAndNotOnceTheHomeMayAct(t *testing.T) {
 	for name, end := range map[string]func(*rig, *handset){
-		"time passes":             func(r *rig, _ *handset) { r.wait(lingerFor) },
+		"the phone never goes": func(r *rig, h *handset) {
+			for range radio.LongestLull / (lingerFor / 3) {
+				if r.wait(lingerFor / 3); !h.carried() {
+					t.Error("a phone that is still heard is not carried")
+				}
+			}
+			r.mesh.Forget()
+			r.wait(lingerFor / 3)
+		},
 		"the release is reported": func(r *rig, h *handset) { h.Reported = true; r.Hold(h.Held) },
 	} {
 		r := newRig(0)
 		h := r.hold(0, session.Serving)
 		h.downlink(anchor, 1, true)
 		h.release()
+		r.Hold(h.Held) // as when the spend is saved
 		h.downlink(anchor, 2, true)
 		signals, packets := h.heard()
 		release := first[*radio.Release](signals)
@@ -107,6 +116,19 @@ func TestASourceLingersOnlyForAMomentAndNotOnceTheHomeMayAct(t *testing.T) {
 		if carried || packets != nil || first[*radio.Release](signals) == nil || !slices.Equal(passedOn, []session.ShardID{there}) {
 			t.Errorf("when %s: carried %v, sent the phone %v and %v, passed on to %v", name, carried, signals, packets, passedOn)
 		}
+	}
+}
+
+func TestASourceSendsNothingAfterAPhoneThatHasGone(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	h.downlink(anchor, 1, true)
+	h.release()
+	h.heard()
+	r.wait(lingerFor)
+	h.downlink(anchor, 2, false)
+	if _, packets := h.heard(); packets != nil || !slices.Equal(shardsOf(r.mesh.Take()), []session.ShardID{there}) {
+		t.Errorf("the phone was sent %v", packets)
 	}
 }
 
@@ -164,7 +186,7 @@ func TestAnotherShardIsTrustedOnlyWhileItSaysThatItServesTheReceiver(t *testing.
 			t.Errorf("%s it goes to %v, want %v", when, got, want)
 		}
 	}
-	found := &frame.Frame{Origin: frame.Origin{ID: uint64(h.ID)}, Address: receiver, Session: 9, Phase: session.Serving}
+	found := &frame.Frame{Origin: frame.Origin{ID: uint64(h.ID)}, Address: receiver, Phase: session.Serving}
 	expect("at first", pathtest.Sibling, anchor)
 	r.Found(there, found)
 	r.wait(seekFor)

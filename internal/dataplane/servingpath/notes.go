@@ -6,7 +6,6 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/stats"
 	"baton/internal/protocol/frame"
-	"baton/internal/protocol/radio"
 )
 
 // Notes are neither billed nor shed, so a phone's are rationed. It may send one for each packet that this
@@ -18,8 +17,9 @@ const (
 
 // noteRation is what is left of a phone's notes.
 type noteRation struct {
-	rate   flow.Rate
-	earned uint8
+	rate    flow.Rate
+	earned  uint8
+	shunned shunned // by those notes
 }
 
 func (r *noteRation) earn(packets int) { r.earned = uint8(min(int(r.earned)+packets, noteBurst)) }
@@ -49,7 +49,11 @@ func (p *Path) noteUp(b *bearer, f *frame.Frame) {
 	case p.answerForGateway(b, &f.Packet):
 		return
 	}
-	b.active()
+	t := b.active()
+	if m := f.Packet.Shun(); m != nil {
+		t.notes.shunned.add(shun{f.Packet.Destination, m.Session, b.Profile.Version})
+		return
+	}
 	if f.Replicas.Of(0) != p.links.Self.Replica() {
 		f.Leg = 1
 	}
@@ -67,8 +71,5 @@ func (p *Path) noteDown(b *bearer, origin *frame.Origin, note *frame.Packet) {
 }
 
 func (p *Path) sendNote(b *bearer, origin *frame.Origin, note *frame.Packet) {
-	h, ok := p.header(b, radio.KindPacket)
-	if ok {
-		p.writer.Packet(p.wayTo(b.Radio), b.cipherFor(h.Kind), h, origin, note)
-	}
+	p.seal(b, &frame.Frame{Origin: *origin, Packet: *note})
 }

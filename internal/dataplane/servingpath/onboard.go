@@ -36,12 +36,15 @@ func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
 	known := b.traffic.partnerAt(f.Packet.Destination)
 	defer p.briefTarget(b, f)
 	f.Kind = frame.Visit
-	switch inOtherShard := p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard(); {
-	case p.offerInShard(b, f, inOtherShard):
+	known.id = 0
+	switch to := p.byAddress.Get(known.address); {
+	case to != nil && to.Phase != session.Surrendered:
+		known.id, b.traffic.receiver = to.ID, to
+		p.found(b, p.links.Self.Shard(), p.offer(to, f), otherPlace(to))
 		if known.phase == session.Released { // it has been passed on
 			return false
 		}
-	case inOtherShard:
+	case p.within(lately, known.foundAt) && known.shard != p.links.Self.Shard():
 		p.links.Send(p.links.Pick(known.shard, known.address, 0, f.Leg), f)
 	default:
 		known.servedAt = 0
@@ -54,25 +57,9 @@ func (p *Path) switchOnBoard(b *bearer, f *frame.Frame) bool {
 	return false
 }
 
-// offerInShard reports whether this shard holds a packet's receiver, and if so has given it the packet.
-// Another slice answers at once if the same loop runs it. If not, the answer to the last packet must do.
-func (p *Path) offerInShard(b *bearer, f *frame.Frame, inOtherShard bool) bool {
-	known := &b.traffic.partner
-	switch to := p.byAddress.Get(known.address); {
-	case to != nil && to.Phase != session.Surrendered:
-		known.id = to.ID
-		p.found(b, p.links.Self.Shard(), p.offer(to, f), otherPlace(to))
-	case inOtherShard || known.address.Slice() == p.links.Slice:
-		known.id = 0
-	default:
-		p.links.Send(p.links.Self, f)
-	}
-	return known.id != 0
-}
-
 // answerTo returns a Found for the sender of a packet.
 func answerTo(f *frame.Frame) frame.Frame {
-	return frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: f.Packet.Destination, Packet: frame.Packet{Source: f.Packet.Source}}
+	return frame.Frame{Kind: frame.Found, Origin: f.Origin, Address: f.Packet.Destination}
 }
 
 // partnerAt returns what is known of the phone at an address, and forgets any other.
@@ -99,20 +86,17 @@ func (p *Path) seek(b *bearer, f *frame.Frame) {
 	}
 }
 
-// Visit takes a packet from another shard, and says so if the receiver is here. Another slice of this node is always answered.
-func (p *Path) Visit(from session.NodeID, f *frame.Frame) {
-	to := p.byAddress.Get(f.Packet.Destination)
+// visit takes a packet from another shard, and says so if the receiver is here.
+func (p *Path) visit(to *bearer, from session.NodeID, f *frame.Frame) {
 	switch {
 	case !f.Origin.Phone():
 		p.counts.Add(stats.Unauthentic)
-	case from == p.links.Self && (to == nil || to.Phase == session.Surrendered):
-		p.links.Send(from, new(answerTo(f)))
 	case to == nil:
 	case from.Core() != p.links.Self.Core():
 		p.visitFromAfar(from, to, f)
 	default:
 		found := answerTo(f)
-		found.Session, found.Phase, found.Target = to.ID, p.offer(to, f), otherPlace(to)
+		found.Phase, found.Target = p.offer(to, f), otherPlace(to)
 		p.links.Send(from, &found)
 	}
 }
@@ -125,10 +109,6 @@ func (p *Path) Found(from session.ShardID, f *frame.Frame) {
 	case b.Phase == session.Staged && from == b.Source:
 		p.notePlace(b.active().partnerAt(f.Address), f.Target)
 	case b.traffic == nil || b.traffic.partner.address != f.Address:
-	case from == p.links.Self.Shard():
-		if b.traffic.partner.id = f.Session; f.Session != 0 {
-			p.found(b, from, f.Phase, f.Target)
-		}
 	case from.Core() == p.links.Self.Core():
 		p.found(b, from, f.Phase, f.Target)
 	default:
@@ -157,6 +137,9 @@ func (p *Path) offer(to *bearer, f *frame.Frame) session.Phase {
 	switch to.Phase {
 	case session.Serving:
 		p.links.Send(p.receivingReplica(to, f), &down)
+		if p.awaitsPhone(to) { // it may be elsewhere by now
+			return session.Staged
+		}
 	case session.Staged: // it may be a moment behind in the same handover, or still far away
 		p.keep(to, &down)
 		if f.Packet.Class == frame.Data { // voice takes a shortcut there

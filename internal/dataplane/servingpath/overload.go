@@ -1,32 +1,25 @@
 package servingpath
 
 import (
-	"time"
-
 	"baton/internal/dataplane/stats"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
-// sheds reports whether to drop a phone's packet for want of time. The phone is not told: every record
-// shows it this replica's level, and one that hears none sends a probe.
-func (p *Path) sheds(f *frame.Frame, waited time.Duration) bool {
-	cause, shed := p.links.Triage(f, waited)
-	if shed {
-		p.counts.Add(cause)
-	}
-	return shed
-}
-
-// shedsUnread reports whether any packet of a settled call's would be shed, so that its record need not be opened.
-func (p *Path) shedsUnread(c *call) bool {
-	if p.links.Level <= triage.SecondLegs || c.far == 0 {
+// shedsUnread reports whether a record is a packet of a phone whose call is shed, so that it need not be opened. The phone's data ranks lower still.
+// The phone is not told: every record shows it this replica's level, and one that hears none sends a probe.
+func (p *Path) shedsUnread(b *bearer, r *Record) bool {
+	if !r.Sheddable() || b.traffic == nil || b.traffic.far == 0 || r.Replicas != b.replicas {
 		return false
 	}
-	rank := triage.RankOfCall(c.address, c.far, c.leg)
+	var leg session.Leg
+	if b.replicas.Of(0) != p.links.Self.Replica() {
+		leg = 1
+	}
+	rank := triage.RankOfCall(b.Address, b.traffic.far, leg)
 	if rank < p.links.Level {
-		p.counts.Add(stats.Shed(rank))
+		p.links.Drop(stats.Shed(rank))
 	}
 	return rank < p.links.Level
 }

@@ -51,7 +51,7 @@ func TestAPhoneIsToldWhenNeitherAnchorReplicaHasRoom(t *testing.T) {
 	}
 }
 
-func TestASettledCallThatIsShedIsNotEvenOpened(t *testing.T) {
+func TestACallThatIsShedIsNotEvenOpened(t *testing.T) {
 	r := newRig(1)
 	h := r.hold(0, session.Serving)
 	r.wait(ticketFor)

@@ -1,13 +1,15 @@
 // Package servingpath is a serving replica's share of the packet path: the phones' end of a core.
 //
-//	call.go      the short way, for the frames of a settled call; all else follows
-//	radio.go     a record arrives, and is opened and fenced
-//	uplink.go    a packet goes to its anchor, or onboard.go switches it to another phone here
-//	downlink.go  a packet goes to its phone, is kept for it, or follows it to the next core
+//	uplink.go    follows a batch of records from the phones to the anchors
+//	downlink.go  follows a batch of frames from the mesh to the phones
+//	signals.go   what phones ask of their core, and what they are told
+//	claims.go    it tells the anchor and its siblings how a phone is served
+//	onboard.go   a packet is switched to another phone here
 //	notes.go     the ends of a flow talk to each other, free but rationed
 //	gateways.go  it tells phones of the gateway nodes that it has heard of
 //	handover.go  the steps of a handover that lie inside the gap, which therefore wait for no disk
 //	spare.go     a phone wakes a grant by itself, having lost its core
+//	renounced.go the core that it has left is told, and stops
 //	readings.go  the phones' counts, on their way to the log
 //	overload.go  what is shed when this replica, or an anchor, has no room
 //	bearer.go    one session, following the replicated state
@@ -21,7 +23,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
-	"baton/internal/base/wire"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
@@ -45,48 +46,41 @@ type Control interface {
 	// Here says that the phone is in cover, and how long a handover kept its call waiting, if one did.
 	Here(r session.Ref, waited time.Duration)
 	// Leave asks for a surrender.
-	Leave(r session.Ref, detach bool)
+	Leave(r session.Ref, detach bool, spent session.Spend)
 	Submit(b peer.Bill)
 	Save(r session.Reading)
 }
 
 // Path is made by New.
 type Path struct {
-	// TellAny is Tell for a phone of any slice.
-	TellAny func(a session.Address, id session.ID, m wire.Coder)
-
-	links       *leg.Links
-	counts      *stats.Counts
-	control     Control
-	incarnation uint64
-	writer      *radio.Writer
+	links   *leg.Links
+	counts  *stats.Counts
+	control Control
+	writer  *radio.Writer
 
 	forwardUntil mono.Time
 	caughtUp     bool                           // it has had a forwarding lease
 	leases       map[session.ShardID]*mono.Time // when each home's lease ends
+	renewedAt    map[session.ShardID]mono.Time  // and when it last grew
 
-	bearers   index[session.ID]
-	byAddress index[session.Address]
-	calls     table.Table[session.ID, *call]
-	callsAt   table.Table[session.Address, *call]
+	bearers   table.Table[session.ID, *bearer]
+	byAddress table.Table[session.Address, *bearer]
 	gateways  map[session.NodeID]overheard
 
-	notices, readings, drops queue
-	expected                 expected
+	notices, readings, drops, partners queue
+
+	// These are the keys of the batch in hand.
+	byID          table.Batch[session.ID, *bearer]
+	byDestination table.Batch[session.Address, *bearer]
 }
 
-// New returns a Path that holds nothing and may not forward yet. It needs a SetWriter before it is used.
-func New(links *leg.Links, counts *stats.Counts, incarnation uint64, control Control) *Path {
-	p := &Path{
-		links: links, counts: counts, control: control, incarnation: incarnation,
-		leases: map[session.ShardID]*mono.Time{}, gateways: map[session.NodeID]overheard{},
+// New returns a Path that holds nothing and may not forward yet. The caller flushes the writer, whose stream is the incarnation.
+func New(links *leg.Links, counts *stats.Counts, writer *radio.Writer, control Control) *Path {
+	return &Path{
+		links: links, counts: counts, control: control, writer: writer,
+		leases: map[session.ShardID]*mono.Time{}, renewedAt: map[session.ShardID]mono.Time{}, gateways: map[session.NodeID]overheard{},
 	}
-	p.bearers.path, p.byAddress.path = p, p
-	return p
 }
-
-// SetWriter says what bundles its records from now on. The writer's stream is the incarnation, and its owner flushes it.
-func (p *Path) SetWriter(w *radio.Writer) { p.writer = w }
 
 func (p *Path) now() mono.Time { return p.links.Now }
 
@@ -101,11 +95,20 @@ func (p *Path) SetForwardUntil(until mono.Time) {
 	p.caughtUp = p.caughtUp || until > p.now()
 }
 
+// ForwardUntil returns the end of the forwarding lease.
+func (p *Path) ForwardUntil() mono.Time { return p.forwardUntil }
+
 // Forwarding reports whether the forwarding lease holds.
 func (p *Path) Forwarding() bool { return p.now() < p.forwardUntil }
 
 // SetLease sets the end of the lease from a home shard.
-func (p *Path) SetLease(home session.ShardID, until mono.Time) { *p.lease(home) = until }
+func (p *Path) SetLease(home session.ShardID, until mono.Time) {
+	lease := p.lease(home)
+	if until > *lease {
+		p.renewedAt[home] = p.now()
+	}
+	*lease = until
+}
 
 func (p *Path) lease(home session.ShardID) *mono.Time {
 	if p.leases[home] == nil {
@@ -116,13 +119,13 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 
 // Flush runs the timers, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
-	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue))
+	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue), p.partners.run(p, p.tellPartner))
 	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }))
 	return next
 }
 
 // timerBatch bounds the timers that one Flush runs, so that frames never wait long behind them.
-const timerBatch = 128 / session.Slices
+const timerBatch = 128
 
 // queue holds bearers in the order of their deadlines. A bearer is in it at most once for each change or reading.
 type queue []timer
@@ -138,7 +141,6 @@ func (q *queue) run(p *Path, due func(timer)) mono.Time {
 	for i := 0; i < timerBatch && len(*q) > 0 && (*q)[0].at <= p.now(); i++ {
 		t := (*q)[0]
 		(*q)[0], *q = timer{}, (*q)[1:]
-		p.unsettle(t.b)
 		due(t)
 	}
 	if len(*q) == 0 {

@@ -5,99 +5,91 @@ import (
 
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
+	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
-	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
-// heldHotBytes is the part of a session that every packet needs.
-const heldHotBytes = unsafe.Offsetof(session.Held{}.Context) + unsafe.Offsetof(session.Context{}.IMSI)
+// A call's state is used once in 20 ms, and has left the nearest caches by then. These are the parts that a packet needs.
+const (
+	heldBytes     = unsafe.Offsetof(session.Held{}.Context) + unsafe.Offsetof(session.Context{}.IMSI)
+	uplinkBytes   = unsafe.Offsetof(traffic{}.meter) + meter.UplinkBytes
+	downlinkBytes = unsafe.Offsetof(traffic{}.partner)
+)
 
-// expected is the sessions that a batch is about to use.
-type expected struct {
-	senders   []session.ID
-	receivers []session.Address
-	calls     []expectedCall
+// ahead is how many packets take about as long as two waits for main memory.
+const ahead = 4
 
-	packets, signals table.Batch[session.ID, *bearer]
-	addresses        table.Batch[session.Address, *bearer]
+// find returns the bearer of each key that a batch wants, or nil, and starts fetching it.
+func find[K table.Key](wanted *table.Batch[K, *bearer], in *table.Table[K, *bearer]) []*bearer {
+	bearers := wanted.Find(in)
+	memory.PrefetchEach(bearers, unsafe.Sizeof(bearer{}))
+	return bearers
 }
 
-// expectedCall has the key by which it was found.
-type expectedCall struct {
-	*call
-	id      session.ID
-	address session.Address
+// coming returns the places in a batch whose state is to be fetched before one is used, so that the wait passes in work.
+func coming(i, count int) (from, to int) {
+	if i == 0 {
+		return 0, min(ahead+1, count)
+	}
+	return i + ahead, min(i+ahead+1, count)
+}
+
+// fetchForPacket starts fetching what a bearer, which may be nil, points to.
+func (b *bearer) fetchForPacket(trafficBytes uintptr) {
+	if b != nil {
+		memory.Prefetch(b.Held, heldBytes)
+		radio.PrefetchCipher(b.cipher)
+		memory.Prefetch(b.traffic, trafficBytes)
+	}
+}
+
+func (b *bearer) fetchForSignal() {
+	if b != nil {
+		memory.PrefetchAll(b.Held)
+		memory.PrefetchAll(b.traffic)
+	}
+}
+
+// fetchForFrame precedes the use of one of a batch of frames.
+func fetchForFrame(bearers []*bearer, i int) {
+	for j, end := coming(i, len(bearers)); j < end; j++ {
+		bearers[j].fetchForPacket(downlinkBytes)
+	}
+}
+
+// fetchForRecord precedes the use of one of a batch of records. A packet that is switched on board needs its receiver too, which is two steps further.
+func (p *Path) fetchForRecord(batch []Record, bearers []*bearer, i int) {
+	for j, end := coming(i, len(bearers)); j < end; j++ {
+		if batch[j].Kind == radio.KindSignal {
+			bearers[j].fetchForSignal()
+		} else {
+			bearers[j].fetchForPacket(uplinkBytes)
+		}
+	}
+	if next := bearers[min(i+1, len(bearers)-1)]; next.receiver() != nil {
+		memory.PrefetchAll(&next.traffic.partner)
+		memory.PrefetchAll(next.receiver())
+		p.byAddress.Prefetch(next.traffic.far)
+	}
+	if to := bearers[i].receiver(); to != nil {
+		to.fetchForPacket(downlinkBytes)
+	}
+}
+
+func (b *bearer) receiver() *bearer {
+	if b == nil || b.traffic == nil {
+		return nil
+	}
+	return b.traffic.receiver
 }
 
 // Expect names a session that is about to be held, dropped or told something.
-func (p *Path) Expect(id session.ID) { p.expected.signals.Want(id) }
-
-// ExpectDownlink names an address that is about to be sent a packet.
-func (p *Path) ExpectDownlink(packet *frame.Packet) {
-	if e := &p.expected; packet.Class == frame.Voice {
-		p.callsAt.Prefetch(packet.Destination)
-		e.receivers = append(e.receivers, packet.Destination)
-	} else {
-		e.addresses.Want(packet.Destination)
-	}
-}
-
-// ExpectRecord names the session of the record that a reader has come to.
-func (p *Path) ExpectRecord(r *radio.Reader) {
-	switch e := &p.expected; {
-	case r.Sheddable():
-		p.calls.Prefetch(r.Session)
-		e.senders = append(e.senders, r.Session)
-	case r.Kind != radio.KindClear:
-		e.signals.Want(r.Session)
-	}
-}
-
-// PrefetchCalls is the first step of Prefetch. A loop takes it for all its slices before the second, so that their waits overlap.
-func (p *Path) PrefetchCalls() {
-	e := &p.expected
-	for _, id := range e.senders {
-		e.want(expectedCall{call: p.calls.Get(id), id: id})
-	}
-	for _, a := range e.receivers {
-		e.want(expectedCall{call: p.callsAt.Get(a), address: a})
-	}
-	e.senders, e.receivers = e.senders[:0], e.receivers[:0]
-}
-
-func (e *expected) want(c expectedCall) {
-	memory.PrefetchAll(c.call)
-	e.calls = append(e.calls, c)
-}
+func (p *Path) Expect(id session.ID) { p.byID.Want(id) }
 
 // Prefetch brings into the cache the sessions that have been named since it was last called. It changes nothing.
 func (p *Path) Prefetch() {
-	e := &p.expected
-	for _, c := range e.calls {
-		switch {
-		case c.call != nil && c.settled:
-			radio.PrefetchCipher(c.cipher)
-		case c.id != 0:
-			e.packets.Want(c.id)
-		default:
-			e.addresses.Want(c.address)
-		}
-	}
-	e.calls = e.calls[:0]
-	const size = unsafe.Sizeof(bearer{})
-	for _, kind := range [...]struct {
-		bearers   []*bearer
-		heldBytes uintptr
-	}{
-		{table.FetchBehind(&e.packets, &p.bearers.Table, size), heldHotBytes},
-		{table.FetchBehind(&e.addresses, &p.byAddress.Table, size), heldHotBytes},
-		{table.FetchBehind(&e.signals, &p.bearers.Table, size), unsafe.Sizeof(session.Held{})},
-	} {
-		for _, b := range kind.bearers {
-			memory.Prefetch(b.Held, kind.heldBytes)
-			radio.PrefetchCipher(b.cipher)
-			memory.PrefetchAll(b.traffic)
-		}
+	for _, b := range find(&p.byID, &p.bearers) {
+		b.fetchForSignal()
 	}
 }

@@ -29,7 +29,6 @@ const (
 
 // reading is a meter's progress towards the log.
 type reading struct {
-	queued     bool      // in Path.readings
 	unsavedAt  mono.Time // since when the log has lacked something, or zero
 	draftedAt  mono.Time
 	savedAt    mono.Time
@@ -73,14 +72,7 @@ func (p *Path) saveLater(b *bearer) {
 	if t.meter.Unsaved() && t.unsavedAt == 0 {
 		t.unsavedAt = p.now()
 	}
-	if t.unsavedAt != 0 {
-		p.remind(b)
-	}
-}
-
-// remind has readingDue called for a bearer.
-func (p *Path) remind(b *bearer) {
-	if t := b.traffic; !t.queued {
+	if t.unsavedAt != 0 && !t.queued {
 		t.queued = true
 		p.readings = append(p.readings, timer{b: b, at: p.now().Add(lookEvery) / saveTick * saveTick})
 	}
@@ -92,6 +84,7 @@ func (p *Path) readingDue(due timer) {
 		return
 	}
 	t.queued = false
+	p.renewKey(b)
 	if t.unsavedAt != 0 && p.now().Sub(t.unsavedAt) > p.patience(b)-lookEvery {
 		p.save(b)
 	}
@@ -134,7 +127,6 @@ func (p *Path) save(b *bearer) {
 // SaveAll hands over every reading, before the process stops.
 func (p *Path) SaveAll() {
 	for _, b := range slices.SortedFunc(p.bearers.Values(), func(a, b *bearer) int { return cmp.Compare(a.ID, b.ID) }) {
-		p.unsettle(b)
 		p.save(b)
 	}
 }

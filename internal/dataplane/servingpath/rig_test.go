@@ -48,9 +48,9 @@ func (a *asked) Renounced(r session.Ref, t session.Ticket, at session.Endpoint, 
 func (a *asked) Activated(session.Ref, session.Ticket, session.Endpoint, session.Spend) {
 	a.activated++
 }
-func (a *asked) Here(session.Ref, time.Duration) { a.here++ }
-func (a *asked) Leave(session.Ref, bool)         { a.others++ }
-func (a *asked) Submit(peer.Bill)                { a.others++ }
+func (a *asked) Here(session.Ref, time.Duration)        { a.here++ }
+func (a *asked) Leave(session.Ref, bool, session.Spend) { a.others++ }
+func (a *asked) Submit(peer.Bill)                       { a.others++ }
 
 func (a *asked) Save(r session.Reading) {
 	if !r.Draft {
@@ -76,9 +76,8 @@ func newRig(replica int) *rig {
 func newRestartedRig(replica int) *rig {
 	links, mesh := pathtest.Links(here.Node(replica))
 	r := &rig{mesh: mesh}
-	r.Path = New(links, new(stats.Counts), incarnation, &r.asked)
-	r.SetWriter(radio.NewWriter(&r.air, incarnation))
-	r.TellAny = func(_ session.Address, id session.ID, m wire.Coder) { r.Tell(id, m) }
+	links.Counts = new(stats.Counts)
+	r.Path = New(links, links.Counts, radio.NewWriter(&r.air, incarnation), &r.asked)
 	r.SetLease(anchor, mono.Never)
 	return r
 }
@@ -133,12 +132,19 @@ func (r *rig) play(d udp.Datagram) {
 	r.Radio(d)
 }
 
-// Radio and Flush do as a forward.Forwarder does.
+// Radio and Flush do as a forward.Path does.
 func (r *rig) Radio(d udp.Datagram) {
 	var reader radio.Reader
+	var batch []Record
 	for reader.Reset(d.Data); reader.Node == r.links.Self && reader.Next(); {
-		r.Record(session.EndpointOf(d.From), &reader, d.Waited)
+		batch = append(batch, Record{reader.Record, session.EndpointOf(d.From), d.Waited})
 	}
+	r.Records(batch)
+}
+
+func (r *rig) Downlink(from session.ShardID, f *frame.Frame) {
+	f.Kind = frame.Downlink
+	r.Frame(from.Node(0), f)
 }
 
 func (r *rig) Flush() mono.Time {

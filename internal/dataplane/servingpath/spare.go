@@ -11,7 +11,7 @@ import (
 // renounced the bearer's epoch, so the first such record makes the spare this replica's bearer, ahead of the log.
 
 // bearerFor returns the bearer of a sealed record's session, or nil.
-func (p *Path) bearerFor(r *radio.Reader) *bearer {
+func (p *Path) bearerFor(r *radio.Record) *bearer {
 	b := p.bearers.Get(r.Session)
 	if b == nil || r.Epoch == b.Epoch || b.Spare == nil || r.Epoch != b.Spare.Epoch || !r.SealedUnder(b.Spare.Key) {
 		return b
@@ -56,11 +56,12 @@ func (p *Path) dismiss(b *bearer) {
 }
 
 // unlock wakes a dormant grant on the phone's renunciation, and reports whether that was one.
-func (p *Path) unlock(b *bearer, renunciation session.Ticket) bool {
-	ticket, right := b.Unlock(renunciation)
+func (p *Path) unlock(b *bearer, m *radio.Activate) bool {
+	ticket, right := b.Unlock(m.Pass.Ticket)
 	if right {
 		b.renounced = true
 		p.takeTicket(b, ticket)
+		p.passFarewell(b, m.Left)
 	}
 	return right
 }

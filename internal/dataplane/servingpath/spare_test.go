@@ -3,7 +3,11 @@ package servingpath
 import (
 	"testing"
 
+	"baton/internal/base/udp"
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -74,5 +78,21 @@ func TestACallThatTakesItsWayBackIsSentWhatCameMeanwhile(t *testing.T) {
 	next.signal(&radio.Activate{Pass: radio.Pass{Ticket: renunciation}})
 	if _, packets := next.heard(); len(packets) != 1 {
 		t.Errorf("it was sent %v", packets)
+	}
+}
+
+func TestARecordFindsTheSpareThatAnEarlierOneOfItsBatchHasWoken(t *testing.T) {
+	r := newRig(0)
+	next := r.hold(0, session.Serving).addSpare()
+	var out air
+	w, packet := radio.NewWriter(&out, 0), pathtest.Packet(next.Address, pathtest.FarEnd, frame.Voice, 1)
+	header := radio.Header{Kind: radio.KindSignal, Replicas: next.replicas, Session: next.ID, Epoch: next.Epoch, Version: 1, Counter: 1}
+	w.Signal(r.wayTo(1), radio.NewCipher(next.Key), header, &radio.Activate{Pass: radio.Pass{Ticket: renunciation}})
+	header.Kind, header.Counter = radio.KindPacket, 2
+	w.Packet(r.wayTo(1), radio.NewCipher(next.Key), header, nil, &packet)
+	w.Flush()
+	r.Radio(udp.Datagram{From: antenna, Data: out.datagrams[0].Data})
+	if carried := r.counts[stats.Uplink]; carried != 1 {
+		t.Errorf("it carried %d packets", carried)
 	}
 }

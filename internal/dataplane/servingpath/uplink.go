@@ -1,17 +1,25 @@
 package servingpath
 
 import (
-	"slices"
 	"time"
 
+	"baton/internal/base/flaw"
 	"baton/internal/base/wire"
-	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
+
+// A batch of the phones' records goes up in these stages:
+//
+//  1. Find each record's bearer. Its other state and its key are fetched a few records ahead of their use.
+//  2. Fence the record by its epoch, open it, and check that it is no replay. A signal leaves here, for signals.go.
+//  3. Shed the packet if this replica has no room for it, and hold it to the plan and the balance.
+//  4. Send it to its anchor. One for another phone is first offered to this core: see onboard.go.
+//
+// The first stage changes nothing, and lets the batch's waits for memory overlap. The others take one record at a time, in order.
 
 const (
 	// A ticket is a fifth of a voice frame. Voice carries it until the home has had time to tell the anchor, and after
@@ -27,10 +35,105 @@ const (
 	reclaims     = 3
 )
 
-// uplink takes a packet from a phone. A dormant grant drops it: the phone repeats it with its ticket.
-func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Duration) {
-	f := frame.Frame{Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch, Credit: b.Profile.CreditVersion}, Replicas: p.replicasOf(b)}
-	repeat := h.Kind == radio.KindRepeat
+// Record is a record that a phone has sent to this node.
+type Record struct {
+	radio.Record
+	From   session.Endpoint
+	Waited time.Duration // for this node
+}
+
+// Records takes a batch, which it opens in place.
+func (p *Path) Records(batch []Record) {
+	for i := range batch {
+		p.byID.Want(batch[i].Session)
+	}
+	bearers := find(&p.byID, &p.bearers)
+	for i := range batch {
+		p.fetchForRecord(batch, bearers, i)
+		switch r, b := &batch[i], bearers[i]; {
+		case r.Kind == radio.KindClear:
+			p.clear(r.From, r.Clear())
+		case b != nil && b.Held == forgotten: // an earlier record has put a spare in its place
+			p.sealed(p.bearers.Get(r.Session), r)
+		default:
+			p.sealed(b, r)
+		}
+	}
+}
+
+// sealed fences and opens a record, and hands on what it holds. b is its session's bearer, or nil.
+func (p *Path) sealed(b *bearer, r *Record) {
+	from := r.From
+	if b != nil && r.Epoch != b.Epoch {
+		b = p.bearerFor(&r.Record)
+	}
+	switch {
+	case b == nil || r.Epoch > b.Epoch:
+		p.counts.Add(stats.Unknown)
+		return
+	case r.Epoch < b.Epoch:
+		p.counts.Add(stats.Stale)
+		return
+	case p.links.Level > 0 && p.shedsUnread(b, r):
+		return
+	}
+	body, ok := b.open(&r.Record)
+	if !ok || !b.records.Fresh(r.Counter) {
+		p.counts.Add(stats.Unauthentic)
+		return
+	}
+	var signal wire.Coder
+	if r.Kind == radio.KindSignal {
+		signal = radio.SignalOf(body)
+	}
+	b.echoed = max(b.echoed, r.Version)
+	if !b.doubted || b.Phase != session.Serving { // a replay must not divert the downlink
+		p.hear(b, from, r.Replicas)
+	}
+	switch {
+	case b.Phase > session.Serving && (signal != nil || !p.lingers(b) || b.doubted):
+		p.answerStopped(b, signal)
+	case !p.leased(b):
+		p.counts.Add(stats.NoLease)
+		if signal != nil && p.Forwarding() {
+			p.Answer(from, &radio.Refusal{Session: b.ID, Cause: session.CauseLeaseExpired})
+		}
+	case r.Version > b.Profile.Version && !flaw.On(flaw.ProfileFeed):
+		p.counts.Add(stats.Behind)
+	case b.doubted:
+		p.takeDoubted(b, from, r.Replicas, signal)
+	case r.Kind == radio.KindSignal:
+		p.takeSignal(b, signal)
+	case b.Phase == session.Staged:
+		p.askForTicket(b)
+	default:
+		p.uplink(b, r, body)
+	}
+}
+
+// hear notes where the phone is, and which replicas it uses.
+func (p *Path) hear(b *bearer, from session.Endpoint, replicas session.Replicas) {
+	b.heardAt = p.now()
+	if from != b.Radio {
+		b.change().Radio, b.unlogged = from, true
+	}
+	p.log(b)
+	if replicas == b.replicas || !replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {
+		return
+	}
+	changed := replicas != p.replicasOf(b)
+	b.replicas = replicas
+	if changed && b.Phase == session.Serving && p.leased(b) && b.signals.Allows(p.now(), signalEvery, signalBurst) {
+		b.claimsDue = reclaims
+		p.claim(b, 0)
+		p.tellSiblings(b)
+	}
+}
+
+// uplink takes a phone's packet.
+func (p *Path) uplink(b *bearer, r *Record, body []byte) {
+	var f frame.Frame
+	f.Origin.ID, f.Origin.Epoch, f.Origin.Credit, f.Replicas = uint64(b.ID), b.Epoch, b.Profile.CreditVersion, p.replicasOf(b)
 	if !f.Packet.Parse(body) || f.Packet.Source != b.Address {
 		p.counts.Add(stats.Malformed)
 		return
@@ -39,15 +142,11 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 	if voice && f.Replicas.Of(0) != p.links.Self.Replica() {
 		f.Leg = 1
 	}
-	if b.Phase == session.Staged {
-		p.counts.Add(stats.Unknown)
-		return
-	}
 	if f.Packet.Note() {
 		p.noteUp(b, &f)
 		return
 	}
-	if p.sheds(&f, waited) {
+	if p.links.Drops(&f, r.Waited) {
 		return
 	}
 	t := b.active()
@@ -55,12 +154,15 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		b.records.Widen()
 	}
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
-	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, h.Version, repeat, toPhone)) {
+	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, r.Version, r.Kind == radio.KindRepeat, toPhone)) {
 		return
 	}
 	p.counts.Add(stats.Uplink)
+	if toPhone {
+		t.notes.shunned.forgive(f.Packet.Destination)
+	}
 	if voice {
-		t.voiceAt = p.now()
+		t.voiceAt, t.far, t.receiver = p.now(), f.Packet.Destination, nil
 	}
 	if toPhone && p.switchOnBoard(b, &f) {
 		return
@@ -70,16 +172,13 @@ func (p *Path) uplink(b *bearer, h *radio.Header, body []byte, waited time.Durat
 		f.Leg = 1
 		p.toAnchor(b, &f)
 	}
-	if voice && !toPhone {
-		p.settle(b, &f)
-	}
 }
 
 func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	data := f.Packet.Class == frame.Data
 	f.Kind = frame.Uplink
 	if data || p.within(ticketFor, b.wokeAt) || f.Packet.Number%ticketEvery == 0 {
-		f.Ticket = b.Ticket
+		f.Ticket, f.Renounced = b.Ticket, b.renounced
 	}
 	far := f.Leg
 	if !data {
@@ -131,51 +230,5 @@ func (p *Path) nag(b *bearer, m wire.Coder) {
 	if !p.within(askEvery, b.traffic.askedAt) {
 		b.traffic.askedAt = p.now()
 		p.signal(b, m)
-	}
-}
-
-func (p *Path) claimOf(b *bearer) frame.Frame {
-	return frame.Frame{Kind: frame.Claim, Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch}, Replicas: b.replicas, Address: b.Address}
-}
-
-// claim shows the ticket to the anchor's replicas, so that each can act at once. With a target, it asks for copies of voice there.
-//
-// On waking, a call's leg 0 leaves out the replica of leg 1. By the quicker way, the ticket would
-// fence the source's last frames on the slower leg before their repeats could get there.
-func (p *Path) claim(b *bearer, target session.ShardID) {
-	f := p.claimOf(b)
-	f.Ticket, f.Target = b.Ticket, target
-	var skipped session.NodeID
-	switch {
-	case !p.first(b):
-		f.Leg = 1
-	case target == 0 && b.wokeAt == p.now() && b.traffic != nil && b.traffic.hasVoice():
-		skipped = p.links.Pick(b.anchor, b.Address, 0, p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, b.replicas, 1))
-	}
-	for replica := range p.links.Topology.Replicas(b.anchor) {
-		if b.anchor.Node(replica) != skipped {
-			p.links.Send(b.anchor.Node(replica), &f)
-		}
-	}
-}
-
-// hasVoice reports whether the session is known to have received voice.
-func (t *traffic) hasVoice() bool {
-	return slices.ContainsFunc(t.inbound, func(in flow.Inbound) bool { return in.Began(frame.Voice) })
-}
-
-// tellSiblings says which replicas the phone now uses.
-func (p *Path) tellSiblings(b *bearer) {
-	if b.anchor != p.links.Self.Shard() { // or the claim has told them
-		f := p.claimOf(b)
-		p.links.SendToAll(p.links.Self.Shard(), &f)
-	}
-}
-
-// Claim takes a sibling's word of which replicas a phone uses.
-func (p *Path) Claim(f *frame.Frame) {
-	b := p.bearers.Get(session.ID(f.Origin.ID))
-	if b != nil && b.Epoch == f.Origin.Epoch && f.Replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {
-		b.replicas = f.Replicas
 	}
 }

@@ -1,22 +1,27 @@
 package triage
 
 import (
+	"math"
 	"time"
 
 	"baton/internal/base/mono"
 )
 
 const (
+	// window is one frame of every call. Windows are cut by when the packets arrived, so a stall of this process changes no count.
 	window = 20 * time.Millisecond
-	// With fewer packets than this in a window, a loop is slow for some reason that shedding would not cure.
-	leastPackets = 800
-	// A queue stands if no turn of two windows found less than this in it.
+	// A sender that has stalled fills one window with its backlog, or two. So a load must last for three.
+	windows = 3
+	// Capacity is an average over this time. A real host is three times slower than its average for 200 ms now and then.
+	remembered = 2 * time.Second
+	// A stall counts against capacity up to this long. Repeated ones then show, and a single pause does not.
+	longestTurn = Prompt
+	// leastCapacity is in packets a second. A loop that cannot carry so many is slow for some reason that shedding would not cure.
+	leastCapacity = 40_000
+	// Dropping so many packets takes about as long as carrying one.
+	dropsPerCarry = 5
+	// A queue stands if no turn found less than this in it.
 	standing = 15 * time.Millisecond
-	long     = 40 * time.Millisecond
-	// A process that sheds no call yet bears a queue that is not long for this time. A busy machine causes many that are shorter.
-	patience = 200 * time.Millisecond
-	// One that has shrunk by draining since the last window will empty by itself, as after a stall.
-	draining = 2 * time.Millisecond
 )
 
 // Turn is what a loop has to say of one of its turns.
@@ -25,69 +30,113 @@ type Turn struct {
 	Spare   time.Duration // how long it will now sleep at least
 	Packets int           // that it read
 	Late    int           // of those, how many it dropped for their wait
+	Unread  int           // how many of the late it dropped with no look at their rank
+	Shed    int           // and how many it dropped for its own level
 }
 
-// Gauge follows one loop's queue for a Governor.
+// tally is the turns of one window.
+type tally struct {
+	span, busy          time.Duration // by the arrivals, and by the work
+	queue               time.Duration // the least
+	offered, late, shed int           // what the level let pass, the part of that which was late, and what it shed
+	unread              int
+	carried             int // what the loop could have carried, had it dropped nothing
+}
+
+// Gauge counts one loop's packets for a Governor, and measures how many the loop can carry.
 type Gauge struct {
-	since     mono.Time
-	sum       Turn // with the least Queue
-	lastQueue time.Duration
-	clearAt   mono.Time // when a window last had no standing queue
+	// Weight is how many packets each counts for, if it is not zero. Only the simulation sets it.
+	Weight int
 
-	// These are of the spell in which the queue has been long, since the level last changed.
-	level         Level
-	longSince     mono.Time
-	losingSince   mono.Time // zero until it first drops a packet
-	packets, late int
+	last           Turn
+	lastAt, readTo mono.Time // when the last turn began, and when its oldest datagram had arrived
+	open           tally
+	closed         [windows]tally // the latest first
+	losingFor      time.Duration  // for how long first legs have been dropped as late
+	carried, busy  float64        // fading sums, in packets and seconds
 }
 
-// reading is what a Gauge makes of a window.
+// reading is what the last windows show. A load is a count of packets over a capacity.
 type reading struct {
-	stood       time.Duration // the queue that stood throughout, unless it is draining
-	room        int           // the share of its time that the loop had to spare, in percent
-	crowded     time.Duration // for how long the queue has been long
-	losing      time.Duration // for how long it has been dropping packets
-	lostPercent int           // in that time or in this window, whichever is less
+	span   time.Duration // of the latest window
+	readTo mono.Time
+	// leastLoad is the least count over the most that the loop may be able to carry, and mostLoad the greatest over what it usually can.
+	leastLoad, mostLoad float64
+	// strain is the least count over what it has just carried, if that was all that it could.
+	strain float64
+	stood  time.Duration // the queue that stood throughout, unless it is draining
+	clear  bool          // none stood in the latest window
 }
 
-// Turned takes a turn of the loop.
+// Turned takes a turn of the loop, which began now. Only the next turn shows how long it took, and up to when it read.
 func (q *Gauge) Turned(g *Governor, now mono.Time, t Turn) {
-	q.sum = Turn{min(q.sum.Queue, t.Queue), q.sum.Spare + max(t.Spare, 0), q.sum.Packets + t.Packets, q.sum.Late + t.Late}
-	span := now.Sub(q.since)
-	if span < window {
-		return
+	readTo := max(q.readTo, now.Add(-max(t.Queue, 0)))
+	w, last, weight := &q.open, q.last, max(q.Weight, 1)
+	if w.span == 0 || last.Queue < w.queue {
+		w.queue = last.Queue
 	}
-	if time.Duration(q.sum.Packets)*window < leastPackets*span {
-		if q.sum.Spare = 0; q.sum.Queue < standing { // one that is behind has no room either
-			q.sum.Spare = span
+	w.span += readTo.Sub(q.readTo)
+	w.busy += min(max(now.Sub(q.lastAt)-max(last.Spare, 0), 0), longestTurn)
+	w.offered, w.late, w.shed = w.offered+(last.Packets-last.Shed)*weight, w.late+last.Late*weight, w.shed+last.Shed*weight
+	w.unread += last.Unread * weight
+	q.last, q.lastAt, q.readTo = t, now, readTo
+	if w.span >= window {
+		if w.unread > 0 {
+			obeyed, _ := g.obeyed(readTo.Add(-w.span), readTo)
+			shed := int(float64(w.unread) * max(1-share(float64(g.Level()))/share(float64(obeyed)), 0)) // as the level would have
+			w.offered, w.late, w.shed = w.offered-shed, w.late-shed, w.shed+shed
 		}
-		q.sum.Queue = 0
+		q.close(g.settling(now))
+		g.adjust(now, q.read())
 	}
-	if r := q.read(now, span, g.Level()); r.stood >= standing || g.Level() != 0 {
-		g.adjust(now, r)
-	}
-	q.since, q.lastQueue, q.sum = now, q.sum.Queue, Turn{Queue: time.Hour}
 }
 
-func (q *Gauge) read(now mono.Time, span time.Duration, level Level) (r reading) {
-	if q.sum.Queue < long || level != q.level {
-		q.level, q.longSince, q.losingSince, q.packets, q.late = level, now, 0, 0, 0
+// close ends a window. What is still being shed once the senders know the level is a lasting cost, and no part of the capacity.
+func (q *Gauge) close(settling bool) {
+	w := q.open
+	w.carried = w.offered - w.late + w.late/dropsPerCarry
+	if settling {
+		w.carried += w.shed / dropsPerCarry
 	}
-	if q.sum.Queue < standing {
-		q.clearAt = now
-		return reading{room: int(100 * q.sum.Spare / span)}
+	copy(q.closed[1:], q.closed[:])
+	q.closed[0], q.open = w, tally{}
+	if q.losingFor += w.busy; !Hopeless(w.queue + window) {
+		q.losingFor = 0
 	}
-	r.crowded = now.Sub(q.longSince)
-	borne := level < NewCalls && q.sum.Queue < long && now.Sub(q.clearAt) < patience
-	if !borne && q.lastQueue >= standing && q.sum.Queue >= q.lastQueue-draining {
-		r.stood = q.sum.Queue
+	keep := float64(remembered) / float64(remembered+max(w.span, w.busy))
+	if q.losingFor > LateAfter { // every call is about to drop, so this is no passing spell
+		keep = 0.5
 	}
-	if q.losingSince == 0 && q.sum.Late > 0 {
-		q.losingSince = now.Add(-window)
+	q.carried, q.busy = q.carried*keep, q.busy*keep
+	if perSecond(w.offered, w.span) >= leastCapacity/2 { // an idle loop sleeps for longer than it says
+		q.carried, q.busy = q.carried+float64(w.carried), q.busy+w.busy.Seconds()
 	}
-	if q.losingSince != 0 {
-		q.packets, q.late = q.packets+q.sum.Packets, q.late+q.sum.Late
-		r.losing, r.lostPercent = now.Sub(q.losingSince), min(100*q.late/q.packets, 100*q.sum.Late/q.sum.Packets)
+}
+
+func perSecond(packets int, d time.Duration) float64 { return float64(packets) / max(d, 1).Seconds() }
+
+// read gives rates in packets a second. A loop with time to spare wastes some, so it can carry at least as many as it just has.
+func (q *Gauge) read() reading {
+	latest := q.closed[0]
+	r := reading{span: latest.span, readTo: q.readTo, stood: latest.queue, clear: latest.queue < standing}
+	var sum tally
+	least, most, flatOut := math.Inf(1), 0.0, true
+	for _, w := range q.closed {
+		rate := perSecond(w.offered, w.span)
+		least, most, r.stood = min(least, rate), max(most, rate), min(r.stood, w.queue)
+		sum.carried, sum.busy = sum.carried+w.carried, sum.busy+w.busy
+		flatOut = flatOut && (w.busy > w.span || w.late > 0)
+	}
+	usually, lately := max(q.carried/max(q.busy, window.Seconds()), leastCapacity), max(perSecond(sum.carried, sum.busy), leastCapacity)
+	r.leastLoad, r.mostLoad = least/max(usually, lately), most/usually
+	if flatOut {
+		r.strain = least / lately
+	}
+	if latest.queue < q.closed[windows-1].queue-standing/3 {
+		r.stood = 0
 	}
 	return r
 }
+
+// Busy returns the count of packets over the capacity, in the busiest of the last few windows.
+func (q *Gauge) Busy() float64 { return q.read().mostLoad }

@@ -1,7 +1,7 @@
 package triage
 
 import (
-	"sync"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -9,36 +9,30 @@ import (
 )
 
 const (
-	// settle is how long the packets that are under way take to show the effect of a rise.
-	settle = 60 * time.Millisecond
-	// Established calls are shed only when a loop has been losing packets for losingFor, or a long queue has stood for crowdedFor.
-	// A shorter spell, such as a garbage collection, costs each call some delay and drops none.
-	losingFor  = 120 * time.Millisecond
-	crowdedFor = 600 * time.Millisecond
-	// Each such rise sheds most of the share that is being lost, within these bounds, down to the last few ranks.
-	// Dropping a packet takes time too, so that share is more than the excess.
-	leastShedPercent, mostShedPercent = 8, 50
-	highest                           = unshed - 2
-
-	// The level falls by one every fallEvery for each roomPercent of its time that the busiest loop has to spare.
-	fallEvery   = 3 * window
-	roomPercent = 15
-	// With less than half of that, a process that has shed all its second legs refuses new calls.
-	tightPercent = roomPercent / 2
-	// It lets new calls in one rank at a time, unless it has ampleRoom. More at once would overfill it, and all be refused again.
-	admitEvery = 250 * time.Millisecond
-	ampleRoom  = 75
+	// A process sheds what takes it over fullLoad. It takes new calls, and takes back what it has shed, up to easyLoad.
+	fullLoad, easyLoad = 0.95, 0.88
+	// regainPerWindow is how fast a level that sheds calls falls, unless most of the load has gone: five ranks a second.
+	regainPerWindow = 0.1
+	// A level shows in what arrives within this long: a round trip to the senders, and their next frame.
+	obeyedAfter = 4 * window
 )
 
-// Governor sets the level of a process. Any goroutine may call its methods. The zero Governor sheds nothing.
+// Governor sets the level of a process, by the count of its packets against what it has shown that it can carry.
+// A queue alone raises nothing: that of a stall drains, and Late bounds it.
+//
+// Any goroutine may call Level and Counters. The zero Governor sheds nothing.
 type Governor struct {
 	level atomic.Uint32
+	above [len(thresholds)]atomic.Int64 // nanoseconds
 
-	mutex               sync.Mutex
-	raisedAt, loweredAt mono.Time
-	leastRoom           int // of any loop, since loweredAt
-	countedAt           mono.Time
-	above               [len(thresholds)]time.Duration
+	exact  float64 // the level, before it is rounded up
+	roseAt mono.Time
+	past   [32]moment // the level after each of the last windows, the latest first
+}
+
+type moment struct {
+	at    mono.Time
+	level Level
 }
 
 // thresholds are the levels above which time is counted, by counter.
@@ -52,70 +46,91 @@ func (g *Governor) Level() Level { return Level(g.level.Load()) }
 
 // Counters adds how long the process has been shedding anything, new calls, and established calls.
 func (g *Governor) Counters(byName map[string]uint64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	for i, t := range thresholds {
-		byName[t.counter] += uint64(g.above[i].Milliseconds())
+		byName[t.counter] += uint64(time.Duration(g.above[i].Load()).Milliseconds())
 	}
 }
 
-// adjust takes what one loop has found in a window.
+// settling reports whether packets may still come that were sent before the level rose.
+func (g *Governor) settling(now mono.Time) bool { return now.Sub(g.roseAt) < 2*LateAfter }
+
+// obeyed returns the lowest and the highest level that the senders may have known, for what arrived in that span.
+func (g *Governor) obeyed(from, to mono.Time) (lowest, highest Level) {
+	lowest = unshed
+	for _, m := range g.past {
+		if m.at <= to {
+			lowest, highest = min(lowest, m.level), max(highest, m.level)
+		}
+		if m.at <= from.Add(-obeyedAfter) {
+			break
+		}
+	}
+	return min(lowest, highest), highest
+}
+
+// adjust takes what a window has shown.
 func (g *Governor) adjust(now mono.Time, r reading) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	level := g.Level()
 	for i, t := range thresholds {
 		if level > t.level {
-			g.above[i] += max(now.Sub(g.countedAt), 0)
+			g.above[i].Add(int64(r.span))
 		}
 	}
-	g.countedAt, g.leastRoom = max(g.countedAt, now), min(g.leastRoom, r.room)
-	switch raised := level.raised(r); {
-	case now.Sub(g.raisedAt) < settle:
-	case raised > level:
-		level, g.raisedAt, g.loweredAt, g.leastRoom = raised, now, now, 0
-	case now.Sub(g.loweredAt) >= level.fallsEvery(g.leastRoom):
-		level, g.loweredAt, g.leastRoom = level.lowered(now.Sub(g.loweredAt), g.leastRoom), now, 100
+	fits := func(load float64) float64 { return levelFor(share(float64(level)) * fullLoad / load) }
+	switch load := max(r.leastLoad, r.strain); {
+	case level < Established && r.stood >= standing && load > fullLoad:
+		// The ranks below may hold any part of the load, so the next count must show whether calls have to go.
+		g.exact, g.roseAt = min(fits(load), float64(Established)), now
+	case level >= Established && r.stood >= Prompt && r.leastLoad > 1:
+		g.exact, g.roseAt = min(fits(r.leastLoad), float64(highest)), now
+	case level > NewCalls && r.leastLoad > easyLoad:
+		g.exact = max(g.exact, float64(Established))
+	case level > Established && (r.mostLoad > easyLoad*3/4 || r.mostLoad > easyLoad/2 && !g.settling(now)):
+		// The calls that it has shed are gone. Letting others into their places would soon cost yet others.
+		if r.clear && r.mostLoad < easyLoad {
+			g.exact -= regainPerWindow
+		}
+	case level > Established || level > 0 && r.clear:
+		_, obeyed := g.obeyed(r.readTo.Add(-windows*window), r.readTo)
+		fills := levelFor(share(float64(obeyed)) * min(easyLoad/r.mostLoad, 2))
+		if !r.clear { // calls that were shed too hastily can be saved only for a moment
+			fills = max(fills, float64(Established))
+		}
+		g.fall(fills)
 	}
-	g.level.Store(uint32(level))
+	g.level.Store(uint32(math.Ceil(g.exact)))
+	copy(g.past[1:], g.past[:])
+	g.past[0] = moment{now, g.Level()}
 }
 
-// raised returns the level that a loop's reading calls for. A long queue passes quickly through what costs no call.
-func (l Level) raised(r reading) Level {
-	switch {
-	case l >= Established && (r.losing >= losingFor && r.lostPercent > 0 || r.crowded >= crowdedFor && r.stood > 0):
-		percent := min(max(r.lostPercent*3/4, leastShedPercent), mostShedPercent)
-		return min(l+Level(max(int(unshed-l)*percent/100, 1)), highest)
-	case l >= Established:
-		return l
-	case l >= NewCalls && r.room < tightPercent:
-		return Established
-	case r.stood >= 2*standing:
-		return NewCalls
-	case r.stood >= standing:
-		return min(l+SecondLegs*3/4, NewCalls)
+// fall goes down to the level that would fill the room. Data and second legs
+// come back even with no room, until a queue stands: so no level outlasts its cause.
+func (g *Governor) fall(fills float64) {
+	level := min(fills, g.exact)
+	if g.Level() <= NewCalls {
+		level = min(level, g.exact-1)
 	}
-	return l
+	g.exact = max(level, 0)
 }
 
-func (l Level) admits(room int) bool { return l > NewCalls && l <= Established && room < ampleRoom }
+// usual is the share of a usual load that each band's first rank carries. Where it is wrong, a change takes more steps.
+var usual = [...]struct{ level, share float64 }{{float64(Data), 1}, {float64(NewCalls), 0.5}, {float64(Established), 0.4}, {float64(unshed), 0}}
 
-// fallsEvery is at least long enough for every loop to have had its say.
-func (l Level) fallsEvery(room int) time.Duration {
-	if l.admits(room) {
-		return admitEvery
+func share(level float64) float64 {
+	i := 1
+	for level > usual[i].level {
+		i++
 	}
-	return fallEvery
+	a, b := usual[i-1], usual[i]
+	return a.share + (b.share-a.share)*(level-a.level)/(b.level-a.level)
 }
 
-// lowered returns the level after a time in which every loop had that much room.
-func (l Level) lowered(after time.Duration, room int) Level {
-	steps, floor := int(after/fallEvery)*(room/roomPercent), Data
-	switch {
-	case l.admits(room):
-		floor = l - 1
-	case l > Established: // calls that it has shed too hastily can be saved only for a moment
-		steps, floor = 3*steps, Established
+// levelFor is the inverse of share.
+func levelFor(share float64) float64 {
+	i := 1
+	for share < usual[i].share {
+		i++
 	}
-	return Level(max(int(l)-steps, int(floor)))
+	a, b := usual[i-1], usual[i]
+	return a.level + (b.level-a.level)*(share-a.share)/(b.share-a.share)
 }

@@ -1,8 +1,9 @@
 // Package triage decides what is shed when a process has more packets than it can carry.
 //
-// Every copy of a packet has a rank, which each hop works out alike from the packet alone (rank.go). A process
-// whose queue stands raises its level, and sheds all that ranks below it (governor.go). It tells its neighbours
-// the level, and they then do not send what it would shed. A call's origin holds it back once it is refused (call.go).
+// Every copy of a packet has a rank, which each hop works out alike from the packet alone (rank.go). A process that
+// is behind drops what has waited too long, the low ranks first, and remembers nothing of it. One that is offered more packets than
+// it can carry (gauge.go) raises its level (governor.go). It tells its neighbours, and they then do not send what ranks below that.
+// A call's origin holds it back once it is refused (call.go).
 //
 // Its types are pure: they are told the time.
 package triage
@@ -25,6 +26,8 @@ const (
 	Established Level = 56
 	// unshed is the rank of notes, and of frames with no packet.
 	unshed Level = 120
+	// highest leaves a few calls, whose count shows when there is room again.
+	highest = unshed - 2
 )
 
 // String says what is shed at a level above zero.
@@ -77,8 +80,9 @@ func (l Level) Sheds(p *frame.Packet, leg session.Leg) bool { return l != 0 && R
 
 // A packet that has waited too long for a process is dropped: first the second copies of voice, then data.
 const (
-	secondLateAfter = 60 * time.Millisecond
-	dataLateAfter   = 100 * time.Millisecond
+	// Prompt is a wait for which nothing is dropped.
+	Prompt        = 60 * time.Millisecond
+	dataLateAfter = 100 * time.Millisecond
 	// LateAfter is the longest that any packet may wait. It rides out a stall.
 	LateAfter = 150 * time.Millisecond
 )
@@ -88,7 +92,7 @@ func Hopeless(waited time.Duration) bool { return waited > LateAfter }
 
 // Late reports whether the copy of a packet that has waited so long is dropped. A note never is.
 func Late(p *frame.Packet, leg session.Leg, waited time.Duration) bool {
-	if waited <= secondLateAfter || p.Number == 0 {
+	if waited <= Prompt || p.Number == 0 {
 		return false
 	}
 	return leg != 0 || Hopeless(waited) || p.Class == frame.Data && waited > dataLateAfter

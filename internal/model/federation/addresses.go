@@ -112,6 +112,12 @@ func (t *Topology) stretchOf(a session.Address) *stretch {
 // AnchorOf returns the shard that anchors an address, or zero if it is in no pool.
 func (t *Topology) AnchorOf(a session.Address) session.ShardID { return t.stretchOf(a).anchor }
 
+// WayTo returns AnchorOf an address, and its GatewayNodes.
+func (t *Topology) WayTo(a session.Address) (session.ShardID, []session.NodeID) {
+	s := t.stretchOf(a)
+	return s.anchor, s.gateways
+}
+
 // PoolOf returns the addresses that a shard anchors: none, unless it is on the ground.
 func (t *Topology) PoolOf(s session.ShardID) Block {
 	if i := slices.Index(t.GroundShards, s); i >= 0 {
@@ -133,6 +139,9 @@ type Peer uint64
 
 // PhonePeer returns the Peer of an address in a pool.
 func PhonePeer(a session.Address) Peer { return Peer(a)<<8 | 0xff }
+
+// Phone reports whether p is an address in a pool.
+func (p Peer) Phone() bool { return p&0xff == 0xff }
 
 // PeerOf returns the Peer of any address.
 func (t *Topology) PeerOf(a session.Address) Peer {

@@ -13,6 +13,8 @@ type Credential struct {
 	Node    string `yaml:"node"`
 	Serial  uint32 `yaml:"serial"`            // certificates with a lower one are refused
 	Revoked bool   `yaml:"revoked,omitempty"` // all are refused, and nothing is sent to the node
+	// API says that the serial holds for the API's certificate too. Earlier releases did not renew that.
+	API bool `yaml:"api,omitempty"`
 }
 
 func (t *Topology) indexCredentials() error {

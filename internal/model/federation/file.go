@@ -19,13 +19,18 @@ const Format = 1
 // FileName is the federation file's name in a federation's directory.
 const FileName = "federation.yaml"
 
-// DefaultBundle and MaxBundle concern File.Bundle. A longer wait costs delay and saves processor time.
+// DefaultBundle and MaxBundle concern File.Bundle. A longer wait costs delay and saves processor time: 3 ms in place
+// of 1 halves the turns of a node that has few packets, and adds 1 ms to a frame at each hop. The default is short because a node lengthens
+// its own turns once it is busy. Raise it where many lightly loaded nodes share machines, or datagrams are dear. See journal/turns.md.
 const (
 	DefaultBundle = time.Millisecond
 	MaxBundle     = 5 * time.Millisecond
 )
 
 // File is the federation file. It holds no secrets.
+//
+// Unmarked spares a network that drops or polices marks the loss by which that is noticed. It is off because
+// marks let routers send voice and signalling first. Turn it on when `status` warns of mark_dropped. See journal/marks.md.
 type File struct {
 	Format        int           `yaml:"format"`
 	Revision      uint64        `yaml:"revision,omitempty"` // counts the steps that `baton apply` has taken
@@ -34,6 +39,7 @@ type File struct {
 	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
 	Lease         time.Duration `yaml:"lease"`
 	Bundle        time.Duration `yaml:"bundle,omitempty"`     // how long frames wait to share a datagram (default DefaultBundle)
+	Unmarked      bool          `yaml:"unmarked,omitempty"`   // nodes and gateways send every datagram with DSCP 0
 	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Restore       Restore       `yaml:"restore,omitempty"`
@@ -49,6 +55,8 @@ type Restore struct {
 	// LostSeconds is for how long its forerunners ran with no backup of it. Every
 	// subscriber's SQN, epoch and profile version start above what that time could use.
 	LostSeconds uint64 `yaml:"lost_seconds"`
+	// StartsClosed has the homes serve nobody until the backup is loaded. Federations that earlier releases restored lack it.
+	StartsClosed bool `yaml:"starts_closed,omitempty"`
 }
 
 // Kind says which roles a core has.

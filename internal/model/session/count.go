@@ -36,14 +36,33 @@ const (
 	SentDown
 	// GatewayReceipt is the account's uplink that one incarnation of a gateway has taken.
 	GatewayReceipt
-	// Remembered says that the account's phone has attached anew with its books, in the session that Receiver names,
-	// and was told of a spend that is that much above them. With no bytes, it asked for that session and never used it.
+	// Remembered is only in old logs. It was a phone's word that a new session's spend was too high.
 	Remembered
+	// KeptReceipt is a GatewayReceipt that the account's anchor has kept, from an incarnation that has fallen silent.
+	KeptReceipt
+	// TakenByPhones is the sum of the account's Receipts, as far as its own phone has been shown them.
+	TakenByPhones
+	// Unreported is the prepaid downlink that a replica has sent since the last record that the phone has acknowledged to it.
+	// It is not billed. Its Receiver is the replica, and its Bytes are an UnreportedFigure.
+	Unreported
 )
+
+// unreportedBits is room for more than a replica sends before it waits for the phone.
+const unreportedBits = 30
+
+// UnreportedFigure packs some bytes behind the number of the phone's report that they follow. So the latest is the greatest, as with any count.
+func UnreportedFigure(report uint32, bytes uint64) uint64 {
+	return uint64(report)<<unreportedBits | min(bytes, 1<<unreportedBits-1)
+}
+
+// SplitUnreported is the inverse of UnreportedFigure.
+func SplitUnreported(figure uint64) (report uint32, bytes uint64) {
+	return uint32(figure >> unreportedBits), figure & (1<<unreportedBits - 1)
+}
 
 // OfPhone reports whether phones report counts of that kind.
 func (k CountKind) OfPhone() bool {
-	return k == Received || k == SentToPhones || k == Receipt || k == GatewayReceipt || k == Remembered
+	return k == Received || k == SentToPhones || k == Receipt || k == GatewayReceipt || k == TakenByPhones
 }
 
 // Count is a running count of bytes. Two readings of one count are merged by

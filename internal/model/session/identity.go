@@ -38,6 +38,18 @@ func parseDigits(what, s string, least int) (d [15]byte, err error) {
 
 func (i IMSI) String() string { return string(bytes.TrimRight(i[:], "\x00")) }
 
+// International returns the number without the 00 that is dialled before a country code.
+func (m MSISDN) International() (bare MSISDN) {
+	if m[0] != '0' || m[1] != '0' || m[2] < '1' {
+		return m
+	}
+	copy(bare[:], m[2:])
+	return bare
+}
+
+// Key returns a number that only ways of writing this MSISDN have, or zero if it is empty.
+func (m MSISDN) Key() uint64 { return IMSI(m.International()).Key() }
+
 func (m MSISDN) String() string { return IMSI(m).String() }
 
 // Key returns a number that no other IMSI has, or zero if i is empty or is not digits.

@@ -1,5 +1,7 @@
 package session
 
+import "math/bits"
+
 // Leg says which of a voice packet's two copies this is. Leg 0 takes the best
 // route, as data does. Leg 1 takes one that shares as little with it as can be.
 type Leg uint8
@@ -30,6 +32,39 @@ func (a Address) Replicas(n int) Replicas {
 	return NewReplicas(first, first+1)
 }
 
+// ReplicaSet has a bit for each of some replicas of one shard.
+type ReplicaSet uint8
+
+// Has reports whether a replica is in the set.
+func (s ReplicaSet) Has(replica int) bool { return s>>replica&1 != 0 }
+
+// ReplicasAmong is Replicas for a shard of which only some are up. The first legs of one that is down are shared evenly,
+// since a busy node drops second legs. With only one up, the second leg stays on another.
+func (a Address) ReplicasAmong(n int, up ReplicaSet) Replicas {
+	legs := a.Replicas(n)
+	nextUp := func(after int) int {
+		for step := 1; step < n; step++ {
+			if up.Has((after + step) % n) {
+				return (after + step) % n
+			}
+		}
+		return after
+	}
+	if up == 0 {
+		return legs
+	}
+	if first := legs.Of(0); !up.Has(first) {
+		for range 1 + uint32(a)/uint32(n)%uint32(bits.OnesCount8(uint8(up))) {
+			first = nextUp(first)
+		}
+		legs = legs.With(0, first)
+	}
+	if second := nextUp(legs.Of(0)); !up.Has(legs.Of(1)) && second != legs.Of(0) {
+		legs = legs.With(1, second)
+	}
+	return legs
+}
+
 // Of returns the replica of a leg.
 func (r Replicas) Of(leg Leg) int { return int(r>>(replicaBits*leg)) & (1<<replicaBits - 1) }
 
@@ -47,4 +82,10 @@ func (r Replicas) With(leg Leg, replica int) Replicas {
 	}
 	pair[leg] = replica
 	return NewReplicas(pair[0], pair[1])
+}
+
+// Carriage says which datagrams a frame may share.
+type Carriage struct {
+	Route Leg
+	Voice bool
 }

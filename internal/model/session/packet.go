@@ -8,6 +8,8 @@ type Packet []byte
 const (
 	ipv4HeaderBytes     = 20
 	expeditedForwarding = 46
+	icmpProtocol        = 1
+	tcpProtocol         = 6
 	udpProtocol         = 17
 )
 
@@ -30,6 +32,19 @@ func (p Packet) Ports() (source, destination uint16) {
 		return 0, 0
 	}
 	return binary.BigEndian.Uint16(p[at:]), binary.BigEndian.Uint16(p[at+2:])
+}
+
+// Rebuff reports whether p is how a host says that nothing listens: a TCP reset, or ICMP other than an echo.
+func (p Packet) Rebuff() bool {
+	const echoReply, echoRequest, flagsAt, reset = 0, 8, 13, 0x04
+	rest, firstFragment := p[min(int(p[0]&0xf)*4, len(p)):], binary.BigEndian.Uint16(p[6:])&0x1fff == 0
+	switch {
+	case !firstFragment || len(rest) == 0:
+		return false
+	case p[9] == icmpProtocol:
+		return rest[0] != echoReply && rest[0] != echoRequest
+	}
+	return p[9] == tcpProtocol && len(rest) > flagsAt && rest[flagsAt]&reset != 0
 }
 
 // Unmark clears the mark of Expedited Forwarding from a packet that has it, and mends its header's checksum (RFC 1624).

@@ -1,6 +1,10 @@
 package session
 
-import "baton/internal/base/wire"
+import (
+	"cmp"
+
+	"baton/internal/base/wire"
+)
 
 // Version numbers a subscriber's profiles from 1. It only rises.
 type Version uint32
@@ -10,7 +14,12 @@ type Service struct {
 	Voice        bool   // packets marked Expedited Forwarding, up to the voice rate
 	Data         bool   // all other packets
 	RateBitsPerS uint64 // cap on data in each direction; zero is none
+	// UnansweredBytes is how much a phone takes from another phone that it has not answered. Zero is the default.
+	UnansweredBytes uint64
 }
+
+// MostUnanswered returns UnansweredBytes, or its default.
+func (s *Service) MostUnanswered() uint64 { return cmp.Or(s.UnansweredBytes, 1_000_000) }
 
 // Profile is what a core must know to decide whether to carry a packet.
 type Profile struct {
@@ -18,8 +27,8 @@ type Profile struct {
 	Barred  bool
 	Prepaid bool
 	Service Service
-	// AllowanceBytes is all that may be spent under CreditVersion. A top-up
-	// raises it; setting the balance starts a new CreditVersion.
+	// AllowanceBytes is all that this session may spend under CreditVersion: what was paid, less the most that
+	// earlier sessions may have spent. A top-up raises it; setting the balance starts a new CreditVersion.
 	AllowanceBytes uint64
 	CreditVersion  Version
 }
@@ -27,8 +36,22 @@ type Profile struct {
 // Code implements wire.Coder.
 func (s *Service) Code(c *wire.Codec) {
 	c.Bool(&s.Voice)
-	c.Bool(&s.Data)
+	// Stored streams have no format to go by, so a second bit beside Data says whether UnansweredBytes follows.
+	const data, unanswered = 1, 2
+	var bits uint8
+	if s.Data {
+		bits = data
+	}
+	if s.UnansweredBytes != 0 {
+		bits |= unanswered
+	}
+	if wire.Int(c, &bits); c.Reading() {
+		s.Data, s.UnansweredBytes = bits&data != 0, 0
+	}
 	wire.Int(c, &s.RateBitsPerS)
+	if bits&unanswered != 0 {
+		wire.Int(c, &s.UnansweredBytes)
+	}
 }
 
 // Code implements wire.Coder.
@@ -41,7 +64,7 @@ func (p *Profile) Code(c *wire.Codec) {
 	wire.Int(c, &p.CreditVersion)
 }
 
-// Spend is how much of an allowance is known to have been used: bytes that their receivers have taken. It only rises.
+// Spend is how much of its allowance a session is known to have used: bytes that their receivers have taken. It only rises.
 type Spend struct {
 	CreditVersion Version
 	Bytes         uint64

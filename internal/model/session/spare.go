@@ -14,6 +14,9 @@ func (r *RootKey) Renunciation(e Epoch, target ShardID) Ticket {
 	return derive(r[:], 'n', uint64(e), uint64(target))
 }
 
+// Farewell is what a phone shows of an epoch's key once it has renounced that epoch. Its owner can check it, whoever passes it on.
+func (k *Key) Farewell() Tag { return derive(k[:], 'w', 0, 0) }
+
 // Lock hides a ticket from whoever lacks the renunciation.
 func Lock(ticket, renunciation Ticket) (lock Ticket) {
 	subtle.XORBytes(lock[:], ticket[:], renunciation[:])

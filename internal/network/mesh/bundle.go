@@ -8,7 +8,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -36,7 +35,8 @@ type bundle struct {
 	size     int
 	frames   int
 	segments bool
-	full     bool // more frames follow it at once, by a link on which bytes are cheap
+	full     bool // more frames follow it at once
+	run      run
 	plain    [plainHeader + maxBody]byte
 }
 
@@ -54,9 +54,26 @@ func (b *bundle) add(kind, size int) []byte {
 	return b.plain[start : start+size : start+size]
 }
 
-// pad gives a bundle that is nearly full the greatest size. A receiver's datagrams then cross the kernel together: see udp.MaxPadding.
-func (b *bundle) pad() {
-	if room := maxBody - b.size - chunkHeader; room >= 0 && room <= udp.MaxPadding {
+// run is a bundle's full datagrams of one turn. They cross the kernel together only while they have one size: see udp.MaxPadding.
+type run struct {
+	at             mono.Time
+	count, largest int
+	size           int // the largest of the last turn's, or zero if it had too few for padding to be worth its bytes
+}
+
+const leastRun = 4
+
+// pad gives a bundle that is full the size of its run.
+func (b *bundle) pad(now mono.Time) {
+	r := &b.run
+	if r.at != now {
+		last := *r
+		if *r = (run{at: now}); last.count >= leastRun {
+			r.size = last.largest
+		}
+	}
+	r.count, r.largest = r.count+1, max(r.largest, min(b.size+chunkHeader, maxBody))
+	if room := max(r.size, r.largest) - b.size - chunkHeader; r.size > 0 && room >= 0 && room <= udp.MaxPadding {
 		clear(b.add(chunkPadding, room))
 	}
 }
@@ -72,11 +89,11 @@ func (p *peer) bundle(kind int) *bundle {
 
 func (p *peer) gathers(kind int) bool { return p.bundles[kind] != nil && p.bundles[kind].size > 0 }
 
-// gather returns room for one unreliable frame to another node, to be filled before the
+// Carry returns room for one unreliable frame to another node, to be filled before the
 // next call to the Mesh. Leg 0 takes the primary route. Leg 1 takes the alternate, or the
-// primary if there is none or it is full, and is shed if that is full too. A frame longer
+// primary if there is none or it is full, as far as the gate admits it. A frame longer
 // than MaxFrame, or for a node that does not exist, is dropped and counted.
-func (m *Mesh) gather(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
+func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
 	p := m.peer(to)
 	if p == nil || p.busyUntil < now.Add(busyFor) {
 		p = m.want(now, to, wantedFor)
@@ -92,11 +109,11 @@ func (m *Mesh) gather(now mono.Time, to session.NodeID, c session.Carriage, size
 	}
 	switch t := &p.table; {
 	case c.Route == 0:
-	case t.second(now) != nil && t.gates[1].admit():
-		kind = forSecond
-	case !t.gates[0].admit():
+	case !t.gate.admit(now):
 		m.count[framesShed]++
 		return m.spare[:size]
+	case t.second(now) != nil:
+		kind = forSecond
 	}
 	b := p.bundle(kind)
 	room := m.chunk(now, p, b, chunkFrame, size)
@@ -107,7 +124,7 @@ func (m *Mesh) gather(now mono.Time, to session.NodeID, c session.Carriage, size
 // chunk adds a chunk to one of the peer's bundles and returns the room for its value.
 func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
 	if !b.fits(kind, size) {
-		b.full = kind == chunkFrame && (m.chart.is(m.self, federation.Gateway) || m.chart.is(p.id, federation.Gateway))
+		b.full = kind == chunkFrame
 		m.emit(now, p, b)
 	}
 	if b.size == 0 {
@@ -146,10 +163,10 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		flags |= flagAnswer
 	}
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
-		p.addReport(now, r, b, within(now, m.crowdedAt, sameSpell), m.trunk.load)
+		p.addReport(now, r, b, within(now, m.spilledAt, reportFor), m.level)
 	}
 	if b.full {
-		b.pad()
+		b.pad(now)
 	}
 	// A peer that has lost its keys, or its own route, can act only on a traced probe.
 	traced := bare && r.pingDue && r.late(now) && (!p.answering || r.state != untried)
@@ -157,6 +174,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	if bare {
 		mark = udp.MarkControl
 	}
+	mark = m.useMark(now, p, r, mark, flags)
 	sealed := m.seal(now, p, mark, flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
 	if traced {
 		m.courier.sendTraced(p.id, r.via, sealed)
@@ -178,9 +196,9 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 // to arrive, so it can say nothing of either route, and both are probed.
 func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	if b.full {
-		b.pad()
+		b.pad(now)
 	}
-	sealed := m.seal(now, p, b.mark, flagStray, 0, b.plain[:plainHeader+b.size])
+	sealed := m.seal(now, p, m.markFor(now, p, p.table.primary, b.mark), flagStray, 0, b.plain[:plainHeader+b.size])
 	m.courier.send(p.id, p.table.primary.via, sealed)
 	m.courier.send(p.id, p.table.alternate.via, sealed)
 	p.table.keepReserves(now, nil)
@@ -188,12 +206,12 @@ func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	m.count[frameDatagramsSent]++
 }
 
-func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool, own load) {
-	var room [maxRoutes*entrySize + loadSize]byte
-	report := p.arrivals.appendReport(room[:0], now, crowded)
+func (p *peer) addReport(now mono.Time, r *route, b *bundle, spilled bool, level uint8) {
+	var room [maxRoutes*entrySize + 1]byte
+	report := p.arrivals.appendReport(room[:0], now, spilled)
 	if len(report) > 0 {
-		if own != (load{}) {
-			report = append(report, own.level, own.forwarders)
+		if level != 0 {
+			report = append(report, level)
 		}
 		if !b.fits(chunkReport, len(report)) {
 			return
@@ -206,6 +224,18 @@ func (p *peer) addReport(now mono.Time, r *route, b *bundle, crowded bool, own l
 	} else if r == p.table.backup() {
 		p.alsoAt = mono.Never
 	}
+}
+
+// takeLevel notes the level with which a report ends, unless it is zero, and returns the rest.
+func (p *peer) takeLevel(s stamp, report []byte) []byte {
+	var said uint8
+	if end := len(report) - 1; end%entrySize == 0 {
+		said, report = report[end], report[:end]
+	}
+	if s == p.latest.stamp {
+		p.level = said
+	}
+	return report
 }
 
 // sendBundles sends what has gathered for a peer, and the reports and probes that are due. It returns when more will be.
@@ -266,9 +296,9 @@ func (m *Mesh) dropHeld(p *peer, upTo mono.Time) {
 }
 
 // unbundle acts on an authentic datagram that has not been seen before. The path is known only if it was traced.
-func (m *Mesh) unbundle(now mono.Time, p *peer, plain []byte, via path) {
+func (m *Mesh) unbundle(now mono.Time, p *peer, mark udp.Mark, plain []byte, via path) {
 	flags, s := plain[0], stamp(binary.BigEndian.Uint32(plain[1:]))
-	if !m.hear(now, p, flags, s, binary.BigEndian.Uint16(plain[5:])) {
+	if !m.hear(now, p, mark, flags, s, binary.BigEndian.Uint16(plain[5:])) {
 		m.count[replayed]++
 		return
 	}
@@ -303,7 +333,7 @@ func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte
 	case kind == chunkPadding:
 		return true
 	case kind == chunkReport:
-		return m.takeReport(now, p, s, m.takeLoad(p, s, value))
+		return m.takeReport(now, p, s, p.takeLevel(s, value))
 	case kind == chunkReached:
 		return m.takeReached(now, p, value)
 	case kind < chunkAck:

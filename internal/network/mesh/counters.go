@@ -64,12 +64,7 @@ var counterNames = [counters]string{
 
 // Counters adds the mesh's counters, all of which only rise.
 func (m *Mesh) Counters(into map[string]uint64) {
-	m.count.addTo(into)
-	m.trunk.own.Counters(into)
-}
-
-func (t *tally) addTo(into map[string]uint64) {
 	for c, name := range counterNames {
-		into[name] += t[c]
+		into[name] += m.count[c]
 	}
 }

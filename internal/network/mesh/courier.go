@@ -75,7 +75,7 @@ func (c *courier) send(to session.NodeID, via path, sealed []byte) {
 	case 0:
 		c.post(to, sealed)
 	case 1:
-		b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, sealed[1]&udp.HandlingMask|kindHop), uint32(to))
+		b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, sealed[1]&udp.MarkMask|kindHop), uint32(to))
 		c.post(via[0], append(append(b, c.pass(via[0], to, sealed)...), sealed...))
 	default:
 		c.sendTraced(to, via, sealed)
@@ -84,10 +84,7 @@ func (c *courier) send(to session.NodeID, via path, sealed []byte) {
 
 // sendTraced sends a datagram so that its target learns the path, and that a member sent it.
 func (c *courier) sendTraced(to session.NodeID, via path, inner []byte) {
-	e, first := envelope{kindTraced, partWhole, c.self, to, via, udp.MarkControl}, to
-	if kindOf(inner) == kindSealed {
-		e.mark = udp.MarkOf(inner)
-	}
+	e, first := envelope{kindTraced, partWhole, c.self, to, via, udp.MarkOf(inner)}, to
 	if len(via) > 0 {
 		first = via[0]
 	}
@@ -116,11 +113,11 @@ func (c *courier) relayHop(data []byte) {
 		return
 	}
 	target, sealed := session.NodeID(binary.BigEndian.Uint32(data[2:])), data[hopHeader:]
-	handledAlike := (data[1]^sealed[1])&udp.HandlingMask == 0
+	markedAlike := (data[1]^sealed[1])&udp.MarkMask == 0
 	switch {
 	case subtle.ConstantTimeCompare(data[6:hopHeader], c.pass(c.self, target, sealed)) == 0:
 		c.count[forged]++
-	case sealed[0] != version || !handledAlike || kindOf(sealed) != kindSealed && kindOf(sealed) != kindSliced || !c.mayRelay(c.self, session.NodeID(binary.BigEndian.Uint32(sealed[2:])), target):
+	case sealed[0] != version || !markedAlike || kindOf(sealed) != kindSealed || !c.mayRelay(c.self, session.NodeID(binary.BigEndian.Uint32(sealed[2:])), target):
 		c.count[malformed]++
 	default:
 		c.count[relayed]++
@@ -152,7 +149,7 @@ func (c *courier) mac(data []byte) []byte {
 
 // wrap returns a signed envelope, which is valid until the next call.
 func (c *courier) wrap(e *envelope, body []byte) []byte {
-	b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, udp.Handling(e.mark, 0)|e.kind, e.detail), uint32(e.origin))
+	b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, byte(e.mark)|e.kind, e.detail), uint32(e.origin))
 	b = append(e.via.appendTo(binary.BigEndian.AppendUint32(b, uint32(e.target))), body...)
 	return append(b, c.mac(b)...)
 }

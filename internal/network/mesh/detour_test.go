@@ -433,3 +433,24 @@ func TestALongDetourDisplacesAGuessButNotAnotherThatAwaitsItsAnswer(t *testing.T
 		}
 	}
 }
+
+// One replica is dead, and a survivor stalls for long enough to be taken for silent. Its frames must be late, and not lost.
+func TestNoDetourIsGuessedThroughADeadSibling(t *testing.T) {
+	t.Parallel()
+	for dead := 1; dead < replicas; dead++ {
+		n := newNetwork(t, 1, 1, 0)
+		c := newTraffic(n, 1)
+		c.dial(n.grounds[0], n.gateway.Core(), 30)
+		n.run(2 * time.Second)
+		gateway, corpse, late := n.nodes[n.gateway], n.node(n.grounds[0], dead), n.node(n.grounds[0], 0)
+		corpse.kill()
+		n.run(time.Second)
+		n.tap = func(from, to session.NodeID, data []byte) {
+			if from == gateway.id && to == corpse.id && (kindOf(data) == kindHop || slices.Contains(gateway.via(late), to)) {
+				t.Fatalf("the gateway sends through %v, which is dead", to)
+			}
+		}
+		n.node(n.grounds[0], replicas-dead).paused, late.paused = true, true
+		n.run(600 * ms)
+	}
+}

@@ -72,7 +72,10 @@ func (f *flood) start(now mono.Time, target session.NodeID, round int, scouts []
 	if len(cores) == len(f.grounds)+len(f.planes) && now.Sub(f.called) >= rollCallGap {
 		f.called, f.calledBefore, body[8] = now, f.called, 1
 	}
-	e := envelope{kindSearch, byte(round), f.self, target, nil, udp.MarkControl}
+	e := envelope{kindSearch, byte(round), f.self, target, nil, f.controlMark()}
+	if round%2 == 1 { // in case the network drops the mark
+		e.mark = udp.MarkNone
+	}
 	data := f.wrap(&e, append(body, scouts...))
 	for _, core := range cores {
 		if core != target.Core() {
@@ -156,7 +159,7 @@ func (f *flood) passOn(now mono.Time, e *envelope, body []byte, overloaded bool)
 	}
 	if rollCall && firstHand {
 		f.count[searchDatagramsSent]++
-		f.post(e.origin, f.wrap(&envelope{kindPresent, 0, f.self, e.origin, nil, udp.MarkControl}, body[:8]))
+		f.post(e.origin, f.wrap(&envelope{kindPresent, 0, f.self, e.origin, nil, e.mark}, body[:8]))
 	}
 	f.passed = grow(f.passed, 1021)
 	seen := &f.passed[id%uint64(len(f.passed))]
@@ -193,7 +196,7 @@ func (f *flood) deliver(e *envelope, scouts []byte) bool {
 			return false
 		}
 		f.count[searchDatagramsSent]++
-		f.post(target, f.wrap(&envelope{kindTraced, partWhole, e.origin, target, e.via, udp.MarkControl}, scouts[scoutHeader:end]))
+		f.post(target, f.wrap(&envelope{kindTraced, partWhole, e.origin, target, e.via, e.mark}, scouts[scoutHeader:end]))
 		scouts = scouts[end:]
 	}
 	return true

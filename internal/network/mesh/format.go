@@ -10,18 +10,17 @@ import (
 	"baton/internal/model/session"
 )
 
-// Every datagram starts with version, and a byte with its handling (see package udp) and its kind. Integers are big-endian.
+// Every datagram starts with version, and a byte with its mark (see package udp) and its kind. Integers are big-endian.
 //
 // Between two peers:
 //
 //	hello, welcome  from:4 keys:4 noise-message
 //	sealed          from:4 keys:4 nonce:4 AES-GCM( flags:1 stamp:4 number:2 chunk... )
-//	sliced          from:4 keys:4 nonce:4 AES-GCM( stamp:4 chunk... ), with frames only: see branch.go
 //	chunk           0:1bit length:7bits frame, or 1:1bit type:3bits length:12bits value
 //
 // Envelopes, which carry those and show that a member sent them:
 //
-//	hop       target:4 pass:4 sealed or sliced
+//	hop       target:4 pass:4 sealed
 //	traced    part:1 origin:4 target:4 path inner mac:8
 //	search    turn:1 origin:4 target:4 path id:8 roll-call:1 length:1 unreached scout... mac:8
 //	present   0      origin:4 target:4 path id:8 mac:8
@@ -29,7 +28,7 @@ import (
 //	path      count:1 node:4...
 //
 // A hello or a welcome is always in an envelope. courier.go explains pass and mac.
-const version = udp.ProtocolMesh | 4
+const version = udp.ProtocolMesh | 5
 
 const (
 	kindSealed = iota
@@ -39,10 +38,9 @@ const (
 	kindTraced
 	kindSearch
 	kindPresent
-	kindSliced
 )
 
-func kindOf(datagram []byte) byte { return datagram[1] &^ udp.HandlingMask }
+func kindOf(datagram []byte) byte { return datagram[1] &^ udp.MarkMask }
 
 const (
 	macSize       = 8
@@ -74,7 +72,7 @@ const (
 // The types of chunk. Segments and acks have one type per lane.
 const (
 	chunkFrame   = 0                         // the frame
-	chunkReport  = 1                         // ( route:1 stamp:4 held:2 number:2 count:2 )... [level:1 forwarders:1]
+	chunkReport  = 1                         // ( route:1 stamp:4 held:2 number:2 count:2 )... [level:1]
 	chunkReached = 2                         // stamp:4 held:2 path
 	chunkSegment = 3                         // stream:2 number:4 remaining:3 data
 	chunkAck     = chunkSegment + int(lanes) // stream:2 next:4 bitmap:8...

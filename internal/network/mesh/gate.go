@@ -1,77 +1,97 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
 )
 
+// reopening is how long a gate takes from no frames to all of them.
+const reopening = 750 * time.Millisecond
+
+// gateState is how much of leg 1 goes to a peer.
+//
+//	open ── its route fills ──▶ shut ── no queue ──▶ opening ── after reopening ──▶ open
+//	                             ▲────── any queue ─────┘
+type gateState uint8
+
 const (
-	// Congestion that ends within hiccup has ended by itself, too soon for the gate to have done it.
-	hiccup = 40 * time.Millisecond
-	// Congestion that comes back within relapse of a gate's opening is taken to be its own doing.
-	relapse = 1500 * time.Millisecond
-	// A gate refills slowly where every link is thin, and quickly where it may be just one relay's.
-	slowRefill  = 20 * time.Second
-	quickRefill = 4 * time.Second
+	open    gateState = iota // all
+	shut                     // none
+	opening                  // a share that grows
 )
 
-// gate lets second legs onto a route only as far as they cause no queue there. It is shut
-// while the route is congested. The first time it then opens wide again, since the cause
-// may lie elsewhere. After a relapse it opens by degrees. The zero gate is open.
+// gate keeps leg 1 off links that are too thin for it. Nothing else in the mesh sheds a frame.
 type gate struct {
-	shut, lasting bool
-	shed, owed    float64 // the share of frames that it turns away, and the part of a frame that it has yet to
-
-	at, shutAt, openedAt mono.Time
+	state gateState
+	since mono.Time // when it last shut, or began to open
+	// filledAt is when either route last filled. For a while after that, any queue shuts a gate that is opening.
+	filledAt mono.Time
+	owed     float64 // the part of a frame that it has yet to admit
+	// warnedAt is when this node or the peer last lost datagrams to a thin link, on the way to anybody.
+	// Calls are periodic, so a short queue may spare one sender while it drops the frames of others.
+	warnedAt mono.Time
 }
 
-// senses reports whether a route, which may be nil, is congested. Once the gate sheds, a shorter queue is enough.
-func (g *gate) senses(r *route) bool {
-	return r != nil && (r.congested() || g.shed > 0 && r.delay.queued() > 2*faintQueue)
-}
-
-// adjust follows the route's state. Congestion is certain if there is a second sign of it, or if it goes on.
-// refill is how long the gate may take from no frames to all of them.
-func (g *gate) adjust(now mono.Time, congested, certain bool, refill time.Duration) {
-	switch {
-	case congested && !g.shut:
-		g.shutAt = now
-	case congested && !g.lasting && now.Sub(g.shutAt) > hiccup:
-		g.lasting = true
-		if g.shed > 0 {
-			g.shed = (1 + g.shed) / 2
-		} else if g.openedAt != 0 && g.shutAt.Sub(g.openedAt) < relapse {
-			g.shed = 1
-		}
-	case congested && g.lasting && g.shed == 0 && (certain || now.Sub(g.shutAt) > relapse/3):
-		g.shed = 1
-	case !congested && g.lasting:
-		g.lasting, g.openedAt = false, now
-	case !congested && now.Sub(g.openedAt) > relapse:
-		g.shed = max(g.shed-float64(now.Sub(g.at))/float64(refill), 0)
+// measure takes a sample of a route's delay, and whether it has just lost a datagram.
+func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
+	g := &t.gate
+	// Behind a gate that is not open, a route has only probes. The loss of others then shows whether the queues last.
+	shedding, warned := g.state != open, within(now, g.warnedAt, relapse)
+	losing := shedding && (warned || t.primary.loss.lately(rebaseClean))
+	overfull := warned || losing && t.primary.loss.atMost() > heavyLoss/2
+	// A wait that shedding has not cured, and that costs next to no loss, is the route's own jitter.
+	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull
+	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean), !shedding || incurable)
+	// A route that was first measured behind a queue shows no delay, only its loss.
+	if r.fills() || shedding && r.delay.swells() || lost && overfull {
+		r.fullAt, r.probation.thin = now, r.probation.on
 	}
-	g.shut, g.at = congested, now
 }
 
-// close shuts the gate, which will then open by degrees.
-func (g *gate) close(now mono.Time) { *g = gate{shut: true, shed: 1, at: now, shutAt: now} }
+// setGate follows news of the routes. Delay alone never shuts an open gate, since hosts stall and paths change.
+// It takes a queue that grows by degrees, or one that overflows: see route.fills.
+func (t *table) setGate(now mono.Time) {
+	g, first, second := &t.gate, t.primary, cmp.Or(t.second(now), t.primary)
+	if second.state != live || second == t.direct() { // a guess, or a trial that ends by itself
+		second = first
+	}
+	warned := within(now, g.warnedAt, reportFor)
+	if first.fills() || second.fills() || warned {
+		g.filledAt = now
+	}
+	var thin bool
+	switch {
+	case warned && second.wasFull(now):
+		thin = true
+	case g.state != open:
+		thin = within(now, g.filledAt, cleanAfter) && (second.delay.swells() || first.delay.swells() && second.wasFull(now))
+	case warned && first.delay.unrest() == 0:
+		thin = second.delay.swells() || first.delay.swells()
+	default:
+		thin = second.fills() || first.fills() && (second.delay.swells() || second.wasFull(now))
+	}
+	switch {
+	case thin && g.state != shut:
+		g.state, g.since = shut, now
+	case thin:
+	case g.state == shut:
+		g.state, g.since = opening, now
+	case g.state == opening && now.Sub(g.since) >= reopening+reopening/3: // by when the whole of leg 1 has shown its effect
+		g.state = open
+	}
+}
 
-// closed reports whether the gate is shut, and will not open wide.
-func (g *gate) closed() bool { return g.shut && g.shed == 1 }
-
-// wide reports whether the gate lets every frame pass.
-func (g *gate) wide() bool { return !g.shut && g.shed == 0 }
-
-// admit reports whether one more frame may pass.
-func (g *gate) admit() bool {
-	if g.shut {
+// admit reports whether one more frame may pass. The share grows slowly at first, so a link that is still thin is overfilled by little.
+func (g *gate) admit(now mono.Time) bool {
+	if g.state != opening {
+		return g.state == open
+	}
+	part := min(float64(now.Sub(g.since))/float64(reopening), 1)
+	if g.owed += part * part; g.owed < 1 {
 		return false
 	}
-	g.owed += g.shed
-	if g.owed < 1 {
-		return true
-	}
 	g.owed--
-	return false
+	return true
 }

@@ -2,12 +2,12 @@ package mesh
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/flynn/noise"
 
+	"baton/internal/base/gcm"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
@@ -84,12 +84,8 @@ func (m *Mesh) checkIntroduction(payload []byte, state *noise.HandshakeState, no
 	return id.Serial, err == nil && id.Node == node && m.chart.topology.Admits(node, id.Serial) && slices.Equal(id.MeshKey[:], state.PeerStatic())
 }
 
-func newKeys(id keysID, serial uint32, introduction []byte, madeAt mono.Time, send, open *noise.CipherState) (*keys, error) {
-	k := &keys{id: id, serial: serial, life: binary.BigEndian.Uint64(introduction), madeAt: madeAt}
-	var sendErr, openErr error
-	k.send, sendErr = newAEAD(send.UnsafeKey())
-	k.open, openErr = newAEAD(open.UnsafeKey())
-	return k, errors.Join(sendErr, openErr)
+func newKeys(id keysID, serial uint32, introduction []byte, madeAt mono.Time, send, open *noise.CipherState) *keys {
+	return &keys{id: id, serial: serial, life: binary.BigEndian.Uint64(introduction), madeAt: madeAt, send: gcm.New(send.UnsafeKey()), open: gcm.New(open.UnsafeKey())}
 }
 
 // startHello reports whether a handshake is under way.
@@ -104,7 +100,7 @@ func (m *Mesh) startHello(now mono.Time, p *peer) bool {
 	h := &hello{id: keysID(m.rand.Uint32()), madeAt: now}
 	var err error
 	if h.state, err = m.newHandshake(m.self, p.id, h.id); err == nil {
-		h.datagram, _, _, err = h.state.WriteMessage(appendLinkHeader(nil, kindHello, m.self, h.id), m.introduction(now, p))
+		h.datagram, _, _, err = h.state.WriteMessage(appendLinkHeader(nil, byte(m.chart.controlMark())|kindHello, m.self, h.id), m.introduction(now, p))
 	}
 	if err != nil {
 		m.count[handshakesShed]++
@@ -117,7 +113,7 @@ func (m *Mesh) startHello(now mono.Time, p *peer) bool {
 // shakeHands starts or repeats a hello if need be, and returns when to again.
 func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
 	if p.hello == nil {
-		if p.current != nil && !p.current.worn() || now >= p.wantedUntil {
+		if p.current != nil && p.current.sent < renewAfter || now >= p.wantedUntil {
 			return mono.Never
 		}
 		if k := p.unusedKeys(now); k != nil && now < k.madeAt.Add(firstRoundTrip) {
@@ -136,6 +132,9 @@ func (m *Mesh) shakeHands(now mono.Time, p *peer) mono.Time {
 		return h.sentAt.Add(min(max(h.sentAt.Sub(h.madeAt)/8, minHelloRepeat), maxHelloRepeat))
 	}
 	if h.sentAt == 0 || now >= repeatAt() {
+		if h.sentAt != 0 {
+			unmark(h.datagram)
+		}
 		h.sentAt = max(now, 1)
 		own := p.ownWay()
 		m.courier.sendTraced(p.id, own, h.datagram)
@@ -225,6 +224,7 @@ func (m *Mesh) welcome(now mono.Time, from session.NodeID, id keysID, via path) 
 		k.welcomedBy = back
 	}
 	*answeredAt = now.Add(answerEvery)
+	unmark(k.welcome)
 	return true
 }
 
@@ -242,18 +242,14 @@ func (m *Mesh) acceptHello(now mono.Time, from session.NodeID, id keysID, messag
 		return
 	}
 	p := m.want(now, from, visitFor)
-	welcome, open, send, err := state.WriteMessage(appendLinkHeader(nil, kindWelcome, m.self, id), m.introduction(now, p))
-	var k *keys
-	if err == nil {
-		k, err = newKeys(id, serial, payload, now, send, open)
-	}
+	welcome, open, send, err := state.WriteMessage(appendLinkHeader(nil, byte(m.chart.controlMark())|kindWelcome, m.self, id), m.introduction(now, p))
 	if err != nil {
 		m.count[forged]++
 		return
 	}
+	k := newKeys(id, serial, payload, now, send, open)
 	k.welcome = welcome
 	p.add(k)
-	m.publish(now, p)
 }
 
 func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data []byte, via path) {
@@ -271,11 +267,7 @@ func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data [
 		m.count[forged]++
 		return
 	}
-	k, err := newKeys(id, serial, payload, h.madeAt, send, open)
-	if err != nil {
-		m.count[forged]++
-		return
-	}
+	k := newKeys(id, serial, payload, h.madeAt, send, open)
 	p.add(k)
 	if !p.up {
 		p.ready = payload[8]&flagReady != 0
@@ -289,7 +281,7 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 	if p.current != nil && p.current.life != k.life {
 		m.count[peerRestarts]++
 		m.dropMessages(p, mono.Never)
-		p.streams, p.stamped, p.arrivals, p.seeker = nil, false, arrivals{}, seeker{}
+		p.streams, p.latest, p.latestBy, p.arrivals, p.seeker = nil, sighting{}, [marks]sighting{}, arrivals{}, seeker{}
 		p.up, p.answering, p.detoured = false, false, false
 		p.table.reset(now)
 	}

@@ -1,13 +1,12 @@
 package mesh
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/replay"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
@@ -15,8 +14,9 @@ import (
 const (
 	maxKeys = 4 // of each kind, per peer: both sides may start a handshake at once, while old keys are in use
 	// renewAfter datagrams, a new handshake starts. It keeps AES-GCM within the limits of RFC 9001 appendix B.1.
-	renewAfter  = 1 << 27
-	windowWords = 64 // a datagram may be overtaken by 64 times this many, less a word
+	renewAfter    = 1 << 27
+	noncesPerMark = 1 << 32 / marks
+	windowWords   = 64 // a datagram may be overtaken by 64 times this many, less a word
 )
 
 // keysID names the outcome of one handshake. Its initiator draws it at random.
@@ -30,21 +30,13 @@ type keys struct {
 	send, open cipher.AEAD
 	sent       uint32
 	nonce      [12]byte
-	seen       window
-	branched   branchedKeys
+	sentBy     [marks]uint32
+	seen       [marks]window
 
 	madeAt     mono.Time
 	welcome    []byte // until the peer has used these keys: the answer to its hello
 	welcomedAt [2]mono.Time
 	welcomedBy path // the way that the answer was sent: direct, if it was at all
-}
-
-func newAEAD(key [32]byte) (cipher.AEAD, error) {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCM(block)
 }
 
 // keyring is a peer's keys, and the handshake under way.
@@ -90,26 +82,29 @@ func (r *keyring) trim() {
 	}
 }
 
-// window remembers which recent nonces have been accepted.
+// window remembers which recent nonces of one mark have been accepted.
 type window struct {
-	top  uint64
+	high uint64
 	bits [windowWords]uint64
 }
 
-// admit reports whether n is new, and remembers it.
-func (w *window) admit(n uint64) bool {
-	word, top := n/64, w.top/64
-	if word+windowWords <= top {
+// admit reports whether a nonce is new, and remembers it.
+func (k *keys) admit(nonce uint32) bool {
+	w, n := &k.seen[nonce/noncesPerMark], uint64(nonce%noncesPerMark)
+	ring := replay.Ring(w.bits[:])
+	if ring.Has(w.high, n) {
 		return false
 	}
-	for i := min(word, top+windowWords); i > top; i-- {
-		w.bits[i%windowWords] = 0
-	}
-	w.top = max(w.top, n)
-	bits, bit := &w.bits[word%windowWords], uint64(1)<<(n%64)
-	fresh := *bits&bit == 0
-	*bits |= bit
-	return fresh
+	ring.Take(w.high, n)
+	w.high = max(w.high, n)
+	return true
+}
+
+// nextNonce counts each mark's datagrams apart, since routers let one mark overtake another by any amount.
+func (k *keys) nextNonce(mark udp.Mark) uint32 {
+	i := markIndex(mark)
+	k.sent, k.sentBy[i] = k.sent+1, k.sentBy[i]+1
+	return uint32(i)*noncesPerMark + k.sentBy[i]
 }
 
 // seal fills in the head of plain and encrypts it. The result is valid until the next call.
@@ -117,24 +112,23 @@ func (m *Mesh) seal(now mono.Time, p *peer, mark udp.Mark, flags byte, number ui
 	if m.claimsReady(now) && !m.strandedFrom(now, p) {
 		flags |= flagReady
 	}
-	if !p.answering || p.table.primary.late(now) {
+	if !p.answering || p.table.primary.late(now.Add(-p.table.lateness.lately(now))) {
 		flags |= flagDoubt
 	}
 	plain[0] = flags
 	binary.BigEndian.PutUint32(plain[1:], uint32(stampOf(now)))
 	binary.BigEndian.PutUint16(plain[5:], number)
 	k := p.current
-	header := appendLinkHeader(m.sealing[:0], udp.Handling(mark, 0)+kindSealed, m.self, k.id)
-	if k.sent == math.MaxUint32 { // no renewal has succeeded, and no nonce is left: the peer will reject this
+	header := appendLinkHeader(m.sealing[:0], byte(mark)+kindSealed, m.self, k.id)
+	if k.sent >= noncesPerMark-1 { // no renewal has succeeded, and no nonce is left: the peer will reject this
 		return append(header, 0, 0, 0, 0)
 	}
-	k.sent++
-	binary.BigEndian.PutUint32(k.nonce[8:], k.sent)
+	binary.BigEndian.PutUint32(k.nonce[8:], k.nextNonce(mark))
 	header = append(header, k.nonce[8:]...)
 	return k.send.Seal(header, k.nonce[:], plain, header)
 }
 
-// open takes a sealed datagram. It returns false if the keys are not, or no longer, shared.
+// open takes a sealed datagram, and opens it in place. It returns false if the keys are not, or no longer, shared.
 func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, via path) (shared bool) {
 	if len(data) < sealedHeader+plainHeader+tagSize {
 		m.count[malformed]++
@@ -146,18 +140,18 @@ func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, 
 		return false
 	}
 	copy(k.nonce[8:], data[linkHeader:])
-	plain, err := k.open.Open(m.opening[:0], k.nonce[:], data[sealedHeader:], data[:sealedHeader])
+	plain, err := k.open.Open(data[sealedHeader:sealedHeader], k.nonce[:], data[sealedHeader:], data[:sealedHeader])
 	switch {
 	case err != nil:
 		m.count[forged]++
 		return k.welcome == nil // if not, the peer may have taken another answer to the same hello, from before a restart
-	case !k.seen.admit(uint64(binary.BigEndian.Uint32(data[linkHeader:]))):
+	case !k.admit(binary.BigEndian.Uint32(data[linkHeader:])):
 		m.count[replayed]++
 	default:
 		if k.welcome != nil {
 			m.establish(now, p, k, k.welcomedBy)
 		}
-		m.unbundle(now, p, plain, via)
+		m.unbundle(now, p, udp.MarkOf(data), plain, via)
 	}
 	return true
 }

@@ -37,9 +37,6 @@ func newTraffic(n *network, legs int) *traffic {
 	c := &traffic{net: n, legs: legs}
 	for _, d := range n.nodes {
 		d.onFrame = func(_ session.NodeID, frame []byte) {
-			if len(frame) == 0 { // an escort
-				return
-			}
 			c.taken++
 			s := c.streams[binary.BigEndian.Uint32(frame)]
 			delays, number := [...][]time.Duration{s.voice, s.data}[frame[16]], binary.BigEndian.Uint32(frame[4:])
@@ -427,13 +424,7 @@ func TestGroundCoresKeepAnAlternateThroughAThird(t *testing.T) {
 func TestTwoCoresOfAKindKeepAnAlternateThroughTheOtherKind(t *testing.T) {
 	for name, ends := range map[string]func(n *network) []session.CoreID{
 		"ground cores": func(n *network) []session.CoreID { return n.grounds },
-		"ground cores whose slices run apart": func(n *network) []session.CoreID {
-			for _, d := range n.nodes {
-				d.SetSpread(session.Slices)
-			}
-			return n.grounds
-		},
-		"planes": func(n *network) []session.CoreID { return n.planes },
+		"planes":       func(n *network) []session.CoreID { return n.planes },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -618,7 +609,7 @@ func TestBackgroundTrafficFollowsThePeers(t *testing.T) {
 }
 
 // Jitter makes peaks of delay on every route, and the links lose a little besides. None of that is a queue.
-func TestJitterIsNotTakenForCrowding(t *testing.T) {
+func TestJitterIsNotTakenForAThinLink(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(max(*seeds/6, 1)) {
 		n := newNetwork(t, seed, 1, 3)
@@ -635,14 +626,14 @@ func TestJitterIsNotTakenForCrowding(t *testing.T) {
 		n.degrade(n.planes[:1], n.grounds, func(k *simLink) { k.loss = 0.3 })
 		o = c.during(5 * time.Second)
 		t.Log(o)
-		if o.lost > o.frames/6 {
-			t.Errorf("seed %d: leg 1 makes good less than half of a feeder's loss: %v", seed, o)
+		if o.lost > o.frames/100 { // each copy that takes the feeder has a second, which loses 2%
+			t.Errorf("seed %d: leg 1 does not make good a feeder's loss: %v", seed, o)
 		}
 	}
 }
 
 // A machine that turns busy delays what it sends by every route. If a feeder then loses, leg 1 must make that good.
-func TestSlowTurnsAreNotTakenForCrowding(t *testing.T) {
+func TestSlowTurnsAreNotTakenForAThinLink(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(max(*seeds/6, 1)) {
 		n := newNetwork(t, seed, 1, 3)

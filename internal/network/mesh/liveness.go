@@ -13,8 +13,8 @@ import (
 const (
 	// unprobedFor is how long a peer that only the other side wants counts as up without a word.
 	unprobedFor = 1500 * time.Millisecond
-	// staleAfter is how long after a later datagram one may still be accepted.
-	staleAfter = time.Second
+	// staleAfter is how long after a later datagram of its mark one may still be accepted, and overtakenFor after one of any mark.
+	staleAfter, overtakenFor = time.Second, 10 * time.Second
 	// busyFor is how long after its last frame a peer may have calls that wait for it.
 	busyFor = time.Second
 	// strandedAfter is longer than a shard's replicas go without a word.
@@ -25,42 +25,58 @@ const (
 
 // liveness is what a peer has said of itself, and what it is owed.
 type liveness struct {
-	ready   bool
-	lagging bool      // see Mesh.lags
-	stamped bool      // stamp is valid
-	stamp   stamp     // the latest of the peer's
-	stampAt mono.Time // when that arrived
-	heardAt mono.Time
+	ready    bool
+	lagging  bool     // see Mesh.lags
+	latest   sighting // of all the peer's datagrams
+	latestBy [marks]sighting
+	heardAt  mono.Time
 
 	arrivals arrivals
 	// When a report must leave by the primary, and by the alternate. The second is for a peer that sends frames or
 	// doubts: if the way back is cut, it must not take its own detours for silent.
 	answerAt, alsoAt mono.Time
-	warnedAt         mono.Time // when it last said that it is crowded
 	framesAt         mono.Time // when it last sent a frame
 
 	excused   bool // this silence has already been put down to a stall of this process
 	graceEnds mono.Time
 }
 
+// sighting is the latest stamp of some datagrams, and when it arrived.
+type sighting struct {
+	seen  bool
+	stamp stamp
+	at    mono.Time
+}
+
+// take reports whether a stamp is the latest, or else whether it has come as late as limit. Stamps wrap, so they are compared only while the last is recent.
+func (g *sighting) take(now mono.Time, s stamp, limit time.Duration) (latest, tooLate bool) {
+	behind, since := g.stamp.sub(s), now.Sub(g.at)
+	if !g.seen || behind <= 0 || since >= wantedFor {
+		*g = sighting{true, s, now}
+		return true, false
+	}
+	return false, behind+since >= limit
+}
+
 // hear notes the head of an authentic datagram. It returns false for one so late that
 // somebody must have held it back.
-func (m *Mesh) hear(now mono.Time, p *peer, flags byte, s stamp, number uint16) bool {
-	// Stamps wrap, so they are compared only while the last is recent.
-	behind, since := p.stamp.sub(s), now.Sub(p.stampAt)
-	if !p.stamped || behind <= 0 || since >= wantedFor {
+func (m *Mesh) hear(now mono.Time, p *peer, mark udp.Mark, flags byte, s stamp, number uint16) bool {
+	_, stale := p.latestBy[markIndex(mark)].take(now, s, staleAfter)
+	latest, overtaken := p.latest.take(now, s, overtakenFor)
+	if stale || overtaken {
+		return false
+	}
+	if latest {
 		if now.Sub(p.heardAt) > unprobedFor {
 			p.seeker = seeker{} // it is back, so the likeliest detours are worth trying again
 			m.touch(p)
 		}
-		p.stamped, p.stamp, p.stampAt, p.heardAt = true, s, now, now
+		p.heardAt = now
 		ready := flags&flagReady != 0
 		if ready != p.ready {
 			p.ready = ready
 			m.choose(p.shard)
 		}
-	} else if behind+since >= staleAfter {
-		return false
 	}
 	if flags&flagDoubt != 0 {
 		m.want(now, p.id, visitFor)
@@ -69,10 +85,11 @@ func (m *Mesh) hear(now mono.Time, p *peer, flags byte, s stamp, number uint16) 
 			m.ping(p)
 		}
 	}
+	route := int(flags >> routeShift)
+	p.arrivals[route].markAt[markIndex(mark)] = now
 	if flags&flagStray != 0 {
 		return true
 	}
-	route := int(flags >> routeShift)
 	p.arrivals.note(now, m.arrivedAt, route, s, number)
 	if flags&flagAnswer == 0 {
 		return true
@@ -102,10 +119,10 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 	news := false
 	for b := range slices.Chunk(value, entrySize) {
 		e := readEntry(b)
-		if e.crowded {
-			p.warnedAt = now
+		if e.spilled {
+			p.table.gate.warnedAt = now
 		}
-		if !p.table.take(now, e, reported, m.lag.lately()) {
+		if !p.table.take(now, e, reported) {
 			continue
 		}
 		news = true
@@ -158,8 +175,11 @@ func (m *Mesh) judge(now mono.Time, p *peer) {
 func (m *Mesh) steer(now mono.Time, p *peer) {
 	t := &p.table
 	old, hadAlternate := t.primary, t.alternate != nil
-	m.crowdedAt = max(m.crowdedAt, t.noteCrowding(now, max(m.crowdedAt, p.warnedAt)))
+	t.gate.warnedAt = max(t.gate.warnedAt, m.spilledAt)
 	t.steer(now)
+	if t.gate.state == shut && t.primary.overflows() && t.primary.loss.recent > heavyLoss*recentWindow {
+		m.spilledAt = now
+	}
 	if hadAlternate && t.alternate == nil && t.up() {
 		p.seeker = seeker{}
 	}
@@ -244,7 +264,7 @@ func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
 		plain = binary.BigEndian.AppendUint32(appendChunkHeader(plain, chunkReached, reachedHeader+len(r.via)), uint32(r.stamp))
 		plain = append(binary.BigEndian.AppendUint16(plain, uint16(held/heldUnit)), r.via...)
 	}
-	return m.seal(now, p, udp.MarkControl, flagStray|flags, 0, plain)
+	return m.seal(now, p, m.markFor(now, p, p.table.direct(), udp.MarkControl), flagStray|flags, 0, plain)
 }
 
 // answerScout tells a peer which way its scout came, both back that way and by this node's own.

@@ -228,3 +228,22 @@ func TestANewTopologyAddsAndRemovesPeers(t *testing.T) {
 	a.SetTopology(n.topology)
 	exchange(n, a, b, time.Second)
 }
+
+// A call has no second leg to a gateway, so it hears every moment that the verdict waits.
+func TestANodeThatHasJustStalledStillSoonFindsAPeerDead(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []time.Duration{40 * ms, 250 * ms} {
+		n := newNetwork(t, 1, 1, 0)
+		a, gateway := n.node(n.grounds[0], 0), n.nodes[n.gateway]
+		newTraffic(n, 2).dial(n.grounds[0], gateway.id.Core(), 30)
+		n.run(2 * time.Second)
+		for range starvedStalls {
+			a.paused = true
+			n.run(stall)
+			a.resume()
+			n.run(30 * ms)
+		}
+		gateway.kill()
+		n.until(165*ms, "the verdict", func() bool { return !a.usable(gateway) })
+	}
+}

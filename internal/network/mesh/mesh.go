@@ -8,12 +8,13 @@
 //	outbox.go inbox.go pace.go     messages: segments, acknowledgements, pacing
 //	bundle.go liveness.go          one peer's datagrams, and whether it hears them
 //	report.go route.go meter.go    what the traffic shows of each route
+//	lateness.go                    how long to wait for a peer
 //	table.go steer.go probation.go which route each leg takes
-//	gate.go crowding.go            when leg 1 is shed
+//	gate.go                        when leg 1 is shed
+//	marks.go                       which marks the network lets through
 //	chart.go seek.go               the likely detours
 //	search.go flood.go             any other detour
 //	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
-//	branch.go view.go              frames that other goroutines seal and open
 //	courier.go                     envelopes, and relaying for others
 //
 // format.go lays out every datagram.
@@ -54,23 +55,6 @@ const (
 	lanes
 )
 
-const (
-	// A process that runs this much later than it asked to blames silence on itself first.
-	stallSlack = 15 * time.Millisecond
-	// One that has stalled starvedStalls times within a second waits starvedPatience longer before it doubts a route.
-	starvedStalls   = 3
-	starvedPatience = 300 * time.Millisecond
-	// Each stall adds strainFactor times its length, or longestStrain, to a debt that time pays off, up to maxStrain.
-	strainFactor  = 8
-	longestStrain = 500 * time.Millisecond
-	minStrain     = 2 * time.Second
-	maxStrain     = 8 * time.Second
-	// After longStall, its lease may have ended: it does not claim to be ready
-	// until its owner has had rethink to look.
-	longStall = 250 * time.Millisecond
-	rethink   = 50 * time.Millisecond
-)
-
 // Config says who a Mesh is.
 type Config struct {
 	Topology    *federation.Topology
@@ -83,7 +67,7 @@ type Config struct {
 
 // Handler receives what peers send. It may call any method of the Mesh but Receive and Flush.
 type Handler interface {
-	// Frame delivers a frame, which is valid only during the call.
+	// Frame delivers a frame, which lies in the datagram that Receive was given.
 	Frame(now mono.Time, from session.NodeID, frame []byte)
 	// Message delivers a message, which the handler may keep.
 	Message(now mono.Time, from session.NodeID, msg []byte)
@@ -100,25 +84,24 @@ type Mesh struct {
 	courier     *courier
 	flood       *flood
 	handler     Handler
-	trunk       trunk
 
 	shards [][]*shard // by core and index; nil for those not talked to
 	sought []*shard   // those that are being searched for
 	peers  []*peer
+	recent [256]*peer  // some of those, by recentPlace
 	dues   []mono.Time // when each of peers next needs a turn
 	due    mono.Time   // the earliest of dues
 	first  int         // the peer that a Flush begins with
 
+	level        uint8 // of overload
 	ready        bool
 	announced    bool      // the readiness that peers are being told
-	unsureUntil  mono.Time // see rethink
+	unsureUntil  mono.Time // see longStall
 	promised     mono.Time // what the last Flush returned
-	crowdedAt    mono.Time // when the way to some peer was last seen to be crowded
+	spilledAt    mono.Time // when a full link last lost datagrams for any peer
 	stalledFor   time.Duration
 	stalledUntil mono.Time
 	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first
-	strainEnds   mono.Time
-	lag          lagMeter
 
 	budget      [lanes]int // bytes of messages that this Flush may still send
 	greetings   int        // handshakes that it may still start
@@ -127,8 +110,8 @@ type Mesh struct {
 	visitors    []visitor
 	count       tally
 
-	arrivedAt               mono.Time // when the datagram in hand reached the machine
-	sealing, opening, spare [udp.MaxPayload]byte
+	arrivedAt      mono.Time // when the datagram in hand reached the machine
+	sealing, spare [udp.MaxPayload]byte
 }
 
 // New returns a Mesh that talks to nobody yet and is not ready.
@@ -164,16 +147,12 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 	}
 	m.flood = newFlood(m.courier, m.rand)
 	m.SetTopology(cfg.Topology)
-	if m.trunk.own, err = m.Branch(out, h); err != nil {
-		return nil, err
-	}
 	return m, nil
 }
 
 // SetTopology adopts a new federation file. Links to nodes that it still admits carry on.
 func (m *Mesh) SetTopology(t *federation.Topology) {
 	m.chart.setTopology(t)
-	m.trunk.setTopology(t)
 	m.shards = grow(m.shards, len(t.Cores)+1)
 	for _, p := range slices.Clone(m.peers) {
 		if slices.ContainsFunc(p.all, func(k *keys) bool { return !t.Admits(p.id, k.serial) }) {
@@ -188,6 +167,7 @@ func (m *Mesh) SetTopology(t *federation.Topology) {
 		for _, s := range shards {
 			if s != nil {
 				s.replicas, s.warmUntil = t.Replicas(s.id), 0
+				clear(m.recent[:])
 				m.choose(s)
 			}
 		}
@@ -204,13 +184,28 @@ func (m *Mesh) SetReady(ready bool) {
 		return
 	}
 	m.ready = ready
-	m.trunk.ready.Store(ready)
 	if s := m.shard(m.self.Shard()); s != nil {
 		m.choose(s)
 	}
 }
 
-// Receive takes a datagram of udp.ProtocolMesh. It neither keeps nor changes d.Data.
+// SetLevel says how overloaded this node is. The mesh only tells the peers that send to it.
+func (m *Mesh) SetLevel(level uint8) { m.level = level }
+
+// Level returns how overloaded another node last said that it was.
+func (m *Mesh) Level(id session.NodeID) uint8 {
+	if p := m.peer(id); p != nil {
+		return p.level
+	}
+	return 0
+}
+
+// Relays reports whether a datagram is one that Receive would only pass on.
+func Relays(datagram []byte) bool {
+	return len(datagram) > 1 && datagram[0] == version && kindOf(datagram) == kindHop
+}
+
+// Receive takes a datagram of udp.ProtocolMesh. It changes d.Data, and does not keep it.
 func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 	m.noticeStall(now)
 	m.arrivedAt = now.Add(-d.Waited)
@@ -219,8 +214,6 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 		m.count[malformed]++
 	case d.Data[0] != version:
 		m.count[unknownFormat]++
-	case kindOf(d.Data) == kindSliced:
-		m.trunk.own.Receive(now, d)
 	case kindOf(d.Data) == kindHop:
 		m.courier.relayHop(d.Data)
 	case kindOf(d.Data) > kindHop:
@@ -263,7 +256,7 @@ func (m *Mesh) arrive(now mono.Time, e *envelope, inner []byte) bool {
 			return true
 		}
 		inner = append(p.half, inner...)
-		p.half = inner[:0]
+		p.half = nil // its frames may be in use after the next part has come
 	}
 	if len(inner) < linkHeader || len(inner) > maxInner || binary.BigEndian.Uint32(inner[2:]) != uint32(e.origin) {
 		return false
@@ -298,61 +291,16 @@ func (m *Mesh) deliver(now mono.Time, data []byte, e *envelope) {
 	}
 }
 
-// overloaded reports whether this process has been late within the last second.
-func (m *Mesh) overloaded(now mono.Time) bool {
-	return m.stalledFor > 0 && now.Sub(m.stalledUntil) < time.Second
-}
-
-// patience is zero unless this process keeps stalling. Then it cannot tell a peer's silence from its own,
-// and the probes and searches that follow a verdict would take more of the time that it is short of.
-func (m *Mesh) patience(now mono.Time) time.Duration {
-	if m.stalls[0] != 0 && now.Sub(m.stalls[0]) < time.Second {
-		return starvedPatience
-	}
-	return 0
-}
-
-// strain is zero unless this process has been starved for some seconds. It then grows for as long as that lasts.
-func (m *Mesh) strain(now mono.Time) time.Duration {
-	return max(m.strainEnds.Sub(now)-minStrain, 0) / 2
-}
-
-// patienceWith is longer for a peer that no frames wait for. On a machine that is short of processors, the
-// probes of so many such peers can be all the load that there is.
-func (m *Mesh) patienceWith(now mono.Time, p *peer) time.Duration {
-	if now < p.busyUntil {
-		return m.patience(now)
-	}
-	return max(m.patience(now), m.strain(now))
-}
-
-func (m *Mesh) noticeStall(now mono.Time) {
-	if now <= m.promised {
-		return
-	}
-	late := now.Sub(m.promised)
-	m.promised = mono.Never
-	if late > stallSlack {
-		m.stalledFor, m.stalledUntil = late, now
-		copy(m.stalls[:], m.stalls[1:])
-		m.stalls[starvedStalls-1] = now
-		m.strainEnds = min(max(m.strainEnds, now).Add(min(strainFactor*late, longestStrain)), now.Add(maxStrain))
-	}
-	if late > longStall {
-		m.unsureUntil = now.Add(rethink)
-	}
-}
-
 func (m *Mesh) claimsReady(now mono.Time) bool { return m.ready && now >= m.unsureUntil }
 
 // Flush sends what has gathered and runs the timers. Call it after anything
 // else has been called, and no later than the time that it returns.
 func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 	m.noticeStall(now)
-	m.Run(now, m.trunk.own.Flush(now))
 	if ready := m.claimsReady(now); ready != m.announced {
 		m.announced = ready
 		for _, p := range m.peers {
+			p.answerAt = now // a probe may be put off
 			m.ping(p)
 		}
 	}
@@ -402,7 +350,7 @@ type Link struct {
 	Core session.CoreID
 	Up   bool
 	Via  session.CoreID // the first core of a detour, or zero if direct
-	// Heard has a bit for each node of a gateway core that is reached.
+	// Heard has a bit for each node of a gateway core that is reached, and ready.
 	Heard uint8
 }
 

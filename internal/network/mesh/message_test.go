@@ -3,6 +3,7 @@ package mesh
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
@@ -291,6 +292,31 @@ func TestAnUrgentBurstIsQuickYetDropsNoCallOnAThinLink(t *testing.T) {
 		t.Logf("%d bit/s: it took %v, and the longest silence was %v", bitsPerS, took, silence.Round(ms))
 		if silence > 200*ms {
 			t.Error("that is too long")
+		}
+	}
+}
+
+// A policer drops what is too much and delays nothing. Replicas of one shard may have one between their sites.
+func TestBulkKeepsNearTheRateOfAPolicer(t *testing.T) {
+	for _, far := range []bool{false, true} {
+		for burst, bytesPerS := range map[int]int{8 << 10: 375_000, 16 << 10: 2_500_000, 256 << 10: 2_500_000} {
+			t.Run(fmt.Sprint(far, burst), func(t *testing.T) {
+				t.Parallel()
+				n, b, a := pair(t, 1)
+				if !far {
+					b = n.node(a.id.Core(), 1)
+				}
+				link := n.link(a.id.Core(), b.id.Core())
+				link.policer = &bucket{burst: burst, perSecond: bytesPerS}
+				received := saturate(n, a, b)
+				n.run(time.Second)
+				link.bytes, *received = 0, 0
+				n.run(5 * time.Second)
+				t.Logf("%d bytes were offered, and %d came", link.bytes, *received)
+				if *received < 5*bytesPerS/2 || link.bytes > 5*bytesPerS*5/2 {
+					t.Error("that is under half of its rate, or far over it")
+				}
+			})
 		}
 	}
 }

@@ -30,18 +30,25 @@ const (
 type lossMeter struct {
 	started       bool
 	number, count uint16 // in the last report
+	unsure        int    // datagrams that only the last report lacks
 	at, missedAt  mono.Time
 	lost, all     float64
 	recent        float64 // lost, of the last recentWindow or so
 }
 
-// take notes that count datagrams had arrived when the one with that number did. It returns how many more are missing.
+// take notes that count datagrams had arrived when the one with that number did. It returns
+// how many more are missing, which is below zero once one has come after all.
 func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 	if l.started {
 		sent := int(number - l.number)
-		missing = sent - int(count-l.count) // below zero once an overtaken one has come
+		// Hosts reorder what is sent together, so a datagram is missing only once two reports lack it.
+		absent := l.unsure + sent - int(count-l.count)
+		if missing = min(absent, l.unsure); now.Sub(l.at) >= overdue {
+			missing = absent
+		}
+		l.unsure = absent - missing
 		keep := math.Exp2(-float64(now.Sub(l.at))/float64(lossHalfLife)) * lossWindow / (lossWindow + float64(sent))
-		l.recent = max(l.recent*recentWindow/(recentWindow+float64(sent))+float64(missing), 0)
+		l.recent = max(l.recent*recentWindow/(recentWindow+max(float64(sent), float64(now.Sub(l.at)/reportEvery)))+float64(missing), 0)
 		l.lost, l.all = max(l.lost*keep+float64(missing), 0), l.all*keep+float64(sent)
 	}
 	if missing > 0 {
@@ -56,10 +63,10 @@ func (l *lossMeter) lately(span time.Duration) bool {
 	return l.missedAt != 0 && l.at.Sub(l.missedAt) < span
 }
 
-// unusual reports whether the last few datagrams lost far more than the earlier ones would suggest.
-func (l *lossMeter) unusual() bool {
+// excess returns how many more the last few datagrams lost than the earlier ones could explain.
+func (l *lossMeter) excess() float64 {
 	usual := max(l.lost-2*l.recent, 0) / max(l.all, lossWindow/4)
-	return l.recent >= 2+8*recentWindow*usual
+	return l.recent - 8*recentWindow*usual
 }
 
 // atLeast and atMost bound the share, allowing for chance.
@@ -73,6 +80,9 @@ type delayMeter struct {
 	started             bool
 	least, before, base stamp // the least in this step, in the last, and of late
 	stepAt, clearAt     mono.Time
+	grown               time.Duration // the part of the queue that came by degrees
+	recent              time.Duration // the mean wait of the last few samples
+	jitter              time.Duration // and of the last second or so with no queue
 }
 
 func lesser(a, b stamp) stamp {
@@ -82,12 +92,14 @@ func lesser(a, b stamp) stamp {
 	return b
 }
 
-func (d *delayMeter) take(now mono.Time, sample stamp, lossy bool) {
+// take learns from a sample. While the route is lossy, no delay is taken for its own. Unless it is calm, none is taken for jitter.
+func (d *delayMeter) take(now mono.Time, sample stamp, lossy, calm bool) {
 	if !d.started {
-		*d = delayMeter{true, sample, sample, sample, now, now}
+		*d = delayMeter{started: true, least: sample, before: sample, base: sample, stepAt: now, clearAt: now}
 	}
 	step := now.Sub(d.stepAt)
 	if step >= delayStep {
+		d.grown = max(min(d.grown+min(d.least.sub(d.before), delayStep/2), d.queued()), 0)
 		d.before, d.least, d.stepAt = d.least, sample, now
 		if step > outdated {
 			d.before = sample
@@ -97,6 +109,14 @@ func (d *delayMeter) take(now mono.Time, sample stamp, lossy bool) {
 		}
 	}
 	d.least, d.base = lesser(d.least, sample), lesser(d.base, sample)
+	wait := min(sample.sub(d.base), queueLimit)
+	weight := time.Duration(1)
+	if d.recent += (wait - d.recent) / 4; step > reportFor { // it has only probes
+		d.recent, weight = min(d.recent, wait), 16
+	}
+	if calm && !d.queues() {
+		d.jitter += (wait - d.jitter) * weight / 128
+	}
 	lasted := now.Sub(d.clearAt)
 	switch {
 	case !d.queues():
@@ -111,3 +131,12 @@ func (d *delayMeter) delay() stamp { return lesser(d.least, d.before) }
 func (d *delayMeter) queued() time.Duration { return d.delay().sub(d.base) }
 
 func (d *delayMeter) queues() bool { return d.queued() > queueLimit }
+
+// grows reports whether a queue has built up by degrees, as on a thin link. A stall, or a longer path, adds its delay in one step.
+func (d *delayMeter) grows() bool { return d.grown > queueLimit+12*d.unrest() }
+
+// swells reports whether datagrams wait for longer than the route's jitter explains. A short queue shows only so: it is often empty.
+func (d *delayMeter) swells() bool { return max(d.recent, d.queued()) >= faintQueue+d.jitter*7/4 }
+
+// unrest is the jitter beyond a quiet link's. Busy hosts have some milliseconds, and now and then lose a datagram as well.
+func (d *delayMeter) unrest() time.Duration { return max(d.jitter-faintQueue/2, 0) }

@@ -44,6 +44,8 @@ type network struct {
 	jitter          time.Duration
 	loss            float64
 	slowTurn        time.Duration // one turn in twenty takes this long to send
+	card            time.Duration // what a host takes to pass on each datagram that it is sent
+	overtaken       float64       // the share of datagrams that come 2 ms late, behind later ones
 	datagrams       int
 	trace           uint64
 	tap             func(from, to session.NodeID, data []byte)
@@ -52,15 +54,17 @@ type network struct {
 }
 
 type simLink struct {
-	cut       bool
-	loss      float64
-	bytes     int
-	extra     time.Duration
-	bitsPerS  int
-	queue     time.Duration
-	favours   bool // marked datagrams pass the queue
-	busyUntil mono.Time
-	lastDue   map[[3]session.NodeID]mono.Time // by the two nodes, and 1 for those that pass the queue
+	cut        bool
+	loss       float64
+	bytes      int
+	extra      time.Duration
+	bitsPerS   int
+	queue      time.Duration
+	dropsMarks []udp.Mark
+	policer    *bucket // in bytes
+	favours    bool    // marked datagrams pass the queue
+	busyUntil  mono.Time
+	lastDue    map[[3]session.NodeID]mono.Time // by the two nodes, and 1 for those that pass the queue
 }
 
 type event struct {
@@ -90,17 +94,18 @@ type arrival struct {
 
 type node struct {
 	*Mesh
-	net         *network
-	id          session.NodeID
-	credentials *pki.Credentials
-	paused      bool
-	inbox       []arrival
-	turnAt      mono.Time
-	took        time.Duration // by this turn, to send
-	lastTurn    mono.Time
-	turns       int
-	onFrame     func(from session.NodeID, frame []byte)
-	onMessage   func(from session.NodeID, msg []byte)
+	net                          *network
+	id                           session.NodeID
+	credentials                  *pki.Credentials
+	paused                       bool
+	hostStalledUntil, cardFreeAt mono.Time
+	inbox                        []arrival
+	turnAt                       mono.Time
+	took                         time.Duration // by this turn, to send
+	lastTurn                     mono.Time
+	turns                        int
+	onFrame                      func(from session.NodeID, frame []byte)
+	onMessage                    func(from session.NodeID, msg []byte)
 }
 
 func testTopology(t testing.TB, grounds, planes int) *federation.Topology {
@@ -282,9 +287,15 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	if n.intercept != nil && n.intercept(to, data) || n.drop != nil && n.drop(from, to) {
 		return
 	}
-	k, due := n.link(from.Core(), to.Core()), n.now
+	k, due := n.link(from.Core(), to.Core()), max(n.now, s.hostStalledUntil)
 	k.bytes += len(data)
 	favoured := k.favours && udp.MarkOf(data) != udp.MarkNone
+	if slices.Contains(k.dropsMarks, udp.MarkOf(data)) || k.policer != nil && k.policer.tokens(n.now) < len(data) {
+		return
+	}
+	if k.policer != nil {
+		k.policer.spend(n.now, len(data))
+	}
 	if k.cut || k.bitsPerS > 0 && !favoured && k.busyUntil.Sub(n.now) > k.queue {
 		return
 	}
@@ -303,7 +314,11 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 		due = due.Add(delay + time.Duration(n.rand.Int64N(int64(n.jitter))))
 	}
 	k.lastDue[pair] = max(k.lastDue[pair], due.Add(k.extra+s.took))
-	n.after(k.lastDue[pair].Sub(n.now), func() { n.nodes[to].arrive(data) })
+	wait := k.lastDue[pair].Sub(n.now)
+	if n.overtaken > 0 && n.rand.Float64() < n.overtaken {
+		wait += 2 * ms
+	}
+	n.after(wait, func() { n.nodes[to].arrive(data) })
 }
 
 func (h simHandler) Frame(_ mono.Time, from session.NodeID, frame []byte) {
@@ -334,8 +349,17 @@ func (d *node) resume() {
 func (d *node) running() bool { return d.Mesh != nil && !d.paused }
 
 func (d *node) arrive(data []byte) {
+	if d.net.card == 0 {
+		d.enqueue(data)
+		return
+	}
+	d.cardFreeAt = max(d.cardFreeAt, d.hostStalledUntil, d.net.now).Add(d.net.card)
+	d.net.after(d.cardFreeAt.Sub(d.net.now), func() { d.enqueue(data) })
+}
+
+func (d *node) enqueue(data []byte) {
 	if d.Mesh != nil && len(d.inbox) < 4096 {
-		d.inbox = append(d.inbox, arrival{d.net.now, data})
+		d.inbox = append(d.inbox, arrival{d.net.now, slices.Clone(data)})
 		d.wakeAt(d.net.now)
 	}
 }
@@ -353,6 +377,10 @@ func (d *node) wakeAt(at mono.Time) {
 		if d.turnAt = mono.Never; !d.running() {
 			return
 		}
+		if n.now < d.hostStalledUntil {
+			d.wakeAt(d.hostStalledUntil.Add(1))
+			return
+		}
 		d.lastTurn = n.now
 		d.turns++
 		if d.took = 0; n.slowTurn > 0 && n.rand.IntN(20) == 0 {
@@ -364,7 +392,6 @@ func (d *node) wakeAt(at mono.Time) {
 			d.Receive(n.now, udp.Datagram{Data: a.data, Waited: n.now.Sub(a.at)})
 		}
 		d.wakeAt(d.Flush(n.now))
-		d.Sent(n.now, d.took)
 	})
 }
 

@@ -256,17 +256,19 @@ func (f *flight) lostAt(timeout time.Duration, echoed, guessedAt mono.Time) mono
 	return f.at.Add(timeout)
 }
 
-// findLosses queues the segments that were overtaken or have timed out, and returns how many were overtaken.
-func (o *outbox) findLosses(now mono.Time, timeout time.Duration, echoed mono.Time) (overtaken int) {
+// findLosses queues the segments that were overtaken or have timed out, and returns how many of them the peer has missed.
+func (o *outbox) findLosses(now mono.Time, timeout time.Duration, echoed mono.Time) (lost int) {
 	for o.flights.len > 0 {
 		f := o.flights.at(0)
 		if s := o.segment(f.number); s != nil {
 			if f.serial+overtakenBy <= o.landed {
-				overtaken++
+				lost++
 			} else if now < f.lostAt(timeout, echoed, o.guessedAt) {
 				break
 			} else if echoed < f.at {
 				o.guessedAt = now
+			} else {
+				lost++
 			}
 			s.flying, s.resent = false, true
 			o.inFlight -= s.cost()
@@ -274,7 +276,7 @@ func (o *outbox) findLosses(now mono.Time, timeout time.Duration, echoed mono.Ti
 		}
 		o.flights.pop()
 	}
-	return overtaken
+	return lost
 }
 
 func (m *Mesh) takeAck(now mono.Time, p *peer, lane Lane, value []byte) bool {

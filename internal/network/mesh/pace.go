@@ -14,11 +14,13 @@ import (
 const (
 	firstWindow = 32 << 10
 	minWindow   = 4 << 10
-	maxWindow   = maxUnacked * maxSegment
+	// policedWindow is the least behind a policer. It only sets the pace, which minWindow would keep high on a short link.
+	policedWindow = minWindow / 16
+	maxWindow     = maxUnacked * maxSegment
 	// nearWindow is the least inside a core. Its log goes that way, and must not slow down because its processors are busy.
 	nearWindow = 256 << 10
 	// rushWindow is what a burst of Urgent may start with, on a link that has never shown a queue.
-	rushWindow = 128 << 10
+	rushWindow = 96 << 10
 	// urgentWindow is what Urgent may have in flight however small the window is.
 	urgentWindow = 24 << 10
 
@@ -96,9 +98,11 @@ func (p *pacer) note(arrived, lost int) {
 
 // overrun reports whether there is more loss than chance explains.
 func (p *pacer) overrun() bool {
-	return p.crowded.lost >= 4+2*p.crowded.all*p.random.lost/p.random.all ||
-		p.random.all >= lossSample/4 && 3*p.random.lost > p.random.all
+	return p.crowded.lost >= 4+2*p.crowded.all*p.random.lost/p.random.all || p.policed()
 }
+
+// policed reports whether too much is lost with no queue for any link's own loss, as behind a policer.
+func (p *pacer) policed() bool { return p.random.all >= lossSample/4 && 4*p.random.lost > p.random.all }
 
 // timeBulk takes a round trip of Bulk's own. Where routers let marked datagrams pass its queue, the route's reports do not show that queue.
 func (p *pacer) timeBulk(now mono.Time, roundTrip time.Duration) {
@@ -134,19 +138,21 @@ func (p *pacer) adjust(now mono.Time, step time.Duration) {
 			p.base, p.nextBase = p.least, p.least
 		}
 		share := 0.85 * float64(p.base+minStep) / float64(p.least+minStep)
-		p.window, p.cutAt = max(int(float64(p.window)*max(share, 0.5)), p.floor), now
-		if 3*p.random.lost > p.random.all {
-			p.random = losses{1, 32}
+		floor := min(p.floor, p.window)
+		if p.policed() {
+			share, floor, p.random = 0, policedWindow, losses{1, 32}
 		}
-	case p.queued <= target:
+		p.window, p.cutAt = max(int(float64(p.window)*max(share, 0.5)), floor), now
+	case p.queued <= target && 5*p.random.lost <= p.random.all:
 		// Per round trip it grows by a little at first, as it is near what the link
 		// would not carry, and by more the longer that has gone well.
 		gain := min(max(float64(overshoot)/float64(round), 0.2), 0.5, float64(now.Sub(p.cutAt))/float64(round)/64)
 		if p.queued > target*2/3 {
 			gain = 0
 		}
-		rounds := float64(min(step, round)) / float64(round)
-		p.window, p.cuts = min(p.window+int((gain*float64(p.window)+maxSegment/2)*rounds), maxWindow), 0
+		few := min(float64(p.window)/minWindow, 1) // with so few segments, their loss takes many rounds to show
+		rounds := float64(min(step, round)) / float64(round) * few * few
+		p.window, p.cuts = min(p.window+int(math.Ceil((gain*float64(p.window)+maxSegment/2*few)*rounds)), maxWindow), 0
 	}
 }
 
@@ -169,7 +175,7 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight int) mono.Time {
 	switch {
 	case lane == Urgent && urgentInFlight >= max(p.window, urgentWindow),
-		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= p.window:
+		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= max(p.window, minWindow):
 		p.limitedAt = now
 		return mono.Never
 	case p.credit[lane] <= 0:

@@ -35,13 +35,12 @@ type peer struct {
 	wantedUntil, busyUntil mono.Time
 	liveness
 	keyring
-	table    table
-	seeker   seeker
-	streams  *streams // nil until there is a message either way
-	reached  reached
-	load     load // as it last said
-	escortAt [session.Legs]mono.Time
-	half     []byte // the first part of a datagram that was split for a long path
+	table   table
+	seeker  seeker
+	streams *streams // nil until there is a message either way
+	reached reached
+	level   uint8  // of overload, as it last said
+	half    []byte // the first part of a datagram that was split for a long path
 
 	held    []heldBundle
 	bundles [bundleKinds]*bundle // each is nil until it is needed
@@ -65,11 +64,23 @@ func (m *Mesh) shard(id session.ShardID) *shard {
 	return nil
 }
 
+// peer is asked several times for each frame.
 func (m *Mesh) peer(id session.NodeID) *peer {
-	if s := m.shard(id.Shard()); s != nil && id.Replica() < s.replicas {
-		return s.peers[id.Replica()]
+	if p := m.recent[recentPlace(id)]; p != nil && p.id == id {
+		return p
 	}
-	return nil
+	return m.findPeer(id)
+}
+
+func recentPlace(id session.NodeID) uint8 { return uint8(uint32(id) * 0x9e3779b1 >> 24) }
+
+func (m *Mesh) findPeer(id session.NodeID) *peer {
+	s := m.shard(id.Shard())
+	if s == nil || id.Replica() >= s.replicas {
+		return nil
+	}
+	m.recent[recentPlace(id)] = s.peers[id.Replica()]
+	return s.peers[id.Replica()]
 }
 
 // needShard returns a shard that must be in the topology.
@@ -132,8 +143,7 @@ func (m *Mesh) forget(p *peer) {
 	m.peers[last].slot = p.slot
 	m.peers[p.slot], m.dues[p.slot] = m.peers[last], m.dues[last]
 	m.peers, m.dues = slices.Delete(m.peers, last, last+1), m.dues[:last]
-	p.shard.peers[p.id.Replica()] = nil
-	m.trunk.withdraw(p)
+	p.shard.peers[p.id.Replica()], m.recent[recentPlace(p.id)] = nil, nil
 	m.choose(p.shard)
 }
 
@@ -147,10 +157,10 @@ func (s *shard) bestReached(best *peer) *peer {
 	return best
 }
 
-// reached returns a bit for each of the shard's replicas that is up.
+// reached returns a bit for each of the shard's replicas that is up and ready.
 func (s *shard) reached() (bits uint8) {
 	for i, p := range s.peers {
-		if p != nil && p.up {
+		if p != nil && p.up && p.ready {
 			bits |= 1 << i
 		}
 	}
@@ -207,10 +217,30 @@ func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool {
 	return p != nil && p.answering && p.ready && !p.lagging
 }
 
-// Overdue reports whether a node should have answered something by now. It is a doubt, long before any verdict.
-func (m *Mesh) Overdue(now mono.Time, id session.NodeID) bool {
+// Gone reports whether a node has said that it is not ready, or has been silent for longer than a stall lasts.
+func (m *Mesh) Gone(now mono.Time, id session.NodeID) bool {
+	const longestStall = 2 * time.Second
 	p := m.peer(id)
-	return p != nil && now >= p.table.primary.overdueAt()
+	return p != nil && (p.latest.seen && !p.ready || !p.up && now.Sub(p.table.troubleAt) >= longestStall)
+}
+
+// Confirmations is what a node has said of the datagrams that were sent to it. It is a measurement, and no verdict.
+type Confirmations struct {
+	Latest    mono.Time // when the latest datagram left that it has had, or zero
+	Awaited   mono.Time // when the oldest left that it has yet to answer, or mono.Never
+	RoundTrip time.Duration
+}
+
+// Confirmations returns those of a node.
+func (m *Mesh) Confirmations(id session.NodeID) Confirmations {
+	c := Confirmations{Awaited: mono.Never}
+	if p := m.peer(id); p != nil {
+		r := p.table.primary
+		if c.Latest, c.RoundTrip = p.table.echoed, r.roundTrip; r.marks.len > 0 {
+			c.Awaited = *r.marks.at(0)
+		}
+	}
+	return c
 }
 
 // Reachable reports whether some route to a node has not fallen silent, whether or not the node is ready.
@@ -247,20 +277,18 @@ func (m *Mesh) choose(s *shard) {
 		}
 		s.choice[preferred] = s.id.Node(best)
 	}
-	m.publishShard(s)
 }
 
 // turn does whatever is due for one peer, and returns when more will be.
 func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	m.judge(now, p)
 	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
-	if !p.up || m.patienceWith(now, p) == 0 {
+	if !p.up || m.patienceWith(now, p) < minSilence || now < p.busyUntil && !p.table.standsBy() {
 		next = min(next, m.seek(now, p))
 	}
 	if p.streams != nil {
 		next = min(next, m.sendMessages(now, p))
 	}
 	next = min(next, m.sendBundles(now, p))
-	m.publish(now, p)
 	return min(next, p.verdictAt(now, m.patienceWith(now, p)), p.keptUntil())
 }

@@ -10,6 +10,8 @@ const (
 	minProbation = 2 * time.Second
 	maxProbation = 64 * time.Second
 	trialFor     = time.Second
+	// A route that fails within relapse of being given load has failed for that load.
+	relapse = 1500 * time.Millisecond
 )
 
 // probation keeps traffic from flapping to and from a route that looks good only while it is

@@ -64,3 +64,6 @@ func (b *bucket) take(now mono.Time) bool {
 	b.spend(now, 1)
 	return true
 }
+
+// within reports whether something happened, and less than that long ago.
+func within(now, then mono.Time, span time.Duration) bool { return then != 0 && now.Sub(then) < span }

@@ -19,14 +19,17 @@ const (
 	maxRoundTrip = 3 * time.Second
 
 	entrySize = 11
-	// crowdedBit is set in an entry's route by a node that has just found the way to some peer crowded.
-	crowdedBit = 0x80
+	// spilledBit is set in an entry's route by a node that has just lost datagrams to a full link, on the way to anybody.
+	spilledBit = 0x80
+	// The bits from marksShift say which marks have lately arrived by the route.
+	marksShift = 2
 )
 
 // entry is one route's part of a report.
 type entry struct {
 	route         int
-	crowded       bool
+	marks         byte
+	spilled       bool
 	stamp         stamp         // of the latest datagram to arrive
 	held          time.Duration // from its arrival to the report
 	number, count uint16        // its number, and how many have arrived in all
@@ -35,7 +38,8 @@ type entry struct {
 func readEntry(b []byte) entry {
 	return entry{
 		route:   int(b[0]) % maxRoutes,
-		crowded: b[0]&crowdedBit != 0,
+		marks:   b[0] >> marksShift,
+		spilled: b[0]&spilledBit != 0,
 		stamp:   stamp(binary.BigEndian.Uint32(b[1:])),
 		held:    time.Duration(binary.BigEndian.Uint16(b[5:])) * heldUnit,
 		number:  binary.BigEndian.Uint16(b[7:]),
@@ -49,6 +53,7 @@ type arrivals [maxRoutes]struct {
 	stamp             stamp
 	number, count     uint16
 	arrivedAt, readAt mono.Time
+	markAt            [marks]mono.Time // when each was last read
 }
 
 // note takes a datagram that reached the machine at arrivedAt. How long it then waited is not the route's doing.
@@ -62,16 +67,22 @@ func (a *arrivals) note(now, arrivedAt mono.Time, route int, s stamp, number uin
 }
 
 // appendReport appends an entry for each route with news.
-func (a *arrivals) appendReport(b []byte, now mono.Time, crowded bool) []byte {
+func (a *arrivals) appendReport(b []byte, now mono.Time, spilled bool) []byte {
 	var flags byte
-	if crowded {
-		flags = crowdedBit
+	if spilled {
+		flags = spilledBit
 	}
 	for i := range a {
 		r := &a[i]
 		held := now.Sub(r.arrivedAt)
 		if r.heard && now.Sub(r.readAt) < reportFor && held < maxRoundTrip {
-			b = binary.BigEndian.AppendUint32(append(b, byte(i)|flags), uint32(r.stamp))
+			head := byte(i) | flags
+			for mark, at := range r.markAt {
+				if within(now, at, silentAfter) {
+					head |= 1 << (marksShift + mark)
+				}
+			}
+			b = binary.BigEndian.AppendUint32(append(b, head), uint32(r.stamp))
 			b = binary.BigEndian.AppendUint16(b, uint16(held/heldUnit))
 			b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, r.number), r.count)
 		}

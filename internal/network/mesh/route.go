@@ -14,8 +14,6 @@ const (
 	pingEvery   = 10 * time.Millisecond // while too few are unanswered to judge by
 	marksToLose = 3                     // or one fewer, on a route that has lost nothing for cleanAfter
 	cleanAfter  = 10 * time.Second
-	jumpyFor    = 3 * time.Second
-	jumpyExtra  = 70 * time.Millisecond
 	maxMarks    = 64
 	overdue     = answerDelay + 5*time.Millisecond // past the round trip, for any one datagram
 	silentAfter = 30 * time.Millisecond            // past the round trip, for the first of them
@@ -33,7 +31,7 @@ const (
 	relayCost   = 20 * time.Millisecond
 	percentCost = 40 * time.Millisecond
 	switchGain  = 10 * time.Millisecond // what a route must gain to displace another
-	fewProbes   = 64
+	fewProbes   = 40
 	poorLoss    = 0.01
 	heavyLoss   = 0.1 // may be the overflow of a queue too short to notice
 )
@@ -58,25 +56,22 @@ type route struct {
 	bypassed bool      // it is silent, and the peer answers by another route
 	pingDue  bool
 
-	number      uint16 // of the last datagram sent
-	reportedAt  mono.Time
-	askedAt     mono.Time        // when the last datagram that expects a report left
-	pingedAt    mono.Time        // when the last probe left
-	echoed      mono.Time        // when the latest datagram that was reported left
-	framesAt    mono.Time        // when the last frame left
-	fullAt      mono.Time        // when it was last seen to be full
-	spilledAt   mono.Time        // and to lose datagrams to a queue
-	swelledAt   mono.Time        // and to have more peaks than usual
-	lostAt      mono.Time        // if silent: when the first unanswered datagram left
-	falseAlarms [2]mono.Time     // when the last two silences ended with next to nothing lost
-	marks       queue[mono.Time] // when unanswered datagrams left
+	number     uint16 // of the last datagram sent
+	reportedAt mono.Time
+	askedAt    mono.Time        // when the last datagram that expects a report left
+	pingedAt   mono.Time        // when the last probe left
+	echoed     mono.Time        // when the latest datagram that was reported left
+	framesAt   mono.Time        // when the last frame left
+	fullAt     mono.Time        // when it was last seen to be full
+	lostAt     mono.Time        // if silent: when the first unanswered datagram left
+	marks      queue[mono.Time] // when unanswered datagrams left
 
 	// roundTrip is the least sample of this step and the last, so that a few slow answers delay no verdict.
 	roundTrip, lastSample, leastSample time.Duration
 	stepAt                             mono.Time
 	loss                               lossMeter
 	delay                              delayMeter
-	peaks                              peakMeter
+	passages                           [marks]passage
 	probation                          probation
 }
 
@@ -96,37 +91,34 @@ func (r *route) asked(now mono.Time, ping bool) {
 }
 
 // take learns from a report, which the peer stamped so. It returns false if that is no news.
-// Up to lag of any delay may be this node's own.
-func (r *route) take(now mono.Time, e entry, reported stamp, lag time.Duration, heardDirect bool) bool {
+func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 	left := e.stamp.time(now)
 	if r.state == unused || left <= r.echoed || left < r.since || now.Sub(left) > maxRoundTrip {
 		return false
 	}
 	r.echoed = left
+	r.takeMarks(e.marks)
+	late := now.Sub(min(r.overdueAt(), now))
 	for r.marks.len > 0 && *r.marks.at(0) <= left {
 		r.marks.pop()
 	}
 	// A cut both ways also loses the reports of the last round trip before it. Late word of those datagrams proves nothing.
-	convincing := left >= r.lostAt.Add(r.roundTrip+overdue) || left >= r.lostAt && (r.marks.len == 0 || heardDirect)
+	convincing := left >= r.lostAt.Add(r.roundTrip+overdue) || left >= r.lostAt && (r.marks.len == 0 || now.Sub(t.directAt) <= overdue)
 	missing := r.loss.take(now, e.number, e.count)
+	if missing <= 0 && r.loss.unsure == 0 && r.delay.started {
+		t.lateness.take(now, late)
+	}
 	if r.state != live {
 		// An outage is over, and says nothing of the loss to come. But it may happen again.
 		// A stall, which loses nothing, is forgiven: on real networks one link's is soon followed by another's.
 		if r.state == silent && (missing >= marksToLose || missing > 0 && r.bypassed) {
 			r.blame(now)
 		}
-		if r.state == silent && missing < marksToLose && r.lostAt > r.falseAlarms[1] {
-			r.falseAlarms = [...]mono.Time{r.falseAlarms[1], now}
-		}
-		r.loss.lost, r.loss.all, r.leastSample = 0, 0, 0
+		r.loss.lost, r.loss.all, r.loss.recent, r.leastSample = 0, 0, 0, 0
 	}
 	oneWay := reported.add(-e.held) - e.stamp
-	r.delay.take(now, oneWay, r.loss.lately(rebaseClean))
 	r.time(now, max(now.Sub(left)-e.held, 1))
-	r.notePeaks(now, max(oneWay.sub(r.delay.base)-lag, 0), missing)
-	if r.full() {
-		r.fullAt, r.probation.thin = now, r.probation.on
-	}
+	t.measure(now, r, oneWay, missing > 0)
 	if convincing && now < r.overdueAt() {
 		r.state, r.bypassed = live, false
 	}
@@ -141,14 +133,9 @@ func (r *route) time(now mono.Time, sample time.Duration) {
 	r.roundTrip, r.leastSample, r.lastSample = min(r.roundTrip, sample), min(r.leastSample, sample), sample
 }
 
-// jumpy reports whether the route has lately been silent twice for no more than a hiccup, as on an overloaded machine.
-func (r *route) jumpy() bool {
-	return r.falseAlarms[0] != 0 && r.echoed.Sub(r.falseAlarms[0]) < jumpyFor
-}
-
 // enough returns how many unanswered datagrams make the route silent.
 func (r *route) enough() int {
-	if r.state == live && !r.loss.lately(cleanAfter) && !r.jumpy() {
+	if r.state == live && !r.loss.lately(cleanAfter) {
 		return marksToLose - 1
 	}
 	return marksToLose
@@ -160,9 +147,6 @@ func (r *route) silentAt(least time.Duration) mono.Time {
 		return mono.Never
 	}
 	first, last := r.marks.at(0).Add(max(r.roundTrip+silentAfter, least)), r.marks.at(r.enough()-1).Add(r.roundTrip+overdue)
-	if r.jumpy() {
-		first = first.Add(jumpyExtra)
-	}
 	return max(first, last, r.loss.at.Add(overdue)) // while news keeps coming, it is only slow
 }
 
@@ -241,10 +225,12 @@ func (r *route) poor() bool { return r.congested() || r.loss.atLeast() > poorLos
 
 // overflows reports whether datagrams are being lost behind a queue, however short.
 func (r *route) overflows() bool {
-	queued := r.delay.queued()
-	beyondJitter := queued >= r.peaks.usual*3/2 || r.loss.unusual()
-	return queued >= faintQueue && beyondJitter && r.loss.lately(reportFor) || within(r.loss.at, r.spilledAt, hiccup)
+	enough := 0.9 + 4*r.delay.unrest().Seconds()*1000 // on a quiet route, one datagram
+	return r.loss.lately(reportFor) && r.delay.swells() && (r.loss.excess() >= min(enough, recentWindow/3) || r.loss.atLeast() > heavyLoss/2)
 }
+
+// fills reports whether the route is given more than it can carry.
+func (r *route) fills() bool { return r.delay.grows() || r.overflows() }
 
 func (r *route) full() bool { return r.delay.queues() || r.overflows() }
 

@@ -129,9 +129,6 @@ func (m *Mesh) searchRound(now mono.Time, s *shard) {
 	}
 	m.flood.start(now, targets[0].id, round, scouts)
 	s.search.round, s.search.roundAt = round+1, now.Add(roundGaps[min(round, len(roundGaps)-1)])
-	if now >= targets[0].busyUntil {
-		s.search.roundAt = s.search.roundAt.Add(m.strain(now))
-	}
 }
 
 // scout returns a datagram that the peer will answer, or nil.

@@ -3,7 +3,6 @@ package mesh
 import (
 	"bytes"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -96,7 +95,7 @@ func TestAnyChangedByteIsRejected(t *testing.T) {
 			damaged := slices.Clone(data)
 			damaged[i] ^= 1 << (i % 8)
 			d.Receive(n.now, udp.Datagram{Data: damaged})
-			d.Receive(n.now, udp.Datagram{Data: data[:i]})
+			d.Receive(n.now, udp.Datagram{Data: slices.Clone(data[:i])})
 		}
 		var rejected uint64
 		for c := malformed; c < counters; c++ {
@@ -213,22 +212,6 @@ func TestNoNonceIsUsedTwiceAcrossRestartsAndRenewals(t *testing.T) {
 	}
 }
 
-func TestTheReplayWindowAgreesWithASet(t *testing.T) {
-	var w window
-	random, seen, top := rand.New(rand.NewPCG(1, 1)), map[uint64]bool{}, uint64(0)
-	for range 200_000 {
-		n := top + uint64(random.IntN([]int{3, 200, 9000}[random.IntN(3)]))
-		if random.IntN(8) > 0 {
-			n = top - min(top, uint64(random.IntN(5000)))
-		}
-		admitted, inside := w.admit(n), n+64*(windowWords-1) > top
-		if admitted && seen[n] || !admitted && !seen[n] && inside {
-			t.Fatalf("nonce %d with the top at %d: admitted %v, seen %v", n, top, admitted, seen[n])
-		}
-		seen[n], top = seen[n] || admitted, max(top, n)
-	}
-}
-
 // fuzz gives b, and a relay, whatever forge makes of the input. The mesh must stay sound.
 func fuzz(f *testing.F, seeds func(record []tapped), forge func(a, b *node, data []byte) []byte) {
 	n, a, b, record := eventful(f)
@@ -289,8 +272,7 @@ func FuzzBundle(f *testing.F) {
 		if k == nil {
 			return nil
 		}
-		k.sent++
-		header := binary.BigEndian.AppendUint32(appendLinkHeader(nil, kindSealed, a.id, k.id), k.sent)
+		header := binary.BigEndian.AppendUint32(appendLinkHeader(nil, kindSealed, a.id, k.id), k.nextNonce(udp.MarkNone))
 		return k.send.Seal(header, append(make([]byte, 8), header[linkHeader:]...), plain, header)
 	})
 }

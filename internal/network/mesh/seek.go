@@ -98,7 +98,8 @@ func (p *peer) ownWay() path {
 
 // nextNear returns a detour through a sibling, or nil. If the peer's own siblings
 // answer, it is the way to one of them. If not, this node's links may be at fault.
-func (s *seeker) nextNear(c *chart, p *peer) path {
+// Frames take such a guess before it has answered, so none begins at a node that is lost.
+func (s *seeker) nextNear(c *chart, p *peer, lost func(session.NodeID) bool) path {
 	ways := p.siblingsWays()
 	own, theirs := c.topology.Siblings(c.self), c.topology.Siblings(p.id)
 	for i := range max(len(own), len(theirs)) {
@@ -108,7 +109,7 @@ func (s *seeker) nextNear(c *chart, p *peer) path {
 			}
 		}
 	}
-	ways = slices.DeleteFunc(ways, func(via path) bool { return len(via) == 0 || !c.allows(p.id, via) })
+	ways = slices.DeleteFunc(ways, func(via path) bool { return len(via) == 0 || !c.allows(p.id, via) || lost(via[0]) })
 	if len(ways) == 0 {
 		return nil
 	}
@@ -117,12 +118,15 @@ func (s *seeker) nextNear(c *chart, p *peer) path {
 	return ways[s.near/2*(1-s.near%2)%len(ways)]
 }
 
+// lost reports whether a node is a peer whose routes have all fallen silent.
+func (m *Mesh) lost(id session.NodeID) bool { return m.peer(id) != nil && !m.Reachable(id) }
+
 // seek tries more detours to a peer that needs them, and returns when it will again.
 func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
 	t := &p.table
 	rescue := !p.up || now < p.busyUntil && t.primary.poor()
 	lacking := p.thirdCores > 0 && p.answering && t.lacksAlternate(p.thirdCores)
-	if now >= p.wantedUntil || !rescue && !lacking || p.up && t.crowded(now) {
+	if now >= p.wantedUntil || !rescue && !lacking || p.up && (t.gate.state != open || t.primary.full() && !t.roomy()) {
 		if t.alternate != nil {
 			p.seeker.tries = 0
 		}
@@ -138,13 +142,10 @@ func (m *Mesh) seek(now mono.Time, p *peer) mono.Time {
 	if !p.seeker.step(now, maxGap) {
 		return p.seeker.nextAt
 	}
-	if now >= p.busyUntil {
-		p.seeker.nextAt = p.seeker.nextAt.Add(m.strain(now))
-	}
 	cores, others := m.chart.thirdCores(p.id)
 	if rescue {
 		cores = append(cores, others...)
-		m.sound(now, p, p.seeker.nextNear(m.chart, p))
+		m.sound(now, p, p.seeker.nextNear(m.chart, p, m.lost))
 	}
 	m.sound(now, p, p.seeker.nextFar(m.chart, p, cores))
 	if !p.up {

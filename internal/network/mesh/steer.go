@@ -4,36 +4,21 @@ import "baton/internal/base/mono"
 
 // steer chooses the primary and the alternate from what is known now.
 func (t *table) steer(now mono.Time) {
+	t.setGate(now)
 	t.choosePrimary(now)
-	t.chooseAlternate()
-	t.adjustGates(now)
+	t.chooseAlternate(now)
 	if !t.answering() {
 		return
 	}
-	// A detour that has been measured and not chosen makes room for the next.
+	// A detour that has been measured and not chosen makes room for the next. After a stall the
+	// guesses through siblings all answer, and they must not keep out the search for an alternate.
+	wantsRoom := !t.standsBy() && t.primary == t.direct() && within(now, t.primary.framesAt, busyFor)
 	for i := 1; i < maxRoutes; i++ {
 		r := &t.routes[i]
-		if r.state == live && r != t.primary && r != t.alternate && r != t.first() && now.Sub(r.since) > maxRoundTrip {
+		if r.state == live && r != t.primary && r != t.alternate && r != t.first() && (wantsRoom || now.Sub(r.since) > maxRoundTrip) {
 			r.state = unused
 		}
 	}
-}
-
-func (t *table) adjustGates(now mono.Time) {
-	first, second := t.gates[0].senses(t.primary), t.gates[1].senses(t.alternate) || t.alternateLoses()
-	// Once the alternate has shed, a full primary shows that there is still no room, though a new detour may not.
-	second = second || t.primary.full() && t.gates[1].shed > 0
-	if t.crowded(now) {
-		t.gates[0].close(now)
-		t.gates[1].close(now)
-		return
-	}
-	refill := slowRefill
-	if t.gates[0].wide() {
-		refill = quickRefill
-	}
-	t.gates[0].adjust(now, first, second || t.primary.overflows(), slowRefill)
-	t.gates[1].adjust(now, second, t.primary.full() || t.alternate != nil && t.alternate.overflows(), refill)
 }
 
 // displaces reports whether r should be the primary rather than best.
@@ -51,16 +36,11 @@ func (t *table) displaces(now mono.Time, r, best *route) bool {
 		return t.answers(r)
 	case best == t.direct() && r.outruns(best) || r == t.direct() && best.outruns(r):
 		return best == t.direct()
-	case t.crowded(now) && (r == t.direct() || best == t.direct()):
-		return r == t.direct()
 	case r == t.direct():
-		detoursFull := t.gates[1].shed > 0 && best.wasFull(now)
-		return better && (trusted || best.congested()) || detoursFull && !r.congested()
+		return better && (trusted || best.congested()) || t.gate.state != open && !r.congested()
 	default:
-		// If detours have no room for leg 1, leg 0 would only push other calls off their own links.
-		hasRoom := t.gates[1].wide() && !r.wasFull(now)
-		notForRoom := !best.wasFull(now) && t.gates[1].shed < 1
-		return better && trusted && (hasRoom || notForRoom)
+		// Where there is no room for leg 1, leg 0 on a detour would only push other calls off their own links.
+		return better && trusted && t.gate.state == open && !r.wasFull(now) && (!best.wasFull(now) || !r.delay.swells())
 	}
 }
 
@@ -72,7 +52,7 @@ func (t *table) choosePrimary(now mono.Time) {
 	for i := range t.routes {
 		r := &t.routes[i]
 		r.bypassed = r.state == silent && (r.bypassed || r.marks.len > 0 && t.reported >= r.marks.at(0).Add(alibi))
-		if r.bypassed && r.full() && t.roomy() {
+		if r.bypassed && r.full() && t.gate.state == open {
 			r.blame(now)
 		}
 		if t.displaces(now, r, t.primary) {
@@ -91,9 +71,9 @@ func (t *table) choosePrimary(now mono.Time) {
 }
 
 // chooseAlternate moves leg 1 only to a route that is known to work, unless none is.
-func (t *table) chooseAlternate() {
+func (t *table) chooseAlternate(now mono.Time) {
 	best := t.alternate
-	if best != nil && !t.mayStay(best) {
+	if best != nil && !t.mayStay(now, best) {
 		best = nil
 	}
 	for i := range t.routes {
@@ -106,9 +86,11 @@ func (t *table) chooseAlternate() {
 	t.alternate = best
 }
 
-// mayStay reports whether the alternate is still fit. One that has just fallen silent may be the only route that works.
-func (t *table) mayStay(a *route) bool {
-	disproved := a.state != live && t.up() && t.primary.echoed >= max(a.lostAt, a.since).Add(alibi)
+// mayStay reports whether the alternate is still fit. One that has just fallen silent may be the only route that works,
+// or its relay may only have stalled. So leg 1 keeps to one that has ever answered, for a while or until another does.
+func (t *table) mayStay(now mono.Time, a *route) bool {
+	mayBeLate := a.echoed != 0 && now.Sub(a.lostAt) <= starvedPatience
+	disproved := a.state != live && !mayBeLate && t.up() && t.primary.echoed >= max(a.lostAt, a.since).Add(alibi)
 	return a != t.primary && a.standsBy && a.state != unused && !disproved
 }
 

@@ -31,8 +31,8 @@ type table struct {
 	primary *route
 	// alternate is the best of the others that stand by, or nil.
 	alternate *route
-	gates     [2]gate // for leg 1, on the primary and on the alternate
-	crowding  crowding
+	gate      gate
+	lateness  lateness
 
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
 	borrowed   *route
@@ -61,6 +61,9 @@ func (t *table) direct() *route { return &t.routes[0] }
 
 // up reports whether the peer may still be in reach.
 func (t *table) up() bool { return t.primary.state == live }
+
+// standsBy reports whether there is an alternate that works.
+func (t *table) standsBy() bool { return t.alternate != nil && t.alternate.state == live }
 
 // answering reports whether it is, and has shown that since a route last failed it.
 func (t *table) answering() bool { return t.up() && t.echoed >= t.troubleAt }
@@ -132,14 +135,14 @@ func (t *table) heard(now mono.Time, route int, frames bool) {
 		return
 	}
 	t.flowing = false
-	if quiet < reportFor+minSilence && t.primary == t.direct() && t.alternate != nil && t.gates[1].wide() {
+	if quiet < reportFor+minSilence && t.primary == t.direct() && t.alternate != nil && t.gate.state == open {
 		t.borrowed, t.borrowedAt = t.alternate, now
 	}
 }
 
 // first returns the route for leg 0, data and messages.
 func (t *table) first() *route {
-	if t.borrowed != nil && !t.gates[1].closed() && t.borrowed.state > silent && t.primary.echoed < t.borrowedAt {
+	if t.borrowed != nil && t.gate.state != shut && t.borrowed.state > silent && t.primary.echoed < t.borrowedAt {
 		return t.borrowed
 	}
 	return t.primary
@@ -148,11 +151,14 @@ func (t *table) first() *route {
 // second returns the route for leg 1, or nil if that is to be the same.
 func (t *table) second(now mono.Time) *route {
 	d := t.direct()
-	if d.probation.onTrial(now) && d.state == live && t.primary != d && t.gates[1].wide() {
+	if d.probation.onTrial(now) && d.state == live && t.primary != d && t.gate.state == open {
 		return d
 	}
 	if t.alternate == nil && t.primary.standsBy && t.first() != t.primary {
 		return t.primary
+	}
+	if t.alternate != nil && t.alternate.wasFull(now) && !t.primary.wasFull(t.alternate.fullAt) {
+		return nil // only the detour is short of room
 	}
 	if t.alternate != nil && t.primary.own && !t.apart(t.alternate) && t.first() == t.primary && t.up() {
 		return nil // the alternate's relay is a sibling's own, and may carry leg 0 of the same call
@@ -162,7 +168,7 @@ func (t *table) second(now mono.Time) *route {
 
 // secondTwice reports whether leg 1 takes the primary as well as the alternate: see standing.linkOnly.
 func (t *table) secondTwice() bool {
-	return t.alternate != nil && t.alternate.linkOnly && t.first() == t.direct() && t.gates[0].wide()
+	return t.alternate != nil && t.alternate.linkOnly && t.first() == t.direct() && t.gate.state == open
 }
 
 // apart reports whether a route that stands by keeps out of the primary's cores.
@@ -193,11 +199,14 @@ func (t *table) prove(now, left mono.Time, via path, s standing, roundTrip time.
 }
 
 // take learns from one entry of a report. It returns false if that is no news.
-func (t *table) take(now mono.Time, e entry, reported stamp, lag time.Duration) bool {
+func (t *table) take(now mono.Time, e entry, reported stamp) bool {
 	r := &t.routes[e.route]
 	first := !r.delay.started
-	news := r.take(now, e, reported, lag, now.Sub(t.directAt) <= overdue)
-	if news && first && t.direct().delay.queues() {
+	news := r.take(now, e, reported, t)
+	if news && first {
+		r.delay.jitter = t.direct().delay.jitter
+	}
+	if news && first && (t.direct().wasFull(now) || t.direct().delay.queues()) {
 		// This route may begin behind the same queue, which must not pass for its own delay.
 		r.delay.base = lesser(r.delay.base, t.direct().delay.base.add(time.Duration(len(r.via))*hopGuess/2))
 	}
@@ -216,14 +225,16 @@ func (t *table) sent(now mono.Time, r *route, flags byte) uint16 {
 	return r.number
 }
 
-// roomy reports whether the detours may have room. With no alternate to show that, the primary's state is the best guide.
-func (t *table) roomy() bool { return t.gates[1].wide() && (t.alternate != nil || t.gates[0].wide()) }
+// roomy reports whether the detours may have room. With no alternate to show that, the primary is the best guide.
+func (t *table) roomy() bool {
+	return t.gate.state == open && !cmp.Or(t.alternate, t.primary).delay.swells()
+}
 
 // keepReserves probes the routes that a datagram of frames by r, if by any, has passed over, so that a fault
 // of one is known as soon as a fault of r. Where there is no room for leg 1, it does so seldom.
 func (t *table) keepReserves(now mono.Time, r *route) {
 	every := reserveProbe
-	if !t.gates[1].wide() || r != nil && r.jumpy() {
+	if !t.roomy() || t.lateness.lately(now) > minSilence {
 		every = probeTick
 	}
 	for _, other := range [...]*route{t.direct(), t.primary, t.alternate} {
@@ -258,9 +269,9 @@ func (t *table) silentAt(now mono.Time, r *route) mono.Time {
 	switch {
 	case at == mono.Never && t.answering():
 		return at
-	case at != mono.Never && !t.roomy() && r.wasFull(r.echoed):
-		return at.Add(jumpyExtra) // every route is full, so leaving this one would gain nothing
-	case !t.answering() && !r.jumpy():
+	case at != mono.Never && !t.roomy() && (r.wasFull(r.echoed) || r.delay.swells()):
+		return at.Add(minSilence + alibi) // every route is full, so leaving this one would gain nothing
+	case !t.answering():
 		at = r.overdueAt() // another route has already failed
 	}
 	if at != mono.Never && r != t.direct() && t.reportsRerouted(max(now, at), r) {

@@ -37,6 +37,9 @@ type Credentials struct {
 	StorageKey [32]byte // seals this node's disk
 	HomeKey    [32]byte // the SUCI private key; zero except on ground nodes
 	BackupKey  [32]byte // seals backups; zero except on ground nodes
+
+	// FormerStorageKeys open what the node wrote before its credentials were renewed.
+	FormerStorageKeys [][32]byte
 }
 
 // Identity is what a certificate vouches for.
@@ -77,13 +80,17 @@ func (c *Credentials) Verify(der []byte) (Identity, error) {
 }
 
 func (c *Credentials) secrets(meshSecret *[32]byte) []secret {
-	return []secret{
+	secrets := []secret{
 		{"BATON MESH KEY", meshSecret},
 		{memberLabel, &c.MemberKey},
 		{"BATON STORAGE KEY", &c.StorageKey},
 		{"BATON HOME KEY", &c.HomeKey},
 		{"BATON BACKUP KEY", &c.BackupKey},
 	}
+	for i := range c.FormerStorageKeys {
+		secrets = append(secrets, secret{fmt.Sprint(formerLabel, i+1), &c.FormerStorageKeys[i]})
+	}
+	return secrets
 }
 
 // Save writes the credentials into dir, which it creates if need be.
@@ -113,6 +120,15 @@ func Load(dir string) (*Credentials, error) {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
 	c.Node, c.Serial = id.Node, id.Serial
+	blocks, err := readBlocks(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	for label := range blocks {
+		if strings.HasPrefix(label, formerLabel) {
+			c.FormerStorageKeys = append(c.FormerStorageKeys, [32]byte{})
+		}
+	}
 	var meshSecret [32]byte
 	if c.Key, err = readKeys(keyPath, c.Certificate, c.secrets(&meshSecret)); err != nil {
 		return nil, err

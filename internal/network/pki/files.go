@@ -18,6 +18,7 @@ const (
 	certificateLabel = "CERTIFICATE"
 	privateKeyLabel  = "PRIVATE KEY"
 	memberLabel      = "BATON MEMBER KEY"
+	formerLabel      = "BATON FORMER STORAGE KEY " // and its number
 )
 
 // secret is one 32-byte block of a key file.

@@ -10,7 +10,7 @@ import (
 // fileLabel precedes what is signed, so that a file's signature is no certificate's.
 const fileLabel = "Baton federation file\x00"
 
-// SignFile vouches for the text of a federation file.
+// SignFile vouches for the text of a federation file, or of its tokens. Neither reads as the other.
 func (a *Authority) SignFile(text string) ([]byte, error) {
 	digest := sha256.Sum256([]byte(fileLabel + text))
 	return ecdsa.SignASN1(a.rand, a.key, digest[:])

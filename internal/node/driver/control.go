@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"sync/atomic"
+
 	"baton/internal/base/mono"
 	"baton/internal/control/shard"
 )
@@ -22,6 +24,8 @@ type ControlLoop struct {
 	tasks   mailbox[task]
 	taken   []task
 	retired func() // to call once the byte counts are saved
+
+	lostHomes atomic.Pointer[lostHomes]
 }
 
 func (c *ControlLoop) submit(tasks ...task) {
@@ -45,6 +49,7 @@ func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 	}
 	next, err = c.shard.Flush()
 	c.edge.flush()
+	c.publishLostHomes(c.clock())
 	if c.retired != nil && c.shard.ReadingsSaved() {
 		c.retired()
 		c.retired = nil

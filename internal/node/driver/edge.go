@@ -9,84 +9,77 @@ import (
 	"baton/internal/network/mesh"
 )
 
-// These bound what waits for a slice, and for the packet loop. See Driver.Congested.
+// These bound what waits for the packet loop. See Driver.Congested.
 const (
-	maxOrderBatches = 2048
+	maxOrderBatches = 8192
 	maxLetters      = 1 << 18
 )
 
-// edge is the packet side as the control loop sees it: a shard.Edge and a shard.Network whose calls are queued, and
-// made in a later turn. Each slice has its orders in the order that they were given. One that names no address goes to them all.
+// edge is the packet loop as the control loop sees it: a shard.Edge and a shard.Network
+// whose calls are queued, and made in a later turn in the order that they were given.
 type edge struct {
-	node    *Driver
-	batches [session.Slices][]*orders
+	packets *PacketLoop
+	batches []*orders
 	letters []letter
 }
 
 // add queues an order, and returns the batch that it is in.
-func (e *edge) add(s session.Slice, o order) *orders {
-	if n := len(e.batches[s]); n == 0 || e.batches[s][n-1].full() {
-		e.batches[s] = append(e.batches[s], newOrders())
+func (e *edge) add(o order) *orders {
+	if n := len(e.batches); n == 0 || e.batches[n-1].full() {
+		e.batches = append(e.batches, newOrders())
 	}
-	batch := e.batches[s][len(e.batches[s])-1]
+	batch := e.batches[len(e.batches)-1]
 	batch.list = append(batch.list, o)
 	return batch
 }
 
-func (e *edge) addToAll(o order) {
-	for s := range session.Slice(session.Slices) {
-		e.add(s, o)
-	}
-}
-
 func (e *edge) flush() {
-	for i, batches := range e.batches {
-		if len(batches) > 0 {
-			e.node.slices[i].queue(batches...)
-			clear(batches)
-			e.batches[i] = batches[:0]
-		}
+	if len(e.batches)+len(e.letters) == 0 {
+		return
 	}
-	if len(e.letters) > 0 {
-		e.node.Packets.letters.put(e.letters...)
-		e.node.Packets.wake()
-		clear(e.letters)
-		e.letters = e.letters[:0]
-	}
+	e.packets.orders.put(e.batches...)
+	e.packets.letters.put(e.letters...)
+	e.packets.wake()
+	clear(e.batches)
+	clear(e.letters)
+	e.batches, e.letters = e.batches[:0], e.letters[:0]
 }
 
 func (e *edge) Hold(held *serving.Held) {
-	batch := e.add(held.Address.Slice(), order{kind: orderHold, id: held.ID})
+	batch := e.add(order{kind: orderHold, id: held.ID})
 	batch.held = append(batch.held, held)
-	if e.node.tap != nil {
-		e.node.tap.Ordered(held)
+	if e.packets.tap != nil {
+		e.packets.tap.Ordered(held)
 	}
 }
 
 func (e *edge) Routed(r anchor.Route) {
-	batch := e.add(r.Address.Slice(), order{kind: orderRoute})
+	batch := e.add(order{kind: orderRoute})
 	batch.routes = append(batch.routes, r)
 }
 
-func (e *edge) Drop(id session.ID) { e.addToAll(order{kind: orderDrop, id: id}) }
-func (e *edge) Tell(id session.ID, m wire.Coder) {
-	e.addToAll(order{kind: orderTell, id: id, signal: m})
-}
+func (e *edge) Drop(id session.ID) { e.add(order{kind: orderDrop, id: id}) }
+
+func (e *edge) Tell(id session.ID, m wire.Coder) { e.add(order{kind: orderTell, id: id, signal: m}) }
 
 func (e *edge) SetForwardUntil(until mono.Time) {
-	e.addToAll(order{run: func(s *slice) { s.setForwardUntil(until) }})
+	e.add(order{run: func(l *PacketLoop) {
+		if !l.retired {
+			l.path.Serving.SetForwardUntil(until)
+		}
+	}})
 }
 
 func (e *edge) Closed(id session.ID, a session.Address) {
-	e.add(a.Slice(), order{run: func(s *slice) { s.path.Anchor.Closed(id, a) }})
+	e.add(order{run: func(l *PacketLoop) { l.path.Anchor.Closed(id, a) }})
 }
 
 func (e *edge) Answer(to session.Endpoint, m wire.Coder) {
-	e.add(0, order{run: func(s *slice) { s.path.Serving.Answer(to, m) }})
+	e.add(order{run: func(l *PacketLoop) { l.path.Serving.Answer(to, m) }})
 }
 
 func (e *edge) SetLease(home session.ShardID, until mono.Time) {
-	e.addToAll(order{run: func(s *slice) { s.path.Serving.SetLease(home, until) }})
+	e.add(order{run: func(l *PacketLoop) { l.path.Serving.SetLease(home, until) }})
 }
 
 func lane(bulk bool) mesh.Lane {

@@ -8,18 +8,14 @@ import (
 
 func TestOrdersKeepTheirOrderAndPushBack(t *testing.T) {
 	wakes := 0
-	d := &Driver{Packets: &PacketLoop{runner: runner{wake: func() { wakes++ }}}}
-	for i := range d.slices {
-		d.slices[i] = &slice{}
-		d.slices[i].runner.Store(&d.Packets.runner)
-	}
-	e := &edge{node: d}
+	d := &Driver{Packets: &PacketLoop{wake: func() { wakes++ }}}
+	e := &edge{packets: d.Packets}
 	done, given := 0, 0
 	give := func(count int) {
 		for range count {
 			place := given
 			given++
-			e.add(1, order{run: func(*slice) {
+			e.add(order{run: func(*PacketLoop) {
 				if done != place {
 					t.Fatalf("order %d is carried out in place %d", place, done)
 				}
@@ -36,7 +32,7 @@ func TestOrdersKeepTheirOrderAndPushBack(t *testing.T) {
 	if !d.Congested() || wakes != 2 {
 		t.Errorf("past its limit, congested is %v after %d wake-ups", d.Congested(), wakes)
 	}
-	for _, batch := range d.slices[1].orders.take(nil) {
+	for _, batch := range d.Packets.orders.take(nil) {
 		for _, o := range batch.list {
 			o.run(nil)
 		}

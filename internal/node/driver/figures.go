@@ -1,38 +1,59 @@
 package driver
 
 import (
-	"sync/atomic"
+	"fmt"
+	"time"
 
+	"baton/internal/control/shard"
 	"baton/internal/protocol/admin"
 )
 
-// figures is the part of a status that a loop or a slice last published. Any goroutine may read it.
-type figures struct {
-	atomic.Pointer[admin.NodeStatus]
+const publishEvery = 250 * time.Millisecond
+
+// publish makes the loop's figures known to other goroutines.
+func (l *PacketLoop) publish() {
+	l.publishAt = l.now.Add(publishEvery)
+	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
+	l.path.Counters(st.Counters)
+	l.mesh.Counters(st.Counters)
+	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {
+		counting.Counters(st.Counters)
+	}
+	for _, link := range l.mesh.Links(l.now) {
+		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})
+	}
+	for replica := range l.replicas {
+		st.ReplicasUp = append(st.ReplicasUp, l.mesh.Reachable(l.self.Shard().Node(replica)))
+	}
+	if mark, to := l.mesh.DroppedMark(l.now); mark != "" {
+		text := fmt.Sprintf("the network drops what is marked %s on the way to node %v, so that is sent unmarked", mark, to)
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.MarkDropped, Text: text})
+	}
+	l.figures.Store(st)
+	l.logLoad()
 }
 
-func (f *figures) addTo(st *admin.NodeStatus) {
-	part := f.Load()
-	if part == nil {
-		return
-	}
-	st.Links, st.ReplicasUp = append(st.Links, part.Links...), append(st.ReplicasUp, part.ReplicasUp...)
-	for name, n := range part.Counters {
-		st.Counters[name] += n
+// logLoad has the control loop log a change, since writing the log may block.
+func (l *PacketLoop) logLoad() {
+	if level := l.governor.Level(); level != l.logged && l.log != nil {
+		l.logged = level
+		l.submit(func(*shard.Shard) { l.log.Info("the load of packets has changed", "level", int(level)) }, l.now)
 	}
 }
 
-// describe adds the figures of all the loops and slices to a status.
-func (d *Driver) describe(st *admin.NodeStatus) {
-	d.governor.Counters(st.Counters)
-	if level := d.governor.Level(); level != 0 {
+// describe adds the figures that were last published to a status. Any goroutine may call it.
+func (l *PacketLoop) describe(st *admin.NodeStatus) {
+	l.governor.Counters(st.Counters)
+	if level := l.governor.Level(); level != 0 {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.Overloaded, Text: "it is short of processor time, and sheds " + level.String()})
 	}
-	d.Packets.figures.addTo(st)
-	for _, f := range d.Forwarders {
-		f.figures.addTo(st)
+	figures := l.figures.Load()
+	if figures == nil {
+		return
 	}
-	for _, s := range d.slices {
-		s.figures.addTo(st)
+	st.Links, st.ReplicasUp = append(st.Links, figures.Links...), append(st.ReplicasUp, figures.ReplicasUp...)
+	st.Warnings = append(st.Warnings, figures.Warnings...)
+	for name, n := range figures.Counters {
+		st.Counters[name] += n
 	}
 }

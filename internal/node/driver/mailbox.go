@@ -31,3 +31,29 @@ func (m *mailbox[T]) take(spare []T) []T {
 	m.count.Store(0)
 	return items
 }
+
+// backlog is a mailbox whose loop does only a share of the work in each turn.
+type backlog[T any] struct {
+	mailbox[T]
+	taken  []T
+	left   []T  // those of taken that are not done yet
+	missed bool // the last refill did not look in the mailbox
+}
+
+// refill takes what waits in the mailbox, unless some work is left.
+func (b *backlog[T]) refill() {
+	if b.missed = len(b.left) > 0; !b.missed {
+		b.taken = b.take(b.taken)
+		b.left = b.taken
+	}
+}
+
+// next returns up to that many items, to be done before the next refill.
+func (b *backlog[T]) next(most int) []T {
+	items := b.left[:min(most, len(b.left))]
+	b.left = b.left[len(items):]
+	return items
+}
+
+// behind reports whether work waits that no wake-up will announce.
+func (b *backlog[T]) behind() bool { return len(b.left) > 0 || b.missed }

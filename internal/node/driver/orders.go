@@ -22,12 +22,12 @@ const (
 	orderTell
 )
 
-// order is work for a slice from another goroutine.
+// order is work for the packet loop from another goroutine.
 type order struct {
 	kind   orderKind
 	id     session.ID
 	signal wire.Coder
-	run    func(*slice)
+	run    func(*PacketLoop)
 }
 
 // orders is a batch of them, small enough for its state to stay in the cache.
@@ -44,8 +44,8 @@ func newOrders() *orders { return spareOrders.Get().(*orders) }
 func (b *orders) full() bool { return len(b.list) == table.BatchSize }
 
 // carryOut obeys the orders, and gives the batch up for reuse.
-func (b *orders) carryOut(s *slice, tap Tap) {
-	path := s.path
+func (b *orders) carryOut(l *PacketLoop) {
+	path, tap := l.path, l.tap
 	for i := range b.list {
 		if b.list[i].id != 0 {
 			path.Serving.Expect(b.list[i].id)
@@ -62,7 +62,7 @@ func (b *orders) carryOut(s *slice, tap Tap) {
 	for _, o := range b.list {
 		switch o.kind {
 		case orderRun:
-			o.run(s)
+			o.run(l)
 		case orderHold:
 			if tap != nil {
 				tap.Held(held[0])

@@ -1,16 +1,32 @@
 package driver
 
 import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
+	"baton/internal/dataplane/forward"
+	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/triage"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/admin"
 )
 
-// lettersPerTurn keeps frames from waiting long behind a storm's messages.
-const lettersPerTurn = 1024
+const (
+	// These keep frames from waiting long behind a storm's messages and changes.
+	lettersPerTurn = 1024
+	ordersPerTurn  = 1024
+	// datagramsPerFlush is a few milliseconds of work. A backlog is sent on in such parts, so that its first frames do not wait for its last.
+	datagramsPerFlush = 192
+	// A turn is counted as late if a datagram waited this much longer than bundling needs.
+	lateTurn = 20 * time.Millisecond
+)
 
 // letter is a message from the control loop, for a node, or else for any replica of a shard.
 type letter struct {
@@ -21,93 +37,193 @@ type letter struct {
 	message   []byte
 }
 
-// PacketLoop drives the mesh, and runs the slices while the node is folded. Only one goroutine may call its methods.
+// PacketLoop drives the mesh and the packet path. Only one goroutine may call its methods.
 type PacketLoop struct {
-	runner
-	mesh     *mesh.Mesh
+	self     session.NodeID
 	replicas int
+	inOrbit  bool
+	clock    func() mono.Time
+	socket   Socket
+	wake     func()
+	tap      Tap
+	log      *slog.Logger
+	control  *ControlLoop
+	mesh     *mesh.Mesh
+	path     *forward.Path
 
-	letters mailbox[letter]
-	errands mailbox[*mesh.Errands]
-	strays  mailbox[stray]
-	taken   []letter
-	unsent  []letter // those of taken that the mesh has not been given yet
+	orders  backlog[*orders]
+	letters backlog[letter]
 
-	spread  bool
-	forced  *bool     // see Driver.Spread
-	busyAt  mono.Time // when the forwarders last had enough to do
-	spreads uint64
-	logged  load
+	now      mono.Time
+	retired  bool
+	waited   time.Duration // of the datagram that the mesh is reading
+	pace     pace
+	anchors  anchors
+	pressure triage.Gauge
+	governor triage.Governor
+	logged   triage.Level
 
-	watchAt   mono.Time
-	idleLooks [session.Slices]int // by forwarder
+	tasks    []task // for the control loop
+	submitAt mono.Time
+
+	shed, lateTurns uint64
+	figures         atomic.Pointer[admin.NodeStatus] // as last published; any goroutine may read it
+	publishAt       mono.Time
 }
 
-func newPacketLoop(d *Driver, cfg *Config) (l *PacketLoop, err error) {
-	l = &PacketLoop{replicas: cfg.Topology.Replicas(d.self.Shard())}
-	l.mesh, err = mesh.New(mesh.Config{Topology: cfg.Topology, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric}, cfg.Socket, l)
-	return l, err
+func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error) {
+	self, t := cfg.Credentials.Node, cfg.Topology
+	l = &PacketLoop{
+		self: self, replicas: t.Replicas(self.Shard()), inOrbit: t.Is(self.Core(), federation.Plane),
+		clock: cfg.Now, socket: cfg.Socket, wake: cfg.WakePackets, tap: cfg.Tap, log: cfg.Log, control: control,
+		pace: pace{least: t.Turn(), turn: t.Turn()}, submitAt: mono.Never,
+	}
+	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric}, cfg.Socket, l)
+	if err != nil {
+		return nil, err
+	}
+	var links leg.Mesh = l.mesh
+	if l.tap != nil {
+		links = l.tap.Links(links)
+	}
+	random := session.NewRandom(cfg.Rand)
+	path := forward.Config{Self: self, Topology: t, Incarnation: random.Uint64() | 1, Radio: cfg.Socket, Mesh: links, Control: signals{l}, Describe: l.writeBeacon}
+	_, _ = random.Read(path.CookieKey[:]) // ChaCha8 never fails
+	l.path = forward.New(path)
+	return l, nil
 }
 
 // Turn takes orders and what has arrived, and sends what follows. The next turn is due
 // at next, or when there is more to take; but not before notBefore, so that traffic gathers into bundles.
 func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
-	behind := len(l.unsent) > 0
-	if !behind {
-		l.taken = l.letters.take(l.taken)
-		l.unsent = l.taken
-	}
-	strays, errands := l.strays.take(nil), l.errands.take(nil)
-	l.begin()
+	// These are taken before the clock is read, so that none is handled at a time before it arose.
+	l.orders.refill()
+	l.letters.refill()
+	began := l.clock()
+	l.advance(began)
+	l.obey()
 	l.sendLetters()
-	for i := range strays {
-		l.receive(strays[i].at(l.now))
+	left := datagrams
+	for ; len(left) > datagramsPerFlush; left = left[datagramsPerFlush:] {
+		l.receive(left[:datagramsPerFlush], l.now.Sub(began))
+		l.flush()
+		l.advance(l.clock())
 	}
-	l.noteWait(datagrams)
-	l.receive(datagrams...)
-	for _, e := range errands {
-		l.mesh.Run(l.now, e)
+	l.receive(left, l.now.Sub(began))
+	next = l.flush()
+	l.measure(datagrams, l.clock().Sub(began))
+	if l.now >= l.publishAt {
+		l.publish()
 	}
-	l.mesh.SetLevel(uint8(l.node.governor.Level()))
-	l.mesh.SetReady(l.watchForwarders() && l.node.Forwarding(l.now))
-	notBefore, next = l.end(min(l.forwarder.Flush(), l.mesh.Flush(l.now), l.watchAt), l.describeLinks)
-	l.mesh.Sent(l.now, l.node.clock().Sub(l.now))
-	l.balance()
-	if behind || len(l.unsent) > 0 {
+	if l.orders.behind() || l.letters.behind() {
 		return l.now, l.now
 	}
-	return notBefore, next
+	return began.Add(l.pace.turn), min(next, l.submitAt, l.publishAt)
+}
+
+func (l *PacketLoop) advance(now mono.Time) {
+	l.now = now
+	l.path.Advance(now, l.governor.Level())
+}
+
+// flush runs the timers, sends what has gathered, and returns when to call it again.
+func (l *PacketLoop) flush() mono.Time {
+	l.mesh.SetLevel(uint8(l.governor.Level()))
+	l.mesh.SetReady(l.path.Forwarding())
+	next := min(l.path.Flush(), l.mesh.Flush(l.now))
+	if l.clock().Sub(l.now) > triage.LateAfter { // it was stopped in mid-turn
+		l.socket.Discard()
+	}
+	l.socket.Flush()
+	if l.now >= l.submitAt || len(l.tasks) >= signalBatch {
+		l.submitTasks()
+	}
+	return next
+}
+
+// Forwarding reports whether the forwarding lease holds then.
+func (l *PacketLoop) Forwarding(at mono.Time) bool { return at < l.path.Serving.ForwardUntil() }
+
+// order has the loop call run. Any goroutine may call it.
+func (l *PacketLoop) order(run func(*PacketLoop)) {
+	l.orders.put(&orders{list: []order{{run: run}}})
+	l.wake()
+}
+
+func (l *PacketLoop) obey() {
+	for done := 0; done < ordersPerTurn && len(l.orders.left) > 0; {
+		batch := l.orders.next(1)[0]
+		done += len(batch.list)
+		batch.carryOut(l)
+	}
 }
 
 func (l *PacketLoop) sendLetters() {
-	n := min(len(l.unsent), lettersPerTurn)
-	for _, m := range l.unsent[:n] {
+	for _, m := range l.letters.next(lettersPerTurn) {
 		if m.node == 0 {
 			m.node = l.mesh.Pick(l.now, m.shard, m.preferred)
 		}
-		if l.node.tap != nil {
-			l.node.tap.MessageSent(m.node, m.message)
+		if l.tap != nil {
+			l.tap.MessageSent(m.node, m.message)
 		}
 		l.mesh.Send(l.now, m.node, m.lane, m.message)
 	}
-	l.unsent = l.unsent[n:]
+}
+
+// receive opens the datagrams in place, and forwards their packets. They were read that long ago.
+func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration) {
+	for i := range datagrams {
+		if i+1 < len(datagrams) {
+			memory.PrefetchBytes(datagrams[i+1].Data)
+		}
+		d := datagrams[i]
+		d.Waited += ago
+		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+			l.path.Radio(&d)
+		} else {
+			l.waited = d.Waited
+			l.mesh.Receive(l.now, d)
+		}
+	}
+	l.path.Drain()
+}
+
+// Frame implements mesh.Handler.
+func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
+	if l.tap == nil {
+		l.path.Frame(from, frame, l.waited)
+		return
+	}
+	if l.path.Drain(); l.tap.FrameArrived(from, frame) {
+		l.path.Frame(from, frame, l.waited)
+		l.path.Drain()
+	}
 }
 
 // Message implements mesh.Handler.
 func (l *PacketLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
-	if l.node.tap == nil || l.node.tap.MessageArrived(from, msg) {
+	if l.tap == nil || l.tap.MessageArrived(from, msg) {
 		l.offer(func(s *shard.Shard) { s.Receive(from, msg) }, now)
 	}
 }
 
-func (l *PacketLoop) describeLinks(st *admin.NodeStatus) {
-	st.Counters["times_spread"] = l.spreads
-	l.logLoad()
-	for _, link := range l.mesh.Links(l.now) {
-		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})
+// measure follows a turn that has read those datagrams, and worked for so long.
+func (l *PacketLoop) measure(datagrams []udp.Datagram, worked time.Duration) {
+	var queue time.Duration // how much longer than bundling needs the first has waited
+	if len(datagrams) > 0 {
+		queue = datagrams[0].Waited - l.pace.turn
 	}
-	for replica := range l.replicas {
-		id := l.node.self.Shard().Node(replica)
-		st.ReplicasUp = append(st.ReplicasUp, id == l.node.self || l.mesh.Reachable(id))
+	if queue > lateTurn {
+		l.lateTurns++
 	}
+	var bytes, relayed int
+	for i := range datagrams {
+		if bytes += len(datagrams[i].Data); mesh.Relays(datagrams[i].Data) {
+			relayed++
+		}
+	}
+	turn := l.path.Turn()
+	turn.Queue, turn.Spare = queue, l.pace.turn-worked
+	l.pace.count(l.now, turn.Packets+relayed*packetsPerRelayed, bytes, worked)
+	l.pressure.Turned(&l.governor, l.now, turn)
 }

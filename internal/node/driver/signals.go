@@ -3,6 +3,7 @@ package driver
 import (
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/serving"
 	"baton/internal/control/shard"
@@ -20,22 +21,38 @@ const (
 )
 
 // signals is the control loop as the packet path sees it: a servingpath.Control.
-type signals struct{ *slice }
+type signals struct{ *PacketLoop }
 
-// after has the control loop do something within that long, unless it is overloaded.
-func (l signals) after(wait time.Duration, t task) {
-	r := l.runner.Load()
-	r.offer(t, r.now.Add(wait))
+// submit has the control loop do something by then.
+func (l *PacketLoop) submit(t task, by mono.Time) {
+	l.tasks, l.submitAt = append(l.tasks, t), min(l.submitAt, by)
 }
 
-func (l signals) replica() uint8 { return uint8(l.runner.Load().node.self.Replica()) }
+// offer does the same, unless the control loop is overloaded.
+func (l *PacketLoop) offer(t task, by mono.Time) {
+	if l.control.overloaded() {
+		l.shed++
+		return
+	}
+	l.submit(t, by)
+}
+
+func (l *PacketLoop) submitTasks() {
+	l.control.submit(l.tasks...)
+	clear(l.tasks)
+	l.tasks, l.submitAt = l.tasks[:0], mono.Never
+}
+
+func (l signals) after(wait time.Duration, t task) { l.offer(t, l.now.Add(wait)) }
+
+func (l signals) replica() uint8 { return uint8(l.self.Replica()) }
 
 func (l signals) signal(m wire.Coder, wait time.Duration) {
 	l.after(wait, func(s *shard.Shard) { s.Signal(m) })
 }
 
 func (l signals) usageWait() time.Duration {
-	if l.runner.Load().node.inOrbit {
+	if l.inOrbit {
 		return usageInOrbitEvery
 	}
 	return signalEvery
@@ -69,8 +86,8 @@ func (l signals) Here(r session.Ref, waited time.Duration) {
 	l.signal(&serving.Here{Ref: r, Waited: waited}, signalEvery)
 }
 
-func (l signals) Leave(r session.Ref, detach bool) {
-	l.signal(&serving.Surrender{Ref: r, Detach: detach}, signalEvery)
+func (l signals) Leave(r session.Ref, detach bool, spent session.Spend) {
+	l.signal(&serving.Surrender{Ref: r, Detach: detach, Spent: spent}, signalEvery)
 }
 
 func (l signals) Submit(b peer.Bill) {
@@ -79,6 +96,5 @@ func (l signals) Submit(b peer.Bill) {
 
 // Save is never shed: a phone that has been switched off does not repeat its counts.
 func (l signals) Save(r session.Reading) {
-	loop := l.runner.Load()
-	loop.submit(func(s *shard.Shard) { s.SaveReading(r) }, loop.now.Add(l.usageWait()))
+	l.submit(func(s *shard.Shard) { s.SaveReading(r) }, l.now.Add(l.usageWait()))
 }

@@ -7,10 +7,10 @@ import (
 	"baton/internal/model/session"
 )
 
-// Tap shows the simulation what passes through the packet side, where the wire shows only ciphertext.
+// Tap shows the simulation what passes through the packet loop, where the wire shows only ciphertext.
 // Its methods must not keep a frame.
 type Tap interface {
-	// Ordered comes on the control loop, in the order of the log. Each slice keeps that order, but one may be ahead of another.
+	// Ordered comes on the control loop, when the log gives out a session.
 	Ordered(h *serving.Held)
 	// Held and Routed come just before the packet path is told.
 	Held(h *serving.Held)

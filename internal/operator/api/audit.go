@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +24,12 @@ const auditFormat = 1
 // auditLog is a node's record of the changes that were asked of it. A request
 // is written before it is carried out, and refused if it cannot be written.
 type auditLog struct {
-	file     *lumberjack.Logger
 	log      *slog.Logger
 	failures atomic.Uint64
+
+	mu   sync.Mutex
+	file *lumberjack.Logger
+	left fs.FileInfo // the file as the last line left it
 }
 
 // auditLine is a request, or with a Status its answer. The two share an ID.
@@ -56,12 +62,29 @@ func (a *auditLog) around(w http.ResponseWriter, r *http.Request, token access.T
 
 func (a *auditLog) write(line *auditLine) (ok bool) {
 	line.Time = time.Now().UTC()
-	if err := json.NewEncoder(a.file).Encode(line); err != nil {
+	if err := a.append(line); err != nil {
 		a.failures.Add(1)
 		a.log.Error("cannot write the audit log", "error", err)
 		return false
 	}
 	return true
+}
+
+// append opens the log again if somebody has moved, removed or emptied it since the last line.
+func (a *auditLog) append(line *auditLine) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	found, err := os.Stat(a.file.Filename)
+	if err != nil || !os.SameFile(found, a.left) || found.Size() != a.left.Size() {
+		if err := a.file.Close(); err != nil {
+			return err
+		}
+	}
+	if err := json.NewEncoder(a.file).Encode(line); err != nil {
+		return err
+	}
+	a.left, err = os.Stat(a.file.Filename)
+	return err
 }
 
 func (a *auditLog) close() error { return a.file.Close() }

@@ -7,7 +7,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -36,11 +35,6 @@ type resultList struct {
 	Results []model.Result `json:"results" doc:"One for each item, in order"`
 }
 
-type scanRequest struct {
-	ShardPath
-	Cursor uint32 `query:"cursor"`
-}
-
 func (s *server) bulkRoutes() {
 	route(s, changes, http.MethodPost, "/v1/subscribers", "put-subscribers", "Create or update subscribers",
 		func(ctx context.Context, in *reply[subscriberBatch]) (*reply[resultList], error) {
@@ -53,17 +47,13 @@ func (s *server) bulkRoutes() {
 	route(s, changes, http.MethodPost, "/v1/compact/subscribers", "put-subscribers-compact", "Create or update subscribers, for the CLI",
 		func(ctx context.Context, in *compactRequest) (*compactReply, error) {
 			var batch model.Subscribers
-			return compactBatch(ctx, s, in, &batch, (*[]model.Subscriber)(&batch), s.checkAndUnseal, s.auditedPut)
+			return compactBatch(ctx, s, in, &batch, (*[]model.Subscriber)(&batch), (*model.Subscriber).Check, s.auditedPut)
 		})
 	route(s, changes, http.MethodPost, "/v1/compact/changes", "change-subscribers-compact", "Make changes to subscribers, for the CLI",
 		func(ctx context.Context, in *compactRequest) (*compactReply, error) {
 			var batch model.Changes
 			return compactBatch(ctx, s, in, &batch, (*[]model.Change)(&batch), (*model.Change).Check, s.auditedChange)
 		})
-	route(s, looks, http.MethodGet, "/v1/compact/homes/{shard}/subscribers", "scan-subscribers-compact", "Page through a home shard, for the CLI",
-		func(ctx context.Context, in *scanRequest) (*compactReply, error) { return s.scan(ctx, in, false) })
-	route(s, changes, http.MethodGet, "/v1/compact/homes/{shard}/backup", "back-up-compact", "Page through a home shard with sealed keys, for the CLI",
-		func(ctx context.Context, in *scanRequest) (*compactReply, error) { return s.scan(ctx, in, true) })
 }
 
 // applier carries out a checked batch.
@@ -102,16 +92,6 @@ func compactBatch[T any](ctx context.Context, s *server, in *compactRequest, bod
 
 func invalidItem(i int, err error) error {
 	return invalid(fmt.Errorf("item %d: %w; nothing of this batch was written", i, err))
-}
-
-func (s *server) checkAndUnseal(sub *model.Subscriber, t *federation.Topology) error {
-	if len(sub.SealedKeys) > 0 {
-		err := s.sealer.OpenKeys(&sub.Subscriber, sub.SealedKeys)
-		if err != nil {
-			return err
-		}
-	}
-	return sub.Check(t)
 }
 
 // auditedPut names every subscriber that was created or updated, and counts the rest.
@@ -155,31 +135,4 @@ func (s *server) auditedChange(ctx context.Context, changes []model.Change) ([]a
 	}
 	audit(ctx, detail)
 	return results, err
-}
-
-func (s *server) scan(ctx context.Context, in *scanRequest, withKeys bool) (*compactReply, error) {
-	shard, err := in.home(s.node.Topology())
-	if err != nil {
-		return nil, err
-	}
-	got, err := ask(ctx, s, shard, admin.ScanSubscribers{Cursor: in.Cursor, Limit: maxPerCall, WithKeys: withKeys})
-	if err != nil {
-		return nil, err
-	}
-	page := model.SubscriberPage{Subscribers: make([]model.Provisioned, len(got.Subscribers)), Next: got.Next, End: got.End}
-	for i := range got.Subscribers {
-		page.Subscribers[i] = provisioned(&got.Subscribers[i], shard.Core())
-	}
-	return compact(&page), nil
-}
-
-func provisioned(info *admin.SubscriberInfo, home session.CoreID) model.Provisioned {
-	return model.Provisioned{
-		FixedAddress: info.FixedAddress,
-		Subscriber: model.Subscriber{Home: home, SealedKeys: info.SealedKeys, Subscriber: admin.Subscriber{
-			IMSI: info.IMSI, MSISDN: info.MSISDN, KeepKeys: len(info.SealedKeys) == 0, Plan: info.Plan, Anchor: info.Anchor,
-			Prepaid: info.Profile.Prepaid, BalanceBytes: uint64(max(info.BalanceBytes, 0)), Barred: info.Profile.Barred,
-			SQN: info.SQN, Epoch: info.Epoch, Version: info.Profile.Version,
-		}},
-	}
 }

@@ -2,10 +2,9 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -24,11 +23,6 @@ type coreBody[T any] struct {
 	Body T
 }
 
-type planRequest struct {
-	Name string `path:"name"`
-	Body model.Service
-}
-
 // nothing is a request with no parameters, or an answer with no body.
 type nothing = struct{}
 
@@ -38,7 +32,9 @@ func (s *server) nodeRoutes() {
 	route(s, public, http.MethodGet, "/readyz", "readiness", "Succeed once the node has recovered, knows its leader and may forward", s.ready)
 	route(s, looks, http.MethodGet, "/v1/node", "get-node", "Show this node's own status",
 		func(context.Context, *nothing) (*reply[admin.NodeStatus], error) {
-			return &reply[admin.NodeStatus]{s.node.Status()}, nil
+			status := s.node.Status()
+			status.Tokens = s.guard.tokens.inForce.Load().Edition()
+			return &reply[admin.NodeStatus]{status}, nil
 		})
 	route(s, looks, http.MethodGet, "/v1/whoami", "whoami", "Show the token's name and role",
 		func(ctx context.Context, _ *nothing) (*reply[access.Token], error) {
@@ -99,6 +95,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 		})
 	}
 	group.Wait()
+	warnOfOtherPlans(t, all)
 	return &reply[model.Status]{model.StatusOf(t, all)}, nil
 }
 
@@ -111,6 +108,9 @@ func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*noth
 		}
 		if m.Closes.Before(m.Opens) {
 			return nil, invalidItem(i, fmt.Errorf("the window closes at %v, before it opens", m.Closes))
+		}
+		if m.Opens.Unix() < 0 || m.Closes.After(lastTime) {
+			return nil, invalidItem(i, errors.New("the window must lie in the years 1970 to 9999, in UTC"))
 		}
 		moves[i] = session.Move{Cells: m.Cells, To: to.ID, OpensUnixMs: m.Opens.UnixMilli(), ClosesUnixMs: m.Closes.UnixMilli()}
 	}
@@ -144,27 +144,4 @@ func shardsOf(c *federation.Core) []session.ShardID {
 		shards[i] = c.ID.Shard(i)
 	}
 	return shards
-}
-
-func (s *server) planRoutes() {
-	route(s, looks, http.MethodGet, "/v1/plans", "list-plans", "List the plans", s.plans)
-	route(s, changes, http.MethodPut, "/v1/plans/{name}", "put-plan", "Create or change a plan at every home",
-		func(ctx context.Context, in *planRequest) (*nothing, error) {
-			if err := model.CheckPlanName(in.Name); err != nil {
-				return nil, invalid(err)
-			}
-			audit(ctx, in.Body)
-			return nil, s.tell(ctx, s.node.Topology().GroundShards, admin.PutPlan{Plan: admin.Plan{Name: in.Name, Service: session.Service(in.Body)}})
-		})
-}
-
-// plans lists the plans of this node's own shard. Every home shard has the same.
-func (s *server) plans(ctx context.Context, _ *nothing) (*reply[model.Plans], error) {
-	plans, err := ask(ctx, s, s.node.Status().Node.Shard(), admin.ListPlans{})
-	list := make([]model.Plan, len(plans))
-	for i, p := range plans {
-		list[i] = model.Plan{Name: p.Name, Service: model.Service(p.Service)}
-	}
-	slices.SortFunc(list, func(a, b model.Plan) int { return strings.Compare(a.Name, b.Name) })
-	return &reply[model.Plans]{model.Plans{Plans: list}}, err
 }

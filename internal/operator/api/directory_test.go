@@ -15,7 +15,7 @@ func TestAnIMSILivesAtOneHome(t *testing.T) {
 	for _, home := range []string{"ground-1", "ground-2"} { // at least one is not the default
 		f := newFixture(t, "ground-1.0.0")
 		expect(t, f.put(home), http.StatusOK, "created")
-		expect(t, f.put(""), http.StatusOK, "updated")
+		expect(t, f.put(""), http.StatusOK, "unchanged")
 		expect(t, f.put("ground-3"), http.StatusConflict, "another home")
 		expect(t, f.do(access.Reader, http.MethodGet, "/v1/subscribers/"+testIMSI, ""), http.StatusOK, `"home":"`+home)
 		if f.copies() != 1 {
@@ -29,7 +29,7 @@ func TestRacingCreatesLeaveNoSecondCopy(t *testing.T) {
 	var bothHaveLooked, done sync.WaitGroup
 	bothHaveLooked.Add(2)
 	f.before = func(_ context.Context, _ session.ShardID, request any) error {
-		if _, ok := request.(admin.PutSubscribers); ok {
+		if part, _ := request.(admin.Part); len(part.Put.Subscribers) > 0 {
 			bothHaveLooked.Done()
 			bothHaveLooked.Wait()
 		}

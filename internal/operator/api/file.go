@@ -8,10 +8,11 @@ import (
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 )
 
-// fileRoutes show and replace the node's federation file. The right to replace it lies in
+// fileRoutes show and replace the node's federation file, and its tokens. The right to replace them lies in
 // the authority's signature, so that no plane need be shown an administrator's token.
 func (s *server) fileRoutes(cfg Config) {
 	route(s, looks, http.MethodGet, "/v1/node/file", "get-node-file", "Show the federation file that this node goes by",
@@ -29,6 +30,20 @@ func (s *server) fileRoutes(cfg Config) {
 				return nil, invalid(err)
 			}
 			if err := cfg.Offer(ctx, t); err != nil {
+				return nil, huma.Error409Conflict(err.Error())
+			}
+			return nil, nil
+		})
+	route(s, looks, http.MethodPut, "/v1/node/tokens", "put-node-tokens", "Give this node a later revision of the tokens, signed by the authority",
+		func(_ context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
+			if err := cfg.Credentials.VerifyFile(in.Body.YAML, in.Body.Signature); err != nil {
+				return nil, huma.Error403Forbidden(err.Error())
+			}
+			tokens, err := access.ParseTokens([]byte(in.Body.YAML))
+			if err != nil {
+				return nil, invalid(err)
+			}
+			if err := s.guard.tokens.adopt(tokens); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil

@@ -10,11 +10,13 @@ import (
 	"sync"
 	"testing"
 
+	"baton/internal/control/home"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/stream"
 )
 
 const (
@@ -27,8 +29,8 @@ type homes struct {
 	topology *federation.Topology
 	before   func(ctx context.Context, shard session.ShardID, request any) error
 
-	mu   sync.Mutex
-	held map[session.ShardID]map[session.IMSI]admin.SubscriberInfo
+	mu     sync.Mutex
+	states map[session.ShardID]*home.State
 }
 
 func (h *homes) Topology() *federation.Topology { return h.topology }
@@ -51,44 +53,30 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	held := h.held[shard]
-	var results []admin.Result
+	state := h.states[shard]
 	switch r := request.(type) {
 	case admin.GetSubscribers:
-		var infos []admin.SubscriberInfo
-		for _, imsi := range r.IMSIs {
-			if info, ok := held[imsi]; ok {
-				infos = append(infos, info)
-			}
-		}
-		return infos, nil
-	case admin.PutSubscribers:
-		for _, s := range r.Subscribers {
-			outcome := admin.Created
-			if _, ok := held[s.IMSI]; ok {
-				outcome = admin.Updated
-			}
-			held[s.IMSI] = admin.SubscriberInfo{IMSI: s.IMSI, SQN: s.SQN, Epoch: s.Epoch}
-			results = append(results, admin.Result{Outcome: outcome})
-		}
-	case admin.ChangeSubscribers:
-		for _, c := range r.Changes {
-			if c.Action == admin.Delete {
-				delete(held, c.IMSI)
-			}
-			results = append(results, admin.Result{Outcome: admin.Updated})
-		}
-	default:
-		return nil, admin.Refusal{Reason: fmt.Sprintf("%T is not part of this test", request)}
+		return state.Get(&r), nil
+	case admin.Survey:
+		return admin.Surveyed{Held: state.Get(&r.Get)}, nil
+	case admin.GetTopUps:
+		return state.TopUps(&r), nil
+	case admin.ScanSubscribers:
+		return state.Scan(&r, 0, admin.KeySealer{}), nil
+	case admin.CheckNumbers:
+		return state.NumbersTaken(&r), nil
+	case admin.Part:
+		state.BeginOperation(1)
+		return *state.Part(&r, 0), nil
 	}
-	return results, nil
+	return nil, admin.Refusal{Reason: fmt.Sprintf("%T is not part of this test", request)}
 }
 
 func (h *homes) copies() (n int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, held := range h.held {
-		n += len(held)
+	for _, state := range h.states {
+		n += len(state.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch}, 0, admin.KeySealer{}).Subscribers)
 	}
 	return n
 }
@@ -109,9 +97,9 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	dir := t.TempDir()
 	topology, err := deploy.Create(dir, file)
 	must(t, err)
-	f := &fixture{homes: &homes{topology: topology, held: map[session.ShardID]map[session.IMSI]admin.SubscriberInfo{}}, tokens: map[access.Role]string{}}
+	f := &fixture{homes: &homes{topology: topology, states: map[session.ShardID]*home.State{}}, tokens: map[access.Role]string{}}
 	for _, shard := range topology.GroundShards {
-		f.held[shard] = map[session.IMSI]admin.SubscriberInfo{}
+		f.states[shard] = home.New(shard, topology, [32]byte{}, &stream.Set{})
 	}
 	for _, role := range []access.Role{access.Reader, access.Billing, access.AMF, access.Admin} {
 		must(t, access.EditTokens(dir, func(tokens *access.Tokens) (err error) {

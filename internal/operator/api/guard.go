@@ -3,10 +3,8 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,14 +35,12 @@ type rule struct {
 // guard stands before every route. It checks the token, the role, the size
 // and the rate, in that order, and keeps the audit log.
 type guard struct {
-	dir, dataDir string
-	mux          *http.ServeMux
-	rules        map[string]rule // by the mux's pattern
-	audit        *auditLog
+	mux   *http.ServeMux
+	rules map[string]rule // by the mux's pattern
+	audit *auditLog
 
-	tokens     atomic.Pointer[access.Tokens]
-	remembered *access.Tokens // the copy in dataDir
-	budgets    sync.Map       // access.Token to *budget
+	tokens  *tokenKeeper
+	budgets sync.Map // access.Token to *budget
 
 	requests, unauthorised, oversized, throttled atomic.Uint64
 }
@@ -56,37 +52,9 @@ type budget struct {
 
 type tokenKey struct{}
 
-// newGuard falls back on the tokens that the node's disk remembers, so that a bad file keeps no node from coming back.
 func newGuard(cfg Config) (*guard, error) {
-	g := &guard{dir: cfg.Dir, dataDir: cfg.DataDir, mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log)}
-	fileErr := g.reloadTokens()
-	if g.tokens.Load() != nil {
-		return g, nil
-	}
-	remembered, err := access.LoadTokens(cfg.DataDir)
-	if err != nil {
-		return nil, errors.Unwrap(fileErr)
-	}
-	g.tokens.Store(remembered)
-	return g, nil
-}
-
-// reloadTokens keeps the old tokens if the file is unreadable, as it may be while it is copied.
-func (g *guard) reloadTokens() error {
-	tokens, err := access.LoadTokens(g.dir)
-	if err != nil {
-		return fmt.Errorf("it keeps the old tokens, so no revocation takes effect: %w", err)
-	}
-	g.tokens.Store(tokens)
-	if g.remembered != nil && slices.Equal(g.remembered.Tokens, tokens.Tokens) {
-		return nil
-	}
-	remembered := *tokens
-	if err := remembered.Save(g.dataDir); err != nil {
-		return fmt.Errorf("its disk cannot keep the new tokens: %w", err)
-	}
-	g.remembered = &remembered
-	return nil
+	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
+	return &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens}, err
 }
 
 func (g *guard) handle(pattern string, r rule, h http.Handler) {
@@ -114,7 +82,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token, known := g.tokens.Load().Find(secret)
+	token, known := g.tokens.inForce.Load().Find(secret)
 	if !known || !strings.EqualFold(scheme, "Bearer") {
 		g.unauthorised.Add(1)
 		w.Header().Set("WWW-Authenticate", "Bearer")

@@ -37,7 +37,7 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 			allowed = append(allowed, access.AMF)
 		case strings.HasSuffix(path, "/cursor"):
 			allowed = append(allowed, access.Billing)
-		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"), path == "/v1/node/file": // no token lets an unsigned file in
+		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"), strings.HasPrefix(path, "/v1/node/"): // no token lets an unsigned file in
 			allowed = append(allowed, access.Reader, access.Billing)
 		}
 		for _, role := range []access.Role{"", access.Reader, access.Billing, access.AMF, access.Admin} {
@@ -73,11 +73,11 @@ func TestARevokedTokenStopsWorking(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusOK, `{"name":"test-reader","role":"reader"}`)
 	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error { return tokens.Revoke("test-reader") }))
-	must(t, f.server.guard.reloadTokens())
+	must(t, f.server.guard.tokens.reload())
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusUnauthorized, "token")
 
 	must(t, os.WriteFile(filepath.Join(f.cfg.Dir, access.TokensFile), []byte("format: 2"), 0o644))
-	if f.server.guard.reloadTokens() == nil {
+	if f.server.guard.tokens.reload() == nil {
 		t.Error("a bad file was taken")
 	}
 	expect(t, f.do(access.Admin, http.MethodGet, "/v1/whoami", ""), http.StatusOK, "admin")
@@ -122,7 +122,7 @@ func readAudit(t *testing.T, f *fixture) string {
 
 func TestChangesAndRefusedAttemptsAreAudited(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
-	f.put("")
+	f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+testIMSI, `{"k":"`+testKey+`","opc":"`+testKey+`","prepaid":true}`)
 	f.do(access.Admin, http.MethodPost, "/v1/subscribers/"+testIMSI+"/top-ups", `{"bytes":7,"key":"pay-1"}`)
 	f.do(access.Reader, http.MethodDelete, "/v1/subscribers/"+testIMSI, "")
 	f.do(access.Reader, http.MethodGet, "/v1/subscribers/"+testIMSI, "")

@@ -24,7 +24,8 @@ func TestLargeBatchesWaitTheirTurnAndSmallOnesDoNot(t *testing.T) {
 	var mu sync.Mutex
 	begun, full, resume := map[string]bool{}, make(chan struct{}), make(chan struct{})
 	f.before = func(_ context.Context, _ session.ShardID, request any) error {
-		get, ok := request.(admin.GetSubscribers)
+		survey, ok := request.(admin.Survey)
+		get := survey.Get
 		if !ok || len(get.IMSIs) == 1 {
 			return nil
 		}

@@ -90,10 +90,18 @@ func (s *server) listMoves(ctx context.Context, in *someMoves) (*reply[model.Cov
 	}
 	plan := model.CoveragePlan{Moves: []model.PlannedMove{}}
 	for _, m := range all {
-		move := model.Move{Cells: m.Cells, To: t.Core(m.To).Name, Opens: time.UnixMilli(m.OpensUnixMs).UTC(), Closes: time.UnixMilli(m.ClosesUnixMs).UTC()}
+		move := model.Move{Cells: m.Cells, To: t.Core(m.To).Name, Opens: shownTime(m.OpensUnixMs), Closes: shownTime(m.ClosesUnixMs)}
 		plan.Moves = append(plan.Moves, model.PlannedMove{Move: move, Partial: m.shards < len(core.Shards)})
 	}
 	return &reply[model.CoveragePlan]{plan}, nil
+}
+
+// lastTime is the latest that JSON can hold.
+var lastTime = time.Date(9999, 12, 31, 23, 59, 59, 999e6, time.UTC)
+
+// shownTime keeps a plan readable that an earlier release let reach further.
+func shownTime(unixMs int64) time.Time {
+	return time.UnixMilli(min(max(unixMs, 0), lastTime.UnixMilli())).UTC()
 }
 
 // movesOf returns a shard's moves that have not closed, in order and each once.

@@ -14,11 +14,10 @@ import (
 // that race for one number, the later to finish then sees the other's, and says so.
 
 // renumbered returns those of the items that give a subscriber a number that it does not have.
-// A backup is restored as it was taken.
 func renumbered(subscribers []model.Subscriber, found []located, items []int) (changed []int) {
 	for _, i := range items {
 		sub := &subscribers[i]
-		if sub.MSISDN != (session.MSISDN{}) && sub.MSISDN != found[i].number && len(sub.SealedKeys) == 0 {
+		if sub.MSISDN != (session.MSISDN{}) && sub.MSISDN.Key() != found[i].number.Key() {
 			changed = append(changed, i)
 		}
 	}

@@ -5,64 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"testing"
 
-	"baton/internal/control/home"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/stream"
 )
-
-// trueHomes answers from the homes' own state machines.
-type trueHomes struct {
-	*homes
-	mu     sync.Mutex
-	states map[session.ShardID]*home.State
-}
-
-func withTrueHomes(t *testing.T) *fixture {
-	f := newFixture(t, "ground-1.0.0")
-	node := &trueHomes{homes: f.homes, states: map[session.ShardID]*home.State{}}
-	for _, shard := range f.topology.GroundShards {
-		node.states[shard] = home.New(shard, f.topology, [32]byte{}, &stream.Set{})
-	}
-	f.server.node = node
-	return f
-}
-
-func (h *trueHomes) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
-	if h.before != nil {
-		err := h.before(ctx, shard, request)
-		if err != nil {
-			return nil, err
-		}
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	state := h.states[shard]
-	var results []admin.Result
-	switch r := request.(type) {
-	case admin.GetSubscribers:
-		return state.Get(&r), nil
-	case admin.GetTopUps:
-		return state.TopUps(&r), nil
-	case admin.ScanSubscribers:
-		return state.Scan(&r, admin.KeySealer{}), nil
-	case admin.CheckNumbers:
-		return state.NumbersTaken(&r), nil
-	case admin.PutSubscribers:
-		for i := range r.Subscribers {
-			results = append(results, state.Provision(&r.Subscribers[i], 0))
-		}
-	case admin.ChangeSubscribers:
-		for i := range r.Changes {
-			results = append(results, state.Change(&r.Changes[i], 0))
-		}
-	}
-	return results, nil
-}
 
 func sim(n int, home, number string) string {
 	return fmt.Sprintf(`{"imsi":"00101000000000%d","k":%q,"opc":%[2]q,"home":%q,"msisdn":%q}`, n, testKey, home, number)
@@ -73,7 +21,7 @@ func (f *fixture) putAll(sims string) *httptest.ResponseRecorder {
 }
 
 func TestTwoSubscribersDoNotGetOneNumber(t *testing.T) {
-	f := withTrueHomes(t)
+	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.putAll(sim(1, "ground-1", "555")), http.StatusOK, "created")
 	expect(t, f.putAll(sim(1, "ground-1", "555")), http.StatusOK, "unchanged")
 	expect(t, f.putAll(sim(2, "ground-2", "555")), http.StatusOK, "number_taken")
@@ -84,9 +32,9 @@ func TestTwoSubscribersDoNotGetOneNumber(t *testing.T) {
 }
 
 func TestARaceForANumberIsReported(t *testing.T) {
-	f := withTrueHomes(t)
+	f := newFixture(t, "ground-1.0.0")
 	f.before = func(_ context.Context, _ session.ShardID, request any) error {
-		_, writes := request.(admin.PutSubscribers)
+		_, writes := request.(admin.Part)
 		if writes {
 			f.before = nil
 			expect(t, f.putAll(sim(2, "ground-2", "555")), http.StatusOK, "created")
@@ -97,7 +45,7 @@ func TestARaceForANumberIsReported(t *testing.T) {
 }
 
 func TestWithOneHomeDownTheOthersAreSearchedAndChanged(t *testing.T) {
-	f := withTrueHomes(t)
+	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.putAll(sim(1, "ground-3", "555")), http.StatusOK, "created")
 	f.before = func(_ context.Context, shard session.ShardID, _ any) error {
 		if shard.Core() == 2 {

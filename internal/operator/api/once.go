@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -33,16 +34,16 @@ func newOnceOnly(n Node) *onceOnly { return &onceOnly{Node: n} }
 
 // Call implements admin.Caller.
 func (o *onceOnly) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
-	if admin.AsChange(request) == nil {
-		return o.Node.Call(ctx, shard, request)
+	if admin.AsChange(request) != nil {
+		repeat := repeatOf(ctx)
+		after, err := o.countBefore(ctx, shard, repeat.firstSent)
+		if err != nil {
+			return nil, err
+		}
+		request = admin.Once{Key: repeat.key, After: after, Request: request}
 	}
-	repeat, _ := ctx.Value(repeatKey{}).(repeat)
-	after, err := o.countBefore(ctx, shard, repeat.firstSent)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := o.Node.Call(ctx, shard, admin.Once{Key: repeat.key, After: after, Request: request})
-	if answer == (admin.InDoubt{}) {
+	answer, err := o.Node.Call(ctx, shard, request)
+	if _, inDoubt := answer.(admin.InDoubt); inDoubt {
 		return nil, fmt.Errorf("%w before it had forgotten whether it made the change", admin.ErrUnavailable)
 	}
 	return answer, err
@@ -92,12 +93,18 @@ func withRepeat(ctx context.Context, token string, header http.Header) (context.
 	return context.WithValue(ctx, repeatKey{}, r), nil
 }
 
-// forPart tells the part of a batch that begins at an item from other parts that make the same changes.
-func forPart(ctx context.Context, item int) context.Context {
-	r, named := ctx.Value(repeatKey{}).(repeat)
-	if !named {
+func repeatOf(ctx context.Context) repeat {
+	r, _ := ctx.Value(repeatKey{}).(repeat)
+	return r
+}
+
+// forBody adds a batch, as its client wrote it, to the request's name. Its parts are then known by that name alone.
+func forBody(ctx context.Context, body wire.Coder) context.Context {
+	r := repeatOf(ctx)
+	if r.key == "" {
 		return ctx
 	}
-	r.key += strconv.Itoa(item)
+	digest := sha256.Sum256(wire.Append(fmt.Appendf(nil, "%s%T", r.key, body), body))
+	r.key = string(digest[:16])
 	return context.WithValue(ctx, repeatKey{}, r)
 }

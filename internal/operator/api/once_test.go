@@ -32,10 +32,10 @@ func (f *forgetful) Call(_ context.Context, _ session.ShardID, request any) (any
 
 func TestAChangeBearsItsShardsCountAndItsClientsKey(t *testing.T) {
 	shard := &forgetful{}
-	keyOf := func(token, name string, part int) string {
+	keyOf := func(token, name string, body int64) string {
 		ctx, err := withRepeat(t.Context(), token, http.Header{model.RepeatHeader: {name}})
 		must(t, err)
-		_, err = newOnceOnly(shard).Call(forPart(ctx, part), 1, admin.Drain{})
+		_, err = newOnceOnly(shard).Call(forBody(ctx, &model.Changes{{PaidAt: body}}), 1, admin.Drain{})
 		if !errors.Is(err, admin.ErrUnavailable) || shard.got.After != 9 {
 			t.Fatalf("%+v ended in %v", shard.got, err)
 		}

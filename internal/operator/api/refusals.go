@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -34,31 +35,45 @@ func shortRefusals(_ huma.Context, _ string, v any) (any, error) {
 	return v, nil
 }
 
-// boundedJSON refuses a body with more objects than a batch, before each is built and found at fault.
+// maxValues is more than a full batch has. A move's cells do not count, as long as they are cells.
+const maxValues = 16 * admin.MaxBatch
+
+// boundedJSON refuses a body with more in it than a batch, before each part is built and found at fault.
 var boundedJSON = huma.Format{
 	Marshal: huma.DefaultJSONFormat.Marshal,
 	Unmarshal: func(body []byte, v any) error {
-		if tooManyObjects(body) {
+		if holdsTooMuch(body) {
 			return fmt.Errorf("a batch may have %d items at most", admin.MaxBatch)
 		}
 		return json.Unmarshal(body, v)
 	},
 }
 
-func tooManyObjects(body []byte) bool {
-	const most = 1 + admin.MaxBatch // the body is one
-	if bytes.Count(body, []byte("{")) <= most {
+func holdsTooMuch(body []byte) bool {
+	const maxObjects = 1 + admin.MaxBatch // the body is one
+	if bytes.Count(body, []byte("{")) <= maxObjects && bytes.Count(body, []byte(",")) < maxValues {
 		return false
 	}
 	tokens := json.NewDecoder(bytes.NewReader(body))
-	for objects := 0; objects <= most; {
+	tokens.UseNumber()
+	var last json.Token
+	inCells := false
+	for objects, others := 0, 0; objects <= maxObjects && others <= 2*maxValues; { // a value may have a name
 		token, err := tokens.Token()
 		if err != nil {
 			return false
 		}
-		if token == json.Delim('{') {
+		number, _ := token.(json.Number)
+		_, notCell := strconv.ParseUint(string(number), 10, 32)
+		switch {
+		case inCells && notCell == nil:
+			continue
+		case token == json.Delim('{'):
 			objects++
+		default:
+			others++
 		}
+		inCells, last = last == "cells" && token == json.Delim('['), token
 	}
 	return true
 }

@@ -14,14 +14,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"baton/internal/model/federation"
 	"baton/internal/network/pki"
-	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 )
@@ -80,13 +78,12 @@ func Serve(ctx context.Context, cfg Config) error {
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(!endpoint.TLS)
 	serve := server.Serve
+	certificate := &certificate{nodeDir: deploy.NodeDir(cfg.Dir, t.NodeName(cfg.Credentials.Node))}
 	if endpoint.TLS {
-		nodeDir := deploy.NodeDir(cfg.Dir, t.NodeName(cfg.Credentials.Node))
-		certificate, err := tls.LoadX509KeyPair(filepath.Join(nodeDir, access.CertificateFile), filepath.Join(nodeDir, access.KeyFile))
-		if err != nil {
+		if err := certificate.load(); err != nil {
 			return fmt.Errorf("the API at %s needs TLS; `baton enrol` issues a certificate: %w", address, err)
 		}
-		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		server.TLSConfig = &tls.Config{GetCertificate: certificate.get}
 		serve = func(l net.Listener) error { return server.ServeTLS(l, "", "") }
 	}
 	listener, err := net.Listen("tcp", t.Node(cfg.Credentials.Node).BoundAPI(endpoint))
@@ -101,7 +98,14 @@ func Serve(ctx context.Context, cfg Config) error {
 	for {
 		select {
 		case <-reload.C:
-			cfg.Warn(admin.TokensRejected, s.guard.reloadTokens())
+			var behind error
+			rejected := s.guard.tokens.reload()
+			if errors.Is(rejected, errTokensBehind) {
+				behind, rejected = rejected, nil
+			}
+			cfg.Warn(admin.TokensRejected, rejected)
+			cfg.Warn(admin.TokensBehind, behind)
+			cfg.Warn(admin.CertificateEnds, certificate.reload())
 		case err := <-ended:
 			return errors.Join(err, s.guard.audit.close())
 		case <-ctx.Done():

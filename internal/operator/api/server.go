@@ -54,6 +54,7 @@ func newServer(cfg Config) (*server, error) {
 	if cfg.Node.Topology().Is(cfg.Credentials.Node.Core(), federation.Ground) {
 		s.subscriberRoutes()
 		s.bulkRoutes()
+		s.homeRoutes()
 		s.planRoutes()
 		s.coreRoutes()
 		s.moveRoutes()

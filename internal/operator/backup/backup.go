@@ -1,10 +1,10 @@
 // Package backup copies the homes' data while they run, and loads such a copy
 // into a new federation.
 //
-// A backup is a directory of sealed files: the federation file, the plans and totals, and one
-// of subscribers and one of unexported charging records for each home shard. Last of all comes
-// a manifest, in clear, with each file's hash. Only the home key opens them, and the SIM
-// keys within need the homes' backup key too. Neither is in the backup.
+// A backup is a directory of sealed files: the federation file, the plans and totals, one of
+// subscribers and one of unexported charging records for each home shard, and one of the subscribers
+// that were edited meanwhile. Last of all comes a manifest, in clear, with each file's hash. Only
+// the home key opens them, and the SIM keys within need the homes' backup key too. Neither is in the backup.
 package backup
 
 import (
@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -27,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/base/durable"
+	"baton/internal/base/table"
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -39,10 +39,12 @@ import (
 const (
 	// In clearFormat only the SIM keys are sealed, and the manifest holds the Contents.
 	clearFormat = 1
-	format      = 2
+	// Before this format a backup has no edits, no deleted subscribers, no debts and no Serial.
+	format = 3
 
 	manifestFile   = "manifest.json"
 	contentsFile   = "contents.json"
+	editsFile      = "edits"
 	subscribersExt = ".subscribers"
 	recordsExt     = ".records.jsonl"
 )
@@ -60,14 +62,24 @@ type Contents struct {
 	Subscribers int          `json:"subscribers"`
 	Records     int          `json:"records"`
 	Plans       []model.Plan `json:"plans"`
+	// Deleted counts the subscribers that were deleted shortly before it read them, and have not been created again.
+	Deleted int `json:"deleted"`
+	// Serial is the highest that a home had given a session.
+	Serial uint64 `json:"serial"`
 }
 
 type writer struct {
-	dir      string
-	client   *client.Client
-	mu       sync.Mutex
-	manifest Manifest
-	contents Contents
+	dir           string
+	client        *client.Client
+	homePublicKey [32]byte
+	mu            sync.Mutex
+	manifest      Manifest
+	contents      Contents
+
+	operations map[session.ShardID]uint64       // every edit up to that count has been read
+	plans      map[session.ShardID][]admin.Plan // as last read
+	living     table.Table[uint64, bool]        // by IMSI.Key: those that it has a living copy of
+	missing    map[session.IMSI]bool            // see Contents.Deleted
 }
 
 // Write backs up every home into dir, which must be new or empty.
@@ -77,20 +89,30 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	t, err := c.FileInForce(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.Fingerprint() != c.Topology().Fingerprint() { // it may lack a shard, or have another key
+		return nil, fmt.Errorf("this machine's %s has other ground cores or keys than the one in force; every node's data directory has that one", federation.FileName)
+	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	w := &writer{dir: dir, client: c, manifest: Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}}}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
-	for _, home := range c.Topology().GroundShards {
-		group.Go(func() error { return w.home(groupCtx, home) })
+	w := &writer{
+		dir: dir, client: c, homePublicKey: t.HomeKey,
+		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
+		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, missing: map[session.IMSI]bool{},
 	}
-	if err := group.Wait(); err != nil {
+	err = eachHome(ctx, t, w.home)
+	if err == nil {
+		err = w.file(editsFile, func(out io.Writer) error { return w.edits(ctx, out) })
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the backup in %s is incomplete; delete it: %w", dir, err)
 	}
-	err := w.file(federation.FileName, func(out io.Writer) error {
-		text, err := yamlfile.Encode(c.Topology().File)
+	err = w.file(federation.FileName, func(out io.Writer) error {
+		text, err := yamlfile.Encode(t.File)
 		if err == nil {
 			_, err = out.Write(text)
 		}
@@ -99,11 +121,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	if err != nil {
 		return nil, err
 	}
-	// Plans are never deleted, so those read last cover every subscriber read before.
-	w.contents.Plans, err = c.Plans(ctx)
-	if err != nil {
-		return nil, err
-	}
+	w.contents.Subscribers, w.contents.Deleted, w.contents.Plans = w.living.Len(), len(w.missing), w.allPlans()
 	if err := w.file(contentsFile, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.contents) }); err != nil {
 		return nil, err
 	}
@@ -114,16 +132,21 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	return &w.contents, durable.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
 }
 
+// eachHome visits the home shards, some at a time.
+func eachHome(ctx context.Context, t *federation.Topology, visit func(context.Context, session.ShardID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for _, home := range t.GroundShards {
+		group.Go(func() error { return visit(ctx, home) })
+	}
+	return group.Wait()
+}
+
 func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	t := w.client.Topology()
-	var subscribers, records int
+	var records int
 	err := w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
-		return w.client.Scan(ctx, home, true, func(page *model.SubscriberPage) error {
-			subscribers += len(page.Subscribers)
-			body := model.Encode(page)
-			_, err := out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-			return err
-		})
+		return w.scan(ctx, home, func(page *model.SubscriberPage) error { return writePage(out, page) })
 	})
 	if err != nil {
 		return err
@@ -140,7 +163,6 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.contents.Subscribers += subscribers
 	w.contents.Records += records
 	return err
 }
@@ -149,7 +171,7 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 func (w *writer) file(name string, fill func(io.Writer) error) error {
 	hash := sha256.New()
 	err := durable.Write(filepath.Join(w.dir, name+sealedExt), 0o600, func(file io.Writer) error {
-		sealed, err := newSealer(io.MultiWriter(file, hash), w.client.Topology().HomeKey, label(w.manifest.ID, name))
+		sealed, err := newSealer(io.MultiWriter(file, hash), w.homePublicKey, label(w.manifest.ID, name))
 		if err != nil {
 			return err
 		}

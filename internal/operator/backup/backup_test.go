@@ -59,7 +59,7 @@ func TestASuccessorWaitsUntilNoOldAddressCanBeLive(t *testing.T) {
 				}
 				return
 			}
-			want := federation.Restore{Backup: "b", LostSeconds: 1000 + uint64((c.now.Sub(began) + clockSlack).Seconds())}
+			want := federation.Restore{Backup: "b", LostSeconds: 1000 + uint64((c.now.Sub(began) + clockSlack).Seconds()), StartsClosed: true}
 			if err != nil || f.Restore != want || f.Generation <= old.Generation {
 				t.Errorf("got %+v in generation %d, %v; want %+v", f.Restore, f.Generation, err, want)
 			}
@@ -72,8 +72,8 @@ func TestAnUnfinishedOrNewerBackupIsRefused(t *testing.T) {
 	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "not a finished backup") {
 		t.Errorf("got %v", err)
 	}
-	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format":3}`), 0o600))
-	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "format 3 is unknown") {
+	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format":4}`), 0o600))
+	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "format 4 is unknown") {
 		t.Errorf("got %v", err)
 	}
 }

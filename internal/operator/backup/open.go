@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 )
 
@@ -40,7 +39,7 @@ func Open(dir string, homeKey [32]byte) (*Backup, error) {
 	}
 	switch b.Format {
 	case clearFormat:
-	case format:
+	case clearFormat + 1, format:
 		text, err = b.readAll(contentsFile)
 	default:
 		err = fmt.Errorf("backup format %d is unknown; this build reads formats up to %d", b.Format, format)
@@ -65,7 +64,10 @@ func Open(dir string, homeKey [32]byte) (*Backup, error) {
 			return nil, err
 		}
 	}
-	return b, nil
+	if b.Format == format {
+		err = b.verify(editsFile)
+	}
+	return b, err
 }
 
 func (b *Backup) path(name string) string {
@@ -130,9 +132,9 @@ func (b *Backup) WriteRecords(out io.Writer) error {
 	return nil
 }
 
-// pages calls each with every page of one home shard's subscribers.
-func (b *Backup) pages(home session.ShardID, each func([]model.Provisioned) error) error {
-	return b.read(b.Topology.ShardName(home)+subscribersExt, func(content io.Reader) error { return readPages(content, each) })
+// pages calls each with every page of a file of subscribers.
+func (b *Backup) pages(name string, each func([]model.Provisioned) error) error {
+	return b.read(name, func(content io.Reader) error { return readPages(content, each) })
 }
 
 func readPages(r io.Reader, each func([]model.Provisioned) error) error {

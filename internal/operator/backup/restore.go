@@ -1,187 +1,209 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/aka"
 )
 
-// clockSlack is added to the lost time, for wall clocks that disagree.
-const clockSlack = time.Hour
+// The homes of a successor start closed. A restore loads them all, and only then opens any. So a run that
+// finds one open knows that everything has been loaded, and a run that finds none open can load it all again.
 
-// Successor checks that the federation laid out in f may take over from the
-// backup's, which stopped for good at that time, and marks f as its successor.
-func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now time.Time) error {
-	old := b.Topology
-	public := aka.PublicKey(homeKey)
-	switch {
-	case hex.EncodeToString(public[:]) != old.HomePublicKey:
-		return errWrongKeys
-	case f.MCC != old.MCC || f.MNC != old.MNC:
-		return fmt.Errorf("the backup's SIMs are of MCC %s and MNC %s", old.MCC, old.MNC)
-	case stopped.After(now):
-		return fmt.Errorf("the old federation cannot have stopped at %s, which is yet to come", stopped.Format(time.RFC3339))
-	case stopped.Before(b.Began.Truncate(time.Second)):
-		return fmt.Errorf("the old federation still ran at %s, when the backup began", b.Began.Format(time.RFC3339))
-	}
-	// A plane serves for a lease after its homes have gone, and a phone keeps its address for longer still.
-	free := stopped.Add(old.Lease + session.AddressLifetime)
-	for _, id := range old.Grounds {
-		was := old.Core(id)
-		if !slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return c.Name == was.Name && c.Kind == federation.Ground }) {
-			return fmt.Errorf("the new federation has no ground core %s, which is a home in the backup", was.Name)
-		}
-		for _, c := range f.Cores {
-			if now.Before(free) && overlap(c.Pool, was.Pool) {
-				return fmt.Errorf("phones may hold addresses of the old pool of %s until %s; wait until then, or give the new federation other addresses with --pool",
-					was.Name, free.UTC().Format(time.RFC3339))
-			}
-		}
-	}
-	lost := old.Restore.LostSeconds + uint64((now.Sub(b.Began) + clockSlack).Seconds())
-	if lost > model.MaxLostSeconds {
-		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
-	}
-	f.Restore = federation.Restore{Backup: b.ID, LostSeconds: lost}
-	f.TopUpsKnownFrom = old.TopUpsKnownFrom
-	if b.Format == clearFormat { // it has balances without their top-ups' keys, and does not say when it was finished
-		finished := slices.MinFunc([]time.Time{stopped, b.Began.Add(clockSlack)}, time.Time.Compare)
-		f.TopUpsKnownFrom = finished.UTC().Truncate(time.Second).Add(time.Second)
-	}
-	f.Generation = max(now.Unix(), old.Generation+1)
-	return nil
-}
+const (
+	batchSize    = 2500      // small enough that a shard applies one without a stall
+	batchBytes   = 900 << 10 // of sealed keys, which hold a subscriber's top-ups
+	loadsAtOnce  = 8
+	attachesPerS = 4000 // the most that one home shard is taken to begin, on average over the time that a restore has lost
+	// unknownSerial stands for the last session's serial in a backup that does not have it.
+	unknownSerial = 1 << 36
+	// serialRange leaves the new federation half of all serials.
+	serialRange = 1 << 39
+)
 
-func overlap(a, b federation.Pool) bool {
-	if !a.First.Is4() || !b.First.Is4() {
-		return false
-	}
-	x, y := session.AddressOf(a.First), session.AddressOf(b.First)
-	return federation.Block{First: x, Size: a.Size}.Contains(y) || federation.Block{First: y, Size: b.Size}.Contains(x)
-}
-
-// CheckStopped fails if anything still listens at the API address of one of the old federation's ground nodes.
-func (b *Backup) CheckStopped(ctx context.Context) error {
-	var group errgroup.Group
-	for _, id := range b.Topology.Nodes() {
-		endpoint, err := federation.ParseEndpoint(b.Topology.Node(id).API)
-		if err != nil || !b.Topology.Is(id.Core(), federation.Ground) {
-			continue
-		}
-		group.Go(func() error {
-			conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, "tcp", endpoint.Address())
-			if err != nil {
-				return ctx.Err()
-			}
-			return errors.Join(fmt.Errorf("%s of the old federation still listens at %s; stop every old node for good", b.Topology.NodeName(id), endpoint.Address()), conn.Close())
-		})
-	}
-	return group.Wait()
-}
-
-// Restored says what a restore did.
-type Restored struct {
+// Loaded says what a restore has loaded.
+type Loaded struct {
 	Subscribers int
-	// Unfixed lists the subscribers whose fixed address the new federation could not give them.
-	Unfixed []session.IMSI
+	Losses
+	// Barred lists those whose epoch or profile version has no room for a margin, and could be issued again.
+	Barred []session.IMSI
+	// MissingPlans are plans that subscribers have and the backup has not. They were made as copies of the default.
+	MissingPlans []string
 }
 
-// Restore loads the backup into its successor. It is safe to run again.
-func (b *Backup) Restore(ctx context.Context, c *client.Client, progress func(subscribers int)) (done Restored, err error) {
+// Stage is how far a federation's restore has come.
+type Stage int
+
+// The stages.
+const (
+	Closed     Stage = iota // every home is
+	PartlyOpen              // so everything is loaded
+	Restored
+)
+
+// Stage checks that the federation was made for the backup, and asks its homes.
+func (b *Backup) Stage(ctx context.Context, c *client.Client) (Stage, error) {
 	t := c.Topology()
-	if t.Restore.Backup != b.ID {
-		return done, errors.New("this federation was not made for this backup; make a new one with `baton init --from-backup`")
+	switch {
+	case t.Restore.Backup != b.ID:
+		return 0, errors.New("this federation was not made for this backup; make a new one with `baton init --from-backup`")
+	case !t.Restore.StartsClosed:
+		return 0, errors.New("an earlier release made this federation, which may be in use; to restore again, make a new one with `baton init --from-backup`")
 	}
-	for _, plan := range b.Plans {
-		if err := c.PutPlan(ctx, admin.Plan{Name: plan.Name, Service: session.Service(plan.Service)}); err != nil {
-			return done, err
+	open := 0
+	for _, home := range t.GroundShards {
+		info, err := c.Home(ctx, home)
+		if err != nil {
+			return 0, err
+		}
+		if !info.Closed {
+			open++
 		}
 	}
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
-	for _, home := range b.Topology.GroundShards {
-		group.Go(func() error {
-			var batch []model.Provisioned
-			flush := func() error {
-				unfixed, err := b.load(ctx, c, batch)
-				if err != nil {
-					return err
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				done.Subscribers, done.Unfixed = done.Subscribers+len(batch), append(done.Unfixed, unfixed...)
-				progress(len(batch))
-				batch = batch[:0]
-				return nil
-			}
-			err := b.pages(home, func(page []model.Provisioned) error {
-				if batch = append(batch, page...); len(batch) < 40_000 {
-					return nil
-				}
-				return flush()
-			})
-			if err != nil {
-				return err
-			}
-			return flush()
-		})
+	switch open {
+	case 0:
+		return Closed, nil
+	case len(t.GroundShards):
+		return Restored, nil
 	}
-	err = group.Wait()
-	return done, err
+	return PartlyOpen, nil
 }
 
-func (b *Backup) load(ctx context.Context, c *client.Client, batch []model.Provisioned) (unfixed []session.IMSI, err error) {
-	t := c.Topology()
-	margins := model.MarginsFor(t.Restore.LostSeconds - b.Topology.Restore.LostSeconds)
-	renumbered := map[session.CoreID]session.CoreID{}
+// OpenHomes ends the restore. Everything must have been loaded.
+func (b *Backup) OpenHomes(ctx context.Context, c *client.Client) error {
+	serial := b.Serial
+	if b.Format != format {
+		serial = unknownSerial
+	}
+	opening := model.Opening{Serial: (serial + attachesPerS*b.lostSeconds(c)) % serialRange}
+	return eachHome(ctx, c.Topology(), func(ctx context.Context, home session.ShardID) error { return c.OpenHome(ctx, home, opening) })
+}
+
+func (b *Backup) lostSeconds(c *client.Client) uint64 {
+	return c.Topology().Restore.LostSeconds - b.Topology.Restore.LostSeconds
+}
+
+// loader sends what merging yields to the homes, in batches.
+type loader struct {
+	client     *client.Client
+	margins    model.Margins
+	renumbered map[session.CoreID]session.CoreID // the old federation's ground cores, to the new one's
+	plans      map[string]bool                   // those that the homes have
+	fallback   session.Service                   // of a plan that is missing
+	batches    map[session.ShardID]*batch
+	sending    *errgroup.Group
+	progress   func(subscribers int)
+
+	mu     sync.Mutex
+	loaded Loaded
+}
+
+type batch struct {
+	model.SubscriberPage
+	bytes, living int
+}
+
+// Load gives the closed homes all that the backup has.
+func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subscribers int)) (Loaded, error) {
+	l := &loader{
+		client: c, margins: model.MarginsFor(b.lostSeconds(c)), progress: progress,
+		renumbered: map[session.CoreID]session.CoreID{}, plans: map[string]bool{}, batches: map[session.ShardID]*batch{},
+	}
 	for _, id := range b.Topology.Grounds {
-		if renumbered[id], err = model.GroundNamed(t, "home", b.Topology.Core(id).Name); err != nil {
-			return nil, err
+		var err error
+		if l.renumbered[id], err = model.GroundNamed(c.Topology(), "home", b.Topology.Core(id).Name); err != nil {
+			return Loaded{}, err
 		}
 	}
-	subscribers := make([]model.Subscriber, len(batch))
-	var fixes []model.Change
-	for i := range batch {
-		s := batch[i].Subscriber
-		s.Home, s.Anchor = renumbered[s.Home], renumbered[s.Anchor]
-		if err := margins.Raise(&s.Subscriber); err != nil {
-			return nil, err
-		}
-		if subscribers[i] = s; batch[i].FixedAddress != 0 {
-			fixes = append(fixes, model.Change{Home: s.Home, Change: admin.Change{IMSI: s.IMSI, Action: admin.FixAddress, Address: batch[i].FixedAddress}})
-		}
+	if err := l.loadPlans(ctx, b.Plans...); err != nil {
+		return Loaded{}, err
 	}
-	results, err := c.PutSubscribers(ctx, subscribers)
-	if err != nil {
-		return nil, err
-	}
-	for i, r := range results {
-		if err := model.Failure(r.Outcome); err != nil {
-			return nil, fmt.Errorf("%v: %w", subscribers[i].IMSI, err)
+	l.sending, ctx = errgroup.WithContext(ctx)
+	l.sending.SetLimit(loadsAtOnce)
+	losses, err := b.merge(func(s *model.Provisioned) error { return l.add(ctx, s) })
+	for shard := range l.batches {
+		if err == nil {
+			l.send(ctx, shard)
 		}
 	}
-	if results, err = c.ChangeSubscribers(ctx, fixes); err != nil {
-		return nil, err
+	if err := cmp.Or(l.sending.Wait(), err); err != nil {
+		return Loaded{}, err
 	}
-	for i, r := range results {
-		if model.Failure(r.Outcome) != nil {
-			unfixed = append(unfixed, fixes[i].IMSI)
+	losses.Unfixed = slices.Concat(losses.Unfixed, l.loaded.Unfixed)
+	l.loaded.Losses = losses
+	return l.loaded, nil
+}
+
+func (l *loader) loadPlans(ctx context.Context, plans ...model.Plan) error {
+	var page model.SubscriberPage
+	for _, p := range plans {
+		page.Plans, l.plans[p.Name] = append(page.Plans, admin.Plan{Name: p.Name, Service: session.Service(p.Service)}), true
+		if p.Name == admin.DefaultPlan {
+			l.fallback = session.Service(p.Service)
 		}
 	}
-	return unfixed, nil
+	return eachHome(ctx, l.client.Topology(), func(ctx context.Context, home session.ShardID) error {
+		_, err := l.client.Load(ctx, home, &page)
+		return err
+	})
+}
+
+func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
+	if !s.Deleted && !l.plans[s.Plan] { // before format 3 a backup had the plans of one home only
+		l.loaded.MissingPlans = append(l.loaded.MissingPlans, s.Plan)
+		if err := l.loadPlans(ctx, model.Plan{Name: s.Plan, Service: model.Service(l.fallback)}); err != nil {
+			return err
+		}
+	}
+	s.Home, s.Anchor = l.renumbered[s.Home], l.renumbered[s.Anchor]
+	if l.margins.Raise(&s.Subscriber) != nil {
+		s.Barred, l.loaded.Barred = true, append(l.loaded.Barred, s.IMSI)
+	}
+	shard := l.client.Topology().HomeShard(s.Home, s.IMSI)
+	if next := l.batches[shard]; next != nil && (len(next.Subscribers) == batchSize || next.bytes+len(s.SealedKeys) > batchBytes) {
+		l.send(ctx, shard)
+	}
+	next := l.batches[shard]
+	if next == nil {
+		next = &batch{SubscriberPage: model.SubscriberPage{Subscribers: make([]model.Provisioned, 0, batchSize)}}
+		l.batches[shard] = next
+	}
+	if next.Subscribers, next.bytes = append(next.Subscribers, *s), next.bytes+len(s.SealedKeys); !s.Deleted {
+		next.living++
+	}
+	return ctx.Err()
+}
+
+// send starts a shard's batch on its way, once few enough others are.
+func (l *loader) send(ctx context.Context, shard session.ShardID) {
+	sent := l.batches[shard]
+	delete(l.batches, shard)
+	l.sending.Go(func() error {
+		results, err := l.client.Load(ctx, shard, &sent.SubscriberPage)
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for i, r := range results {
+			switch imsi, failure := sent.Subscribers[i].IMSI, model.Failure(r.Outcome); {
+			case r.Outcome == admin.AddressTaken || r.Outcome == admin.AddressForeign:
+				l.loaded.Unfixed = append(l.loaded.Unfixed, imsi)
+			case failure != nil:
+				return fmt.Errorf("%v: %w", imsi, failure)
+			}
+		}
+		l.loaded.Subscribers += sent.living
+		l.progress(sent.living)
+		return nil
+	})
 }

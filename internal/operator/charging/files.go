@@ -28,6 +28,9 @@ const fileRecords = 1_000_000
 // Whoever reads the directory may therefore take away any file with no dot in front.
 // So the files cannot show a gap, and .position-LEDGER says how far the directory has come.
 type Files struct {
+	// TakeOver lets a directory that is new go on from where the consumer has come elsewhere.
+	TakeOver bool
+
 	dir    string
 	format Format
 	lock   *flock.Flock
@@ -48,7 +51,7 @@ func OpenFiles(dir string, format Format, note func(string)) (*Files, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("another export is writing to %s", dir)
 	}
-	return &Files{dir, format, lock, note}, nil
+	return &Files{dir: dir, format: format, lock: lock, note: note}, nil
 }
 
 // Close gives up the directory.
@@ -60,9 +63,13 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		if err := f.recover(ctx, src, home); err != nil {
 			return 0, err
 		}
-		from, end, err := bounds(ctx, src, home)
+		at, err := bounds(ctx, src, home)
 		if err == nil {
-			err = f.resume(LedgerName(src.Topology(), home), from)
+			err = f.resume(LedgerName(src.Topology(), home), at.Committed, at.Known)
+		}
+		from, end := at.Committed, at.End
+		if err == nil && !at.Known { // from now on, the ledger keeps its records for this consumer
+			err = src.CommitLedger(ctx, home, from)
 		}
 		for err == nil && from < end {
 			to := min(end, from+fileRecords)
@@ -84,9 +91,12 @@ func (f *Files) setPosition(ledger string, position uint64) error {
 }
 
 // resume fails unless the ledger's cursor is where this directory left off.
-func (f *Files) resume(ledger string, committed uint64) error {
+func (f *Files) resume(ledger string, committed uint64, known bool) error {
 	text, err := os.ReadFile(f.positionPath(ledger))
 	if errors.Is(err, fs.ErrNotExist) {
+		if known && !f.TakeOver {
+			return errElsewhere
+		}
 		if committed > 0 {
 			f.note(fmt.Sprintf("%s takes up %s at record %d; the earlier ones were exported before.", f.dir, ledger, committed))
 		}
@@ -100,7 +110,7 @@ func (f *Files) resume(ledger string, committed uint64) error {
 	case err != nil:
 		return fmt.Errorf("%s is damaged: %w", f.positionPath(ledger), err)
 	case position < committed:
-		return fmt.Errorf("%s lacks its records %d to %d: another consumer took them, or the directory was rolled back; to go on without them, delete %s",
+		return fmt.Errorf("%s lacks its records %d to %d: another consumer took them, or the directory was rolled back; to go on without them, delete %s and give --take-over",
 			f.dir, position, committed-1, f.positionPath(ledger))
 	case position > committed:
 		return fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, committed)

@@ -46,11 +46,14 @@ func eachLedger(src Source, deliver func(home session.ShardID) (records uint64, 
 	return total.Load(), errors.Join(err, errors.Join(failures...))
 }
 
-// bounds returns a ledger's durable cursor, and the position after its last record.
-func bounds(ctx context.Context, src Source, home session.ShardID) (committed, end uint64, err error) {
-	page, err := src.ReadLedger(ctx, home, 0, 1)
-	return page.Committed, page.End, err
+// bounds returns a page that says where the consumer's cursor is, and where the ledger ends.
+func bounds(ctx context.Context, src Source, home session.ShardID) (admin.LedgerPage, error) {
+	return src.ReadLedger(ctx, home, 0, 1)
 }
+
+// errElsewhere keeps a directory or a database that is named by mistake from taking records that another would then lack for good.
+var errElsewhere = errors.New("this consumer's records have so far gone somewhere else, which would never get those taken here; " +
+	"give --consumer NAME to get a copy of each, or --take-over to go on here instead")
 
 // read calls each with exactly the records from one position up to another.
 func read(ctx context.Context, src Source, home session.ShardID, from, to uint64, each func([]Record) error) error {
@@ -60,7 +63,7 @@ func read(ctx context.Context, src Source, home session.ShardID, from, to uint64
 			return err
 		}
 		if page.First != from || len(page.Records) == 0 {
-			return fmt.Errorf("it no longer has the records from %d on, but starts at %d: another consumer has moved the cursor, and a ledger has room for one only", from, page.First)
+			return fmt.Errorf("it no longer has the records from %d on, but starts at %d: another process has moved this consumer's cursor", from, page.First)
 		}
 		if err := each(Records(src.Topology(), home, page)); err != nil {
 			return err
@@ -73,8 +76,8 @@ func read(ctx context.Context, src Source, home session.ShardID, from, to uint64
 // Peek calls each with the records that a ledger holds now, and leaves its
 // cursor alone. It passes over any that the consumer takes meanwhile.
 func Peek(ctx context.Context, src Source, home session.ShardID, each func(admin.LedgerPage) error) error {
-	from, end, err := bounds(ctx, src, home)
-	for err == nil && from < end {
+	at, err := bounds(ctx, src, home)
+	for from := at.Committed; err == nil && from < at.End; {
 		var page admin.LedgerPage
 		if page, err = src.ReadLedger(ctx, home, from, pageRecords); err != nil || len(page.Records) == 0 {
 			break

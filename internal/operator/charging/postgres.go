@@ -1,6 +1,7 @@
 package charging
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,15 +18,29 @@ import (
 // Postgres delivers records to the table charging_records. The table
 // charging_cursors says how far each ledger has come, and changes in the same
 // transaction as the records. The home's cursor only ever follows that one.
-type Postgres struct{ pool *pgxpool.Pool }
+type Postgres struct {
+	// TakeOver lets a database that is new go on from where the consumer has come elsewhere.
+	TakeOver bool
+
+	pool *pgxpool.Pool
+}
+
+// transactionLimit ends the wait for a server that has gone without a word, as in a switchover. Only tests change it.
+var transactionLimit = time.Minute
 
 // OpenPostgres connects, and creates the two tables if they are not there.
 func OpenPostgres(ctx context.Context, url string) (*Postgres, error) {
-	pool, err := pgxpool.New(ctx, url)
+	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
-	p := &Postgres{pool}
+	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec // a pooler shares sessions, so no statement may outlast its transaction
+	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, transactionLimit/6)
+	pool, err := pgxpool.NewWithConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	p := &Postgres{pool: pool}
 	if err := p.transact(ctx, createTables); err != nil {
 		pool.Close()
 		return nil, err
@@ -66,12 +81,20 @@ const lockNotAvailable = "55P03"
 
 // transact runs do in a transaction. If that waits too long for a lock, the error says who may hold it.
 func (p *Postgres) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transactionLimit)
+	defer cancel()
 	err := pgx.BeginFunc(ctx, p.pool, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, transactionSettings); err != nil {
 			return err
 		}
 		return do(ctx, tx)
 	})
+	if err != nil {
+		p.pool.Reset() // the name may lead to another server by now
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
+		return fmt.Errorf("PostgreSQL has not answered for %v: %w", transactionLimit, err)
+	}
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || refusal.Code != lockNotAvailable {
 		return err
@@ -114,15 +137,15 @@ func (p *Postgres) Close() error {
 // Deliver stores what the ledgers hold now, and returns how many records it stored.
 func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	return eachLedger(src, func(home session.ShardID) (stored uint64, err error) {
-		committed, end, err := bounds(ctx, src, home)
+		at, err := bounds(ctx, src, home)
 		if err != nil {
 			return 0, err
 		}
-		ledger := LedgerName(src.Topology(), home)
+		ledger, committed, end := LedgerName(src.Topology(), home), at.Committed, at.End
 		for position := committed; ; {
 			var added uint64
 			err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-				position, added, err = store(ctx, tx, ledger, committed, func(from uint64, each func([]Record) error) error {
+				position, added, err = store(ctx, tx, ledger, committed, !at.Known || p.TakeOver, func(from uint64, each func([]Record) error) error {
 					return read(ctx, src, home, from, min(end, from+4*pageRecords), each)
 				})
 				return err
@@ -130,11 +153,11 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 			if err != nil {
 				return stored, err
 			}
-			if stored += added; position > committed {
+			if stored += added; position > committed || !at.Known {
 				if err := src.CommitLedger(ctx, home, position); err != nil {
 					return stored, err
 				}
-				committed = position
+				committed, at.Known = position, true
 			}
 			if position >= end {
 				return stored, nil
@@ -144,7 +167,14 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 }
 
 // store locks a ledger's cursor, adds the records that follow it, and moves it past them.
-func store(ctx context.Context, tx pgx.Tx, ledger string, committed uint64, next func(from uint64, each func([]Record) error) error) (position, added uint64, err error) {
+func store(ctx context.Context, tx pgx.Tx, ledger string, committed uint64, mayBegin bool, next func(from uint64, each func([]Record) error) error) (position, added uint64, err error) {
+	var begun bool
+	if err := tx.QueryRow(ctx, `select exists (select from charging_cursors where ledger = $1)`, ledger).Scan(&begun); err != nil {
+		return 0, 0, err
+	}
+	if !begun && !mayBegin {
+		return 0, 0, errElsewhere
+	}
 	err = tx.QueryRow(ctx, `insert into charging_cursors values ($1, $2)
 		on conflict (ledger) do update set position = charging_cursors.position returning position`, ledger, committed).Scan(&position)
 	if err != nil {
@@ -152,12 +182,13 @@ func store(ctx context.Context, tx pgx.Tx, ledger string, committed uint64, next
 	}
 	if position < committed {
 		return 0, 0, fmt.Errorf("this database stops at position %d and the home has dropped everything before %d: "+
-			"another consumer took those records, or the database was rolled back; to go on without them, delete the row %q from charging_cursors", position, committed, ledger)
+			"another consumer took those records, or the database was rolled back; to go on without them, delete the row %q from charging_cursors and give --take-over", position, committed, ledger)
 	}
 	err = next(position, func(records []Record) error {
-		n, err := tx.CopyFrom(ctx, pgx.Identifier{"charging_records"}, sqlColumns(),
+		// COPY's own count leaves out the rows that a trigger has filed in another table.
+		added += uint64(len(records))
+		_, err := tx.CopyFrom(ctx, pgx.Identifier{"charging_records"}, sqlColumns(),
 			pgx.CopyFromSlice(len(records), func(i int) ([]any, error) { return records[i].values(), nil }))
-		added += uint64(n)
 		return err
 	})
 	if err != nil {

@@ -181,8 +181,11 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 		}
 		found := held(r.Prefix)
 		return admin.SubscriberPage{Subscribers: found[:min(len(found), r.Limit)], End: len(found) <= r.Limit}, nil
-	case admin.ChangeSubscribers:
-		return f.change(r.Changes[0])
+	case admin.Survey:
+		return admin.Surveyed{Held: held(r.Get.IMSIs[0].String())}, nil
+	case admin.Part:
+		results, err := f.change(r.Change.Changes[0])
+		return admin.PartDone{Places: r.Places, Results: results}, err
 	}
 	return nil, admin.Refusal{Reason: fmt.Sprintf("the console has no use for %T", request)}
 }

@@ -8,11 +8,13 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -36,6 +38,10 @@ func Create(dir string, f federation.File) (*federation.Topology, error) {
 func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.Topology, error) {
 	t, err := complete(f, keys)
 	if err != nil {
+		return nil, err
+	}
+	resolved, _ := t.Resolve(context.Background(), net.DefaultResolver, t) // a name that fails is in no pool
+	if err := resolved.CheckOutsidePools(t.Nodes()); err != nil {
 		return nil, err
 	}
 	for _, name := range []string{federation.FileName, access.SecretsDir, "nodes"} {
@@ -121,7 +127,7 @@ func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
 		if err != nil {
 			return enrolled, fmt.Errorf("%s: %w", t.NodeName(id), err)
 		}
-		certified, err := certify(dir, nodeDir, t.Node(id).API)
+		certified, err := certify(dir, nodeDir, t.Node(id).API, t.Credential(id))
 		if err != nil {
 			return enrolled, fmt.Errorf("%s: %w", t.NodeName(id), err)
 		}
@@ -132,7 +138,7 @@ func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
 	return enrolled, nil
 }
 
-// issueIfNeeded issues credentials unless nodeDir has some that t admits. New ones keep the storage key, so the node's disk still opens.
+// issueIfNeeded issues credentials unless nodeDir has some that t admits. New ones seal with a new storage key, and keep the old to open the node's disk.
 func issueIfNeeded(authority *pki.Authority, keys HomeKeys, t *federation.Topology, id session.NodeID, nodeDir string) (issued bool, err error) {
 	serial := t.Credential(id).Serial
 	var old *pki.Credentials
@@ -153,7 +159,7 @@ func issueIfNeeded(authority *pki.Authority, keys HomeKeys, t *federation.Topolo
 		credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
 	}
 	if old != nil {
-		credentials.StorageKey = old.StorageKey
+		credentials.FormerStorageKeys = append(old.FormerStorageKeys, old.StorageKey)
 	}
 	return true, saveCredentials(nodeDir, credentials)
 }

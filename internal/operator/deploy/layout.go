@@ -145,7 +145,11 @@ func WithPlane(t *federation.Topology, name string, hosts []netip.Addr) (*federa
 	if _, err := f.Sky(); err != nil {
 		return nil, err
 	}
-	return federation.New(f)
+	with, err := federation.New(f)
+	if err != nil {
+		return nil, err
+	}
+	return with, with.CheckOutsidePools(with.Nodes()[len(t.Nodes()):])
 }
 
 // placer deals nodes out to hosts and ports.

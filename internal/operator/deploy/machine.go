@@ -75,6 +75,9 @@ func (m *Machine) Has(id session.NodeID) bool {
 	return tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Bound().Addr(), 0)) == nil
 }
 
+// HasRun reports whether `baton up` has ever started a node from this directory.
+func (m *Machine) HasRun(id session.NodeID) bool { return exists(m.process(id).pidPath()) }
+
 // runs reports whether a node has a process here, which it can have after the machine has lost its address.
 func (m *Machine) runs(id session.NodeID) bool {
 	pid, err := m.process(id).pid()
@@ -161,7 +164,14 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 	for _, id := range nodes {
 		group.Go(func() error { return m.await(ctx, id, m.ready) })
 	}
-	return started, group.Wait()
+	err = group.Wait()
+	for _, id := range nodes {
+		if err != nil && firstStart && !first[id.Shard()] {
+			return started, fmt.Errorf("%w\n%[2]s got no first start, since it has been started here before. If it has never been ready, "+
+				"stop it on every machine, delete data/%[2]s.* and run/%[2]s.*, and try again", err, m.Topology.ShardName(id.Shard()))
+		}
+	}
+	return started, err
 }
 
 // foundingMark is a file that exists while a shard's nodes are being given their

@@ -64,7 +64,7 @@ func (p process) start(executable string, firstStart bool) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	cmd := exec.Command(executable, "node", "--dir", p.dir, "--name", p.name)
+	cmd := exec.Command(executable, "node", "--dir", p.dir, "--name", p.name, "--pid-file-fd", "3")
 	if firstStart {
 		cmd.Args = append(cmd.Args, "--first-start")
 	}
@@ -73,8 +73,13 @@ func (p process) start(executable string, firstStart bool) (err error) {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	_, err = pidFile.WriteString(strconv.Itoa(cmd.Process.Pid) + "\n")
-	return errors.Join(err, cmd.Process.Release())
+	return errors.Join(WritePid(int(pidFile.Fd()), cmd.Process.Pid), cmd.Process.Release())
+}
+
+// WritePid fills an open pid file. A node does so too, in case the command that starts it is killed first.
+func WritePid(fd, pid int) error {
+	_, err := syscall.Pwrite(fd, []byte(strconv.Itoa(pid)+"\n"), 0)
+	return err
 }
 
 // stop ends the node, and reports whether it was running.

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -28,15 +29,15 @@ func apiAuthorityFiles(dir string) (certificate, key string) {
 func createAPIAuthority(dir string) error {
 	certificate, key := apiAuthorityFiles(dir)
 	return issue(certificate, key, nil, &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Baton API authority"},
+		Subject:               pkix.Name{CommonName: access.AuthorityName},
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	})
 }
 
-// certify issues a node's TLS certificate if its API needs one, and it has none or has moved to another host.
-func certify(dir, nodeDir, api string) (issued bool, err error) {
+// certify issues a node's TLS certificate if its API needs one, and it has none or an outdated one.
+func certify(dir, nodeDir, api string, credential federation.Credential) (issued bool, err error) {
 	certificate := filepath.Join(nodeDir, access.CertificateFile)
 	if api == "" {
 		return false, nil
@@ -46,11 +47,11 @@ func certify(dir, nodeDir, api string) (issued bool, err error) {
 		return false, err
 	}
 	authority, err := tls.LoadX509KeyPair(apiAuthorityFiles(dir))
-	if err != nil || exists(certificate) && !outdated(certificate, authority.Leaf, endpoint.Host) {
+	if err != nil || exists(certificate) && !outdated(certificate, authority.Leaf, endpoint.Host, credential) {
 		return false, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: filepath.Base(nodeDir)},
+		Subject:     pkix.Name{CommonName: credential.Node, SerialNumber: fmt.Sprint(credential.Serial)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
@@ -62,15 +63,17 @@ func certify(dir, nodeDir, api string) (issued bool, err error) {
 	return true, issue(certificate, filepath.Join(nodeDir, access.KeyFile), &authority, template)
 }
 
-// outdated reports whether the authority issued a certificate for another host. The operator's own is never replaced.
-func outdated(path string, authority *x509.Certificate, host string) bool {
+// outdated reports whether the authority issued a certificate for another host or for earlier
+// credentials, or one that ends soon. The operator's own is never replaced.
+func outdated(path string, authority *x509.Certificate, host string, credential federation.Credential) bool {
 	text, _ := os.ReadFile(path) // what cannot be read is not ours
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return false
 	}
 	certificate, err := x509.ParseCertificate(block.Bytes)
-	return err == nil && certificate.CheckSignatureFrom(authority) == nil && certificate.VerifyHostname(host) != nil
+	return err == nil && certificate.CheckSignatureFrom(authority) == nil &&
+		(certificate.VerifyHostname(host) != nil || access.Superseded(certificate, credential) || access.EndsSoon(certificate))
 }
 
 // issue writes a new key and its certificate, which signs itself if there is no authority.

@@ -30,10 +30,12 @@ type Counting interface {
 }
 
 // Handler serves the metrics of the node, the other parts, the process and the Go runtime.
-func Handler(node Node, others ...Counting) http.Handler {
+func Handler(node Node, others ...Counting) http.Handler { return handlerOf(collector{node, others}) }
+
+func handlerOf(c prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		collector{node, others},
+		c,
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
@@ -50,11 +52,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	status, t := c.node.Status(), c.node.Topology()
-	s := scrape{out: out, topology: t, labels: prometheus.Labels{
-		"shard": t.ShardName(status.Node.Shard()),
-		"node":  t.NodeName(status.Node),
-	}}
-	s.labels["core"] = s.coreName(status.Node.Core())
+	s := newScrape(out, t, status.Node)
 	s.replica(status)
 	s.serving(status)
 	if t.Is(status.Node.Core(), federation.Ground) {
@@ -70,6 +68,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, other := range c.others {
 		other.Counters(counters)
 	}
+	s.counters(counters)
+}
+
+func (s scrape) counters(counters map[string]uint64) {
 	for name, value := range counters {
 		total := float64(value)
 		if what, isTime := strings.CutSuffix(name, "_milliseconds"); isTime {
@@ -84,6 +86,12 @@ type scrape struct {
 	out      chan<- prometheus.Metric
 	topology *federation.Topology
 	labels   prometheus.Labels
+}
+
+func newScrape(out chan<- prometheus.Metric, t *federation.Topology, node session.NodeID) scrape {
+	s := scrape{out: out, topology: t, labels: prometheus.Labels{"shard": t.ShardName(node.Shard()), "node": t.NodeName(node)}}
+	s.labels["core"] = s.coreName(node.Core())
+	return s
 }
 
 func (s scrape) replica(status admin.NodeStatus) {

@@ -52,7 +52,9 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 	if err := r.check(ctx, p); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
-	p.describe(r.Abandoned)
+	if p.describe(); !r.LeaveRetiring {
+		p.describeRetiring(r.Abandoned)
+	}
 	return p, nil
 }
 
@@ -113,6 +115,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	if err := checkMajorities(p.from, p.wish); err != nil {
 		return err
 	}
+	if err := p.wish.CheckOutsidePools(placedAnew(p.from, p.wish)); err != nil {
+		return err
+	}
 	last := afterRetiring(p.wish)
 	if _, err := last.Sky(); err != nil {
 		return fmt.Errorf("the orbit does not fit the planes that would be left: %w", err)
@@ -159,10 +164,11 @@ func revokedIn(t *federation.Topology, shard session.ShardID) (n int) {
 // checkShards refuses to restart a node that its shard cannot do without, or to drain a plane that does not answer.
 func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
 	restarting := slices.DeleteFunc(restarts(p.from, p.wish), p.from.Revoked)
-	if len(restarting) == 0 && !slices.ContainsFunc(p.wish.Cores, func(c federation.Core) bool { return c.Retire }) {
+	retiring := func(c federation.Core) bool { return c.Retire && !r.LeaveRetiring }
+	if len(restarting) == 0 && !slices.ContainsFunc(p.wish.Cores, retiring) {
 		return nil // a revocation must not wait for the slowest shard
 	}
-	status, err := r.Client.Status(ctx)
+	status, err := r.statusAfterElections(ctx, restarting)
 	if err != nil {
 		return err
 	}
@@ -178,11 +184,23 @@ func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
 	}
 	for _, c := range p.wish.Cores {
 		silent := func(s model.ShardStatus) bool { return s.Core == c.Name && s.Leader == nil }
-		if c.Retire && !slices.Contains(r.Abandoned, c.Name) && slices.ContainsFunc(status.Shards, silent) {
+		if retiring(c) && !slices.Contains(r.Abandoned, c.Name) && slices.ContainsFunc(status.Shards, silent) {
 			return fmt.Errorf("%[1]s does not answer, and may hold usage that has not reached its homes. Start it, or give that up with --abandon %[1]s", c.Name)
 		}
 	}
 	return nil
+}
+
+// statusAfterElections asks a few times while one of the nodes' shards is silent: a run that was killed may just have restarted its leader.
+func (r *Reshaper) statusAfterElections(ctx context.Context, nodes []session.NodeID) (status model.Status, err error) {
+	for range 4 { // each waits 1.5 s for a shard that is silent
+		status, err = r.Client.Status(ctx)
+		leaders := status.Leaders()
+		if err != nil || !slices.ContainsFunc(nodes, func(id session.NodeID) bool { return leaders[id.Shard()] == nil }) {
+			break
+		}
+	}
+	return status, err
 }
 
 // willStartAllOf reports whether each node that a leader misses is one that Apply starts.
@@ -219,6 +237,11 @@ func restarts(from, to *federation.Topology) []session.NodeID {
 	})
 }
 
+// placedAnew lists the nodes that are new or have moved.
+func placedAnew(from, to *federation.Topology) []session.NodeID {
+	return slices.DeleteFunc(to.Nodes(), func(id session.NodeID) bool { return from.Node(id) != nil && !moves(from, to, id) })
+}
+
 func moves(from, to *federation.Topology, id session.NodeID) bool {
 	was, is := from.Node(id), to.Node(id)
 	return was.Reached() != is.Reached() || was.Listen != is.Listen || was.API != is.API
@@ -229,7 +252,7 @@ func servers(t *federation.Topology) []session.NodeID {
 	return slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return t.Is(id.Core(), federation.Gateway) })
 }
 
-func (p *Plan) describe(abandoned []string) {
+func (p *Plan) describe() {
 	from, wish := p.from, p.wish
 	line := func(format string, args ...any) { p.Lines = append(p.Lines, fmt.Sprintf(format, args...)) }
 	switch {
@@ -240,6 +263,9 @@ func (p *Plan) describe(abandoned []string) {
 	}
 	if from.Turn() != wish.Turn() {
 		line("Change the bundle from %v to %v, for each node from its next restart.", from.Turn(), wish.Turn())
+	}
+	if from.Unmarked != wish.Unmarked {
+		line("Change unmarked to %v.", wish.Unmarked)
 	}
 	if !from.TopUpsKnownFrom.Equal(wish.TopUpsKnownFrom) {
 		line("Change top_ups_known_from. A top-up that the restored backup includes would count again, if it is no longer refused.")
@@ -275,12 +301,15 @@ func (p *Plan) describe(abandoned []string) {
 			line("Count %s as at the site %q.", wish.NodeName(id), site)
 		}
 	}
-	for _, c := range wish.Cores {
+}
+
+func (p *Plan) describeRetiring(abandoned []string) {
+	for _, c := range p.wish.Cores {
 		switch {
 		case c.Retire && slices.Contains(abandoned, c.Name):
-			line("Retire %s as it is: its calls drop, and the usage that it holds is lost.", c.Name)
+			p.Lines = append(p.Lines, fmt.Sprintf("Retire %s as it is: its calls drop, and the usage that it holds is lost.", c.Name))
 		case c.Retire:
-			line("Retire %s: hand its sessions over, wait for its usage, and remove it.", c.Name)
+			p.Lines = append(p.Lines, fmt.Sprintf("Retire %s: hand its sessions over, wait for its usage, and remove it.", c.Name))
 		}
 	}
 }

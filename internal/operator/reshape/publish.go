@@ -12,7 +12,6 @@ import (
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 )
 
@@ -112,16 +111,11 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 
 // offer gives t to those of the nodes that answer. A survey shows which have taken it.
 func (r *Reshaper) offer(ctx context.Context, t *federation.Topology, nodes []session.NodeID) error {
-	authority, err := deploy.Authority(r.Machine.Dir)
+	text, err := textOf(t.File)
 	if err != nil {
 		return err
 	}
-	var file model.SignedFile
-	file.YAML, err = textOf(t.File)
-	if err != nil {
-		return err
-	}
-	file.Signature, err = authority.SignFile(file.YAML)
+	file, err := r.sign(text)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,9 @@ type Reshaper struct {
 	NoStart   bool     // a supervisor runs this machine's nodes
 	InPlace   bool     // the wish is the directory's own file, so no step may hold a part of it back
 	Abandoned []string // planes to retire without a drain
-	Say       func(format string, args ...any)
+	// LeaveRetiring does not wait for the planes that the file asks to have retired: a later `baton apply` does.
+	LeaveRetiring bool
+	Say           func(format string, args ...any)
 }
 
 // Lock keeps other changes out of a federation's directory until it is closed, or the process ends.

@@ -19,7 +19,7 @@ const lastReadings = 4 * time.Second
 func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]session.NodeID, error) {
 	t := r.topology()
 	leaving := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return !c.Retire })
-	if len(leaving) == 0 {
+	if len(leaving) == 0 || r.LeaveRetiring {
 		return behind, nil
 	}
 	draining := slices.DeleteFunc(leaving, func(c federation.Core) bool { return slices.Contains(r.Abandoned, c.Name) })

@@ -125,7 +125,7 @@ func parseMSISDN(cell string) (session.MSISDN, error) {
 	if err != nil {
 		return session.MSISDN{}, err
 	}
-	return session.ParseMSISDN(s)
+	return model.ParseNumber(s)
 }
 
 // parseKeys reads the three key cells. Its errors never quote them.

@@ -3,24 +3,29 @@ package simfile
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
 )
 
-// Opening is what a subscriber brings from another core. The SQN raises the
-// home's, and the rest applies only to a subscriber who is new.
+// Opening is what a subscriber brings from another core. The SQN raises the home's.
 type Opening struct {
 	SQN, BalanceBytes uint64
 	Prepaid, Barred   bool
+	Given             admin.Terms // which of the bar and the balance have a cell
 }
 
 var barredWords = map[string]bool{
 	"": false, "false": false, "no": false, "0": false, "active": false,
 	"true": true, "yes": true, "1": true, "inactive": true,
 }
+
+// zeroFraction is how a spreadsheet may end a whole number. Three zeros could be thousands.
+var zeroFraction = regexp.MustCompile(`[.,](00?|0{4,})$`)
 
 // sqnHexDigits is how SIM vendors and srsRAN write an SQN.
 const sqnHexDigits = 12
@@ -30,6 +35,9 @@ func parseOpening(sqn, barred, balance string) (o Opening, err error) {
 	o.Barred, known = barredWords[strings.ToLower(barred)]
 	if !known {
 		return o, fmt.Errorf("barred is %.12q; it must be true or false", barred)
+	}
+	if barred != "" {
+		o.Given |= admin.GivesBar
 	}
 	if sqn != "" {
 		digits, isHex := strings.CutPrefix(strings.ToLower(sqn), "0x")
@@ -43,8 +51,8 @@ func parseOpening(sqn, barred, balance string) (o Opening, err error) {
 		}
 	}
 	if balance != "" {
-		o.Prepaid = true
-		o.BalanceBytes, err = strconv.ParseUint(balance, 10, 64)
+		o.Prepaid, o.Given = true, o.Given|admin.GivesPayment|admin.GivesBalance
+		o.BalanceBytes, err = strconv.ParseUint(zeroFraction.ReplaceAllString(balance, ""), 10, 64)
 		if err != nil || o.BalanceBytes > model.MaxBytes {
 			return o, fmt.Errorf("balance_bytes is %.20q; it must be digits only, up to 2^53", balance)
 		}

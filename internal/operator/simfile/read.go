@@ -20,6 +20,7 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
+	"baton/internal/base/table"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 )
@@ -27,7 +28,8 @@ import (
 // Limits of one file.
 const (
 	MaxRows     = 50_000_000
-	maxProblems = 50 // reading stops at this many
+	maxRowBytes = 1 << 20 // a cell takes some fifty bytes of memory, however short it is
+	maxProblems = 50      // reading stops at this many
 )
 
 // Row is one subscriber. It is small and shares its Labels, so that millions fit in memory.
@@ -85,19 +87,30 @@ func Read(r io.Reader) (*File, error) {
 	}
 	p := parser{header: h, labels: map[Labels]*Labels{}}
 	file := &File{Ignored: h.ignored}
-	seen := map[session.IMSI]int32{}
+	imsis := duplicates{key: func(row *Row) uint64 { return row.IMSI.Key() }}
+	numbers := duplicates{key: func(row *Row) uint64 { return row.MSISDN.Key() }}
+	var row Row // outside the loop, since it escapes
+	checkUnique := func() error {
+		if first := imsis.firstLine(&row, file.Rows); first != 0 {
+			return fmt.Errorf("IMSI %v is a duplicate of line %d", row.IMSI, first)
+		}
+		if first := numbers.firstLine(&row, file.Rows); first != 0 {
+			return fmt.Errorf("MSISDN %v is a duplicate of line %d", row.MSISDN, first)
+		}
+		return nil
+	}
 	var problems Problems
-	err = rows(func(line int, cells []string) error {
+	err = rows(func(line int, cells []string) (err error) {
 		if h.has(colAlgorithm) && strings.HasPrefix(cells[0], "#") { // srsRAN leaves out such a row, keys and all
 			return nil
 		}
-		row, err := p.row(cells)
+		row, err = p.row(cells)
 		if err != nil && (isBlank(cells) || isComment(cells) || h.repeats(cells)) {
 			return nil
 		}
 		row.Line = int32(line)
-		if first, again := seen[row.IMSI]; err == nil && again {
-			err = fmt.Errorf("IMSI %v is a duplicate of line %d", row.IMSI, first)
+		if err == nil {
+			err = checkUnique()
 		}
 		switch {
 		case err != nil && problems.Add(row.Line, err):
@@ -109,7 +122,6 @@ func Read(r io.Reader) (*File, error) {
 		case len(file.Rows) == cap(file.Rows): // append's own small steps would copy millions of rows five times over
 			file.Rows = slices.Grow(file.Rows, len(file.Rows))
 		}
-		seen[row.IMSI] = row.Line
 		file.Rows = append(file.Rows, row)
 		return nil
 	})
@@ -120,6 +132,33 @@ func Read(r io.Reader) (*File, error) {
 		return nil, err
 	}
 	return file, nil
+}
+
+// duplicates finds a value that two rows have. A vendor's file is in order, and needs no table for as long as that lasts.
+type duplicates struct {
+	key     func(*Row) uint64 // zero if the row has no value
+	highest uint64
+	lines   *table.Table[uint64, int32]
+}
+
+// firstLine returns the line of an earlier row that has the same value, or zero.
+func (d *duplicates) firstLine(row *Row, earlier []Row) int32 {
+	key := d.key(row)
+	if key == 0 || d.lines == nil && key > d.highest {
+		d.highest = max(d.highest, key)
+		return 0
+	}
+	if d.lines == nil {
+		d.lines = new(table.Table[uint64, int32])
+		for i := range earlier {
+			d.lines.Put(d.key(&earlier[i]), earlier[i].Line)
+		}
+	}
+	first := d.lines.Get(key)
+	if first == 0 {
+		d.lines.Put(key, row.Line)
+	}
+	return first
 }
 
 // open decodes the text and finds its columns. rows reads the rest.
@@ -151,15 +190,20 @@ func open(r io.Reader) (h *header, rows func(rowFunc) error, err error) {
 }
 
 func (h *header) readTable(body io.Reader, each rowFunc) error {
-	for reader := newReader(body, h.separator); ; {
+	limited, line := &io.LimitedReader{R: body}, 0
+	for reader := newReader(limited, h.separator); ; {
+		limited.N = maxRowBytes
 		cells, err := reader.Read()
+		if limited.N == 0 {
+			return fmt.Errorf("line %d: the row goes on for over a megabyte; a quotation mark in it may never be closed", h.line+line+1)
+		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		line, _ := reader.FieldPos(0)
+		line, _ = reader.FieldPos(0)
 		if h.separator == ' ' && !isBlank(cells) {
 			cells = strings.Fields(strings.Join(cells, " ")) // tabs part cells too
 		}
@@ -223,12 +267,9 @@ func (p *parser) row(cells []string) (row Row, err error) {
 	row.K, row.OPc, row.KeepKeys, errs[1] = parseKeys(keys)
 	row.MSISDN, errs[2] = parseMSISDN(cell(colMSISDN))
 	row.Labels, errs[3] = p.share(Labels{cell(colPlan), cell(colHome), cell(colAnchor)})
-	if !row.KeepKeys { // else it is an export of somebody who exists, and these are for reading
-		var opening Opening
-		opening, errs[4] = parseOpening(cell(colSQN), cell(colBarred), cell(colBalance))
-		if opening != (Opening{}) {
-			row.Opening = new(opening)
-		}
+	var opening Opening
+	if opening, errs[4] = parseOpening(cell(colSQN), cell(colBarred), cell(colBalance)); opening != (Opening{}) {
+		row.Opening = new(opening)
 	}
 	return row, cmp.Or(errs[:]...)
 }

@@ -2,11 +2,14 @@ package simfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+
+	"baton/internal/protocol/admin"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -63,16 +66,16 @@ func TestEveryOrdinaryFormGivesTheSameSubscriber(t *testing.T) {
 }
 
 func TestVendorsAndOtherCoresFilesGiveTheSameSubscribers(t *testing.T) {
-	const bare, numbered = "1  <nil>|2  <nil>|3  <nil>", "1 447700900001 <nil>|2 447700900002 <nil>|3 447700900003 <nil>"
-	const open5GS = "1 447700900001 &{4660 0 false false}|2  <nil>|3  &{0 0 false true}"
+	const bare, numbered = "1  0 -|2  0 -|3  0 -", "1 447700900001 0 -|2 447700900002 0 -|3 447700900003 0 -"
+	const open5GS = "1 447700900001 4660 active|2  0 active|3  0 barred"
 	for name, want := range map[string]string{
 		"spaces.txt":   numbered,
 		"vendor.out":   bare,
-		"user_db.csv":  "1  &{4660 0 false false}|2  <nil>|3  &{255 0 false false}",
+		"user_db.csv":  "1  4660 -|2  0 -|3  255 -",
 		"open5gs.json": open5GS,
 		"open5gs.csv":  open5GS,
-		"magma.json":   "1 447700900001 <nil>|2  <nil>|3  &{0 0 false true}",
-		"magma.csv":    "1  <nil>|2  <nil>|3  &{0 0 false true}",
+		"magma.json":   "1 447700900001 0 active|2  0 active|3  0 barred",
+		"magma.csv":    "1  0 active|2  0 active|3  0 barred",
 	} {
 		text, err := os.ReadFile("testdata/" + name)
 		if err != nil {
@@ -92,7 +95,12 @@ func TestVendorsAndOtherCoresFilesGiveTheSameSubscribers(t *testing.T) {
 				if hex.EncodeToString(r.K[:]) != k || hex.EncodeToString(r.OPc[:]) != opc {
 					t.Errorf("%s: line %d has other keys", name, r.Line)
 				}
-				got = append(got, fmt.Sprint(strings.TrimPrefix(r.IMSI.String(), "00101000000000"), " ", r.MSISDN, " ", r.Opening))
+				o := cmp.Or(r.Opening, new(Opening))
+				bar := map[bool]string{false: "active", true: "barred"}[o.Barred]
+				if o.Given != admin.GivesBar {
+					bar = "-"
+				}
+				got = append(got, fmt.Sprint(strings.TrimPrefix(r.IMSI.String(), "00101000000000"), " ", r.MSISDN, " ", o.SQN, " ", bar))
 			}
 			if strings.Join(got, "|") != want {
 				t.Errorf("%s gives %q, want %q", name, got, want)
@@ -196,4 +204,25 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.N*rows)/b.Elapsed().Seconds(), "rows/s")
+}
+
+func TestAnEndlessRowIsRefusedUnread(t *testing.T) {
+	text := strings.NewReader("imsi,k,opc\n" + strings.Repeat(",", 40<<20))
+	if _, err := Read(text); err == nil || !strings.Contains(err.Error(), "line 2: the row goes on") || text.Len() < 38<<20 {
+		t.Errorf("with %d bytes unread, it ended in %v", text.Len(), err)
+	}
+}
+
+func TestADuplicateIsFoundWhereverTheOrderEnds(t *testing.T) {
+	for _, order := range []string{"122", "121", "1321", "3123", "13242"} {
+		text := "imsi,k,opc\n"
+		for _, n := range order {
+			text += fmt.Sprintf("00101000000000%c,%s,%s\n", n, k, opc)
+		}
+		last := len(order) - 1
+		want := fmt.Sprintf("line %d: IMSI 00101000000000%c is a duplicate of line %d", 2+last, order[last], 2+strings.IndexByte(order, order[last]))
+		if _, err := Read(strings.NewReader(text)); err == nil || err.Error() != want {
+			t.Errorf("%s: got %v, want %s", order, err, want)
+		}
+	}
 }

@@ -22,9 +22,15 @@ const chunkRows = 240_000
 // Totals counts what an import did.
 type Totals struct{ Created, Updated, Unchanged, Refused int }
 
+// Options say what an import may do to subscribers that exist.
+type Options struct {
+	ReplaceKeys bool
+	Standing    model.Standing
+}
+
 // Import checks every row against the federation, and only then writes any.
 // It calls progress with the number of rows of each finished stretch.
-func Import(ctx context.Context, c *client.Client, rows []Row, progress func(rows int)) (totals Totals, err error) {
+func Import(ctx context.Context, c *client.Client, rows []Row, options Options, progress func(rows int)) (totals Totals, err error) {
 	plans, err := c.Plans(ctx)
 	if err != nil {
 		return totals, err
@@ -43,6 +49,10 @@ func Import(ctx context.Context, c *client.Client, rows []Row, progress func(row
 			s.IMSI, s.MSISDN, s.K, s.OPc, s.KeepKeys = row.IMSI, row.MSISDN, row.K, row.OPc, row.KeepKeys
 			if o := row.Opening; o != nil {
 				s.SQN, s.Barred, s.Prepaid, s.BalanceBytes = o.SQN, o.Barred, o.Prepaid, o.BalanceBytes
+				s.Terms = options.Standing.Terms(o.Given)
+			}
+			if options.ReplaceKeys {
+				s.Terms |= admin.ReplaceKeys
 			}
 			batch = append(batch, s)
 		}
@@ -106,7 +116,7 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, prefixes bool) (
 		return 0, err
 	}
 	for _, shard := range t.GroundShards {
-		err := c.Scan(ctx, shard, false, func(page *model.SubscriberPage) error {
+		err := c.Scan(ctx, shard, func(page *model.SubscriberPage) error {
 			for i := range page.Subscribers {
 				if err := out.Write(cellsOf(t, &page.Subscribers[i], prefixes)); err != nil {
 					return err

@@ -11,7 +11,6 @@ package tunnel
 import (
 	"errors"
 	"fmt"
-	"log"
 	"net"
 	"net/netip"
 	"os"
@@ -38,7 +37,7 @@ const queueLength = 4096
 
 // device is a TUN interface. It goes, with its address and routes, when it is closed.
 type device struct {
-	queues  []*queue
+	lanes   []*lane
 	place   Place
 	netlink *netlink.Handle
 	link    netlink.Link
@@ -50,13 +49,14 @@ type device struct {
 	routes  []netip.Prefix
 }
 
-func openDevice(place Place, queues int, log *log.Logger) (*device, error) {
+// openDevice makes an interface with that many lanes, of one queue each or of two.
+func openDevice(place Place, lanes, queuesEach int) (*device, error) {
 	d := &device{place: place, closing: make(chan struct{})}
 	opened := make(chan error)
 	go func() {
 		// The thread may enter another namespace, so it stays locked and ends with this goroutine.
 		runtime.LockOSThread()
-		opened <- d.open(queues)
+		opened <- d.open(lanes, queuesEach)
 	}()
 	err := <-opened
 	if errors.Is(err, os.ErrPermission) {
@@ -65,11 +65,10 @@ func openDevice(place Place, queues int, log *log.Logger) (*device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making the interface %s: %w", place.Name, err)
 	}
-	d.mending.Go(func() { d.keepMended(log) })
 	return d, nil
 }
 
-func (d *device) open(queues int) (err error) {
+func (d *device) open(lanes, queuesEach int) (err error) {
 	if d.place.Namespace != "" {
 		if err := enter(d.place.Namespace); err != nil {
 			return err
@@ -81,11 +80,18 @@ func (d *device) open(queues int) (err error) {
 	if d.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
 		return err
 	}
-	for err == nil && len(d.queues) < queues {
-		var q *queue
-		if q, err = openQueue(d.place.Name, queues > 1); err == nil {
-			d.queues = append(d.queues, q)
+	for range lanes {
+		l := &lane{}
+		d.lanes = append(d.lanes, l)
+		for err == nil && len(l.queues) < queuesEach {
+			var fd int
+			if fd, err = openQueue(d.place.Name, queuesEach > 1); err == nil {
+				l.queues = append(l.queues, fd)
+			}
 		}
+	}
+	if err == nil && queuesEach > 1 {
+		err = steer(d.lanes)
 	}
 	if err == nil {
 		d.link, err = d.netlink.LinkByName(d.place.Name)
@@ -112,8 +118,10 @@ func (d *device) Close() error {
 	d.mending.Wait()
 	d.netlink.Close()
 	var err error
-	for _, q := range d.queues {
-		err = errors.Join(err, unix.Close(q.fd))
+	for _, l := range d.lanes {
+		for _, fd := range l.queues {
+			err = errors.Join(err, unix.Close(fd))
+		}
 	}
 	return err
 }

@@ -19,8 +19,8 @@ import (
 	"baton/internal/network/pki"
 )
 
-// maxQueues is as many as one packet loop can keep busy. More processors need more nodes.
-const maxQueues = 8
+// maxLanes is as many as one packet loop can keep busy. More processors need more nodes.
+const maxLanes = 8
 
 // Gateway is the anchors' door to a data network, through a TUN interface.
 type Gateway struct {
@@ -29,7 +29,10 @@ type Gateway struct {
 	Credentials *pki.Credentials
 	Place       Place
 	Address     netip.Addr // of the interface, if it is to have one
-	Log         *log.Logger
+	// ReachFederation lets phones send to the addresses of the federation's own nodes.
+	ReachFederation bool
+	Health          *Health
+	Log             *log.Logger
 }
 
 // Run routes the phones' addresses into the interface, and carries packets until ctx ends. Then it hands its phones to the other nodes, and hands in its last counts.
@@ -39,6 +42,11 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
 		}
 	}
+	door := &door{health: g.Health, open: g.ReachFederation}
+	door.forbid(g.Topology)
+	if g.Address.IsValid() && door.forbidden.Get(session.AddressOf(g.Address)) {
+		return fmt.Errorf("%v is an address of one of the federation's nodes, which phones may not reach; choose another, or add --reach-federation", g.Address)
+	}
 	socket, err := udp.Listen(g.Topology.Node(g.Credentials.Node).Bound())
 	if err != nil {
 		return err
@@ -47,7 +55,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if short := socket.CheckBuffer(); short != nil {
 		g.Log.Print(short)
 	}
-	device, err := openDevice(g.Place, min(runtime.GOMAXPROCS(0), maxQueues), g.Log)
+	device, err := openDevice(g.Place, min(runtime.GOMAXPROCS(0), maxLanes), 2)
 	if err != nil {
 		return err
 	}
@@ -62,11 +70,17 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err := device.route(routes, g.Topology); err != nil {
 		return err
 	}
-	door, err := gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, l, l.deliver)
+	door.loop = l
+	door.Gateway, err = gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, door.deliver)
 	if err != nil {
 		return err
 	}
-	l.turned = door.Turned
+	door.CountWhenWritten()
+	l.turned, l.written = door.Turned, door.Written
+	way := reach{prefixes: g.Topology.Core(g.Credentials.Node.Core()).Routes, widest: map[netip.Prefix]int{}}
+	look := func(down error) { door.looked(way.look(device, down), g.Log) }
+	look(nil)
+	device.keepMended(g.Log, look)
 	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)
@@ -81,7 +95,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 }
 
 // stop hands the node's phones to the others, and waits for its counts to be saved.
-func (g Gateway) stop(ctx context.Context, l *loop, door *gateway.Gateway) error {
+func (g Gateway) stop(ctx context.Context, l *loop, door *door) error {
 	if _, err := l.finish(ctx, door, lastWordsFor, func() bool { return door.Drain(mono.Now()) }); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,7 @@ const (
 	// wait as a node's do, unless they are of bulkBytes on average: those fill their datagrams anyway.
 	bulkBytes   = 400
 	shortGather = 250 * time.Microsecond
-	// With this many packets in a turn, the queues are worked beside the next turn, each on a processor of its own.
+	// With this many packets in a turn, the lanes are worked beside the next turn, each on a processor of its own.
 	heavyTurn = 256
 	// A phone that is stopping stays this long for its counts to be saved, and as long again for its detach.
 	lastWordsFor   = 3 * time.Second
@@ -39,7 +38,7 @@ type endpoint interface {
 // traffic counts whole IP packets, as they are billed.
 type traffic struct {
 	sentBytes     uint64 // taken from the interface
-	receivedBytes uint64 // handed to it
+	receivedBytes uint64 // written to it
 	unsendable    uint64 // packets that were not IPv4, or too long
 	failedWrites  uint64 // that the interface refused
 }
@@ -52,14 +51,15 @@ func (t traffic) String() string {
 // loop moves packets between an interface and a socket. It belongs to one goroutine.
 //
 // A small packet costs the kernel several times what it costs the protocol. So under load the loop
-// keeps only the protocol, and has other goroutines work the interface's queues meanwhile.
+// keeps only the protocol, and has other goroutines work the interface's lanes meanwhile.
 type loop struct {
 	traffic
-	queues []*queue
-	socket udp.Socket
-	gather time.Duration
-	turned func(now mono.Time, queue, spare time.Duration) // may be nil
-	spare  time.Duration                                   // of the last turn
+	lanes   []*lane
+	socket  *udp.Conn
+	gather  time.Duration
+	turned  func(now mono.Time, queue, spare time.Duration) // may be nil
+	written func(now mono.Time, taken []bool)               // may be nil
+	spare   time.Duration                                   // of the last turn
 	// The protocol fills one shift. The other is idle, or at work.
 	filling, other *shift
 	handled        int // packets to and from the interface in this turn
@@ -69,17 +69,21 @@ type loop struct {
 }
 
 func newLoop(d *device, socket *udp.Conn, gather time.Duration) *loop {
-	for _, q := range d.queues {
-		socket.Watch(q.fd)
+	for _, l := range d.lanes {
+		for _, fd := range l.queues {
+			socket.Watch(fd)
+		}
 	}
-	return &loop{queues: d.queues, socket: socket, gather: gather, filling: newShift(d.queues), other: newShift(d.queues)}
+	return &loop{lanes: d.lanes, socket: socket, gather: gather, filling: newShift(d.lanes), other: newShift(d.lanes)}
 }
 
-// totals returns what the loop has carried. It must not be running.
+// totals returns what the loop has carried.
 func (l *loop) totals() traffic {
 	t := l.traffic
-	for _, q := range l.queues {
-		t.unsendable, t.failedWrites = t.unsendable+q.unreadable, t.failedWrites+q.failedWrites
+	for _, lane := range l.lanes {
+		t.receivedBytes += lane.writtenBytes.Load()
+		t.unsendable += lane.unreadable.Load()
+		t.failedWrites += lane.failedWrites.Load()
 	}
 	return t
 }
@@ -112,16 +116,19 @@ func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, 
 // run turns the loop until ctx ends, and then returns nil.
 func (l *loop) run(ctx context.Context, e endpoint) error {
 	defer context.AfterFunc(ctx, l.socket.Wake)()
-	defer l.settle()
+	defer l.socket.Flush()
+	defer func() { l.settle(mono.Now()) }()
 	for now := mono.Now(); ctx.Err() == nil; {
 		t := l.topology.Swap(nil)
 		if t != nil {
 			e.SetTopology(t)
 		}
-		datagrams, read := l.exchange(now, e.Flush(now))
+		datagrams, read := l.exchange(now, e)
+		l.filling.readAt = time.Now()
 		now, l.handled, l.handledBytes, l.backlog = mono.Now(), 0, 0, false
 		l.report(now, datagrams)
 		for _, d := range datagrams {
+			d.Waited += now.Sub(l.socket.ReadAt()) // the process may have been paused since
 			e.Receive(now, d)
 		}
 		for _, s := range read {
@@ -134,16 +141,19 @@ func (l *loop) run(ctx context.Context, e endpoint) error {
 }
 
 // exchange gives the kernel what a turn has made, and returns what the next is to take. A shift that it returns may be nil.
-func (l *loop) exchange(now, until mono.Time) (datagrams []udp.Datagram, read [2]*shift) {
-	if l.handled >= heavyTurn && len(l.queues) > 1 {
-		l.other.finish(l.socket)
+func (l *loop) exchange(now mono.Time, e endpoint) (datagrams []udp.Datagram, read [2]*shift) {
+	if l.handled >= heavyTurn && len(l.lanes) > 1 {
+		l.await(now, l.other)
 		l.filling, l.other = l.other, l.filling
 		l.other.start()
+		e.Flush(now)
+		l.socket.Flush()
 		l.spare = 0
 		return l.socket.Read(0, 0), [...]*shift{l.filling, nil}
 	}
-	l.settle()
-	notBefore := now.Add(l.gather)
+	l.settle(now)
+	until, notBefore := e.Flush(now), now.Add(l.gather)
+	l.socket.Flush()
 	if l.handledBytes > l.handled*bulkBytes {
 		notBefore = now.Add(shortGather)
 	}
@@ -167,11 +177,20 @@ func (l *loop) report(now mono.Time, datagrams []udp.Datagram) {
 	}
 }
 
-// settle gives the kernel everything that is waiting for it.
-func (l *loop) settle() {
-	l.other.finish(l.socket)
+// settle gives the interface everything that is waiting for it.
+func (l *loop) settle(now mono.Time) {
+	l.await(now, l.other)
 	l.filling.write()
-	l.filling.finish(l.socket)
+	l.await(now, l.filling)
+}
+
+// await waits for a shift's work, and tells the endpoint what the interface took.
+func (l *loop) await(now mono.Time, s *shift) {
+	s.working.Wait()
+	if l.written != nil && len(s.taken) > 0 {
+		l.written(now, s.taken)
+	}
+	s.taken = s.taken[:0]
 }
 
 // finish turns the loop for up to some time more, and reports whether it has ended because done said so.
@@ -211,17 +230,8 @@ func (l *loop) send(now mono.Time, s *shift, e endpoint) (err error) {
 	return err
 }
 
-// deliver queues a packet for the interface. One sender's all take one queue, so they stay in order.
+// deliver queues a packet for the interface.
 func (l *loop) deliver(_ mono.Time, _ session.Epoch, ip []byte) {
-	var offload [offloadBytes]byte
-	queues := l.filling.queues
-	queues[uint32(session.Packet(ip).Source())%uint32(len(queues))].out.add(offload[:], ip)
+	l.filling.add(ip)
 	l.handled, l.handledBytes = l.handled+1, l.handledBytes+len(ip)
-	l.receivedBytes += uint64(len(ip))
-}
-
-// Send implements udp.Sender for the endpoint.
-func (l *loop) Send(to netip.AddrPort, data []byte) {
-	l.filling.datagrams.add(data, nil)
-	l.filling.to = append(l.filling.to, to)
 }

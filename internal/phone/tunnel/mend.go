@@ -13,10 +13,15 @@ import (
 )
 
 // The kernel drops an interface's routes when it goes down, and tells nobody of that. So they are looked at this often.
-const mendEvery = 500 * time.Millisecond
+const mendEvery = 250 * time.Millisecond
 
 // keepMended puts back the address and the routes whenever the interface is up without them, until it is closed.
-func (d *device) keepMended(log *log.Logger) {
+// It tells looked each time what is wrong with the interface, if anything.
+func (d *device) keepMended(log *log.Logger, looked func(error)) {
+	d.mending.Go(func() { d.mendUntilClosed(log, looked) })
+}
+
+func (d *device) mendUntilClosed(log *log.Logger, looked func(error)) {
 	ticker := time.NewTicker(mendEvery)
 	defer ticker.Stop()
 	for trouble := ""; ; {
@@ -34,6 +39,7 @@ func (d *device) keepMended(log *log.Logger) {
 			trouble = ""
 			log.Printf("%s had lost its address or routes, and has them again", d.place.Name)
 		}
+		looked(err)
 	}
 }
 

@@ -89,6 +89,11 @@ func (n *network) connectWith(overlap string) *network {
 	n.up()
 	n.gateway = n.core.start(n.baton, "gateway", "--netns", n.internet.name, "--address", farEnd)
 	n.gateway.says("is up", 1)
+	return n.attach(overlap)
+}
+
+// attach starts the phone at plane-1.
+func (n *network) attach(overlap string) *network {
 	n.phone = n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--steer", "--overlap", overlap)
 	n.phone.says("attached at plane-1", 1)
 	n.address = regexp.MustCompile(`address (\S+) `).FindStringSubmatch(n.phone.output())[1]

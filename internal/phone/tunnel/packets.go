@@ -2,7 +2,7 @@ package tunnel
 
 import "iter"
 
-// packets is a batch of packets or datagrams, end to end in one buffer.
+// packets is a batch of packets, end to end in one buffer.
 type packets struct {
 	bytes []byte
 	ends  []int

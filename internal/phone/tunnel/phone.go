@@ -51,18 +51,18 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, socket.Close()) }()
-	device, err := openDevice(p.Place, 1, p.Log)
+	device, err := openDevice(p.Place, 1, 1)
 	if err != nil {
 		return err
 	}
 	running, fail := context.WithCancel(ctx)
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
-	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, socket, h)
 	h.index = h.beam.Add(p.SIM, p.Cell)
 	h.attachAt = mono.Now()
 	go h.loop.follow(running, p.File, p.Topology, p.Log)
-	go h.watchAddress(running)
+	device.keepMended(p.Log, func(error) { h.lookAtAddress() })
 	err = h.loop.run(running, h)
 	if err == nil {
 		err = h.stop(ctx)
@@ -81,7 +81,7 @@ type handset struct {
 	fail   func() // ends the loop, after err is set
 	err    error
 
-	way         atomic.Pointer[underlay] // shared with watchAddress, like readdressed
+	way         atomic.Pointer[underlay] // shared with lookAtAddress, like readdressed
 	readdressed atomic.Bool
 
 	heard       []phone.Beacon

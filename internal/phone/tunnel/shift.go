@@ -2,84 +2,105 @@ package tunnel
 
 import (
 	"errors"
-	"net/netip"
 	"sync"
+	"time"
 
-	"baton/internal/base/udp"
+	"baton/internal/dataplane/gateway"
+	"baton/internal/model/session"
 )
 
-// shift is what one turn of the loop exchanges with the kernel.
+// shift is what one turn of the loop exchanges with the interface.
 type shift struct {
-	queues []exchange
-	// datagrams leave only when the packets have been written, since they may acknowledge those.
-	datagrams packets
-	to        []netip.AddrPort
-	working   sync.WaitGroup
+	lanes []exchange
+	// taken says of each packet that was given to the shift whether the interface took it.
+	taken   []bool
+	readAt  time.Time // when they were read from the socket
+	working sync.WaitGroup
 }
 
-// exchange is a shift's work on one queue.
+// exchange is a shift's work on one lane.
 type exchange struct {
-	*queue
+	*lane
 	out, in packets
-	more    bool // may be waiting
+	places  []int // of out's packets, in taken
+	more    bool  // may be waiting
 	err     error
 }
 
-func newShift(queues []*queue) *shift {
+func newShift(lanes []*lane) *shift {
 	s := &shift{}
-	for _, q := range queues {
-		s.queues = append(s.queues, exchange{queue: q})
+	for _, l := range lanes {
+		s.lanes = append(s.lanes, exchange{lane: l})
 	}
 	return s
 }
 
-// start writes and then reads each queue on a goroutine of its own.
+// add queues a packet for the interface. One sender's all take one lane, so they stay in order.
+func (s *shift) add(ip session.Packet) {
+	var offload [offloadBytes]byte
+	x := &s.lanes[uint32(ip.Source())%uint32(len(s.lanes))]
+	x.out.add(offload[:], ip)
+	x.places, s.taken = append(x.places, len(s.taken)), append(s.taken, false)
+}
+
+// refuse takes note of a packet that is not to be written.
+func (s *shift) refuse() { s.taken = append(s.taken, false) }
+
+// start writes and then reads each lane on a goroutine of its own.
 func (s *shift) start() {
-	for i := range s.queues {
+	for i := range s.lanes {
 		s.working.Go(func() {
-			x := &s.queues[i]
-			x.write(&x.out)
+			x := &s.lanes[i]
+			s.writeLane(x)
 			x.more, x.err = x.read(&x.in)
 		})
 	}
 }
 
 func (s *shift) write() {
-	for i := range s.queues {
-		s.queues[i].write(&s.queues[i].out)
+	for i := range s.lanes {
+		s.writeLane(&s.lanes[i])
 	}
 }
 
+// writeLane empties an exchange. It cannot fail: a malformed packet is enough to have a write refused.
+// The process may be paused at any point, so it looks at the clock before each write.
+func (s *shift) writeLane(x *exchange) {
+	for i := 0; i < x.out.len(); {
+		offered, next := join(&x.out, i, x.room[:])
+		if time.Since(s.readAt) < gateway.StaleAfter && x.write(offered) {
+			for ; i < next; i++ {
+				s.taken[x.places[i]] = true
+				x.writtenBytes.Add(uint64(len(x.out.at(i)) - offloadBytes))
+			}
+		} else {
+			x.failedWrites.Add(1)
+		}
+		i = next
+	}
+	x.out.clear()
+	x.places = x.places[:0]
+}
+
 func (s *shift) read() {
-	for i := range s.queues {
-		x := &s.queues[i]
+	for i := range s.lanes {
+		x := &s.lanes[i]
 		x.more, x.err = x.read(&x.in)
 	}
 }
 
-// finish waits for what has been started, and sends the datagrams.
-func (s *shift) finish(socket udp.Socket) {
-	s.working.Wait()
-	for i, datagram := range s.datagrams.all() {
-		socket.Send(s.to[i], datagram)
-	}
-	s.datagrams.clear()
-	s.to = s.to[:0]
-	socket.Flush()
-}
-
 // waiting returns how many packets have been read and not taken.
 func (s *shift) waiting() (n int) {
-	for i := range s.queues {
-		n += s.queues[i].in.len()
+	for i := range s.lanes {
+		n += s.lanes[i].in.len()
 	}
 	return n
 }
 
 // take hands over the packets that have been read, and reports whether the kernel may have more.
 func (s *shift) take(to func(*packets)) (more bool, err error) {
-	for i := range s.queues {
-		x := &s.queues[i]
+	for i := range s.lanes {
+		x := &s.lanes[i]
 		to(&x.in)
 		x.in.clear()
 		more, x.more, err = more || x.more, false, errors.Join(err, x.err)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,7 +15,7 @@ import (
 
 // edge runs a gateway node on a host of its own, which routes between it and the far end.
 // The far end prefers the edge with the lower number for as long as its link is up.
-func (n *network) edge(number int) *process {
+func (n *network) edge(number int) (*process, *host) {
 	h, link := newHost(n.t, n.dir), fmt.Sprint("edge", number)
 	near, far := fmt.Sprintf("198.51.100.%d", 4*number+1), fmt.Sprintf("198.51.100.%d", 4*number+2)
 	n.internet.run("ip", "link", "add", link, "type", "veth", "peer", "name", "uplink", "netns", h.name)
@@ -29,7 +28,7 @@ func (n *network) edge(number int) *process {
 	h.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
 	gateway := n.core.start(n.baton, "gateway", fmt.Sprint("gateway.0.", number), "--netns", h.name)
 	gateway.says("is up", 1)
-	return gateway
+	return gateway, h
 }
 
 // nodesAt returns the process ids of a site's ground nodes.
@@ -62,10 +61,9 @@ func TestApplicationsSurviveTheLossOfTheirSiteAndItsGateway(t *testing.T) {
 	n.write("sims.csv", strings.NewReplacer("opc\n", "opc,home,anchor\n", "baf\n", "baf,ground-1,ground-1\n").Replace(sims))
 	n.up()
 	n.internet.run("ip", "address", "add", farEnd+"/32", "dev", "lo")
-	first, _ := n.edge(0), n.edge(1)
-	n.phone = n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--steer", "--overlap", "1s")
-	n.phone.says("attached at plane-1", 1)
-	n.address = regexp.MustCompile(`address (\S+) `).FindStringSubmatch(n.phone.output())[1]
+	first, _ := n.edge(0)
+	n.edge(1)
+	n.attach("1s")
 
 	seconds := fmt.Sprint(callSeconds)
 	call, download := n.dial(), n.iperf("5202", "--time", seconds, "--bitrate", "10M", "--reverse")

@@ -199,6 +199,7 @@ func startGateways(b *testing.B, class frame.Class, perS int) (loaders []*loader
 	for i, id := range t.GatewaysInService()[:len(cpus)] {
 		far := newHost(b, n.dir)
 		far.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward; for f in /proc/sys/net/ipv4/conf/*/send_redirects /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $f; done")
+		far.run("ip", "route", "add", "default", "dev", "lo") // or it would not be ready
 		far.run("nft", "table ip mirror { chain back { type filter hook prerouting priority -300; ip daddr set ip saddr ip saddr set "+farEnd+"; }; }")
 		gateway := exec.Command("taskset", "-c", cpus[i], binary, "gateway", t.NodeName(id), "--netns", far.name, "--dir", dir)
 		if err := gateway.Start(); err != nil {

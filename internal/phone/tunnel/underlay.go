@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"time"
@@ -11,12 +10,9 @@ import (
 
 // A core sends to the address that it last heard the phone from. So a phone on a real network speaks
 // at once when its own address changes, and often enough for a NAT to remember it, or for the core to learn its new mapping.
-const (
-	// keepAlive is half of the 30 s for which Linux and many routers keep a UDP mapping.
-	keepAlive = 15 * time.Second
-	// addressEvery is how often the phone looks at its own address.
-	addressEvery = time.Second
-)
+//
+// keepAlive is half of the 30 s for which Linux and many routers keep a UDP mapping.
+const keepAlive = 15 * time.Second
 
 // sourceFor returns the address that this machine would send to a node from, or an invalid one if it has no route. It sends nothing.
 func sourceFor(node netip.AddrPort) netip.Addr {
@@ -29,26 +25,17 @@ func sourceFor(node netip.AddrPort) netip.Addr {
 	return local.AddrPort().Addr().Unmap()
 }
 
-// watchAddress notes each change in this machine's address towards the node that last served the phone, until ctx ends.
-func (h *handset) watchAddress(ctx context.Context) {
-	ticker := time.NewTicker(addressEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		way := h.way.Load()
-		if way == nil {
-			continue
-		}
-		source := sourceFor(way.node)
-		if source != way.source && h.way.CompareAndSwap(way, &underlay{way.node, source}) && source.IsValid() {
-			h.Log.Printf("this machine now reaches the core from %v", source)
-			h.readdressed.Store(true)
-			h.loop.socket.Wake()
-		}
+// lookAtAddress notes a change in this machine's address towards the node that last served the phone.
+func (h *handset) lookAtAddress() {
+	way := h.way.Load()
+	if way == nil {
+		return
+	}
+	source := sourceFor(way.node)
+	if source != way.source && h.way.CompareAndSwap(way, &underlay{way.node, source}) && source.IsValid() {
+		h.Log.Printf("this machine now reaches the core from %v", source)
+		h.readdressed.Store(true)
+		h.loop.socket.Wake()
 	}
 }
 

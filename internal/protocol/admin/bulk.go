@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -8,34 +10,39 @@ import (
 // gob writes a byte array one reflected element at a time, which is most of
 // what an import would cost a home. The bulk requests and answers code themselves.
 
-// Code implements wire.Coder.
+// Code implements wire.Coder. The terms come last, and only if there are any, since earlier releases logged none.
 func (r *PutSubscribers) Code(c *wire.Codec) {
-	r.codeSubscribers(c)
-	r.codeTopUps(c)
+	wire.List(c, &r.Subscribers, (*Subscriber).codeFirstFields)
+	r.codeLaterFields(c)
 }
 
-func (r *PutSubscribers) codeSubscribers(c *wire.Codec) {
-	wire.List(c, &r.Subscribers, func(s *Subscriber, c *wire.Codec) {
-		c.Fixed(s.IMSI[:])
-		c.Fixed(s.MSISDN[:])
-		c.Fixed(s.K[:])
-		c.Fixed(s.OPc[:])
-		c.Bool(&s.KeepKeys)
-		c.String(&s.Plan)
-		wire.Int(c, &s.Anchor)
-		c.Bool(&s.Prepaid)
-		wire.Int(c, &s.BalanceBytes)
-		c.Bool(&s.Barred)
-		wire.Int(c, &s.SQN)
-		wire.Int(c, &s.Epoch)
-		wire.Int(c, &s.Version)
-	})
-}
-
-func (r *PutSubscribers) codeTopUps(c *wire.Codec) {
+func (r *PutSubscribers) codeLaterFields(c *wire.Codec) {
 	for i := range r.Subscribers {
 		wire.List(c, &r.Subscribers[i].TopUps, (*PastTopUp).Code)
 	}
+	hasTerms := slices.ContainsFunc(r.Subscribers, func(s Subscriber) bool { return s.Terms != 0 })
+	if hasTerms || c.Reading() && c.More() {
+		c.Bool(&hasTerms)
+	}
+	for i := 0; hasTerms && i < len(r.Subscribers); i++ {
+		wire.Int(c, &r.Subscribers[i].Terms)
+	}
+}
+
+func (s *Subscriber) codeFirstFields(c *wire.Codec) {
+	c.Fixed(s.IMSI[:])
+	c.Fixed(s.MSISDN[:])
+	c.Fixed(s.K[:])
+	c.Fixed(s.OPc[:])
+	c.Bool(&s.KeepKeys)
+	c.String(&s.Plan)
+	wire.Int(c, &s.Anchor)
+	c.Bool(&s.Prepaid)
+	wire.Int(c, &s.BalanceBytes)
+	c.Bool(&s.Barred)
+	wire.Int(c, &s.SQN)
+	wire.Int(c, &s.Epoch)
+	wire.Int(c, &s.Version)
 }
 
 // Code implements wire.Coder.
@@ -56,9 +63,9 @@ func (r PutSubscribers) GobEncode() ([]byte, error) { return wire.Append(nil, &r
 // GobDecode implements gob.GobDecoder.
 func (r *PutSubscribers) GobDecode(b []byte) error {
 	c := wire.Reader(b)
-	r.codeSubscribers(&c)
+	wire.List(&c, &r.Subscribers, (*Subscriber).codeFirstFields)
 	if c.More() { // the first release logged no top-ups
-		r.codeTopUps(&c)
+		r.codeLaterFields(&c)
 	}
 	return c.Err()
 }

@@ -1,21 +1,10 @@
 package admin
 
-import "baton/internal/model/session"
+import (
+	"time"
 
-// DefaultPlan exists in every home shard from the start, and allows everything.
-const DefaultPlan = "default"
-
-// Plan is a named service. Each home shard has its own copy.
-type Plan struct {
-	Name    string
-	Service session.Service
-}
-
-// PutPlan creates or changes a plan. Its subscribers get a new profile version.
-type PutPlan struct{ Plan Plan }
-
-// ListPlans asks for a home shard's plans.
-type ListPlans struct{}
+	"baton/internal/model/session"
+)
 
 // Subscriber is what provisioning supplies.
 type Subscriber struct {
@@ -26,7 +15,8 @@ type Subscriber struct {
 	KeepKeys bool
 	Plan     string         // empty keeps what is there, or means DefaultPlan
 	Anchor   session.CoreID // zero keeps what is there, or lets the home choose
-	// These apply only to a subscriber who is new.
+	Terms    Terms
+	// These apply to a subscriber who is new, and to another as far as Terms say.
 	Prepaid      bool
 	BalanceBytes uint64
 	Barred       bool
@@ -37,8 +27,35 @@ type Subscriber struct {
 	Version session.Version
 }
 
-// MaxPastTopUps is the most top-ups of one subscriber that a backup keeps.
-const MaxPastTopUps = 16384
+// Terms say what a Subscriber asks beyond its values.
+type Terms uint8
+
+// The terms.
+const (
+	// ReplaceKeys allows keys other than those that the subscriber has. Without it they get OtherKeys.
+	ReplaceKeys Terms = 1 << iota
+	// NoNumber takes the subscriber's MSISDN away.
+	NoNumber
+	// These say that Barred, Prepaid and BalanceBytes were given. A subscriber who exists and differs gets OtherStanding.
+	GivesBar
+	GivesPayment
+	GivesBalance
+	// ReplaceStanding sets what was given, in place of that refusal.
+	ReplaceStanding
+	// Moved says that the subscriber, if it is new here, has lived at another home.
+	Moved
+)
+
+// Has reports whether one of the terms is among t.
+func (t Terms) Has(terms Terms) bool { return t&terms != 0 }
+
+// Limits of one subscriber.
+const (
+	// MaxPastTopUps is the most top-ups that it can ever have, since none is forgotten and one request must carry them all.
+	MaxPastTopUps = 16384
+	// MaxBalanceBytes is exact in any JSON reader.
+	MaxBalanceBytes = 1 << 53
+)
 
 // PastTopUp is what a home remembers of a top-up, so that a repeat adds nothing.
 type PastTopUp struct {
@@ -63,6 +80,7 @@ const (
 	FixAddress          // to Address, or to any free one if that is zero; from the next attach
 	UnfixAddress        //
 	Delete              // ends the session and erases the keys
+	DeleteDouble        // is Delete with the outcome OtherHome, for a copy that has lost a race between homes
 )
 
 // Change is one edit of one subscriber.
@@ -71,7 +89,7 @@ type Change struct {
 	Action  Action
 	Plan    string
 	Bytes   uint64
-	Key     string // required for TopUp; a shard remembers its last million
+	Key     string // required for TopUp
 	Address session.Address
 }
 
@@ -94,9 +112,14 @@ const (
 	AddressForeign // not in federation.Topology.Blocks of this shard
 	FeedFull       // a core that holds the session has been away for too many changes
 	Invalid
-	OtherHome    // the IMSI lives at another home; the API says this, never a shard
-	NumberTaken  // another subscriber has the MSISDN; likewise
-	NumberShared // it was stored, and another subscriber got the MSISDN at the same moment; likewise
+	OtherHome     // the IMSI lives at another home; the API says this, never a shard
+	NumberTaken   // another subscriber has the MSISDN; likewise
+	NumberShared  // it was stored, and another subscriber got the MSISDN at the same moment; likewise
+	OtherKeys     // see ReplaceKeys
+	OtherStanding // see GivesBar
+	TopUpsFull    // see MaxPastTopUps
+	BalanceFull   // see MaxBalanceBytes
+	AccountsFull  // its session has had billing.MaxAccounts balances within a week
 )
 
 // Result is an Outcome, and the profile version after it.
@@ -108,24 +131,35 @@ type Result struct {
 // GetSubscribers asks for those of the subscribers that this shard holds.
 type GetSubscribers struct {
 	IMSIs []session.IMSI
-	// WithDeleted adds those that were deleted here and have left top-ups behind. See SubscriberInfo.LeftTopUps.
+	// WithDeleted adds those that were deleted here.
 	WithDeleted bool
 }
 
 // ScanSubscribers pages through a shard in the order of provisioning. One
 // request looks at a bounded stretch, so a page may be empty before the end.
 type ScanSubscribers struct {
-	Cursor   uint32
-	Prefix   string // of the IMSI or the MSISDN
-	Limit    int
-	WithKeys bool // for backup: fills SealedKeys
+	Cursor uint32
+	Prefix string // of the IMSI or the MSISDN
+	Limit  int
+	// WithKeys is for a backup. It fills SealedKeys, and adds the subscribers that were deleted.
+	WithKeys bool
+	// EditedFrom leaves out subscribers that no operation has edited, from the one with that number on. They count from one.
+	EditedFrom uint64
+	// Lately is for the shard's leader to set: how many operations it had carried out MovePatience ago.
+	Lately uint64
 }
+
+// MovePatience is how long a backup takes a subscriber that was deleted to be on its way to another home.
+const MovePatience = 3 * time.Second
 
 // SubscriberPage answers ScanSubscribers.
 type SubscriberPage struct {
 	Subscribers []SubscriberInfo
 	Next        uint32
 	End         bool
+	Operations  uint64 // how many the shard had carried out
+	Serial      uint64 // of its last session
+	Plans       []Plan // on the last page
 }
 
 // SubscriberInfo is what a home says of a subscriber.
@@ -141,8 +175,10 @@ type SubscriberInfo struct {
 	Epoch        session.Epoch // the highest issued
 	SealedKeys   []byte        // K, OPc and the top-ups, under the homes' backup key; see OpenKeys
 	Session      SessionInfo
-	// LeftTopUps is how many top-ups the home remembers of a deleted subscriber. If it is not zero, only IMSI is set.
-	LeftTopUps int
+	MovedAt      uint64 // the number of the operation that brought it from another home, if one did
+	Deleted      bool
+	JustDeleted  bool // after ScanSubscribers.Lately
+	LeftTopUps   int  // how many top-ups the home remembers of a deleted subscriber
 }
 
 // SessionInfo is what a home says of a session. ID is zero if there is none.
@@ -197,35 +233,8 @@ type Vector struct {
 	KAUSF    [32]byte
 }
 
-// ReadLedger asks for records from a position on, or from the oldest kept if that is later.
-type ReadLedger struct {
-	From  uint64
-	Limit int
-}
-
-// LedgerPage answers ReadLedger. A record's home shard and position name it for ever.
-type LedgerPage struct {
-	First     uint64 // the position of Records[0]
-	Committed uint64 // the durable cursor: earlier records are gone
-	End       uint64 // the position that the next record will get
-	Records   []Charge
-}
-
-// Charge is a usage record in the ledger.
-type Charge struct {
-	Usage  session.Usage
-	Served session.ShardID
-}
-
-// CommitLedger moves the durable cursor forward, which lets the shard drop earlier records.
-type CommitLedger struct{ Position uint64 }
-
-func (PutPlan) answer() (a Done)                    { return a }
-func (ListPlans) answer() (a []Plan)                { return a }
 func (PutSubscribers) answer() (a []Result)         { return a }
 func (ChangeSubscribers) answer() (a []Result)      { return a }
 func (GetSubscribers) answer() (a []SubscriberInfo) { return a }
 func (ScanSubscribers) answer() (a SubscriberPage)  { return a }
 func (NewVector) answer() (a Vector)                { return a }
-func (ReadLedger) answer() (a LedgerPage)           { return a }
-func (CommitLedger) answer() (a Done)               { return a }

@@ -39,6 +39,7 @@ type NodeStatus struct {
 	ReplicasUp []bool         `json:"replicas_up"`         // by replica index, as this node hears them
 	VotedOut   []int          `json:"voted_out,omitempty"` // replicas that the rest do without, so that one of those may restart
 	Revision   uint64         `json:"revision,omitempty"`  // of the federation file that it goes by
+	Tokens     TokensEdition  `json:"tokens,omitzero"`     // only in what the node's own API says
 	Draining   bool           `json:"draining"`
 	Warnings   []Warning      `json:"warnings"`
 
@@ -51,6 +52,7 @@ type NodeStatus struct {
 	Leases        []Lease `json:"leases"`
 
 	// As a home.
+	HomeInfo
 	Subscribers int `json:"subscribers"`
 	Sessions    int `json:"sessions"`
 	Parked      int `json:"parked"`
@@ -80,6 +82,12 @@ type NodeStatus struct {
 var GapBounds = []time.Duration{
 	5 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond,
 	30 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond,
+}
+
+// TokensEdition says which list of tokens a node goes by.
+type TokensEdition struct {
+	Revision uint64 `json:"revision"`
+	Digest   string `json:"digest"`
 }
 
 // Warning names a cause of trouble. Code is stable.

@@ -8,8 +8,11 @@ import (
 // Changes is every request that a shard logs, and Answers every answer that it remembers.
 // Both are stored formats: a new member goes last, and a new field at the end of its member.
 var (
-	Changes = wire.NewUnion(&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{}, &Withdraw{})
-	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{})
+	Changes = wire.NewUnion(
+		&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{}, &Withdraw{},
+		&Part{}, &DefinePlan{}, &Load{}, &Open{},
+	)
+	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{})
 )
 
 // AsChange returns a request as a member of Changes, or nil if it changes nothing.
@@ -31,6 +34,14 @@ func AsChange(request any) wire.Coder {
 		return &r
 	case Drain:
 		return &r
+	case Part:
+		return &r
+	case DefinePlan:
+		return &r
+	case Load:
+		return &r
+	case Open:
+		return &r
 	}
 	return nil
 }
@@ -48,6 +59,10 @@ func AsAnswer(stored wire.Coder) any {
 	case *Done:
 		return *a
 	case *Refusal:
+		return *a
+	case *PartDone:
+		return *a
+	case *PlanDefined:
 		return *a
 	}
 	return InDoubt{}
@@ -74,15 +89,6 @@ func (r *NewVector) Code(c *wire.Codec) {
 	c.Fixed(r.AUTS[:])
 	wire.Int(c, &r.RefusedSQN)
 }
-
-// Code implements wire.Coder.
-func (r *PutPlan) Code(c *wire.Codec) {
-	c.String(&r.Plan.Name)
-	r.Plan.Service.Code(c)
-}
-
-// Code implements wire.Coder.
-func (r *CommitLedger) Code(c *wire.Codec) { wire.Int(c, &r.Position) }
 
 // Code implements wire.Coder.
 func (r *Announce) Code(c *wire.Codec) { wire.List(c, &r.Moves, (*session.Move).Code) }

@@ -1,12 +1,14 @@
 package frame
 
 import (
-	"encoding/binary"
-	"math"
+	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
+
+// LoggedWithin is how long a gateway's count may take to reach its home's log, while all is well.
+const LoggedWithin = 3 * time.Second
 
 // Ack is a receiver's running count of the bytes that it has taken from one session, under one credit version.
 // It is the sender's bill. A gateway's rides in the Origin of voice that goes the other way, or else in an Answer.
@@ -14,18 +16,6 @@ type Ack struct {
 	By     Incarnation // zero if there is no Ack
 	Credit session.Version
 	Taken  uint64
-}
-
-func (a *Ack) append(b []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(a.By.append(b), uint64(a.Credit)), a.Taken)
-}
-
-func (a *Ack) parse(b []byte) []byte {
-	a.By, b = parseIncarnation(b)
-	credit, b := varint(b, math.MaxUint32)
-	a.Credit = session.Version(credit)
-	a.Taken, b = varint(b, math.MaxUint64)
-	return b
 }
 
 // Receipt returns the Ack as a count of the sender's session. far is the receiver's address.

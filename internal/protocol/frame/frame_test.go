@@ -90,7 +90,7 @@ func TestOnlyMarkedUDPMayBeStampedAsVoice(t *testing.T) {
 }
 
 func examples() []Frame {
-	packet := Pack(nil, GatewayIncarnation(session.CoreID(9999).Shard(0).Node(6), math.MaxUint32), Voice, math.MaxUint64, rtp(func([]byte) {}))
+	packet := Pack(nil, GatewayIncarnation(session.CoreID(9999).Shard(0).Node(6), math.MaxUint32), Voice, maxVarint, rtp(func([]byte) {}))
 	phone := Origin{ID: math.MaxUint64, Epoch: math.MaxUint32, Credit: math.MaxUint32}
 	short := Origin{ID: 0xffff, Epoch: 3, Credit: 4}
 	return []Frame{
@@ -102,9 +102,9 @@ func examples() []Frame {
 		{Kind: Claim, Origin: phone, Ticket: session.Ticket{2}, Address: 5, Target: math.MaxUint32, Replicas: session.NewReplicas(0, 1)},
 		{Kind: Visit, Origin: phone, Packet: packet},
 		{Kind: Found, Origin: phone, Address: 6, Target: 7, Phase: session.Released},
-		{Kind: Inbound, Origin: phone, Packet: PackNote(nil, 1, 2, PhoneIncarnation(3, 4), &Use{Ask{5, true, Copy{Voice, 6, 1}}, 7})},
+		{Kind: Inbound, Origin: phone, Packet: PackNote(nil, 1, 2, PhoneIncarnation(3, 4), &Use{Ask{5, Uneven, Copy{Voice, 6, 1}}, 7})},
 		{Kind: Outbound, Origin: Origin{ID: phone.ID, Credit: math.MaxUint32}, Packet: packet},
-		{Kind: Downlink, Origin: Origin{ID: 7, Ack: Ack{GatewayIncarnation(5<<16, 9), 3, math.MaxUint64}}, Packet: packet},
+		{Kind: Downlink, Origin: Origin{ID: 7, Ack: Ack{GatewayIncarnation(5<<16, 9), 3, maxVarint}}, Packet: packet},
 	}
 }
 

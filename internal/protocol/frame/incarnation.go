@@ -1,9 +1,6 @@
 package frame
 
 import (
-	"encoding/binary"
-	"math"
-
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -14,7 +11,7 @@ import (
 // The high half says who: a gateway node, or a phone's session. The low half is the Life.
 type Incarnation uint64
 
-// Life counts a receiver's incarnations. A gateway node begins at a number that it draws. A phone's is an epoch.
+// Life counts a receiver's incarnations. A gateway node draws one for each process. A phone's is an epoch.
 type Life uint32
 
 const (
@@ -48,12 +45,6 @@ func (i Incarnation) Phone() bool { return i.who()&phoneBit != 0 }
 // SameReceiver reports whether two incarnations are of one gateway node, or of one session.
 func (i Incarnation) SameReceiver(other Incarnation) bool { return i.who() == other.who() }
 
-// SameBoot reports whether two incarnations of a gateway node may be of one process. If not, one of them has ended.
-func (i Incarnation) SameBoot(other Incarnation) bool {
-	const livesOfABoot = 1 << 16 // about seven years
-	return i.SameReceiver(other) && max(i.Life(), other.Life())-min(i.Life(), other.Life()) < livesOfABoot
-}
-
 // Gateway returns the node that i is a life of, or zero if it is not a gateway's.
 func (i Incarnation) Gateway() session.NodeID {
 	if i.Phone() {
@@ -62,16 +53,20 @@ func (i Incarnation) Gateway() session.NodeID {
 	return session.CoreID(i.who() >> coreShift).Shard(0).Node(int(i.who() >> replicaShift & replicaMask))
 }
 
-// append writes who(varint) life(varint).
+// append writes who(varint), and then a phone's epoch(varint) or a gateway's life(4).
 func (i Incarnation) append(b []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(b, i.who()), uint64(i.Life()))
+	if b = appendVarint(b, i.who()); i.Phone() {
+		return appendVarint(b, uint64(i.Life()))
+	}
+	return le.AppendUint32(b, uint32(i.Life()))
 }
 
-// parseIncarnation returns what append wrote, and what follows it. That is nil if it is malformed.
-func parseIncarnation(b []byte) (Incarnation, []byte) {
-	who, b := varint(b, maxWho)
-	life, b := varint(b, math.MaxUint32)
-	return incarnation(who, Life(life)), b
+// life returns the life that follows who at a place, and the place after it.
+func (h *head) life(who uint64, at uint) (uint64, uint) {
+	if who&phoneBit != 0 {
+		return h.varint(at)
+	}
+	return uint64(le.Uint32(h[at%headBytes:])), at + 4
 }
 
 // Code implements wire.Coder.

@@ -11,7 +11,7 @@ import (
 // MaxNote is the longest body of a note.
 const MaxNote = 128
 
-var notes = wire.NewUnion(&Ask{}, &Use{}, &Full{}, &Close{}, &Answer{})
+var notes = wire.NewUnion(&Ask{}, &Use{}, &Full{}, &Close{}, &Answer{}, &Gone{}, &Shun{})
 
 // PackNote writes a note into room. An anchor sends one for the data network to the gateway node that to names.
 func PackNote(room []byte, source, destination session.Address, to Incarnation, body wire.Coder) Packet {
@@ -37,11 +37,21 @@ func (p *Packet) Bare() bool {
 type Ask struct {
 	// Instead is the incarnation that the origin has been using, or zero.
 	Instead Incarnation
-	// Optional says that Instead still works, and the change would only even out the load.
-	Optional bool
+	Why     Reason
 	// Refused, unless its number is zero, is a copy for Instead that has been dropped unread.
 	Refused Copy
 }
+
+// Reason says why an origin is to leave the receiver that it has been using.
+type Reason uint8
+
+// The reasons. Only the first is given for a phone.
+const (
+	Ended  Reason = iota // it takes no more
+	Silent               // it may only have stalled, so only voice leaves
+	Uneven               // it still works, and the change would even out the load
+	reasons
+)
 
 // Copy names the copy of a packet that took one leg.
 type Copy struct {
@@ -58,11 +68,11 @@ func (f *Frame) Refusal() *Ask {
 // Code implements wire.Coder.
 func (m *Ask) Code(c *wire.Codec) {
 	m.Instead.Code(c)
-	c.Bool(&m.Optional)
+	wire.Int(c, &m.Why)
 	wire.Int(c, &m.Refused.Class)
 	wire.Int(c, &m.Refused.Number)
 	wire.Int(c, &m.Refused.Leg)
-	if m.Refused.Class >= Classes || m.Refused.Leg >= session.Legs {
+	if m.Why >= reasons || m.Refused.Class >= Classes || m.Refused.Leg >= session.Legs {
 		c.Fail()
 	}
 }
@@ -85,11 +95,27 @@ type Full struct{}
 // Code implements wire.Coder.
 func (*Full) Code(*wire.Codec) {}
 
-// The places of Ask, Use and Full in the union.
+// Gone tells a phone that the session which it has been sending to has ended. It comes from that session's address.
+type Gone struct{ Receiver Incarnation }
+
+// Code implements wire.Coder.
+func (m *Gone) Code(c *wire.Codec) { m.Receiver.Code(c) }
+
+// Shun asks a phone's own replica to send it nothing more from a session at the note's destination. It goes no further.
+type Shun struct{ Session uint64 }
+
+// Code implements wire.Coder.
+func (m *Shun) Code(c *wire.Codec) { wire.Int(c, &m.Session) }
+
+// The places of those notes in the union.
 const (
 	askTag = iota
 	useTag
 	fullTag
+	closeTag
+	_
+	_
+	shunTag
 )
 
 // Ask returns the question in a note, or nil if p is anything else. It allocates nothing then.
@@ -104,8 +130,17 @@ func (p *Packet) Use() *Use {
 	return use
 }
 
+// Shun does the same for that note.
+func (p *Packet) Shun() *Shun {
+	shun, _ := p.bodyIf(shunTag).(*Shun)
+	return shun
+}
+
 // Full reports whether p is that note.
 func (p *Packet) Full() bool { return p.bodyIf(fullTag) != nil }
+
+// Closes reports whether p is a Close.
+func (p *Packet) Closes() bool { return p.bodyIf(closeTag) != nil }
 
 func (p *Packet) bodyIf(tag byte) wire.Coder {
 	if !p.Note() || p.Bytes[p.restAt] != tag {

@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"encoding/binary"
 	"math"
 
 	"baton/internal/model/session"
@@ -28,53 +27,67 @@ func (o *Origin) Account() session.Account {
 	return session.Account{Session: session.ID(o.ID), Credit: o.Credit}
 }
 
-// ackMark comes before an Ack. An origin whose ID would read as the mark has one too.
-const ackMark = 0
+// The lowest two bits of an origin say which form it has. A gateway's id is in the same four bytes, little-endian.
+//
+//	gateway:  form, id(4)
+//	acking:   form, id(4) by credit(varint) taken(varint)
+//	phone:    form(1) id(8) epoch(varint) credit(varint)
+const (
+	gatewayForm = iota
+	ackingForm
+	phoneForm
 
-// Append writes [ackMark(1) ack] id(varint), and for a phone epoch(varint) credit(varint).
+	formShift = 2
+)
+
+// Append writes the origin. A phone's has no Ack.
 func (o *Origin) Append(b []byte) []byte {
-	if o.Ack.By != 0 || o.ID == ackMark {
-		b = o.Ack.append(append(b, ackMark))
+	switch a := &o.Ack; {
+	case o.Phone():
+		return o.appendCarriage(le.AppendUint64(append(b, phoneForm), o.ID))
+	case a.By == 0:
+		return le.AppendUint32(b, uint32(o.ID)<<formShift+gatewayForm)
+	default:
+		b = a.By.append(le.AppendUint32(b, uint32(o.ID)<<formShift+ackingForm))
+		return appendVarint(appendVarint(b, uint64(a.Credit)), a.Taken)
 	}
-	b = binary.AppendUvarint(b, o.ID)
-	if o.Phone() {
-		b = o.appendCarriage(b)
-	}
-	return b
 }
 
 func (o *Origin) appendCarriage(b []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(o.Epoch)), uint64(o.Credit))
+	return appendVarint(appendVarint(b, uint64(o.Epoch)), uint64(o.Credit))
 }
 
 // Parse reads what Append wrote, and returns what follows it, or nil if it is malformed.
 func (o *Origin) Parse(b []byte) []byte {
+	h := headOf(b, new(head))
+	first := le.Uint32(h[:])
 	*o = Origin{}
-	if len(b) > 0 && b[0] == ackMark {
-		b = o.Ack.parse(b[1:])
-	}
-	o.ID, b = varint(b, math.MaxUint64)
-	switch {
-	case o.Ack != Ack{} && (o.Phone() || o.Ack.By.Gateway() == 0):
-		return nil
+	switch o.ID = uint64(first >> formShift); {
+	case h[0] == phoneForm:
+		if o.ID = le.Uint64(h[1:]); o.Phone() {
+			return o.parseCarriage(b, h, 1+8)
+		}
 	case o.Phone():
-		return o.parseCarriage(b)
+	case first%(1<<formShift) == gatewayForm:
+		return after(b, 4)
+	case first%(1<<formShift) == ackingForm:
+		who, at := h.varint(4)
+		life, at := h.life(who, at)
+		credit, at := h.varint(at)
+		taken, at := h.varint(at)
+		o.Ack.By, o.Ack.Credit, o.Ack.Taken = incarnation(who, Life(life)), session.Version(credit), taken
+		if who <= maxWho && life|credit <= math.MaxUint32 && o.Ack.By.Gateway() != 0 {
+			return after(b, at)
+		}
 	}
-	return b
+	return nil
 }
 
-func (o *Origin) parseCarriage(b []byte) []byte {
-	epoch, b := varint(b, math.MaxUint32)
-	credit, b := varint(b, math.MaxUint32)
-	o.Epoch, o.Credit = session.Epoch(epoch), session.Version(credit)
-	return b
-}
-
-// varint returns a number and what follows it. That is nil if there is no number up to most.
-func varint(b []byte, most uint64) (uint64, []byte) {
-	n, length := binary.Uvarint(b)
-	if length <= 0 || n > most {
-		return 0, nil
+func (o *Origin) parseCarriage(b []byte, h *head, at uint) []byte {
+	epoch, at := h.varint(at)
+	credit, at := h.varint(at)
+	if o.Epoch, o.Credit = session.Epoch(epoch), session.Version(credit); epoch|credit > math.MaxUint32 {
+		return nil
 	}
-	return n, b[length:]
+	return after(b, at)
 }

@@ -31,7 +31,7 @@ const (
 	Classes
 )
 
-// Number is a packet's place in its flow, from 1. Every copy keeps it.
+// Number is a packet's place in its flow, from 1 to 2^56-1. Every copy keeps it.
 type Number uint64
 
 // The bits of a packet's first byte.
@@ -80,7 +80,7 @@ type Packet struct {
 func Pack(room []byte, to Incarnation, class Class, number Number, ip session.Packet) Packet {
 	b := append(room[:0], byte(class))
 	b = append(b, ip[beforeSource:ipHeader]...)
-	b = binary.AppendUvarint(to.append(b), uint64(number))
+	b = appendVarint(to.append(b), uint64(number))
 	restAt := len(b)
 	if rebuildable(ip) {
 		b[0] |= udpBit
@@ -122,16 +122,26 @@ func (p *Packet) Parse(b []byte) bool {
 	if len(b) <= addressesEnd {
 		return false
 	}
-	to, rest := parseIncarnation(b[addressesEnd:])
-	*p = Packet{Receiver: to, Bytes: b, restAt: len(b) - len(rest), Source: session.Address(be.Uint32(b[1:])), Destination: session.Address(be.Uint32(b[5:]))}
+	h := headOf(b, new(head))
+	who, at := h.varint(addressesEnd)
+	life, at := h.life(who, at)
+	if who > maxWho || life > math.MaxUint32 {
+		return false
+	}
+	var number uint64
+	if b[0] != noteForm {
+		number, at = h.varint(at)
+	}
+	rest := after(b, at)
+	// Field by field: a whole Packet would be made on the stack, and copied by loads that must wait for its stores.
+	p.Receiver, p.Class, p.Number, p.Size, p.Bytes, p.restAt = incarnation(who, Life(life)), Class(b[0]&voiceBit), Number(number), 0, b, len(b)-len(rest)
+	p.Source, p.Destination = session.Address(be.Uint32(h[1:])), session.Address(be.Uint32(h[5:]))
 	if b[0] == noteForm {
 		return len(rest) > 0 && len(rest) <= MaxNote
 	}
-	number, rest := varint(rest, math.MaxUint64)
 	if number == 0 || b[0]&^formBits != 0 {
 		return false
 	}
-	p.Class, p.Number, p.restAt = Class(b[0]&voiceBit), Number(number), len(b)-len(rest)
 	var marked bool
 	switch b[0] & (udpBit | plainBit) {
 	case udpBit | plainBit:

@@ -12,7 +12,7 @@ var CountEntries = wire.NewUnion(&Counts{})
 // MaxCounts is the most in one entry, which keeps a full batch of the stream within a log entry.
 const MaxCounts = 8
 
-// Counts gives a home running counts of its own sessions.
+// Counts gives a home running counts of its own sessions. One with only a spend may also precede a report.
 type Counts struct {
 	// The sender holds the subscriber under these. They are zero in an entry that has only receipts.
 	session.Ref
@@ -38,7 +38,7 @@ func (e *Counts) Code(c *wire.Codec) {
 }
 
 // FormatGateway is the first byte of a message between a gateway and a home.
-const FormatGateway = 0x41
+const FormatGateway = 0x42
 
 var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{})
 
@@ -75,7 +75,7 @@ type Uplink struct {
 	Credit session.Version
 	Epoch  session.Epoch // the highest that it was carried under
 	Bytes  uint64
-	Before frame.Life // by how many lives the incarnation comes before the latest
+	Before frame.Life // only in old logs, from when a process had many lives: by how many this one comes before the latest
 }
 
 // Code implements wire.Coder.

@@ -1,12 +1,11 @@
 package radio
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"baton/internal/base/memory"
+	"baton/internal/base/gcm"
 	"baton/internal/model/session"
 )
 
@@ -23,19 +22,10 @@ type Cipher struct {
 type PacketCipher = cipher.AEAD
 
 // NewCipher expands a key.
-func NewCipher(k session.Key) Cipher {
-	// Neither constructor can fail with a key of this length.
-	block, _ := aes.NewCipher(k[:])
-	packets, _ := cipher.NewGCM(block)
-	return Cipher{k, packets}
-}
-
-// usedOfCipher is the five cache lines, of twelve, that Go's AES-GCM reads for a record as short as voice: the round
-// keys, the sizes, and the last of its table. It is only a hint, which costs time if a release of Go moves them.
-var usedOfCipher = []memory.Span{{From: 0, Bytes: 184}, {From: 488, Bytes: 16}, {From: 728, Bytes: 32}}
+func NewCipher(k session.Key) Cipher { return Cipher{k, gcm.New([16]byte(k))} }
 
 // PrefetchCipher starts bringing an expanded key, which may be nil, into the cache.
-func PrefetchCipher(c PacketCipher) { memory.PrefetchBehind(c, usedOfCipher...) }
+func PrefetchCipher(c PacketCipher) { gcm.Prefetch(c) }
 
 // For readies c for a kind of record, and returns it.
 func (c *Cipher) For(kind Kind) Cipher {
@@ -43,15 +33,6 @@ func (c *Cipher) For(kind Kind) Cipher {
 		*c = NewCipher(c.Key)
 	}
 	return *c
-}
-
-// seal encrypts body in place, and appends the tag in the room behind it.
-func (c *Cipher) seal(kind Kind, body []byte, s *scratch) {
-	c.aead(kind, s).Seal(body[:0], s.nonce[:], body, s.data[:])
-}
-
-func (c *Cipher) open(kind Kind, into, sealed []byte, s *scratch) (body []byte, err error) {
-	return c.aead(kind, s).Open(into, s.nonce[:], sealed, s.data[:])
 }
 
 func (c *Cipher) aead(kind Kind, s *scratch) cipher.AEAD {

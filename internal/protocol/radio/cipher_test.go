@@ -13,14 +13,13 @@ func TestOnlyAPacketExpandsAKey(t *testing.T) {
 	}
 	var s scratch
 	for _, kind := range []Kind{KindSignal, KindPacket} {
-		sealed := make([]byte, 4+tagBytes)
-		c.seal(kind, sealed[:4], &s)
+		sealed := c.aead(kind, &s).Seal(nil, s.nonce[:], make([]byte, 4), nil)
 		for _, try := range []struct {
 			key   session.Key
 			kind  Kind
 			opens bool
 		}{{c.Key, kind, true}, {session.Key{2}, kind, false}, {c.Key, KindSignal + KindPacket - kind, false}} {
-			if _, err := (&Cipher{Key: try.key}).open(try.kind, nil, sealed, &s); (err == nil) != try.opens {
+			if _, err := (&Cipher{Key: try.key}).aead(try.kind, &s).Open(nil, s.nonce[:], sealed, nil); (err == nil) != try.opens {
 				t.Errorf("kind %d, opened as %d under key %x: %v", kind, try.kind, try.key, err)
 			}
 		}
@@ -39,7 +38,7 @@ func BenchmarkIdlePhone(b *testing.B) {
 			for b.Loop() {
 				c := Cipher{Key: session.Key{1}}
 				for range 2 {
-					c.seal(kind, body, s)
+					c.aead(kind, s).Seal(body[:0], s.nonce[:], body, s.data[:])
 				}
 			}
 		})

@@ -1,11 +1,13 @@
 package radio
 
 import (
+	"slices"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
 
-var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{})
+var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{})
 
 // maxSUCIBytes fits profile A's scheme output for any IMSI.
 const maxSUCIBytes = 64
@@ -54,6 +56,7 @@ type Response struct {
 	Cell        session.Cell
 	RESStar     [16]byte
 	Transaction uint64 // that the phone has bound its keys to. One challenge may be sent for several.
+	Last        session.SealedSpend
 }
 
 // Code implements wire.Coder.
@@ -62,6 +65,9 @@ func (m *Response) Code(c *wire.Codec) {
 	wire.Int(c, &m.Cell)
 	c.Fixed(m.RESStar[:])
 	wire.Int(c, &m.Transaction)
+	if c.Bytes((*[]byte)(&m.Last)); c.Reading() { // it outlasts the datagram
+		m.Last = slices.Clone(m.Last)
+	}
 }
 
 // Resume asks the home, through a core, to grant a session to that core.

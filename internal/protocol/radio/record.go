@@ -3,13 +3,10 @@
 //
 // A datagram bundles the records of many phones:
 //
-//	datagram: format(1) handling(1) load(1) node(4) stream(8) record... zeros
+//	datagram: format(1) mark(1) level(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
 //	sealed:   length(2) kind(1) replicas(1) session(8) epoch(4) version(4) counter(4) body tag(16)
 //	body:     a signal; or uplink, a packet; or downlink, its origin and a packet (package frame)
-//
-// A record's kind also has its Place. A core that is spread says so in its load, and is then sent
-// datagrams of one slice each, whose handling (see package udp) takes them to that slice's socket.
 //
 // A body is sealed under the epoch's key (see Cipher), and the nonce is the
 // stream and the counter. Uplink, the stream is zero and the phone counts.
@@ -19,6 +16,7 @@
 package radio
 
 import (
+	"crypto/cipher"
 	"encoding/binary"
 	"time"
 
@@ -28,19 +26,17 @@ import (
 )
 
 const (
-	format         = udp.ProtocolRadio | 5
+	format         = udp.ProtocolRadio | 6
 	datagramHeader = streamAt + 8
-	loadAt         = 2
+	levelAt        = 2
 	nodeAt         = 3
 	streamAt       = nodeAt + 4
 	clearHeader    = 2 + 1
 	sealedHeader   = clearHeader + 1 + 8 + 4 + 4 + 4
 	tagBytes       = 16
-	hearsBit       = 0x80 // in the kind
-	placeShift     = 4
+	hearsBit       = 0x80   // in the kind
 	noteBit        = 1 << 3 // with KindPacket
 	kindMask       = noteBit - 1
-	loadSpread     = 0x80
 )
 
 // Kind says what a record holds.
@@ -53,30 +49,6 @@ const (
 	KindPacket             // a sealed packet
 	KindRepeat             // like KindPacket, for one that the phone has sent before
 )
-
-// Place is the slice of a record's session. A phone learns it from its core's records, and until then has the zero Place.
-type Place uint8
-
-// PlaceOf returns the Place of a slice.
-func PlaceOf(s session.Slice) Place { return Place(1 + s) }
-
-// Slice returns the slice that a Place names, if it names one.
-func (p Place) Slice() (s session.Slice, placed bool) {
-	return session.Slice(p-1) % session.Slices, p != 0
-}
-
-// Load is what a core says of itself in each datagram.
-type Load struct {
-	Spread bool
-	Level  uint8 // see package triage
-}
-
-func (l Load) coded() byte {
-	if l.Spread {
-		return l.Level | loadSpread
-	}
-	return l.Level
-}
 
 // RepeatsFor is how long after a packet a phone may send it again.
 const RepeatsFor = 400 * time.Millisecond
@@ -98,26 +70,34 @@ type Header struct {
 type scratch struct {
 	key   [32]byte // of a signal
 	nonce [12]byte
-	data  [2 + 4 + sealedHeader]byte
+	data  [32]byte // the record's header, then the datagram's up to its stream. Whole blocks are authenticated sooner.
 }
 
-func (s *scratch) fill(datagram, record []byte) {
+func (s *scratch) fill(datagram *[datagramHeader]byte, header *[sealedHeader]byte) {
 	*(*[8]byte)(s.nonce[:]) = [8]byte(datagram[streamAt:])
-	*(*[4]byte)(s.nonce[8:]) = [4]byte(record[sealedHeader-4:])
-	*(*[6]byte)(s.data[:]) = [6]byte(datagram[1:])
-	*(*[sealedHeader]byte)(s.data[6:]) = [sealedHeader]byte(record)
+	*(*[4]byte)(s.nonce[8:]) = [4]byte(header[sealedHeader-4:])
+	*(*[16]byte)(s.data[:]) = [16]byte(header[:])
+	*(*[8]byte)(s.data[16:]) = [8]byte(header[16:])
+	*(*[8]byte)(s.data[sealedHeader:]) = [8]byte(datagram[:])
+}
+
+// Record is one record, where it lies in its datagram. Only the goroutine of the Reader that found it may use it.
+type Record struct {
+	Header
+	bytes    []byte
+	datagram *[datagramHeader]byte
+	scratch  *scratch
 }
 
 // Reader walks the records of a datagram. Keep one and Reset it.
 type Reader struct {
 	Node   session.NodeID // the core's end: sender or addressee
 	Stream uint64
-	Load   Load  // of the sender
-	Place  Place // of the current record
-	Header       // of the current record
+	Level  uint8 // of the sender: see package triage
+	Record       // the current one
 
-	datagram, record, rest []byte
-	scratch                scratch
+	rest []byte
+	room scratch
 }
 
 // Reset starts on a datagram, and reports whether its format is known.
@@ -128,8 +108,8 @@ func (r *Reader) Reset(datagram []byte) bool {
 	}
 	r.Node = session.NodeID(binary.BigEndian.Uint32(datagram[nodeAt:]))
 	r.Stream = binary.BigEndian.Uint64(datagram[streamAt:])
-	r.Load = Load{datagram[loadAt]&loadSpread != 0, datagram[loadAt] &^ loadSpread}
-	r.datagram, r.rest = datagram, datagram[datagramHeader:]
+	r.Level = datagram[levelAt]
+	r.datagram, r.scratch, r.rest = (*[datagramHeader]byte)(datagram), &r.room, datagram[datagramHeader:]
 	return true
 }
 
@@ -142,29 +122,34 @@ func (r *Reader) Next() bool {
 	if size < clearHeader || size > len(r.rest) || kind > KindRepeat || kind != KindClear && size < sealedHeader+tagBytes {
 		return false
 	}
-	r.record, r.rest = r.rest[:size], r.rest[size:]
-	r.Header, r.Place = Header{Kind: kind}, Place(r.record[2]&^hearsBit>>placeShift)
-	if kind != KindClear {
-		r.Hears, r.Replicas = r.record[2]&hearsBit != 0, session.Replicas(r.record[3])
-		r.Session = session.ID(binary.BigEndian.Uint64(r.record[4:]))
-		r.Epoch = session.Epoch(binary.BigEndian.Uint32(r.record[12:]))
-		r.Version = session.Version(binary.BigEndian.Uint32(r.record[16:]))
-		r.Counter = binary.BigEndian.Uint32(r.record[20:])
+	r.bytes, r.rest = r.rest[:size], r.rest[size:]
+	if kind == KindClear {
+		r.Header = Header{}
+		return true
 	}
+	h := (*[sealedHeader]byte)(r.bytes)
+	r.Kind, r.Hears, r.Replicas = kind, h[2]&hearsBit != 0, session.Replicas(h[3])
+	r.Session = session.ID(binary.BigEndian.Uint64(h[4:]))
+	r.Epoch = session.Epoch(binary.BigEndian.Uint32(h[12:]))
+	r.Version = session.Version(binary.BigEndian.Uint32(h[16:]))
+	r.Counter = binary.BigEndian.Uint32(h[20:])
 	return true
 }
 
-// Sheddable reports whether the current record is a packet, and not a signal or a note. It need not be opened.
-func (r *Reader) Sheddable() bool { return r.Kind >= KindPacket && r.record[2]&noteBit == 0 }
+// Sheddable reports whether the record is a packet, and not a signal or a note. It need not be opened.
+func (r *Record) Sheddable() bool { return r.Kind >= KindPacket && r.bytes[2]&noteBit == 0 }
 
 // Clear returns the message of a clear record, or nil if it is malformed.
-func (r *Reader) Clear() wire.Coder { return clearMessages.Decode(r.record[clearHeader:]) }
+func (r *Record) Clear() wire.Coder { return clearMessages.Decode(r.bytes[clearHeader:]) }
 
 // Open authenticates a sealed record and decrypts it in place.
-func (r *Reader) Open(c Cipher) (body []byte, ok bool) {
-	r.scratch.fill(r.datagram, r.record)
-	sealed := r.record[sealedHeader:]
-	body, err := c.open(r.Kind, sealed[:0], sealed, &r.scratch)
+func (r *Record) Open(c Cipher) (body []byte, ok bool) { return r.OpenWith(c.aead(r.Kind, r.scratch)) }
+
+// OpenWith is Open under the cipher for the record's kind.
+func (r *Record) OpenWith(c cipher.AEAD) (body []byte, ok bool) {
+	s, sealed := r.scratch, r.bytes[sealedHeader:]
+	s.fill(r.datagram, (*[sealedHeader]byte)(r.bytes))
+	body, err := c.Open(sealed[:0], s.nonce[:], sealed, s.data[:])
 	return body, err == nil
 }
 

@@ -35,10 +35,20 @@ type Activate struct {
 	Taken []Taken
 	// Received is its count of the downlink, by which a replica judges how much may be in flight to it.
 	Received uint64
+	Left     Farewell // beside a renunciation
+}
+
+// Farewell is a renouncing phone's word for the shard that it has left.
+type Farewell struct {
+	To  session.ShardID
+	Tag session.Tag
 }
 
 // Code implements wire.Coder.
 func (m *Activate) Code(c *wire.Codec) {
+	if wire.Int(c, &m.Left.To); m.Left.To != 0 {
+		c.Fixed(m.Left.Tag[:])
+	}
 	wire.Int(c, &m.Received)
 	m.Pass.Code(c)
 	m.Spent.Code(c)
@@ -100,10 +110,17 @@ func (m *Here) Code(c *wire.Codec) {
 }
 
 // Leave asks the owner to surrender the session, and with Detach to end it.
-type Leave struct{ Detach bool }
+type Leave struct {
+	Detach bool
+	Spent  session.Spend // with Detach, by the phone's own count
+}
 
 // Code implements wire.Coder.
-func (m *Leave) Code(c *wire.Codec) { c.Bool(&m.Detach) }
+func (m *Leave) Code(c *wire.Codec) {
+	if c.Bool(&m.Detach); m.Detach {
+		m.Spent.Code(c)
+	}
+}
 
 // Submit hands in a usage record.
 type Submit struct {
@@ -151,6 +168,9 @@ func (m *Status) Code(c *wire.Codec) {
 	wire.Int(c, &m.Want)
 	wire.Int(c, &m.Target)
 }
+
+// LongestLull is the longest that a source carries a call after its release, while the phone waits for a frame to leave behind.
+const LongestLull = 200 * time.Millisecond
 
 // Release says that the source has given the session up, and sends the phone to the target.
 type Release struct {

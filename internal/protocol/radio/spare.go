@@ -1,6 +1,7 @@
 package radio
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/wire"
@@ -34,8 +35,9 @@ func (m *Prepare) Code(c *wire.Codec) {
 }
 
 // SealedUnder reports whether a sealed record is authentic under a key, and leaves it sealed.
-func (r *Reader) SealedUnder(k session.Key) bool {
-	r.scratch.fill(r.datagram, r.record)
-	_, err := (&Cipher{Key: k}).open(r.Kind, nil, r.record[sealedHeader:], &r.scratch)
-	return err == nil
+func (r *Record) SealedUnder(k session.Key) bool {
+	spare := *r
+	spare.bytes = slices.Clone(r.bytes)
+	_, ok := spare.Open(Cipher{Key: k})
+	return ok
 }

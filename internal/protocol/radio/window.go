@@ -1,5 +1,11 @@
 package radio
 
+import (
+	"unsafe"
+
+	"baton/internal/base/memory"
+)
+
 // A Window judges the last narrowWindow counters, and wideWindow once it has been widened.
 const (
 	narrowWindow = 64
@@ -22,6 +28,13 @@ func (w *Window) Widen() {
 	if w.older == nil && w.high >= narrowWindow/2 {
 		w.older = new([wideWords]uint64)
 		w.closeOlder()
+	}
+}
+
+// Prefetch starts bringing into the cache what the next counter needs of a window that has been widened.
+func (w *Window) Prefetch() {
+	if w.older != nil {
+		memory.PrefetchPart(w.older, 0, unsafe.Sizeof(*w.older))
 	}
 }
 

@@ -72,10 +72,10 @@ func (s *Store) get(key []byte) ([]byte, error) {
 }
 
 // claim marks a new store as owner's, or checks that an old one is.
-func (s *Store) claim(key [32]byte, owner string) error {
+func (s *Store) claim(keys [][32]byte, owner string) error {
 	value, err := s.get(ownerKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		seal, err := newSealer(key)
+		seal, err := newSealer(keys[0])
 		if err != nil {
 			return err
 		}
@@ -85,10 +85,10 @@ func (s *Store) claim(key [32]byte, owner string) error {
 	if err != nil {
 		return err
 	}
-	return checkOwner(value, key, owner)
+	return checkOwner(value, keys, owner)
 }
 
-func checkOwner(value []byte, key [32]byte, owner string) error {
+func checkOwner(value []byte, keys [][32]byte, owner string) error {
 	if len(value) > 0 && value[0] != formatVersion {
 		return fmt.Errorf("it has format version %d, and this build reads version %d", value[0], formatVersion)
 	}
@@ -99,7 +99,7 @@ func checkOwner(value []byte, key [32]byte, owner string) error {
 	if record.owner != owner {
 		return fmt.Errorf("it belongs to %q, not to %q: give each node a directory of its own", record.owner, owner)
 	}
-	if _, err := (&opener{key: key}).open(nil, []byte(owner), record.proof); err != nil {
+	if _, err := (&opener{keys: keys}).open(nil, []byte(owner), record.proof); err != nil {
 		return fmt.Errorf("it was sealed with another storage key, so it belongs to another federation or to earlier credentials of %q", owner)
 	}
 	return nil

@@ -58,9 +58,9 @@ func (s *sealer) seal(dst, name, plain []byte) []byte {
 	return s.aead.Seal(dst, dst[len(dst)-nonceSize:], plain, name)
 }
 
-// opener decrypts the records of any sealer with the same key.
+// opener decrypts the records of any sealer that had one of its keys.
 type opener struct {
-	key  [32]byte
+	keys [][32]byte
 	salt []byte // of the latest record
 	aead cipher.AEAD
 }
@@ -70,16 +70,23 @@ func (o *opener) open(dst, name, record []byte) ([]byte, error) {
 	if len(record) < sealOverhead {
 		return nil, errDamaged
 	}
-	if salt := record[:saltSize]; !slices.Equal(salt, o.salt) {
-		aead, err := derive(o.key, salt)
+	salt, nonce, sealed := record[:saltSize], record[saltSize:saltSize+nonceSize], record[saltSize+nonceSize:]
+	if slices.Equal(salt, o.salt) {
+		plain, err := o.aead.Open(dst, nonce, sealed, name)
+		if err != nil {
+			return nil, errDamaged
+		}
+		return plain, nil
+	}
+	for _, key := range o.keys {
+		aead, err := derive(key, salt)
 		if err != nil {
 			return nil, err
 		}
-		o.salt, o.aead = slices.Clone(salt), aead
+		if plain, err := aead.Open(dst, nonce, sealed, name); err == nil {
+			o.salt, o.aead = slices.Clone(salt), aead
+			return plain, nil
+		}
 	}
-	plain, err := o.aead.Open(dst, record[saltSize:saltSize+nonceSize], record[saltSize+nonceSize:], name)
-	if err != nil {
-		return nil, errDamaged
-	}
-	return plain, nil
+	return nil, errDamaged
 }

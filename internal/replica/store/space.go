@@ -11,7 +11,7 @@ import (
 // freeSpace removes every snapshot but the one that the log starts from. Pebble writes as it
 // opens, and a node that stopped on a full disk has usually filled it with such a snapshot.
 // So this reads the log without writing, and holds Pebble's lock against another process.
-func (s *Store) freeSpace(key [32]byte, owner string, log *slog.Logger) (err error) {
+func (s *Store) freeSpace(keys [][32]byte, owner string, log *slog.Logger) (err error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -28,10 +28,10 @@ func (s *Store) freeSpace(key [32]byte, owner string, log *slog.Logger) (err err
 	if err != nil {
 		return damaged(err)
 	}
-	if err := checkOwner(record, key, owner); err != nil {
+	if err := checkOwner(record, keys, owner); err != nil {
 		return err
 	}
-	state, err := s.loadState(&opener{key: key})
+	state, err := s.loadState(&opener{keys: keys})
 	if err != nil {
 		return damaged(err)
 	}

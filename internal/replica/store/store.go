@@ -81,8 +81,8 @@ func (q *queue) take(limit int) []replica.Write {
 
 // Open opens or creates the store in dir, and returns what it holds. owner names
 // the federation and the node; a store that was made for another is refused.
-// log may be nil.
-func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger) (*Store, replica.Saved, error) {
+// log may be nil. What was sealed under a former key still opens, and nothing more is sealed under one.
+func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, formerKeys ...[32]byte) (*Store, replica.Saved, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
@@ -92,7 +92,7 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger) (
 	}
 	var saved replica.Saved
 	s.spawn(func() (err error) {
-		saved, err = s.open(key, owner, log)
+		saved, err = s.open(append([][32]byte{key}, formerKeys...), owner, log)
 		return err
 	})
 	if err := s.wait(); err != nil {
@@ -103,15 +103,15 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger) (
 	return s, saved, nil
 }
 
-func (s *Store) open(key [32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
-	if err = s.freeSpace(key, owner, log); err != nil {
+func (s *Store) open(keys [][32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
+	if err = s.freeSpace(keys, owner, log); err != nil {
 		return saved, err
 	}
 	if s.db, err = s.openPebble(log, false); err != nil {
 		return saved, err
 	}
-	if err = s.claim(key, owner); err == nil {
-		saved, err = s.load(&opener{key: key})
+	if err = s.claim(keys, owner); err == nil {
+		saved, err = s.load(&opener{keys: keys})
 	}
 	if err != nil {
 		return saved, errors.Join(err, s.db.Close())

@@ -367,9 +367,9 @@ func FuzzRecords(f *testing.F) {
 	seal, err := newSealer(key)
 	must(f, err)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		o := &opener{key: key}
+		o := &opener{keys: [][32]byte{key}}
 		_, snapshotErr := readSnapshot(bytes.NewReader(data), o, replica.Position{})
-		if snapshotErr == nil || checkOwner(data, key, owner) == nil || openRecord(o, stateKey, data, new(stateRecord)) == nil {
+		if snapshotErr == nil || checkOwner(data, [][32]byte{key}, owner) == nil || openRecord(o, stateKey, data, new(stateRecord)) == nil {
 			t.Error("accepted a record that was never sealed")
 		}
 		var e entryRecord

@@ -1,7 +1,9 @@
 #!/bin/bash
 # Audits a federation under schedules of faults, each in a network namespace of its own. Needs root, iproute2, nftables and curl.
 # Usage, from the repository's root: loopback.sh all|SCHEDULE[,SCHEDULE...] NEW_DIR [SEED]
-# $AT_ONCE schedules run together (default 3), and $BIN may name a directory that has baton and audit already built.
+# $AT_ONCE schedules run together (default 1), and $BIN may name a directory that has baton and audit already built.
+# $PHONES is 1100, 2200 or 4400: by default, the most that the processors can play.
+# It exits 0 if every rule held, 1 if one was broken, 2 if a run could not be made, and 3 if one was short of processor time.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 # shellcheck source=schedules.sh
@@ -12,27 +14,35 @@ if [[ $1 != --inside ]]; then
 	mkdir "$2"
 	out=$(realpath "$2")
 	if [[ ${BIN:-} ]]; then cp "$BIN"/{baton,audit} "$out"; else go build -o "$out/" ./cmd/baton ./cmd/audit; fi
-	status=0
-	printf '%s\n' "${schedules[@]}" | xargs -P "${AT_ONCE:-3}" -I{} unshare --net "$0" --inside {} "$out" "${3:-1}" || status=1
+	each=$(($(nproc) / ${AT_ONCE:-1}))
+	export PHONES=${PHONES:-$((each >= 16 ? 4400 : each >= 6 ? 2200 : 1100))}
+	printf '%s\n' "${schedules[@]}" | xargs -P "${AT_ONCE:-1}" -I{} unshare --net "$0" --inside {} "$out" "${3:-1}" || true
 	echo "== all"
 	# Over all schedules, a rule with no case has not passed.
+	idle=0
 	awk -v all="$([[ $1 != all ]] || echo 1)" '$3 == "judged" { if (!($1 in judged)) order[n++] = $1; judged[$1] += $2; broken[$1] += $4 }
 		END {
 			for (i = 0; i < n; i++) { r = order[i]; printf "%-46s %9d judged %6d broken\n", r, judged[r], broken[r]; idle += !judged[r] }
 			exit all && idle
-		}' "$out"/*/verdict || status=1
-	exit $status
+		}' "$out"/*/verdict || idle=2
+	statuses=$idle$(for schedule in "${schedules[@]}"; do cat "$out/$schedule/status" || echo 2; done)
+	for status in 1 2 3; do [[ $statuses != *$status* ]] || exit $status; done
+	exit 0
 fi
 
 schedule=$2 seed=$4 missed=
 PATH=$3:$PATH
 mkdir "$3/$schedule"
 cd "$3/$schedule"
+echo 2 >status
+# The recorder and this script run ahead of the nodes, so that a fault lasts no longer than it says.
+renice --priority -10 $$ >/dev/null
 ip link set lo up mtu 1500
 nft 'table ip audit { chain in { type filter hook input priority 0; }; chain out { type filter hook output priority 0; }; }'
 
 # Every process has a UDP port of its own, by which the packet filter knows it.
 nodes=({ground,plane}-{1,2,3}.0.{0,1,2})
+export BATON_DIR=federation
 declare -A pid port=([gateway.0.0]=17018 [gateway.0.1]=17019 [phones]=17118)
 for i in "${!nodes[@]}"; do port[${nodes[i]}]=$((17000 + i)); done
 
@@ -56,7 +66,7 @@ leader() {
 }
 follower() { but "$1" "$(leader "$1")" | tail -1; }
 
-start() { local n; for n in $(each "$1"); do baton node --name "$n" "${@:2}" 2>>"$n.log" & pid[$n]=$!; disown; done; }
+start() { local n; for n in $(each "$1"); do nice -n 10 baton node --name "$n" "${@:2}" 2>>"$n.log" & pid[$n]=$!; disown; done; }
 signal() { local n pids=(); for n in $(each "${@:2}"); do pids+=("${pid[$n]}"); done; kill "-$1" "${pids[@]}"; }
 wipe() { local n; for n in $(each "$@"); do rm -r "federation/data/$n"; done; }
 keep_disk() { signal STOP "$1"; cp -a "federation/data/$1" "old-$1"; signal CONT "$1"; }
@@ -75,27 +85,36 @@ stall() {
 	sleep "$3"
 	tc class replace "${queue[@]}" rate 10gbit burst 1m cburst 1m
 	sleep 0.3
+	# The queue may still be waiting out its old rate, and nothing may overtake it.
+	while tc -s class show dev lo classid 1:2 | grep 'backlog [1-9]' >/dev/null; do sleep 0.02; done
 	nft flush chain ip audit out
 }
 
 # A fault begins when pause or aim returns, and ends with note KIND NAMES.
-note() { local core; for core in $(cores "${@:2}"); do echo "$1 $core $from $EPOCHREALTIME # $(each "${@:2}" | xargs)" >>faults; done; }
+note() { local core until=$EPOCHREALTIME names=${*:2}; for core in $(cores "${@:2}"); do echo "$1 $core $from $until # ${names//$'\n'/ }" >>faults; done; }
 pause() { sleep "$1"; from=$EPOCHREALTIME; }
-# aim FROM TO waits until a move between two such cores opens, which is when its calls move. It gives up after 4 s.
+# at SECONDS waits until the record is that old.
+at() { pause "$(awk -v now="$EPOCHREALTIME" -v age="$1" 'NR == 1 { print ($1 + age > now ? $1 + age - now : 0) }' moves)"; }
+# aim FROM TO [AFTER] waits until a move between two such cores opens, or some seconds more. Its calls move in the next half second. It gives up after 4 s.
 aim() {
-	pause "$(awk -v now="$EPOCHREALTIME" -v a="^$1" -v b="^$2" 'BEGIN { wait = 4 }
-		$2 ~ a && $3 ~ b && $1 > now + 0.03 && $1 - now < wait { wait = $1 - now } END { print wait - 0.03 }' moves)"
+	pause "$(awk -v now="$EPOCHREALTIME" -v a="^$1" -v b="^$2" -v after="${3:-0}" 'BEGIN { wait = 4 }
+		NF == 3 && $2 ~ a && $3 ~ b && $1 > now + 0.03 && $1 - now < wait { wait = $1 - now } END { print wait - 0.03 + after }' moves)"
 }
 heal() { sleep "$1"; nft flush chain ip audit in; note "${@:2}"; }
 crash() { signal KILL "$1"; note "${2:-crash}" "$1"; }
 revive() { start "$1"; note "${2:-hurt}" "$1"; }
-freeze() { signal STOP "$1"; sleep "$2"; signal CONT "$1"; note "${3:-hurt}" "$1"; }
+freeze() {
+	local n pids=()
+	for n in $(each "$1"); do pids+=("${pid[$n]}"); done
+	kill -STOP "${pids[@]}"; sleep "$2"; kill -CONT "${pids[@]}"; note "${3:-hurt}" "$1"
+}
+hiccup() { for _ in 1 2 3; do freeze "$1" 0.025; pause 0.03; done; }
 pin() { local n; for n in $(each "${@:2}"); do taskset -apc "$1" "${pid[$n]}" >/dev/null; done; }
 starve() {
 	local all loops=()
 	all=$(taskset -pc $$) all=${all##* }
 	pin "${all##*[,-]}" "$@"
-	for _ in {1..24}; do timeout 8 taskset -c "${all##*[,-]}" sh -c 'while :; do :; done' & loops+=($!); done
+	for _ in {1..24}; do nice -n 10 timeout 8 taskset -c "${all##*[,-]}" sh -c 'while :; do :; done' & loops+=($!); done
 	wait "${loops[@]}" || true
 	pin "$all" "$@"; note down "$@"
 }
@@ -104,24 +123,40 @@ counters() { local n; for n in "${nodes[@]}"; do metrics "$n"; done | awk '/^bat
 # reached COUNTER notes a schedule that has missed the code that it is meant for.
 reached() { counters | grep "$1" >/dev/null || missed=$1; }
 
-baton init --ground 3 --no-orbit --lease 10s --pool 100.64.0.0/20 >/dev/null
-trap 'kill -KILL "${pid[@]}" 2>/dev/null || true; rm -rf federation/data' EXIT
+# succeed waits for the recorder to choose a backup, loses the federation, and starts its successor.
+succeed() {
+	until grep -q ^restore moves; do kill -0 "${pid[recorder]}"; sleep 0.1; done
+	counters >counters
+	signal KILL "${nodes[*]}"
+	sleep 1
+	BATON_DIR=successor
+	baton init --from-backup "$(sed -n 's/^restore //p' moves)" --keys-from federation --stopped-at now --pool 100.65.0.0/18 >/dev/null
+	start "${nodes[*]}" --first-start
+}
+
+# There are a few more phones than addresses.
+baton init --ground 3 --no-orbit --lease 10s --pool "100.64.0.0/$((PHONES > 2200 ? 20 : PHONES > 1100 ? 21 : 22))" >/dev/null
+# On few processors the nodes' turns cost more than their packets.
+((PHONES > 1100)) || echo 'bundle: 5ms' >>federation/federation.yaml
+trap 'kill -KILL "${pid[@]}" 2>/dev/null || true; rm -rf {federation,successor}/data successor-backup-*' EXIT
 start "${nodes[*]}" --first-start
 for core in $(cores ground plane); do leader "$core" >/dev/null; done
 : >faults >moves
 read -ra more <<<"${options[$schedule]:-}"
-nice -n -10 audit record federation record.gz --for "${length}s" --seed "$seed" "${more[@]}" >moves &
+audit record federation record.gz --for "${length}s" --seed "$seed" --phones "$PHONES" "${more[@]}" >moves &
 pid[recorder]=$!
 until [[ -s moves ]]; do kill -0 "${pid[recorder]}"; sleep 0.1; done
 began=$SECONDS
-pause 2
+at 5
 "$schedule"
-((SECONDS - began < length - 13)) || missed="its end in time"
+((SECONDS - began < length - 10)) || missed="its end in time"
+[[ ${more[*]} != *--successor* ]] || succeed
 wait "${pid[recorder]}"
 unset 'pid[recorder]'
-counters >counters
+[[ -e counters ]] || counters >counters
 status=0
-audit judge record.gz faults >verdict 2>&1 || status=$?
-[[ -z $missed ]] || { echo "the schedule did not reach $missed, so the run proves nothing" >>verdict; status=2; }
+nice -n 10 audit judge record.gz faults >verdict 2>&1 || status=$?
+[[ -z $missed ]] || { echo "the schedule did not reach $missed, so the run is no pass" >>verdict; ((status == 1)) || status=2; }
+echo $status >status
 echo "== $schedule: exit $status"$'\n'"$(grep -v ' 0 broken' verdict)"
 exit $status

@@ -1,9 +1,13 @@
 # The audit's schedules of faults. loopback.sh has the verbs. Each must end 15 s before the traffic does.
 # shellcheck shell=bash disable=SC2034
-schedules=(gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
+schedules=(backups restarts backlog homes blinks hiccups windows strands gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
 length=100
 declare -A options=(
 	[desks]=--bulk
+	[hiccups]='--gateway kill:0:10s:3s,kill:1:20s:3s'
+	[backups]='--successor successor'
+	[restarts]="--rebalance --gateway $(for i in {0..25}; do printf 'stop:%d:%ds:2800ms,' $((i < 19 ? 0 : 1)) $((8 + 3 * i)); done)pause:0:87s:50ms"
+	[backlog]='--gateway pause:0:8s:8s,pause:1:22s:8s,kill:0:37s:3s,kill:1:50s:3s,withdraw:0:62s:1s,kill:0:63s:3s,kill:1:76s:3s'
 	[sites]='--gateway kill:0:5s:14s,withdraw:1:25s:30s'
 	[uneven]='--uneven --gateway stop:0:8s:5s,kill:1:17s:3s,slew:0:24s:15s,pause:0:42s:400ms,stop:1:47s:5s,kill:0:56s:300ms,slew:1:60s:15s'
 	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms,withdraw:0:54s:20s,stop:1:76s:5s'
@@ -30,9 +34,9 @@ crashes() {
 # Whole cores die or pause, and one plane's nodes crash in turn.
 blackouts() {
 	local n
-	aim plane-1 ''; crash plane-1 blackout; sleep 3; revive plane-1 down; pause 7
-	freeze plane-3 14 down; pause 7
-	aim plane plane; crash ground-2 blackout; sleep 14; revive ground-2 down; pause 8
+	aim plane-1 ''; crash plane-1 blackout; sleep 3; revive plane-1 gone; pause 7
+	freeze plane-3 14 gone; pause 7
+	aim plane plane; crash ground-2 blackout; sleep 14; revive ground-2 gone; pause 8
 	for n in plane-2.0.{0,1,2,0}; do crash "$n"; sleep 0.5; revive "$n"; pause 2.5; done
 }
 
@@ -91,7 +95,7 @@ radios() {
 fades() {
 	local core
 	for core in plane-{1,2,3,1,2,3}; do
-		aim $core ''; drop $core phones; heal 3 down $core; pause 5
+		aim $core ''; drop $core phones; heal 3 gone $core; pause 5
 	done
 }
 
@@ -119,7 +123,7 @@ sites() {
 gateways() {
 	ip link set lo txqueuelen 30000
 	tc qdisc add dev lo root handle 1: htb
-	pause 54
+	at 59
 	sever gateway.0.0 'ground gateway.0.1'; heal 3 hurt ground; pause 4
 	stall gateway.0.0 "$(site 1) gateway.0.1" 0.9; note hurt ground; pause 4
 	stall gateway.0.0 'ground gateway.0.1' 0.9; note hurt ground
@@ -127,7 +131,7 @@ gateways() {
 
 # Legs and sites differ in delay for good, and datagrams overtake one another. The recorder stops, kills and slews the gateway nodes, and a radio goes mute.
 uneven() {
-	pause 28
+	at 33
 	aim plane-1 ''; drop plane-1.0.0 phones; heal 5 hurt plane-1.0.0; pause 3
 	aim '' plane-2; drop phones plane-2.0.1; heal 5 hurt plane-2.0.1
 }
@@ -136,9 +140,9 @@ uneven() {
 planes() {
 	local core
 	for core in plane-{1,2}; do
-		aim $core ''; crash $core blackout; sleep 13; revive $core down; pause 6
+		aim $core ''; crash $core blackout; sleep 13; revive $core gone; pause 6
 	done
-	aim plane-3 ''; sever plane-3 phones; heal 4 down plane-3; pause 6
+	aim plane-3 ''; sever plane-3 phones; heal 4 gone plane-3; pause 6
 	aim '' plane-1; sever plane-1 "$(but 'ground plane phones' plane-1)"; heal 13 down plane-1
 }
 
@@ -155,4 +159,91 @@ desks() {
 overload() {
 	starve plane-1; pause 8; starve ground-1; pause 8; starve plane-{2,3}; pause 8; starve ground plane
 	reached dropped_late
+}
+
+# Backups are taken while homes' leaders die, pause and lose their shards. Then the federation is lost, and one of them is restored.
+backups() {
+	local n
+	n=$(leader ground-1); at 11.5; crash "$n"; sleep 3; revive "$n"; pause 4
+	n=$(leader ground-2); aim plane plane; freeze "$n" 4; pause 4
+	n=$(leader ground-3); aim plane plane; sever "$n" "$(but ground-3 "$n")"; heal 6 hurt "$n"; pause 4
+	n=$(leader ground-2); aim plane plane; crash "$n"; sleep 2; wipe "$n"; revive "$n"; pause 4
+	n=$(leader ground-1); aim plane plane; drop "$n" "$(follower ground-1)"; heal 6 hurt "$n"
+}
+
+# The gateway nodes restart cleanly 26 times, and some balances are set 80 times a second, while planes that hold their counts are cut off.
+restarts() {
+	at 9; sever plane-1 "$(but 'ground plane' plane-1)"; heal 54 cut plane-1; pause 2
+	aim plane-2 ''; sever plane-2 "$(but 'ground plane' plane-2)"; heal 16 cut plane-2
+}
+
+# Gateway nodes pause for longer than a bar may take. Then each is killed when its acknowledgements have not been reaching the phones, nor its counts the homes.
+backlog() {
+	at 36.5; drop 'ground plane-2 plane-3' plane-1; heal 1.5 down plane-1
+	at 49.5; drop 'ground plane-1 plane-3' plane-2; heal 1.5 down plane-2
+	at 62.5; drop gateway.0.0 'ground gateway.0.1'; heal 1.5 hurt ground
+	at 75.5; drop ground phones; drop plane phones; heal 1 down ground plane
+}
+
+# A home dies, and before the cores notice, a source falls silent as its calls move, so that they renounce it. A home that is also
+# an owner restarts after its phones have left. A plane loses its majority, and then its last node.
+homes() {
+	local i began_dying
+	for i in 1 2 3; do
+		aim plane-$i ''; crash ground-$i blackout; began_dying=$from
+		pause 0.2; drop plane-$i phones; heal 0.4 down plane-$i
+		sleep 7; from=$began_dying; revive ground-$i gone; pause 5
+	done
+	aim ground-1 '' 0.15; crash ground-1 blackout; sleep 6; revive ground-1 gone; pause 5
+	aim plane-2 ''; crash 'plane-2.0.0 plane-2.0.1' blackout; began_dying=$from
+	pause 2.5; crash plane-2.0.2; sleep 1; from=$began_dying; revive plane-2 down
+}
+
+# Whole cores stall for a moment as their calls move, which must drop none. The last two do so beside a target that has just been cut off.
+blinks() {
+	local core stall began_cut
+	for stall in 0.06 0.1 0.16; do
+		for core in plane-1 plane-2 ground-1; do aim $core ''; freeze $core $stall; pause 0.5; done
+		aim '' plane-3 0.1; freeze plane-3 $stall; pause 0.5
+	done
+	for core in plane-{1,2}; do
+		aim '' $core; sever $core "$(but 'ground plane' $core)"; began_cut=$from
+		pause 0.6; freeze "$(but plane $core)" 0.1; from=$began_cut; heal 2 cut $core; pause 5
+	done
+}
+
+# A source or a target dies, pauses or loses its radios in the midst of a window. The other core must keep the calls.
+windows() {
+	aim plane-1 '' 0.2; crash plane-1 blackout; sleep 2; revive plane-1 gone; pause 6
+	aim '' plane-2 0.2; crash plane-2 blackout; sleep 1; revive plane-2 gone; pause 6
+	aim plane-3 '' 0.3; freeze plane-3 1 gone; pause 6
+	aim '' plane-1 0.3; freeze plane-1 1 gone; pause 6
+	aim plane-2 '' 0.2; sever plane-2 phones; heal 2 gone plane-2; pause 6
+	aim '' plane-3 0.2; sever plane-3 phones; heal 1 gone plane-3; pause 6
+	aim plane-3 '' 0.2; crash plane-3 blackout; sleep 2; revive plane-3 gone
+}
+
+# One link at a time is cut as calls move, between the leaders that a handover needs, and from a leader to one follower.
+strands() {
+	local a b way
+	for way in sever drop; do
+		a=$(leader plane-1) b=$(leader ground-1); aim plane-1 ''; $way "$a" "$b"; heal 3 hurt "$a" "$b"
+		a=$(leader ground-2) b=$(leader plane-2); aim '' plane-2; $way "$a" "$b"; heal 3 hurt "$a" "$b"
+		a=$(leader plane-3) b=$(leader plane-1); aim plane-3 ''; $way "$a" "$b"; heal 3 hurt "$a" "$b"
+		a=$(leader plane-2) b=$(follower plane-2); aim plane-2 ''; $way "$a" "$b"; heal 3 hurt "$a"
+		a=$(leader ground-3) b=$(leader ground-1); aim plane plane; $way "$a" "$b"; heal 3 hurt "$a" "$b"
+		a=$(leader ground-1); aim plane plane; $way gateway.0.0 "$a"; heal 3 hurt "$a"
+	done
+}
+
+# A node dies just after those that must notice it have stalled three times, for 25 ms: gateway nodes, anchors and planes' leaders.
+hiccups() {
+	local n age
+	for age in 9.6 19.6; do at $age; hiccup ground; done
+	for n in 1 2 3; do
+		pause 5; n=$(leader ground-$n); aim plane plane; hiccup 'plane ground'; pause 0; crash "$n"; sleep 2; revive "$n"
+	done
+	for n in 1 2 3; do
+		pause 3; n=$(leader plane-$n); aim "${n%%.*}" ''; hiccup 'plane ground'; pause 0; crash "$n"; sleep 2; revive "$n"
+	done
 }

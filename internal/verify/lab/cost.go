@@ -19,13 +19,13 @@ type tally struct {
 	logWrites, frames, datagrams uint64
 	lateTurns, shed              uint64
 	links                        history.LinkBytes
-	crowdCPU                     time.Duration // only in the tally of a host
+	crowdCPU, gatewayCPU         time.Duration // only in the tally of a host
 }
 
 func (t tally) plus(u tally) tally {
 	return tally{
 		t.cpu + u.cpu, t.logWrites + u.logWrites, t.frames + u.frames, t.datagrams + u.datagrams, t.lateTurns + u.lateTurns, t.shed + u.shed,
-		t.links.Plus(u.links), t.crowdCPU + u.crowdCPU,
+		t.links.Plus(u.links), t.crowdCPU + u.crowdCPU, t.gatewayCPU + u.gatewayCPU,
 	}
 }
 
@@ -85,6 +85,9 @@ func (n *node) readCounters(ctx context.Context, patience time.Duration) {
 func (r *run) tally(ctx context.Context) (sum tally) {
 	for _, c := range r.crowds {
 		sum.crowdCPU += c.usage().cpu
+		r.mu.Lock()
+		sum.gatewayCPU += c.progress.GatewayCPU
+		r.mu.Unlock()
 	}
 	// Neither reading can fail.
 	_ = r.eachNode(func(n *node) error {
@@ -106,7 +109,8 @@ func (r *run) cost(from, to tally) history.Cost {
 		NodeProcesses: len(r.nodes), NodeCPUSeconds: (to.cpu - from.cpu).Seconds(), HomeLogWrites: to.logWrites - from.logWrites,
 		FramesSent: to.frames - from.frames, FrameDatagrams: to.datagrams - from.datagrams,
 		LateTurns: to.lateTurns - from.lateTurns, PacketsShed: to.shed - from.shed,
-		CrowdCPUSeconds: (to.crowdCPU - from.crowdCPU).Seconds(), LinkBytes: to.links.Minus(from.links),
+		CrowdCPUSeconds: (to.crowdCPU - from.crowdCPU).Seconds(), GatewayCPUSeconds: (to.gatewayCPU - from.gatewayCPU).Seconds(),
+		LinkBytes: to.links.Minus(from.links),
 	}
 	for _, n := range r.nodes {
 		n.readUsage()

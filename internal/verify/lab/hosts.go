@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
@@ -103,7 +105,7 @@ func (r *run) openBoard(ctx context.Context) (closeBoard func() error, err error
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another --port", err)
 	}
-	server := &http.Server{Handler: local.Handler(r.key()), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: gzhttp.GzipHandler(local.Handler(r.key())), ReadHeaderTimeout: 10 * time.Second}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			r.abort(err)

@@ -190,6 +190,10 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := meet.Post(ctx, r.board, noteOf("started", r.HostIndex), true); err != nil {
 		return err
 	}
+	if needed := r.Plan.Processors(len(r.nodes) + len(r.crowds)); !r.shared() && needed > len(allowed) {
+		r.say("THIS MACHINE IS TOO SMALL: the scenario needs about %d processors, and has %d, so calls may drop. "+
+			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(allowed), r.Plan.Groups[0].Name)
+	}
 	r.say("starting %d nodes and %d crowds for %d cores", len(r.nodes), len(r.crowds), r.Plan.Federation.Cores())
 	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(func(n *node) error { return n.start(!r.rejoined) })); err != nil {
 		return err

@@ -45,7 +45,8 @@ func describe(p *scenario.Plan) federation.File {
 		}
 		f.Cores = append(f.Cores, c)
 	}
-	nextPool := session.AddressOf(netip.AddrFrom4([4]byte{10, 0, 0, 1}))
+	// The pools lie in 240.0.0.0/4, which is reserved, so that they hold no host's address.
+	nextPool := session.AddressOf(netip.AddrFrom4([4]byte{240, 0, 0, 1}))
 	for i, size := range p.CoreSizes() {
 		c := federation.Core{Kind: federation.Plane}
 		if i < fed.Ground {
@@ -102,6 +103,7 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
 	t := &federation.Topology{File: describe(r.Plan)}
 	ids, port := t.Nodes(), r.Port+1
+	ports := len(ids) + len(r.Plan.Crowds)
 	if t.Bundle == 0 && crowded(len(ids), runtime.NumCPU()*len(r.Hosts)) {
 		t.Bundle = crowdedBundle
 	}
@@ -110,20 +112,23 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 	if r.shared() {
 		addresses, err = r.hostAddresses(ctx)
 	} else {
-		addresses[0], port, err = freeLoopback(len(ids))
+		addresses[0], port, err = freeLoopback(ports)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if port+len(ids) > math.MaxUint16 {
+	if port+ports > math.MaxUint16 {
 		return nil, fmt.Errorf("%d processes need more ports than there are above --port", len(ids))
 	}
 	placed := r.place(t)
-	for i, id := range ids {
+	for _, id := range ids {
 		node := t.Node(id)
-		node.Address = netip.AddrPortFrom(addresses[placed[id]], uint16(port+i))
+		node.Address = netip.AddrPortFrom(addresses[placed[id]], uint16(port))
+		port++
 		if !t.Is(id.Core(), federation.Gateway) {
 			node.API = node.Address.String()
+		} else if id.Replica() == t.Replicas(id.Shard())-1 {
+			port++ // for links.RadioAddress
 		}
 	}
 	return deploy.Create(r.federationDir(), t.File)

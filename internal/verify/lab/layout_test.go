@@ -70,7 +70,7 @@ func TestASitesHostsRunItsNodesAndNoOthers(t *testing.T) {
 			t.Fatalf("%s of %q is on host %d", topology.NodeName(id), site, host)
 		}
 	}
-	if want := []int{80, 6, 161, 5, 14}; !slices.Equal(counts, want) {
+	if want := []int{80, 6, 168, 6, 12}; !slices.Equal(counts, want) {
 		t.Errorf("the hosts have %v processes, want %v", counts, want)
 	}
 }

@@ -22,6 +22,9 @@ import (
 // farewell is how long the first host waits for one that a fault from outside may have taken.
 const farewell = 15 * time.Second
 
+// readsReport is how long the first host allows for each other one to read the report.
+const readsReport = 200 * time.Millisecond
+
 func (r *run) groupNames() (names []string) {
 	for _, g := range r.Plan.Groups {
 		names = append(names, g.Name)
@@ -166,10 +169,12 @@ func (r *run) keepSummaries(summaries []*check.Summary) error {
 // leave keeps the board open until the other hosts have read how the run ended.
 // Those that cannot be reached give up by themselves, so errors change nothing.
 func (r *run) leave(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	// Every host's copy of the report crosses the first one's link.
+	patience := 3*time.Second + time.Duration(len(r.Hosts))*readsReport
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	defer cancel()
 	if r.first() {
-		_, _ = collect[bool](ctx, r, "left", indexesOf(r.Hosts, anyHost)[1:], farewell)
+		_, _ = collect[bool](ctx, r, "left", indexesOf(r.Hosts, anyHost)[1:], patience)
 	} else {
 		_ = meet.Post(ctx, r.board, noteOf("left", r.HostIndex), true)
 	}

@@ -27,7 +27,10 @@ type books struct {
 	settled  time.Duration                // since when the operator has left that one alone; never while it awaits an answer
 	deaths   []time.Duration              // of nodes that carried it
 	losses   int                          // of majorities that carried it
+	unsaved  []period                     // in which a shard carried it with no quorum, before a node of that shard died
 }
+
+type period struct{ from, to time.Duration }
 
 // tally is one direction.
 type tally struct {
@@ -42,6 +45,11 @@ type delivery struct {
 	receiver *counter
 	sender   *counter    // nil for downlink
 	by       *subscriber // nil for a gateway
+}
+
+// phoneWasLost reports whether a phone at either end has been switched off since.
+func (d delivery) phoneWasLost() bool {
+	return d.sender != nil && d.sender.lostAt != 0 || d.by != nil && d.receiver.lostAt != 0
 }
 
 // counter is a party that counts what it takes: a phone, or one life of a gateway.
@@ -71,7 +79,7 @@ func (t *tally) take(d delivery) {
 }
 
 // excused is how many bytes may go unbilled. A majority's death counts only beside that of a party that also knew them.
-func (t *tally) excused(losses int) (bytes uint64) {
+func (t *tally) excused(b *books) (bytes uint64) {
 	lost := map[*counter]bool{}
 	for _, d := range t.deliveries {
 		for _, c := range []*counter{d.receiver, d.sender} {
@@ -81,10 +89,15 @@ func (t *tally) excused(losses int) (bytes uint64) {
 			}
 		}
 	}
-	if len(lost) > 0 {
-		bytes += uint64(losses) * t.busiest(unbilledPerLoss, func(delivery) bool { return true })
+	if len(lost) == 0 {
+		return 0
 	}
-	return bytes
+	for _, d := range t.deliveries {
+		if d.phoneWasLost() && slices.ContainsFunc(b.unsaved, func(p period) bool { return p.from <= d.at && d.at <= p.to }) {
+			bytes += d.bytes
+		}
+	}
+	return bytes + uint64(b.losses)*t.busiest(unbilledPerLoss, func(delivery) bool { return true })
 }
 
 // busiest returns the most bytes of some deliveries that fall within one span.
@@ -138,7 +151,9 @@ func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
 		}
 	}
 	if s := p.from; s != nil {
-		d.sender = p.sender
+		if d.sender = p.sender; by != nil { // the receipt takes the receiver's way
+			s.carriedBy[by.handset.stamp.Node.Shard()] = true
+		}
 		s.up.take(d)
 		s.spend(p.version, p)
 	}
@@ -161,21 +176,26 @@ func (w *world) checkBytes(s *subscriber, u *session.Usage) {
 	s.balance(u.CreditVersion).billed += u.UplinkBytes + u.DownlinkBytes
 }
 
-// owed returns the least that a subscriber must be billed. A liar can deny what it took, but not what a gateway took from it.
+// owed returns the least that a subscriber must be billed. A liar can deny what it took, but not what it sent.
 func (s *subscriber) owed() (up, down uint64) {
-	up, down = s.up.taken-s.deniable(), s.down.taken
+	up, down = s.up.taken, s.down.taken
 	if s.lies {
 		down = 0
 	}
-	return up - min(up, s.up.excused(s.losses)), down - min(down, s.down.excused(s.losses))
+	return up - min(up, s.up.excused(&s.books)), down - min(down, s.down.excused(&s.books))
 }
 
-// deniable returns the uplink that only a liar can vouch for: that between two phones, of which one lies.
-func (s *subscriber) deniable() (bytes uint64) {
-	for _, d := range s.up.deliveries {
-		if d.by != nil && (s.lies || d.by.lies) {
-			bytes += d.bytes
+// denied returns how much of what a subscriber sent was taken by a phone that lies, and is missing from that phone's
+// own count. Nobody can tell those packets from ones that its radio lost, whose credit must go back to their sender.
+func (w *world) denied(s *subscriber) (bytes uint64) {
+	for _, liar := range w.subscribers {
+		var taken uint64
+		for _, d := range s.up.deliveries {
+			if d.by == liar && liar.lies {
+				taken += d.bytes
+			}
 		}
+		bytes += min(taken, liar.down.taken-liar.down.billed)
 	}
 	return bytes
 }
@@ -196,7 +216,7 @@ func (w *world) checkBalances(s *subscriber) {
 	if s.lies {
 		return
 	}
-	allowed := s.deniable()
+	var allowed uint64
 	for _, at := range s.deaths {
 		for _, t := range []*tally{&s.up, &s.down} {
 			allowed += t.busiest(overspentPerDeath, func(d delivery) bool { return (d.at - at).Abs() < second })
@@ -208,7 +228,7 @@ func (w *world) checkBalances(s *subscriber) {
 		}
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
-		if b := s.balances[version]; max(b.billed, b.delivered) > b.paid+allowed {
+		if b := s.balances[version]; b.billed > b.paid+allowed || b.delivered > b.paid+allowed+w.denied(s) {
 			w.fail("revocation", "%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
 				s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)
 		}
@@ -217,7 +237,7 @@ func (w *world) checkBalances(s *subscriber) {
 
 // noteDeath tells the books of each subscriber that a node may have been carrying. The node is still up.
 func (w *world) noteDeath(n *node) {
-	shard, up := n.id.Shard(), 0
+	shard, up, unsaved := n.id.Shard(), 0, n.unsaved()
 	for _, sibling := range w.nodesOfShard(shard) {
 		if sibling.life != nil {
 			up++
@@ -227,11 +247,48 @@ func (w *world) noteDeath(n *node) {
 		if slices.ContainsFunc(w.handsets, func(h *handset) bool { return h.sub == s && h.carriedBy(shard) }) {
 			s.deaths = append(s.deaths, w.now)
 		}
-		if up == w.topology.Replicas(shard)/2+1 && s.carriedBy[shard] {
+		if !s.carriedBy[shard] {
+			continue
+		}
+		if s.unsaved = append(s.unsaved, unsaved...); up == w.topology.Replicas(shard)/2+1 {
 			s.losses++
 		}
 	}
 }
+
+// commits follows a shard's log. One that carries traffic commits every second, so a longer pause shows that it had no quorum.
+type commits struct {
+	index uint64
+	at    time.Duration
+	pause period // the latest that has ended, less its first second
+}
+
+func (c *commits) note(now time.Duration, applied uint64) {
+	if applied <= c.index {
+		return
+	}
+	if now > c.at+unbilledPerLoss {
+		c.pause = period{c.at + unbilledPerLoss, now}
+	}
+	c.index, c.at = applied, now
+}
+
+// unsaved returns when a node may have forwarded, with no quorum, traffic that its shard has not logged since.
+func (n *node) unsaved() (periods []period) {
+	const forwardsAlone, forwardsInAPair = 3 * second, 23 * second
+	c, most := n.commits(), forwardsAlone
+	if len(n.status().VotedOut) > 0 {
+		most = forwardsInAPair
+	}
+	for _, p := range []period{c.pause, {c.at + unbilledPerLoss, n.w.now}} {
+		if p.from < p.to && n.w.now < p.to+unbilledPerLoss {
+			periods = append(periods, period{p.from, min(p.to, p.from+most)})
+		}
+	}
+	return periods
+}
+
+func (n *node) commits() *commits { return &n.w.nodeByID[n.id.Shard().Node(0)].shardCommits }
 
 // carriedBy reports whether a shard is the phone's core, or was when the phone was switched off a moment ago.
 func (h *handset) carriedBy(shard session.ShardID) bool {

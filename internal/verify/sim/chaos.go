@@ -20,16 +20,22 @@ type Result struct {
 
 // Run draws a federation and a run of faults from a seed, plays them, heals
 // everything and demands progress. trace, which may be nil, gets a line for each step.
-func Run(seed uint64, trace io.Writer) Result {
-	w := newWorld(seed, trace)
-	c := &chaos{world: w}
-	v := w.play(c.script)
-	return Result{v, w.marks, w.now, w.digest}
+func Run(seed uint64, trace io.Writer) Result { return (&chaos{world: newWorld(seed, trace)}).result() }
+
+// RunLoaded is Run in a world where work takes time, with a crowd in calls and hosts that stall or cannot keep up.
+func RunLoaded(seed uint64, trace io.Writer) Result {
+	return (&chaos{world: newWorld(seed, trace), loaded: true}).result()
+}
+
+func (c *chaos) result() Result {
+	v := c.play(c.script)
+	return Result{v, c.marks, c.now, c.digest}
 }
 
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
+	loaded  bool
 	over    bool
 	repairs []func()
 	aim     *node // of the fault that is being drawn, if it has one
@@ -47,7 +53,7 @@ var (
 	everyday = []deed{
 		{10, (*chaos).moveCell}, {2, (*chaos).jump}, {1, (*chaos).loseCover}, {4, (*chaos).converseAnew}, {6, (*chaos).submitRecords},
 		{2, (*chaos).attachAnew}, {1, (*chaos).detachOne}, {1, (*chaos).changePhone}, {6, (*chaos).editSubscriber},
-		{1, (*chaos).editPlan}, {1, (*chaos).drainCore}, {1, (*chaos).exportBills}, {4, (*chaos).spreadOrFold},
+		{1, (*chaos).editPlan}, {1, (*chaos).drainCore}, {1, (*chaos).exportBills},
 		{2, (*chaos).talkToOne}, {1, (*chaos).flood}, {2, (*chaos).prepay},
 	}
 	faults = []deed{
@@ -67,9 +73,17 @@ func (c *chaos) script() {
 		c.skewPaths()
 	}
 	c.populate()
+	lengths := []time.Duration{4 * second, 8 * second, 16 * second}
+	if c.loaded {
+		c.stallHosts()
+		c.traceLoad()
+		c.gatherCrowd()
+		c.schedule(overloads, oneOf(c.world, second, 2*second))
+		lengths = []time.Duration{3 * second, 6 * second}
+	}
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
-	c.run(oneOf(c.world, 4*second, 8*second, 16*second))
+	c.run(oneOf(c.world, lengths...))
 	if c.heal(); c.chance(0.2) {
 		c.outliveMinorities()
 	}
@@ -85,6 +99,9 @@ func (c *chaos) drawLayout() layout {
 		pool: oneOf[uint32](w, 4, 8, 64), lease: federation.MinLease, logBytes: oneOf(w, 1<<10, 4<<10, 1<<20),
 		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.4), thirdGateway: w.chance(0.2), anyIngress: w.chance(0.5),
 		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
+	}
+	if c.loaded {
+		l.pool, l.weight = 256, oneOf(w, 100, 200, 300)
 	}
 	add := func(kind federation.Kind, count int) {
 		for range count {
@@ -166,10 +183,14 @@ func (c *chaos) ambush(urn []func(*chaos), share float64) {
 }
 
 // drawTimers lengthens every wait of the checker's own, if the product's timers are not as written.
+// Two of its limits are the values of timers, and follow those: how late a phone reports, and how much voice may come at once.
 func (c *chaos) drawTimers() {
 	if changed := timers.Changed(); len(changed) > 0 {
 		c.log("timers: %v", changed)
 		c.patience = timers.Most
+		_, reportsLater := timers.Factors(`^phone\..*[rR]eport`)
+		burst, _ := timers.Factors(`^flow\..*Burst`)
+		c.unbilledPerPhone, c.voiceIsScarce = time.Duration(reportsLater*float64(unbilledPerLoss)), burst < 1
 	}
 }
 

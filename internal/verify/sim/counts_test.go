@@ -297,3 +297,24 @@ func TestAReceiptThatComesLateIsSpentAfterAll(t *testing.T) {
 		})
 	}
 }
+
+func TestCreditThatWentToAPhoneWhichHadDetachedComesBack(t *testing.T) {
+	for _, core := range []session.CoreID{planeA, planeB} {
+		stage(t, fmt.Sprint("under core ", core), 3, usual(), func(s scene) {
+			const balance = 150_000
+			a, b, call := s.attached(planeA), s.attached(core), &talk{}
+			s.prepay(a, balance)
+			dialled := &subscriber{handset: &handset{view: view{address: b.handset.address}}} // it keeps that address
+			s.stream(call, a, dialled, flow{voice: true, bytes: 200, every: 20 * ms})
+			s.run(2 * second)
+			b.handset.detach()
+			s.run(12 * second)
+			s.hush(call)
+			upload := &talk{}
+			s.stream(upload, a, nil, dataFlow)
+			s.within(10*second, "the balance is used", func() bool { return a.used() > balance-500 })
+			s.hush(upload)
+			s.requireExactBills()
+		})
+	}
+}

@@ -44,7 +44,7 @@ func TestFlawsAreCaught(t *testing.T) {
 
 func requireCaught(t *testing.T, promises []string) {
 	caught, failures := false, map[string]int{}
-	sweep(1, 3*usualSeeds, func(seed uint64, r Result) bool {
+	sweep(Run, 1, 3*usualSeeds, func(seed uint64, r Result) bool {
 		if v := r.Violation; v != nil && !caught {
 			failures[v.Promise]++
 			if caught = slices.Contains(promises, v.Promise); caught {

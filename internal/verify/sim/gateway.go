@@ -3,6 +3,7 @@ package sim
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -17,14 +18,16 @@ type gatewayNode struct {
 	id       session.NodeID
 	place    int
 	clock    clock
-	alarm    alarm
+	host     host
+	*loop                     // of its latest life
 	counter  *counter         // of its latest life
 	gateway  *gateway.Gateway // nil while it is down
 	stopping bool
+	spare    time.Duration // of its last turn
 }
 
 func (g *gatewayNode) start() {
-	g.alarm = alarm{clock: g.clock, ring: g.flush}
+	g.loop = g.host.newLoop(g.clock, g.turn)
 	g.counter = newCounter(g.id.String(), unbilledPerGateway)
 	cfg := mesh.Config{Topology: g.w.topology, Credentials: credentialsOf(g.id), Rand: g.w.entropy, Asymmetric: cheapKeys{}}
 	var err error
@@ -32,6 +35,7 @@ func (g *gatewayNode) start() {
 	if err != nil {
 		g.w.fail("crash", "%v does not start: %v", g.id, err)
 	}
+	g.gateway.SetPacketWeight(g.w.layout.weight)
 	g.alarm.wake()
 }
 
@@ -39,7 +43,7 @@ func (g *gatewayNode) kill() {
 	g.w.log("%v is killed", g.id)
 	g.w.mark("a gateway dies")
 	g.w.noteGatewayDeath(g.counter)
-	g.gateway = nil
+	g.gateway, g.dead = nil, true
 }
 
 // stop ends the process as SIGTERM does, and then calls stopped. A clean stop excuses nothing.
@@ -50,7 +54,10 @@ func (g *gatewayNode) stop(stopped func()) {
 	const drainPatience = 3 * second
 	limit, retired := g.w.now+drainPatience, false
 	g.w.every(100*ms, func() bool {
-		g.alarm.wake()
+		if g.alarm.wake(); g.stalls > 0 {
+			limit += 100 * ms
+			return true
+		}
 		if !retired && (g.gateway.Drain(g.clock.read()) || g.w.now >= limit) {
 			g.gateway.Retire()
 			limit, retired = g.w.now+gateway.SavePatience, true
@@ -60,7 +67,7 @@ func (g *gatewayNode) stop(stopped func()) {
 		}
 		g.w.log("%v stops", g.id)
 		g.w.mark("a gateway stops cleanly")
-		g.gateway, g.stopping = nil, false
+		g.gateway, g.stopping, g.dead = nil, false, true
 		stopped()
 		return false
 	})
@@ -89,25 +96,41 @@ func (g *gatewayNode) linksWith(nodes []*node) (links []*link) {
 	return links
 }
 
-func (g *gatewayNode) flush() {
-	if g.gateway != nil {
-		g.alarm.set(g.gateway.Flush(g.clock.read()))
+// turn is what package tunnel does with a gateway. Only under a load does it wait for traffic to gather.
+func (g *gatewayNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
+	var gather, queue time.Duration
+	if g.w.layout.weight > 0 {
+		gather = g.w.topology.Turn()
 	}
+	if len(datagrams) > 0 {
+		queue = datagrams[0].Waited - gather
+	}
+	now := g.now()
+	g.gateway.Turned(now, queue, g.spare)
+	for _, d := range datagrams {
+		if d.From.IsValid() {
+			g.gateway.Receive(now, d)
+		} else {
+			g.gateway.SendPacket(now, d.Data)
+		}
+	}
+	next = g.gateway.Flush(now)
+	g.spare = gather - g.now().Sub(now)
+	return now.Add(gather), next
 }
 
 func (g *gatewayNode) arrive(from netip.AddrPort, data []byte) {
-	if g.gateway != nil {
-		g.gateway.Receive(g.clock.read(), udp.Datagram{From: from, Data: slices.Clone(data)})
-		g.alarm.wake()
-	}
+	g.host.pass(weighed(data), func() {
+		if g.gateway != nil {
+			g.put(from, data)
+		}
+	})
 }
 
-func (g *gatewayNode) sendPacket(ip session.Packet) {
-	g.gateway.SendPacket(g.clock.read(), ip)
-	g.alarm.wake()
-}
+func (g *gatewayNode) sendPacket(ip session.Packet) { g.put(netip.AddrPort{}, ip) }
 
 // Send implements udp.Sender.
 func (g *gatewayNode) Send(to netip.AddrPort, data []byte) {
-	g.w.sendOnMesh(g.place, to, slices.Clone(data))
+	data = slices.Clone(data)
+	g.send(weighed(data), func() { g.w.sendOnMesh(g.place, to, data) })
 }

@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/gateway"
 	"baton/internal/dataplane/leg"
+	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
 func withSpareGateway() layout {
@@ -83,8 +87,8 @@ func TestGatewayThatWasAwayDeliversNothingOldAndNothingTwice(t *testing.T) {
 	} {
 		for _, away := range []time.Duration{60 * ms, 120 * ms, 300 * ms, 900 * ms} {
 			stage(t, fmt.Sprint(name, "/", away), 3, withSpareGateway(), func(s scene) {
-				// A node that is stalled for long enough to be replaced sends out its backlog, behind its own fence only.
-				if name != "stalled" || away < 100*ms {
+				// Each node fences for itself. One that has been replaced sends out what has waited for less than its limit.
+				if name != "stalled" || away < 100*ms || away > gateway.StaleAfter {
 					s.requireEpochsInOrder()
 				}
 				phones, call := s.speakers(planeA)
@@ -175,5 +179,84 @@ func TestDeathOfTheSendingGatewayIsBrief(t *testing.T) {
 		for _, a := range phones {
 			s.requireNoSilence(a, nil, 150*ms)
 		}
+	})
+}
+
+// dataTakenBy returns how many of a phone's data packets each gateway life has sent out since a time.
+func (s scene) dataTakenBy(a *subscriber, since time.Duration) map[*counter]int {
+	taken := map[*counter]int{}
+	for _, d := range a.up.deliveries {
+		if d.at >= since && d.bytes == uint64(dataFlow.bytes) {
+			taken[d.receiver]++
+		}
+	}
+	return taken
+}
+
+// Address translation is usually at the gateway node, so data that leaves by another has its connections reset.
+func TestDataStaysWithAGatewayNodeThatStalls(t *testing.T) {
+	for name, strike := range map[string]func(s scene){
+		"for 60 ms":    func(s scene) { s.hold(s.gatewayTo(s.gateways[0], s.nodes), 60*ms) },
+		"for a second": func(s scene) { s.hold(s.gatewayTo(s.gateways[0], s.nodes), second) },
+		"the anchor's nodes restart in turn": func(s scene) {
+			for _, n := range s.nodesOfCore(ground) {
+				n.kill(diskPowerCut)
+				n.start()
+				s.run(3 * second)
+			}
+		},
+	} {
+		stage(t, name, 3, withSpareGateway(), func(s scene) {
+			phones, call := s.speakers(planeA)
+			s.stream(call, phones[0], nil, dataFlow)
+			s.run(second)
+			strike(s)
+			s.run(3 * second)
+			s.hush(call)
+			s.require(len(s.dataTakenBy(phones[0], 0)) == 1, "data left by both nodes")
+			s.requireNoSilence(phones[1], nil, 200*ms)
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestDataLeavesADeadGatewayNodeAndReturnsOnlyWhenItHasBeenIdle(t *testing.T) {
+	stage(t, "after 2 s, and after 30 s", 2, withSpareGateway(), func(s scene) {
+		a := s.attachedTo(s.gateways[0], planeA)
+		requireBy := func(g *gatewayNode, within, span time.Duration) {
+			start, stream := s.now, &talk{}
+			s.stream(stream, a, nil, dataFlow)
+			s.run(span)
+			s.hush(stream)
+			taken := s.dataTakenBy(a, start)
+			s.require(len(taken) == 1 && taken[g.counter] >= int((span-within)/dataFlow.every)-1, "%v took %d packets, of %v", g.id, taken[g.counter], taken)
+		}
+		requireBy(s.gateways[0], 0, second)
+		s.gateways[0].kill()
+		requireBy(s.gateways[1], 2200*ms, 3*second)
+		s.gateways[0].start()
+		requireBy(s.gateways[1], 0, 6*second)
+		s.run(30 * second)
+		requireBy(s.gateways[0], 0, second)
+	})
+}
+
+func TestAScanOfThePoolsCostsAPhoneNothingOfItsWayOut(t *testing.T) {
+	l := usual()
+	l.pool = 4096
+	stage(t, "100 addresses a second", 2, l, func(s scene) {
+		a, stream := s.attached(planeA), &talk{}
+		s.stream(stream, a, nil, flow{bytes: 100, every: second})
+		unused := a.handset.address
+		s.every(10*ms, func() bool {
+			unused++
+			a.handset.do(func(b *phone.Beam, now mono.Time) {
+				b.SendPacket(now, 0, pathtest.UDP(a.handset.address, unused, 9, 9, 60, false))
+			})
+			return !stream.over
+		})
+		s.run(10 * second)
+		s.hush(stream)
+		s.requireEachPacketOnce()
 	})
 }

@@ -88,7 +88,7 @@ func (w *world) newHandset(s *subscriber, c clock) *handset {
 	h := &handset{w: w, sub: s, clock: c, up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
 	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
-	h.counter = newCounter(h.String(), unbilledPerLoss)
+	h.counter = newCounter(h.String(), w.unbilledPerPhone)
 	h.alarm = alarm{clock: h.clock, ring: func() {
 		var next mono.Time
 		h.give(func(b *phone.Beam, now mono.Time) { next = b.Flush(now) })
@@ -143,6 +143,8 @@ func (h *handset) Send(to netip.AddrPort, data []byte) {
 		h.w.onlooker.onAir(h, n, true, data)
 	}
 	h.checkUplink(data)
+	h.w.sent.datagrams++
+	h.w.countRecords(data)
 	h.w.sendOnAir(&h.up, &n.fromPhones, data, func() { n.arrive(h.endpoint, data) })
 }
 

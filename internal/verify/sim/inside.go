@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/udp"
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -19,7 +21,8 @@ const (
 	// laggardLimit is how long after a release or a surrender another replica may not know of it.
 	laggardLimit = replica.ForwardLease + 10*ms
 	// lullLimit is how long a replica may carry a call after a release that the home has not been told of.
-	lullLimit = 46 * ms
+	// It must stop sooner if it has no record from the phone for quietLimit.
+	lullLimit, quietLimit = radio.LongestLull + ms, 46 * ms
 	// leaseSlack allows for a holder's clock that runs slow by one part in this many.
 	leaseSlack = 2000
 )
@@ -39,12 +42,15 @@ type checker struct {
 	// revocationLimit is a lease unless a test demands less. That holds however
 	// the links behave, and at the shortest lease it is the promised five seconds.
 	revocationLimit time.Duration
+	// These differ only if the product's timers are drawn.
+	unbilledPerPhone time.Duration
+	voiceIsScarce    bool // any voice may be beyond its allowance
 }
 
 func newChecker() checker {
 	return checker{
 		byIMSI: map[session.IMSI]*subscriber{}, tenures: map[session.Ref]*tenure{}, firstSent: map[letter]time.Duration{},
-		wordAt: map[[2]session.ShardID]time.Duration{}, servedOn: map[session.Address][]*tenure{},
+		unbilledPerPhone: unbilledPerLoss, wordAt: map[[2]session.ShardID]time.Duration{}, servedOn: map[session.Address][]*tenure{},
 	}
 }
 
@@ -60,24 +66,23 @@ type tenure struct {
 	offered   bool // a phone has renounced for it
 }
 
-// wokenUnknown reports whether the home may have issued the latest epoch without knowing that this one
-// is awake. It can do so only for another phone: one that has begun a new session, or a liar's copy.
-func (t *tenure) wokenUnknown() bool {
-	return t.offered && (t.sub.lies || t.sub.tenures[t.sub.servedEpoch].ID != t.ID)
-}
+// forked reports whether a phone with two radios has woken this epoch by itself. Its other half can take the ticket of a later one
+// from the owner in the same instant. No node has a part in both, so none can refuse either: the anchor fences the earlier.
+func (t *tenure) forked() bool { return t.offered && t.sub.lies }
 
 // witness is what the checker knows of one life.
 type witness struct {
 	epochs   map[session.ID]session.Epoch // the last that it held
-	versions map[versionsOf]session.Version
+	versions map[*subscriber]session.Version
 	stopped  map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
+	lingers  map[*tenure]time.Duration // since when it has lingered with no record from the phone, likewise
 	counters map[*tenure]*big.Int      // a bit for each that it has sealed
 }
 
 func newWitness() witness {
 	return witness{
-		map[session.ID]session.Epoch{}, map[versionsOf]session.Version{},
-		map[*tenure]time.Duration{}, map[*tenure]*big.Int{},
+		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
+		map[*tenure]time.Duration{}, map[*tenure]time.Duration{}, map[*tenure]*big.Int{},
 	}
 }
 
@@ -102,7 +107,7 @@ func (w *world) checkHold(l *life, h *session.Held) {
 	case seen && known != h.Profile:
 		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
 	}
-	l.checkVersion(h, h.Address.Slice())
+	l.checkVersion(h)
 	l.epochs[h.ID], s.profiles[h.Profile.Version] = h.Epoch, h.Profile
 	if t.phase = max(t.phase, h.Phase); h.Phase <= session.Serving {
 		return
@@ -110,6 +115,7 @@ func (w *world) checkHold(l *life, h *session.Held) {
 	t.stoppedAt = min(t.stoppedAt, w.now)
 	if h.Phase == session.Released && !h.Reported {
 		l.mustStop(t, w.patience*lullLimit)
+		l.lingers[t] = cmp.Or(l.lingers[t], l.runningTime())
 	} else {
 		l.mustStop(t, 0) // what it has sealed already may still leave in this turn
 	}
@@ -135,13 +141,31 @@ func (l *life) mustStop(t *tenure, within time.Duration) {
 	}
 }
 
+// noteRecords follows the phones' records that a replica is about to read.
+func (l *life) noteRecords(datagrams []udp.Datagram) {
+	if len(l.lingers) == 0 {
+		return
+	}
+	for _, d := range datagrams {
+		r := &l.w.reader
+		for r.Reset(d.Data); r.Next(); {
+			if t := l.w.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]; l.lingers[t] != 0 {
+				l.lingers[t] = l.runningTime()
+			}
+		}
+	}
+}
+
 // checkRadio reads a datagram that a node sends to phones.
 func (w *world) checkRadio(l *life, datagram []byte) {
 	r := &w.reader
 	w.mark("radio datagram")
 	for r.Reset(datagram); r.Next(); {
 		if r.Kind == radio.KindClear {
-			m := r.Clear()
+			m := unlessBeacon(r.Clear())
+			if m == nil {
+				continue
+			}
 			w.log("%v says %T%+[2]v", l.id, m)
 			if _, ok := m.(*radio.Challenge); ok {
 				w.mark("challenge")
@@ -179,11 +203,12 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 	s, home := t.sub, t.ID.Home()
 	wordAt := w.wordAt[[2]session.ShardID{l.id.Shard(), home}]
 	switch {
-	case l.stopped[t] != 0 && l.runningTime() > l.stopped[t]:
+	case l.stopped[t] != 0 && l.runningTime() > l.stopped[t],
+		l.lingers[t] != 0 && l.runningTime() > l.lingers[t]+w.patience*quietLimit:
 		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
 	case w.now-t.stoppedAt > laggardLimit:
 		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)
-	case t.Epoch < s.servedEpoch && t.stoppedAt == never && t.Epoch >= s.renouncedBelow && !t.wokenUnknown():
+	case t.Epoch < s.servedEpoch && t.stoppedAt == never && t.Epoch >= s.renouncedBelow && !t.forked():
 		w.fail("single_owner", "%v serves %v under epoch %d, and another has under %d", l.id, s.sim.IMSI, t.Epoch, s.servedEpoch)
 	case home != l.id.Shard() && w.now-wordAt > w.leaseLimit():
 		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, wordAt)
@@ -246,18 +271,19 @@ func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body 
 	w.log("%v delivers %v", l.id, w.packetIn(body))
 }
 
-// versionsOf names the profiles of one subscriber that a slice is given, or that the log gives out.
-type versionsOf struct {
-	subscriber *subscriber
-	in         session.Slice
-}
-
-const theLog = session.Slices
-
-func (l *life) checkVersion(h *session.Held, in session.Slice) {
-	of := versionsOf{l.w.byIMSI[h.IMSI], in}
+func (l *life) checkVersion(h *session.Held) {
+	of := l.w.byIMSI[h.IMSI]
 	if h.Profile.Version < l.versions[of] {
 		l.w.fail("profile_order", "%v has version %d of %v after %d", l.id, h.Profile.Version, h.IMSI, l.versions[of])
 	}
 	l.versions[of] = h.Profile.Version
+}
+
+// unlessBeacon returns nil for the messages that stand in for a cell's broadcast, which would drown any account of a run.
+func unlessBeacon(m wire.Coder) wire.Coder {
+	switch m.(type) {
+	case *radio.Listen, *radio.Welcome, *radio.Beacon:
+		return nil
+	}
+	return m
 }

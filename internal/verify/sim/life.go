@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
 	"baton/internal/node/driver"
@@ -14,20 +15,20 @@ import (
 )
 
 // life is one process. It is to the driver what package node is: its socket,
-// its disk, and what gives its loops their turns. The control loop may stall alone, and so may the others.
+// its disk, and what gives its loops their turns. Either loop may stall alone.
 type life struct {
 	*node
 	driver *driver.Driver
 	shard  *shard.Shard
 
-	loops   []*loop // the packet loop, and then the forwarders
-	steered bool
-	written []uint64 // durable, and not yet reported
-	syncing bool
+	loop         *loop    // the packet loop
+	messageBytes int      // that the control loop has yet to take
+	written      []uint64 // durable, and not yet reported
+	syncing      bool
 
-	controlAlarm                alarm
-	packetStalls, controlStalls int
-	stalledAt, stalledFor       time.Duration // of the packet loop: when it last began to, and in all
+	controlAlarm          alarm
+	controlStalls         int
+	stalledAt, stalledFor time.Duration // of the packet loop: when it last began to, and in all
 
 	handedOn handedOn
 	witness
@@ -36,28 +37,40 @@ type life struct {
 func (n *node) start() {
 	w := n.w
 	l := &life{node: n, handedOn: handedOn{}, witness: newWitness()}
-	ports := l.makeLoops()
+	l.loop = n.host.newLoop(n.clock, func(ds []udp.Datagram) (notBefore, next mono.Time) {
+		l.noteRecords(ds)
+		notBefore, next = l.driver.Packets.Turn(ds)
+		for _, d := range ds { // a socket uses its buffers again
+			clear(d.Data)
+		}
+		return notBefore, next
+	})
 	l.controlAlarm = alarm{clock: n.clock, ring: l.turnControl}
 	n.life, n.lives = l, n.lives+1
 	w.log("%v starts", n.id)
 	var err error
 	l.driver, err = driver.New(driver.Config{
 		Topology: w.topology, Credentials: credentialsOf(n.id), FirstStart: n.lives == 1,
-		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks,
-		Now: n.clock.read, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
+		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
+		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},
-		Forwarders: ports[1:], Steer: l.steer,
-		WakePackets: ports[0].Wake, WakeControl: l.controlAlarm.wake, Answered: w.answered,
+		WakePackets: l.loop.wake, WakeControl: l.controlAlarm.wake, Answered: w.answered,
 	}, n.disk.Saved())
 	if err != nil {
 		w.fail("crash", "%v does not start: %v", n.id, err)
 	}
 	l.shard = l.driver.Control.Shard()
-	l.wakeLoops()
-	if w.layout.spread {
-		l.staySpread()
-	}
+	l.loop.wake()
 	l.controlAlarm.wake()
+}
+
+// arrive puts a datagram in the socket of the node's present life.
+func (n *node) arrive(from netip.AddrPort, data []byte) {
+	n.host.pass(weighed(data), func() {
+		if n.life != nil {
+			n.life.loop.put(from, data)
+		}
+	})
 }
 
 func (l *life) turnControl() {
@@ -73,23 +86,26 @@ func (l *life) turnControl() {
 		l.w.fail("crash", "%v stops: %v", l.id, err)
 	}
 	l.written = l.written[:0]
+	l.commits().note(l.w.now, l.shard.Applied())
+	l.controlAlarm.notBefore = l.w.now + l.host.time(&l.host.processor, turnCost, messageCost, l.messageBytes)
+	l.messageBytes = 0
 	l.controlAlarm.set(next)
 }
 
 // stall stops either loop or both, and returns what lets them go on.
 func (l *life) stall(packets, control int) (resume func()) {
-	if l.packetStalls == 0 {
+	if l.loop.stalls == 0 {
 		l.stalledAt = l.w.now
 	}
-	l.packetStalls += packets
-	l.controlStalls += control
+	resumePackets := l.loop.wake
+	if l.controlStalls += control; packets > 0 {
+		resumePackets = l.loop.stall()
+	}
 	return func() {
-		l.packetStalls -= packets
 		l.controlStalls -= control
-		if packets > 0 && l.packetStalls == 0 {
+		if resumePackets(); packets > 0 && l.loop.stalls == 0 {
 			l.stalledFor += l.w.now - l.stalledAt
 		}
-		l.wakeLoops()
 		l.controlAlarm.wake()
 	}
 }
@@ -101,18 +117,19 @@ func (l *life) Send(to netip.AddrPort, data []byte) {
 	if len(data) > udp.MaxPayload {
 		l.w.fail("crash", "%v sends a datagram of %d bytes", l.id, len(data))
 	}
+	data = slices.Clone(data)
 	if to.Addr() == phonesAddress {
-		l.sendToPhone(l.w.handsets[to.Port()-1], slices.Clone(data))
+		l.sendToPhone(l.w.handsets[to.Port()-1], data)
 	} else {
-		l.w.sendOnMesh(l.place, to, slices.Clone(data))
+		l.loop.send(weighed(data), func() { l.w.sendOnMesh(l.place, to, data) })
 	}
 }
 
-// Flush implements driver.Socket. Send queues nothing.
-func (*life) Flush() {}
+// Flush implements driver.Socket.
+func (l *life) Flush() { l.loop.flush() }
 
-// Discard implements driver.Socket. A turn takes no simulated time, so none is stopped halfway.
-func (*life) Discard() {}
+// Discard implements driver.Socket.
+func (l *life) Discard() { l.loop.departures = nil }
 
 // Write implements replica.Disk.
 func (l *life) Write(write replica.Write) {

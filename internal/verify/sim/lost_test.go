@@ -57,7 +57,6 @@ func TestCallSurvivesTheLossOfItsCore(t *testing.T) {
 					continue
 				}
 				stage(t, fmt.Sprintf("%s/between phones %v/staged %v", fault, betweenPhones, staged), 2, retuning(), func(s scene) {
-					s.attached(planeB) // so that it has its lease
 					a, b, phones := s.caller(betweenPhones)
 					limit := dropLimit
 					if staged {
@@ -153,12 +152,43 @@ func TestCallStaysWithACoreWhoseFarEndHasFallenSilent(t *testing.T) {
 			s.stageGrant(a, planeB)
 			s.coverByBoth(a)
 			s.run(second)
-			s.isolate(planeA)
+			s.gateways[0].kill()
 			s.run(3 * second)
 			s.hush(talks...)
 			s.require(a.handset.count(phone.Left) == 0, "it left a core that answers")
 		})
 	}
+}
+
+func TestCallLeavesACoreThatHasLostItsAnchorUnlessItIsOnBoard(t *testing.T) {
+	for _, onBoard := range []bool{false, true} {
+		stage(t, fmt.Sprint("on board ", onBoard), 2, retuning(), func(s scene) {
+			a, b, phones := s.caller(onBoard)
+			s.coverByBoth(phones...)
+			call := s.converse(a, b, voiceFlow)
+			s.run(second)
+			s.isolate(planeA)
+			s.run(2 * second)
+			s.hush(call)
+			s.require(a.handset.count(phone.Left) == 0 == onBoard, "it left %d times", a.handset.count(phone.Left))
+			s.requireNoSilence(a, b, map[bool]time.Duration{false: 800 * ms, true: silenceToOutside}[onBoard])
+		})
+	}
+}
+
+// The other core finds the anchor again first, and that is no reason to go there.
+func TestCallStaysWhileItsAnchorStalls(t *testing.T) {
+	stage(t, "under a plane and a ground core", 6, retuning(), func(s scene) {
+		a := s.attached(planeA)
+		anchor := s.topology.AnchorOf(a.handset.address).Core()
+		s.setCover(a, cover{planeA, never}, cover{ground + otherGround - anchor, never})
+		call := s.converse(a, nil, voiceFlow)
+		s.run(second)
+		s.after(s.between(60*ms, 600*ms), s.strikeCore(anchor, "paused"))
+		s.run(2 * second)
+		s.hush(call)
+		s.require(a.handset.count(phone.Left) == 0, "it left a sound core")
+	})
 }
 
 func TestCallsDoNotAllMoveInTheInstantThatTheirTargetReturns(t *testing.T) {

@@ -162,7 +162,7 @@ func (s scene) messageOf(r *radio.Reader) wire.Coder {
 	t := s.tenures[session.Ref{ID: r.Session, Epoch: r.Epoch}]
 	switch {
 	case r.Kind == radio.KindClear:
-		return r.Clear()
+		return unlessBeacon(r.Clear())
 	case r.Kind != radio.KindSignal || t == nil:
 		return nil
 	}

@@ -65,6 +65,7 @@ type network struct {
 
 	recorded    []func() // a sample of past deliveries, to replay
 	recordLimit int
+	sent        work
 	digest      uint32         // of all that was sent, and when
 	datagrams   []udp.Datagram // of the turn under way
 }
@@ -163,8 +164,11 @@ func (l *life) sendToPhone(h *handset, data []byte) {
 	if l.w.onlooker != nil {
 		l.w.onlooker.onAir(h, l.node, false, data)
 	}
-	l.w.sendOnAir(&h.down, &l.toPhones, data, func() {
-		h.do(func(b *phone.Beam, now mono.Time) { b.Receive(now, slices.Clone(data)) })
+	l.w.countRecords(data)
+	l.loop.send(weighed(data), func() {
+		l.w.sendOnAir(&h.down, &l.toPhones, data, func() {
+			h.do(func(b *phone.Beam, now mono.Time) { b.Receive(now, slices.Clone(data)) })
+		})
 	})
 }
 

@@ -17,6 +17,7 @@ type node struct {
 	id        session.NodeID
 	place     int
 	clock     clock
+	host      host
 	wallError time.Duration
 	// Its own part of the way to and from every phone.
 	toPhones, fromPhones link
@@ -28,6 +29,8 @@ type node struct {
 
 	life  *life // nil while it is down
 	lives int
+
+	shardCommits commits // kept by its first replica, across lives
 }
 
 // diskFate is what a node finds on its disk when it starts again.
@@ -45,7 +48,7 @@ func (n *node) kill(fate diskFate) {
 	n.w.mark("disk " + string(fate))
 	n.life.markCounters()
 	n.w.noteDeath(n)
-	n.life = nil
+	n.life.loop.dead, n.life = true, nil
 	switch fate {
 	case diskKept:
 		n.disk.Sync()
@@ -73,5 +76,5 @@ func (n *node) status() admin.NodeStatus { return n.life.shard.Status() }
 
 // ready reports whether the node forwards.
 func (n *node) ready() bool {
-	return n.life != nil && n.life.packetStalls == 0 && n.life.driver.Forwarding(n.clock.read())
+	return n.life != nil && n.life.loop.stalls == 0 && n.life.driver.Packets.Forwarding(n.clock.read())
 }

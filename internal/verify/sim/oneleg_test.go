@@ -32,6 +32,29 @@ func TestNoFaultOfOneNodeDropsAOneLeggedCallThatMoves(t *testing.T) {
 	}
 }
 
+// The survivors of a shard are the likeliest to shed, and every call that arrives is new to the fault.
+func TestOneLeggedCallDoesNotHearAReplicaThatWasDownBeforeItMoved(t *testing.T) {
+	for _, fault := range []string{"killed", "paused"} {
+		for replica := range 3 {
+			stage(t, fmt.Sprint(fault, "/replica ", replica), 4, withRelay(), func(s scene) {
+				s.oneLeg = true
+				a := s.attached(planeA)
+				s.stageGrant(a, planeB)
+				call := s.converse(a, nil, voiceFlow)
+				heal := nodeFaults[fault](s, s.nodesOfCore(planeB)[replica])
+				s.run(2 * second)
+				s.handOver(planeB, a)
+				s.run(second)
+				heal()
+				s.hush(call)
+				s.requireNoSilence(a, nil, silenceToOutside)
+				s.requireEachPacketOnce()
+				s.requireExactBills()
+			})
+		}
+	}
+}
+
 func TestNoFaultOfOneNodeDropsAOneLeggedCall(t *testing.T) {
 	for name, strike := range nodeFaults {
 		for place, sites := range map[string]int{"plane": 0, "anchor": 0, "own core": 0, "own core on three sites": 3, "other ground core on three sites": 3} {

@@ -39,8 +39,7 @@ func usual() layout {
 type scene struct{ *world }
 
 var (
-	takes  = flag.Uint64("takes", 0, "the fewest seeds under which each script is played")
-	spread = flag.Bool("spread", false, "play every script with every node spread")
+	takes = flag.Uint64("takes", 0, "the fewest seeds under which each script is played")
 )
 
 // stage plays a script under that many seeds, which vary its timing.
@@ -55,7 +54,6 @@ func stage(t *testing.T, name string, seeds uint64, l layout, script func(scene)
 
 func playSeed(t *testing.T, seed uint64, l layout, script func(scene)) {
 	w := newWorld(seed, steps())
-	l.spread = l.spread || *spread
 	if v := w.play(func() { w.build(l); script(scene{w}) }); v != nil {
 		t.Errorf("seed %d: %v", seed, v)
 	}

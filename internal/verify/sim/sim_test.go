@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -18,7 +19,7 @@ import (
 	"baton/internal/model/session"
 )
 
-const usualSeeds = 900
+const usualSeeds, usualLoadedSeeds = 900, 60
 
 // rareBranches are marks and counters that the seeds must reach, or they prove little.
 var rareBranches = []string{
@@ -28,7 +29,6 @@ var rareBranches = []string{
 	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed", "a gateway dies",
 	"a gateway stops cleanly", "a gateway's links are in trouble", "paths differ for good", "a radio reorders", "a clock is slewed",
 	"several senders to one phone", "a sender is above its plan's rate", "a plane dies", "a core's radios die", "a phone lies",
-	"times_spread", "passed_between_forwarders",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
 	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
 	"refused: " + session.CauseHomeUnreachable.String(), "refused: " + session.CauseLeaseExpired.String(),
@@ -36,8 +36,11 @@ var rareBranches = []string{
 	"refused: " + session.CausePoolExhausted.String(), "refused: " + session.CauseChallengeExpired.String(),
 }
 
+// overloadBranches are those that the loaded seeds must reach.
+var overloadBranches = []string{"a loop falls behind", "a card overflows", "dropped_late", "dropped_data_for_room", "dropped_second_leg", "shedding_calls_milliseconds", "handed over", "renounced"}
+
 var (
-	seedCount = flag.Uint64("seeds", usualSeeds, "how many seeds TestSeeds and TestTimers run")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds TestSeeds, TestLoadedSeeds and TestTimers run, if not as many as usual")
 	firstSeed = flag.Uint64("first", 1, "the first of them")
 	traced    = flag.Bool("steps", false, "print every step; for one seed or one test at a time")
 )
@@ -62,10 +65,10 @@ func eachSeed(first, count uint64, play func(seed uint64) (more bool)) {
 }
 
 // sweep runs seeds, and gives each result to note, one at a time.
-func sweep(first, count uint64, note func(seed uint64, r Result) (more bool)) {
+func sweep(run func(uint64, io.Writer) Result, first, count uint64, note func(seed uint64, r Result) (more bool)) {
 	var mu sync.Mutex
 	eachSeed(first, count, func(seed uint64) bool {
-		r := Run(seed, steps())
+		r := run(seed, steps())
 		mu.Lock()
 		defer mu.Unlock()
 		return note(seed, r)
@@ -85,7 +88,15 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestSeeds(t *testing.T) {
+// seedsOr returns the number of seeds that the command line asks for, if it does.
+func seedsOr(usual uint64) uint64 { return cmp.Or(*seedCount, usual) }
+
+func TestSeeds(t *testing.T) { playSeeds(t, Run, usualSeeds, rareBranches) }
+
+func TestLoadedSeeds(t *testing.T) { playSeeds(t, RunLoaded, usualLoadedSeeds, overloadBranches) }
+
+func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, branches []string) {
+	count := seedsOr(usual)
 	var simulated time.Duration
 	seedsWith, totals := map[string]int{}, map[string]int{}
 	note := func(seed uint64, r Result) bool {
@@ -98,14 +109,14 @@ func TestSeeds(t *testing.T) {
 		}
 		return true
 	}
-	sweep(*firstSeed, *seedCount, note)
-	report := fmt.Sprintf("%d seeds, %v simulated", *seedCount, simulated.Round(time.Second))
+	sweep(run, *firstSeed, count, note)
+	report := fmt.Sprintf("%d seeds, %v simulated", count, simulated.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		report += fmt.Sprintf("\n%8d seeds %12d times  %s", seedsWith[name], totals[name], name)
 	}
 	t.Log(report)
-	for _, name := range rareBranches {
-		if *seedCount >= usualSeeds && seedsWith[name] == 0 {
+	for _, name := range branches {
+		if count >= usual && seedsWith[name] == 0 {
 			t.Errorf("no seed reached %q", name)
 		}
 	}

@@ -136,6 +136,8 @@ func (st *story) act(verb string, sub *subscriber, args []string) {
 	case "provision": // naming it has done that
 	case "call":
 		st.packets, st.call = nil, st.converse(sub, st.party(args[0]), voiceFlow)
+	case "browse": // unlike a call, such a phone hears no beacons, and asks any core
+		st.packets, st.call = nil, st.converse(sub, st.party(args[0]), dataFlow)
 	case "foresee":
 		st.announce(sub.cover[0].core, st.core(args[0]), sub.cell, st.duration(args[1]), 2*second)
 	case "move":

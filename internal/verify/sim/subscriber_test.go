@@ -19,7 +19,7 @@ func TestNewKeysSilenceTheOldSIM(t *testing.T) {
 			if cutOff {
 				s.loseMessages(ground, planeA)
 			}
-			ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, K: [16]byte{9}}}})
+			ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, K: [16]byte{9}, Terms: admin.ReplaceKeys}}})
 			s.run(5 * second)
 			since := s.now
 			s.run(5 * second)

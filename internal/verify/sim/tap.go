@@ -27,7 +27,6 @@ var letterSeed = maphash.MakeSeed()
 // Ordered implements driver.Tap.
 func (l *life) Ordered(h *session.Held) {
 	l.checkUnchanged(h)
-	l.checkVersion(h, theLog)
 }
 
 // Held implements driver.Tap.
@@ -68,12 +67,13 @@ func (s shedding) Carry(now mono.Time, to session.NodeID, c session.Carriage, si
 	if s.w.oneLeg && c.Route != 0 {
 		return make([]byte, size)
 	}
+	s.w.sent.records++
 	return s.Mesh.Carry(now, to, c, size)
 }
 
 // MessageSent implements driver.Tap.
 func (l *life) MessageSent(to session.NodeID, msg []byte) {
-	if to.Shard() == l.id.Shard() {
+	if l.w.sent.records++; to.Shard() == l.id.Shard() {
 		return
 	}
 	key := letter{l.id, to, maphash.Bytes(letterSeed, msg)}
@@ -103,6 +103,7 @@ func (l *life) MessageArrived(from session.NodeID, msg []byte) bool {
 		return false
 	}
 	l.noteWord(from, msg)
+	l.messageBytes += len(msg)
 	return true
 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -35,12 +34,7 @@ func TestTimers(t *testing.T) {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
-	count := uint64(usualTimerSeeds)
-	flag.Visit(func(f *flag.Flag) {
-		if f.Name == "seeds" {
-			count = *seedCount
-		}
-	})
+	count := seedsOr(usualTimerSeeds)
 	eachSeed(*firstSeed, count, func(seed uint64) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), seedPatience)
 		defer cancel()

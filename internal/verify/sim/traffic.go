@@ -103,7 +103,7 @@ func (w *world) sendFrom(h *handset, to *subscriber, f flow) {
 	ip := w.newPacket(h.address, addressOf(to), f)
 	w.packets = append(w.packets, packet{
 		number: len(w.packets), from: h.sub, to: to, sender: h.counter, version: h.stamp.Version, ip: ip, bytes: f.bytes, sentAt: w.now,
-		excessive: f.excessive(),
+		excessive: f.excessive() || f.voice && w.voiceIsScarce,
 	})
 	h.do(func(b *phone.Beam, now mono.Time) { b.SendPacket(now, 0, slices.Clone(ip)) })
 }
@@ -174,7 +174,7 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		w.fail("agreement", "a packet arrived that nobody sent: %x", ip)
 		return
 	}
-	w.log("%v is taken by %s, carried under epoch %d", p, c.name, carried)
+	w.log("%v is taken by %s, carried from %v under epoch %d", p, c.name, ip.Source(), carried)
 	// A liar can take a packet with each of its halves, and send one from each.
 	lied := by != nil && by.lies && p.takenBy != c || p.from != nil && p.from.lies
 	if p.takenBy != nil && !lied {

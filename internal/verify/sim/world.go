@@ -23,7 +23,6 @@ type layout struct {
 	logBytes     int
 	maxTasks     int
 	viaHome      bool
-	spread       bool // every node keeps its forwarders at work
 	retune       time.Duration
 	keepAlive    time.Duration
 	stretch      float64 // of the delays between cores
@@ -31,6 +30,7 @@ type layout struct {
 	spareGateway bool // a second gateway node has the same route
 	thirdGateway bool // and so has a third
 	anyIngress   bool // the data network gives each packet to any gateway node, and not to the first
+	weight       int  // how many real phones each stands for, or zero if work takes no time: see host.go
 	sites        int  // over which the ground shards are spread, or zero for a site to each core
 }
 
@@ -137,11 +137,11 @@ func (w *world) build(l layout) {
 	w.topology = t
 	for _, id := range t.Nodes() {
 		if t.Is(id.Core(), federation.Gateway) {
-			g := &gatewayNode{w: w, id: id, clock: w.newClock()}
+			g := &gatewayNode{w: w, id: id, clock: w.newClock(), host: w.newHost()}
 			g.place = w.plugIn(id, g.arrive)
 			w.gateways = append(w.gateways, g)
 		} else {
-			n := &node{w: w, id: id, clock: w.newClock()}
+			n := &node{w: w, id: id, clock: w.newClock(), host: w.newHost()}
 			n.place = w.plugIn(id, n.arrive)
 			w.nodes, w.nodeByID[id] = append(w.nodes, n), n
 		}

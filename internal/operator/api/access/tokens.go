@@ -18,6 +18,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"baton/internal/base/yamlfile"
+	"baton/internal/protocol/admin"
 )
 
 // Role is what a token allows.
@@ -65,8 +66,10 @@ type Token struct {
 
 // Tokens is the content of TokensFile.
 type Tokens struct {
-	Format int     `yaml:"format"`
-	Tokens []Token `yaml:"tokens"`
+	Format int `yaml:"format"`
+	// Revision counts the edits by `baton token`. A node never goes back to an earlier one.
+	Revision uint64  `yaml:"revision,omitempty"`
+	Tokens   []Token `yaml:"tokens"`
 }
 
 // LoadTokens reads a federation directory's tokens.
@@ -76,6 +79,22 @@ func LoadTokens(dir string) (*Tokens, error) {
 		return nil, err
 	}
 	return &t, nil
+}
+
+// ParseTokens is LoadTokens for text in memory.
+func ParseTokens(text []byte) (*Tokens, error) {
+	var t Tokens
+	return &t, yamlfile.Decode(TokensFile, text, &t, t.validate)
+}
+
+// Edition tells one list of tokens from another.
+func (t *Tokens) Edition() admin.TokensEdition {
+	var lines []string
+	for _, k := range t.Tokens {
+		lines = append(lines, fmt.Sprintln(k.SHA256, k.Role, k.Name))
+	}
+	slices.Sort(lines)
+	return admin.TokensEdition{Revision: t.Revision, Digest: digest(strings.Join(lines, ""))[:16]}
 }
 
 func (t *Tokens) validate() error {
@@ -115,6 +134,7 @@ func EditTokens(dir string, edit func(*Tokens) error) (err error) {
 	if err := edit(t); err != nil {
 		return err
 	}
+	t.Revision++
 	return t.Save(dir)
 }
 

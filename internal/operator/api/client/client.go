@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/model/federation"
@@ -31,10 +32,12 @@ type Client struct {
 	Patience time.Duration
 	// FailIfDown ends a request early if no ground node has been listening for a second.
 	FailIfDown bool
+	// Consumer names the ledgers' consumer that it is. With none it reads all that they keep, and commits as the default one.
+	Consumer string
 	// Slowed, unless it is nil, is told now and then what an import is waiting for.
 	Slowed func(why error)
 
-	topology   *federation.Topology
+	topology   atomic.Pointer[federation.Topology] // a handshake may outlast its request
 	token      string
 	planeToken string // a plane is never shown an administrator's token if there is a lesser one
 	http       *http.Client
@@ -55,7 +58,8 @@ func OpenAs(dir, token string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{Patience: 30 * time.Second, topology: t, token: token, planeToken: token, failed: map[session.NodeID]time.Time{}}
+	c := &Client{Patience: 30 * time.Second, token: token, planeToken: token, failed: map[session.NodeID]time.Time{}}
+	c.SetTopology(t)
 	if token == "" {
 		if c.token, err = access.Secret(dir, access.Admin); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNoToken, err)
@@ -76,7 +80,7 @@ func OpenAs(dir, token string) (*Client, error) {
 	}
 	c.http = &http.Client{Transport: &http.Transport{
 		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSClientConfig:       &tls.Config{RootCAs: roots},
+		TLSClientConfig:       &tls.Config{RootCAs: roots, VerifyConnection: c.refuseSuperseded},
 		MaxIdleConnsPerHost:   maxInFlight,
 		IdleConnTimeout:       30 * time.Second,
 		ExpectContinueTimeout: attemptLimit,
@@ -84,11 +88,20 @@ func OpenAs(dir, token string) (*Client, error) {
 	return c, nil
 }
 
+// refuseSuperseded shows no token to whoever has a node's former key, and its address.
+func (c *Client) refuseSuperseded(state tls.ConnectionState) error {
+	leaf, t := state.PeerCertificates[0], c.Topology()
+	if id, err := t.NodeNamed(leaf.Subject.CommonName); err == nil && access.Superseded(leaf, t.Credential(id)) {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: fmt.Errorf("it went with earlier credentials of %s", t.NodeName(id))}
+	}
+	return nil
+}
+
 // Topology returns the federation as it was when the client was opened.
-func (c *Client) Topology() *federation.Topology { return c.topology }
+func (c *Client) Topology() *federation.Topology { return c.topology.Load() }
 
 // SetTopology makes the client go by another file. No request may be under way.
-func (c *Client) SetTopology(t *federation.Topology) { c.topology = t }
+func (c *Client) SetTopology(t *federation.Topology) { c.topology.Store(t) }
 
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

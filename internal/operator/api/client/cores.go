@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"baton/internal/model/federation"
@@ -26,7 +27,7 @@ func (c *Client) WaitReady(ctx context.Context, node session.NodeID) error {
 	why := c.Ready(ctx, node)
 	for why != nil {
 		if sleep(ctx, 50*time.Millisecond) != nil {
-			return fmt.Errorf("%s is not ready: %w", c.topology.NodeName(node), why)
+			return fmt.Errorf("%s is not ready: %w", c.Topology().NodeName(node), why)
 		}
 		if err := c.Ready(ctx, node); err == nil || ctx.Err() == nil {
 			why = err
@@ -64,6 +65,11 @@ func (c *Client) OfferFile(ctx context.Context, node session.NodeID, file model.
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file", body: file}, oneNodeLimit)
 }
 
+// OfferTokens gives one node, once, a later revision of the tokens.
+func (c *Client) OfferTokens(ctx context.Context, node session.NodeID, file model.SignedFile) error {
+	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/tokens", body: file}, oneNodeLimit)
+}
+
 // FileInForce returns the federation file that a running ground node goes by. It asks each once.
 func (c *Client) FileInForce(ctx context.Context) (*federation.Topology, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,7 +105,7 @@ func (c *Client) Status(ctx context.Context) (status model.Status, err error) {
 func (c *Client) Announce(ctx context.Context, core session.CoreID, moves []session.Move) error {
 	var body model.Moves
 	for _, m := range moves {
-		to := c.topology.Core(m.To)
+		to := c.Topology().Core(m.To)
 		if to == nil {
 			return fmt.Errorf("a move goes to core %d, which does not exist", m.To)
 		}
@@ -107,25 +113,30 @@ func (c *Client) Announce(ctx context.Context, core session.CoreID, moves []sess
 			Cells: m.Cells, To: to.Name, Opens: time.UnixMilli(m.OpensUnixMs), Closes: time.UnixMilli(m.ClosesUnixMs),
 		})
 	}
-	return c.do(ctx, request{http.MethodPost, "/v1/cores/" + c.topology.Core(core).Name + "/moves", core.Shard(0), body, nil})
+	return c.do(ctx, request{http.MethodPost, "/v1/cores/" + c.Topology().Core(core).Name + "/moves", core.Shard(0), body, nil})
 }
 
 // Drain makes a core send its phones away and take no more, or ends that.
 func (c *Client) Drain(ctx context.Context, core session.CoreID, on bool) error {
-	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.topology.Core(core).Name + "/drain", core.Shard(0), model.Drain{On: on}, nil})
+	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.Topology().Core(core).Name + "/drain", core.Shard(0), model.Drain{On: on}, nil})
 }
 
 // ReadLedger returns up to limit records of a home shard's ledger, from a
 // position on or from the oldest kept if that is later. The limit is at most admin.MaxBatch.
 func (c *Client) ReadLedger(ctx context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
 	var page model.LedgerPage
-	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d", c.topology.ShardName(shard), from, limit)
+	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d&consumer=%s", c.Topology().ShardName(shard), from, limit, url.QueryEscape(c.Consumer))
 	err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
 	return admin.LedgerPage(page), err
 }
 
-// CommitLedger moves a home shard's durable cursor forward. The shard drops the records before it.
+// CommitLedger moves the consumer's durable cursor at a home shard forward.
 func (c *Client) CommitLedger(ctx context.Context, shard session.ShardID, position uint64) error {
-	path := "/v1/ledgers/" + c.topology.ShardName(shard) + "/cursor"
-	return c.do(ctx, request{http.MethodPut, path, shard, model.Cursor{Position: position}, nil})
+	path := "/v1/ledgers/" + c.Topology().ShardName(shard) + "/cursor"
+	return c.do(ctx, request{http.MethodPut, path, shard, model.Cursor{Position: position, Consumer: c.Consumer}, nil})
+}
+
+// ForgetConsumer has a home shard keep no more records for a consumer.
+func (c *Client) ForgetConsumer(ctx context.Context, shard session.ShardID, consumer string) error {
+	return c.do(ctx, request{http.MethodDelete, "/v1/ledgers/" + c.Topology().ShardName(shard) + "/consumers/" + url.PathEscape(consumer), shard, nil, nil})
 }

@@ -101,8 +101,8 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 // candidates lists the ground nodes: the shard's own first, then its core's, and those that failed lately last.
 func (c *Client) candidates(near session.ShardID) []session.NodeID {
 	var nodes []session.NodeID
-	for _, s := range c.topology.GroundShards {
-		for r := range c.topology.Replicas(s) {
+	for _, s := range c.Topology().GroundShards {
+		for r := range c.Topology().Replicas(s) {
 			nodes = append(nodes, s.Node(r))
 		}
 	}
@@ -126,7 +126,7 @@ func (c *Client) candidates(near session.ShardID) []session.NodeID {
 }
 
 func (c *Client) revoked(node session.NodeID) bool {
-	return c.topology.Revoked(node) || slices.Contains(c.Revoking, node)
+	return c.Topology().Revoked(node) || slices.Contains(c.Revoking, node)
 }
 
 func (c *Client) shun(node session.NodeID) {
@@ -159,11 +159,11 @@ func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return fmt.Errorf("%s: %w", c.topology.NodeName(node), err)
+		return fmt.Errorf("%s: %w", c.Topology().NodeName(node), err)
 	}
 	body, err := io.ReadAll(resp.Body)
 	if err := errors.Join(err, resp.Body.Close()); err != nil {
-		return fmt.Errorf("%s: %w", c.topology.NodeName(node), err)
+		return fmt.Errorf("%s: %w", c.Topology().NodeName(node), err)
 	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		refusal := &Error{}
@@ -185,7 +185,7 @@ func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit
 
 func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*http.Request, error) {
 	if c.revoked(node) {
-		return nil, fmt.Errorf("%s is revoked", c.topology.NodeName(node))
+		return nil, fmt.Errorf("%s is revoked", c.Topology().NodeName(node))
 	}
 	base, err := c.URL(node)
 	if err != nil {
@@ -205,7 +205,7 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 		return nil, err
 	}
 	token := c.token
-	if !c.topology.Is(node.Core(), federation.Ground) {
+	if !c.Topology().Is(node.Core(), federation.Ground) {
 		token = c.planeToken
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
@@ -224,7 +224,7 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 
 // URL returns the scheme and address of a node's API.
 func (c *Client) URL(node session.NodeID) (string, error) {
-	endpoint, err := federation.ParseEndpoint(c.topology.Node(node).API)
+	endpoint, err := federation.ParseEndpoint(c.Topology().Node(node).API)
 	return endpoint.URL(), err
 }
 

@@ -27,7 +27,7 @@ func (c *Client) Withdraw(ctx context.Context, core session.CoreID, filter admin
 func (c *Client) movesPath(core session.CoreID, filter admin.MoveFilter) string {
 	query := url.Values{}
 	if filter.To != 0 {
-		query.Set("to", c.topology.Core(filter.To).Name)
+		query.Set("to", c.Topology().Core(filter.To).Name)
 	}
 	if filter.OpensUnixMs != 0 {
 		query.Set("opens", time.UnixMilli(filter.OpensUnixMs).UTC().Format(time.RFC3339Nano))
@@ -39,5 +39,5 @@ func (c *Client) movesPath(core session.CoreID, filter admin.MoveFilter) string 
 	if cells != nil {
 		query.Set("cells", strings.Join(cells, ","))
 	}
-	return "/v1/cores/" + c.topology.Core(core).Name + "/moves?" + query.Encode()
+	return "/v1/cores/" + c.Topology().Core(core).Name + "/moves?" + query.Encode()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,10 +19,9 @@ import (
 )
 
 const (
-	batchSize   = 2500      // small enough that a shard applies one between two voice frames
-	maxInFlight = 24        // batches of one bulk call
-	batchBytes  = 900 << 10 // of sealed keys, which hold a subscriber's top-ups
-	lanesPerPut = 4         // batches in flight to one shard
+	batchSize   = 2500 // small enough that a shard applies one between two voice frames
+	maxInFlight = 24   // batches of one bulk call
+	lanesPerPut = 4    // batches in flight to one shard
 )
 
 // PutSubscribers creates or updates any number of subscribers, and returns a
@@ -35,7 +35,6 @@ func (c *Client) PutSubscribers(ctx context.Context, subscribers []model.Subscri
 	}
 	return bulk(ctx, c, "/v1/compact/subscribers", subscribers, lanesPerPut, whole,
 		func(s *model.Subscriber) (session.CoreID, session.IMSI) { return s.Home, s.IMSI },
-		func(s *model.Subscriber) int { return len(s.SealedKeys) },
 		func(batch []model.Subscriber) wire.Coder { return (*model.Subscribers)(&batch) })
 }
 
@@ -44,21 +43,20 @@ func (c *Client) PutSubscribers(ctx context.Context, subscribers []model.Subscri
 func (c *Client) ChangeSubscribers(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
 	return bulk(ctx, c, "/v1/compact/changes", changes, 1, nil,
 		func(x *model.Change) (session.CoreID, session.IMSI) { return x.Home, x.IMSI },
-		func(x *model.Change) int { return len(x.Key) },
 		func(batch []model.Change) wire.Coder { return (*model.Changes)(&batch) })
 }
 
 // bulk sends items in batches, each to a node of the shard that most likely holds them.
 func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes int, whole *headway,
-	key func(*T) (session.CoreID, session.IMSI), bytes func(*T) int, body func([]T) wire.Coder,
+	key func(*T) (session.CoreID, session.IMSI), body func([]T) wire.Coder,
 ) ([]admin.Result, error) {
 	places := map[session.ShardID][]int{}
 	for i := range items {
 		home, imsi := key(&items[i])
-		if home = cmp.Or(home, c.topology.DefaultHome(imsi)); !c.topology.Is(home, federation.Ground) {
+		if home = cmp.Or(home, c.Topology().DefaultHome(imsi)); !c.Topology().Is(home, federation.Ground) {
 			return nil, fmt.Errorf("the home of %v, core %d, is not a ground core", imsi, home)
 		}
-		shard := c.topology.HomeShard(home, imsi)
+		shard := c.Topology().HomeShard(home, imsi)
 		places[shard] = append(places[shard], i)
 	}
 	results := make([]admin.Result, len(items))
@@ -84,7 +82,7 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 	for lane := range lanes {
 		for shard, indexes := range places {
 			group.Go(func() error {
-				batches := batchesOf(indexes, func(i int) int { return bytes(&items[i]) })
+				batches := slices.Collect(slices.Chunk(indexes, batchSize))
 				for b := lane; b < len(batches); b += lanes {
 					if err := send(ctx, shard, batches[b]); err != nil {
 						return err
@@ -95,18 +93,6 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 		}
 	}
 	return results, group.Wait()
-}
-
-// batchesOf cuts a list into batches of at most batchSize items and, but for a single item, batchBytes.
-func batchesOf(indexes []int, bytes func(i int) int) (batches [][]int) {
-	for len(indexes) > 0 {
-		n, total := 1, bytes(indexes[0])
-		for n < min(len(indexes), batchSize) && total+bytes(indexes[n]) <= batchBytes {
-			n, total = n+1, total+bytes(indexes[n])
-		}
-		batches, indexes = append(batches, indexes[:n]), indexes[n:]
-	}
-	return batches
 }
 
 // Subscriber returns what the home says of one subscriber.
@@ -128,29 +114,15 @@ func (c *Client) Search(ctx context.Context, prefix, cursor string, limit int) (
 	return list, err
 }
 
-// Scan calls each with every page of a home shard's subscribers. With sealed
-// keys, which only the homes can open, the pages are fit for a backup.
-func (c *Client) Scan(ctx context.Context, shard session.ShardID, sealedKeys bool, each func(*model.SubscriberPage) error) error {
-	kind := "subscribers"
-	if sealedKeys {
-		kind = "backup"
-	}
-	for cursor := uint32(0); ; {
-		var page model.SubscriberPage
-		path := fmt.Sprintf("/v1/compact/homes/%s/%s?cursor=%d", c.topology.ShardName(shard), kind, cursor)
-		if err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page}); err != nil {
-			return err
-		}
-		if err := each(&page); err != nil || page.End {
-			return err
-		}
-		cursor = page.Next
-	}
-}
-
 // PutPlan creates or changes a plan at every home.
 func (c *Client) PutPlan(ctx context.Context, plan admin.Plan) error {
 	return c.do(ctx, request{method: http.MethodPut, path: "/v1/plans/" + url.PathEscape(plan.Name), body: model.Service(plan.Service)})
+}
+
+// EditPlan creates a plan or changes what is given of one, at every home, and returns it as it then is.
+func (c *Client) EditPlan(ctx context.Context, name string, edit model.ServiceEdit) (plan model.Plan, err error) {
+	err = c.do(ctx, request{method: http.MethodPatch, path: "/v1/plans/" + url.PathEscape(name), body: edit, answer: &plan})
+	return plan, err
 }
 
 // Plans lists the plans, by name.

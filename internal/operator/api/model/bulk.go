@@ -33,8 +33,7 @@ const AgeHeader = "Idempotency-Age"
 // Subscriber is a subscriber to create or update.
 type Subscriber struct {
 	admin.Subscriber
-	Home       session.CoreID // zero: wherever the IMSI lives, or else its default home
-	SealedKeys []byte         // from a backup, in place of K and OPc
+	Home session.CoreID // zero: wherever the IMSI lives, or else its default home
 }
 
 // Change is an edit of one subscriber.
@@ -58,12 +57,22 @@ type SubscriberPage struct {
 	Subscribers []Provisioned
 	Next        uint32
 	End         bool
+	// These are as in admin.SubscriberPage. Backups before format 3 lack them.
+	Operations, Serial uint64
+	Plans              []admin.Plan
 }
 
 // Provisioned is a subscriber as a home holds it, less the session.
 type Provisioned struct {
-	Subscriber
-	FixedAddress session.Address
+	admin.Saved
+	Home        session.CoreID
+	SealedKeys  []byte // in place of K, OPc and TopUps
+	JustDeleted bool   // see admin.MovePatience
+}
+
+// Opening ends the restore of a home shard.
+type Opening struct {
+	Serial uint64 `json:"serial" doc:"Sessions' serial numbers begin above this"`
 }
 
 // LedgerPage is a compact body.
@@ -91,18 +100,17 @@ func batch[T any](c *wire.Codec, v *[]T, code func(*T, *wire.Codec)) {
 	wire.List(c, v, code)
 }
 
-// Code implements wire.Coder.
-func (s *Subscriber) Code(c *wire.Codec) {
+func codeSubscriber(c *wire.Codec, s *admin.Subscriber, home *session.CoreID, sealedKeys *[]byte) {
 	c.Fixed(s.IMSI[:])
 	c.Fixed(s.MSISDN[:])
 	c.Bool(&s.KeepKeys)
-	c.Bytes(&s.SealedKeys)
-	if !s.KeepKeys && len(s.SealedKeys) == 0 {
+	c.Bytes(sealedKeys)
+	if !s.KeepKeys && len(*sealedKeys) == 0 {
 		c.Fixed(s.K[:])
 		c.Fixed(s.OPc[:])
 	}
 	c.String(&s.Plan)
-	wire.Int(c, &s.Home)
+	wire.Int(c, home)
 	wire.Int(c, &s.Anchor)
 	c.Bool(&s.Prepaid)
 	wire.Int(c, &s.BalanceBytes)
@@ -113,7 +121,19 @@ func (s *Subscriber) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Coder.
-func (v *Subscribers) Code(c *wire.Codec) { batch(c, (*[]Subscriber)(v), (*Subscriber).Code) }
+func (v *Subscribers) Code(c *wire.Codec) {
+	var sealedKeys []byte
+	batch(c, (*[]Subscriber)(v), func(s *Subscriber, c *wire.Codec) {
+		if codeSubscriber(c, &s.Subscriber, &s.Home, &sealedKeys); len(sealedKeys) > 0 { // only a restore brings them
+			c.Fail()
+		}
+	})
+	if !c.Reading() || c.More() {
+		for i := range *v {
+			wire.Int(c, &(*v)[i].Terms)
+		}
+	}
+}
 
 // Code implements wire.Coder.
 func (v *Changes) Code(c *wire.Codec) {
@@ -145,11 +165,21 @@ func (v *Results) Code(c *wire.Codec) {
 // Code implements wire.Coder.
 func (p *SubscriberPage) Code(c *wire.Codec) {
 	batch(c, &p.Subscribers, func(x *Provisioned, c *wire.Codec) {
-		x.Code(c)
+		codeSubscriber(c, &x.Subscriber, &x.Home, &x.SealedKeys)
 		wire.Int(c, &x.FixedAddress)
 	})
 	wire.Int(c, &p.Next)
-	c.Bool(&p.End)
+	if c.Bool(&p.End); c.Reading() && !c.More() {
+		return
+	}
+	for i := range p.Subscribers {
+		wire.Int(c, &p.Subscribers[i].DebtBytes)
+		c.Bool(&p.Subscribers[i].Deleted)
+		c.Bool(&p.Subscribers[i].JustDeleted)
+	}
+	wire.Int(c, &p.Operations)
+	wire.Int(c, &p.Serial)
+	batch(c, &p.Plans, (*admin.Plan).Code)
 }
 
 // Code implements wire.Coder.
@@ -161,4 +191,6 @@ func (p *LedgerPage) Code(c *wire.Codec) {
 		x.Usage.Code(c)
 		wire.Int(c, &x.Served)
 	})
+	c.Bool(&p.Known)
+	batch(c, &p.Cursors, (*admin.Cursor).Code)
 }

@@ -18,9 +18,9 @@ import (
 
 // Limits on what a request may name.
 const (
-	MaxPlanName = 64      // bytes
-	MaxTopUpKey = 128     // bytes
-	MaxBytes    = 1 << 53 // of a balance or a top-up: exact in any JSON reader
+	MaxPlanName = 64                    // bytes
+	MaxTopUpKey = 128                   // bytes
+	MaxBytes    = admin.MaxBalanceBytes // of a balance or a top-up
 )
 
 // A name begins with a letter or digit, so that no spreadsheet takes it for a formula.
@@ -35,6 +35,16 @@ func CheckPlanName(name string) error {
 		return fmt.Errorf("plan %.70q must begin with a letter or digit, and be printable text of at most %d bytes", name, MaxPlanName)
 	}
 	return nil
+}
+
+// ParseNumber reads a telephone number, which may have + or 00 before its country code.
+func ParseNumber(text string) (session.MSISDN, error) {
+	if len(text) > 2 && text[:2] == "00" && text[2] != '0' {
+		text = text[2:]
+	} else if len(text) > 1 {
+		text = strings.TrimPrefix(text, "+")
+	}
+	return session.ParseMSISDN(text)
 }
 
 // KeyPattern matches text that may be a SIM key.

@@ -14,14 +14,14 @@ func samples() []wire.Coder {
 	imsi := session.IMSI([]byte("001010000000001"))
 	full := Subscriber{Home: 2, Subscriber: admin.Subscriber{
 		IMSI: imsi, MSISDN: session.MSISDN{'4', '4'}, K: [16]byte{1}, OPc: [16]byte{2}, Plan: "gold", Anchor: 1,
-		Prepaid: true, BalanceBytes: 3, Barred: true, SQN: 4, Epoch: 5, Version: 6,
-	}, SealedKeys: []byte{}}
-	sealed := Subscriber{Subscriber: admin.Subscriber{IMSI: imsi}, SealedKeys: []byte{7}}
+		Prepaid: true, BalanceBytes: 3, Barred: true, SQN: 4, Epoch: 5, Version: 6, Terms: admin.ReplaceKeys,
+	}}
+	sealed := Provisioned{admin.Saved{Subscriber: admin.Subscriber{IMSI: imsi}, DebtBytes: 3, FixedAddress: 8, Deleted: true}, 1, []byte{7}, true}
 	return []wire.Coder{
-		&Subscribers{full, sealed},
+		&Subscribers{full},
 		&Changes{{admin.Change{IMSI: imsi, Action: admin.TopUp, Plan: "p", Bytes: 1, Key: "k", Address: 2}, 3, 4}},
 		&Results{{Outcome: admin.Updated, Version: 9}},
-		&SubscriberPage{[]Provisioned{{sealed, 8}}, 9, true},
+		&SubscriberPage{[]Provisioned{sealed}, 9, true, 10, 11, []admin.Plan{{Name: "gold"}}},
 		&LedgerPage{First: 1, Committed: 2, End: 3, Records: []admin.Charge{{Usage: session.Usage{IMSI: imsi, UplinkBytes: 4}, Served: 5}}},
 	}
 }
@@ -50,7 +50,7 @@ func TestUnknownFormatAndOversizedBatchAreRefused(t *testing.T) {
 }
 
 func TestEveryOutcomeHasAName(t *testing.T) {
-	for o := admin.Created; o <= admin.OtherHome; o++ {
+	for o := admin.Created; o <= admin.BalanceFull; o++ {
 		if OutcomeName(o) == "" || (Failure(o) == nil) != (o <= admin.Unchanged) {
 			t.Errorf("outcome %d is %q, with failure %v", o, OutcomeName(o), Failure(o))
 		}

@@ -15,17 +15,42 @@ import (
 
 // SIM is what JSON says of a subscriber to create or update, less the IMSI.
 type SIM struct {
-	K            string `json:"k,omitempty" writeOnly:"true" doc:"32 hex digits. Leave out k, op and opc to keep an existing subscriber's keys"`
-	OP           string `json:"op,omitempty" writeOnly:"true" doc:"32 hex digits; give op or opc, or both if they agree"`
-	OPc          string `json:"opc,omitempty" writeOnly:"true" doc:"32 hex digits; give op or opc, or both if they agree"`
-	MSISDN       string `json:"msisdn,omitempty" doc:"Up to 15 digits, with no plus sign"`
-	Plan         string `json:"plan,omitempty" doc:"Default: the one it has, or else the plan named default"`
-	Home         string `json:"home,omitempty" doc:"A ground core. Default: where it lives, or else by a hash of the IMSI"`
-	Anchor       string `json:"anchor,omitempty" doc:"A ground core. Default: the home's choice"`
-	Prepaid      bool   `json:"prepaid,omitempty" doc:"Applies to a new subscriber only"`
-	BalanceBytes uint64 `json:"balance_bytes,omitempty" doc:"Applies to a new subscriber only, and makes it prepaid"`
-	Barred       bool   `json:"barred,omitempty" doc:"Applies to a new subscriber only"`
-	SQN          uint64 `json:"sqn,omitempty" doc:"Raises the sequence number; never lowers it"`
+	K             string   `json:"k,omitempty" writeOnly:"true" doc:"32 hex digits. Leave out k, op and opc to keep an existing subscriber's keys"`
+	OP            string   `json:"op,omitempty" writeOnly:"true" doc:"32 hex digits; give op or opc, or both if they agree"`
+	OPc           string   `json:"opc,omitempty" writeOnly:"true" doc:"32 hex digits; give op or opc, or both if they agree"`
+	ReplaceKeys   bool     `json:"replace_keys,omitempty" doc:"Allows keys other than those that the subscriber has, which ends the old SIM's session"`
+	MSISDN        *string  `json:"msisdn,omitempty" doc:"Up to 15 digits. A + or 00 before them is dropped. The empty text takes the number away"`
+	Plan          string   `json:"plan,omitempty" doc:"Default: the one it has, or else the plan named default"`
+	Home          string   `json:"home,omitempty" doc:"A ground core. Default: where it lives, or else by a hash of the IMSI"`
+	Anchor        string   `json:"anchor,omitempty" doc:"A ground core. Default: the home's choice"`
+	Prepaid       *bool    `json:"prepaid,omitempty"`
+	BalanceBytes  *uint64  `json:"balance_bytes,omitempty" doc:"Makes the subscriber prepaid, even if it is 0"`
+	Barred        *bool    `json:"barred,omitempty"`
+	BarAndBalance Standing `json:"bar_and_balance,omitempty" enum:"refuse,keep,replace" doc:"What to do if the subscriber exists, and differs from barred, prepaid or balance_bytes. Default: refuse"`
+	SQN           uint64   `json:"sqn,omitempty" doc:"Raises the sequence number; never lowers it"`
+}
+
+// Standing says what to do with a subscriber that exists, and has another bar or balance than a request gives.
+// Its bar may be for a theft and its balance paid for, so neither is replaced unasked.
+type Standing string
+
+// The choices. The empty one refuses.
+const (
+	RefuseStanding  Standing = "refuse"
+	KeepStanding    Standing = "keep"
+	ReplaceStanding Standing = "replace"
+)
+
+// Terms returns the terms for a request that gives some of the bar, the way of paying and the balance.
+func (s Standing) Terms(given admin.Terms) admin.Terms {
+	return when(s != KeepStanding, given) | when(s == ReplaceStanding, admin.ReplaceStanding)
+}
+
+func when(condition bool, terms admin.Terms) admin.Terms {
+	if condition {
+		return terms
+	}
+	return 0
 }
 
 // NamedSIM is a SIM with its IMSI.
@@ -36,10 +61,16 @@ type NamedSIM struct {
 
 // Parse converts and checks the subscriber.
 func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
-	s.Plan, s.Prepaid, s.BalanceBytes, s.Barred, s.SQN = j.Plan, j.Prepaid || j.BalanceBytes > 0, j.BalanceBytes, j.Barred, j.SQN
+	s.Plan, s.BalanceBytes, s.Barred, s.SQN = j.Plan, value(j.BalanceBytes), value(j.Barred), j.SQN
+	s.Prepaid = value(cmp.Or(j.Prepaid, new(j.BalanceBytes != nil)))
+	if !s.Prepaid && s.BalanceBytes > 0 {
+		return s, errors.New("a subscriber that is not prepaid has no balance_bytes")
+	}
+	given := when(j.Barred != nil, admin.GivesBar) | when(j.Prepaid != nil, admin.GivesPayment) | when(j.BalanceBytes != nil, admin.GivesPayment|admin.GivesBalance)
+	s.Terms = j.BarAndBalance.Terms(given) | when(j.ReplaceKeys, admin.ReplaceKeys) | when(j.MSISDN != nil && *j.MSISDN == "", admin.NoNumber)
 	var errs [5]error
 	s.IMSI, errs[0] = session.ParseIMSI(j.IMSI)
-	s.MSISDN, errs[1] = session.ParseMSISDN(j.MSISDN)
+	s.MSISDN, errs[1] = ParseNumber(value(j.MSISDN))
 	s.Home, errs[2] = GroundNamed(t, "home", j.Home)
 	s.Anchor, errs[3] = GroundNamed(t, "anchor", j.Anchor)
 	if s.KeepKeys = j.K+j.OP+j.OPc == ""; !s.KeepKeys {

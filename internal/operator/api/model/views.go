@@ -9,15 +9,45 @@ import (
 
 // Service is what a plan allows.
 type Service struct {
-	Voice        bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
-	Data         bool   `json:"data" doc:"Carry all other packets"`
-	RateBitsPerS uint64 `json:"rate_bits_per_s" required:"false" doc:"Cap on data in each direction; 0 is none"`
+	Voice           bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
+	Data            bool   `json:"data" doc:"Carry all other packets"`
+	RateBitsPerS    uint64 `json:"rate_bits_per_s" required:"false" doc:"Cap on data in each direction; 0 is none"`
+	UnansweredBytes uint64 `json:"unanswered_bytes,omitempty" doc:"What a phone takes, and pays for, from another phone that it has not answered; 0 is 1,000,000"`
 }
 
 // Plan is a named service.
 type Plan struct {
 	Name string `json:"name"`
 	Service
+}
+
+// PlanOf converts a shard's plan.
+func PlanOf(p admin.Plan) Plan { return Plan{Name: p.Name, Service: Service(p.Service)} }
+
+// ServiceEdit changes what is given of a plan. A new plan starts by allowing everything.
+type ServiceEdit struct {
+	Voice           *bool   `json:"voice,omitempty"`
+	Data            *bool   `json:"data,omitempty"`
+	RateBitsPerS    *uint64 `json:"rate_bits_per_s,omitempty"`
+	UnansweredBytes *uint64 `json:"unanswered_bytes,omitempty"`
+}
+
+// Definition returns the request that makes the edit.
+func (e ServiceEdit) Definition(name string) admin.DefinePlan {
+	return admin.DefinePlan{
+		Plan: admin.Plan{Name: name, Service: session.Service{
+			Voice: value(e.Voice), Data: value(e.Data), RateBitsPerS: value(e.RateBitsPerS), UnansweredBytes: value(e.UnansweredBytes),
+		}},
+		KeepVoice: e.Voice == nil, KeepData: e.Data == nil, KeepRate: e.RateBitsPerS == nil, KeepUnanswered: e.UnansweredBytes == nil,
+	}
+}
+
+// value returns what JSON gave, or zero if it gave nothing.
+func value[T any](given *T) (v T) {
+	if given != nil {
+		return *given
+	}
+	return v
 }
 
 // Plans lists the federation's plans.
@@ -136,9 +166,10 @@ func ReplicasUp(status *admin.NodeStatus) (n int) {
 // Cursor is a ledger's durable cursor.
 type Cursor struct {
 	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
+	Consumer string `json:"consumer,omitempty" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" patternDescription:"up to 64 letters, digits, points and hyphens" doc:"Default: the one named default"`
 }
 
-// SignedFile is a federation file that the federation's authority vouches for.
+// SignedFile is a federation file, or its tokens, that the federation's authority vouches for.
 type SignedFile struct {
 	YAML      string `json:"yaml"`
 	Signature []byte `json:"signature"`

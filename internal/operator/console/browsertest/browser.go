@@ -88,12 +88,25 @@ func (b *Browser) Click(selector string) {
 // ClickAgain is the second click of a double click, however long after the first.
 func (b *Browser) ClickAgain(selector string) {
 	b.t.Helper()
-	var x, y float64
+	x, y := b.middle(selector)
+	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+}
+
+// DoubleClick clicks twice where an element is, whatever the first click moves there.
+func (b *Browser) DoubleClick(selector string) {
+	b.t.Helper()
+	b.Eval(fmt.Sprintf("document.querySelector(%q).scrollIntoView({block: 'nearest'})", selector))
+	x, y := b.middle(selector)
+	b.do(chromedp.MouseClickXY(x, y), chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+}
+
+func (b *Browser) middle(selector string) (x, y float64) {
+	b.t.Helper()
 	middle := b.Eval(fmt.Sprintf("(r => `${r.x + r.width/2} ${r.y + r.height/2}`)(document.querySelector(%q).getBoundingClientRect())", selector))
 	if _, err := fmt.Sscan(middle, &x, &y); err != nil {
 		b.t.Fatal(err)
 	}
-	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+	return x, y
 }
 
 // Type replaces a field's text, key by key.

@@ -8,7 +8,7 @@ export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
-// dropToken forgets the top-ups too, or the next token would send them.
+// dropToken makes strays of the tab's top-ups, or the next token would send them unasked.
 export const dropToken = () => sessionStorage.clear();
 
 // takeTokenFromAddress accepts #token=…, and removes it from the address bar and the history.

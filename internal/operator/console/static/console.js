@@ -5,6 +5,7 @@ import { byId, html } from "./dom.js";
 import { Fleet } from "./fleet.js";
 import { drawMap } from "./map.js";
 import { drawPanels, showHealth } from "./panels.js";
+import { showStrays } from "./strays.js";
 import { refreshSubscribers, startSubscribers } from "./subscribers.js";
 
 const main = document.querySelector("main");
@@ -20,6 +21,7 @@ function signOut() {
 
 function askForToken(reason) {
   dropToken();
+  showStrays(false);
   byId("sign-in").hidden = false;
   byId("sign-in-error").textContent = reason;
   byId("token").select();
@@ -79,6 +81,7 @@ async function start() {
   const fleet = new Fleet();
   startSubscribers(who.role);
   everySecond(() => refresh(fleet, who));
+  everySecond(async () => showStrays(who.role === "admin"));
   everySecond(() => refreshSubscribers(byId("stale").hidden && !fleet.cores.some((core) => core.kind === "ground" && core.silent)));
 }
 

@@ -2,9 +2,10 @@
 
 import { call } from "./api.js";
 import { byId, count, html } from "./dom.js";
-import { beginTopUp, settleTopUp, unanswered } from "./topups.js";
+import { beginTopUp, putAside, settleTopUp, unanswered } from "./topups.js";
 
 const mostFound = 20;
+const mostMegabytes = 1e6;
 
 let mayChange = false;
 let shown = null; // the subscriber whose facts are on the page
@@ -23,12 +24,14 @@ export function startSubscribers(role) {
   byId("search").addEventListener("keydown", (event) => {
     if (event.key === "Enter") search();
   });
-  // The second click of a double click, and the repeats of a held key, are not meant as more changes.
+  // The second click of a double click, and the repeats of a held key, are not meant for whatever is under them by then.
   const ignore = (event) => {
     event.preventDefault();
     event.stopPropagation();
   };
-  byId("actions").addEventListener("click", (event) => event.detail > 1 && event.target.matches("button") && ignore(event), { capture: true });
+  for (const buttons of [byId("actions"), byId("found")]) {
+    buttons.addEventListener("click", (event) => event.detail > 1 && event.target.matches("button") && ignore(event), { capture: true });
+  }
   byId("actions").addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event));
   // Bar and Unbar are two buttons, so that another desk's change cannot turn one into the other under the pointer.
   byId("bar").addEventListener("click", () => setBar("bar", "Barred."));
@@ -54,6 +57,7 @@ async function search() {
   const prefix = byId("search").value.normalize("NFKC").replace(/[\s().\p{Pd}\p{Cf}]/gu, "").replace(/^\+/, "");
   const note = (text) => (byId("search-note").textContent = text);
   if (/\D/.test(prefix)) return note("An IMSI or a phone number has digits only.");
+  if (prefix.length > 15) return note("An IMSI or a phone number has 15 digits at most.");
   note("Searching…");
   const found = [];
   const silent = [];
@@ -95,6 +99,7 @@ function row(subscriber) {
 const clearOutcome = () => report("muted", mayChange ? "" : "This token can only look.");
 
 function select(subscriber) {
+  byId("megabytes").value = "";
   failedChange = null;
   byId("out-of-date").textContent = "";
   clearOutcome();
@@ -139,7 +144,7 @@ async function refreshSubscriber() {
     const fresh = await call("GET", `v1/subscribers/${imsi}`);
     if (shown?.imsi !== imsi) return;
     byId("out-of-date").textContent = "";
-    if (fresh.version >= shown.version) show(fresh);
+    if (fresh.version >= shown.version || fresh.home !== shown.home) show(fresh);
     if (failedChange?.inDoubt) report("muted", "The home did not answer that change, but answers now. If it is not shown above, it is safe to repeat.");
     else if (failedChange && fresh.version > failedChange.version) clearOutcome();
   } catch (error) {
@@ -187,10 +192,14 @@ function topUp(event) {
   event.preventDefault();
   const waiting = unanswered().find(({ imsi }) => imsi === shown.imsi);
   if (waiting) return report("warn", `Wait for the answer to the top-up of ${count(waiting.megabytes)} MB.`);
+  // A box for numbers would drop the comma of 1,5 as it is typed.
+  const typed = byId("megabytes").value.normalize("NFKC").trim();
+  const megabytes = /^\d+$/.test(typed) ? Number(typed) : 0;
+  if (megabytes < 1 || megabytes > mostMegabytes) return report("bad", `Give whole megabytes, from 1 to ${mostMegabytes}, in digits only.`);
   if (!mayBegin()) return;
   failedChange = null;
   byId("elsewhere").textContent = "";
-  sendTopUp(beginTopUp(shown.imsi, byId("megabytes").valueAsNumber));
+  sendTopUp(beginTopUp(shown.imsi, megabytes));
   byId("megabytes").value = "";
 }
 
@@ -200,7 +209,9 @@ async function sendTopUp(topUp) {
   if (error?.inDoubt || error?.status === 429) {
     return tell(imsi, "warn", `${error.message} The page will send the ${count(megabytes)} MB again until it has an answer; do not enter them again.`);
   }
-  settleTopUp(topUp);
+  if (error?.status === 401 || error?.status === 403) putAside(topUp); // the home has not judged it
+  else settleTopUp(topUp);
+  byId("elsewhere").textContent = "";
   if (error) tell(imsi, "bad", error.message);
   else tell(imsi, "good", `Added ${count(megabytes)} MB.`);
 }

@@ -1,12 +1,24 @@
 // Top-ups that have had no answer. Each keeps its key, and the page itself sends it again until the home
 // answers: after a reload too, and from another node's console. So whatever is typed is always a new payment.
+//
+// The tab sends them under its own token only. The browser lists them as well, which outlasts the token and the tab.
+// One that no tab is sending is a stray: the page shows it until somebody sends it or dismisses it.
 
 const storageKey = "baton-top-ups";
 
-// unanswered returns them as {imsi, megabytes, key, paid_at}, oldest first.
-export const unanswered = () => JSON.parse(sessionStorage.getItem(storageKey) ?? "[]");
+const listed = (storage) => JSON.parse(storage.getItem(storageKey) ?? "[]");
 
-export const setUnanswered = (topUps) => sessionStorage.setItem(storageKey, JSON.stringify(topUps));
+const without = (topUps, others) => topUps.filter(({ key }) => !others.some((other) => other.key === key));
+
+// unanswered returns those that this tab is sending, as {imsi, megabytes, key, paid_at}, oldest first.
+export const unanswered = () => listed(sessionStorage);
+
+export const strays = () => without(listed(localStorage), unanswered());
+
+export function setUnanswered(topUps) {
+  sessionStorage.setItem(storageKey, JSON.stringify(topUps));
+  localStorage.setItem(storageKey, JSON.stringify([...strays(), ...topUps]));
+}
 
 export function beginTopUp(imsi, megabytes) {
   const topUp = { imsi, megabytes, key: `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`, paid_at: new Date().toISOString() };
@@ -14,4 +26,9 @@ export function beginTopUp(imsi, megabytes) {
   return topUp;
 }
 
-export const settleTopUp = ({ key }) => setUnanswered(unanswered().filter((other) => other.key !== key));
+// putAside makes a top-up a stray.
+export const putAside = (topUp) => setUnanswered(without(unanswered(), [topUp]));
+
+export function settleTopUp(topUp) {
+  for (const storage of [sessionStorage, localStorage]) storage.setItem(storageKey, JSON.stringify(without(listed(storage), [topUp])));
+}

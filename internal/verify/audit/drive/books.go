@@ -71,8 +71,7 @@ func (r *run) awaitDrain(ctx context.Context) {
 	}
 }
 
-// closeBooks asks the homes about every subscriber, and about their addresses.
-func (r *run) closeBooks(ctx context.Context) error {
+func (r *run) eachSubscriber(ctx context.Context, visit func(session.IMSI, model.SubscriberView) error) error {
 	for cursor := ""; ; {
 		page, err := r.api.Search(ctx, "", cursor, 1000)
 		if err != nil {
@@ -83,18 +82,30 @@ func (r *run) closeBooks(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			i, hasPhone := r.numbers[imsi]
-			if !hasPhone {
-				r.contest.noteView(imsi, view)
-				continue
-			}
-			if err := r.noteView(i, view); err != nil {
+			if err := visit(imsi, view); err != nil {
 				return err
 			}
 		}
 		if cursor = page.Next; cursor == "" {
-			break
+			return nil
 		}
+	}
+}
+
+// closeBooks asks the homes about every subscriber, and about their addresses.
+func (r *run) closeBooks(ctx context.Context) error {
+	err := r.eachSubscriber(ctx, func(imsi session.IMSI, view model.SubscriberView) error {
+		if i, hasPhone := r.numbers[imsi]; hasPhone {
+			return r.noteView(i, view)
+		}
+		r.contest.noteView(imsi, view)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for n := 1; n < len(r.office.accounts); n++ {
+		r.office.read(ctx, n, n, record.Shown)
 	}
 	for _, home := range r.topology.GroundShards {
 		for replica := range r.topology.Replicas(home) {

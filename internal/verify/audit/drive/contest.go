@@ -2,16 +2,11 @@ package drive
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"baton/internal/model/session"
-	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/audit/record"
@@ -32,8 +27,6 @@ const (
 // Each round has a subscriber of its own, at the first home and with no phone.
 type contest struct {
 	*run
-	http        *http.Client
-	token       string
 	every       time.Duration
 	subscribers []session.IMSI // the first is for the bulk change
 
@@ -42,34 +35,18 @@ type contest struct {
 }
 
 func (r *run) newContest(ctx context.Context) (*contest, error) {
-	token, err := access.Secret(r.Dir, access.Admin)
-	if err != nil {
-		return nil, err
-	}
-	authority, err := os.ReadFile(filepath.Join(r.Dir, access.AuthorityFile))
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(authority)
-	c := &contest{run: r, token: token, every: contestEvery, barred: map[session.IMSI]time.Duration{}}
+	c := &contest{run: r, every: contestEvery, barred: map[session.IMSI]time.Duration{}}
 	if r.Bulk {
 		c.every = busyEvery
 	}
-	c.http = &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
-
 	var all []model.Subscriber
 	for i := r.Phones; len(all) <= int(r.For/c.every); i++ {
-		imsi, err := r.imsi(i)
-		if err != nil {
-			return nil, err
-		}
-		if r.topology.DefaultHome(imsi) == r.topology.Grounds[0] {
+		if imsi := r.imsi(i); r.topology.DefaultHome(imsi) == r.topology.Grounds[0] {
 			all = append(all, model.Subscriber{Subscriber: admin.Subscriber{IMSI: imsi, K: [16]byte{1}, OPc: [16]byte{1}, Barred: true}})
 			c.subscribers = append(c.subscribers, imsi)
 		}
 	}
-	return c, r.create(ctx, all)
+	return c, create(ctx, r.api, all)
 }
 
 func (c *contest) play(ctx context.Context) {
@@ -78,35 +55,13 @@ func (c *contest) play(ctx context.Context) {
 	for lane := 0; c.Bulk && lane < bulkLanes; lane++ {
 		desks.Go(func() { c.changeInBulk(ctx) })
 	}
-	var nodes []session.NodeID
-	for _, home := range c.topology.GroundShards {
-		for replica := range c.topology.Replicas(home) {
-			nodes = append(nodes, home.Node(replica))
-		}
-	}
 	for n, imsi := range c.subscribers[1:] {
-		if !pause(ctx, c.every) || c.clock() > c.For-calmEnd {
+		if !pause(ctx, c.every) || !c.working() {
 			return
 		}
-		desks.Go(func() { c.unbar(ctx, nodes[n%len(nodes)], imsi) })
+		// Only what the second desk reads shows whether the unbar took effect.
+		desks.Go(func() { c.web.send(ctx, n, &call{method: http.MethodPost, path: subscriberPath(imsi) + "/unbar"}) })
 		desks.Go(func() { c.barAgain(ctx, imsi) })
-	}
-}
-
-// unbar ignores its answer: only what the second desk reads shows whether it took effect.
-func (c *contest) unbar(ctx context.Context, node session.NodeID, imsi session.IMSI) {
-	base, err := c.api.URL(node)
-	if err != nil {
-		return
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+"/v1/subscribers/"+imsi.String()+"/unbar", nil)
-	if err != nil {
-		return
-	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	response, err := c.http.Do(request)
-	if err == nil {
-		_ = response.Body.Close()
 	}
 }
 
@@ -129,7 +84,7 @@ func (c *contest) barAgain(ctx context.Context, imsi session.IMSI) {
 // changeInBulk has the home answer many requests, so that it must forget its answers to earlier ones.
 func (c *contest) changeInBulk(ctx context.Context) {
 	changes := []model.Change{{Change: admin.Change{IMSI: c.subscribers[0], Action: admin.Bar}}}
-	for pause(ctx, busyEvery) && c.clock() < c.For-calmEnd {
+	for pause(ctx, busyEvery) && c.working() {
 		_, _ = c.api.ChangeSubscribers(ctx, changes) // it is only load
 	}
 }

@@ -37,9 +37,12 @@ type Config struct {
 	Seed          uint64
 	Bulk          bool // a bulk change keeps the first home busy
 	Uneven        bool // the ways to the phones and the gateways differ in length, and reorder
+	Rebalance     bool // the balances of a few callers are set 80 times a second
 	GatewayFaults []GatewayFault
-	// Moves is told of each move as it is planned, so that faults can be aimed at it.
-	// A line has the Unix time at which the move opens, and the names of the two cores.
+	// Successor, if it is not empty, has backups taken, and is the directory of the federation that one is restored into. See restore.go.
+	Successor string
+	// Moves is told of each move as it is planned, so that faults can be aimed at it. A line has the Unix time at
+	// which the move opens, and the names of the two cores. The first line has only the time at which the record starts.
 	Moves io.Writer
 }
 
@@ -48,11 +51,14 @@ type run struct {
 	Config
 	topology *federation.Topology
 	api      *client.Client
+	web      *web
 	log      *record.Log
 	start    mono.Time
 	sims     []phone.SIM
 	numbers  map[session.IMSI]int
 	contest  *contest
+	office   *office
+	backups  []string // the directories of those that exited 0
 }
 
 func (r *run) clock() time.Duration { return mono.Now().Sub(r.start) }
@@ -68,11 +74,10 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 	if len(r.topology.Cores) < 3 {
 		return h, errors.New("the federation needs two cores to move between, and a gateway")
 	}
-	if err := r.provision(ctx); err != nil {
-		return h, fmt.Errorf("provisioning: %w", err)
+	if r.web, err = newWeb(cfg.Dir, r.api); err != nil {
+		return h, err
 	}
-	r.contest, err = r.newContest(ctx)
-	if err != nil {
+	if err := r.provision(ctx); err != nil {
 		return h, fmt.Errorf("provisioning: %w", err)
 	}
 	f, err := r.newField()
@@ -86,11 +91,17 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 		h.Cores[c.Name] = c.ID
 	}
 
+	_, _ = fmt.Fprintln(r.Moves, unixSeconds(h.Start))
+
 	var drained, quiet atomic.Bool
 	players, playing := errgroup.WithContext(ctx)
 	players.Go(func() error { defer quiet.Store(true); return f.play(playing, &drained) })
 	players.Go(func() error { defer drained.Store(true); r.awaitDrain(playing); return nil })
 	players.Go(func() error { r.contest.play(playing); return nil })
+	players.Go(func() error { r.office.play(playing); return nil })
+	players.Go(func() error { r.rebalance(playing); return nil })
+	players.Go(func() error { r.backUp(playing); return nil })
+	players.Go(func() error { return r.watchProcessors(playing) })
 	for desk := range desks {
 		players.Go(func() error { r.operate(playing, desk); return nil })
 	}
@@ -100,8 +111,16 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 	if err := players.Wait(); err != nil {
 		return h, err
 	}
-	return h, r.closeBooks(ctx)
+	if err := r.closeBooks(ctx); err != nil || r.Successor == "" {
+		return h, err
+	}
+	return h, r.restore(ctx, f)
 }
+
+func unixSeconds(t time.Time) string { return fmt.Sprintf("%.3f", float64(t.UnixMilli())/1000) }
+
+// working reports whether the operator may still start a change.
+func (r *run) working() bool { return r.clock() < r.For-calmEnd }
 
 // pause waits, and reports whether the run goes on.
 func pause(ctx context.Context, d time.Duration) bool {

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"errors"
@@ -30,26 +31,34 @@ const (
 // field is the phones and their far ends. It belongs to one goroutine.
 type field struct {
 	*run
+	log       *record.Log // the run's, until the phones' record has ended
 	random    *rand.Rand
 	socket    *udp.Conn
 	way       detour
 	beam      *phone.Beam
 	gateways  []*gatewayNode
 	users     []user
+	userOf    []int // by phone.Index
 	cells     []cell
 	bySession map[session.ID]int
 	air       map[onAir]*record.Event
 	reader    radio.Reader
 	packet    [session.MTU]byte
 	now       mono.Time
+	ticks     int
+	due       mono.Time     // of the next tick
+	returning bool          // the phones' record has ended, and they look for the federation's successor
 	latest    time.Duration // the last instant given to an event
 }
 
 // user is one phone's habits, and what it believes.
 type user struct {
+	phone          phone.Index // a new one at each restart
+	cell           session.Cell
 	call, restless bool
 	partner        int
 	wanted         bool // it has been told to attach
+	session        session.ID
 	address        session.Address
 	epoch          session.Epoch
 	packets        []sentPacket   // that it or its far end sent, by number
@@ -57,7 +66,7 @@ type user struct {
 }
 
 func (r *run) newField() (*field, error) {
-	f := &field{run: r, random: rand.New(rand.NewPCG(r.Seed, 0)), bySession: map[session.ID]int{}, air: map[onAir]*record.Event{}}
+	f := &field{run: r, log: r.log, random: rand.New(rand.NewPCG(r.Seed, 0)), bySession: map[session.ID]int{}, air: map[onAir]*record.Event{}}
 	if err := f.openGateways(); err != nil {
 		return nil, errors.Join(err, f.closeGateways())
 	}
@@ -89,6 +98,47 @@ func (f *field) note(i int, e record.Event) {
 
 func inCall(i int) bool { return i%7 == 0 }
 
+// restless reports whether a phone keeps attaching and detaching.
+func restless(i int) bool { return i%5 == 0 }
+
+// restarts reports whether a phone keeps being switched off and on. Some of those are prepaid, and some move between homes.
+func restarts(i int) bool {
+	return restless(i) && (i%fates == toppingUp && i%2 == 0 || i%fates == deleting && movesHome(i) || i%(2*fates) == 10)
+}
+
+// cellOf puts neighbours together. But one end of every second call between phones stays at one core, while the other comes and goes.
+func (f *field) cellOf(i int) session.Cell {
+	if f.users[i].partner < i && i/28%2 == 0 {
+		return session.Cell(i / 56 % len(f.serving()))
+	}
+	return session.Cell(i / 63 % cellCount)
+}
+
+func (f *field) switchOn(i int) {
+	u := &f.users[i]
+	u.phone, f.userOf = f.beam.Add(f.sims[i], u.cell), append(f.userOf, i)
+}
+
+// restart takes a phone's battery out, and has it attach at once.
+func (f *field) restart(i int) {
+	u := &f.users[i]
+	f.beam.SwitchOff(u.phone)
+	f.note(i, record.Event{Kind: record.Restart})
+	if u.address != 0 {
+		f.note(i, record.Event{Kind: record.Ended, Address: u.address})
+	}
+	u.address = 0
+	f.switchOn(i)
+	f.beam.Cover(f.now, u.phone, f.cells[u.cell].beacons)
+	f.attach(i)
+}
+
+func (f *field) attach(i int) {
+	f.users[i].wanted = true
+	f.note(i, record.Event{Kind: record.Attach})
+	f.beam.Attach(f.now, f.users[i].phone)
+}
+
 // listenerOf returns the phone that a talker sends voice to, or i for any other. Each listener has three talkers in one cell, and one in another.
 func listenerOf(i int) int {
 	const group = 280
@@ -106,56 +156,65 @@ func (f *field) populate() {
 	f.users, f.cells = make([]user, f.Phones), make([]cell, cellCount)
 	for i := range f.users {
 		u := &f.users[i]
-		u.call, u.restless, u.partner = inCall(i), i%5 == 0, i
+		u.call, u.restless, u.partner = inCall(i), restless(i), i
 		if other := (i/7 ^ 1) * 7; u.call && i/7%4 >= 2 && other < f.Phones {
 			u.partner = other
 		}
-		c := session.Cell(i / 63 % cellCount) // some pairs straddle two cells
-		f.cells[c].phones = append(f.cells[c].phones, f.beam.Add(f.sims[i], c))
-		f.note(i, record.Event{Kind: record.Phone, Cell: c, Core: f.sims[i].Home, Call: u.call, Partner: u.partner, Bytes: firstBalance(i)})
+		u.cell = f.cellOf(i)
+		f.cells[u.cell].users = append(f.cells[u.cell].users, i)
+		f.switchOn(i)
+		f.note(i, record.Event{Kind: record.Phone, Cell: u.cell, Core: f.sims[i].Home, Call: u.call, Partner: u.partner, Bytes: firstBalance(i)})
 	}
 }
 
 func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 	f.now = mono.Now()
+	f.due = f.now
 	f.populate()
 	f.rise()
-	due, ticks, called := f.now, 0, false
-	for ctx.Err() == nil && !drained.Load() {
-		f.now = mono.Now()
-		f.beam.Flush(f.now)
-		f.socket.Flush()
-		f.flushGateways()
-		datagrams := f.socket.Read(due, due)
-		f.now = mono.Now()
-		if f.now.Sub(due) > lagNoted {
-			f.note(0, record.Event{Kind: record.Lag, Since: due.Sub(f.start)})
-			due = f.now.Add(-frameTicks * tick) // to catch up would only put it further behind
-		}
-		if len(datagrams) > 0 && datagrams[0].Waited > lagNoted {
-			f.note(0, record.Event{Kind: record.Lag, Since: f.elapsed() - datagrams[0].Waited})
-		}
-		for _, d := range datagrams {
-			f.listen(d.Data)
-		}
-		for _, d := range f.way.pass(f.now, datagrams) {
-			f.beam.Receive(f.now, d.Data)
-		}
-		if err := f.runGateways(); err != nil {
-			return err
-		}
+	for called := false; ctx.Err() == nil && !drained.Load(); {
 		if !called && f.elapsed() >= f.For {
 			called = true
 			f.note(0, record.Event{Kind: record.RollCall})
 		}
-		for ; due <= f.now; due, ticks = due.Add(tick), ticks+1 {
-			f.turnSky(ctx)
-			for i := ticks % frameTicks; i < len(f.users); i += frameTicks {
-				f.act(i, ticks/frameTicks)
-			}
+		if err := f.turn(ctx); err != nil {
+			return err
 		}
 	}
 	f.closeRuns()
+	return nil
+}
+
+// turn sends what waits, takes what has come, and plays the ticks that are due.
+func (f *field) turn(ctx context.Context) error {
+	f.now = mono.Now()
+	f.beam.Flush(f.now)
+	f.socket.Flush()
+	f.flushGateways()
+	datagrams := f.socket.Read(f.due, f.due)
+	f.now = mono.Now()
+	if f.now.Sub(f.due) > lagNoted {
+		f.note(0, record.Event{Kind: record.Lag, Since: f.due.Sub(f.start)})
+		f.due = f.now.Add(-frameTicks * tick) // to catch up would only put it further behind
+	}
+	if len(datagrams) > 0 && datagrams[0].Waited > lagNoted {
+		f.note(0, record.Event{Kind: record.Lag, Since: f.elapsed() - datagrams[0].Waited})
+	}
+	for _, d := range datagrams {
+		f.listen(d.Data)
+	}
+	for _, d := range f.way.pass(f.now, datagrams) {
+		f.beam.Receive(f.now, d.Data)
+	}
+	if err := f.runGateways(); err != nil {
+		return err
+	}
+	for ; f.due <= f.now; f.due, f.ticks = f.due.Add(tick), f.ticks+1 {
+		f.turnSky(ctx)
+		for i := f.ticks % frameTicks; i < len(f.users); i += frameTicks {
+			f.act(i, f.ticks/frameTicks)
+		}
+	}
 	return nil
 }
 
@@ -163,9 +222,9 @@ func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 func (f *field) once(d time.Duration) bool { return f.random.Int64N(int64(d/tick/frameTicks)) == 0 }
 
 func (f *field) act(i, turn int) {
-	u, p := &f.users[i], phone.Index(i)
+	u := &f.users[i]
 	if f.elapsed() >= f.For {
-		if f.elapsed() < f.For+rollCall && (turn+i)%50 == 0 {
+		if (f.returning || f.elapsed() < f.For+rollCall) && (turn+i)%50 == 0 {
 			f.send(i, i, session.MTU, false)
 			f.sendDown(i, session.MTU, false)
 		}
@@ -173,13 +232,13 @@ func (f *field) act(i, turn int) {
 	}
 	switch restless := u.restless && f.elapsed() < f.For-calmEnd; {
 	case turn == i%97, restless && f.once(12*time.Second): // on an attached phone too
-		u.wanted = true
-		f.note(i, record.Event{Kind: record.Attach})
-		f.beam.Attach(f.now, p)
+		f.attach(i)
+	case restless && restarts(i) && f.once(10*time.Second):
+		f.restart(i)
 	case restless && u.wanted && f.once(12*time.Second):
 		u.wanted = false
 		f.note(i, record.Event{Kind: record.Detach})
-		f.beam.Detach(f.now, p)
+		f.beam.Detach(f.now, u.phone)
 	}
 	if u.call {
 		if f.send(i, u.partner, voiceBytes, true); u.partner == i {
@@ -200,7 +259,7 @@ func (f *field) act(i, turn int) {
 	}
 	if u.address != 0 && f.once(4*time.Second) {
 		units := 1 + f.random.Uint32N(1000)
-		if id, ok := f.beam.Submit(f.now, p, session.UsageEvent, units); ok {
+		if id, ok := f.beam.Submit(f.now, u.phone, session.UsageEvent, units); ok {
 			f.note(i, record.Event{Kind: record.Submit, Record: id, Units: units})
 		}
 	}
@@ -213,12 +272,16 @@ var eventKinds = map[phone.EventKind]record.Kind{
 
 // Event implements phone.Observer.
 func (f *field) Event(_ mono.Time, p phone.Index, e phone.Event) {
-	u := &f.users[p]
+	i := f.userOf[p]
+	u := &f.users[i]
+	if f.returning && e.Kind == phone.Attached {
+		f.run.log.Add(record.Event{Kind: record.Returned, At: f.instant(), Phone: i, Session: e.Session, Epoch: e.Stamp.Epoch})
+	}
 	switch e.Kind {
 	case phone.Told:
 		return
 	case phone.Attached, phone.Arrived:
-		u.address, u.epoch, f.bySession[e.Session] = e.Address, e.Stamp.Epoch, int(p)
+		u.session, u.address, u.epoch, f.bySession[e.Session] = e.Session, e.Address, e.Stamp.Epoch, i
 	case phone.Left:
 		u.epoch = max(u.epoch, e.NextEpoch)
 	case phone.Ended:
@@ -228,8 +291,8 @@ func (f *field) Event(_ mono.Time, p phone.Index, e phone.Event) {
 	if e.Kind == phone.Attached {
 		core = f.topology.AnchorOf(e.Address).Core()
 	}
-	f.note(int(p), record.Event{
-		Kind: eventKinds[e.Kind], Node: e.Stamp.Node, Epoch: e.Stamp.Epoch, Version: e.Stamp.Version, Session: e.Session,
+	f.note(i, record.Event{
+		Kind: eventKinds[e.Kind], Node: e.Stamp.Node, Epoch: e.Stamp.Epoch, Version: e.Stamp.Version, Session: cmp.Or(e.Session, u.session),
 		Address: e.Address, Core: core, Next: e.NextEpoch, Resumed: e.Resumed, Renounced: e.Renounced, Record: e.Record, Cause: e.Cause,
 	})
 }

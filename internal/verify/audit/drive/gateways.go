@@ -153,7 +153,8 @@ func (f *field) mend(g *gatewayNode) error {
 	if g.fault == nil {
 		return nil
 	}
-	f.note(0, record.Event{Kind: record.Gateway, Since: g.struckAt.Sub(f.start), Node: g.config.Credentials.Node, Text: g.fault.Action})
+	unfinished := g.suffers(record.Stop) && g.Gateway != nil
+	f.note(0, record.Event{Kind: record.Gateway, Since: g.struckAt.Sub(f.start), Node: g.config.Credentials.Node, Text: g.fault.Action, Abrupt: unfinished})
 	g.ahead = g.clock(f.now).Sub(f.now)
 	if g.suffers(record.Kill) || g.suffers(record.Stop) {
 		return f.boot(g)

@@ -1,13 +1,17 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/phone"
 	"baton/internal/protocol/admin"
@@ -57,7 +61,7 @@ func (r *run) subscriber(i int) model.Subscriber {
 	return model.Subscriber{Home: sim.Home, Subscriber: s}
 }
 
-func (r *run) provision(ctx context.Context) error {
+func (r *run) provision(ctx context.Context) (err error) {
 	for _, plan := range append([]admin.Plan{slowPlan}, plans...) {
 		if err := r.api.PutPlan(ctx, plan); err != nil {
 			return err
@@ -65,25 +69,32 @@ func (r *run) provision(ctx context.Context) error {
 	}
 	t, all := r.topology, make([]model.Subscriber, r.Phones)
 	for i := range all {
-		imsi, err := r.imsi(i)
-		if err != nil {
-			return err
-		}
+		imsi := r.imsi(i)
 		sim := phone.SIM{IMSI: imsi, Home: t.DefaultHome(imsi), OPc: [16]byte{1}}
 		binary.BigEndian.PutUint64(sim.K[:], uint64(i)+1)
 		r.sims, r.numbers[imsi] = append(r.sims, sim), i
 		all[i] = r.subscriber(i)
 	}
-	return r.create(ctx, all)
+	if err := create(ctx, r.api, all); err != nil {
+		return err
+	}
+	if r.contest, err = r.newContest(ctx); err != nil {
+		return err
+	}
+	if r.office, err = r.newOffice(ctx); err != nil {
+		return err
+	}
+	return r.addBystanders(ctx)
 }
 
-func (r *run) imsi(i int) (session.IMSI, error) {
+func (r *run) imsi(i int) session.IMSI {
 	t := r.topology
-	return session.ParseIMSI(fmt.Sprintf("%s%s%0*d", t.MCC, t.MNC, 12-len(t.MNC), i))
+	imsi, _ := session.ParseIMSI(fmt.Sprintf("%s%s%0*d", t.MCC, t.MNC, 12-len(t.MNC), i)) // it has 15 digits
+	return imsi
 }
 
-func (r *run) create(ctx context.Context, all []model.Subscriber) error {
-	results, err := r.api.PutSubscribers(ctx, all)
+func create(ctx context.Context, api *client.Client, all []model.Subscriber) error {
+	results, err := api.PutSubscribers(ctx, all)
 	for i := 0; err == nil && i < len(results); i++ {
 		if results[i].Outcome != admin.Created {
 			err = fmt.Errorf("%v is not new; the audit needs a federation of its own", all[i].IMSI)
@@ -102,8 +113,8 @@ func (r *run) operate(ctx context.Context, desk int) {
 		}
 	}
 	random := rand.New(rand.NewPCG(r.Seed, uint64(desk)+1))
-	denied := map[int]bool{}
-	for n := 0; len(mine) > 0 && pause(ctx, round/time.Duration(len(mine))) && r.clock() < r.For-calmEnd; n++ {
+	denied, moves := map[int]bool{}, map[int]int{}
+	for n := 0; len(mine) > 0 && pause(ctx, round/time.Duration(len(mine))) && r.working(); n++ {
 		i := mine[n%len(mine)]
 		if random.IntN(4) == 0 {
 			continue
@@ -118,6 +129,11 @@ func (r *run) operate(ctx context.Context, desk int) {
 			change.Action = either(deny, admin.SetBalance, admin.SetPostpaid)
 		case deleting:
 			change.Action = either(deny, admin.Delete, 0)
+			if movesHome(i) && !deny {
+				moves[i]++
+			}
+			grounds := r.topology.Grounds
+			e.Core = grounds[(slices.Index(grounds, r.sims[i].Home)+moves[i])%len(grounds)]
 		case replanning:
 			plan := plans[random.IntN(len(plans))]
 			change.Action, change.Plan = admin.SetPlan, plan.Name
@@ -130,6 +146,28 @@ func (r *run) operate(ctx context.Context, desk int) {
 	}
 }
 
+// movesHome reports whether a subscriber that is deleted comes back at the next home. Its SIM goes on naming the first.
+func movesHome(i int) bool { return i/fates%3 == 0 }
+
+// rebalance sets some callers' balances again and again, to more than they can spend.
+func (r *run) rebalance(ctx context.Context) {
+	const callers, every, ample = 4, time.Second / 80, 1 << 40
+	var desks sync.WaitGroup
+	defer desks.Wait()
+	for i, found := 0, 0; r.Rebalance && i < r.Phones && found < callers; i++ {
+		if i%fates <= emptying || !inCall(i) || restless(i) {
+			continue
+		}
+		found++
+		desks.Go(func() {
+			for pause(ctx, every) && r.working() {
+				r.change(ctx, i, admin.Change{IMSI: r.sims[i].IMSI, Action: admin.SetBalance, Bytes: ample}, record.Event{})
+			}
+		})
+		i += r.Phones / (callers + 1)
+	}
+}
+
 func either(first bool, a, b admin.Action) admin.Action {
 	if first {
 		return a
@@ -137,16 +175,17 @@ func either(first bool, a, b admin.Action) admin.Action {
 	return b
 }
 
-// change makes a change, or with no action creates the subscriber again. It sends a top-up twice.
+// change makes a change, or with no action creates the subscriber again at the home in e. It sends a top-up twice.
 func (r *run) change(ctx context.Context, i int, change admin.Change, e record.Event) {
 	e.Kind, e.Phone, e.Since, e.Text = record.Change, i, r.clock(), model.ActionName(change.Action)
 	var results []admin.Result
 	var err error
 	if change.Action == 0 {
-		e.Text = record.Create
-		results, err = r.api.PutSubscribers(ctx, []model.Subscriber{r.subscriber(i)})
+		again := r.subscriber(i)
+		e.Text, again.Home = record.Create, e.Core
+		results, err = r.api.PutSubscribers(ctx, []model.Subscriber{again})
 	} else {
-		changes := []model.Change{{Change: change, Home: r.sims[i].Home}}
+		changes := []model.Change{{Change: change, Home: cmp.Or(e.Core, r.sims[i].Home)}}
 		if results, err = r.api.ChangeSubscribers(ctx, changes); err == nil && change.Action == admin.TopUp {
 			results, err = r.api.ChangeSubscribers(ctx, changes)
 		}

@@ -15,9 +15,11 @@ import (
 
 // A packet is an IPv4 and a UDP header, these numbers, padding, and a checksum of all that.
 const (
-	ownerAt  = 28 // the phone that sent it, or whose far end did
-	numberAt = 32
-	epochAt  = 36 // the sender's, or zero from a far end
+	ownerAt    = 28 // the phone that sent it, or whose far end did
+	numberAt   = 32
+	epochAt    = 36 // the sender's, or zero from a far end
+	sessionAt  = 40 // the owner's
+	leastBytes = sessionAt + 8 + 4
 
 	farEnd = session.Address(192<<24 | 2<<8 | 1)
 
@@ -52,6 +54,7 @@ func (f *field) build(owner int, source, destination session.Address, epoch sess
 	for i, v := range [...]uint32{uint32(source), uint32(destination), ports, uint32(size-20) << 16, uint32(owner), uint32(len(u.packets)), uint32(epoch)} {
 		order.PutUint32(p[12+4*i:], v)
 	}
+	order.PutUint64(p[sessionAt:], uint64(u.session))
 	setHeaderChecksum(p[:20])
 	order.PutUint32(p[size-4:], checksum(p))
 	u.packets = append(u.packets, sentPacket{atMs: int32(f.elapsed().Milliseconds()), voice: voice, fromFarEnd: source == farEnd})
@@ -80,7 +83,7 @@ func (f *field) send(i, to, size int, voice bool) {
 	if u.address == 0 || destination == 0 {
 		return
 	}
-	f.beam.SendPacket(f.now, phone.Index(i), f.build(i, u.address, destination, u.epoch, size, voice))
+	f.beam.SendPacket(f.now, u.phone, f.build(i, u.address, destination, u.epoch, size, voice))
 }
 
 func (f *field) sendDown(i, size int, voice bool) {
@@ -95,7 +98,7 @@ func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p ses
 	if by == nil {
 		at = f.users[receiver].address
 	}
-	if len(p) < epochAt+8 || order.Uint32(p[len(p)-4:]) != checksum(p) {
+	if len(p) < leastBytes || order.Uint32(p[len(p)-4:]) != checksum(p) {
 		f.note(receiver, record.Event{Kind: record.Damaged, Text: "it was changed on the way"})
 		return 0, false
 	}
@@ -113,7 +116,7 @@ func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p ses
 		return owner, false
 	}
 	sent.arrived = true
-	run := record.Event{Kind: record.Uplink, Epoch: carried, Partner: receiver}
+	run := record.Event{Kind: record.Uplink, Session: session.ID(order.Uint64(p[sessionAt:])), Epoch: carried, Partner: receiver}
 	if by != nil {
 		run.Partner, run.Node, run.Position = owner, by.config.Credentials.Node, by.boots
 	}
@@ -125,9 +128,10 @@ func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p ses
 
 // Packet implements phone.Observer.
 func (f *field) Packet(_ mono.Time, p phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
-	sender, first := f.take(int(p), nil, carried, ip)
+	i := f.userOf[p]
+	sender, first := f.take(i, nil, carried, ip)
 	if first {
-		f.extend(int(p), record.Event{Kind: record.Downlink, Node: from.Node, Epoch: from.Epoch, Version: from.Version, Partner: sender}, ip)
+		f.extend(i, record.Event{Kind: record.Downlink, Session: f.users[i].session, Node: from.Node, Epoch: from.Epoch, Version: from.Version, Partner: sender}, ip)
 	}
 }
 
@@ -146,7 +150,7 @@ func (f *field) extend(i int, e record.Event, p session.Packet) {
 // merge adds e to a run, or logs that run and starts another.
 func (f *field) merge(run *record.Event, e record.Event, now time.Duration) {
 	if run.Kind != "" {
-		alike := run.Node == e.Node && run.Epoch == e.Epoch && run.Version == e.Version && run.Position == e.Position
+		alike := run.Node == e.Node && run.Session == e.Session && run.Epoch == e.Epoch && run.Version == e.Version && run.Position == e.Position
 		if alike && now-run.At <= runGap && now-run.Since <= runLongest {
 			run.At, run.Bytes, run.Units = now, run.Bytes+e.Bytes, run.Units+e.Units
 			return
@@ -197,6 +201,9 @@ func (f *field) closeRuns() {
 
 func (f *field) noteLosses(i int) {
 	for _, kind := range []sentPacket{{}, {voice: true}, {fromFarEnd: true}, {voice: true, fromFarEnd: true}} {
+		if kind == (sentPacket{voice: true}) && listenerOf(i) != i { // its listener may be owed nothing
+			continue
+		}
 		var run record.Event
 		for _, p := range f.users[i].packets {
 			if !p.arrived && p.voice == kind.voice && p.fromFarEnd == kind.fromFarEnd {

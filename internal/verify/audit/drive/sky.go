@@ -21,7 +21,8 @@ const (
 
 // cell is a patch of ground, and its next move.
 type cell struct {
-	phones        []phone.Index
+	users         []int
+	beacons       []phone.Beacon
 	core, next    session.CoreID
 	opens, closes mono.Time // equal for a move with no overlap
 }
@@ -50,8 +51,9 @@ func (f *field) rise() {
 }
 
 func (f *field) cover(c *cell, beacons ...phone.Beacon) {
-	for _, p := range c.phones {
-		f.beam.Cover(f.now, p, beacons)
+	c.beacons = beacons
+	for _, i := range c.users {
+		f.beam.Cover(f.now, f.users[i].phone, beacons)
 	}
 }
 
@@ -96,7 +98,7 @@ func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
 	}
 	c.next, c.opens, c.closes = other(), f.now.Add(dwell), f.now.Add(dwell+overlap)
 	opens := time.Now().Add(dwell)
-	_, _ = fmt.Fprintf(f.Moves, "%.3f %s %s\n", float64(opens.UnixMilli())/1000, f.topology.Core(c.core).Name, f.topology.Core(c.next).Name)
+	_, _ = fmt.Fprintf(f.Moves, "%s %s %s\n", unixSeconds(opens), f.topology.Core(c.core).Name, f.topology.Core(c.next).Name)
 	move := session.Move{Cells: []session.Cell{id}, To: c.next, OpensUnixMs: opens.UnixMilli(), ClosesUnixMs: opens.Add(window).UnixMilli()}
 	switch f.random.IntN(6) {
 	case 0, 1:

@@ -18,7 +18,9 @@ type FaultKind string
 const (
 	// Cut: a plane has no way to or from any ground core, and its phones still reach it.
 	Cut FaultKind = "cut"
-	// Down: a core lacks a majority, or phones or other cores cannot reach it.
+	// Gone: phones hear nothing of a core, since it is dead or paused or has lost its radios.
+	Gone FaultKind = "gone"
+	// Down: a core cannot work in some other way. It lacks a majority or processor time, or other cores cannot reach it.
 	Down FaultKind = "down"
 	// Crash: one node of a core lost its memory.
 	Crash FaultKind = "crash"
@@ -35,6 +37,8 @@ const (
 	noteError = 100 * time.Millisecond
 	// overlap is how long two cores cover a cell that moves.
 	overlap = 2500 * time.Millisecond
+	// lastCall is when, before a core's cover ends, its phones leave it whatever the next is like.
+	lastCall = time.Second
 	// mending is how long service may take to return after a fault.
 	mending = 5 * time.Second
 )
@@ -56,25 +60,25 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 		var core string
 		var from, until float64
 		_, err := fmt.Sscan(line, &kind, &core, &from, &until)
-		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Down, Crash, Blackout, Stall, Hurt}, kind) {
-			return nil, fmt.Errorf("%q is not: cut, down, crash, blackout, stall or hurt, a core's name, and two Unix times", line)
+		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Gone, Down, Crash, Blackout, Stall, Hurt}, kind) {
+			return nil, fmt.Errorf("%q is not: cut, gone, down, crash, blackout, stall or hurt, a core's name, and two Unix times", line)
 		}
 		faults = append(faults, Fault{kind, h.Cores[core], span{since(from), since(until)}})
 	}
 	return faults, nil
 }
 
-func (f Fault) stopsCore() bool { return f.Kind == Cut || f.Kind == Down }
+func (f Fault) stopsCore() bool { return f.Kind == Cut || f.Kind == Gone || f.Kind == Down }
 
 // mended is the fault and the time that service may take to return.
 func (f Fault) mended() span { return span{f.from - noteError, f.until + mending} }
 
 // unreachable returns the times during s at which the phone's own home, or a core that
-// lately covered it, was cut off or down. It may then be unable to attach, move or hear of a change.
-func (c *court) unreachable(s span, l *life) (excused []span) {
+// lately covered it, was cut off or down, and a grace after each. It may then be unable to attach, move or hear of a change.
+func (c *court) unreachable(s span, l *life, grace time.Duration) (excused []span) {
 	for _, f := range c.faults {
-		if f.stopsCore() && (f.Core == l.Core || c.covered(l, f.Core, span{s.from - mending, s.until})) {
-			excused = append(excused, f.mended())
+		if f.stopsCore() && (l.homedAt(f.Core, s) || c.covered(l, f.Core, span{s.from - mending, s.until})) {
+			excused = append(excused, span{f.from - noteError, f.until + grace})
 		}
 	}
 	return excused
@@ -87,6 +91,8 @@ func (c *court) unserved(s span, l *life) (excused []span) {
 		x := f.mended()
 		switch {
 		case !f.stopsCore():
+		case f.Kind == Gone && f.Core != l.Core && !l.anchoredAt(f.Core, s) && c.alone(f):
+			excused = append(excused, c.coveredOnlyBy(f, l)...)
 		case l.anchoredAt(f.Core, s) || c.covered(l, f.Core, span{s.from - mending, s.until}):
 			excused = append(excused, x)
 		case f.Core == l.Core:
@@ -99,6 +105,34 @@ func (c *court) unserved(s span, l *life) (excused []span) {
 			if stops < f.until+recentWord {
 				excused = append(excused, span{stops, x.until})
 			}
+		}
+	}
+	return excused
+}
+
+// alone reports whether every other core worked during a fault.
+func (c *court) alone(f Fault) bool {
+	return !slices.ContainsFunc(c.faults, func(other Fault) bool {
+		return other.Core != f.Core && other.stopsCore() && other.mended().meets(f.span)
+	})
+}
+
+func (s span) meets(other span) bool { return s.from <= other.until && other.from <= s.until }
+
+// coveredOnlyBy returns the times at which a core that had gone left the phone with no other, and the time to mend that.
+// A phone that another core covers must go there, or stay there.
+func (c *court) coveredOnlyBy(f Fault, l *life) (excused []span) {
+	covers, x := c.covers[l.Cell], f.mended()
+	for i, e := range covers {
+		only := span{e.At, x.until}
+		if i > 0 && !e.Abrupt {
+			only.from += overlap - lastCall
+		}
+		if i+1 < len(covers) {
+			only.until = covers[i+1].At
+		}
+		if e.Core == f.Core && only.meets(x) {
+			excused = append(excused, span{max(only.from, x.from), min(only.until+mending, x.until)})
 		}
 	}
 	return excused
@@ -149,4 +183,19 @@ func longest(s span, excused []span) (most time.Duration) {
 		s.from = max(s.from, x.until)
 	}
 	return max(most, s.until-s.from)
+}
+
+// mostInASecond returns how much of any one second the spans cover. They are in the order of their ends, and may overlap.
+func mostInASecond(spans []span) (most time.Duration) {
+	for i, last := range spans {
+		var covered time.Duration
+		edge := last.until
+		for ; i >= 0 && spans[i].until > last.until-time.Second; i-- {
+			from := max(spans[i].from, last.until-time.Second)
+			covered += max(min(spans[i].until, edge)-from, 0)
+			edge = min(edge, from)
+		}
+		most = max(most, covered)
+	}
+	return most
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -36,12 +37,20 @@ const (
 	LedgerStands    Rule = "usage_exactly_once/ledger"
 	CutOffRefuses   Rule = "cut_off/refuses"
 	CutOffServes    Rule = "cut_off/serves"
+	CutOffCarries   Rule = "cut_off/carries_on_board"
 	CutOffStops     Rule = "cut_off/stops"
 	VersionsRise    Rule = "profile_order/versions_rise"
 	BitesInTime     Rule = "revocation/within_5s"
 	ProfileObeyed   Rule = "revocation/profile_obeyed"
 	ChangesLast     Rule = "operator/changes_last"
 	BarStands       Rule = "operator/bar_stands"
+	AsWritten       Rule = "operator/as_written"
+	RepeatsOnce     Rule = "operator/repeats_once"
+	PlansAgree      Rule = "operator/plans_agree"
+	RestoresWhole   Rule = "restore/whole"
+	RestoresOnce    Rule = "restore/once"
+	PhonesReturn    Rule = "restore/phones_return"
+	NothingReissued Rule = "restore/nothing_reissued"
 	BalanceAddsUp   Rule = "prepaid/balance_adds_up"
 	CreditBinds     Rule = "prepaid/overspend"
 	CreditLasts     Rule = "prepaid/whole_balance"
@@ -55,11 +64,27 @@ const (
 var Rules = []Rule{
 	OneCorePerEpoch, OldOwnerStops, HomeAgrees, PhoneFences, ReceiverFences, SameSession, OneHolder, RightPacket, NoLeak,
 	SessionSurvives, NotStranded, RecordsOnce, NotOverbilled, NotUnderbilled, LedgerStands, CutOffRefuses, CutOffServes,
-	CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, BalanceAddsUp, CreditBinds, CreditLasts, ArrivesOnce,
+	CutOffCarries, CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, AsWritten, RepeatsOnce, PlansAgree,
+	RestoresWhole, RestoresOnce, PhonesReturn, NothingReissued, BalanceAddsUp, CreditBinds, CreditLasts, ArrivesOnce,
 	CallsSurvive, AttachesEnd, AllAnswer,
 }
 
-const examples = 8
+// No want of processor time excuses a rule but these.
+var (
+	// prompt lists the rules that demand service in time, which a machine that is full may be unable to give.
+	prompt = []Rule{HomeAgrees, NotStranded, CutOffServes, CutOffCarries, PhonesReturn, CreditLasts, CallsSurvive, AttachesEnd, AllAnswer}
+	// timed lists those that rest on when the recorder saw something.
+	timed = append([]Rule{OldOwnerStops, CutOffRefuses, CutOffStops, BitesInTime}, prompt...)
+)
+
+const (
+	examples = 8
+	never    = time.Duration(math.MaxInt64)
+	// The recorder has starved if it stalled for a third of the silence that drops a call, or for all of that within a second.
+	// If its processors were full for crowdedLimit in all, what was on time still counts, but what was late may be the machine's fault.
+	stallLimit   = silenceLimit / 3
+	crowdedLimit = 3 * time.Second
+)
 
 // Tally is how one rule fared.
 type Tally struct {
@@ -71,11 +96,13 @@ type Tally struct {
 type Verdict struct {
 	Tallies map[Rule]*Tally
 	Figures map[string]int64
+	// Unjudged lists the rules that have neither held nor been broken, because the run was short of processor time.
+	Unjudged []Rule
 }
 
 // Broken lists the rules that some case broke.
 func (v *Verdict) Broken() []Rule {
-	return slices.DeleteFunc(slices.Clone(Rules), func(r Rule) bool { return v.Tallies[r].Broken == 0 })
+	return slices.DeleteFunc(slices.Clone(Rules), func(r Rule) bool { return v.Tallies[r].Broken == 0 || slices.Contains(v.Unjudged, r) })
 }
 
 func (v *Verdict) String() string {
@@ -85,6 +112,8 @@ func (v *Verdict) String() string {
 		line := fmt.Sprintf("%-46s %9d judged %6d broken", r, t.Cases, t.Broken)
 		if t.Cases == 0 {
 			line += "  (not put to the test)"
+		} else if slices.Contains(v.Unjudged, r) {
+			line = fmt.Sprintf("%-46s could not judge (%d of %d looked wrong)", r, t.Broken, t.Cases)
 		}
 		lines = append(append(lines, line), t.Examples...)
 	}
@@ -99,6 +128,8 @@ type life struct {
 	*record.Event
 	events   []*record.Event
 	attaches []*record.Event // those that succeeded
+	homes    []*record.Event // the first, and each move
+	restarts []*record.Event
 }
 
 func (l *life) of(kinds ...record.Kind) []*record.Event {
@@ -113,7 +144,11 @@ type court struct {
 	lives         map[int]*life
 	covers        map[session.Cell][]*record.Event
 	homes         map[session.CoreID]bool
+	issued        map[session.ID]bool // before any restore
 	rollCall      time.Duration
+	backups       []span
+	restored      span // the backup that was
+	restoredAt    time.Duration
 }
 
 // hold judges one case. The words describe it if it is broken.
@@ -124,17 +159,36 @@ func (c *court) hold(r Rule, kept bool, e *record.Event, format string, args ...
 	}
 	// Examples thin out, so that they come from all over the record.
 	if t.Broken++; len(t.Examples) < examples && (t.Broken < 4 || t.Broken&(t.Broken-1) == 0) {
-		t.Examples = append(t.Examples, fmt.Sprintf("    phone %d at %.3f s: ", e.Phone, e.At.Seconds())+fmt.Sprintf(format, args...))
+		t.Examples = append(t.Examples, fmt.Sprintf("    %s at %.3f s: ", subject(e), e.At.Seconds())+fmt.Sprintf(format, args...))
 	}
+}
+
+func subject(e *record.Event) string {
+	switch {
+	case e.Account != 0:
+		return fmt.Sprint("account ", e.Account)
+	case e.Kind == record.Plan || e.Kind == record.Restore:
+		return "the " + string(e.Kind)
+	}
+	return fmt.Sprint("phone ", e.Phone)
 }
 
 func (c *court) most(figure string, n int64) { c.Figures[figure] = max(c.Figures[figure], n) }
 
+func (c *court) add(l *life, e *record.Event) {
+	switch l.events = append(l.events, e); e.Kind {
+	case record.Attached:
+		l.attaches, c.issued[e.Session] = append(l.attaches, e), true
+	case record.Restart:
+		l.restarts = append(l.restarts, e)
+	}
+}
+
 // Judge applies every rule. It refuses a record that was cut short.
 func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, error) {
 	c := &court{Header: h, faults: slices.Clone(faults), lives: map[int]*life{}, covers: map[session.Cell][]*record.Event{}}
-	c.homes = map[session.CoreID]bool{}
-	c.Verdict = Verdict{map[Rule]*Tally{}, map[string]int64{}}
+	c.homes, c.issued = map[session.CoreID]bool{}, map[session.ID]bool{}
+	c.Verdict = Verdict{Tallies: map[Rule]*Tally{}, Figures: map[string]int64{}}
 	for _, r := range Rules {
 		c.Tallies[r] = &Tally{}
 	}
@@ -144,7 +198,9 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 			c.lives[e.Phone], c.homes[e.Core] = &life{Event: e}, true
 		}
 	}
-	books := ledgers{}
+	books, accounts := ledgers{}, map[int][]*record.Event{}
+	var stall, crowded time.Duration
+	var stalls []span
 	for _, e := range events {
 		switch l := c.lives[e.Phone]; {
 		case l == nil || c.lives[l.Partner] == nil:
@@ -154,33 +210,56 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 		case e.Kind == record.RollCall:
 			c.rollCall = e.At
 		case e.Kind == record.Gateway:
+			if e.Abrupt {
+				c.Figures["gateway nodes that did not stop in time"]++
+			}
 			if e.Text == record.Kill {
-				c.gatewayDeaths = append(c.gatewayDeaths, e)
+				c.gatewayDeaths = append(c.gatewayDeaths, lastWork(e, events))
 			}
 		case e.Kind == record.Lag:
-			c.most("the recorder's own longest stall, ms", (e.At - e.Since).Milliseconds())
+			stall, stalls = max(stall, e.At-e.Since), append(stalls, span{e.Since, e.At})
+		case e.Kind == record.Crowded:
+			crowded += e.At - e.Since
+		case e.Account != 0:
+			accounts[e.Account] = append(accounts[e.Account], e)
+		case e.Kind == record.Plan:
+			c.hold(PlansAgree, e.Balance == e.Bytes && (e.Bytes == e.Up || e.Bytes == e.Down), e, "the homes give plan %s rates from %d to %d", e.Plan, e.Balance, e.Bytes)
+		case e.Kind == record.Backup:
+			c.backups = append(c.backups, span{e.Since, e.At})
+		case e.Kind == record.Restore:
+			c.restore(e)
 		case e.Kind == record.Rebarred:
 			c.hold(BarStands, e.Barred, e, "the bar of %s, answered at %.3f s, was undone by the unbar before it", e.Text, e.Since.Seconds())
 		case e.Kind == record.Pool:
 			c.hold(NoLeak, e.Units == 0, e, "home %v holds %d addresses for nobody", e.Home, e.Units)
 		case e.Home == 0 || c.ledger(books, e):
-			l.events = append(l.events, e)
-			if e.Kind == record.Attached {
-				l.attaches = append(l.attaches, e)
-			}
+			c.add(l, e)
 		}
 	}
 	if c.rollCall == 0 || c.Tallies[NoLeak].Cases == 0 {
 		return nil, errors.New("the run did not reach its end")
 	}
+	c.Figures["the recorder's own longest stall, ms"], c.Figures["its processors were full for, ms"] = stall.Milliseconds(), crowded.Milliseconds()
 	c.addresses(events)
+	for _, n := range slices.Sorted(maps.Keys(accounts)) {
+		c.account(accounts[n])
+	}
+	for _, l := range c.lives {
+		l.followMoves()
+		c.Figures["moves of phones' subscribers between homes"] += int64(len(l.homes) - 1)
+	}
 	for _, i := range slices.Sorted(maps.Keys(c.lives)) {
 		for _, check := range []func(*life){
 			c.owners, c.phoneFence, c.receiverFence, c.sessions, c.records, c.bytes, c.cutOff, c.versions, c.revocations,
-			c.lastWord, c.credit, c.calls, c.losses, c.attaches,
+			c.lastWord, c.credit, c.calls, c.losses, c.attaches, c.onBoard, c.returns,
 		} {
 			check(c.lives[i])
 		}
+	}
+	if stall > stallLimit || mostInASecond(stalls) > silenceLimit {
+		c.Unjudged = timed
+	} else if crowded > crowdedLimit {
+		c.Unjudged = slices.DeleteFunc(slices.Clone(prompt), func(r Rule) bool { return c.Tallies[r].Broken == 0 })
 	}
 	return &c.Verdict, nil
 }

@@ -26,7 +26,7 @@ var (
 type story map[string]*record.Event
 
 // sound tells of a caller who is handed over, of a prepaid phone that is barred,
-// and of one that sits out a cut. It gives every rule a case.
+// of one that sits out a cut, and of a call on board in that cut. An account is changed, backed up and restored. It gives every rule a case.
 func sound() story {
 	return story{
 		"caller":    {Kind: record.Phone, Call: true, Core: 1},
@@ -66,6 +66,36 @@ func sound() story {
 		"refused":         {Kind: record.Refused, Phone: 2, At: 25 * s, Node: first, Cause: session.CausePoolExhausted},
 		"record":          {Kind: record.Bill, Phone: 2, At: 72 * s, Home: home, Position: 2, Node: first, Epoch: 1, Session: 9, Address: 90, Record: 5, Units: 3},
 		"sitter view":     {Kind: record.View, Phone: 2, At: 81 * s, Version: 1},
+
+		"near":           {Kind: record.Phone, Phone: 3, Partner: 4, Call: true, Cell: 1, Core: 1},
+		"near attach":    {Kind: record.Attach, Phone: 3, At: 1 * ms},
+		"near attached":  {Kind: record.Attached, Phone: 3, At: 3 * s, Node: first, Epoch: 1, Session: 10, Address: 100},
+		"near hears":     {Kind: record.Downlink, Phone: 3, Partner: 4, Since: 3 * s, At: 60 * s, Node: second, Epoch: 1, Voice: true},
+		"near full up":   {Kind: record.Uplink, Phone: 3, Partner: 3, Since: 61 * s, At: 61 * s, Epoch: 1, Bytes: 1300},
+		"near full down": {Kind: record.Downlink, Phone: 3, Partner: 3, Since: 61 * s, At: 61 * s, Epoch: 1, Bytes: 1300},
+		"near view":      {Kind: record.View, Phone: 3, At: 81 * s, Address: 100, Epoch: 1, Core: 2},
+		"far":            {Kind: record.Phone, Phone: 4, Partner: 3, Cell: 1, Core: 1},
+		"far attach":     {Kind: record.Attach, Phone: 4, At: 1 * ms},
+		"far attached":   {Kind: record.Attached, Phone: 4, At: 3 * s, Node: first, Epoch: 1, Session: 11, Address: 110},
+		"far refused":    {Kind: record.Refused, Phone: 4, At: 50 * s, Cause: session.CausePoolExhausted},
+		"far view":       {Kind: record.View, Phone: 4, At: 81 * s},
+
+		"opened":          {Kind: record.Request, Account: 1, Text: record.Create, Units: 200, Core: 1, Bytes: 10, Plan: "a"},
+		"topped up":       {Kind: record.Request, Account: 1, Position: 1, Since: 4 * s, At: 5 * s, Text: record.TopUp, Units: 200, Bytes: 5},
+		"shown":           {Kind: record.Shown, Account: 1, At: 6 * s, Core: 1, Prepaid: true, Balance: 15, Plan: "a"},
+		"backup":          {Kind: record.Backup, Since: 7 * s, At: 9 * s},
+		"barred":          {Kind: record.Request, Account: 1, Position: 2, Since: 8 * s, At: 10 * s, Text: record.Bar, Units: 200},
+		"repeat":          {Kind: record.Request, Account: 1, Position: 1, Since: 4 * s, At: 11 * s, Text: record.TopUp, Units: 200, Bytes: 5},
+		"shown again":     {Kind: record.Shown, Account: 1, At: 12 * s, Core: 1, Barred: true, Prepaid: true, Balance: 15, Plan: "a"},
+		"plan":            {Kind: record.Plan, At: 5 * s, Up: 1, Down: 2, Balance: 2, Bytes: 2},
+		"restore":         {Kind: record.Restore, At: 90 * s},
+		"restored":        {Kind: record.Restored, Account: 1, At: 91 * s, Core: 1, Prepaid: true, Balance: 15, Plan: "a"},
+		"deleted":         {Kind: record.Request, Account: 1, Position: 3, Since: 92 * s, At: 92 * s, Text: record.Delete, Units: 200},
+		"gone":            {Kind: record.Shown, Account: 1, At: 93 * s},
+		"returned":        {Kind: record.Returned, At: 95 * s, Session: 20, Epoch: 3},
+		"sitter returned": {Kind: record.Returned, Phone: 2, At: 95 * s, Session: 21, Epoch: 3},
+		"near returned":   {Kind: record.Returned, Phone: 3, At: 95 * s, Session: 22, Epoch: 3},
+		"far returned":    {Kind: record.Returned, Phone: 4, At: 95 * s, Session: 23, Epoch: 3},
 
 		"commit":   {Kind: record.Commit, At: 73 * s, Home: home, Position: 2},
 		"cursor":   {Kind: record.Cursor, At: 74 * s, Home: home, Position: 2},
@@ -167,6 +197,22 @@ var spoilers = []struct {
 	{CallsSurvive, "in the handover", func(st story) { st["down 2"].Since = 2330 * ms }},
 	{CallsSurvive, "to the end", func(st story) { st["up 2"].At = 59 * s }},
 	{AttachesEnd, "slow", func(st story) { st["sitter attached"].At = 11 * s }},
+	{CutOffCarries, "silent", func(st story) { st.again("near hears", 60*s).Since = 22330 * ms; st["near hears"].At = 22 * s }},
+	{AsWritten, "not applied", func(st story) { st["shown"].Balance = 10 }},
+	{AsWritten, "refused", func(st story) { st["barred"].Units = 404 }},
+	{RepeatsOnce, "applied again", func(st story) { st["shown again"].Balance = 20 }},
+	{RepeatsOnce, "another answer", func(st story) { st["repeat"].Units = 404 }},
+	{PlansAgree, "two rates", func(st story) { st["plan"].Balance = 1 }},
+	{PlansAgree, "neither rate", func(st story) { st["plan"].Balance, st["plan"].Bytes = 0, 0 }},
+	{RestoresWhole, "failed", func(st story) { st["restore"].Text = "exit status 2" }},
+	{RestoresWhole, "a bystander missing", func(st story) { st["restore"].Units = 1 }},
+	{RestoresWhole, "older than the backup", func(st story) { st["restored"].Balance = 10 }},
+	{RestoresWhole, "later than the backup", func(st story) { st["restored"].Barred, st["barred"].Since = true, 9500*ms }},
+	{RestoresOnce, "undeleted", func(st story) { st["gone"].Core = 1 }},
+	{PhonesReturn, "late", func(st story) { st["returned"].At = 101 * s }},
+	{PhonesReturn, "never", func(st story) { delete(st, "returned") }},
+	{NothingReissued, "a session", func(st story) { st["returned"].Session = 9 }},
+	{NothingReissued, "an epoch", func(st story) { st["returned"].Epoch = 2 }},
 	{AllAnswer, "no full-size packet", func(st story) { delete(st, "full down") }},
 }
 
@@ -191,6 +237,11 @@ func TestOnlyTheLossOfOneOfItsOwnCoresExcusesAPhonesSilence(t *testing.T) {
 		excused  bool
 	}{
 		{"down b 1005 1006", 5 * s, true},
+		{"gone b 1005 1006", 5 * s, true},
+		{"gone b 1002 1003", 2100 * ms, false}, // a still covered it
+		{"gone a 1002 1003", 2100 * ms, false}, // b did already
+		{"gone a 1002 1003\ndown home 1001 1002", 2100 * ms, true},
+		{"down a 1002 1003", 2100 * ms, true},
 		{"down anchor 1005 1006", 5 * s, true},
 		{"down far 1005 1006", 5 * s, false},
 		{"crash b 1005 1005", 5 * s, false},
@@ -279,6 +330,77 @@ func TestAPhoneThatLeavesWithoutAWordOwesEveryByte(t *testing.T) {
 	}
 }
 
+// The caller takes 1,000 bytes a second, and is switched off at 60 s.
+func TestAPhoneThatIsSwitchedOffOwesAllButItsLastSecond(t *testing.T) {
+	for _, x := range []struct {
+		faults   string
+		unbilled int64
+		allowed  bool
+	}{
+		{"", 1000, true},
+		{"", 1100, false},
+		{"blackout b 1057.5 1057.5\ncrash b 1060 1060", 3500, true},
+		{"blackout b 1057.5 1057.5", 3500, false},
+		{"blackout b 1055.5 1055.5\ncrash b 1060 1060", 3500, false},
+	} {
+		st := sound()
+		st["restart"] = &record.Event{Kind: record.Restart, At: 60 * s}
+		st["down 2"].Bytes, st["bytes"].Down = 58000, 59400-x.unbilled
+		if broken := slices.Contains(st.judge(t, x.faults).Broken(), NotUnderbilled); broken == x.allowed {
+			t.Errorf("%+v: broken is %v", x, broken)
+		}
+	}
+}
+
+func TestAnAttachMayWaitOnlyForTheHomeThatItsSubscriberHasNow(t *testing.T) {
+	for fault, excused := range map[string]bool{"down far 1000 1009": true, "down anchor 1000 1009": false} {
+		st := sound()
+		st["moved"] = &record.Event{Kind: record.Change, Phone: 2, Text: record.Create, Core: cores["far"]}
+		st["sitter attached"].At = 11 * s
+		if broken := slices.Contains(st.judge(t, fault).Broken(), AttachesEnd); broken == excused {
+			t.Errorf("%s: broken is %v", fault, broken)
+		}
+	}
+}
+
+func TestAStarvedRecorderJudgesNoTimeAndEveryBill(t *testing.T) {
+	for _, x := range []struct {
+		kind    record.Kind
+		length  time.Duration
+		starved bool
+	}{{record.Lag, 100 * ms, false}, {record.Lag, 101 * ms, true}, {record.Crowded, 3 * s, false}, {record.Crowded, 4 * s, true}} {
+		st := sound()
+		st["short"] = &record.Event{Kind: x.kind, Since: 10 * s, At: 10*s + x.length}
+		st["down 2"].Since = 2330 * ms
+		st["bytes"].Up++
+		v := st.judge(t, "")
+		if len(v.Unjudged) > 0 != x.starved || slices.Contains(v.Broken(), CallsSurvive) == x.starved || !slices.Contains(v.Broken(), NotOverbilled) {
+			t.Errorf("%+v:\n%v", x, v)
+		}
+	}
+}
+
+func TestShortStallsStarveTheRecorderOnlyIfTheyComeTogether(t *testing.T) {
+	for apart, starved := range map[time.Duration]bool{10 * ms: false, 150 * ms: true, 400 * ms: false} {
+		st := sound()
+		for i := range time.Duration(6) {
+			st[i.String()] = &record.Event{Kind: record.Lag, Since: 10*s + i*apart, At: 10*s + i*apart + 60*ms}
+		}
+		if unjudged := st.judge(t, "").Unjudged; len(unjudged) > 0 != starved {
+			t.Errorf("with stalls %v apart, %v are not judged", apart, unjudged)
+		}
+	}
+}
+
+func TestFullProcessorsHideNeitherPromptServiceNorAnOldOwner(t *testing.T) {
+	st := sound()
+	st["full"] = &record.Event{Kind: record.Crowded, At: 60 * s}
+	st.again("air", 6*s)
+	if v := st.judge(t, ""); len(v.Unjudged) > 0 || !slices.Contains(v.Broken(), OldOwnerStops) {
+		t.Error(v)
+	}
+}
+
 func TestEachStartOfAGatewayNodeFencesForItself(t *testing.T) {
 	st := sound()
 	st.again("up 1", 3*s).Position++
@@ -294,6 +416,24 @@ func TestOnlyADeathOnItsPathAllowsAnOverspend(t *testing.T) {
 		st["payer down"].Voice, st["payer down"].Bytes = true, 5200
 		if broken := slices.Contains(st.judge(t, fault).Broken(), CreditBinds); broken == allowed {
 			t.Errorf("%s: broken is %v", fault, broken)
+		}
+	}
+}
+
+// The payer takes 2,800 bytes a second until 4 s, and ends 600 over its balance.
+func TestWhatDiedWithBothAPhoneAndItsCoreMayBeSpentAgain(t *testing.T) {
+	for _, x := range []struct {
+		fault   string
+		restart bool
+		allowed bool
+	}{{"blackout b 1004 1004", true, true}, {"blackout b 1004 1004", false, false}, {"crash b 1004 1004", true, false}, {"", true, false}} {
+		st := sound()
+		st["payer down"].Voice, st["payer down"].Bytes = true, 5600
+		if x.restart {
+			st["restart"] = &record.Event{Kind: record.Restart, Phone: 1, At: 5 * s}
+		}
+		if broken := slices.Contains(st.judge(t, x.fault).Broken(), CreditBinds); broken == x.allowed {
+			t.Errorf("%+v: broken is %v", x, broken)
 		}
 	}
 }

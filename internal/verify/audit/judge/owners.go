@@ -113,7 +113,7 @@ func (c *court) sessions(l *life) {
 	served := func(at time.Duration) {
 		if left != nil {
 			s := span{left.At, at}
-			outage := longest(s, c.unreachable(s, l))
+			outage := longest(s, c.unreachable(s, l, mending))
 			c.most("longest unexcused outage, ms", outage.Milliseconds())
 			c.hold(NotStranded, outage <= outageLimit, left, "no core served it for %v", at-left.At)
 		}
@@ -122,7 +122,7 @@ func (c *court) sessions(l *life) {
 	held := map[session.ID]session.Address{}
 	for _, e := range l.events {
 		switch e.Kind {
-		case record.Attach, record.Detach:
+		case record.Attach, record.Detach, record.Restart:
 			asked = true
 		case record.Attached:
 			born, attached, asked, held[e.Session] = e, true, false, e.Address

@@ -43,26 +43,26 @@ func (c *court) revocations(l *life) {
 		if !change.NoVoice && !change.NoData {
 			continue
 		}
-		lifted := time.Duration(1<<63 - 1)
+		until := never
 		if i+1 < len(changes) {
-			lifted = changes[i+1].Since
+			until = changes[i+1].Since
 		}
 		last, obeyed := change.At, true
 		for _, run := range runs {
 			if !forbids(change, run) {
 				continue
 			}
-			if run.At < lifted {
+			if run.At < until {
 				last = max(last, run.At)
-			} else if run.Since < lifted {
+			} else if run.Since < until {
 				last = max(last, run.Since)
 			}
 			obeyed = obeyed && (run.Kind == record.Uplink || run.Version != change.Version)
 		}
 		c.hold(ProfileObeyed, obeyed, change, "version %d (%s) carried what it forbids", change.Version, change.Text)
-		if lifted-change.At > revocationLimit {
+		if until-change.At > revocationLimit {
 			s := span{change.At, last}
-			took := longest(s, c.unreachable(s, l))
+			took := longest(s, c.unreachable(s, l, noteError))
 			c.most("slowest unexcused revocation, ms", took.Milliseconds())
 			c.hold(BitesInTime, took <= revocationLimit, change, "packets passed %v after %s", last-change.At, change.Text)
 		}
@@ -98,10 +98,13 @@ func (c *court) lastWord(l *life) {
 		return
 	}
 	// The home makes a version of its own when it writes off what a prepaid phone sent in vain.
-	same := profile.Kind == "" || view.Version == profile.Version || l.Bytes > 0 && view.Version > profile.Version
+	same := profile.Kind == "" || view.Version == profile.Version || (l.Bytes > 0 || profile.Text == record.SetBalance) && view.Version > profile.Version
 	c.hold(ChangesLast, view.Kind != "" && view.Barred == profile.Barred && same, l.Event,
 		"the home ends with version %d, barred %v; it acknowledged version %d (%s)", view.Version, view.Barred, profile.Version, profile.Text)
 	if !wanted || profile.NoData || noAddress {
+		return
+	}
+	if l.Bytes > 0 && len(l.restarts) > 0 { // what it left open when it lost its memory may be held for 10 minutes
 		return
 	}
 	if l.Bytes > 0 { // what is left must be too little for a full-size packet each way, or else they must have passed

@@ -59,6 +59,36 @@ func (c *court) cutOff(l *life) {
 	}
 }
 
+// onBoard checks that a cut-off core carried a call between two of its phones, until its lease ended or either had to move.
+func (c *court) onBoard(l *life) {
+	if l.Partner == l.Phone || !c.steadyCall(l) || len(l.attaches) == 0 || len(c.lives[l.Partner].attaches) == 0 {
+		return
+	}
+	for _, f := range c.faults {
+		s, together := span{f.from, min(f.from+c.Lease-leaseMargin, f.until)}, f.Kind == Cut
+		for _, end := range []*life{l, c.lives[l.Partner]} {
+			settled := span{f.from - overlap, f.from}
+			together = together && c.covered(end, f.Core, settled) && c.stays(end, settled) && end.attaches[0].At < settled.from
+			for _, e := range c.covers[end.Cell] {
+				if e.At >= f.from {
+					s.until = min(s.until, e.At)
+				}
+			}
+		}
+		if !together || !c.alone(f) {
+			continue
+		}
+		var heard []span
+		for _, run := range l.of(record.Downlink) {
+			if run.Voice && run.Partner == l.Partner {
+				heard = append(heard, span{run.Since, run.At + frameEvery})
+			}
+		}
+		silence := longest(s, heard)
+		c.hold(CutOffCarries, silence <= silenceLimit, l.Event, "its call with phone %d was silent for %v, in the cut at %v", l.Partner, silence, f.from)
+	}
+}
+
 // stays reports whether no new core came over the phone during s.
 func (c *court) stays(l *life, s span) bool {
 	return !slices.ContainsFunc(c.covers[l.Cell], func(e *record.Event) bool { return e.At > s.from && e.At < s.until })
@@ -123,8 +153,8 @@ func (c *court) calls(l *life) {
 	}
 }
 
-// unanswerable returns the times at which some home was down, if the subscriber
-// had been deleted when s began. Only all the homes together can say that nobody has it.
+// unanswerable returns the times at which the home that the SIM names was down. If the subscriber
+// had been deleted when s began, any home counts: only all of them together can say that nobody has it.
 func (c *court) unanswerable(s span, l *life) (excused []span) {
 	deleted := false
 	for _, e := range l.of(record.Change) {
@@ -133,7 +163,7 @@ func (c *court) unanswerable(s span, l *life) (excused []span) {
 		}
 	}
 	for _, f := range c.faults {
-		if deleted && f.stopsCore() && c.homes[f.Core] {
+		if f.stopsCore() && (f.Core == l.Core || deleted && c.homes[f.Core]) {
 			excused = append(excused, f.mended())
 		}
 	}
@@ -152,7 +182,7 @@ func (c *court) attaches(l *life) {
 		}
 		if asked != nil {
 			s := span{asked.At, e.At}
-			c.hold(AttachesEnd, longest(s, append(c.unreachable(s, l), c.unanswerable(s, l)...)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
+			c.hold(AttachesEnd, longest(s, append(c.unreachable(s, l, mending), c.unanswerable(s, l)...)) <= attachLimit, asked, "it waited %v to attach", e.At-asked.At)
 		}
 		if asked = nil; e.Kind == record.Attach {
 			asked = e

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/model/session"
@@ -10,8 +11,11 @@ import (
 // How much of a phone's traffic one fault may cost.
 const (
 	unbilledByBlackout = time.Second
-	unbilledByGateway  = 100 * time.Millisecond
-	overspentByDeath   = 100 * time.Millisecond
+	unbilledByRestart  = time.Second
+	// forwardingLease is how long the last replica of a shard may forward after the others have died.
+	forwardingLease   = 3 * time.Second
+	unbilledByGateway = 100 * time.Millisecond
+	overspentByDeath  = 100 * time.Millisecond
 )
 
 type book struct {
@@ -73,9 +77,13 @@ func (c *court) bytes(l *life) {
 
 func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed int64) {
 	var delivered, under int64
-	for _, run := range l.of(kind) {
+	runs := l.of(kind)
+	for _, run := range runs {
 		delivered += run.Bytes
-		under += c.lostWithGateway(run, unbilledByGateway)
+		under += c.lostWithGateway(run, unbilledByGateway) + c.lostWithPhone(l, run, runs)
+		if kind == record.Uplink && run.Partner != l.Phone { // only its receiver counts it
+			under += c.lostWithPhone(c.lives[run.Partner], run, runs)
+		}
 		for _, f := range c.faults {
 			if f.Kind == Blackout && (c.carries(f, l) || c.carries(f, c.lives[run.Partner])) {
 				under += within(run, span{f.from - unbilledByBlackout, f.until})
@@ -87,6 +95,59 @@ func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed i
 	c.Figures["bytes delivered"] += delivered
 	c.Figures["bytes delivered and not billed"] += max(delivered-billed, 0)
 	c.Figures["bytes billed and not delivered"] += max(billed-delivered, 0)
+}
+
+// lostWithPhone returns the bytes of a run that are in the last second of such runs before a phone was switched off.
+// That second is longer if a core that carried the phone had lost its majority, and its last node died too.
+func (c *court) lostWithPhone(off *life, run *record.Event, runs []*record.Event) (bytes int64) {
+	for _, restart := range off.restarts {
+		if run.Since > restart.At+overtaken {
+			continue
+		}
+		last := min(run.At, restart.At)
+		for _, other := range runs {
+			if other.Since <= restart.At && (off.Phone == other.Phone || off.Phone == other.Partner) {
+				last = max(last, min(other.At, restart.At))
+			}
+		}
+		s := span{last - unbilledByRestart, restart.At + overtaken}
+		for _, f := range c.faults {
+			if f.Kind == Blackout && f.from < last && last <= f.from+forwardingLease && c.carries(f, off) && c.diesOut(f) {
+				s.from = min(s.from, f.from-unbilledByRestart)
+			}
+		}
+		bytes += within(run, s)
+	}
+	return bytes
+}
+
+// diesWith reports whether the phone was switched off in the second before a fault, or after it and before any core had served it again.
+func (l *life) diesWith(f Fault) bool {
+	for _, e := range l.of(record.Restart, record.Downlink) {
+		if e.Kind == record.Restart && e.At >= f.from-unbilledByBlackout || e.Kind == record.Downlink && e.Since > f.until+noteError {
+			return e.Kind == record.Restart
+		}
+	}
+	return false
+}
+
+// diesOut reports whether another node of a core died soon after its majority.
+func (c *court) diesOut(majority Fault) bool {
+	return slices.ContainsFunc(c.faults, func(f Fault) bool {
+		return f.Kind == Crash && f.Core == majority.Core && f.from > majority.from && f.from <= majority.from+mending
+	})
+}
+
+// lastWork dates a gateway node's death back to the last packet that it took from anybody. One that is cut off takes none.
+func lastWork(death *record.Event, events []*record.Event) *record.Event {
+	dated := *death
+	dated.Since = 0
+	for _, run := range events {
+		if run.Kind == record.Uplink && run.Node == death.Node && run.Since <= death.Since {
+			dated.Since = max(dated.Since, min(run.At, death.Since))
+		}
+	}
+	return &dated
 }
 
 // lostWithGateway returns the bytes of a run that a gateway node took within some time of its death.
@@ -131,7 +192,11 @@ func (c *court) credit(l *life) {
 			carried += e.Bytes
 			forgiven += c.lostWithGateway(e, overspentByDeath)
 			for _, f := range c.faults {
-				if (f.Kind == Crash || f.Kind == Blackout) && c.carries(f, l) {
+				switch {
+				case f.Kind != Crash && f.Kind != Blackout || !c.carries(f, l):
+				case f.Kind == Blackout && l.diesWith(f): // nobody knows of these bytes, so no later balance has them
+					forgiven += within(e, span{f.from - unbilledByBlackout, f.until})
+				default:
 					forgiven += within(e, span{f.from - overspentByDeath, f.from})
 				}
 			}

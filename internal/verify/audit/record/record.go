@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of the record that this build reads and writes.
-const Format = 3
+const Format = 4
 
 // Kind names an event. Each constant lists the fields that it sets, beyond At and Phone.
 type Kind string
@@ -27,14 +27,16 @@ const (
 	Cover    Kind = "cover"     // Cell, Core, and Abrupt if the last core went with no overlap
 	Attach   Kind = "attach"    //
 	Detach   Kind = "detach"    //
+	Restart  Kind = "restart"   // the phone is switched off and on, and loses its memory
 	Submit   Kind = "submit"    // Record, Units
 	RollCall Kind = "roll_call" // traffic and moves end; every phone now trades full-size packets
 	End      Kind = "end"       // the phone's record ends
-	Gateway  Kind = "gateway"   // a gateway node had a fault from Since until At: Node, Text
+	Gateway  Kind = "gateway"   // a gateway node had a fault from Since until At: Node, Text, Abrupt if it had not stopped by then
 	Lag      Kind = "lag"       // the recorder itself did not run, or left a datagram unread, from Since until At
+	Crowded  Kind = "crowded"   // the recorder's processors had no time to spare from Since until At
 )
 
-// What a phone or its far end saw. Node, Epoch and Version are those of the core's message.
+// What a phone or its far end saw. Node, Epoch and Version are those of the core's message, and Session is the phone's.
 const (
 	Attached Kind = "attached" // Session, Address, Core (its anchor)
 	Left     Kind = "left"     // with a ticket or an offer, Core and Next; with an offer, Renounced
@@ -62,7 +64,7 @@ const (
 
 // What the operator and the billing consumer saw.
 const (
-	// Change was asked at Since and answered at At: Text, Version, Bytes (of a top-up),
+	// Change was asked at Since and answered at At: Text, Version, Bytes (of a top-up), Core (the home that a Create names),
 	// and Barred, NoVoice and NoData for what is forbidden afterwards.
 	Change Kind = "change"
 	// Failed is a request that was refused or never answered: Text.
@@ -83,6 +85,30 @@ const (
 	Pool Kind = "pool"
 )
 
+// What the clerks saw of their accounts, which are subscribers with no phone. Account numbers them, from one.
+const (
+	// Request was first sent at Since, and answered at At: Account, Text (the action), Position (the same in
+	// a repeat), Units (the HTTP status, or zero if none said what became of it), and Core, Bytes and Plan as the action needs.
+	Request Kind = "request"
+	// Shown is an account as the API showed it: Account, Core (its home, or zero if it does not exist), Barred, Prepaid, Balance, Plan.
+	Shown Kind = "shown"
+	// Plan is what each home said of a plan that two desks had set at once, to the rates Up and Down: Balance (the least rate), Bytes (the greatest).
+	Plan Kind = "plan"
+)
+
+// What became of the backups. All but the first are seen in the federation that succeeds the one that the rest of the record is about.
+const (
+	// Backup ran from Since until At, and exited 0.
+	Backup Kind = "backup"
+	// Restore is the run of `baton restore` that should have finished it: Since, Position (which backup, from zero),
+	// Text (the error, if any), Units (how many of the subscribers that nobody touches are missing).
+	Restore Kind = "restore"
+	// Restored is like Shown, after that, and before any further Request.
+	Restored Kind = "restored"
+	// Returned is the first session of a phone that stayed on: Session, Epoch.
+	Returned Kind = "returned"
+)
+
 // The texts that the judge tells apart.
 const (
 	Kill     = "kill"     // the node forgets everything
@@ -94,6 +120,11 @@ const (
 	TopUp  = "top_up"
 	Delete = "delete"
 	Create = "create"
+
+	Bar        = "bar"
+	Unbar      = "unbar"
+	SetPlan    = "set_plan"
+	SetBalance = "set_balance"
 )
 
 // Event is one line of the record. Times count from Header.Start. No two things that phones and far ends saw have the same time.
@@ -103,6 +134,7 @@ type Event struct {
 	Since     time.Duration    `json:"since,omitempty"`
 	Phone     int              `json:"phone"`
 	Partner   int              `json:"partner,omitempty"` // the phone itself if it calls a far end
+	Account   int              `json:"account,omitempty"`
 	Cell      session.Cell     `json:"cell,omitempty"`
 	Core      session.CoreID   `json:"core,omitempty"`
 	Home      session.ShardID  `json:"home,omitempty"`
@@ -121,6 +153,8 @@ type Event struct {
 	Down      int64            `json:"down,omitempty"`
 	Balance   int64            `json:"balance,omitempty"`
 	Text      string           `json:"text,omitempty"`
+	Plan      string           `json:"plan,omitempty"`
+	Prepaid   bool             `json:"prepaid,omitempty"`
 	Call      bool             `json:"call,omitempty"`
 	Voice     bool             `json:"voice,omitempty"`
 	Abrupt    bool             `json:"abrupt,omitempty"`

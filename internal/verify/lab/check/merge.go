@@ -59,6 +59,7 @@ func (c *Cost) add(o history.Cost) {
 	c.LateTurns += o.LateTurns
 	c.PacketsShed += o.PacketsShed
 	c.CrowdCPUSeconds += o.CrowdCPUSeconds
+	c.GatewayCPUSeconds += o.GatewayCPUSeconds
 	c.LinkBytes = c.LinkBytes.Plus(o.LinkBytes)
 	c.FramesPerDatagram = ratio(float64(c.FramesSent), float64(c.FrameDatagrams))
 }

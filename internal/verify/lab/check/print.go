@@ -45,8 +45,8 @@ func (r *Report) Print(w io.Writer) error {
 	row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
 		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)
 	links := r.Cost.LinkBytes
-	row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the phones took %.1f CPU s",
-		links.Radio/1e6, links.Feeder/1e6, links.Crosslink/1e6, links.Terrestrial/1e6, r.Cost.CrowdCPUSeconds)
+	row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the crowds took %.1f CPU s, %.1f of them as gateways",
+		links.Radio/1e6, links.Feeder/1e6, links.Crosslink/1e6, links.Terrestrial/1e6, r.Cost.CrowdCPUSeconds, r.Cost.GatewayCPUSeconds)
 	row("  overload\t%d late turns, %d packets shed", r.Cost.LateTurns, r.Cost.PacketsShed)
 	row("promises")
 	for _, p := range r.Promises.All() {

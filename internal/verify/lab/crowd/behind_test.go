@@ -16,11 +16,12 @@ func TestACrowdThatIsBehindKeepsSendingAndIsReported(t *testing.T) {
 	for waited := toyTurn; waited <= 200*time.Millisecond; waited += toyTurn {
 		s.now = s.now.Add(toyTurn)
 		s.crowd.turn([]udp.Datagram{{Data: []byte{udp.ProtocolRadio}, Waited: waited}})
+		s.crowd.gateway.turn(s.now, nil)
 	}
 	if sent := s.crowd.progress.FramesSent - before; sent != 44*10 {
 		t.Errorf("44 streams sent %d frames in 200 ms", sent)
 	}
-	if slow := s.crowd.phoneClock.slowBy; slow != 200*time.Millisecond-s.crowd.pace-behindBy {
+	if slow := s.crowd.phoneClock.slowBy; slow != 200*time.Millisecond-s.crowd.beat.pace-behindBy {
 		t.Errorf("the phones' clock is %v slow", slow)
 	}
 	r := s.end()

@@ -3,7 +3,11 @@
 // records what they see. The runner drives it with JSON lines.
 package crowd
 
-import "baton/internal/base/mono"
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
 
 // Verb says what a Command asks for.
 type Verb string
@@ -46,6 +50,8 @@ type Progress struct {
 	// DeliveredBytes is all that arrived at either end, without copies, as the cores should meter it.
 	DeliveredBytes uint64 `json:"delivered_bytes"`
 	Refusal        string `json:"refusal,omitempty"` // the last that a phone was given
+
+	GatewayCPU time.Duration `json:"gateway_cpu_ns"` // the processor time of the gateway's loop
 
 	Dialled bool `json:"dialled"` // Dial has been done, so Calls is meaningful
 	Stopped bool `json:"stopped"` // run_for is over

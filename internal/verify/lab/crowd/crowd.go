@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"baton/internal/base/mono"
@@ -13,6 +14,13 @@ import (
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/scenario"
+)
+
+const (
+	// expectAtOnce is as many datagrams as stay in the nearest cache, between finding their phones and opening them.
+	expectAtOnce = 18
+	// datagramsPerReading is how many share one reading of the clock.
+	datagramsPerReading = 6
 )
 
 // Beam is the phones' side of the access protocol: a phone.Beam.
@@ -25,90 +33,93 @@ type Beam interface {
 	SendPacket(now mono.Time, p phone.Index, ip []byte)
 	Submit(now mono.Time, p phone.Index, kind session.UsageKind, units uint32) (session.RecordID, bool)
 	Receive(now mono.Time, datagram []byte)
-	PrefetchSenders(senders []phone.Index)
-	PrefetchReceivers(datagrams []udp.Datagram) []phone.Index
+	PrefetchSender(p phone.Index, link int)
+	Expect(datagrams []udp.Datagram, also func(p phone.Index, link int))
 	Flush(now mono.Time) (next mono.Time)
 }
-
-// Gateway is the far ends' door to the anchors: a gateway.Gateway.
-type Gateway interface {
-	PrefetchReceivers(addresses []session.Address)
-	SendPacket(now mono.Time, ip []byte)
-	Receive(now mono.Time, d udp.Datagram)
-	Flush(now mono.Time) (next mono.Time)
-}
-
-// FarEnds takes a packet from the gateway, with the epoch that it was carried under.
-type FarEnds func(now mono.Time, carried session.Epoch, ip []byte)
 
 // Config says which crowd to play, and with what.
 type Config struct {
 	Plan       *scenario.Plan
-	Index      int    // in Plan.Crowds
-	HistoryDir string // the run's; the crowd writes in its own history.CrowdDir
-	Socket     udp.Socket
+	Index      int        // in Plan.Crowds
+	HistoryDir string     // the run's; the crowd writes in its own history.CrowdDir
+	Radio      udp.Socket // the phones'
+	Mesh       udp.Socket // the gateway's
 	Clock      func() mono.Time
 	Turn       time.Duration // the longest that a node's frames wait for company
-	// Connect makes the phones and the gateway, which send through Socket and deliver to its arguments.
+	OwnMachine bool          // the crowd has its machine to itself, so its two loops run first
+	// Connect makes the phones and the gateway, which send through those sockets and deliver to its arguments.
 	Connect func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error)
+	// Alone, if there is one, makes a Beam with a socket of its own, for one phone.
+	Alone func(phone.Observer) (Beam, udp.Socket, error)
 	// Route, if there is one, takes the place of that gateway.
 	Route []RouteNode
 }
 
-// Crowd is some phones and their far ends. One goroutine drives it.
+// Crowd is some phones and their far ends. One goroutine drives it, and another its gateway.
 type Crowd struct {
-	plan    *scenario.Plan
-	index   int
-	socket  udp.Socket
-	clock   func() mono.Time
-	pace    time.Duration
-	beam    Beam
-	gateway Gateway
-	route   route
-	farEnd  session.Address
+	plan       *scenario.Plan
+	index      int
+	socket     udp.Socket
+	clock      func() mono.Time
+	beat       beat
+	beam       Beam
+	gateway    *gatewayLoop // apart, or the two loops would write to the same cache lines
+	ownMachine bool
+	farEnd     session.Address
 
 	phoneClock phoneClock
 	handsets   []handset
-	streams    []stream // in the order of their phases
-	voice      rota
+	loners     []*loner
+	streams    []stream // the far ends', and then the phones', each in the order of their phases
+	farEnds    side
+	phones     side
 	usage      rota
 	data       talkers
 	stationery *stationery
+	due        []packet // and about to be sent
+	toGateway  []packet
 	atGateway  []arrival
-	prefetcher prefetcher
+	receivers  func(phone.Index, int) // prefetchReceiver, made once
 
 	start, end mono.Time // of the scenario's clock; mono.Never until it is known
 	script     script
 	rush       rush
 	fading     []int32 // silent phones to switch off, once the Beam may be called
 
-	log      *history.Log
-	totals   history.Totals
-	progress Progress
-	storms   []Storm
-	watched  bool    // the runner waits for some storm to reach a point
-	changed  []int32 // the storms that the runner has not heard the latest of
+	log        *history.Log
+	totals     history.Totals
+	lag        samples   // of packets, for the totals
+	voiceDelay []samples // the same, by group
+	progress   Progress
+	storms     []Storm
+	watched    bool    // the runner waits for some storm to reach a point
+	changed    []int32 // the storms that the runner has not heard the latest of
 }
 
 // New makes a crowd and begins its record.
 func New(cfg Config) (*Crowd, error) {
 	plan := cfg.Plan
 	c := &Crowd{
-		plan: plan, index: cfg.Index, socket: cfg.Socket, clock: cfg.Clock,
+		plan: plan, index: cfg.Index, ownMachine: cfg.OwnMachine, socket: cfg.Radio, clock: cfg.Clock,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,
 		data:       talkers{listener: history.Nobody, random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
 		stationery: newStationery(),
 		start:      mono.Never, end: mono.Never,
-		totals: history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups)), Delayed: make([]uint64, len(plan.Groups))},
-		storms: make([]Storm, len(plan.Storms)),
+		totals:     history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups)), Delayed: make([]uint64, len(plan.Groups))},
+		voiceDelay: make([]samples, len(plan.Groups)),
+		storms:     make([]Storm, len(plan.Storms)),
 	}
 	c.watched = slices.ContainsFunc(plan.Steps, func(s scenario.Step) bool { return s.Trigger != nil })
+	g := new(gatewayLoop)
+	c.gateway, c.receivers = g, c.prefetchReceiver
+	g.socket, g.clock, g.stationery, g.route = cfg.Mesh, cfg.Clock, newStationery(), route{nodes: cfg.Route, farEnds: g.farEnds}
 	var err error
-	if c.beam, c.gateway, err = cfg.Connect(c, c.atFarEnd); err != nil {
+	if c.beam, g.gateway, err = cfg.Connect(c, g.farEnds(0)); err != nil {
 		return nil, err
 	}
-	if c.route = (route{nodes: cfg.Route, farEnds: c.farEndsOf}); cfg.Route != nil {
-		c.gateway = &c.route
+	if cfg.Route != nil {
+		g.gateway = &g.route
 	}
 	phones := slices.Collect(plan.PhonesOf(cfg.Index))
 	if len(phones) == 0 {
@@ -117,7 +128,14 @@ func New(cfg Config) (*Crowd, error) {
 	if c.log, err = history.NewLog(history.CrowdDir(cfg.HistoryDir, cfg.Index), c.enrol(phones)); err != nil {
 		return nil, err
 	}
-	c.pace = paceFor(len(c.streams), len(c.handsets), cfg.Turn)
+	if cfg.Alone != nil {
+		if err := c.setApart(phones, cfg.Alone); err != nil {
+			return nil, err
+		}
+	}
+	c.beat.pace = paceFor(len(c.streams), len(c.handsets), cfg.Turn)
+	c.beat.offset = c.beat.pace * time.Duration(c.index) / time.Duration(len(plan.Crowds))
+	g.beat = c.beat
 	first, later := writeScript(plan, phones)
 	for i := range first {
 		c.play(c.clock(), &first[i], first[i].end)
@@ -132,7 +150,7 @@ func (c *Crowd) enrol(phones []scenario.Phone) []history.Phone {
 	c.handsets = make([]handset, len(phones))
 	for i := range phones {
 		p, at := &phones[i], int32(i)
-		c.beam.Add(phone.SIM{IMSI: p.IMSI, K: p.K, OPc: p.OPc, Home: p.Home}, p.Cell)
+		c.beam.Add(simOf(p), p.Cell)
 		c.handsets[i] = handset{speaks: none, hears: none, storm: none, silent: p.Role == scenario.Silent}
 		roster[i] = history.Phone{IMSI: p.IMSI, Group: p.Group, Home: p.Home, Partner: history.Nobody, Silent: p.Role == scenario.Silent, Prepaid: p.Prepaid}
 		if p.Prepaid {
@@ -159,6 +177,10 @@ func (c *Crowd) enrol(phones []scenario.Phone) []history.Phone {
 	return roster
 }
 
+func simOf(p *scenario.Phone) phone.SIM {
+	return phone.SIM{IMSI: p.IMSI, K: p.K, OPc: p.OPc, Home: p.Home}
+}
+
 func (c *Crowd) addStream(from, to int32, group int, seed uint64) {
 	phase := time.Duration(uint64(uint32(seed)) * uint64(history.FrameSpacing) >> 32)
 	c.streams = append(c.streams, stream{phase: phase, from: from, to: to, group: int32(group)})
@@ -166,7 +188,12 @@ func (c *Crowd) addStream(from, to int32, group int, seed uint64) {
 
 // sortStreams puts the streams in the order in which they fall due, and tells the handsets theirs.
 func (c *Crowd) sortStreams() {
-	slices.SortFunc(c.streams, func(a, b stream) int { return cmp.Compare(a.phase, b.phase) })
+	slices.SortFunc(c.streams, func(a, b stream) int {
+		return cmp.Or(cmp.Compare(min(a.from, 0), min(b.from, 0)), cmp.Compare(a.phase, b.phase))
+	})
+	ofFarEnds := sort.Search(len(c.streams), func(i int) bool { return c.streams[i].from != history.Nobody })
+	c.farEnds = side{far: true, streams: c.streams[:ofFarEnds]}
+	c.phones = side{first: ofFarEnds, streams: c.streams[ofFarEnds:]}
 	for i := range int32(len(c.streams)) {
 		if from := c.streams[i].from; from != history.Nobody {
 			c.handsets[from].speaks = i
@@ -210,15 +237,18 @@ func (c *Crowd) obey(now mono.Time, command Command) error {
 // turn takes in a batch of datagrams and does all that is due. It returns when
 // more will be, and whether slow work is waiting for nothing but its turn.
 func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
-	for part := range slices.Chunk(batch, prefetchDatagrams) {
+	next = c.speakAtFarEnd()
+	c.hearFarEnd()
+	for part := range slices.Chunk(batch, expectAtOnce) {
 		c.listen(part)
 	}
+	c.listenAlone()
 	if len(batch) == 0 {
 		c.phoneClock.unread = 0
 	}
 	now := c.clock()
 	c.fade(now)
-	next = c.sendTraffic(now)
+	next = min(next, c.speakAtPhones(now))
 	if now >= c.end && next >= c.end && !c.progress.Stopped {
 		c.stop(c.end)
 	}
@@ -233,30 +263,27 @@ func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 }
 
 func (c *Crowd) listen(datagrams []udp.Datagram) {
-	c.prefetchArrivals(datagrams)
-	now := c.clock()
-	for _, d := range datagrams {
-		c.totals.Unread.Add(d.Waited)
-		c.phoneClock.unread = max(d.Waited-c.pace-behindBy, 0)
-		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
-			c.beam.Receive(c.phoneClock.at(now), d.Data)
-		} else {
-			c.gateway.Receive(now, d)
+	c.beam.Expect(datagrams, c.receivers)
+	var now mono.Time
+	for i, d := range datagrams {
+		if i%datagramsPerReading == 0 {
+			now = c.clock()
 		}
+		c.totals.Unread.Add(d.Waited)
+		c.phoneClock.unread = max(d.Waited-c.beat.pace-behindBy, 0)
+		c.beam.Receive(c.phoneClock.at(now), d.Data)
 	}
-	c.hearFarEnd()
 }
 
 func (c *Crowd) flush() (next mono.Time) {
-	now := c.clock()
-	next = min(c.beam.Flush(c.phoneClock.at(now)), c.gateway.Flush(now))
+	next = c.beam.Flush(c.phoneClock.at(c.clock()))
 	c.socket.Flush()
-	c.hearFarEnd()
-	return next
+	return min(next, c.flushAlone(c.clock()))
 }
 
 // finish completes the record.
 func (c *Crowd) finish(now mono.Time) error {
+	c.hearFarEnd()
 	c.stop(min(now, c.end))
 	for p := range int32(len(c.handsets)) {
 		h := &c.handsets[p]
@@ -276,5 +303,11 @@ func (c *Crowd) finish(now mono.Time) error {
 		c.countDelayed(&c.streams[i])
 	}
 	c.recordLostData()
+	for group := range c.voiceDelay {
+		c.totals.VoiceDelay[group].Merge(c.voiceDelay[group].all())
+	}
+	c.totals.Lag.Merge(c.lag.all())
+	c.totals.Lag.Merge(c.gateway.lag.all())
+	c.totals.Unread.Merge(&c.gateway.unread)
 	return c.log.Close(c.totals)
 }

@@ -158,9 +158,9 @@ func TestOnePacketUnderAnOldEpochIsNoticed(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.farEnds = func(now mono.Time, carried session.Epoch, ip []byte) {
 		if ip[1] == expedited {
-			s.farEnds, carried = s.crowd.atFarEnd, carried-1
+			s.farEnds, carried = s.crowd.gateway.farEnds(0), carried-1
 		}
-		s.crowd.atFarEnd(now, carried, ip)
+		s.crowd.gateway.farEnds(0)(now, carried, ip)
 	}
 	if p := s.end().Promises.StaleRejected; p.Violations != 1 {
 		t.Errorf("%+v", p)
@@ -239,15 +239,42 @@ func TestFirstAttachesArePaced(t *testing.T) {
 	}
 }
 
+// apart is the toy's gateway on a goroutine of its own. The toy belongs to the crowd's.
+type apart struct {
+	toyGateway
+	up      tray[func()]
+	down    tray[[]byte]
+	farEnds FarEnds
+}
+
+func (a *apart) SendPacket(_ mono.Time, ip []byte) { a.down.put([][]byte{slices.Clone(ip)}) }
+
+func (a *apart) Flush(now mono.Time) mono.Time {
+	for _, deliver := range a.up.take(nil) {
+		deliver()
+	}
+	return now.Add(toyTurn)
+}
+
 // onRealClock makes a stage that Run can drive.
 func onRealClock(t *testing.T) *stage {
 	s := newStage(t, strings.ReplaceAll(storm, "11s", "3s"))
-	conn, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
-	must(t, err)
-	t.Cleanup(func() { must(t, conn.Close()) })
-	s.Socket = conn
+	listen := func() udp.Socket {
+		conn, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+		must(t, err)
+		t.Cleanup(func() { must(t, conn.Close()) })
+		return conn
+	}
+	gateway, g := &apart{farEnds: s.farEnds}, s.crowd.gateway
+	s.crowd.socket, g.socket, g.gateway, g.clock = listen(), listen(), gateway, mono.Now
+	s.farEnds = func(now mono.Time, carried session.Epoch, ip []byte) {
+		gateway.up.put([]func(){func() { gateway.farEnds(now, carried, ip) }})
+	}
 	s.crowd.clock = func() mono.Time {
 		s.now = mono.Now()
+		for _, ip := range gateway.down.take(nil) {
+			s.carry(ip)
+		}
 		return s.now
 	}
 	return s
@@ -328,14 +355,12 @@ type mirror struct {
 	crowd *Crowd
 }
 
-func (m mirror) SendPacket(now mono.Time, _ phone.Index, ip []byte) { m.crowd.atFarEnd(now, 1, ip) }
+func (m mirror) SendPacket(now mono.Time, _ phone.Index, ip []byte) { m.farEnds(now, 1, ip) }
 
 type mirrorGateway struct {
 	toyGateway
 	crowd *Crowd
 }
-
-func (mirrorGateway) PrefetchReceivers([]session.Address) {}
 
 func (m mirrorGateway) SendPacket(now mono.Time, ip []byte) {
 	p := phone.Index(be.Uint16(ip[18:]))
@@ -344,9 +369,18 @@ func (m mirrorGateway) SendPacket(now mono.Time, ip []byte) {
 
 func inMirror(t testing.TB, phones string) *stage {
 	s := newStage(t, "federation: {ground: 1, planes: 1}\nphones: [{name: all, count: "+phones+", at: plane-1, calls: 100%}]\nrun_for: 1h")
-	s.crowd.beam, s.crowd.gateway = mirror{toyBeam{s.toy}, s.crowd}, mirrorGateway{toyGateway{s.toy}, s.crowd}
+	s.crowd.beam, s.crowd.gateway.gateway = mirror{toyBeam{s.toy}, s.crowd}, mirrorGateway{toyGateway{s.toy}, s.crowd}
 	s.begin()
+	s.crowd.hearFarEnd()
 	return s
+}
+
+// exchangeVoice sends the frames that are due, both ways, and hears them.
+func (s *stage) exchangeVoice() {
+	s.crowd.speakAtFarEnd()
+	s.crowd.speak(&s.crowd.phones, s.now)
+	s.crowd.gateway.turn(s.now, nil)
+	s.crowd.hearFarEnd()
 }
 
 func TestFramesAllocateNothing(t *testing.T) {
@@ -354,8 +388,7 @@ func TestFramesAllocateNothing(t *testing.T) {
 	before := s.crowd.progress.FramesHeard
 	allocations := testing.AllocsPerRun(100, func() {
 		s.now = s.now.Add(history.FrameSpacing)
-		s.crowd.sendVoice(s.now, s.now)
-		s.crowd.hearFarEnd()
+		s.exchangeVoice()
 	})
 	if heard := s.crowd.progress.FramesHeard - before; allocations != 0 || heard != 101*200 {
 		t.Errorf("%v allocations a round, and %d frames heard", allocations, heard)
@@ -368,8 +401,7 @@ func BenchmarkFrames(b *testing.B) {
 	before := s.crowd.progress.FramesHeard
 	for b.Loop() {
 		s.now = s.now.Add(toyTurn)
-		s.crowd.sendVoice(s.now, s.now)
-		s.crowd.hearFarEnd()
+		s.exchangeVoice()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(s.crowd.progress.FramesHeard-before), "ns/frame")
 }

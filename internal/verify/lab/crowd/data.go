@@ -15,7 +15,7 @@ type underWay struct {
 	uplink bool
 }
 
-// phone returns whose data a packet is: its sender's, unless that is the far end.
+// phone returns whose a packet is: its sender's, unless that is the far end.
 func (p *packet) phone() int32 {
 	if p.from == history.Nobody {
 		return p.to
@@ -23,8 +23,11 @@ func (p *packet) phone() int32 {
 	return p.from
 }
 
-// sendDatum numbers a data packet and sends it. One that has no address to go with is lost.
+// sendDatum numbers a data packet and sends it, if its phone is active. One that has no address to go with is lost.
 func (c *Crowd) sendDatum(now mono.Time, p *packet) {
+	if !c.handsets[p.phone()].active() {
+		return
+	}
 	c.totals.DataSent++
 	p.seq = uint32(c.totals.DataSent)
 	c.data.missing[p.seq] = underWay{p.due, p.phone(), p.from != history.Nobody}

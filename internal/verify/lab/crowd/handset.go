@@ -17,7 +17,10 @@ const (
 )
 
 // handset is what the crowd knows of one phone, all of it from what the phone saw.
+// It is three cache lines, of which a packet needs the middle one and that of its direction.
 type handset struct {
+	up flow
+
 	address, former session.Address
 	epoch           session.Epoch   // the one that it speaks under
 	version         session.Version // the highest that it has seen
@@ -33,9 +36,10 @@ type handset struct {
 	moving      bool
 	rushing     bool // it holds a place in the window of first attaches
 
-	up, down flow
 	// The epochs that its latest packets were carried under.
 	atFarEnd, atPartner carriage
+
+	down flow
 }
 
 var eventKinds = [...]history.Kind{

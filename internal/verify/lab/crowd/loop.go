@@ -1,13 +1,16 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
+	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 )
 
@@ -47,13 +50,29 @@ func (c *Crowd) Run(ctx context.Context, in io.Reader, out io.Writer) error {
 			}
 		}
 	}()
-	err := c.loop(ctx, orders, reports)
-	if err == nil {
+	both, stop := context.WithCancel(ctx)
+	gateway := make(chan error)
+	go func() {
+		c.runFirst()
+		err := c.gateway.run(both)
+		stop()
+		gateway <- err
+	}()
+	c.runFirst()
+	err := c.loop(both, orders, reports)
+	stop()
+	if err = cmp.Or(<-gateway, err); err == nil {
 		err = c.finish(c.clock())
 		reports <- c.report()
 	}
 	close(reports)
 	return errors.Join(err, <-written)
+}
+
+func (c *Crowd) runFirst() {
+	if c.ownMachine && runtime.NumCPU() > 2 {
+		cpu.RunFirst()
+	}
 }
 
 func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- order) {
@@ -75,7 +94,7 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 
 func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Progress) error {
 	var notBefore, next, reported mono.Time
-	for ctx.Err() == nil && c.route.err == nil {
+	for ctx.Err() == nil {
 		batch := c.socket.Read(notBefore, next)
 		began := c.clock()
 		select {
@@ -94,9 +113,9 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		var busy bool
 		switch next, busy = c.turn(batch); {
 		case !busy:
-			notBefore = c.nextBeat(began)
+			notBefore = c.beat.after(began)
 		case c.progress.Dialled: // a slow pace means a crowded machine, where hurrying would silence the nodes
-			notBefore = began.Add(c.pace - hurriedPace)
+			notBefore = began.Add(c.beat.pace - hurriedPace)
 		}
 		if began >= c.nextReport(reported) {
 			if reported = began; len(reports) < cap(reports) {
@@ -105,7 +124,7 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		}
 		next = min(next, c.nextReport(reported))
 	}
-	return errors.Join(ctx.Err(), c.route.err)
+	return ctx.Err()
 }
 
 func (c *Crowd) nextReport(last mono.Time) mono.Time {
@@ -117,6 +136,7 @@ func (c *Crowd) nextReport(last mono.Time) mono.Time {
 
 func (c *Crowd) report() Progress {
 	p := c.progress
+	p.GatewayCPU = time.Duration(c.gateway.cpu.Load())
 	for _, index := range c.changed {
 		p.Storms = append(p.Storms, c.storms[index])
 	}

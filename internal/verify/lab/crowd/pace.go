@@ -24,9 +24,10 @@ func paceFor(streams, phones int, nodesTurn time.Duration) time.Duration {
 	return max(pace, nodesTurn-quickPace/2)
 }
 
-// nextBeat returns when the turn after this one is due. Turns keep a steady beat, so each frame of a
-// stream waits as long as the one before, and the pace adds no jitter to sending. Each crowd has its own.
-func (c *Crowd) nextBeat(now mono.Time) mono.Time {
-	offset := c.pace * time.Duration(c.index) / time.Duration(len(c.plan.Crowds))
-	return now.Add(c.pace - (time.Duration(now)+offset)%c.pace)
+// beat is when a crowd's turns fall. It is steady, so each frame of a stream waits as long
+// as the one before, and the pace adds no jitter to sending. Each crowd has its own offset.
+type beat struct{ pace, offset time.Duration }
+
+func (b beat) after(now mono.Time) mono.Time {
+	return now.Add(b.pace - (time.Duration(now)+b.offset)%b.pace)
 }

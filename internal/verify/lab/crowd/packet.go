@@ -64,23 +64,17 @@ func (s *stationery) write(p *packet) []byte {
 		tos, port = expedited, voicePort
 	}
 	// The sums are of the words, since to read back bytes that have just been written stalls the processor.
-	words := [(headerBytes + noteBytes) / 4]uint32{
-		0x45<<24 | tos<<16 | uint32(p.size), dontFragment, 64<<24 | udpNumber<<16, uint32(p.source), uint32(p.destination),
-		port<<16 | port, uint32(p.size-ipBytes) << 16,
-		p.crowd, uint32(p.from), uint32(p.to), p.seq, uint32(p.epoch), uint32(p.version), uint32(p.due >> 32), uint32(p.due), p.stream,
+	put := func(at int, high, low uint32) uint64 {
+		be.PutUint64(s[at:], uint64(high)<<32|uint64(low))
+		return uint64(high) + uint64(low)
 	}
-	var front, addresses, rest uint64 // of the IP header, and all that follows it
-	for i, word := range &words {
-		be.PutUint32(s[4*i:], word)
-		switch {
-		case i < 3:
-			front += uint64(word)
-		case i < ipBytes/4:
-			addresses += uint64(word)
-		default:
-			rest += uint64(word)
-		}
-	}
+	const lifeAndProtocol = 64<<24 | udpNumber<<16
+	front := put(0, 0x45<<24|tos<<16|uint32(p.size), dontFragment) + lifeAndProtocol // of the IP header
+	be.PutUint32(s[8:], lifeAndProtocol)
+	addresses := put(12, uint32(p.source), uint32(p.destination))
+	rest := put(ipBytes, port<<16|port, uint32(p.size-ipBytes)<<16) + put(headerBytes, p.crowd, uint32(p.from)) + put(headerBytes+8, uint32(p.to), p.seq) +
+		put(headerBytes+16, uint32(p.epoch), uint32(p.version)) + put(headerBytes+24, uint32(p.due>>32), uint32(p.due)) + uint64(p.stream)
+	be.PutUint32(s[headerBytes+32:], p.stream)
 	be.PutUint16(s[10:], ^sum(front+addresses, nil))
 	ip := s[:p.size]
 	check := ^sum(addresses+rest+uint64(udpNumber+p.size-ipBytes), ip[headerBytes+noteBytes:])
@@ -98,11 +92,9 @@ func (p *packet) read(ip []byte) bool {
 		return false
 	}
 	n := ip[headerBytes : headerBytes+noteBytes]
-	p.note = note{
-		crowd: be.Uint32(n[0:]), from: int32(be.Uint32(n[4:])), to: int32(be.Uint32(n[8:])), seq: be.Uint32(n[12:]),
-		epoch: session.Epoch(be.Uint32(n[16:])), version: session.Version(be.Uint32(n[20:])), due: mono.Time(be.Uint64(n[24:])),
-		stream: be.Uint32(n[32:]),
-	}
+	// Field by field: a whole note would be made on the stack, and copied by loads that must wait for its stores.
+	p.crowd, p.from, p.to, p.seq = be.Uint32(n[0:]), int32(be.Uint32(n[4:])), int32(be.Uint32(n[8:])), be.Uint32(n[12:])
+	p.epoch, p.version, p.due, p.stream = session.Epoch(be.Uint32(n[16:])), session.Version(be.Uint32(n[20:])), mono.Time(be.Uint64(n[24:])), be.Uint32(n[32:])
 	p.source, p.destination = session.Address(be.Uint32(ip[12:])), session.Address(be.Uint32(ip[16:]))
 	p.voice, p.size = ip[1]&^3 == expedited, len(ip)
 	return true

@@ -4,95 +4,67 @@ import (
 	"unsafe"
 
 	"baton/internal/base/memory"
-	"baton/internal/base/mono"
-	"baton/internal/base/udp"
-	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
 )
 
+// A turn's cache misses would be most of its cost, so each of its loops fetches ahead: see memory.Ahead.
 const (
-	// prefetchFrames is how many frames' state is brought into the cache at a time.
-	prefetchFrames    = 128
-	prefetchDatagrams = 6
-	streamHotBytes    = unsafe.Offsetof(stream{}.times)
+	// How many items apart the links are fetched, where an item takes longer than a miss, and where it is far quicker.
+	slowLead, quickLead = 2, 8
+	streamHotBytes      = unsafe.Offsetof(stream{}.seen)
 )
 
-// prefetcher overlaps the cache misses of a turn, which are most of its cost.
-type prefetcher struct {
-	senders   []phone.Index
-	others    []phone.Index
-	addresses []session.Address // of others
-}
-
-func (c *Crowd) touchHandsets(phones []phone.Index) {
-	for _, p := range phones {
-		memory.Prefetch(&c.handsets[p], unsafe.Sizeof(handset{}))
-	}
-}
-
-// prefetchArrivals readies the phones that a batch is for, and the streams that they hear.
-func (c *Crowd) prefetchArrivals(batch []udp.Datagram) {
-	receivers := c.beam.PrefetchReceivers(batch)
-	c.touchHandsets(receivers)
-	for _, p := range receivers {
-		if s := c.handsets[p].hears; s != none {
-			memory.Prefetch(&c.streams[s], streamHotBytes)
-		}
-	}
-}
-
-// prefetchFarEnd readies the senders of the packets that have reached the far end.
-func (c *Crowd) prefetchFarEnd() {
-	for i := range c.atGateway {
-		a := &c.atGateway[i]
-		if from := a.packet.from; a.readable && from >= 0 && int(from) < len(c.handsets) {
-			memory.Prefetch(&c.handsets[from], unsafe.Sizeof(handset{}))
-		}
-		if s := a.packet.stream; a.readable && a.packet.voice && int(s) < len(c.streams) {
-			memory.Prefetch(&c.streams[s], streamHotBytes)
-		}
-	}
-}
-
-// prefetchVoice readies both ends of the next frames that are due.
-func (c *Crowd) prefetchVoice(until mono.Time) {
-	w := &c.prefetcher
-	for r, n := c.voice, 0; n < prefetchFrames; n++ {
-		s := &c.streams[r.next]
-		if r.round.Add(s.phase) > until {
-			break
-		}
-		w.expect(s.from, s.to)
-		r.advance(len(c.streams), history.FrameSpacing)
-	}
-	c.prefetchExpected()
-}
-
-// prefetchData readies both ends of these packets.
-func (c *Crowd) prefetchData(packets []packet) {
-	for i := range packets {
-		c.prefetcher.expect(packets[i].from, packets[i].to)
-	}
-	c.prefetchExpected()
-}
-
-func (w *prefetcher) expect(from, to int32) {
-	if from != history.Nobody {
-		w.senders = append(w.senders, phone.Index(from))
+// prefetch readies what a packet in one direction needs.
+func (h *handset) prefetch(uplink bool) {
+	if uplink {
+		memory.PrefetchPart(h, 0, unsafe.Offsetof(h.down))
 	} else {
-		w.others = append(w.others, phone.Index(to))
+		memory.PrefetchPart(h, unsafe.Sizeof(h.up), unsafe.Sizeof(*h))
 	}
 }
 
-func (c *Crowd) prefetchExpected() {
-	w := &c.prefetcher
-	c.touchHandsets(w.senders)
-	c.touchHandsets(w.others)
-	c.beam.PrefetchSenders(w.senders)
-	for _, p := range w.others {
-		w.addresses = append(w.addresses, c.handsets[p].address)
+// prefetch readies a stream for its next frame, in two links.
+func (s *stream) prefetch(link int) {
+	if link == 0 {
+		memory.Prefetch(s, streamHotBytes)
+		return
 	}
-	c.gateway.PrefetchReceivers(w.addresses)
-	w.senders, w.others, w.addresses = w.senders[:0], w.others[:0], w.addresses[:0]
+	memory.PrefetchAll(&s.seen[(s.highest+1)%seenFrames/64])
+	memory.PrefetchAll(&s.times[(s.newest+1)%recalled])
+}
+
+// prefetchReceiver readies the handset of a phone that a record is for, and then the stream that it hears.
+func (c *Crowd) prefetchReceiver(p phone.Index, link int) {
+	if h := &c.handsets[p]; link == 0 {
+		h.prefetch(false)
+	} else if h.hears != none {
+		c.streams[h.hears].prefetch(link - 1)
+	}
+}
+
+// prefetchArrival readies a packet that has reached the far end, and then its sender and its stream.
+func (c *Crowd) prefetchArrival(item, link int) {
+	a := &c.atGateway[item]
+	if link == 0 {
+		memory.PrefetchAll(a)
+		return
+	}
+	if from := a.packet.from; link == 1 && from >= 0 && int(from) < len(c.handsets) {
+		c.handsets[from].prefetch(true)
+	}
+	if s := a.packet.stream; a.packet.voice && int(s) < len(c.streams) {
+		c.streams[s].prefetch(link - 1)
+	}
+}
+
+// prefetchDue readies the phone that is to send a packet, or else the handset that it is for.
+func (c *Crowd) prefetchDue(item, link int) {
+	p := &c.due[item]
+	if link == 0 {
+		c.handsets[p.phone()].prefetch(p.from != history.Nobody)
+	}
+	if p.from != history.Nobody {
+		c.beam.PrefetchSender(phone.Index(p.from), link)
+	}
 }

@@ -3,6 +3,7 @@ package crowd
 import (
 	"time"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/phone"
@@ -65,38 +66,15 @@ func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, carried s
 	}
 }
 
-// arrival is a packet that has reached the far end, and waits for the rest of its batch.
-type arrival struct {
-	at       mono.Time
-	carried  session.Epoch
-	gateway  uint32 // which start of a gateway node took it, or zero where there is only one
-	packet   packet
-	readable bool
-}
-
-// atFarEnd takes a packet from the gateway.
-func (c *Crowd) atFarEnd(now mono.Time, carried session.Epoch, ip []byte) {
-	c.atGateway = append(c.atGateway, arrival{at: now, carried: carried})
-	a := &c.atGateway[len(c.atGateway)-1]
-	a.readable = a.packet.read(ip)
-}
-
-// farEndsOf returns atFarEnd for one start of a gateway node.
-func (c *Crowd) farEndsOf(start uint32) FarEnds {
-	return func(now mono.Time, carried session.Epoch, ip []byte) {
-		c.atFarEnd(now, carried, ip)
-		c.atGateway[len(c.atGateway)-1].gateway = start
-	}
-}
-
+// hearFarEnd takes in what the gateway has delivered, each packet at the time that it did.
 func (c *Crowd) hearFarEnd() {
-	c.prefetchFarEnd()
+	c.atGateway = c.gateway.fromPhones.take(c.atGateway)
 	for i := range c.atGateway {
+		memory.Ahead(i, len(c.atGateway), 3, quickLead, c.prefetchArrival)
 		if a := &c.atGateway[i]; c.examine(a.at, history.Nobody, &a.packet, a.readable) {
 			c.arrive(a.at, carriage{a.carried, a.gateway}, &a.packet)
 		}
 	}
-	c.atGateway = c.atGateway[:0]
 }
 
 // examine records what is wrong, if anything, with a packet that was delivered to a phone or the far end.
@@ -191,9 +169,9 @@ func (c *Crowd) arriveVoice(now mono.Time, pkt *packet) bool {
 		s.counts.Heard++
 		s.delays.add(delay)
 		c.progress.FramesHeard++
-		c.totals.VoiceDelay[s.group].Add(delay)
+		c.voiceDelay[s.group].add(delay)
 	}
-	if first && heard && s.live {
+	if first && heard && s.live && now >= s.last { // a far end may have heard it before the call was dialled
 		if !s.answered && c.opposite(s).answered {
 			c.progress.CallsUp++
 		}

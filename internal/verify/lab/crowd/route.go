@@ -9,7 +9,7 @@ import (
 	"baton/internal/verify/lab/history"
 )
 
-// pollEvery is how often a route reads the sockets that the crowd does not wait on.
+// pollEvery is how often a route reads the sockets that its loop does not wait on.
 const pollEvery = time.Millisecond
 
 // Retiring is a Gateway that can stop cleanly.
@@ -21,7 +21,7 @@ type Retiring interface {
 
 // RouteNode is one of the gateway nodes that share a crowd's route.
 type RouteNode struct {
-	Socket udp.Socket // the first node's is the crowd's own
+	Socket udp.Socket // the first node's is Config.Mesh
 	// Start returns the node as a process that has just started would be.
 	Start func(FarEnds) (Retiring, error)
 	// Struck reports whether the runner has that fault on the node now.
@@ -62,7 +62,7 @@ func (r *route) obey(now mono.Time, n *RouteNode) {
 	}
 }
 
-func (r *route) PrefetchReceivers([]session.Address) {}
+func (r *route) Expect([]session.Address) {}
 
 func (r *route) SendPacket(now mono.Time, ip []byte) {
 	const spread = 7 // so that the shares do not follow those of the anchor's replicas
@@ -79,6 +79,14 @@ func (r *route) Receive(now mono.Time, d udp.Datagram) { r.nodes[0].receive(now,
 func (n *RouteNode) receive(now mono.Time, d udp.Datagram) {
 	if n.running != nil {
 		n.running.Receive(now, d)
+	}
+}
+
+func (r *route) Turned(now mono.Time, queue, spare time.Duration) {
+	for i := range r.nodes {
+		if n := &r.nodes[i]; n.running != nil {
+			n.running.Turned(now, queue, spare)
+		}
 	}
 }
 

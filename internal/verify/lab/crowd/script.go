@@ -145,7 +145,8 @@ func (c *Crowd) play(now mono.Time, q *cue, n int32) bool {
 			c.openMove(p, q)
 		case q.kind == cueCover:
 			c.log.Add(history.Event{Kind: history.Cover, At: now, Phone: p, Cores: c.script.cores})
-			c.beam.Cover(c.phoneClock.at(now), phone.Index(p), c.script.beacons)
+			beam, at, i := c.reach(now, p)
+			beam.Cover(at, i, c.script.beacons)
 		case q.kind == cueAttach:
 			c.attach(now, p)
 		default:
@@ -185,14 +186,16 @@ func (c *Crowd) openMove(p int32, q *cue) {
 
 func (c *Crowd) attach(now mono.Time, p int32) {
 	c.log.Add(history.Event{Kind: history.Attach, At: now, Phone: p})
-	c.beam.Attach(c.phoneClock.at(now), phone.Index(p))
+	beam, at, i := c.reach(now, p)
+	beam.Attach(at, i)
 }
 
 func (c *Crowd) detach(now mono.Time, p int32) {
 	c.log.Add(history.Event{Kind: history.Detach, At: now, Phone: p})
 	c.handsets[p].present = false
 	c.reviewCall(now, p)
-	c.beam.Detach(c.phoneClock.at(now), phone.Index(p))
+	beam, at, i := c.reach(now, p)
+	beam.Detach(at, i)
 }
 
 // admit begins first attaches while the window has room and the turn has time, and returns when to come back.

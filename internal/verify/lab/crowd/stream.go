@@ -31,21 +31,21 @@ type stream struct {
 
 	counts  history.FrameCounts
 	highest uint64 // the latest turn of the stream whose packet has arrived
-	delays  delays
-
 	arrived uint32 // the highest frame that has
 	stopped bool   // it was hung up for a bar or an empty balance
-	barred  uint32 // frames that earlier such hang-ups stopped on their way
 
 	last       mono.Time // when it was last heard, or else dialled
 	watchUntil mono.Time
 	longest    time.Duration
-	longestAt  mono.Time
 	newest     int // the index of the last time of hearing
-	written    int // while watched, the times up to this index are in the log
+	delays     delays
 
-	seen  [seenFrames / 64]uint64
-	times [recalled]mono.Time
+	// A frame needs all of the above, and one word each of the next two.
+	seen      [seenFrames / 64]uint64
+	times     [recalled]mono.Time
+	longestAt mono.Time
+	written   int    // while watched, the times up to this index are in the log
+	barred    uint32 // frames that earlier hang-ups for a bar or an empty balance stopped on their way
 }
 
 // event begins a record about the stream. A far end's stream is filed under the phone that speaks.

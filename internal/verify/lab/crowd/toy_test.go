@@ -24,7 +24,7 @@ const (
 // toy stands in for the phones' protocol and the whole federation, on a clock of
 // its own, so that a test knows what the crowd and the checker ought to find.
 type toy struct {
-	udp.Socket // only Flush is called
+	udp.Socket // only Flush and Wake are called
 
 	now      mono.Time
 	observer phone.Observer
@@ -118,6 +118,7 @@ func (y *toy) carry(ip []byte) {
 }
 
 func (y *toy) Flush() {}
+func (y *toy) Wake()  {}
 
 type toyBeam struct{ *toy }
 
@@ -190,9 +191,9 @@ func (y toyBeam) Submit(now mono.Time, p phone.Index, kind session.UsageKind, un
 
 func (y toyBeam) Receive(mono.Time, []byte) {}
 
-func (y toyBeam) PrefetchSenders([]phone.Index) {}
+func (y toyBeam) PrefetchSender(phone.Index, int) {}
 
-func (y toyBeam) PrefetchReceivers([]udp.Datagram) []phone.Index { return nil }
+func (y toyBeam) Expect([]udp.Datagram, func(phone.Index, int)) {}
 
 func (y toyBeam) Flush(now mono.Time) mono.Time {
 	for len(y.agenda) > 0 && y.agenda[0].at <= now {
@@ -205,7 +206,9 @@ func (y toyBeam) Flush(now mono.Time) mono.Time {
 
 type toyGateway struct{ *toy }
 
-func (toyGateway) PrefetchReceivers([]session.Address) {}
+func (toyGateway) Expect([]session.Address) {}
+
+func (toyGateway) Turned(mono.Time, time.Duration, time.Duration) {}
 
 func (y toyGateway) SendPacket(_ mono.Time, ip []byte) { y.carry(ip) }
 func (toyGateway) Receive(mono.Time, udp.Datagram)     {}
@@ -235,7 +238,7 @@ func newStage(t testing.TB, text string) *stage {
 	y.recorder, err = history.NewRecorder(history.Dir(s.out))
 	must(t, err)
 	s.crowd, err = New(Config{
-		Plan: plan, HistoryDir: history.Dir(s.out), Socket: y, Turn: toyTurn, Clock: func() mono.Time { return y.now },
+		Plan: plan, HistoryDir: history.Dir(s.out), Radio: y, Mesh: y, Turn: toyTurn, Clock: func() mono.Time { return y.now },
 		Connect: func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error) {
 			y.observer, y.farEnds = phones, farEnds
 			return toyBeam{y}, toyGateway{y}, nil
@@ -249,6 +252,7 @@ func (s *stage) runFor(d time.Duration) {
 	for end := s.now.Add(d); s.now < end; {
 		s.now = s.now.Add(toyTurn)
 		s.crowd.turn(nil)
+		s.crowd.gateway.turn(s.now, nil)
 	}
 }
 

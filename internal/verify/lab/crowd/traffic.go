@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/phone"
@@ -34,15 +35,22 @@ func (r *rota) advance(members int, period time.Duration) {
 	}
 }
 
-// talkers draws data packets as one Poisson process, and the phone for each by its rate.
+// side is what the far ends, or the phones, have to send.
+type side struct {
+	far     bool
+	first   int // the index of its first stream among the crowd's
+	streams []stream
+	voice   rota
+	dataDue mono.Time
+}
+
+// talkers draws each side's data packets as one Poisson process, and the phone for each by its rate.
 type talkers struct {
 	phones   []int32
 	upTo     []float64 // the running sum of their rates, in packets a second each way
 	toPhone  []bool    // whether each sends its uplink to the listener
 	listener int32
-	due      mono.Time
 	random   *rand.Rand
-	drawn    []packet            // and about to be sent
 	missing  map[uint32]underWay // by number
 }
 
@@ -61,10 +69,10 @@ func (t *talkers) rate() float64 {
 }
 
 // draw returns the packet that is due. The downlink's are about three times the size of the uplink's.
-func (t *talkers) draw() packet {
+func (t *talkers) draw(from *side) packet {
 	i, _ := slices.BinarySearch(t.upTo, t.random.Float64()*t.rate())
-	p := packet{note: note{from: t.phones[i], to: history.Nobody, due: t.due}, size: 64 + t.random.IntN(64)}
-	if t.random.IntN(2) == 0 {
+	p := packet{note: note{from: t.phones[i], to: history.Nobody, due: from.dataDue}, size: 64 + t.random.IntN(64)}
+	if from.far {
 		p.from, p.to, p.size = p.to, p.from, 100+t.random.IntN(400)
 		if t.random.IntN(fullSizeEvery) == 0 {
 			p.size = session.MTU
@@ -72,87 +80,113 @@ func (t *talkers) draw() packet {
 	} else if t.toPhone[i] {
 		p.to = t.listener
 	}
-	t.due = t.due.Add(time.Duration(t.random.ExpFloat64() / (2 * t.rate()) * float64(time.Second)))
+	from.dataDue = from.dataDue.Add(time.Duration(t.random.ExpFloat64() / t.rate() * float64(time.Second)))
 	return p
 }
 
 // dial starts all traffic.
 func (c *Crowd) dial(now mono.Time) {
 	c.progress.Dialled = true
-	c.voice.round, c.usage.round, c.data.due = now, now, now
+	c.usage.round = now
+	for _, s := range []*side{&c.farEnds, &c.phones} {
+		s.voice.round, s.dataDue = now, now
+	}
 	for p := range int32(len(c.handsets)) {
 		c.reviewCall(now, p)
 	}
 }
 
-// sendTraffic sends what is due, voice first, and returns when more will be.
-func (c *Crowd) sendTraffic(now mono.Time) mono.Time {
+// speakAtFarEnd hands the gateway what is due from the far ends, and returns when more will be.
+func (c *Crowd) speakAtFarEnd() mono.Time {
+	if !c.progress.Dialled || c.progress.Stopped {
+		return mono.Never
+	}
+	next := c.speak(&c.farEnds, min(c.clock(), c.end))
+	if len(c.toGateway) > 0 {
+		c.toGateway = c.gateway.toPhones.put(c.toGateway)
+		c.gateway.socket.Wake()
+	}
+	return next
+}
+
+// speakAtPhones sends what is due from the phones, voice first, and returns when more will be.
+func (c *Crowd) speakAtPhones(now mono.Time) mono.Time {
 	if !c.progress.Dialled || c.progress.Stopped {
 		return mono.Never
 	}
 	until := min(now, c.end)
-	return min(c.sendVoice(now, until), c.sendData(until), c.submitUsage(until), c.end)
+	return min(c.speak(&c.phones, until), c.submitUsage(until), c.end)
 }
 
-func (c *Crowd) sendVoice(now, until mono.Time) mono.Time {
-	if len(c.streams) == 0 {
-		return mono.Never
+// speak sends what is due from one side, voice first, and returns when more will be.
+func (c *Crowd) speak(from *side, until mono.Time) (next mono.Time) {
+	c.due = c.due[:0]
+	next = min(c.listVoice(from, until), c.listData(from, until))
+	links, lead := phone.SenderLinks, slowLead
+	if from.far {
+		links, lead = 1, quickLead
 	}
-	for n := 1; ; n++ {
-		index := uint32(c.voice.next)
-		s := &c.streams[index]
-		due := c.voice.round.Add(s.phase)
-		if due > until || n > burst {
-			return due
-		}
-		if n%prefetchFrames == 1 {
-			c.prefetchVoice(until)
-		}
-		c.voice.advance(len(c.streams), history.FrameSpacing)
-		if n%perReading == 0 {
+	var now mono.Time
+	for i := range c.due {
+		memory.Ahead(i, len(c.due), links, lead, c.prefetchDue)
+		if i%perReading == 0 {
 			now = c.clock()
 		}
+		switch p := &c.due[i]; {
+		case !p.voice:
+			c.sendDatum(now, p)
+		case now.Sub(p.due) > history.HeardWithin: // it is lost already, and would only keep the crowd behind
+			c.lag.add(now.Sub(p.due))
+		default:
+			c.send(now, p)
+		}
+	}
+	return next
+}
+
+// listVoice numbers the frames that are due, adds them to that list, and returns when the next is.
+func (c *Crowd) listVoice(from *side, until mono.Time) mono.Time {
+	if len(from.streams) == 0 {
+		return mono.Never
+	}
+	for n := 0; ; n++ {
+		index := from.first + from.voice.next
+		s := &c.streams[index]
+		due := from.voice.round.Add(s.phase)
+		if due > until || n == burst {
+			return due
+		}
+		memory.Prefetch(&c.streams[min(index+2*quickLead, len(c.streams)-1)], 1)
+		from.voice.advance(len(from.streams), history.FrameSpacing)
 		if !s.sending {
 			continue
 		}
-		p := packet{note: note{from: s.from, to: s.to, due: due, stream: index}, voice: true, size: voiceBytes}
+		c.due = append(c.due, packet{})
+		p := &c.due[len(c.due)-1]
+		p.from, p.to, p.due, p.stream, p.voice, p.size = s.from, s.to, due, uint32(index), true, voiceBytes
 		if s.answered {
 			s.counts.Sent++
 			c.progress.FramesSent++
 			p.seq = s.counts.Sent
 		}
-		if late := now.Sub(due); late > history.HeardWithin { // it is lost already, and would only keep the crowd behind
-			c.totals.Lag.Add(late)
-			continue
-		}
-		c.send(now, &p)
 	}
 }
 
-func (c *Crowd) sendData(until mono.Time) mono.Time {
+// listData draws the packets that are due, adds them to that list, and returns when the next is.
+func (c *Crowd) listData(from *side, until mono.Time) mono.Time {
 	if len(c.data.phones) == 0 {
 		return mono.Never
 	}
-	now := c.clock()
-	for n := 0; n < burst && c.data.due <= until; n += len(c.data.drawn) {
-		for c.data.drawn = c.data.drawn[:0]; len(c.data.drawn) < prefetchFrames && c.data.due <= until; {
-			c.data.drawn = append(c.data.drawn, c.data.draw())
-		}
-		c.prefetchData(c.data.drawn)
-		for i := range c.data.drawn {
-			if p := &c.data.drawn[i]; c.handsets[p.phone()].active() {
-				c.sendDatum(now, p)
-			}
-		}
+	for n := 0; n < burst && from.dataDue <= until; n++ {
+		c.due = append(c.due, c.data.draw(from))
 	}
-	return c.data.due
+	return from.dataDue
 }
 
 func (h *handset) active() bool { return h.present && !h.silent }
 
 // send puts a packet on its way, unless one of its ends has no address.
 func (c *Crowd) send(now mono.Time, p *packet) {
-	c.totals.Lag.Add(now.Sub(p.due))
 	p.crowd, p.source, p.destination = uint32(c.index), c.addressOf(p.from), c.addressOf(p.to)
 	if p.source == 0 || p.destination == 0 {
 		return
@@ -161,13 +195,15 @@ func (c *Crowd) send(now mono.Time, p *packet) {
 		c.handsets[p.to].down.sent.add(p)
 	}
 	if p.from == history.Nobody {
-		c.gateway.SendPacket(now, c.stationery.write(p))
+		c.toGateway = append(c.toGateway, *p)
 		return
 	}
+	c.lag.add(now.Sub(p.due))
 	h := &c.handsets[p.from]
 	h.up.sent.add(p)
 	p.epoch, p.version = h.epoch, h.version
-	c.beam.SendPacket(c.phoneClock.at(now), phone.Index(p.from), c.stationery.write(p))
+	beam, at, i := c.reach(now, p.from)
+	beam.SendPacket(at, i, c.stationery.write(p))
 }
 
 // submitUsage gives each phone its turn, evenly spread.
@@ -194,7 +230,8 @@ func (c *Crowd) submit(now mono.Time, p int32) {
 	if h.speaks != none {
 		kind = session.UsageCall
 	}
-	id, ok := c.beam.Submit(c.phoneClock.at(now), phone.Index(p), kind, units)
+	beam, at, i := c.reach(now, p)
+	id, ok := beam.Submit(at, i, kind, units)
 	if !ok {
 		return
 	}

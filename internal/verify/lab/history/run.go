@@ -97,8 +97,9 @@ type Cost struct {
 	LateTurns        uint64  `json:"late_turns"`   // of packet loops, by over 20 ms
 	PacketsShed      uint64  `json:"packets_shed"` // for having waited too long in a node
 
-	CrowdCPUSeconds float64   `json:"crowd_cpu_s"`
-	LinkBytes       LinkBytes `json:"link_bytes"`
+	CrowdCPUSeconds   float64   `json:"crowd_cpu_s"`
+	GatewayCPUSeconds float64   `json:"gateway_cpu_s"` // of that, their gateways'
+	LinkBytes         LinkBytes `json:"link_bytes"`
 }
 
 // LinkBytes is the UDP payload that was sent over each kind of link, both ways.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
-	"sync"
 	"time"
 
 	"baton/internal/base/mono"
@@ -28,8 +27,8 @@ type line struct {
 	rand     *rand.Rand
 	peers    map[uint64]*peer // by address
 	stranger peer             // any other address
-	queues   *sync.Map        // of *queue, by queueKey; the sockets of one process share it
-	shortest time.Duration    // no datagram is delayed by less
+	queues   map[queueKey]*queue
+	shortest time.Duration // no datagram is delayed by less
 
 	held      []parcel // a heap, earliest first
 	heldBytes int
@@ -63,14 +62,11 @@ type queueKey struct {
 }
 
 type queue struct {
-	mutex     sync.Mutex
 	busyUntil mono.Time // when it will have sent what it holds
 }
 
 // enter returns when a datagram that takes so long will have been sent, unless the queue is full.
 func (q *queue) enter(at mono.Time, takes time.Duration) (sent mono.Time, ok bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if q.busyUntil.Sub(at) > QueueTime {
 		return 0, false
 	}
@@ -99,10 +95,16 @@ func newLine(cfg Config) *line {
 	l := &line{
 		self: cfg.Self, siteOf: cfg.SiteOf,
 		rand:  rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
-		peers: map[uint64]*peer{}, queues: new(sync.Map),
+		peers: map[uint64]*peer{}, queues: map[queueKey]*queue{},
 	}
 	l.configure(0, cfg.Topology, &cfg.Rules)
 	return l
+}
+
+// RadioAddress returns where a crowd's phones are: at the port after the last of its gateway's nodes.
+func RadioAddress(t *federation.Topology, gateway session.NodeID) netip.AddrPort {
+	last := t.Node(gateway.Shard().Node(t.Replicas(gateway.Shard()) - 1)).Address
+	return netip.AddrPortFrom(last.Addr(), last.Port()+1)
 }
 
 func addressKey(a netip.AddrPort) uint64 {
@@ -147,6 +149,11 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 			l.peers[key] = &peer{crowd: t.Is(n.Core(), federation.Gateway)}
 		}
 		p := l.peers[key]
+		if p.crowd && n.Replica() == 0 {
+			if radio := addressKey(RadioAddress(t, n)); l.peers[radio] == nil {
+				l.peers[radio] = p
+			}
+		}
 		set(&p.mesh, n, history.OfGateway)
 		set(&p.radio, n, history.OfPhones)
 		l.shortest = min(l.shortest, p.mesh.delay, p.radio.delay)
@@ -158,8 +165,10 @@ func (l *line) queue(from history.Party, k kind) *queue {
 	if from.Role == history.OfCore {
 		key.from = from.Node.Core()
 	}
-	q, _ := l.queues.LoadOrStore(key, new(queue))
-	return q.(*queue)
+	if l.queues[key] == nil {
+		l.queues[key] = new(queue)
+	}
+	return l.queues[key]
 }
 
 // release lets go of what a stall has held.

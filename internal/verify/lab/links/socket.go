@@ -14,7 +14,6 @@ package links
 
 import (
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -41,7 +40,6 @@ type Config struct {
 type Socket struct {
 	conn     *udp.Conn
 	cfg      Config
-	others   []*Socket // that Split gave, which take the same orders
 	topology *federation.Topology
 	rules    Rules
 	line     *line
@@ -63,33 +61,9 @@ func Shape(conn *udp.Conn, cfg Config) *Socket {
 	return s
 }
 
-// Split implements udp.Group. The sockets share the queues of capped links.
-func (s *Socket) Split(others int) ([]udp.Socket, error) {
-	sockets, err := s.conn.Split(others)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for i, conn := range sockets {
-		cfg := s.cfg
-		cfg.Seed += uint64(i+1) << 32
-		other := Shape(conn.(*udp.Conn), cfg)
-		other.line.queues = s.line.queues
-		other.line.configure(0, cfg.Topology, &other.rules)
-		other.orders = slices.Clone(s.orders) // none has been obeyed yet
-		other.ordered.Store(true)
-		s.others, sockets[i] = append(s.others, other), other
-	}
-	return sockets, err
-}
-
-// Steer implements udp.Group.
-func (s *Socket) Steer(on bool) error { return s.conn.Steer(on) }
-
 func (s *Socket) order(do func(s *Socket, now mono.Time)) {
 	s.mutex.Lock()
 	s.orders = append(s.orders, do)
-	for _, other := range s.others {
-		other.order(do)
-	}
 	s.mutex.Unlock()
 	s.ordered.Store(true)
 	s.conn.Wake()

@@ -106,6 +106,20 @@ type Rig struct {
 
 // Open binds the address of a node or a gateway, and follows the rig file from then on.
 func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, error) {
+	return open(rigFile, t, self, t.Node(self).Address)
+}
+
+// OpenRadio does the same for the phones of the crowd whose first gateway node is self.
+func OpenRadio(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, error) {
+	return open(rigFile, t, self, links.RadioAddress(t, self))
+}
+
+// OpenAlone does the same for one of those phones, on a port that the kernel picks.
+func OpenAlone(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, error) {
+	return open(rigFile, t, self, netip.AddrPortFrom(t.Node(self).Address.Addr(), 0))
+}
+
+func open(rigFile string, t *federation.Topology, self session.NodeID, address netip.AddrPort) (*Rig, error) {
 	changed := make(chan os.Signal, 1)
 	signal.Notify(changed, Reread)
 	setup, err := load(rigFile)
@@ -113,7 +127,7 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 		return nil, err
 	}
 	r := &Rig{FS: vfs.Default, ViaHome: setup.Federation.ViaHome, self: self, name: t.NodeName(self), applied: setup}
-	r.spare = t.Is(self.Core(), federation.Gateway) && self.Replica() > 0
+	r.spare = t.Is(self.Core(), federation.Gateway) && (self.Replica() > 0 || address != t.Node(self).Address)
 	r.WallClock = func() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
 	if setup.WatchDisk && !t.Is(self.Core(), federation.Gateway) {
 		if r.disk, err = newDisk(marksDir(rigFile, r.name)); err != nil {
@@ -121,7 +135,7 @@ func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, er
 		}
 		r.FS = r.disk
 	}
-	conn, err := udp.Listen(Bound(t.Node(self).Address))
+	conn, err := udp.Listen(Bound(address))
 	if err != nil {
 		return nil, err
 	}

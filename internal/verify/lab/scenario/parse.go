@@ -16,7 +16,7 @@ import (
 const (
 	maxSubscribers = 1_000_000_000
 	maxCoresOfKind = 2000
-	maxAddresses   = 1 << 31 // in all pools together
+	maxAddresses   = 1<<28 - 2 // in all pools together
 )
 
 // Load reads a scenario file and compiles it. Each override is "path=value", such as "links.retune=30ms".

@@ -122,7 +122,9 @@ type Group struct {
 	line                                     int
 }
 
-// Sizing is how much load the lab gives one process.
+// Sizing is how much load the lab gives one process. Larger figures mean fewer processes, fuller datagrams and less
+// processor time in all. The defaults are smaller, so that a loop has room for a storm and a dead sibling. Raise them only where
+// each process has a fast processor to itself, and lower them on slow machines. See journal/crowd-cost.md.
 type Sizing struct {
 	ShardFrames, ShardSessions int // voice frames/s and sessions for one shard
 	CrowdFrames, CrowdPhones   int // voice frames/s and phones for one crowd

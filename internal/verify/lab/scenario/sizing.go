@@ -84,3 +84,13 @@ func (p *Plan) peakServing() []load {
 	}
 	return peak
 }
+
+// Processors estimates how many a machine needs to play the whole plan in real time, with so many processes.
+func (p *Plan) Processors(processes int) int {
+	const framesEach, phonesEach, processesEach = 70_000, 25_000, 6
+	frames := 0
+	for i := range p.Footprints {
+		frames += p.Footprints[i].frames()
+	}
+	return max(int(float64(frames)/framesEach+float64(p.Phones)/phonesEach+float64(processes)/processesEach), 1)
+}

@@ -73,6 +73,17 @@ func Changed() (list []string) {
 	return list
 }
 
+// Factors returns the least and the greatest factor of the timers whose names match. 1 lies between them.
+func Factors(pattern string) (least, most float64) {
+	least, most = 1, 1
+	for name, t := range all {
+		if t.factor != 1 && regexp.MustCompile(pattern).MatchString(name) {
+			least, most = min(least, t.factor), max(most, t.factor)
+		}
+	}
+	return least, most
+}
+
 // Restore gives every timer its own value again. Deadlines that are already set stay.
 func Restore() {
 	for _, t := range all {

@@ -1,0 +1,84 @@
+// Command roofline prints the least that calls can cost on this machine, and how far above that some runs of the lab were.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/roofline"
+)
+
+func main() {
+	turn := flag.Duration("turn", 3*time.Millisecond, "the time from one turn of a node to the next")
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "Usage: roofline [-turn 3ms] [DIR...]\nEach DIR is the --out of a `baton lab run` on this machine. Run it while the machine is idle.")
+		flag.PrintDefaults()
+	}
+	flag.Parse()
+	if err := run(os.Stdout, *turn, flag.Args()); err != nil {
+		fmt.Fprintln(os.Stderr, "roofline:", err)
+		os.Exit(2)
+	}
+}
+
+func run(out io.Writer, turn time.Duration, dirs []string) error {
+	if turn <= 0 || turn > time.Second {
+		return fmt.Errorf("-turn %v must be above 0, and at most 1s", turn)
+	}
+	reports := make([]check.Report, len(dirs))
+	for i, dir := range dirs {
+		if err := readReport(filepath.Join(dir, "report.json"), &reports[i]); err != nil {
+			return err
+		}
+	}
+	c, err := roofline.Measure(time.Second/2, turn)
+	if err != nil {
+		return err
+	}
+	lines := fmt.Sprintf(`What this machine takes	ns
+An empty turn	%.0f
+The first datagram of a run, at both ends	%.0f
+Each further one	%.0f
+Sealing a full datagram	%.0f
+Sealing a voice record	%.0f
+A cache line that is fetched ahead	%.1f
+
+Node µs for a call-second	serving	relay	anchor	turns	floor	Baton	ratio
+`, c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Line)
+	row := func(name string, f roofline.Floor) string {
+		return fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f", name, f.Serving, f.Relay, f.Anchor, f.Turns, f.Total())
+	}
+	lines += row("5,000 calls on 6 nodes", c.Floor(roofline.Load{Calls: 5000, Nodes: 6, Turn: turn})) + "\t\t\n"
+	for i, r := range reports {
+		const framesPerS = 100 // of a call, both ways
+		floor := c.Floor(roofline.Load{Calls: int(r.Calls.Count), Nodes: r.Cost.NodeProcesses, Turn: turn, Relayed: r.Cost.LinkBytes.Crosslink > 0})
+		took := r.Cost.NodeCPUSeconds * 1e6 / (float64(r.Frames.Sent) / framesPerS)
+		lines += row(dirs[i], floor) + fmt.Sprintf("\t%.0f\t%.1f\n", took, took/floor.Total())
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if _, err := io.WriteString(table, lines); err != nil {
+		return err
+	}
+	return table.Flush()
+}
+
+func readReport(path string, r *check.Report) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, r); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if r.Calls.Count == 0 || r.Frames.Sent == 0 {
+		return fmt.Errorf("%s has no calls", path)
+	}
+	return nil
+}

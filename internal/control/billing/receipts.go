@@ -1,0 +1,110 @@
+package billing
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// Uplink to other phones is counted by each receiver, in a receipt. An account has room for only so many, and it forgets
+// none, or that one would count again. So the sender also adds up the receipts that it has been shown. Neither sum
+// exceeds what was taken, and the greater is billed.
+
+const (
+	// An account has room for leastReceipts, and one more for each bytesPerReceipt that its session has sent to phones.
+	// That is the smallest IPv4 packet. So strangers cannot make a tab large.
+	leastReceipts   = 32
+	bytesPerReceipt = 20
+	mostReceipts    = 1024
+)
+
+// toPhones is a session's uplink to other phones. Their receipts are billed as far as the sender's own
+// count covers them. That count runs over the whole session, because a phone and its core do not change
+// to a new credit version at the same packet.
+type toPhones struct {
+	sent   witnessed
+	billed uint64
+}
+
+// taken is what other phones have taken of one account.
+type taken struct {
+	receipts  rows
+	receipted uint64 // their sum
+	confirmed uint64 // the sender's sum
+}
+
+func (k *taken) bytes() uint64 { return max(k.receipted, k.confirmed) }
+
+func (t *Tab) toPhones() *toPhones {
+	if t.phones == nil {
+		t.phones = &toPhones{}
+	}
+	return t.phones
+}
+
+// ToPhones returns what the phone has sent to other phones, and how much of that is billed. A nil Tab has none.
+func (t *Tab) ToPhones() (sent, billed uint64) {
+	if t == nil || t.phones == nil {
+		return 0, 0
+	}
+	return t.phones.sent.bytes(), t.phones.billed
+}
+
+// Unreceipted returns the bytes that the phone has sent to other phones, and that none has said it took.
+func (t *Tab) Unreceipted() uint64 {
+	sent, billed := t.ToPhones()
+	return sent - billed
+}
+
+// ReceiptsFull reports whether the latest account has as many receipts as it ever may.
+func (t *Tab) ReceiptsFull() bool {
+	k := t.accounts[len(t.accounts)-1].taken
+	return k != nil && len(k.receipts) >= mostReceipts
+}
+
+// mergeTaken takes a receipt, unless it is new and there is no room, or the sender's sum of them.
+func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, charge Charger) bool {
+	if a.taken == nil {
+		a.taken = &taken{}
+	}
+	k, before := a.taken, a.taken.bytes()
+	switch r := k.receipts.find(n.Receiver); {
+	case n.Kind == session.TakenByPhones:
+		raise(&k.confirmed, n.Bytes)
+	case r != nil:
+		k.receipted += raise(&r.bytes, n.Bytes)
+	case uint64(len(k.receipts)) < min(leastReceipts+t.toPhones().sent.bytes()/bytesPerReceipt, mostReceipts):
+		k.receipted += raise(&k.receipts.add(n.Receiver).bytes, n.Bytes)
+	default:
+		return false
+	}
+	a.overCap += k.bytes() - before
+	s.billCovered(t, a, t.Tenure, charge)
+	return true
+}
+
+// mergeSent takes a count of what the phone has sent to other phones.
+func (s *Tabs) mergeSent(t *Tab, n session.Count, by Source, charge Charger) {
+	n.Credit = 0
+	t.witness(&t.toPhones().sent, n, by)
+	s.billReceipts(t, by.Tenure, charge)
+}
+
+// billReceipts bills as much of the receipts as the sender's count covers.
+func (s *Tabs) billReceipts(t *Tab, by Tenure, charge Charger) {
+	for i := range t.accounts {
+		s.billCovered(t, &t.accounts[i], by, charge)
+	}
+}
+
+func (s *Tabs) billCovered(t *Tab, a *account, by Tenure, charge Charger) {
+	covered := min(a.overCap, t.Unreceipted())
+	a.overCap -= covered
+	t.toPhones().billed += covered
+	s.bill(t, a, by, covered, 0, charge)
+}
+
+func (k *taken) code(c *wire.Codec) {
+	k.receipts.code(c)
+	wire.Int(c, &k.receipted)
+	wire.Int(c, &k.confirmed)
+}

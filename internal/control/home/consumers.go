@@ -1,0 +1,61 @@
+package home
+
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/control/billing"
+	"baton/internal/protocol/admin"
+)
+
+const maxConsumers = 16
+
+// consumers returns the cursors of the ledger's consumers. Earlier releases had one, whose cursor is the ledger's own.
+func (s *State) consumers(kept billing.Page) []admin.Cursor {
+	if !s.desk.cursorsKept && kept.Committed > 0 {
+		return []admin.Cursor{{Consumer: admin.DefaultConsumer, Position: kept.Committed}}
+	}
+	return slices.Clone(s.desk.cursors)
+}
+
+func placeOf(cursors []admin.Cursor, consumer string) int {
+	return slices.IndexFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == consumer })
+}
+
+// ReadLedger returns a page of the shard's ledger, as one consumer sees it.
+func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.LedgerPage {
+	kept := ledger.Read(0, 0)
+	page := admin.LedgerPage{Committed: kept.Committed, End: kept.End, Cursors: s.consumers(kept)}
+	if i := placeOf(page.Cursors, r.Consumer); i >= 0 {
+		page.Known, page.Committed = true, page.Cursors[i].Position
+	}
+	read := ledger.Read(max(r.From, page.Committed), min(r.Limit, admin.MaxBatch))
+	page.First, page.Records = read.First, make([]admin.Charge, len(read.Records))
+	for i, record := range read.Records {
+		page.Records[i] = admin.Charge(record)
+	}
+	return page
+}
+
+// CommitLedger moves a consumer's cursor, and has the ledger drop what every consumer has passed.
+func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) error {
+	kept := ledger.Read(0, 0)
+	if s.old || r.Position > kept.End { // which the ledger refuses
+		return ledger.Commit(r.Position)
+	}
+	cursors, name := s.consumers(kept), cmp.Or(r.Consumer, admin.DefaultConsumer)
+	switch i := placeOf(cursors, name); {
+	case r.Forget:
+		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
+	case i >= 0:
+		cursors[i].Position = max(cursors[i].Position, r.Position)
+	case len(cursors) == maxConsumers:
+		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
+	default:
+		cursors = append(cursors, admin.Cursor{Consumer: name, Position: max(r.Position, kept.Committed)})
+	}
+	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
+		return nil
+	}
+	return ledger.Commit(slices.MinFunc(cursors, func(a, b admin.Cursor) int { return cmp.Compare(a.Position, b.Position) }).Position)
+}

@@ -1,0 +1,73 @@
+package home
+
+import (
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// A closed shard has no sessions, and nothing but Load writes its subscribers. So a load needs none of
+// provisioning's checks, and one that is repeated after a kill finds only what the same backup has put there.
+
+// Closed reports whether the shard waits for the end of a restore.
+func (s *State) Closed() bool { return s.desk.closed }
+
+// Load applies a part of a backup.
+func (s *State) Load(r *admin.Load) (*admin.Results, error) {
+	if !s.desk.closed {
+		return nil, admin.Refusal{Reason: "it has been restored already, and is in use"}
+	}
+	if s.desk.planRevision == 0 { // or else the first home is open, and has set a plan since
+		for _, p := range r.Plans {
+			s.storePlan(p)
+		}
+	}
+	results := make(admin.Results, len(r.Subscribers))
+	for i := range results {
+		results[i].Outcome = s.load(&r.Subscribers[i])
+	}
+	return &results, nil
+}
+
+func (s *State) load(in *admin.Saved) admin.Outcome {
+	plan := s.planNamed(in.Plan)
+	switch {
+	case in.IMSI.Key() == 0:
+		return admin.Invalid
+	case plan < 0 && !in.Deleted:
+		return admin.NoPlan
+	}
+	row, known := s.subscribers.rowOf(in.IMSI)
+	if !known {
+		row = s.subscribers.add()
+		s.subscribers.name(row, in.IMSI)
+		s.subscribers.at(row).deleted = true
+		s.deleted++
+	}
+	sub := s.subscribers.at(row)
+	sub.raise(&in.Subscriber)
+	sub.barred = sub.barred || in.Barred
+	s.inheritTopUps(in.IMSI, in.TopUps)
+	if in.Deleted {
+		return admin.Unchanged
+	}
+	if sub.deleted {
+		s.deleted--
+		sub.deleted, sub.prepaid = false, in.Prepaid
+		sub.merge(&in.Subscriber, uint16(plan))
+		s.subscribers.renumbered(session.MSISDN{}, sub.msisdn)
+		sub.version++
+		s.newCredit(sub, sub.version, in.BalanceBytes)
+		sub.spent, sub.earlier = in.DebtBytes, in.DebtBytes
+	}
+	if in.FixedAddress == 0 {
+		return admin.Created
+	}
+	return s.fixAddress(sub, in.FixedAddress)
+}
+
+// Open ends the restore, if that has not been done.
+func (s *State) Open(r *admin.Open) {
+	if s.desk.closed {
+		s.desk.closed, s.serial = false, r.Serial
+	}
+}

@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"fmt"
+
+	"baton/internal/base/wire"
+)
+
+// Every log entry and snapshot starts with its format, which also says whose rules it follows.
+//
+// Replicas replay a log from snapshots of different ages, and other shards have taken what its entries put in the
+// streams. So an entry of an earlier format must do just what it did. While a machine applies those it follows the
+// old rules, and its snapshots are what the earlier release would have written, byte for byte. The first entry of
+// the present format converts the state, at the same index on every replica.
+//
+// A field that an earlier format lacks is coded under wire.Codec.Since. A stream's entries carry no format, and
+// may wait in an outbox across an upgrade, so the coding of a kind never changes: add a kind instead.
+const (
+	stateFormat = 3
+	// oldSnapshotFormat is the last before stateFormat. The log entries of its time are of format 1.
+	oldSnapshotFormat = 2
+)
+
+// rules says which rules a machine follows.
+type rules uint8
+
+const (
+	noRulesYet rules = iota // it has applied nothing
+	oldRules
+	presentRules
+)
+
+// readFormat reads the format of a log entry or a snapshot, and has the machine follow its rules.
+func (m *machine) readFormat(c *wire.Codec, what string) error {
+	var format uint8
+	wire.Int(c, &format)
+	c.SetFormat(format)
+	switch {
+	case format == 0 || format > stateFormat:
+		return fmt.Errorf("%s format %d is unknown; this build reads up to format %d", what, format, stateFormat)
+	case format == stateFormat:
+		m.takeUpPresentRules()
+	case m.rules == presentRules:
+		return fmt.Errorf("a %s of format %d follows one of format %d", what, format, stateFormat)
+	case m.rules == noRulesYet:
+		m.followOldRules()
+	}
+	return nil
+}
+
+func (m *machine) followOldRules() {
+	m.rules = oldRules
+	if m.serving.FollowOldRules(); m.home != nil {
+		m.home.FollowOldRules()
+		m.ledger.FollowOldRules()
+	}
+}
+
+func (m *machine) takeUpPresentRules() {
+	if m.rules == oldRules {
+		if m.serving.TakeUpPresentRules(); m.home != nil {
+			m.home.TakeUpPresentRules()
+			m.ledger.TakeUpPresentRules()
+		}
+	}
+	m.rules = presentRules
+}
+
+func (m *machine) snapshotFormat() uint8 {
+	if m.rules == oldRules {
+		return oldSnapshotFormat
+	}
+	return stateFormat
+}

@@ -1,0 +1,169 @@
+package anchorpath
+
+import (
+	"baton/internal/base/flaw"
+	"baton/internal/dataplane/stats"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// A batch of frames passes through the anchor in these stages:
+//
+//  1. Fetch each frame's route, and the place where its Ack is kept.
+//  2. Fence it. An Uplink must come from the owner of its source, and an Inbound be for the session that has its destination.
+//  3. Send it on, with a new head and the same packet: an Uplink to its gateway or its receiver's anchor, and an Inbound to its serving core.
+//
+// The first stage changes nothing, and lets the batch's waits for memory overlap. The others take one frame at a time, in order.
+
+// Frames takes a batch, which it changes.
+func (p *Path) Frames(batch []frame.Arrival) {
+	for i := range batch {
+		f := &batch[i].Frame
+		if p.Prefetch(addressOf(f)); f.Origin.Ack.By != 0 {
+			p.kept.prefetch(f.Origin.Ack.By, f.Packet.Destination)
+		}
+	}
+	for i := range batch {
+		p.Frame(batch[i].From, &batch[i].Frame)
+	}
+}
+
+// addressOf returns the address whose route a frame needs.
+func addressOf(f *frame.Frame) session.Address {
+	switch f.Kind {
+	case frame.Uplink:
+		return f.Packet.Source
+	case frame.Inbound:
+		return f.Packet.Destination
+	default:
+		return f.Address
+	}
+}
+
+// Frame takes one frame through the later stages. It ignores the kinds that are only for a serving core.
+func (p *Path) Frame(from session.NodeID, f *frame.Frame) {
+	switch f.Kind {
+	case frame.Uplink:
+		p.Uplink(from.Shard(), f)
+	case frame.Inbound:
+		p.Inbound(from, f)
+	case frame.Claim:
+		if p.routes.pool.Contains(f.Address) {
+			p.Claim(from.Shard(), f)
+		}
+	case frame.Fence:
+		p.Fence(from.Shard(), f)
+	default:
+	}
+}
+
+// Uplink takes a phone's packet from its serving core.
+func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
+	r := p.owned(f.Packet.Source, from, f)
+	if r == nil {
+		return
+	}
+	if r.Barred && !f.Packet.Note() {
+		p.counts.Add(stats.Policy)
+		return
+	}
+	p.count(f)
+	f.Become(frame.Outbound)
+	f.Origin.ID = uint64(r.ID)
+	anchor, gateways := p.links.Topology.WayTo(f.Packet.Destination)
+	if anchor != 0 {
+		f.Kind = frame.Inbound
+		if !p.links.Send(p.links.Onward(from, anchor, f), f) {
+			p.refuse(p.links.Pick(anchor, f.Packet.Destination, 0, 1), f, 0)
+		}
+	} else if !p.toGateway(gateways, f) {
+		p.counts.Add(stats.Unknown)
+	}
+}
+
+// owned returns the route of an address if a frame is from its owner, which a ticket can change.
+func (p *Path) owned(a session.Address, from session.ShardID, f *frame.Frame) *route {
+	r := p.routes.at(a)
+	if r == nil || frame.ShortID(r.ID) != frame.ShortID(session.ID(f.Origin.ID)) {
+		p.counts.Add(stats.Unknown)
+		return nil
+	}
+	if f.Origin.Epoch > r.Epoch && session.Same(f.Ticket, r.TicketKey.Ticket(f.Origin.Epoch, from)) {
+		r.move(f.Origin.Epoch, from)
+	}
+	if (f.Origin.Epoch != r.Epoch || from != r.Owner) && !flaw.On(flaw.Fencing) {
+		p.counts.Add(stats.Stale)
+		return nil
+	}
+	r.replicas = f.Replicas
+	if f.Renounced && r.former != 0 {
+		p.tellFence(r.former, r)
+		r.former = 0
+	}
+	return r
+}
+
+// Inbound takes a packet for one of this anchor's addresses. Only an anchor may say that it is a phone's.
+func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
+	sender := federation.Gateway
+	if f.Origin.Phone() {
+		sender = federation.Ground
+	}
+	r, note := p.routes.at(f.Packet.Destination), f.Packet.Note()
+	if note || f.Origin.Ack.By != 0 {
+		p.keepAck(from, r, f)
+	}
+	switch {
+	case !p.links.Topology.Is(from.Core(), sender):
+		p.counts.Add(stats.Unauthentic)
+	case r == nil && f.Origin.Phone() && f.Packet.Closes():
+		p.sayGone(from, f)
+	case r == nil || r.Owner == 0:
+		p.counts.Add(stats.Unknown)
+	case note && f.Packet.Ask() != nil:
+		p.introduce(from, r, f, f.Packet.Ask())
+	case f.Packet.Receiver.Phone() && !f.Packet.Receiver.SameReceiver(r.incarnation()): // it is for an earlier session
+		p.counts.Add(stats.Stale)
+		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
+	case r.Barred && !note:
+		p.counts.Add(stats.Policy)
+	default:
+		p.count(f)
+		f.Become(frame.Downlink)
+		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
+			p.sendDown(r.copyTo, 0, f)
+			f.Copied = !r.copyUnasked
+		}
+		if other, sent := p.sendDown(r.Owner, r.replicas, f); !sent {
+			p.refuse(other, f, from)
+		}
+	}
+}
+
+// sendDown reports whether the serving replica has room for the frame. If not, it returns the other leg's.
+func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) (other session.NodeID, sent bool) {
+	a, far := f.Packet.Destination, f.Leg
+	if f.Packet.Class == frame.Voice {
+		far = p.links.Across(serving, p.links.Self.Shard(), a, used, f.Leg)
+	}
+	to := p.links.Pick(serving, a, used, far)
+	if f.Leg == 1 && used != 0 && to.Replica() != used.Of(far) && !f.Origin.Phone() && p.links.Usable(serving.Node(used.Of(1-far))) {
+		return 0, true // the phone finds its second leg a new replica, once one has room
+	}
+	if !p.links.Send(to, f) {
+		return p.links.Pick(serving, a, used, 1-far), false
+	}
+	// Between two phones, a feeder, a node or a site can be on one leg going up and on the other coming down. So each copy takes both legs down.
+	if f.Packet.Class == frame.Voice && f.Origin.Phone() {
+		p.links.SendBy(1-f.Leg, p.links.Pick(serving, a, used, 1-far), f)
+	}
+	return 0, true
+}
+
+// count counts a frame that goes on, unless it is a note.
+func (p *Path) count(f *frame.Frame) {
+	if !f.Packet.Note() {
+		p.counts.Add(stats.Anchored)
+	}
+}

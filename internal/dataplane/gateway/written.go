@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// A gateway counts what its interface took. An interface that writes in batches says so later,
+// and until then the packet waits here, and so does the answer to any Close that came after it.
+
+// outcome is a packet that has been delivered, or a Close, as far as the count needs it.
+type outcome struct {
+	p     *phone
+	tally *tally
+	far   session.Address
+	epoch session.Epoch
+	bytes uint16 // zero for a Close
+	voice bool
+	leg   session.Leg // of a Close
+	sent  uint64      // the same
+}
+
+// CountWhenWritten says that Deliver only queues a packet, and that Written will follow.
+func (g *Gateway) CountWhenWritten() { g.writesLater = true }
+
+// Written says of each of the next packets that Deliver was given whether the interface took it.
+func (g *Gateway) Written(now mono.Time, taken []bool) {
+	g.links.Now = now
+	done := 0
+	for ; done < len(g.unwritten); done++ {
+		o := &g.unwritten[done]
+		if o.bytes == 0 {
+			g.conclude(o)
+			continue
+		}
+		if len(taken) == 0 {
+			break
+		}
+		if taken[0] {
+			g.conclude(o)
+		}
+		taken = taken[1:]
+	}
+	g.unwritten = append(g.unwritten[:0], g.unwritten[done:]...)
+}
+
+// follow concludes an outcome at once, unless it must wait for the interface.
+func (g *Gateway) follow(o *outcome) {
+	if g.writesLater && o.bytes > 0 || len(g.unwritten) > 0 {
+		g.unwritten = append(g.unwritten, *o)
+	} else {
+		g.conclude(o)
+	}
+}
+
+// conclude answers a Close, or counts a packet and has both its sender and its home told.
+func (g *Gateway) conclude(o *outcome) {
+	t := o.tally
+	if o.bytes == 0 {
+		g.sendAnswer(o.p, o.far, o.leg, t, o.sent)
+		return
+	}
+	t.Taken, t.epoch = t.Taken+uint64(o.bytes), max(t.epoch, o.epoch)
+	g.counts.add(g.links.Now, t)
+	g.owe(o)
+}
+
+// Saved reports whether the homes have logged every byte that has been delivered.
+func (g *Gateway) Saved() bool { return len(g.unwritten) == 0 && g.counts.saved() }

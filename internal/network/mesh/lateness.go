@@ -1,0 +1,77 @@
+package mesh
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+)
+
+// A process that is late takes a healthy peer for silent, and a peer that is late looks silent to all. The probes and
+// searches that follow a verdict would take more of the time that is short. So verdicts and probes wait for longer after lateness.
+const (
+	// A process that runs this much later than it asked to blames silence on itself first.
+	stallSlack = 15 * time.Millisecond
+	// One that has stalled starvedStalls times within a second waits starvedPatience longer for a peer that no frames wait for.
+	starvedStalls   = 3
+	starvedPatience = 300 * time.Millisecond
+	// callPatience is the most for one that they do wait for. If that is a gateway which has died, a call hears all of it.
+	callPatience = 100 * time.Millisecond
+	// Lateness is forgotten in so many times its own length.
+	forgottenIn = 8
+	// After longStall, its lease may have ended: it does not claim to be ready for minSilence, so that its owner can look.
+	longStall = 250 * time.Millisecond
+)
+
+// lateness is by how much a peer's answers have lately been overdue, though nothing was lost. That
+// may be a stall or a queue, at either end or between them.
+type lateness struct {
+	by time.Duration
+	at mono.Time
+}
+
+func (l *lateness) take(now mono.Time, by time.Duration) {
+	if by > l.lately(now) {
+		l.by, l.at = min(by, starvedPatience), now
+	}
+}
+
+func (l *lateness) lately(now mono.Time) time.Duration {
+	return max(l.by-now.Sub(l.at)/forgottenIn, 0)
+}
+
+// overloaded reports whether this process has been late within the last second.
+func (m *Mesh) overloaded(now mono.Time) bool {
+	return m.stalledFor > 0 && now.Sub(m.stalledUntil) < time.Second
+}
+
+// patienceWith returns how much longer than usual to wait for a peer. It is most for one that no frames wait for:
+// on a machine that is short of processors, the probes of so many such peers can be all the load that there is.
+func (m *Mesh) patienceWith(now mono.Time, p *peer) time.Duration {
+	late := p.table.lateness.lately(now)
+	switch {
+	case now < p.busyUntil: // a report that has to come by the alternate is an alibi late
+		return min(max(late-alibi, 0), callPatience)
+	case within(now, m.stalls[0], time.Second):
+		return max(starvedPatience, 8*late)
+	default:
+		return 8 * late
+	}
+}
+
+func (m *Mesh) noticeStall(now mono.Time) {
+	if now <= m.promised {
+		return
+	}
+	late := now.Sub(m.promised)
+	m.promised = mono.Never
+	if late > stallSlack {
+		m.stalledFor, m.stalledUntil = late, now
+		copy(m.stalls[:], m.stalls[1:])
+		m.stalls[starvedStalls-1] = now
+	}
+	// A gateway has no lease, and if it said that it was not ready, its data would leave it.
+	if late > longStall && !m.chart.is(m.self, federation.Gateway) {
+		m.unsureUntil = now.Add(minSilence)
+	}
+}

@@ -1,0 +1,24 @@
+package mesh
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// Watch reports whether some replica of a shard is usable, and the round trip to it. That word
+// is as old as the link's last datagram, so one that has asked nothing for so long is pinged.
+func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (roundTrip time.Duration, usable bool) {
+	if id == m.self.Shard() {
+		return 0, true
+	}
+	p := m.peer(m.Pick(now, id, m.self.Replica()))
+	if p == nil || !m.Usable(now, p.id) {
+		return 0, false
+	}
+	if now.Sub(p.table.primary.askedAt) >= idle {
+		m.ping(p)
+	}
+	return p.table.primary.roundTrip, true
+}

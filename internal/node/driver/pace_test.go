@@ -1,0 +1,33 @@
+package driver
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+func TestTurnsLengthenAndCollectionsWaitWithTheLoad(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		bundle, works   time.Duration // in each millisecond
+		packets, ofSize int
+		turn            time.Duration
+		pressed         bool
+	}{
+		"a few calls":              {bundle: ms, packets: 2, ofSize: 100, turn: ms},
+		"a storm":                  {bundle: ms, works: ms / 4, packets: 150, ofSize: 100, turn: 2 * ms},
+		"a survivor":               {bundle: ms, works: 3 * ms / 4, packets: 450, ofSize: 100, turn: 3 * ms, pressed: true},
+		"a short bundle":           {bundle: ms / 4, packets: 450, ofSize: 100, turn: 3 * ms / 4},
+		"a download":               {bundle: ms, packets: 150, ofSize: 1400, turn: ms},
+		"kept from its processors": {bundle: ms, works: ms, packets: 2, ofSize: 100, turn: ms},
+	} {
+		p := pace{least: c.bundle}
+		for i := range 1000 {
+			p.count(mono.Time(0).Add(time.Duration(i)*ms), c.packets, c.packets*c.ofSize, c.works)
+		}
+		if p.turn != c.turn || p.pressed.Load() != c.pressed {
+			t.Errorf("%s: a turn of %v, and pressed is %v", name, p.turn, p.pressed.Load())
+		}
+	}
+}

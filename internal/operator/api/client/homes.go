@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+func (c *Client) homePath(shard session.ShardID) string {
+	return "/v1/compact/homes/" + c.Topology().ShardName(shard)
+}
+
+// Scan calls each with every page of a home shard's subscribers.
+func (c *Client) Scan(ctx context.Context, shard session.ShardID, each func(*model.SubscriberPage) error) error {
+	return c.pages(ctx, shard, "/subscribers?", each)
+}
+
+// ScanForBackup is Scan with sealed keys, which only the homes can open, and with the subscribers that were deleted.
+// It may leave out those that no operation has edited, from the one with that number on.
+func (c *Client) ScanForBackup(ctx context.Context, shard session.ShardID, editedFrom uint64, each func(*model.SubscriberPage) error) error {
+	return c.pages(ctx, shard, fmt.Sprintf("/backup?edited_from=%d&", editedFrom), each)
+}
+
+func (c *Client) pages(ctx context.Context, shard session.ShardID, query string, each func(*model.SubscriberPage) error) error {
+	for cursor := uint32(0); ; {
+		var page model.SubscriberPage
+		path := fmt.Sprintf("%s%scursor=%d", c.homePath(shard), query, cursor)
+		if err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page}); err != nil {
+			return err
+		}
+		cursor = page.Next
+		end := page.End
+		if err := each(&page); err != nil || end {
+			return err
+		}
+	}
+}
+
+// Home says whether a home shard waits for a restore.
+func (c *Client) Home(ctx context.Context, shard session.ShardID) (info admin.HomeInfo, err error) {
+	err = c.do(ctx, request{http.MethodGet, c.homePath(shard), shard, nil, &info})
+	return info, err
+}
+
+// Load gives a closed home shard the plans and subscribers of a page, and returns a result for each subscriber.
+// Like an import, it waits minutes for a shard that is slow.
+func (c *Client) Load(ctx context.Context, shard session.ShardID, page *model.SubscriberPage) (results model.Results, err error) {
+	err = c.doPart(ctx, request{http.MethodPost, c.homePath(shard) + "/load", shard, page, &results}, &headway{at: time.Now()})
+	if err == nil && len(results) != len(page.Subscribers) {
+		err = fmt.Errorf("%d results came for %d subscribers", len(results), len(page.Subscribers))
+	}
+	return results, err
+}
+
+// OpenHome ends the restore of a home shard.
+func (c *Client) OpenHome(ctx context.Context, shard session.ShardID, opening model.Opening) error {
+	return c.do(ctx, request{http.MethodPost, c.homePath(shard) + "/open", shard, opening, nil})
+}

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"baton/internal/operator/api/access"
+)
+
+func TestATopUpCountsOnceThoughItsSubscriberChangesHome(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	const one = "/v1/subscribers/" + testIMSI
+	topUp := func(key, outcome string) {
+		t.Helper()
+		expect(t, f.do(access.Admin, http.MethodPost, one+"/top-ups", `{"bytes":100,"key":"`+key+`"}`), http.StatusOK, outcome)
+	}
+	var paid []string
+	for _, home := range []string{"ground-1", "ground-2", "ground-3", "ground-1"} {
+		expect(t, f.putAll(sim(1, home, "555")), http.StatusOK, "created")
+		expect(t, f.do(access.Admin, http.MethodPut, one+"/balance", `{"bytes":5000}`), http.StatusOK, "updated")
+		for _, key := range paid {
+			topUp(key, "unchanged")
+		}
+		paid = append(paid, home+string(rune('a'+len(paid))))
+		topUp(paid[len(paid)-1], "updated")
+		expect(t, f.do(access.Reader, http.MethodGet, one, ""), http.StatusOK, `"balance_bytes":5100`)
+		expect(t, f.do(access.Admin, http.MethodDelete, one, ""), http.StatusOK, "updated")
+		expect(t, f.do(access.Reader, http.MethodGet, one, ""), http.StatusNotFound, "no home")
+	}
+}
+
+func TestASubscribersNumbersGoOnAtItsNextHome(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	const one = "/v1/subscribers/" + testIMSI
+	expect(t, f.put("ground-1"), http.StatusOK, "created")
+	expect(t, f.do(access.Admin, http.MethodPut, one, `{"sqn":640}`), http.StatusOK, "updated")
+	expect(t, f.do(access.Admin, http.MethodDelete, one, ""), http.StatusOK, `"version":2`)
+	expect(t, f.put("ground-2"), http.StatusOK, `"version":3`)
+	expect(t, f.do(access.Reader, http.MethodGet, one, ""), http.StatusOK, `"sqn":640`)
+}

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// askEvery is how often a home is asked whether a plan has reached it.
+const askEvery = 10 * time.Millisecond
+
+type planRequest[T any] struct {
+	Name string `path:"name"`
+	Body T
+}
+
+func (s *server) planRoutes() {
+	route(s, looks, http.MethodGet, "/v1/plans", "list-plans", "List the plans", s.plans)
+	route(s, changes, http.MethodPut, "/v1/plans/{name}", "put-plan", "Create or change a plan at every home",
+		func(ctx context.Context, in *planRequest[model.Service]) (*nothing, error) {
+			audit(ctx, in.Body)
+			_, err := s.definePlan(ctx, admin.DefinePlan{Plan: admin.Plan{Name: in.Name, Service: session.Service(in.Body)}})
+			return nil, err
+		})
+	route(s, changes, http.MethodPatch, "/v1/plans/{name}", "patch-plan", "Create a plan, or change what is given of one, at every home",
+		func(ctx context.Context, in *planRequest[model.ServiceEdit]) (*reply[model.Plan], error) {
+			audit(ctx, in.Body)
+			plan, err := s.definePlan(ctx, in.Body.Definition(in.Name))
+			return &reply[model.Plan]{model.PlanOf(plan)}, err
+		})
+}
+
+// definePlan has the first home shard make the change, and waits until its feeds have taken that to the others.
+func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (admin.Plan, error) {
+	if err := model.CheckPlanName(definition.Plan.Name); err != nil {
+		return admin.Plan{}, invalid(err)
+	}
+	t := s.node.Topology()
+	defined, err := ask(ctx, s, t.GroundShards[0], definition)
+	if err != nil {
+		return admin.Plan{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	var group errgroup.Group
+	for _, home := range t.GroundShards[1:] {
+		group.Go(func() error {
+			for ; ctx.Err() == nil; time.Sleep(askEvery) {
+				if info, err := admin.Do(ctx, s.node, home, admin.GetHome{}); err == nil && info.PlanRevision >= defined.Revision {
+					return nil
+				}
+			}
+			return huma.Error503ServiceUnavailable(fmt.Sprintf("the plan is set, but has yet to reach %s, which takes it as soon as it is back", t.ShardName(home)))
+		})
+	}
+	return defined.Plan, group.Wait()
+}
+
+// plans lists the plans of this node's own shard. Every home shard has the same.
+func (s *server) plans(ctx context.Context, _ *nothing) (*reply[model.Plans], error) {
+	plans, err := ask(ctx, s, s.node.Status().Node.Shard(), admin.ListPlans{})
+	list := make([]model.Plan, len(plans))
+	for i, p := range plans {
+		list[i] = model.PlanOf(p)
+	}
+	slices.SortFunc(list, func(a, b model.Plan) int { return strings.Compare(a.Name, b.Name) })
+	return &reply[model.Plans]{model.Plans{Plans: list}}, err
+}
+
+// warnOfOtherPlans adds a warning to each home whose plans are not the first home's. One that is ahead has only answered later.
+func warnOfOtherPlans(t *federation.Topology, shards []model.ShardStatus) {
+	name := t.ShardName(t.GroundShards[0])
+	first := shards[slices.IndexFunc(shards, func(s model.ShardStatus) bool { return s.Name == name })].Leader
+	for _, shard := range shards {
+		home := shard.Leader
+		if first == nil || home == nil || shard.Kind != string(federation.Ground) || first.Closed || home.Closed {
+			continue
+		}
+		if home.PlanDigest != first.PlanDigest && home.PlanRevision <= first.PlanRevision {
+			text := fmt.Sprintf("its plans are not those of %s; if that lasts, set each again with `baton plan set NAME`", name)
+			home.Warnings = append(home.Warnings, admin.Warning{Code: "plans_differ", Text: text})
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package phone
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+var rightCookie = radio.Cookie{1}
+
+// cell is a phone under two cores, whose beacons a test sends.
+type cell struct {
+	*Beam
+	p      *phone
+	inCall bool
+}
+
+func newCell(inCall bool) *cell {
+	var w witness
+	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+	p := b.at(mono.Time(time.Hour), b.Add(SIM{}, 1))
+	p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}, {federationtest.Other.Core(), mono.Never}}
+	p.state, p.id, p.address, p.heardAt, p.servedBy = served, 1, 3, b.now, federationtest.Plane.Shard()
+	p.setEpoch(1, radio.NewCipher(session.Key{}))
+	b.tune(p, federationtest.Plane.Core())
+	c := &cell{b, p, inCall}
+	p.active()
+	b.listen(p)
+	c.welcome(federationtest.Plane, 8*time.Millisecond)
+	c.welcome(federationtest.Other, 8*time.Millisecond)
+	return c
+}
+
+func (c *cell) welcome(from session.NodeID, roundTrip time.Duration) {
+	token := c.secret + uint64(c.now)
+	c.advance(c.now.Add(roundTrip))
+	c.welcomed(from, &radio.Welcome{Token: token, Cookie: rightCookie})
+}
+
+// run has the phone send, and get no answer, while some nodes say that they hear others. It stops if the phone changes core.
+func (c *cell) run(d time.Duration, onAir ...session.NodeID) (took time.Duration) {
+	start, core := c.now, c.p.node.Core()
+	for ; c.now.Sub(start) < d && c.p.node.Core() == core; c.advance(c.now.Add(frameEvery)) {
+		for _, node := range onAir {
+			c.takeBeacon(node, &radio.Beacon{Cookie: rightCookie, SentAt: c.now})
+		}
+		if c.listen(c.p); c.inCall {
+			c.p.flows.voiceAt = c.now
+		}
+		c.expect(c.p, dataPatience)
+		if c.step(c.p); c.p.state == searching && c.inCall {
+			c.moveOn(c.p)
+		}
+		c.Flush(c.now)
+	}
+	return c.now.Sub(start)
+}
+
+// An overloaded core answers some phones and not others. If those left, they would overload its neighbour too.
+func TestAPhoneStaysWithACoreThatHearsOthers(t *testing.T) {
+	for inCall, within := range map[bool]time.Duration{true: 100 * time.Millisecond, false: time.Second} {
+		c := newCell(inCall)
+		if took := c.run(3*time.Second, federationtest.Plane, federationtest.Other); c.p.state != served {
+			t.Errorf("in a call %v, it left after %v", inCall, took)
+		}
+		if took := c.run(time.Minute, federationtest.Other); c.p.state != searching || took > within {
+			t.Errorf("in a call %v, it is in state %d, %v after its core fell silent", inCall, c.p.state, took)
+		}
+	}
+}
+
+// A whole footprint asks at once, so a live core's offer may be slow.
+func TestACallWaitsForAnOfferWhileItsOwnCoreIsSilent(t *testing.T) {
+	c := newCell(true)
+	c.run(time.Second, federationtest.Other)
+	if took := c.run(10*time.Second, federationtest.Other); c.p.node.Core() != federationtest.Other.Core() {
+		t.Errorf("it went back after %v", took)
+	}
+}
+
+func TestASearchingCallGoesBackToItsOwnCoreHoweverBadItsBeacons(t *testing.T) {
+	c := newCell(true)
+	c.run(time.Second, federationtest.Other)
+	for start := c.now; c.p.node.Core() != federationtest.Plane.Core(); {
+		c.takeBeacon(federationtest.Plane, &radio.Beacon{Cookie: rightCookie, SentAt: c.now, LostHomes: []session.ShardID{c.p.id.Home()}})
+		if c.advance(c.now.Add(2 * steadyGap)); c.run(listenEvery, federationtest.Other) > 0 && c.now.Sub(start) > time.Second {
+			t.Fatal("it stays at a core that makes no offer")
+		}
+	}
+}
+
+func TestACallSendsNoProbeToASilentCoreAndGoesToNoneThatItCannotHear(t *testing.T) {
+	c := newCell(true)
+	c.run(time.Second/10, federationtest.Plane)
+	sent := c.p.counter
+	if c.run(time.Second); c.p.state != served || c.p.counter != sent {
+		t.Errorf("it is in state %d, and has sent %d records", c.p.state, c.p.counter-sent)
+	}
+}
+
+func TestForgedAndReplayedBeaconsAreNotHeard(t *testing.T) {
+	c := newCell(true)
+	c.run(time.Second, federationtest.Plane)
+	s := c.stationOf(federationtest.Plane)
+	was := *s
+	c.welcomed(federationtest.Plane, &radio.Welcome{Token: uint64(c.now), Cookie: radio.Cookie{2}})
+	c.welcomed(federationtest.Plane, &radio.Welcome{Token: c.secret + uint64(s.askedAt), Cookie: radio.Cookie{2}})
+	c.takeBeacon(federationtest.Plane, &radio.Beacon{Cookie: radio.Cookie{2}, SentAt: mono.Never})
+	c.takeBeacon(federationtest.Plane, &radio.Beacon{Cookie: rightCookie, SentAt: s.SentAt})
+	if s.heardAt != was.heardAt || s.Cookie != was.Cookie || s.SentAt != was.SentAt {
+		t.Errorf("%+v became %+v", was, *s)
+	}
+}
+
+func TestAFewSlowAnswersDoNotSlowAnEscapeButASlowerRadioDoes(t *testing.T) {
+	const quick, slow = 8 * time.Millisecond, 60 * time.Millisecond
+	c := newCell(true)
+	answerFor := func(span time.Duration) {
+		for until := c.now.Add(span); c.now < until; c.advance(c.now.Add(listenEvery)) {
+			c.welcome(federationtest.Plane, slow)
+		}
+	}
+	if answerFor(time.Second / 2); c.roundTrip(c.p) != quick {
+		t.Errorf("it reckons with %v", c.roundTrip(c.p))
+	}
+	if answerFor(5 * time.Second / 2); c.roundTrip(c.p) != slow {
+		t.Errorf("it still reckons with %v", c.roundTrip(c.p))
+	}
+}

@@ -1,0 +1,123 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A call leaves a core that is silent or deaf, or has lost its anchor, for one that it hears and that can take it. With no such
+// core it stays. A stall looks like a death, so leaving decides nothing: the phone keeps its epoch while it asks. See search.go.
+const (
+	// dropsAfter is the silence that ends a call.
+	dropsAfter = 300 * time.Millisecond
+	// A call waits beaconPatience for a silent core, or as little as leastPatience if its move is slow. It keeps as much in hand.
+	leastPatience = 30 * time.Millisecond
+	// stagedAfter is how long after a call's request its grant is staged.
+	stagedAfter = 200 * time.Millisecond
+)
+
+// watchCore follows each frame that a served call sends, so only a silence needs a timer.
+func (b *Beam) watchCore(p *phone) {
+	if !p.hasOtherCover() || p.ticket != nil || p.leaveBy != 0 || !p.inCall(b.now) {
+		return
+	}
+	own := b.airOf(p.node.Shard())
+	if since := b.silentSince(p, own); b.now.Sub(since) > leastPatience-frameEvery {
+		b.answerSilentCore(p, since)
+	}
+	if p.state == served && (b.deaf(p, own) || b.stranded(p, own)) {
+		if to := b.refuge(p); to != 0 {
+			b.flee(p, to)
+		}
+	}
+}
+
+func (b *Beam) answerSilentCore(p *phone, since mono.Time) {
+	silence, to := b.now.Sub(since), b.refuge(p)
+	if to == 0 {
+		if silence >= steadyFor && silence < beaconPatience { // a core that it has only begun to listen to is about to be steady
+			b.wake(p, b.now.Add(steadyFor/2))
+		}
+		return
+	}
+	staged := p.preparedAt != 0 && since.Sub(p.preparedAt) >= stagedAfter
+	offer, rest := b.moveTakes(p, to, staged)
+	lastMoment, patience := dropsAfter-offer-rest, leastPatience
+	if staged || p.preparedAt == 0 { // or the home is about to have the whole footprint's requests
+		patience = max(min(lastMoment-leastPatience, beaconPatience), leastPatience)
+	}
+	switch {
+	case silence <= patience-frameEvery:
+	case silence < patience:
+		b.wake(p, since.Add(patience))
+	case silence > lastMoment+frameEvery && silence < dropsAfter: // only the core's return can save the call
+	default:
+		p.fledFrom, p.offerTakes = since, offer
+		b.flee(p, to)
+	}
+}
+
+// moveTakes returns the most that a move to a core adds to a call's silence: the wait for an offer, and the rest. A grant that
+// is not staged is fetched first. Then the first frame goes up, and one comes down as soon as the anchor has heard of the request.
+func (b *Beam) moveTakes(p *phone, to session.CoreID, staged bool) (offer, rest time.Duration) {
+	there := b.airOf(b.shardAt(p, to))
+	var ground time.Duration
+	for i := range there.stations {
+		ground = max(ground, there.stations[i].GroundTrip)
+	}
+	if offer = there.roundTrip(); !staged {
+		offer += ground + frameEvery
+	}
+	return offer, b.cfg.Retune + frameEvery + max(there.roundTrip(), ground+frameEvery)
+}
+
+// deaf reports whether neither of a call's replicas is of use, and no other hears anybody.
+func (b *Beam) deaf(p *phone, own *air) bool {
+	return own.down.Has(p.replicas.Of(1)) && own.stations[p.node.Replica()].deaf &&
+		!own.says(func(m *radio.Beacon) bool { return m.Quiet < beaconPatience })
+}
+
+// stranded reports whether a call has lost its anchor here, while it could have had it elsewhere for as long as a call can be silent.
+// When it is the anchor that has stalled, the cores find it again at different times. A call that is switched on board needs no anchor, and is never sent on.
+func (b *Beam) stranded(p *phone, own *air) bool {
+	f := p.flows
+	lost := b.now.Sub(p.sentOnAt) < recentFor && !b.bringsVoice(p) && !own.reaches(b.cfg.Topology.AnchorOf(p.address))
+	if !lost || b.refuge(p) == 0 {
+		f.strandedAt = 0
+		return false
+	}
+	if f.strandedAt == 0 {
+		f.strandedAt = b.now
+	}
+	return b.now.Sub(f.strandedAt) >= dropsAfter
+}
+
+// refuge returns the next core in cover that is heard steadily and would serve the phone, or zero.
+// That is one which is able to take it, or the one that holds its epoch.
+func (b *Beam) refuge(p *phone) session.CoreID {
+	for core := range p.otherCores {
+		shard := b.shardAt(p, core)
+		if a := b.airOf(shard); b.steady(p, a) && (b.able(p, a) || shard == p.servedBy && p.mayReturn()) {
+			return core
+		}
+	}
+	return 0
+}
+
+// prepare has a call that will move ask for its grant, and for a way back, so that a death costs it no trip to the home.
+func (b *Beam) prepare(p *phone) {
+	if p.askAt == 0 || !p.inCall(b.now) || b.now < p.deafUntil {
+		return
+	}
+	if p.preparedAt == 0 {
+		p.preparedAt = b.now
+	}
+	m := &radio.Prepare{Target: p.nextTarget()}
+	if until := p.beacons[p.beacon(p.node.Core())].Until; until != mono.Never {
+		m.CoveredFor = until.Sub(b.now)
+	}
+	b.signalLegs(p, true, m)
+}

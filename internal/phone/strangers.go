@@ -1,0 +1,61 @@
+package phone
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// A phone pays for what it takes, and no firewall stands between two phones. So it takes only so much from
+// one that it has not answered. It then has its replicas drop the rest, or it would seem to deny what they send.
+
+// acquaintance is what a phone has had from the session at one address.
+type acquaintance struct {
+	session   uint64 // zero until it has sent something
+	answered  bool
+	bytes     uint64 // while it was unanswered
+	shunnedAt mono.Time
+}
+
+// acquaintances has an entry for each phone that packets have passed to or from, and ends with the session.
+type acquaintances map[session.Address]*acquaintance
+
+func (all *acquaintances) at(address session.Address) *acquaintance {
+	a := (*all)[address]
+	if a == nil {
+		if a = (&acquaintance{}); *all == nil {
+			*all = acquaintances{}
+		}
+		(*all)[address] = a
+	}
+	return a
+}
+
+// sentTo notes a packet for another phone.
+func (all *acquaintances) sentTo(ip session.Packet) {
+	if !ip.Rebuff() {
+		all.at(ip.Destination()).answered = true
+	}
+}
+
+// welcomes reports whether the phone takes the first copy of a packet from another phone.
+func (b *Beam) welcomes(p *phone, origin *frame.Origin, packet *frame.Packet) bool {
+	a := p.flows.sources.phones.at(packet.Source)
+	if a.session != 0 && a.session < origin.ID { // the address has a new session
+		*a = acquaintance{}
+	}
+	a.session = max(a.session, origin.ID)
+	if a.answered {
+		return true
+	}
+	if a.bytes+uint64(packet.Size) <= p.profile.Service.MostUnanswered() {
+		a.bytes += uint64(packet.Size)
+		return true
+	}
+	if b.now.Sub(a.shunnedAt) >= flow.AskEvery {
+		a.shunnedAt = b.now
+		b.sendNote(p, packet.Source, 0, packet.Class == frame.Voice, &frame.Shun{Session: origin.ID})
+	}
+	return false
+}

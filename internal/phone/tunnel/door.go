@@ -1,0 +1,112 @@
+package tunnel
+
+import (
+	"log"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/table"
+	"baton/internal/dataplane/gateway"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// publishEvery is how old a gateway's counters may be.
+const publishEvery = time.Second
+
+// Health is what a running gateway says of itself. Any goroutine may read it.
+type Health struct {
+	stranded atomic.Pointer[stranding]
+	counters atomic.Pointer[map[string]uint64]
+}
+
+// Ready returns why the gateway cannot carry its phones' packets, or nil.
+func (h *Health) Ready() error {
+	if s := h.stranded.Load(); s != nil {
+		return s.cause
+	}
+	return nil
+}
+
+// Counters adds the gateway's counters.
+func (h *Health) Counters(into map[string]uint64) {
+	if counters := h.counters.Load(); counters != nil {
+		for name, n := range *counters {
+			into[name] += n
+		}
+	}
+}
+
+// door is a running Gateway: the loop's endpoint, and the judge of what may go out.
+type door struct {
+	*gateway.Gateway
+	loop   *loop
+	health *Health
+
+	stranded  *stranding // as the protocol was last told
+	open      bool       // to the federation's own addresses
+	forbidden table.Table[session.Address, bool]
+
+	unroutable, prying uint64
+	publishAt          mono.Time
+}
+
+// deliver queues a phone's packet for the interface, unless it could get nowhere or must not.
+func (d *door) deliver(now mono.Time, carried session.Epoch, ip []byte) {
+	switch to := session.Packet(ip).Destination(); {
+	case d.forbidden.Get(to):
+		d.prying++
+		d.loop.filling.refuse()
+	case d.stranded != nil && !d.stranded.left.Contains(to.Addr()):
+		d.unroutable++
+		d.loop.filling.refuse()
+	default:
+		d.loop.deliver(now, carried, ip)
+	}
+}
+
+func (d *door) forbid(t *federation.Topology) {
+	d.forbidden = table.Table[session.Address, bool]{}
+	for _, id := range t.Nodes() {
+		for _, a := range t.Node(id).Addresses() {
+			d.forbidden.Put(session.AddressOf(a), !d.open)
+		}
+	}
+}
+
+func (d *door) SetTopology(t *federation.Topology) {
+	d.forbid(t)
+	d.Gateway.SetTopology(t)
+}
+
+func (d *door) Flush(now mono.Time) mono.Time {
+	d.stranded = d.health.stranded.Load()
+	d.SetStranded(d.stranded != nil)
+	if now >= d.publishAt {
+		d.publishAt = now.Add(publishEvery)
+		t := d.loop.totals()
+		counters := map[string]uint64{
+			"interface_read_bytes": t.sentBytes, "interface_written_bytes": t.receivedBytes, "interface_writes_failed": t.failedWrites,
+			"dropped_unsendable": t.unsendable, "dropped_no_route": d.unroutable, "dropped_to_federation": d.prying,
+		}
+		d.Counters(counters)
+		d.loop.socket.Counters(counters)
+		d.health.counters.Store(&counters)
+	}
+	return min(d.Gateway.Flush(now), d.publishAt)
+}
+
+// looked takes what the device has found of its way out, on the device's goroutine.
+func (d *door) looked(s *stranding, story *log.Logger) {
+	was := d.health.stranded.Swap(s)
+	switch {
+	case was == nil && s != nil:
+		story.Printf("it is not ready, and its phones go to other nodes: %v", s.cause)
+	case was != nil && s == nil:
+		story.Print("it is ready again")
+	default:
+		return
+	}
+	d.loop.socket.Wake()
+}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A ledger has a durable cursor for each of its consumers, and drops a record once all have passed it.
+// A consumer exists from its first CommitLedger. Until then it reads from the oldest record kept.
+
+// DefaultConsumer is the one that a request means if it names none.
+const DefaultConsumer = "default"
+
+// ReadLedger asks for records from a position on, or from the consumer's cursor if that is later.
+type ReadLedger struct {
+	From     uint64
+	Limit    int
+	Consumer string // empty: every record that is kept
+}
+
+// LedgerPage answers ReadLedger. A record's home shard and position name it for ever.
+type LedgerPage struct {
+	First     uint64 // the position of Records[0]
+	Committed uint64 // the consumer's cursor
+	End       uint64 // the position that the next record will get
+	Records   []Charge
+	Known     bool // the consumer exists
+	Cursors   []Cursor
+}
+
+// Cursor is the first position that a consumer has not stored.
+type Cursor struct {
+	Consumer string
+	Position uint64
+}
+
+// Charge is a usage record in the ledger.
+type Charge struct {
+	Usage  session.Usage
+	Served session.ShardID
+}
+
+// CommitLedger moves a consumer's cursor forward.
+type CommitLedger struct {
+	Position uint64
+	Consumer string
+	Forget   bool // ends the consumer instead
+}
+
+func (ReadLedger) answer() (a LedgerPage) { return a }
+func (CommitLedger) answer() (a Done)     { return a }
+
+// Code implements wire.Coder. Earlier releases logged only the position.
+func (r *CommitLedger) Code(c *wire.Codec) {
+	wire.Int(c, &r.Position)
+	if r.Consumer != "" || r.Forget || c.Reading() && c.More() {
+		c.String(&r.Consumer)
+		c.Bool(&r.Forget)
+	}
+}
+
+// Code implements wire.Coder.
+func (u *Cursor) Code(c *wire.Codec) {
+	c.String(&u.Consumer)
+	wire.Int(c, &u.Position)
+}

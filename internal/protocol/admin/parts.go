@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"encoding/gob"
+
+	"baton/internal/base/wire"
+)
+
+// What a batch asks of a shard depends on where its subscribers live, and the batch itself may change that. So a
+// repeat cannot be known by its content. A shard takes its share of a batch in numbered parts, each under the
+// batch's Once.Key, and remembers which of the batch's items each part had.
+
+// Part is some items of a batch: subscribers to put, or changes to make.
+// If the shard has had a part of this Number, that one's answer is given, whichever items it had.
+type Part struct {
+	Number int
+	Places []int // of the items, in the batch, rising
+	Change ChangeSubscribers
+	Put    PutSubscribers
+}
+
+// PartDone answers Part.
+type PartDone struct {
+	Places  []int
+	Results []Result
+}
+
+// Survey asks which of some subscribers a shard holds, and what it has done of the batch with that key.
+type Survey struct {
+	Key string
+	Get GetSubscribers
+}
+
+// Surveyed answers Survey.
+type Surveyed struct {
+	Held []SubscriberInfo
+	Done []PartDone // in the order of their numbers
+	// Forgotten is how many of its operations the shard no longer remembers.
+	Forgotten uint64
+}
+
+func (Part) answer() (a PartDone)   { return a }
+func (Survey) answer() (a Surveyed) { return a }
+
+func init() {
+	for _, v := range []any{Part{}, PartDone{}, Survey{}, Surveyed{}} {
+		gob.Register(v)
+	}
+}
+
+// Code implements wire.Coder.
+func (r *Part) Code(c *wire.Codec) {
+	wire.Int(c, &r.Number)
+	codePlaces(c, &r.Places)
+	r.Change.Code(c)
+	r.Put.Code(c)
+}
+
+// Code implements wire.Coder.
+func (a *PartDone) Code(c *wire.Codec) {
+	codePlaces(c, &a.Places)
+	(*Results)(&a.Results).Code(c)
+}
+
+// codePlaces codes the steps between places, which take a byte each.
+func codePlaces(c *wire.Codec, places *[]int) {
+	last := 0
+	wire.List(c, places, func(place *int, c *wire.Codec) {
+		step := *place - last
+		wire.Int(c, &step)
+		if last += step; c.Reading() {
+			*place = last
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package radio
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// UDP has no broadcast, so a socket subscribes to the beacons that a real cell would send to all:
+//
+//	socket -- Listen, no cookie --> replica
+//	       <-- Welcome, Beacon ----           no more bytes than the Listen, so a forged sender gains nothing
+//	       -- Listen, cookie ----->           and again several times a second
+//	       <-- Beacon, Beacon ... -           until ListenLasts after the last
+
+const (
+	// BeaconEvery is the longest that a replica leaves a listener without a Beacon. It is a little
+	// more than the time between two voice frames, so that those of a call's replicas ride on its voice.
+	BeaconEvery = 22 * time.Millisecond
+	// ListenLasts is how long a socket gets beacons after a Listen with its cookie.
+	ListenLasts = 2 * time.Second
+	// MaxLostInWelcome is how many shards a Beacon may list, and still follow a Welcome within the size of a Listen.
+	MaxLostInWelcome = 8
+
+	listenPadding = 88
+)
+
+// Cookie shows that a socket receives at the address that it sends from. It also keeps strangers from forging beacons to it.
+type Cookie [8]byte
+
+// Beacon is what a forwarding replica says to the whole cell. It decides no owner.
+type Beacon struct {
+	Cookie      Cookie
+	SentAt      mono.Time         // by the replica's own clock
+	Quiet       time.Duration     // since it last heard any phone
+	GroundTrip  time.Duration     // the longest round trip to an anchor
+	Rerouted    time.Duration     // since a replica of an anchor last stopped answering it
+	Busy        uint8             // the share of its capacity that it uses, in percent; 100 while one of its anchors sheds
+	LostHomes   []session.ShardID // whose grants it could not offer now
+	LostAnchors []session.ShardID // that do not answer it
+}
+
+// Code implements wire.Coder.
+func (m *Beacon) Code(c *wire.Codec) {
+	c.Fixed(m.Cookie[:])
+	wire.Int(c, &m.SentAt)
+	wire.Int(c, &m.Quiet)
+	wire.Int(c, &m.GroundTrip)
+	wire.Int(c, &m.Rerouted)
+	wire.Int(c, &m.Busy)
+	wire.Ints(c, &m.LostHomes)
+	wire.Ints(c, &m.LostAnchors)
+}
+
+// Listen asks a replica for its beacons.
+type Listen struct {
+	Token  uint64 // of the sender's choice
+	Cookie Cookie
+}
+
+// Code implements wire.Coder.
+func (m *Listen) Code(c *wire.Codec) {
+	var padding [listenPadding]byte
+	wire.Int(c, &m.Token)
+	c.Fixed(m.Cookie[:])
+	c.Fixed(padding[:])
+}
+
+// Welcome answers every Listen, with its token and the right cookie.
+type Welcome Listen
+
+// Code implements wire.Coder.
+func (m *Welcome) Code(c *wire.Codec) {
+	wire.Int(c, &m.Token)
+	c.Fixed(m.Cookie[:])
+}
+
+// Listen returns the current record's message if that is a Listen, and otherwise nil.
+func (r *Reader) Listen() *Listen {
+	if r.Kind != KindClear || len(r.bytes) < listenPadding {
+		return nil
+	}
+	m, _ := r.Clear().(*Listen)
+	return m
+}

@@ -1,0 +1,25 @@
+package roofline
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestTheFloorAddsUpEachHop(t *testing.T) {
+	costs := Costs{Turn: 30_000, Run: 4000, Datagram: 330, Seal: 435, Record: 185, Line: 10}
+	got := costs.Floor(Load{Calls: 1000, Nodes: 6, Turn: 2 * time.Millisecond, Relayed: true})
+	// A copy costs 200 ns on the radio and 40 on the mesh, and each node takes 500 turns of 50 µs a second.
+	for part, us := range map[string][2]float64{"serving": {got.Serving, 50}, "relay": {got.Relay, 2.2}, "anchor": {got.Anchor, 18}, "turns": {got.Turns, 150}, "total": {got.Total(), 220.2}} {
+		if math.Abs(us[0]-us[1]) > 0.01 {
+			t.Errorf("%s costs %v µs, want %v", part, us[0], us[1])
+		}
+	}
+}
+
+func TestEveryCostIsMeasured(t *testing.T) {
+	c, err := Measure(20*time.Millisecond, time.Millisecond)
+	if err != nil || min(c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Line) <= 0 {
+		t.Errorf("%+v, %v", c, err)
+	}
+}

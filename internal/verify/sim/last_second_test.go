@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The checker allows one second, however many replicas there are to send.
+func TestAPhoneThatIsNotHeardTakesNoFurtherSecondFromAnotherReplica(t *testing.T) {
+	for name, begin := range map[string]func(scene, *subscriber) *talk{
+		"in a call": func(s scene, a *subscriber) *talk { return s.converse(a, nil, voiceFlow) },
+		"in a download": func(s scene, a *subscriber) *talk {
+			download := &talk{}
+			s.stream(download, nil, a, dataFlow)
+			return download
+		},
+	} {
+		for _, after := range []time.Duration{500 * ms, 1500 * ms, 4 * second} {
+			stage(t, fmt.Sprint(name, "/a replica dies after ", after), 2, usual(), func(s scene) {
+				a := s.attached(planeA)
+				traffic := begin(s, a)
+				s.run(s.between(second, 2*second))
+				s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+				s.run(s.between(after/2, after))
+				s.interrupt(s.onPath(s.topology.ServingShard(planeA, a.handset.session), a), "killed", 3*second)
+				s.run(3 * second)
+				a.handset.switchOff()
+				s.hush(traffic)
+				s.demandRest()
+				s.require(a.down.billed > 0, "nothing is billed")
+			})
+		}
+	}
+}

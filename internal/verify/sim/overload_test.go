@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// wholeCalls counts the phones whose calls have had no silence of dropLimit, either way, since then.
+func (s scene) wholeCalls(phones []*subscriber, since time.Duration) int {
+	type way struct{ from, to *subscriber }
+	heardAt, broken := map[way]time.Duration{}, map[way]bool{}
+	for _, p := range s.packets {
+		if w := (way{p.from, p.to}); p.copies > 0 && p.heardAt > since {
+			broken[w] = broken[w] || p.heardAt-max(heardAt[w], since) > dropLimit
+			heardAt[w] = max(heardAt[w], p.heardAt)
+		}
+	}
+	whole := 0
+	for _, a := range phones {
+		up, down := way{a, nil}, way{nil, a}
+		if !broken[up] && !broken[down] && s.now-min(heardAt[up], heardAt[down]) <= dropLimit {
+			whole++
+		}
+	}
+	return whole
+}
+
+// shedFor returns how long all processes together have been shedding.
+func (s scene) shedFor() (milliseconds uint64) {
+	counters := map[string]uint64{}
+	s.gateways[0].gateway.Counters(counters)
+	for _, n := range s.nodes {
+		milliseconds += n.status().Counters["overloaded_milliseconds"]
+	}
+	return milliseconds + counters["overloaded_milliseconds"]
+}
+
+func TestAProcessWithRoomForOneLegKeepsEveryCall(t *testing.T) {
+	const calls = 60
+	l := retuning()
+	l.weight = 100
+	for place, nodes := range map[string]func(scene) []*node{
+		"a plane":   func(s scene) []*node { return s.nodesOfCore(planeA) },
+		"an anchor": func(s scene) []*node { return s.nodesOfShard(s.topology.AnchorOf(s.subscribers[0].handset.address)) },
+		"a gateway": func(scene) []*node { return nil },
+	} {
+		stage(t, place, 1, l, func(s scene) {
+			s.probes += eventsPerCall * calls
+			phones, talks := s.crowd(calls, 0, radioDelay)
+			began := s.now
+			for _, h := range s.hostsOf(nodes(s)) {
+				s.after(3*second, s.overload(&h.processor, 1.3))
+			}
+			s.run(5 * second)
+			shed := s.shedFor()
+			s.run(second)
+			s.require(shed > 0 && s.shedFor() == shed, "it shed for %d ms, and for %d more once it had had room for 2 s", shed, s.shedFor()-shed)
+			s.require(s.wholeCalls(phones, began) == calls, "%d of %d calls are whole", s.wholeCalls(phones, began), calls)
+			s.hush(talks...)
+		})
+	}
+}
