@@ -158,14 +158,9 @@ func troublesOf(t *federation.Topology, shard model.ShardStatus) (troubles []str
 	if shard.Leader == nil {
 		return []string{fmt.Sprintf("%s: %s; it has lost its quorum or is cut off", shard.Name, shard.Error)}
 	}
-	for r, up := range shard.Leader.ReplicasUp {
-		switch votedOut := slices.Contains(shard.Leader.VotedOut, r); {
-		case !up && votedOut:
-			troubles = append(troubles, fmt.Sprintf("%s.%d is down, and has been voted out until it returns", shard.Name, r))
-		case !up:
-			troubles = append(troubles, fmt.Sprintf("%s.%d is down", shard.Name, r))
-		case votedOut:
-			troubles = append(troubles, fmt.Sprintf("%s.%d is catching up, and does not vote yet", shard.Name, r))
+	for r := range shard.Leader.ReplicasUp {
+		if err := shard.Leader.Unsound(r); err != nil {
+			troubles = append(troubles, fmt.Sprintf("%s.%d %v", shard.Name, r, err))
 		}
 	}
 	for _, link := range shard.Leader.Links {

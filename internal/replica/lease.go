@@ -48,6 +48,8 @@ type follower struct {
 	acked   stamp
 	applied uint64
 	diskLag time.Duration
+	// recovering means that it has restarted, and its new life has yet to follow.
+	recovering bool
 	// steadySince is since when it has kept up at every heartbeat, or zero.
 	steadySince mono.Time
 	// permits cover every lease that the follower may hold, oldest first.
@@ -55,7 +57,9 @@ type follower struct {
 }
 
 // restarted forgets all but the permits, which the new life may hold too.
-func (f *follower) restarted() { *f = follower{heardAt: f.heardAt, permits: f.permits} }
+func (f *follower) restarted() {
+	*f = follower{heardAt: f.heardAt, permits: f.permits, recovering: true}
+}
 
 // permit records a lease. Those that end within one heartbeat share a record
 // with the lower index and the later end, which bounds the list.
@@ -127,7 +131,7 @@ func (r *Replica) receivePulse(now mono.Time, from int, p *pulse) {
 	switch f := &r.peers[from].follower; {
 	case r.role == raft.StateLeader:
 		r.election.succession.heard(r.peers[from].life)
-		f.heardAt, f.diskLag = now, p.lag
+		f.heardAt, f.diskLag, f.recovering = now, p.lag, false
 		f.acked, f.applied = max(f.acked, p.echo), max(f.applied, p.index)
 		if p.sent > f.asked {
 			f.asked, f.askedAt = p.sent, now

@@ -223,7 +223,14 @@ func (s *Shard) Status() admin.NodeStatus {
 			"usage_without_warrant": m.unwarranted,
 		},
 	}
+	stuck, behind := s.replica.Ailing(s.now)
 	for i := range s.cfg.Topology.Replicas(s.cfg.Self.Shard()) {
+		if stuck.Has(i) {
+			st.DisksStuck = append(st.DisksStuck, i)
+		}
+		if behind.Has(i) {
+			st.Behind = append(st.Behind, i)
+		}
 		if r.Paired && !r.Voters.Has(i) {
 			st.VotedOut = append(st.VotedOut, i)
 		}

@@ -47,15 +47,9 @@ type health struct {
 }
 
 func (s *server) ready(context.Context, *nothing) (*reply[health], error) {
-	switch status := s.node.Status(); {
-	case status.Suspect:
-		return nil, huma.Error503ServiceUnavailable("it is recovering, and must hear from its shard's leader or from every other replica")
-	case status.Leader < 0:
-		return nil, huma.Error503ServiceUnavailable("its shard has no leader")
-	case 2*model.ReplicasUp(&status) <= len(status.ReplicasUp):
-		return nil, huma.Error503ServiceUnavailable("it does not hear a majority of its shard")
-	case !status.Forwarding:
-		return nil, huma.Error503ServiceUnavailable("it holds no forwarding lease")
+	status := s.node.Status()
+	if err := status.Unsound(status.Node.Replica()); err != nil {
+		return nil, huma.Error503ServiceUnavailable("it " + err.Error())
 	}
 	return &reply[health]{health{"ready"}}, nil
 }

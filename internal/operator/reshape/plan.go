@@ -224,8 +224,11 @@ func CanSpare(t *federation.Topology, leader *admin.NodeStatus, id session.NodeI
 		return fmt.Errorf("%s cannot spare %s, since it has fewer than three nodes", shard, t.NodeName(id))
 	case leader == nil:
 		return fmt.Errorf("%s does not answer, and an empty node cannot recover without a majority of it; bring one back, or restore a backup", shard)
-	case leader.Hears(id) && (model.ReplicasUp(leader) < len(leader.ReplicasUp) || len(leader.VotedOut) > 0):
-		return fmt.Errorf("%s cannot spare %s while %w", shard, t.NodeName(id), errShort)
+	}
+	for r := range leader.ReplicasUp {
+		if err := leader.Unsound(r); err != nil && r != id.Replica() && leader.Hears(id) {
+			return fmt.Errorf("%s cannot spare %s while %w: %s %w", shard, t.NodeName(id), errShort, t.NodeName(id.Shard().Node(r)), err)
+		}
 	}
 	return nil
 }

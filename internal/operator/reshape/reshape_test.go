@@ -24,7 +24,7 @@ func TestNoStepRestartsTheMajorityOfAShard(t *testing.T) {
 		"one is down":           {[]bool{true, true, false}, nodes[2:]},
 		"the leader is cut off": {[]bool{true, false, false}, nil},
 	} {
-		got, err := spareableOf(topology, topology, &admin.NodeStatus{Node: nodes[0], ReplicasUp: c.heard}, nodes)
+		got, err := spareableOf(topology, topology, &admin.NodeStatus{Forwarding: true, Node: nodes[0], ReplicasUp: c.heard}, nodes)
 		if !slices.Equal(got, c.want) || (err != nil) != (c.want == nil) {
 			t.Errorf("%s: %v restart, not %v: %v", what, got, c.want, err)
 		}

@@ -34,12 +34,14 @@ type NodeStatus struct {
 	Leader     int            `json:"leader"` // replica index, or -1
 	Term       uint64         `json:"term"`
 	Applied    uint64         `json:"applied"`
-	Suspect    bool           `json:"suspect"`             // restarted, and still recovering
-	Forwarding bool           `json:"forwarding"`          // holds a forwarding lease
-	ReplicasUp []bool         `json:"replicas_up"`         // by replica index, as this node hears them
-	VotedOut   []int          `json:"voted_out,omitempty"` // replicas that the rest do without, so that one of those may restart
-	Revision   uint64         `json:"revision,omitempty"`  // of the federation file that it goes by
-	Tokens     TokensEdition  `json:"tokens,omitzero"`     // only in what the node's own API says
+	Suspect    bool           `json:"suspect"`               // restarted, and still recovering
+	Forwarding bool           `json:"forwarding"`            // holds a forwarding lease
+	ReplicasUp []bool         `json:"replicas_up"`           // by replica index, as this node hears them
+	VotedOut   []int          `json:"voted_out,omitempty"`   // replicas that the rest do without, so that one of those may restart
+	DisksStuck []int          `json:"disks_stuck,omitempty"` // replicas whose disks have finished no write for 3 s; see Unsound
+	Behind     []int          `json:"behind,omitempty"`      // as a leader: followers that are recovering, or too far behind to forward
+	Revision   uint64         `json:"revision,omitempty"`    // of the federation file that it goes by
+	Tokens     TokensEdition  `json:"tokens,omitzero"`       // only in what the node's own API says
 	Draining   bool           `json:"draining"`
 	Warnings   []Warning      `json:"warnings"`
 

@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+)
+
+// Unsound says why a replica of this node's shard cannot be relied on, or returns nil. A sound replica has recovered,
+// stores what its leader sends, and may forward. Any node can judge itself, and a leader its followers too.
+// The error's text follows the replica's name, or "it".
+func (s *NodeStatus) Unsound(replica int) error {
+	own := replica == s.Node.Replica()
+	heard := 0
+	for _, up := range s.ReplicasUp {
+		if up {
+			heard++
+		}
+	}
+	switch down, votedOut := !own && !s.Hears(s.Node.Shard().Node(replica)), slices.Contains(s.VotedOut, replica); {
+	case down && votedOut:
+		return errors.New("is down, and has been voted out until it returns")
+	case down:
+		return errors.New("is down")
+	case slices.Contains(s.DisksStuck, replica):
+		return errors.New("has a disk that finishes no write")
+	case votedOut:
+		return errors.New("is catching up, and does not vote yet")
+	case slices.Contains(s.Behind, replica):
+		return errors.New("is catching up")
+	case !own:
+		return nil
+	case s.Suspect:
+		return errors.New("is recovering, and must hear from its shard's leader or from every other replica")
+	case s.Leader < 0:
+		return errors.New("knows no leader of its shard")
+	case 2*heard <= len(s.ReplicasUp):
+		return errors.New("does not hear a majority of its shard")
+	case !s.Forwarding:
+		return errors.New("holds no forwarding lease")
+	}
+	return nil
+}
