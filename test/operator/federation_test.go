@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/proctest"
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
@@ -147,7 +148,7 @@ func (s *site) topology() *federation.Topology {
 func (s *site) signal(node string, signal syscall.Signal) {
 	pid, err := strconv.Atoi(strings.TrimSpace(read(s.t, filepath.Join(s.dir, "run", node+".pid"))))
 	must(s.t, err)
-	must(s.t, syscall.Kill(pid, signal))
+	proctest.Signal(s.t, pid, signal)
 }
 
 func (s *site) imsi(i int) string { return imsiOf(s.topology(), i) }

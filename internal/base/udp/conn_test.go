@@ -292,6 +292,21 @@ func TestSettingTheWallClockMakesNoDatagramLate(t *testing.T) {
 	}
 }
 
+func TestAPauseBetweenTheTwoClocksIsPartOfADatagramsWait(t *testing.T) {
+	const pause = 50 * time.Millisecond
+	a, b := loopback(t), loopback(t)
+	defer func() { wallClock = time.Now }()
+	wallClock = func() time.Time {
+		defer time.Sleep(pause)
+		return time.Now()
+	}
+	a.Send(b.LocalAddr(), []byte("one"))
+	a.Flush()
+	if waited := b.Read(0, mono.Never)[0].Waited + mono.Now().Sub(b.ReadAt()); waited < pause {
+		t.Errorf("after a pause of %v, a datagram has waited %v", pause, waited)
+	}
+}
+
 func TestATurnAllocatesNothing(t *testing.T) {
 	a, b, data := loopback(t), loopback(t), make([]byte, 200)
 	allocations := testing.AllocsPerRun(100, func() {

@@ -101,9 +101,9 @@ func (c *Conn) receive() {
 		return
 	}
 	r.backlog = n == receiveMessages
-	nowUnixNs := wallClock().UnixNano()
 	lastRead := r.readAt
-	r.readAt = mono.Now()
+	r.readAt = mono.Now() // before the wall clock, or a pause between the two would be in no datagram's wait
+	nowUnixNs := wallClock().UnixNano()
 	// The kernel stamps arrivals by the wall clock, which may have been set since. None came before the socket was last empty.
 	longest := r.readAt.Sub(r.emptyBy)
 	if !r.backlog {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vishvananda/netns"
 
+	"baton/internal/base/proctest"
 	"baton/internal/model/federation"
 )
 
@@ -92,11 +93,7 @@ func (h *host) get(port uint16, path string) string {
 	return answer.Status + "\n" + string(text)
 }
 
-func (p *process) signal(s syscall.Signal) {
-	if err := p.cmd.Process.Signal(s); err != nil {
-		p.t.Fatal(err)
-	}
-}
+func (p *process) signal(s syscall.Signal) { proctest.Signal(p.t, p.cmd.Process.Pid, s) }
 
 // addGatewayNode gives the gateway a second node at an address, and returns the ports of both.
 func (n *network) addGatewayNode(address string) (ports [2]uint16) {

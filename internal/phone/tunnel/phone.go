@@ -178,7 +178,7 @@ func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
 		}
 		return
 	case phone.Ended:
-		h.ended(now, e.Cause)
+		h.ended(e.Cause)
 		return
 	default:
 		return
@@ -188,14 +188,14 @@ func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
 	h.note(&h.dry, e.NoCredit, "out of credit: no packet will be carried", "there is credit again")
 }
 
-func (h *handset) ended(now mono.Time, cause session.Cause) {
+// ended starts no attach: the beam has begun one, which a second would end.
+func (h *handset) ended(cause session.Cause) {
 	h.setAddress(0)
 	if h.stopping {
 		h.Log.Print("detached")
 		return
 	}
 	h.Log.Printf("lost the session: %v", cause)
-	h.attachAt = now.Add(time.Second)
 }
 
 // note logs a change in one of the profile's conditions.

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/proctest"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -172,9 +174,7 @@ func TestEachHostStartsTheNextRunAsSoonAsItsLastHasEnded(t *testing.T) {
 	last := []*labRun{host(0), host(1), host(2), host(3)}
 	// The first host waits for a straggler, with its board open, while two others come back for more.
 	last[3].await("draining usage")
-	if err := last[3].cmd.Process.Signal(syscall.SIGSTOP); err != nil {
-		t.Fatal(err)
-	}
+	proctest.Signal(t, last[3].cmd.Process.Pid, syscall.SIGSTOP)
 	var next []*labRun
 	for _, i := range []int{1, 2, 0} {
 		last[i].exit(0)
