@@ -28,34 +28,54 @@ func backupCommand() *cobra.Command {
 	return cmd
 }
 
+const trustFlag = "trust-unsigned"
+
+// opensBackups gives a command the flag that openBackup reads.
+func opensBackups(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool(trustFlag, false, "take a backup of an earlier release, though nothing proves who made it")
+	return cmd
+}
+
+// trustGiven is that flag, if it was given, for a command line that is suggested next.
+func trustGiven(cmd *cobra.Command) string {
+	if cmd.Flags().Changed(trustFlag) {
+		return " --" + trustFlag
+	}
+	return ""
+}
+
 // openBackup opens a backup with the keys in a federation's directory.
-func openBackup(path, dir string) (*backup.Backup, deploy.HomeKeys, error) {
+func openBackup(cmd *cobra.Command, path, dir string) (*backup.Backup, deploy.HomeKeys, error) {
 	keys, err := deploy.LoadHomeKeys(dir)
 	if err != nil {
 		return nil, keys, fmt.Errorf("a backup opens only with its federation's keys: %w", err)
 	}
-	b, err := backup.Open(path, keys.Home)
+	trust, err := cmd.Flags().GetBool(trustFlag)
+	if err != nil {
+		return nil, keys, err
+	}
+	b, err := backup.Open(path, backup.Keys{Home: keys.Home, Backup: keys.Backup, TrustUnsigned: trust})
 	return b, keys, err
 }
 
 func billingRecoverCommand(dir *string) *cobra.Command {
-	return &cobra.Command{
+	return opensBackups(&cobra.Command{
 		Use: "recover BACKUP", Short: "Print the unexported records that a backup holds, as JSON Lines", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, _, err := openBackup(args[0], *dir)
+			b, _, err := openBackup(cmd, args[0], *dir)
 			if err != nil {
 				return err
 			}
 			return b.WriteRecords(cmd.OutOrStdout())
 		},
-	}
+	})
 }
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "restore DIR", Short: "Load a backup into the federation that `baton init --from-backup` made for it", Args: cobra.ExactArgs(1)}
-	dir := dirFlag(cmd)
+	dir := dirFlag(opensBackups(cmd))
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		b, _, err := openBackup(args[0], *dir)
+		b, _, err := openBackup(cmd, args[0], *dir)
 		if err != nil {
 			return err
 		}
@@ -76,7 +96,7 @@ func restoreCommand() *cobra.Command {
 			return fmt.Errorf("everything is loaded, but a home is still closed; run the restore again: %w", err)
 		}
 		if b.Records > 0 {
-			cmd.PrintErrf("Give billing the %s records that `baton billing recover %s` prints; it must skip each recordId that it has.\n", count(b.Records), args[0])
+			cmd.PrintErrf("Give billing the %s records that `baton billing recover %s%s` prints; it must skip each recordId that it has.\n", count(b.Records), args[0], trustGiven(cmd))
 		}
 		return say(cmd, "Restored %s subscribers. Repeat any bars, deletes, top-ups and imports since %s.",
 			count(subscribers), b.Began.Format("2006-01-02 15:04:05 UTC"))

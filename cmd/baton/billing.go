@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/charging"
@@ -30,6 +31,30 @@ type consumer interface {
 	Close() error
 }
 
+// feed is a federation's ledgers, for a consumer that may run for years.
+type feed struct {
+	dir, consumer string
+	last          *federation.Topology // the file that was in force at the last round
+}
+
+// deliver runs one round. It reads the directory anew, since a restore brings other tokens, and finds
+// the nodes by the later of that file and the last. All else that it knows of the federation is from them.
+func (f *feed) deliver(ctx context.Context, to consumer) (records uint64, err error) {
+	c, err := connect(f.dir)
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	if f.last.IsLaterThan(c.Topology()) {
+		c.SetTopology(f.last)
+	}
+	if err := c.Follow(ctx); err != nil {
+		return 0, err
+	}
+	c.Consumer, f.last = f.consumer, c.Topology()
+	return to.Deliver(ctx, c)
+}
+
 // consume makes cmd deliver what the ledgers hold, once or again and again.
 func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, where string, takeOver bool) (consumer, error)) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
@@ -41,14 +66,14 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 			return err
 		}
 		ctx := cmd.Context()
-		c.Consumer = *name
 		to, err := open(ctx, args[0], *takeOver)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, to.Close()) }()
+		from := feed{dir: *dir, consumer: *name, last: c.Topology()}
 		for {
-			records, failed := to.Deliver(ctx, c)
+			records, failed := from.deliver(ctx, to)
 			if err := say(cmd, "Delivered %s records.", count(records)); err != nil || *every <= 0 {
 				return errors.Join(failed, err)
 			}
@@ -90,7 +115,7 @@ func billingLoadCommand(dir *string) *cobra.Command {
 		Example: "  PGPASSWORD=… baton billing load postgres://billing@db/billing --every 5s",
 	}
 	return consume(cmd, dir, func(ctx context.Context, where string, takeOver bool) (consumer, error) {
-		db, err := charging.OpenPostgres(ctx, where)
+		db, err := charging.OpenPostgres(ctx, where, func(note string) { cmd.PrintErrln(note) })
 		if err == nil {
 			db.TakeOver = takeOver
 		}
@@ -100,6 +125,9 @@ func billingLoadCommand(dir *string) *cobra.Command {
 
 // waiting returns how many records the ledgers keep for each consumer.
 func waiting(ctx context.Context, c *client.Client) (map[string]uint64, error) {
+	if err := c.Follow(ctx); err != nil {
+		return nil, err
+	}
 	records := map[string]uint64{}
 	for _, home := range c.Topology().GroundShards {
 		page, err := c.ReadLedger(ctx, home, 0, 1)
@@ -149,6 +177,9 @@ func billingShowCommand(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use: "show IMSI", Short: "Add up a subscriber's records that have not been exported, and leave them there", Args: cobra.ExactArgs(1),
 		RunE: withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, _ []string) error {
+			if err := c.Follow(cmd.Context()); err != nil {
+				return err
+			}
 			var records, up, down uint64
 			units := map[session.UsageKind]uint64{}
 			// Every home is read: a deleted subscriber has none, and may still have records.

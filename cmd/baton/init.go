@@ -39,7 +39,7 @@ func initCommand() *cobra.Command {
 			"  baton init --dir new --from-backup backup --keys-from old --stopped-at now --pool 10.64.0.0/10",
 		Args: cobra.NoArgs,
 	}
-	dir := dirFlag(cmd)
+	dir := dirFlag(opensBackups(cmd))
 	o := initOptions{layout: deploy.DefaultLayout()}
 	l, flags := &o.layout, cmd.Flags()
 	flags.StringVar(&l.MCC, "mcc", l.MCC, "mobile country code")
@@ -60,7 +60,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&o.pool, "pool", l.Pool.String(), "the phones' addresses, shared out among the ground cores")
 	flags.StringVar(&o.from, "from", "", "take the cores, nodes and pools from this federation file")
 	flags.StringVar(&o.fromBackup, "from-backup", "", "make the successor of the federation that this backup was taken from")
-	flags.StringVar(&o.keysFrom, "keys-from", "", "with --from-backup: the directory that has the old federation's secrets/home.key and secrets/backup.key")
+	flags.StringVar(&o.keysFrom, "keys-from", "", "with --from-backup: the directory of the federation that ran last, with its secrets/home.key and secrets/backup.key")
 	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
 	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
 	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "cells", "stations", "host"} {
@@ -82,7 +82,10 @@ func initCommand() *cobra.Command {
 		}
 		next := "baton up" + in
 		if o.fromBackup != "" {
-			next += ", and then baton restore " + o.fromBackup + in
+			next += ", and then baton restore " + o.fromBackup + in + trustGiven(cmd)
+			if err := backup.NoteSuccessor(o.keysFrom, t); err != nil {
+				cmd.PrintErrf("%s does not know of this federation, so take the keys for any later restore from %s: %v\n", o.keysFrom, *dir, err)
+			}
 		}
 		return say(cmd, "Made %s: network %s-%s, %d cores, %d nodes.\nKeep a copy of %s somewhere safe: SIMs and backups are useless without it.\nNext: %s",
 			filepath.Join(*dir, federation.FileName), t.MCC, t.MNC, len(t.Cores), len(t.Nodes()), filepath.Join(*dir, "secrets"), next)
@@ -105,7 +108,7 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 	keys = deploy.NewHomeKeys()
 	var b *backup.Backup
 	if o.fromBackup != "" {
-		b, keys, err = openBackup(o.fromBackup, o.keysFrom)
+		b, keys, err = openBackup(cmd, o.fromBackup, o.keysFrom)
 		if err != nil {
 			return f, keys, err
 		}
@@ -143,7 +146,7 @@ func (o *initOptions) fresh(cmd *cobra.Command) (federation.File, error) {
 
 // succeed makes f the successor of the backup's federation.
 func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.HomeKeys, f *federation.File) (err error) {
-	if err := cmp.Or(b.CheckBackupKey(keys.Backup), b.CheckStopped(cmd.Context())); err != nil {
+	if err := cmp.Or(b.CheckBackupKey(keys.Backup), b.Recall(o.keysFrom), b.CheckStopped(cmd.Context())); err != nil {
 		return err
 	}
 	now := time.Now()

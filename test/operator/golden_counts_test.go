@@ -108,7 +108,7 @@ func TestABackupWithCountsRestores(t *testing.T) {
 	t.Parallel()
 	s, _ := restored(t, goldenCounts)
 	var records []charging.Record
-	for line := range strings.Lines(s.ok("billing", "recover", filepath.Join(goldenCounts, "backup"))) {
+	for line := range strings.Lines(s.ok("billing", "recover", "--trust-unsigned", filepath.Join(goldenCounts, "backup"))) {
 		var r charging.Record
 		must(t, json.Unmarshal([]byte(line), &r))
 		records = append(records, r)

@@ -173,7 +173,7 @@ func (s *site) remembersItsKeys() {
 func TestTheFirstReleasesBackupRestores(t *testing.T) {
 	t.Parallel()
 	s, was := restored(t, golden)
-	if records := strings.Count(s.ok("billing", "recover", filepath.Join(golden, "backup")), "\n"); records != len(was.Billed) {
+	if records := strings.Count(s.ok("billing", "recover", "--trust-unsigned", filepath.Join(golden, "backup")), "\n"); records != len(was.Billed) {
 		t.Errorf("the backup gives %d records, not %d", records, len(was.Billed))
 	}
 	s.street(8).attach("plane-1")
@@ -184,10 +184,10 @@ func restored(t *testing.T, golden string) (*site, contents) {
 	var was contents
 	must(t, json.Unmarshal([]byte(read(t, filepath.Join(golden, "contents.json"))), &was))
 	old, s, backup := goldenSite(t, golden), newSite(t), filepath.Join(golden, "backup")
-	s.ok("init", "--from-backup", backup, "--keys-from", old.dir, "--from", filepath.Join(old.dir, "federation.yaml"),
+	s.ok("init", "--trust-unsigned", "--from-backup", backup, "--keys-from", old.dir, "--from", filepath.Join(old.dir, "federation.yaml"),
 		"--stopped-at", "now", "--pool", "10.9.0.0/16")
 	s.up()
-	s.says(0, fmt.Sprint("Restored ", len(was.Subscribers)), "restore", backup)
+	s.says(0, fmt.Sprint("Restored ", len(was.Subscribers)), "restore", "--trust-unsigned", backup)
 	for _, was := range was.Subscribers {
 		is := s.subscriber(was.IMSI)
 		if is.SQN <= was.SQN || is.Epoch <= was.Epoch || is.Version <= was.Version || is.MSISDN != was.MSISDN || is.Plan != was.Plan ||

@@ -305,7 +305,7 @@ func (s *site) keepPoolsOf(old *site) {
 func (s *site) loadAndOpenOneHome(dir string) {
 	keys, err := deploy.LoadHomeKeys(s.dir)
 	must(s.t, err)
-	b, err := backup.Open(dir, keys.Home)
+	b, err := backup.Open(dir, backup.Keys{Home: keys.Home, Backup: keys.Backup})
 	must(s.t, err)
 	api := s.client()
 	for range 2 {

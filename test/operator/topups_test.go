@@ -11,9 +11,9 @@ import (
 func TestATopUpThatAnOldBackupCannotJudgeIsRefused(t *testing.T) {
 	t.Parallel()
 	old, s, backup := goldenSite(t, golden), newSite(t), filepath.Join(golden, "backup")
-	s.ok("init", "--from-backup", backup, "--keys-from", old.dir, "--from", filepath.Join(old.dir, "federation.yaml"), "--stopped-at", "now", "--pool", "10.9.0.0/16")
+	s.ok("init", "--trust-unsigned", "--from-backup", backup, "--keys-from", old.dir, "--from", filepath.Join(old.dir, "federation.yaml"), "--stopped-at", "now", "--pool", "10.9.0.0/16")
 	s.up()
-	s.ok("restore", backup)
+	s.ok("restore", "--trust-unsigned", backup)
 	imsi, known := s.imsi(0), s.topology().TopUpsKnownFrom
 	s.ok("subscriber", "set-balance", imsi, "1000")
 	topUp := func(flags ...string) []string { return append([]string{"subscriber", "top-up", imsi, "10"}, flags...) }

@@ -40,9 +40,11 @@ type File struct {
 	Lease         time.Duration `yaml:"lease"`
 	Bundle        time.Duration `yaml:"bundle,omitempty"`     // how long frames wait to share a datagram (default DefaultBundle)
 	Unmarked      bool          `yaml:"unmarked,omitempty"`   // nodes and gateways send every datagram with DSCP 0
-	Generation    int64         `yaml:"generation,omitempty"` // Unix time of `baton init`: tells a restored federation's ledgers from the old ones
+	Generation    int64         `yaml:"generation,omitempty"` // see NewGeneration
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Restore       Restore       `yaml:"restore,omitempty"`
+	// FormerPools are those of a restored federation's forerunners. Only `baton init --from-backup` goes by them.
+	FormerPools []FormerPool `yaml:"former_pools,omitempty"`
 	// TopUpsKnownFrom is set after restoring a backup that had no top-ups' keys. An earlier payment may have been credited already.
 	TopUpsKnownFrom time.Time    `yaml:"top_ups_known_from,omitempty"`
 	Credentials     []Credential `yaml:"credentials,omitempty"` // written by `baton credentials`
@@ -57,6 +59,12 @@ type Restore struct {
 	LostSeconds uint64 `yaml:"lost_seconds"`
 	// StartsClosed has the homes serve nobody until the backup is loaded. Federations that earlier releases restored lack it.
 	StartsClosed bool `yaml:"starts_closed,omitempty"`
+}
+
+// FormerPool is addresses that phones of an earlier federation may hold until some time.
+type FormerPool struct {
+	Pool  Pool      `yaml:"pool"`
+	Until time.Time `yaml:"until"`
 }
 
 // Kind says which roles a core has.

@@ -30,11 +30,21 @@ func (p ShardPath) home(t *federation.Topology) (session.ShardID, error) {
 	return 0, huma.Error404NotFound(fmt.Sprintf("%.70q is not a home shard, such as %s", p.Shard, t.ShardName(t.GroundShards[0])))
 }
 
+// ledger is home for a request that may say which ledger it means.
+func (p ShardPath) ledger(t *federation.Topology, name string) (session.ShardID, error) {
+	shard, err := p.home(t)
+	if err == nil && name != "" && name != t.LedgerName(shard) {
+		return 0, huma.Error409Conflict(fmt.Sprintf("the ledger of %s is %s; %q is another federation's, such as the one before a restore", p.Shard, t.LedgerName(shard), name))
+	}
+	return shard, err
+}
+
 type ledgerRequest struct {
 	ShardPath
 	From     uint64 `query:"from" doc:"The first position wanted. Default: the durable cursor"`
 	Limit    int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
 	Consumer string `query:"consumer" doc:"Whose cursor counts. Default: the one named default"`
+	Ledger   string `query:"ledger" maxLength:"200" doc:"Refuse unless the shard's ledger has this name"`
 }
 
 type cursorRequest struct {
@@ -61,10 +71,13 @@ func (s *server) ledgerRoutes() {
 		func(ctx context.Context, in *ledgerRequest) (*reply[recordPage], error) {
 			in.Consumer = cmp.Or(in.Consumer, admin.DefaultConsumer)
 			shard, page, err := s.readLedger(ctx, in)
+			if err != nil {
+				return nil, err
+			}
 			t := s.node.Topology()
 			return &reply[recordPage]{recordPage{
-				charging.LedgerName(t, shard), page.First, page.First + uint64(len(page.Records)), page.Committed, page.End, charging.Records(t, shard, page),
-			}}, err
+				t.LedgerName(shard), page.First, page.First + uint64(len(page.Records)), page.Committed, page.End, charging.Records(t, shard, page),
+			}}, nil
 		})
 	route(s, looks, http.MethodGet, "/v1/compact/ledgers/{shard}/records", "read-ledger-compact", "Read a ledger, for the CLI; with no consumer, all that it keeps",
 		func(ctx context.Context, in *ledgerRequest) (*compactReply, error) {
@@ -74,7 +87,15 @@ func (s *server) ledgerRoutes() {
 	route(s, rule{role: access.Billing, audited: true}, http.MethodPut, "/v1/ledgers/{shard}/cursor", "commit-ledger", "Move a consumer's cursor forward; records that every consumer has passed are dropped",
 		func(ctx context.Context, in *cursorRequest) (*nothing, error) {
 			audit(ctx, in.Body)
-			_, err := askHome(ctx, s, in.ShardPath, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer})
+			t := s.node.Topology()
+			shard, err := in.ledger(t, in.Body.Ledger)
+			if err != nil {
+				return nil, err
+			}
+			if in.Body.Ledger == "" && t.Restore.Backup != "" { // the position may be one of its forerunner's ledger
+				return nil, huma.Error409Conflict(`this federation was restored, and its ledgers began anew; add the "ledger" of the page that the position is from`)
+			}
+			_, err = ask(ctx, s, shard, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer})
 			return nil, err
 		})
 	route(s, changes, http.MethodDelete, "/v1/ledgers/{shard}/consumers/{consumer}", "forget-consumer", "Keep no more records for a consumer",
@@ -85,10 +106,16 @@ func (s *server) ledgerRoutes() {
 }
 
 func (s *server) readLedger(ctx context.Context, in *ledgerRequest) (session.ShardID, admin.LedgerPage, error) {
-	shard, err := in.home(s.node.Topology())
+	shard, err := in.ledger(s.node.Topology(), in.Ledger)
 	if err != nil {
 		return 0, admin.LedgerPage{}, err
 	}
 	page, err := ask(ctx, s, shard, admin.ReadLedger{From: in.From, Limit: in.Limit, Consumer: in.Consumer})
-	return shard, page, err
+	if err != nil {
+		return 0, admin.LedgerPage{}, err
+	}
+	if err := (*model.LedgerPage)(&page).CheckServed(s.node.Topology()); err != nil {
+		return 0, admin.LedgerPage{}, huma.Error503ServiceUnavailable("this node's file is out of date: " + err.Error())
+	}
+	return shard, page, nil
 }

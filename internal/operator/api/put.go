@@ -75,7 +75,7 @@ func (s *server) put(ctx context.Context, subscribers model.Subscribers) ([]admi
 	floors := model.MarginsFor(t.Restore.LostSeconds)
 	for _, i := range fresh {
 		sub := &subscribers[i]
-		floors.Floor(&sub.Subscriber)
+		floors.Lift(&sub.Subscriber)
 		homes[i] = cmp.Or(found[i].home, sub.Home, t.DefaultHome(sub.IMSI))
 		if sub.Home != 0 && sub.Home != homes[i] {
 			results[i].Outcome = admin.OtherHome

@@ -55,6 +55,7 @@ func newServer(cfg Config) (*server, error) {
 		s.subscriberRoutes()
 		s.bulkRoutes()
 		s.homeRoutes()
+		s.signatureRoute(cfg.Credentials.BackupKey)
 		s.planRoutes()
 		s.coreRoutes()
 		s.moveRoutes()

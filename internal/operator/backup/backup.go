@@ -3,7 +3,7 @@
 //
 // A backup is a directory of sealed files: the federation file, the plans and totals, one of
 // subscribers and one of unexported charging records for each home shard, and one of the subscribers
-// that were edited meanwhile. Last of all comes a manifest, in clear, with each file's hash. Only
+// that were edited meanwhile. Last of all comes a manifest, in clear, with each file's hash and the homes' signature. Only
 // the home key opens them, and the SIM keys within need the homes' backup key too. Neither is in the backup.
 package backup
 
@@ -18,8 +18,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,9 +41,10 @@ import (
 const (
 	// In clearFormat only the SIM keys are sealed, and the manifest holds the Contents.
 	clearFormat = 1
-	// Before this format a backup has no edits, no deleted subscribers, no debts and no Serial.
+	// Before this format a backup has no signature, no edits, no deleted subscribers, no debts and no Serial.
 	format = 3
 
+	claimFile      = ".unfinished"
 	manifestFile   = "manifest.json"
 	contentsFile   = "contents.json"
 	editsFile      = "edits"
@@ -55,6 +58,17 @@ type Manifest struct {
 	ID     string            `json:"id"`
 	Began  time.Time         `json:"began"`
 	SHA256 map[string]string `json:"sha256"` // by file name
+	// Signature is admin.SignBackup of the rest.
+	Signature []byte `json:"signature,omitempty"`
+}
+
+func (m *Manifest) digest() []byte {
+	hash := sha256.New()
+	hash.Write(fmt.Appendf(nil, "%d %q %d", m.Format, m.ID, m.Began.UnixNano()))
+	for _, name := range slices.Sorted(maps.Keys(m.SHA256)) {
+		hash.Write(fmt.Appendf(nil, " %q %q", name, m.SHA256[name]))
+	}
+	return hash.Sum(nil)
 }
 
 // Contents is what a backup holds besides subscribers and records, and how many of those.
@@ -84,11 +98,6 @@ type writer struct {
 
 // Write backs up every home into dir, which must be new or empty.
 func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error) {
-	if entries, err := os.ReadDir(dir); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty; name a new directory", dir)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	t, err := c.FileInForce(ctx)
 	if err != nil {
 		return nil, err
@@ -96,7 +105,8 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	if t.Fingerprint() != c.Topology().Fingerprint() { // it may lack a shard, or have another key
 		return nil, fmt.Errorf("this machine's %s has other ground cores or keys than the one in force; every node's data directory has that one", federation.FileName)
 	}
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
+	c.SetTopology(t)
+	if err := claim(dir); err != nil {
 		return nil, err
 	}
 	w := &writer{
@@ -125,11 +135,40 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	if err := w.file(contentsFile, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.contents) }); err != nil {
 		return nil, err
 	}
+	if w.manifest.Signature, err = c.SignBackup(ctx, w.manifest.digest()); err != nil {
+		return nil, fmt.Errorf("the backup in %s is not signed; delete it: %w", dir, err)
+	}
 	text, err := json.MarshalIndent(w.manifest, "", "  ")
 	if err != nil {
 		return nil, err
 	}
-	return &w.contents, durable.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600)
+	if err := durable.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600); err != nil {
+		return nil, err
+	}
+	return &w.contents, os.Remove(filepath.Join(dir, claimFile))
+}
+
+// claim makes dir this backup's alone, also against another machine's on a shared volume.
+func claim(dir string) error {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, claimFile)
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s is not empty: another backup is being written there, or was left unfinished; name a new directory", dir)
+	}
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if len(entries) > 1 {
+		err = fmt.Errorf("%s is not empty; name a new directory", dir)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 // eachHome visits the home shards, some at a time.
@@ -158,7 +197,7 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 		}
 		return errors.Join(charging.Peek(ctx, w.client, home, func(page admin.LedgerPage) error {
 			records += len(page.Records)
-			return lines.Write(charging.Records(t, home, page))
+			return lines.Write(charging.Records(w.client.Topology(), home, page))
 		}), lines.Close())
 	})
 	w.mu.Lock()

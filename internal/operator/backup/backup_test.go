@@ -69,11 +69,11 @@ func TestASuccessorWaitsUntilNoOldAddressCanBeLive(t *testing.T) {
 
 func TestAnUnfinishedOrNewerBackupIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "not a finished backup") {
+	if _, err := Open(dir, Keys{}); err == nil || !strings.Contains(err.Error(), "not a finished backup") {
 		t.Errorf("got %v", err)
 	}
 	must(t, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"format":4}`), 0o600))
-	if _, err := Open(dir, [32]byte{}); err == nil || !strings.Contains(err.Error(), "format 4 is unknown") {
+	if _, err := Open(dir, Keys{}); err == nil || !strings.Contains(err.Error(), "format 4 is unknown") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 )
 
 const maxPageBytes = 16 << 20
@@ -25,24 +27,36 @@ type Backup struct {
 	Topology *federation.Topology // of the federation that it was taken from
 	dir      string
 	homeKey  [32]byte
+	recalled []forerunner
 }
 
-// Open reads a backup's manifest, and checks that every file is there and undamaged.
-func Open(dir string, homeKey [32]byte) (*Backup, error) {
+// Keys open a backup.
+type Keys struct {
+	Home, Backup [32]byte
+	// TrustUnsigned is the operator's word for a backup of an earlier release, which anybody could have made.
+	TrustUnsigned bool
+}
+
+// Open reads a backup's manifest, and checks that the keys' homes signed it, and that every file is there and undamaged.
+func Open(dir string, keys Keys) (*Backup, error) {
 	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
 	}
-	b := &Backup{dir: dir, homeKey: homeKey}
+	b := &Backup{dir: dir, homeKey: keys.Home}
 	if err := json.Unmarshal(text, &b.Manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
 	}
-	switch b.Format {
-	case clearFormat:
-	case clearFormat + 1, format:
-		text, err = b.readAll(contentsFile)
-	default:
+	switch {
+	case b.Format < clearFormat || b.Format > format:
 		err = fmt.Errorf("backup format %d is unknown; this build reads formats up to %d", b.Format, format)
+	case b.Format == format && !hmac.Equal(b.Signature, admin.SignBackup(keys.Backup, b.digest())):
+		err = fmt.Errorf("%w, or its %s has been changed", errWrongKeys, manifestFile)
+	case b.Format != format && !keys.TrustUnsigned:
+		err = fmt.Errorf("%s is a backup of an earlier release, which signed none, so anybody who has the federation file could have made it; "+
+			"if you know where it has been, give --trust-unsigned", dir)
+	case b.Format != clearFormat:
+		text, err = b.readAll(contentsFile)
 	}
 	if err != nil {
 		return nil, err

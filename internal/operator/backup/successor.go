@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -35,21 +36,23 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 	case stopped.Before(b.Began.Truncate(time.Second)):
 		return fmt.Errorf("the old federation still ran at %s, when the backup began", b.Began.Format(time.RFC3339))
 	}
-	// A plane serves for a lease after its homes have gone, and a phone keeps its address for longer still.
-	free := stopped.Add(old.Lease + session.AddressLifetime)
 	for _, id := range old.Grounds {
-		was := old.Core(id)
-		if !slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return c.Name == was.Name && c.Kind == federation.Ground }) {
-			return fmt.Errorf("the new federation has no ground core %s, which is a home in the backup", was.Name)
-		}
-		for _, c := range f.Cores {
-			if now.Before(free) && overlap(c.Pool, was.Pool) {
-				return fmt.Errorf("phones may hold addresses of the old pool of %s until %s; wait until then, or give the new federation other addresses with --pool",
-					was.Name, free.UTC().Format(time.RFC3339))
-			}
+		if name := old.Core(id).Name; !slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return c.Name == name && c.Kind == federation.Ground }) {
+			return fmt.Errorf("the new federation has no ground core %s, which is a home in the backup", name)
 		}
 	}
-	lost := old.Restore.LostSeconds + uint64((now.Sub(b.Began) + clockSlack).Seconds())
+	// The margins lie above those of any federation that was restored before, from whichever backup.
+	var lost uint64
+	made := now
+	f.FormerPools = nil
+	for _, was := range b.forerunners() {
+		if err := was.leavePools(f, stopped, now); err != nil {
+			return err
+		}
+		lost = max(lost, was.Restore.LostSeconds)
+		made = slices.MaxFunc([]time.Time{made, was.Made().Add(time.Second)}, time.Time.Compare)
+	}
+	lost += uint64((now.Sub(b.Began) + clockSlack).Seconds())
 	if lost > model.MaxLostSeconds {
 		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
 	}
@@ -59,7 +62,37 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		finished := slices.MinFunc([]time.Time{stopped, b.Began.Add(clockSlack)}, time.Time.Compare)
 		f.TopUpsKnownFrom = finished.UTC().Truncate(time.Second).Add(time.Second)
 	}
-	f.Generation = max(now.Unix(), old.Generation+1)
+	f.Generation = federation.NewGeneration(made)
+	return nil
+}
+
+// leavePools fails if f has an address that a phone of the forerunner, or of one before that, may still hold.
+// Otherwise f takes note of those, for its own successors.
+func (was forerunner) leavePools(f *federation.File, stopped, now time.Time) error {
+	// A plane serves for a lease after its homes have gone, and a phone keeps its address for longer still.
+	lasts := was.Lease + session.AddressLifetime
+	remedy := "wait until then, or give the new federation other addresses with --pool"
+	if was.path != "" && was.Restore.Backup != "" && stopped.Before(was.Made()) {
+		stopped, remedy = now, fmt.Sprintf("--stopped-at is before that federation was made, at %s; say when it stopped, or give the new one other addresses with --pool", was.Made().UTC().Format(time.RFC3339))
+	}
+	if filepath.Base(filepath.Dir(was.path)) == successorsDir {
+		remedy += fmt.Sprintf(". If the federation in %s never served a phone, delete that file", was.path)
+	}
+	held := slices.Clone(was.FormerPools)
+	for _, id := range was.Grounds {
+		held = append(held, federation.FormerPool{Pool: was.Core(id).Pool, Until: stopped.Add(lasts + time.Second - 1).Truncate(time.Second).UTC()})
+	}
+	for _, pool := range held {
+		if !now.Before(pool.Until) {
+			continue
+		}
+		if slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return overlap(c.Pool, pool.Pool) }) {
+			return fmt.Errorf("phones may hold addresses of the old pool of %d from %v until %s; %s", pool.Pool.Size, pool.Pool.First, pool.Until.UTC().Format(time.RFC3339), remedy)
+		}
+		if !slices.Contains(f.FormerPools, pool) {
+			f.FormerPools = append(f.FormerPools, pool)
+		}
+	}
 	return nil
 }
 
@@ -71,12 +104,19 @@ func overlap(a, b federation.Pool) bool {
 	return federation.Block{First: x, Size: a.Size}.Contains(y) || federation.Block{First: y, Size: b.Size}.Contains(x)
 }
 
-// CheckStopped fails if anything still listens at the API address of one of the old federation's ground nodes.
+// CheckStopped fails if anything still listens at the API address of a ground node of one of the old federations.
 func (b *Backup) CheckStopped(ctx context.Context) error {
 	var group errgroup.Group
-	for _, id := range b.Topology.Nodes() {
-		endpoint, err := federation.ParseEndpoint(b.Topology.Node(id).API)
-		if err != nil || !b.Topology.Is(id.Core(), federation.Ground) {
+	for _, was := range b.forerunners() {
+		was.probe(ctx, &group)
+	}
+	return group.Wait()
+}
+
+func (was forerunner) probe(ctx context.Context, group *errgroup.Group) {
+	for _, id := range was.Nodes() {
+		endpoint, err := federation.ParseEndpoint(was.Node(id).API)
+		if err != nil || !was.Is(id.Core(), federation.Ground) {
 			continue
 		}
 		group.Go(func() error {
@@ -84,8 +124,7 @@ func (b *Backup) CheckStopped(ctx context.Context) error {
 			if err != nil {
 				return ctx.Err()
 			}
-			return errors.Join(fmt.Errorf("%s of the old federation still listens at %s; stop every old node for good", b.Topology.NodeName(id), endpoint.Address()), conn.Close())
+			return errors.Join(fmt.Errorf("%s of the old federation still listens at %s; stop every old node for good", was.NodeName(id), endpoint.Address()), conn.Close())
 		})
 	}
-	return group.Wait()
 }

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,9 +17,17 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 const fileRecords = 1_000_000
+
+// The states of a hidden file.
+const (
+	part  = ".part"
+	ready = ".ready"
+	due   = ".due"
+)
 
 // Files delivers records as files in a directory. A file passes through three names:
 //
@@ -25,16 +35,17 @@ const fileRecords = 1_000_000
 //	.NAME.ready   whole and on disk; a restart commits the cursor again and goes on
 //	NAME          the cursor is past it, so it will never be written again
 //
+// A restore may end the ledger before that. The file may then be the only copy, so it gets its name with no
+// word from a home. An empty .NAME.due has the cursor moved after all, should that ledger's federation export here again.
+//
 // Whoever reads the directory may therefore take away any file with no dot in front.
 // So the files cannot show a gap, and .position-LEDGER says how far the directory has come.
 type Files struct {
-	// TakeOver lets a directory that is new go on from where the consumer has come elsewhere.
-	TakeOver bool
+	Newcomer
 
 	dir    string
 	format Format
 	lock   *flock.Flock
-	note   func(string)
 }
 
 // OpenFiles claims a directory for this process. It tells note of what is no error, but may be a surprise.
@@ -51,7 +62,7 @@ func OpenFiles(dir string, format Format, note func(string)) (*Files, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("another export is writing to %s", dir)
 	}
-	return &Files{dir: dir, format: format, lock: lock, note: note}, nil
+	return &Files{Newcomer: Newcomer{Note: note}, dir: dir, format: format, lock: lock}, nil
 }
 
 // Close gives up the directory.
@@ -59,13 +70,16 @@ func (f *Files) Close() error { return f.lock.Unlock() }
 
 // Deliver writes out what the ledgers hold now, and returns how many records it wrote.
 func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
-	return eachLedger(src, func(home session.ShardID) (written uint64, err error) {
+	if err := f.release(src); err != nil {
+		return 0, err
+	}
+	return f.round(src, func(home session.ShardID) (written uint64, err error) {
 		if err := f.recover(ctx, src, home); err != nil {
 			return 0, err
 		}
 		at, err := bounds(ctx, src, home)
 		if err == nil {
-			err = f.resume(LedgerName(src.Topology(), home), at.Committed, at.Known)
+			err = f.resume(src.Topology().LedgerName(home), at)
 		}
 		from, end := at.Committed, at.End
 		if err == nil && !at.Known { // from now on, the ledger keeps its records for this consumer
@@ -73,7 +87,7 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		}
 		for err == nil && from < end {
 			to := min(end, from+fileRecords)
-			name := fmt.Sprintf("%s_%012d-%012d.%s", LedgerName(src.Topology(), home), from, to-1, f.format)
+			name := fmt.Sprintf("%s_%012d-%012d.%s", src.Topology().LedgerName(home), from, to-1, f.format)
 			if err := f.write(ctx, src, home, name, from, to); err != nil {
 				return written, err
 			}
@@ -91,14 +105,12 @@ func (f *Files) setPosition(ledger string, position uint64) error {
 }
 
 // resume fails unless the ledger's cursor is where this directory left off.
-func (f *Files) resume(ledger string, committed uint64, known bool) error {
+func (f *Files) resume(ledger string, at admin.LedgerPage) error {
+	committed := at.Committed
 	text, err := os.ReadFile(f.positionPath(ledger))
 	if errors.Is(err, fs.ErrNotExist) {
-		if known && !f.TakeOver {
-			return errElsewhere
-		}
-		if committed > 0 {
-			f.note(fmt.Sprintf("%s takes up %s at record %d; the earlier ones were exported before.", f.dir, ledger, committed))
+		if err := f.begin(f.dir, ledger, at); err != nil {
+			return err
 		}
 		return f.setPosition(ledger, committed)
 	}
@@ -121,7 +133,7 @@ func (f *Files) resume(ledger string, committed uint64, known bool) error {
 func (f *Files) hidden(name, state string) string { return filepath.Join(f.dir, "."+name+state) }
 
 func (f *Files) write(ctx context.Context, src Source, home session.ShardID, name string, from, to uint64) error {
-	file, err := os.OpenFile(f.hidden(name, ".part"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o640)
+	file, err := os.OpenFile(f.hidden(name, part), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o640)
 	if err != nil {
 		return err
 	}
@@ -132,39 +144,93 @@ func (f *Files) write(ctx context.Context, src Source, home session.ShardID, nam
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return durable.Rename(file.Name(), f.hidden(name, ".ready"))
+	return durable.Rename(file.Name(), f.hidden(name, ready))
 }
 
 func (f *Files) publish(ctx context.Context, src Source, home session.ShardID, name string, to uint64) error {
+	if err := f.pass(ctx, src, home, to); err != nil {
+		return err
+	}
+	return f.show(name)
+}
+
+// pass moves the home's cursor, and then the directory's position.
+func (f *Files) pass(ctx context.Context, src Source, home session.ShardID, to uint64) error {
 	if err := src.CommitLedger(ctx, home, to); err != nil {
 		return err
 	}
-	if err := f.setPosition(LedgerName(src.Topology(), home), to); err != nil {
-		return err
-	}
-	return durable.Rename(f.hidden(name, ".ready"), filepath.Join(f.dir, name))
+	return f.setPosition(src.Topology().LedgerName(home), to)
 }
 
-// recover finishes what an earlier run left undone.
-func (f *Files) recover(ctx context.Context, src Source, home session.ShardID) error {
+func (f *Files) show(name string) error {
+	return durable.Rename(f.hidden(name, ready), filepath.Join(f.dir, name))
+}
+
+// leftover is a hidden file that an earlier run has left.
+type leftover struct {
+	name, ledger, state string
+	to                  uint64 // the position after its last record
+}
+
+var leftoverPattern = regexp.MustCompile(`^\.((.+)_\d{12,}-(\d{12,19})\.\w+)(\.part|\.ready|\.due)$`)
+
+// leftovers lists them in the order of their names, and so of their positions in each ledger.
+func (f *Files) leftovers() (found []leftover, err error) {
 	entries, err := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if m := leftoverPattern.FindStringSubmatch(entry.Name()); m != nil {
+			last, _ := strconv.ParseUint(m[3], 10, 64) // the pattern admits only numbers that fit
+			found = append(found, leftover{m[1], m[2], m[4], last + 1})
+		}
+	}
+	return found, err
+}
+
+// recover finishes what an earlier run left undone in a ledger.
+func (f *Files) recover(ctx context.Context, src Source, home session.ShardID) error {
+	found, err := f.leftovers()
 	if err != nil {
 		return err
 	}
-	ledger := LedgerName(src.Topology(), home) + "_"
-	for _, entry := range entries {
-		rest, ours := strings.CutPrefix(entry.Name(), "."+ledger)
-		if !ours {
+	for _, l := range found {
+		if l.ledger != src.Topology().LedgerName(home) {
 			continue
 		}
-		var first, last uint64
-		if rest, ready := strings.CutSuffix(rest, ".ready"); !ready {
-			err = os.Remove(filepath.Join(f.dir, entry.Name()))
-		} else if _, err = fmt.Sscanf(rest, "%d-%d.", &first, &last); err == nil {
-			err = f.publish(ctx, src, home, ledger+rest, last+1)
+		if l.state != part {
+			err = f.pass(ctx, src, home, l.to)
+		}
+		if err == nil && l.state == ready {
+			err = f.show(l.name)
+		} else if err == nil {
+			err = os.Remove(f.hidden(l.name, l.state))
 		}
 		if err != nil {
-			return fmt.Errorf("finishing %s: %w", entry.Name(), err)
+			return fmt.Errorf("finishing %s: %w", f.hidden(l.name, l.state), err)
+		}
+	}
+	return nil
+}
+
+// release gives up what was left of ledgers that the federation does not have.
+func (f *Files) release(src Source) error {
+	found, err := f.leftovers()
+	if err != nil {
+		return err
+	}
+	t := src.Topology()
+	for _, l := range found {
+		switch {
+		case slices.ContainsFunc(t.GroundShards, func(home session.ShardID) bool { return t.LedgerName(home) == l.ledger }):
+		case l.state == part:
+			err = os.Remove(f.hidden(l.name, part))
+		case l.state == ready:
+			if err = durable.WriteFile(f.hidden(l.name, due), nil, 0o640); err == nil {
+				f.Note(fmt.Sprintf("Finishing %s, which an export from an earlier federation left hidden.", l.name))
+				err = f.show(l.name)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("finishing %s: %w", f.hidden(l.name, l.state), err)
 		}
 	}
 	return nil

@@ -30,6 +30,7 @@ type ledger struct {
 	topology       *federation.Topology
 	committed, end uint64
 	stepsLeft      int
+	known          bool
 }
 
 func newLedger(t *testing.T, records uint64) *ledger {
@@ -53,7 +54,7 @@ func (l *ledger) step() error {
 }
 
 func (l *ledger) ReadLedger(_ context.Context, _ session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
-	page := admin.LedgerPage{First: max(from, l.committed), Committed: l.committed, End: l.end}
+	page := admin.LedgerPage{First: max(from, l.committed), Committed: l.committed, End: l.end, Known: l.known}
 	for p := page.First; p < l.end && len(page.Records) < limit; p++ {
 		page.Records = append(page.Records, admin.Charge{Served: session.CoreID(2).Shard(0), Usage: session.Usage{
 			IMSI: session.IMSI([]byte("001010000000001")), Session: 0xab, Epoch: 3, Address: 0x64400001, Kind: session.UsageMetered,

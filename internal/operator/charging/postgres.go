@@ -13,14 +13,14 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // Postgres delivers records to the table charging_records. The table
 // charging_cursors says how far each ledger has come, and changes in the same
 // transaction as the records. The home's cursor only ever follows that one.
 type Postgres struct {
-	// TakeOver lets a database that is new go on from where the consumer has come elsewhere.
-	TakeOver bool
+	Newcomer
 
 	pool *pgxpool.Pool
 }
@@ -28,8 +28,8 @@ type Postgres struct {
 // transactionLimit ends the wait for a server that has gone without a word, as in a switchover. Only tests change it.
 var transactionLimit = time.Minute
 
-// OpenPostgres connects, and creates the two tables if they are not there.
-func OpenPostgres(ctx context.Context, url string) (*Postgres, error) {
+// OpenPostgres connects, and creates the two tables if they are not there. See Newcomer for note.
+func OpenPostgres(ctx context.Context, url string, note func(string)) (*Postgres, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func OpenPostgres(ctx context.Context, url string) (*Postgres, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Postgres{pool: pool}
+	p := &Postgres{Newcomer: Newcomer{Note: note}, pool: pool}
 	if err := p.transact(ctx, createTables); err != nil {
 		pool.Close()
 		return nil, err
@@ -136,30 +136,33 @@ func (p *Postgres) Close() error {
 
 // Deliver stores what the ledgers hold now, and returns how many records it stored.
 func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
-	return eachLedger(src, func(home session.ShardID) (stored uint64, err error) {
+	defer p.pool.Reset() // a connection that is kept may lead, by the next round, to a server that has gone without a word
+	return p.round(src, func(home session.ShardID) (stored uint64, err error) {
 		at, err := bounds(ctx, src, home)
 		if err != nil {
 			return 0, err
 		}
-		ledger, committed, end := LedgerName(src.Topology(), home), at.Committed, at.End
-		for position := committed; ; {
-			var added uint64
+		for ledger := src.Topology().LedgerName(home); ; {
+			var position, added uint64
 			err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-				position, added, err = store(ctx, tx, ledger, committed, !at.Known || p.TakeOver, func(from uint64, each func([]Record) error) error {
-					return read(ctx, src, home, from, min(end, from+4*pageRecords), each)
+				position, added, err = p.store(ctx, tx, ledger, at, func(from uint64, each func([]Record) error) error {
+					if !at.Known { // first the ledger must keep its records for this consumer
+						return nil
+					}
+					return read(ctx, src, home, from, min(at.End, from+4*pageRecords), each)
 				})
 				return err
 			})
 			if err != nil {
 				return stored, err
 			}
-			if stored += added; position > committed || !at.Known {
+			if stored += added; position > at.Committed || !at.Known {
 				if err := src.CommitLedger(ctx, home, position); err != nil {
 					return stored, err
 				}
-				committed, at.Known = position, true
+				at.Committed, at.Known = position, true
 			}
-			if position >= end {
+			if position >= at.End {
 				return stored, nil
 			}
 		}
@@ -167,13 +170,15 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 }
 
 // store locks a ledger's cursor, adds the records that follow it, and moves it past them.
-func store(ctx context.Context, tx pgx.Tx, ledger string, committed uint64, mayBegin bool, next func(from uint64, each func([]Record) error) error) (position, added uint64, err error) {
+func (p *Postgres) store(ctx context.Context, tx pgx.Tx, ledger string, at admin.LedgerPage, next func(from uint64, each func([]Record) error) error) (position, added uint64, err error) {
 	var begun bool
-	if err := tx.QueryRow(ctx, `select exists (select from charging_cursors where ledger = $1)`, ledger).Scan(&begun); err != nil {
-		return 0, 0, err
+	committed := at.Committed
+	err = tx.QueryRow(ctx, `select exists (select from charging_cursors where ledger = $1)`, ledger).Scan(&begun)
+	if err == nil && !begun {
+		err = p.begin("the database", ledger, at)
 	}
-	if !begun && !mayBegin {
-		return 0, 0, errElsewhere
+	if err != nil {
+		return 0, 0, err
 	}
 	err = tx.QueryRow(ctx, `insert into charging_cursors values ($1, $2)
 		on conflict (ledger) do update set position = charging_cursors.position returning position`, ledger, committed).Scan(&position)

@@ -3,7 +3,6 @@
 package charging
 
 import (
-	"fmt"
 	"strconv"
 	"time"
 
@@ -61,15 +60,9 @@ func (r *Record) values() []any {
 	}
 }
 
-// LedgerName names a home shard's ledger. A restored federation's ledgers
-// count from zero again, so the name has the federation's generation in it.
-func LedgerName(t *federation.Topology, home session.ShardID) string {
-	return fmt.Sprintf("%s_%d", t.ShardName(home), t.Generation)
-}
-
 // Records converts a page of a home shard's ledger.
 func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage) []Record {
-	ledger, homeName := LedgerName(t, home), t.ShardName(home)
+	ledger, homeName := t.LedgerName(home), t.ShardName(home)
 	servedNames := map[session.ShardID]string{}
 	records := make([]Record, len(page.Records))
 	for i := range page.Records {

@@ -73,7 +73,7 @@ func complete(f federation.File, keys HomeKeys) (*federation.Topology, error) {
 	public := aka.PublicKey(keys.Home)
 	f.HomePublicKey = hex.EncodeToString(public[:])
 	f.Format = cmp.Or(f.Format, federation.Format)
-	f.Generation = cmp.Or(f.Generation, time.Now().Unix())
+	f.Generation = cmp.Or(f.Generation, federation.NewGeneration(time.Now()))
 	if _, err := f.Sky(); err != nil {
 		return nil, yamlfile.At(err, "orbit")
 	}

@@ -97,7 +97,7 @@ func (c *Client) refuseSuperseded(state tls.ConnectionState) error {
 	return nil
 }
 
-// Topology returns the federation as it was when the client was opened.
+// Topology returns the federation that the client goes by.
 func (c *Client) Topology() *federation.Topology { return c.topology.Load() }
 
 // SetTopology makes the client go by another file. No request may be under way.

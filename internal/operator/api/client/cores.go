@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"time"
 
 	"baton/internal/model/federation"
@@ -119,24 +118,4 @@ func (c *Client) Announce(ctx context.Context, core session.CoreID, moves []sess
 // Drain makes a core send its phones away and take no more, or ends that.
 func (c *Client) Drain(ctx context.Context, core session.CoreID, on bool) error {
 	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.Topology().Core(core).Name + "/drain", core.Shard(0), model.Drain{On: on}, nil})
-}
-
-// ReadLedger returns up to limit records of a home shard's ledger, from a
-// position on or from the oldest kept if that is later. The limit is at most admin.MaxBatch.
-func (c *Client) ReadLedger(ctx context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
-	var page model.LedgerPage
-	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d&consumer=%s", c.Topology().ShardName(shard), from, limit, url.QueryEscape(c.Consumer))
-	err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
-	return admin.LedgerPage(page), err
-}
-
-// CommitLedger moves the consumer's durable cursor at a home shard forward.
-func (c *Client) CommitLedger(ctx context.Context, shard session.ShardID, position uint64) error {
-	path := "/v1/ledgers/" + c.Topology().ShardName(shard) + "/cursor"
-	return c.do(ctx, request{http.MethodPut, path, shard, model.Cursor{Position: position, Consumer: c.Consumer}, nil})
-}
-
-// ForgetConsumer has a home shard keep no more records for a consumer.
-func (c *Client) ForgetConsumer(ctx context.Context, shard session.ShardID, consumer string) error {
-	return c.do(ctx, request{http.MethodDelete, "/v1/ledgers/" + c.Topology().ShardName(shard) + "/consumers/" + url.PathEscape(consumer), shard, nil, nil})
 }

@@ -61,3 +61,10 @@ func (c *Client) Load(ctx context.Context, shard session.ShardID, page *model.Su
 func (c *Client) OpenHome(ctx context.Context, shard session.ShardID, opening model.Opening) error {
 	return c.do(ctx, request{http.MethodPost, c.homePath(shard) + "/open", shard, opening, nil})
 }
+
+// SignBackup has a ground node sign the digest of a backup's manifest.
+func (c *Client) SignBackup(ctx context.Context, digest []byte) ([]byte, error) {
+	var answer model.BackupSignature
+	err := c.do(ctx, request{http.MethodPost, "/v1/backup-signatures", 0, model.BackupDigest{SHA256: digest}, &answer})
+	return answer.Signature, err
+}

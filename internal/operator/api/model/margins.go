@@ -17,6 +17,9 @@ const (
 	versionsPerSecond = 20
 )
 
+// MaxGivenSQN is the highest SQN that a subscriber may be given: a challenge needs a higher one.
+const MaxGivenSQN = aka.MaxSQN - 1
+
 // MaxLostSeconds is the longest time whose margins leave half of every number's range.
 const MaxLostSeconds = math.MaxUint32 / 2 / max(epochsPerSecond, versionsPerSecond)
 
@@ -33,8 +36,14 @@ func MarginsFor(seconds uint64) Margins {
 	return Margins{seconds * sqnPerSecond, session.Epoch(seconds * epochsPerSecond), session.Version(seconds * versionsPerSecond)}
 }
 
-// Floor makes a subscriber's numbers no less than the margins. That protects
-// one who was created after the backup, and is now being provisioned again.
+// Lift protects a subscriber that was provisioned after the backup, and is now being provisioned again.
+// The old federation counted on from the SQN that it was given, so the margin lies above that. One SQN is left to resynchronise with.
+func (m Margins) Lift(s *admin.Subscriber) {
+	m.SQN = min(s.SQN+m.SQN, MaxGivenSQN)
+	m.Floor(s)
+}
+
+// Floor makes a subscriber's numbers no less than the margins.
 func (m Margins) Floor(s *admin.Subscriber) {
 	s.SQN, s.Epoch, s.Version = max(s.SQN, m.SQN), max(s.Epoch, m.Epoch), max(s.Version, m.Version)
 }

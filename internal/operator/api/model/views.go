@@ -163,12 +163,6 @@ func ReplicasUp(status *admin.NodeStatus) (n int) {
 	return n
 }
 
-// Cursor is a ledger's durable cursor.
-type Cursor struct {
-	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
-	Consumer string `json:"consumer,omitempty" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" patternDescription:"up to 64 letters, digits, points and hyphens" doc:"Default: the one named default"`
-}
-
 // SignedFile is a federation file, or its tokens, that the federation's authority vouches for.
 type SignedFile struct {
 	YAML      string `json:"yaml"`

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// Every request about a ledger names the one that the client's file means, and a node that has another refuses it.
+
+// Follow makes the client go by the file in force, unless its own is a later revision of that.
+// A node is given as long to answer as for any other request.
+func (c *Client) Follow(ctx context.Context) error {
+	var file model.NodeFile
+	if err := c.do(ctx, request{method: http.MethodGet, path: "/v1/node/file", answer: &file}); err != nil {
+		return err
+	}
+	t, err := federation.Parse("the file in force", []byte(file.YAML))
+	if err == nil && !c.Topology().IsLaterThan(t) {
+		c.SetTopology(t)
+	}
+	return err
+}
+
+// ReadLedger returns up to limit records of a home shard's ledger, from a position on or from the oldest
+// kept if that is later. The limit is at most admin.MaxBatch. Afterwards Topology has every core that served one of them.
+func (c *Client) ReadLedger(ctx context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
+	var page model.LedgerPage
+	t := c.Topology()
+	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d&consumer=%s&ledger=%s",
+		t.ShardName(shard), from, limit, url.QueryEscape(c.Consumer), url.QueryEscape(t.LedgerName(shard)))
+	err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
+	if err == nil && page.CheckServed(t) != nil {
+		err = c.followWithin(ctx, t)
+	}
+	if err != nil {
+		return admin.LedgerPage{}, err
+	}
+	return admin.LedgerPage(page), page.CheckServed(c.Topology())
+}
+
+// followWithin takes up the file in force only if it is of t's federation, since the caller holds positions in that one's ledgers.
+func (c *Client) followWithin(ctx context.Context, t *federation.Topology) error {
+	inForce, err := c.FileInForce(ctx)
+	if err == nil && inForce.Fingerprint() == t.Fingerprint() && !c.Topology().IsLaterThan(inForce) {
+		c.SetTopology(inForce)
+	}
+	return err
+}
+
+// CommitLedger moves the consumer's durable cursor at a home shard forward.
+func (c *Client) CommitLedger(ctx context.Context, shard session.ShardID, position uint64) error {
+	t := c.Topology()
+	cursor := model.Cursor{Ledger: t.LedgerName(shard), Position: position, Consumer: c.Consumer}
+	return c.do(ctx, request{http.MethodPut, "/v1/ledgers/" + t.ShardName(shard) + "/cursor", shard, cursor, nil})
+}
+
+// ForgetConsumer has a home shard keep no more records for a consumer.
+func (c *Client) ForgetConsumer(ctx context.Context, shard session.ShardID, consumer string) error {
+	return c.do(ctx, request{http.MethodDelete, "/v1/ledgers/" + c.Topology().ShardName(shard) + "/consumers/" + url.PathEscape(consumer), shard, nil, nil})
+}

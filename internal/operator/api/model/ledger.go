@@ -1,0 +1,24 @@
+package model
+
+import (
+	"fmt"
+
+	"baton/internal/model/federation"
+)
+
+// Cursor is a ledger's durable cursor.
+type Cursor struct {
+	Ledger   string `json:"ledger,omitempty" maxLength:"200" doc:"As the page that was stored names it. Required in a federation that was restored"`
+	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
+	Consumer string `json:"consumer,omitempty" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" patternDescription:"up to 64 letters, digits, points and hyphens" doc:"Default: the one named default"`
+}
+
+// CheckServed fails if t cannot name a core that served one of the records. A file may lag behind a new plane.
+func (p *LedgerPage) CheckServed(t *federation.Topology) error {
+	for i := range p.Records {
+		if core := p.Records[i].Served.Core(); t.Core(core) == nil {
+			return fmt.Errorf("record %d was served by core %d, which revision %d of %s does not have", p.First+uint64(i), core, t.Revision, federation.FileName)
+		}
+	}
+	return nil
+}
