@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
 	"baton/internal/operator/reshape"
 )
 
@@ -21,6 +22,7 @@ func init() { commands = append(commands, applyCommand) }
 func reshapeFlags(cmd *cobra.Command) {
 	cmd.Flags().Duration("wait", 10*time.Minute, "how long a node may take to become ready, or a plane to empty")
 	cmd.Flags().Bool("no-start", false, "start no process: systemd, or another supervisor, runs this machine's nodes")
+	emptyDiskFlag(cmd)
 }
 
 // withReshaper runs a command that changes the federation file, while no other does.
@@ -32,12 +34,15 @@ func withReshaper(dir *string, run func(*cobra.Command, *reshape.Reshaper) error
 		if err != nil {
 			return err
 		}
-		lock, err := reshape.Lock(*dir)
+		r := &reshape.Reshaper{Client: c, Machine: m, NoStart: noStart, Say: narrate(cmd)}
+		if r.Emptied, err = emptied(cmd, c.Topology()); err != nil {
+			return err
+		}
+		lock, err := deploy.Lock(*dir)
 		if err != nil {
 			return err
 		}
-		err = run(cmd, &reshape.Reshaper{Client: c, Machine: m, NoStart: noStart, Say: narrate(cmd)})
-		return errors.Join(err, lock.Close())
+		return errors.Join(run(cmd, r), lock.Close())
 	})
 }
 
@@ -107,10 +112,20 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 	for _, id := range behind {
 		cmd.PrintErrf("%s, at %s, has not taken the file. Copy the file there, or run this again when the node is up.\n", t.NodeName(id), t.Node(id).Reached())
 	}
+	untold := r.Untold()
+	for _, id := range untold {
+		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be given the file or asked about it. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
+	}
+	if plan.ShutsOut {
+		for _, id := range r.GatewaysBehind(cmd.Context()) {
+			untold = append(untold, id)
+			cmd.PrintErrf("%s, at %s, may still trust credentials that have ended. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
+		}
+	}
 	if err := offerTokens(cmd, r); err != nil {
 		return err
 	}
-	if len(behind) > 0 {
+	if len(behind)+len(untold) > 0 {
 		return errVerdict
 	}
 	return say(cmd, "Revision %d is in force, after %v.", t.Revision, time.Since(began).Round(100*time.Millisecond))

@@ -23,6 +23,10 @@ func credentialsCommand(verb, short string, revoke bool) func(*string) *cobra.Co
 			Long: short + ".\nA NAME is a core (plane-1), a shard (plane-1.0) or a node (plane-1.0.2). It is safe to run again.",
 		}
 		reshapeFlags(cmd)
+		var mayStop bool
+		if revoke {
+			cmd.Flags().BoolVar(&mayStop, "even-if-it-stops", false, "revoke a node although its ground shard, with others down, then has no majority")
+		}
 		cmd.RunE = func(cmd *cobra.Command, names []string) error {
 			return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
 				t := r.Client.Topology()
@@ -30,13 +34,21 @@ func credentialsCommand(verb, short string, revoke bool) func(*string) *cobra.Co
 				if err != nil {
 					return err
 				}
-				r.LeaveRetiring = true
+				r.LeaveRetiring, r.MayStopShards = true, mayStop
 				f := t.File
 				for _, id := range nodes {
 					c := t.Credential(id)
-					if !revoke || !c.Revoked {
-						f.SetCredential(federation.Credential{Node: c.Node, Serial: c.Serial + 1, Revoked: revoke, API: true})
+					switch {
+					case !revoke:
+						if c.Serial, err = deploy.NextSerial(*dir, t, id); err != nil {
+							return err
+						}
+					case c.Revoked:
+						continue
+					default:
+						c.Serial++
 					}
+					f.SetCredential(federation.Credential{Node: c.Node, Serial: c.Serial, Revoked: revoke, API: true})
 				}
 				wish, err := federation.New(f)
 				if err != nil {

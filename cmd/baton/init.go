@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -20,7 +19,7 @@ import (
 	"baton/internal/operator/reshape"
 )
 
-func init() { commands = append(commands, initCommand, enrolCommand, addPlaneCommand) }
+func init() { commands = append(commands, initCommand, addPlaneCommand) }
 
 type initOptions struct {
 	layout                        deploy.Layout
@@ -81,6 +80,9 @@ func initCommand() *cobra.Command {
 			in = " --dir " + *dir
 		}
 		next := "baton up" + in
+		if here := (deploy.Machine{Topology: t}); slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return !t.Is(id.Core(), federation.Gateway) && !here.Has(id) }) {
+			next = "copy the files to the machines, and on each, at about the same time: baton up --first-start" + in
+		}
 		if o.fromBackup != "" {
 			next += ", and then baton restore " + o.fromBackup + in + trustGiven(cmd)
 			if err := backup.NoteSuccessor(o.keysFrom, t); err != nil {
@@ -170,26 +172,6 @@ func parseHosts(texts []string) ([]netip.Addr, error) {
 	return hosts, nil
 }
 
-func enrolCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "enrol", Short: "Issue what new or moved nodes in the federation file lack: credentials and TLS certificates", Args: cobra.NoArgs}
-	dir := dirFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		t, err := loadChecked(cmd.Context(), *dir)
-		if err != nil {
-			return err
-		}
-		enrolled, err := deploy.Enrol(*dir, t)
-		for _, id := range enrolled {
-			err = errors.Join(err, say(cmd, "Wrote %s.", deploy.NodeDir(*dir, t.NodeName(id))))
-		}
-		if err == nil && len(enrolled) == 0 {
-			return say(cmd, "Every node has what it needs.")
-		}
-		return err
-	}
-	return cmd
-}
-
 func addPlaneCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-plane [NAME]", Short: "Add a plane to the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1)}
 	dir := dirFlag(cmd)
@@ -202,6 +184,9 @@ func addPlaneCommand() *cobra.Command {
 		}
 		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
 			if err := checkFiles(cmd.Context(), *dir, r.Client); err != nil {
+				return err
+			}
+			if err := r.CheckUnedited(cmd.Context()); err != nil {
 				return err
 			}
 			t := new(*r.Client.Topology())

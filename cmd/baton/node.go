@@ -72,6 +72,9 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 		return err
 	}
 	started.Store(n)
+	if err := deploy.UseUpFirstStart(f.dir, f.name); err != nil { // a supervisor may give it a directory that it cannot write to
+		o.Log.Warn("delete this file, or `baton up` could found the shard again", "error", err)
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
@@ -95,6 +98,9 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 	}
 	self, err := o.Topology.NodeNamed(f.name)
 	if err != nil {
+		return o, err
+	}
+	if err := o.Topology.Node(self).CheckBound(); err != nil {
 		return o, err
 	}
 	if o.Credentials, err = deploy.Credentials(f.dir, f.name); err != nil {

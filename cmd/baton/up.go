@@ -68,8 +68,14 @@ func connectAsAnybody(dir string) (*client.Client, error) {
 
 // checkFiles fails if a node would refuse the federation's files.
 func checkFiles(ctx context.Context, dir string, c *client.Client) error {
+	_, err := lastGoodFile(ctx, dir, c)
+	return err
+}
+
+// lastGoodFile is checkFiles, and returns the federation file that the nodes have accepted, if it can find one.
+func lastGoodFile(ctx context.Context, dir string, c *client.Client) (*federation.Topology, error) {
 	if _, err := access.LoadTokens(dir); err != nil {
-		return err
+		return nil, err
 	}
 	return deploy.CheckLayout(ctx, dir, c.Topology(), c)
 }

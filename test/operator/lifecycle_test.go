@@ -72,7 +72,7 @@ func TestAShardIsNeverMadeFromNothingTwice(t *testing.T) {
 	s.provision(1)
 	s.ok("down")
 	must(t, os.RemoveAll(filepath.Join(s.dir, "data")))
-	s.says(2, "not ready", "up", "--first-start", "--wait", "3s")
+	s.says(2, "has run here before, so it gets no first start", "up", "--first-start", "--wait", "3s")
 }
 
 func TestPlanesStageFromTheOrbit(t *testing.T) {

@@ -138,6 +138,8 @@ func TestReplacingTheDeadNodeCuresAStall(t *testing.T) {
 	must(t, os.RemoveAll(deploy.DataDir(s.dir, "ground-1.0.1")))
 	must(t, os.Rename(kept, deploy.DataDir(s.dir, "ground-1.0.1")))
 	s.says(2, "not ready", "up", "ground-1.0.1", "--wait", "2s")
+	s.says(2, "start it as it is", "replace", "ground-1.0.0")
+	must(t, os.RemoveAll(deploy.DataDir(s.dir, "ground-1.0.0")))
 	s.says(0, "caught up", "replace", "ground-1.0.0")
 	s.says(0, "barred", "subscriber", "bar", s.imsi(0))
 	s.allIsWell()

@@ -95,6 +95,16 @@ func (t *Topology) divide() {
 	}
 }
 
+// Rerouted returns the first address of each stretch, outside the pools, that has other gateway nodes in next.
+func (t *Topology) Rerouted(next *Topology) (firsts []session.Address) {
+	for _, s := range slices.Concat(t.stretches, next.stretches) {
+		if s.anchor == 0 && !slices.Equal(t.GatewayNodes(s.first), next.GatewayNodes(s.first)) {
+			firsts = append(firsts, s.first)
+		}
+	}
+	return firsts
+}
+
 // stretchOf is asked for every packet, several times.
 func (t *Topology) stretchOf(a session.Address) *stretch {
 	s := t.stretches

@@ -79,6 +79,14 @@ func (n *Node) Bound() netip.AddrPort {
 	return netip.AddrPortFrom(cmp.Or(n.Listen, n.Address.Addr()), n.Address.Port())
 }
 
+// CheckBound fails while the node has no address to listen on. A socket that was bound to Nowhere would stay deaf after the name had come back.
+func (n *Node) CheckBound() error {
+	if n.Bound().Addr() == Nowhere {
+		return fmt.Errorf("its own name, %s, does not resolve", n.Host)
+	}
+	return nil
+}
+
 // BoundAPI returns the TCP address that the node's API listens on. One on loopback stays there.
 func (n *Node) BoundAPI(api Endpoint) string {
 	if n.Listen.IsValid() && !api.Loopback {

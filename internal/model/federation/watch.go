@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/base/yamlfile"
+	"baton/internal/model/session"
 )
 
 // RereadEvery is how often a running process looks at the federation file.
@@ -61,11 +62,35 @@ func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	if err != nil {
 		return err
 	}
+	if w.InForce != nil && t.Revision == w.InForce.Revision {
+		if err := t.checkHandEdit(w.InForce); err != nil {
+			return err
+		}
+	}
 	t = w.resolve(t)
 	if err := adopt(t); err != nil {
 		return err
 	}
 	w.InForce = t
+	return nil
+}
+
+// checkHandEdit fails if processes that run under old must leave t to `baton apply`. A new plane needs that for its credentials and
+// its first start, which only a plane that is not yet in force may get. And nodes that all move at once would stop their shard.
+func (t *Topology) checkHandEdit(old *Topology) error {
+	moved := map[session.ShardID]int{}
+	for _, id := range t.Nodes() {
+		shard, was, is := id.Shard(), old.Node(id), t.Node(id)
+		switch {
+		case t.Is(id.Core(), Plane) && old.Core(id.Core()) == nil:
+			return fmt.Errorf("%s cannot be added by hand: run `baton apply`", t.Core(id.Core()).Name)
+		case t.Is(id.Core(), Gateway) || was == nil || was.Reached() == is.Reached():
+			continue
+		}
+		if moved[shard]++; moved[shard] > max(1, (t.Replicas(shard)-1)/2) {
+			return fmt.Errorf("the nodes of %s cannot move together: undo the edit, and give `baton apply` a copy that has it", t.ShardName(shard))
+		}
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -22,14 +23,23 @@ func (s *server) fileRoutes(cfg Config) {
 		})
 	route(s, looks, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
-			if err := cfg.Credentials.VerifyFile(in.Body.YAML, in.Body.Signature); err != nil {
-				return nil, huma.Error403Forbidden(err.Error())
-			}
-			t, err := federation.Parse(federation.FileName, []byte(in.Body.YAML))
+			t, err := signedTopology(cfg, in.Body)
 			if err != nil {
-				return nil, invalid(err)
+				return nil, err
 			}
 			if err := cfg.Offer(ctx, t); err != nil {
+				return nil, huma.Error409Conflict(err.Error())
+			}
+			return nil, nil
+		})
+	var claim fileClaim
+	route(s, looks, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer",
+		func(_ context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
+			t, err := signedTopology(cfg, in.Body.SignedFile)
+			if err != nil {
+				return nil, err
+			}
+			if err := claim.take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil
@@ -48,4 +58,15 @@ func (s *server) fileRoutes(cfg Config) {
 			}
 			return nil, nil
 		})
+}
+
+func signedTopology(cfg Config, file model.SignedFile) (*federation.Topology, error) {
+	if err := cfg.Credentials.VerifyFile(file.YAML, file.Signature); err != nil {
+		return nil, huma.Error403Forbidden(err.Error())
+	}
+	t, err := federation.Parse(federation.FileName, []byte(file.YAML))
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return t, nil
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,14 +18,13 @@ type Witness interface {
 	FileInForce(ctx context.Context) (*federation.Topology, error)
 }
 
-// CheckLayout fails if t changes the layout that a disk in dir remembers. A machine
-// with no such disk asks the running nodes; if none answers, there is nothing to go by.
-func CheckLayout(ctx context.Context, dir string, t *federation.Topology, running Witness) error {
+// CheckLayout fails if t changes the layout that a disk in dir remembers. A machine with no such disk asks the
+// running nodes. It returns the last good file that it has found, or nil if there is nothing to go by.
+func CheckLayout(ctx context.Context, dir string, t *federation.Topology, running Witness) (lastGood *federation.Topology, err error) {
 	disks, err := os.ReadDir(filepath.Join(dir, "data"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
-	checked := false
 	for _, disk := range disks {
 		if disk.Type().IsRegular() || strings.Contains(disk.Name(), replacedMark) {
 			continue
@@ -35,19 +35,21 @@ func CheckLayout(ctx context.Context, dir string, t *federation.Topology, runnin
 			continue // a damaged copy stops its own node, which can then be replaced
 		}
 		if err := t.Succeeds(old); err != nil {
-			return fmt.Errorf("%s is refused: %w; the last good file is %s", federation.FileName, err, federation.RememberedPath(dataDir))
+			return nil, fmt.Errorf("%s is refused: %w; the last good file is %s", federation.FileName, err, federation.RememberedPath(dataDir))
 		}
-		checked = true
+		if lastGood == nil || cmp.Or(cmp.Compare(old.Revision, lastGood.Revision), len(old.Cores)-len(lastGood.Cores)) > 0 {
+			lastGood = old
+		}
 	}
-	if checked {
-		return nil
+	if lastGood != nil {
+		return lastGood, nil
 	}
 	old, err := running.FileInForce(ctx)
 	if err != nil {
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 	if err := t.Succeeds(old); err != nil {
-		return fmt.Errorf("%s is refused: %w; every node's data directory has the last good file", federation.FileName, err)
+		return nil, fmt.Errorf("%s is refused: %w; every node's data directory has the last good file", federation.FileName, err)
 	}
-	return nil
+	return old, nil
 }

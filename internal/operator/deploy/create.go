@@ -3,6 +3,7 @@
 //	federation.yaml, tokens.yaml, api-ca.pem   every machine; no secrets
 //	nodes/NAME/                                that node's machine only
 //	secrets/                                   the operator's machine only
+//	first-start/NAME                           a new node that has yet to be started from here
 //	data/NAME/, run/                           what running nodes write
 package deploy
 
@@ -22,7 +23,6 @@ import (
 	"baton/internal/base/durable"
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
 	"baton/internal/network/pki"
 	"baton/internal/operator/api/access"
 	"baton/internal/protocol/aka"
@@ -62,7 +62,7 @@ func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.T
 	if err := errors.Join(authority.Save(authorityDir(dir)), keys.save(dir), createAPIAuthority(dir), createTokens(dir)); err != nil {
 		return nil, err
 	}
-	if _, err := Enrol(dir, t); err != nil {
+	if _, err := Enrol(dir, Change{To: t}); err != nil {
 		return nil, err
 	}
 	return t, t.Save(filepath.Join(dir, federation.FileName))
@@ -101,94 +101,6 @@ func Authority(dir string) (*pki.Authority, error) {
 		return nil, fmt.Errorf("this needs the %s folder that `baton init` made: %w", access.SecretsDir, err)
 	}
 	return authority, nil
-}
-
-// Enrolled reports whether dir has a node's credentials.
-func Enrolled(dir, nodeName string) bool { return exists(NodeDir(dir, nodeName)) }
-
-// Enrol gives credentials to each node of t that has no good ones in dir, and a TLS
-// certificate to each that needs one. It returns the nodes that got either.
-func Enrol(dir string, t *federation.Topology) ([]session.NodeID, error) {
-	authority, err := Authority(dir)
-	if err != nil {
-		return nil, err
-	}
-	keys, err := LoadHomeKeys(dir)
-	if err != nil {
-		return nil, err
-	}
-	var enrolled []session.NodeID
-	for _, id := range t.Nodes() {
-		nodeDir := NodeDir(dir, t.NodeName(id))
-		if t.Revoked(id) {
-			continue
-		}
-		isNew, err := issueIfNeeded(authority, keys, t, id, nodeDir)
-		if err != nil {
-			return enrolled, fmt.Errorf("%s: %w", t.NodeName(id), err)
-		}
-		certified, err := certify(dir, nodeDir, t.Node(id).API, t.Credential(id))
-		if err != nil {
-			return enrolled, fmt.Errorf("%s: %w", t.NodeName(id), err)
-		}
-		if isNew || certified {
-			enrolled = append(enrolled, id)
-		}
-	}
-	return enrolled, nil
-}
-
-// issueIfNeeded issues credentials unless nodeDir has some that t admits. New ones seal with a new storage key, and keep the old to open the node's disk.
-func issueIfNeeded(authority *pki.Authority, keys HomeKeys, t *federation.Topology, id session.NodeID, nodeDir string) (issued bool, err error) {
-	serial := t.Credential(id).Serial
-	var old *pki.Credentials
-	if exists(nodeDir) {
-		if serial == 0 {
-			return false, nil
-		}
-		old, err = pki.Load(nodeDir)
-		if err != nil || old.Serial >= serial {
-			return false, err
-		}
-	}
-	credentials, err := authority.Reissue(id, serial)
-	if err != nil {
-		return false, err
-	}
-	if t.Is(id.Core(), federation.Ground) {
-		credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
-	}
-	if old != nil {
-		credentials.FormerStorageKeys = append(old.FormerStorageKeys, old.StorageKey)
-	}
-	return true, saveCredentials(nodeDir, credentials)
-}
-
-// saveCredentials makes the node's directory appear, or change, whole or not at all. It keeps the API's certificate.
-func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
-	draft := nodeDir + ".new"
-	if err := os.RemoveAll(draft); err != nil {
-		return err
-	}
-	if err := durable.MkdirAll(draft, 0o700); err != nil {
-		return err
-	}
-	for _, name := range []string{access.CertificateFile, access.KeyFile} {
-		err := os.Link(filepath.Join(nodeDir, name), filepath.Join(draft, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := credentials.Save(draft); err != nil {
-		return err
-	}
-	if !exists(nodeDir) {
-		return durable.Rename(draft, nodeDir)
-	}
-	if err := durable.Exchange(draft, nodeDir); err != nil {
-		return err
-	}
-	return os.RemoveAll(draft)
 }
 
 // Credentials loads a node's credentials from a federation's directory.

@@ -59,7 +59,7 @@ func TestReplicasAreOnDifferentHostsAndUseTLS(t *testing.T) {
 	dir, topology := create(t, spread())
 	grown, err := WithPlane(topology, "", nil)
 	must(t, err)
-	if enrolled, err := Enrol(dir, grown); err != nil || len(enrolled) != 3 || grown.NodeName(enrolled[0]) != "plane-4.0.0" {
+	if enrolled, err := Enrol(dir, Change{From: topology, To: grown}); err != nil || len(enrolled.Written) != 3 || grown.NodeName(enrolled.Written[0]) != "plane-4.0.0" {
 		t.Errorf("enrolled %v, %v", enrolled, err)
 	}
 	for _, c := range grown.Cores {

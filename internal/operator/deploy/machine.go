@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/base/durable"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -42,7 +39,7 @@ func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.T
 // or all that are not revoked if there are no names. Gateways are not nodes in this sense.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
-		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id) && !m.runs(id)
+		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id) && !m.Runs(id)
 	})
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")
@@ -72,22 +69,20 @@ func Named(t *federation.Topology, nodes []session.NodeID, names []string) ([]se
 
 // Has reports whether a node's address is one of this machine's.
 func (m *Machine) Has(id session.NodeID) bool {
-	return tryUDP(netip.AddrPortFrom(m.Topology.Node(id).Bound().Addr(), 0)) == nil
+	node := m.Topology.Node(id)
+	return node.CheckBound() == nil && tryUDP(netip.AddrPortFrom(node.Bound().Addr(), 0)) == nil
 }
 
 // HasRun reports whether `baton up` has ever started a node from this directory.
 func (m *Machine) HasRun(id session.NodeID) bool { return exists(m.process(id).pidPath()) }
 
-// runs reports whether a node has a process here, which it can have after the machine has lost its address.
-func (m *Machine) runs(id session.NodeID) bool {
+// Runs reports whether a node has a process here, which it can have after the machine has lost its address.
+func (m *Machine) Runs(id session.NodeID) bool {
 	pid, err := m.process(id).pid()
 	return pid != 0 || err != nil
 }
 
 func tryUDP(address netip.AddrPort) error {
-	if address.Addr() == federation.Nowhere {
-		return errors.New("its name does not resolve")
-	}
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return err
@@ -98,6 +93,9 @@ func tryUDP(address netip.AddrPort) error {
 // checkPorts finds a clash before any node starts, so that no shard is left half made.
 func (m *Machine) checkPorts(id session.NodeID) error {
 	node := m.Topology.Node(id)
+	if err := node.CheckBound(); err != nil {
+		return err
+	}
 	if err := tryUDP(node.Bound()); err != nil || node.API == "" {
 		return err
 	}
@@ -112,82 +110,57 @@ func (m *Machine) checkPorts(id session.NodeID) error {
 	return listener.Close()
 }
 
-// Up starts those of the nodes that do not run, waits until all are ready, and
-// returns how many it started.
-//
-// Only a first start makes a shard's state from nothing, and a second one would
-// let the shard forget. Up gives it to a shard that has left no trace here and
-// whose nodes it is starting all together; or, if firstStart is set, to any
-// shard that has left no trace.
+// Up starts those of the nodes that do not run, waits until all are ready, and returns how many it started.
+// firstStart is the operator's word that their shards have never run.
 func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart bool) (started int, err error) {
-	if err := os.MkdirAll(runDir(m.Dir), 0o755); err != nil {
+	founders, err := m.founders(nodes, firstStart)
+	if err != nil {
 		return 0, err
 	}
-	var stopped []session.NodeID
-	inShard := map[session.ShardID]int{}
-	for _, id := range nodes {
-		if pid, err := m.process(id).pid(); err != nil {
-			return 0, err
-		} else if pid != 0 {
-			continue
-		}
-		if err := m.checkPorts(id); err != nil {
-			return 0, fmt.Errorf("nothing was started, because %s cannot listen: %w", m.Topology.NodeName(id), err)
-		}
-		if _, err := Credentials(m.Dir, m.Topology.NodeName(id)); err != nil {
-			return 0, err
-		}
-		stopped = append(stopped, id)
-		inShard[id.Shard()]++
+	if _, err := m.Down(ctx, founders); err != nil { // any that runs has been waiting for a shard to join
+		return 0, err
 	}
-	first := map[session.ShardID]bool{}
-	for shard, n := range inShard {
-		if (firstStart || n == m.Topology.Replicas(shard)) && !m.hasTrace(shard) {
-			if err := os.WriteFile(m.foundingMark(shard), nil, 0o644); err != nil {
-				return 0, err
-			}
-		}
-		first[shard] = exists(m.foundingMark(shard))
+	stopped, err := m.startable(nodes)
+	if err != nil {
+		return 0, err
 	}
 	for _, id := range stopped {
-		if err := m.process(id).start(m.Executable, first[id.Shard()]); err != nil {
+		if err := m.process(id).start(m.Executable, slices.Contains(founders, id)); err != nil {
 			return started, err
 		}
 		started++
 	}
-	for _, id := range nodes {
-		if err := os.RemoveAll(m.foundingMark(id.Shard())); err != nil {
-			return started, err
-		}
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, id := range nodes {
-		group.Go(func() error { return m.await(ctx, id, m.ready) })
+		group.Go(func() error {
+			err := m.await(ctx, id, m.ready)
+			p := m.process(id)
+			if err != nil && !slices.Contains(founders, id) && (firstStart || !p.mayHaveJoined()) {
+				return fmt.Errorf("%w\n%s", err, m.foundingAdvice(id.Shard(), firstStart))
+			}
+			return err
+		})
 	}
-	err = group.Wait()
+	return started, group.Wait()
+}
+
+// startable returns those of the nodes that do not run. It fails if one of them could not.
+func (m *Machine) startable(nodes []session.NodeID) (stopped []session.NodeID, err error) {
 	for _, id := range nodes {
-		if err != nil && firstStart && !first[id.Shard()] {
-			return started, fmt.Errorf("%w\n%[2]s got no first start, since it has been started here before. If it has never been ready, "+
-				"stop it on every machine, delete data/%[2]s.* and run/%[2]s.*, and try again", err, m.Topology.ShardName(id.Shard()))
+		if pid, err := m.process(id).pid(); err != nil {
+			return nil, err
+		} else if pid != 0 {
+			continue
 		}
-	}
-	return started, err
-}
-
-// foundingMark is a file that exists while a shard's nodes are being given their
-// first start, so that a command which is killed among them can be run again.
-func (m *Machine) foundingMark(shard session.ShardID) string {
-	return filepath.Join(runDir(m.Dir), m.Topology.ShardName(shard)+".founding")
-}
-
-// hasTrace reports whether a node of the shard has ever run here. The pid file outlasts a wiped disk.
-func (m *Machine) hasTrace(shard session.ShardID) bool {
-	for r := range m.Topology.Replicas(shard) {
-		if p := m.process(shard.Node(r)); exists(p.pidPath()) || exists(DataDir(m.Dir, p.name)) {
-			return true
+		if err := m.checkPorts(id); err != nil {
+			return nil, fmt.Errorf("nothing was started, because %s cannot listen: %w", m.Topology.NodeName(id), err)
 		}
+		if _, err := Credentials(m.Dir, m.Topology.NodeName(id)); err != nil {
+			return nil, err
+		}
+		stopped = append(stopped, id)
 	}
-	return false
+	return stopped, nil
 }
 
 func (m *Machine) ready(ctx context.Context, id session.NodeID) error {
@@ -234,32 +207,4 @@ func (m *Machine) Down(ctx context.Context, nodes []session.NodeID) (int, error)
 	}
 	err := group.Wait()
 	return int(stopped.Load()), err
-}
-
-// replacedMark is in the name of a disk that was set aside.
-const replacedMark = ".replaced-"
-
-// Wipe stops a node and moves its state aside, so that it starts empty and copies its shard's. It returns
-// where the state went. It stops a running node only if the rest of the shard is ready.
-func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, err error) {
-	p := m.process(id)
-	if m.Topology.Replicas(id.Shard()) < 3 {
-		return "", fmt.Errorf("the shard of %s has fewer than three nodes, so it could not rebuild one", p.name)
-	}
-	pid, err := p.pid()
-	if err != nil {
-		return "", err
-	}
-	check := m.peersReady
-	if pid == 0 {
-		check = m.canRebuild
-	}
-	if err := check(ctx, id); err != nil {
-		return "", err
-	}
-	if _, err := p.stop(ctx); err != nil || !exists(DataDir(m.Dir, p.name)) {
-		return "", err
-	}
-	aside = filepath.Join(m.Dir, "data", fmt.Sprintf("%s%s%d", p.name, replacedMark, time.Now().Unix()))
-	return aside, durable.Rename(DataDir(m.Dir, p.name), aside)
 }

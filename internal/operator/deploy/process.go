@@ -12,11 +12,15 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"baton/internal/replica/store"
 )
 
 const (
 	pollEvery = 25 * time.Millisecond
 	stopGrace = 15 * time.Second // between SIGTERM and SIGKILL
+
+	pidFileFlag = "--pid-file-fd"
 )
 
 // process is a node that runs detached from whoever started it. The node
@@ -34,7 +38,7 @@ func (p process) logPath() string { return filepath.Join(runDir(p.dir), p.name+"
 func (p process) pid() (pid int, err error) {
 	file, err := os.Open(p.pidPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return p.pidByDisk()
 	} else if err != nil {
 		return 0, err
 	}
@@ -47,7 +51,35 @@ func (p process) pid() (pid int, err error) {
 	return pid, errors.Join(err, file.Close())
 }
 
+// pidByDisk finds a node whose pid file has been deleted, by the lock that it holds on its log.
+// It passes over one that a supervisor has started.
+func (p process) pidByDisk() (pid int, err error) {
+	file, err := os.Open(store.LockPath(DataDir(p.dir, p.name)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	holder := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if err := errors.Join(syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &holder), file.Close()); err != nil || holder.Type == syscall.F_UNLCK {
+		return 0, err
+	}
+	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", holder.Pid)) // it may just have ended
+	if !bytes.Contains(args, []byte(pidFileFlag)) {
+		return 0, nil
+	}
+	return int(holder.Pid), nil
+}
+
 func (p process) start(executable string, firstStart bool) (err error) {
+	if !p.hasTrace() {
+		if err := writeMark(p.newcomerPath()); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(runDir(p.dir), 0o755); err != nil {
+		return err
+	}
 	pidFile, err := os.OpenFile(p.pidPath(), os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
@@ -64,7 +96,7 @@ func (p process) start(executable string, firstStart bool) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	cmd := exec.Command(executable, "node", "--dir", p.dir, "--name", p.name, "--pid-file-fd", "3")
+	cmd := exec.Command(executable, "node", "--dir", p.dir, "--name", p.name, pidFileFlag, "3")
 	if firstStart {
 		cmd.Args = append(cmd.Args, "--first-start")
 	}

@@ -73,7 +73,7 @@ func TestAMovedNodeIsCertifiedAtItsNewAddress(t *testing.T) {
 	moved := deploy.GroundNodesAt(first, "site-1")
 	next, err := deploy.WithoutSite(first, "site-1", []deploy.Host{{Site: "spare", Address: netip.MustParseAddr("192.0.2.99")}})
 	if err == nil {
-		_, err = deploy.Enrol(dir, next)
+		_, err = deploy.Enrol(dir, deploy.Change{From: first, To: next})
 	}
 	if err == nil {
 		err = next.Save(filepath.Join(dir, federation.FileName))

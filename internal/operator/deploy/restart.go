@@ -2,11 +2,15 @@ package deploy
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // settle lets phones and other cores find a restarted node before its neighbour goes.
@@ -22,7 +26,7 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 		} else if pid == 0 {
 			return fmt.Errorf("%s was not started by `baton up`, or has stopped; start it first", m.Topology.NodeName(id))
 		}
-		status, err := m.Prober.NodeStatus(ctx, id)
+		status, err := m.statusOf(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -49,7 +53,22 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 	return nil
 }
 
-func (m *Machine) restart(ctx context.Context, id session.NodeID) error {
+// statusOf gives a node whose certificate is refused the time to notice a new one.
+func (m *Machine) statusOf(ctx context.Context, id session.NodeID) (admin.NodeStatus, error) {
+	for giveUp := time.Now().Add(3 * federation.RereadEvery); ; {
+		status, err := m.Prober.NodeStatus(ctx, id)
+		if !errors.As(err, new(*tls.CertificateVerificationError)) || time.Now().After(giveUp) || pause(ctx, 4*pollEvery) != nil {
+			return status, err
+		}
+	}
+}
+
+func (m *Machine) restart(ctx context.Context, id session.NodeID) (err error) {
+	lock, err := m.lockShard(id.Shard())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	if err := m.await(ctx, id, m.canSpare); err != nil {
 		return err
 	}

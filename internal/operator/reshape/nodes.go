@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
@@ -66,21 +65,6 @@ func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
 		return fmt.Errorf("%s has revision %d of the file", t.NodeName(id), status.Revision)
 	case r.Client.Ready(ctx, id) != nil:
 		return fmt.Errorf("%s is catching up", t.NodeName(id))
-	}
-	return nil
-}
-
-// checkGateways fails if a gateway that a shard's leader reaches has yet to be given the file.
-// It cannot find the nodes that have moved, and would lose the shard with the last.
-func checkGateways(t *federation.Topology, leader *admin.NodeStatus) error {
-	for _, link := range leader.Links {
-		if t.Revision == 0 || !link.Up || !t.Is(link.Core, federation.Gateway) {
-			continue
-		}
-		files := slices.DeleteFunc(slices.Clone(leader.GatewayFiles), func(f admin.GatewayFile) bool { return f.Gateway.Core() != link.Core })
-		if len(files) == 0 || slices.ContainsFunc(files, func(f admin.GatewayFile) bool { return f.Revision < t.Revision }) {
-			return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.Core(link.Core).Name, t.Revision, federation.FileName)
-		}
 	}
 	return nil
 }

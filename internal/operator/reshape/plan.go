@@ -2,7 +2,6 @@ package reshape
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -10,15 +9,15 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
-	"baton/internal/protocol/admin"
 )
 
 // Plan is a change that has been checked.
 type Plan struct {
 	Lines   []string         // what will be done, for the operator
 	Awaited []session.NodeID // nodes that must become ready, besides those that the change starts
+	// ShutsOut says that it ends some credentials, or that a node is revoked. It is not done until the gateways have the file too.
+	ShutsOut bool
 
 	from, wish *federation.Topology
 	founded    []session.CoreID // new cores, whose shards get a first start
@@ -40,12 +39,9 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 	}
 	r.Client.Revoking = slices.DeleteFunc(r.Client.Revoking, func(id session.NodeID) bool { return !wish.Revoked(id) })
 	p := &Plan{from: from, wish: wish}
+	p.ShutsOut = len(r.Client.Revoking) > 0 || !slices.Equal(from.Credentials, wish.Credentials)
 	for _, c := range wish.Cores {
-		enrolled := func(id session.NodeID) bool {
-			return id.Core() == c.ID && deploy.Enrolled(r.Machine.Dir, wish.NodeName(id))
-		}
-		// Nodes that share this directory take a new core from an edit in place, before it has credentials.
-		if c.Kind != federation.Retired && (from.Core(c.ID) == nil || r.InPlace && r.neverRan(ctx, wish, &c, enrolled)) {
+		if c.Kind != federation.Retired && from.Core(c.ID) == nil {
 			p.founded = append(p.founded, c.ID)
 		}
 	}
@@ -56,15 +52,6 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 		p.describeRetiring(r.Abandoned)
 	}
 	return p, nil
-}
-
-// neverRan reports whether a plane has neither credentials here nor a node that answers.
-func (r *Reshaper) neverRan(ctx context.Context, t *federation.Topology, c *federation.Core, enrolled func(session.NodeID) bool) bool {
-	if c.Kind != federation.Plane || slices.ContainsFunc(t.Nodes(), enrolled) {
-		return false
-	}
-	_, err := r.Client.NodeStatus(ctx, c.ID.Shard(0).Node(0))
-	return err != nil
 }
 
 // carryOver returns the wish with what earlier steps have recorded, so that one copy can be applied again and again.
@@ -133,111 +120,25 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
 	}
-	for _, id := range p.from.GatewaysInService() {
-		for _, route := range p.wish.Core(id.Core()).Routes {
-			if p.wish.Node(id).Retire && len(p.wish.GatewayNodes(session.AddressOf(route.Addr()))) == 0 {
-				return fmt.Errorf("no gateway node would be left for %v; add another first, or take out the route", route)
-			}
-		}
+	if err := r.checkGatewayChanges(ctx, p.from, p.wish); err != nil {
+		return err
+	}
+	if err := r.checkRevocations(ctx, p); err != nil {
+		return err
+	}
+	if err := (deploy.Change{From: p.from, To: p.wish, Emptied: r.Emptied}).Check(r.Machine.Dir); err != nil {
+		return err
 	}
 	return r.checkShards(ctx, p)
 }
 
-func checkMajorities(from, wish *federation.Topology) error {
-	for _, shard := range wish.GroundShards {
-		if 2*revokedIn(wish, shard) >= wish.Replicas(shard) && revokedIn(wish, shard) > revokedIn(from, shard) {
-			return fmt.Errorf("%s would lose its majority, and its subscribers their home. Renew or move one node at a time, or restore a backup", wish.ShardName(shard))
-		}
-	}
-	return nil
-}
-
-func revokedIn(t *federation.Topology, shard session.ShardID) (n int) {
-	for r := range t.Replicas(shard) {
-		if t.Revoked(shard.Node(r)) {
-			n++
-		}
-	}
-	return n
-}
-
-// checkShards refuses to restart a node that its shard cannot do without, or to drain a plane that does not answer.
-func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
-	restarting := slices.DeleteFunc(restarts(p.from, p.wish), p.from.Revoked)
-	retiring := func(c federation.Core) bool { return c.Retire && !r.LeaveRetiring }
-	if len(restarting) == 0 && !slices.ContainsFunc(p.wish.Cores, retiring) {
-		return nil // a revocation must not wait for the slowest shard
-	}
-	status, err := r.statusAfterElections(ctx, restarting)
-	if err != nil {
-		return err
-	}
-	leaders := status.Leaders()
-	for i, id := range restarting {
-		if r.InPlace && i > 0 && restarting[i-1].Shard() == id.Shard() {
-			return fmt.Errorf("the nodes of %s must move one at a time, and each step rewrites %s; apply a copy of it", p.from.ShardName(id.Shard()), federation.FileName)
-		}
-		err := CanSpare(p.from, leaders[id.Shard()], id)
-		if err != nil && (!errors.Is(err, errShort) || !r.willStartAllOf(p.from, leaders[id.Shard()])) {
-			return err
-		}
-	}
-	for _, c := range p.wish.Cores {
-		silent := func(s model.ShardStatus) bool { return s.Core == c.Name && s.Leader == nil }
-		if retiring(c) && !slices.Contains(r.Abandoned, c.Name) && slices.ContainsFunc(status.Shards, silent) {
-			return fmt.Errorf("%[1]s does not answer, and may hold usage that has not reached its homes. Start it, or give that up with --abandon %[1]s", c.Name)
-		}
-	}
-	return nil
-}
-
-// statusAfterElections asks a few times while one of the nodes' shards is silent: a run that was killed may just have restarted its leader.
-func (r *Reshaper) statusAfterElections(ctx context.Context, nodes []session.NodeID) (status model.Status, err error) {
-	for range 4 { // each waits 1.5 s for a shard that is silent
-		status, err = r.Client.Status(ctx)
-		leaders := status.Leaders()
-		if err != nil || !slices.ContainsFunc(nodes, func(id session.NodeID) bool { return leaders[id.Shard()] == nil }) {
-			break
-		}
-	}
-	return status, err
-}
-
-// willStartAllOf reports whether each node that a leader misses is one that Apply starts.
-func (r *Reshaper) willStartAllOf(t *federation.Topology, leader *admin.NodeStatus) bool {
-	r.Machine.Topology = t
-	for replica, up := range leader.ReplicasUp {
-		if !up && !r.starts(leader.Node.Shard().Node(replica)) {
-			return false
-		}
-	}
-	return true
-}
-
-var errShort = errors.New("another of its nodes is down or catching up")
-
-// CanSpare fails unless a node's shard would serve on without it, and could fill its disk again. leader is nil if the shard is silent.
-func CanSpare(t *federation.Topology, leader *admin.NodeStatus, id session.NodeID) error {
-	shard := t.ShardName(id.Shard())
-	switch {
-	case t.Replicas(id.Shard()) < 3:
-		return fmt.Errorf("%s cannot spare %s, since it has fewer than three nodes", shard, t.NodeName(id))
-	case leader == nil:
-		return fmt.Errorf("%s does not answer, and an empty node cannot recover without a majority of it; bring one back, or restore a backup", shard)
-	}
-	for r := range leader.ReplicasUp {
-		if err := leader.Unsound(r); err != nil && r != id.Replica() && leader.Hears(id) {
-			return fmt.Errorf("%s cannot spare %s while %w: %s %w", shard, t.NodeName(id), errShort, t.NodeName(id.Shard().Node(r)), err)
-		}
-	}
-	return nil
-}
-
 // restarts lists the nodes, other than gateways, that need a new process to get from one file to the other.
 func restarts(from, to *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(servers(to), func(id session.NodeID) bool {
-		return from.Node(id) == nil || to.Revoked(id) || !moves(from, to, id) && from.Credential(id) == to.Credential(id)
-	})
+	return slices.DeleteFunc(servers(to), func(id session.NodeID) bool { return !needsRestart(from, to, id) })
+}
+
+func needsRestart(from, to *federation.Topology, id session.NodeID) bool {
+	return from.Node(id) != nil && !to.Revoked(id) && (moves(from, to, id) || from.Credential(id) != to.Credential(id))
 }
 
 // placedAnew lists the nodes that are new or have moved.
@@ -291,7 +192,7 @@ func (p *Plan) describe() {
 		case wish.Revoked(id):
 			line("Revoke the credentials of %s.", wish.NodeName(id))
 		case wish.Is(id.Core(), federation.Gateway):
-			line("Renew the credentials of %s. It is shut out until you restart it with them.", wish.NodeName(id))
+			line("Renew the credentials of %s. Start it with them.", wish.NodeName(id))
 		default:
 			line("Renew the credentials of %s, and restart it.", wish.NodeName(id))
 		}

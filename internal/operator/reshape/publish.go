@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,6 +14,8 @@ import (
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 )
 
@@ -25,6 +29,18 @@ func reachable(t *federation.Topology) []session.NodeID {
 	return slices.DeleteFunc(servers(t), func(id session.NodeID) bool { return t.Node(id).API == "" || t.Revoked(id) })
 }
 
+func reachableGround(t *federation.Topology) []session.NodeID {
+	return slices.DeleteFunc(reachable(t), func(id session.NodeID) bool { return !t.Is(id.Core(), federation.Ground) })
+}
+
+// Untold lists the nodes that have no API and do not read this directory's files, so that no command can tell or ask them anything.
+func (r *Reshaper) Untold() []session.NodeID {
+	t := r.topology()
+	return slices.DeleteFunc(servers(t), func(id session.NodeID) bool {
+		return t.Node(id).API != "" || t.Revoked(id) || r.Machine.Has(id) && r.Machine.HasRun(id)
+	})
+}
+
 // survey returns the file that each of the nodes goes by. One that does not answer has the empty text.
 func (r *Reshaper) survey(ctx context.Context, nodes []session.NodeID) []string {
 	texts := make([]string, len(nodes))
@@ -36,6 +52,24 @@ func (r *Reshaper) survey(ctx context.Context, nodes []session.NodeID) []string 
 	return texts
 }
 
+var errNoGround = errors.New("no ground node answers, so the file in force is unknown; is the federation up?")
+
+// CheckUnedited fails if the directory's file has an edit that the running nodes have not taken, which Publish would pass on unchecked.
+func (r *Reshaper) CheckUnedited(ctx context.Context) error {
+	inForce, err := r.inForce(ctx, r.topology())
+	if errors.Is(err, errNoGround) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	theirs, theirErr := textOf(inForce.File)
+	ours, ourErr := textOf(r.topology().File)
+	if theirs != ours {
+		return fmt.Errorf("%s has an edit that is not in force; run `baton apply` first, or undo it", federation.FileName)
+	}
+	return errors.Join(theirErr, ourErr)
+}
+
 // inForce returns the latest revision that a ground node has, or that a run which was killed had saved and not yet offered.
 // Where nodes differ within a revision, some have read an edit in place. It returns the file of the others.
 func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*federation.Topology, error) {
@@ -44,7 +78,7 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 	if err != nil {
 		return nil, err
 	}
-	texts := r.survey(ctx, slices.DeleteFunc(reachable(saved), func(id session.NodeID) bool { return !saved.Is(id.Core(), federation.Ground) }))
+	texts := r.survey(ctx, reachableGround(saved))
 	slices.Sort(texts)
 	var latest *federation.Topology
 	for _, text := range slices.Compact(texts) {
@@ -61,7 +95,7 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 	}
 	switch {
 	case latest == nil:
-		return nil, errors.New("no ground node answers, so the file in force is unknown; is the federation up?")
+		return nil, errNoGround
 	case saved.Revision > latest.Revision:
 		return saved, saved.Succeeds(latest)
 	case saved.Revision < latest.Revision:
@@ -91,7 +125,12 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	if err != nil {
 		return err
 	}
-	if _, err := deploy.Enrol(r.Machine.Dir, t); err != nil {
+	if t.Revision > old.Revision {
+		if err := r.claim(ctx, t); err != nil {
+			return err
+		}
+	}
+	if _, err := deploy.Enrol(r.Machine.Dir, deploy.Change{From: old, To: t, Emptied: r.Emptied}); err != nil {
 		return err
 	}
 	if r.InPlace && f.Revision == old.Revision {
@@ -107,6 +146,33 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 		r.Say("Wrote revision %d. Copy %s to every machine: gateways, and nodes that are down, learn of it in no other way.", t.Revision, federation.FileName)
 	}
 	return err
+}
+
+// claim has the ground nodes that answer keep t's revision for this directory. Every
+// command asks them in the same order, so of two that want one revision, one gets it.
+func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
+	text, err := textOf(t.File)
+	if err != nil {
+		return err
+	}
+	file, err := r.sign(text)
+	if err != nil {
+		return err
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	claim, nodes := model.FileClaim{SignedFile: file, By: host + ":" + r.Machine.Dir}, reachableGround(r.topology())
+	for i, has := range r.survey(ctx, nodes) {
+		if has == "" {
+			continue
+		}
+		if refusal, ok := errors.AsType[*client.Error](r.Client.ClaimFile(ctx, nodes[i], claim)); ok && refusal.Status == http.StatusConflict {
+			return fmt.Errorf("revision %d was not written: %w", t.Revision, refusal)
+		}
+	}
+	return ctx.Err()
 }
 
 // offer gives t to those of the nodes that answer. A survey shows which have taken it.

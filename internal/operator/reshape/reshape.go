@@ -9,10 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"baton/internal/model/federation"
@@ -39,21 +36,13 @@ type Reshaper struct {
 	NoStart   bool     // a supervisor runs this machine's nodes
 	InPlace   bool     // the wish is the directory's own file, so no step may hold a part of it back
 	Abandoned []string // planes to retire without a drain
+	// Emptied are nodes that will start with empty disks, and so may get credentials that open no earlier one.
+	Emptied []session.NodeID
+	// MayStopShards lets a revocation go ahead although a ground shard needs the node.
+	MayStopShards bool
 	// LeaveRetiring does not wait for the planes that the file asks to have retired: a later `baton apply` does.
 	LeaveRetiring bool
 	Say           func(format string, args ...any)
-}
-
-// Lock keeps other changes out of a federation's directory until it is closed, or the process ends.
-func Lock(dir string) (io.Closer, error) {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("another command is changing %s: %w", dir, err), folder.Close())
-	}
-	return folder, nil
 }
 
 // Apply carries out a plan. It returns the nodes that it had no need of and that have not taken the new file.

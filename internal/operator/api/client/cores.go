@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/model/federation"
@@ -64,34 +66,38 @@ func (c *Client) OfferFile(ctx context.Context, node session.NodeID, file model.
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file", body: file}, oneNodeLimit)
 }
 
+// ClaimFile asks one node, once, to keep a revision of the federation file for this writer.
+func (c *Client) ClaimFile(ctx context.Context, node session.NodeID, claim model.FileClaim) error {
+	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file/claim", body: claim}, oneNodeLimit)
+}
+
 // OfferTokens gives one node, once, a later revision of the tokens.
 func (c *Client) OfferTokens(ctx context.Context, node session.NodeID, file model.SignedFile) error {
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/tokens", body: file}, oneNodeLimit)
 }
 
-// FileInForce returns the federation file that a running ground node goes by. It asks each once.
-func (c *Client) FileInForce(ctx context.Context) (*federation.Topology, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		text string
-		err  error
-	}
+// FileInForce returns the latest federation file that a running ground node goes by. It asks each once.
+func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, err error) {
 	nodes := c.candidates(0)
-	answers := make(chan answer, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			var a answer
-			a.text, a.err = c.NodeFile(ctx, node)
-			answers <- a
-		}()
+	texts := make([]string, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() { texts[i], _ = c.NodeFile(ctx, node) }) // one that is down has no say
 	}
-	for range nodes {
-		if a := <-answers; a.err == nil {
-			return federation.Parse("the file in force", []byte(a.text))
+	asking.Wait()
+	for _, text := range slices.Compact(slices.DeleteFunc(texts, func(text string) bool { return text == "" })) {
+		t, err := federation.Parse("the file in force", []byte(text))
+		if err != nil {
+			return nil, err
+		}
+		if latest == nil || t.Revision > latest.Revision {
+			latest = t
 		}
 	}
-	return nil, errors.New("no ground node answers")
+	if latest == nil {
+		return nil, errors.New("no ground node answers")
+	}
+	return latest, nil
 }
 
 // Status returns the status of every shard's leader, as one ground node gathers it.

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"baton/internal/model/federation"
+)
+
+// claimLasts outlasts the time from a claim to its offer, and bounds how long a command that was killed holds up those of other directories.
+const claimLasts = 30 * time.Second
+
+// fileClaim is the writer for whom a node keeps the next revision of the federation file, so that no two files share one.
+type fileClaim struct {
+	mu       sync.Mutex
+	by       string
+	revision uint64
+	until    time.Time
+}
+
+func (c *fileClaim) take(now time.Time, inForce, revision uint64, by string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case revision <= inForce:
+		return fmt.Errorf("another command has published revision %d; take %s from its directory, and edit that", inForce, federation.FileName)
+	case c.revision > inForce && c.by != by && now.Before(c.until):
+		return fmt.Errorf("a command at %s is publishing revision %d", c.by, c.revision)
+	}
+	c.by, c.revision, c.until = by, revision, now.Add(claimLasts)
+	return nil
+}

@@ -1,0 +1,199 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/base/durable"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/pki"
+	"baton/internal/operator/api/access"
+)
+
+// A node's credentials hold the only keys to its disk, and nodes/NAME belongs on the node's machine. So that it is missing
+// here proves nothing. Credentials are made from nothing only for a node with no disk to open, and otherwise from those in force.
+
+// Change is a step from the federation file in force to another.
+type Change struct {
+	From, To *federation.Topology // From is nil for a new federation
+	Emptied  []session.NodeID     // nodes that, by the operator's word, will start with empty disks
+}
+
+func (c Change) adds(id session.NodeID) bool { return c.From == nil || c.From.Node(id) == nil }
+
+// diskless reports whether a node's next start needs none of its earlier storage keys.
+func (c Change) diskless(id session.NodeID) bool {
+	if c.adds(id) || c.To.Is(id.Core(), federation.Gateway) || slices.Contains(c.Emptied, id) {
+		return true
+	}
+	was, is := c.From.Node(id), c.To.Node(id)
+	return is.MovedFrom != nil && is.Reached() != was.Reached() // a repair has left its disk at the lost site
+}
+
+func (c Change) renews(id session.NodeID) bool {
+	return !c.adds(id) && c.To.Credential(id).Serial > c.From.Credential(id).Serial
+}
+
+// needsCertificate reports whether a node's API moves to a host that its certificate does not name.
+func (c Change) needsCertificate(id session.NodeID) bool {
+	was, _ := federation.ParseEndpoint(c.From.Node(id).API) // a node need have none
+	is, _ := federation.ParseEndpoint(c.To.Node(id).API)
+	return is.TLS && (!was.TLS || was.Host != is.Host)
+}
+
+// Check fails if Enrol could not give a node what the change requires of it.
+func (c Change) Check(dir string) error {
+	for _, id := range c.To.Nodes() {
+		if c.To.Revoked(id) || c.diskless(id) || !c.renews(id) && !c.needsCertificate(id) {
+			continue
+		}
+		held, err := heldCredentials(dir, c.From, id)
+		if err != nil {
+			return err
+		}
+		if held == nil {
+			return ErrNotHere(c.To.NodeName(id))
+		}
+	}
+	return nil
+}
+
+// ErrNotHere says that a directory lacks a node's credentials, and what to do about it.
+func ErrNotHere(nodeName string) error {
+	return fmt.Errorf("%[1]s is not here or is out of date, and only it has the keys to that node's disk. Copy it from the node's machine; "+
+		"or, if that is lost and the node will start empty, add --empty-disk %[2]s", NodeDir("", nodeName), nodeName)
+}
+
+// heldCredentials returns those of a node's credentials in dir, unless later ones have been issued under t.
+func heldCredentials(dir string, t *federation.Topology, id session.NodeID) (*pki.Credentials, error) {
+	if !Enrolled(dir, t.NodeName(id)) {
+		return nil, nil
+	}
+	held, err := pki.Load(NodeDir(dir, t.NodeName(id)))
+	if err != nil {
+		return nil, err
+	}
+	serial := t.Credential(id).Serial
+	if t.Revoked(id) && serial > 0 {
+		serial-- // a revocation takes a serial, and issues nothing
+	}
+	if held.Serial < serial {
+		return nil, nil
+	}
+	return held, nil
+}
+
+// NextSerial returns a serial that shuts out all that a node has been issued, also by a command that was killed before it could publish.
+func NextSerial(dir string, t *federation.Topology, id session.NodeID) (uint32, error) {
+	serial := t.Credential(id).Serial
+	held, err := heldCredentials(dir, t, id)
+	if held != nil {
+		serial = max(serial, held.Serial)
+	}
+	return serial + 1, err
+}
+
+// Enrolled reports whether dir has a node's credentials.
+func Enrolled(dir, nodeName string) bool { return exists(NodeDir(dir, nodeName)) }
+
+// Enrolment is what Enrol has done.
+type Enrolment struct {
+	Written []session.NodeID // these got credentials or a TLS certificate
+	NotHere []session.NodeID // these were left alone, since their credentials are elsewhere
+}
+
+// Enrol gives credentials to the nodes that a change adds or renews, and a TLS certificate to each that needs one.
+func Enrol(dir string, c Change) (done Enrolment, err error) {
+	if err := c.Check(dir); err != nil {
+		return done, err
+	}
+	authority, err := Authority(dir)
+	if err != nil {
+		return done, err
+	}
+	keys, err := LoadHomeKeys(dir)
+	if err != nil {
+		return done, err
+	}
+	for _, id := range slices.DeleteFunc(c.To.Nodes(), c.To.Revoked) {
+		written, err := c.enrol(dir, authority, keys, id)
+		switch {
+		case errors.Is(err, errElsewhere):
+			done.NotHere = append(done.NotHere, id)
+		case err != nil:
+			return done, fmt.Errorf("%s: %w", c.To.NodeName(id), err)
+		case written:
+			done.Written = append(done.Written, id)
+		}
+	}
+	return done, nil
+}
+
+var errElsewhere = errors.New("the node's credentials are elsewhere")
+
+func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id session.NodeID) (written bool, err error) {
+	name, credential, inForce := c.To.NodeName(id), c.To.Credential(id), c.To
+	if c.renews(id) {
+		inForce = c.From
+	}
+	held, err := heldCredentials(dir, inForce, id)
+	switch {
+	case err != nil:
+		return false, err
+	case held == nil && !c.diskless(id):
+		return false, errElsewhere
+	case c.adds(id) && !c.To.Is(id.Core(), federation.Gateway):
+		if err := allowFirstStart(dir, name); err != nil {
+			return false, err
+		}
+	}
+	if written = held == nil || held.Serial < credential.Serial; written {
+		credentials, err := authority.Reissue(id, credential.Serial)
+		if err != nil {
+			return false, err
+		}
+		if c.To.Is(id.Core(), federation.Ground) {
+			credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
+		}
+		if held != nil {
+			credentials.FormerStorageKeys = append(held.FormerStorageKeys, held.StorageKey)
+		}
+		if err := saveCredentials(NodeDir(dir, name), credentials); err != nil {
+			return false, err
+		}
+	}
+	certified, err := certify(dir, NodeDir(dir, name), c.To.Node(id).API, credential)
+	return written || certified, err
+}
+
+// saveCredentials makes the node's directory appear, or change, whole or not at all. It keeps the API's certificate.
+func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
+	draft := nodeDir + ".new"
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(draft, 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{access.CertificateFile, access.KeyFile} {
+		err := os.Link(filepath.Join(nodeDir, name), filepath.Join(draft, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := credentials.Save(draft); err != nil {
+		return err
+	}
+	if !exists(nodeDir) {
+		return durable.Rename(draft, nodeDir)
+	}
+	if err := durable.Exchange(draft, nodeDir); err != nil {
+		return err
+	}
+	return os.RemoveAll(draft)
+}

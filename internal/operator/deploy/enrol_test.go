@@ -1,0 +1,98 @@
+package deploy
+
+import (
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+func edited(t *testing.T, from *federation.Topology, change func(*federation.File)) *federation.Topology {
+	t.Helper()
+	f := from.Clone()
+	change(&f)
+	to, err := federation.New(f)
+	must(t, err)
+	return to
+}
+
+func withSerial(t *testing.T, from *federation.Topology, id session.NodeID, serial uint32) *federation.Topology {
+	return edited(t, from, func(f *federation.File) {
+		f.SetCredential(federation.Credential{Node: from.NodeName(id), Serial: serial, API: true})
+	})
+}
+
+func refuses(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want %q", err, text)
+	}
+}
+
+func TestAMissingDirectoryIsNotANewNode(t *testing.T) {
+	dir, was := create(t, spread())
+	id := was.Nodes()[0]
+	must(t, os.RemoveAll(NodeDir(dir, "")))
+	grown, err := WithPlane(was, "", nil)
+	must(t, err)
+	_, err = Enrol(dir, Change{From: was, To: grown})
+	must(t, err)
+	for _, id := range grown.Nodes() {
+		if got, want := Enrolled(dir, grown.NodeName(id)), was.Node(id) == nil || was.Is(id.Core(), federation.Gateway); got != want {
+			t.Errorf("%s has credentials: %v", grown.NodeName(id), got)
+		}
+	}
+
+	moved := edited(t, was, func(f *federation.File) {
+		f.Cores[0].Shards[0].Nodes[0] = federation.Node{Address: netip.MustParseAddrPort("192.0.2.9:1"), API: "192.0.2.9:1"}
+	})
+	for _, to := range []*federation.Topology{moved, withSerial(t, was, id, 1)} {
+		_, err = Enrol(dir, Change{From: was, To: to})
+		if refuses(t, err, "--empty-disk ground-1.0.0"); Enrolled(dir, "ground-1.0.0") {
+			t.Fatal("it has been given keys that do not open its disk")
+		}
+	}
+	done, err := Enrol(dir, Change{From: was, To: moved, Emptied: []session.NodeID{id}})
+	if err != nil || !slices.Equal(done.Written, []session.NodeID{id}) {
+		t.Errorf("for an empty disk: %+v, %v", done, err)
+	}
+}
+
+func TestAnOldCopyOfCredentialsIsNotRenewed(t *testing.T) {
+	dir, first := create(t, spread())
+	id := first.Nodes()[0]
+	inForce := withSerial(t, first, id, 1) // renewed from another directory, with a storage key that this one lacks
+	done, err := Enrol(dir, Change{From: inForce, To: inForce})
+	if err != nil || len(done.Written) > 0 || !slices.Equal(done.NotHere, []session.NodeID{id}) {
+		t.Errorf("got %+v, %v", done, err)
+	}
+	_, err = Enrol(dir, Change{From: inForce, To: withSerial(t, first, id, 2)})
+	refuses(t, err, "is out of date")
+}
+
+func TestARenewalEndsWhatAKilledOneIssued(t *testing.T) {
+	dir, inForce := create(t, spread())
+	id := inForce.Nodes()[0]
+	var keys [][32]byte
+	var next *federation.Topology
+	var serials []uint32
+	for range 2 { // neither is published
+		held, err := Credentials(dir, "ground-1.0.0")
+		must(t, err)
+		keys, serials = append(keys, held.StorageKey), append(serials, held.Serial)
+		serial, err := NextSerial(dir, inForce, id)
+		must(t, err)
+		next = withSerial(t, inForce, id, serial)
+		_, err = Enrol(dir, Change{From: inForce, To: next})
+		must(t, err)
+	}
+	held, err := Credentials(dir, "ground-1.0.0")
+	must(t, err)
+	if next.Admits(id, serials[1]) || !next.Admits(id, held.Serial) || !slices.Equal(held.FormerStorageKeys, keys) {
+		t.Errorf("serial %d follows %v, with %d former keys", held.Serial, serials, len(held.FormerStorageKeys))
+	}
+}

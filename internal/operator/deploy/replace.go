@@ -1,0 +1,70 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"baton/internal/base/durable"
+	"baton/internal/model/session"
+)
+
+// replacedMark is in the name of a disk that was set aside.
+const replacedMark = ".replaced-"
+
+// electionPatience is how long a shard may take to be ready again after one of its nodes has stopped.
+const electionPatience = 5 * time.Second
+
+// Wipe stops a node and moves its state aside, so that it starts empty and copies its shard's. It returns
+// where the state went. It stops a running node only if the rest of the shard is ready.
+//
+// The proof that the disk can be spared is taken once the node has stopped. So of two commands on
+// different machines, which no lock reaches, at least one sees that the other's node is gone.
+func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, err error) {
+	p := m.process(id)
+	if m.Topology.Replicas(id.Shard()) < 3 {
+		return "", fmt.Errorf("the shard of %s has fewer than three nodes, so it could not rebuild one", p.name)
+	}
+	lock, err := m.lockShard(id.Shard())
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	if m.Runs(id) {
+		err = m.withdraw(ctx, id)
+	} else {
+		err = m.canRebuild(ctx, id)
+	}
+	if err != nil {
+		return "", err
+	}
+	if err := m.checkPorts(id); err != nil {
+		return "", fmt.Errorf("%s seems to run, though `baton up` did not start it; stop it first: %w", p.name, err)
+	}
+	if !p.hasDisk() {
+		return "", nil
+	}
+	aside = DataDir(m.Dir, fmt.Sprintf("%s%s%d", p.name, replacedMark, time.Now().Unix()))
+	return aside, durable.Rename(DataDir(m.Dir, p.name), aside)
+}
+
+// withdraw stops a node that its shard can do without. It starts it again if the shard then turns out to need it.
+func (m *Machine) withdraw(ctx context.Context, id session.NodeID) error {
+	if err := m.peersReady(ctx, id); err != nil {
+		return err
+	}
+	p := m.process(id)
+	if _, err := p.stop(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
+	for giveUp := time.Now().Add(electionPatience); ; {
+		err := m.peersReady(ctx, id)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(giveUp) || pause(ctx, pollEvery) != nil {
+			return errors.Join(err, p.start(m.Executable, false))
+		}
+	}
+}

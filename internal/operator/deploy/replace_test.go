@@ -1,0 +1,56 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// stalledShard is the peers of a stopped node. None is ready.
+type stalledShard map[int]admin.NodeStatus
+
+func (stalledShard) Ready(context.Context, session.NodeID) error {
+	return errors.New("it is recovering")
+}
+
+func (s stalledShard) NodeStatus(_ context.Context, id session.NodeID) (admin.NodeStatus, error) {
+	return s[id.Replica()], nil
+}
+
+func TestReplaceLeavesWhatMayBeTheOnlyCopy(t *testing.T) {
+	dir, topology := create(t, DefaultLayout())
+	m, id := Machine{Dir: dir, Topology: topology}, topology.Nodes()[0]
+	must(t, writeMark(federation.RememberedPath(DataDir(dir, "ground-1.0.0"))))
+	halfFilled := admin.NodeStatus{Term: 3, Suspect: true}
+	for what, stale := range map[string]admin.NodeStatus{
+		"restarted":                {Term: 2, Applied: 100, Suspect: true},
+		"restarted, once a pair's": {Term: 2, Applied: 100, Suspect: true, VotedOut: []int{1}},
+		"cut off, once a pair's":   {Term: 2, Applied: 100, VotedOut: []int{1}},
+		"voted out":                {Term: 2, Applied: 100, Forwarding: true, VotedOut: []int{2}},
+	} {
+		m.Prober = stalledShard{1: halfFilled, 2: stale}
+		_, err := m.Wipe(t.Context(), id)
+		if refuses(t, err, "start it as it is"); !m.process(id).hasDisk() {
+			t.Fatalf("the disk is gone, beside a half-filled peer and one that is %s", what)
+		}
+	}
+	m.Prober = stalledShard{1: halfFilled, 2: {Term: 3, Forwarding: true, VotedOut: []int{1}}}
+	if err := m.canRebuild(t.Context(), id); err != nil {
+		t.Errorf("beside a partner that vouches for it: %v", err)
+	}
+}
+
+func TestOneCommandAtATimeTakesANodeOutOfAShard(t *testing.T) {
+	dir, topology := create(t, DefaultLayout())
+	m, id := Machine{Dir: dir, Topology: topology, Prober: stalledShard{}}, topology.Nodes()[0]
+	lock, err := m.lockShard(id.Shard())
+	must(t, err)
+	_, err = m.Wipe(t.Context(), id)
+	refuses(t, err, "another command is restarting or replacing")
+	refuses(t, m.restart(t.Context(), id), "another command is restarting or replacing")
+	must(t, lock.Close())
+}

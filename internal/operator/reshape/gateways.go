@@ -1,0 +1,117 @@
+package reshape
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// gatewayPatience is how long the anchors may take to notice that a gateway has stopped, or has read a new file.
+const gatewayPatience = 4 * time.Second
+
+// hearsay is what the ground nodes know of the gateway nodes, which have no API.
+type hearsay struct {
+	up, joined map[session.NodeID]bool
+	revision   map[session.NodeID]uint64
+}
+
+func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology) hearsay {
+	h := hearsay{map[session.NodeID]bool{}, map[session.NodeID]bool{}, map[session.NodeID]uint64{}}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, id := range reachableGround(t) {
+		asking.Go(func() {
+			status, _ := r.Client.NodeStatus(ctx, id) // one that is down has no say
+			mu.Lock()
+			defer mu.Unlock()
+			for _, g := range status.Gateways {
+				h.up[g.Gateway], h.joined[g.Gateway] = h.up[g.Gateway] || g.Up, h.joined[g.Gateway] || g.Joined
+			}
+			for _, f := range status.GatewayFiles {
+				h.joined[f.Gateway], h.revision[f.Gateway] = true, max(h.revision[f.Gateway], f.Revision)
+			}
+		})
+	}
+	asking.Wait()
+	return h
+}
+
+// checkGatewayChanges refuses a change that would give traffic to gateway nodes that do not run, or cut one off with its last counts unsaved.
+func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federation.Topology) error {
+	for _, id := range from.GatewaysInService() {
+		for _, route := range wish.Core(id.Core()).Routes {
+			if wish.Node(id).Retire && len(wish.GatewayNodes(session.AddressOf(route.Addr()))) == 0 {
+				return fmt.Errorf("no gateway node would be left for %v; add another first, or take out the route", route)
+			}
+		}
+	}
+	if len(displaced(from, wish))+len(from.Rerouted(wish)) == 0 {
+		return nil // a revocation need not wait for their answers
+	}
+	var why error
+	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // why has the outcome
+		why = r.askAboutGateways(ctx, from).allows(from, wish)
+		return why
+	})
+	return errors.Join(why, ctx.Err())
+}
+
+// displaced lists the gateway nodes that need a new process to get from one file to the other.
+func displaced(from, wish *federation.Topology) []session.NodeID {
+	return slices.DeleteFunc(slices.Clone(from.GatewaysInService()), func(id session.NodeID) bool { return !needsRestart(from, wish, id) })
+}
+
+func (h hearsay) allows(from, wish *federation.Topology) error {
+	runs := func(id session.NodeID) bool { return h.up[id] }
+	for _, id := range displaced(from, wish) {
+		if runs(id) {
+			return fmt.Errorf("%s is running, and would be shut out before its counts are saved; stop it first, or revoke it if it was stolen", from.NodeName(id))
+		}
+	}
+	for _, a := range from.Rerouted(wish) {
+		next := wish.GatewayNodes(a)
+		if len(next) == 0 || slices.ContainsFunc(next, runs) || !slices.ContainsFunc(from.GatewayNodes(a), runs) {
+			continue
+		}
+		return fmt.Errorf("calls to %v would drop, because they would go to %s, which does not run. "+
+			"Start it first: a new one can be added with no other change, and a new gateway core with no routes", a, wish.NodeName(next[0]))
+	}
+	return nil
+}
+
+// GatewaysBehind returns the gateway nodes that have joined, and are not known to go by the file in force.
+// They learn of it from their own machines only, and until then trust whomever it revokes.
+func (r *Reshaper) GatewaysBehind(ctx context.Context) (behind []session.NodeID) {
+	t := r.topology()
+	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // behind has the outcome
+		h := r.askAboutGateways(ctx, t)
+		behind = slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return !h.joined[id] || t.Revoked(id) || h.revision[id] >= t.Revision })
+		if slices.ContainsFunc(behind, func(id session.NodeID) bool { return h.up[id] }) {
+			return federation.ErrBehind
+		}
+		return nil
+	})
+	return behind
+}
+
+// checkGateways fails if a gateway that a shard's leader reaches has yet to be given the file.
+// It cannot find the nodes that have moved, and would lose the shard with the last.
+func checkGateways(t *federation.Topology, leader *admin.NodeStatus) error {
+	for _, link := range leader.Links {
+		if t.Revision == 0 || !link.Up || !t.Is(link.Core, federation.Gateway) {
+			continue
+		}
+		files := slices.DeleteFunc(slices.Clone(leader.GatewayFiles), func(f admin.GatewayFile) bool { return f.Gateway.Core() != link.Core })
+		if len(files) == 0 || slices.ContainsFunc(files, func(f admin.GatewayFile) bool { return f.Revision < t.Revision }) {
+			return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.Core(link.Core).Name, t.Revision, federation.FileName)
+		}
+	}
+	return nil
+}

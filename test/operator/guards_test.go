@@ -1,0 +1,187 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/operator/deploy"
+)
+
+func TestUpFoundsNothingWhileItsVolumeIsAway(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.provision(1)
+	s.ok("down")
+	volume := t.TempDir()
+	for _, name := range []string{"data", "run"} {
+		must(t, os.Rename(filepath.Join(s.dir, name), filepath.Join(volume, name)))
+	}
+	s.says(2, "is its volume mounted?", "up")
+	for _, name := range []string{"data", "run"} {
+		must(t, os.Rename(filepath.Join(volume, name), filepath.Join(s.dir, name)))
+	}
+	s.ok("up")
+	s.subscriber(s.imsi(0))
+}
+
+func TestAFirstStartMayFollowAPlainOne(t *testing.T) {
+	t.Parallel()
+	operator := newSite(t)
+	operator.says(0, "baton up --first-start", "init", "--dir", filepath.Join(t.TempDir(), "elsewhere"), "--host", "192.0.2.1,192.0.2.2,192.0.2.3")
+	operator.ok("init", "--ground", "1", "--planes", "0", "--port", fmt.Sprint(freePorts(t)))
+	s := operator.copyFiles()
+	t.Cleanup(func() { s.ok("down") })
+	for r := range 3 { // as if each were on a machine of its own
+		s.says(2, "give it `baton up --first-start ground-1.0`", "up", fmt.Sprint("ground-1.0.", r), "--wait", "1ms")
+	}
+	s.ok("up", "--first-start", "--wait", "40s")
+}
+
+func TestNodesAreFoundWithoutTheirPidFiles(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.ok("down", "ground-1.0.2")
+	stop := s.supervise("ground-1.0.2")
+	s.allAreReady()
+	s.says(2, "`baton up` did not start it", "replace", "ground-1.0.2")
+	must(t, os.RemoveAll(filepath.Join(s.dir, "run")))
+	s.says(0, "caught up", "replace", "ground-1.0.1")
+	stop()
+	s.says(0, "Stopped 2 nodes", "down")
+}
+
+func (s *site) allAreReady() {
+	s.t.Helper()
+	api := s.client()
+	for _, id := range s.topology().Nodes() {
+		if s.topology().Node(id).API != "" {
+			eventually(s.t, func() error { return api.Ready(s.t.Context(), id) })
+		}
+	}
+}
+
+func TestNoCommandIssuesKeysThatLockADisk(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	operator := s.copyFiles()
+	must(t, os.RemoveAll(deploy.NodeDir(operator.dir, "")))
+	operator.says(1, "Nothing was issued to 3 nodes", "enrol")
+	operator.says(2, "nodes/ground-1.0.1 is not here", "credentials", "renew", "ground-1.0.1", "--no-start")
+	operator.ok("add-plane")
+	if deploy.Enrolled(operator.dir, "ground-1.0.1") || !deploy.Enrolled(operator.dir, "plane-1.0.0") {
+		t.Error("the wrong nodes have credentials")
+	}
+}
+
+func TestOfTwoDirectoriesOneGetsARevision(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	first, second := s.copyFiles(), s.copyFiles()
+	longer := s.wish(func(f *federation.File) { f.Lease *= 2 })
+	// The first stops between its claim and its offer, for want of a key.
+	key := filepath.Join(first.dir, "secrets", "home.key")
+	must(t, os.Rename(key, key+".away"))
+	first.says(2, "home.key", "apply", "--no-start", longer)
+	second.says(2, "is publishing revision 1", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 3 }))
+	must(t, os.Rename(key+".away", key))
+	first.says(0, "Revision 1 is in force", "apply", "--no-start", longer)
+}
+
+func TestAddPlanePublishesNoUncheckedEdit(t *testing.T) {
+	t.Parallel()
+	operator := start(t, "--ground", "1", "--planes", "0").copyFiles()
+	operator.edit(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0] = onPort(freePorts(t)) })
+	operator.says(2, "has an edit that is not in force", "add-plane")
+}
+
+func TestARevocationStopsNoShardUnasked(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.kill("ground-1.0.0")
+	s.statusShows("ground-1.0.0 is down, and has been voted out")
+	s.says(2, "would lose its majority and stop, since ground-1.0.0 is not ready", "credentials", "revoke", "ground-1.0.1", "--no-start")
+	s.says(1, "Revoke the credentials of ground-1.0.1", "credentials", "revoke", "ground-1.0.1", "--no-start", "--even-if-it-stops")
+}
+
+func TestARevocationNamesThoseThatItCouldNotTell(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.ok("init", "--ground", "1", "--planes", "1", "--port", fmt.Sprint(freePorts(t)))
+	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[2].API = "" })
+	s.up()
+	s.provision(1)
+	s.street(1)
+	s.statusShows("gateway.0.0 up")
+	operator := s.copyFiles() // the gateway and the nodes do not read its file
+	operator.says(2, "gateway.0.0 is running", "credentials", "renew", "gateway", "--no-start")
+	operator.says(1, "plane-1.0.2, at "+s.topology().Cores[1].Shards[0].Nodes[2].Reached()+", has no `api`", "credentials", "revoke", "plane-1.0.0", "--no-start")
+	must(t, operator.topology().Save(filepath.Join(s.dir, federation.FileName)))
+	eventually(t, func() error {
+		if stdout, stderr, code := s.run("credentials", "revoke", "plane-1.0.0"); code != 0 {
+			return errors.New(stdout + stderr)
+		}
+		return nil
+	})
+}
+
+func TestARevocationNamesAGatewayThatLacksTheFile(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.provision(1)
+	s.street(1)
+	s.statusShows("gateway.0.0 up")
+	s.copyFiles().says(1, "gateway.0.0, at 127.0.0.1", "credentials", "revoke", "ground-1.0.2", "--no-start")
+}
+
+// The file is as a run leaves it that is killed after its first step. Then a sibling restarts, and waits for the moved node.
+func TestApplyStartsTheNodeThatItsStalledShardWaitsFor(t *testing.T) {
+	t.Parallel()
+	s, port := start(t, "--ground", "1", "--planes", "1"), freePorts(t)
+	move := func(nodes int) func(*federation.File) {
+		return func(f *federation.File) {
+			f.Revision = 1
+			for r := range nodes {
+				f.Cores[1].Shards[0].Nodes[r] = onPort(port + r)
+			}
+		}
+	}
+	s.kill("plane-1.0.0", "plane-1.0.1") // too close together for either to be voted out
+	s.edit(move(1))
+	s.says(2, "not ready", "up", "plane-1.0.1", "--wait", "1ms")
+	s.says(0, "is in force", "apply", s.wish(move(2)), "--wait", "40s")
+	s.allIsWell()
+}
+
+func TestANodeWhoseNameFailsDoesNotStartDeaf(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.ok("init", "--ground", "1", "--planes", "0", "--replicas", "1", "--port", fmt.Sprint(freePorts(t)))
+	s.edit(func(f *federation.File) {
+		for _, c := range f.Cores {
+			c.Shards[0].Nodes[0].Host = "baton.onion" // no name server is asked for it (RFC 7686)
+		}
+	})
+	s.env = []string{"GODEBUG=netdns=go"}
+	for _, args := range [][]string{{"node", "--name", "ground-1.0.0", "--first-start"}, {"gateway"}} {
+		cmd := s.command(args...)
+		deaf := time.AfterFunc(20*time.Second, func() { _ = cmd.Process.Kill() })
+		out, _ := cmd.CombinedOutput()
+		if deaf.Stop(); string(out) != "baton: its own name, baton.onion, does not resolve\n" {
+			t.Errorf("baton %s said: %s", args[0], out)
+		}
+	}
+}
+
+func TestRestartBringsInACertificateThatHasJustBeenReplaced(t *testing.T) {
+	t.Parallel()
+	s := startUnderTLS(t)
+	s.endCertificate("ground-1.0.2", time.Now().Add(-time.Hour))
+	s.reports("certificate has expired")
+	s.endCertificate("ground-1.0.2", time.Now().AddDate(1, 0, 0))
+	s.says(0, "Restarted 1 nodes", "restart", "ground-1.0.2")
+}
