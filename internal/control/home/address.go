@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // pool allocates one block in constant time, however full it is: first the
@@ -98,6 +99,20 @@ func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *poo
 		}
 	}
 	return nil
+}
+
+// warnOfFullAnchors names each ground core at which this home has no address left. The totals hide that, and a subscriber may be bound to one core.
+func (s *State) warnOfFullAnchors(st *admin.NodeStatus) {
+	free := map[session.CoreID]uint32{}
+	for i, anchor := range s.grounds.GroundShards {
+		free[anchor.Core()] += s.pools[i].Size - s.pools[i].held
+	}
+	for _, core := range s.grounds.Grounds {
+		if free[core] == 0 {
+			text := "it has no address left at " + s.grounds.Core(core).Name + ", and refuses the attaches of subscribers that can have no other anchor"
+			st.Warnings = append(st.Warnings, admin.Warning{Code: "anchor_full", Text: text})
+		}
+	}
 }
 
 // retire frees an address once its anchor has applied everything fed to it so far. Serving cores may be awaited too.

@@ -194,4 +194,5 @@ func (s *State) Describe(st *admin.NodeStatus) {
 		st.AddressesHeld += int(s.pools[i].held)
 		st.AddressesFree += int(s.pools[i].Size - s.pools[i].held)
 	}
+	s.warnOfFullAnchors(st)
 }

@@ -1,7 +1,9 @@
 # Prometheus alert rules for Baton. They expect a scrape job named "baton".
+# Each group sets its interval, since at the default of a minute an outage of under two could pass unseen.
 # A range covers at least a scrape and an evaluation at Prometheus's default intervals of a minute, so no rise falls between two.
 groups:
   - name: baton-nodes
+    interval: 5s
     rules:
       - alert: BatonNodeDown
         expr: up{job="baton"} == 0
@@ -43,6 +45,7 @@ groups:
           summary: "{{ $labels.node }} reports {{ $labels.code }}. Run baton status for the text."
 
   - name: baton-service
+    interval: 5s
     rules:
       - alert: BatonCutOffFromHome
         expr: >-
@@ -53,7 +56,9 @@ groups:
         annotations:
           summary: "{{ $labels.shard }} has no word from {{ $labels.home }}. It refuses that home's attaches and handovers, and stops serving them when its lease ends."
       - alert: BatonNoGateway
-        expr: max by (core, shard) (baton_warnings{code="no_gateway"}) > 0
+        expr: >- # a node that is cut off warns too, while the rest of its shard carries the traffic
+          max by (core, shard) (baton_warnings{code="no_gateway"}) > 0
+          unless on (shard) (baton_gateway_up == 1 unless on (node) baton_warnings{code="no_gateway"})
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -101,6 +106,7 @@ groups:
           summary: "Over 1% of the handovers to {{ $labels.core }} silence a call for more than 50 ms. Check its CPU and its radio link."
 
   - name: baton-capacity
+    interval: 5s
     rules:
       - alert: BatonCallsShed
         expr: max by (core, shard) (increase(baton_shedding_calls_seconds_total[5m])) > 0.3

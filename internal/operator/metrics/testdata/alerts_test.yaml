@@ -86,3 +86,16 @@ tests:
       - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="BatonDown"}', value: 1}]
+
+  - name: one node of an anchor is cut off, and another anchor loses one of two routes
+    interval: 1m
+    input_series:
+      - {series: 'baton_warnings{core="a", shard="a.0", node="a.0.0", code="no_gateway"}', values: 1x3}
+      - {series: 'baton_gateway_up{core="a", shard="a.0", node="a.0.0", gateway="g.0.0"}', values: 0x3}
+      - {series: 'baton_gateway_up{core="a", shard="a.0", node="a.0.1", gateway="g.0.0"}', values: 1x3}
+      - {series: 'baton_warnings{core="b", shard="b.0", node="b.0.0", code="no_gateway"}', values: 1x3}
+      - {series: 'baton_gateway_up{core="b", shard="b.0", node="b.0.0", gateway="g.0.0"}', values: 1x3}
+    promql_expr_test:
+      - expr: count by (shard) (ALERTS{alertname="BatonNoGateway", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{shard="b.0"}', value: 1}]
