@@ -61,7 +61,7 @@ func phoneCommand() *cobra.Command {
 		if p.SIM, err = o.sim(p.Topology, args[0]); err != nil {
 			return err
 		}
-		if p.Routes, err = o.prefixes(p.Topology, *place); err != nil {
+		if p.Routes, err = o.prefixes(); err != nil {
 			return err
 		}
 		if p.Coverage, err = o.coverage(cmd, p.Topology, p.Log); err != nil {
@@ -106,10 +106,7 @@ func (o *phoneOptions) sim(t *federation.Topology, path string) (sim phone.SIM, 
 	return phone.SIM{IMSI: row.IMSI, K: row.K, OPc: row.OPc}, nil
 }
 
-func (o *phoneOptions) prefixes(t *federation.Topology, place tunnel.Place) ([]netip.Prefix, error) {
-	if len(o.routes) == 0 {
-		return tunnel.DefaultRoutes(t, place), nil
-	}
+func (o *phoneOptions) prefixes() ([]netip.Prefix, error) {
 	var prefixes []netip.Prefix
 	for _, text := range o.routes {
 		prefix, err := netip.ParsePrefix(text)

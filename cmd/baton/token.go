@@ -20,7 +20,7 @@ func init() {
 
 func tokenCreateCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print it this once", Args: cobra.ExactArgs(1)}
-	role := cmd.Flags().String("role", string(access.Reader), "reader, billing, amf or admin")
+	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, amf, local-amf or admin")
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {

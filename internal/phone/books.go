@@ -47,6 +47,7 @@ type books struct {
 	closeAt     mono.Time // their next tick, or zero
 	reportAt    mono.Time // zero if no report is due
 	reportedAt  mono.Time
+	declines    bool      // its user can be given no packet
 	takesData   bool      // it has, so records may come fast
 	unheardAt   mono.Time // since when its reports seem to reach nobody, or zero: see unheard.go
 	closed      bool      // it is about to be switched off, and handles no more packets

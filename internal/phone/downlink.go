@@ -101,7 +101,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		b.heardFrom(p, from.Node)
 	}
 	s := b.sourceOf(p, &origin, &packet)
-	if s == nil || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) || !b.affords(p, packet.Size) {
+	if s == nil || p.declines || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) || !b.affords(p, packet.Size) {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)
@@ -115,6 +115,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		p.takesData = true
 	}
 }
+
+// SetTaking says whether the phone's user can be given packets. While it cannot, they are lost, and not billed.
+func (b *Beam) SetTaking(i Index, taking bool) { b.phones[i].declines = !taking }
 
 func (b *Beam) tookVoice(p *phone) {
 	p.flows.voiceTakenAt = b.now

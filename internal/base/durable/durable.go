@@ -21,6 +21,9 @@ func Write(path string, perm fs.FileMode, fill func(io.Writer) error) (err error
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	if err := keepOwner(file.File, path); err != nil {
+		return err
+	}
 	if err := fill(file); err != nil {
 		return err
 	}
@@ -70,10 +73,27 @@ func MkdirAll(dir string, perm fs.FileMode) error {
 	return syncParent(dir)
 }
 
-func syncParent(path string) error {
-	dir, err := os.Open(filepath.Dir(path))
+// Sync puts on disk what has been written to a file, or the names in a directory.
+func Sync(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func syncParent(path string) error { return Sync(filepath.Dir(path)) }
+
+// keepOwner gives a new file the owner and group of the one that it replaces, so that the same programs can read it.
+// Only root can give a file away, and others only to a group of their own.
+func keepOwner(file *os.File, path string) error {
+	var old unix.Stat_t
+	if unix.Stat(path, &old) != nil {
+		return nil // there is none
+	}
+	err := errors.Join(file.Chown(-1, int(old.Gid)), file.Chown(int(old.Uid), -1))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
 }

@@ -142,6 +142,16 @@ func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
 	return admin.Vector{RAND: v.RAND, AUTN: v.AUTN, XRESStar: v.XRESStar, KAUSF: v.KAUSF}
 }
 
+// Confirm judges the response to a vector. The subscriber may have been barred, deleted or given new keys since that was made.
+func (s *State) Confirm(q *admin.Confirm) admin.Confirmed {
+	_, sub := s.find(q.IMSI)
+	_, cause := vet(sub, false, q.RAND, [14]byte{})
+	if cause == session.CauseNone && !session.Same(q.RESStar, aka.NewVector(sub.keys(), 0, q.RAND, q.ServingNetwork).XRESStar) {
+		cause = session.CauseAuthentication
+	}
+	return admin.Confirmed{Cause: cause}
+}
+
 // Caller is a phone that awaits a challenge. Only the home's Phones look inside Relay.
 type Caller struct {
 	Relay       peer.Relay

@@ -162,21 +162,6 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.Counters["activations"], st.Counters["releases"] = s.tally.activations, s.tally.releases
 	st.GapBuckets = slices.Clone(s.tally.gaps)
 	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)+s.streams.Backlog(stream.Counts)+len(s.drafts.byRef)
-	for _, e := range s.list {
-		if e.Spare != nil {
-			st.Staged++
-		}
-		switch e.Phase {
-		case Staged:
-			st.Staged++
-		case Serving:
-			if st.Serving++; e.Grant.Epoch != 0 {
-				st.Granted++
-			}
-		default:
-			st.Released++
-		}
-	}
 }
 
 // Replace tells the edge how s differs from the state that it replaces.

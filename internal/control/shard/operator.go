@@ -198,6 +198,8 @@ func (s *Shard) read(request any) any {
 		return m.home.Info()
 	case admin.Survey:
 		return m.survey(&r)
+	case admin.Confirm:
+		return m.home.Confirm(&r)
 	case admin.ListPlans:
 		return m.home.Plans()
 	case admin.GetSubscribers:

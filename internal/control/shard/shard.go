@@ -74,6 +74,7 @@ const (
 
 // Shard is one replica of a shard.
 type Shard struct {
+	census serving.Census
 	cfg    Config
 	ground bool
 	random *rand.ChaCha8
@@ -239,6 +240,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	if m.serving.Describe(&st); s.ground {
 		m.home.Describe(&st)
 	}
+	s.census.Describe(s.now, m.serving, &st)
 	s.leases.Describe(s.now, &st)
 	s.calls.describe(s.now, &st)
 	s.gatewayFiles.describe(s.now, &st)

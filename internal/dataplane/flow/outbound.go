@@ -218,6 +218,9 @@ func (o *Outbound) Doubt(far session.Address, heard frame.Incarnation) {
 	}
 }
 
+// HasFlows reports whether any receiver has ever been known.
+func (o *Outbound) HasFlows() bool { return len(o.flows) > 0 }
+
 // Find returns the flow to a receiver at an address, or nil.
 func (o *Outbound) Find(far session.Address, to frame.Incarnation) *Flow {
 	for _, f := range o.flows {

@@ -10,8 +10,12 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// heldBitsPerS bounds the packets that are held for all phones together, so that a scan of the pools cannot fill the memory.
-const heldBitsPerS = 256_000_000
+// A scan of the pools cannot fill the memory. heldBitsPerS bounds the packets that are held for all phones together,
+// in which a new address counts as phoneBytes. An address that nobody answers for is forgotten with its packets.
+const (
+	heldBitsPerS = 256_000_000
+	phoneBytes   = 600
+)
 
 // SendPacket sends a packet towards a phone, by two legs if it is voice. It drops one that is not IPv4, exceeds session.MTU or is for no pool.
 func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
@@ -25,7 +29,15 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		return
 	}
 	g.links.Now = now
-	p := g.phones.at(now, a, g.receivers.Next(downlinkLinks, downlinkLead, (*phone).prefetchDownlink))
+	p := g.phones.get(a, g.receivers.Next(downlinkLinks, downlinkLead, (*phone).prefetchDownlink))
+	if p == nil {
+		if !g.heldRate.Allows(now, flow.Cost(phoneBytes, heldBitsPerS), time.Second) {
+			return
+		}
+		p = g.phones.at(now, a, nil)
+		g.asked = append(g.asked, queued{p, now})
+	}
+	p.usedAt = now
 	if p.standing.Held(now) && ip.Voice() {
 		return
 	}
@@ -67,5 +79,10 @@ func (g *Gateway) flowTo(p *phone, ip session.Packet) *flow.Flow {
 // freeHeld frees the packets that no answer has come for, and returns when to call it again.
 func (g *Gateway) freeHeld(now mono.Time) mono.Time {
 	const freedAfter = 2 * flow.HeldFor // by when those that came just after the Ask have expired too
-	return g.asked.take(now, freedAfter, func(q queued) { q.p.downlink.Unanswered(now) })
+	return g.asked.take(now, freedAfter, func(q queued) {
+		p := q.p
+		if waiting := p.downlink.Unanswered(now); p.address != 0 && len(waiting) == 0 && len(p.uplinks) == 0 && !p.downlink.HasFlows() {
+			g.phones.forget(p)
+		}
+	})
 }

@@ -42,6 +42,7 @@ type phone struct {
 
 	// and few packets these.
 	forgotten uint64    // no flow begins for a session up to this one
+	place     int       // in phones.all
 	passedAt  mono.Time // when a node that is stopping last passed the phone on
 }
 
@@ -86,14 +87,19 @@ func newPhones(self session.NodeID, random *rand.Rand) phones {
 	return phones{current: frame.GatewayIncarnation(self, 1+frame.Life(random.Uint32N(lives-1))), random: random}
 }
 
-// at returns the phone of an address, which it adds if need be. expected may be that phone, another, or nil.
-func (ps *phones) at(now mono.Time, a session.Address, expected *phone) *phone {
-	p := expected
-	if p == nil || p.address != a {
-		p = ps.byAddress.Get(a)
+// get returns the phone of an address, or nil. expected may be that phone, another, or nil.
+func (ps *phones) get(a session.Address, expected *phone) *phone {
+	if expected != nil && expected.address == a {
+		return expected
 	}
+	return ps.byAddress.Get(a)
+}
+
+// at is get, but adds the phone if need be.
+func (ps *phones) at(now mono.Time, a session.Address, expected *phone) *phone {
+	p := ps.get(a, expected)
 	if p == nil {
-		p = &phone{address: a, origin: 1 + ps.random.Uint64N(frame.MaxGatewayOrigin-1)}
+		p = &phone{address: a, place: len(ps.all), origin: 1 + ps.random.Uint64N(frame.MaxGatewayOrigin-1)}
 		p.uplinks = p.room[:0]
 		ps.byAddress.Put(a, p)
 		ps.all = append(ps.all, p)
@@ -153,17 +159,22 @@ func (ps *phones) sweep(now mono.Time, visit func(*phone)) mono.Time {
 	ps.sweepAt = now.Add(sweepEvery)
 	for range min(len(ps.all), sweepBatch) {
 		ps.swept = (ps.swept + 1) % len(ps.all)
-		p, last := ps.all[ps.swept], len(ps.all)-1
+		p := ps.all[ps.swept]
 		visit(p)
 		p.forgetEarlierSessions()
 		if len(p.uplinks) == 0 && now.Sub(p.usedAt) > forgetAfter {
-			ps.byAddress.Delete(p.address)
-			p.address = 0 // it may still be expected
-			ps.all[ps.swept], ps.all[last] = ps.all[last], nil
-			ps.all = ps.all[:last]
+			ps.forget(p)
 		}
 	}
 	return ps.sweepAt
+}
+
+func (ps *phones) forget(p *phone) {
+	ps.byAddress.Delete(p.address)
+	p.address = 0 // it may still be expected, or queued
+	last := len(ps.all) - 1
+	ps.all[p.place], ps.all[last].place = ps.all[last], p.place
+	ps.all[last], ps.all = nil, ps.all[:last]
 }
 
 // forgetEarlierSessions drops the flows that another has outlived by forgetAfter. Sessions are numbered as their attaches

@@ -4,32 +4,37 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/felixge/httpsnoop"
 	"gopkg.in/natefinch/lumberjack.v2"
 
+	"baton/internal/base/durable"
 	"baton/internal/operator/api/access"
 )
 
-const auditFormat = 1
+const (
+	auditFormat = 1
+	// maxAuditedRequest is in characters. No request that can succeed is longer.
+	maxAuditedRequest = 300
+)
 
-// auditLog is a node's record of the changes that were asked of it. A request
-// is written before it is carried out, and refused if it cannot be written.
+// auditLog is a node's record of the changes that were asked of it, and of the attempts by too low a role. A request
+// is on disk before it is carried out, and refused if it cannot be written.
+// Each role has files of its own, so that none can push another's history out.
 type auditLog struct {
 	log      *slog.Logger
+	limit    time.Duration // for a line to reach the disk
 	failures atomic.Uint64
-
-	mu   sync.Mutex
-	file *lumberjack.Logger
-	left fs.FileInfo // the file as the last line left it
+	files    map[access.Role]*auditFile
 }
 
 // auditLine is a request, or with a Status its answer. The two share an ID.
@@ -47,47 +52,133 @@ type auditLine struct {
 type auditKey struct{}
 
 func newAuditLog(dataDir string, log *slog.Logger) *auditLog {
-	return &auditLog{log: log, file: &lumberjack.Logger{Filename: filepath.Join(dataDir, "audit", "audit.jsonl"), MaxSize: 100, MaxBackups: 10}}
+	a := &auditLog{log: log, limit: callLimit, files: map[access.Role]*auditFile{}}
+	for _, role := range access.Roles {
+		name := string(role)
+		if role == access.Admin {
+			name = "audit"
+		}
+		a.files[role] = &auditFile{
+			file:    &lumberjack.Logger{Filename: filepath.Join(dataDir, "audit", name+".jsonl"), MaxSize: 100, MaxBackups: 10},
+			waiting: make(chan auditWrite), writing: make(chan struct{}, 1),
+		}
+	}
+	return a
 }
 
 func (a *auditLog) around(w http.ResponseWriter, r *http.Request, token access.Token, next http.HandlerFunc) {
-	line := &auditLine{Format: auditFormat, ID: rand.Text()[:12], Token: token.Name, From: r.RemoteAddr, Request: r.Method + " " + r.URL.Path}
-	if !a.write(line) {
+	request := fmt.Sprintf("%.*s", maxAuditedRequest, r.Method+" "+r.URL.Path)
+	line := &auditLine{Format: auditFormat, ID: rand.Text()[:12], Token: token.Name, From: r.RemoteAddr, Request: request}
+	if !a.write(token.Role, line) {
 		refuse(w, http.StatusServiceUnavailable, "this node cannot write its audit log, so it changes nothing; use another")
 		return
 	}
 	line.Status = httpsnoop.CaptureMetrics(next, w, r.WithContext(context.WithValue(r.Context(), auditKey{}, line))).Code
-	a.write(line)
+	a.write(token.Role, line)
 }
 
-func (a *auditLog) write(line *auditLine) (ok bool) {
+func (a *auditLog) write(role access.Role, line *auditLine) (ok bool) {
 	line.Time = time.Now().UTC()
-	if err := a.append(line); err != nil {
+	text, err := json.Marshal(line)
+	if err == nil {
+		err = a.files[role].append(auditWrite{append(text, '\n'), line.Status == 0, make(chan error, 1)}, a.limit)
+	}
+	if err != nil {
 		a.failures.Add(1)
 		a.log.Error("cannot write the audit log", "error", err)
-		return false
 	}
-	return true
+	return err == nil
 }
 
-// append opens the log again if somebody has moved, removed or emptied it since the last line.
-func (a *auditLog) append(line *auditLine) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	found, err := os.Stat(a.file.Filename)
-	if err != nil || !os.SameFile(found, a.left) || found.Size() != a.left.Size() {
-		if err := a.file.Close(); err != nil {
-			return err
+// close leaves alone a file whose disk is busy, since that may hang.
+func (a *auditLog) close() (err error) {
+	for _, f := range a.files {
+		select {
+		case f.writing <- struct{}{}:
+			err = errors.Join(err, f.file.Close())
+			<-f.writing
+		default:
 		}
 	}
-	if err := json.NewEncoder(a.file).Encode(line); err != nil {
-		return err
-	}
-	a.left, err = os.Stat(a.file.Filename)
 	return err
 }
 
-func (a *auditLog) close() error { return a.file.Close() }
-
 // audit says what an audited request was about. The detail must hold no keys.
 func audit(ctx context.Context, detail any) { ctx.Value(auditKey{}).(*auditLine).Detail = detail }
+
+// auditFile is written by one goroutine at a time, which takes along the lines that are waiting and syncs once for all.
+// So a disk that hangs holds up only that goroutine.
+type auditFile struct {
+	waiting chan auditWrite
+	writing chan struct{} // has room for one; guards the rest
+	file    *lumberjack.Logger
+	left    fs.FileInfo // the file as the last line left it
+}
+
+type auditWrite struct {
+	text []byte
+	sync bool
+	done chan error
+}
+
+var errAuditSlow = errors.New("the disk does not answer")
+
+func (f *auditFile) append(w auditWrite, limit time.Duration) error {
+	late := time.After(limit)
+	select {
+	case f.waiting <- w:
+	case f.writing <- struct{}{}:
+		go f.writeBatch(w)
+	case <-late:
+		return errAuditSlow
+	}
+	select {
+	case err := <-w.done:
+		return err
+	case <-late:
+		return errAuditSlow
+	}
+}
+
+func (f *auditFile) writeBatch(first auditWrite) {
+	batch := []auditWrite{first}
+	for more := true; more; {
+		select {
+		case w := <-f.waiting:
+			batch = append(batch, w)
+		default:
+			more = false
+		}
+	}
+	var text []byte
+	sync := false
+	for _, w := range batch {
+		text, sync = append(text, w.text...), sync || w.sync
+	}
+	err := f.write(text, sync)
+	<-f.writing
+	for _, w := range batch {
+		w.done <- err
+	}
+}
+
+// write opens the log again if somebody has moved, removed or emptied it since the last line.
+func (f *auditFile) write(text []byte, sync bool) error {
+	path, before := f.file.Filename, f.left
+	found, err := os.Stat(path)
+	if err != nil || !os.SameFile(found, before) || found.Size() != before.Size() {
+		if err := errors.Join(f.file.Close(), durable.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
+			return err
+		}
+	}
+	if _, err := f.file.Write(text); err != nil {
+		return err
+	}
+	if f.left, err = os.Stat(path); err == nil && !os.SameFile(f.left, before) {
+		err = durable.Sync(filepath.Dir(path))
+	}
+	if err == nil && sync {
+		err = durable.Sync(path)
+	}
+	return err
+}

@@ -5,7 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"baton/internal/operator/api/access"
 )
 
 func TestTheAuditLogGoesOnAfterItIsTakenAway(t *testing.T) {
@@ -24,5 +28,31 @@ func TestTheAuditLogGoesOnAfterItIsTakenAway(t *testing.T) {
 		if err != nil || !strings.HasPrefix(string(text), "{") || strings.Count(string(text), "\n") != 2 {
 			t.Errorf("%s, the log then has %q, %v", how, text, err)
 		}
+	}
+}
+
+func TestARefusedTokenWritesLittleAndNothingBesideTheChanges(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.do(access.Reader, http.MethodDelete, "/v1/subscribers/"+strings.Repeat("1", 16_000), ""), http.StatusForbidden, "role")
+	if _, err := os.Stat(filepath.Join(f.cfg.DataDir, "audit", "audit.jsonl")); err == nil {
+		t.Error("it wrote to the administrators' log")
+	}
+	if n := len(readAudit(t, f)); n == 0 || n > 1000 {
+		t.Errorf("it wrote %d bytes", n)
+	}
+}
+
+// A FIFO that nobody reads stands for the disk: opening it waits.
+func TestAChangeIsRefusedWhileTheAuditLogsDiskHangs(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.server.guard.audit.limit = 20 * time.Millisecond
+	path := filepath.Join(f.cfg.DataDir, "audit", "audit.jsonl")
+	must(t, os.Mkdir(filepath.Dir(path), 0o755))
+	must(t, syscall.Mkfifo(path, 0o600))
+	for range 2 {
+		expect(t, f.put(""), http.StatusServiceUnavailable, "audit log")
+	}
+	if f.copies() != 0 {
+		t.Error("the change was made")
 	}
 }

@@ -30,7 +30,7 @@ func (s *server) nodeRoutes() {
 	route(s, public, http.MethodGet, "/healthz", "health", "Succeed while the process runs",
 		func(context.Context, *nothing) (*reply[health], error) { return &reply[health]{health{"ok"}}, nil })
 	route(s, public, http.MethodGet, "/readyz", "readiness", "Succeed once the node has recovered, knows its leader and may forward", s.ready)
-	route(s, looks, http.MethodGet, "/v1/node", "get-node", "Show this node's own status",
+	route(s, monitors, http.MethodGet, "/v1/node", "get-node", "Show this node's own status",
 		func(context.Context, *nothing) (*reply[admin.NodeStatus], error) {
 			status := s.node.Status()
 			status.Tokens = s.guard.tokens.inForce.Load().Edition()
@@ -38,7 +38,7 @@ func (s *server) nodeRoutes() {
 		})
 	route(s, looks, http.MethodGet, "/v1/whoami", "whoami", "Show the token's name and role",
 		func(ctx context.Context, _ *nothing) (*reply[access.Token], error) {
-			return &reply[access.Token]{ctx.Value(tokenKey{}).(access.Token)}, nil
+			return &reply[access.Token]{tokenOf(ctx)}, nil
 		})
 }
 
@@ -47,8 +47,12 @@ type health struct {
 }
 
 func (s *server) ready(context.Context, *nothing) (*reply[health], error) {
-	status := s.node.Status()
-	if err := status.Unsound(status.Node.Replica()); err != nil {
+	// Anybody may ask, so all who do at once cost the node one question.
+	_, err, _ := s.readiness.Do("", func() (any, error) {
+		status := s.node.Status()
+		return nil, status.Unsound(status.Node.Replica())
+	})
+	if err != nil {
 		return nil, huma.Error503ServiceUnavailable("it " + err.Error())
 	}
 	return &reply[health]{health{"ready"}}, nil

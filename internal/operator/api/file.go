@@ -14,14 +14,14 @@ import (
 )
 
 // fileRoutes show and replace the node's federation file, and its tokens. The right to replace them lies in
-// the authority's signature, so that no plane need be shown an administrator's token.
+// the authority's signature, so that no plane need be shown a token.
 func (s *server) fileRoutes(cfg Config) {
-	route(s, looks, http.MethodGet, "/v1/node/file", "get-node-file", "Show the federation file that this node goes by",
+	route(s, monitors, http.MethodGet, "/v1/node/file", "get-node-file", "Show the federation file that this node goes by",
 		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
 			text, err := yamlfile.Encode(s.node.Topology().File)
 			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
 		})
-	route(s, looks, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
+	route(s, monitors, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
 			t, err := signedTopology(cfg, in.Body)
 			if err != nil {
@@ -33,7 +33,7 @@ func (s *server) fileRoutes(cfg Config) {
 			return nil, nil
 		})
 	var claim fileClaim
-	route(s, looks, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer",
+	route(s, monitors, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer",
 		func(_ context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
 			t, err := signedTopology(cfg, in.Body.SignedFile)
 			if err != nil {
@@ -44,8 +44,8 @@ func (s *server) fileRoutes(cfg Config) {
 			}
 			return nil, nil
 		})
-	route(s, looks, http.MethodPut, "/v1/node/tokens", "put-node-tokens", "Give this node a later revision of the tokens, signed by the authority",
-		func(_ context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
+	route(s, monitors, http.MethodPut, "/v1/node/tokens", "put-node-tokens", "Give this node a later revision of the tokens, signed by the authority",
+		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
 			if err := cfg.Credentials.VerifyFile(in.Body.YAML, in.Body.Signature); err != nil {
 				return nil, huma.Error403Forbidden(err.Error())
 			}
@@ -53,7 +53,7 @@ func (s *server) fileRoutes(cfg Config) {
 			if err != nil {
 				return nil, invalid(err)
 			}
-			if err := s.guard.tokens.adopt(tokens); err != nil {
+			if err := s.guard.tokens.offered(ctx, tokens); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil

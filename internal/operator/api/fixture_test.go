@@ -101,7 +101,7 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	for _, shard := range topology.GroundShards {
 		f.states[shard] = home.New(shard, topology, [32]byte{}, &stream.Set{})
 	}
-	for _, role := range []access.Role{access.Reader, access.Billing, access.AMF, access.Admin} {
+	for _, role := range access.Roles {
 		must(t, access.EditTokens(dir, func(tokens *access.Tokens) (err error) {
 			f.tokens[role], err = tokens.Add("test-"+string(role), role)
 			return err
@@ -118,6 +118,7 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 
 func (f *fixture) do(role access.Role, method, path, body string) *httptest.ResponseRecorder {
 	r := httptest.NewRequest(method, path, strings.NewReader(body))
+	r.Header.Set("Content-Type", "application/json")
 	if role != "" {
 		r.Header.Set("Authorization", "Bearer "+f.tokens[role])
 	}

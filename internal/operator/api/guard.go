@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/time/rate"
 
+	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
 )
 
@@ -20,10 +21,12 @@ const maxBodyBytes = 4 << 20
 // allowances bounds each token on each node, by its role. A request past a
 // bound is refused at once with 429.
 var allowances = map[access.Role]struct{ perSecond, burst, atOnce int }{
-	access.Reader:  {perSecond: 200, burst: 400, atOnce: 32},
-	access.Billing: {perSecond: 1000, burst: 2000, atOnce: 32},
-	access.AMF:     {perSecond: 5000, burst: 5000, atOnce: 256},
-	access.Admin:   {perSecond: 5000, burst: 10000, atOnce: 256},
+	access.Monitor:  {perSecond: 200, burst: 400, atOnce: 32},
+	access.Reader:   {perSecond: 200, burst: 400, atOnce: 32},
+	access.Billing:  {perSecond: 1000, burst: 2000, atOnce: 32},
+	access.AMF:      {perSecond: 5000, burst: 5000, atOnce: 256},
+	access.LocalAMF: {perSecond: 5000, burst: 5000, atOnce: 256},
+	access.Admin:    {perSecond: 5000, burst: 10000, atOnce: 256},
 }
 
 // rule says who may use a route, and whether each use is audited.
@@ -39,6 +42,7 @@ type guard struct {
 	rules map[string]rule // by the mux's pattern
 	audit *auditLog
 
+	plane   string // the name of this node, if it is one of a plane and so takes passes
 	tokens  *tokenKeeper
 	budgets sync.Map // access.Token to *budget
 
@@ -52,9 +56,16 @@ type budget struct {
 
 type tokenKey struct{}
 
+// tokenOf returns the token of a request that needs one.
+func tokenOf(ctx context.Context) access.Token { return ctx.Value(tokenKey{}).(access.Token) }
+
 func newGuard(cfg Config) (*guard, error) {
 	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
-	return &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens}, err
+	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens}
+	if t, self := cfg.Node.Topology(), cfg.Credentials.Node; !t.Is(self.Core(), federation.Ground) {
+		g.plane = t.NodeName(self)
+	}
+	return g, err
 }
 
 func (g *guard) handle(pattern string, r rule, h http.Handler) {
@@ -81,9 +92,12 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token, known := g.tokens.inForce.Load().Find(secret)
-	if !known || !strings.EqualFold(scheme, "Bearer") {
+	if rule.role != access.Monitor && g.tokens.doubted.Load() {
+		refuse(w, http.StatusServiceUnavailable, "this node cannot read its "+access.TokensFile+", which may revoke a token; copy the file to its machine again")
+		return
+	}
+	token, known := g.identify(r)
+	if !known {
 		g.unauthorised.Add(1)
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		refuse(w, http.StatusUnauthorized, "send a valid token as `Authorization: Bearer TOKEN`")
@@ -98,6 +112,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer release()
+	defer holdConnection(r.Context())()
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case !token.Role.Allows(rule.role):
@@ -115,11 +130,21 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, tokenKey{}, token)))
 		}
 	}
-	if rule.audited {
+	if rule.audited || !token.Role.Allows(rule.role) {
 		g.audit.around(w, r, token, serve)
 		return
 	}
 	serve(w, r)
+}
+
+func (g *guard) identify(r *http.Request) (access.Token, bool) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	tokens := g.tokens.inForce.Load()
+	token, known := tokens.Find(secret)
+	if !known && g.plane != "" {
+		token, known = tokens.FindPass(secret, g.plane)
+	}
+	return token, known && strings.EqualFold(scheme, "Bearer")
 }
 
 // admit charges a request to its token's budget.

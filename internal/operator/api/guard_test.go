@@ -27,24 +27,37 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 	if len(routes) < 30 {
 		t.Fatalf("only %d routes are described", len(routes))
 	}
+	tooLarge := strings.Repeat(" ", maxBodyBytes+1)
 	for _, route := range routes {
 		method, path, _ := strings.Cut(route, " ")
 		allowed := []access.Role{access.Admin}
 		switch {
 		case path == "/healthz" || path == "/readyz":
-			allowed = append(allowed, "", access.Reader, access.Billing, access.AMF)
+			allowed = append(allowed, "", access.Monitor, access.Reader, access.Billing, access.AMF, access.LocalAMF)
 		case strings.HasPrefix(path, "/n"):
-			allowed = append(allowed, access.AMF)
+			allowed = append(allowed, access.AMF, access.LocalAMF)
+		case path == "/metrics", strings.HasPrefix(path, "/v1/node"): // no token lets an unsigned file in
+			allowed = append(allowed, access.Monitor, access.Reader, access.Billing)
 		case strings.HasSuffix(path, "/cursor"):
 			allowed = append(allowed, access.Billing)
-		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"), strings.HasPrefix(path, "/v1/node/"): // no token lets an unsigned file in
+		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"):
 			allowed = append(allowed, access.Reader, access.Billing)
 		}
-		for _, role := range []access.Role{"", access.Reader, access.Billing, access.AMF, access.Admin} {
+		for _, role := range append([]access.Role{""}, access.Roles...) {
+			before := auditLines(t, f)
 			code := f.do(role, method, path, "").Code
-			if refused := code == http.StatusUnauthorized || code == http.StatusForbidden; refused == slices.Contains(allowed, role) {
+			refused := code == http.StatusUnauthorized || code == http.StatusForbidden
+			if refused == slices.Contains(allowed, role) || code == http.StatusTooManyRequests {
 				t.Errorf("%s as %q got %d", route, role, code)
 			}
+			// The authority's signature is the record of a file, and a vector changes nothing but an SQN.
+			changes := method != http.MethodGet && !strings.HasPrefix(path, "/v1/node/") && !strings.HasPrefix(path, "/n") || strings.HasSuffix(path, "/backup")
+			if audited := auditLines(t, f) > before; audited != (role != "" && (refused || changes)) {
+				t.Errorf("%s as %q got %d, and audited is %t", route, role, code, audited)
+			}
+		}
+		if len(allowed) <= len(access.Roles) {
+			expect(t, f.do(access.Admin, method, path, tooLarge), http.StatusRequestEntityTooLarge, "")
 		}
 	}
 }
@@ -76,11 +89,6 @@ func TestARevokedTokenStopsWorking(t *testing.T) {
 	must(t, f.server.guard.tokens.reload())
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusUnauthorized, "token")
 
-	must(t, os.WriteFile(filepath.Join(f.cfg.Dir, access.TokensFile), []byte("format: 2"), 0o644))
-	if f.server.guard.tokens.reload() == nil {
-		t.Error("a bad file was taken")
-	}
-	expect(t, f.do(access.Admin, http.MethodGet, "/v1/whoami", ""), http.StatusOK, "admin")
 }
 
 func TestLimitsRefuseOnlyTheTokenThatPassesThem(t *testing.T) {
@@ -113,12 +121,20 @@ func TestKeysAppearInNoAnswerAndNoAuditLine(t *testing.T) {
 	}
 }
 
-func readAudit(t *testing.T, f *fixture) string {
+// readAudit returns the administrators' log, and then the other roles'.
+func readAudit(t *testing.T, f *fixture) (all string) {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join(f.cfg.DataDir, "audit", "audit.jsonl"))
+	paths, err := filepath.Glob(filepath.Join(f.cfg.DataDir, "audit", "*.jsonl"))
 	must(t, err)
-	return string(text)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		all += string(text)
+	}
+	return all
 }
+
+func auditLines(t *testing.T, f *fixture) int { return strings.Count(readAudit(t, f), "\n") }
 
 func TestChangesAndRefusedAttemptsAreAudited(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")

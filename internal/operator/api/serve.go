@@ -16,8 +16,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"baton/internal/model/federation"
 	"baton/internal/network/pki"
 	"baton/internal/operator/deploy"
@@ -44,8 +42,6 @@ type Config struct {
 	// Warn raises a warning in the node's status, or lowers it if cause is nil.
 	Warn func(code string, cause error)
 }
-
-const maxConnections = 2048 // further ones wait in the kernel's queue
 
 // Serve serves the node's API until ctx ends, and then returns nil. A node
 // with no `api` address serves nothing.
@@ -74,6 +70,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 		Protocols:         new(http.Protocols),
 	}
+	(&connections{limit: maxConnections}).bound(server)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(!endpoint.TLS)
@@ -92,7 +89,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	}
 	cfg.Log.Info("serving the API", "url", endpoint.URL())
 	ended := make(chan error, 1)
-	go func() { ended <- serve(netutil.LimitListener(listener, maxConnections)) }()
+	go func() { ended <- serve(listener) }()
 	reload := time.NewTicker(time.Second)
 	defer reload.Stop()
 	for {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/singleflight"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -32,7 +33,8 @@ type server struct {
 	guard  *guard
 	api    huma.API
 
-	imports importGate
+	imports   importGate
+	readiness singleflight.Group
 }
 
 func newServer(cfg Config) (*server, error) {
@@ -46,7 +48,7 @@ func newServer(cfg Config) (*server, error) {
 	config.Transformers = []huma.Transformer{shortRefusals}
 	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	s := &server{newOnceOnly(cfg.Node), admin.NewKeySealer(cfg.Credentials.BackupKey), g, humago.New(g.mux, config), newImportGate()}
+	s := &server{node: newOnceOnly(cfg.Node), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), guard: g, api: humago.New(g.mux, config), imports: newImportGate()}
 
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
@@ -60,7 +62,7 @@ func newServer(cfg Config) (*server, error) {
 		s.coreRoutes()
 		s.moveRoutes()
 		s.ledgerRoutes()
-		doors := sbi.New(s.node, cfg.Credentials.HomeKey)
+		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(ctx context.Context) bool { return tokenOf(ctx).Role.Allows(access.LocalAMF) })
 		counting = append(counting, doors)
 		g.handle("/nausf-auth/", rule{role: access.AMF}, doors)
 		g.handle("/nudm-ueau/", rule{role: access.AMF}, doors)
@@ -68,15 +70,16 @@ func newServer(cfg Config) (*server, error) {
 		g.handle("GET /{$}", public, console.Pages())
 		g.handle("GET /{file}", public, console.Pages())
 	}
-	g.handle("GET /metrics", looks, metrics.Handler(cfg.Node, counting...))
+	g.handle("GET /metrics", monitors, metrics.Handler(cfg.Node, counting...))
 	return s, nil
 }
 
 // The rules of routes.
 var (
-	public  = rule{}
-	looks   = rule{role: access.Reader}
-	changes = rule{role: access.Admin, audited: true}
+	public   = rule{}
+	monitors = rule{role: access.Monitor}
+	looks    = rule{role: access.Reader}
+	changes  = rule{role: access.Admin, audited: true}
 )
 
 // reply is an answer with a JSON body.

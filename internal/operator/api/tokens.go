@@ -1,10 +1,14 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"baton/internal/operator/api/access"
 )
@@ -13,9 +17,20 @@ import (
 type tokenKeeper struct {
 	dir, dataDir string
 	inForce      atomic.Pointer[access.Tokens]
+	// doubted says that the file cannot be read, and so may hold a revocation. The offer of a later revision settles that, until the file changes again.
+	doubted atomic.Bool
 
-	mu    sync.Mutex
-	saved bool // the node's disk has those in force
+	mu         sync.Mutex
+	unreadable fileMark // of the file as it was last seen, if it could not be read
+
+	saving chan struct{}  // has room for one
+	saved  *access.Tokens // on the node's disk; belongs to whoever is saving
+}
+
+// fileMark tells one state of an unreadable file from the next.
+type fileMark struct {
+	why      string
+	modified time.Time
 }
 
 var errTokensBehind = errors.New("this machine's " + access.TokensFile + " is out of date, and is not used")
@@ -23,10 +38,10 @@ var errTokensBehind = errors.New("this machine's " + access.TokensFile + " is ou
 // newTokenKeeper starts from the tokens that the node's disk remembers, so
 // that a bad file keeps no node from coming back, and an old one revives no token.
 func newTokenKeeper(dir, dataDir string) (*tokenKeeper, error) {
-	k := &tokenKeeper{dir: dir, dataDir: dataDir}
+	k := &tokenKeeper{dir: dir, dataDir: dataDir, saving: make(chan struct{}, 1)}
 	if remembered, err := access.LoadTokens(dataDir); err == nil {
 		k.inForce.Store(remembered)
-		k.saved = true
+		k.saved = remembered
 	}
 	if err := k.reload(); k.inForce.Load() == nil {
 		return nil, errors.Unwrap(err)
@@ -34,28 +49,96 @@ func newTokenKeeper(dir, dataDir string) (*tokenKeeper, error) {
 	return k, nil
 }
 
-// reload keeps the old tokens if the file is unreadable, as it may be while it is copied.
+// reload takes the machine's file.
 func (k *tokenKeeper) reload() error {
 	tokens, err := access.LoadTokens(k.dir)
+	k.noteFile(err)
 	if err != nil {
-		return fmt.Errorf("it keeps the old tokens, so no revocation takes effect: %w", err)
+		return fmt.Errorf("until the file is mended, tokens may work here only for monitoring: %w", err)
 	}
-	return k.adopt(tokens)
+	if err := k.adopt(tokens); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if err := k.remember(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil // a slow disk is the replica's to report, and the next reload tries again
+}
+
+func (k *tokenKeeper) noteFile(unreadable error) {
+	var mark fileMark
+	if unreadable != nil {
+		mark.why = unreadable.Error()
+		if info, err := os.Stat(filepath.Join(k.dir, access.TokensFile)); err == nil {
+			mark.modified = info.ModTime()
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if mark != k.unreadable {
+		k.unreadable = mark
+		k.doubted.Store(unreadable != nil)
+	}
+}
+
+// offered takes tokens that the authority has signed. They are in force at once, and it returns when the disk has them too.
+func (k *tokenKeeper) offered(ctx context.Context, tokens *access.Tokens) error {
+	_, unreadable := access.LoadTokens(k.dir)
+	k.noteFile(unreadable)
+	later := tokens.Revision > k.inForce.Load().Revision
+	if err := k.adopt(tokens); err != nil {
+		return err
+	}
+	if later {
+		k.doubted.Store(false)
+	}
+	return k.remember(ctx)
 }
 
 func (k *tokenKeeper) adopt(tokens *access.Tokens) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	switch old := k.inForce.Load(); {
-	case old != nil && tokens.Revision < old.Revision:
-		return fmt.Errorf("%w: it has revision %d, and %d is in force", errTokensBehind, tokens.Revision, old.Revision)
-	case old != nil && tokens.Edition() == old.Edition() && k.saved:
-		return nil
+	if old := k.inForce.Load(); old != nil {
+		if err := tokens.Succeeds(old); err != nil {
+			return fmt.Errorf("%w: %w", errTokensBehind, err)
+		}
+		if tokens.Edition() == old.Edition() {
+			return nil
+		}
 	}
 	k.inForce.Store(tokens)
-	err := new(*tokens).Save(k.dataDir)
-	if k.saved = err == nil; err != nil {
+	return nil
+}
+
+// remember puts the tokens in force on the node's disk. A disk that hangs holds up one goroutine, and no revocation.
+func (k *tokenKeeper) remember(ctx context.Context) error {
+	select {
+	case k.saving <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-k.saving }()
+		done <- k.save(k.inForce.Load())
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (k *tokenKeeper) save(tokens *access.Tokens) error {
+	if tokens == k.saved {
+		return nil
+	}
+	if err := new(*tokens).Save(k.dataDir); err != nil {
 		return fmt.Errorf("its disk cannot keep the new tokens: %w", err)
 	}
+	k.saved = tokens
 	return nil
 }

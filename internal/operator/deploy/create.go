@@ -82,7 +82,7 @@ func complete(f federation.File, keys HomeKeys) (*federation.Topology, error) {
 
 func createTokens(dir string) error {
 	var tokens access.Tokens
-	for _, role := range []access.Role{access.Admin, access.Reader} {
+	for _, role := range []access.Role{access.Admin, access.Reader, access.Monitor} {
 		secret, err := tokens.Add(string(role), role)
 		if err != nil {
 			return err

@@ -2,13 +2,17 @@ package reshape
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"net/http"
 	"sync"
+	"syscall"
+	"time"
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 )
@@ -20,8 +24,12 @@ func (r *Reshaper) CheckTokens(ctx context.Context) error {
 		return err
 	}
 	ahead := failing(reachable(r.topology()), func(id session.NodeID) bool {
-		status, _ := r.Client.NodeStatus(ctx, id) // one that is down has no say
-		return status.Tokens.Revision > tokens.Revision
+		status, err := r.Client.NodeStatus(ctx, id)
+		if err == nil {
+			return status.Tokens.Revision > tokens.Revision
+		}
+		remembered := r.rememberedBy(id) // one of another machine will refuse the offer
+		return remembered != nil && tokens.Succeeds(remembered) != nil
 	})
 	if len(ahead) > 0 {
 		return fmt.Errorf("this machine's %s is out of date; the data directory of %s has the one in force", access.TokensFile, r.topology().NodeName(ahead[0]))
@@ -29,7 +37,7 @@ func (r *Reshaper) CheckTokens(ctx context.Context) error {
 	return nil
 }
 
-// OfferTokens gives the directory's tokens to every node. It returns those of other machines that have not taken them.
+// OfferTokens gives the directory's tokens to every node. It returns those that have not taken them.
 func (r *Reshaper) OfferTokens(ctx context.Context) (behind []session.NodeID, err error) {
 	tokens, err := access.LoadTokens(r.Machine.Dir)
 	if err != nil {
@@ -43,9 +51,35 @@ func (r *Reshaper) OfferTokens(ctx context.Context) (behind []session.NodeID, er
 	if err != nil {
 		return nil, err
 	}
-	behind = failing(reachable(r.topology()), func(id session.NodeID) bool { return r.Client.OfferTokens(ctx, id, file) != nil })
-	// A node that has run from this directory reads the file itself, also if it is down now or has just lost this command's token.
-	return slices.DeleteFunc(behind, func(id session.NodeID) bool { return r.Machine.Has(id) && r.Machine.HasRun(id) }), ctx.Err()
+	return failing(reachable(r.topology()), func(id session.NodeID) bool {
+		err := r.Client.OfferTokens(ctx, id, file)
+		switch refusal, answered := errors.AsType[*client.Error](err); {
+		case answered && refusal.Status == http.StatusUnauthorized: // this command's own token may be the one that has ended
+			return !r.comesToRemember(ctx, id, tokens)
+		case errors.Is(err, syscall.ECONNREFUSED): // one that has run from this directory reads the file as it starts
+			return r.rememberedBy(id) == nil
+		}
+		return err != nil
+	}), ctx.Err()
+}
+
+// rememberedBy returns the tokens on the disk of a node of this directory, or nil.
+func (r *Reshaper) rememberedBy(id session.NodeID) *access.Tokens {
+	tokens, _ := access.LoadTokens(deploy.DataDir(r.Machine.Dir, r.topology().NodeName(id))) // nil if it has none
+	if !r.Machine.Has(id) {
+		return nil
+	}
+	return tokens
+}
+
+// comesToRemember gives a running node of this directory time to read the file by itself.
+func (r *Reshaper) comesToRemember(ctx context.Context, id session.NodeID, tokens *access.Tokens) bool {
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if remembered := r.rememberedBy(id); remembered == nil || remembered.Edition() == tokens.Edition() {
+			return remembered != nil
+		}
+	}
+	return false
 }
 
 func (r *Reshaper) sign(text string) (model.SignedFile, error) {

@@ -1,12 +1,13 @@
 package sbi
 
 import (
-	"crypto/subtle"
 	"encoding/hex"
 	"net/http"
 	"strings"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
 )
 
@@ -59,12 +60,13 @@ func (s *Server) challenge(r *http.Request) (answer, *problem) {
 	if p := readBody(r, &info); p != nil {
 		return answer{}, p
 	}
-	imsi, v, p := s.vector(r.Context(), info.SupiOrSuci, info.vectorRequest)
+	v, p := s.vector(r.Context(), info.SupiOrSuci, info.vectorRequest)
 	if p != nil {
 		return answer{}, p
 	}
 	id, ok := s.challenges.open(mono.Now(), challenge{
-		imsi: imsi, expected: v.XRESStar, kseaf: aka.KSEAF(v.KAUSF, info.ServingNetworkName),
+		home: v.home, kseaf: aka.KSEAF(v.KAUSF, info.ServingNetworkName),
+		expected: admin.Confirm{IMSI: v.imsi, ServingNetwork: info.ServingNetworkName, RAND: v.RAND, RESStar: v.XRESStar},
 	})
 	if !ok {
 		return answer{}, refuse(http.StatusServiceUnavailable, "NF_CONGESTION", "too many challenges await their confirmation")
@@ -79,29 +81,50 @@ func (s *Server) challenge(r *http.Request) (answer, *problem) {
 	}}, nil
 }
 
-// confirm judges the phone's response. A challenge takes one, right or wrong.
+var noChallenge = refuse(http.StatusNotFound, "CONTEXT_NOT_FOUND", "the challenge has expired, was already confirmed, or came from another node")
+
+// confirm judges the phone's response. A challenge takes one, right or wrong. A right one also needs
+// the home's word that the SIM has not been revoked since, and stays open while the home is silent.
 func (s *Server) confirm(r *http.Request) (answer, *problem) {
-	var data struct {
-		RESStar *string `json:"resStar"` // null: the phone gave none, or the AMF's own check failed
-	}
-	if p := readBody(r, &data); p != nil {
+	response, p := readResponse(r)
+	if p != nil {
 		return answer{}, p
 	}
-	var response [16]byte
-	if data.RESStar != nil {
-		if p := unhex("resStar", *data.RESStar, response[:]); p != nil {
-			return answer{}, p
-		}
-	}
-	c, ok := s.challenges.take(mono.Now(), r.PathValue("id"))
+	right := func(c *challenge) bool { return response != nil && session.Same(*response, c.expected.RESStar) }
+	c, ok := s.challenges.takeUnless(mono.Now(), r.PathValue("id"), right)
 	if !ok {
-		return answer{}, refuse(http.StatusNotFound, "CONTEXT_NOT_FOUND", "the challenge has expired, was already confirmed, or came from another node")
+		return answer{}, noChallenge
 	}
 	result := confirmationDataResponse{AuthResult: "AUTHENTICATION_FAILURE"}
-	if data.RESStar != nil && subtle.ConstantTimeCompare(response[:], c.expected[:]) == 1 {
-		result = confirmationDataResponse{"AUTHENTICATION_SUCCESS", supi(c.imsi), hex.EncodeToString(c.kseaf[:])}
+	if right(&c) {
+		confirmed, err := admin.Do(r.Context(), s.node, c.home, c.expected)
+		if err != nil {
+			return answer{}, callProblem(err)
+		}
+		if _, ok := s.challenges.take(mono.Now(), c.id); !ok {
+			return answer{}, noChallenge
+		}
+		if confirmed.Cause == session.CauseNone {
+			result = confirmationDataResponse{"AUTHENTICATION_SUCCESS", supi(c.expected.IMSI), hex.EncodeToString(c.kseaf[:])}
+		}
 	}
 	return answer{status: http.StatusOK, contentType: "application/json", body: result}, nil
+}
+
+// readResponse returns nil for a null: the phone gave no response, or the AMF's own check failed.
+func readResponse(r *http.Request) (*[16]byte, *problem) {
+	var data struct {
+		RESStar *string `json:"resStar"`
+	}
+	data.RESStar = new("") // only a null clears it
+	switch p := readBody(r, &data); {
+	case p != nil || data.RESStar == nil:
+		return nil, p
+	case *data.RESStar == "":
+		return nil, missing("resStar")
+	}
+	var response [16]byte
+	return &response, unhex("resStar", *data.RESStar, response[:])
 }
 
 // forget drops an open challenge. Of a confirmed one nothing is left to drop.

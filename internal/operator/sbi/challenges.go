@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 const (
@@ -19,8 +20,8 @@ const (
 
 // challenge is an authentication context: a vector that awaits the phone's response.
 type challenge struct {
-	imsi     session.IMSI
-	expected [16]byte
+	home     session.ShardID
+	expected admin.Confirm
 	kseaf    [32]byte
 
 	id      string
@@ -58,6 +59,11 @@ func (cs *challenges) open(now mono.Time, c challenge) (id string, ok bool) {
 
 // take removes a challenge and returns it.
 func (cs *challenges) take(now mono.Time, id string) (challenge, bool) {
+	return cs.takeUnless(now, id, func(*challenge) bool { return false })
+}
+
+// takeUnless returns a challenge, and removes it unless it stays.
+func (cs *challenges) takeUnless(now mono.Time, id string, stays func(*challenge) bool) (challenge, bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.expire(now)
@@ -65,7 +71,11 @@ func (cs *challenges) take(now mono.Time, id string) (challenge, bool) {
 	if !ok {
 		return challenge{}, false
 	}
-	return cs.remove(element), true
+	c := element.Value.(challenge)
+	if !stays(&c) {
+		cs.remove(element)
+	}
+	return c, true
 }
 
 func (cs *challenges) expire(now mono.Time) {
@@ -75,8 +85,4 @@ func (cs *challenges) expire(now mono.Time) {
 	}
 }
 
-func (cs *challenges) remove(e *list.Element) challenge {
-	c := cs.byAge.Remove(e).(challenge)
-	delete(cs.byID, c.id)
-	return c
-}
+func (cs *challenges) remove(e *list.Element) { delete(cs.byID, cs.byAge.Remove(e).(challenge).id) }

@@ -85,6 +85,12 @@ func (h *homes) Call(_ context.Context, shard session.ShardID, request any) (any
 		}
 		return []admin.SubscriberInfo{}, nil
 	}
+	if _, ok := request.(admin.Confirm); ok {
+		if h.barred {
+			return admin.Confirmed{Cause: session.CauseBarred}, nil
+		}
+		return admin.Confirmed{}, nil
+	}
 	r, keys := request.(admin.NewVector), aka.Keys{K: [16]byte(simK), OPc: [16]byte(simOPc)}
 	switch {
 	case !holds(r.IMSI):
@@ -105,8 +111,10 @@ func (h *homes) Call(_ context.Context, shard session.ShardID, request any) (any
 
 func newServer(t testing.TB) (*Server, *homes) {
 	h := newHomes(t)
-	return New(h, [32]byte(fromHex(exampleKey))), h
+	return New(h, [32]byte(fromHex(exampleKey)), isPartner), h
 }
+
+func isPartner(context.Context) (local bool) { return false }
 
 // serveHTTP2 returns the address of a server that speaks nothing but HTTP/2.
 func serveHTTP2(t *testing.T, handler http.Handler) string {

@@ -52,7 +52,7 @@ func startHome(t *testing.T) (*node.Node, session.IMSI) {
 
 func TestARealHomeAuthenticatesResynchronisesAndBars(t *testing.T) {
 	home, imsi := startHome(t)
-	server := New(home, [32]byte(fromHex(exampleKey)))
+	server := New(home, [32]byte(fromHex(exampleKey)), isPartner)
 	a := amfOf(t, server)
 	first := a.finish(a.start(exampleSUCI(1), nil))
 	if second := a.finish(a.start(exampleSUPI, nil)); hex.EncodeToString(second) <= hex.EncodeToString(first) {

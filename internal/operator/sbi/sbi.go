@@ -34,13 +34,15 @@ type Node interface {
 type Server struct {
 	node       Node
 	homeKey    [32]byte
+	isLocal    func(context.Context) bool
 	challenges *challenges
 	mux        *http.ServeMux
 }
 
 // New returns a server that reveals SUCIs with the homes' private key.
-func New(node Node, homeKey [32]byte) *Server {
-	s := &Server{node: node, homeKey: homeKey, challenges: newChallenges(maxChallenges), mux: http.NewServeMux()}
+// isLocal says whether a request comes from the federation's own network, and so may have keys in its name.
+func New(node Node, homeKey [32]byte, isLocal func(context.Context) bool) *Server {
+	s := &Server{node: node, homeKey: homeKey, isLocal: isLocal, challenges: newChallenges(maxChallenges), mux: http.NewServeMux()}
 	s.route("POST "+ausfRoot, s.challenge)
 	s.route("PUT "+ausfRoot+"/{id}"+confirmation, s.confirm)
 	s.route("DELETE "+ausfRoot+"/{id}"+confirmation, s.forget)

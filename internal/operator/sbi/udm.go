@@ -45,13 +45,13 @@ func (s *Server) generateAuthData(r *http.Request) (answer, *problem) {
 	if request.AUSFInstanceID == "" {
 		return answer{}, missing("ausfInstanceId")
 	}
-	imsi, v, p := s.vector(r.Context(), r.PathValue("identity"), request.vectorRequest)
+	v, p := s.vector(r.Context(), r.PathValue("identity"), request.vectorRequest)
 	if p != nil {
 		return answer{}, p
 	}
 	return answer{status: http.StatusOK, contentType: "application/json", body: authenticationInfoResult{
 		AuthType: authType,
-		SUPI:     supi(imsi),
+		SUPI:     supi(v.imsi),
 		Vector: av5GHeAka{
 			AvType:   "5G_HE_AKA",
 			RAND:     hex.EncodeToString(v.RAND[:]),

@@ -48,32 +48,44 @@ func (r vectorRequest) parse() (admin.NewVector, *problem) {
 	return request, p
 }
 
+// vector is one that a home has made.
+type vector struct {
+	admin.Vector
+	imsi session.IMSI
+	home session.ShardID
+}
+
 // vector has the subscriber's home make a vector, which uses up an SQN.
-func (s *Server) vector(ctx context.Context, supiOrSuci string, r vectorRequest) (imsi session.IMSI, v admin.Vector, p *problem) {
+func (s *Server) vector(ctx context.Context, supiOrSuci string, r vectorRequest) (v vector, p *problem) {
 	request, p := r.parse()
 	if p != nil {
-		return imsi, v, p
+		return v, p
+	}
+	t := s.node.Topology()
+	// Whoever has keys for that name can pose as Baton to the phone (TS 33.501 clause 6.1.2).
+	if r.ServingNetworkName == t.ServingNetwork() && !s.isLocal(ctx) {
+		return v, refuse(http.StatusForbidden, "SERVING_NETWORK_NOT_AUTHORIZED", "this is the home's own network, which needs a token of the role local-amf")
 	}
 	imsi, routing, p := identify(supiOrSuci, s.homeKey)
 	if p != nil {
-		return imsi, v, p
+		return v, p
 	}
 	request.IMSI = imsi
 	// Many SIMs carry a routing indicator that means nothing here, so it is only a hint.
-	t := s.node.Topology()
 	if t.Is(routing, federation.Ground) {
 		hinted, cancel := context.WithTimeout(ctx, hintLimit)
-		v, err := admin.Do(hinted, s.node, t.HomeShard(routing, imsi), request)
+		home := t.HomeShard(routing, imsi)
+		made, err := admin.Do(hinted, s.node, home, request)
 		cancel()
-		if err == nil && v.Cause != session.CauseUnknownSubscriber {
-			return imsi, v, causeProblem(v.Cause)
+		if err == nil && made.Cause != session.CauseUnknownSubscriber {
+			return vector{made, imsi, home}, causeProblem(made.Cause)
 		}
 	}
-	home, p := s.findHome(ctx, imsi)
-	if p == nil {
-		v, p = s.ask(ctx, home, request)
+	v.imsi = imsi
+	if v.home, p = s.findHome(ctx, imsi); p == nil {
+		v.Vector, p = s.ask(ctx, v.home, request)
 	}
-	return imsi, v, p
+	return v, p
 }
 
 func (s *Server) ask(ctx context.Context, home session.ShardID, request admin.NewVector) (admin.Vector, *problem) {

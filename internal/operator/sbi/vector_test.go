@@ -5,7 +5,7 @@ import "testing"
 func TestASUCIThatNamesAHomeWhichIsDownStillFindsItsOwn(t *testing.T) {
 	s, homes := newServer(t)
 	homes.down = 1
-	_, _, p := s.vector(t.Context(), exampleSUCI(1), vectorRequest{ServingNetworkName: visited})
+	_, p := s.vector(t.Context(), exampleSUCI(1), vectorRequest{ServingNetworkName: visited})
 	if p != nil {
 		t.Errorf("it is refused: %+v", p)
 	}

@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/vishvananda/netlink"
@@ -152,21 +153,53 @@ func (d *device) dropAddress(a netip.Addr) error {
 	return nil
 }
 
+func (d *device) routeTo(prefix netip.Prefix) *netlink.Route {
+	return &netlink.Route{LinkIndex: d.link.Attrs().Index, Scope: netlink.SCOPE_LINK, Dst: netipx.PrefixIPNet(prefix.Masked())}
+}
+
 func (d *device) putRoute(prefix netip.Prefix) error {
-	route := netlink.Route{LinkIndex: d.link.Attrs().Index, Scope: netlink.SCOPE_LINK, Dst: netipx.PrefixIPNet(prefix.Masked())}
-	if err := d.netlink.RouteAdd(&route); err != nil {
+	if err := d.netlink.RouteAdd(d.routeTo(prefix)); err != nil {
 		return fmt.Errorf("routing %v to %s (--netns keeps it apart from this machine's routes): %w", prefix, d.place.Name, err)
 	}
 	return nil
 }
 
-// route sends the prefixes into the interface. It fails if the traffic to the
+// refuseTaken fails if the machine has a route for one of the prefixes. The kernel objects only to one of the same metric.
+func (d *device) refuseTaken(prefixes []netip.Prefix) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	routes, err := d.netlink.RouteList(nil, netlink.FAMILY_V4)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	for _, r := range routes {
+		taken := func(prefix netip.Prefix) bool { return prefix.Masked() == destination(r) }
+		if r.LinkIndex != d.link.Attrs().Index && r.Type == unix.RTN_UNICAST && slices.ContainsFunc(prefixes, taken) {
+			return fmt.Errorf("this machine has a route to %v already (--netns keeps %s apart from its routes)", destination(r), d.place.Name)
+		}
+	}
+	return nil
+}
+
+// route sends the prefixes into the interface, in place of those before. It fails if the traffic to the
 // federation's own nodes would then go round in a circle.
 func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	before := d.routes
 	d.routes = prefixes
+	for _, prefix := range before {
+		if slices.Contains(prefixes, prefix) {
+			continue
+		}
+		if err := d.netlink.RouteDel(d.routeTo(prefix)); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("taking the route to %v from %s: %w", prefix, d.place.Name, err)
+		}
+	}
 	for _, prefix := range prefixes {
+		if slices.Contains(before, prefix) {
+			continue
+		}
 		// An interface that is down gets its routes when it comes up.
 		if err := d.putRoute(prefix); err != nil && !errors.Is(err, unix.ENETDOWN) {
 			return err

@@ -41,8 +41,9 @@ func (h *Health) Counters(into map[string]uint64) {
 // door is a running Gateway: the loop's endpoint, and the judge of what may go out.
 type door struct {
 	*gateway.Gateway
-	loop   *loop
-	health *Health
+	loop     *loop
+	health   *Health
+	topology atomic.Pointer[federation.Topology] // the device's goroutine reads it too
 
 	stranded  *stranding // as the protocol was last told
 	open      bool       // to the federation's own addresses
@@ -66,7 +67,8 @@ func (d *door) deliver(now mono.Time, carried session.Epoch, ip []byte) {
 	}
 }
 
-func (d *door) forbid(t *federation.Topology) {
+func (d *door) goBy(t *federation.Topology) {
+	d.topology.Store(t)
 	d.forbidden = table.Table[session.Address, bool]{}
 	for _, id := range t.Nodes() {
 		for _, a := range t.Node(id).Addresses() {
@@ -76,7 +78,7 @@ func (d *door) forbid(t *federation.Topology) {
 }
 
 func (d *door) SetTopology(t *federation.Topology) {
-	d.forbid(t)
+	d.goBy(t)
 	d.Gateway.SetTopology(t)
 }
 

@@ -43,7 +43,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		}
 	}
 	door := &door{health: g.Health, open: g.ReachFederation}
-	door.forbid(g.Topology)
+	door.goBy(g.Topology)
 	if g.Address.IsValid() && door.forbidden.Get(session.AddressOf(g.Address)) {
 		return fmt.Errorf("%v is an address of one of the federation's nodes, which phones may not reach; choose another, or add --reach-federation", g.Address)
 	}
@@ -77,8 +77,10 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	}
 	door.CountWhenWritten()
 	l.turned, l.written = door.Turned, door.Written
-	way := reach{prefixes: g.Topology.Core(g.Credentials.Node.Core()).Routes, widest: map[netip.Prefix]int{}}
-	look := func(down error) { door.looked(way.look(device, down), g.Log) }
+	way := reach{widest: map[netip.Prefix]int{}}
+	look := func(down error) {
+		door.looked(way.look(device, door.topology.Load().Core(g.Credentials.Node.Core()).Routes, down), g.Log)
+	}
 	look(nil)
 	device.keepMended(g.Log, look)
 	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)

@@ -108,8 +108,8 @@ func (l *lane) readQueue(fd int, into *packets) (more bool, err error) {
 	return true, nil
 }
 
-// write reports whether the interface takes a packet, which has an offload header.
-func (l *lane) write(offered []byte) bool {
+// write gives the interface a packet, which has an offload header. One that is down answers EIO.
+func (l *lane) write(offered []byte) unix.Errno {
 	_, errno := call(unix.SYS_WRITE, l.queues[0], offered)
-	return errno == 0
+	return errno
 }

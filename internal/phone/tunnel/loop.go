@@ -190,7 +190,9 @@ func (l *loop) await(now mono.Time, s *shift) {
 	if l.written != nil && len(s.taken) > 0 {
 		l.written(now, s.taken)
 	}
-	s.taken = s.taken[:0]
+	if !s.blocked() {
+		s.taken = s.taken[:0]
+	}
 }
 
 // finish turns the loop for up to some time more, and reports whether it has ended because done said so.

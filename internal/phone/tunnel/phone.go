@@ -25,14 +25,14 @@ type Phone struct {
 	Cell     session.Cell
 	Coverage Coverage
 	Place    Place
-	Routes   []netip.Prefix // to send into the interface; see DefaultRoutes
+	Routes   []netip.Prefix // to send into the interface; if there are none, see defaultRoutes
 	Log      *log.Logger    // is told, for people, what happens to the phone
 }
 
-// DefaultRoutes returns the other phones' addresses and what lies behind the
+// defaultRoutes returns the other phones' addresses and what lies behind the
 // gateways. A route to everything is left out unless the interface has a
 // namespace of its own: the machine's other traffic must not change its way unasked.
-func DefaultRoutes(t *federation.Topology, place Place) []netip.Prefix {
+func defaultRoutes(t *federation.Topology, place Place) []netip.Prefix {
 	set := pools(t)
 	for _, core := range t.Cores {
 		for _, route := range core.Routes {
@@ -58,11 +58,16 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	running, fail := context.WithCancel(ctx)
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
+	h.loop.filling.waitsForInterface = true
 	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, socket, h)
 	h.index = h.beam.Add(p.SIM, p.Cell)
 	h.attachAt = mono.Now()
 	go h.loop.follow(running, p.File, p.Topology, p.Log)
-	device.keepMended(p.Log, func(error) { h.lookAtAddress() })
+	device.keepMended(p.Log, func(down error) {
+		if h.lookAtAddress(); down == nil && h.loop.filling.blocked() {
+			socket.Wake()
+		}
+	})
 	err = h.loop.run(running, h)
 	if err == nil {
 		err = h.stop(ctx)
@@ -89,6 +94,7 @@ type handset struct {
 	attachAt    mono.Time // or mono.Never, once the beam has been told to attach
 	stopping    bool
 	address     session.Address
+	routes      []netip.Prefix // that the interface has with it
 	leftAt      mono.Time
 	refusal     session.Cause // the last that was logged
 	barred, dry bool          // as last logged; dry is out of credit
@@ -119,12 +125,18 @@ func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d
 func (h *handset) SetTopology(t *federation.Topology) {
 	h.Topology = t
 	h.beam.SetTopology(t)
+	if h.address != 0 {
+		if err := h.route(); err != nil {
+			h.Log.Printf("it keeps its routes: %v", err)
+		}
+	}
 	if sky, ok := h.Coverage.(*underSky); ok && sky.dropRetired(t) {
 		h.listenAt = 0
 	}
 }
 
 func (h *handset) Flush(now mono.Time) mono.Time {
+	h.beam.SetTaking(h.index, !h.loop.filling.blocked())
 	if h.readdressed.Swap(false) {
 		h.beam.Readdressed(now, h.index)
 	}
@@ -217,11 +229,31 @@ func (h *handset) setAddress(a session.Address) {
 	}
 	if h.address = a; a != 0 && err == nil {
 		if err = h.device.addAddress(a.Addr()); err == nil {
-			err = h.device.route(h.Routes, h.Topology)
+			h.routes = nil
+			err = h.route()
 		}
 	}
 	if err != nil && h.err == nil {
 		h.err = err
 		h.fail()
 	}
+}
+
+// route gives the interface the routes that go with the federation file. If it cannot, it puts back those before.
+func (h *handset) route() error {
+	routes := h.Routes
+	if len(routes) == 0 {
+		routes = defaultRoutes(h.Topology, h.Place)
+	}
+	if slices.Equal(routes, h.routes) {
+		return nil
+	}
+	if err := h.device.refuseTaken(routes); err != nil {
+		return err
+	}
+	if err := h.device.route(routes, h.Topology); err != nil {
+		return errors.Join(err, h.device.route(h.routes, h.Topology))
+	}
+	h.routes = routes
+	return nil
 }

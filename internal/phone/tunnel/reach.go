@@ -13,8 +13,7 @@ import (
 // reach follows whether a gateway's machine has its way to the data network. For each of the gateway's prefixes it needs a
 // route with a carrier, as wide as any that it has had: a machine that loses its default route still has one to its neighbours.
 type reach struct {
-	prefixes []netip.Prefix
-	widest   map[netip.Prefix]int // the length of the shortest route that each has had
+	widest map[netip.Prefix]int // the length of the shortest route that each has had
 }
 
 // stranding is why a gateway cannot do its work, and the addresses that it can still reach.
@@ -24,7 +23,7 @@ type stranding struct {
 }
 
 // look returns nil if all is well. down is what is wrong with the interface itself, if anything.
-func (r *reach) look(d *device, down error) *stranding {
+func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding {
 	if down != nil {
 		return &stranding{fmt.Errorf("%s: %w", d.place.Name, down), &netipx.IPSet{}}
 	}
@@ -34,7 +33,7 @@ func (r *reach) look(d *device, down error) *stranding {
 	}
 	var left netipx.IPSetBuilder
 	var cause error
-	for _, prefix := range r.prefixes {
+	for _, prefix := range prefixes {
 		const none = 33
 		widest, had := r.widest[prefix]
 		live := none

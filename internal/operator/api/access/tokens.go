@@ -3,6 +3,7 @@
 package access
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -26,18 +27,26 @@ type Role string
 
 // The roles.
 const (
-	Reader  Role = "reader"  // look, but change nothing
-	Billing Role = "billing" // look, and move the ledgers' cursors
-	AMF     Role = "amf"     // authenticate subscribers through the standard doors, and nothing else
-	Admin   Role = "admin"   // everything
+	Monitor  Role = "monitor"   // see one node's own status and metrics, and nothing of any subscriber
+	Reader   Role = "reader"    // look, but change nothing
+	Billing  Role = "billing"   // look, and move the ledgers' cursors
+	AMF      Role = "amf"       // authenticate subscribers through the standard doors, and nothing else
+	LocalAMF Role = "local-amf" // the same, also in the name of the federation's own network
+	Admin    Role = "admin"     // everything
 )
+
+// Roles lists them all.
+var Roles = []Role{Monitor, Reader, Billing, AMF, LocalAMF, Admin}
+
+// includes has the next lesser role of each that has one.
+var includes = map[Role]Role{Billing: Reader, Reader: Monitor, LocalAMF: AMF}
 
 // Allows reports whether r may do what needs the other role.
 func (r Role) Allows(needed Role) bool {
-	return r == Admin || r == needed || r == Billing && needed == Reader
+	return r == Admin || r == needed || r != "" && includes[r].Allows(needed)
 }
 
-func (r Role) known() bool { return r == Reader || r == Billing || r == AMF || r == Admin }
+func (r Role) known() bool { return slices.Contains(Roles, r) }
 
 // TokensFile lists the tokens of a federation's directory, by their hashes only.
 const TokensFile = "tokens.yaml"
@@ -70,6 +79,8 @@ type Tokens struct {
 	// Revision counts the edits by `baton token`. A node never goes back to an earlier one.
 	Revision uint64  `yaml:"revision,omitempty"`
 	Tokens   []Token `yaml:"tokens"`
+	// Revoked has the hashes of the tokens that `baton token` has ended. They show a list that was edited from a stale copy.
+	Revoked []string `yaml:"revoked,omitempty"`
 }
 
 // LoadTokens reads a federation directory's tokens.
@@ -97,6 +108,20 @@ func (t *Tokens) Edition() admin.TokensEdition {
 	return admin.TokensEdition{Revision: t.Revision, Digest: digest(strings.Join(lines, ""))[:16]}
 }
 
+// Succeeds fails if the list lacks an edit that an earlier one has.
+func (t *Tokens) Succeeds(old *Tokens) error {
+	if t.Revision < old.Revision {
+		return fmt.Errorf("it has revision %d, and %d is in force", t.Revision, old.Revision)
+	}
+	revoked := slices.Sorted(slices.Values(t.Revoked))
+	for _, hash := range old.Revoked {
+		if _, found := slices.BinarySearch(revoked, hash); !found {
+			return errors.New("it lacks a revocation that is in force")
+		}
+	}
+	return nil
+}
+
 func (t *Tokens) validate() error {
 	if t.Format != tokensFormat {
 		return yamlfile.At(fmt.Errorf("token file format %d is unknown; this build reads format %d", t.Format, tokensFormat), "format")
@@ -108,7 +133,10 @@ func (t *Tokens) validate() error {
 			return yamlfile.At(fmt.Errorf("token %q has the unknown role %q", k.Name, k.Role), "tokens", i, "role")
 		case err != nil || len(hash) != sha256.Size:
 			return yamlfile.At(fmt.Errorf("the sha256 of token %q is not 64 hex digits", k.Name), "tokens", i, "sha256")
+		case slices.Contains(t.Revoked, hex.EncodeToString(hash)):
+			return yamlfile.At(fmt.Errorf("token %q has been revoked", k.Name), "tokens", i)
 		}
+		t.Tokens[i].SHA256 = hex.EncodeToString(hash) // it may be in capitals
 	}
 	return nil
 }
@@ -141,7 +169,7 @@ func EditTokens(dir string, edit func(*Tokens) error) (err error) {
 // Add makes a token and returns its secret, which is kept nowhere.
 func (t *Tokens) Add(name string, role Role) (string, error) {
 	if !role.known() {
-		return "", fmt.Errorf("role %q is not %s, %s, %s or %s", role, Reader, Billing, AMF, Admin)
+		return "", fmt.Errorf("role %q is none of %v", role, Roles)
 	}
 	if !namePattern.MatchString(name) || !utf8.ValidString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", errors.New("a token's name is 1 to 64 printable characters")
@@ -157,7 +185,12 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 // Revoke removes every token of that name: a file that was merged by hand may have several.
 func (t *Tokens) Revoke(name string) error {
 	had := len(t.Tokens)
-	t.Tokens = slices.DeleteFunc(t.Tokens, func(k Token) bool { return k.Name == name })
+	for _, k := range t.Tokens {
+		if k.Name == name {
+			t.Revoked = append(t.Revoked, k.SHA256)
+		}
+	}
+	t.Tokens = slices.DeleteFunc(t.Tokens, func(k Token) bool { return slices.Contains(t.Revoked, k.SHA256) })
 	if len(t.Tokens) == had {
 		return fmt.Errorf("no token is named %q", name)
 	}
@@ -171,6 +204,32 @@ func (t *Tokens) Find(secret string) (Token, bool) {
 	for _, k := range t.Tokens {
 		if k.SHA256 == hash {
 			return k, true
+		}
+	}
+	return Token{}, false
+}
+
+// passPrefix begins a pass, and no token.
+const passPrefix = "batonpass_"
+
+// Pass returns what to show a node that is not trusted with a token. It works only at that node, and as a Monitor's at most.
+// The node could have made it from its list of hashes, so it learns nothing.
+func Pass(secret, node string) string { return passOf(digest(secret), node) }
+
+func passOf(hash, node string) string {
+	mac := hmac.New(sha256.New, []byte(hash))
+	mac.Write([]byte(node))
+	return passPrefix + hex.EncodeToString(mac.Sum(nil))
+}
+
+// FindPass returns the token that a node's pass stands for, with the role that the pass has.
+func (t *Tokens) FindPass(pass, node string) (Token, bool) {
+	if strings.HasPrefix(pass, passPrefix) {
+		for _, k := range t.Tokens {
+			if k.Role.Allows(Monitor) && hmac.Equal([]byte(pass), []byte(passOf(k.SHA256, node))) {
+				k.Role = Monitor
+				return k, true
+			}
 		}
 	}
 	return Token{}, false

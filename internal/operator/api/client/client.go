@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -37,10 +36,9 @@ type Client struct {
 	// Slowed, unless it is nil, is told now and then what an import is waiting for.
 	Slowed func(why error)
 
-	topology   atomic.Pointer[federation.Topology] // a handshake may outlast its request
-	token      string
-	planeToken string // a plane is never shown an administrator's token if there is a lesser one
-	http       *http.Client
+	topology atomic.Pointer[federation.Topology] // a handshake may outlast its request
+	token    string
+	http     *http.Client
 
 	mu     sync.Mutex
 	failed map[session.NodeID]time.Time
@@ -58,17 +56,12 @@ func OpenAs(dir, token string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{Patience: 30 * time.Second, token: token, planeToken: token, failed: map[session.NodeID]time.Time{}}
+	c := &Client{Patience: 30 * time.Second, token: token, failed: map[session.NodeID]time.Time{}}
 	c.SetTopology(t)
 	if token == "" {
 		if c.token, err = access.Secret(dir, access.Admin); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNoToken, err)
 		}
-		reader, err := access.Secret(dir, access.Reader)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		c.planeToken = cmp.Or(reader, c.token)
 	}
 	authority, err := os.ReadFile(filepath.Join(dir, access.AuthorityFile))
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 )
 
@@ -206,7 +207,7 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 	}
 	token := c.token
 	if !c.Topology().Is(node.Core(), federation.Ground) {
-		token = c.planeToken
+		token = access.Pass(token, c.Topology().NodeName(node)) // a plane is never shown a token
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
 	id, identified := ctx.Value(repeatKey{}).(*identity)

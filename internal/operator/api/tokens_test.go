@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton/internal/operator/api/access"
+)
+
+func TestANodeThatCannotReadItsTokensTakesThemOnlyForMonitoring(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	k := f.server.guard.tokens
+	good, err := access.LoadTokens(f.cfg.Dir)
+	must(t, err)
+	spoil := func(text string) {
+		t.Helper()
+		must(t, os.WriteFile(filepath.Join(f.cfg.Dir, access.TokensFile), []byte(text), 0o644))
+		if k.reload() == nil {
+			t.Error("a bad file was taken")
+		}
+	}
+	gets := func(status int) {
+		t.Helper()
+		expect(t, f.do(access.Admin, http.MethodGet, "/v1/whoami", ""), status, "")
+		expect(t, f.do(access.Admin, http.MethodGet, "/v1/node", ""), http.StatusOK, "")
+	}
+	spoil("format: 2")
+	gets(http.StatusServiceUnavailable)
+	must(t, k.offered(t.Context(), good))
+	gets(http.StatusServiceUnavailable) // that may be a recording
+
+	later := *good
+	later.Revision++
+	must(t, k.offered(t.Context(), &later))
+	if k.reload() == nil {
+		t.Error("the bad file is no longer reported")
+	}
+	gets(http.StatusOK)
+	spoil("tokens: [")
+	gets(http.StatusServiceUnavailable)
+
+	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir)
+	must(t, err)
+	if !restarted.doubted.Load() {
+		t.Error("a restart ends the doubt")
+	}
+	must(t, later.Save(f.cfg.Dir))
+	must(t, k.reload())
+	gets(http.StatusOK)
+}
+
+func TestRevocationsTakeEffectWhileTheDiskHangs(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	k := f.server.guard.tokens
+	k.saving <- struct{}{} // a save that never ends
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, role := range []access.Role{access.Reader, access.Billing} {
+		must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error { return tokens.Revoke("test-" + string(role)) }))
+		tokens, err := access.LoadTokens(f.cfg.Dir)
+		must(t, err)
+		if k.offered(gone, tokens) == nil {
+			t.Error("it says that its disk has them")
+		}
+		expect(t, f.do(role, http.MethodGet, "/v1/whoami", ""), http.StatusUnauthorized, "")
+	}
+}
+
+func TestAPassWorksOnlyAtItsPlanesNode(t *testing.T) {
+	for node, want := range map[string]int{"plane-1.0.0": http.StatusOK, "ground-1.0.0": http.StatusUnauthorized} {
+		f := newFixture(t, node)
+		f.tokens["own"], f.tokens["another's"] = access.Pass(f.tokens[access.Admin], node), access.Pass(f.tokens[access.Admin], "plane-2.0.0")
+		f.tokens["a partner's"] = access.Pass(f.tokens[access.AMF], node)
+		expect(t, f.do("own", http.MethodGet, "/v1/node", ""), want, "")
+		expect(t, f.do("another's", http.MethodGet, "/v1/node", ""), http.StatusUnauthorized, "")
+		expect(t, f.do("a partner's", http.MethodGet, "/v1/node", ""), http.StatusUnauthorized, "")
+	}
+}
+
+func TestOnlyALocalAMFGetsKeysInTheHomesOwnName(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	body := `{"supiOrSuci": "imsi-` + testIMSI + `", "servingNetworkName": "` + f.topology.ServingNetwork() + `"}`
+	expect(t, f.do(access.AMF, http.MethodPost, "/nausf-auth/v1/ue-authentications", body), http.StatusForbidden, "SERVING_NETWORK_NOT_AUTHORIZED")
+	expect(t, f.do(access.LocalAMF, http.MethodPost, "/nausf-auth/v1/ue-authentications", body), http.StatusNotFound, "USER_NOT_FOUND")
+}
+
+func TestAListThatWasEditedFromAStaleCopyRevivesNoToken(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	stale, err := access.LoadTokens(f.cfg.Dir)
+	must(t, err)
+	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error { return tokens.Revoke("test-reader") }))
+	must(t, f.server.guard.tokens.reload())
+	stale.Revision += 2
+	must(t, stale.Save(f.cfg.Dir))
+	if err := f.server.guard.tokens.reload(); !errors.Is(err, errTokensBehind) {
+		t.Errorf("the stale list gave %v", err)
+	}
+	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusUnauthorized, "")
+}
+
+func TestAHashInCapitalsIsTheSameToken(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error {
+		for i, k := range tokens.Tokens {
+			tokens.Tokens[i].SHA256 = strings.ToUpper(k.SHA256)
+		}
+		return nil
+	}))
+	must(t, f.server.guard.tokens.reload())
+	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusOK, "test-reader")
+}
