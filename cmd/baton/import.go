@@ -41,7 +41,15 @@ func importCommand(dir *string) *cobra.Command {
 			return fmt.Errorf("--bar-and-balance %q is not refuse, keep or replace", options.Standing)
 		}
 		began := time.Now()
-		rows, err := readSIMFile(cmd, args[0])
+		plans, err := c.Plans(cmd.Context())
+		if err != nil {
+			return err
+		}
+		names := make([]string, len(plans))
+		for i, plan := range plans {
+			names[i] = plan.Name
+		}
+		rows, err := readSIMFile(cmd, args[0], names...)
 		if err != nil {
 			return err
 		}
@@ -70,7 +78,7 @@ func importCommand(dir *string) *cobra.Command {
 	return cmd
 }
 
-func readSIMFile(cmd *cobra.Command, path string) (rows []simfile.Row, err error) {
+func readSIMFile(cmd *cobra.Command, path string, plans ...string) (rows []simfile.Row, err error) {
 	in := os.Stdin
 	if path != "-" {
 		if in, err = os.Open(path); err != nil {
@@ -83,7 +91,7 @@ func readSIMFile(cmd *cobra.Command, path string) (rows []simfile.Row, err error
 		return nil, err
 	}
 	bar := newProgress("checking", info.Size())
-	file, err := simfile.Read(io.TeeReader(interruptible{cmd.Context(), in}, bar))
+	file, err := simfile.Read(io.TeeReader(interruptible{cmd.Context(), in}, bar), plans...)
 	bar.end()
 	if err != nil {
 		return nil, fmt.Errorf("%s was refused, and nothing was written:\n%w", path, err)

@@ -1,6 +1,7 @@
 package yamlfile
 
 import (
+	"cmp"
 	"encoding"
 	"errors"
 	"fmt"
@@ -102,11 +103,35 @@ func fitsStruct(n *yaml.Node, t reflect.Type, name string) *Error {
 			keys = slices.DeleteFunc(keys, func(key string) bool { return key == "-" })
 			return errorAt(key.Line, "unknown field %.40q; the fields here are %s", key.Value, strings.Join(keys, ", "))
 		}
-		if fault := fits(value, t.Field(i).Type, key.Value); fault != nil {
+		if fault := cmp.Or(fits(value, t.Field(i).Type, key.Value), fitsTag(value, t.Field(i).Tag.Get("number"), key.Value)); fault != nil {
 			return fault
 		}
 	}
 	return nil
+}
+
+// fitsTag holds a value to its field's tag `number`. A field that is "nonzero" takes zero for
+// its default, so none may be written. One that is "large" may be in the thousands.
+func fitsTag(n *yaml.Node, tag, name string) *Error {
+	var number float64
+	if tag == "nonzero" && !IsNull(n) && n.Load(&number) == nil && number == 0 {
+		return errorAt(n.Line, "%s must be 1 or more; leave it out for the default", name)
+	}
+	// Encode never ends a fraction with a zero, and what it has written must stay readable.
+	if err := CheckPoint(n.Value); tag == "large" && err != nil && strings.HasSuffix(n.Value, "0") {
+		return errorAt(n.Line, "%s: %v", name, err)
+	}
+	return nil
+}
+
+var inThousands = regexp.MustCompile(`^[-+]?[1-9][0-9]{0,2}\.[0-9]{3}$`)
+
+// CheckPoint refuses a number whose point may as well part its thousands.
+func CheckPoint(text string) error {
+	if !inThousands.MatchString(text) {
+		return nil
+	}
+	return fmt.Errorf("%s could mean two things; write %s, or %[1]s0 if it has a fraction", text, strings.Replace(text, ".", "", 1))
 }
 
 func fitsList(n *yaml.Node, element reflect.Type, name string) *Error {

@@ -103,7 +103,7 @@ func (sub *subscriber) standingChanges(in *admin.Subscriber) (changes []admin.Ch
 // balance is below zero after an overspend.
 func (sub *subscriber) balance() int64 { return int64(sub.allowance - sub.spent) }
 
-// Put creates or updates a subscriber. It never lowers an SQN, an epoch or a version.
+// Put creates or updates a subscriber. It never lowers an epoch, a version, or an SQN that is of any use.
 func (s *State) Put(in *admin.Subscriber) admin.Result {
 	row, known := s.subscribers.rowOf(in.IMSI)
 	fresh := !known || s.subscribers.at(row).deleted
@@ -131,6 +131,9 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	sub := s.subscribers.at(row)
 	before := *sub
 	sub.merge(in, uint16(plan))
+	if !s.old && sub.sqn == aka.MaxSQN && (fresh || sub.keys() != before.keys()) {
+		sub.sqn = in.SQN % aka.MaxSQN // the last SIM's range is used up, here or at a former home, and would leave this one no challenge
+	}
 	s.subscribers.renumbered(before.msisdn, sub.msisdn)
 	switch {
 	case fresh:

@@ -83,10 +83,10 @@ type Core struct {
 	ID     session.CoreID `yaml:"id"`
 	Name   string         `yaml:"name"`
 	Kind   Kind           `yaml:"kind"`
-	Pool   Pool           `yaml:"pool,omitempty"`   // ground: the addresses that it anchors
-	Weight int            `yaml:"weight,omitempty"` // ground: its share, as a home, of every pool (default 1)
-	Routes []netip.Prefix `yaml:"routes,omitempty"` // gateway: the destinations behind it
-	Retire bool           `yaml:"retire,omitempty"` // plane: asks `baton apply` to retire it
+	Pool   Pool           `yaml:"pool,omitempty"`                    // ground: the addresses that it anchors
+	Weight int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its share, as a home, of every pool (default 1)
+	Routes []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
+	Retire bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
 	Shards []Shard        `yaml:"shards,omitempty"`
 }
 

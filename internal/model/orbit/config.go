@@ -38,7 +38,7 @@ type Config struct {
 	// FeederElevationDeg is how high it must stand to reach a station (default 12, or MinElevationDeg if less).
 	FeederElevationDeg *float64 `yaml:"feeder_elevation_deg,omitempty"`
 	// CrosslinkKm is the range of a crosslink (default: every two planes always have one).
-	CrosslinkKm float64 `yaml:"crosslink_km,omitempty"`
+	CrosslinkKm float64 `yaml:"crosslink_km,omitempty" number:"large"`
 	// Overlap is how long, before Speed shortens it, two satellites should share a cell (default 45s).
 	Overlap  time.Duration `yaml:"overlap,omitempty"`
 	Cells    []Place       `yaml:"cells,omitempty"`
@@ -66,8 +66,8 @@ type Place struct {
 	Name   string   `yaml:"name,omitempty"`
 	LatDeg *float64 `yaml:"lat"`
 	LonDeg *float64 `yaml:"lon"`
-	Weight int      `yaml:"weight,omitempty"` // of a cell: its phones, relative to other cells (default 1)
-	Ground int      `yaml:"ground,omitempty"` // of a station: the ground core that it is wired to, from 1 (default: each in turn)
+	Weight int      `yaml:"weight,omitempty" number:"nonzero"` // of a cell: its phones, relative to other cells (default 1)
+	Ground int      `yaml:"ground,omitempty" number:"nonzero"` // of a station: the ground core that it is wired to, from 1 (default: each in turn)
 }
 
 // Check reports what is wrong with p, under any sky.

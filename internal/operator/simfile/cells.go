@@ -23,7 +23,7 @@ const formatAsText = "format the column as text and fill it again from the sourc
 var (
 	scientific = regexp.MustCompile(`^\+?(\d+)(?:[.,](\d+))?[eE]([+-]?\d{1,3})$`)
 	// A whole number as a spreadsheet shows it: in thousands, with zero decimals, or both.
-	shownNumber = regexp.MustCompile(`^(\d{1,3}(?:[.,'’ \x{a0}\x{202f}]\d{3}){2,}|\d{5,})(?:[.,]00?)?$`)
+	shownNumber = regexp.MustCompile(`^(\d{1,3}(?:[.,'’ \x{a0}\x{202f}]\d{3}){2,}|\d{5,})(?:([.,])00?)?$`)
 	// A spreadsheet keeps 15 significant digits of a key that has no letter in it.
 	roundedKey = regexp.MustCompile(`^[1-9]\d{6,14}[1-9]0{17,24}$`)
 )
@@ -59,7 +59,6 @@ func without(s, marks string) string {
 }
 
 // digits undoes the grouping of a number, and refuses one that has lost digits.
-// Nothing as long as a key is quoted: the cell may be in the wrong column.
 func digits(what, cell, marks string) (string, error) {
 	const longest = 28
 	switch {
@@ -73,17 +72,18 @@ func digits(what, cell, marks string) (string, error) {
 		if exponent, _ := strconv.Atoi(m[3]); exponent == len(m[2]) && !strings.HasSuffix(m[2], "0") {
 			return m[1] + m[2], nil
 		}
-		return "", fmt.Errorf("%s %q is in scientific notation: a spreadsheet has turned it into a number and lost digits; %s", what, cell, formatAsText)
+		return "", fmt.Errorf("%s %s is in scientific notation: a spreadsheet has turned it into a number and lost digits; %s", what, shown(cell), formatAsText)
 	}
 	bare := without(strings.TrimPrefix(cell, strings.ToLower(what)+"-"), marks)
-	if m := shownNumber.FindStringSubmatch(cell); m != nil {
+	// In 31.612.345.00 the last point is no decimal one, since the others are not.
+	if m := shownNumber.FindStringSubmatch(cell); m != nil && (m[2] == "" || !strings.Contains(m[1], m[2])) {
 		bare = without(m[1], ".,'’")
 	}
 	if len(bare) > longest && isDigits(bare) {
 		return "", fmt.Errorf("%s has %d digits; it must have 15 at most", what, len(bare))
 	}
 	if bare == "" || !isDigits(bare) {
-		return "", fmt.Errorf("%s %q must be digits only, 0 to 9", what, cell)
+		return "", fmt.Errorf("%s %s must be digits only, 0 to 9", what, shown(cell))
 	}
 	return bare, nil
 }

@@ -54,6 +54,7 @@ type header struct {
 	names        []string
 	place        [columns]int // or -1
 	ignored      []string
+	sqnBase      int // if the header says
 }
 
 func newReader(r io.Reader, separator rune) *csv.Reader {
@@ -88,7 +89,7 @@ func findHeader(head []byte) (*header, error) {
 				h := &header{offset: offset, line: number, separator: separator, names: namesIn(line, separator)}
 				err := h.match()
 				if err == nil {
-					return h, nil
+					return h, h.checkTop(head[:offset-len(line)])
 				}
 				if nearest == nil && len(h.names) > 1 && (h.has(colIMSI) || h.has(colK)) && (separator != ' ' || h.has(colK)) {
 					nearest = fmt.Errorf("line %d: %w", number, err)
@@ -102,6 +103,22 @@ func findHeader(head []byte) (*header, error) {
 	return nil, errors.New("line 1: found no header; a line must name the columns imsi, k, and op or opc, and the text must be UTF-8, or UTF-16 with a byte order mark")
 }
 
+var imsiLike = regexp.MustCompile(`^\D*\d[\d .,+Ee-]{5,20}$`)
+
+// checkTop fails if a row is in the header's own line, or among the titles above it.
+func (h *header) checkTop(titles []byte) error {
+	if slices.ContainsFunc(h.names, mayBeKey) {
+		return fmt.Errorf("line %d: %w", h.line, errMixedLineEnds)
+	}
+	for i, line := range bytes.Split(titles, []byte("\n")) {
+		cells := namesIn(line, h.separator)
+		if len(cells) >= 3 && hasKeys(cells) && slices.ContainsFunc(cells, func(cell string) bool { return imsiLike.MatchString(text(cell)) }) {
+			return fmt.Errorf("line %d: this row is above the header, which is in line %d, as after sorting a whole sheet; move the header to the top", i+1, h.line)
+		}
+	}
+	return nil
+}
+
 // srsRAN's user_db.csv may have no header, and then every line of it is a row or a comment.
 var (
 	srsRANRow    = regexp.MustCompile(`(?i)^[^#,]*,(mil|xor),[^,]*,[^,]*,opc?,`)
@@ -111,7 +128,7 @@ var (
 // A vendor's output file names its columns as "var_Out: ICCID/IMSI/KI/OPC", and has spaces between its cells.
 var (
 	vendorColumns = regexp.MustCompile(`(?i)^\s*var_out\s*:(.*)`)
-	transportKey  = regexp.MustCompile(`(?i)^\s*transport[_ ]?key\s*:\s*0*[1-9]`)
+	transportKey  = regexp.MustCompile(`(?i)^\W*transport[_ ]?key(?:[_ ]?(?:index|id))?\W+(?:0x)?0*(?:[1-9]|[[:xdigit:]]{0,31}[1-9a-f][[:xdigit:]]{7})`)
 )
 
 // namesIn splits a line that may be the header.
@@ -164,10 +181,20 @@ func (h *header) match() (err error) {
 		switch {
 		case known && h.has(c):
 			err = fmt.Errorf("columns %d and %d are both %s; remove one", h.place[c]+1, i+1, columnKey(name))
+		case known && c >= colK && c <= colOPc && encrypted.MatchString(name):
+			h.place[c], err = i, fmt.Errorf("the keys in column %d are encrypted; have them decrypted first", i+1)
 		case known:
 			h.place[c] = i
 		case strings.TrimSpace(name) != "":
 			h.ignored = append(h.ignored, strings.TrimSpace(name))
+		}
+	}
+	if h.has(colSQN) {
+		switch name := strings.ToLower(h.names[h.place[colSQN]]); {
+		case strings.Contains(name, "hex") || h.has(colAlgorithm):
+			h.sqnBase = 16
+		case strings.Contains(name, "dec") || columnKey(name) == "securitysqn":
+			h.sqnBase = 10
 		}
 	}
 	switch {
@@ -181,8 +208,16 @@ func (h *header) match() (err error) {
 	return err
 }
 
+var (
+	encrypted = regexp.MustCompile(`(?i)\(\s*enc(\b|ry|iph)`)
+	opOrOPc   = regexp.MustCompile(`(?i)^\s*op\s*[(\[]c[)\]]`)
+)
+
 // columnKey reduces a name such as " OPc (hex)" to "opc".
 func columnKey(name string) string {
+	if opOrOPc.MatchString(name) {
+		return "opopc"
+	}
 	name, _, _ = strings.Cut(name, "(")
 	return strings.Map(func(r rune) rune {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {

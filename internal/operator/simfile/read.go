@@ -79,13 +79,13 @@ type rowFunc func(line int, cells []string) error
 
 var errEnoughProblems = errors.New("there is no room for more problems")
 
-// Read reads and checks a whole file.
-func Read(r io.Reader) (*File, error) {
+// Read reads and checks a whole file. A plan's name that looks like a key is taken only if it is among plans.
+func Read(r io.Reader, plans ...string) (*File, error) {
 	h, rows, err := open(r)
 	if err != nil {
 		return nil, err
 	}
-	p := parser{header: h, labels: map[Labels]*Labels{}}
+	p := parser{header: h, plans: plans, labels: map[Labels]*Labels{}}
 	file := &File{Ignored: h.ignored}
 	imsis := duplicates{key: func(row *Row) uint64 { return row.IMSI.Key() }}
 	numbers := duplicates{key: func(row *Row) uint64 { return row.MSISDN.Key() }}
@@ -101,12 +101,10 @@ func Read(r io.Reader) (*File, error) {
 	}
 	var problems Problems
 	err = rows(func(line int, cells []string) (err error) {
-		if h.has(colAlgorithm) && strings.HasPrefix(cells[0], "#") { // srsRAN leaves out such a row, keys and all
-			return nil
-		}
-		row, err = p.row(cells)
-		if err != nil && (isBlank(cells) || isComment(cells) || h.repeats(cells)) {
-			return nil
+		if err = h.checkEnded(cells); err == nil {
+			if row, err = p.row(cells); err != nil && (isBlank(cells) || isComment(cells) || h.repeats(cells)) {
+				return nil
+			}
 		}
 		row.Line = int32(line)
 		if err == nil {
@@ -161,6 +159,8 @@ func (d *duplicates) firstLine(row *Row, earlier []Row) int32 {
 	return first
 }
 
+var loneCR = regexp.MustCompile(`\r[^\r\n,;|\t]`)
+
 // open decodes the text and finds its columns. rows reads the rest.
 func open(r io.Reader) (h *header, rows func(rowFunc) error, err error) {
 	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), headBytes)
@@ -172,7 +172,8 @@ func open(r io.Reader) (h *header, rows func(rowFunc) error, err error) {
 		return &jsonHeader, func(each rowFunc) error { return readJSON(text, each) }, nil
 	}
 	var body io.Reader = text
-	if !bytes.Contains(head, []byte("\n")) { // "CSV (Macintosh)" ends its lines with CR alone
+	// "CSV (Macintosh)" ends its lines with CR alone, and an editor may add a line feed or two.
+	if len(loneCR.FindAll(head, -1)) >= bytes.Count(head, []byte("\n")) {
 		head = bytes.ReplaceAll(head, []byte("\r"), []byte("\n"))
 		body = transform.NewReader(text, runes.Map(func(r rune) rune {
 			if r == '\r' {
@@ -189,9 +190,16 @@ func open(r io.Reader) (h *header, rows func(rowFunc) error, err error) {
 	return h, func(each rowFunc) error { return h.readTable(body, each) }, err
 }
 
+// endMark follows the file as a blank row, so that a quotation mark which is open to the end shows.
+const endMark = "\n\x1a"
+
 func (h *header) readTable(body io.Reader, each rowFunc) error {
-	limited, line := &io.LimitedReader{R: body}, 0
-	for reader := newReader(limited, h.separator); ; {
+	limited, line := &io.LimitedReader{R: io.MultiReader(body, strings.NewReader(endMark))}, 0
+	reader := newReader(limited, h.separator)
+	if h.has(colAlgorithm) { // srsRAN leaves out such a line, keys and all
+		reader.Comment = '#'
+	}
+	for {
 		limited.N = maxRowBytes
 		cells, err := reader.Read()
 		if limited.N == 0 {
@@ -204,7 +212,7 @@ func (h *header) readTable(body io.Reader, each rowFunc) error {
 			return err
 		}
 		line, _ = reader.FieldPos(0)
-		if h.separator == ' ' && !isBlank(cells) {
+		if h.separator == ' ' && !isBlank(cells) && h.checkEnded(cells) == nil {
 			cells = strings.Fields(strings.Join(cells, " ")) // tabs part cells too
 		}
 		if err := each(h.line+line, cells); err != nil {
@@ -218,26 +226,45 @@ func isBlank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.Trim(text(cell), "\x1a") != "" })
 }
 
-// isComment is false of a row with a key in it, whose first cell may be a spreadsheet's #REF! or #####.
+// spreadsheetError matches what a spreadsheet shows in place of a value, such as #N/A, #REF! or #DIV/0!.
+var spreadsheetError = regexp.MustCompile(`^#(N/?[ABDV]|[\p{Lu}/0¡¿]+[!?])$`)
+
+// isComment is false of a row with a key in it, whose first cell may be a spreadsheet's #####.
 func isComment(cells []string) bool {
-	return (strings.HasPrefix(cells[0], "#") || strings.HasPrefix(cells[0], "*")) && !slices.ContainsFunc(cells, func(cell string) bool { return model.KeyPattern.MatchString(cell) || cell == Unchanged })
+	return (strings.HasPrefix(cells[0], "#") || strings.HasPrefix(cells[0], "*")) && !spreadsheetError.MatchString(cells[0]) && !hasKeys(cells)
 }
 
 type parser struct {
 	header *header
+	plans  []string
 	labels map[Labels]*Labels // those that have been checked
 }
 
-// swallowedRow matches a cell that has a later row's key in it.
-var swallowedRow = regexp.MustCompile(`(?s)\n.*` + model.KeyPattern.String())
-
-func (p *parser) row(cells []string) (row Row, err error) {
+// checkEnded fails if a cell has swallowed later rows, or the rest of the file.
+func (h *header) checkEnded(cells []string) error {
 	for i, cell := range cells {
-		if strings.IndexByte(cell, '\n') >= 0 && swallowedRow.MatchString(cell) {
-			return row, fmt.Errorf("a quotation mark in column %d is never closed, and hides the rows below", i+1)
+		end := strings.IndexAny(cell, "\r\n")
+		if end < 0 {
+			continue
+		}
+		below := strings.FieldsFunc(cell[end:], func(r rune) bool { return r == h.separator || r == '"' || r == '\r' || r == '\n' })
+		switch hides := hasKeys(below) || mayBeKey(cell[end:]); {
+		case hides && !strings.Contains(cell, "\n"):
+			return errMixedLineEnds
+		case hides || strings.HasSuffix(cell, endMark):
+			return fmt.Errorf("a quotation mark in column %d is never closed, and hides what follows", i+1)
 		}
 	}
+	return nil
+}
+
+var errMixedLineEnds = errors.New("several rows run together here, since the file has two kinds of line end; save it again as \"CSV UTF-8\"")
+
+func (p *parser) row(cells []string) (row Row, err error) {
 	if n := len(p.header.names); len(cells) > n && !isBlank(cells[n:]) {
+		if strings.Contains(cells[n-1], "\r") {
+			return row, errMixedLineEnds
+		}
 		return row, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), n, p.header.separator)
 	}
 	if n := len(p.header.names); len(cells) < n && p.header.separator == ' ' {
@@ -266,19 +293,19 @@ func (p *parser) row(cells []string) (row Row, err error) {
 	row.IMSI, errs[0] = parseIMSI(cell(colIMSI))
 	row.K, row.OPc, row.KeepKeys, errs[1] = parseKeys(keys)
 	row.MSISDN, errs[2] = parseMSISDN(cell(colMSISDN))
-	row.Labels, errs[3] = p.share(Labels{cell(colPlan), cell(colHome), cell(colAnchor)})
+	row.Labels, errs[3] = p.share(Labels{cell(colPlan), cell(colHome), cell(colAnchor)}, row.KeepKeys)
 	var opening Opening
-	if opening, errs[4] = parseOpening(cell(colSQN), cell(colBarred), cell(colBalance)); opening != (Opening{}) {
+	if opening, errs[4] = parseOpening(cell(colSQN), p.header.sqnBase, cell(colBarred), cell(colBalance)); opening != (Opening{}) {
 		row.Opening = new(opening)
 	}
 	return row, cmp.Or(errs[:]...)
 }
 
-func (p *parser) share(l Labels) (*Labels, error) {
+func (p *parser) share(l Labels, exported bool) (*Labels, error) {
 	if shared, ok := p.labels[l]; ok {
 		return shared, nil
 	}
-	if model.KeyPattern.MatchString(l.Plan + " " + l.Home + " " + l.Anchor) {
+	if mayBeKey(l.Plan) && !exported && !slices.Contains(p.plans, l.Plan) || mayBeKey(l.Home) || mayBeKey(l.Anchor) {
 		return nil, errors.New("the plan, home or anchor looks like a key; check that the cells are in the header's order")
 	}
 	if l.Plan != "" {

@@ -95,7 +95,11 @@ func resolve(t *federation.Topology, plans []model.Plan, rows []Row) (map[*Label
 			s.Home, errs[1] = model.GroundNamed(t, "home", row.Home)
 			s.Anchor, errs[2] = model.GroundNamed(t, "anchor", row.Anchor)
 			if s.Plan != "" && !slices.ContainsFunc(plans, func(p model.Plan) bool { return p.Name == s.Plan }) {
-				errs[3] = fmt.Errorf("plan %q does not exist; create it with `baton plan set`", s.Plan)
+				name := strconv.Quote(s.Plan)
+				if mayBeKey(s.Plan) {
+					name = shown(s.Plan)
+				}
+				errs[3] = fmt.Errorf("plan %s does not exist; create it with `baton plan set`", name)
 			}
 			resolved[row.Labels] = s
 		}

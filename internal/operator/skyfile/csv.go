@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -29,8 +30,14 @@ func newReader(text string, separator rune) *csv.Reader {
 	return reader
 }
 
+// numberedStation is the first line of a list of ground stations as the simulator Hypatia has them, with no header.
+var numberedStation = regexp.MustCompile(`^0,[^,]*\pL[^,]*(, *-?[0-9.]+){3}$`)
+
 // findHeader returns the first line that names a latitude and a longitude. Titles and notes may come before it.
 func findHeader(lines []string) (header, error) {
+	if numberedStation.MatchString(strings.TrimSpace(lines[0])) {
+		return header{separator: ',', titles: []string{"id", "name", "lat", "lon", "elevation"}, columns: map[field]int{name: 1, lat: 2, lon: 3}}, nil
+	}
 	for i, line := range lines[:min(len(lines), mostTitleLines)] {
 		for _, separator := range ",;\t|" {
 			titles, _ := newReader(line, separator).Read() // a line that is not CSV has no titles
@@ -99,6 +106,8 @@ func parseCSV(text string) ([]orbit.Place, error) {
 // isComment is false of a row that begins with a spreadsheet's #REF! or #####.
 func isComment(cells []string) bool { return cells[0] == "#" || strings.HasPrefix(cells[0], "# ") }
 
+var summary = regexp.MustCompile(`(?i)^((grand |sub-? ?)?total[es]?|total général|sum|summe|suma|som(me)?|totaal|gesamt(ergebnis)?|ergebnis|average|mean):?$|. Total$`)
+
 func (h header) place(cells []string) (orbit.Place, error) {
 	if len(cells) > len(h.titles) && strings.Join(cells[len(h.titles):], "") != "" {
 		return orbit.Place{}, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), len(h.titles), h.separator)
@@ -107,6 +116,11 @@ func (h header) place(cells []string) (orbit.Place, error) {
 	for f, column := range h.columns {
 		if column < len(cells) {
 			r[f] = cells[column]
+		}
+	}
+	for _, cell := range []string{cells[0], r[name]} {
+		if summary.MatchString(cell) {
+			return orbit.Place{}, fmt.Errorf("%.40q looks like a spreadsheet's summary of the other rows; delete the row, or give the place another name", cell)
 		}
 	}
 	latDeg, latErr := parseDegrees("latitude", r[lat], "NS")

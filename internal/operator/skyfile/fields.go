@@ -43,7 +43,7 @@ func fieldTitled(title string) (field, bool) {
 type record [fields]string
 
 // wholeNumber refuses 1.200 and 1,200 alike: either may be twelve hundred, or a little over one.
-var wholeNumber = regexp.MustCompile(`^\+?([0-9]{1,10})(?:[.,]00?)?$`)
+var wholeNumber = regexp.MustCompile(`^\+?([0-9]{1,10})(?:[.,](?:00?|0{4,}))?$`)
 
 func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
 

@@ -117,8 +117,8 @@ func (s *Subscriber) Check(t *federation.Topology) error {
 		return fmt.Errorf("the home and anchor of %v must be ground cores", s.IMSI)
 	case len(s.Plan) > MaxPlanName:
 		return CheckPlanName(s.Plan)
-	case s.BalanceBytes > MaxBytes || s.SQN > aka.MaxSQN:
-		return fmt.Errorf("the balance of %v is above 2^53, or its SQN above 48 bits", s.IMSI)
+	case s.BalanceBytes > MaxBytes || s.SQN > MaxGivenSQN:
+		return fmt.Errorf("the balance of %v is above 2^53, or its SQN not below 2^48 − 1", s.IMSI)
 	}
 	return CheckNetwork(t, s.IMSI)
 }

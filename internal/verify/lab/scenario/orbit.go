@@ -61,7 +61,7 @@ func (r *reader) orbit(n *node) {
 	r.Orbit = o
 }
 
-func (r *reader) angle(n *node) *float64 { return new(r.number(n)) }
+func (r *reader) angle(n *node) *float64 { return new(r.decimal(n)) }
 
 func (r *reader) positive(n *node) float64 {
 	v := r.number(n)
@@ -79,7 +79,7 @@ func (r *reader) shells(n *node) (shells []orbit.Shell) {
 		r.read(item, fields{
 			"planes": into(&s.Planes, count), "satellites": into(&s.Satellites, count), "phasing": into(&s.Phasing, count),
 			"altitude_km": into(&s.AltitudeKm, r.number), "inclination_deg": into(&s.InclinationDeg, r.angle),
-			"spacing_deg": into(&s.SpacingDeg, r.number), "node_deg": into(&s.NodeDeg, r.number), "anomaly_deg": into(&s.AnomalyDeg, r.number),
+			"spacing_deg": into(&s.SpacingDeg, r.decimal), "node_deg": into(&s.NodeDeg, r.decimal), "anomaly_deg": into(&s.AnomalyDeg, r.decimal),
 		}, "planes", "satellites", "altitude_km", "inclination_deg")
 		shells = append(shells, s)
 	}

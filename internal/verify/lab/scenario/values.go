@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/base/yamlfile"
+
 	"baton/internal/model/session"
 )
 
@@ -87,7 +89,19 @@ func (r *reader) between(least, most int) func(*node) int {
 	}
 }
 
+// number is for what may be in the thousands.
 func (r *reader) number(n *node) float64 {
+	r.checkPoint(n, r.text(n))
+	return r.decimal(n)
+}
+
+func (r *reader) checkPoint(n *node, digits string) {
+	if err := yamlfile.CheckPoint(digits); err != nil {
+		r.fail(n, "%s: %v", n.name, err)
+	}
+}
+
+func (r *reader) decimal(n *node) float64 {
 	v, err := strconv.ParseFloat(strings.ReplaceAll(r.text(n), "_", ""), 64)
 	if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
 		r.fail(n, "%s: %q is not a number", n.name, n.text)
@@ -135,6 +149,9 @@ func (r *reader) quantity(n *node, units map[string]float64, what string) float6
 	if m := quantityPattern.FindStringSubmatch(r.text(n)); m != nil {
 		v, err := strconv.ParseFloat(strings.ReplaceAll(m[1], "_", ""), 64)
 		if unit, ok := units[m[2]]; err == nil && (ok || m[0] == "0") && v*unit < 1<<62 {
+			if unit == 1 { // which has no fractions
+				r.checkPoint(n, m[1])
+			}
 			return math.Round(v * unit)
 		}
 	}

@@ -1,0 +1,35 @@
+package simfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+)
+
+// Any cell may hold a key, since columns slip and lines run together. So a message shows a cell only by way of shown.
+
+// keyLike matches a key, or most of one, in any form that parseKeys takes.
+var keyLike = regexp.MustCompile(`[[:xdigit:]]{2}(?:[ :-]?[[:xdigit:]]{2}){11}|[A-Za-z0-9+/]{22}==`)
+
+var uuid = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
+
+// shortestKey is the length of 128 bits in base64.
+const shortestKey = 22
+
+// shown quotes a cell that is too short to be a key.
+func shown(cell string) string {
+	if n := utf8.RuneCountInString(cell); n >= shortestKey {
+		return fmt.Sprintf("of %d characters", n)
+	}
+	return strconv.Quote(cell)
+}
+
+// mayBeKey is for names, which may be long.
+func mayBeKey(name string) bool { return keyLike.MatchString(name) && !uuid.MatchString(name) }
+
+// hasKeys reports whether cells have a key, or what an export has in its place. They are then no title or comment.
+func hasKeys(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool { return mayBeKey(cell) || text(cell) == Unchanged })
+}
