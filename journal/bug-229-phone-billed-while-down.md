@@ -2,7 +2,7 @@
 
 **Found by** a model testing clients and connectors.
 
-**How it showed.** With `baton0` down, 1 MB of downlink was billed and taken from the balance, and the kernel took none.
+**How it showed.** With `baton0` down, 1 MB of downlink was billed and taken from the balance, and the kernel took none. A model testing the core then found that 30 pauses of 0.5 s in a download billed 0.5 MB that no socket had.
 
 **Cause.** The phone counts a packet as it takes it, and writes it at the end of the turn. The gateway's twin, fault 77, had been mended only there. The phone also shared the gateway's rule that drops a packet after a pause of 400 ms, although it had been paid for.
 

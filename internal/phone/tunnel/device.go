@@ -229,7 +229,9 @@ func pools(t *federation.Topology) *netipx.IPSetBuilder {
 	return &set
 }
 
-func prefixes(builder *netipx.IPSetBuilder) []netip.Prefix {
-	set, _ := builder.IPSet() // fails only for an invalid range, which no checked topology holds
-	return set.Prefixes()
+func prefixes(builder *netipx.IPSetBuilder) []netip.Prefix { return built(builder).Prefixes() }
+
+func built(builder *netipx.IPSetBuilder) *netipx.IPSet {
+	set, _ := builder.IPSet() // fails only for an invalid range, which neither a checked topology nor the kernel holds
+	return set
 }

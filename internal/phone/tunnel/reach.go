@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
@@ -13,6 +14,7 @@ import (
 // reach follows whether a gateway's machine has its way to the data network. For each of the gateway's prefixes it needs a
 // route with a carrier, as wide as any that it has had: a machine that loses its default route still has one to its neighbours.
 type reach struct {
+	phone  netip.Addr           // any address of the pools
 	widest map[netip.Prefix]int // the length of the shortest route that each has had
 }
 
@@ -31,7 +33,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 	if err != nil {
 		return nil // the table changed while it was read; that says nothing of the way
 	}
-	var left netipx.IPSetBuilder
+	var left, dead netipx.IPSetBuilder
 	var cause error
 	for _, prefix := range prefixes {
 		const none = 33
@@ -50,6 +52,17 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 				widest = prefix.Bits()
 			}
 		}
+		// Linux goes on using a route that has lost its carrier, so a live one beside it may be no way out.
+		for _, route := range routes {
+			if route.Flags&unix.RTNH_F_LINKDOWN == 0 {
+				continue
+			}
+			if lost := reachedBy(route, prefix, routes); d.forwardsToDeadLink(r.phone, lost) {
+				if dead.AddSet(lost); destination(route).Bits() <= prefix.Bits() {
+					live = none
+				}
+			}
+		}
 		if r.widest[prefix] = min(widest, live); live > widest {
 			cause = errors.Join(cause, fmt.Errorf("this machine has no route to %v, or that route's link has no carrier", prefix))
 		}
@@ -57,8 +70,42 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 	if cause == nil {
 		return nil
 	}
-	set, _ := left.IPSet() // the kernel's prefixes are valid
-	return &stranding{cause, set}
+	left.RemoveSet(built(&dead))
+	return &stranding{cause, built(&left)}
+}
+
+// unroutable is the addresses for which the kernel looks at no route.
+var unroutable = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("224.0.0.0/3")}
+
+// reachedBy returns the addresses of a prefix that a route is for, and no narrower one.
+func reachedBy(route netlink.Route, prefix netip.Prefix, routes []netlink.Route) *netipx.IPSet {
+	var set netipx.IPSetBuilder
+	to := destination(route)
+	if to.Overlaps(prefix) {
+		set.AddPrefix(slices.MaxFunc([]netip.Prefix{to, prefix}, func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }))
+	}
+	for _, other := range routes {
+		if narrower := destination(other); narrower.Bits() > to.Bits() {
+			set.RemovePrefix(narrower)
+		}
+	}
+	for _, p := range unroutable {
+		set.RemovePrefix(p)
+	}
+	return built(&set)
+}
+
+// forwardsToDeadLink asks the kernel whether it would send a phone's packet for those addresses by a route with no carrier.
+func (d *device) forwardsToDeadLink(from netip.Addr, to *netipx.IPSet) bool {
+	ranges := to.Ranges()
+	if len(ranges) == 0 {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	options := netlink.RouteGetOptions{IifIndex: d.link.Attrs().Index, SrcAddr: from.AsSlice(), FIBMatch: true}
+	chosen, err := d.netlink.RouteGetWithOptions(ranges[0].From().AsSlice(), &options)
+	return err == nil && len(chosen) > 0 && chosen[0].Flags&unix.RTNH_F_LINKDOWN != 0
 }
 
 // routesOut returns the routes of every table by which a phone's packet could get anywhere.

@@ -74,3 +74,16 @@ func TestAPhonePaysOnlyForWhatItsInterfaceTakes(t *testing.T) {
 		t.Error(compared())
 	}
 }
+
+func TestAGatewayIsNotReadyWhileTheKernelPrefersADeadLink(t *testing.T) {
+	n := newNetwork(t)
+	n.up()
+	gateway, edge := n.edge(0)
+	edge.run("ip", "link", "add", "spare", "up", "type", "veth", "peer", "name", "other-end")
+	edge.run("ip", "link", "set", "other-end", "up")
+	edge.run("ip", "route", "add", "default", "dev", "spare", "metric", "200")
+	n.internet.run("ip", "link", "set", "edge0", "down")
+	gateway.says("it is not ready", 1)
+	edge.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/conf/uplink/ignore_routes_with_linkdown")
+	gateway.says("it is ready again", 1)
+}
