@@ -2,6 +2,7 @@ package serving
 
 import (
 	"slices"
+	"sort"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -14,46 +15,112 @@ const (
 	planMemoryMs = 60_000
 )
 
-// plan is a core's coverage plan.
+// plan is a core's coverage plan. An addition costs in proportion to itself and not to the plan, since a node that restarts applies thousands at once.
 type plan struct {
-	moves  []session.Move // in order of closing
+	moves  []*session.Move // in order of closing
 	byCell map[session.Cell][]*session.Move
+	cells  int // in all its moves
+}
+
+func compareMoves(a, b *session.Move) int { return session.CompareMoves(*a, *b) }
+
+func cellsIn(moves []*session.Move) (cells int) {
+	for _, m := range moves {
+		cells += max(len(m.Cells), 1)
+	}
+	return cells
 }
 
 // Announce adds moves to the plan, and forgets those long past.
 func (s *State) Announce(moves []session.Move, unixMs int64) error {
-	all := slices.Concat(s.plan.moves, moves)
-	all = slices.DeleteFunc(all, func(m session.Move) bool { return m.ClosesUnixMs < unixMs-planMemoryMs })
-	all = session.SortMoves(all)
-	cells := 0
-	for _, m := range all {
-		cells += max(len(m.Cells), 1)
+	p, oldest := &s.plan, unixMs-planMemoryMs
+	past := sort.Search(len(p.moves), func(i int) bool { return p.moves[i].ClosesUnixMs >= oldest })
+	var fresh []*session.Move
+	for _, m := range session.SortMoves(slices.Clone(moves)) {
+		if _, known := slices.BinarySearchFunc(p.moves, &m, compareMoves); !known && m.ClosesUnixMs >= oldest {
+			fresh = append(fresh, &m)
+		}
 	}
-	if cells > maxPlanCells {
+	if p.cells-cellsIn(p.moves[:past])+cellsIn(fresh) > maxPlanCells {
 		return admin.Refusal{Reason: "a coverage plan holds at most 1,048,576 cell moves; announce them nearer the time"}
 	}
-	s.plan.moves = all
-	s.plan.index()
+	p.forget(past)
+	p.add(fresh)
 	return nil
+}
+
+// forget drops the first n moves, each of which is the first of its cells too.
+func (p *plan) forget(n int) {
+	for _, m := range p.moves[:n] {
+		for _, cell := range m.Cells {
+			own := p.byCell[cell]
+			if own[0], p.byCell[cell] = nil, own[1:]; len(own) == 1 {
+				delete(p.byCell, cell)
+			}
+		}
+	}
+	p.cells -= cellsIn(p.moves[:n])
+	clear(p.moves[:n])
+	p.moves = p.moves[n:]
+}
+
+// add takes moves that are in order, and that the plan lacks.
+func (p *plan) add(moves []*session.Move) {
+	byCell := map[session.Cell][]*session.Move{}
+	for _, m := range moves {
+		for _, cell := range m.Cells {
+			byCell[cell] = append(byCell[cell], m)
+		}
+	}
+	if len(p.moves) == 0 {
+		*p = plan{moves, byCell, cellsIn(moves)}
+		return
+	}
+	for cell, own := range byCell { // the order does not matter
+		p.byCell[cell] = mergeMoves(p.byCell[cell], own)
+	}
+	p.moves, p.cells = mergeMoves(p.moves, moves), p.cells+cellsIn(moves)
+}
+
+// mergeMoves inserts more into list. Both are in order.
+func mergeMoves(list, more []*session.Move) []*session.Move {
+	end := len(list)
+	list = append(list, more...)
+	for i, m := range slices.Backward(more) {
+		at, _ := slices.BinarySearchFunc(list[:end], m, compareMoves)
+		copy(list[at+i+1:], list[at:end])
+		list[at+i], end = m, at
+	}
+	return list
+}
+
+// reset makes the plan those moves, which are in order.
+func (p *plan) reset(moves []session.Move) {
+	all := make([]*session.Move, len(moves))
+	for i := range moves {
+		all[i] = &moves[i]
+	}
+	*p = plan{}
+	p.add(all)
 }
 
 // Withdraw takes out of the plan what a filter picks. A session that is staged already keeps its grant, which does no harm.
 func (s *State) Withdraw(filter admin.MoveFilter) {
 	var kept []session.Move
 	for _, m := range s.plan.moves {
-		_, m.Cells = filter.Split(m)
-		if len(m.Cells) > 0 {
-			kept = append(kept, m)
+		rest := *m
+		if _, rest.Cells = filter.Split(*m); len(rest.Cells) > 0 {
+			kept = append(kept, rest)
 		}
 	}
-	s.plan.moves = session.SortMoves(kept)
-	s.plan.index()
+	s.plan.reset(session.SortMoves(kept))
 }
 
 // Moves returns one page of the plan.
 func (s *State) Moves(r *admin.ListMoves) (page admin.MovePage) {
 	cells := 0
-	for _, m := range s.plan.moves {
+	for _, planned := range s.plan.moves {
+		m := *planned
 		if r.After != nil && session.CompareMoves(m, *r.After) <= 0 {
 			continue
 		}
@@ -70,15 +137,6 @@ func (s *State) Moves(r *admin.ListMoves) (page admin.MovePage) {
 	return page
 }
 
-func (p *plan) index() {
-	p.byCell = map[session.Cell][]*session.Move{}
-	for i := range p.moves {
-		for _, cell := range p.moves[i].Cells {
-			p.byCell[cell] = append(p.byCell[cell], &p.moves[i])
-		}
-	}
-}
-
 // around returns when the cell's last window closed, or zero, and its next move, or nil.
 func (p *plan) around(cell session.Cell, unixMs int64) (closedUnixMs int64, next *session.Move) {
 	for _, m := range p.byCell[cell] {
@@ -91,7 +149,11 @@ func (p *plan) around(cell session.Cell, unixMs int64) (closedUnixMs int64, next
 }
 
 func (p *plan) code(c *wire.Codec) {
-	if wire.List(c, &p.moves, (*session.Move).Code); c.Reading() {
-		p.index()
+	moves := make([]session.Move, len(p.moves))
+	for i, m := range p.moves {
+		moves[i] = *m
+	}
+	if wire.List(c, &moves, (*session.Move).Code); c.Reading() {
+		p.reset(moves)
 	}
 }
