@@ -13,7 +13,7 @@ not taken for its end. The margins start above the highest of any forerunner, si
 
 **Tried or weighed, and left.** `restore` could leave its note in the backup, which both restores share. Backups are often read-only, and copied.
 
-**Cost.** Making a successor anew with the same pool needs its note deleted; the refusal names it. Margins add up over repeated restores. With nothing left but
+**Cost.** Making a successor anew with the same pool needs its note deleted; the refusal names it. With nothing left but
 `secrets/` and a backup from before the earlier restore, nothing can know of that restore.
 
 **Test.** `TestNoRestoreTakesAnAddressOfAnyForerunner` and `TestANodeThatMovedAfterTheBackupIsLookedFor`, in internal/operator/backup.

@@ -56,22 +56,25 @@ func (f *feed) deliver(ctx context.Context, to consumer) (records uint64, err er
 }
 
 // consume makes cmd deliver what the ledgers hold, once or again and again.
-func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, where string, takeOver bool) (consumer, error)) *cobra.Command {
+func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, where string, as charging.Consumer) (consumer, error)) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	every := cmd.Flags().Duration("every", 0, "keep going, with this pause between rounds, such as 1m")
-	name := cmd.Flags().String("consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
-	takeOver := cmd.Flags().Bool("take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
+	as := charging.Consumer{Note: func(note string) { cmd.PrintErrln(note) }}
+	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
+	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
+	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that a rollback has lost here, if the homes still keep them")
+	cmd.MarkFlagsMutuallyExclusive("take-over", "refill")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 		if err := refuseEmpty(cmd, "consumer"); err != nil {
 			return err
 		}
 		ctx := cmd.Context()
-		to, err := open(ctx, args[0], *takeOver)
+		to, err := open(ctx, args[0], as)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, to.Close()) }()
-		from := feed{dir: *dir, consumer: *name, last: c.Topology()}
+		from := feed{dir: *dir, consumer: as.Name, last: c.Topology()}
 		for {
 			records, failed := from.deliver(ctx, to)
 			if err := say(cmd, "Delivered %s records.", count(records)); err != nil || *every <= 0 {
@@ -95,15 +98,11 @@ func billingExportCommand(dir *string) *cobra.Command {
 		Use:   "export DIR",
 		Short: "Move the new records into files",
 		Long: "Export writes each record to a file in DIR exactly once, even if it is killed and run again with the same DIR.\n" +
-			"The homes drop a record once every consumer has it, so the files may be the only copy. Leave files that begin with a dot alone.",
+			"The homes drop a record once every consumer has it, so the files may be the only lasting copy. Leave files that begin with a dot alone.",
 	}
 	format := cmd.Flags().String("format", string(charging.CSV), "csv, jsonl or parquet")
-	return consume(cmd, dir, func(_ context.Context, where string, takeOver bool) (consumer, error) {
-		files, err := charging.OpenFiles(where, charging.Format(*format), func(note string) { cmd.PrintErrln(note) })
-		if err == nil {
-			files.TakeOver = takeOver
-		}
-		return files, err
+	return consume(cmd, dir, func(_ context.Context, where string, as charging.Consumer) (consumer, error) {
+		return charging.OpenFiles(where, charging.Format(*format), as)
 	})
 }
 
@@ -114,12 +113,8 @@ func billingLoadCommand(dir *string) *cobra.Command {
 		Long:    "Load stores each record in the table charging_records exactly once, even if it is killed and run again. The homes drop a record once every consumer has it.",
 		Example: "  PGPASSWORD=… baton billing load postgres://billing@db/billing --every 5s",
 	}
-	return consume(cmd, dir, func(ctx context.Context, where string, takeOver bool) (consumer, error) {
-		db, err := charging.OpenPostgres(ctx, where, func(note string) { cmd.PrintErrln(note) })
-		if err == nil {
-			db.TakeOver = takeOver
-		}
-		return db, err
+	return consume(cmd, dir, func(ctx context.Context, where string, as charging.Consumer) (consumer, error) {
+		return charging.OpenPostgres(ctx, where, as)
 	})
 }
 

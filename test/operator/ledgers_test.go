@@ -137,7 +137,7 @@ func TestLoadNamesWhatADatabaseFromBeforeItsFirstRoundLacks(t *testing.T) {
 	s.billed("ground-1", 3, 3)
 
 	// A connection that outlasted its round could lead to a server that has failed over.
-	consumer, err := charging.OpenPostgres(t.Context(), url, func(note string) { t.Error(note) })
+	consumer, err := charging.OpenPostgres(t.Context(), url, charging.Consumer{Note: func(note string) { t.Error(note) }})
 	must(t, err)
 	defer func() { must(t, consumer.Close()) }()
 	_, err = consumer.Deliver(t.Context(), s.client())

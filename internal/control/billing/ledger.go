@@ -20,6 +20,9 @@ const (
 	MaxBytes = 1 << 30
 
 	pageRecords = 4096
+
+	// passedPages are kept behind the cursor, for a consumer whose database fails over without its last commits.
+	passedPages = 64
 )
 
 // Charge is a usage record, and the shard that served it.
@@ -31,7 +34,7 @@ type Charge struct {
 // Page is a run of the ledger's records.
 type Page struct {
 	First     uint64 // the position of Records[0]
-	Committed uint64 // the durable cursor: earlier records are gone
+	Committed uint64 // the durable cursor
 	End       uint64 // the position that the next record will get
 	Records   []Charge
 }
@@ -43,7 +46,7 @@ type Ledger struct {
 	first     uint64 // the position of the first record of pages[0]
 	end       uint64
 	committed uint64
-	bytes     int
+	bytes     int // of the pages that the cursor has not passed
 	seen      seen
 }
 
@@ -87,8 +90,11 @@ func codeCharge(c *wire.Codec, ch *Charge) {
 func (l *Ledger) Settle(row uint32, e session.Epoch) { l.seen.settle(row, e) }
 
 // Read returns up to limit records from a position on, or from the cursor if that is later.
-func (l *Ledger) Read(from uint64, limit int) Page {
-	from = min(max(from, l.committed), l.end)
+func (l *Ledger) Read(from uint64, limit int) Page { return l.Reread(max(from, l.committed), limit) }
+
+// Reread is Read from the oldest record that is kept.
+func (l *Ledger) Reread(from uint64, limit int) Page {
+	from = min(max(from, l.first), l.end)
 	out := Page{First: from, Committed: l.committed, End: l.end}
 	stop := min(l.end, from+uint64(max(limit, 0)))
 	var c wire.Codec
@@ -104,14 +110,16 @@ func (l *Ledger) Read(from uint64, limit int) Page {
 	return out
 }
 
-// Commit moves the cursor forward and drops the pages behind it.
+// Commit moves the cursor forward and drops the pages that are far enough behind it.
 func (l *Ledger) Commit(position uint64) error {
 	if position > l.end {
 		return errors.New("the cursor is past the end of the ledger")
 	}
+	for page := l.committed / pageRecords; page < position/pageRecords; page++ {
+		l.bytes -= len(l.pages[page-l.first/pageRecords])
+	}
 	l.committed = max(l.committed, position)
-	for l.first+pageRecords <= l.committed {
-		l.bytes -= len(l.pages[0])
+	for l.first+(passedPages+1)*pageRecords <= l.committed {
 		l.pages[0], l.pages = nil, l.pages[1:]
 		l.first += pageRecords
 	}

@@ -48,7 +48,7 @@ func TestIdentitiesInOrderTakeNoMoreMemory(t *testing.T) {
 }
 
 func TestCursorReadsEachRecordOnceAndFreesPages(t *testing.T) {
-	const total = 3*pageRecords + 10
+	const total = (passedPages+3)*pageRecords + 10
 	l := &Ledger{}
 	for i := range uint64(total) {
 		l.Add(0, 1, &session.Usage{Kind: session.UsageMetered, UplinkBytes: i})
@@ -70,8 +70,11 @@ func TestCursorReadsEachRecordOnceAndFreesPages(t *testing.T) {
 			t.Fatal("a commit is refused")
 		}
 	}
-	if l.Backlog() != 0 || len(l.pages) != 1 || l.bytes != len(l.pages[0]) {
+	if l.Backlog() != 0 || len(l.pages) != passedPages+1 || l.bytes != len(l.pages[passedPages]) {
 		t.Errorf("%d records, %d pages and %d bytes are left", l.Backlog(), len(l.pages), l.bytes)
+	}
+	if page := l.Reread(0, 1); page.First != 3*pageRecords || page.Records[0].Usage.UplinkBytes != page.First {
+		t.Errorf("the oldest record kept is %+v", page)
 	}
 }
 

@@ -27,9 +27,13 @@ func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.Le
 	kept := ledger.Read(0, 0)
 	page := admin.LedgerPage{Committed: kept.Committed, End: kept.End, Cursors: s.consumers(kept)}
 	if i := placeOf(page.Cursors, r.Consumer); i >= 0 {
-		page.Known, page.Committed = true, page.Cursors[i].Position
+		page.Known, page.Committed = !page.Cursors[i].Reserved, page.Cursors[i].Position
 	}
-	read := ledger.Read(max(r.From, page.Committed), min(r.Limit, admin.MaxBatch))
+	from := r.From
+	if !r.Again {
+		from = max(from, page.Committed)
+	}
+	read := ledger.Reread(from, min(r.Limit, admin.MaxBatch))
 	page.First, page.Records = read.First, make([]admin.Charge, len(read.Records))
 	for i, record := range read.Records {
 		page.Records[i] = admin.Charge(record)
@@ -48,11 +52,11 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 	case r.Forget:
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
 	case i >= 0:
-		cursors[i].Position = max(cursors[i].Position, r.Position)
+		cursors[i].Position, cursors[i].Reserved = max(cursors[i].Position, r.Position), cursors[i].Reserved && r.Reserve
 	case len(cursors) == maxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:
-		cursors = append(cursors, admin.Cursor{Consumer: name, Position: max(r.Position, kept.Committed)})
+		cursors = append(cursors, admin.Cursor{Consumer: name, Position: max(r.Position, kept.Committed), Reserved: r.Reserve})
 	}
 	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
 		return nil

@@ -101,7 +101,7 @@ var (
 // needsOpenHome need only be asked before a request is logged, since a home that is open stays so.
 func needsOpenHome(request any) bool {
 	switch request.(type) {
-	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger,
+	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
 		admin.GetStatus, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.Drain:
 		return false
 	}

@@ -45,6 +45,7 @@ type ledgerRequest struct {
 	Limit    int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
 	Consumer string `query:"consumer" doc:"Whose cursor counts. Default: the one named default"`
 	Ledger   string `query:"ledger" maxLength:"200" doc:"Refuse unless the shard's ledger has this name"`
+	Again    bool   `query:"again" doc:"Start behind the cursor if from says so, as far as those records are still kept"`
 }
 
 type cursorRequest struct {
@@ -87,6 +88,9 @@ func (s *server) ledgerRoutes() {
 	route(s, rule{role: access.Billing, audited: true}, http.MethodPut, "/v1/ledgers/{shard}/cursor", "commit-ledger", "Move a consumer's cursor forward; records that every consumer has passed are dropped",
 		func(ctx context.Context, in *cursorRequest) (*nothing, error) {
 			audit(ctx, in.Body)
+			if in.Body.Reserve && in.Body.Position != 0 {
+				return nil, huma.Error422UnprocessableEntity("reserve moves no cursor, so its position must be 0")
+			}
 			t := s.node.Topology()
 			shard, err := in.ledger(t, in.Body.Ledger)
 			if err != nil {
@@ -95,7 +99,7 @@ func (s *server) ledgerRoutes() {
 			if in.Body.Ledger == "" && t.Restore.Backup != "" { // the position may be one of its forerunner's ledger
 				return nil, huma.Error409Conflict(`this federation was restored, and its ledgers began anew; add the "ledger" of the page that the position is from`)
 			}
-			_, err = ask(ctx, s, shard, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer})
+			_, err = ask(ctx, s, shard, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve})
 			return nil, err
 		})
 	route(s, changes, http.MethodDelete, "/v1/ledgers/{shard}/consumers/{consumer}", "forget-consumer", "Keep no more records for a consumer",
@@ -110,7 +114,7 @@ func (s *server) readLedger(ctx context.Context, in *ledgerRequest) (session.Sha
 	if err != nil {
 		return 0, admin.LedgerPage{}, err
 	}
-	page, err := ask(ctx, s, shard, admin.ReadLedger{From: in.From, Limit: in.Limit, Consumer: in.Consumer})
+	page, err := ask(ctx, s, shard, admin.ReadLedger{From: in.From, Limit: in.Limit, Consumer: in.Consumer, Again: in.Again})
 	if err != nil {
 		return 0, admin.LedgerPage{}, err
 	}

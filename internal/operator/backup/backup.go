@@ -80,6 +80,8 @@ type Contents struct {
 	Deleted int `json:"deleted"`
 	// Serial is the highest that a home had given a session.
 	Serial uint64 `json:"serial"`
+	// Consumers are those that some ledger kept its records for.
+	Consumers []string `json:"consumers"`
 }
 
 type writer struct {
@@ -184,7 +186,11 @@ func eachHome(ctx context.Context, t *federation.Topology, visit func(context.Co
 func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	t := w.client.Topology()
 	var records int
-	err := w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
+	at, err := w.client.ReadLedger(ctx, home, 0, 1)
+	if err != nil {
+		return err
+	}
+	err = w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
 		return w.scan(ctx, home, func(page *model.SubscriberPage) error { return writePage(out, page) })
 	})
 	if err != nil {
@@ -203,6 +209,11 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.contents.Records += records
+	for _, cursor := range at.Cursors {
+		if !slices.Contains(w.contents.Consumers, cursor.Consumer) {
+			w.contents.Consumers = append(w.contents.Consumers, cursor.Consumer)
+		}
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -88,6 +89,24 @@ func TestNoRestoreTakesAnAddressOfAnyForerunner(t *testing.T) {
 	must(t, err)
 	if former := l.load(late).FormerPools; len(former) > 0 {
 		t.Errorf("pools that are free are still noted: %v", former)
+	}
+}
+
+func TestMarginsRiseWhicheverBackupIsRestoredNext(t *testing.T) {
+	l := &lineage{t, deploy.NewHomeKeys(), time.Now()}
+	first := l.create(l.file("100.64.0.0/16"))
+	b, last := l.backUp(first), first
+	for i, again := range []bool{true, false, true, true} {
+		from := b
+		if !again {
+			from = l.backUp(last)
+		}
+		next, err := l.restore(from, first, fmt.Sprintf("10.%d.0.0/16", i), 0)
+		must(t, err)
+		if was, is := l.load(last).Restore.LostSeconds, l.load(next).Restore.LostSeconds; is < was+59 {
+			t.Errorf("restore %d covers %d s, a minute after one that covered %d s", i, is, was)
+		}
+		last = next
 	}
 }
 

@@ -127,6 +127,9 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	if err := l.loadPlans(ctx, b.Plans...); err != nil {
 		return Loaded{}, err
 	}
+	if err := b.loadConsumers(ctx, c); err != nil {
+		return Loaded{}, err
+	}
 	l.sending, ctx = errgroup.WithContext(ctx)
 	l.sending.SetLimit(loadsAtOnce)
 	losses, err := b.merge(func(s *model.Provisioned) error { return l.add(ctx, s) })
@@ -141,6 +144,18 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	losses.Unfixed = slices.Concat(losses.Unfixed, l.loaded.Unfixed)
 	l.loaded.Losses = losses
 	return l.loaded, nil
+}
+
+// loadConsumers has the new ledgers keep their records for each old consumer, whichever runs first.
+func (b *Backup) loadConsumers(ctx context.Context, c *client.Client) error {
+	return eachHome(ctx, c.Topology(), func(ctx context.Context, home session.ShardID) error {
+		for _, consumer := range b.Consumers {
+			if err := c.ReserveLedger(ctx, home, consumer); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (l *loader) loadPlans(ctx context.Context, plans ...model.Plan) error {

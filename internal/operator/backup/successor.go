@@ -49,10 +49,13 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		if err := was.leavePools(f, stopped, now); err != nil {
 			return err
 		}
-		lost = max(lost, was.Restore.LostSeconds)
+		since := now.Sub(b.Began) + clockSlack
+		if was.Restore.Backup == b.ID { // its own margins have the slack, and the time until it was made
+			since = max(now.Sub(was.Made()), 0)
+		}
+		lost = max(lost, was.Restore.LostSeconds+uint64(since.Seconds()))
 		made = slices.MaxFunc([]time.Time{made, was.Made().Add(time.Second)}, time.Time.Compare)
 	}
-	lost += uint64((now.Sub(b.Began) + clockSlack).Seconds())
 	if lost > model.MaxLostSeconds {
 		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
 	}

@@ -37,7 +37,7 @@ func TestTakingOverDoesNotExcuseALaterLoss(t *testing.T) {
 	l, dir := newLedger(t, 5), t.TempDir()
 	l.committed, l.known = 3, true
 	var notes []string
-	files, err := OpenFiles(dir, CSV, func(note string) { notes = append(notes, note) })
+	files, err := OpenFiles(dir, CSV, Consumer{Note: func(note string) { notes = append(notes, note) }})
 	must(t, err)
 	defer func() { must(t, files.Close()) }()
 	refused := func(last int) {

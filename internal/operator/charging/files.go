@@ -41,15 +41,15 @@ const (
 // Whoever reads the directory may therefore take away any file with no dot in front.
 // So the files cannot show a gap, and .position-LEDGER says how far the directory has come.
 type Files struct {
-	Newcomer
+	Consumer
 
 	dir    string
 	format Format
 	lock   *flock.Flock
 }
 
-// OpenFiles claims a directory for this process. It tells note of what is no error, but may be a surprise.
-func OpenFiles(dir string, format Format, note func(string)) (*Files, error) {
+// OpenFiles claims a directory for this process.
+func OpenFiles(dir string, format Format, consumer Consumer) (*Files, error) {
 	if _, err := NewWriter(io.Discard, format); err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func OpenFiles(dir string, format Format, note func(string)) (*Files, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("another export is writing to %s", dir)
 	}
-	return &Files{Newcomer: Newcomer{Note: note}, dir: dir, format: format, lock: lock}, nil
+	return &Files{Consumer: consumer, dir: dir, format: format, lock: lock}, nil
 }
 
 // Close gives up the directory.
@@ -70,25 +70,27 @@ func (f *Files) Close() error { return f.lock.Unlock() }
 
 // Deliver writes out what the ledgers hold now, and returns how many records it wrote.
 func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
-	if err := f.release(src); err != nil {
+	keys, err := f.positions()
+	if err := errors.Join(err, f.release(src)); err != nil {
 		return 0, err
 	}
-	return f.round(src, func(home session.ShardID) (written uint64, err error) {
-		if err := f.recover(ctx, src, home); err != nil {
+	return f.run(ctx, src, f.dir, keys, func(r *round, home session.ShardID) (written uint64, err error) {
+		at, err := r.open(ctx, home) // before any cursor moves
+		if err != nil {
 			return 0, err
 		}
-		at, err := bounds(ctx, src, home)
-		if err == nil {
-			err = f.resume(src.Topology().LedgerName(home), at)
+		if at.Committed, err = f.recover(ctx, src, home, at.Committed); err != nil {
+			return 0, err
 		}
-		from, end := at.Committed, at.End
+		from, err := f.resume(ctx, r, home, at)
+		end := at.End
 		if err == nil && !at.Known { // from now on, the ledger keeps its records for this consumer
 			err = src.CommitLedger(ctx, home, from)
 		}
 		for err == nil && from < end {
 			to := min(end, from+fileRecords)
 			name := fmt.Sprintf("%s_%012d-%012d.%s", src.Topology().LedgerName(home), from, to-1, f.format)
-			if err := f.write(ctx, src, home, name, from, to); err != nil {
+			if err := f.write(ctx, r, home, name, from, to); err != nil {
 				return written, err
 			}
 			written += to - from
@@ -98,48 +100,64 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 	})
 }
 
-func (f *Files) positionPath(ledger string) string { return filepath.Join(f.dir, ".position-"+ledger) }
+const positionPrefix = ".position-"
+
+func (f *Files) positionPath(ledger string) string {
+	return filepath.Join(f.dir, positionPrefix+f.key(ledger))
+}
+
+// positions returns the keys that the directory has a position under.
+func (f *Files) positions() (keys []string, err error) {
+	entries, err := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if key, ok := strings.CutPrefix(entry.Name(), positionPrefix); ok {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
+}
 
 func (f *Files) setPosition(ledger string, position uint64) error {
 	return durable.WriteFile(f.positionPath(ledger), fmt.Appendln(nil, position), 0o640)
 }
 
-// resume fails unless the ledger's cursor is where this directory left off.
-func (f *Files) resume(ledger string, at admin.LedgerPage) error {
-	committed := at.Committed
-	text, err := os.ReadFile(f.positionPath(ledger))
+// resume returns where the directory left off in a ledger, and fails unless it can go on from there.
+func (f *Files) resume(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (position uint64, err error) {
+	ledger := r.src.Topology().LedgerName(home)
+	path := f.positionPath(ledger)
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err := f.begin(f.dir, ledger, at); err != nil {
-			return err
+		if position, err = r.begin(ledger, at); err == nil {
+			err = r.checkGap(ctx, home, position, at, path)
 		}
-		return f.setPosition(ledger, committed)
+		if err != nil {
+			return 0, err
+		}
+		return position, f.setPosition(ledger, position)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	position, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	position, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%s is damaged: %w", f.positionPath(ledger), err)
-	case position < committed:
-		return fmt.Errorf("%s lacks its records %d to %d: another consumer took them, or the directory was rolled back; to go on without them, delete %s and give --take-over",
-			f.dir, position, committed-1, f.positionPath(ledger))
-	case position > committed:
-		return fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, committed)
+		return 0, fmt.Errorf("%s is damaged: %w", path, err)
+	case position > at.Committed && (at.Known || position > at.End): // a consumer that was forgotten has no cursor to be back
+		return 0, fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, at.Committed)
 	}
-	return nil
+	return position, r.checkGap(ctx, home, position, at, path)
 }
 
 func (f *Files) hidden(name, state string) string { return filepath.Join(f.dir, "."+name+state) }
 
-func (f *Files) write(ctx context.Context, src Source, home session.ShardID, name string, from, to uint64) error {
+func (f *Files) write(ctx context.Context, r *round, home session.ShardID, name string, from, to uint64) error {
 	file, err := os.OpenFile(f.hidden(name, part), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o640)
 	if err != nil {
 		return err
 	}
 	w, err := NewWriter(file, f.format)
 	if err == nil {
-		err = errors.Join(read(ctx, src, home, from, to, w.Write), w.Close())
+		err = errors.Join(r.read(ctx, home, from, to, w.Write), w.Close())
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -186,18 +204,18 @@ func (f *Files) leftovers() (found []leftover, err error) {
 	return found, err
 }
 
-// recover finishes what an earlier run left undone in a ledger.
-func (f *Files) recover(ctx context.Context, src Source, home session.ShardID) error {
+// recover finishes what an earlier run left undone in a ledger, and returns where that leaves the cursor.
+func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, cursor uint64) (uint64, error) {
 	found, err := f.leftovers()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, l := range found {
 		if l.ledger != src.Topology().LedgerName(home) {
 			continue
 		}
 		if l.state != part {
-			err = f.pass(ctx, src, home, l.to)
+			cursor, err = max(cursor, l.to), f.pass(ctx, src, home, l.to)
 		}
 		if err == nil && l.state == ready {
 			err = f.show(l.name)
@@ -205,10 +223,10 @@ func (f *Files) recover(ctx context.Context, src Source, home session.ShardID) e
 			err = os.Remove(f.hidden(l.name, l.state))
 		}
 		if err != nil {
-			return fmt.Errorf("finishing %s: %w", f.hidden(l.name, l.state), err)
+			return 0, fmt.Errorf("finishing %s: %w", f.hidden(l.name, l.state), err)
 		}
 	}
-	return nil
+	return cursor, nil
 }
 
 // release gives up what was left of ledgers that the federation does not have.

@@ -47,8 +47,11 @@ func newLedger(t *testing.T, records uint64) *ledger {
 func (l *ledger) Topology() *federation.Topology { return l.topology }
 
 func (l *ledger) step() error {
-	if l.stepsLeft--; l.stepsLeft == 0 {
+	if l.stepsLeft == 1 { // a consumer that has crashed stays so
 		return errCrash
+	}
+	if l.stepsLeft > 0 {
+		l.stepsLeft--
 	}
 	return nil
 }
@@ -64,6 +67,12 @@ func (l *ledger) ReadLedger(_ context.Context, _ session.ShardID, from uint64, l
 	return page, l.step()
 }
 
+func (l *ledger) RereadLedger(ctx context.Context, home session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
+	return l.ReadLedger(ctx, home, from, limit)
+}
+
+func (l *ledger) ReserveLedger(context.Context, session.ShardID, string) error { return l.step() }
+
 func (l *ledger) CommitLedger(_ context.Context, _ session.ShardID, position uint64) error {
 	if err := l.step(); err != nil {
 		return err
@@ -73,7 +82,7 @@ func (l *ledger) CommitLedger(_ context.Context, _ session.ShardID, position uin
 }
 
 func deliver(t *testing.T, dir string, format Format, l *ledger) error {
-	files, err := OpenFiles(dir, format, func(note string) { t.Log(note) })
+	files, err := OpenFiles(dir, format, Consumer{Note: func(note string) { t.Log(note) }})
 	must(t, err)
 	_, err = files.Deliver(t.Context(), l)
 	must(t, files.Close())
@@ -173,9 +182,9 @@ func TestTheFormatsAgree(t *testing.T) {
 
 func TestOneDirectoryHasOneWriter(t *testing.T) {
 	dir := t.TempDir()
-	first, err := OpenFiles(dir, CSV, nil)
+	first, err := OpenFiles(dir, CSV, Consumer{})
 	must(t, err)
-	if _, err := OpenFiles(dir, CSV, nil); err == nil {
+	if _, err := OpenFiles(dir, CSV, Consumer{}); err == nil {
 		t.Error("a second export was let in")
 	}
 	must(t, first.Close())

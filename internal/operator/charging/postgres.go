@@ -20,7 +20,7 @@ import (
 // charging_cursors says how far each ledger has come, and changes in the same
 // transaction as the records. The home's cursor only ever follows that one.
 type Postgres struct {
-	Newcomer
+	Consumer
 
 	pool *pgxpool.Pool
 }
@@ -28,8 +28,8 @@ type Postgres struct {
 // transactionLimit ends the wait for a server that has gone without a word, as in a switchover. Only tests change it.
 var transactionLimit = time.Minute
 
-// OpenPostgres connects, and creates the two tables if they are not there. See Newcomer for note.
-func OpenPostgres(ctx context.Context, url string, note func(string)) (*Postgres, error) {
+// OpenPostgres connects, and creates the two tables if they are not there.
+func OpenPostgres(ctx context.Context, url string, consumer Consumer) (*Postgres, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func OpenPostgres(ctx context.Context, url string, note func(string)) (*Postgres
 	if err != nil {
 		return nil, err
 	}
-	p := &Postgres{Newcomer: Newcomer{Note: note}, pool: pool}
+	p := &Postgres{Consumer: consumer, pool: pool}
 	if err := p.transact(ctx, createTables); err != nil {
 		pool.Close()
 		return nil, err
@@ -137,20 +137,22 @@ func (p *Postgres) Close() error {
 // Deliver stores what the ledgers hold now, and returns how many records it stored.
 func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	defer p.pool.Reset() // a connection that is kept may lead, by the next round, to a server that has gone without a word
-	return p.round(src, func(home session.ShardID) (stored uint64, err error) {
-		at, err := bounds(ctx, src, home)
+	var keys []string
+	err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors)`).Scan(&keys)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return p.run(ctx, src, "the database", keys, func(r *round, home session.ShardID) (stored uint64, err error) {
+		at, err := r.open(ctx, home)
 		if err != nil {
 			return 0, err
 		}
-		for ledger := src.Topology().LedgerName(home); ; {
+		for {
 			var position, added uint64
 			err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-				position, added, err = p.store(ctx, tx, ledger, at, func(from uint64, each func([]Record) error) error {
-					if !at.Known { // first the ledger must keep its records for this consumer
-						return nil
-					}
-					return read(ctx, src, home, from, min(at.End, from+4*pageRecords), each)
-				})
+				position, added, err = store(ctx, tx, r, home, at)
 				return err
 			})
 			if err != nil {
@@ -160,7 +162,7 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 				if err := src.CommitLedger(ctx, home, position); err != nil {
 					return stored, err
 				}
-				at.Committed, at.Known = position, true
+				at.Committed, at.Known = max(at.Committed, position), true
 			}
 			if position >= at.End {
 				return stored, nil
@@ -169,27 +171,27 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	})
 }
 
-// store locks a ledger's cursor, adds the records that follow it, and moves it past them.
-func (p *Postgres) store(ctx context.Context, tx pgx.Tx, ledger string, at admin.LedgerPage, next func(from uint64, each func([]Record) error) error) (position, added uint64, err error) {
+// store locks a ledger's row, adds some of the records that follow its position, and moves that past them.
+func store(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, at admin.LedgerPage) (position, added uint64, err error) {
+	ledger := r.src.Topology().LedgerName(home)
+	key := r.key(ledger)
 	var begun bool
-	committed := at.Committed
-	err = tx.QueryRow(ctx, `select exists (select from charging_cursors where ledger = $1)`, ledger).Scan(&begun)
+	err = tx.QueryRow(ctx, `select exists (select from charging_cursors where ledger = $1)`, key).Scan(&begun)
 	if err == nil && !begun {
-		err = p.begin("the database", ledger, at)
+		position, err = r.begin(ledger, at)
 	}
 	if err != nil {
 		return 0, 0, err
 	}
 	err = tx.QueryRow(ctx, `insert into charging_cursors values ($1, $2)
-		on conflict (ledger) do update set position = charging_cursors.position returning position`, ledger, committed).Scan(&position)
-	if err != nil {
-		return 0, 0, err
+		on conflict (ledger) do update set position = charging_cursors.position returning position`, key, position).Scan(&position)
+	if err == nil {
+		err = r.checkGap(ctx, home, position, at, fmt.Sprintf("the row %q from charging_cursors", key))
 	}
-	if position < committed {
-		return 0, 0, fmt.Errorf("this database stops at position %d and the home has dropped everything before %d: "+
-			"another consumer took those records, or the database was rolled back; to go on without them, delete the row %q from charging_cursors and give --take-over", position, committed, ledger)
+	if err != nil || !at.Known { // first the ledger must keep its records for this consumer
+		return position, 0, err
 	}
-	err = next(position, func(records []Record) error {
+	err = r.read(ctx, home, position, min(at.End, position+4*pageRecords), func(records []Record) error {
 		// COPY's own count leaves out the rows that a trigger has filed in another table.
 		added += uint64(len(records))
 		_, err := tx.CopyFrom(ctx, pgx.Identifier{"charging_records"}, sqlColumns(),
@@ -199,6 +201,6 @@ func (p *Postgres) store(ctx context.Context, tx pgx.Tx, ledger string, at admin
 	if err != nil {
 		return 0, 0, err
 	}
-	_, err = tx.Exec(ctx, `update charging_cursors set position = $2 where ledger = $1`, ledger, position+added)
+	_, err = tx.Exec(ctx, `update charging_cursors set position = $2 where ledger = $1`, key, position+added)
 	return position + added, added, err
 }

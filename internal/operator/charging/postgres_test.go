@@ -34,7 +34,7 @@ func TestAServerThatFallsSilentIsGivenUp(t *testing.T) {
 	}()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if _, err := OpenPostgres(ctx, "postgres://billing@"+listener.Addr().String()+"/billing?sslmode=disable", nil); err == nil || ctx.Err() != nil {
+	if _, err := OpenPostgres(ctx, "postgres://billing@"+listener.Addr().String()+"/billing?sslmode=disable", Consumer{}); err == nil || ctx.Err() != nil {
 		t.Errorf("it ended in %v", err)
 	}
 }

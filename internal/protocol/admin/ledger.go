@@ -15,7 +15,8 @@ const DefaultConsumer = "default"
 type ReadLedger struct {
 	From     uint64
 	Limit    int
-	Consumer string // empty: every record that is kept
+	Consumer string // empty: every record that some consumer has yet to pass
+	Again    bool   // From may be behind the cursor
 }
 
 // LedgerPage answers ReadLedger. A record's home shard and position name it for ever.
@@ -24,7 +25,7 @@ type LedgerPage struct {
 	Committed uint64 // the consumer's cursor
 	End       uint64 // the position that the next record will get
 	Records   []Charge
-	Known     bool // the consumer exists
+	Known     bool // the consumer has committed a cursor
 	Cursors   []Cursor
 }
 
@@ -32,6 +33,7 @@ type LedgerPage struct {
 type Cursor struct {
 	Consumer string
 	Position uint64
+	Reserved bool // it has committed none here yet
 }
 
 // Charge is a usage record in the ledger.
@@ -45,6 +47,7 @@ type CommitLedger struct {
 	Position uint64
 	Consumer string
 	Forget   bool // ends the consumer instead
+	Reserve  bool // only makes the consumer exist
 }
 
 func (ReadLedger) answer() (a LedgerPage) { return a }
@@ -53,9 +56,10 @@ func (CommitLedger) answer() (a Done)     { return a }
 // Code implements wire.Coder. Earlier releases logged only the position.
 func (r *CommitLedger) Code(c *wire.Codec) {
 	wire.Int(c, &r.Position)
-	if r.Consumer != "" || r.Forget || c.Reading() && c.More() {
+	if r.Consumer != "" || r.Forget || r.Reserve || c.Reading() && c.More() {
 		c.String(&r.Consumer)
 		c.Bool(&r.Forget)
+		c.Bool(&r.Reserve)
 	}
 }
 
@@ -63,4 +67,5 @@ func (r *CommitLedger) Code(c *wire.Codec) {
 func (u *Cursor) Code(c *wire.Codec) {
 	c.String(&u.Consumer)
 	wire.Int(c, &u.Position)
+	c.Bool(&u.Reserved)
 }

@@ -28,13 +28,22 @@ func (c *Client) Follow(ctx context.Context) error {
 	return err
 }
 
-// ReadLedger returns up to limit records of a home shard's ledger, from a position on or from the oldest
-// kept if that is later. The limit is at most admin.MaxBatch. Afterwards Topology has every core that served one of them.
+// ReadLedger returns up to limit records of a home shard's ledger, from a position on or from the consumer's
+// cursor if that is later. The limit is at most admin.MaxBatch. Afterwards Topology has every core that served one of them.
 func (c *Client) ReadLedger(ctx context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
+	return c.readLedger(ctx, shard, from, limit, false)
+}
+
+// RereadLedger is ReadLedger for records that the cursor may have passed.
+func (c *Client) RereadLedger(ctx context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
+	return c.readLedger(ctx, shard, from, limit, true)
+}
+
+func (c *Client) readLedger(ctx context.Context, shard session.ShardID, from uint64, limit int, again bool) (admin.LedgerPage, error) {
 	var page model.LedgerPage
 	t := c.Topology()
-	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d&consumer=%s&ledger=%s",
-		t.ShardName(shard), from, limit, url.QueryEscape(c.Consumer), url.QueryEscape(t.LedgerName(shard)))
+	path := fmt.Sprintf("/v1/compact/ledgers/%s/records?from=%d&limit=%d&consumer=%s&ledger=%s&again=%t",
+		t.ShardName(shard), from, limit, url.QueryEscape(c.Consumer), url.QueryEscape(t.LedgerName(shard)), again)
 	err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
 	if err == nil && page.CheckServed(t) != nil {
 		err = c.followWithin(ctx, t)
@@ -56,8 +65,17 @@ func (c *Client) followWithin(ctx context.Context, t *federation.Topology) error
 
 // CommitLedger moves the consumer's durable cursor at a home shard forward.
 func (c *Client) CommitLedger(ctx context.Context, shard session.ShardID, position uint64) error {
+	return c.putCursor(ctx, shard, model.Cursor{Position: position, Consumer: c.Consumer})
+}
+
+// ReserveLedger has a home shard keep its records for a consumer, if it does not yet.
+func (c *Client) ReserveLedger(ctx context.Context, shard session.ShardID, consumer string) error {
+	return c.putCursor(ctx, shard, model.Cursor{Consumer: consumer, Reserve: true})
+}
+
+func (c *Client) putCursor(ctx context.Context, shard session.ShardID, cursor model.Cursor) error {
 	t := c.Topology()
-	cursor := model.Cursor{Ledger: t.LedgerName(shard), Position: position, Consumer: c.Consumer}
+	cursor.Ledger = t.LedgerName(shard)
 	return c.do(ctx, request{http.MethodPut, "/v1/ledgers/" + t.ShardName(shard) + "/cursor", shard, cursor, nil})
 }
 

@@ -1,0 +1,95 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"baton/internal/model/session"
+	"baton/internal/operator/charging"
+	"baton/internal/protocol/admin"
+)
+
+func TestARestoredFederationKeepsRecordsForEveryConsumer(t *testing.T) {
+	t.Parallel()
+	old, bills, archive, late := start(t, "--ground", "1", "--planes", "0", "--replicas", "1"), t.TempDir(), t.TempDir(), t.TempDir()
+	old.provision(1)
+	old.ok("billing", "export", bills)
+	old.ok("billing", "export", archive, "--consumer", "archive")
+	dir := old.backUp()
+	old.ok("billing", "export", late, "--consumer", "late")
+	s := old.successor(dir)
+	s.ok("restore", dir)
+	s.billed("ground-1", 3, 3)
+	s.says(0, "Delivered 3", "billing", "export", bills)
+	s.says(0, "Delivered 3", "billing", "export", archive, "--consumer", "archive")
+	s.says(2, "lacks its records 0 to 2", "billing", "export", late, "--consumer", "late")
+	s.says(0, "Delivered 3", "billing", "export", late, "--consumer", "late", "--refill")
+}
+
+func TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt(t *testing.T) {
+	t.Parallel()
+	s, bills, finance := start(t, "--planes", "0", "--replicas", "1"), t.TempDir(), t.TempDir()
+	s.ok("subscriber", "add", s.imsi(0), "--k", simK, "--opc", simOPc, "--home", "ground-2")
+	files, err := charging.OpenFiles(finance, charging.CSV, charging.Consumer{Name: "finance"})
+	must(t, err)
+	api := s.client()
+	api.Consumer = "finance"
+	_, err = files.Deliver(t.Context(), without{api, s.topology().GroundShards[1]})
+	if must(t, files.Close()); err == nil {
+		t.Fatal("the first round reached every home")
+	}
+	s.billed("ground-1", 3, 3)
+	s.says(0, "Delivered 3", "billing", "export", bills)
+	s.says(0, "Delivered 3", "billing", "export", finance, "--consumer", "finance")
+}
+
+// without is the ledgers, less one home's.
+type without struct {
+	charging.Source
+	home session.ShardID
+}
+
+func (w without) ReadLedger(ctx context.Context, home session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
+	if home == w.home {
+		return admin.LedgerPage{}, syscall.EHOSTUNREACH
+	}
+	return w.Source.ReadLedger(ctx, home, from, limit)
+}
+
+func TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled(t *testing.T) {
+	t.Parallel()
+	url, bills := postgres(t), t.TempDir()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	s.ok("billing", "export", bills)
+	s.billed("ground-1", 3, 3)
+	load := []string{"billing", "load", url, "--consumer", "fraud"}
+	s.says(0, "Delivered 3", load...)
+	s.says(2, "give --consumer fraud", "billing", "load", url)
+	s.says(2, "give --consumer default", "billing", "export", bills, "--consumer", "fraud")
+	s.says(0, "Delivered 3", "billing", "export", bills)
+	s.awaitUnexported(0)
+
+	// The database fails over to a standby that lacks the last commit, and the directory is restored from an old copy.
+	db, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	defer func() { must(t, db.Close(t.Context())) }()
+	_, err = db.Exec(t.Context(), "delete from charging_records where localRecordSequenceNumber > 0; update charging_cursors set position = 1")
+	must(t, err)
+	s.says(2, "give --refill", load...)
+	s.says(0, "Delivered 2", append(load, "--refill")...)
+	s.says(0, "Delivered 0", load...)
+	var stored int
+	if must(t, db.QueryRow(t.Context(), "select count(*) from charging_records").Scan(&stored)); stored != 3 {
+		t.Errorf("the database has %d of 3 records", stored)
+	}
+	must(t, os.WriteFile(filepath.Join(bills, fmt.Sprint(".position-ground-1.0_", s.topology().Generation)), []byte("2\n"), 0o600))
+	s.says(2, "lacks its records 2 to 2", "billing", "export", bills)
+	s.says(0, "Delivered 1", "billing", "export", bills, "--refill")
+}
