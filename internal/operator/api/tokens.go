@@ -54,7 +54,7 @@ func (k *tokenKeeper) reload() error {
 	tokens, err := access.LoadTokens(k.dir)
 	k.noteFile(err)
 	if err != nil {
-		return fmt.Errorf("until the file is mended, tokens may work here only for monitoring: %w", err)
+		return fmt.Errorf("it keeps the old tokens, which may work only for monitoring until the file is mended: %w", err)
 	}
 	if err := k.adopt(tokens); err != nil {
 		return err

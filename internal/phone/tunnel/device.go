@@ -141,11 +141,10 @@ func (d *device) putAddress(a netip.Addr) error {
 	return nil
 }
 
-// dropAddress removes the interface's only address, and so makes the kernel drop its routes.
 func (d *device) dropAddress(a netip.Addr) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.address, d.routes = netip.Addr{}, nil
+	d.address = netip.Addr{}
 	err := d.netlink.AddrDel(d.link, &netlink.Addr{IPNet: netipx.AddrIPNet(a)})
 	if err != nil && !errors.Is(err, unix.EADDRNOTAVAIL) {
 		return fmt.Errorf("taking the address %v from %s: %w", a, d.place.Name, err)

@@ -225,11 +225,11 @@ func (h *handset) note(known *bool, now bool, begins, ends string) {
 func (h *handset) setAddress(a session.Address) {
 	var err error
 	if h.address != 0 {
-		err = h.device.dropAddress(h.address.Addr())
+		h.routes = nil
+		err = errors.Join(h.device.route(nil, h.Topology), h.device.dropAddress(h.address.Addr()))
 	}
 	if h.address = a; a != 0 && err == nil {
 		if err = h.device.addAddress(a.Addr()); err == nil {
-			h.routes = nil
 			err = h.route()
 		}
 	}
