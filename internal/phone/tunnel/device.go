@@ -174,7 +174,7 @@ func (d *device) refuseTaken(prefixes []netip.Prefix) error {
 	for _, r := range routes {
 		taken := func(prefix netip.Prefix) bool { return prefix.Masked() == destination(r) }
 		if r.LinkIndex != d.link.Attrs().Index && r.Type == unix.RTN_UNICAST && slices.ContainsFunc(prefixes, taken) {
-			return fmt.Errorf("this machine has a route to %v already (--netns keeps %s apart from its routes)", destination(r), d.place.Name)
+			return fmt.Errorf("routing %v to %s: this machine has that route already (--netns keeps them apart)", destination(r), d.place.Name)
 		}
 	}
 	return nil

@@ -52,7 +52,7 @@ func TestARunningPhoneAndGatewayFollowAChangeOfRoutes(t *testing.T) {
 func TestAPhoneLeavesItsMachinesRouteAloneWhateverItsMetric(t *testing.T) {
 	n := newNetwork(t).up()
 	n.handset.run("ip", "route", "add", "203.0.113.0/24", "dev", "lo", "metric", "100")
-	n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--route", "203.0.113.0/24").says("has a route to 203.0.113.0/24 already", 1)
+	n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--route", "203.0.113.0/24").says("routing 203.0.113.0/24 to baton0: this machine has that route", 1)
 }
 
 func TestAPhonePaysOnlyForWhatItsInterfaceTakes(t *testing.T) {
