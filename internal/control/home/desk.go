@@ -1,6 +1,8 @@
 package home
 
 import (
+	"time"
+
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -15,16 +17,18 @@ type desk struct {
 	cursorsKept  bool           // one has been committed under the present rules
 	pasts        []*past        // in the order in which they were made
 	pastOf       table.Table[uint64, *past]
+	claims       claims
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
 	operation      uint64 // the number of the latest
 	firstOperation uint64
+	clock          time.Duration // the shard's, at the latest
 }
 
 // past is what few subscribers have, and a home never forgets.
 type past struct {
 	imsi    session.IMSI
-	movedAt uint64            // see admin.SubscriberInfo
+	movedAt time.Duration     // see admin.SubscriberInfo
 	topUps  []admin.PastTopUp // those that are not among the shard's latest
 }
 
@@ -52,6 +56,7 @@ func (d *desk) code(c *wire.Codec) {
 	wire.Int(c, &d.planRevision)
 	wire.List(c, &d.cursors, (*admin.Cursor).Code)
 	c.Bool(&d.cursorsKept)
+	d.claims.code(c)
 	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
 		if c.Reading() {
 			*p = new(past)
@@ -70,6 +75,12 @@ func (s *State) BeginOperation(number uint64) {
 	if s.desk.operation = number; s.desk.firstOperation == 0 {
 		s.desk.firstOperation = number
 	}
+}
+
+// SetClock gives the time of that request, by the shard's own clock.
+func (s *State) SetClock(clock time.Duration) {
+	s.desk.clock = clock
+	s.desk.claims.dropOld(clock)
 }
 
 // knowsEditsFrom reports whether this replica has applied every operation from that one on, of so many in all.

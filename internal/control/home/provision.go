@@ -42,16 +42,31 @@ func (s *State) feedFull(sub *subscriber) bool {
 	return l != nil && (full(l.owner) || full(l.grant.Target) || full(l.spare.Target))
 }
 
-// Part makes the changes, and then provisions the subscribers.
+// Part carries out some of a batch, or nothing if it lacks a claim.
 func (s *State) Part(p *admin.Part, unixMs int64) *admin.PartDone {
-	done := &admin.PartDone{Places: p.Places, Results: make([]admin.Result, 0, len(p.Change.Changes)+len(p.Put.Subscribers))}
+	if !s.hasClaims(p) {
+		return &admin.PartDone{}
+	}
+	done := &admin.PartDone{Places: p.Places, Results: make([]admin.Result, 0, len(p.Places))}
 	for i := range p.Change.Changes {
 		done.Results = append(done.Results, s.Change(&p.Change.Changes[i], unixMs))
 	}
 	for i := range p.Put.Subscribers {
-		done.Results = append(done.Results, s.Provision(&p.Put.Subscribers[i], unixMs))
+		in, result := &p.Put.Subscribers[i], admin.Result{Outcome: admin.NumberTaken} // by an earlier row, under the same claim
+		if _, sub := s.find(in.IMSI); !sub.lacks(in.MSISDN) || s.subscribers.holdersOf(in.MSISDN) == 0 {
+			result = s.Provision(in, unixMs)
+		}
+		done.Results = append(done.Results, result)
+	}
+	for _, outcome := range p.Refusals {
+		done.Results = append(done.Results, admin.Result{Outcome: outcome})
 	}
 	return done
+}
+
+// lacks reports whether a number is given, and is not that of the subscriber, which may be nil.
+func (sub *subscriber) lacks(n session.MSISDN) bool {
+	return n.Key() != 0 && (sub == nil || sub.msisdn.Key() != n.Key())
 }
 
 // Provision is Put on the request's terms. It ends a session that was begun under keys that the subscriber no longer has.
@@ -142,7 +157,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		s.newCredit(sub, sub.version, in.BalanceBytes)
 		s.inheritTopUps(sub.imsi, in.TopUps)
 		if in.Terms.Has(admin.Moved) {
-			s.desk.past(sub.imsi).movedAt = s.desk.operation
+			s.desk.past(sub.imsi).movedAt = s.desk.clock
 		}
 		sub.edited = s.desk.operation
 		return admin.Result{Outcome: admin.Created, Version: sub.version}
@@ -179,7 +194,7 @@ func (s *State) Change(ch *admin.Change, unixMs int64) admin.Result {
 	if sub == nil {
 		return admin.Result{Outcome: admin.NoSubscriber}
 	}
-	if ch.Action != admin.Bar && ch.Action != admin.Delete && ch.Action != admin.DeleteDouble && s.feedFull(sub) {
+	if ch.Action != admin.Bar && ch.Action != admin.Delete && s.feedFull(sub) {
 		return admin.Result{Outcome: admin.FeedFull, Version: sub.version}
 	}
 	return s.apply(sub, ch, unixMs)
@@ -202,9 +217,6 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 	case admin.Delete:
 		s.remove(sub, unixMs)
 		return admin.Updated
-	case admin.DeleteDouble:
-		s.remove(sub, unixMs)
-		return admin.OtherHome
 	case admin.TopUp:
 		return s.topUp(sub, ch)
 	case admin.SetPlan:

@@ -8,8 +8,11 @@ import (
 	"baton/internal/base/wire"
 )
 
-// maxOperations is how many operations a shard remembers by name. Only tests change it.
-var maxOperations = 1 << 16
+// How many operations a shard remembers by name, and how many of those with a key. Only tests change them.
+var (
+	maxOperations      = 1 << 16
+	maxKeyedOperations = 1 << 19
+)
 
 const (
 	// An answer of up to smallAnswerBytes is kept as long as its name, so that bulk
@@ -37,11 +40,15 @@ func (a *answers) isNew(name, after uint64) bool {
 }
 
 func (a *answers) add(name uint64, answer []byte) {
-	if a.byName == nil {
-		a.byName = map[uint64][]byte{}
-	}
 	if len(a.order) == maxOperations {
 		a.forgetOldest()
+	}
+	a.keep(name, answer)
+}
+
+func (a *answers) keep(name uint64, answer []byte) {
+	if a.byName == nil {
+		a.byName = map[uint64][]byte{}
 	}
 	a.order, a.byName[name] = append(a.order, name), answer
 	if len(answer) > smallAnswerBytes {
@@ -73,9 +80,47 @@ func (a *answers) code(c *wire.Codec) {
 		answer := a.byName[*name]
 		c.Bytes(&answer)
 		if c.Reading() {
-			a.add(*name, slices.Clone(answer))
+			a.keep(*name, slices.Clone(answer))
 		}
 	})
+}
+
+// keyedAnswers remembers the operations whose client gave a key, and when each was carried out.
+type keyedAnswers struct {
+	answers
+	// clock adds up the times that leaders have measured between operations. So it is the same on
+	// every replica, owes nothing to a wall clock, and may be slow but is never fast.
+	clock       time.Duration
+	at          []time.Duration // beside order
+	forgottenAt time.Duration
+}
+
+// reaches reports whether every operation is remembered that came after a time.
+func (k *keyedAnswers) reaches(since time.Duration) bool {
+	return k.forgotten == 0 || since > k.forgottenAt
+}
+
+func (k *keyedAnswers) has(name uint64) bool {
+	_, remembered := k.byName[name]
+	return remembered
+}
+
+func (k *keyedAnswers) add(name uint64, answer []byte) {
+	if len(k.order) == maxKeyedOperations {
+		k.forgetOldest()
+		k.forgottenAt, k.at = k.at[0], k.at[1:]
+	}
+	k.keep(name, answer)
+	k.at = append(k.at, k.clock)
+}
+
+func (k *keyedAnswers) code(c *wire.Codec) {
+	k.answers.code(c)
+	wire.Int(c, &k.clock)
+	wire.Int(c, &k.forgottenAt)
+	if wire.Ints(c, &k.at); len(k.at) != len(k.order) {
+		c.Fail()
+	}
 }
 
 // pastCounts is this replica's count of operations, once a second for the last maxPastCounts. It is not replicated.

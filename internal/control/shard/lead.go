@@ -47,12 +47,13 @@ type lead struct {
 	toAck      []stream.Key
 	trimAt     mono.Time
 	operating  map[uint64]bool // the calls whose operations are on their way into the log
+	operatedAt mono.Time       // when it last logged one, or else began
 	unreadable string          // says which batch was last refused for that
 }
 
 func (s *Shard) newLead() *lead {
 	l := &lead{
-		s: s, term: s.status.Term, dueAt: mono.Never,
+		s: s, term: s.status.Term, dueAt: mono.Never, operatedAt: s.now,
 		serving:   serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
 		senders:   map[stream.Key]*stream.Sender{},
 		receivers: map[stream.Key]*stream.Receiver{},

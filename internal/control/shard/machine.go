@@ -61,6 +61,7 @@ type machine struct {
 	anchor  *anchor.State
 	serving *serving.State
 	answers answers
+	keyed   keyedAnswers
 
 	rules      rules
 	gobAnswers gobAnswers
@@ -311,6 +312,9 @@ func (m *machine) code(c *wire.Codec) {
 	m.streams.Code(c)
 	m.serving.Code(c)
 	m.gobAnswers.code(c)
+	if c.Since(3) {
+		m.keyed.code(c)
+	}
 	if m.home != nil {
 		m.home.Code(c)
 		m.anchor.Code(c)

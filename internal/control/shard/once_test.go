@@ -103,8 +103,7 @@ func TestAPastCountIsNeverTooHigh(t *testing.T) {
 		w.run(10 * time.Second)
 	}
 	for ago, want := range map[time.Duration]uint64{5 * time.Second: 2, 15 * time.Second: 1, time.Hour: 0} {
-		got := w.ask(door, firstHome, admin.CountOperations{Ago: ago})
-		if got != (admin.OperationCount{Count: want}) {
+		if got := door.pastCounts.at(w.now.Add(-ago)); got != want {
 			t.Errorf("%v ago: %v", ago, got)
 		}
 	}

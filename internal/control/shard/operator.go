@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -26,11 +28,14 @@ type reply struct {
 
 // operation logs a request that changes something.
 type operation struct {
-	call   // whose request is a member of admin.Changes
-	origin session.NodeID
-	name   uint64 // the same in every repeat
-	after  uint64 // see admin.Once
-	random [16]byte
+	call    // whose request is a member of admin.Changes
+	origin  session.NodeID
+	name    uint64 // the same in every repeat
+	after   uint64 // see admin.Once
+	random  [16]byte
+	keyed   bool
+	age     time.Duration // see admin.Once
+	elapsed time.Duration // see keyedAnswers.clock
 }
 
 func (m *call) Code(c *wire.Codec) {
@@ -50,7 +55,11 @@ func (m *operation) Code(c *wire.Codec) {
 	wire.Int(c, &m.origin)
 	wire.Int(c, &m.name)
 	wire.Int(c, &m.after)
-	c.Fixed(m.random[:])
+	if c.Fixed(m.random[:]); c.Since(3) {
+		c.Bool(&m.keyed)
+		wire.Int(c, &m.age)
+		wire.Int(c, &m.elapsed)
+	}
 }
 
 // Call sends a request made by admin.Encode to a shard's leader. The caller
@@ -89,7 +98,7 @@ func (s *Shard) called(from session.NodeID, c *call) {
 	case !s.ground && forHomes(change):
 		s.answer(from, c.id, notAHome)
 	default:
-		s.propose(&operation{call: call{id: c.id}, origin: from, after: once.After}, once.Key, change)
+		s.propose(&operation{call: call{id: c.id}, origin: from, after: once.After, keyed: once.Key != "", age: once.Age}, &once, change)
 	}
 }
 
@@ -117,14 +126,17 @@ func forHomes(change wire.Coder) bool {
 }
 
 // propose completes an operation and logs it, unless it may be a repeat.
-func (s *Shard) propose(op *operation, key string, change wire.Coder) {
+func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 	op.name, op.request = op.id, admin.Changes.Append(nil, change)
+	_, isClaim := change.(*admin.Claim)
 	switch part, isPart := change.(*admin.Part); {
-	case key == "":
+	case !op.keyed:
 	case isPart:
-		op.name = partName(key, part.Number)
+		op.name = partName(once.Key, part.Number)
+	case isClaim:
+		op.name = markName(once.Key)
 	default:
-		op.name = nameOf(key, op.request)
+		op.name = nameOf(once.Key, op.request)
 	}
 	vector, isVector := change.(*admin.NewVector)
 	if isVector {
@@ -134,13 +146,51 @@ func (s *Shard) propose(op *operation, key string, change wire.Coder) {
 	switch {
 	case len(op.request) > MaxRequestBytes:
 		s.answer(op.origin, op.id, admin.Refusal{Reason: fmt.Sprintf("the request takes %d bytes in the log; the most is %d", len(op.request), MaxRequestBytes)})
-	case !s.machine.answers.isNew(op.name, op.after):
+	case !isClaim && !s.machine.isNew(op, s.clock()):
 		s.answerOperation(op)
+	case s.machine.answeredFormerly(once.FormerKey, change):
+		s.answer(op.origin, op.id, admin.InDoubt{})
+	case once.DeadlineUnixMs != 0 && s.cfg.UnixMs() > once.DeadlineUnixMs:
+		s.answer(op.origin, op.id, admin.InDoubt{Late: true})
 	default:
+		op.elapsed, s.lead.operatedAt = s.now.Sub(s.lead.operatedAt), s.now
 		_, _ = s.random.Read(op.random[:]) // ChaCha8 never fails
 		s.lead.operating[op.id] = true
 		s.lead.add(op, true)
 	}
+}
+
+// clock is keyedAnswers.clock, as the leader reads it between operations.
+func (s *Shard) clock() time.Duration { return s.machine.keyed.clock + s.now.Sub(s.lead.operatedAt) }
+
+// isNew reports whether an operation has certainly not been carried out.
+func (m *machine) isNew(op *operation, clock time.Duration) bool {
+	return m.answers.isNew(op.name, op.after) && (!op.keyed || !m.keyed.has(op.name) && m.keyed.reaches(clock-op.age))
+}
+
+// answeredFormerly reports whether release 0.4.0, which named a batch by its content, has carried out this part.
+func (m *machine) answeredFormerly(key string, change wire.Coder) bool {
+	part, isPart := change.(*admin.Part)
+	if key == "" || !isPart {
+		return false
+	}
+	change = &part.Change
+	if rows := slices.Clone(part.Put.Subscribers); len(rows) > 0 {
+		for i := range rows {
+			rows[i].Terms = 0
+		}
+		change = &admin.PutSubscribers{Subscribers: rows}
+	}
+	_, remembered := m.answers.byName[nameOf(key, admin.Changes.Append(nil, change))]
+	return remembered
+}
+
+func (m *machine) remember(op *operation, answer []byte) {
+	if op.keyed {
+		m.keyed.add(op.name, answer)
+		answer = nil
+	}
+	m.answers.add(op.name, answer)
 }
 
 func nameOf(key string, request []byte) uint64 {
@@ -152,11 +202,20 @@ func partName(key string, number int) uint64 {
 	return nameOf(key, admin.Changes.Append(nil, &admin.Part{Number: number}))
 }
 
+func markName(key string) uint64 { return nameOf(key, nil) }
+
 // survey answers an admin.Survey, or says that what the shard has done of the batch is in doubt.
-func (m *machine) survey(r *admin.Survey) any {
-	found := admin.Surveyed{Held: m.home.Get(&r.Get), Forgotten: m.answers.forgotten}
-	for r.Key != "" {
-		answer, remembered := m.answers.byName[partName(r.Key, len(found.Done))]
+func (m *machine) survey(r *admin.Survey, clock time.Duration) any {
+	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round()}
+	if r.Key == "" {
+		return found
+	}
+	if !m.keyed.reaches(found.Since) {
+		return admin.InDoubt{}
+	}
+	found.Marked = m.keyed.has(markName(r.Key))
+	for {
+		answer, remembered := m.keyed.byName[partName(r.Key, len(found.Done))]
 		if !remembered {
 			break
 		}
@@ -171,7 +230,11 @@ func (m *machine) survey(r *admin.Survey) any {
 
 // answerOperation says what an operation answered when it was carried out, or that this is in doubt.
 func (s *Shard) answerOperation(op *operation) {
-	s.answer(op.origin, op.id, admin.AsAnswer(admin.Answers.Decode(s.machine.answers.byName[op.name])))
+	memory := &s.machine.answers
+	if op.keyed {
+		memory = &s.machine.keyed.answers
+	}
+	s.answer(op.origin, op.id, admin.AsAnswer(admin.Answers.Decode(memory.byName[op.name])))
 }
 
 // read answers a request that changes nothing.
@@ -185,10 +248,7 @@ func (s *Shard) read(request any) any {
 	case admin.Inspect:
 		return m.serving.Inspect(r.Session)
 	case admin.CountOperations:
-		if r.Ago > 0 {
-			return admin.OperationCount{Count: s.pastCounts.at(s.now.Add(-r.Ago))}
-		}
-		return admin.OperationCount{Count: m.answers.count()}
+		return admin.OperationCount{Count: m.answers.count(), UnixMs: s.cfg.UnixMs()}
 	}
 	if !s.ground {
 		return notAHome
@@ -197,7 +257,7 @@ func (s *Shard) read(request any) any {
 	case admin.GetHome:
 		return m.home.Info()
 	case admin.Survey:
-		return m.survey(&r)
+		return m.survey(&r, s.clock())
 	case admin.Confirm:
 		return m.home.Confirm(&r)
 	case admin.ListPlans:
@@ -224,12 +284,19 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 	if change == nil {
 		return unknown("operator's request", op.request)
 	}
-	if m.answers.isNew(op.name, op.after) {
+	m.keyed.clock += op.elapsed
+	if m.home != nil {
+		m.home.SetClock(m.keyed.clock)
+	}
+	if claim, isClaim := change.(*admin.Claim); isClaim { // each round of a batch has one, under the same name
+		m.home.ClaimIdentities(claim)
+	}
+	if m.isNew(op, m.keyed.clock) {
 		if m.home != nil {
 			m.home.BeginOperation(m.answers.count() + 1)
 		}
 		answer := m.write(change, op.random, unixMs)
-		m.answers.add(op.name, admin.Answers.Append(nil, answer))
+		m.remember(op, admin.Answers.Append(nil, answer))
 		vector, isVector := change.(*admin.NewVector)
 		if isVector && s.lead != nil {
 			s.lead.home.VectorMade(s.now, vector.IMSI, answer.(*admin.Vector))
@@ -249,11 +316,12 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	var err error
 	switch r := change.(type) {
 	case *admin.PutSubscribers:
-		return (*admin.Results)(&m.home.Part(&admin.Part{Put: *r}, unixMs).Results)
+		return each(r.Subscribers, func(in *admin.Subscriber) admin.Result { return m.home.Provision(in, unixMs) })
 	case *admin.ChangeSubscribers:
-		return (*admin.Results)(&m.home.Part(&admin.Part{Change: *r}, unixMs).Results)
+		return each(r.Changes, func(ch *admin.Change) admin.Result { return m.home.Change(ch, unixMs) })
 	case *admin.Part:
 		return m.home.Part(r, unixMs)
+	case *admin.Claim: // see operate
 	case *admin.DefinePlan:
 		answer, err = m.home.DefinePlan(r)
 	case *admin.Load:

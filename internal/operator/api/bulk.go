@@ -106,11 +106,10 @@ func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber)
 		Asked   int      `json:"asked"`
 		Created []string `json:"created,omitempty"`
 		Updated []string `json:"updated,omitempty"`
-		Shared  []string `json:"number_shared,omitempty"`
 		InDoubt []string `json:"in_doubt,omitempty"`
 	}
 	detail.Asked = len(subscribers)
-	lists := [...]*[]string{0: &detail.InDoubt, admin.Created: &detail.Created, admin.Updated: &detail.Updated, admin.NumberShared: &detail.Shared}
+	lists := [...]*[]string{0: &detail.InDoubt, admin.Created: &detail.Created, admin.Updated: &detail.Updated}
 	for i, r := range results {
 		if int(r.Outcome) < len(lists) && lists[r.Outcome] != nil {
 			*lists[r.Outcome] = append(*lists[r.Outcome], subscribers[i].IMSI.String())

@@ -1,14 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
+
+// movedPatience is how long a bar or a top-up waits to hear whether another home has made it.
+const movedPatience = 2 * time.Second
 
 // change makes each change at its subscriber's home. A home acts as soon as it has answered, so one that is out
 // of reach delays nobody else's subscribers. Only a subscriber that has lately moved waits for the other homes' word.
@@ -25,8 +30,13 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 			}
 		}
 	}
+	// A bar must not be held up for long, and a top-up has a key of its own.
+	mustWait := slices.ContainsFunc(changes, func(c model.Change) bool { return c.Action != admin.Bar && c.Action != admin.TopUp })
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	looking, stopLooking := context.WithCancel(ctx)
+	defer stopLooking()
+	hurry := sync.OnceFunc(func() { time.AfterFunc(movedPatience, stopLooking) })
 	write := func(shard session.ShardID, items []int) error {
 		err := b.write(ctx, shard, b.undone(items), func(items []int) admin.Part {
 			return admin.Part{Change: admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })}}
@@ -39,31 +49,48 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 	var mu sync.Mutex
 	moved := places{}
 	err := candidates.each(func(shard session.ShardID, items []int) error {
-		held, err := b.survey(ctx, shard, items, false)
+		held, err := b.survey(looking, shard, items, false)
 		if err != nil {
 			return err
 		}
 		var now []int
 		mu.Lock()
 		for _, h := range held {
-			if h.moved {
-				moved[shard] = append(moved[shard], h.item)
-			} else {
+			if !h.elsewhere {
 				now = append(now, h.item)
+			} else if moved[shard] = append(moved[shard], h.item); !mustWait {
+				hurry()
 			}
 		}
 		mu.Unlock()
 		return write(shard, now)
 	})
-	// A bar must not be held up for good, and a top-up has a key of its own.
-	mustWait := func(c model.Change) bool { return c.Action != admin.Bar && c.Action != admin.TopUp }
-	if err == nil || !slices.ContainsFunc(changes, mustWait) {
-		if movedErr := moved.each(write); movedErr != nil {
-			err = movedErr
-		}
+	if err == nil || !mustWait {
+		err = cmp.Or(moved.each(write), err)
 	}
 	if b.finished() {
 		return b.results, nil
 	}
+	if err == nil {
+		err = b.refuseAbsent(ctx, candidates)
+	}
 	return b.results, err
+}
+
+// refuseAbsent answers the changes whose subscribers no candidate has. One shard remembers that, and the others bear a mark.
+func (b *batch) refuseAbsent(ctx context.Context, candidates places) error {
+	marks, keepers, kept := claims{}, places{}, map[int]bool{}
+	for _, shard := range b.node.Topology().GroundShards {
+		for _, i := range b.undone(candidates[shard]) {
+			if kept[i] {
+				marks.add(shard)
+			} else {
+				kept[i], keepers[shard] = true, append(keepers[shard], i)
+			}
+		}
+	}
+	if err := b.claim(ctx, admin.Ballot{}, marks); err != nil {
+		return err
+	}
+	return b.refuse(ctx, keepers, func(int) admin.Outcome { return admin.NoSubscriber })
 }

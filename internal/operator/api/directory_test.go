@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"baton/internal/model/session"
@@ -27,9 +28,10 @@ func TestAnIMSILivesAtOneHome(t *testing.T) {
 func TestRacingCreatesLeaveNoSecondCopy(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	var bothHaveLooked, done sync.WaitGroup
+	var writes atomic.Int32
 	bothHaveLooked.Add(2)
 	f.before = func(_ context.Context, _ session.ShardID, request any) error {
-		if part, _ := request.(admin.Part); len(part.Put.Subscribers) > 0 {
+		if part, _ := request.(admin.Part); len(part.Put.Subscribers) > 0 && writes.Add(1) <= 2 {
 			bothHaveLooked.Done()
 			bothHaveLooked.Wait()
 		}
@@ -44,7 +46,7 @@ func TestRacingCreatesLeaveNoSecondCopy(t *testing.T) {
 		})
 	}
 	done.Wait()
-	if f.copies() > 1 || f.copies() != len(created) {
+	if f.copies() != 1 || len(created) != 1 {
 		t.Errorf("%d copies after %d successes", f.copies(), len(created))
 	}
 }

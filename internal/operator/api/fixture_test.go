@@ -58,7 +58,10 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	case admin.GetSubscribers:
 		return state.Get(&r), nil
 	case admin.Survey:
-		return admin.Surveyed{Held: state.Get(&r.Get)}, nil
+		return admin.Surveyed{Held: state.Get(&r.Get), Round: state.Round()}, nil
+	case admin.Claim:
+		state.ClaimIdentities(&r)
+		return admin.Done{OK: true}, nil
 	case admin.GetTopUps:
 		return state.TopUps(&r), nil
 	case admin.ScanSubscribers:
@@ -123,7 +126,7 @@ func (f *fixture) do(role access.Role, method, path, body string) *httptest.Resp
 		r.Header.Set("Authorization", "Bearer "+f.tokens[role])
 	}
 	w := httptest.NewRecorder()
-	f.server.guard.ServeHTTP(w, r)
+	f.server.ServeHTTP(w, r)
 	return w
 }
 

@@ -21,18 +21,20 @@ func (l *located) noteLeft(former session.ShardID, info *admin.SubscriberInfo) {
 	l.left[former] = info
 }
 
-// inherit gives each of the items that is about to be created what its former homes remember of it.
-func (s *server) inherit(ctx context.Context, subscribers []model.Subscriber, found []located, homes []session.CoreID, items []int) error {
-	formers := places{}
-	for _, i := range items {
-		for former, was := range found[i].left {
-			if found[i].home != 0 || former.Core() == homes[i] {
-				continue
-			}
-			sub := &subscribers[i]
-			model.Margins{SQN: was.SQN, Epoch: was.Epoch, Version: was.Profile.Version}.Floor(&sub.Subscriber)
-			if sub.Terms |= admin.Moved; was.LeftTopUps > 0 {
-				formers[former] = append(formers[former], i)
+// inherit gives each subscriber that is about to be created what its former homes remember of it.
+func (r *round) inherit(ctx context.Context, targets places) error {
+	s, subscribers, found, formers := r.server, r.subscribers, r.found, places{}
+	for shard, items := range targets {
+		for _, i := range items {
+			for former, was := range found[i].left {
+				if found[i].home != 0 || former == shard {
+					continue
+				}
+				sub := &subscribers[i]
+				model.Margins{SQN: was.SQN, Epoch: was.Epoch, Version: was.Profile.Version}.Floor(&sub.Subscriber)
+				if sub.Terms |= admin.Moved; was.LeftTopUps > 0 {
+					formers[former] = append(formers[former], i)
+				}
 			}
 		}
 	}

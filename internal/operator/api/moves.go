@@ -17,10 +17,10 @@ import (
 
 // someMoves names part of a core's coverage plan.
 type someMoves struct {
-	Core  string    `path:"core" doc:"A core's name, such as plane-1"`
-	To    string    `query:"to" doc:"Only the moves to this core"`
-	Opens time.Time `query:"opens" doc:"Only the moves that open at this time"`
-	Cells []uint32  `query:"cells" maxItems:"100" doc:"Only these cells of each move"`
+	Core  string   `path:"core" doc:"A core's name, such as plane-1"`
+	To    string   `query:"to" doc:"Only the moves to this core"`
+	Opens string   `query:"opens" format:"date-time" doc:"Only the moves that open at this time"`
+	Cells []uint32 `query:"cells" maxItems:"100" doc:"Only these cells of each move"`
 }
 
 func (s *server) moveRoutes() {
@@ -39,10 +39,10 @@ func (in *someMoves) resolve(t *federation.Topology) (*federation.Core, admin.Mo
 	if in.To != "" {
 		filter.To = t.CoreNamed(in.To).ID
 	}
-	if !in.Opens.IsZero() {
-		filter.OpensUnixMs = in.Opens.UnixMilli()
-		if filter.OpensUnixMs <= 0 {
-			return nil, filter, huma.Error422UnprocessableEntity("opens must be after the start of 1970")
+	if in.Opens != "" {
+		opens, err := time.Parse(time.RFC3339, in.Opens)
+		if filter.OpensUnixMs = opens.UnixMilli(); err != nil || filter.OpensUnixMs <= 0 {
+			return nil, filter, huma.Error422UnprocessableEntity("opens must be a time in RFC 3339, after the start of 1970")
 		}
 	}
 	for _, cell := range in.Cells {

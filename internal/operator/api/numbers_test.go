@@ -31,17 +31,13 @@ func TestTwoSubscribersDoNotGetOneNumber(t *testing.T) {
 	expect(t, f.putAll(sim(2, "ground-2", "555")), http.StatusOK, "created")
 }
 
-func TestARaceForANumberIsReported(t *testing.T) {
+func TestOfTwoRacersOneGetsTheNumber(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
-	f.before = func(_ context.Context, _ session.ShardID, request any) error {
-		_, writes := request.(admin.Part)
-		if writes {
-			f.before = nil
-			expect(t, f.putAll(sim(2, "ground-2", "555")), http.StatusOK, "created")
-		}
-		return nil
+	f.justBeforeAWrite(func() { expect(t, f.putAll(sim(2, "ground-2", "555")), http.StatusOK, "created") })
+	expect(t, f.putAll(sim(1, "ground-1", "555")), http.StatusOK, "number_taken")
+	if f.copies() != 1 {
+		t.Errorf("%d subscribers", f.copies())
 	}
-	expect(t, f.putAll(sim(1, "ground-1", "555")), http.StatusOK, "number_shared")
 }
 
 func TestWithOneHomeDownTheOthersAreSearchedAndChanged(t *testing.T) {

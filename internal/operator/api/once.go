@@ -26,45 +26,56 @@ type onceOnly struct {
 }
 
 type operationCount struct {
-	count uint64
-	at    time.Time
+	admin.OperationCount
+	at time.Time // when it arrived
 }
 
 func newOnceOnly(n Node) *onceOnly { return &onceOnly{Node: n} }
 
+var (
+	errLate      = fmt.Errorf("%w in time, and will not make the change now", admin.ErrUnavailable)
+	errForgotten = fmt.Errorf("%w before it had forgotten whether it made the change; for a new request with a key, send %s: 0", admin.ErrUnavailable, model.AgeHeader)
+)
+
 // Call implements admin.Caller.
 func (o *onceOnly) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
 	if admin.AsChange(request) != nil {
-		repeat := repeatOf(ctx)
-		after, err := o.countBefore(ctx, shard, repeat.firstSent)
+		count, err := o.count(ctx, shard)
 		if err != nil {
 			return nil, err
 		}
-		request = admin.Once{Key: repeat.key, After: after, Request: request}
+		repeat := repeatOf(ctx)
+		once := admin.Once{Key: repeat.key, FormerKey: repeat.formerKey, Age: repeat.age(), After: count.Count, Request: request}
+		if deadline, has := deadlineOf(ctx); has {
+			if time.Now().After(deadline) {
+				return nil, errLate
+			}
+			once.DeadlineUnixMs = count.UnixMs + deadline.Sub(count.at).Milliseconds()
+		}
+		request = once
 	}
 	answer, err := o.Node.Call(ctx, shard, request)
-	if _, inDoubt := answer.(admin.InDoubt); inDoubt {
-		return nil, fmt.Errorf("%w before it had forgotten whether it made the change", admin.ErrUnavailable)
+	switch doubt, inDoubt := answer.(admin.InDoubt); {
+	case doubt.Late:
+		return nil, errLate
+	case inDoubt:
+		return nil, errForgotten
 	}
 	return answer, err
 }
 
-// countBefore returns a count that a shard had reached when a request was first sent, which is now if that time is zero.
-func (o *onceOnly) countBefore(ctx context.Context, shard session.ShardID, firstSent time.Time) (uint64, error) {
-	if !firstSent.IsZero() { // the question itself may take callLimit to arrive
-		got, err := admin.Do(ctx, o.Node, shard, admin.CountOperations{Ago: time.Since(firstSent) + callLimit})
-		return got.Count, err
-	}
+// count returns a count that a shard has reached.
+func (o *onceOnly) count(ctx context.Context, shard session.ShardID) (operationCount, error) {
 	cached, _ := o.counts.Load(shard)
 	known, _ := cached.(operationCount)
 	if time.Since(known.at) < countLifetime {
-		return known.count, nil
+		return known, nil
 	}
 	got, err := admin.Do(ctx, o.Node, shard, admin.CountOperations{})
-	if err == nil {
-		o.counts.Store(shard, operationCount{got.Count, time.Now()})
+	if known = (operationCount{got, time.Now()}); err == nil {
+		o.counts.Store(shard, known)
 	}
-	return got.Count, err
+	return known, err
 }
 
 type repeatKey struct{}
@@ -72,7 +83,19 @@ type repeatKey struct{}
 // repeat is what a client has said to let its request be recognised.
 type repeat struct {
 	key       string
-	firstSent time.Time // zero in a first attempt
+	formerKey string    // see admin.Once
+	firstSent time.Time // zero if it has not said
+}
+
+// age returns the longest ago that the request can first have been sent, by the time that a call arrives.
+func (r repeat) age() time.Duration {
+	switch {
+	case r.key == "":
+		return 0
+	case r.firstSent.IsZero():
+		return admin.KeyLifetime + callLimit
+	}
+	return time.Since(r.firstSent) + callLimit
 }
 
 // withRepeat notes the name that a token's holder gave a request, if any, and when it first sent it.
@@ -105,6 +128,6 @@ func forBody(ctx context.Context, body wire.Coder) context.Context {
 		return ctx
 	}
 	digest := sha256.Sum256(wire.Append(fmt.Appendf(nil, "%s%T", r.key, body), body))
-	r.key = string(digest[:16])
+	r.formerKey, r.key = r.key, string(digest[:16])
 	return context.WithValue(ctx, repeatKey{}, r)
 }

@@ -12,19 +12,15 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-// forgetful is a shard that has carried out nine operations, two of them a minute ago, and is in doubt about every change.
+// forgetful is a shard that has carried out nine operations, and is in doubt about every change.
 type forgetful struct {
 	Node
 	got admin.Once
 }
 
 func (f *forgetful) Call(_ context.Context, _ session.ShardID, request any) (any, error) {
-	count, counts := request.(admin.CountOperations)
-	switch {
-	case counts && count.Ago >= time.Minute:
-		return admin.OperationCount{Count: 2}, nil
-	case counts:
-		return admin.OperationCount{Count: 9}, nil
+	if _, counts := request.(admin.CountOperations); counts {
+		return admin.OperationCount{Count: 9, UnixMs: 1000}, nil
 	}
 	f.got, _ = request.(admin.Once)
 	return admin.InDoubt{}, nil
@@ -50,12 +46,12 @@ func TestAChangeBearsItsShardsCountAndItsClientsKey(t *testing.T) {
 	}
 }
 
-func TestAClientsRepeatBearsTheCountOfItsFirstAttempt(t *testing.T) {
+func TestAClientsRepeatBearsTheAgeOfItsFirstAttempt(t *testing.T) {
 	shard := &forgetful{}
 	ctx, err := withRepeat(t.Context(), "desk", http.Header{model.RepeatHeader: {"a"}, model.AgeHeader: {"60000"}})
 	must(t, err)
 	_, err = newOnceOnly(shard).Call(ctx, 1, admin.Drain{})
-	if shard.got.After != 2 {
+	if shard.got.Age < time.Minute+callLimit || shard.got.Age > admin.KeyLifetime {
 		t.Errorf("%+v ended in %v", shard.got, err)
 	}
 	_, err = withRepeat(t.Context(), "desk", http.Header{model.RepeatHeader: {"a"}, model.AgeHeader: {"-1"}})

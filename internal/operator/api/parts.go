@@ -2,9 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -13,20 +16,21 @@ import (
 // batch carries out one attempt at a client's batch, so that no item is done twice. See admin.Part.
 type batch struct {
 	*server
-	key  string // empty if the client has not named its request
-	imsi func(i int) session.IMSI
+	repeat repeat // its key is empty if the client has not named its request
+	imsi   func(i int) session.IMSI
 
 	mu      sync.Mutex
-	results []admin.Result          // an outcome is zero until its item is decided
-	doneAt  []session.ShardID       // the shard that has done each item, in this attempt or another
-	done    int                     // how many items have one
+	results []admin.Result
+	decided []bool                  // in this attempt or another
+	done    int                     // how many are
 	parts   map[session.ShardID]int // how many each shard is known to have had
+	round   uint64                  // the highest that a shard has told of
 }
 
 func (s *server) newBatch(ctx context.Context, items int, imsi func(i int) session.IMSI) *batch {
 	return &batch{
-		server: s, key: repeatOf(ctx).key, imsi: imsi,
-		results: make([]admin.Result, items), doneAt: make([]session.ShardID, items), parts: map[session.ShardID]int{},
+		server: s, repeat: repeatOf(ctx), imsi: imsi,
+		results: make([]admin.Result, items), decided: make([]bool, items), parts: map[session.ShardID]int{},
 	}
 }
 
@@ -34,21 +38,27 @@ func (s *server) newBatch(ctx context.Context, items int, imsi func(i int) sessi
 type holding struct {
 	item int
 	*admin.SubscriberInfo
-	// moved says that an earlier attempt may have found the subscriber at another home, which still remembers that.
-	moved bool
+	// elsewhere says that another home may have an earlier attempt's answer: the subscriber has moved, or was not here.
+	elsewhere bool
 }
 
 // survey asks a shard which of the items' subscribers it has, and notes what earlier attempts have done there.
 func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, withDeleted bool) (held []holding, err error) {
-	got, err := ask(ctx, b.server, shard, admin.Survey{Key: b.key, Get: admin.GetSubscribers{IMSIs: pick(items, b.imsi), WithDeleted: withDeleted}})
+	get := admin.GetSubscribers{IMSIs: pick(items, b.imsi), WithDeleted: withDeleted}
+	got, err := ask(ctx, b.server, shard, admin.Survey{Key: b.repeat.key, Age: b.repeat.age(), Get: get})
 	for number := range got.Done {
 		b.note(shard, number, &got.Done[number])
 	}
 	for _, i := range items { // the answer is in the order of the request
 		if next := len(held); next < len(got.Held) && got.Held[next].IMSI == b.imsi(i) {
-			held = append(held, holding{i, &got.Held[next], b.key != "" && got.Held[next].MovedAt > got.Forgotten})
+			info := &got.Held[next]
+			moved := b.repeat.key != "" && info.MovedAt != 0 && info.MovedAt >= got.Since
+			held = append(held, holding{i, info, moved || got.Marked})
 		}
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.round = max(b.round, got.Round)
 	return held, err
 }
 
@@ -60,18 +70,34 @@ func (b *batch) note(shard session.ShardID, number int, part *admin.PartDone) {
 	}
 	b.parts[shard] = number + 1
 	for j, i := range part.Places {
-		if b.doneAt[i] == 0 {
-			b.done++
-		}
-		b.results[i], b.doneAt[i] = part.Results[j], shard
+		b.decide(i, part.Results[j])
 	}
+}
+
+// decide lets a change stand over a refusal, if two attempts at once have left one of each at two homes.
+func (b *batch) decide(i int, result admin.Result) {
+	switch {
+	case !b.decided[i]:
+		b.results[i], b.decided[i], b.done = result, true, b.done+1
+	case result.Outcome <= admin.Unchanged:
+		b.results[i] = result
+	}
+}
+
+// all returns every item.
+func (b *batch) all() []int {
+	items := make([]int, len(b.results))
+	for i := range items {
+		items[i] = i
+	}
+	return items
 }
 
 // undone returns those of the items that no shard is known to have done.
 func (b *batch) undone(items []int) []int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(items), func(i int) bool { return b.doneAt[i] != 0 })
+	return slices.DeleteFunc(slices.Clone(items), func(i int) bool { return b.decided[i] })
 }
 
 func (b *batch) finished() bool {
@@ -79,6 +105,9 @@ func (b *batch) finished() bool {
 	defer b.mu.Unlock()
 	return b.done == len(b.results)
 }
+
+// errUnclaimed says that a shard has done nothing of a part, since a rival has outbid it or changed what it had seen.
+var errUnclaimed = errors.New("the part lacks a claim")
 
 // write has a shard do the items. That takes more than one part only if another attempt is under way.
 func (b *batch) write(ctx context.Context, shard session.ShardID, items []int, partOf func(items []int) admin.Part) error {
@@ -91,14 +120,52 @@ func (b *batch) write(ctx context.Context, shard session.ShardID, items []int, p
 		if err != nil {
 			return err
 		}
-		if len(done.Places) == 0 || len(done.Results) != len(done.Places) {
+		if len(done.Results) != len(done.Places) {
 			return fmt.Errorf("%d results came for %d items", len(done.Results), len(done.Places))
 		}
-		b.note(shard, part.Number, &done)
+		if b.note(shard, part.Number, &done); len(done.Places) == 0 && len(part.Put.Subscribers) > 0 {
+			return errUnclaimed
+		}
 		items = slices.DeleteFunc(slices.Clone(items), func(i int) bool {
 			_, found := slices.BinarySearch(done.Places, i)
 			return found
 		})
 	}
 	return nil
+}
+
+// refuse gives items their outcomes. A shard remembers those for a repeat, which might otherwise find the cause mended.
+func (b *batch) refuse(ctx context.Context, at places, outcome func(i int) admin.Outcome) error {
+	return at.each(func(shard session.ShardID, items []int) error {
+		if b.repeat.key != "" {
+			return b.write(ctx, shard, b.undone(items), func(items []int) admin.Part { return admin.Part{Refusals: pick(items, outcome)} })
+		}
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for _, i := range items {
+			b.decide(i, admin.Result{Outcome: outcome(i)})
+		}
+		return nil
+	})
+}
+
+// claims lists what to claim at each shard. A shard with an empty list is only marked.
+type claims map[session.ShardID][]admin.Claimed
+
+func (c claims) add(shard session.ShardID, what ...admin.Claimed) {
+	c[shard] = append(c[shard], what...)
+}
+
+// claim makes the claims under a ballot, and returns once every shard has logged its own.
+func (b *batch) claim(ctx context.Context, ballot admin.Ballot, wanted claims) error {
+	var group errgroup.Group
+	for shard, of := range wanted {
+		if len(of) > 0 || b.repeat.key != "" {
+			group.Go(func() error {
+				_, err := ask(ctx, b.server, shard, admin.Claim{Ballot: ballot, Of: of})
+				return err
+			})
+		}
+	}
+	return group.Wait()
 }

@@ -3,8 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"math/rand/v2"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
@@ -19,19 +23,19 @@ type located struct {
 	left map[session.ShardID]*admin.SubscriberInfo
 }
 
-// locate looks for each subscriber at every home. Once it has found them all, the other homes no longer matter.
-func (b *batch) locate(ctx context.Context) ([]located, error) {
-	t := b.node.Topology()
-	found, candidates := make([]located, len(b.results)), places{}
-	for _, ground := range t.Grounds {
-		for i := range found {
+// locate looks for the items' subscribers at every home. Once it has found them all, the other homes no longer matter.
+func (b *batch) locate(ctx context.Context, items []int, found []located) error {
+	t, candidates := b.node.Topology(), places{}
+	for _, i := range items {
+		found[i] = located{}
+		for _, ground := range t.Grounds {
 			candidates.add(t, ground, b.imsi(i), i)
 		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var mu sync.Mutex
-	missing := len(found)
+	missing := len(items)
 	err := candidates.each(func(shard session.ShardID, items []int) error {
 		held, err := b.survey(ctx, shard, items, true)
 		mu.Lock()
@@ -41,7 +45,7 @@ func (b *batch) locate(ctx context.Context) ([]located, error) {
 			case h.Deleted:
 				at.noteLeft(shard, h.SubscriberInfo)
 			case at.home == 0:
-				if at.home, at.number = shard.Core(), h.MSISDN; !h.moved {
+				if at.home, at.number = shard.Core(), h.MSISDN; !h.elsewhere {
 					missing--
 				}
 			}
@@ -52,113 +56,115 @@ func (b *batch) locate(ctx context.Context) ([]located, error) {
 		return err
 	})
 	if missing == 0 {
-		return found, nil
+		return nil
 	}
-	return found, err
+	return err
 }
 
-// put creates or updates each subscriber at the one home where it lives, or is to live.
-//
-// It looks at the other homes before it creates a subscriber, and again
-// afterwards. Of two requests that race to create an IMSI at two homes, the
-// later to finish therefore sees the other's copy, and withdraws its own.
+// put creates or updates each subscriber at the one home where it lives, or is to live. That takes a further round
+// if a rival has come between, or if rows compete. The request's deadline bounds the rounds.
 func (s *server) put(ctx context.Context, subscribers model.Subscribers) ([]admin.Result, error) {
-	t := s.node.Topology()
 	ctx = forBody(ctx, &subscribers)
 	b := s.newBatch(ctx, len(subscribers), func(i int) session.IMSI { return subscribers[i].IMSI })
-	found, err := b.locate(ctx)
-	if err != nil {
-		return nil, err
+	floors := model.MarginsFor(s.node.Topology().Restore.LostSeconds)
+	for i := range subscribers {
+		floors.Lift(&subscribers[i].Subscriber)
 	}
-	results, fresh := b.results, having(b.results, 0)
-	homes := make([]session.CoreID, len(subscribers))
-	floors := model.MarginsFor(t.Restore.LostSeconds)
-	for _, i := range fresh {
-		sub := &subscribers[i]
-		floors.Lift(&sub.Subscriber)
-		homes[i] = cmp.Or(found[i].home, sub.Home, t.DefaultHome(sub.IMSI))
-		if sub.Home != 0 && sub.Home != homes[i] {
-			results[i].Outcome = admin.OtherHome
+	for !b.finished() {
+		began := time.Now()
+		r := &round{batch: b, subscribers: subscribers, found: make([]located, len(subscribers))}
+		if err := r.run(ctx); errors.Is(err, errUnclaimed) {
+			time.Sleep(rand.N(time.Since(began) + 1)) // or two rivals might outbid each other in step
+		} else if err != nil {
+			return b.results, err
 		}
 	}
-	numbered := renumbered(subscribers, found, having(results, 0))
-	refuseRepeatedNumbers(subscribers, numbered, results)
-	if err := s.markTakenNumbers(ctx, subscribers, numbered, results, admin.NumberTaken); err != nil {
-		return nil, err
+	return b.results, nil
+}
+
+// round is one try at the rows of a put that are still undone. admin.Claim has its steps.
+type round struct {
+	*batch
+	subscribers model.Subscribers
+	found       []located
+	taken       map[int]bool // the rows whose number another subscriber has
+	ballot      admin.Ballot
+}
+
+func (r *round) run(ctx context.Context) error {
+	if err := r.locate(ctx, r.undone(r.all()), r.found); err != nil {
+		return err
 	}
-	if err := s.inherit(ctx, subscribers, found, homes, having(results, 0)); err != nil {
-		return nil, err
+	if err := r.claimAndLook(ctx, r.undone(r.all())); err != nil {
+		return err
 	}
-	targets := places{}
-	for _, i := range having(results, 0) {
-		targets.add(t, homes[i], subscribers[i].IMSI, i)
+	targets, refused, outcomes := r.place(r.undone(r.all()))
+	if err := r.refuse(ctx, refused, func(i int) admin.Outcome { return outcomes[i] }); err != nil {
+		return err
 	}
-	// From here on, a client that hangs up must not leave a race unsettled.
-	ctx = context.WithoutCancel(ctx)
-	brings := func(_ session.ShardID, i int) int { return len(subscribers[i].TopUps) }
-	err = targets.eachWith(brings, func(shard session.ShardID, items []int) error {
-		return b.write(ctx, shard, b.undone(items), func(items []int) admin.Part {
-			return admin.Part{Put: admin.PutSubscribers{Subscribers: pick(items, func(i int) admin.Subscriber { return subscribers[i].Subscriber })}}
+	if err := r.inherit(ctx, targets); err != nil {
+		return err
+	}
+	brings := func(_ session.ShardID, i int) int { return len(r.subscribers[i].TopUps) }
+	return targets.eachWith(brings, func(shard session.ShardID, items []int) error {
+		return r.write(ctx, shard, r.undone(items), func(items []int) admin.Part {
+			rows := pick(items, func(i int) admin.Subscriber { return r.subscribers[i].Subscriber })
+			return admin.Part{Put: admin.PutSubscribers{Subscribers: rows}, Ballot: r.ballot}
 		})
 	})
-	doublesErr := b.withdrawDoubles(ctx)
-	stored := func(i int) bool { return results[i].Outcome == admin.Created || results[i].Outcome == admin.Updated }
-	numbered = slices.DeleteFunc(numbered, func(i int) bool { return !stored(i) })
-	return results, cmp.Or(doublesErr, err, s.markTakenNumbers(ctx, subscribers, numbered, results, admin.NumberShared))
 }
 
-// having returns the items with that outcome.
-func having(results []admin.Result, outcome admin.Outcome) (items []int) {
-	for i, r := range results {
-		if r.Outcome == outcome {
-			items = append(items, i)
+// claimAndLook claims the IMSIs that were not found and the numbers that are new, and then sees who has them.
+func (r *round) claimAndLook(ctx context.Context, items []int) error {
+	t, wanted := r.node.Topology(), claims{}
+	var absent, numbered []int
+	for _, i := range items {
+		if r.found[i].home == 0 {
+			absent = append(absent, i)
+			for _, ground := range t.Grounds {
+				wanted.add(t.HomeShard(ground, r.imsi(i)), admin.ClaimedIMSI(r.imsi(i)))
+			}
 		}
-	}
-	return items
-}
-
-// withdrawDoubles deletes each subscriber that the batch has created, and that is at another home too.
-func (b *batch) withdrawDoubles(ctx context.Context) error {
-	t := b.node.Topology()
-	others := places{}
-	for _, i := range having(b.results, admin.Created) {
-		for _, ground := range t.Grounds {
-			if ground != b.doneAt[i].Core() {
-				others.add(t, ground, b.imsi(i), i)
+		if r.renumbers(i) {
+			numbered = append(numbered, i)
+			for _, shard := range t.GroundShards {
+				wanted.add(shard, admin.ClaimedNumber(r.subscribers[i].MSISDN))
 			}
 		}
 	}
-	elsewhere, err := b.held(ctx, others)
-	own := places{}
-	for _, i := range elsewhere {
-		own[b.doneAt[i]] = append(own[b.doneAt[i]], i)
+	r.ballot = admin.Ballot{Round: r.batch.round + 1, Draw: rand.Uint64()}
+	if err := r.claim(ctx, r.ballot, wanted); err != nil {
+		return err
 	}
-	// What an earlier attempt created may have been moved since, and is then no double.
-	doubles, ownErr := b.held(ctx, own)
-	clear(own)
-	for _, i := range doubles {
-		own[b.doneAt[i]] = append(own[b.doneAt[i]], i)
-	}
-	return cmp.Or(err, ownErr, own.each(func(shard session.ShardID, items []int) error {
-		return b.write(ctx, shard, items, func(items []int) admin.Part {
-			withdrawal := func(i int) admin.Change { return admin.Change{IMSI: b.imsi(i), Action: admin.DeleteDouble} }
-			return admin.Part{Change: admin.ChangeSubscribers{Changes: pick(items, withdrawal)}}
-		})
-	}))
+	var group errgroup.Group
+	group.Go(func() error { return r.locate(ctx, absent, r.found) })
+	group.Go(func() error { return r.findTakenNumbers(ctx, numbered) })
+	return group.Wait()
 }
 
-// held returns, in order, the items whose subscribers are at one of their places.
-func (b *batch) held(ctx context.Context, candidates places) (found []int, err error) {
-	var mu sync.Mutex
-	err = candidates.each(func(shard session.ShardID, items []int) error {
-		held, err := b.survey(ctx, shard, items, false)
-		mu.Lock()
-		defer mu.Unlock()
-		for _, h := range held {
-			found = append(found, h.item)
+// place gives each row its shard, or a refusal and the shard that is to remember it. A shard takes its rows in order, but
+// knows nothing of another's. So an IMSI or a number goes to one shard in a round, and rows that want it at another wait.
+func (r *round) place(items []int) (targets, refused places, outcomes map[int]admin.Outcome) {
+	t := r.node.Topology()
+	targets, refused, outcomes = places{}, places{}, map[int]admin.Outcome{}
+	homes, numbers := make(map[session.IMSI]session.CoreID, len(items)), map[uint64]session.ShardID{}
+	waiting := map[session.IMSI]bool{}
+	for _, i := range items {
+		sub := &r.subscribers[i]
+		home := cmp.Or(r.found[i].home, sub.Home, homes[sub.IMSI], t.DefaultHome(sub.IMSI))
+		shard := t.HomeShard(home, sub.IMSI)
+		switch {
+		case sub.Home != 0 && sub.Home != home:
+			refused[shard], outcomes[i] = append(refused[shard], i), admin.OtherHome
+		case r.taken[i]:
+			refused[shard], outcomes[i] = append(refused[shard], i), admin.NumberTaken
+		case waiting[sub.IMSI], cmp.Or(homes[sub.IMSI], home) != home, r.renumbers(i) && cmp.Or(numbers[sub.MSISDN.Key()], shard) != shard:
+			waiting[sub.IMSI] = true
+		default:
+			if homes[sub.IMSI], targets[shard] = home, append(targets[shard], i); sub.MSISDN.Key() != 0 {
+				numbers[sub.MSISDN.Key()] = shard
+			}
 		}
-		return err
-	})
-	slices.Sort(found)
-	return slices.Compact(found), err
+	}
+	return targets, refused, outcomes
 }

@@ -61,7 +61,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	server := &http.Server{
-		Handler:           s.guard,
+		Handler:           s,
 		ReadHeaderTimeout: 5 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      time.Minute,
@@ -90,6 +90,9 @@ func Serve(ctx context.Context, cfg Config) error {
 	cfg.Log.Info("serving the API", "url", endpoint.URL())
 	ended := make(chan error, 1)
 	go func() { ended <- serve(listener) }()
+	pulsing, stopPulse := context.WithCancel(ctx)
+	defer stopPulse()
+	go s.pulse.run(pulsing)
 	reload := time.NewTicker(time.Second)
 	defer reload.Stop()
 	for {

@@ -32,6 +32,7 @@ type server struct {
 	sealer admin.KeySealer
 	guard  *guard
 	api    huma.API
+	pulse  pulse
 
 	imports   importGate
 	readiness singleflight.Group
@@ -48,7 +49,7 @@ func newServer(cfg Config) (*server, error) {
 	config.Transformers = []huma.Transformer{shortRefusals}
 	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	s := &server{node: newOnceOnly(cfg.Node), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), guard: g, api: humago.New(g.mux, config), imports: newImportGate()}
+	s := &server{node: newOnceOnly(newRationed(cfg.Node)), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), guard: g, api: humago.New(g.mux, config), imports: newImportGate()}
 
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
@@ -91,6 +92,7 @@ func route[I, O any](s *server, r rule, method, path, id, summary string, handle
 	if r.role != "" {
 		op.Security = []map[string][]string{{"token": {string(r.role)}}}
 	}
+	op.Middlewares = huma.Middlewares{s.wholeQuery}
 	s.guard.rules[method+" "+path] = r
 	huma.Register(s.api, op, handler)
 }

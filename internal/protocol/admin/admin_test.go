@@ -31,13 +31,14 @@ func TestChangesKeepTheirStoredForm(t *testing.T) {
 		}}},
 		"0101" + name + "05017002016b03":          ChangeSubscribers{[]Change{{imsi, TopUp, "p", 2, "k", 3}}},
 		"02" + name + "016e01" + zeros(30) + "09": NewVector{IMSI: imsi, ServingNetwork: "n", Resync: true, RefusedSQN: 9},
-		"030170010002":         PutPlan{Plan{"p", session.Service{Voice: true, RateBitsPerS: 2}}},
-		"0407":                 CommitLedger{Position: 7},
-		"05010109020304":       Announce{[]session.Move{{Cells: []session.Cell{9}, To: 2, OpensUnixMs: 3, ClosesUnixMs: 4}}},
-		"09017001000201000101": DefinePlan{Plan{"p", session.Service{Voice: true, RateBitsPerS: 2}}, true, false, true, true},
-		"08010202030000":       Part{Number: 1, Places: []int{2, 5}},
-		"0b07":                 Open{7},
-		"0601":                 Drain{true},
+		"030170010002":           PutPlan{Plan{"p", session.Service{Voice: true, RateBitsPerS: 2}}},
+		"0407":                   CommitLedger{Position: 7},
+		"05010109020304":         Announce{[]session.Move{{Cells: []session.Cell{9}, To: 2, OpensUnixMs: 3, ClosesUnixMs: 4}}},
+		"09017001000201000101":   DefinePlan{Plan{"p", session.Service{Voice: true, RateBitsPerS: 2}}, true, false, true, true},
+		"0801020203070801040000": Part{Number: 1, Places: []int{2, 5}, Ballot: Ballot{7, 8}, Refusals: []Outcome{NoSubscriber}},
+		"0c07080109":             Claim{Ballot{7, 8}, []Claimed{9}},
+		"0b07":                   Open{7},
+		"0601":                   Drain{true},
 	} {
 		stored := Changes.Append(nil, AsChange(request))
 		if hex.EncodeToString(stored) != want || !reflect.DeepEqual(Changes.Decode(stored), AsChange(request)) {

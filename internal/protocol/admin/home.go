@@ -80,7 +80,6 @@ const (
 	FixAddress          // to Address, or to any free one if that is zero; from the next attach
 	UnfixAddress        //
 	Delete              // ends the session and erases the keys
-	DeleteDouble        // is Delete with the outcome OtherHome, for a copy that has lost a race between homes
 )
 
 // Change is one edit of one subscriber.
@@ -112,9 +111,8 @@ const (
 	AddressForeign // not in federation.Topology.Blocks of this shard
 	FeedFull       // a core that holds the session has been away for too many changes
 	Invalid
-	OtherHome     // the IMSI lives at another home; the API says this, never a shard
-	NumberTaken   // another subscriber has the MSISDN; likewise
-	NumberShared  // it was stored, and another subscriber got the MSISDN at the same moment; likewise
+	OtherHome     // the IMSI lives at another home
+	NumberTaken   // another subscriber has the MSISDN
 	OtherKeys     // see ReplaceKeys
 	OtherStanding // see GivesBar
 	TopUpsFull    // see MaxPastTopUps
@@ -175,7 +173,7 @@ type SubscriberInfo struct {
 	Epoch        session.Epoch // the highest issued
 	SealedKeys   []byte        // K, OPc and the top-ups, under the homes' backup key; see OpenKeys
 	Session      SessionInfo
-	MovedAt      uint64 // the number of the operation that brought it from another home, if one did
+	MovedAt      time.Duration // when it came from another home, if it did, by the clock of Surveyed.Since
 	Deleted      bool
 	JustDeleted  bool // after ScanSubscribers.Lately
 	LeftTopUps   int  // how many top-ups the home remembers of a deleted subscriber

@@ -14,23 +14,40 @@ import (
 // operation since then and the change is not among them, the change is new. If it
 // does not, it cannot tell: it answers InDoubt, and does nothing.
 
+// A client may repeat a request too, much later and through another node. Operations with a key are therefore
+// remembered apart, where no others can crowd them out, and each says how old its request may be.
+
+// KeyLifetime is how old a request with a key is taken to be at most, if its client does not say.
+const KeyLifetime = 10 * time.Minute
+
 // Once is a request with what makes it safe to repeat. A bare request stands for a Once of zeros.
 type Once struct {
 	// Key names the request if it may come again in another call. Only the same request under the same key is a repeat.
 	Key string
-	// After is at most the shard's OperationCount when the request was first sent.
-	After   uint64
-	Request any
+	// FormerKey is the Key that release 0.4.0 gave the request, whose answers a shard may still have.
+	FormerKey string
+	// Age is the longest ago that a request with a key can first have been sent.
+	Age time.Duration
+	// After is at most the shard's OperationCount when this call was first sent.
+	After uint64
+	// DeadlineUnixMs is when the request may no longer begin, by the clock of OperationCount. Zero is never.
+	DeadlineUnixMs int64
+	Request        any
 }
 
-// CountOperations asks how many operations a shard had carried out that long ago. The answer may be too low, but never too high.
-type CountOperations struct{ Ago time.Duration }
+// CountOperations asks how many operations a shard has carried out.
+type CountOperations struct{}
 
-// OperationCount answers CountOperations.
-type OperationCount struct{ Count uint64 }
+// OperationCount answers CountOperations, and gives the leader's time.
+type OperationCount struct {
+	Count  uint64
+	UnixMs int64
+}
 
 // InDoubt answers a change that the shard may have made before, and has not made now.
-type InDoubt struct{}
+type InDoubt struct {
+	Late bool // it came after its deadline
+}
 
 func (CountOperations) answer() (a OperationCount) { return a }
 

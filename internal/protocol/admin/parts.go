@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/gob"
+	"time"
 
 	"baton/internal/base/wire"
 )
@@ -10,16 +11,20 @@ import (
 // repeat cannot be known by its content. A shard takes its share of a batch in numbered parts, each under the
 // batch's Once.Key, and remembers which of the batch's items each part had.
 
-// Part is some items of a batch: subscribers to put, or changes to make.
+// Part is some items of a batch: changes to make, subscribers to put, or refusals to remember.
 // If the shard has had a part of this Number, that one's answer is given, whichever items it had.
 type Part struct {
 	Number int
 	Places []int // of the items, in the batch, rising
 	Change ChangeSubscribers
 	Put    PutSubscribers
+	// Ballot must have claimed each IMSI that Put creates, and each number that it gives.
+	Ballot Ballot
+	// Refusals are what the API has made of several shards' answers.
+	Refusals []Outcome
 }
 
-// PartDone answers Part.
+// PartDone answers Part. It is empty if the part lacked a claim, and then nothing was changed.
 type PartDone struct {
 	Places  []int
 	Results []Result
@@ -28,6 +33,7 @@ type PartDone struct {
 // Survey asks which of some subscribers a shard holds, and what it has done of the batch with that key.
 type Survey struct {
 	Key string
+	Age time.Duration // as in Once
 	Get GetSubscribers
 }
 
@@ -35,8 +41,12 @@ type Survey struct {
 type Surveyed struct {
 	Held []SubscriberInfo
 	Done []PartDone // in the order of their numbers
-	// Forgotten is how many of its operations the shard no longer remembers.
-	Forgotten uint64
+	// Marked says that an attempt at the batch has looked here in vain, so another home may have its answers.
+	Marked bool
+	// Since is a time by the shard's own clock before which the batch was not sent.
+	Since time.Duration
+	// Round is the highest of any Claim.
+	Round uint64
 }
 
 func (Part) answer() (a PartDone)   { return a }
@@ -52,6 +62,8 @@ func init() {
 func (r *Part) Code(c *wire.Codec) {
 	wire.Int(c, &r.Number)
 	codePlaces(c, &r.Places)
+	r.Ballot.Code(c)
+	wire.Ints(c, &r.Refusals)
 	r.Change.Code(c)
 	r.Put.Code(c)
 }

@@ -42,6 +42,7 @@ type Client struct {
 
 	mu     sync.Mutex
 	failed map[session.NodeID]time.Time
+	unable map[session.CoreID]time.Time // when a node of each last answered 503
 }
 
 // ErrNoToken reports that no token was given, and that the directory has none.
@@ -56,7 +57,7 @@ func OpenAs(dir, token string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{Patience: 30 * time.Second, token: token, failed: map[session.NodeID]time.Time{}}
+	c := &Client{Patience: 30 * time.Second, token: token, failed: map[session.NodeID]time.Time{}, unable: map[session.CoreID]time.Time{}}
 	c.SetTopology(t)
 	if token == "" {
 		if c.token, err = access.Secret(dir, access.Admin); err != nil {

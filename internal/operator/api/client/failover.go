@@ -47,11 +47,11 @@ type identity struct {
 // mark puts the identity on an attempt.
 func (id *identity) mark(header http.Header) {
 	header.Set(model.RepeatHeader, id.name)
+	now := time.Now()
 	if id.firstSent.IsZero() {
-		id.firstSent = time.Now()
-	} else {
-		header.Set(model.AgeHeader, fmt.Sprint(time.Since(id.firstSent).Milliseconds()))
+		id.firstSent = now
 	}
+	header.Set(model.AgeHeader, fmt.Sprint(now.Sub(id.firstSent).Milliseconds()))
 }
 
 // do repeats a request, node after node, until one answers or patience ends.
@@ -65,7 +65,12 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 	var answered error // a node's own word says more than a refused connection
 	for lap := 1; ; lap++ {
 		last := errors.New("every one is revoked")
+		// A core that is cut off takes seconds to say so, at each of its nodes. So a lap has one 503 from each at most.
+		unable := map[session.CoreID]bool{}
 		for i, node := range c.candidates(r.near) {
+			if unable[node.Core()] {
+				continue
+			}
 			// A node at a site that is cut off is alive, and would hold the request for seconds. So the first
 			// is left as soon as it is not ready. The rest are not, or a stalled federation could not be asked why.
 			probe := "/healthz"
@@ -83,12 +88,16 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 				c.shun(node)
 			case refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests:
 				return last
+			case refusal.Status == http.StatusServiceUnavailable:
+				answered, unable[node.Core()] = last, true
+				c.shun(node)
+				c.shunCore(node.Core())
 			default:
 				answered = last
 			}
-			if answered != nil && tired(answered) {
-				return answered
-			}
+		}
+		if answered != nil && tired(answered) {
+			return answered
 		}
 		if answered == nil && tired(last) || down && c.FailIfDown && time.Duration(lap)*lapPause > time.Second {
 			return fmt.Errorf("no ground node answers; is the federation up? %w", last)
@@ -99,7 +108,7 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 	}
 }
 
-// candidates lists the ground nodes: the shard's own first, then its core's, and those that failed lately last.
+// candidates lists the ground nodes: the shard's own first, then its core's, and last those that failed lately, or whose core did.
 func (c *Client) candidates(near session.ShardID) []session.NodeID {
 	var nodes []session.NodeID
 	for _, s := range c.Topology().GroundShards {
@@ -114,6 +123,8 @@ func (c *Client) candidates(near session.ShardID) []session.NodeID {
 	rank := func(n session.NodeID) int {
 		switch {
 		case now.Sub(c.failed[n]) < shunFor:
+			return 4
+		case now.Sub(c.unable[n.Core()]) < shunFor:
 			return 3
 		case n.Shard() == near:
 			return 0
@@ -134,6 +145,12 @@ func (c *Client) shun(node session.NodeID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.failed[node] = time.Now()
+}
+
+func (c *Client) shunCore(core session.CoreID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unable[core] = time.Now()
 }
 
 // attempt sends a request to one node. A paused node still accepts connections,

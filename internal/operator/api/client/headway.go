@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// stallPatience is how long an import waits without headway. A shard can tell a repeat for five minutes.
+	// stallPatience is how long an import waits without headway.
 	stallPatience = 4 * time.Minute
 	// A user is told of a wait once it has lasted this long, and no more often than this.
 	noticeEvery = 10 * time.Second

@@ -25,7 +25,6 @@ var outcomes = map[admin.Outcome]struct{ name, cause string }{
 	admin.Invalid:        {"invalid", "the home found the request invalid"},
 	admin.OtherHome:      {"other_home", "the IMSI lives at another home; name that home or none, or delete it there first"},
 	admin.NumberTaken:    {"number_taken", "another subscriber has this MSISDN; give that one another first, or delete it"},
-	admin.NumberShared:   {"number_shared", "it was stored, but another subscriber was given this MSISDN at the same moment; give one of them another"},
 	admin.OtherKeys:      {"other_keys", "the subscriber has other keys; to replace its SIM, give --replace-keys (replace_keys in JSON)"},
 	admin.OtherStanding:  {"other_bar_or_balance", "the subscriber exists, with another bar or balance; say --bar-and-balance keep or replace (bar_and_balance in JSON)"},
 	admin.TopUpsFull:     {"top_ups_full", "this IMSI has had the most top-ups that a home remembers, 16,384; set its balance instead"},
