@@ -129,7 +129,11 @@ func payment(s model.SubscriberView) string {
 	if !s.Prepaid {
 		return "postpaid"
 	}
-	return humanize.Comma(s.BalanceBytes) + " bytes prepaid"
+	text := humanize.Comma(s.BalanceBytes) + " bytes prepaid"
+	if s.HeldBytes > 0 {
+		text += " (" + humanize.Comma(int64(s.HeldBytes)) + " held until the counts of an earlier session are in)"
+	}
+	return text
 }
 
 func subscriberAddCommand(dir *string) *cobra.Command {

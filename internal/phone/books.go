@@ -168,6 +168,9 @@ func (p *phone) nextReport() (counts []session.Count) {
 func (b *Beam) report(p *phone, others ...session.NodeID) {
 	counts := p.nextReport()
 	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Counts: counts, Taken: b.taken(p, frame.Voice)}
+	if p.profile.Prepaid {
+		m.Open = p.open
+	}
 	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {

@@ -10,11 +10,11 @@ import (
 
 // A receiver that has gone answers no Close: a gateway has restarted, or the other phone's session has ended. It takes
 // nothing more, and the last that the home has heard of its count is what is billed. So a prepaid phone asks the home for that.
-// A fault may have kept the count from the home, so the phone asks again, ever less often, for goneAfter.
+// A fault may have kept the count from the home, so the phone asks again, ever less often, for doubtFor.
+// A receiver that is only silent may be cut off with its count, so what is open to it stays open.
 
 const (
-	// A receiver that has been silent for goneAfter is taken to have gone.
-	goneAfter = 10 * time.Minute
+	doubtFor = 10 * time.Minute
 	// How long a receiver's last count may take to reach the home. A phone's waits in its replica.
 	gatewayCountTakes = 4 * time.Second
 	phoneCountTakes   = 15 * time.Second
@@ -39,13 +39,6 @@ func (b *Beam) ended(p *phone, far session.Address, to frame.Incarnation) {
 		o.goneAt = b.now
 		p.flows.uplink.Doubt(far, 0)
 	}
-}
-
-func (b *Beam) hasGone(o *outlay) bool {
-	if o.goneAt == 0 && o.unanswered >= patience && b.now.Sub(o.silentSince) >= goneAfter {
-		o.goneAt = b.now
-	}
-	return o.goneAt != 0
 }
 
 // askHome is the tick of a flow whose receiver has gone.
@@ -84,7 +77,7 @@ func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
 		if o := &p.outlays[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
 			b.takenAfterAll(p, o, m.Bytes)
 			b.noteTaken(p, o, m.Bytes)
-			if o.doubt += o.open(); b.now.Sub(o.goneAt) >= goneAfter {
+			if o.doubt += o.open(); b.now.Sub(o.goneAt) >= doubtFor {
 				o.doubt = 0
 			}
 			b.noteLost(p, o, o.sent)

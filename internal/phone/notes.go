@@ -55,7 +55,7 @@ func (b *Beam) flowTo(p *phone, ip session.Packet) *flow.Flow {
 		}
 	}
 	if to != nil && peer.Phone() {
-		p.flows.sources.phones.sentTo(ip)
+		b.sentTo(p, ip, to.To)
 	}
 	if to == nil && out.Hold(b.now, peer, ip) && p.state == served {
 		b.sendNote(p, far, 0, true, &frame.Ask{})

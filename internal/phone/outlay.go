@@ -42,7 +42,6 @@ type outlay struct {
 	mark              frame.Close // where the flow stood at markAt
 	markAt            mono.Time
 	ripe              frame.Close // the mark before that
-	silentSince       mono.Time   // the first of the unanswered Closes
 }
 
 func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
@@ -115,7 +114,7 @@ func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 		o.goneAt = 0
 	}
 	b.closeBy(p, b.now.Add(closeEvery))
-	if class == frame.Data && o.unanswered >= stalledAfter && o.open() >= stalledBytes || !b.affords(p, bytes) {
+	if p.stalled(o, class) || !b.affords(p, bytes) {
 		return false
 	}
 	o.sent += uint64(bytes)
@@ -124,6 +123,12 @@ func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 		b.closeBy(p, b.now.Add(hurriedEvery))
 	}
 	return true
+}
+
+// stalled reports whether a flow must wait for its receiver. A call to a phone that may be dead must not tie up all the credit.
+func (p *phone) stalled(o *outlay, class frame.Class) bool {
+	callUnanswered := p.profile.Prepaid && o.flow.To.Phone() && o.unanswered >= patience
+	return o.open() >= stalledBytes && (class == frame.Data && o.unanswered >= stalledAfter || callUnanswered)
 }
 
 func (p *phone) hurried() bool {
@@ -204,7 +209,7 @@ func (b *Beam) tick(p *phone, o *outlay) {
 		every = hurriedEvery
 	}
 	switch {
-	case b.hasGone(o):
+	case o.goneAt != 0:
 		b.askHome(p, o)
 		return
 	case p.hurried() || o.wanted:
@@ -225,9 +230,6 @@ func (b *Beam) tick(p *phone, o *outlay) {
 }
 
 func (b *Beam) close(p *phone, o *outlay) {
-	if o.unanswered == 0 {
-		o.silentSince = b.now
-	}
 	for class, floor := range o.ripe.Floors {
 		o.flow.Closed[class] = max(o.flow.Closed[class], floor)
 	}

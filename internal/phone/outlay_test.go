@@ -113,7 +113,7 @@ func TestWhatIsOpenAtAReceiverThatHasGoneComesBackLessTheHomesCount(t *testing.T
 	for name, c := range map[string]struct {
 		next frame.Incarnation
 		wait time.Duration
-	}{"silence": {0, goneAfter}, "a restart": {1, 0}} {
+	}{"a restart": {1, 0}} {
 		f := newFarSide(3000)
 		f.beam.bySession.Put(f.phone.id, f.phone)
 		for f.send(1000) {

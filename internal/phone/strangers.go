@@ -12,9 +12,9 @@ import (
 
 // acquaintance is what a phone has had from the session at one address.
 type acquaintance struct {
-	session   uint64 // zero until it has sent something
-	answered  bool
-	bytes     uint64 // while it was unanswered
+	session   uint64            // zero until it has sent something
+	answered  frame.Incarnation // the session that the phone has last sent to, which may be a later one
+	bytes     uint64            // while it was unanswered
 	shunnedAt mono.Time
 }
 
@@ -32,10 +32,15 @@ func (all *acquaintances) at(address session.Address) *acquaintance {
 	return a
 }
 
-// sentTo notes a packet for another phone.
-func (all *acquaintances) sentTo(ip session.Packet) {
-	if !ip.Rebuff() {
-		all.at(ip.Destination()).answered = true
+// sentTo notes a packet for another phone. Data takes only one leg, so the other's replica is told to shun nobody at that address.
+func (b *Beam) sentTo(p *phone, ip session.Packet, to frame.Incarnation) {
+	if ip.Rebuff() {
+		return
+	}
+	a := p.flows.sources.phones.at(ip.Destination())
+	if a.answered = to; a.shunnedAt != 0 {
+		a.shunnedAt = 0
+		b.sendNote(p, ip.Destination(), 0, true, &frame.Shun{})
 	}
 }
 
@@ -43,10 +48,10 @@ func (all *acquaintances) sentTo(ip session.Packet) {
 func (b *Beam) welcomes(p *phone, origin *frame.Origin, packet *frame.Packet) bool {
 	a := p.flows.sources.phones.at(packet.Source)
 	if a.session != 0 && a.session < origin.ID { // the address has a new session
-		*a = acquaintance{}
+		*a = acquaintance{answered: a.answered}
 	}
 	a.session = max(a.session, origin.ID)
-	if a.answered {
+	if a.answered.SameReceiver(frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch)) {
 		return true
 	}
 	if a.bytes+uint64(packet.Size) <= p.profile.Service.MostUnanswered() {

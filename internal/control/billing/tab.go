@@ -30,13 +30,14 @@ type Tab struct {
 	Tenure  Tenure // the latest that is known
 	Late    *Late  // nil until the session has ended, or its phone has made a late report
 
-	ended      bool
-	index      int       // in Tabs.list
-	accounts   []account // oldest first
-	shares     shares
-	phones     *toPhones   // nil until there is a count of that kind
-	unreported *unreported // likewise
-	old        *oldTab     // nil unless the old rules apply
+	ended       bool
+	index       int       // in Tabs.list
+	accounts    []account // oldest first
+	shares      shares
+	phones      *toPhones   // nil until there is a count of that kind
+	unreported  *unreported // likewise
+	unconfirmed *unreported // likewise
+	old         *oldTab     // nil unless the old rules apply
 }
 
 // Late is what a home needs to take the reports of a phone that no core serves.
@@ -175,6 +176,9 @@ func (t *Tab) code(c *wire.Codec) {
 	t.codeLate(c)
 	if t.codePhones(c); wire.Optional(c, &t.unreported) {
 		t.unreported.code(c)
+	}
+	if wire.Optional(c, &t.unconfirmed) {
+		t.unconfirmed.code(c)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 // A prepaid phone that is switched off may have taken downlink since its last report. A hold needs an upper bound on that.
 // The replicas' counts of what they have sent are none, since two legs of a call may each have missed other frames.
 // So each replica also says what it has sent since that report, and those figures are added up.
+// Uplink that no gateway has confirmed is bounded in the same way.
 
 // maxUnreported is how many figures a tab keeps apart. Only a phone that moves and never reports has more.
 const maxUnreported = 16
@@ -26,12 +27,16 @@ type figure struct {
 	value   uint64
 }
 
-// NoteUnreported merges a replica's figure.
+// NoteUnreported merges a replica's figure of either kind.
 func (t *Tab) NoteUnreported(n session.Count, by Source) {
-	if t.unreported == nil {
-		t.unreported = &unreported{}
+	kept := &t.unreported
+	if n.Kind == session.Unconfirmed {
+		kept = &t.unconfirmed
 	}
-	u := t.unreported
+	if *kept == nil {
+		*kept = &unreported{}
+	}
+	u := *kept
 	if report, _ := session.SplitUnreported(n.Bytes); report > 0 && by.Epoch > u.since {
 		u.since, u.merged = by.Epoch, 0
 		u.figures = slices.DeleteFunc(u.figures, func(f figure) bool { return f.epoch < u.since })
@@ -50,11 +55,26 @@ func (t *Tab) NoteUnreported(n session.Count, by Source) {
 
 // Unreported returns the most downlink that the phone may have taken since its last report. A nil Tab has none.
 func (t *Tab) Unreported() uint64 {
-	if t == nil || t.unreported == nil {
+	if t == nil {
 		return 0
 	}
-	sum := t.unreported.merged
-	for _, f := range t.unreported.figures {
+	return t.unreported.sum()
+}
+
+// Unconfirmed returns the most uplink that gateways may have taken beyond the spend that the phone last reported. A nil Tab has none.
+func (t *Tab) Unconfirmed() uint64 {
+	if t == nil {
+		return 0
+	}
+	return t.unconfirmed.sum()
+}
+
+func (u *unreported) sum() uint64 {
+	if u == nil {
+		return 0
+	}
+	sum := u.merged
+	for _, f := range u.figures {
 		_, bytes := session.SplitUnreported(f.value)
 		sum += bytes
 	}

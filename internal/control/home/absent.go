@@ -96,7 +96,7 @@ func (s *State) Reclaim(r *Reclaim, unixMs int64) {
 }
 
 // reclaim takes one step of the round of all sessions, while any core's lease has expired.
-func (l *Leader) reclaim(now mono.Time) {
+func (l *Leader) reclaim() {
 	st := l.state
 	if !slices.ContainsFunc(st.holders, func(h *holder) bool { return h.expired }) {
 		return
@@ -107,7 +107,7 @@ func (l *Leader) reclaim(now mono.Time) {
 		if s == nil || s.owner == 0 || !st.holderOf[s.owner].expired {
 			continue
 		}
-		if s.doomed || now.Sub(l.clock(s.owner).end) > reclaimAfter {
+		if s.doomed || st.holderOf[s.owner].isLongAway() {
 			l.post.Propose(&Reclaim{s.ref()}, false)
 		}
 	}

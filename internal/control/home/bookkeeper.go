@@ -12,6 +12,7 @@ type Bookkeeper struct {
 	state     *State
 	post      peer.Post
 	beatAt    mono.Time
+	round     round
 	upgrading bool // it has proposed an Upgrade
 }
 
@@ -19,7 +20,7 @@ type Bookkeeper struct {
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper { return &Bookkeeper{state: s, post: post} }
 
 // Tick proposes what is due. retired reports whether a shard is gone for good.
-func (b *Bookkeeper) Tick(now mono.Time, retired func(session.ShardID) bool) {
+func (b *Bookkeeper) Tick(now mono.Time, retired func(session.ShardID) bool, gateways []session.NodeID) {
 	if b.state.old && !b.upgrading {
 		b.upgrading = true
 		b.post.Propose(&Upgrade{}, true)
@@ -31,6 +32,7 @@ func (b *Bookkeeper) Tick(now mono.Time, retired func(session.ShardID) bool) {
 	if b.state.needsBeat() {
 		b.post.Propose(&Beat{}, false)
 	}
+	b.reckonGateways(now, gateways)
 	owners, _ := b.state.AwaitedOwners()
 	for _, owner := range owners {
 		if retired(owner) {

@@ -56,7 +56,12 @@ func (s *State) judgeDenial(row Row) {
 }
 
 // forgiveDenial is part of a change that gives the subscriber a new profile.
-func (sub *subscriber) forgiveDenial() { sub.denied, sub.slowed = 0, false }
+// What its phone has admitted to, and no replica has reported yet, still counts for it.
+func (s *State) forgiveDenial(sub *subscriber) {
+	if sub.denied, sub.slowed = min(sub.denied, 0), false; s.old {
+		sub.denied = 0
+	}
+}
 
 func (s *State) listSlowed(row Row) {
 	i, listed := slices.BinarySearch(s.books.slowed, row)

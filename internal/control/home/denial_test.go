@@ -66,3 +66,16 @@ func TestAPhoneThatLosesAFifthIsNotSlowedAndOneThatRecoversIsLetGo(t *testing.T)
 		}
 	}
 }
+
+func TestAnUnbarKeepsWhatThePhoneHasAdmittedAheadOfItsReplica(t *testing.T) {
+	h := newTill()
+	h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetPostpaid}, 0)
+	first := h.attach(0, firstPlane)
+	second := h.handOver(0, secondPlane)
+	h.count(second, 0, second.received(2*freeDenial))
+	h.Change(&admin.Change{IMSI: payer(0), Action: admin.Bar}, 0)
+	h.Change(&admin.Change{IMSI: payer(0), Action: admin.Unbar}, 0)
+	if h.count(first, 0, first.sentDown(0, 2*freeDenial)); len(h.Slowed()) > 0 {
+		t.Error("a phone that took all it was sent is slowed")
+	}
+}

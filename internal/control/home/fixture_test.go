@@ -101,6 +101,8 @@ func (f *fixture) commit() {
 			f.SetLongestLease(c)
 		case *Minute:
 			f.Minute()
+		case *Elapsed:
+			f.Elapsed()
 		default:
 			f.t.Fatalf("%T was proposed", command)
 		}

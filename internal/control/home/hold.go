@@ -11,9 +11,10 @@ import (
 // Each session has a spend of its own, from zero. It is allowed what was paid, less the most that each earlier session may
 // have spent. For a session that has lately ended, that is a hold. It falls in steps, and is over when it is the session's bill:
 //
-//	while an owner that it was taken from is out of reach   all that it was allowed, since that owner may have carried it on board
-//	for holdMinutes                                         its spend, and what no receiver has vouched for
-//	until its counts are no longer taken                    its spend
+//	until each owner that it was taken from has reckoned   all that it was allowed, since that owner may have carried it on board
+//	for holdMinutes                                        its spend, and what no receiver has vouched for
+//	until every gateway node has reckoned                  its spend, and the uplink that no gateway has confirmed
+//	until its counts are no longer taken                   its spend
 //
 // A phone that attaches with its memory says what it has spent and left open, and only that is held.
 
@@ -34,6 +35,7 @@ const (
 )
 
 type hold struct {
+	number  uint64 // among all holds ever; zero for one from before the upgrade
 	row     Row
 	session session.ID // zero for one from before the upgrade
 	credit  session.Version
@@ -41,7 +43,7 @@ type hold struct {
 	spend   uint64 // the greatest that anybody has reported
 	guess   uint64 // at the most that it may come to
 	ending  ending
-	silent  []session.ShardID // see unheard
+	silent  []reckoning // see unheard
 	minute  uint64
 	beats   uint8
 }
@@ -55,6 +57,15 @@ func (h *hold) binds(sub *subscriber) bool { return sub.prepaid && sub.creditVer
 type holds struct {
 	list      []*hold
 	bySession map[session.ID]*hold
+	made      uint64
+	reckoned  uint64 // the last hold whose session's counts every gateway node has handed in
+}
+
+// begin numbers a new hold, and adds it.
+func (hs *holds) begin(h *hold) {
+	hs.made++
+	h.number = hs.made
+	hs.add(h)
 }
 
 func (hs *holds) add(h *hold) {
@@ -75,53 +86,15 @@ func (s *State) holdOf(row Row, id session.ID) *hold {
 	return h
 }
 
-// unheard is the cores that may have carried a prepaid session on board, without the home's knowing how much.
-// It is empty again once the phone has stated its spend to an owner.
-type unheard struct {
-	owners   []session.ShardID // that it was taken from when their leases had ended
-	grantees []session.ShardID // while it is parked: whose grants its phone may have woken
-}
-
-func (u *unheard) code(c *wire.Codec) {
-	wire.Ints(c, &u.owners)
-	wire.Ints(c, &u.grantees)
-}
-
-func (s *State) noteUnheard(l *live, list *[]session.ShardID, shard session.ShardID) {
-	if !s.old && shard != 0 && s.subscribers.at(l.row).prepaid && !slices.Contains(*list, shard) {
-		*list = append(*list, shard)
-	}
-}
-
-// noteSilentOwner precedes the taking of a session from an owner whose lease has ended.
-func (s *State) noteSilentOwner(l *live) { s.noteUnheard(l, &l.unheard.owners, l.owner) }
-
-// noteGrantees precedes the withdrawal of the grants of a session that is being parked or replaced.
-func (s *State) noteGrantees(l *live) {
-	s.noteUnheard(l, &l.unheard.grantees, l.grant.Target)
-	s.noteUnheard(l, &l.unheard.grantees, l.spare.Target)
-}
-
-// silentCores returns the cores that the hold of a session must wait for. A grantee in reach would have told of a waking.
-func (s *State) silentCores(l *live, how ending) []session.ShardID {
-	silent := l.unheard.owners
-	for _, grantee := range l.unheard.grantees {
-		if how == displaced && s.holder(grantee).expired {
-			silent = append(silent, grantee)
-		}
-	}
-	return silent
-}
-
 // holdEnded follows the end of a subscriber's session.
-func (s *State) holdEnded(row Row, how ending, silent []session.ShardID) {
+func (s *State) holdEnded(row Row, how ending, silent []reckoning) {
 	sub := s.subscribers.at(row)
 	if sub.prepaid {
 		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: s.minute}
+		s.books.holds.begin(h)
 		if h.guess = sub.allowed(); len(silent) == 0 {
 			h.guess = min(h.guess, s.knownAndOpen(h))
 		}
-		s.books.holds.add(h)
 		sub.earlier += h.bytes()
 	}
 	sub.inSession, sub.own, sub.reported = false, 0, 0
@@ -129,13 +102,33 @@ func (s *State) holdEnded(row Row, how ending, silent []session.ShardID) {
 
 // knownAndOpen returns a session's spend, with what no receiver has vouched for.
 func (s *State) knownAndOpen(h *hold) uint64 {
-	switch t := s.books.tabs.Get(h.session); h.ending {
+	t, bytes := s.books.tabs.Get(h.session), max(h.known(), s.unconfirmed(h))
+	switch h.ending {
 	case displaced:
-		return h.known() + t.Unreceipted() + t.Unreported()
+		return bytes + t.Unreceipted() + t.Unreported()
 	case detached:
-		return h.known() + t.Unreceipted()
+		return bytes + t.Unreceipted()
 	}
-	return h.known()
+	return bytes
+}
+
+// unconfirmed returns a session's spend with all that gateways may yet add to it, or zero once they have reckoned.
+func (s *State) unconfirmed(h *hold) uint64 {
+	switch {
+	case h.number <= s.books.holds.reckoned:
+		return 0
+	case h.ending == remembered:
+		return h.guess
+	}
+	return h.spend + s.books.tabs.Get(h.session).Unconfirmed()
+}
+
+// stillOpen returns what a guess falls to once every former owner has been heard.
+func (s *State) stillOpen(h *hold) uint64 {
+	if s.minute > h.minute+holdMinutes {
+		return min(h.guess, s.unconfirmed(h))
+	}
+	return min(h.guess, s.knownAndOpen(h))
 }
 
 // holdOpenBytes follows the counts of a session, which may have ended and left more open than was known then.
@@ -154,7 +147,7 @@ func (s *State) beginSpend(row Row, last *session.LastSpend) {
 	}
 	if t := s.books.tabs.Get(last.Session); t != nil && Row(t.Row) == row && sub.prepaid && last.CreditVersion == sub.creditVersion {
 		if s.books.holds.bySession[t.Session] == nil { // it is over, but the phone may have counts that nobody has heard
-			s.books.holds.add(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: s.minute})
+			s.books.holds.begin(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: s.minute})
 		}
 		s.takeWord(s.holdOf(row, t.Session), min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
 	}
@@ -185,11 +178,11 @@ func (s *State) setEarlier(sub *subscriber, bytes uint64) {
 	}
 }
 
-// awaitedOwner returns a former owner that a hold is waiting for, or zero.
+// awaitedOwner returns a former owner that a hold is waiting for, or zero. Only the last beat waits for one that has a lease.
 func (s *State) awaitedOwner(h *hold) session.ShardID {
-	for _, owner := range h.silent {
-		if s.holderOf[owner].expired {
-			return owner
+	for _, r := range h.silent {
+		if s.unanswered(r) && (s.holderOf[r.shard].expired || h.beats == holdBeats-1) {
+			return r.shard
 		}
 	}
 	return 0
@@ -205,7 +198,7 @@ func (s *State) running(h *hold) bool {
 	if h.beats < holdBeats {
 		return s.awaitedOwner(h) == 0 || s.lapsed(h)
 	}
-	return h.bytes() == h.billed || h.guess > 0 && s.minute > h.minute+holdMinutes || s.lapsed(h)
+	return h.bytes() == h.billed || s.minute > h.minute+holdMinutes && h.guess > s.stillOpen(h) || s.lapsed(h)
 }
 
 // beatHolds gives back what is due.
@@ -230,10 +223,8 @@ func (s *State) step(h *hold) {
 		h.beats, h.guess, h.spend = holdBeats, 0, 0
 	case h.beats < holdBeats-1:
 		h.beats++
-	case s.minute > h.minute+holdMinutes:
-		h.beats, h.guess = holdBeats, 0
 	default:
-		h.beats, h.guess = holdBeats, min(h.guess, s.knownAndOpen(h))
+		h.beats, h.guess = holdBeats, s.stillOpen(h)
 	}
 }
 
@@ -261,16 +252,19 @@ func (r *Retired) Code(c *wire.Codec) { wire.Int(c, &r.Shard) }
 // Retired ends the holds' wait for that shard.
 func (s *State) Retired(r *Retired) {
 	for _, h := range s.books.holds.list {
-		h.silent = slices.DeleteFunc(h.silent, func(owner session.ShardID) bool { return owner == r.Shard })
+		h.silent = slices.DeleteFunc(h.silent, func(asked reckoning) bool { return asked.shard == r.Shard })
 	}
 }
 
 func (hs *holds) code(c *wire.Codec) {
+	wire.Int(c, &hs.made)
+	wire.Int(c, &hs.reckoned)
 	for i := range c.Count(len(hs.list)) {
 		h := &hold{}
 		if c.MakeRoom(); !c.Reading() {
 			h = hs.list[i]
 		}
+		wire.Int(c, &h.number)
 		wire.Int(c, &h.row)
 		wire.Int(c, &h.session)
 		wire.Int(c, &h.credit)
@@ -278,7 +272,7 @@ func (hs *holds) code(c *wire.Codec) {
 		wire.Int(c, &h.spend)
 		wire.Int(c, &h.guess)
 		wire.Int(c, &h.ending)
-		wire.Ints(c, &h.silent)
+		wire.List(c, &h.silent, (*reckoning).code)
 		wire.Int(c, &h.minute)
 		if wire.Int(c, &h.beats); c.Reading() {
 			hs.add(h)

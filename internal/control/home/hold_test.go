@@ -12,13 +12,13 @@ import (
 
 const holdFor = holdBeats * billing.BeatEvery
 
-// run lets time pass, as a leader would log it.
+// run lets time pass, as a leader would log it, while the gateways and every core with a lease answer.
 func (h *till) run(d time.Duration) {
 	for passed := billing.BeatEvery; passed <= d; passed += billing.BeatEvery {
 		if passed%time.Minute == 0 {
 			h.Minute()
 		}
-		if h.needsBeat() {
+		if h.reckonAll(); h.needsBeat() {
 			h.Beat(&h.ledger, 0)
 		}
 	}

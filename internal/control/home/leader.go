@@ -2,7 +2,6 @@ package home
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -24,7 +23,7 @@ type Leader struct {
 	lengths    leaseLengths
 	anchors    map[session.ShardID]*anchorClock
 	challenges challenges
-	minuteAt   mono.Time
+	elapsedAt  mono.Time
 	reclaimRow Row
 }
 
@@ -36,7 +35,7 @@ func NewLeader(now mono.Time, term uint64, s *State, post peer.Post, phones Phon
 		lengths:    newLeaseLengths(now, s),
 		anchors:    map[session.ShardID]*anchorClock{},
 		challenges: newChallenges(),
-		minuteAt:   now,
+		elapsedAt:  now,
 	}
 }
 
@@ -45,13 +44,10 @@ func (l *Leader) Tick(now mono.Time) {
 	l.logLongestLease(now)
 	l.expireLeases(now)
 	l.probeAnchors(now)
-	l.reclaim(now)
+	l.reclaim()
 	l.settle(now)
 	l.challenges.expire(now)
-	if len(l.state.parkings)+l.state.books.tabs.Len()+len(l.state.books.holds.list) > 0 && now.Sub(l.minuteAt) >= time.Minute {
-		l.minuteAt = now
-		l.post.Propose(&Minute{}, false)
-	}
+	l.logElapsed(now)
 }
 
 func (l *Leader) random16() (b [16]byte) {

@@ -36,6 +36,9 @@ func (e *SetExpired) Code(c *wire.Codec) {
 // SetExpired applies the command.
 func (s *State) SetExpired(e *SetExpired) {
 	h := s.holder(e.Shard)
+	if !e.Expired {
+		h.away = 0
+	}
 	if h.expired = e.Expired; h.expired { // it will apply its feed before it serves again
 		s.stopAwaiting(h, s.streams.End(feedKey(h.shard)))
 	}

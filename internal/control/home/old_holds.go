@@ -215,7 +215,11 @@ func (s *State) upgradeSpends() {
 		rest := min(old.added, old.unbilled, math.MaxInt64-sub.allowance)
 		open := min(rest, old.open+s.oldOpenBytes(old.last, old.displaced))
 		sub.allowance, sub.spent, sub.own, sub.earlier = sub.allowance+rest, sub.spent+rest, sub.own+rest, rest
-		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: rest - open, ending: remembered, silent: old.silent, minute: s.minute})
+		var silent []reckoning
+		for _, owner := range old.silent {
+			silent = append(silent, s.reckon(owner))
+		}
+		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: rest - open, ending: remembered, silent: silent, minute: s.minute})
 		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: open, minute: old.minute, beats: holdBeats})
 	}
 	s.books.oldHolds = oldHolds{}

@@ -43,6 +43,9 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 		s.renounced(from, r, unixMs)
 	case *peer.Released:
 		if l := s.granted(r.Ref); l != nil && l.owner == from && s.clearToWake(l) {
+			if l.recalled {
+				s.noteFormerOwner(l, from)
+			}
 			s.wake(l, unixMs)
 			s.serveWaiter(l, unixMs)
 		}
@@ -57,6 +60,9 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 		}
 	case *peer.Surrender:
 		if l := s.owned(from, r.Ref); l != nil {
+			if l.recalled && !r.Detach {
+				s.noteFormerOwner(l, from)
+			}
 			if (l.spare.Epoch != 0 || l.isSought(l.grant)) && l.waiter == nil && !r.Detach { // the phone may have missed the surrender, and be waking its spare
 				s.giveUpGrant(l)
 				s.parkUnder(l, l.epoch, unixMs)
@@ -210,12 +216,13 @@ func (s *State) mayTakeFromExpired(l *live) bool {
 // takeFromExpired leaves a session parked, or with an owner that has a lease, unless a withdrawn grant has to be waited for.
 func (s *State) takeFromExpired(l *live, unixMs int64) {
 	for s.mayTakeFromExpired(l) {
-		s.noteSilentOwner(l)
+		owner := l.owner
 		if l.grant.Epoch != 0 {
 			s.wake(l, unixMs) // the source may have released
 		} else {
 			s.park(l, unixMs)
 		}
+		s.noteFormerOwner(l, owner)
 	}
 }
 

@@ -254,7 +254,7 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 		return admin.Unchanged
 	}
 	if sub.barred = barred; !barred {
-		sub.forgiveDenial()
+		s.forgiveDenial(sub)
 	}
 	s.newProfile(sub)
 	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {

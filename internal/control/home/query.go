@@ -89,7 +89,7 @@ func (sub *subscriber) begins(prefix []byte) bool {
 func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
 		IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
-		Profile: s.profile(sub), BalanceBytes: sub.balance(),
+		Profile: s.profile(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,
 		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted,
 	}

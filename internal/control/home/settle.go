@@ -1,6 +1,7 @@
 package home
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -9,9 +10,10 @@ import (
 
 // A phone that attaches in place of another has no count of the other's spending, and is allowed what the home thinks is left.
 // It might spend that before a late count lowered it. But an owner saves its last readings only after
-// it has surrendered. So a prepaid attach that has displaced an owner waits, with the old session parked, until they are in.
+// it has surrendered. So a prepaid attach that has displaced an owner waits, with the old session parked, until that owner has reckoned
+// or has lost its lease. A phone that states its spend needs no reckoning.
 
-// settleFor covers a reading that has to be repeated, and a gateway's next batch.
+// settleFor is the least wait. It covers a gateway's next batch.
 const settleFor = time.Second
 
 // settlement is a session that was settling when it was listed. The list is not replicated.
@@ -34,6 +36,13 @@ func (s *State) listSettling(l *live) {
 	s.settlements = append(s.settlements, settlement{id: l.id})
 }
 
+// expectsReckoning reports whether a settling session's claim would find all the credit held, for a core that still has a lease.
+func (s *State) expectsReckoning(l *live) bool {
+	last := &l.waiter.Last
+	return last.Session != l.id && !slices.Contains(last.Unused, l.id) &&
+		slices.ContainsFunc(l.unheard.owners, func(r reckoning) bool { return s.unanswered(r) && !s.holderOf[r.shard].expired })
+}
+
 // settle logs again the claims that have waited long enough, which grants them.
 func (l *Leader) settle(now mono.Time) {
 	st := l.state
@@ -43,10 +52,11 @@ func (l *Leader) settle(now mono.Time) {
 		if !old.settling() {
 			continue
 		}
-		if s.dueAt != 0 && now >= s.dueAt {
+		switch {
+		case s.dueAt == 0:
+			s.dueAt = now.Add(settleFor)
+		case now >= s.dueAt && !st.expectsReckoning(old):
 			l.post.Propose(&Authenticated{Claim: *old.waiter, Keys: st.subscribers.at(old.row).keyDigest()}, true)
-		}
-		if now >= s.dueAt {
 			s.dueAt = now.Add(settleFor)
 		}
 		waiting = append(waiting, s)

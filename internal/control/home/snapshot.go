@@ -18,6 +18,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.topUps.code(c)
 	if c.Since(3) {
 		s.desk.code(c)
+		wire.Int(c, &s.elapsed)
 	}
 	wire.List(c, &s.parkings, func(p *parking, c *wire.Codec) {
 		p.ref.Code(c)
@@ -75,7 +76,10 @@ func (s *State) codeHolder(p **holder, c *wire.Codec) {
 	h := *p
 	wire.Int(c, &h.shard)
 	c.Bool(&h.expired)
-	wire.List(c, &h.closing, (*closing).code)
+	if wire.List(c, &h.closing, (*closing).code); c.Since(3) {
+		wire.Int(c, &h.reckoned)
+		wire.Int(c, &h.away)
+	}
 	s.holderOf[h.shard] = h
 }
 

@@ -21,6 +21,15 @@ func (sub *subscriber) spend() session.Spend {
 // allowed returns the allowance of the subscriber's live session, or of its next.
 func (sub *subscriber) allowed() uint64 { return sub.allowance - min(sub.earlier, sub.allowance) }
 
+// held returns the part of the balance that holds keep back.
+func (sub *subscriber) held() uint64 {
+	if !sub.prepaid {
+		return 0
+	}
+	usable := int64(sub.allowed() - min(sub.own, sub.allowed()))
+	return uint64(max(sub.balance()-usable, 0))
+}
+
 // charge takes billed bytes from the balance, if they were carried under the present one.
 func (s *State) charge(row Row, a session.Account, bytes uint64) {
 	sub := s.subscribers.at(row)
@@ -58,7 +67,7 @@ func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uin
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
 	sub.spent, sub.own, sub.reported, sub.earlier, sub.writtenOff = 0, 0, 0, 0, 0
-	sub.forgiveDenial()
+	sub.denied, sub.slowed = 0, false
 }
 
 // noteSpend merges the spend of a session that a serving shard reports.

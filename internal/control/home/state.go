@@ -82,6 +82,9 @@ type holder struct {
 	closing []closing
 	// dropping lists those that wait for this core to drop an epoch: see await.go.
 	dropping []drop
+	reckoned uint64 // its latest answer: see reckon.go
+	// away is how long the log has seen it expired, until that is past reclaimAfter.
+	away time.Duration
 }
 
 type closing struct {
@@ -114,7 +117,8 @@ type State struct {
 	parked   int
 	parkings []parking // oldest first; stale ones are skipped
 	minute   uint64
-	pools    []pool // by anchor, in the order of GroundShards
+	elapsed  time.Duration // of that minute
+	pools    []pool        // by anchor, in the order of GroundShards
 	awaited  map[session.Address]awaited
 	holders  []*holder
 	holderOf map[session.ShardID]*holder

@@ -132,7 +132,7 @@ func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	case session.SentDown:
 		s.noteSent(t, n, by)
 		return
-	case session.Unreported:
+	case session.Unreported, session.Unconfirmed:
 		t.NoteUnreported(n, by)
 		return
 	case session.Remembered:

@@ -69,6 +69,7 @@ func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastS
 	if l.id != id {
 		h.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
 		h.confirmDrops(l)
+		h.reckonCores()
 		h.Claim(claim, 0) // as the leader does once the counts have settled
 	}
 	return h.present(row)

@@ -94,6 +94,8 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		for i := range c.Readings {
 			s.drafts.keep(&c.Readings[i])
 		}
+	case *Reckon:
+		s.reckon(c)
 	case *AgeDrafts:
 		s.ageDrafts()
 	case *Readings:

@@ -112,10 +112,11 @@ type pairing struct {
 
 // Leader is what a serving shard's leader keeps for one term.
 type Leader struct {
-	state   *State
-	leases  *Leases
-	post    peer.Post
-	viaHome bool
+	reckoner reckoner
+	state    *State
+	leases   *Leases
+	post     peer.Post
+	viaHome  bool
 
 	gathering []*readiness
 	asked     []*readiness // oldest first

@@ -60,12 +60,13 @@ type State struct {
 	edge    Edge
 	old     bool // it is applying the log of an earlier release: see upgrade.go
 
-	sessions table.Table[session.ID, *entry]
-	list     []*entry // in an order that every replica shares
-	notes    []notes  // by place in list. Only a leader has them.
-	plan     plan
-	drafts   drafts
-	meters   []meterSource // of AddBytes, least recently heard first
+	sessions   table.Table[session.ID, *entry]
+	list       []*entry // in an order that every replica shares
+	notes      []notes  // by place in list. Only a leader has them.
+	plan       plan
+	drafts     drafts
+	reckonings reckonings
+	meters     []meterSource // of AddBytes, least recently heard first
 
 	tally   tally
 	scratch []byte
@@ -183,6 +184,9 @@ func (s *State) Code(c *wire.Codec) {
 	s.plan.code(c)
 	if c.Since(2) {
 		s.drafts.code(c)
+	}
+	if c.Since(3) {
+		s.reckonings.code(c)
 	}
 	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
 		wire.Int(c, &m.boot)

@@ -46,6 +46,7 @@ type sweep struct {
 
 // Sweep takes one step of the rounds that stage grants, chase releases and park silent phones.
 func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
+	l.answerReckonings(now)
 	list := l.state.list
 	l.sweep.staged = 0
 	for range (len(list) + sweepSteps - 1) / sweepSteps {

@@ -41,7 +41,7 @@ func (s *Shard) Relay(r *peer.Relay) {
 	case len(homes) == 0:
 		s.refuse(r, session.CauseSessionGone)
 		return
-	case s.machine.serving.Draining:
+	case s.machine.serving.Draining && !isAboutCounts(r.Message):
 		s.refuse(r, session.CauseDraining)
 		return
 	}
@@ -54,6 +54,15 @@ func (s *Shard) Relay(r *peer.Relay) {
 		}
 	}
 	s.refuse(r, session.CauseHomeUnreachable)
+}
+
+// isAboutCounts reports whether a message asks for no session. A core that is being drained still relays those.
+func isAboutCounts(m wire.Coder) bool {
+	switch m.(type) {
+	case *radio.Question, *radio.LateReport:
+		return true
+	}
+	return false
 }
 
 // LostHomes lists the homes whose phones Relay would refuse.

@@ -15,7 +15,7 @@ import (
 // gatewayMaySay reports whether a message is one that a gateway has for a home.
 func gatewayMaySay(message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.Receipts, *peer.Calls, *peer.GoesBy:
+	case *peer.Receipts, *peer.Calls, *peer.GoesBy, *peer.Reckoned:
 		return true
 	}
 	return false

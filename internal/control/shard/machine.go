@@ -29,6 +29,7 @@ var commands = wire.NewUnion(
 	&serving.RepeatRelease{},
 	&serving.Drafts{}, &serving.AgeDrafts{},
 	&home.Retired{},
+	&serving.Reckon{}, &home.GatewaysReckoned{}, &home.Elapsed{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -194,6 +195,10 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		s.applyLate(c)
 	case *home.Beat:
 		m.home.Beat(&m.ledger, unixMs)
+	case *home.GatewaysReckoned:
+		m.home.GatewaysReckoned(c)
+	case *home.Elapsed:
+		m.home.Elapsed()
 	case *home.Retired:
 		m.home.Retired(c)
 	case *home.WriteOff:
@@ -274,6 +279,8 @@ func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64)
 		if e, ok := entry.(peer.FeedEntry); ok && e.Session().Home() == from {
 			m.serving.Feed(e, index)
 			m.anchor.Feed(e)
+		} else if request, ok := entry.(*peer.Reckon); ok {
+			m.serving.FeedReckon(from, request)
 		} else if plan, ok := entry.(*peer.Plan); ok && m.home != nil {
 			m.home.FedPlan(from, plan)
 		}
@@ -290,9 +297,11 @@ func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int6
 func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 	m.home.PrefetchCounts(entries)
 	for _, entry := range entries {
-		counts, ok := entry.(*peer.Counts)
-		if ok {
-			m.home.Counts(from, counts)
+		switch e := entry.(type) {
+		case *peer.Counts:
+			m.home.Counts(from, e)
+		case *peer.Reckoned:
+			m.home.Reckoned(from, e)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 
 	readingsRetry = 600 * time.Millisecond
 	blockedRetry  = time.Second
+	// With no forwarding lease the repeats slow down, to one turn in mostSkipped.
+	mostSkipped = 32
 )
 
 // readings is this replica's readings on their way into the log, a batch at a time.
@@ -29,6 +32,7 @@ type readings struct {
 	inFlight *serving.Readings
 	number   uint64
 	retryAt  mono.Time
+	unseen   uint // turns to repeat it that have come while this replica had no forwarding lease
 
 	drafts []session.Reading // of this turn
 
@@ -109,10 +113,17 @@ func (s *Shard) saveReadings() {
 	if r.inFlight == nil && !r.waiting.empty() {
 		s.batchReadings()
 	}
-	if r.inFlight != nil && s.now >= r.retryAt {
-		r.retryAt = s.now.Add(readingsRetry)
-		s.Signal(r.inFlight)
+	if r.inFlight == nil || s.now < r.retryAt {
+		return
 	}
+	// A replica that is far behind cannot see its batch applied, and each repeat adds to the log that it must catch up with.
+	r.retryAt = s.now.Add(readingsRetry)
+	if s.now < s.status.ForwardUntil {
+		r.unseen = 0
+	} else if r.unseen++; bits.OnesCount(r.unseen) != 1 && r.unseen%mostSkipped != 0 {
+		return
+	}
+	s.Signal(r.inFlight)
 }
 
 func (s *Shard) batchReadings() {
@@ -158,7 +169,7 @@ func (s *Shard) readingsApplied(c *serving.Readings) {
 	if r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
 		return
 	}
-	r.inFlight = nil
+	r.inFlight, r.unseen = nil, 0
 	for i := range c.Readings {
 		if c.Readings[i].Report != 0 {
 			s.cfg.Edge.Tell(c.Readings[i].ID, &radio.Counted{Report: c.Readings[i].Report})

@@ -121,6 +121,10 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.gatewayFiles[from] = gatewayFile{s.now, m.Revision}
 	case *peer.Calls:
 		s.calls[from] = callReport{s.now, *m}
+	case *peer.Reckoned: // it is for the leader that asked
+		if s.lead != nil {
+			s.lead.books.GatewayReckoned(from, m)
+		}
 	case *peer.Answer:
 		s.cfg.Edge.Answer(m.Radio, m.Message)
 	case *serving.Tell:

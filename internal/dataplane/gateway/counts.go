@@ -43,6 +43,9 @@ type homeCounts struct {
 	repeats  int
 	repeatAt mono.Time
 	replica  int // that last answered
+
+	asked   uint64 // the number of its latest peer.Reckon
+	askedAt mono.Time
 }
 
 func newCounts(random uint64, m messenger) *counts {
@@ -54,12 +57,17 @@ func (c *counts) add(now mono.Time, t *tally) {
 	if t.waiting {
 		return
 	}
-	h := c.byShard[t.session.Home()]
-	if h == nil {
-		h = &homeCounts{shard: t.session.Home()}
-		c.byShard[h.shard], c.homes = h, append(c.homes, h)
-	}
+	h := c.home(t.session.Home())
 	t.waiting, t.roseAt, h.waiting = true, now, append(h.waiting, t)
+}
+
+func (c *counts) home(shard session.ShardID) *homeCounts {
+	h := c.byShard[shard]
+	if h == nil {
+		h = &homeCounts{shard: shard}
+		c.byShard[shard], c.homes = h, append(c.homes, h)
+	}
+	return h
 }
 
 // hurry has each home's next batch cut as soon as the last is logged.
@@ -70,11 +78,25 @@ func (c *counts) hurry() {
 }
 
 // receive takes a message from a node.
-func (c *counts) receive(from session.NodeID, msg []byte) {
-	h := c.byShard[from.Shard()]
-	m, ok := peer.ReadGatewayMessage(msg).(*peer.Logged)
-	if ok && h != nil && m.Number == h.number {
-		h.inFlight, h.replica = nil, from.Replica()
+func (c *counts) receive(now mono.Time, from session.NodeID, msg []byte) {
+	switch m := peer.ReadGatewayMessage(msg).(type) {
+	case *peer.Logged:
+		if h := c.byShard[from.Shard()]; h != nil && m.Number == h.number {
+			h.inFlight, h.replica = nil, from.Replica()
+		}
+	case *peer.Reckon:
+		c.reckon(now, from, m)
+	}
+}
+
+// reckon answers a home that has logged all that was counted when it first asked. The home repeats its request until then.
+func (c *counts) reckon(now mono.Time, from session.NodeID, m *peer.Reckon) {
+	h := c.home(from.Shard())
+	if h.asked != m.Number {
+		h.asked, h.askedAt = m.Number, now
+	}
+	if h.unloggedSince() > h.askedAt {
+		c.messenger.Send(now, from, mesh.Bulk, peer.GatewayMessage(&peer.Reckoned{Number: m.Number}))
 	}
 }
 

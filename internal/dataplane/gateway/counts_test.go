@@ -78,7 +78,7 @@ func (r *countsRig) exchange(reachable func(session.ShardID) bool) {
 	r.pass(3 * time.Second)
 	for _, l := range r.sent {
 		if reachable(l.node.Shard()) {
-			r.receive(l.node, r.arrive(l).msg)
+			r.receive(r.now, l.node, r.arrive(l).msg)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func TestEveryByteIsBilledOnceThroughLossRepeatsAndReordering(t *testing.T) {
 			"any answer arrives": func(t *rapid.T) {
 				if len(r.answers) > 0 {
 					l := rapid.SampledFrom(r.answers).Draw(t, "answer")
-					r.receive(l.node, l.msg)
+					r.receive(r.now, l.node, l.msg)
 				}
 			},
 			"": func(t *rapid.T) {
@@ -147,10 +147,10 @@ func TestOnlyItsOwnAcknowledgementEndsABatch(t *testing.T) {
 	r, home := newCountsRig(), countsHomes[0]
 	r.take(session.Account{Session: session.NewID(home, 1)}, 10)
 	r.pass(0)
-	r.receive(home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot}))
-	r.receive(home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 2}))
-	r.receive(countsHomes[1].Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 1}))
-	r.receive(home.Node(0), nil)
+	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot}))
+	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 2}))
+	r.receive(r.now, countsHomes[1].Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 1}))
+	r.receive(r.now, home.Node(0), nil)
 	if r.saved() {
 		t.Error("the batch is given up")
 	}
@@ -167,5 +167,22 @@ func TestManySessionsGoInSeveralBatches(t *testing.T) {
 	}
 	if len(r.billed) != sessions || !r.saved() {
 		t.Errorf("%d sessions are billed", len(r.billed))
+	}
+}
+
+func TestAHomeGetsItsReckoningOnlyOnceItHasLoggedWhatWasCountedBeforeItAsked(t *testing.T) {
+	r, home := newCountsRig(), countsHomes[0]
+	answers := func() bool {
+		r.sent, r.now = nil, r.now+1
+		r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Reckon{Number: 5}))
+		return len(r.sent) == 1 && *peer.ReadGatewayMessage(r.sent[0].msg).(*peer.Reckoned) == peer.Reckoned{Number: 5}
+	}
+	account := session.Account{Session: session.NewID(home, 1)}
+	r.take(account, 100)
+	r.take(session.Account{Session: session.NewID(countsHomes[1], 1)}, 100)
+	early := answers()
+	r.exchange(func(s session.ShardID) bool { return s == home })
+	if r.take(account, 100); early || !answers() {
+		t.Errorf("it answers early: %v; or waits for another home, or for later counts", early)
 	}
 }

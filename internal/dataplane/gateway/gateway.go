@@ -127,8 +127,8 @@ func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 // handler is the Gateway as a mesh.Handler.
 type handler struct{ *Gateway }
 
-func (g handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
-	g.counts.receive(from, msg)
+func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
+	g.counts.receive(now, from, msg)
 }
 
 // Flush sends the bundles and the counts that are due, and returns when to call it again.

@@ -3,10 +3,11 @@
 // The bill is made from the counts of last receivers, so a Meter counts nothing that is billed. It keeps the phone's
 // report and the gateways' acknowledgements (acks.go) until they are saved, so that two parties know each byte. And it
 // holds a dishonest phone to its plan (policy.go), to its balance (credit.go) and to the downlink that it has
-// acknowledged (downlink.go). It is pure: the time is passed in.
+// acknowledged (downlink.go) and taken (denial.go). It is pure: the time is passed in.
 package meter
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -20,9 +21,9 @@ import (
 const (
 	// maxRepeats is how many packets a phone may send again without their being counted again.
 	maxRepeats = 64
-	// Once a replica has carried twice the credit that was left, and overdraft more, data goes on at overdrawnBitsPerS.
-	overdraft         = 256 << 10
-	overdrawnBitsPerS = 256_000
+	// Once a replica has carried twice the credit that was left, and overdraft more, data goes on at slowedBitsPerS.
+	overdraft      = 256 << 10
+	slowedBitsPerS = 256_000
 	// maxUnsavedBytes keeps a fast stream's last reading far below what a home warns of, when it comes from a former owner.
 	maxUnsavedBytes = 64 << 20
 )
@@ -42,13 +43,14 @@ const (
 type Meter struct {
 	profile session.Profile
 	// drawn is what had been spent when the Meter began under this credit version, and half of what it has carried since.
-	drawn    uint64
-	repeats  uint8
-	unsaved  bool
-	credit   Credit
-	policy   policy
-	downlink downlink
-	acks     acks
+	drawn       uint64
+	repeats     uint8
+	unsaved     bool
+	unconfirmed uint32 // see session.Unconfirmed
+	credit      Credit
+	policy      policy
+	downlink    downlink
+	acks        acks
 
 	id       session.ID
 	toPhones byClass
@@ -56,6 +58,7 @@ type Meter struct {
 	sentToPhones     uint64
 	carriedAtReading uint64
 	report           uint32          // the number of the phone's latest
+	denied           uint32          // see denial.go
 	counts           []session.Count // in that report
 }
 
@@ -74,6 +77,9 @@ func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
 		m.drawn = 0
 		m.downlink.restart()
+	}
+	if h.Profile.Service.RateBitsPerS != m.profile.Service.RateBitsPerS { // one packet at a low rate leaves a long debt
+		m.policy.data = [2]flow.Rate{}
 	}
 	m.profile = h.Profile
 	m.Inherit(h.Spent)
@@ -96,6 +102,9 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 	case !m.admits(now, up, p):
 		return Refused
 	case !toPhone:
+		if m.profile.Prepaid {
+			m.unconfirmed, m.unsaved = narrow(uint64(m.unconfirmed)+uint64(p.Size)), true
+		}
 		return Carried
 	case repeat && m.repeats < maxRepeats:
 		m.repeats++
@@ -127,7 +136,8 @@ func (m *Meter) admits(now mono.Time, dir direction, p *frame.Packet) bool {
 		return false
 	}
 	overdrawn := m.profile.Prepaid && m.drawn > m.profile.AllowanceBytes+overdraft/2
-	if overdrawn && p.Class == frame.Data && !m.policy.overdrawn.Allows(now, flow.Cost(p.Size, overdrawnBitsPerS), dataBurst) {
+	slowed := overdrawn || dir == down && m.deniesMuch()
+	if slowed && p.Class == frame.Data && !m.policy.slowed.Allows(now, flow.Cost(p.Size, slowedBitsPerS), dataBurst) {
 		return false
 	}
 	m.drawn += uint64(p.Size / 2)
@@ -145,12 +155,14 @@ func (m *Meter) AskForReport(now mono.Time) bool { return m.downlink.ask(now) }
 
 // Report takes a phone's report. counter is that of the last record which this replica has sent the phone.
 func (m *Meter) Report(r *radio.Report, counter uint32) {
+	before := m.downlink.acknowledged[frame.Data]
 	m.downlink.acknowledge(r.Acknowledged, counter)
+	m.noteDenied(m.downlink.acknowledged[frame.Data]-before, r)
 	m.credit.Merge(&m.profile, r.Spent)
 	if r.Number < m.report {
 		return
 	}
-	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
+	m.report, m.counts, m.unconfirmed, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), narrow(r.Open), true
 	m.counts = slices.DeleteFunc(m.counts, func(n session.Count) bool { return !n.Kind.OfPhone() })
 	for _, n := range m.counts {
 		if n.Kind == session.SentToPhones && n.Session == m.id {
@@ -177,6 +189,8 @@ func (m *Meter) Urgent(id session.ID) bool {
 	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))
 }
 
+func narrow(bytes uint64) uint32 { return uint32(min(bytes, math.MaxUint32)) }
+
 func (m *Meter) carried() uint64 { return m.downlink.sent.total() + m.toPhones.total() }
 
 // Reading returns what the log should be told by one of the shard's replicas, and takes it as told.
@@ -197,6 +211,7 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {
 		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledged()))
+		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
 	}
 	m.unsaved, m.carriedAtReading = false, m.carried()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}

@@ -132,7 +132,7 @@ func TestMoreMayBeInFlightToAPhoneThatHasAcknowledgedMore(t *testing.T) {
 			sent += 1024
 		}
 		inFlight = append(inFlight, sent)
-		r.hear(radio.Report{Acknowledged: r.counter})
+		r.takeAll()
 	}
 	if inFlight[1] != MaxUnacknowledged+MaxUnacknowledged/trustDivisor || inFlight[79] != MaxUnacknowledged+maxTrust {
 		t.Errorf("got %v", inFlight)
@@ -180,7 +180,7 @@ func TestALyingPhoneIsSlowedSoonAfterItsAllowance(t *testing.T) {
 			spent := session.Spend{CreditVersion: session.Version(rapid.IntRange(0, 3).Draw(t, "credit")), Bytes: rapid.Uint64Range(0, 99).Draw(t, "spent")}
 			r.hear(radio.Report{Acknowledged: r.counter, Spent: spent})
 		}
-		if carried > 2*allowance+overdraft+overdrawnBitsPerS/8/4+2*session.MTU {
+		if carried > 2*allowance+overdraft+slowedBitsPerS/8/4+2*session.MTU {
 			t.Fatalf("%d bytes are carried", carried)
 		}
 	})
@@ -267,7 +267,7 @@ func TestAFastDownloadIsSavedLongBeforeItsTurn(t *testing.T) {
 	r, readings := newReplica(0), 0
 	for range 3 * maxUnsavedBytes / 1024 {
 		r.down(frame.Data, 1024)
-		r.hear(radio.Report{Acknowledged: r.counter})
+		r.takeAll()
 		if r.Urgent(r.held.ID) {
 			r.Reading(&r.held, 0)
 			readings++

@@ -30,18 +30,24 @@ func Allows(p *session.Profile, class frame.Class) bool {
 }
 
 // Pace holds a phone's own uplink to its plan's rate, so that it pays for nothing that its core would drop.
-type Pace struct{ data flow.Rate }
+type Pace struct {
+	data     flow.Rate
+	bitsPerS uint64 // that data was counted at
+}
 
 // Allows reports whether a packet is within the rate.
 func (l *Pace) Allows(now mono.Time, service *session.Service, class frame.Class, bytes int) bool {
+	if service.RateBitsPerS != l.bitsPerS {
+		*l = Pace{bitsPerS: service.RateBitsPerS}
+	}
 	return service.RateBitsPerS == 0 || class == frame.Voice && service.Voice || l.data.Allows(now, flow.Cost(bytes, service.RateBitsPerS), phoneBurst)
 }
 
 // policy holds a session to its plan's rates.
 type policy struct {
-	voice     flow.Rate // uplink. Downlink has been held to its allowance at its origin.
-	data      [2]flow.Rate
-	overdrawn flow.Rate // see Meter.admits
+	voice  flow.Rate // uplink. Downlink has been held to its allowance at its origin.
+	data   [2]flow.Rate
+	slowed flow.Rate // see Meter.admits
 }
 
 func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, p *frame.Packet) bool {

@@ -115,7 +115,7 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	switch {
 	case b.Phase == session.Staged || b.Phase == session.Serving && b.traffic != nil && p.now() < b.traffic.awayUntil:
 		p.keep(b, f)
-	case b.Phase == session.Serving && f.Packet.Class == frame.Data && f.Leg == 0 && f.Hops == 0 && !p.first(b):
+	case b.Phase == session.Serving && b.takesOneLeg(f) && f.Hops == 0 && !p.first(b):
 		p.follow(b, *f)
 	case b.Phase == session.Serving && p.awaitsPhone(b):
 		p.keep(b, f)
@@ -130,6 +130,15 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	if !f.Copied && p.leaving(b) && (f.Hops == 0 || b.Phase == session.Released) {
 		p.passOn(b.Grant.Target, f)
 	}
+}
+
+// takesOneLeg reports whether only the phone's first replica is to send a packet. Two would each allow it the plan's rate.
+func (b *bearer) takesOneLeg(f *frame.Frame) bool {
+	if f.Packet.Class == frame.Data {
+		return f.Leg == 0
+	}
+	service := &b.Profile.Service
+	return !service.Voice && service.RateBitsPerS != 0 && !f.Packet.Note()
 }
 
 // follow passes data to the replica that the phone has turned to, until the anchor has learned of that. Voice has its other leg.

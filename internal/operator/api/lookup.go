@@ -131,7 +131,7 @@ func (s *server) holding(ctx context.Context, shard session.ShardID, id session.
 func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home session.CoreID) model.SubscriberView {
 	view := model.SubscriberView{
 		IMSI: info.IMSI.String(), MSISDN: info.MSISDN.String(), Plan: info.Plan, Home: coreName(t, home), Anchor: coreName(t, info.Anchor),
-		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid, BalanceBytes: info.BalanceBytes,
+		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid, BalanceBytes: info.BalanceBytes, HeldBytes: info.HeldBytes,
 		Version: uint32(info.Profile.Version), Epoch: uint32(info.Epoch), SQN: info.SQN, Session: sessionView(t, info.Session),
 	}
 	if info.FixedAddress != 0 {

@@ -167,7 +167,8 @@ type SubscriberInfo struct {
 	Plan         string
 	Anchor       session.CoreID
 	Profile      session.Profile
-	BalanceBytes int64 // below zero after an overspend
+	BalanceBytes int64  // below zero after an overspend
+	HeldBytes    uint64 // of that, what sessions that have ended may have spent
 	FixedAddress session.Address
 	SQN          uint64
 	Epoch        session.Epoch // the highest issued

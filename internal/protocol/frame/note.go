@@ -102,6 +102,7 @@ type Gone struct{ Receiver Incarnation }
 func (m *Gone) Code(c *wire.Codec) { m.Receiver.Code(c) }
 
 // Shun asks a phone's own replica to send it nothing more from a session at the note's destination. It goes no further.
+// One that names no session lifts that.
 type Shun struct{ Session uint64 }
 
 // Code implements wire.Coder.

@@ -7,7 +7,7 @@ import (
 )
 
 // CountEntries is everything that the counts stream holds.
-var CountEntries = wire.NewUnion(&Counts{})
+var CountEntries = wire.NewUnion(&Counts{}, &Reckoned{})
 
 // MaxCounts is the most in one entry, which keeps a full batch of the stream within a log entry.
 const MaxCounts = 8
@@ -40,7 +40,7 @@ func (e *Counts) Code(c *wire.Codec) {
 // FormatGateway is the first byte of a message between a gateway and a home.
 const FormatGateway = 0x42
 
-var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{})
+var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{}, &Reckon{}, &Reckoned{})
 
 // GoesBy is a gateway's word of the revision that its federation file has.
 type GoesBy struct{ Revision uint64 }

@@ -12,7 +12,7 @@ var FeedEntries = wire.NewUnion(
 	&Own{}, &Stage{}, &Granted{}, &Wake{}, &Update{}, &Recall{}, &Drop{},
 	&Open{}, &Route{}, &Bar{}, &Close{},
 	&LockedStage{},
-	&Plan{},
+	&Plan{}, &Reckon{},
 )
 
 // FeedEntry is an entry of a feed. A home may speak only of its own sessions.

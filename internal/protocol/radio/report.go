@@ -20,6 +20,7 @@ type Report struct {
 	// Overdue says that the phone has waited long enough for these counts to be saved.
 	Overdue bool
 	Spent   session.Spend
+	Open    uint64          // prepaid uplink that is not known to be taken or lost
 	Counts  []session.Count // all that are not known to be saved
 	Taken   []Taken
 }
@@ -28,13 +29,24 @@ type Report struct {
 func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	wire.Int(c, &m.Acknowledged)
-	c.Bool(&m.Overdue)
+	m.codeOpenAndOverdue(c)
 	m.Spent.Code(c)
 	wire.List(c, &m.Counts, (*session.Count).Code)
 	if len(m.Counts) > MaxCounts {
 		c.Fail()
 	}
 	codeTaken(c, &m.Taken)
+}
+
+// codeOpenAndOverdue takes one byte for both, where nothing is open. Most reports are of that kind.
+func (m *Report) codeOpenAndOverdue(c *wire.Codec) {
+	both := m.Open << 1
+	if m.Overdue {
+		both++
+	}
+	if wire.Int(c, &both); c.Reading() {
+		m.Open, m.Overdue = both>>1, both&1 == 1
+	}
 }
 
 // Counted acknowledges a Report: a quorum has it on disk.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"baton/internal/model/session"
@@ -38,4 +39,50 @@ func TestAPhonePaysForLittleFromOneThatItHasNotAnswered(t *testing.T) {
 			s.requireExactBills()
 		})
 	}
+}
+
+func TestAnAnswerIsForTheSessionThatGotIt(t *testing.T) {
+	const megabyte = 1_000_000
+	for _, askedTheNew := range []bool{true, false} {
+		stage(t, fmt.Sprint("the new one: ", askedTheNew), 1, usual(), func(s scene) {
+			a, b, stream := s.attached(planeA), s.attached(planeA), &talk{}
+			if askedTheNew {
+				s.send(b, a, dataFlow)
+			} else {
+				s.send(a, b, dataFlow)
+			}
+			s.run(second)
+			address := b.handset.address
+			s.restartPhone(b)
+			s.servedBy(b, planeA, 5*second)
+			s.require(b.handset.address == address, "it has another address")
+			if s.run(6 * second); askedTheNew {
+				s.send(a, b, dataFlow)
+				s.run(second)
+			}
+			s.stream(stream, b, a, flow{bytes: 1250, every: ms})
+			s.run(2 * second)
+			s.require(a.down.taken > 2*megabyte == askedTheNew, "it has taken %d bytes", a.down.taken)
+		})
+	}
+}
+
+func TestAnAnswerInDataLetsACallThroughOnBothLegs(t *testing.T) {
+	stage(t, "after its caller was shunned", 1, usual(), func(s scene) {
+		a, b, call := s.attached(planeA), s.attached(planeB), &talk{}
+		s.subscribe(a, session.Service{Voice: true, Data: true, UnansweredBytes: 2000})
+		s.stream(call, b, a, voiceFlow)
+		s.run(2 * second)
+		s.send(a, b, dataFlow)
+		s.run(second)
+		dropped := func() (packets uint64) {
+			for _, n := range s.nodesOfCore(planeA) {
+				packets += n.life.shard.Status().Counters["dropped_by_policy"]
+			}
+			return packets
+		}
+		before := dropped()
+		s.run(second)
+		s.require(before > 0 && dropped() == before, "its replicas dropped %d frames, and now %d more", before, dropped()-before)
+	})
 }

@@ -1,0 +1,52 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+)
+
+// A home's long waits are counted in its log, and not on its leader's clock. So an election puts them off by one step at most.
+
+const elapsedStep = 5 * time.Second
+
+// Elapsed records that a leader has seen at least elapsedStep pass.
+type Elapsed struct{}
+
+// Code implements wire.Coder.
+func (*Elapsed) Code(*wire.Codec) {}
+
+// Elapsed applies the command.
+func (s *State) Elapsed() {
+	for _, h := range s.holders {
+		if h.isLatelyAway() {
+			h.away += elapsedStep
+		}
+	}
+	if s.elapsed += elapsedStep; s.elapsed >= time.Minute {
+		s.elapsed = 0
+		s.Minute()
+	}
+}
+
+// isLongAway reports whether a core has lost its sessions. Its first step may have begun before its lease ended.
+func (h *holder) isLongAway() bool { return h.away > reclaimAfter }
+
+func (h *holder) isLatelyAway() bool { return h.expired && !h.isLongAway() }
+
+func (l *Leader) logElapsed(now mono.Time) {
+	st, since := l.state, now.Sub(l.elapsedAt)
+	switch {
+	case since < elapsedStep:
+		return
+	case st.parked+len(st.books.holds.list) > 0 || slices.ContainsFunc(st.holders, (*holder).isLatelyAway):
+		l.post.Propose(&Elapsed{}, false)
+	case since < time.Minute || len(st.parkings)+st.books.tabs.Len() == 0:
+		return
+	default: // tabs are kept for days, so an idle home need not write as often
+		l.post.Propose(&Minute{}, false)
+	}
+	l.elapsedAt = now
+}

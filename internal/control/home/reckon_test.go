@@ -1,0 +1,130 @@
+package home
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/control/billing"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// answer has a core answer every request in its feed.
+func (h *till) answer(core session.ShardID) {
+	h.Reckoned(core, &peer.Reckoned{Number: uint64(h.streams.End(feedKey(core)))})
+}
+
+func (h *till) reckonCores() {
+	for _, holder := range h.holders {
+		if !holder.expired {
+			h.answer(holder.shard)
+		}
+	}
+}
+
+func (h *till) reckonAll() {
+	h.reckonCores()
+	h.GatewaysReckoned(&GatewaysReckoned{h.books.holds.made})
+}
+
+// runUnanswered lets time pass in which nobody answers.
+func (h *till) runUnanswered(d time.Duration) {
+	for passed := billing.BeatEvery; passed <= d; passed += billing.BeatEvery {
+		if passed%elapsedStep == 0 {
+			h.Elapsed()
+		}
+		h.Beat(&h.ledger, 0)
+	}
+}
+
+func TestACoreThatIsBackForAMomentFreesNoCredit(t *testing.T) {
+	h := newTill()
+	left := h.attach(0, firstPlane)
+	h.abandon(secondPlane)
+	h.SetExpired(&SetExpired{Shard: firstPlane})
+	h.runUnanswered(time.Hour)
+	h.restart(t)
+	h.requireCredit(t, 0, startingBalance)
+	h.count(left, 800_000, left.received(800_000))
+	h.answer(firstPlane)
+	h.runUnanswered(billing.BeatEvery)
+	h.requireCredit(t, 200_000, 200_000)
+}
+
+func TestAnAnswerToAnEarlierRequestFreesNoCredit(t *testing.T) {
+	h := newTill()
+	h.attach(1, firstPlane)
+	h.attach(1, firstPlane)
+	earlier := h.holderOf[firstPlane].reckoned
+	h.attach(0, firstPlane)
+	h.abandon(secondPlane)
+	h.SetExpired(&SetExpired{Shard: firstPlane})
+	h.Reckoned(firstPlane, &peer.Reckoned{Number: earlier})
+	h.Reckoned(firstPlane, &peer.Reckoned{Number: 1 << 40})
+	h.runUnanswered(time.Minute)
+	h.requireCredit(t, 0, startingBalance)
+}
+
+func TestUnconfirmedUplinkIsHeldUntilTheGatewaysHaveReckoned(t *testing.T) {
+	for name, attach := range map[string]func(*till, holding){
+		"by its replica's word": func(h *till, x holding) {
+			h.count(x, 100_000, session.Count{Account: x.account(), Kind: session.Unconfirmed, Bytes: session.UnreportedFigure(3, 30_000)})
+			h.attach(0, firstPlane)
+		},
+		"by its phone's": func(h *till, x holding) { h.attachRemembering(0, firstPlane, x.spent(100_000, 30_000)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTill()
+			x := h.attach(0, firstPlane)
+			h.deliver(x, 100_000)
+			attach(h, x)
+			h.runUnanswered(time.Hour)
+			h.restart(t)
+			h.requireCredit(t, 870_000, 900_000)
+			if held := h.info(h.subscribers.at(0)).HeldBytes; held != 30_000 {
+				t.Errorf("the operator is told that %d bytes are held", held)
+			}
+			h.deliver(x, 20_000)
+			h.GatewaysReckoned(&GatewaysReckoned{h.books.holds.made})
+			h.requireCredit(t, 880_000, 880_000)
+		})
+	}
+}
+
+func TestARoundEndsOnlyWhenEveryGatewayNodeInServiceHasAnsweredIt(t *testing.T) {
+	h, post := newTill(), &fixture{}
+	h.attachRemembering(0, firstPlane, h.attach(0, firstPlane).spent(0, 30_000))
+	b, now := NewBookkeeper(h.State, post), mono.Time(time.Hour)
+	first, second := federationtest.Gateway, federationtest.Gateway+1
+	ends := func(gateways ...session.NodeID) bool {
+		post.proposed, now = nil, now.Add(packetsTake)
+		b.reckonGateways(now, gateways)
+		return len(post.proposed) > 0
+	}
+	if ends(first, second) || len(post.sent) > 0 || ends(first, second) {
+		t.Fatal("it asks while packets may be on their way, or waits for nobody")
+	}
+	number := post.sent[0].(*peer.Reckon).Number
+	b.GatewayReckoned(first, &peer.Reckoned{Number: number})
+	b.GatewayReckoned(second, &peer.Reckoned{Number: number - 1})
+	if ends(first, second) || !ends(first) {
+		t.Error("it takes an old answer, or waits for a node that has been retired")
+	}
+}
+
+func TestAnElectionDoesNotPutOffParking(t *testing.T) {
+	f := newFixture(t)
+	l := f.attach(source)
+	for term := uint64(2); l.owner != 0; term++ {
+		f.require(term < 20, "it is still owned after %v", time.Duration(term-2)*40*time.Second)
+		f.elect(term)
+		f.run(40*time.Second + f.grounds.Lease*time.Duration(2/term))
+	}
+	for term := range uint64(60) {
+		f.elect(100 + term)
+		f.run(40 * time.Second)
+	}
+	f.require(f.sessions.Len() == 0, "the parked session never ends")
+}

@@ -1,0 +1,34 @@
+package meter
+
+import (
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A home slows and names a phone that denies much of its downlink, and cannot tell a lie from a bad radio. A replica hears the
+// phone's reports as they come. So it eases off long before the home's limit, and goes on at full speed when the radio has mended.
+
+const (
+	// Data is slowed while the phone has denied mostDenied, beyond one byte for every deniedOneIn that it has taken.
+	mostDenied  = 4 << 20
+	deniedOneIn = 4
+)
+
+func (m *Meter) deniesMuch() bool { return m.denied > mostDenied }
+
+// noteDenied follows a report, which has acknowledged so many more bytes of data. What was sent slowly adds to no debt.
+func (m *Meter) noteDenied(acknowledged uint64, r *radio.Report) {
+	denied := uint64(m.denied)
+	if !m.deniesMuch() {
+		denied += acknowledged
+	}
+	own := session.Count{Account: session.Account{Session: m.id, Credit: m.profile.CreditVersion}, Kind: session.Received}
+	for _, n := range r.Counts {
+		if n.Same(own) && r.Number >= m.report {
+			taken := uint64(narrow(n.Bytes - min(n.Bytes, m.downlink.received)))
+			denied -= min(denied, taken+taken/deniedOneIn)
+			m.downlink.received = n.Bytes
+		}
+	}
+	m.denied = narrow(denied)
+}

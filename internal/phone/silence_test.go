@@ -1,0 +1,35 @@
+package phone
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/protocol/frame"
+)
+
+func TestWhatIsOpenAtAReceiverThatIsOnlySilentComesBackWhenItAnswers(t *testing.T) {
+	f := newFarSide(3000)
+	f.beam.bySession.Put(f.phone.id, f.phone)
+	for f.send(1000) {
+	}
+	if f.wait(time.Hour); f.question != 0 || f.send(1000) {
+		t.Fatal("it takes silence for proof that the receiver has gone")
+	}
+	f.take(f.packets[0])
+	f.hear(f.takeClose(f.closes[len(f.closes)-1]))
+	if got := [...]bool{f.send(1000), f.send(1000), f.send(1000)}; got != [...]bool{true, true, false} {
+		t.Errorf("it may send %v", got)
+	}
+}
+
+func TestACallToAPhoneThatNeverAnswersTiesUpLittleCredit(t *testing.T) {
+	f := newFarSide(1 << 30)
+	f.flow.To = frame.PhoneIncarnation(f.phone.id+1, 1)
+	for range 3000 {
+		f.send(200)
+		f.wait(20 * time.Millisecond)
+	}
+	if f.phone.open > 2*stalledBytes {
+		t.Errorf("%d bytes are open after a minute", f.phone.open)
+	}
+}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Credit comes back on a count, and not because time has passed. Each of these keeps a count away for longer than any timer.
+
+func TestAPhoneThatRestartsAsItsOldPlaneIsCutOffDoesNotSpendAgain(t *testing.T) {
+	stage(t, "just after the surrender", 3, usual(), func(s scene) {
+		const balance = 300_000
+		a, download := s.attached(planeA), &talk{}
+		s.prepay(a, balance)
+		s.stream(download, nil, a, dataFlow)
+		s.run(5 * second)
+		download.over = true
+		s.run(700 * ms) // its replicas have its last report
+		old := a.handset.stamp.Node.Shard()
+		s.setCover(a, cover{planeB, never})
+		s.restartPhone(a)
+		s.stepUntil(5*second, "the plane surrenders", func() bool { return s.describe(a).Session.Owner != old })
+		s.after(8*second, s.isolate(planeA))
+		s.servedBy(a, planeB, 15*second)
+		s.spendOn(a, balance, 30*second)
+	})
+}
+
+func TestUplinkThatAGatewayWhichIsCutOffHasTakenIsNotSpentAgain(t *testing.T) {
+	l := withSpareGateway()
+	for name, restart := range map[string]func(scene, *subscriber){
+		"the phone remembers": func(_ scene, a *subscriber) { a.mayLoseSession = true; a.handset.attach() },
+		"it does not":         scene.restartPhone,
+	} {
+		stage(t, name, 2, l, func(s scene) {
+			const balance = 300_000
+			a, upload := s.attached(planeA), &talk{}
+			s.prepay(a, balance)
+			s.stream(upload, a, nil, flow{bytes: 1000, every: 2 * ms})
+			s.run(300 * ms)
+			g, other := s.gateways[0], s.gateways[1]
+			if s.dataTakenBy(a, 0)[g.counter] == 0 {
+				g, other = other, g
+			}
+			var out []*link
+			for _, n := range s.nodes {
+				out = append(out, &s.links[g.place][n.place])
+			}
+			s.after(time.Minute, s.afflict(append(out, &s.links[g.place][other.place]), trouble{cuts: 1}))
+			s.run(50 * ms)
+			upload.over = true
+			s.after(time.Minute, s.afflict(s.gatewayTo(g, s.nodes), trouble{cuts: 1}))
+			s.run(3 * second)
+			restart(s, a)
+			s.servedBy(a, planeA, 5*second)
+			s.stream(&talk{}, a, nil, dataFlow)
+			s.run(80 * second)
+			s.useUp(a, balance, second)
+		})
+	}
+}
+
+func TestAPhoneAtADrainedCoreGetsBackWhatAKilledGatewayNeverTook(t *testing.T) {
+	stage(t, "it hears no other core", 2, usual(), func(s scene) {
+		const balance = 200_000
+		a, upload := s.attached(planeA), &talk{}
+		s.prepay(a, balance)
+		s.tellCore(planeA, admin.Drain{On: true})
+		s.stream(upload, a, nil, dataFlow)
+		s.run(second)
+		s.gateways[0].kill()
+		s.run(second)
+		s.gateways[0].start()
+		s.run(20 * second)
+		s.require(a.used() > balance-session.MTU, "%d bytes bought %d", balance, a.used())
+	})
+}
+
+func TestMarkedPacketsOfAPlanWithNoVoiceShareItsRate(t *testing.T) {
+	stage(t, "beside plain ones", 1, usual(), func(s scene) {
+		const bitsPerS, seconds = 128_000, 10
+		a, download := s.attached(planeA), &talk{}
+		s.subscribe(a, session.Service{Data: true, RateBitsPerS: bitsPerS})
+		s.stream(download, nil, a, flow{bytes: 1000, every: 33 * ms})
+		s.stream(download, nil, a, flow{voice: true, bytes: 200, every: 7 * ms})
+		s.run(seconds * second)
+		got := a.down.taken * 8 / seconds
+		s.require(got > bitsPerS*9/10 && got < bitsPerS*11/10, "it gets %d bit/s", got)
+	})
+}
+
+func TestAPacketAtACrawlDoesNotHoldUpTheNextPlan(t *testing.T) {
+	stage(t, "either way", 1, usual(), func(s scene) {
+		a, large := s.attached(planeA), flow{bytes: 1200}
+		exchange := func() {
+			s.run(200 * ms)
+			s.send(a, nil, large)
+			s.send(nil, a, large)
+			s.run(second)
+		}
+		s.subscribe(a, session.Service{Data: true, RateBitsPerS: 1000})
+		exchange()
+		s.putPlan("fast", session.Service{Data: true, RateBitsPerS: 20_000_000})
+		s.finishCalls()
+		s.edit(a, admin.Change{Action: admin.SetPlan, Plan: "fast"})
+		exchange()
+		s.require(a.up.taken == 2400 && a.down.taken == 2400, "%d bytes have gone up, and %d down", a.up.taken, a.down.taken)
+	})
+}
+
+func TestAPhoneWhoseRadioHasMendedIsNotSlowed(t *testing.T) {
+	stage(t, "after losing 60% of 16 Mbit/s", 1, usual(), func(s scene) {
+		a, flood, download := s.attached(planeA), &talk{}, &talk{}
+		heal := s.afflict([]*link{&a.handset.down}, trouble{lossPct: 60})
+		s.stream(flood, nil, a, flow{bytes: 1250, every: 625 * time.Microsecond})
+		s.run(25 * second)
+		flood.over = true
+		heal()
+		s.stream(download, nil, a, flow{bytes: 1250, every: 5 * ms})
+		s.run(12 * second)
+		before := a.down.taken
+		s.run(second)
+		s.require(a.down.taken-before > 240_000, "it gets %d bytes of 250,000", a.down.taken-before)
+	})
+}
+
+func TestACallThatIsBarredJustBeforeItsGatewayDiesIsBilledWhole(t *testing.T) {
+	for _, action := range []admin.Action{admin.Bar, admin.Delete} {
+		stage(t, fmt.Sprint("action ", action), 4, usual(), func(s scene) {
+			phones, call := s.speakers(planeA)
+			for _, a := range phones {
+				s.stream(call, nil, a, voiceFlow)
+			}
+			s.run(s.between(second, 2*second))
+			for _, a := range phones {
+				s.change(a, admin.Change{Action: action})
+			}
+			s.finishCalls()
+			s.run(200 * ms)
+			s.gateways[0].kill()
+			s.hush(call)
+			s.gateways[0].start()
+			s.run(5 * second)
+			s.requireExactBills()
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# An honest phone was named a cheat
+
+**Found by** a model testing owners and bills, and one testing the manual's caveats.
+
+**How it showed.** After an unbar that came before a cut-off plane's counts, a phone lost 9.3 MB of 9.7. After 20 s in which its radio lost 60% of 16 Mbit/s, another stayed at 270 kbit/s.
+
+**Cause.** The unbar set the denied bytes to zero when they were far below it: the phone had admitted to 30 MB that no replica had reported yet. And only the home judged denial, from readings 10 s apart, with a penalty that took 32 MB at 256 kbit/s to work off.
+
+**Fix.** An unbar forgives a debt, and keeps a surplus. Each replica judges denial itself from the phone's reports, and slows data while 4 MiB are denied there (`meter/denial.go`). So a bad radio is sent little, stays far below the home's 16 MiB, and is at full speed seconds after it mends.
+
+A lie and a loss look the same, so the other options all gave a liar more. Letting the home's debt decay would feed a prepaid liar for ever. A probation after 10 s would give it 64 MiB for each reading.
+
+**Cost.** A phone that denies everything is slowed after 4 MiB and named after some six minutes, where both came at 16 MiB. A radio that loses most of a flood for that long is still named.
+
+**Test.** `TestAnUnbarKeepsWhatThePhoneHasAdmittedAheadOfItsReplica`, `TestAPhoneWhoseRadioHasMendedIsNotSlowed` and `TestDataIsSlowedWhileMuchOfItIsDenied`.

@@ -1,0 +1,27 @@
+# What the failing loaded seeds were
+
+Seventeen of 20,160 loaded seeds failed, and nobody had traced them.
+
+## Five without progress: a replica that feeds the log it is chasing
+
+Seeds 4295, 11974, 12947, 17966 and 20004. In the three that were traced step by step, one follower installed a snapshot every 7 to 13 s, for ever.
+It had a batch of readings in flight, which it repeats every 600 ms until it sees it applied. A follower that is copying a snapshot applies nothing, so the leader logged every repeat.
+Those alone outgrew the log that a leader keeps for a follower, 16 KiB in four of these seeds and 64 KiB in the fifth, before the copy was done. So it needed another snapshot.
+Real logs are far longer, and real batches far larger.
+
+**Fix.** With no forwarding lease the repeats slow down, doubling up to one in 19 s. They are at full pace again as soon as the replica has caught up. All five seeds then passed, with no other change.
+`TestAReplicaThatCannotFollowTheLogDoesNotFillItWithRepeats` does not depend on a seed. A model that traced the seeds found it.
+
+## Eight short bills: a gateway node dies with its acknowledgements unsent
+
+Seeds 1976, 2843, 3612, 9081, 9189, 10614, 14082 and 16625. Each kills a gateway node, and loses 140 to 280 ms of one call where 100 are allowed.
+In each, the way from that node to the anchor was full, cut or lossy just before.
+
+A node sends a packet out and then says so. It learns a round trip later that nobody heard, and an overloaded link makes that round trip long.
+
+| option | what it breaks |
+|---|---|
+| Stop sending out once 100 ms are unconfirmed | It was tried, and lost up to 44% of frames on long links. |
+| Have the anchor count a packet before the node sends it out | A kill then bills bytes that were never delivered. |
+
+Sending out and counting are on two machines, so one comes first. These stay open.
