@@ -61,8 +61,8 @@ func TestATopUpCountsOnceHoweverManyFollow(t *testing.T) {
 		}
 	}
 	f.inheritTopUps(imsi, func() (pasts []admin.PastTopUp) {
-		for i := range admin.MaxPastTopUps - 5 {
-			pasts = append(pasts, admin.PastTopUp{Key: session.Tag{byte(i), byte(i >> 8)}})
+		for i := range admin.MaxTopUps - 5 {
+			pasts = append(pasts, admin.PastTopUp{Key: session.Tag{byte(i), byte(i >> 8), byte(i >> 16)}})
 		}
 		return pasts
 	}())

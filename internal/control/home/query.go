@@ -46,7 +46,7 @@ func (s *State) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
 // TopUps returns the top-ups that this shard remembers of each subscriber.
 func (s *State) TopUps(q *admin.GetTopUps) (past admin.TopUps) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
-		past.Of = append(past.Of, s.topUpsOf(imsi))
+		past.Of = append(past.Of, someTopUps(s.topUpsOf(imsi), q.Skip))
 	}
 	return past
 }
@@ -59,7 +59,7 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 		editedFrom = 0
 	}
 	row, topUps := int(q.Cursor), 0
-	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.MaxPastTopUps && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
+	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
 		if sub.deleted && !q.WithKeys || sub.edited < editedFrom || !sub.begins(prefix) {
 			continue
@@ -69,7 +69,8 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 		if q.WithKeys {
 			// They are read with the balance, so that a backup has both a top-up's bytes and its key, or neither.
 			past := s.topUpsOf(sub.imsi)
-			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: past}), topUps+len(past)
+			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: someTopUps(past, 0)}), topUps+len(past)
+			info.TopUps = len(past)
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}
@@ -94,7 +95,7 @@ func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted,
 	}
 	if sub.deleted {
-		info.LeftTopUps = len(s.topUpsOf(sub.imsi))
+		info.TopUps = s.countTopUps(sub.imsi)
 	}
 	if l := s.sessions.Get(sub.latest); l != nil {
 		info.Session = admin.SessionInfo{

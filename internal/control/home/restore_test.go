@@ -22,7 +22,7 @@ func TestLoadsGiveOneStateInAnyOrderAndAgain(t *testing.T) {
 		f.State = f.reopened()
 		got := f.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi, gone}, WithDeleted: true})
 		f.require(!got[0].Deleted && got[0].SQN == 9 && got[0].Profile.Barred && got[0].BalanceBytes == -70, "the living one is %+v", got[0])
-		f.require(got[1].Deleted && got[1].SQN == 7 && got[1].LeftTopUps == 1, "the deleted one is %+v", got[1])
+		f.require(got[1].Deleted && got[1].SQN == 7 && got[1].TopUps == 1, "the deleted one is %+v", got[1])
 		id, _ := f.Issue(&Issue{})
 		_, err = f.Load(&admin.Load{Subscribers: order})
 		f.require(id.Serial() == 41 && err != nil, "once open, the first session is %d and a load ends in %v", id.Serial(), err)

@@ -29,6 +29,7 @@ type topUps struct {
 	dropped int
 	byKey   map[session.Tag]int
 	latest  table.Table[uint64, int] // by IMSI.Key
+	counts  table.Table[uint64, int] // likewise
 }
 
 // at returns nil for a place that is zero or dropped.
@@ -47,11 +48,13 @@ func (t *topUps) add(imsi session.IMSI, past admin.PastTopUp) {
 	t.order = append(t.order, topUp{past, imsi, t.latest.Get(imsi.Key())})
 	t.byKey[past.Key] = t.dropped + len(t.order)
 	t.latest.Put(imsi.Key(), t.byKey[past.Key])
+	*t.counts.At(imsi.Key())++
 }
 
 func (t *topUps) dropOldest() topUp {
 	oldest := t.order[0]
 	delete(t.byKey, oldest.Key)
+	*t.counts.At(oldest.imsi.Key())--
 	t.order, t.dropped = t.order[1:], t.dropped+1
 	return oldest
 }
@@ -72,14 +75,23 @@ func (t *topUps) code(c *wire.Codec) {
 	})
 }
 
-// topUpsOf returns a subscriber's top-ups, oldest first. Only an earlier release can have taken more than it returns.
+// topUpsOf returns a subscriber's top-ups, oldest first.
 func (s *State) topUpsOf(imsi session.IMSI) (list []admin.PastTopUp) {
 	for u := s.topUps.at(s.topUps.latest.Get(imsi.Key())); u != nil; u = s.topUps.at(u.previous) {
 		list = append(list, u.PastTopUp)
 	}
 	slices.Reverse(list)
-	list = slices.Insert(list, 0, s.desk.peek(imsi).topUps...)
-	return list[max(len(list)-admin.MaxPastTopUps, 0):]
+	return slices.Insert(list, 0, s.desk.peek(imsi).topUps...)
+}
+
+// someTopUps returns as many as a message carries, after the first few.
+func someTopUps(list []admin.PastTopUp, skip int) []admin.PastTopUp {
+	list = list[min(max(skip, 0), len(list)):]
+	return list[:min(len(list), admin.TopUpsAtOnce)]
+}
+
+func (s *State) countTopUps(imsi session.IMSI) int {
+	return len(s.desk.peek(imsi).topUps) + s.topUps.counts.Get(imsi.Key())
 }
 
 // remember notes a top-up that the subscriber has not had. The old rules forgot what the index had no place for.
@@ -97,14 +109,22 @@ func (s *State) remember(imsi session.IMSI, past admin.PastTopUp) {
 	}
 }
 
+// RememberTopUps takes some ahead of their subscriber. They hold for the IMSI, even if that never comes.
+func (s *State) RememberTopUps(r *admin.RememberTopUps) { s.inheritTopUps(r.IMSI, r.TopUps) }
+
 // inheritTopUps remembers top-ups that were made at another home, or before a backup.
 func (s *State) inheritTopUps(imsi session.IMSI, pasts []admin.PastTopUp) {
-	if len(pasts) == 0 {
+	if len(pasts) == 0 || imsi.Key() == 0 {
 		return
 	}
 	known := map[session.Tag]bool{}
-	for _, past := range s.topUpsOf(imsi) {
+	for _, past := range s.desk.peek(imsi).topUps {
 		known[past.Key] = true
+	}
+	for _, past := range pasts {
+		if indexed := s.topUps.at(s.topUps.byKey[past.Key]); indexed != nil && indexed.imsi == imsi {
+			known[past.Key] = true
+		}
 	}
 	for _, past := range pasts {
 		if s.old || !known[past.Key] {
@@ -117,17 +137,19 @@ func (s *State) inheritTopUps(imsi session.IMSI, pasts []admin.PastTopUp) {
 func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 	digest := sha256.Sum256([]byte(ch.Key))
 	past := admin.PastTopUp{Key: session.Tag(digest[:16]), Bytes: ch.Bytes}
-	own, indexed := s.topUpsOf(sub.imsi), s.topUps.at(s.topUps.byKey[past.Key])
+	own, indexed := s.desk.peek(sub.imsi).topUps, s.topUps.at(s.topUps.byKey[past.Key])
 	switch {
 	case slices.Contains(own, past), indexed != nil && indexed.PastTopUp == past && indexed.imsi == sub.imsi:
 		return admin.Unchanged
 	case indexed != nil || slices.ContainsFunc(own, func(u admin.PastTopUp) bool { return u.Key == past.Key }):
 		return admin.KeyReused
+	case ch.IfVersion != 0 && ch.IfVersion != sub.version:
+		return admin.OtherVersion
 	case !sub.prepaid:
 		return admin.NotPrepaid
 	case ch.Key == "" || ch.Bytes > math.MaxInt64-sub.allowance:
 		return admin.Invalid
-	case !s.old && len(own) == admin.MaxPastTopUps:
+	case !s.old && s.countTopUps(sub.imsi) >= admin.MaxTopUps:
 		return admin.TopUpsFull
 	case !s.old && sub.balance()+int64(ch.Bytes) > admin.MaxBalanceBytes:
 		return admin.BalanceFull

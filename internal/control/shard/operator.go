@@ -322,6 +322,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	case *admin.Part:
 		return m.home.Part(r, unixMs)
 	case *admin.Claim: // see operate
+	case *admin.RememberTopUps:
+		m.home.RememberTopUps(r)
 	case *admin.DefinePlan:
 		answer, err = m.home.DefinePlan(r)
 	case *admin.Load:

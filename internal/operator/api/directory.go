@@ -18,7 +18,7 @@ const (
 	// maxPerCall bounds the subscribers in one request to a shard, which applies them in one go between two voice frames.
 	maxPerCall = 2500
 	// maxTopUpsPerCall keeps a request within a log entry, and is more than one subscriber brings.
-	maxTopUpsPerCall = 2 * admin.MaxPastTopUps
+	maxTopUpsPerCall = 2 * admin.TopUpsAtOnce
 )
 
 // places groups the positions of a batch's items by shard, in order.

@@ -59,6 +59,9 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 		return state.Get(&r), nil
 	case admin.Survey:
 		return admin.Surveyed{Held: state.Get(&r.Get), Round: state.Round()}, nil
+	case admin.RememberTopUps:
+		state.RememberTopUps(&r)
+		return admin.Done{OK: true}, nil
 	case admin.Claim:
 		state.ClaimIdentities(&r)
 		return admin.Done{OK: true}, nil

@@ -79,7 +79,15 @@ func (s *server) scan(ctx context.Context, path ShardPath, scan admin.ScanSubscr
 		Operations: got.Operations, Serial: got.Serial, Plans: got.Plans,
 	}
 	for i := range got.Subscribers {
-		page.Subscribers[i] = provisioned(&got.Subscribers[i], shard.Core())
+		info, saved := &got.Subscribers[i], &page.Subscribers[i]
+		*saved = provisioned(info, shard.Core())
+		err := s.eachTopUps(ctx, shard, info, admin.TopUpsAtOnce, func(topUps []admin.PastTopUp) error {
+			saved.MoreTopUps = append(saved.MoreTopUps, s.sealer.SealKeys(&admin.Subscriber{IMSI: info.IMSI, TopUps: topUps}))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	return compact(&page), nil
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"baton/internal/model/session"
@@ -23,40 +22,64 @@ func (l *located) noteLeft(former session.ShardID, info *admin.SubscriberInfo) {
 
 // inherit gives each subscriber that is about to be created what its former homes remember of it.
 func (r *round) inherit(ctx context.Context, targets places) error {
-	s, subscribers, found, formers := r.server, r.subscribers, r.found, places{}
+	formers := places{}
 	for shard, items := range targets {
 		for _, i := range items {
-			for former, was := range found[i].left {
-				if found[i].home != 0 || former == shard {
+			sub, left := &r.subscribers[i], r.found[i].left
+			if r.found[i].home != 0 {
+				continue
+			}
+			sub.TopUps = nil // of an earlier round
+			carried := 0
+			for former, was := range left {
+				if former == shard {
 					continue
 				}
-				sub := &subscribers[i]
 				model.Margins{SQN: was.SQN, Epoch: was.Epoch, Version: was.Profile.Version}.Floor(&sub.Subscriber)
-				if sub.Terms |= admin.Moved; was.LeftTopUps > 0 {
-					formers[former] = append(formers[former], i)
+				switch sub.Terms |= admin.Moved; {
+				case carried+was.TopUps > admin.TopUpsAtOnce:
+					if err := r.sendTopUpsAhead(ctx, former, shard, was); err != nil {
+						return err
+					}
+				case was.TopUps > 0:
+					carried, formers[former] = carried+was.TopUps, append(formers[former], i)
 				}
 			}
 		}
 	}
 	var mu sync.Mutex
-	left := func(former session.ShardID, i int) int { return found[i].left[former].LeftTopUps }
+	left := func(former session.ShardID, i int) int { return r.found[i].left[former].TopUps }
 	return formers.eachWith(left, func(former session.ShardID, items []int) error {
-		past, err := ask(ctx, s, former, admin.GetTopUps{IMSIs: pick(items, func(i int) session.IMSI { return subscribers[i].IMSI })})
+		past, err := ask(ctx, r.server, former, admin.GetTopUps{IMSIs: pick(items, r.imsi)})
 		mu.Lock()
 		defer mu.Unlock()
 		for j, topUps := range past.Of {
-			sub := &subscribers[items[j]]
-			sub.TopUps = union(sub.TopUps, topUps)
+			sub := &r.subscribers[items[j]]
+			sub.TopUps = append(sub.TopUps, topUps...)
 		}
 		return err
 	})
 }
 
-// union keeps a request within its bounds: each former home has the top-ups that it inherited from those before.
-func union(a, b []admin.PastTopUp) []admin.PastTopUp {
-	has := make(map[admin.PastTopUp]bool, len(a))
-	for _, u := range a {
-		has[u] = true
+// sendTopUpsAhead copies a subscriber's top-ups from one shard to another, when they are too many to go with it.
+func (s *server) sendTopUpsAhead(ctx context.Context, from, to session.ShardID, of *admin.SubscriberInfo) error {
+	return s.eachTopUps(ctx, from, of, 0, func(topUps []admin.PastTopUp) error {
+		_, err := ask(ctx, s, to, admin.RememberTopUps{IMSI: of.IMSI, TopUps: topUps})
+		return err
+	})
+}
+
+// eachTopUps pages through the top-ups that a subscriber had when it was described. Later ones only join the end of its list.
+func (s *server) eachTopUps(ctx context.Context, shard session.ShardID, of *admin.SubscriberInfo, skip int, visit func([]admin.PastTopUp) error) error {
+	for ; skip < of.TopUps; skip += admin.TopUpsAtOnce {
+		got, err := ask(ctx, s, shard, admin.GetTopUps{IMSIs: []session.IMSI{of.IMSI}, Skip: skip})
+		if err != nil {
+			return err
+		}
+		page := got.Of[0]
+		if err := visit(page[:min(len(page), of.TopUps-skip)]); err != nil {
+			return err
+		}
 	}
-	return append(a, slices.DeleteFunc(b, func(u admin.PastTopUp) bool { return has[u] })...)
+	return nil
 }

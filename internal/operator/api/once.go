@@ -87,6 +87,11 @@ type repeat struct {
 	firstSent time.Time // zero if it has not said
 }
 
+// spans reports whether the client says that it first sent the request before a time that has passed.
+func (r repeat) spans(t time.Time) bool {
+	return !r.firstSent.IsZero() && r.firstSent.Before(t) && t.Before(time.Now())
+}
+
 // age returns the longest ago that the request can first have been sent, by the time that a call arrives.
 func (r repeat) age() time.Duration {
 	switch {

@@ -32,9 +32,10 @@ type balance struct {
 }
 
 type topUp struct {
-	Bytes  uint64    `json:"bytes" minimum:"1"`
-	Key    string    `json:"key" doc:"Names this top-up, as a payment's reference does. A repeat with the same key adds nothing"`
-	PaidAt time.Time `json:"paid_at,omitzero" required:"false" doc:"When the payment was made. Needed only after restoring a backup of format 1"`
+	Bytes     uint64    `json:"bytes" minimum:"1"`
+	Key       string    `json:"key" doc:"Names this top-up, as a payment's reference does. A repeat with the same key adds nothing"`
+	PaidAt    time.Time `json:"paid_at,omitzero" required:"false" doc:"When the payment was made. Needed only after restoring a backup of format 1"`
+	IfVersion uint32    `json:"if_version,omitempty" doc:"Answer 412, unless this top-up has been made or the profile has this version"`
 }
 
 type addressChoice struct {
@@ -58,7 +59,9 @@ func (s *server) subscriberRoutes() {
 	editRoute(s, http.MethodPut, one+"/balance", admin.SetBalance, "Set the balance, and make the subscriber prepaid",
 		func(b balance) model.Edit { return model.Edit{Bytes: &b.Bytes} })
 	editRoute(s, http.MethodPost, one+"/top-ups", admin.TopUp, "Add to the balance, once for each key",
-		func(b topUp) model.Edit { return model.Edit{Bytes: &b.Bytes, Key: b.Key, PaidAt: b.PaidAt} })
+		func(b topUp) model.Edit {
+			return model.Edit{Bytes: &b.Bytes, Key: b.Key, PaidAt: b.PaidAt, IfVersion: b.IfVersion}
+		})
 	editRoute(s, http.MethodPut, one+"/address", admin.FixAddress, "Fix the subscriber's address from its next attach",
 		func(b addressChoice) model.Edit { return model.Edit{Address: b.Address} })
 }
@@ -125,6 +128,7 @@ func failure(o admin.Outcome) error {
 	}
 	statuses := map[admin.Outcome]int{
 		admin.NoSubscriber: http.StatusNotFound,
+		admin.OtherVersion: http.StatusPreconditionFailed,
 		admin.NoPlan:       http.StatusUnprocessableEntity,
 		admin.Invalid:      http.StatusUnprocessableEntity,
 	}

@@ -33,7 +33,7 @@ type merger struct {
 
 // merge calls emit with all that the homes are to load.
 func (b *Backup) merge(emit func(*model.Provisioned) error) (Losses, error) {
-	m := &merger{ordered: b.Format == format, emit: emit}
+	m := &merger{ordered: b.Format == format, emit: inPieces(emit)}
 	var edits [][]model.Provisioned
 	if m.ordered {
 		err := b.pages(editsFile, func(page []model.Provisioned) error {
@@ -58,6 +58,19 @@ func (b *Backup) merge(emit func(*model.Provisioned) error) (Losses, error) {
 		}
 	}
 	return m.Losses, m.takeDeleted()
+}
+
+// inPieces makes copies of a subscriber's further top-ups, each small enough to load.
+func inPieces(emit func(*model.Provisioned) error) func(*model.Provisioned) error {
+	return func(s *model.Provisioned) error {
+		more, home := s.MoreTopUps, s.Home
+		s.MoreTopUps = nil
+		err := emit(s)
+		for i := 0; i < len(more) && err == nil; i++ {
+			err = emit(&model.Provisioned{Home: home, SealedKeys: more[i], Saved: admin.Saved{Subscriber: admin.Subscriber{IMSI: s.IMSI}, Deleted: true}})
+		}
+		return err
+	}
 }
 
 func (m *merger) take(page []model.Provisioned, age int) (err error) {

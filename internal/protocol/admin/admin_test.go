@@ -29,7 +29,7 @@ func TestChangesKeepTheirStoredForm(t *testing.T) {
 			IMSI: imsi, KeepKeys: true, Plan: "p", Anchor: 2, Prepaid: true, BalanceBytes: 3, Barred: true,
 			SQN: 4, Epoch: 5, Version: 6, TopUps: []PastTopUp{{session.Tag{7}, 8}},
 		}}},
-		"0101" + name + "05017002016b03":          ChangeSubscribers{[]Change{{imsi, TopUp, "p", 2, "k", 3}}},
+		"0101" + name + "05017002016b03":          ChangeSubscribers{[]Change{{imsi, TopUp, "p", 2, "k", 3, 0}}},
 		"02" + name + "016e01" + zeros(30) + "09": NewVector{IMSI: imsi, ServingNetwork: "n", Resync: true, RefusedSQN: 9},
 		"030170010002":           PutPlan{Plan{"p", session.Service{Voice: true, RateBitsPerS: 2}}},
 		"0407":                   CommitLedger{Position: 7},

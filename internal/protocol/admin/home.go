@@ -51,8 +51,10 @@ func (t Terms) Has(terms Terms) bool { return t&terms != 0 }
 
 // Limits of one subscriber.
 const (
-	// MaxPastTopUps is the most top-ups that it can ever have, since none is forgotten and one request must carry them all.
-	MaxPastTopUps = 16384
+	// MaxTopUps is the most top-ups that it can ever have, since none is forgotten and one page of a backup must hold them all.
+	MaxTopUps = 1 << 19
+	// TopUpsAtOnce is how many of them one message carries.
+	TopUpsAtOnce = 16384
 	// MaxBalanceBytes is exact in any JSON reader.
 	MaxBalanceBytes = 1 << 53
 )
@@ -90,6 +92,8 @@ type Change struct {
 	Bytes   uint64
 	Key     string // required for TopUp
 	Address session.Address
+	// IfVersion, unless it is zero, refuses a new top-up if the profile has another version. Only a Part stores it.
+	IfVersion session.Version
 }
 
 // ChangeSubscribers makes the changes in order.
@@ -115,9 +119,10 @@ const (
 	NumberTaken   // another subscriber has the MSISDN
 	OtherKeys     // see ReplaceKeys
 	OtherStanding // see GivesBar
-	TopUpsFull    // see MaxPastTopUps
+	TopUpsFull    // see MaxTopUps
 	BalanceFull   // see MaxBalanceBytes
 	AccountsFull  // its session has had billing.MaxAccounts balances within a week
+	OtherVersion  // see Change.IfVersion
 )
 
 // Result is an Outcome, and the profile version after it.
@@ -172,12 +177,12 @@ type SubscriberInfo struct {
 	FixedAddress session.Address
 	SQN          uint64
 	Epoch        session.Epoch // the highest issued
-	SealedKeys   []byte        // K, OPc and the top-ups, under the homes' backup key; see OpenKeys
+	SealedKeys   []byte        // K, OPc and the first TopUpsAtOnce top-ups, under the homes' backup key; see OpenKeys
 	Session      SessionInfo
 	MovedAt      time.Duration // when it came from another home, if it did, by the clock of Surveyed.Since
 	Deleted      bool
 	JustDeleted  bool // after ScanSubscribers.Lately
-	LeftTopUps   int  // how many top-ups the home remembers of a deleted subscriber
+	TopUps       int  // how many the home remembers, if it is deleted or has SealedKeys
 }
 
 // SessionInfo is what a home says of a session. ID is zero if there is none.

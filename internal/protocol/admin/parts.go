@@ -65,6 +65,9 @@ func (r *Part) Code(c *wire.Codec) {
 	r.Ballot.Code(c)
 	wire.Ints(c, &r.Refusals)
 	r.Change.Code(c)
+	for i := range r.Change.Changes {
+		wire.Int(c, &r.Change.Changes[i].IfVersion)
+	}
 	r.Put.Code(c)
 }
 

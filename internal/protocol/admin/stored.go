@@ -10,7 +10,7 @@ import (
 var (
 	Changes = wire.NewUnion(
 		&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{}, &Withdraw{},
-		&Part{}, &DefinePlan{}, &Load{}, &Open{}, &Claim{},
+		&Part{}, &DefinePlan{}, &Load{}, &Open{}, &Claim{}, &RememberTopUps{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{})
 )
@@ -41,6 +41,8 @@ func AsChange(request any) wire.Coder {
 	case Load:
 		return &r
 	case Open:
+		return &r
+	case RememberTopUps:
 		return &r
 	case Claim:
 		return &r

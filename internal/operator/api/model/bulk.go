@@ -65,9 +65,11 @@ type SubscriberPage struct {
 // Provisioned is a subscriber as a home holds it, less the session.
 type Provisioned struct {
 	admin.Saved
-	Home        session.CoreID
-	SealedKeys  []byte // in place of K, OPc and TopUps
-	JustDeleted bool   // see admin.MovePatience
+	Home       session.CoreID
+	SealedKeys []byte // in place of K, OPc and TopUps
+	// MoreTopUps has those that SealedKeys has no room for. Each piece is the SealedKeys of a copy that is deleted.
+	MoreTopUps  [][]byte
+	JustDeleted bool // see admin.MovePatience
 }
 
 // Opening ends the restore of a home shard.
@@ -176,6 +178,7 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 		wire.Int(c, &p.Subscribers[i].DebtBytes)
 		c.Bool(&p.Subscribers[i].Deleted)
 		c.Bool(&p.Subscribers[i].JustDeleted)
+		wire.List(c, &p.Subscribers[i].MoreTopUps, func(piece *[]byte, c *wire.Codec) { c.Bytes(piece) })
 	}
 	wire.Int(c, &p.Operations)
 	wire.Int(c, &p.Serial)

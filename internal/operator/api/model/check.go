@@ -134,6 +134,8 @@ func (c *Change) Check(t *federation.Topology) error {
 		return fmt.Errorf("%d bytes are more than the most, 2^53", c.Bytes)
 	case c.Action == admin.TopUp && c.Key == "", len(c.Key) > MaxTopUpKey:
 		return fmt.Errorf("a top-up needs a key of 1 to %d bytes, the same on every retry", MaxTopUpKey)
+	case strings.ContainsRune(c.Key, utf8.RuneError): // JSON reads every bad byte as that, so two keys would be one
+		return errors.New("the top-up's key is not UTF-8 text")
 	case c.Action == admin.TopUp && c.PaidAt < t.TopUpsKnownFrom.Unix():
 		return fmt.Errorf("this top-up may be a repeat: the restored backup has balances from before %s, but not their top-ups' keys. "+
 			"Give paid_at (--paid-at) for a later payment; look for an earlier one in the old audit logs", t.TopUpsKnownFrom.Format(time.RFC3339))

@@ -16,7 +16,7 @@ func samples() []wire.Coder {
 		IMSI: imsi, MSISDN: session.MSISDN{'4', '4'}, K: [16]byte{1}, OPc: [16]byte{2}, Plan: "gold", Anchor: 1,
 		Prepaid: true, BalanceBytes: 3, Barred: true, SQN: 4, Epoch: 5, Version: 6, Terms: admin.ReplaceKeys,
 	}}
-	sealed := Provisioned{admin.Saved{Subscriber: admin.Subscriber{IMSI: imsi}, DebtBytes: 3, FixedAddress: 8, Deleted: true}, 1, []byte{7}, true}
+	sealed := Provisioned{admin.Saved{Subscriber: admin.Subscriber{IMSI: imsi}, DebtBytes: 3, FixedAddress: 8, Deleted: true}, 1, []byte{7}, [][]byte{{7}, {8, 9}}, true}
 	return []wire.Coder{
 		&Subscribers{full},
 		&Changes{{admin.Change{IMSI: imsi, Action: admin.TopUp, Plan: "p", Bytes: 1, Key: "k", Address: 2}, 3, 4}},

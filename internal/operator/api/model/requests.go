@@ -97,13 +97,14 @@ func ActionName(a admin.Action) string {
 
 // Edit is what JSON says of a change.
 type Edit struct {
-	IMSI    string    `json:"imsi"`
-	Action  string    `json:"action" enum:"bar,unbar,set_plan,set_balance,top_up,set_postpaid,fix_address,unfix_address,delete"`
-	Plan    string    `json:"plan,omitempty" doc:"For set_plan"`
-	Bytes   *uint64   `json:"bytes,omitempty" doc:"For set_balance and top_up"`
-	Key     string    `json:"key,omitempty" doc:"For top_up: the same on every retry"`
-	PaidAt  time.Time `json:"paid_at,omitzero" required:"false" doc:"For top_up: when the payment was made. Needed only after restoring a backup of format 1"`
-	Address string    `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
+	IMSI      string    `json:"imsi"`
+	Action    string    `json:"action" enum:"bar,unbar,set_plan,set_balance,top_up,set_postpaid,fix_address,unfix_address,delete"`
+	Plan      string    `json:"plan,omitempty" doc:"For set_plan"`
+	Bytes     *uint64   `json:"bytes,omitempty" doc:"For set_balance and top_up"`
+	Key       string    `json:"key,omitempty" doc:"For top_up: the same on every retry"`
+	PaidAt    time.Time `json:"paid_at,omitzero" required:"false" doc:"For top_up: when the payment was made. Needed only after restoring a backup of format 1"`
+	IfVersion uint32    `json:"if_version,omitempty" doc:"For top_up: refuse it, unless it has been made or the profile has this version"`
+	Address   string    `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
 }
 
 // Parse converts and checks the change.
@@ -116,6 +117,9 @@ func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 		c.Bytes = *j.Bytes
 	} else if c.Action == admin.SetBalance || c.Action == admin.TopUp {
 		return c, errors.New(j.Action + " needs bytes")
+	}
+	if c.IfVersion = session.Version(j.IfVersion); c.IfVersion != 0 && c.Action != admin.TopUp {
+		return c, errors.New("only top_up takes if_version")
 	}
 	if !j.PaidAt.IsZero() {
 		c.PaidAt = j.PaidAt.Unix()
@@ -132,7 +136,7 @@ func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 
 // Edit is the inverse of Edit.Parse.
 func (c *Change) Edit() Edit {
-	j := Edit{IMSI: c.IMSI.String(), Action: ActionName(c.Action), Plan: c.Plan, Key: c.Key}
+	j := Edit{IMSI: c.IMSI.String(), Action: ActionName(c.Action), Plan: c.Plan, Key: c.Key, IfVersion: uint32(c.IfVersion)}
 	if c.Action == admin.SetBalance || c.Action == admin.TopUp {
 		j.Bytes = &c.Bytes
 	}

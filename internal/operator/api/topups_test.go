@@ -1,0 +1,76 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+const oneSubscriber = "/v1/subscribers/" + testIMSI
+
+func (f *fixture) putPrepaid(t *testing.T, home string) {
+	t.Helper()
+	expect(t, f.put(home), http.StatusOK, "created")
+	expect(t, f.do(access.Admin, http.MethodPut, oneSubscriber+"/balance", `{"bytes":0}`), http.StatusOK, "updated")
+}
+
+func TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	const batches, each = 4, admin.TopUpsAtOnce/2 + 1
+	pay := func(want int) {
+		for batch := range batches {
+			changes := make(model.Changes, each)
+			for i := range changes {
+				changes[i].Change = admin.Change{IMSI: [15]byte([]byte(testIMSI)), Action: admin.TopUp, Bytes: 1, Key: fmt.Sprint(batch, "-", i)}
+			}
+			_, err := f.server.change(t.Context(), changes)
+			must(t, err)
+		}
+		expect(t, f.do(access.Reader, http.MethodGet, oneSubscriber, ""), http.StatusOK, fmt.Sprintf(`"balance_bytes":%d,`, want))
+	}
+	f.putPrepaid(t, "ground-1")
+	pay(batches * each)
+	expect(t, f.do(access.Admin, http.MethodDelete, oneSubscriber, ""), http.StatusOK, "updated")
+	f.putPrepaid(t, "ground-2")
+	pay(0)
+}
+
+func TestATopUpMayHoldOnlyForOneVersion(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.putPrepaid(t, "ground-1")
+	topUp := func(key string) *httptest.ResponseRecorder {
+		return f.do(access.Admin, http.MethodPost, oneSubscriber+"/top-ups", `{"bytes":5,"if_version":2,"key":"`+key+`"}`)
+	}
+	expect(t, topUp("first"), http.StatusOK, "updated")
+	expect(t, topUp("first"), http.StatusOK, "unchanged")
+	expect(t, topUp("second"), http.StatusPreconditionFailed, "has not been made")
+}
+
+func TestAKeyThatIsNotTextIsRefused(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.putPrepaid(t, "ground-1")
+	for _, key := range []string{"M\xfcller", `M\ud800ller`} {
+		expect(t, f.do(access.Admin, http.MethodPost, oneSubscriber+"/top-ups", `{"bytes":5,"key":"`+key+`"}`), http.StatusUnprocessableEntity, "UTF-8")
+	}
+	expect(t, f.do(access.Admin, http.MethodPost, oneSubscriber+"/top-ups", `{"bytes":5,"key":"Müller"}`), http.StatusOK, "updated")
+}
+
+func TestARequestFromBeforeTheRestoreIsInDoubt(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.put("ground-1"), http.StatusOK, "created")
+	f.topology.Restore.Backup, f.topology.Generation = "some", federation.NewGeneration(time.Now().Add(-time.Minute))
+	for age, want := range map[string]int{"120000": http.StatusServiceUnavailable, "1000": http.StatusOK} {
+		r, w := httptest.NewRequest(http.MethodPost, oneSubscriber+"/unbar", strings.NewReader("")), httptest.NewRecorder()
+		r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Admin]}, model.RepeatHeader: {"a"}, model.AgeHeader: {age}}
+		f.server.ServeHTTP(w, r)
+		expect(t, w, want, "")
+	}
+}
