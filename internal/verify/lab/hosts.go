@@ -169,6 +169,10 @@ func (r *run) join(ctx context.Context) error {
 	if r.rejoined = before != nil; r.rejoined && r.Hosts[r.HostIndex].Phones {
 		return errors.New("a host that runs phones cannot come back: their keys and history are gone")
 	}
+	r.failures, err = r.failuresOf(ctx, r.HostIndex)
+	if err != nil {
+		return err
+	}
 	address, err := resolve(ctx, r.Hosts[0].Name)
 	if err != nil {
 		return err

@@ -88,6 +88,8 @@ type run struct {
 	faults   []history.Fault
 	reshapes []history.Reshape
 	failures []string
+
+	telling sync.Mutex // see tellFailures
 }
 
 // Run makes the run and returns its report. An error says that it could not be made.
@@ -368,6 +370,9 @@ func (r *run) fail(err error) {
 	defer r.mu.Unlock()
 	first, _, _ := strings.Cut(err.Error(), " says:\n")
 	r.failures = append(r.failures, first)
+	if !r.first() {
+		go r.tellFailures()
+	}
 }
 
 // say prints a line of progress. A run is not given up because nobody is reading.

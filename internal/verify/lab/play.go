@@ -131,6 +131,9 @@ func (p *player) schedule(ctx context.Context) error {
 		p.in(ctx, &p.tasks, func(ctx context.Context) error {
 			at, err := when()
 			if err != nil {
+				if p.first() && p.clock() >= p.Plan.RunFor {
+					p.fail(fmt.Errorf("the event `%s` never struck: run_for ended before enough phones had moved", step.Action.Name()))
+				}
 				return err
 			}
 			return p.begin(ctx, step, at+step.At)

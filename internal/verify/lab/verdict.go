@@ -126,7 +126,7 @@ func (r *run) awaitBilled(ctx context.Context) error {
 	})
 }
 
-// merge needs the summary of every host with phones. One with only nodes adds only their cost.
+// merge needs the summary of every host with phones. One with only nodes adds their cost, and its failures.
 func (r *run) merge(ctx context.Context, own *check.Summary) (*check.Report, error) {
 	var needed, optional []int
 	for host := 1; host < len(r.Hosts); host++ {
@@ -140,15 +140,48 @@ func (r *run) merge(ctx context.Context, own *check.Summary) (*check.Report, err
 	if err != nil {
 		return nil, err
 	}
-	more, missing := collect[*check.Summary](ctx, r, "summary", optional, farewell)
-	if missing != nil {
+	if _, missing := collect[json.RawMessage](ctx, r, "summary", optional, farewell); missing != nil {
 		r.say("`cost` leaves out some hosts: %v", missing)
 	}
-	summaries = append(summaries, more...)
+	for _, host := range optional {
+		summary, err := meet.Peek[check.Summary](ctx, r.board, noteOf("summary", host))
+		if err == nil && summary == nil {
+			var failures []string
+			failures, err = r.failuresOf(ctx, host)
+			summary = check.Absent(own.Run, failures)
+		}
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, summary)
+	}
 	if err := r.keepSummaries(summaries); err != nil {
 		return nil, err
 	}
 	return check.Merge(append([]*check.Summary{own}, summaries...))
+}
+
+// failuresOf returns what a host has told the first of, in this life or an earlier one.
+func (r *run) failuresOf(ctx context.Context, host int) ([]string, error) {
+	failures, err := meet.Peek[[]string](ctx, r.board, noteOf("failures", host))
+	if failures == nil {
+		return nil, err
+	}
+	return *failures, err
+}
+
+// tellFailures keeps this host's failures on the board, where they outlast it.
+func (r *run) tellFailures() {
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	r.mu.Lock()
+	failures := slices.Clone(r.failures)
+	r.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), hostPatience)
+	defer cancel()
+	if meet.Post(ctx, r.board, noteOf("failures", r.HostIndex), failures) == nil { // otherwise only its summary has them
+		r.say("the first host has been told")
+	}
 }
 
 // keepSummaries saves the other hosts' summaries in the history, for `baton check`.

@@ -45,8 +45,27 @@ func collect(into map[string]float64, path string, v reflect.Value) {
 	}
 }
 
+// unfinished says how many of the things that a field times never ended, if any. Their times are
+// not in it, so it cannot show that an upper bound held.
+func (s *Summary) unfinished(field string) string {
+	distribution, figure, _ := strings.Cut(field, ".")
+	var count uint64
+	var what string
+	switch {
+	case figure == "count":
+	case distribution == "attach_ms":
+		count, what = s.Unanswered, "attaches"
+	case distribution == "reshape_s":
+		count, what = uint64(len(s.Run.Reshapes))-reshapeTimes(s.Run.Reshapes).Count, "reshapes"
+	}
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprint(count, " ", what)
+}
+
 // expect judges the scenario's bounds.
-func (r *Report) expect(bounds map[string]history.Bound) error {
+func (r *Report) expect(bounds map[string]history.Bound, s *Summary) error {
 	values := r.values()
 	r.Expect = []Expectation{}
 	for _, field := range slices.Sorted(maps.Keys(bounds)) {
@@ -60,6 +79,8 @@ func (r *Report) expect(bounds map[string]history.Bound) error {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s is %.10g, below the expected %.10g", field, value, *e.Min))
 		case e.Max != nil && value > *e.Max:
 			r.Failures = append(r.Failures, fmt.Sprintf("%s is %.10g, above the expected %.10g", field, value, *e.Max))
+		case e.Max != nil && s.unfinished(field) != "":
+			r.Failures = append(r.Failures, fmt.Sprintf("%s is expected to be at most %.10g, and %s never finished", field, *e.Max, s.unfinished(field)))
 		default:
 			e.Held = true
 		}

@@ -13,14 +13,14 @@ import (
 	"baton/internal/verify/lab/history"
 )
 
-// Merge makes the report of a run from the summary of each of its hosts. One that had no crowds may be missing.
+// Merge makes the report of a run from the summary of each of its hosts.
 func Merge(hosts []*Summary) (*Report, error) {
 	if len(hosts) == 0 {
 		return nil, errors.New("there is no summary to report on")
 	}
 	run := &hosts[0].Run
-	if want := max(run.Hosts, 1); len(hosts) > want {
-		return nil, fmt.Errorf("the run had %d hosts, but there are summaries of %d", want, len(hosts))
+	if want := max(run.Hosts, 1); len(hosts) != want {
+		return nil, fmt.Errorf("the run had %d hosts, but there are summaries of %d; the first host's directory has them all, in history/%s", want, len(hosts), HostsDir)
 	}
 	all, cost := newSummary(run), Cost{}
 	for i, host := range hosts {
@@ -42,11 +42,17 @@ func Merge(hosts []*Summary) (*Report, error) {
 		r.Failures = append(r.Failures, host.Run.Failures...)
 	}
 	r.judgePromises()
-	if err := r.expect(run.Expect); err != nil {
+	if err := r.expect(run.Expect, all); err != nil {
 		return nil, err
 	}
 	r.Passed = len(r.Failures) == 0
 	return r, nil
+}
+
+// Absent stands in for the summary of a host with no crowds that did not see the end of a run.
+func Absent(run history.Run, failures []string) *Summary {
+	run.Crowds, run.Cost, run.Failures = nil, history.Cost{}, failures
+	return newSummary(&run)
 }
 
 func (c *Cost) add(o history.Cost) {
@@ -80,7 +86,7 @@ func (s *Summary) report() *Report {
 		Promises:       s.Promises,
 		Sessions:       Sessions{s.Reattached, milliseconds(s.LongestOutage), s.StaleMessages},
 		Prepaid:        Prepaid{s.OverspentBytes},
-		Attach:         Attach{attaches, ratio(float64(attaches), periods(s.Attaching).total().Seconds()), s.Unattached},
+		Attach:         Attach{attaches, ratio(float64(attaches), periods(s.Attaching).total().Seconds()), s.Unattached, s.Unanswered},
 		AttachMs:       distribution(&s.AttachTimes),
 		ReshapeS:       reshapeTimes(s.Run.Reshapes),
 		RevocationMs:   distribution(&s.Revocation),

@@ -155,6 +155,8 @@ type Attach struct {
 	PerS  float64 `json:"per_s"` // over the time in which an attach was under way
 	// Unfinished counts the phones that were still trying at the end.
 	Unfinished uint64 `json:"unfinished"`
+	// Unanswered counts those of them that had been trying for over a second, and were not barred.
+	Unanswered uint64 `json:"unanswered"`
 }
 
 // Usage compares the phones' counts with the billing export.

@@ -36,6 +36,7 @@ func (l *life) judgeSessions() {
 
 func (l *life) countAttaches() {
 	began, had, asked, lost := forever, false, false, false
+	var refusal session.Cause
 	for _, e := range l.events {
 		switch e.Kind {
 		case history.Attach:
@@ -48,6 +49,7 @@ func (l *life) countAttaches() {
 			}
 		case history.Refused:
 			l.out.Refusals[e.Cause.String()]++
+			refusal = e.Cause
 		case history.Attached:
 			if had && (lost || !asked) {
 				l.out.Reattached++
@@ -56,10 +58,14 @@ func (l *life) countAttaches() {
 			l.out.AttachTimes.Add(attach.length())
 			l.out.Attaching = append(l.out.Attaching, attach)
 			began, had, asked, lost = forever, true, false, false
+			refusal = session.CauseNone
 		}
 	}
 	if began != forever {
 		l.out.Unattached++
+		if l.world.settled.Sub(began) > strandedAfter && refusal != session.CauseBarred {
+			l.out.Unanswered++
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ type Summary struct {
 
 	Reattached     uint64            `json:"reattached"`
 	Unattached     uint64            `json:"unattached"`
+	Unanswered     uint64            `json:"unanswered"`
 	StaleMessages  uint64            `json:"stale_messages"`
 	OverspentBytes uint64            `json:"overspent_bytes"`
 	LongestOutage  time.Duration     `json:"longest_outage_ns"`
@@ -131,6 +132,7 @@ func (s *Summary) merge(o *Summary) error {
 	s.Holdings = append(s.Holdings, o.Holdings...)
 	s.Reattached += o.Reattached
 	s.Unattached += o.Unattached
+	s.Unanswered += o.Unanswered
 	s.StaleMessages += o.StaleMessages
 	s.OverspentBytes += o.OverspentBytes
 	s.LongestOutage = max(s.LongestOutage, o.LongestOutage)

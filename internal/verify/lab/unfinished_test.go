@@ -1,0 +1,45 @@
+package lab_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestAFaultThatNeverStrikesFailsTheRun(t *testing.T) {
+	t.Parallel()
+	r := start(t, "tiny.yaml", "--set", "run_for=1s", "--set",
+		"events=[{at: 1s, move: {from: plane-1, to: plane-2, window: 3s}}, {when: {moved: 100%}, kill: {core: plane-2}}]")
+	if failures := strings.Join(r.report(1).Failures, "\n"); !strings.Contains(failures, "`kill` never struck") {
+		t.Errorf("the failures are %q", failures)
+	}
+}
+
+func TestACrashOutlastsItsHost(t *testing.T) {
+	t.Parallel()
+	net := "127." + strconv.Itoa(1+rand.N(250)) + "." + strconv.Itoa(rand.N(250))
+	hosts, port := strings.ReplaceAll("N.1=phones,N.2=nodes,N.3=nodes,N.4=nodes", "N", net), strconv.Itoa(10000+rand.N(6000))
+	host := func(i int) *labRun {
+		return start(t, "tiny.yaml", "--set", "federation.replicas=3", "--set", "run_for=8s", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i))
+	}
+	all := []*labRun{host(0), host(1), host(2), host(3)}
+	all[3].await("move 40 phones")
+	its := slices.Concat(all[3].children("plane-2.0.0"), all[3].children("plane-2.0.1"), all[3].children("plane-2.0.2"))
+	if err := syscall.Kill(its[0], syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	all[3].await("the first host has been told")
+	if err := all[3].cmd.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	all[3].exit(-1)
+	all[3] = host(3)
+	for _, r := range all {
+		if failures := strings.Join(r.report(1).Failures, "\n"); !strings.Contains(failures, "ended by itself") {
+			t.Errorf("the failures are %q", failures)
+		}
+	}
+}
