@@ -79,7 +79,7 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		stage, err := b.Stage(cmd.Context(), c)
+		stage, err := b.Stage(cmd.Context(), c, *dir)
 		if err != nil {
 			return err
 		}
@@ -92,7 +92,7 @@ func restoreCommand() *cobra.Command {
 				return fmt.Errorf("the restore is unfinished; run it again: %w", err)
 			}
 		}
-		if err := b.OpenHomes(cmd.Context(), c); err != nil {
+		if err := b.OpenHomes(cmd.Context(), c, *dir); err != nil {
 			return fmt.Errorf("everything is loaded, but a home is still closed; run the restore again: %w", err)
 		}
 		if b.Records > 0 {

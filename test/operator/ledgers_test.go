@@ -198,3 +198,19 @@ func TestAnImportThatIsRepeatedAfterARestoreReissuesNoSQN(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeThatIsLostAfterARestoreIsNotRestoredAgain(t *testing.T) {
+	t.Parallel()
+	old := start(t, "--planes", "0", "--replicas", "1")
+	old.provision(8)
+	dir := old.backUp()
+	s := old.successor(dir)
+	s.ok("restore", dir)
+	for _, home := range []string{"ground-2.0", "ground-1.0"} {
+		s.ok("down")
+		must(t, os.RemoveAll(filepath.Join(s.dir, "data", home+".0")))
+		must(t, os.RemoveAll(filepath.Join(s.dir, "run")))
+		s.ok("up", "--first-start", "--wait", "40s")
+		s.says(2, "ground-2.0 has lost its state", "restore", dir)
+	}
+}

@@ -12,6 +12,7 @@ import (
 // desk is what a home keeps for the operator's requests alone.
 type desk struct {
 	closed       bool // see restore.go
+	loaded       bool // a restore has reached it
 	planRevision uint64
 	cursors      []admin.Cursor // see consumers.go
 	cursorsKept  bool           // one has been committed under the present rules
@@ -53,6 +54,7 @@ func (d *desk) past(imsi session.IMSI) *past {
 
 func (d *desk) code(c *wire.Codec) {
 	c.Bool(&d.closed)
+	c.Bool(&d.loaded)
 	wire.Int(c, &d.planRevision)
 	wire.List(c, &d.cursors, (*admin.Cursor).Code)
 	c.Bool(&d.cursorsKept)
@@ -90,5 +92,5 @@ func (d *desk) knowsEditsFrom(number, operations uint64) bool {
 
 // Info says whether the shard is closed, and how far its plans have come.
 func (s *State) Info() admin.HomeInfo {
-	return admin.HomeInfo{Closed: s.desk.closed, PlanRevision: s.desk.planRevision, PlanDigest: s.planDigest()}
+	return admin.HomeInfo{Closed: s.desk.closed, Loaded: s.desk.closed && s.desk.loaded, PlanRevision: s.desk.planRevision, PlanDigest: s.planDigest()}
 }

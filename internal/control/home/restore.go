@@ -16,6 +16,7 @@ func (s *State) Load(r *admin.Load) (*admin.Results, error) {
 	if !s.desk.closed {
 		return nil, admin.Refusal{Reason: "it has been restored already, and is in use"}
 	}
+	s.desk.loaded = true
 	if s.desk.planRevision == 0 { // or else the first home is open, and has set a plan since
 		for _, p := range r.Plans {
 			s.storePlan(p)

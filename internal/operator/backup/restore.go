@@ -1,15 +1,22 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/base/durable"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
@@ -18,6 +25,10 @@ import (
 
 // The homes of a successor start closed. A restore loads them all, and only then opens any. So a run that
 // finds one open knows that everything has been loaded, and a run that finds none open can load it all again.
+// A home that loses its disks later starts closed too. It must not be loaded with margins that have been used since,
+// so a file in the federation's directory remembers the load even if every home has forgotten it.
+
+const loadedFile = "restored"
 
 const (
 	batchSize    = 2500      // small enough that a shard applies one without a stall
@@ -45,13 +56,13 @@ type Stage int
 
 // The stages.
 const (
-	Closed     Stage = iota // every home is
-	PartlyOpen              // so everything is loaded
+	Closed  Stage = iota // every home is, and may lack something
+	Opening              // everything is loaded
 	Restored
 )
 
-// Stage checks that the federation was made for the backup, and asks its homes.
-func (b *Backup) Stage(ctx context.Context, c *client.Client) (Stage, error) {
+// Stage checks that the federation in dir was made for the backup, and asks its homes.
+func (b *Backup) Stage(ctx context.Context, c *client.Client, dir string) (Stage, error) {
 	t := c.Topology()
 	switch {
 	case t.Restore.Backup != b.ID:
@@ -59,7 +70,12 @@ func (b *Backup) Stage(ctx context.Context, c *client.Client) (Stage, error) {
 	case !t.Restore.StartsClosed:
 		return 0, errors.New("an earlier release made this federation, which may be in use; to restore again, make a new one with `baton init --from-backup`")
 	}
-	open := 0
+	mark, err := os.ReadFile(filepath.Join(dir, loadedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	var open int
+	var empty []string
 	for _, home := range t.GroundShards {
 		info, err := c.Home(ctx, home)
 		if err != nil {
@@ -67,19 +83,29 @@ func (b *Backup) Stage(ctx context.Context, c *client.Client) (Stage, error) {
 		}
 		if !info.Closed {
 			open++
+		} else if !info.Loaded {
+			empty = append(empty, t.ShardName(home))
 		}
 	}
-	switch open {
-	case 0:
-		return Closed, nil
-	case len(t.GroundShards):
+	switch {
+	case open == len(t.GroundShards):
 		return Restored, nil
+	case open == 0 && !bytes.Equal(mark, markOf(t)):
+		return Closed, nil
+	case len(empty) > 0:
+		return 0, fmt.Errorf("this federation was restored before, and %s has lost its state since; loading it again would issue SQNs and record ids twice, "+
+			"so put its disks back, or make a new federation with `baton init --from-backup`", strings.Join(empty, ", "))
 	}
-	return PartlyOpen, nil
+	return Opening, nil
 }
 
-// OpenHomes ends the restore. Everything must have been loaded.
-func (b *Backup) OpenHomes(ctx context.Context, c *client.Client) error {
+func markOf(t *federation.Topology) []byte { return fmt.Appendln(nil, "generation", t.Generation) }
+
+// OpenHomes ends the restore of the federation in dir. Everything must have been loaded.
+func (b *Backup) OpenHomes(ctx context.Context, c *client.Client, dir string) error {
+	if err := durable.WriteFile(filepath.Join(dir, loadedFile), markOf(c.Topology()), 0o644); err != nil {
+		return err
+	}
 	serial := b.Serial
 	if b.Format != format {
 		serial = unknownSerial

@@ -16,6 +16,8 @@ type GetHome struct{}
 // HomeInfo answers GetHome.
 type HomeInfo struct {
 	Closed bool `json:"closed,omitempty"`
+	// Loaded says that the shard is closed, and has had some of a backup.
+	Loaded bool `json:"loaded,omitempty"`
 	// PlanRevision counts the DefinePlans that have reached the shard.
 	PlanRevision uint64 `json:"plan_revision,omitempty"`
 	// PlanDigest is the same at homes that have the same plans.
