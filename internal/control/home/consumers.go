@@ -8,7 +8,11 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-const maxConsumers = 16
+const (
+	maxConsumers = 16
+	// maxForgotten names are refused a cursor. An older one would be a consumer again, which keeps records and loses none.
+	maxForgotten = 256
+)
 
 // consumers returns the cursors of the ledger's consumers. Earlier releases had one, whose cursor is the ledger's own.
 func (s *State) consumers(kept billing.Page) []admin.Cursor {
@@ -48,14 +52,19 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 		return ledger.Commit(r.Position)
 	}
 	cursors, name := s.consumers(kept), cmp.Or(r.Consumer, admin.DefaultConsumer)
+	others := slices.DeleteFunc(slices.Clone(s.desk.forgotten), func(n string) bool { return n == name })
 	switch i := placeOf(cursors, name); {
 	case r.Forget:
+		s.desk.forgotten = append(others[max(len(others)+1-maxForgotten, 0):], name)
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
 	case i >= 0:
 		cursors[i].Position, cursors[i].Reserved = max(cursors[i].Position, r.Position), cursors[i].Reserved && r.Reserve
+	case len(others) < len(s.desk.forgotten) && !r.Reserve:
+		return admin.Refusal{Reason: "this consumer has been forgotten; to begin it again give --take-over, or send a cursor with `reserve`"}
 	case len(cursors) == maxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:
+		s.desk.forgotten = others
 		cursors = append(cursors, admin.Cursor{Consumer: name, Position: max(r.Position, kept.Committed), Reserved: r.Reserve})
 	}
 	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {

@@ -16,6 +16,7 @@ type desk struct {
 	planRevision uint64
 	cursors      []admin.Cursor // see consumers.go
 	cursorsKept  bool           // one has been committed under the present rules
+	forgotten    []string       // the latest consumers to have been ended
 	pasts        []*past        // in the order in which they were made
 	pastOf       table.Table[uint64, *past]
 	claims       claims
@@ -58,6 +59,7 @@ func (d *desk) code(c *wire.Codec) {
 	wire.Int(c, &d.planRevision)
 	wire.List(c, &d.cursors, (*admin.Cursor).Code)
 	c.Bool(&d.cursorsKept)
+	wire.List(c, &d.forgotten, func(name *string, c *wire.Codec) { c.String(name) })
 	d.claims.code(c)
 	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
 		if c.Reading() {

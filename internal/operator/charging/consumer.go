@@ -74,7 +74,7 @@ func (c *Consumer) run(ctx context.Context, src Source, store string, keys []str
 	return records, err
 }
 
-// survey learns the consumers. A store that is new also has the ledgers keep their records for it, before it has a position in any.
+// survey learns the consumers. A store that is new, or takes over, also has the ledgers keep their records for it, before it has a position in any.
 func (r *round) survey(ctx context.Context) {
 	_, _ = eachLedger(r.src, func(home session.ShardID) (uint64, error) { // a home that fails here gets a longer try, and is named, in the round itself
 		ctx, cancel := context.WithTimeout(ctx, surveyLimit)
@@ -85,7 +85,7 @@ func (r *round) survey(ctx context.Context) {
 			r.begun[cursor.Consumer] = r.begun[cursor.Consumer] || !cursor.Reserved
 		}
 		r.mu.Unlock()
-		if err == nil && r.fresh && !lists(at, r.name()) {
+		if err == nil && (r.fresh || r.TakeOver) && !lists(at, r.name()) {
 			err = r.src.ReserveLedger(ctx, home, r.name())
 		}
 		return 0, err

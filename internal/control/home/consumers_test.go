@@ -1,0 +1,18 @@
+package home
+
+import (
+	"testing"
+
+	"baton/internal/control/billing"
+	"baton/internal/protocol/admin"
+)
+
+func TestAForgottenConsumerStaysSoUntilItIsBegunAgain(t *testing.T) {
+	f, ledger := newFixture(t), &billing.Ledger{}
+	cursor := &admin.CommitLedger{Consumer: "trial"}
+	f.require(f.CommitLedger(ledger, cursor) == nil && f.CommitLedger(ledger, &admin.CommitLedger{Consumer: "trial", Forget: true}) == nil, "it cannot begin and end")
+	for _, s := range []*State{f.reopened(), f.State} {
+		f.require(s.CommitLedger(ledger, cursor) != nil && len(s.ReadLedger(ledger, &admin.ReadLedger{}).Cursors) == 0, "a late cursor has revived it")
+		f.require(s.CommitLedger(ledger, &admin.CommitLedger{Consumer: "trial", Reserve: true}) == nil && s.CommitLedger(ledger, cursor) == nil, "it cannot begin again")
+	}
+}
