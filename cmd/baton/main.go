@@ -6,11 +6,14 @@ import (
 	"crypto/fips140"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"baton/internal/base/spool"
 )
 
 // commands holds the constructor of every top-level command; each file adds its own.
@@ -19,6 +22,14 @@ var commands []func() *cobra.Command
 // errVerdict ends the program with status 1: it ran, and the answer was no.
 // The command has already said why. Every other error is status 2.
 var errVerdict = errors.New("a check failed")
+
+// spooled returns the log of a command that serves. A reader that stalls or ends then costs only lines.
+func spooled(w io.Writer, lostFormat string) io.Writer {
+	signal.Ignore(syscall.SIGPIPE)
+	log := spool.New(w, lostFormat+"\n")
+	cobra.OnFinalize(log.Flush)
+	return log
+}
 
 func main() { os.Exit(run()) }
 

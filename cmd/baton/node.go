@@ -90,7 +90,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 func (f *nodeFlags) options() (o node.Options, err error) {
 	o = node.Options{
 		DataDir: f.data, FirstStart: f.firstStart, FS: vfs.Default, WallClock: time.Now,
-		Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", f.name),
+		Log: slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", f.name),
 	}
 	o.Topology, err = node.StartingTopology(filepath.Join(f.dir, federation.FileName), f.data)
 	if err != nil {

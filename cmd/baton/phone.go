@@ -81,7 +81,9 @@ func placeFlags(cmd *cobra.Command, name string) *tunnel.Place {
 }
 
 // narrator prints what happens while a command runs, with the time.
-func narrator(cmd *cobra.Command) *log.Logger { return log.New(cmd.OutOrStdout(), "", log.Ltime) }
+func narrator(cmd *cobra.Command) *log.Logger {
+	return log.New(spooled(cmd.OutOrStdout(), "%d lines were lost"), "", log.Ltime)
+}
 
 func (o *phoneOptions) sim(t *federation.Topology, path string) (sim phone.SIM, err error) {
 	text, err := os.Open(path)
