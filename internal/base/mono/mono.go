@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Time is nanoseconds on the machine's raw monotonic clock. Processes on one
+// Time is nanoseconds on the machine's raw monotonic clock, and of its suspends. Processes on one
 // machine agree on it; times from different machines are unrelated.
 type Time int64
 
@@ -25,11 +25,13 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
 // Now reads the clock. It is the oscillator's own, since leases need clocks whose rates agree to 0.1%,
 // and NTP may slew the ordinary monotonic clock, which Go's is, by 8%.
-func Now() Time {
+func Now() Time { return read(unix.CLOCK_MONOTONIC_RAW).Add(machine.total()) }
+
+func read(clock uintptr) Time {
 	var ts unix.Timespec
-	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC_RAW, uintptr(unsafe.Pointer(&ts)), 0)
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clock, uintptr(unsafe.Pointer(&ts)), 0)
 	if errno != 0 {
-		panic("mono: no raw monotonic clock: " + errno.Error())
+		panic("mono: a clock cannot be read: " + errno.Error())
 	}
 	return Time(ts.Nano())
 }

@@ -13,7 +13,7 @@ func TestNowIsTheClockThatNothingSlews(t *testing.T) {
 		if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &ts); err != nil {
 			t.Fatal(err)
 		}
-		return Time(ts.Nano())
+		return Time(ts.Nano()).Add(machine.total())
 	}
 	if before, now, after := raw(), Now(), raw(); now < before || now > after {
 		t.Errorf("it reads %d, between %d and %d", now, before, after)
