@@ -135,6 +135,8 @@ func (f *follower) checkPlace(t *federation.Topology) error {
 		return errors.New("this node's credentials have been revoked or renewed")
 	case now.Reached() != was.Reached() && (now.Bound() != was.Bound() || now.MovedFrom != nil || was.MovedFrom != nil):
 		return fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())
+	case now.Incarnation != was.Incarnation:
+		return fmt.Errorf("the federation file has moved this node since this process started; start it again at %s", now.Reached())
 	}
 	return nil
 }

@@ -76,6 +76,8 @@ type State struct {
 	Vote uint64   // Raft's identifier of the replica voted for in Term, or zero
 	Base Position // the snapshot that the log starts from, or zero
 	Last uint64   // the log is the entries after Base.Index, up to this index
+	// Incarnations has the highest known of each peer, and the last in which this replica has recovered.
+	Incarnations Incarnations
 }
 
 // Snapshot is a Machine's state after the entry at Position.
@@ -107,9 +109,14 @@ type Saved struct {
 // Config places a replica in its shard.
 type Config struct {
 	Index, Count int
-	// FirstStart allows an empty disk to found the shard. It has no effect on
-	// a disk that holds state, or where peers remember this replica.
+	// Incarnation must be higher than that of any other process which may still run as this replica.
+	Incarnation uint32
+	// FirstStart allows an empty disk to found the shard, once every peer has answered. It has
+	// no effect on a disk that holds state, or where a peer remembers this replica.
 	FirstStart bool
+	// KnownNew has a first start go ahead on a majority. It is off because an operator cannot be sure that the shard is new. The
+	// simulation is, and turns it on: its scripted runs all begin with that founding. See journal/bug-137-first-start-outruns-a-peer.md.
+	KnownNew bool
 	// Rand must not yield the same bytes in two lives of a replica.
 	Rand io.Reader
 	// Log may be nil.
@@ -130,6 +137,9 @@ type Status struct {
 	// Quorum means Leading, and that a quorum with working disks has
 	// acknowledged, in this term, something sent within QuorumWindow.
 	Quorum bool
+	// ConfirmedAt is a time at which no later leader had been elected, or zero unless Leading.
+	// Quorum does not show that of the present, since leadership can be passed on at once.
+	ConfirmedAt mono.Time
 	// ForwardUntil is when this replica must stop acting on its Machine's state.
 	ForwardUntil mono.Time
 	// Applied is the index of the last entry that the Machine reflects.

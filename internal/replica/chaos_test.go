@@ -47,6 +47,7 @@ func endure(w *world, trustDisks bool, length time.Duration, inject func(*faults
 		inject(&f)
 	}
 	f.heal()
+	w.haunted = 0
 	w.run(5 * time.Second)
 	if !w.until(time.Minute, w.healthy) {
 		w.violate("the shard did not heal\n%s", w)

@@ -63,7 +63,7 @@ func (r *Replica) noteSynced(leader int, synced Position) {
 // then that life may still run and forward, so it must be the first to know of a commit.
 func (r *Replica) commitOrphans(now mono.Time) {
 	d, partner := &r.pair.doubt, r.pair.partner
-	if d.syncedBy == r.peers[partner].life || d.synced.Term != r.state.Term || d.stored.Term != r.state.Term {
+	if d.syncedBy == r.peers[partner].life || r.outlivesPartner(partner) || d.synced.Term != r.state.Term || d.stored.Term != r.state.Term {
 		return
 	}
 	last := Position{min(d.synced.Index, d.stored.Index), r.state.Term}

@@ -41,6 +41,7 @@ type election struct {
 	graced              bool
 	preferred           Voters
 	succession          succession
+	headway             headway // zero unless it leads
 }
 
 // eager reports whether this replica need not wait for a leader to fall silent.
@@ -85,7 +86,7 @@ func (r *Replica) noteChanges(now mono.Time, was State, role raft.StateType, lea
 		r.succeed(now)
 	}
 	if role == raft.StateLeader && r.role != role {
-		r.election.succession.last = r.life
+		r.election.succession.last, r.election.headway = r.life, headway{}
 	}
 	if r.leader >= 0 && (r.leader != leader || r.state.Term != was.Term) {
 		r.counts.leaderChanges++
@@ -144,4 +145,7 @@ func (r *Replica) tick(now mono.Time) {
 	}
 	r.node.Tick()
 	r.collect(now)
+	if r.role == raft.StateLeader {
+		r.watchHeadway(now)
+	}
 }

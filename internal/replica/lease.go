@@ -35,6 +35,9 @@ type lease struct {
 	waiting  []permit
 	echo     stamp  // the leader's latest, to acknowledge
 	reported uint64 // the applied index that the leader was last told
+	prompt   bool   // a pulse is due at once: from a leader to every follower, or back
+	// shadowedUntil is when every lease of an earlier incarnation has ended.
+	shadowedUntil mono.Time
 
 	quorumAt stamp // as leader: when it sent what a quorum has acknowledged
 	settled  uint64
@@ -50,6 +53,7 @@ type follower struct {
 	diskLag time.Duration
 	// recovering means that it has restarted, and its new life has yet to follow.
 	recovering bool
+	shadowed   bool
 	// steadySince is since when it has kept up at every heartbeat, or zero.
 	steadySince mono.Time
 	// permits cover every lease that the follower may hold, oldest first.
@@ -93,15 +97,15 @@ func (r *Replica) hasQuorum(now mono.Time) bool {
 
 // able reports whether this replica could acknowledge entries in its term.
 func (r *Replica) able(now mono.Time) bool {
-	return r.writer.durableTerm == r.state.Term && r.writer.stall(now) <= diskDead
+	return r.writer.durableState.Term == r.state.Term && r.writer.stall(now) <= diskDead
 }
 
 // sendPulse sends the state of the lease protocol, with m if it is not nil.
 func (r *Replica) sendPulse(now mono.Time, to int, m *pb.Message) {
-	p := pulse{term: r.state.Term, raft: m}
+	p := pulse{term: r.state.Term, raft: m, shadowed: now < r.lease.shadowedUntil, incarnations: r.state.Incarnations}
 	switch f := &r.peers[to].follower; {
 	case r.role == raft.StateLeader:
-		p.sent, p.unrest = r.stamp(now), r.election.succession.unrest
+		p.sent, p.unrest, p.prompt = r.stamp(now), r.election.succession.unrest, r.lease.prompt && m == nil
 		if r.writer.durable.Term == r.state.Term {
 			p.synced = r.writer.durable.Index
 		}
@@ -131,14 +135,14 @@ func (r *Replica) receivePulse(now mono.Time, from int, p *pulse) {
 	switch f := &r.peers[from].follower; {
 	case r.role == raft.StateLeader:
 		r.election.succession.heard(r.peers[from].life)
-		f.heardAt, f.diskLag, f.recovering = now, p.lag, false
+		f.heardAt, f.diskLag, f.recovering, f.shadowed = now, p.lag, false, p.shadowed
 		f.acked, f.applied = max(f.acked, p.echo), max(f.applied, p.index)
 		if p.sent > f.asked {
 			f.asked, f.askedAt = p.sent, now
 		}
 	case from == r.leader:
 		r.election.succession = succession{unrest: p.unrest, last: r.peers[from].life}
-		r.lease.echo = max(r.lease.echo, p.sent)
+		r.lease.echo, r.lease.prompt = max(r.lease.echo, p.sent), r.lease.prompt || p.prompt
 		r.noteSynced(from, Position{p.synced, p.term})
 		if p.echo != 0 {
 			r.lease.offer(permit{p.index, r.timeOf(p.echo).Add(ForwardLease - p.lag)})
@@ -170,6 +174,9 @@ func (r *Replica) updateLease(now mono.Time) {
 }
 
 func (r *Replica) updateQuorum(now mono.Time) {
+	if r.election.headway.stuck() {
+		return
+	}
 	var room [MaxCount]stamp
 	acks := room[:r.cfg.Count]
 	for i := range acks {
@@ -193,7 +200,11 @@ func (r *Replica) updateSettled(now mono.Time) {
 		for len(f.permits) > 0 && f.permits[0].until <= now {
 			f.permits = f.permits[1:]
 		}
-		if i != r.cfg.Index && len(f.permits) > 0 {
+		switch own := i == r.cfg.Index; {
+		case len(f.permits) == 0:
+		case f.shadowed, own && now < r.lease.shadowedUntil:
+			settled = min(settled, f.permits[0].index)
+		case !own:
 			settled = min(settled, max(f.applied, f.permits[0].index))
 		}
 	}

@@ -21,6 +21,8 @@ type Voters uint8
 // Has reports whether the replica with that index is in the set.
 func (v Voters) Has(index int) bool { return v>>index&1 == 1 }
 
+func (v Voters) count() int { return bits.OnesCount8(uint8(v)) }
+
 const (
 	// pairedCount is the size of shard that votes replicas out. A larger one recovers a
 	// restarted replica without a dead one, through a leader that a majority confirms.
@@ -62,7 +64,7 @@ func (r *Replica) noteAppended(now mono.Time, entries []*pb.Entry) {
 			continue
 		}
 		r.logged = voters
-		if bits.OnesCount8(uint8(voters)) == 2 && voters.Has(r.cfg.Index) && voters.Has(r.leader) {
+		if voters.count() == 2 && voters.Has(r.cfg.Index) && voters.Has(r.leader) {
 			r.bind(now, positionOf(e), voters)
 			r.pair.pledgeFrom = now.Add(probeFor)
 		} else {

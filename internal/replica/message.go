@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -113,8 +114,18 @@ func (p *Position) Code(c *wire.Codec) {
 	wire.Int(c, &p.Term)
 }
 
+// Code implements wire.Coder.
+func (n *Incarnations) Code(c *wire.Codec) {
+	for i := range n {
+		wire.Int(c, &n[i])
+	}
+}
+
 // hello proves that its sender is alive by echoing the receiver's nonce.
-type hello struct{ nonce, echo uint64 }
+type hello struct {
+	nonce, echo uint64
+	mine, yours uint32 // the sender's incarnation, and the highest that it knows of the receiver
+}
 
 func (*hello) kind() kind { return kindHello }
 
@@ -122,6 +133,8 @@ func (*hello) kind() kind { return kindHello }
 func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.nonce)
 	wire.Int(c, &h.echo)
+	wire.Int(c, &h.mine)
+	wire.Int(c, &h.yours)
 }
 
 // pulse is the lease protocol. It rides on every Raft message, and travels
@@ -138,8 +151,12 @@ type pulse struct {
 	synced uint64
 	// lag is the age of a leader's quorum, or how slow a follower's disk is.
 	lag    time.Duration
-	unrest unrest      // from a leader
-	raft   *pb.Message // may be nil
+	unrest unrest // from a leader
+	prompt bool   // from a leader: answer at once
+	// shadowed means that an earlier incarnation of a follower may still forward, with less applied.
+	shadowed     bool
+	incarnations Incarnations
+	raft         *pb.Message // may be nil
 }
 
 func (*pulse) kind() kind { return kindPulse }
@@ -152,7 +169,23 @@ func (p *pulse) Code(c *wire.Codec) {
 	wire.Int(c, &p.index)
 	wire.Int(c, &p.synced)
 	wire.Int(c, &p.lag)
-	wire.Int(c, &p.unrest)
+	// Every message has these, and they are nearly always zero, so they share one byte.
+	moved := p.incarnations != Incarnations{}
+	flags, packed := [...]*bool{&p.prompt, &p.shadowed, &moved}, uint8(p.unrest)
+	for _, flag := range flags {
+		if packed <<= 1; *flag {
+			packed |= 1
+		}
+	}
+	if wire.Int(c, &packed); c.Reading() {
+		for _, flag := range slices.Backward(flags[:]) {
+			*flag, packed = packed&1 != 0, packed>>1
+		}
+		p.unrest = unrest(packed)
+	}
+	if moved {
+		p.incarnations.Code(c)
+	}
 	if p.lag < 0 || p.unrest > maxUnrest {
 		c.Fail()
 	}
@@ -229,12 +262,18 @@ func (p *pledge) Code(c *wire.Codec) {
 }
 
 // query is a suspect's request for a peer's term and log.
-type query struct{ round uint64 }
+type query struct {
+	round    uint64
+	newcomer bool
+}
 
 func (*query) kind() kind { return kindQuery }
 
 // Code implements wire.Coder.
-func (q *query) Code(c *wire.Codec) { wire.Int(c, &q.round) }
+func (q *query) Code(c *wire.Codec) {
+	wire.Int(c, &q.round)
+	c.Bool(&q.newcomer)
+}
 
 // answer replies to a query.
 type answer struct {
@@ -247,6 +286,12 @@ type answer struct {
 	founding bool
 	// pledge is the entry under which the sender holds a pledge of the asker, or zero.
 	pledge Position
+	// owing means that an earlier incarnation of the asker may still hold one.
+	owing        bool
+	newcomer     bool
+	incarnations Incarnations
+	// again is not sent. It means that the same life had answered an earlier round.
+	again bool
 }
 
 func (*answer) kind() kind { return kindAnswer }
@@ -260,6 +305,9 @@ func (a *answer) Code(c *wire.Codec) {
 	c.Bool(&a.leading)
 	c.Bool(&a.founding)
 	a.pledge.Code(c)
+	c.Bool(&a.owing)
+	c.Bool(&a.newcomer)
+	a.incarnations.Code(c)
 }
 
 // fetch is a suspect's request for the entries between after and target.

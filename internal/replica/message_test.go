@@ -18,7 +18,7 @@ const peerLife = 7
 func samples(to life) (all [][]byte) {
 	entries := []*pb.Entry{raftEntry(Entry{Position: Position{3, 2}, Data: []byte("entry")}), raftEntry(Entry{Position: Position{4, 2}, Voters: 0b011})}
 	bodies := []body{
-		&hello{1, 2}, &pulse{term: 2, sent: 1, echo: 1, index: 1}, &query{1}, &answer{round: 1, term: 2, last: Position{3, 2}},
+		&hello{nonce: 1, echo: 2}, &pulse{term: 2, sent: 1, echo: 1, index: 1}, &query{round: 1}, &answer{round: 1, term: 2, last: Position{3, 2}},
 		&fetch{1, Position{1, 2}, Position{2, 2}}, &fetched{after: Position{2, 2}, entries: entries},
 		&pledge{Position{4, 2}, pledgeAsk, 1}, &pledge{Position{4, 2}, pledgeGive, 1}, &pledge{Position{4, 2}, pledgeRelease, 1},
 		&pull{1, 0}, &piece{pull{1, 0}, 1, Position{9, 2}, []fragment{{[]byte("chunk"), 0}}},

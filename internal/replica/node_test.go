@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"slices"
+	"strings"
 	"time"
 
 	"baton/internal/base/mono"
@@ -20,13 +21,14 @@ var crcTable = crc64.MakeTable(crc64.ECMA)
 
 // node is one machine: a replica's Machine, Network and Disk, and its clock.
 type node struct {
-	w       *world
-	index   int
-	replica *replica.Replica // nil while dead
-	disk    *memdisk.Disk
-	offset  time.Duration
-	ppm     int64 // how fast the clock runs
-	wakeAt  time.Duration
+	w           *world
+	index       int
+	incarnation uint32
+	replica     *replica.Replica // nil while dead
+	disk        *memdisk.Disk
+	offset      time.Duration
+	ppm         int64 // how fast the clock runs
+	wakeAt      time.Duration
 
 	pausedUntil         time.Duration
 	diskDelay           time.Duration
@@ -53,7 +55,7 @@ func (n *node) forwards() bool { return n.clock() < n.status().ForwardUntil }
 
 func (n *node) boot(firstStart bool) {
 	n.count, n.sum, n.pausedUntil, n.syncing, n.wakeAt = 0, 0, 0, false, -1
-	cfg := replica.Config{Index: n.index, Count: len(n.w.nodes), FirstStart: firstStart, Rand: n.w.source, LogBytes: n.w.logBytes}
+	cfg := replica.Config{Index: n.index, Count: len(n.w.nodes), Incarnation: n.incarnation, FirstStart: firstStart, Rand: n.w.source, LogBytes: n.w.logBytes}
 	var err error
 	if n.replica, err = replica.New(n.clock(), cfg, n.disk.Saved(), n, n, n); err != nil {
 		n.w.violate("replica %d cannot start: %v", n.index, err)
@@ -104,6 +106,10 @@ func (n *node) do(f func()) {
 	}
 	f()
 	next, err := n.replica.Flush(n.clock())
+	if err != nil && n == w.ghost && strings.Contains(err.Error(), "has moved this node") {
+		n.kill()
+		return
+	}
 	if err != nil {
 		w.violate("replica %d failed: %v", n.index, err)
 	}
@@ -157,6 +163,9 @@ func (n *node) Send(to int, bulk bool, data []byte) {
 	}
 	if n.status().Suspect && replica.RaftType(data) != "" {
 		w.violate("replica %d sent %s as a suspect", n.index, replica.RaftType(data))
+	}
+	if w.ghost != nil && n.index == w.ghost.index && (n == w.ghost) != w.haunted.Has(to) {
+		return
 	}
 	if w.cut[n.index][to] || w.intercept != nil && w.intercept(m) || w.rand.Float64() < w.loss {
 		return

@@ -17,6 +17,9 @@ import (
 // back, and nothing commits without it. It can therefore forward alone, and vouch for a
 // partner that restarts. The partner's new life is then bound like the old.
 //
+// A pledge is shorter by the time for which its giver's log has stood still. So a pair that saves nothing stops
+// forwarding as it would if one of the two had died.
+//
 // A binding has to end by itself, or a replica whose partner died could never go on with
 // a third that returns. Every quorum is two of the three either way, which is all that Raft needs.
 const (
@@ -31,17 +34,18 @@ const (
 
 // pair is this replica's side of its latest pair.
 type pair struct {
-	entry      Position // the one that named the voters
-	voters     Voters
-	partner    int
-	boundUntil mono.Time // zero once the binding has ended
-	heldUntil  mono.Time // the end of the partner's pledge
-	askAt      mono.Time
-	pledgeFrom mono.Time // it gives no pledge before this
-	inherited  bool      // from this replica's previous life, so entry is committed
-	leaving    bool      // this replica asks to be released
-	waived     bool      // it has released its partner, and takes no more pledges
-	doubt      doubt
+	entry       Position // the one that named the voters
+	voters      Voters
+	partner     int
+	incarnation uint32    // the partner's
+	boundUntil  mono.Time // zero once the binding has ended
+	heldUntil   mono.Time // the end of the partner's pledge
+	askAt       mono.Time
+	pledgeFrom  mono.Time // it gives no pledge before this
+	inherited   bool      // from this replica's previous life, so entry is committed
+	leaving     bool      // this replica asks to be released
+	waived      bool      // it has released its partner, and takes no more pledges
+	doubt       doubt
 }
 
 func (p *pair) bound() bool { return p.boundUntil != 0 }
@@ -58,6 +62,7 @@ func (r *Replica) bind(now mono.Time, entry Position, voters Voters) {
 		entry: entry, voters: voters, partner: (^(voters &^ (1 << r.cfg.Index))).missing(),
 		boundUntil: now.Add(pairingLimit), doubt: doubt{upTo: r.log.last().Index},
 	}
+	r.pair.incarnation = r.state.Incarnations[r.pair.partner]
 	r.setStanding(voters.missing(), pb.ConfChangeAddLearnerNode)
 }
 
@@ -88,7 +93,7 @@ func (r *Replica) shuns(from int, m *pb.Message) bool {
 
 // pledgeOf returns the entry under which this replica holds a pledge of another, or zero.
 func (r *Replica) pledgeOf(now mono.Time, index int) Position {
-	if index != r.pair.partner || now >= r.pair.heldUntil {
+	if index != r.pair.partner || now >= r.pair.heldUntil || r.outlivesPartner(index) {
 		return Position{}
 	}
 	return r.pair.entry
@@ -119,12 +124,16 @@ func (r *Replica) runPair(now mono.Time) (next mono.Time) {
 	r.send(p.partner, false, request, 0)
 	if now < p.heldUntil {
 		r.commitOrphans(now)
-		r.lease.offer(permit{max(r.commit, min(p.doubt.upTo, r.log.last().Index)), now.Add(ForwardLease)})
+		until := now.Add(min(ForwardLease, PairLease-r.standstill(now)))
+		r.lease.offer(permit{max(r.commit, min(p.doubt.upTo, r.log.last().Index)), until})
 	}
 	return min(p.askAt, p.boundUntil)
 }
 
 func (r *Replica) receivePledge(now mono.Time, from int, m *pledge) {
+	if r.outlivesPartner(from) {
+		return
+	}
 	p := &r.pair
 	current := p.bound() && m.entry == p.entry
 	partner := current && from == p.partner
@@ -139,7 +148,7 @@ func (r *Replica) receivePledge(now mono.Time, from int, m *pledge) {
 		case pledging && now < p.pledgeFrom:
 		case pledging:
 			p.boundUntil = now.Add(bindingTerm)
-			r.send(from, false, &pledge{m.entry, pledgeGive, m.asked}, 0)
+			r.send(from, false, &pledge{m.entry, pledgeGive, m.asked - min(m.asked-1, stamp(r.standstill(now)))}, 0)
 		case partner, r.recovery == nil: // any other suspect may have yet to inherit
 			r.send(from, false, &pledge{m.entry, pledgeRelease, m.asked}, 0)
 		}

@@ -10,12 +10,14 @@ import (
 //
 // Every message names the sender's life and the receiver's, and counts only if
 // both are current. A new life is recognised when it echoes a nonce that was
-// drawn after the previous one was recognised. Lives do not overlap, so that
-// makes it the later one, whatever the network has delayed or repeated.
+// drawn after the previous one was recognised. Lives of one incarnation do not overlap,
+// so that makes it the later one, whatever the network has delayed or repeated.
 type peer struct {
 	life  life // zero until one is recognised
 	lives int  // how many have been
 	nonce uint64
+	// answered is the first round of this replica's recovery that the life has answered, or zero.
+	answered uint64
 	// pulsedAt is when it last took part in Raft with this replica.
 	pulsedAt mono.Time
 
@@ -44,16 +46,23 @@ func (r *Replica) send(to int, bulk bool, b body, payload int) {
 
 func (r *Replica) sendHello(to int, echo uint64) {
 	p := &r.peers[to]
-	r.net.Send(to, false, encode(envelope{r.life, p.life, &hello{p.nonce, echo}}, 0))
+	r.net.Send(to, false, encode(envelope{r.life, p.life, &hello{p.nonce, echo, r.cfg.Incarnation, r.state.Incarnations[to]}}, 0))
 }
 
 // greet handles a hello, and replies until each side knows the other.
 func (r *Replica) greet(now mono.Time, from int, e envelope, h *hello) {
 	p := &r.peers[from]
+	r.learnIncarnation(now, r.cfg.Index, h.yours)
+	r.learnIncarnation(now, from, h.mine)
+	if h.mine < r.state.Incarnations[from] {
+		r.counts.stale++
+		r.sendHello(from, 0) // it stops when it reads this
+		return
+	}
 	met := e.from != p.life && h.echo == p.nonce
 	if met {
 		p.life, p.nonce, p.upload = e.from, r.nonce(), upload{}
-		p.lives++
+		p.lives, p.answered = p.lives+1, 0
 		p.follower.restarted()
 		if r.download != nil && r.download.from == from && r.download.write == 0 {
 			r.download = nil

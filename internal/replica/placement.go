@@ -26,16 +26,13 @@ func (r *Replica) Prefer(replicas []int) {
 
 // placeLeader passes the leadership on if this replica's disk has stalled, or if a preferred replica is ready for it.
 func (r *Replica) placeLeader(now mono.Time) {
-	var prompt, steady Voters
+	var steady Voters
 	unrest := r.election.succession.unrest
 	for i := range r.peers {
 		f := &r.peers[i].follower
 		if i == r.cfg.Index || !r.voters().Has(i) {
 			f.steadySince = 0
 			continue
-		}
-		if now.Sub(f.heardAt) < QuorumWindow && f.diskLag < diskStall/2 {
-			prompt |= 1 << i
 		}
 		switch {
 		case !r.keepsUp(now, i):
@@ -48,10 +45,20 @@ func (r *Replica) placeLeader(now mono.Time) {
 	}
 	switch {
 	case r.writer.stall(now) > unrest.stallPatience(), r.writer.stall(now) > diskStall && r.writer.bytes > maxUnwrittenBytes/2:
-		r.transferLeadership(now, prompt, "this node's disk has stalled")
+		r.transferLeadership(now, r.promptFollowers(now), "this node's disk has stalled")
 	case !r.election.preferred.Has(r.cfg.Index) && steady&r.election.preferred != 0:
 		r.transferLeadership(now, steady&r.election.preferred, "a replica at the core's own site is ready")
 	}
+}
+
+// promptFollowers returns the voters that answer this leader, and whose disks are quick.
+func (r *Replica) promptFollowers(now mono.Time) (prompt Voters) {
+	for i := range r.peers {
+		if f := &r.peers[i].follower; i != r.cfg.Index && now.Sub(f.heardAt) < QuorumWindow && f.diskLag < diskStall/2 {
+			prompt |= 1 << i
+		}
+	}
+	return prompt & r.voters()
 }
 
 // transferLeadership picks the candidate with the longest log. With none, this replica goes on leading.

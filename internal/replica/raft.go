@@ -51,6 +51,9 @@ func (r *Replica) startRaft(now mono.Time) {
 	}
 	r.node, r.recovery, r.download = node, nil, nil
 	r.pair.doubt.upTo = r.log.last().Index
+	if r.cfg.Incarnation > 0 {
+		r.lease.shadowedUntil = now.Add(ForwardLease + driftMargin)
+	}
 	r.awaitLeader(now, -1)
 	if r.eager() {
 		r.election.campaignAt = now
@@ -215,9 +218,15 @@ func (r *Replica) sendOutbox(now mono.Time) {
 	}
 	clear(r.outbox)
 	r.outbox = r.outbox[:0]
-	if r.role == raft.StateFollower && r.leader >= 0 && r.lease.reported != r.applied.Index {
+	if r.role == raft.StateFollower && r.leader >= 0 && (r.lease.prompt || r.lease.reported != r.applied.Index) {
 		r.sendPulse(now, r.leader, nil)
 	}
+	for i := range r.peers {
+		if r.role == raft.StateLeader && r.lease.prompt && i != r.cfg.Index {
+			r.sendPulse(now, i, nil)
+		}
+	}
+	r.lease.prompt = false
 	if r.role == raft.StateLeader && r.pair.bound() && r.pair.doubt.told != r.writer.durable {
 		r.pair.doubt.told = r.writer.durable
 		r.sendPulse(now, r.pair.partner, nil)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -27,12 +28,12 @@ const (
 // reaches a surviving leader's match index for this replica, which makes that
 // index true again before Raft sees a message.
 type recovery struct {
-	round   uint64 // a nonce
-	mature  bool   // the round began after voteExpiry
-	answers [MaxCount]*answer
-	vouched bool // a partner has answered, which knows all that the previous life promised
-	retryAt mono.Time
-	reason  string
+	round    uint64 // a nonce
+	mature   bool   // the round began after voteExpiry
+	answers  [MaxCount]*answer
+	vouchers Voters // a partner that has answered, which knows all that the previous life promised
+	retryAt  mono.Time
+	reason   string
 
 	// These are set once the answers suffice.
 	decided bool
@@ -48,10 +49,14 @@ func (r *Replica) beginRound(now mono.Time) {
 }
 
 func (r *Replica) answerQuery(now mono.Time, from int, q *query) {
+	if r.writer.durableState.Incarnations[from] != r.state.Incarnations[from] {
+		return
+	}
 	r.send(from, false, &answer{
 		round: q.round, term: r.state.Term, last: r.log.last(),
 		suspect: r.recovery != nil, leading: r.role == raft.StateLeader,
 		founding: r.founder && r.peers[from].lives == 1, pledge: r.pledgeOf(now, from),
+		owing: r.owes(now, from, q.newcomer), newcomer: r.newcomer(), incarnations: r.state.Incarnations,
 	}, 0)
 }
 
@@ -60,9 +65,12 @@ func (r *Replica) receiveAnswer(now mono.Time, from int, a *answer) {
 	if v == nil || a.round != v.round {
 		return
 	}
-	v.answers[from] = a
+	r.learnIncarnations(now, &a.incarnations)
+	p := &r.peers[from]
+	p.answered = cmp.Or(p.answered, a.round)
+	v.answers[from], a.again = a, p.answered != a.round
 	if a.pledge != (Position{}) && r.cfg.Count == pairedCount {
-		v.vouched = true
+		v.vouchers |= 1 << from
 		r.inherit(now, a.pledge, from)
 	}
 }
@@ -110,11 +118,16 @@ func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
 		if v.answers[i] == nil {
 			missing = append(missing, i)
 		}
-		r.send(i, false, &query{v.round}, 0)
+		r.send(i, false, &query{v.round, r.newcomer()}, 0)
 	}
-	v.reason = fmt.Sprintf("recovering: waiting for replicas %v; start them, or replace them with empty nodes", missing)
-	if missing == nil {
-		v.reason = "recovering: every replica's disk is empty; restore one, or make a first start"
+	switch term, _, _ := r.best(); {
+	case missing != nil:
+		v.reason = fmt.Sprintf("recovering: waiting for replicas %v; start them with their disks, and empty only one whose disk is lost", missing)
+	case term == 0:
+		v.reason = "recovering: every replica's disk is empty; restore one. Make a first start only if the shard has never run: " +
+			"otherwise retire a plane and add another, or restore a ground core from a backup"
+	default:
+		v.reason = fmt.Sprintf("recovering: a replica has been moved, and its old process may forward for up to %v more", PairLease)
 	}
 	v.retryAt = now.Add(queryRetry)
 	if now.Sub(r.started) < queryRetry {
@@ -123,39 +136,54 @@ func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
 	return v.retryAt
 }
 
-// decide picks the term and log to adopt, if the answers allow it.
-func (r *Replica) decide(now mono.Time) bool {
-	v := r.recovery
-	term, target, source := r.state.Term, r.log.last(), r.cfg.Index
-	heard, founders, remembered := 0, 0, false
-	for i, a := range v.answers {
+// best returns the highest term and the most up-to-date log that this replica knows of, and who has that log.
+func (r *Replica) best() (term uint64, last Position, source int) {
+	term, last, source = r.state.Term, r.log.last(), r.cfg.Index
+	for i, a := range r.recovery.answers {
 		if a == nil {
 			continue
 		}
-		heard++
 		term = max(term, a.term, a.last.Term)
-		if a.last.newer(target) {
-			target, source = a.last, i
-		}
-		if a.founding {
-			founders++
-		} else if a.term > 0 {
-			remembered = true
+		if a.last.newer(last) {
+			last, source = a.last, i
 		}
 	}
-	everyone := heard == r.cfg.Count-1
+	return term, last, source
+}
+
+// answering returns the peers whose answers pass a test.
+func (v *recovery) answering(passes func(from int, a *answer) bool) (peers Voters) {
+	for i, a := range v.answers {
+		if a != nil && passes(i, a) {
+			peers |= 1 << i
+		}
+	}
+	return peers
+}
+
+// decide picks the term and log to adopt, if the answers allow it.
+func (r *Replica) decide(now mono.Time) bool {
+	v := r.recovery
+	term, target, source := r.best()
+	strangers := v.answering(func(_ int, a *answer) bool { return a.term == 0 || a.founding })
+	usable := v.answering(func(from int, a *answer) bool { return !a.owing && !r.owes(now, from, a.newcomer) })
+	counted := usable & v.answering(func(_ int, a *answer) bool { return a.again || !r.newcomer() })
 	switch {
-	case r.founder && r.state.Term == 0 && !remembered && (everyone || founders+1 >= r.quorum()):
-		// There was no previous life, so there is nothing to make good.
+	case r.founder && (strangers.count() == r.cfg.Count-1 || r.cfg.KnownNew && strangers.count()+1 >= r.quorum()):
+		// There was no previous life, so there is nothing to make good. Any peer that is silent might remember one.
 		r.state.Term, target = 1, Position{}
-	case term > 0 && (everyone || v.vouched || v.mature && r.confirmedLeader(term)):
-		if v.vouched && !everyone {
+	case term > 0 && (r.suffice(counted) || v.vouchers != 0):
+		if !r.suffice(counted) {
 			r.counts.vouchedFor++
 		}
-		r.state.Term, r.state.Vote = term, raftID(r.cfg.Index)
+		r.founder, r.state.Term, r.state.Vote = false, term, raftID(r.cfg.Index)
+	case term > 0 && r.suffice(usable):
+		r.beginRound(now)
+		return false
 	default:
 		return false
 	}
+	r.state.Incarnations[r.cfg.Index] = r.cfg.Incarnation
 	r.persist(now, nil)
 	v.decided, v.source, v.target, v.due = true, source, target, true
 	v.progress(now)
@@ -164,15 +192,15 @@ func (r *Replica) decide(now mono.Time) bool {
 	return true
 }
 
-// confirmedLeader reports whether a quorum of recovered peers is in term, and one of them leads it.
-func (r *Replica) confirmedLeader(term uint64) bool {
-	confirmed, led := 0, false
-	for _, a := range r.recovery.answers {
-		if a != nil && !a.suspect && a.term == term {
-			confirmed, led = confirmed+1, led || a.leading
-		}
+// suffice reports whether those peers are all, or have a leader and a quorum of recovered replicas in its term.
+// A higher term elsewhere, as on this replica's own disk, is that of a campaign which has not been won.
+func (r *Replica) suffice(peers Voters) bool {
+	v := r.recovery
+	confirmed := func(_ int, leader *answer) bool {
+		inTerm := v.answering(func(_ int, a *answer) bool { return !a.suspect && a.term == leader.term })
+		return leader.leading && (inTerm&peers).count() >= r.quorum()
 	}
-	return led && confirmed >= r.quorum()
+	return peers.count() == r.cfg.Count-1 || v.mature && peers&v.answering(confirmed) != 0
 }
 
 func (r *Replica) answerFetch(now mono.Time, from int, f *fetch) {

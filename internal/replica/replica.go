@@ -30,7 +30,7 @@ type Replica struct {
 	rand    *rand.Rand
 	life    life
 	started mono.Time
-	founder bool   // this life began as a first start on an empty disk
+	founder bool   // this life is a first start on an empty disk, and has learnt of no earlier one
 	peers   []peer // by index, with an unused one for this replica
 	err     error
 
@@ -58,7 +58,7 @@ type Replica struct {
 
 type counts struct {
 	malformed, stale, refused, heldDropped            uint64
-	campaigns, leaderChanges, transfers               uint64
+	campaigns, leaderChanges, transfers, gaveWay      uint64
 	snapshotsTaken, snapshotsSent, snapshotsInstalled uint64
 	voterChanges, vouchedFor, orphansCommitted        uint64
 }
@@ -73,6 +73,9 @@ func New(now mono.Time, cfg Config, saved Saved, m Machine, n Network, d Disk) (
 	if empty && cfg.Count == 1 && !cfg.FirstStart {
 		return nil, errors.New("the disk is empty and the shard has no other replica to recover from: restore the disk, or make a first start")
 	}
+	if known := saved.State.Incarnations[cfg.Index]; known > cfg.Incarnation {
+		return nil, superseded(cfg.Incarnation, known)
+	}
 	var seed [32]byte
 	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("seed the replica: %w", err)
@@ -86,7 +89,7 @@ func New(now mono.Time, cfg Config, saved Saved, m Machine, n Network, d Disk) (
 	r := &Replica{
 		cfg: cfg, machine: m, net: n, rand: rand.New(rand.NewChaCha8(seed)),
 		started: now, founder: empty && cfg.FirstStart, peers: make([]peer, cfg.Count),
-		writer: writer{disk: d, durableTerm: saved.State.Term}, leader: -1,
+		writer: writer{disk: d, durableState: saved.State}, leader: -1,
 	}
 	r.life, r.logged = life(r.nonce()), r.voters()
 	for i := range r.peers {
@@ -144,6 +147,7 @@ func (r *Replica) Receive(now mono.Time, from int, msg []byte) {
 	}
 	switch b := e.body.(type) {
 	case *pulse:
+		r.learnIncarnations(now, &b.incarnations)
 		if r.node != nil && (b.raft == nil || !r.shuns(from, b.raft)) {
 			r.peers[from].pulsedAt = now
 			r.receiveRaft(now, from, b.raft)
@@ -183,6 +187,10 @@ func (r *Replica) Propose(entry []byte) bool {
 	r.writer.proposed += len(entry) + entryOverhead
 	return true
 }
+
+// Confirm has a leader ask its followers at once whether it still leads, so that
+// Status.ConfirmedAt reaches the present in a round trip. Call Flush afterwards.
+func (r *Replica) Confirm() { r.lease.prompt = true }
 
 // Flush runs timers, applies committed entries and sends messages. It returns
 // when it next needs to be called if nothing else happens, which is now if
@@ -250,6 +258,9 @@ func (r *Replica) Status(now mono.Time) Status {
 		ForwardUntil: r.lease.until, Applied: r.applied.Index, Settled: r.lease.settled, Suspect: r.recovery != nil,
 		Voters: r.voters(), Paired: now < r.pair.heldUntil,
 	}
+	if r.grantsLeases() {
+		s.ConfirmedAt = r.timeOf(r.lease.quorumAt)
+	}
 	switch {
 	case r.writer.stall(now) > diskStall:
 		s.Stalled = "waiting for this node's disk"
@@ -261,6 +272,8 @@ func (r *Replica) Status(now mono.Time) Status {
 		s.Stalled = "waiting for a majority of replicas to elect a leader"
 	case r.download != nil:
 		s.Stalled = "copying a snapshot from the leader"
+	case r.election.headway.stuck():
+		s.Stalled = "leading, and waiting for a majority of replicas to store its entries; check their disks, and that large datagrams reach them"
 	case s.Leader == r.cfg.Index && !s.Quorum:
 		s.Stalled = "leading, and waiting for a majority of replicas to answer"
 	case now >= s.ForwardUntil:
@@ -278,6 +291,7 @@ func (r *Replica) Counters(m map[string]uint64) {
 	m["replica_campaigns"] += r.counts.campaigns
 	m["replica_leader_changes"] += r.counts.leaderChanges
 	m["replica_leadership_transfers"] += r.counts.transfers
+	m["replica_leadership_given_up"] += r.counts.gaveWay
 	m["replica_voter_changes"] += r.counts.voterChanges
 	m["replica_recoveries_vouched"] += r.counts.vouchedFor
 	m["replica_orphans_committed"] += r.counts.orphansCommitted

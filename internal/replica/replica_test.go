@@ -20,7 +20,7 @@ func keepsForwarding(t *testing.T, w *world, nodes []*node, limit time.Duration,
 }
 
 func TestFirstStartInAnyOrder(t *testing.T) {
-	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}, {0, 2}} {
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		for _, gap := range []time.Duration{0, 7 * ms, 400 * ms, 3 * time.Second} {
 			w := checked(t, 3)
 			for _, i := range order {

@@ -23,6 +23,9 @@ type world struct {
 	now    time.Duration
 	events events
 	nodes  []*node
+	// ghost is the process that a move has left behind. The replicas in haunted reach it, and not its successor.
+	ghost   *node
+	haunted replica.Voters
 
 	logBytes, ballast int
 	preferred         []int
@@ -207,7 +210,7 @@ func (w *world) commit(t *testing.T, n, size int) {
 
 // load proposes at every leader, true or stale, until the given time.
 func (w *world) load(gap time.Duration, size int, until time.Duration) {
-	for _, n := range w.nodes {
+	for _, n := range w.processes() {
 		if n.status().Leading && w.now >= n.pausedUntil {
 			n.propose(size)
 		}
@@ -229,12 +232,15 @@ func (w *world) counter(name string) uint64 {
 
 func (w *world) deliver(m message) {
 	n := w.nodes[m.to]
+	if w.ghost != nil && w.ghost.index == m.to && w.haunted.Has(m.from) {
+		n = w.ghost
+	}
 	n.do(func() { n.replica.Receive(n.clock(), m.from, slices.Clone(m.data)) })
 }
 
 func (w *world) check() {
 	const drift = 100 * ms
-	for _, n := range w.nodes {
+	for _, n := range w.processes() {
 		s := n.status()
 		if s.Leading {
 			if other, ok := w.leaders[s.Term]; ok && other != n.index {
@@ -254,7 +260,7 @@ func (w *world) check() {
 		w.settled = max(w.settled, s.Settled)
 	}
 	overdue := latest(w.history, w.now-replica.ForwardLease-drift)
-	for _, n := range w.nodes {
+	for _, n := range w.processes() {
 		if s := n.status(); n.clock() < s.ForwardUntil && (s.Suspect || s.Applied < max(w.settled, overdue)) {
 			w.violate("replica %d forwards with %+v, though %d is settled and %d is older than a lease", n.index, s, w.settled, overdue)
 		}

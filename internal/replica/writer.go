@@ -24,15 +24,15 @@ const (
 
 // writer tracks what the disk has yet to finish.
 type writer struct {
-	disk        Disk
-	lastID      uint64
-	queue       []logWrite
-	bytes       int // in queue
-	proposed    int // bytes that Raft has accepted and not yet handed over
-	progressAt  mono.Time
-	lastWait    time.Duration
-	durableTerm uint64
-	durable     Position // the end of the log, as of the last write that this life has finished
+	disk         Disk
+	lastID       uint64
+	queue        []logWrite
+	bytes        int // in queue
+	proposed     int // bytes that Raft has accepted and not yet handed over
+	progressAt   mono.Time
+	lastWait     time.Duration
+	durableState State
+	durable      Position // the end of the log, as of the last write that this life has finished
 
 	snapshotID    uint64 // this replica's own snapshot being written, or zero
 	snapshotAt    Position
@@ -41,10 +41,11 @@ type writer struct {
 }
 
 type logWrite struct {
-	id, term uint64
-	last     Position
-	bytes    int
-	held     []*pb.Message
+	id    uint64
+	state State
+	last  Position
+	bytes int
+	held  []*pb.Message
 }
 
 // stall returns how long the disk has had log writes and finished none.
@@ -88,7 +89,7 @@ func (r *Replica) persist(now mono.Time, entries []*pb.Entry) {
 		w.progressAt = now
 	}
 	w.bytes += size
-	w.queue = append(w.queue, logWrite{id: w.write(write), term: r.state.Term, last: r.log.last(), bytes: size})
+	w.queue = append(w.queue, logWrite{id: w.write(write), state: r.state, last: r.log.last(), bytes: size})
 }
 
 // hold delivers a vote or acknowledgement once all earlier log writes are durable.
@@ -126,7 +127,7 @@ func (r *Replica) Written(now mono.Time, id uint64) {
 	}
 	w.lastWait, w.progressAt = w.stall(now), now
 	for _, l := range w.queue[:done] {
-		w.bytes, w.durableTerm, w.durable = w.bytes-l.bytes, l.term, l.last
+		w.bytes, w.durableState, w.durable = w.bytes-l.bytes, l.state, l.last
 		for _, m := range l.held {
 			r.route(now, m)
 		}

@@ -162,7 +162,9 @@ func TestApplyMovesAWholeShardUnderCalls(t *testing.T) {
 	s.allIsWell()
 	phones.noCallDropped("the move of every node")
 	stopPaying()
-	if got := s.topology().Cores[1].Shards[0].Nodes[2]; got != onPort(port+5) {
+	want := onPort(port + 5)
+	want.Incarnation = 1
+	if got := s.topology().Cores[1].Shards[0].Nodes[2]; got != want {
 		t.Errorf("plane-1.0.2 is %+v", got)
 	}
 	s.says(2, "would not survive that of site-1", "apply", s.wish(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[1].Site = "site-1" }))

@@ -232,7 +232,9 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 	s.statusShows("All is well", "site-1 3/3 1")
 	phones.noCallDropped("the first site's return")
 	stopPaying()
-	if after := read(t, filepath.Join(s.dir, "federation.yaml")); after != strings.Replace(before, "\n", "\nrevision: 2\n", 1) {
+	const movedTwice = "      incarnation: 2\n"
+	after := read(t, filepath.Join(s.dir, "federation.yaml"))
+	if strings.Count(after, "site-1\n"+movedTwice) != len(lost) || strings.ReplaceAll(after, movedTwice, "") != strings.Replace(before, "\n", "\nrevision: 2\n", 1) {
 		t.Errorf("the federation file has become:\n%s", after)
 	}
 }

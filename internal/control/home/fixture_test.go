@@ -118,6 +118,7 @@ func (f *fixture) run(d time.Duration, alive ...session.ShardID) {
 		for _, shard := range alive {
 			f.renew(shard, peer.Echo{Term: f.leader.term, At: f.now})
 			f.leader.Acknowledged(f.now, shard)
+			f.leader.Fed(shard, f.streams.End(feedKey(shard)))
 		}
 		f.leader.Tick(f.now)
 		f.commit()

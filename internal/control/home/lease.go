@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
 )
 
 const (
@@ -92,6 +93,27 @@ type leaseClock struct {
 	end mono.Time
 	// expired is what the log will say once this leader's proposals are applied.
 	expired bool
+	// fed is how much of its feed the holder has logged, and unfedSince when it first asked for a renewal with more waiting.
+	fed        stream.Position
+	unfedSince mono.Time
+}
+
+// Fed notes how much of its feed a holder has logged.
+func (l *Leader) Fed(holder session.ShardID, next stream.Position) {
+	if c := l.leases[holder]; c != nil && next > c.fed {
+		c.fed, c.unfedSince = next, 0
+	}
+}
+
+// hung reports whether a holder that asks for a renewal has taken none of its feed for a whole lease.
+// It cannot use the renewal, which would only keep its sessions from other cores for ever.
+func (c *leaseClock) hung(now mono.Time, a *peer.LeaseAnswer) bool {
+	if max(c.fed, a.FeedFirst) >= a.FeedEnd {
+		c.unfedSince = 0
+		return false
+	}
+	c.unfedSince = cmp.Or(c.unfedSince, now)
+	return now.Sub(c.unfedSince) > a.Length
 }
 
 // clock returns a holder's lease. A new leader assumes that every lease was just renewed.
@@ -108,19 +130,22 @@ func (l *Leader) clock(shard session.ShardID) *leaseClock {
 // Renew answers a request for a lease. The caller must hold a quorum.
 func (l *Leader) Renew(now mono.Time, from session.NodeID, r *peer.LeaseRequest) {
 	shard := from.Shard()
-	answer := &peer.LeaseAnswer{Boot: r.Boot, AskedAt: r.AskedAt, Echo: peer.Echo{Term: l.term, At: now}}
-	if age := now.Sub(r.Echo.At); r.Echo.Term == l.term && age >= 0 && age <= echoWindow {
+	end, kept := l.state.streams.End(feedKey(shard)), l.state.streams.Kept(feedKey(shard))
+	answer := &peer.LeaseAnswer{
+		Boot: r.Boot, AskedAt: r.AskedAt, Echo: peer.Echo{Term: l.term, At: now},
+		Length: min(l.lengths.wanted, l.lengths.proposed, l.state.longestLease), FeedFirst: end - stream.Position(kept), FeedEnd: end,
+	}
+	if age := now.Sub(r.Echo.At); r.Echo.Term == l.term && age >= 0 && age <= echoWindow && !l.clock(shard).hung(now, answer) {
 		c, h := l.clock(shard), l.state.holderOf[shard]
 		logged := h != nil && h.expired
 		if c.expired && logged {
 			c.expired = false
 			l.post.Propose(&SetExpired{Shard: shard}, true)
 		}
-		answer.Length = min(l.lengths.wanted, l.lengths.proposed, l.state.longestLease)
 		if !c.expired && answer.Length > 0 {
 			c.end = max(c.end, leaseEnd(now, answer.Length))
 			l.lengths.lastEnd = max(l.lengths.lastEnd, c.end)
-			answer.Renewed, answer.FeedEnd = !logged, l.state.streams.End(feedKey(shard))
+			answer.Renewed = !logged
 		}
 	}
 	l.post.ToNode(from, answer)

@@ -34,15 +34,16 @@ type Leases struct {
 }
 
 type lease struct {
-	home    session.ShardID
-	held    bool            // the home has renewed it in this life
-	askedAt mono.Time       // of the last renewal that counts
-	end     mono.Time       // of that renewal, or of a sibling's
-	feedEnd stream.Position // that it waited for
-	echo    peer.Echo
-	echoAt  mono.Time // when the request that brought echo was sent
-	eager   bool      // has asked ahead of the timer since it last ran
-	pending []peer.LeaseAnswer
+	home      session.ShardID
+	held      bool            // the home has renewed it in this life
+	askedAt   mono.Time       // of the last renewal that counts
+	end       mono.Time       // of that renewal, or of a sibling's
+	feedEnd   stream.Position // that it waited for
+	feedFirst stream.Position // that the home still has
+	echo      peer.Echo
+	echoAt    mono.Time // when the request that brought echo was sent
+	eager     bool      // has asked ahead of the timer since it last ran
+	pending   []peer.LeaseAnswer
 }
 
 // NewLeases returns no leases. fed gives how much of a home's feed this replica
@@ -60,9 +61,18 @@ func (ls *Leases) Want(home session.ShardID) {
 	}
 }
 
+// ask asks for nothing that this replica could never use, so that the home frees the sessions that it had here.
 func (ls *Leases) ask(now mono.Time, l *lease) {
-	ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo})
+	if !ls.missesFeed(l) {
+		ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo})
+	}
 }
+
+func (ls *Leases) missesFeed(l *lease) bool { return ls.fed(l.home) < l.feedFirst }
+
+// Forgotten reports whether this replica lacks some of a feed that its shard has acknowledged. Under
+// a forwarding lease that shows that the shard has lost its disks: the home cannot send that part again.
+func (ls *Leases) Forgotten() bool { return slices.ContainsFunc(ls.list, ls.missesFeed) }
 
 // Tick asks for renewals when they are due. Call it only under a forwarding
 // lease: a shard that cannot answer a recall must let its leases run out.
@@ -86,7 +96,7 @@ func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswe
 	if l == nil || a.Boot != ls.boot || a.AskedAt > now || a.AskedAt < l.echoAt {
 		return
 	}
-	l.echo, l.echoAt = a.Echo, a.AskedAt
+	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.FeedFirst
 	switch {
 	case a.Renewed:
 		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], *a)

@@ -42,22 +42,25 @@ type lead struct {
 	dueAt    mono.Time
 	loggedAt mono.Time
 
-	senders    map[stream.Key]*stream.Sender
-	receivers  map[stream.Key]*stream.Receiver
-	toAck      []stream.Key
-	trimAt     mono.Time
-	operating  map[uint64]bool // the calls whose operations are on their way into the log
-	operatedAt mono.Time       // when it last logged one, or else began
-	unreadable string          // says which batch was last refused for that
+	senders     map[stream.Key]*stream.Sender
+	receivers   map[stream.Key]*stream.Receiver
+	toAck       []stream.Key
+	trimAt      mono.Time
+	operating   map[uint64]bool // the calls whose operations are on their way into the log, or that are among reads
+	operatedAt  mono.Time       // when it last logged one, or else began
+	reads       []waitingRead
+	longReplies longReplies
+	unreadable  string // says which batch was last refused for that
 }
 
 func (s *Shard) newLead() *lead {
 	l := &lead{
 		s: s, term: s.status.Term, dueAt: mono.Never, operatedAt: s.now,
-		serving:   serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
-		senders:   map[stream.Key]*stream.Sender{},
-		receivers: map[stream.Key]*stream.Receiver{},
-		operating: map[uint64]bool{},
+		serving:     serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
+		senders:     map[stream.Key]*stream.Sender{},
+		receivers:   map[stream.Key]*stream.Receiver{},
+		operating:   map[uint64]bool{},
+		longReplies: longReplies{},
 	}
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
@@ -122,6 +125,7 @@ func (l *lead) tick() {
 		return
 	}
 	l.trimAt = s.now.Add(trimEvery)
+	l.longReplies.expire(s.now)
 	for _, o := range s.machine.streams.Outboxes {
 		settled := of(l.senders, o.Key).Settled
 		if l.retired(o.Key.Peer) {
@@ -176,6 +180,7 @@ func (l *lead) accepted(key stream.Key, short bool) {
 func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
 	if l.s.ground && a.Lane == stream.Feed {
 		l.home.Acknowledged(l.s.now, from)
+		l.home.Fed(from, a.Next)
 	}
 	key := stream.Key{Peer: from, Lane: a.Lane}
 	if sender := l.senders[key]; sender != nil {
@@ -186,6 +191,7 @@ func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
 // flush sends what the entries just applied have made due.
 func (l *lead) flush() mono.Time {
 	s, streams := l.s, l.s.machine.streams
+	l.answerReads()
 	for _, key := range l.toAck {
 		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Next(key), s.status.Applied, s.status.Settled))
 	}

@@ -73,7 +73,7 @@ func (s *Shard) answer(to session.NodeID, id uint64, answer any) {
 	if err != nil {
 		encoded, _ = admin.Encode(admin.Refusal{Reason: err.Error()}) // a Refusal always encodes
 	}
-	s.post.ToNode(to, &reply{id, encoded})
+	s.sendReply(to, &reply{id, encoded})
 }
 
 func (s *Shard) called(from session.NodeID, c *call) {
@@ -92,9 +92,9 @@ func (s *Shard) called(from session.NodeID, c *call) {
 	change := admin.AsChange(once.Request)
 	switch {
 	case s.ground && s.machine.home.Closed() && needsOpenHome(once.Request):
-		s.answer(from, c.id, notRestored)
+		s.lead.answerWhenConfirmed(from, c.id, func() any { return notRestored })
 	case change == nil:
-		s.answer(from, c.id, s.read(once.Request))
+		s.lead.answerWhenConfirmed(from, c.id, func() any { return s.read(once.Request) })
 	case !s.ground && forHomes(change):
 		s.answer(from, c.id, notAHome)
 	default:

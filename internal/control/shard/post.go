@@ -28,7 +28,7 @@ var messages = wire.NewUnion(
 	&serving.Heard{}, &serving.Here{}, &serving.Tell{},
 	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{},
 	&serving.Readings{}, &peer.Receipts{}, &serving.Drafts{},
-	&serving.Prepare{}, &serving.Renounced{},
+	&serving.Prepare{}, &serving.Renounced{}, &tracer{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -81,6 +81,8 @@ func isBulk(m wire.Coder) bool {
 		return true
 	case *call:
 		return len(m.request) > envelopeBytes/8
+	case *tracer:
+		return !m.back
 	case *reply:
 		return len(m.answer) > envelopeBytes/8
 	}

@@ -80,7 +80,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || fromOwn
 	case *peer.ShareRequest, *peer.SharedLease:
 		return fromOwn
-	case *reply:
+	case *reply, *tracer:
 		return true // it must quote an identifier that only the shard called was told
 	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings, *serving.Drafts,
 		*serving.Prepare, *serving.Renounced:
@@ -131,6 +131,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.cfg.Edge.Tell(m.ID, m.Signal())
 	case *reply:
 		s.cfg.Answered(m.id, m.answer)
+	case *tracer:
+		s.takeTracer(from, m)
 	case *peer.Relay:
 		_, attach := m.Message.(*radio.Attach)
 		if attach {
@@ -196,6 +198,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 			l.add(&receipts{*m}, len(m.Uplinks) == peer.MaxUplinks) // the gateway has more, and waits for this
 		}
 	case *call:
-		s.called(from, m)
+		if !l.traced(from, m) {
+			s.called(from, m)
+		}
 	}
 }

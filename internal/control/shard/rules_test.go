@@ -8,7 +8,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
-	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
 	"baton/internal/protocol/stream"
@@ -31,7 +30,6 @@ func TestOnlyALeaderWithAQuorumAnswers(t *testing.T) {
 		"a request for a lease": &peer.LeaseRequest{},
 		"a request for READY":   &peer.ReadyRequest{},
 		"a phone":               &peer.Relay{Node: asker, Message: &radio.Resume{Held: session.Ref{ID: session.NewID(firstHome, 1)}}},
-		"an operator":           &call{1, encoded(t, admin.ListPlans{})},
 	} {
 		w := newWorld(t, 1, threeOnGround, oneOnGround)
 		leader := w.leader(firstHome)

@@ -48,6 +48,7 @@ type Config struct {
 	Topology           *federation.Topology
 	HomeKey, BackupKey [32]byte // on the ground
 	FirstStart         bool
+	KnownNew           bool // see replica.Config
 	// ViaHome keeps the ticket from the phone, so that a target waits for the home's word. It gains nothing, and is off because it puts two trips
 	// to the home in every call's gap. Turn it on only to measure what tickets save, as the lab's `transfer: via_home` does. See journal/via-home.md.
 	ViaHome  bool
@@ -111,8 +112,8 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 	s.machine = s.newMachine()
 	var err error
 	s.replica, err = replica.New(now, replica.Config{
-		Index: cfg.Self.Replica(), Count: cfg.Topology.Replicas(cfg.Self.Shard()),
-		FirstStart: cfg.FirstStart, Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
+		Index: cfg.Self.Replica(), Count: cfg.Topology.Replicas(cfg.Self.Shard()), Incarnation: cfg.Topology.Node(cfg.Self).Incarnation,
+		FirstStart: cfg.FirstStart, KnownNew: cfg.KnownNew, Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
 	}, saved, replicated{s}, siblings{s}, cfg.Disk)
 	if err != nil {
 		return nil, err
@@ -218,6 +219,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
 		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect,
+		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten(),
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
 			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,

@@ -109,6 +109,8 @@ type Node struct {
 	API     string         `yaml:"api,omitempty"`    // TCP host:port: operators and monitoring
 	Site    string         `yaml:"site,omitempty"`   // ground and gateway: the building that it is in (ground default: the core's name)
 	Retire  bool           `yaml:"retire,omitempty"` // gateway: it carries no share any more. It keeps its place, since that is its name.
+	// Incarnation counts the node's moves. Its shard refuses a process that has a lower one.
+	Incarnation uint32 `yaml:"incarnation,omitempty"`
 	// MovedFrom is where the node was until `baton repair` moved it, and where `baton repair --return` puts it back.
 	MovedFrom *Node `yaml:"moved_from,omitempty"`
 }

@@ -19,12 +19,13 @@ var hostPattern = regexp.MustCompile(`^([a-zA-Z0-9_-]+\.)*[a-zA-Z][a-zA-Z0-9-]*\
 
 // writtenNode is a Node as the file has it, where an address may have a name for its host.
 type writtenNode struct {
-	Address   writtenAddress `yaml:"address"`
-	Listen    *netip.Addr    `yaml:"listen,omitempty"` // the library takes any Addr for empty
-	API       string         `yaml:"api,omitempty"`
-	Site      string         `yaml:"site,omitempty"`
-	Retire    bool           `yaml:"retire,omitempty"`
-	MovedFrom *Node          `yaml:"moved_from,omitempty"`
+	Address     writtenAddress `yaml:"address"`
+	Listen      *netip.Addr    `yaml:"listen,omitempty"` // the library takes any Addr for empty
+	API         string         `yaml:"api,omitempty"`
+	Site        string         `yaml:"site,omitempty"`
+	Retire      bool           `yaml:"retire,omitempty"`
+	Incarnation uint32         `yaml:"incarnation,omitempty"`
+	MovedFrom   *Node          `yaml:"moved_from,omitempty"`
 }
 
 type writtenAddress struct {
@@ -52,7 +53,7 @@ func (a *writtenAddress) UnmarshalText(text []byte) error {
 
 // MarshalYAML writes a node's name, and not what that stood for.
 func (n Node) MarshalYAML() (any, error) {
-	w := writtenNode{writtenAddress{n.Host, n.Address}, nil, n.API, n.Site, n.Retire, n.MovedFrom}
+	w := writtenNode{writtenAddress{n.Host, n.Address}, nil, n.API, n.Site, n.Retire, n.Incarnation, n.MovedFrom}
 	if n.Listen.IsValid() {
 		w.Listen = &n.Listen
 	}
@@ -63,7 +64,7 @@ func (n Node) MarshalYAML() (any, error) {
 func (n *Node) UnmarshalYAML(decode func(any) error) error {
 	var w writtenNode
 	err := decode(&w)
-	*n = Node{Address: w.Address.address, Host: w.Address.host, API: w.API, Site: w.Site, Retire: w.Retire, MovedFrom: w.MovedFrom}
+	*n = Node{Address: w.Address.address, Host: w.Address.host, API: w.API, Site: w.Site, Retire: w.Retire, Incarnation: w.Incarnation, MovedFrom: w.MovedFrom}
 	if w.Listen != nil {
 		n.Listen = *w.Listen
 	}

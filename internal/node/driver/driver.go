@@ -50,7 +50,8 @@ type Config struct {
 	// These are zero outside the simulation.
 	Tap          Tap
 	Asymmetric   mesh.Asymmetric
-	PacketWeight int // see triage.Gauge
+	KnownNew     bool // see replica.Config
+	PacketWeight int  // see triage.Gauge
 
 	// WakePackets and WakeControl ask for a turn of that loop, and must not take it themselves.
 	WakePackets, WakeControl func()
@@ -77,7 +78,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 	control.edge = &edge{packets: packets}
 	control.shard, err = shard.New(cfg.Now(), shard.Config{
 		Self: cfg.Credentials.Node, Topology: cfg.Topology, HomeKey: cfg.Credentials.HomeKey, BackupKey: cfg.Credentials.BackupKey,
-		FirstStart: cfg.FirstStart, ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
+		FirstStart: cfg.FirstStart, KnownNew: cfg.KnownNew, ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered,
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)

@@ -15,8 +15,8 @@ import (
 )
 
 // A repair changes where nodes listen, and nothing else: a moved node keeps its name and its
-// credentials, and recovers like any node with an empty disk. Peers answer a name only at the address
-// in their file, so the process that it leaves behind can never take part again, even if it still runs.
+// credentials, and recovers like any node with an empty disk. Like every move it is applied as a new
+// incarnation, so the process that it leaves behind can never take part again, even if it still runs.
 
 // Host is a machine that can take a node.
 type Host struct {
@@ -81,7 +81,7 @@ func WithoutSite(t *federation.Topology, site string, hosts []Host) (*federation
 		port++
 		n := &siblings[id.Replica()]
 		was := *n
-		was.Site = site
+		was.Site, was.Incarnation = site, 0
 		n.MovedFrom = cmp.Or(n.MovedFrom, &was)
 		n.Site, n.Host, n.Listen, n.Address = host.Site, host.Name, host.Listen, netip.AddrPortFrom(host.Address, uint16(port))
 		if n.API != "" {

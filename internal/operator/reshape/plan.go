@@ -58,6 +58,7 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 func carryOver(from, wish *federation.Topology) federation.File {
 	f := wish.Clone()
 	f.Revision = from.Revision
+	f.RaiseIncarnations(from)
 	for _, id := range wish.Nodes() {
 		if from.Credential(id).Serial > wish.Credential(id).Serial {
 			f.SetCredential(from.Credential(id))
@@ -148,7 +149,7 @@ func placedAnew(from, to *federation.Topology) []session.NodeID {
 
 func moves(from, to *federation.Topology, id session.NodeID) bool {
 	was, is := from.Node(id), to.Node(id)
-	return was.Reached() != is.Reached() || was.Listen != is.Listen || was.API != is.API
+	return was.Reached() != is.Reached() || was.Listen != is.Listen || was.API != is.API || was.Incarnation != is.Incarnation
 }
 
 // servers lists the nodes of ground cores and planes.

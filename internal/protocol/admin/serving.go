@@ -38,6 +38,7 @@ type NodeStatus struct {
 	Forwarding bool           `json:"forwarding"`            // holds a forwarding lease
 	ReplicasUp []bool         `json:"replicas_up"`           // by replica index, as this node hears them
 	VotedOut   []int          `json:"voted_out,omitempty"`   // replicas that the rest do without, so that one of those may restart
+	Forgotten  bool           `json:"forgotten,omitempty"`   // its shard has lost what a home had fed it, and can never serve that home again
 	DisksStuck []int          `json:"disks_stuck,omitempty"` // replicas whose disks have finished no write for 3 s; see Unsound
 	Behind     []int          `json:"behind,omitempty"`      // as a leader: followers that are recovering, or too far behind to forward
 	Revision   uint64         `json:"revision,omitempty"`    // of the federation file that it goes by

@@ -35,6 +35,8 @@ func (s *NodeStatus) Unsound(replica int) error {
 		return errors.New("knows no leader of its shard")
 	case 2*heard <= len(s.ReplicasUp):
 		return errors.New("does not hear a majority of its shard")
+	case s.Forgotten:
+		return errors.New("has lost its shard's state, and can never serve again: retire a plane with `baton apply --abandon` and add another, or restore a ground core from a backup")
 	case !s.Forwarding:
 		return errors.New("holds no forwarding lease")
 	}

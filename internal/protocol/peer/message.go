@@ -25,12 +25,13 @@ type LeaseRequest struct {
 
 // LeaseAnswer renews a lease, or only supplies something to echo.
 type LeaseAnswer struct {
-	Boot    uint64
-	AskedAt mono.Time
-	Echo    Echo
-	Renewed bool
-	Length  time.Duration   // of the renewal, from AskedAt
-	FeedEnd stream.Position // the renewal counts once the feed is applied up to here
+	Boot      uint64
+	AskedAt   mono.Time
+	Echo      Echo
+	Renewed   bool
+	Length    time.Duration   // of the renewal, from AskedAt
+	FeedEnd   stream.Position // the renewal counts once the feed is applied up to here
+	FeedFirst stream.Position // the holder has acknowledged the feed up to here, and the home has dropped that
 }
 
 // ReadyRequest asks a target whether it could serve these grants now.
@@ -93,6 +94,7 @@ func (m *LeaseAnswer) Code(c *wire.Codec) {
 	c.Bool(&m.Renewed)
 	wire.Int(c, &m.Length)
 	wire.Int(c, &m.FeedEnd)
+	wire.Int(c, &m.FeedFirst)
 }
 
 // Code implements wire.Coder.

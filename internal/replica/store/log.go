@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/wire"
@@ -43,12 +44,15 @@ func (o *ownerRecord) Code(c *wire.Codec) {
 
 type stateRecord replica.State
 
-// Code implements wire.Coder.
+// Code implements wire.Coder. Only a shard in which a replica has been moved has incarnations.
 func (s *stateRecord) Code(c *wire.Codec) {
 	wire.Int(c, &s.Term)
 	wire.Int(c, &s.Vote)
 	s.Base.Code(c)
 	wire.Int(c, &s.Last)
+	if s.Incarnations != (replica.Incarnations{}) || c.Reading() && c.More() {
+		s.Incarnations.Code(c)
+	}
 }
 
 type entryRecord replica.Entry
@@ -169,6 +173,8 @@ type logWriter struct {
 	*Store
 	seal          *sealer
 	base          uint64
+	commits       uint64
+	tally         vfs.File
 	reported      uint64
 	plain, sealed []byte
 }
@@ -179,7 +185,13 @@ func (s *Store) runLog(key [32]byte, state replica.State) error {
 		return err
 	}
 	w := logWriter{Store: s, seal: seal, base: state.Base.Index}
-	return s.serve(&s.logs, w.commit)
+	if w.commits, err = s.loadCommits(0); err != nil {
+		return err
+	}
+	if w.tally, err = s.fs.OpenReadWrite(s.tallyPath(), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	return errors.Join(s.serve(&s.logs, w.commit), w.tally.Sync(), w.tally.Close())
 }
 
 func (w *logWriter) put(batch *pebble.Batch, key []byte, record wire.Coder) error {
@@ -208,11 +220,21 @@ func (w *logWriter) commit(group []replica.Write) error {
 	if err == nil && base > w.base {
 		err = batch.DeleteRange(entryKey(w.base+1), entryKey(base+1), nil)
 	}
+	w.commits++
+	tally, synced := encodeTally(w.commits), !flaw.On(flaw.Fsync)
 	if err == nil {
-		err = batch.Commit(&pebble.WriteOptions{Sync: !flaw.On(flaw.Fsync)})
+		err = batch.Set(commitsKey, tally, nil)
+	}
+	if err == nil {
+		err = batch.Commit(&pebble.WriteOptions{Sync: synced})
 	}
 	if err = errors.Join(err, batch.Close()); err != nil {
 		return err
+	}
+	if synced {
+		if _, err := w.tally.WriteAt(tally, 0); err != nil {
+			return err
+		}
 	}
 	w.supersede(last.ID)
 	if base > w.base {

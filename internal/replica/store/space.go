@@ -8,15 +8,19 @@ import (
 	"strings"
 )
 
-// freeSpace removes every snapshot but the one that the log starts from. Pebble writes as it
-// opens, and a node that stopped on a full disk has usually filled it with such a snapshot.
-// So this reads the log without writing, and holds Pebble's lock against another process.
-func (s *Store) freeSpace(keys [][32]byte, owner string, log *slog.Logger) (err error) {
+// inspect reads the log without writing, and holds Pebble's lock against another process. Pebble writes as it opens,
+// which would delete what is left of a damaged log, and would fail on a full disk. A node that stopped on one has
+// usually filled it with a snapshot, so this removes every snapshot but the one that the log starts from.
+func (s *Store) inspect(keys [][32]byte, owner string, log *slog.Logger) (err error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, snapshotPrefix) }) {
+	tally, err := s.readTally()
+	if err != nil {
+		return err
+	}
+	if tally == 0 && !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, snapshotPrefix) }) {
 		return nil
 	}
 	s.db, err = s.openPebble(log, true)
@@ -24,6 +28,9 @@ func (s *Store) freeSpace(keys [][32]byte, owner string, log *slog.Logger) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, s.db.Close()) }()
+	if _, err := s.loadCommits(tally); err != nil {
+		return err
+	}
 	record, err := s.get(ownerKey)
 	if err != nil {
 		return damaged(err)

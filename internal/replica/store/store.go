@@ -104,7 +104,7 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, f
 }
 
 func (s *Store) open(keys [][32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
-	if err = s.freeSpace(keys, owner, log); err != nil {
+	if err = s.inspect(keys, owner, log); err != nil {
 		return saved, err
 	}
 	if s.db, err = s.openPebble(log, false); err != nil {

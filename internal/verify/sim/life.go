@@ -50,7 +50,7 @@ func (n *node) start() {
 	w.log("%v starts", n.id)
 	var err error
 	l.driver, err = driver.New(driver.Config{
-		Topology: w.topology, Credentials: credentialsOf(n.id), FirstStart: n.lives == 1,
+		Topology: w.topology, Credentials: credentialsOf(n.id), FirstStart: n.lives == 1, KnownNew: n.lives == 1,
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
 		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},

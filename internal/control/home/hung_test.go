@@ -1,0 +1,23 @@
+package home
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAHolderThatTakesNoneOfItsFeedLosesItsLease(t *testing.T) {
+	f := newFixture(t)
+	f.attach(source)
+	ask := func(d time.Duration) (renewed bool) {
+		for range d / time.Second {
+			renewed = f.renewal() > 0
+			f.run(time.Second)
+		}
+		return renewed
+	}
+	f.require(ask(f.grounds.Lease), "it is refused before a whole lease has passed")
+	ask(f.grounds.Lease + 3*time.Second)
+	f.require(f.holder(source).expired, "its sessions can never go elsewhere")
+	f.leader.Fed(source, f.streams.End(feedKey(source)))
+	f.require(ask(2*time.Second), "it is refused though it has taken its feed")
+}

@@ -1,0 +1,67 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/replica"
+	"baton/internal/replica/memdisk"
+)
+
+// wipe starts a replica again on an empty disk.
+func (w *world) wipe(index int, firstStart bool) *node {
+	n := w.nodes[index]
+	if n.replica != nil {
+		n.kill()
+	}
+	n.replaceDisk(new(memdisk.Disk))
+	n.start(firstStart)
+	return n
+}
+
+func TestAFirstStartWaitsForEveryPeer(t *testing.T) {
+	w := running(t, 3)
+	w.commit(t, 10, 8)
+	w.isolate(2, true)
+	w.wipe(0, true)
+	w.wipe(1, true)
+	w.load(100*ms, 8, time.Hour)
+	w.run(time.Minute)
+	for _, n := range w.nodes[:2] {
+		if s := n.status(); s.Term != 0 || !strings.Contains(s.Stalled, "waiting for replicas [2]") {
+			t.Errorf("replica %d has founded a shard beside a peer that remembers one: %+v", n.index, s)
+		}
+	}
+}
+
+func TestAFirstStartThatRecoveredFoundsNothing(t *testing.T) {
+	w := running(t, 3, func(w *world) { w.logBytes = 8 << 10 })
+	w.commit(t, 200, 100)
+	w.nodes[2].kill()
+	w.run(5 * time.Second)
+	w.within(t, time.Second, "recover", w.wipe(1, true).forwards)
+	w.intercept = func(m message) bool {
+		if m.from == 0 {
+			w.after(25*ms, func() { w.deliver(m) })
+		}
+		return m.from == 0
+	}
+	w.within(t, 5*time.Second, "recover", w.wipe(2, true).forwards)
+}
+
+// Its disk has the term of a campaign that nobody heard of.
+func TestOneOfFiveRecoversAfterALostCampaign(t *testing.T) {
+	w := running(t, 5, func(w *world) { w.preferred = []int{1} })
+	w.nodes[4].kill()
+	n, term := w.nodes[1], w.leader().status().Term
+	w.intercept = func(m message) bool {
+		return m.from == n.index && (n.status().Term > term || replica.RaftType(m.data) == "MsgVote")
+	}
+	w.within(t, 10*time.Second, "campaign", func() bool { return n.disk.Saved().State.Term > term })
+	n.kill()
+	w.intercept = nil
+	w.run(3 * time.Second)
+	n.start(false)
+	w.within(t, 10*time.Second, "recover", n.forwards)
+}

@@ -1,0 +1,79 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/replica"
+)
+
+func (w *world) nobodyForwards() bool { return !slices.ContainsFunc(w.nodes, (*node).forwards) }
+
+func TestALeaderWhoseEntriesAreLostGivesWay(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		w := running(t, count)
+		w.intercept = func(m message) bool { return m.from == 0 && m.bulk }
+		w.load(20*ms, 100, time.Hour)
+		keepsForwarding(t, w, w.nodes, 4500*ms, "commit", func() bool { return len(w.history) > 0 })
+		keepsForwarding(t, w, w.nodes, 5*time.Second, "go on", w.committing())
+	}
+}
+
+func TestAPairThatSavesNothingStopsForwarding(t *testing.T) {
+	for name, spoil := range map[string]func(w *world, leader, follower *node){
+		"the follower's disk": func(w *world, _, follower *node) { follower.diskStuckUntil = w.now + time.Minute },
+		"the leader's disk":   func(w *world, leader, _ *node) { leader.diskStuckUntil = w.now + time.Minute },
+		"the leader's entries": func(w *world, leader, _ *node) {
+			end := w.now + time.Minute
+			w.intercept = func(m message) bool { return m.from == leader.index && m.bulk && w.now < end }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, leader, follower := paired(t, 2, (*node).kill)
+			spoil(w, leader, follower)
+			if took := w.within(t, replica.PairLease+replica.ForwardLease+200*ms, "stop", w.nobodyForwards); took < replica.PairLease-200*ms {
+				t.Errorf("it stopped after only %v", took)
+			}
+			w.within(t, time.Minute, "go on", w.committing())
+			w.within(t, time.Second, "forward", func() bool { return leader.forwards() && follower.forwards() })
+		})
+	}
+}
+
+func TestLongEntriesCrossThinLinks(t *testing.T) {
+	w := running(t, 3)
+	w.thinLink(1, 1e6, 0)
+	toOne := w.intercept
+	w.thinLink(2, 1e6, 0)
+	toTwo := w.intercept
+	w.intercept = func(m message) bool { return toOne(m) || toTwo(m) }
+	w.nodes[0].propose(replica.MaxEntry - 8)
+	keepsForwarding(t, w, w.nodes[:1], 20*time.Second, "commit", func() bool { return len(w.history) == 1 })
+}
+
+// The way into the leader is slow, so it does not hear for a while that it has been succeeded.
+func TestALeaderThatPassedOnIsNotConfirmed(t *testing.T) {
+	w := running(t, 3, func(w *world) { w.preferred = []int{1} })
+	old := w.nodes[0]
+	w.intercept = func(m message) bool {
+		if m.to == 0 {
+			w.after(250*ms, func() { w.deliver(m) })
+		}
+		return m.to == 0
+	}
+	w.run(time.Second)
+	asked := old.clock()
+	old.do(old.replica.Confirm)
+	w.within(t, 251*ms, "confirm in a round trip", func() bool { return old.status().ConfirmedAt >= asked })
+
+	w.within(t, 10*time.Second, "pass the leadership on", func() bool { return w.nodes[1].status().Leading })
+	if !old.status().Quorum {
+		t.Fatalf("the old leader knows already\n%s", w)
+	}
+	asked = old.clock()
+	old.do(old.replica.Confirm)
+	if w.until(time.Second, func() bool { return old.status().ConfirmedAt >= asked }) {
+		t.Errorf("it was confirmed after its successor's election\n%s", w)
+	}
+}
