@@ -92,7 +92,10 @@ func (l *life) judgeHandovers() {
 			wait.Until = min(wait.Until, right.Until)
 		}
 		l.figures().Interruption.Add(wait.length())
-		l.out.step(t.From).Handovers++
+		step := l.out.step(t.From)
+		if step.Handovers++; t.arrived != nil && t.arrived.Resumed {
+			step.Resumed++
+		}
 
 		promise.Checked++
 		stuck := l.owned(t.period, func(r *reach) periods { return r.bound }).and(l.entitled).longest()

@@ -206,6 +206,7 @@ type Timeline struct {
 // Step is what began in one stretch of the timeline.
 type Step struct {
 	Handovers      uint64  `json:"handovers"`
+	Resumed        uint64  `json:"resumed"` // of Handovers, those that the home granted afresh
 	WorstGapMs     float64 `json:"worst_gap_ms"`
 	WorstSilenceMs float64 `json:"worst_silence_ms"` // of any call; zero unless a frame was over 20 ms late or near a handover
 }

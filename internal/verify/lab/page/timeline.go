@@ -44,6 +44,7 @@ func (p *peak) note(ms, atS float64) {
 // column is as many steps as it takes to be wide enough to see.
 type column struct {
 	handovers    uint64
+	resumed      uint64 // of those
 	gap, silence peak
 }
 
@@ -58,6 +59,7 @@ func columns(t check.Timeline) (all []column, widthS float64) {
 	for i, step := range t.Steps {
 		c, atS := &all[i/n], max(float64(i)*t.StepS, struckS[i])
 		c.handovers += step.Handovers
+		c.resumed += step.Resumed
 		c.gap.note(step.WorstGapMs, atS)
 		c.silence.note(step.WorstSilenceMs, atS)
 	}
@@ -112,17 +114,21 @@ func timeline(r *check.Report) string {
 	c.text(x.to, voice.to-12, "end", orange, "■ longest silence of any call")
 	c.rows(x, voice, " ms")
 	c.heading(x.from, rate.to-12, "Handovers per second")
+	c.text(x.to-190, rate.to-12, "end", green, "■ from core to core")
+	c.text(x.to, rate.to-12, "end", purple, "■ resumed by the home")
 	c.rows(x, rate, "")
 	for i, step := range steps {
-		bar := func(y axis, value, at float64, colour string, opacity float64, unit string) {
+		bar := func(y axis, base, value, at float64, colour string, opacity float64, unit string) {
 			if value > 0 {
 				width := x.at(at+stepS) - x.at(at)
-				c.rect(x.at(at), y.at(value), max(0.85*width, 1), y.from-y.at(value), colour, opacity, fmt.Sprintf("%s%s at %s s", figure(value), unit, figure(at)))
+				c.rect(x.at(at), y.at(base+value), max(0.85*width, 1), y.at(base)-y.at(base+value), colour, opacity, fmt.Sprintf("%s%s at %s s", figure(value), unit, figure(at)))
 			}
 		}
-		bar(voice, step.silence.ms, step.silence.atS, orange, 0.55, " ms of silence")
-		bar(voice, step.gap.ms, step.gap.atS, blue, 1, " ms of gap")
-		bar(rate, float64(step.handovers)/stepS, float64(i)*stepS, green, 0.9, " handovers a second")
+		bar(voice, 0, step.silence.ms, step.silence.atS, orange, 0.55, " ms of silence")
+		bar(voice, 0, step.gap.ms, step.gap.atS, blue, 1, " ms of gap")
+		resumed := float64(step.resumed) / stepS
+		bar(rate, 0, resumed, float64(i)*stepS, purple, 0.9, " resumptions a second")
+		bar(rate, resumed, float64(step.handovers-step.resumed)/stepS, float64(i)*stepS, green, 0.9, " handovers a second")
 	}
 	c.limit(x.from, voice.at(droppedMs), x.to, voice.at(droppedMs))
 	c.text(x.to, voice.at(droppedMs)-5, "end", red, "a call drops")
