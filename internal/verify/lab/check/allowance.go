@@ -114,7 +114,7 @@ func (l *life) losses() (count int) {
 		for _, node := range l.world.nodesOf(shard) {
 			nodes = append(nodes, l.world.deaths(node.Node))
 		}
-		_, down := shardTrouble(nodes, len(nodes))
+		down := shardDown(nodes, len(nodes))
 		for _, p := range down {
 			if when.has(p.From) {
 				count++

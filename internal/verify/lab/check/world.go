@@ -20,8 +20,6 @@ const (
 	// A radio link with this much loss or extra delay cannot be held to a deadline.
 	badRadioLoss  = 0.3
 	badRadioDelay = 500 * time.Millisecond
-	// queueDelay is allowed for the queue in front of a radio link with a rate cap.
-	queueDelay = time.Second
 )
 
 // ofCrowds lists the faults that may name a crowd, which is no core of the run.
@@ -41,13 +39,13 @@ type world struct {
 
 // coreState is when a core was not itself.
 type coreState struct {
-	name     string
-	nodes    []history.Party
-	out      map[session.NodeID]periods // when each node was out of action
-	troubled periods                    // any node was out of action
-	down     periods                    // some shard had no majority
-	deaf     periods                    // its radio was too bad to judge
-	radio    time.Duration              // the longest that a datagram took to or from a phone
+	name  string
+	nodes []history.Party
+	out   map[session.NodeID]periods // when each node was out of action
+	blank periods                    // every node of some shard had lost its memory, and so its lease
+	down  periods                    // some shard had no majority
+	deaf  periods                    // its radio was too bad to judge
+	radio time.Duration              // the longest that a datagram took to or from a phone
 }
 
 // reach is how one core stood to one home.
@@ -100,7 +98,7 @@ func (w *world) stateOf(c history.Core) coreState {
 	state := coreState{name: c.Name, out: map[session.NodeID]periods{}}
 	for shard := range max(c.Shards, 1) {
 		var nodes []periods
-		deaf := periods{{dawn, forever}}
+		deaf, blank := periods{{dawn, forever}}, periods{{dawn, forever}}
 		for replica := range c.Replicas {
 			p := history.Party{Node: c.ID.Shard(shard).Node(replica)}
 			if replica < len(c.Sites) {
@@ -109,10 +107,9 @@ func (w *world) stateOf(c history.Core) coreState {
 			delay, bad := w.radioOf(p)
 			state.radio, deaf = max(state.radio, delay), deaf.and(bad)
 			state.nodes, state.out[p.Node] = append(state.nodes, p), w.outOfAction(p.Node)
-			nodes = append(nodes, state.out[p.Node])
+			nodes, blank = append(nodes, state.out[p.Node]), blank.and(w.deaths(p.Node).prolonged(recovery))
 		}
-		troubled, down := shardTrouble(nodes, c.Replicas)
-		state.troubled, state.down, state.deaf = unite(state.troubled, troubled), unite(state.down, down), unite(state.deaf, deaf)
+		state.blank, state.down, state.deaf = unite(state.blank, blank), unite(state.down, shardDown(nodes, c.Replicas)), unite(state.deaf, deaf)
 	}
 	state.radio += w.run.Radio
 	return state
@@ -146,7 +143,7 @@ func (w *world) radioOf(node history.Party) (longest time.Duration, bad periods)
 			delay += history.StraggleBy
 		}
 		if f.RateBitsPerS > 0 {
-			delay += queueDelay
+			delay += history.QueueTime
 		}
 		longest = max(longest, delay)
 		if f.Kind == history.Cut || f.Loss >= badRadioLoss || delay >= badRadioDelay {
@@ -163,10 +160,10 @@ func (w *world) stallsRadio(f *history.Fault, node history.Party) bool {
 	})
 }
 
-// shardTrouble returns when any of the nodes was out, and when their shard could
-// not work: from the loss of its majority until the last node was back, since a
-// restarted node may need to hear from all the others.
-func shardTrouble(nodes []periods, replicas int) (troubled, down periods) {
+// shardDown returns when the nodes' shard could not work: from the loss of its majority
+// until the last node was back, since a restarted node may need to hear from all the others.
+func shardDown(nodes []periods, replicas int) periods {
+	var troubled, down periods
 	for _, out := range nodes {
 		troubled = unite(troubled, out)
 	}
@@ -181,7 +178,7 @@ func shardTrouble(nodes []periods, replicas int) (troubled, down periods) {
 			down = append(down, period{p.From, whole.Until})
 		}
 	}
-	return troubled, unite(down)
+	return unite(down)
 }
 
 // reachOf works out how every core stood to one home.
@@ -221,14 +218,14 @@ func (w *world) leases(p period) []time.Duration {
 }
 
 // bound returns when a core had to serve. A link that is back only briefly need
-// not have renewed the lease, and a node that restarts while apart has none.
+// not have renewed the lease, and a shard that restarts whole while apart has none.
 func (w *world) bound(core *coreState, apart periods) periods {
 	var excused []period
 	for _, p := range apart.prolonged(recovery) {
 		cuts := apart.overlapping(p) // a core that is apart keeps the length that it has
 		from := p.From.Add(slices.Min(w.leases(period{p.From, cuts[len(cuts)-1].From})) - leaseMargin)
-		if trouble := core.troubled.within(p); len(trouble) > 0 {
-			from = min(from, trouble[0].From)
+		if blank := core.blank.within(p); len(blank) > 0 {
+			from = min(from, blank[0].From)
 		}
 		excused = append(excused, period{from, p.Until})
 	}

@@ -62,6 +62,9 @@ type Fault struct {
 // StraggleBy is how late a reordered datagram comes.
 const StraggleBy = 40 * time.Millisecond
 
+// QueueTime is how much traffic a capped link holds before it drops what arrives.
+const QueueTime = 100 * time.Millisecond
+
 // Role says what is at one end of a link.
 type Role uint8
 

@@ -67,7 +67,7 @@ type queue struct {
 
 // enter returns when a datagram that takes so long will have been sent, unless the queue is full.
 func (q *queue) enter(at mono.Time, takes time.Duration) (sent mono.Time, ok bool) {
-	if q.busyUntil.Sub(at) > QueueTime {
+	if q.busyUntil.Sub(at) > history.QueueTime {
 		return 0, false
 	}
 	q.busyUntil = max(q.busyUntil, at).Add(takes)

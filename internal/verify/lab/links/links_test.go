@@ -294,7 +294,7 @@ func TestACapIsSharedOutAndItsQueueIsFinite(t *testing.T) {
 	arrived, most := 0, time.Duration(0)
 	w.drain(func(at time.Duration, number int) { arrived, most = arrived+1, max(most, at-time.Duration(number)*gap) })
 	// One of two nodes gets 10 Mbit/s: 1,000 datagrams, and 100 from the queue.
-	if arrived < 1095 || arrived > 1105 || most > 25*ms+QueueTime+ms || int(w.overflowed) != 5000-arrived {
+	if arrived < 1095 || arrived > 1105 || most > 25*ms+history.QueueTime+ms || int(w.overflowed) != 5000-arrived {
 		t.Errorf("%d arrived, the slowest after %v", arrived, most)
 	}
 }

@@ -14,12 +14,9 @@ type Rules struct {
 	scenario.Links
 	// Faults are those in force. Datagrams already under way arrive. Where several
 	// degrade one link, delays add up, losses compound and the lowest rate holds.
-	// A rate includes IP and UDP headers. Each receiving socket gets an equal share of it, with a queue of QueueTime.
+	// A rate includes IP and UDP headers. Each receiving socket gets an equal share of it, with a queue of history.QueueTime.
 	Faults []history.Fault
 }
-
-// QueueTime is how much traffic a capped link holds before it drops what arrives.
-const QueueTime = 100 * time.Millisecond
 
 // kind is a kind of link.
 type kind uint8

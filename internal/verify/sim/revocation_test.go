@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// The chaos has a lease of 5 s, so a core that hears nothing stops in time by itself.
+// Here the lease is far longer, and only the news of a bar can end a call.
+
+// onBoardCaller returns a phone in a call that passes no anchor, so that only its own core can enforce a bar.
+func (s scene) onBoardCaller() *subscriber {
+	a, b := s.attached(planeA), s.attached(planeA)
+	s.converse(a, b, voiceFlow)
+	s.run(second)
+	s.require(s.heardBytes(a, b, 0) > 0, "the call has not begun")
+	return a
+}
+
+func (s scene) barInTime(a *subscriber) {
+	s.revocationLimit = 5 * second
+	s.edit(a, admin.Change{Action: admin.Bar})
+	s.run(s.revocationLimit + second)
+	s.require(a.handset.barred, "the phone was not told")
+}
+
+// barBeside has one node of a core suffer a fault around the time of a bar, and demands that the bar holds in time.
+func barBeside(core session.CoreID, strike func(scene, *node)) func(scene) {
+	return func(s scene) {
+		a := s.onBoardCaller()
+		n := oneOf(s.world, s.nodesOfCore(core)...)
+		if s.chance(0.5) {
+			n = s.nodeByID[n.id.Shard().Node(n.status().Leader)]
+		}
+		s.after(s.between(0, 60*ms), func() { strike(s, n) })
+		s.run(s.between(0, 30*ms))
+		s.barInTime(a)
+	}
+}
+
+func longLease() layout {
+	l := usual()
+	l.lease = 10 * time.Minute
+	return l
+}
+
+func TestABarNeedsNoLeaseToRunOut(t *testing.T) {
+	for name, strike := range map[string]func(scene, *node){
+		"killed":          func(_ scene, n *node) { n.kill(diskPowerCut) },
+		"paused":          func(_ scene, n *node) { n.life.stall(1, 1) },
+		"applies nothing": func(_ scene, n *node) { n.life.stall(0, 1) },
+		"slow disk":       func(_ scene, n *node) { n.diskWait = 2 * second },
+		"mute":            func(s scene, n *node) { s.cut([]*node{n}, s.nodes) },
+		"deaf":            func(s scene, n *node) { s.cut(s.nodes, []*node{n}) },
+		"only siblings":   func(s scene, n *node) { s.afflict(s.linksBeyond([]*node{n}, n.id.Core()), trouble{cuts: 1}) },
+	} {
+		stage(t, "home/"+name, 4, longLease(), barBeside(ground, strike))
+		stage(t, "owner/"+name, 4, longLease(), barBeside(planeA, strike))
+	}
+}
+
+func TestALongLeaseShowsABarThatNeverArrives(t *testing.T) {
+	s := scene{newWorld(1, nil)}
+	v := s.play(func() {
+		s.build(longLease())
+		a := s.onBoardCaller()
+		s.loseMessages(ground, planeA)
+		s.barInTime(a)
+	})
+	if v == nil || v.Promise != "revocation" {
+		t.Errorf("the checker says %v", v)
+	}
+}
