@@ -105,22 +105,26 @@ func tokenListCommand(dir *string) *cobra.Command {
 }
 
 func consoleCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "console", Short: "Print the web console's address, with a token in it", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "console", Short: "Print the web console's address, which signs in once, within 10 minutes", Args: cobra.NoArgs}
 	dir := dirFlag(cmd)
 	asAdmin := cmd.Flags().Bool("admin", false, "use the administrator's token, which can bar and top up, in place of the read-only one")
-	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		role, token := access.Reader, os.Getenv("BATON_TOKEN")
-		if *asAdmin {
-			role = access.Admin
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		token := os.Getenv("BATON_TOKEN")
+		if token == "" && !*asAdmin {
+			if token, err = access.Secret(*dir, access.Reader); err != nil {
+				return fmt.Errorf("the console: %w", err)
+			}
 		}
-		url, err := c.ReadyURL(cmd.Context())
-		if err == nil && token == "" {
-			token, err = access.Secret(*dir, role)
+		c, err := client.OpenAs(*dir, token)
+		if err != nil {
+			return err
 		}
+		defer c.Close()
+		url, err := c.ConsoleURL(cmd.Context())
 		if err != nil {
 			return fmt.Errorf("the console: %w", err)
 		}
-		return say(cmd, "%s/#token=%s", url, token)
-	})
+		return say(cmd, "%s", url)
+	}
 	return cmd
 }

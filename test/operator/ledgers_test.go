@@ -45,7 +45,7 @@ func (s *site) adminToken() string {
 }
 
 func (s *site) putCursor(body string) (status int) {
-	url, err := s.client().ReadyURL(s.t.Context())
+	url, err := s.client().URL(s.topology().GroundShards[0].Node(0))
 	must(s.t, err)
 	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPut, url+"/v1/ledgers/ground-1.0/cursor", strings.NewReader(body))
 	must(s.t, err)

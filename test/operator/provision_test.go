@@ -173,7 +173,7 @@ func TestTheAPIOverTLS(t *testing.T) {
   shards: [{nodes: [{address: "127.0.0.1:%d", api: "https://127.0.0.1:%[1]d"}]}]}]}`, port)))
 	s.up()
 	s.says(0, "All is well", "status")
-	s.says(0, fmt.Sprintf("https://127.0.0.1:%d/#token=baton_", port), "console")
+	s.says(0, fmt.Sprintf("https://127.0.0.1:%d/#ticket=", port), "console")
 	answer, err := http.Get(fmt.Sprintf("http://127.0.0.1:%d/healthz", port))
 	must(t, err)
 	if must(t, answer.Body.Close()); answer.StatusCode == http.StatusOK {

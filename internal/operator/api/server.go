@@ -68,6 +68,9 @@ func newServer(cfg Config) (*server, error) {
 		g.handle("/nausf-auth/", rule{role: access.AMF}, doors)
 		g.handle("/nudm-ueau/", rule{role: access.AMF}, doors)
 		g.handle("GET /console/overview", looks, console.Overview(cfg.Node))
+		tickets := &console.Tickets{}
+		g.handle("POST /console/tickets", looks, http.HandlerFunc(tickets.Issue))
+		g.handle("POST /console/token", public, http.HandlerFunc(tickets.Redeem))
 		g.handle("GET /{$}", public, console.Pages())
 		g.handle("GET /{file}", public, console.Pages())
 	}

@@ -1,5 +1,5 @@
 // Package console is the operator's web console: static pages with no build
-// step and no outside request, and the one route of its own that they read.
+// step and no outside request, and the few routes of its own.
 // Everything else that the pages show or do goes through the operator's API,
 // under the token of whoever opened them.
 package console

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -176,20 +175,25 @@ func TestAnUnansweredTopUpGoesAlongToAnotherConsole(t *testing.T) {
 	b.Type("#megabytes", "20\r")
 	b.Shows("#outcome", "did not answer")
 	f.stop()
-	b.Click("#others button")
-	b.Shows("p", "another console")
-
-	// A second federation stands for the other node, and its home has not had the top-up.
-	other := startFake(t, 2, nil)
-	_, carried, _ := strings.Cut(b.Eval("location.hash"), "&")
-	b = browsertest.Open(t, other.url+"/#token="+other.token(t, access.Admin)+"&"+carried)
-	b.Shows("#elsewhere", "001010000000007: Added 20 MB")
-	other.hasBalance(t, 7, 25e6)
-	other.with(func() {
-		if !maps.Equal(other.topUps, f.topUps) {
-			t.Errorf("it was sent under the keys %v, and at first under %v", other.topUps, f.topUps)
+	var first map[string]bool
+	f.with(func() { // the home has not had it after all
+		first, f.topUps, f.loseAnswers = f.topUps, map[string]bool{}, false
+		f.subscribers[7].BalanceBytes, f.subscribers[7].Profile.Version = 5e6, 1
+	})
+	f.serve(t, "ground-2.0.0")
+	other := b.ClickToNewTab("#others button")
+	other.Shows("#elsewhere", "001010000000007: Added 20 MB")
+	f.hasBalance(t, 7, 25e6)
+	f.with(func() {
+		if !maps.Equal(first, f.topUps) {
+			t.Errorf("it was sent under the keys %v, and at first under %v", f.topUps, first)
 		}
 	})
+	// No address has had the token, and the first tab has given it up.
+	if opened := other.Eval(`performance.getEntriesByType("navigation")[0].name`); opened != f.otherURL+"/" {
+		t.Errorf("the browser's history has %s", opened)
+	}
+	b.Until(`sessionStorage.length + " " + document.querySelector("main").hidden`, "0 true")
 }
 
 func TestOneDeliberateClickMakesOneChangeToThePersonNamed(t *testing.T) {

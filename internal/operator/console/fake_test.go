@@ -29,6 +29,7 @@ const grounds = 2
 type fake struct {
 	topology *federation.Topology
 	dir, url string
+	otherURL string // of ground-2.0.0, once it is served
 	stop     func()
 
 	mu          sync.Mutex
@@ -36,8 +37,10 @@ type fake struct {
 	storm       bool                                 // plane-1 hands over to plane-2
 	subscribers []admin.SubscriberInfo               // of ground-1
 	topUps      map[string]bool
-	homeDown    bool // it answers nothing about subscribers
-	loseAnswers bool // of changes
+	homeDown    bool          // it answers nothing about subscribers
+	loseAnswers bool          // of changes
+	lastKey     string        // of a change
+	stall       chan struct{} // a top-up waits until it is closed
 }
 
 func plane(n int) session.CoreID { return session.CoreID(grounds + n) }
@@ -61,20 +64,25 @@ func federationFile(planes int, sky *orbit.Config) federation.File {
 
 func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
 	spare := httptest.NewServer(http.NotFoundHandler())
-	spare.Close()
 	f := &fake{dir: t.TempDir(), url: spare.URL, statuses: map[session.CoreID]*admin.NodeStatus{}, topUps: map[string]bool{}}
 	file := federationFile(planes, sky)
 	file.Cores[0].Shards[0].Nodes[0].API = spare.Listener.Addr().String()
-	// This stands for another node's console.
-	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, "<p>another console") }))
-	t.Cleanup(other.Close)
-	file.Cores[1].Shards[0].Nodes[0].API = other.Listener.Addr().String()
+	other := httptest.NewServer(http.NotFoundHandler())
+	spare.Close()
+	other.Close()
+	f.otherURL, file.Cores[1].Shards[0].Nodes[0].API = other.URL, other.Listener.Addr().String()
 	var err error
 	if f.topology, err = deploy.Create(f.dir, file); err != nil {
 		t.Fatal(err)
 	}
 	f.populate()
-	credentials, err := deploy.Credentials(f.dir, "ground-1.0.0")
+	f.stop = f.serve(t, "ground-1.0.0")
+	return f
+}
+
+// serve runs a node's API.
+func (f *fake) serve(t *testing.T, node string) (stop func()) {
+	credentials, err := deploy.Credentials(f.dir, node)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,8 +94,8 @@ func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
 			t.Error(err)
 		}
 	})
-	f.stop = func() { cancel(); serving.Wait() }
-	t.Cleanup(f.stop)
+	stop = func() { cancel(); serving.Wait() }
+	t.Cleanup(stop)
 	operator, err := client.Open(f.dir)
 	if err == nil {
 		defer operator.Close()
@@ -96,7 +104,7 @@ func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return f
+	return stop
 }
 
 func (f *fake) populate() {
@@ -163,7 +171,7 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 		return found
 	}
 	if once, ok := request.(admin.Once); ok {
-		request = once.Request
+		request, f.lastKey = once.Request, once.Key
 	}
 	if _, status := request.(admin.GetStatus); f.homeDown && !status {
 		return nil, admin.ErrUnavailable
@@ -184,6 +192,11 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 	case admin.Survey:
 		return admin.Surveyed{Held: held(r.Get.IMSIs[0].String())}, nil
 	case admin.Part:
+		if stall := f.stall; stall != nil && r.Change.Changes[0].Action == admin.TopUp {
+			f.mu.Unlock()
+			<-stall
+			f.mu.Lock()
+		}
 		results, err := f.change(r.Change.Changes[0])
 		return admin.PartDone{Places: r.Places, Results: results}, err
 	}
@@ -202,15 +215,22 @@ func (f *fake) status(core session.CoreID) (admin.NodeStatus, error) {
 }
 
 func (f *fake) change(c admin.Change) ([]admin.Result, error) {
+	var version session.Version
 	for i := range f.subscribers {
 		s := &f.subscribers[i]
 		if s.IMSI != c.IMSI {
 			continue
 		}
+		if version = s.Profile.Version; c.Action == admin.TopUp && f.topUps[c.Key] {
+			continue
+		}
+		if c.IfVersion != 0 && c.IfVersion != s.Profile.Version {
+			return []admin.Result{{Outcome: admin.OtherVersion}}, nil
+		}
 		s.Profile.Version++
-		if c.Action != admin.TopUp {
+		if version = s.Profile.Version; c.Action != admin.TopUp {
 			s.Profile.Barred = c.Action == admin.Bar
-		} else if !f.topUps[c.Key] {
+		} else {
 			f.topUps[c.Key] = true
 			s.BalanceBytes += int64(c.Bytes)
 		}
@@ -218,5 +238,5 @@ func (f *fake) change(c admin.Change) ([]admin.Result, error) {
 	if f.loseAnswers {
 		return nil, admin.ErrUnavailable
 	}
-	return []admin.Result{{Outcome: admin.Updated}}, nil
+	return []admin.Result{{Outcome: admin.Updated, Version: version}}, nil
 }

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"encoding/json"
 	"net/http"
 	"net/netip"
 	"time"
@@ -46,9 +45,7 @@ type core struct {
 // Overview serves the federation's cores, and where its satellites are now.
 func Overview(node Node) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Cache-Control", "no-store")
-		_ = json.NewEncoder(w).Encode(overviewOf(node.Topology(), node.Status().Node)) // fails only when the browser has gone
+		answer(w, overviewOf(node.Topology(), node.Status().Node))
 	})
 }
 

@@ -35,6 +35,7 @@ func TestCallsThatSufferAreNeverAllWell(t *testing.T) {
 
 	hear(time.Minute, well)
 	b.Shows("#tiles", "Calls≥ 0no word of 125 more")
+	b.Shows("#troubles", "no word of 125 calls")
 	hear(0, well)
 	b.Shows("#health", "All well")
 
@@ -100,9 +101,10 @@ func TestWhenItsNodeStopsThePageNamesItAndOffersAnother(t *testing.T) {
 
 	f.stop()
 	b.Shows("#others", "Open ground-2.0.0")
-	b.Click("#others button")
-	b.Shows("p", "another console")
-	b.Until("location.hash", "#token="+token)
+	f.serve(t, "ground-2.0.0")
+	other := b.ClickToNewTab("#others button")
+	other.Shows("#health", "All well")
+	other.Until(`sessionStorage.getItem("baton-token")`, token)
 }
 
 func TestErrorsAreForPeopleAndGoWithTheirCause(t *testing.T) {

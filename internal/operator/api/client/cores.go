@@ -37,15 +37,29 @@ func (c *Client) WaitReady(ctx context.Context, node session.NodeID) error {
 	return nil
 }
 
-// ReadyURL returns the address of a ground node that is ready.
-func (c *Client) ReadyURL(ctx context.Context) (string, error) {
+// readyNode returns a ground node that is ready.
+func (c *Client) readyNode(ctx context.Context) (session.NodeID, error) {
 	var why error
 	for _, node := range c.candidates(0) {
 		if why = c.Ready(ctx, node); why == nil {
-			return c.URL(node)
+			return node, nil
 		}
 	}
-	return "", fmt.Errorf("no ground node is ready; is the federation up? %w", why)
+	return 0, fmt.Errorf("no ground node is ready; is the federation up? %w", why)
+}
+
+// ConsoleURL returns the address of a ready node's console, with a ticket for the client's token.
+func (c *Client) ConsoleURL(ctx context.Context) (string, error) {
+	node, err := c.readyNode(ctx)
+	if err != nil {
+		return "", err
+	}
+	var issued struct{ Ticket string }
+	if err := c.send(ctx, node, request{method: http.MethodPost, path: "/console/tickets", answer: &issued}, oneNodeLimit); err != nil {
+		return "", err
+	}
+	url, err := c.URL(node)
+	return url + "/#ticket=" + issued.Ticket, err
 }
 
 // NodeStatus asks one node, once, for its own status.

@@ -12,13 +12,14 @@ import (
 
 // SiteStatus is a ground site, as the leaders of its nodes' shards hear it.
 type SiteStatus struct {
-	Name     string   `json:"name"`
-	Nodes    int      `json:"nodes" doc:"Of ground cores"`
-	NodesUp  int      `json:"nodes_up"`
-	Leaders  int      `json:"leaders"`
-	Lost     bool     `json:"lost" doc:"Its nodes' shards answer from other sites, and hear none of them"`
-	Cores    []string `json:"cores" doc:"The ground cores that have a node there"`
-	Gateways []string `json:"gateways,omitempty"`
+	Name         string   `json:"name"`
+	Nodes        int      `json:"nodes" doc:"Of ground cores"`
+	NodesUp      int      `json:"nodes_up"`
+	NodesUnknown int      `json:"nodes_unknown,omitempty" doc:"Those whose shard does not answer"`
+	Leaders      int      `json:"leaders"`
+	Lost         bool     `json:"lost" doc:"Its nodes' shards answer from other sites, and hear none of them"`
+	Cores        []string `json:"cores" doc:"The ground cores that have a node there"`
+	Gateways     []string `json:"gateways,omitempty"`
 }
 
 // StatusOf adds the sites and the gateway nodes to the shards' own word.
@@ -62,6 +63,7 @@ func siteStatus(t *federation.Topology, site federation.SiteID, leaders map[sess
 		}
 		leader := leaders[n.Shard()]
 		if leader == nil {
+			s.NodesUnknown++
 			continue
 		}
 		answered = true

@@ -15,6 +15,7 @@ import (
 
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 )
@@ -83,6 +84,33 @@ func run[T any](b *Browser, action chromedp.Action[T]) T {
 func (b *Browser) Click(selector string) {
 	b.t.Helper()
 	b.do(chromedp.Click(chromedp.CSS(selector)))
+}
+
+// ClickToNewTab clicks an element, and returns the tab that it opens.
+func (b *Browser) ClickToNewTab(selector string) *Browser {
+	b.t.Helper()
+	waiting, cancel := context.WithTimeout(b.ctx, 2*patience)
+	defer cancel()
+	opened := chromedp.WaitNewTarget(waiting, func(*target.Info) bool { return true })
+	b.Click(selector)
+	select {
+	case id := <-opened:
+		ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithTargetID(id))
+		b.t.Cleanup(closeTab)
+		if _, err := chromedp.Run(ctx, chromedp.EmulateViewport(1440, 900)); err != nil { // the first run's context is the tab's life
+			b.t.Fatal(err)
+		}
+		return &Browser{t: b.t, ctx: ctx}
+	case <-waiting.Done():
+		b.t.Fatal("no tab has opened")
+		return nil
+	}
+}
+
+// Go opens an address in the tab.
+func (b *Browser) Go(url string) {
+	b.t.Helper()
+	b.do(chromedp.Navigate(url))
 }
 
 // ClickAgain is the second click of a double click, however long after the first.

@@ -1,6 +1,6 @@
 // The operator's API, under a token that lasts as long as the browser tab.
 
-import { setUnanswered, unanswered } from "./topups.js";
+import { randomKey, setUnanswered, unanswered } from "./topups.js";
 
 const tokenKey = "baton-token";
 
@@ -11,23 +11,44 @@ export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 // dropToken makes strays of the tab's top-ups, or the next token would send them unasked.
 export const dropToken = () => sessionStorage.clear();
 
-// takeTokenFromAddress accepts #token=…, and removes it from the address bar and the history.
-export function takeTokenFromAddress() {
+// takeTokenFromAddress accepts #ticket=… or #token=…, and removes it from the address bar. It returns why a ticket failed.
+// The browser's history keeps an address all the same, which is why a ticket works only once.
+export async function takeTokenFromAddress() {
   const given = new URLSearchParams(location.hash.slice(1));
-  if (!given.has("token")) return false;
-  // Top-ups stay with the token that they came with, so a stranger's link cannot spend under the reader's own.
-  const kept = given.get("token") === sessionStorage.getItem(tokenKey) ? unanswered() : [];
-  setToken(given.get("token"));
-  setUnanswered([...kept, ...JSON.parse(given.get("top-ups") ?? "[]")]);
   history.replaceState(null, "", location.pathname);
-  return true;
+  try {
+    const token = given.has("ticket") ? (await call("POST", "console/token", { ticket: given.get("ticket") })).token : given.get("token");
+    // Top-ups stay with the token that they came with, so a stranger's link cannot spend under the reader's own.
+    if (token !== null && token !== sessionStorage.getItem(tokenKey)) {
+      dropToken();
+      setToken(token);
+    }
+    return "";
+  } catch (error) {
+    return error.status === 404 ? "That address has been used, or is too old. `baton console` prints another." : error.message;
+  }
 }
 
-// openElsewhere goes to another node's console, under the same token and with the top-ups that have had no answer.
-export function openElsewhere(url) {
-  const carried = { token: sessionStorage.getItem(tokenKey) };
-  if (unanswered().length > 0) carried["top-ups"] = JSON.stringify(unanswered());
-  location.assign(`${url}/#${new URLSearchParams(carried)}`);
+// openElsewhere opens another node's console in a new tab, and hands it the token and the top-ups that have had no answer.
+// They go by a message, since the browser would keep an address.
+export function openElsewhere(url, handedOver) {
+  const tab = open(`${url}/`);
+  addEventListener("message", ({ source, origin }) => {
+    if (source !== tab || origin !== new URL(url).origin || !hasToken()) return;
+    tab.postMessage({ token: sessionStorage.getItem(tokenKey), topUps: unanswered() }, origin);
+    handedOver();
+  });
+}
+
+// takeTokenFromOpener is the other end of openElsewhere. Whoever opens a tab can give it only a token that they have.
+export function takeTokenFromOpener(taken) {
+  addEventListener("message", ({ source, data }) => {
+    if (source !== opener || hasToken()) return;
+    setToken(data.token);
+    setUnanswered(data.topUps);
+    taken();
+  }, { once: true });
+  opener?.postMessage("ready", "*");
 }
 
 // The API's own reasons are written for programs, which can retry and read its description.
@@ -35,6 +56,7 @@ const reasons = {
   401: "That is not a valid token, or it has been revoked.",
   403: "This token is not allowed to do that.",
   404: "There is no such subscriber now.",
+  412: "The top-up has not been added: the subscriber has changed meanwhile, so somebody may have entered it anew. It is listed above.",
   429: "The node is too busy. Try again in a moment.",
   503: "The subscriber's home did not answer.",
 };
@@ -45,6 +67,8 @@ const failure = (text, status) => Object.assign(new Error(text), { status, inDou
 // was one, and whether a change may have been made all the same.
 export async function call(method, path, body, patienceMs = 15000) {
   const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.getItem(tokenKey))}` };
+  // The browser itself sends a request again if its connection is reset.
+  if (method !== "GET") Object.assign(headers, { "Idempotency-Key": randomKey(), "Idempotency-Age": "0" });
   if (body) headers["Content-Type"] = "application/json";
   let response;
   try {

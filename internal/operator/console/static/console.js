@@ -1,22 +1,32 @@
 // Signs in, then keeps the page up to date.
 
-import { call, dropToken, hasToken, openElsewhere, setToken, takeTokenFromAddress } from "./api.js";
+import { call, dropToken, hasToken, openElsewhere, setToken, takeTokenFromAddress, takeTokenFromOpener } from "./api.js";
 import { byId, html } from "./dom.js";
 import { Fleet } from "./fleet.js";
 import { drawMap } from "./map.js";
 import { drawPanels, showHealth } from "./panels.js";
 import { showStrays } from "./strays.js";
-import { refreshSubscribers, startSubscribers } from "./subscribers.js";
+import { refreshSubscribers, startSubscribers, stopSubscribers } from "./subscribers.js";
 
 const main = document.querySelector("main");
 const patienceMs = 4000; // a node answers within 1.5 s, whatever else is down
 const mostOthers = 8;
 
 let last; // the last overview, and when it was answered
+let signedIn = false;
 
+// signOut empties the page by itself, since the reload may wait long for the node.
 function signOut() {
-  dropToken();
+  leave();
   location.reload();
+}
+
+function leave() {
+  dropToken();
+  signedIn = false;
+  stopSubscribers();
+  main.hidden = byId("stale").hidden = byId("sign-out").hidden = byId("health").hidden = true;
+  byId("who").textContent = "Signed out.";
 }
 
 function askForToken(reason) {
@@ -29,7 +39,7 @@ function askForToken(reason) {
 
 // everySecond repeats a step, never two at once, and rests while the tab is out of sight.
 async function everySecond(step) {
-  for (;;) {
+  while (signedIn) {
     const rest = new Promise((resume) => setTimeout(resume, 1000));
     if (!document.hidden) await step().catch((error) => showHealth("bad", `The page has failed: ${error.message}`));
     await rest;
@@ -42,8 +52,9 @@ async function refresh(fleet, who) {
   try {
     [overview, status] = await Promise.all(["console/overview", "v1/status"].map((path) => call("GET", path, undefined, patienceMs)));
   } catch (error) {
-    return error.status === 401 ? signOut() : showStale(fleet, error);
+    return signedIn && (error.status === 401 ? signOut() : showStale(fleet, error));
   }
+  if (!signedIn) return;
   last = { overview, answered: new Date() };
   fleet.update(overview, status, at);
   byId("who").textContent = `network ${overview.network} · via ${overview.node} · ${who.name === who.role ? who.name : `${who.name} (${who.role})`}`;
@@ -62,12 +73,12 @@ function showStale(fleet, error) {
   const doubtful = ({ name }) => fleet.silentShards.includes(name.replace(/\.\d+$/, "")) || fleet.troubles.some(({ text }) => text === `${name} is down`);
   byId("stale-text").textContent = `These figures are from ${last.answered.toLocaleTimeString("en-GB")}. The page goes on trying ${node}.`;
   byId("others").replaceChildren(...(last.overview.others ?? []).toSorted((a, b) => doubtful(a) - doubtful(b)).slice(0, mostOthers).map(({ name, url }) =>
-    Object.assign(html("button", {}, `Open ${name}`), { onclick: () => openElsewhere(url) })));
+    Object.assign(html("button", {}, `Open ${name}`), { onclick: () => openElsewhere(url, leave) })));
   byId("stale").hidden = false;
 }
 
-async function start() {
-  if (!hasToken()) return askForToken("");
+async function start(reason = "") {
+  if (!hasToken()) return askForToken(reason);
   let who;
   try {
     who = await call("GET", "v1/whoami");
@@ -76,6 +87,8 @@ async function start() {
     showHealth("bad", `No answer from ${location.host}`);
     return setTimeout(start, 1000);
   }
+  if (signedIn) return;
+  signedIn = true;
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = main.hidden = false;
   const fleet = new Fleet();
@@ -92,6 +105,7 @@ byId("sign-in").onsubmit = (event) => {
   setToken(byId("token").value.trim());
   start();
 };
-addEventListener("hashchange", () => takeTokenFromAddress() && location.reload());
-takeTokenFromAddress();
-start();
+addEventListener("hashchange", () => takeTokenFromAddress().then(() => location.reload()));
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload()); // Back may bring a page from before a sign-out
+takeTokenFromAddress().then(start);
+takeTokenFromOpener(start);

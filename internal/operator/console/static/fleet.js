@@ -3,6 +3,7 @@
 import { count, percent, plural, sum } from "./dom.js";
 
 export const historySeconds = 120;
+const staleSeconds = 10;
 
 // Shares of frames lost, and of calls silent, that count as trouble. A call that is hung up is silent for a moment.
 const lossLevels = [["bad", 0.05], ["warn", 0.01]];
@@ -22,6 +23,9 @@ export class Fleet {
   #lastAt = null;
 
   update(overview, status, at) {
+    // What has grown while the page was out of sight or out of touch did not happen just now.
+    for (const [name, last] of this.#last) if (at - last.at > staleSeconds) this.#last.delete(name);
+    if (at - this.#lastAt > staleSeconds) this.#lastAt = null;
     const byCore = Map.groupBy(status.shards, (shard) => shard.core);
     const led = status.shards.filter((shard) => shard.leader);
     this.silentShards = status.shards.filter((shard) => !shard.leader).map((shard) => shard.name);
@@ -111,8 +115,9 @@ function callsOf(led, overview, droppedInHandovers) {
   };
 }
 
-const callTroubles = ({ silent, silentLevel, drops, lost, sent, lossLevel }) => [
+const callTroubles = ({ unheard, silent, silentLevel, drops, lost, sent, lossLevel }) => [
   silentLevel && { level: silentLevel, text: `${plural(silent, "call")} silent now` },
+  unheard > 0 && { level: "warn", text: `no word of ${plural(unheard, "call")}, whose gateway has stopped reporting` },
   drops > 0 && { level: "bad", text: `${plural(drops, "drop")} of a call in the last minute` },
   lossLevel && { level: lossLevel, text: `${percent(lost / sent)} of voice frames lost in the last 10 s` },
 ].filter(Boolean);
@@ -132,6 +137,8 @@ function shardTroubles({ name, leader }) {
   const troubles = (leader.warnings ?? []).map((warning) => ({ level: "warn", text: `${name}: ${warning.text}` }));
   (leader.replicas_up ?? []).forEach((up, replica) => {
     if (!up) troubles.push({ level: "warn", text: `${name}.${replica} is down` });
+    else if (leader.disks_stuck?.includes(replica)) troubles.push({ level: "warn", text: `${name}.${replica} has a disk that finishes no write` });
+    else if ([leader.behind, leader.voted_out].some((some) => some?.includes(replica))) troubles.push({ level: "warn", text: `${name}.${replica} is catching up` });
   });
   if (leader.draining) troubles.push({ level: "warn", text: `${name} is draining, with ${plural(leader.serving, "session")} left` });
   return troubles;

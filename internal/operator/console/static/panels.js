@@ -116,10 +116,10 @@ function drawGaps(buckets) {
 const cell = (kind, ...content) => html("td", { class: kind }, ...content);
 
 function drawSites(sites) {
-  const level = (site) => (site.nodes_up === 0 ? "bad" : site.nodes_up < site.nodes ? "warn" : "good");
+  const level = (site) => (site.lost ? "bad" : site.nodes_up < site.nodes ? "warn" : "good");
   byId("sites").replaceChildren(...sites.map((site) => html("tr", {},
     cell("", html("span", { class: level(site) }, "● "), site.name),
-    cell(site.nodes_up < site.nodes ? "warn" : "", `${site.nodes_up} of ${site.nodes}`),
+    cell(site.nodes_up < site.nodes ? "warn" : "", `${site.nodes_unknown ? site.nodes_up ? `≥ ${site.nodes_up}` : "?" : site.nodes_up} of ${site.nodes}`),
     cell("", count(site.leaders)),
     cell("", site.cores.join(", ")),
     cell("", site.gateways?.join(", ") ?? "–"))));

@@ -19,7 +19,7 @@ export function showStrays(maySend) {
   });
   const row = (topUp) => html("li", { class: "row" },
     html("span", {}, `${count(topUp.megabytes)} MB for ${topUp.imsi}, paid at ${topUp.paid_at}`),
-    ...(maySend ? [button("Send", () => setUnanswered([...unanswered(), topUp])), button("Dismiss", () => settleTopUp(topUp))] : []));
+    ...(maySend ? [button("Send", () => setUnanswered([...unanswered(), { ...topUp, version: undefined }])), button("Dismiss", () => settleTopUp(topUp))] : []));
   byId("stray-list").replaceChildren(...strays().map(row));
   byId("strays").hidden = strays().length === 0;
 }

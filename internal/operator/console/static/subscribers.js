@@ -11,9 +11,11 @@ let mayChange = false;
 let shown = null; // the subscriber whose facts are on the page
 let typing; // the timer of the next search
 let searches = 0; // an answer to any search but the latest is dropped
+let choices = 0; // and likewise to any choice of a row
 let searchFailed = false;
-let failedChange = null; // the last change, if it failed: {version, inDoubt}
-let changing = false; // a change is on its way, and no other may start
+let reported = null; // what the outcome on the page is about: {version, inDoubt}
+let barring = false; // a bar or an unbar is on its way, and no other may start
+const sending = new Set(); // the keys of the top-ups that are on their way
 
 export function startSubscribers(role) {
   mayChange = role === "admin";
@@ -40,10 +42,17 @@ export function startSubscribers(role) {
   search();
 }
 
+export function stopSubscribers() {
+  forgetSearch();
+  byId("search").value = "";
+  byId("facts").replaceChildren();
+}
+
 // forgetSearch takes everybody off the page, so that no button acts on somebody whom the search box no longer names.
 function forgetSearch() {
   clearTimeout(typing);
   searches++;
+  choices++;
   searchFailed = false;
   shown = null;
   byId("subscriber").hidden = true;
@@ -89,18 +98,37 @@ function state({ barred, session }) {
   return session.parked ? html("span", { class: "warn" }, "parked") : html("span", { class: "good" }, `on ${session.owner}`);
 }
 
+const details = (subscriber) => [subscriber.msisdn ? `+${subscriber.msisdn}` : "", subscriber.plan, state(subscriber)];
+
 function row(subscriber) {
   const open = html("button", { class: "plain" }, subscriber.imsi);
-  open.onclick = () => select(subscriber);
-  const cells = [open, subscriber.msisdn && `+${subscriber.msisdn}`, subscriber.plan, state(subscriber)];
+  open.onclick = () => choose(subscriber.imsi);
+  const cells = [open, ...details(subscriber)];
   return html("tr", { "data-imsi": subscriber.imsi }, ...cells.map((content) => html("td", {}, content)));
 }
 
 const clearOutcome = () => report("muted", mayChange ? "" : "This token can only look.");
 
+// choose reads the subscriber afresh, since its row is as old as the list.
+async function choose(imsi) {
+  const mine = ++choices;
+  shown = null;
+  byId("megabytes").value = "";
+  byId("subscriber").inert = true;
+  try {
+    const fresh = await call("GET", `v1/subscribers/${imsi}`);
+    if (mine === choices) select(fresh);
+  } catch (error) {
+    if (mine !== choices) return;
+    byId("subscriber").hidden = true;
+    byId("elsewhere").textContent = `${imsi}: ${error.message}`;
+  }
+}
+
 function select(subscriber) {
   byId("megabytes").value = "";
-  failedChange = null;
+  byId("subscriber").inert = false;
+  reported = null;
   byId("out-of-date").textContent = "";
   clearOutcome();
   show(subscriber);
@@ -122,14 +150,15 @@ function show(subscriber) {
   byId("bar").disabled = !mayChange || barred;
   byId("unbar").disabled = !mayChange || !barred;
   byId("top-up").disabled = byId("megabytes").disabled = !mayChange || !prepaid;
-  [...byId("found").rows].find((tr) => tr.dataset.imsi === imsi)?.lastChild.replaceChildren(state(subscriber));
+  [...byId("found").rows].find((tr) => tr.dataset.imsi === imsi)?.querySelectorAll("td:not(:first-child)")
+    .forEach((cell, i) => cell.replaceChildren(details(subscriber)[i]));
 }
 
 const report = (level, text) => Object.assign(byId("outcome"), { className: level, textContent: text });
 
 // refreshSubscribers reads the shown subscriber again, or else repeats a search that failed, once it can succeed.
 export async function refreshSubscribers(homesAnswer) {
-  for (const topUp of unanswered()) if (!changing) await sendTopUp(topUp);
+  for (const topUp of unanswered()) if (!sending.has(topUp.key)) sendTopUp(topUp, topUp.version);
   if (!searchFailed || !homesAnswer) return refreshSubscriber();
   if (!shown) return search();
   searchFailed = false;
@@ -145,46 +174,53 @@ async function refreshSubscriber() {
     if (shown?.imsi !== imsi) return;
     byId("out-of-date").textContent = "";
     if (fresh.version >= shown.version || fresh.home !== shown.home) show(fresh);
-    if (failedChange?.inDoubt) report("muted", "The home did not answer that change, but answers now. If it is not shown above, it is safe to repeat.");
-    else if (failedChange && fresh.version > failedChange.version) clearOutcome();
+    if (reported?.inDoubt) report("muted", "The home did not answer that change, but answers now. If it is not shown above, it is safe to repeat.");
+    else if (reported && fresh.version > reported.version) {
+      reported = null;
+      clearOutcome();
+    }
   } catch (error) {
-    if (shown?.imsi === imsi) byId("out-of-date").textContent = `${error.message} This may be out of date.`;
+    if (shown?.imsi !== imsi) return;
+    if (error.status !== 404) return (byId("out-of-date").textContent = `${error.message} This may be out of date.`);
+    shown = null;
+    byId("subscriber").hidden = true;
+    byId("elsewhere").textContent = `${imsi}: ${error.message}`;
   }
 }
 
-// The page may have moved on to somebody else by the time of an answer.
-const tell = (imsi, level, text) => (shown?.imsi === imsi ? report(level, text) : (byId("elsewhere").textContent = `${imsi}: ${text}`));
-
-// mayBegin reports whether a new change may start, and says so either way.
-function mayBegin() {
-  if (changing) report("warn", "Wait for the answer to the last change.");
-  else report("muted", "Asking the home…");
-  return !changing;
+// tell gives an outcome, which stands until the subscriber is past that version. The page may have moved on to somebody else.
+function tell(imsi, level, text, about = null) {
+  if (shown?.imsi !== imsi) return (byId("elsewhere").textContent = `${imsi}: ${text}`);
+  reported = about;
+  report(level, text);
 }
 
-// change returns the error, if the home has not said that it made the change.
+function begin() {
+  byId("elsewhere").textContent = "";
+  tell(shown.imsi, "muted", "Asking the home…");
+}
+
+// change returns the version that the change has left, or else the error.
 async function change(imsi, action, body) {
-  changing = true;
   try {
-    await call("POST", `v1/subscribers/${imsi}/${action}`, body);
+    const { version } = await call("POST", `v1/subscribers/${imsi}/${action}`, body);
     await refreshSubscriber();
-    return null;
+    return { version };
   } catch (error) {
-    return error;
-  } finally {
-    changing = false;
+    return { error };
   }
 }
 
 async function setBar(action, done) {
-  if (!mayBegin()) return;
-  const { imsi, version } = shown;
-  failedChange = null;
-  byId("elsewhere").textContent = "";
-  const error = await change(imsi, action);
-  if (!error) return tell(imsi, "good", done);
-  tell(imsi, "bad", error.inDoubt ? `${error.message} The change may have been made. It is safe to repeat.` : error.message);
-  if (shown?.imsi === imsi) failedChange = { version, inDoubt: error.inDoubt };
+  if (barring) return report("warn", "Wait for the answer to the last change.");
+  const before = shown;
+  begin();
+  barring = true;
+  const { version, error } = await change(before.imsi, action);
+  barring = false;
+  if (!error) return tell(before.imsi, "good", done, { version });
+  const text = error.inDoubt ? `${error.message} The change may have been made. It is safe to repeat.` : error.message;
+  tell(before.imsi, "bad", text, { version: before.version, inDoubt: error.inDoubt });
 }
 
 // topUp empties the box, so that a second Enter has nothing to send.
@@ -196,22 +232,22 @@ function topUp(event) {
   const typed = byId("megabytes").value.normalize("NFKC").trim();
   const megabytes = /^\d+$/.test(typed) ? Number(typed) : 0;
   if (megabytes < 1 || megabytes > mostMegabytes) return report("bad", `Give whole megabytes, from 1 to ${mostMegabytes}, in digits only.`);
-  if (!mayBegin()) return;
-  failedChange = null;
-  byId("elsewhere").textContent = "";
-  sendTopUp(beginTopUp(shown.imsi, megabytes));
+  begin();
+  sendTopUp(beginTopUp(shown, megabytes));
   byId("megabytes").value = "";
 }
 
-async function sendTopUp(topUp) {
+async function sendTopUp(topUp, if_version) {
   const { imsi, megabytes, key, paid_at } = topUp;
-  const error = await change(imsi, "top-ups", { bytes: megabytes * 1e6, key, paid_at });
+  sending.add(key);
+  const { version, error } = await change(imsi, "top-ups", { bytes: megabytes * 1e6, key, paid_at, if_version });
+  sending.delete(key);
   if (error?.inDoubt || error?.status === 429) {
     return tell(imsi, "warn", `${error.message} The page will send the ${count(megabytes)} MB again until it has an answer; do not enter them again.`);
   }
-  if (error?.status === 401 || error?.status === 403) putAside(topUp); // the home has not judged it
+  if ([401, 403, 412].includes(error?.status)) putAside(topUp); // the home has not judged it, or leaves that to a person
   else settleTopUp(topUp);
   byId("elsewhere").textContent = "";
   if (error) tell(imsi, "bad", error.message);
-  else tell(imsi, "good", `Added ${count(megabytes)} MB.`);
+  else tell(imsi, "good", `Added ${count(megabytes)} MB.`, { version });
 }

@@ -1,0 +1,15 @@
+# Bug 159: the console lifted a later bar, and paid twice
+
+**Found by** a model testing the console in a browser.
+
+**How it showed.** An Unbar whose connection was reset, or whose node was paused, lifted a later bar. An unanswered top-up was entered again at another node's address, and the first tab then sent its own on top. A row that was chosen again showed the balance and bar of when it was listed.
+
+**Cause.** The browser repeats a request by itself after a reset, and the page gave it no key. The page repeated a top-up for ever, and could not know what another address had done. A row held its own old copy of the subscriber.
+
+**Fix.** Every change has an `Idempotency-Key`, and the deadline of bug 156 stops one at a paused node. The page's own repeats of a top-up carry `if_version`: the home says `unchanged` if it has the key, adds the bytes if the subscriber is as the page showed it, and otherwise answers 412. The page then lists the payment for a person to send or dismiss. Choosing a row reads the subscriber afresh. The lost top-ups and misread amounts of this report were mended with bug 85.
+
+**Other ways.** To stop repeating after a minute would only narrow the window. To compare versions in the page would send every lost answer to a person, since the page cannot tell its own top-up from another's.
+
+**Cost.** Any change of the profile, a bar included, ends the repeats of a top-up that has not arrived. A browser lists such a payment only at the address where it was entered.
+
+**Test.** `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement`, `TestABarHasAKeyAndWaitsForNoTopUp`, `TestARowThatIsChosenShowsNothingOld`, `TestATopUpMayHoldOnlyForOneVersion`.
