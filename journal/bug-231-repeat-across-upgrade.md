@@ -8,8 +8,10 @@
 
 **Fix.** A shard also looks for the name that 0.4.0 would have given the part, and answers 503 if it has it. A request that 0.4.0 itself would not have recognised (bug 114) is still taken as new.
 
+**A first try** left out the place in the batch with which 0.4.0 ended a key. Its unit test made the same mistake and passed; the case, on the two real programs, did not.
+
 **Other ways.** To count all that 0.4.0 did as forgotten would have refused every key without an age for 10 minutes after the upgrade.
 
-**Cost.** One more hash for each part with a key.
+**Cost.** One more hash for a single change with a key, and up to 33 for a part of a batch.
 
 **Test.** `TestWhatTheLastReleaseAnsweredIsNotDoneAgain`.

@@ -6,7 +6,9 @@
 
 **Cause.** A restored shard has no answers, and had forgotten none, so every request looked new.
 
-**Fix.** A change of subscribers whose stated age reaches back past the making of a restored federation gets 503. The time is the federation's generation, by the wall clock. A repeat with no age cannot be told from a new request, but a restore that takes over 10 minutes outlasts it.
+**Fix.** A change of subscribers whose stated age reaches back past the end of its home's restore gets 503. The home logs that time, by the wall clock. A repeat with no age cannot be told from a new request, but a restore that takes over 10 minutes outlasts it.
+
+**A first try** took the time from the federation's generation. That is cut to the second, and the case backs up and begins its restore within one.
 
 **Cost.** None.
 

@@ -11,15 +11,16 @@ import (
 
 // desk is what a home keeps for the operator's requests alone.
 type desk struct {
-	closed       bool // see restore.go
-	loaded       bool // a restore has reached it
-	planRevision uint64
-	cursors      []admin.Cursor // see consumers.go
-	cursorsKept  bool           // one has been committed under the present rules
-	forgotten    []string       // the latest consumers to have been ended
-	pasts        []*past        // in the order in which they were made
-	pastOf       table.Table[uint64, *past]
-	claims       claims
+	closed         bool // see restore.go
+	loaded         bool // a restore has reached it
+	restoredUnixMs int64
+	planRevision   uint64
+	cursors        []admin.Cursor // see consumers.go
+	cursorsKept    bool           // one has been committed under the present rules
+	forgotten      []string       // the latest consumers to have been ended
+	pasts          []*past        // in the order in which they were made
+	pastOf         table.Table[uint64, *past]
+	claims         claims
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
 	operation      uint64 // the number of the latest
@@ -55,6 +56,7 @@ func (d *desk) past(imsi session.IMSI) *past {
 
 func (d *desk) code(c *wire.Codec) {
 	c.Bool(&d.closed)
+	wire.Int(c, &d.restoredUnixMs)
 	c.Bool(&d.loaded)
 	wire.Int(c, &d.planRevision)
 	wire.List(c, &d.cursors, (*admin.Cursor).Code)

@@ -67,8 +67,11 @@ func (s *State) load(in *admin.Saved) admin.Outcome {
 }
 
 // Open ends the restore, if that has not been done.
-func (s *State) Open(r *admin.Open) {
+func (s *State) Open(r *admin.Open, unixMs int64) {
 	if s.desk.closed {
-		s.desk.closed, s.serial = false, r.Serial
+		s.desk.closed, s.desk.restoredUnixMs, s.serial = false, unixMs, r.Serial
 	}
 }
+
+// RestoredUnixMs is when the restore ended, or zero.
+func (s *State) RestoredUnixMs() int64 { return s.desk.restoredUnixMs }

@@ -18,7 +18,7 @@ func TestLoadsGiveOneStateInAnyOrderAndAgain(t *testing.T) {
 		f.State = New(self, f.grounds, f.key, f.streams)
 		_, err := f.Load(&admin.Load{Subscribers: order})
 		f.require(err == nil && f.reopened().Closed(), "the load ended in %v", err)
-		f.Open(&admin.Open{Serial: 40})
+		f.Open(&admin.Open{Serial: 40}, 1)
 		f.State = f.reopened()
 		got := f.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi, gone}, WithDeleted: true})
 		f.require(!got[0].Deleted && got[0].SQN == 9 && got[0].Profile.Barred && got[0].BalanceBytes == -70, "the living one is %+v", got[0])

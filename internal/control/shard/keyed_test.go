@@ -83,8 +83,8 @@ func TestWhatTheLastReleaseAnsweredIsNotDoneAgain(t *testing.T) {
 	door, unbar := w.nodes[0], changeOf(imsi, admin.Unbar)
 	w.ask(door, firstHome, provision)
 	w.ask(door, firstHome, changeOf(imsi, admin.Bar))
-	door.machine.answers.add(nameOf("former", admin.Changes.Append(nil, &unbar)), nil)
-	got := w.ask(door, firstHome, admin.Once{Key: "present", FormerKey: "former", Request: admin.Part{Places: []int{0}, Change: unbar}})
+	door.machine.answers.add(nameOf("former0", admin.Changes.Append(nil, &unbar)), nil)
+	got := w.ask(door, firstHome, admin.Once{Key: "present", FormerKey: "former", Request: admin.Part{Places: []int{1}, Change: unbar}})
 	if got != (admin.InDoubt{}) || !w.subscriber(imsi).Profile.Barred {
 		t.Errorf("it was answered %v", got)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"baton/internal/base/wire"
@@ -171,7 +172,7 @@ func (m *machine) isNew(op *operation, clock time.Duration) bool {
 // answeredFormerly reports whether release 0.4.0, which named a batch by its content, has carried out this part.
 func (m *machine) answeredFormerly(key string, change wire.Coder) bool {
 	part, isPart := change.(*admin.Part)
-	if key == "" || !isPart {
+	if key == "" || !isPart || len(part.Places) == 0 {
 		return false
 	}
 	change = &part.Change
@@ -181,8 +182,15 @@ func (m *machine) answeredFormerly(key string, change wire.Coder) bool {
 		}
 		change = &admin.PutSubscribers{Subscribers: rows}
 	}
-	_, remembered := m.answers.byName[nameOf(key, admin.Changes.Append(nil, change))]
-	return remembered
+	// Its key ended in the place of the first item that it had looked for here, which is this part's first or a little before.
+	const lookBack = 32
+	request := admin.Changes.Append(nil, change)
+	for place := max(part.Places[0]-lookBack, 0); place <= part.Places[0]; place++ {
+		if _, remembered := m.answers.byName[nameOf(key+strconv.Itoa(place), request)]; remembered {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *machine) remember(op *operation, answer []byte) {
@@ -206,7 +214,7 @@ func markName(key string) uint64 { return nameOf(key, nil) }
 
 // survey answers an admin.Survey, or says that what the shard has done of the batch is in doubt.
 func (m *machine) survey(r *admin.Survey, clock time.Duration) any {
-	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round()}
+	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round(), RestoredUnixMs: m.home.RestoredUnixMs()}
 	if r.Key == "" {
 		return found
 	}
@@ -329,7 +337,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	case *admin.Load:
 		answer, err = m.home.Load(r)
 	case *admin.Open:
-		m.home.Open(r)
+		m.home.Open(r, unixMs)
 	case *admin.NewVector:
 		vector := m.home.NewVector(r, random)
 		return &vector

@@ -58,7 +58,7 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	case admin.GetSubscribers:
 		return state.Get(&r), nil
 	case admin.Survey:
-		return admin.Surveyed{Held: state.Get(&r.Get), Round: state.Round()}, nil
+		return admin.Surveyed{Held: state.Get(&r.Get), Round: state.Round(), RestoredUnixMs: state.RestoredUnixMs()}, nil
 	case admin.RememberTopUps:
 		state.RememberTopUps(&r)
 		return admin.Done{OK: true}, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
@@ -45,11 +46,11 @@ type holding struct {
 
 // survey asks a shard which of the items' subscribers it has, and notes what earlier attempts have done there.
 func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, withDeleted bool) (held []holding, err error) {
-	if t := b.node.Topology(); t.Restore.Backup != "" && b.repeat.spans(t.Made()) {
-		return nil, huma.Error503ServiceUnavailable("this request was first sent before the restore, and a backup keeps no answers: read the subscriber, and decide afresh")
-	}
 	get := admin.GetSubscribers{IMSIs: pick(items, b.imsi), WithDeleted: withDeleted}
 	got, err := ask(ctx, b.server, shard, admin.Survey{Key: b.repeat.key, Age: b.repeat.age(), Get: get})
+	if b.repeat.spans(time.UnixMilli(got.RestoredUnixMs)) {
+		return nil, huma.Error503ServiceUnavailable("this request was first sent before the restore, and a backup keeps no answers: read the subscriber, and decide afresh")
+	}
 	for number := range got.Done {
 		b.note(shard, number, &got.Done[number])
 	}

@@ -8,17 +8,18 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/model/federation"
+	"baton/internal/control/home"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/stream"
 )
 
 const oneSubscriber = "/v1/subscribers/" + testIMSI
 
-func (f *fixture) putPrepaid(t *testing.T, home string) {
+func (f *fixture) putPrepaid(t *testing.T, at string) {
 	t.Helper()
-	expect(t, f.put(home), http.StatusOK, "created")
+	expect(t, f.put(at), http.StatusOK, "created")
 	expect(t, f.do(access.Admin, http.MethodPut, oneSubscriber+"/balance", `{"bytes":0}`), http.StatusOK, "updated")
 }
 
@@ -65,8 +66,12 @@ func TestAKeyThatIsNotTextIsRefused(t *testing.T) {
 
 func TestARequestFromBeforeTheRestoreIsInDoubt(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
+	f.topology.Restore.StartsClosed = true
+	for shard := range f.states {
+		f.states[shard] = home.New(shard, f.topology, [32]byte{}, &stream.Set{})
+		f.states[shard].Open(&admin.Open{}, time.Now().Add(-time.Minute).UnixMilli())
+	}
 	expect(t, f.put("ground-1"), http.StatusOK, "created")
-	f.topology.Restore.Backup, f.topology.Generation = "some", federation.NewGeneration(time.Now().Add(-time.Minute))
 	for age, want := range map[string]int{"120000": http.StatusServiceUnavailable, "1000": http.StatusOK} {
 		r, w := httptest.NewRequest(http.MethodPost, oneSubscriber+"/unbar", strings.NewReader("")), httptest.NewRecorder()
 		r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Admin]}, model.RepeatHeader: {"a"}, model.AgeHeader: {age}}

@@ -47,6 +47,8 @@ type Surveyed struct {
 	Since time.Duration
 	// Round is the highest of any Claim.
 	Round uint64
+	// RestoredUnixMs is when the shard was restored, if it was. It has no answers from before.
+	RestoredUnixMs int64
 }
 
 func (Part) answer() (a PartDone)   { return a }
