@@ -67,6 +67,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	}
 	var started atomic.Pointer[node.Node]
 	memory.PrepareHeap(ctx, heap, func() bool { return started.Load() != nil && started.Load().Pressed() })
+	_, noMemory := os.Stat(federation.RememberedPath(f.data))
 	n, err := node.Start(o)
 	if err != nil {
 		return err
@@ -81,6 +82,9 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.Offer})
 	})
 	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
+	if noMemory != nil && !f.firstStart {
+		g.Go(func() error { return n.InheritFile(ctx) })
+	}
 	if f.rigFile == "" { // the lab announces its own moves
 		go coverage.Follow(ctx, n, o.Log)
 	}

@@ -127,7 +127,7 @@ func (f *follower) adopt(t *federation.Topology) error {
 
 // checkPlace fails if the peers that go by t would no longer talk to this process.
 func (f *follower) checkPlace(t *federation.Topology) error {
-	now, was := t.Node(f.self), &f.started
+	now, was, inForce := t.Node(f.self), &f.started, f.node.Topology()
 	switch {
 	case now == nil:
 		return errors.New("this node's plane has been retired")
@@ -137,6 +137,8 @@ func (f *follower) checkPlace(t *federation.Topology) error {
 		return fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())
 	case now.Incarnation != was.Incarnation:
 		return fmt.Errorf("the federation file has moved this node since this process started; start it again at %s", now.Reached())
+	case t.Revision > inForce.Revision && (now.Listen != inForce.Node(f.self).Listen || now.API != inForce.Node(f.self).API):
+		return errors.New("the federation file has changed where this node listens; start it again")
 	}
 	return nil
 }

@@ -3,8 +3,10 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -184,4 +186,32 @@ func TestRestartBringsInACertificateThatHasJustBeenReplaced(t *testing.T) {
 	s.reports("certificate has expired")
 	s.endCertificate("ground-1.0.2", time.Now().AddDate(1, 0, 0))
 	s.says(0, "Restarted 1 nodes", "restart", "ground-1.0.2")
+}
+
+func TestAnEmptyNodeLearnsOfARevocationFromItsShard(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1")
+	stale := s.copyFiles()
+	s.ok("credentials", "revoke", "ground-1.0.2")
+	s.ok("down", "plane-1.0.0")
+	stale.supervise("plane-1.0.0")
+	id, err := s.topology().NodeNamed("plane-1.0.0")
+	must(t, err)
+	api := s.client()
+	eventually(t, func() error {
+		text, err := api.NodeFile(t.Context(), id)
+		if err == nil && !strings.Contains(text, "revoked: true") {
+			return errors.New("it still trusts the revoked node")
+		}
+		return err
+	})
+}
+
+func TestANodeStopsWhenApplyChangesWhereItListens(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	operator := s.copyFiles() // it cannot stop the process
+	operator.says(1, "ground-1.0.2 does not answer", "apply", "--no-start", "--wait", "3s", s.wish(func(f *federation.File) {
+		f.Cores[0].Shards[0].Nodes[2].Listen = netip.MustParseAddr("127.0.0.1")
+	}))
 }

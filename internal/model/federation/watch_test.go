@@ -1,10 +1,12 @@
 package federation_test
 
 import (
+	"errors"
 	"net/netip"
 	"path/filepath"
 	"testing"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 )
@@ -45,4 +47,24 @@ func TestRunningProcessesLeaveSomeEditsToApply(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEditsByHandInARowDoNotMoveAWholeShard(t *testing.T) {
+	inForce, err := federation.New(federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, watcher := inForce.Clone(), federation.Watcher{Path: filepath.Join(t.TempDir(), federation.FileName), InForce: inForce}
+	for r := range 2 {
+		f.Cores[0].Shards[0].Nodes[r].Address = netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(r+1))
+		if err := f.Save(watcher.Path); err != nil {
+			t.Fatal(err)
+		}
+		err = watcher.Check(func(*federation.Topology) error { return nil })
+	}
+	var wrong error
+	if err == nil {
+		wrong = errors.New("the second move was adopted, with no check that the first node is back")
+	}
+	known.Bug(t, 191, wrong)
 }
