@@ -113,7 +113,7 @@ func (s *State) serveWaiter(l *live, unixMs int64) {
 		return
 	}
 	l.waiter = nil
-	if k.Attach && !s.clearToReplace(l) { // the phone must ask again
+	if k.Attach && !s.clearToReplace(l, k) { // the phone must ask again
 		s.listParked(l)
 		return
 	}

@@ -105,6 +105,8 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 		return session.CauseHomeBusy
 	case k.Attach && old == nil && st.isAwaited(sub.fixed), k.Attach && old != nil && st.awaitsGrantees(old):
 		return session.CauseAwaitingOwner
+	case k.Attach && old != nil && old.owner == 0 && old.spare.Epoch == 0 && old.waiter == nil && st.expectsReckoning(old, k):
+		return session.CauseAwaitingOwner
 	case k.Attach && st.addressInHand(sub, old, k.Shard) == 0 && st.poolFor(sub, k.Shard) == nil:
 		return session.CausePoolExhausted
 	case k.Attach && old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired):

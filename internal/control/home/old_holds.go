@@ -217,7 +217,7 @@ func (s *State) upgradeSpends() {
 		sub.allowance, sub.spent, sub.own, sub.earlier = sub.allowance+rest, sub.spent+rest, sub.own+rest, rest
 		var silent []reckoning
 		for _, owner := range old.silent {
-			silent = append(silent, s.reckon(owner))
+			silent = append(silent, s.reckon(owner, false))
 		}
 		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: rest - open, ending: remembered, silent: silent, minute: s.minute})
 		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: open, minute: old.minute, beats: holdBeats})

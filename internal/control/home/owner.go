@@ -44,7 +44,7 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 	case *peer.Released:
 		if l := s.granted(r.Ref); l != nil && l.owner == from && s.clearToWake(l) {
 			if l.recalled {
-				s.noteFormerOwner(l, from)
+				s.noteUnheard(l, &l.unheard.owners, from, l.epoch)
 			}
 			s.wake(l, unixMs)
 			s.serveWaiter(l, unixMs)
@@ -61,7 +61,7 @@ func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
 	case *peer.Surrender:
 		if l := s.owned(from, r.Ref); l != nil {
 			if l.recalled && !r.Detach {
-				s.noteFormerOwner(l, from)
+				s.noteUnheard(l, &l.unheard.owners, from, l.epoch)
 			}
 			if (l.spare.Epoch != 0 || l.isSought(l.grant)) && l.waiter == nil && !r.Detach { // the phone may have missed the surrender, and be waking its spare
 				s.giveUpGrant(l)
@@ -183,7 +183,6 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 func (s *State) park(l *live, unixMs int64) { s.parkUnder(l, s.issueEpoch(l), unixMs) }
 
 func (s *State) parkUnder(l *live, fence session.Epoch, unixMs int64) {
-	s.noteGrantees(l)
 	s.withdraw(l, &l.grant)
 	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	s.noteOwner(l)
@@ -216,13 +215,13 @@ func (s *State) mayTakeFromExpired(l *live) bool {
 // takeFromExpired leaves a session parked, or with an owner that has a lease, unless a withdrawn grant has to be waited for.
 func (s *State) takeFromExpired(l *live, unixMs int64) {
 	for s.mayTakeFromExpired(l) {
-		owner := l.owner
+		owner, epoch := l.owner, l.epoch
 		if l.grant.Epoch != 0 {
 			s.wake(l, unixMs) // the source may have released
 		} else {
 			s.park(l, unixMs)
 		}
-		s.noteFormerOwner(l, owner)
+		s.noteUnheard(l, &l.unheard.owners, owner, epoch)
 	}
 }
 

@@ -25,9 +25,9 @@ func (r *reckoning) code(c *wire.Codec) {
 }
 
 // reckon asks a core for the counts of all the epochs that its feed has ended so far.
-func (s *State) reckon(shard session.ShardID) reckoning {
+func (s *State) reckon(shard session.ShardID, urgent bool) reckoning {
 	r := reckoning{shard, uint64(s.streams.End(feedKey(shard))) + 1}
-	s.feed(shard, &peer.Reckon{Number: r.number}, true)
+	s.feed(shard, &peer.Reckon{Number: r.number, Urgent: urgent}, urgent)
 	return r
 }
 
@@ -41,45 +41,61 @@ func (s *State) Reckoned(from session.ShardID, m *peer.Reckoned) {
 func (s *State) unanswered(r reckoning) bool { return s.holderOf[r.shard].reckoned < r.number }
 
 // unheard is the cores that may have carried a prepaid session, without the home's knowing how much.
-// It is empty again once the phone has stated its spend to an owner.
 type unheard struct {
-	owners   []reckoning       // that it was taken from, by a recall or when their leases had ended
-	grantees []session.ShardID // while it is parked: whose grants its phone may have woken
+	owners   []lastEpoch // that it was taken from, by a recall or when their leases had ended
+	grantees []lastEpoch // whose grants were withdrawn, and its phone may have woken
+}
+
+// lastEpoch is the latest that a core had of a session, and the request for its counts.
+type lastEpoch struct {
+	reckoning
+	epoch session.Epoch
+}
+
+func (e *lastEpoch) code(c *wire.Codec) {
+	e.reckoning.code(c)
+	wire.Int(c, &e.epoch)
 }
 
 func (u *unheard) code(c *wire.Codec) {
-	wire.List(c, &u.owners, (*reckoning).code)
-	wire.Ints(c, &u.grantees)
+	wire.List(c, &u.owners, (*lastEpoch).code)
+	wire.List(c, &u.grantees, (*lastEpoch).code)
 }
 
-func (s *State) mayHaveSpent(l *live) bool { return !s.old && s.subscribers.at(l.row).prepaid }
+// stated follows a phone's statement of its spend under an epoch. That says nothing of a later one, which it may have woken since.
+func (u *unheard) stated(under session.Epoch) {
+	u.owners, u.grantees = nil, slices.DeleteFunc(u.grantees, func(e lastEpoch) bool { return e.epoch <= under })
+}
 
-// noteFormerOwner follows the taking of a session from an owner, to which its phone may not have stated its spend.
-func (s *State) noteFormerOwner(l *live, owner session.ShardID) {
-	if s.mayHaveSpent(l) {
-		others := slices.DeleteFunc(l.unheard.owners, func(r reckoning) bool { return r.shard == owner })
-		l.unheard.owners = append(others, s.reckon(owner))
+func (u *unheard) empty() bool { return len(u.owners)+len(u.grantees) == 0 }
+
+// noteUnheard follows the end of an epoch at a core, to which the phone may have stated a spend that the home lacks.
+func (s *State) noteUnheard(l *live, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
+	if s.old || !s.subscribers.at(l.row).prepaid {
+		return
 	}
+	*list = slices.DeleteFunc(*list, func(e lastEpoch) bool { return !s.unanswered(e.reckoning) || e.shard == core && e.epoch <= epoch })
+	*list = append(*list, lastEpoch{s.reckon(core, l.waiter != nil), epoch})
 }
 
-// noteGrantees precedes the withdrawal of the grants of a session that is being parked or replaced.
-func (s *State) noteGrantees(l *live) {
-	for _, target := range [...]session.ShardID{l.grant.Target, l.spare.Target} {
-		if target != 0 && s.mayHaveSpent(l) && !slices.Contains(l.unheard.grantees, target) {
-			l.unheard.grantees = append(l.unheard.grantees, target)
-		}
+// silentCores returns the answers that the hold of a session would wait for. A phone that detaches has woken no later grant.
+func (s *State) silentCores(l *live, how ending) (silent []reckoning) {
+	cores := l.unheard.owners
+	if how == displaced {
+		cores = slices.Concat(cores, l.unheard.grantees)
 	}
-}
-
-// silentCores returns the answers that the hold of a session must wait for. A grantee in reach would have told of a waking.
-func (s *State) silentCores(l *live, how ending) []reckoning {
-	silent := slices.DeleteFunc(l.unheard.owners, func(r reckoning) bool { return !s.unanswered(r) })
-	for _, grantee := range l.unheard.grantees {
-		if how == displaced && s.holder(grantee).expired {
-			silent = append(silent, s.reckon(grantee))
+	for _, e := range cores {
+		if s.unanswered(e.reckoning) {
+			silent = append(silent, e.reckoning)
 		}
 	}
 	return silent
+}
+
+// expectsReckoning reports whether an attach in place of a parked session would find all the credit held, for a core that still has a lease.
+func (s *State) expectsReckoning(l *live, k *Claim) bool {
+	return k.Last.Session != l.id && !slices.Contains(k.Last.Unused, l.id) &&
+		slices.ContainsFunc(s.silentCores(l, displaced), func(r reckoning) bool { return !s.holderOf[r.shard].expired })
 }
 
 // GatewaysReckoned records that every gateway node's counts are logged, for the sessions of the first so many holds ever.

@@ -67,6 +67,31 @@ func TestAnAnswerToAnEarlierRequestFreesNoCredit(t *testing.T) {
 	h.requireCredit(t, 0, startingBalance)
 }
 
+func TestAllIsHeldForAGrantThatWasWithdrawnFromASilentCore(t *testing.T) {
+	for name, c := range map[string]struct {
+		since  func(*till, holding)
+		credit int64
+	}{
+		"nothing since":                    {func(*till, holding) {}, 0},
+		"a report under the earlier epoch": {func(h *till, x holding) { h.count(x, 0, x.received(0)) }, 0},
+		"a report under a later one":       {func(h *till, _ holding) { y := h.handOver(0, h.self); h.count(y, 0, y.received(0)) }, startingBalance},
+		"the core has reckoned":            {func(h *till, _ holding) { h.answer(secondPlane) }, startingBalance},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTill()
+			x := h.attach(0, firstPlane)
+			h.stage(0, secondPlane)
+			h.Report(firstPlane, &peer.Abort{Ref: h.liveOf(0).grantRef()}, 0)
+			c.since(h, x)
+			h.SetExpired(&SetExpired{Shard: secondPlane, Expired: true})
+			h.restart(t)
+			h.attach(0, firstPlane)
+			h.run(time.Hour)
+			h.requireCredit(t, c.credit, startingBalance)
+		})
+	}
+}
+
 func TestUnconfirmedUplinkIsHeldUntilTheGatewaysHaveReckoned(t *testing.T) {
 	for name, attach := range map[string]func(*till, holding){
 		"by its replica's word": func(h *till, x holding) {

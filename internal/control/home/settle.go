@@ -1,7 +1,6 @@
 package home
 
 import (
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -36,13 +35,6 @@ func (s *State) listSettling(l *live) {
 	s.settlements = append(s.settlements, settlement{id: l.id})
 }
 
-// expectsReckoning reports whether a settling session's claim would find all the credit held, for a core that still has a lease.
-func (s *State) expectsReckoning(l *live) bool {
-	last := &l.waiter.Last
-	return last.Session != l.id && !slices.Contains(last.Unused, l.id) &&
-		slices.ContainsFunc(l.unheard.owners, func(r reckoning) bool { return s.unanswered(r) && !s.holderOf[r.shard].expired })
-}
-
 // settle logs again the claims that have waited long enough, which grants them.
 func (l *Leader) settle(now mono.Time) {
 	st := l.state
@@ -55,7 +47,7 @@ func (l *Leader) settle(now mono.Time) {
 		switch {
 		case s.dueAt == 0:
 			s.dueAt = now.Add(settleFor)
-		case now >= s.dueAt && !st.expectsReckoning(old):
+		case now >= s.dueAt && !st.expectsReckoning(old, old.waiter):
 			l.post.Propose(&Authenticated{Claim: *old.waiter, Keys: st.subscribers.at(old.row).keyDigest()}, true)
 			s.dueAt = now.Add(settleFor)
 		}

@@ -41,6 +41,7 @@ func (s *State) withdraw(l *live, g *session.Grant) {
 	}
 	s.feed(g.Target, &peer.Drop{Ref: session.Ref{ID: l.id, Epoch: g.Epoch}}, !s.old && l.waiter != nil)
 	s.await(g.Target, l.address, g.Epoch)
+	s.noteUnheard(l, &l.unheard.grantees, g.Target, g.Epoch)
 	*g = session.Grant{}
 }
 
@@ -124,7 +125,7 @@ func (s *State) renounced(from session.ShardID, r *peer.Renounced, unixMs int64)
 		s.serveWaiter(l, unixMs)
 		return
 	}
-	l.unheard = unheard{} // the spend that its phone brought came just before this report
+	l.unheard.stated(r.Epoch) // the spend that its phone brought came just before this report
 	s.setOwner(l, from, r.Epoch, admin.ByRenunciation, unixMs)
 	if sub := s.subscribers.at(l.row); sub.prepaid { // no voucher came with the phone
 		s.feedProfile(sub)
@@ -145,14 +146,13 @@ func (s *State) clearToWake(l *live) bool {
 }
 
 // clearToReplace reports whether a new session may take the place of a parked one. The last
-// phone may have woken any grant, and the new one cannot renounce it. So all are withdrawn and dropped first.
-func (s *State) clearToReplace(l *live) bool {
+// phone may have woken any grant, and the new one cannot renounce it. So all are withdrawn, dropped and reckoned first.
+func (s *State) clearToReplace(l *live, k *Claim) bool {
 	if s.old {
 		return true
 	}
-	s.noteGrantees(l)
 	s.withdraw(l, &l.spare)
-	return !s.awaitsGrantees(l)
+	return !s.awaitsGrantees(l) && !s.expectsReckoning(l, k)
 }
 
 // awaitsGrantees reports whether all that is left of a session is grants that are being withdrawn.

@@ -84,8 +84,8 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 	}
 	if warranted {
 		l := s.owned(from, c.Ref)
-		if by.Owner = l != nil; by.Owner && len(l.unheard.owners) > 0 && slices.ContainsFunc(c.Counts, fromReport) {
-			l.unheard = unheard{}
+		if by.Owner = l != nil; by.Owner && !l.unheard.empty() && slices.ContainsFunc(c.Counts, fromReport) {
+			l.unheard.stated(l.epoch)
 		}
 		s.noteSpend(row, c.ID, c.Spent, by)
 	}

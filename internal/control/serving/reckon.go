@@ -23,15 +23,15 @@ type reckonings struct {
 }
 
 type reckoning struct {
-	home   session.ShardID
-	number uint64
+	home session.ShardID
+	peer.Reckon
 }
 
 func (rs *reckonings) end() uint64 { return rs.answered + uint64(len(rs.open)) }
 
 // FeedReckon applies a home's request.
 func (s *State) FeedReckon(home session.ShardID, m *peer.Reckon) {
-	s.reckonings.open = append(s.reckonings.open, reckoning{home, m.Number})
+	s.reckonings.open = append(s.reckonings.open, reckoning{home, *m})
 }
 
 // Reckon answers the first so many requests that this shard has ever had.
@@ -42,8 +42,8 @@ func (m *Reckon) Code(c *wire.Codec) { wire.Int(c, &m.UpTo) }
 
 func (s *State) reckon(m *Reckon) {
 	for rs := &s.reckonings; rs.answered < m.UpTo && len(rs.open) > 0; rs.open, rs.answered = rs.open[1:], rs.answered+1 {
-		s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.Reckoned{Number: rs.open[0].number})
-		s.streams.To(countsKey(rs.open[0].home)).Append(s.scratch, stream.Options{Urgent: true})
+		s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.Reckoned{Number: rs.open[0].Number})
+		s.streams.To(countsKey(rs.open[0].home)).Append(s.scratch, stream.Options{Urgent: rs.open[0].Urgent})
 	}
 }
 
@@ -51,7 +51,7 @@ func (rs *reckonings) code(c *wire.Codec) {
 	wire.Int(c, &rs.answered)
 	wire.List(c, &rs.open, func(r *reckoning, c *wire.Codec) {
 		wire.Int(c, &r.home)
-		wire.Int(c, &r.number)
+		r.Code(c)
 	})
 }
 
@@ -72,6 +72,6 @@ func (l *Leader) answerReckonings(now mono.Time) {
 		r.seen, r.due = rs.end(), append(r.due, dueReckon{Reckon{rs.end()}, now.Add(readingsTake)})
 	}
 	for ; len(r.due) > 0 && now >= r.due[0].at; r.due = r.due[1:] {
-		l.post.Propose(&r.due[0].Reckon, true)
+		l.post.Propose(&r.due[0].Reckon, false)
 	}
 }

@@ -43,23 +43,23 @@ const (
 type Meter struct {
 	profile session.Profile
 	// drawn is what had been spent when the Meter began under this credit version, and half of what it has carried since.
-	drawn       uint64
-	repeats     uint8
-	unsaved     bool
-	unconfirmed uint32 // see session.Unconfirmed
-	credit      Credit
-	policy      policy
-	downlink    downlink
-	acks        acks
+	drawn        uint64
+	repeats      uint8
+	unsaved      bool
+	mibAtReading uint16 // of what it had carried; it wraps
+	unconfirmed  uint32 // see session.Unconfirmed
+	credit       Credit
+	policy       policy
+	downlink     downlink
+	acks         acks
 
 	id       session.ID
 	toPhones byClass
 	// sentToPhones is the phone's count of that, and what has followed it. It covers the receipts of a phone that is lost before its next report.
-	sentToPhones     uint64
-	carriedAtReading uint64
-	report           uint32          // the number of the phone's latest
-	denied           uint32          // see denial.go
-	counts           []session.Count // in that report
+	sentToPhones uint64
+	report       uint32          // the number of the phone's latest
+	denied       uint32          // see denial.go
+	counts       []session.Count // in that report
 }
 
 // UplinkBytes is how much of a Meter is needed for voice to a gateway.
@@ -185,13 +185,15 @@ func (m *Meter) Urgent(id session.ID) bool {
 		}
 		return false
 	}
-	large := m.carried()-m.carriedAtReading >= maxUnsavedBytes || len(m.counts) > radio.MaxCounts/2
+	large := m.carriedMiB()-m.mibAtReading >= maxUnsavedBytes>>20 || len(m.counts) > radio.MaxCounts/2
 	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))
 }
 
 func narrow(bytes uint64) uint32 { return uint32(min(bytes, math.MaxUint32)) }
 
-func (m *Meter) carried() uint64 { return m.downlink.sent.total() + m.toPhones.total() }
+func (m *Meter) carriedMiB() uint16 {
+	return uint16((m.downlink.sent.total() + m.toPhones.total()) >> 20)
+}
 
 // Reading returns what the log should be told by one of the shard's replicas, and takes it as told.
 func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
@@ -213,7 +215,7 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledged()))
 		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
 	}
-	m.unsaved, m.carriedAtReading = false, m.carried()
+	m.unsaved, m.mibAtReading = false, m.carriedMiB()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }
 

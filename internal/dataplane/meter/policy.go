@@ -45,17 +45,33 @@ func (l *Pace) Allows(now mono.Time, service *session.Service, class frame.Class
 
 // policy holds a session to its plan's rates.
 type policy struct {
-	voice  flow.Rate // uplink. Downlink has been held to its allowance at its origin.
+	voice  [2]flow.Rate
 	data   [2]flow.Rate
 	slowed flow.Rate // see Meter.admits
 }
+
+func limitsData(service *session.Service) bool { return !service.Data || service.RateBitsPerS != 0 }
+
+func (l *policy) allowsVoice(now mono.Time, dir direction, p *frame.Packet) bool {
+	return l.voice[dir].Allows(now, flow.Cost(p.Size, flow.VoiceBitsPerS), voiceBurst)
+}
+
+// Crowded reports whether the phone's senders, each within its own allowance of voice, are together over the phone's.
+// Its second replica then calls Overhear in place of Downlink, or the two would each let other packets through.
+func (m *Meter) Crowded(now mono.Time) bool {
+	probe := m.policy.voice[down]
+	return !probe.Allows(now, 0, voiceBurst/2) && limitsData(&m.profile.Service)
+}
+
+// Overhear notes a voice packet that is left to the other replica.
+func (m *Meter) Overhear(now mono.Time, p *frame.Packet) { m.policy.allowsVoice(now, down, p) }
 
 func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, p *frame.Packet) bool {
 	service := &profile.Service
 	switch {
 	case profile.Barred:
 		return false
-	case p.Class == frame.Voice && service.Voice && (dir == down || l.voice.Allows(now, flow.Cost(p.Size, flow.VoiceBitsPerS), voiceBurst)):
+	case p.Class == frame.Voice && service.Voice && (dir == down && !limitsData(service) || l.allowsVoice(now, dir, p)):
 		return true
 	case service.RateBitsPerS == 0:
 		return service.Data

@@ -178,6 +178,11 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 		p.counts.Add(stats.Policy)
 		return
 	}
+	if packet.Class == frame.Voice && t.meter.Crowded(p.now()) && !p.first(b) {
+		t.meter.Overhear(p.now(), packet)
+		p.counts.Add(stats.Policy)
+		return
+	}
 	if t.meter.AskForReport(p.now()) {
 		p.signal(b, &radio.Status{Want: radio.WantReport})
 		if origin.Phone() && !p.within(lately, b.heardAt) {

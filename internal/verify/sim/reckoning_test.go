@@ -149,3 +149,18 @@ func TestACallThatIsBarredJustBeforeItsGatewayDiesIsBilledWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestSeveralCallersShareOneAllowanceOfVoice(t *testing.T) {
+	stage(t, "on a plan with no data", 2, usual(), func(s scene) {
+		a, calls := s.attached(planeA), &talk{}
+		s.subscribe(a, session.Service{Voice: true})
+		for range 5 {
+			s.stream(calls, s.attached(oneOf(s.world, planeA, planeB)), a, flow{voice: true, bytes: 500, every: 20 * ms})
+		}
+		s.run(3 * second)
+		before := a.down.taken
+		s.run(4 * second)
+		got := (a.down.taken - before) * 8 / 4
+		s.require(got > 240_000 && got < 270_000, "it gets %d bit/s", got)
+	})
+}
