@@ -50,6 +50,13 @@ func (d *downlink) send(now mono.Time, p *frame.Packet) {
 // stopped reports whether the phone must report before it is sent more.
 func (d *downlink) stopped() bool { return d.asks > maxAsks || d.unacknowledged() >= d.limit() }
 
+// AwaitsReport reports whether a packet must wait for the report that has been asked for. In a sparse flow few asks are made,
+// so by their number alone the phone would take more than a second's worth that nobody else knows of.
+func (m *Meter) AwaitsReport(now mono.Time) bool {
+	d := &m.downlink
+	return d.unreportedAt != 0 && now.Sub(d.unreportedAt) >= reportDue+maxAsks*askEvery && !d.stopped()
+}
+
 // ask reports whether to ask for a report now.
 func (d *downlink) ask(now mono.Time) bool {
 	due := d.unreportedAt != 0 && now.Sub(d.unreportedAt) >= reportDue

@@ -189,6 +189,10 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 			p.askAnchor(b)
 		}
 	}
+	if t.meter.AwaitsReport(p.now()) {
+		p.keep(b, f)
+		return
+	}
 	if !p.carried(b, t.meter.Downlink(p.now(), packet)) {
 		return
 	}

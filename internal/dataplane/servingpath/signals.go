@@ -60,7 +60,10 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 		p.activate(b, m)
 		return
 	case *radio.Report:
-		p.report(b, m)
+		awaited := b.Phase == session.Serving && b.traffic != nil && b.traffic.meter.AwaitsReport(p.now()) && p.now() >= b.traffic.awayUntil
+		if p.report(b, m); awaited && p.leased(b) {
+			p.deliverKept(b)
+		}
 		return
 	case *radio.Live: // the phone answers every Restarted
 		return

@@ -33,3 +33,19 @@ func TestAPhoneThatIsNotHeardTakesNoFurtherSecondFromAnotherReplica(t *testing.T
 		}
 	}
 }
+
+func TestAPacketAfterAPauseWaitsForTheReportOfTheLast(t *testing.T) {
+	for heardAgain, want := range map[bool]uint64{true: 2, false: 1} {
+		stage(t, fmt.Sprint("the phone is heard again: ", heardAgain), 2, usual(), func(s scene) {
+			a := s.attached(planeA)
+			heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+			s.send(nil, a, dataFlow)
+			if s.run(3 * second); heardAgain {
+				heal()
+			}
+			s.send(nil, a, dataFlow)
+			s.run(200 * ms)
+			s.require(a.down.taken == want*uint64(dataFlow.bytes), "it has taken %d bytes", a.down.taken)
+		})
+	}
+}

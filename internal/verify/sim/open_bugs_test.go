@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/base/known"
+)
+
+// showBug plays a script that is expected to break a promise. Any other failure is the test's own.
+func showBug(t *testing.T, number int, promise string, l layout, script func(scene)) {
+	t.Parallel()
+	w := newWorld(0, steps())
+	v := w.play(func() { w.build(l); script(scene{w}) })
+	switch {
+	case v == nil:
+		known.Bug(t, number, nil)
+	case v.Promise == promise:
+		known.Bug(t, number, v)
+	default:
+		t.Error(v)
+	}
+}
+
+func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
+	showBug(t, 218, "usage_exactly_once", usual(), func(s scene) {
+		g, a, call := s.gateways[0], s.attached(planeA), &talk{}
+		s.afflict(g.linksOut(), trouble{delay: 200 * ms})
+		s.stream(call, a, nil, voiceFlow)
+		s.run(5 * second)
+		heal := s.afflict(g.linksOut(), trouble{cuts: 1})
+		s.run(second)
+		g.kill()
+		s.hush(call)
+		heal()
+		g.start()
+		s.settle()
+	})
+}
+
+func TestUplinkToAPhoneAtAMutePlaneIsNotSpentAgainInTheNextSession(t *testing.T) {
+	l := usual()
+	l.lease = 2 * time.Minute
+	showBug(t, 162, "revocation", l, func(s scene) {
+		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
+		s.prepay(a, 200_000)
+		s.stream(upload, a, b, dataFlow)
+		s.run(second)
+		heal := s.cut(s.nodesOfCore(planeB), s.nodesWhere(func(n *node) bool { return n.id.Core() != planeB }))
+		s.run(second)
+		upload.over, a.mayLoseSession = true, true
+		a.handset.attach()
+		s.servedBy(a, planeA, 5*second)
+		s.stream(&talk{}, a, nil, dataFlow)
+		s.run(25 * second)
+		heal()
+		s.run(15 * second)
+		s.checkBalances(a)
+	})
+}
