@@ -15,18 +15,20 @@ and 10 minutes of a receiver's silence. A cut outlasts each. The overspends were
 
 One timer is left, inside the core: 700 ms for its replicas to save. It runs only while that shard has a leader, and two replicas have each report.
 
-## Gateways
+## Uplink that a session leaves open
 
-The home did not know that a session had uplink unconfirmed, unless its phone remembered. Now a report states the open bytes, and each replica adds what it has carried since.
+The home did not know of it, unless the phone remembered. Now a report states the open bytes, and each replica adds what it has carried since.
+The count may be at any gateway node, or at the core of any phone that was sent to.
 
 | option | verdict |
 |---|---|
-| Wait for the nodes that this session used | It needs a figure for each life of each node in every report. |
-| Believe a heartbeat that says "all logged" | A heartbeat can be 10 s old. |
-| Ask every node in service, with a number, and wait for all | Chosen. One round serves all holds. The price: any node that is down keeps every hold's unconfirmed remainder, which is what was lost in a session's last second. |
+| Wait for the receivers that this session used | It needs a figure for each in every report, and a sender's home does not know where another phone is served. |
+| Believe a gateway's heartbeat that says "all logged" | A heartbeat can be 10 s old. |
+| Ask only the gateway nodes | It was built first. A sender that attached again while its receiver's plane was mute still took 299,500 bytes on 200,000. |
+| Ask every core and gateway node, and wait for all | Chosen. A round begins only if something is still unbilled after 12 s, and serves all holds. The price: while any is away, what sessions lost in their last second stays held. |
 
-## Other phones
+## What is left
 
-A receipt goes from the receiver's core straight to the sender's home, which does not know that core. Waiting for a reckoning of *every* core would be exact,
-but one absent plane would then lock credit after every call that ends, all over the federation. So silence no longer frees anything, and the end of either session still does, by a timer.
-That is the overspend that is left, and `docs/promises.md` has it.
+Within a session, a phone that is told that its receiver's session has ended asks the home for that count, and believes it after 15 s. The count may be at a mute plane which the receiver has left.
+Making that answer wait for a round would be exact. But every hang-up with a lost packet would then lock credit in a running session for as long as any plane is absent, which is fault 76 again.
+`TestUplinkToAPhoneThatRestartsAndLeavesItsCountAtAMutePlaneIsNotSpentAgain` shows it.

@@ -10,7 +10,7 @@ import (
 // A prepaid phone that is switched off may have taken downlink since its last report. A hold needs an upper bound on that.
 // The replicas' counts of what they have sent are none, since two legs of a call may each have missed other frames.
 // So each replica also says what it has sent since that report, and those figures are added up.
-// Uplink that no gateway has confirmed is bounded in the same way.
+// Uplink that no receiver has confirmed is bounded in the same way.
 
 // maxUnreported is how many figures a tab keeps apart. Only a phone that moves and never reports has more.
 const maxUnreported = 16
@@ -61,7 +61,7 @@ func (t *Tab) Unreported() uint64 {
 	return t.unreported.sum()
 }
 
-// Unconfirmed returns the most uplink that gateways may have taken beyond the spend that the phone last reported. A nil Tab has none.
+// Unconfirmed returns the most uplink that receivers may have taken beyond the spend that the phone last reported. A nil Tab has none.
 func (t *Tab) Unconfirmed() uint64 {
 	if t == nil {
 		return 0

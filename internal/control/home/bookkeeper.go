@@ -3,7 +3,7 @@ package home
 import (
 	"baton/internal/base/mono"
 	"baton/internal/control/billing"
-	"baton/internal/model/session"
+	"baton/internal/model/federation"
 	"baton/internal/protocol/peer"
 )
 
@@ -12,15 +12,15 @@ type Bookkeeper struct {
 	state     *State
 	post      peer.Post
 	beatAt    mono.Time
-	round     round
+	rounds    rounds
 	upgrading bool // it has proposed an Upgrade
 }
 
 // NewBookkeeper begins a term.
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper { return &Bookkeeper{state: s, post: post} }
 
-// Tick proposes what is due. retired reports whether a shard is gone for good.
-func (b *Bookkeeper) Tick(now mono.Time, retired func(session.ShardID) bool, gateways []session.NodeID) {
+// Tick proposes what is due.
+func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	if b.state.old && !b.upgrading {
 		b.upgrading = true
 		b.post.Propose(&Upgrade{}, true)
@@ -32,10 +32,10 @@ func (b *Bookkeeper) Tick(now mono.Time, retired func(session.ShardID) bool, gat
 	if b.state.needsBeat() {
 		b.post.Propose(&Beat{}, false)
 	}
-	b.reckonGateways(now, gateways)
+	b.tendRound(now, t)
 	owners, _ := b.state.AwaitedOwners()
 	for _, owner := range owners {
-		if retired(owner) {
+		if t.Is(owner.Core(), federation.Retired) {
 			b.post.Propose(&Retired{owner}, false)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 //
 //	until each owner that it was taken from has reckoned   all that it was allowed, since that owner may have carried it on board
 //	for holdMinutes                                        its spend, and what no receiver has vouched for
-//	until every gateway node has reckoned                  its spend, and the uplink that no gateway has confirmed
+//	until every core and gateway node has reckoned         its spend, and the uplink that it left open
 //	until its counts are no longer taken                   its spend
 //
 // A phone that attaches with its memory says what it has spent and left open, and only that is held.
@@ -58,7 +58,7 @@ type holds struct {
 	list      []*hold
 	bySession map[session.ID]*hold
 	made      uint64
-	reckoned  uint64 // the last hold whose session's counts every gateway node has handed in
+	reckoned  uint64 // the last hold for which a round has ended
 }
 
 // begin numbers a new hold, and adds it.
@@ -112,7 +112,7 @@ func (s *State) knownAndOpen(h *hold) uint64 {
 	return bytes
 }
 
-// unconfirmed returns a session's spend with all that gateways may yet add to it, or zero once they have reckoned.
+// unconfirmed returns a session's spend with all that the receivers of its uplink may yet add to it, or zero once they have reckoned.
 func (s *State) unconfirmed(h *hold) uint64 {
 	switch {
 	case h.number <= s.books.holds.reckoned:

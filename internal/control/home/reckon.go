@@ -2,9 +2,7 @@ package home
 
 import (
 	"slices"
-	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -26,9 +24,13 @@ func (r *reckoning) code(c *wire.Codec) {
 
 // reckon asks a core for the counts of all the epochs that its feed has ended so far.
 func (s *State) reckon(shard session.ShardID, urgent bool) reckoning {
-	r := reckoning{shard, uint64(s.streams.End(feedKey(shard))) + 1}
+	r := s.nextReckoning(shard)
 	s.feed(shard, &peer.Reckon{Number: r.number, Urgent: urgent}, urgent)
 	return r
+}
+
+func (s *State) nextReckoning(shard session.ShardID) reckoning {
+	return reckoning{shard, uint64(s.streams.End(feedKey(shard))) + 1}
 }
 
 // Reckoned applies a core's answer.
@@ -96,65 +98,4 @@ func (s *State) silentCores(l *live, how ending) (silent []reckoning) {
 func (s *State) expectsReckoning(l *live, k *Claim) bool {
 	return k.Last.Session != l.id && !slices.Contains(k.Last.Unused, l.id) &&
 		slices.ContainsFunc(s.silentCores(l, displaced), func(r reckoning) bool { return !s.holderOf[r.shard].expired })
-}
-
-// GatewaysReckoned records that every gateway node's counts are logged, for the sessions of the first so many holds ever.
-type GatewaysReckoned struct{ Holds uint64 }
-
-// Code implements wire.Coder.
-func (m *GatewaysReckoned) Code(c *wire.Codec) { wire.Int(c, &m.Holds) }
-
-// GatewaysReckoned gives back what has waited only for that.
-func (s *State) GatewaysReckoned(m *GatewaysReckoned) {
-	hs := &s.books.holds
-	before := hs.reckoned
-	hs.reckoned = max(before, m.Holds)
-	for _, h := range hs.list {
-		if h.number > before && h.beats == holdBeats {
-			s.revise(h, func() { h.guess = s.stillOpen(h) })
-		}
-	}
-}
-
-func (s *State) awaitsGateways(h *hold) bool {
-	return h.number > s.books.holds.reckoned && h.guess > h.known() && s.unconfirmed(h) > h.known()
-}
-
-// packetsTake is longer than a packet may be on its way to a gateway node, or wait there.
-const packetsTake = time.Second
-
-// round is a leader's request to all gateway nodes. The time from which it asks is also its number.
-type round struct {
-	holds    uint64
-	from     mono.Time // zero if there is no round
-	answered []session.NodeID
-}
-
-// reckonGateways begins a round if a hold needs one, and asks the nodes that have not answered.
-func (b *Bookkeeper) reckonGateways(now mono.Time, gateways []session.NodeID) {
-	r, hs := &b.round, &b.state.books.holds
-	if r.from == 0 && slices.ContainsFunc(hs.list, b.state.awaitsGateways) {
-		*r = round{holds: hs.made, from: now.Add(packetsTake)}
-	}
-	if r.from == 0 || now < r.from {
-		return
-	}
-	all := true
-	for _, gateway := range gateways {
-		if !slices.Contains(r.answered, gateway) {
-			all = false
-			b.post.ToNode(gateway, &peer.Reckon{Number: uint64(r.from)})
-		}
-	}
-	if all {
-		b.post.Propose(&GatewaysReckoned{r.holds}, true)
-		*r = round{}
-	}
-}
-
-// GatewayReckoned takes a gateway node's answer.
-func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
-	if r := &b.round; r.from != 0 && m.Number == uint64(r.from) && !slices.Contains(r.answered, from) {
-		r.answered = append(r.answered, from)
-	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/control/billing"
-	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
@@ -26,7 +25,7 @@ func (h *till) reckonCores() {
 
 func (h *till) reckonAll() {
 	h.reckonCores()
-	h.GatewaysReckoned(&GatewaysReckoned{h.books.holds.made})
+	h.AllReckoned(&AllReckoned{h.books.holds.made})
 }
 
 // runUnanswered lets time pass in which nobody answers.
@@ -92,7 +91,7 @@ func TestAllIsHeldForAGrantThatWasWithdrawnFromASilentCore(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedUplinkIsHeldUntilTheGatewaysHaveReckoned(t *testing.T) {
+func TestUnconfirmedUplinkIsHeldUntilAllHaveReckoned(t *testing.T) {
 	for name, attach := range map[string]func(*till, holding){
 		"by its replica's word": func(h *till, x holding) {
 			h.count(x, 100_000, session.Count{Account: x.account(), Kind: session.Unconfirmed, Bytes: session.UnreportedFigure(3, 30_000)})
@@ -112,30 +111,46 @@ func TestUnconfirmedUplinkIsHeldUntilTheGatewaysHaveReckoned(t *testing.T) {
 				t.Errorf("the operator is told that %d bytes are held", held)
 			}
 			h.deliver(x, 20_000)
-			h.GatewaysReckoned(&GatewaysReckoned{h.books.holds.made})
+			h.AllReckoned(&AllReckoned{h.books.holds.made})
 			h.requireCredit(t, 880_000, 880_000)
 		})
 	}
 }
 
-func TestARoundEndsOnlyWhenEveryGatewayNodeInServiceHasAnsweredIt(t *testing.T) {
-	h, post := newTill(), &fixture{}
-	h.attachRemembering(0, firstPlane, h.attach(0, firstPlane).spent(0, 30_000))
-	b, now := NewBookkeeper(h.State, post), mono.Time(time.Hour)
-	first, second := federationtest.Gateway, federationtest.Gateway+1
-	ends := func(gateways ...session.NodeID) bool {
-		post.proposed, now = nil, now.Add(packetsTake)
-		b.reckonGateways(now, gateways)
-		return len(post.proposed) > 0
-	}
-	if ends(first, second) || len(post.sent) > 0 || ends(first, second) {
-		t.Fatal("it asks while packets may be on their way, or waits for nobody")
-	}
-	number := post.sent[0].(*peer.Reckon).Number
-	b.GatewayReckoned(first, &peer.Reckoned{Number: number})
-	b.GatewayReckoned(second, &peer.Reckoned{Number: number - 1})
-	if ends(first, second) || !ends(first) {
-		t.Error("it takes an old answer, or waits for a node that has been retired")
+func TestARoundEndsOnlyWhenEveryCoreAndGatewayNodeHasAnsweredIt(t *testing.T) {
+	for _, last := range []string{"core", "gateway"} {
+		h, post := newTill(), &fixture{}
+		h.attachRemembering(0, firstPlane, h.attach(0, firstPlane).spent(0, 30_000))
+		b, now := NewBookkeeper(h.State, post), mono.Time(time.Hour)
+		proposes := func(after time.Duration) bool {
+			post.proposed, now = nil, now.Add(after)
+			b.tendRound(now, counted)
+			return len(post.proposed) > 0
+		}
+		if proposes(0) || proposes(countsTake-1) || !proposes(1) {
+			t.Fatal("it does not ask just when the receivers have had time to report")
+		}
+		h.reckonCores() // to earlier requests
+		h.ReckonCores(post.proposed[0].(*ReckonCores))
+		proposes(time.Second)
+		number := post.sent[0].(*peer.Reckon).Number
+		answer := map[string]func(stale uint64){
+			"core": func(stale uint64) {
+				h.SetExpired(&SetExpired{Shard: secondPlane, Expired: stale > 0})
+				h.reckonCores()
+			},
+			"gateway": func(stale uint64) {
+				for _, g := range counted.GatewaysInService() {
+					b.GatewayReckoned(g, &peer.Reckoned{Number: number - stale})
+				}
+			},
+		}
+		answer[last](1)
+		answer[map[string]string{"core": "gateway", "gateway": "core"}[last]](0)
+		early := proposes(time.Minute)
+		if answer[last](0); early || !proposes(time.Second) {
+			t.Errorf("it ends before the last %s has answered: %v; or not then", last, early)
+		}
 	}
 }
 

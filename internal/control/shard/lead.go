@@ -115,7 +115,7 @@ func (l *lead) tick() {
 	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
-		l.books.Tick(s.now, l.retired, s.cfg.Topology.GatewaysInService())
+		l.books.Tick(s.now, s.cfg.Topology)
 	}
 	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {
 		l.ageDraftsAt = s.now.Add(serving.DraftsAgeEvery)

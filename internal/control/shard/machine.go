@@ -29,7 +29,7 @@ var commands = wire.NewUnion(
 	&serving.RepeatRelease{},
 	&serving.Drafts{}, &serving.AgeDrafts{},
 	&home.Retired{},
-	&serving.Reckon{}, &home.GatewaysReckoned{}, &home.Elapsed{},
+	&serving.Reckon{}, &home.AllReckoned{}, &home.Elapsed{}, &home.ReckonCores{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -195,8 +195,10 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		s.applyLate(c)
 	case *home.Beat:
 		m.home.Beat(&m.ledger, unixMs)
-	case *home.GatewaysReckoned:
-		m.home.GatewaysReckoned(c)
+	case *home.AllReckoned:
+		m.home.AllReckoned(c)
+	case *home.ReckonCores:
+		m.home.ReckonCores(c)
 	case *home.Elapsed:
 		m.home.Elapsed()
 	case *home.Retired:

@@ -101,10 +101,12 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 		return Unaware
 	case !m.admits(now, up, p):
 		return Refused
+	}
+	if m.profile.Prepaid {
+		m.unconfirmed, m.unsaved = narrow(uint64(m.unconfirmed)+uint64(p.Size)), true
+	}
+	switch {
 	case !toPhone:
-		if m.profile.Prepaid {
-			m.unconfirmed, m.unsaved = narrow(uint64(m.unconfirmed)+uint64(p.Size)), true
-		}
 		return Carried
 	case repeat && m.repeats < maxRepeats:
 		m.repeats++

@@ -45,7 +45,7 @@ const (
 	// Unreported is the prepaid downlink that a replica has sent since the last record that the phone has acknowledged to it.
 	// It is not billed. Its Receiver is the replica, and its Bytes are an UnreportedFigure.
 	Unreported
-	// Unconfirmed is the open bytes in the last report that a replica has had of a prepaid phone, and the uplink to gateways
+	// Unconfirmed is the open bytes in the last report that a replica has had of a prepaid phone, and the uplink
 	// that it has carried since. It is not billed, and is coded like Unreported.
 	Unconfirmed
 )

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"baton/internal/base/known"
 )
@@ -38,19 +37,15 @@ func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 	})
 }
 
-func TestUplinkToAPhoneAtAMutePlaneIsNotSpentAgainInTheNextSession(t *testing.T) {
+func TestUplinkToAPhoneThatRestartsAndLeavesItsCountAtAMutePlaneIsNotSpentAgain(t *testing.T) {
 	l := usual()
-	l.lease = 2 * time.Minute
+	l.lease = 5 * second
 	showBug(t, 162, "revocation", l, func(s scene) {
-		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
-		s.prepay(a, 200_000)
-		s.stream(upload, a, b, dataFlow)
-		s.run(second)
-		heal := s.cut(s.nodesOfCore(planeB), s.nodesWhere(func(n *node) bool { return n.id.Core() != planeB }))
-		s.run(second)
-		upload.over, a.mayLoseSession = true, true
-		a.handset.attach()
-		s.servedBy(a, planeA, 5*second)
+		a, b, heal := s.sendToAMutePlane()
+		s.run(2 * second)
+		s.setCover(b, cover{planeA, never})
+		s.restartPhone(b)
+		s.servedBy(b, planeA, 20*second)
 		s.stream(&talk{}, a, nil, dataFlow)
 		s.run(25 * second)
 		heal()

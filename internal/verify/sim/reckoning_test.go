@@ -164,3 +164,30 @@ func TestSeveralCallersShareOneAllowanceOfVoice(t *testing.T) {
 		s.require(got > 240_000 && got < 270_000, "it gets %d bit/s", got)
 	})
 }
+
+// sendToAMutePlane has a phone send half of a balance of 200,000 bytes to another, whose plane's word stops getting out halfway.
+func (s scene) sendToAMutePlane() (a, b *subscriber, heal func()) {
+	a, b = s.attached(planeA), s.attached(planeB)
+	upload := &talk{}
+	s.prepay(a, 200_000)
+	s.stream(upload, a, b, dataFlow)
+	s.run(second)
+	heal = s.cut(s.nodesOfCore(planeB), s.nodesWhere(func(n *node) bool { return n.id.Core() != planeB }))
+	s.run(second)
+	upload.over = true
+	return a, b, heal
+}
+
+func TestUplinkToAPhoneAtAMutePlaneIsNotSpentAgainInTheNextSession(t *testing.T) {
+	stage(t, "the sender remembers", 2, usual(), func(s scene) {
+		a, _, heal := s.sendToAMutePlane()
+		a.mayLoseSession = true
+		a.handset.attach()
+		s.servedBy(a, planeA, 5*second)
+		s.stream(&talk{}, a, nil, dataFlow)
+		s.run(25 * second)
+		heal()
+		s.run(15 * second)
+		s.useUp(a, 200_000, second)
+	})
+}

@@ -1,0 +1,119 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// Uplink that a session leaves open may have been taken by any gateway node, or by a phone at any core, and the home cannot tell which.
+// Most is soon billed. The rest comes back after a round of reckonings with them all. One round serves every hold that is old enough.
+
+// countsTake is longer than a receiver's count takes to reach the log of its core.
+const countsTake = 12 * time.Second
+
+// ReckonCores asks some cores for a reckoning.
+type ReckonCores struct{ Shards []session.ShardID }
+
+// Code implements wire.Coder.
+func (m *ReckonCores) Code(c *wire.Codec) { wire.Ints(c, &m.Shards) }
+
+// ReckonCores applies the command.
+func (s *State) ReckonCores(m *ReckonCores) {
+	for _, shard := range m.Shards {
+		s.reckon(shard, false)
+	}
+}
+
+// AllReckoned records that every receiver's counts are logged, for the sessions of the first so many holds ever.
+type AllReckoned struct{ Holds uint64 }
+
+// Code implements wire.Coder.
+func (m *AllReckoned) Code(c *wire.Codec) { wire.Int(c, &m.Holds) }
+
+// AllReckoned gives back what has waited only for that.
+func (s *State) AllReckoned(m *AllReckoned) {
+	hs := &s.books.holds
+	before := hs.reckoned
+	hs.reckoned = max(before, m.Holds)
+	for _, h := range hs.list {
+		if h.number > before && h.beats == holdBeats {
+			s.revise(h, func() { h.guess = s.stillOpen(h) })
+		}
+	}
+}
+
+// rounds is a leader's view of them.
+type rounds struct {
+	seen   uint64      // holds
+	recent []seenHolds // for less than countsTake
+	ripe   uint64      // how many it has seen for longer
+	open   *round
+}
+
+type seenHolds struct {
+	holds uint64
+	at    mono.Time
+}
+
+// round lists those who have yet to answer.
+type round struct {
+	holds    uint64
+	number   uint64 // of the request to the gateways: the time at which it began
+	gateways []session.NodeID
+	cores    []reckoning // any request from that place in a feed on will do
+}
+
+// tendRound begins a round if a hold needs one, and ends it once all who are still in service have answered.
+func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
+	rs, st := &b.rounds, b.state
+	if made := st.books.holds.made; made > rs.seen {
+		rs.seen, rs.recent = made, append(rs.recent, seenHolds{made, now})
+	}
+	for ; len(rs.recent) > 0 && now.Sub(rs.recent[0].at) >= countsTake; rs.recent = rs.recent[1:] {
+		rs.ripe = rs.recent[0].holds
+	}
+	waits := func(h *hold) bool { return h.number <= rs.ripe && h.guess > h.known() && st.unconfirmed(h) > h.known() }
+	if rs.open == nil && slices.ContainsFunc(st.books.holds.list, waits) {
+		rs.open = b.beginRound(now, t)
+		return
+	}
+	r := rs.open
+	if r == nil {
+		return
+	}
+	r.cores = slices.DeleteFunc(r.cores, func(c reckoning) bool {
+		return t.Is(c.shard.Core(), federation.Retired) || st.holderOf[c.shard] != nil && !st.unanswered(c)
+	})
+	r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool { return !slices.Contains(t.GatewaysInService(), g) })
+	for _, gateway := range r.gateways {
+		b.post.ToNode(gateway, &peer.Reckon{Number: r.number})
+	}
+	if len(r.cores)+len(r.gateways) == 0 {
+		b.post.Propose(&AllReckoned{r.holds}, true)
+		rs.open = nil
+	}
+}
+
+func (b *Bookkeeper) beginRound(now mono.Time, t *federation.Topology) *round {
+	r, ask := &round{holds: b.rounds.ripe, number: uint64(now), gateways: slices.Clone(t.GatewaysInService())}, &ReckonCores{}
+	for _, node := range t.Nodes() {
+		if node.Replica() == 0 && (t.Is(node.Core(), federation.Ground) || t.Is(node.Core(), federation.Plane)) {
+			ask.Shards, r.cores = append(ask.Shards, node.Shard()), append(r.cores, b.state.nextReckoning(node.Shard()))
+		}
+	}
+	b.post.Propose(ask, false)
+	return r
+}
+
+// GatewayReckoned takes a gateway node's answer.
+func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
+	if r := b.rounds.open; r != nil && m.Number == r.number {
+		r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool { return g == from })
+	}
+}
