@@ -15,7 +15,7 @@ Real logs are far longer, and real batches far larger.
 ## Eight short bills: a gateway node dies with its acknowledgements unsent
 
 Seeds 1976, 2843, 3612, 9081, 9189, 10614, 14082 and 16625. Each kills a gateway node, and loses 140 to 280 ms of one call where 100 are allowed.
-In each, the way from that node to the anchor was full, cut or lossy just before.
+In each, that node, its anchor or the way between them was overloaded, cut or lossy just before.
 
 A node sends a packet out and then says so. It learns a round trip later that nobody heard, and an overloaded link makes that round trip long.
 
@@ -24,4 +24,21 @@ A node sends a packet out and then says so. It learns a round trip later that no
 | Stop sending out once 100 ms are unconfirmed | It was tried, and lost up to 44% of frames on long links. |
 | Have the anchor count a packet before the node sends it out | A kill then bills bytes that were never delivered. |
 
-Sending out and counting are on two machines, so one comes first. These stay open.
+Sending out and counting are on two machines, so one comes first. These stay open, and `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled` shows the kind.
+
+## Four more, with a phone that is switched off
+
+These were read from their faults and deliveries, and not followed message by message.
+
+- 6045, 8612 and 19549 also kill a majority of the serving shard, one node after another, with stalls and cuts between. The counts were known only to those who died.
+  In 6045 the receivers lived, but a receipt is billed only as far as the sender's side vouches for it, or any phone could forge one. All three stay open.
+- 1710 takes 1.08 s unheard, where 1 s is allowed. It stays open.
+
+Looking at that limit showed why a *sparse* download was one packet over. A replica stopped after three unanswered requests for a report, and makes one only when it has a packet to send.
+So the first packet after a pause always went. Now it is kept until the report has come, which costs one radio round trip, and only if a report was lost. Refusing it at the phone would have lost it instead.
+`TestAPacketAfterAPauseWaitsForTheReportOfTheLast` shows both halves.
+
+## The seed with random timers
+
+In 20136 the time for which a phone holds packets for an unknown receiver is drawn at 8.3 s. It holds 4.4 s of a call, and classifies the frames as it lets them go, all at once.
+So some pass the allowance for voice and travel as data. Nothing is lost or billed wrongly. It was left as it is.

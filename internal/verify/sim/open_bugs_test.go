@@ -53,3 +53,40 @@ func TestUplinkToAPhoneThatRestartsAndLeavesItsCountAtAMutePlaneIsNotSpentAgain(
 		s.checkBalances(a)
 	})
 }
+
+// One half of the liar takes the packets unheard, and the other answers that they never came.
+func TestALiarCannotHaveItsSenderOverspend(t *testing.T) {
+	showBug(t, 218, "overspent", usual(), func(s scene) {
+		const balance = 200_000
+		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
+		s.prepay(a, balance)
+		s.stream(upload, a, b, dataFlow)
+		s.run(second)
+		taker := s.split(b)
+		s.afflict([]*link{&taker.up}, trouble{cuts: 1})
+		appear := b.handset.fade()
+		s.run(800 * ms)
+		appear()
+		if s.run(20 * second); a.used() > balance {
+			s.fail("overspent", "%d bytes bought %d", balance, a.used())
+		}
+	})
+}
+
+func TestAPhoneWithTwoRadiosIsServedByOneCore(t *testing.T) {
+	showBug(t, 216, "served twice", usual(), func(s scene) {
+		a, neighbour := s.attached(planeA), s.attached(planeA)
+		s.isolate(planeA)
+		stays := s.split(a)
+		s.setCover(a, cover{planeB, never})
+		s.converse(a, nil, voiceFlow)
+		s.servedBy(a, planeB, 10*second)
+		for range 50 {
+			s.sendFrom(stays, neighbour, voiceFlow)
+			s.run(voiceFlow.every)
+		}
+		if neighbour.down.taken > 0 {
+			s.fail("served twice", "the plane that it has renounced carries %d bytes on board", neighbour.down.taken)
+		}
+	})
+}
