@@ -30,7 +30,7 @@ Sending out and counting are on two machines, so one comes first. These stay ope
 
 These were read from their faults and deliveries, and not followed message by message.
 
-- 6045, 8612 and 19549 also kill a majority of the serving shard, one node after another, with stalls and cuts between. The counts were known only to those who died.
+- 6045, 8612 and 19549 also kill a majority of a shard, among stalls and cuts. The counts seem to have been known only to those who died.
   In 6045 the receivers lived, but a receipt is billed only as far as the sender's side vouches for it, or any phone could forge one. All three stay open.
 - 1710 takes 1.08 s unheard, where 1 s is allowed. It stays open.
 
