@@ -28,7 +28,7 @@ const (
 type count struct {
 	session.Count
 	unsaved    bool
-	reportedIn uint32 // the first report that had its present value, or zero
+	reportedIn uint32 // the first of the reports that have all had its present value, or zero
 }
 
 // reading returns the bytes of a count, which may be nil.
@@ -57,7 +57,8 @@ type books struct {
 	last        session.LastSpend
 	shelf       map[session.Count]outlay // those that are idle, by the name of the receipt; nil until there are many
 	savedBy     mono.Time                // its reports are overdue from then on; zero until one is waiting to be saved
-	counts      []*count                 // those not known to be saved, oldest first
+	counts      []*count                 // those not known to be saved, in the order in which reports take them
+	turnedAt    uint32                   // the last report before that order was turned
 	formerHomes []formerHome
 }
 
@@ -154,14 +155,34 @@ func (b *Beam) stepReport(p *phone) {
 	}
 }
 
-// nextReport numbers a report, and returns its counts.
+// nextReport numbers a report, and returns its counts. If not all fit, the phone's own go first: nobody else has its downlink.
 func (p *phone) nextReport() (counts []session.Count) {
 	p.reports++
-	for _, n := range p.counts[:min(len(p.counts), radio.MaxCounts)] {
-		counts = append(counts, n.Count)
-		n.reportedIn = cmp.Or(n.reportedIn, p.reports)
+	if len(p.counts) > radio.MaxCounts {
+		slices.SortStableFunc(p.counts, func(a, b *count) int { return cmp.Compare(a.rank(), b.rank()) })
+	}
+	for i, n := range p.counts {
+		if i < radio.MaxCounts {
+			counts, n.reportedIn = append(counts, n.Count), cmp.Or(n.reportedIn, p.reports)
+		} else {
+			n.reportedIn = 0
+		}
 	}
 	return counts
+}
+
+func (n *count) rank() int {
+	if n.Kind == session.Receipt {
+		return 1
+	}
+	return 0
+}
+
+// turnCounts follows the saving of a report. Counts that keep changing would keep their places for ever, so they go behind those that did not fit.
+func (p *phone) turnCounts(report uint32) {
+	if len(p.counts) > radio.MaxCounts && report > p.turnedAt {
+		p.counts, p.turnedAt = slices.Concat(p.counts[radio.MaxCounts:], p.counts[:radio.MaxCounts]), p.reports
+	}
 }
 
 // report sends the phone's counts to its legs, and to any other replica that is named.
@@ -196,6 +217,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 
 // counted forgets the counts that have not changed since a report which has been saved.
 func (b *Beam) counted(p *phone, report uint32) {
+	p.turnCounts(report)
 	p.counts = slices.DeleteFunc(p.counts, func(n *count) bool {
 		n.unsaved = n.reportedIn == 0 || n.reportedIn > report
 		return !n.unsaved
