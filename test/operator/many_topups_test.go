@@ -11,9 +11,7 @@ import (
 
 func TestMoreTopUpsThanAMessageCarriesOutlastAMoveAndARestore(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
-	s.ok("init", "--planes", "1", "--replicas", "1")
-	s.up()
+	s := start(t, "--planes", "1", "--replicas", "1")
 	imsi, err := session.ParseIMSI(s.imsi(0))
 	must(t, err)
 	payments := make([]model.Change, 2*admin.TopUpsAtOnce+1)
