@@ -26,9 +26,11 @@ import (
 
 func init() { commands = append(commands, nodeCommand) }
 
+const acceptLossUsage = "fill an empty disk though most of its shard's are empty, and lose what only those had held"
+
 type nodeFlags struct {
 	dir, name, data, rigFile string
-	firstStart               bool
+	firstStart, acceptLoss   bool
 }
 
 func nodeCommand() *cobra.Command {
@@ -38,6 +40,7 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.name, "name", "", "the node, as core.shard.replica: plane-1.0.2")
 	cmd.Flags().StringVar(&f.data, "data", "", "its disk (default DIR/data/NODE)")
 	cmd.Flags().BoolVar(&f.firstStart, "first-start", false, "allow an empty disk to found the shard; only for a shard's very first start")
+	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, acceptLossUsage)
 	cmd.Flags().StringVar(&f.rigFile, "lab", "", "the lab's rig file")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	cobra.CheckErr(cmd.Flags().MarkHidden("lab"))
@@ -93,7 +96,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 
 func (f *nodeFlags) options() (o node.Options, err error) {
 	o = node.Options{
-		DataDir: f.data, FirstStart: f.firstStart, FS: vfs.Default, WallClock: time.Now,
+		DataDir: f.data, FirstStart: f.firstStart, AcceptLoss: f.acceptLoss, FS: vfs.Default, WallClock: time.Now,
 		Log: slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", f.name),
 	}
 	o.Topology, err = node.StartingTopology(filepath.Join(f.dir, federation.FileName), f.data)

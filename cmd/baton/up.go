@@ -91,9 +91,10 @@ func loadChecked(ctx context.Context, dir string) (*federation.Topology, error) 
 }
 
 func upCommand() *cobra.Command {
-	var firstStart bool
+	var firstStart, acceptLoss bool
 	cmd := machineCommand("up [NAME...]", "Start this machine's nodes, and leave them running",
 		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
+			m.AcceptLoss = acceptLoss
 			started, err := m.Up(cmd.Context(), nodes, firstStart)
 			if err != nil {
 				return err
@@ -102,6 +103,7 @@ func upCommand() *cobra.Command {
 				started, len(nodes), filepath.Join(m.Dir, "run"))
 		})
 	cmd.Flags().BoolVar(&firstStart, "first-start", false, "for shards that span machines: this is their very first start, on every machine")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, acceptLossUsage)
 	return cmd
 }
 

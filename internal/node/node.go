@@ -34,6 +34,7 @@ type Options struct {
 	Credentials *pki.Credentials
 	DataDir     string
 	FirstStart  bool
+	AcceptLoss  bool // see replica.Config
 	ViaHome     bool // see shard.Config
 	Socket      udp.Socket
 	FS          vfs.FS
@@ -77,7 +78,7 @@ func Start(o Options) (*Node, error) {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
 	}
 	n.driver, err = driver.New(driver.Config{
-		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, ViaHome: o.ViaHome,
+		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe,

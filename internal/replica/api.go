@@ -114,6 +114,8 @@ type Config struct {
 	// FirstStart allows an empty disk to found the shard, once every peer has answered. It has
 	// no effect on a disk that holds state, or where a peer remembers this replica.
 	FirstStart bool
+	// AcceptLoss lets an empty disk recover though most are empty. What only those had held is lost.
+	AcceptLoss bool
 	// KnownNew has a first start go ahead on a majority. It is off because an operator cannot be sure that the shard is new. The
 	// simulation is, and turns it on: its scripted runs all begin with that founding. See journal/bug-137-first-start-outruns-a-peer.md.
 	KnownNew bool

@@ -65,3 +65,21 @@ func TestOneOfFiveRecoversAfterALostCampaign(t *testing.T) {
 	n.start(false)
 	w.within(t, 10*time.Second, "recover", n.forwards)
 }
+
+func TestMostlyEmptyDisksWaitUntilTheLossIsAccepted(t *testing.T) {
+	w := running(t, 3)
+	w.commit(t, 10, 8)
+	w.isolate(2, true)
+	w.commit(t, 1, 8)
+	w.wipe(0, false)
+	w.wipe(1, false)
+	w.isolate(2, false)
+	w.load(100*ms, 8, time.Hour)
+	w.run(time.Minute)
+	if s := w.nodes[1].status(); !strings.Contains(s.Stalled, "--accept-loss") || w.leader() != nil {
+		t.Fatalf("the shard goes on without its last entry\n%s", w)
+	}
+	w.history, w.settled, w.nodes[1].acceptLoss = w.history[:10], 0, true
+	w.wipe(1, false)
+	w.within(t, 5*time.Second, "go on", w.healthy)
+}

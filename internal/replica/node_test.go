@@ -24,6 +24,7 @@ type node struct {
 	w           *world
 	index       int
 	incarnation uint32
+	acceptLoss  bool
 	replica     *replica.Replica // nil while dead
 	disk        *memdisk.Disk
 	offset      time.Duration
@@ -55,7 +56,10 @@ func (n *node) forwards() bool { return n.clock() < n.status().ForwardUntil }
 
 func (n *node) boot(firstStart bool) {
 	n.count, n.sum, n.pausedUntil, n.syncing, n.wakeAt = 0, 0, 0, false, -1
-	cfg := replica.Config{Index: n.index, Count: len(n.w.nodes), Incarnation: n.incarnation, FirstStart: firstStart, Rand: n.w.source, LogBytes: n.w.logBytes}
+	cfg := replica.Config{
+		Index: n.index, Count: len(n.w.nodes), Incarnation: n.incarnation, FirstStart: firstStart, AcceptLoss: n.acceptLoss,
+		Rand: n.w.source, LogBytes: n.w.logBytes,
+	}
 	var err error
 	if n.replica, err = replica.New(n.clock(), cfg, n.disk.Saved(), n, n, n); err != nil {
 		n.w.violate("replica %d cannot start: %v", n.index, err)

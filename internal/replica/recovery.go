@@ -120,12 +120,15 @@ func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
 		}
 		r.send(i, false, &query{v.round, r.newcomer()}, 0)
 	}
-	switch term, _, _ := r.best(); {
+	switch term, last, source := r.best(); {
 	case missing != nil:
 		v.reason = fmt.Sprintf("recovering: waiting for replicas %v; start them with their disks, and empty only one whose disk is lost", missing)
 	case term == 0:
 		v.reason = "recovering: every replica's disk is empty; restore one. Make a first start only if the shard has never run: " +
 			"otherwise retire a plane and add another, or restore a ground core from a backup"
+	case r.mostlyEmpty(last):
+		v.reason = fmt.Sprintf("recovering: most of the shard's disks are empty, and replica %d may lack what they had confirmed; "+
+			"put one of them back, restore a backup, or start this node with --accept-loss", source)
 	default:
 		v.reason = fmt.Sprintf("recovering: a replica has been moved, and its old process may forward for up to %v more", PairLease)
 	}
@@ -172,6 +175,8 @@ func (r *Replica) decide(now mono.Time) bool {
 	case r.founder && (strangers.count() == r.cfg.Count-1 || r.cfg.KnownNew && strangers.count()+1 >= r.quorum()):
 		// There was no previous life, so there is nothing to make good. Any peer that is silent might remember one.
 		r.state.Term, target = 1, Position{}
+	case v.vouchers == 0 && r.mostlyEmpty(target):
+		return false
 	case term > 0 && (r.suffice(counted) || v.vouchers != 0):
 		if !r.suffice(counted) {
 			r.counts.vouchedFor++
@@ -190,6 +195,13 @@ func (r *Replica) decide(now mono.Time) bool {
 	v.after = r.log.at(max(min(r.log.last().Index, target.Index), r.log.base.Index))
 	v.reason = fmt.Sprintf("recovering: copying the log of replica %d", source)
 	return true
+}
+
+// mostlyEmpty reports whether this disk is one of a quorum of empty ones, in a shard that has run. The best log
+// that is left may then lack committed entries. Entry 1 is a leader's own, and may be there before a quorum has anything.
+func (r *Replica) mostlyEmpty(best Position) bool {
+	empty := r.recovery.answering(func(_ int, a *answer) bool { return a.last.Index == 0 })
+	return !r.cfg.AcceptLoss && r.log.last().Index == 0 && empty.count()+1 >= r.quorum() && best.Index > 1
 }
 
 // suffice reports whether those peers are all, or have a leader and a quorum of recovered replicas in its term.

@@ -48,6 +48,7 @@ type Config struct {
 	Topology           *federation.Topology
 	HomeKey, BackupKey [32]byte // on the ground
 	FirstStart         bool
+	AcceptLoss         bool // see replica.Config
 	KnownNew           bool // see replica.Config
 	// ViaHome keeps the ticket from the phone, so that a target waits for the home's word. It gains nothing, and is off because it puts two trips
 	// to the home in every call's gap. Turn it on only to measure what tickets save, as the lab's `transfer: via_home` does. See journal/via-home.md.
@@ -113,7 +114,8 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 	var err error
 	s.replica, err = replica.New(now, replica.Config{
 		Index: cfg.Self.Replica(), Count: cfg.Topology.Replicas(cfg.Self.Shard()), Incarnation: cfg.Topology.Node(cfg.Self).Incarnation,
-		FirstStart: cfg.FirstStart, KnownNew: cfg.KnownNew, Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
+		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
+		Rand: s.random, Log: cfg.Log, LogBytes: cfg.LogBytes,
 	}, saved, replicated{s}, siblings{s}, cfg.Disk)
 	if err != nil {
 		return nil, err
@@ -256,7 +258,7 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: code, Text: fmt.Sprintf(format, args...)})
 	}
 	if s.status.Stalled != "" {
-		warn("shard_stalled", "%s", s.status.Stalled)
+		warn(admin.ShardStalled, "%s", s.status.Stalled)
 	}
 	if s.lead != nil && s.lead.unreadable != "" {
 		warn("stream_unreadable", "%s", s.lead.unreadable)

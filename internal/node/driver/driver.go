@@ -36,6 +36,7 @@ type Config struct {
 	Topology    *federation.Topology
 	Credentials *pki.Credentials
 	FirstStart  bool
+	AcceptLoss  bool // see replica.Config
 	ViaHome     bool // see shard.Config
 	LogBytes    int  // see replica.Config
 	MaxTasks    int  // the control loop's backlog past which tasks are shed; zero is the default
@@ -78,7 +79,8 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 	control.edge = &edge{packets: packets}
 	control.shard, err = shard.New(cfg.Now(), shard.Config{
 		Self: cfg.Credentials.Node, Topology: cfg.Topology, HomeKey: cfg.Credentials.HomeKey, BackupKey: cfg.Credentials.BackupKey,
-		FirstStart: cfg.FirstStart, KnownNew: cfg.KnownNew, ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
+		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
+		ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered,
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)

@@ -31,6 +31,7 @@ type Machine struct {
 	Executable string // the baton binary
 	Prober     Prober
 	Patience   time.Duration // for one node to become ready
+	AcceptLoss bool          // Up passes it to the nodes that it starts
 }
 
 func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.Topology.NodeName(id)} }
@@ -125,7 +126,14 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 		return 0, err
 	}
 	for _, id := range stopped {
-		if err := m.process(id).start(m.Executable, slices.Contains(founders, id)); err != nil {
+		var flags []string
+		if slices.Contains(founders, id) {
+			flags = append(flags, "--first-start")
+		}
+		if m.AcceptLoss {
+			flags = append(flags, "--accept-loss")
+		}
+		if err := m.process(id).start(m.Executable, flags...); err != nil {
 			return started, err
 		}
 		started++

@@ -71,7 +71,7 @@ func (p process) pidByDisk() (pid int, err error) {
 	return int(holder.Pid), nil
 }
 
-func (p process) start(executable string, firstStart bool) (err error) {
+func (p process) start(executable string, flags ...string) (err error) {
 	if !p.hasTrace() {
 		if err := writeMark(p.newcomerPath()); err != nil {
 			return err
@@ -97,9 +97,7 @@ func (p process) start(executable string, firstStart bool) (err error) {
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	cmd := exec.Command(executable, "node", "--dir", p.dir, "--name", p.name, pidFileFlag, "3")
-	if firstStart {
-		cmd.Args = append(cmd.Args, "--first-start")
-	}
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {

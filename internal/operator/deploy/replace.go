@@ -64,7 +64,7 @@ func (m *Machine) withdraw(ctx context.Context, id session.NodeID) error {
 			return nil
 		}
 		if time.Now().After(giveUp) || pause(ctx, pollEvery) != nil {
-			return errors.Join(err, p.start(m.Executable, false))
+			return errors.Join(err, p.start(m.Executable))
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (m *Machine) restart(ctx context.Context, id session.NodeID) (err error) {
 	if _, err := m.process(id).stop(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
-	if err := m.process(id).start(m.Executable, false); err != nil {
+	if err := m.process(id).start(m.Executable); err != nil {
 		return err
 	}
 	leases := map[session.ShardID]bool{}

@@ -3,7 +3,11 @@ package admin
 import (
 	"errors"
 	"slices"
+	"strings"
 )
+
+// ShardStalled is the code of the warning that says what a replica is waiting for.
+const ShardStalled = "shard_stalled"
 
 // Unsound says why a replica of this node's shard cannot be relied on, or returns nil. A sound replica has recovered,
 // stores what its leader sends, and may forward. Any node can judge itself, and a leader its followers too.
@@ -30,7 +34,12 @@ func (s *NodeStatus) Unsound(replica int) error {
 	case !own:
 		return nil
 	case s.Suspect:
-		return errors.New("is recovering, and must hear from its shard's leader or from every other replica")
+		for _, w := range s.Warnings {
+			if w.Code == ShardStalled && strings.HasPrefix(w.Text, "recovering") {
+				return errors.New("is " + w.Text)
+			}
+		}
+		return errors.New("is recovering")
 	case s.Leader < 0:
 		return errors.New("knows no leader of its shard")
 	case 2*heard <= len(s.ReplicasUp):
