@@ -6,7 +6,7 @@
 
 **Cause.** `Enrol` took a missing directory for a new node, and drew a new storage key. The old one existed only in the directory that the copy overwrote. A copy from before another desk's renewal did the same harm: it was renewed, without the key in force.
 
-**Fix.** `Enrol` is given the step from the file in force to the next (`deploy.Change`). It makes credentials from nothing only for a node that the step adds, a gateway, a node that a repair moves, or one named by `--empty-disk`. A renewal or a new certificate needs the credentials in force, and `apply` checks that before it changes anything. All other nodes are passed over.
+**Fix.** `Enrol` is given the step from the file in force to the next (`deploy.Change`). It makes credentials from nothing only for a node that the step adds, a gateway, or one that `--empty-disk` or a repair names. A renewal or a new certificate needs the credentials in force, and `apply` checks that before it changes anything. All other nodes are passed over.
 
 For "the step adds it" to be true, a plane must not be in force before it is enrolled. So running processes no longer adopt a plane from an edit by hand. That deleted `neverRan`, which guessed that a plane was new if it had no credentials here and did not answer.
 

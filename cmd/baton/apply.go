@@ -117,7 +117,7 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be given the file or asked about it. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
 	}
 	if plan.ShutsOut {
-		for _, id := range r.GatewaysBehind(cmd.Context()) {
+		for _, id := range r.GatewaysBehind(cmd.Context(), plan) {
 			untold = append(untold, id)
 			cmd.PrintErrf("%s, at %s, may still trust credentials that have ended. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
 		}

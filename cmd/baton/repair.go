@@ -64,6 +64,10 @@ func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 	if err != nil {
 		return err
 	}
+	if !r.back { // their disks stay at the lost site
+		leaving, _ := r.nodes(reshaper.Client.Topology())
+		reshaper.Emptied = append(reshaper.Emptied, leaving...)
+	}
 	plan, err := reshaper.Plan(ctx, wish)
 	if err != nil {
 		return err

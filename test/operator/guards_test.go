@@ -215,3 +215,14 @@ func TestANodeStopsWhenApplyChangesWhereItListens(t *testing.T) {
 		f.Cores[0].Shards[0].Nodes[2].Listen = netip.MustParseAddr("127.0.0.1")
 	}))
 }
+
+func TestAStoppedGatewayCanBeRenewed(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	phones := s.street(1)
+	s.statusShows("gateway.0.0 up")
+	phones.stop()
+	s.reports("no_gateway")
+	s.says(0, "Renew the credentials of gateway.0.0", "credentials", "renew", "gateway")
+}

@@ -28,11 +28,15 @@ func (c Change) adds(id session.NodeID) bool { return c.From == nil || c.From.No
 
 // diskless reports whether a node's next start needs none of its earlier storage keys.
 func (c Change) diskless(id session.NodeID) bool {
-	if c.adds(id) || c.To.Is(id.Core(), federation.Gateway) || slices.Contains(c.Emptied, id) {
-		return true
-	}
-	was, is := c.From.Node(id), c.To.Node(id)
-	return is.MovedFrom != nil && is.Reached() != was.Reached() // a repair has left its disk at the lost site
+	return c.adds(id) || c.To.Is(id.Core(), federation.Gateway) || slices.Contains(c.Emptied, id)
+}
+
+// rekeyedFile, among a node's credentials, says that they were made from nothing after the node had run. They open none of its earlier disks.
+const rekeyedFile = "rekeyed"
+
+// returns reports whether a node goes back to the machine, and perhaps the disk, that a repair took it from.
+func (c Change) returns(id session.NodeID) bool {
+	return c.From.Node(id).MovedFrom != nil && c.To.Node(id).MovedFrom == nil
 }
 
 func (c Change) renews(id session.NodeID) bool {
@@ -49,7 +53,15 @@ func (c Change) needsCertificate(id session.NodeID) bool {
 // Check fails if Enrol could not give a node what the change requires of it.
 func (c Change) Check(dir string) error {
 	for _, id := range c.To.Nodes() {
-		if c.To.Revoked(id) || c.diskless(id) || !c.renews(id) && !c.needsCertificate(id) {
+		if c.To.Revoked(id) || c.diskless(id) {
+			continue
+		}
+		name := c.To.NodeName(id)
+		if c.returns(id) && exists(filepath.Join(NodeDir(dir, name), rekeyedFile)) {
+			return fmt.Errorf("%[1]s was given new keys while its own were lost, and they do not open the disk that it left behind. "+
+				"Move %[2]s away on that machine, and add --empty-disk %[1]s", name, DataDir("", name))
+		}
+		if !c.renews(id) && !c.needsCertificate(id) {
 			continue
 		}
 		held, err := heldCredentials(dir, c.From, id)
@@ -57,7 +69,7 @@ func (c Change) Check(dir string) error {
 			return err
 		}
 		if held == nil {
-			return ErrNotHere(c.To.NodeName(id))
+			return ErrNotHere(name)
 		}
 	}
 	return nil
@@ -163,7 +175,7 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 		if held != nil {
 			credentials.FormerStorageKeys = append(held.FormerStorageKeys, held.StorageKey)
 		}
-		if err := saveCredentials(NodeDir(dir, name), credentials); err != nil {
+		if err := saveCredentials(NodeDir(dir, name), credentials, held == nil && !c.adds(id)); err != nil {
 			return false, err
 		}
 	}
@@ -172,7 +184,7 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 }
 
 // saveCredentials makes the node's directory appear, or change, whole or not at all. It keeps the API's certificate.
-func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
+func saveCredentials(nodeDir string, credentials *pki.Credentials, rekeyed bool) error {
 	draft := nodeDir + ".new"
 	if err := os.RemoveAll(draft); err != nil {
 		return err
@@ -183,6 +195,11 @@ func saveCredentials(nodeDir string, credentials *pki.Credentials) error {
 	for _, name := range []string{access.CertificateFile, access.KeyFile} {
 		err := os.Link(filepath.Join(nodeDir, name), filepath.Join(draft, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if rekeyed || exists(filepath.Join(nodeDir, rekeyedFile)) {
+		if err := writeMark(filepath.Join(draft, rekeyedFile)); err != nil {
 			return err
 		}
 	}

@@ -96,3 +96,23 @@ func TestARenewalEndsWhatAKilledOneIssued(t *testing.T) {
 		t.Errorf("serial %d follows %v, with %d former keys", held.Serial, serials, len(held.FormerStorageKeys))
 	}
 }
+
+func TestARepairLicensesNoLaterKeys(t *testing.T) {
+	dir, home := create(t, spread())
+	id := home.Nodes()[0]
+	standIn := func(port uint16) *federation.Topology {
+		return edited(t, home, func(f *federation.File) {
+			f.Cores[0].Shards[0].Nodes[0] = federation.Node{Address: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.9"), port), API: "192.0.2.9:1", MovedFrom: home.Node(id)}
+		})
+	}
+	must(t, os.RemoveAll(NodeDir(dir, "")))
+	_, err := Enrol(dir, Change{From: home, To: standIn(1), Emptied: []session.NodeID{id}})
+	must(t, err)
+	refuses(t, Change{From: standIn(1), To: home}.Check(dir), "do not open the disk that it left behind")
+	must(t, Change{From: standIn(1), To: home, Emptied: []session.NodeID{id}}.Check(dir))
+
+	must(t, os.RemoveAll(NodeDir(dir, "")))
+	if _, err = Enrol(dir, Change{From: standIn(1), To: standIn(2)}); err != nil || Enrolled(dir, "ground-1.0.0") {
+		t.Errorf("a new port has brought new keys, or %v", err)
+	}
+}

@@ -87,12 +87,14 @@ func (h hearsay) allows(from, wish *federation.Topology) error {
 }
 
 // GatewaysBehind returns the gateway nodes that have joined, and are not known to go by the file in force.
-// They learn of it from their own machines only, and until then trust whomever it revokes.
-func (r *Reshaper) GatewaysBehind(ctx context.Context) (behind []session.NodeID) {
+// They learn of it from their own machines only, and until then trust whomever it revokes. One that the plan has shut out trusts nobody.
+func (r *Reshaper) GatewaysBehind(ctx context.Context, p *Plan) (behind []session.NodeID) {
 	t := r.topology()
 	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // behind has the outcome
 		h := r.askAboutGateways(ctx, t)
-		behind = slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return !h.joined[id] || t.Revoked(id) || h.revision[id] >= t.Revision })
+		behind = slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool {
+			return !h.joined[id] || t.Revoked(id) || h.revision[id] >= t.Revision || needsRestart(p.from, t, id)
+		})
 		if slices.ContainsFunc(behind, func(id session.NodeID) bool { return h.up[id] }) {
 			return federation.ErrBehind
 		}
