@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/big"
+	"net/http"
 	"os"
 	"regexp"
 	"strings"
@@ -49,7 +51,13 @@ func withClient(dir *string, run runner) func(*cobra.Command, []string) error {
 			return err
 		}
 		defer c.Close()
-		return run(cmd, c, args)
+		err = run(cmd, c, args)
+		// A show is a question, and "there is none" answers it. A change to what is not there is an error.
+		if answer, ok := errors.AsType[*client.Error](err); ok && answer.Status == http.StatusNotFound && cmd.Name() == "show" {
+			cmd.PrintErrln("baton:", err)
+			return errVerdict
+		}
+		return err
 	}
 }
 

@@ -123,7 +123,7 @@ func skyReportCommand(dir *string) *cobra.Command {
 		} else {
 			err = printSurvey(cmd, sky, &survey, *by)
 		}
-		if err == nil && survey.Gaps.Count+survey.Isolated > 0 {
+		if err == nil && survey.Gaps.Count+survey.Isolations.Count > 0 {
 			cmd.PrintErrln("This sky would drop calls: at times, some cell lacks a satellite or a path to the ground.")
 			return errVerdict
 		}
@@ -180,6 +180,7 @@ func printSurvey(cmd *cobra.Command, sky *orbit.Sky, v *orbit.Survey, by string)
 	t.row("Between planes", fmt.Sprintf("windows: %s; %s shorter than the overlap of %v", spread(v.Windows), count(v.ShortWindows), sky.Overlap()))
 	t.row("Feeder outages", spread(v.Outages))
 	t.row("Way down", wayDown(v))
+	t.row("No way down", spread(v.Isolations))
 	if err := t.print(cmd); err != nil || by == "" {
 		return err
 	}

@@ -234,7 +234,7 @@ func TestRecordsThatATriggerFilesElsewhereAreStoredOnce(t *testing.T) {
 	s.awaitUnexported(3)
 	s.says(0, "Delivered 3", "billing", "load", url)
 	s.awaitUnexported(0)
-	s.says(2, "no home has this IMSI", "billing", "show", s.imsi(1))
+	s.says(1, "no home has this IMSI", "billing", "show", s.imsi(1))
 }
 
 func TestEachConsumerGetsEveryRecordAndNoneTakesAnothers(t *testing.T) {

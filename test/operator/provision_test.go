@@ -44,7 +44,7 @@ func TestProvisioning(t *testing.T) {
 			s.exportThenImportChangesNothing()
 			s.tokensHaveRoles()
 			s.says(0, "is deleted", "subscriber", "delete", s.imsi(1))
-			s.says(2, "no home has this IMSI", "subscriber", "show", s.imsi(1))
+			s.says(1, "no home has this IMSI", "subscriber", "show", s.imsi(1))
 			phones.await("the deleted subscriber's loss of service", func(i int, h handset) bool { return i != 1 || h.barred || h.Address == 0 })
 			s.ok("down")
 			s.noFileHasAKey()
@@ -64,7 +64,7 @@ func (s *site) importsAreAllOrNothing() {
 	} {
 		s.says(2, cause, "subscriber", "import", write(s.t, good+strings.ReplaceAll(row, "K", simK)))
 	}
-	s.says(2, "no home has this IMSI", "subscriber", "show", s.imsi(7000))
+	s.says(1, "no home has this IMSI", "subscriber", "show", s.imsi(7000))
 	other := map[string]string{"ground-1": "ground-2", "ground-2": "ground-1"}[s.subscriber(s.imsi(5)).Home]
 	s.says(2, "lives at another home", "subscriber", "add", s.imsi(5), "--k", simK, "--op", simOP, "--home", other)
 }

@@ -289,7 +289,7 @@ func TestAFederationIsClosedUntilItIsRestoredOnce(t *testing.T) {
 	s.ok("down")
 	s.ok("up")
 	s.says(0, "restored before", "restore", backup)
-	s.says(2, "no home has this IMSI", "subscriber", "show", s.imsi(2))
+	s.says(1, "no home has this IMSI", "subscriber", "show", s.imsi(2))
 	s.says(0, "6 Mbit/s", "plan", "list")
 }
 

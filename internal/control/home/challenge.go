@@ -16,7 +16,7 @@ import (
 
 const (
 	challengeLifetime = 10 * time.Second
-	// maxChallenges bounds the attaches begun within challengeLifetime. Past it they are refused.
+	// maxChallenges bounds the attaches begun within challengeLifetime, and likewise the vectors that are remembered. Past it they are refused.
 	maxChallenges = 1 << 20
 	// Anybody can ask for a challenge in any subscriber's name. After maxUnanswered in a row, the last one is
 	// sent again while it is good. That costs no SQN and no log write, and the true SIM can still answer it.
@@ -197,13 +197,14 @@ type attempt struct {
 	transaction uint64
 }
 
-// challenges are those of the last challengeLifetime.
+// challenges are those of the last challengeLifetime, and the vectors of the last admin.VectorLifetime.
 type challenges struct {
 	toPhone   map[Row]*challenge     // each subscriber's latest
 	toAMF     map[Row]*challenge     // likewise, of the vectors for third parties
 	unlogged  map[attempt]*challenge // a later one does not displace it: its phone may be the one that is still there
 	bySession map[session.ID]*challenge
 	expiring  []*challenge // oldest first
+	vectors   []*challenge // likewise
 	contests  contests
 }
 
@@ -220,18 +221,21 @@ func (cs *challenges) expire(now mono.Time) {
 		if cs.toPhone[c.row] == c {
 			delete(cs.toPhone, c.row)
 		}
-		if cs.toAMF[c.row] == c {
-			delete(cs.toAMF, c.row)
-		}
 		delete(cs.bySession, c.Session)
 		delete(cs.unlogged, attempt{c.row, c.caller.Transaction})
 		cs.expiring[0], cs.expiring = nil, cs.expiring[1:]
 	}
+	for len(cs.vectors) > 0 && now.Sub(cs.vectors[0].at) > admin.VectorLifetime {
+		if c := cs.vectors[0]; cs.toAMF[c.row] == c {
+			delete(cs.toAMF, c.row)
+		}
+		cs.vectors[0], cs.vectors = nil, cs.vectors[1:]
+	}
 }
 
 // refusedSQN returns the SQN of the challenge that had this RAND, or zero unless that is logged, the latest and still good.
-func refusedSQN(now mono.Time, latest *challenge, rand [16]byte) uint64 {
-	if latest == nil || latest.RAND != rand || now.Sub(latest.at) > challengeLifetime {
+func refusedSQN(now mono.Time, latest *challenge, lifetime time.Duration, rand [16]byte) uint64 {
+	if latest == nil || latest.RAND != rand || now.Sub(latest.at) > lifetime {
 		return 0
 	}
 	return latest.sqn
@@ -255,7 +259,7 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 	}
 	var refused uint64
 	if a.Resync {
-		refused = refusedSQN(now, last, a.RAND)
+		refused = refusedSQN(now, last, challengeLifetime, a.RAND)
 	}
 	repeat := last.at != 0 && last.caller.Transaction == a.Transaction
 	if repeat {
@@ -330,15 +334,15 @@ func (l *Leader) VetVector(now mono.Time, q *admin.NewVector) {
 	row, sub := l.state.find(q.IMSI)
 	q.RefusedSQN = 0
 	if sub != nil && q.Resync {
-		q.RefusedSQN = refusedSQN(now, l.challenges.toAMF[row], q.RAND)
+		q.RefusedSQN = refusedSQN(now, l.challenges.toAMF[row], admin.VectorLifetime, q.RAND)
 	}
 }
 
 // VectorMade notes the vector that has just been made for a subscriber, whose SIM may refuse it.
 func (l *Leader) VectorMade(now mono.Time, imsi session.IMSI, v *admin.Vector) {
 	row, sub := l.state.find(imsi)
-	if v.Cause == session.CauseNone && len(l.challenges.expiring) < maxChallenges {
+	if v.Cause == session.CauseNone && len(l.challenges.vectors) < maxChallenges {
 		c := &challenge{Challenge: Challenge{RAND: v.RAND}, row: row, at: now, sqn: sub.sqn}
-		l.challenges.toAMF[row], l.challenges.expiring = c, append(l.challenges.expiring, c)
+		l.challenges.toAMF[row], l.challenges.vectors = c, append(l.challenges.vectors, c)
 	}
 }

@@ -24,6 +24,8 @@ var doors = map[string]func(f *fixture, a Attach) Challenge{
 	},
 }
 
+var lifetimes = map[string]time.Duration{"radio": challengeLifetime, "AMF": admin.VectorLifetime}
+
 func (f *fixture) refusalOf(c Challenge, sqn uint64) Attach {
 	f.t.Helper()
 	answer := f.answer(c, sqn)
@@ -43,12 +45,23 @@ func TestOneResynchronisationBringsAHomeBackToItsSIM(t *testing.T) {
 	}
 }
 
+// An AMF tries five times, 6 s apart.
+func TestTheAUTSOfAnAMFsLastTryCounts(t *testing.T) {
+	f, challenge := newFixture(t), doors["AMF"]
+	f.sub().sqn = farAhead
+	refusal := f.refusalOf(challenge(f, Attach{}), 64)
+	f.run(30 * time.Second)
+	f.require(f.answer(challenge(f, refusal), 64).Outcome == aka.Accepted, "the SIM refuses the second challenge too")
+	f.run(admin.VectorLifetime + time.Second)
+	f.require(len(f.leader.challenges.toAMF)+len(f.leader.challenges.vectors) == 0, "the vectors are remembered for good")
+}
+
 func TestARecordedAUTSLowersNoSQN(t *testing.T) {
 	for name, challenge := range doors {
 		for since, spoil := range map[string]func(f *fixture){
 			"another challenge":   func(f *fixture) { challenge(f, Attach{}) },
 			"one of another door": func(f *fixture) { f.sub().nextSQN(0) },
-			"its lifetime":        func(f *fixture) { f.now = f.now.Add(challengeLifetime + time.Millisecond) },
+			"its lifetime":        func(f *fixture) { f.now = f.now.Add(lifetimes[name] + time.Millisecond) },
 			"an election":         func(f *fixture) { f.elect(2) },
 		} {
 			f := newFixture(t)

@@ -42,20 +42,32 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	}
 	t := b.active()
 	t.noteTaken(p.now(), m.Taken)
+	// A sender that has stopped may have detached, and its bill waits for this phone's count. So that is saved, in place of a draft.
+	senderStopped := p.draftDue(b) && repeatsReceipt(m, t.meter.Draft(b.Held).Counts)
 	t.meter.Report(m, b.counter)
 	if (t.meter.Dry() || t.meter.Spent() != m.Spent && b.Profile.Prepaid && p.first(b)) && p.serves(b) {
 		p.signal(b, &radio.Status{})
 	}
 	t.reportedAt = p.now()
-	urgent := m.Overdue || b.Phase != session.Serving || t.meter.Urgent(b.ID) && p.first(b)
+	urgent := m.Overdue || senderStopped || b.Phase != session.Serving || t.meter.Urgent(b.ID) && p.first(b)
 	if urgent && !p.within(urgentEvery, t.savedAt) {
 		p.save(b)
 	}
 	p.saveLater(b)
-	if t.unsavedAt != 0 && !p.within(draftEvery/2, t.unsavedAt) && !p.within(draftEvery, t.draftedAt) && p.first(b) {
+	if p.draftDue(b) {
 		t.draftedAt = p.now()
 		p.control.Save(t.meter.Draft(b.Held))
 	}
+}
+
+func (p *Path) draftDue(b *bearer) bool {
+	t := b.traffic
+	return t.unsavedAt != 0 && !p.within(draftEvery/2, t.unsavedAt) && !p.within(draftEvery, t.draftedAt) && p.first(b)
+}
+
+// repeatsReceipt reports whether a phone has taken nothing more from one of its senders since the report that had those counts.
+func repeatsReceipt(m *radio.Report, before []session.Count) bool {
+	return slices.ContainsFunc(m.Counts, func(n session.Count) bool { return n.Kind == session.Receipt && slices.Contains(before, n) })
 }
 
 // keepAck takes the gateway's count, if there is one, from a frame that has come from the anchor.

@@ -118,6 +118,49 @@ func (s *Sky) Relays(at time.Duration) []int {
 	return relays
 }
 
+// Isolations returns the spans between two times in which a plane has no path to a station.
+func (s *Sky) Isolations(plane int, from, to time.Duration) []Span {
+	fastest := earthSpin
+	for i := range s.planes {
+		fastest = max(fastest, s.planes[i].rate)
+	}
+	return s.outages(from, to, 2*fastest, func(t float64) float64 { return s.wayDown(plane, t) })
+}
+
+// wayDown is the margin of a plane's best path to a station, and a path's is the least of its links'.
+// It stops looking once it has a path that works, so a margin above zero may be less than the best.
+func (s *Sky) wayDown(plane int, t float64) float64 {
+	ample := s.planes[plane].feeder.angle / 4
+	_, best := s.feeder(plane, t)
+	widths := slices.Repeat([]float64{math.Inf(-1)}, len(s.planes)) // of the best path to each plane
+	searched := make([]bool, len(s.planes))
+	widths[plane] = math.Inf(1)
+	for from := plane; best < ample && from >= 0 && widths[from] > best; {
+		searched[from] = true
+		next := -1
+		for to := range s.planes {
+			if searched[to] || best >= ample {
+				continue
+			}
+			width := widths[from]
+			if s.config.CrosslinkKm > 0 {
+				width = min(width, s.crosslink(from, to)(t))
+			}
+			if width > max(widths[to], best) {
+				_, fed := s.feeder(to, t)
+				widths[to], best = width, max(best, min(width, fed))
+			}
+			if next < 0 || widths[to] > widths[next] {
+				next = to
+			}
+		}
+		if from = next; best > 0 {
+			break
+		}
+	}
+	return best
+}
+
 // outages returns when a link is out between two times. Its margin changes no
 // faster than rate, so the link needs no look until it could have reached zero.
 func (s *Sky) outages(from, to time.Duration, rate float64, marginAt margin) []Span {

@@ -109,8 +109,8 @@ func TestShippedSkiesCoverTheirCells(t *testing.T) {
 		checkPlan(t, s, c.overlap, 12*time.Hour)
 		v := s.Survey(12 * time.Hour)
 		near(t, c.name+"'s mean pass", v.Passes.Mean().Minutes(), c.meanPass, c.tolerate)
-		if v.Gaps.Count > 0 || v.Isolated > 0 || v.InPlane > v.Windows.Count != c.inPlane || c.name == "low" && v.Passes.Most >= 3*time.Minute {
-			t.Errorf("%s: gaps %+v, %d isolated, %d in plane, moves %+v, passes %+v", c.name, v.Gaps, v.Isolated, v.InPlane, v.Windows, v.Passes)
+		if v.Gaps.Count > 0 || v.Isolated+v.Isolations.Count > 0 || v.InPlane > v.Windows.Count != c.inPlane || c.name == "low" && v.Passes.Most >= 3*time.Minute {
+			t.Errorf("%s: gaps %+v, isolations %+v, %d in plane, moves %+v, passes %+v", c.name, v.Gaps, v.Isolations, v.InPlane, v.Windows, v.Passes)
 		}
 	}
 }

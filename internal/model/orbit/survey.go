@@ -2,6 +2,7 @@ package orbit
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -11,12 +12,14 @@ type Survey struct {
 	Passes  Spread        `json:"passes"`  // from rising to setting, of the satellites that served
 	Windows Spread        `json:"windows"` // of the moves between planes
 	// InPlane counts the changes of satellite within a plane, and ShortWindows the moves that got less than the overlap.
-	InPlane      int           `json:"in_plane"`
-	ShortWindows int           `json:"short_windows"`
-	Gaps         Spread        `json:"gaps"`
-	Outages      Spread        `json:"feeder_outages"`
-	Cells        []CellSurvey  `json:"cells"`
-	Planes       []PlaneSurvey `json:"planes"`
+	InPlane      int    `json:"in_plane"`
+	ShortWindows int    `json:"short_windows"`
+	Gaps         Spread `json:"gaps"`
+	Outages      Spread `json:"feeder_outages"`
+	// Isolations are the spans in which a plane serves a cell and has no path to a station.
+	Isolations Spread        `json:"isolations"`
+	Cells      []CellSurvey  `json:"cells"`
+	Planes     []PlaneSurvey `json:"planes"`
 	// Serving counts looks, one a sky minute, at planes that serve a cell: by the relays
 	// between the plane and a station. Isolated counts those that found no path.
 	Serving  []int `json:"serving_by_relays"`
@@ -67,11 +70,13 @@ func (s *Sky) Survey(span time.Duration) Survey {
 	for i := range serving {
 		serving[i] = make([]bool, len(s.planes))
 	}
+	duties := make([][]Span, len(s.planes)) // when each serves any cell
 	for _, cell := range s.cells {
 		c := CellSurvey{Cell: cell}
 		passes := s.Passes(cell.ID, 0, span)
 		for i, p := range passes {
 			note(p.Sets-p.Rises, &c.Passes, &v.Passes)
+			duties[p.Plane] = joined(duties[p.Plane], Span{p.From, min(p.Until, span)})
 			for m := (p.From + minute - 1) / minute; m*minute < min(p.Until, span); m++ {
 				serving[m][p.Plane] = true
 			}
@@ -94,10 +99,27 @@ func (s *Sky) Survey(span time.Duration) Survey {
 	for _, o := range s.Outages(0, span) {
 		note(o.Until-o.From, &v.Planes[o.Plane].Outages, &v.Outages)
 	}
+	for plane, spans := range duties {
+		for _, duty := range spans {
+			for _, i := range s.Isolations(plane, duty.From, duty.Until) {
+				note(i.Until-i.From, &v.Isolations)
+			}
+		}
+	}
 	for m, planes := range serving {
 		v.countRelays(s.Relays(time.Duration(m)*minute), planes)
 	}
 	return v
+}
+
+// joined adds a span to others that are in order and apart, and keeps them so.
+func joined(spans []Span, s Span) []Span {
+	first := sort.Search(len(spans), func(i int) bool { return spans[i].Until >= s.From })
+	after := first
+	for ; after < len(spans) && spans[after].From <= s.Until; after++ {
+		s = Span{min(s.From, spans[after].From), max(s.Until, spans[after].Until)}
+	}
+	return slices.Replace(spans, first, after, s)
 }
 
 func (v *Survey) countRelays(relays []int, serving []bool) {

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
@@ -13,9 +12,8 @@ import (
 )
 
 const (
-	maxChallenges = 1 << 16
-	// challengeLifetime outlasts an AMF's five tries of 6 s (T3560, TS 24.501).
-	challengeLifetime = 40 * time.Second
+	maxChallenges     = 1 << 16
+	challengeLifetime = admin.VectorLifetime
 )
 
 // challenge is an authentication context: a vector that awaits the phone's response.

@@ -11,7 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -99,6 +101,9 @@ func RunVariantInOtherRelease(ctx context.Context, o Options) (*check.Report, er
 	cmd := exec.CommandContext(ctx, o.Binary, "lab", "run", path, "--out", o.Out)
 	cmd.Stdout, cmd.Stderr = o.Progress, o.Progress
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread() // the kernel sends Pdeathsig when the thread that forked ends
+	defer runtime.UnlockOSThread()
 	ended := cmd.Run() // a run that fails its checks still has a report
 	text, err := os.ReadFile(reportPath)
 	if err != nil {
