@@ -14,7 +14,7 @@ import (
 type acquaintance struct {
 	session   uint64            // zero until it has sent something
 	answered  frame.Incarnation // the session that the phone has last sent to, which may be a later one
-	bytes     uint64            // while it was unanswered
+	bytes     uint64            // taken, or sent in rebuffs, while it was unanswered
 	shunnedAt mono.Time
 }
 
@@ -34,10 +34,11 @@ func (all *acquaintances) at(address session.Address) *acquaintance {
 
 // sentTo notes a packet for another phone. Data takes only one leg, so the other's replica is told to shun nobody at that address.
 func (b *Beam) sentTo(p *phone, ip session.Packet, to frame.Incarnation) {
-	if ip.Rebuff() {
+	a := p.flows.sources.phones.at(ip.Destination())
+	if ip.Rebuff() { // its kernel sent that unasked, and it pays for it too
+		a.bytes += uint64(len(ip))
 		return
 	}
-	a := p.flows.sources.phones.at(ip.Destination())
 	if a.answered = to; a.shunnedAt != 0 {
 		a.shunnedAt = 0
 		b.sendNote(p, ip.Destination(), 0, true, &frame.Shun{})

@@ -57,15 +57,31 @@ func (m *Mesh) markFor(now mono.Time, p *peer, r *route, class udp.Mark) udp.Mar
 // useMark is markFor, for a datagram that leaves now with those flags.
 func (m *Mesh) useMark(now mono.Time, p *peer, r *route, class udp.Mark, flags byte) udp.Mark {
 	mark, g := m.markFor(now, p, r, class), &r.passages[markIndex(class)]
+	if m.chart.topology.Unmarked || flags&flagAnswer == 0 {
+		return mark
+	}
 	switch {
-	case class == udp.MarkNone || m.chart.topology.Unmarked || flags&flagAnswer == 0:
+	case class == udp.MarkNone:
 	case g.unheardSince == 0:
 		g.unheardSince = now
-	case mark != class && r.echoed > max(g.triedAt, g.unheardSince) && now.Sub(g.triedAt) >= probeTick<<min(g.trials/failedTrials, 4):
-		g.triedAt, g.trials = now, g.trials+1
-		m.courier.send(p.id, r.via, m.seal(now, p, class, flagStray|r.slot<<routeShift, 0, m.spare[:plainHeader]))
+	case mark != class:
+		m.tryMark(now, p, r, class)
+	}
+	for i := range r.passages { // a warning must outlast the call that showed it, and end when the network is mended
+		if r.passages[i].trials > failedTrials {
+			m.tryMark(now, p, r, udp.Mark(i<<6))
+		}
 	}
 	return mark
+}
+
+// tryMark sends an empty datagram with a mark, if that is due and the route has answered since the last.
+func (m *Mesh) tryMark(now mono.Time, p *peer, r *route, mark udp.Mark) {
+	g := &r.passages[markIndex(mark)]
+	if r.echoed > max(g.triedAt, g.unheardSince) && now.Sub(g.triedAt) >= probeTick<<min(g.trials/failedTrials, 4) {
+		g.triedAt, g.trials = now, g.trials+1
+		m.courier.send(p.id, r.via, m.seal(now, p, mark, flagStray|r.slot<<routeShift, 0, m.spare[:plainHeader]))
+	}
 }
 
 // takeMarks learns from a report, which has a bit for each mark that has arrived.
