@@ -1,6 +1,6 @@
 # Bug 80: a restarted core sent under renounced epochs
 
-**Found by** the audit, and then a model testing from outside.
+**Found by** the audit.
 
 **How it showed.** A ground core that was home and owner restarted whole, and sent packets under epochs that its phones had renounced 14 s before.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The promise contradicted the forwarding lease. A shard goes on forwarding for up to 3 s after it can save nothing.
 
-**Fix.** **The product did not change.** The bound in the promises and the checkers now adds the time without a quorum, so this is a weaker promise. Stopping at once would silence calls in every election. No try at that was recorded.
+**Fix.** **The product did not change.** The bound in the promises and the checkers now adds the time without a quorum, so this is a weaker promise. No try at keeping the first one was recorded.
 
 **Test.** `TestShardThatHasItsQuorumLosesOnlyASecond` and `TestShardThatForwardsWithNoQuorumLosesNoMoreThanThatTime` hold the two bounds.

@@ -12,6 +12,9 @@
 
 The empty confirmation was fixed with [bug 171](bug-171-revoked-sim-confirmed.md).
 
+**A failed try.** The first rule for the export looked at every receipt, also those that a phone repeats of its own uplink. They rise in steps, so a cut-off plane
+queued 77 records where 20 are allowed, and `TestUnbilledUsageGrowsWithTimeAndNotWithTraffic` failed.
+
 **Considered.** For the export, the sender's core could tell each receiver's that it has gone. That is a new message which can be lost, and a count that stands still says enough.
 For the AUTS, a RAND that carried a MAC of its SQN would need no memory and would outlast an election. It changes what a logged request answers, so it was not tried.
 

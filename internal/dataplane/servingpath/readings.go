@@ -43,7 +43,7 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	t := b.active()
 	t.noteTaken(p.now(), m.Taken)
 	// A sender that has stopped may have detached, and its bill waits for this phone's count. So that is saved, in place of a draft.
-	senderStopped := p.draftDue(b) && repeatsReceipt(m, t.meter.Draft(b.Held).Counts)
+	senderStopped := p.draftDue(b) && repeatsReceipt(b.ID, m, t.meter.Draft(b.Held).Counts)
 	t.meter.Report(m, b.counter)
 	if (t.meter.Dry() || t.meter.Spent() != m.Spent && b.Profile.Prepaid && p.first(b)) && p.serves(b) {
 		p.signal(b, &radio.Status{})
@@ -66,8 +66,11 @@ func (p *Path) draftDue(b *bearer) bool {
 }
 
 // repeatsReceipt reports whether a phone has taken nothing more from one of its senders since the report that had those counts.
-func repeatsReceipt(m *radio.Report, before []session.Count) bool {
-	return slices.ContainsFunc(m.Counts, func(n session.Count) bool { return n.Kind == session.Receipt && slices.Contains(before, n) })
+// Receipts under its own session are of what it has sent.
+func repeatsReceipt(own session.ID, m *radio.Report, before []session.Count) bool {
+	return slices.ContainsFunc(m.Counts, func(n session.Count) bool {
+		return n.Kind == session.Receipt && n.Session != own && slices.Contains(before, n)
+	})
 }
 
 // keepAck takes the gateway's count, if there is one, from a frame that has come from the anchor.
