@@ -209,6 +209,9 @@ func saveCredentials(nodeDir string, credentials *pki.Credentials, rekeyed bool)
 	if !exists(nodeDir) {
 		return durable.Rename(draft, nodeDir)
 	}
+	if err := durable.KeepAccess(draft, nodeDir); err != nil {
+		return err
+	}
 	if err := durable.Exchange(draft, nodeDir); err != nil {
 		return err
 	}

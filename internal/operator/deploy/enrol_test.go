@@ -1,10 +1,14 @@
 package deploy
 
 import (
+	"cmp"
+	"errors"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"baton/internal/model/federation"
@@ -114,5 +118,24 @@ func TestARepairLicensesNoLaterKeys(t *testing.T) {
 	must(t, os.RemoveAll(NodeDir(dir, "")))
 	if _, err = Enrol(dir, Change{From: standIn(1), To: standIn(2)}); err != nil || Enrolled(dir, "ground-1.0.0") {
 		t.Errorf("a new port has brought new keys, or %v", err)
+	}
+}
+
+func TestRenewedCredentialsStayReadableByTheNodesUser(t *testing.T) {
+	dir, was := create(t, spread())
+	nodeDir, owner := NodeDir(dir, "ground-1.0.0"), cmp.Or(os.Geteuid(), 7) // root gives them to another
+	paths := []string{nodeDir, filepath.Join(nodeDir, "node.key"), filepath.Join(nodeDir, "ca.crt")}
+	for _, path := range paths {
+		must(t, errors.Join(os.Chmod(path, 0o750), os.Chown(path, owner, -1)))
+	}
+	done, err := Enrol(dir, Change{From: was, To: withSerial(t, was, was.Nodes()[0], 1)})
+	if err != nil || len(done.Written) != 1 {
+		t.Fatalf("got %+v, %v", done, err)
+	}
+	for _, path := range paths {
+		var st syscall.Stat_t
+		if must(t, syscall.Stat(path, &st)); int(st.Uid) != owner || st.Mode&0o777 != 0o750 {
+			t.Errorf("%s belongs to %d, with mode %o", path, st.Uid, st.Mode&0o777)
+		}
 	}
 }
