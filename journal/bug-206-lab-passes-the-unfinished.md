@@ -14,3 +14,6 @@ pass names such phones. A trigger that has not fired by the end fails the run.
 far to the distributions would still pass one that began just before the end.
 
 **Test.** `TestWhatNeverFinishedMeetsNoUpperBound` in internal/verify/lab/check, and `TestAFaultThatNeverStrikesFailsTheRun` in internal/verify/lab.
+
+**A second reading** found one more way to pass. A quantile of no samples reads as zero, so a run with no call and no bar held its bounds on the voice gap and on revocation.
+Such a bound now fails, at no cost: `TestABoundOnAQuantileNeedsASample`.

@@ -64,6 +64,13 @@ func (s *Summary) unfinished(field string) string {
 	return fmt.Sprint(count, " ", what)
 }
 
+// unsampled reports whether a field is a quantile of an empty distribution, which reads as zero.
+func unsampled(values map[string]float64, field string) bool {
+	parent := field[:strings.LastIndex(field, ".")+1]
+	_, isDistribution := values[parent+"p50"]
+	return isDistribution && field != parent+"count" && values[parent+"count"] == 0
+}
+
 // expect judges the scenario's bounds.
 func (r *Report) expect(bounds map[string]history.Bound, s *Summary) error {
 	values := r.values()
@@ -81,6 +88,8 @@ func (r *Report) expect(bounds map[string]history.Bound, s *Summary) error {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s is %.10g, above the expected %.10g", field, value, *e.Max))
 		case e.Max != nil && s.unfinished(field) != "":
 			r.Failures = append(r.Failures, fmt.Sprintf("%s is expected to be at most %.10g, and %s never finished", field, *e.Max, s.unfinished(field)))
+		case e.Max != nil && unsampled(values, field):
+			r.Failures = append(r.Failures, fmt.Sprintf("%s is expected to be at most %.10g, and the run has no sample of it", field, *e.Max))
 		default:
 			e.Held = true
 		}
