@@ -25,4 +25,4 @@ Each rule below has a switch in `spec/incarnations.pml`, and the model fails wit
 
 The whole model has 60,016 states. Asking twice stands in for the crash vectors of diskless recovery. Those would have stalled a shard whose followers had never spoken to each other.
 
-The model has three replicas and no log. `TestChaosWithMoves` adds shards of five, leases and logs, and passed 300 seeds. A counter-example is most likely where the two meet: a move in a shard of five or seven, during an election.
+The model has three replicas and no log. `TestChaosWithMoves` adds shards of five, leases and logs, and passed 1,800 seeds. A counter-example is most likely where the two meet: a move in a shard of five or seven, during an election.
