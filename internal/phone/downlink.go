@@ -3,6 +3,7 @@ package phone
 import (
 	"slices"
 
+	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -16,6 +17,7 @@ type source struct {
 	// receipts has one for each of that phone's latest credit versions. None begins under closed, or before it.
 	receipts []*count
 	closed   session.Version
+	begunAt  mono.Time
 }
 
 // maxReceipts is how many credit versions a source is counted under. To begin another it closes the earliest.
@@ -136,8 +138,7 @@ func (b *Beam) taken(p *phone, classes ...frame.Class) []radio.Taken {
 		return nil
 	}
 	var list []radio.Taken
-	for i := range p.flows.sources.all {
-		s := &p.flows.sources.all[i]
+	for s := range p.flows.sources.all {
 		for _, class := range classes {
 			if s.Began(class) && b.now.Sub(s.TakenAt) < recentFor && len(list) < radio.MaxTaken {
 				high, bits := s.Window(class).Latest()

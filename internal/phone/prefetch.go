@@ -97,7 +97,9 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		}
 	case 2:
 		if p.flows != nil {
-			memory.PrefetchAll(unsafe.SliceData(p.flows.sources.all))
+			if from := p.flows.sources.fromGateways; len(from) > 0 {
+				memory.PrefetchAll(from[0])
+			}
 			memory.PrefetchAll(p.flows.received)
 		}
 		if len(p.outlays) > 0 { // for the acknowledgements that ride on voice

@@ -1,27 +1,48 @@
 package phone
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
+// A phone can forget no flow of its present epoch without the risk of taking a packet twice, and only its home can
+// give it another epoch. So it refuses no flow for lack of room. What it keeps is bounded as a gateway's is: by the pools.
 const (
-	// maxSources is how many flows from gateways and phones a phone remembers. To begin another it forgets
-	// one that has been quiet for sourceIdle, and is of an earlier epoch.
-	maxSources = 64
+	// Past fewSources flows from gateways, or from phones, each new one displaces one of an earlier epoch that has been quiet for sourceIdle.
+	fewSources = 64
 	sourceIdle = 10 * time.Second
-	// With crowdedSources that it cannot forget, it asks for a new epoch.
-	crowdedSources = maxSources * 3 / 4
 )
 
 // sources is a phone's end of the flows to its session.
 type sources struct {
-	all    []source
-	lives  flow.Lives
-	phones acquaintances
+	fromGateways []*source
+	fromPhones   []*source
+	lives        flow.Lives
+	phones       acquaintances
+	byAddress    map[session.Address]senders // of fromPhones
+}
+
+// senders is the flows from one address.
+type senders struct {
+	flows     []*source
+	forgotten uint64 // no flow begins for a session up to this one
+}
+
+// all visits every flow, those from gateways first.
+func (ss *sources) all(yield func(*source) bool) {
+	for _, list := range [...][]*source{ss.fromGateways, ss.fromPhones} {
+		for _, s := range list {
+			if !yield(s) {
+				return
+			}
+		}
+	}
 }
 
 // incarnation returns what senders are to stamp their packets with.
@@ -39,64 +60,97 @@ func (b *Beam) sourceOf(p *phone, origin *frame.Origin, packet *frame.Packet) *s
 func (b *Beam) flowOf(p *phone, origin *frame.Origin, packet *frame.Packet) *source {
 	var own *source
 	f := p.active()
-	for i := range f.sources.all {
-		switch s := &f.sources.all[i]; {
+	known := senders{flows: f.sources.fromGateways}
+	if origin.Phone() {
+		known = f.sources.byAddress[packet.Source]
+	}
+	for _, s := range known.flows {
+		switch {
 		case s.Origin == origin.ID && s.Receiver == packet.Receiver:
 			own = s
-		case origin.Phone() && s.address == packet.Source && s.Fences(b.now, origin):
+		case origin.Phone() && s.Fences(b.now, origin):
 			return nil
 		}
 	}
-	if own != nil {
+	switch {
+	case own != nil:
 		return own
-	}
-	if !f.sources.lives.Begins(packet.Receiver, p.incarnation()) {
+	case origin.Phone() && origin.ID <= known.forgotten:
+		return nil
+	case !f.sources.lives.Begins(packet.Receiver, p.incarnation()):
 		b.sendNote(p, packet.Source, 0, false, &frame.Use{Ask: frame.Ask{Instead: packet.Receiver}, To: p.incarnation()})
 		return nil
 	}
-	own = b.placeForSource(p)
-	if own == nil {
-		return nil
-	}
-	*own = source{Inbound: flow.Inbound{Origin: origin.ID, Receiver: packet.Receiver}}
+	own = &source{Inbound: flow.Inbound{Origin: origin.ID, Receiver: packet.Receiver}, begunAt: b.now}
 	if origin.Phone() {
 		own.address = packet.Source
 		f.uplink.Doubt(packet.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch))
 	}
+	f.sources.begin(b.now, own, p.incarnation())
 	return own
 }
 
-// placeForSource returns room for another flow, or nil.
-func (b *Beam) placeForSource(p *phone) *source {
-	var idlest *source
-	sources, current, kept := &p.flows.sources, p.incarnation(), 0
-	for i := range sources.all {
-		switch s := &sources.all[i]; {
-		case s.Receiver == current:
-			kept++
-		case b.now.Sub(s.TakenAt) >= sourceIdle && (idlest == nil || s.Receiver < idlest.Receiver):
+// begin adds a flow, and forgets those that it may.
+func (ss *sources) begin(now mono.Time, s *source, current frame.Incarnation) {
+	list := &ss.fromGateways
+	if s.address != 0 {
+		list = &ss.fromPhones
+	}
+	if idlest := idlestOf(now, *list); len(*list) >= fewSources && idlest != nil && ss.lives.Forget(idlest.Receiver, current) {
+		ss.forget(idlest)
+	}
+	if *list = append(*list, s); s.address == 0 {
+		return
+	}
+	if ss.byAddress == nil {
+		ss.byAddress = map[session.Address]senders{}
+	}
+	ss.forgetEarlierSessions(s.address)
+	at := ss.byAddress[s.address]
+	ss.byAddress[s.address] = senders{append(at.flows, s), at.forgotten}
+}
+
+// idlestOf returns the quiet flow of the earliest epoch, or nil.
+func idlestOf(now mono.Time, list []*source) (idlest *source) {
+	for _, s := range list {
+		if now.Sub(s.TakenAt) >= sourceIdle && (idlest == nil || s.Receiver < idlest.Receiver) {
 			idlest = s
 		}
 	}
-	if kept >= crowdedSources && !p.voiceFlows(b.now) {
-		b.askForNewEpoch(p)
+	return idlest
+}
+
+// forgetEarlierSessions drops the flows from an address that a later session there has long outlived.
+func (ss *sources) forgetEarlierSessions(address session.Address) {
+	at := ss.byAddress[address]
+	if len(at.flows) == 0 {
+		return
 	}
-	switch {
-	case len(sources.all) < maxSources:
-		sources.all = append(sources.all, source{})
-		return &sources.all[len(sources.all)-1]
-	case idlest != nil && sources.lives.Forget(idlest.Receiver, current):
-		return idlest
+	latest := slices.MaxFunc(at.flows, func(a, b *source) int { return cmp.Compare(a.TakenAt, b.TakenAt) })
+	for _, s := range slices.Clone(at.flows) {
+		if s.Origin < latest.Origin && latest.TakenAt.Sub(max(s.TakenAt, s.begunAt)) > flow.ForgetAfter {
+			at.forgotten = max(at.forgotten, s.Origin)
+			ss.forget(s)
+		}
 	}
-	return nil
+	ss.byAddress[address] = senders{ss.byAddress[address].flows, at.forgotten}
+}
+
+func (ss *sources) forget(s *source) {
+	is := func(other *source) bool { return other == s }
+	if s.address == 0 {
+		ss.fromGateways = slices.DeleteFunc(ss.fromGateways, is)
+		return
+	}
+	at := ss.byAddress[s.address]
+	ss.fromPhones, ss.byAddress[s.address] = slices.DeleteFunc(ss.fromPhones, is), senders{slices.DeleteFunc(at.flows, is), at.forgotten}
 }
 
 // senderAt returns the incarnation of the phone that has lately sent from an address, or zero.
 func (b *Beam) senderAt(p *phone, address session.Address) frame.Incarnation {
 	var latest *source
-	for i := range p.flows.sources.all {
-		s := &p.flows.sources.all[i]
-		if s.address == address && b.now.Sub(s.TakenAt) < flow.TrustedFor && (latest == nil || s.TakenAt > latest.TakenAt) {
+	for _, s := range p.flows.sources.byAddress[address].flows {
+		if b.now.Sub(s.TakenAt) < flow.TrustedFor && (latest == nil || s.TakenAt > latest.TakenAt) {
 			latest = s
 		}
 	}

@@ -12,6 +12,9 @@ import (
 // outlivedFor is how long after a session's last packet the one before it, on the same address, is still fenced.
 const outlivedFor = 5 * time.Second
 
+// ForgetAfter is how long a later session on an address must have outlived an earlier one, before a receiver forgets that one's flows.
+const ForgetAfter = time.Hour
+
 // Verdict is what a receiver makes of a packet.
 type Verdict uint8
 

@@ -16,7 +16,7 @@ import (
 const (
 	// A node has one life until it stops, so that a home keeps one count of it for a session. It therefore keeps the flow
 	// of each address's latest session. It forgets an earlier one's once that has been outlived by forgetAfter, and refuses it from then on.
-	forgetAfter = time.Hour
+	forgetAfter = flow.ForgetAfter
 	// Every sweepEvery, sweepBatch phones are looked over for that.
 	sweepEvery = 400 * time.Millisecond
 	sweepBatch = 1024
