@@ -31,6 +31,7 @@ type unheard struct {
 	all     []*hearing
 	holding []*hearing // those whose packets wait
 	packets ring
+	cutOff  cutOff
 }
 
 // confirmedBy returns when the latest datagram left that any replica of an anchor has had.

@@ -45,7 +45,7 @@ func (c gatewayCollector) Collect(out chan<- prometheus.Metric) {
 	if c.gateway.Ready() == nil {
 		ready = 1
 	}
-	s.gauge("gateway_ready", "1 if the gateway's interface is up and its machine has a way to the data network.", ready)
+	s.gauge("gateway_ready", "1 if the gateway's interface is up, a ground node answers it, and its machine has a way to the data network.", ready)
 	c.gateway.Counters(counters)
 	s.counters(counters)
 }

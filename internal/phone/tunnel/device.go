@@ -187,14 +187,6 @@ func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
 	defer d.mu.Unlock()
 	before := d.routes
 	d.routes = prefixes
-	for _, prefix := range before {
-		if slices.Contains(prefixes, prefix) {
-			continue
-		}
-		if err := d.netlink.RouteDel(d.routeTo(prefix)); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("taking the route to %v from %s: %w", prefix, d.place.Name, err)
-		}
-	}
 	for _, prefix := range prefixes {
 		if slices.Contains(before, prefix) {
 			continue
@@ -202,6 +194,14 @@ func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
 		// An interface that is down gets its routes when it comes up.
 		if err := d.putRoute(prefix); err != nil && !errors.Is(err, unix.ENETDOWN) {
 			return err
+		}
+	}
+	for _, prefix := range before { // last, so that an address in both is never without one
+		if slices.Contains(prefixes, prefix) {
+			continue
+		}
+		if err := d.netlink.RouteDel(d.routeTo(prefix)); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("taking the route to %v from %s: %w", prefix, d.place.Name, err)
 		}
 	}
 	if d.place.Namespace != "" {
@@ -217,10 +217,13 @@ func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
 	return nil
 }
 
-// pools returns the addresses that phones can have.
-func pools(t *federation.Topology) *netipx.IPSetBuilder {
+// pools returns the addresses that phones can have, but for those of some ground cores.
+func pools(t *federation.Topology, but ...session.CoreID) *netipx.IPSetBuilder {
 	var set netipx.IPSetBuilder
 	for _, id := range t.Grounds {
+		if slices.Contains(but, id) {
+			continue
+		}
 		pool := t.Core(id).Pool
 		last := session.AddressOf(pool.First) + session.Address(pool.Size-1)
 		set.AddRange(netipx.IPRangeFrom(pool.First, last.Addr()))

@@ -18,6 +18,7 @@ const publishEvery = time.Second
 // Health is what a running gateway says of itself. Any goroutine may read it.
 type Health struct {
 	stranded atomic.Pointer[stranding]
+	hearing  atomic.Pointer[hearing]
 	counters atomic.Pointer[map[string]uint64]
 }
 
@@ -25,6 +26,9 @@ type Health struct {
 func (h *Health) Ready() error {
 	if s := h.stranded.Load(); s != nil {
 		return s.cause
+	}
+	if heard := h.hearing.Load(); heard == nil || heard.none() {
+		return errNoGround
 	}
 	return nil
 }
@@ -44,6 +48,7 @@ type door struct {
 	loop     *loop
 	health   *Health
 	topology atomic.Pointer[federation.Topology] // the device's goroutine reads it too
+	heard    chan struct{}                       // Health.hearing has changed
 
 	stranded  *stranding // as the protocol was last told
 	open      bool       // to the federation's own addresses
@@ -96,7 +101,7 @@ func (d *door) Flush(now mono.Time) mono.Time {
 		d.loop.socket.Counters(counters)
 		d.health.counters.Store(&counters)
 	}
-	return min(d.Gateway.Flush(now), d.publishAt)
+	return min(d.Gateway.Flush(now), d.listen(now), d.publishAt)
 }
 
 // looked takes what the device has found of its way out, on the device's goroutine.

@@ -42,7 +42,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
 		}
 	}
-	door := &door{health: g.Health, open: g.ReachFederation}
+	door := &door{health: g.Health, open: g.ReachFederation, heard: make(chan struct{}, 1)}
 	door.goBy(g.Topology)
 	if g.Address.IsValid() && door.forbidden.Get(session.AddressOf(g.Address)) {
 		return fmt.Errorf("%v is an address of one of the federation's nodes, which phones may not reach; choose another, or add --reach-federation", g.Address)
@@ -67,7 +67,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		}
 	}
 	routes := prefixes(pools(g.Topology))
-	if err := device.route(routes, g.Topology); err != nil {
+	if err := device.route(routes, g.Topology); err != nil { // so that one which cannot be had stops it now
 		return err
 	}
 	door.loop = l
@@ -83,7 +83,12 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	}
 	look(nil)
 	device.keepMended(g.Log, look)
-	g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
+	door.listen(mono.Now())
+	device.mending.Go(func() {
+		door.attract(device, g.Log, func() {
+			g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
+		})
+	})
 	go l.follow(ctx, g.File, g.Topology, g.Log)
 	err = l.run(ctx, door)
 	if err == nil {

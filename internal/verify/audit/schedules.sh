@@ -7,10 +7,10 @@ declare -A options=(
 	[hiccups]='--gateway kill:0:10s:3s,kill:1:20s:3s'
 	[backups]='--successor successor'
 	[restarts]="--rebalance --gateway $(for i in {0..25}; do printf 'stop:%d:%ds:2800ms,' $((i < 19 ? 0 : 1)) $((8 + 3 * i)); done)pause:0:87s:50ms"
-	[backlog]='--gateway pause:0:8s:8s,pause:1:22s:8s,kill:0:37s:3s,kill:1:50s:3s,withdraw:0:62s:1s,kill:0:63s:3s,kill:1:76s:3s'
-	[sites]='--gateway kill:0:5s:14s,withdraw:1:25s:30s'
+	[backlog]='--gateway pause:0:8s:8s,pause:1:22s:8s,kill:0:37s:3s,kill:1:50s:3s,kill:0:63s:3s,kill:1:76s:3s'
+	[sites]='--gateway kill:0:5s:14s'
 	[uneven]='--uneven --gateway stop:0:8s:5s,kill:1:17s:3s,slew:0:24s:15s,pause:0:42s:400ms,stop:1:47s:5s,kill:0:56s:300ms,slew:1:60s:15s'
-	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms,withdraw:0:54s:20s,stop:1:76s:5s'
+	[gateways]='--gateway kill:0:10s:5s,pause:0:20s:3s,kill:1:28s:4s,pause:0:36s:100ms,pause:1:40s:3s,kill:0:47s:300ms,pause:0:52s:900ms,stop:1:76s:5s'
 )
 
 calm() { :; }

@@ -24,7 +24,7 @@ const (
 	slewBy = 12
 )
 
-var gatewayActions = []string{record.Kill, record.Stop, record.Pause, record.Slew, record.Withdraw}
+var gatewayActions = []string{record.Kill, record.Stop, record.Pause, record.Slew}
 
 // GatewayFault is done to a gateway node for a time. The nodes run inside the recorder, since only there is the epoch of each packet seen.
 type GatewayFault struct {
@@ -51,9 +51,10 @@ type gatewayNode struct {
 	socket           *udp.Conn
 	way              detour
 	boots            uint64
-	fault            *GatewayFault // in force
-	struckAt         mono.Time     // when that began
-	ahead            time.Duration // what earlier slews have added to its clock
+	withdrawn        []session.CoreID // the ground cores to whose pools it has no route
+	fault            *GatewayFault    // in force
+	struckAt         mono.Time        // when that began
+	ahead            time.Duration    // what earlier slews have added to its clock
 }
 
 func (g *gatewayNode) suffers(action string) bool { return g.fault != nil && g.fault.Action == action }
@@ -167,15 +168,19 @@ func (f *field) flushGateways() {
 		if g.runs() {
 			g.Flush(g.clock(f.now))
 			g.socket.Flush()
+			if g.withdrawn = nil; g.HasPeers() {
+				g.withdrawn, _ = g.CutOffFrom(g.clock(f.now))
+			}
 		}
 	}
 }
 
-// route is the data network. It shares the addresses among the gateway nodes that it has a route to.
+// route is the data network. It shares the addresses among the gateway nodes that run, and have not withdrawn their route to them.
 func (f *field) route(packet session.Packet) {
+	anchor := f.topology.AnchorOf(packet.Destination()).Core()
 	for i := range f.gateways {
 		g := f.gateways[(int(packet.Destination())/7+i)%len(f.gateways)]
-		if g.fault == nil || g.suffers(record.Slew) {
+		if (g.fault == nil || g.suffers(record.Slew)) && !slices.Contains(g.withdrawn, anchor) {
 			g.SendPacket(g.clock(f.now), packet)
 			return
 		}

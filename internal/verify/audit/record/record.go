@@ -111,11 +111,10 @@ const (
 
 // The texts that the judge tells apart.
 const (
-	Kill     = "kill"     // the node forgets everything
-	Stop     = "stop"     // the same, once it says that it may
-	Pause    = "pause"    // it leaves its socket unread
-	Slew     = "slew"     // its clock runs fast
-	Withdraw = "withdraw" // the data network sends it nothing, as when it has noticed a cut
+	Kill  = "kill"  // the node forgets everything
+	Stop  = "stop"  // the same, once it says that it may
+	Pause = "pause" // it leaves its socket unread
+	Slew  = "slew"  // its clock runs fast
 
 	TopUp  = "top_up"
 	Delete = "delete"

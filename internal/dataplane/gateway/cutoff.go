@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// A node that is cut off can tell no anchor so, and the data network would go on sending it the downlink.
+// So it says which ground cores it has lost, and whoever runs it withdraws the routes to their pools.
+
+// A cut is known in about 140 ms, which leaves the routers the rest of a call's 300.
+const (
+	// answersWithin is how long a replica may take, beyond a round trip. On a busy machine the mesh is more patient than a call.
+	answersWithin = 70 * time.Millisecond
+	// cutOffAfter is how long a core may have no replica that is usable and answers.
+	cutOffAfter = 30 * time.Millisecond
+)
+
+// cutOff is a node's standing with the ground cores.
+type cutOff struct {
+	// lostAt is when each counts as lost: mono.Never while it is usable, and zero if it has never been.
+	lostAt map[session.CoreID]mono.Time
+	lost   []session.CoreID
+}
+
+// CutOffFrom returns the ground cores to whose pools the node can send nothing, and when to ask again. Ask after each Flush.
+// The list is valid until the next call.
+func (g *Gateway) CutOffFrom(now mono.Time) (lost []session.CoreID, next mono.Time) {
+	c := &g.unheard.cutOff
+	if c.lostAt == nil {
+		c.lostAt = map[session.CoreID]mono.Time{}
+	}
+	c.lost, next = c.lost[:0], mono.Never
+	for _, core := range g.links.Topology.Grounds {
+		at := min(c.lostAt[core], now.Add(cutOffAfter))
+		if g.reaches(now, core) {
+			at = mono.Never
+		}
+		if c.lostAt[core] = at; at <= now {
+			c.lost = append(c.lost, core)
+		} else {
+			next = min(next, at)
+		}
+	}
+	return c.lost, next
+}
+
+func (g *Gateway) reaches(now mono.Time, core session.CoreID) bool {
+	for i, shard := range g.links.Topology.Core(core).Shards {
+		for replica := range shard.Nodes {
+			id := core.Shard(i).Node(replica)
+			if c := g.mesh.Confirmations(id); g.mesh.Usable(now, id) && now.Add(-c.RoundTrip-answersWithin) < max(c.Awaited, g.resumedAt) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// HasPeers reports whether another node serves one of this one's routes, and so could take its downlink.
+func (g *Gateway) HasPeers() bool {
+	for _, peer := range g.links.Topology.GatewayPeers(g.links.Self) {
+		if peer != g.links.Self {
+			return true
+		}
+	}
+	return false
+}
