@@ -70,10 +70,10 @@ func (t *traffic) partnerAt(a session.Address) *partner {
 	return &t.partner
 }
 
-// seek sends a packet to every other shard of this core: now and then, or always if there is no other way.
+// seek sends a packet to every other shard of this core: at once if the last search found its receiver, always if there is no other way, and otherwise now and then.
 func (p *Path) seek(b *bearer, f *frame.Frame) {
 	known, self := &b.traffic.partner, p.links.Self
-	if !p.within(seekEvery, known.soughtAt) {
+	if !p.within(seekEvery, known.soughtAt) || known.foundAt >= known.soughtAt {
 		known.soughtAt = p.now()
 	}
 	if !p.within(seekFor, known.soughtAt) && p.links.Usable(p.links.Pick(b.anchor, b.Address, 0, f.Leg)) {
