@@ -143,6 +143,8 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	}
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
+	} else {
+		b.heardGateway(p, ack.By, o.flow.Far)
 	}
 	b.takenAfterAll(p, o, ack.Taken)
 	o.unanswered, o.goneAt, o.doubt = 0, 0, 0

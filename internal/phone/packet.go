@@ -35,14 +35,15 @@ type flows struct {
 	voiceTakenAt mono.Time // and last took a first copy of voice
 	classifier   flow.Classifier
 	// and one that is sent the rest.
-	standing      triage.Call
-	pace          meter.Pace
-	uplink        flow.Outbound
-	recent        recent
-	listenAt      mono.Time // when its call next sees to its beacons
-	strandedAt    mono.Time // see Beam.stranded
-	sentToPhones  *count
-	takenByPhones *count
+	standing       triage.Call
+	pace           meter.Pace
+	uplink         flow.Outbound
+	recent         recent
+	listenAt       mono.Time // when its call next sees to its beacons
+	strandedAt     mono.Time // see Beam.stranded
+	sentToPhones   *count
+	takenByPhones  *count
+	unacknowledged unacknowledged
 }
 
 func (p *phone) active() *flows {
@@ -172,6 +173,9 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		f.standing.Speak(b.now, &s.packet)
 		starting := !p.inCall(b.now)
 		f.voiceAt = b.now
+		if !to.To.Phone() {
+			f.unacknowledged.sent(b.now, to.To, starting)
+		}
 		if starting && p.state == served && p.askAt != 0 { // calls move first
 			b.plan(p)
 		}

@@ -67,6 +67,14 @@ func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 	cs.count(&c.talkingIn, &cs.talking)
 }
 
+// interrupted notes a phone's word of what its call lost before it came here.
+func (cs *calls) interrupted(m *frame.Interrupted) {
+	if m.Silence > dropAfter {
+		cs.total.Drops++
+	}
+	cs.total.Sent += uint64(min(m.Lost, mostSkipped))
+}
+
 // sent notes a voice frame from the far end.
 func (cs *calls) sent(now mono.Time, c *call) {
 	if now.Sub(c.farUntil) > dropAfter || c.farUntil == 0 {
@@ -112,6 +120,7 @@ func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 	if report == nil {
 		return next
 	}
+	report.Life = uint32(g.phones.current.Life())
 	t, message := g.links.Topology, peer.GatewayMessage(report)
 	for _, core := range t.Grounds {
 		for replica := range t.Replicas(core.Shard(0)) {

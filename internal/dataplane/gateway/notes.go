@@ -22,6 +22,11 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 		g.close(p, f, m)
 	case *frame.Full:
 		g.refused(p)
+	case *frame.Interrupted:
+		if f.Packet.Receiver == g.phones.current && *m != p.interrupted { // it comes by both legs
+			p.interrupted = *m
+			g.calls.interrupted(m)
+		}
 	case *frame.Use:
 		if m.To.SameReceiver(frame.PhoneIncarnation(session.ID(f.Origin.ID), 0)) {
 			for _, ip := range p.downlink.Told(g.links.Now, federation.PhonePeer(p.address), p.address, m) {

@@ -41,9 +41,10 @@ type phone struct {
 	downlink flow.Outbound
 
 	// and few packets these.
-	forgotten uint64    // no flow begins for a session up to this one
-	place     int       // in phones.all
-	passedAt  mono.Time // when a node that is stopping last passed the phone on
+	forgotten   uint64            // no flow begins for a session up to this one
+	place       int               // in phones.all
+	passedAt    mono.Time         // when a node that is stopping last passed the phone on
+	interrupted frame.Interrupted // the last that was counted
 }
 
 // uplink is the gateway's end of a session's flows.

@@ -1,6 +1,8 @@
 package frame
 
 import (
+	"time"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -11,7 +13,7 @@ import (
 // MaxNote is the longest body of a note.
 const MaxNote = 128
 
-var notes = wire.NewUnion(&Ask{}, &Use{}, &Full{}, &Close{}, &Answer{}, &Gone{}, &Shun{})
+var notes = wire.NewUnion(&Ask{}, &Use{}, &Full{}, &Close{}, &Answer{}, &Gone{}, &Shun{}, &Interrupted{})
 
 // PackNote writes a note into room. An anchor sends one for the data network to the gateway node that to names.
 func PackNote(room []byte, source, destination session.Address, to Incarnation, body wire.Coder) Packet {
@@ -107,6 +109,18 @@ type Shun struct{ Session uint64 }
 
 // Code implements wire.Coder.
 func (m *Shun) Code(c *wire.Codec) { wire.Int(c, &m.Session) }
+
+// Interrupted tells a gateway node what a call lost in coming to it from another. It serves only the operator's figures.
+type Interrupted struct {
+	Silence time.Duration
+	Lost    uint32 // frames
+}
+
+// Code implements wire.Coder.
+func (m *Interrupted) Code(c *wire.Codec) {
+	wire.Int(c, &m.Silence)
+	wire.Int(c, &m.Lost)
+}
 
 // The places of those notes in the union.
 const (
