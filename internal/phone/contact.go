@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // Beacons speak of a whole cell, and only calls listen for them. So a phone also expects a word from its leg 0 after whatever
@@ -33,6 +34,7 @@ type contact struct {
 	deafUntil mono.Time // it is retuning
 	checkedAt mono.Time // when it last asked a replica for its Status
 	probes    probes
+	reopenAt  mono.Time // see keepWaysOpen
 }
 
 // probes says whom a phone has asked since its word became overdue.
@@ -74,7 +76,22 @@ func (b *Beam) Readdressed(now mono.Time, i Index) {
 		b.signalLegs(p, true, b.activation(p))
 		b.expect(p, signalPatience)
 		b.wake(p, p.probeAt)
+		p.reopenAt = 0
+		b.keepWaysOpen(p)
 	}
+}
+
+// keepWaysOpen sends every replica a word that needs no answer. Address translation lets in only those that the phone has
+// lately sent to, and when its own replica dies the downlink comes from another.
+func (b *Beam) keepWaysOpen(p *phone) {
+	if b.cfg.KeepAlive == 0 {
+		return
+	}
+	if b.now >= p.reopenAt {
+		p.reopenAt = b.now.Add(b.cfg.KeepAlive)
+		b.signalAll(p, &radio.Here{})
+	}
+	b.wake(p, p.reopenAt)
 }
 
 func (b *Beam) stepContact(p *phone) {
@@ -89,6 +106,7 @@ func (b *Beam) stepContact(p *phone) {
 	}
 	if p.state == served {
 		b.wake(p, cmp.Or(p.probeAt, p.heardAt.Add(b.idlePatience())))
+		b.keepWaysOpen(p)
 	}
 }
 

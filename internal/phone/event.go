@@ -16,7 +16,8 @@ import (
 type Config struct {
 	Topology *federation.Topology
 	Retune   time.Duration // how long a phone is deaf and mute when it changes core
-	// KeepAlive, if it is not zero, is the longest that a served phone goes without a word from its core before it probes.
+	// KeepAlive, if it is not zero, is the longest that a served phone goes without a word from its core before it probes,
+	// and without a word to each of the core's replicas.
 	KeepAlive time.Duration
 	Rand      io.Reader
 }

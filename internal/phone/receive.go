@@ -56,6 +56,8 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		b.countedLate(from, m)
 	case *radio.Ping:
 		b.pinged(b.bySession.Get(m.Session), from.Core(), m)
+	case *radio.Page:
+		b.paged(b.bySession.Get(m.Session), from, m)
 	case *radio.Offer:
 		b.offered(b.bySession.Get(m.Grant.ID), from, m)
 	case *radio.Refusal:
@@ -68,7 +70,7 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		case p.attaching != nil:
 			b.attachRefused(p, m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:
-			b.startAfresh(p)
+			b.toldEnded(p, m)
 		default:
 			b.emit(p, Event{Kind: Refused, Cause: m.Cause})
 		}

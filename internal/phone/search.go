@@ -50,6 +50,13 @@ func (b *Beam) search(p *phone) {
 // abandon leaves a core that does not answer. With no other worth asking, it asks that one anew.
 func (b *Beam) abandon(p *phone) { b.flee(p, cmp.Or(b.alternative(p), p.node.Core())) }
 
+// paged takes the home's word that the session was parked while the phone could not be heard. One that has resumed since has a later epoch.
+func (b *Beam) paged(p *phone, from session.NodeID, m *radio.Page) {
+	if b.hears(p, from) && p.state == served && p.ticket == nil && m.Fence >= p.epoch && session.Same(m.Tag, p.root.PageTag(m.Fence)) {
+		b.flee(p, from.Core())
+	}
+}
+
 // flee begins a search at a core, or with none in cover.
 func (b *Beam) flee(p *phone, to session.CoreID) {
 	p.doubtHearing(b.now)
@@ -166,7 +173,7 @@ func (b *Beam) askToResume(p *phone) {
 	b.clearToLegs(p, inCall, &radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.requestTag(p.attempt), Proof: p.surrendered,
-		Spent: p.pass.Spent, Voucher: p.pass.Voucher, Leaving: p.askedToLeave == p.epoch,
+		Spent: p.pass.Spent, Voucher: p.pass.Voucher, Leaving: p.askedToLeave == p.epoch, Doubt: p.doubt(),
 	})
 	wait := b.vary(signalPatience)
 	if inCall && (atOwn || b.now.Sub(p.leftAt) < dropsAfter) {

@@ -35,6 +35,7 @@ type transfer struct {
 	attempt      uint32
 	askedToLeave session.Epoch  // under which it last asked for a surrender
 	renounced    bool           // it has renounced, and not been served since
+	doubts       bool           // it has been told that its session has ended, with no proof
 	farewell     radio.Farewell // to the core that it renounced then
 	surrendered  session.Tag    // the proof
 }
@@ -193,7 +194,7 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	}
 	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
 	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
-	p.renounced, p.fledFrom = false, 0
+	p.renounced, p.doubts, p.fledFrom, p.reopenAt = false, false, 0, 0
 	p.expectNothing()
 	b.settleLegs(p, from.Node, ticketed)
 	b.emit(p, e)

@@ -26,7 +26,7 @@ const (
 	maxReveals = 1 << 16
 )
 
-// reveals is the attaches whose SUCI is yet to be decrypted.
+// reveals is the attaches whose SUCI is yet to be decrypted, and the resumptions that wait for proveEnded.
 type reveals struct {
 	waiting  fairQueue
 	left     int // how many more may be revealed before refillAt
@@ -36,6 +36,10 @@ type reveals struct {
 // Relay takes a phone's clear message from this node's packet path. Without
 // recent word from the home it refuses, and says why.
 func (s *Shard) Relay(r *peer.Relay) {
+	if m, pages := r.Message.(*radio.Page); pages { // no phone has asked, so none is refused
+		s.post.ToLeader(m.Session.Home(), r)
+		return
+	}
 	homes := s.homesFor(r)
 	switch {
 	case len(homes) == 0:
@@ -118,12 +122,18 @@ func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 	case *radio.LateReport:
 		home = m.Session.Home()
 	case *radio.Resume:
-		home = m.Held.ID.Home()
+		if home = m.Held.ID.Home(); !s.isHome(home) { // any can prove that such a session has ended
+			return t.GroundShards
+		}
 	}
-	if !t.Is(home.Core(), federation.Ground) || t.Replicas(home) == 0 {
+	if !s.isHome(home) {
 		return nil
 	}
 	return []session.ShardID{home}
+}
+
+func (s *Shard) isHome(shard session.ShardID) bool {
+	return s.cfg.Topology.Is(shard.Core(), federation.Ground) && s.cfg.Topology.Replicas(shard) > 0
 }
 
 func (s *Shard) relayTo(home session.ShardID, r *peer.Relay) {
@@ -156,7 +166,11 @@ func (s *Shard) reveal() mono.Time {
 	}
 	for ; rs.left > 0 && rs.waiting.length > 0; rs.left-- {
 		r := rs.waiting.next()
-		attach := r.Message.(*radio.Attach)
+		attach, isAttach := r.Message.(*radio.Attach)
+		if !isAttach {
+			s.proveEnded(r, r.Message.(*radio.Resume))
+			continue
+		}
 		imsi, err := aka.Reveal(t.MCC, t.MNC, attach.SUCI, s.cfg.HomeKey)
 		if err != nil {
 			s.refuse(r, session.CauseBadSUCI)
@@ -174,6 +188,13 @@ func (s *Shard) reveal() mono.Time {
 		return rs.refillAt
 	}
 	return mono.Never
+}
+
+// proveEnded answers a phone that doubts that its session has ended. That costs as much as a SUCI, so it has waited among those.
+func (s *Shard) proveEnded(r *peer.Relay, m *radio.Resume) {
+	if proof, ok := aka.EndedProof(s.cfg.HomeKey, [32]byte(m.Doubt), [32]byte(m.Doubt), m.Held.ID); ok {
+		s.post.ToNode(r.Node, r.Reply(&radio.Refusal{Session: m.Held.ID, Cause: session.CauseSessionGone, Proof: proof[:]}))
+	}
 }
 
 // search offers an attach to every home at once, so that one which is down delays nobody else's subscribers. Those
@@ -218,6 +239,8 @@ func (s *Shard) claimed(r *peer.Relay) {
 	}
 	var cause session.Cause
 	switch m := r.Message.(type) {
+	case *radio.Page:
+		s.page(m.Session)
 	case *radio.Question:
 		s.questioned(r, m)
 	case *radio.LateReport:
@@ -227,6 +250,10 @@ func (s *Shard) claimed(r *peer.Relay) {
 	case *radio.Resume:
 		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
 		cause = s.lead.home.Resume(resume, place(m.Held.ID, m.Cell))
+		if home := m.Held.ID.Home(); cause == session.CauseSessionGone && len(m.Doubt) > 0 && (home == s.cfg.Self.Shard() || !s.isHome(home)) {
+			s.queueReveal(r)
+			return
+		}
 	}
 	if cause != session.CauseNone {
 		s.refuse(r, cause)

@@ -119,8 +119,10 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		p.counts.Add(stats.Unauthentic)
 	case r == nil && f.Origin.Phone() && f.Packet.Closes():
 		p.sayGone(from, f)
-	case r == nil || r.Owner == 0:
+	case r == nil:
 		p.counts.Add(stats.Unknown)
+	case r.Owner == 0:
+		p.forParked(r)
 	case note && f.Packet.Ask() != nil:
 		p.introduce(from, r, f, f.Packet.Ask())
 	case f.Packet.Receiver.Phone() && !f.Packet.Receiver.SameReceiver(r.incarnation()): // it is for an earlier session

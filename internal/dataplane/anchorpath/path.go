@@ -30,6 +30,8 @@ type Path struct {
 
 	gateways    map[session.ShardID]bool // that links are kept to
 	invitations flow.Rate
+	pages       flow.Rate
+	page        func(session.ID)
 	kept        keptAcks
 	note        [frame.MaxHeader + frame.MaxNote]byte
 }

@@ -16,6 +16,7 @@ type route struct {
 	former      session.ShardID  // the owner before, until it has been told of a renunciation
 	copyTo      session.ShardID
 	copyUntil   mono.Time
+	pageAt      mono.Time // the earliest for its next page
 }
 
 // routes is an anchor's table, laid out by address: a packet finds its route

@@ -53,6 +53,13 @@ func (r *RootKey) EpochKey(e Epoch) Key { return derive(r[:], 'k', uint64(e), 0)
 // ReportKey returns the key of the counts that a phone hands in when no core serves it.
 func (r *RootKey) ReportKey() Key { return derive(r[:], 'c', 0, 0) }
 
+// DoubtKey returns the private key to which a home proves that the session has ended.
+func (r *RootKey) DoubtKey() (private [32]byte) {
+	first, second := derive(r[:], 'e', 0, 0), derive(r[:], 'e', 0, 1)
+	copy(private[copy(private[:], first[:]):], second[:])
+	return private
+}
+
 // Counted authenticates the home's answer to such a report.
 func (k *Key) Counted(report uint32) Tag { return derive(k[:], 'a', uint64(report), 0) }
 
@@ -67,6 +74,9 @@ func (k *Key) SignalKey() [32]byte {
 func (k *Key) CountIs(question uint32, bytes uint64) Tag {
 	return derive(k[:], 'i', uint64(question), bytes)
 }
+
+// PageTag authenticates the home's word that the session is parked under an epoch.
+func (r *RootKey) PageTag(fence Epoch) Tag { return derive(r[:], 'p', uint64(fence), 0) }
 
 // ResumeTag authenticates a phone's request to resume at a core.
 func (r *RootKey) ResumeTag(held Epoch, attempt uint32, core CoreID) Tag {

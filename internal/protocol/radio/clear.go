@@ -7,10 +7,13 @@ import (
 	"baton/internal/model/session"
 )
 
-var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{})
+var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{}, &Page{})
 
 // maxSUCIBytes fits profile A's scheme output for any IMSI.
 const maxSUCIBytes = 64
+
+// doubtBytes is the size of an X25519 key.
+const doubtBytes = 32
 
 // Attach opens 5G-AKA. After a synchronisation failure it also carries the AUTS.
 type Attach struct {
@@ -82,6 +85,8 @@ type Resume struct {
 	Voucher session.Tag
 	// Leaving says that the phone has asked for a surrender, which would close the grant that its owner asked for.
 	Leaving bool
+	// Doubt, unless it is empty, is the public key to which the home is to prove that the session has ended.
+	Doubt []byte
 }
 
 // Code implements wire.Coder.
@@ -94,6 +99,12 @@ func (m *Resume) Code(c *wire.Codec) {
 	m.Spent.Code(c)
 	c.Fixed(m.Voucher[:])
 	c.Bool(&m.Leaving)
+	if c.Bytes(&m.Doubt); len(m.Doubt) != 0 && len(m.Doubt) != doubtBytes {
+		c.Fail()
+	}
+	if c.Reading() { // it outlasts the datagram
+		m.Doubt = slices.Clone(m.Doubt)
+	}
 }
 
 // Refusal answers an Attach, by its Transaction, or a Response or Resume, by its Session.
@@ -101,6 +112,7 @@ type Refusal struct {
 	Transaction uint64
 	Session     session.ID
 	Cause       session.Cause
+	Proof       []byte // that the session has ended, for a Resume with a Doubt
 }
 
 // Code implements wire.Coder.
@@ -108,6 +120,21 @@ func (m *Refusal) Code(c *wire.Codec) {
 	wire.Int(c, &m.Transaction)
 	wire.Int(c, &m.Session)
 	wire.Int(c, &m.Cause)
+	c.Bytes(&m.Proof)
+}
+
+// Page tells a phone that its session is parked, and that somebody is sending to it. An anchor asks the home for one with only the Session.
+type Page struct {
+	Session session.ID
+	Fence   session.Epoch // under which it is parked
+	Tag     session.Tag   // RootKey.PageTag
+}
+
+// Code implements wire.Coder.
+func (m *Page) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Fence)
+	c.Fixed(m.Tag[:])
 }
 
 // Ping tries the radio of a core that a phone means to move to. A replica that is forwarding sends it back.

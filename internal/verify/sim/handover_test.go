@@ -102,10 +102,16 @@ func TestAbsentPhoneIsParkedAndKeepsItsAddress(t *testing.T) {
 		s.within(10*second, "it is parked", func() bool { return s.describe(a).Session.Owner == 0 })
 		s.run(second)
 		sent := s.marks["radio datagram"]
+		s.run(3 * second)
+		s.require(sent > 0 && s.marks["radio datagram"] == sent, "a parked phone is still being paged")
 		flood := s.converse(nil, a, dataFlow)
 		s.run(2 * second)
 		s.hush(flood)
-		s.require(sent > 0 && s.marks["radio datagram"] == sent, "a parked phone is still being paged")
+		const mostPages = 2 * 2 * 4 // two anchor replicas, by two legs, twice a second
+		s.require(s.marks["radio datagram"] <= sent+mostPages, "200 packets for it have cost %d datagrams", s.marks["radio datagram"]-sent)
+		sent = s.marks["radio datagram"]
+		s.run(3 * second)
+		s.require(s.marks["radio datagram"] == sent, "it is paged though nobody sends to it")
 		s.setCover(a, cover{planeB, never})
 		s.settle()
 		s.require(a.handset.address == address, "its address has changed")

@@ -1,0 +1,35 @@
+package phone
+
+import (
+	"crypto/subtle"
+
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/radio"
+)
+
+// toldEnded takes a refusal which says that the session of a searching phone has ended. Anybody could
+// have sent it, so the phone goes on asking, now for the home's proof, and believes only that.
+func (b *Beam) toldEnded(p *phone, m *radio.Refusal) {
+	private := p.root.DoubtKey()
+	if !p.doubts {
+		p.doubts, p.retryAt = true, b.now
+		b.step(p)
+		return
+	}
+	if len(m.Proof) == 0 {
+		return
+	}
+	want, ok := aka.EndedProof(private, b.cfg.Topology.HomeKey, aka.PublicKey(private), p.id)
+	if ok && subtle.ConstantTimeCompare(m.Proof, want[:]) == 1 {
+		b.startAfresh(p)
+	}
+}
+
+// doubt returns the key to which a home is to prove that the session has ended, or nil if nobody has said so.
+func (p *phone) doubt() []byte {
+	if !p.doubts {
+		return nil
+	}
+	public := aka.PublicKey(p.root.DoubtKey())
+	return public[:]
+}
