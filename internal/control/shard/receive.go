@@ -120,7 +120,7 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	case *peer.GoesBy:
 		s.gatewayFiles[from] = gatewayFile{s.now, m.Revision}
 	case *peer.Calls:
-		s.calls[from] = callReport{s.now, *m}
+		s.calls.take(s.now, from, m)
 	case *peer.Reckoned: // it is for the leader that asked
 		if s.lead != nil {
 			s.lead.books.GatewayReckoned(from, m)

@@ -16,6 +16,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/coverage"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 // Node is what the metrics are read from.
@@ -60,7 +61,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.otherShards(status.Node)
 	s.links(coverage.Of(t).Marked(status.Node.Core(), status.Links))
-	s.calls(status.Calls)
+	s.calls(status.Node, status.Calls)
 	s.gateways(status.Gateways)
 	s.voiceGap(status.GapBuckets)
 	counters := map[string]uint64{}
@@ -172,21 +173,29 @@ func (s scrape) gateways(nodes []admin.GatewayNode) {
 	}
 }
 
-// calls passes on what the gateways hear, since they serve no metrics themselves.
-func (s scrape) calls(reports []admin.GatewayCalls) {
+// calls passes on what the gateways hear. A node that they report to has their counters from the start, and through
+// their outages: Prometheus takes the first value of a series for no rise.
+func (s scrape) calls(self session.NodeID, reports []admin.GatewayCalls) {
+	counted := map[session.NodeID]peer.Voice{}
+	if s.topology.Is(self.Core(), federation.Ground) && self.Shard().Index() == 0 {
+		for _, gateway := range s.topology.GatewaysInService() {
+			counted[gateway] = peer.Voice{}
+		}
+	}
 	for _, r := range reports {
-		if r.Age >= admin.CallsFreshFor {
-			continue
+		if counted[r.Gateway] = r.Counted; r.Age < admin.CallsFreshFor {
+			gateway := s.topology.NodeName(r.Gateway)
+			s.gaugeBy("gateway_calls_talking", "Phones whose voice reached the gateway in the last second.", "gateway", gateway, float64(r.Talking))
+			s.gaugeBy("gateway_calls_silent", "Phones unheard for over 300 ms while the far end talks on.", "gateway", gateway, float64(r.Silent))
 		}
-		gateway := s.topology.NodeName(r.Gateway)
+	}
+	for gateway, total := range counted {
 		counter := func(name, help string, value uint64) {
-			s.send(s.desc(name, help, "gateway"), prometheus.CounterValue, float64(value), gateway)
+			s.send(s.desc(name, help, "gateway"), prometheus.CounterValue, float64(value), s.topology.NodeName(gateway))
 		}
-		s.gaugeBy("gateway_calls_talking", "Phones whose voice reached the gateway in the last second.", "gateway", gateway, float64(r.Talking))
-		s.gaugeBy("gateway_calls_silent", "Phones unheard for over 300 ms while the far end talks on.", "gateway", gateway, float64(r.Silent))
-		counter("gateway_call_drops_total", "Silences of over 300 ms in a call, counted as they end.", r.Total.Drops)
-		counter("gateway_frames_sent_total", "Voice frames that phones sent, going by the numbers of those that arrived.", r.Total.Sent)
-		counter("gateway_frames_heard_total", "Voice frames that reached the gateway.", r.Total.Heard)
+		counter("gateway_call_drops_total", "Silences of over 300 ms in a call, counted as they end.", total.Drops)
+		counter("gateway_frames_sent_total", "Voice frames that phones sent, going by the numbers of those that arrived.", total.Sent)
+		counter("gateway_frames_heard_total", "Voice frames that reached the gateway.", total.Heard)
 	}
 }
 

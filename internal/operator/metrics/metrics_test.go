@@ -41,7 +41,7 @@ func (groundNode) Status() admin.NodeStatus {
 		Links:    []admin.Link{{Core: 2, Up: true, Via: 3}},
 		Gateways: []admin.GatewayNode{{Gateway: session.CoreID(2).Shard(0).Node(0), Up: true}},
 		Calls: []admin.GatewayCalls{
-			{Gateway: session.CoreID(2).Shard(0).Node(0), Calls: peer.Calls{Talking: 9, Silent: 2, Total: peer.Voice{Sent: 100, Heard: 90, Drops: 4}}},
+			{Gateway: session.CoreID(2).Shard(0).Node(0), Calls: peer.Calls{Talking: 9, Silent: 2}, Counted: peer.Voice{Sent: 100, Heard: 90, Drops: 4}},
 			{Gateway: session.CoreID(2).Shard(0).Node(1), Age: time.Minute},
 		},
 		Counters:   map[string]uint64{"activations": 12},

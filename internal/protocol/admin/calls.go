@@ -14,5 +14,6 @@ const CallsFreshFor = 5 * time.Second
 type GatewayCalls struct {
 	Gateway session.NodeID `json:"gateway"`
 	Age     time.Duration  `json:"age_ns"`
+	Counted peer.Voice     `json:"counted" doc:"Since this ground node started, over all the gateway's restarts"`
 	peer.Calls
 }
