@@ -140,19 +140,18 @@ func (o *phoneOptions) coverage(cmd *cobra.Command, t *federation.Topology, stor
 		return nil, err
 	}
 	if o.steer {
-		go steer(tour, t, cmd.InOrStdin(), story)
+		tour.Follow(t)
+		go steer(tour, cmd.InOrStdin(), story)
 	}
 	return tour, nil
 }
 
-func steer(tour *tunnel.Tour, t *federation.Topology, input io.Reader, story *log.Logger) {
+func steer(tour *tunnel.Tour, input io.Reader, story *log.Logger) {
 	words := bufio.NewScanner(input)
 	words.Split(bufio.ScanWords)
 	for words.Scan() {
-		if core, err := tunnel.ServingCore(t, words.Text()); err != nil {
+		if err := tour.SteerTo(words.Text()); err != nil {
 			story.Print(err)
-		} else {
-			tour.Steer(core)
 		}
 	}
 	if err := words.Err(); err != nil {

@@ -62,7 +62,7 @@ func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	if err != nil {
 		return err
 	}
-	if w.InForce != nil && t.Revision == w.InForce.Revision {
+	if w.InForce != nil && t.Revision == w.InForce.Revision && t.Generation == w.InForce.Generation {
 		if err := t.checkHandEdit(w.InForce); err != nil {
 			return err
 		}

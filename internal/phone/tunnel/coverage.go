@@ -3,7 +3,6 @@ package tunnel
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +17,8 @@ import (
 type Coverage interface {
 	// Beacons returns the cores that the phone hears, best first, and when to ask again.
 	Beacons(now mono.Time) (heard []phone.Beacon, next mono.Time)
+	// Follow takes a changed federation, and reports whether to ask for the beacons again.
+	Follow(t *federation.Topology) bool
 }
 
 // ServingCore returns the core with that name, which must be one that serves phones.
@@ -37,11 +38,12 @@ type Tour struct {
 	every, overlap time.Duration
 
 	mu       sync.Mutex
-	steered  session.CoreID // where to go next, ahead of the schedule
-	stop     int            // the last place in cores that the schedule went to
-	at, to   session.CoreID // to is zero between moves
-	closes   mono.Time      // of the move under way
-	nextMove mono.Time      // zero before the first call of Beacons
+	topology *federation.Topology // in which SteerTo looks names up
+	steered  session.CoreID       // where to go next, ahead of the schedule
+	stop     int                  // the last place in cores that the schedule went to
+	at, to   session.CoreID       // to is zero between moves
+	closes   mono.Time            // of the move under way
+	nextMove mono.Time            // zero before the first call of Beacons
 }
 
 // NewTour starts under the first of the cores. With several, it opens a move to
@@ -64,6 +66,26 @@ func (t *Tour) Steer(to session.CoreID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.steered = to
+}
+
+// SteerTo is Steer to a core of the federation that Follow was last given.
+func (t *Tour) SteerTo(name string) error {
+	t.mu.Lock()
+	topology := t.topology
+	t.mu.Unlock()
+	core, err := ServingCore(topology, name)
+	if err == nil {
+		t.Steer(core)
+	}
+	return err
+}
+
+// Follow implements Coverage.
+func (t *Tour) Follow(topology *federation.Topology) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.topology = topology
+	return false
 }
 
 // Beacons implements Coverage.
@@ -128,13 +150,11 @@ func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
 	return u, nil
 }
 
-// dropRetired takes up t's sky if a plane of the old one has been retired, whose passes would be gaps. It reports whether it did.
-func (u *underSky) dropRetired(t *federation.Topology) bool {
-	if !slices.ContainsFunc(u.planes, func(id session.CoreID) bool { return t.Is(id, federation.Retired) }) {
-		return false
-	}
+// Follow takes up t's sky, which may have gained or lost a plane.
+func (u *underSky) Follow(t *federation.Topology) bool {
 	next, err := UnderSky(t, u.cell)
 	if err == nil { // with no sky for this cell, the old one's other planes are better than none
+		next.(*underSky).since = u.since
 		*u = *next.(*underSky)
 	}
 	return err == nil

@@ -97,7 +97,7 @@ func TestTheSkyPassesACellFromPlaneToPlane(t *testing.T) {
 	}
 }
 
-func TestARetiredPlaneLeavesThePhonesSky(t *testing.T) {
+func TestThePhonesSkyLosesAndGainsPlanes(t *testing.T) {
 	old := smallTopology(t, &orbit.Config{})
 	coverage, err := UnderSky(old, 5)
 	if err != nil {
@@ -110,8 +110,11 @@ func TestARetiredPlaneLeavesThePhonesSky(t *testing.T) {
 		t.Fatal(err)
 	}
 	sky := coverage.(*underSky)
-	if sky.dropRetired(old) || !sky.dropRetired(next) || !slices.Equal(sky.planes, []session.CoreID{3, 5}) {
+	if !sky.Follow(next) || !slices.Equal(sky.planes, []session.CoreID{3, 5}) {
 		t.Errorf("the sky has the planes %v", sky.planes)
+	}
+	if !sky.Follow(old) || !slices.Equal(sky.planes, []session.CoreID{3, 4, 5}) {
+		t.Errorf("with a plane added, the sky has %v", sky.planes)
 	}
 }
 

@@ -89,7 +89,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 		})
 	})
-	go l.follow(ctx, g.File, g.Topology, g.Log)
+	go l.follow(ctx, g.File, g.Topology, (*federation.Topology).Succeeds, g.Log)
 	err = l.run(ctx, door)
 	if err == nil {
 		err = g.stop(ctx, l, door)

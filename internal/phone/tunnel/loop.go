@@ -89,10 +89,10 @@ func (l *loop) totals() traffic {
 }
 
 // follow passes on each new federation file that succeeds t, until ctx ends, so that nodes are found where they have moved.
-func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, story *log.Logger) {
+func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, succeeds func(next, old *federation.Topology) error, story *log.Logger) {
 	watcher := federation.Watcher{Path: path, InForce: t}
 	adopt := func(next *federation.Topology) error {
-		err := next.Succeeds(t)
+		err := succeeds(next, t)
 		if err == nil {
 			t = next
 			l.topology.Store(t)

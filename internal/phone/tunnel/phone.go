@@ -59,10 +59,8 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
 	h.loop.filling.waitsForInterface = true
-	h.beam = phone.NewBeam(phone.Config{Topology: p.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, socket, h)
-	h.index = h.beam.Add(p.SIM, p.Cell)
-	h.attachAt = mono.Now()
-	go h.loop.follow(running, p.File, p.Topology, p.Log)
+	h.switchOn()
+	go h.loop.follow(running, p.File, p.Topology, mayFollow, p.Log)
 	device.keepMended(p.Log, func(down error) {
 		if h.lookAtAddress(); down == nil && h.loop.filling.blocked() {
 			socket.Wake()
@@ -100,6 +98,26 @@ type handset struct {
 	barred, dry bool          // as last logged; dry is out of credit
 }
 
+// switchOn gives the handset a phone that knows nothing, and is about to attach.
+func (h *handset) switchOn() {
+	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop.socket, h)
+	h.index = h.beam.Add(h.SIM, h.Cell)
+	h.heard, h.listenAt, h.attachAt = nil, 0, mono.Now()
+}
+
+// restores reports whether next is a federation that was made from a backup, in place of old. Its SIMs work as they are.
+func restores(next, old *federation.Topology) bool {
+	return next.Generation > old.Generation && next.HomeKey == old.HomeKey && next.MCC == old.MCC && next.MNC == old.MNC
+}
+
+// mayFollow is Succeeds for a phone, which has no credentials to tie it to one generation.
+func mayFollow(next, old *federation.Topology) error {
+	if restores(next, old) {
+		return nil
+	}
+	return next.Succeeds(old)
+}
+
 // stop has the phone's counts saved, and then detaches it.
 func (h *handset) stop(ctx context.Context) error {
 	h.stopping, h.attachAt = true, mono.Never
@@ -123,14 +141,22 @@ func (h *handset) SendPacket(now mono.Time, ip []byte) { h.beam.SendPacket(now, 
 func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d.Data) }
 
 func (h *handset) SetTopology(t *federation.Topology) {
-	h.Topology = t
+	restored := restores(t, h.Topology)
+	if restored && h.stopping {
+		return
+	}
+	if h.Topology = t; restored {
+		h.Log.Print("the federation has been restored from a backup, so the session is over")
+		h.setAddress(0)
+		h.switchOn()
+	}
 	h.beam.SetTopology(t)
 	if h.address != 0 {
 		if err := h.route(); err != nil {
 			h.Log.Printf("it keeps its routes: %v", err)
 		}
 	}
-	if sky, ok := h.Coverage.(*underSky); ok && sky.dropRetired(t) {
+	if h.Coverage.Follow(t) {
 		h.listenAt = 0
 	}
 }
@@ -142,7 +168,9 @@ func (h *handset) Flush(now mono.Time) mono.Time {
 	}
 	if now >= h.listenAt {
 		var heard []phone.Beacon
-		if heard, h.listenAt = h.Coverage.Beacons(now); !slices.Equal(heard, h.heard) {
+		heard, h.listenAt = h.Coverage.Beacons(now)
+		heard = slices.DeleteFunc(heard, func(b phone.Beacon) bool { return h.Topology.Core(b.Core) == nil }) // a restored federation may lack it
+		if !slices.Equal(heard, h.heard) {
 			h.heard = heard
 			h.beam.Cover(now, h.index, heard)
 		}
