@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"baton/internal/base/mono"
@@ -12,6 +13,8 @@ import (
 
 // A cut is known in about 140 ms, which leaves the routers the rest of a call's 300.
 const (
+	// doubtAfter is how late an answer must be for the node to try its idle links.
+	doubtAfter = 20 * time.Millisecond
 	// answersWithin is how long a replica may take, beyond a round trip. On a busy machine the mesh is more patient than a call.
 	answersWithin = 70 * time.Millisecond
 	// cutOffAfter is how long a core may have no replica that is usable and answers.
@@ -33,30 +36,42 @@ func (g *Gateway) CutOffFrom(now mono.Time) (lost []session.CoreID, next mono.Ti
 		c.lostAt = map[session.CoreID]mono.Time{}
 	}
 	c.lost, next = c.lost[:0], mono.Never
+	doubt := false
 	for _, core := range g.links.Topology.Grounds {
 		at := min(c.lostAt[core], now.Add(cutOffAfter))
-		if g.reaches(now, core) {
+		least, most := g.overdue(now, core)
+		if least < answersWithin {
 			at = mono.Never
 		}
+		doubt = doubt || most >= doubtAfter
 		if c.lostAt[core] = at; at <= now {
 			c.lost = append(c.lost, core)
 		} else {
 			next = min(next, at)
 		}
 	}
+	if doubt { // the cores that it has no traffic for may be just as cut
+		for _, shard := range g.links.Topology.GroundShards {
+			g.mesh.Watch(now, shard, answersWithin)
+		}
+		next = min(next, now.Add(doubtAfter/2))
+	}
 	return c.lost, next
 }
 
-func (g *Gateway) reaches(now mono.Time, core session.CoreID) bool {
+// overdue returns the least and the most by which a core's usable replicas are late in answering. With none, the least is forever.
+func (g *Gateway) overdue(now mono.Time, core session.CoreID) (least, most time.Duration) {
+	least = math.MaxInt64
 	for i, shard := range g.links.Topology.Core(core).Shards {
 		for replica := range shard.Nodes {
-			id := core.Shard(i).Node(replica)
-			if c := g.mesh.Confirmations(id); g.mesh.Usable(now, id) && now.Add(-c.RoundTrip-answersWithin) < max(c.Awaited, g.resumedAt) {
-				return true
+			if id := core.Shard(i).Node(replica); g.mesh.Usable(now, id) {
+				c := g.mesh.Confirmations(id)
+				late := now.Sub(min(max(c.Awaited, g.resumedAt), now)) - c.RoundTrip
+				least, most = min(least, late), max(most, late)
 			}
 		}
 	}
-	return false
+	return least, most
 }
 
 // HasPeers reports whether another node serves one of this one's routes, and so could take its downlink.
