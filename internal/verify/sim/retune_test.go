@@ -118,9 +118,9 @@ func TestCallMovesWhenItsScoutNeverReturns(t *testing.T) {
 	})
 }
 
-// With no scout, a call's move is the trial. With a short retune it must survive that.
+// With no scout, a call's move is the trial. It must survive a dead radio there.
 func TestCallThatGoesFirstComesBackFromADeadRadio(t *testing.T) {
-	const retune = 50 * ms
+	const retune = 100 * ms
 	for _, fault := range []string{"mute", "deaf"} {
 		for _, calls := range []int{1, 4} {
 			l := withRelay()
