@@ -65,7 +65,10 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *RepeatRelease:
 		if e := s.in(Released, c.Ref); e != nil && e.Reported {
-			s.report(e, &peer.Released{Ref: e.grantRef()}, stream.Options{Urgent: true})
+			if s.old {
+				final.Barrier = 0
+			}
+			s.report(e, &peer.Released{Ref: e.grantRef()}, final) // it must not overtake the first
 		}
 	case *Activate:
 		s.confirm(c)

@@ -96,6 +96,7 @@ func release() *Release { return &Release{Ref: owned, Next: granted.Epoch, Ready
 func (c *core) reports(settled uint64) (list []wire.Coder) {
 	var sender stream.Sender
 	var inbox stream.Inbox
+	c.streams.Pass(homeShard, c.streams.To(stream.Key{Peer: homeShard, Lane: stream.Waiting}).Passable(0, settled))
 	batch, _ := sender.Next(c.now, c.streams.To(stream.Key{Peer: homeShard, Lane: stream.Report}), settled)
 	inbox.Accept(&batch, func(entry []byte) { list = append(list, peer.Reports.Decode(entry)) })
 	return list

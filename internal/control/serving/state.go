@@ -143,7 +143,11 @@ func (s *State) ForgetNotes() { s.notes = nil }
 
 func (s *State) report(e *entry, r wire.Coder, opt stream.Options) {
 	s.scratch = peer.Reports.Append(s.scratch[:0], r)
-	s.streams.To(stream.Key{Peer: e.ID.Home(), Lane: stream.Report}).Append(s.scratch, opt)
+	lane := stream.Report
+	if opt.Barrier != 0 && !s.old {
+		lane = stream.Waiting
+	}
+	s.streams.To(stream.Key{Peer: e.ID.Home(), Lane: lane}).Append(s.scratch, opt)
 }
 
 // Inspect describes one session.

@@ -44,6 +44,7 @@ type lead struct {
 
 	senders     map[stream.Key]*stream.Sender
 	receivers   map[stream.Key]*stream.Receiver
+	passed      map[stream.Key]*stream.Position // of the waiting reports, as far as has been proposed
 	toAck       []stream.Key
 	trimAt      mono.Time
 	operating   map[uint64]bool // the calls whose operations are on their way into the log, or that are among reads
@@ -59,6 +60,7 @@ func (s *Shard) newLead() *lead {
 		serving:     serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
 		senders:     map[stream.Key]*stream.Sender{},
 		receivers:   map[stream.Key]*stream.Receiver{},
+		passed:      map[stream.Key]*stream.Position{},
 		operating:   map[uint64]bool{},
 		longReplies: longReplies{},
 	}
@@ -198,6 +200,10 @@ func (l *lead) flush() mono.Time {
 	l.toAck = l.toAck[:0]
 	for _, o := range streams.Outboxes {
 		if o.Len() == 0 || l.retired(o.Key.Peer) {
+			continue
+		}
+		if o.Key.Lane == stream.Waiting {
+			l.passSettled(o)
 			continue
 		}
 		for sender := of(l.senders, o.Key); ; {

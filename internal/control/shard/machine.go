@@ -30,6 +30,7 @@ var commands = wire.NewUnion(
 	&serving.Drafts{}, &serving.AgeDrafts{},
 	&home.Retired{},
 	&serving.Reckon{}, &home.AllReckoned{}, &home.Elapsed{}, &home.ReckonCores{},
+	&pass{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -157,6 +158,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		if m.streams.To(c.key).Trim(c.before); c.key.Lane == stream.Feed {
 			m.home.FeedTrimmed(c.key.Peer)
 		}
+	case *pass:
+		m.streams.Pass(c.home, c.before)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:

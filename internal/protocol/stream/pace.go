@@ -32,7 +32,9 @@ type Ack struct {
 
 // Code implements wire.Coder.
 func (a *Ack) Code(c *wire.Codec) {
-	wire.Int(c, &a.Lane)
+	if wire.Int(c, &a.Lane); a.Lane >= Waiting {
+		c.Fail()
+	}
 	wire.Int(c, &a.Next)
 	wire.Int(c, &a.Settled)
 	c.Bool(&a.Gap)

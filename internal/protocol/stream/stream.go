@@ -21,10 +21,11 @@ type Lane uint8
 
 // The lanes.
 const (
-	Feed   Lane = iota // home to owners, grantees and anchors
-	Report             // serving core to home
-	Usage              // serving core to the home's ledger: submitted records
-	Counts             // serving core to home: running counts, which a full ledger does not hold up
+	Feed    Lane = iota // home to owners, grantees and anchors
+	Report              // serving core to home
+	Usage               // serving core to the home's ledger: submitted records
+	Counts              // serving core to home: running counts, which a full ledger does not hold up
+	Waiting             // is not sent: see waiting.go
 	lanes
 )
 
@@ -144,7 +145,7 @@ type Batch struct {
 
 // Code implements wire.Coder.
 func (b *Batch) Code(c *wire.Codec) {
-	if wire.Int(c, &b.Lane); b.Lane >= lanes {
+	if wire.Int(c, &b.Lane); b.Lane >= Waiting {
 		c.Fail()
 	}
 	wire.Int(c, &b.From)
