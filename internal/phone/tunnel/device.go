@@ -193,6 +193,7 @@ func (d *device) route(prefixes []netip.Prefix, t *federation.Topology) error {
 		}
 		// An interface that is down gets its routes when it comes up.
 		if err := d.putRoute(prefix); err != nil && !errors.Is(err, unix.ENETDOWN) {
+			d.routes = slices.Concat(before, prefixes) // it may have any of them
 			return err
 		}
 	}

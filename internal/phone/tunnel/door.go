@@ -24,7 +24,7 @@ type Health struct {
 
 // Ready returns why the gateway cannot carry its phones' packets, or nil.
 func (h *Health) Ready() error {
-	if s := h.stranded.Load(); s != nil {
+	if s := h.stranded.Load(); s.unready() {
 		return s.cause
 	}
 	if heard := h.hearing.Load(); heard == nil || heard.none() {
@@ -89,7 +89,7 @@ func (d *door) SetTopology(t *federation.Topology) {
 
 func (d *door) Flush(now mono.Time) mono.Time {
 	d.stranded = d.health.stranded.Load()
-	d.SetStranded(d.stranded != nil)
+	d.SetStranded(d.stranded.unready())
 	if now >= d.publishAt {
 		d.publishAt = now.Add(publishEvery)
 		t := d.loop.totals()
@@ -108,9 +108,9 @@ func (d *door) Flush(now mono.Time) mono.Time {
 func (d *door) looked(s *stranding, story *log.Logger) {
 	was := d.health.stranded.Swap(s)
 	switch {
-	case was == nil && s != nil:
+	case !was.unready() && s.unready():
 		story.Printf("it is not ready, and its phones go to other nodes: %v", s.cause)
-	case was != nil && s == nil:
+	case was.unready() && !s.unready():
 		story.Print("it is ready again")
 	default:
 		return

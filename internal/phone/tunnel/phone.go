@@ -92,7 +92,7 @@ type handset struct {
 	attachAt    mono.Time // or mono.Never, once the beam has been told to attach
 	stopping    bool
 	address     session.Address
-	routes      []netip.Prefix // that the interface has with it
+	routes      []netip.Prefix // that the interface has whenever it has an address
 	leftAt      mono.Time
 	refusal     session.Cause // the last that was logged
 	barred, dry bool          // as last logged; dry is out of credit
@@ -152,9 +152,7 @@ func (h *handset) SetTopology(t *federation.Topology) {
 	}
 	h.beam.SetTopology(t)
 	if h.address != 0 {
-		if err := h.route(); err != nil {
-			h.Log.Printf("it keeps its routes: %v", err)
-		}
+		_ = h.reroute() // fails only before the first routes
 	}
 	if h.Coverage.Follow(t) {
 		h.listenAt = 0
@@ -253,18 +251,30 @@ func (h *handset) note(known *bool, now bool, begins, ends string) {
 func (h *handset) setAddress(a session.Address) {
 	var err error
 	if h.address != 0 {
-		h.routes = nil
 		err = errors.Join(h.device.route(nil, h.Topology), h.device.dropAddress(h.address.Addr()))
 	}
 	if h.address = a; a != 0 && err == nil {
 		if err = h.device.addAddress(a.Addr()); err == nil {
-			err = h.route()
+			err = h.device.route(h.routes, h.Topology)
+		}
+		if err == nil {
+			err = h.reroute()
 		}
 	}
 	if err != nil && h.err == nil {
 		h.err = err
 		h.fail()
 	}
+}
+
+// reroute is route for a phone that may go on with the routes that it has had.
+func (h *handset) reroute() error {
+	err := h.route()
+	if err == nil || h.routes == nil {
+		return err
+	}
+	h.Log.Printf("it keeps its routes: %v", err)
+	return nil
 }
 
 // route gives the interface the routes that go with the federation file. If it cannot, it puts back those before.

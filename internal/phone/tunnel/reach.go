@@ -18,7 +18,7 @@ type reach struct {
 	widest map[netip.Prefix]int // the length of the shortest route that each has had
 }
 
-// stranding is why a gateway cannot do its work, and the addresses that it can still reach.
+// stranding is why a gateway cannot do its work, which is nil if it has lost only some narrower route, and the addresses that it can still reach.
 type stranding struct {
 	cause error
 	left  *netipx.IPSet
@@ -45,7 +45,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 		for _, route := range routes {
 			switch to := destination(route); {
 			case !to.Overlaps(prefix):
-			case route.Flags&unix.RTNH_F_LINKDOWN == 0:
+			case !linkDown(route):
 				live = min(live, max(to.Bits(), prefix.Bits()))
 				left.AddPrefix(to)
 			case to.Bits() <= prefix.Bits():
@@ -54,7 +54,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 		}
 		// Linux goes on using a route that has lost its carrier, so a live one beside it may be no way out.
 		for _, route := range routes {
-			if route.Flags&unix.RTNH_F_LINKDOWN == 0 {
+			if !linkDown(route) {
 				continue
 			}
 			if lost := reachedBy(route, prefix, routes); d.forwardsToDeadLink(r.phone, lost) {
@@ -67,12 +67,26 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 			cause = errors.Join(cause, fmt.Errorf("this machine has no route to %v, or that route's link has no carrier", prefix))
 		}
 	}
+	lost := built(&dead)
 	if cause == nil {
-		return nil
+		if len(lost.Ranges()) == 0 {
+			return nil
+		}
+		left.AddPrefix(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
 	}
-	left.RemoveSet(built(&dead))
+	left.RemoveSet(lost)
 	return &stranding{cause, built(&left)}
 }
+
+// linkDown reports whether a route may send a packet to a link with no carrier. Of several next hops, Linux skips only those that it calls dead.
+func linkDown(route netlink.Route) bool {
+	return route.Flags&unix.RTNH_F_LINKDOWN != 0 || slices.ContainsFunc(route.MultiPath, func(hop *netlink.NexthopInfo) bool {
+		return hop.Flags&(unix.RTNH_F_LINKDOWN|unix.RTNH_F_DEAD) == unix.RTNH_F_LINKDOWN
+	})
+}
+
+// unready reports whether the gateway's phones should go to other nodes. s may be nil.
+func (s *stranding) unready() bool { return s != nil && s.cause != nil }
 
 // unroutable is the addresses for which the kernel looks at no route.
 var unroutable = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("224.0.0.0/3")}
@@ -105,7 +119,7 @@ func (d *device) forwardsToDeadLink(from netip.Addr, to *netipx.IPSet) bool {
 	defer d.mu.Unlock()
 	options := netlink.RouteGetOptions{IifIndex: d.link.Attrs().Index, SrcAddr: from.AsSlice(), FIBMatch: true}
 	chosen, err := d.netlink.RouteGetWithOptions(ranges[0].From().AsSlice(), &options)
-	return err == nil && len(chosen) > 0 && chosen[0].Flags&unix.RTNH_F_LINKDOWN != 0
+	return err == nil && len(chosen) > 0 && linkDown(chosen[0])
 }
 
 // routesOut returns the routes of every table by which a phone's packet could get anywhere.
