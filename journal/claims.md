@@ -13,6 +13,6 @@ The last is the first phase of Paxos, with the home that takes the write as the 
 A claim is never released: a higher one displaces it, and the loser goes round again after a random pause. A home drops a claim after a minute, or past 524,288 IMSIs and numbers, and from then on ignores lower ballots.
 Without that floor, a delayed claim could take the place of the one that had outbid it.
 
-**Cost.** A create makes four round trips where it made three (five with a number), and one of them is a log write at every ground core, or at every home shard if it gives a number: 9 bytes for each IMSI or number. An update that keeps its number costs what it did.
+**Cost.** A create makes four round trips where it made three (five with a number), and one of them is a log write at every ground core, or at every home shard if it gives a number: 9 bytes for each IMSI or number. An import of 400,000 numbered rows into two homes of three replicas, all on 3 processors, takes 6.6 to 7.7 s where it took 3.7 to 3.8. An update that keeps its number costs what it did.
 
 **The model** is `spec/claims.pml`. With 2 homes it holds in 37,433 states. A first version with 3 homes and a process for each desk held in 4.5 million, but its breadth-first searches for the broken rules ran out of 16 GB.

@@ -51,6 +51,7 @@ type lead struct {
 	operatedAt  mono.Time       // when it last logged one, or else began
 	reads       []waitingRead
 	longReplies longReplies
+	followers   followers
 	unreadable  string // says which batch was last refused for that
 }
 

@@ -250,7 +250,7 @@ func (s *Shard) read(request any) any {
 	m := s.machine
 	switch r := request.(type) {
 	case admin.GetStatus:
-		return s.Status()
+		return s.lead.status()
 	case admin.GetFile:
 		return s.laterFile(r)
 	case admin.ListMoves:

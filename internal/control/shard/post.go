@@ -29,6 +29,7 @@ var messages = wire.NewUnion(
 	&serving.Activate{}, &serving.Surrender{}, &serving.Submit{},
 	&serving.Readings{}, &peer.Receipts{}, &serving.Drafts{},
 	&serving.Prepare{}, &serving.Renounced{}, &tracer{},
+	&askWarnings{}, &ownWarnings{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -78,7 +78,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || from == s.cfg.Self
 	case *call:
 		return fromGround || fromOwn
-	case *peer.ShareRequest, *peer.SharedLease:
+	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease:
 		return fromOwn
 	case *reply, *tracer:
 		return true // it must quote an identifier that only the shard called was told
@@ -127,6 +127,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		}
 	case *peer.Answer:
 		s.cfg.Edge.Answer(m.Radio, m.Message)
+	case *askWarnings:
+		s.tellWarnings(from)
 	case *serving.Tell:
 		s.cfg.Edge.Tell(m.ID, m.Signal())
 	case *reply:
@@ -148,6 +150,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 	l := s.lead
 	switch m := message.(type) {
+	case *ownWarnings:
+		l.followers.take(s.now, from, m)
 	case *stream.Ack:
 		l.acknowledged(from.Shard(), m)
 	case *peer.LeaseRequest:

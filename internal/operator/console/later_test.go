@@ -8,6 +8,7 @@ import (
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/console/browsertest"
+	"baton/internal/protocol/admin"
 )
 
 func (f *fake) openOn(t *testing.T, imsi string) *browsertest.Browser {
@@ -93,4 +94,8 @@ func TestASiteWhoseShardIsSilentIsUnknown(t *testing.T) {
 	b := f.open(t, access.Reader)
 	b.Shows("#sites", "ground-2? of 3")
 	b.Shows("#troubles", "plane-1.0.2 has a disk that finishes no write")
+	f.with(func() {
+		f.statuses[1].FollowerWarnings = []admin.FollowerWarning{{Replica: 1, Warning: admin.Warning{Text: "its certificate ends"}}}
+	})
+	b.Shows("#troubles", "ground-1.0.1: its certificate ends")
 }

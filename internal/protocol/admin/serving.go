@@ -30,21 +30,22 @@ type GetStatus struct{}
 
 // NodeStatus is one node's view of itself and its shard.
 type NodeStatus struct {
-	Node       session.NodeID `json:"node"`
-	Leader     int            `json:"leader"` // replica index, or -1
-	Term       uint64         `json:"term"`
-	Applied    uint64         `json:"applied"`
-	Suspect    bool           `json:"suspect"`               // restarted, and still recovering
-	Forwarding bool           `json:"forwarding"`            // holds a forwarding lease
-	ReplicasUp []bool         `json:"replicas_up"`           // by replica index, as this node hears them
-	VotedOut   []int          `json:"voted_out,omitempty"`   // replicas that the rest do without, so that one of those may restart
-	Forgotten  bool           `json:"forgotten,omitempty"`   // its shard has lost what a home had fed it, and can never serve that home again
-	DisksStuck []int          `json:"disks_stuck,omitempty"` // replicas whose disks have finished no write for 3 s; see Unsound
-	Behind     []int          `json:"behind,omitempty"`      // as a leader: followers that are recovering, or too far behind to forward
-	Revision   uint64         `json:"revision,omitempty"`    // of the federation file that it goes by
-	Tokens     TokensEdition  `json:"tokens,omitzero"`       // only in what the node's own API says
-	Draining   bool           `json:"draining"`
-	Warnings   []Warning      `json:"warnings"`
+	Node             session.NodeID    `json:"node"`
+	Leader           int               `json:"leader"` // replica index, or -1
+	Term             uint64            `json:"term"`
+	Applied          uint64            `json:"applied"`
+	Suspect          bool              `json:"suspect"`                     // restarted, and still recovering
+	Forwarding       bool              `json:"forwarding"`                  // holds a forwarding lease
+	ReplicasUp       []bool            `json:"replicas_up"`                 // by replica index, as this node hears them
+	VotedOut         []int             `json:"voted_out,omitempty"`         // replicas that the rest do without, so that one of those may restart
+	Forgotten        bool              `json:"forgotten,omitempty"`         // its shard has lost what a home had fed it, and can never serve that home again
+	DisksStuck       []int             `json:"disks_stuck,omitempty"`       // replicas whose disks have finished no write for 3 s; see Unsound
+	FollowerWarnings []FollowerWarning `json:"follower_warnings,omitempty"` // as a leader, if it was asked within the last 5 s too
+	Behind           []int             `json:"behind,omitempty"`            // as a leader: followers that are recovering, or too far behind to forward
+	Revision         uint64            `json:"revision,omitempty"`          // of the federation file that it goes by
+	Tokens           TokensEdition     `json:"tokens,omitzero"`             // only in what the node's own API says
+	Draining         bool              `json:"draining"`
+	Warnings         []Warning         `json:"warnings"`
 
 	// Sessions, as a serving core.
 	Serving       int     `json:"serving"`

@@ -2,7 +2,7 @@ package admin
 
 import "slices"
 
-// The codes of warnings about one node's own files and machine. Its shard's leader does not know of them.
+// The codes of warnings about one node's own files and machine.
 const (
 	FileRejected    = "file_rejected"
 	FileBehind      = "file_behind"
@@ -19,4 +19,10 @@ const (
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
 	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, TokensBehind, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped}, w.Code)
+}
+
+// FollowerWarning is one of those, as a follower has told its leader.
+type FollowerWarning struct {
+	Replica int `json:"replica"`
+	Warning
 }

@@ -135,6 +135,7 @@ export const worstFirst = (cores) => cores.toSorted((a, b) => rank(a) - rank(b))
 function shardTroubles({ name, leader }) {
   if (!leader) return [{ level: "bad", text: `${name} does not answer: most of its nodes are down, or it is cut off` }];
   const troubles = (leader.warnings ?? []).map((warning) => ({ level: "warn", text: `${name}: ${warning.text}` }));
+  troubles.push(...(leader.follower_warnings ?? []).map(({ replica, text }) => ({ level: "warn", text: `${name}.${replica}: ${text}` })));
   (leader.replicas_up ?? []).forEach((up, replica) => {
     if (!up) troubles.push({ level: "warn", text: `${name}.${replica} is down` });
     else if (leader.disks_stuck?.includes(replica)) troubles.push({ level: "warn", text: `${name}.${replica} has a disk that finishes no write` });
