@@ -27,6 +27,9 @@ func TestACoreThatIsCutOffIsAskedOnce(t *testing.T) {
 	defer c.Close()
 	c.Patience = 0 // the first 503 uses it up
 	must(t, c.PutPlan(t.Context(), admin.Plan{Name: "gold"}))
+	if len(c.failed) != 1 {
+		t.Errorf("%d nodes were asked in vain", len(c.failed))
+	}
 	if next := c.candidates(0)[0]; next.Core() != 2 {
 		t.Errorf("the next request goes first to %v", next)
 	}
