@@ -17,4 +17,4 @@ its surrender for 35 minutes, to every phone that had merely been switched off.
 
 **Still open.** An idle phone whose whole core dies learns of it only at its next probe: after 15 s for `baton phone`, and 5 minutes for a phone with no keep-alive. Nobody can page it, since its one radio is tuned to that core.
 
-**Tests.** `TestEveryReplicaCanReachAPhoneBehindAddressTranslation` and `TestAPhoneThatWasParkedInAFadeCanBeCalled`.
+**Tests.** `TestEveryReplicaCanReachAPhoneBehindAddressTranslation` and `TestAPhoneThatWasParkedInAFadeCanBeCalled`. `TestAnIdlePhoneWhoseCoreDiesCanBeCalledAtAnother` shows what is left.

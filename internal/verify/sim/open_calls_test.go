@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/base/known"
+)
+
+// longestUplinkSilence returns the longest wait between two of a phone's packets at the far end.
+func (s scene) longestUplinkSilence(a *subscriber, from time.Duration) (longest time.Duration) {
+	for _, p := range s.packets {
+		if p.from == a && p.copies > 0 && p.heardAt > from {
+			longest, from = max(longest, p.heardAt-from), p.heardAt
+		}
+	}
+	return longest
+}
+
+func TestAGatewaysDeathDropsNoCallWhoseLegsAreBothSlow(t *testing.T) {
+	var wrong error
+	for seed := range uint64(5) {
+		playSeed(t, seed, withSpareGateway(), func(s scene) {
+			a := s.attachedTo(s.gateways[0], planeA)
+			shard, anchor := s.topology.ServingShard(planeA, a.handset.session), s.topology.AnchorOf(a.handset.address)
+			far := s.onPath(shard, a)
+			s.afflict(far.radioLinks(), trouble{delay: 80 * ms})
+			s.afflict(s.nodeByID[anchor.Node((s.onPath(anchor, a).id.Replica()+1)%3)].gatewayLinks(), trouble{delay: 50 * ms})
+			s.converse(a, nil, voiceFlow)
+			s.run(3 * second)
+			since := s.now
+			s.gateways[0].kill()
+			s.run(2 * second)
+			s.require(a.lastUplink > s.now-dropLimit, "the call is not restored")
+			if silence := s.longestUplinkSilence(a, since); silence > dropLimit {
+				wrong = fmt.Errorf("the call is silent for %v", silence)
+			}
+		})
+	}
+	known.Bug(t, 200, wrong)
+}
+
+func TestAnIdlePhoneWhoseCoreDiesCanBeCalledAtAnother(t *testing.T) {
+	var wrong error
+	playSeed(t, 0, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.setCover(a, cover{planeA, never}, cover{planeB, never})
+		s.run(second)
+		for _, n := range s.nodesOfCore(planeA) {
+			n.kill(diskKept)
+		}
+		since := s.now
+		s.stream(&talk{}, nil, a, voiceFlow)
+		s.run(5 * second)
+		if s.heardBytes(nil, a, since) == 0 {
+			wrong = errors.New("it has heard nothing for 5 s")
+		}
+	})
+	known.Bug(t, 201, wrong)
+}
