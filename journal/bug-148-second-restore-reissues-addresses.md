@@ -16,4 +16,4 @@ not taken for its end. The margins start above the highest of any forerunner, si
 **Cost.** Making a successor anew with the same pool needs its note deleted; the refusal names it. With nothing left but
 `secrets/` and a backup from before the earlier restore, nothing can know of that restore.
 
-**Test.** `TestNoRestoreTakesAnAddressOfAnyForerunner` and `TestANodeThatMovedAfterTheBackupIsLookedFor`, in internal/operator/backup.
+**Test.** `TestNoRestoreTakesAnAddressOfAnyForerunner` and `TestANodeThatMovedAfterTheBackupIsLookedFor`, in internal/operator/backup. `TestARestoreWithOnlyTheKeysTakesNoAddressOfAnEarlierOne` shows what is left.

@@ -13,4 +13,4 @@ is full. A plane with 600,000 records in its outbox had about 130 MB more. The s
 pages would only move the limit. Full pages never change, so they could live on disk alone; but snapshots, their transfer and recovery all take state as chunks
 in memory, and that change was not attempted.
 
-**Test.** None. To see it, submit records with no consumer running, and read the home's RssAnon.
+**Test.** `TestABacklogOfRecordsTakesNoMoreMemoryAsItGrows`, marked as a known bug. To measure it, submit records with no consumer running, and read the home's RssAnon.

@@ -51,6 +51,9 @@ func withClient(dir *string, run runner) func(*cobra.Command, []string) error {
 			return err
 		}
 		defer c.Close()
+		if err := deploy.UseUpFirstStarts(cmd.Context(), *dir, c.Topology(), c); err != nil {
+			cmd.PrintErrln("Delete this file, or `baton up` could found a shard again:", err)
+		}
 		err = run(cmd, c, args)
 		// A show is a question, and "there is none" answers it. A change to what is not there is an error.
 		if answer, ok := errors.AsType[*client.Error](err); ok && answer.Status == http.StatusNotFound && cmd.Name() == "show" {

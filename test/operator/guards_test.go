@@ -226,3 +226,15 @@ func TestAStoppedGatewayCanBeRenewed(t *testing.T) {
 	s.reports("no_gateway")
 	s.says(0, "Renew the credentials of gateway.0.0", "credentials", "renew", "gateway")
 }
+
+func TestUpFoundsNoShardThatASupervisorHasRun(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.ok("init", "--ground", "1", "--planes", "0", "--replicas", "1", "--port", fmt.Sprint(freePorts(t)))
+	t.Cleanup(func() { s.ok("down") })
+	stop := s.copyFiles().supervise("ground-1.0.0", "--first-start") // as from /etc/baton
+	s.allAreReady()
+	s.provision(1)
+	stop()
+	s.says(2, "no node of ground-1.0 has a disk", "up")
+}

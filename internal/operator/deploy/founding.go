@@ -1,12 +1,15 @@
 package deploy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/base/durable"
 	"baton/internal/model/federation"
@@ -23,10 +26,31 @@ func allowFirstStart(dir, nodeName string) error { return writeMark(permitPath(d
 
 // UseUpFirstStart records that a node has been started, by whatever means.
 func UseUpFirstStart(dir, nodeName string) error {
-	if !exists(permitPath(dir, nodeName)) {
+	if !exists(permitPath(dir, nodeName)) { // on a read-only volume, removing it would fail all the same
 		return nil
 	}
-	return durable.Remove(permitPath(dir, nodeName))
+	if err := durable.Remove(permitPath(dir, nodeName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// UseUpFirstStarts takes the permits of this machine's nodes that have joined their shards. A supervisor
+// may run them from a copy of dir, or with no right to write to it, and then they cannot do so themselves.
+func UseUpFirstStarts(ctx context.Context, dir string, t *federation.Topology, nodes Prober) error {
+	var group errgroup.Group
+	for _, id := range t.Nodes() {
+		if !exists(permitPath(dir, t.NodeName(id))) || !(&Machine{Topology: t}).Has(id) {
+			continue
+		}
+		group.Go(func() error {
+			if status, _ := nodes.NodeStatus(ctx, id); status.Term == 0 { // as of one that does not answer
+				return nil
+			}
+			return UseUpFirstStart(dir, t.NodeName(id))
+		})
+	}
+	return group.Wait()
 }
 
 func writeMark(path string) error {
