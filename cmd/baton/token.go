@@ -34,7 +34,7 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 		if err := offerTokens(cmd, r); err != nil && !errors.Is(err, errVerdict) {
 			cmd.PrintErrln(err)
 		}
-		return say(cmd, "%s", secret)
+		return errors.Join(say(cmd, "%s", secret), r.CheckTokens(cmd.Context())) // another directory may have made that revision first
 	})
 	return cmd
 }

@@ -56,7 +56,10 @@ func (k *tokenKeeper) reload() error {
 	if err != nil {
 		return fmt.Errorf("it keeps the old tokens, which may work only for monitoring until the file is mended: %w", err)
 	}
-	if err := k.adopt(tokens); err != nil {
+	k.mu.Lock()
+	err = k.adopt(tokens)
+	k.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -87,19 +90,29 @@ func (k *tokenKeeper) noteFile(unreadable error) {
 func (k *tokenKeeper) offered(ctx context.Context, tokens *access.Tokens) error {
 	_, unreadable := access.LoadTokens(k.dir)
 	k.noteFile(unreadable)
-	later := tokens.Revision > k.inForce.Load().Revision
-	if err := k.adopt(tokens); err != nil {
+	if err := k.takeOffer(tokens); err != nil {
 		return err
-	}
-	if later {
-		k.doubted.Store(false)
 	}
 	return k.remember(ctx)
 }
 
-func (k *tokenKeeper) adopt(tokens *access.Tokens) error {
+// takeOffer lets no offer replace another list of its own revision: two directories were edited at once.
+func (k *tokenKeeper) takeOffer(tokens *access.Tokens) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	old := k.inForce.Load()
+	if tokens.Revision == old.Revision && tokens.Edition() != old.Edition() {
+		return fmt.Errorf("another list of revision %d is in force", old.Revision)
+	}
+	err := k.adopt(tokens)
+	if err == nil && tokens.Revision > old.Revision {
+		k.doubted.Store(false)
+	}
+	return err
+}
+
+// adopt needs the lock.
+func (k *tokenKeeper) adopt(tokens *access.Tokens) error {
 	if old := k.inForce.Load(); old != nil {
 		if err := tokens.Succeeds(old); err != nil {
 			return fmt.Errorf("%w: %w", errTokensBehind, err)

@@ -114,3 +114,18 @@ func TestAHashInCapitalsIsTheSameToken(t *testing.T) {
 	must(t, f.server.guard.tokens.reload())
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/whoami", ""), http.StatusOK, "test-reader")
 }
+
+func TestOfTwoOffersOfOneRevisionTheFirstStays(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	for i, desk := range []access.Role{"first", "second"} {
+		tokens, err := access.LoadTokens(f.cfg.Dir)
+		must(t, err)
+		tokens.Revision++
+		f.tokens[desk], err = tokens.Add(string(desk), access.Reader)
+		must(t, err)
+		if err := f.server.guard.tokens.offered(t.Context(), tokens); (err == nil) != (i == 0) {
+			t.Errorf("the %s offer gave %v", desk, err)
+		}
+	}
+	expect(t, f.do("first", http.MethodGet, "/v1/whoami", ""), http.StatusOK, "first")
+}

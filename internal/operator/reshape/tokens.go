@@ -17,7 +17,7 @@ import (
 	"baton/internal/operator/deploy"
 )
 
-// CheckTokens fails if a node has later tokens than this directory, whose edit could then revive one that was revoked.
+// CheckTokens fails if a node has tokens that this directory has not seen, whose edit could then revive one that was revoked.
 func (r *Reshaper) CheckTokens(ctx context.Context) error {
 	tokens, err := access.LoadTokens(r.Machine.Dir)
 	if err != nil {
@@ -26,13 +26,14 @@ func (r *Reshaper) CheckTokens(ctx context.Context) error {
 	ahead := failing(reachable(r.topology()), func(id session.NodeID) bool {
 		status, err := r.Client.NodeStatus(ctx, id)
 		if err == nil {
-			return status.Tokens.Revision > tokens.Revision
+			return status.Tokens.Revision >= tokens.Revision && status.Tokens != tokens.Edition()
 		}
 		remembered := r.rememberedBy(id) // one of another machine will refuse the offer
 		return remembered != nil && tokens.Succeeds(remembered) != nil
 	})
 	if len(ahead) > 0 {
-		return fmt.Errorf("this machine's %s is out of date; the data directory of %s has the one in force", access.TokensFile, r.topology().NodeName(ahead[0]))
+		return fmt.Errorf("this machine's %s is out of date; the data directory of %s has the one in force. "+
+			"To replace that with a file that you have edited or merged by hand, raise its `revision`", access.TokensFile, r.topology().NodeName(ahead[0]))
 	}
 	return nil
 }
