@@ -83,9 +83,18 @@ func TestWhatTheLastReleaseAnsweredIsNotDoneAgain(t *testing.T) {
 	door, unbar := w.nodes[0], changeOf(imsi, admin.Unbar)
 	w.ask(door, firstHome, provision)
 	w.ask(door, firstHome, changeOf(imsi, admin.Bar))
-	door.machine.answers.add(nameOf("former0", admin.Changes.Append(nil, &unbar)), nil)
+	door.machine.answers.add(nameOf("former", admin.Changes.Append(nil, &unbar)), nil)
 	got := w.ask(door, firstHome, admin.Once{Key: "present", FormerKey: "former", Request: admin.Part{Places: []int{1}, Change: unbar}})
 	if got != (admin.InDoubt{}) || !w.subscriber(imsi).Profile.Barred {
+		t.Errorf("it was answered %v", got)
+	}
+}
+
+func TestAPlanThatTheLastReleaseSetIsNotSetAgain(t *testing.T) {
+	w := newWorld(t, 1, oneOnGround)
+	door, plan := w.nodes[0], admin.Plan{Name: "gold"}
+	door.machine.answers.add(nameOf("k", admin.Changes.Append(nil, &admin.PutPlan{Plan: plan})), nil)
+	if got := w.ask(door, firstHome, admin.Once{Key: "k", FormerKey: "k", Request: admin.DefinePlan{Plan: plan}}); got != (admin.InDoubt{}) {
 		t.Errorf("it was answered %v", got)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"baton/internal/base/wire"
@@ -169,28 +168,27 @@ func (m *machine) isNew(op *operation, clock time.Duration) bool {
 	return m.answers.isNew(op.name, op.after) && (!op.keyed || !m.keyed.has(op.name) && m.keyed.reaches(clock-op.age))
 }
 
-// answeredFormerly reports whether release 0.4.0, which named a batch by its content, has carried out this part.
+// answeredFormerly reports whether release 0.4.0, which logged these changes in another form, has carried one out.
 func (m *machine) answeredFormerly(key string, change wire.Coder) bool {
-	part, isPart := change.(*admin.Part)
-	if key == "" || !isPart || len(part.Places) == 0 {
+	if key == "" {
 		return false
 	}
-	change = &part.Change
-	if rows := slices.Clone(part.Put.Subscribers); len(rows) > 0 {
-		for i := range rows {
-			rows[i].Terms = 0
+	switch r := change.(type) {
+	case *admin.DefinePlan:
+		change = &admin.PutPlan{Plan: r.Plan}
+	case *admin.Part:
+		change = &r.Change
+		if rows := slices.Clone(r.Put.Subscribers); len(rows) > 0 {
+			for i := range rows {
+				rows[i].Terms = 0
+			}
+			change = &admin.PutSubscribers{Subscribers: rows}
 		}
-		change = &admin.PutSubscribers{Subscribers: rows}
+	default:
+		return false
 	}
-	// Its key ended in the place of the first item that it had looked for here, which is this part's first or a little before.
-	const lookBack = 32
-	request := admin.Changes.Append(nil, change)
-	for place := max(part.Places[0]-lookBack, 0); place <= part.Places[0]; place++ {
-		if _, remembered := m.answers.byName[nameOf(key+strconv.Itoa(place), request)]; remembered {
-			return true
-		}
-	}
-	return false
+	_, remembered := m.answers.byName[nameOf(key, admin.Changes.Append(nil, change))]
+	return remembered
 }
 
 func (m *machine) remember(op *operation, answer []byte) {

@@ -37,7 +37,7 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 	looking, stopLooking := context.WithCancel(ctx)
 	defer stopLooking()
 	hurry := sync.OnceFunc(func() { time.AfterFunc(movedPatience, stopLooking) })
-	write := func(shard session.ShardID, items []int) error {
+	write := func(ctx context.Context, shard session.ShardID, items []int) error {
 		err := b.write(ctx, shard, b.undone(items), func(items []int) admin.Part {
 			return admin.Part{Change: admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })}}
 		})
@@ -63,10 +63,10 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 			}
 		}
 		mu.Unlock()
-		return write(shard, now)
+		return write(forFormerPart(ctx, items[0]), shard, now)
 	})
 	if err == nil || !mustWait {
-		err = cmp.Or(moved.each(write), err)
+		err = cmp.Or(moved.each(func(shard session.ShardID, items []int) error { return write(ctx, shard, items) }), err)
 	}
 	if b.finished() {
 		return b.results, nil
@@ -77,20 +77,12 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 	return b.results, err
 }
 
-// refuseAbsent answers the changes whose subscribers no candidate has. One shard remembers that, and the others bear a mark.
+// refuseAbsent answers the changes whose subscribers no candidate has. Each logs that as a part, which
+// takes the place of any that an earlier attempt still has on its way.
 func (b *batch) refuseAbsent(ctx context.Context, candidates places) error {
-	marks, keepers, kept := claims{}, places{}, map[int]bool{}
-	for _, shard := range b.node.Topology().GroundShards {
-		for _, i := range b.undone(candidates[shard]) {
-			if kept[i] {
-				marks.add(shard)
-			} else {
-				kept[i], keepers[shard] = true, append(keepers[shard], i)
-			}
-		}
+	absent := places{}
+	for shard, items := range candidates {
+		absent[shard] = b.undone(items)
 	}
-	if err := b.claim(ctx, admin.Ballot{}, marks); err != nil {
-		return err
-	}
-	return b.refuse(ctx, keepers, func(int) admin.Outcome { return admin.NoSubscriber })
+	return b.refuse(ctx, absent, func(int) admin.Outcome { return admin.NoSubscriber })
 }

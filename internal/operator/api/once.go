@@ -110,7 +110,7 @@ func withRepeat(ctx context.Context, token string, header http.Header) (context.
 		return ctx, nil
 	}
 	digest := sha256.Sum256([]byte(token + "\x00" + name))
-	r := repeat{key: string(digest[:16])}
+	r := repeat{key: string(digest[:16]), formerKey: string(digest[:16])}
 	if age != "" {
 		ms, err := strconv.ParseUint(age, 10, 32)
 		if err != nil {
@@ -133,6 +133,16 @@ func forBody(ctx context.Context, body wire.Coder) context.Context {
 		return ctx
 	}
 	digest := sha256.Sum256(wire.Append(fmt.Appendf(nil, "%s%T", r.key, body), body))
-	r.formerKey, r.key = r.key, string(digest[:16])
+	r.key = string(digest[:16])
+	return context.WithValue(ctx, repeatKey{}, r)
+}
+
+// forFormerPart ends the former key as release 0.4.0 did, with the first item that a shard was asked about.
+func forFormerPart(ctx context.Context, item int) context.Context {
+	r := repeatOf(ctx)
+	if r.key == "" {
+		return ctx
+	}
+	r.formerKey += strconv.Itoa(item)
 	return context.WithValue(ctx, repeatKey{}, r)
 }

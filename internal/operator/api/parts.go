@@ -143,7 +143,7 @@ func (b *batch) write(ctx context.Context, shard session.ShardID, items []int, p
 func (b *batch) refuse(ctx context.Context, at places, outcome func(i int) admin.Outcome) error {
 	return at.each(func(shard session.ShardID, items []int) error {
 		if b.repeat.key != "" {
-			return b.write(ctx, shard, b.undone(items), func(items []int) admin.Part { return admin.Part{Refusals: pick(items, outcome)} })
+			return b.write(ctx, shard, items, func(items []int) admin.Part { return admin.Part{Refusals: pick(items, outcome)} })
 		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -154,7 +154,7 @@ func (b *batch) refuse(ctx context.Context, at places, outcome func(i int) admin
 	})
 }
 
-// claims lists what to claim at each shard. A shard with an empty list is only marked.
+// claims lists what to claim at each shard.
 type claims map[session.ShardID][]admin.Claimed
 
 func (c claims) add(shard session.ShardID, what ...admin.Claimed) {
@@ -165,12 +165,10 @@ func (c claims) add(shard session.ShardID, what ...admin.Claimed) {
 func (b *batch) claim(ctx context.Context, ballot admin.Ballot, wanted claims) error {
 	var group errgroup.Group
 	for shard, of := range wanted {
-		if len(of) > 0 || b.repeat.key != "" {
-			group.Go(func() error {
-				_, err := ask(ctx, b.server, shard, admin.Claim{Ballot: ballot, Of: of})
-				return err
-			})
-		}
+		group.Go(func() error {
+			_, err := ask(ctx, b.server, shard, admin.Claim{Ballot: ballot, Of: of})
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -47,6 +47,11 @@ func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (a
 		return admin.Plan{}, invalid(err)
 	}
 	t := s.node.Topology()
+	if !repeatOf(ctx).firstSent.IsZero() { // a survey of nobody, which refuses a repeat from before a restore
+		if _, err := s.newBatch(ctx, 0, nil).survey(ctx, t.GroundShards[0], nil, false); err != nil {
+			return admin.Plan{}, err
+		}
+	}
 	defined, err := ask(ctx, s, t.GroundShards[0], definition)
 	if err != nil {
 		return admin.Plan{}, err

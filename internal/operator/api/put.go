@@ -107,7 +107,7 @@ func (r *round) run(ctx context.Context) error {
 	}
 	brings := func(_ session.ShardID, i int) int { return len(r.subscribers[i].TopUps) }
 	return targets.eachWith(brings, func(shard session.ShardID, items []int) error {
-		return r.write(ctx, shard, r.undone(items), func(items []int) admin.Part {
+		return r.write(forFormerPart(ctx, items[0]), shard, r.undone(items), func(items []int) admin.Part {
 			rows := pick(items, func(i int) admin.Subscriber { return r.subscribers[i].Subscriber })
 			return admin.Part{Put: admin.PutSubscribers{Subscribers: rows}, Ballot: r.ballot}
 		})
@@ -158,7 +158,7 @@ func (r *round) place(items []int) (targets, refused places, outcomes map[int]ad
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.OtherHome
 		case r.taken[i]:
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.NumberTaken
-		case waiting[sub.IMSI], cmp.Or(homes[sub.IMSI], home) != home, r.renumbers(i) && cmp.Or(numbers[sub.MSISDN.Key()], shard) != shard:
+		case waiting[sub.IMSI], cmp.Or(homes[sub.IMSI], home) != home, cmp.Or(numbers[sub.MSISDN.Key()], shard) != shard:
 			waiting[sub.IMSI] = true
 		default:
 			if homes[sub.IMSI], targets[shard] = home, append(targets[shard], i); sub.MSISDN.Key() != 0 {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -91,5 +92,46 @@ func TestRowsOfOneBatchCompeteInOrder(t *testing.T) {
 		if got := outcomesOf(t, f.putAll(strings.Join(rows, ","))); got != want || f.copies() != 1 {
 			t.Errorf("got %s and %d subscribers, want %s and one", got, f.copies(), want)
 		}
+	}
+}
+
+func TestARowThatRestatesANumberDoesNotWriteUnderAnotherRowsClaim(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.putAll(sim(1, "ground-1", "555")+","+sim(2, "ground-2", "6")), http.StatusOK, "created")
+	var ran atomic.Bool
+	var rival sync.WaitGroup
+	rival.Add(1)
+	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+		switch request.(type) {
+		case admin.Claim:
+			if ran.CompareAndSwap(false, true) {
+				defer rival.Done()
+				imsi := session.IMSI([]byte(testIMSI))
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.states[f.topology.HomeShard(1, imsi)].Put(&admin.Subscriber{IMSI: imsi, KeepKeys: true, Terms: admin.NoNumber})
+			}
+		case admin.CheckNumbers:
+			rival.Wait()
+		}
+		return nil
+	}
+	if got := outcomesOf(t, f.putAll(sim(2, "ground-2", "555")+","+sim(1, "ground-1", "555"))); got != "updated number_taken" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestEveryHomeLogsThatASubscriberWasAbsent(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	var parts atomic.Int32
+	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+		if _, isPart := request.(admin.Part); isPart {
+			parts.Add(1)
+		}
+		return nil
+	}
+	expect(t, f.send(t, "key", http.MethodPost, oneSubscriber+"/unbar", ""), http.StatusNotFound, "")
+	if int(parts.Load()) != len(f.topology.Grounds) {
+		t.Errorf("%d homes would stop an earlier attempt's part", parts.Load())
 	}
 }

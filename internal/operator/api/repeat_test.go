@@ -102,3 +102,13 @@ func TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended(t *testing.T) {
 			expect(t, do(http.MethodDelete, "/v1/subscribers/001010000000002", ""), http.StatusOK, "updated")
 		})
 }
+
+func TestAnotherIfVersionIsAnotherRequest(t *testing.T) {
+	ctx, err := withRepeat(t.Context(), "desk", http.Header{model.RepeatHeader: {"a"}})
+	must(t, err)
+	first, second := model.Changes{{}}, model.Changes{{}}
+	second[0].IfVersion = 2
+	if repeatOf(forBody(ctx, &first)).key == repeatOf(forBody(ctx, &second)).key {
+		t.Error("the two have one key")
+	}
+}

@@ -76,6 +76,12 @@ func TestARequestFromBeforeTheRestoreIsInDoubt(t *testing.T) {
 		r, w := httptest.NewRequest(http.MethodPost, oneSubscriber+"/unbar", strings.NewReader("")), httptest.NewRecorder()
 		r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Admin]}, model.RepeatHeader: {"a"}, model.AgeHeader: {age}}
 		f.server.ServeHTTP(w, r)
-		expect(t, w, want, "")
+		if expect(t, w, want, ""); want != http.StatusOK {
+			plan := httptest.NewRequest(http.MethodPatch, "/v1/plans/gold", strings.NewReader(`{"data":true}`))
+			plan.Header, w = r.Header, httptest.NewRecorder()
+			plan.Header.Set("Content-Type", "application/json")
+			f.server.ServeHTTP(w, plan)
+			expect(t, w, want, "before the restore")
+		}
 	}
 }

@@ -149,9 +149,15 @@ func (v *Changes) Code(c *wire.Codec) {
 		wire.Int(c, &x.Address)
 	})
 	dated := func(x Change) bool { return x.PaidAt != 0 }
-	if slices.ContainsFunc(*v, dated) || c.Reading() && c.More() {
+	conditional := slices.ContainsFunc(*v, func(x Change) bool { return x.IfVersion != 0 })
+	if conditional || slices.ContainsFunc(*v, dated) || c.Reading() && c.More() {
 		for i := range *v {
 			wire.Int(c, &(*v)[i].PaidAt)
+		}
+	}
+	if conditional || c.Reading() && c.More() {
+		for i := range *v {
+			wire.Int(c, &(*v)[i].IfVersion)
 		}
 	}
 }
