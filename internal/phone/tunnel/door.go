@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"log"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,10 @@ type door struct {
 	topology atomic.Pointer[federation.Topology] // the device's goroutine reads it too
 	heard    chan struct{}                       // Health.hearing has changed
 
+	device      *device
+	routing     sync.Mutex                   // orders the changes to its routes
+	neededUntil map[session.CoreID]mono.Time // see needRoute
+
 	stranded  *stranding // as the protocol was last told
 	open      bool       // to the federation's own addresses
 	forbidden table.Table[session.Address, bool]
@@ -68,6 +73,7 @@ func (d *door) deliver(now mono.Time, carried session.Epoch, ip []byte) {
 		d.unroutable++
 		d.loop.filling.refuse()
 	default:
+		d.needRoute(now, session.Packet(ip).Source())
 		d.loop.deliver(now, carried, ip)
 	}
 }

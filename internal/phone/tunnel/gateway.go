@@ -70,7 +70,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err := device.route(routes, g.Topology); err != nil { // so that one which cannot be had stops it now
 		return err
 	}
-	door.loop = l
+	door.loop, door.device, door.neededUntil = l, device, map[session.CoreID]mono.Time{}
 	door.Gateway, err = gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, door.deliver)
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	device.keepMended(g.Log, look)
 	door.listen(mono.Now())
 	device.mending.Go(func() {
-		door.attract(device, g.Log, func() {
+		door.attract(g.Log, func() {
 			g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 		})
 	})
