@@ -195,7 +195,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
-			if !p.closed && p.state != detaching && p.shortAt == 0 { // or it would be sent more that it cannot take
+			if !p.closed && !p.declines && p.state != detaching && p.shortAt == 0 { // or it would be sent more that it cannot take
 				m.Acknowledged = p.streams.latest(node)
 			}
 			b.signal(p, node, &m)

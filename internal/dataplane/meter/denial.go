@@ -9,12 +9,16 @@ import (
 // phone's reports as they come. So it eases off long before the home's limit, and goes on at full speed when the radio has mended.
 
 const (
-	// Data is slowed while the phone has denied mostDenied, beyond one byte for every deniedOneIn that it has taken.
+	// Data is slowed while the phone has denied mostDenied, beyond what one fade can cost and one byte for every deniedOneIn that it has taken.
 	mostDenied  = 4 << 20
 	deniedOneIn = 4
+	// mostArrears is as much of the excess as is remembered. A phone works that off in a few seconds.
+	mostArrears = 128 << 10
 )
 
-func (m *Meter) deniesMuch() bool { return m.denied > mostDenied }
+func (m *Meter) tolerated() uint64 { return mostDenied + m.downlink.limit() }
+
+func (m *Meter) deniesMuch() bool { return m.denied > mostDenied && uint64(m.denied) > m.tolerated() }
 
 // noteDenied follows a report, which has acknowledged so many more bytes of data. What was sent slowly adds to no debt.
 func (m *Meter) noteDenied(acknowledged uint64, r *radio.Report) {
@@ -30,5 +34,5 @@ func (m *Meter) noteDenied(acknowledged uint64, r *radio.Report) {
 			m.downlink.received = n.Bytes
 		}
 	}
-	m.denied = narrow(denied)
+	m.denied = narrow(min(denied, m.tolerated()+mostArrears))
 }

@@ -40,3 +40,31 @@ func TestDataIsSlowedWhileMuchOfItIsDenied(t *testing.T) {
 		}
 	}
 }
+
+func TestFadesInAFastDownloadSlowItForSecondsAtMost(t *testing.T) {
+	for fades, longest := range map[int]time.Duration{1: 0, 3: 5 * time.Second} {
+		r, taken := newReplica(0), uint64(0)
+		burst := func() (sent uint64) {
+			for r.down(frame.Data, 1024) == Carried {
+				sent += 1024
+			}
+			return sent
+		}
+		for range 80 {
+			taken += burst()
+			r.admit(taken)
+		}
+		for range fades {
+			burst()
+			r.admit(taken)
+		}
+		began := r.now
+		for sent := burst(); sent < maxTrust; sent = burst() {
+			if taken += sent; r.now.Sub(began) >= longest {
+				t.Fatalf("after %d fades it is slowed for over %v", fades, longest)
+			}
+			r.admit(taken)
+			r.now = r.now.Add(100 * time.Millisecond)
+		}
+	}
+}

@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/phone"
+)
 
 func TestAPhoneWithMoreBusySendersThanAReportHoldsReportsEveryCount(t *testing.T) {
 	stage(t, "44, and a new balance", 1, usual(), func(s scene) {
@@ -23,5 +29,25 @@ func TestAPhoneWithMoreBusySendersThanAReportHoldsReportsEveryCount(t *testing.T
 		s.hush(talks)
 		s.demandRest()
 		s.require(a.down.billed > a.down.taken*3/4, "%d bytes are billed of %d", a.down.billed, a.down.taken)
+	})
+}
+
+func TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards(t *testing.T) {
+	stage(t, "for 5 s under 12 Mbit/s", 1, usual(), func(s scene) {
+		a := s.attached(planeA)
+		take := func(on bool) { a.handset.do(func(b *phone.Beam, _ mono.Time) { b.SetTaking(0, on) }) }
+		sent := func() (packets uint64) {
+			for _, n := range s.nodesOfCore(planeA) {
+				packets += n.life.shard.Status().Counters["packets_downlink"]
+			}
+			return packets
+		}
+		take(false)
+		s.stream(&talk{}, nil, a, flow{bytes: 1200, every: 800 * time.Microsecond})
+		s.run(5 * second)
+		s.require(sent() < 300, "it has been sent %d packets, which it would seem to deny", sent())
+		take(true)
+		s.run(second)
+		s.require(a.down.taken > 1_200_000, "it gets %d bytes of 1,500,000", a.down.taken)
 	})
 }

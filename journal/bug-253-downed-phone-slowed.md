@@ -1,0 +1,16 @@
+# A phone whose interface had been down was slowed as a liar
+
+**Found by** a model testing the fix of fault 229, which together with that of fault 163 caused it.
+
+**How it showed.** The interface was down for 3 s under 12 Mbit/s. For up to 9 s afterwards the phone got 32 packets a second of 1,500. After 450 s down, the home named it.
+
+**Cause.** The phone acknowledged the records, and counted nothing. That is just what a liar does.
+
+**Fix.** A phone that can take nothing acknowledges nothing, so its replica stops after 256 kB.
+
+Working that out showed a second fault in the fix of 163, which a model reviewing that fix also found with real processes, as fault 271. A fast download may have 8 MiB in flight, and one fade loses all of it. That was twice the replica's tolerance,
+and the excess took 100 s to work off. The tolerance now includes what may be in flight, and only 128 kB of an excess is remembered. The home's limit still bounds a liar.
+
+**Cost.** None.
+
+**Test.** `TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards` and `TestFadesInAFastDownloadSlowItForSecondsAtMost`.
