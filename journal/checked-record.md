@@ -16,8 +16,8 @@ Fifteen runs had 406 faults, 6,011 moves, 76,030 requests and 2.4 million packet
 | Every delivered byte is billed | 772 | 5, in one starved run with gateway kills; not traced |
 | A phone does not end its own session | 315 | 161: [bug 194](bug-194-phone-attaches-every-second.md) |
 
-As before, random faults found little. Of the 48 bugs from 224 to 271, nearly all came from reading the code behind a promise and then playing one case. About a third were made by, or left by, a fix
-of the same day, and were found by a second model that read the fix.
+As before, random faults found little. Of the 48 bugs from 224 to 271, nearly all came from reading the code behind a promise and then playing one case. About 20 were made by, or left by, a fix
+of this release, and were found by a second model that read the fix.
 
 ## Tests that judge time, repeated
 
