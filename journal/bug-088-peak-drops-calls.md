@@ -10,4 +10,4 @@
 
 **Still open.** At full size 0 to 392 calls dropped, which is bug 204. `ring-node-dies` dropped none, and missed another of its bounds in one run of three.
 
-**Test.** `TestTroubleMakesNoWork` holds the principle. The bug itself shows only in `scenarios/quarter-peak.yaml` and `quarter-faults.yaml`, on many machines.
+**Test.** `TestTroubleMakesNoWork` holds the principle. The bug itself shows only in `scenarios/quarter-peak.yaml` and `quarter-faults.yaml`, on many machines. `TestKnownThePeakDropsNoCall` plays the second on one.

@@ -8,4 +8,4 @@
 
 **Fix.** It has no fix of its own. With those of bug 88, `bad-day` dropped 443 calls in one run of five, where it had dropped some in about every second.
 
-**Test.** No Go test shows it. `scenarios/bad-day.yaml` does on 8 processors, now and then.
+**Test.** `TestKnownAStormOnASmallMachineDropsNoCall` is expected to fail, now and then, on 8 processors.

@@ -10,4 +10,4 @@
 
 **Still open.** On 55 separate machines that scenario still dropped 14,265 and 15,998 calls.
 
-**Test.** `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. No Go test shows the open part.
+**Test.** `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.

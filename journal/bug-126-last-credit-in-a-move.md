@@ -8,4 +8,4 @@
 
 **Fix.** It says so at once. See [tables-that-refuse.md](tables-that-refuse.md). Its cost was not recorded.
 
-**Test.** `scenarios/last-credit-in-a-move.yaml`. No Go test shows it.
+**Test.** `scenarios/last-credit-in-a-move.yaml`. `TestAPhoneWhoseCreditEndsJustAfterAMoveSaysSoAtOnce` holds the rule: without it the word comes up to 150 ms late in the simulation, and not 400.

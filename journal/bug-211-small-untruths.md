@@ -20,4 +20,4 @@ For the AUTS, a RAND that carried a MAC of its SQN would need no memory and woul
 
 **Left as they are.**
 - A bill can be 4% above an interface's counters. The kernel joins TCP segments and counts one header for them, and the radio carried each segment with its own. The bill is right, and `docs/applications.md` now says which bytes it means.
-- A retired gateway node keeps its line, and counts toward a core's seven. Its place is its name, which its old certificate still bears. A second gateway core with the same routes gives seven more.
+- A retired gateway node keeps its line, and counts toward a core's seven. Its place is its name, which its old certificate still bears. A second gateway core with the same routes gives seven more. `TestKnownRetiredGatewayNodesLeaveRoomForOthers` shows it.

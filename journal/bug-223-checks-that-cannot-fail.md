@@ -17,4 +17,4 @@ So a scenario that starves a radio of even its signalling now fails.
 
 Longer leases among the random seeds would need the checker to say when an owner is "in reach" under loss and delay. The scripts avoid that question by striking one node.
 
-**Still open.** The audit cannot judge its full 4,400 phones on one machine: see [audit.md](audit.md).
+**The audit at its own size** had failed for want of processors. It now sizes its load to them, and says when it could not judge: see [audit.md](audit.md). Its 4,400 phones need 16, and were not run again for this.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """No fault. A phone whose plan has voice and no data is in a call with the data network, 50 frames of 200 bytes a second each way. Two other phones, which it never answers,
 each send it 240 kbit/s of marked UDP. C7: answered flows come first. Usage: BINARY [control]   (control: its plan has uncapped data)"""
-if len(sys.argv) < 2 or sys.argv[1] == "control": sys.argv.insert(1, os.environ["BATON"])
 from cases import *
 r = Rig2(lease=60, planes=1); r.must(1, "PUT", "/v1/plans/talk", {"voice": True, "data": CONTROL}); S = (1, 2)
 for i in (0, *S): r.add(i, home="ground-1", **({} if i else {"plan": "talk"})); r.attach(i, "plane-1")

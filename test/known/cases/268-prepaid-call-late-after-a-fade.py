@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """C5. Four prepaid phones each call another phone, 50 frames a second each way. The callees fade for 12 s.
 Right: each callee hears its caller within 100 ms (300 allowed here) of the end of the fade. Usage: BINARY [control]   (control: the callers are postpaid)"""
-if len(sys.argv) < 2 or sys.argv[1] == "control": sys.argv.insert(1, os.environ["BATON"])
 from cases import *
 r = Rig2(lease=60, planes=2); P = range(4)
 for i in P:

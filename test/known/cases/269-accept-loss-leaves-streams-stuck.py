@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """One replica of a home is away while some changes are made. The other two lose their disks, and the operator goes on with --accept-loss, as the node advises.
 Right: only those changes are lost. A bar that is confirmed afterwards stops its call in 5 s, new phones attach, and new traffic is billed; or else status says what is wrong. Usage: BINARY [control]   (control: the third replica is not away)"""
-if len(sys.argv) < 2 or sys.argv[1] == "control": sys.argv.insert(1, os.environ["BATON"])
 from small import *
 r = Small(planes=1, lease=10)
 for i in range(3): r.must(0, "PUT", r.sub(i), r.keys(i))

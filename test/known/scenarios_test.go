@@ -1,0 +1,58 @@
+//go:build known
+
+// Package known_test plays the open bugs that take a whole machine, one at a time. The README lists them.
+package known_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"baton/internal/base/known"
+	"baton/internal/verify/lab/check"
+)
+
+// play runs a shipped scenario with more of the environment and of the arguments, and returns why it did not pass.
+func play(t *testing.T, scenario string, env []string, args ...string) error {
+	t.Helper()
+	baton, out := filepath.Join(t.TempDir(), "baton"), t.TempDir()
+	if said, err := exec.Command("go", "build", "-o", baton, "baton/cmd/baton").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	run := exec.Command(baton, append([]string{"lab", "run", filepath.Join("..", "..", "scenarios", scenario), "--out", out}, args...)...)
+	run.Env = append(os.Environ(), env...)
+	said, ended := run.CombinedOutput()
+	report, err := check.ReadReport(out)
+	if err != nil {
+		t.Fatalf("the run made no report (%v): %v\n%s", ended, err, said)
+	}
+	if report.Passed {
+		return nil
+	}
+	return errors.New(strings.Join(report.Failures, "; "))
+}
+
+// It shows in about one run of five on 8 processors, so run it under taskset.
+func TestKnownAStormOnASmallMachineDropsNoCall(t *testing.T) {
+	known.Bug(t, 89, play(t, "bad-day.yaml", nil))
+}
+
+// The scenario demands that its shard keeps 7,000 calls of 16,000. It must keep as many of 28,000.
+func TestKnownAShardKeepsItsCallsHoweverManyMoreCome(t *testing.T) {
+	known.Bug(t, 95, play(t, "overload.yaml", []string{"GOMAXPROCS=1"},
+		"--set", "phones.gulf.count=7000",
+		"--set", "expect.calls.dropped={max: 21000}"))
+}
+
+// The whole peak takes 272 machines. This quarter of it is made for 68, so one machine can drop calls for want of processors alone.
+func TestKnownThePeakDropsNoCall(t *testing.T) {
+	const processors = 32
+	if runtime.NumCPU() < processors {
+		t.Skipf("not played: 250,000 phones need %d processors", processors)
+	}
+	known.Bug(t, 204, play(t, "quarter-faults.yaml", nil))
+}
