@@ -19,6 +19,8 @@ const (
 	busyFor = time.Second
 	// strandedAfter is longer than a shard's replicas go without a word.
 	strandedAfter = 120 * time.Millisecond
+	// doubtedFor is how long a peer that was given up may only have stalled.
+	doubtedFor = 500 * time.Millisecond
 
 	reachedHeader = 6
 )
@@ -30,6 +32,8 @@ type liveness struct {
 	latest   sighting // of all the peer's datagrams
 	latestBy [marks]sighting
 	heardAt  mono.Time
+	// doubtedUntil is when a peer that was given up counts as down, unless it has answered.
+	doubtedUntil mono.Time
 
 	arrivals arrivals
 	// When a report must leave by the primary, and by the alternate. The second is for a peer that sends frames or
@@ -199,6 +203,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	}
 	if p.up && !t.up() {
 		m.count[peersLost]++
+		p.doubtedUntil = now.Add(doubtedFor)
 	}
 	if failed {
 		p.seeker = seeker{}

@@ -27,6 +27,27 @@ func TestCallsTurnFromADeadOrPausedReplica(t *testing.T) {
 	})
 }
 
+func TestAPeerThatWasGivenUpIsDoubtedUntilItAnswersOrIsSurelyDown(t *testing.T) {
+	t.Parallel()
+	n, _ := busyPlane(t, 1, 3, 3)
+	a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
+	expect := func(when string, reachable, doubted bool) {
+		t.Helper()
+		if a.Reachable(b.id) != reachable || a.Doubts(n.now) != doubted {
+			t.Fatalf("%s it is reachable: %v, and doubted: %v", when, a.Reachable(b.id), a.Doubts(n.now))
+		}
+	}
+	b.paused = true
+	n.run(300 * ms)
+	expect("in a pause", false, true)
+	b.resume()
+	n.run(150 * ms)
+	expect("after it", true, false)
+	b.kill()
+	n.run(time.Second)
+	expect("a second after its death", false, false)
+}
+
 func TestAReturningReplicaIsNotPickedUntilItIsReady(t *testing.T) {
 	returns := map[string]func(d *node){
 		"restart": func(d *node) { d.kill(); d.net.run(time.Second); d.start(false) },

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -21,4 +22,10 @@ func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (rou
 		m.ping(p)
 	}
 	return p.table.primary.roundTrip, true
+}
+
+// Doubts reports whether a peer has just been given up. That takes 30 ms, which suits
+// calls. It is too soon to tell a node that is down from one that waits for a processor.
+func (m *Mesh) Doubts(now mono.Time) bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool { return !p.up && now < p.doubtedUntil })
 }

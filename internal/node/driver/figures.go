@@ -13,7 +13,7 @@ const publishEvery = 250 * time.Millisecond
 // publish makes the loop's figures known to other goroutines.
 func (l *PacketLoop) publish() {
 	l.publishAt = l.now.Add(publishEvery)
-	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}}
+	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}, Doubtful: l.mesh.Doubts(l.now)}
 	l.path.Counters(st.Counters)
 	l.mesh.Counters(st.Counters)
 	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {
@@ -52,7 +52,7 @@ func (l *PacketLoop) describe(st *admin.NodeStatus) {
 		return
 	}
 	st.Links, st.ReplicasUp = append(st.Links, figures.Links...), append(st.ReplicasUp, figures.ReplicasUp...)
-	st.Warnings = append(st.Warnings, figures.Warnings...)
+	st.Warnings, st.Doubtful = append(st.Warnings, figures.Warnings...), figures.Doubtful
 	for name, n := range figures.Counters {
 		st.Counters[name] += n
 	}

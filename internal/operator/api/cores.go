@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,8 @@ import (
 	"baton/internal/operator/coverage"
 	"baton/internal/protocol/admin"
 )
+
+const doubtPoll = 100 * time.Millisecond
 
 type coreBody[T any] struct {
 	Core string `path:"core" doc:"A core's name, such as plane-1"`
@@ -84,7 +87,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 		c := t.Core(shard.Core())
 		all[i] = model.ShardStatus{Name: t.ShardName(shard), Core: c.Name, Kind: string(c.Kind)}
 		group.Go(func() {
-			if status, err := admin.Do(ctx, s.node, shard, admin.GetStatus{}); err != nil {
+			if status, err := s.settledStatus(ctx, shard); err != nil {
 				all[i].Error = err.Error()
 			} else {
 				status.Links = coverage.Of(t).Marked(status.Node.Core(), status.Links)
@@ -95,6 +98,23 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 	group.Wait()
 	warnOfOtherPlans(t, all)
 	return &reply[model.Status]{model.StatusOf(t, all)}, nil
+}
+
+// settledStatus is a shard's status once its leader knows whether a node that has just fallen silent is down.
+// People and the guards of commands act on that word. If time runs out first, it is the last that the leader gave.
+func (s *server) settledStatus(ctx context.Context, shard session.ShardID) (admin.NodeStatus, error) {
+	status, err := admin.Do(ctx, s.node, shard, admin.GetStatus{})
+	for err == nil && status.Doubtful {
+		select {
+		case <-ctx.Done():
+			return status, nil
+		case <-time.After(doubtPoll):
+		}
+		if later, err := admin.Do(ctx, s.node, shard, admin.GetStatus{}); err == nil {
+			status = later
+		}
+	}
+	return status, err
 }
 
 func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*nothing, error) {

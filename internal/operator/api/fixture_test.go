@@ -28,6 +28,7 @@ const (
 type homes struct {
 	topology *federation.Topology
 	before   func(ctx context.Context, shard session.ShardID, request any) error
+	leader   func(shard session.ShardID) admin.NodeStatus
 
 	mu     sync.Mutex
 	states map[session.ShardID]*home.State
@@ -55,6 +56,10 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	defer h.mu.Unlock()
 	state := h.states[shard]
 	switch r := request.(type) {
+	case admin.GetStatus:
+		if h.leader != nil {
+			return h.leader(shard), nil
+		}
 	case admin.GetSubscribers:
 		return state.Get(&r), nil
 	case admin.Survey:
