@@ -17,8 +17,8 @@ import (
 	"baton/internal/operator/deploy"
 )
 
-// statusShows waits until `baton status` prints every text.
-func (s *site) statusShows(texts ...string) {
+// statusShows waits until `baton status` prints every text, and returns all that it printed then.
+func (s *site) statusShows(texts ...string) (printed string) {
 	s.t.Helper()
 	eventually(s.t, func() error {
 		stdout, stderr, _ := s.run("status")
@@ -27,8 +27,10 @@ func (s *site) statusShows(texts ...string) {
 				return fmt.Errorf("status lacks %q:\n%s%s", text, stdout, stderr)
 			}
 		}
+		printed = stdout
 		return nil
 	})
+	return printed
 }
 
 // kill ends nodes at once, and returns when their disks are free.
@@ -242,8 +244,7 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 func TestStatusWarnsOfWhatOneSiteHolds(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "3", "--planes", "0")
-	s.allIsWell()
-	if out := s.ok("status"); strings.Contains(out, "Warning") {
+	if out := s.statusShows("All is well"); strings.Contains(out, "Warning") {
 		t.Errorf("the default layout draws a warning:\n%s", out)
 	}
 	f := s.topology().File
