@@ -23,7 +23,7 @@ func init() {
 func planSetCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME",
-		Short:   "Create a plan, or change what is given of one; live sessions follow at once",
+		Short:   "Create a plan, or change what is given of one; live sessions follow within 5 s",
 		Example: "  baton plan set basic --rate 2Mbit\n  baton plan set voice-only --data=false",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -34,6 +34,15 @@ func TestTheRunnersFailuresFailTheRun(t *testing.T) {
 	}
 }
 
+func TestADataPacketThatArrivesTwiceFailsTheRun(t *testing.T) {
+	s := newTale(t)
+	s.phone()
+	s.totals.DataSent, s.totals.DataDuplicated = 10, 3
+	if r := s.report(); r.Passed || !slices.Equal(r.Failures, []string{"3 packets were delivered twice"}) {
+		t.Errorf("passed is %v, with failures %q", r.Passed, r.Failures)
+	}
+}
+
 func TestExpect(t *testing.T) {
 	for _, c := range []struct {
 		field string

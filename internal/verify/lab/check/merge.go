@@ -185,4 +185,7 @@ func (r *Report) judgePromises() {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s was violated in %d of %d cases", p.Name, p.Violations, p.Checked))
 		}
 	}
+	if doubled := r.Frames.Duplicated + r.Data.Duplicated; doubled > 0 {
+		r.Failures = append(r.Failures, fmt.Sprintf("%d packets were delivered twice", doubled))
+	}
 }

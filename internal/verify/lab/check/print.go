@@ -96,7 +96,6 @@ func (r *Report) Harm() string {
 		{r.Calls.Dropped, fmt.Sprintf("of %d calls dropped", r.Calls.Count)},
 		{r.Handovers.Stranded, "phones stranded"},
 		{r.Attach.Unanswered, "phones left unattached"},
-		{r.Frames.Duplicated + r.Data.Duplicated, "packets doubled"},
 	} {
 		if h.count > 0 {
 			found = append(found, fmt.Sprint(h.count, " ", h.what))

@@ -280,7 +280,7 @@ type figuresWanted map[string]float64
 func (s *tale) check(want figuresWanted) {
 	s.t.Helper()
 	r := s.report()
-	got, passes := r.values(), true
+	got, passes := r.values(), want["frames.duplicated"] == 0
 	for _, p := range r.Promises.All() {
 		n := want["promises."+p.Name+".violations"]
 		if passes = passes && n == 0; float64(p.Violations) != n || p.Violations > p.Checked || len(p.Examples) != min(int(n), maxExamples) {
