@@ -6,12 +6,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -28,6 +30,10 @@ import (
 var binary string
 
 func TestMain(m *testing.M) {
+	// A test is up to 15 processes. Go's default, one test for each processor, starves them into faults that no test asked for.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/4, 2))); err != nil {
+		panic(err)
+	}
 	dir, err := os.MkdirTemp("", "baton-operator")
 	if err != nil {
 		panic(err)
