@@ -42,10 +42,6 @@ func TestKnownANewStoreIsRefusedAfterARestore(t *testing.T) {
 	known.Bug(t, 263, playCase(t, "263-new-store-after-restore"))
 }
 
-func TestKnownAFormerHomeResetsNoSQN(t *testing.T) {
-	known.Bug(t, 265, playCase(t, "265-former-home-resets-the-sqn"))
-}
-
 func TestKnownStrangersTakeNoVoiceFromAnAnsweredCall(t *testing.T) {
 	known.Bug(t, 267, playCase(t, "267-strangers-take-an-answered-calls-voice"))
 }
@@ -56,8 +52,4 @@ func TestKnownAPrepaidCallIsBackAtOnceAfterAFade(t *testing.T) {
 
 func TestKnownAHomeWorksAfterItsLossIsAccepted(t *testing.T) {
 	known.Bug(t, 269, playCase(t, "269-accept-loss-leaves-streams-stuck"))
-}
-
-func TestKnownNoCellAboveTheHeaderIsLost(t *testing.T) {
-	known.Bug(t, 270, playCase(t, "270-cells-above-the-header"))
 }

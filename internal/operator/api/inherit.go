@@ -7,6 +7,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
 )
 
 // A top-up counts once because its subscriber's home remembers its key. So a
@@ -35,7 +36,8 @@ func (r *round) inherit(ctx context.Context, targets places) error {
 				if former == shard {
 					continue
 				}
-				model.Margins{SQN: was.SQN, Epoch: was.Epoch, Version: was.Profile.Version}.Floor(&sub.Subscriber)
+				// A range that was used up there starts anew. Passed on, it would hide the SQN of a later home, and start that anew too.
+				model.Margins{SQN: was.SQN % aka.MaxSQN, Epoch: was.Epoch, Version: was.Profile.Version}.Floor(&sub.Subscriber)
 				switch sub.Terms |= admin.Moved; {
 				case carried+was.TopUps > admin.TopUpsAtOnce:
 					if err := r.sendTopUpsAhead(ctx, former, shard, was); err != nil {

@@ -4,7 +4,10 @@ import (
 	"net/http"
 	"testing"
 
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
 )
 
 func TestATopUpCountsOnceThoughItsSubscriberChangesHome(t *testing.T) {
@@ -37,4 +40,21 @@ func TestASubscribersNumbersGoOnAtItsNextHome(t *testing.T) {
 	expect(t, f.do(access.Admin, http.MethodDelete, one, ""), http.StatusOK, `"version":2`)
 	expect(t, f.put("ground-2"), http.StatusOK, `"version":3`)
 	expect(t, f.do(access.Reader, http.MethodGet, one, ""), http.StatusOK, `"sqn":640`)
+}
+
+func TestAFormerHomeResetsNoSQN(t *testing.T) {
+	f, imsi := newFixture(t, "ground-1.0.0"), session.IMSI([]byte(testIMSI))
+	expect(t, f.put("ground-1"), http.StatusOK, "created")
+	f.states[f.topology.HomeShard(1, imsi)].Put(&admin.Subscriber{IMSI: imsi, KeepKeys: true, SQN: aka.MaxSQN})
+	createAt := func(home, sqn string) {
+		t.Helper()
+		expect(t, f.do(access.Admin, http.MethodDelete, oneSubscriber, ""), http.StatusOK, "updated")
+		expect(t, f.put(home), http.StatusOK, "created")
+		expect(t, f.do(access.Reader, http.MethodGet, oneSubscriber, ""), http.StatusOK, `"sqn":`+sqn)
+	}
+	createAt("ground-2", "0")
+	expect(t, f.do(access.Admin, http.MethodPut, oneSubscriber, `{"sqn":640}`), http.StatusOK, "updated")
+	for _, home := range []string{"ground-2", "ground-3", "ground-1"} {
+		createAt(home, "640")
+	}
 }
