@@ -54,11 +54,26 @@ func findHeader(lines []string) (header, error) {
 				}
 			}
 			if h.has(lat) && h.has(lon) {
-				return h, twice
+				return h, cmp.Or(twice, h.checkTitles(lines[:i]))
 			}
 		}
 	}
 	return header{}, errors.New("no line names the columns `lat` and `lon`; the file must be CSV with a header such as name,lat,lon,weight, or GeoJSON")
+}
+
+// checkTitles fails if a line above the header is a row: it has degrees in the columns of both.
+func (h header) checkTitles(titles []string) error {
+	for i, line := range titles {
+		reader := newReader(line, h.separator)
+		reader.LazyQuotes = true  // it may be the end of a row of several lines
+		cells, _ := reader.Read() // an empty line has none
+		cells = trimmed(cells)
+		hasDegrees := func(f field) bool { return h.columns[f] < len(cells) && decimalDegrees.MatchString(cells[h.columns[f]]) }
+		if hasDegrees(lat) && hasDegrees(lon) && !isComment(cells) {
+			return fmt.Errorf("line %d: this row is above the header, which is in line %d, as after sorting a whole sheet; move the header to the top", i+1, h.line)
+		}
+	}
+	return nil
 }
 
 func (h header) has(f field) bool {

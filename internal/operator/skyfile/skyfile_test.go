@@ -92,3 +92,17 @@ func TestBadFilesAreRefusedWithThePlaceAndTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCellAboveTheHeaderIsLost(t *testing.T) {
+	for top, want := range map[string]string{
+		"austin,1,-90\nboston,2,-91":   "line 1: this row is above the header, which is in line 3",
+		"Our sites\n\n,30.3 N, 97.7 W": "line 3: this row is above",
+		"\"two\nlines\",1,2":           "line 2: this row is above",
+		"Our sites,2026,\n# old,1,2":   "",
+	} {
+		places, err := ReadPlaces(save(t, top+"\nname,lat,lon\nomaha,5,-94\n"))
+		if want == "" && len(places) != 1 || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
+			t.Errorf("%q: got %d places and %v, want %q", top, len(places), err, want)
+		}
+	}
+}
