@@ -70,9 +70,10 @@ func (t *claims) dropOld(now time.Duration) {
 	}
 }
 
+// holds is false of a claim that the floor has passed, since a rival's that came later may have been ignored.
 func (t *claims) holds(b admin.Ballot, what admin.Claimed) bool {
 	c := t.of.Get(what)
-	return c != nil && c.Ballot == b
+	return c != nil && c.Ballot == b && b.Compare(t.floor) > 0
 }
 
 // hasClaims reports whether a part may create the subscribers and give the numbers that it does.

@@ -29,3 +29,18 @@ func TestOnlyTheHighestClaimCreates(t *testing.T) {
 	claim(s, s.Round()+1)
 	f.require(creates(s, 4), "with a new one")
 }
+
+func TestAClaimThatTheFloorHasPassedCreatesNothing(t *testing.T) {
+	f, wanted := newFixture(t), session.IMSI([]byte("001010000000002"))
+	claim := func(round uint64, imsi session.IMSI) {
+		f.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: round}, Of: []admin.Claimed{admin.ClaimedIMSI(imsi)}})
+	}
+	claim(5, imsi)
+	f.SetClock(claimLifetime)
+	claim(3, wanted)
+	f.SetClock(claimLifetime + claimLifetime/2) // the first is dropped
+	claim(4, wanted)                            // a rival, who now finds nobody here and creates it at another home
+	put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: wanted}}}
+	done := f.Part(&admin.Part{Places: []int{0}, Put: put, Ballot: admin.Ballot{Round: 3}}, 0)
+	f.require(len(done.Places) == 0, "it was created under a ballot that had been outbid")
+}
