@@ -19,31 +19,46 @@ import (
 
 // CheckTokens fails if a node has tokens that this directory has not seen, whose edit could then revive one that was revoked.
 func (r *Reshaper) CheckTokens(ctx context.Context) error {
-	tokens, err := access.LoadTokens(r.Machine.Dir)
-	if err != nil {
-		return err
-	}
-	ahead := failing(reachable(r.topology()), func(id session.NodeID) bool {
-		status, err := r.Client.NodeStatus(ctx, id)
-		if err == nil {
-			return status.Tokens.Revision >= tokens.Revision && status.Tokens != tokens.Edition()
-		}
-		remembered := r.rememberedBy(id) // one of another machine will refuse the offer
-		return remembered != nil && tokens.Succeeds(remembered) != nil
+	ahead, err := r.withLatestTokens(func(tokens *access.Tokens) ([]session.NodeID, error) {
+		return failing(reachable(r.topology()), func(id session.NodeID) bool {
+			status, err := r.Client.NodeStatus(ctx, id)
+			if err == nil {
+				return status.Tokens.Revision >= tokens.Revision && status.Tokens != tokens.Edition()
+			}
+			remembered := r.rememberedBy(id) // one of another machine will refuse the offer
+			return remembered != nil && tokens.Succeeds(remembered) != nil
+		}), nil
 	})
 	if len(ahead) > 0 {
 		return fmt.Errorf("this machine's %s is out of date; the data directory of %s has the one in force. "+
 			"To replace that with a file that you have edited or merged by hand, raise its `revision`", access.TokensFile, r.topology().NodeName(ahead[0]))
 	}
-	return nil
+	return err
+}
+
+// withLatestTokens tries again if some nodes have failed and another command has edited the file meanwhile: they may have its list.
+func (r *Reshaper) withLatestTokens(try func(*access.Tokens) ([]session.NodeID, error)) (failed []session.NodeID, err error) {
+	for tried := (*access.Tokens)(nil); ; {
+		tokens, err := access.LoadTokens(r.Machine.Dir)
+		if err != nil {
+			return nil, err
+		}
+		if tried != nil && tokens.Edition() == tried.Edition() {
+			return failed, nil
+		}
+		if failed, err = try(tokens); err != nil || len(failed) == 0 {
+			return failed, err
+		}
+		tried = tokens
+	}
 }
 
 // OfferTokens gives the directory's tokens to every node. It returns those that have not taken them.
 func (r *Reshaper) OfferTokens(ctx context.Context) (behind []session.NodeID, err error) {
-	tokens, err := access.LoadTokens(r.Machine.Dir)
-	if err != nil {
-		return nil, err
-	}
+	return r.withLatestTokens(func(tokens *access.Tokens) ([]session.NodeID, error) { return r.offerTokens(ctx, tokens) })
+}
+
+func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens) (behind []session.NodeID, err error) {
 	text, err := yamlfile.Encode(tokens)
 	if err != nil {
 		return nil, err
