@@ -181,7 +181,7 @@ func (h *header) match() (err error) {
 		switch {
 		case known && h.has(c):
 			err = fmt.Errorf("columns %d and %d are both %s; remove one", h.place[c]+1, i+1, columnKey(name))
-		case known && c >= colK && c <= colOPc && encrypted.MatchString(name):
+		case known && (c >= colK && c <= colOPc || c == colOPOrOPc) && saysEncrypted(name):
 			h.place[c], err = i, fmt.Errorf("the keys in column %d are encrypted; have them decrypted first", i+1)
 		case known:
 			h.place[c] = i
@@ -209,9 +209,13 @@ func (h *header) match() (err error) {
 }
 
 var (
-	encrypted = regexp.MustCompile(`(?i)\(\s*enc(\b|ry|iph)`)
+	encrypted = regexp.MustCompile(`(?i)(\b|_)(enc(\b|_|ry|iph)|cipher|crypt|wrapped|[3t]?des(\b|_)|aes|transport[ _]?key)`)
+	plain     = regexp.MustCompile(`(?i)\b(not?|non|un|without)[ _-]*(aes[ -]*)?(enc\w*|cipher\w*|wrapped|transport[ _]?key)`)
 	opOrOPc   = regexp.MustCompile(`(?i)^\s*op\s*[(\[]c[)\]]`)
 )
+
+// saysEncrypted is true of "Ki (AES encrypted)", and false of "Ki (not encrypted)" and "Ki (hex encoded)".
+func saysEncrypted(name string) bool { return encrypted.MatchString(plain.ReplaceAllString(name, "")) }
 
 // columnKey reduces a name such as " OPc (hex)" to "opc".
 func columnKey(name string) string {
@@ -227,7 +231,7 @@ func columnKey(name string) string {
 	}, name)
 }
 
-// repeats reports whether a row is the header again, as where two files were joined.
+// repeats reports whether a row is the header again, as where two files were joined. It is not if its notes in brackets mean something else.
 func (h *header) repeats(row []string) bool {
 	if len(row) != len(h.names) {
 		return false
@@ -237,5 +241,6 @@ func (h *header) repeats(row []string) bool {
 			return false
 		}
 	}
-	return true
+	again := header{names: row}
+	return again.match() == nil && again.sqnBase == h.sqnBase
 }

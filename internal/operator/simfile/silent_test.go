@@ -31,6 +31,11 @@ func TestNoRowVanishesAndNoValueIsReadAsAnother(t *testing.T) {
 		{"imsi,k,opc\n#N/A,#N/A,#N/A\n" + one, `line 2: IMSI "#N/A" must be digits`},
 		{"imsi,k,OP(c)\n" + one, "the SIM's vendor knows which"},
 		{"imsi,Ki (encrypted),opc\n" + one, "column 2 are encrypted"},
+		{"imsi,Ki (AES encrypted),opc\n" + one, "column 2 are encrypted"},
+		{"imsi,k,OPc (hex; 3DES)\n" + one, "column 3 are encrypted"},
+		{"imsi,k,OP/OPc (wrapped),OP_Type\n" + one + ",opc", "column 3 are encrypted"},
+		{"imsi,k,opc\n" + one + "\nimsi,k (encrypted),opc\n" + two, "line 3"},
+		{"imsi,k,opc,sqn (dec)\n" + one + ",20\nimsi,k,opc,sqn (hex)\n" + two + ",20", "line 3"},
 		{"Transport_key:,001\nimsi,k,opc\n" + one, "line 1: the keys are encrypted"},
 		{"imsi,k,opc,sqn\n" + one + ",ffffffffffff", "line 2: the SQN is the last there is"},
 	} {
@@ -41,6 +46,7 @@ func TestNoRowVanishesAndNoValueIsReadAsAnother(t *testing.T) {
 	const srsRAN = "ue,mil,00101000000000%d,{K},opc,{OPC},8000,20,7,dynamic\n"
 	for _, c := range []struct{ text, want string }{
 		{"imsi,k,opc\r" + one + "\r" + two + "\r\n", "2 rows"},
+		{"imsi,Ki (not encrypted),OPc (hex encoded)\n" + one + "\nimsi,Ki (unencrypted),OPc (decrypted)\n" + two, "2 rows"},
 		{"imsi,k,opc\r,plan\n" + one + "\r,gold\n", "1 rows, plan gold"},
 		{"Batch 0010100000, OP: {OP}\nTransport key: 000\nimsi,k,opc,note\n" + one + ",\"two\nlines\"\n" + two, "2 rows"},
 		{fmt.Sprintf(srsRAN+"# box two, \"blue\" cards\n"+srsRAN, 1, 2), "2 rows, SQN 32"},
