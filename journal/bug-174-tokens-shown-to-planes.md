@@ -17,4 +17,4 @@
 
 **Cost.** Whoever has `tokens.yaml` can make a pass, and read a plane's status and metrics. Every node's machine has that file. A Prometheus that is still given a reader's token keeps working, and keeps the fault.
 
-**Test.** `TestAPassWorksOnlyAtItsPlanesNode`, and `TestEveryRouteNeedsTheRightRole` for the role.
+**Test.** `TestAPassWorksOnlyAtItsPlanesNode`, and `TestEveryRouteHasItsRoleItsAuditLineAndItsLimits` for the role.

@@ -12,4 +12,4 @@ which is also the audit log's part of fault 184: a hung disk used to hold every 
 
 **Cost.** A change waits for one more sync. A log shipper must take every file of `audit/`.
 
-**Test.** `TestARefusedTokenWritesLittleAndNothingBesideTheChanges`, `TestAChangeIsRefusedWhileTheAuditLogsDiskHangs`, and `TestEveryRouteNeedsTheRightRole`, which walks every route for its role, its audit line and its limit on size.
+**Test.** `TestARefusedTokenWritesLittleAndNothingBesideTheChanges`, `TestAChangeIsRefusedWhileTheAuditLogsDiskHangs`, and `TestEveryRouteHasItsRoleItsAuditLineAndItsLimits`, which walks every route for its role, its audit line and its limit on size.

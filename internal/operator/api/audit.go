@@ -66,9 +66,13 @@ func newAuditLog(dataDir string, log *slog.Logger) *auditLog {
 	return a
 }
 
-func (a *auditLog) around(w http.ResponseWriter, r *http.Request, token access.Token, next http.HandlerFunc) {
+func newAuditLine(r *http.Request, token access.Token) *auditLine {
 	request := fmt.Sprintf("%.*s", maxAuditedRequest, r.Method+" "+r.URL.Path)
-	line := &auditLine{Format: auditFormat, ID: rand.Text()[:12], Token: token.Name, From: r.RemoteAddr, Request: request}
+	return &auditLine{Format: auditFormat, ID: rand.Text()[:12], Token: token.Name, From: r.RemoteAddr, Request: request}
+}
+
+func (a *auditLog) around(w http.ResponseWriter, r *http.Request, token access.Token, next http.HandlerFunc) {
+	line := newAuditLine(r, token)
 	if !a.write(token.Role, line) {
 		refuse(w, http.StatusServiceUnavailable, "this node cannot write its audit log, so it changes nothing; use another")
 		return

@@ -137,6 +137,19 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	serve(w, r)
 }
 
+// permits is for a route that learns only from a request's body which role it needs. It must answer 403 if that is false.
+func (g *guard) permits(r *http.Request, role access.Role) bool {
+	token := tokenOf(r.Context())
+	if token.Role.Allows(role) {
+		return true
+	}
+	g.unauthorised.Add(1)
+	line := newAuditLine(r, token)
+	line.Status = http.StatusForbidden
+	g.audit.write(token.Role, line)
+	return false
+}
+
 func (g *guard) identify(r *http.Request) (access.Token, bool) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	tokens := g.tokens.inForce.Load()

@@ -10,20 +10,37 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/time/rate"
+
 	"baton/internal/operator/api/access"
 )
 
-// Going by the OpenAPI description means that a new route cannot escape this test.
-func TestEveryRouteNeedsTheRightRole(t *testing.T) {
+// Going by the guard's own table means that a new route cannot escape this test.
+func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	var description struct{ Paths map[string]map[string]any }
 	must(t, json.Unmarshal(f.do("", http.MethodGet, "/openapi.json", "").Body.Bytes(), &description))
-	routes := []string{"GET /metrics", "GET /console/overview", "POST /nausf-auth/v1/ue-authentications", "POST /nudm-ueau/v1/x"}
 	for path, methods := range description.Paths {
 		for method := range methods {
-			routes = append(routes, strings.ToUpper(method)+" "+regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "x"))
+			if _, guarded := f.server.guard.rules[strings.ToUpper(method)+" "+path]; !guarded {
+				t.Errorf("%s %s has no rule", method, path)
+			}
 		}
 	}
+	var routes []string
+	for pattern := range f.server.guard.rules {
+		if strings.HasPrefix(pattern, "/") { // a 3GPP service
+			pattern = "POST " + pattern + "v1/x"
+		}
+		routes = append(routes, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(strings.TrimSuffix(pattern, "{$}"), "x"))
+	}
+	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) (err error) {
+		f.tokens["spent"], err = tokens.Add("spent", access.Admin)
+		return err
+	}))
+	must(t, f.server.guard.tokens.reload())
+	spent, _ := f.server.guard.tokens.inForce.Load().Find(f.tokens["spent"])
+	f.server.guard.budgets.Store(spent, &budget{rate: rate.NewLimiter(0, 0)})
 	if len(routes) < 30 {
 		t.Fatalf("only %d routes are described", len(routes))
 	}
@@ -32,7 +49,7 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 		method, path, _ := strings.Cut(route, " ")
 		allowed := []access.Role{access.Admin}
 		switch {
-		case path == "/healthz" || path == "/readyz":
+		case slices.Contains([]string{"/healthz", "/readyz", "/", "/x", "/console/token"}, path):
 			allowed = append(allowed, "", access.Monitor, access.Reader, access.Billing, access.AMF, access.LocalAMF)
 		case strings.HasPrefix(path, "/n"):
 			allowed = append(allowed, access.AMF, access.LocalAMF)
@@ -40,7 +57,7 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 			allowed = append(allowed, access.Monitor, access.Reader, access.Billing)
 		case strings.HasSuffix(path, "/cursor"):
 			allowed = append(allowed, access.Billing)
-		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"):
+		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"), path == "/console/tickets":
 			allowed = append(allowed, access.Reader, access.Billing)
 		}
 		for _, role := range append([]access.Role{""}, access.Roles...) {
@@ -50,14 +67,15 @@ func TestEveryRouteNeedsTheRightRole(t *testing.T) {
 			if refused == slices.Contains(allowed, role) || code == http.StatusTooManyRequests {
 				t.Errorf("%s as %q got %d", route, role, code)
 			}
-			// The authority's signature is the record of a file, and a vector changes nothing but an SQN.
-			changes := method != http.MethodGet && !strings.HasPrefix(path, "/v1/node/") && !strings.HasPrefix(path, "/n") || strings.HasSuffix(path, "/backup")
+			// The authority's signature is the record of a file, a vector changes nothing but an SQN, and a ticket nothing.
+			changes := method != http.MethodGet && strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/v1/node/") || strings.HasSuffix(path, "/backup")
 			if audited := auditLines(t, f) > before; audited != (role != "" && (refused || changes)) {
 				t.Errorf("%s as %q got %d, and audited is %t", route, role, code, audited)
 			}
 		}
 		if len(allowed) <= len(access.Roles) {
 			expect(t, f.do(access.Admin, method, path, tooLarge), http.StatusRequestEntityTooLarge, "")
+			expect(t, f.do("spent", method, path, ""), http.StatusTooManyRequests, "")
 		}
 	}
 }

@@ -87,6 +87,9 @@ func TestOnlyALocalAMFGetsKeysInTheHomesOwnName(t *testing.T) {
 	body := `{"supiOrSuci": "imsi-` + testIMSI + `", "servingNetworkName": "` + f.topology.ServingNetwork() + `"}`
 	expect(t, f.do(access.AMF, http.MethodPost, "/nausf-auth/v1/ue-authentications", body), http.StatusForbidden, "SERVING_NETWORK_NOT_AUTHORIZED")
 	expect(t, f.do(access.LocalAMF, http.MethodPost, "/nausf-auth/v1/ue-authentications", body), http.StatusNotFound, "USER_NOT_FOUND")
+	if log := readAudit(t, f); strings.Count(log, "\n") != 1 || !strings.Contains(log, `"token":"test-amf"`) || !strings.Contains(log, `"status":403`) {
+		t.Errorf("the audit log has %q, and not just the refusal", log)
+	}
 }
 
 func TestAListThatWasEditedFromAStaleCopyRevivesNoToken(t *testing.T) {

@@ -60,7 +60,7 @@ func (s *Server) challenge(r *http.Request) (answer, *problem) {
 	if p := readBody(r, &info); p != nil {
 		return answer{}, p
 	}
-	v, p := s.vector(r.Context(), info.SupiOrSuci, info.vectorRequest)
+	v, p := s.vector(r, info.SupiOrSuci, info.vectorRequest)
 	if p != nil {
 		return answer{}, p
 	}

@@ -114,7 +114,7 @@ func newServer(t testing.TB) (*Server, *homes) {
 	return New(h, [32]byte(fromHex(exampleKey)), isPartner), h
 }
 
-func isPartner(context.Context) (local bool) { return false }
+func isPartner(*http.Request) (local bool) { return false }
 
 // serveHTTP2 returns the address of a server that speaks nothing but HTTP/2.
 func serveHTTP2(t *testing.T, handler http.Handler) string {

@@ -34,14 +34,14 @@ type Node interface {
 type Server struct {
 	node       Node
 	homeKey    [32]byte
-	isLocal    func(context.Context) bool
+	isLocal    func(*http.Request) bool
 	challenges *challenges
 	mux        *http.ServeMux
 }
 
 // New returns a server that reveals SUCIs with the homes' private key.
-// isLocal says whether a request comes from the federation's own network, and so may have keys in its name.
-func New(node Node, homeKey [32]byte, isLocal func(context.Context) bool) *Server {
+// isLocal says whether a request comes from the federation's own network, and so may have keys in its name. It is asked only of one that wants those.
+func New(node Node, homeKey [32]byte, isLocal func(*http.Request) bool) *Server {
 	s := &Server{node: node, homeKey: homeKey, isLocal: isLocal, challenges: newChallenges(maxChallenges), mux: http.NewServeMux()}
 	s.route("POST "+ausfRoot, s.challenge)
 	s.route("PUT "+ausfRoot+"/{id}"+confirmation, s.confirm)

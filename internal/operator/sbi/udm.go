@@ -45,7 +45,7 @@ func (s *Server) generateAuthData(r *http.Request) (answer, *problem) {
 	if request.AUSFInstanceID == "" {
 		return answer{}, missing("ausfInstanceId")
 	}
-	v, p := s.vector(r.Context(), r.PathValue("identity"), request.vectorRequest)
+	v, p := s.vector(r, r.PathValue("identity"), request.vectorRequest)
 	if p != nil {
 		return answer{}, p
 	}

@@ -56,14 +56,14 @@ type vector struct {
 }
 
 // vector has the subscriber's home make a vector, which uses up an SQN.
-func (s *Server) vector(ctx context.Context, supiOrSuci string, r vectorRequest) (v vector, p *problem) {
+func (s *Server) vector(from *http.Request, supiOrSuci string, r vectorRequest) (v vector, p *problem) {
 	request, p := r.parse()
 	if p != nil {
 		return v, p
 	}
-	t := s.node.Topology()
+	ctx, t := from.Context(), s.node.Topology()
 	// Whoever has keys for that name can pose as Baton to the phone (TS 33.501 clause 6.1.2).
-	if r.ServingNetworkName == t.ServingNetwork() && !s.isLocal(ctx) {
+	if r.ServingNetworkName == t.ServingNetwork() && !s.isLocal(from) {
 		return v, refuse(http.StatusForbidden, "SERVING_NETWORK_NOT_AUTHORIZED", "this is the home's own network, which needs a token of the role local-amf")
 	}
 	imsi, routing, p := identify(supiOrSuci, s.homeKey)
