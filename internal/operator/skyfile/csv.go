@@ -68,7 +68,9 @@ func (h header) checkTitles(titles []string) error {
 		reader.LazyQuotes = true  // it may be the end of a row of several lines
 		cells, _ := reader.Read() // an empty line has none
 		cells = trimmed(cells)
-		hasDegrees := func(f field) bool { return h.columns[f] < len(cells) && decimalDegrees.MatchString(cells[h.columns[f]]) }
+		hasDegrees := func(f field) bool {
+			return h.columns[f] < len(cells) && decimalDegrees.MatchString(cells[h.columns[f]])
+		}
 		if hasDegrees(lat) && hasDegrees(lon) && !isComment(cells) {
 			return fmt.Errorf("line %d: this row is above the header, which is in line %d, as after sorting a whole sheet; move the header to the top", i+1, h.line)
 		}
