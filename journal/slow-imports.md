@@ -30,4 +30,4 @@ A batch keeps its identity through the wait, so a shard applies it once. Four mi
 **Past that.** With 84 nodes on 3 processors the federation itself gives way. The mesh takes three quarters of the time, and shards elect again and again.
 The imports wait, and say so, but none of 40 finished in three minutes.
 
-**Not done.** A snapshot still encodes every subscriber in one turn of the control loop. The run with 300 cores needs separate machines.
+**Not done.** A snapshot still encoded every subscriber in one turn of the control loop, until [bug 220](bug-220-snapshot-costs-an-election.md) was fixed. The run with 300 cores needs separate machines.

@@ -35,8 +35,9 @@ type Machine interface {
 	// Apply carries out a committed entry. Indexes rise, with gaps. The
 	// Machine may keep entry but must not change it.
 	Apply(index uint64, entry []byte)
-	// Snapshot returns the whole state in chunks that never change afterwards.
-	Snapshot() [][]byte
+	// Snapshot returns the whole state in chunks that never change afterwards. It calls pause after every
+	// few milliseconds of work. The caller of Flush goes on meanwhile, and nothing is applied or restored.
+	Snapshot(pause func()) [][]byte
 	// Restore replaces the whole state with chunks that Snapshot returned on
 	// some replica. The Machine may keep them.
 	Restore(chunks [][]byte) error

@@ -209,6 +209,19 @@ func TestChaosInPairs(t *testing.T) {
 	}
 }
 
+func TestChaosWithLongSnapshots(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed, []int{3, 3, 5, 1}[seed%4])
+			w.snapshotsTake(w.upTo(400 * ms))
+			if endure(w, false, chaosFor, (*faults).inject); w.violation != nil {
+				t.Errorf("%v\nreplay with -run TestChaosWithLongSnapshots -seed %d -seeds 4", w.violation, seed)
+			}
+		})
+	}
+}
+
 func TestChaosInPairsReachesRareBranches(t *testing.T) {
 	reached := map[string]uint64{}
 	for seed := range uint64(6) {

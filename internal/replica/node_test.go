@@ -17,6 +17,9 @@ import (
 // maxMessages is many times what any test has reason to send.
 const maxMessages = 1_000_000
 
+// snapshotStep is how long a node does nothing else after each step of a snapshot.
+const snapshotStep = 5 * ms
+
 var crcTable = crc64.MakeTable(crc64.ECMA)
 
 // node is one machine: a replica's Machine, Network and Disk, and its clock.
@@ -35,6 +38,7 @@ type node struct {
 	diskDelay           time.Duration
 	diskStuckUntil      time.Duration
 	snapshotsStuckUntil time.Duration
+	snapshotSteps       int
 	syncing             bool
 	damaged             bool // it lost durable writes and has not yet recovered
 
@@ -141,15 +145,25 @@ func (n *node) Apply(index uint64, entry []byte) {
 	n.count++
 }
 
-// Snapshot has an empty chunk, and one whose bytes depend on the state.
-func (n *node) Snapshot() [][]byte {
-	state := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.count), n.sum)
+// Snapshot pauses between the two halves of the state, so a change meanwhile spoils it.
+func (n *node) Snapshot(pause func()) [][]byte {
+	count := n.count
+	for range n.snapshotSteps {
+		n.pausedUntil = max(n.pausedUntil, n.w.now) + snapshotStep
+		pause()
+	}
+	return n.chunks(count, n.sum)
+}
+
+// chunks has an empty one, and one whose bytes depend on the state.
+func (n *node) chunks(count, sum uint64) [][]byte {
+	state := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, count), sum)
 	return [][]byte{state, {}, bytes.Repeat(state[1:], n.w.ballast/15)}
 }
 
 func (n *node) Restore(chunks [][]byte) error {
 	n.count, n.sum = binary.BigEndian.Uint64(chunks[0]), binary.BigEndian.Uint64(chunks[0][8:])
-	if !slices.EqualFunc(chunks, n.Snapshot(), bytes.Equal) || n.count > 0 && n.w.history[n.count-1].sum != n.sum {
+	if !slices.EqualFunc(chunks, n.chunks(n.count, n.sum), bytes.Equal) || n.count > 0 && n.w.history[n.count-1].sum != n.sum {
 		return fmt.Errorf("no replica took this snapshot of %d entries", n.count)
 	}
 	return nil

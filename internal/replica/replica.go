@@ -52,6 +52,7 @@ type Replica struct {
 	logged   Voters // as the last change that this life has seen names them
 	pair     pair
 	download *download
+	taking   *taking
 	streams  uint64 // numbers its downloads and its nudges
 	counts   counts
 }
@@ -209,6 +210,11 @@ func (r *Replica) Flush(now mono.Time) (next mono.Time, err error) {
 		r.apply()
 		r.updateLease(now)
 		r.sendOutbox(now)
+	}
+	if r.runSnapshot(); r.taking != nil {
+		next = now
+	}
+	if r.node != nil && r.err == nil {
 		r.compact(now)
 		if r.applied.Index < r.commit {
 			next = now
@@ -220,6 +226,9 @@ func (r *Replica) Flush(now mono.Time) (next mono.Time, err error) {
 }
 
 func (r *Replica) apply() {
+	if r.taking != nil {
+		return
+	}
 	for _, e := range r.log.between(r.applied.Index, r.commit, applyBytes) {
 		r.applied = positionOf(e)
 		r.writer.sinceSnapshot += len(e.GetData()) + entryOverhead
@@ -230,6 +239,7 @@ func (r *Replica) apply() {
 }
 
 func (r *Replica) restore(s Snapshot) {
+	r.abandonSnapshot()
 	r.writer.snapshotted(s.Chunks)
 	if err := r.machine.Restore(s.Chunks); err != nil {
 		r.err = fmt.Errorf("restore the snapshot at entry %d: %w", s.Index, err)

@@ -58,25 +58,33 @@ func split(chunks [][]byte, size int) [][]fragment {
 	return pieces
 }
 
+func (u *upload) needsSnapshot() bool { return len(u.asked) > 0 && !u.begun }
+
+func (r *Replica) pieceBytes() int { return r.batchBytes()/4 + 1 }
+
+func (r *Replica) sendPieces(now mono.Time, to int) {
+	u := &r.peers[to].upload
+	for _, seq := range u.asked {
+		if seq >= uint64(len(u.pieces)) {
+			u.pieces = nil
+			break
+		}
+		u.askedAt = now
+		r.peers[to].need(now, u.at.Index, uploadPatience)
+		r.send(to, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, r.pieceBytes()+fragmentOverhead)
+	}
+	u.asked = u.asked[:0]
+}
+
 func (r *Replica) runUploads(now mono.Time) (next mono.Time) {
 	next = mono.Never
-	size := r.batchBytes()/4 + 1
 	for i := range r.peers {
 		u := &r.peers[i].upload
-		if len(u.asked) > 0 && !u.begun {
-			u.begun, u.at, u.pieces = true, r.applied, split(r.machine.Snapshot(), size)
-			r.counts.snapshotsSent++
+		if u.begun {
+			r.sendPieces(now, i)
+		} else {
+			u.asked = slices.Compact(u.asked) // the receiver repeats itself while the snapshot is taken
 		}
-		for _, seq := range u.asked {
-			if seq >= uint64(len(u.pieces)) {
-				u.pieces = nil
-				break
-			}
-			u.askedAt = now
-			r.peers[i].need(now, u.at.Index, uploadPatience)
-			r.send(i, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, size+fragmentOverhead)
-		}
-		u.asked = u.asked[:0]
 		if r.peers[i].nudge != 0 {
 			r.answerNudge(now, i)
 		}

@@ -189,6 +189,12 @@ func (w *world) healthy() bool {
 	})
 }
 
+func (w *world) snapshotsTake(d time.Duration) {
+	for _, n := range w.nodes {
+		n.snapshotSteps = int(d / snapshotStep)
+	}
+}
+
 func (w *world) isolate(index int, cut bool) {
 	for i := range w.nodes {
 		w.cut[i][index], w.cut[index][i] = cut, cut

@@ -138,18 +138,22 @@ func (r *Replica) Written(now mono.Time, id uint64) {
 	}
 }
 
-// compact keeps the log on disk and the log in memory bounded.
-func (r *Replica) compact(now mono.Time) {
+// diskNeedsSnapshot reports whether the log on disk has outgrown its bound.
+func (r *Replica) diskNeedsSnapshot() bool {
 	w := &r.writer
 	limit := max(r.cfg.LogBytes, 2*w.snapshotBytes)
 	limit += limit * r.cfg.Index / (2 * r.cfg.Count) // so that replicas take turns
-	if w.sinceSnapshot > limit && w.snapshotID == 0 {
-		s := &Snapshot{r.applied, r.machine.Snapshot()}
-		w.snapshotted(s.Chunks)
-		w.snapshotID, w.snapshotAt = w.write(Write{Snapshot: s}), s.Position
-		r.counts.snapshotsTaken++
-	}
+	return w.sinceSnapshot > limit && w.snapshotID == 0
+}
 
+func (w *writer) writeSnapshot(s *Snapshot) {
+	w.snapshotted(s.Chunks)
+	w.snapshotID, w.snapshotAt = w.write(Write{Snapshot: s}), s.Position
+}
+
+// compact keeps the log in memory bounded.
+func (r *Replica) compact(now mono.Time) {
+	w := &r.writer
 	// Entries are kept to spare a lagging replica a snapshot, which is worth little while that is small.
 	kept := min(max(w.snapshotBytes/8, r.cfg.LogBytes/16), r.cfg.LogBytes)
 	slack := kept / 4 // trimming copies, so it waits until it is worth it

@@ -23,6 +23,7 @@ type Codec struct {
 	reading bool
 	failed  bool
 	format  uint8 // of stored input, if it says; otherwise zero
+	watch   func(written int)
 }
 
 // Coder is a value that can be written and read.
@@ -168,6 +169,20 @@ func (c *Codec) Bytes(v *[]byte) {
 func (c *Codec) MakeRoom() {
 	if !c.reading {
 		c.buf = memory.MakeRoom(c.buf)
+	}
+	if c.watch != nil {
+		c.watch(len(c.buf))
+	}
+}
+
+// PauseEvery has a Writer call pause between the elements of a long encoding, whenever it has written that many bytes more.
+func (c *Codec) PauseEvery(bytes int, pause func()) {
+	next := len(c.buf) + bytes
+	c.watch = func(written int) {
+		if written >= next {
+			next = written + bytes
+			pause()
+		}
 	}
 }
 

@@ -167,15 +167,15 @@ func FuzzSnapshot(f *testing.F) {
 	f.Add(busyHome(f).Snapshot()[0])
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		l := replicated{newLone(t, federationtest.Ground).Shard}
-		before := l.Snapshot()
+		before := l.Shard.Snapshot()
 		if err := l.Restore([][]byte{chunk}); err != nil {
-			if !bytes.Equal(l.Snapshot()[0], before[0]) {
+			if !bytes.Equal(l.Shard.Snapshot()[0], before[0]) {
 				t.Fatal("a refused snapshot has changed the state")
 			}
 			return
 		}
-		first := l.Snapshot()
-		if err := l.Restore(first); err != nil || !bytes.Equal(l.Snapshot()[0], first[0]) {
+		first := l.Shard.Snapshot()
+		if err := l.Restore(first); err != nil || !bytes.Equal(l.Shard.Snapshot()[0], first[0]) {
 			t.Fatalf("a snapshot does not restore to itself: %v", err)
 		}
 	})

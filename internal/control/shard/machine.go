@@ -349,13 +349,19 @@ func (m *machine) code(c *wire.Codec) {
 	}
 }
 
+// snapshotStepBytes take a few milliseconds to encode.
+const snapshotStepBytes = 512 << 10
+
 // Snapshot returns the state in one chunk, followed by the ledger's pages.
-func (s *Shard) Snapshot() [][]byte {
-	m := s.machine
+func (s *Shard) Snapshot() [][]byte { return replicated{s}.Snapshot(func() {}) }
+
+func (r replicated) Snapshot(pause func()) [][]byte {
+	m := r.machine
 	// A buffer that had to grow would take three times its size, and the process would keep that memory.
 	room := m.tableBytes() + m.otherBytes
 	c := wire.Writer(append(make([]byte, 0, room+room/8), m.snapshotFormat()))
 	c.SetFormat(m.snapshotFormat())
+	c.PauseEvery(snapshotStepBytes, pause)
 	m.code(&c)
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
 	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)

@@ -61,7 +61,7 @@ func (m *member) Apply(_ uint64, entry []byte) {
 	}
 }
 
-func (m *member) Snapshot() [][]byte {
+func (m *member) Snapshot(func()) [][]byte {
 	return [][]byte{binary.BigEndian.AppendUint64(nil, uint64(m.count.Load())<<32|uint64(m.sum)), make([]byte, m.logBytes/2)}
 }
 
