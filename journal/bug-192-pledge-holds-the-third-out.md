@@ -6,7 +6,7 @@
 
 **Cause.** The survivor has pledged not to go on with the third for 20 s. Its partner forwards on that pledge, and may vouch for the survivor's next life.
 
-**It is open.** No fix was written, since each of these fails on paper:
+**It is open.** Each of these fails on paper:
 
 | way | why not |
 |---|---|
@@ -17,4 +17,20 @@
 
 One wait is both the time that a partner may take to restart and the time that the third is kept out. The two cannot differ while a dead partner looks like one that is cut off.
 
-**Test.** `TestThirdStandsInForADeadPartner` holds the wait to 23 s. `TestTheThirdStandsInWithinFiveSeconds` shows the bug, and is marked as known.
+**Tried.** The first way was built: a bound replica that hears the third, and has had no pledge for 3.1 s, ends its binding. The wait fell from 21.2 s to 4.0 s.
+But a committed entry was lost in the run below, and 42 of 100 seeds of `TestChaosInPairs` failed; in those that were read, a replica forwarded on stale state. It was taken out again.
+
+**Why no fix is possible while a pair may restart within 20 s on any disk.** A and B are the pair, and C is the third. Suppose that some protocol lets B and C commit within 5 s of A's death.
+
+| run | what happens | what must follow |
+|---|---|---|
+| 1 | A dies, and C returns. | B and C commit an entry by 5 s. |
+| 2 | C stays dead. B dies, and starts at 6 s on an empty disk. | A and B go on, from A's log. |
+| 3 | A is cut off, and C returns. At 6 s C is cut off, B starts on an empty disk, and A hears it. | |
+
+Until 6 s, B and C see in run 3 just what they see in run 1, so they commit. A and B's new life see just what they see in run 2, so they go on without that entry. Only one disk was lost, which the promises allow.
+No message or timer tells the runs apart, so one of the two demands has to go. Run 2 is ordinary maintenance beside a dead node, and stops calls if it is refused. Run 1 loses nothing by waiting, and the survivor forwards meanwhile.
+
+**How narrow it is.** The pair release each other within 80 ms of the third's return, or 130 ms with 20 ms round trips. After any later death the other two went on within 5 s (50 delays, five phases, either partner).
+
+**Test.** `TestAPartnerThatIsOnlyCutOffMayStillVouch` is run 3, and fails with that attempt. `TestThirdStandsInForADeadPartner` holds the wait to 23 s. `TestTheThirdStandsInWithinFiveSeconds` shows the bug, and is marked as known.

@@ -192,6 +192,24 @@ func TestNobodyVouchesForAPartnerThatMayHaveGoneOn(t *testing.T) {
 	w.within(t, 5*time.Second, "recover", w.committing())
 }
 
+// Why bug 192 has no fix. The follower sees what it would if the leader had died as the third returned. The leader sees
+// what it would if the third were still dead and the follower had only restarted, so it vouches for the empty disk.
+// The world checks that this loses nothing, which holds only because the follower has not gone on with the third.
+func TestAPartnerThatIsOnlyCutOffMayStillVouch(t *testing.T) {
+	for _, away := range []time.Duration{6 * time.Second, 12 * time.Second, replica.PairLease - time.Second} {
+		w, leader, follower := paired(t, 2, (*node).cutOff)
+		w.isolate(2, false)
+		leader.cutOff()
+		w.run(away)
+		w.nodes[2].cutOff()
+		follower.kill()
+		follower.replaceDisk(new(memdisk.Disk))
+		w.cut[leader.index][follower.index], w.cut[follower.index][leader.index] = false, false
+		follower.start(false)
+		w.within(t, 5*time.Second, "go on as a pair", w.committing())
+	}
+}
+
 func TestFollowerThatHearsTheThirdStaysFree(t *testing.T) {
 	for phase := range 15 {
 		w := running(t, 3)
