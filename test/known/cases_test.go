@@ -30,18 +30,6 @@ func playCase(t *testing.T, script string) error {
 	return errors.New(string(said))
 }
 
-func TestKnownALateReservationHidesNoGap(t *testing.T) {
-	known.Bug(t, 257, playCase(t, "257-late-reservation-hides-a-gap"))
-}
-
-func TestKnownABackupWithManyConsumersRestores(t *testing.T) {
-	known.Bug(t, 262, playCase(t, "262-many-consumers-spoil-the-backup"))
-}
-
-func TestKnownANewStoreIsRefusedAfterARestore(t *testing.T) {
-	known.Bug(t, 263, playCase(t, "263-new-store-after-restore"))
-}
-
 func TestKnownStrangersTakeNoVoiceFromAnAnsweredCall(t *testing.T) {
 	known.Bug(t, 267, playCase(t, "267-strangers-take-an-answered-calls-voice"))
 }

@@ -26,10 +26,33 @@ func TestARestoredFederationKeepsRecordsForEveryConsumer(t *testing.T) {
 	s := old.successor(dir)
 	s.ok("restore", dir)
 	s.billed("ground-1", 3, 3)
+	s.says(2, "give --refill after a rollback", "billing", "export", t.TempDir()) // as before the restore
 	s.says(0, "Delivered 3", "billing", "export", bills)
 	s.says(0, "Delivered 3", "billing", "export", archive, "--consumer", "archive")
-	s.says(2, "lacks its records 0 to 2", "billing", "export", late, "--consumer", "late")
-	s.says(0, "Delivered 3", "billing", "export", late, "--consumer", "late", "--refill")
+	s.says(0, "Delivered 3", "billing", "export", late, "--consumer", "late")
+}
+
+func TestABackupWithManyConsumersRestores(t *testing.T) {
+	t.Parallel()
+	old := start(t, "--planes", "0", "--replicas", "1")
+	old.provision(1)
+	api := old.client()
+	for _, home := range old.topology().GroundShards {
+		for i := range admin.MaxConsumers - 1 {
+			api.Consumer = fmt.Sprint("worker-", home, "-", i)
+			must(t, api.CommitLedger(t.Context(), home, 0))
+		}
+	}
+	bills := t.TempDir()
+	old.ok("billing", "export", bills)
+	before, dir := old.ok("billing", "consumers"), old.backUp()
+	s := old.successor(dir)
+	s.ok("restore", dir)
+	if after := s.ok("billing", "consumers"); after != before {
+		t.Errorf("the consumers were\n%s\nand are\n%s", before, after)
+	}
+	s.billed("ground-1", 3, 3)
+	s.says(0, "Delivered 3", "billing", "export", bills)
 }
 
 func TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt(t *testing.T) {

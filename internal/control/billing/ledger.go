@@ -126,6 +126,16 @@ func (l *Ledger) Commit(position uint64) error {
 	return nil
 }
 
+// Rewind returns the first position from that one on whose record is kept or is still to come, and moves the cursor back to it if it is past.
+func (l *Ledger) Rewind(position uint64) uint64 {
+	position = max(position, l.first)
+	for page := position / pageRecords; page < l.committed/pageRecords; page++ {
+		l.bytes += len(l.pages[page-l.first/pageRecords])
+	}
+	l.committed = min(l.committed, position)
+	return position
+}
+
 // Code writes or reads everything but the pages.
 func (l *Ledger) Code(c *wire.Codec) {
 	wire.Int(c, &l.first)

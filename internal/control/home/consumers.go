@@ -8,11 +8,8 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-const (
-	maxConsumers = 16
-	// maxForgotten names are refused a cursor. An older one would be a consumer again, which keeps records and loses none.
-	maxForgotten = 256
-)
+// maxForgotten names are refused a cursor. An older one would be a consumer again, which keeps records and loses none.
+const maxForgotten = 256
 
 // consumers returns the cursors of the ledger's consumers. Earlier releases had one, whose cursor is the ledger's own.
 func (s *State) consumers(kept billing.Page) []admin.Cursor {
@@ -29,7 +26,7 @@ func placeOf(cursors []admin.Cursor, consumer string) int {
 // ReadLedger returns a page of the shard's ledger, as one consumer sees it.
 func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.LedgerPage {
 	kept := ledger.Read(0, 0)
-	page := admin.LedgerPage{Committed: kept.Committed, End: kept.End, Cursors: s.consumers(kept)}
+	page := admin.LedgerPage{Committed: kept.Committed, End: kept.End, Cursors: s.consumers(kept), Forgotten: slices.Contains(s.desk.forgotten, r.Consumer)}
 	if i := placeOf(page.Cursors, r.Consumer); i >= 0 {
 		page.Known, page.Committed = !page.Cursors[i].Reserved, page.Cursors[i].Position
 	}
@@ -53,19 +50,22 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 	}
 	cursors, name := s.consumers(kept), cmp.Or(r.Consumer, admin.DefaultConsumer)
 	others := slices.DeleteFunc(slices.Clone(s.desk.forgotten), func(n string) bool { return n == name })
+	forgotten := len(others) < len(s.desk.forgotten)
 	switch i := placeOf(cursors, name); {
 	case r.Forget:
 		s.desk.forgotten = append(others[max(len(others)+1-maxForgotten, 0):], name)
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
+	case r.Revive:
+		s.desk.forgotten = others
 	case i >= 0:
 		cursors[i].Position, cursors[i].Reserved = max(cursors[i].Position, r.Position), cursors[i].Reserved && r.Reserve
-	case len(others) < len(s.desk.forgotten) && !r.Reserve:
-		return admin.Refusal{Reason: "this consumer has been forgotten; to begin it again give --take-over, or send a cursor with `reserve`"}
-	case len(cursors) == maxConsumers:
+	case forgotten && r.Reserve:
+	case forgotten:
+		return admin.Refusal{Reason: "this consumer has been forgotten; to begin it again give --take-over, or first send a cursor with `revive`"}
+	case len(cursors) == admin.MaxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:
-		s.desk.forgotten = others
-		cursors = append(cursors, admin.Cursor{Consumer: name, Position: max(r.Position, kept.Committed), Reserved: r.Reserve})
+		cursors = append(cursors, admin.Cursor{Consumer: name, Position: ledger.Rewind(r.Position), Reserved: r.Reserve})
 	}
 	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
 		return nil

@@ -88,8 +88,8 @@ func (s *server) ledgerRoutes() {
 	route(s, rule{role: access.Billing, audited: true}, http.MethodPut, "/v1/ledgers/{shard}/cursor", "commit-ledger", "Move a consumer's cursor forward; records that every consumer has passed are dropped",
 		func(ctx context.Context, in *cursorRequest) (*nothing, error) {
 			audit(ctx, in.Body)
-			if in.Body.Reserve && in.Body.Position != 0 {
-				return nil, huma.Error422UnprocessableEntity("reserve moves no cursor, so its position must be 0")
+			if (in.Body.Reserve || in.Body.Revive) && in.Body.Position != 0 || in.Body.Reserve && in.Body.Revive {
+				return nil, huma.Error422UnprocessableEntity("reserve and revive move no cursor, so give one of them, with the position 0")
 			}
 			t := s.node.Topology()
 			shard, err := in.ledger(t, in.Body.Ledger)
@@ -99,7 +99,7 @@ func (s *server) ledgerRoutes() {
 			if in.Body.Ledger == "" && t.Restore.Backup != "" { // the position may be one of its forerunner's ledger
 				return nil, huma.Error409Conflict(`this federation was restored, and its ledgers began anew; add the "ledger" of the page that the position is from`)
 			}
-			_, err = ask(ctx, s, shard, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve})
+			_, err = ask(ctx, s, shard, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve, Revive: in.Body.Revive})
 			return nil, err
 		})
 	route(s, changes, http.MethodDelete, "/v1/ledgers/{shard}/consumers/{consumer}", "forget-consumer", "Keep no more records for a consumer",

@@ -80,8 +80,8 @@ type Contents struct {
 	Deleted int `json:"deleted"`
 	// Serial is the highest that a home had given a session.
 	Serial uint64 `json:"serial"`
-	// Consumers are those that some ledger kept its records for.
-	Consumers []string `json:"consumers"`
+	// Consumers are those that each home shard kept its records for, by its name.
+	Consumers map[string][]string `json:"consumers_by_shard"`
 }
 
 type writer struct {
@@ -114,6 +114,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	w := &writer{
 		dir: dir, client: c, homePublicKey: t.HomeKey,
 		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
+		contents:   Contents{Consumers: map[string][]string{}},
 		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, missing: map[session.IMSI]bool{},
 	}
 	err = eachHome(ctx, t, w.home)
@@ -209,11 +210,11 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.contents.Records += records
+	var consumers []string
 	for _, cursor := range at.Cursors {
-		if !slices.Contains(w.contents.Consumers, cursor.Consumer) {
-			w.contents.Consumers = append(w.contents.Consumers, cursor.Consumer)
-		}
+		consumers = append(consumers, cursor.Consumer)
 	}
+	w.contents.Consumers[t.ShardName(home)] = consumers
 	return err
 }
 

@@ -173,9 +173,18 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 }
 
 // loadConsumers has the new ledgers keep their records for each old consumer, whichever runs first.
+// A shard that the backup does not have gets those that all its shards had.
 func (b *Backup) loadConsumers(ctx context.Context, c *client.Client) error {
+	common := slices.Clone(b.Consumers[b.Topology.ShardName(b.Topology.GroundShards[0])])
+	for _, consumers := range b.Consumers {
+		common = slices.DeleteFunc(common, func(name string) bool { return !slices.Contains(consumers, name) })
+	}
 	return eachHome(ctx, c.Topology(), func(ctx context.Context, home session.ShardID) error {
-		for _, consumer := range b.Consumers {
+		consumers, was := b.Consumers[c.Topology().ShardName(home)]
+		if !was {
+			consumers = common
+		}
+		for _, consumer := range consumers {
 			if err := c.ReserveLedger(ctx, home, consumer); err != nil {
 				return err
 			}

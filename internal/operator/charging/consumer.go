@@ -3,6 +3,7 @@ package charging
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,8 +16,12 @@ import (
 )
 
 // A store, which is a directory or a database, has a position in each ledger, and belongs to one consumer.
-// A ledger drops what the consumers that it knows of have passed. So each round first tells every
-// ledger of the consumers that have begun at another, and only then moves a cursor.
+//
+// Only a consumer's first round, or a take-over, chooses where a store begins. In any other ledger it begins at 0, so
+// it gets each record or names it, whatever the homes know. A store with no position is refused if a home lists its consumer.
+//
+// A ledger drops what the consumers that it lists have passed. So that a gap is rare, each round has it list
+// those of the other ledgers before it moves a cursor there. spec/consumers.pml is the model.
 
 // surveyLimit is how long a silent home delays the others' records.
 const surveyLimit = 2 * time.Second
@@ -43,30 +48,46 @@ func (c *Consumer) key(ledger string) string {
 	return ledger + "@" + c.Name
 }
 
+// store is where a consumer keeps its positions.
+type store interface {
+	// keys lists the positions.
+	keys(ctx context.Context) ([]string, error)
+	// start gives a store that has no position these: all of them, or none.
+	start(ctx context.Context, positions map[string]uint64) error
+}
+
 // round is one pass of a store over the ledgers.
 type round struct {
 	*Consumer
 	src   Source
 	store string // what messages call it
 
-	fresh bool // the store had no position
-	older bool // it has one in another federation's ledger, such as the one before a restore
-
-	mu    sync.Mutex
-	begun map[string]bool // the consumers that some ledger has had a cursor from
+	fresh  bool            // the store had no position
+	listed map[string]bool // the consumers of the ledgers that answered the survey
 }
 
-// run calls deliver for every ledger, for a store that has positions under those keys.
-func (c *Consumer) run(ctx context.Context, src Source, store string, keys []string, deliver func(*round, session.ShardID) (uint64, error)) (uint64, error) {
-	r, t := &round{Consumer: c, src: src, store: store, fresh: len(keys) == 0, begun: map[string]bool{}}, src.Topology()
-	for _, key := range keys {
-		ledger, owner, _ := strings.Cut(key, "@")
-		if owner = cmp.Or(owner, admin.DefaultConsumer); owner != c.name() {
-			return 0, fmt.Errorf("%s has the records of the consumer %s, and would leave %s without them; give --consumer %[2]s", store, owner, c.name())
-		}
-		r.older = r.older || !slices.ContainsFunc(t.GroundShards, func(home session.ShardID) bool { return t.LedgerName(home) == ledger })
+// run calls deliver for every ledger.
+func (c *Consumer) run(ctx context.Context, src Source, s store, called string, deliver func(*round, session.ShardID) (uint64, error)) (uint64, error) {
+	keys, err := s.keys(ctx)
+	if err != nil {
+		return 0, err
 	}
-	r.survey(ctx)
+	for _, key := range keys {
+		_, owner, _ := strings.Cut(key, "@")
+		if owner = cmp.Or(owner, admin.DefaultConsumer); owner != c.name() {
+			return 0, fmt.Errorf("%s has the records of the consumer %s, and would leave %s without them; give --consumer %[2]s", called, owner, c.name())
+		}
+	}
+	r := &round{Consumer: c, src: src, store: called, fresh: len(keys) == 0, listed: map[string]bool{}}
+	if cursors := r.survey(ctx); r.fresh && !r.listed[c.name()] {
+		positions := map[string]uint64{}
+		for _, ledger := range slices.Sorted(maps.Keys(cursors)) {
+			positions[c.key(ledger)] = r.takeUp(ledger, cursors[ledger])
+		}
+		if err := s.start(ctx, positions); err != nil {
+			return 0, err
+		}
+	}
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
 	if err == nil {
 		c.TakeOver, c.Refill = false, false
@@ -74,79 +95,107 @@ func (c *Consumer) run(ctx context.Context, src Source, store string, keys []str
 	return records, err
 }
 
-// survey learns the consumers. A store that is new, or takes over, also has the ledgers keep their records for it, before it has a position in any.
-func (r *round) survey(ctx context.Context) {
+// survey learns the consumers, and returns where this one would read on in each ledger that answers.
+func (r *round) survey(ctx context.Context) map[string]uint64 {
+	var mu sync.Mutex
+	cursors := map[string]uint64{}
 	_, _ = eachLedger(r.src, func(home session.ShardID) (uint64, error) { // a home that fails here gets a longer try, and is named, in the round itself
 		ctx, cancel := context.WithTimeout(ctx, surveyLimit)
 		defer cancel()
-		at, err := bounds(ctx, r.src, home)
-		r.mu.Lock()
+		at, err := r.look(ctx, home)
+		if err != nil {
+			return 0, err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		cursors[r.src.Topology().LedgerName(home)] = at.Committed
 		for _, cursor := range at.Cursors {
-			r.begun[cursor.Consumer] = r.begun[cursor.Consumer] || !cursor.Reserved
+			r.listed[cursor.Consumer] = true
 		}
-		r.mu.Unlock()
-		if err == nil && (r.fresh || r.TakeOver) && !lists(at, r.name()) {
-			err = r.src.ReserveLedger(ctx, home, r.name())
-		}
-		return 0, err
+		return 0, nil
 	})
+	return cursors
+}
+
+// look returns a ledger's bounds. For a store that is new, or takes over, it undoes a `billing forget`.
+func (r *round) look(ctx context.Context, home session.ShardID) (admin.LedgerPage, error) {
+	at, err := bounds(ctx, r.src, home)
+	if err == nil && at.Forgotten && (r.fresh || r.TakeOver) {
+		err = r.src.ReviveConsumer(ctx, home)
+	}
+	return at, err
 }
 
 func lists(at admin.LedgerPage, consumer string) bool {
 	return slices.ContainsFunc(at.Cursors, func(c admin.Cursor) bool { return c.Consumer == consumer })
 }
 
-// open returns a ledger's bounds, once it keeps its records for the other consumers.
+// open returns a ledger's bounds, once it lists the consumers of the others, unless those would leave this one no room.
 func (r *round) open(ctx context.Context, home session.ShardID) (admin.LedgerPage, error) {
-	at, err := bounds(ctx, r.src, home)
-	for _, other := range slices.Sorted(maps.Keys(r.begun)) {
-		if err == nil && r.begun[other] && other != r.name() && !lists(at, other) {
-			err = r.src.ReserveLedger(ctx, home, other)
+	at, err := r.look(ctx, home)
+	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(r.listed)), func(consumer string) bool { return lists(at, consumer) })
+	after := len(at.Cursors) + len(lacking)
+	if !lists(at, r.name()) && !r.listed[r.name()] {
+		after++
+	}
+	if err != nil || len(lacking) == 0 || after > admin.MaxConsumers {
+		return at, err
+	}
+	for _, consumer := range lacking {
+		if err := r.src.ReserveLedger(ctx, home, consumer); err != nil {
+			return at, err
 		}
 	}
-	return at, err
+	return bounds(ctx, r.src, home)
 }
 
-// begin returns the first position for a ledger that the store has none in.
-func (r *round) begin(ledger string, at admin.LedgerPage) (uint64, error) {
-	missed := at.Committed > 0 && (r.older || !r.fresh && !lists(at, r.name()))
+func (r *round) takeUp(ledger string, position uint64) uint64 {
+	if position > 0 {
+		r.Note(fmt.Sprintf("%s takes up %s at record %d; the earlier ones were exported before.", r.store, ledger, position))
+	}
+	return position
+}
+
+// begin returns the first position for a ledger that the store has none in, and fails unless it can go on from there.
+func (r *round) begin(ctx context.Context, home session.ShardID, at admin.LedgerPage) (uint64, error) {
+	elsewhere := r.listed[r.name()] || lists(at, r.name())
 	switch {
-	case r.Refill && (at.Known || missed):
-		return 0, nil
-	case r.TakeOver:
-	case at.Known:
+	case r.TakeOver || r.fresh && !elsewhere:
+		return r.takeUp(r.src.Topology().LedgerName(home), at.Committed), nil
+	case r.fresh && !r.Refill:
 		lacks := "has no position in it"
 		if at.Committed > 0 {
 			lacks = fmt.Sprintf("lacks its records 0 to %d", at.Committed-1)
 		}
 		return 0, fmt.Errorf("%s %s: either it was rolled back, or this consumer's records have so far gone somewhere else, which would never get those taken here; "+
 			"give --refill after a rollback, --consumer NAME to get a copy of each record, or --take-over to go on here instead", r.store, lacks)
-	case missed:
-		return 0, fmt.Errorf("%s lacks its records 0 to %d, which the home dropped before it knew of this consumer; "+
-			"give --refill to take them if it still can, or --take-over to go on without them", r.store, at.Committed-1)
 	}
-	if at.Committed > 0 {
-		r.Note(fmt.Sprintf("%s takes up %s at record %d; the earlier ones were exported before.", r.store, ledger, at.Committed))
-	}
-	return at.Committed, nil
+	return 0, r.checkGap(ctx, home, 0, at, "")
 }
 
-// checkGap fails if the store is behind the home's cursor, unless it is to be refilled and can be. entry is where it keeps that position.
+// checkGap fails if the store is behind the home's cursor, unless the home still has those records, and either they
+// have gone to no store of this consumer or this one is to be refilled. entry is where it keeps that position, if it does.
 func (r *round) checkGap(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage, entry string) error {
 	if position >= at.Committed {
 		return nil
+	}
+	if entry != "" {
+		entry = "delete " + entry + " and "
 	}
 	kept, err := r.src.RereadLedger(ctx, home, position, 1)
 	remedy := "if no other place has them, give --refill to take them again"
 	switch {
 	case err != nil:
 		return err
+	case kept.First == position && (r.Refill || !at.Known):
+		return nil
+	case !at.Known:
+		return errors.Join(fmt.Errorf("%s lacks its records %d to %d, which the home dropped while it did not know of this consumer; to go on without them, %sgive --take-over",
+			r.store, position, kept.First-1, entry), r.src.ReserveLedger(ctx, home, r.name())) // so that it drops no more
 	case kept.First != position:
 		remedy = fmt.Sprintf("the home keeps only those from %d on", kept.First)
-	case r.Refill:
-		return nil
 	}
-	return fmt.Errorf("%s lacks its records %d to %d: they went somewhere else, or %s was rolled back; %s; to go on without them, delete %s and give --take-over",
+	return fmt.Errorf("%s lacks its records %d to %d: they went somewhere else, or %s was rolled back; %s; to go on without them, %sgive --take-over",
 		r.store, position, at.Committed-1, r.store, remedy, entry)
 }
 

@@ -5,19 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/gofrs/flock"
 
 	"baton/internal/base/durable"
 	"baton/internal/model/session"
-	"baton/internal/protocol/admin"
 )
 
 const fileRecords = 1_000_000
@@ -70,11 +67,10 @@ func (f *Files) Close() error { return f.lock.Unlock() }
 
 // Deliver writes out what the ledgers hold now, and returns how many records it wrote.
 func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
-	keys, err := f.positions()
-	if err := errors.Join(err, f.release(src)); err != nil {
+	if err := f.release(src); err != nil {
 		return 0, err
 	}
-	return f.run(ctx, src, f.dir, keys, func(r *round, home session.ShardID) (written uint64, err error) {
+	return f.run(ctx, src, f, f.dir, func(r *round, home session.ShardID) (written uint64, err error) {
 		at, err := r.open(ctx, home) // before any cursor moves
 		if err != nil {
 			return 0, err
@@ -98,54 +94,6 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		}
 		return written, err
 	})
-}
-
-const positionPrefix = ".position-"
-
-func (f *Files) positionPath(ledger string) string {
-	return filepath.Join(f.dir, positionPrefix+f.key(ledger))
-}
-
-// positions returns the keys that the directory has a position under.
-func (f *Files) positions() (keys []string, err error) {
-	entries, err := os.ReadDir(f.dir)
-	for _, entry := range entries {
-		if key, ok := strings.CutPrefix(entry.Name(), positionPrefix); ok {
-			keys = append(keys, key)
-		}
-	}
-	return keys, err
-}
-
-func (f *Files) setPosition(ledger string, position uint64) error {
-	return durable.WriteFile(f.positionPath(ledger), fmt.Appendln(nil, position), 0o640)
-}
-
-// resume returns where the directory left off in a ledger, and fails unless it can go on from there.
-func (f *Files) resume(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (position uint64, err error) {
-	ledger := r.src.Topology().LedgerName(home)
-	path := f.positionPath(ledger)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if position, err = r.begin(ledger, at); err == nil {
-			err = r.checkGap(ctx, home, position, at, path)
-		}
-		if err != nil {
-			return 0, err
-		}
-		return position, f.setPosition(ledger, position)
-	}
-	if err != nil {
-		return 0, err
-	}
-	position, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-	switch {
-	case err != nil:
-		return 0, fmt.Errorf("%s is damaged: %w", path, err)
-	case position > at.Committed && (at.Known || position > at.End): // a consumer that was forgotten has no cursor to be back
-		return 0, fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, at.Committed)
-	}
-	return position, r.checkGap(ctx, home, position, at, path)
 }
 
 func (f *Files) hidden(name, state string) string { return filepath.Join(f.dir, "."+name+state) }
@@ -177,7 +125,7 @@ func (f *Files) pass(ctx context.Context, src Source, home session.ShardID, to u
 	if err := src.CommitLedger(ctx, home, to); err != nil {
 		return err
 	}
-	return f.setPosition(src.Topology().LedgerName(home), to)
+	return writePosition(f.positionPath(src.Topology().LedgerName(home)), to)
 }
 
 func (f *Files) show(name string) error {

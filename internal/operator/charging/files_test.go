@@ -58,6 +58,9 @@ func (l *ledger) step() error {
 
 func (l *ledger) ReadLedger(_ context.Context, _ session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
 	page := admin.LedgerPage{First: max(from, l.committed), Committed: l.committed, End: l.end, Known: l.known}
+	if l.known {
+		page.Cursors = []admin.Cursor{{Consumer: admin.DefaultConsumer, Position: l.committed}}
+	}
 	for p := page.First; p < l.end && len(page.Records) < limit; p++ {
 		page.Records = append(page.Records, admin.Charge{Served: session.CoreID(2).Shard(0), Usage: session.Usage{
 			IMSI: session.IMSI([]byte("001010000000001")), Session: 0xab, Epoch: 3, Address: 0x64400001, Kind: session.UsageMetered,
@@ -72,6 +75,8 @@ func (l *ledger) RereadLedger(ctx context.Context, home session.ShardID, from ui
 }
 
 func (l *ledger) ReserveLedger(context.Context, session.ShardID, string) error { return l.step() }
+
+func (l *ledger) ReviveConsumer(context.Context, session.ShardID) error { return l.step() }
 
 func (l *ledger) CommitLedger(_ context.Context, _ session.ShardID, position uint64) error {
 	if err := l.step(); err != nil {

@@ -19,6 +19,7 @@ type Source interface {
 	ReadLedger(ctx context.Context, home session.ShardID, from uint64, limit int) (admin.LedgerPage, error)
 	RereadLedger(ctx context.Context, home session.ShardID, from uint64, limit int) (admin.LedgerPage, error)
 	ReserveLedger(ctx context.Context, home session.ShardID, consumer string) error
+	ReviveConsumer(ctx context.Context, home session.ShardID) error
 	CommitLedger(ctx context.Context, home session.ShardID, position uint64) error
 }
 

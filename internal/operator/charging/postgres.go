@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,17 +136,28 @@ func (p *Postgres) Close() error {
 	return nil
 }
 
+func (p *Postgres) keys(ctx context.Context) (keys []string, err error) {
+	err = p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors)`).Scan(&keys)
+	})
+	return keys, err
+}
+
+func (p *Postgres) start(ctx context.Context, positions map[string]uint64) error {
+	return p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		for _, key := range slices.Sorted(maps.Keys(positions)) { // in one order, since two consumers may start together
+			if _, err := tx.Exec(ctx, `insert into charging_cursors values ($1, $2) on conflict (ledger) do nothing`, key, positions[key]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // Deliver stores what the ledgers hold now, and returns how many records it stored.
 func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	defer p.pool.Reset() // a connection that is kept may lead, by the next round, to a server that has gone without a word
-	var keys []string
-	err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors)`).Scan(&keys)
-	})
-	if err != nil {
-		return 0, err
-	}
-	return p.run(ctx, src, "the database", keys, func(r *round, home session.ShardID) (stored uint64, err error) {
+	return p.run(ctx, src, p, "the database", func(r *round, home session.ShardID) (stored uint64, err error) {
 		at, err := r.open(ctx, home)
 		if err != nil {
 			return 0, err
@@ -152,7 +165,7 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 		for {
 			var position, added uint64
 			err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-				position, added, err = store(ctx, tx, r, home, at)
+				position, added, err = storeSome(ctx, tx, r, home, at)
 				return err
 			})
 			if err != nil {
@@ -162,7 +175,7 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 				if err := src.CommitLedger(ctx, home, position); err != nil {
 					return stored, err
 				}
-				at.Committed, at.Known = max(at.Committed, position), true
+				at.Committed, at.Known = position, true
 			}
 			if position >= at.End {
 				return stored, nil
@@ -171,14 +184,13 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	})
 }
 
-// store locks a ledger's row, adds some of the records that follow its position, and moves that past them.
-func store(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, at admin.LedgerPage) (position, added uint64, err error) {
-	ledger := r.src.Topology().LedgerName(home)
-	key := r.key(ledger)
+// storeSome locks a ledger's row, adds some of the records that follow its position, and moves that past them.
+func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, at admin.LedgerPage) (position, added uint64, err error) {
+	key := r.key(r.src.Topology().LedgerName(home))
 	var begun bool
 	err = tx.QueryRow(ctx, `select exists (select from charging_cursors where ledger = $1)`, key).Scan(&begun)
 	if err == nil && !begun {
-		position, err = r.begin(ledger, at)
+		position, err = r.begin(ctx, home, at)
 	}
 	if err != nil {
 		return 0, 0, err

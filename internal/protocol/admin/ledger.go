@@ -6,7 +6,11 @@ import (
 )
 
 // A ledger has a durable cursor for each of its consumers, and drops a record once all have passed it.
-// A consumer exists from its first CommitLedger. Until then it reads from the oldest record kept.
+// A consumer exists from its first CommitLedger. Until then it reads from where the others have all come.
+// Its first cursor may lie behind that, as far as those records are still kept.
+
+// MaxConsumers is how many a ledger may have.
+const MaxConsumers = 16
 
 // DefaultConsumer is the one that a request means if it names none.
 const DefaultConsumer = "default"
@@ -26,6 +30,7 @@ type LedgerPage struct {
 	End       uint64 // the position that the next record will get
 	Records   []Charge
 	Known     bool // the consumer has committed a cursor
+	Forgotten bool // its cursors are refused
 	Cursors   []Cursor
 }
 
@@ -47,7 +52,8 @@ type CommitLedger struct {
 	Position uint64
 	Consumer string
 	Forget   bool // ends the consumer instead
-	Reserve  bool // only makes the consumer exist
+	Reserve  bool // only makes the consumer exist, unless it has been forgotten
+	Revive   bool // only undoes Forget, so that a cursor may begin it again
 }
 
 func (ReadLedger) answer() (a LedgerPage) { return a }
@@ -56,10 +62,11 @@ func (CommitLedger) answer() (a Done)     { return a }
 // Code implements wire.Coder. Earlier releases logged only the position.
 func (r *CommitLedger) Code(c *wire.Codec) {
 	wire.Int(c, &r.Position)
-	if r.Consumer != "" || r.Forget || r.Reserve || c.Reading() && c.More() {
+	if r.Consumer != "" || r.Forget || r.Reserve || r.Revive || c.Reading() && c.More() {
 		c.String(&r.Consumer)
 		c.Bool(&r.Forget)
 		c.Bool(&r.Reserve)
+		c.Bool(&r.Revive)
 	}
 }
 

@@ -73,6 +73,11 @@ func (c *Client) ReserveLedger(ctx context.Context, shard session.ShardID, consu
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: consumer, Reserve: true})
 }
 
+// ReviveConsumer has a home shard take the consumer's cursors again, after ForgetConsumer.
+func (c *Client) ReviveConsumer(ctx context.Context, shard session.ShardID) error {
+	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Revive: true})
+}
+
 func (c *Client) putCursor(ctx context.Context, shard session.ShardID, cursor model.Cursor) error {
 	t := c.Topology()
 	cursor.Ledger = t.LedgerName(shard)

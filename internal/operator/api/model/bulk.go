@@ -201,5 +201,6 @@ func (p *LedgerPage) Code(c *wire.Codec) {
 		wire.Int(c, &x.Served)
 	})
 	c.Bool(&p.Known)
+	c.Bool(&p.Forgotten)
 	batch(c, &p.Cursors, (*admin.Cursor).Code)
 }

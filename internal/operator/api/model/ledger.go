@@ -11,7 +11,8 @@ type Cursor struct {
 	Ledger   string `json:"ledger,omitempty" maxLength:"200" doc:"As the page that was stored names it. Required in a federation that was restored"`
 	Position uint64 `json:"position" doc:"The first position that the consumer has not stored"`
 	Consumer string `json:"consumer,omitempty" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" patternDescription:"up to 64 letters, digits, points and hyphens" doc:"Default: the one named default"`
-	Reserve  bool   `json:"reserve,omitempty" doc:"Move no cursor, but keep records for that consumer from now on. The position must be 0"`
+	Reserve  bool   `json:"reserve,omitempty" doc:"Move no cursor, but keep for that consumer all records that are still there, unless it has been forgotten. The position must be 0"`
+	Revive   bool   `json:"revive,omitempty" doc:"Move no cursor, but let a consumer that has been forgotten begin again. The position must be 0"`
 }
 
 // CheckServed fails if t cannot name a core that served one of the records. A file may lag behind a new plane.
