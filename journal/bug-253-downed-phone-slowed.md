@@ -8,9 +8,8 @@
 
 **Fix.** A phone that can take nothing acknowledges nothing, so its replica stops after 256 kB.
 
-Working that out showed a second fault in the fix of 163, which a model reviewing that fix also found with real processes, as fault 271. A fast download may have 8 MiB in flight, and one fade loses all of it. That was twice the replica's tolerance,
-and the excess took 100 s to work off. The tolerance now includes what may be in flight, and only 128 kB of an excess is remembered. The home's limit still bounds a liar.
+Working that out showed a second fault in the fix of 163: [bug 271](bug-271-a-fade-slows-a-fast-download.md).
 
 **Cost.** None.
 
-**Test.** `TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards` and `TestFadesInAFastDownloadSlowItForSecondsAtMost`.
+**Test.** `TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards`.
