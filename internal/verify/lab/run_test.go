@@ -5,13 +5,13 @@ package lab_test
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -143,9 +143,7 @@ func TestANodeThatEndsByItselfFailsTheRun(t *testing.T) {
 
 func TestHostsShareARunAndOneIsReplacedInMidStorm(t *testing.T) {
 	t.Parallel()
-	net := "127." + strconv.Itoa(1+rand.N(250)) + "." + strconv.Itoa(rand.N(250))
-	hosts := strings.ReplaceAll("N.1=phones,N.2=nodes,N.3=nodes,N.4=nodes,N.5=phones", "N", net)
-	port := strconv.Itoa(10000 + rand.N(6000))
+	hosts, port := manyHosts("phones", "nodes", "nodes", "nodes", "phones")
 	host := func(i int) *labRun {
 		return start(t, "hosts.yaml", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i))
 	}
@@ -166,8 +164,7 @@ func TestHostsShareARunAndOneIsReplacedInMidStorm(t *testing.T) {
 
 func TestEachHostStartsTheNextRunAsSoonAsItsLastHasEnded(t *testing.T) {
 	t.Parallel()
-	hosts := fmt.Sprintf("127.%[1]d.%[2]d.1=phones,127.%[1]d.%[2]d.2=phones,127.%[1]d.%[2]d.3=nodes,127.%[1]d.%[2]d.4=nodes", 1+rand.N(250), rand.N(250))
-	port := strconv.Itoa(10000 + rand.N(6000))
+	hosts, port := manyHosts("phones", "phones", "nodes", "nodes")
 	host := func(i int) *labRun {
 		return start(t, "tiny.yaml", "--set", "sizing.crowd_phones=20", "--set", "phones.few.data=50%", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i))
 	}
@@ -190,6 +187,18 @@ func TestEachHostStartsTheNextRunAsSoonAsItsLastHasEnded(t *testing.T) {
 			t.Errorf("usage is %+v", report.Usage)
 		}
 	}
+}
+
+var sharedRuns atomic.Int32
+
+// manyHosts returns --hosts and --port for hosts with these roles. The first host listens
+// on all addresses, so each run has ports of its own, below those of runs on one machine.
+func manyHosts(roles ...string) (hosts, port string) {
+	run := (os.Getpid()*7 + int(sharedRuns.Add(1))) % 150
+	for i, role := range roles {
+		roles[i] = fmt.Sprintf("127.%d.0.%d=%s", 1+run, 1+i, role)
+	}
+	return strings.Join(roles, ","), strconv.Itoa(10000 + 40*run)
 }
 
 // await waits until the run has printed some text.

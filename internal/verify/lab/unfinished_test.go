@@ -3,7 +3,6 @@
 package lab_test
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,8 +21,7 @@ func TestAFaultThatNeverStrikesFailsTheRun(t *testing.T) {
 
 func TestACrashOutlastsItsHost(t *testing.T) {
 	t.Parallel()
-	net := "127." + strconv.Itoa(1+rand.N(250)) + "." + strconv.Itoa(rand.N(250))
-	hosts, port := strings.ReplaceAll("N.1=phones,N.2=nodes,N.3=nodes,N.4=nodes", "N", net), strconv.Itoa(10000+rand.N(6000))
+	hosts, port := manyHosts("phones", "nodes", "nodes", "nodes")
 	host := func(i int) *labRun {
 		return start(t, "tiny.yaml", "--set", "federation.replicas=3", "--set", "run_for=8s", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i))
 	}
