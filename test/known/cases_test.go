@@ -37,7 +37,3 @@ func TestKnownStrangersTakeNoVoiceFromAnAnsweredCall(t *testing.T) {
 func TestKnownAPrepaidCallIsBackAtOnceAfterAFade(t *testing.T) {
 	known.Bug(t, 268, playCase(t, "268-prepaid-call-late-after-a-fade"))
 }
-
-func TestKnownAHomeWorksAfterItsLossIsAccepted(t *testing.T) {
-	known.Bug(t, 269, playCase(t, "269-accept-loss-leaves-streams-stuck"))
-}

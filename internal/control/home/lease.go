@@ -108,7 +108,7 @@ func (l *Leader) Fed(holder session.ShardID, next stream.Position) {
 // hung reports whether a holder that asks for a renewal has taken none of its feed for a whole lease.
 // It cannot use the renewal, which would only keep its sessions from other cores for ever.
 func (c *leaseClock) hung(now mono.Time, a *peer.LeaseAnswer) bool {
-	if max(c.fed, a.FeedFirst) >= a.FeedEnd {
+	if max(c.fed, a.Witness[stream.Feed]) >= a.FeedEnd {
 		c.unfedSince = 0
 		return false
 	}
@@ -130,10 +130,10 @@ func (l *Leader) clock(shard session.ShardID) *leaseClock {
 // Renew answers a request for a lease. The caller must hold a quorum.
 func (l *Leader) Renew(now mono.Time, from session.NodeID, r *peer.LeaseRequest) {
 	shard := from.Shard()
-	end, kept := l.state.streams.End(feedKey(shard)), l.state.streams.Kept(feedKey(shard))
 	answer := &peer.LeaseAnswer{
 		Boot: r.Boot, AskedAt: r.AskedAt, Echo: peer.Echo{Term: l.term, At: now},
-		Length: min(l.lengths.wanted, l.lengths.proposed, l.state.longestLease), FeedFirst: end - stream.Position(kept), FeedEnd: end,
+		Length:  min(l.lengths.wanted, l.lengths.proposed, l.state.longestLease),
+		FeedEnd: l.state.streams.End(feedKey(shard)), Witness: l.state.streams.Witness(stream.Home, shard),
 	}
 	if age := now.Sub(r.Echo.At); r.Echo.Term == l.term && age >= 0 && age <= echoWindow && !l.clock(shard).hung(now, answer) {
 		c, h := l.clock(shard), l.state.holderOf[shard]

@@ -24,6 +24,7 @@ type Leases struct {
 	boot     uint64
 	post     peer.Post
 	fed      func(home session.ShardID) stream.Position
+	witness  func(home session.ShardID) (w stream.Witness, inStep bool)
 	extended func(home session.ShardID, until mono.Time)
 
 	siblings []session.NodeID
@@ -47,10 +48,10 @@ type lease struct {
 }
 
 // NewLeases returns no leases. fed gives how much of a home's feed this replica
-// has applied, and extended is told whenever a lease is renewed, perhaps for a shorter time.
+// has applied, witness what it can show the home, and extended is told whenever a lease is renewed, perhaps for a shorter time.
 func NewLeases(boot uint64, post peer.Post,
-	fed func(session.ShardID) stream.Position, extended func(session.ShardID, mono.Time)) *Leases {
-	return &Leases{boot: boot, post: post, fed: fed, extended: extended, byHome: map[session.ShardID]*lease{}}
+	fed func(session.ShardID) stream.Position, witness func(session.ShardID) (stream.Witness, bool), extended func(session.ShardID, mono.Time)) *Leases {
+	return &Leases{boot: boot, post: post, fed: fed, witness: witness, extended: extended, byHome: map[session.ShardID]*lease{}}
 }
 
 // Want keeps a lease from a home shard from now on.
@@ -63,8 +64,8 @@ func (ls *Leases) Want(home session.ShardID) {
 
 // ask asks for nothing that this replica could never use, so that the home frees the sessions that it had here.
 func (ls *Leases) ask(now mono.Time, l *lease) {
-	if !ls.missesFeed(l) {
-		ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo})
+	if w, inStep := ls.witness(l.home); inStep && !ls.missesFeed(l) {
+		ls.post.ToLeader(l.home, &peer.LeaseRequest{Boot: ls.boot, AskedAt: now, Echo: l.echo, Witness: w})
 	}
 }
 
@@ -96,7 +97,7 @@ func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswe
 	if l == nil || a.Boot != ls.boot || a.AskedAt > now || a.AskedAt < l.echoAt {
 		return
 	}
-	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.FeedFirst
+	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.Witness[stream.Feed]
 	switch {
 	case a.Renewed:
 		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], *a)

@@ -66,6 +66,7 @@ func newCore(t *testing.T, feed ...peer.FeedEntry) *core {
 	c := &core{t: t, now: mono.Time(time.Hour)}
 	c.State = New(federationtest.Plane, &stream.Set{}, c)
 	c.leases = NewLeases(1, c, func(session.ShardID) stream.Position { return c.fed },
+		func(session.ShardID) (stream.Witness, bool) { return stream.Witness{}, true },
 		func(_ session.ShardID, until mono.Time) { c.leaseUntil = until })
 	c.leases.Want(homeShard)
 	c.renew()

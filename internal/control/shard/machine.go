@@ -31,6 +31,7 @@ var commands = wire.NewUnion(
 	&home.Retired{},
 	&serving.Reckon{}, &home.AllReckoned{}, &home.Elapsed{}, &home.ReckonCores{},
 	&pass{},
+	&outOfStep{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -64,6 +65,8 @@ type machine struct {
 	serving *serving.State
 	answers answers
 	keyed   keyedAnswers
+
+	outOfStep []session.ShardID // see witness.go
 
 	rules      rules
 	gobAnswers gobAnswers
@@ -160,6 +163,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *pass:
 		m.streams.Pass(c.home, c.before)
+	case *outOfStep:
+		m.fallOutOfStep(c.peer)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:
@@ -328,6 +333,7 @@ func (m *machine) code(c *wire.Codec) {
 	m.gobAnswers.code(c)
 	if c.Since(3) {
 		m.keyed.code(c)
+		wire.List(c, &m.outOfStep, func(peer *session.ShardID, c *wire.Codec) { wire.Int(c, peer) })
 	}
 	if m.home != nil {
 		m.home.Code(c)

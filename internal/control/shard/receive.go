@@ -112,7 +112,9 @@ func (s *Shard) take(from session.NodeID, message wire.Coder, mayPassOn bool) {
 func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	switch m := message.(type) {
 	case *peer.LeaseAnswer:
-		s.leases.Answer(s.now, from.Shard(), m)
+		if s.bearsOut(stream.Holder, from.Shard(), m.Witness) {
+			s.leases.Answer(s.now, from.Shard(), m)
+		}
 	case *peer.ShareRequest:
 		s.leases.Share(s.now, from, m)
 	case *peer.SharedLease:
@@ -155,7 +157,7 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 	case *stream.Ack:
 		l.acknowledged(from.Shard(), m)
 	case *peer.LeaseRequest:
-		if s.status.Quorum {
+		if s.status.Quorum && s.bearsOut(stream.Home, from.Shard(), m.Witness) {
 			l.home.Renew(s.now, from, m)
 		}
 	case *peer.ReadyRequest:

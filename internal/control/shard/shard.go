@@ -109,7 +109,7 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 	s := &Shard{calls: callReports{}, gatewayFiles: gatewayFiles{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.boot, s.status.Leader = s.random.Uint64(), -1
 	s.post = newPost(s)
-	s.leases = serving.NewLeases(s.boot, &s.post, s.fed, cfg.Edge.SetLease)
+	s.leases = serving.NewLeases(s.boot, &s.post, s.fed, s.witness, cfg.Edge.SetLease)
 	s.machine = s.newMachine()
 	var err error
 	s.replica, err = replica.New(now, replica.Config{
@@ -221,7 +221,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
 		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect,
-		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten(),
+		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten() || !s.ground && len(m.outOfStep) > 0,
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
 			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
@@ -259,6 +259,9 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 	}
 	if s.status.Stalled != "" {
 		warn(admin.ShardStalled, "%s", s.status.Stalled)
+	}
+	if text := s.lossWarning(); s.lead != nil && s.ground && text != "" {
+		warn("state_lost", "%s", text)
 	}
 	if s.lead != nil && s.lead.unreadable != "" {
 		warn("stream_unreadable", "%s", s.lead.unreadable)

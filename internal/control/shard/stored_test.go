@@ -47,7 +47,7 @@ func withoutReplica(cfg Config) *Shard {
 	cfg.Edge = void{}
 	s := &Shard{cfg: cfg, ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.post = newPost(s)
-	s.leases = serving.NewLeases(1, &s.post, s.fed, s.cfg.Edge.SetLease)
+	s.leases = serving.NewLeases(1, &s.post, s.fed, s.witness, s.cfg.Edge.SetLease)
 	s.machine = s.newMachine()
 	return s
 }

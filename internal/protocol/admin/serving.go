@@ -39,7 +39,7 @@ type NodeStatus struct {
 	ReplicasUp       []bool            `json:"replicas_up"`                 // by replica index, as this node hears them
 	Doubtful         bool              `json:"-"`                           // a node that it does not hear may only have stalled
 	VotedOut         []int             `json:"voted_out,omitempty"`         // replicas that the rest do without, so that one of those may restart
-	Forgotten        bool              `json:"forgotten,omitempty"`         // its shard has lost what a home had fed it, and can never serve that home again
+	Forgotten        bool              `json:"forgotten,omitempty"`         // its shard has lost what a home had fed it or taken from it, and can never serve that home again
 	DisksStuck       []int             `json:"disks_stuck,omitempty"`       // replicas whose disks have finished no write for 3 s; see Unsound
 	FollowerWarnings []FollowerWarning `json:"follower_warnings,omitempty"` // as a leader, if it was asked within the last 5 s too
 	Behind           []int             `json:"behind,omitempty"`            // as a leader: followers that are recovering, or too far behind to forward

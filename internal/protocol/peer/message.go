@@ -21,17 +21,18 @@ type LeaseRequest struct {
 	Boot    uint64    // tells this life of the process from its others
 	AskedAt mono.Time // on the holder's clock
 	Echo    Echo      // of the last answer
+	Witness stream.Witness
 }
 
 // LeaseAnswer renews a lease, or only supplies something to echo.
 type LeaseAnswer struct {
-	Boot      uint64
-	AskedAt   mono.Time
-	Echo      Echo
-	Renewed   bool
-	Length    time.Duration   // of the renewal, from AskedAt
-	FeedEnd   stream.Position // the renewal counts once the feed is applied up to here
-	FeedFirst stream.Position // the holder has acknowledged the feed up to here, and the home has dropped that
+	Boot    uint64
+	AskedAt mono.Time
+	Echo    Echo
+	Renewed bool
+	Length  time.Duration   // of the renewal, from AskedAt
+	FeedEnd stream.Position // the renewal counts once the feed is applied up to here
+	Witness stream.Witness
 }
 
 // ReadyRequest asks a target whether it could serve these grants now.
@@ -84,6 +85,7 @@ func (m *LeaseRequest) Code(c *wire.Codec) {
 	wire.Int(c, &m.Boot)
 	wire.Int(c, &m.AskedAt)
 	m.Echo.Code(c)
+	m.Witness.Code(c)
 }
 
 // Code implements wire.Coder.
@@ -94,7 +96,7 @@ func (m *LeaseAnswer) Code(c *wire.Codec) {
 	c.Bool(&m.Renewed)
 	wire.Int(c, &m.Length)
 	wire.Int(c, &m.FeedEnd)
-	wire.Int(c, &m.FeedFirst)
+	m.Witness.Code(c)
 }
 
 // Code implements wire.Coder.
