@@ -13,7 +13,22 @@ not taken for its end. The margins start above the highest of any forerunner, si
 
 **Tried or weighed, and left.** `restore` could leave its note in the backup, which both restores share. Backups are often read-only, and copied.
 
-**Cost.** Making a successor anew with the same pool needs its note deleted; the refusal names it. With nothing left but
-`secrets/` and a backup from before the earlier restore, nothing can know of that restore.
+**Cost.** Making a successor anew with the same pool needs its note deleted; the refusal names it.
 
-**Test.** `TestNoRestoreTakesAnAddressOfAnyForerunner` and `TestANodeThatMovedAfterTheBackupIsLookedFor`, in internal/operator/backup. `TestARestoreWithOnlyTheKeysTakesNoAddressOfAnEarlierOne` shows what is left.
+**Test.** `TestNoRestoreTakesAnAddressOfAnyForerunner` and `TestANodeThatMovedAfterTheBackupIsLookedFor`, in internal/operator/backup.
+
+## With only the keys
+
+**How it showed.** With nothing left but `secrets/` and a backup from before an earlier restore, `init` took that restore's pool again.
+
+**Cause.** A first and a second restore then have the same inputs, so nothing can tell them apart, and `init` assumed the first.
+
+**Fix.** It assumes the second. Without a `federation.yaml` beside the keys, every pool counts as held until the lease plus 30 minutes after `--stopped-at`.
+`--pool-never-used` is the operator's word that the new one is not, and does not outweigh a file that says otherwise.
+
+**Tried or weighed, and left.** Each restore could begin at an offset in the pool that the time gives. Two of them would then collide less often, but surely once
+the pool is half used.
+
+**Cost.** Such a restore needs one more flag, or waits 31 minutes. A whole directory that is an old copy still passes for that of the last federation.
+
+**Test.** `TestARestoreWithOnlyTheKeysTakesNoAddressOfAnEarlierOne`.

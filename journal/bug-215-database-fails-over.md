@@ -18,3 +18,17 @@ elsewhere.
 
 **Test.** `TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled` in test/operator, and `TestCursorReadsEachRecordOnceAndFreesPages` in
 internal/control/billing.
+
+## A longer gap (open)
+
+A store that is rolled back by more than 262,144 records of one ledger cannot be refilled. No rule at the home closes that. It has finite room, so it must drop a
+record in the end, on some word of the store. A store that is then put back to before that word has lost the record, whatever the word was.
+
+| a later word | still loses |
+|---|---|
+| Wait until the replication slots have passed the commit. They list standbys that are disconnected too. | A database that is restored from a dump, one whose standbys have no slots, and every directory. A slot that is abandoned would fill the ledgers, and then refuse usage. |
+| Keep exported records until the ledger's 1 GiB is needed | The same, after 20 million records. Every replica would always have the 1.5 GB of [bug 219](bug-219-backlog-in-memory.md). |
+
+The gap is never silent. A second consumer, such as an `export` beside the `load`, keeps a copy for any length of time.
+
+**Test.** `TestAStoreThatLosesManyRecordsCanBeRefilled`, marked as a known bug.

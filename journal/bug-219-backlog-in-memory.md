@@ -13,4 +13,9 @@ is full. A plane with 600,000 records in its outbox had about 130 MB more. The s
 pages would only move the limit. Full pages never change, so they could live on disk alone; but snapshots, their transfer and recovery all take state as chunks
 in memory, and that change was not attempted.
 
+**A second attempt.** Full pages were compressed with deflate, on records of a million subscribers. A record went from 46.6 bytes to 24.4, for 3.7 ms a page in
+the loop that applies the log, or to 23.1 for 26 ms. So the growth halves and still has no bound below the ledger's, and it was left out. Mapping full pages from
+a file would leave the snapshots' code as it is, but would put records on the disk unsealed, and a page cannot be unmapped while a snapshot or a transfer may
+still read it. What remains is a snapshot whose chunks are read from the disk on demand: in the store, in transfers and in recovery. That is possible, and not built.
+
 **Test.** `TestABacklogOfRecordsTakesNoMoreMemoryAsItGrows`, marked as a known bug. To measure it, submit records with no consumer running, and read the home's RssAnon.

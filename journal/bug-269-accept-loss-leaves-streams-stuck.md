@@ -1,6 +1,6 @@
 # Bug 269: after `--accept-loss` the streams were out of step, and `status` said that all was well
 
-**Found by.** A model that reviewed the fixes to replication.
+**Found by.** A model that reviewed the fixes to billing and backups.
 
 **How it showed.** One replica of a home was away during some changes, and the other two lost their disks. After `--accept-loss` no phone could attach, usage
 stayed at the plane, and a confirmed bar did not reach it. `status` said "All is well."

@@ -28,6 +28,7 @@ type initOptions struct {
 	from, sky                     string
 	ground                        *groundFiles
 	fromBackup, keysFrom, stopped string
+	poolUnused                    bool
 }
 
 func initCommand() *cobra.Command {
@@ -61,6 +62,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&o.fromBackup, "from-backup", "", "make the successor of the federation that this backup was taken from")
 	flags.StringVar(&o.keysFrom, "keys-from", "", "with --from-backup: the directory of the federation that ran last, with its secrets/home.key and secrets/backup.key")
 	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
+	flags.BoolVar(&o.poolUnused, "pool-never-used", false, "with --keys-from a directory that has only secrets/: no earlier restore has had these addresses")
 	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
 	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "cells", "stations", "host"} {
 		cmd.MarkFlagsMutuallyExclusive(shape, "from")
@@ -148,7 +150,7 @@ func (o *initOptions) fresh(cmd *cobra.Command) (federation.File, error) {
 
 // succeed makes f the successor of the backup's federation.
 func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.HomeKeys, f *federation.File) (err error) {
-	if err := cmp.Or(b.CheckBackupKey(keys.Backup), b.Recall(o.keysFrom), b.CheckStopped(cmd.Context())); err != nil {
+	if err := cmp.Or(b.CheckBackupKey(keys.Backup), b.Recall(o.keysFrom, o.poolUnused), b.CheckStopped(cmd.Context())); err != nil {
 		return err
 	}
 	now := time.Now()

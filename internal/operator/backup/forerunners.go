@@ -24,8 +24,11 @@ type forerunner struct {
 }
 
 // Recall adds what the directory that has the backup's keys knows of the federations that served its SIMs.
-func (b *Backup) Recall(keysDir string) error {
+// poolUnused is the operator's word that none of them had the new pools, which is needed if the directory has only the keys.
+func (b *Backup) Recall(keysDir string, poolUnused bool) error {
 	paths := []string{filepath.Join(keysDir, federation.FileName)}
+	_, err := os.Stat(paths[0])
+	b.anyPoolHeld = err != nil && !poolUnused
 	entries, err := os.ReadDir(filepath.Join(keysDir, successorsDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

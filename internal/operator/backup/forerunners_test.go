@@ -20,6 +20,8 @@ type lineage struct {
 	t    *testing.T
 	keys deploy.HomeKeys
 	now  time.Time
+
+	poolUnused bool
 }
 
 func (l *lineage) file(pool string) federation.File {
@@ -50,7 +52,7 @@ func (l *lineage) backUp(dir string) Backup {
 // restore does what `baton init --from-backup` does, a minute after the last.
 func (l *lineage) restore(b Backup, keysDir, pool string, stoppedAgo time.Duration) (dir string, err error) {
 	l.now = l.now.Add(time.Minute)
-	must(l.t, b.Recall(keysDir))
+	must(l.t, b.Recall(keysDir, l.poolUnused))
 	f := l.file(pool)
 	if err := b.Successor(&f, l.keys.Home, l.now.Add(-stoppedAgo), l.now); err != nil {
 		return "", err
@@ -61,7 +63,7 @@ func (l *lineage) restore(b Backup, keysDir, pool string, stoppedAgo time.Durati
 
 func TestNoRestoreTakesAnAddressOfAnyForerunner(t *testing.T) {
 	const firstPool, secondPool, thirdPool = "100.64.0.0/16", "10.64.0.0/16", "10.65.0.0/16"
-	l := &lineage{t, deploy.NewHomeKeys(), time.Now()}
+	l := &lineage{t: t, keys: deploy.NewHomeKeys(), now: time.Now()}
 	first := l.create(l.file(firstPool))
 	ofFirst := l.backUp(first)
 	second, err := l.restore(ofFirst, first, secondPool, 0)
@@ -92,8 +94,29 @@ func TestNoRestoreTakesAnAddressOfAnyForerunner(t *testing.T) {
 	}
 }
 
+func TestARestoreWithOnlyTheKeysTakesNoAddressOfAnEarlierOne(t *testing.T) {
+	const firstPool, pool = "100.64.0.0/16", "10.64.0.0/16"
+	l := &lineage{t: t, keys: deploy.NewHomeKeys(), now: time.Now()}
+	first := l.create(l.file(firstPool))
+	b := l.backUp(first)
+	_, err := l.restore(b, first, pool, 0)
+	must(t, err)
+	if _, err := l.restore(b, t.TempDir(), pool, 0); err == nil || !strings.Contains(err.Error(), "--pool-never-used") {
+		t.Errorf("two restores, a minute apart, with the same addresses: %v", err)
+	}
+	l.poolUnused = true
+	_, err = l.restore(b, t.TempDir(), "10.65.0.0/16", 0)
+	must(t, err)
+	if _, err := l.restore(b, t.TempDir(), firstPool, 0); err == nil {
+		t.Error("the operator's word outweighs the backup's own file")
+	}
+	l.poolUnused, l.now = false, l.now.Add(time.Hour)
+	_, err = l.restore(b, t.TempDir(), pool, 32*time.Minute)
+	must(t, err)
+}
+
 func TestMarginsRiseWhicheverBackupIsRestoredNext(t *testing.T) {
-	l := &lineage{t, deploy.NewHomeKeys(), time.Now()}
+	l := &lineage{t: t, keys: deploy.NewHomeKeys(), now: time.Now()}
 	first := l.create(l.file("100.64.0.0/16"))
 	b, last := l.backUp(first), first
 	for i, again := range []bool{true, false, true, true} {
@@ -111,7 +134,7 @@ func TestMarginsRiseWhicheverBackupIsRestoredNext(t *testing.T) {
 }
 
 func TestANodeThatMovedAfterTheBackupIsLookedFor(t *testing.T) {
-	l := &lineage{t, deploy.NewHomeKeys(), time.Now()}
+	l := &lineage{t: t, keys: deploy.NewHomeKeys(), now: time.Now()}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer func() { must(t, listener.Close()) }()
@@ -123,7 +146,7 @@ func TestANodeThatMovedAfterTheBackupIsLookedFor(t *testing.T) {
 	b, moved := l.backUp(dir), l.load(dir).File
 	moved.Cores[0].Shards[0].Nodes[0].API = listener.Addr().String()
 	must(t, moved.Save(filepath.Join(dir, federation.FileName)))
-	must(t, b.Recall(dir))
+	must(t, b.Recall(dir, false))
 	if err := b.CheckStopped(t.Context()); err == nil || !strings.Contains(err.Error(), "still listens at "+listener.Addr().String()) {
 		t.Errorf("got %v", err)
 	}

@@ -28,6 +28,8 @@ type Backup struct {
 	dir      string
 	homeKey  [32]byte
 	recalled []forerunner
+	// anyPoolHeld says that a federation of which there is no word may have run since the backup.
+	anyPoolHeld bool
 }
 
 // Keys open a backup.

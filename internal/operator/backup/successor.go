@@ -56,6 +56,10 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		lost = max(lost, was.Restore.LostSeconds+uint64(since.Seconds()))
 		made = slices.MaxFunc([]time.Time{made, was.Made().Add(time.Second)}, time.Time.Compare)
 	}
+	if free := stopped.Add(old.Lease + session.AddressLifetime); b.anyPoolHeld && now.Before(free) {
+		return fmt.Errorf("--keys-from has no %s, so an earlier restore cannot be ruled out, whose phones may hold addresses of any pool until %s; "+
+			"wait until then, or give a --pool that no federation of these SIMs has had, with --pool-never-used", federation.FileName, free.Add(time.Second).UTC().Format(time.RFC3339))
+	}
 	if lost > model.MaxLostSeconds {
 		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
 	}
