@@ -13,3 +13,17 @@
 **Cost.** A revocation asks the shard's other nodes first, for up to 2 s. Moves by hand still have none of `apply`'s checks: one beside a dead node, or two in a row, stop the shard.
 
 **Test.** `TestARevocationStopsNoShardUnasked`, `TestRunningProcessesLeaveSomeEditsToApply`.
+
+## The rest: edits in place
+
+**How it showed.** Two edits in a row, or one beside a dead node, still stopped a shard. So did raising every `incarnation`. An edit could also retire a route's last gateway node.
+
+**Fix.** An edit by hand takes nothing that runs out of service. A node does not adopt its own move, nor a peer's until that has been silent for 2 s; it looks again each second, so the node may be stopped before or after the edit.
+Every process counts a shard's moves from the start of the revision, and adopts a minority. Moving a gateway node, taking addresses from one, and an address in a pool wait for `baton apply`.
+A plain `apply` now asks the planes for their file too. The ground nodes take a plane's move at once, so it would have seen nothing to check.
+
+**Other ways.** Adopting no edit at all is simplest, but `baton sky set` and the way out of two lost sites both rest on it. Having every process judge by whom it hears fails for phones, and for planes that have no link to each other.
+
+**Cost.** A move by hand is adopted 2 s later. A second one in the same shard, and retiring a gateway node, need `baton apply`. Sites are still taken as written, since a label stops nothing and `status` warns of the risk.
+
+**Test.** `TestAnEditInPlaceTakesNoRunningNodeFromItsShard`, `TestEditsByHandInARowDoNotMoveAWholeShard`, `TestRunningProcessesLeaveSomeEditsToApply`.

@@ -38,7 +38,8 @@ type follower struct {
 
 	member     bool // the disk has been part of its shard
 	remembered *federation.Topology
-	dismissal  error // why the process must stop
+	dismissal  error     // why the process must stop
+	heardAt    time.Time // a peer that an edit by hand would move, or else when that edit was first seen
 }
 
 // offer is a file that did not come by the node's own machine.
@@ -118,11 +119,42 @@ func (f *follower) adopt(t *federation.Topology) error {
 	if err := t.Succeeds(f.node.Topology()); err != nil {
 		return err
 	}
-	f.dismissal = f.checkPlace(t)
+	if t.EditedByHand(f.node.Topology()) {
+		if err := f.checkMovedAreDown(t); err != nil {
+			return err
+		}
+	}
+	f.heardAt, f.dismissal = time.Time{}, f.checkPlace(t)
 	if f.dismissal != nil {
 		return f.remember(t)
 	}
 	return f.node.SetTopology(t)
+}
+
+// downAfter is how long a peer must be silent to count as stopped, and not as stalled.
+const downAfter = 2 * time.Second
+
+// checkMovedAreDown fails if an edit by hand would take a running node out of this node's shard, which may not be able to spare it.
+func (f *follower) checkMovedAreDown(t *federation.Topology) error {
+	if f.checkPlace(t) != nil {
+		return fmt.Errorf("%s %w", t.NodeName(f.self), federation.ErrStillRuns)
+	}
+	var moved session.NodeID
+	for r := range t.Replicas(f.self.Shard()) {
+		id := f.self.Shard().Node(r)
+		if id == f.self || !t.Displaces(f.node.Topology(), id) {
+			continue
+		}
+		status := f.node.Status()
+		if moved = id; f.heardAt.IsZero() || status.Hears(id) {
+			f.heardAt = time.Now()
+			break
+		}
+	}
+	if moved != 0 && time.Since(f.heardAt) < downAfter {
+		return fmt.Errorf("%s %w", t.NodeName(moved), federation.ErrStillRuns)
+	}
+	return nil
 }
 
 // checkPlace fails if the peers that go by t would no longer talk to this process.

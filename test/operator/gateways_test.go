@@ -203,4 +203,12 @@ func TestGatewayNodesShareARouteAndComeAndGoUnderCalls(t *testing.T) {
 	})
 	s.allIsWell()
 	s.says(2, "no gateway node would be left", "apply", s.wish(func(f *federation.File) { (*gatewayNodes(f))[0].Retire = true }))
+	e.during("a new one takes the place of the dead one", frameEvery, func() {
+		s.says(0, "Add the gateway node gateway.0.1", "apply", s.wish(func(f *federation.File) {
+			(*gatewayNodes(f))[1] = federation.Node{Address: onPort(freePorts(t)).Address}
+		}))
+		e.run(1, namespaces[1])
+		e.carrying(0, 1)
+	})
+	s.allIsWell()
 }

@@ -164,3 +164,16 @@ func TestADeadGatewayIsReported(t *testing.T) {
 	s.street(1)
 	s.allIsWell()
 }
+
+func TestAnEditInPlaceTakesNoRunningNodeFromItsShard(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1")
+	s.kill("plane-1.0.0")
+	s.statusShows("plane-1.0.0 is down, and has been voted out")
+	moved := onPort(freePorts(t))
+	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[1].Address = moved.Address })
+	s.reports("plane-1.0.1 and 1 more: it keeps the last good federation file: plane-1.0.1 cannot move by hand while it runs")
+	s.says(2, "cannot spare plane-1.0.1", "apply", "--no-start")
+	s.says(0, "Move plane-1.0.1", "apply", "--wait", "60s")
+	s.allIsWell()
+}

@@ -2,27 +2,36 @@ package federation_test
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 )
 
-func TestKnownRetiredGatewayNodesLeaveRoomForOthers(t *testing.T) {
+func TestRetiredGatewayNodesLeaveRoomForOthers(t *testing.T) {
 	f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 1})
-	shard := &f.Cores[len(f.Cores)-1].Shards[0]
-	replaceLast := func() error {
-		last := &shard.Nodes[len(shard.Nodes)-1]
-		last.Retire = true
-		shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.AddrPortFrom(last.Address.Addr(), last.Address.Port()+1)})
-		_, err := federation.New(f)
-		return err
+	at := func(port int) federation.Node {
+		return federation.Node{Address: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(port))}
 	}
-	for len(shard.Nodes) < federation.MaxReplicas {
-		if err := replaceLast(); err != nil {
-			t.Fatal(err)
-		}
+	nodes := func(f *federation.File) *[]federation.Node { return &f.Cores[len(f.Cores)-1].Shards[0].Nodes }
+	for port := 1; len(*nodes(&f)) < federation.MaxReplicas; port++ {
+		*nodes(&f) = append(*nodes(&f), at(port))
 	}
-	known.Bug(t, 211, replaceLast())
+	(*nodes(&f))[2].Retire = true
+	full, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f = full.Clone()
+	*nodes(&f) = append(*nodes(&f), at(100))
+	if _, err := federation.New(f); err == nil || !strings.Contains(err.Error(), "in place of this retired one") {
+		t.Errorf("an eighth line got %v", err)
+	}
+	f = full.Clone()
+	(*nodes(&f))[2] = at(100)
+	next, err := federation.New(f)
+	if err != nil || next.Succeeds(full) != nil || len(next.GatewaysInService()) != federation.MaxReplicas {
+		t.Errorf("a node in the retired one's place got %v", err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"time"
 
 	"baton/internal/base/yamlfile"
@@ -86,7 +87,11 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 	}
 	for s, shard := range c.Shards {
 		if len(shard.Nodes) == 0 || len(shard.Nodes) > MaxReplicas {
-			return yamlfile.At(fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas), "shards", s)
+			err := fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas)
+			if retired := slices.IndexFunc(shard.Nodes, func(n Node) bool { return n.Retire }); retired >= 0 {
+				return yamlfile.At(fmt.Errorf("%w. Write the new node in place of this retired one", err), "shards", s, "nodes", retired)
+			}
+			return yamlfile.At(err, "shards", s)
 		}
 		for r, n := range shard.Nodes {
 			if n.Retire && c.Kind != Gateway {

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/session"
 )
 
 // RereadEvery is how often a running process looks at the federation file.
@@ -26,8 +26,9 @@ type Watcher struct {
 	// Unresolved lists the names that failed when they were last looked up.
 	Unresolved error
 
-	text      []byte // as last read
-	rejection error  // of that text
+	text      []byte    // as last read
+	rejection error     // of that text
+	unedited  *Topology // what was in force before this revision's edits by hand; nil if it has had none
 	resolveAt time.Time
 	resolver  Resolver // nil outside tests
 }
@@ -46,7 +47,7 @@ func (w *Watcher) reread(adopt func(*Topology) error) error {
 	if err != nil {
 		return err
 	}
-	if w.text == nil || !bytes.Equal(text, w.text) {
+	if w.text == nil || !bytes.Equal(text, w.text) || errors.Is(w.rejection, ErrStillRuns) {
 		w.text, w.rejection = text, w.take(text, adopt)
 	}
 	if w.InForce != nil && time.Now().After(w.resolveAt) {
@@ -62,8 +63,10 @@ func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	if err != nil {
 		return err
 	}
-	if w.InForce != nil && t.Revision == w.InForce.Revision && t.Generation == w.InForce.Generation {
-		if err := t.checkHandEdit(w.InForce); err != nil {
+	var unedited *Topology
+	if w.InForce != nil && t.EditedByHand(w.InForce) {
+		unedited = cmp.Or(w.unedited, w.InForce)
+		if err := t.checkHandEdit(w.InForce, unedited); err != nil {
 			return err
 		}
 	}
@@ -71,26 +74,7 @@ func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	if err := adopt(t); err != nil {
 		return err
 	}
-	w.InForce = t
-	return nil
-}
-
-// checkHandEdit fails if processes that run under old must leave t to `baton apply`. A new plane needs that for its credentials and
-// its first start, which only a plane that is not yet in force may get. And nodes that all move at once would stop their shard.
-func (t *Topology) checkHandEdit(old *Topology) error {
-	moved := map[session.ShardID]int{}
-	for _, id := range t.Nodes() {
-		shard, was, is := id.Shard(), old.Node(id), t.Node(id)
-		switch {
-		case t.Is(id.Core(), Plane) && old.Core(id.Core()) == nil:
-			return fmt.Errorf("%s cannot be added by hand: run `baton apply`", t.Core(id.Core()).Name)
-		case t.Is(id.Core(), Gateway) || was == nil || was.Reached() == is.Reached():
-			continue
-		}
-		if moved[shard]++; moved[shard] > max(1, (t.Replicas(shard)-1)/2) {
-			return fmt.Errorf("the nodes of %s cannot move together: undo the edit, and give `baton apply` a copy that has it", t.ShardName(shard))
-		}
-	}
+	w.InForce, w.unedited = t, unedited
 	return nil
 }
 

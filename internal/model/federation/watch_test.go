@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 )
@@ -30,6 +29,20 @@ func TestRunningProcessesLeaveSomeEditsToApply(t *testing.T) {
 	}{
 		"one node moves": {move(1), true},
 		"two nodes move": {move(2), false},
+		"two incarnations rise": {func(f *federation.File) {
+			f.Cores[0].Shards[0].Nodes[0].Incarnation, f.Cores[0].Shards[0].Nodes[1].Incarnation = 1, 1
+		}, false},
+		"a node moves into a pool": {func(f *federation.File) {
+			f.Cores[0].Shards[0].Nodes[0].Address = netip.AddrPortFrom(f.Cores[0].Pool.First, 1)
+		}, false},
+		"a gateway node is added": {func(f *federation.File) {
+			f.Cores[1].Shards[0].Nodes = append(f.Cores[1].Shards[0].Nodes, federation.Node{Address: netip.MustParseAddrPort("192.0.2.1:1")})
+		}, true},
+		"a gateway node moves": {func(f *federation.File) {
+			f.Cores[1].Shards[0].Nodes[0].Address = netip.MustParseAddrPort("192.0.2.1:1")
+		}, false},
+		"a gateway node is retired": {func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Retire = true }, false},
+		"a route is taken out":      {func(f *federation.File) { f.Cores[1].Routes = nil }, false},
 		"a new plane": {func(f *federation.File) {
 			f.Cores = append(f.Cores, federationtest.File(64, ground, plane, plane).Cores[2])
 		}, false},
@@ -62,9 +75,15 @@ func TestEditsByHandInARowDoNotMoveAWholeShard(t *testing.T) {
 		}
 		err = watcher.Check(func(*federation.Topology) error { return nil })
 	}
-	var wrong error
 	if err == nil {
-		wrong = errors.New("the second move was adopted, with no check that the first node is back")
+		t.Error("the second move was adopted, with no check that the first node is back")
 	}
-	known.Bug(t, 191, wrong)
+	f.Revision++
+	f.Cores[0].Shards[0].Nodes[2].Address = netip.MustParseAddrPort("192.0.2.1:3")
+	for range 2 { // by `baton apply`, and then by hand
+		if err := errors.Join(f.Save(watcher.Path), watcher.Check(func(*federation.Topology) error { return nil })); err != nil {
+			t.Error(err)
+		}
+		f.Cores[0].Shards[0].Nodes[2].Incarnation++
+	}
 }

@@ -79,6 +79,9 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 		return nil, err
 	}
 	texts := r.survey(ctx, reachableGround(saved))
+	if r.InPlace && slices.Max(append(texts, "")) != "" { // a plane's own nodes are the last to take a move of one of them
+		texts = append(texts, r.survey(ctx, slices.DeleteFunc(reachable(saved), func(id session.NodeID) bool { return saved.Is(id.Core(), federation.Ground) }))...)
+	}
 	slices.Sort(texts)
 	var latest *federation.Topology
 	for _, text := range slices.Compact(texts) {
