@@ -1,6 +1,13 @@
 package federation
 
-import "fmt"
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"baton/internal/model/session"
+)
 
 // RaiseIncarnations gives each node of f at least the incarnation that it has in old, and a higher one if it has moved.
 // The process at its old place may still run, and its shard must be able to tell the two apart.
@@ -29,4 +36,30 @@ func (t *Topology) keepsIncarnations(old *Topology) error {
 		}
 	}
 	return nil
+}
+
+// Release 0.4.0 moved nodes and raised no incarnation, so a shard cannot tell the process that such a move left behind from
+// the one that took over. Each handshake therefore tells a node of incarnation zero its place, and one that is elsewhere breaks off.
+
+// PlaceBytes is the length of a place: the file's revision, and a hash of the node's address in it.
+const PlaceBytes = 16
+
+// Place returns what to tell a node, or nil if no such move can have displaced it.
+func (t *Topology) Place(id session.NodeID) []byte {
+	n := t.Node(id)
+	if t.Revision == 0 || n == nil || n.Incarnation > 0 || t.Is(id.Core(), Gateway) {
+		return nil
+	}
+	return append(binary.BigEndian.AppendUint64(nil, t.Revision), n.hashAddress()...)
+}
+
+// LeftBehind reports whether a place is from a later file than t, and has the node elsewhere.
+func (t *Topology) LeftBehind(id session.NodeID, place []byte) bool {
+	n := t.Node(id)
+	return n != nil && binary.BigEndian.Uint64(place) > t.Revision && !bytes.Equal(place[8:], n.hashAddress())
+}
+
+func (n *Node) hashAddress() []byte {
+	hash := sha256.Sum256([]byte(n.Reached()))
+	return hash[:PlaceBytes-8]
 }

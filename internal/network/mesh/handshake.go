@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/base/gcm"
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
 )
@@ -31,6 +32,9 @@ const (
 	// firstRoundTrip caps the guess from a handshake, which may have been repeated.
 	firstRoundTrip = 300 * time.Millisecond
 )
+
+// flagPlace, beside flagReady, says that an introduction has a place.
+const flagPlace = 1 << 7
 
 // Asymmetric is the public-key cryptography of a handshake.
 type Asymmetric interface {
@@ -66,21 +70,33 @@ func (m *Mesh) newHandshake(initiator, responder session.NodeID, id keysID) (*no
 	})
 }
 
-// introduction is the payload of both handshake messages: life:8 flags:1 certificate.
+// introduction is the payload of both handshake messages: life:8 flags:1 [the receiver's place] certificate.
 func (m *Mesh) introduction(now mono.Time, p *peer) []byte {
 	var flags byte
 	if m.claimsReady(now) {
 		flags = flagReady
 	}
-	return append(append(binary.BigEndian.AppendUint64(nil, p.life), flags), m.credentials.Certificate.Raw...)
+	place := m.chart.topology.Place(p.id)
+	if place != nil {
+		flags |= flagPlace
+	}
+	return slices.Concat(binary.BigEndian.AppendUint64(nil, p.life), []byte{flags}, place, m.credentials.Certificate.Raw)
 }
 
-// checkIntroduction reports whether the other end of the handshake is that node, with a certificate that is still good.
+// checkIntroduction reports whether the other end of the handshake is that node, with a certificate that is still good,
+// and whether this process is the one that it takes for this node.
 func (m *Mesh) checkIntroduction(payload []byte, state *noise.HandshakeState, node session.NodeID) (serial uint32, ok bool) {
 	if len(payload) < 9 {
 		return 0, false
 	}
-	id, err := m.asymmetric.Verify(payload[9:])
+	certificate := payload[9:]
+	if payload[8]&flagPlace != 0 {
+		if len(certificate) < federation.PlaceBytes || m.chart.topology.LeftBehind(m.self, certificate[:federation.PlaceBytes]) {
+			return 0, false
+		}
+		certificate = certificate[federation.PlaceBytes:]
+	}
+	id, err := m.asymmetric.Verify(certificate)
 	return id.Serial, err == nil && id.Node == node && m.chart.topology.Admits(node, id.Serial) && slices.Equal(id.MeshKey[:], state.PeerStatic())
 }
 
