@@ -33,6 +33,8 @@ const (
 	columns
 )
 
+func (c column) isKey() bool { return c >= colK && c <= colOPc || c == colOPOrOPc }
+
 var columnsByName = map[string]column{
 	"imsi": colIMSI, "supi": colIMSI, "k": colK, "ki": colK, "key": colK, "op": colOP, "opc": colOPc,
 	"msisdn": colMSISDN, "plan": colPlan, "home": colHome, "anchor": colAnchor, "sqn": colSQN, "barred": colBarred, "balancebytes": colBalance,
@@ -128,7 +130,7 @@ var (
 // A vendor's output file names its columns as "var_Out: ICCID/IMSI/KI/OPC", and has spaces between its cells.
 var (
 	vendorColumns = regexp.MustCompile(`(?i)^\s*var_out\s*:(.*)`)
-	transportKey  = regexp.MustCompile(`(?i)^\W*transport[_ ]?key(?:[_ ]?(?:index|id))?\W+(?:0x)?0*(?:[1-9]|[[:xdigit:]]{0,31}[1-9a-f][[:xdigit:]]{7})`)
+	transportKey  = regexp.MustCompile(`(?i)^\W*transport[_ ]?key(?:[_ ]?(?:index|id))?\W+(?:0x)?0*(?:(?:[a-z]+[_-]?0*)?[1-9]|0[a-f]\b|[[:xdigit:]]{0,31}[1-9a-f][[:xdigit:]]{7})`)
 )
 
 // namesIn splits a line that may be the header.
@@ -181,8 +183,10 @@ func (h *header) match() (err error) {
 		switch {
 		case known && h.has(c):
 			err = fmt.Errorf("columns %d and %d are both %s; remove one", h.place[c]+1, i+1, columnKey(name))
-		case known && (c >= colK && c <= colOPc || c == colOPOrOPc) && saysEncrypted(name):
+		case known && c.isKey() && saysEncrypted(name):
 			h.place[c], err = i, fmt.Errorf("the keys in column %d are encrypted; have them decrypted first", i+1)
+		case known && c == colBalance && otherUnit.MatchString(name):
+			h.place[c], err = i, fmt.Errorf("the balances in column %d must be in bytes", i+1)
 		case known:
 			h.place[c] = i
 		case strings.TrimSpace(name) != "":
@@ -211,6 +215,7 @@ func (h *header) match() (err error) {
 var (
 	encrypted = regexp.MustCompile(`(?i)(\b|_)(enc(\b|_|ry|iph)|cipher|crypt|wrapped|[3t]?des(\b|_)|aes|transport[ _]?key)`)
 	plain     = regexp.MustCompile(`(?i)\b(not?|non|un|without)[ _-]*(aes[ -]*)?(enc\w*|cipher\w*|wrapped|transport[ _]?key)`)
+	otherUnit = regexp.MustCompile(`(?i)\(.*\b([kmgt]i?(b|bytes?|bits?)?\b|kilo|mega|giga|tera|bits?\b)`)
 	opOrOPc   = regexp.MustCompile(`(?i)^\s*op\s*[(\[]c[)\]]`)
 )
 

@@ -100,11 +100,16 @@ func Read(r io.Reader, plans ...string) (*File, error) {
 		return nil
 	}
 	var problems Problems
+	var last, short int // the latest line, and the latest subscriber's that may be cut
 	err = rows(func(line int, cells []string) (err error) {
+		last = line
 		if err = h.checkEnded(cells); err == nil {
-			if row, err = p.row(cells); err != nil && (isBlank(cells) || isComment(cells) || h.repeats(cells)) {
+			if row, err = p.row(cells); err != nil && (isBlank(cells) || h.isComment(cells) || h.repeats(cells)) {
 				return nil
 			}
+		}
+		if err == nil && h.mayBeCut(cells) {
+			short = line
 		}
 		row.Line = int32(line)
 		if err == nil {
@@ -125,6 +130,8 @@ func Read(r io.Reader, plans ...string) (*File, error) {
 	})
 	if errors.Is(err, errEnoughProblems) {
 		err = nil
+	} else if err == nil && short != 0 && last == short+1 { // only endMark's own line end came between
+		problems.Add(int32(short), errors.New("the file stops in the middle of this row, as if it was cut short; if the row is whole, end it with a line break"))
 	}
 	if err := errors.Join(problems.Err(), err); err != nil {
 		return nil, err
@@ -212,6 +219,9 @@ func (h *header) readTable(body io.Reader, each rowFunc) error {
 			return err
 		}
 		line, _ = reader.FieldPos(0)
+		if reader.Comment != 0 && strings.HasPrefix(text(cells[0]), "#") && h.checkEnded(cells) == nil { // quoted, or indented
+			continue
+		}
 		if h.separator == ' ' && !isBlank(cells) && h.checkEnded(cells) == nil {
 			cells = strings.Fields(strings.Join(cells, " ")) // tabs part cells too
 		}
@@ -226,11 +236,17 @@ func isBlank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.Trim(text(cell), "\x1a") != "" })
 }
 
+// imsiCell also matches one that a spreadsheet has rounded.
+var imsiCell = regexp.MustCompile(`^((?i:imsi)-?)?\d{6,15}$|^\d[.,]\d+E\+\d+$`)
+
 // spreadsheetError matches what a spreadsheet shows in place of a value, such as #N/A, #REF! or #DIV/0!.
 var spreadsheetError = regexp.MustCompile(`^#(N/?[ABDV]|[\p{Lu}/0¡¿]+[!?])$`)
 
-// isComment is false of a row with a key in it, whose first cell may be a spreadsheet's #####.
-func isComment(cells []string) bool {
+// isComment is false of a row with a key in it, or an IMSI in its place. Its first cell may be "#2", or a spreadsheet's #####.
+func (h *header) isComment(cells []string) bool {
+	if i := h.place[colIMSI]; i < len(cells) && imsiCell.MatchString(text(cells[i])) {
+		return false
+	}
 	return (strings.HasPrefix(cells[0], "#") || strings.HasPrefix(cells[0], "*")) && !spreadsheetError.MatchString(cells[0]) && !hasKeys(cells)
 }
 
@@ -260,8 +276,29 @@ func (h *header) checkEnded(cells []string) error {
 
 var errMixedLineEnds = errors.New("several rows run together here, since the file has two kinds of line end; save it again as \"CSV UTF-8\"")
 
+// mayBeCut reports whether a row lacks cells, and would read otherwise if it went on. A key that is cut shows by its length.
+func (h *header) mayBeCut(cells []string) bool {
+	if len(cells) >= len(h.names) {
+		return false
+	}
+	for c, i := range h.place {
+		if i >= len(cells) || i == len(cells)-1 && !column(c).isKey() {
+			return true
+		}
+	}
+	return false
+}
+
+var thousands = regexp.MustCompile(`^\d{1,3},\d{3}$`)
+
+// splitsBalance reports whether a row's spare cell comes from a balance such as 5,000, and not from a separator at its end.
+func (h *header) splitsBalance(cells []string) bool {
+	i := h.place[colBalance]
+	return i >= 0 && thousands.MatchString(text(cells[i])+string(h.separator)+text(cells[i+1]))
+}
+
 func (p *parser) row(cells []string) (row Row, err error) {
-	if n := len(p.header.names); len(cells) > n && !isBlank(cells[n:]) {
+	if n := len(p.header.names); len(cells) > n && (!isBlank(cells[n:]) || p.header.splitsBalance(cells)) {
 		if strings.Contains(cells[n-1], "\r") {
 			return row, errMixedLineEnds
 		}
