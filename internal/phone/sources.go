@@ -68,7 +68,7 @@ func (b *Beam) flowOf(p *phone, origin *frame.Origin, packet *frame.Packet) *sou
 		switch {
 		case s.Origin == origin.ID && s.Receiver == packet.Receiver:
 			own = s
-		case origin.Phone() && s.Fences(b.now, origin):
+		case origin.Phone() && s.Fences(origin):
 			return nil
 		}
 	}

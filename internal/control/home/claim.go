@@ -137,15 +137,14 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	if old != nil {
 		s.end(old, address, displaced)
 	}
-	if s.isAwaited(address) { // it is fixed, so the phone must ask again
-		return
+	switch {
+	case address == 0:
+		address = s.allocateFor(sub, k)
+	case s.isAwaited(address), (old == nil || old.address != address) && !s.ended.allows(k.ID, address): // it is fixed
+		address = 0
 	}
-	if address == 0 {
-		p := s.poolFor(sub, k.Shard)
-		if p == nil {
-			return
-		}
-		address = p.allocate()
+	if address == 0 { // the phone must ask again
+		return
 	}
 	l := &live{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
 	if !s.old {
@@ -156,6 +155,20 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	s.parked++
 	s.feed(s.grounds.AnchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
 	s.own(l, k, admin.ByAttach, unixMs)
+}
+
+// allocateFor returns a free address that the claim's session may have, or zero. The next attempt is offered another.
+func (s *State) allocateFor(sub *subscriber, k *Claim) session.Address {
+	p := s.poolFor(sub, k.Shard)
+	if p == nil {
+		return 0
+	}
+	address := p.allocate()
+	if !s.ended.allows(k.ID, address) {
+		p.free(address)
+		return 0
+	}
+	return address
 }
 
 // addressInHand returns the address that a new session would get without an allocation, or zero.

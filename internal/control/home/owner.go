@@ -242,6 +242,9 @@ func (s *State) end(l *live, keep session.Address, how ending) {
 	s.endTab(l, how)
 	s.sessions.Delete(l.id)
 	s.parked--
+	if !s.old {
+		s.ended.noteEnd(l.id, l.address)
+	}
 	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {
 		s.retire(l.address)
 	}

@@ -19,6 +19,7 @@ func (s *State) Code(c *wire.Codec) {
 	if c.Since(3) {
 		s.desk.code(c)
 		wire.Int(c, &s.elapsed)
+		s.ended.code(c)
 	}
 	wire.List(c, &s.parkings, func(p *parking, c *wire.Codec) {
 		p.ref.Code(c)

@@ -120,6 +120,7 @@ type State struct {
 	elapsed  time.Duration // of that minute
 	pools    []pool        // by anchor, in the order of GroundShards
 	awaited  map[session.Address]awaited
+	ended    succession
 	holders  []*holder
 	holderOf map[session.ShardID]*holder
 	silent   map[session.ShardID]bool // by anchor

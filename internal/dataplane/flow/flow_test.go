@@ -92,11 +92,10 @@ func TestAReceiverTakesOneCopyAndFencesOldEpochs(t *testing.T) {
 	}
 }
 
-func TestASessionOutlivesOnlyAnEarlierOneAndNotForEver(t *testing.T) {
-	in := flow.Inbound{Origin: 10, Epoch: 5, TakenAt: start}
-	earlier := &frame.Origin{ID: 9, Epoch: 4}
-	if !in.Outlives(start, earlier) || in.Outlives(start.Add(time.Minute), earlier) || in.Outlives(start, &frame.Origin{ID: 11, Epoch: 1}) {
-		t.Error("only a recent session should fence, and only one that came before it")
+func TestASessionFencesOnlyAnEarlierOne(t *testing.T) {
+	in := flow.Inbound{Origin: 10, Epoch: 5}
+	if !in.Fences(&frame.Origin{ID: 9, Epoch: 4}) || in.Fences(&frame.Origin{ID: 11, Epoch: 1}) {
+		t.Error("a session should fence one that came before it, and no other")
 	}
 }
 

@@ -9,9 +9,6 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// outlivedFor is how long after a session's last packet the one before it, on the same address, is still fenced.
-const outlivedFor = 5 * time.Second
-
 // ForgetAfter is how long a later session on an address must have outlived an earlier one, before a receiver forgets that one's flows.
 const ForgetAfter = time.Hour
 
@@ -84,13 +81,8 @@ func (in *Inbound) Take(now mono.Time, epoch session.Epoch, p *frame.Packet) {
 	in.Window(p.Class).Take(p.Number)
 }
 
-// Outlives reports whether another origin with the same source address is a session that this one has
-// replaced. An address has one allocator, whose session IDs rise, and a subscriber's epochs rise too.
-func (in *Inbound) Outlives(now mono.Time, other *frame.Origin) bool {
-	return other.ID < in.Origin && other.Epoch < in.Epoch && now.Sub(in.TakenAt) < outlivedFor
-}
-
 // Fences reports whether a packet in another flow from the same address is stale, given what this one has taken.
-func (in *Inbound) Fences(now mono.Time, other *frame.Origin) bool {
-	return other.ID == in.Origin && other.Epoch < in.Epoch && !flaw.On(flaw.Fencing) || in.Outlives(now, other)
+// An address has one allocator, which gives it to sessions in the order of their IDs, and a subscriber's epochs rise across its sessions.
+func (in *Inbound) Fences(other *frame.Origin) bool {
+	return other.Epoch < in.Epoch && (other.ID < in.Origin || other.ID == in.Origin && !flaw.On(flaw.Fencing))
 }

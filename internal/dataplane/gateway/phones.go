@@ -126,7 +126,7 @@ func (ps *phones) uplinkOf(now mono.Time, p *phone, f *frame.Frame) *uplink {
 		return u
 	}
 	u = &uplink{Inbound: flow.Inbound{Origin: f.Origin.ID, Receiver: f.Packet.Receiver, TakenAt: now}}
-	if !p.fences(now, &f.Origin) {
+	if !p.fences(&f.Origin) {
 		p.call = call{}
 		p.downlink.Doubt(p.address, frame.PhoneIncarnation(session.ID(f.Origin.ID), f.Origin.Epoch))
 	}
@@ -135,8 +135,8 @@ func (ps *phones) uplinkOf(now mono.Time, p *phone, f *frame.Frame) *uplink {
 }
 
 // fences reports whether any flow of the address has taken a packet that makes this origin's stale.
-func (p *phone) fences(now mono.Time, origin *frame.Origin) bool {
-	return slices.ContainsFunc(p.uplinks, func(u *uplink) bool { return u.Fences(now, origin) })
+func (p *phone) fences(origin *frame.Origin) bool {
+	return slices.ContainsFunc(p.uplinks, func(u *uplink) bool { return u.Fences(origin) })
 }
 
 // sender returns the incarnation of the phone that has lately sent from the address, or zero.
@@ -178,8 +178,7 @@ func (ps *phones) forget(p *phone) {
 	ps.all[last], ps.all = nil, ps.all[:last]
 }
 
-// forgetEarlierSessions drops the flows that another has outlived by forgetAfter. Sessions are numbered as their attaches
-// begin, so one with a lower number may get the address a little later, but not that much.
+// forgetEarlierSessions drops the flows that another has outlived by forgetAfter.
 func (p *phone) forgetEarlierSessions() {
 	var latest mono.Time
 	for _, u := range p.uplinks {

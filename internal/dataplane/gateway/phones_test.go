@@ -168,6 +168,19 @@ func TestASessionThatGotItsAddressAfterALaterOneIsNotForgotten(t *testing.T) {
 	}
 }
 
+func TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	if !r.takes(anAnchor, account, 4, 0, 1) || !r.takes(anAnchor, session.Account{Session: account.Session + 1}, 5, 0, 1) {
+		t.Fatal("a session's first packet is refused")
+	}
+	for i, quiet := range []time.Duration{6 * time.Second, 10 * time.Minute, 24 * time.Hour} {
+		r.links.Now = r.links.Now.Add(quiet)
+		if r.phones.sweep(r.links.Now, func(*phone) {}); r.takes(anAnchor, account, 4, 0, frame.Number(2+i)) {
+			t.Errorf("a packet of the earlier session goes out %v after the later one's last", quiet)
+		}
+	}
+}
+
 func TestACountNeverBeginsAgain(t *testing.T) {
 	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
 	const versions = 2 * maxTallies

@@ -76,7 +76,7 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	if g.stop.since != 0 {
 		g.passOn(p, f)
 	}
-	if len(p.uplinks) > 1 && p.fences(now, &f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
+	if len(p.uplinks) > 1 && p.fences(&f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
 		return
 	}
 	t := u.tallyOf(f.Origin.Credit)
