@@ -47,10 +47,10 @@ type books struct {
 	closeAt     mono.Time // their next tick, or zero
 	reportAt    mono.Time // zero if no report is due
 	reportedAt  mono.Time
-	declines    bool      // its user can be given no packet
-	takesData   bool      // it has, so records may come fast
-	unheardAt   mono.Time // since when its reports seem to reach nobody, or zero: see unheard.go
-	closed      bool      // it is about to be switched off, and handles no more packets
+	declines    bool // its user can be given no packet
+	takesData   bool // it has, so records may come fast
+	spell       spell
+	closed      bool // it is about to be switched off, and handles no more packets
 	unreported  unreported
 	reports     uint32
 	late        late
@@ -201,7 +201,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 			b.signal(p, node, &m)
 		}
 	}
-	p.unreported, p.reportAt, p.reportedAt = unreported{}, 0, b.now
+	p.unreported, p.spell.sinceReport, p.reportAt, p.reportedAt = unreported{}, 0, 0, b.now
 	switch {
 	case len(p.counts) == 0:
 		return
@@ -224,7 +224,7 @@ func (b *Beam) counted(p *phone, report uint32) {
 	})
 	p.savedBy = 0
 	if len(p.counts) == 0 {
-		p.unheardAt = 0
+		p.spell.since, p.spell.sinceReport = 0, 0
 	}
 	switch {
 	case slices.ContainsFunc(p.counts, func(n *count) bool { return n.reportedIn == 0 }):

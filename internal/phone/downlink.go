@@ -82,12 +82,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if p.state == detaching {
 		return
 	}
-	if p.unheard(b.now) {
-		b.checkHearing(p, from.Node)
+	if p.spell.excludes(b.now, from.Node) {
+		b.awaitHearing(p, from, body)
 		return
-	}
-	if !hears && from.Node != p.node && packet.Class == frame.Data { // it stands in for leg 0, and has begun a second of its own
-		b.checkHearing(p, from.Node)
 	}
 	if from.Version != p.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
 		b.askForStatus(p, from.Node)
@@ -107,6 +104,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)
+	p.spell.take(b.now, from.Node)
 	b.countDownlink(p, s, &origin, packet.Class, packet.Size)
 	ip := packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)

@@ -29,6 +29,9 @@ func (b *Beam) takeNote(p *phone, origin *frame.Origin, note *frame.Packet) {
 		b.callRefused(p)
 	case *frame.Use:
 		b.told(p, origin, note.Source, m)
+		if !origin.Phone() && m.Refused.Number != 0 && p.flows != nil && note.Receiver.SameReceiver(p.incarnation()) {
+			b.refused(p, &m.Ask)
+		}
 	case *frame.Gone:
 		b.ended(p, note.Source, m.Receiver)
 	case *frame.Close:
@@ -96,9 +99,6 @@ func (b *Beam) told(p *phone, origin *frame.Origin, far session.Address, m *fram
 	b.replaced(p, far, m)
 	for _, ip := range p.flows.uplink.Told(b.now, b.cfg.Topology.PeerOf(far), far, m) {
 		b.SendPacket(b.now, p.index, ip)
-	}
-	if !origin.Phone() && m.Refused.Number != 0 && p.flows != nil {
-		b.refused(p, &m.Ask)
 	}
 }
 

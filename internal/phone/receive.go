@@ -117,7 +117,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return true // from a replica that lags
 	}
-	b.noteHearing(p, r.Node, r.Hears, signal)
+	b.noteHearing(p, r.Hears, signal)
 	switch signal.(type) {
 	case *radio.Restarted:
 		b.showLife(p, r.Node, r.Stream)

@@ -59,7 +59,6 @@ func (b *Beam) paged(p *phone, from session.NodeID, m *radio.Page) {
 
 // flee begins a search at a core, or with none in cover.
 func (b *Beam) flee(p *phone, to session.CoreID) {
-	p.doubtHearing(b.now)
 	if b.leave(p, Event{}); p.quit {
 		b.withdraw(p)
 	}

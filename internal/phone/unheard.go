@@ -2,6 +2,8 @@ package phone
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -9,34 +11,76 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A replica stops sending within a second to a phone whose reports it lacks. The next replica cannot know of that, and would
-// send for another second. So a phone that has found itself unheard takes no packet until a replica says that it hears it.
+// A replica stops sending within a second to a phone whose reports it lacks. Another replica cannot know of that, and would send
+// for a second of its own. Only the phone sees both. So once that second is over, it keeps such packets until a replica says that it hears it.
 
-// checkHearing follows a record from a replica that should hear the phone, and does not say so.
-func (b *Beam) checkHearing(p *phone, node session.NodeID) {
-	p.doubtHearing(b.now)
-	if !p.inCall(b.now) { // a report gets no answer, and only a call's records keep saying whether it is heard
-		b.askForStatus(p, node)
+const (
+	// unreportedFor is that second, as a replica counts it.
+	unreportedFor = 950 * time.Millisecond
+	// A replica asks for a report that it has lacked for reportWantedAfter.
+	reportWantedAfter = 650 * time.Millisecond
+	maxWaiting        = 256
+)
+
+// spell is the downlink that a phone has taken, and that no replica is known to have been told of.
+type spell struct {
+	since       mono.Time      // its first packet, or zero
+	sinceReport mono.Time      // the first since the phone's last report, or zero
+	by          session.NodeID // the replica that has sent it all, and so will end it; or zero
+	waiting     []waitingPacket
+}
+
+type waitingPacket struct {
+	at   mono.Time
+	from Stamp
+	body []byte
+}
+
+func (s *spell) take(now mono.Time, from session.NodeID) {
+	if s.since == 0 {
+		s.since, s.by = now, from
+	} else if from != s.by {
+		s.by = 0
+	}
+	s.sinceReport = cmp.Or(s.sinceReport, now)
+}
+
+// excludes reports whether a replica's packet would make the spell too long.
+func (s *spell) excludes(now mono.Time, from session.NodeID) bool {
+	return from != s.by && s.since != 0 && now.Sub(s.since) >= unreportedFor
+}
+
+// awaitHearing keeps a packet, and reports to its replica. A report gets no answer, so it asks for a Status too.
+func (b *Beam) awaitHearing(p *phone, from Stamp, body []byte) {
+	s := &p.spell
+	for len(s.waiting) > 0 && b.now.Sub(s.waiting[0].at) >= recentFor {
+		s.waiting = s.waiting[1:]
+	}
+	if len(s.waiting) < maxWaiting {
+		s.waiting = append(s.waiting, waitingPacket{b.now, from, slices.Clone(body)})
+	}
+	if p.state == served && b.now.Sub(p.checkedAt) >= legsFirst {
+		b.report(p, from.Node)
+		b.askForStatus(p, from.Node)
 	}
 }
 
 // noteHearing follows each record that is authentic and fresh.
-func (b *Beam) noteHearing(p *phone, from session.NodeID, hears bool, signal wire.Coder) {
+func (b *Beam) noteHearing(p *phone, hears bool, signal wire.Coder) {
 	if hears {
-		p.unheardAt = 0
-	} else if m, ok := signal.(*radio.Status); ok && m.Want == radio.WantReport {
-		b.checkHearing(p, from)
+		b.isHeard(p)
+	} else if m, ok := signal.(*radio.Status); ok && m.Want == radio.WantReport && p.spell.since != 0 {
+		p.spell.since = min(p.spell.since, b.now.Add(-reportWantedAfter)) // it was heard last just before that report
 	}
 }
 
-// doubtHearing follows a sign that nobody else knows the phone's counts.
-func (p *phone) doubtHearing(now mono.Time) {
-	if len(p.counts) > 0 {
-		p.unheardAt = cmp.Or(p.unheardAt, now)
+// isHeard takes it that a replica which hears the phone has its last report.
+func (b *Beam) isHeard(p *phone) {
+	waiting := p.spell.waiting
+	p.spell.since, p.spell.waiting = p.spell.sinceReport, nil
+	for _, w := range waiting {
+		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && b.now.Sub(w.at) < recentFor {
+			b.takePacket(p, w.from, false, w.body)
+		}
 	}
-}
-
-// unheard reports whether the phone is to take no packet. It waits as long as a call could survive.
-func (p *phone) unheard(now mono.Time) bool {
-	return p.unheardAt != 0 && now.Sub(p.unheardAt) >= dropsAfter
 }

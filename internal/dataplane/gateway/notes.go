@@ -48,7 +48,11 @@ func (g *Gateway) answer(p *phone, f *frame.Frame, ask *frame.Ask) {
 	if ask.Refused.Class == frame.Voice { // the call is silent until the answer comes, and either leg may be the quicker
 		last = 1
 	}
+	var to frame.Incarnation
+	if ask.Refused.Number != 0 { // the address's next session has a packet of that number too
+		to = frame.PhoneIncarnation(session.ID(f.Origin.ID), f.Origin.Epoch)
+	}
 	for leg := range last + 1 {
-		g.sendNote(0, p, f.Packet.Destination, leg, &frame.Use{Ask: *ask, To: g.phones.current})
+		g.sendNote(to, p, f.Packet.Destination, leg, &frame.Use{Ask: *ask, To: g.phones.current})
 	}
 }

@@ -54,7 +54,7 @@ func (d *downlink) stopped() bool { return d.asks > maxAsks || d.unacknowledged(
 // so by their number alone the phone would take more than a second's worth that nobody else knows of.
 func (m *Meter) AwaitsReport(now mono.Time) bool {
 	d := &m.downlink
-	return d.unreportedAt != 0 && now.Sub(d.unreportedAt) >= reportDue+(maxAsks+1)*askEvery && !d.stopped()
+	return d.unreportedAt != 0 && now.Sub(d.unreportedAt) >= reportDue+maxAsks*askEvery && !d.stopped()
 }
 
 // ask reports whether to ask for a report now.

@@ -49,3 +49,45 @@ func TestAPacketAfterAPauseWaitsForTheReportOfTheLast(t *testing.T) {
 		})
 	}
 }
+
+func TestAPhoneThatIsNotHeardTakesNothingFromAnotherReplicaAfterAPause(t *testing.T) {
+	for name, next := range map[string]flow{"data": dataFlow, "voice": voiceFlow} {
+		for _, heardAgain := range []bool{false, true} {
+			stage(t, fmt.Sprint(name, "/the phone is heard again: ", heardAgain), 2, usual(), func(s scene) {
+				a := s.attached(planeA)
+				heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+				s.send(nil, a, dataFlow)
+				s.run(200 * ms)
+				s.interrupt(s.onPath(s.topology.ServingShard(planeA, a.handset.session), a), "killed", 10*second)
+				if s.run(2 * second); heardAgain {
+					heal()
+				}
+				download := &talk{}
+				s.stream(download, nil, a, next)
+				s.run(second)
+				if s.hush(download); heardAgain {
+					s.requireEachPacketOnce()
+				} else {
+					s.require(a.down.taken == uint64(dataFlow.bytes), "it has taken %d bytes over 2 s, and nobody else knows", a.down.taken)
+				}
+			})
+		}
+	}
+}
+
+// One replica sends the data, and both send the voice.
+func TestAPhoneThatIsNotHeardTakesNoFurtherSecondOfACallThatFollowsADownload(t *testing.T) {
+	stage(t, "it is switched off", 3, usual(), func(s scene) {
+		a, download, call := s.attached(planeA), &talk{}, &talk{}
+		s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+		s.stream(download, nil, a, dataFlow)
+		s.run(500 * ms)
+		download.over = true
+		s.run(400 * ms)
+		s.stream(call, nil, a, voiceFlow)
+		s.run(2 * second)
+		a.handset.switchOff()
+		s.hush(call)
+		s.demandRest()
+	})
+}

@@ -90,18 +90,3 @@ func TestAPhoneWithTwoRadiosIsServedByOneCore(t *testing.T) {
 		}
 	})
 }
-
-func TestAPhoneThatIsNotHeardTakesNothingFromAnotherReplicaAfterAPause(t *testing.T) {
-	showBug(t, 218, "over a second", usual(), func(s scene) {
-		a := s.attached(planeA)
-		s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
-		s.send(nil, a, dataFlow)
-		s.run(200 * ms)
-		s.interrupt(s.onPath(s.topology.ServingShard(planeA, a.handset.session), a), "killed", 10*second)
-		s.run(2 * second)
-		s.stream(&talk{}, nil, a, dataFlow)
-		if s.run(second); a.down.taken > uint64(dataFlow.bytes) {
-			s.fail("over a second", "it has taken %d bytes over 2 s, and nobody else knows", a.down.taken)
-		}
-	})
-}

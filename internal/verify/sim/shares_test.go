@@ -188,3 +188,25 @@ func TestGatewayThatNobodyHearsStopsSendingOut(t *testing.T) {
 		s.require(a.up.taken-a.up.billed <= allowed, "%d bytes are billed of %d", a.up.billed, a.up.taken)
 	})
 }
+
+// Each session numbers its packets from one.
+func TestARefusalOfAnEarlierSessionsPacketDoublesNothing(t *testing.T) {
+	stage(t, "it is held up on its way to the phone", 3, withSpareGateway(), func(s scene) {
+		a, before, after := s.attachedTo(s.gateways[0], planeA), &talk{}, &talk{}
+		address, arrives := a.handset.address, s.now+4*second
+		s.stream(before, a, nil, voiceFlow)
+		s.run(500 * ms)
+		s.cutOffFirstGateway(200 * ms)
+		s.hold(s.gateways[1].linksOut(), arrives-s.now)
+		s.run(200 * ms)
+		before.over, a.mayLoseSession = true, true
+		s.run(second)
+		a.handset.attach()
+		s.run(arrives - s.now - 600*ms)
+		s.require(a.handset.served && a.handset.address == address, "the next session does not have the address")
+		s.stream(after, a, nil, voiceFlow)
+		s.run(second)
+		s.hush(after)
+		s.requireExactBills()
+	})
+}
