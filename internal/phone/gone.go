@@ -8,17 +8,12 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A receiver that has gone answers no Close: a gateway has restarted, or the other phone's session has ended. It takes
-// nothing more, and the last that the home has heard of its count is what is billed. So a prepaid phone asks the home for that.
-// A fault may have kept the count from the home, so the phone asks again, ever less often, for doubtFor.
+// A receiver that has gone answers no Close: a gateway has restarted, or the other phone's session has ended. It takes nothing more,
+// and its last count is what is billed. So a prepaid phone asks the home for that, which answers once every core that may have it has reckoned.
+// The other phone may still bring a higher one, so the phone asks again, ever less often, for doubtFor.
 // A receiver that is only silent may be cut off with its count, so what is open to it stays open.
 
-const (
-	doubtFor = 10 * time.Minute
-	// How long a receiver's last count may take to reach the home. A phone's waits in its replica.
-	gatewayCountTakes = 4 * time.Second
-	phoneCountTakes   = 15 * time.Second
-)
+const doubtFor = 10 * time.Minute
 
 // replaced takes word of a receiver in place of another, which may prove that the other has gone.
 func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
@@ -46,19 +41,19 @@ func (b *Beam) askHome(p *phone, o *outlay) {
 	if !p.profile.Prepaid {
 		return
 	}
-	wait, every := gatewayCountTakes, idleCloseEvery
+	final, every := o.goneAt.Add(session.GatewayCountTakes), idleCloseEvery
 	if o.flow.To.Phone() {
-		wait = phoneCountTakes
+		final = o.goneAt.Add(session.PhoneCountTakes)
 	}
 	if o.open() == 0 {
 		every = max(every, o.markAt.Sub(o.goneAt)/4)
 	} else if p.shortAt != 0 {
 		every = closeEvery
 	}
-	due := max(o.goneAt.Add(wait), o.markAt.Add(every))
+	due := max(final, o.markAt.Add(every))
 	if b.now >= due {
 		p.reports++
-		m := radio.Question{LateReport: radio.LateReport{Session: p.id, Number: p.reports}}
+		m := radio.Question{LateReport: radio.LateReport{Session: p.id, Number: p.reports}, Final: b.now.Sub(final)}
 		m.Seal(p.root.ReportKey(), []session.Count{o.name()})
 		b.writer.Clear(b.path(p.node), &m)
 		o.question, o.markAt, due = p.reports, b.now, b.now.Add(every)

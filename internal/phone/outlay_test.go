@@ -119,7 +119,7 @@ func TestWhatIsOpenAtAReceiverThatHasGoneComesBackLessTheHomesCount(t *testing.T
 		for f.send(1000) {
 		}
 		f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + c.next})
-		f.wait(c.wait + gatewayCountTakes - time.Second)
+		f.wait(c.wait + session.GatewayCountTakes - time.Second)
 		early := f.question
 		f.wait(3 * time.Second)
 		if early != 0 || f.question == 0 {

@@ -4,6 +4,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/control/billing"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
 
@@ -13,11 +14,14 @@ type Bookkeeper struct {
 	post      peer.Post
 	beatAt    mono.Time
 	rounds    rounds
+	inquiries map[session.ShardID]inquiry
 	upgrading bool // it has proposed an Upgrade
 }
 
 // NewBookkeeper begins a term.
-func NewBookkeeper(s *State, post peer.Post) *Bookkeeper { return &Bookkeeper{state: s, post: post} }
+func NewBookkeeper(s *State, post peer.Post) *Bookkeeper {
+	return &Bookkeeper{state: s, post: post, inquiries: map[session.ShardID]inquiry{}}
+}
 
 // Tick proposes what is due.
 func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {

@@ -117,40 +117,38 @@ func TestUnconfirmedUplinkIsHeldUntilAllHaveReckoned(t *testing.T) {
 	}
 }
 
-func TestARoundEndsOnlyWhenEveryCoreAndGatewayNodeHasAnsweredIt(t *testing.T) {
-	for _, last := range []string{"core", "gateway"} {
-		h, post := newTill(), &fixture{}
-		h.attachRemembering(0, firstPlane, h.attach(0, firstPlane).spent(0, 30_000))
-		b, now := NewBookkeeper(h.State, post), mono.Time(time.Hour)
-		proposes := func(after time.Duration) bool {
-			post.proposed, now = nil, now.Add(after)
-			b.tendRound(now, counted)
-			return len(post.proposed) > 0
+func TestARoundEndsOnlyWhenEveryGatewayNodeAndThenEveryCoreHasAnsweredIt(t *testing.T) {
+	h, post := newTill(), &fixture{}
+	h.attachRemembering(0, firstPlane, h.attach(0, firstPlane).spent(0, 30_000))
+	b, now := NewBookkeeper(h.State, post), mono.Time(time.Hour)
+	proposes := func(after time.Duration) bool {
+		post.proposed, now = nil, now.Add(after)
+		b.tendRound(now, counted)
+		return len(post.proposed) > 0
+	}
+	if proposes(0) || proposes(roundAfter-1) || len(post.sent) > 0 || proposes(1) || len(post.sent) == 0 {
+		t.Fatal("it does not ask the gateway nodes first, just when the round is due")
+	}
+	gatewaysAnswer := func(number uint64) {
+		for _, g := range counted.GatewaysInService() {
+			b.GatewayReckoned(g, &peer.Reckoned{Number: number})
 		}
-		if proposes(0) || proposes(countsTake-1) || !proposes(1) {
-			t.Fatal("it does not ask just when the receivers have had time to report")
-		}
-		h.reckonCores() // to earlier requests
-		h.ReckonCores(post.proposed[0].(*ReckonCores))
-		proposes(time.Second)
-		number := post.sent[0].(*peer.Reckon).Number
-		answer := map[string]func(stale uint64){
-			"core": func(stale uint64) {
-				h.SetExpired(&SetExpired{Shard: secondPlane, Expired: stale > 0})
-				h.reckonCores()
-			},
-			"gateway": func(stale uint64) {
-				for _, g := range counted.GatewaysInService() {
-					b.GatewayReckoned(g, &peer.Reckoned{Number: number - stale})
-				}
-			},
-		}
-		answer[last](1)
-		answer[map[string]string{"core": "gateway", "gateway": "core"}[last]](0)
-		early := proposes(time.Minute)
-		if answer[last](0); early || !proposes(time.Second) {
-			t.Errorf("it ends before the last %s has answered: %v; or not then", last, early)
-		}
+	}
+	number := post.sent[0].(*peer.Reckon).Number
+	if gatewaysAnswer(number - 1); proposes(time.Minute) || proposes(time.Minute) {
+		t.Fatal("it takes an answer to an earlier round")
+	}
+	if gatewaysAnswer(number); proposes(0) || proposes(session.GatewayCountTakes-1) || !proposes(1) {
+		t.Fatal("it does not ask the cores just when an anchor has had time to save a dead gateway's counts")
+	}
+	h.reckonCores() // to earlier requests
+	h.ReckonCores(post.proposed[0].(*ReckonCores))
+	h.SetExpired(&SetExpired{Shard: secondPlane, Expired: true})
+	if h.reckonCores(); proposes(time.Minute) {
+		t.Fatal("it ends before the last core has answered")
+	}
+	if h.answer(secondPlane); !proposes(time.Second) || *post.proposed[0].(*AllReckoned) != (AllReckoned{h.books.holds.made}) {
+		t.Error("it does not end then")
 	}
 }
 

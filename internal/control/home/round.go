@@ -1,8 +1,8 @@
 package home
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -13,9 +13,10 @@ import (
 
 // Uplink that a session leaves open may have been taken by any gateway node, or by a phone at any core, and the home cannot tell which.
 // Most is soon billed. The rest comes back after a round of reckonings with them all. One round serves every hold that is old enough.
+// A gateway node that dies in a round leaves its counts with an anchor. So the gateway nodes are asked first, and the cores once those have had time.
 
-// countsTake is longer than a receiver's count takes to reach the log of its core.
-const countsTake = 12 * time.Second
+// roundAfter is how old a hold is when its round begins. The cores are asked when a phone's count has had time too.
+const roundAfter = session.PhoneCountTakes - session.GatewayCountTakes
 
 // ReckonCores asks some cores for a reckoning.
 type ReckonCores struct{ Shards []session.ShardID }
@@ -51,7 +52,7 @@ func (s *State) AllReckoned(m *AllReckoned) {
 // rounds is a leader's view of them.
 type rounds struct {
 	seen   uint64      // holds
-	recent []seenHolds // for less than countsTake
+	recent []seenHolds // for less than roundAfter
 	ripe   uint64      // how many it has seen for longer
 	open   *round
 }
@@ -66,7 +67,7 @@ type round struct {
 	holds    uint64
 	number   uint64 // of the request to the gateways: the time at which it began
 	gateways []session.NodeID
-	cores    []reckoning // any request from that place in a feed on will do
+	coresAt  mono.Time // from when on the cores must reckon; zero until the gateways have
 }
 
 // tendRound begins a round if a hold needs one, and ends it once all who are still in service have answered.
@@ -75,40 +76,29 @@ func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
 	if made := st.books.holds.made; made > rs.seen {
 		rs.seen, rs.recent = made, append(rs.recent, seenHolds{made, now})
 	}
-	for ; len(rs.recent) > 0 && now.Sub(rs.recent[0].at) >= countsTake; rs.recent = rs.recent[1:] {
+	for ; len(rs.recent) > 0 && now.Sub(rs.recent[0].at) >= roundAfter; rs.recent = rs.recent[1:] {
 		rs.ripe = rs.recent[0].holds
 	}
 	waits := func(h *hold) bool { return h.number <= rs.ripe && h.guess > h.known() && st.unconfirmed(h) > h.known() }
 	if rs.open == nil && slices.ContainsFunc(st.books.holds.list, waits) {
-		rs.open = b.beginRound(now, t)
-		return
+		rs.open = &round{holds: rs.ripe, number: uint64(now), gateways: slices.Clone(t.GatewaysInService())}
 	}
 	r := rs.open
 	if r == nil {
 		return
 	}
-	r.cores = slices.DeleteFunc(r.cores, func(c reckoning) bool {
-		return t.Is(c.shard.Core(), federation.Retired) || st.holderOf[c.shard] != nil && !st.unanswered(c)
-	})
 	r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool { return !slices.Contains(t.GatewaysInService(), g) })
 	for _, gateway := range r.gateways {
 		b.post.ToNode(gateway, &peer.Reckon{Number: r.number})
 	}
-	if len(r.cores)+len(r.gateways) == 0 {
+	if len(r.gateways) > 0 {
+		return
+	}
+	r.coresAt = cmp.Or(r.coresAt, now.Add(session.GatewayCountTakes))
+	if now >= r.coresAt && b.reckonedSince(now, r.coresAt, coresOf(t)) {
 		b.post.Propose(&AllReckoned{r.holds}, true)
 		rs.open = nil
 	}
-}
-
-func (b *Bookkeeper) beginRound(now mono.Time, t *federation.Topology) *round {
-	r, ask := &round{holds: b.rounds.ripe, number: uint64(now), gateways: slices.Clone(t.GatewaysInService())}, &ReckonCores{}
-	for _, node := range t.Nodes() {
-		if node.Replica() == 0 && (t.Is(node.Core(), federation.Ground) || t.Is(node.Core(), federation.Plane)) {
-			ask.Shards, r.cores = append(ask.Shards, node.Shard()), append(r.cores, b.state.nextReckoning(node.Shard()))
-		}
-	}
-	b.post.Propose(ask, false)
-	return r
 }
 
 // GatewayReckoned takes a gateway node's answer.

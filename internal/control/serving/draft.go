@@ -80,16 +80,38 @@ func (ds *drafts) moveTo(r *session.Reading) {
 	delete(ds.byRef, r.Ref)
 }
 
+func (s *State) serves(d *draft) bool {
+	e := s.sessions.Get(d.ID)
+	return e != nil && e.Ref() == d.Ref && e.Phase == session.Serving
+}
+
+func (s *State) sendHome(d *draft) {
+	r := d.Reading
+	r.Counts = nil
+	s.saveReading(&r)
+}
+
+// sendDraftsAhead precedes the answer to a reckoning. The replicas that would have replaced a draft may have died.
+// Of an epoch that is still served, a home can be waiting only for the receipts of what others have sent.
+func (s *State) sendDraftsAhead(home session.ShardID) {
+	for _, d := range s.drafts.list {
+		awaited := func(n session.Count) bool {
+			return n.Session.Home() == home && (n.Session != d.ID || !s.serves(d))
+		}
+		if slices.ContainsFunc(d.Counts, awaited) {
+			s.sendHome(d)
+		}
+	}
+}
+
 func (s *State) ageDrafts() {
 	s.drafts.list = slices.DeleteFunc(s.drafts.list, func(d *draft) bool {
 		old := uint8(oldOtherwise)
-		if e := s.sessions.Get(d.ID); e != nil && e.Ref() == d.Ref && e.Phase == session.Serving {
+		if s.serves(d) {
 			old = oldWhileServed
 		}
 		if d.age++; d.age >= old && len(d.Counts) > 0 {
-			r := d.Reading
-			r.Counts = nil
-			s.saveReading(&r)
+			s.sendHome(d)
 		}
 		return len(d.Counts) == 0
 	})

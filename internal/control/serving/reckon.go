@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -41,7 +42,12 @@ type Reckon struct{ UpTo uint64 }
 func (m *Reckon) Code(c *wire.Codec) { wire.Int(c, &m.UpTo) }
 
 func (s *State) reckon(m *Reckon) {
+	var sent []session.ShardID
 	for rs := &s.reckonings; rs.answered < m.UpTo && len(rs.open) > 0; rs.open, rs.answered = rs.open[1:], rs.answered+1 {
+		if home := rs.open[0].home; !slices.Contains(sent, home) {
+			s.sendDraftsAhead(home)
+			sent = append(sent, home)
+		}
 		s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.Reckoned{Number: rs.open[0].Number})
 		s.streams.To(countsKey(rs.open[0].home)).Append(s.scratch, stream.Options{Urgent: rs.open[0].Urgent})
 	}

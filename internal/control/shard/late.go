@@ -26,12 +26,12 @@ func (m *lateReport) Code(c *wire.Codec) {
 }
 
 // openLate returns the counts in a report and its session's key, or nil if it is not authentic.
-func (s *Shard) openLate(m *radio.LateReport) (*billing.Late, []session.Count) {
-	late := s.machine.home.LateKey(m.Session)
+func (s *Shard) openLate(id session.ID, open func(session.Key) ([]session.Count, bool)) (*billing.Late, []session.Count) {
+	late := s.machine.home.LateKey(id)
 	if late == nil {
 		return nil, nil
 	}
-	counts, authentic := m.Open(late.Key)
+	counts, authentic := open(late.Key)
 	if !authentic {
 		s.malformed++
 		return nil, nil
@@ -39,10 +39,10 @@ func (s *Shard) openLate(m *radio.LateReport) (*billing.Late, []session.Count) {
 	return late, counts
 }
 
-// questioned answers a phone's question at its home's leader.
+// questioned answers a phone's question at its home's leader, once the count can rise no more. The phone repeats it until then.
 func (s *Shard) questioned(r *peer.Relay, m *radio.Question) {
-	late, counts := s.openLate(&m.LateReport)
-	if late == nil || len(counts) != 1 {
+	late, counts := s.openLate(m.Session, m.Open)
+	if late == nil || len(counts) != 1 || !s.lead.books.HasLastOf(s.now, s.cfg.Topology, counts[0], m.Final) {
 		return
 	}
 	bytes := s.machine.home.Heard(m.Session, counts[0])
@@ -52,7 +52,7 @@ func (s *Shard) questioned(r *peer.Relay, m *radio.Question) {
 
 // reportedLate takes a late report at its home's leader. A repeat is answered, and costs no log write.
 func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
-	late, counts := s.openLate(m)
+	late, counts := s.openLate(m.Session, m.Open)
 	report := &lateReport{m.Session, m.Number, s.withKnownHomes(counts), r.Node, r.Radio}
 	switch {
 	case late == nil:

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/wire"
 )
@@ -139,3 +140,9 @@ func (r *Reading) Code(c *wire.Codec) {
 	wire.List(c, &r.Counts, (*Count).Code)
 	wire.Int(c, &r.Report)
 }
+
+// How long after a receiver has gone its last count is in the log of some core. A gateway node's is kept by an anchor replica, and a phone's waits in its own.
+const (
+	GatewayCountTakes = 2 * time.Second
+	PhoneCountTakes   = 12 * time.Second
+)

@@ -2,6 +2,7 @@ package radio
 
 import (
 	"encoding/binary"
+	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -26,14 +27,18 @@ func (m *LateReport) nonce() []byte {
 }
 
 // Seal puts counts in the report, under the session's report key.
-func (m *LateReport) Seal(key session.Key, counts []session.Count) {
-	m.Sealed = NewCipher(key).Packets.Seal(nil, m.nonce(), wire.Append(nil, &Report{Counts: counts}), nil)
-}
+func (m *LateReport) Seal(key session.Key, counts []session.Count) { m.seal(key, counts, nil) }
 
 // Open returns the counts, and whether they were sealed under that key.
-func (m *LateReport) Open(key session.Key) ([]session.Count, bool) {
+func (m *LateReport) Open(key session.Key) ([]session.Count, bool) { return m.open(key, nil) }
+
+func (m *LateReport) seal(key session.Key, counts []session.Count, associated []byte) {
+	m.Sealed = NewCipher(key).Packets.Seal(nil, m.nonce(), wire.Append(nil, &Report{Counts: counts}), associated)
+}
+
+func (m *LateReport) open(key session.Key, associated []byte) ([]session.Count, bool) {
 	var report Report
-	plain, err := NewCipher(key).Packets.Open(nil, m.nonce(), m.Sealed, nil)
+	plain, err := NewCipher(key).Packets.Open(nil, m.nonce(), m.Sealed, associated)
 	if err != nil || wire.Decode(plain, &report) != nil {
 		return nil, false
 	}
@@ -55,7 +60,25 @@ func (m *LateCounted) Code(c *wire.Codec) {
 }
 
 // Question asks the home how high it has heard one of the phone's receipts go. It holds that count, and reports nothing.
-type Question struct{ LateReport }
+type Question struct {
+	LateReport
+	// Final is how long ago the receiver's last count must have been in some core's log. The home answers once it has had all that was there then.
+	Final time.Duration
+}
+
+// Code implements wire.Coder.
+func (m *Question) Code(c *wire.Codec) {
+	m.LateReport.Code(c)
+	wire.Int(c, &m.Final)
+}
+
+func (m *Question) associated() []byte { return binary.BigEndian.AppendUint64(nil, uint64(m.Final)) }
+
+// Seal is that of a LateReport, and also covers Final.
+func (m *Question) Seal(key session.Key, counts []session.Count) { m.seal(key, counts, m.associated()) }
+
+// Open undoes Seal.
+func (m *Question) Open(key session.Key) ([]session.Count, bool) { return m.open(key, m.associated()) }
 
 // CountIs answers a Question.
 type CountIs struct {

@@ -37,23 +37,6 @@ func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 	})
 }
 
-func TestUplinkToAPhoneThatRestartsAndLeavesItsCountAtAMutePlaneIsNotSpentAgain(t *testing.T) {
-	l := usual()
-	l.lease = 5 * second
-	showBug(t, 162, "revocation", l, func(s scene) {
-		a, b, heal := s.sendToAMutePlane()
-		s.run(2 * second)
-		s.setCover(b, cover{planeA, never})
-		s.restartPhone(b)
-		s.servedBy(b, planeA, 20*second)
-		s.stream(&talk{}, a, nil, dataFlow)
-		s.run(25 * second)
-		heal()
-		s.run(15 * second)
-		s.checkBalances(a)
-	})
-}
-
 // One half of the liar takes the packets unheard, and the other answers that they never came.
 func TestALiarCannotHaveItsSenderOverspend(t *testing.T) {
 	showBug(t, 218, "overspent", usual(), func(s scene) {

@@ -191,3 +191,61 @@ func TestUplinkToAPhoneAtAMutePlaneIsNotSpentAgainInTheNextSession(t *testing.T)
 		s.useUp(a, 200_000, second)
 	})
 }
+
+func TestUplinkToAPhoneThatRestartsAndLeavesItsCountAtAMutePlaneIsNotSpentAgain(t *testing.T) {
+	l := usual()
+	l.lease = 5 * second
+	for _, fault := range []string{"none", "killed", "paused"} {
+		stage(t, "the home's leader: "+fault, 2, l, func(s scene) {
+			a, b, heal := s.sendToAMutePlane()
+			s.run(2 * second)
+			s.setCover(b, cover{planeA, never})
+			s.restartPhone(b)
+			s.servedBy(b, planeA, 20*second)
+			s.stream(&talk{}, a, nil, dataFlow)
+			if s.run(s.between(12*second, 25*second)); fault != "none" {
+				s.interrupt(s.leaderOf(a.home), fault, 2*second)
+			}
+			s.run(25 * second)
+			heal()
+			s.run(15 * second)
+			s.checkBalances(a)
+			s.useUp(a, 200_000, second)
+		})
+	}
+}
+
+func TestUplinkThatAKilledGatewayLeavesWithASilentAnchorIsNotSpentAgain(t *testing.T) {
+	for name, next := range map[string]func(scene, *subscriber){
+		"in the same session": func(scene, *subscriber) {},
+		"in the next":         func(_ scene, a *subscriber) { a.mayLoseSession = true; a.handset.attach() },
+	} {
+		stage(t, name, 4, usual(), func(s scene) {
+			const balance = 200_000
+			a, upload, g := s.provisioned(planeA), &talk{}, s.gateways[0]
+			ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, KeepKeys: true, Anchor: otherGround}}})
+			a.handset.attach()
+			s.servedBy(a, planeA, 5*second)
+			s.prepay(a, balance)
+			s.stream(upload, a, nil, dataFlow)
+			s.run(s.between(second, 2*second))
+			s.loseMessages(ground, otherGround)
+			heal := s.afflict([]*link{&a.handset.down}, trouble{cuts: 1})
+			mend := s.cut(s.nodesOfCore(otherGround), s.nodesWhere(func(n *node) bool { return n.id.Core() != otherGround }))
+			s.run(450 * ms)
+			g.kill()
+			upload.over = true
+			s.run(100 * ms)
+			heal()
+			mend()
+			g.start()
+			next(s, a)
+			s.stream(&talk{}, a, nil, dataFlow)
+			s.run(25 * second)
+			s.intercept = nil
+			s.run(25 * second)
+			s.checkBalances(a)
+			s.require(a.used() > balance-session.MTU, "%d bytes bought %d", balance, a.used())
+		})
+	}
+}
