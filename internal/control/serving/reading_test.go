@@ -98,3 +98,30 @@ func TestAWakeBringsAStagedSessionUpToDate(t *testing.T) {
 		t.Errorf("it holds %+v", r.held)
 	}
 }
+
+func TestAReckoningComesBehindTheDraftsThatItsHomeMayBeWaitingFor(t *testing.T) {
+	receipt := session.Count{Account: session.Account{Session: session.NewID(otherHome, 5)}, Kind: session.Receipt, Bytes: 9}
+	for name, c := range map[string]struct {
+		dropped bool
+		asks    session.ShardID
+		counts  int
+	}{
+		"of an epoch that has ended":    {true, ownHome, 1},
+		"with a receipt for its sender": {false, otherHome, 1},
+		"not of one that is served":     {false, ownHome, 0},
+	} {
+		r := newMeterRig()
+		r.Apply(&Drafts{Readings: []session.Reading{{Ref: metered.Ref(), Counts: []session.Count{received(2, 500), receipt}}}}, 2, 0)
+		if c.dropped {
+			r.Feed(&peer.Drop{Ref: metered.Ref()}, 3)
+		}
+		r.FeedReckon(c.asks, &peer.Reckon{Number: 7})
+		r.Apply(&Reckon{UpTo: 1}, 4, 0)
+		var entries []wire.Coder
+		batch, _ := new(stream.Sender).Next(1, r.streams.To(countsKey(c.asks)), math.MaxUint64)
+		new(stream.Inbox).Accept(&batch, func(entry []byte) { entries = append(entries, peer.CountEntries.Decode(entry)) })
+		if _, answered := entries[len(entries)-1].(*peer.Reckoned); !answered || len(entries) != c.counts+1 {
+			t.Errorf("%s: the home is sent %+v", name, entries)
+		}
+	}
+}

@@ -67,7 +67,10 @@ type origin struct {
 }
 
 // balance is what the operator has paid in under one credit version, what has been billed to it, and what was surely delivered under it.
-type balance struct{ paid, billed, delivered uint64 }
+type balance struct {
+	paid, billed, delivered uint64
+	toLiars                 map[*subscriber]uint64 // of delivered, what each has taken since it split
+}
 
 func newCounter(name string, unbilled time.Duration) *counter {
 	return &counter{name: name, unbilled: unbilled, fences: map[origin]session.Epoch{}}
@@ -136,7 +139,7 @@ func setsBalance(ch admin.Change) bool {
 
 func (b *books) balance(credit session.Version) *balance {
 	if b.balances[credit] == nil {
-		b.balances[credit] = &balance{}
+		b.balances[credit] = &balance{toLiars: map[*subscriber]uint64{}}
 	}
 	return b.balances[credit]
 }
@@ -147,7 +150,7 @@ func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
 	if by != nil {
 		by.down.take(d)
 		if c == by.handset.counter {
-			by.spend(by.handset.stamp.Version, p)
+			by.spend(by.handset.stamp.Version, p, by)
 		}
 	}
 	if s := p.from; s != nil {
@@ -155,14 +158,16 @@ func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
 			s.carriedBy[by.handset.stamp.Node.Shard()] = true
 		}
 		s.up.take(d)
-		s.spend(p.version, p)
+		s.spend(p.version, p, by)
 	}
 }
 
 // spend books a packet to the balance that its phone knew, unless a newer one may have been in force on its way.
-func (s *subscriber) spend(known session.Version, p *packet) {
+func (s *subscriber) spend(known session.Version, p *packet, by *subscriber) {
 	if b := s.balances[s.profiles[known].CreditVersion]; b != nil && b == s.prepaid && s.settled < p.sentAt {
-		b.delivered += uint64(p.bytes)
+		if b.delivered += uint64(p.bytes); by != nil && by.lies {
+			b.toLiars[by] += uint64(p.bytes)
+		}
 	}
 }
 
@@ -185,16 +190,10 @@ func (s *subscriber) owed() (up, down uint64) {
 	return up - min(up, s.up.excused(&s.books)), down - min(down, s.down.excused(&s.books))
 }
 
-// denied returns how much of what a subscriber sent was taken by a phone that lies, and is missing from that phone's
-// own count. Nobody can tell those packets from ones that its radio lost, whose credit must go back to their sender.
-func (w *world) denied(s *subscriber) (bytes uint64) {
-	for _, liar := range w.subscribers {
-		var taken uint64
-		for _, d := range s.up.deliveries {
-			if d.by == liar && liar.lies {
-				taken += d.bytes
-			}
-		}
+// denied returns how much of what a balance bought was taken by a phone that had split, and is missing from that phone's own
+// count. Nobody can tell those packets from ones that its radio lost, whose credit must go back to their sender. That is bug 218.
+func (b *balance) denied() (bytes uint64) {
+	for liar, taken := range b.toLiars {
 		bytes += min(taken, liar.down.taken-liar.down.billed)
 	}
 	return bytes
@@ -228,9 +227,12 @@ func (w *world) checkBalances(s *subscriber) {
 		}
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
-		if b := s.balances[version]; b.billed > b.paid+allowed || b.delivered > b.paid+allowed+w.denied(s) {
+		switch b := s.balances[version]; {
+		case b.billed > b.paid+allowed || b.delivered > b.paid+allowed+b.denied():
 			w.fail("revocation", "%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
 				s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)
+		case b.delivered > b.paid+allowed:
+			w.mark("bug 218: a liar has its sender overspend")
 		}
 	}
 }

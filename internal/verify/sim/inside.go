@@ -63,12 +63,24 @@ type tenure struct {
 	phase     session.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
 	address   session.Address
-	offered   bool // a phone has renounced for it
+	// The phone that renounced its epoch for this one, and the one that left for it with a ticket.
+	offeredTo, ticketTo *handset
 }
 
-// forked reports whether a phone with two radios has woken this epoch by itself. Its other half can take the ticket of a later one
-// from the owner in the same instant. No node has a part in both, so none can refuse either: the anchor fences the earlier.
-func (t *tenure) forked() bool { return t.offered && t.sub.lies }
+// forked reports whether one half of a phone that has split has renounced for this epoch, and the other has taken the ticket of a later one.
+// No node has a part in both, so none can refuse either. That is bug 216, and takes two radios.
+func (t *tenure) forked() bool {
+	if t.offeredTo == nil || !t.sub.lies {
+		return false
+	}
+	for e := t.Epoch + 1; e <= t.sub.servedEpoch; e++ {
+		if later := t.sub.tenures[e]; later != nil && later.ticketTo != nil && later.ticketTo != t.offeredTo {
+			t.offeredTo.w.mark("bug 216: two halves of a phone are served")
+			return true
+		}
+	}
+	return false
+}
 
 // witness is what the checker knows of one life.
 type witness struct {
@@ -126,7 +138,7 @@ func (w *world) tenureOf(l *life, h *session.Held) *tenure {
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
 	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, false}
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil}
 		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
 	}
 	if t.ID != h.ID || t.shard != l.id.Shard() {

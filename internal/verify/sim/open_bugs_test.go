@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"baton/internal/base/known"
+	"baton/internal/protocol/admin"
 )
 
 // showBug plays a script that is expected to break a promise. Any other failure is the test's own.
@@ -70,6 +72,34 @@ func TestAPhoneWithTwoRadiosIsServedByOneCore(t *testing.T) {
 		}
 		if neighbour.down.taken > 0 {
 			s.fail("served twice", "the plane that it has renounced carries %d bytes on board", neighbour.down.taken)
+		}
+	})
+}
+
+func TestAGatewayNodeThatHasStalledSendsOutNoEpochBelowItsStandIns(t *testing.T) {
+	showBug(t, 217, "stale_rejected", withSpareGateway(), func(s scene) {
+		s.requireEpochsInOrder()
+		phones, _ := s.speakers(planeA)
+		s.stageGrant(phones[0], planeB)
+		s.onChange = func(*life) {
+			s.onChange = nil
+			s.hold(s.gatewayTo(s.gateways[0], s.nodes), 300*ms)
+		}
+		s.handOver(planeB, phones[0])
+		s.run(second)
+	})
+}
+
+func TestAPhoneWhoseRadioLosesMostOfAFloodIsNotNamed(t *testing.T) {
+	showBug(t, 163, "named", usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.afflict([]*link{&a.handset.down}, trouble{lossPct: 80})
+		s.stream(&talk{}, nil, a, flow{bytes: 1250, every: 25 * ms})
+		for range 90 {
+			s.run(10 * second)
+			if slices.ContainsFunc(s.leaderOf(a.home).status().Warnings, func(w admin.Warning) bool { return w.Code == "downlink_denied" }) {
+				s.fail("named", "its home slows and names it, with %d bytes taken", a.down.taken)
+			}
 		}
 	})
 }

@@ -109,8 +109,10 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 		if e.Renounced {
 			w.mark("renounced")
 			h.renounced, h.renouncedAt = e.NextEpoch, w.now
-			h.sub.tenures[e.NextEpoch].offered = true
+			h.sub.tenures[e.NextEpoch].offeredTo = h
 			h.sub.renouncedBelow = max(h.sub.renouncedBelow, e.NextEpoch)
+		} else if next := h.sub.tenures[e.NextEpoch]; next != nil {
+			next.ticketTo = h
 		}
 	case phone.Told:
 		h.checkStamp(e.Stamp)

@@ -319,3 +319,24 @@ func TestSpendOfAPhoneThatDetachesIsNotAllowedAgain(t *testing.T) {
 		s.require(a.used() <= balance, "%d bytes were delivered", a.used())
 	})
 }
+
+// The second device has nothing to renounce with.
+func TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst(t *testing.T) {
+	l := usual()
+	l.lease = 5 * second
+	stage(t, "in a call on board", 3, l, func(s scene) {
+		a, neighbour := s.attached(planeA), s.attached(planeA)
+		first := a.handset
+		s.every(voiceFlow.every, func() bool { s.sendFrom(first, neighbour, voiceFlow); return true })
+		s.isolate(planeA)
+		s.run(second)
+		a.mayLoseSession = true
+		s.switchOn(a)
+		s.setCover(a, cover{planeB, never})
+		a.handset.attach()
+		s.servedBy(a, planeB, 20*second)
+		onBoard := neighbour.down.taken
+		s.run(3 * second)
+		s.require(onBoard > 10_000 && neighbour.down.taken == onBoard, "%d bytes went on board before, and %d since", onBoard, neighbour.down.taken-onBoard)
+	})
+}
