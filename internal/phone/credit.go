@@ -47,7 +47,9 @@ func (b *Beam) spend(p *phone, bytes uint64) {
 // refund notes open bytes that never will be.
 func (b *Beam) refund(p *phone, bytes uint64) {
 	p.open, p.shortAt = p.open-bytes, 0
-	b.balance(p)
+	if b.balance(p); p.profile.Prepaid && p.open == 0 { // or its home would hold what the last report had open
+		b.reportBy(p, b.now.Add(reportAfter))
+	}
 	if p.noCredit && !p.outOfCredit() {
 		b.askForStatus(p, p.node)
 	}

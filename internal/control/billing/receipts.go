@@ -23,6 +23,8 @@ const (
 type toPhones struct {
 	sent   witnessed
 	billed uint64
+	// sentAtFigure is what it had sent when a replica last gave a figure of its unconfirmed uplink.
+	sentAtFigure uint64
 }
 
 // taken is what other phones have taken of one account.
@@ -53,6 +55,14 @@ func (t *Tab) ToPhones() (sent, billed uint64) {
 func (t *Tab) Unreceipted() uint64 {
 	sent, billed := t.ToPhones()
 	return sent - billed
+}
+
+// OpenToPhones returns how much of that may have been taken without the phone's knowing. The rest is lost, or was not paid from its balance.
+func (t *Tab) OpenToPhones() uint64 {
+	if t == nil || t.phones == nil {
+		return 0
+	}
+	return min(t.Unreceipted(), t.Unconfirmed()+t.phones.sent.bytes()-t.phones.sentAtFigure)
 }
 
 // ReceiptsFull reports whether the latest account has as many receipts as it ever may.

@@ -216,6 +216,8 @@ func (t *Tab) codeLate(c *wire.Codec) {
 func (t *Tab) codePhones(c *wire.Codec) {
 	if wire.Optional(c, &t.phones) {
 		t.phones.sent.code(c)
-		wire.Int(c, &t.phones.billed)
+		if wire.Int(c, &t.phones.billed); c.Since(3) {
+			wire.Int(c, &t.phones.sentAtFigure)
+		}
 	}
 }

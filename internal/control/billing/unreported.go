@@ -31,7 +31,9 @@ type figure struct {
 func (t *Tab) NoteUnreported(n session.Count, by Source) {
 	kept := &t.unreported
 	if n.Kind == session.Unconfirmed {
-		kept = &t.unconfirmed
+		if kept = &t.unconfirmed; t.phones != nil {
+			t.phones.sentAtFigure = t.phones.sent.bytes()
+		}
 	}
 	if *kept == nil {
 		*kept = &unreported{}

@@ -105,9 +105,9 @@ func (s *State) knownAndOpen(h *hold) uint64 {
 	t, bytes := s.books.tabs.Get(h.session), max(h.known(), s.unconfirmed(h))
 	switch h.ending {
 	case displaced:
-		return bytes + t.Unreceipted() + t.Unreported()
+		return bytes + t.OpenToPhones() + t.Unreported()
 	case detached:
-		return bytes + t.Unreceipted()
+		return bytes + t.OpenToPhones()
 	}
 	return bytes
 }

@@ -215,6 +215,8 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {
 		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledged()))
+	}
+	if m.profile.Prepaid || m.sentToPhones > 0 { // it may be given a balance, which has paid for none of those
 		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
 	}
 	m.unsaved, m.mibAtReading = false, m.carriedMiB()

@@ -249,3 +249,31 @@ func TestUplinkThatAKilledGatewayLeavesWithASilentAnchorIsNotSpentAgain(t *testi
 		})
 	}
 }
+
+func TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart(t *testing.T) {
+	const balance = 400_000
+	for _, prepaid := range []bool{false, true} {
+		for _, pause := range []time.Duration{4 * second, 14 * second} {
+			stage(t, fmt.Sprint("they were prepaid: ", prepaid, "/", pause), 2, usual(), func(s scene) {
+				a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
+				if s.subscribe(b, session.Service{Data: true, RateBitsPerS: 64_000}); prepaid {
+					s.prepay(a, balance)
+				}
+				s.stream(upload, a, b, flow{bytes: 1000, every: 10 * ms})
+				s.run(6 * second)
+				upload.over = true
+				s.run(pause)
+				paid := uint64(balance)
+				if !prepaid {
+					paid += a.used()
+					s.prepay(a, balance)
+				}
+				s.restartPhone(a)
+				s.servedBy(a, planeA, 5*second)
+				s.stream(&talk{}, a, nil, flow{bytes: 1000, every: 5 * ms})
+				s.run(4 * second)
+				s.useUp(a, paid, second)
+			})
+		}
+	}
+}
