@@ -277,3 +277,22 @@ func TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsOpenAtAReceiverThatIsDeletedComesBack(t *testing.T) {
+	for name, core := range map[string]session.CoreID{"on board": planeA, "at another plane": planeB} {
+		stage(t, name, 2, usual(), func(s scene) {
+			const balance = 200_000
+			a, b, upload := s.attached(planeA), s.attached(core), &talk{}
+			s.prepay(a, balance)
+			s.stream(upload, a, b, dataFlow)
+			s.run(second)
+			b.mayLoseSession = true
+			s.edit(b, admin.Change{Action: admin.Delete})
+			s.run(2 * second)
+			upload.over = true
+			s.stream(&talk{}, a, nil, dataFlow)
+			s.run(15 * second)
+			s.useUp(a, balance, second)
+		})
+	}
+}
