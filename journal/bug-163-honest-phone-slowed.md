@@ -13,3 +13,11 @@ A lie and a loss look the same, so the other options all gave a liar more. Letti
 **Cost.** A phone that denies everything is slowed after 4 MiB and named after some six minutes, where both came at 16 MiB. A radio that loses most of a flood for that long is still named.
 
 **Test.** `TestAnUnbarKeepsWhatThePhoneHasAdmittedAheadOfItsReplica`, `TestAPhoneWhoseRadioHasMendedIsNotSlowed` and `TestDataIsSlowedWhileMuchOfItIsDenied`.
+
+## What is left, and why it has no fix
+
+`TestAPhoneWhoseRadioLosesMostOfAFloodIsNotNamed` shows it: a radio that loses 80% of 400 kbit/s is slowed and named after nine minutes.
+
+A liar can drop at random just what that radio loses, use the packets, and send the very same reports. Every node then has the same inputs, so a rule that names the one names the other.
+And one that names neither lets a prepaid liar have 256 kbit/s for ever, with its balance untouched. Slowing further does not help: while under four fifths arrive the debt grows at any rate, so only stopping the phone would bound it.
+The warning therefore says what was seen, and gives both causes.

@@ -8,3 +8,25 @@
 
 **Why there is no fix.** The home could wait out the lease before it lets a phone move. Every call at a dead core would then drop for up to a minute, to stop a phone that is billed for what it gains. Nothing makes a check and a send one step, so the receiver's fence is the only guard, and it held.
 The checker's `forked` stays for the same reason: no node has a part in both wakings, so none can refuse either.
+
+## A SIM in two devices is not this bug
+
+A second device has no session's keys, so it cannot renounce. It attaches afresh, and the home waits for the old core's lease.
+`TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` shows that. The bug takes a phone that copies its running state to a second radio.
+
+## The proof
+
+Take three runs. In each, S is cut off at the same moment.
+
+| run | the phone | what is promised |
+|---|---|---|
+| 1 | Stays at S | S serves it until the lease ends (`cut_off`). |
+| 2 | Leaves for T, and S is dead | T serves it within 300 ms. |
+| 3 | Does both, with two radios | |
+
+S has the same inputs in runs 1 and 3, and T and the home have the same in 2 and 3. So both serve in run 3, unless one of the two promises goes.
+
+## The checker
+
+`forked` excused any epoch that a liar had been offered, for good. It now excuses one only while a later epoch is served whose ticket the *other* half took, and counts each such seed in a mark.
+It cannot go altogether, by the proof above. No phone with one radio gets it, and the lab has no others.

@@ -1,9 +1,40 @@
-# Three fences that lapse (open)
+# Three fences that lapse (one fixed)
 
-**Found by** a model that read the code and the manual for weakened promises. None has been seen with real processes. Nothing was built for these: the options were only weighed.
+**Found by** a model that read the code and the manual for weakened promises. None has been seen with real processes. The table is from when the options had only been weighed.
 
 | fence | why it lapses | options |
 |---|---|---|
 | A receiver fences an address's earlier session only for 5 s after the later one's last packet. `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` | Sessions are numbered when they are challenged, and may get an address in another order. A restore can number them anew. | A fence for good would then shut the *right* session out for good. The home would first have to make numbers rise for each address, across restores too. |
 | An anchor replica that restarts has forgotten a ticket, until it is shown again or the home's route arrives. `TestAReplicaThatHasRestartedStillRefusesAnOwnerThatATicketHasFenced` | A ticket is taken from a packet, inside the handover's gap, and is not logged. | Logging it before the packet goes on puts a disk in every gap. Logging it afterwards only shortens the window. The last receiver still fences. |
 | A stalled gateway node sends out up to 400 ms of an old epoch after its stand-in has sent a later one | Gateway nodes share nothing. | They would have to agree before each packet. |
+
+## The first fence now holds for good
+
+**Fix.** The home keeps, for each of 1,024 rows that the addresses share, the highest session that has ended there (`home/succession.go`). It gives no address to a session with a lower number. So a receiver needs no timer, and `outlivedFor` is gone.
+A restore is no obstacle after all: it ends every session and restarts every gateway node, and their memory goes with them.
+
+| option | verdict |
+|---|---|
+| Raise the epoch of an overtaken session above the last holder's | It delays nothing. But an epoch would jump by thousands, and a restore allows for 20 a second. |
+| One figure for the whole home | Phones that attach and detach quickly would keep a slow one out for good. |
+| A figure for each address | 8 bytes for each of millions, in every snapshot |
+| Shared rows | Chosen. An overtaken attach is repeated 0.7 s later, and is offered the next address. If there is no other, it waits for its next challenge. |
+
+**Test.** `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` at a gateway, and `TestAnAddressNeverGoesToASessionThatIsEarlierThanItsLast`.
+
+## The stalled gateway node: two attempts, and why there is no fix
+
+`TestAGatewayNodeThatHasStalledSendsOutNoEpochBelowItsStandIns` now shows it. A stand-in can send 90 ms after a stall begins, so a node would have to drop all that is older.
+
+| attempt | result |
+|---|---|
+| Drop what has waited 80 ms, and not 400 | The bug still shows. A node sees how long a datagram lay in its own socket, and not how long a link held it. |
+| Also take a datagram's age from the confirmation that it carries | The bug is gone from that script, and 25 of 63 scripts of gateways fail. A quiet link looks like a stalled one, so a first packet is lost, and some phones never get through. |
+
+Neither could be whole. A process can be paused between its last check and its write, and nothing that it does beforehand covers that. Only the far end sees both nodes, so only it could fence.
+The other way is to let no stand-in send until the first node is known to be dead, which drops every call of a node that dies. The lab's contract judges each last receiver by itself, and that holds.
+
+## The anchor replica: why no fix is whole
+
+A replica may be the only one that has been shown a ticket, pass the packet on, and be restarted on an empty disk. Its next life and its siblings have then had the same inputs as in a run with no ticket, where they must carry the old owner.
+Only a commit before the first packet tells the two apart. That puts a quorum's disks into every handover's gap, and stops calls that move while the anchor elects.

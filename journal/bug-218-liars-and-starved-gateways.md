@@ -1,4 +1,4 @@
-# A liar's sender, and a starved gateway (open)
+# A liar's sender, and a starved gateway (partly open)
 
 **Found by** a model that read the journal and the commit history for weakened promises.
 
@@ -6,3 +6,31 @@
   So one of "service stops at the balance" and "a lost packet costs nothing" must give way. [lying-phones.md](lying-phones.md) has the options. The checker's `denied` allows just those bytes, and stays.
 - **A gateway node that is killed while overloaded leaves more than 100 ms unbilled.** See [loaded-seeds.md](loaded-seeds.md).
 - **A phone was once refused with 9,688 bytes left.** It was not reproduced. A balance includes what is held, which would look just like that, and `subscriber show` now tells the two apart.
+
+## The unheard phone (fixed)
+
+**How it showed.** A phone whose uplink was dead took a packet, and 2 s later 300 ms of downlink from another replica. Seed 34873 and loaded seed 1710 took 1.2 and 1.08 s.
+
+**Cause.** There were two. The phone began its 300 ms of doubt at the second replica's first packet, however long ago its second had begun.
+And a replica let a flow that had paused go on until 1,050 ms, where a steady one stops at 950.
+
+**Fix.** The phone keeps the time of the first packet that nobody is known to have been told of, and which replica has sent them all. That replica ends the spell itself, now at 950 ms.
+After that time the phone keeps any other's packets, reports, and takes them when it is heard (`phone/unheard.go`). This replaces the doubt.
+
+The first version took "I hear you" as proof that the last report had arrived. A replica says that for 100 ms after the last record, so a call took 1.16 s. A request for a report now moves the spell's start back.
+Having every replica ask before its first packet would be simpler, and would add a round trip and two signals to every packet of a sparse flow.
+
+**Cost.** One radio round trip, for the first packet after a pause that comes by another replica. Nothing is lost.
+
+**Test.** `TestAPhoneThatIsNotHeardTakesNothingFromAnotherReplicaAfterAPause`, and for the two seeds `TestAPhoneThatIsNotHeardTakesNoFurtherSecondOfACallThatFollowsADownload`.
+
+## Why the other two have no fix
+
+**The gateway node.** Say that its word takes a time D to be confirmed, and take two runs that differ only in that its link fails at some moment. It has the same inputs in both for D.
+If it sends out more than 100 ms of packets meanwhile, they go unbilled when it dies. If it does not, it carries only 100 ms in each D on a sound link: that was the attempt that lost 44% of frames.
+If it has them counted beforehand, its death bills what was never delivered. A file of counts on its own machine would help with a kill, and not with a loss of power or of the disk.
+
+One lost Ack does the same on a quick link, if the flow then pauses and the node dies before its next batch. That was seed 490 with random timers, and is `TestAGatewayThatIsKilledSoonAfterALostAckLeavesLittleUnbilled`.
+
+**The liar.** Every node has the same inputs whether the radio lost a packet, or the phone took it and says that it did not. The credit comes back in both runs or in neither.
+The checker's `denied` now covers only what the liar took of that balance after it split, and counts each seed that needs it in a mark.

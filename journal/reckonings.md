@@ -32,3 +32,11 @@ The count may be at any gateway node, or at the core of any phone that was sent 
 Within a session, a phone that is told that its receiver's session has ended asks the home for that count, and believes it after 15 s. The count may be at a mute plane which the receiver has left.
 Making that answer wait for a round would be exact. But every hang-up with a lost packet would then lock credit in a running session for as long as any plane is absent, which is fault 76 again.
 `TestUplinkToAPhoneThatRestartsAndLeavesItsCountAtAMutePlaneIsNotSpentAgain` shows it.
+
+## The model, and what it changed
+
+`spec/reckonings.pml` has a round, with a plane, an anchor and a gateway node. Two of its nine rules were not in the code: see [bug 274](bug-274-reckoned-too-soon.md).
+The case under "What is left" now waits for reckonings too: see bug 162.
+
+The 700 ms inside a core are still a timer. Marks from a quorum of replicas would replace it only for three replicas that all got the report, and the replica that sent the data is alone in knowing how much.
+With the drafts sent ahead, a replica that misses that time costs at most the second since the last draft, and only if its core is then cut off before it catches up.

@@ -1,0 +1,13 @@
+# Bug 284: deleting a receiver locked its sender's credit
+
+**Found by** a model testing the core with real processes.
+
+**How it showed.** A prepaid phone was sending to one that was deleted, or given new keys. 1 MB of its 3 stayed unusable.
+
+**Cause.** Such a session stays parked for 35 minutes, to hold its address. Its anchor kept the route, and says GONE only where it has none.
+
+**Fix.** The home closes the route as soon as that session is parked. The home alone holds the address.
+
+**Cost.** None.
+
+**Test.** `TestWhatIsOpenAtAReceiverThatIsDeletedComesBack`.
