@@ -6,7 +6,8 @@
 
 **Cause.** Such a session stays parked for 35 minutes, to hold its address. Its anchor kept the route, and says GONE only where it has none.
 
-**Fix.** The home closes the route as soon as that session is parked. The home alone holds the address.
+**Fix.** As soon as that session is parked, the home raises its fence at the anchor above every epoch, and the packet path then treats it as ended.
+Closing the route was tried first. The anchors then had fewer sessions than the homes, which the simulation's checker rightly refuses.
 
 **Cost.** None.
 

@@ -69,7 +69,16 @@ func (s *State) Feed(entry peer.FeedEntry) {
 
 func (s *State) set(r Route) {
 	s.routes.Put(r.ID, r)
-	s.watcher.Routed(r)
+	s.tell(r)
+}
+
+// tell has the packet path treat a session that only holds its address as one that has ended.
+func (s *State) tell(r Route) {
+	if r.Epoch == session.EveryEpoch {
+		s.watcher.Closed(r.ID, r.Address)
+	} else {
+		s.watcher.Routed(r)
+	}
 }
 
 func (s *State) sorted() []Route {
@@ -84,7 +93,7 @@ func (s *State) Replace(old *State) {
 		}
 	}
 	for _, r := range s.sorted() {
-		s.watcher.Routed(r)
+		s.tell(r)
 	}
 }
 

@@ -187,7 +187,7 @@ func (s *State) parkUnder(l *live, fence session.Epoch, unixMs int64) {
 	s.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	s.noteOwner(l)
 	s.setOwner(l, 0, fence, admin.ByParking, unixMs)
-	s.closeIfDoomed(l)
+	s.fenceIfDoomed(l)
 	if l.waiter == nil || s.settles(l) {
 		s.listParked(l)
 	}

@@ -285,14 +285,14 @@ func (s *State) doom(sub *subscriber, unixMs int64) {
 	}
 	l.doomed, l.waiter = true, nil
 	s.withdraw(l, &l.spare)
-	s.closeIfDoomed(l)
+	s.fenceIfDoomed(l)
 	s.take(l, unixMs)
 }
 
-// closeIfDoomed has the anchor forget a session that is parked for good, so that it tells those who send to it that it has gone.
-func (s *State) closeIfDoomed(l *live) {
+// fenceIfDoomed tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
+func (s *State) fenceIfDoomed(l *live) {
 	if l.doomed && l.owner == 0 && !s.old {
-		s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
+		s.feed(s.grounds.AnchorOf(l.address), &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
 	}
 }
 

@@ -100,6 +100,9 @@ func mix(x uint64) uint64 {
 // Epoch numbers a subscriber's owners. Only the home issues one, and never twice.
 type Epoch uint32
 
+// EveryEpoch is the fence of a session that will never have an owner again.
+const EveryEpoch = ^Epoch(0)
+
 // Address is a session's IPv4 address. Zero is no address.
 type Address uint32
 
