@@ -135,7 +135,8 @@ func TestARoundEndsOnlyWhenEveryGatewayNodeAndThenEveryCoreHasAnsweredIt(t *test
 		}
 	}
 	number := post.sent[0].(*peer.Reckon).Number
-	if gatewaysAnswer(number - 1); proposes(time.Minute) || proposes(time.Minute) {
+	gatewaysAnswer(number - 1)
+	if asksAtOnce := proposes(time.Minute); asksAtOnce || proposes(time.Minute) {
 		t.Fatal("it takes an answer to an earlier round")
 	}
 	if gatewaysAnswer(number); proposes(0) || proposes(session.GatewayCountTakes-1) || !proposes(1) {
