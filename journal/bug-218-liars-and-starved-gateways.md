@@ -18,6 +18,8 @@ And a replica let a flow that had paused go on until 1,050 ms, where a steady on
 After that time the phone keeps any other's packets, reports, and takes them when it is heard (`phone/unheard.go`). This replaces the doubt.
 
 The first version took "I hear you" as proof that the last report had arrived. A replica says that for 100 ms after the last record, so a call took 1.16 s. A request for a report now moves the spell's start back.
+The second took the kept packets before the record that freed them. One of them could make a call leave with its ticket, and that record then had it served under the old epoch again.
+Seeds 234 and 1380 with random timers found that minutes after it had landed: `TestAPacketThatHasWaitedAndEndsTheEpochLetsNoOtherInUnderIt`.
 Having every replica ask before its first packet would be simpler, and would add a round trip and two signals to every packet of a sparse flow.
 
 **Cost.** One radio round trip, for the first packet after a pause that comes by another replica. Nothing is lost.

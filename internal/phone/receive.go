@@ -128,6 +128,9 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	default:
 		b.takeSignal(p, from, signal, later)
 	}
+	if r.Hears {
+		b.takeWaiting(p)
+	}
 	return true
 }
 

@@ -65,19 +65,19 @@ func (b *Beam) awaitHearing(p *phone, from Stamp, body []byte) {
 	}
 }
 
-// noteHearing follows each record that is authentic and fresh.
+// noteHearing precedes each record that is authentic and fresh.
 func (b *Beam) noteHearing(p *phone, hears bool, signal wire.Coder) {
-	if hears {
-		b.isHeard(p)
+	if hears { // and so has its last report
+		p.spell.since = p.spell.sinceReport
 	} else if m, ok := signal.(*radio.Status); ok && m.Want == radio.WantReport && p.spell.since != 0 {
 		p.spell.since = min(p.spell.since, b.now.Add(-reportWantedAfter)) // it was heard last just before that report
 	}
 }
 
-// isHeard takes it that a replica which hears the phone has its last report.
-func (b *Beam) isHeard(p *phone) {
+// takeWaiting follows a record whose replica hears the phone. It must not precede that: a packet can make the phone leave its epoch.
+func (b *Beam) takeWaiting(p *phone) {
 	waiting := p.spell.waiting
-	p.spell.since, p.spell.waiting = p.spell.sinceReport, nil
+	p.spell.waiting = nil
 	for _, w := range waiting {
 		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && b.now.Sub(w.at) < recentFor {
 			b.takePacket(p, w.from, false, w.body)
