@@ -128,6 +128,21 @@ func TestThroughputInSimulatedTime(t *testing.T) {
 	}
 }
 
+// Bug 89. Each of the two gets a turn every 50 ms, and reads its datagrams 100 ms later still. A shard's log under load takes some 300 kB/s.
+func TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog(t *testing.T) {
+	const turn, span = 50 * ms, 10 * time.Second
+	n := newNetwork(t, 1, 1, 1)
+	a, b := n.node(n.planes[0], 0), n.node(n.planes[0], 1)
+	n.run(time.Second)
+	n.link(n.planes[0], n.planes[0]).extra = 100 * ms
+	n.every(turn, func() { a.hostStalledUntil, b.hostStalledUntil = n.now.Add(turn-ms/2), n.now.Add(turn-ms/2) })
+	received := saturate(n, a, b)
+	n.run(span)
+	if rate := float64(*received) / 1e6 / span.Seconds(); rate < 0.5 {
+		t.Errorf("%.2f MB/s passed", rate)
+	}
+}
+
 func TestBulkDoesNotHoldUpFramesOnAThinLink(t *testing.T) {
 	cases := []struct {
 		name           string

@@ -50,6 +50,7 @@ type pacer struct {
 	credit        [lanes]int // bytes that may be sent now
 	bytesPerS     [lanes]int
 	refilledAt    mono.Time
+	held          [lanes]bool // it has had to wait for credit since then
 
 	base, nextBase time.Duration // the least round trip, and the least since baseAt
 	baseAt         mono.Time
@@ -166,8 +167,13 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 		if Lane(lane) == Urgent {
 			burst += 2 * minBurst
 		}
-		p.bytesPerS[lane] = int(rate)
-		p.credit[lane] = min(p.credit[lane]+int(math.Ceil(rate*elapsed.Seconds())), burst)
+		earned := int(math.Ceil(rate * elapsed.Seconds()))
+		// With one burst for each turn, a loop that is short of processor time would slow its shard's log the most when it has the most to save.
+		if p.held[lane] && p.floor == nearWindow && elapsed > stallSlack {
+			burst = max(burst, earned)
+		}
+		p.bytesPerS[lane], p.held[lane] = int(rate), false
+		p.credit[lane] = min(p.credit[lane]+earned, burst)
 	}
 }
 
@@ -179,6 +185,7 @@ func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight
 		p.limitedAt = now
 		return mono.Never
 	case p.credit[lane] <= 0:
+		p.held[lane] = true
 		if urgentInFlight+bulkInFlight >= p.window/2 {
 			p.limitedAt = now
 		}
