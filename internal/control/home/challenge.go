@@ -307,6 +307,10 @@ func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
 func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, last session.SealedSpend, at Place) session.Cause {
 	c := l.challenges.bySession[id]
 	if c == nil {
+		// An earlier leader may have granted it, and the owner then answers. A refusal would make the phone replace a session that it has yet to hear of.
+		if granted := l.state.sessions.Get(id); granted != nil && granted.owner != 0 && granted.owner == at.Shard {
+			return session.CauseNone
+		}
 		return session.CauseChallengeExpired
 	}
 	sub := l.state.subscribers.at(c.row)

@@ -124,3 +124,17 @@ func TestNewKeysVoidAnAttachInProgress(t *testing.T) {
 	f.require(f.sessions.Len() == 0, "a claim that was on its way into the log has begun a session")
 	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")
 }
+
+// Bug 292.
+func TestANewLeaderRefusesNoAttachThatTheLastOneGranted(t *testing.T) {
+	f := newFixture(t)
+	granted, unanswered := f.attach(source).id, f.challenge(Attach{}).Session
+	f.elect(2)
+	repeat := func(id session.ID, at session.ShardID) session.Cause {
+		return f.leader.Respond(id, 0, [16]byte{}, nil, Place{Shard: at})
+	}
+	f.require(repeat(granted, source) == session.CauseNone, "it is refused at its owner")
+	f.require(repeat(granted, target) == session.CauseChallengeExpired, "the phone is left to wait where its session is not")
+	f.require(repeat(unanswered, source) == session.CauseChallengeExpired, "the phone is left to wait for a session that was not granted")
+	f.require(len(f.proposed) == 0, "an unchecked response has proposed %v", f.proposed)
+}
