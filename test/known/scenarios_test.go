@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"baton/internal/base/known"
 	"baton/internal/verify/lab/check"
 )
@@ -36,9 +38,28 @@ func play(t *testing.T, scenario string, env []string, args ...string) error {
 	return errors.New(strings.Join(report.Failures, "; "))
 }
 
-// It shows in about one run of five on 8 processors, so run it under taskset.
-func TestKnownAStormOnASmallMachineDropsNoCall(t *testing.T) {
-	known.Bug(t, 89, play(t, "bad-day.yaml", nil))
+// keepTo confines the processes that the test starts to so many processors. The thread ends with the test.
+func keepTo(t *testing.T, processors int) {
+	t.Helper()
+	runtime.LockOSThread()
+	var allowed, kept unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	for i := 0; kept.Count() < min(processors, allowed.Count()); i++ {
+		if allowed.IsSet(i) {
+			kept.Set(i)
+		}
+	}
+	if err := unix.SchedSetaffinity(0, &kept); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A plane's node gets about an eighth of a processor, and its shard elects again and again.
+func TestKnownAStarvedFederationBreaksNoPromise(t *testing.T) {
+	keepTo(t, 8)
+	known.Bug(t, 89, play(t, "overload-ends.yaml", nil))
 }
 
 // The scenario demands that its shard keeps 7,000 calls of 16,000. It must keep as many of 28,000.

@@ -1,0 +1,11 @@
+# Bug 222: three stalls that were each seen once (open)
+
+**Found by** the lab and the audit. No log of any of them was kept, so what follows are likely causes, and not proofs.
+
+| stall | what is known |
+|---|---|
+| An uplink was silent for 350 ms at a gateway node's death, on shared processors. | The audit later found 70 calls silent for 335 to 357 ms at the same fault, whenever the anchors had just stalled three times: see [audit.md](audit.md). The length, the fault and the busy machine all match. That cause is fixed, and `TestANodeThatHasJustStalledStillSoonFindsAPeerDead` holds it. |
+| A replica knew no leader for 90 s after an overload. | Two faults of the mesh that would look like it are fixed: see [mesh-wedges.md](mesh-wedges.md). Seven more overloads of 42 nodes or fewer on 8 processors were each over within 10 s of their load. The same words came once more, from 192 idle nodes on 8 processors: these never had a moment to spare, and 32 had known no leader after 90 s. |
+| Four phones of a million were stranded at the peak, whose phones' processes ran late. | A phone counts as stranded after a second with no service. None was in those seven overloads, 13 s after the load had left. `ring-node-dies.yaml` on half of its processors stranded 10,810 while the overload lasted, and all of its 100,000 handovers then completed. So a late process is enough to explain the count. |
+
+**Test.** None shows the second or the third, since neither has come again with processor time to spare.
