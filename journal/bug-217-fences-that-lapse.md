@@ -38,3 +38,5 @@ The other way is to let no stand-in send until the first node is known to be dea
 
 A replica may be the only one that has been shown a ticket, pass the packet on, and be restarted on an empty disk. Its next life and its siblings have then had the same inputs as in a run with no ticket, where they must carry the old owner.
 Only a commit before the first packet tells the two apart. That puts a quorum's disks into every handover's gap, and stops calls that move while the anchor elects.
+
+The window could be shortened, and that has not been built: a replica whose fence is still ahead of its log after a second would have the ticket logged. Today it lasts until the ticket is shown again or the home's route arrives.

@@ -63,18 +63,22 @@ type tenure struct {
 	phase     session.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
 	address   session.Address
-	// The phone that renounced its epoch for this one, and the one that left for it with a ticket.
-	offeredTo, ticketTo *handset
+	// The phone that renounced its epoch for this one, the one that left for it with a ticket, and the half of a liar that has the proof of its surrender.
+	offeredTo, ticketTo, proofTo *handset
 }
 
-// forked reports whether one half of a phone that has split has renounced for this epoch, and the other has taken the ticket of a later one.
-// No node has a part in both, so none can refuse either. That is bug 216, and takes two radios.
+// forked reports whether one half of a phone that has split has renounced for this epoch, and the other has gone on to a later one,
+// with its ticket or with the proof of a surrender. No node has a part in both, so none can refuse either. That is bug 216, and takes two radios.
 func (t *tenure) forked() bool {
 	if t.offeredTo == nil || !t.sub.lies {
 		return false
 	}
-	for e := t.Epoch + 1; e <= t.sub.servedEpoch; e++ {
-		if later := t.sub.tenures[e]; later != nil && later.ticketTo != nil && later.ticketTo != t.offeredTo {
+	for e, other := range t.sub.tenures {
+		half := other.proofTo
+		if e > t.Epoch {
+			half = other.ticketTo
+		}
+		if half != nil && half != t.offeredTo && e <= t.sub.servedEpoch {
 			t.offeredTo.w.mark("bug 216: two halves of a phone are served")
 			return true
 		}
@@ -138,7 +142,7 @@ func (w *world) tenureOf(l *life, h *session.Held) *tenure {
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
 	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil}
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil, nil}
 		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
 	}
 	if t.ID != h.ID || t.shard != l.id.Shard() {

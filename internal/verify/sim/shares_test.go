@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -207,6 +208,21 @@ func TestARefusalOfAnEarlierSessionsPacketDoublesNothing(t *testing.T) {
 		s.stream(after, a, nil, voiceFlow)
 		s.run(second)
 		s.hush(after)
+		s.requireExactBills()
+	})
+}
+
+// They are classed as they are let go, all at once. The checker sees a frame that has lost its mark.
+func TestFramesThatHaveWaitedForTheirGatewayStayVoice(t *testing.T) {
+	stage(t, "for as long as a phone holds any", 3, usual(), func(s scene) {
+		s.gateways[0].kill()
+		a, call := s.attached(planeA), &talk{}
+		s.stream(call, a, nil, voiceFlow)
+		s.run(s.between(4*second, 5*second))
+		s.gateways[0].start()
+		s.run(3 * second)
+		s.hush(call)
+		s.require(slices.ContainsFunc(s.packets, func(p packet) bool { return p.copies > 0 && p.heardAt-p.sentAt > 500*ms }), "no frame has waited")
 		s.requireExactBills()
 	})
 }
