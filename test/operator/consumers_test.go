@@ -1,10 +1,13 @@
 package operator
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -70,6 +73,34 @@ func TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt(t *testing.T) {
 	s.billed("ground-1", 3, 3)
 	s.says(0, "Delivered 3", "billing", "export", bills)
 	s.says(0, "Delivered 3", "billing", "export", finance, "--consumer", "finance")
+}
+
+func TestAnInvalidConsumerNameLeavesTheDirectoryFree(t *testing.T) {
+	t.Parallel()
+	s, bills := start(t, "--ground", "1", "--planes", "0", "--replicas", "1"), t.TempDir()
+	s.says(2, "up to 64 letters", "billing", "export", bills, "--consumer", "x y")
+	s.ok("billing", "export", bills, "--consumer", "x-y")
+}
+
+func TestLoadEveryWaitsForADatabaseThatIsDownAtItsStart(t *testing.T) {
+	t.Parallel()
+	url, sockets, _ := strings.Cut(postgres(t), "host=")
+	s, link := start(t, "--ground", "1", "--planes", "0", "--replicas", "1"), filepath.Join(t.TempDir(), "sockets")
+	load := s.command("billing", "load", url+"host="+link, "--every", "100ms")
+	said, err := load.StderrPipe()
+	must(t, err)
+	must(t, load.Start())
+	defer func() { must(t, errors.Join(load.Process.Signal(syscall.SIGTERM), load.Wait())) }()
+	if line, err := bufio.NewReader(said).ReadString('\n'); err != nil || !strings.Contains(line, "The next round will try again") {
+		t.Fatalf("it says %q, and %v", line, err)
+	}
+	must(t, os.Symlink(sockets, link))
+	eventually(t, func() error {
+		if listed := s.ok("billing", "consumers"); !strings.Contains(listed, admin.DefaultConsumer) {
+			return errors.New(listed)
+		}
+		return nil
+	})
 }
 
 // without is the ledgers, less one home's.

@@ -43,7 +43,7 @@ type ledgerRequest struct {
 	ShardPath
 	From     uint64 `query:"from" doc:"The first position wanted. Default: the durable cursor"`
 	Limit    int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
-	Consumer string `query:"consumer" doc:"Whose cursor counts. Default: the one named default"`
+	Consumer string `query:"consumer" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" patternDescription:"up to 64 letters, digits, points and hyphens" doc:"Whose cursor counts. Default: the one named default"`
 	Ledger   string `query:"ledger" maxLength:"200" doc:"Refuse unless the shard's ledger has this name"`
 	Again    bool   `query:"again" doc:"Start behind the cursor if from says so, as far as those records are still kept"`
 }

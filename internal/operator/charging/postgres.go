@@ -30,7 +30,7 @@ type Postgres struct {
 // transactionLimit ends the wait for a server that has gone without a word, as in a switchover. Only tests change it.
 var transactionLimit = time.Minute
 
-// OpenPostgres connects, and creates the two tables if they are not there.
+// OpenPostgres only reads the URL. Each round connects, and creates the two tables if they are not there.
 func OpenPostgres(ctx context.Context, url string, consumer Consumer) (*Postgres, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
@@ -42,12 +42,7 @@ func OpenPostgres(ctx context.Context, url string, consumer Consumer) (*Postgres
 	if err != nil {
 		return nil, err
 	}
-	p := &Postgres{Consumer: consumer, pool: pool}
-	if err := p.transact(ctx, createTables); err != nil {
-		pool.Close()
-		return nil, err
-	}
-	return p, nil
+	return &Postgres{Consumer: consumer, pool: pool}, nil
 }
 
 // createTables leaves alone a table that exists, since even `if not exists` needs the right to create it.
@@ -138,6 +133,9 @@ func (p *Postgres) Close() error {
 
 func (p *Postgres) keys(ctx context.Context) (keys []string, err error) {
 	err = p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		if err := createTables(ctx, tx); err != nil {
+			return err
+		}
 		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors)`).Scan(&keys)
 	})
 	return keys, err

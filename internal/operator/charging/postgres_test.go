@@ -34,7 +34,10 @@ func TestAServerThatFallsSilentIsGivenUp(t *testing.T) {
 	}()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if _, err := OpenPostgres(ctx, "postgres://billing@"+listener.Addr().String()+"/billing?sslmode=disable", Consumer{}); err == nil || ctx.Err() != nil {
+	p, err := OpenPostgres(ctx, "postgres://billing@"+listener.Addr().String()+"/billing?sslmode=disable", Consumer{})
+	must(t, err)
+	defer func() { must(t, p.Close()) }()
+	if _, err := p.Deliver(ctx, newLedger(t, 0)); err == nil || ctx.Err() != nil {
 		t.Errorf("it ended in %v", err)
 	}
 }
