@@ -18,6 +18,9 @@ import (
 // Incarnations holds the highest incarnation that is known of each replica.
 type Incarnations [MaxCount]uint32
 
+// Incarnations returns those of the processes that this replica has met, or heard of.
+func (r *Replica) Incarnations() Incarnations { return r.state.Incarnations }
+
 func (r *Replica) newcomer() bool { return r.cfg.Incarnation > r.state.Incarnations[r.cfg.Index] }
 
 func (r *Replica) learnIncarnations(now mono.Time, known *Incarnations) {

@@ -51,3 +51,17 @@ func TestANodeWhoseStarterIsKilledAtOnceCanBeStopped(t *testing.T) {
 	s.allIsWell()
 	s.says(0, "Stopped 1 nodes", "down")
 }
+
+func TestApplyMovesANodeOntoAnAddressThatAnotherLeaves(t *testing.T) {
+	t.Parallel()
+	s, free := start(t, "--ground", "1", "--planes", "0"), onPort(freePorts(t))
+	shift := func(last func([]federation.Node) federation.Node) string {
+		return s.wish(func(f *federation.File) {
+			nodes := f.Cores[0].Shards[0].Nodes
+			nodes[0], nodes[1], nodes[2] = nodes[1], nodes[2], last(nodes)
+		})
+	}
+	s.says(2, "nodes would swap addresses", "apply", "--check", shift(func(nodes []federation.Node) federation.Node { return nodes[0] }))
+	s.says(0, "Revision 3 is in force", "apply", "--wait", "60s", shift(func([]federation.Node) federation.Node { return free }))
+	s.allIsWell()
+}

@@ -230,6 +230,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	}
 	stuck, behind := s.replica.Ailing(s.now)
 	for i := range s.cfg.Topology.Replicas(s.cfg.Self.Shard()) {
+		st.Incarnations = append(st.Incarnations, s.replica.Incarnations()[i])
 		if stuck.Has(i) {
 			st.DisksStuck = append(st.DisksStuck, i)
 		}

@@ -31,7 +31,7 @@ func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, found
 		return nil, err
 	}
 	for _, id := range awaited {
-		if slices.Contains(behind, id) && !r.starts(id) {
+		if (slices.Contains(behind, id) || t.Node(id).API == "") && !r.starts(id) {
 			what := t.NodeName(id)
 			if slices.Contains(founded, id.Core()) {
 				what += " with --first-start"

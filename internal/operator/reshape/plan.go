@@ -106,6 +106,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	if err := p.wish.CheckOutsidePools(placedAnew(p.from, p.wish)); err != nil {
 		return err
 	}
+	if err := checkOrder(p.from, p.wish); err != nil {
+		return err
+	}
 	last := afterRetiring(p.wish)
 	if _, err := last.Sky(); err != nil {
 		return fmt.Errorf("the orbit does not fit the planes that would be left: %w", err)

@@ -119,6 +119,7 @@ func (r *Reshaper) spareable(ctx context.Context, wish *federation.Topology, wai
 		return nil, err
 	}
 	leaders := status.Leaders()
+	waiting = unblocked(r.topology(), wish, waiting)
 	for i, first := range waiting {
 		if i > 0 && waiting[i-1].Shard() == first.Shard() {
 			continue
@@ -131,6 +132,40 @@ func (r *Reshaper) spareable(ctx context.Context, wish *federation.Topology, wai
 		picked = append(picked, spared...)
 	}
 	return picked, nil
+}
+
+// unblocked leaves out the nodes that are to get an address which another of them has yet to leave.
+func unblocked(t, wish *federation.Topology, waiting []session.NodeID) []session.NodeID {
+	return slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool {
+		return slices.ContainsFunc(waiting, func(other session.NodeID) bool {
+			return other != id && t.Node(other).Reached() == wish.Node(id).Reached()
+		})
+	})
+}
+
+// checkOrder fails if some nodes would wait for one another's addresses for ever.
+func checkOrder(from, wish *federation.Topology) error {
+	for waiting := restarts(from, wish); len(waiting) > 0; {
+		free := unblocked(from, wish, waiting)
+		if len(free) == 0 {
+			return fmt.Errorf("%s cannot move to %s, since nodes would swap addresses; move one of them to a free address first", wish.NodeName(waiting[0]), wish.Node(waiting[0]).Reached())
+		}
+		waiting = slices.DeleteFunc(waiting, func(id session.NodeID) bool { return slices.Contains(free, id) })
+	}
+	return nil
+}
+
+// checkLastStep fails until a shard's leader has seen the earlier steps take effect. Before that, a node that it hears may be a process that is to stop.
+func checkLastStep(t *federation.Topology, leader *admin.NodeStatus, next session.NodeID) error {
+	if leader.Revision < t.Revision {
+		return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.NodeName(leader.Node), t.Revision, federation.FileName)
+	}
+	for r, incarnation := range leader.Incarnations {
+		if id := next.Shard().Node(r); id != next && incarnation < t.Node(id).Incarnation {
+			return fmt.Errorf("%s has yet to start at %s", t.NodeName(id), t.Node(id).Reached())
+		}
+	}
+	return nil
 }
 
 // spareableOf picks from the waiting nodes of one shard. leader is nil if the shard is silent.
@@ -147,6 +182,9 @@ func spareableOf(t, wish *federation.Topology, leader *admin.NodeStatus, waiting
 	}
 	id := waiting[max(slices.IndexFunc(waiting, func(id session.NodeID) bool { return leader == nil || id != leader.Node }), 0)]
 	if err := CanSpare(t, leader, id); err != nil {
+		return nil, err
+	}
+	if err := checkLastStep(t, leader, id); err != nil {
 		return nil, err
 	}
 	if err := checkGateways(t, leader); err != nil && moves(t, wish, id) {

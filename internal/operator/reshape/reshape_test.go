@@ -1,7 +1,9 @@
 package reshape
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton/internal/model/federation"
@@ -27,6 +29,26 @@ func TestNoStepRestartsTheMajorityOfAShard(t *testing.T) {
 		got, err := spareableOf(topology, topology, &admin.NodeStatus{Forwarding: true, Node: nodes[0], ReplicasUp: c.heard}, nodes)
 		if !slices.Equal(got, c.want) || (err != nil) != (c.want == nil) {
 			t.Errorf("%s: %v restart, not %v: %v", what, got, c.want, err)
+		}
+	}
+}
+
+func TestNoNodeMovesUntilItsLeaderHasSeenTheLastOneStart(t *testing.T) {
+	f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3})
+	f.Revision, f.Cores[0].Shards[0].Nodes[1].Incarnation = 1, 1
+	topology, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes := topology.Nodes()[:3]
+	for want, leader := range map[string]admin.NodeStatus{
+		"does not have revision 1": {Revision: 0, Incarnations: []uint32{0, 1, 0}},
+		"has yet to start":         {Revision: 1, Incarnations: []uint32{0, 0, 0}},
+		"<nil>":                    {Revision: 1, Incarnations: []uint32{0, 1, 0}},
+	} {
+		leader.Forwarding, leader.Node, leader.ReplicasUp = true, nodes[0], []bool{true, true, true}
+		if _, err := spareableOf(topology, topology, &leader, nodes[2:]); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %s", err, want)
 		}
 	}
 }
