@@ -193,6 +193,9 @@ func (h *header) match() (err error) {
 			h.ignored = append(h.ignored, strings.TrimSpace(name))
 		}
 	}
+	if h.has(colOPType) && !h.has(colOPOrOPc) && h.has(colOP) != h.has(colOPc) { // srsRAN's also goes by the name OP
+		h.place[colOPOrOPc], h.place[colOP], h.place[colOPc] = max(h.place[colOP], h.place[colOPc]), -1, -1
+	}
 	if h.has(colSQN) {
 		switch name := strings.ToLower(h.names[h.place[colSQN]]); {
 		case strings.Contains(name, "hex") || h.has(colAlgorithm):

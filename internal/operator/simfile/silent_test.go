@@ -106,3 +106,21 @@ func TestAKeyInAnyPlaceIsShownNowhere(t *testing.T) {
 		}
 	}
 }
+
+func TestOPTypeDecidesWhateverItsColumnIsCalled(t *testing.T) {
+	for _, name := range []string{"OP/OPc", "OP", "OPc"} {
+		text := `# Kept in the following format: "Name,Auth,IMSI,Key,OP_Type,` + name + `,AMF,SQN,QCI,IP_alloc"
+ue1,mil,001010000000001,{K},opc,{OPC},8000,000000001234,7,dynamic
+ue2,mil,001010000000002,{K},op,{OP},8000,000000001234,7,dynamic
+`
+		file, err := Read(strings.NewReader(withKeys.Replace(text)))
+		if err != nil || len(file.Rows) != 2 {
+			t.Fatalf("under %s: %v", name, err)
+		}
+		for _, row := range file.Rows {
+			if hex.EncodeToString(row.OPc[:]) != opc {
+				t.Errorf("under %s, line %d has another OPc", name, row.Line)
+			}
+		}
+	}
+}
