@@ -11,3 +11,15 @@
 **Cost.** Up to two messages a second to each follower, while somebody watches.
 
 **Test.** `TestALeaderThatIsWatchedTellsItsFollowersWarnings`, `TestCallsThatSufferAreNeverAllWell`, `TestABarHasAKeyAndWaitsForNoTopUp`, `TestASiteWhoseShardIsSilentIsUnknown`.
+
+## The rest: calls beside a dead gateway node or anchor
+
+**How it showed.** For 5 s after a gateway node's death its calls were counted twice, there and at the node that took them over. From then on the page had "no word of" them for ever, as after a retirement. Its drops vanished after those 5 s. Beside a dead anchor the page gave the remaining calls, and no drops, as exact.
+
+**Cause.** A report was judged by its age alone. And a gateway cannot tell a call that has lost its anchor from one that has ended.
+
+**Fix.** The page asks the anchors' view of each node. One that is down or retired has no calls, unless a route is left with no node: those are then unheard. Its drops count for a minute. While an anchor is silent, calls and drops are lower bounds, and name it.
+
+**Cost.** A dead node's drops can be up to two minutes old. A call that changes node within a second still counts at both in that second.
+
+**Test.** `TestCallsAreCountedOnceOrInDoubtWhileAGatewayNodeOrAnAnchorIsDead`, in a browser, on statuses that the test makes.

@@ -44,6 +44,32 @@ func TestCallsThatSufferAreNeverAllWell(t *testing.T) {
 	b.Shows("#troubles", "2 drops of a call")
 }
 
+func TestCallsAreCountedOnceOrInDoubtWhileAGatewayNodeOrAnAnchorIsDead(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, 2, nil)
+	// Node 8 has died, and 9 has taken over its 60 calls.
+	died := func(ago time.Duration) {
+		f.with(func() {
+			f.statuses[1].Gateways = []admin.GatewayNode{{Gateway: 8, Joined: true}, {Gateway: 9, Up: true, Joined: true}}
+			f.statuses[1].Calls = []admin.GatewayCalls{
+				{Gateway: 8, Age: ago, Calls: peer.Calls{Talking: 60, Lately: peer.Voice{Drops: uint64(ago.Seconds())}}},
+				{Gateway: 9, Calls: peer.Calls{Talking: 124}},
+			}
+		})
+	}
+	b := f.open(t, access.Reader)
+	for ago, drops := range map[time.Duration]string{2 * time.Second: "2", 20 * time.Second: "20", time.Hour: "0"} {
+		died(ago)
+		b.Shows("#tiles", "Calls1240 silent nowDrops"+drops+"in the last minute")
+	}
+	died(time.Hour)
+	f.with(func() { f.statuses[1].Warnings = []admin.Warning{{Code: "no_gateway", Text: "its route had no other"}} })
+	b.Shows("#tiles", "Calls≥ 124no word of 60 moreDrops≥ 0")
+	f.with(func() { f.statuses[1].Warnings, f.statuses[2] = nil, nil })
+	b.Shows("#tiles", "Calls≥ 124no word from ground-2.0Drops≥ 0")
+	b.CheckClean()
+}
+
 func TestADeadPlaneIsBlamedAndLeavesTheTotalsInDoubt(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, 4, nil)

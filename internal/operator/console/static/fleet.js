@@ -4,6 +4,7 @@ import { count, percent, plural, sum } from "./dom.js";
 
 export const historySeconds = 120;
 const staleSeconds = 10;
+const minuteNs = 60e9;
 
 // Shares of frames lost, and of calls silent, that count as trouble. A call that is hung up is silent for a moment.
 const lossLevels = [["bad", 0.05], ["warn", 0.01]];
@@ -44,7 +45,7 @@ export class Fleet {
     for (const { name, leader } of led) this.#last.set(name, { leader, at });
     this.history = this.history.filter((sample) => sample.at > at - historySeconds);
     this.#lastAt = at;
-    this.calls = callsOf(led, overview, sum(this.history.filter((sample) => sample.at > at - 60), (sample) => sample.dropped));
+    this.calls = callsOf(status.shards, overview, sum(this.history.filter((sample) => sample.at > at - 60), (sample) => sample.dropped));
     this.sites = status.sites;
     this.gateways = status.gateways ?? [];
     const sites = [
@@ -98,18 +99,27 @@ export class Fleet {
 }
 
 // callsOf adds up the gateways' latest reports, of which each ground core has a copy.
-function callsOf(led, overview, droppedInHandovers) {
+function callsOf(shards, overview, droppedInHandovers) {
+  const led = shards.filter((shard) => shard.leader);
   const reports = led.flatMap((shard) => shard.leader.calls ?? []).toSorted((a, b) => b.age_ns - a.age_ns);
   const latest = [...new Map(reports.map((report) => [report.gateway, report])).values()];
   const fresh = latest.filter((report) => report.age_ns < overview.calls_fresh_ns);
-  const [talking, silent] = [sum(fresh, (r) => r.talking), sum(fresh, (r) => r.silent)];
+  // The calls of a node that is down or retired are counted by the one that has taken them over, if its route has another.
+  const nodes = led.flatMap((shard) => shard.leader.gateways ?? []);
+  const gone = (report) => nodes.length > 0 && !nodes.some((node) => node.gateway === report.gateway && node.up);
+  const stranded = led.some((shard) => shard.leader.warnings?.some(({ code }) => code === "no_gateway"));
+  const current = fresh.filter((report) => !gone(report));
+  const unheard = latest.filter((report) => !current.includes(report) && (stranded || !gone(report)));
+  const [talking, silent] = [sum(current, (r) => r.talking), sum(current, (r) => r.silent)];
   const sent = sum(fresh, (r) => r.lately.sent);
   const lost = Math.max(sent - sum(fresh, (r) => r.lately.heard), 0);
   return {
     talking, silent, sent, lost,
-    unheard: sum(latest, (r) => (fresh.includes(r) ? 0 : r.talking + r.silent)), // calls of gateways that have stopped reporting
+    unheard: sum(unheard, (r) => r.talking + r.silent), // calls of gateways that have stopped reporting
+    // A gateway cannot tell calls that have lost their anchor from calls that have ended.
+    silentAnchors: shards.filter((shard) => shard.kind === "ground" && !shard.leader).map((shard) => shard.name),
     // Gateways hear nothing of calls between phones. Handovers that drop those are counted by the cores.
-    drops: Math.max(sum(fresh, (r) => r.lately.drops), droppedInHandovers),
+    drops: Math.max(sum(latest, (r) => (r.age_ns < minuteNs ? r.lately.drops : 0)), droppedInHandovers),
     lossLevel: levelOf(lost / sent, lossLevels),
     silentLevel: levelOf(silent / Math.max(talking, silent), silentLevels),
   };

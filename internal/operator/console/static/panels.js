@@ -51,7 +51,8 @@ function drawTiles(overview, { cores, calls, history, silentShards }, gaps) {
   const tile = (name, value, note, level = "") =>
     html("div", { class: "card" }, html("span", { class: "muted" }, name), html("strong", { class: level }, value), html("small", {}, note));
   // A total over the shards says so when it lacks some.
-  const missing = silentShards.length === 1 ? silentShards[0] : plural(silentShards.length, "shard");
+  const named = (shards) => (shards.length === 1 ? shards[0] : plural(shards.length, "shard"));
+  const missing = named(silentShards);
   const totalTile = (name, value, note, level) =>
     silentShards.length ? tile(name, `≥ ${value}`, `no word from ${missing}`, "warn") : tile(name, value, note, level);
   const rate = history.at(-1)?.rate ?? 0;
@@ -59,13 +60,14 @@ function drawTiles(overview, { cores, calls, history, silentShards }, gaps) {
   const leaseNs = Math.min(...cores.map((core) => core.leaseNs));
   const callsKnown = cores.some((core) => core.kind === "ground" && !core.silent);
   const callTile = (name, ...rest) => (callsKnown ? tile(name, ...rest) : tile(name, "?", "no ground core answers", "warn"));
+  const doubt = calls.silentAnchors.length ? `no word from ${named(calls.silentAnchors)}` : calls.unheard ? `no word of ${count(calls.unheard)} more` : "";
   const [up, unknown] = [total("nodesUp"), total("nodesUnknown")];
   byId("tiles").replaceChildren(
     totalTile("Sessions", count(total("serving")), `of ${plural(total("subscribers"), "subscriber")}`),
-    calls.unheard
-      ? callTile("Calls", `≥ ${count(calls.talking)}`, `no word of ${count(calls.unheard)} more`, "warn")
+    doubt
+      ? callTile("Calls", `≥ ${count(calls.talking)}`, doubt, "warn")
       : callTile("Calls", count(calls.talking), `${count(calls.silent)} silent now`, calls.silentLevel),
-    callTile("Drops", count(calls.drops), "in the last minute", calls.drops ? "bad" : ""),
+    callTile("Drops", `${doubt && "≥ "}${count(calls.drops)}`, "in the last minute", calls.drops ? "bad" : doubt && "warn"),
     callTile("Frames lost", calls.sent ? percent(calls.lost / calls.sent) : "–", "in the last 10 s", calls.lossLevel),
     totalTile("Handovers", `${count(Math.ceil(rate))} /s`, `${count(total("staged"))} staged ahead`, rate > 0 ? "storm" : ""),
     tile("Handover gap", median?.name ?? "–", silentShards.length ? `no word from ${missing}` : tail ? `p99.9 ${tail.name}` : "no call has moved", tail?.level === "good" ? "" : tail?.level),
