@@ -15,3 +15,11 @@
 **Cost.** 24 bytes for each top-up, for ever. An IMSI can have 524,288, which is one every five minutes for five years and fills most of a backup's page. Further ones are refused.
 
 **Test.** `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber`, `TestMoreTopUpsThanAMessageCarriesOutlastAMoveAndARestore`, `TestATopUpCountsOnceHoweverManyFollow`.
+
+## Why a key cannot be refused across shards
+
+Let A and B live at two homes, and let A's be cut off. A top-up for B comes with the key K. Either K has paid for A during the cut, or it has not, and B's home sees the same in both cases.
+If it takes the top-up, K has paid twice in the first. If it refuses or waits, a payment in the second needs another home than its own, which the API promises that it does not.
+A register of keys only changes which home's outage stops the others' payments. To ask the other homes when they happen to answer would make the result depend on timing, would let two racers through, and would cost each top-up a request to every shard.
+
+So a key names a payment for one subscriber, as the manual says, and no such payment counts twice. `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome` stays marked.

@@ -13,3 +13,15 @@
 **Cost.** Any change of the profile, a bar included, ends the repeats of a top-up that has not arrived. A browser lists such a payment only at the address where it was entered.
 
 **Test.** `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement`, `TestABarHasAKeyAndWaitsForNoTopUp`, `TestARowThatIsChosenShowsNothingOld`, `TestATopUpMayHoldOnlyForOneVersion`.
+
+## Why another address cannot list an unanswered top-up
+
+A top-up that never left the clerk's machine, or that died with its node, is known only to the browser. A browser gives what one origin has stored to no other. So a page at an address that is typed in has nobody to ask. These ways were weighed, and none was built:
+
+| way | why not |
+|---|---|
+| A cookie | It crosses ports and not hosts. It would pass the test, whose nodes share a host, and help no real federation. |
+| A frame of each other node's page, which hands over its list | That node must serve the frame, and it is the one that is down. Browsers also give a framed page of another site an empty store. |
+| Tell the other nodes of a payment before it is sent | Not when the clerk's own link is down. It needs requests across origins, and a store of intentions that the nodes share. |
+
+The old tab lists the payment, its button hands it to another node's page, and `if_version` keeps it from being added on top of one that was entered anew. `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` stays marked.
