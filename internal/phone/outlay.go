@@ -24,6 +24,11 @@ const (
 	patience       = 8
 	idleCloseEvery = 8 * time.Second
 
+	// A prepaid call to a phone stalls after patience, once it also has one part in stalledShare of the credit open.
+	// Its frames then ask for the receiver every stalledCloseEvery.
+	stalledShare      = 16
+	stalledCloseEvery = 100 * time.Millisecond
+
 	// With so many outlays, a phone shelves the idle ones.
 	manyOutlays = 128
 )
@@ -42,6 +47,7 @@ type outlay struct {
 	mark              frame.Close // where the flow stood at markAt
 	markAt            mono.Time
 	ripe              frame.Close // the mark before that
+	closedAt          mono.Time   // of its latest Close
 }
 
 func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
@@ -114,7 +120,11 @@ func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 		o.goneAt = 0
 	}
 	b.closeBy(p, b.now.Add(closeEvery))
-	if p.stalled(o, class) || !b.affords(p, bytes) {
+	stalled := p.stalled(o, class)
+	if stalled && class == frame.Voice && b.now.Sub(o.closedAt) >= stalledCloseEvery {
+		b.close(p, o)
+	}
+	if stalled || !b.affords(p, bytes) {
 		return false
 	}
 	o.sent += uint64(bytes)
@@ -126,8 +136,9 @@ func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
 }
 
 // stalled reports whether a flow must wait for its receiver. A call to a phone that may be dead must not tie up all the credit.
+// But the first frame after a fade is on its way before any answer can be, so it goes on for as long as that costs little.
 func (p *phone) stalled(o *outlay, class frame.Class) bool {
-	callUnanswered := p.profile.Prepaid && o.flow.To.Phone() && o.unanswered >= patience
+	callUnanswered := p.profile.Prepaid && o.flow.To.Phone() && o.unanswered >= patience && o.open() >= p.credit.Left(&p.profile)/stalledShare
 	return o.open() >= stalledBytes && (class == frame.Data && o.unanswered >= stalledAfter || callUnanswered)
 }
 
@@ -237,5 +248,5 @@ func (b *Beam) close(p *phone, o *outlay) {
 	}
 	note := frame.Close{Credit: o.account.Credit, Floors: o.flow.Closed, Sent: o.ripe.Sent}
 	b.sendNote(p, o.flow.Far, o.flow.To, o.unanswered > 0 || p.hurried(), &note)
-	o.unanswered = min(o.unanswered+1, patience)
+	o.unanswered, o.closedAt = min(o.unanswered+1, patience), b.now
 }

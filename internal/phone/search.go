@@ -169,16 +169,28 @@ func (b *Beam) askToResume(p *phone) {
 	case atOwn:
 		b.signal(p, p.node, b.activation(p))
 	}
-	b.clearToLegs(p, inCall, &radio.Resume{
+	m := radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.requestTag(p.attempt), Proof: p.surrendered,
 		Spent: p.pass.Spent, Voucher: p.pass.Voucher, Leaving: p.askedToLeave == p.epoch, Doubt: p.doubt(),
-	})
+	}
+	if inCall || p.voiceFlows(p.leftAt) {
+		p.wish(&m)
+	}
+	b.clearToLegs(p, inCall, &m)
 	wait := b.vary(signalPatience)
 	if inCall && (atOwn || b.now.Sub(p.leftAt) < dropsAfter) {
 		wait = callResumeRetry
 	}
 	b.retry(p, b.now.Add(wait))
+}
+
+// wish lets a core that holds the phone's grant check its request, and so send for the call's voice at once.
+func (p *phone) wish(m *radio.Resume) {
+	for i := range m.Wishes {
+		key := p.root.EpochKey(p.epoch + 1 + session.Epoch(i))
+		m.Wishes[i] = key.Wish(m.Attempt, p.node.Core())
+	}
 }
 
 // requestTag names the phone's epoch, an attempt and the core that it is asking.

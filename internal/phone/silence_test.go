@@ -23,7 +23,7 @@ func TestWhatIsOpenAtAReceiverThatIsOnlySilentComesBackWhenItAnswers(t *testing.
 }
 
 func TestACallToAPhoneThatNeverAnswersTiesUpLittleCredit(t *testing.T) {
-	f := newFarSide(1 << 30)
+	f := newFarSide(1 << 20)
 	f.flow.To = frame.PhoneIncarnation(f.phone.id+1, 1)
 	for range 3000 {
 		f.send(200)

@@ -101,8 +101,8 @@ func (p *Path) tellFence(to session.ShardID, r *route) {
 	p.links.SendToAll(to, &frame.Frame{Kind: frame.Fence, Origin: frame.Origin{ID: uint64(r.ID), Epoch: r.Epoch}, Address: r.Address})
 }
 
-// copyToGrantee takes a shard's word that the phone is asking for its grant. Anybody
-// on the radio can ask, so that moves no fence, and displaces no copies that the owner wants.
+// copyToGrantee takes a shard's word that the phone is asking for its grant. The phone
+// may yet turn back, so that moves no fence, and displaces no copies that the owner wants.
 func (p *Path) copyToGrantee(from session.ShardID, f *frame.Frame) {
 	r := p.routes.at(f.Address)
 	if r == nil || f.Origin.Epoch <= r.Epoch || from == r.Owner || p.links.Now < r.copyUntil {

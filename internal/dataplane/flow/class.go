@@ -69,9 +69,14 @@ func (c *Classifier) Heard(ip session.Packet) {
 
 // Class judges a valid packet, and charges it to the allowance if it is voice.
 func (c *Classifier) Class(now mono.Time, ip session.Packet) frame.Class {
-	if !ip.Voice() {
-		return frame.Data
+	if ip.Voice() && c.Admits(now, ip, 1) {
+		return frame.Voice
 	}
+	return frame.Data
+}
+
+// Admits charges a marked packet to the allowance, if it is within so many times its conversation's depth.
+func (c *Classifier) Admits(now mono.Time, ip session.Packet, times int) bool {
 	from, to := ip.Ports()
 	talk, depth := conversation{ip.Source() ^ ip.Destination(), to, from}, VoiceBurst/4
 	small := c.small(now, talk, len(ip))
@@ -83,10 +88,7 @@ func (c *Classifier) Class(now mono.Time, ip session.Packet) frame.Class {
 	if small {
 		depth += VoiceBurst / 4
 	}
-	if c.allowance.Allows(now, Cost(len(ip), VoiceBitsPerS), depth) {
-		return frame.Voice
-	}
-	return frame.Data
+	return c.allowance.Allows(now, Cost(len(ip), VoiceBitsPerS), time.Duration(times)*depth)
 }
 
 // small measures a conversation. A steady one keeps its place among those measured, and one that finds no place counts as large.

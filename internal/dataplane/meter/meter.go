@@ -63,7 +63,7 @@ type Meter struct {
 }
 
 // UplinkBytes is how much of a Meter is needed for voice to a gateway.
-const UplinkBytes = unsafe.Offsetof(Meter{}.policy) + unsafe.Sizeof(policy{}.voice)
+const UplinkBytes = unsafe.Offsetof(Meter{}.policy) + unsafe.Sizeof(policy{}.voiceUp)
 
 // New returns the Meter of a session as the log has it.
 func New(h *session.Held) Meter {

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -31,8 +32,17 @@ func newReplica(allowance uint64) *replica {
 	return r
 }
 
+// packetOf gives bytes only to voice that fits in a packet, since no other is read.
+func packetOf(class frame.Class, size int) *frame.Packet {
+	if class == frame.Data || size < 28 || size > session.MTU {
+		return &frame.Packet{Class: class, Size: size}
+	}
+	p := frame.Pack(nil, 1, class, 1, pathtest.UDP(1, 2, 9, 9, size, true))
+	return &p
+}
+
 func (r *replica) down(class frame.Class, size int) Outcome {
-	outcome := r.Downlink(r.now, &frame.Packet{Class: class, Size: size})
+	outcome := r.Downlink(r.now, packetOf(class, size))
 	if outcome == Carried {
 		r.counter++
 	}
@@ -40,7 +50,7 @@ func (r *replica) down(class frame.Class, size int) Outcome {
 }
 
 func (r *replica) up(class frame.Class, size int, repeat bool) Outcome {
-	return r.Uplink(r.now, &frame.Packet{Class: class, Size: size}, r.held.Profile.Version, repeat, true)
+	return r.Uplink(r.now, packetOf(class, size), r.held.Profile.Version, repeat, true)
 }
 
 func (r *replica) hear(m radio.Report) {

@@ -13,8 +13,9 @@ const (
 	dataBurst = 250 * time.Millisecond
 	// A phone holds itself to a smaller burst, so that jitter on the radio makes its replica drop nothing.
 	phoneBurst = 200 * time.Millisecond
-	// voiceBurst is above all that an origin's own limits let through, and a stall's backlog.
-	voiceBurst = 4 * flow.VoiceBurst
+	// A replica allows voice this many times an origin's burst, which covers a stall's backlog. See Crowded for the other.
+	replicaBursts = 4
+	crowdedBursts = 3
 )
 
 type direction uint8
@@ -45,33 +46,51 @@ func (l *Pace) Allows(now mono.Time, service *session.Service, class frame.Class
 
 // policy holds a session to its plan's rates.
 type policy struct {
-	voice  [2]flow.Rate
-	data   [2]flow.Rate
-	slowed flow.Rate // see Meter.admits
+	voiceUp flow.Rate
+	// voiceDown sums the phone's senders, each of which keeps only itself to the allowance. A plan with unlimited data has none.
+	voiceDown *flow.Classifier
+	data      [2]flow.Rate
+	slowed    flow.Rate // see Meter.admits
 }
 
 func limitsData(service *session.Service) bool { return !service.Data || service.RateBitsPerS != 0 }
 
-func (l *policy) allowsVoice(now mono.Time, dir direction, p *frame.Packet) bool {
-	return l.voice[dir].Allows(now, flow.Cost(p.Size, flow.VoiceBitsPerS), voiceBurst)
+func (l *policy) allowsVoice(now mono.Time, service *session.Service, dir direction, p *frame.Packet) bool {
+	if limitsData(service) {
+		var room [session.MTU]byte
+		if l.voiceDown == nil {
+			l.voiceDown = &flow.Classifier{}
+		}
+		if dir == down {
+			return l.voiceDown.Admits(now, p.Unpack(&room), replicaBursts)
+		}
+		l.voiceDown.Heard(p.Unpack(&room))
+	}
+	return dir == down || l.voiceUp.Allows(now, flow.Cost(p.Size, flow.VoiceBitsPerS), replicaBursts*flow.VoiceBurst)
 }
 
-// Crowded reports whether the phone's senders, each within its own allowance of voice, are together over the phone's.
-// Its second replica then calls Overhear in place of Downlink, or the two would each let other packets through.
-func (m *Meter) Crowded(now mono.Time) bool {
-	probe := m.policy.voice[down]
-	return !probe.Allows(now, 0, voiceBurst/2) && limitsData(&m.profile.Service)
+// Crowded reports whether a voice packet's conversation is near the end of its share of the phone's allowance.
+// The second replica then calls Overhear in place of Downlink, or the two would each let other packets through.
+func (m *Meter) Crowded(now mono.Time, p *frame.Packet) bool {
+	if m.policy.voiceDown == nil || !limitsData(&m.profile.Service) {
+		return false
+	}
+	var room [session.MTU]byte
+	probe := *m.policy.voiceDown
+	return !probe.Admits(now, p.Unpack(&room), crowdedBursts)
 }
 
 // Overhear notes a voice packet that is left to the other replica.
-func (m *Meter) Overhear(now mono.Time, p *frame.Packet) { m.policy.allowsVoice(now, down, p) }
+func (m *Meter) Overhear(now mono.Time, p *frame.Packet) {
+	m.policy.allowsVoice(now, &m.profile.Service, down, p)
+}
 
 func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, p *frame.Packet) bool {
 	service := &profile.Service
 	switch {
 	case profile.Barred:
 		return false
-	case p.Class == frame.Voice && service.Voice && (dir == down && !limitsData(service) || l.allowsVoice(now, dir, p)):
+	case p.Class == frame.Voice && service.Voice && l.allowsVoice(now, service, dir, p):
 		return true
 	case service.RateBitsPerS == 0:
 		return service.Data

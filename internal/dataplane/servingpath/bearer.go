@@ -45,6 +45,7 @@ type bearer struct {
 	renounced, spareDoubted bool
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
 	claimsDue uint8
+	wished    uint32 // the phone's latest attempt to resume here
 
 	// Held is the log's own, so write only to what change returns. In a changed one, Phase, Ticket and Radio may be ahead of the log.
 	*session.Held
@@ -193,7 +194,7 @@ func (p *Path) open(h *session.Held) {
 	}
 	p.keepLinks(b, 1)
 	if old == nil && b.IsSpare() && p.leased(b) { // a phone is asking for it
-		p.expectCall(b, 0)
+		p.expectCall(b)
 	}
 	if b.Phase != session.Serving {
 		return

@@ -178,7 +178,8 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 		p.counts.Add(stats.Policy)
 		return
 	}
-	if packet.Class == frame.Voice && t.meter.Crowded(p.now()) && !p.first(b) {
+	if packet.Class == frame.Voice && t.meter.Crowded(p.now(), packet) && !p.first(b) {
+		in.Take(p.now(), origin.Epoch, packet) // so that its other copy is not counted too
 		t.meter.Overhear(p.now(), packet)
 		p.counts.Add(stats.Policy)
 		return

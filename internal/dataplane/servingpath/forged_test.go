@@ -1,10 +1,11 @@
 package servingpath
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
-	"baton/internal/base/known"
+	"baton/internal/base/wire"
+	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -13,15 +14,34 @@ import (
 func TestAForgedRequestToResumeHasNoVoiceCopied(t *testing.T) {
 	r := newRig(0)
 	h := r.hold(0, session.Serving)
-	h.addSpare()
+	spare := h.addSpare()
 	h.release()
-	r.mesh.Take()
-	r.clear(1, &radio.Resume{Held: h.Ref()})
-	var wrong error
-	for _, sent := range r.mesh.Take() {
-		if sent.Kind == frame.Claim && sent.Target != 0 {
-			wrong = errors.New("a request with no tag has had the anchor asked for copies")
+	request := func(key session.Key, attempt uint32, core session.CoreID) *radio.Resume {
+		m := &radio.Resume{Held: session.Ref{ID: h.ID, Epoch: spare.Epoch - 1}, Attempt: attempt}
+		m.Wishes[0] = key.Wish(attempt, core)
+		return m
+	}
+	renumbered := request(spare.Key, 1, here.Core())
+	renumbered.Attempt++
+	for _, step := range []struct {
+		name    string
+		message wire.Coder
+		copied  bool
+	}{
+		{"a request with no tag", &radio.Resume{Held: h.Ref(), Attempt: 9}, false},
+		{"an answer to no challenge", &radio.Response{Session: h.ID}, false},
+		{"a request under another key", request(h.Key, 9, here.Core()), false},
+		{"a request to another core", request(spare.Key, 9, there.Core()), false},
+		{"the phone's request", request(spare.Key, 1, here.Core()), true},
+		{"a recording of it", request(spare.Key, 1, here.Core()), false},
+		{"a recording with a new number", renumbered, false},
+		{"the phone's next attempt", request(spare.Key, 2, here.Core()), true},
+	} {
+		r.mesh.Take()
+		r.clear(1, step.message)
+		asks := func(sent pathtest.Sent) bool { return sent.Kind == frame.Claim && sent.Target != 0 }
+		if copied := slices.ContainsFunc(r.mesh.Take(), asks); copied != step.copied {
+			t.Errorf("after %s, the anchor is asked for copies: %v", step.name, copied)
 		}
 	}
-	known.Bug(t, 180, wrong)
 }

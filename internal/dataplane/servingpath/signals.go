@@ -48,7 +48,9 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 	if b != nil && b.Epoch >= held.Epoch && b.Phase == session.Serving && p.leased(b) {
 		p.signalTo(from, b, &radio.Status{Want: radio.WantEcho})
 	} else if p.Forwarding() {
-		p.expectCall(b, held.Epoch)
+		if resume, ok := m.(*radio.Resume); ok && b != nil {
+			p.takeWish(b, resume)
+		}
 		p.control.Relay(&peer.Relay{Node: p.links.Self, Radio: from, Message: m})
 	}
 }

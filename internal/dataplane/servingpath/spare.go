@@ -73,14 +73,19 @@ func (p *Path) prepare(b *bearer, target session.CoreID) {
 	}
 }
 
-// expectCall follows a phone's request for a grant later than the epoch that it holds. If one is staged here, the anchor is asked
-// to copy voice here already, which brings a call's downlink one radio round trip sooner. The ticket's digest shows the grant.
-func (p *Path) expectCall(b *bearer, held session.Epoch) {
-	if b == nil {
-		return
+// takeWish follows a request to resume, which is in the clear. Each attempt counts once, so a recording of it is of no use.
+func (p *Path) takeWish(b *bearer, m *radio.Resume) {
+	if m.Wants(&cmp.Or(b.Spare, b.Held).Context, p.links.Self.Core()) && m.Attempt > b.wished {
+		b.wished = m.Attempt
+		p.expectCall(b)
 	}
+}
+
+// expectCall follows a phone's request for its grant. If that is staged here, the anchor is asked to copy
+// voice here already, which brings a call's downlink one radio round trip sooner. The ticket's digest shows the grant.
+func (p *Path) expectCall(b *bearer) {
 	grant := cmp.Or(b.Spare, b.Held)
-	if !grant.Locked() || grant.Epoch <= held || !b.signals.Allows(p.now(), signalEvery, signalBurst) {
+	if !grant.Locked() || !b.signals.Allows(p.now(), signalEvery, signalBurst) {
 		return
 	}
 	f := p.claimOf(b)

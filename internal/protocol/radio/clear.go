@@ -87,6 +87,14 @@ type Resume struct {
 	Leaving bool
 	// Doubt, unless it is empty, is the public key to which the home is to prove that the session has ended.
 	Doubt []byte
+	// Wishes has a Key.Wish under each of the epochs after Held, since the phone does not know which is staged. Only a call gives them.
+	Wishes [6]uint64
+}
+
+// Wants reports whether m is the phone's own request, and a call's, for a grant that a core holds.
+func (m *Resume) Wants(grant *session.Context, core session.CoreID) bool {
+	place := uint64(grant.Epoch) - uint64(m.Held.Epoch) - 1
+	return place < uint64(len(m.Wishes)) && m.Wishes[place] == grant.Key.Wish(m.Attempt, core)
 }
 
 // Code implements wire.Coder.
@@ -104,6 +112,9 @@ func (m *Resume) Code(c *wire.Codec) {
 	}
 	if c.Reading() { // it outlasts the datagram
 		m.Doubt = slices.Clone(m.Doubt)
+	}
+	for i := range m.Wishes {
+		wire.Int(c, &m.Wishes[i])
 	}
 }
 
