@@ -82,7 +82,7 @@ func (b *Beam) Readdressed(now mono.Time, i Index) {
 }
 
 // keepWaysOpen sends every replica a word that needs no answer. Address translation lets in only those that the phone has
-// lately sent to, and when its own replica dies the downlink comes from another.
+// lately sent to, and when its own replica dies the downlink comes from another. When its core dies, a page comes from another core.
 func (b *Beam) keepWaysOpen(p *phone) {
 	if b.cfg.KeepAlive == 0 {
 		return
@@ -90,6 +90,12 @@ func (b *Beam) keepWaysOpen(p *phone) {
 	if b.now >= p.reopenAt {
 		p.reopenAt = b.now.Add(b.cfg.KeepAlive)
 		b.signalAll(p, &radio.Here{})
+		for core := range p.otherCores {
+			shard := b.shardAt(p, core)
+			for replica := range b.cfg.Topology.Replicas(shard) {
+				b.writer.Clear(b.path(shard.Node(replica)), &radio.Listen{Token: b.secret}) // its Welcome is too old to be taken
+			}
+		}
 	}
 	b.wake(p, p.reopenAt)
 }

@@ -25,6 +25,10 @@ func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
 	case !lost && p.state == served:
 		b.plan(p)
 		b.prepare(p)
+		if b.cfg.KeepAlive != 0 { // a new core must be able to page it
+			p.reopenAt = now
+			b.wake(p, now)
+		}
 	case !lost && heard:
 	case p.state == served:
 		b.leave(p, Event{})

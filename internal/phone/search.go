@@ -51,9 +51,15 @@ func (b *Beam) search(p *phone) {
 func (b *Beam) abandon(p *phone) { b.flee(p, cmp.Or(b.alternative(p), p.node.Core())) }
 
 // paged takes the home's word that the session was parked while the phone could not be heard. One that has resumed since has a later epoch.
+// A page with no fence says that its core is out of reach. It comes from another, as a beacon does, and only makes the phone probe its own.
 func (b *Beam) paged(p *phone, from session.NodeID, m *radio.Page) {
-	if b.hears(p, from) && p.state == served && p.ticket == nil && m.Fence >= p.epoch && session.Same(m.Tag, p.root.PageTag(m.Fence)) {
+	switch {
+	case p == nil || p.state != served || p.ticket != nil || !session.Same(m.Tag, p.root.PageTag(m.Fence)):
+	case m.Fence >= p.epoch && b.hears(p, from):
 		b.flee(p, from.Core())
+	case m.Fence == 0 && p.covered(from.Core()) && b.now.Sub(p.heardAt) >= time.Second:
+		b.expect(p, 0)
+		b.wake(p, p.probeAt)
 	}
 }
 

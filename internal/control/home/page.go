@@ -1,27 +1,33 @@
 package home
 
-import "baton/internal/model/session"
+import (
+	"cmp"
 
-// Page is where the phone of a parked session was last served, and the home's word to it that nobody serves it now.
+	"baton/internal/model/session"
+)
+
+// Page is where a session's phone was last served, and the home's word to it that nobody serves it now, or can be reached who does.
 type Page struct {
 	Core    session.CoreID
 	Radio   session.Endpoint
 	Address session.Address
-	Fence   session.Epoch
+	Fence   session.Epoch // under which it is parked, or zero if it has an owner
 	Tag     session.Tag
 }
 
-// Page returns the page for a session, if it is parked.
-func (s *State) Page(id session.ID) (page Page, parked bool) {
+// Page returns the page for a session, if it has one.
+func (s *State) Page(id session.ID) (page Page, ok bool) {
 	l := s.sessions.Get(id)
-	if l == nil || l.owner != 0 || l.doomed {
+	if l == nil || l.doomed {
 		return page, false
 	}
-	page = Page{Radio: l.whereabouts.Radio, Address: l.address, Fence: l.epoch, Tag: l.root.PageTag(l.epoch)}
-	for _, transfer := range l.recent {
-		if transfer.To != 0 {
-			page.Core = transfer.To
+	page = Page{Core: l.owner.Core(), Radio: l.whereabouts.Radio, Address: l.address}
+	if l.owner == 0 {
+		page.Fence = l.epoch
+		for _, transfer := range l.recent {
+			page.Core = cmp.Or(transfer.To, page.Core)
 		}
 	}
+	page.Tag = l.root.PageTag(page.Fence)
 	return page, page.Core != 0
 }

@@ -1,18 +1,32 @@
 package shard
 
 import (
+	"baton/internal/control/home"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
 )
 
-// page has the last core of a parked session tell its phone so, by both of its usual legs. That core holds nothing of the session now.
+// page has the last core of a parked session tell its phone so. That core holds nothing of the session now.
+// If the session has an owner, its anchor has lost that. Every other core then pages, since only the phone knows which cover it.
 func (s *Shard) page(id session.ID) {
-	page, parked := s.machine.home.Page(id)
-	if !parked {
-		return
+	page, ok := s.machine.home.Page(id)
+	switch t := s.cfg.Topology; {
+	case !ok:
+	case page.Fence != 0:
+		s.pageThrough(page.Core, id, &page)
+	default:
+		for i := range t.Cores {
+			if core := session.CoreID(i + 1); core != page.Core {
+				s.pageThrough(core, id, &page)
+			}
+		}
 	}
-	shard := s.cfg.Topology.ServingShard(page.Core, id)
+}
+
+// pageThrough uses both of the phone's usual legs.
+func (s *Shard) pageThrough(core session.CoreID, id session.ID, page *home.Page) {
+	shard := s.cfg.Topology.ServingShard(core, id)
 	if shard == 0 {
 		return
 	}

@@ -137,19 +137,21 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 			p.sendDown(r.copyTo, 0, f)
 			f.Copied = !r.copyUnasked
 		}
-		if other, sent := p.sendDown(r.Owner, r.replicas, f); !sent {
-			p.refuse(other, f, from)
+		if to, sent := p.sendDown(r.Owner, r.replicas, f); !sent {
+			p.refuse(to, f, from)
+		} else if !note && p.links.Mesh.Gone(p.links.Now, to) { // any that was usable would have been picked
+			p.forLostOwner(r)
 		}
 	}
 }
 
-// sendDown reports whether the serving replica has room for the frame. If not, it returns the other leg's.
-func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) (other session.NodeID, sent bool) {
+// sendDown returns the serving replica, if any, and whether that has room for the frame. If not, it returns the other leg's.
+func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame.Frame) (to session.NodeID, sent bool) {
 	a, far := f.Packet.Destination, f.Leg
 	if f.Packet.Class == frame.Voice {
 		far = p.links.Across(serving, p.links.Self.Shard(), a, used, f.Leg)
 	}
-	to := p.links.Pick(serving, a, used, far)
+	to = p.links.Pick(serving, a, used, far)
 	if f.Leg == 1 && used != 0 && to.Replica() != used.Of(far) && !f.Origin.Phone() && p.links.Usable(serving.Node(used.Of(1-far))) {
 		return 0, true // the phone finds its second leg a new replica, once one has room
 	}
@@ -160,7 +162,7 @@ func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame
 	if f.Packet.Class == frame.Voice && f.Origin.Phone() {
 		p.links.SendBy(1-f.Leg, p.links.Pick(serving, a, used, 1-far), f)
 	}
-	return 0, true
+	return to, true
 }
 
 // count counts a frame that goes on, unless it is a note.

@@ -31,6 +31,7 @@ type Path struct {
 	gateways    map[session.ShardID]bool // that links are kept to
 	invitations flow.Rate
 	pages       flow.Rate
+	widePages   flow.Rate
 	page        func(session.ID)
 	kept        keptAcks
 	note        [frame.MaxHeader + frame.MaxNote]byte
@@ -67,6 +68,7 @@ func (p *Path) Closed(id session.ID, a session.Address) {
 
 func (r *route) move(e session.Epoch, owner session.ShardID) {
 	r.Epoch, r.Owner, r.former, r.replicas, r.copyUntil = e, owner, r.Owner, 0, 0
+	r.pageAt, r.doublings = 0, 0
 }
 
 // Claim takes an owner's word of its epoch, of its phone's replicas, and of any target to copy voice to.

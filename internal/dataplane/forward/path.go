@@ -60,7 +60,7 @@ func New(cfg Config) *Path {
 	p.links.Keep(cfg.Self.Shard(), 1)
 	p.Serving = servingpath.New(&p.links, &p.counts, p.writer, cfg.Control)
 	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.Control.Save)
-	p.Anchor.OnParked(func(id session.ID) { cfg.Control.Relay(&peer.Relay{Node: cfg.Self, Message: &radio.Page{Session: id}}) })
+	p.Anchor.OnUnreachable(func(id session.ID) { cfg.Control.Relay(&peer.Relay{Node: cfg.Self, Message: &radio.Page{Session: id}}) })
 	p.beacons = beacon.NewSender(beacon.Config{Self: cfg.Self, Key: cfg.CookieKey, Writer: p.writer, Forwarding: p.Forwarding, Describe: cfg.Describe})
 	return p
 }

@@ -137,7 +137,7 @@ func (m *Refusal) Code(c *wire.Codec) {
 // Page tells a phone that its session is parked, and that somebody is sending to it. An anchor asks the home for one with only the Session.
 type Page struct {
 	Session session.ID
-	Fence   session.Epoch // under which it is parked
+	Fence   session.Epoch // under which it is parked, or zero if its core is out of reach
 	Tag     session.Tag   // RootKey.PageTag
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -40,23 +39,4 @@ func TestAGatewaysDeathDropsNoCallWhoseLegsAreBothSlow(t *testing.T) {
 		})
 	}
 	known.Bug(t, 200, wrong)
-}
-
-func TestAnIdlePhoneWhoseCoreDiesCanBeCalledAtAnother(t *testing.T) {
-	var wrong error
-	playSeed(t, 0, usual(), func(s scene) {
-		a := s.attached(planeA)
-		s.setCover(a, cover{planeA, never}, cover{planeB, never})
-		s.run(second)
-		for _, n := range s.nodesOfCore(planeA) {
-			n.kill(diskKept)
-		}
-		since := s.now
-		s.stream(&talk{}, nil, a, voiceFlow)
-		s.run(5 * second)
-		if s.heardBytes(nil, a, since) == 0 {
-			wrong = errors.New("it has heard nothing for 5 s")
-		}
-	})
-	known.Bug(t, 201, wrong)
 }

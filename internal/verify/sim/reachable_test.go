@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -36,9 +37,14 @@ func TestEveryReplicaCanReachAPhoneBehindAddressTranslation(t *testing.T) {
 		stage(t, name, 1, l, func(s scene) {
 			nat := translator{s, map[*node]time.Duration{}}
 			s.onlooker = nat
-			s.stream(&talk{}, s.attached(planeA), nil, flow{bytes: 100, every: every})
+			a := s.provisioned(planeA)
+			s.setCover(a, cover{planeA, never}, cover{planeB, s.now + time.Hour})
+			a.handset.attach()
+			s.servedBy(a, planeA, 5*second)
+			s.run(second)
+			s.stream(&talk{}, a, nil, flow{bytes: 100, every: every})
 			for range 40 {
-				for _, n := range s.nodesOfCore(planeA) {
+				for _, n := range append(s.nodesOfCore(planeA), s.nodesOfCore(planeB)...) {
 					s.require(nat.sentAt[n] != 0 && s.now-nat.sentAt[n] < mappingLasts, "%v is shut out", n.id)
 				}
 				s.run(second)
@@ -128,5 +134,32 @@ func TestSparseFramesCrossShardsWhileTheirReceiversAnchorIsDown(t *testing.T) {
 		s.run(6 * second)
 		s.hush(talking)
 		s.requireEachPacketOnce()
+	})
+}
+
+func TestAnIdlePhoneWhoseCoreDiesCanBeCalledAtAnother(t *testing.T) {
+	for after, limit := range map[time.Duration]time.Duration{0: 4 * second, 20 * second: 4 * second} {
+		for name, f := range map[string]flow{"voice": voiceFlow, "one datagram a second": {bytes: 100, every: second}} {
+			stage(t, fmt.Sprint(name, " after ", after), 3, usual(), func(s scene) {
+				a := s.attached(planeA)
+				s.setCover(a, cover{planeA, never}, cover{planeB, never})
+				s.run(second)
+				s.strikeCore(planeA, "killed")
+				s.run(after)
+				s.stream(&talk{}, nil, a, f)
+				s.within(limit+2*f.every, "it hears the call", func() bool { return a.down.taken > 0 })
+			})
+		}
+	}
+}
+
+func TestAPageTakesNoPhoneFromACoreThatIsOnlyCutOff(t *testing.T) {
+	stage(t, "for 20 s", 2, usual(), func(s scene) {
+		a := s.attached(planeA)
+		s.setCover(a, cover{planeA, never}, cover{planeB, never})
+		s.isolate(planeA)
+		s.stream(&talk{}, nil, a, dataFlow)
+		s.run(20 * second)
+		s.require(a.handset.count(phone.Left) == 0, "it has left")
 	})
 }
