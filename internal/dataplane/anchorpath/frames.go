@@ -162,7 +162,18 @@ func (p *Path) sendDown(serving session.ShardID, used session.Replicas, f *frame
 	if f.Packet.Class == frame.Voice && f.Origin.Phone() {
 		p.links.SendBy(1-f.Leg, p.links.Pick(serving, a, used, 1-far), f)
 	}
+	// So does a gateway's invitation to a call, which is silent until it comes: a quick anchor replica may be on the leg of a slow radio.
+	if invitesCall(f) {
+		crossing := *f
+		crossing.Leg = 1 // a serving replica passes a note of leg 0 to the phone's first
+		p.links.SendBy(0, p.links.Pick(serving, a, used, 1-far), &crossing)
+	}
 	return to, true
+}
+
+func invitesCall(f *frame.Frame) bool {
+	use := f.Packet.Use()
+	return use != nil && !f.Origin.Phone() && use.Refused.Number != 0 && use.Refused.Class == frame.Voice
 }
 
 // count counts a frame that goes on, unless it is a note.
