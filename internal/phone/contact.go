@@ -17,7 +17,9 @@ const (
 	signalPatience = 250 * time.Millisecond // also after voice, and between probes
 	deniedPatience = 5 * time.Second        // while it is barred or out of credit
 	idlePatience   = 5 * time.Minute
-	// legsFirst is how long leg 0 has to answer a probe, before the others are asked.
+	// othersAfter is how long after leg 0 the other replicas are probed.
+	othersAfter = 20 * time.Millisecond
+	// legsFirst is how long an answer from a phone's own replica takes.
 	legsFirst = 30 * time.Millisecond
 	// corePatience is how long it probes before it looks for service elsewhere; twice that at a core that hears others.
 	corePatience = 2 * time.Second
@@ -137,7 +139,7 @@ func (b *Beam) answerSilence(p *phone) {
 	case b.tendLegs(p):
 		return
 	case slow && p.probedAt == 0 && (!inCall || full) && b.now.Sub(p.overdue) < corePatience: // data needs no answer, and voice may be shed
-		if p.probeAt = b.now.Add(dataPatience); quiet < frameEvery || full { // the replica has outlived the packet, or beacons will tell
+		if p.probeAt = first.hearsAt.Add(first.patience()); quiet < frameEvery || full { // the replica has outlived the packet, or beacons will tell
 			p.probeAt = p.overdue.Add(corePatience)
 		}
 		return
@@ -148,7 +150,7 @@ func (b *Beam) answerSilence(p *phone) {
 	default:
 		p.probes = probedFirst
 		if b.signal(p, p.node, b.activation(p)); !slow {
-			p.probeAt = b.now.Add(legsFirst)
+			p.probeAt = b.now.Add(othersAfter)
 		}
 	}
 	p.probedAt = cmp.Or(p.probedAt, b.now)

@@ -233,10 +233,20 @@ func (b *Beam) repeat(p *phone, since mono.Time) {
 	b.askAgain(p)
 }
 
-// repeatThrough sends one replica the packets since a time that its leg carries, with or without the voice.
-func (b *Beam) repeatThrough(p *phone, to session.NodeID, since mono.Time, voice bool) {
+// repeatThrough sends one replica the packets since a time that its leg carries.
+func (b *Beam) repeatThrough(p *phone, to session.NodeID, since mono.Time) {
+	b.repeatSome(p, to, since, func(*sent) bool { return true })
+}
+
+// repeatOnce does so for a leg that has failed, with or without the voice. It leaves out voice that has been repeated
+// before: an anchor that is overloaded fails one leg after another, and each repeat would add to its load.
+func (b *Beam) repeatOnce(p *phone, to session.NodeID, since mono.Time, voice bool) {
+	b.repeatSome(p, to, since, func(s *sent) bool { return voice && s.sends < 2 })
+}
+
+func (b *Beam) repeatSome(p *phone, to session.NodeID, since mono.Time, voice func(*sent) bool) {
 	b.eachRecent(p, since, func(s *sent) {
-		if s.packet.Class == frame.Voice && voice || s.packet.Class == frame.Data && to == p.node {
+		if s.packet.Class == frame.Voice && voice(s) || s.packet.Class == frame.Data && to == p.node {
 			s.sends = min(s.sends+1, 2)
 			b.transmitTo(p, to, radio.KindRepeat, &s.packet)
 		}

@@ -56,9 +56,9 @@ func (b *Beam) showLife(p *phone, node session.NodeID, stream uint64) {
 	case p.state == detaching:
 		b.askToDetach(p)
 	case p.state == moving || p.state == served && node != p.node:
-		b.repeatThrough(p, node, 0, true)
+		b.repeatThrough(p, node, 0)
 	case p.state == served:
-		b.repeatThrough(p, node, 0, true)
+		b.repeatThrough(p, node, 0)
 		b.reportSoon(p)
 		b.tellWait(p)
 		p.submitAt = b.now

@@ -241,6 +241,10 @@ func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
 	if !b.hears(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version || !p.answers(m) {
 		return
 	}
+	there := b.airOf(from.Shard())
+	if p.mayReturn() && p.inCall(b.now) && b.now.Sub(p.leftAt) < dropsAfter && b.steady(p, there) && !there.reaches(b.cfg.Topology.AnchorOf(p.address)) {
+		return // it has lost the anchor since the phone set out, so only the phone's own core can still save the call
+	}
 	if p.mayReturn() {
 		b.forgetLateVoice(p)
 	}

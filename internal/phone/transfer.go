@@ -169,7 +169,7 @@ func (b *Beam) leaveTarget(p *phone) bool {
 func (b *Beam) showTicketAgain(p *phone, to session.NodeID) {
 	if p.pass.Ticket != (session.Ticket{}) && (p.state == served || p.state == moving) {
 		b.signal(p, to, b.activation(p))
-		b.repeatThrough(p, to, p.leftAt.Add(-overtaking), true)
+		b.repeatThrough(p, to, p.leftAt.Add(-overtaking))
 	}
 }
 

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/phone"
+)
+
+// The phone's patience runs from its own packet and from the replica's last, so each way that the two can interleave is played.
+func TestADownloadLosesLittleToADeadRadioWhateverItsPhase(t *testing.T) {
+	for offset := time.Duration(0); offset < dataFlow.every; offset += 2 * ms {
+		stage(t, fmt.Sprint(offset), 1, withRelay(), func(s scene) {
+			a, download := s.attached(planeA), &talk{}
+			s.every(dataFlow.every, func() bool {
+				s.send(nil, a, dataFlow)
+				s.after(offset, func() { s.send(a, nil, dataFlow) })
+				return !download.over
+			})
+			s.run(second)
+			s.onPath(planeA.Shard(0), a).losePhones(1)
+			s.run(second)
+			s.hush(download)
+			var lost time.Duration
+			for _, p := range s.packets {
+				lost += time.Duration(1-p.copies) * dataFlow.every
+			}
+			s.require(lost <= 100*ms, "%v is lost", lost)
+		})
+	}
+}
+
+func TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut(t *testing.T) {
+	stage(t, "in a stall of its own core", 4, withRetune(20*ms), func(s scene) {
+		calls, talks := s.crowd(1, 0, 25*ms)
+		s.stageGrant(calls[0], planeB)
+		s.coverByBoth(calls...)
+		s.run(second)
+		s.isolate(planeB)
+		s.run(132 * ms)
+		s.stallCore(s.nodesOfCore(planeA), 130*ms)
+		s.requireNoDrop(calls, talks)
+		s.require(calls[0].handset.count(phone.Left) > 0, "it never set out")
+	})
+}
