@@ -46,3 +46,44 @@ func TestAPhoneThatHasRefusedARouteAttachesAgain(t *testing.T) {
 	routes := func() string { return n.handset.run("ip", "route") + n.phone.String() }
 	eventually(t, func() bool { return strings.Contains(routes(), "192.0.2.0/24 dev baton0") }, routes)
 }
+
+func TestAGatewayThatCannotForwardIsNotReady(t *testing.T) {
+	n := newNetwork(t)
+	n.addGatewayNode("127.0.0.1")
+	n.up()
+	gateway, edge := n.edge(0)
+
+	edge.run("sh", "-c", "echo 0 > /proc/sys/net/ipv4/ip_forward")
+	gateway.says("it is not ready", 1)
+	edge.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+	gateway.says("it is ready again", 1)
+
+	edge.run("ip", "route", "add", "default", "via", "198.51.100.2", "table", "10")
+	edge.run("ip", "rule", "add", "from", "198.51.100.1", "table", "10")
+	edge.run("ip", "route", "delete", "default")
+	gateway.says("it is not ready", 2)
+	for i, selector := range []string{"iif baton-gw", "fwmark 7"} {
+		edge.run("sh", "-c", "ip rule add "+selector+" table 10")
+		gateway.says("it is ready again", 2+i)
+		edge.run("sh", "-c", "ip rule delete "+selector+" table 10")
+		gateway.says("it is not ready", 3+i)
+	}
+}
+
+func TestAGatewayWithOnlyAnAddressTakesNothingForAnother(t *testing.T) {
+	n := newNetwork(t)
+	ports := n.addGatewayNode("127.0.0.1")
+	n.up()
+	edge := newHost(t, n.dir)
+	n.core.start(n.baton, "gateway", "gateway.0.0", "--netns", edge.name, "--address", farEnd).says("is up", 1)
+	n.attach("1s")
+
+	sender := n.handset.udp(0, false)
+	eventually(t, func() bool {
+		sendNumbered(t, sender, "203.0.113.9", 9, 0, 100)
+		return numbers(t, `baton_dropped_no_route_total\S* (\d+)`, n.core.get(ports[0], "/metrics"))[0] > 0
+	}, func() string { return "it takes packets that it cannot route" })
+	if !n.pings(farEnd) {
+		t.Error("its own address does not answer")
+	}
+}

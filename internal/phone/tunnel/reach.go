@@ -3,6 +3,7 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -18,7 +19,7 @@ type reach struct {
 	widest map[netip.Prefix]int // the length of the shortest route that each has had
 }
 
-// stranding is why a gateway cannot do its work, which is nil if it has lost only some narrower route, and the addresses that it can still reach.
+// stranding is why a gateway cannot do its work, which is nil if it lacks only a part of its prefixes, and the addresses that it can still reach.
 type stranding struct {
 	cause error
 	left  *netipx.IPSet
@@ -29,7 +30,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 	if down != nil {
 		return &stranding{fmt.Errorf("%s: %w", d.place.Name, down), &netipx.IPSet{}}
 	}
-	routes, err := d.routesOut()
+	all, own, err := d.routesOut()
 	if err != nil {
 		return nil // the table changed while it was read; that says nothing of the way
 	}
@@ -37,6 +38,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 	var cause error
 	for _, prefix := range prefixes {
 		const none = 33
+		routes := r.heeded(d, prefix, all)
 		widest, had := r.widest[prefix]
 		live := none
 		if !had {
@@ -57,25 +59,57 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 			if !linkDown(route) {
 				continue
 			}
-			if lost := reachedBy(route, prefix, routes); d.forwardsToDeadLink(r.phone, lost) {
+			lost := reachedBy(route, prefix, routes)
+			if chosen, err := d.routeFor(r.phone, lost); err == nil && linkDown(chosen) {
 				if dead.AddSet(lost); destination(route).Bits() <= prefix.Bits() {
 					live = none
 				}
 			}
 		}
 		if r.widest[prefix] = min(widest, live); live > widest {
-			cause = errors.Join(cause, fmt.Errorf("this machine has no route to %v, or that route's link has no carrier", prefix))
+			cause = errors.Join(cause, fmt.Errorf("this machine has no route to %v, or that route's link has no carrier, or it forwards no phone's packet there (see net.ipv4.ip_forward and `ip rule`)", prefix))
 		}
 	}
-	lost := built(&dead)
-	if cause == nil {
-		if len(lost.Ranges()) == 0 {
-			return nil
-		}
-		left.AddPrefix(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
+	for _, address := range own {
+		left.AddPrefix(address)
 	}
-	left.RemoveSet(lost)
-	return &stranding{cause, built(&left)}
+	left.RemoveSet(built(&dead))
+	s := &stranding{cause, built(&left)}
+	if cause == nil && !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return !s.left.ContainsPrefix(p) }) {
+		return nil
+	}
+	return s
+}
+
+// heeded leaves out the tables that a phone's packet for a prefix never gets to, such as a management interface's, and all
+// of them if the machine does not forward. The kernel is asked about the widest route of each.
+func (r *reach) heeded(d *device, prefix netip.Prefix, routes []netlink.Route) []netlink.Route {
+	widest := map[int]netlink.Route{}
+	for _, route := range routes {
+		best, found := widest[route.Table]
+		if to := destination(route); route.Type == unix.RTN_UNICAST && to.Overlaps(prefix) && (!found || to.Bits() < destination(best).Bits()) {
+			widest[route.Table] = route
+		}
+	}
+	maps.DeleteFunc(widest, func(table int, route netlink.Route) bool {
+		_, err := d.routeFor(r.phone, reachedBy(route, prefix, routes))
+		// Other errors are about the source, whose route a node that is cut off withdraws.
+		return !errors.Is(err, unix.EHOSTUNREACH) && (!errors.Is(err, unix.ENETUNREACH) || d.choosesByContent(table))
+	})
+	return slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool {
+		_, unheeded := widest[route.Table]
+		return unheeded && route.Type == unix.RTN_UNICAST
+	})
+}
+
+// choosesByContent reports whether a rule leads to a table by more than a packet's addresses and interface, such as a firewall's mark.
+func (d *device) choosesByContent(table int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	rules, err := d.netlink.RuleList(netlink.FAMILY_V4)
+	return err != nil || slices.ContainsFunc(rules, func(r netlink.Rule) bool {
+		return r.Table == table && (r.Mark != 0 || r.Tos != 0 || r.IPProto != 0 || r.Sport != nil || r.Dport != nil)
+	})
 }
 
 // linkDown reports whether a route may send a packet to a link with no carrier. Of several next hops, Linux skips only those that it calls dead.
@@ -109,33 +143,38 @@ func reachedBy(route netlink.Route, prefix netip.Prefix, routes []netlink.Route)
 	return built(&set)
 }
 
-// forwardsToDeadLink asks the kernel whether it would send a phone's packet for those addresses by a route with no carrier.
-func (d *device) forwardsToDeadLink(from netip.Addr, to *netipx.IPSet) bool {
+// routeFor asks the kernel by which route it would send a phone's packet for the first of some addresses, if there are any.
+func (d *device) routeFor(from netip.Addr, to *netipx.IPSet) (netlink.Route, error) {
 	ranges := to.Ranges()
 	if len(ranges) == 0 {
-		return false
+		return netlink.Route{}, nil
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	options := netlink.RouteGetOptions{IifIndex: d.link.Attrs().Index, SrcAddr: from.AsSlice(), FIBMatch: true}
 	chosen, err := d.netlink.RouteGetWithOptions(ranges[0].From().AsSlice(), &options)
-	return err == nil && len(chosen) > 0 && linkDown(chosen[0])
+	if len(chosen) == 0 {
+		return netlink.Route{}, err
+	}
+	return chosen[0], err
 }
 
 // routesOut returns the routes of every table by which a phone's packet could get anywhere.
-// Of the machine's own addresses, those count that were given to it for phones: on the interface, or on loopback.
-func (d *device) routesOut() ([]netlink.Route, error) {
+// Of the machine's own addresses, those count that were given to it for phones: on the interface, or on loopback. It returns all of them too.
+func (d *device) routesOut() (routes []netlink.Route, addresses []netip.Prefix, err error) {
 	const loopback = 1
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var routes []netlink.Route
-	err := d.netlink.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
+	err = d.netlink.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
 		own := r.LinkIndex == d.link.Attrs().Index
 		served := r.Type == unix.RTN_LOCAL && (own || r.LinkIndex == loopback) && !destination(r).Addr().IsLoopback()
 		if served || r.Type == unix.RTN_UNICAST && !own {
 			routes = append(routes, r)
 		}
+		if r.Type == unix.RTN_LOCAL && !destination(r).Addr().IsLoopback() {
+			addresses = append(addresses, destination(r))
+		}
 		return true
 	})
-	return routes, err
+	return routes, addresses, err
 }
