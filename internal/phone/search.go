@@ -193,9 +193,11 @@ func (b *Beam) askToResume(p *phone) {
 
 // wish lets a core that holds the phone's grant check its request, and so send for the call's voice at once.
 func (p *phone) wish(m *radio.Resume) {
+	p.wishes++
+	m.Number = p.wishes
 	for i := range m.Wishes {
 		key := p.root.EpochKey(p.epoch + 1 + session.Epoch(i))
-		m.Wishes[i] = key.Wish(m.Attempt, p.node.Core())
+		m.Wishes[i] = key.Wish(m.Number, p.node.Core())
 	}
 }
 

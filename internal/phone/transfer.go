@@ -33,6 +33,7 @@ type transfer struct {
 	arrivedAt    mono.Time
 	servedBy     session.ShardID // where its present epoch is served
 	attempt      uint32
+	wishes       uint32         // see radio.Resume
 	askedToLeave session.Epoch  // under which it last asked for a surrender
 	renounced    bool           // it has renounced, and not been served since
 	doubts       bool           // it has been told that its session has ended, with no proof

@@ -45,7 +45,7 @@ type bearer struct {
 	renounced, spareDoubted bool
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
 	claimsDue uint8
-	wished    uint32 // the phone's latest attempt to resume here
+	wished    uint32 // the number of the phone's latest request to resume here
 
 	// Held is the log's own, so write only to what change returns. In a changed one, Phase, Ticket and Radio may be ahead of the log.
 	*session.Held

@@ -16,26 +16,26 @@ func TestAForgedRequestToResumeHasNoVoiceCopied(t *testing.T) {
 	h := r.hold(0, session.Serving)
 	spare := h.addSpare()
 	h.release()
-	request := func(key session.Key, attempt uint32, core session.CoreID) *radio.Resume {
-		m := &radio.Resume{Held: session.Ref{ID: h.ID, Epoch: spare.Epoch - 1}, Attempt: attempt}
-		m.Wishes[0] = key.Wish(attempt, core)
+	request := func(key session.Key, number uint32, core session.CoreID) *radio.Resume {
+		m := &radio.Resume{Held: session.Ref{ID: h.ID, Epoch: spare.Epoch - 1}, Number: number}
+		m.Wishes[0] = key.Wish(number, core)
 		return m
 	}
 	renumbered := request(spare.Key, 1, here.Core())
-	renumbered.Attempt++
+	renumbered.Number++
 	for _, step := range []struct {
 		name    string
 		message wire.Coder
 		copied  bool
 	}{
-		{"a request with no tag", &radio.Resume{Held: h.Ref(), Attempt: 9}, false},
+		{"a request with no tag", &radio.Resume{Held: h.Ref(), Number: 9}, false},
 		{"an answer to no challenge", &radio.Response{Session: h.ID}, false},
 		{"a request under another key", request(h.Key, 9, here.Core()), false},
 		{"a request to another core", request(spare.Key, 9, there.Core()), false},
 		{"the phone's request", request(spare.Key, 1, here.Core()), true},
 		{"a recording of it", request(spare.Key, 1, here.Core()), false},
 		{"a recording with a new number", renumbered, false},
-		{"the phone's next attempt", request(spare.Key, 2, here.Core()), true},
+		{"the phone's next request", request(spare.Key, 2, here.Core()), true},
 	} {
 		r.mesh.Take()
 		r.clear(1, step.message)

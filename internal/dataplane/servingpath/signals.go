@@ -48,8 +48,9 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 	if b != nil && b.Epoch >= held.Epoch && b.Phase == session.Serving && p.leased(b) {
 		p.signalTo(from, b, &radio.Status{Want: radio.WantEcho})
 	} else if p.Forwarding() {
-		if resume, ok := m.(*radio.Resume); ok && b != nil {
+		if resume, ok := m.(*radio.Resume); ok {
 			p.takeWish(b, resume)
+			clear(resume.Wishes[:]) // they would only lengthen it on the feeder
 		}
 		p.control.Relay(&peer.Relay{Node: p.links.Self, Radio: from, Message: m})
 	}

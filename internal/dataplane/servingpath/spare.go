@@ -73,10 +73,10 @@ func (p *Path) prepare(b *bearer, target session.CoreID) {
 	}
 }
 
-// takeWish follows a request to resume, which is in the clear. Each attempt counts once, so a recording of it is of no use.
+// takeWish follows a request to resume, which is in the clear. Each counts once, so a recording of it is of no use.
 func (p *Path) takeWish(b *bearer, m *radio.Resume) {
-	if m.Wants(&cmp.Or(b.Spare, b.Held).Context, p.links.Self.Core()) && m.Attempt > b.wished {
-		b.wished = m.Attempt
+	if b != nil && m.Wants(&cmp.Or(b.Spare, b.Held).Context, p.links.Self.Core()) && m.Number > b.wished {
+		b.wished = m.Number
 		p.expectCall(b)
 	}
 }

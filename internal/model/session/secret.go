@@ -63,9 +63,9 @@ func (r *RootKey) DoubtKey() (private [32]byte) {
 // Counted authenticates the home's answer to such a report.
 func (k *Key) Counted(report uint32) Tag { return derive(k[:], 'a', uint64(report), 0) }
 
-// Wish shows the core that holds an epoch's grant that an attempt to resume there is the phone's own.
-func (k *Key) Wish(attempt uint32, core CoreID) uint64 {
-	tag := derive(k[:], 'w', uint64(attempt), uint64(core))
+// Wish shows the core that holds an epoch's grant that a request to resume there is the phone's own.
+func (k *Key) Wish(number uint32, core CoreID) uint64 {
+	tag := derive(k[:], 'w', uint64(number), uint64(core))
 	return binary.BigEndian.Uint64(tag[:])
 }
 

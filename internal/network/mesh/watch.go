@@ -21,17 +21,6 @@ func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (rou
 	if now.Sub(p.table.primary.askedAt) >= idle {
 		m.ping(p)
 	}
-	// Once one link is in doubt, the shard's others are tried together, and not each after a verdict on the last.
-	doubted := func(q *peer) bool {
-		return q != nil && q.table.direct().late(now) && q.table.direct().marks.len > 0 && now.Sub(q.table.direct().echoed) < starvedPatience
-	}
-	if slices.ContainsFunc(p.shard.peers[:], doubted) {
-		for _, q := range p.shard.peers {
-			if q != nil && q.answering {
-				m.pingIdle(now, q, idle)
-			}
-		}
-	}
 	return p.table.primary.roundTrip, true
 }
 
@@ -39,14 +28,4 @@ func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (rou
 // calls. It is too soon to tell a node that is down from one that waits for a processor.
 func (m *Mesh) Doubts(now mono.Time) bool {
 	return slices.ContainsFunc(m.peers, func(p *peer) bool { return !p.up && now < p.doubtedUntil })
-}
-
-// pingIdle pings each live route to a peer that has asked nothing for so long.
-func (m *Mesh) pingIdle(now mono.Time, p *peer, idle time.Duration) {
-	for i := range p.table.routes {
-		if r := &p.table.routes[i]; r.state == live && now.Sub(r.askedAt) >= idle {
-			r.pingDue = true
-			m.touch(p)
-		}
-	}
 }

@@ -89,12 +89,13 @@ type Resume struct {
 	Doubt []byte
 	// Wishes has a Key.Wish under each of the epochs after Held, since the phone does not know which is staged. Only a call gives them.
 	Wishes [6]uint64
+	Number uint32 // of the wishes, which rises with every request
 }
 
 // Wants reports whether m is the phone's own request, and a call's, for a grant that a core holds.
 func (m *Resume) Wants(grant *session.Context, core session.CoreID) bool {
 	place := uint64(grant.Epoch) - uint64(m.Held.Epoch) - 1
-	return place < uint64(len(m.Wishes)) && m.Wishes[place] == grant.Key.Wish(m.Attempt, core)
+	return place < uint64(len(m.Wishes)) && m.Wishes[place] == grant.Key.Wish(m.Number, core)
 }
 
 // Code implements wire.Coder.
@@ -116,6 +117,7 @@ func (m *Resume) Code(c *wire.Codec) {
 	for i := range m.Wishes {
 		wire.Int(c, &m.Wishes[i])
 	}
+	wire.Int(c, &m.Number)
 }
 
 // Refusal answers an Attach, by its Transaction, or a Response or Resume, by its Session.

@@ -38,7 +38,7 @@ func TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut(t *testing.T) {
 		s.coverByBoth(calls...)
 		s.run(second)
 		s.isolate(planeB)
-		s.run(132 * ms)
+		s.run(165 * ms)
 		s.stallCore(s.nodesOfCore(planeA), 130*ms)
 		s.requireNoDrop(calls, talks)
 		s.require(calls[0].handset.count(phone.Left) > 0, "it never set out")
