@@ -64,9 +64,10 @@ func (r *RootKey) DoubtKey() (private [32]byte) {
 func (k *Key) Counted(report uint32) Tag { return derive(k[:], 'a', uint64(report), 0) }
 
 // Wish shows the core that holds an epoch's grant that a request to resume there is the phone's own.
-func (k *Key) Wish(number uint32, core CoreID) uint64 {
+// It is short, since a request has several and a lucky guess wakes nothing.
+func (k *Key) Wish(number uint32, core CoreID) uint32 {
 	tag := derive(k[:], 'w', uint64(number), uint64(core))
-	return binary.BigEndian.Uint64(tag[:])
+	return binary.BigEndian.Uint32(tag[:])
 }
 
 // SignalKey returns the key of an epoch's signals, so that no key serves two ciphers.

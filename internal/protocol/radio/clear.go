@@ -88,7 +88,7 @@ type Resume struct {
 	// Doubt, unless it is empty, is the public key to which the home is to prove that the session has ended.
 	Doubt []byte
 	// Wishes has a Key.Wish under each of the epochs after Held, since the phone does not know which is staged. Only a call gives them.
-	Wishes [6]uint64
+	Wishes [6]uint32
 	Number uint32 // of the wishes, which rises with every request
 }
 
