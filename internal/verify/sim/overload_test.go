@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"baton/internal/base/known"
 )
 
 // wholeCalls counts the phones whose calls have had no silence of dropLimit, either way, since then.
@@ -59,4 +62,30 @@ func TestAProcessWithRoomForOneLegKeepsEveryCall(t *testing.T) {
 			s.hush(talks...)
 		})
 	}
+}
+
+// Each card has room for the first legs of half the calls, but not for two legs of a third.
+func TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T) {
+	t.Parallel()
+	const calls = 60
+	l := retuning()
+	l.weight = 100
+	var wrong error
+	playSeed(t, 0, l, func(s scene) {
+		s.probes += 2 * eventsPerCall * calls
+		phones, talks := s.crowd(calls, 0, radioDelay)
+		nodes, began := s.nodesOfShard(s.topology.AnchorOf(phones[0].handset.address)), s.now
+		for _, n := range nodes {
+			s.overload(&n.host.card, 1.3)
+		}
+		s.run(2 * second)
+		s.require(s.wholeCalls(phones, began) == calls, "calls drop before the death")
+		nodes[1].kill(diskKept)
+		s.run(7 * second)
+		if whole := s.wholeCalls(phones, began); whole < calls {
+			wrong = fmt.Errorf("%d of %d calls are whole", whole, calls)
+		}
+		s.hush(talks...)
+	})
+	known.Bug(t, 221, wrong)
 }
