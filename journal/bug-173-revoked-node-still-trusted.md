@@ -15,3 +15,26 @@ A node with an empty disk asks its shard's leader for a later file, and adopts i
 **Cost.** An empty node trusts its machine's file until its shard's leader has answered. A revoked node still has the key that all members share. `revoke` and `renew` wait up to 4 s for running gateways, and exit 1 until those have the copy. `apply` never exits 0 while another machine has a node with no `api`.
 
 **Test.** `TestARevocationNamesThoseThatItCouldNotTell`, `TestARevocationNamesAGatewayThatLacksTheFile`, `TestAnEmptyNodeLearnsOfARevocationFromItsShard`, `TestARenewalEndsWhatAKilledOneIssued`.
+
+## The key that all members share
+
+**Mended.** Nodes relayed for a revoked node, and checked its handshakes, under its own name: 299 datagrams and 54 handshakes in 4 s. They now do neither. `TestNothingInARevokedNodesNameIsRelayedOrChecked`.
+
+**Still open.** A thief can put another node's name in an envelope. `TestARevokedNodeKeepsNoKeyThatTheMeshAccepts` shows that the key stays.
+
+**Tried.** In the mesh's simulation, each node took a new member key at the moment when it would take the revoking file. The way for the key to get there was not built, since the change itself failed:
+
+| who takes the file late | result |
+|---|---|
+| A plane with its feeders, by 5 s | No frame is lost. |
+| A plane whose feeders are cut, by 0.1, 0.5 and 5 s | Its calls are silent for 0.14, 0.6 and 5.1 s. The file comes by the API, which has no detours, so that lasts as long as the cut. |
+| A node that restarts with its machine's old file | It shakes hands with nobody, so it cannot ask its leader for the later file. |
+
+A time in which both keys count only puts that off. A revocation that cuts off a sound plane is worse than a thief who can waste rate-limited work.
+
+| not built | what it needs |
+|---|---|
+| Relays answer an old key with the new one, sealed to the sender and signed by the authority | Every node's public key, which the authority has not kept, and a reseal in every command that adds a node. It is the likeliest to work. |
+| A key for each pair, or a cookie from each relay | An exchange before the first search. That costs a cut a round trip, and fails on a link that is one-way. |
+| A signature on each envelope | About 100 µs for each, where half of all voice is relayed. |
+| Trust only the addresses in the file | A sender's address can be forged, and a node behind address translation may send from another. |

@@ -18,6 +18,20 @@ Only the session's own home gives it, or any home if that one does not exist.
 
 **Cost.** One more round trip before a phone whose session has ended attaches again, and a scalar multiplication at the home, which waits in the SUCIs' fair queue.
 
-**Still open.** A forged request to resume still has a call's voice copied for 1.5 s to a core that holds its grant.
-
 **Test.** `TestNobodyWithoutAKeyEndsASession`.
+
+## A forged request to resume
+
+**Cause.** A core that holds a call's grant sends for its voice as soon as the phone asks to resume, which saves a radio round trip. Only the home could check that request. A forged answer to a challenge did the same.
+
+**Fix.** The request of a call bears a short tag under each of the next six epochs' keys, and a number that rises. The core checks the one for its grant, and takes each number once.
+
+| other way | why not |
+|---|---|
+| Wait for the phone's first sealed record | With a 25 ms radio and a 100 ms retune, 265 ms of silence become 315. |
+| A key for the whole session, in every grant | It changes what logs and snapshots store. |
+| Take each *attempt* once | Tried. The anchor ignores the request while it copies to the owner's own target, so the repeats are needed. |
+
+**Cost.** About 30 bytes and twelve hashes for each request of a call. A grant that is more than six epochs ahead gets its voice a radio round trip later.
+
+**Test.** `TestAForgedRequestToResumeHasNoVoiceCopied`.

@@ -15,6 +15,20 @@ its surrender for 35 minutes, to every phone that had merely been switched off.
 
 **Cost.** Up to eight small datagrams a second on the air, while somebody sends to a parked phone. `TestAbsentPhoneIsParkedAndKeepsItsAddress` demanded none, which was the fault. It now demands that bound, and none without traffic.
 
-**Still open.** An idle phone whose whole core dies learns of it only at its next probe: after 15 s for `baton phone`, and 5 minutes for a phone with no keep-alive. Nobody can page it, since its one radio is tuned to that core.
+**Tests.** `TestEveryReplicaCanReachAPhoneBehindAddressTranslation` and `TestAPhoneThatWasParkedInAFadeCanBeCalled`.
 
-**Tests.** `TestEveryReplicaCanReachAPhoneBehindAddressTranslation` and `TestAPhoneThatWasParkedInAFadeCanBeCalled`. `TestAnIdlePhoneWhoseCoreDiesCanBeCalledAtAnother` shows what is left.
+## A core that dies whole
+
+**Cause.** An idle phone learned of it only at its next probe: after 15 s for `baton phone`, and 5 minutes with no keep-alive.
+
+**Fix.** An anchor that has a packet for a core which has been gone for 2 s asks the home for a page. Only the phone knows which cores cover it, so every other core sends it, and the phone hears it as it hears a beacon.
+The page decides nothing: the phone probes its own core, and stays if that is only cut off. The keep-alive opens the way from the other covering cores too.
+
+| other way | why not |
+|---|---|
+| Idle phones listen for beacons, or probe every second | 100,000 datagrams a second for a plane, all the time. At a death all would resume at once, in the way of the calls. |
+| Page at the mesh's first verdict | Every call's downlink would page while it flees, and a stall would too. |
+
+**Cost.** Two messages to each core for a page, so a replica makes at most 50 a second. With thousands of unreachable sessions that are all being sent to, a page can wait its turn. The keep-alive is three datagrams longer for each other core in cover.
+
+**Tests.** `TestAnIdlePhoneWhoseCoreDiesCanBeCalledAtAnother` and `TestAPageTakesNoPhoneFromACoreThatIsOnlyCutOff`.

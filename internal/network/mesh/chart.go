@@ -36,6 +36,8 @@ func (c *chart) mayRelay(relay, a, b session.NodeID) bool {
 	switch {
 	case relay == a || relay == b || c.topology.Node(relay) == nil || c.is(relay, federation.Gateway):
 		return false
+	case c.topology.Revoked(a) || c.topology.Revoked(b):
+		return false
 	case c.is(a, federation.Gateway) || c.is(b, federation.Gateway):
 		return relay.Core() == a.Core() || relay.Core() == b.Core()
 	default:

@@ -274,7 +274,7 @@ func (m *Mesh) deliver(now mono.Time, data []byte, e *envelope) {
 	}
 	from, id := session.NodeID(binary.BigEndian.Uint32(data[2:])), keysID(binary.BigEndian.Uint32(data[6:]))
 	switch {
-	case from == m.self || m.chart.topology.Node(from) == nil:
+	case from == m.self || m.chart.topology.Node(from) == nil || m.chart.topology.Revoked(from):
 		m.count[unknownNode]++
 	case e == nil && kindOf(data) == kindSealed:
 		m.open(now, from, id, data, nil)

@@ -62,3 +62,22 @@ func TestARevokedNodeIsGivenNothingToRelay(t *testing.T) {
 	}
 	exchange(n, a, b, 5*time.Second)
 }
+
+func TestNothingInARevokedNodesNameIsRelayedOrChecked(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 2)
+	a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
+	exchange(n, a, b, time.Second)
+	n.tellAllBut(a, 1, true)
+	n.run(100 * ms)
+	passedOn := func() int { return n.count(relayed) + n.count(searchDatagramsSent) - int(a.count[searchDatagramsSent]) }
+	before := passedOn()
+	for range 2 { // under its old keys, and then after a restart
+		a.send(b, Urgent, []byte("up"))
+		n.run(2 * time.Second)
+		a.start(true)
+	}
+	if passedOn() != before || n.count(forged) != 0 {
+		t.Errorf("%d of its datagrams were passed on, and %d of its handshakes checked", passedOn()-before, n.count(forged))
+	}
+}
