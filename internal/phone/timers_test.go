@@ -30,10 +30,10 @@ func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
 		}
 	}
 	due := p.heardAt.Add(idlePatience)
-	for next := b.Flush(now); p.probes != probedAll && next <= due.Add(legsFirst); {
+	for next := b.Flush(now); p.probes != probedAll && next <= due.Add(othersAfter); {
 		next = b.Flush(next)
 	}
-	if p.probedAt != due || p.probes != probedAll || b.now != due.Add(legsFirst) {
-		t.Errorf("it probed its leg at %v and the others at %v, want %v and %v later", p.probedAt, b.now, due, legsFirst)
+	if p.probedAt != due || p.probes != probedAll || b.now != due.Add(othersAfter) {
+		t.Errorf("it probed its leg at %v and the others at %v, want %v and %v later", p.probedAt, b.now, due, othersAfter)
 	}
 }
