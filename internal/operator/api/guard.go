@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/felixge/httpsnoop"
 	"golang.org/x/time/rate"
 
 	"baton/internal/model/federation"
@@ -86,6 +87,10 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	_, pattern := g.mux.Handler(r)
+	if pattern == "" {
+		g.refuseUnrouted(w, r)
+		return
+	}
 	rule := g.rules[pattern]
 	if rule.role == "" {
 		g.mux.ServeHTTP(w, r)
@@ -135,6 +140,18 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	serve(w, r)
+}
+
+// refuseUnrouted gives the mux's own 404 or 405 the form of the routes' errors.
+func (g *guard) refuseUnrouted(w http.ResponseWriter, r *http.Request) {
+	g.mux.ServeHTTP(httpsnoop.Wrap(w, httpsnoop.Hooks{
+		WriteHeader: func(httpsnoop.WriteHeaderFunc) httpsnoop.WriteHeaderFunc {
+			return func(status int) { refuse(w, status, "this node has no such route; /openapi.json lists them") }
+		},
+		Write: func(httpsnoop.WriteFunc) httpsnoop.WriteFunc {
+			return func(text []byte) (int, error) { return len(text), nil }
+		},
+	}), r)
 }
 
 // permits is for a route that learns only from a request's body which role it needs. It must answer 403 if that is false.

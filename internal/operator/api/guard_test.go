@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -178,5 +179,26 @@ func TestNoChangeIsMadeThatCannotBeAudited(t *testing.T) {
 	expect(t, f.put(""), http.StatusServiceUnavailable, "audit log")
 	if f.copies() != 0 {
 		t.Error("the change was made")
+	}
+}
+
+func TestAnUnknownRouteGetsAProblem(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/no/such", ""), http.StatusNotFound, `"status":404`)
+	w := f.do(access.Admin, http.MethodDelete, "/v1/status", "")
+	expect(t, w, http.StatusMethodNotAllowed, `"status":405`)
+	if !json.Valid(w.Body.Bytes()) || w.Header().Get("Allow") == "" || w.Header().Get("Content-Type") != "application/problem+json" {
+		t.Errorf("got %v and %s", w.Header(), w.Body)
+	}
+}
+
+func TestTheDescriptionHasTheHeadersOfARepeat(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	var description struct {
+		Paths map[string]map[string]struct{ Parameters []struct{ Name string } }
+	}
+	must(t, json.Unmarshal(f.do("", http.MethodGet, "/openapi.json", "").Body.Bytes(), &description))
+	if got := fmt.Sprint(description.Paths["/v1/subscribers/{imsi}/unbar"]["post"].Parameters); got != "[{Idempotency-Key} {Idempotency-Age} {imsi}]" {
+		t.Errorf("an unbar has the parameters %s", got)
 	}
 }

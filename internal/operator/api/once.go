@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
@@ -119,6 +121,14 @@ func withRepeat(ctx context.Context, token string, header http.Header) (context.
 		r.firstSent = time.Now().Add(-time.Duration(ms) * time.Millisecond)
 	}
 	return context.WithValue(ctx, repeatKey{}, r), nil
+}
+
+// repeatHeaders describes them for the OpenAPI description.
+func repeatHeaders() []*huma.Param {
+	return []*huma.Param{
+		{Name: model.RepeatHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString}, Description: "New for each request, and the same in its repeats, which then get the first answer"},
+		{Name: model.AgeHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "Milliseconds since the first attempt, and 0 in that one"},
+	}
 }
 
 func repeatOf(ctx context.Context) repeat {

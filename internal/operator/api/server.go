@@ -44,7 +44,7 @@ func newServer(cfg Config) (*server, error) {
 		return nil, err
 	}
 	config := huma.DefaultConfig("Baton", "1")
-	config.Info.Description = "Provisioning, billing and operations. Any ground node takes any request. Every request is safe to repeat."
+	config.Info.Description = "Provisioning, billing and operations. Any ground node takes any request. A change is safe to repeat under its Idempotency-Key."
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Transformers = []huma.Transformer{shortRefusals}
 	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
@@ -94,6 +94,9 @@ func route[I, O any](s *server, r rule, method, path, id, summary string, handle
 	op := huma.Operation{OperationID: id, Method: method, Path: path, Summary: summary, MaxBodyBytes: maxBodyBytes, BodyReadTimeout: 30 * time.Second}
 	if r.role != "" {
 		op.Security = []map[string][]string{{"token": {string(r.role)}}}
+	}
+	if r.audited && method != http.MethodGet {
+		op.Parameters = repeatHeaders()
 	}
 	op.Middlewares = huma.Middlewares{s.wholeQuery}
 	s.guard.rules[method+" "+path] = r
