@@ -25,7 +25,7 @@ That trebles all the mesh's datagrams just when a dead plane's calls must flee, 
 
 The [one gate](one-gate.md) had mended it. Over 80 runs with feeders of 6 and 8 Mbit/s, where one leg needs 5, and queues of 10 and 100 ms, the longest silence is 120 ms. `TestTheSecondLegCausesNoOverload` holds it.
 
-## A node dies while second legs are shed: open
+## A node dies while second legs are shed: mended at an anchor, open at a plane
 
 With 60 calls, and every replica of a shard short of something:
 
@@ -35,6 +35,12 @@ With 60 calls, and every replica of a shard short of something:
 | The link, by 30%, at a plane | 57 to 59 | 60 |
 | The link, by 30%, at an anchor | 28 to 60 | 28 |
 
-**Cause.** At an anchor, all the dead replica's first legs go to the one that their second legs do not use, which then carries two thirds of the calls.
+**Cause.** At an anchor, all the dead replica's first legs went to the one that their second legs do not use, which then carried two thirds of the calls.
 
-**Test.** `TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs` shows it.
+**Fix.** For half the addresses the legs change places, so each of the two carries half. All 60 calls then stay whole. With links that are 45% short, one run of three still fell to 28.
+
+**Cost.** While only leg 0's sender has lost a replica, both legs of those calls share one.
+
+**Still open.** At a plane, the phones share themselves out evenly already, and one to three calls drop in the change itself. That was not traced. An earlier try, in [legs.md](legs.md), made it worse.
+
+**Tests.** `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs`. `TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs` shows what is left.

@@ -57,6 +57,9 @@ func (l *Links) Pick(shard session.ShardID, a session.Address, chosen session.Re
 	}
 	if !chosen.Within(n) {
 		chosen = a.Replicas(n)
+		if l.swapsLegs(shard, a, chosen) {
+			leg = 1 - leg
+		}
 	}
 	own, other := chosen.Of(leg), chosen.Of(1-leg)
 	if l.Usable(shard.Node(own)) {
@@ -76,6 +79,13 @@ func (l *Links) Pick(shard session.ShardID, a session.Address, chosen session.Re
 		return shard.Node(other)
 	}
 	return l.Mesh.Pick(l.Now, shard, own)
+}
+
+// swapsLegs reports whether an address's legs change places at an anchor whose replica for leg 0 is down. Half of them do.
+// Second legs may be shed, and one replica would otherwise get all of that one's first legs on top of its own.
+func (l *Links) swapsLegs(shard session.ShardID, a session.Address, usual session.Replicas) bool {
+	return !l.Usable(shard.Node(usual.Of(0))) && a/session.Address(l.Topology.Replicas(shard))%2 == 1 &&
+		l.Usable(shard.Node(usual.Of(1))) && l.Topology.AnchorOf(a) == shard
 }
 
 // Across returns the leg on the far side of the hop between a serving shard and an anchor. That is the same leg, unless

@@ -65,13 +65,11 @@ func TestAProcessWithRoomForOneLegKeepsEveryCall(t *testing.T) {
 }
 
 // Each card has room for the first legs of half the calls, but not for two legs of a third.
-func TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T) {
-	t.Parallel()
+func TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T) {
 	const calls = 60
 	l := retuning()
 	l.weight = 100
-	var wrong error
-	playSeed(t, 0, l, func(s scene) {
+	stage(t, "by 30%", 1, l, func(s scene) {
 		s.probes += 2 * eventsPerCall * calls
 		phones, talks := s.crowd(calls, 0, radioDelay)
 		nodes, began := s.nodesOfShard(s.topology.AnchorOf(phones[0].handset.address)), s.now
@@ -82,6 +80,28 @@ func TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T) {
 		s.require(s.wholeCalls(phones, began) == calls, "calls drop before the death")
 		nodes[1].kill(diskKept)
 		s.run(7 * second)
+		s.require(s.wholeCalls(phones, began) == calls, "%d of %d calls are whole", s.wholeCalls(phones, began), calls)
+		s.hush(talks...)
+	})
+}
+
+func TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T) {
+	t.Parallel()
+	const calls = 60
+	l := retuning()
+	l.weight = 100
+	var wrong error
+	playSeed(t, 0, l, func(s scene) {
+		s.probes += 2 * eventsPerCall * calls
+		phones, talks := s.crowd(calls, 0, radioDelay)
+		nodes, began := s.nodesOfCore(planeA), s.now
+		for _, n := range nodes {
+			s.overload(&n.host.card, 1.3)
+		}
+		s.run(2 * second)
+		s.require(s.wholeCalls(phones, began) == calls, "calls drop before the death")
+		nodes[1].kill(diskKept)
+		s.run(2 * second)
 		if whole := s.wholeCalls(phones, began); whole < calls {
 			wrong = fmt.Errorf("%d of %d calls are whole", whole, calls)
 		}
