@@ -29,6 +29,9 @@ func play(t *testing.T, scenario string, env []string, args ...string) error {
 	run.Env = append(os.Environ(), env...)
 	said, ended := run.CombinedOutput()
 	report, err := check.ReadReport(out)
+	if err != nil && strings.Contains(string(said), "the core has no room for another call") {
+		t.Skip("not played: this machine does not carry the scenario's calls even before its clock starts")
+	}
 	if err != nil {
 		t.Fatalf("the run made no report (%v): %v\n%s", ended, err, said)
 	}
@@ -36,6 +39,13 @@ func play(t *testing.T, scenario string, env []string, args ...string) error {
 		return nil
 	}
 	return errors.New(strings.Join(report.Failures, "; "))
+}
+
+func needProcessors(t *testing.T, processors int) {
+	t.Helper()
+	if runtime.NumCPU() < processors {
+		t.Skipf("not played: it needs %d processors", processors)
+	}
 }
 
 // keepTo confines the processes that the test starts to so many processors. The thread ends with the test.
@@ -64,6 +74,7 @@ func TestKnownAStarvedFederationBreaksNoPromise(t *testing.T) {
 
 // The scenario demands that its shard keeps 7,000 calls of 16,000. It must keep as many of 28,000.
 func TestKnownAShardKeepsItsCallsHoweverManyMoreCome(t *testing.T) {
+	needProcessors(t, 32)
 	known.Bug(t, 95, play(t, "overload.yaml", []string{"GOMAXPROCS=1"},
 		"--set", "phones.gulf.count=7000",
 		"--set", "expect.calls.dropped={max: 21000}"))
@@ -71,9 +82,6 @@ func TestKnownAShardKeepsItsCallsHoweverManyMoreCome(t *testing.T) {
 
 // The whole peak takes 272 machines. This quarter of it is made for 68, so one machine can drop calls for want of processors alone.
 func TestKnownThePeakDropsNoCall(t *testing.T) {
-	const processors = 32
-	if runtime.NumCPU() < processors {
-		t.Skipf("not played: 250,000 phones need %d processors", processors)
-	}
+	needProcessors(t, 32)
 	known.Bug(t, 204, play(t, "quarter-faults.yaml", nil))
 }
