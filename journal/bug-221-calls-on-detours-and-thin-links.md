@@ -41,6 +41,6 @@ With 60 calls, and every replica of a shard short of something:
 
 **Cost.** While only leg 0's sender has lost a replica, both legs of those calls share one.
 
-**Still open.** At a plane, the phones share themselves out evenly already, and one to three calls drop in the change itself. That was not traced. An earlier try, in [legs.md](legs.md), made it worse.
+**Still open.** At a plane, the phones share themselves out evenly already, and one to three calls drop in the change itself. The two links that are left are then just full, and their queues grow to 90 ms. The beacons, the phone's word and the first frame down each wait in one, so the downlink is silent for up to 325 ms. An earlier try, in [legs.md](legs.md), made it worse.
 
 **Tests.** `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs`. `TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs` shows what is left.
