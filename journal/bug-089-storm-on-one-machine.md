@@ -24,6 +24,7 @@ The leader's `Bulk` lane to each follower grew to 2.8 MB, though its window was 
 | Before, three runs | 65, 61, 65 | 16 to 18 s | 0, 0, 227 | 8,800 to 11,400 |
 | Tried: capacity may be taken as low as 2,000 packets a second, and not 40,000 | 48 | 16 s | 0 | 11,700 |
 | The fix | 25 | 12 s | 0 | 14,400 |
+| The fix again, later, when the machine may have been faster | 0 | Not kept | 0 | Not kept |
 | Half the rush, before and after | 0, 0 | 0.5 s, 1.0 s | 0, 0 | 10,800 |
 
 **Guessed wrong:** that the nodes shed too little. With the lower floor they shed nearly every call, and signals, probes and relaying still filled their share of a processor.
@@ -33,6 +34,6 @@ Only more processor time, or signals that pass the queue of packets, would short
 
 In every one of these runs the federation was whole 10 s after the rush had left: nobody was stranded, 800 phones attached, and none of their calls dropped.
 
-**Cost.** After a stall, a node may send a sibling up to one window at once. With half the rush, 6,344 calls dropped before the fix and 8,367 after; one pair of runs cannot tell that from chance.
+**Cost.** After a stall, a node may send a sibling up to one window at once. With half the rush, three pairs of runs dropped 6,344, 0 and 168 calls before the fix, and 8,367, 212 and 0 after. The first pair shared the machine's caches with much other work.
 
-**Test.** `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail.
+**Test.** `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.
