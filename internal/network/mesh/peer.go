@@ -171,6 +171,11 @@ func (s *shard) reached() (bits uint8) {
 func (p *peer) survey(c *chart) {
 	fit, _ := c.thirdCores(p.id)
 	p.thirdCores = len(fit)
+	for i := range p.table.routes {
+		if r := &p.table.routes[i]; !c.allows(p.id, r.via) { // its relay has been retired, so it will fall silent
+			r.standing = standing{}
+		}
+	}
 	if c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
 		p.table.leastSilence = gatewaySilence
 	}
