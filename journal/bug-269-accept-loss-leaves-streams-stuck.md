@@ -21,7 +21,7 @@ take a backup and restore it; its API works meanwhile. A plane is unsound, as on
 | Notice it in the acknowledgements, with no new field | They come only with new entries, and the first of those is lost if exactly one was missing. |
 
 **Cost.** About 12 bytes more in each request for a lease and each answer. After such a loss the operator must restore, and the usage that waits at the planes is
-lost, as at any restore. Positions are compared, and not contents: a peer that is cut off until as many new entries wait for it does not show the loss. Any other
+lost, as at any restore. Positions are compared, and not contents ([bug 295](bug-295-cut-off-peer-hides-a-loss.md)): a peer that is cut off until as many new entries wait for it does not show the loss. Any other
 peer that acted on the lost entries does.
 
 **Test.** `TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt` in internal/control/shard, and `TestAHomeThatLacksWhatAPlaneActedOnSaysSoAndCanBeRestored`

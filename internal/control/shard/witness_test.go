@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -64,4 +66,24 @@ func TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt(t *testing.T
 			check("once its stream is as long again")
 		})
 	}
+}
+
+func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
+	w := newWorld(t, 1, oneOnGround, oneInOrbit)
+	home, plane := w.nodes[0], w.nodes[1]
+	before := home.Snapshot()
+	home.feed(plane.id.Shard())
+	w.run(3 * time.Second)
+	w.lost = func(from, to session.NodeID) bool { return from != to }
+	if err := (replicated{home.Shard}).Restore(before); err != nil {
+		t.Fatal(err)
+	}
+	home.feed(plane.id.Shard())
+	w.run(3 * time.Second)
+	w.heal()
+	var wrong error
+	if w.run(3 * time.Second); !home.warns("state_lost") {
+		wrong = errors.New("the plane passes over the new entry of its feed, and the home does not warn")
+	}
+	known.Bug(t, 295, wrong)
 }
