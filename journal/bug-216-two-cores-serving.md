@@ -29,5 +29,5 @@ S has the same inputs in runs 1 and 3, and T and the home have the same in 2 and
 ## The checker
 
 `forked` excused any epoch that a liar had been offered, for good. It now excuses one only if the *other* half has gone on to a later epoch, with a ticket or the proof of a surrender, and counts each such seed in a mark.
-The first narrowing knew only of tickets, and seeds 8593 and 8836 showed the other way. The home could make that resumption wait for the withdrawn grant's core, and an honest phone would then wait out a dead target's lease.
+The first narrowing knew only of tickets, and seeds 8593 and 8836, and four with random timers, showed the other way. The home could make that resumption wait for the withdrawn grant's core, and an honest phone would then wait out a dead target's lease.
 It cannot go altogether, by the proof above. No phone with one radio gets it, and the lab has no others.

@@ -42,3 +42,18 @@ So the first packet after a pause always went. Now it is kept until the report h
 
 In 20136 the time for which a phone holds packets for an unknown receiver is drawn at 8.3 s. It holds 4.4 s of a call, and classifies the frames as it lets them go, all at once.
 So some pass the allowance for voice and travel as data. Nothing is lost or billed wrongly. It was left as it is.
+
+## Twenty thousand more, twice
+
+First 11,000 ordinary seeds and 8,000 with random timers ran at commit 10671f0. Two with random timers failed: 3166 was [bug 273](bug-273-refusal-for-an-earlier-session.md), and 490 a lost Ack, which is bug 218.
+Then 20,000 of each ran at f51d549, after the fixes.
+
+| seed | what it was | kept as |
+|---|---|---|
+| 34873, of the earlier run, and loaded 1710 | An unheard phone took over a second. Fixed: see bug 218. | `TestAPhoneThatIsNotHeardTakesNoFurtherSecondOfACallThatFollowsADownload` |
+| Timers 20136, of the earlier run | With its real timers a phone holds frames for a second, and the allowance has a second's burst. | `TestFramesThatHaveWaitedForTheirGatewayStayVoice` |
+| 5644 | A liar takes a call with one half and answers with the other, and then admits it all to the home. Its sender is billed 1,080 bytes over. It still fails. | `TestALiarCannotHaveItsSenderOverspend` |
+| Timers 490 | It still fails. | `TestAGatewayThatIsKilledSoonAfterALostAckLeavesLittleUnbilled` |
+| 8593, 8836; timers 12075, 12110, 14425, 17897 | Two halves of a liar are served. The checker's allowance for that had just been narrowed too far: see bug 216. | `TestAPhoneWithTwoRadiosIsServedByOneCore` |
+
+Five other seeds with random timers caught a mistake in one of the fixes, which none of CI's 60 did.

@@ -63,8 +63,9 @@ type tenure struct {
 	phase     session.Phase // the furthest on any replica
 	stoppedAt time.Duration // when a replica first applied its release or surrender
 	address   session.Address
-	// The phone that renounced its epoch for this one, the one that left for it with a ticket, and the half of a liar that has the proof of its surrender.
-	offeredTo, ticketTo, proofTo *handset
+	// The phone that renounced its epoch for this one, and the one that left for it with a ticket.
+	offeredTo, ticketTo *handset
+	provedToLiar        bool // the proof of its surrender was sent to a phone that had split
 }
 
 // forked reports whether one half of a phone that has split has renounced for this epoch, and the other has gone on to a later one,
@@ -74,11 +75,8 @@ func (t *tenure) forked() bool {
 		return false
 	}
 	for e, other := range t.sub.tenures {
-		half := other.proofTo
-		if e > t.Epoch {
-			half = other.ticketTo
-		}
-		if half != nil && half != t.offeredTo && e <= t.sub.servedEpoch {
+		byTicket := t.Epoch < e && e <= t.sub.servedEpoch && other.ticketTo != nil && other.ticketTo != t.offeredTo
+		if byTicket || e < t.Epoch && other.provedToLiar {
 			t.offeredTo.w.mark("bug 216: two halves of a phone are served")
 			return true
 		}
@@ -142,7 +140,7 @@ func (w *world) tenureOf(l *life, h *session.Held) *tenure {
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
 	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil, nil}
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil, false}
 		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
 	}
 	if t.ID != h.ID || t.shard != l.id.Shard() {
@@ -208,7 +206,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 		case *radio.Restarted:
 			w.mark("a phone is asked to show that it is live")
 		case *radio.Surrendered:
-			t.stoppedAt = min(t.stoppedAt, w.now)
+			t.stoppedAt, t.provedToLiar = min(t.stoppedAt, w.now), t.sub.lies
 			l.mustStop(t, -1)
 		}
 	}

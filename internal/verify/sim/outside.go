@@ -113,8 +113,6 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 			h.sub.renouncedBelow = max(h.sub.renouncedBelow, e.NextEpoch)
 		} else if next := h.sub.tenures[e.NextEpoch]; next != nil {
 			next.ticketTo = h
-		} else if surrendered := h.sub.tenures[e.Stamp.Epoch]; surrendered != nil && h.sub.lies {
-			surrendered.proofTo = h
 		}
 	case phone.Told:
 		h.checkStamp(e.Stamp)
