@@ -57,3 +57,7 @@ Then 20,000 of each ran at f51d549, after the fixes.
 | 8593, 8836; timers 12075, 12110, 14425, 17897 | Two halves of a liar are served. The checker's allowance for that had just been narrowed too far: see bug 216. | `TestAPhoneWithTwoRadiosIsServedByOneCore` |
 
 Five other seeds with random timers caught a mistake in one of the fixes, which none of CI's 60 did.
+
+Of loaded seeds 1 to 12,500 at b1d2345, ten fail. Eight kill a gateway node, as above, and were read from their faults alone.
+In 5610 the control loop of the phone's first replica stalls, so that it logs no draft. A second later the whole shard dies, and then the phone is switched off. The bill is two frames short of the two seconds allowed.
+In 5631 a follower installs a snapshot at 24 s and another at 40 s, and the checker stops waiting just before. With a longer wait it passes, and nothing is lost. Why each copy takes 15 s was not traced. Neither has a script.
