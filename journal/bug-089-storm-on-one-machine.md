@@ -5,7 +5,7 @@
 **How it showed.** On 8 processors a storm of a footprint dropped up to 3,700 calls. One larger run in five broke `revocation` and `atomic_handover`.
 
 **The dropped calls** probably had the cause of [bug 88](bug-088-peak-drops-calls.md). With its fixes, `bad-day` dropped 443 calls in one run of five, where it had dropped some in about every second.
-Later it ran eight times on 8 processors, and took 330 to 365 processor-seconds in 80 s. No run broke a promise. Seven dropped no call, the last five in a row.
+Later it ran nine times on 8 processors, and took 274 to 365 processor-seconds in 80 s. No run broke a promise. Eight dropped no call, the last six in a row.
 One dropped 27, while other programs were taking a share of those processors and the phones ran 394 ms late.
 
 ## The broken promises
@@ -25,7 +25,10 @@ The leader's `Bulk` lane to each follower grew to 2.8 MB, though its window was 
 | Tried: capacity may be taken as low as 2,000 packets a second, and not 40,000 | 48 | 16 s | 0 | 11,700 |
 | The fix | 25 | 12 s | 0 | 14,400 |
 | The fix again, later, when the machine may have been faster | 0 | Not kept | 0 | Not kept |
+| One more pair, in turn: before, and with the fix | 31, 26 | 13 s, 15 s | 0, 0 | 18,900, 18,600 |
 | Half the rush, before and after | 0, 0 | 0.5 s, 1.0 s | 0, 0 | 10,800 |
+
+The machine's speed varied much between runs, and the last pair differs little. So the fix is shown by its test and by the lane's backlog, which stayed under 400 kB until the elections began. It does not keep the promises at this load.
 
 **Guessed wrong:** that the nodes shed too little. With the lower floor they shed nearly every call, and signals, probes and relaying still filled their share of a processor.
 
