@@ -19,3 +19,9 @@ processor. A packet crosses the three hops in 0.2 ms. The test counted a packet 
 
 **Also found.** Reading the loop for a pause at each point showed one point that was not covered: [bug 225](bug-225-pause-between-two-clocks.md). It cannot have caused this failure, which needs packet 21 to be read
 before the stop. One point cannot be covered: a process that stops between its last look at the clock and the `write` sends that one packet late.
+
+## Two more
+
+CI then refused the release for `TestStatusWarnsOfWhatOneSiteHolds`: [bug 272](bug-272-stalled-node-called-down.md). The operator's tests had been running 32 federations at once on 32 processors, and now run 8.
+
+Repeating the lab's tests found another in its third run. Three of them drew a port out of 6,000 at random, and the first host listens on all addresses, so two collided and one waited five minutes to fail. Each now has a range of its own.
