@@ -238,3 +238,13 @@ func TestUpFoundsNoShardThatASupervisorHasRun(t *testing.T) {
 	stop()
 	s.says(2, "no node of ground-1.0 has a disk", "up")
 }
+
+func TestReplaceLeavesARevokedNodesDiskAlone(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.ok("credentials", "revoke", "ground-1.0.2")
+	s.says(2, "is revoked, so it could not start", "replace", "ground-1.0.2")
+	if aside, err := filepath.Glob(deploy.DataDir(s.dir, "ground-1.0.2?*")); err != nil || len(aside) > 0 {
+		t.Errorf("its disk is in %v: %v", aside, err)
+	}
+}

@@ -26,6 +26,9 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 	if m.Topology.Replicas(id.Shard()) < 3 {
 		return "", fmt.Errorf("the shard of %s has fewer than three nodes, so it could not rebuild one", p.name)
 	}
+	if m.Topology.Revoked(id) {
+		return "", fmt.Errorf("%[1]s is revoked, so it could not start; run `baton credentials renew %[1]s` first", p.name)
+	}
 	lock, err := m.lockShard(id.Shard())
 	if err != nil {
 		return "", err

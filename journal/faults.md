@@ -1,0 +1,233 @@
+# Every fault from 71 on
+
+An entry has the finder, the cause, the fix and all its tests. *Open* means that the README's known issues have what is left, which is often a part. The test is one of those that assert.
+
+| fault | entry | state | test |
+|---|---|---|---|
+| 71 | [Bytes were billed twice](bug-071-billed-twice.md) | Fixed | `TestAGatewayThatKeepsRestartingBesideACutOffPlaneIsBilledOnce` |
+| 72 | [A living gateway node's uplink went unbilled](bug-072-live-gateway-unbilled.md) | Fixed | `TestAGatewaysCountIsBilledOnceHoweverManyLivesFollow` |
+| 73 | [Usage that a cut-off core had saved was lost](bug-073-saved-usage-lost.md) | Fixed | `TestAFormerOwnerIsBilledWholeAndNamedIfThatIsALot` |
+| 74 | [Credit spent on board was spent again](bug-074-spent-twice-after-a-move.md) | Fixed | `TestWhatWasSpentOnBoardACutOffPlaneIsNotSpentAgainAfterARestart` |
+| 75 | [A later session's bills used up a hold](bug-075-hold-used-up.md) | Fixed | `TestAPhoneThatIsKilledTwiceDoesNotSpendItsLastDownloadAgain` |
+| 76 | [A callee's detach locked the caller's credit](bug-076-credit-locked-by-a-hang-up.md) | Fixed | `TestCreditThatWentToAPhoneWhichHadDetachedComesBack` |
+| 77 | [A gateway with no way out billed its phones and kept them](bug-077-gateway-with-no-way-out.md) | Fixed | `TestPhonesLeaveAGatewayNodeThatHasNoWayOut` |
+| 78 | [A gateway's death left 446 ms unbilled](bug-078-acknowledgements-die-with-the-gateway.md) | Fixed, but for 218 | `TestGatewayThatDiesWithItsAcknowledgementsLostLeavesLittleUnbilled` |
+| 79 | [Two planes served one session while its home was down](bug-079-two-owners-after-renouncing.md) | Fixed | `TestRenouncedOwnerStopsWhileTheHomeIsDown` |
+| 80 | [A restarted core sent under renounced epochs](bug-080-restarted-core-serves-old-epochs.md) | Fixed | `TestCoreThatRestartsSendsNothingToAPhoneThatHasLeft` |
+| 81 | [Two owners, and an address that was reused too soon](bug-081-owners-and-addresses-too-soon.md) | Fixed | `TestProofOfAWithdrawnGrantNamesNoOwnerBesideALaterOne` |
+| 82 | [A paused gateway sent out a barred phone's packets](bug-082-paused-gateway-sends-old-packets.md) | Fixed | `TestGatewaySendsOutNothingThatHasWaitedForSeconds` |
+| 83 | [3.7 s went unbilled where 1 s was promised](bug-083-unbilled-with-no-quorum.md) | Fixed | `TestShardThatHasItsQuorumLosesOnlyASecond` |
+| 84 | [An import passed over a bar and a balance](bug-084-import-ignores-a-bar.md) | Fixed | `TestARequestIsAppliedAsWrittenOrRefused` |
+| 85 | [The console lost a payment, opened the wrong row and misread `1,5`](bug-085-console-top-ups.md) | Fixed | `TestAnUnansweredTopUpOutlastsSigningOut` |
+| 86 | [The changelog's order of upgrade lost bytes](bug-086-upgrade-order.md) | Fixed | `TestKilledNodesLogsAreBilledToTheByte` |
+| 87 | [Phones could reach the cores' own addresses](bug-087-phones-reach-the-cores.md) | Fixed | `TestPhonesReachTheFederationsAddressesOnlyIfTheyAreAllowedTo` |
+| 88 | [A quarter of the peak dropped calls (open at full size)](bug-088-peak-drops-calls.md) | Open as 204 | `TestTroubleMakesNoWork` |
+| 89 | [A storm on one small machine dropped calls, and broke two promises (partly fixed)](bug-089-storm-on-one-machine.md) | **Open** | `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` |
+| 90 | [A fade sent every call to a core that was cut off](bug-090-calls-flee-to-a-cut-off-core.md) | Fixed | `TestBriefSilenceDropsNoCallWhateverTheOtherCore` |
+| 91 | [A stalled source withdrew the grant that its calls were taking](bug-091-spare-withdrawn.md) | Fixed | `TestOwnerThatStallsDoesNotWithdrawTheSpareThatItsCallIsTaking` |
+| 92 | [A short stall made calls leave a healthy core](bug-092-calls-leave-a-healthy-core.md) | Fixed | `TestBriefSilenceDropsNoCallWhateverTheOtherCore` |
+| 93 | [No phone took an offer that came late](bug-093-late-offers-never-taken.md) | Fixed | `TestAPhoneResumesAtACoreThatAnswersSecondsLate` |
+| 94 | [A gateway's pause of 50 ms reset connections](bug-094-pause-resets-connections.md) | Fixed | `TestAConnectionBehindAddressTranslationOutlivesAPauseOfItsGateway` |
+| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare` |
+| 96 | [A queue ended every forwarding lease](bug-096-queue-ends-leases.md) | Fixed | `TestAQueueEndsNoForwardingLease` |
+| 97 | [A slow moment shed the second leg for 19 s](bug-097-second-leg-shed-too-long.md) | Fixed | `TestFeedersThatGetSlowerKeepLegOne` |
+| 98 | [A radio with room for one leg dropped calls](bug-098-thin-radio.md) | Fixed | `TestCallKeepsToOneReplicaWhileItsRadioQueues` |
+| 99 | [Calls died with their core beside an empty plane](bug-099-death-beside-an-empty-plane.md) | Fixed | `TestCallOutlivesItsCoreAsAWindowOpensOntoAnEmptyPlane` |
+| 100 | [A call's two ends retuned one after the other](bug-100-two-retunes-in-a-row.md) | Fixed | `TestEndsOfACallThatMeetAgainInAShortWindowDoNotRetuneInARow` |
+| 101 | [Data behind a priority router was taken for replays](bug-101-data-behind-marks-refused.md) | Fixed | `TestDataArrivesBehindALongQueueThatMarksPass` |
+| 102 | [A network that drops a mark carried no voice](bug-102-dropped-marks.md) | Fixed | `TestAMarkThatTheNetworkDropsIsLeftOffAndReported` |
+| 103 | [A phone that scanned the pools lost its way out](bug-103-scan-evicts-the-gateway.md) | Fixed | `TestAScanOfThePoolsCostsAPhoneNothingOfItsWayOut` |
+| 104 | [A still phone's downlink stopped after 2^32 packets](bug-104-downlink-counter.md) | Fixed | `TestAKeyIsRenewedBeforeEitherEndHasSealedTooMuchUnderIt` |
+| 105 | [Video crowded out sound for a muted listener](bug-105-muted-beside-video.md) | Fixed | `TestSoundKeepsItsPlaceBesideMarkedVideo` |
+| 106 | [One phone's flood cost another's call its downlink](bug-106-flood-fills-the-tun.md) | Fixed | `TestAGatewayThatIsBehindKeepsVoiceAndOrder` |
+| 107 | [A flow with fragments lost its order](bug-107-fragments-out-of-order.md) | Fixed | `TestAGatewayThatIsBehindKeepsVoiceAndOrder` |
+| 108 | [A narrow, lossy path lost three times too much](bug-108-fragments-on-a-narrow-path.md) | Fixed | `TestASenderLearnsOfANarrowPathAndDoesItsOwnFragmenting` |
+| 109 | [A phone with many receivers was billed for lost bytes](bug-109-receipts-forgotten.md) | Fixed | `TestAPhoneThatSendsToMorePhonesThanItsHomeTellsApartIsBilledWhatArrived` |
+| 110 | [A backup exited 0 and never restored](bug-110-backup-never-restores.md) | Fixed | `TestABackupTakenAmongChangesRestoresWhole` |
+| 111 | [A restore mixed with other writes](bug-111-restore-into-an-open-federation.md) | Fixed | `TestAFederationIsClosedUntilItIsRestoredOnce` |
+| 112 | [Phones that stayed on through a restore were locked out](bug-112-phones-stuck-after-a-restore.md) | Fixed | `TestPhonesThatStayOnAreServedThoughOthersAttachFirst` |
+| 113 | [`billing load` stored one record thousands of times](bug-113-load-under-a-trigger.md) | Fixed | `TestRecordsThatATriggerFilesElsewhereAreStoredOnce` |
+| 114 | [A repeated request with a delete ran again](bug-114-repeat-after-a-delete.md) | Fixed | `TestARepeatChangesNothingThoughASubscriberHasGoneOrMoved` |
+| 115 | [Two desks left the homes with different plans](bug-115-plans-differ.md) | Fixed | `TestEveryHomeHasTheSamePlans` |
+| 116 | [A balance of zero meant no limit](bug-116-balance-of-zero.md) | Fixed | `TestARequestIsAppliedAsWrittenOrRefused` |
+| 117 | [An old file brought back a lost SIM](bug-117-old-file-revives-a-sim.md) | Fixed | `TestARequestIsAppliedAsWrittenOrRefused` |
+| 118 | [Two subscribers shared a number](bug-118-numbers.md) | Fixed | `TestCheckNeedsNoFederation` |
+| 119 | [A revoked token and a thief's keys stayed good](bug-119-revocation-misses-a-host.md) | Fixed | `TestARevokedTokenEndsAtAMachineThatMissedTheCopy` |
+| 120 | [Changes went unlogged once the audit log was moved](bug-120-audit-log-taken-away.md) | Fixed | `TestTheAuditLogGoesOnAfterItIsTakenAway` |
+| 121 | [One phone could drain another's credit](bug-121-stranger-drains-credit.md) | Fixed | `TestAFloodAtAClosedPortCostsAPhoneAMegabyte` |
+| 122 | [A phone could get a node's address](bug-122-pool-holds-a-node.md) | Fixed | `TestNoPoolMayHoldANodesAddress` |
+| 123 | [An empty node behind a thin link never recovered](bug-123-snapshot-never-ends.md) | Fixed | `TestAnEmptyReplicaBehindAThinLinkCopiesEachByteOnce` |
+| 124 | [Peers flooded a policer](bug-124-flood-into-a-policer.md) | Fixed | `TestBulkKeepsNearTheRateOfAPolicer` |
+| 125 | [Data stayed on a dead replica](bug-125-data-stays-on-a-dead-replica.md) | Fixed | `TestDataBesideOccasionalVoiceLeavesADeadReplica` |
+| 126 | [Prepaid calls fell silent as they moved](bug-126-last-credit-in-a-move.md) | Fixed | `TestAPhoneWhoseCreditEndsJustAfterAMoveSaysSoAtOnce` |
+| 127 | [`apply`, run again, would not start the node that it had stopped](bug-127-apply-again-beside-a-stalled-shard.md) | Fixed | `TestApplyStartsTheNodeThatItsStalledShardWaitsFor` |
+| 128 | [No node could be revoked while a plane was being retired](bug-128-no-revocation-while-retiring.md) | Fixed | `TestARevocationWaitsForNoRetirement` |
+| 129 | [Bad input cost far more than good input](bug-129-costly-refusals.md) | Fixed | `TestAHugeBadBodyGetsAShortRefusal` |
+| 130 | [`load` hung after a failover](bug-130-load-after-a-failover.md) | Fixed | `TestAServerThatFallsSilentIsGivenUp` |
+| 131 | [`restart` failed just after an expired certificate was replaced](bug-131-restart-after-a-new-certificate.md) | Fixed | `TestRestartBringsInACertificateThatHasJustBeenReplaced` |
+| 132 | [Two processes were one voter](bug-132-old-process-splits-the-shard.md) | Fixed | `TestAProcessThatAMoveLeftBehindNeverVotesAgain` |
+| 133 | [Two processes were one voter](bug-132-old-process-splits-the-shard.md) | Fixed | `TestAProcessThatAMoveLeftBehindNeverVotesAgain` |
+| 134 | [New credentials locked every disk](bug-134-enrol-locks-the-disks.md) | Fixed | `TestAMissingDirectoryIsNotANewNode` |
+| 135 | [`replace` took the only copy](bug-135-replace-takes-the-only-copy.md) | Fixed | `TestReplaceLeavesWhatMayBeTheOnlyCopy` |
+| 136 | [Two `replace` commands at once, and `run/` emptied](bug-136-two-replaces-and-lost-pid-files.md) | Fixed | `TestOneCommandAtATimeTakesANodeOutOfAShard` |
+| 137 | [A first start outran a peer, and two recoveries never ended](bug-137-first-start-outruns-a-peer.md); [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartWaitsForEveryPeer`, `TestUpFoundsNothingWhileItsVolumeIsAway` |
+| 138 | [One flipped bit cut the log short in silence](bug-138-flipped-bit-cuts-the-log.md) | Fixed | `TestAFlippedBitLosesNoWriteInSilence` |
+| 139 | [A leader that had passed the leadership on answered reads](bug-139-stale-read-after-a-transfer.md) | Fixed | `TestAReadWaitsUntilItsLeaderIsConfirmed` |
+| 140 | [A position in one ledger passed the records of another](bug-140-cursor-of-another-ledger.md) | Fixed | `TestNoPositionInAnOldLedgerPassesRecordsOfTheRestoredOne` |
+| 141 | [A restore left an export's last file hidden for good](bug-141-file-hidden-by-a-restore.md) | Fixed | `TestARestoreLeavesNoRecordInAHiddenFile` |
+| 142 | [A database from before a ledger's first round hid its gap](bug-142-database-older-than-its-ledger.md) | Fixed | `TestLoadNamesWhatADatabaseFromBeforeItsFirstRoundLacks` |
+| 143 | [Records and backups took their names from an old file](bug-143-names-from-an-old-file.md) | Fixed | `TestRecordsNameAPlaneThatTheConsumersFileLacks` |
+| 144 | [Counts were acknowledged and thrown away after a move to another home](bug-144-counts-after-a-move.md) | Fixed | `TestASubscriberThatMovesToAnotherHomeIsBilledOnceAndWhole` |
+| 145 | [A barred call's last packets went unbilled at a gateway's kill](bug-145-acks-of-barred-calls.md) | Fixed | `TestACallThatIsBarredJustBeforeItsGatewayDiesIsBilledWhole` |
+| 146 | [Renewing a running gateway lost its counts](bug-146-renewed-gateway-loses-counts.md) | Fixed | `TestNoChangeLeavesCallsToAGatewayThatDoesNotRun` |
+| 147 | [Two backups in one directory spoiled each other](bug-147-two-backups-one-directory.md) | Fixed | `TestOneDirectoryTakesOneBackup` |
+| 148 | [A second restore gave out addresses that phones still had](bug-148-second-restore-reissues-addresses.md) | Fixed | `TestNoRestoreTakesAnAddressOfAnyForerunner` |
+| 149 | [An import repeated after a restore issued SQNs again](bug-149-imported-sqn-after-a-restore.md) | Fixed | `TestAnImportThatIsRepeatedAfterARestoreReissuesNoSQN` |
+| 150 | [One IMSI lived at two homes](bug-150-one-imsi-at-two-homes.md) | **Open** | `TestACreateThatIsCutOffAfterItsWriteLeavesNoSecondCopy` |
+| 151 | [A withdrawn create took a confirmed top-up with it](bug-151-withdrawn-create.md) | Fixed | `TestTheLoserOfARaceIsNeverSeen` |
+| 152 | [One number had two holders](bug-152-one-number-two-holders.md) | Fixed, but for 150 | `TestOfTwoRacersOneGetsTheNumber` |
+| 153 | [A moved subscriber's numbers began again](bug-153-numbers-begin-again.md) | Fixed | `TestASubscribersNumbersGoOnAtItsNextHome` |
+| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | **Open** | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
+| 155 | [A repeat ran the rows that had been refused](bug-155-repeat-of-a-refusal.md) | Fixed | `TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended` |
+| 156 | [A late unbar undid a later bar](bug-156-late-unbar.md) | Fixed | `TestChangesWithoutAKeyDoNotCrowdOutOneThatHasOne` |
+| 157 | [Two `apply` commands gave one revision to two files](bug-157-two-applies-one-revision.md); [Two desks set one plan, and one change was lost](bug-157-two-desks-one-plan.md) | Fixed | `TestARevisionIsKeptForOneWriter`, `TestTwoDesksEachKeepTheirFieldOfAPlan` |
+| 158 | [A mistyped filter withdrew every move](bug-158-skipped-filter.md) | Fixed | `TestAFilterThatIsNotUnderstoodWithdrawsNothing` |
+| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | **Open** | `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement` |
+| 160 | [A restarted phone got its whole balance again](bug-160-late-count-after-a-surrender.md) | Fixed | `TestAPhoneThatRestartsAsItsOldPlaneIsCutOffDoesNotSpendAgain` |
+| 161 | [Credit spent on board a cut-off plane was spent again](bug-161-spent-on-board.md) | Fixed | `TestACoreThatIsBackForAMomentFreesNoCredit` |
+| 162 | [Uplink to a silent receiver was spent again](bug-162-silent-receiver.md) | Fixed | `TestUplinkThatAGatewayWhichIsCutOffHasTakenIsNotSpentAgain` |
+| 163 | [An honest phone was named a cheat](bug-163-honest-phone-slowed.md) | **Open** | `TestAnUnbarKeepsWhatThePhoneHasAdmittedAheadOfItsReplica` |
+| 164 | [Half of a balance could not be used at a drained core](bug-164-drained-core-locks-credit.md) | Fixed | `TestAPhoneAtADrainedCoreGetsBackWhatAKilledGatewayNeverTook` |
+| 165 | [Each election began the 10 minutes before parking again](bug-165-elections-put-off-parking.md) | Fixed | `TestAnElectionDoesNotPutOffParking` |
+| 166 | [A plan's cap was passed 1.7 times, and a slow plan outlasted its change](bug-166-rates-of-a-plan.md) | Fixed | `TestMarkedPacketsOfAPlanWithNoVoiceShareItsRate` |
+| 167 | [An import passed over rows, and exited 0](bug-167-import-drops-rows.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
+| 168 | [The highest SQN locked an IMSI for good](bug-168-top-sqn.md) | Fixed | `TestASIMThatUsedUpItsSQNsDoesNotTakeTheIMSIWithIt` |
+| 169 | [Values were read as something else](bug-169-values-read-as-others.md) | Fixed | `TestANumberThatWouldBeReadAsAnotherIsRefused` |
+| 170 | [Files of GIS tools were misread, or refused](bug-170-gis-files.md) | Fixed | `TestFilesAsGISToolsSaveThem` |
+| 171 | [A revoked SIM passed 5G authentication](bug-171-revoked-sim-confirmed.md) | Fixed | `TestASIMThatIsRevokedAfterItsChallengeGetsNoKey` |
+| 172 | [A revoked token went on working](bug-172-revoked-token-works.md) | Fixed | `TestAReplacedFileKeepsItsOwnerAndGroup` |
+| 173 | [A revocation exited 0 before it had taken effect](bug-173-revoked-node-still-trusted.md) | **Open** | `TestARevocationNamesThoseThatItCouldNotTell` |
+| 174 | [Planes were shown tokens that work on the ground](bug-174-tokens-shown-to-planes.md) | Fixed | `TestAPassWorksOnlyAtItsPlanesNode` |
+| 175 | [An import printed every SIM's keys](bug-175-import-prints-keys.md) | Fixed | `TestAKeyInAnyPlaceIsShownNowhere` |
+| 176 | [A partner got keys in Baton's own network name](bug-176-own-networks-keys.md) | Fixed | `TestOnlyALocalAMFGetsKeysInTheHomesOwnName` |
+| 177 | [A reader could erase the audit log, and some refusals were in none](bug-177-audit-log-erased.md) | Fixed | `TestARefusedTokenWritesLittleAndNothingBesideTheChanges` |
+| 178 | [A client with no token could delay a bar](bug-178-no-token-delays-a-bar.md) | Fixed | `TestACensusWalksTheSessionsForAHundredthOfTheTime` |
+| 179 | [A scan of the pools filled a gateway's memory](bug-179-scan-fills-the-gateway.md) | Fixed | `TestAScanOfThePoolsLeavesNothingBehind` |
+| 180 | [One forged refusal ended a session](bug-180-a-forged-refusal.md) | Fixed | `TestNobodyWithoutAKeyEndsASession` |
+| 181 | [A stranger's backup was believed](bug-181-forged-backup.md) | Fixed | `TestOnlyABackupThatTheHomesSignedIsBelieved` |
+| 182 | [Signing out of the console left the token behind](bug-182-console-keeps-the-token.md) | Fixed | `TestAnAddressSignsInOnceAndSigningOutWaitsForNoNode` |
+| 183 | [A shard that saved nothing passed for healthy](bug-183-heartbeats-made-a-quorum.md) | Fixed | `TestALeaderWhoseEntriesAreLostGivesWay` |
+| 184 | [A shard that saved nothing passed for healthy](bug-183-heartbeats-made-a-quorum.md) | Fixed | `TestAPairThatSavesNothingStopsForwarding` |
+| 185 | [A backup flooded a thin link](bug-185-backup-floods-a-thin-link.md) | Fixed | `TestALongReplyIsSentAgainOnlyOnceItIsKnownToBeLost` |
+| 186 | [A first start outran a peer, and two recoveries never ended](bug-137-first-start-outruns-a-peer.md) | Fixed | `TestOneOfFiveRecoversAfterALostCampaign` |
+| 187 | [A plane that was founded anew never served, and held its phones](bug-187-plane-founded-anew.md) | Fixed | `TestAPlaneThatIsFoundedAnewIsNotSoundAndAsksForNoLease` |
+| 188 | [A process that started while its name failed was deaf for good](bug-188-deaf-after-a-failed-name.md) | Fixed | `TestANodeWhoseNameFailsDoesNotStartDeaf` |
+| 189 | [The reader of a log could hang or kill a node](bug-189-log-reader-stops-a-node.md) | Fixed | `TestAReaderThatStallsCostsOnlyLines` |
+| 190 | [A silent home held up the others](bug-190-one-home-holds-up-another.md) | Fixed | `TestRequestsForASilentHomeLeaveRoomForTheOthers` |
+| 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
+| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | **Open** | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
+| 193 | [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartMayFollowAPlainOne` |
+| 194 | [`baton phone` ended its own session every second](bug-194-phone-attaches-every-second.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
+| 195 | [A phone with many senders gave up its session, or went deaf](bug-195-a-full-table-of-flows.md) | Fixed | `TestAPhoneWithManySendersKeepsItsEpochAndHearsNewOnes` |
+| 196 | [A request for a grant waited behind another session's surrender](bug-196-a-grant-behind-a-surrender.md) | Fixed | `TestAnUnforeseenMoveDoesNotWaitForAnotherPhonesDetach` |
+| 197 | [`apply` sent calls to gateway nodes that did not run](bug-197-apply-routes-to-no-gateway.md) | Fixed | `TestNoChangeLeavesCallsToAGatewayThatDoesNotRun` |
+| 198 | [A gateway node that was cut off kept drawing the downlink](bug-198-a-cut-off-gateway-kept-its-routes.md) | Fixed | `TestAGatewayNodeThatIsCutOffWithdrawsItsRoutes` |
+| 199 | [A call was sent first to a dead radio](bug-199-a-call-sent-to-a-dead-radio.md) | Fixed | `TestCallThatGoesFirstComesBackFromADeadRadio` |
+| 200 | [A gateway node's death drops a call whose legs are both slow](bug-200-a-gateways-death-and-slow-legs.md) | Fixed | `TestOnlyAnInvitationToACallTakesBothLegsDown` |
+| 201 | [An idle phone could not be called](bug-201-idle-phones-could-not-be-called.md) | Fixed | `TestEveryReplicaCanReachAPhoneBehindAddressTranslation` |
+| 202 | [Sparse frames between two shards were lost while an anchor was down](bug-202-sparse-frames-between-shards.md) | Fixed | `TestSparseFramesCrossShardsWhileTheirReceiversAnchorIsDown` |
+| 203 | [Bug 203, the rest: a running phone knew no new plane, and no restored federation](bug-203-a-phone-follows-planes-and-restores.md); [A phone took over its machine's route, and missed new ones](bug-203-phones-routes.md) | Fixed | `TestARunningPhoneFollowsANewPlaneAndARestore`, `TestAPhoneLeavesItsMachinesRouteAloneWhateverItsMetric` |
+| 204 | [A quarter of the peak dropped calls (open at full size)](bug-088-peak-drops-calls.md) | **Open** | `TestTroubleMakesNoWork` |
+| 205 | [A failed run of many hosts was judged as passed](bug-205-check-passes-a-part.md) | Fixed | `TestARunIsJudgedOnlyWithWordOfEveryHost` |
+| 206 | [The lab passed what never finished, or never happened](bug-206-lab-passes-the-unfinished.md) | Fixed | `TestWhatNeverFinishedMeetsNoUpperBound` |
+| 207 | [A whole outage raised no alert](bug-207-alerts-too-slow.md) | Fixed | `TestEveryAlertIsEvaluatedOftenEnoughForItsDelay` |
+| 208 | [Calls that a gateway's crash dropped were counted nowhere](bug-208-drops-across-a-gateways-crash.md) | Fixed | `TestTheFiguresCountWhatAGatewaysEndCostsItsCalls` |
+| 209 | [A full pool was well, and one cut-off node was critical](bug-209-untrue-reports.md) | Fixed | `TestAFullAnchorIsReportedThoughOthersHaveRoom` |
+| 210 | [The console showed what was no longer so](bug-210-console-says-what-is-not-so.md); [Bug 210, in part: `report.html` looked better than its run](bug-210-report-page.md) | Fixed | `TestALeaderThatIsWatchedTellsItsFollowersWarnings`, `TestTheTabAndTheChartHideNoHarm` |
+| 211 | [Small reports that were not true](bug-211-small-untruths.md) | Fixed; one part was no fault | `TestABusyPhonesCountOfASenderIsSavedOnceItStopsGrowing` |
+| 212 | [The manual contradicted itself, and its example was refused](bug-212-the-manual.md) | Fixed, but for X3 to X5 | `TestInitTakesTheManualsExample` |
+| 213 | [A suspended machine served past its lease](bug-213-suspend-stops-the-clock.md) | Fixed | `TestASuspendCountsAndASettingOfTheClockDoesNot` |
+| 214 | [With most disks empty, a shard went on from the best log left](bug-214-most-disks-empty.md) | Fixed | `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` |
+| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | **Open** | `TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled` |
+| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | **Open** | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
+| 217 | [Three fences that lapse (one fixed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
+| 218 | [A liar's sender, and a starved gateway (partly open)](bug-218-liars-and-starved-gateways.md) | **Open** | `TestAPhoneThatIsNotHeardTakesNothingFromAnotherReplicaAfterAPause` |
+| 219 | [A billing backlog outgrows the sizing (open)](bug-219-backlog-in-memory.md) | **Open** |  |
+| 220 | [A snapshot of millions of subscribers cost an election](bug-220-snapshot-costs-an-election.md) | Fixed | `TestALongSnapshotCostsNoElection` |
+| 221 | [Calls drop on long detours and thin links](bug-221-calls-on-detours-and-thin-links.md) | **Open** | `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs` |
+| 222 | [Three stalls that were each seen once (open)](bug-222-three-rare-stalls.md) | **Open** | `TestANodeThatHasJustStalledStillSoonFindsAPeerDead` |
+| 223 | [Checks that could not fail](bug-223-checks-that-cannot-fail.md) | Fixed | `TestABarNeedsNoLeaseToRunOut` |
+| 224 | [A restore forgot the billing consumers](bug-224-restore-forgets-consumers.md) | Fixed | `TestARestoredFederationKeepsRecordsForEveryConsumer` |
+| 225 | [A pause between two clocks was in no datagram's wait](bug-225-pause-between-two-clocks.md) | Fixed | `TestAPauseBetweenTheTwoClocksIsPartOfADatagramsWait` |
+| 226 | [A stream that a phone had asked for was cut off after 1 MB](bug-226-answer-for-the-wrong-session.md) | Fixed | `TestAnAnswerIsForTheSessionThatGotIt` |
+| 227 | [A home that a consumer's first round missed did not wait for it](bug-227-first-round-misses-a-home.md) | Fixed | `TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt` |
+| 228 | [A store moved another consumer's cursor](bug-228-store-of-another-consumer.md) | Fixed | `TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled` |
+| 229 | [A phone paid for downlink that its interface refused](bug-229-phone-billed-while-down.md) | Fixed | `TestAPhonePaysOnlyForWhatItsInterfaceTakes` |
+| 230 | [A gateway judged its way out by the routes that it started with](bug-230-gateway-keeps-old-routes.md) | Fixed | `TestARunningPhoneAndGatewayFollowAChangeOfRoutes` |
+| 231 | [A request that 0.4.0 had answered ran again after the upgrade](bug-231-repeat-across-upgrade.md) | Fixed | `TestWhatTheLastReleaseAnsweredIsNotDoneAgain` |
+| 232 | [An edit of a stale `tokens.yaml` revived a revoked token](bug-232-stale-tokens-while-down.md) | Fixed | `TestAListThatWasEditedFromAStaleCopyRevivesNoToken` |
+| 233 | [A repeat ran again at a subscriber's new home](bug-233-repeat-after-a-move.md) | Fixed | `TestAShardDoubtsJustTheRequestsThatAreOlderThanItsMemory` |
+| 234 | [Going back to an earlier backup lowered SQNs, epochs and versions](bug-234-earlier-backup-after-two-restores.md) | Fixed | `TestMarginsRiseWhicheverBackupIsRestoredNext` |
+| 235 | [Marked downlink from several senders had no limit](bug-235-voice-from-many-senders.md) | Fixed | `TestSeveralCallersShareOneAllowanceOfVoice` |
+| 236 | [A gateway stayed ready on a dead link, and billed everything](bug-236-ready-on-a-dead-link.md) | Fixed | `TestAGatewayIsNotReadyWhileTheKernelPrefersADeadLink` |
+| 237 | [A cursor's consumer, named in the query, was ignored](bug-237-cursor-named-in-the-query.md) | Fixed | `TestAFilterThatIsNotUnderstoodWithdrawsNothing` |
+| 238 | [Two top-ups' keys in Latin-1 were one key](bug-238-keys-that-are-not-text.md) | Fixed | `TestAKeyThatIsNotTextIsRefused` |
+| 239 | [`baton phone` exited at the end of a session if its interface had a second address](bug-239-second-address.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
+| 240 | [A link that returned for a moment ended a hold](bug-240-link-back-for-a-moment.md) | Fixed | `TestACoreThatIsBackForAMomentFreesNoCredit` |
+| 241 | [A request that had got 404 ran later](bug-241-a-404-runs-later.md) | Fixed | `TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended` |
+| 242 | [A request from before the backup ran again after the restore](bug-242-repeat-across-a-restore.md) | Fixed | `TestARequestFromBeforeTheRestoreIsInDoubt` |
+| 243 | [`restore` opened an empty home, and said that it had restored everybody](bug-243-restore-opens-an-empty-home.md) | Fixed | `TestAHomeThatIsLostAfterARestoreIsNotRestoredAgain` |
+| 244 | [A withdrawn grant was left out of the hold](bug-244-withdrawn-grant-left-out.md) | Fixed | `TestAllIsHeldForAGrantThatWasWithdrawnFromASilentCore` |
+| 245 | [Bounds that hold only on the seeds that the tests play](bug-245-bounds-that-hold-by-luck.md) | **Open** | `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` |
+| 246 | [After an upgrade a new consumer dropped the old one's records](bug-246-upgrade-forgets-idle-consumer.md) | Fixed | `TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt` |
+| 247 | [A late cursor brought a forgotten consumer back](bug-247-late-cursor-revives-consumer.md) | Fixed | `TestAForgottenConsumerStaysSoUntilItIsBegunAgain` |
+| 248 | [With over 32 busy senders, a phone never reported its own downlink](bug-248-busy-senders-fill-the-report.md) | Fixed | `TestAPhoneWithMoreBusySendersThanAReportHoldsReportsEveryCount` |
+| 249 | [A change of `listen` or `api` alone restarted nothing on another machine](bug-249-listen-changes-without-a-restart.md) | Fixed | `TestANodeStopsWhenApplyChangesWhereItListens` |
+| 250 | [A phone that had refused a new route exited at its next attach](bug-250-a-refused-route-ended-the-phone.md) | Fixed | `TestAPhoneThatHasRefusedARouteAttachesAgain` |
+| 251 | [A gateway billed what it sent into a narrower route with no carrier](bug-251-billed-into-a-narrower-dead-route.md) | Fixed | `TestAGatewaySendsNothingToANarrowerRouteOrANextHopWithNoCarrier` |
+| 252 | [After a repair, commands still issued keys that locked a disk](bug-252-keys-after-a-repair.md) | Fixed | `TestARepairLicensesNoLaterKeys` |
+| 253 | [A phone whose interface had been down was slowed as a liar](bug-253-downed-phone-slowed.md) | Fixed | `TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards` |
+| 254 | [Two `token create` gave one revision to two lists](bug-254-two-lists-one-revision.md) | Fixed | `TestOfTwoOffersOfOneRevisionTheFirstStays` |
+| 255 | [A renewal by root took the credentials from the node's user](bug-255-renewal-takes-the-directory.md) | Fixed | `TestRenewedCredentialsStayReadableByTheNodesUser` |
+| 256 | [Nodes under a supervisor left their permits for a first start](bug-256-permits-left-by-a-supervisor.md) | Fixed | `TestUpFoundsNoShardThatASupervisorHasRun` |
+| 257 | [A late reservation hid a gap](bug-257-late-reservation-hides-a-gap.md) | Fixed | `TestALateReservationHidesNoGap` |
+| 258 | [A row that restated a number wrote under another row's claim](bug-258-restated-number-shares-a-claim.md) | Fixed | `TestARowThatRestatesANumberDoesNotWriteUnderAnotherRowsClaim` |
+| 259 | [An attempt that had already looked wrote after the request's 404](bug-259-attempt-writes-after-a-404.md) | Fixed | `TestEveryHomeLogsThatASubscriberWasAbsent` |
+| 260 | [A batch and a plan still ran again after the upgrade](bug-260-batch-and-plan-across-upgrade.md) | Fixed | `TestAPlanThatTheLastReleaseSetIsNotSetAgain` |
+| 261 | [A plan was set again after a restore](bug-261-plan-across-a-restore.md) | Fixed | `TestARequestFromBeforeTheRestoreIsInDoubt` |
+| 262 | [A backup with many consumers never restored](bug-262-many-consumers-spoil-the-backup.md) | Fixed | `TestABackupWithManyConsumersRestores` |
+| 263 | [After a restore, a new directory took another's records](bug-263-new-store-after-restore.md) | Fixed | `TestARestoredFederationKeepsRecordsForEveryConsumer` |
+| 264 | [A top-up with another `if_version` got the old 412](bug-264-if-version-and-the-key.md) | Fixed | `TestAnotherIfVersionIsAnotherRequest` |
+| 265 | [A former home reset a live SIM's SQN](bug-265-former-home-resets-the-sqn.md) | Fixed | `TestAFormerHomeResetsNoSQN` |
+| 266 | [Uplink that came while its pool's route was withdrawn was billed and dropped](bug-266-uplink-before-its-route.md) | Fixed | `TestAGatewayThatComesBackBillsNothingThatAReversePathCheckDrops` |
+| 267 | [Strangers took an answered call's voice](bug-267-strangers-take-a-calls-voice.md) | Fixed | `TestStrangersTakeNoVoiceFromAnAnsweredCall` |
+| 268 | [A prepaid call came back late after a fade](bug-268-prepaid-call-late-after-a-fade.md) | Fixed | `TestAPrepaidCallIsBackAtOnceAfterAFade` |
+| 269 | [After `--accept-loss` the streams were out of step, and `status` said that all was well](bug-269-accept-loss-leaves-streams-stuck.md) | Detected, but for 295 | `TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt` |
+| 270 | [Cells above the header were lost](bug-270-cells-above-the-header.md) | Fixed | `TestNoCellAboveTheHeaderIsLost` |
+| 271 | [One fade slowed a fast download for 100 s](bug-271-a-fade-slows-a-fast-download.md) | Fixed | `TestFadesInAFastDownloadSlowItForSecondsAtMost` |
+| 272 | [A node that waited for a processor was "down"](bug-272-stalled-node-called-down.md) | Fixed | `TestAPeerThatWasGivenUpIsDoubtedUntilItAnswersOrIsSurelyDown` |
+| 273 | [A late refusal doubled a packet of the next session](bug-273-refusal-for-an-earlier-session.md) | Fixed | `TestARefusalOfAnEarlierSessionsPacketDoublesNothing` |
+| 274 | [A reckoning could pass counts that were still to come](bug-274-reckoned-too-soon.md) | Fixed | `TestAReckoningComesBehindTheDraftsThatItsHomeMayBeWaitingFor` |
+| 275 | [A claim below the floor could still create](bug-275-claim-below-the-floor.md) | Fixed | `TestAClaimThatTheFloorHasPassedCreatesNothing` |
+| 276 | [Revocations at the same time were refused](bug-276-revocations-at-once.md) | Fixed | `TestRevocationsAtTheSameTimeAllHold` |
+| 277 | [Encrypted keys were read as plain ones](bug-277-encrypted-keys-read-as-plain.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
+| 278 | [A partner's try for Baton's own keys left no trace](bug-278-own-network-refusal-unaudited.md) | Fixed | `TestOnlyALocalAMFGetsKeysInTheHomesOwnName` |
+| 279 | [The lab passed a run that delivered packets twice](bug-279-lab-passes-doubled-packets.md) | Fixed | `TestADataPacketThatArrivesTwiceFailsTheRun` |
+| 280 | [A repair made by 0.4.0 was not fenced after the upgrade](bug-280-repair-before-the-upgrade.md) | Fixed | `TestAProcessThatAnOldRepairLeftBehindIsRefused` |
+| 281 | [A gateway that could not forward stayed ready](bug-281-gateway-cannot-forward.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
+| 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
+| 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
+| 284 | [Deleting a receiver locked its sender's credit](bug-284-deleted-receiver-locks-credit.md) | Fixed | `TestWhatIsOpenAtAReceiverThatIsDeletedComesBack` |
+| 285 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | The same as 283 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
+| 286 | [`apply` moved a whole shard that it could not tell](bug-286-apply-moves-an-untold-shard.md) | Fixed | `TestNoNodeMovesUntilItsLeaderHasSeenTheLastOneStart` |
+| 287 | [`apply --check` passed a move that `apply` never made](bug-287-move-onto-a-siblings-address.md) | Fixed | `TestApplyMovesANodeOntoAnAddressThatAnotherLeaves` |
+| 288 | [A store that was refused took records all the same](bug-288-refused-store-takes-records.md) | Fixed | `TestASecondStoreIsRefusedAtTheHomeThatTheFirstHasMissed` |
+| 289 | [SrsRAN's OPc was stored as if it were an OP](bug-289-opc-read-as-op.md) | Fixed | `TestOPTypeDecidesWhateverItsColumnIsCalled` |
+| 290 | [An invalid consumer name took a directory for good](bug-290-invalid-name-takes-the-directory.md) | Fixed | `TestAnInvalidConsumerNameLeavesTheDirectoryFree` |
+| 291 | [`load --every` exited if the database was down at its start](bug-291-load-every-needs-the-database-first.md) | Fixed | `TestLoadEveryWaitsForADatabaseThatIsDownAtItsStart` |
+| 292 | [An attach that was granted as its home's leader died took 4 s](bug-292-new-leader-refuses-a-granted-attach.md) | Fixed | `TestANewLeaderRefusesNoAttachThatTheLastOneGranted` |
+| 293 | [Retiring a plane made other cores' nodes panic](bug-293-retiring-a-relay.md) | Fixed | `TestAPlaneThatHasRelayedMayBeRetired` |
+| 294 | [The API differed from its manual in small ways](bug-294-api-unlike-its-manual.md) | Fixed | `TestAnUnknownRouteGetsAProblem` |
+| 295 | [A peer that is cut off does not show a shard's loss (open)](bug-295-cut-off-peer-hides-a-loss.md) | **Open** |  |
+| 296 | [`replace` took a revoked node's disk, and then failed](bug-296-replace-of-a-revoked-node.md) | Fixed | `TestReplaceLeavesARevokedNodesDiskAlone` |
+| 297 | [One repair with new keys refuses every later return](bug-297-rekeyed-for-good.md) | **Open** |  |
