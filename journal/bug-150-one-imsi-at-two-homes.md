@@ -27,3 +27,5 @@ To refuse the one is to refuse every bar while any home is down, and a bar must 
 | Go on looking after the answer | The bar could then take effect after its 200, and undo a later unbar. |
 | Wait 2 s, as for a subscriber that has moved | Every bar would take that long in an outage, and a home that is down for longer is missed all the same. |
 | Compare all homes once after the upgrade, and mark the copies | It would close the rest from when every home has been read. It needs a job that pages through every home, and a mark in the log and the backup. It was not built. |
+
+A model that read this fix found one more gap. If the write at the copy fails, a repeat under the same key finds the bar decided, writes nothing there, and answers 200. Barring again on a repeat could undo a later unbar.

@@ -15,4 +15,4 @@
 
 **Cost.** For 0.75 s after a node dies, `status` takes until then to answer. Metrics and the console keep the quick word: alerts wait before they fire, and the console asks again every second.
 
-**Test.** `TestAPeerThatWasGivenUpIsDoubtedUntilItAnswersOrIsSurelyDown` and `TestStatusDoesNotTakeAStalledNodeForOneThatIsDown`.
+**Test.** `TestAPeerThatWasGivenUpIsDoubtedUntilItAnswersOrIsSurelyDown` and `TestStatusDoesNotTakeAStalledNodeForOneThatIsDown`. A model that checked the changed test found it weaker than the old one, since nothing showed that the doubt reaches the status. `TestALeadersStatusIsDoubtfulBeforeAPausedNodeCountsAsDown` does, in the simulation.

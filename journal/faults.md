@@ -124,7 +124,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 188 | [A process that started while its name failed was deaf for good](bug-188-deaf-after-a-failed-name.md) | Fixed | `TestANodeWhoseNameFailsDoesNotStartDeaf` |
 | 189 | [The reader of a log could hang or kill a node](bug-189-log-reader-stops-a-node.md) | Fixed | `TestAReaderThatStallsCostsOnlyLines` |
 | 190 | [A silent home held up the others](bug-190-one-home-holds-up-another.md) | Fixed | `TestRequestsForASilentHomeLeaveRoomForTheOthers` |
-| 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
+| 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed, but for 299 | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
 | 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | **Open** | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
 | 193 | [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartMayFollowAPlainOne` |
 | 194 | [`baton phone` ended its own session every second](bug-194-phone-attaches-every-second.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
@@ -216,7 +216,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 280 | [A repair made by 0.4.0 was not fenced after the upgrade](bug-280-repair-before-the-upgrade.md) | Fixed | `TestAProcessThatAnOldRepairLeftBehindIsRefused` |
 | 281 | [A gateway that could not forward stayed ready](bug-281-gateway-cannot-forward.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
 | 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
-| 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
+| 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed, but for 298 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
 | 284 | [Deleting a receiver locked its sender's credit](bug-284-deleted-receiver-locks-credit.md) | Fixed | `TestWhatIsOpenAtAReceiverThatIsDeletedComesBack` |
 | 285 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | The same as 283 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
 | 286 | [`apply` moved a whole shard that it could not tell](bug-286-apply-moves-an-untold-shard.md) | Fixed | `TestNoNodeMovesUntilItsLeaderHasSeenTheLastOneStart` |
@@ -231,3 +231,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 295 | [A peer that is cut off does not show a shard's loss (open)](bug-295-cut-off-peer-hides-a-loss.md) | **Open** |  |
 | 296 | [`replace` took a revoked node's disk, and then failed](bug-296-replace-of-a-revoked-node.md) | Fixed | `TestReplaceLeavesARevokedNodesDiskAlone` |
 | 297 | [One repair with new keys refuses every later return](bug-297-rekeyed-for-good.md) | **Open** |  |
+| 298 | [Uplink that was open under an old balance is held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | **Open** |  |
+| 299 | [An edit in place can still cut a running node off](bug-299-edits-in-place-that-still-pass.md) | **Open** |  |
+| 300 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
+| 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
+| 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedByHandMayStartAtOnce` |

@@ -146,7 +146,8 @@ func (f *follower) checkMovedAreDown(t *federation.Topology) error {
 			continue
 		}
 		status := f.node.Status()
-		if moved = id; f.heardAt.IsZero() || status.Hears(id) {
+		successor := r < len(status.Incarnations) && status.Incarnations[r] > f.node.Topology().Node(id).Incarnation
+		if moved = id; f.heardAt.IsZero() || status.Hears(id) && !successor {
 			f.heardAt = time.Now()
 			break
 		}

@@ -177,3 +177,23 @@ func TestAnEditInPlaceTakesNoRunningNodeFromItsShard(t *testing.T) {
 	s.says(0, "Move plane-1.0.1", "apply", "--wait", "60s")
 	s.allIsWell()
 }
+
+func TestANodeThatIsMovedByHandMayStartAtOnce(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.kill("ground-1.0.2")
+	s.statusShows("ground-1.0.2 is down, and has been voted out")
+	s.edit(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[2].Incarnation++ })
+	s.ok("up", "--wait", "40s")
+	api := s.client()
+	for _, id := range s.topology().Nodes()[:2] {
+		eventually(t, func() error {
+			text, err := api.NodeFile(t.Context(), id)
+			if err == nil && !strings.Contains(text, "incarnation: 1") {
+				return fmt.Errorf("%v has not taken the edit", id)
+			}
+			return err
+		})
+	}
+	s.allIsWell()
+}

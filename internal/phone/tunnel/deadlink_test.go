@@ -62,12 +62,19 @@ func TestAGatewayThatCannotForwardIsNotReady(t *testing.T) {
 	edge.run("ip", "rule", "add", "from", "198.51.100.1", "table", "10")
 	edge.run("ip", "route", "delete", "default")
 	gateway.says("it is not ready", 2)
-	for i, selector := range []string{"iif baton-gw", "fwmark 7"} {
+	for i, selector := range []string{"iif baton-gw", "fwmark 7", "from 100.64.0.128/25"} {
 		edge.run("sh", "-c", "ip rule add "+selector+" table 10")
 		gateway.says("it is ready again", 2+i)
 		edge.run("sh", "-c", "ip rule delete "+selector+" table 10")
 		gateway.says("it is not ready", 3+i)
 	}
+
+	edge.run("sh", "-c", "ip route add unreachable default && ip rule add fwmark 7 table 10")
+	gateway.says("it is ready again", 5)
+	edge.run("sh", "-c", "ip rule delete fwmark 7 table 10")
+	gateway.says("it is not ready", 6)
+	edge.run("sh", "-c", "ip route add unreachable 1.0.0.0/24 && ip route replace default via 198.51.100.2")
+	gateway.says("it is ready again", 6)
 }
 
 func TestAGatewayWithOnlyAnAddressTakesNothingForAnother(t *testing.T) {

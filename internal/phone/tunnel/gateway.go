@@ -77,7 +77,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	}
 	door.CountWhenWritten()
 	l.turned, l.written = door.Turned, door.Written
-	way := reach{phone: routes[0].Addr(), widest: map[netip.Prefix]int{}}
+	way := reach{pools: routes, widest: map[netip.Prefix]int{}}
 	look := func(down error) {
 		door.looked(way.look(device, door.topology.Load().Core(g.Credentials.Node.Core()).Routes, down), g.Log)
 	}

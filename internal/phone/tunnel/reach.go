@@ -15,7 +15,7 @@ import (
 // reach follows whether a gateway's machine has its way to the data network. For each of the gateway's prefixes it needs a
 // route with a carrier, as wide as any that it has had: a machine that loses its default route still has one to its neighbours.
 type reach struct {
-	phone  netip.Addr           // any address of the pools
+	pools  []netip.Prefix
 	widest map[netip.Prefix]int // the length of the shortest route that each has had
 }
 
@@ -30,7 +30,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 	if down != nil {
 		return &stranding{fmt.Errorf("%s: %w", d.place.Name, down), &netipx.IPSet{}}
 	}
-	all, own, err := d.routesOut()
+	all, closed, own, err := d.routesOut()
 	if err != nil {
 		return nil // the table changed while it was read; that says nothing of the way
 	}
@@ -38,7 +38,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 	var cause error
 	for _, prefix := range prefixes {
 		const none = 33
-		routes := r.heeded(d, prefix, all)
+		routes := r.heeded(d, prefix, all, closed)
 		widest, had := r.widest[prefix]
 		live := none
 		if !had {
@@ -60,7 +60,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 				continue
 			}
 			lost := reachedBy(route, prefix, routes)
-			if chosen, err := d.routeFor(r.phone, lost); err == nil && linkDown(chosen) {
+			if chosen, err := d.routeFor(r.pools[0].Addr(), lost); err == nil && linkDown(chosen) {
 				if dead.AddSet(lost); destination(route).Bits() <= prefix.Bits() {
 					live = none
 				}
@@ -83,7 +83,7 @@ func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding 
 
 // heeded leaves out the tables that a phone's packet for a prefix never gets to, such as a management interface's, and all
 // of them if the machine does not forward. The kernel is asked about the widest route of each.
-func (r *reach) heeded(d *device, prefix netip.Prefix, routes []netlink.Route) []netlink.Route {
+func (r *reach) heeded(d *device, prefix netip.Prefix, routes, closed []netlink.Route) []netlink.Route {
 	widest := map[int]netlink.Route{}
 	for _, route := range routes {
 		best, found := widest[route.Table]
@@ -92,9 +92,16 @@ func (r *reach) heeded(d *device, prefix netip.Prefix, routes []netlink.Route) [
 		}
 	}
 	maps.DeleteFunc(widest, func(table int, route netlink.Route) bool {
-		_, err := d.routeFor(r.phone, reachedBy(route, prefix, routes))
-		// Other errors are about the source, whose route a node that is cut off withdraws.
-		return !errors.Is(err, unix.EHOSTUNREACH) && (!errors.Is(err, unix.ENETUNREACH) || d.choosesByContent(table))
+		_, err := d.routeFor(r.pools[0].Addr(), reachedBy(route, prefix, slices.Concat(routes, closed)))
+		covers := func(c netlink.Route) bool {
+			return destination(c).Bits() <= destination(route).Bits() && destination(c).Overlaps(destination(route))
+		}
+		switch refused := errors.Is(err, unix.EHOSTUNREACH); {
+		case errors.Is(err, unix.ENETUNREACH), refused && slices.ContainsFunc(closed, covers):
+			return d.leadsSomeTo(table, r.pools)
+		default: // other errors are about the source, whose route a node that is cut off withdraws
+			return !refused
+		}
 	})
 	return slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool {
 		_, unheeded := widest[route.Table]
@@ -102,13 +109,14 @@ func (r *reach) heeded(d *device, prefix netip.Prefix, routes []netlink.Route) [
 	})
 }
 
-// choosesByContent reports whether a rule leads to a table by more than a packet's addresses and interface, such as a firewall's mark.
-func (d *device) choosesByContent(table int) bool {
+// leadsSomeTo reports whether a rule may lead some of the phones' packets to a table, by their source or by their content, such as a firewall's mark.
+func (d *device) leadsSomeTo(table int, pools []netip.Prefix) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	rules, err := d.netlink.RuleList(netlink.FAMILY_V4)
 	return err != nil || slices.ContainsFunc(rules, func(r netlink.Rule) bool {
-		return r.Table == table && (r.Mark != 0 || r.Tos != 0 || r.IPProto != 0 || r.Sport != nil || r.Dport != nil)
+		from := destination(netlink.Route{Dst: r.Src})
+		return r.Table == table && (from.Bits() > 0 && slices.ContainsFunc(pools, from.Overlaps) || r.Mark != 0 || r.Tos != 0 || r.IPProto != 0 || r.Sport != nil || r.Dport != nil)
 	})
 }
 
@@ -159,9 +167,9 @@ func (d *device) routeFor(from netip.Addr, to *netipx.IPSet) (netlink.Route, err
 	return chosen[0], err
 }
 
-// routesOut returns the routes of every table by which a phone's packet could get anywhere.
+// routesOut returns the routes of every table by which a phone's packet could get anywhere, and those that are closed to it.
 // Of the machine's own addresses, those count that were given to it for phones: on the interface, or on loopback. It returns all of them too.
-func (d *device) routesOut() (routes []netlink.Route, addresses []netip.Prefix, err error) {
+func (d *device) routesOut() (routes, closed []netlink.Route, addresses []netip.Prefix, err error) {
 	const loopback = 1
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -171,10 +179,13 @@ func (d *device) routesOut() (routes []netlink.Route, addresses []netip.Prefix, 
 		if served || r.Type == unix.RTN_UNICAST && !own {
 			routes = append(routes, r)
 		}
+		if r.Type == unix.RTN_UNREACHABLE || r.Type == unix.RTN_THROW {
+			closed = append(closed, r)
+		}
 		if r.Type == unix.RTN_LOCAL && !destination(r).Addr().IsLoopback() {
 			addresses = append(addresses, destination(r))
 		}
 		return true
 	})
-	return routes, addresses, err
+	return routes, closed, addresses, err
 }

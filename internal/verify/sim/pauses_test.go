@@ -50,3 +50,21 @@ func TestCallsFindTheLastReplicaOfTheirCore(t *testing.T) {
 		}
 	})
 }
+
+func TestALeadersStatusIsDoubtfulBeforeAPausedNodeCountsAsDown(t *testing.T) {
+	stage(t, "a follower pauses for good", 3, withRelay(), func(s scene) {
+		s.run(5 * second)
+		leader := s.leaderOf(planeA.Shard(0))
+		paused := s.nodesOfCore(planeA)[(leader.id.Replica()+1)%3]
+		nodeFaults["paused"](s, paused)
+		status := leader.status()
+		for i := 0; i < 200 && status.Hears(paused.id); i++ {
+			s.run(10 * ms)
+			status = leader.status()
+		}
+		s.require(!status.Hears(paused.id) && status.Doubtful, "when it is first missed, the status is %+v", status)
+		s.run(second)
+		status = leader.status()
+		s.require(!status.Hears(paused.id) && !status.Doubtful, "a second later, the status is %+v", status)
+	})
+}

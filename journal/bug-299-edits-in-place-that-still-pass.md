@@ -1,0 +1,10 @@
+# Bug 299: an edit in place can still cut a running node off
+
+**Found by** a model that read the fix of [191](bug-191-commands-that-stop-a-shard.md).
+
+**Cause.** Only the moved node's own shard can tell that it still runs. Other shards, gateways and phones adopt the move at once and send to nowhere, which cuts off a core of one replica.
+And only a running process judges an edit as one by hand. A node that restarts, `baton up` and `restart` take what running nodes reject, such as three moved ports.
+
+**It is open,** and no fix has been tried. The second half needs the check of edits by hand in `CheckLayout`, while any node runs.
+
+**Test.** None yet.
