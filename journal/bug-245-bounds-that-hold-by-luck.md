@@ -25,3 +25,5 @@ Having a core ping all its links to an anchor once one is late brought its verdi
 No promise rests on that bound. To meet it a phone would have to give up the one repeat that mends two faults.
 
 **Tests.** `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` and `TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut`.
+
+The drop that is left shows in `TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff`: 610 ms of silence, when the stall comes 100 ms after the cut.

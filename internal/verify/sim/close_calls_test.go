@@ -44,3 +44,16 @@ func TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut(t *testing.T) {
 		s.require(calls[0].handset.count(phone.Left) > 0, "it never set out")
 	})
 }
+
+func TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff(t *testing.T) {
+	showBug(t, 245, "test", withRetune(20*ms), func(s scene) {
+		calls, talks := s.crowd(1, 0, 25*ms)
+		s.stageGrant(calls[0], planeB)
+		s.coverByBoth(calls...)
+		s.run(second)
+		s.isolate(planeB)
+		s.run(100 * ms)
+		s.stallCore(s.nodesOfCore(planeA), 130*ms)
+		s.requireNoDrop(calls, talks)
+	})
+}
