@@ -13,7 +13,7 @@
 | Pass the leadership on first | Not built. It is an election too, and a follower's loop would still stop. |
 | Encode in steps, and apply nothing between them | Chosen. Only `Apply` changes the state, so one condition keeps every table still. |
 
-**Fix.** `Machine.Snapshot` runs as a coroutine, which pauses after every 512 KiB ([now 4 MiB](bug-301-a-snapshot-in-too-many-steps.md)). The replica takes one step at each `Flush`. The bytes are the same as before.
+**Fix.** `Machine.Snapshot` runs as a coroutine, which pauses after every 512 KiB ([now 8 MiB](bug-301-a-snapshot-in-too-many-steps.md)). The replica takes one step at each `Flush`. The bytes are the same as before.
 One snapshot serves the disk and every peer that is waiting for one.
 
 The lab, on 8 processors, one run each: a home of one shard imports 4 million subscribers. Then a follower is emptied, and refills while 500 calls move and bars come in.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAFormerHomeResetsNoSQN`.
+
+**Open, and caused by this fix.** A model that read it showed that a former SQN of 2^48 − 2 is still passed on, so a new SIM gets one vector and then 403 at every other home. Passing on no SQN within a step of the top should mend it, and has not been tried.

@@ -16,3 +16,5 @@
 **Cost.** A file written by hand whose last row is short needs a line end.
 
 **Test.** `TestNoRowVanishesAndNoValueIsReadAsAnother`.
+
+**Open.** A model that read this fix and that of 277 found that `K (AES-128)`, `Ki (decrypted with transport key)` and an empty `op_type` beside `opc` are refused, though they are sound. A line `* Transport_key: 001` in the middle of a joined file is accepted, and so is an unquoted `5,000` whose `000` lands in another column.

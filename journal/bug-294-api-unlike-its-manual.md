@@ -8,3 +8,5 @@
 | A client made from `/openapi.json` could not repeat safely, and the description said that every request was safe to repeat. | The guard reads the two headers, so no route declared them. | Every change declares them. | `TestTheDescriptionHasTheHeadersOfARepeat` |
 
 **Cost.** None.
+
+**Open.** A model that tried this fix found that a path of one segment, such as `/nope`, still gets plain text, from the console's route.

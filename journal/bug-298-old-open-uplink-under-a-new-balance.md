@@ -2,10 +2,10 @@
 
 **Found by** a model that read the fix of [283](bug-283-old-losses-hold-the-balance.md).
 
-**How it would show.** A prepaid phone has 1 MB open at a dead phone. Its balance is set, and it is restarted cleanly. Up to 1 MB of the new balance is then held for 10 minutes.
+**How it showed.** A prepaid phone has 1 MB open at a dead phone. Its balance is set, and it is restarted cleanly. 1.1 MB of a new 2 MB was then held, in 2 runs of 2. By the code that lasts 10 minutes.
 
 **Cause.** The figure of open uplink has no credit version. The phone zeroes its own at a new balance (`takeProfile`) and does not report that, so the replica's `unconfirmed` and the home's stay as they were.
 
-**It is open,** and no fix has been tried. The likeliest is a report when the credit version changes while something is open.
+**It is open.** A build with `if p.open > 0 { b.reportBy(p, b.now) }` before `takeProfile` zeroes the figure passed the case. That adds a message, so it changes every seed of the simulation, which has not been run with it.
 
 **Test.** None yet.

@@ -56,4 +56,4 @@ After [the gateway test's failure](pause-that-came-late.md), the real-process te
 | `test/operator` | 39 | 7 or 8, until the time given ran out | 299 | 0 |
 | `TestAGatewayBillsOnlyWhatItsInterfaceTakes`, beside six busy loops | 1 | 60 | 60 | 0 |
 
-Later, between 10671f0 and b17c8a2, all of `test/operator` passed four times on spare processor time, and the tunnel's tests once. The lab's passed twice in three runs: [ports collided](pause-that-came-late.md#two-more) in the third.
+Later, between 10671f0 and b17c8a2, all of `test/operator` passed four times on spare processor time, and the tunnel's tests once. The lab's passed twice in three runs: [ports collided](pause-that-came-late.md#two-more) in the third. With that mended they passed 12 times of 12, on four processors each.

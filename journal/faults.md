@@ -198,7 +198,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 262 | [A backup with many consumers never restored](bug-262-many-consumers-spoil-the-backup.md) | Fixed | `TestABackupWithManyConsumersRestores` |
 | 263 | [After a restore, a new directory took another's records](bug-263-new-store-after-restore.md) | Fixed | `TestARestoredFederationKeepsRecordsForEveryConsumer` |
 | 264 | [A top-up with another `if_version` got the old 412](bug-264-if-version-and-the-key.md) | Fixed | `TestAnotherIfVersionIsAnotherRequest` |
-| 265 | [A former home reset a live SIM's SQN](bug-265-former-home-resets-the-sqn.md) | Fixed | `TestAFormerHomeResetsNoSQN` |
+| 265 | [A former home reset a live SIM's SQN](bug-265-former-home-resets-the-sqn.md) | **Open** | `TestAFormerHomeResetsNoSQN` |
 | 266 | [Uplink that came while its pool's route was withdrawn was billed and dropped](bug-266-uplink-before-its-route.md) | Fixed | `TestAGatewayThatComesBackBillsNothingThatAReversePathCheckDrops` |
 | 267 | [Strangers took an answered call's voice](bug-267-strangers-take-a-calls-voice.md) | Fixed | `TestStrangersTakeNoVoiceFromAnAnsweredCall` |
 | 268 | [A prepaid call came back late after a fade](bug-268-prepaid-call-late-after-a-fade.md) | Fixed | `TestAPrepaidCallIsBackAtOnceAfterAFade` |
@@ -215,7 +215,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 279 | [The lab passed a run that delivered packets twice](bug-279-lab-passes-doubled-packets.md) | Fixed | `TestADataPacketThatArrivesTwiceFailsTheRun` |
 | 280 | [A repair made by 0.4.0 was not fenced after the upgrade](bug-280-repair-before-the-upgrade.md) | Fixed | `TestAProcessThatAnOldRepairLeftBehindIsRefused` |
 | 281 | [A gateway that could not forward stayed ready](bug-281-gateway-cannot-forward.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
-| 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
+| 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | **Open** | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
 | 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed, but for 298 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
 | 284 | [Deleting a receiver locked its sender's credit](bug-284-deleted-receiver-locks-credit.md) | Fixed | `TestWhatIsOpenAtAReceiverThatIsDeletedComesBack` |
 | 285 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | The same as 283 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
@@ -227,7 +227,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 291 | [`load --every` exited if the database was down at its start](bug-291-load-every-needs-the-database-first.md) | Fixed | `TestLoadEveryWaitsForADatabaseThatIsDownAtItsStart` |
 | 292 | [An attach that was granted as its home's leader died took 4 s](bug-292-new-leader-refuses-a-granted-attach.md) | Fixed | `TestANewLeaderRefusesNoAttachThatTheLastOneGranted` |
 | 293 | [Retiring a plane made other cores' nodes panic](bug-293-retiring-a-relay.md) | Fixed | `TestAPlaneThatHasRelayedMayBeRetired` |
-| 294 | [The API differed from its manual in small ways](bug-294-api-unlike-its-manual.md) | Fixed | `TestAnUnknownRouteGetsAProblem` |
+| 294 | [The API differed from its manual in small ways](bug-294-api-unlike-its-manual.md) | **Open** | `TestAnUnknownRouteGetsAProblem` |
 | 295 | [A peer that is cut off does not show a shard's loss (open)](bug-295-cut-off-peer-hides-a-loss.md) | **Open** |  |
 | 296 | [`replace` took a revoked node's disk, and then failed](bug-296-replace-of-a-revoked-node.md) | Fixed | `TestReplaceLeavesARevokedNodesDiskAlone` |
 | 297 | [One repair with new keys refuses every later return](bug-297-rekeyed-for-good.md) | **Open** |  |
@@ -236,3 +236,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 300 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedByHandMayStartAtOnce` |
+| 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
+| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | **Open** |  |
+| 305 | [Uplink that was open under an old balance is held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 |  |
+| 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | **Open** |  |
+| 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |

@@ -355,9 +355,9 @@ func (m *machine) code(c *wire.Codec) {
 	}
 }
 
-// snapshotStepBytes take about 10 ms to encode. Nothing is applied until the last step, and each
+// snapshotStepBytes take about 20 ms to encode. Nothing is applied until the last step, and each
 // waits for a turn of the loop, so smaller steps would hold a busy shard up for longer.
-const snapshotStepBytes = 4 << 20
+const snapshotStepBytes = 8 << 20
 
 // Snapshot returns the state in one chunk, followed by the ledger's pages.
 func (s *Shard) Snapshot() [][]byte { return replicated{s}.Snapshot(func() {}) }

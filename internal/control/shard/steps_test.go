@@ -12,7 +12,7 @@ import (
 func TestASnapshotOfManySubscribersIsTakenInSteps(t *testing.T) {
 	w := newWorld(t, 1, oneOnGround)
 	home := w.nodes[0]
-	for i := range 100_000 {
+	for i := range 300_000 {
 		sub := admin.Subscriber{IMSI: session.IMSI(fmt.Appendf(nil, "00101%010d", i)), K: [16]byte{1}, OPc: [16]byte{2}}
 		if result := home.machine.home.Provision(&sub, 0); result.Outcome != admin.Created {
 			t.Fatalf("%+v", result)
