@@ -17,4 +17,20 @@
 
 **Test.** `TestNoRowVanishesAndNoValueIsReadAsAnother`.
 
-**Open.** A model that read this fix and that of 277 found that `K (AES-128)`, `Ki (decrypted with transport key)` and an empty `op_type` beside `opc` are refused, though they are sound. A line `* Transport_key: 001` in the middle of a joined file is accepted, and so is an unquoted `5,000` whose `000` lands in another column.
+## What a second reading found
+
+A model that read this fix and that of 277 found the first four of these. The last is the same mistake as the first.
+
+| how it showed | cause | fix |
+|---|---|---|
+| `* Transport_key: 001` in the middle of a joined file was passed over, and the encrypted keys below it were stored. | Only lines above the header were searched. Below it, that line is a comment. | Every line that is no row is judged in one place, `judgeNoRow`. |
+| `5,000` was a balance of 5, with a note, a plan or an SQN of `000`. | Only a row with spare cells was suspected, and a row may lack its last cells. | A balance or a decimal SQN that reads as thousands with the next cell is refused, whatever the count of cells. |
+| `K (AES-128)` and `Ki (decrypted with transport key)` were refused. `Ki (not decrypted)` was taken. | Any mention of a cipher counted, and "decrypted" meant nothing. | Milenage's own kind of key and a finished decryption are plain. A mode, another key length or a decryption still to do is not. |
+| An empty `op_type` beside `opc` was refused. | That column overrode the name, also when it said nothing. | The name holds then. In srsRAN's files `OP` names both, so those still need the type. |
+| A second header behind a `#`, with the keys in another order, was passed over. | The first header may begin with `#`, but a later one was a comment. | It is refused unless it means the same. |
+
+**Weighed, and left.** To suspect `5,000` only if other rows are short would pass a file of one row. A bare `Ki (AES)` can mean either, so it stays refused, and the message says to drop the note if the keys are plain.
+
+**Cost.** A true balance of 1 to 999 bytes before a cell of three digits must be written with a leading zero. The message says so.
+
+**Test.** Those in `internal/operator/simfile/notes_test.go`.

@@ -56,7 +56,8 @@ type header struct {
 	names        []string
 	place        [columns]int // or -1
 	ignored      []string
-	sqnBase      int // if the header says
+	sqnBase      int    // if the header says
+	opType       string // of a row that gives none, if the header says
 }
 
 func newReader(r io.Reader, separator rune) *csv.Reader {
@@ -84,7 +85,7 @@ func findHeader(head []byte) (*header, error) {
 				return &srsRANHeader, nil
 			}
 			if transportKey.Match(line) {
-				return nil, fmt.Errorf("line %d: the keys are encrypted under a transport key; have them decrypted first", number)
+				return nil, fmt.Errorf("line %d: %w", number, errTransportKey)
 			}
 			offset += len(line)
 			for _, separator := range separators {
@@ -128,10 +129,7 @@ var (
 )
 
 // A vendor's output file names its columns as "var_Out: ICCID/IMSI/KI/OPC", and has spaces between its cells.
-var (
-	vendorColumns = regexp.MustCompile(`(?i)^\s*var_out\s*:(.*)`)
-	transportKey  = regexp.MustCompile(`(?i)^\W*transport[_ ]?key(?:[_ ]?(?:index|id))?\W+(?:0x)?0*(?:(?:[a-z]+[_-]?0*)?[1-9]|0[a-f]\b|[[:xdigit:]]{0,31}[1-9a-f][[:xdigit:]]{7})`)
-)
+var vendorColumns = regexp.MustCompile(`(?i)^\s*var_out\s*:(.*)`)
 
 // namesIn splits a line that may be the header.
 func namesIn(line []byte, separator rune) []string {
@@ -184,7 +182,7 @@ func (h *header) match() (err error) {
 		case known && h.has(c):
 			err = fmt.Errorf("columns %d and %d are both %s; remove one", h.place[c]+1, i+1, columnKey(name))
 		case known && c.isKey() && saysEncrypted(name):
-			h.place[c], err = i, fmt.Errorf("the keys in column %d are encrypted; have them decrypted first", i+1)
+			h.place[c], err = i, fmt.Errorf("the keys in column %d are encrypted, by its name; have them decrypted first, or if they are plain, drop the note", i+1)
 		case known && c == colBalance && otherUnit.MatchString(name):
 			h.place[c], err = i, fmt.Errorf("the balances in column %d must be in bytes", i+1)
 		case known:
@@ -194,6 +192,11 @@ func (h *header) match() (err error) {
 		}
 	}
 	if h.has(colOPType) && !h.has(colOPOrOPc) && h.has(colOP) != h.has(colOPc) { // srsRAN's also goes by the name OP
+		if h.has(colOPc) {
+			h.opType = "opc"
+		} else if !h.has(colAlgorithm) {
+			h.opType = "op"
+		}
 		h.place[colOPOrOPc], h.place[colOP], h.place[colOPc] = max(h.place[colOP], h.place[colOPc]), -1, -1
 	}
 	if h.has(colSQN) {
@@ -216,14 +219,9 @@ func (h *header) match() (err error) {
 }
 
 var (
-	encrypted = regexp.MustCompile(`(?i)(\b|_)(enc(\b|_|ry|iph)|cipher|crypt|wrapped|[3t]?des(\b|_)|aes|transport[ _]?key)`)
-	plain     = regexp.MustCompile(`(?i)\b(not?|non|un|without)[ _-]*(aes[ -]*)?(enc\w*|cipher\w*|wrapped|transport[ _]?key)`)
 	otherUnit = regexp.MustCompile(`(?i)\(.*\b([kmgt]i?(b|bytes?|bits?)?\b|kilo|mega|giga|tera|bits?\b)`)
 	opOrOPc   = regexp.MustCompile(`(?i)^\s*op\s*[(\[]c[)\]]`)
 )
-
-// saysEncrypted is true of "Ki (AES encrypted)", and false of "Ki (not encrypted)" and "Ki (hex encoded)".
-func saysEncrypted(name string) bool { return encrypted.MatchString(plain.ReplaceAllString(name, "")) }
 
 // columnKey reduces a name such as " OPc (hex)" to "opc".
 func columnKey(name string) string {
@@ -251,4 +249,20 @@ func (h *header) repeats(row []string) bool {
 	}
 	again := header{names: row}
 	return again.match() == nil && again.sqnBase == h.sqnBase
+}
+
+// judgeNoRow takes a line that is no subscriber, for the reason given. It returns nil if the line may be passed over.
+// What would have mattered above the header matters here too, since files are joined.
+func (h *header) judgeNoRow(cells []string, reason error) error {
+	switch other := (header{names: cells}); {
+	case isBlank(cells) || h.repeats(cells):
+		return nil
+	case transportKey.MatchString(strings.Join(cells, string(h.separator))):
+		return errTransportKey
+	case other.match() == nil || other.has(colIMSI) && other.has(colK) && h.separator != ' ':
+		return errors.New("this header differs from the first; import the rows below it as a file of their own")
+	case h.isComment(cells):
+		return nil
+	}
+	return reason
 }

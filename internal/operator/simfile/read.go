@@ -104,8 +104,10 @@ func Read(r io.Reader, plans ...string) (*File, error) {
 	err = rows(func(line int, cells []string) (err error) {
 		last = line
 		if err = h.checkEnded(cells); err == nil {
-			if row, err = p.row(cells); err != nil && (isBlank(cells) || h.isComment(cells) || h.repeats(cells)) {
-				return nil
+			if row, err = p.row(cells); err != nil {
+				if err = h.judgeNoRow(cells, err); err == nil {
+					return nil
+				}
 			}
 		}
 		if err == nil && h.mayBeCut(cells) {
@@ -289,20 +291,35 @@ func (h *header) mayBeCut(cells []string) bool {
 	return false
 }
 
-var thousands = regexp.MustCompile(`^\d{1,3},\d{3}$`)
+// thousands matches cells that begin with a number such as 5,000, 5,000.00 or 5,00,000.
+var thousands = regexp.MustCompile(`^[1-9]\d{0,2}(,\d\d)*,\d{3}(\.\d+)?(,|$)`)
 
-// splitsBalance reports whether a row's spare cell comes from a balance such as 5,000, and not from a separator at its end.
-func (h *header) splitsBalance(cells []string) bool {
-	i := h.place[colBalance]
-	return i >= 0 && thousands.MatchString(text(cells[i])+string(h.separator)+text(cells[i+1]))
+// splitNumber returns the place of an amount whose thousands may have become cells of their own, or -1.
+// The count of cells does not show that, since a row may lack its last ones.
+func (h *header) splitNumber(cells []string) int {
+	for _, c := range [...]column{colBalance, colSQN} {
+		i := h.place[c]
+		if h.separator != ',' || i < 0 || i >= len(cells)-1 || c == colSQN && h.sqnBase == 16 {
+			continue
+		}
+		if first := text(cells[i]); len(first) <= 3 && thousands.MatchString(first+","+without(strings.Join(cells[i+1:], ","), "")) {
+			return i
+		}
+	}
+	return -1
 }
 
 func (p *parser) row(cells []string) (row Row, err error) {
-	if n := len(p.header.names); len(cells) > n && (!isBlank(cells[n:]) || p.header.splitsBalance(cells)) {
+	split := p.header.splitNumber(cells)
+	if n := len(p.header.names); len(cells) > n && (!isBlank(cells[n:]) || split >= 0) {
 		if strings.Contains(cells[n-1], "\r") {
 			return row, errMixedLineEnds
 		}
 		return row, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), n, p.header.separator)
+	}
+	if split >= 0 {
+		return row, fmt.Errorf("%s and %s, in columns %d and %d, may be one number; write it without commas, or if they are two, put a 0 before the first",
+			shown(cells[split]), shown(cells[split+1]), split+1, split+2)
 	}
 	if n := len(p.header.names); len(cells) < n && p.header.separator == ' ' {
 		return row, fmt.Errorf("it has %d cells and the header has %d; between spaces, nothing shows which is missing", len(cells), n)
@@ -314,7 +331,7 @@ func (p *parser) row(cells []string) (row Row, err error) {
 		return ""
 	}
 	keys := [3]string{cell(colK), cell(colOP), cell(colOPc)}
-	switch kind := strings.ToLower(cell(colOPType)); {
+	switch kind := cmp.Or(strings.ToLower(cell(colOPType)), p.header.opType); {
 	case !p.header.has(colOPOrOPc):
 	case kind == "op":
 		keys[1] = cell(colOPOrOPc)
