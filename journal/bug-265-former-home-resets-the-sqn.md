@@ -14,4 +14,16 @@
 
 **Test.** `TestAFormerHomeResetsNoSQN`.
 
-**Open, and caused by this fix.** A model that read it showed that a former SQN of 2^48 − 2 is still passed on, so a new SIM gets one vector and then 403 at every other home. Passing on no SQN within a step of the top should mend it, and has not been tried.
+## Just below the top
+
+A model that read this fix showed that a former SQN of 2^48 − 2 was still passed on, so a new SIM got one vector and then 403. A create at the same home, and new keys, had the same edge.
+
+**Cause.** Only the very last SQN counted as used up. A new SIM needs one challenge to tell its own SQN, and that challenge may be lost.
+
+**Fix.** One rule, `aka.UsedUp`, for the API and the home: an SQN with fewer than 64 steps left is not kept for a new SIM. One that the request itself gives is kept.
+
+**Weighed, and left.** A margin of one step only moves the edge: 2^48 − 33 has one vector left too, and 2^48 − 65 has two. A margin of 2^28 would forget the SQN of many more SIMs that are deleted and created again.
+
+**Cost.** A SIM within 2,048 of the top that is deleted and created again needs one resynchronisation.
+
+**Test.** `TestANewSIMHasVectorsWhateverSQNTheLastOneLeft`.

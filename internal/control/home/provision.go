@@ -146,8 +146,8 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	sub := s.subscribers.at(row)
 	before := *sub
 	sub.merge(in, uint16(plan))
-	if !s.old && sub.sqn == aka.MaxSQN && (fresh || sub.keys() != before.keys()) {
-		sub.sqn = in.SQN % aka.MaxSQN // the last SIM's range is used up, here or at a former home, and would leave this one no challenge
+	if !s.old && aka.UsedUp(sub.sqn) && (fresh || sub.keys() != before.keys()) {
+		sub.sqn = in.SQN % aka.MaxSQN // the last SIM's range is used up, and would leave this one too few challenges
 	}
 	s.subscribers.renumbered(before.msisdn, sub.msisdn)
 	switch {

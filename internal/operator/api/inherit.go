@@ -36,8 +36,11 @@ func (r *round) inherit(ctx context.Context, targets places) error {
 				if former == shard {
 					continue
 				}
-				// A range that was used up there starts anew. Passed on, it would hide the SQN of a later home, and start that anew too.
-				model.Margins{SQN: was.SQN % aka.MaxSQN, Epoch: was.Epoch, Version: was.Profile.Version}.Floor(&sub.Subscriber)
+				floor := model.Margins{SQN: was.SQN, Epoch: was.Epoch, Version: was.Profile.Version}
+				if aka.UsedUp(was.SQN) { // passed on, it would hide the SQN of a later home
+					floor.SQN = 0
+				}
+				floor.Floor(&sub.Subscriber)
 				switch sub.Terms |= admin.Moved; {
 				case carried+was.TopUps > admin.TopUpsAtOnce:
 					if err := r.sendTopUpsAhead(ctx, former, shard, was); err != nil {

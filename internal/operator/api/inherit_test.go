@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -56,5 +57,19 @@ func TestAFormerHomeResetsNoSQN(t *testing.T) {
 	expect(t, f.do(access.Admin, http.MethodPut, oneSubscriber, `{"sqn":640}`), http.StatusOK, "updated")
 	for _, home := range []string{"ground-2", "ground-3", "ground-1"} {
 		createAt(home, "640")
+	}
+}
+
+func TestANewSIMHasVectorsWhateverSQNTheLastOneLeft(t *testing.T) {
+	imsi := session.IMSI([]byte(testIMSI))
+	for left, want := range map[uint64]uint64{aka.MaxSQN - 1: 0, aka.MaxSQN - 32: 0, aka.MaxSQN - 64: 0, 0xfffffffff000: 0xfffffffff000} {
+		for _, home := range []string{"ground-1", "ground-2"} {
+			f := newFixture(t, "ground-1.0.0")
+			f.states[f.topology.HomeShard(1, imsi)].Put(&admin.Subscriber{IMSI: imsi, SQN: left})
+			expect(t, f.do(access.Reader, http.MethodGet, oneSubscriber, ""), http.StatusOK, fmt.Sprint(`"sqn":`, left))
+			expect(t, f.do(access.Admin, http.MethodDelete, oneSubscriber, ""), http.StatusOK, "updated")
+			expect(t, f.put(home), http.StatusOK, "created")
+			expect(t, f.do(access.Reader, http.MethodGet, oneSubscriber, ""), http.StatusOK, fmt.Sprint(`"sqn":`, want))
+		}
 	}
 }

@@ -38,6 +38,12 @@ func NextSQN(sqn uint64) (uint64, bool) {
 	return sqn, false
 }
 
+// spareChallenges is how many a new SIM is sure of. It needs one to tell its own SQN, but any may be lost.
+const spareChallenges = 64
+
+// UsedUp reports whether too few challenges can follow sqn for another SIM to start from it.
+func UsedUp(sqn uint64) bool { return sqn > MaxSQN-spareChallenges*sqnStep }
+
 // Vector is a 5G home environment authentication vector.
 type Vector struct {
 	RAND, AUTN, XRESStar [16]byte
