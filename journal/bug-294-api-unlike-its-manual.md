@@ -9,4 +9,5 @@
 
 **Cost.** None.
 
-**Open.** A model that tried this fix found that a path of one segment, such as `/nope`, still gets plain text, from the console's route.
+A model that tried this fix found that a path of one segment, such as `/nope`, still got plain text, and a POST to it 405. The console's route was a wildcard, so the file server answered.
+Each of the console's files now has its own route, and the guard refuses the rest. `TestAnUnknownRouteGetsAProblem` has those paths too.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/operator/api/access"
+	"baton/internal/operator/console"
 )
 
 // Going by the guard's own table means that a new route cannot escape this test.
@@ -50,7 +51,7 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 		method, path, _ := strings.Cut(route, " ")
 		allowed := []access.Role{access.Admin}
 		switch {
-		case slices.Contains([]string{"/healthz", "/readyz", "/", "/x", "/console/token"}, path):
+		case slices.Contains([]string{"/healthz", "/readyz", "/", "/console/token"}, path), slices.Contains(console.Patterns(), route):
 			allowed = append(allowed, "", access.Monitor, access.Reader, access.Billing, access.AMF, access.LocalAMF)
 		case strings.HasPrefix(path, "/n"):
 			allowed = append(allowed, access.AMF, access.LocalAMF)
@@ -184,7 +185,13 @@ func TestNoChangeIsMadeThatCannotBeAudited(t *testing.T) {
 
 func TestAnUnknownRouteGetsAProblem(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
-	expect(t, f.do(access.Admin, http.MethodGet, "/v1/no/such", ""), http.StatusNotFound, `"status":404`)
+	for _, path := range []string{"/v1/no/such", "/nope", "/nope.js", "/v1", "/console/nope"} {
+		expect(t, f.do(access.Admin, http.MethodGet, path, ""), http.StatusNotFound, `"status":404`)
+		expect(t, f.do(access.Admin, http.MethodPost, path, ""), http.StatusNotFound, `"status":404`)
+	}
+	for _, path := range []string{"/", "/console.js"} {
+		expect(t, f.do("", http.MethodGet, path, ""), http.StatusOK, "")
+	}
 	w := f.do(access.Admin, http.MethodDelete, "/v1/status", "")
 	expect(t, w, http.StatusMethodNotAllowed, `"status":405`)
 	if !json.Valid(w.Body.Bytes()) || w.Header().Get("Allow") == "" || w.Header().Get("Content-Type") != "application/problem+json" {

@@ -71,8 +71,9 @@ func newServer(cfg Config) (*server, error) {
 		tickets := &console.Tickets{}
 		g.handle("POST /console/tickets", looks, http.HandlerFunc(tickets.Issue))
 		g.handle("POST /console/token", public, http.HandlerFunc(tickets.Redeem))
-		g.handle("GET /{$}", public, console.Pages())
-		g.handle("GET /{file}", public, console.Pages())
+		for _, pattern := range console.Patterns() {
+			g.handle(pattern, public, console.Pages())
+		}
 	}
 	g.handle("GET /metrics", monitors, metrics.Handler(cfg.Node, counting...))
 	return s, nil

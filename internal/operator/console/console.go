@@ -18,6 +18,16 @@ var embedded embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
+// Patterns returns the routes of Pages: one for each file, so that every other path is the API's to refuse.
+func Patterns() []string {
+	patterns := []string{"GET /{$}"}
+	files, _ := embedded.ReadDir("static") // fails only for a malformed name
+	for _, file := range files {
+		patterns = append(patterns, "GET /"+file.Name())
+	}
+	return patterns
+}
+
 // Pages serves the console's files. They hold no data, so they need no token.
 func Pages() http.Handler {
 	static, _ := fs.Sub(embedded, "static") // fails only for a malformed name
