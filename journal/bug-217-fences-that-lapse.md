@@ -1,4 +1,4 @@
-# Three fences that lapse (one fixed)
+# Three fences that lapse (one fixed, one narrowed)
 
 **Found by** a model that read the code and the manual for weakened promises. None has been seen with real processes. The table is from when the options had only been weighed.
 
@@ -39,4 +39,22 @@ The other way is to let no stand-in send until the first node is known to be dea
 A replica may be the only one that has been shown a ticket, pass the packet on, and be restarted on an empty disk. Its next life and its siblings have then had the same inputs as in a run with no ticket, where they must carry the old owner.
 Only a commit before the first packet tells the two apart. That puts a quorum's disks into every handover's gap, and stops calls that move while the anchor elects.
 
-The window could be shortened, and that has not been built: a replica whose fence is still ahead of its log after a second would have the ticket logged. Today it lasts until the ticket is shown again or the home's route arrives.
+## The anchor replica: the ticket is now logged
+
+The window lasted until the ticket was shown again or the home's route arrived: for as long as both cores were cut off from the home. The simulation showed that it also lost packets.
+After a rolling restart of the anchor, an idle phone's downlink went to its old core.
+
+**Fix.** A replica whose fence is still ahead of its log after 1 s has the leader log the ticket's route, and asks again each second (`anchorpath/tickets.go`). The home's route no longer lowers a logged fence.
+The window is now that second and one lazy commit, about 1.3 s, or longer while the anchor has no leader. Siblings that missed the ticket get the fence too.
+
+| option | verdict |
+|---|---|
+| Log every ticket at once | The window is 250 ms. But each handover adds up to three commands to a ground log, and the home's route makes nearly all of them needless. |
+| A restarted replica asks its siblings | It loses the fence if they restart in turn before the route comes, or never saw the ticket. |
+| The home tells the anchor of each grant, and a restarted replica refuses those sessions until the target has answered | Whole. But a rolling restart beside a cut-off target would stop every staged call, which `cut_off` forbids. |
+| Log it when the route is overdue | Chosen |
+
+**Cost.** A new command and message, `anchor.Shown`. An ordinary handover adds nothing to the log. A replica keeps 24 bytes for each ticket of the last second.
+
+**Tests.** `TestAReplicaThatHasRestartedStillRefusesAnOwnerThatATicketHasFenced`, `TestAnAnchorThatRestartsKeepsATicketThatTheHomeHasNotHeardOf`, and `spec/run fences LOG_TICKET`.
+`TestAReplicaThatRestartsAtOnceStillRefusesAnOwnerThatATicketHasFenced` shows what is left.

@@ -24,6 +24,7 @@ bit stale_rejected, profile_order, revocation, atomic_handover;
 #define R_CHECK_ON_APPLY  12 /* breaks atomic_handover: and checks that again when it applies the release */
 #define R_FREEZE          13 /* breaks atomic_handover: it quotes no newer profile afterwards */
 #define R_LAST_FENCE      14 /* breaks stale_rejected: each packet carries its epoch to the last receiver, which fences too */
+#define R_LOG_TICKET      15 /* breaks stale_rejected: a ticket is logged when the home's route is overdue, and then outlives a restart */
 
 #define BARRED 3
 #define SOURCE 1 /* a core goes by its epoch */
@@ -66,6 +67,7 @@ bit toAnchor[3], toGateway[3]; /* by epoch */
 
 /* What each has had proved to it. */
 byte phoneProved = SOURCE, anchorProved = SOURCE;
+byte logProved = SOURCE; /* what the anchor must still know after a restart */
 
 inline hear(e, v) {
 	d_step {
@@ -175,13 +177,19 @@ active proctype anchorReplica() {
 	:: d_step {
 		logged < owner ->
 		printf("the anchor logs the route of epoch %d\n", owner);
-		anchorProved = owner;
+		anchorProved = owner; logProved = owner;
 		when(owner == TARGET || KEPT(R_PARKING_FENCE), logged = owner);
 		routed()
 	}
 	:: d_step { version == BARRED && !barred -> printf("the anchor logs the bar\n"); barred = 1; routed() }
 	:: d_step { printf("the anchor reloads its routes from a snapshot\n"); routed() }
-	:: d_step { fence > logged -> printf("the anchor restarts, and forgets the ticket\n"); fence = logged; anchorProved = logged }
+	:: d_step { fence > logged -> printf("the anchor restarts, and forgets a ticket that is not logged\n"); fence = logged; anchorProved = logProved }
+	:: d_step {
+		fence > logProved ->
+		printf("the home's route is overdue, and the anchor logs the ticket\n");
+		logProved = fence;
+		when(KEPT(R_LOG_TICKET), logged = fence)
+	}
 	od
 }
 

@@ -1,7 +1,7 @@
 // Package anchor is the durable half of the role that 5G calls the anchor UPF:
-// which session has each address, and its owner as the home last said. It is a
-// pure state machine. Package anchorpath carries the packets, and also follows
-// tickets, which arrive sooner than the home's word.
+// which session has each address, and its owner. It is a pure state machine.
+// Package anchorpath carries the packets, and also follows tickets, which arrive
+// sooner than the home's word. It has one logged here if that word is late.
 package anchor
 
 import (
@@ -52,10 +52,7 @@ func (s *State) Feed(entry peer.FeedEntry) {
 	case *peer.Open:
 		s.set(Route{ID: e.ID, Address: e.Address, Barred: e.Barred, TicketKey: e.TicketKey})
 	case *peer.Route:
-		if r := s.routes.Get(e.ID); r.ID != 0 {
-			r.Epoch, r.Owner = e.Epoch, e.Owner
-			s.set(r)
-		}
+		s.move(e)
 	case *peer.Bar:
 		if r := s.routes.Get(e.ID); r.ID != 0 {
 			r.Barred = e.Barred
@@ -64,6 +61,19 @@ func (s *State) Feed(entry peer.FeedEntry) {
 	case *peer.Close:
 		s.watcher.Closed(e.ID, s.routes.Get(e.ID).Address)
 		s.routes.Delete(e.ID)
+	}
+}
+
+// Shown is the command that logs the route of a ticket that a replica has checked.
+type Shown struct{ peer.Route }
+
+// Shown applies that command.
+func (s *State) Shown(c *Shown) { s.move(&c.Route) }
+
+func (s *State) move(to *peer.Route) {
+	if r := s.routes.Get(to.ID); r.ID != 0 && r.Yields(to.Epoch, to.Owner) {
+		r.Epoch, r.Owner = to.Epoch, to.Owner
+		s.set(r)
 	}
 }
 

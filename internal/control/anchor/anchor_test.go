@@ -51,3 +51,19 @@ func TestASnapshotLeavesThePacketPathAsItsSendersIs(t *testing.T) {
 		t.Errorf("it has %+v: %v", ours, err)
 	}
 }
+
+func TestNeitherTheHomeNorATicketLowersTheFence(t *testing.T) {
+	route := func(e session.Epoch, owner session.ShardID) *peer.Route {
+		return &peer.Route{Ref: session.Ref{ID: 1, Epoch: e}, Owner: owner}
+	}
+	v := view{}
+	s := fedWith(v, &peer.Open{ID: 1}, route(2, 5))
+	s.Shown(&Shown{*route(4, 6)})
+	if s.Feed(route(3, 7)); v[1].Epoch != 4 || v[1].Owner != 6 {
+		t.Errorf("after the home's late route it has %+v", v[1])
+	}
+	s.Feed(route(4, 0))
+	if s.Shown(&Shown{*route(4, 6)}); v[1].Owner != 0 {
+		t.Errorf("a ticket has revived a parked epoch: %+v", v[1])
+	}
+}

@@ -32,6 +32,7 @@ var commands = wire.NewUnion(
 	&serving.Reckon{}, &home.AllReckoned{}, &home.Elapsed{}, &home.ReckonCores{},
 	&pass{},
 	&outOfStep{},
+	&anchor.Shown{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -165,6 +166,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.streams.Pass(c.home, c.before)
 	case *outOfStep:
 		m.fallOutOfStep(c.peer)
+	case *anchor.Shown:
+		m.anchor.Shown(c)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:

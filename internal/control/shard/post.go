@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -30,6 +31,7 @@ var messages = wire.NewUnion(
 	&serving.Readings{}, &peer.Receipts{}, &serving.Drafts{},
 	&serving.Prepare{}, &serving.Renounced{}, &tracer{},
 	&askWarnings{}, &ownWarnings{},
+	&anchor.Shown{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

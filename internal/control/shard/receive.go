@@ -2,6 +2,7 @@ package shard
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -83,7 +84,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 	case *reply, *tracer:
 		return true // it must quote an identifier that only the shard called was told
 	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings, *serving.Drafts,
-		*serving.Prepare, *serving.Renounced:
+		*serving.Prepare, *serving.Renounced, *anchor.Shown:
 		return fromOwn
 	}
 	return false
@@ -197,7 +198,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Prepare(s.now, s.cfg.Topology, m)
 	case *serving.Surrender, *serving.Renounced:
 		l.add(m, true)
-	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts:
+	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts, *anchor.Shown:
 		l.add(m, false)
 	case *peer.Receipts:
 		if m.Latest.Gateway() == from {

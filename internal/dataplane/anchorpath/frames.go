@@ -90,7 +90,7 @@ func (p *Path) owned(a session.Address, from session.ShardID, f *frame.Frame) *r
 		return nil
 	}
 	if f.Origin.Epoch > r.Epoch && session.Same(f.Ticket, r.TicketKey.Ticket(f.Origin.Epoch, from)) {
-		r.move(f.Origin.Epoch, from)
+		p.followTicket(r, f.Origin.Epoch, from)
 	}
 	if (f.Origin.Epoch != r.Epoch || from != r.Owner) && !flaw.On(flaw.Fencing) {
 		p.counts.Add(stats.Stale)

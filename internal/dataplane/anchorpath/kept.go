@@ -122,8 +122,8 @@ func (k *keptAcks) hand(l *life, a keptAck) {
 	}
 }
 
-// Flush hands home the Acks of gateways that have fallen silent, and returns when to call it again.
-func (p *Path) Flush() mono.Time {
+// handAcks hands home the Acks of gateways that have fallen silent, and returns when to call it again.
+func (p *Path) handAcks() mono.Time {
 	k, now, next := &p.kept, p.links.Now, mono.Never
 	k.end(func(l *life) bool { return now.Sub(l.heardAt) >= silentAfter })
 	batch := k.due[:min(len(k.due), handsPerTurn)]

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton/internal/base/memory"
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
@@ -34,6 +35,7 @@ type Path struct {
 	widePages   flow.Rate
 	page        func(session.ID)
 	kept        keptAcks
+	tickets     tickets
 	note        [frame.MaxHeader + frame.MaxNote]byte
 }
 
@@ -52,11 +54,14 @@ func (p *Path) Routed(logged session.Route) {
 		p.routes.put(logged)
 		return
 	}
-	r.Barred = logged.Barred
-	if logged.Epoch > r.Epoch || logged.Epoch == r.Epoch && logged.Owner == 0 {
+	r.Barred, r.unlogged = logged.Barred, logged.Epoch < r.Epoch
+	if r.Yields(logged.Epoch, logged.Owner) {
 		r.move(logged.Epoch, logged.Owner)
 	}
 }
+
+// Flush runs the timers, and returns when to call it again.
+func (p *Path) Flush() mono.Time { return min(p.handAcks(), p.logTickets()) }
 
 // Closed forgets the route of a session.
 func (p *Path) Closed(id session.ID, a session.Address) {

@@ -6,14 +6,13 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
-	"baton/internal/dataplane/servingpath"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
 // saving is a control loop that keeps the counts of its readings.
 type saving struct {
-	servingpath.Control
+	Control
 	counts []session.Count
 }
 

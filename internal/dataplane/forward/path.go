@@ -23,6 +23,13 @@ import (
 	"baton/internal/protocol/radio"
 )
 
+// Control is the control loop as a Path sees it.
+type Control interface {
+	servingpath.Control
+	// Shown asks for the route of a ticket to be logged at this anchor.
+	Shown(r session.Ref, owner session.ShardID)
+}
+
 // Config places a Path.
 type Config struct {
 	Self     session.NodeID
@@ -31,7 +38,7 @@ type Config struct {
 	Incarnation uint64
 	Radio       udp.Sender
 	Mesh        leg.Mesh
-	Control     servingpath.Control
+	Control     Control
 	// CookieKey and Describe are for the beacons: see beacon.Config.
 	CookieKey [32]byte
 	Describe  func(*radio.Beacon)
@@ -61,6 +68,7 @@ func New(cfg Config) *Path {
 	p.Serving = servingpath.New(&p.links, &p.counts, p.writer, cfg.Control)
 	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.Control.Save)
 	p.Anchor.OnUnreachable(func(id session.ID) { cfg.Control.Relay(&peer.Relay{Node: cfg.Self, Message: &radio.Page{Session: id}}) })
+	p.Anchor.OnUnlogged(cfg.Control.Shown)
 	p.beacons = beacon.NewSender(beacon.Config{Self: cfg.Self, Key: cfg.CookieKey, Writer: p.writer, Forwarding: p.Forwarding, Describe: cfg.Describe})
 	return p
 }

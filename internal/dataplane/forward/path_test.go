@@ -11,7 +11,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/dataplane/pathtest"
-	"baton/internal/dataplane/servingpath"
 	"baton/internal/dataplane/stats"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
@@ -48,7 +47,7 @@ func (t *tape) Send(_ netip.AddrPort, data []byte) {
 }
 
 // absent is a control loop that takes readings, and does nothing.
-type absent struct{ servingpath.Control }
+type absent struct{ Control }
 
 func (absent) Save(session.Reading) {}
 

@@ -40,3 +40,6 @@ type Route struct {
 	Barred    bool
 	TicketKey TicketKey
 }
+
+// Yields reports whether a route gives way to that epoch and owner. The fence never falls, and an epoch that is parked stays so.
+func (r *Route) Yields(e Epoch, owner ShardID) bool { return e > r.Epoch || e == r.Epoch && owner == 0 }

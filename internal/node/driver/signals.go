@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
 	"baton/internal/control/shard"
 	"baton/internal/model/session"
@@ -20,7 +21,7 @@ const (
 	usageInOrbitEvery = 40 * time.Millisecond
 )
 
-// signals is the control loop as the packet path sees it: a servingpath.Control.
+// signals is the control loop as the packet path sees it: a forward.Control.
 type signals struct{ *PacketLoop }
 
 // submit has the control loop do something by then.
@@ -80,6 +81,10 @@ func (l signals) Heard(r session.Ref, m radio.Heard, partner session.ID) {
 
 func (l signals) Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend) {
 	l.signal(&serving.Activate{Ref: r, Ticket: ticket, Radio: at, Spent: spent}, signalEvery)
+}
+
+func (l signals) Shown(r session.Ref, owner session.ShardID) {
+	l.signal(&anchor.Shown{Route: peer.Route{Ref: r, Owner: owner}}, signalEvery)
 }
 
 func (l signals) Here(r session.Ref, waited time.Duration) {
