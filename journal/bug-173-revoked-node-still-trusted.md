@@ -12,7 +12,7 @@ A node with an empty disk asks its shard's leader for a later file, and adopts i
 
 **Other ways.** Every node, and every gateway, could follow its leader's file all the time. But nodes do not keep the authority's signature, so a stolen leader could hand out a high revision and keep its own revocation from its shard. An empty node takes all its state from that leader anyway. Having it exit instead would let it talk to the revoked node once a second under a supervisor.
 
-**Cost.** An empty node trusts its machine's file until its shard's leader has answered. A revoked node still has the key that all members share. `revoke` and `renew` wait up to 4 s for running gateways, and exit 1 until those have the copy. `apply` never exits 0 while another machine has a node with no `api`.
+**Cost.** An empty node trusts its machine's file until its shard's leader has answered. `revoke` and `renew` wait up to 4 s for running gateways, and exit 1 until those have the copy. `apply` never exits 0 while another machine has a node with no `api`.
 
 **Test.** `TestARevocationNamesThoseThatItCouldNotTell`, `TestARevocationNamesAGatewayThatLacksTheFile`, `TestAnEmptyNodeLearnsOfARevocationFromItsShard`, `TestARenewalEndsWhatAKilledOneIssued`.
 
@@ -20,9 +20,9 @@ A node with an empty disk asks its shard's leader for a later file, and adopts i
 
 **Mended.** Nodes relayed for a revoked node, and checked its handshakes, under its own name: 299 datagrams and 54 handshakes in 4 s. They now do neither. `TestNothingInARevokedNodesNameIsRelayedOrChecked`.
 
-**Still open.** A thief can put another node's name in an envelope. `TestARevokedNodeKeepsNoKeyThatTheMeshAccepts` shows that the key stays.
+**What was left.** A thief could put another node's name in an envelope.
 
-**Tried.** In the mesh's simulation, each node took a new member key at the moment when it would take the revoking file. The way for the key to get there was not built, since the change itself failed:
+**Tried first.** In the mesh's simulation, each node took a new member key at the moment when it would take the revoking file. The way for the key to get there was not built, since the change itself failed:
 
 | who takes the file late | result |
 |---|---|
@@ -38,3 +38,27 @@ A time in which both keys count only puts that off. A revocation that cuts off a
 | A key for each pair, or a cookie from each relay | An exchange before the first search. That costs a cut a round trip, and fails on a link that is one-way. |
 | A signature on each envelope | About 100 µs for each, where half of all voice is relayed. |
 | Trust only the addresses in the file | A sender's address can be forged, and a node behind address translation may send from another. |
+
+## The fix: stop believing that key
+
+A node whose file has ended any credentials refuses the member key. Each two nodes then use keys of their own, from the X25519 keys that their certificates have always named, and each step of a path is signed anew.
+So there is no new secret to hand out, no change to a file or to credentials, and no upgrade step. A retired plane counts as ended, since its retirement erases its revocation from the file.
+
+It is the table's second row, with its two objections met. Certificates are swapped with every node ahead of need, so a search waits for nothing. And a node with an old file swaps them too, so it is not cut off, which is what sank the new key.
+The member key still signs those cards, but a certificate is checked only if the card echoes a cookie that went to its owner's address. A limit on the checks would have been the thief's next target.
+
+| also weighed | why not |
+|---|---|
+| Every node's public key in the federation file | The authority has not kept them, `enrol` would have to rewrite the operator's file, and a gateway with an old file would lose each renewed node. |
+| Pairwise keys from a secret of the authority's, as in Blom's scheme | New credentials for every node, cryptography of our own, and a bound on the number of thefts. |
+| Pairwise keys from the first start | One mode in place of two, but every federation would pay the costs below, with no thief to pay them for. |
+
+**Cost.** Nothing until credentials first end. Then:
+
+- `revoke` and `renew` take a second longer, for which a running node still takes the member key. Without that second, frames on a detour would be lost for a round trip.
+- Each node checks every other's certificate once in each life, at 200 a second, and keeps two keys for it. It sends a card every 5 s to one that has never answered.
+- A node that starts needs one more round trip to reach a peer.
+- Cards need a link that works both ways, once. A node that starts while all its paths to a peer have a one-way link next to it does not reach that peer until one heals.
+
+**Test.** `TestARevokedNodeKeepsNoKeyThatTheMeshAccepts` compared two keys, which no longer says anything. It now sends a thief's envelopes of each kind in a sound node's name, after a revocation, a renewal, a retirement and a restart, and with none as its control.
+`TestARevocationCostsACutOffPlaneNoFrame`, `TestANodeThatRestartsAfterARevocationJoinsWithEitherFile`, `TestCardsEndOnceEveryNodeHasAll`. `spec/cards.pml` also holds with two restarts, in 21,594,389 states.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
+	"baton/internal/network/mesh"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/deploy"
 	"baton/internal/operator/reshape"
@@ -117,6 +118,7 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be given the file or asked about it. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
 	}
 	if plan.ShutsOut {
+		time.Sleep(mesh.MemberKeyGrace)
 		for _, id := range r.GatewaysBehind(cmd.Context(), plan) {
 			untold = append(untold, id)
 			cmd.PrintErrf("%s, at %s, may still trust credentials that have ended. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())

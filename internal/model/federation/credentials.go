@@ -45,6 +45,11 @@ func (t *Topology) Credential(id session.NodeID) Credential {
 // Revoked reports whether a node is shut out. It is asked for every datagram, of a list that is nearly always empty.
 func (t *Topology) Revoked(id session.NodeID) bool { return slices.Contains(t.revoked, id) }
 
+// EndsCredentials reports whether some that were issued are good no longer, so that not only members may have the members' key.
+func (t *Topology) EndsCredentials() bool {
+	return len(t.Credentials) > 0 || slices.ContainsFunc(t.Cores, func(c Core) bool { return c.Kind == Retired })
+}
+
 // Admits reports whether a node may take part with a certificate of that serial.
 func (t *Topology) Admits(id session.NodeID, serial uint32) bool {
 	return t.Node(id) != nil && !t.Revoked(id) && serial >= t.credentials[id].Serial

@@ -91,7 +91,7 @@ func (f *flood) spread(core session.CoreID, e *envelope, data []byte) {
 	spread := int(e.origin.Core()) + e.origin.Shard().Index() + int(e.detail)
 	shard := spread % len(shards)
 	f.count[searchDatagramsSent]++
-	f.post(core.Shard(shard).Node((spread/len(shards)+e.origin.Replica())%len(shards[shard].Nodes)), data)
+	f.postEnvelope(core.Shard(shard).Node((spread/len(shards)+e.origin.Replica())%len(shards[shard].Nodes)), data)
 }
 
 // scope returns the cores that a round is sent to and those that it is passed on to, and pays for it.
@@ -159,7 +159,7 @@ func (f *flood) passOn(now mono.Time, e *envelope, body []byte, overloaded bool)
 	}
 	if rollCall && firstHand {
 		f.count[searchDatagramsSent]++
-		f.post(e.origin, f.wrap(&envelope{kindPresent, 0, f.self, e.origin, nil, e.mark}, body[:8]))
+		f.postEnvelope(e.origin, f.wrap(&envelope{kindPresent, 0, f.self, e.origin, nil, e.mark}, body[:8]))
 	}
 	f.passed = grow(f.passed, 1021)
 	seen := &f.passed[id%uint64(len(f.passed))]
@@ -196,7 +196,7 @@ func (f *flood) deliver(e *envelope, scouts []byte) bool {
 			return false
 		}
 		f.count[searchDatagramsSent]++
-		f.post(target, f.wrap(&envelope{kindTraced, partWhole, e.origin, target, e.via, e.mark}, scouts[scoutHeader:end]))
+		f.postEnvelope(target, f.wrap(&envelope{kindTraced, partWhole, e.origin, target, e.via, e.mark}, scouts[scoutHeader:end]))
 		scouts = scouts[end:]
 	}
 	return true

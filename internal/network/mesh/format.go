@@ -24,10 +24,11 @@ import (
 //	traced    part:1 origin:4 target:4 path inner mac:8
 //	search    turn:1 origin:4 target:4 path id:8 roll-call:1 length:1 unreached scout... mac:8
 //	present   0      origin:4 target:4 path id:8 mac:8
+//	card      ends:1 origin:4 target:4 path cookie:8 echo:8 certificate mac:8
 //	scout     target:4 length:2 inner
 //	path      count:1 node:4...
 //
-// A hello or a welcome is always in an envelope. courier.go explains pass and mac.
+// A hello or a welcome is always in an envelope. envelopekey.go explains pass and mac, and cards.go the card.
 const version = udp.ProtocolMesh | 5
 
 const (
@@ -38,6 +39,7 @@ const (
 	kindTraced
 	kindSearch
 	kindPresent
+	kindCard
 )
 
 func kindOf(datagram []byte) byte { return datagram[1] &^ udp.MarkMask }

@@ -16,6 +16,7 @@
 //	search.go flood.go             any other detour
 //	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
 //	courier.go                     envelopes, and relaying for others
+//	cards.go envelopekey.go        the keys that show who sent an envelope
 //
 // format.go lays out every datagram.
 package mesh
@@ -140,11 +141,7 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 		promised:    mono.Never,
 		handshakes:  bucket{burst: handshakeBurst, perSecond: handshakesPerSecond},
 	}
-	var err error
-	m.courier, err = newCourier(m.chart, cfg.Credentials.MemberKey[:], out, &m.count)
-	if err != nil {
-		return nil, fmt.Errorf("derive the relays' key: %w", err)
-	}
+	m.courier = &courier{cards: newCards(m.chart, m.credentials, m.asymmetric, seed[:]), out: out, count: &m.count}
 	m.flood = newFlood(m.courier, m.rand)
 	m.SetTopology(cfg.Topology)
 	return m, nil
@@ -153,6 +150,7 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 // SetTopology adopts a new federation file. Links to nodes that it still admits carry on.
 func (m *Mesh) SetTopology(t *federation.Topology) {
 	m.chart.setTopology(t)
+	m.courier.review()
 	m.shards = grow(m.shards, len(t.Cores)+1)
 	for _, p := range slices.Clone(m.peers) {
 		if slices.ContainsFunc(p.all, func(k *keys) bool { return !t.Admits(p.id, k.serial) }) {
@@ -215,7 +213,7 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 	case d.Data[0] != version:
 		m.count[unknownFormat]++
 	case kindOf(d.Data) == kindHop:
-		m.courier.relayHop(d.Data)
+		m.courier.relayHop(now, d.Data)
 	case kindOf(d.Data) > kindHop:
 		m.takeEnvelope(now, d.Data)
 	default:
@@ -224,7 +222,7 @@ func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 }
 
 func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
-	e, body, ok := m.courier.unwrap(data)
+	e, body, ok := m.courier.unwrap(now, data)
 	switch {
 	case !ok:
 		return
@@ -236,6 +234,8 @@ func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
 		ok = m.flood.passOn(now, &e, body, m.overloaded(now))
 	case e.kind == kindPresent:
 		ok = m.flood.takePresent(now, &e, body)
+	case e.kind == kindCard:
+		ok = m.courier.takeCard(now, &e, body)
 	default:
 		ok = false
 	}
@@ -311,6 +311,7 @@ func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 		m.serve(now)
 	}
 	next = m.explore(now)
+	next = min(next, m.courier.sendCards(now))
 	if len(m.visitors) > 0 {
 		next = now
 	}

@@ -273,7 +273,7 @@ func (s simSocket) Send(address netip.AddrPort, data []byte) {
 	if len(data) > udp.MaxPayload || data[0]&udp.ProtocolMask != udp.ProtocolMesh || from == to {
 		n.t.Fatalf("%v sent %v a datagram of %d bytes that begins %#x", from, to, len(data), data[0])
 	}
-	if kindOf(data) >= kindSearch && (to == n.gateway || from == n.gateway) || kindOf(data) == kindHop && to == n.gateway || s.id == n.gateway && s.count[relayed] > 0 {
+	if (kindOf(data) == kindSearch || kindOf(data) == kindPresent) && (to == n.gateway || from == n.gateway) || kindOf(data) == kindHop && to == n.gateway || s.id == n.gateway && s.count[relayed] > 0 {
 		n.t.Fatalf("%v involved the gateway in a search, or made it a relay", from)
 	}
 	n.datagrams++

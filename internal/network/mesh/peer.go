@@ -287,6 +287,9 @@ func (m *Mesh) choose(s *shard) {
 // turn does whatever is due for one peer, and returns when more will be.
 func (m *Mesh) turn(now mono.Time, p *peer) mono.Time {
 	m.judge(now, p)
+	if !p.up { // it may have restarted with a file by which it sees no need for cards
+		m.courier.ask(p.id)
+	}
 	next := min(m.shakeHands(now, p), m.sendHeld(now, p))
 	if !p.up || m.patienceWith(now, p) < minSilence || now < p.busyUntil && !p.table.standsBy() {
 		next = min(next, m.seek(now, p))

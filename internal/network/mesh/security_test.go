@@ -255,7 +255,7 @@ func FuzzReceive(f *testing.F) {
 
 // FuzzEnvelope plays a member, who can sign envelopes and handshakes.
 func FuzzEnvelope(f *testing.F) {
-	fuzz(f, addAll(f, macSize), func(a, _ *node, data []byte) []byte { return append(data, a.courier.mac(data)...) })
+	fuzz(f, addAll(f, macSize), func(a, _ *node, data []byte) []byte { return append(data, a.courier.member.mac(data)...) })
 }
 
 // FuzzBundle plays a peer, who can seal anything.

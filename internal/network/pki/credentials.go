@@ -32,7 +32,8 @@ type Credentials struct {
 	MeshKey     *ecdh.PrivateKey  // X25519, for the mesh's handshake; the certificate names its public half
 
 	// MemberKey is shared by all nodes. It shows that a datagram comes from some
-	// member, so that outsiders can cause no work. It proves no node's identity.
+	// member, so that outsiders can cause no work. It proves no node's identity,
+	// and the mesh stops believing it once any credentials have ended.
 	MemberKey  [32]byte
 	StorageKey [32]byte // seals this node's disk
 	HomeKey    [32]byte // the SUCI private key; zero except on ground nodes
