@@ -24,12 +24,12 @@ const (
 
 // Inbound is a receiver's memory of one origin's flows to one of its incarnations: its fence, and a window for each class.
 type Inbound struct {
-	Origin   uint64
-	Receiver frame.Incarnation
-	Epoch    session.Epoch // the highest taken
-	TakenAt  mono.Time
-	suspect  [frame.Classes]bool // nothing of that class has been seen under the latest epoch
-	windows  [frame.Classes]Window
+	Origin    uint64
+	Receiver  frame.Incarnation
+	Epoch     session.Epoch // the highest taken
+	TakenAt   mono.Time
+	inherited [frame.Classes]bool // that window was last moved under an epoch below Epoch
+	windows   [frame.Classes]Window
 	floor
 }
 
@@ -54,10 +54,7 @@ func (in *Inbound) Judge(epoch session.Epoch, p *frame.Packet) Verdict {
 	if in.closed(epoch, p) {
 		return Copy
 	}
-	if epoch > in.Epoch {
-		in.suspect = [frame.Classes]bool{true, true}
-	}
-	if in.suspect[p.Class] {
+	if epoch > in.Epoch || in.inherited[p.Class] {
 		in.forgetLeap(p)
 	}
 	if in.Window(p.Class).Has(p.Number) {
@@ -68,8 +65,8 @@ func (in *Inbound) Judge(epoch session.Epoch, p *frame.Packet) Verdict {
 
 // forgetLeap undoes the work of a former owner that stamped a number far ahead. A phone repeats
 // only its last few packets, so under a later epoch it never sends one that is too old for the window.
+// A copy under the window's own epoch can be of any age, and proves nothing.
 func (in *Inbound) forgetLeap(p *frame.Packet) {
-	in.suspect[p.Class] = false
 	if in.Window(p.Class).tooOld(p.Number) {
 		in.windows[p.Class] = Window{}
 	}
@@ -77,7 +74,10 @@ func (in *Inbound) forgetLeap(p *frame.Packet) {
 
 // Take records a packet that Judge called First.
 func (in *Inbound) Take(now mono.Time, epoch session.Epoch, p *frame.Packet) {
-	in.Epoch, in.TakenAt = max(in.Epoch, epoch), now
+	if epoch > in.Epoch {
+		in.Epoch, in.inherited = epoch, [frame.Classes]bool{true, true}
+	}
+	in.inherited[p.Class], in.TakenAt = false, now
 	in.Window(p.Class).Take(p.Number)
 }
 
