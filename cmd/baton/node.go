@@ -79,6 +79,9 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	if err := deploy.UseUpFirstStart(f.dir, f.name); err != nil { // a supervisor may give it a directory that it cannot write to
 		o.Log.Warn("delete this file, or `baton up` could found the shard again", "error", err)
 	}
+	if err := deploy.NoteDisk(f.dir, f.name, f.data); err != nil {
+		o.Log.Info("its disk's place is not noted in the federation's directory", "error", err)
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {

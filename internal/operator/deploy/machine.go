@@ -160,6 +160,9 @@ func (m *Machine) startable(nodes []session.NodeID) (stopped []session.NodeID, e
 		} else if pid != 0 {
 			continue
 		}
+		if err := m.checkDisk(id); err != nil {
+			return nil, fmt.Errorf("nothing was started, because %w", err)
+		}
 		if err := m.checkPorts(id); err != nil {
 			return nil, fmt.Errorf("nothing was started, because %s cannot listen: %w", m.Topology.NodeName(id), err)
 		}

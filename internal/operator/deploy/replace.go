@@ -29,6 +29,9 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 	if m.Topology.Revoked(id) {
 		return "", fmt.Errorf("%[1]s is revoked, so it could not start; run `baton credentials renew %[1]s` first", p.name)
 	}
+	if err := m.checkDisk(id); err != nil {
+		return "", err
+	}
 	lock, err := m.lockShard(id.Shard())
 	if err != nil {
 		return "", err

@@ -136,6 +136,11 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	if _, err := deploy.Enrol(r.Machine.Dir, deploy.Change{From: old, To: t, Emptied: r.Emptied}); err != nil {
 		return err
 	}
+	if !r.NoStart {
+		if err := r.Machine.Expect(t, r.Emptied); err != nil {
+			return err
+		}
+	}
 	if r.InPlace && f.Revision == old.Revision {
 		return nil // the operator's comments stay
 	}
