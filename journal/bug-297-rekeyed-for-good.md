@@ -6,6 +6,9 @@
 
 **Cause.** The mark `rekeyed` of [bug 252](bug-252-keys-after-a-repair.md) says that some disk of the node is locked, and not which. Nothing removes it.
 
-**It is open,** and no fix has been tried. The mark could go once the node has returned to an empty disk. Until then the refusal errs on the safe side, and names the way on: `--empty-disk`, which costs a refill.
+**Fix.** The mark now speaks of one disk: the one that a repair left behind. It is made only while the node is away, and goes when it returns, which takes the operator's word that this disk has gone.
+Keys that were lost at home left the mark for good too, and no longer make one.
 
-**Test.** None yet.
+**Cost.** A `--return --empty-disk` that is killed may have removed the mark, and its second run then does not ask for the flag. If the old disk is still there, the node says that it cannot open it.
+
+**Test.** `TestNewKeysRefuseOnlyTheReturnToADiskThatTheyDoNotOpen`.

@@ -31,7 +31,8 @@ func (c Change) diskless(id session.NodeID) bool {
 	return c.adds(id) || c.To.Is(id.Core(), federation.Gateway) || slices.Contains(c.Emptied, id)
 }
 
-// rekeyedFile, among a node's credentials, says that they were made from nothing after the node had run. They open none of its earlier disks.
+// rekeyedFile, among a node's credentials, says that they were made from nothing while a repair had it elsewhere.
+// They do not open the disk that it left behind. It goes when the node returns, for which that disk must have gone.
 const rekeyedFile = "rekeyed"
 
 // returns reports whether a node goes back to the machine, and perhaps the disk, that a repair took it from.
@@ -175,7 +176,12 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 		if held != nil {
 			credentials.FormerStorageKeys = append(held.FormerStorageKeys, held.StorageKey)
 		}
-		if err := saveCredentials(NodeDir(dir, name), credentials, held == nil && !c.adds(id)); err != nil {
+		if err := saveCredentials(NodeDir(dir, name), credentials, held == nil && c.To.Node(id).MovedFrom != nil); err != nil {
+			return false, err
+		}
+	}
+	if mark := filepath.Join(NodeDir(dir, name), rekeyedFile); !c.adds(id) && c.returns(id) && exists(mark) {
+		if err := durable.Remove(mark); err != nil {
 			return false, err
 		}
 	}

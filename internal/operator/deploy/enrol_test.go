@@ -121,6 +121,27 @@ func TestARepairLicensesNoLaterKeys(t *testing.T) {
 	}
 }
 
+// Bug 297.
+func TestNewKeysRefuseOnlyTheReturnToADiskThatTheyDoNotOpen(t *testing.T) {
+	for _, lost := range []string{"at home", "with the site"} {
+		dir, home := create(t, spread())
+		id := home.Nodes()[:1]
+		away := edited(t, home, func(f *federation.File) {
+			f.Cores[0].Shards[0].Nodes[0] = federation.Node{Address: netip.MustParseAddrPort("192.0.2.9:1"), API: "192.0.2.9:1", MovedFrom: home.Node(id[0])}
+		})
+		must(t, os.RemoveAll(NodeDir(dir, "")))
+		steps := []Change{{From: home, To: home, Emptied: id}}
+		if lost == "with the site" {
+			steps = []Change{{From: home, To: away, Emptied: id}, {From: away, To: home, Emptied: id}}
+		}
+		for i, step := range append(steps, Change{From: home, To: away, Emptied: id}, Change{From: away, To: home}) {
+			if _, err := Enrol(dir, step); err != nil {
+				t.Errorf("keys lost %s, step %d: %v", lost, i, err)
+			}
+		}
+	}
+}
+
 func TestRenewedCredentialsStayReadableByTheNodesUser(t *testing.T) {
 	dir, was := create(t, spread())
 	nodeDir, owner := NodeDir(dir, "ground-1.0.0"), cmp.Or(os.Geteuid(), 7) // root gives them to another
