@@ -90,6 +90,10 @@ func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
 			known.joined = append(known.joined, id)
 		}
 		node.Joined = slices.Contains(known.joined, id)
+		// One whose file is behind does not know yet that it is not ready.
+		node.Up = node.Up && !slices.ContainsFunc(st.GatewayFiles, func(f admin.GatewayFile) bool {
+			return f.Gateway == id && f.Revision < t.Revision && len(f.Unreachable(t.Core(id.Core()).Routes)) > 0
+		})
 		st.Gateways = append(st.Gateways, node)
 		if node.Up {
 			served = append(served, t.Core(id.Core()).Routes...)

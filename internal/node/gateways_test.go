@@ -2,11 +2,14 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 func TestASilentGatewayNodeIsNamedAndIsGraveUnlessAnotherHasItsRoutes(t *testing.T) {
@@ -39,6 +42,25 @@ func TestASilentGatewayNodeIsNamedAndIsGraveUnlessAnotherHasItsRoutes(t *testing
 		}
 		if fmt.Sprint(codes) != want {
 			t.Errorf("%v raise %v, want %s", links, codes, want)
+		}
+	}
+}
+
+func TestAGatewayWhoseFileLacksARouteThatItCannotReachIsNotUp(t *testing.T) {
+	file := federationtest.File(1, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 1})
+	file.Revision = 2
+	topology, err := federation.New(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	id := topology.GatewaysInService()[0]
+	for last, up := range map[session.Address]bool{math.MaxUint32: false, 1 << 8: true} {
+		st := admin.NodeStatus{
+			Node: federationtest.Ground, Links: []admin.Link{{Core: id.Core(), Up: true, Heard: 1}},
+			GatewayFiles: []admin.GatewayFile{{Gateway: id, Revision: 1, Lacks: []peer.Stretch{{Last: last}}}},
+		}
+		if new(gateways).describe(topology, &st); st.Gateways[0].Up != up || (len(st.Warnings) == 0) != up {
+			t.Errorf("with no way up to %v, it is %+v, and raises %v", last, st.Gateways[0], st.Warnings)
 		}
 	}
 }

@@ -35,8 +35,8 @@ func (s *Shard) applyReceipts(c *receipts) {
 type gatewayFiles map[session.NodeID]gatewayFile
 
 type gatewayFile struct {
-	at       mono.Time
-	revision uint64
+	at mono.Time
+	peer.GoesBy
 }
 
 // gatewayFileAge is how old that word may be, from a gateway that still runs.
@@ -45,7 +45,7 @@ const gatewayFileAge = 3 * time.Second
 func (files gatewayFiles) describe(now mono.Time, st *admin.NodeStatus) {
 	for _, gateway := range slices.Sorted(maps.Keys(files)) {
 		if now.Sub(files[gateway].at) <= gatewayFileAge {
-			st.GatewayFiles = append(st.GatewayFiles, admin.GatewayFile{Gateway: gateway, Revision: files[gateway].revision})
+			st.GatewayFiles = append(st.GatewayFiles, admin.GatewayFile{Gateway: gateway, Revision: files[gateway].Revision, Lacks: files[gateway].Lacks})
 		}
 	}
 }

@@ -121,7 +121,7 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	case *peer.SharedLease:
 		s.leases.TakeShared(s.now, m)
 	case *peer.GoesBy:
-		s.gatewayFiles[from] = gatewayFile{s.now, m.Revision}
+		s.gatewayFiles[from] = gatewayFile{s.now, *m}
 	case *peer.Calls:
 		s.calls.take(s.now, from, m)
 	case *peer.Reckoned: // it is for the leader that asked

@@ -47,6 +47,8 @@ type calls struct {
 	talking, silent uint32 // in this second
 	reportAt        mono.Time
 	revisionAt      mono.Time // when the gateway next says which file it goes by
+	lacks           []peer.Stretch
+	hasMachine      bool // that has told it what it lacks
 }
 
 // heard notes the first copy of a voice frame from a phone.
@@ -130,18 +132,21 @@ func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 	return next
 }
 
-// reportRevision tells every ground node each second which file the gateway goes by, once that has
-// been revised. `baton apply` waits for that before it moves a second node of a shard.
+// SetLacks says where the node's machine cannot send to, in up to peer.MaxStretches.
+func (g *Gateway) SetLacks(lacks []peer.Stretch) { g.calls.lacks, g.calls.hasMachine = lacks, true }
+
+// reportRevision tells every ground node each second which file the gateway goes by and where it cannot send to, if it has
+// either to tell. `baton apply` waits for that before it moves a second node of a shard, or gives the gateway a route.
 func (g *Gateway) reportRevision(now mono.Time) mono.Time {
 	t := g.links.Topology
-	if t.Revision == 0 {
+	if t.Revision == 0 && !g.calls.hasMachine {
 		return mono.Never
 	}
 	if now < g.calls.revisionAt {
 		return g.calls.revisionAt
 	}
 	g.calls.revisionAt = now.Add(time.Second)
-	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision})
+	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision, Lacks: g.calls.lacks})
 	for _, shard := range t.GroundShards {
 		for replica := range t.Replicas(shard) {
 			g.mesh.Send(now, shard.Node(replica), mesh.Bulk, message)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -20,10 +21,11 @@ const gatewayPatience = 4 * time.Second
 type hearsay struct {
 	up, joined map[session.NodeID]bool
 	revision   map[session.NodeID]uint64
+	reports    []admin.GatewayFile
 }
 
 func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology) hearsay {
-	h := hearsay{map[session.NodeID]bool{}, map[session.NodeID]bool{}, map[session.NodeID]uint64{}}
+	h := hearsay{map[session.NodeID]bool{}, map[session.NodeID]bool{}, map[session.NodeID]uint64{}, nil}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, id := range reachableGround(t) {
@@ -34,6 +36,7 @@ func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology)
 			for _, g := range status.Gateways {
 				h.up[g.Gateway], h.joined[g.Gateway] = h.up[g.Gateway] || g.Up, h.joined[g.Gateway] || g.Joined
 			}
+			h.reports = append(h.reports, status.GatewayFiles...)
 			for _, f := range status.GatewayFiles {
 				h.joined[f.Gateway], h.revision[f.Gateway] = true, max(h.revision[f.Gateway], f.Revision)
 			}
@@ -43,7 +46,7 @@ func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology)
 	return h
 }
 
-// checkGatewayChanges refuses a change that would give traffic to gateway nodes that do not run, or cut one off with its last counts unsaved.
+// checkGatewayChanges refuses a change that would give traffic to gateway nodes that do not run or have no way for it, or cut one off with its last counts unsaved.
 func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federation.Topology) error {
 	for _, id := range from.GatewaysInService() {
 		for _, route := range wish.Core(id.Core()).Routes {
@@ -75,6 +78,11 @@ func (h hearsay) allows(from, wish *federation.Topology) error {
 			return fmt.Errorf("%s is running, and would be shut out before its counts are saved; stop it first, or revoke it if it was stolen", from.NodeName(id))
 		}
 	}
+	for _, id := range from.GatewaysInService() {
+		if err := h.reaches(wish, id, gained(from, wish, id)); err != nil && runs(id) {
+			return err
+		}
+	}
 	for _, a := range from.Rerouted(wish) {
 		next := wish.GatewayNodes(a)
 		if len(next) == 0 || slices.ContainsFunc(next, runs) || !slices.ContainsFunc(from.GatewayNodes(a), runs) {
@@ -82,6 +90,34 @@ func (h hearsay) allows(from, wish *federation.Topology) error {
 		}
 		return fmt.Errorf("calls to %v would drop, because they would go to %s, which does not run. "+
 			"Start it first: a new one can be added with no other change, and a new gateway core with no routes", a, wish.NodeName(next[0]))
+	}
+	return nil
+}
+
+// gained returns the routes that are new to a gateway node.
+func gained(from, wish *federation.Topology, id session.NodeID) []netip.Prefix {
+	if wish.Node(id) == nil || wish.Node(id).Retire {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(wish.Core(id.Core()).Routes), func(route netip.Prefix) bool {
+		return slices.Contains(from.Core(id.Core()).Routes, route)
+	})
+}
+
+// reaches fails unless a running node has said that it has a way to some routes. It is ready until it reads the file, so it would lose their calls.
+func (h hearsay) reaches(t *federation.Topology, id session.NodeID, routes []netip.Prefix) error {
+	said := len(routes) == 0
+	for _, report := range h.reports {
+		if report.Gateway != id {
+			continue
+		}
+		if lost := report.Unreachable(routes); len(lost) > 0 {
+			return fmt.Errorf("%s has no way to %v, so calls would drop; its machine needs a route there whose link has a carrier, and net.ipv4.ip_forward=1", t.NodeName(id), lost[0])
+		}
+		said = true
+	}
+	if !said {
+		return fmt.Errorf("%s has not said whether it has a way to %v; try again", t.NodeName(id), routes[0])
 	}
 	return nil
 }

@@ -94,7 +94,11 @@ func (d *door) SetTopology(t *federation.Topology) {
 }
 
 func (d *door) Flush(now mono.Time) mono.Time {
-	d.stranded = d.health.stranded.Load()
+	if d.stranded = d.health.stranded.Load(); d.stranded == nil {
+		d.SetLacks(nil)
+	} else {
+		d.SetLacks(d.stranded.lacks)
+	}
 	d.SetStranded(d.stranded.unready())
 	if now >= d.publishAt {
 		d.publishAt = now.Add(publishEvery)

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,114 +11,185 @@ import (
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
 )
 
 // reach follows whether a gateway's machine has its way to the data network. For each of the gateway's prefixes it needs a
 // route with a carrier, as wide as any that it has had: a machine that loses its default route still has one to its neighbours.
+// It judges all other addresses too, since the anchors may go by a later file than the gateway.
 type reach struct {
 	pools  []netip.Prefix
 	widest map[netip.Prefix]int // the length of the shortest route that each has had
+	last   *stranding
 }
 
-// stranding is why a gateway cannot do its work, which is nil if it lacks only a part of its prefixes, and the addresses that it can still reach.
+// stranding is why a gateway cannot do its work, which is nil if it lacks only some addresses, and what it can still reach.
 type stranding struct {
 	cause error
+	lacks []peer.Stretch // it would not be ready for a prefix within one of these
 	left  *netipx.IPSet
 }
 
-// look returns nil if all is well. down is what is wrong with the interface itself, if anything.
+// noRoute stands for the length of a route that is not there.
+const noRoute = 33
+
+var everywhere = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+
+// look returns nil if the machine reaches every address. down is what is wrong with the interface itself, if anything.
 func (r *reach) look(d *device, prefixes []netip.Prefix, down error) *stranding {
 	if down != nil {
-		return &stranding{fmt.Errorf("%s: %w", d.place.Name, down), &netipx.IPSet{}}
+		return &stranding{fmt.Errorf("%s: %w", d.place.Name, down), lacking(nil), &netipx.IPSet{}}
 	}
-	all, closed, own, err := d.routesOut()
+	k, err := d.routing(r.pools)
 	if err != nil {
-		return nil // the table changed while it was read; that says nothing of the way
+		return r.last // the tables changed while they were read; that says nothing of the way
 	}
-	var left, dead netipx.IPSetBuilder
+	var ways netipx.IPSetBuilder
 	var cause error
-	for _, prefix := range prefixes {
-		const none = 33
-		routes := r.heeded(d, prefix, all, closed)
-		widest, had := r.widest[prefix]
-		live := none
-		if !had {
-			widest = none - 1
-		}
-		for _, route := range routes {
-			switch to := destination(route); {
-			case !to.Overlaps(prefix):
-			case !linkDown(route):
-				live = min(live, max(to.Bits(), prefix.Bits()))
-				left.AddPrefix(to)
-			case to.Bits() <= prefix.Bits():
-				widest = prefix.Bits()
-			}
-		}
-		// Linux goes on using a route that has lost its carrier, so a live one beside it may be no way out.
-		for _, route := range routes {
-			if !linkDown(route) {
-				continue
-			}
-			lost := reachedBy(route, prefix, routes)
-			if chosen, err := d.routeFor(r.pools[0].Addr(), lost); err == nil && linkDown(chosen) {
-				if dead.AddSet(lost); destination(route).Bits() <= prefix.Bits() {
-					live = none
-				}
-			}
-		}
-		if r.widest[prefix] = min(widest, live); live > widest {
+	for _, prefix := range k.parts(prefixes) {
+		open, live, dead := k.waysTo(prefix)
+		ways.RemovePrefix(prefix)
+		ways.AddSet(open)
+		if slices.Contains(prefixes, prefix) && !r.suffices(prefix, live, dead) {
 			cause = errors.Join(cause, fmt.Errorf("this machine has no route to %v, or that route's link has no carrier, or it forwards no phone's packet there (see net.ipv4.ip_forward and `ip rule`)", prefix))
 		}
 	}
-	for _, address := range own {
-		left.AddPrefix(address)
+	ways.RemoveSet(k.discarded())
+	s := &stranding{cause: cause, lacks: lacking(built(&ways))}
+	for _, address := range k.own {
+		ways.AddPrefix(address)
 	}
-	left.RemoveSet(built(&dead))
-	s := &stranding{cause, built(&left)}
-	if cause == nil && !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return !s.left.ContainsPrefix(p) }) {
-		return nil
+	if s.left = built(&ways); cause == nil && len(s.lacks) == 0 {
+		s = nil
 	}
+	r.last = s
 	return s
+}
+
+// suffices reports whether the widest live route to one of the gateway's prefixes is as wide as any that it has had.
+func (r *reach) suffices(prefix netip.Prefix, live int, deadCovers bool) bool {
+	widest, had := r.widest[prefix]
+	switch {
+	case deadCovers:
+		widest = prefix.Bits()
+	case !had:
+		widest = noRoute - 1
+	}
+	r.widest[prefix] = min(widest, live)
+	return live <= widest
+}
+
+// parts returns the prefixes that are judged on their own, the widest first: all addresses, the gateway's, and those that a rule singles out.
+func (k *routing) parts(prefixes []netip.Prefix) []netip.Prefix {
+	parts := append([]netip.Prefix{everywhere}, prefixes...)
+	for _, rule := range k.rules {
+		parts = append(parts, destination(netlink.Route{Dst: rule.Dst}))
+	}
+	slices.SortFunc(parts, func(a, b netip.Prefix) int { return cmp.Or(a.Bits()-b.Bits(), a.Addr().Compare(b.Addr())) })
+	return slices.Compact(parts)
+}
+
+// waysTo returns the addresses of a prefix that a route with a carrier leads to, the length of
+// the widest such route, and whether one with no carrier is for all of the prefix.
+func (k *routing) waysTo(prefix netip.Prefix) (open *netipx.IPSet, live int, deadCovers bool) {
+	var set netipx.IPSetBuilder
+	routes, live := k.heeded(prefix), noRoute
+	for _, route := range routes {
+		switch to := destination(route); {
+		case !to.Overlaps(prefix):
+		case !linkDown(route):
+			live = min(live, max(to.Bits(), prefix.Bits()))
+			set.AddPrefix(narrower(to, prefix))
+		case to.Bits() <= prefix.Bits():
+			deadCovers = true
+		}
+	}
+	// Linux goes on using a route that has lost its carrier, so a live one beside it may be no way out.
+	for _, route := range routes {
+		if !linkDown(route) {
+			continue
+		}
+		lost := reachedBy(route, prefix, routes)
+		if chosen, err := k.routeFor(lost.Ranges()); err == nil && linkDown(chosen) {
+			if set.RemoveSet(lost); destination(route).Bits() <= prefix.Bits() {
+				live = noRoute
+			}
+		}
+	}
+	return built(&set), live, deadCovers
 }
 
 // heeded leaves out the tables that a phone's packet for a prefix never gets to, such as a management interface's, and all
 // of them if the machine does not forward. The kernel is asked about the widest route of each.
-func (r *reach) heeded(d *device, prefix netip.Prefix, routes, closed []netlink.Route) []netlink.Route {
+func (k *routing) heeded(prefix netip.Prefix) []netlink.Route {
 	widest := map[int]netlink.Route{}
-	for _, route := range routes {
+	for _, route := range k.open {
 		best, found := widest[route.Table]
 		if to := destination(route); route.Type == unix.RTN_UNICAST && to.Overlaps(prefix) && (!found || to.Bits() < destination(best).Bits()) {
 			widest[route.Table] = route
 		}
 	}
 	maps.DeleteFunc(widest, func(table int, route netlink.Route) bool {
-		_, err := d.routeFor(r.pools[0].Addr(), reachedBy(route, prefix, slices.Concat(routes, closed)))
+		_, err := k.routeFor(reachedBy(route, prefix, slices.Concat(k.open, k.closed)).Ranges())
 		covers := func(c netlink.Route) bool {
 			return destination(c).Bits() <= destination(route).Bits() && destination(c).Overlaps(destination(route))
 		}
-		switch refused := errors.Is(err, unix.EHOSTUNREACH); {
-		case errors.Is(err, unix.ENETUNREACH), refused && slices.ContainsFunc(closed, covers):
-			return d.leadsSomeTo(table, r.pools)
-		default: // other errors are about the source, whose route a node that is cut off withdraws
-			return !refused
+		if errors.Is(err, unix.EHOSTUNREACH) && !slices.ContainsFunc(k.closed, covers) { // it does not forward
+			return false
 		}
+		return !leadsNowhere(err) || k.leadsSomeTo(table)
 	})
-	return slices.DeleteFunc(slices.Clone(routes), func(route netlink.Route) bool {
+	return slices.DeleteFunc(slices.Clone(k.open), func(route netlink.Route) bool {
 		_, unheeded := widest[route.Table]
 		return unheeded && route.Type == unix.RTN_UNICAST
 	})
 }
 
+// discarded returns the addresses whose packets a closed route would take, such as a blackhole within the default route.
+func (k *routing) discarded() *netipx.IPSet {
+	var all, spared netipx.IPSetBuilder
+	var closed, narrow [noRoute]netipx.IPSetBuilder // by length
+	for _, route := range k.closed {
+		closed[destination(route).Bits()].AddPrefix(destination(route))
+	}
+	for _, route := range slices.Concat(k.open, k.closed) {
+		narrow[destination(route).Bits()].AddPrefix(destination(route))
+		if route.Type == unix.RTN_UNICAST && k.leadsSomeTo(route.Table) {
+			spared.AddPrefix(destination(route))
+		}
+	}
+	for _, p := range unroutable {
+		spared.AddPrefix(p)
+	}
+	for bits := len(closed) - 1; bits >= 0; bits-- {
+		closed[bits].RemoveSet(built(&spared))
+		ranges := built(&closed[bits]).Ranges()
+		for i := range ranges {
+			if _, err := k.routeFor(ranges[i:]); leadsNowhere(err) {
+				all.AddRange(ranges[i])
+			}
+		}
+		spared.AddSet(built(&narrow[bits]))
+	}
+	return built(&all)
+}
+
 // leadsSomeTo reports whether a rule may lead some of the phones' packets to a table, by their source or by their content, such as a firewall's mark.
-func (d *device) leadsSomeTo(table int, pools []netip.Prefix) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	rules, err := d.netlink.RuleList(netlink.FAMILY_V4)
-	return err != nil || slices.ContainsFunc(rules, func(r netlink.Rule) bool {
+func (k *routing) leadsSomeTo(table int) bool {
+	return slices.ContainsFunc(k.rules, func(r netlink.Rule) bool {
 		from := destination(netlink.Route{Dst: r.Src})
-		return r.Table == table && (from.Bits() > 0 && slices.ContainsFunc(pools, from.Overlaps) || r.Mark != 0 || r.Tos != 0 || r.IPProto != 0 || r.Sport != nil || r.Dport != nil)
+		return r.Table == table && (from.Bits() > 0 && slices.ContainsFunc(k.pools, from.Overlaps) || r.Mark != 0 || r.Tos != 0 || r.IPProto != 0 || r.Sport != nil || r.Dport != nil)
 	})
+}
+
+// narrower returns what two prefixes that overlap have in common.
+func narrower(a, b netip.Prefix) netip.Prefix {
+	if a.Bits() < b.Bits() {
+		return b
+	}
+	return a
 }
 
 // linkDown reports whether a route may send a packet to a link with no carrier. Of several next hops, Linux skips only those that it calls dead.
@@ -130,6 +202,18 @@ func linkDown(route netlink.Route) bool {
 // unready reports whether the gateway's phones should go to other nodes. s may be nil.
 func (s *stranding) unready() bool { return s != nil && s.cause != nil }
 
+// lacking returns the first stretches that are not among the ways, as many as a gateway reports.
+func lacking(ways *netipx.IPSet) (stretches []peer.Stretch) {
+	var set netipx.IPSetBuilder
+	set.AddPrefix(everywhere)
+	set.RemoveSet(ways)
+	ranges := built(&set).Ranges()
+	for _, r := range ranges[:min(len(ranges), peer.MaxStretches)] {
+		stretches = append(stretches, peer.Stretch{First: session.AddressOf(r.From()), Last: session.AddressOf(r.To())})
+	}
+	return stretches
+}
+
 // unroutable is the addresses for which the kernel looks at no route.
 var unroutable = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("224.0.0.0/3")}
 
@@ -138,54 +222,15 @@ func reachedBy(route netlink.Route, prefix netip.Prefix, routes []netlink.Route)
 	var set netipx.IPSetBuilder
 	to := destination(route)
 	if to.Overlaps(prefix) {
-		set.AddPrefix(slices.MaxFunc([]netip.Prefix{to, prefix}, func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }))
+		set.AddPrefix(narrower(to, prefix))
 	}
 	for _, other := range routes {
-		if narrower := destination(other); narrower.Bits() > to.Bits() {
-			set.RemovePrefix(narrower)
+		if within := destination(other); within.Bits() > to.Bits() {
+			set.RemovePrefix(within)
 		}
 	}
 	for _, p := range unroutable {
 		set.RemovePrefix(p)
 	}
 	return built(&set)
-}
-
-// routeFor asks the kernel by which route it would send a phone's packet for the first of some addresses, if there are any.
-func (d *device) routeFor(from netip.Addr, to *netipx.IPSet) (netlink.Route, error) {
-	ranges := to.Ranges()
-	if len(ranges) == 0 {
-		return netlink.Route{}, nil
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	options := netlink.RouteGetOptions{IifIndex: d.link.Attrs().Index, SrcAddr: from.AsSlice(), FIBMatch: true}
-	chosen, err := d.netlink.RouteGetWithOptions(ranges[0].From().AsSlice(), &options)
-	if len(chosen) == 0 {
-		return netlink.Route{}, err
-	}
-	return chosen[0], err
-}
-
-// routesOut returns the routes of every table by which a phone's packet could get anywhere, and those that are closed to it.
-// Of the machine's own addresses, those count that were given to it for phones: on the interface, or on loopback. It returns all of them too.
-func (d *device) routesOut() (routes, closed []netlink.Route, addresses []netip.Prefix, err error) {
-	const loopback = 1
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	err = d.netlink.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
-		own := r.LinkIndex == d.link.Attrs().Index
-		served := r.Type == unix.RTN_LOCAL && (own || r.LinkIndex == loopback) && !destination(r).Addr().IsLoopback()
-		if served || r.Type == unix.RTN_UNICAST && !own {
-			routes = append(routes, r)
-		}
-		if r.Type == unix.RTN_UNREACHABLE || r.Type == unix.RTN_THROW {
-			closed = append(closed, r)
-		}
-		if r.Type == unix.RTN_LOCAL && !destination(r).Addr().IsLoopback() {
-			addresses = append(addresses, destination(r))
-		}
-		return true
-	})
-	return routes, closed, addresses, err
 }

@@ -1,9 +1,14 @@
 package admin
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
+	"go4.org/netipx"
+
 	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
 )
 
 // Announce adds lines to a serving shard's coverage plan. Send it to every shard of the core.
@@ -109,10 +114,19 @@ type Lease struct {
 	Recent bool            `json:"recent"`  // recent word: attaches and handovers are allowed
 }
 
-// GatewayFile is the revision that a running gateway node goes by. One whose file has never been revised gives none.
+// GatewayFile is the revision that a running gateway node goes by, and where its machine cannot send to.
 type GatewayFile struct {
 	Gateway  session.NodeID `json:"gateway"`
 	Revision uint64         `json:"revision"`
+	Lacks    []peer.Stretch `json:"lacks,omitempty"`
+}
+
+// Unreachable returns those of some routes to which the node has no way at all. It would not be ready with one.
+func (f GatewayFile) Unreachable(routes []netip.Prefix) []netip.Prefix {
+	return slices.DeleteFunc(slices.Clone(routes), func(route netip.Prefix) bool {
+		first, last := session.AddressOf(route.Masked().Addr()), session.AddressOf(netipx.PrefixLastIP(route))
+		return !slices.ContainsFunc(f.Lacks, func(s peer.Stretch) bool { return s.First <= first && last <= s.Last })
+	})
 }
 
 // Link is how a node reaches a core that it talks to.

@@ -42,11 +42,33 @@ const FormatGateway = 0x42
 
 var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{}, &Reckon{}, &Reckoned{})
 
-// GoesBy is a gateway's word of the revision that its federation file has.
-type GoesBy struct{ Revision uint64 }
+// GoesBy is a gateway's word of the revision that its federation file has, and of where its machine cannot send to.
+type GoesBy struct {
+	Revision uint64
+	Lacks    []Stretch // left out if there are none
+}
+
+// Stretch is the addresses from First to Last.
+type Stretch struct {
+	First session.Address `json:"first"`
+	Last  session.Address `json:"last"`
+}
+
+// MaxStretches is the most in one GoesBy.
+const MaxStretches = 64
 
 // Code implements wire.Coder.
-func (m *GoesBy) Code(c *wire.Codec) { wire.Int(c, &m.Revision) }
+func (m *GoesBy) Code(c *wire.Codec) {
+	if wire.Int(c, &m.Revision); len(m.Lacks) > 0 || c.Reading() && c.More() {
+		wire.List(c, &m.Lacks, func(s *Stretch, c *wire.Codec) {
+			wire.Int(c, &s.First)
+			wire.Int(c, &s.Last)
+		})
+	}
+	if len(m.Lacks) > MaxStretches {
+		c.Fail()
+	}
+}
 
 // GatewayMessage encodes one of those.
 func GatewayMessage(m wire.Coder) []byte { return gatewayMessages.Append([]byte{FormatGateway}, m) }

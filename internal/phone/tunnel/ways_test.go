@@ -1,0 +1,82 @@
+package tunnel_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"baton/internal/model/federation"
+)
+
+// dropsUnbilled waits until the gateway with that port refuses what the phone sends to an address.
+func (n *network) dropsUnbilled(port uint16, address string) {
+	n.t.Helper()
+	dropped := func() int64 {
+		return numbers(n.t, `baton_dropped_no_route_total\S* (\d+)`, n.core.get(port, "/metrics"))[0]
+	}
+	sender, before := n.handset.udp(0, false), dropped()
+	eventually(n.t, func() bool {
+		sendNumbered(n.t, sender, address, 9, 0, 100)
+		return dropped() > before
+	}, func() string { return "it takes packets for " + address })
+}
+
+func TestAGatewayIsGivenNoRouteThatItCannotReach(t *testing.T) {
+	n := newNetwork(t)
+	n.routeTo("192.0.2.0/24", filepath.Join("federation", federation.FileName))
+	n.up()
+	edge := newHost(t, n.dir)
+	edge.run("sh", "-c", "ip link add data up type veth peer name other-end && ip link set other-end up && ip address add 198.51.100.1/24 dev data")
+	edge.run("sh", "-c", "echo 0 > /proc/sys/net/ipv4/ip_forward")
+	n.core.start(n.baton, "gateway", "--netns", edge.name, "--address", farEnd).says("is up", 1)
+	status := func() string { p := n.core.start(n.baton, "status"); p.finish(); return p.output() }
+	eventually(t, func() bool { return regexp.MustCompile(`gateway\.0\.0 .*\bup\b`).MatchString(status()) }, status)
+
+	n.routeTo("198.51.100.0/24", "wish.yaml")
+	apply := n.core.start(n.baton, "apply", "wish.yaml")
+	if apply.finish() || !strings.Contains(apply.output(), "gateway.0.0 has no way to 198.51.100.0/24") {
+		t.Fatalf("without forwarding: %v", apply)
+	}
+	edge.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+	n.operate("apply", "wish.yaml")
+}
+
+func TestAGatewayWithAnOldFileBillsNothingThatItCannotRoute(t *testing.T) {
+	n := newNetwork(t)
+	n.routeTo(farEnd+"/32", filepath.Join("federation", federation.FileName))
+	ports := n.addGatewayNode("127.0.0.1")
+	if err := os.CopyFS(filepath.Join(n.dir, "edge"), os.DirFS(filepath.Join(n.dir, "federation"))); err != nil {
+		t.Fatal(err)
+	}
+	n.routeTo("0.0.0.0/0", filepath.Join("federation", federation.FileName))
+	n.up()
+	n.core.start(n.baton, "gateway", "--dir", "edge", "--netns", n.internet.name, "--address", farEnd).says("is up", 1)
+	n.attach("1s").dropsUnbilled(ports[0], "203.0.113.9")
+}
+
+func TestAGatewayTakesNothingForARouteThatDiscards(t *testing.T) {
+	n := newNetwork(t)
+	ports := n.addGatewayNode("127.0.0.1")
+	n.up()
+	n.internet.run("ip", "address", "add", farEnd+"/32", "dev", "lo")
+	gateway, edge := n.edge(0)
+	edge.run("sh", "-c", "ip route add blackhole 192.0.0.0/16 && ip route add 192.0.2.0/24 via 198.51.100.2")
+	n.attach("1s").dropsUnbilled(ports[0], "192.0.3.9")
+	if !n.pings(farEnd) || strings.Contains(gateway.output(), "not ready") {
+		t.Errorf("one blackhole has closed more than its own addresses: %v", gateway)
+	}
+
+	edge.run("sh", "-c", "ip route add default via 198.51.100.2 table 100 && ip rule add iif baton-gw table 100")
+	for i, guard := range []string{"blackhole", "prohibit"} {
+		edge.run("ip", "route", "replace", guard, "default", "metric", "100", "table", "100")
+		edge.run("ip", "route", "delete", "default", "via", "198.51.100.2", "table", "100")
+		gateway.says("it is not ready", 1+i)
+		edge.run("ip", "route", "add", "default", "via", "198.51.100.2", "table", "100")
+		gateway.says("it is ready again", 1+i)
+		if !n.pings(farEnd) {
+			t.Errorf("a %s route that is not in use has closed the way: %v", guard, gateway)
+		}
+	}
+}
