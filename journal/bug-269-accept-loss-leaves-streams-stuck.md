@@ -25,4 +25,9 @@ lost, as at any restore. Positions are compared, and not contents ([bug 295](bug
 peer that acted on the lost entries does.
 
 **Test.** `TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt` in internal/control/shard, and `TestAHomeThatLacksWhatAPlaneActedOnSaysSoAndCanBeRestored`
-in test/operator.
+in test/operator. `TestABarHoldsThoughTheHomeHasLostWhatThePlaneActedOn` there shows with real processes that the anchor then stops a barred call within 5 s.
+Calls between two phones on board that plane go on until its lease ends, as at one that is cut off.
+
+**Healing it, a second look.** A home that accepts a loss now skips ahead in its numbers ([bug 304](bug-304-a-loss-that-only-a-gateway-saw.md)), which was half of what a restore gives. The other half is addresses: the home
+does not know which ones its lost sessions hold, and a phone keeps one for 30 minutes with no core. To heal, it would have to rebuild its sessions from what the planes say, and so trust them for epochs
+and addresses, or else end every session and leave its pools unused for that long. The second is a restore, and the first gives a lying plane more than it has today. So it stays a restore.

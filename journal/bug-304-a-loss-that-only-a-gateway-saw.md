@@ -6,6 +6,28 @@
 
 **Cause.** Only shards compare what they have sent each other. Here only the gateway had acted on the lost entries, and it still had its running count under that id.
 
-**It is open,** and no fix has been tried. Restarting the gateways cures it. A home that accepts a loss could skip ahead in its session ids, as a restore does.
+**The same mistake elsewhere.** The lost entries had also given out SQNs, epochs, profile versions and positions in the ledger. The last lost bills: a database that had
+stored 2 lost records took 1 of the 3 that the home made next, and `load` exited 0. A directory was refused for good.
 
-**Test.** None yet.
+**Fix.** The replica that accepts a loss goes on to the next multiple of a billion in Raft's terms. No other empty replica can recover without that term, so every later leader
+has it, whoever dies when. A home's leader whose term shows a loss that the log has not made good logs `SkipAhead` before anything else. That skips all five kinds of number,
+at a restore's rates, for the time since the last entry that is left, plus 30 minutes. The ledger so gets a hole, which `export` and `load` cross.
+A store that has records in the hole stops, and names them, until it is given `--take-over`: a gateway's running count may bill their bytes again.
+
+**Tried or weighed, and left.**
+
+| option | verdict |
+|---|---|
+| The accepting node proposes the skip | It need not lead, and it may die first. |
+| Demand a restore after every accepted loss | The replica that is left has usually lost nothing. |
+| A fixed margin | A second loss that goes back to the same log would issue the first one's numbers again. |
+| Skip at every election, which would cover old disks too | Every consumer's positions would have holes in ordinary use. |
+| Skip addresses | Nobody knows which were given out. A lost session that only its own shard served has ended, and one that another shard knew of is [bug 269](bug-269-accept-loss-leaves-streams-stuck.md). |
+
+**Cost.** Terms above a billion. Positions have a hole after each accepted loss, and a consumer of the operator's own stops there unless it reads `holes`. A few bytes in each snapshot.
+
+**Not covered.** A majority of disks that are old, and not empty, are accepted with no flag, and nothing in the shard can know of it. That lies beyond the assumption on disks.
+A subscriber that only the lost entries had starts its numbers anew if it is created again.
+
+**Tests.** `TestAHomeThatAcceptsALossIssuesNoNumberAgain` and `TestLoadMissesNoRecordThatAHomeMakesAfterALoss` in test/operator, which both fail without `SkipAhead`;
+`holes_test.go` in internal/operator/charging; and `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` for the term.

@@ -130,7 +130,7 @@ func waiting(ctx context.Context, c *client.Client) (map[string]uint64, error) {
 			return nil, err
 		}
 		for _, cursor := range page.Cursors {
-			records[cursor.Consumer] += page.End - cursor.Position
+			records[cursor.Consumer] += page.Holes.Count(page.End) - page.Holes.Count(cursor.Position)
 		}
 	}
 	return records, nil

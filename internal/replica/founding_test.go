@@ -82,4 +82,7 @@ func TestMostlyEmptyDisksWaitUntilTheLossIsAccepted(t *testing.T) {
 	w.history, w.settled, w.nodes[1].acceptLoss = w.history[:10], 0, true
 	w.wipe(1, false)
 	w.within(t, 5*time.Second, "go on", w.healthy)
+	if term := w.leader().status().Term; replica.Losses(term) != 1 {
+		t.Errorf("it goes on in term %d, which shows no loss", term)
+	}
 }

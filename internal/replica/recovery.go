@@ -17,7 +17,13 @@ const (
 	// voteExpiry is when no candidate can still count a vote from this
 	// replica's previous life. Only then may it recover without hearing from all.
 	voteExpiry = candidacyLimit + 2*driftMargin
+	// A replica that accepts a loss goes on to the next multiple of termsPerLoss, beyond any term that only the lost disks knew.
+	// The other empty ones cannot recover without adopting that, so every later leader has it.
+	termsPerLoss = 1_000_000_000
 )
+
+// Losses returns a number that is higher for a term after an accepted loss than for any before it.
+func Losses(term uint64) uint64 { return term / termsPerLoss }
 
 // recovery is the state of a suspect, which may have lost any part of its disk.
 //
@@ -126,7 +132,7 @@ func (r *Replica) sendQueries(now mono.Time) (next mono.Time) {
 	case term == 0:
 		v.reason = "recovering: every replica's disk is empty; restore one. Make a first start only if the shard has never run: " +
 			"otherwise retire a plane and add another, or restore a ground core from a backup"
-	case r.mostlyEmpty(last):
+	case r.mostlyEmpty(last) && !r.cfg.AcceptLoss:
 		v.reason = fmt.Sprintf("recovering: most of the shard's disks are empty, and replica %d may lack what they had confirmed; "+
 			"put one of them back, restore a backup, or start this node with --accept-loss", source)
 	default:
@@ -171,15 +177,19 @@ func (r *Replica) decide(now mono.Time) bool {
 	strangers := v.answering(func(_ int, a *answer) bool { return a.term == 0 || a.founding })
 	usable := v.answering(func(from int, a *answer) bool { return !a.owing && !r.owes(now, from, a.newcomer) })
 	counted := usable & v.answering(func(_ int, a *answer) bool { return a.again || !r.newcomer() })
+	loses := v.vouchers == 0 && r.mostlyEmpty(target)
 	switch {
 	case r.founder && (strangers.count() == r.cfg.Count-1 || r.cfg.KnownNew && strangers.count()+1 >= r.quorum()):
 		// There was no previous life, so there is nothing to make good. Any peer that is silent might remember one.
 		r.state.Term, target = 1, Position{}
-	case v.vouchers == 0 && r.mostlyEmpty(target):
+	case loses && !r.cfg.AcceptLoss:
 		return false
 	case term > 0 && (r.suffice(counted) || v.vouchers != 0):
 		if !r.suffice(counted) {
 			r.counts.vouchedFor++
+		}
+		if loses {
+			term = (Losses(term) + 1) * termsPerLoss
 		}
 		r.founder, r.state.Term, r.state.Vote = false, term, raftID(r.cfg.Index)
 	case term > 0 && r.suffice(usable):
@@ -201,7 +211,7 @@ func (r *Replica) decide(now mono.Time) bool {
 // that is left may then lack committed entries. Entry 1 is a leader's own, and may be there before a quorum has anything.
 func (r *Replica) mostlyEmpty(best Position) bool {
 	empty := r.recovery.answering(func(_ int, a *answer) bool { return a.last.Index == 0 })
-	return !r.cfg.AcceptLoss && r.log.last().Index == 0 && empty.count()+1 >= r.quorum() && best.Index > 1
+	return r.log.last().Index == 0 && empty.count()+1 >= r.quorum() && best.Index > 1
 }
 
 // suffice reports whether those peers are all, or have a leader and a quorum of recovered replicas in its term.

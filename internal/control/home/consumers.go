@@ -14,7 +14,7 @@ const maxForgotten = 256
 // consumers returns the cursors of the ledger's consumers. Earlier releases had one, whose cursor is the ledger's own.
 func (s *State) consumers(kept billing.Page) []admin.Cursor {
 	if !s.desk.cursorsKept && kept.Committed > 0 {
-		return []admin.Cursor{{Consumer: admin.DefaultConsumer, Position: kept.Committed}}
+		return []admin.Cursor{{Consumer: admin.DefaultConsumer, Position: kept.Committed}} // which lies before any hole
 	}
 	return slices.Clone(s.desk.cursors)
 }
@@ -25,8 +25,11 @@ func placeOf(cursors []admin.Cursor, consumer string) int {
 
 // ReadLedger returns a page of the shard's ledger, as one consumer sees it.
 func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.LedgerPage {
-	kept := ledger.Read(0, 0)
-	page := admin.LedgerPage{Committed: kept.Committed, End: kept.End, Cursors: s.consumers(kept), Forgotten: slices.Contains(s.desk.forgotten, r.Consumer)}
+	kept, holes := ledger.Read(0, 0), s.desk.holes
+	page := admin.LedgerPage{
+		Committed: holes.Position(kept.Committed), End: holes.Position(kept.End), Holes: holes,
+		Cursors: s.consumers(kept), Forgotten: slices.Contains(s.desk.forgotten, r.Consumer),
+	}
 	if i := placeOf(page.Cursors, r.Consumer); i >= 0 {
 		page.Known, page.Committed = !page.Cursors[i].Reserved, page.Cursors[i].Position
 	}
@@ -34,8 +37,10 @@ func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.Le
 	if !r.Again {
 		from = max(from, page.Committed)
 	}
-	read := ledger.Reread(from, min(r.Limit, admin.MaxBatch))
-	page.First, page.Records = read.First, make([]admin.Charge, len(read.Records))
+	first := ledger.Reread(holes.Count(from), 0).First
+	page.First = holes.Position(first)
+	read := ledger.Reread(first, min(r.Limit, int(min(holes.Next(page.First).From-page.First, admin.MaxBatch))))
+	page.Records = make([]admin.Charge, len(read.Records))
 	for i, record := range read.Records {
 		page.Records[i] = admin.Charge(record)
 	}
@@ -44,9 +49,10 @@ func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.Le
 
 // CommitLedger moves a consumer's cursor, and has the ledger drop what every consumer has passed.
 func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) error {
-	kept := ledger.Read(0, 0)
-	if s.old || r.Position > kept.End { // which the ledger refuses
-		return ledger.Commit(r.Position)
+	kept, holes := ledger.Read(0, 0), s.desk.holes
+	passed := holes.Count(r.Position)
+	if s.old || passed > kept.End { // which the ledger refuses
+		return ledger.Commit(passed)
 	}
 	cursors, name := s.consumers(kept), cmp.Or(r.Consumer, admin.DefaultConsumer)
 	others := slices.DeleteFunc(slices.Clone(s.desk.forgotten), func(n string) bool { return n == name })
@@ -65,10 +71,10 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 	case len(cursors) == admin.MaxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:
-		cursors = append(cursors, admin.Cursor{Consumer: name, Position: ledger.Rewind(r.Position), Reserved: r.Reserve})
+		cursors = append(cursors, admin.Cursor{Consumer: name, Position: holes.Position(ledger.Rewind(passed)), Reserved: r.Reserve})
 	}
 	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
 		return nil
 	}
-	return ledger.Commit(slices.MinFunc(cursors, func(a, b admin.Cursor) int { return cmp.Compare(a.Position, b.Position) }).Position)
+	return ledger.Commit(holes.Count(slices.MinFunc(cursors, func(a, b admin.Cursor) int { return cmp.Compare(a.Position, b.Position) }).Position))
 }

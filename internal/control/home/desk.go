@@ -21,6 +21,9 @@ type desk struct {
 	pasts          []*past        // in the order in which they were made
 	pastOf         table.Table[uint64, *past]
 	claims         claims
+	losses         uint64 // see loss.go
+	loggedUnixMs   int64
+	holes          admin.Holes
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
 	operation      uint64 // the number of the latest
@@ -63,6 +66,9 @@ func (d *desk) code(c *wire.Codec) {
 	c.Bool(&d.cursorsKept)
 	wire.List(c, &d.forgotten, func(name *string, c *wire.Codec) { c.String(name) })
 	d.claims.code(c)
+	wire.Int(c, &d.losses)
+	wire.Int(c, &d.loggedUnixMs)
+	d.holes.Code(c)
 	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
 		if c.Reading() {
 			*p = new(past)

@@ -12,6 +12,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
+	"baton/internal/replica"
 )
 
 const (
@@ -68,6 +69,9 @@ func (s *Shard) newLead() *lead {
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
+		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
+			l.add(&home.SkipAhead{Losses: losses}, true)
+		}
 	}
 	return l
 }

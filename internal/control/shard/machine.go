@@ -33,6 +33,7 @@ var commands = wire.NewUnion(
 	&pass{},
 	&outOfStep{},
 	&anchor.Shown{},
+	&home.SkipAhead{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -125,6 +126,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	}
 	if m.home != nil {
 		m.home.RecordEnded(&m.ledger, unixMs)
+		m.home.Logged(unixMs)
 	}
 	m.halt(index, c.Err())
 }
@@ -168,6 +170,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.fallOutOfStep(c.peer)
 	case *anchor.Shown:
 		m.anchor.Shown(c)
+	case *home.SkipAhead:
+		m.home.SkipAhead(c, &m.ledger, unixMs)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:

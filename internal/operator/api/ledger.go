@@ -65,6 +65,7 @@ type recordPage struct {
 	Committed uint64            `json:"committed" doc:"The consumer's durable cursor"`
 	End       uint64            `json:"end" doc:"The position that the ledger's next record will get"`
 	Records   []charging.Record `json:"records"`
+	Holes     admin.Holes       `json:"holes,omitempty" doc:"The positions that were skipped when the home accepted a loss"`
 }
 
 func (s *server) ledgerRoutes() {
@@ -77,7 +78,7 @@ func (s *server) ledgerRoutes() {
 			}
 			t := s.node.Topology()
 			return &reply[recordPage]{recordPage{
-				t.LedgerName(shard), page.First, page.First + uint64(len(page.Records)), page.Committed, page.End, charging.Records(t, shard, page),
+				t.LedgerName(shard), page.First, page.First + uint64(len(page.Records)), page.Committed, page.End, charging.Records(t, shard, page), page.Holes,
 			}}, nil
 		})
 	route(s, looks, http.MethodGet, "/v1/compact/ledgers/{shard}/records", "read-ledger-compact", "Read a ledger, for the CLI; with no consumer, all that it keeps",

@@ -31,10 +31,9 @@ import (
 const loadedFile = "restored"
 
 const (
-	batchSize    = 2500      // small enough that a shard applies one without a stall
-	batchBytes   = 900 << 10 // of sealed keys, which hold a subscriber's top-ups
-	loadsAtOnce  = 8
-	attachesPerS = 4000 // the most that one home shard is taken to begin, on average over the time that a restore has lost
+	batchSize   = 2500      // small enough that a shard applies one without a stall
+	batchBytes  = 900 << 10 // of sealed keys, which hold a subscriber's top-ups
+	loadsAtOnce = 8
 	// unknownSerial stands for the last session's serial in a backup that does not have it.
 	unknownSerial = 1 << 36
 	// serialRange leaves the new federation half of all serials.
@@ -110,7 +109,7 @@ func (b *Backup) OpenHomes(ctx context.Context, c *client.Client, dir string) er
 	if b.Format != format {
 		serial = unknownSerial
 	}
-	opening := model.Opening{Serial: (serial + attachesPerS*b.lostSeconds(c)) % serialRange}
+	opening := model.Opening{Serial: (serial + admin.SessionsPerSecond*b.lostSeconds(c)) % serialRange}
 	return eachHome(ctx, c.Topology(), func(ctx context.Context, home session.ShardID) error { return c.OpenHome(ctx, home, opening) })
 }
 

@@ -19,9 +19,10 @@ import (
 //
 // Only a consumer's first round, or a take-over, chooses where a store begins. In any other ledger it begins at 0, so
 // it gets each record or names it, whatever the homes know. A store with no position is refused if a home lists its consumer.
+// A store that begins after `billing forget` undoes that at each home, before it has a position there. One that has a position has been forgotten itself.
 //
 // A ledger drops what the consumers that it lists have passed. So that a gap is rare, each round has it list
-// those of the other ledgers before it moves a cursor there. spec/consumers.pml is the model.
+// those of the other ledgers before it moves a cursor there. spec/consumers.pml and forgetting.pml are the models.
 
 // surveyLimit is how long a silent home delays the others' records.
 const surveyLimit = 2 * time.Second
@@ -30,7 +31,8 @@ const surveyLimit = 2 * time.Second
 // and Refill end with the first round that succeeds, since they were not meant for a later loss.
 type Consumer struct {
 	Name string // as the Source has it; empty for the default
-	// TakeOver lets a store with no position in a ledger go on from where the consumer has come elsewhere.
+	// TakeOver lets a store with no position in a ledger go on from where the consumer has come elsewhere,
+	// and one that has records which the home has lost go on after the hole.
 	TakeOver bool
 	// Refill has a store that is behind its cursor take those records again, if the home still keeps them.
 	Refill bool
@@ -62,7 +64,10 @@ type round struct {
 	src   Source
 	store string // what messages call it
 
+	keys   []string        // of the store's positions, before any delivery
 	fresh  bool            // the store had no position
+	began  bool            // and has been given its first ones
+	alive  bool            // where it has no position, a `billing forget` was meant for an earlier store
 	listed map[string]bool // the consumers of the ledgers that answered the survey
 }
 
@@ -78,16 +83,14 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 			return 0, fmt.Errorf("%s has the records of the consumer %s, and would leave %s without them; give --consumer %[2]s", called, owner, c.name())
 		}
 	}
-	r := &round{Consumer: c, src: src, store: called, fresh: len(keys) == 0, listed: map[string]bool{}}
-	if cursors := r.survey(ctx); r.fresh && !r.listed[c.name()] {
-		positions := map[string]uint64{}
-		for _, ledger := range slices.Sorted(maps.Keys(cursors)) {
-			positions[c.key(ledger)] = r.takeUp(ledger, cursors[ledger])
-		}
-		if err := s.start(ctx, positions); err != nil {
+	r := &round{Consumer: c, src: src, store: called, keys: keys, fresh: len(keys) == 0, listed: map[string]bool{}}
+	surveyed := r.survey(ctx)
+	if r.fresh && !r.listed[c.name()] {
+		if err := r.start(ctx, s, surveyed); err != nil {
 			return 0, err
 		}
 	}
+	r.alive = r.fresh && c.Refill || r.outlivesForgetting(surveyed)
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
 	if err == nil {
 		c.TakeOver, c.Refill = false, false
@@ -95,35 +98,82 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	return records, err
 }
 
-// survey learns the consumers, and returns where this one would read on in each ledger that answers.
-func (r *round) survey(ctx context.Context) map[string]uint64 {
+// survey learns the consumers, and returns the bounds of each ledger that answers.
+func (r *round) survey(ctx context.Context) map[session.ShardID]admin.LedgerPage {
 	var mu sync.Mutex
-	cursors := map[string]uint64{}
-	_, _ = eachLedger(r.src, func(home session.ShardID) (uint64, error) { // a home that fails here gets a longer try, and is named, in the round itself
-		ctx, cancel := context.WithTimeout(ctx, surveyLimit)
-		defer cancel()
-		at, err := r.look(ctx, home)
+	surveyed := map[session.ShardID]admin.LedgerPage{}
+	r.briefly(ctx, func(ctx context.Context, home session.ShardID) error {
+		at, err := bounds(ctx, r.src, home)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		cursors[r.src.Topology().LedgerName(home)] = at.Committed
+		surveyed[home] = at
 		for _, cursor := range at.Cursors {
 			r.listed[cursor.Consumer] = true
 		}
-		return 0, nil
+		return nil
 	})
-	return cursors
+	return surveyed
 }
 
-// look returns a ledger's bounds. For a store that is new, or takes over, it undoes a `billing forget`.
+// briefly tries every home. One that fails here gets a longer try, and is named, in the round itself.
+func (r *round) briefly(ctx context.Context, try func(context.Context, session.ShardID) error) {
+	_, _ = eachLedger(r.src, func(home session.ShardID) (uint64, error) {
+		ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+		defer cancel()
+		return 0, try(ctx, home)
+	})
+}
+
+// start gives a new store its position in each surveyed ledger. It first undoes a `billing forget` there, and passes over a home that fails in that.
+func (r *round) start(ctx context.Context, s store, surveyed map[session.ShardID]admin.LedgerPage) error {
+	var mu sync.Mutex
+	positions := map[string]uint64{}
+	r.briefly(ctx, func(ctx context.Context, home session.ShardID) error {
+		at, answered := surveyed[home]
+		if !answered {
+			return nil
+		}
+		if at.Forgotten {
+			if err := r.src.ReviveConsumer(ctx, home); err != nil {
+				return err
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		ledger := r.src.Topology().LedgerName(home)
+		positions[r.key(ledger)] = r.takeUp(ledger, at.Committed)
+		return nil
+	})
+	r.keys, r.began = slices.Sorted(maps.Keys(positions)), true
+	return s.start(ctx, positions)
+}
+
+func (r *round) hasPosition(home session.ShardID) bool {
+	return slices.Contains(r.keys, r.key(r.src.Topology().LedgerName(home)))
+}
+
+// outlivesForgetting reports whether the store has begun in this federation, and no ledger that it is in says that it has since been forgotten.
+func (r *round) outlivesForgetting(surveyed map[session.ShardID]admin.LedgerPage) bool {
+	homes := r.src.Topology().GroundShards
+	return r.began || slices.ContainsFunc(homes, r.hasPosition) &&
+		!slices.ContainsFunc(homes, func(home session.ShardID) bool { return r.hasPosition(home) && surveyed[home].Forgotten })
+}
+
+// look returns a ledger's bounds. It undoes a `billing forget` for a take-over, and at a home that the store's first round has missed.
 func (r *round) look(ctx context.Context, home session.ShardID) (admin.LedgerPage, error) {
 	at, err := bounds(ctx, r.src, home)
-	if err == nil && at.Forgotten && (r.fresh || r.TakeOver) {
-		err = r.src.ReviveConsumer(ctx, home)
+	switch {
+	case err != nil || !at.Forgotten:
+		return at, err
+	case r.TakeOver || r.alive && !r.hasPosition(home):
+		return at, r.src.ReviveConsumer(ctx, home)
+	case r.fresh && !r.began: // begin refuses it
+		return at, nil
 	}
-	return at, err
+	return at, errors.New("this consumer has been forgotten; to begin it again give --take-over")
 }
 
 func lists(at admin.LedgerPage, consumer string) bool {
@@ -170,7 +220,17 @@ func (r *round) begin(ctx context.Context, home session.ShardID, at admin.Ledger
 		return 0, fmt.Errorf("%s %s: either it was rolled back, or this consumer's records have so far gone somewhere else, which would never get those taken here; "+
 			"give --refill after a rollback, --consumer NAME to get a copy of each record, or --take-over to go on here instead", r.store, lacks)
 	}
-	return 0, r.checkGap(ctx, home, 0, at, "")
+	return r.goOn(ctx, home, 0, at, "")
+}
+
+// goOn returns the position of the next record for a store that has come to that one, and fails unless it may take that.
+func (r *round) goOn(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage, entry string) (uint64, error) {
+	if hole := at.Holes.Next(position); hole.From < position && !r.TakeOver {
+		return 0, fmt.Errorf("%s has its records %d to %d, which the home has lost, and it may bill their usage again under new ids; "+
+			"check those subscribers' bills, and give --take-over to go on", r.store, hole.From, position-1)
+	}
+	position = at.Holes.Past(position)
+	return position, r.checkGap(ctx, home, position, at, entry)
 }
 
 // checkGap fails if the store is behind the home's cursor, unless the home still has those records, and either they
@@ -197,6 +257,11 @@ func (r *round) checkGap(ctx context.Context, home session.ShardID, position uin
 	}
 	return fmt.Errorf("%s lacks its records %d to %d: they went somewhere else, or %s was rolled back; %s; to go on without them, %sgive --take-over",
 		r.store, position, at.Committed-1, r.store, remedy, entry)
+}
+
+// runEnd returns where a run of at most so many records from a position on ends.
+func runEnd(at admin.LedgerPage, from, most uint64) uint64 {
+	return min(at.End, from+most, at.Holes.Next(from).From)
 }
 
 // read calls each with exactly the records from one position up to another.

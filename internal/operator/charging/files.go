@@ -15,6 +15,7 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 const fileRecords = 1_000_000
@@ -75,22 +76,21 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if at.Committed, err = f.recover(ctx, src, home, at.Committed); err != nil {
+		if at.Committed, err = f.recover(ctx, src, home, at); err != nil {
 			return 0, err
 		}
 		from, err := f.resume(ctx, r, home, at)
-		end := at.End
-		if err == nil && !at.Known { // from now on, the ledger keeps its records for this consumer
+		if err == nil && (!at.Known || from > at.Committed) { // from now on, the ledger keeps its records for this consumer
 			err = src.CommitLedger(ctx, home, from)
 		}
-		for err == nil && from < end {
-			to := min(end, from+fileRecords)
+		for err == nil && from < at.End {
+			to := runEnd(at, from, fileRecords)
 			name := fmt.Sprintf("%s_%012d-%012d.%s", src.Topology().LedgerName(home), from, to-1, f.format)
 			if err := f.write(ctx, r, home, name, from, to); err != nil {
 				return written, err
 			}
 			written += to - from
-			from, err = to, f.publish(ctx, src, home, name, to)
+			from, err = at.Holes.Past(to), f.publish(ctx, src, home, name, to)
 		}
 		return written, err
 	})
@@ -153,7 +153,8 @@ func (f *Files) leftovers() (found []leftover, err error) {
 }
 
 // recover finishes what an earlier run left undone in a ledger, and returns where that leaves the cursor.
-func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, cursor uint64) (uint64, error) {
+func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, at admin.LedgerPage) (uint64, error) {
+	cursor := at.Committed
 	found, err := f.leftovers()
 	if err != nil {
 		return 0, err
@@ -161,6 +162,10 @@ func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, c
 	for _, l := range found {
 		if l.ledger != src.Topology().LedgerName(home) {
 			continue
+		}
+		if l.state == ready && at.Known && at.Committed > l.to && !f.Refill && !f.TakeOver {
+			return 0, fmt.Errorf("%s was left hidden, and the consumer has since gone on somewhere else; if that place took up before record %d it has these records, so delete the file; "+
+				"if not, or after a rollback, give --refill or --take-over to finish it", f.hidden(l.name, ready), l.to)
 		}
 		if l.state != part {
 			cursor, err = max(cursor, l.to), f.pass(ctx, src, home, l.to)

@@ -78,8 +78,17 @@ func (f *Files) resume(ctx context.Context, r *round, home session.ShardID, at a
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("%s is damaged: %w", path, err)
-	case position > at.Committed && (at.Known || position > at.End): // a consumer that is not known has no cursor to be back
+	case position > at.Committed && (at.Known || position > at.End) && !lostCursor(at, position): // a consumer that is not known has no cursor to be back
 		return 0, fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, at.Committed)
 	}
-	return position, r.checkGap(ctx, home, position, at, path)
+	next, err := r.goOn(ctx, home, position, at, path)
+	if err != nil || next == position {
+		return next, err
+	}
+	return next, writePosition(path, next)
+}
+
+// lostCursor reports whether a loss that the home has accepted explains why its cursor is behind a position.
+func lostCursor(at admin.LedgerPage, position uint64) bool {
+	return slices.ContainsFunc(at.Holes, func(h admin.Hole) bool { return at.Committed < h.To && position <= h.To })
 }

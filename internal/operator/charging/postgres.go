@@ -196,12 +196,12 @@ func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, a
 	err = tx.QueryRow(ctx, `insert into charging_cursors values ($1, $2)
 		on conflict (ledger) do update set position = charging_cursors.position returning position`, key, position).Scan(&position)
 	if err == nil {
-		err = r.checkGap(ctx, home, position, at, fmt.Sprintf("the row %q from charging_cursors", key))
+		position, err = r.goOn(ctx, home, position, at, fmt.Sprintf("the row %q from charging_cursors", key))
 	}
 	if err != nil || !at.Known { // first the ledger must keep its records for this consumer
 		return position, 0, err
 	}
-	err = r.read(ctx, home, position, min(at.End, position+4*pageRecords), func(records []Record) error {
+	err = r.read(ctx, home, position, runEnd(at, position, 4*pageRecords), func(records []Record) error {
 		// COPY's own count leaves out the rows that a trigger has filed in another table.
 		added += uint64(len(records))
 		_, err := tx.CopyFrom(ctx, pgx.Identifier{"charging_records"}, sqlColumns(),

@@ -32,6 +32,7 @@ type LedgerPage struct {
 	Known     bool // the consumer has committed a cursor
 	Forgotten bool // its cursors are refused
 	Cursors   []Cursor
+	Holes     Holes // Records lie between two
 }
 
 // Cursor is the first position that a consumer has not stored.

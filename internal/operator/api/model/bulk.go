@@ -203,4 +203,5 @@ func (p *LedgerPage) Code(c *wire.Codec) {
 	c.Bool(&p.Known)
 	c.Bool(&p.Forgotten)
 	batch(c, &p.Cursors, (*admin.Cursor).Code)
+	p.Holes.Code(c)
 }

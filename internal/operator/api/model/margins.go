@@ -9,19 +9,11 @@ import (
 	"baton/internal/protocol/aka"
 )
 
-// The most that one subscriber is taken to use in a second, on average over
-// the time that a restore has lost. A phone uses about one epoch in 400 s.
-const (
-	sqnPerSecond      = 100 * 32 // 100 authentications
-	epochsPerSecond   = 20
-	versionsPerSecond = 20
-)
-
 // MaxGivenSQN is the highest SQN that a subscriber may be given: a challenge needs a higher one.
 const MaxGivenSQN = aka.MaxSQN - 1
 
 // MaxLostSeconds is the longest time whose margins leave half of every number's range.
-const MaxLostSeconds = math.MaxUint32 / 2 / max(epochsPerSecond, versionsPerSecond)
+const MaxLostSeconds = math.MaxUint32 / 2 / max(admin.EpochsPerSecond, admin.VersionsPerSecond)
 
 // Margins bounds what one subscriber can have used in some time.
 type Margins struct {
@@ -33,7 +25,7 @@ type Margins struct {
 // MarginsFor returns the margins for that many seconds.
 func MarginsFor(seconds uint64) Margins {
 	seconds = min(seconds, MaxLostSeconds)
-	return Margins{seconds * sqnPerSecond, session.Epoch(seconds * epochsPerSecond), session.Version(seconds * versionsPerSecond)}
+	return Margins{seconds * admin.SQNsPerSecond, session.Epoch(seconds * admin.EpochsPerSecond), session.Version(seconds * admin.VersionsPerSecond)}
 }
 
 // Lift protects a subscriber that was provisioned after the backup, and is now being provisioned again.

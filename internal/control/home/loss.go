@@ -1,0 +1,60 @@
+package home
+
+import (
+	"math"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/control/billing"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+)
+
+// A home that accepts a loss no longer knows which numbers the lost entries gave out. Gateways, phones, SIMs and billing
+// still have them. So before anything else it skips all that it can have used since the last entry that it has.
+
+const (
+	// lossSlack is added to the lost time, for wall clocks that disagree. It is less than a restore's, whose margins must lie above these.
+	lossSlack = 30 * time.Minute
+	// longestLoss keeps a wall clock that is far ahead from using up the numbers.
+	longestLoss = 30 * 24 * time.Hour
+)
+
+// SkipAhead is a leader's first command, if its shard has accepted more losses than the log has made good.
+type SkipAhead struct{ Losses uint64 }
+
+// Code implements wire.Coder.
+func (m *SkipAhead) Code(c *wire.Codec) { wire.Int(c, &m.Losses) }
+
+// Losses returns how many the log has made good.
+func (s *State) Losses() uint64 { return s.desk.losses }
+
+// Logged notes the time of an entry that has been applied.
+func (s *State) Logged(unixMs int64) {
+	if !s.old {
+		s.desk.loggedUnixMs = unixMs
+	}
+}
+
+// SkipAhead applies the command.
+func (s *State) SkipAhead(m *SkipAhead, ledger *billing.Ledger, unixMs int64) {
+	if m.Losses <= s.desk.losses {
+		return
+	}
+	s.desk.losses = m.Losses
+	lostMs := min(max(unixMs-s.desk.loggedUnixMs, 0), longestLoss.Milliseconds()) + lossSlack.Milliseconds()
+	seconds := uint64(lostMs / 1000)
+	s.serial += seconds * admin.SessionsPerSecond
+	for row := range Row(s.subscribers.rows) {
+		sub := s.subscribers.at(row)
+		sub.sqn = raised(sub.sqn, seconds*admin.SQNsPerSecond, aka.MaxSQN)
+		sub.epoch = raised(sub.epoch, session.Epoch(seconds*admin.EpochsPerSecond), math.MaxUint32)
+		sub.version = raised(sub.version, session.Version(seconds*admin.VersionsPerSecond), math.MaxUint32)
+	}
+	end := s.desk.holes.Position(ledger.Read(0, 0).End)
+	s.desk.holes = append(s.desk.holes, admin.Hole{From: end, To: end + seconds*admin.RecordsPerSecond})
+}
+
+// raised adds a margin, but leaves a number at least half of the room that it had.
+func raised[N ~uint32 | ~uint64](n, margin, most N) N { return n + min(margin, (most-min(n, most))/2) }

@@ -1,0 +1,14 @@
+package admin
+
+// The most that is taken to be used up in a second, on average over a time whose log has been lost.
+// A restore, and a home that accepts a loss, skip that many numbers.
+const (
+	// By one subscriber. A phone uses about one epoch in 400 s.
+	SQNsPerSecond     = 100 * 32 // 100 authentications
+	EpochsPerSecond   = 20
+	VersionsPerSecond = 20
+
+	// By one home shard.
+	SessionsPerSecond = 4000
+	RecordsPerSecond  = 100_000
+)
