@@ -12,4 +12,4 @@
 
 **Cost.** A heartbeat may wait sixteen times as long for a step. The pause still grows with the length of a turn.
 
-**Test.** None fails without it. `TestASnapshotOfManySubscribersIsTakenInSteps` still bounds a step.
+**Test.** `TestABarWaitsForFewTurnsBehindASnapshot` counts the turns for which a bar waits, and fails with steps of 512 KiB. `TestASnapshotOfManySubscribersIsTakenInSteps` bounds a step from above.
