@@ -31,4 +31,10 @@ record in the end, on some word of the store. A store that is then put back to b
 
 The gap is never silent. A second consumer, such as an `export` beside the `load`, keeps a copy for any length of time.
 
+**A third look.** One part was a fault, and is fixed. A store that had lost more than the home keeps could not get even the 262,144 that it does keep: `--refill` refused, and `--take-over`
+went on from the cursor. The two flags together now take all that is kept, and say which records are gone (`TestAStoreThatLosesTooManyRecordsIsToldSoAndGetsAllThatAreKept`).
+
+What remains is a limit that every system with finite room has. The store has confirmed those records as durable, and has then lost them. The number could be raised, at about 50 bytes a record in
+every snapshot, but no number closes it. It is stated in the manual, the refusal names the records, and nothing moves until the operator has decided.
+
 **Test.** `TestAStoreThatLosesManyRecordsCanBeRefilled`, marked as a known bug.

@@ -63,7 +63,6 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
 	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that a rollback has lost here, if the homes still keep them")
-	cmd.MarkFlagsMutuallyExclusive("take-over", "refill")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 		if err := refuseEmpty(cmd, "consumer"); err != nil {
 			return err

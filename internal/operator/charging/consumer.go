@@ -34,7 +34,7 @@ type Consumer struct {
 	// TakeOver lets a store with no position in a ledger go on from where the consumer has come elsewhere,
 	// and one that has records which the home has lost go on after the hole.
 	TakeOver bool
-	// Refill has a store that is behind its cursor take those records again, if the home still keeps them.
+	// Refill has a store that is behind its cursor take those records again, if the home still keeps them. With TakeOver it takes what is left of them.
 	Refill bool
 	// Note is told of what is no error, but may be a surprise.
 	Note func(string)
@@ -210,7 +210,7 @@ func (r *round) takeUp(ledger string, position uint64) uint64 {
 func (r *round) begin(ctx context.Context, home session.ShardID, at admin.LedgerPage) (uint64, error) {
 	elsewhere := r.listed[r.name()] || lists(at, r.name())
 	switch {
-	case r.TakeOver || r.fresh && !elsewhere:
+	case r.TakeOver && !r.Refill || r.fresh && !elsewhere:
 		return r.takeUp(r.src.Topology().LedgerName(home), at.Committed), nil
 	case r.fresh && !r.Refill:
 		lacks := "has no position in it"
@@ -229,7 +229,16 @@ func (r *round) goOn(ctx context.Context, home session.ShardID, position uint64,
 		return 0, fmt.Errorf("%s has its records %d to %d, which the home has lost, and it may bill their usage again under new ids; "+
 			"check those subscribers' bills, and give --take-over to go on", r.store, hole.From, position-1)
 	}
-	position = at.Holes.Past(position)
+	if position = at.Holes.Past(position); r.Refill && r.TakeOver && position < at.Committed {
+		kept, err := r.src.RereadLedger(ctx, home, position, 1)
+		if err != nil {
+			return 0, err
+		}
+		if kept.First > position {
+			r.Note(fmt.Sprintf("%s goes on without the records %d to %d of %s.", r.store, position, kept.First-1, r.src.Topology().LedgerName(home)))
+			position = kept.First
+		}
+	}
 	return position, r.checkGap(ctx, home, position, at, entry)
 }
 
@@ -253,7 +262,7 @@ func (r *round) checkGap(ctx context.Context, home session.ShardID, position uin
 		return errors.Join(fmt.Errorf("%s lacks its records %d to %d, which the home dropped while it did not know of this consumer; to go on without them, %sgive --take-over",
 			r.store, position, kept.First-1, entry), r.src.ReserveLedger(ctx, home, r.name())) // so that it drops no more
 	case kept.First != position:
-		remedy = fmt.Sprintf("the home keeps only those from %d on", kept.First)
+		remedy = fmt.Sprintf("the home keeps only those from %d on, which --refill with --take-over takes again", kept.First)
 	}
 	return fmt.Errorf("%s lacks its records %d to %d: they went somewhere else, or %s was rolled back; %s; to go on without them, %sgive --take-over",
 		r.store, position, at.Committed-1, r.store, remedy, entry)

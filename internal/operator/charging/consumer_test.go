@@ -243,3 +243,22 @@ func TestEveryConsumerGetsEachRecordSinceItsFirstRound(t *testing.T) {
 		}
 	}
 }
+
+// Bug 215. A home cannot keep every record, but none that it keeps is lost with the others.
+func TestAStoreThatLosesTooManyRecordsIsToldSoAndGetsAllThatAreKept(t *testing.T) {
+	const alwaysKept = 262_144
+	h, dir := newHomes(t), t.TempDir()
+	all := view{h, "own", 0, 0}
+	all.delivers(0, dir, Consumer{})
+	h.bill(h.one, overKept)
+	h.pass(h.one) // as the store did, before it was rolled back to its first round
+	oldest := h.ledgers[h.one].Reread(0, 0).First
+	if overKept-oldest < alwaysKept {
+		t.Errorf("the home keeps %d records", overKept-oldest)
+	}
+	if got, err := all.export(dir, Consumer{Refill: true}); got != 0 || err == nil || !strings.Contains(err.Error(), fmt.Sprint("keeps only those from ", oldest)) {
+		t.Fatalf("it got %d records, and %v", got, err)
+	}
+	all.delivers(overKept-oldest, dir, Consumer{Refill: true, TakeOver: true})
+	all.delivers(0, dir, Consumer{})
+}
