@@ -83,7 +83,7 @@ func (b *Beam) awaitLull(p *phone) {
 func (b *Beam) stepTicket(p *phone) {
 	switch {
 	case p.ticket == nil:
-	case b.now >= p.ticket.useBy:
+	case b.now >= p.ticket.useBy, p.outOfCredit(): // with no credit, no next frame comes
 		b.useTicket(p)
 	default:
 		b.wake(p, p.ticket.useBy)
