@@ -26,7 +26,7 @@ groups:
         annotations:
           summary: "No node of {{ $labels.shard }} answers. Bring a majority of its nodes back."
       - alert: BatonDown
-        expr: absent(up{job="baton"} == 1)
+        expr: absent(baton_leader)
         for: 15s
         labels: {severity: critical}
         annotations:

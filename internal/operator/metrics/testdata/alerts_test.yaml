@@ -62,7 +62,7 @@ tests:
   - name: one old dropped call, and then a clean storm
     interval: 17s # out of step with the rules, as scrapes are, so that Prometheus extrapolates
     input_series:
-      - {series: 'up{job="baton"}', values: 1x40}
+      - {series: 'baton_leader{core="p", shard="p.0"}', values: 1x40}
       - {series: 'baton_voice_gap_seconds_bucket{core="p", le="0.3"}', values: 0x30 25000x9}
       - {series: 'baton_voice_gap_seconds_count{core="p"}', values: 1x30 25001x9}
       - {series: 'baton_calls_dropped_total{core="p"}', values: 1x40}
@@ -74,6 +74,7 @@ tests:
     input_series:
       - {series: 'up{job="baton", instance="g"}', values: 1x10 0x10}
       - {series: 'up{job="baton", instance="p"}', values: 1x5 0x15}
+      - {series: 'up{job="baton", instance="a gateway, which lives on"}', values: 1x20}
       - {series: 'baton_leader{core="g", shard="g.0"}', values: 1x10 stale}
       - {series: 'baton_leader{core="p", shard="p.0"}', values: 1x5 stale}
       - {series: 'baton_expected_shard{core="g", shard="g.0", expected="g.0"}', values: 1x10 stale}

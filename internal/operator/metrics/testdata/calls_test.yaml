@@ -5,7 +5,7 @@ tests:
   - name: one gateway's calls fall silent for a minute, while another's are only hung up
     interval: 15s
     input_series:
-      - {series: 'up{job="baton"}', values: 1x40}
+      - {series: 'baton_leader{core="g", shard="g.0"}', values: 1x40}
       - {series: 'baton_gateway_calls_talking{gateway="ill"}', values: 100x7 0x3 100x28}
       - {series: 'baton_gateway_calls_silent{gateway="ill"}', values: 0x7 100x3 0x28}
       - {series: 'baton_gateway_call_drops_total{gateway="ill"}', values: 0x11 100x28}
@@ -30,7 +30,7 @@ tests:
   - name: a plane sees no station for hours
     interval: 1m
     input_series:
-      - {series: 'up{job="baton"}', values: 1x140}
+      - {series: 'baton_leader{core="g", shard="g.0"}', values: 1x140}
       - {series: 'baton_link_detoured{core="p", peer="g"}', values: 1x140}
       - {series: 'baton_link_detour_foreseen{core="p", peer="g"}', values: 1x140}
     promql_expr_test:
