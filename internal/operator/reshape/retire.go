@@ -9,6 +9,8 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 )
 
 // lastReadings is how long a plane must stay empty before it is removed. A replica may carry packets
@@ -55,7 +57,7 @@ func drain(ctx context.Context, c *client.Client, cores []federation.Core, patie
 	busyAt := time.Now()
 	return await(ctx, patience+quiet, say, func() error {
 		for _, core := range cores {
-			if err := checkEmpty(ctx, c, core.Name); err != nil {
+			if err := checkEmpty(ctx, c, &core); err != nil {
 				busyAt = time.Now()
 				return fmt.Errorf("%s is still draining: %w", core.Name, err)
 			}
@@ -68,24 +70,33 @@ func drain(ctx context.Context, c *client.Client, cores []federation.Core, patie
 }
 
 // checkEmpty says what a core still holds.
-func checkEmpty(ctx context.Context, c *client.Client, core string) error {
+func checkEmpty(ctx context.Context, c *client.Client, core *federation.Core) error {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return err
 	}
+	leaders, err := leadersOf(core, status)
+	if err != nil {
+		return err
+	}
 	var sessions, records int
-	for _, shard := range status.Shards {
-		if shard.Core != core {
-			continue
-		}
-		if shard.Leader == nil {
-			return fmt.Errorf("%s does not answer", shard.Name)
-		}
-		sessions += shard.Leader.Serving + shard.Leader.Released
-		records += shard.Leader.OutboxRecords
+	for _, leader := range leaders {
+		sessions += leader.Serving + leader.Released
+		records += leader.OutboxRecords
 	}
 	if sessions+records > 0 {
 		return fmt.Errorf("%d sessions and %d usage records are left", sessions, records)
 	}
 	return nil
+}
+
+// leadersOf fails unless each shard that the file gives a core has answered. A node with an earlier file may list none of them.
+func leadersOf(core *federation.Core, status model.Status) ([]*admin.NodeStatus, error) {
+	all, own := status.Leaders(), make([]*admin.NodeStatus, len(core.Shards))
+	for i := range own {
+		if own[i] = all[core.ID.Shard(i)]; own[i] == nil {
+			return nil, fmt.Errorf("%s.%d does not answer", core.Name, i)
+		}
+	}
+	return own, nil
 }

@@ -56,8 +56,11 @@ func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
 		}
 	}
 	for _, c := range p.wish.Cores {
-		silent := func(s model.ShardStatus) bool { return s.Core == c.Name && s.Leader == nil }
-		if retiring(c) && !slices.Contains(r.Abandoned, c.Name) && slices.ContainsFunc(status.Shards, silent) {
+		inForce := p.from.CoreNamed(c.Name)
+		if inForce == nil || !retiring(c) || slices.Contains(r.Abandoned, c.Name) {
+			continue
+		}
+		if _, err := leadersOf(inForce, status); err != nil {
 			return fmt.Errorf("%[1]s does not answer, and may hold usage that has not reached its homes. Start it, or give that up with --abandon %[1]s", c.Name)
 		}
 	}
