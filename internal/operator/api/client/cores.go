@@ -115,8 +115,38 @@ func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, 
 }
 
 // Status returns the status of every shard's leader, as one ground node gathers it.
-func (c *Client) Status(ctx context.Context) (status model.Status, err error) {
-	err = c.do(ctx, request{method: http.MethodGet, path: "/v1/status", answer: &status})
+// One that hears too few is likely cut off itself. Every ground core is then asked, and the one that hears most is believed.
+func (c *Client) Status(ctx context.Context) (model.Status, error) {
+	first, err := c.statusNear(ctx, 0)
+	if err != nil || 2*len(first.Leaders()) >= len(first.Shards) {
+		return first, err
+	}
+	views := []model.Status{first}
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	for _, shard := range c.Topology().GroundShards {
+		if shard.Index() > 0 || first.Leaders()[shard] != nil {
+			continue // a core that the first one hears is on its side
+		}
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, secondOpinionLimit)
+			defer cancel()
+			if view, err := c.statusNear(ctx, shard); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				views = append(views, view)
+			}
+		})
+	}
+	asking.Wait()
+	return slices.MaxFunc(views, func(a, b model.Status) int { return len(a.Leaders()) - len(b.Leaders()) }), nil
+}
+
+// secondOpinionLimit covers a node's wait for the shards that are silent, and the probes of two nodes that are.
+const secondOpinionLimit = 4 * time.Second
+
+func (c *Client) statusNear(ctx context.Context, near session.ShardID) (status model.Status, err error) {
+	err = c.do(ctx, request{method: http.MethodGet, path: "/v1/status", near: near, answer: &status})
 	return status, err
 }
 
