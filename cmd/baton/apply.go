@@ -115,7 +115,7 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 	}
 	untold := r.Untold()
 	for _, id := range untold {
-		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be given the file or asked about it. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
+		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be asked whether it has the file. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
 	}
 	if plan.ShutsOut {
 		time.Sleep(mesh.MemberKeyGrace)

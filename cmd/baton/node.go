@@ -85,9 +85,10 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.Offer})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.OfferSigned})
 	})
 	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
+	go n.SwapFiles(ctx)
 	if noMemory != nil && !f.firstStart {
 		g.Go(func() error { return n.InheritFile(ctx) })
 	}

@@ -48,9 +48,9 @@ type offer struct {
 	taken    chan error
 }
 
-// Offer has the node adopt a later revision of the federation file, and returns once its disk has it.
+// offer has the node adopt a later revision of the federation file, and returns once its disk has it.
 // The caller vouches for its source. FollowFile must be running.
-func (n *Node) Offer(ctx context.Context, t *federation.Topology) error {
+func (n *Node) offer(ctx context.Context, t *federation.Topology) error {
 	t, _ = t.Resolve(ctx, net.DefaultResolver, n.Topology()) // FollowFile warns of names that fail
 	o := offer{t, make(chan error, 1)}
 	select {

@@ -23,7 +23,7 @@ func (n *Node) InheritFile(ctx context.Context) error {
 		t, err = federation.Parse(federation.FileName, file.YAML)
 	}
 	if err == nil {
-		err = n.Offer(ctx, t)
+		err = n.offer(ctx, t)
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, federation.ErrBehind) {
 		return fmt.Errorf("its disk is empty, and it could not take its shard's federation file: %w", err)

@@ -53,6 +53,8 @@ type Node struct {
 	warnings warnings
 	offers   chan offer
 
+	revisions *revisions
+
 	loops       sync.WaitGroup
 	controlWake chan struct{}
 	stopping    atomic.Bool
@@ -73,6 +75,7 @@ func Start(o Options) (*Node, error) {
 	}
 	n := &Node{socket: o.Socket, disk: disk, serial: o.Credentials.Serial, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
+	n.revisions = newRevisions(&o)
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
@@ -81,7 +84,7 @@ func Start(o Options) (*Node, error) {
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
-		DescribeHost: n.describe,
+		DescribeHost: n.describe, SwapFile: n.revisions.swap,
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())

@@ -16,3 +16,10 @@ func (s *Shard) laterFile(r admin.GetFile) any {
 	}
 	return admin.File{YAML: text}
 }
+
+func (s *Shard) swapFile(r admin.SwapFile) admin.SignedFile {
+	if s.cfg.SwapFile == nil {
+		return admin.SignedFile{}
+	}
+	return s.cfg.SwapFile(r)
+}

@@ -111,7 +111,7 @@ var (
 func needsOpenHome(request any) bool {
 	switch request.(type) {
 	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
-		admin.GetStatus, admin.GetFile, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.Drain:
+		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.Drain:
 		return false
 	}
 	return true
@@ -251,6 +251,8 @@ func (s *Shard) read(request any) any {
 		return s.lead.status()
 	case admin.GetFile:
 		return s.laterFile(r)
+	case admin.SwapFile:
+		return s.swapFile(r)
 	case admin.ListMoves:
 		return m.serving.Moves(&r)
 	case admin.Inspect:

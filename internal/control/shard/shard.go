@@ -65,6 +65,8 @@ type Config struct {
 	Answered func(id uint64, answer []byte)
 	// DescribeEdge adds the figures of the packet path and the mesh to a status.
 	DescribeEdge func(*admin.NodeStatus)
+	// SwapFile, unless it is nil, answers for the process, which keeps the signed federation file.
+	SwapFile func(admin.SwapFile) admin.SignedFile
 }
 
 const (

@@ -60,6 +60,8 @@ type Config struct {
 	Answered func(id uint64, answer []byte)
 	// DescribeHost, unless it is nil, adds to each status what the process knows of its files and machine.
 	DescribeHost func(*admin.NodeStatus)
+	// SwapFile is shard.Config's.
+	SwapFile func(admin.SwapFile) admin.SignedFile
 }
 
 // Driver is one life of a node. Any goroutine may call its own methods.
@@ -81,7 +83,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 		Self: cfg.Credentials.Node, Topology: cfg.Topology, HomeKey: cfg.Credentials.HomeKey, BackupKey: cfg.Credentials.BackupKey,
 		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
 		ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
-		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered,
+		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, SwapFile: cfg.SwapFile,
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)
 			if cfg.DescribeHost != nil {

@@ -23,11 +23,10 @@ func (s *server) fileRoutes(cfg Config) {
 		})
 	route(s, monitors, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
-			t, err := signedTopology(cfg, in.Body)
-			if err != nil {
+			if _, err := signedTopology(cfg, in.Body); err != nil {
 				return nil, err
 			}
-			if err := cfg.Offer(ctx, t); err != nil {
+			if err := cfg.Offer(ctx, in.Body.YAML, in.Body.Signature); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil

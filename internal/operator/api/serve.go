@@ -32,7 +32,7 @@ type Node interface {
 // Config is what Serve needs.
 type Config struct {
 	// Offer gives the node a federation file that the authority has signed.
-	Offer func(context.Context, *federation.Topology) error
+	Offer func(ctx context.Context, text string, signature []byte) error
 
 	Dir         string // the federation's directory
 	DataDir     string // the node's; the audit log goes in its folder "audit"

@@ -5,6 +5,8 @@ import "encoding/gob"
 func init() {
 	gob.Register(GetFile{})
 	gob.Register(File{})
+	gob.Register(SwapFile{})
+	gob.Register(SignedFile{})
 }
 
 // GetFile asks a shard for the federation file that its leader goes by, if that has a later revision.
@@ -14,3 +16,15 @@ type GetFile struct{ After uint64 }
 type File struct{ YAML []byte }
 
 func (GetFile) answer() (a File) { return a }
+
+// SignedFile is a revision of the federation file, with the authority's signature. Only the number is sent to a node that needs no more.
+type SignedFile struct {
+	Revision  uint64 `json:"revision"`
+	YAML      []byte `json:"yaml"`
+	Signature []byte `json:"signature"`
+}
+
+// SwapFile tells a shard's leader of the latest signed file that a node has. The answer is the leader's.
+type SwapFile SignedFile
+
+func (SwapFile) answer() (a SignedFile) { return a }

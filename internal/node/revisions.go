@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"baton/internal/base/durable"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// A node that is down or cut off misses a revision of the federation file, and could then lead its shard without knowing of a plane.
+// So nodes keep the latest revision with the authority's signature, and pass it on: each swaps with its shard's leader, and a ground
+// shard's leader with every other shard. Thanks to the signature, a stolen node can withhold a revision, but make none up.
+
+// signedFile is in a node's data directory.
+const signedFile = "federation.signed"
+
+// revisions holds the latest file that a node has taken with its signature.
+type revisions struct {
+	verify func(text string, signature []byte) error
+	path   string
+	handed chan admin.SignedFile // by a peer, and not yet checked
+
+	taking sync.Mutex // orders the writes to path
+	mu     sync.Mutex
+	latest admin.SignedFile
+}
+
+func newRevisions(o *Options) *revisions {
+	return &revisions{verify: o.Credentials.VerifyFile, path: filepath.Join(o.DataDir, signedFile), handed: make(chan admin.SignedFile, 1)}
+}
+
+func (r *revisions) get() admin.SignedFile {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest
+}
+
+func (r *revisions) keep(file admin.SignedFile) error {
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	if file.Revision <= r.get().Revision {
+		return nil
+	}
+	r.mu.Lock()
+	r.latest = file
+	r.mu.Unlock()
+	text, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(r.path, text, 0o644)
+}
+
+// swap answers a peer, on the control loop.
+func (r *revisions) swap(theirs admin.SwapFile) admin.SignedFile {
+	own := r.get()
+	if theirs.Revision > own.Revision && len(theirs.YAML) > 0 {
+		select {
+		case r.handed <- admin.SignedFile(theirs):
+		default: // the peer tries again
+		}
+	}
+	if own.Revision > theirs.Revision {
+		return own
+	}
+	return admin.SignedFile{Revision: own.Revision}
+}
+
+// OfferSigned has the node adopt a file that the authority has signed, and pass it on. It returns once its disk has it. FollowFile must be running.
+func (n *Node) OfferSigned(ctx context.Context, text string, signature []byte) error {
+	if err := n.revisions.verify(text, signature); err != nil {
+		return err
+	}
+	t, err := federation.Parse(federation.FileName, []byte(text))
+	if err != nil {
+		return err
+	}
+	err = n.offer(ctx, t)
+	if err != nil && !errors.Is(err, federation.ErrBehind) {
+		return err
+	}
+	return errors.Join(err, n.revisions.keep(admin.SignedFile{Revision: t.Revision, YAML: []byte(text), Signature: signature}))
+}
+
+func (n *Node) takeSigned(ctx context.Context, file admin.SignedFile) {
+	err := n.OfferSigned(ctx, string(file.YAML), file.Signature)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, federation.ErrBehind) {
+		n.warnings.log.Warn("it cannot take a later federation file", "revision", file.Revision, "error", err)
+	}
+}
+
+// SwapFiles takes and passes on signed revisions of the federation file until ctx ends. FollowFile must be running.
+func (n *Node) SwapFiles(ctx context.Context) {
+	var kept admin.SignedFile
+	text, err := os.ReadFile(n.revisions.path)
+	if err == nil {
+		err = json.Unmarshal(text, &kept)
+	}
+	if err == nil {
+		n.takeSigned(ctx, kept)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		n.warnings.log.Warn("it will ask its peers for the signed federation file", "error", err)
+	}
+	tick := time.NewTicker(federation.RereadEvery)
+	defer tick.Stop()
+	has := map[session.ShardID]uint64{} // what other shards' leaders last said
+	for n.swapRound(ctx, has); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case file := <-n.revisions.handed:
+			n.takeSigned(ctx, file)
+		case <-tick.C:
+			n.swapRound(ctx, has)
+		}
+	}
+}
+
+// swapRound swaps with the node's own shard, or as a ground shard's leader with each that is not known to have its revision.
+func (n *Node) swapRound(ctx context.Context, has map[session.ShardID]uint64) {
+	status, t, own := n.Status(), n.Topology(), n.revisions.get()
+	var shards []session.ShardID
+	for _, id := range t.Nodes() {
+		sibling, leads := id.Shard() == status.Node.Shard(), status.Leader == status.Node.Replica()
+		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Is(id.Core(), federation.Gateway) && has[id.Shard()] < own.Revision
+		if id.Replica() == 0 && (sibling && !leads || !sibling && tells) {
+			shards = append(shards, id.Shard())
+		}
+	}
+	revisions := make([]uint64, len(shards))
+	var swapping sync.WaitGroup
+	for i, shard := range shards {
+		swapping.Go(func() { revisions[i] = n.swapWith(ctx, shard, own) })
+	}
+	swapping.Wait()
+	for i, shard := range shards {
+		has[shard] = revisions[i]
+	}
+}
+
+// swapWith returns the revision that a shard's leader had, or zero if it did not answer.
+func (n *Node) swapWith(ctx context.Context, shard session.ShardID, own admin.SignedFile) uint64 {
+	asking, cancel := context.WithTimeout(ctx, federation.RereadEvery)
+	defer cancel()
+	theirs, err := admin.Do(asking, n, shard, admin.SwapFile{Revision: own.Revision})
+	switch {
+	case err != nil:
+	case theirs.Revision > own.Revision:
+		n.takeSigned(ctx, theirs)
+	case theirs.Revision < own.Revision:
+		_, _ = admin.Do(asking, n, shard, admin.SwapFile(own)) // the next round shows whether it has taken it
+	}
+	return theirs.Revision
+}
