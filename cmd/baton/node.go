@@ -28,9 +28,12 @@ func init() { commands = append(commands, nodeCommand) }
 
 const acceptLossUsage = "fill an empty disk though most of its shard's are empty, and lose what only those had held"
 
+const takeEditUsage = "take an edit of the federation file that running nodes would refuse; only if every node was stopped for it"
+
 type nodeFlags struct {
 	dir, name, data, rigFile string
 	firstStart, acceptLoss   bool
+	takeEdit                 bool
 }
 
 func nodeCommand() *cobra.Command {
@@ -41,6 +44,7 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.data, "data", "", "its disk (default DIR/data/NODE)")
 	cmd.Flags().BoolVar(&f.firstStart, "first-start", false, "allow an empty disk to found the shard; only for a shard's very first start")
 	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, acceptLossUsage)
+	cmd.Flags().BoolVar(&f.takeEdit, "take-edit", false, takeEditUsage)
 	cmd.Flags().StringVar(&f.rigFile, "lab", "", "the lab's rig file")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	cobra.CheckErr(cmd.Flags().MarkHidden("lab"))
@@ -103,7 +107,7 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 		DataDir: f.data, FirstStart: f.firstStart, AcceptLoss: f.acceptLoss, FS: vfs.Default, WallClock: time.Now,
 		Log: slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", f.name),
 	}
-	o.Topology, err = node.StartingTopology(filepath.Join(f.dir, federation.FileName), f.data)
+	o.Topology, err = node.StartingTopology(filepath.Join(f.dir, federation.FileName), f.data, f.takeEdit)
 	if err != nil {
 		return o, err
 	}

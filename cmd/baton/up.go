@@ -29,14 +29,19 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 			return err
 		}
 		defer c.Close()
-		if cmd.Name() != "down" { // every other command starts nodes
-			if err := checkFiles(cmd.Context(), *dir, c); err != nil {
-				return err
-			}
-		}
 		m, err := thisMachine(*dir, c, *patience)
 		if err != nil {
 			return err
+		}
+		if cmd.Name() != "down" { // every other command starts nodes
+			lastGood, err := lastGoodFile(cmd.Context(), *dir, c)
+			if takeEdit, _ := cmd.Flags().GetBool("take-edit"); err == nil && !takeEdit { // only `up` has the flag
+				err = deploy.CheckEdit(cmd.Context(), c.Topology(), lastGood, c)
+			}
+			if err != nil {
+				return err
+			}
+			m.TakeEdit = true // it has been judged here, with more to go by than a node has
 		}
 		nodes, err := m.Select(names)
 		if err != nil {
@@ -104,6 +109,7 @@ func upCommand() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&firstStart, "first-start", false, "for shards that span machines: this is their very first start, on every machine")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, acceptLossUsage)
+	cmd.Flags().Bool("take-edit", false, takeEditUsage)
 	return cmd
 }
 

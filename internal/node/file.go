@@ -7,23 +7,25 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/probe"
 	"baton/internal/protocol/admin"
 )
 
-// StartingTopology returns the federation file at path, unless that is unreadable or
-// changes the layout that the disk remembers. Then it returns what the disk
-// remembers, so that a bad file keeps no node from coming back.
-func StartingTopology(path, dataDir string) (*federation.Topology, error) {
+// StartingTopology returns the federation file at path, unless that is unreadable or is one that a running
+// node would refuse. Then it returns what the disk remembers, so that a bad file keeps no node from coming back.
+// takeEdit is the operator's word that no node goes by that any more, so an edit by hand can cut nobody off.
+func StartingTopology(path, dataDir string, takeEdit bool) (*federation.Topology, error) {
 	remembered, err := federation.Remembered(dataDir)
 	if err != nil {
 		return nil, fmt.Errorf("the disk's copy of the federation file is damaged; put another node's in its place: %w", err)
 	}
 	t, err := federation.Load(path)
-	if remembered != nil && (err != nil || t.Succeeds(remembered) != nil) {
+	if remembered != nil && (err != nil || t.Succeeds(remembered) != nil || !takeEdit && t.CheckHandEdit(remembered, probe.Running) != nil) {
 		return remembered, nil
 	}
 	return t, err
@@ -64,7 +66,8 @@ func (n *Node) offer(ctx context.Context, t *federation.Topology) error {
 // FollowFile adopts each new federation file until ctx ends. A bad one raises a warning and changes nothing.
 // It returns an error, and the node must stop, when a file has no place for this process.
 func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
-	f, watcher := follower{node: n, dataDir: dataDir, self: n.Status().Node}, federation.Watcher{Path: path, InForce: n.Topology()}
+	f := follower{node: n, dataDir: dataDir, self: n.Status().Node}
+	watcher := federation.Watcher{Path: path, InForce: n.Topology(), Running: f.runningElsewhere}
 	started := n.Topology().Node(f.self)
 	if started == nil { // a node that has stopped has no status
 		return nil
@@ -88,7 +91,7 @@ func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
 		case <-time.After(wait):
 		case o := <-n.offers:
 			o.taken <- f.take(o.topology)
-			watcher = federation.Watcher{Path: path, InForce: n.Topology()}
+			watcher = federation.Watcher{Path: path, InForce: n.Topology(), Running: f.runningElsewhere}
 		}
 	}
 	n.Warn(admin.FileNotSaved, heard.save())
@@ -131,8 +134,10 @@ func (f *follower) adopt(t *federation.Topology) error {
 	return f.node.SetTopology(t)
 }
 
-// downAfter is how long a peer must be silent to count as stopped, and not as stalled.
-const downAfter = 2 * time.Second
+// runningElsewhere probes nodes of other shards. Of its own, a node knows more: whether a successor has joined.
+func (f *follower) runningElsewhere(t *federation.Topology, nodes []session.NodeID) session.NodeID {
+	return probe.Running(t, slices.DeleteFunc(nodes, func(id session.NodeID) bool { return id.Shard() == f.self.Shard() }))
+}
 
 // checkMovedAreDown fails if an edit by hand would take a running node out of this node's shard, which may not be able to spare it.
 func (f *follower) checkMovedAreDown(t *federation.Topology) error {
@@ -152,7 +157,7 @@ func (f *follower) checkMovedAreDown(t *federation.Topology) error {
 			break
 		}
 	}
-	if moved != 0 && time.Since(f.heardAt) < downAfter {
+	if moved != 0 && time.Since(f.heardAt) < probe.DownAfter {
 		return fmt.Errorf("%s %w", t.NodeName(moved), federation.ErrStillRuns)
 	}
 	return nil

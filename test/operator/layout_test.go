@@ -172,7 +172,7 @@ func TestAnEditInPlaceTakesNoRunningNodeFromItsShard(t *testing.T) {
 	s.statusShows("plane-1.0.0 is down, and has been voted out")
 	moved := onPort(freePorts(t))
 	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[1].Address = moved.Address })
-	s.reports("plane-1.0.1 and 1 more: it keeps the last good federation file: plane-1.0.1 cannot move by hand while it runs")
+	s.reports("ground-1.0.0 and 4 more: it keeps the last good federation file: plane-1.0.1 cannot move by hand while it runs")
 	s.says(2, "cannot spare plane-1.0.1", "apply", "--no-start")
 	s.says(0, "Move plane-1.0.1", "apply", "--wait", "60s")
 	s.allIsWell()

@@ -25,6 +25,34 @@ func (t *Topology) Displaces(old *Topology, id session.NodeID) bool {
 	return was != nil && is != nil && (was.Reached() != is.Reached() || was.Incarnation != is.Incarnation)
 }
 
+// Prober returns one of the nodes that runs at its address in t, or zero.
+type Prober func(t *Topology, nodes []session.NodeID) session.NodeID
+
+// CheckHandEdit fails if t is an edit by hand that processes which run under old refuse.
+func (t *Topology) CheckHandEdit(old *Topology, running Prober) error {
+	if !t.EditedByHand(old) {
+		return nil
+	}
+	if err := t.checkHandEdit(old, old); err != nil {
+		return err
+	}
+	return t.checkMovedAreDown(old, running)
+}
+
+// checkMovedAreDown fails if t would have a process send to where a node is not, while that runs where it was.
+func (t *Topology) checkMovedAreDown(old *Topology, running Prober) error {
+	moved := slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool {
+		return old.Node(id) == nil || old.Node(id).Reached() == t.Node(id).Reached()
+	})
+	if len(moved) == 0 || running == nil {
+		return nil
+	}
+	if id := running(old, moved); id != 0 {
+		return fmt.Errorf("%s %w", t.NodeName(id), ErrStillRuns)
+	}
+	return nil
+}
+
 // checkHandEdit fails if processes that run under old must leave t to `baton apply`. Moves count from
 // unedited, since nothing shows that a node which an earlier edit moved is back.
 func (t *Topology) checkHandEdit(old, unedited *Topology) error {

@@ -23,6 +23,8 @@ type Watcher struct {
 	Path string
 	// InForce is what the process goes by. A name that fails keeps the address that it has there.
 	InForce *Topology
+	// Running, unless it is nil, is asked about the nodes that an edit by hand moves.
+	Running Prober
 	// Unresolved lists the names that failed when they were last looked up.
 	Unresolved error
 
@@ -67,6 +69,9 @@ func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	if w.InForce != nil && t.EditedByHand(w.InForce) {
 		unedited = cmp.Or(w.unedited, w.InForce)
 		if err := t.checkHandEdit(w.InForce, unedited); err != nil {
+			return err
+		}
+		if err := t.checkMovedAreDown(w.InForce, w.Running); err != nil {
 			return err
 		}
 	}

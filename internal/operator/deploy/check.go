@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"baton/internal/model/federation"
+	"baton/internal/network/probe"
 )
 
 // Witness asks a running node for the federation file that it goes by, as the API's client does.
@@ -52,4 +53,25 @@ func CheckLayout(ctx context.Context, dir string, t *federation.Topology, runnin
 		return nil, fmt.Errorf("%s is refused: %w; every node's data directory has the last good file", federation.FileName, err)
 	}
 	return old, nil
+}
+
+// CheckEdit fails if t is an edit by hand of lastGood, which CheckLayout has found, that a node which runs refuses.
+// With every node stopped, nothing else could carry out such an edit, and it cuts nobody off.
+func CheckEdit(ctx context.Context, t, lastGood *federation.Topology, running Witness) error {
+	if lastGood == nil {
+		return nil
+	}
+	refusal := t.CheckHandEdit(lastGood, probe.Running)
+	if refusal == nil {
+		return nil
+	}
+	if inForce, err := running.FileInForce(ctx); err == nil { // other machines may have started with it
+		refusal = t.CheckHandEdit(inForce, probe.Running)
+	} else if probe.Running(lastGood, lastGood.Nodes()) == 0 {
+		refusal = nil
+	}
+	if refusal != nil {
+		return fmt.Errorf("%s is refused while nodes run: %w", federation.FileName, refusal)
+	}
+	return ctx.Err()
 }

@@ -32,6 +32,7 @@ type Machine struct {
 	Prober     Prober
 	Patience   time.Duration // for one node to become ready
 	AcceptLoss bool          // Up passes it to the nodes that it starts
+	TakeEdit   bool          // and this
 }
 
 func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.Topology.NodeName(id)} }
@@ -132,6 +133,9 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 		}
 		if m.AcceptLoss {
 			flags = append(flags, "--accept-loss")
+		}
+		if m.TakeEdit {
+			flags = append(flags, "--take-edit")
 		}
 		if err := m.process(id).start(m.Executable, flags...); err != nil {
 			return started, err

@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/network/probe"
 	"baton/internal/model/session"
 )
 
@@ -90,7 +91,7 @@ func (l *loop) totals() traffic {
 
 // follow passes on each new federation file that succeeds t, until ctx ends, so that nodes are found where they have moved.
 func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, succeeds func(next, old *federation.Topology) error, story *log.Logger) {
-	watcher := federation.Watcher{Path: path, InForce: t}
+	watcher := federation.Watcher{Path: path, InForce: t, Running: probe.Running}
 	adopt := func(next *federation.Topology) error {
 		err := succeeds(next, t)
 		if err == nil {

@@ -1,0 +1,59 @@
+package operator
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"baton/internal/model/federation"
+)
+
+// goesBy waits until a node's file has that text, or lacks it.
+func (s *site) goesBy(name, text string, has bool) {
+	s.t.Helper()
+	id, err := s.topology().NodeNamed(name)
+	must(s.t, err)
+	api := s.client()
+	eventually(s.t, func() error {
+		file, err := api.NodeFile(s.t.Context(), id)
+		if err == nil && strings.Contains(file, text) != has {
+			return fmt.Errorf("whether %s has %q is not %v", name, text, has)
+		}
+		return err
+	})
+}
+
+// Bug 299.
+func TestNoStartAdoptsAnEditThatRunningNodesRefuse(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Retire = true })
+	const refusal = "cannot be taken from gateway.0.0 by hand"
+	s.says(2, refusal, "restart")
+	s.ok("down", "ground-1.0.2")
+	s.says(2, refusal, "up")
+	stop := s.supervise("ground-1.0.2")
+	s.goesBy("ground-1.0.2", "retire: true", false)
+	s.reports(refusal)
+
+	stop()
+	s.ok("down")
+	s.ok("up", "--wait", "40s") // with every node stopped, it cuts nobody off
+	s.goesBy("ground-1.0.2", "retire: true", true)
+}
+
+// Bug 299.
+func TestOtherShardsFollowAMoveByHandOnlyOnceTheNodeIsDown(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
+	moved := onPort(freePorts(t)).Address
+	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Address = moved })
+	s.reports("ground-1.0.0 and 1 more: it keeps the last good federation file: plane-1.0.0 cannot move by hand while it runs")
+	s.ok("down", "ground-1")
+	s.supervise("ground-1.0.0")
+	s.goesBy("ground-1.0.0", moved.String(), false)
+	s.ok("down", "plane-1")
+	s.goesBy("ground-1.0.0", moved.String(), true)
+	s.ok("up", "plane-1", "--wait", "40s")
+	s.allIsWell()
+}
