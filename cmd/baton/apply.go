@@ -111,7 +111,8 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 	}
 	t := r.Client.Topology()
 	for _, id := range behind {
-		cmd.PrintErrf("%s, at %s, has not taken the file. Copy the file there, or run this again when the node is up.\n", t.NodeName(id), t.Node(id).Reached())
+		cmd.PrintErrf("%s, at %s, has not taken the file. Copy the file there, or run this again when the node is up. "+
+			"If it is new, moved or renewed, copy %s too and start it; a plane that has never run needs --first-start.\n", t.NodeName(id), t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)))
 	}
 	untold := r.Untold()
 	for _, id := range untold {

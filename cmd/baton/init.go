@@ -77,10 +77,7 @@ func initCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var in string
-		if cmd.Flags().Changed("dir") {
-			in = " --dir " + *dir
-		}
+		in := dirGiven(cmd)
 		next := "baton up" + in
 		if here := (deploy.Machine{Topology: t}); slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return !t.Is(id.Core(), federation.Gateway) && !here.Has(id) }) {
 			next = "copy the files to the machines, and on each, at about the same time: baton up --first-start" + in
@@ -207,10 +204,10 @@ func addPlaneCommand() *cobra.Command {
 			}
 			plane := t.Cores[len(t.Cores)-1]
 			if slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return id.Core() == plane.ID && !r.Machine.Has(id) }) {
-				return say(cmd, "Added %[1]s. Copy %[2]s to every machine, and nodes/%[1]s.* to their own.\nNext, on each of those, at about the same time: baton up --first-start %[1]s",
-					plane.Name, federation.FileName)
+				return say(cmd, "Added %[1]s. Copy %[2]s to every machine, and nodes/%[1]s.* to their own.\nNext, on each of those, at about the same time: baton up --first-start %[1]s%[3]s",
+					plane.Name, federation.FileName, dirGiven(cmd))
 			}
-			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s", plane.Name, federation.FileName)
+			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s%[3]s", plane.Name, federation.FileName, dirGiven(cmd))
 		})(cmd, nil)
 	}
 	return cmd

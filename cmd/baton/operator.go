@@ -28,6 +28,14 @@ func dirFlag(cmd *cobra.Command) *string {
 	return cmd.PersistentFlags().String("dir", cmp.Or(os.Getenv("BATON_DIR"), "federation"), "the federation's directory; also $BATON_DIR")
 }
 
+// dirGiven returns the command's --dir as it must be given to the next, if it has one.
+func dirGiven(cmd *cobra.Command) string {
+	if dir := cmd.Flag("dir"); dir.Changed {
+		return " --dir " + dir.Value.String()
+	}
+	return ""
+}
+
 // connect returns a client with the token in $BATON_TOKEN, or else the administrator's in dir.
 func connect(dir string) (*client.Client, error) {
 	if _, err := deploy.Load(dir); err != nil {

@@ -86,8 +86,8 @@ func skySetCommand(dir *string) *cobra.Command {
 		if err := f.Save(filepath.Join(*dir, federation.FileName)); err != nil {
 			return err
 		}
-		return say(cmd, "The sky has %d planes, %d cells and %d stations. Copy %s to the other machines, if there are any.\nNext: baton sky report",
-			sky.Planes(), len(sky.Cells()), len(sky.Stations()), federation.FileName)
+		return say(cmd, "The sky has %d planes, %d cells and %d stations. Copy %s to the other machines, if there are any.\nNext: baton sky report%s",
+			sky.Planes(), len(sky.Cells()), len(sky.Stations()), federation.FileName, dirGiven(cmd))
 	}
 	return cmd
 }

@@ -202,7 +202,9 @@ func TestARepairedFederationCanLoseASecondSite(t *testing.T) {
 		stranded.signal(node, syscall.SIGSTOP)
 	}
 	s.statusShows("site-1 is lost")
-	s.says(0, "3 nodes are ready at other sites", "repair", "site-1")
+	if stdout, stderr, code := s.run("repair", "site-1"); code != 0 || !strings.Contains(stdout, "3 nodes are ready at other sites") || strings.Count(stderr, " is ready.") != 3 {
+		t.Fatalf("repair exited %d, and said:\n%s%s", code, stderr, stdout)
+	}
 	s.says(0, "3 nodes are ready at other sites", "repair", "site-1")
 	s.allIsWell()
 	phones.noCallDropped("a repair")

@@ -25,6 +25,7 @@ func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, found
 	if err != nil {
 		return nil, err
 	}
+	awaited = slices.Compact(slices.Sorted(slices.Values(awaited)))
 	absent := slices.Concat(behind, awaited)
 	slices.Sort(absent)
 	if err := r.start(ctx, slices.Compact(absent), behind, founded); err != nil {
@@ -32,11 +33,7 @@ func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, found
 	}
 	for _, id := range awaited {
 		if (slices.Contains(behind, id) || t.Node(id).API == "") && !r.starts(id) {
-			what := t.NodeName(id)
-			if slices.Contains(founded, id.Core()) {
-				what += " with --first-start"
-			}
-			r.Say("At %s, put the new file and %s in place, and start %s.", t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what)
+			r.askToStart(id, slices.Contains(founded, id.Core()))
 		}
 	}
 	for _, id := range awaited {
@@ -52,6 +49,16 @@ func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, found
 		return nil, nil
 	}
 	return r.lagging(ctx)
+}
+
+// askToStart says what a node needs that this command does not start.
+func (r *Reshaper) askToStart(id session.NodeID, firstStart bool) {
+	t := r.topology()
+	what := t.NodeName(id)
+	if firstStart {
+		what += " with --first-start"
+	}
+	r.Say("At %s, put the new file and %s in place, and start %s.", t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what)
 }
 
 // ready is not fooled by a process that has been told to stop, and has yet to: that keeps its old file.

@@ -87,6 +87,11 @@ func (r *Reshaper) resume(ctx context.Context, waiting []session.NodeID) error {
 		return err
 	}
 	behind = slices.DeleteFunc(behind, func(id session.NodeID) bool { return slices.Contains(waiting, id) })
+	for _, id := range behind {
+		if !r.starts(id) && slices.ContainsFunc(waiting, func(other session.NodeID) bool { return other.Shard() == id.Shard() }) {
+			r.askToStart(id, false)
+		}
+	}
 	return r.start(ctx, slices.Clone(behind), behind, nil)
 }
 
