@@ -10,8 +10,8 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
-	"baton/internal/network/probe"
 	"baton/internal/model/session"
+	"baton/internal/network/probe"
 )
 
 const (
