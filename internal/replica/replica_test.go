@@ -216,6 +216,18 @@ func TestFollowerCatchesUpFromOneSnapshotUnderLoad(t *testing.T) {
 	}
 }
 
+func TestASnapshotThatIsFarLargerThanTheLogIsCopiedInFewRoundTrips(t *testing.T) {
+	w := running(t, 3, func(w *world) { w.logBytes, w.ballast, w.delay = 1<<10, 48<<10, 45*ms })
+	w.isolate(2, true)
+	w.load(50*ms, 100, w.now+20*time.Second)
+	w.run(8 * time.Second)
+	w.isolate(2, false)
+	w.within(t, 4*time.Second, "forward again", w.nodes[2].forwards)
+	if n := w.counter("replica_snapshots_sent"); n != 1 {
+		t.Errorf("sent %d snapshots\n%s", n, w)
+	}
+}
+
 func TestIdleShardIsQuiet(t *testing.T) {
 	w := running(t, 3)
 	w.run(time.Second)

@@ -15,6 +15,9 @@ import (
 // The source takes a snapshot for the purpose, and keeps none otherwise.
 const (
 	pullWindow = 16
+	// A piece is a quarter of a batch of entries. It is more, up to maxPieceBytes, if that would make over fewPieces.
+	fewPieces     = 16 * pullWindow
+	maxPieceBytes = 256 << 10
 	// uploadPatience is how long a source keeps a snapshot, and the entries
 	// after it, for a receiver that is silent or busy storing it.
 	uploadPatience   = 30 * time.Second
@@ -30,6 +33,7 @@ type upload struct {
 	asked   []uint64 // at most 2*pullWindow; the receiver repeats what is dropped
 	askedAt mono.Time
 	at      Position
+	size    int          // of a piece
 	pieces  [][]fragment // nil once the stream has ended
 }
 
@@ -60,7 +64,15 @@ func split(chunks [][]byte, size int) [][]fragment {
 
 func (u *upload) needsSnapshot() bool { return len(u.asked) > 0 && !u.begun }
 
-func (r *Replica) pieceBytes() int { return r.batchBytes()/4 + 1 }
+// begin gives the upload its snapshot.
+func (u *upload) begin(s *Snapshot, batchBytes int) {
+	total := 0
+	for _, chunk := range s.Chunks {
+		total += len(chunk)
+	}
+	u.begun, u.at, u.size = true, s.Position, max(batchBytes/4, min(total/fewPieces, maxPieceBytes))+1
+	u.pieces = split(s.Chunks, u.size)
+}
 
 func (r *Replica) sendPieces(now mono.Time, to int) {
 	u := &r.peers[to].upload
@@ -71,7 +83,7 @@ func (r *Replica) sendPieces(now mono.Time, to int) {
 		}
 		u.askedAt = now
 		r.peers[to].need(now, u.at.Index, uploadPatience)
-		r.send(to, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, r.pieceBytes()+fragmentOverhead)
+		r.send(to, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, u.size+fragmentOverhead)
 	}
 	u.asked = u.asked[:0]
 }

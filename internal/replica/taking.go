@@ -31,7 +31,7 @@ func (r *Replica) runSnapshot() {
 	}
 	for i := range r.peers {
 		if u := &r.peers[i].upload; u.needsSnapshot() {
-			u.begun, u.at, u.pieces = true, s.Position, split(s.Chunks, r.pieceBytes())
+			u.begin(&s, r.batchBytes())
 			r.counts.snapshotsSent++
 		}
 	}
