@@ -189,6 +189,9 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	}
 	if t.primary != old && p.streams != nil {
 		p.streams.forgetBase()
+		if old != t.direct() && !t.answers(old) { // its relay may be dead, and behind a long queue the timeout outlasts a leader's patience
+			p.streams.out[Urgent].findLosses(now, 0, mono.Never)
+		}
 	}
 	if t.detoured() && !p.detoured {
 		m.count[detoursTaken]++
