@@ -57,7 +57,11 @@ func (g *Gateway) resendPast(failed session.NodeID, since mono.Time) {
 				continue
 			}
 			f.Leg, kept.by[leg] = leg, 0
-			if to := g.links.Pick(failed.Shard(), f.Packet.Destination, 0, leg); to != failed {
+			to := g.links.Pick(failed.Shard(), f.Packet.Destination, 0, leg)
+			if to == kept.by[1-leg] { // the legs have changed places since, and the other copy has gone that way
+				to = g.links.Pick(failed.Shard(), f.Packet.Destination, 0, 1-leg)
+			}
+			if to != failed {
 				g.figures.resent++
 				g.links.Send(to, &f)
 			}
