@@ -45,7 +45,11 @@ func (s *State) judgeDenial(row Row) {
 	sub := s.subscribers.at(row)
 	slowed := sub.denied > freeDenial || sub.slowed && sub.denied > freeDenial/2
 	if sub.prepaid && sub.denied > freeDenial && (sub.inSession || s.old) {
-		sub.reported = max(sub.reported, min(sub.own+uint64(sub.denied-freeDenial), sub.allowed()))
+		excess := uint64(sub.denied - freeDenial)
+		if !s.old { // the holds of its earlier sessions have counted some of it
+			excess -= min(excess, sub.earlier-min(sub.earlier, sub.spent-sub.own))
+		}
+		sub.reported = max(sub.reported, min(sub.own+excess, sub.allowed()))
 	}
 	if slowed == sub.slowed || s.feedFull(sub) {
 		return

@@ -51,6 +51,18 @@ func TestAPrepaidPhoneThatDeniesEverythingRunsOut(t *testing.T) {
 	}
 }
 
+func TestWhatAPhoneHasDeniedCountsAsSpentInOneSessionOnly(t *testing.T) {
+	h := newTill()
+	x := h.attach(0, firstPlane)
+	h.count(x, 0, x.sentDown(0, freeDenial+300_000))
+	for range 3 {
+		x = h.attach(0, firstPlane)
+		h.count(x, 0, x.sentDown(0, 1000))
+		h.run(holdFor)
+	}
+	h.requireCredit(t, startingBalance-303_000, startingBalance)
+}
+
 func TestAPhoneThatLosesAFifthIsNotSlowedAndOneThatRecoversIsLetGo(t *testing.T) {
 	const gigabyte = 1 << 30
 	h := newTill()
