@@ -8,8 +8,8 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// A receiver that has gone answers no Close: a gateway has restarted, or the other phone's session has ended. It takes nothing more,
-// and its last count is what is billed. So a prepaid phone asks the home for that, which answers once every core that may have it has reckoned.
+// A receiver that has gone answers no Close: a gateway has restarted, or the other phone has ended its session or forgotten the flow.
+// It takes nothing more, and its last count is what is billed. So a prepaid phone asks the home for that, which answers once every core that may have it has reckoned.
 // The other phone may still bring a higher one, so the phone asks again, ever less often, for doubtFor.
 // A receiver that is only silent may be cut off with its count, so what is open to it stays open.
 
@@ -27,7 +27,7 @@ func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
 	}
 }
 
-// ended takes an anchor's word that no session has an address. The next packet for it waits until one has.
+// ended takes word that a phone which was a receiver has gone. The next packet for its address waits until that has one.
 func (b *Beam) ended(p *phone, far session.Address, to frame.Incarnation) {
 	o := p.findOutlay(far, to, p.profile.CreditVersion)
 	if o != nil && to.Phone() && o.goneAt == 0 && p.flows != nil {

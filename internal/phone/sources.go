@@ -79,6 +79,9 @@ func (b *Beam) flowOf(p *phone, origin *frame.Origin, packet *frame.Packet) *sou
 		return nil
 	case !f.sources.lives.Begins(packet.Receiver, p.incarnation()):
 		b.sendNote(p, packet.Source, 0, false, &frame.Use{Ask: frame.Ask{Instead: packet.Receiver}, To: p.incarnation()})
+		if packet.Closes() && f.sources.lives.Forgot(packet.Receiver, p.incarnation()) { // only the sender's home still has the count
+			b.sendNote(p, packet.Source, 0, false, &frame.Gone{Receiver: packet.Receiver})
+		}
 		return nil
 	}
 	own = &source{Inbound: flow.Inbound{Origin: origin.ID, Receiver: packet.Receiver}, begunAt: b.now}

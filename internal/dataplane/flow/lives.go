@@ -13,6 +13,11 @@ func (l *Lives) Begins(stamp, current frame.Incarnation) bool {
 	return stamp.SameReceiver(current) && l.forgotten < stamp.Life() && stamp.Life() <= current.Life()
 }
 
+// Forgot reports whether the receiver will never again begin a flow with that stamp of its own.
+func (l *Lives) Forgot(stamp, current frame.Incarnation) bool {
+	return stamp.SameReceiver(current) && stamp.Life() <= l.forgotten
+}
+
 // Forget reports whether the receiver may forget a flow with that stamp, and if so takes it that it does.
 // It must keep those of its current life, or it would have none left to offer.
 func (l *Lives) Forget(stamp, current frame.Incarnation) bool {

@@ -97,7 +97,7 @@ type Full struct{}
 // Code implements wire.Coder.
 func (*Full) Code(*wire.Codec) {}
 
-// Gone tells a phone that the session which it has been sending to has ended. It comes from that session's address.
+// Gone tells a phone that the session which it has been sending to has ended, or has forgotten that flow. It comes from that session's address.
 type Gone struct{ Receiver Incarnation }
 
 // Code implements wire.Coder.

@@ -32,6 +32,39 @@ func TestAPhoneWithMoreBusySendersThanAReportHoldsReportsEveryCount(t *testing.T
 	})
 }
 
+// The sender is away while its receiver moves, and then has so many others that it forgets the flow.
+func TestWhatIsOpenInAFlowThatItsReceiverHasForgottenComesBack(t *testing.T) {
+	l := usual()
+	l.pool = 128
+	stage(t, "64 senders", 1, l, func(s scene) {
+		const balance = 100_000
+		a, b, upload := s.attached(ground), s.attached(planeA), &talk{}
+		var others []*subscriber
+		for range 64 {
+			others = append(others, s.provisioned(planeB))
+			others[len(others)-1].handset.attach()
+		}
+		s.prepay(a, balance)
+		s.stream(upload, a, b, dataFlow)
+		s.run(300 * ms)
+		hear := s.afflict([]*link{&b.handset.down}, trouble{cuts: 1})
+		s.run(300 * ms)
+		upload.over = true
+		appear := a.handset.fade()
+		s.run(second)
+		hear()
+		s.handOver(planeB, b)
+		s.run(10 * second)
+		for _, other := range others {
+			s.send(other, b, dataFlow)
+			s.run(20 * ms)
+		}
+		appear()
+		s.run(10 * second)
+		s.spendOn(a, balance, 30*second)
+	})
+}
+
 func TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards(t *testing.T) {
 	stage(t, "for 5 s under 12 Mbit/s", 1, usual(), func(s scene) {
 		a := s.attached(planeA)
