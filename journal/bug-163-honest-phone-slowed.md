@@ -21,3 +21,18 @@ A lie and a loss look the same, so the other options all gave a liar more. Letti
 A liar can drop at random just what that radio loses, use the packets, and send the very same reports. Every node then has the same inputs, so a rule that names the one names the other.
 And one that names neither lets a prepaid liar have 256 kbit/s for ever, with its balance untouched. Slowing further does not help: while under four fifths arrive the debt grows at any rate, so only stopping the phone would bound it.
 The warning therefore says what was seen, and gives both causes.
+
+## That argument, checked again
+
+It holds only while a replica sends each packet once. A packet that is sent again is worth nothing to a liar, who has it, and is another chance for a bad radio. So repeats do tell the two apart.
+
+A build sent each packet eight times within the 256 kbit/s, once the replica had slowed the phone, and counted it once:
+
+| the radio loses | named after, today | with repeats | what the phone gets, today | with repeats |
+|---|---|---|---|---|
+| 80% | 9 minutes | 16 minutes | 63 kbit/s | 34 kbit/s |
+| 90% | 8 minutes | 11 minutes | 24 kbit/s | 20 kbit/s |
+
+That would just outlast the marked test, and is no fix. The replica eases off as soon as the debt falls, and the home's debt grows in each such spell.
+A real one repeats each packet until the phone admits it, and sends no new one meanwhile, like the acknowledged mode of 5G's radio link. The debt is then at most a window.
+That needs acknowledgements of single data packets, a buffer for each slowed phone, and a rule for packets that a phone rightly refuses. It was not built.

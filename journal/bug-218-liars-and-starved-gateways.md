@@ -32,7 +32,39 @@ Having every replica ask before its first packet would be simpler, and would add
 If it sends out more than 100 ms of packets meanwhile, they go unbilled when it dies. If it does not, it carries only 100 ms in each D on a sound link: that was the attempt that lost 44% of frames.
 If it has them counted beforehand, its death bills what was never delivered. A file of counts on its own machine would help with a kill, and not with a loss of power or of the disk.
 
-One lost Ack does the same on a quick link, if the flow then pauses and the node dies before its next batch. That was seed 490 with random timers, and is `TestAGatewayThatIsKilledSoonAfterALostAckLeavesLittleUnbilled`.
-
 **The liar.** Every node has the same inputs whether the radio lost a packet, or the phone took it and says that it did not. The credit comes back in both runs or in neither.
 The checker's `denied` now covers only what the liar took of that balance after it split, and counts each seed that needs it in a mark.
+
+## The lost Ack (fixed)
+
+The argument above was once taken to cover seed 490 with random timers too. There one Ack is lost on a quick link, the flow pauses, and the node dies just after its next packet. It does not: nothing need be held for that.
+
+**Cause.** A lone packet waited 50 ms for its Ack, though that Ack was also the only stand-in for the last.
+
+**Fix.** A gateway acknowledges at once a packet that comes 100 ms or more after the first one which its last Ack covered. So any one Ack may be lost. What is left is the turn between the write and that Ack, and several losses in a row.
+
+**Cost.** One more note at the start of a burst. A sparse flow has as many as before, sooner.
+
+**Test.** `TestAGatewayThatIsKilledSoonAfterALostAckLeavesLittleUnbilled` has the old script, and two in which the link is cut before the second packet.
+
+## The exact rule, tried again
+
+A build dropped a phone's packet while any that it had sent out over 100 ms before had an Ack that the anchor had not confirmed. It passes the marked test, and 5 of the 8 loaded seeds. It does not see an Ack that is lost while later datagrams arrive, or that dies with its replica.
+
+| delay added on the gateway's way out | frames lost | longest silence | today |
+|---|---|---|---|
+| Up to 60 ms | None | 22 ms | None lost, 22 ms |
+| 100 ms | Under 1% | 38 ms | The same |
+| 200 ms | 64% | 257 ms | The same |
+| 400 ms | 78% | 457 ms | The same |
+
+It fails `TestPathToAGatewayThatSlowsForGoodCostsOnlyTheDifference` at +100, +150 and +250 ms, the last with silences over 300 ms. So one slow path would drop every call, to save a fraction of a second's bill if the node then also died. It is not in the code.
+
+Holding such packets and letting them out in bursts would lose no frame, and satisfy a checker that measures the busiest 100 ms of deliveries. As much of the call would go unbilled as now, so that is no fix.
+
+## Seed 5644, traced
+
+The half of the liar that answers the sender says 4,380 bytes of 7,860. The other reports more to the home. The sender has spent its refund before that receipt exists anywhere but in the liar, so the home can only bill it past the balance or leave it unbilled.
+Both are broken promises. The one case in which the sender can know in time was [bug 328](bug-328-denied-and-then-admitted.md).
+
+The liar's proof assumes that a phone can use a packet without saying so. A key that is released only for acknowledged packets would end that. It would add a radio round trip to every frame, and bill a phone that dies between its word and the key.

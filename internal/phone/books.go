@@ -188,10 +188,8 @@ func (p *phone) turnCounts(report uint32) {
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
 	counts := p.nextReport()
-	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Counts: counts, Taken: b.taken(p, frame.Voice)}
-	if p.profile.Prepaid {
-		m.Open = p.open
-	}
+	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Open: p.openUplink(), Counts: counts, Taken: b.taken(p, frame.Voice)}
+	p.refunded = false
 	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
@@ -231,7 +229,7 @@ func (b *Beam) counted(p *phone, report uint32) {
 		b.reportSoon(p)
 	case len(p.counts) > 0:
 		p.savedBy = b.now.Add(overdueAfter)
-	case !p.credit.Dry(&p.profile):
+	case !p.credit.Dry(&p.profile) && !p.refunded:
 		p.reportAt = 0
 	}
 }

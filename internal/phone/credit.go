@@ -18,6 +18,22 @@ type purse struct {
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
 	shortAt mono.Time
 	ranOut  bool // that has happened under this allowance
+	// refunded says that a refund has left nothing open, and no report has said so yet.
+	refunded bool
+}
+
+// openUplink returns what the phone's next report says of that.
+func (p *phone) openUplink() radio.Open {
+	if !p.profile.Prepaid || p.open == 0 {
+		return radio.Open{}
+	}
+	open := radio.Open{Credit: p.profile.CreditVersion, Bytes: p.open}
+	for i := range p.outlays {
+		if o := &p.outlays[i]; p.present(o) && o.flow.To.Phone() {
+			open.ToPhones += o.open()
+		}
+	}
+	return open
 }
 
 // affords reports whether there is credit for a packet.
@@ -48,6 +64,7 @@ func (b *Beam) spend(p *phone, bytes uint64) {
 func (b *Beam) refund(p *phone, bytes uint64) {
 	p.open, p.shortAt = p.open-bytes, 0
 	if b.balance(p); p.profile.Prepaid && p.open == 0 { // or its home would hold what the last report had open
+		p.refunded = true
 		b.reportBy(p, b.now.Add(reportAfter))
 	}
 	if p.noCredit && !p.outOfCredit() {

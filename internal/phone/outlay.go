@@ -154,6 +154,7 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	}
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
+		o.doubt = max(o.doubt, ack.Taken-min(ack.Taken, o.sent-o.lost)) // it admits what it had called lost, which will be billed
 	} else {
 		b.heardGateway(p, ack.By, o.flow.Far)
 	}

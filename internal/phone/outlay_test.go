@@ -150,3 +150,31 @@ func TestDataStopsOnAFlowThatIsNotAnsweredAndGoesOnWhenItIs(t *testing.T) {
 		t.Error("it stays stalled")
 	}
 }
+
+func TestARefundIsReportedThoughAllCountsAreSavedMeanwhile(t *testing.T) {
+	f := newFarSide(6000)
+	f.send(100)
+	f.send(200)
+	f.take(f.packets[0])
+	f.hear(f.answer(0))
+	f.wait(time.Second)
+	before := f.last()
+	f.hear(f.answer(300))
+	f.beam.counted(f.phone, before.Number)
+	if f.wait(time.Second); before.Open.Bytes != 200 || f.last().Open.Bytes != 0 {
+		t.Errorf("it has reported %d bytes open, and then %d", before.Open.Bytes, f.last().Open.Bytes)
+	}
+}
+
+func TestWhatAReceiverDeniesAndThenAdmitsIsSpentAfterAll(t *testing.T) {
+	f := newFarSide(6000)
+	f.flow.To = frame.PhoneIncarnation(2, 1)
+	f.send(1000)
+	f.hear(f.answer(1000))
+	f.send(500)
+	f.taken = 1200
+	f.hear(f.answer(1000))
+	if spent := f.phone.credit.Spent.Bytes; spent+f.phone.open < 1200 || spent > 1200 {
+		t.Errorf("it will be billed 1200 bytes, and has %d spent and %d open", spent, f.phone.open)
+	}
+}

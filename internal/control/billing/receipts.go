@@ -23,7 +23,7 @@ const (
 type toPhones struct {
 	sent   witnessed
 	billed uint64
-	// sentAtFigure is what it had sent when a replica last gave a figure of its unconfirmed uplink.
+	// sentAtFigure is what it had sent when a replica last gave a figure of how much of that is unconfirmed.
 	sentAtFigure uint64
 }
 
@@ -62,12 +62,12 @@ func (t *Tab) OpenToPhones() uint64 {
 	if t == nil || t.phones == nil {
 		return 0
 	}
-	return min(t.Unreceipted(), t.Unconfirmed()+t.phones.sent.bytes()-t.phones.sentAtFigure)
+	return min(t.Unreceipted(), t.unconfirmed.sum(session.ToPhones)+t.phones.sent.bytes()-t.phones.sentAtFigure)
 }
 
 // ReceiptsFull reports whether the latest account has as many receipts as it ever may.
 func (t *Tab) ReceiptsFull() bool {
-	k := t.accounts[len(t.accounts)-1].taken
+	k := t.latest().taken
 	return k != nil && len(k.receipts) >= mostReceipts
 }
 

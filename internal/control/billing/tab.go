@@ -88,9 +88,14 @@ func raise(count *uint64, reading uint64) uint64 {
 	return rise
 }
 
+func (t *Tab) latest() *account { return &t.accounts[len(t.accounts)-1] }
+
+// MayKnowBalance reports whether the owner of an epoch can have been told of the latest credit version. With a nil Tab it can.
+func (t *Tab) MayKnowBalance(e session.Epoch) bool { return t == nil || e >= t.latest().since }
+
 // account returns the account of a credit version, or nil if the session never had that, or it is closed.
 func (t *Tab) account(credit session.Version) *account {
-	if latest := &t.accounts[len(t.accounts)-1]; latest.credit == credit {
+	if latest := t.latest(); latest.credit == credit {
 		return latest
 	}
 	i, found := slices.BinarySearchFunc(t.accounts, credit, func(a account, v session.Version) int { return cmp.Compare(a.credit, v) })
@@ -108,6 +113,7 @@ func (t *Tab) OpenAccount(credit session.Version, since session.Epoch, minute ui
 		return
 	}
 	t.accounts = append(t.accounts[t.overdueAccounts(minute):], account{credit: credit, since: since, minute: minute})
+	t.dropFigures()
 }
 
 func (t *Tab) overdueAccounts(minute uint64) (count int) {

@@ -27,13 +27,16 @@ type figure struct {
 	value   uint64
 }
 
-// NoteUnreported merges a replica's figure of either kind.
+// NoteUnreported merges a replica's figure of either kind, unless it is of a balance that has been replaced.
 func (t *Tab) NoteUnreported(n session.Count, by Source) {
 	kept := &t.unreported
 	if n.Kind == session.Unconfirmed {
-		if kept = &t.unconfirmed; t.phones != nil {
-			t.phones.sentAtFigure = t.phones.sent.bytes()
+		if kept = &t.unconfirmed; n.Receiver&session.ToPhones != 0 {
+			t.noteFigureToPhones()
 		}
+	}
+	if n.Credit != t.latest().credit {
+		return
 	}
 	if *kept == nil {
 		*kept = &unreported{}
@@ -55,12 +58,28 @@ func (t *Tab) NoteUnreported(n session.Count, by Source) {
 	}
 }
 
+func (t *Tab) noteFigureToPhones() {
+	if t.phones != nil {
+		t.phones.sentAtFigure = t.phones.sent.bytes()
+	}
+}
+
+// dropFigures follows a new balance. Their bytes can be billed only to an earlier one.
+func (t *Tab) dropFigures() {
+	t.noteFigureToPhones()
+	for _, u := range [...]*unreported{t.unreported, t.unconfirmed} {
+		if u != nil {
+			u.figures, u.merged = nil, 0
+		}
+	}
+}
+
 // Unreported returns the most downlink that the phone may have taken since its last report. A nil Tab has none.
 func (t *Tab) Unreported() uint64 {
 	if t == nil {
 		return 0
 	}
-	return t.unreported.sum()
+	return t.unreported.sum(0)
 }
 
 // Unconfirmed returns the most uplink that receivers may have taken beyond the spend that the phone last reported. A nil Tab has none.
@@ -68,17 +87,19 @@ func (t *Tab) Unconfirmed() uint64 {
 	if t == nil {
 		return 0
 	}
-	return t.unconfirmed.sum()
+	return t.unconfirmed.sum(0)
 }
 
-func (u *unreported) sum() uint64 {
+// sum adds up the figures whose Receiver has those bits, and all that there was no room for.
+func (u *unreported) sum(bits uint64) uint64 {
 	if u == nil {
 		return 0
 	}
 	sum := u.merged
 	for _, f := range u.figures {
-		_, bytes := session.SplitUnreported(f.value)
-		sum += bytes
+		if _, bytes := session.SplitUnreported(f.value); f.replica&bits == bits {
+			sum += bytes
+		}
 	}
 	return sum
 }

@@ -73,7 +73,7 @@ func (u *unheard) empty() bool { return len(u.owners)+len(u.grantees) == 0 }
 
 // noteUnheard follows the end of an epoch at a core, to which the phone may have stated a spend that the home lacks.
 func (s *State) noteUnheard(l *live, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
-	if s.old || !s.subscribers.at(l.row).prepaid {
+	if s.old || !s.subscribers.at(l.row).prepaid || l.doomed && !s.books.tabs.Get(l.id).MayKnowBalance(epoch) {
 		return
 	}
 	*list = slices.DeleteFunc(*list, func(e lastEpoch) bool { return !s.unanswered(e.reckoning) || e.shard == core && e.epoch <= epoch })

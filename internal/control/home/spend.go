@@ -62,7 +62,11 @@ func (s *State) hasRoomForBalance(sub *subscriber) bool {
 func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uint64) {
 	l := s.sessions.Get(sub.latest)
 	if l != nil && s.tab(l.id) != nil {
-		s.tab(l.id).OpenAccount(credit, l.epoch, s.minute)
+		since := l.epoch
+		if l.doomed && !s.old { // its cores are fed no more profiles
+			since = sub.epoch + 1
+		}
+		s.tab(l.id).OpenAccount(credit, since, s.minute)
 		l.unheard = unheard{} // they will never hear of this one
 	}
 	sub.creditVersion, sub.allowance = credit, allowance

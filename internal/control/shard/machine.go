@@ -223,6 +223,9 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *serving.Readings:
 		m.serving.Apply(c, index, unixMs)
 		s.readingsApplied(c)
+	case *serving.Drafts:
+		m.serving.Apply(c, index, unixMs)
+		s.readings.standby.logged(c.Readings)
 	default:
 		m.serving.Apply(command, index, unixMs)
 	}

@@ -34,7 +34,8 @@ type readings struct {
 	retryAt  mono.Time
 	unseen   uint // turns to repeat it that have come while this replica had no forwarding lease
 
-	drafts []session.Reading // of this turn
+	drafts  []session.Reading // of this turn
+	standby standby
 
 	blocked   readingQueue // counts whose home's outbox is full
 	unblockAt mono.Time
@@ -76,11 +77,14 @@ func (q *readingQueue) empty() bool { return len(q.order) == 0 }
 // The phone is then told that its report has been counted. It keeps r.Counts, and may change them.
 func (s *Shard) SaveReading(r session.Reading) {
 	r.Counts = s.withKnownHomes(r.Counts)
-	if r.Draft {
+	switch {
+	case r.Standby:
+		s.readings.standby.offer(s.now, r)
+	case r.Draft:
 		s.readings.drafts = append(s.readings.drafts, r)
-		return
+	default:
+		s.readings.waiting.push(r)
 	}
-	s.readings.waiting.push(r)
 }
 
 // withKnownHomes drops the counts that name no home of the federation.
@@ -100,7 +104,7 @@ func (s *Shard) ReadingsSaved() bool {
 
 func (s *Shard) saveReadings() {
 	r := &s.readings
-	for drafts := range slices.Chunk(r.drafts, batchWeight/(readingWeight+radio.MaxCounts)) {
+	for drafts := range slices.Chunk(r.standby.appendDue(s.now, r.drafts), batchWeight/(readingWeight+radio.MaxCounts)) {
 		s.Signal(&serving.Drafts{Readings: drafts})
 	}
 	r.drafts = nil
@@ -166,7 +170,7 @@ func (s *Shard) withoutBlocked(r session.Reading) (session.Reading, bool) {
 // readingsApplied acknowledges the phones' reports, if the batch is this replica's.
 func (s *Shard) readingsApplied(c *serving.Readings) {
 	r := &s.readings
-	if r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
+	if r.standby.logged(c.Readings); r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
 		return
 	}
 	r.inFlight, r.unseen = nil, 0

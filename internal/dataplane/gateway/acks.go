@@ -11,7 +11,8 @@ import (
 // A gateway acknowledges what it takes, so that the phone and its core know the count too. If it dies, only the last packet or two go unbilled.
 
 const (
-	// A note acknowledges every packetsPerNote, but no sooner than noteAfter the last. A lone packet waits for loneAfter.
+	// A note acknowledges every packetsPerNote, but no sooner than noteAfter the last. A lone packet waits for loneAfter,
+	// unless the loss of the last Ack would then leave too much to die with the node.
 	packetsPerNote = 2
 	noteAfter      = 5 * time.Millisecond
 	loneAfter      = 50 * time.Millisecond
@@ -22,9 +23,11 @@ const (
 
 // owed is the Ack that a phone has not been sent.
 type owed struct {
-	tally   *tally // nil if there is none
-	last    *tally // the latest that there has been
-	since   mono.Time
+	tally *tally // nil if there is none
+	last  *tally // the latest that there has been
+	since mono.Time
+	// earlier is when the first packet came that the last Ack was the first to cover. If that was lost, so much is at stake.
+	earlier mono.Time
 	sentAt  mono.Time // the last
 	far     session.Address
 	packets uint8
@@ -41,12 +44,14 @@ func (g *Gateway) owe(packet *outcome) {
 		g.acknowledge(p)
 	}
 	if o.tally == nil {
+		o.earlier = o.since
 		o.tally, o.last, o.since, o.far, o.packets, o.voice = t, t, now, packet.far, 0, false
 		g.debts = append(g.debts, queued{p, now})
 	}
 	o.packets, o.voice = min(o.packets+1, packetsPerRide), o.voice || packet.voice
 	enough := o.packets == packetsPerRide || o.packets >= packetsPerNote && !o.rode
-	if enough && now.Sub(o.sentAt) >= noteAfter {
+	atStake := o.earlier != 0 && now.Sub(o.earlier) >= session.UnbilledPerGateway
+	if enough && now.Sub(o.sentAt) >= noteAfter || atStake {
 		g.acknowledge(p)
 	}
 }

@@ -21,12 +21,12 @@ func (m *Meter) tolerated() uint64 { return mostDenied + m.downlink.limit() }
 func (m *Meter) deniesMuch() bool { return m.denied > mostDenied && uint64(m.denied) > m.tolerated() }
 
 // noteDenied follows a report, which has acknowledged so many more bytes of data. What was sent slowly adds to no debt.
-func (m *Meter) noteDenied(acknowledged uint64, r *radio.Report) {
+func (m *Meter) noteDenied(id session.ID, acknowledged uint64, r *radio.Report) {
 	denied := uint64(m.denied)
 	if !m.deniesMuch() {
 		denied += acknowledged
 	}
-	own := session.Count{Account: session.Account{Session: m.id, Credit: m.profile.CreditVersion}, Kind: session.Received}
+	own := session.Count{Account: session.Account{Session: id, Credit: m.profile.CreditVersion}, Kind: session.Received}
 	for _, n := range r.Counts {
 		if n.Same(own) && r.Number >= m.report {
 			taken := uint64(narrow(n.Bytes - min(n.Bytes, m.downlink.received)))

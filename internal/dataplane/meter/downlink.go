@@ -71,6 +71,11 @@ func (d *downlink) ask(now mono.Time) bool {
 
 func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowledged.total() }
 
+// unacknowledgedUnderAccount leaves out what was sent under earlier accounts.
+func (d *downlink) unacknowledgedUnderAccount() uint64 {
+	return min(d.unacknowledged(), d.sent.total()-d.earlier.total())
+}
+
 // limit returns how much may be unacknowledged.
 func (d *downlink) limit() uint64 {
 	return MaxUnacknowledged + min(max(d.acknowledged.total(), d.received)/trustDivisor, maxTrust)

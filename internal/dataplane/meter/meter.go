@@ -47,18 +47,19 @@ type Meter struct {
 	repeats      uint8
 	unsaved      bool
 	mibAtReading uint16 // of what it had carried; it wraps
-	unconfirmed  uint32 // see session.Unconfirmed
+	unconfirmed  uint32 // see session.Unconfirmed; this is the part that went to gateways
 	credit       Credit
 	policy       policy
 	downlink     downlink
 	acks         acks
 
-	id       session.ID
 	toPhones byClass
 	// sentToPhones is the phone's count of that, and what has followed it. It covers the receipts of a phone that is lost before its next report.
 	sentToPhones uint64
 	report       uint32          // the number of the phone's latest
 	denied       uint32          // see denial.go
+	openToPhones uint32          // the other part of unconfirmed
+	openUnder    session.Version // the balance that the report's share of both was paid from
 	counts       []session.Count // in that report
 }
 
@@ -67,7 +68,7 @@ const UplinkBytes = unsafe.Offsetof(Meter{}.policy) + unsafe.Sizeof(policy{}.voi
 
 // New returns the Meter of a session as the log has it.
 func New(h *session.Held) Meter {
-	m := Meter{id: h.ID, profile: h.Profile, drawn: h.Spent.Under(h.Profile.CreditVersion)}
+	m := Meter{profile: h.Profile, drawn: h.Spent.Under(h.Profile.CreditVersion)}
 	m.Follow(h)
 	return m
 }
@@ -77,12 +78,20 @@ func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
 		m.drawn = 0
 		m.downlink.restart()
+		m.dropOpenBefore(h.Profile.CreditVersion)
 	}
 	if h.Profile.Service.RateBitsPerS != m.profile.Service.RateBitsPerS { // one packet at a low rate leaves a long debt
 		m.policy.data = [2]flow.Rate{}
 	}
 	m.profile = h.Profile
 	m.Inherit(h.Spent)
+}
+
+// dropOpenBefore forgets unconfirmed uplink that an earlier balance has paid for. It can never be billed to this one.
+func (m *Meter) dropOpenBefore(credit session.Version) {
+	if m.openUnder < credit {
+		m.unconfirmed, m.openToPhones = 0, 0
+	}
 }
 
 // Inherit takes in what another replica or owner knows to have been spent.
@@ -103,7 +112,11 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 		return Refused
 	}
 	if m.profile.Prepaid {
-		m.unconfirmed, m.unsaved = narrow(uint64(m.unconfirmed)+uint64(p.Size)), true
+		open := &m.unconfirmed
+		if toPhone {
+			open = &m.openToPhones
+		}
+		*open, m.unsaved = narrow(uint64(*open)+uint64(p.Size)), true
 	}
 	switch {
 	case !toPhone:
@@ -155,19 +168,22 @@ func (m *Meter) Acknowledged(ack *frame.Ack) {
 // AskForReport precedes each packet for the phone, and reports whether to ask it for a report now.
 func (m *Meter) AskForReport(now mono.Time) bool { return m.downlink.ask(now) }
 
-// Report takes a phone's report. counter is that of the last record which this replica has sent the phone.
-func (m *Meter) Report(r *radio.Report, counter uint32) {
+// Report takes the report of a session's phone. counter is that of the last record which this replica has sent the phone.
+func (m *Meter) Report(id session.ID, r *radio.Report, counter uint32) {
 	before := m.downlink.acknowledged[frame.Data]
 	m.downlink.acknowledge(r.Acknowledged, counter)
-	m.noteDenied(m.downlink.acknowledged[frame.Data]-before, r)
+	m.noteDenied(id, m.downlink.acknowledged[frame.Data]-before, r)
 	m.credit.Merge(&m.profile, r.Spent)
 	if r.Number < m.report {
 		return
 	}
-	m.report, m.counts, m.unconfirmed, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), narrow(r.Open), true
+	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
+	toPhones := min(r.Open.ToPhones, r.Open.Bytes)
+	m.unconfirmed, m.openToPhones, m.openUnder = narrow(r.Open.Bytes-toPhones), narrow(toPhones), r.Open.Credit
+	m.dropOpenBefore(m.profile.CreditVersion)
 	m.counts = slices.DeleteFunc(m.counts, func(n session.Count) bool { return !n.Kind.OfPhone() })
 	for _, n := range m.counts {
-		if n.Kind == session.SentToPhones && n.Session == m.id {
+		if n.Kind == session.SentToPhones && n.Session == id {
 			m.sentToPhones = n.Bytes
 		}
 	}
@@ -214,10 +230,11 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {
-		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledged()))
-	}
-	if m.profile.Prepaid || m.sentToPhones > 0 { // it may be given a balance, which has paid for none of those
+		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledgedUnderAccount()))
 		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
+	}
+	if m.sentToPhones > 0 { // also if it is postpaid: it may be given a balance, which has paid for none of those
+		tell(session.Unconfirmed, session.ToPhones|uint64(replica), session.UnreportedFigure(m.report, uint64(m.openToPhones)))
 	}
 	m.unsaved, m.mibAtReading = false, m.carriedMiB()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}

@@ -56,7 +56,7 @@ func (r *replica) up(class frame.Class, size int, repeat bool) Outcome {
 func (r *replica) hear(m radio.Report) {
 	r.reports++
 	m.Number = r.reports
-	r.Report(&m, r.counter)
+	r.Report(r.held.ID, &m, r.counter)
 }
 
 // word returns the replica's own counts of a kind, by share.
@@ -254,8 +254,8 @@ func TestWhatFollowsAPhonesLastReportIsAddedToItsCountOfUplinkToPhones(t *testin
 func TestAReadingHasTheLatestReportAndIsUrgentOnlyForFinalCounts(t *testing.T) {
 	r := newReplica(0)
 	present := session.Count{Account: session.Account{Session: r.held.ID, Credit: 1}, Kind: session.Received, Bytes: 900}
-	r.Report(&radio.Report{Number: 5, Counts: []session.Count{present}}, 0)
-	r.Report(&radio.Report{Number: 4}, 0)
+	r.Report(r.held.ID, &radio.Report{Number: 5, Counts: []session.Count{present}}, 0)
+	r.Report(r.held.ID, &radio.Report{Number: 4}, 0)
 	if !r.Unsaved() || r.Urgent(r.held.ID) {
 		t.Fatalf("unsaved is %v, and urgent %v", r.Unsaved(), r.Urgent(r.held.ID))
 	}
@@ -266,7 +266,7 @@ func TestAReadingHasTheLatestReportAndIsUrgentOnlyForFinalCounts(t *testing.T) {
 	earlier, older := present, present
 	earlier.Session, older.Credit = r.held.ID-1, 0
 	for _, final := range []session.Count{earlier, older} {
-		r.Report(&radio.Report{Number: 6, Counts: []session.Count{final}}, 0)
+		r.Report(r.held.ID, &radio.Report{Number: 6, Counts: []session.Count{final}}, 0)
 		if !r.Urgent(r.held.ID) || reading.Counts[0] != present {
 			t.Errorf("%+v waits its turn, or has changed the last reading", final)
 		}

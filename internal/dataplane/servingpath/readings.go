@@ -44,7 +44,7 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	t.noteTaken(p.now(), m.Taken)
 	// A sender that has stopped may have detached, and its bill waits for this phone's count. So that is saved, in place of a draft.
 	senderStopped := p.draftDue(b) && repeatsReceipt(b.ID, m, t.meter.Draft(b.Held).Counts)
-	t.meter.Report(m, b.counter)
+	t.meter.Report(b.ID, m, b.counter)
 	if (t.meter.Dry() || t.meter.Spent() != m.Spent && b.Profile.Prepaid && p.first(b)) && p.serves(b) {
 		p.signal(b, &radio.Status{})
 	}
@@ -57,6 +57,11 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	if p.draftDue(b) {
 		t.draftedAt = p.now()
 		p.control.Save(t.meter.Draft(b.Held))
+	} else if t.unsavedAt != 0 && !p.within(draftEvery/2, t.draftedAt) && !p.first(b) {
+		t.draftedAt = p.now()
+		draft := t.meter.Draft(b.Held)
+		draft.Standby = true
+		p.control.Save(draft)
 	}
 }
 

@@ -47,9 +47,12 @@ const (
 	// It is not billed. Its Receiver is the replica, and its Bytes are an UnreportedFigure.
 	Unreported
 	// Unconfirmed is the open bytes in the last report that a replica has had of a prepaid phone, and the uplink
-	// that it has carried since. It is not billed, and is coded like Unreported.
+	// that it has carried since. It is not billed, and is coded like Unreported. What went to gateways and what went ToPhones are two counts.
 	Unconfirmed
 )
+
+// ToPhones is set in the Receiver of the Unconfirmed count of uplink to other phones.
+const ToPhones = 1 << 6
 
 // unreportedBits is room for more than a replica sends before it waits for the phone.
 const unreportedBits = 30
@@ -128,6 +131,8 @@ type Reading struct {
 	Report uint32
 	// Draft, which is not coded, says that it is only for the serving shard to keep until the next.
 	Draft bool
+	// Standby, likewise, says that the draft is logged only if no other replica's is.
+	Standby bool
 }
 
 // Code implements wire.Coder.
@@ -140,6 +145,9 @@ func (r *Reading) Code(c *wire.Codec) {
 	wire.List(c, &r.Counts, (*Count).Code)
 	wire.Int(c, &r.Report)
 }
+
+// UnbilledPerGateway is how much of a phone's uplink may be known only to a gateway node, and die with it.
+const UnbilledPerGateway = 100 * time.Millisecond
 
 // How long after a receiver has gone its last count is in the log of some core. A gateway node's is kept by an anchor replica, and a phone's waits in its own.
 const (

@@ -123,6 +123,7 @@ func TestNearlyFullDatagramsHaveOneSize(t *testing.T) {
 
 func TestTheLongestReportFitsADatagram(t *testing.T) {
 	m := Report{Number: math.MaxUint32, Acknowledged: math.MaxUint32, Spent: session.Spend{CreditVersion: math.MaxUint32, Bytes: math.MaxUint64, ShortOf: math.MaxUint64}}
+	m.Open = Open{Credit: math.MaxUint32, Bytes: math.MaxInt64, ToPhones: math.MaxInt64}
 	for range MaxCounts {
 		m.Counts = append(m.Counts, session.Count{Account: session.Account{Session: math.MaxUint64, Credit: math.MaxUint32}, Kind: session.Receipt, Receiver: math.MaxUint64, Bytes: math.MaxUint64})
 	}

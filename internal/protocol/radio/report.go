@@ -20,9 +20,16 @@ type Report struct {
 	// Overdue says that the phone has waited long enough for these counts to be saved.
 	Overdue bool
 	Spent   session.Spend
-	Open    uint64          // prepaid uplink that is not known to be taken or lost
+	Open    Open
 	Counts  []session.Count // all that are not known to be saved
 	Taken   []Taken
+}
+
+// Open is a phone's prepaid uplink that is not known to be taken or lost.
+type Open struct {
+	Credit   session.Version // that it was paid from
+	Bytes    uint64
+	ToPhones uint64 // of those
 }
 
 // Code implements wire.Coder.
@@ -40,12 +47,16 @@ func (m *Report) Code(c *wire.Codec) {
 
 // codeOpenAndOverdue takes one byte for both, where nothing is open. Most reports are of that kind.
 func (m *Report) codeOpenAndOverdue(c *wire.Codec) {
-	both := m.Open << 1
+	both := m.Open.Bytes << 1
 	if m.Overdue {
 		both++
 	}
 	if wire.Int(c, &both); c.Reading() {
-		m.Open, m.Overdue = both>>1, both&1 == 1
+		m.Open, m.Overdue = Open{Bytes: both >> 1}, both&1 == 1
+	}
+	if m.Open.Bytes > 0 {
+		wire.Int(c, &m.Open.Credit)
+		wire.Int(c, &m.Open.ToPhones)
 	}
 }
 

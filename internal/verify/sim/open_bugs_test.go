@@ -39,28 +39,6 @@ func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 	})
 }
 
-// The next Ack would stand in for the one that is lost, and so would the batch's repeat.
-func TestAGatewayThatIsKilledSoonAfterALostAckLeavesLittleUnbilled(t *testing.T) {
-	showBug(t, 218, "usage_exactly_once", usual(), func(s scene) {
-		g, a := s.gateways[0], s.attached(planeA)
-		sendOne := func() {
-			before := a.up.taken
-			s.send(a, nil, dataFlow)
-			s.stepUntil(second, "the packet goes out", func() bool { return a.up.taken > before })
-		}
-		sendOne()
-		s.run(100 * ms)
-		sendOne()
-		s.after(60*ms, s.afflict(g.linksOut(), trouble{cuts: 1}))
-		s.run(200 * ms)
-		sendOne()
-		g.kill()
-		s.run(second)
-		g.start()
-		s.settle()
-	})
-}
-
 // One half of the liar takes the packets unheard, and the other answers that they never came.
 func TestALiarCannotHaveItsSenderOverspend(t *testing.T) {
 	showBug(t, 218, "overspent", usual(), func(s scene) {

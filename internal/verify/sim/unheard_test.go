@@ -126,3 +126,36 @@ func TestGatewayRepeatsALastAcknowledgementThatDiedWithItsAnchorReplica(t *testi
 		s.requireExactBills()
 	})
 }
+
+// The next Ack would stand in for the one that is lost, and so would the batch's repeat.
+func TestAGatewayThatIsKilledSoonAfterALostAckLeavesLittleUnbilled(t *testing.T) {
+	for _, c := range []struct {
+		cutFirst bool
+		pause    time.Duration
+	}{{false, 200 * ms}, {true, 110 * ms}, {true, 200 * ms}} {
+		stage(t, fmt.Sprintf("%+v", c), 3, usual(), func(s scene) {
+			g, a := s.gateways[0], s.attached(planeA)
+			sendOne := func() {
+				before := a.up.taken
+				s.send(a, nil, dataFlow)
+				s.stepUntil(second, "the packet goes out", func() bool { return a.up.taken > before })
+			}
+			sendOne()
+			s.run(100 * ms)
+			if !c.cutFirst {
+				sendOne()
+			}
+			heal := s.afflict(g.linksOut(), trouble{cuts: 1})
+			if c.cutFirst {
+				sendOne()
+			}
+			s.after(60*ms, heal)
+			s.run(c.pause)
+			sendOne()
+			g.kill()
+			s.run(second)
+			g.start()
+			s.settle()
+		})
+	}
+}
