@@ -181,6 +181,7 @@ func (m *Meter) Report(id session.ID, r *radio.Report, counter uint32) {
 	toPhones := min(r.Open.ToPhones, r.Open.Bytes)
 	m.unconfirmed, m.openToPhones, m.openUnder = narrow(r.Open.Bytes-toPhones), narrow(toPhones), r.Open.Credit
 	m.dropOpenBefore(m.profile.CreditVersion)
+	m.sentToPhones = max(m.sentToPhones, toPhones) // the phone's count may have been saved before it came to this replica
 	m.counts = slices.DeleteFunc(m.counts, func(n session.Count) bool { return !n.Kind.OfPhone() })
 	for _, n := range m.counts {
 		if n.Kind == session.SentToPhones && n.Session == id {

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -319,5 +320,19 @@ func TestDataIsHeldToThePlansRate(t *testing.T) {
 	}
 	if carried < 100_000 || carried > 102_700 {
 		t.Errorf("%d bytes are carried in 10 s", carried)
+	}
+}
+
+func TestAReplicaThatHasCarriedNothingPassesOnWhatIsOpenToPhones(t *testing.T) {
+	r := newReplica(1e6)
+	for number, open := range []uint64{500, 0} {
+		r.Report(r.held.ID, &radio.Report{Number: uint32(number), Open: radio.Open{Credit: 1, Bytes: open, ToPhones: open}}, 0)
+		want := session.Count{
+			Account: session.Account{Session: r.held.ID, Credit: 1}, Kind: session.Unconfirmed,
+			Receiver: session.ToPhones, Bytes: session.UnreportedFigure(uint32(number), open),
+		}
+		if counts := r.Reading(&r.held, 0).Counts; !slices.Contains(counts, want) {
+			t.Errorf("with %d bytes open, its reading has %+v", open, counts)
+		}
 	}
 }
