@@ -44,6 +44,8 @@ type device struct {
 	link    netlink.Link
 	closing chan struct{}
 	mending sync.WaitGroup
+	// stopMending ends keepMended, and waits for that. It may be called again.
+	stopMending func()
 
 	mu      sync.Mutex // guards netlink, and what the interface should have:
 	address netip.Addr
@@ -53,6 +55,7 @@ type device struct {
 // openDevice makes an interface with that many lanes, of one queue each or of two.
 func openDevice(place Place, lanes, queuesEach int) (*device, error) {
 	d := &device{place: place, closing: make(chan struct{})}
+	d.stopMending = sync.OnceFunc(func() { close(d.closing); d.mending.Wait() })
 	opened := make(chan error)
 	go func() {
 		// The thread may enter another namespace, so it stays locked and ends with this goroutine.
@@ -115,8 +118,7 @@ func enter(namespace string) error {
 }
 
 func (d *device) Close() error {
-	close(d.closing)
-	d.mending.Wait()
+	d.stopMending()
 	d.netlink.Close()
 	var err error
 	for _, l := range d.lanes {
@@ -132,6 +134,12 @@ func (d *device) addAddress(a netip.Addr) error {
 	defer d.mu.Unlock()
 	d.address = a
 	return d.putAddress(a)
+}
+
+func (d *device) has(a netip.Addr) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.address == a && d.place.Namespace == ""
 }
 
 func (d *device) putAddress(a netip.Addr) error {

@@ -59,9 +59,11 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
 	h.loop.filling.waitsForInterface = true
+	h.covered.Store(new([]netip.Addr))
 	h.switchOn()
 	go h.loop.follow(running, p.File, p.Topology, mayFollow, p.Log)
 	device.keepMended(p.Log, func(down error) {
+		h.keepWays()
 		if h.lookAtAddress(); down == nil && h.loop.filling.blocked() {
 			socket.Wake()
 		}
@@ -71,7 +73,8 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		err = h.stop(ctx)
 	}
 	p.Log.Print(h.loop.totals())
-	return errors.Join(h.err, err, device.Close())
+	device.stopMending()
+	return errors.Join(h.err, err, device.dropBypasses(*h.covered.Load()), device.Close())
 }
 
 // handset is a running Phone: the loop's endpoint and the beam's observer.
@@ -86,6 +89,8 @@ type handset struct {
 
 	way         atomic.Pointer[underlay] // shared with lookAtAddress, like readdressed
 	readdressed atomic.Bool
+	covered     atomic.Pointer[[]netip.Addr] // see coveredNodes; shared with keepWays
+	wayTrouble  string                       // the last that keepWays logged
 
 	heard       []phone.Beacon
 	listenAt    mono.Time // when to ask the coverage again
@@ -136,7 +141,12 @@ func (h *handset) stop(ctx context.Context) error {
 	return err
 }
 
-func (h *handset) SendPacket(now mono.Time, ip []byte) { h.beam.SendPacket(now, h.index, ip) }
+// SendPacket drops the phone's own datagrams, which fall into its interface while it has no other way to a node.
+func (h *handset) SendPacket(now mono.Time, ip []byte) {
+	if !slices.Contains(*h.covered.Load(), session.Packet(ip).Destination().Addr()) {
+		h.beam.SendPacket(now, h.index, ip)
+	}
+}
 
 func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d.Data) }
 
@@ -270,6 +280,7 @@ func (h *handset) setAddress(a session.Address) {
 // reroute is route for a phone that may go on with the routes that it has had.
 func (h *handset) reroute() error {
 	err := h.route()
+	h.covered.Store(new(coveredNodes(h.Topology, h.Place, h.routes)))
 	if err == nil || h.routes == nil {
 		return err
 	}
