@@ -12,14 +12,12 @@
 
 - A first round that was killed between two homes left one of them forgotten in the same way.
 - A new store revived the name in its survey, before it knew whether it would be refused. One that ran in the midst of a `billing forget` so undid a part of that, and the old store went on there. It now revives only once it is accepted.
-- An export that was killed with a `.ready` file, and run again after a `--take-over` elsewhere, showed that file, though the other place had its records too. It now names the file and stops, if the cursor has gone past it.
+- An export that was killed with a `.ready` file, and run again after a `--take-over` elsewhere, showed that file, though the other place had its records too. It now names the file and stops, if the cursor has gone past it. [Bug 320](bug-320-take-over-leaves-the-old-store-running.md) then let it settle the file by itself.
 
 A forgetting that comes between a file and its cursor leaves the file hidden. `--take-over` finishes it, with no gap.
 
-**Weighed, and left.** Reviving only when another home answers for the store would make one silent home hold up the other. An identity for each store, kept at the homes, would close both of the
-cases below, and would be a new part of the API.
+**Weighed, and left.** Reviving only when another home answers for the store would make one silent home hold up the other. 
 
-**What is left.** A forgotten store that never reached one home, and now hears only that one, begins again there; nothing is lost by that. A `.ready` file is still shown if the other place has stopped exactly at its end,
-which looks just like a cursor of its own. Its records have the same ids in both places.
+**What is left.** A forgotten store that never reached one home, and now hears only that one, begins again there; nothing is lost by that.
 
 **Tests.** `forget_test.go` in internal/operator/charging, and spec/forgetting.pml.

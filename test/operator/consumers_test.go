@@ -147,3 +147,18 @@ func TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled(t *testing.T) {
 	s.says(2, "lacks its records 2 to 2", "billing", "export", bills)
 	s.says(0, "Delivered 1", "billing", "export", bills, "--refill")
 }
+
+// Bug 320.
+func TestATakeOverStopsTheJobThatWasLeftRunning(t *testing.T) {
+	t.Parallel()
+	load, export := []string{"billing", "load", postgres(t)}, []string{"billing", "export", t.TempDir()}
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	s.ok(export...)
+	s.ok(append(load, "--take-over")...)
+	s.billed("ground-1", 3, 3)
+	s.says(2, "another place took over this consumer at record 0", export...)
+	s.says(0, "Delivered 3", load...)
+	s.ok("billing", "export", t.TempDir(), "--take-over")
+	s.says(2, "another place took over this consumer at record 3", load...)
+}

@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"baton/internal/control/billing"
@@ -63,7 +64,12 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
 	case r.Revive:
 		s.desk.forgotten = others
+	case i >= 0 && r.Tenure != 0 && r.Tenure < cursors[i].Tenure:
+		return admin.Refusal{Reason: fmt.Sprintf("another place took over this consumer at record %d, and gets each from there on", cursors[i].TakenAt)}
 	case i >= 0:
+		if r.Tenure > cursors[i].Tenure {
+			cursors[i].Tenure, cursors[i].TakenAt = r.Tenure, cursors[i].Position
+		}
 		cursors[i].Position, cursors[i].Reserved = max(cursors[i].Position, r.Position), cursors[i].Reserved && r.Reserve
 	case forgotten && r.Reserve:
 	case forgotten:
@@ -71,7 +77,8 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 	case len(cursors) == admin.MaxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:
-		cursors = append(cursors, admin.Cursor{Consumer: name, Position: holes.Position(ledger.Rewind(passed)), Reserved: r.Reserve})
+		first := holes.Position(ledger.Rewind(passed))
+		cursors = append(cursors, admin.Cursor{Consumer: name, Position: first, Reserved: r.Reserve, Tenure: r.Tenure, TakenAt: first})
 	}
 	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
 		return nil

@@ -100,7 +100,9 @@ func (s *server) ledgerRoutes() {
 			if in.Body.Ledger == "" && t.Restore.Backup != "" { // the position may be one of its forerunner's ledger
 				return nil, huma.Error409Conflict(`this federation was restored, and its ledgers began anew; add the "ledger" of the page that the position is from`)
 			}
-			_, err = ask(ctx, s, shard, admin.CommitLedger{Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve, Revive: in.Body.Revive})
+			_, err = ask(ctx, s, shard, admin.CommitLedger{
+				Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve, Revive: in.Body.Revive, Tenure: in.Body.Tenure,
+			})
 			return nil, err
 		})
 	route(s, changes, http.MethodDelete, "/v1/ledgers/{shard}/consumers/{consumer}", "forget-consumer", "Keep no more records for a consumer",

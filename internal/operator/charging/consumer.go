@@ -56,6 +56,9 @@ type store interface {
 	keys(ctx context.Context) ([]string, error)
 	// start gives a store that has no position these: all of them, or none.
 	start(ctx context.Context, positions map[string]uint64) error
+	// tenure is zero until setTenure, which never lowers it.
+	tenure(ctx context.Context) (uint64, error)
+	setTenure(ctx context.Context, tenure uint64) error
 }
 
 // round is one pass of a store over the ledgers.
@@ -69,6 +72,8 @@ type round struct {
 	began  bool            // and has been given its first ones
 	alive  bool            // where it has no position, a `billing forget` was meant for an earlier store
 	listed map[string]bool // the consumers of the ledgers that answered the survey
+
+	tenure, formerTenure uint64 // the store's, in this round and before it: see tenure.go
 }
 
 // run calls deliver for every ledger.
@@ -85,6 +90,9 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	}
 	r := &round{Consumer: c, src: src, store: called, keys: keys, fresh: len(keys) == 0, listed: map[string]bool{}}
 	surveyed := r.survey(ctx)
+	if err := r.learnTenure(ctx, s, surveyed); err != nil {
+		return 0, err
+	}
 	if r.fresh && !r.listed[c.name()] {
 		if err := r.start(ctx, s, surveyed); err != nil {
 			return 0, err

@@ -119,8 +119,8 @@ func (v *view) ReviveConsumer(_ context.Context, shard session.ShardID) error {
 	return v.commit(shard, admin.CommitLedger{Consumer: v.consumer, Revive: true})
 }
 
-func (v *view) CommitLedger(_ context.Context, shard session.ShardID, position uint64) error {
-	return v.commit(shard, admin.CommitLedger{Consumer: v.consumer, Position: position})
+func (v *view) MoveCursor(_ context.Context, shard session.ShardID, position, tenure uint64) error {
+	return v.commit(shard, admin.CommitLedger{Consumer: v.consumer, Position: position, Tenure: tenure})
 }
 
 func (v view) export(dir string, as Consumer) (uint64, error) {

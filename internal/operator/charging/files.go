@@ -73,15 +73,21 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 	}
 	return f.run(ctx, src, f, f.dir, func(r *round, home session.ShardID) (written uint64, err error) {
 		at, err := r.open(ctx, home) // before any cursor moves
+		if cursor := r.cursor(at); err == nil && cursor.Tenure > r.formerTenure {
+			err = f.leave(src.Topology().LedgerName(home), cursor.TakenAt)
+		}
+		if err == nil {
+			at, err = r.hold(ctx, home, at)
+		}
 		if err != nil {
 			return 0, err
 		}
-		if at.Committed, err = f.recover(ctx, src, home, at); err != nil {
+		if at.Committed, err = f.recover(ctx, r, home, at); err != nil {
 			return 0, err
 		}
 		from, err := f.resume(ctx, r, home, at)
 		if err == nil && (!at.Known || from > at.Committed) { // from now on, the ledger keeps its records for this consumer
-			err = src.CommitLedger(ctx, home, from)
+			err = r.commit(ctx, home, from)
 		}
 		for err == nil && from < at.End {
 			to := runEnd(at, from, fileRecords)
@@ -90,7 +96,7 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 				return written, err
 			}
 			written += to - from
-			from, err = at.Holes.Past(to), f.publish(ctx, src, home, name, to)
+			from, err = at.Holes.Past(to), f.publish(ctx, r, home, name, to)
 		}
 		return written, err
 	})
@@ -113,19 +119,19 @@ func (f *Files) write(ctx context.Context, r *round, home session.ShardID, name 
 	return durable.Rename(file.Name(), f.hidden(name, ready))
 }
 
-func (f *Files) publish(ctx context.Context, src Source, home session.ShardID, name string, to uint64) error {
-	if err := f.pass(ctx, src, home, to); err != nil {
+func (f *Files) publish(ctx context.Context, r *round, home session.ShardID, name string, to uint64) error {
+	if err := f.pass(ctx, r, home, to); err != nil {
 		return err
 	}
 	return f.show(name)
 }
 
 // pass moves the home's cursor, and then the directory's position.
-func (f *Files) pass(ctx context.Context, src Source, home session.ShardID, to uint64) error {
-	if err := src.CommitLedger(ctx, home, to); err != nil {
+func (f *Files) pass(ctx context.Context, r *round, home session.ShardID, to uint64) error {
+	if err := r.commit(ctx, home, to); err != nil {
 		return err
 	}
-	return writePosition(f.positionPath(src.Topology().LedgerName(home)), to)
+	return writePosition(f.positionPath(r.src.Topology().LedgerName(home)), to)
 }
 
 func (f *Files) show(name string) error {
@@ -135,32 +141,33 @@ func (f *Files) show(name string) error {
 // leftover is a hidden file that an earlier run has left.
 type leftover struct {
 	name, ledger, state string
-	to                  uint64 // the position after its last record
+	from, to            uint64 // the positions of its first record, and after its last
 }
 
-var leftoverPattern = regexp.MustCompile(`^\.((.+)_\d{12,}-(\d{12,19})\.\w+)(\.part|\.ready|\.due)$`)
+var leftoverPattern = regexp.MustCompile(`^\.((.+)_(\d{12,19})-(\d{12,19})\.\w+)(\.part|\.ready|\.due)$`)
 
 // leftovers lists them in the order of their names, and so of their positions in each ledger.
 func (f *Files) leftovers() (found []leftover, err error) {
 	entries, err := os.ReadDir(f.dir)
 	for _, entry := range entries {
 		if m := leftoverPattern.FindStringSubmatch(entry.Name()); m != nil {
-			last, _ := strconv.ParseUint(m[3], 10, 64) // the pattern admits only numbers that fit
-			found = append(found, leftover{m[1], m[2], m[4], last + 1})
+			first, _ := strconv.ParseUint(m[3], 10, 64) // the pattern admits only numbers that fit
+			last, _ := strconv.ParseUint(m[4], 10, 64)
+			found = append(found, leftover{m[1], m[2], m[5], first, last + 1})
 		}
 	}
 	return found, err
 }
 
 // recover finishes what an earlier run left undone in a ledger, and returns where that leaves the cursor.
-func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, at admin.LedgerPage) (uint64, error) {
+func (f *Files) recover(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (uint64, error) {
 	cursor := at.Committed
 	found, err := f.leftovers()
 	if err != nil {
 		return 0, err
 	}
 	for _, l := range found {
-		if l.ledger != src.Topology().LedgerName(home) {
+		if l.ledger != r.src.Topology().LedgerName(home) {
 			continue
 		}
 		if l.state == ready && at.Known && at.Committed > l.to && !f.Refill && !f.TakeOver {
@@ -168,7 +175,7 @@ func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, a
 				"if not, or after a rollback, give --refill or --take-over to finish it", f.hidden(l.name, ready), l.to)
 		}
 		if l.state != part {
-			cursor, err = max(cursor, l.to), f.pass(ctx, src, home, l.to)
+			cursor, err = max(cursor, l.to), f.pass(ctx, r, home, l.to)
 		}
 		if err == nil && l.state == ready {
 			err = f.show(l.name)
@@ -180,6 +187,21 @@ func (f *Files) recover(ctx context.Context, src Source, home session.ShardID, a
 		}
 	}
 	return cursor, nil
+}
+
+// leave settles the whole files of a ledger that another place has taken over at a position. That has the records from there on.
+func (f *Files) leave(ledger string, takenAt uint64) error {
+	found, err := f.leftovers()
+	for _, l := range found {
+		switch {
+		case err != nil || l.ledger != ledger || l.state != ready:
+		case l.from < takenAt:
+			err = f.show(l.name)
+		default:
+			err = os.Remove(f.hidden(l.name, ready))
+		}
+	}
+	return err
 }
 
 // release gives up what was left of ledgers that the federation does not have.

@@ -78,7 +78,7 @@ func (l *ledger) ReserveLedger(context.Context, session.ShardID, string) error {
 
 func (l *ledger) ReviveConsumer(context.Context, session.ShardID) error { return l.step() }
 
-func (l *ledger) CommitLedger(_ context.Context, _ session.ShardID, position uint64) error {
+func (l *ledger) MoveCursor(_ context.Context, _ session.ShardID, position, _ uint64) error {
 	if err := l.step(); err != nil {
 		return err
 	}

@@ -74,9 +74,9 @@ func TestAStoreThatIsRefusedUndoesNoForgettingUnderWay(t *testing.T) {
 // forgetting has the consumer forgotten just before its cursor comes.
 type forgetting struct{ *view }
 
-func (f forgetting) CommitLedger(ctx context.Context, shard session.ShardID, position uint64) error {
+func (f forgetting) MoveCursor(ctx context.Context, shard session.ShardID, position, tenure uint64) error {
 	f.forget(f.consumer, shard)
-	return f.view.CommitLedger(ctx, shard, position)
+	return f.view.MoveCursor(ctx, shard, position, tenure)
 }
 
 func TestATakeOverFinishesTheFileThatAForgettingLeftHidden(t *testing.T) {
@@ -105,10 +105,10 @@ func TestATakeOverFinishesTheFileThatAForgettingLeftHidden(t *testing.T) {
 // dying has an export die just before its cursor goes.
 type dying struct{ *view }
 
-func (dying) CommitLedger(context.Context, session.ShardID, uint64) error { return errCrash }
+func (dying) MoveCursor(context.Context, session.ShardID, uint64, uint64) error { return errCrash }
 
 func TestAHiddenFileIsNotShownAfterAnotherPlaceHasTakenItsRecords(t *testing.T) {
-	h, first, second := newHomes(t), t.TempDir(), t.TempDir()
+	h, first := newHomes(t), t.TempDir()
 	finance := view{h, "finance", 0, 0}
 	finance.delivers(0, first, Consumer{})
 	h.bill(h.one, 3)
@@ -119,7 +119,7 @@ func TestAHiddenFileIsNotShownAfterAnotherPlaceHasTakenItsRecords(t *testing.T) 
 	}
 	must(t, files.Close())
 	h.bill(h.one, 2)
-	finance.delivers(5, second, Consumer{TakeOver: true})
+	must(t, finance.MoveCursor(t.Context(), h.one, 5, 0)) // as a consumer of the operator's own does
 	finance.refuses("gone on somewhere else", first)
 	hasPositions(t, first)
 }

@@ -20,7 +20,7 @@ type Source interface {
 	RereadLedger(ctx context.Context, home session.ShardID, from uint64, limit int) (admin.LedgerPage, error)
 	ReserveLedger(ctx context.Context, home session.ShardID, consumer string) error
 	ReviveConsumer(ctx context.Context, home session.ShardID) error
-	CommitLedger(ctx context.Context, home session.ShardID, position uint64) error
+	MoveCursor(ctx context.Context, home session.ShardID, position, tenure uint64) error
 }
 
 const (

@@ -20,6 +20,7 @@ import (
 const (
 	positionPrefix = ".position-"
 	startingFile   = ".starting"
+	tenureFile     = ".take-over"
 )
 
 func (f *Files) positionPath(ledger string) string {
@@ -57,6 +58,30 @@ func (f *Files) start(_ context.Context, positions map[string]uint64) error {
 	return durable.Remove(starting)
 }
 
+func (f *Files) tenure(context.Context) (uint64, error) {
+	tenure, err := readPosition(filepath.Join(f.dir, tenureFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return tenure, err
+}
+
+func (f *Files) setTenure(_ context.Context, tenure uint64) error {
+	return writePosition(filepath.Join(f.dir, tenureFile), tenure)
+}
+
+func readPosition(path string) (uint64, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	position, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return position, nil
+}
+
 func writePosition(path string, position uint64) error {
 	return durable.WriteFile(path, fmt.Appendln(nil, position), 0o640)
 }
@@ -64,20 +89,16 @@ func writePosition(path string, position uint64) error {
 // resume returns where the directory left off in a ledger, and fails unless it can go on from there.
 func (f *Files) resume(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (position uint64, err error) {
 	path := f.positionPath(r.src.Topology().LedgerName(home))
-	text, err := os.ReadFile(path)
+	position, err = readPosition(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if position, err = r.begin(ctx, home, at); err != nil {
 			return 0, err
 		}
 		return position, writePosition(path, position)
 	}
-	if err != nil {
-		return 0, err
-	}
-	position, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
 	switch {
 	case err != nil:
-		return 0, fmt.Errorf("%s is damaged: %w", path, err)
+		return 0, err
 	case position > at.Committed && (at.Known || position > at.End) && !lostCursor(at, position): // a consumer that is not known has no cursor to be back
 		return 0, fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, at.Committed)
 	}

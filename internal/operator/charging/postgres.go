@@ -136,7 +136,7 @@ func (p *Postgres) keys(ctx context.Context) (keys []string, err error) {
 		if err := createTables(ctx, tx); err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors)`).Scan(&keys)
+		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors where ledger <> $1)`, tenureRow).Scan(&keys)
 	})
 	return keys, err
 }
@@ -152,11 +152,32 @@ func (p *Postgres) start(ctx context.Context, positions map[string]uint64) error
 	})
 }
 
+// tenureRow is in charging_cursors once the database has taken over.
+const tenureRow = "take-over"
+
+func (p *Postgres) tenure(ctx context.Context) (tenure uint64, err error) {
+	err = p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		return tx.QueryRow(ctx, `select coalesce(max(position), 0) from charging_cursors where ledger = $1`, tenureRow).Scan(&tenure)
+	})
+	return tenure, err
+}
+
+func (p *Postgres) setTenure(ctx context.Context, tenure uint64) error {
+	return p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `insert into charging_cursors values ($1, $2)
+			on conflict (ledger) do update set position = greatest(charging_cursors.position, excluded.position)`, tenureRow, tenure)
+		return err
+	})
+}
+
 // Deliver stores what the ledgers hold now, and returns how many records it stored.
 func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	defer p.pool.Reset() // a connection that is kept may lead, by the next round, to a server that has gone without a word
 	return p.run(ctx, src, p, "the database", func(r *round, home session.ShardID) (stored uint64, err error) {
 		at, err := r.open(ctx, home)
+		if err == nil {
+			at, err = r.hold(ctx, home, at)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -170,7 +191,7 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 				return stored, err
 			}
 			if stored += added; position > at.Committed || !at.Known {
-				if err := src.CommitLedger(ctx, home, position); err != nil {
+				if err := r.commit(ctx, home, position); err != nil {
 					return stored, err
 				}
 				at.Committed, at.Known = position, true

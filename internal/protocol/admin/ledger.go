@@ -39,7 +39,9 @@ type LedgerPage struct {
 type Cursor struct {
 	Consumer string
 	Position uint64
-	Reserved bool // it has committed none here yet
+	Reserved bool   // it has committed none here yet
+	Tenure   uint64 // the highest that has moved it
+	TakenAt  uint64 // where it stood when that one came
 }
 
 // Charge is a usage record in the ledger.
@@ -52,9 +54,10 @@ type Charge struct {
 type CommitLedger struct {
 	Position uint64
 	Consumer string
-	Forget   bool // ends the consumer instead
-	Reserve  bool // only makes the consumer exist, unless it has been forgotten
-	Revive   bool // only undoes Forget, so that a cursor may begin it again
+	Forget   bool   // ends the consumer instead
+	Reserve  bool   // only makes the consumer exist, unless it has been forgotten
+	Revive   bool   // only undoes Forget, so that a cursor may begin it again
+	Tenure   uint64 // unless it is zero, the cursor is refused once one with a higher has come
 }
 
 func (ReadLedger) answer() (a LedgerPage) { return a }
@@ -63,11 +66,12 @@ func (CommitLedger) answer() (a Done)     { return a }
 // Code implements wire.Coder. Earlier releases logged only the position.
 func (r *CommitLedger) Code(c *wire.Codec) {
 	wire.Int(c, &r.Position)
-	if r.Consumer != "" || r.Forget || r.Reserve || r.Revive || c.Reading() && c.More() {
+	if r.Consumer != "" || r.Forget || r.Reserve || r.Revive || r.Tenure != 0 || c.Reading() && c.More() {
 		c.String(&r.Consumer)
 		c.Bool(&r.Forget)
 		c.Bool(&r.Reserve)
 		c.Bool(&r.Revive)
+		wire.Int(c, &r.Tenure)
 	}
 }
 
@@ -76,4 +80,6 @@ func (u *Cursor) Code(c *wire.Codec) {
 	c.String(&u.Consumer)
 	wire.Int(c, &u.Position)
 	c.Bool(&u.Reserved)
+	wire.Int(c, &u.Tenure)
+	wire.Int(c, &u.TakenAt)
 }

@@ -73,6 +73,11 @@ func (c *Client) ReserveLedger(ctx context.Context, shard session.ShardID, consu
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: consumer, Reserve: true})
 }
 
+// MoveCursor is CommitLedger for a store that another may take over from.
+func (c *Client) MoveCursor(ctx context.Context, shard session.ShardID, position, tenure uint64) error {
+	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Position: position, Tenure: tenure})
+}
+
 // ReviveConsumer has a home shard take the consumer's cursors again, after ForgetConsumer.
 func (c *Client) ReviveConsumer(ctx context.Context, shard session.ShardID) error {
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Revive: true})

@@ -13,6 +13,7 @@ type Cursor struct {
 	Consumer string `json:"consumer,omitempty" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" patternDescription:"up to 64 letters, digits, points and hyphens" doc:"Default: the one named default"`
 	Reserve  bool   `json:"reserve,omitempty" doc:"Move no cursor, but keep for that consumer all records that are still there, unless it has been forgotten. The position must be 0"`
 	Revive   bool   `json:"revive,omitempty" doc:"Move no cursor, but let a consumer that has been forgotten begin again. The position must be 0"`
+	Tenure   uint64 `json:"tenure,omitempty" maximum:"9007199254740991" doc:"If given, the cursor is refused once one with a higher tenure has come. --take-over raises it"`
 }
 
 // CheckServed fails if t cannot name a core that served one of the records. A file may lag behind a new plane.

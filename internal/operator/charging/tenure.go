@@ -1,0 +1,64 @@
+package charging
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// A store that is left behind by a take-over need not lack any record, so its position does not show that. Each store therefore has a
+// tenure, which goes with its cursors, and a home refuses one below the highest that it has seen of that consumer. A store that takes over
+// draws a higher one, and has a home log it before it reads where to go on. spec/tenures.pml is the model.
+
+// firstTenure is that of a store which has never taken over. Zero is for the operator's own consumers, which are not judged.
+const firstTenure = 1
+
+// cursor returns the consumer's own, or the zero Cursor.
+func (c *Consumer) cursor(at admin.LedgerPage) admin.Cursor {
+	if i := slices.IndexFunc(at.Cursors, func(u admin.Cursor) bool { return u.Consumer == c.name() }); i >= 0 {
+		return at.Cursors[i]
+	}
+	return admin.Cursor{}
+}
+
+// learnTenure reads the store's tenure. It draws a new one for a store that takes over, that follows a forgotten one, or whose rollback has lost its own.
+func (r *round) learnTenure(ctx context.Context, s store, surveyed map[session.ShardID]admin.LedgerPage) error {
+	stored, err := s.tenure(ctx)
+	if err != nil {
+		return err
+	}
+	r.formerTenure = max(stored, firstTenure)
+	highest, follows := r.formerTenure, false
+	for _, at := range surveyed {
+		highest, follows = max(highest, r.cursor(at).Tenure), follows || at.Forgotten && r.fresh && !r.listed[r.name()]
+	}
+	if r.tenure = r.formerTenure; !r.TakeOver && !follows && (!r.Refill || highest == r.tenure) {
+		return nil
+	}
+	// The clock puts it above those that only a silent home knows of, or that a restore or a forgetting has dropped.
+	r.tenure = max(highest+1, uint64(max(time.Now().UnixMicro(), 0)))
+	return s.setTenure(ctx, r.tenure)
+}
+
+// hold returns a ledger's bounds once no earlier store can move the cursor, and fails if a later one has taken over.
+func (r *round) hold(ctx context.Context, home session.ShardID, at admin.LedgerPage) (admin.LedgerPage, error) {
+	switch cursor := r.cursor(at); {
+	case cursor.Tenure > r.tenure:
+		return at, fmt.Errorf("another place took over this consumer at record %d, and gets each from there on; stop this job, "+
+			"or give --take-over to move the consumer back to %s, or --refill if that was rolled back", cursor.TakenAt, r.store)
+	case at.Known && r.tenure > max(cursor.Tenure, firstTenure): // or else its first cursor does this
+		if err := r.commit(ctx, home, 0); err != nil {
+			return at, err
+		}
+		return bounds(ctx, r.src, home)
+	}
+	return at, nil
+}
+
+func (r *round) commit(ctx context.Context, home session.ShardID, position uint64) error {
+	return r.src.MoveCursor(ctx, home, position, r.tenure)
+}
