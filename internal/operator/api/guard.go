@@ -15,6 +15,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
 )
 
 const maxBodyBytes = 4 << 20
@@ -43,6 +44,7 @@ type guard struct {
 	rules map[string]rule // by the mux's pattern
 	audit *auditLog
 
+	node    string // its name
 	plane   string // the name of this node, if it is one of a plane and so takes passes
 	tokens  *tokenKeeper
 	budgets sync.Map // access.Token to *budget
@@ -63,8 +65,9 @@ func tokenOf(ctx context.Context) access.Token { return ctx.Value(tokenKey{}).(a
 func newGuard(cfg Config) (*guard, error) {
 	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
 	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens}
-	if t, self := cfg.Node.Topology(), cfg.Credentials.Node; !t.Is(self.Core(), federation.Ground) {
-		g.plane = t.NodeName(self)
+	t, self := cfg.Node.Topology(), cfg.Credentials.Node
+	if g.node = t.NodeName(self); !t.Is(self.Core(), federation.Ground) {
+		g.plane = g.node
 	}
 	return g, err
 }
@@ -86,6 +89,7 @@ func (g *guard) Counters(into map[string]uint64) {
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set(model.NodeHeader, g.node)
 	_, pattern := g.mux.Handler(r)
 	if pattern == "" {
 		g.refuseUnrouted(w, r)

@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 )
 
 // replacedMark is in the name of a disk that was set aside.
@@ -52,7 +53,22 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 		return "", nil
 	}
 	aside = DataDir(m.Dir, fmt.Sprintf("%s%s%d", p.name, replacedMark, time.Now().Unix()))
-	return aside, durable.Rename(DataDir(m.Dir, p.name), aside)
+	if err := durable.Rename(DataDir(m.Dir, p.name), aside); err != nil {
+		return "", err
+	}
+	return aside, keepTokens(aside, DataDir(m.Dir, p.name))
+}
+
+// keepTokens gives a new disk the tokens of the old, since the machine's own list may lack a revocation.
+func keepTokens(oldDisk, newDisk string) error {
+	tokens, _ := access.LoadTokens(oldDisk) // the disk may be damaged
+	if tokens == nil {
+		return nil
+	}
+	if err := durable.MkdirAll(newDisk, 0o700); err != nil {
+		return err
+	}
+	return tokens.Save(newDisk)
 }
 
 // withdraw stops a node that its shard can do without. It starts it again if the shard then turns out to need it.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 )
@@ -58,7 +59,7 @@ func (r *Reshaper) askToStart(id session.NodeID, firstStart bool) {
 	if firstStart {
 		what += " with --first-start"
 	}
-	r.Say("At %s, put the new file and %s in place, and start %s.", t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what)
+	r.Say("At %s, put the new file and %s in place, and start %s. Copy %s there too.", t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what, access.TokensFile)
 }
 
 // ready is not fooled by a process that has been told to stop, and has yet to: that keeps its old file.
@@ -68,6 +69,8 @@ func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s does not answer", t.NodeName(id))
+	case !r.hasTokens(ctx, id, status.Tokens):
+		return fmt.Errorf("%s has not taken %s; copy it to its machine", t.NodeName(id), access.TokensFile)
 	case status.Revision < t.Revision:
 		return fmt.Errorf("%s has revision %d of the file", t.NodeName(id), status.Revision)
 	case r.Client.Ready(ctx, id) != nil:

@@ -102,8 +102,11 @@ func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (nex
 	waiting := restarts(t, wish)
 	if len(waiting) > 0 {
 		time.Sleep(settle)
-		err = await(ctx, r.Machine.Patience, r.Say, func() (err error) {
-			now, err = r.spareable(ctx, wish, waiting)
+		err = await(ctx, r.Machine.Patience, r.Say, func() error {
+			status, err := r.Client.Status(ctx)
+			if err == nil {
+				now, err = spareable(t, wish, status, waiting)
+			}
 			return err
 		})
 	}
@@ -118,25 +121,37 @@ func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (nex
 }
 
 // spareable picks from every shard that has nodes waiting, and fails if one can spare none yet.
-func (r *Reshaper) spareable(ctx context.Context, wish *federation.Topology, waiting []session.NodeID) (picked []session.NodeID, err error) {
-	status, err := r.Client.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
+func spareable(t, wish *federation.Topology, status model.Status, waiting []session.NodeID) (picked []session.NodeID, err error) {
 	leaders := status.Leaders()
-	waiting = unblocked(r.topology(), wish, waiting)
+	waiting = unblocked(t, wish, waiting)
 	for i, first := range waiting {
 		if i > 0 && waiting[i-1].Shard() == first.Shard() {
 			continue
 		}
 		own := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool { return id.Shard() != first.Shard() })
-		spared, err := spareableOf(r.topology(), wish, leaders[first.Shard()], own)
+		spared, err := spareableOf(t, wish, leaders[first.Shard()], own)
 		if err != nil {
 			return nil, err
 		}
 		picked = append(picked, spared...)
 	}
+	if slices.ContainsFunc(picked, func(id session.NodeID) bool {
+		return moves(t, wish, id) && leaders[id.Shard()] != nil && leaders[id.Shard()].Hears(id)
+	}) {
+		return picked, checkOtherShards(t, status)
+	}
 	return picked, nil
+}
+
+// checkOtherShards fails if a shard that serves has yet to get the file, which it does from the ground if its API is out of reach.
+// It cannot find the nodes that have moved, and would lose their shard with the last.
+func checkOtherShards(t *federation.Topology, status model.Status) error {
+	for _, shard := range status.Shards {
+		if shard.Leader != nil && shard.Leader.Revision < t.Revision {
+			return fmt.Errorf("%s does not have revision %d; copy %s to its machines", shard.Name, t.Revision, federation.FileName)
+		}
+	}
+	return nil
 }
 
 // unblocked leaves out the nodes that are to get an address which another of them has yet to leave.

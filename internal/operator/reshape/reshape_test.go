@@ -2,6 +2,7 @@ package reshape
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
 
@@ -49,6 +51,37 @@ func TestNoNodeMovesUntilItsLeaderHasSeenTheLastOneStart(t *testing.T) {
 		leader.Forwarding, leader.Node, leader.ReplicasUp = true, nodes[0], []bool{true, true, true}
 		if _, err := spareableOf(topology, topology, &leader, nodes[2:]); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+// Bug 330.
+func TestNoNodeMovesWhileAShardThatServesLacksTheLastStep(t *testing.T) {
+	f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3}, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3})
+	f.Revision = 2
+	from, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, nodes := from.Clone(), from.Nodes()
+	f.Cores[0].Shards[0].Nodes[2].Address = netip.MustParseAddrPort("192.0.2.1:1")
+	wish, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for what, c := range map[string]struct {
+		plane     *admin.NodeStatus
+		up, waits bool
+	}{
+		"the plane is behind":          {&admin.NodeStatus{Node: nodes[3], Revision: 1}, true, true},
+		"it has the file":              {&admin.NodeStatus{Node: nodes[3], Revision: 2}, true, false},
+		"it is silent":                 {nil, true, false},
+		"the node is down in any case": {&admin.NodeStatus{Node: nodes[3], Revision: 1}, false, false},
+	} {
+		ground := &admin.NodeStatus{Node: nodes[0], Revision: 2, Forwarding: true, ReplicasUp: []bool{true, true, c.up}}
+		status := model.Status{Shards: []model.ShardStatus{{Leader: ground}, {Leader: c.plane}}}
+		if _, err := spareable(from, wish, status, nodes[2:3]); (err != nil) != c.waits {
+			t.Errorf("%s: %v", what, err)
 		}
 	}
 }

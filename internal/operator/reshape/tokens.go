@@ -15,6 +15,7 @@ import (
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
 )
 
 // CheckTokens fails if a node has tokens that this directory has not seen, whose edit could then revive one that was revoked.
@@ -55,10 +56,25 @@ func (r *Reshaper) withLatestTokens(try func(*access.Tokens) ([]session.NodeID, 
 
 // OfferTokens gives the directory's tokens to every node. It returns those that have not taken them.
 func (r *Reshaper) OfferTokens(ctx context.Context) (behind []session.NodeID, err error) {
-	return r.withLatestTokens(func(tokens *access.Tokens) ([]session.NodeID, error) { return r.offerTokens(ctx, tokens) })
+	return r.withLatestTokens(func(tokens *access.Tokens) ([]session.NodeID, error) {
+		return r.offerTokens(ctx, tokens, reachable(r.topology()))
+	})
 }
 
-func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens) (behind []session.NodeID, err error) {
+// hasTokens reports whether a node's tokens are as late as the directory's, once it has been offered those. With an empty disk it has only its machine's.
+func (r *Reshaper) hasTokens(ctx context.Context, id session.NodeID, has admin.TokensEdition) bool {
+	tokens, err := access.LoadTokens(r.Machine.Dir)
+	if err != nil {
+		return false
+	}
+	if has.Revision >= tokens.Revision {
+		return true
+	}
+	behind, err := r.offerTokens(ctx, tokens, []session.NodeID{id})
+	return err == nil && len(behind) == 0
+}
+
+func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens, nodes []session.NodeID) (behind []session.NodeID, err error) {
 	text, err := yamlfile.Encode(tokens)
 	if err != nil {
 		return nil, err
@@ -67,7 +83,7 @@ func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens) (behi
 	if err != nil {
 		return nil, err
 	}
-	return failing(reachable(r.topology()), func(id session.NodeID) bool {
+	return failing(nodes, func(id session.NodeID) bool {
 		err := r.Client.OfferTokens(ctx, id, file)
 		switch refusal, answered := errors.AsType[*client.Error](err); {
 		case answered && refusal.Status == http.StatusUnauthorized: // this command's own token may be the one that has ended

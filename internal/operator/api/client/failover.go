@@ -183,6 +183,9 @@ func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit
 	if err := errors.Join(err, resp.Body.Close()); err != nil {
 		return fmt.Errorf("%s: %w", c.Topology().NodeName(node), err)
 	}
+	if other := resp.Header.Get(model.NodeHeader); other != "" && other != c.Topology().NodeName(node) && ctx.Value(repeatKey{}) == nil { // do takes any node's answer
+		return fmt.Errorf("%s is out of reach: from here, %s answers at its `api`", c.Topology().NodeName(node), other)
+	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		refusal := &Error{}
 		if json.Unmarshal(body, refusal) != nil {

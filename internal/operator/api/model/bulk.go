@@ -26,6 +26,9 @@ const CompactType = "application/octet-stream"
 // RepeatHeader names a request. A change that comes again under the same name, at any node, is not made again.
 const RepeatHeader = "Idempotency-Key"
 
+// NodeHeader names the node that gave an answer.
+const NodeHeader = "Baton-Node"
+
 // AgeHeader says how many milliseconds ago the request was first sent. A shard
 // whose memory does not go back that far then does nothing, and the answer is 503.
 const AgeHeader = "Idempotency-Age"
