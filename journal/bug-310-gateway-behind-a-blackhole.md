@@ -11,6 +11,6 @@ And closed routes were never taken out of what the gateway could reach.
 **Fix.** The gateway asks with a source whose route it holds, under the lock that guards its routes, so those errors now mean the destination. Each stretch for which a closed route is the narrowest is put to the kernel too, and taken out if the kernel confirms it.
 A table that only some packets are led to, as by a firewall's mark, is trusted as before.
 
-**Cost.** One question to the kernel for each such stretch, four times a second. A block list of thousands of routes has not been measured.
+**Cost.** A few more questions to the kernel, four times a second. [Bug 319](bug-319-gateway-with-many-routes.md) bounds their number.
 
 **Test.** `TestAGatewayTakesNothingForARouteThatDiscards`.

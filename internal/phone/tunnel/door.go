@@ -114,7 +114,7 @@ func (d *door) Flush(now mono.Time) mono.Time {
 	return min(d.Gateway.Flush(now), d.listen(now), d.publishAt)
 }
 
-// looked takes what the device has found of its way out, on the device's goroutine.
+// looked takes what reach has found of the way out, on one of the device's goroutines.
 func (d *door) looked(s *stranding, story *log.Logger) {
 	was := d.health.stranded.Swap(s)
 	switch {

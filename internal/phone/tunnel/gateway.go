@@ -77,12 +77,14 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	}
 	door.CountWhenWritten()
 	l.turned, l.written = door.Turned, door.Written
-	way := reach{pools: routes, widest: map[netip.Prefix]int{}}
-	look := func(down error) {
-		door.looked(way.look(device, door.topology.Load().Core(g.Credentials.Node.Core()).Routes, down), g.Log)
+	way := &reach{
+		device: device, pools: routes, tell: func(s *stranding) { door.looked(s, g.Log) },
+		prefixes: func() []netip.Prefix { return door.topology.Load().Core(g.Credentials.Node.Core()).Routes },
 	}
-	look(nil)
-	device.keepMended(g.Log, look)
+	if err := way.start(); err != nil {
+		return err
+	}
+	device.keepMended(g.Log, way.look)
 	door.listen(mono.Now())
 	device.mending.Go(func() {
 		door.attract(g.Log, func() {

@@ -63,6 +63,9 @@ func (d *device) mend() (mended bool, err error) {
 		}
 		mended = true
 	}
+	if !slices.ContainsFunc(d.routes, func(prefix netip.Prefix) bool { return !d.chosenFor(prefix) }) {
+		return mended, nil
+	}
 	present, err := d.netlink.RouteList(link, netlink.FAMILY_V4)
 	if err != nil {
 		return mended, err
@@ -77,6 +80,12 @@ func (d *device) mend() (mended bool, err error) {
 		mended = true
 	}
 	return mended, nil
+}
+
+// chosenFor reports whether the kernel takes the interface's route for a prefix. That proves it to be there, and spares listing all of the machine's.
+func (d *device) chosenFor(prefix netip.Prefix) bool {
+	chosen, err := d.netlink.RouteGetWithOptions(prefix.Addr().AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
+	return err == nil && len(chosen) > 0 && chosen[0].LinkIndex == d.link.Attrs().Index && destination(chosen[0]) == prefix.Masked()
 }
 
 func destination(r netlink.Route) netip.Prefix {

@@ -1,7 +1,9 @@
 package tunnel
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -11,61 +13,155 @@ import (
 )
 
 // routing is a gateway's machine's routes and rules at one moment, as far as they concern a phone's packet.
+// There may be a million routes, so nothing here takes more than sorting them does.
 type routing struct {
 	device *device
 	pools  []netip.Prefix
-	// open is the routes of every table by which it could get anywhere. Of the machine's own
-	// addresses, those count that were given to it for phones: on the interface, or on loopback.
-	open   []netlink.Route
-	closed []netlink.Route
-	own    []netip.Prefix // all of the machine's addresses
+	routes []route        // of every table, in order of address and then the widest first
+	own    []netip.Prefix // the machine's addresses
 	rules  []netlink.Rule
 }
 
-func (d *device) routing(pools []netip.Prefix) (k *routing, err error) {
-	const loopback = 1
-	d.mu.Lock()
-	defer d.mu.Unlock()
+type route struct {
+	to       netip.Prefix
+	priority int
+	kind
+}
+
+// kind is what routes have in common that fare alike.
+type kind struct {
+	leads leads
+	table int
+	links string
+	dead  bool // see linkDown
+}
+
+// leads says what becomes of a packet.
+type leads uint8
+
+const (
+	toALink   leads = iota
+	toAServer       // an address that the machine was given for phones: on the interface, or on loopback
+	nowhere
+	aside // to another of its addresses, to a broadcast, or to one for which the kernel looks at no route
+)
+
+var unroutable = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("224.0.0.0/3")}
+
+var errClosing = errors.New("the interface is being closed")
+
+// readRouting takes a handle of its own, since it may keep that for seconds.
+func readRouting(handle *netlink.Handle, d *device, pools []netip.Prefix) (k *routing, err error) {
 	k = &routing{device: d, pools: pools}
 	// A kernel that was built without rules has none.
-	if k.rules, err = d.netlink.RuleList(netlink.FAMILY_V4); err != nil && !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, unix.EAFNOSUPPORT) {
+	if k.rules, err = handle.RuleList(netlink.FAMILY_V4); err != nil && !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return nil, err
 	}
-	return k, d.netlink.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
-		own := r.LinkIndex == d.link.Attrs().Index
-		local := r.Type == unix.RTN_LOCAL && !destination(r).Addr().IsLoopback()
-		if local {
-			k.own = append(k.own, destination(r))
+	var stopped error
+	err = handle.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
+		select {
+		case <-d.closing:
+			stopped = errClosing
+		default:
+			k.add(&r)
 		}
-		switch {
-		case local && (own || r.LinkIndex == loopback), r.Type == unix.RTN_UNICAST && !own:
-			k.open = append(k.open, r)
-		case slices.Contains([]int{unix.RTN_UNREACHABLE, unix.RTN_THROW, unix.RTN_BLACKHOLE, unix.RTN_PROHIBIT}, r.Type):
-			k.closed = append(k.closed, r)
+		return stopped == nil
+	})
+	if err := cmp.Or(stopped, err); err != nil {
+		return nil, err
+	}
+	for _, p := range unroutable {
+		k.routes = append(k.routes, route{to: p, kind: kind{leads: aside}})
+	}
+	slices.SortFunc(k.routes, func(a, b route) int {
+		return cmp.Or(a.to.Addr().Compare(b.to.Addr()), a.to.Bits()-b.to.Bits(), cmp.Compare(a.priority, b.priority))
+	})
+	return k, nil
+}
+
+func (k *routing) add(r *netlink.Route) {
+	const loopback = 1
+	to, own := destination(*r), r.LinkIndex == k.device.link.Attrs().Index
+	added := route{to, r.Priority, kind{table: r.Table}}
+	switch {
+	case slices.ContainsFunc(unroutable, func(p netip.Prefix) bool { return p.Bits() <= to.Bits() && p.Overlaps(to) }), r.Type == unix.RTN_UNICAST && own:
+		return
+	case r.Type == unix.RTN_UNICAST:
+		added.links, added.dead = fmt.Sprint(r.LinkIndex), linkDown(r)
+		for _, hop := range r.MultiPath {
+			added.links += fmt.Sprint(" ", hop.LinkIndex)
 		}
-		return true
+	case r.Type == unix.RTN_LOCAL:
+		if k.own, added.leads = append(k.own, to), aside; own || r.LinkIndex == loopback {
+			added.leads = toAServer
+		}
+	case slices.Contains([]int{unix.RTN_UNREACHABLE, unix.RTN_THROW, unix.RTN_BLACKHOLE, unix.RTN_PROHIBIT}, r.Type):
+		added.leads = nowhere
+	default:
+		added.leads = aside
+	}
+	k.routes = append(k.routes, added)
+}
+
+// linkDown reports whether a route may send a packet to a link with no carrier. Of several next hops, Linux skips only those that it calls dead.
+func linkDown(route *netlink.Route) bool {
+	return route.Flags&unix.RTNH_F_LINKDOWN != 0 || slices.ContainsFunc(route.MultiPath, func(hop *netlink.NexthopInfo) bool {
+		return hop.Flags&(unix.RTNH_F_LINKDOWN|unix.RTNH_F_DEAD) == unix.RTNH_F_LINKDOWN
 	})
 }
 
-// routeFor asks the kernel by which route it would send a phone's packet for the first of some addresses, if there are any.
-func (k *routing) routeFor(to []netipx.IPRange) (netlink.Route, error) {
-	if len(to) == 0 {
-		return netlink.Route{}, nil
+// span is some addresses that have one narrowest route, of whichever table.
+type span struct {
+	netipx.IPRange
+	*route
+}
+
+// spans divides the addresses that have any route, in order.
+func (k *routing) spans() (spans []span) {
+	var open []*route // those that hold next, the widest first
+	var next netip.Addr
+	until := func(last netip.Addr) {
+		if r := netipx.IPRangeFrom(next, last); len(open) > 0 && r.IsValid() {
+			spans, next = append(spans, span{r, open[len(open)-1]}), last.Next()
+		}
 	}
-	d := k.device
+	closeBefore := func(a netip.Addr) {
+		for len(open) > 0 && !open[len(open)-1].to.Contains(a) {
+			until(netipx.PrefixLastIP(open[len(open)-1].to))
+			open = open[:len(open)-1]
+		}
+	}
+	for i := range k.routes {
+		if r := &k.routes[i]; i == 0 || r.to != k.routes[i-1].to {
+			closeBefore(r.to.Addr())
+			until(r.to.Addr().Prev())
+			open, next = append(open, r), r.to.Addr()
+		}
+	}
+	closeBefore(netip.Addr{})
+	return spans
+}
+
+// leadsSomeTo reports whether a rule may lead some of the phones' packets to a table, by their source or by their content, such as a firewall's mark.
+func (k *routing) leadsSomeTo(table int) bool {
+	return slices.ContainsFunc(k.rules, func(r netlink.Rule) bool {
+		from := destination(netlink.Route{Dst: r.Src})
+		return r.Table == table && (from.Bits() > 0 && slices.ContainsFunc(k.pools, from.Overlaps) || r.Mark != 0 || r.Tos != 0 || r.IPProto != 0 || r.Sport != nil || r.Dport != nil)
+	})
+}
+
+// routeFor asks the kernel whether it would send a phone's packet for an address to a link with no carrier, or why not at all.
+func (d *device) routeFor(to netip.Addr, pools []netip.Prefix) (dead bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// A kernel that checks reverse paths answers for a pool whose route is withdrawn as it does for a blackhole.
-	from := slices.Concat(d.routes, k.pools)[0].Addr()
+	from := slices.Concat(d.routes, pools)[0].Addr()
 	options := netlink.RouteGetOptions{IifIndex: d.link.Attrs().Index, SrcAddr: from.AsSlice(), FIBMatch: true}
-	chosen, err := d.netlink.RouteGetWithOptions(to[0].From().AsSlice(), &options)
-	switch {
-	case len(chosen) > 0:
-		return chosen[0], err
-	case len(d.routes) == 0 && errors.Is(err, unix.EINVAL):
-		return netlink.Route{}, nil
+	chosen, err := d.netlink.RouteGetWithOptions(to.AsSlice(), &options)
+	if len(d.routes) == 0 && errors.Is(err, unix.EINVAL) {
+		err = nil
 	}
-	return netlink.Route{}, err
+	return len(chosen) > 0 && linkDown(&chosen[0]), err
 }
 
 // leadsNowhere reports whether routeFor has found no route, or one of the kinds unreachable, blackhole or prohibit.

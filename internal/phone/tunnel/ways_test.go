@@ -1,6 +1,7 @@
 package tunnel_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -79,4 +80,28 @@ func TestAGatewayTakesNothingForARouteThatDiscards(t *testing.T) {
 			t.Errorf("a %s route that is not in use has closed the way: %v", guard, gateway)
 		}
 	}
+}
+
+func TestAGatewayWithManyRoutesNoticesADeadLinkAndStops(t *testing.T) {
+	n := newNetwork(t)
+	ports := n.addGatewayNode("127.0.0.1")
+	n.up()
+	gateway, edge := n.edge(0)
+	edge.run("sh", "-c", "ip link add data up type veth peer name other-end && ip link set other-end up && ip address add 203.0.113.1/24 dev data")
+	var batch []byte
+	for i := range 60_000 {
+		batch = fmt.Appendf(batch, "route add 20.%d.%d.0/24 via %s\n", i>>8, i&255, []string{"198.51.100.2", "203.0.113.2"}[i%2])
+	}
+	n.write("routes", string(batch))
+	edge.run("ip", "-batch", filepath.Join(n.dir, "routes"))
+	n.attach("1s")
+
+	edge.run("ip", "link", "set", "other-end", "down")
+	n.dropsUnbilled(ports[0], "20.100.1.9")
+	if strings.Contains(gateway.output(), "not ready") {
+		t.Errorf("one dead link has taken the node out: %v", gateway)
+	}
+	n.internet.run("ip", "link", "set", "edge0", "down")
+	gateway.says("it is not ready", 1)
+	gateway.interrupt()
 }
