@@ -10,6 +10,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
+	"golang.org/x/sys/unix"
 )
 
 // The kernel drops an interface's routes when it goes down, and tells nobody of that. So they are looked at this often.
@@ -53,20 +54,20 @@ func (d *device) mend() (mended bool, err error) {
 	if link.Attrs().Flags&net.FlagUp == 0 {
 		return false, errors.New("it is down")
 	}
-	addresses, err := d.netlink.AddrList(link, netlink.FAMILY_V4)
-	if err != nil {
-		return false, err
-	}
-	if d.address.IsValid() && !slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(d.address.AsSlice()) }) {
-		if err := d.putAddress(d.address); err != nil {
+	// The kernel refuses what is there. A list of the machine's addresses would fail whenever another changes.
+	if d.address.IsValid() {
+		err := d.putAddress(d.address)
+		if mended = err == nil; !mended && !errors.Is(err, unix.EEXIST) {
 			return false, err
 		}
-		mended = true
 	}
 	if !slices.ContainsFunc(d.routes, func(prefix netip.Prefix) bool { return !d.chosenFor(prefix) }) {
 		return mended, nil
 	}
 	present, err := d.netlink.RouteList(link, netlink.FAMILY_V4)
+	if errors.Is(err, netlink.ErrDumpInterrupted) { // that says nothing of the interface
+		return mended, nil
+	}
 	if err != nil {
 		return mended, err
 	}

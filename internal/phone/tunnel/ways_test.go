@@ -105,3 +105,20 @@ func TestAGatewayWithManyRoutesNoticesADeadLinkAndStops(t *testing.T) {
 	gateway.says("it is not ready", 1)
 	gateway.interrupt()
 }
+
+func TestAGatewayStaysReadyWhileOtherAddressesChange(t *testing.T) {
+	n := newNetwork(t)
+	n.addGatewayNode("127.0.0.1")
+	n.up()
+	gateway, edge := n.edge(0)
+	edge.run("ip", "link", "add", "busy", "type", "veth", "peer", "name", "other-end")
+	var batch []byte
+	for i := range 2000 {
+		batch = fmt.Appendf(batch, "address add 20.0.%d.%d/32 dev busy\n", i>>8, i&255)
+	}
+	n.write("addresses", string(batch)+strings.Repeat("address add 20.1.0.1/32 dev busy\naddress delete 20.1.0.1/32 dev busy\n", 10_000))
+	edge.run("ip", "-batch", filepath.Join(n.dir, "addresses"))
+	if strings.Contains(gateway.output(), "not ready") {
+		t.Error(gateway)
+	}
+}
