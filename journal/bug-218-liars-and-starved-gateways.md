@@ -68,3 +68,25 @@ The half of the liar that answers the sender says 4,380 bytes of 7,860. The othe
 Both are broken promises. The one case in which the sender can know in time was [bug 328](bug-328-denied-and-then-admitted.md).
 
 The liar's proof assumes that a phone can use a packet without saying so. A key that is released only for acknowledged packets would end that. It would add a radio round trip to every frame, and bill a phone that dies between its word and the key.
+
+## A process that is killed (fixed)
+
+The proof above is about a node that leaves nothing behind. A kill, a panic or the kernel's want of memory leaves the machine, and the node's unit starts it again in a second.
+
+**Fix.** A node writes each count that its home has yet to log on a *slate*, a mapped file in `/dev/shm`. Its next process puts them in its batches, under their own life. A batch could already name an earlier life, so no message changed.
+
+| where | verdict |
+|---|---|
+| A file on disk, synced | Would outlast a power cut, and put a sync before every packet. |
+| A mapped file on disk | Writes to it stall while its pages are written back, and a power cut loses the last seconds anyway. |
+| A write for each turn | A system call, and up to 32 MB a second. |
+| Shared memory | Chosen. One store for each packet. |
+
+The file's name has the federation's authority in it, so no other federation takes its counts. One that another user could have written is refused. The node then runs without, and says so.
+
+**Cost.** One more cache line for each uplink packet, and 32 bytes of memory for each unsaved count. A killed node that never returns leaves its file until the machine restarts. A container must keep its `/dev/shm` across restarts to gain anything.
+
+**What is left.** The packets of the write in which it is killed, and the loss of the machine. `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled` and the simulation's old kill still lose the slate, so they are as hard as before.
+The seeds now also kill the process alone, for which the checker allows nothing.
+
+**Tests.** `TestAGatewayProcessThatIsKilledBehindASlowLinkLeavesNothingUnbilled`, and with real processes `TestTheExportHasAllThatAGatewayTookBeforeItWasCutOffAndKilled`.

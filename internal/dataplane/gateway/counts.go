@@ -26,6 +26,7 @@ type messenger interface {
 // A home that is out of reach costs one entry for each of its sessions, and loses nothing.
 type counts struct {
 	messenger messenger
+	slate     slate
 	homes     []*homeCounts // in order of first use
 	byShard   map[session.ShardID]*homeCounts
 	number    uint64 // of the last batch. It begins at random, so that an answer to an earlier process matches none.
@@ -38,6 +39,7 @@ type homeCounts struct {
 	batchAt mono.Time
 
 	inFlight []byte
+	sent     []*tally  // in it
 	roseAt   mono.Time // of its oldest tally
 	number   uint64
 	repeats  int
@@ -54,7 +56,7 @@ func newCounts(random uint64, m messenger) *counts {
 
 // add has a tally that has risen sent to its home, which must be a ground shard.
 func (c *counts) add(now mono.Time, t *tally) {
-	if t.waiting {
+	if c.slate.write(t); t.waiting {
 		return
 	}
 	h := c.home(t.session.Home())
@@ -82,11 +84,22 @@ func (c *counts) receive(now mono.Time, from session.NodeID, msg []byte) {
 	switch m := peer.ReadGatewayMessage(msg).(type) {
 	case *peer.Logged:
 		if h := c.byShard[from.Shard()]; h != nil && m.Number == h.number {
-			h.inFlight, h.replica = nil, from.Replica()
+			c.logged(h)
+			h.replica = from.Replica()
 		}
 	case *peer.Reckon:
 		c.reckon(now, from, m)
 	}
+}
+
+// logged ends a home's batch. A tally that has risen since keeps its slot.
+func (c *counts) logged(h *homeCounts) {
+	for _, t := range h.sent {
+		if !t.waiting {
+			c.slate.erase(t)
+		}
+	}
+	h.inFlight, h.sent = nil, nil
 }
 
 // reckon answers a home that has logged all that was counted when it first asked. The home repeats its request until then.
@@ -127,9 +140,9 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 	for i := range batch.Uplinks {
 		t := h.waiting[i]
 		t.waiting = false
-		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken}
+		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
 	}
-	h.waiting, h.roseAt = h.waiting[len(batch.Uplinks):], h.waiting[0].roseAt
+	h.sent, h.waiting, h.roseAt = h.waiting[:len(batch.Uplinks)], h.waiting[len(batch.Uplinks):], h.waiting[0].roseAt
 	h.inFlight, h.number, h.repeats, h.repeatAt = peer.GatewayMessage(batch), batch.Number, 0, now
 	if len(h.waiting) == 0 {
 		h.waiting, h.batchAt = nil, now.Add(batchEvery)

@@ -1,7 +1,7 @@
 // Package gateway is the data network's end of the anchors' links, 5G's N6. It is the origin of every packet from the data
 // network, and the last receiver of every packet to it: it drops copies, fences old epochs, and counts the uplink for the bill.
 // Every node of a route carries a share of the phones. Each takes only the packets that are stamped for it, so they need not agree on anything.
-// It needs no disk, and may be restarted at any time. A Gateway is a pure state machine for one goroutine.
+// It needs no disk (see slate.go), and may be restarted at any time. A Gateway is a pure state machine for one goroutine.
 package gateway
 
 import (

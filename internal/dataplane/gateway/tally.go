@@ -18,6 +18,7 @@ type tally struct {
 	session session.ID
 	epoch   session.Epoch // the highest that it was carried under
 	waiting bool          // for a batch to its home
+	slot    uint32        // on the slate, or zero
 	roseAt  mono.Time     // when it began to wait
 }
 

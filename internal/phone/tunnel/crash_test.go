@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"baton/internal/operator/deploy"
 )
 
 // kill is `kill -9` of a node that `baton up` started.
@@ -111,6 +113,35 @@ func TestTheExportEqualsTheKernelsCountsThroughTheDeathOfEachNode(t *testing.T) 
 		t.Error(compared())
 	}
 	t.Log(compared())
+}
+
+// It sends out a few packets after the cut, before it notices. Only its slate has those.
+func TestTheExportHasAllThatAGatewayTookBeforeItWasCutOffAndKilled(t *testing.T) {
+	n := newNetwork(t).connect()
+	n.internet.countDelivered("baton-gw")
+	topology, err := deploy.Load(filepath.Join(n.dir, "federation"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stream := n.handset.start("ping", "-q", "-i", "0.003", "-s", "1000", farEnd)
+	eventually(t, func() bool { return n.internet.delivered() > 50_000 }, stream.String)
+	n.core.run("nft", fmt.Sprintf("table ip test { chain mute { type filter hook input priority 0; udp sport %d drop; }; }",
+		topology.Node(topology.GatewaysInService()[0]).Address.Port()))
+	stream.interrupt()
+	eventually(t, func() bool { return !n.pings(farEnd) }, func() string { return "the gateway is not cut off" })
+	n.gateway.signal(syscall.SIGKILL)
+	n.gateway.finish()
+	want := n.internet.delivered()
+
+	n.core.run("nft", "delete", "table", "ip", "test")
+	n.gateway = n.core.start(n.baton, "gateway", "--netns", n.internet.name, "--address", farEnd)
+	n.gateway.says("left unsaved", 1)
+	var up int64
+	compared := func() string { return fmt.Sprintf("the kernel took %d bytes, and %d are billed", want, up) }
+	if eventually(t, func() bool { up, _ = n.export(); return up >= want }, compared); up != want {
+		t.Error(compared())
+	}
+	stop(n.gateway)
 }
 
 func TestACallLosesAndDoublesNoFrameThroughHandoversAndTheDeathOfEachNode(t *testing.T) {

@@ -75,6 +75,14 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if counts, unusable := openSlate(slatePath(g.Credentials)); unusable != nil {
+		g.Log.Printf("if it is killed, its last counts are lost: %v", unusable)
+	} else {
+		defer func() { err = errors.Join(err, counts.close(door.Saved())) }()
+		if left := door.KeepCountsIn(mono.Now(), counts); left > 0 {
+			g.Log.Printf("it hands in the counts that its last process left unsaved: %d", left)
+		}
+	}
 	door.CountWhenWritten()
 	l.turned, l.written = door.Turned, door.Written
 	way := &reach{

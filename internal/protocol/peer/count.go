@@ -97,7 +97,7 @@ type Uplink struct {
 	Credit session.Version
 	Epoch  session.Epoch // the highest that it was carried under
 	Bytes  uint64
-	Before frame.Life // only in old logs, from when a process had many lives: by how many this one comes before the latest
+	Before frame.Life // the latest life less this one, which wraps; zero unless an earlier process has left the count
 }
 
 // Code implements wire.Coder.

@@ -61,7 +61,8 @@ var (
 		{3, (*chaos).cutCores}, {3, (*chaos).cutNode}, {2, (*chaos).silencePhone}, {2, (*chaos).changeWeather},
 		{1, (*chaos).jumpWallClock}, {1, (*chaos).replayOld}, {3, (*chaos).silenceNode}, {3, (*chaos).outdateCarrier},
 		{4, (*chaos).troubleNode}, {2, (*chaos).troubleCore}, {3, (*chaos).stallLinks}, {2, (*chaos).fadeRadio}, {1, (*chaos).loseSite},
-		{2, (*chaos).killGateway}, {1, (*chaos).stopGateway}, {2, (*chaos).troubleGateway}, {1, (*chaos).reorderRadio}, {1, (*chaos).slewClock},
+		{2, (*chaos).killGateway}, {1, (*chaos).killGatewayProcess}, {1, (*chaos).stopGateway},
+		{2, (*chaos).troubleGateway}, {1, (*chaos).reorderRadio}, {1, (*chaos).slewClock},
 		{2, (*chaos).losePlane}, {2, (*chaos).loseRadios}, {1, (*chaos).lie},
 	}
 )

@@ -22,6 +22,8 @@ type gatewayNode struct {
 	*loop                     // of its latest life
 	counter  *counter         // of its latest life
 	gateway  *gateway.Gateway // nil while it is down
+	slate    slate
+	onSlate  []*counter // of the lives whose process was killed, since the machine was last lost
 	stopping bool
 	spare    time.Duration // of its last turn
 }
@@ -35,15 +37,38 @@ func (g *gatewayNode) start() {
 	if err != nil {
 		g.w.fail("crash", "%v does not start: %v", g.id, err)
 	}
+	g.gateway.KeepCountsIn(g.clock.read(), &g.slate)
 	g.gateway.SetPacketWeight(g.w.layout.weight)
 	g.alarm.wake()
 }
 
+// slate implements gateway.Memory.
+type slate []byte
+
+func (s *slate) Bytes() []byte { return *s }
+
+func (s *slate) Grow() bool {
+	*s = append(*s, make([]byte, 64)...)
+	return true
+}
+
+// kill ends the process with its machine's memory.
 func (g *gatewayNode) kill() {
 	g.w.log("%v is killed", g.id)
 	g.w.mark("a gateway dies")
 	g.w.noteGatewayDeath(g.counter)
-	g.gateway, g.dead = nil, true
+	for _, earlier := range g.onSlate {
+		earlier.lostAt = g.w.now
+	}
+	g.gateway, g.dead, g.slate, g.onSlate = nil, true, nil, nil
+}
+
+// killProcess leaves the machine running. That excuses no unbilled byte.
+func (g *gatewayNode) killProcess() {
+	g.w.log("the process of %v is killed", g.id)
+	g.w.mark("a gateway's process is killed")
+	g.w.noteGatewayDeath(g.counter)
+	g.counter.lostAt, g.gateway, g.dead, g.onSlate = 0, nil, true, append(g.onSlate, g.counter)
 }
 
 // stop ends the process as SIGTERM does, and then calls stopped. A clean stop excuses nothing.

@@ -109,6 +109,13 @@ func (c *chaos) killGateway() {
 	}
 }
 
+func (c *chaos) killGatewayProcess() {
+	if g := c.runningGateway(); g != nil {
+		g.killProcess()
+		c.later(c.awhile(), g.start)
+	}
+}
+
 func (c *chaos) stopGateway() {
 	if g := c.runningGateway(); g != nil {
 		down := c.awhile()

@@ -27,7 +27,7 @@ var rareBranches = []string{
 	"a phone is asked to show that it is live",
 	"one SIM in two phones", "record billed", "a whole core restarts", "disk old", "disk empty", "disk power-cut",
 	"a node's links are in trouble", "links stall", "a radio fades", "one of several sites is lost", "tasks_shed", "a gateway dies",
-	"a gateway stops cleanly", "a gateway's links are in trouble", "paths differ for good", "a radio reorders", "a clock is slewed",
+	"a gateway's process is killed", "a gateway stops cleanly", "a gateway's links are in trouble", "paths differ for good", "a radio reorders", "a clock is slewed",
 	"several senders to one phone", "a sender is above its plan's rate", "a plane dies", "a core's radios die", "a phone lies",
 	"replica_snapshots_installed", "replica_leadership_transfers", "replica_stale_messages",
 	"dropped_stale_epoch", "dropped_no_lease", "dropped_profile_behind", "dropped_copies", "dropped_by_policy",
