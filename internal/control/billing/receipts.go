@@ -58,11 +58,11 @@ func (t *Tab) Unreceipted() uint64 {
 }
 
 // OpenToPhones returns how much of that may have been taken without the phone's knowing. The rest is lost, or was not paid from its balance.
-func (t *Tab) OpenToPhones() uint64 {
+func (t *Tab) OpenToPhones(missed Missed) uint64 {
 	if t == nil || t.phones == nil {
 		return 0
 	}
-	return min(t.Unreceipted(), t.unconfirmed.sum(session.ToPhones)+t.phones.sent.bytes()-t.phones.sentAtFigure)
+	return min(t.Unreceipted(), t.unconfirmed.sum(session.ToPhones, missed)+t.phones.sent.bytes()-t.phones.sentAtFigure)
 }
 
 // ReceiptsFull reports whether the latest account has as many receipts as it ever may.

@@ -15,6 +15,18 @@ import (
 // maxUnreported is how many figures a tab keeps apart. Only a phone that moves and never reports has more.
 const maxUnreported = 16
 
+// A phone's report covers all that came before it. So the figure of a replica that has missed a later report matters only if that replica went on carrying.
+
+// Missed is how many of the phone's latest reports a replica may have missed, and still have carried packets after them.
+type Missed uint32
+
+const (
+	// NoneMissed is for a phone that has detached, and so sent and took nothing after its last report.
+	NoneMissed Missed = 0
+	// FewMissed is for any other. A phone leaves a replica that does not hear it long before.
+	FewMissed Missed = 8
+)
+
 type unreported struct {
 	since   session.Epoch // the phone has reported under it, and so all that it took before
 	figures []figure
@@ -42,11 +54,14 @@ func (t *Tab) NoteUnreported(n session.Count, by Source) {
 		*kept = &unreported{}
 	}
 	u := *kept
-	if report, _ := session.SplitUnreported(n.Bytes); report > 0 && by.Epoch > u.since {
+	report, _ := session.SplitUnreported(n.Bytes)
+	if report > 0 && by.Epoch > u.since {
 		u.since, u.merged = by.Epoch, 0
 		u.figures = slices.DeleteFunc(u.figures, func(f figure) bool { return f.epoch < u.since })
 	}
 	switch i := slices.IndexFunc(u.figures, func(f figure) bool { return f.epoch == by.Epoch && f.replica == n.Receiver }); {
+	case i >= 0 && report == 0 && u.overtaken(u.figures[i], FewMissed): // the replica has restarted
+		u.figures[i].value = n.Bytes
 	case i >= 0:
 		raise(&u.figures[i].value, n.Bytes)
 	case by.Epoch >= u.since:
@@ -79,25 +94,34 @@ func (t *Tab) Unreported() uint64 {
 	if t == nil {
 		return 0
 	}
-	return t.unreported.sum(0)
+	return t.unreported.sum(0, FewMissed)
 }
 
 // Unconfirmed returns the most uplink that receivers may have taken beyond the spend that the phone last reported. A nil Tab has none.
-func (t *Tab) Unconfirmed() uint64 {
+func (t *Tab) Unconfirmed(missed Missed) uint64 {
 	if t == nil {
 		return 0
 	}
-	return t.unconfirmed.sum(0)
+	return t.unconfirmed.sum(0, missed)
 }
 
-// sum adds up the figures whose Receiver has those bits, and all that there was no room for.
-func (u *unreported) sum(bits uint64) uint64 {
+// overtaken reports whether a figure is further behind another's report than that. One of a replica that has had no report never is.
+func (u *unreported) overtaken(f figure, missed Missed) bool {
+	report, _ := session.SplitUnreported(f.value)
+	return report > 0 && slices.ContainsFunc(u.figures, func(other figure) bool {
+		later, _ := session.SplitUnreported(other.value)
+		return later > report && Missed(later-report) > missed
+	})
+}
+
+// sum adds up the figures that are not overtaken and whose Receiver has those bits, and all that there was no room for.
+func (u *unreported) sum(bits uint64, missed Missed) uint64 {
 	if u == nil {
 		return 0
 	}
 	sum := u.merged
 	for _, f := range u.figures {
-		if _, bytes := session.SplitUnreported(f.value); f.replica&bits == bits {
+		if _, bytes := session.SplitUnreported(f.value); f.replica&bits == bits && !u.overtaken(f, missed) {
 			sum += bytes
 		}
 	}

@@ -52,6 +52,13 @@ func (h *hold) known() uint64 { return max(h.billed, h.spend) }
 
 func (h *hold) bytes() uint64 { return max(h.known(), h.guess) }
 
+func (h *hold) missed() billing.Missed {
+	if h.ending == detached {
+		return billing.NoneMissed
+	}
+	return billing.FewMissed
+}
+
 func (h *hold) binds(sub *subscriber) bool { return sub.prepaid && sub.creditVersion == h.credit }
 
 type holds struct {
@@ -105,9 +112,9 @@ func (s *State) knownAndOpen(h *hold) uint64 {
 	t, bytes := s.books.tabs.Get(h.session), max(h.known(), s.unconfirmed(h))
 	switch h.ending {
 	case displaced:
-		return bytes + t.OpenToPhones() + t.Unreported()
+		return bytes + t.OpenToPhones(h.missed()) + t.Unreported()
 	case detached:
-		return bytes + t.OpenToPhones()
+		return bytes + t.OpenToPhones(h.missed())
 	}
 	return bytes
 }
@@ -120,7 +127,7 @@ func (s *State) unconfirmed(h *hold) uint64 {
 	case h.ending == remembered:
 		return h.guess
 	}
-	return h.spend + s.books.tabs.Get(h.session).Unconfirmed()
+	return h.spend + s.books.tabs.Get(h.session).Unconfirmed(h.missed())
 }
 
 // stillOpen returns what a guess falls to once every former owner has been heard.

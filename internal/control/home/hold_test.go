@@ -132,6 +132,45 @@ func TestOnlyTheDownlinkSinceALostPhonesLastReportIsHeld(t *testing.T) {
 	h.requireCredit(t, startingBalance-321, startingBalance)
 }
 
+// Replica 0 stops with bytes open. They are then confirmed lost, in a later report that only replica 1 hears.
+func TestTheFiguresOfAReplicaThatThePhoneHasLeftAreNotHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		report   uint32
+		detaches bool
+		held     int64
+	}{
+		"it detaches":                   {6, true, 0},
+		"it is lost much later":         {20, false, 0},
+		"one report may have been lost": {6, false, 50_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTill()
+			x := h.attach(0, firstPlane)
+			sent := session.Count{Account: x.account(), Kind: session.SentToPhones, Bytes: 30_000}
+			open := func(replica uint64, report uint32, bytes uint64) session.Count {
+				return session.Count{Account: x.account(), Kind: session.Unconfirmed, Receiver: session.ToPhones | replica, Bytes: session.UnreportedFigure(report, bytes)}
+			}
+			h.count(x, 0, sent, open(0, 5, 30_000), x.unreported(0, 5, 20_000))
+			h.count(x, 0, sent, open(1, c.report, 0), x.unreported(1, c.report, 0))
+			if c.detaches {
+				h.Report(firstPlane, &peer.Surrender{Ref: x.Ref(), Detach: true}, 0)
+			}
+			h.attach(0, firstPlane)
+			h.run(time.Minute)
+			h.requireCredit(t, startingBalance-c.held, startingBalance)
+		})
+	}
+}
+
+func TestWhatARestartedReplicaSendsBeforeItsFirstReportIsHeld(t *testing.T) {
+	h := newTill()
+	x := h.attach(0, firstPlane)
+	h.count(x, 0, x.unreported(0, 5, 20_000), x.unreported(1, 20, 0))
+	h.count(x, 0, x.unreported(0, 0, 700))
+	h.attach(0, firstPlane)
+	h.requireCredit(t, startingBalance-700, startingBalance)
+}
+
 func TestWhatALostPhoneMayHaveTakenOrSentIsHeldUntilItsReceiversSay(t *testing.T) {
 	h := newTill()
 	old := h.attach(0, firstPlane)
