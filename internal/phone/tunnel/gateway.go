@@ -75,7 +75,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if counts, unusable := openSlate(slatePath(g.Credentials)); unusable != nil {
+	if counts, unusable := g.slate(); unusable != nil {
 		g.Log.Printf("if it is killed, its last counts are lost: %v", unusable)
 	} else {
 		defer func() { err = errors.Join(err, counts.close(door.Saved())) }()

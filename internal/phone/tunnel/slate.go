@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"baton/internal/network/pki"
 )
 
 const (
@@ -25,10 +24,14 @@ type slate struct {
 	size   int
 }
 
-// slatePath names the slate of one node of one federation, and the format of its slots.
-func slatePath(c *pki.Credentials) string {
-	federation := sha256.Sum256(c.Authority.RawSubjectPublicKeyInfo)
-	return fmt.Sprintf("%s/baton-%x-%v.counts1", slateDir, federation[:8], c.Node)
+// slate opens the node's. Its name has the format of its slots, and tells a federation from another and from a copy of its directory.
+func (g Gateway) slate() (*slate, error) {
+	file, err := filepath.Abs(g.File)
+	if err != nil {
+		return nil, err
+	}
+	federation := sha256.Sum256(append([]byte(file), g.Credentials.Authority.RawSubjectPublicKeyInfo...))
+	return openSlate(fmt.Sprintf("%s/baton-%x-%v.counts1", slateDir, federation[:8], g.Credentials.Node))
 }
 
 // openSlate opens or makes a slate. Its counts are billed, so it refuses one that another user could have written.
