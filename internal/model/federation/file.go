@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"baton/internal/base/yamlfile"
@@ -150,11 +151,26 @@ func (f *File) Sky() (*orbit.Sky, error) {
 	if f.Orbit == nil {
 		return nil, nil
 	}
-	count := map[Kind]int{}
+	grounds := slices.DeleteFunc(slices.Clone(f.Cores), func(c Core) bool { return c.Kind != Ground })
+	return orbit.New(*f.Orbit, len(f.Flying()), len(grounds))
+}
+
+// Flying returns the planes as the sky numbers them. One that is being retired has left the ring, so that
+// no satellite sets into it while it takes no session. It stays in a sky that would not fit the others.
+func (f *File) Flying() []session.CoreID {
+	var all, staying []session.CoreID
 	for _, c := range f.Cores {
-		count[c.Kind]++
+		if c.Kind == Plane {
+			all = append(all, c.ID)
+		}
+		if c.Kind == Plane && !c.Retire {
+			staying = append(staying, c.ID)
+		}
 	}
-	return orbit.New(*f.Orbit, count[Plane], count[Ground])
+	if f.Orbit != nil && f.Orbit.Planes() == 0 && len(staying) >= orbit.MinPlanes {
+		return staying
+	}
+	return all
 }
 
 // Save writes the file, replacing any old one in a single step.

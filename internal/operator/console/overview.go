@@ -75,6 +75,7 @@ func overviewOf(t *federation.Topology, self session.NodeID) overview {
 	forecast := coverage.Of(t)
 	if forecast.Sky != nil {
 		view.Sky = skyAt(forecast.Sky, forecast.At(time.Now()))
+		view.Sky.renumber(forecast.Planes, t)
 	}
 	return view
 }

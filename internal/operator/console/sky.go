@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
+	"baton/internal/model/session"
 )
 
 // mostDrawnCells keeps the page quick. Beyond it the map shows an even sample, though the satellites count all.
@@ -78,6 +80,20 @@ func skyAt(model *orbit.Sky, at time.Duration) *sky {
 		}
 	}
 	return s
+}
+
+// renumber counts the planes that have left the sky too, as the overview does.
+func (s *sky) renumber(flying []session.CoreID, t *federation.Topology) {
+	planes := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return c.Kind != federation.Plane })
+	renumber := func(sat *orbit.Satellite) {
+		sat.Plane = slices.IndexFunc(planes, func(c federation.Core) bool { return c.ID == flying[sat.Plane] })
+	}
+	for i := range s.Satellites {
+		renumber(&s.Satellites[i].Satellite)
+		for j := range s.Satellites[i].Handing {
+			renumber(&s.Satellites[i].Handing[j].To)
+		}
+	}
 }
 
 func (s *satellite) hand(to orbit.Satellite, opensIn time.Duration) {

@@ -33,12 +33,7 @@ func Of(t *federation.Topology) Forecast {
 	defer latest.Unlock()
 	if latest.topology != t {
 		sky, _ := t.Sky() // a file with a bad orbit is refused when it is read
-		latest.topology, latest.forecast = t, Forecast{Sky: sky}
-		for _, c := range t.Cores {
-			if c.Kind == federation.Plane {
-				latest.forecast.Planes = append(latest.forecast.Planes, c.ID)
-			}
-		}
+		latest.topology, latest.forecast = t, Forecast{sky, t.Flying()}
 	}
 	return latest.forecast
 }

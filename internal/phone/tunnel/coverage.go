@@ -3,6 +3,7 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -128,7 +129,15 @@ type underSky struct {
 	cell   session.Cell
 	planes []session.CoreID
 	since  func(time.Time) time.Duration // time.Since
+
+	heard     []phone.Beacon // when it was last asked
+	respaced  bool           // the planes have changed since then
+	settledAt mono.Time
 }
+
+// settleAfter is how long a phone goes on hearing its planes after the sky has gained or lost one. It so leaves them
+// by a handover, and not before the plane that the new sky gives it is running.
+const settleAfter = 10 * time.Minute
 
 // UnderSky returns the coverage that the federation's orbit gives a cell.
 func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
@@ -141,29 +150,45 @@ func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
 	case int(cell) >= len(sky.Cells()):
 		return nil, fmt.Errorf("the orbit has no cell %d; its cells are 0 to %d", cell, len(sky.Cells())-1)
 	}
-	u := &underSky{sky: sky, cell: cell, since: time.Since}
-	for _, c := range t.Cores {
-		if c.Kind == federation.Plane {
-			u.planes = append(u.planes, c.ID)
-		}
-	}
-	return u, nil
+	return &underSky{sky: sky, cell: cell, planes: t.Flying(), since: time.Since}, nil
 }
 
 // Follow takes up t's sky, which may have gained or lost a plane.
 func (u *underSky) Follow(t *federation.Topology) bool {
 	next, err := UnderSky(t, u.cell)
-	if err == nil { // with no sky for this cell, the old one's other planes are better than none
-		next.(*underSky).since = u.since
-		*u = *next.(*underSky)
+	if err != nil { // with no sky for this cell, the old one's other planes are better than none
+		return false
 	}
-	return err == nil
+	sky := next.(*underSky)
+	u.sky, u.planes, u.respaced = sky.sky, sky.planes, u.respaced || !slices.Equal(u.planes, sky.planes)
+	u.heard = slices.DeleteFunc(u.heard, func(b phone.Beacon) bool { return !t.Is(b.Core, federation.Plane) })
+	return true
 }
 
 // lookAhead is the longest that the sky goes unconsulted.
 const lookAhead = 10 * time.Minute
 
 func (u *underSky) Beacons(now mono.Time) ([]phone.Beacon, mono.Time) {
+	beacons, next := u.overhead(now)
+	if u.respaced {
+		u.respaced, u.settledAt = false, now.Add(settleAfter)
+	}
+	if now < u.settledAt {
+		next = min(next, u.settledAt)
+		for _, was := range u.heard {
+			if i := slices.IndexFunc(beacons, func(b phone.Beacon) bool { return b.Core == was.Core }); i >= 0 {
+				beacons[i].Until = max(beacons[i].Until, u.settledAt)
+			} else {
+				beacons = append(beacons, phone.Beacon{Core: was.Core, Until: u.settledAt})
+			}
+		}
+	}
+	u.heard = slices.Clone(beacons)
+	return beacons, next
+}
+
+// overhead returns the beacons that the sky itself gives, and when they change.
+func (u *underSky) overhead(now mono.Time) ([]phone.Beacon, mono.Time) {
 	at := max(u.since(u.sky.Start()), 0)
 	var beacons []phone.Beacon
 	changes := at + lookAhead

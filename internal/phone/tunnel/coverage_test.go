@@ -148,3 +148,37 @@ func TestAPhoneHearsEachPlaneOnceAndNothingInAGap(t *testing.T) {
 		t.Errorf("the numbers of planes heard were %v", seen)
 	}
 }
+
+// Bug 329.
+func TestAPhoneKeepsItsPlaneWhileTheRingIsSpacedAnewAndPassesIntoNoneThatRetires(t *testing.T) {
+	const retiring = 4
+	whole := smallTopology(t, &orbit.Config{})
+	f := whole.Clone()
+	f.Cores[retiring-1].Retire = true
+	less, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, change := range [][2]*federation.Topology{{whole, less}, {less, whole}} {
+		for cell := range session.Cell(20) {
+			coverage, err := UnderSky(change[0], cell)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var now mono.Time
+			coverage.(*underSky).since = func(time.Time) time.Duration { return time.Duration(now) }
+			heard, _ := coverage.Beacons(now)
+			own := heard[0].Core
+			for coverage.Follow(change[1]); now < mono.Time(time.Hour); {
+				heard, next := coverage.Beacons(now)
+				if now < mono.Time(settleAfter) && !slices.ContainsFunc(heard, func(b phone.Beacon) bool { return b.Core == own }) {
+					t.Fatalf("at %v cell %d has lost core %d: %v", now, cell, own, heard)
+				}
+				if change[1] == less && slices.Contains(heard, phone.Beacon{Core: retiring, Until: mono.Never}) || now >= mono.Time(settleAfter) && len(heard) > 2 {
+					t.Fatalf("at %v cell %d hears %v", now, cell, heard)
+				}
+				now = next
+			}
+		}
+	}
+}
