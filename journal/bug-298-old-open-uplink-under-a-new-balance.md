@@ -20,3 +20,5 @@ The same search found a third way to hold too much. A refund schedules a report,
 **Cost.** Two bytes or more in a report that has something open, and one more count in the readings of a prepaid session that sends to phones.
 
 **Tests.** `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne`, `TestOldLossesAreNotHeldWhenAPhoneIsKilledInAnUpload` and `TestARefundIsReportedThoughAllCountsAreSavedMeanwhile`.
+
+A tester found the downlink twin on real processes too, as bug 333: a phone that died in a download had half of a new balance held. Its script now shows nothing held.
