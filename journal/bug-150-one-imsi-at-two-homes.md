@@ -14,18 +14,27 @@
 
 ## Copies that 0.4.0 has left
 
-**Fixed in part.** A change stopped looking at the first home that had the IMSI. A bar now goes on for 0.6 s, and bars every copy that it finds; if one of those writes fails, the answer is 503. It passes over a subscriber that has moved to its home, since that may have been created after the bar.
-`TestABarReachesASecondCopyButNoSuccessor` shows it.
+**A first try** had every bar look at the other homes for 0.6 s. It missed a copy whose home was silent for longer, and made every bar wait in an outage. A model that read it found that a repeat after a 503 wrote nothing at the copy, and answered 200.
+An unbar and a delete still reached only one copy. The root was that a home could not tell a doubled IMSI from any other, and so had to choose between confirming too early and needing every home for every bar.
 
-**Cost.** A bar's answer waits for the furthest home, and for 0.6 s while one is silent. The bar itself takes effect as early as before.
+**Fix.** Homes learn once which IMSIs are doubled. No create under the present rules can double one, so the answer never goes stale.
 
-**What stays open.** A copy at a home that is silent or slower than that, as in `TestACopyThatAnEarlierReleaseDoubledIsBarredToo`. The home that answers has no trace of the other copy, so a doubled IMSI and any other look the same from there.
-To refuse the one is to refuse every bar while any home is down, and a bar must need only its own home. Nor can Baton merge two copies, or two holders of a number: they may have other keys and balances, and only the operator knows which is meant. The upgrade has a step that finds them.
+1. At the log entry that takes up the present rules, a home marks each living subscriber as *maybe doubled*.
+2. Its leader asks the other homes about those, a page at a time, and logs `MarkSole` for each that no other home has marked. A create clears the mark too. A restore keeps one copy of each IMSI, and so marks none.
+3. A bar, an unbar or a delete of a marked subscriber hears every home, and then writes at each copy that has not had it. If a home is silent the answer is 503, though a bar is first made wherever it can be.
+4. A repeat finishes what is left, unless a copy that has had the change has since been given the opposite. The mark outlasts a delete, so that a repeat still finds the other copy; a successor has no mark, and is left alone.
+5. A bar and an unbar that run at once can cross. So the request reads the copies again, and is 503 if they differ.
+
+A `PUT` that gives a bar or replaces keys is written at one home, so for two copies it is refused.
 
 | other way | why not |
 |---|---|
 | Go on looking after the answer | The bar could then take effect after its 200, and undo a later unbar. |
-| Wait 2 s, as for a subscriber that has moved | Every bar would take that long in an outage, and a home that is down for longer is missed all the same. |
-| Compare all homes once after the upgrade, and mark the copies | It would close the rest from when every home has been read. It needs a job that pages through every home, and a mark in the log and the backup. It was not built. |
+| One mark for a whole shard | One doubled IMSI would make every bar of that shard need every home. |
+| Have each API node learn it in memory | A node that starts while a home is down would refuse every bar. |
+| Merge the copies | They may have other keys and balances, and only the operator knows which is meant. Nor are two holders of a number parted. The upgrade has a step that finds both. |
 
-A model that read this fix found one more gap. If the write at the copy fails, a repeat under the same key finds the bar decided, writes nothing there, and answers 200. Barring again on a repeat could undo a later unbar.
+**Cost.** One pass after the upgrade, which logs about 20 bytes for each subscriber and needs every home. Until it ends, a bar beside a silent home takes 2 s and gets 503. From then on no bar waits for another home, unless its IMSI is doubled.
+The mark shares the snapshot's byte for `deleted`. There is no Promela model of this; the tests below play the interleavings that were thought of.
+
+**Test.** `TestAConfirmedChangeHoldsAtEveryCopy`, `TestARepeatReachesNoSuccessorOfACopy`, `TestOnceHomesAreComparedABarNeedsOnlyItsOwn`, `TestASnapshotKeepsWhoMayBeDoubled`.

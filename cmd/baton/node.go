@@ -93,6 +93,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	})
 	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
 	go n.SwapFiles(ctx)
+	go api.CompareHomes(ctx, n, o.Log)
 	if noMemory != nil && !f.firstStart {
 		g.Go(func() error { return n.InheritFile(ctx) })
 	}

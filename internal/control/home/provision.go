@@ -153,6 +153,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	switch {
 	case fresh:
 		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
+		s.setMaybeDoubled(sub, false)
 		sub.version++
 		s.newCredit(sub, sub.version, in.BalanceBytes)
 		s.inheritTopUps(sub.imsi, in.TopUps)
@@ -190,6 +191,9 @@ func (sub *subscriber) raise(in *admin.Subscriber) {
 
 // Change makes one edit.
 func (s *State) Change(ch *admin.Change, unixMs int64) admin.Result {
+	if ch.Action == admin.MarkSole {
+		return admin.Result{Outcome: s.markSole(ch.IMSI)}
+	}
 	_, sub := s.find(ch.IMSI)
 	if sub == nil {
 		return admin.Result{Outcome: admin.NoSubscriber}

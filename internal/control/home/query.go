@@ -61,7 +61,7 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 	row, topUps := int(q.Cursor), 0
 	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
-		if sub.deleted && !q.WithKeys || sub.edited < editedFrom || !sub.begins(prefix) {
+		if q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) {
 			continue
 		}
 		info := s.info(sub)
@@ -92,7 +92,7 @@ func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 		IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
 		Profile: s.profile(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,
-		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted,
+		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted, MaybeDoubled: s.mayBeDoubled(sub),
 	}
 	if sub.deleted {
 		info.TopUps = s.countTopUps(sub.imsi)

@@ -46,6 +46,9 @@ func (s *State) Code(c *wire.Codec) {
 		if c.Reading() {
 			s.subscribers.name(row, sub.imsi)
 			s.subscribers.renumbered(session.MSISDN{}, sub.msisdn)
+			if sub.maybeDoubled {
+				s.maybeDoubled++
+			}
 			if l != nil {
 				l.id, l.row = sub.latest, row
 				s.sessions.Put(l.id, l)
@@ -94,7 +97,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 	c.Fixed(sub.msisdn[:])
 	c.Bool(&sub.barred)
 	c.Bool(&sub.prepaid)
-	c.Bool(&sub.deleted)
+	sub.codeStanding(c)
 	c.Fixed(sub.k[:])
 	c.Fixed(sub.opc[:])
 	wire.Int(c, &sub.plan)

@@ -31,6 +31,7 @@ type subscriber struct {
 	deleted       bool
 	inSession     bool // latest has not ended
 	slowed        bool // see denial.go
+	maybeDoubled  bool // see copies.go
 	k, opc        [16]byte
 	plan          uint16
 	anchor        session.CoreID
@@ -105,12 +106,13 @@ type State struct {
 	streams *stream.Set
 	old     bool // it is applying the log of an earlier release: see upgrade.go
 
-	subscribers subscribers
-	deleted     int
-	plans       []admin.Plan
-	topUps      topUps
-	desk        desk
-	books       books
+	subscribers  subscribers
+	deleted      int
+	maybeDoubled int
+	plans        []admin.Plan
+	topUps       topUps
+	desk         desk
+	books        books
 
 	serial   uint64
 	sessions table.Table[session.ID, *live]
@@ -188,6 +190,7 @@ func (s *State) feed(to session.ShardID, e wire.Coder, urgent bool) {
 // Describe adds the home's figures to a status.
 func (s *State) Describe(st *admin.NodeStatus) {
 	st.Subscribers, st.Sessions, st.Parked = s.subscribers.rows-s.deleted, s.sessions.Len(), s.parked
+	st.MaybeDoubled = s.maybeDoubled
 	st.UnrecordedAccounts = s.books.tabs.Unrecorded()
 	st.Counters["counts_refused"] = s.books.refused
 	st.LongestLease = s.longestLease

@@ -15,6 +15,7 @@ func (s *State) FollowOldRules() {
 func (s *State) TakeUpPresentRules() {
 	s.Upgrade()
 	s.upgradeSpends()
+	s.suspectDoubles()
 	s.books.tabs.TakeUpPresentRules(s.minute)
 	s.old = false
 }

@@ -3,9 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/model/session"
@@ -16,12 +16,8 @@ import (
 // movedPatience is how long a bar or a top-up waits to hear whether another home has made it.
 const movedPatience = 2 * time.Second
 
-// copyPatience is how long the answer to a bar waits for the other homes, at which release 0.4.0 may have left a second
-// copy of the IMSI. It is just long enough for a silent one to be rationed, so that such bars cannot take all of a token's places.
-const copyPatience = silentAfter + 100*time.Millisecond
-
 // change makes each change at its subscriber's home. A home acts as soon as it has answered, so one that is out
-// of reach delays nobody else's subscribers. Only a subscriber that has lately moved waits for the other homes' word.
+// of reach delays nobody else's subscribers. Only a subscriber that has lately moved, or may be doubled, waits for the other homes' word.
 func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Result, error) {
 	t := s.node.Topology()
 	ctx = forBody(ctx, &changes)
@@ -37,61 +33,58 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 	}
 	// A bar must not be held up for long, and a top-up has a key of its own.
 	mustWait := slices.ContainsFunc(changes, func(c model.Change) bool { return c.Action != admin.Bar && c.Action != admin.TopUp })
-	anyBar := slices.ContainsFunc(changes, func(c model.Change) bool { return c.Action == admin.Bar })
-	ctx, stop := context.WithCancelCause(ctx)
+	anyForCopies := slices.ContainsFunc(changes, func(c model.Change) bool { return reachesCopies(c.Action) })
+	finding, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	looking, stopLooking := context.WithCancel(ctx)
+	looking, stopLooking := context.WithCancel(finding)
 	defer stopLooking()
 	hurry := sync.OnceFunc(func() { time.AfterFunc(movedPatience, stopLooking) })
-	linger := sync.OnceFunc(func() { time.AfterFunc(copyPatience, stopLooking) })
+	var mu sync.Mutex
+	moved, suspects := places{}, map[int]bool{}
 	write := func(ctx context.Context, shard session.ShardID, items []int) error {
-		err := b.write(ctx, shard, items, func(items []int) admin.Part {
-			return admin.Part{Change: admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })}}
-		})
-		switch {
-		case !b.finished():
-		case anyBar:
-			linger()
-		default:
+		err := b.writeChanges(ctx, shard, items, changes)
+		mu.Lock()
+		defer mu.Unlock()
+		if b.finishedBut(suspects) {
 			stop(errFound)
 		}
 		return err
 	}
-	var mu sync.Mutex
-	var copyMissed atomic.Pointer[error]
-	moved, barred := places{}, make([]bool, len(changes)) // the bars that this attempt has sent to a home
 	err := candidates.each(func(shard session.ShardID, items []int) error {
-		held, err := b.survey(looking, shard, items, false)
+		held, err := b.survey(looking, shard, items, anyForCopies)
 		if err != nil {
 			return err
 		}
 		var now []int
-		undone, copies := b.undone(items), false
 		mu.Lock()
 		for _, h := range held {
-			_, due := slices.BinarySearch(undone, h.item)
 			switch {
-			case barred[h.item] && h.MovedAt == 0: // a second copy, since one that was created after that bar has moved here
-				now, copies = append(now, h.item), true
+			case anyForCopies && h.suspect():
+				if suspects[h.item] = true; !mustWait {
+					hurry()
+				}
+			case h.Deleted:
 			case h.elsewhere:
 				if moved[shard] = append(moved[shard], h.item); !mustWait {
 					hurry()
 				}
-			case due:
-				now, barred[h.item] = append(now, h.item), changes[h.item].Action == admin.Bar
+			default:
+				now = append(now, h.item)
 			}
 		}
 		mu.Unlock()
-		if err = write(forFormerPart(ctx, items[0]), shard, now); err != nil && copies {
-			copyMissed.Store(&err)
-		}
-		return err
+		return write(forFormerPart(finding, items[0]), shard, b.undone(now))
 	})
 	if err == nil || !mustWait {
-		err = cmp.Or(moved.each(func(shard session.ShardID, items []int) error { return write(ctx, shard, b.undone(items)) }), err)
+		err = cmp.Or(moved.each(func(shard session.ShardID, items []int) error { return write(finding, shard, b.undone(items)) }), err)
 	}
-	if missed := copyMissed.Load(); missed != nil {
-		return b.results, *missed
+	if len(suspects) > 0 {
+		if errors.Is(context.Cause(finding), errFound) {
+			err = nil
+		}
+		if err := b.changeCopies(ctx, changes, suspects, mustWait); err != nil {
+			return b.results, err
+		}
 	}
 	if b.finished() {
 		return b.results, nil
@@ -100,6 +93,12 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 		err = b.refuseAbsent(ctx, candidates)
 	}
 	return b.results, err
+}
+
+func (b *batch) writeChanges(ctx context.Context, shard session.ShardID, items []int, changes model.Changes) error {
+	return b.write(ctx, shard, items, func(items []int) admin.Part {
+		return admin.Part{Change: admin.ChangeSubscribers{Changes: pick(items, func(i int) admin.Change { return changes[i].Change })}}
+	})
 }
 
 // refuseAbsent answers the changes whose subscribers no candidate has. Each logs that as a part, which

@@ -76,6 +76,8 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 		return state.Scan(&r, 0, admin.KeySealer{}), nil
 	case admin.CheckNumbers:
 		return state.NumbersTaken(&r), nil
+	case admin.ChangeSubscribers:
+		return state.Part(&admin.Part{Change: r}, 0).Results, nil
 	case admin.Part:
 		state.BeginOperation(1)
 		return *state.Part(&r, 0), nil

@@ -1,46 +1,15 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"testing"
-	"time"
 
 	"baton/internal/base/known"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
-
-func TestACopyThatAnEarlierReleaseDoubledIsBarredToo(t *testing.T) {
-	f, imsi := newFixture(t, "ground-1.0.0"), session.IMSI([]byte(testIMSI))
-	var homes []session.ShardID
-	for _, ground := range f.topology.Grounds[:2] {
-		homes = append(homes, f.topology.HomeShard(ground, imsi))
-		f.states[f.topology.HomeShard(ground, imsi)].Put(&admin.Subscriber{IMSI: imsi})
-	}
-	f.before = func(ctx context.Context, shard session.ShardID, _ any) error {
-		if shard != homes[1] {
-			return nil
-		}
-		select { // it is further away
-		case <-ctx.Done():
-			return admin.ErrUnavailable
-		case <-time.After(time.Second):
-			return nil
-		}
-	}
-	expect(t, f.do(access.Admin, http.MethodPost, oneSubscriber+"/bar", ""), http.StatusOK, "updated")
-	var wrong error
-	for _, home := range homes {
-		if !f.states[home].Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].Profile.Barred {
-			wrong = errors.New("one copy is not barred")
-		}
-	}
-	known.Bug(t, 150, wrong)
-}
 
 func TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")

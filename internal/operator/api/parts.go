@@ -42,7 +42,12 @@ type holding struct {
 	*admin.SubscriberInfo
 	// elsewhere says that another home may have an earlier attempt's answer: the subscriber has moved, or was not here.
 	elsewhere bool
+	// made says that an earlier attempt has done the item at this shard. It is set only for one that may be doubled.
+	made bool
 }
+
+// suspect reports whether another home may have a copy that the item has yet to reach.
+func (h *holding) suspect() bool { return h.MaybeDoubled && (!h.Deleted || h.made) }
 
 // survey asks a shard which of the items' subscribers it has, and notes what earlier attempts have done there.
 func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, withDeleted bool) (held []holding, err error) {
@@ -58,7 +63,11 @@ func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, 
 		if next := len(held); next < len(got.Held) && got.Held[next].IMSI == b.imsi(i) {
 			info := &got.Held[next]
 			moved := b.repeat.key != "" && info.MovedAt != 0 && info.MovedAt >= got.Since
-			held = append(held, holding{i, info, moved || got.Marked})
+			made := info.MaybeDoubled && slices.ContainsFunc(got.Done, func(part admin.PartDone) bool {
+				_, found := slices.BinarySearch(part.Places, i)
+				return found
+			})
+			held = append(held, holding{i, info, moved || got.Marked, made})
 		}
 	}
 	b.mu.Lock()
@@ -105,10 +114,19 @@ func (b *batch) undone(items []int) []int {
 	return slices.DeleteFunc(slices.Clone(items), func(i int) bool { return b.decided[i] })
 }
 
-func (b *batch) finished() bool {
+func (b *batch) finished() bool { return b.finishedBut(nil) }
+
+// finishedBut reports whether every item is done, but for some.
+func (b *batch) finishedBut(some map[int]bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.done == len(b.results)
+	left := len(b.results) - b.done
+	for i := range some {
+		if !b.decided[i] {
+			left--
+		}
+	}
+	return left == 0
 }
 
 // errUnclaimed says that a shard has done nothing of a part, since a rival has outbid it or changed what it had seen.

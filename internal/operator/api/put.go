@@ -19,17 +19,19 @@ import (
 type located struct {
 	home   session.CoreID
 	number session.MSISDN
+	// doubled says that another home has it too, which is looked for only if the row needsOneCopy.
+	doubled bool
 	// left has the homes at which it was deleted, and what each remembers.
 	left map[session.ShardID]*admin.SubscriberInfo
 }
 
 // locate looks for the items' subscribers at every home. Once it has found them all, the other homes no longer matter.
-func (b *batch) locate(ctx context.Context, items []int, found []located) error {
-	t, candidates := b.node.Topology(), places{}
+func (r *round) locate(ctx context.Context, items []int) error {
+	t, candidates, found := r.node.Topology(), places{}, r.found
 	for _, i := range items {
 		found[i] = located{}
 		for _, ground := range t.Grounds {
-			candidates.add(t, ground, b.imsi(i), i)
+			candidates.add(t, ground, r.imsi(i), i)
 		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -37,7 +39,7 @@ func (b *batch) locate(ctx context.Context, items []int, found []located) error 
 	var mu sync.Mutex
 	missing := len(items)
 	err := candidates.each(func(shard session.ShardID, items []int) error {
-		held, err := b.survey(ctx, shard, items, true)
+		held, err := r.survey(ctx, shard, items, true)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, h := range held {
@@ -45,9 +47,11 @@ func (b *batch) locate(ctx context.Context, items []int, found []located) error 
 			case h.Deleted:
 				at.noteLeft(shard, h.SubscriberInfo)
 			case at.home == 0:
-				if at.home, at.number = shard.Core(), h.MSISDN; !h.elsewhere {
+				if at.home, at.number = shard.Core(), h.MSISDN; !h.elsewhere && (!h.MaybeDoubled || !r.needsOneCopy(h.item)) {
 					missing--
 				}
+			case h.MaybeDoubled:
+				at.doubled = r.needsOneCopy(h.item)
 			}
 		}
 		if missing == 0 {
@@ -59,6 +63,12 @@ func (b *batch) locate(ctx context.Context, items []int, found []located) error 
 		return nil
 	}
 	return err
+}
+
+// needsOneCopy reports whether a row may bar its subscriber or end its SIM. It is written at one home, so a second copy would go on.
+func (r *round) needsOneCopy(i int) bool {
+	terms := r.subscribers[i].Terms
+	return terms.Has(admin.GivesBar) || terms.Has(admin.ReplaceKeys)
 }
 
 // put creates or updates each subscriber at the one home where it lives, or is to live. That takes a further round
@@ -92,7 +102,7 @@ type round struct {
 }
 
 func (r *round) run(ctx context.Context) error {
-	if err := r.locate(ctx, r.undone(r.all()), r.found); err != nil {
+	if err := r.locate(ctx, r.undone(r.all())); err != nil {
 		return err
 	}
 	if err := r.claimAndLook(ctx, r.undone(r.all())); err != nil {
@@ -137,7 +147,7 @@ func (r *round) claimAndLook(ctx context.Context, items []int) error {
 		return err
 	}
 	var group errgroup.Group
-	group.Go(func() error { return r.locate(ctx, absent, r.found) })
+	group.Go(func() error { return r.locate(ctx, absent) })
 	group.Go(func() error { return r.findTakenNumbers(ctx, numbered) })
 	return group.Wait()
 }
@@ -154,7 +164,7 @@ func (r *round) place(items []int) (targets, refused places, outcomes map[int]ad
 		home := cmp.Or(r.found[i].home, sub.Home, homes[sub.IMSI], t.DefaultHome(sub.IMSI))
 		shard := t.HomeShard(home, sub.IMSI)
 		switch {
-		case sub.Home != 0 && sub.Home != home:
+		case sub.Home != 0 && sub.Home != home, r.found[i].doubled:
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.OtherHome
 		case r.taken[i]:
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.NumberTaken

@@ -82,6 +82,7 @@ const (
 	FixAddress          // to Address, or to any free one if that is zero; from the next attach
 	UnfixAddress        //
 	Delete              // ends the session and erases the keys
+	MarkSole            // no other home has a copy: see SubscriberInfo.MaybeDoubled. No operator sends it.
 )
 
 // Change is one edit of one subscriber.
@@ -146,6 +147,8 @@ type ScanSubscribers struct {
 	Limit  int
 	// WithKeys is for a backup. It fills SealedKeys, and adds the subscribers that were deleted.
 	WithKeys bool
+	// MaybeDoubled leaves out all but those that are, and adds the deleted among them.
+	MaybeDoubled bool
 	// EditedFrom leaves out subscribers that no operation has edited, from the one with that number on. They count from one.
 	EditedFrom uint64
 	// Lately is for the shard's leader to set: how many operations it had carried out MovePatience ago.
@@ -183,6 +186,8 @@ type SubscriberInfo struct {
 	Deleted      bool
 	JustDeleted  bool // after ScanSubscribers.Lately
 	TopUps       int  // how many the home remembers, if it is deleted or has SealedKeys
+	// MaybeDoubled says that release 0.4.0 created it, and that another home has a copy or has yet to be asked. It outlasts a deletion.
+	MaybeDoubled bool
 }
 
 // SessionInfo is what a home says of a session. ID is zero if there is none.

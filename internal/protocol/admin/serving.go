@@ -64,9 +64,10 @@ type NodeStatus struct {
 
 	// As a home.
 	HomeInfo
-	Subscribers int `json:"subscribers"`
-	Sessions    int `json:"sessions"`
-	Parked      int `json:"parked"`
+	Subscribers  int `json:"subscribers"`
+	MaybeDoubled int `json:"maybe_doubled,omitempty"` // see SubscriberInfo
+	Sessions     int `json:"sessions"`
+	Parked       int `json:"parked"`
 	// The two add up to the shard's blocks.
 	AddressesFree int `json:"addresses_free"`
 	AddressesHeld int `json:"addresses_held"`

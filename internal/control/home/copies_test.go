@@ -1,0 +1,33 @@
+package home
+
+import (
+	"testing"
+
+	"baton/internal/base/wire"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/stream"
+)
+
+func TestASnapshotKeepsWhoMayBeDoubled(t *testing.T) {
+	f := newFixture(t)
+	check := func(when string, want int) {
+		t.Helper()
+		restored := New(f.self, f.grounds, f.key, &stream.Set{})
+		f.require(wire.Decode(wire.Append(nil, f.State), restored) == nil, "%s, the snapshot does not open", when)
+		for _, s := range []*State{f.State, restored} {
+			listed := s.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch, MaybeDoubled: true}, 0, admin.KeySealer{}).Subscribers
+			f.require(s.maybeDoubled == want && len(listed) == want, "%s, it counts %d and lists %d", when, s.maybeDoubled, len(listed))
+		}
+	}
+	check("under the present rules", 0)
+	f.suspectDoubles()
+	all := f.subscribers.rows
+	check("after the upgrade", all)
+	f.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
+	check("after a delete", all)
+	f.Put(&admin.Subscriber{IMSI: imsi})
+	check("after a create", all-1)
+	f.suspectDoubles()
+	f.Change(&admin.Change{IMSI: imsi, Action: admin.MarkSole}, 0)
+	check("after the comparison", all-1)
+}
