@@ -94,7 +94,9 @@ func (o *phoneOptions) sim(t *federation.Topology, path string) (sim phone.SIM, 
 	if err := errors.Join(err, text.Close()); err != nil {
 		return sim, fmt.Errorf("%s: %w", path, err)
 	}
-	i := slices.IndexFunc(file.Rows, func(row simfile.Row) bool { return o.imsi == "" || row.IMSI.String() == o.imsi })
+	i := slices.IndexFunc(file.Rows, func(row simfile.Row) bool {
+		return o.imsi == "" || row.IMSI.String() == strings.TrimPrefix(o.imsi, "imsi-")
+	})
 	if i < 0 {
 		return sim, fmt.Errorf("%s has no subscriber %s", path, o.imsi)
 	}

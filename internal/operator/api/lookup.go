@@ -131,8 +131,11 @@ func (s *server) holding(ctx context.Context, shard session.ShardID, id session.
 func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home session.CoreID) model.SubscriberView {
 	view := model.SubscriberView{
 		IMSI: info.IMSI.String(), MSISDN: info.MSISDN.String(), Plan: info.Plan, Home: coreName(t, home), Anchor: coreName(t, info.Anchor),
-		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid, BalanceBytes: info.BalanceBytes, HeldBytes: info.HeldBytes,
+		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid,
 		Version: uint32(info.Profile.Version), Epoch: uint32(info.Epoch), SQN: info.SQN, Session: sessionView(t, info.Session),
+	}
+	if view.Prepaid { // or else they are what is left of a balance that no longer counts
+		view.BalanceBytes, view.HeldBytes = info.BalanceBytes, info.HeldBytes
 	}
 	if info.FixedAddress != 0 {
 		view.FixedAddress = info.FixedAddress.String()

@@ -35,7 +35,7 @@ type topUp struct {
 	Bytes     uint64    `json:"bytes" minimum:"1"`
 	Key       string    `json:"key" doc:"Names this top-up, as a payment's reference does. A repeat with the same key adds nothing"`
 	PaidAt    time.Time `json:"paid_at,omitzero" required:"false" doc:"When the payment was made. Needed only after restoring a backup of format 1"`
-	IfVersion uint32    `json:"if_version,omitempty" doc:"Answer 412, unless this top-up has been made or the profile has this version"`
+	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"Answer 412, unless this top-up has been made or the profile has this version"`
 }
 
 type addressChoice struct {

@@ -14,3 +14,10 @@ func TestASearchNamesTheHomeThatDidNotAnswer(t *testing.T) {
 	b.Type("#search", "999")
 	b.Shows("#search-note", "ground-2.0 did not answer")
 }
+
+func TestASearchTakesTheFormOfAChargingRecord(t *testing.T) {
+	b := startFake(t, 2, nil).open(t, access.Reader)
+	b.Shows("#search-note", "The first 20.")
+	b.Type("#search", "imsi-999")
+	b.Shows("#search-note", "No subscriber matches.")
+}

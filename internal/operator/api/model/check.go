@@ -39,10 +39,11 @@ func CheckPlanName(name string) error {
 
 // ParseNumber reads a telephone number, which may have + or 00 before its country code.
 func ParseNumber(text string) (session.MSISDN, error) {
+	if len(text) > 1 {
+		text = strings.TrimPrefix(text, "+")
+	}
 	if len(text) > 2 && text[:2] == "00" && text[2] != '0' {
 		text = text[2:]
-	} else if len(text) > 1 {
-		text = strings.TrimPrefix(text, "+")
 	}
 	return session.ParseMSISDN(text)
 }

@@ -103,7 +103,7 @@ type Edit struct {
 	Bytes     *uint64   `json:"bytes,omitempty" doc:"For set_balance and top_up"`
 	Key       string    `json:"key,omitempty" doc:"For top_up: the same on every retry"`
 	PaidAt    time.Time `json:"paid_at,omitzero" required:"false" doc:"For top_up: when the payment was made. Needed only after restoring a backup of format 1"`
-	IfVersion uint32    `json:"if_version,omitempty" doc:"For top_up: refuse it, unless it has been made or the profile has this version"`
+	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"For top_up: refuse it, unless it has been made or the profile has this version"`
 	Address   string    `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
 }
 

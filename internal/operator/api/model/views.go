@@ -11,7 +11,7 @@ import (
 type Service struct {
 	Voice           bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
 	Data            bool   `json:"data" doc:"Carry all other packets"`
-	RateBitsPerS    uint64 `json:"rate_bits_per_s" required:"false" doc:"Cap on data in each direction; 0 is none"`
+	RateBitsPerS    uint64 `json:"rate_bits_per_s" required:"false" maximum:"1000000000000" doc:"Cap on data in each direction; 0 is none"`
 	UnansweredBytes uint64 `json:"unanswered_bytes,omitempty" doc:"What a phone takes, and pays for, from another phone that it has not answered; 0 is 1,000,000"`
 }
 
@@ -28,7 +28,7 @@ func PlanOf(p admin.Plan) Plan { return Plan{Name: p.Name, Service: Service(p.Se
 type ServiceEdit struct {
 	Voice           *bool   `json:"voice,omitempty"`
 	Data            *bool   `json:"data,omitempty"`
-	RateBitsPerS    *uint64 `json:"rate_bits_per_s,omitempty"`
+	RateBitsPerS    *uint64 `json:"rate_bits_per_s,omitempty" maximum:"1000000000000"`
 	UnansweredBytes *uint64 `json:"unanswered_bytes,omitempty"`
 }
 

@@ -63,7 +63,7 @@ function forgetSearch() {
 async function search() {
   forgetSearch();
   const mine = searches;
-  const prefix = byId("search").value.normalize("NFKC").replace(/[\s().\p{Pd}\p{Cf}]/gu, "").replace(/^\+/, "");
+  const prefix = byId("search").value.normalize("NFKC").replace(/[\s().\p{Pd}\p{Cf}]/gu, "").replace(/^(\+|imsi|msisdn)/i, "");
   const note = (text) => (byId("search-note").textContent = text);
   if (/\D/.test(prefix)) return note("An IMSI or a phone number has digits only.");
   if (prefix.length > 15) return note("An IMSI or a phone number has 15 digits at most.");
