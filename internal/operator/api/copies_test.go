@@ -195,6 +195,7 @@ func TestARepeatReachesNoSuccessorOfACopy(t *testing.T) {
 		d.before = nil
 		d.ask("b", http.MethodDelete, oneSubscriber, http.StatusOK, "gone gone")
 		imsi := session.IMSI([]byte(testIMSI))
+		d.states[d.topology.HomeShard(2, imsi)].SetClock(time.Second)
 		d.states[d.topology.HomeShard(2, imsi)].Put(&admin.Subscriber{IMSI: imsi, Terms: admin.Moved})
 		d.bar("a", http.StatusOK, "gone open")
 		d.ask("b", http.MethodDelete, oneSubscriber, http.StatusOK, "gone open")

@@ -16,7 +16,7 @@ type survey struct {
 	ways    *netipx.IPSet // the addresses that a route with a carrier is for
 	trusted *netipx.IPSet // those of tables that only some packets are led to, for which the kernel's refusal says nothing
 	own     []netip.Prefix
-	samples  []sample
+	samples []sample
 	needs   []need
 }
 
