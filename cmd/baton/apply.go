@@ -52,10 +52,14 @@ func narrate(cmd *cobra.Command) func(string, ...any) {
 	return func(format string, args ...any) { cmd.PrintErrf(format+"\n", args...) }
 }
 
+// unfinishedAdvice is the annotation of a command that would do more than wait if it were run again.
+const unfinishedAdvice = "unfinished"
+
 // verdictOf makes a change that has only run out of time exit 1.
 func verdictOf(cmd *cobra.Command, err error) error {
 	if errors.Is(err, reshape.ErrUnfinished) {
-		cmd.PrintErrln(err)
+		again := reshape.ErrUnfinished.Error()
+		cmd.PrintErrln(strings.Replace(err.Error(), again, cmp.Or(cmd.Annotations[unfinishedAdvice], again), 1))
 		return errVerdict
 	}
 	return err

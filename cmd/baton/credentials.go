@@ -26,6 +26,8 @@ func credentialsCommand(verb, short string, revoke bool) func(*string) *cobra.Co
 		var mayStop bool
 		if revoke {
 			cmd.Flags().BoolVar(&mayStop, "even-if-it-stops", false, "revoke a node although its ground shard, with others down, then has no majority")
+		} else {
+			cmd.Annotations = map[string]string{unfinishedAdvice: "start it, and check with `baton apply`. Then renew, by name, any node that was still to come: this command would issue all anew"}
 		}
 		cmd.RunE = func(cmd *cobra.Command, names []string) error {
 			return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {

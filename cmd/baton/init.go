@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -115,6 +116,9 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		}
 		f = b.Topology.File
 		f.Cores, f.Revision, f.Credentials = slices.Clone(f.Cores), 0, nil
+		if last, err := deploy.Load(o.keysFrom); err == nil && o.from == "" && !reflect.DeepEqual(last.Cores, f.Cores) {
+			cmd.PrintErrf("The layout is the backup's, and has changed since. For the latest, give --from %s.\n", filepath.Join(o.keysFrom, federation.FileName))
+		}
 	}
 	if o.from != "" {
 		f, err = deploy.ReadLayout(o.from)
@@ -204,7 +208,7 @@ func addPlaneCommand() *cobra.Command {
 			}
 			plane := t.Cores[len(t.Cores)-1]
 			if slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return id.Core() == plane.ID && !r.Machine.Has(id) }) {
-				return say(cmd, "Added %[1]s. Copy %[2]s to every machine, and nodes/%[1]s.* to their own.\nNext, on each of those, at about the same time: baton up --first-start %[1]s%[3]s",
+				return say(cmd, "Added %[1]s. Copy %[2]s to every machine, and nodes/%[1]s.* to their own. A new machine needs tokens.yaml and api-ca.pem too.\nNext, on each of those, at about the same time: baton up --first-start %[1]s%[3]s",
 					plane.Name, federation.FileName, dirGiven(cmd))
 			}
 			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s%[3]s", plane.Name, federation.FileName, dirGiven(cmd))

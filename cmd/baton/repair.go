@@ -68,17 +68,24 @@ func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 		leaving, _ := r.nodes(reshaper.Client.Topology())
 		reshaper.Emptied = append(reshaper.Emptied, leaving...)
 	}
+	reshaper.LeaveRetiring = true
 	plan, err := reshaper.Plan(ctx, wish)
 	if err != nil {
 		return err
 	}
-	_, plan.Awaited = r.nodes(wish)
+	_, placed := r.nodes(wish)
+	plan.Awaited = slices.DeleteFunc(slices.Clone(placed), wish.Revoked)
 	for _, line := range plan.Lines {
 		cmd.PrintErrln(line)
 	}
 	// Nodes that are down elsewhere, as at a second lost site, are no failure of this repair.
 	if _, err := reshaper.Apply(ctx, plan); err != nil {
 		return verdictOf(cmd, err)
+	}
+	for _, id := range placed {
+		if wish.Revoked(id) {
+			cmd.PrintErrf("%[1]s has its place, but is revoked. `baton credentials renew %[1]s` starts it there.\n", wish.NodeName(id))
+		}
 	}
 	took := time.Since(began).Round(100 * time.Millisecond)
 	if r.back {

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
 	"baton/internal/operator/reshape"
 )
 
@@ -22,6 +23,9 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print it this once", Args: cobra.ExactArgs(1)}
 	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, amf, local-amf or admin")
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
+		if _, err := deploy.Authority(*dir); err != nil { // elsewhere it would make a list that no node can be offered
+			return err
+		}
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
 			secret, err = t.Add(name, access.Role(*role))
@@ -42,13 +46,21 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 func tokenRevokeCommand(dir *string) *cobra.Command {
 	return &cobra.Command{Use: "revoke NAME", Short: "End a token; exits 1 if a node may still take it", Args: cobra.ExactArgs(1),
 		RunE: withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
-			if err := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Revoke(name) }); err != nil {
+			unknown := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Revoke(name) })
+			if unknown != nil && !errors.Is(unknown, access.ErrNoSuchToken) {
+				return unknown
+			}
+			err := offerTokens(cmd, r) // an earlier run may have revoked it, and missed some nodes
+			switch {
+			case unknown != nil && err == nil:
+				return fmt.Errorf("%w; if it has been revoked before, every node now knows that", unknown)
+			case unknown != nil:
+				cmd.PrintErrln(unknown)
+			}
+			if err != nil {
 				return err
 			}
-			if err := offerTokens(cmd, r); err != nil {
-				return err
-			}
-			return say(cmd, "Revoked %s.", name)
+			return say(cmd, "Revoked %s. Copy %s to the other machines, if there are any, for nodes that start with empty disks.", name, access.TokensFile)
 		})}
 }
 

@@ -14,6 +14,7 @@ import (
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 )
 
@@ -112,7 +113,7 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 	var shards findings
 	var links []admin.Link
 	for _, site := range status.Sites {
-		if site.Lost {
+		if site.Lost && !awaitsRenewal(t, site.Name) {
 			troubles = append(troubles, fmt.Sprintf("%[1]s is lost: no shard hears its nodes there. If it stays away, run `baton repair %[1]s`", site.Name))
 		}
 	}
@@ -152,6 +153,12 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 		}
 	}
 	return troubles, notes
+}
+
+// awaitsRenewal reports whether a site has only revoked nodes that a repair has put there. It is silent, and not lost.
+func awaitsRenewal(t *federation.Topology, site string) bool {
+	nodes := deploy.GroundNodesAt(t, site)
+	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(id session.NodeID) bool { return !t.Revoked(id) || t.Node(id).MovedFrom == nil })
 }
 
 func troublesOf(t *federation.Topology, shard model.ShardStatus) (troubles []string) {

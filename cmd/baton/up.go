@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -117,7 +118,17 @@ func downCommand() *cobra.Command {
 	return machineCommand("down [NAME...]", "Stop the nodes that `baton up` started; their data stays",
 		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
 			stopped, err := m.Down(cmd.Context(), nodes)
-			return errors.Join(err, say(cmd, "Stopped %d nodes.", stopped))
+			if err := errors.Join(err, say(cmd, "Stopped %d nodes.", stopped)); err != nil {
+				return err
+			}
+			left := slices.DeleteFunc(nodes, func(id session.NodeID) bool { return !m.Supervised(id) })
+			for _, id := range left {
+				cmd.PrintErrf("%s still runs, under a supervisor such as systemd. Stop it there.\n", m.Topology.NodeName(id))
+			}
+			if len(left) > 0 {
+				return errVerdict
+			}
+			return nil
 		})
 }
 

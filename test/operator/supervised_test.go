@@ -24,6 +24,7 @@ func TestNoCommandGivesASupervisedNodeASecondDisk(t *testing.T) {
 	s.allAreReady()
 	stops[1]()
 	s.says(1, "ground-1.0.1, at 127.0.0.1", "apply")
+	s.says(1, "ground-1.0.0 still runs, under a supervisor", "down")
 	stops[0]()
 	s.says(2, "ground-1.0.0 has its disk at", "up", "ground-1.0.0")
 	if _, err := os.Stat(deploy.DataDir(s.dir, "")); !errors.Is(err, fs.ErrNotExist) {

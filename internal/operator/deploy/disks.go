@@ -70,6 +70,11 @@ func (m *Machine) checkDisk(id session.NodeID) error {
 	return nil
 }
 
+// Supervised reports whether a node runs on this machine, on a disk that no command would give it.
+func (m *Machine) Supervised(id session.NodeID) bool {
+	return m.Has(id) && !m.Runs(id) && m.checkDisk(id) != nil && m.checkPorts(id) != nil
+}
+
 // Keeps reports whether a node is this directory's to start unasked: it has run from here, has been moved here, or is new.
 // Of any other, the disk may be one that nothing here knows of.
 func (m *Machine) Keeps(id session.NodeID) bool {

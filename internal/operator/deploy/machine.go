@@ -185,6 +185,9 @@ func (m *Machine) ready(ctx context.Context, id session.NodeID) error {
 	return m.Prober.Ready(ctx, id)
 }
 
+// ErrNotReady says that patience with a node has ended.
+var ErrNotReady = errors.New("runs but is not ready")
+
 // await polls until check passes, the node exits, or patience ends.
 func (m *Machine) await(ctx context.Context, id session.NodeID, check func(context.Context, session.NodeID) error) error {
 	p := m.process(id)
@@ -199,7 +202,7 @@ func (m *Machine) await(ctx context.Context, id session.NodeID, check func(conte
 			return nil
 		}
 		if time.Now().After(giveUp) {
-			return fmt.Errorf("%s runs but is not ready after %v (its log is %s): %w", p.name, m.Patience, p.logPath(), why)
+			return fmt.Errorf("%s %w after %v (its log is %s): %w", p.name, ErrNotReady, m.Patience, p.logPath(), why)
 		}
 		if err := pause(ctx, 4*pollEvery); err != nil {
 			return err

@@ -2,6 +2,7 @@ package reshape
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,15 +28,15 @@ func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, found
 		return nil, err
 	}
 	awaited = slices.Compact(slices.Sorted(slices.Values(awaited)))
-	absent := slices.Concat(behind, awaited)
-	slices.Sort(absent)
-	if err := r.start(ctx, slices.Compact(absent), behind, founded); err != nil {
-		return nil, err
-	}
 	for _, id := range awaited {
 		if (slices.Contains(behind, id) || t.Node(id).API == "") && !r.starts(id) {
 			r.askToStart(id, slices.Contains(founded, id.Core()))
 		}
+	}
+	absent := slices.Concat(behind, awaited)
+	slices.Sort(absent)
+	if err := r.start(ctx, slices.Compact(absent), behind, founded); err != nil {
+		return nil, err
 	}
 	for _, id := range awaited {
 		if t.Node(id).API == "" {
@@ -59,7 +60,8 @@ func (r *Reshaper) askToStart(id session.NodeID, firstStart bool) {
 	if firstStart {
 		what += " with --first-start"
 	}
-	r.Say("At %s, put the new file and %s in place, and start %s. Copy %s there too.", t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what, access.TokensFile)
+	r.Say("At %s, put the new file and %s in place, and start %s. Copy %s and %s there too.",
+		t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what, access.TokensFile, access.AuthorityFile)
 }
 
 // ready is not fooled by a process that has been told to stop, and has yet to: that keeps its old file.
@@ -113,7 +115,10 @@ func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, fo
 			return err
 		})
 	}
-	return group.Wait()
+	if err = group.Wait(); errors.Is(err, deploy.ErrNotReady) {
+		return fmt.Errorf("%w; %w", err, ErrUnfinished)
+	}
+	return err
 }
 
 // apiHasMoved reports whether nothing listens at a node's API, and its shard can spare it beside those that are to be stopped.

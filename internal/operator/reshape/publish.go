@@ -121,7 +121,14 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	if err != nil {
 		return err
 	}
-	if text != oldText || slices.ContainsFunc(r.survey(ctx, reachable(old)), func(has string) bool { return has != "" && has != text }) {
+	differs := func(has string) bool { // a node that is only behind can be given this revision
+		if has == "" || has == text {
+			return false
+		}
+		theirs, err := federation.Parse(federation.FileName, []byte(has))
+		return err != nil || theirs.Revision >= old.Revision
+	}
+	if text != oldText || slices.ContainsFunc(r.survey(ctx, reachable(old)), differs) {
 		f.Revision++
 	}
 	t, err := federation.New(f)

@@ -182,6 +182,9 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 	return secret, nil
 }
 
+// ErrNoSuchToken is followed by the name.
+var ErrNoSuchToken = errors.New("no token is named")
+
 // Revoke removes every token of that name: a file that was merged by hand may have several.
 func (t *Tokens) Revoke(name string) error {
 	had := len(t.Tokens)
@@ -192,7 +195,7 @@ func (t *Tokens) Revoke(name string) error {
 	}
 	t.Tokens = slices.DeleteFunc(t.Tokens, func(k Token) bool { return slices.Contains(t.Revoked, k.SHA256) })
 	if len(t.Tokens) == had {
-		return fmt.Errorf("no token is named %q", name)
+		return fmt.Errorf("%w %q", ErrNoSuchToken, name)
 	}
 	return nil
 }
