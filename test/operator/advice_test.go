@@ -26,8 +26,8 @@ func TestARepairWaitsForNoRetirementAndNoRevokedNode(t *testing.T) {
 	lost := s.nodesAt("site-1")
 	s.ok("down", "plane-1")
 	s.edit(func(f *federation.File) { f.Cores[4].Retire = true })
-	s.kill(lost...)
 	s.says(1, "has not taken the file", "credentials", "revoke", "--no-start", lost[0])
+	s.kill(lost[1:]...)
 	s.statusShows("site-1 is lost")
 	s.says(0, "`baton credentials renew "+lost[0]+"` starts it there", "repair", "site-1", "--wait", "30s")
 }

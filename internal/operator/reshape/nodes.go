@@ -60,8 +60,8 @@ func (r *Reshaper) askToStart(id session.NodeID, firstStart bool) {
 	if firstStart {
 		what += " with --first-start"
 	}
-	r.Say("At %s, put the new file and %s in place, and start %s. Copy %s and %s there too.",
-		t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)), what, access.TokensFile, access.AuthorityFile)
+	r.Say("At %s, put the new file, %s, %s and %s in place, and start %s.",
+		t.Node(id).Reached(), access.TokensFile, access.AuthorityFile, deploy.NodeDir("", t.NodeName(id)), what)
 }
 
 // ready is not fooled by a process that has been told to stop, and has yet to: that keeps its old file.
