@@ -18,3 +18,4 @@ but a source that has released answers only with the release.
 
 **Test.** `TestAPhoneWhoseCreditEndsAsItIsReleasedSaysSoAtOnce` ends the credit at each point round the release. Without the fix its user waits up to 71 ms in the simulation, and with it 20.
 126's test looked every 50 ms. It now shares this script, which looks every millisecond and allows 40.
+Its first form counted the call's set-up as silence, and so failed at every balance. It now begins to look once frames arrive.

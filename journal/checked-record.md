@@ -46,6 +46,29 @@ One run of 38 minutes saw parked sessions end, and exact bills after cuts of 12 
 
 A third model played random operator's procedures on several machines' directories, under traffic: 195 procedures with 222 further faults, in 76 minutes of runs. None of 54,394 confirmed changes was lost, and no address doubled. Five of its 20 runs stopped early: three on faults of its script, one in 0.4.0's own `repair --return`, and one on [bug 293](bug-293-retiring-a-relay.md).
 
+## After the fixes up to fault 307
+
+A fourth model ran the load at commit d58e119, with 1, 3 and 5 replicas. Thirteen runs had 475 faults, 5,886 moves, 84,165 requests and 2.2 million packets, under 48 rules. It added the loss of a majority, a blackout, legs of unequal delay, bursts of voice,
+and prepaid phones that are killed, barred and given new keys. The checker noticed 26 of 27 spoiled records; the last fell in a stall of the rig, and was noticed in another record.
+
+| rule | cases | broken |
+|---|---|---|
+| An epoch is served by one core; an old owner stops | 7,728; 7,145 | 0 |
+| No two phones hold one address; a move keeps it | 1,781; 5,886 | 0 |
+| A revocation holds after 5 s | 421 | 0 |
+| Requests are linearizable; a repeat gets the first answer | 48,279; 2,850 | 4, all before the script knew of `replace_keys` and `bar_and_balance` |
+| Each record is exported once | 5,957 | 0 |
+| Service stops at the balance; a top-up counts once | 2,389; 211,200 | 0 |
+| Every delivered byte is billed | 608 | 0 |
+| No packet is delivered twice, and no byte billed twice | 2,229,222; 608 | 273 packets of one phone: bug 317 |
+| Little is held 16 s after a clean detach | 43 | 3: bug 326 |
+| Service returns within 3 s of the last fault | 38,338 | 30: 16 were the script's, 8 fit bug 333, 4 were a documented hold, and 2 were beside stalls of the rig |
+| With no fault, a request is answered in 2 s | 9,942 | 9, racing for one number |
+| No call drops with no fault, or with one | 224; 100 | 4; 2, all beside stalls of the rig of 1 to 1.8 s |
+
+Five runs overloaded their four processors. This was the first record to show a doubled packet.
+Not judged: backups, changes, security and most of monitoring; storms at size; wall-clock jumps; disks that fail otherwise than by being old or empty.
+
 ## Tests that judge time, repeated
 
 After [the gateway test's failure](pause-that-came-late.md), the real-process tests that 0.5.0 had added or changed, and those likeliest to fail by chance, were repeated at cb66c79. Both suites shared three processors.

@@ -15,9 +15,12 @@ import (
 
 // A phone's routes may cover a node's address, as long as the machine has a narrower route to it. The kernel drops that route with its link,
 // and whatever brings the link back seldom knows of it. So the phone puts in one of its own, a bypass, for as long as it is needed.
-//
-// bypassProtocol marks those routes. No routing daemon has this number in iproute2's list.
-const bypassProtocol = 0xb7
+const (
+	// bypassProtocol marks those routes. No routing daemon has this number in iproute2's list.
+	bypassProtocol = 0xb7
+	// bypassMetric is one that nobody uses, so that the machine can put its own route back beside a bypass, and that wins.
+	bypassMetric = 1<<31 - 1
+)
 
 // coveredNodes returns the nodes' addresses that lie inside an interface's routes, if it shares its namespace with the phone's socket.
 func coveredNodes(t *federation.Topology, place Place, routes []netip.Prefix) (covered []netip.Addr) {
@@ -53,12 +56,13 @@ func (d *device) bypass(addresses []netip.Addr) error {
 
 func (d *device) bypassOne(address netip.Addr, routes []netlink.Route) error {
 	var present *netlink.Route
+	if i := slices.IndexFunc(routes, func(r netlink.Route) bool { return r.Protocol == bypassProtocol && destination(r).Contains(address) }); i >= 0 {
+		present = &routes[i]
+	}
 	swallowed := false
 	for _, r := range routes {
 		switch {
-		case r.Type != unix.RTN_UNICAST || !destination(r).Contains(address):
-		case r.Protocol == bypassProtocol:
-			present = &r
+		case r.Type != unix.RTN_UNICAST || !destination(r).Contains(address) || r.Protocol == bypassProtocol:
 		case r.LinkIndex == d.link.Attrs().Index:
 			swallowed = true
 		case !swallowed:
@@ -66,7 +70,7 @@ func (d *device) bypassOne(address netip.Addr, routes []netlink.Route) error {
 		case present != nil && present.LinkIndex == r.LinkIndex && present.Gw.Equal(r.Gw):
 			return nil
 		default:
-			r.Dst, r.Protocol, r.Priority, r.Flags = netipx.AddrIPNet(address), bypassProtocol, 0, r.Flags&unix.RTNH_F_ONLINK
+			r.Dst, r.Protocol, r.Priority, r.Flags = netipx.AddrIPNet(address), bypassProtocol, bypassMetric, r.Flags&unix.RTNH_F_ONLINK
 			return d.netlink.RouteReplace(&r)
 		}
 	}

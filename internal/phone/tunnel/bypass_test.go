@@ -29,6 +29,11 @@ func TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel(t *testin
 	}
 	n.handset.run("sh", "-c", joinWiFi)
 	eventually(t, func() bool { return n.pings(farEnd) }, routes)
+
+	n.handset.run("ip", "route", "add", cores, "via", "10.1.0.1") // the machine's own goes in beside the phone's, and replaces it
+	eventually(t, func() bool { return strings.Count(routes(), cores) == 1 }, routes)
+	n.handset.run("ip", "route", "delete", cores)
+	eventually(t, func() bool { return n.pings(farEnd) }, routes)
 	n.phone.interrupt()
 	if sent := numbers(t, `sent (\d+) bytes`, n.phone.output())[0]; sent > 1<<20 {
 		t.Errorf("its datagrams went round in a circle: it sent %d bytes", sent)

@@ -26,6 +26,7 @@ func (s scene) spendLastCreditMoving(balance uint64) {
 	s.prepay(a, balance)
 	s.converse(a, nil, voiceFlow)
 	s.after(500*ms, func() { s.move(a, 200*ms, planeB) })
+	s.run(200 * ms) // the first frames are on their way
 	used, usedAt := a.used(), s.now
 	for !a.handset.noCredit {
 		s.require(s.now-usedAt < 40*ms, "its call has been silent for %v, and it has not said why", s.now-usedAt)
