@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"time"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 )
 
@@ -37,10 +38,10 @@ type Machine interface {
 	Apply(index uint64, entry []byte)
 	// Snapshot returns the whole state in chunks that never change afterwards. It calls pause after every
 	// few milliseconds of work. The caller of Flush goes on meanwhile, and nothing is applied or restored.
-	Snapshot(pause func()) [][]byte
+	Snapshot(pause func()) []*chunk.Chunk
 	// Restore replaces the whole state with chunks that Snapshot returned on
 	// some replica. The Machine may keep them.
-	Restore(chunks [][]byte) error
+	Restore(chunks []*chunk.Chunk) error
 }
 
 // Network carries messages to the other replicas. It may lose, delay, reorder
@@ -58,6 +59,9 @@ type Disk interface {
 	// each whole or not at all, so reporting one stands for all before it.
 	// Snapshot writes are independent of log writes, and each is reported.
 	Write(w Write)
+	// Shelve lets the disk take a chunk out of memory, in its own time. It returns at once, and makes nothing durable.
+	// Those of a snapshot that comes from the disk or from a peer have been shelved already.
+	Shelve(c *chunk.Chunk)
 }
 
 // Position names a log entry.
@@ -84,7 +88,7 @@ type State struct {
 // Snapshot is a Machine's state after the entry at Position.
 type Snapshot struct {
 	Position
-	Chunks [][]byte
+	Chunks []*chunk.Chunk
 }
 
 // Write is a snapshot write if Snapshot is set, and otherwise a log write.
@@ -103,8 +107,8 @@ type Write struct {
 // Saved is what a disk held at start-up. The zero value is an empty disk.
 type Saved struct {
 	State   State
-	Chunks  [][]byte // the snapshot at State.Base
-	Entries []Entry  // those after State.Base, up to State.Last
+	Chunks  []*chunk.Chunk // the snapshot at State.Base
+	Entries []Entry        // those after State.Base, up to State.Last
 }
 
 // Config places a replica in its shard.

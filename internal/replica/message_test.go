@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 )
 
@@ -60,11 +61,12 @@ func FuzzDecode(f *testing.F) {
 // sink is a Machine, Network and Disk that keeps only the IDs of writes.
 type sink struct{ written []uint64 }
 
-func (*sink) Apply(uint64, []byte)     {}
-func (*sink) Snapshot(func()) [][]byte { return nil }
-func (*sink) Restore([][]byte) error   { return nil }
-func (*sink) Send(int, bool, []byte)   {}
-func (s *sink) Write(w Write)          { s.written = append(s.written, w.ID) }
+func (*sink) Apply(uint64, []byte)           {}
+func (*sink) Snapshot(func()) []*chunk.Chunk { return nil }
+func (*sink) Shelve(*chunk.Chunk)            {}
+func (*sink) Restore([]*chunk.Chunk) error   { return nil }
+func (*sink) Send(int, bool, []byte)         {}
+func (s *sink) Write(w Write)                { s.written = append(s.written, w.ID) }
 
 // A leader that has restarted may be sent the rejection of entries that only its previous life had.
 func TestLateRejectionIsNotMalformed(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 	"baton/internal/replica"
 	"baton/internal/replica/memdisk"
@@ -146,13 +147,13 @@ func (n *node) Apply(index uint64, entry []byte) {
 }
 
 // Snapshot pauses between the two halves of the state, so a change meanwhile spoils it.
-func (n *node) Snapshot(pause func()) [][]byte {
+func (n *node) Snapshot(pause func()) []*chunk.Chunk {
 	count := n.count
 	for range n.snapshotSteps {
 		n.pausedUntil = max(n.pausedUntil, n.w.now) + snapshotStep
 		pause()
 	}
-	return n.chunks(count, n.sum)
+	return chunk.List(n.chunks(count, n.sum)...)
 }
 
 // chunks has an empty one, and one whose bytes depend on the state.
@@ -161,7 +162,11 @@ func (n *node) chunks(count, sum uint64) [][]byte {
 	return [][]byte{state, {}, bytes.Repeat(state[1:], n.w.ballast/15)}
 }
 
-func (n *node) Restore(chunks [][]byte) error {
+func (n *node) Restore(saved []*chunk.Chunk) error {
+	chunks, err := chunk.Contents(saved)
+	if err != nil {
+		return err
+	}
 	n.count, n.sum = binary.BigEndian.Uint64(chunks[0]), binary.BigEndian.Uint64(chunks[0][8:])
 	if !slices.EqualFunc(chunks, n.chunks(n.count, n.sum), bytes.Equal) || n.count > 0 && n.w.history[n.count-1].sum != n.sum {
 		return fmt.Errorf("no replica took this snapshot of %d entries", n.count)
@@ -196,6 +201,8 @@ func (n *node) Send(to int, bulk bool, data []byte) {
 		w.after(delay, func() { w.deliver(m) })
 	}
 }
+
+func (*node) Shelve(*chunk.Chunk) {}
 
 func (n *node) Write(write replica.Write) {
 	n.disk.Write(write)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 )
 
@@ -33,8 +34,8 @@ type upload struct {
 	asked   []uint64 // at most 2*pullWindow; the receiver repeats what is dropped
 	askedAt mono.Time
 	at      Position
-	size    int          // of a piece
-	pieces  [][]fragment // nil once the stream has ended
+	size    int     // of a piece
+	pieces  [][]cut // nil once the stream has ended
 }
 
 func (u *upload) ask(p *pull) {
@@ -46,20 +47,37 @@ func (u *upload) ask(p *pull) {
 	}
 }
 
-// split cuts chunks into at least one piece of about size bytes, without copying.
-func split(chunks [][]byte, size int) [][]fragment {
-	pieces, room := [][]fragment{nil}, size
-	for _, chunk := range chunks {
-		for more := true; more; more = len(chunk) > 0 {
+// cut is a fragment that has yet to be read.
+type cut struct {
+	of       *chunk.Chunk
+	from, to int
+}
+
+// split cuts chunks into at least one piece of about size bytes, without reading them.
+func split(chunks []*chunk.Chunk, size int) [][]cut {
+	pieces, room := [][]cut{nil}, size
+	for _, c := range chunks {
+		for from, more := 0, true; more; more = from < c.Len() {
 			if room <= 0 {
 				pieces, room = append(pieces, nil), size
 			}
-			n := min(len(chunk), room)
-			pieces[len(pieces)-1] = append(pieces[len(pieces)-1], fragment{chunk[:n], uint64(len(chunk) - n)})
-			chunk, room = chunk[n:], room-n-fragmentOverhead
+			n := min(c.Len()-from, room)
+			pieces[len(pieces)-1] = append(pieces[len(pieces)-1], cut{c, from, from + n})
+			from, room = from+n, room-n-fragmentOverhead
 		}
 	}
 	return pieces
+}
+
+func fragments(cuts []cut) (read []fragment, err error) {
+	for _, c := range cuts {
+		data, err := c.of.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		read = append(read, fragment{data[c.from:c.to], uint64(len(data) - c.to)})
+	}
+	return read, nil
 }
 
 func (u *upload) needsSnapshot() bool { return len(u.asked) > 0 && !u.begun }
@@ -67,8 +85,8 @@ func (u *upload) needsSnapshot() bool { return len(u.asked) > 0 && !u.begun }
 // begin gives the upload its snapshot.
 func (u *upload) begin(s *Snapshot, batchBytes int) {
 	total := 0
-	for _, chunk := range s.Chunks {
-		total += len(chunk)
+	for _, c := range s.Chunks {
+		total += c.Len()
 	}
 	u.begun, u.at, u.size = true, s.Position, max(batchBytes/4, min(total/fewPieces, maxPieceBytes))+1
 	u.pieces = split(s.Chunks, u.size)
@@ -81,9 +99,14 @@ func (r *Replica) sendPieces(now mono.Time, to int) {
 			u.pieces = nil
 			break
 		}
+		read, err := fragments(u.pieces[seq])
+		if err != nil {
+			r.err = err
+			return
+		}
 		u.askedAt = now
 		r.peers[to].need(now, u.at.Index, uploadPatience)
-		r.send(to, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, u.pieces[seq]}, u.size+fragmentOverhead)
+		r.send(to, true, &piece{pull{u.stream, seq}, uint64(len(u.pieces)), u.at, read}, u.size+fragmentOverhead)
 	}
 	u.asked = u.asked[:0]
 }
@@ -118,7 +141,7 @@ type download struct {
 	next, asked uint64 // pieces before next are in Chunks, and those before asked were pulled
 	count       uint64
 	early       [pullWindow]*piece
-	open        bool   // the last chunk is incomplete
+	open        []byte // of a chunk that is incomplete
 	write       uint64 // set once it is complete
 	durable     bool
 }
@@ -142,7 +165,7 @@ func (r *Replica) receivePiece(now mono.Time, from int, p *piece) {
 	d.progress(now)
 	for slot := &d.early[d.next%pullWindow]; *slot != nil; slot = &d.early[d.next%pullWindow] {
 		for _, f := range (*slot).fragments {
-			d.add(f)
+			d.add(f, r.writer.disk)
 		}
 		*slot = nil
 		d.next++
@@ -153,12 +176,15 @@ func (r *Replica) receivePiece(now mono.Time, from int, p *piece) {
 	}
 }
 
-func (d *download) add(f fragment) {
-	if !d.open {
-		d.Chunks = append(d.Chunks, slices.Grow([]byte{}, len(f.data)+int(min(f.rest, maxReserveBytes))))
+func (d *download) add(f fragment, disk Disk) {
+	if d.open == nil {
+		d.open = slices.Grow([]byte{}, len(f.data)+int(min(f.rest, maxReserveBytes)))
 	}
-	last := &d.Chunks[len(d.Chunks)-1]
-	*last, d.open = append(*last, f.data...), f.rest > 0
+	if d.open = append(d.open, f.data...); f.rest == 0 {
+		whole := chunk.Of(d.open)
+		d.Chunks, d.open = append(d.Chunks, whole), nil
+		disk.Shelve(whole)
+	}
 }
 
 func (r *Replica) runDownload(now mono.Time) (next mono.Time) {

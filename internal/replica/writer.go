@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 )
 
@@ -67,10 +68,10 @@ func (w *writer) write(write Write) uint64 {
 	return write.ID
 }
 
-func (w *writer) snapshotted(chunks [][]byte) {
+func (w *writer) snapshotted(chunks []*chunk.Chunk) {
 	w.snapshotBytes, w.sinceSnapshot = 0, 0
-	for _, chunk := range chunks {
-		w.snapshotBytes += len(chunk)
+	for _, c := range chunks {
+		w.snapshotBytes += c.Len()
 	}
 }
 

@@ -5,9 +5,11 @@
 package billing
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/flaw"
 	"baton/internal/base/memory"
 	"baton/internal/base/wire"
@@ -41,9 +43,14 @@ type Page struct {
 
 // Ledger is replicated state. The zero Ledger is empty.
 type Ledger struct {
-	// Pages hold pageRecords each, but for the last. They only grow, so a snapshot shares them.
-	pages     [][]byte
-	first     uint64 // the position of the first record of pages[0]
+	// Shelve, unless it is nil, is given each page that has filled: see replica.Disk.
+	Shelve func(*chunk.Chunk)
+	// Unreadable says why a page could not be read back. The replica must then halt, and not pass on what Read returned.
+	Unreadable error
+
+	pages     []*chunk.Chunk // of pageRecords each
+	open      []byte         // the records after those. It only grows, so a snapshot shares it.
+	first     uint64         // the position of the first record of pages[0]
 	end       uint64
 	committed uint64
 	bytes     int // of the pages that the cursor has not passed
@@ -69,15 +76,16 @@ func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 	if u.Kind != session.UsageMetered && !l.seen.add(row, u.ID) && !flaw.On(flaw.Deduplication) {
 		return false
 	}
-	if l.end%pageRecords == 0 {
-		l.pages = append(l.pages, nil)
-	}
-	page := &l.pages[len(l.pages)-1]
-	c := wire.Writer(*page)
+	c := wire.Writer(l.open)
 	codeCharge(&c, &Charge{Usage: *u, Served: from})
-	l.bytes += len(c.Buffer()) - len(*page)
-	*page = c.Buffer()
-	l.end++
+	l.bytes += len(c.Buffer()) - len(l.open)
+	l.open = c.Buffer()
+	if l.end++; l.end%pageRecords == 0 {
+		full := chunk.Of(l.open)
+		if l.pages, l.open = append(l.pages, full), nil; l.Shelve != nil {
+			l.Shelve(full)
+		}
+	}
 	return true
 }
 
@@ -98,9 +106,9 @@ func (l *Ledger) Reread(from uint64, limit int) Page {
 	out := Page{First: from, Committed: l.committed, End: l.end}
 	stop := min(l.end, from+uint64(max(limit, 0)))
 	var c wire.Codec
-	for p := from - from%pageRecords; p < stop; p++ {
+	for p := from - from%pageRecords; p < stop && from < stop; p++ {
 		if p%pageRecords == 0 {
-			c = wire.Reader(l.pages[(p-l.first)/pageRecords])
+			c = wire.Reader(l.page((p - l.first) / pageRecords))
 		}
 		var ch Charge
 		if codeCharge(&c, &ch); p >= from {
@@ -110,13 +118,22 @@ func (l *Ledger) Reread(from uint64, limit int) Page {
 	return out
 }
 
+func (l *Ledger) page(number uint64) []byte {
+	if number == uint64(len(l.pages)) {
+		return l.open
+	}
+	data, err := l.pages[number].Bytes()
+	l.Unreadable = cmp.Or(l.Unreadable, err)
+	return data
+}
+
 // Commit moves the cursor forward and drops the pages that are far enough behind it.
 func (l *Ledger) Commit(position uint64) error {
 	if position > l.end {
 		return errors.New("the cursor is past the end of the ledger")
 	}
 	for page := l.committed / pageRecords; page < position/pageRecords; page++ {
-		l.bytes -= len(l.pages[page-l.first/pageRecords])
+		l.bytes -= l.pages[page-l.first/pageRecords].Len()
 	}
 	l.committed = max(l.committed, position)
 	for l.first+(passedPages+1)*pageRecords <= l.committed {
@@ -130,7 +147,7 @@ func (l *Ledger) Commit(position uint64) error {
 func (l *Ledger) Rewind(position uint64) uint64 {
 	position = max(position, l.first)
 	for page := position / pageRecords; page < l.committed/pageRecords; page++ {
-		l.bytes += len(l.pages[page-l.first/pageRecords])
+		l.bytes += l.pages[page-l.first/pageRecords].Len()
 	}
 	l.committed = min(l.committed, position)
 	return position
@@ -146,15 +163,23 @@ func (l *Ledger) Code(c *wire.Codec) {
 }
 
 // Pages returns the records, for a snapshot.
-func (l *Ledger) Pages() [][]byte { return clipped(l.pages) }
-
-// SetPages restores what Pages returned.
-func (l *Ledger) SetPages(pages [][]byte) { l.pages = clipped(pages) }
-
-func clipped(pages [][]byte) [][]byte {
-	out := make([][]byte, len(pages))
-	for i, p := range pages {
-		out[i] = slices.Clip(p)
+func (l *Ledger) Pages() []*chunk.Chunk {
+	pages := slices.Clone(l.pages)
+	if l.end%pageRecords != 0 {
+		pages = append(pages, chunk.Of(slices.Clip(l.open)))
 	}
-	return out
+	return pages
+}
+
+// SetPages restores what Pages returned, after Code.
+func (l *Ledger) SetPages(pages []*chunk.Chunk) error {
+	if l.end%pageRecords != 0 && len(pages) > 0 {
+		open, err := pages[len(pages)-1].Bytes()
+		if err != nil {
+			return err
+		}
+		pages, l.open = pages[:len(pages)-1], slices.Clip(open)
+	}
+	l.pages = slices.Clone(pages)
+	return nil
 }

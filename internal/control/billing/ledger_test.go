@@ -16,7 +16,9 @@ func restored(t *testing.T, l *Ledger) *Ledger {
 	if err := wire.Decode(wire.Append(nil, l), out); err != nil {
 		t.Fatal(err)
 	}
-	out.SetPages(l.Pages())
+	if err := out.SetPages(l.Pages()); err != nil {
+		t.Fatal(err)
+	}
 	return out
 }
 
@@ -70,8 +72,8 @@ func TestCursorReadsEachRecordOnceAndFreesPages(t *testing.T) {
 			t.Fatal("a commit is refused")
 		}
 	}
-	if l.Backlog() != 0 || len(l.pages) != passedPages+1 || l.bytes != len(l.pages[passedPages]) {
-		t.Errorf("%d records, %d pages and %d bytes are left", l.Backlog(), len(l.pages), l.bytes)
+	if l.Backlog() != 0 || len(l.Pages()) != passedPages+1 || l.bytes != l.Pages()[passedPages].Len() {
+		t.Errorf("%d records, %d pages and %d bytes are left", l.Backlog(), len(l.Pages()), l.bytes)
 	}
 	if page := l.Reread(0, 1); page.First != 3*pageRecords || page.Records[0].Usage.UplinkBytes != page.First {
 		t.Errorf("the oldest record kept is %+v", page)

@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/base/wire/wiretest"
@@ -164,18 +164,18 @@ func FuzzRequest(f *testing.F) {
 }
 
 func FuzzSnapshot(f *testing.F) {
-	f.Add(busyHome(f).Snapshot()[0])
-	f.Fuzz(func(t *testing.T, chunk []byte) {
+	f.Add(contents(busyHome(f).Snapshot())[0])
+	f.Fuzz(func(t *testing.T, tables []byte) {
 		l := replicated{newLone(t, federationtest.Ground).Shard}
 		before := l.Shard.Snapshot()
-		if err := l.Restore([][]byte{chunk}); err != nil {
-			if !bytes.Equal(l.Shard.Snapshot()[0], before[0]) {
+		if err := l.Restore(chunk.List(tables)); err != nil {
+			if !sameState(l.Shard.Snapshot()[:1], before[:1]) {
 				t.Fatal("a refused snapshot has changed the state")
 			}
 			return
 		}
 		first := l.Shard.Snapshot()
-		if err := l.Restore(first); err != nil || !bytes.Equal(l.Shard.Snapshot()[0], first[0]) {
+		if err := l.Restore(first); err != nil || !sameState(l.Shard.Snapshot()[:1], first[:1]) {
 			t.Fatalf("a snapshot does not restore to itself: %v", err)
 		}
 	})
@@ -183,7 +183,7 @@ func FuzzSnapshot(f *testing.F) {
 
 func TestUnknownFormatsAreRefusedByName(t *testing.T) {
 	l := replicated{newLone(t, federationtest.Plane).Shard}
-	if err := l.Restore([][]byte{{9}}); err == nil || !strings.Contains(err.Error(), "snapshot format 9") {
+	if err := l.Restore(chunk.List([]byte{9})); err == nil || !strings.Contains(err.Error(), "snapshot format 9") {
 		t.Errorf("snapshot: %v", err)
 	}
 	l.Apply(100, []byte{9})

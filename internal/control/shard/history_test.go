@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"baton/internal/base/chunk"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
@@ -58,12 +59,12 @@ func TestAnOldHistoryLeadsToItsReleasesSnapshots(t *testing.T) {
 					if succeed(t, s.machine.failure); step.Digest == nil {
 						continue
 					}
-					state := s.Snapshot()
+					state := contents(s.Snapshot())
 					if sum := sha256.Sum256(bytes.Join(state, nil)); !bytes.HasPrefix(sum[:], step.Digest) {
 						t.Fatalf("after entry %d the state is not what the release made of it", step.Index)
 					}
 					if restarts {
-						succeed(t, replicated{s}.Restore(state))
+						succeed(t, replicated{s}.Restore(chunk.List(state...)))
 					}
 				}
 			})
@@ -74,12 +75,12 @@ func TestAnOldHistoryLeadsToItsReleasesSnapshots(t *testing.T) {
 // A node may have been killed anywhere, and its siblings have snapshots of other ages.
 func TestAnOldHistoryIsUpgradedAlikeWhereverItEnds(t *testing.T) {
 	eachHistory(t, func(t *testing.T, h *oldLog, s *Shard) {
-		upgraded := func(s *Shard) [][]byte {
+		upgraded := func(s *Shard) []*chunk.Chunk {
 			replicated{s}.Apply(1<<40, entryOf())
 			succeed(t, s.machine.failure)
 			return s.Snapshot()
 		}
-		var state [][]byte
+		var state []*chunk.Chunk
 		sibling := withoutReplica(s.cfg)
 		for _, step := range h.Steps {
 			replicated{s}.Apply(step.Index, step.Entry)
@@ -88,7 +89,7 @@ func TestAnOldHistoryIsUpgradedAlikeWhereverItEnds(t *testing.T) {
 			}
 			succeed(t, replicated{sibling}.Restore(s.Snapshot()))
 			state = upgraded(sibling)
-			if succeed(t, replicated{sibling}.Restore(state)); state[0][0] != stateFormat || !sameState(state, sibling.Snapshot()) {
+			if succeed(t, replicated{sibling}.Restore(state)); contents(state)[0][0] != stateFormat || !sameState(state, sibling.Snapshot()) {
 				t.Fatalf("upgraded after entry %d, its snapshot does not open whole", step.Index)
 			}
 		}
@@ -98,4 +99,11 @@ func TestAnOldHistoryIsUpgradedAlikeWhereverItEnds(t *testing.T) {
 	})
 }
 
-func sameState(a, b [][]byte) bool { return bytes.Equal(bytes.Join(a, nil), bytes.Join(b, nil)) }
+func contents(snapshot []*chunk.Chunk) [][]byte {
+	all, _ := chunk.Contents(snapshot) // they are in memory
+	return all
+}
+
+func sameState(a, b []*chunk.Chunk) bool {
+	return bytes.Equal(bytes.Join(contents(a), nil), bytes.Join(contents(b), nil))
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
 	"baton/internal/control/billing"
@@ -94,6 +95,7 @@ func (s *Shard) newMachine() *machine {
 	m.serving = serving.New(s.cfg.Self, m.streams, holdings{s.cfg.Edge, s.leases})
 	if s.ground {
 		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
+		m.ledger.Shelve = func(page *chunk.Chunk) { s.cfg.Disk.Shelve(page) }
 	}
 	return m
 }
@@ -370,9 +372,9 @@ func (m *machine) code(c *wire.Codec) {
 const snapshotStepBytes = 8 << 20
 
 // Snapshot returns the state in one chunk, followed by the ledger's pages.
-func (s *Shard) Snapshot() [][]byte { return replicated{s}.Snapshot(func() {}) }
+func (s *Shard) Snapshot() []*chunk.Chunk { return replicated{s}.Snapshot(func() {}) }
 
-func (r replicated) Snapshot(pause func()) [][]byte {
+func (r replicated) Snapshot(pause func()) []*chunk.Chunk {
 	m := r.machine
 	// A buffer that had to grow would take three times its size, and the process would keep that memory.
 	room := m.tableBytes() + m.otherBytes
@@ -381,7 +383,7 @@ func (r replicated) Snapshot(pause func()) [][]byte {
 	c.PauseEvery(snapshotStepBytes, pause)
 	m.code(&c)
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
-	return append([][]byte{c.Buffer()}, m.ledger.Pages()...)
+	return append(chunk.List(c.Buffer()), m.ledger.Pages()...)
 }
 
 // tableBytes is about what the subscribers and sessions take in a snapshot.
@@ -394,19 +396,25 @@ func (m *machine) tableBytes() int {
 	return bytes
 }
 
-func (r replicated) Restore(chunks [][]byte) error {
+func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	if len(chunks) == 0 {
 		return errors.New("the snapshot is empty")
 	}
-	m, old, c := r.newMachine(), r.machine, wire.Reader(chunks[0])
+	tables, err := chunks[0].Bytes()
+	if err != nil {
+		return err
+	}
+	m, old, c := r.newMachine(), r.machine, wire.Reader(tables)
 	if err := m.readFormat(&c, "snapshot"); err != nil {
 		return err
 	}
 	if m.code(&c); c.Err() != nil || c.More() {
 		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
 	}
-	m.ledger.SetPages(chunks[1:])
-	m.otherBytes, m.unwarranted = max(len(chunks[0])-m.tableBytes(), 0), old.unwarranted
+	if err := m.ledger.SetPages(chunks[1:]); err != nil {
+		return err
+	}
+	m.otherBytes, m.unwarranted = max(len(tables)-m.tableBytes(), 0), old.unwarranted
 	r.machine, r.lead = m, nil
 	m.serving.Replace(old.serving)
 	m.anchor.Replace(old.anchor)

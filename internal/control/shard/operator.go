@@ -282,7 +282,12 @@ func (s *Shard) read(request any) any {
 		r.Lately = s.pastCounts.at(s.now.Add(-admin.MovePatience))
 		return m.home.Scan(&r, m.answers.count(), admin.NewKeySealer(s.cfg.BackupKey))
 	case admin.ReadLedger:
-		return m.home.ReadLedger(&m.ledger, &r)
+		page := m.home.ReadLedger(&m.ledger, &r)
+		if err := m.ledger.Unreadable; err != nil {
+			m.failure = err
+			return admin.Refusal{Reason: "its leader cannot read its disk, and stops"}
+		}
+		return page
 	}
 	return admin.Refusal{Reason: fmt.Sprintf("%T is not a request", request)}
 }

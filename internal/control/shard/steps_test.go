@@ -20,7 +20,7 @@ func TestASnapshotOfManySubscribersIsTakenInSteps(t *testing.T) {
 		home.lead.flush()
 		home.Status()
 	})
-	if bytes := len(stepped[0]); bytes/steps > snapshotStepBytes {
+	if bytes := stepped[0].Len(); bytes/steps > snapshotStepBytes {
 		t.Errorf("%d bytes were written in %d steps", bytes, steps)
 	}
 	if !sameState(whole, stepped) {

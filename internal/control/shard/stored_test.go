@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton/internal/base/chunk"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/operator/deploy"
@@ -53,7 +54,7 @@ func withoutReplica(cfg Config) *Shard {
 }
 
 // replay applies the entries after an index, and returns the state.
-func replay(t *testing.T, s *Shard, entries []replica.Entry, after uint64) [][]byte {
+func replay(t *testing.T, s *Shard, entries []replica.Entry, after uint64) []*chunk.Chunk {
 	for _, e := range entries {
 		if e.Index > after && len(e.Data) > 0 {
 			replicated{s}.Apply(e.Index, e.Data)
@@ -76,8 +77,8 @@ func TestAnOldLogLeadsToOneStateFromAnySnapshot(t *testing.T) {
 		end, err := os.ReadFile(filepath.Join(storedBy765f78d, shard+".snapshot"))
 		succeed(t, err)
 		succeed(t, replicated{fromMiddle}.Restore(middle.Chunks))
-		succeed(t, replicated{fromEnd}.Restore(append([][]byte{end}, want[1:]...)))
-		for name, got := range map[string][][]byte{
+		succeed(t, replicated{fromEnd}.Restore(append(chunk.List(end), want[1:]...)))
+		for name, got := range map[string][]*chunk.Chunk{
 			"the middle": replay(t, fromMiddle, whole.Entries, middle.State.Base.Index),
 			"the end":    fromEnd.Snapshot(),
 		} {

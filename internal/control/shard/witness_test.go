@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -44,7 +45,7 @@ func TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt(t *testing.T
 				c.entry(home, plane)
 			}
 			w.run(3 * time.Second)
-			restore := func(snapshot [][]byte) {
+			restore := func(snapshot []*chunk.Chunk) {
 				if err := (replicated{loser.Shard}).Restore(snapshot); err != nil {
 					t.Fatal(err)
 				}

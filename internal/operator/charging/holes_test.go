@@ -33,8 +33,7 @@ func (h *homes) lagBehind() (acceptLoss func() uint64) {
 	state, ledger, pages := wire.Append(nil, h.states[h.one]), wire.Append(nil, h.ledgers[h.one]), h.ledgers[h.one].Pages()
 	return func() uint64 {
 		s, l := home.New(h.one, h.topology, [32]byte{}, &stream.Set{}), &billing.Ledger{}
-		must(h.t, errors.Join(wire.Decode(state, s), wire.Decode(ledger, l)))
-		l.SetPages(pages)
+		must(h.t, errors.Join(wire.Decode(state, s), wire.Decode(ledger, l), l.SetPages(pages)))
 		s.SkipAhead(&home.SkipAhead{Losses: s.Losses() + 1}, l, 0)
 		h.states[h.one], h.ledgers[h.one] = s, l
 		return s.ReadLedger(l, &admin.ReadLedger{}).End

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"baton/internal/base/chunk"
 	"baton/internal/replica"
 )
 
@@ -13,12 +14,15 @@ import (
 type Disk struct {
 	state     replica.State
 	entries   []replica.Entry // those after state.Base, up to state.Last
-	snapshots map[uint64][][]byte
+	snapshots map[uint64][]*chunk.Chunk
 	queued    []replica.Write
 }
 
 // Write queues w.
 func (d *Disk) Write(w replica.Write) { d.queued = append(d.queued, w) }
+
+// Shelve leaves the chunk where it is.
+func (*Disk) Shelve(*chunk.Chunk) {}
 
 // Pending returns the number of writes that are not yet durable.
 func (d *Disk) Pending() int { return len(d.queued) }
@@ -46,11 +50,15 @@ func (d *Disk) Clone() *Disk {
 
 // Saved returns what is durable. The caller may change the chunks.
 func (d *Disk) Saved() replica.Saved {
-	saved := replica.Saved{State: d.state, Entries: slices.Clone(d.entries)}
-	for _, chunk := range d.snapshots[d.state.Base.Index] {
-		saved.Chunks = append(saved.Chunks, slices.Clone(chunk))
+	return replica.Saved{State: d.state, Entries: slices.Clone(d.entries), Chunks: copies(d.snapshots[d.state.Base.Index])}
+}
+
+func copies(chunks []*chunk.Chunk) (copied []*chunk.Chunk) {
+	for _, c := range chunks {
+		data, _ := c.Bytes() // it is in memory
+		copied = append(copied, chunk.Of(slices.Clone(data)))
 	}
-	return saved
+	return copied
 }
 
 func (d *Disk) sync(chosen func(replica.Write) bool) (ids []uint64) {
@@ -71,20 +79,16 @@ func (d *Disk) sync(chosen func(replica.Write) bool) (ids []uint64) {
 
 func (d *Disk) storeSnapshot(s *replica.Snapshot) {
 	if d.snapshots == nil {
-		d.snapshots = map[uint64][][]byte{}
+		d.snapshots = map[uint64][]*chunk.Chunk{}
 	}
-	chunks := make([][]byte, len(s.Chunks))
-	for i, chunk := range s.Chunks {
-		chunks[i] = slices.Clone(chunk)
-	}
-	d.snapshots[s.Index] = chunks
+	d.snapshots[s.Index] = copies(s.Chunks)
 }
 
 func (d *Disk) storeLog(w replica.Write) {
 	base := w.State.Base.Index
 	if base != d.state.Base.Index {
 		d.entries = d.entries[min(base-d.state.Base.Index, uint64(len(d.entries))):]
-		maps.DeleteFunc(d.snapshots, func(index uint64, _ [][]byte) bool { return index < base })
+		maps.DeleteFunc(d.snapshots, func(index uint64, _ []*chunk.Chunk) bool { return index < base })
 	}
 	if len(w.Entries) > 0 {
 		d.entries = append(d.entries[:w.Entries[0].Index-base-1], w.Entries...)

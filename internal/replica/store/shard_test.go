@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/mono"
 	"baton/internal/replica"
 )
@@ -61,11 +62,15 @@ func (m *member) Apply(_ uint64, entry []byte) {
 	}
 }
 
-func (m *member) Snapshot(func()) [][]byte {
-	return [][]byte{binary.BigEndian.AppendUint64(nil, uint64(m.count.Load())<<32|uint64(m.sum)), make([]byte, m.logBytes/2)}
+func (m *member) Snapshot(func()) []*chunk.Chunk {
+	return chunk.List(binary.BigEndian.AppendUint64(nil, uint64(m.count.Load())<<32|uint64(m.sum)), make([]byte, m.logBytes/2))
 }
 
-func (m *member) Restore(chunks [][]byte) error {
+func (m *member) Restore(saved []*chunk.Chunk) error {
+	chunks, err := chunk.Contents(saved)
+	if err != nil {
+		return err
+	}
 	state := binary.BigEndian.Uint64(chunks[0])
 	m.count.Store(int64(state >> 32))
 	m.sum = uint32(state)
@@ -209,7 +214,7 @@ func BenchmarkCommit(b *testing.B) {
 func BenchmarkAppendDuringSnapshot(b *testing.B) {
 	s, _, err := Open(vfs.Default, b.TempDir(), key, owner, nil)
 	must(b, err)
-	snapshot := &replica.Snapshot{Position: replica.Position{Index: 1}, Chunks: slices.Repeat([][]byte{make([]byte, 1<<20)}, 1024)}
+	snapshot := &replica.Snapshot{Position: replica.Position{Index: 1}, Chunks: slices.Repeat(chunk.List(make([]byte, 1<<20)), 1024)}
 	var waits []time.Duration
 	for id := uint64(1); b.Loop(); {
 		s.Write(replica.Write{ID: 1, Snapshot: snapshot})

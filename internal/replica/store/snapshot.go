@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/wire"
 	"baton/internal/replica"
 )
@@ -116,9 +117,9 @@ func (w *blockWriter) writeBlock(plain []byte) error {
 
 func writeSnapshot(file vfs.File, seal *sealer, snapshot *replica.Snapshot) error {
 	sizes := make(chunkSizes, len(snapshot.Chunks))
-	for i, chunk := range snapshot.Chunks {
-		if sizes[i] = uint32(len(chunk)); int(sizes[i]) != len(chunk) {
-			return fmt.Errorf("a chunk of the snapshot has %d bytes, and the limit is 4 GiB", len(chunk))
+	for i, c := range snapshot.Chunks {
+		if sizes[i] = uint32(c.Len()); int(sizes[i]) != c.Len() {
+			return fmt.Errorf("a chunk of the snapshot has %d bytes, and the limit is 4 GiB", c.Len())
 		}
 	}
 	blocks := &blockWriter{file: file, seal: seal, at: snapshot.Position}
@@ -126,8 +127,12 @@ func writeSnapshot(file vfs.File, seal *sealer, snapshot *replica.Snapshot) erro
 		return err
 	}
 	buffered := bufio.NewWriterSize(blocks, blockBytes)
-	for _, chunk := range snapshot.Chunks {
-		if _, err := buffered.Write(chunk); err != nil {
+	for _, c := range snapshot.Chunks {
+		data, err := c.Bytes()
+		if err != nil {
+			return err
+		}
+		if _, err := buffered.Write(data); err != nil {
 			return err
 		}
 	}
@@ -137,12 +142,12 @@ func writeSnapshot(file vfs.File, seal *sealer, snapshot *replica.Snapshot) erro
 	return file.Sync()
 }
 
-func (s *Store) loadSnapshot(o *opener, at replica.Position) ([][]byte, error) {
+func (s *Store) loadSnapshot(o *opener, at replica.Position) ([]*chunk.Chunk, error) {
 	file, err := s.fs.Open(s.snapshotPath(at.Index))
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := readSnapshot(file, o, at)
+	chunks, err := s.readSnapshot(file, o, at)
 	if err != nil {
 		err = fmt.Errorf("snapshot %d: %w", at.Index, err)
 	}
@@ -187,7 +192,8 @@ func (r *blockReader) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-func readSnapshot(file io.Reader, o *opener, at replica.Position) ([][]byte, error) {
+// readSnapshot shelves the chunks as it goes, so it never has them all in memory.
+func (s *Store) readSnapshot(file io.Reader, o *opener, at replica.Position) ([]*chunk.Chunk, error) {
 	blocks := &blockReader{file: file, opener: o, at: at}
 	if err := blocks.readBlock(); err != nil {
 		return nil, err
@@ -196,12 +202,15 @@ func readSnapshot(file io.Reader, o *opener, at replica.Position) ([][]byte, err
 	if err := wire.Decode(blocks.plain, &sizes); err != nil {
 		return nil, err
 	}
-	chunks := make([][]byte, len(sizes))
+	chunks := make([]*chunk.Chunk, len(sizes))
 	for i, size := range sizes {
-		chunks[i] = make([]byte, size)
-		if _, err := io.ReadFull(blocks, chunks[i]); err != nil {
+		data := make([]byte, size)
+		if _, err := io.ReadFull(blocks, data); err != nil {
 			return nil, err
 		}
+		chunks[i] = chunk.Of(data)
+		s.Shelve(chunks[i])
+		s.tidyShelf()
 	}
 	return chunks, nil
 }

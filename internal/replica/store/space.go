@@ -42,7 +42,7 @@ func (s *Store) inspect(keys [][32]byte, owner string, log *slog.Logger) (err er
 	if err != nil {
 		return damaged(err)
 	}
-	if err := s.syncLog(); err != nil {
+	if err := errors.Join(s.syncLog(), s.clearShelf(names)); err != nil {
 		return err
 	}
 	return s.removeSnapshots(func(index uint64) bool { return index == 0 || index != state.Base.Index })

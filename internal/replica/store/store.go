@@ -3,6 +3,7 @@
 //
 // One goroutine commits log writes, as many together as are waiting, and
 // another writes snapshots, so that a snapshot never delays the log.
+// A third keeps the shelf.
 package store
 
 import (
@@ -31,6 +32,7 @@ type Store struct {
 	db  *pebble.DB
 
 	logs, snapshots queue
+	shelf           shelf
 	workers         sync.WaitGroup
 	done            chan Completion
 	closing         chan struct{}
@@ -90,6 +92,11 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, f
 		fs: fs, dir: dir, done: make(chan Completion, 64), closing: make(chan struct{}), failed: make(chan struct{}),
 		logs: queue{ready: make(chan struct{}, 1)}, snapshots: queue{ready: make(chan struct{}, 1)},
 	}
+	seal, err := newSealer(key)
+	if err != nil {
+		return nil, replica.Saved{}, err
+	}
+	s.shelf.key, s.shelf.seal, s.shelf.log, s.shelf.ready = key, seal, log, make(chan struct{}, 1)
 	var saved replica.Saved
 	s.spawn(func() (err error) {
 		saved, err = s.open(append([][32]byte{key}, formerKeys...), owner, log)
@@ -100,6 +107,7 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, f
 	}
 	s.spawn(func() error { return s.runLog(key, saved.State) })
 	s.spawn(func() error { return s.runSnapshots(key) })
+	s.spawn(s.runShelf)
 	return s, saved, nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"baton/internal/base/chunk"
 	"baton/internal/replica"
 	"baton/internal/replica/memdisk"
 )
@@ -37,6 +38,11 @@ func open(t testing.TB, fs vfs.FS) (*Store, replica.Saved) {
 		t.Fatal(err)
 	}
 	return s, saved
+}
+
+func sameChunk(a, b *chunk.Chunk) bool {
+	both, err := chunk.Contents([]*chunk.Chunk{a, b})
+	return err == nil && bytes.Equal(both[0], both[1])
 }
 
 func closeStore(t testing.TB, s *Store) {
@@ -86,7 +92,7 @@ func script(seed uint64, n, entryBytes int) (writes []replica.Write) {
 		case 0:
 			state.Base = replica.Position{Index: state.Base.Index + 1 + random.Uint64N(state.Last-state.Base.Index+2), Term: state.Term}
 			state.Last = max(state.Last, state.Base.Index)
-			add(replica.Write{Snapshot: &replica.Snapshot{Position: state.Base, Chunks: [][]byte{data(50), {}, data(3 * blockBytes)}}})
+			add(replica.Write{Snapshot: &replica.Snapshot{Position: state.Base, Chunks: chunk.List(data(50), nil, data(3*blockBytes))}})
 		case 1:
 			state.Term, state.Vote = state.Term+1, random.Uint64N(4)
 			state.Last -= random.Uint64N(state.Last - state.Base.Index + 1)
@@ -108,7 +114,7 @@ func holdsPrefix(saved replica.Saved, writes []replica.Write, least int) bool {
 	for i := 0; ; i++ {
 		if i >= least {
 			want := model.Saved()
-			if want.State == saved.State && slices.EqualFunc(want.Chunks, saved.Chunks, bytes.Equal) &&
+			if want.State == saved.State && slices.EqualFunc(want.Chunks, saved.Chunks, sameChunk) &&
 				slices.EqualFunc(want.Entries, saved.Entries, func(a, b replica.Entry) bool { return reflect.DeepEqual(a, b) }) {
 				return true
 			}
@@ -291,7 +297,7 @@ func TestDiskLevelsOff(t *testing.T) {
 		state.Last++
 		if state.Last%100 == 0 {
 			state.Base.Index = state.Last - 1
-			mustWrite(t, s, replica.Write{ID: id, Snapshot: &replica.Snapshot{Position: state.Base, Chunks: [][]byte{make([]byte, 4<<20)}}})
+			mustWrite(t, s, replica.Write{ID: id, Snapshot: &replica.Snapshot{Position: state.Base, Chunks: chunk.List(make([]byte, 4<<20))}})
 		}
 		entry := replica.Entry{Position: replica.Position{Index: state.Last}, Data: make([]byte, 100<<10)}
 		mustWrite(t, s, replica.Write{ID: id + 1, State: state, Entries: []replica.Entry{entry}})
@@ -368,7 +374,7 @@ func FuzzRecords(f *testing.F) {
 	must(f, err)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		o := &opener{keys: [][32]byte{key}}
-		_, snapshotErr := readSnapshot(bytes.NewReader(data), o, replica.Position{})
+		_, snapshotErr := new(Store).readSnapshot(bytes.NewReader(data), o, replica.Position{})
 		if snapshotErr == nil || checkOwner(data, [][32]byte{key}, owner) == nil || openRecord(o, stateKey, data, new(stateRecord)) == nil {
 			t.Error("accepted a record that was never sealed")
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -132,6 +133,8 @@ func (l *life) Flush() { l.loop.flush() }
 func (l *life) Discard() { l.loop.departures = nil }
 
 // Write implements replica.Disk.
+func (*life) Shelve(*chunk.Chunk) {}
+
 func (l *life) Write(write replica.Write) {
 	w, wait := l.w, l.w.between(ms/5, 2*ms)+l.diskWait
 	l.disk.Write(write)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/chunk"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -123,7 +124,8 @@ func (w *world) unrest() string {
 func (w *world) checkAgreement() {
 	var first [][]byte
 	for _, n := range w.nodes {
-		if state := n.life.shard.Snapshot(); n.id.Replica() == 0 {
+		state, _ := chunk.Contents(n.life.shard.Snapshot()) // they are in memory
+		if n.id.Replica() == 0 {
 			first = state
 		} else if !slices.EqualFunc(state, first, bytes.Equal) {
 			w.fail("agreement", "%v and replica 0 have applied the same entries and differ:\n%x\n%x", n.id, state, first)
