@@ -26,6 +26,7 @@ const (
 	probeLimit   = 500 * time.Millisecond // for a probe on the first lap; it grows with each
 	shunFor      = 5 * time.Second        // a node that failed goes last for this long
 	lapPause     = 200 * time.Millisecond
+	silentNodes  = 2 // once so many of a core have not answered, its others go last
 )
 
 // request is one call. Its body and answer are compact if they are wire.Coders, and else JSON.
@@ -66,8 +67,10 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 	for lap := 1; ; lap++ {
 		last := errors.New("every one is revoked")
 		// A core that is cut off takes seconds to say so, at each of its nodes. So a lap has one 503 from each at most.
-		unable := map[session.CoreID]bool{}
-		for i, node := range c.candidates(r.near) {
+		unable, silent := map[session.CoreID]bool{}, map[session.CoreID]int{}
+		nodes := c.candidates(r.near)
+		for i := range nodes {
+			node := nodes[i]
 			if unable[node.Core()] {
 				continue
 			}
@@ -85,7 +88,10 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 			case last == nil || ctx.Err() != nil:
 				return last
 			case !isAnswer:
-				c.shun(node)
+				if c.shun(node); !errors.Is(last, syscall.ECONNREFUSED) { // that costs no time
+					silent[node.Core()]++
+				}
+				slices.SortStableFunc(nodes[i+1:], func(a, b session.NodeID) int { return silent[a.Core()]/silentNodes - silent[b.Core()]/silentNodes })
 			case refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests:
 				return last
 			case refusal.Status == http.StatusServiceUnavailable:
