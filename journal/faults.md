@@ -83,9 +83,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 147 | [Two backups in one directory spoiled each other](bug-147-two-backups-one-directory.md) | Fixed | `TestOneDirectoryTakesOneBackup` |
 | 148 | [A second restore gave out addresses that phones still had](bug-148-second-restore-reissues-addresses.md) | Fixed | `TestNoRestoreTakesAnAddressOfAnyForerunner` |
 | 149 | [An import repeated after a restore issued SQNs again](bug-149-imported-sqn-after-a-restore.md) | Fixed | `TestAnImportThatIsRepeatedAfterARestoreReissuesNoSQN` |
-| 150 | [One IMSI lived at two homes](bug-150-one-imsi-at-two-homes.md) | **Open** | `TestACreateThatIsCutOffAfterItsWriteLeavesNoSecondCopy` |
+| 150 | [One IMSI lived at two homes](bug-150-one-imsi-at-two-homes.md) | Fixed | `TestACreateThatIsCutOffAfterItsWriteLeavesNoSecondCopy` |
 | 151 | [A withdrawn create took a confirmed top-up with it](bug-151-withdrawn-create.md) | Fixed | `TestTheLoserOfARaceIsNeverSeen` |
-| 152 | [One number had two holders](bug-152-one-number-two-holders.md) | Fixed, but for 150 | `TestOfTwoRacersOneGetsTheNumber` |
+| 152 | [One number had two holders](bug-152-one-number-two-holders.md) | Fixed | `TestOfTwoRacersOneGetsTheNumber` |
 | 153 | [A moved subscriber's numbers began again](bug-153-numbers-begin-again.md) | Fixed | `TestASubscribersNumbersGoOnAtItsNextHome` |
 | 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | **Open** | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
 | 155 | [A repeat ran the rows that had been refused](bug-155-repeat-of-a-refusal.md) | Fixed | `TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended` |
@@ -106,7 +106,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 170 | [Files of GIS tools were misread, or refused](bug-170-gis-files.md) | Fixed | `TestFilesAsGISToolsSaveThem` |
 | 171 | [A revoked SIM passed 5G authentication](bug-171-revoked-sim-confirmed.md) | Fixed | `TestASIMThatIsRevokedAfterItsChallengeGetsNoKey` |
 | 172 | [A revoked token went on working](bug-172-revoked-token-works.md) | Fixed | `TestAReplacedFileKeepsItsOwnerAndGroup` |
-| 173 | [A revocation exited 0 before it had taken effect](bug-173-revoked-node-still-trusted.md) | **Open** | `TestARevocationNamesThoseThatItCouldNotTell` |
+| 173 | [A revocation exited 0 before it had taken effect](bug-173-revoked-node-still-trusted.md) | Fixed | `TestARevocationNamesThoseThatItCouldNotTell` |
 | 174 | [Planes were shown tokens that work on the ground](bug-174-tokens-shown-to-planes.md) | Fixed | `TestAPassWorksOnlyAtItsPlanesNode` |
 | 175 | [An import printed every SIM's keys](bug-175-import-prints-keys.md) | Fixed | `TestAKeyInAnyPlaceIsShownNowhere` |
 | 176 | [A partner got keys in Baton's own network name](bug-176-own-networks-keys.md) | Fixed | `TestOnlyALocalAMFGetsKeysInTheHomesOwnName` |
@@ -124,7 +124,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 188 | [A process that started while its name failed was deaf for good](bug-188-deaf-after-a-failed-name.md) | Fixed | `TestANodeWhoseNameFailsDoesNotStartDeaf` |
 | 189 | [The reader of a log could hang or kill a node](bug-189-log-reader-stops-a-node.md) | Fixed | `TestAReaderThatStallsCostsOnlyLines` |
 | 190 | [A silent home held up the others](bug-190-one-home-holds-up-another.md) | Fixed | `TestRequestsForASilentHomeLeaveRoomForTheOthers` |
-| 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed, but for 299 | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
+| 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
 | 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | **Open** | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
 | 193 | [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartMayFollowAPlainOne` |
 | 194 | [`baton phone` ended its own session every second](bug-194-phone-attaches-every-second.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
@@ -150,9 +150,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 214 | [With most disks empty, a shard went on from the best log left](bug-214-most-disks-empty.md) | Fixed | `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` |
 | 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | **Open** | `TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled` |
 | 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | **Open** | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
-| 217 | [Three fences that lapse (one fixed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
+| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
 | 218 | [A liar's sender, and a starved gateway (partly open)](bug-218-liars-and-starved-gateways.md) | **Open** | `TestAPhoneThatIsNotHeardTakesNothingFromAnotherReplicaAfterAPause` |
-| 219 | [A billing backlog outgrows the sizing (open)](bug-219-backlog-in-memory.md) | **Open** |  |
+| 219 | [A billing backlog outgrows the sizing](bug-219-backlog-in-memory.md) | Fixed | `TestABacklogOfPagesTakesNoMoreMemoryAsItGrowsOrAfterARestart` |
 | 220 | [A snapshot of millions of subscribers cost an election](bug-220-snapshot-costs-an-election.md) | Fixed | `TestALongSnapshotCostsNoElection` |
 | 221 | [Calls drop on long detours and thin links](bug-221-calls-on-detours-and-thin-links.md) | **Open** | `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs` |
 | 222 | [Three stalls that were each seen once (open)](bug-222-three-rare-stalls.md) | **Open** | `TestANodeThatHasJustStalledStillSoonFindsAPeerDead` |
@@ -198,7 +198,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 262 | [A backup with many consumers never restored](bug-262-many-consumers-spoil-the-backup.md) | Fixed | `TestABackupWithManyConsumersRestores` |
 | 263 | [After a restore, a new directory took another's records](bug-263-new-store-after-restore.md) | Fixed | `TestARestoredFederationKeepsRecordsForEveryConsumer` |
 | 264 | [A top-up with another `if_version` got the old 412](bug-264-if-version-and-the-key.md) | Fixed | `TestAnotherIfVersionIsAnotherRequest` |
-| 265 | [A former home reset a live SIM's SQN](bug-265-former-home-resets-the-sqn.md) | **Open** | `TestAFormerHomeResetsNoSQN` |
+| 265 | [A former home reset a live SIM's SQN](bug-265-former-home-resets-the-sqn.md) | Fixed | `TestAFormerHomeResetsNoSQN` |
 | 266 | [Uplink that came while its pool's route was withdrawn was billed and dropped](bug-266-uplink-before-its-route.md) | Fixed | `TestAGatewayThatComesBackBillsNothingThatAReversePathCheckDrops` |
 | 267 | [Strangers took an answered call's voice](bug-267-strangers-take-a-calls-voice.md) | Fixed | `TestStrangersTakeNoVoiceFromAnAnsweredCall` |
 | 268 | [A prepaid call came back late after a fade](bug-268-prepaid-call-late-after-a-fade.md) | Fixed | `TestAPrepaidCallIsBackAtOnceAfterAFade` |
@@ -215,8 +215,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 279 | [The lab passed a run that delivered packets twice](bug-279-lab-passes-doubled-packets.md) | Fixed | `TestADataPacketThatArrivesTwiceFailsTheRun` |
 | 280 | [A repair made by 0.4.0 was not fenced after the upgrade](bug-280-repair-before-the-upgrade.md) | Fixed | `TestAProcessThatAnOldRepairLeftBehindIsRefused` |
 | 281 | [A gateway that could not forward stayed ready](bug-281-gateway-cannot-forward.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
-| 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | **Open** | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
-| 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed, but for 298 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
+| 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
+| 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
 | 284 | [Deleting a receiver locked its sender's credit](bug-284-deleted-receiver-locks-credit.md) | Fixed | `TestWhatIsOpenAtAReceiverThatIsDeletedComesBack` |
 | 285 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | The same as 283 | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |
 | 286 | [`apply` moved a whole shard that it could not tell](bug-286-apply-moves-an-untold-shard.md) | Fixed | `TestNoNodeMovesUntilItsLeaderHasSeenTheLastOneStart` |
@@ -227,17 +227,47 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 291 | [`load --every` exited if the database was down at its start](bug-291-load-every-needs-the-database-first.md) | Fixed | `TestLoadEveryWaitsForADatabaseThatIsDownAtItsStart` |
 | 292 | [An attach that was granted as its home's leader died took 4 s](bug-292-new-leader-refuses-a-granted-attach.md) | Fixed | `TestANewLeaderRefusesNoAttachThatTheLastOneGranted` |
 | 293 | [Retiring a plane made other cores' nodes panic](bug-293-retiring-a-relay.md) | Fixed | `TestAPlaneThatHasRelayedMayBeRetired` |
-| 294 | [The API differed from its manual in small ways](bug-294-api-unlike-its-manual.md) | **Open** | `TestAnUnknownRouteGetsAProblem` |
+| 294 | [The API differed from its manual in small ways](bug-294-api-unlike-its-manual.md) | Fixed | `TestAnUnknownRouteGetsAProblem` |
 | 295 | [A peer that is cut off does not show a shard's loss (open)](bug-295-cut-off-peer-hides-a-loss.md) | **Open** |  |
 | 296 | [`replace` took a revoked node's disk, and then failed](bug-296-replace-of-a-revoked-node.md) | Fixed | `TestReplaceLeavesARevokedNodesDiskAlone` |
-| 297 | [One repair with new keys refuses every later return](bug-297-rekeyed-for-good.md) | **Open** |  |
-| 298 | [Uplink that was open under an old balance is held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | **Open** |  |
-| 299 | [An edit in place can still cut a running node off](bug-299-edits-in-place-that-still-pass.md) | **Open** |  |
+| 297 | [One repair with new keys refuses every later return](bug-297-rekeyed-for-good.md) | Fixed | `TestNewKeysRefuseOnlyTheReturnToADiskThatTheyDoNotOpen` |
+| 298 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | Fixed | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
+| 299 | [An edit in place can still cut a running node off](bug-299-edits-in-place-that-still-pass.md) | Fixed | `TestNoStartAdoptsAnEditThatRunningNodesRefuse` |
 | 300 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedByHandMayStartAtOnce` |
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
-| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | **Open** |  |
-| 305 | [Uplink that was open under an old balance is held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 |  |
-| 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | **Open** |  |
+| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | Fixed | `TestAHomeThatAcceptsALossIssuesNoNumberAgain` |
+| 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
+| 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed |  |
 | 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |
+| 308 | [`renew` beside systemd moved a shard to second disks](bug-308-second-disks-beside-a-supervisor.md) | Fixed | `TestNoCommandGivesASupervisedNodeASecondDisk` |
+| 309 | [Apply gave routes to a gateway that could not forward](bug-309-routes-for-a-gateway-with-no-way.md) | Fixed | `TestAGatewayIsGivenNoRouteThatItCannotReach` |
+| 310 | [A gateway behind a blackhole stayed ready, and billed](bug-310-gateway-behind-a-blackhole.md) | Fixed | `TestAGatewayTakesNothingForARouteThatDiscards` |
+| 311 | [A phone's drafts rested on one replica](bug-311-drafts-rest-on-one-replica.md) | Fixed | `TestAPhoneThatDiesWithItsShardIsBilledThoughItsFirstReplicaLogsNothing` |
+| 312 | [A snapshot was copied in tiny pieces where the log is short](bug-312-a-snapshot-in-tiny-pieces.md) | Fixed | `TestASnapshotThatIsFarLargerThanTheLogIsCopiedInFewRoundTrips` |
+| 313 | [A subscriber that was created anew had all its balance held](bug-313-a-new-subscriber-with-all-held.md) | Fixed | `TestASubscriberThatIsCreatedAnewBesideACutOffPlaneHasAllItsBalance` |
+| 314 | [Denied downlink counted as spent again in each session](bug-314-denial-spent-in-each-session.md) | Fixed | `TestWhatAPhoneHasDeniedCountsAsSpentInOneSessionOnly` |
+| 315 | [A gateway repeated voice by the replica that had its other leg](bug-315-a-repeat-by-the-other-legs-replica.md) | Fixed | `TestVoiceThatWentToADeadAnchorReplicaGoesAgainApartFromItsOtherLeg` |
+| 316 | [A receiver that had forgotten a flow never answered its Close](bug-316-a-forgotten-flow-is-never-closed.md) | Fixed | `TestWhatIsOpenInAFlowThatItsReceiverHasForgottenComesBack` |
+| 317 | [A burst that met a handover was delivered twice, and billed twice](bug-317-burst-doubled-at-a-handover.md) | Fixed | `TestASlowLegsCopyOfABurstIsNotTakenAfterAHandover` |
+| 318 | [A node that had missed a revision led, and cut a new plane off](bug-318-node-that-missed-a-revision.md) | Fixed | `TestNodesThatMissARevisionLearnOfItFromTheirPeers` |
+| 319 | [With many routes, a gateway stayed ready on a dead link](bug-319-gateway-with-many-routes.md) | Fixed | `TestAGatewayWithManyRoutesNoticesADeadLinkAndStops` |
+| 320 | [`--take-over` did not stop the old store, and both got the same records](bug-320-take-over-leaves-the-old-store-running.md) | Fixed | `TestATakeOverStopsTheJobThatWasLeftRunning` |
+| 321 | [A gateway in the scrape job hid the loss of every node](bug-321-gateway-hides-an-outage.md) | Fixed | `TestPromtoolAcceptsTheMetricsAndTheAlertsFire` |
+| 322 | [After its link flapped, a phone tunnelled its own datagrams](bug-322-phone-tunnels-its-own-datagrams.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
+| 323 | [A call with no credit waited for a frame that could not come](bug-323-lull-with-no-credit.md) | Fixed | `TestAPhoneWhoseCreditEndsAsItIsReleasedSaysSoAtOnce` |
+| 324 | [A plane that `status` did not list was retired as empty](bug-324-unlisted-plane-taken-for-empty.md) | Fixed | `TestAPlaneThatANodeDoesNotListIsNotTakenForEmpty` |
+| 325 | [`status` gave the view of the core that was cut off](bug-325-status-from-the-cut-off-core.md) | Fixed | `TestStatusIsNotTheViewOfACoreThatIsCutOff` |
+| 326 | [A stopped replica's last figure held credit](bug-326-a-stopped-replicas-figure.md) | Fixed | `TestTheFiguresOfAReplicaThatThePhoneHasLeftAreNotHeld` |
+| 327 | [Messages that went by a dead relay cost a shard its leader](bug-327-urgent-messages-by-a-dead-relay.md) | Fixed |  |
+| 328 | [A sender did not spend what its receiver denied and then admitted](bug-328-denied-and-then-admitted.md) | Fixed | `TestWhatAReceiverDeniesAndThenAdmitsIsSpentAfterAll` |
+| 329 | [Retiring or adding a plane dropped calls under the ring, with no fault](bug-329-reshaping-the-ring-drops-calls.md) | Fixed | `TestAPhoneKeepsItsPlaneWhileTheRingIsSpacedAnewAndPassesIntoNoneThatRetires` |
+| 330 | [`apply` moved a whole ground shard away from a plane that it could not tell](bug-330-home-moved-away-from-a-plane.md) | Fixed | `TestNoNodeMovesWhileAShardThatServesLacksTheLastStep` |
+| 331 | [A revoked token changed a plan, after commands that all exited 0](bug-331-revoked-token-works-again.md) | Fixed | `TestANodeThatACommandStartsEmptyRevivesNoToken` |
+| 332 | [`repair` was refused beside a retirement, and waited for revoked nodes](bug-332-repair-that-cannot-finish.md) | Fixed | `TestARepairWaitsForNoRetirementAndNoRevokedNode` |
+| 333 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
+| 334 | [A change of another address stranded a gateway](bug-334-another-address-strands-a-gateway.md) | Fixed | `TestAGatewayStaysReadyWhileOtherAddressesChange` |
+| 335 | [Small wrong answers of the API](bug-335-small-wrong-answers.md) | Fixed | `TestNoFieldIsTakenForSomethingElse` |
+| 341 | [A phone's own host route kept the machine from putting back its own](bug-341-bypass-in-the-way.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
+| 343 | [A silent core slowed every command](bug-343-a-silent-core-slows-every-command.md) | Fixed | `TestACoreThatIsSilentIsLeftAfterTwoNodes` |
