@@ -39,4 +39,34 @@ In every one of these runs the federation was whole 10 s after the rush had left
 
 **Cost.** After a stall, a node may send a sibling up to one window at once. With half the rush, three pairs of runs dropped 6,344, 0 and 168 calls before the fix, and 8,367, 212 and 0 after. The first pair shared the machine's caches with much other work.
 
-**Test.** `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.
+## A slow log took every repeat
+
+**How it was traced.** Each leader counted its log's bytes by command, on 4 processors with a rush of 16,000 calls. A plane's log took up to 1.3 MB a second of readings, where its phones made about 0.3, and commits took 5 s with next to no queue at the socket.
+
+**Cause.** A replica repeats its batch of readings every 600 ms until it sees it applied, and phones repeat records and requests. The leader logged each repeat. So once a commit took over 600 ms the log grew with its own delay, and so did the streams to the home. A bar waited behind the copies.
+
+**Fix.** A leader drops a repeat of what it has added and not yet applied (`shard/repeats.go`). Nothing is lost by that: what it has added is applied, or its term ends and the next leader takes the repeat.
+
+| 4 processors, 24 nodes, a rush of 12,000, in turn | the planes' logs | slowest bar | bars late, of 80 | handovers that broke their promise |
+|---|---|---|---|---|
+| Before | 39, 28, 29 MB | 8.4, 9.0, 16.6 s | 10, 2, 15 | 0, 0, 0 |
+| With the fix | 23, 25, 16 MB | 1.9, 3.1, 14.1 s | 0, 0, 21 | 0, 0, 22 |
+
+That is six times what the processors carry, and compilers and tests shared them.
+
+**What is left is processor time.** In the worst seconds a plane's node gets 3 to 5% of a processor, and needs 10% when its calls are few. Its socket is then 1 to 3 s behind, and its shard cannot elect.
+These were tried with a rush of 16,000, where the fix alone gave 3.0 s and left sockets over 500 ms behind for 74 node-seconds. One run each, and runs vary as much as the rows do:
+
+| tried | slowest bar | node-seconds over 500 ms behind | handovers that broke their promise |
+|---|---|---|---|
+| Shed every call for 2 s once all packets have been late for 300 ms | 3.3 s | 63 | 325 |
+| And drop late voice at relays, and send messages in mid-turn | 14.2 s | 65 | 0 |
+| And take capacity as low as 5,000 packets a second | 4.9 s | 38 | 0 |
+| Drop phones' signals and relayed datagrams that have waited 200 ms | 4.5 s | 46 | 16 |
+| That, and shed every call | 2.5 s | 13 | 4 |
+
+None is in the code. Shedding every call kept 124 calls of a sudden overload in `triage_test.go`, where 1,000 are demanded. Dropping signals drops the tickets too.
+
+**Cost of the fix.** A map entry for each request on its way into the log.
+
+**Test.** `TestASlowLogTakesNoRepeatOfWhatIsOnItsWay`. `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.

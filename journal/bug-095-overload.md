@@ -10,4 +10,16 @@
 
 **Still open.** On 55 separate machines that scenario still dropped 14,265 and 15,998 calls.
 
+**Tried: admission for calls that arrive.** A call that is handed over to a hop which is shedding loses its standing, so that the hop keeps the calls that it has. Calls kept by the uneven hop of `triage_test.go`, which can carry 2,000, as the mean of four seeds:
+
+| an arrival counts as new | of 1,500 | of 1,900 | of 3,500 | of 7,500 | of 14,500 |
+|---|---|---|---|---|---|
+| Never, as now | 1,488 | 1,612 | 1,556 | 1,273 | 1,261 |
+| While new calls are refused | 1,379 | 1,132 | 1,452 | 1,500 | 1,558 |
+| While established calls are shed | 1,488 | 1,682 | 1,339 | 1,482 | 1,591 |
+
+It gains a quarter far past the limit, and loses nearer to it, which is the commoner case. It is not in the code.
+The table also shows that shedding itself does not collapse: seven times the limit keeps four fifths of what twice the limit does. So the real shard loses its calls to work that the model lacks, such as signals and its log.
+One such loop is gone: see [bug 89](bug-089-storm-on-one-machine.md#a-slow-log-took-every-repeat). The marked test takes 32 processors, and has not been played since.
+
 **Test.** `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.

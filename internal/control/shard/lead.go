@@ -40,6 +40,7 @@ type lead struct {
 
 	entry    []byte   // being filled
 	entries  [][]byte // full, and waiting for the log
+	awaited  awaited
 	dueAt    mono.Time
 	loggedAt mono.Time
 
@@ -63,6 +64,7 @@ func (s *Shard) newLead() *lead {
 		senders:     map[stream.Key]*stream.Sender{},
 		receivers:   map[stream.Key]*stream.Receiver{},
 		passed:      map[stream.Key]*stream.Position{},
+		awaited:     awaited{},
 		operating:   map[uint64]bool{},
 		longReplies: longReplies{},
 	}
@@ -79,6 +81,9 @@ func (s *Shard) newLead() *lead {
 func (l *lead) congested() bool { return len(l.entries) >= maxWaitingEntries }
 
 func (l *lead) add(command wire.Coder, urgent bool) {
+	if l.awaited.repeats(command) {
+		return
+	}
 	if len(l.entry) == 0 {
 		c, unixMs := wire.Writer(append(l.entry, stateFormat)), l.s.cfg.UnixMs()
 		wire.Int(&c, &unixMs)

@@ -159,6 +159,9 @@ func (m *machine) halt(index uint64, err error) {
 
 func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	m := s.machine
+	if s.lead != nil {
+		s.lead.awaited.applying(command)
+	}
 	switch c := command.(type) {
 	case *inbound:
 		s.accept(c, index, unixMs)
