@@ -26,4 +26,36 @@ No promise rests on that bound. To meet it a phone would have to give up the one
 
 **Tests.** `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` and `TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut`.
 
-The drop that is left shows in `TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff`: 610 ms of silence, when the stall comes 100 ms after the cut.
+## The drop that is left
+
+**Cause.** Having renounced for a core that was cut off, the call waited there as any other does: until its packets were turned away, and then 300 ms more in case the anchor had only stalled.
+
+**Fix, in part.** A call that has just renounced, has no voice, and hears that its new core has lost the anchor now leaves at once (`Beam.misled`). The longest silence, with a 20 ms retune and no way back staged:
+
+| the stall comes after the cut by | 4 ms radio, before | after | 25 ms radio, before | after |
+|---|---|---|---|---|
+| 0 ms | 725 ms | 352 ms | 828 ms | 440 ms |
+| 60 ms | 665 ms | 293 ms | 790 ms | 402 ms |
+| 100 ms | 627 ms | 272 ms | 770 ms | 366 ms |
+| 140 ms | 626 ms | 272 ms | 781 ms | 345 ms |
+
+That is one seed. At 100 ms and the quick radio, 12 seeds of 20 keep the call, and the others miss by 1 to 2 ms.
+
+**Why it stays open.** The phone must renounce within about 150 ms to outlive a dead core, and a cut takes longer than that to tell from a stall. What is left is the way back: a retune, two trips on the radio and one to the home.
+
+**Cost.** If an anchor stalls just as its calls flee a core that then returns, they may make one needless move.
+
+**Tests.** `TestACallComesStraightBackFromACoreThatTurnsOutToBeCutOff`. `TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff` shows what is left.
+
+## Why a stalled target makes work
+
+`TestTroubleMakesNoWork/the_target_stalls` allows a tenth more datagrams. Its seed takes 8 to 10% more, as other changes move the run, and seven other seeds take 0 to 7%. Counted by sender and class over the 2 s from a stall of 150 ms:
+
+| datagrams | more than in calm |
+|---|---|
+| The mesh's probes, scouts and their answers, most of them relayed | About 2,000, three quarters of them in the 300 ms around the stall's end |
+| The source's records to phones that could not leave | About 450 |
+| From phones | Under 100 |
+
+Every peer takes the stall for a cut, as it must if calls are to find a detour within 300 ms. The stalled nodes then answer all that waited for them, by two routes, since it was sent in doubt.
+That is a fixed cost for each pair of nodes, and does not grow with the calls. It is a large share only because the script has 30 calls. Nothing in it repeats or feeds on itself, and the bound is as it was.

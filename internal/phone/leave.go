@@ -28,7 +28,7 @@ func (b *Beam) watchCore(p *phone) {
 	if since := b.silentSince(p, own); b.now.Sub(since) > leastPatience-frameEvery {
 		b.answerSilentCore(p, since)
 	}
-	if p.state == served && (b.deaf(p, own) || b.stranded(p, own)) {
+	if p.state == served && (b.deaf(p, own) || b.stranded(p, own) || b.misled(p, own)) {
 		if to := b.refuge(p); to != 0 {
 			b.flee(p, to)
 		}
@@ -93,6 +93,13 @@ func (b *Beam) stranded(p *phone, own *air) bool {
 		f.strandedAt = b.now
 	}
 	return b.now.Sub(f.strandedAt) >= dropsAfter
+}
+
+// misled reports whether a call has just renounced its epoch for a core that turns out to have lost its anchor. It has been
+// silent since it set out, so it has no time to wait for that anchor.
+func (b *Beam) misled(p *phone, own *air) bool {
+	return b.now.Sub(p.arrivedAt) < dropsAfter && b.steady(p, own) && !own.reaches(b.cfg.Topology.AnchorOf(p.address)) &&
+		!b.bringsVoice(p) && p.pass.Ticket == p.root.Renunciation(p.epoch, p.servedBy)
 }
 
 // refuge returns the next core in cover that is heard steadily and would serve the phone, or zero.

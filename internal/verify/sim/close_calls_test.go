@@ -45,15 +45,25 @@ func TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut(t *testing.T) {
 	})
 }
 
+// stallAfterCut stalls a call's core 100 ms after the other is cut off, which no beacon shows yet.
+func (s scene) stallAfterCut(radio, longestSilence time.Duration) {
+	calls, talks := s.crowd(1, 0, radio)
+	s.stageGrant(calls[0], planeB)
+	s.coverByBoth(calls...)
+	s.run(second)
+	s.isolate(planeB)
+	s.run(100 * ms)
+	s.stallCore(s.nodesOfCore(planeA), 130*ms)
+	s.run(second)
+	s.hush(talks...)
+	s.requireNoSilence(calls[0], nil, longestSilence)
+}
+
+// It would be silent for over 600 ms if it waited there for the anchor.
+func TestACallComesStraightBackFromACoreThatTurnsOutToBeCutOff(t *testing.T) {
+	stage(t, "by a quick radio", 3, withRetune(20*ms), func(s scene) { s.stallAfterCut(radioDelay, 350*ms) })
+}
+
 func TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff(t *testing.T) {
-	showBug(t, 245, "test", withRetune(20*ms), func(s scene) {
-		calls, talks := s.crowd(1, 0, 25*ms)
-		s.stageGrant(calls[0], planeB)
-		s.coverByBoth(calls...)
-		s.run(second)
-		s.isolate(planeB)
-		s.run(100 * ms)
-		s.stallCore(s.nodesOfCore(planeA), 130*ms)
-		s.requireNoDrop(calls, talks)
-	})
+	showBug(t, 245, "test", withRetune(20*ms), func(s scene) { s.stallAfterCut(25*ms, dropLimit) })
 }
