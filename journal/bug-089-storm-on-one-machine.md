@@ -41,7 +41,7 @@ In every one of these runs the federation was whole 10 s after the rush had left
 
 ## A slow log took every repeat
 
-**How it was traced.** Each leader counted its log's bytes by command, on 4 processors with a rush of 16,000 calls. A plane's log took up to 1.3 MB a second of readings, where its phones made about 0.3, and commits took 5 s with next to no queue at the socket.
+**How it was traced.** Each leader counted its log's bytes by command, on 4 processors with a rush of 16,000 calls. A plane's log took up to 1.3 MB a second of readings, and commits took up to 5 s. With all calls shed and next to no queue at the socket, its backlog to a follower still grew to 2 MB.
 
 **Cause.** A replica repeats its batch of readings every 600 ms until it sees it applied, and phones repeat records and requests. The leader logged each repeat. So once a commit took over 600 ms the log grew with its own delay, and so did the streams to the home. A bar waited behind the copies.
 

@@ -31,6 +31,8 @@ But a committed entry was lost in the run below, and 42 of 100 seeds of `TestCha
 Until 6 s, B and C see in run 3 just what they see in run 1, so they commit. A and B's new life see just what they see in run 2, so they go on without that entry. Only one disk was lost, which the promises allow.
 No message or timer tells the runs apart, so one of the two demands has to go. Run 2 is ordinary maintenance beside a dead node, and stops calls if it is refused. Run 1 loses nothing by waiting, and the survivor forwards meanwhile.
 
+A witness outside the shard, such as a home, does not help. B and C could register with it before they commit, but A and B's new life would then have to ask it too. Run 2 must also work in a core that is cut off, so in run 3 they can be cut off from it.
+
 **How narrow it is.** The pair release each other within 80 ms of the third's return, or 130 ms with 20 ms round trips. After any later death the other two went on within 5 s (50 delays, five phases, either partner).
 
 **Test.** `TestAPartnerThatIsOnlyCutOffMayStillVouch` is run 3, and fails with that attempt. `TestThirdStandsInForADeadPartner` holds the wait to 23 s. `TestTheThirdStandsInWithinFiveSeconds` shows the bug, and is marked as known.

@@ -26,6 +26,17 @@ Take three runs. In each, S is cut off at the same moment.
 
 S has the same inputs in runs 1 and 3, and T and the home have the same in 2 and 3. So both serve in run 3, unless one of the two promises goes.
 
+A second reading looked for an input that the proof leaves out:
+
+| way round it | why it fails |
+|---|---|
+| T tells S by the radio, through phones that both cover | The two radios need not be in one place, so S may cover no phone that T does. |
+| The other end of the on-board call fences the old epoch | It does, once it has had the later one. A phone that only S covers never has. |
+| S asks the phone for fresh proof that it has not renounced | The radio that stayed has all the keys of run 1. |
+| A SIM that cannot be copied erases the epoch's key as it renounces | That rules run 3 out, but by trusting the phone's hardware, which the promises assume already. |
+
+So it is a proof, for a phone whose state can be copied.
+
 ## The checker
 
 `forked` excused any epoch that a liar had been offered, for good. It now excuses one only if the *other* half has gone on to a later epoch, with a ticket or the proof of a surrender, and counts each such seed in a mark.

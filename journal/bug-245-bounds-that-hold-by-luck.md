@@ -49,13 +49,13 @@ That is one seed. At 100 ms and the quick radio, 12 seeds of 20 keep the call, a
 
 ## Why a stalled target makes work
 
-`TestTroubleMakesNoWork/the_target_stalls` allows a tenth more datagrams. Its seed takes 8 to 10% more, as other changes move the run, and seven other seeds take 0 to 7%. Counted by sender and class over the 2 s from a stall of 150 ms:
+`TestTroubleMakesNoWork/the_target_stalls` allows a tenth more datagrams. Its seed takes 8 to 10% more, as other changes move the run, and seven other seeds take 0 to 7%. Counted by sender and class over the second from a stall of 150 ms:
 
 | datagrams | more than in calm |
 |---|---|
-| The mesh's probes, scouts and their answers, most of them relayed | About 2,000, three quarters of them in the 300 ms around the stall's end |
-| The source's records to phones that could not leave | About 450 |
+| The mesh's probes, scouts and their answers, most of them relayed | About 1,900, most of them in the 300 ms around the stall's end |
+| The source's records to phones that could not leave | About 350 |
 | From phones | Under 100 |
 
 Every peer takes the stall for a cut, as it must if calls are to find a detour within 300 ms. The stalled nodes then answer all that waited for them, by two routes, since it was sent in doubt.
-That is a fixed cost for each pair of nodes, and does not grow with the calls. It is a large share only because the script has 30 calls. Nothing in it repeats or feeds on itself, and the bound is as it was.
+That is a cost for each pair of nodes, and so a large share in a script of 30 calls. It is over 400 ms after the stall, and nothing in it feeds on itself. No way was found to spare it that would not slow a detour, and the bound is as it was.
