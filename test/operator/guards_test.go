@@ -110,6 +110,19 @@ func TestARevocationStopsNoShardUnasked(t *testing.T) {
 	s.says(1, "Revoke the credentials of ground-1.0.1", "credentials", "revoke", "ground-1.0.1", "--no-start", "--even-if-it-stops")
 }
 
+// Bug 342.
+func TestARevocationCountsSiblingsThatHaveNoAPI(t *testing.T) {
+	t.Parallel()
+	s, layout := newSite(t), newSite(t)
+	layout.ok("init", "--ground", "1", "--planes", "0", "--port", fmt.Sprint(freePorts(t)))
+	s.ok("init", "--from", layout.wish(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[2].API = "" }))
+	s.up()
+	s.allIsWell()
+	s.kill("ground-1.0.2")
+	s.statusShows("ground-1.0.2 is down, and has been voted out")
+	s.says(2, "would lose its majority and stop, since ground-1.0.2", "credentials", "revoke", "ground-1.0.0", "--no-start")
+}
+
 func TestARevocationNamesThoseThatItCouldNotTell(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

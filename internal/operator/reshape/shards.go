@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/probe"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -120,8 +121,13 @@ func (r *Reshaper) checkRevocations(ctx context.Context, p *Plan) error {
 		if r.MayStopShards || revokedIn(p.wish, shard) <= revokedIn(p.from, shard) {
 			continue
 		}
-		staying := slices.DeleteFunc(reachable(p.wish), func(id session.NodeID) bool { return id.Shard() != shard })
-		unready := failing(staying, func(id session.NodeID) bool { return r.Client.Ready(ctx, id) != nil })
+		staying := slices.DeleteFunc(p.wish.Nodes(), func(id session.NodeID) bool { return id.Shard() != shard || p.wish.Revoked(id) })
+		unready := failing(staying, func(id session.NodeID) bool {
+			if p.from.Node(id).API == "" { // all that can be known of it is whether it runs
+				return probe.Running(p.from, []session.NodeID{id}) == 0
+			}
+			return r.Client.Ready(ctx, id) != nil
+		})
 		if len(unready) < len(staying) && 2*(revokedIn(p.wish, shard)+len(unready)) >= p.wish.Replicas(shard) {
 			return fmt.Errorf("%s would lose its majority and stop, since %s is not ready. Start or replace that first, or add --even-if-it-stops",
 				p.wish.ShardName(shard), p.wish.NodeName(unready[0]))
