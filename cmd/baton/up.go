@@ -36,7 +36,7 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 		}
 		if cmd.Name() != "down" { // every other command starts nodes
 			lastGood, err := lastGoodFile(cmd.Context(), *dir, c)
-			if takeEdit, _ := cmd.Flags().GetBool("take-edit"); err == nil && !takeEdit { // only `up` has the flag
+			if err == nil {
 				err = deploy.CheckEdit(cmd.Context(), c.Topology(), lastGood, c)
 			}
 			if err != nil {
@@ -110,7 +110,6 @@ func upCommand() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&firstStart, "first-start", false, "for shards that span machines: this is their very first start, on every machine")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, acceptLossUsage)
-	cmd.Flags().Bool("take-edit", false, takeEditUsage)
 	return cmd
 }
 

@@ -38,7 +38,11 @@ func TestNoStartAdoptsAnEditThatRunningNodesRefuse(t *testing.T) {
 
 	stop()
 	s.ok("down")
-	s.ok("up", "--wait", "40s") // with every node stopped, it cuts nobody off
+	// With every node stopped it cuts nobody off, also where some have started already and there is no token to ask them with. Bug 340.
+	s.supervise("ground-1.0.0", "--take-edit")
+	s.goesBy("ground-1.0.0", "retire: true", true)
+	s.env = []string{"BATON_TOKEN=none"}
+	s.ok("up", "ground-1.0.1", "ground-1.0.2", "--wait", "40s")
 	s.goesBy("ground-1.0.2", "retire: true", true)
 }
 

@@ -4,6 +4,8 @@ package federation
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -171,6 +173,12 @@ func (f *File) Flying() []session.CoreID {
 		return staying
 	}
 	return all
+}
+
+// Digest is the same for two files if they say the same.
+func (f *File) Digest() string {
+	text, _ := yamlfile.Encode(f) // a File always encodes
+	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }
 
 // Save writes the file, replacing any old one in a single step.

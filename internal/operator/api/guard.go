@@ -44,8 +44,9 @@ type guard struct {
 	rules map[string]rule // by the mux's pattern
 	audit *auditLog
 
-	node    string // its name
-	plane   string // the name of this node, if it is one of a plane and so takes passes
+	node    string        // its name
+	file    func() string // the digest of its federation file
+	plane   string        // the name of this node, if it is one of a plane and so takes passes
 	tokens  *tokenKeeper
 	budgets sync.Map // access.Token to *budget
 
@@ -66,10 +67,26 @@ func newGuard(cfg Config) (*guard, error) {
 	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
 	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens}
 	t, self := cfg.Node.Topology(), cfg.Credentials.Node
+	g.file = digestOf(cfg.Node)
 	if g.node = t.NodeName(self); !t.Is(self.Core(), federation.Ground) {
 		g.plane = g.node
 	}
 	return g, err
+}
+
+// digestOf works out each file's digest once, since anybody may ask for it.
+func digestOf(node Node) func() string {
+	var mu sync.Mutex
+	var of *federation.Topology
+	var digest string
+	return func() string {
+		mu.Lock()
+		defer mu.Unlock()
+		if t := node.Topology(); t != of {
+			of, digest = t, t.Digest()
+		}
+		return digest
+	}
 }
 
 func (g *guard) handle(pattern string, r rule, h http.Handler) {
@@ -90,6 +107,9 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set(model.NodeHeader, g.node)
+	if r.URL.Path == "/healthz" {
+		w.Header().Set(model.FileHeader, g.file())
+	}
 	_, pattern := g.mux.Handler(r)
 	if pattern == "" {
 		g.refuseUnrouted(w, r)

@@ -11,12 +11,14 @@ import (
 	"strings"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/network/probe"
 )
 
 // Witness asks a running node for the federation file that it goes by, as the API's client does.
 type Witness interface {
 	FileInForce(ctx context.Context) (*federation.Topology, error)
+	RunningWithout(ctx context.Context, old *federation.Topology) session.NodeID
 }
 
 // CheckLayout fails if t changes the layout that a disk in dir remembers. A machine with no such disk asks the
@@ -65,13 +67,11 @@ func CheckEdit(ctx context.Context, t, lastGood *federation.Topology, running Wi
 	if refusal == nil {
 		return nil
 	}
-	if inForce, err := running.FileInForce(ctx); err == nil { // other machines may have started with it
-		refusal = t.CheckHandEdit(inForce, probe.Running)
-	} else if probe.Running(lastGood, lastGood.Nodes()) == 0 {
-		refusal = nil
+	if errors.Is(refusal, federation.ErrStillRuns) {
+		return fmt.Errorf("%s is refused: %w", federation.FileName, refusal)
 	}
-	if refusal != nil {
-		return fmt.Errorf("%s is refused while nodes run: %w", federation.FileName, refusal)
+	if id := running.RunningWithout(ctx, lastGood); id != 0 { // other machines may have started with it
+		return fmt.Errorf("%s is refused while %s runs without that edit: %w", federation.FileName, lastGood.NodeName(id), refusal)
 	}
 	return ctx.Err()
 }

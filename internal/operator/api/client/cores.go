@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,6 +89,25 @@ func (c *Client) ClaimFile(ctx context.Context, node session.NodeID, claim model
 // OfferTokens gives one node, once, a later revision of the tokens.
 func (c *Client) OfferTokens(ctx context.Context, node session.NodeID, file model.SignedFile) error {
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/tokens", body: file}, oneNodeLimit)
+}
+
+// RunningWithout returns a node that answers where old has it, and goes by another file than the client's, or zero. It needs no token. No request may be under way.
+func (c *Client) RunningWithout(ctx context.Context, old *federation.Topology) session.NodeID {
+	t := c.Topology()
+	c.SetTopology(old)
+	defer c.SetTopology(t)
+	nodes, digest := old.Nodes(), t.Digest()
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() {
+			var header http.Header
+			if c.send(ctx, node, request{method: http.MethodGet, path: "/healthz", answer: &header}, oneNodeLimit) != nil || header.Get(model.FileHeader) == digest {
+				nodes[i] = 0
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(nodes...)
 }
 
 // FileInForce returns the latest federation file that a running ground node goes by. It asks each once.

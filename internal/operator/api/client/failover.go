@@ -201,6 +201,9 @@ func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit
 		return refusal
 	}
 	switch answer := r.answer.(type) {
+	case *http.Header:
+		*answer = resp.Header
+		return nil
 	case nil:
 		return nil
 	case wire.Coder:

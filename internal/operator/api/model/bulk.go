@@ -29,6 +29,9 @@ const RepeatHeader = "Idempotency-Key"
 // NodeHeader names the node that gave an answer.
 const NodeHeader = "Baton-Node"
 
+// FileHeader has the digest of the federation file that the node goes by, for those who have no token to read that with.
+const FileHeader = "Baton-File"
+
 // AgeHeader says how many milliseconds ago the request was first sent. A shard
 // whose memory does not go back that far then does nothing, and the answer is 503.
 const AgeHeader = "Idempotency-Age"
