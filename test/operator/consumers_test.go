@@ -162,3 +162,19 @@ func TestATakeOverStopsTheJobThatWasLeftRunning(t *testing.T) {
 	s.ok("billing", "export", t.TempDir(), "--take-over")
 	s.says(2, "another place took over this consumer at record 3", load...)
 }
+
+// Bug 337. The old job has not run since the take-over, so only the backup knows of that.
+func TestARestoreLeavesTheOldStoreStopped(t *testing.T) {
+	t.Parallel()
+	left, next := t.TempDir(), t.TempDir()
+	old := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	old.provision(1)
+	old.ok("billing", "export", left)
+	old.ok("billing", "export", next, "--take-over")
+	dir := old.backUp()
+	s := old.successor(dir)
+	s.ok("restore", dir)
+	s.billed("ground-1", 3, 3)
+	s.says(2, "another place took over this consumer", "billing", "export", left)
+	s.says(0, "Delivered 3", "billing", "export", next)
+}

@@ -24,6 +24,25 @@ func placeOf(cursors []admin.Cursor, consumer string) int {
 	return slices.IndexFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == consumer })
 }
 
+// maxTakeOvers are remembered of each cursor, not counting those at which it had not moved.
+const maxTakeOvers = 32
+
+// takeOver notes where a cursor stands, if that tenure is higher than any that has moved it.
+func takeOver(u *admin.Cursor, tenure uint64) {
+	if tenure <= u.Latest().Tenure {
+		return
+	}
+	past := slices.Clone(u.TakeOvers)
+	if len(past) > 0 && u.Latest().At == u.Position {
+		past = past[:len(past)-1]
+	}
+	if len(past) == maxTakeOvers {
+		past = past[1:]
+		past[0].At = admin.UnknownPosition
+	}
+	u.TakeOvers = append(past, admin.TakeOver{Tenure: tenure, At: u.Position})
+}
+
 // ReadLedger returns a page of the shard's ledger, as one consumer sees it.
 func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.LedgerPage {
 	kept, holes := ledger.Read(0, 0), s.desk.holes
@@ -64,12 +83,10 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
 	case r.Revive:
 		s.desk.forgotten = others
-	case i >= 0 && r.Tenure != 0 && r.Tenure < cursors[i].Tenure:
-		return admin.Refusal{Reason: fmt.Sprintf("another place took over this consumer at record %d, and gets each from there on", cursors[i].TakenAt)}
+	case i >= 0 && !r.Reserve && r.Tenure != 0 && r.Tenure < cursors[i].Latest().Tenure:
+		return admin.Refusal{Reason: fmt.Sprintf("another place took over this consumer at record %d, and gets each from there on", cursors[i].Latest().At)}
 	case i >= 0:
-		if r.Tenure > cursors[i].Tenure {
-			cursors[i].Tenure, cursors[i].TakenAt = r.Tenure, cursors[i].Position
-		}
+		takeOver(&cursors[i], r.Tenure)
 		cursors[i].Position, cursors[i].Reserved = max(cursors[i].Position, r.Position), cursors[i].Reserved && r.Reserve
 	case forgotten && r.Reserve:
 	case forgotten:
@@ -77,8 +94,8 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 	case len(cursors) == admin.MaxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:
-		first := holes.Position(ledger.Rewind(passed))
-		cursors = append(cursors, admin.Cursor{Consumer: name, Position: first, Reserved: r.Reserve, Tenure: r.Tenure, TakenAt: first})
+		cursors = append(cursors, admin.Cursor{Consumer: name, Position: holes.Position(ledger.Rewind(passed)), Reserved: r.Reserve})
+		takeOver(&cursors[len(cursors)-1], r.Tenure)
 	}
 	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
 		return nil

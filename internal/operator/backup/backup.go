@@ -82,6 +82,8 @@ type Contents struct {
 	Serial uint64 `json:"serial"`
 	// Consumers are those that each home shard kept its records for, by its name.
 	Consumers map[string][]string `json:"consumers_by_shard"`
+	// Tenures has the highest of each consumer, so that a store which a take-over has left stays stopped.
+	Tenures map[string]uint64 `json:"tenures,omitempty"`
 }
 
 type writer struct {
@@ -114,7 +116,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	w := &writer{
 		dir: dir, client: c, homePublicKey: t.HomeKey,
 		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
-		contents:   Contents{Consumers: map[string][]string{}},
+		contents:   Contents{Consumers: map[string][]string{}, Tenures: map[string]uint64{}},
 		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, missing: map[session.IMSI]bool{},
 	}
 	err = eachHome(ctx, t, w.home)
@@ -213,6 +215,7 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	var consumers []string
 	for _, cursor := range at.Cursors {
 		consumers = append(consumers, cursor.Consumer)
+		w.contents.Tenures[cursor.Consumer] = max(w.contents.Tenures[cursor.Consumer], cursor.Latest().Tenure)
 	}
 	w.contents.Consumers[t.ShardName(home)] = consumers
 	return err

@@ -184,7 +184,7 @@ func (b *Backup) loadConsumers(ctx context.Context, c *client.Client) error {
 			consumers = common
 		}
 		for _, consumer := range consumers {
-			if err := c.ReserveLedger(ctx, home, consumer); err != nil {
+			if err := c.RestoreConsumer(ctx, home, consumer, b.Tenures[consumer]); err != nil {
 				return err
 			}
 		}

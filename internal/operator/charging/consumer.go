@@ -56,9 +56,9 @@ type store interface {
 	keys(ctx context.Context) ([]string, error)
 	// start gives a store that has no position these: all of them, or none.
 	start(ctx context.Context, positions map[string]uint64) error
-	// tenure is zero until setTenure, which never lowers it.
-	tenure(ctx context.Context) (uint64, error)
-	setTenure(ctx context.Context, tenure uint64) error
+	// tenure returns what setTenure has raised it to, or zero.
+	tenure(ctx context.Context, whose holder) (uint64, error)
+	setTenure(ctx context.Context, whose holder, tenure uint64) error
 }
 
 // round is one pass of a store over the ledgers.
@@ -73,7 +73,7 @@ type round struct {
 	alive  bool            // where it has no position, a `billing forget` was meant for an earlier store
 	listed map[string]bool // the consumers of the ledgers that answered the survey
 
-	tenure, formerTenure uint64 // the store's, in this round and before it: see tenure.go
+	tenure, latest uint64 // the store's, and the highest that it knows of: see tenure.go
 }
 
 // run calls deliver for every ledger.

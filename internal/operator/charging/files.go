@@ -73,11 +73,8 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 	}
 	return f.run(ctx, src, f, f.dir, func(r *round, home session.ShardID) (written uint64, err error) {
 		at, err := r.open(ctx, home) // before any cursor moves
-		if cursor := r.cursor(at); err == nil && cursor.Tenure > r.formerTenure {
-			err = f.leave(src.Topology().LedgerName(home), cursor.TakenAt)
-		}
 		if err == nil {
-			at, err = r.hold(ctx, home, at)
+			at, err = f.hold(ctx, r, home, at)
 		}
 		if err != nil {
 			return 0, err
@@ -189,14 +186,38 @@ func (f *Files) recover(ctx context.Context, r *round, home session.ShardID, at 
 	return cursor, nil
 }
 
-// leave settles the whole files of a ledger that another place has taken over at a position. That has the records from there on.
-func (f *Files) leave(ledger string, takenAt uint64) error {
+// hold is round.hold. Whether or not that succeeds, it settles a whole file that was hidden at a take-over, by this store or another.
+func (f *Files) hold(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (admin.LedgerPage, error) {
+	ledger := r.src.Topology().LedgerName(home)
+	path := filepath.Join(f.dir, writerPrefix+ledger)
+	writer, err := readTenure(path)
+	if err != nil {
+		return at, err
+	}
+	writer = max(writer, firstTenure)
+	at, err = r.hold(ctx, home, at)
+	takeOvers := r.cursor(at).TakeOvers
+	if i := slices.IndexFunc(takeOvers, func(t admin.TakeOver) bool { return t.Tenure > writer }); i >= 0 {
+		err = errors.Join(err, f.settle(ledger, takeOvers[i].At))
+	}
+	if err == nil && writer != r.tenure {
+		err = writePosition(path, r.tenure)
+	}
+	return at, err
+}
+
+// settle shows a hidden file whose tenure left the cursor past it, and discards one whose records the next tenure got.
+func (f *Files) settle(ledger string, leftAt uint64) error {
 	found, err := f.leftovers()
 	for _, l := range found {
 		switch {
 		case err != nil || l.ledger != ledger || l.state != ready:
-		case l.from < takenAt:
-			err = f.show(l.name)
+		case leftAt == admin.UnknownPosition:
+			err = fmt.Errorf("%s was left hidden too many take-overs ago; delete it if another place has its records, or else rename it %s", f.hidden(l.name, ready), l.name)
+		case l.from < leftAt:
+			if err = writePosition(f.positionPath(ledger), l.to); err == nil {
+				err = f.show(l.name)
+			}
 		default:
 			err = os.Remove(f.hidden(l.name, ready))
 		}

@@ -20,7 +20,8 @@ import (
 const (
 	positionPrefix = ".position-"
 	startingFile   = ".starting"
-	tenureFile     = ".take-over"
+	// writerPrefix names the tenure under which a ledger's hidden files were written, unless that is the first.
+	writerPrefix = ".tenure-"
 )
 
 func (f *Files) positionPath(ledger string) string {
@@ -58,16 +59,20 @@ func (f *Files) start(_ context.Context, positions map[string]uint64) error {
 	return durable.Remove(starting)
 }
 
-func (f *Files) tenure(context.Context) (uint64, error) {
-	tenure, err := readPosition(filepath.Join(f.dir, tenureFile))
+func (f *Files) tenure(_ context.Context, whose holder) (uint64, error) {
+	return readTenure(filepath.Join(f.dir, "."+string(whose)))
+}
+
+func readTenure(path string) (uint64, error) {
+	tenure, err := readPosition(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
 	return tenure, err
 }
 
-func (f *Files) setTenure(_ context.Context, tenure uint64) error {
-	return writePosition(filepath.Join(f.dir, tenureFile), tenure)
+func (f *Files) setTenure(_ context.Context, whose holder, tenure uint64) error {
+	return writePosition(filepath.Join(f.dir, "."+string(whose)), tenure)
 }
 
 func readPosition(path string) (uint64, error) {

@@ -136,7 +136,7 @@ func (p *Postgres) keys(ctx context.Context) (keys []string, err error) {
 		if err := createTables(ctx, tx); err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors where ledger <> $1)`, tenureRow).Scan(&keys)
+		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors where ledger not in ($1, $2))`, string(itself), string(successor)).Scan(&keys)
 	})
 	return keys, err
 }
@@ -152,20 +152,17 @@ func (p *Postgres) start(ctx context.Context, positions map[string]uint64) error
 	})
 }
 
-// tenureRow is in charging_cursors once the database has taken over.
-const tenureRow = "take-over"
-
-func (p *Postgres) tenure(ctx context.Context) (tenure uint64, err error) {
+func (p *Postgres) tenure(ctx context.Context, whose holder) (tenure uint64, err error) {
 	err = p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		return tx.QueryRow(ctx, `select coalesce(max(position), 0) from charging_cursors where ledger = $1`, tenureRow).Scan(&tenure)
+		return tx.QueryRow(ctx, `select coalesce(max(position), 0) from charging_cursors where ledger = $1`, string(whose)).Scan(&tenure)
 	})
 	return tenure, err
 }
 
-func (p *Postgres) setTenure(ctx context.Context, tenure uint64) error {
+func (p *Postgres) setTenure(ctx context.Context, whose holder, tenure uint64) error {
 	return p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, `insert into charging_cursors values ($1, $2)
-			on conflict (ledger) do update set position = greatest(charging_cursors.position, excluded.position)`, tenureRow, tenure)
+			on conflict (ledger) do update set position = greatest(charging_cursors.position, excluded.position)`, string(whose), tenure)
 		return err
 	})
 }

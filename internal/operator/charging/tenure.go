@@ -17,40 +17,59 @@ import (
 // firstTenure is that of a store which has never taken over. Zero is for the operator's own consumers, which are not judged.
 const firstTenure = 1
 
+// holder says whose tenure a store keeps, and is the name that it keeps it under.
+type holder string
+
+const (
+	itself    holder = "take-over"
+	successor holder = "taken-over"
+)
+
 // cursor returns the consumer's own, or the zero Cursor.
-func (c *Consumer) cursor(at admin.LedgerPage) admin.Cursor {
+func (c *Consumer) cursor(at admin.LedgerPage) *admin.Cursor {
 	if i := slices.IndexFunc(at.Cursors, func(u admin.Cursor) bool { return u.Consumer == c.name() }); i >= 0 {
-		return at.Cursors[i]
+		return &at.Cursors[i]
 	}
-	return admin.Cursor{}
+	return &admin.Cursor{}
 }
 
 // learnTenure reads the store's tenure. It draws a new one for a store that takes over, that follows a forgotten one, or whose rollback has lost its own.
+// A store that learns of a higher one keeps that, since a restore may make the homes forget it.
 func (r *round) learnTenure(ctx context.Context, s store, surveyed map[session.ShardID]admin.LedgerPage) error {
-	stored, err := s.tenure(ctx)
+	own, err := s.tenure(ctx, itself)
 	if err != nil {
 		return err
 	}
-	r.formerTenure = max(stored, firstTenure)
-	highest, follows := r.formerTenure, false
+	noted, err := s.tenure(ctx, successor)
+	if err != nil {
+		return err
+	}
+	r.tenure = max(own, firstTenure)
+	r.latest = max(r.tenure, noted)
+	follows := false
 	for _, at := range surveyed {
-		highest, follows = max(highest, r.cursor(at).Tenure), follows || at.Forgotten && r.fresh && !r.listed[r.name()]
+		r.latest, follows = max(r.latest, r.cursor(at).Latest().Tenure), follows || at.Forgotten && r.fresh && !r.listed[r.name()]
 	}
-	if r.tenure = r.formerTenure; !r.TakeOver && !follows && (!r.Refill || highest == r.tenure) {
-		return nil
+	switch overtaken := r.latest > r.tenure; {
+	case r.TakeOver || follows || r.Refill && overtaken:
+		// The clock puts it above those that only a silent home knows of, or that a restore or a forgetting has dropped.
+		r.tenure = max(r.latest+1, uint64(max(time.Now().UnixMicro(), 0)))
+		return s.setTenure(ctx, itself, r.tenure)
+	case overtaken && r.latest > noted && !r.fresh:
+		return s.setTenure(ctx, successor, r.latest)
 	}
-	// The clock puts it above those that only a silent home knows of, or that a restore or a forgetting has dropped.
-	r.tenure = max(highest+1, uint64(max(time.Now().UnixMicro(), 0)))
-	return s.setTenure(ctx, r.tenure)
+	return nil
 }
 
-// hold returns a ledger's bounds once no earlier store can move the cursor, and fails if a later one has taken over.
+// hold returns a ledger's bounds once no earlier store can move the cursor, and fails if a later one has taken over at any home.
 func (r *round) hold(ctx context.Context, home session.ShardID, at admin.LedgerPage) (admin.LedgerPage, error) {
-	switch cursor := r.cursor(at); {
-	case cursor.Tenure > r.tenure:
-		return at, fmt.Errorf("another place took over this consumer at record %d, and gets each from there on; stop this job, "+
-			"or give --take-over to move the consumer back to %s, or --refill if that was rolled back", cursor.TakenAt, r.store)
-	case at.Known && r.tenure > max(cursor.Tenure, firstTenure): // or else its first cursor does this
+	const remedy = "stop this job, or give --take-over to move the consumer back to %s, or --refill if that was rolled back"
+	switch latest := r.cursor(at).Latest(); {
+	case latest.Tenure > r.tenure:
+		return at, fmt.Errorf("another place took over this consumer at record %d, and gets each from there on; "+remedy, latest.At, r.store)
+	case r.latest > r.tenure:
+		return at, fmt.Errorf("another place took over this consumer; "+remedy, r.store)
+	case at.Known && r.tenure > max(latest.Tenure, firstTenure): // or else its first cursor does this
 		if err := r.commit(ctx, home, 0); err != nil {
 			return at, err
 		}

@@ -95,3 +95,84 @@ func TestTheOldPlaceAndTheNewHaveEachRecordOnceWhereverTheOldWasKilled(t *testin
 		hasPositions(t, hasNot)
 	}
 }
+
+// killedWithAFile returns a directory whose export died with the first home's two records hidden, before or after it had moved the cursor.
+func killedWithAFile(t *testing.T, moved bool) (h *homes, dir string) {
+	h, dir = newHomes(t), t.TempDir()
+	all := view{h, "default", 0, 0}
+	all.delivers(0, dir, Consumer{})
+	h.bill(h.one, 2)
+	files, err := OpenFiles(dir, JSONLines, Consumer{})
+	must(t, err)
+	if _, err := files.Deliver(t.Context(), dying{&all}); !errors.Is(err, errCrash) {
+		t.Fatal(err)
+	}
+	if must(t, files.Close()); moved {
+		must(t, all.MoveCursor(t.Context(), h.one, 2, firstTenure))
+	}
+	return h, dir
+}
+
+// Bug 336.
+func TestAHiddenFileIsSettledByTheTakeOverThatFollowedIt(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		for _, movesBack := range []bool{false, true} {
+			h, old := killedWithAFile(t, moved)
+			all, next := view{h, "default", 0, 0}, t.TempDir()
+			for range 3 {
+				_, err := all.export(next, Consumer{TakeOver: true})
+				must(t, err)
+			}
+			if movesBack { // at the second try
+				view{h, "default", h.one, 0}.delivers(0, old, Consumer{TakeOver: true})
+			}
+			_, _ = all.export(old, Consumer{TakeOver: movesBack}) // it is refused, or has a gap
+			has, hasNot := next, old
+			if moved {
+				has, hasNot = old, next
+			}
+			hasPositions(t, has, 0, 1)
+			hasPositions(t, hasNot)
+		}
+	}
+}
+
+func TestAStoreThatTakesOverFromItselfLosesNoHiddenFile(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		for step := 2; step < 20; step++ {
+			h, dir := killedWithAFile(t, moved)
+			_, _ = view{h, "default", h.two, step}.export(dir, Consumer{TakeOver: true}) // it is killed
+			_, err := view{h, "default", 0, 0}.export(dir, Consumer{})
+			must(t, err)
+			hasPositions(t, dir, 0, 1)
+		}
+	}
+}
+
+func TestAHiddenFileOfLongAgoIsNamed(t *testing.T) {
+	h, old := killedWithAFile(t, false)
+	all, next := view{h, "default", 0, 0}, t.TempDir()
+	for range 40 {
+		h.bill(h.one, 1)
+		_, err := all.export(next, Consumer{TakeOver: true})
+		must(t, err)
+	}
+	all.refuses("too many take-overs ago", old)
+	hasPositions(t, old)
+}
+
+// Bug 337.
+func TestAStoreThatWasLeftIsRefusedByHomesThatDoNotKnowOfIt(t *testing.T) {
+	h, old := newHomes(t), t.TempDir()
+	all := view{h, "default", 0, 0}
+	all.delivers(0, old, Consumer{})
+	view{h, "default", h.two, 0}.delivers(0, t.TempDir(), Consumer{TakeOver: true})
+	h.bill(h.two, 3)
+	all.refuses("another place took over", old)
+
+	restored := newHomes(t)
+	restored.topology.Generation++
+	restored.bill(restored.one, 3)
+	view{restored, "default", 0, 0}.refuses("another place took over", old)
+	view{restored, "default", 0, 0}.delivers(3, old, Consumer{TakeOver: true})
+}

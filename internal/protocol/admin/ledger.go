@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"math"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -39,9 +41,23 @@ type LedgerPage struct {
 type Cursor struct {
 	Consumer string
 	Position uint64
-	Reserved bool   // it has committed none here yet
-	Tenure   uint64 // the highest that has moved it
-	TakenAt  uint64 // where it stood when that one came
+	Reserved bool // it has committed none here yet
+	// TakeOvers are the latest, oldest first. They never change in place.
+	TakeOvers []TakeOver
+}
+
+// TakeOver says that the stores of tenures below this one, and not below the one before, left the cursor at a position.
+type TakeOver struct{ Tenure, At uint64 }
+
+// UnknownPosition is that of a TakeOver which stands for all that have been dropped.
+const UnknownPosition = math.MaxUint64
+
+// Latest returns the last take-over, or the zero one.
+func (u *Cursor) Latest() TakeOver {
+	if len(u.TakeOvers) == 0 {
+		return TakeOver{}
+	}
+	return u.TakeOvers[len(u.TakeOvers)-1]
 }
 
 // Charge is a usage record in the ledger.
@@ -80,6 +96,8 @@ func (u *Cursor) Code(c *wire.Codec) {
 	c.String(&u.Consumer)
 	wire.Int(c, &u.Position)
 	c.Bool(&u.Reserved)
-	wire.Int(c, &u.Tenure)
-	wire.Int(c, &u.TakenAt)
+	wire.List(c, &u.TakeOvers, func(t *TakeOver, c *wire.Codec) {
+		wire.Int(c, &t.Tenure)
+		wire.Int(c, &t.At)
+	})
 }

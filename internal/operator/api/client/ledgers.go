@@ -73,6 +73,11 @@ func (c *Client) ReserveLedger(ctx context.Context, shard session.ShardID, consu
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: consumer, Reserve: true})
 }
 
+// RestoreConsumer is ReserveLedger, and has the home refuse that consumer's stores of lower tenures.
+func (c *Client) RestoreConsumer(ctx context.Context, shard session.ShardID, consumer string, tenure uint64) error {
+	return c.putCursor(ctx, shard, model.Cursor{Consumer: consumer, Reserve: true, Tenure: tenure})
+}
+
 // MoveCursor is CommitLedger for a store that another may take over from.
 func (c *Client) MoveCursor(ctx context.Context, shard session.ShardID, position, tenure uint64) error {
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Position: position, Tenure: tenure})
