@@ -104,6 +104,7 @@ type Mesh struct {
 	stalledUntil mono.Time
 	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first
 
+	discardedAt mono.Time  // see Discarded
 	budget      [lanes]int // bytes of messages that this Flush may still send
 	greetings   int        // handshakes that it may still start
 	queuedBytes int
@@ -324,7 +325,7 @@ func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 
 // serve gives a turn to each peer that is due. They take turns to be first, so that none starves.
 func (m *Mesh) serve(now mono.Time) {
-	m.due, m.budget, m.greetings = mono.Never, flushBudget, handshakesPerFlush
+	m.due, m.budget, m.greetings = mono.Never, m.nextBudget(now), handshakesPerFlush
 	m.first = (m.first + 1) % max(len(m.peers), 1)
 	var unused []*peer
 	for n := range m.dues {

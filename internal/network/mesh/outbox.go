@@ -32,6 +32,18 @@ const (
 // flushBudget bounds the bytes that one Flush sends on each lane, and so how long it takes.
 var flushBudget = [lanes]int{Urgent: 128 << 10, Bulk: 256 << 10}
 
+// Discarded says that the last Flush took so long that its datagrams were thrown away. If its messages were the cause, so would their
+// repeats be, for ever. So for a while each Flush sends only a part of its budget.
+func (m *Mesh) Discarded(now mono.Time) { m.discardedAt = now }
+
+func (m *Mesh) nextBudget(now mono.Time) [lanes]int {
+	const part, thriftyFor = 32, 2 * time.Second
+	if within(now, m.discardedAt, thriftyFor) {
+		return [lanes]int{Urgent: flushBudget[Urgent] / part, Bulk: flushBudget[Bulk] / part}
+	}
+	return flushBudget
+}
+
 // streams is the messages to and from one peer.
 type streams struct {
 	out [lanes]outbox

@@ -133,6 +133,7 @@ func (l *PacketLoop) flush() mono.Time {
 	next := min(l.path.Flush(), l.mesh.Flush(l.now))
 	if l.clock().Sub(l.now) > triage.LateAfter { // it was stopped in mid-turn
 		l.socket.Discard()
+		l.mesh.Discarded(l.now)
 	}
 	l.socket.Flush()
 	if l.now >= l.submitAt || len(l.tasks) >= signalBatch {
