@@ -33,12 +33,16 @@ const (
 	roundStep  = 5 * time.Millisecond
 	roundPause = 5 * time.Second
 	cookieSize = 8
+	maxHelpers = 4
 )
 
 // The details of a card.
 const (
 	cardAsks = iota // for one in return
 	cardEnds
+	// Over a one-way link no cookie comes back. So a node whose card goes unanswered also turns to those whose keys it has.
+	cardSeeks // node:4
+	cardTells // node:4 certificate
 )
 
 // contact is what this node holds for exchanging envelopes with one other.
@@ -46,6 +50,7 @@ type contact struct {
 	certificate     []byte
 	serial          uint32
 	to, from        *envelopeKey // nil until its card has been checked
+	sought          int          // times, of others
 	due             bool         // it is in cards.due
 	sendAt, checkAt mono.Time    // the soonest for the next card
 }
@@ -61,6 +66,7 @@ type cards struct {
 	memberUntil mono.Time // when the member key stops counting
 	exchanging  bool      // this node's file has ended some credentials, or another's has
 	contacts    map[session.NodeID]*contact
+	helpers     []session.NodeID // the first few to have answered, and so the nearest
 	due         []session.NodeID // to be sent a card
 	round       []session.NodeID // those that this round of all nodes has yet to reach
 	roundAt     mono.Time
@@ -91,6 +97,7 @@ func (c *cards) review() {
 			k.certificate, k.to, k.from = nil, nil, nil
 		}
 	}
+	c.helpers = slices.DeleteFunc(c.helpers, func(id session.NodeID) bool { return !c.knows(id) })
 	c.round, c.roundAt = nil, 0
 }
 
@@ -198,9 +205,13 @@ func (c *courier) sendCards(now mono.Time) mono.Time {
 		c.memberUntil = now.Add(MemberKeyGrace)
 	}
 	next := c.stepRound(now)
-	for _, id := range c.due {
+	for _, id := range c.due { // a helper's key is known, so nothing here adds to it
 		c.contacts[id].due = false
 		if k := c.contact(id); k != nil && now >= k.sendAt {
+			if k.sendAt != 0 && k.to == nil && len(c.helpers) > 0 {
+				c.tell(c.helpers[k.sought%len(c.helpers)], cardSeeks, id, nil)
+				k.sought++
+			}
 			k.sendAt = now.Add(cardEvery)
 			c.sendCard(id, cardAsks, make([]byte, cookieSize))
 		}
@@ -228,15 +239,47 @@ func (c *courier) takeCard(now mono.Time, e *envelope, body []byte) bool {
 	case !hmac.Equal(echo, c.cookie(e.origin)):
 		answer = cardAsks
 	case k.to != nil && bytes.Equal(certificate, k.certificate):
-	case now < k.checkAt:
-		c.count[handshakesShed]++
 	default:
-		if k.checkAt = now.Add(cardEvery); !c.learn(e.origin, k, certificate) {
-			c.count[forged]++
+		if c.check(now, e.origin, k, certificate) && len(c.helpers) < maxHelpers && !slices.Contains(c.helpers, e.origin) {
+			c.helpers = append(c.helpers, e.origin)
 		}
 	}
 	if e.detail == cardAsks {
 		c.sendCard(e.origin, answer, theirs)
+	}
+	return true
+}
+
+// check is learn, at a limited rate for each node.
+func (c *courier) check(now mono.Time, id session.NodeID, k *contact, certificate []byte) (good bool) {
+	if now < k.checkAt {
+		c.count[handshakesShed]++
+		return false
+	}
+	k.checkAt = now.Add(cardEvery)
+	if good = c.learn(id, k, certificate); !good {
+		c.count[forged]++
+	}
+	return good
+}
+
+func (c *courier) tell(to session.NodeID, detail byte, of session.NodeID, certificate []byte) {
+	e := envelope{kindCard, detail, c.self, to, nil, udp.MarkNone}
+	c.postEnvelope(to, c.wrap(&e, append(binary.BigEndian.AppendUint32(nil, uint32(of)), certificate...)))
+}
+
+// takeHearsay takes a question about a third node's certificate, or its answer. It replaces none that the node itself has shown.
+func (c *courier) takeHearsay(now mono.Time, e *envelope, body []byte) bool {
+	if len(body) < 4 || e.target != c.self || len(e.via) > 0 {
+		return false
+	}
+	of := session.NodeID(binary.BigEndian.Uint32(body))
+	switch k := c.contact(of); {
+	case k == nil:
+	case e.detail == cardSeeks && k.to != nil:
+		c.tell(e.origin, cardTells, of, k.certificate)
+	case e.detail == cardTells && k.to == nil && k.sought > 0:
+		c.check(now, of, k, body[4:])
 	}
 	return true
 }

@@ -1,10 +1,12 @@
 package mesh
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -152,10 +154,48 @@ func TestCardsEndOnceEveryNodeHasAll(t *testing.T) {
 			}
 		}
 	}
-	n.tap = func(from, to session.NodeID, _ []byte) {
-		if to != stolen.id {
-			t.Fatalf("%v still sends to %v", from, to)
-		}
-	}
+	n.tell(n.ending(stolen, true), append(n.cores(), n.gateway.Core())...)
+	n.tap = func(from, to session.NodeID, _ []byte) { t.Fatalf("%v still sends to %v", from, to) }
 	n.run(3 * roundPause)
+}
+
+// oneWayRing leaves only a ring of one-way links, through a's core and b's.
+func oneWayRing(t *testing.T) (n *network, a, b *node, cut, revoke func()) {
+	n = newNetwork(t, 1, 1, 3)
+	stolen := n.node(n.planes[2], 2)
+	stolen.kill()
+	cut = func() {
+		n.cut(n.cores(), []session.CoreID{n.gateway.Core()}, true) // it would have every card
+		chain(n, []session.CoreID{n.planes[0], n.planes[1], n.grounds[0], n.planes[2], n.planes[0]}, false)
+	}
+	revoke = func() {
+		n.topology = n.ending(stolen, true)
+		n.tell(n.topology, n.cores()...)
+		n.run(2 * MemberKeyGrace)
+	}
+	return n, n.node(n.planes[0], 0), n.node(n.grounds[0], 0), cut, revoke
+}
+
+func TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings(t *testing.T) {
+	t.Parallel()
+	n, a, b, cut, revoke := oneWayRing(t)
+	revoke()
+	cut()
+	for _, d := range []*node{a, b, n.node(n.planes[1], 0)} {
+		d.start(true)
+		exchange(n, a, b, 5*time.Second)
+	}
+}
+
+func TestLinksThatWereOneWayBeforeTheFirstRevocationStayInUse(t *testing.T) {
+	t.Parallel()
+	n, a, b, cut, revoke := oneWayRing(t)
+	cut()
+	exchange(n, a, b, 5*time.Second)
+	revoke()
+	var wrong error
+	if n.run(2 * roundPause); !a.Reachable(b.id) {
+		wrong = errors.New("the plane no longer reaches the ground")
+	}
+	known.Bug(t, 347, wrong)
 }

@@ -45,6 +45,9 @@ type envelope struct {
 	mark           udp.Mark
 }
 
+// isCard reports whether an envelope has its sender's own card, which is always under the member key.
+func (e *envelope) isCard() bool { return e.kind == kindCard && e.detail <= cardEnds }
+
 // before returns the node from which an envelope comes to that one. Going by the last mention of a relay, no path can loop.
 func (e *envelope) before(node session.NodeID) session.NodeID {
 	via := e.via
@@ -162,7 +165,7 @@ func (c *courier) unwrap(now mono.Time, data []byte) (e envelope, body []byte, o
 		c.count[malformed]++
 	case c.topology.Revoked(sender):
 		c.count[unknownNode]++
-	case e.kind == kindCard && fits(c.member), e.kind != kindCard && c.genuine(now, sender, fits):
+	case e.isCard() && fits(c.member), !e.isCard() && c.genuine(now, sender, fits):
 		return e, body, true
 	default:
 		c.count[forged]++

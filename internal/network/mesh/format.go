@@ -25,6 +25,7 @@ import (
 //	search    turn:1 origin:4 target:4 path id:8 roll-call:1 length:1 unreached scout... mac:8
 //	present   0      origin:4 target:4 path id:8 mac:8
 //	card      ends:1 origin:4 target:4 path cookie:8 echo:8 certificate mac:8
+//	hearsay   what:1 origin:4 target:4 path node:4 [certificate] mac:8
 //	scout     target:4 length:2 inner
 //	path      count:1 node:4...
 //

@@ -235,8 +235,10 @@ func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
 		ok = m.flood.passOn(now, &e, body, m.overloaded(now))
 	case e.kind == kindPresent:
 		ok = m.flood.takePresent(now, &e, body)
-	case e.kind == kindCard:
+	case e.isCard():
 		ok = m.courier.takeCard(now, &e, body)
+	case e.kind == kindCard:
+		ok = m.courier.takeHearsay(now, &e, body)
 	default:
 		ok = false
 	}
