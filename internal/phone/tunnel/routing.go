@@ -73,10 +73,12 @@ func readRouting(handle *netlink.Handle, d *device, pools []netip.Prefix) (k *ro
 	for _, p := range unroutable {
 		k.routes = append(k.routes, route{to: p, kind: kind{leads: aside}})
 	}
-	slices.SortFunc(k.routes, func(a, b route) int {
-		return cmp.Or(a.to.Addr().Compare(b.to.Addr()), a.to.Bits()-b.to.Bits(), cmp.Compare(a.priority, b.priority))
-	})
+	slices.SortFunc(k.routes, byAddress)
 	return k, nil
+}
+
+func byAddress(a, b route) int {
+	return cmp.Or(a.to.Addr().Compare(b.to.Addr()), a.to.Bits()-b.to.Bits(), cmp.Compare(a.priority, b.priority))
 }
 
 func (k *routing) add(r *netlink.Route) {
@@ -110,19 +112,45 @@ func linkDown(route *netlink.Route) bool {
 	})
 }
 
-// span is some addresses that have one narrowest route, of whichever table.
+// span is some addresses that have one narrowest route, of whichever table, and that no rule tells apart.
 type span struct {
 	netipx.IPRange
 	*route
+	ruled netip.Prefix // the narrowest destination of a rule that holds them
 }
 
 // spans divides the addresses that have any route, in order.
 func (k *routing) spans() (spans []span) {
+	destinations := []route{{to: everywhere}}
+	for _, rule := range k.rules {
+		destinations = append(destinations, route{to: destination(netlink.Route{Dst: rule.Dst})})
+	}
+	slices.SortFunc(destinations, byAddress)
+	ruled := divide(destinations)
+	for _, s := range divide(k.routes) {
+		for ruled[0].To().Less(s.From()) {
+			ruled = ruled[1:]
+		}
+		for i := 0; i < len(ruled) && ruled[i].Overlaps(s.IPRange); i++ {
+			spans = append(spans, span{shared(s.IPRange, ruled[i].IPRange), s.route, ruled[i].to})
+		}
+	}
+	return spans
+}
+
+// shared returns what two ranges that overlap have in common.
+func shared(a, b netipx.IPRange) netipx.IPRange {
+	from := slices.MaxFunc([]netip.Addr{a.From(), b.From()}, netip.Addr.Compare)
+	return netipx.IPRangeFrom(from, slices.MinFunc([]netip.Addr{a.To(), b.To()}, netip.Addr.Compare))
+}
+
+// divide gives each address the narrowest of some routes, which are sorted byAddress.
+func divide(routes []route) (spans []span) {
 	var open []*route // those that hold next, the widest first
 	var next netip.Addr
 	until := func(last netip.Addr) {
 		if r := netipx.IPRangeFrom(next, last); len(open) > 0 && r.IsValid() {
-			spans, next = append(spans, span{r, open[len(open)-1]}), last.Next()
+			spans, next = append(spans, span{IPRange: r, route: open[len(open)-1]}), last.Next()
 		}
 	}
 	closeBefore := func(a netip.Addr) {
@@ -131,8 +159,8 @@ func (k *routing) spans() (spans []span) {
 			open = open[:len(open)-1]
 		}
 	}
-	for i := range k.routes {
-		if r := &k.routes[i]; i == 0 || r.to != k.routes[i-1].to {
+	for i := range routes {
+		if r := &routes[i]; i == 0 || r.to != routes[i-1].to {
 			closeBefore(r.to.Addr())
 			until(r.to.Addr().Prev())
 			open, next = append(open, r), r.to.Addr()

@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
 )
 
 func TestEachSpanHasItsNarrowestRoute(t *testing.T) {
@@ -25,5 +28,19 @@ func TestEachSpanHasItsNarrowestRoute(t *testing.T) {
 		if strings.Join(got, " ") != want {
 			t.Errorf("%s gives %v", routes, got)
 		}
+	}
+}
+
+func TestASpanEndsWhereARulesDestinationDoes(t *testing.T) {
+	k := routing{
+		routes: []route{{to: netip.MustParsePrefix("10.0.0.0/8")}},
+		rules:  []netlink.Rule{{}, {Dst: netipx.PrefixIPNet(netip.MustParsePrefix("10.5.0.0/16"))}, {Dst: netipx.PrefixIPNet(netip.MustParsePrefix("1.0.0.0/24"))}},
+	}
+	var got []string
+	for _, s := range k.spans() {
+		got = append(got, fmt.Sprintf("%v:%d", s.IPRange, s.ruled.Bits()))
+	}
+	if want := "10.0.0.0-10.4.255.255:0 10.5.0.0-10.5.255.255:16 10.6.0.0-10.255.255.255:0"; strings.Join(got, " ") != want {
+		t.Errorf("got %v", got)
 	}
 }

@@ -44,6 +44,11 @@ func (k *routing) survey(prefixes []netip.Prefix) *survey {
 	var ways, trusted netipx.IPSetBuilder
 	for _, prefix := range k.parts(prefixes) {
 		open, n := k.waysTo(prefix, spans)
+		for i := range s.needs { // a rule may open a part of a wider prefix
+			if wider := &s.needs[i]; wider.prefix.Overlaps(prefix) {
+				wider.live = min(wider.live, n.live)
+			}
+		}
 		ways.RemovePrefix(prefix)
 		if ways.AddSet(open); slices.Contains(prefixes, prefix) {
 			s.needs = append(s.needs, n)
@@ -54,10 +59,15 @@ func (k *routing) survey(prefixes []netip.Prefix) *survey {
 			trusted.AddPrefix(r.to)
 		}
 	}
-	kinds := map[kind][]netipx.IPRange{}
+	type alike struct {
+		kind
+		ruled netip.Prefix
+	}
+	kinds := map[alike][]netipx.IPRange{}
 	for _, span := range spans {
 		if span.leads == toALink || span.leads == nowhere {
-			kinds[span.kind] = append(kinds[span.kind], span.IPRange)
+			key := alike{span.kind, span.ruled}
+			kinds[key] = append(kinds[key], span.IPRange)
 		}
 	}
 	for _, ranges := range kinds {
@@ -119,13 +129,12 @@ func (k *routing) heeded(prefix netip.Prefix, spans []span) map[int]bool {
 	return heeded
 }
 
-// within returns what a prefix has of the spans that are wanted.
+// within returns what a prefix has of the spans that are wanted, but for those that a rule singles out of it.
 func within(prefix netip.Prefix, spans []span, wanted func(span) bool) (p sample) {
 	bounds := netipx.RangeOfPrefix(prefix)
 	for _, s := range spans {
-		if s.Overlaps(bounds) && wanted(s) {
-			from := slices.MaxFunc([]netip.Addr{s.From(), bounds.From()}, netip.Addr.Compare)
-			p = append(p, netipx.IPRangeFrom(from, slices.MinFunc([]netip.Addr{s.To(), bounds.To()}, netip.Addr.Compare)))
+		if s.Overlaps(bounds) && s.ruled.Bits() <= prefix.Bits() && wanted(s) {
+			p = append(p, shared(s.IPRange, bounds))
 		}
 	}
 	return p

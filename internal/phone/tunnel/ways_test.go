@@ -122,3 +122,17 @@ func TestAGatewayStaysReadyWhileOtherAddressesChange(t *testing.T) {
 		t.Error(gateway)
 	}
 }
+
+func TestAGatewayJudgesWhatARuleSinglesOutApart(t *testing.T) {
+	n := newNetwork(t)
+	ports := n.addGatewayNode("127.0.0.1")
+	n.up()
+	n.internet.run("ip", "address", "add", farEnd+"/32", "dev", "lo")
+	gateway, edge := n.edge(0)
+	edge.run("sh", "-c", "ip route add default via 198.51.100.2 table 100 && ip rule add to 192.0.2.0/24 table 100 && ip route add blackhole 192.0.0.0/16")
+	edge.run("ip", "rule", "add", "iif", "baton-gw", "to", "1.0.0.0/24", "prohibit")
+	n.attach("1s").dropsUnbilled(ports[0], "1.0.0.9")
+	if !n.pings(farEnd) || strings.Contains(gateway.output(), "not ready") {
+		t.Errorf("a closed prefix has closed more: %v", gateway)
+	}
+}
