@@ -18,15 +18,17 @@ const (
 )
 
 var (
-	encrypted = regexp.MustCompile(`(?i)(\b|_)(enc(\b|_|ry|iph)|cipher|crypt|wrapped|[3t]?des(\b|_)|aes|ecb|cbc|transport[ _]?key)`)
-	// stillToDo matches "(not yet decrypted)", "(needs decryption)" and "(under AES-128)".
-	stillToDo = regexp.MustCompile(`(?i)\b((not|un|be|until)[ _-]*(yet )?` + undone + `|(decrypt(ion|ing)?|decipher|unwrap)\b)|\(\s*(under|with|by)\b.*aes`)
-	// plain matches what has those words and means a plain key: a denial, how it was decrypted, and the kind of key that Milenage takes.
-	plain = regexp.MustCompile(`(?i)\b((not?|non|un|without)[ _-]*(aes[ -]*)?(enc\w*|cipher\w*|wrapped|transport[ _]?key)|` +
-		undone + `([ _-]*` + means + `)*\b|aes[ _-]?128\b|128[ -]?bit aes\b)`)
+	encrypted = regexp.MustCompile(`(?i)(\b|_)(enc(\b|_|ry|iph)|cipher|crypt|wrapped|[3t]?des(\b|_)|aes|transport[ _]?key|decrypt(ion|ing)?\b|decipher\b|unwrap\b)`)
+	// stillToDo matches "not yet decrypted" and "to be unwrapped".
+	stillToDo = regexp.MustCompile(`(?i)\b(not|un|be|until)[ _-]*(yet )?` + undone)
+	// plain matches what has those words and means a plain key: a denial, or how it was decrypted.
+	plain = regexp.MustCompile(`(?i)\b((not?|non|un|without)[ _-]*(aes[ -]*)?(enc\w*|cipher\w*|wrapped|transport[ _]?key)|no decryption|(` +
+		undone + `|after decryption)([ _-]*` + means + `)*\b)`)
+	// milenageKey matches a note that says no more than what kind of key Milenage takes.
+	milenageKey = regexp.MustCompile(`(?i)\((\W*(hex|key))*\W*(aes[ _-]?128|128[ -]?bit aes)(\W*(hex|key))*\W*\)`)
 )
 
 // saysEncrypted is true of "Ki (AES encrypted)", and false of "Ki (not encrypted)", "Ki (hex encoded)" and "K (AES-128)".
 func saysEncrypted(name string) bool {
-	return stillToDo.MatchString(name) || encrypted.MatchString(plain.ReplaceAllString(name, " "))
+	return stillToDo.MatchString(name) || encrypted.MatchString(plain.ReplaceAllString(milenageKey.ReplaceAllString(name, " "), " "))
 }

@@ -237,18 +237,10 @@ func columnKey(name string) string {
 	}, name)
 }
 
-// repeats reports whether a row is the header again, as where two files were joined. It is not if its notes in brackets mean something else.
+// repeats reports whether a row is a header that means the same, as where two files were joined.
 func (h *header) repeats(row []string) bool {
-	if len(row) != len(h.names) {
-		return false
-	}
-	for i := range row {
-		if columnKey(row[i]) != columnKey(h.names[i]) {
-			return false
-		}
-	}
 	again := header{names: row}
-	return again.match() == nil && again.sqnBase == h.sqnBase
+	return len(row) == len(h.names) && again.match() == nil && again.place == h.place && again.sqnBase == h.sqnBase && again.opType == h.opType
 }
 
 // judgeNoRow takes a line that is no subscriber, for the reason given. It returns nil if the line may be passed over.

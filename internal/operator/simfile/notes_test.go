@@ -28,6 +28,7 @@ func TestALineBetweenRowsMeansWhatItWouldAboveThem(t *testing.T) {
 		"# imsi,k (encrypted),opc":   "line 3: this header differs",
 		"#imsi,k,op":                 "line 3: this header differs",
 		"* Transport_key: 000":       "",
+		"# IMSI,Ki,OPc":              "",
 		"#imsi,k,opc":                "",
 		"# the IMSI, K and OPc of 2": "",
 	} {
@@ -38,12 +39,13 @@ func TestALineBetweenRowsMeansWhatItWouldAboveThem(t *testing.T) {
 }
 
 func TestANoteSaysWhetherKeysAreEncrypted(t *testing.T) {
-	for _, note := range []string{"AES-128", "hex, AES128", "128-bit AES key", "decrypted with transport key", "decrypted using the AES-256 transport key", "unwrapped", "not encrypted"} {
+	for _, note := range []string{"AES-128", "hex, AES128", "128-bit AES key", "decrypted with transport key", "decrypted using the AES-256 transport key", "unwrapped", "after decryption", "no decryption needed", "not encrypted"} {
 		expectRefusal(t, "imsi,\"Ki ("+note+")\",opc\n"+firstRow, "")
 	}
 	for _, note := range []string{
 		"AES", "AES-256", "AES-128 encrypted", "AES-128-CBC", "AES128 ECB", "under AES-128", "AES-128 transport key", "not decrypted", "not yet decrypted",
-		"to be decrypted with transport key", "decrypt with transport key", "needs decryption", "decrypted and re-encrypted",
+		"to be decrypted with transport key", "decrypt with transport key", "needs decryption", "decrypted and re-encrypted", "before decryption",
+		"protected by AES-128", "AES-128 key wrap", "AES-128-CTR", "AES-128-GCM", "secured with AES128", "AES-128 with TK 5",
 	} {
 		expectRefusal(t, "imsi,Ki ("+note+"),opc\n"+firstRow, "column 2 are encrypted")
 	}
