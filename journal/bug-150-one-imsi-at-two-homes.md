@@ -35,6 +35,8 @@ A `PUT` that gives a bar or replaces keys is written at one home, so for two cop
 | Merge the copies | They may have other keys and balances, and only the operator knows which is meant. Nor are two holders of a number parted. The upgrade has a step that finds both. |
 
 **Cost.** One pass after the upgrade, which logs about 20 bytes for each subscriber and needs every home. Until it ends, a bar beside a silent home takes 2 s and gets 503. From then on no bar waits for another home, unless its IMSI is doubled.
-The mark shares the snapshot's byte for `deleted`. There is no Promela model of this; the tests below play the interleavings that were thought of.
+The mark shares the snapshot's byte for `deleted`.
+
+**The model** is `spec/copies.pml`, which has steps 3 to 5. It was written after the code, whose first version broke its rule `DELETED`: an unbar reached one copy, a bar was confirmed at both, that copy was deleted, and a repeat of the unbar then opened the other.
 
 **Test.** `TestAConfirmedChangeHoldsAtEveryCopy`, `TestARepeatReachesNoSuccessorOfACopy`, `TestOnceHomesAreComparedABarNeedsOnlyItsOwn`, `TestASnapshotKeepsWhoMayBeDoubled`.

@@ -23,3 +23,16 @@ If it takes the top-up, K has paid twice in the first. If it refuses or waits, a
 A register of keys only changes which home's outage stops the others' payments. To ask the other homes when they happen to answer would make the result depend on timing, would let two racers through, and would cost each top-up a request to every shard.
 
 So a key names a payment for one subscriber, as the manual says, and no such payment counts twice. `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome` stays marked.
+
+## The argument, read again
+
+It holds. It needs only two facts: a top-up needs no home but its subscriber's, and a home that is cut off tells nobody of its payments. Every design that refuses a key across homes gives up the first.
+
+| design | what a top-up for B then needs | what is lost |
+|---|---|---|
+| A register at the home that the key's hash names | That home too | With two ground cores, an outage of one stops half of the other's top-ups. A key that is registered and then not paid needs a release, and a restore must rebuild the register. |
+| Claims at every home, as for an IMSI | Every home | Any outage stops all top-ups, and each costs a log write at every shard. |
+| Feed each home's keys to the others | Only its own | Every shard stores every key, and a second use within the feed's delay, or during a cut, still passes. |
+
+What they would buy is a check of the caller's own mistake: one payment's reference sent for two subscribers. No repeat of a request does that, since a repeat names the same IMSI. A phone whose credit has run out, and that cannot be topped up because some other home is down, is the greater harm.
+So `docs/api.md` now states the contract: a payment is an IMSI and a key. `TestATopUpIsNamedByItsSubscriberAndItsKey` holds the product to it.

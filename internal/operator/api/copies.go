@@ -16,7 +16,7 @@ import (
 )
 
 // Release 0.4.0 could leave an IMSI at two homes. A home knows which of its subscribers may have such a copy, and a
-// change that stops or restores the service of one is confirmed only once every copy has it. See CompareHomes.
+// change that stops or restores the service of one is confirmed only once every copy has it. See CompareHomes and spec/copies.pml.
 
 func reachesCopies(a admin.Action) bool {
 	return a == admin.Bar || a == admin.Unbar || a == admin.Delete
@@ -87,9 +87,9 @@ func (b *batch) findCopies(ctx context.Context, everywhere places, suspects map[
 
 // dueAt returns the homes that have yet to make a change. It is new if no attempt is known to have made it anywhere.
 func dueAt(copies []aCopy, action admin.Action, isNew bool) (shards []session.ShardID) {
-	// A later change has overtaken this one where it was made, and it must not undo that elsewhere.
+	// A later change has overtaken this one where it was made, and it must not undo that elsewhere. A deleted copy is barred.
 	overtaken := slices.ContainsFunc(copies, func(c aCopy) bool {
-		return c.made && !c.Deleted && action != admin.Delete && c.Profile.Barred != (action == admin.Bar)
+		return c.made && action != admin.Delete && c.Profile.Barred != (action == admin.Bar)
 	})
 	for _, c := range copies {
 		switch {

@@ -174,6 +174,16 @@ func TestAConfirmedChangeHoldsAtEveryCopy(t *testing.T) {
 			d.bar("a", http.StatusOK, "gone barred")
 			d.ask("b", http.MethodDelete, oneSubscriber, http.StatusOK, "gone gone")
 		},
+		"a repeat of an unbar whose copy is gone": func(d *doubled) {
+			d.fault(2, true, forEver)
+			d.unbar("a", unsure, "open open")
+			d.before = nil
+			d.bar("b", http.StatusOK, "barred barred")
+			d.fault(2, true, forEver)
+			d.ask("c", http.MethodDelete, oneSubscriber, unsure, "gone barred")
+			d.before = nil
+			d.unbar("a", http.StatusOK, "gone barred")
+		},
 		"a put that bars": func(d *doubled) {
 			d.fault(2, false, time.Second)
 			expect(d.t, d.do(access.Admin, http.MethodPut, oneSubscriber, `{"barred":true,"bar_and_balance":"replace"}`), http.StatusConflict, "another home")

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/control/home"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -83,5 +85,23 @@ func TestARequestFromBeforeTheRestoreIsInDoubt(t *testing.T) {
 			f.server.ServeHTTP(w, plan)
 			expect(t, w, want, "before the restore")
 		}
+	}
+}
+
+func TestATopUpIsNamedByItsSubscriberAndItsKey(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.putAll(sim(1, "ground-1", "5")+","+sim(2, "ground-2", "6")), http.StatusOK, "created")
+	for home, path := range map[session.CoreID]string{1: oneSubscriber, 2: "/v1/subscribers/001010000000002"} {
+		f.before = func(_ context.Context, shard session.ShardID, _ any) error {
+			if shard.Core() != home {
+				return admin.ErrUnavailable
+			}
+			return nil
+		}
+		expect(t, f.do(access.Admin, http.MethodPut, path+"/balance", `{"bytes":0}`), http.StatusOK, "updated")
+		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":5,"key":"payment"}`), http.StatusOK, "updated")
+		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":5,"key":"payment"}`), http.StatusOK, "unchanged")
+		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":6,"key":"payment"}`), http.StatusConflict, "amount")
+		expect(t, f.do(access.Reader, http.MethodGet, path, ""), http.StatusOK, `"balance_bytes":5,`)
 	}
 }
