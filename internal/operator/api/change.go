@@ -33,7 +33,6 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 	}
 	// A bar must not be held up for long, and a top-up has a key of its own.
 	mustWait := slices.ContainsFunc(changes, func(c model.Change) bool { return c.Action != admin.Bar && c.Action != admin.TopUp })
-	anyForCopies := slices.ContainsFunc(changes, func(c model.Change) bool { return reachesCopies(c.Action) })
 	finding, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	looking, stopLooking := context.WithCancel(finding)
@@ -51,7 +50,7 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 		return err
 	}
 	err := candidates.each(func(shard session.ShardID, items []int) error {
-		held, err := b.survey(looking, shard, items, anyForCopies)
+		held, err := b.survey(looking, shard, items, true)
 		if err != nil {
 			return err
 		}
@@ -59,7 +58,7 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 		mu.Lock()
 		for _, h := range held {
 			switch {
-			case anyForCopies && h.suspect():
+			case h.suspect():
 				if suspects[h.item] = true; !mustWait {
 					hurry()
 				}

@@ -16,7 +16,8 @@ import (
 )
 
 // Release 0.4.0 could leave an IMSI at two homes. A home knows which of its subscribers may have such a copy, and a
-// change that stops or restores the service of one is confirmed only once every copy has it. See CompareHomes and spec/copies.pml.
+// change that stops or restores the service of one is confirmed only once every copy has it. Any other change
+// is refused for two copies, since nothing says which is meant, and a payment would count at each. See CompareHomes and spec/copies.pml.
 
 func reachesCopies(a admin.Action) bool {
 	return a == admin.Bar || a == admin.Unbar || a == admin.Delete
@@ -28,7 +29,11 @@ type aCopy struct {
 	shard session.ShardID
 }
 
-// changeCopies makes the changes of the subscribers that may be doubled. Unless it must wait, it makes them at the homes that answer, and fails all the same.
+func livingOf(copies []aCopy) []aCopy {
+	return slices.DeleteFunc(slices.Clone(copies), func(c aCopy) bool { return c.Deleted })
+}
+
+// changeCopies makes the changes of the subscribers that may be doubled. While a home is silent it fails, but unless it must wait, it first bars the copies that it finds.
 func (b *batch) changeCopies(ctx context.Context, changes model.Changes, suspects map[int]bool, mustWait bool) error {
 	t, everywhere := b.node.Topology(), places{}
 	for i := range changes {
@@ -46,12 +51,18 @@ func (b *batch) changeCopies(ctx context.Context, changes model.Changes, suspect
 	if silence != nil && mustWait {
 		return silence
 	}
-	due := places{}
+	due, refused := places{}, places{}
 	undone := b.undone(slices.Sorted(maps.Keys(suspects)))
 	for _, i := range slices.Sorted(maps.Keys(copies)) {
 		_, isNew := slices.BinarySearch(undone, i)
-		for _, shard := range dueAt(copies[i], changes[i].Action, isNew) {
-			due[shard] = append(due[shard], i)
+		switch living, action := livingOf(copies[i]), changes[i].Action; {
+		case silence != nil && action != admin.Bar:
+		case isNew && len(living) > 1 && !reachesCopies(action):
+			refused[living[0].shard] = append(refused[living[0].shard], i)
+		default:
+			for _, shard := range dueAt(copies[i], action, isNew) {
+				due[shard] = append(due[shard], i)
+			}
 		}
 	}
 	err := everywhere.each(func(shard session.ShardID, items []int) error {
@@ -60,6 +71,9 @@ func (b *batch) changeCopies(ctx context.Context, changes model.Changes, suspect
 		return b.writeChanges(forFormerPart(ctx, items[0]), shard, due[shard][first:end], changes)
 	})
 	if err := cmp.Or(silence, err); err != nil {
+		return err
+	}
+	if err := b.refuse(ctx, refused, func(int) admin.Outcome { return admin.OtherHome }); err != nil {
 		return err
 	}
 	return b.checkCopiesAgree(ctx, everywhere, changes, copies)
@@ -109,7 +123,7 @@ func (b *batch) checkCopiesAgree(ctx context.Context, everywhere places, changes
 	}
 	now, err := b.findCopies(ctx, everywhere, doubled)
 	for i, copies := range now {
-		living := slices.DeleteFunc(copies, func(c aCopy) bool { return c.Deleted })
+		living := livingOf(copies)
 		if slices.ContainsFunc(living, func(c aCopy) bool { return c.Profile.Barred != living[0].Profile.Barred }) {
 			return huma.Error503ServiceUnavailable(fmt.Sprintf("%v lives at two homes, and another change has left just one of them barred; send this as a new request", b.imsi(i)))
 		}

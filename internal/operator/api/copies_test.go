@@ -234,3 +234,24 @@ func TestOnceHomesAreComparedABarNeedsOnlyItsOwn(t *testing.T) {
 		d.bar("c", unsure, "barred open")
 	})
 }
+
+func TestNoCopyTakesATopUp(t *testing.T) {
+	d := newDoubled(t)
+	synctest.Test(t, func(t *testing.T) {
+		topUp := func(imsi string, status int, want string) {
+			t.Helper()
+			expect(t, d.do(access.Admin, http.MethodPost, "/v1/subscribers/"+imsi+"/top-ups", `{"bytes":5,"key":"payment"}`), status, want)
+		}
+		for _, slow := range d.topology.Grounds[:2] {
+			d.fault(slow, false, time.Second)
+			expect(t, d.do(access.Admin, http.MethodPut, oneSubscriber+"/balance", `{"bytes":0}`), http.StatusConflict, "another home")
+			topUp(testIMSI, http.StatusConflict, "another home")
+		}
+		expect(t, d.do(access.Admin, http.MethodPut, "/v1/subscribers/"+soleIMSI+"/balance", `{"bytes":0}`), http.StatusOK, "updated")
+		d.fault(2, false, forEver)
+		topUp(testIMSI, unsure, "ground-2")
+		topUp(soleIMSI, unsure, "ground-2")
+		d.before = nil
+		topUp(soleIMSI, http.StatusOK, "updated")
+	})
+}

@@ -65,10 +65,10 @@ func (r *round) locate(ctx context.Context, items []int) error {
 	return err
 }
 
-// needsOneCopy reports whether a row may bar its subscriber or end its SIM. It is written at one home, so a second copy would go on.
+// needsOneCopy reports whether a row may bar its subscriber, set its balance or end its SIM. It is written at one home, so a second copy would go on.
 func (r *round) needsOneCopy(i int) bool {
 	terms := r.subscribers[i].Terms
-	return terms.Has(admin.GivesBar) || terms.Has(admin.ReplaceKeys)
+	return terms.Has(admin.GivesBar) || terms.Has(admin.GivesPayment) || terms.Has(admin.ReplaceKeys)
 }
 
 // put creates or updates each subscriber at the one home where it lives, or is to live. That takes a further round
