@@ -71,10 +71,8 @@ func (s *Shard) newLead() *lead {
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
-		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
-			l.add(&home.SkipAhead{Losses: losses}, true)
-		}
 	}
+	l.makeGood(replica.Losses(l.term))
 	return l
 }
 
@@ -195,7 +193,9 @@ func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
 		l.home.Fed(from, a.Next)
 	}
 	key := stream.Key{Peer: from, Lane: a.Lane}
-	if sender := l.senders[key]; sender != nil {
+	if l.s.machine.streams.Doubts(key) {
+		l.judge(key, a.Taken)
+	} else if sender := l.senders[key]; sender != nil {
 		sender.Acknowledge(l.s.now, l.s.machine.streams.To(key), a)
 	}
 }
@@ -214,6 +214,10 @@ func (l *lead) flush() mono.Time {
 		}
 		if o.Key.Lane == stream.Waiting {
 			l.passSettled(o)
+			continue
+		}
+		if streams.Doubts(o.Key) {
+			l.askReceiver(o)
 			continue
 		}
 		for sender := of(l.senders, o.Key); ; {

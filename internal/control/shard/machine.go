@@ -34,7 +34,7 @@ var commands = wire.NewUnion(
 	&pass{},
 	&outOfStep{},
 	&anchor.Shown{},
-	&home.SkipAhead{},
+	&home.SkipAhead{}, &doubt{}, &trust{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -175,6 +175,10 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.fallOutOfStep(c.peer)
 	case *anchor.Shown:
 		m.anchor.Shown(c)
+	case *doubt:
+		m.streams.Doubt(c.losses)
+	case *trust:
+		m.streams.Trust(c.key)
 	case *home.SkipAhead:
 		m.home.SkipAhead(c, &m.ledger, unixMs)
 	case *operation:

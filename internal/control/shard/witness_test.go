@@ -1,18 +1,18 @@
 package shard
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/base/chunk"
-	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/replica/memdisk"
 )
 
 // save has a plane of one replica send a home a record that bills nothing.
@@ -69,22 +69,45 @@ func TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt(t *testing.T
 	}
 }
 
+// Bug 295. The first home feeds its plans to the second. By the time that they meet again it has made as many entries as it lost, or more, and has had an election.
 func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
-	w := newWorld(t, 1, oneOnGround, oneInOrbit)
-	home, plane := w.nodes[0], w.nodes[1]
-	before := home.Snapshot()
-	home.feed(plane.id.Shard())
-	w.run(3 * time.Second)
-	w.lost = func(from, to session.NodeID) bool { return from != to }
-	if err := (replicated{home.Shard}).Restore(before); err != nil {
-		t.Fatal(err)
+	for _, c := range []struct{ before, lost, after int }{{0, 1, 1}, {1, 1, 1}, {1, 1, 3}, {0, 0, 2}, {1, 0, 2}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := newWorld(t, 1, threeOnGround, oneOnGround)
+			home, laggard, witness, plans := w.nodes[0].id.Shard(), w.nodes[2], w.nodes[3], 0
+			define := func(count int) {
+				for range count {
+					plans++
+					w.ask(w.leader(home), home, admin.DefinePlan{Plan: admin.Plan{Name: fmt.Sprint("plan-", plans)}})
+				}
+				w.run(2 * time.Second)
+			}
+			cutOff := func(m *member) { w.lost = func(from, to session.NodeID) bool { return (from == m.id) != (to == m.id) } }
+			define(c.before)
+			cutOff(laggard)
+			define(c.lost)
+			fed := witness.fed(home)
+			cutOff(witness)
+			for _, m := range w.nodes[:2] {
+				m.disk, m.acceptsLoss = memdisk.Disk{}, m == w.nodes[0]
+				m.start(false)
+			}
+			w.run(5 * time.Second)
+			define(c.after)
+			leader := w.leader(home)
+			succeed(t, replicated{leader.Shard}.Restore(leader.Snapshot()))
+			leader.start(false)
+			w.run(5 * time.Second)
+			w.heal()
+			w.run(3 * time.Second)
+
+			lost := c.lost > 0
+			if warns, leased := w.leader(home).warns("state_lost"), witness.leases.Recent(w.now, home); warns != lost || leased == lost {
+				t.Errorf("the home warns: %v, and its peer has a lease: %v", warns, leased)
+			}
+			if now := witness.fed(home); (now == fed) != lost {
+				t.Errorf("the peer's feed has gone from %d to %d", fed, now)
+			}
+		})
 	}
-	home.feed(plane.id.Shard())
-	w.run(3 * time.Second)
-	w.heal()
-	var wrong error
-	if w.run(3 * time.Second); !home.warns("state_lost") {
-		wrong = errors.New("the plane passes over the new entry of its feed, and the home does not warn")
-	}
-	known.Bug(t, 295, wrong)
 }

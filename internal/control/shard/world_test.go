@@ -41,10 +41,11 @@ type letter struct {
 type member struct {
 	*Shard
 	void
-	w    *world
-	id   session.NodeID
-	disk memdisk.Disk
-	told []peer.Relay // what it would have sent to phones
+	w           *world
+	id          session.NodeID
+	disk        memdisk.Disk
+	acceptsLoss bool
+	told        []peer.Relay // what it would have sent to phones
 }
 
 var (
@@ -80,7 +81,7 @@ func (m *member) start(first bool) {
 	}
 	var err error
 	m.Shard, err = New(w.now, Config{
-		Self: m.id, Topology: w.topology, HomeKey: federationtest.HomeKey, FirstStart: first, LogBytes: 1 << 20, Rand: rand.NewChaCha8(seed),
+		Self: m.id, Topology: w.topology, HomeKey: federationtest.HomeKey, FirstStart: first, AcceptLoss: m.acceptsLoss, LogBytes: 1 << 20, Rand: rand.NewChaCha8(seed),
 		UnixMs: func() int64 { return 1 }, Edge: m, Network: m, Disk: &m.disk, Answered: w.answered, DescribeEdge: func(*admin.NodeStatus) {},
 	}, m.disk.Saved())
 	if err != nil {

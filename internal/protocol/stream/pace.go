@@ -58,6 +58,7 @@ func (s *Sender) Acknowledge(now mono.Time, o *Outbox, a *Ack) {
 	}
 	if a.Gap && a.Taken < s.sent && now >= s.rewindAt {
 		s.sent, s.rewindAt = a.Taken, now.Add(askAfterUrgent)
+		s.acked = min(s.acked, a.Taken) // a receiver that goes on from an old log lacks what it has acknowledged
 	}
 	if a.Next > s.acked {
 		s.acked, s.waitingSince = a.Next, now
@@ -86,6 +87,15 @@ func (s *Sender) Next(now mono.Time, o *Outbox, settled uint64) (Batch, bool) {
 	}
 	s.sent, s.lazyAt = b.End(), (now/mono.Time(lazyEvery)+1)*mono.Time(lazyEvery)
 	return b, true
+}
+
+// Ask is Next for an outbox that is doubted. Its batches are empty.
+func (s *Sender) Ask(now mono.Time, o *Outbox) (Batch, bool) {
+	due := now.Sub(s.waitingSince) >= askAfterUrgent
+	if due {
+		s.waitingSince = now
+	}
+	return Batch{Lane: o.Key.Lane}, due
 }
 
 // due returns how many entries may be sent now.

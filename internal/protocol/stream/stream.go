@@ -181,6 +181,7 @@ type Set struct {
 	inboxes  []*Inbox
 	out      map[Key]*Outbox
 	in       map[Key]*Inbox
+	doubts   doubts
 }
 
 // To returns an outbox, creating it if need be.
@@ -260,5 +261,8 @@ func (s *Set) Code(c *wire.Codec) {
 		in.Key.Code(c)
 		wire.Int(c, &in.Next)
 		*s.From(in.Key) = in
+	}
+	if c.Since(3) {
+		s.doubts.code(c)
 	}
 }

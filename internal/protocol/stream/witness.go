@@ -42,7 +42,7 @@ func (s *Set) Witness(as Role, peer session.ShardID) (w Witness) {
 // Lacks reports whether a shard in that role has not come as far as a peer has seen it.
 func (s *Set) Lacks(as Role, peer session.ShardID, w Witness) bool {
 	for lane := range Waiting {
-		if k := (Key{peer, lane}); as.sends(lane) && s.End(k) < w[lane] || !as.sends(lane) && s.Next(k) < w[lane] {
+		if k := (Key{peer, lane}); as.sends(lane) && s.Vouched(k) < w[lane] || !as.sends(lane) && s.Next(k) < w[lane] {
 			return true
 		}
 	}
