@@ -11,4 +11,4 @@ If the home no longer has that one, the export names the file and stops.
 
 **Cost.** One more hidden file for each ledger, in a directory that has taken over.
 
-**Tests.** `TestAHiddenFileIsSettledByTheTakeOverThatFollowedIt`, `TestAStoreThatTakesOverFromItselfLosesNoHiddenFile` and `TestAHiddenFileOfLongAgoIsNamed`. spec/tenures.pml has one take-over only.
+**Tests.** `TestAHiddenFileIsSettledByTheTakeOverThatFollowedIt`, `TestAStoreThatTakesOverFromItselfLosesNoHiddenFile` and `TestAHiddenFileOfLongAgoIsNamed`. spec/tenures.pml had one take-over, and now has two.

@@ -1,4 +1,4 @@
-/* One directory takes over from another, whose export goes on. Either may be killed between any two steps.
+/* Two directories take over in turn from a third, and every export goes on. Each may be killed between any two steps.
  * It follows internal/operator/charging/tenure.go and files.go, and internal/control/home/consumers.go. A file has one record. */
 #include "check.h"
 
@@ -8,29 +8,31 @@ bit exported_once, none_hidden;
 #define R_CLAIM_FIRST 2 /* breaks exported_once: the new store has its tenure logged before it reads where to go on */
 #define R_DISCARD     3 /* breaks exported_once: the old one discards a hidden file from where the new took over */
 #define R_FINISH      4 /* breaks none_hidden: and shows one from before that */
+#define R_NEXT_TENURE 5 /* breaks exported_once: it goes by the take-over that followed its own tenure, and not by the latest */
 
 #define RECORDS 3
 #define NONE 9
 #define OLD 0 /* each store's tenure is its number */
-#define NEW 1
+#define NEW 2
 
-byte cursor, tenure, takenAt;
-byte position[2], ready[2] = NONE; /* ready: the record in its hidden file */
-bit passed[2];                     /* it has heard that the cursor is past that */
+byte cursor, tenure, leftAt[NEW + 1]; /* leftAt: where the next tenure found the cursor */
+byte position[NEW + 1], ready[NEW + 1] = NONE; /* ready: the record in its hidden file */
+bit passed[NEW + 1];                     /* it has heard that the cursor is past that */
 byte shown;                        /* a set of records */
-bit s;
+byte s;
 
 inline publish() { promise(exported_once, !(shown & BIT(ready[s]))); shown = shown | BIT(ready[s]); position[s] = ready[s] + 1 }
-inline claim() { when(s > tenure, tenure = s; takenAt = cursor) }
+inline claim() { do :: tenure < s -> leftAt[tenure] = cursor; tenure++ :: else -> break od; skip }
+#define takenAt leftAt[(KEPT(R_NEXT_TENURE) -> s : tenure - 1)]
 
 init {
-	position[NEW] = NONE;
+	position[1] = NONE; position[NEW] = NONE;
 	do
 	:: atomic {
 		select(s : OLD .. NEW);
 		if
-		:: d_step { s == NEW -> printf("the new store's tenure is logged\n"); claim() }
-		:: d_step { position[s] == NONE && (tenure == s || !KEPT(R_CLAIM_FIRST)) -> printf("it takes up at %d\n", cursor); position[s] = cursor }
+		:: d_step { s > tenure -> printf("store %d has its tenure logged\n", s); claim() }
+		:: d_step { position[s] == NONE && (tenure >= s || !KEPT(R_CLAIM_FIRST)) -> printf("it takes up at %d\n", cursor); position[s] = cursor }
 		:: d_step { position[s] < RECORDS && ready[s] == NONE -> printf("store %d writes record %d\n", s, position[s]); ready[s] = position[s] }
 		:: d_step {
 			ready[s] != NONE && (s >= tenure || !KEPT(R_FENCE)) -> printf("store %d moves the cursor\n", s);

@@ -21,14 +21,11 @@ const (
 	longestLoss = 30 * 24 * time.Hour
 )
 
-// SkipAhead is a leader's first command, if its shard has accepted more losses than the log has made good.
+// SkipAhead is among a leader's first commands, if its shard has accepted more losses than the log has made good.
 type SkipAhead struct{ Losses uint64 }
 
 // Code implements wire.Coder.
 func (m *SkipAhead) Code(c *wire.Codec) { wire.Int(c, &m.Losses) }
-
-// Losses returns how many the log has made good.
-func (s *State) Losses() uint64 { return s.desk.losses }
 
 // Logged notes the time of an entry that has been applied.
 func (s *State) Logged(unixMs int64) {

@@ -35,6 +35,7 @@ type homes struct {
 	states   map[session.ShardID]*home.State
 	ledgers  map[session.ShardID]*billing.Ledger
 	one, two session.ShardID
+	losses   uint64
 }
 
 func newHomes(t *testing.T) *homes {

@@ -34,7 +34,8 @@ func (h *homes) lagBehind() (acceptLoss func() uint64) {
 	return func() uint64 {
 		s, l := home.New(h.one, h.topology, [32]byte{}, &stream.Set{}), &billing.Ledger{}
 		must(h.t, errors.Join(wire.Decode(state, s), wire.Decode(ledger, l), l.SetPages(pages)))
-		s.SkipAhead(&home.SkipAhead{Losses: s.Losses() + 1}, l, 0)
+		h.losses++
+		s.SkipAhead(&home.SkipAhead{Losses: h.losses}, l, 0)
 		h.states[h.one], h.ledgers[h.one] = s, l
 		return s.ReadLedger(l, &admin.ReadLedger{}).End
 	}
