@@ -25,3 +25,15 @@ A top-up that never left the clerk's machine, or that died with its node, is kno
 | Tell the other nodes of a payment before it is sent | Not when the clerk's own link is down. It needs requests across origins, and a store of intentions that the nodes share. |
 
 The old tab lists the payment, its button hands it to another node's page, and `if_version` keeps it from being added on top of one that was entered anew. `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` stays marked.
+
+## What a tab carries to another address
+
+The argument above overlooks one thing, so it was tried in Chromium: a page set `window.name`, a cookie and `history.state`, and the tab was then sent to another node.
+
+| the other node is at | `window.name` | cookie | `history.state`, referrer |
+|---|---|---|---|
+| Another port | kept | kept | lost |
+| Another host | kept | lost | lost |
+
+So a list in `window.name` would pass the marked test, and help a clerk who types the address into the same tab. It was not built. Every site that the tab visits next can read that name, and would learn the IMSIs and amounts.
+Any site can also write it, and so put a payment of its own making before an administrator, with a Send button. A new tab would still have nothing. For a top-up that never reached a node, the browser has no other way between origins, so the argument stands.
