@@ -49,7 +49,7 @@ bit single_owner, atomic_handover, served_again, address_reuse, cut_off, offer_h
 #define R_WAKE_LAST      31 /* breaks single_owner: the home wakes a released grant only once no withdrawn one can be awake */
 #define R_ATTACH_LAST    32 /* breaks single_owner: nor does it name an owner for a phone that has lost its memory until then */
 #define R_AWAIT_SOURCE   33 /* breaks address_reuse: the address also waits for a source, one of whose replicas may lag behind its release */
-#define R_SOUGHT_STAYS   34 /* breaks offer_holds: nothing that the owner says withdraws a spare that the phone has asked for */
+#define R_SOUGHT_STAYS   34 /* breaks offer_holds: nothing that the owner says withdraws a spare that the phone has asked for, nor does late word of an earlier grant */
 
 #ifndef EVENTS
 #if DROP == R_NEVER_AGAIN || DROP == R_WAKE_LAST
@@ -192,7 +192,15 @@ inline parkAt(newEpoch) {
 
 inline park() { parkAt(1) }
 
-/* The phone has woken epoch EPOCH at core c. */
+inline parkUnderWoken() {
+	when(grant, closeGrant());
+	feed[owner]!Drop(epoch);
+	epoch = EPOCH;
+	setOwner(NOBODY)
+}
+
+/* The phone has woken epoch EPOCH at core c. It may have asked for a later spare since. */
+#define GONE_ON (spare > EPOCH && waiter.core == NOBODY)
 inline takeRenunciation() {
 	if
 	:: EPOCH == grant || EPOCH == spare ->
@@ -203,7 +211,12 @@ inline takeRenunciation() {
 		fi;
 		epoch = EPOCH; proved = epoch;
 		setOwner(c)
-	:: else -> when(KEPT(R_WOKEN_TOO_LATE) && owner != NOBODY, dismissOwner(); park())
+	:: else ->
+		if
+		:: !KEPT(R_WOKEN_TOO_LATE) || owner == NOBODY
+		:: KEPT(R_WOKEN_TOO_LATE) && owner != NOBODY && SOUGHT(spare) && GONE_ON -> dismissOwner(); parkUnderWoken()
+		:: else -> dismissOwner(); park()
+		fi
 	fi
 }
 
@@ -249,7 +262,7 @@ inline serveWaiter() {
 
 inline applyReport() {
 	reports[c]?kind(argument);
-	mustStay = (kind == Ask || kind == AskBack || kind == Abort -> askedFor : 0);
+	mustStay = (kind == Ask || kind == AskBack || kind == Abort || kind == Renounced && GONE_ON && spare == askedFor -> askedFor : 0);
 	printf("the home applies %e(%d) from %d\n", kind, EPOCH, c);
 	if
 	:: kind == Ask && owner == c && epoch == EPOCH && !grant && !recalled ->

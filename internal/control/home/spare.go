@@ -119,7 +119,11 @@ func (s *State) renounced(from session.ShardID, r *peer.Renounced, unixMs int64)
 		l.spare = session.Grant{}
 		s.withdraw(l, &l.grant)
 	default: // the grant was withdrawn, and its target is about to drop it
-		if l.owner != 0 {
+		switch {
+		case l.owner == 0:
+		case l.isSought(l.spare) && l.spare.Epoch > r.Epoch && l.waiter == nil: // the phone has gone on, and may be waking that
+			s.parkUnder(l, r.Epoch, unixMs)
+		default:
 			s.park(l, unixMs)
 		}
 		s.serveWaiter(l, unixMs)

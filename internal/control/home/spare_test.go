@@ -169,3 +169,18 @@ func TestASpareThatThePhoneAskedForOutlivesItsOwnersSurrender(t *testing.T) {
 	f.renounceFor(l, spare)
 	f.require(l.owner == target && len(fed[*peer.Drop](f, target)) == 0, "the session is now %+v", l)
 }
+
+// The phone has woken a way back that was being withdrawn, and has gone on before that core could report it.
+func TestALateWordOfAWithdrawnGrantLeavesTheSpareThatThePhoneHasAskedForSince(t *testing.T) {
+	f, l := upgraded(t)
+	f.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
+	back := l.spare
+	f.Report(source, &peer.Unwanted{Ref: session.Ref{ID: l.id, Epoch: back.Epoch}}, 0)
+	f.Claim(f.resume(l, back.Epoch, otherGround), 0)
+	sought := l.spare
+	f.renounceFor(l, back)
+	f.require(l.owner == 0 && l.epoch >= back.Epoch && l.grant.Epoch == 0, "the epochs that the phone has left are not fenced: %+v", l)
+	f.require(sought.Target == otherGround && l.spare == sought, "the spare %v is now %v", sought, l.spare)
+	f.renounceFor(l, sought)
+	f.require(l.owner == otherGround && l.epoch == sought.Epoch, "the session is now %+v", l)
+}
