@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -127,6 +128,16 @@ func (b *Beam) tookVoice(p *phone) {
 	case !p.inCall(b.now): // or the frames that it sends see to this
 		b.listen(p)
 		b.tendLegs(p)
+		b.sayMuted(p)
+	}
+}
+
+// sayMuted keeps a call's first claim on the allowance of voice, at replicas that have never heard it speak.
+func (b *Beam) sayMuted(p *phone) {
+	f := p.flows
+	if f.voiceAt != 0 && meter.LimitsData(&p.profile.Service) && b.now.Sub(max(f.voiceAt, f.saidMutedAt)) >= signalPatience {
+		f.saidMutedAt = b.now
+		b.signalLegs(p, true, &f.spoke)
 	}
 }
 

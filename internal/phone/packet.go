@@ -44,6 +44,8 @@ type flows struct {
 	sentToPhones   *count
 	takenByPhones  *count
 	unacknowledged unacknowledged
+	spoke          radio.Muted // the conversation of its last voice
+	saidMutedAt    mono.Time
 }
 
 func (p *phone) active() *flows {
@@ -172,7 +174,8 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	if s.packet.Class == frame.Voice {
 		f.standing.Speak(b.now, &s.packet)
 		starting := !p.inCall(b.now)
-		f.voiceAt = b.now
+		f.voiceAt, f.spoke.Far = b.now, ip.Destination()
+		f.spoke.OwnPort, f.spoke.Port = ip.Ports()
 		if !to.To.Phone() {
 			f.unacknowledged.sent(b.now, to.To, starting)
 		}

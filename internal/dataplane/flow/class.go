@@ -61,7 +61,12 @@ type Classifier struct {
 // Heard notes a voice packet that has come the other way.
 func (c *Classifier) Heard(ip session.Packet) {
 	from, to := ip.Ports()
-	talk := conversation{ip.Source() ^ ip.Destination(), from, to}
+	c.HeardBetween(ip.Source(), ip.Destination(), from, to)
+}
+
+// HeardBetween is Heard for a packet with those addresses and ports.
+func (c *Classifier) HeardBetween(source, destination session.Address, from, to uint16) {
+	talk := conversation{source ^ destination, from, to}
 	if talk != c.answered[0] {
 		c.answered = [2]conversation{talk, c.answered[0]}
 	}

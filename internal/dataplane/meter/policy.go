@@ -7,6 +7,7 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 const (
@@ -53,18 +54,30 @@ type policy struct {
 	slowed    flow.Rate // see Meter.admits
 }
 
-func limitsData(service *session.Service) bool { return !service.Data || service.RateBitsPerS != 0 }
+// LimitsData reports whether a plan caps data or has none. All of a phone's senders then share its one allowance of voice.
+func LimitsData(service *session.Service) bool { return !service.Data || service.RateBitsPerS != 0 }
+
+func (l *policy) shared() *flow.Classifier {
+	if l.voiceDown == nil {
+		l.voiceDown = &flow.Classifier{}
+	}
+	return l.voiceDown
+}
+
+// Muted takes the word of the phone at an address that it has answered a conversation.
+func (m *Meter) Muted(own session.Address, said *radio.Muted) {
+	if LimitsData(&m.profile.Service) {
+		m.policy.shared().HeardBetween(own, said.Far, said.OwnPort, said.Port)
+	}
+}
 
 func (l *policy) allowsVoice(now mono.Time, service *session.Service, dir direction, p *frame.Packet) bool {
-	if limitsData(service) {
+	if LimitsData(service) {
 		var room [session.MTU]byte
-		if l.voiceDown == nil {
-			l.voiceDown = &flow.Classifier{}
-		}
 		if dir == down {
-			return l.voiceDown.Admits(now, p.Unpack(&room), replicaBursts)
+			return l.shared().Admits(now, p.Unpack(&room), replicaBursts)
 		}
-		l.voiceDown.Heard(p.Unpack(&room))
+		l.shared().Heard(p.Unpack(&room))
 	}
 	return dir == down || l.voiceUp.Allows(now, flow.Cost(p.Size, flow.VoiceBitsPerS), replicaBursts*flow.VoiceBurst)
 }
@@ -72,7 +85,7 @@ func (l *policy) allowsVoice(now mono.Time, service *session.Service, dir direct
 // Crowded reports whether a voice packet's conversation is near the end of its share of the phone's allowance.
 // The second replica then calls Overhear in place of Downlink, or the two would each let other packets through.
 func (m *Meter) Crowded(now mono.Time, p *frame.Packet) bool {
-	if m.policy.voiceDown == nil || !limitsData(&m.profile.Service) {
+	if m.policy.voiceDown == nil || !LimitsData(&m.profile.Service) {
 		return false
 	}
 	var room [session.MTU]byte

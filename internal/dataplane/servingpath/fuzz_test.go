@@ -25,7 +25,7 @@ func crowded() (*rig, []*handset) {
 
 // seedRecords has a phone send one of each kind of record, and gives add each datagram.
 func seedRecords(h *handset, add func(datagram []byte)) {
-	for _, m := range []wire.Coder{&radio.Status{}, &radio.Heard{}, &radio.Prepare{}, &radio.Activate{Pass: h.pass()}} {
+	for _, m := range []wire.Coder{&radio.Status{}, &radio.Heard{}, &radio.Prepare{}, &radio.Muted{}, &radio.Activate{Pass: h.pass()}} {
 		h.signal(m)
 		add(h.last.Data)
 	}

@@ -68,6 +68,11 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 			p.deliverKept(b)
 		}
 		return
+	case *radio.Muted:
+		if b.Phase == session.Serving {
+			b.active().meter.Muted(b.Address, m)
+		}
+		return
 	case *radio.Live: // the phone answers every Restarted
 		return
 	case *radio.Here:

@@ -11,6 +11,7 @@ var signals = wire.NewUnion(
 	&Activate{}, &Heard{}, &Here{}, &Leave{}, &Submit{},
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
 	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{}, &Dormant{}, &Prepare{},
+	&Muted{},
 )
 
 // Pass is what a phone carries from the source to the target.
@@ -107,6 +108,19 @@ type Here struct {
 func (m *Here) Code(c *wire.Codec) {
 	c.Bool(&m.Paged)
 	wire.Int(c, &m.Waited)
+}
+
+// Muted names the conversation in which a phone last sent voice, while it only listens. A replica that carried none of that voice then gives the answers first place too.
+type Muted struct {
+	Far           session.Address
+	Port, OwnPort uint16
+}
+
+// Code implements wire.Coder.
+func (m *Muted) Code(c *wire.Codec) {
+	wire.Int(c, &m.Far)
+	wire.Int(c, &m.Port)
+	wire.Int(c, &m.OwnPort)
 }
 
 // Leave asks the owner to surrender the session, and with Detach to end it.

@@ -41,6 +41,29 @@ func TestStrangersTakeNoVoiceFromAnAnsweredCall(t *testing.T) {
 	}
 }
 
+func TestStrangersTakeNoVoiceFromAMutedCallAtItsNextCore(t *testing.T) {
+	stage(t, "no data", 2, usual(), func(s scene) {
+		a, speech, call := s.attached(planeA), &talk{}, &talk{}
+		strangers := []*subscriber{s.attached(planeA), s.attached(planeB), s.attached(planeB)}
+		s.subscribe(a, session.Service{Voice: true})
+		s.stageGrant(a, planeB)
+		s.stream(speech, a, nil, wideVoice)
+		s.stream(call, nil, a, wideVoice)
+		s.run(second)
+		speech.over = true
+		for _, b := range strangers {
+			s.stream(call, b, a, flow{voice: true, bytes: 150, every: 10 * ms})
+		}
+		s.run(second)
+		s.handOver(planeB, a)
+		s.run(5 * second)
+		s.hush(call)
+		for _, p := range s.packets {
+			s.require(p.from != nil || p.copies == 1, "the call has lost %v", &p)
+		}
+	})
+}
+
 func TestAPrepaidCallIsBackAtOnceAfterAFade(t *testing.T) {
 	// A call that has had to stop, to save the rest of a small balance, must first hear from its callee.
 	for balance, limit := range map[uint64]time.Duration{1e9: 100 * ms, 1e6: dropLimit + 100*ms} {
