@@ -88,6 +88,9 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		}
 		for err == nil && from < at.End {
 			to := runEnd(at, from, fileRecords)
+			if f.Refill && from < at.Committed { // a take-over must find a hidden file wholly before the cursor, or wholly after
+				to = min(to, at.Committed)
+			}
 			name := fmt.Sprintf("%s_%012d-%012d.%s", src.Topology().LedgerName(home), from, to-1, f.format)
 			if err := f.write(ctx, r, home, name, from, to); err != nil {
 				return written, err

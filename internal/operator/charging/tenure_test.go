@@ -176,3 +176,19 @@ func TestAStoreThatWasLeftIsRefusedByHomesThatDoNotKnowOfIt(t *testing.T) {
 	view{restored, "default", 0, 0}.refuses("another place took over", old)
 	view{restored, "default", 0, 0}.delivers(3, old, Consumer{TakeOver: true})
 }
+
+// Bug 350.
+func TestARefillThatTakesOverMayBeKilledAtAnyStep(t *testing.T) {
+	for step := 2; step < 30; step++ {
+		h, dir, both := newHomes(t), t.TempDir(), Consumer{Refill: true, TakeOver: true}
+		all := view{h, "own", 0, 0}
+		all.delivers(0, dir, Consumer{})
+		h.bill(h.one, 1)
+		h.pass(h.one) // as the store did, before it was rolled back
+		h.bill(h.one, 1)
+		_, _ = view{h, "own", h.two, step}.export(dir, both) // it is killed
+		_, err := all.export(dir, both)
+		must(t, err)
+		hasPositions(t, dir, 0, 1)
+	}
+}
