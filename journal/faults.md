@@ -202,7 +202,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 266 | [Uplink that came while its pool's route was withdrawn was billed and dropped](bug-266-uplink-before-its-route.md) | Fixed | `TestAGatewayThatComesBackBillsNothingThatAReversePathCheckDrops` |
 | 267 | [Strangers took an answered call's voice](bug-267-strangers-take-a-calls-voice.md) | Fixed | `TestStrangersTakeNoVoiceFromAnAnsweredCall` |
 | 268 | [A prepaid call came back late after a fade](bug-268-prepaid-call-late-after-a-fade.md) | Fixed | `TestAPrepaidCallIsBackAtOnceAfterAFade` |
-| 269 | [After `--accept-loss` the streams were out of step, and `status` said that all was well](bug-269-accept-loss-leaves-streams-stuck.md) | Detected, but for 295 | `TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt` |
+| 269 | [After `--accept-loss` the streams were out of step, and `status` said that all was well](bug-269-accept-loss-leaves-streams-stuck.md) | Fixed | `TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt` |
 | 270 | [Cells above the header were lost](bug-270-cells-above-the-header.md) | Fixed | `TestNoCellAboveTheHeaderIsLost` |
 | 271 | [One fade slowed a fast download for 100 s](bug-271-a-fade-slows-a-fast-download.md) | Fixed | `TestFadesInAFastDownloadSlowItForSecondsAtMost` |
 | 272 | [A node that waited for a processor was "down"](bug-272-stalled-node-called-down.md) | Fixed | `TestAPeerThatWasGivenUpIsDoubtedUntilItAnswersOrIsSurelyDown` |
@@ -228,7 +228,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 292 | [An attach that was granted as its home's leader died took 4 s](bug-292-new-leader-refuses-a-granted-attach.md) | Fixed | `TestANewLeaderRefusesNoAttachThatTheLastOneGranted` |
 | 293 | [Retiring a plane made other cores' nodes panic](bug-293-retiring-a-relay.md) | Fixed | `TestAPlaneThatHasRelayedMayBeRetired` |
 | 294 | [The API differed from its manual in small ways](bug-294-api-unlike-its-manual.md) | Fixed | `TestAnUnknownRouteGetsAProblem` |
-| 295 | [A peer that is cut off does not show a shard's loss (open)](bug-295-cut-off-peer-hides-a-loss.md) | **Open** |  |
+| 295 | [A peer that was cut off did not show a shard's loss](bug-295-cut-off-peer-hides-a-loss.md) | Fixed | `TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong` |
 | 296 | [`replace` took a revoked node's disk, and then failed](bug-296-replace-of-a-revoked-node.md) | Fixed | `TestReplaceLeavesARevokedNodesDiskAlone` |
 | 297 | [One repair with new keys refuses every later return](bug-297-rekeyed-for-good.md) | Fixed | `TestNewKeysRefuseOnlyTheReturnToADiskThatTheyDoNotOpen` |
 | 298 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | Fixed | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
@@ -239,7 +239,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
 | 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | Fixed | `TestAHomeThatAcceptsALossIssuesNoNumberAgain` |
 | 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
-| 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed |  |
+| 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed | `TestANewStoreUndoesAForgettingAtTheHomeThatItHadMissed` |
 | 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 308 | [`renew` beside systemd moved a shard to second disks](bug-308-second-disks-beside-a-supervisor.md) | Fixed | `TestNoCommandGivesASupervisedNodeASecondDisk` |
 | 309 | [Apply gave routes to a gateway that could not forward](bug-309-routes-for-a-gateway-with-no-way.md) | Fixed | `TestAGatewayIsGivenNoRouteThatItCannotReach` |
@@ -260,7 +260,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 324 | [A plane that `status` did not list was retired as empty](bug-324-unlisted-plane-taken-for-empty.md) | Fixed | `TestAPlaneThatANodeDoesNotListIsNotTakenForEmpty` |
 | 325 | [`status` gave the view of the core that was cut off](bug-325-status-from-the-cut-off-core.md) | Fixed | `TestStatusIsNotTheViewOfACoreThatIsCutOff` |
 | 326 | [A stopped replica's last figure held credit](bug-326-a-stopped-replicas-figure.md) | Fixed | `TestTheFiguresOfAReplicaThatThePhoneHasLeftAreNotHeld` |
-| 327 | [Messages that went by a dead relay cost a shard its leader](bug-327-urgent-messages-by-a-dead-relay.md) | Fixed |  |
+| 327 | [Messages that went by a dead relay cost a shard its leader](bug-327-urgent-messages-by-a-dead-relay.md) | Fixed | `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs` |
 | 328 | [A sender did not spend what its receiver denied and then admitted](bug-328-denied-and-then-admitted.md) | Fixed | `TestWhatAReceiverDeniesAndThenAdmitsIsSpentAfterAll` |
 | 329 | [Retiring or adding a plane dropped calls under the ring, with no fault](bug-329-reshaping-the-ring-drops-calls.md) | Fixed | `TestAPhoneKeepsItsPlaneWhileTheRingIsSpacedAnewAndPassesIntoNoneThatRetires` |
 | 330 | [`apply` moved a whole ground shard away from a plane that it could not tell](bug-330-home-moved-away-from-a-plane.md) | Fixed | `TestNoNodeMovesWhileAShardThatServesLacksTheLastStep` |
@@ -269,5 +269,18 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 333 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
 | 334 | [A change of another address stranded a gateway](bug-334-another-address-strands-a-gateway.md) | Fixed | `TestAGatewayStaysReadyWhileOtherAddressesChange` |
 | 335 | [Small wrong answers of the API](bug-335-small-wrong-answers.md) | Fixed | `TestNoFieldIsTakenForSomethingElse` |
+| 336 | [After a second take-over, the old directory showed records that the new one had](bug-336-second-take-over-doubles-a-hidden-file.md) | Fixed | `TestAHiddenFileIsSettledByTheTakeOverThatFollowedIt` |
+| 337 | [After a restore, the store that a take-over had left took records again](bug-337-restore-lets-the-old-store-back.md) | Fixed | `TestARestoreLeavesTheOldStoreStopped` |
+| 338 | [A gateway dropped what a rule forwards](bug-338-gateway-drops-what-a-rule-forwards.md) | **Open** | `TestAGatewayJudgesWhatARuleSinglesOutApart` |
+| 339 | [The words AES-128 hid encrypted keys](bug-339-aes-128-hid-encrypted-keys.md) | Fixed | `TestANoteSaysWhetherKeysAreEncrypted` |
+| 340 | [After an edit with everything stopped, `baton up` worked only on the first machine](bug-340-up-refused-on-later-machines.md) | Fixed | `TestNoStartAdoptsAnEditThatRunningNodesRefuse` |
 | 341 | [A phone's own host route kept the machine from putting back its own](bug-341-bypass-in-the-way.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
+| 342 | [`revoke` stopped a shard beside a dead node that had no API](bug-342-revoke-beside-a-node-with-no-api.md) | Fixed | `TestARevocationCountsSiblingsThatHaveNoAPI` |
 | 343 | [A silent core slowed every command](bug-343-a-silent-core-slows-every-command.md) | Fixed | `TestACoreThatIsSilentIsLeftAfterTwoNodes` |
+| 344 | [A phone that is unheard from its arrival on takes over a second unreported (open)](bug-344-unheard-from-the-moment-of-arrival.md) | **Open** |  |
+| 345 | [A turn that its own messages made too long was repeated for ever](bug-345-a-long-turn-repeats-for-ever.md) | Fixed | `TestAnAnswerThatTakesTooLongToSendInOneTurnStillArrives` |
+| 346 | [A top-up counted at both copies of a doubled IMSI](bug-346-a-top-up-counts-at-both-copies.md) | Fixed | `TestNoCopyTakesATopUp` |
+| 347 | [Once credentials have ended, a link that has only ever been one-way is of no use](bug-347-cards-over-one-way-links.md) | **Open** | `TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings` |
+| 348 | [Late word of one grant withdrew the next](bug-348-late-word-withdraws-a-spare.md) | Fixed | `TestALateWordOfAWithdrawnGrantLeavesTheSpareThatThePhoneHasAskedForSince` |
+| 349 | [A muted call lost its first claim at a new replica](bug-349-muted-at-a-new-replica.md) | Fixed | `TestStrangersTakeNoVoiceFromAMutedCallAtItsNextCore` |
+| 350 | [A killed `--refill --take-over` stopped a directory for good](bug-350-killed-refill-strands-the-directory.md) | Fixed | `TestARefillThatTakesOverMayBeKilledAtAnyStep` |
