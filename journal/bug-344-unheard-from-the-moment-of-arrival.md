@@ -1,14 +1,20 @@
-# Bug 344: a phone that is unheard from its arrival on takes over a second unreported (open)
+# Bug 344: a phone that was unheard from its arrival on took over a second unreported
 
 **Found by** the simulation, on seed 2649, and traced by a model that mended bills.
 
-**How it shows.** A phone takes a packet, resumes at another core, and is not heard from that instant on. It is then switched off. Its last packets at the old core and 950 ms at the new go unbilled, where one second is allowed.
+**How it showed.** A phone takes a packet, resumes at another core, and is not heard from that instant on. It is then switched off. Its last packets at the old core and 950 ms at the new went unbilled, where one second is allowed.
 
-**Cause.** There are two.
+**Cause.** There were two.
 
-- A new epoch clears the phone's spell of unreported downlink (`beam.go`), since a core has heard it ask. But that request carries no counts.
-- For 100 ms after the request, the new core says that it hears the phone. The phone takes that for proof that the report which it sent on arrival has come.
+- A new epoch cleared the phone's spell of unreported downlink, since a core had heard it ask. But that request carries no counts.
+- For 100 ms after the request, the new core says that it hears the phone. The phone took that for proof that the report which it sent on arrival had come.
 
-**Tried.** Ignoring that word for 150 ms after a resumption, alone, does not mend the script, because of the first cause. It also made a call come back late from a fade, and `TestFadeAtACutOffCoreCostsLittleMoreThanItLasts` failed.
+**Tried.** Ignoring that word for 150 ms after a resumption made a call come back late from a fade, and `TestFadeAtACutOffCoreCostsLittleMoreThanItLasts` failed.
 
-**Test.** `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond` shows it.
+**Fix.** The spell goes on across epochs. In the first 150 ms at a core, "I hear you" does not end it, and only lets it go on for 200 ms. A later such word ends it, and so does word that the latest report is saved.
+
+**Cost.** A phone that only listens, and has neither word in time, keeps a packet for one radio round trip.
+
+**What is left.** A phone that had already gone unheard for its whole second at the old core, and is then unheard again on arrival, takes up to 300 ms more.
+
+**Test.** `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond`.

@@ -61,3 +61,8 @@ Five other seeds with random timers caught a mistake in one of the fixes, which 
 Of loaded seeds 1 to 12,500 at b1d2345, ten fail. Eight kill a gateway node, as above, and were read from their faults alone.
 In 5610 the control loop of the phone's first replica stalls, so that it logs no draft. A second later the whole shard dies, and then the phone is switched off. The bill is two frames short of the two seconds allowed.
 In 5631 a follower installs a snapshot at 24 s and another at 40 s, and the checker stops waiting just before. With a longer wait it passes, and nothing is lost. Why each copy takes 15 s was not traced. Neither has a script.
+
+## Traced since
+
+5610 was [bug 311](bug-311-drafts-rest-on-one-replica.md), 5631 [bug 312](bug-312-a-snapshot-in-tiny-pieces.md), and 490 with random timers is mended under bug 218.
+At c62fd19, 4,600 ordinary seeds, 810 loaded ones and 1,250 with random timers then ran. Two failed: 2649 was [bug 344](bug-344-unheard-from-the-moment-of-arrival.md), and loaded 491 [bug 345](bug-345-a-long-turn-repeats-for-ever.md).

@@ -150,7 +150,7 @@ func (b *Beam) emit(p *phone, e Event) {
 // setEpoch switches to an epoch's key.
 func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
 	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
-	p.spell = spell{} // a core has heard it ask for that epoch
+	p.spell.by, p.spell.waiting = 0, nil // the spell goes on: its request for that epoch had no counts
 }
 
 func (b *Beam) path(to session.NodeID) radio.Path {

@@ -222,7 +222,10 @@ func (b *Beam) counted(p *phone, report uint32) {
 	})
 	p.savedBy = 0
 	if len(p.counts) == 0 {
-		p.spell.since, p.spell.sinceReport = 0, 0
+		p.spell.sinceReport = 0
+	}
+	if len(p.counts) == 0 || report == p.reports {
+		p.spell.since = p.spell.sinceReport
 	}
 	switch {
 	case slices.ContainsFunc(p.counts, func(n *count) bool { return n.reportedIn == 0 }):

@@ -19,7 +19,11 @@ const (
 	unreportedFor = 950 * time.Millisecond
 	// A replica asks for a report that it has lacked for reportWantedAfter.
 	reportWantedAfter = 650 * time.Millisecond
-	maxWaiting        = 256
+	// For arrivalHeardFor, a replica that hears a phone may have had only its request to be served. That word
+	// ends no spell. It lets one go on for arrivalGrace, in which better word comes, so that no call has to wait.
+	arrivalHeardFor = 150 * time.Millisecond
+	arrivalGrace    = 200 * time.Millisecond
+	maxWaiting      = 256
 )
 
 // spell is the downlink that a phone has taken, and that no replica is known to have been told of.
@@ -67,7 +71,11 @@ func (b *Beam) awaitHearing(p *phone, from Stamp, body []byte) {
 
 // noteHearing precedes each record that is authentic and fresh.
 func (b *Beam) noteHearing(p *phone, hears bool, signal wire.Coder) {
-	if hears { // and so has its last report
+	if hears && (p.state != served || b.now.Sub(p.arrivedAt) < arrivalHeardFor) {
+		if p.spell.since != 0 {
+			p.spell.since = max(p.spell.since, b.now.Add(arrivalGrace-unreportedFor))
+		}
+	} else if hears { // and so has its last report
 		p.spell.since = p.spell.sinceReport
 	} else if m, ok := signal.(*radio.Status); ok && m.Want == radio.WantReport && p.spell.since != 0 {
 		p.spell.since = min(p.spell.since, b.now.Add(-reportWantedAfter)) // it was heard last just before that report

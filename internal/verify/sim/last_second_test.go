@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -90,4 +91,32 @@ func TestAPhoneThatIsNotHeardTakesNoFurtherSecondOfACallThatFollowsADownload(t *
 		s.hush(call)
 		s.demandRest()
 	})
+}
+
+// The new core has had its request, and so says that it hears the phone. It has had no report.
+func TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond(t *testing.T) {
+	for name, move := range map[string]func(scene, *subscriber){
+		"with no ticket": func(s scene, a *subscriber) { s.setCover(a, cover{planeB, never}) },
+		"with one":       func(s scene, a *subscriber) { s.move(a, 200*ms, planeB) },
+	} {
+		stage(t, name, 3, usual(), func(s scene) {
+			a, download := s.attached(planeA), &talk{}
+			if name == "with one" {
+				s.stageGrant(a, planeB)
+			}
+			s.send(nil, a, flow{bytes: 1200})
+			s.run(200 * ms)
+			s.afflict([]*link{&a.handset.down}, trouble{delay: 20 * ms})
+			move(s, a)
+			s.stream(download, nil, a, flow{bytes: 100, every: 10 * ms})
+			s.stepUntil(5*second, "the new core serves it", func() bool {
+				return slices.ContainsFunc(s.nodesOfCore(planeB), func(n *node) bool { return n.status().Serving > 0 })
+			})
+			s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+			s.run(3 * second)
+			a.handset.switchOff()
+			s.hush(download)
+			s.demandRest()
+		})
+	}
 }

@@ -39,26 +39,6 @@ func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 	})
 }
 
-// The new core has had its resumption, and so says that it hears the phone. It has not had the report that followed.
-func TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond(t *testing.T) {
-	showBug(t, 344, "usage_exactly_once", usual(), func(s scene) {
-		a, download := s.attached(planeA), &talk{}
-		s.send(nil, a, flow{bytes: 1200})
-		s.run(200 * ms)
-		s.afflict([]*link{&a.handset.down}, trouble{delay: 20 * ms})
-		s.setCover(a, cover{planeB, never})
-		s.stream(download, nil, a, flow{bytes: 100, every: 10 * ms})
-		s.stepUntil(5*second, "the new core serves it", func() bool {
-			return slices.ContainsFunc(s.nodesOfCore(planeB), func(n *node) bool { return n.status().Serving > 0 })
-		})
-		s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
-		s.run(3 * second)
-		a.handset.switchOff()
-		s.hush(download)
-		s.demandRest()
-	})
-}
-
 // One half of the liar takes the packets unheard, and the other answers that they never came.
 func TestALiarCannotHaveItsSenderOverspend(t *testing.T) {
 	showBug(t, 218, "overspent", usual(), func(s scene) {
