@@ -277,7 +277,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 341 | [A phone's own host route kept the machine from putting back its own](bug-341-bypass-in-the-way.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
 | 342 | [`revoke` stopped a shard beside a dead node that had no API](bug-342-revoke-beside-a-node-with-no-api.md) | Fixed | `TestARevocationCountsSiblingsThatHaveNoAPI` |
 | 343 | [A silent core slowed every command](bug-343-a-silent-core-slows-every-command.md) | Fixed | `TestACoreThatIsSilentIsLeftAfterTwoNodes` |
-| 344 | [A phone that is unheard from its arrival on takes over a second unreported (open)](bug-344-unheard-from-the-moment-of-arrival.md) | **Open** |  |
+| 344 | [A phone that was unheard from its arrival on took over a second unreported](bug-344-unheard-from-the-moment-of-arrival.md) | Fixed | `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond` |
 | 345 | [A turn that its own messages made too long was repeated for ever](bug-345-a-long-turn-repeats-for-ever.md) | Fixed | `TestAnAnswerThatTakesTooLongToSendInOneTurnStillArrives` |
 | 346 | [A top-up counted at both copies of a doubled IMSI](bug-346-a-top-up-counts-at-both-copies.md) | Fixed | `TestNoCopyTakesATopUp` |
 | 347 | [Once credentials have ended, a link that has only ever been one-way is of no use](bug-347-cards-over-one-way-links.md) | **Open** | `TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings` |
