@@ -30,4 +30,5 @@ While the consumers keep up, pages are dropped before they are old enough to be 
 **What is left.** A serving core's outboxes are still in memory, up to their stated limit of 2 million records for each home. They fill only while the home is away or its ledger is full.
 
 **Tests.** `TestABacklogOfPagesTakesNoMoreMemoryAsItGrowsOrAfterARestart` and two more in internal/replica/store, and `TestALedgerShelvesEachFullPageAndReadsItOnlyForItsRecords`. They replace the marked test, which
-added up the pages of a ledger that had no disk.
+added up the pages of a ledger that had no disk. A model that checked them found that all passed if a home never gave its pages to its disk, or if a snapshot's transfer did not.
+`TestAHomeGivesItsDiskEachFullPageAlsoAfterASnapshotHasReplacedItsState` and `TestFollowerCatchesUpFromOneSnapshotUnderLoad` now fail then.

@@ -10,4 +10,4 @@
 
 **Other ways.** `repair` could renew them itself, but then a command that says nothing of credentials would lift a revocation.
 
-**Test.** `TestARepairWaitsForNoRetirementAndNoRevokedNode`.
+**Test.** `TestARepairWaitsForNoRetirementAndNoRevokedNode`, and for `status`, `TestASilentSiteIsLostUnlessARepairHasPutOnlyRevokedNodesThere`.

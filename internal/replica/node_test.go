@@ -40,6 +40,7 @@ type node struct {
 	diskStuckUntil      time.Duration
 	snapshotsStuckUntil time.Duration
 	snapshotSteps       int
+	shelved             int // chunks that it was allowed to take out of memory
 	syncing             bool
 	damaged             bool // it lost durable writes and has not yet recovered
 
@@ -202,7 +203,7 @@ func (n *node) Send(to int, bulk bool, data []byte) {
 	}
 }
 
-func (*node) Shelve(*chunk.Chunk) {}
+func (n *node) Shelve(*chunk.Chunk) { n.shelved++ }
 
 func (n *node) Write(write replica.Write) {
 	n.disk.Write(write)

@@ -214,6 +214,9 @@ func TestFollowerCatchesUpFromOneSnapshotUnderLoad(t *testing.T) {
 	if n := w.counter("replica_snapshots_sent"); n != 1 || !w.healthy() {
 		t.Errorf("sent %d snapshots\n%s", n, w)
 	}
+	if follower := w.nodes[2]; follower.shelved != len(follower.chunks(0, 0)) { // bug 219
+		t.Errorf("its disk was given %d of the snapshot's chunks", follower.shelved)
+	}
 }
 
 func TestASnapshotThatIsFarLargerThanTheLogIsCopiedInFewRoundTrips(t *testing.T) {

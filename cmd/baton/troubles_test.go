@@ -1,0 +1,32 @@
+package main
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/operator/api/model"
+)
+
+// Bug 332.
+func TestASilentSiteIsLostUnlessARepairHasPutOnlyRevokedNodesThere(t *testing.T) {
+	for _, c := range []struct{ revoked, moved, lost bool }{{false, false, true}, {true, false, true}, {false, true, true}, {true, true, false}} {
+		f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3})
+		node := &f.Cores[0].Shards[0].Nodes[0]
+		if node.Site = "spare"; c.moved {
+			node.MovedFrom = &federation.Node{Address: netip.MustParseAddrPort("192.0.2.1:1"), Site: "stolen"}
+		}
+		f.SetCredential(federation.Credential{Node: f.Cores[0].Name + ".0.0", Serial: 1, Revoked: c.revoked})
+		topology, err := federation.New(f)
+		if err != nil {
+			t.Fatal(err)
+		}
+		troubles, _ := diagnose(topology, model.Status{Sites: []model.SiteStatus{{Name: "spare", Lost: true}}}, nil)
+		if slices.ContainsFunc(troubles, func(line string) bool { return strings.Contains(line, "spare is lost") }) != c.lost {
+			t.Errorf("%+v: the troubles are %q", c, troubles)
+		}
+	}
+}
