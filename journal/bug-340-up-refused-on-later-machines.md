@@ -10,4 +10,5 @@
 
 **Cost.** Anybody who reaches an API can tell when its file changes. Nodes with no `api`, or out of reach, have no say.
 
-**Test.** `TestNoStartAdoptsAnEditThatRunningNodesRefuse`, at its end.
+**Test.** `TestNoStartAdoptsAnEditThatRunningNodesRefuse`, at its end. Its first form passed without the fix, as a model that took the fix out found: the node that had started had its disk in
+the same directory, so `up` took the edit for the last good file and asked nobody. That disk is now elsewhere.

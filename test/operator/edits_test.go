@@ -2,10 +2,13 @@ package operator
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"baton/internal/model/federation"
+	"baton/internal/operator/deploy"
 )
 
 // goesBy waits until a node's file has that text, or lacks it.
@@ -39,7 +42,10 @@ func TestNoStartAdoptsAnEditThatRunningNodesRefuse(t *testing.T) {
 	stop()
 	s.ok("down")
 	// With every node stopped it cuts nobody off, also where some have started already and there is no token to ask them with. Bug 340.
-	s.supervise("ground-1.0.0", "--take-edit")
+	// The first has its disk elsewhere, as on another machine, so no disk here remembers the edit.
+	disk := filepath.Join(t.TempDir(), "disk")
+	must(t, os.Rename(deploy.DataDir(s.dir, "ground-1.0.0"), disk))
+	s.copyFiles().supervise("ground-1.0.0", "--take-edit", "--data", disk)
 	s.goesBy("ground-1.0.0", "retire: true", true)
 	s.env = []string{"BATON_TOKEN=none"}
 	s.ok("up", "ground-1.0.1", "ground-1.0.2", "--wait", "40s")
