@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"errors"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -86,17 +85,11 @@ func applyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			r.Abandoned, r.InPlace = *abandoned, sameFile(path, filepath.Join(*dir, federation.FileName))
+			r.Abandoned, r.InPlace = *abandoned, deploy.SameFile(path, filepath.Join(*dir, federation.FileName))
 			return apply(cmd, r, wish, *check)
 		})(cmd, nil)
 	}
 	return cmd
-}
-
-func sameFile(a, b string) bool {
-	infoA, errA := os.Stat(a)
-	infoB, errB := os.Stat(b)
-	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
 }
 
 // apply prints the plan for a wish, and carries it out unless it is only to check.

@@ -24,7 +24,7 @@ func (p process) notePath() string { return filepath.Join(runDir(p.dir), p.name+
 // NoteDisk records which disk a node runs on, unless that is the one that commands give it.
 func NoteDisk(dir, nodeName, dataDir string) error {
 	p := process{dir, nodeName}
-	if sameDir(dataDir, DataDir(dir, nodeName)) {
+	if SameFile(dataDir, DataDir(dir, nodeName)) {
 		if !exists(p.notePath()) {
 			return nil
 		}
@@ -40,7 +40,8 @@ func NoteDisk(dir, nodeName, dataDir string) error {
 	return durable.WriteFile(p.notePath(), []byte(dataDir), 0o644)
 }
 
-func sameDir(a, b string) bool {
+// SameFile reports whether two paths lead to one file or directory.
+func SameFile(a, b string) bool {
 	infoA, errA := os.Stat(a)
 	infoB, errB := os.Stat(b)
 	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
@@ -53,7 +54,7 @@ func (m *Machine) checkDisk(id session.NodeID) error {
 	refusal := func(disk string) error {
 		return fmt.Errorf("%s has its disk at %s, where a supervisor such as systemd runs it. Start it that way, or first move that disk to %s", p.name, disk, own)
 	}
-	if exists(ofUnit) && !sameDir(ofUnit, own) {
+	if exists(ofUnit) && !SameFile(ofUnit, own) {
 		if t, err := Load(unitDir); err == nil && t.Fingerprint() == m.Topology.Fingerprint() {
 			return refusal(ofUnit)
 		}
@@ -64,7 +65,7 @@ func (m *Machine) checkDisk(id session.NodeID) error {
 		return nil
 	case err != nil:
 		return err
-	case !sameDir(disk, own) && (exists(disk) || !p.hasDisk()):
+	case !SameFile(disk, own) && (exists(disk) || !p.hasDisk()):
 		return fmt.Errorf("%w. If it is lost, delete %s", refusal(disk), p.notePath())
 	}
 	return nil
