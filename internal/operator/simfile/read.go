@@ -8,7 +8,6 @@ package simfile
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +21,6 @@ import (
 
 	"baton/internal/base/table"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/model"
 )
 
 // Limits of one file.
@@ -250,124 +248,4 @@ func (h *header) isComment(cells []string) bool {
 		return false
 	}
 	return (strings.HasPrefix(cells[0], "#") || strings.HasPrefix(cells[0], "*")) && !spreadsheetError.MatchString(cells[0]) && !hasKeys(cells)
-}
-
-type parser struct {
-	header *header
-	plans  []string
-	labels map[Labels]*Labels // those that have been checked
-}
-
-// checkEnded fails if a cell has swallowed later rows, or the rest of the file.
-func (h *header) checkEnded(cells []string) error {
-	for i, cell := range cells {
-		end := strings.IndexAny(cell, "\r\n")
-		if end < 0 {
-			continue
-		}
-		below := strings.FieldsFunc(cell[end:], func(r rune) bool { return r == h.separator || r == '"' || r == '\r' || r == '\n' })
-		switch hides := hasKeys(below) || mayBeKey(cell[end:]); {
-		case hides && !strings.Contains(cell, "\n"):
-			return errMixedLineEnds
-		case hides || strings.HasSuffix(cell, endMark):
-			return fmt.Errorf("a quotation mark in column %d is never closed, and hides what follows", i+1)
-		}
-	}
-	return nil
-}
-
-var errMixedLineEnds = errors.New("several rows run together here, since the file has two kinds of line end; save it again as \"CSV UTF-8\"")
-
-// mayBeCut reports whether a row lacks cells, and would read otherwise if it went on. A key that is cut shows by its length.
-func (h *header) mayBeCut(cells []string) bool {
-	if len(cells) >= len(h.names) {
-		return false
-	}
-	for c, i := range h.place {
-		if i >= len(cells) || i == len(cells)-1 && !column(c).isKey() {
-			return true
-		}
-	}
-	return false
-}
-
-// thousands matches cells that begin with a number such as 5,000, 5,000.00 or 5,00,000.
-var thousands = regexp.MustCompile(`^[1-9]\d{0,2}(,\d\d)*,\d{3}(\.\d+)?(,|$)`)
-
-// splitNumber returns the place of an amount whose thousands may have become cells of their own, or -1.
-// The count of cells does not show that, since a row may lack its last ones.
-func (h *header) splitNumber(cells []string) int {
-	for _, c := range [...]column{colBalance, colSQN} {
-		i := h.place[c]
-		if h.separator != ',' || i < 0 || i >= len(cells)-1 || c == colSQN && h.sqnBase == 16 {
-			continue
-		}
-		if first := text(cells[i]); len(first) <= 3 && thousands.MatchString(first+","+without(strings.Join(cells[i+1:], ","), "")) {
-			return i
-		}
-	}
-	return -1
-}
-
-func (p *parser) row(cells []string) (row Row, err error) {
-	split := p.header.splitNumber(cells)
-	if n := len(p.header.names); len(cells) > n && (!isBlank(cells[n:]) || split >= 0) {
-		if strings.Contains(cells[n-1], "\r") {
-			return row, errMixedLineEnds
-		}
-		return row, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), n, p.header.separator)
-	}
-	if split >= 0 {
-		return row, fmt.Errorf("%s and %s, in columns %d and %d, may be one number; write it without commas, or if they are two, put a 0 before the first",
-			shown(cells[split]), shown(cells[split+1]), split+1, split+2)
-	}
-	if n := len(p.header.names); len(cells) < n && p.header.separator == ' ' {
-		return row, fmt.Errorf("it has %d cells and the header has %d; between spaces, nothing shows which is missing", len(cells), n)
-	}
-	cell := func(c column) string {
-		if i := p.header.place[c]; i >= 0 && i < len(cells) {
-			return text(cells[i])
-		}
-		return ""
-	}
-	keys := [3]string{cell(colK), cell(colOP), cell(colOPc)}
-	switch kind := cmp.Or(strings.ToLower(cell(colOPType)), p.header.opType); {
-	case !p.header.has(colOPOrOPc):
-	case kind == "op":
-		keys[1] = cell(colOPOrOPc)
-	case kind == "opc":
-		keys[2] = cell(colOPOrOPc)
-	default:
-		return row, errors.New("OP_Type must be op or opc")
-	}
-	if p.header.has(colAlgorithm) && !strings.EqualFold(cell(colAlgorithm), "mil") {
-		return row, errors.New("its Auth is not mil, and Milenage is the only algorithm here; put a # before the row to leave it out")
-	}
-	var errs [5]error
-	row.IMSI, errs[0] = parseIMSI(cell(colIMSI))
-	row.K, row.OPc, row.KeepKeys, errs[1] = parseKeys(keys)
-	row.MSISDN, errs[2] = parseMSISDN(cell(colMSISDN))
-	row.Labels, errs[3] = p.share(Labels{cell(colPlan), cell(colHome), cell(colAnchor)}, row.KeepKeys)
-	var opening Opening
-	if opening, errs[4] = parseOpening(cell(colSQN), p.header.sqnBase, cell(colBarred), cell(colBalance)); opening != (Opening{}) {
-		row.Opening = new(opening)
-	}
-	return row, cmp.Or(errs[:]...)
-}
-
-func (p *parser) share(l Labels, exported bool) (*Labels, error) {
-	if shared, ok := p.labels[l]; ok {
-		return shared, nil
-	}
-	if mayBeKey(l.Plan) && !exported && !slices.Contains(p.plans, l.Plan) || mayBeKey(l.Home) || mayBeKey(l.Anchor) {
-		return nil, errors.New("the plan, home or anchor looks like a key; check that the cells are in the header's order")
-	}
-	if l.Plan != "" {
-		if err := model.CheckPlanName(l.Plan); err != nil {
-			return nil, err
-		}
-	}
-	shared := &Labels{strings.Clone(l.Plan), strings.Clone(l.Home), strings.Clone(l.Anchor)}
-	p.labels[*shared] = shared
-	return shared, nil
 }
