@@ -162,7 +162,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 	case b.frames > 0 || b.segments:
 		flags |= flagAnswer
 	}
-	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery {
+	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery && !p.table.cramped() {
 		p.addReport(now, r, b, within(now, m.spilledAt, reportFor), m.level)
 	}
 	if b.full {

@@ -29,7 +29,7 @@ type gate struct {
 	// filledAt is when either route last filled. For a while after that, any queue shuts a gate that is opening.
 	filledAt mono.Time
 	owed     float64 // the part of a frame that it has yet to admit
-	// warnedAt is when this node or the peer last lost datagrams to a thin link, on the way to anybody.
+	// warnedAt is when this node or the peer last found a link overfull, on the way to anybody: see spills.
 	// Calls are periodic, so a short queue may spare one sender while it drops the frames of others.
 	warnedAt mono.Time
 }
@@ -63,7 +63,7 @@ func (t *table) setGate(now mono.Time) {
 	}
 	var thin bool
 	switch {
-	case warned && second.wasFull(now):
+	case warned && (second.wasFull(now) || first.delay.queues()):
 		thin = true
 	case g.state != open:
 		thin = within(now, g.filledAt, cleanAfter) && (second.delay.swells() || first.delay.swells() && second.wasFull(now))
@@ -82,6 +82,16 @@ func (t *table) setGate(now mono.Time) {
 		g.state = open
 	}
 }
+
+// spills reports whether the link is overfull even without leg 1: it loses datagrams, or a queue grows that is too deep to lose any.
+func (t *table) spills() bool {
+	r := t.primary
+	overflows, grows := r.overflows() && r.loss.recent > heavyLoss*recentWindow, r.delay.grows() && !r.loss.lately(outdated)
+	return t.gate.state == shut && (overflows || grows)
+}
+
+// cramped reports whether even leg 0 waits in a queue.
+func (t *table) cramped() bool { return t.gate.state == shut && t.primary.delay.queues() }
 
 // admit reports whether one more frame may pass. The share grows slowly at first, so a link that is still thin is overfilled by little.
 func (g *gate) admit(now mono.Time) bool {

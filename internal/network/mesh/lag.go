@@ -27,9 +27,13 @@ func (m *Mesh) lags(p *peer) bool {
 		return false
 	}
 	for _, q := range p.shard.peers[:p.shard.replicas] {
-		if q != nil && q.answering && q.ready && q.table.primary.roundTrip < limit {
+		if q != nil && q.answering && q.ready && q.table.primary.roundTrip < limit && !bothFull(r, q.table.primary) {
 			return true
 		}
 	}
 	return m.ready && p.id.Shard() == m.self.Shard()
 }
+
+// bothFull reports whether a replica is late by its load, and its sibling has a queue too. All
+// the calls would then swing from one to the other, and overflow each in turn.
+func bothFull(late, sibling *route) bool { return late.delay.builtUp() && sibling.delay.queues() }

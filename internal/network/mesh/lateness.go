@@ -45,17 +45,25 @@ func (m *Mesh) overloaded(now mono.Time) bool {
 	return m.stalledFor > 0 && now.Sub(m.stalledUntil) < time.Second
 }
 
+// unread returns how far this process is behind with its socket, if by much. Any peer's answer may be waiting there.
+func (m *Mesh) unread(now mono.Time) time.Duration {
+	if waited := m.readAt.Sub(m.arrivedAt); waited > stallSlack && now.Sub(m.readAt) < markEvery {
+		return waited
+	}
+	return 0
+}
+
 // patienceWith returns how much longer than usual to wait for a peer. It is most for one that no frames wait for:
 // on a machine that is short of processors, the probes of so many such peers can be all the load that there is.
 func (m *Mesh) patienceWith(now mono.Time, p *peer) time.Duration {
-	late := p.table.lateness.lately(now)
+	late, unread := p.table.lateness.lately(now), m.unread(now)
 	switch {
 	case now < p.busyUntil: // a report that has to come by the alternate is an alibi late
-		return min(max(late-alibi, 0), callPatience)
+		return max(min(late-alibi, callPatience), unread)
 	case within(now, m.stalls[0], time.Second):
-		return max(starvedPatience, 8*late)
+		return max(starvedPatience, 8*late, unread)
 	default:
-		return 8 * late
+		return max(8*late, unread)
 	}
 }
 

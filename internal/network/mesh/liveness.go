@@ -181,7 +181,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	old, hadAlternate := t.primary, t.alternate != nil
 	t.gate.warnedAt = max(t.gate.warnedAt, m.spilledAt)
 	t.steer(now)
-	if t.gate.state == shut && t.primary.overflows() && t.primary.loss.recent > heavyLoss*recentWindow {
+	if t.spills() {
 		m.spilledAt = now
 	}
 	if hadAlternate && t.alternate == nil && t.up() {

@@ -113,6 +113,7 @@ type Mesh struct {
 	count       tally
 
 	arrivedAt      mono.Time // when the datagram in hand reached the machine
+	readAt         mono.Time // and when it was read
 	sealing, spare [udp.MaxPayload]byte
 }
 
@@ -207,7 +208,7 @@ func Relays(datagram []byte) bool {
 // Receive takes a datagram of udp.ProtocolMesh. It changes d.Data, and does not keep it.
 func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
 	m.noticeStall(now)
-	m.arrivedAt = now.Add(-d.Waited)
+	m.arrivedAt, m.readAt = now.Add(-d.Waited), now
 	switch {
 	case len(d.Data) < 2 || len(d.Data) > udp.MaxPayload:
 		m.count[malformed]++

@@ -21,7 +21,8 @@ const (
 	queueLimit = 15 * time.Millisecond
 	// The least delay rises by a thousandth of the time that passes, which outruns orbits and clocks.
 	baseCreep = 1000
-	// A queue that lasts is the link's own delay: soon if nothing is lost, as a full queue would overflow.
+	// A queue that lasts is the link's own delay: soon if nothing is lost, as a full queue would overflow. One
+	// that came by degrees is a deep queue on a link that is just full, which can stand for long and lose nothing.
 	rebaseClean = time.Second
 	rebaseLossy = 30 * time.Second
 )
@@ -121,7 +122,7 @@ func (d *delayMeter) take(now mono.Time, sample stamp, lossy, calm bool) {
 	switch {
 	case !d.queues():
 		d.clearAt = now
-	case lasted > rebaseLossy || lasted > rebaseClean && !lossy:
+	case lasted > rebaseLossy || lasted > rebaseClean && !lossy && !d.builtUp():
 		d.base = d.delay()
 	}
 }
@@ -131,6 +132,9 @@ func (d *delayMeter) delay() stamp { return lesser(d.least, d.before) }
 func (d *delayMeter) queued() time.Duration { return d.delay().sub(d.base) }
 
 func (d *delayMeter) queues() bool { return d.queued() > queueLimit }
+
+// builtUp reports whether there is a queue that came by degrees, however much jitter there is.
+func (d *delayMeter) builtUp() bool { return d.grown > queueLimit }
 
 // grows reports whether a queue has built up by degrees, as on a thin link. A stall, or a longer path, adds its delay in one step.
 func (d *delayMeter) grows() bool { return d.grown > queueLimit+12*d.unrest() }

@@ -13,13 +13,13 @@ import (
 // loss, the delay and the silence of each route, in that direction alone.
 const (
 	answerDelay = 10 * time.Millisecond  // a report waits this long for a datagram to ride on
-	reportEvery = 4 * time.Millisecond   // and rides on a route no more often, unless it is asked for
+	reportEvery = 4 * time.Millisecond   // and rides on a route no more often, unless it is asked for; on a cramped one, only then
 	reportFor   = 100 * time.Millisecond // news of an arrival is repeated for this long
 	// maxRoundTrip is the age beyond which an answer proves nothing.
 	maxRoundTrip = 3 * time.Second
 
 	entrySize = 11
-	// spilledBit is set in an entry's route by a node that has just lost datagrams to a full link, on the way to anybody.
+	// spilledBit is set in an entry's route by a node that has just found a link overfull, on the way to anybody.
 	spilledBit = 0x80
 	// The bits from marksShift say which marks have lately arrived by the route.
 	marksShift = 2

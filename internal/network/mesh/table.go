@@ -270,7 +270,7 @@ func (t *table) silentAt(now mono.Time, r *route) mono.Time {
 	case at == mono.Never && t.answering():
 		return at
 	case at != mono.Never && !t.roomy() && (r.wasFull(r.echoed) || r.delay.swells()):
-		return at.Add(minSilence + alibi) // every route is full, so leaving this one would gain nothing
+		return t.fullSilentAt(at)
 	case !t.answering():
 		at = r.overdueAt() // another route has already failed
 	}
@@ -278,6 +278,16 @@ func (t *table) silentAt(now mono.Time, r *route) mono.Time {
 		at = at.Add(t.longerBy(r))
 	}
 	return at
+}
+
+// fullSilentAt puts off a verdict while every route is full, since leaving one would gain nothing. But
+// calls with one leg cannot wait for a peer of which nothing more is heard: a full link still delivers.
+func (t *table) fullSilentAt(usual mono.Time) mono.Time {
+	patient := usual.Add(minSilence + alibi)
+	if t.gate.state == open {
+		return patient
+	}
+	return max(usual, min(patient, t.directAt.Add(minSilence)))
 }
 
 // reportsRerouted reports whether the direct link will then have just gone quiet, or only just come back. A detour is timed by reports that
