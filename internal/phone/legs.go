@@ -183,7 +183,11 @@ func (b *Beam) useLegs(p *phone, r session.Replicas) {
 // replaceFirst moves leg 0 off a replica that has failed, and repeats what that cannot have passed on.
 // Lost voice is repeated only to a replica with room, where it holds up no frame that is in time.
 func (b *Beam) replaceFirst(p *phone, r session.Replicas, failedAt mono.Time, voiceLost bool) {
+	unused := !p.replicas.Has(r.Of(0))
 	b.useLegs(p, r)
+	if unused && voiceLost { // if it once had a leg, it still lacks a report, and would hold the downlink for one
+		b.report(p)
+	}
 	b.repeatOnce(p, p.node, failedAt, voiceLost && b.stationOf(p.node).hasRoom())
 	b.reportSoon(p)
 }

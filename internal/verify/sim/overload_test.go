@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"baton/internal/base/known"
 )
 
 // wholeCalls counts the phones whose calls have had no silence of dropLimit, either way, since then.
@@ -86,26 +83,43 @@ func TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T)
 }
 
 func TestANodesDeathDropsNoCallWhileThinLinksShedSecondLegs(t *testing.T) {
-	t.Parallel()
 	const calls = 60
 	l := retuning()
 	l.weight = 100
-	var wrong error
-	playSeed(t, 0, l, func(s scene) {
+	stage(t, "by 30%", 2, l, func(s scene) {
 		s.probes += 2 * eventsPerCall * calls
 		phones, talks := s.crowd(calls, 0, radioDelay)
-		nodes, began := s.nodesOfCore(planeA), s.now
+		nodes := s.nodesOfCore(planeA)
 		for _, n := range nodes {
 			s.overload(&n.host.card, 1.3)
 		}
 		s.run(2 * second)
-		s.require(s.wholeCalls(phones, began) == calls, "calls drop before the death")
 		nodes[1].kill(diskKept)
 		s.run(2 * second)
-		if whole := s.wholeCalls(phones, began); whole < calls {
-			wrong = fmt.Errorf("%d of %d calls are whole", whole, calls)
+		s.hush(talks...)
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, dropLimit)
 		}
+	})
+}
+
+// The first legs just fill the two cards that are left, so a queue that forms there hardly drains.
+func TestSecondLegsStayOutOfAQueueThatStands(t *testing.T) {
+	const calls = 60
+	l := retuning()
+	l.weight = 100
+	stage(t, "at an anchor", 1, l, func(s scene) {
+		s.probes += 2 * eventsPerCall * calls
+		phones, talks := s.crowd(calls, 0, radioDelay)
+		nodes := s.nodesOfShard(s.topology.AnchorOf(phones[0].handset.address))
+		for _, n := range nodes {
+			s.overload(&n.host.card, 1.3)
+		}
+		s.run(2 * second)
+		nodes[1].kill(diskKept)
+		s.run(6 * second)
+		queued := nodes[0].host.cardFree + nodes[2].host.cardFree - 2*s.now
+		s.require(queued < cardQueue, "the two queues have grown to %v together", queued)
 		s.hush(talks...)
 	})
-	known.Bug(t, 221, wrong)
 }
