@@ -268,3 +268,17 @@ func TestANodeThatHasJustStalledStillSoonFindsAPeerDead(t *testing.T) {
 		n.until(165*ms, "the verdict", func() bool { return !a.usable(gateway) })
 	}
 }
+
+func TestANodeThatFallsBehindWithItsSocketTakesNoPeerForSilent(t *testing.T) {
+	t.Parallel()
+	n, _ := busyPlane(t, 1, 30, 3)
+	a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
+	for a.behind < 200*ms {
+		a.behind += ms
+		if n.run(ms); !a.usable(b) {
+			t.Fatalf("it gives up a sound peer when it is %v behind", a.behind)
+		}
+	}
+	b.kill()
+	n.until(time.Second, "the verdict on a dead peer", func() bool { return !a.usable(b) })
+}

@@ -99,6 +99,7 @@ type node struct {
 	credentials                  *pki.Credentials
 	paused                       bool
 	hostStalledUntil, cardFreeAt mono.Time
+	behind                       time.Duration // with its socket
 	inbox                        []arrival
 	turnAt                       mono.Time
 	took                         time.Duration // by this turn, to send
@@ -358,8 +359,17 @@ func (d *node) arrive(data []byte) {
 }
 
 func (d *node) enqueue(data []byte) {
+	a := arrival{d.net.now, slices.Clone(data)}
+	if d.behind > 0 {
+		d.net.after(d.behind, func() { d.read(a) })
+	} else {
+		d.read(a)
+	}
+}
+
+func (d *node) read(a arrival) {
 	if d.Mesh != nil && len(d.inbox) < 4096 {
-		d.inbox = append(d.inbox, arrival{d.net.now, slices.Clone(data)})
+		d.inbox = append(d.inbox, a)
 		d.wakeAt(d.net.now)
 	}
 }
