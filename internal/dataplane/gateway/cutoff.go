@@ -11,7 +11,7 @@ import (
 // A node that is cut off can tell no anchor so, and the data network would go on sending it the downlink.
 // So it says which ground cores it has lost, and whoever runs it withdraws the routes to their pools.
 
-// A cut is known in about 140 ms, which leaves the routers the rest of a call's 300.
+// A cut is known in about 110 ms, which leaves the routers the rest of a call's 300.
 const (
 	// doubtAfter is how late an answer must be for the node to try its idle links.
 	doubtAfter = 20 * time.Millisecond
@@ -52,7 +52,7 @@ func (g *Gateway) CutOffFrom(now mono.Time) (lost []session.CoreID, next mono.Ti
 	}
 	if doubt { // the cores that it has no traffic for may be just as cut
 		for _, shard := range g.links.Topology.GroundShards {
-			g.mesh.Watch(now, shard, answersWithin)
+			g.mesh.Question(now, shard, answersWithin)
 		}
 		next = min(next, now.Add(doubtAfter/2))
 	}

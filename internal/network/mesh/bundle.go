@@ -246,8 +246,9 @@ func (m *Mesh) sendBundles(now mono.Time, p *peer) mono.Time {
 	if p.current != nil {
 		for i := range t.routes {
 			r := &t.routes[i]
-			r.pingDue = now >= probeAt(r)
+			r.pingDue = now >= probeAt(r) || p.questioned && r == t.primary
 		}
+		p.questioned = false
 	}
 	for kind, b := range p.bundles {
 		if p.gathers(kind) {

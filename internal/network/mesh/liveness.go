@@ -41,8 +41,9 @@ type liveness struct {
 	answerAt, alsoAt mono.Time
 	framesAt         mono.Time // when it last sent a frame
 
-	excused   bool // this silence has already been put down to a stall of this process
-	graceEnds mono.Time
+	questioned bool // its primary is to be pinged in its next turn
+	excused    bool // this silence has already been put down to a stall of this process
+	graceEnds  mono.Time
 }
 
 // sighting is the latest stamp of some datagrams, and when it arrived.

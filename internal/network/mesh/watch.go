@@ -24,6 +24,17 @@ func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (rou
 	return p.table.primary.roundTrip, true
 }
 
+// Question has each usable replica of a shard pinged that has been asked nothing for so long, however patient the mesh is with it.
+func (m *Mesh) Question(now mono.Time, id session.ShardID, idle time.Duration) {
+	m.Warm(now, id)
+	for _, p := range m.needShard(id).peers {
+		if p != nil && m.Usable(now, p.id) && p.table.primary.marks.len == 0 && now.Sub(p.table.primary.askedAt) >= idle {
+			p.questioned = true
+			m.touch(p)
+		}
+	}
+}
+
 // Doubts reports whether a peer has just been given up. That takes 30 ms, which suits
 // calls. It is too soon to tell a node that is down from one that waits for a processor.
 func (m *Mesh) Doubts(now mono.Time) bool {
