@@ -155,9 +155,10 @@ func (b *Beam) keepsToOneReplica(p *phone, a *air) bool {
 }
 
 // mendOnlyLeg repeats a call's latest voice if its replica has just had to turn from an anchor replica. With two legs the other would have carried it.
+// A call that has lately been sent on does not: its anchor is failing by turns, as under overload.
 func (b *Beam) mendOnlyLeg(p *phone, a *air) {
 	s := &a.stations[p.node.Replica()]
-	if b.now.Sub(s.reroutedAt) < overtaking && s.reroutedAt.Sub(p.repeatedAt[0]) > 0 {
+	if b.now.Sub(p.sentOnAt) > time.Second && b.now.Sub(s.reroutedAt) < overtaking && s.reroutedAt.Sub(p.repeatedAt[0]) > 0 {
 		p.repeatedAt[0] = b.now.Add(radio.BeaconEvery) // the next beacon may put the same event a little later
 		b.repeatOnce(p, p.node, s.reroutedAt.Add(-s.GroundTrip-overtaking-a.roundTrip()), s.hasRoom())
 	}
@@ -214,7 +215,9 @@ func (b *Beam) sentOn(p *phone, by session.NodeID) {
 	}
 	b.shun(p, by)
 	if up := a.up(b.now) &^ p.shunned; by == p.node && up != 0 {
-		b.replaceFirst(p, p.address.ReplicasAmong(b.shardSize(p), up), 0, true)
+		r := p.address.ReplicasAmong(b.shardSize(p), up)
+		// If the next has just lost an anchor replica too, the trouble is at the anchor, and repeats would add to it.
+		b.replaceFirst(p, r, 0, b.now.Sub(a.stations[r.Of(0)].reroutedAt) > recentFor)
 	}
 }
 
