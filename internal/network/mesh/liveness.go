@@ -281,6 +281,9 @@ func (m *Mesh) answerScout(now mono.Time, p *peer, s stamp, via path) {
 	p.reached = reached{now, s, via.appendTo(p.reached.via[:0])}
 	answer, back := m.stray(now, p, 0), via.reversed()
 	m.courier.sendTraced(p.id, back, answer)
+	if len(back) > 1 && !p.answering { // no guess would find so long a way, and frames may be going to any of the replicas
+		m.lendToLostSiblings(now, p, back)
+	}
 	own := p.ownWay()
 	if !slices.Equal(back, own) {
 		m.courier.sendTraced(p.id, own, answer)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
 )
 
 // A search is the last resort, for a shard of which no replica answers by any route. It
@@ -17,6 +19,9 @@ import (
 // passed on from core to core, but only to cores that did not answer this node's
 // last roll call: the others get the search at first hand. So the search for a
 // core that is really dead costs a few datagrams per core, not one per pair.
+//
+// A call cannot wait for that. So one deep round goes early from a plane whose roll call
+// has already shown that the fault is in its own links, and not at the far end.
 var roundGaps = [...]time.Duration{
 	40 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond,
 	200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, time.Second,
@@ -30,6 +35,9 @@ type search struct {
 	troubleAt mono.Time // when the first unanswered datagram left
 	round     int
 	roundAt   mono.Time
+	// witness is the core through which the alternate went, or zero. It takes witnessTrip to answer.
+	witness     session.CoreID
+	witnessTrip time.Duration
 }
 
 // answersSince reports whether a replica has answered a datagram that left after then. One that is not
@@ -63,6 +71,9 @@ func (m *Mesh) suspect(now mono.Time, p *peer) {
 		return
 	}
 	s.search = search{active: true, troubleAt: p.table.troubleAt, roundAt: now}
+	if r := p.table.measuredRelay(); r != nil && now < p.busyUntil {
+		s.search.witness, s.search.witnessTrip = r.via[0].Core(), 2*p.table.longerBy(r)+markEvery
+	}
 	if now >= p.busyUntil && p.current != nil {
 		// No call is waiting, so the siblings have time to answer. Otherwise every plane
 		// would search at once when one node of a home stalls, and swamp the rest of it.
@@ -127,8 +138,39 @@ func (m *Mesh) searchRound(now mono.Time, s *shard) {
 			scouts = append(scouts, inner...)
 		}
 	}
-	m.flood.start(now, targets[0].id, round, scouts)
+	if round < quickRounds && m.nearlyCutOff(now, &s.search) {
+		m.flood.calledBefore, s.search.witness = m.flood.called, 0 // no more answers are waited for
+		m.flood.start(now, targets[0].id, quickRounds, scouts)
+	} else {
+		m.flood.start(now, targets[0].id, round, scouts)
+	}
 	s.search.round, s.search.roundAt = round+1, now.Add(roundGaps[min(round, len(roundGaps)-1)])
+}
+
+// nearlyCutOff reports whether this is a plane that some planes still answer, but not most, nor the witness, though that has had the time.
+func (m *Mesh) nearlyCutOff(now mono.Time, s *search) bool {
+	f := m.flood
+	missed := s.witness != 0 && f.called >= s.troubleAt && f.present[s.witness] < f.called && now.Sub(f.called) >= s.witnessTrip
+	if !missed || !m.chart.is(m.self, federation.Plane) || m.overloaded(now) || now < f.deep.readyAt() {
+		return false
+	}
+	present := 0
+	for _, core := range f.planes {
+		if core != m.self.Core() && f.present[core] >= f.called {
+			present++
+		}
+	}
+	return present > 0 && 2*present < len(f.planes)
+}
+
+// measuredRelay returns a route that stands by and has been timed, or nil.
+func (t *table) measuredRelay() *route {
+	for _, r := range [...]*route{t.primary, t.alternate} {
+		if r != nil && r.standsBy && r.delay.started {
+			return r
+		}
+	}
+	return nil
 }
 
 // scout returns a datagram that the peer will answer, or nil.
