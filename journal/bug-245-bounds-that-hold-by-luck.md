@@ -22,7 +22,8 @@ A silence that begins within about 160 ms of the cut can still drop a call: the 
 Having a core ping all its links to an anchor once one is late brought its verdict from 200 ms to 130. But a storm with a stalled target then made over a tenth more datagrams, so it was taken out.
 
 **The repeats.** An overloaded anchor fails one leg after another, and each failure repeated the same frames. A frame is now repeated once. The worst of 30 seeds sends 16% more than in calm, where it was 35%, and four still pass the test's tenth.
-No promise rests on that bound. To meet it a phone would have to give up the one repeat that mends two faults.
+The rest came from two places: a phone that was sent on repeated 400 ms of voice through the next replica, and then again whenever that turned from an anchor replica. It now repeats no voice through one that has just lost
+an anchor replica too, and mends no single leg for a second after being sent on. None of 45 seeds sends over 5% more. Either rule alone left 8 to 10%. The cost is that a call with one leg loses those frames, where it might have had them late.
 
 **Tests.** `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` and `TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut`.
 
