@@ -63,7 +63,11 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
 	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that a rollback has lost here, if the homes still keep them")
+	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "with --take-over, take here the records that the old database was in the midst of; its job must never run again")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
+		if as.Abandon && !as.TakeOver {
+			return errors.New("--abandon goes with --take-over")
+		}
 		if err := refuseEmpty(cmd, "consumer"); err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ func takeOver(u *admin.Cursor, tenure uint64) {
 		return
 	}
 	past := slices.Clone(u.TakeOvers)
-	if len(past) > 0 && u.Latest().At == u.Position {
+	if len(past) > 0 && u.Latest().At == u.Position && (!u.InRound() || u.Round.Tenure != u.Latest().Tenure) {
 		past = past[:len(past)-1]
 	}
 	if len(past) == maxTakeOvers {
@@ -41,6 +41,26 @@ func takeOver(u *admin.Cursor, tenure uint64) {
 		past[0].At = admin.UnknownPosition
 	}
 	u.TakeOvers = append(past, admin.TakeOver{Tenure: tenure, At: u.Position})
+}
+
+// move applies a store's request to its consumer's cursor. One that has been taken over from may only finish its round.
+func move(u *admin.Cursor, r *admin.CommitLedger) error {
+	overtaken := r.Tenure != 0 && r.Tenure < u.Latest().Tenure && !r.Reserve
+	if overtaken && (!u.InRound() || r.Tenure != u.Round.Tenure || r.Position > u.Round.To) {
+		return admin.Refusal{Reason: fmt.Sprintf("another place took over this consumer at record %d, and gets each from there on", u.Latest().At)}
+	}
+	takeOver(u, r.Tenure)
+	switch {
+	case !r.Storing:
+		u.Position, u.Reserved = max(u.Position, r.Position), u.Reserved && r.Reserve
+	case r.Tenure != u.Round.Tenure || r.Position > u.Round.To:
+		u.Round = admin.Round{Tenure: r.Tenure, To: r.Position}
+	}
+	if overtaken {
+		u.TakeOvers = slices.Clone(u.TakeOvers)
+		u.TakeOvers[len(u.TakeOvers)-1].At = u.Position
+	}
+	return nil
 }
 
 // ReadLedger returns a page of the shard's ledger, as one consumer sees it.
@@ -83,14 +103,15 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
 	case r.Revive:
 		s.desk.forgotten = others
-	case i >= 0 && !r.Reserve && r.Tenure != 0 && r.Tenure < cursors[i].Latest().Tenure:
-		return admin.Refusal{Reason: fmt.Sprintf("another place took over this consumer at record %d, and gets each from there on", cursors[i].Latest().At)}
 	case i >= 0:
-		takeOver(&cursors[i], r.Tenure)
-		cursors[i].Position, cursors[i].Reserved = max(cursors[i].Position, r.Position), cursors[i].Reserved && r.Reserve
+		if err := move(&cursors[i], r); err != nil {
+			return err
+		}
 	case forgotten && r.Reserve:
 	case forgotten:
 		return admin.Refusal{Reason: "this consumer has been forgotten; to begin it again give --take-over, or first send a cursor with `revive`"}
+	case r.Storing:
+		return admin.Refusal{Reason: "this consumer has no cursor here; send one first"}
 	case len(cursors) == admin.MaxConsumers:
 		return admin.Refusal{Reason: "a ledger has 16 consumers at most; end one with `baton billing forget`"}
 	default:

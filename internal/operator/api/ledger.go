@@ -92,6 +92,9 @@ func (s *server) ledgerRoutes() {
 			if (in.Body.Reserve || in.Body.Revive) && in.Body.Position != 0 || in.Body.Reserve && in.Body.Revive {
 				return nil, huma.Error422UnprocessableEntity("reserve and revive move no cursor, so give one of them, with the position 0")
 			}
+			if in.Body.Storing && (in.Body.Tenure == 0 || in.Body.Reserve || in.Body.Revive) {
+				return nil, huma.Error422UnprocessableEntity("storing needs a tenure, and goes with neither reserve nor revive")
+			}
 			t := s.node.Topology()
 			shard, err := in.ledger(t, in.Body.Ledger)
 			if err != nil {
@@ -101,7 +104,7 @@ func (s *server) ledgerRoutes() {
 				return nil, huma.Error409Conflict(`this federation was restored, and its ledgers began anew; add the "ledger" of the page that the position is from`)
 			}
 			_, err = ask(ctx, s, shard, admin.CommitLedger{
-				Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve, Revive: in.Body.Revive, Tenure: in.Body.Tenure,
+				Position: in.Body.Position, Consumer: in.Body.Consumer, Reserve: in.Body.Reserve, Revive: in.Body.Revive, Tenure: in.Body.Tenure, Storing: in.Body.Storing,
 			})
 			return nil, err
 		})

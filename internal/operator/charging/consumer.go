@@ -27,8 +27,8 @@ import (
 // surveyLimit is how long a silent home delays the others' records.
 const surveyLimit = 2 * time.Second
 
-// Consumer is who a store belongs to, and what it may do about records that it lacks. TakeOver
-// and Refill end with the first round that succeeds, since they were not meant for a later loss.
+// Consumer is who a store belongs to, and what it may do about records that it lacks. TakeOver,
+// Refill and Abandon end with the first round that succeeds, since they were not meant for a later loss.
 type Consumer struct {
 	Name string // as the Source has it; empty for the default
 	// TakeOver lets a store with no position in a ledger go on from where the consumer has come elsewhere,
@@ -36,6 +36,8 @@ type Consumer struct {
 	TakeOver bool
 	// Refill has a store that is behind its cursor take those records again, if the home still keeps them. With TakeOver it takes what is left of them.
 	Refill bool
+	// Abandon has it take the records that an earlier store was in the midst of, which that may have too. So does Refill.
+	Abandon bool
 	// Note is told of what is no error, but may be a surprise.
 	Note func(string)
 }
@@ -101,7 +103,7 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	r.alive = r.fresh && c.Refill || r.outlivesForgetting(surveyed)
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
 	if err == nil {
-		c.TakeOver, c.Refill = false, false
+		c.TakeOver, c.Refill, c.Abandon = false, false, false
 	}
 	return records, err
 }

@@ -124,6 +124,10 @@ func (v *view) MoveCursor(_ context.Context, shard session.ShardID, position, te
 	return v.commit(shard, admin.CommitLedger{Consumer: v.consumer, Position: position, Tenure: tenure})
 }
 
+func (v *view) BeginRound(_ context.Context, shard session.ShardID, to, tenure uint64) error {
+	return v.commit(shard, admin.CommitLedger{Consumer: v.consumer, Position: to, Tenure: tenure, Storing: true})
+}
+
 func (v view) export(dir string, as Consumer) (uint64, error) {
 	as.Name, as.Note = v.consumer, func(string) {}
 	files, err := OpenFiles(dir, JSONLines, as)

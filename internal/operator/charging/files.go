@@ -83,7 +83,11 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 			return 0, err
 		}
 		from, err := f.resume(ctx, r, home, at)
-		if err == nil && (!at.Known || from > at.Committed) { // from now on, the ledger keeps its records for this consumer
+		switch {
+		case err != nil:
+		case !at.Known: // from now on, the ledger keeps its records for this consumer
+			_, err = r.enter(ctx, home, from)
+		case from > at.Committed:
 			err = r.commit(ctx, home, from)
 		}
 		for err == nil && from < at.End {

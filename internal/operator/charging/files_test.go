@@ -78,6 +78,8 @@ func (l *ledger) ReserveLedger(context.Context, session.ShardID, string) error {
 
 func (l *ledger) ReviveConsumer(context.Context, session.ShardID) error { return l.step() }
 
+func (l *ledger) BeginRound(context.Context, session.ShardID, uint64, uint64) error { return l.step() }
+
 func (l *ledger) MoveCursor(_ context.Context, _ session.ShardID, position, _ uint64) error {
 	if err := l.step(); err != nil {
 		return err

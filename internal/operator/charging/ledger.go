@@ -21,6 +21,7 @@ type Source interface {
 	ReserveLedger(ctx context.Context, home session.ShardID, consumer string) error
 	ReviveConsumer(ctx context.Context, home session.ShardID) error
 	MoveCursor(ctx context.Context, home session.ShardID, position, tenure uint64) error
+	BeginRound(ctx context.Context, home session.ShardID, to, tenure uint64) error
 }
 
 const (

@@ -136,7 +136,7 @@ func (p *Postgres) keys(ctx context.Context) (keys []string, err error) {
 		if err := createTables(ctx, tx); err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors where ledger not in ($1, $2))`, string(itself), string(successor)).Scan(&keys)
+		return tx.QueryRow(ctx, `select array(select ledger from charging_cursors where split_part(ledger, ' ', 1) not in ($1, $2))`, string(itself), string(successor)).Scan(&keys)
 	})
 	return keys, err
 }
@@ -172,32 +172,64 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 	defer p.pool.Reset() // a connection that is kept may lead, by the next round, to a server that has gone without a word
 	return p.run(ctx, src, p, "the database", func(r *round, home session.ShardID) (stored uint64, err error) {
 		at, err := r.open(ctx, home)
-		if err == nil {
-			at, err = r.hold(ctx, home, at)
-		}
 		if err != nil {
 			return 0, err
 		}
-		for {
-			var position, added uint64
-			err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
-				position, added, err = storeSome(ctx, tx, r, home, at)
-				return err
-			})
-			if err != nil {
+		rounds := itself + holder(" "+src.Topology().LedgerName(home)) // the tenure of its rounds in this ledger, unless that is the first
+		writer, err := p.tenure(ctx, rounds)
+		if err != nil {
+			return 0, err
+		}
+		if writer = max(writer, firstTenure); r.hasPosition(home) && r.cursor(at).InRound() && r.cursor(at).Round.Tenure == writer {
+			if stored, at, err = p.finish(ctx, *r, home, at); err != nil {
 				return stored, err
 			}
-			if stored += added; position > at.Committed || !at.Known {
-				if err := r.commit(ctx, home, position); err != nil {
-					return stored, err
-				}
-				at.Committed, at.Known = position, true
-			}
-			if position >= at.End {
-				return stored, nil
-			}
 		}
+		if at, err = r.hold(ctx, home, at); err == nil && writer != r.tenure {
+			err = p.setTenure(ctx, rounds, r.tenure)
+		}
+		if err != nil {
+			return stored, err
+		}
+		more, err := p.storeAll(ctx, r, home, at)
+		return stored + more, err
 	})
+}
+
+// finish ends the round that an earlier run has left open, under that run's tenure, and returns the bounds after it.
+func (p *Postgres) finish(ctx context.Context, r round, home session.ShardID, at admin.LedgerPage) (stored uint64, _ admin.LedgerPage, err error) {
+	open := r.cursor(at).Round
+	r.tenure, at.End = open.Tenure, open.To
+	at.Holes = slices.DeleteFunc(slices.Clone(at.Holes), func(h admin.Hole) bool { return h.From >= open.To }) // so that its cursor goes no further
+	if stored, err = p.storeAll(ctx, &r, home, at); err == nil {
+		at, err = bounds(ctx, r.src, home)
+	}
+	return stored, at, err
+}
+
+// storeAll stores a ledger's records up to the end of some bounds, and moves the cursor after each transaction.
+func (p *Postgres) storeAll(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (stored uint64, err error) {
+	for {
+		var position, added uint64
+		err := p.transact(ctx, func(ctx context.Context, tx pgx.Tx) (err error) {
+			position, added, err = storeSome(ctx, tx, r, home, at)
+			return err
+		})
+		if err != nil {
+			return stored, err
+		}
+		switch stored += added; {
+		case !at.Known:
+			var entered admin.LedgerPage
+			entered, err = r.enter(ctx, home, position)
+			at.Committed, at.Known = entered.Committed, true
+		case position > at.Committed:
+			at.Committed, err = position, r.commit(ctx, home, position)
+		}
+		if err != nil || position >= at.End {
+			return stored, err
+		}
+	}
 }
 
 // storeSome locks a ledger's row, adds some of the records that follow its position, and moves that past them.
@@ -219,7 +251,13 @@ func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, a
 	if err != nil || !at.Known { // first the ledger must keep its records for this consumer
 		return position, 0, err
 	}
-	err = r.read(ctx, home, position, runEnd(at, position, 4*pageRecords), func(records []Record) error {
+	to := runEnd(at, position, 4*pageRecords)
+	if to > max(position, at.Committed) {
+		if err := r.src.BeginRound(ctx, home, to, r.tenure); err != nil {
+			return 0, 0, err
+		}
+	}
+	err = r.read(ctx, home, position, to, func(records []Record) error {
 		// COPY's own count leaves out the rows that a trigger has filed in another table.
 		added += uint64(len(records))
 		_, err := tx.CopyFrom(ctx, pgx.Identifier{"charging_records"}, sqlColumns(),

@@ -13,6 +13,9 @@ import (
 // A store that is left behind by a take-over need not lack any record, so its position does not show that. Each store therefore has a
 // tenure, which goes with its cursors, and a home refuses one below the highest that it has seen of that consumer. A store that takes over
 // draws a higher one, and has a home log it before it reads where to go on. spec/tenures.pml is the model.
+//
+// A directory hides a file until its cursor has moved. A database cannot hide a commit, so it has the home log a round before each. It may finish
+// that in spite of a take-over, and the new store takes nothing until it has. spec/rounds.pml is the model.
 
 // firstTenure is that of a store which has never taken over. Zero is for the operator's own consumers, which are not judged.
 const firstTenure = 1
@@ -70,12 +73,30 @@ func (r *round) hold(ctx context.Context, home session.ShardID, at admin.LedgerP
 	case r.latest > r.tenure:
 		return at, fmt.Errorf("another place took over this consumer; "+remedy, r.store)
 	case at.Known && r.tenure > max(latest.Tenure, firstTenure): // or else its first cursor does this
-		if err := r.commit(ctx, home, 0); err != nil {
-			return at, err
-		}
-		return bounds(ctx, r.src, home)
+		return r.enter(ctx, home, 0)
 	}
-	return at, nil
+	return at, r.checkRound(at)
+}
+
+// enter commits a cursor that may be this tenure's first, and returns the bounds that the earlier ones have left.
+func (r *round) enter(ctx context.Context, home session.ShardID, position uint64) (at admin.LedgerPage, err error) {
+	if err = r.commit(ctx, home, position); err == nil {
+		at, err = bounds(ctx, r.src, home)
+	}
+	if err != nil {
+		return at, err
+	}
+	return at, r.checkRound(at)
+}
+
+// checkRound fails while an earlier store may have records that the cursor has not passed.
+func (r *round) checkRound(at admin.LedgerPage) error {
+	u := r.cursor(at)
+	if !u.InRound() || u.Round.Tenure >= r.tenure || r.Abandon || r.Refill {
+		return nil
+	}
+	return fmt.Errorf("the database that this consumer is leaving was storing the records %d to %d, and may have them; let its `billing load` finish, or run that once more, "+
+		"and then this again; if it will never run again and lacks them, give --take-over with --abandon", u.Position, u.Round.To-1)
 }
 
 func (r *round) commit(ctx context.Context, home session.ShardID, position uint64) error {

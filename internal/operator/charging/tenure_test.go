@@ -192,3 +192,41 @@ func TestARefillThatTakesOverMayBeKilledAtAnyStep(t *testing.T) {
 		hasPositions(t, dir, 0, 1)
 	}
 }
+
+// Bug 351. A database takes over from a directory that has a hidden file, and is taken over from in the midst of its first round.
+func TestARoundThatEndsAfterATakeOverIsInNoOtherStore(t *testing.T) {
+	const database = firstTenure + 1
+	h, old := killedWithAFile(t, false)
+	all, next, ctx := view{h, "default", 0, 0}, t.TempDir(), t.Context()
+	must(t, all.BeginRound(ctx, h.one, 2, database))
+	h.bill(h.one, 1)
+	for range 2 {
+		if got, err := all.export(next, Consumer{TakeOver: true}); got != 0 || err == nil {
+			t.Fatalf("it takes %d records, and %v", got, err)
+		}
+	}
+	if all.BeginRound(ctx, h.one, 3, database) == nil || all.MoveCursor(ctx, h.one, 3, database) == nil || all.MoveCursor(ctx, h.one, 2, firstTenure) == nil {
+		t.Fatal("the home takes more than the end of that round")
+	}
+	must(t, all.MoveCursor(ctx, h.one, 2, database))
+	all.delivers(1, next, Consumer{TakeOver: true})
+	all.refuses("another place took over this consumer at record 2", old)
+	hasPositions(t, old)
+}
+
+// A restored home has no cursor, so the new store's first one is what stops the old.
+func TestAStoresFirstCursorFindsARoundThatHasJustBegun(t *testing.T) {
+	h, next := newHomes(t), t.TempDir()
+	all := view{h, "default", h.two, 0}
+	must(t, all.ReserveLedger(t.Context(), h.one, "default"))
+	h.bill(h.one, 2)
+	files, err := OpenFiles(next, JSONLines, Consumer{TakeOver: true})
+	must(t, err)
+	got, _ := files.Deliver(t.Context(), overtaken{&all, func() {
+		_ = all.MoveCursor(t.Context(), h.one, 0, firstTenure)
+		_ = all.BeginRound(t.Context(), h.one, 2, firstTenure)
+	}})
+	if must(t, files.Close()); got != 0 {
+		t.Errorf("it takes %d records of the old store's round", got)
+	}
+}

@@ -44,7 +44,14 @@ type Cursor struct {
 	Reserved bool // it has committed none here yet
 	// TakeOvers are the latest, oldest first. They never change in place.
 	TakeOvers []TakeOver
+	Round     Round // the latest
 }
+
+// Round says that the store of a tenure may have the records up to a position, though the cursor is not there yet.
+type Round struct{ Tenure, To uint64 }
+
+// InRound reports whether a store has yet to say that it has the records of its Round.
+func (u *Cursor) InRound() bool { return u.Round.To > u.Position }
 
 // TakeOver says that the stores of tenures below this one, and not below the one before, left the cursor at a position.
 type TakeOver struct{ Tenure, At uint64 }
@@ -74,6 +81,7 @@ type CommitLedger struct {
 	Reserve  bool   // only makes the consumer exist, unless it has been forgotten
 	Revive   bool   // only undoes Forget, so that a cursor may begin it again
 	Tenure   uint64 // unless it is zero, the cursor is refused once one with a higher has come
+	Storing  bool   // only begins a Round up to Position, which that tenure may then finish in spite of a higher one
 }
 
 func (ReadLedger) answer() (a LedgerPage) { return a }
@@ -82,12 +90,13 @@ func (CommitLedger) answer() (a Done)     { return a }
 // Code implements wire.Coder. Earlier releases logged only the position.
 func (r *CommitLedger) Code(c *wire.Codec) {
 	wire.Int(c, &r.Position)
-	if r.Consumer != "" || r.Forget || r.Reserve || r.Revive || r.Tenure != 0 || c.Reading() && c.More() {
+	if r.Consumer != "" || r.Forget || r.Reserve || r.Revive || r.Tenure != 0 || r.Storing || c.Reading() && c.More() {
 		c.String(&r.Consumer)
 		c.Bool(&r.Forget)
 		c.Bool(&r.Reserve)
 		c.Bool(&r.Revive)
 		wire.Int(c, &r.Tenure)
+		c.Bool(&r.Storing)
 	}
 }
 
@@ -100,4 +109,6 @@ func (u *Cursor) Code(c *wire.Codec) {
 		wire.Int(c, &t.Tenure)
 		wire.Int(c, &t.At)
 	})
+	wire.Int(c, &u.Round.Tenure)
+	wire.Int(c, &u.Round.To)
 }

@@ -83,6 +83,11 @@ func (c *Client) MoveCursor(ctx context.Context, shard session.ShardID, position
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Position: position, Tenure: tenure})
 }
 
+// BeginRound tells a home shard that the store of a tenure is about to have the records up to a position.
+func (c *Client) BeginRound(ctx context.Context, shard session.ShardID, to, tenure uint64) error {
+	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Position: to, Tenure: tenure, Storing: true})
+}
+
 // ReviveConsumer has a home shard take the consumer's cursors again, after ForgetConsumer.
 func (c *Client) ReviveConsumer(ctx context.Context, shard session.ShardID) error {
 	return c.putCursor(ctx, shard, model.Cursor{Consumer: c.Consumer, Revive: true})

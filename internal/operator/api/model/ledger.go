@@ -14,6 +14,7 @@ type Cursor struct {
 	Reserve  bool   `json:"reserve,omitempty" doc:"Move no cursor, but keep for that consumer all records that are still there, unless it has been forgotten. The position must be 0"`
 	Revive   bool   `json:"revive,omitempty" doc:"Move no cursor, but let a consumer that has been forgotten begin again. The position must be 0"`
 	Tenure   uint64 `json:"tenure,omitempty" maximum:"9007199254740991" doc:"If given, the cursor is refused once one with a higher tenure has come. --take-over raises it"`
+	Storing  bool   `json:"storing,omitempty" doc:"Move no cursor, but say that the records up to the position are about to be stored. A take-over then waits for that cursor. It needs a tenure"`
 }
 
 // CheckServed fails if t cannot name a core that served one of the records. A file may lag behind a new plane.
