@@ -3,7 +3,8 @@
  *
  * The sender's last two packets are open. A gateway node has taken one, and a phone at some core the other. Either count
  * may take any time on any road, and so may every request and answer. The home's leader may change, and forgets its round.
- * The gateway node may be killed, and its anchor then has the only count. The replicas that have the phone's count may be
+ * The gateway node may be killed, and its anchor then has the only count; or its process alone, and only its slate has it.
+ * The sender may then ask its home what that process took, and need wait for no round. The replicas that have the phone's count may be
  * killed, and their shard's draft is then the only one.
  *
  * Time is in it twice. A count is "ripe" once a replica that lives has had time to log it: session.PhoneCountTakes
@@ -21,6 +22,8 @@ bit never_overspent, comes_back;
 #define R_DRAFTS         7 /* breaks never_overspent: a core sends its drafts home before it answers */
 #define R_LOGGED         8 /* breaks never_overspent: a gateway node answers only once the home has logged its count */
 #define R_BEGIN_AGAIN    9 /* breaks comes_back: a new leader begins the round again */
+#define R_ASK_ANCHOR     10 /* breaks never_overspent: the home answers a sender only once its anchor has reckoned */
+#define R_ASK_GATEWAY    11 /* breaks never_overspent: and the gateway node's next process too, which hands in the slate */
 
 #ifndef ELECTIONS
 #define ELECTIONS 1
@@ -31,7 +34,7 @@ bit never_overspent, comes_back;
 
 /* The cores. A feed's requests are numbered by their place in it. */
 byte asked[2], answered[2];
-chan stream[2] = [ELECTIONS + 4] of { byte };
+chan stream[2] = [2 * ELECTIONS + 5] of { byte };
 bit unsaved[2] = 1; /* a replica has the count in memory */
 bit draft;          /* at the plane */
 
@@ -39,7 +42,8 @@ bit draft;          /* at the plane */
 bit counted = 1, batchOut, requestOut, answerOut, killed;
 
 /* The home, and its leader */
-bit billed[2], freed;
+bit billed[2], freed, told;
+byte question; /* the request to the anchor that a sender waits for */
 byte reckoned[2], awaited[2], entry, elections;
 mtype = { idle, gateways, cores, lost };
 mtype round = idle;
@@ -79,6 +83,7 @@ inline step() {
 	:: d_step { batchOut -> printf("the home logs the batch\n"); batchOut = 0; billed[ANCHOR] = 1 }
 	:: d_step { counted && billed[ANCHOR] -> printf("the gateway hears of that\n"); counted = 0 }
 	:: d_step { !killed -> printf("the gateway is killed, and starts again\n"); killed = 1; counted = 0 }
+	:: d_step { !killed -> printf("its process is killed, and no anchor has heard its count\n"); killed = 1; unsaved[ANCHOR] = 0 }
 	:: d_step { requestOut && (!counted || !KEPT(R_LOGGED)) -> printf("the gateway answers\n"); requestOut = 0; answerOut = 1 }
 
 	:: d_step { round == idle && !freed -> printf("a round begins\n"); round = gateways; requestOut = 1 }
@@ -92,10 +97,15 @@ inline step() {
 		ROUND_ENDS && (answerOut || !KEPT(R_EVERY_GATEWAY)) -> printf("what is unbilled is given back\n");
 		freed = 1; round = idle; promise(never_overspent, billed[PLANE] && billed[ANCHOR])
 	}
+	:: d_step { killed && RIPE_GATEWAY && !question && !told -> printf("the sender asks its home\n"); asked[ANCHOR]++; question = asked[ANCHOR]; requestOut = 1 }
+	:: d_step {
+		question && (reckoned[ANCHOR] >= question || !KEPT(R_ASK_ANCHOR)) && (answerOut || !KEPT(R_ASK_GATEWAY)) ->
+		printf("the sender is told, and spends the rest\n"); told = 1; question = 0; promise(never_overspent, billed[ANCHOR])
+	}
 	/* A request to a gateway node is numbered anew for each round. */
 	:: d_step {
 		round != idle && elections < ELECTIONS -> printf("the home changes leader\n"); elections++;
-		requestOut = 0; answerOut = 0; round = (KEPT(R_BEGIN_AGAIN) -> idle : lost)
+		requestOut = 0; answerOut = 0; question = 0; round = (KEPT(R_BEGIN_AGAIN) -> idle : lost)
 	}
 	fi
 }
@@ -103,6 +113,6 @@ inline step() {
 init {
 	do
 	:: atomic { step() }
-	:: timeout -> promise(comes_back, freed); break
+	:: timeout -> promise(comes_back, freed && told); break
 	od
 }

@@ -15,12 +15,13 @@ type Bookkeeper struct {
 	beatAt    mono.Time
 	rounds    rounds
 	inquiries map[session.ShardID]inquiry
+	gateways  map[session.NodeID]gatewayInquiry
 	upgrading bool // it has proposed an Upgrade
 }
 
 // NewBookkeeper begins a term.
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper {
-	return &Bookkeeper{state: s, post: post, inquiries: map[session.ShardID]inquiry{}}
+	return &Bookkeeper{state: s, post: post, inquiries: map[session.ShardID]inquiry{}, gateways: map[session.NodeID]gatewayInquiry{}}
 }
 
 // Tick proposes what is due.
@@ -36,6 +37,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	if b.state.needsBeat() {
 		b.post.Propose(&Beat{}, false)
 	}
+	b.askGatewaysAgain(t)
 	b.tendRound(now, t)
 	owners, _ := b.state.AwaitedOwners()
 	for _, owner := range owners {

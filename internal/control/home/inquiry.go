@@ -1,11 +1,14 @@
 package home
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/peer"
 )
 
 // inquiry is what a leader has asked one core for reckonings. It has one request out at a time, which serves all who wait.
@@ -13,6 +16,12 @@ type inquiry struct {
 	request    reckoning // any from that place in the feed on will do; zero if none is out
 	askedAt    mono.Time
 	reckonedAt mono.Time // when it made the latest that has been answered
+}
+
+// gatewayInquiry is the same for a gateway node. A request is numbered by the time at which it was first made.
+type gatewayInquiry struct {
+	askedAt    mono.Time // zero if none is out
+	reckonedAt mono.Time
 }
 
 // coresOf returns every shard that may serve a phone.
@@ -46,13 +55,47 @@ func (b *Bookkeeper) reckonedSince(now, since mono.Time, shards []session.ShardI
 	return all
 }
 
-// HasLastOf reports whether the home has had all that the cores' logs held of a receipt some time ago, and asks them if it has not.
-// A gateway node's can only be at the sender's anchor. A phone's may be at any core.
+// gatewayReckonedSince is reckonedSince for a gateway node.
+func (b *Bookkeeper) gatewayReckonedSince(now, since mono.Time, gateway session.NodeID) bool {
+	q := b.gateways[gateway]
+	if q.reckonedAt != 0 && q.reckonedAt >= since {
+		return true
+	}
+	if q.askedAt == 0 {
+		b.gateways[gateway] = gatewayInquiry{now, q.reckonedAt}
+		b.post.ToNode(gateway, &peer.Reckon{Number: uint64(now)})
+	}
+	return false
+}
+
+// askGatewaysAgain repeats the requests that are out. A node answers only a repeat that finds its counts logged.
+func (b *Bookkeeper) askGatewaysAgain(t *federation.Topology) {
+	for _, gateway := range t.GatewaysInService() {
+		if q := b.gateways[gateway]; q.askedAt != 0 {
+			b.post.ToNode(gateway, &peer.Reckon{Number: uint64(q.askedAt)})
+		}
+	}
+}
+
+// GatewayReckoned takes a gateway node's answer.
+func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
+	if q := b.gateways[from]; q.askedAt != 0 && m.Number == uint64(q.askedAt) {
+		b.gateways[from] = gatewayInquiry{reckonedAt: q.askedAt}
+	}
+}
+
+// HasLastOf reports whether the home has had all that others held of a receipt some time ago, and asks them if it has not.
+// A gateway node's is at the sender's anchor, or on the slate that its next process has found. A phone's may be at any core.
 func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt session.Count, ago time.Duration) bool {
 	since := now.Add(-max(ago, 0))
 	if receipt.Kind == session.Receipt {
 		return b.reckonedSince(now, since, coresOf(t))
 	}
 	l := b.state.sessions.Get(receipt.Session)
-	return l == nil || b.reckonedSince(now, since, []session.ShardID{t.AnchorOf(l.address)})
+	if l == nil {
+		return true
+	}
+	gateway := frame.Incarnation(receipt.Receiver).Gateway()
+	handedIn := !slices.Contains(t.GatewaysInService(), gateway) || b.gatewayReckonedSince(now, since.Add(-session.GatewayCountTakes), gateway)
+	return b.reckonedSince(now, since, []session.ShardID{t.AnchorOf(l.address)}) && handedIn
 }

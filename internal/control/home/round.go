@@ -8,7 +8,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/protocol/peer"
 )
 
 // Uplink that a session leaves open may have been taken by any gateway node, or by a phone at any core, and the home cannot tell which.
@@ -65,7 +64,7 @@ type seenHolds struct {
 // round lists those who have yet to answer.
 type round struct {
 	holds    uint64
-	number   uint64 // of the request to the gateways: the time at which it began
+	beganAt  mono.Time
 	gateways []session.NodeID
 	coresAt  mono.Time // from when on the cores must reckon; zero until the gateways have
 }
@@ -81,16 +80,15 @@ func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
 	}
 	waits := func(h *hold) bool { return h.number <= rs.ripe && h.guess > h.known() && st.unconfirmed(h) > h.known() }
 	if rs.open == nil && slices.ContainsFunc(st.books.holds.list, waits) {
-		rs.open = &round{holds: rs.ripe, number: uint64(now), gateways: slices.Clone(t.GatewaysInService())}
+		rs.open = &round{holds: rs.ripe, beganAt: now, gateways: slices.Clone(t.GatewaysInService())}
 	}
 	r := rs.open
 	if r == nil {
 		return
 	}
-	r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool { return !slices.Contains(t.GatewaysInService(), g) })
-	for _, gateway := range r.gateways {
-		b.post.ToNode(gateway, &peer.Reckon{Number: r.number})
-	}
+	r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool {
+		return !slices.Contains(t.GatewaysInService(), g) || b.gatewayReckonedSince(now, r.beganAt, g)
+	})
 	if len(r.gateways) > 0 {
 		return
 	}
@@ -98,12 +96,5 @@ func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
 	if now >= r.coresAt && b.reckonedSince(now, r.coresAt, coresOf(t)) {
 		b.post.Propose(&AllReckoned{r.holds}, true)
 		rs.open = nil
-	}
-}
-
-// GatewayReckoned takes a gateway node's answer.
-func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
-	if r := b.rounds.open; r != nil && m.Number == r.number {
-		r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool { return g == from })
 	}
 }
