@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/operator/backup"
 	"baton/internal/operator/charging"
 	"baton/internal/operator/deploy"
 	"baton/internal/phone"
@@ -181,4 +182,22 @@ func TestABarHoldsThoughTheHomeHasLostWhatThePlaneActedOn(t *testing.T) {
 	if took := time.Since(barred); took > 5*time.Second {
 		t.Errorf("the call went on for %v", took)
 	}
+}
+
+// Bug 357.
+func TestABackupSaysWhetherALossCouldGoBackBeforeIt(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	saysSo := func(want bool) {
+		eventually(t, func() error {
+			contents, err := backup.Write(t.Context(), s.client(), t.TempDir())
+			if err == nil && contents.OlderDisks != want {
+				err = fmt.Errorf("the backup says %v", contents.OlderDisks)
+			}
+			return err
+		})
+	}
+	saysSo(false)
+	s.kill("ground-1.0.2")
+	saysSo(true)
 }

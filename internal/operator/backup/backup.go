@@ -84,6 +84,8 @@ type Contents struct {
 	Consumers map[string][]string `json:"consumers_by_shard"`
 	// Tenures has the highest of each consumer, so that a store which a take-over has left stays stopped.
 	Tenures map[string]uint64 `json:"tenures,omitempty"`
+	// OlderDisks says that a replica of a home was down or behind. A loss that is accepted later may go on from its disk.
+	OlderDisks bool `json:"older_disks,omitempty"`
 }
 
 type writer struct {
@@ -116,7 +118,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	w := &writer{
 		dir: dir, client: c, homePublicKey: t.HomeKey,
 		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
-		contents:   Contents{Consumers: map[string][]string{}, Tenures: map[string]uint64{}},
+		contents:   Contents{Consumers: map[string][]string{}, Tenures: map[string]uint64{}, OlderDisks: hasOlderDisks(ctx, c)},
 		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, missing: map[session.IMSI]bool{},
 	}
 	err = eachHome(ctx, t, w.home)
@@ -219,6 +221,16 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 	}
 	w.contents.Consumers[t.ShardName(home)] = consumers
 	return err
+}
+
+// hasOlderDisks reports whether any replica of a home may lack more than its last moments.
+func hasOlderDisks(ctx context.Context, c *client.Client) bool {
+	status, err := c.Status(ctx)
+	leaders := status.Leaders()
+	return err != nil || slices.ContainsFunc(c.Topology().GroundShards, func(home session.ShardID) bool {
+		l := leaders[home]
+		return l == nil || slices.Contains(l.ReplicasUp, false) || len(l.Behind)+len(l.DisksStuck) > 0
+	})
 }
 
 // file writes one sealed file to disk, and notes its hash.

@@ -15,11 +15,16 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
 )
 
 // clockSlack is added to the lost time, for wall clocks that disagree.
 const clockSlack = time.Hour
+
+// coveredLosses is how many losses a home may have accepted since the backup. Each has skipped for its own slack, as well as for time that had passed.
+// More would soon be a step that every SIM refuses: aka.MaxStep is the margin of 23 hours.
+const coveredLosses = 8
 
 // Successor checks that the federation laid out in f may take over from the
 // backup's, which stopped for good at that time, and marks f as its successor.
@@ -50,9 +55,13 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 			return err
 		}
 		since := now.Sub(b.Began) + clockSlack
+		if b.OlderDisks { // the time that a loss has skipped for may begin before the backup
+			since += admin.LongestLoss
+		}
 		if was.Restore.Backup == b.ID { // its own margins have the slack, and the time until it was made
 			since = max(now.Sub(was.Made()), 0)
 		}
+		since += coveredLosses * admin.LossSlack
 		lost = max(lost, was.Restore.LostSeconds+uint64(since.Seconds()))
 		made = slices.MaxFunc([]time.Time{made, was.Made().Add(time.Second)}, time.Time.Compare)
 	}
