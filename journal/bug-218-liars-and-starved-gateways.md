@@ -83,7 +83,7 @@ The proof above is about a node that leaves nothing behind. A kill, a panic or t
 | Shared memory | Chosen. One store for each packet. |
 
 The file's name has the federation's authority and directory in it, so no other federation takes its counts. A restore and an accepted loss skip the sessions that it can name.
-A federation that is wiped and founded again in place, with the same keys, does not. Its old counts could then be billed to new sessions, as those of a gateway that was left running would be.
+So does a federation that is wiped and founded again in place, since [bug 356](bug-356-slate-outlives-a-wipe.md). [Bug 353](bug-353-credit-back-before-the-slate.md) was another fault of the slate.
 A file that another user could have written is refused. The node then runs without, and says so.
 
 **Cost.** One more cache line for each uplink packet, and 32 bytes of memory for each unsaved count. A killed node that never returns leaves its file until the machine restarts. A container must keep its `/dev/shm` across restarts to gain anything.

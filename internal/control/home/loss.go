@@ -2,7 +2,6 @@ package home
 
 import (
 	"math"
-	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/control/billing"
@@ -14,12 +13,8 @@ import (
 // A home that accepts a loss no longer knows which numbers the lost entries gave out. Gateways, phones, SIMs and billing
 // still have them. So before anything else it skips all that it can have used since the last entry that it has.
 
-const (
-	// lossSlack is added to the lost time, for wall clocks that disagree. It is less than a restore's, whose margins must lie above these.
-	lossSlack = 30 * time.Minute
-	// longestLoss keeps a wall clock that is far ahead from using up the numbers.
-	longestLoss = 30 * 24 * time.Hour
-)
+// foundingSerials is the range of a new home's first serial. It takes two years to go round, and leaves most serials above it.
+const foundingSerials = 1 << 38
 
 // SkipAhead is among a leader's first commands, if its shard has accepted more losses than the log has made good.
 type SkipAhead struct{ Losses uint64 }
@@ -29,9 +24,22 @@ func (m *SkipAhead) Code(c *wire.Codec) { wire.Int(c, &m.Losses) }
 
 // Logged notes the time of an entry that has been applied.
 func (s *State) Logged(unixMs int64) {
-	if !s.old {
-		s.desk.loggedUnixMs = unixMs
+	if s.old {
+		return
 	}
+	if s.desk.loggedUnixMs == 0 && (s.serial == 0 || s.desk.losses > 0) {
+		s.serial = max(s.serial, s.foundingSerial(unixMs))
+	}
+	s.desk.loggedUnixMs = unixMs
+}
+
+// foundingSerial skips the sessions that a home can have begun since its federation's file was made. One whose data
+// has been deleted may be founded again with that file, and a gateway node may still have counts of the last one's sessions.
+func (s *State) foundingSerial(unixMs int64) uint64 {
+	if s.grounds.Generation == 0 { // the file does not say when
+		return 0
+	}
+	return uint64(max(unixMs-s.grounds.Made().UnixMilli(), 0)) * admin.SessionsPerSecond / 1000 % foundingSerials
 }
 
 // SkipAhead applies the command.
@@ -40,7 +48,7 @@ func (s *State) SkipAhead(m *SkipAhead, ledger *billing.Ledger, unixMs int64) {
 		return
 	}
 	s.desk.losses = m.Losses
-	lostMs := min(max(unixMs-s.desk.loggedUnixMs, 0), longestLoss.Milliseconds()) + lossSlack.Milliseconds()
+	lostMs := min(max(unixMs-s.desk.loggedUnixMs, 0), admin.LongestLoss.Milliseconds()) + admin.LossSlack.Milliseconds()
 	seconds := uint64(lostMs / 1000)
 	s.serial += seconds * admin.SessionsPerSecond
 	for row := range Row(s.subscribers.rows) {
