@@ -18,6 +18,8 @@ A forgetting that comes between a file and its cursor leaves the file hidden. `-
 
 **Weighed, and left.** Reviving only when another home answers for the store would make one silent home hold up the other. 
 
+**Cost.** One request and one log write at each home where a forgetting is undone. A round asks nothing else that it did not, since it goes by its survey. No format changed. Nothing was measured.
+
 **What is left.** A forgotten store that never reached one home, and now hears only that one, begins again there; nothing is lost by that.
 
 **Tests.** `forget_test.go` in internal/operator/charging, and spec/forgetting.pml.

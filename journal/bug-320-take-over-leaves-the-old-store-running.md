@@ -20,7 +20,7 @@ so does `--refill` if a rollback has lost the store's own.
 
 **Cost.** One more query in each round of `load`. A store that has taken over has the file `.take-over`, or the row `take-over` in `charging_cursors`.
 
-**What is left.** A database commits before its cursor moves. So an old `load` that is in the midst of a round at the take-over, or was killed in one, may keep that round's records. It fails, and names the
-position from which the new place has them. A consumer of the operator's own is stopped only if it sends a `tenure`.
+**What is left.** A database commits before its cursor moves. So an old `load` that was in the midst of a round at the take-over could keep that round's records,
+until [bug 351](bug-351-load-doubles-a-round-at-a-take-over.md). A consumer of the operator's own is stopped only if it sends a `tenure`.
 
 **Tests.** `tenure_test.go` in internal/operator/charging, `TestATakeOverStopsTheJobThatWasLeftRunning` in test/operator, and spec/tenures.pml.

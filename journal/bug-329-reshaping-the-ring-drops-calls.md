@@ -14,6 +14,9 @@ The finder's three cases then had no call silent for over 0.21 s, on three busy 
 
 **Weighed, and left.** A plane could be enrolled in one revision and put in the sky in a second. After `add-plane` and `up` somebody would have to write that second one, and the other calls would still have no overlap.
 
+**Cost.** The ring is spaced anew when a retirement begins, so the plane's cells are served by the others from then on. For 10 minutes a phone hears planes that its sky no longer gives it, which only an emulated radio can do. Phones hand over that would have resumed.
+No message or stored format changed. Only the silences above were measured.
+
 **What is left.** A new plane that is not running after 10 minutes leaves its cells dark, as any plane that is down does. A phone must have the new file.
 A plain `baton drain` leaves the plane in the sky, and so refuses a phone that comes to it and hears no other core.
 

@@ -10,4 +10,6 @@
 
 **Other ways.** `repair` could renew them itself, but then a command that says nothing of credentials would lift a revocation.
 
+**Cost.** A repair that exits 0 may leave a retirement to `apply`, and revoked nodes to `credentials renew`. Until then those nodes' shards have fewer replicas. No message or format changed, and nothing was measured.
+
 **Test.** `TestARepairWaitsForNoRetirementAndNoRevokedNode`, and for `status`, `TestASilentSiteIsLostUnlessARepairHasPutOnlyRevokedNodesThere`.

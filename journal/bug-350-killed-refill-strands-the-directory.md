@@ -8,4 +8,6 @@
 
 **Fix.** A refill ends a file at the cursor.
 
+**Cost.** A refill writes at most one more file for each ledger, with its syncs and its cursor. It was not measured.
+
 **Test.** `TestARefillThatTakesOverMayBeKilledAtAnyStep`.
