@@ -11,6 +11,7 @@ A directory never had this fault, since it hides a file until its cursor has mov
 The new store has its tenure logged, then looks, and takes nothing from a ledger while an earlier round is open. It names those records. spec/rounds.pml was written first.
 
 A store whose first cursor carried its tenure, as after a restore, had not looked again. It does now.
+The first version stored a new position in the same transaction as its first records. A kill then left a round that no database took for its own.
 
 | option | verdict |
 |---|---|

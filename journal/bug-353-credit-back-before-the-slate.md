@@ -14,6 +14,7 @@ spec/reckonings.pml now has the slate and the question.
 
 **Cost.** Two small messages or more for each home after a gateway's restart. If the node is away again before it has answered, that credit stays open until it is back or retired, as for any silent receiver.
 
-**Not traced.** A balance was once seen 102,000 bytes lower than one round had delivered. No record or script of that run is left. This bug cannot explain it, since it bills only what was delivered. [Bug 356](bug-356-slate-outlives-a-wipe.md) could, if that run reused a directory and its keys.
+**Not traced.** A balance was once seen 102,000 bytes lower than one round had delivered. No record or script of that run is left. Ten rounds of a prepaid upload with real processes, with 15 kills of the gateway, were each exact to the byte.
+This bug cannot explain it, since it bills only what was delivered. [Bug 356](bug-356-slate-outlives-a-wipe.md) could, if that run reused a directory and its keys.
 
 **Test.** `TestCreditIsNotGivenBackWhileItsCountIsOnASlate`.

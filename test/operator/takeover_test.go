@@ -108,8 +108,12 @@ func TestATakeOverWaitsForALoadThatWasKilledInARound(t *testing.T) {
 }
 
 func TestALoadThatWasKilledInARoundMayTakeOverFromItself(t *testing.T) {
-	s, url := loading(t)
-	m := s.loadAndHold(url)
+	t.Parallel()
+	url, s := postgres(t), start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	s.ok("billing", "export", t.TempDir())
+	s.says(2, "have so far gone somewhere else", "billing", "load", url)
+	m := s.loadAndHold(url, "--take-over") // its first round
 	m.kill()
 	m.release()
 	s.says(0, "Delivered 3", append(m.load, "--take-over")...)

@@ -248,7 +248,7 @@ func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, a
 	if err == nil {
 		position, err = r.goOn(ctx, home, position, at, fmt.Sprintf("the row %q from charging_cursors", key))
 	}
-	if err != nil || !at.Known { // first the ledger must keep its records for this consumer
+	if err != nil || !at.Known || !begun { // first the ledger must keep its records for this consumer, and the database a position to finish a round from
 		return position, 0, err
 	}
 	to := runEnd(at, position, 4*pageRecords)
