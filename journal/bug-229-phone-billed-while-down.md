@@ -9,6 +9,6 @@
 **Fix.** What a phone has counted, it delivers. Packets that a downed interface refuses wait until it is up, and meanwhile the phone takes no more. Counting after the write, as a gateway does, was rejected: the phone's
 receipts, credit and windows all move when a packet is taken. Writing each packet at once would give up the joining of TCP segments.
 
-**Cost.** One turn's packets can arrive late. They are billed and lost if the phone is stopped before its interface is up again.
+**Cost.** One turn's packets can arrive late. They were billed and lost if the phone was stopped before its interface was up again: see [bug 358](bug-358-phone-ends-without-its-interface.md).
 
 **Test.** `TestAPhonePaysOnlyForWhatItsInterfaceTakes`, with real processes.

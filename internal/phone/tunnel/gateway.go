@@ -100,27 +100,21 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		})
 	})
 	go l.follow(ctx, g.File, g.Topology, (*federation.Topology).Succeeds, g.Log)
-	err = l.run(ctx, door)
-	if err == nil {
-		err = g.stop(ctx, l, door)
-	}
+	l.run(ctx, door)
+	g.stop(ctx, l, door)
 	if !door.Saved() {
 		g.Log.Print(unsavedWarning)
 	}
 	g.Log.Print(l.totals())
-	return err
+	return l.failure
 }
 
 // stop hands the node's phones to the others, and waits for its counts to be saved.
-func (g Gateway) stop(ctx context.Context, l *loop, door *door) error {
-	if _, err := l.finish(ctx, door, lastWordsFor, func() bool { return door.Drain(mono.Now()) }); err != nil {
-		return err
-	}
+func (g Gateway) stop(ctx context.Context, l *loop, door *door) {
+	l.finish(ctx, door, lastWordsFor, func() bool { return door.Drain(mono.Now()) })
 	door.Retire()
-	saved, err := l.finish(ctx, door, lastWordsFor, door.Saved)
-	if !saved && err == nil {
+	if !l.finish(ctx, door, lastWordsFor, door.Saved) {
 		g.Log.Printf("a home has yet to save its counts; it waits up to %v, or until it is interrupted again", gateway.SavePatience)
-		_, err = l.finish(ctx, door, gateway.SavePatience-lastWordsFor, door.Saved)
+		l.finish(ctx, door, gateway.SavePatience-lastWordsFor, door.Saved)
 	}
-	return err
 }

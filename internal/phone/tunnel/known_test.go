@@ -4,6 +4,7 @@ package tunnel_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"baton/internal/base/known"
@@ -25,4 +26,15 @@ func TestKnownAGatewayPassesWhatItsFirewallTranslatesOutOfABlackhole(t *testing.
 		wrong = errors.New("pings to the translated address go unanswered")
 	}
 	known.Bug(t, 338, wrong)
+}
+
+func TestKnownAPhoneWhoseInterfaceIsDeletedInAFloodPaysOnlyForWhatThatTook(t *testing.T) {
+	n := newNetwork(t, "iperf3").connect()
+	n.iperf("5201", "--reverse", "--time", "60").says("Kbits/sec", 1)
+	n.handset.run("ip", "link", "delete", "baton0")
+	var wrong error
+	if over := n.overbilled(0); over != 0 {
+		wrong = fmt.Errorf("%d bytes too many are billed", over)
+	}
+	known.Bug(t, 358, wrong)
 }

@@ -108,6 +108,13 @@ func (l *lane) readQueue(fd int, into *packets) (more bool, err error) {
 	return true, nil
 }
 
+// takes reports whether the interface is there, and up.
+func (l *lane) takes() bool {
+	queue := [...]unix.PollFd{{Fd: int32(l.queues[0]), Events: unix.POLLOUT}}
+	_, _ = unix.Poll(queue[:], 0) // a signal interrupts it only if it has nothing to report
+	return queue[0].Revents == unix.POLLOUT
+}
+
 // write gives the interface a packet, which has an offload header. One that is down answers EIO.
 func (l *lane) write(offered []byte) unix.Errno {
 	_, errno := call(unix.SYS_WRITE, l.queues[0], offered)

@@ -67,6 +67,7 @@ type loop struct {
 	handledBytes   int
 	backlog        bool                                // the interface has more
 	topology       atomic.Pointer[federation.Topology] // one that the endpoint has yet to be given
+	failure        error                               // why the interface cannot be read, as when it has been deleted
 }
 
 func newLoop(d *device, socket *udp.Conn, gather time.Duration) *loop {
@@ -114,8 +115,8 @@ func (l *loop) follow(ctx context.Context, path string, t *federation.Topology, 
 	}
 }
 
-// run turns the loop until ctx ends, and then returns nil.
-func (l *loop) run(ctx context.Context, e endpoint) error {
+// run turns the loop until ctx ends, or the interface first fails. It may then be run again, since counts are saved through the socket.
+func (l *loop) run(ctx context.Context, e endpoint) {
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	defer l.socket.Flush()
 	defer func() { l.settle(mono.Now()) }()
@@ -133,12 +134,12 @@ func (l *loop) run(ctx context.Context, e endpoint) error {
 			e.Receive(now, d)
 		}
 		for _, s := range read {
-			if err := l.send(now, s, e); err != nil {
-				return fmt.Errorf("reading the interface: %w", err)
+			if err := l.send(now, s, e); err != nil && l.failure == nil {
+				l.failure = fmt.Errorf("reading the interface: %w", err)
+				return
 			}
 		}
 	}
-	return nil
 }
 
 // exchange gives the kernel what a turn has made, and returns what the next is to take. A shift that it returns may be nil.
@@ -198,19 +199,16 @@ func (l *loop) await(now mono.Time, s *shift) {
 
 // finish turns the loop for up to some time more, and reports whether it has ended because done said so.
 // done is asked every lastWordsEvery.
-func (l *loop) finish(ctx context.Context, e endpoint, patience time.Duration, done func() bool) (bool, error) {
+func (l *loop) finish(ctx context.Context, e endpoint, patience time.Duration, done func() bool) bool {
 	for range patience / lastWordsEvery {
 		if done() {
-			return true, nil
+			return true
 		}
 		moment, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWordsEvery)
-		err := l.run(moment, e)
+		l.run(moment, e)
 		cancel()
-		if err != nil {
-			return false, err
-		}
 	}
-	return done(), nil
+	return done()
 }
 
 // send gives the endpoint the packets that a shift has read.

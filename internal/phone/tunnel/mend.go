@@ -83,6 +83,21 @@ func (d *device) mend() (mended bool, err error) {
 	return mended, nil
 }
 
+// upFor brings up an interface that is down, with its routes, for as long as do takes.
+func (d *device) upFor(do func()) error {
+	set := func(state func(netlink.Link) error) error {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return state(d.link)
+	}
+	if err := set(d.netlink.LinkSetUp); err != nil {
+		return err
+	}
+	_, err := d.mend()
+	do()
+	return errors.Join(err, set(d.netlink.LinkSetDown))
+}
+
 // chosenFor reports whether the kernel takes the interface's route for a prefix. That proves it to be there, and spares listing all of the machine's.
 func (d *device) chosenFor(prefix netip.Prefix) bool {
 	chosen, err := d.netlink.RouteGetWithOptions(prefix.Addr().AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})

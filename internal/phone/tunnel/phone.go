@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -59,6 +60,9 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
 	h.loop.filling.waitsForInterface = true
+	h.loop.turned = func(mono.Time, time.Duration, time.Duration) {
+		h.beam.SetTaking(h.index, !h.loop.filling.blocked() && device.lanes[0].takes())
+	}
 	h.covered.Store(new([]netip.Addr))
 	h.switchOn()
 	go h.loop.follow(running, p.File, p.Topology, mayFollow, p.Log)
@@ -68,13 +72,11 @@ func (p Phone) Run(ctx context.Context) (err error) {
 			socket.Wake()
 		}
 	})
-	err = h.loop.run(running, h)
-	if err == nil {
-		err = h.stop(ctx)
-	}
+	h.loop.run(running, h)
+	h.stop(ctx)
 	p.Log.Print(h.loop.totals())
 	device.stopMending()
-	return errors.Join(h.err, err, device.dropBypasses(*h.covered.Load()), device.Close())
+	return errors.Join(cmp.Or(h.loop.failure, h.err), device.dropBypasses(*h.covered.Load()), device.Close())
 }
 
 // handset is a running Phone: the loop's endpoint and the beam's observer.
@@ -123,22 +125,23 @@ func mayFollow(next, old *federation.Topology) error {
 	return next.Succeeds(old)
 }
 
-// stop has the phone's counts saved, and then detaches it.
-func (h *handset) stop(ctx context.Context) error {
+// stop has the phone's counts saved, delivers what is paid for, and then detaches it.
+func (h *handset) stop(ctx context.Context) {
 	h.stopping, h.attachAt = true, mono.Never
-	saved, err := h.loop.finish(ctx, h, lastWordsFor, func() bool {
+	saved := h.loop.finish(ctx, h, lastWordsFor, func() bool {
 		h.beam.CloseBooks(mono.Now(), h.index)
 		return !h.beam.Unsaved(h.index)
 	})
 	if !saved {
 		h.Log.Print(unsavedWarning)
 	}
-	if err != nil {
-		return err
+	if h.loop.filling.blocked() {
+		if err := h.device.upFor(h.loop.filling.write); err != nil {
+			h.Log.Printf("packets that are paid for may not have been delivered: %v", err)
+		}
 	}
 	h.beam.Detach(mono.Now(), h.index)
-	_, err = h.loop.finish(ctx, h, lastWordsFor, func() bool { return h.beam.Idle(h.index) })
-	return err
+	h.loop.finish(ctx, h, lastWordsFor, func() bool { return h.beam.Idle(h.index) })
 }
 
 // SendPacket drops the phone's own datagrams, which fall into its interface while it has no other way to a node.
@@ -170,7 +173,6 @@ func (h *handset) SetTopology(t *federation.Topology) {
 }
 
 func (h *handset) Flush(now mono.Time) mono.Time {
-	h.beam.SetTaking(h.index, !h.loop.filling.blocked())
 	if h.readdressed.Swap(false) {
 		h.beam.Readdressed(now, h.index)
 	}
