@@ -185,6 +185,11 @@ func (p *phone) turnCounts(report uint32) {
 	}
 }
 
+// acknowledges reports whether the phone can take more, and keeps no packet that it has yet to count.
+func (p *phone) acknowledges() bool {
+	return !p.closed && !p.declines && p.state != detaching && p.shortAt == 0 && len(p.spell.waiting) == 0
+}
+
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
 	counts := p.nextReport()
@@ -193,8 +198,8 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
-			if !p.closed && !p.declines && p.state != detaching && p.shortAt == 0 { // or it would be sent more that it cannot take
-				m.Acknowledged = p.streams.latest(node)
+			if p.acknowledges() {
+				m.Acknowledged = p.streams.acknowledge(node)
 			}
 			b.signal(p, node, &m)
 		}

@@ -128,7 +128,7 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 func TestClosedBooksAreFinalAndAskToBeSavedAtOnce(t *testing.T) {
 	r := newReporter()
 	r.beam.countDownlink(r.phone, &source{}, &frame.Origin{ID: 1}, frame.Data, 1000)
-	r.phone.streams.of(r.phone.node, 1).Fresh(9)
+	r.phone.streams.of(r.phone.node, 1).records.Fresh(9)
 	r.beam.CloseBooks(r.now, r.phone.index)
 	r.wait(time.Millisecond)
 	if !r.last().Overdue || r.last().Acknowledged != 0 || r.last().Counts[0].Bytes != 1000 || r.beam.affords(r.phone, 20) {

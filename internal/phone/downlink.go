@@ -63,7 +63,8 @@ func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m
 }
 
 // takePacket takes the first copy of a packet, and counts it for the bill.
-func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
+// One that a report has overtaken is in neither that report nor its replica's figure, so no hold could cover it: see spec/overtaken.pml.
+func (b *Beam) takePacket(p *phone, from Stamp, hears, overtaken bool, body []byte) {
 	var (
 		origin frame.Origin
 		packet frame.Packet
@@ -80,7 +81,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	case origin.Ack.By != 0 && packet.Receiver.SameReceiver(p.incarnation()):
 		b.acknowledged(p, 0, origin.Ack, 0)
 	}
-	if p.state == detaching {
+	if p.state == detaching || overtaken && p.profile.Prepaid {
 		return
 	}
 	if p.spell.excludes(b.now, from.Node) {

@@ -106,13 +106,13 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 		p.setEpoch(r.Epoch, cipher)
 		p.pass = radio.Pass{}
 	}
-	records := p.streams.of(r.Node, r.Stream)
-	if !records.Fresh(r.Counter) {
+	guard := p.streams.of(r.Node, r.Stream)
+	if !guard.records.Fresh(r.Counter) {
 		b.emit(p, Event{Kind: Stale, Stamp: from})
 		return false
 	}
 	if p.takesData {
-		records.Widen()
+		guard.records.Widen()
 	}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return true // from a replica that lags
@@ -123,7 +123,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 		b.showLife(p, r.Node, r.Stream)
 	case nil:
 		if r.Kind == radio.KindPacket {
-			b.takePacket(p, from, r.Hears, body)
+			b.takePacket(p, from, r.Hears, r.Counter < guard.acknowledged, body)
 		}
 	default:
 		b.takeSignal(p, from, signal, later)

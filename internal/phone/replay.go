@@ -12,8 +12,9 @@ const maxDisplaced = 32
 
 // replayGuard is the counters seen from one incarnation of one replica.
 type replayGuard struct {
-	stream  uint64
-	records radio.Window
+	stream       uint64
+	acknowledged uint32 // the highest of them that a report has named
+	records      radio.Window
 }
 
 // replayGuards has a guard for each stream heard in this epoch. A recording of a
@@ -23,26 +24,28 @@ type replayGuards struct {
 	displaced []replayGuard
 }
 
-// of returns the window of an authentic stream.
-func (g *replayGuards) of(node session.NodeID, stream uint64) *radio.Window {
+// of returns the guard of an authentic stream.
+func (g *replayGuards) of(node session.NodeID, stream uint64) *replayGuard {
 	guard := &g.inUse[node.Replica()%len(g.inUse)]
 	if guard.stream == stream {
-		return &guard.records
+		return guard
 	}
 	if i := slices.IndexFunc(g.displaced, func(d replayGuard) bool { return d.stream == stream }); i >= 0 {
 		*guard, g.displaced[i] = g.displaced[i], *guard
-		return &guard.records
+		return guard
 	}
 	if guard.stream != 0 {
 		g.displaced = append(g.displaced[max(len(g.displaced)+1-maxDisplaced, 0):], *guard)
 	}
 	*guard = replayGuard{stream: stream}
-	return &guard.records
+	return guard
 }
 
-// latest returns the highest counter heard from a replica's present stream.
-func (g *replayGuards) latest(node session.NodeID) uint32 {
-	return g.inUse[node.Replica()%len(g.inUse)].records.High()
+// acknowledge returns, for a report, the highest counter heard from a replica's present stream.
+func (g *replayGuards) acknowledge(node session.NodeID) uint32 {
+	guard := &g.inUse[node.Replica()%len(g.inUse)]
+	guard.acknowledged = guard.records.High()
+	return guard.acknowledged
 }
 
 // showLife answers a replica that has lost its replay window, and has dropped the phone's packets and requests.

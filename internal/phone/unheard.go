@@ -84,11 +84,11 @@ func (b *Beam) noteHearing(p *phone, hears bool, signal wire.Coder) {
 
 // takeWaiting follows a record whose replica hears the phone. It must not precede that: a packet can make the phone leave its epoch.
 func (b *Beam) takeWaiting(p *phone) {
-	waiting := p.spell.waiting
-	p.spell.waiting = nil
-	for _, w := range waiting {
+	for left := len(p.spell.waiting); left > 0 && len(p.spell.waiting) > 0; left-- {
+		w := p.spell.waiting[0]
+		p.spell.waiting = slices.Delete(p.spell.waiting, 0, 1) // the rest stay, so that a report meanwhile does not acknowledge them
 		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && b.now.Sub(w.at) < recentFor {
-			b.takePacket(p, w.from, false, w.body)
+			b.takePacket(p, w.from, false, false, w.body)
 		}
 	}
 }
