@@ -17,4 +17,4 @@
 
 **Cost.** 16 bytes in a handshake, once a file has been applied. The old process does not exit, since one stolen node could then stop any other. A move by hand under 0.4.0 raised no revision: the upgrade has a step for it.
 
-**Test.** `TestAProcessThatAnOldRepairLeftBehindIsRefused`.
+**Test.** `TestAProcessThatARepairLeftBehindIsRefused`.

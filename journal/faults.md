@@ -213,7 +213,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 277 | [Encrypted keys were read as plain ones](bug-277-encrypted-keys-read-as-plain.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
 | 278 | [A partner's try for Baton's own keys left no trace](bug-278-own-network-refusal-unaudited.md) | Fixed | `TestOnlyALocalAMFGetsKeysInTheHomesOwnName` |
 | 279 | [The lab passed a run that delivered packets twice](bug-279-lab-passes-doubled-packets.md) | Fixed | `TestADataPacketThatArrivesTwiceFailsTheRun` |
-| 280 | [A repair made by 0.4.0 was not fenced after the upgrade](bug-280-repair-before-the-upgrade.md) | Fixed | `TestAProcessThatAnOldRepairLeftBehindIsRefused` |
+| 280 | [A repair made by 0.4.0 was not fenced after the upgrade](bug-280-repair-before-the-upgrade.md) | Fixed | `TestAProcessThatARepairLeftBehindIsRefused` |
 | 281 | [A gateway that could not forward stayed ready](bug-281-gateway-cannot-forward.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
 | 282 | [Damaged SIM files were imported](bug-282-damaged-sim-files.md) | Fixed | `TestNoRowVanishesAndNoValueIsReadAsAnother` |
 | 283 | [Old losses to a phone held a whole balance](bug-283-old-losses-hold-the-balance.md) | Fixed | `TestLossesThatAPhoneHasConfirmedAreNotHeldAtARestart` |

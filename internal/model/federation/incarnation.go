@@ -38,28 +38,28 @@ func (t *Topology) keepsIncarnations(old *Topology) error {
 	return nil
 }
 
-// Release 0.4.0 moved nodes and raised no incarnation, so a shard cannot tell the process that such a move left behind from
-// the one that took over. Each handshake therefore tells a node of incarnation zero its place, and one that is elsewhere breaks off.
+// The process that a move has left behind must not take its successor's links. So each handshake tells a node its place, and
+// one that is elsewhere breaks off. A place has the address too, since release 0.4.0 moved nodes and raised no incarnation.
 
-// PlaceBytes is the length of a place: the file's revision, and a hash of the node's address in it.
+// PlaceBytes is the length of a place: the file's revision, and a hash of the node's address and incarnation in it.
 const PlaceBytes = 16
 
-// Place returns what to tell a node, or nil if no such move can have displaced it.
+// Place returns what to tell a node, or nil if no move can have displaced it.
 func (t *Topology) Place(id session.NodeID) []byte {
 	n := t.Node(id)
-	if t.Revision == 0 || n == nil || n.Incarnation > 0 || t.Is(id.Core(), Gateway) {
+	if t.Revision == 0 || n == nil || t.Is(id.Core(), Gateway) {
 		return nil
 	}
-	return append(binary.BigEndian.AppendUint64(nil, t.Revision), n.hashAddress()...)
+	return append(binary.BigEndian.AppendUint64(nil, t.Revision), n.hashPlace()...)
 }
 
 // LeftBehind reports whether a place is from a later file than t, and has the node elsewhere.
 func (t *Topology) LeftBehind(id session.NodeID, place []byte) bool {
 	n := t.Node(id)
-	return n != nil && binary.BigEndian.Uint64(place) > t.Revision && !bytes.Equal(place[8:], n.hashAddress())
+	return n != nil && binary.BigEndian.Uint64(place) > t.Revision && !bytes.Equal(place[8:], n.hashPlace())
 }
 
-func (n *Node) hashAddress() []byte {
-	hash := sha256.Sum256([]byte(n.Reached()))
+func (n *Node) hashPlace() []byte {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint32([]byte(n.Reached()), n.Incarnation))
 	return hash[:PlaceBytes-8]
 }

@@ -31,6 +31,8 @@ const (
 	firstContact = 120 * time.Millisecond
 	// firstRoundTrip caps the guess from a handshake, which may have been repeated.
 	firstRoundTrip = 300 * time.Millisecond
+	// formerLives is how often a second process in a peer's name may start, before the first one's return goes unnoticed.
+	formerLives = 64
 )
 
 // flagPlace, beside flagReady, says that an introduction has a place.
@@ -292,14 +294,22 @@ func (m *Mesh) takeWelcome(now mono.Time, from session.NodeID, id keysID, data [
 }
 
 // establish starts sending under keys that the peer has proved to hold, after a handshake along that path.
-func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
+// It returns false if another handshake must come first.
+func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) bool {
 	m.count[handshakesDone]++
 	if p.current != nil && p.current.life != k.life {
 		m.count[peerRestarts]++
+		p.former = append(p.former[max(len(p.former)+1-formerLives, 0):], p.current.life)
 		m.dropMessages(p, mono.Never)
 		p.streams, p.latest, p.latestBy, p.arrivals, p.seeker = nil, sighting{}, [marks]sighting{}, arrivals{}, seeker{}
 		p.up, p.answering, p.detoured = false, false, false
 		p.table.reset(now)
+	}
+	if slices.Contains(p.former, k.life) { // it has kept the streams that another process made this end drop, so it must see a new life too
+		p.keyring = keyring{life: m.rand.Uint64()}
+		m.touch(p)
+		m.choose(p.shard)
+		return false
 	}
 	if p.current == nil || p.current.life != k.life {
 		// A late datagram of an earlier life would restart the streams at this end alone.
@@ -309,7 +319,7 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 	p.trim()
 	if p.up {
 		m.ping(p)
-		return
+		return true
 	}
 	// A handshake shows both directions, as a report does.
 	if m.chart.allows(p.id, via) {
@@ -321,4 +331,5 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) {
 		}
 	}
 	m.choose(p.shard)
+	return true
 }

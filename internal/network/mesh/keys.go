@@ -44,7 +44,8 @@ type keyring struct {
 	// life is random for each peer struct. When the other side's changes, it has
 	// restarted or forgotten this node, and the streams start afresh.
 	life    uint64
-	current *keys // for sending
+	former  []uint64 // the other side's last few lives
+	current *keys    // for sending
 	all     []*keys
 	hello   *hello
 }
@@ -148,8 +149,8 @@ func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, 
 	case !k.admit(binary.BigEndian.Uint32(data[linkHeader:])):
 		m.count[replayed]++
 	default:
-		if k.welcome != nil {
-			m.establish(now, p, k, k.welcomedBy)
+		if k.welcome != nil && !m.establish(now, p, k, k.welcomedBy) {
+			return false
 		}
 		m.unbundle(now, p, udp.MarkOf(data), plain, via)
 	}

@@ -8,23 +8,28 @@ import (
 	"baton/internal/model/federation"
 )
 
-// The others' file is as a repair by release 0.4.0 leaves it. Datagrams still find the old process, as they would through a relay.
-func TestAProcessThatAnOldRepairLeftBehindIsRefused(t *testing.T) {
+// Release 0.4.0's repair raised no incarnation. Datagrams still find the old process, as they would through a relay.
+func TestAProcessThatARepairLeftBehindIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, moved := range []bool{true, false} {
+	for _, change := range []struct {
+		moved       bool
+		incarnation uint32
+	}{{true, 0}, {true, 1}, {false, 1}, {false, 0}} {
 		n := newNetwork(t, 1, 1, 2)
 		a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
 		file := n.topology.Clone()
-		if file.Revision++; moved {
+		place := &file.Cores[a.id.Core()-1].Shards[0].Nodes[0]
+		file.Revision, place.Incarnation = file.Revision+1, change.incarnation
+		if change.moved {
 			address := netip.MustParseAddrPort("192.0.2.1:1")
-			file.Cores[a.id.Core()-1].Shards[0].Nodes[0].Address, n.at[address] = address, a.id
+			place.Address, n.at[address] = address, a.id
 		}
 		for _, other := range n.nodes {
 			if other != a {
 				other.SetTopology(must(federation.New(file))(t))
 			}
 		}
-		if !moved { // its file is only out of date
+		if !change.moved && change.incarnation == 0 { // its file is only out of date
 			exchange(n, a, b, 10*time.Second)
 			continue
 		}
@@ -34,5 +39,24 @@ func TestAProcessThatAnOldRepairLeftBehindIsRefused(t *testing.T) {
 			b.send(a, Urgent, []byte("down"))
 			n.run(100 * ms)
 		}
+	}
+}
+
+// No file tells the two processes apart, as when a gateway node has been moved. Only one end of the link sees the intruder.
+func TestALinkMendsAfterAnotherProcessHasSpokenInItsPeersName(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		n := newNetwork(t, seed, 1, 2)
+		a, b := n.node(n.planes[0], 0), n.node(n.grounds[0], 0)
+		exchange(n, a, b, 2*time.Second)
+		standIn := a.Mesh
+		for range 1 + seed%3 {
+			a.start(true)
+			exchange(n, a, b, 2*time.Second)
+		}
+		a.Mesh = standIn
+		a.wakeAt(n.now)
+		exchange(n, a, b, 5*time.Second)
+		exchange(n, b, a, 2*time.Second)
 	}
 }
