@@ -14,6 +14,8 @@ const (
 	deniedOneIn = 4
 	// mostArrears is as much of the excess as is remembered. A phone works that off in a few seconds.
 	mostArrears = 128 << 10
+	// One that passes the limit again before it has taken mostDenied may have this much more, which takes it minutes.
+	mostRelapse = 8 << 20
 )
 
 func (m *Meter) tolerated() uint64 { return mostDenied + m.downlink.limit() }
@@ -34,5 +36,29 @@ func (m *Meter) noteDenied(id session.ID, acknowledged uint64, r *radio.Report) 
 			m.downlink.received = n.Bytes
 		}
 	}
-	m.denied = narrow(min(denied, m.tolerated()+mostArrears))
+	m.settle(denied)
+}
+
+// settle takes a new debt. A phone that passes the limit stays slowed for long enough to tell whether it needs repeats, and then for as long as it does.
+func (m *Meter) settle(denied uint64) {
+	sent, received, limit := m.downlink.sent.total(), m.downlink.received, m.tolerated()
+	switch r := m.repeater; {
+	case denied <= limit && r != nil && received > r.received+mostDenied:
+		m.repeater = nil
+	case denied <= limit && r != nil:
+		r.copies, r.owed = 0, 0
+	case denied <= limit:
+	case !r.active():
+		m.repeater = &repeater{copies: 1, sent: sent, received: received, arrears: mostArrears}
+		if r != nil { // its radio is thin: so it takes slowly what makes up at its home for each spell at full speed
+			m.repeater.arrears += min((1+deniedOneIn)*(denied-limit), mostRelapse)
+		}
+		denied = limit + m.repeater.arrears
+	default:
+		denied = min(denied, limit+r.arrears)
+		if r.judge(sent, received); r.copies > 1 {
+			denied = max(denied, limit+mostArrears)
+		}
+	}
+	m.denied = narrow(denied)
 }

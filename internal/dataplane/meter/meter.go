@@ -3,7 +3,7 @@
 // The bill is made from the counts of last receivers, so a Meter counts nothing that is billed. It keeps the phone's
 // report and the gateways' acknowledgements (acks.go) until they are saved, so that two parties know each byte. And it
 // holds a dishonest phone to its plan (policy.go), to its balance (credit.go) and to the downlink that it has
-// acknowledged (downlink.go) and taken (denial.go). It is pure: the time is passed in.
+// acknowledged (downlink.go) and taken (denial.go, repeats.go). It is pure: the time is passed in.
 package meter
 
 import (
@@ -37,6 +37,7 @@ const (
 	Refused                // by the plan, a bar or an empty balance
 	Unacknowledged         // refused until the phone acknowledges what it has been sent
 	Unaware                // refused until the phone knows of the balance that would pay for it
+	Repeated               // the last packet of data goes again in its place: see Kept
 )
 
 // Meter is made by New. What every packet needs comes first.
@@ -61,6 +62,7 @@ type Meter struct {
 	openToPhones uint32          // the other part of unconfirmed
 	openUnder    session.Version // the balance that the report's share of both was paid from
 	counts       []session.Count // in that report
+	repeater     *repeater
 }
 
 // UplinkBytes is how much of a Meter is needed for voice to a gateway.
@@ -133,11 +135,18 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 
 // Downlink judges a packet for the phone.
 func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
+	repeats := p.Class == frame.Data && m.repeater.due(now)
 	switch {
 	case m.downlink.stopped():
 		return Unacknowledged
-	case !m.admits(now, down, p):
+	case repeats && m.admitsRepeat(now):
+		m.repeater.send(now, 0)
+		return Repeated
+	case repeats || !m.admits(now, down, p):
 		return Refused
+	}
+	if m.repeater.active() && p.Class == frame.Data {
+		m.repeater.send(now, int(p.Size))
 	}
 	m.downlink.send(now, p)
 	m.unsaved = m.unsaved || m.profile.Prepaid // see home's holds

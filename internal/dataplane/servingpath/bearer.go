@@ -63,10 +63,11 @@ func (b *bearer) change() *session.Held {
 // traffic is the part of a bearer that only a phone which sends or receives packets needs.
 // Its fields are in the order that prefetch.go counts on.
 type traffic struct {
-	voiceAt  mono.Time       // when it last carried voice, either way
-	far      session.Address // to which the phone last sent voice
-	queued   bool            // in Path.readings
-	receiver *bearer         // of its last packet, if that is here. It only says what to fetch.
+	voiceAt     mono.Time       // when it last carried voice, either way
+	far         session.Address // to which the phone last sent voice
+	queued      bool            // in Path.readings
+	notesEarned uint8           // beyond the rate of notes
+	receiver    *bearer         // of its last packet, if that is here. It only says what to fetch.
 	// strandedAt is when its uplink found no usable anchor, or zero if it has found one since.
 	strandedAt mono.Time
 	notes      noteRation

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
+	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -194,9 +195,14 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 		p.keep(b, f)
 		return
 	}
-	if !p.carried(b, t.meter.Downlink(p.now(), packet)) {
+	outcome := t.meter.Downlink(p.now(), packet)
+	if outcome == meter.Repeated {
+		p.seal(b, t.meter.Kept())
+	}
+	if !p.carried(b, outcome) {
 		return
 	}
+	t.meter.Keep(f)
 	in.Take(p.now(), origin.Epoch, packet)
 	if packet.Class == frame.Voice {
 		t.voiceAt = p.now()

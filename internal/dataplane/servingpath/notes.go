@@ -18,11 +18,10 @@ const (
 // noteRation is what is left of a phone's notes.
 type noteRation struct {
 	rate    flow.Rate
-	earned  uint8
 	shunned shunned // by those notes
 }
 
-func (r *noteRation) earn(packets int) { r.earned = uint8(min(int(r.earned)+packets, noteBurst)) }
+func (t *traffic) earnNote() { t.notesEarned = min(t.notesEarned+1, noteBurst) }
 
 // mayNote takes a note from a phone's ration. A phone with no traffic asks only who its gateway is, and is rationed as for signals.
 func (p *Path) mayNote(b *bearer) bool {
@@ -30,8 +29,8 @@ func (p *Path) mayNote(b *bearer) bool {
 		return b.signals.Allows(p.now(), signalEvery, signalBurst)
 	}
 	r := &b.traffic.notes
-	if r.earned > 0 {
-		r.earned--
+	if b.traffic.notesEarned > 0 {
+		b.traffic.notesEarned--
 		return true
 	}
 	return r.rate.Allows(p.now(), noteEvery, noteBurst*noteEvery)

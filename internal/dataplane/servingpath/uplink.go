@@ -210,7 +210,7 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 func (p *Path) carried(b *bearer, outcome meter.Outcome) bool {
 	switch outcome {
 	case meter.Carried:
-		b.traffic.notes.earn(1)
+		b.traffic.earnNote()
 		p.saveLater(b)
 		return true
 	case meter.Unaware:

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 
 	"baton/internal/base/known"
-	"baton/internal/protocol/admin"
 )
 
 // showBug plays a script that is expected to break a promise. Any other failure is the test's own.
@@ -87,19 +85,5 @@ func TestAGatewayNodeThatHasStalledSendsOutNoEpochBelowItsStandIns(t *testing.T)
 		}
 		s.handOver(planeB, phones[0])
 		s.run(second)
-	})
-}
-
-func TestAPhoneWhoseRadioLosesMostOfAFloodIsNotNamed(t *testing.T) {
-	showBug(t, 163, "named", usual(), func(s scene) {
-		a := s.attached(planeA)
-		s.afflict([]*link{&a.handset.down}, trouble{lossPct: 80})
-		s.stream(&talk{}, nil, a, flow{bytes: 1250, every: 25 * ms})
-		for range 90 {
-			s.run(10 * second)
-			if slices.ContainsFunc(s.leaderOf(a.home).status().Warnings, func(w admin.Warning) bool { return w.Code == "downlink_denied" }) {
-				s.fail("named", "its home slows and names it, with %d bytes taken", a.down.taken)
-			}
-		}
 	})
 }
