@@ -4,15 +4,18 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 )
 
 const (
-	// A silence of over dropAfter in a call is a drop. After overAfter the call has ended, and the next frame begins another.
+	// A silence of over dropAfter in a call is a drop. After overAfter the call has ended, and the next frame begins another, unless it is awaited.
 	dropAfter = 300 * time.Millisecond
 	overAfter = time.Minute
+	// A silence may never end. So it counts once the far end has talked on for lostAfter, which is longer than one takes to hang up.
+	lostAfter = 5 * time.Second
 	// mostSkipped is the frames of overAfter at 100 a second. A longer leap is a new numbering.
 	mostSkipped = 6000
 	// A report covers this many seconds of frames, and of drops.
@@ -28,6 +31,8 @@ type call struct {
 	farFrom, farUntil mono.Time
 	// The seconds, as calls counts them, in which it was last counted as talking and as silent.
 	talkingIn, silentIn uint32
+	// Of the present silence: it has been counted as a drop, or another node should be hearing the phone.
+	dropped, elsewhere bool
 }
 
 // awaited reports whether the far end has gone on talking ever since the phone was last heard.
@@ -54,10 +59,11 @@ type calls struct {
 // heard notes the first copy of a voice frame from a phone.
 func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 	silence := now.Sub(c.heardAt)
-	if c.heardAt == 0 || silence > overAfter || max(n, c.high)-min(n, c.high) > mostSkipped {
+	resumes := c.dropped && c.awaited(now)
+	if c.heardAt == 0 || silence > overAfter && !resumes || max(n, c.high)-min(n, c.high) > mostSkipped {
 		c.high, silence = n-1, 0
 	}
-	if silence > dropAfter && (n > c.high+1 || c.awaited(now)) {
+	if silence > dropAfter && !c.dropped && (n > c.high+1 || c.awaited(now)) {
 		cs.total.Drops++
 	}
 	if n > c.high {
@@ -65,7 +71,7 @@ func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 		c.high = n
 	}
 	cs.total.Heard++
-	c.heardAt = now
+	c.heardAt, c.dropped, c.elsewhere = now, false, false
 	cs.count(&c.talkingIn, &cs.talking)
 }
 
@@ -77,16 +83,31 @@ func (cs *calls) interrupted(m *frame.Interrupted) {
 	cs.total.Sent += uint64(min(m.Lost, mostSkipped))
 }
 
-// sent notes a voice frame from the far end.
-func (cs *calls) sent(now mono.Time, c *call) {
+// sent notes a voice frame from the far end. The downlink may enter by any node, and nobody tells one that a phone has left it.
+// So it asks of a silent call whether that belongs elsewhere.
+func (cs *calls) sent(now mono.Time, c *call, belongsElsewhere func() bool) {
 	if now.Sub(c.farUntil) > dropAfter || c.farUntil == 0 {
 		c.farFrom = now
 	}
 	c.farUntil = now
 	silence := now.Sub(c.heardAt)
-	if silence > dropAfter && silence <= overAfter && c.awaited(now) {
-		cs.count(&c.silentIn, &cs.silent)
+	if silence <= dropAfter || silence > overAfter || !c.awaited(now) {
+		return
 	}
+	if c.elsewhere = c.elsewhere || belongsElsewhere(); c.elsewhere {
+		return
+	}
+	cs.count(&c.silentIn, &cs.silent)
+	if silence > lostAfter && !c.dropped {
+		c.dropped = true
+		cs.total.Drops++
+	}
+}
+
+// belongsElsewhere reports whether the anchors invite a phone's calls to another node.
+func (g *Gateway) belongsElsewhere(phone, far session.Address) bool {
+	other := g.links.GatewayBesides(g.links.Self, phone, far)
+	return other != 0 && (g.stranded || g.stop.since != 0 || other != g.links.GatewayAfter(g.links.Self, phone, far))
 }
 
 // count counts a call once in each second.

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 )
@@ -32,7 +36,7 @@ func play(stretches ...stretch) (last peer.Calls) {
 				cs.heard(now, &c, number)
 			}
 			if s.other {
-				cs.sent(now, &c)
+				cs.sent(now, &c, func() bool { return false })
 			}
 			report, _ := cs.report(now)
 			if report != nil {
@@ -64,6 +68,26 @@ func TestAGatewayTellsADropFromAPause(t *testing.T) {
 	}
 }
 
+// Bug 365.
+func TestASilenceCountsAsOneDropHoweverItEnds(t *testing.T) {
+	const second = 50
+	talk, over := stretch{100, true, true, true}, stretch{70 * second, false, false, false}
+	for name, c := range map[string]struct {
+		rest        []stretch
+		lost, drops uint64
+	}{
+		"it ends after 50 s":            {[]stretch{{50 * second, true, false, true}, talk}, 50 * second, 1},
+		"it ends after 65 s":            {[]stretch{{65 * second, true, false, true}, talk}, 65 * second, 1},
+		"both hang up after 8 s":        {[]stretch{{8 * second, true, false, true}, over}, 0, 1},
+		"and the next call drops too":   {[]stretch{{8 * second, true, false, true}, over, talk, {20, true, false, true}, talk}, 20, 2},
+		"the far end hangs up 4 s late": {[]stretch{{4 * second, false, false, true}, over, talk}, 0, 0},
+	} {
+		if got := play(append([]stretch{talk}, c.rest...)...).Total; got.Sent-got.Heard != c.lost || got.Drops != c.drops {
+			t.Errorf("%s: got %+v, want %d lost and %d drops", name, got, c.lost, c.drops)
+		}
+	}
+}
+
 func TestAnOutageShowsWhileItLastsAndThenPasses(t *testing.T) {
 	talk, outage := stretch{100, true, true, true}, stretch{150, true, false, true}
 	if got := play(talk, outage); got.Talking != 0 || got.Silent != 1 {
@@ -74,5 +98,44 @@ func TestAnOutageShowsWhileItLastsAndThenPasses(t *testing.T) {
 	}
 	if got := play(talk, outage, stretch{3100, true, true, true}); got.Lately.Drops != 0 || got.Total.Drops != 1 || got.Total.Sent-got.Total.Heard != 150 {
 		t.Errorf("a minute after it: %+v", got)
+	}
+}
+
+// Bug 364. A node has heard a call, hears it no more, and goes on passing its downlink.
+func TestACallIsSilentOnlyAtTheNodeThatShouldHearIt(t *testing.T) {
+	f := pathtest.File()
+	shard := &f.Cores[len(f.Cores)-1].Shards[0]
+	shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.MustParseAddrPort("198.51.100.1:1")})
+	topology := pathtest.Index(f)
+	own := newRig(pathtest.Gateway.Node(0), topology).links.OwnGateway(caller, pathtest.FarEnd)
+	standIn := pathtest.Gateway.Node(1 - own.Replica())
+	for name, c := range map[string]struct {
+		at, down         session.NodeID
+		stranded, silent bool
+	}{
+		"at its own node":                      {own, 0, false, true},
+		"at one that it has left for that":     {standIn, 0, false, false},
+		"at one that stands in for that":       {standIn, own, false, true},
+		"at its own, which has no way out":     {own, 0, true, false},
+		"at that one, with nowhere else to go": {own, standIn, true, true},
+	} {
+		r := newRig(c.at, topology)
+		r.sent.Down = map[session.NodeID]bool{c.down: true}
+		listen := func(d time.Duration) {
+			for range d / (20 * time.Millisecond) {
+				r.SendPacket(r.links.Now.Add(20*time.Millisecond), pathtest.UDP(pathtest.FarEnd, caller, 5004, 5004, 88, true))
+			}
+		}
+		for n := range frame.Number(10) {
+			r.takes(anAnchor, account, 1, 0, n+1)
+			listen(20 * time.Millisecond)
+		}
+		r.SetStranded(c.stranded)
+		listen(2 * lostAfter)
+		r.sent.Down = map[session.NodeID]bool{own: true, standIn: true} // the call has yet to turn back
+		listen(100 * time.Millisecond)
+		if (r.calls.silent > 0) != c.silent || (r.calls.total.Drops > 0) != c.silent {
+			t.Errorf("%s: %d calls are silent, and %d have dropped", name, r.calls.silent, r.calls.total.Drops)
+		}
 	}
 }

@@ -35,6 +35,7 @@ type Gateway struct {
 	asked    queue     // whose packets wait for their anchors to say who they are
 	heldRate flow.Rate // of those packets
 	stop     stop
+	stranded bool
 	unheard  unheard
 	resender resender
 	figures  struct{ stale, held, resent uint64 }
@@ -95,6 +96,7 @@ func (g *Gateway) SetTopology(t *federation.Topology) {
 
 // SetStranded says whether the node has lost its way to the data network. The anchors then turn to another, if there is one.
 func (g *Gateway) SetStranded(stranded bool) {
+	g.stranded = stranded
 	g.mesh.SetReady(!stranded && g.stop.unreadyAt == 0 && !g.stop.closed)
 }
 
