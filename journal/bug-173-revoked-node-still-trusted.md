@@ -58,7 +58,7 @@ The member key still signs those cards, but a certificate is checked only if the
 - `revoke` and `renew` take a second longer, for which a running node still takes the member key. Without that second, frames on a detour would be lost for a round trip.
 - Each node checks every other's certificate once in each life, at 200 a second, and keeps two keys for it. It sends a card every 5 s to one that has never answered.
 - A node that starts needs one more round trip to reach a peer.
-- Cards need a link that works both ways, once. That is [bug 347](bug-347-cards-over-one-way-links.md).
+- Cards needed a link that worked both ways, once. That was [bug 347](bug-347-cards-over-one-way-links.md).
 
 **Test.** `TestARevokedNodeKeepsNoKeyThatTheMeshAccepts` compared two keys, which no longer says anything. It now sends a thief's envelopes of each kind in a sound node's name, after a revocation, a renewal, a retirement and a restart, and with none as its control.
 `TestARevocationCostsACutOffPlaneNoFrame`, `TestANodeThatRestartsAfterARevocationJoinsWithEitherFile`, `TestCardsEndOnceEveryNodeHasAll`. `spec/cards.pml` also holds with two restarts, in 21,594,389 states.

@@ -33,16 +33,16 @@ const (
 	roundStep  = 5 * time.Millisecond
 	roundPause = 5 * time.Second
 	cookieSize = 8
-	maxHelpers = 4
 )
 
 // The details of a card.
 const (
 	cardAsks = iota // for one in return
 	cardEnds
-	// Over a one-way link no cookie comes back. So a node whose card goes unanswered also turns to those whose keys it has.
-	cardSeeks // node:4
-	cardTells // node:4 certificate
+	// A node whose card goes unanswered also turns to those whose keys it has.
+	cardSeeks  // node:4
+	cardTells  // node:4 certificate
+	cardErrand // asks, by way of others: see errand.go
 )
 
 // contact is what this node holds for exchanging envelopes with one other.
@@ -53,6 +53,11 @@ type contact struct {
 	sought          int          // times, of others
 	due             bool         // it is in cards.due
 	sendAt, checkAt mono.Time    // the soonest for the next card
+
+	askedAt    mono.Time // by the first card that it has yet to echo
+	hasErrand  bool
+	errandsRun byte
+	cookie     [cookieSize]byte // of its last card
 }
 
 // cards says which key an envelope has, and gets the keys that are lacking.
@@ -66,15 +71,20 @@ type cards struct {
 	memberUntil mono.Time // when the member key stops counting
 	exchanging  bool      // this node's file has ended some credentials, or another's has
 	contacts    map[session.NodeID]*contact
-	helpers     []session.NodeID // the first few to have answered, and so the nearest
+	helpers     []session.NodeID // those that have answered, the nearest first
 	due         []session.NodeID // to be sent a card
 	round       []session.NodeID // those that this round of all nodes has yet to reach
 	roundAt     mono.Time
+	errands     []errand
+	errandAt    mono.Time // the soonest of those
+	// amongOneWays means that an errand has come that one relay could not deliver. Only then does an envelope
+	// that this node has no key to check count as heard, since an outsider can send such.
+	amongOneWays bool
 }
 
 func newCards(c *chart, credentials *pki.Credentials, asymmetric Asymmetric, secret []byte) *cards {
 	return &cards{
-		chart: c, credentials: credentials, asymmetric: asymmetric, contacts: map[session.NodeID]*contact{},
+		chart: c, credentials: credentials, asymmetric: asymmetric, contacts: map[session.NodeID]*contact{}, errandAt: mono.Never,
 		member: newEnvelopeKey(credentials.MemberKey[:]), cookies: newEnvelopeKey(derive(secret, []byte("cookies"))),
 	}
 }
@@ -140,11 +150,15 @@ func (c *cards) genuine(now mono.Time, id session.NodeID, fits func(*envelopeKey
 	k := c.contacts[id]
 	known := k != nil && k.from != nil
 	if known && fits(k.from) {
+		k.met()
 		return true
 	}
 	byMember := fits(c.member)
 	if byMember || !known {
 		c.ask(id)
+	}
+	if byMember || !known && c.amongOneWays {
+		c.hear(now, id)
 	}
 	return byMember && now < c.memberUntil
 }
@@ -209,21 +223,37 @@ func (c *courier) sendCards(now mono.Time) mono.Time {
 		c.contacts[id].due = false
 		if k := c.contact(id); k != nil && now >= k.sendAt {
 			if k.sendAt != 0 && k.to == nil && len(c.helpers) > 0 {
-				c.tell(c.helpers[k.sought%len(c.helpers)], cardSeeks, id, nil)
+				c.tell(c.helper(k.sought), cardSeeks, id, nil)
 				k.sought++
 			}
 			k.sendAt = now.Add(cardEvery)
-			c.sendCard(id, cardAsks, make([]byte, cookieSize))
+			c.sendCard(now, id, cardAsks, make([]byte, cookieSize))
 		}
 	}
 	c.due = c.due[:0]
 	return next
 }
 
+// helper takes the nearest and the farthest by turns, since all that are near may have started with this node.
+func (c *cards) helper(turn int) session.NodeID {
+	i := turn / 2 % len(c.helpers)
+	if turn%2 == 1 {
+		i = len(c.helpers) - 1 - i
+	}
+	return c.helpers[i]
+}
+
+func (c *cards) card(to session.NodeID, echo []byte) []byte {
+	return slices.Concat(c.cookie(to), echo, c.credentials.Certificate.Raw)
+}
+
 // sendCard leaves it unmarked, since the network may drop marks.
-func (c *courier) sendCard(to session.NodeID, detail byte, echo []byte) {
+func (c *courier) sendCard(now mono.Time, to session.NodeID, detail byte, echo []byte) {
+	if k := c.contact(to); detail == cardAsks && k.askedAt == 0 {
+		k.askedAt = max(now, 1)
+	}
 	e := envelope{kindCard, detail, c.self, to, nil, udp.MarkNone}
-	c.post(to, c.member.sign(c.wrap(&e, slices.Concat(c.cookie(to), echo, c.credentials.Certificate.Raw))))
+	c.post(to, c.member.sign(c.wrap(&e, c.card(to, echo))))
 }
 
 // takeCard answers at most with one card, which is as long, so it needs no limit that a thief could use up.
@@ -235,17 +265,20 @@ func (c *courier) takeCard(now mono.Time, e *envelope, body []byte) bool {
 	c.exchanging = true
 	theirs, echo, certificate := body[:cookieSize], body[cookieSize:2*cookieSize], body[2*cookieSize:]
 	answer := byte(cardEnds)
-	switch {
+	switch k.cookie = [cookieSize]byte(theirs); {
 	case !hmac.Equal(echo, c.cookie(e.origin)):
-		answer = cardAsks
+		if answer = cardAsks; len(e.via) == 0 {
+			c.hear(now, e.origin)
+		}
 	case k.to != nil && bytes.Equal(certificate, k.certificate):
-	default:
-		if c.check(now, e.origin, k, certificate) && len(c.helpers) < maxHelpers && !slices.Contains(c.helpers, e.origin) {
+		k.met()
+	case c.check(now, e.origin, k, certificate):
+		if k.met(); !slices.Contains(c.helpers, e.origin) {
 			c.helpers = append(c.helpers, e.origin)
 		}
 	}
-	if e.detail == cardAsks {
-		c.sendCard(e.origin, answer, theirs)
+	if e.detail != cardEnds {
+		c.sendCard(now, e.origin, answer, theirs)
 	}
 	return true
 }

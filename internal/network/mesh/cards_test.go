@@ -1,12 +1,11 @@
 package mesh
 
 import (
-	"errors"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -63,7 +62,7 @@ func TestARevokedNodeKeepsNoKeyThatTheMeshAccepts(t *testing.T) {
 		thief.courier.send(target.id, path{relay.id, far.id}, sealed)
 		thief.courier.postEnvelope(relay.id, thief.courier.wrap(&envelope{kindSearch, 0, named.id, target.id, nil, udp.MarkNone}, []byte{8: 1, 9: 0}))
 		thief.courier.sendTraced(target.id, nil, p.hello.datagram)
-		thief.courier.sendCard(target.id, cardEnds, make([]byte, cookieSize))
+		thief.courier.sendCard(n.now, target.id, cardEnds, make([]byte, cookieSize))
 
 		checked := target.courier.contact(named.id).checkAt
 		for i, to := range []*node{relay, relay, relay, target, target} {
@@ -160,8 +159,8 @@ func TestCardsEndOnceEveryNodeHasAll(t *testing.T) {
 }
 
 // oneWayRing leaves only a ring of one-way links, through a's core and b's.
-func oneWayRing(t *testing.T) (n *network, a, b *node, cut, revoke func()) {
-	n = newNetwork(t, 1, 1, 3)
+func oneWayRing(t *testing.T, seed uint64) (n *network, a, b *node, cut, revoke func()) {
+	n = newNetwork(t, seed, 1, 3)
 	stolen := n.node(n.planes[2], 2)
 	stolen.kill()
 	cut = func() {
@@ -178,7 +177,7 @@ func oneWayRing(t *testing.T) (n *network, a, b *node, cut, revoke func()) {
 
 func TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings(t *testing.T) {
 	t.Parallel()
-	n, a, b, cut, revoke := oneWayRing(t)
+	n, a, b, cut, revoke := oneWayRing(t, 1)
 	revoke()
 	cut()
 	for _, d := range []*node{a, b, n.node(n.planes[1], 0)} {
@@ -187,15 +186,68 @@ func TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings(t *testing.T)
 	}
 }
 
+// Bug 347.
 func TestLinksThatWereOneWayBeforeTheFirstRevocationStayInUse(t *testing.T) {
 	t.Parallel()
-	n, a, b, cut, revoke := oneWayRing(t)
+	n, a, b, cut, revoke := oneWayRing(t, 1)
 	cut()
 	exchange(n, a, b, 5*time.Second)
+	n.every(20*ms, func() { a.frame(b.id, filler[:80]) })
+	n.run(time.Second)
+	last, longest := n.now, time.Duration(0)
+	b.onFrame = func(session.NodeID, []byte) { last = n.now }
+	n.every(ms, func() { longest = max(longest, n.now.Sub(last)) })
 	revoke()
-	var wrong error
-	if n.run(2 * roundPause); !a.Reachable(b.id) {
-		wrong = errors.New("the plane no longer reaches the ground")
+	if n.run(2 * roundPause); !a.Reachable(b.id) || longest > 100*ms {
+		t.Errorf("the plane's frames stopped for %v", longest)
 	}
-	known.Bug(t, 347, wrong)
+}
+
+func TestWholeCoresThatRestartAmongOneWayLinksJoin(t *testing.T) {
+	t.Parallel()
+	for which := 1; which < 16; which++ {
+		n, a, b, cut, revoke := oneWayRing(t, uint64(which))
+		revoke()
+		cut()
+		n.loss = 0.05 * float64(which%2)
+		for _, id := range slices.DeleteFunc(n.topology.Nodes(), n.topology.Revoked) {
+			if which>>(id.Core()-1)&1 != 0 {
+				n.nodes[id].start(true)
+			}
+		}
+		exchange(n, a, b, 2*roundPause)
+	}
+}
+
+// A thief's errand is passed on only in the name of a node that does not answer, and at a limited rate.
+func TestAThiefRunsFewErrands(t *testing.T) {
+	t.Parallel()
+	for _, down := range []bool{false, true} {
+		n := newNetwork(t, 1, 1, 3)
+		stolen, named, relay, target := n.node(n.planes[2], 0), n.node(n.planes[0], 0), n.node(n.planes[1], 0), n.node(n.grounds[0], 0)
+		stolen.kill()
+		n.tell(n.ending(stolen, true), append(n.cores(), n.gateway.Core())...)
+		if n.run(2 * MemberKeyGrace); down {
+			named.kill()
+		}
+		sent, checked, id := 0, target.courier.contact(named.id).checkAt, uint64(0)
+		n.tap = func(from, _ session.NodeID, data []byte) {
+			if from == relay.id && kindOf(data) == kindCard && data[2] == cardErrand {
+				sent++
+			}
+		}
+		thief := &courier{}
+		n.every(ms, func() {
+			id++
+			body := slices.Concat(binary.BigEndian.AppendUint64(nil, id), []byte{1}, filler[:400+macSize])
+			data := thief.wrap(&envelope{kindCard, cardErrand, named.id, target.id, nil, udp.MarkNone}, body)
+			relay.courier.member.sign(data[:len(data)-macSize])
+			relay.arrive(slices.Clone(data))
+		})
+		n.run(3 * time.Second)
+		limit := relay.flood.running.burst + 3*relay.flood.running.perSecond
+		if sent > limit || (sent > 0) != down || target.courier.contact(named.id).checkAt != checked {
+			t.Errorf("its sender is down: %v; the relay sent %d errands, or the target checked a certificate", down, sent)
+		}
+	}
 }

@@ -33,11 +33,24 @@ type flood struct {
 	quick, deep bucket
 	// For others' searches. Passing them on cannot use up the answers to roll calls: that would widen the next.
 	helping, passing bucket
+	running          bucket // for errands, this node's and others'
 
 	salt, lastID         uint64
 	called, calledBefore mono.Time                    // the last two roll calls
 	present              map[session.CoreID]mono.Time // the last roll call that each core answered
-	passed               []uint64                     // ids of others' searches, each in the one place that it can be
+	passed, run          ids                          // of others' searches, and errands
+}
+
+// ids remembers some that have been seen, each in the one place that it can be.
+type ids []uint64
+
+// first reports whether an id is new, and remembers it.
+func (s *ids) first(id uint64) bool {
+	*s = grow(*s, 1021)
+	place := &(*s)[id%uint64(len(*s))]
+	seen := *place == id
+	*place = id
+	return !seen
 }
 
 func newFlood(c *courier, random *rand.Rand) *flood {
@@ -50,6 +63,7 @@ func newFlood(c *courier, random *rand.Rand) *flood {
 		deep:    bucket{burst: 2000, perSecond: 500},
 		helping: bucket{burst: 10000, perSecond: 5000},
 		passing: bucket{burst: 5000, perSecond: 500},
+		running: bucket{burst: 1000, perSecond: 100},
 	}
 }
 
@@ -84,14 +98,18 @@ func (f *flood) start(now mono.Time, target session.NodeID, round int, scouts []
 	}
 }
 
-// spread sends a search to the node of a core that relays for its origin in its turn.
-// Everybody picks the same one, so that it can tell copies of a search apart.
+// spread sends a search to a core.
 func (f *flood) spread(core session.CoreID, e *envelope, data []byte) {
-	shards := f.topology.Core(core).Shards
-	spread := int(e.origin.Core()) + e.origin.Shard().Index() + int(e.detail)
-	shard := spread % len(shards)
 	f.count[searchDatagramsSent]++
-	f.postEnvelope(core.Shard(shard).Node((spread/len(shards)+e.origin.Replica())%len(shards[shard].Nodes)), data)
+	f.postEnvelope(f.relayFor(core, e.origin, int(e.detail)), data)
+}
+
+// relayFor returns the node of a core that relays for an origin in that turn. Everybody picks the same one, so that it can tell copies apart.
+func (f *flood) relayFor(core session.CoreID, origin session.NodeID, turn int) session.NodeID {
+	shards := f.topology.Core(core).Shards
+	spread := int(origin.Core()) + origin.Shard().Index() + turn
+	shard := spread % len(shards)
+	return core.Shard(shard).Node((spread/len(shards) + origin.Replica()) % len(shards[shard].Nodes))
 }
 
 // scope returns the cores that a round is sent to and those that it is passed on to, and pays for it.
@@ -161,12 +179,9 @@ func (f *flood) passOn(now mono.Time, e *envelope, body []byte, overloaded bool)
 		f.count[searchDatagramsSent]++
 		f.postEnvelope(e.origin, f.wrap(&envelope{kindPresent, 0, f.self, e.origin, nil, e.mark}, body[:8]))
 	}
-	f.passed = grow(f.passed, 1021)
-	seen := &f.passed[id%uint64(len(f.passed))]
-	if *seen == id {
+	if !f.passed.first(id) {
 		return true
 	}
-	*seen = id
 	e.via = append(e.via, f.self)
 	if !f.deliver(e, scouts) {
 		return false
