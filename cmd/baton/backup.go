@@ -2,25 +2,40 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/backup"
 	"baton/internal/operator/deploy"
+	"baton/internal/operator/reshape"
 )
 
 func init() { commands = append(commands, backupCommand, restoreCommand) }
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup DIR", Short: "Copy the homes' plans, subscribers and unexported records into a new directory, while they run", Args: cobra.ExactArgs(1)}
+	final := cmd.Flags().Bool("final", false, "for a federation that is to be given up: first wait until no core holds usage, or else write nothing and exit 1")
+	wait := cmd.Flags().Duration("wait", 2*time.Minute, "how long --final waits for that usage")
 	cmd.RunE = withClient(dirFlag(cmd), func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if *final {
+			if err := reshape.AwaitUsage(cmd.Context(), c, *wait, narrate(cmd)); err != nil {
+				return verdictOf(cmd, err)
+			}
+		}
 		m, err := backup.Write(cmd.Context(), c, args[0])
 		if err != nil {
 			return err
 		}
 		if m.Deleted > 0 {
 			cmd.PrintErrf("%s subscribers had just been deleted, and are not in it.\n", count(m.Deleted))
+		}
+		status, _ := c.Status(cmd.Context()) // the backup is good without it
+		for _, shard := range status.Shards {
+			if shard.Leader == nil {
+				cmd.PrintErrf("%s does not answer, and any usage that it holds is not in the backup. --final waits for that.\n", shard.Name)
+			}
 		}
 		return say(cmd, "Backed up %s subscribers, %d plans and %s charging records to %s.\nIt is sealed, and opening it needs secrets/home.key and secrets/backup.key, which are not in it.",
 			count(m.Subscribers), len(m.Plans), count(m.Records), args[0])
