@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,9 +64,20 @@ func writeMark(path string) error {
 // newcomerPath is a file on the disk that a node was given when it first ran on this machine.
 func (p process) newcomerPath() string { return filepath.Join(DataDir(p.dir, p.name), "newcomer") }
 
-func (p process) hasDisk() bool {
+// diskFiles lists what is the node's in data/NAME, which may be the root of a volume.
+func (p process) diskFiles() (names []string, err error) {
 	entries, err := os.ReadDir(DataDir(p.dir, p.name))
-	return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" && !strings.HasPrefix(entry.Name(), replacedMark) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (p process) hasDisk() bool {
+	names, err := p.diskFiles()
+	return len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (p process) hasTrace() bool { return exists(p.pidPath()) || p.hasDisk() }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"baton/internal/base/durable"
@@ -52,11 +55,35 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 	if !p.hasDisk() {
 		return "", nil
 	}
-	aside = DataDir(m.Dir, fmt.Sprintf("%s%s%d", p.name, replacedMark, time.Now().Unix()))
-	if err := durable.Rename(DataDir(m.Dir, p.name), aside); err != nil {
+	if aside, err = p.setDiskAside(); err != nil {
 		return "", err
 	}
 	return aside, keepTokens(aside, DataDir(m.Dir, p.name))
+}
+
+// setDiskAside renames data/NAME. One that is a volume, or a link to one, must stay, so its files go to a directory within it.
+// A node refuses a disk from which only some have gone.
+func (p process) setDiskAside() (aside string, err error) {
+	disk, mark := DataDir(p.dir, p.name), fmt.Sprint(replacedMark, time.Now().Unix())
+	if _, notALink := os.Readlink(disk); notALink != nil {
+		if err := durable.Rename(disk, disk+mark); !errors.Is(err, syscall.EBUSY) {
+			return disk + mark, err
+		}
+	}
+	names, err := p.diskFiles()
+	if err != nil {
+		return "", err
+	}
+	aside = filepath.Join(disk, mark)
+	if err := durable.MkdirAll(aside, 0o700); err != nil {
+		return "", err
+	}
+	for _, name := range names {
+		if err := durable.Rename(filepath.Join(disk, name), filepath.Join(aside, name)); err != nil {
+			return "", err
+		}
+	}
+	return aside, nil
 }
 
 // keepTokens gives a new disk the tokens of the old, since the machine's own list may lack a revocation.

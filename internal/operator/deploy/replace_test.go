@@ -3,6 +3,9 @@ package deploy
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 
 	"baton/internal/model/federation"
@@ -53,4 +56,31 @@ func TestOneCommandAtATimeTakesANodeOutOfAShard(t *testing.T) {
 	refuses(t, err, "another command is restarting or replacing")
 	refuses(t, m.restart(t.Context(), id), "another command is restarting or replacing")
 	must(t, lock.Close())
+}
+
+// Bug 372.
+func TestADiskThatIsAVolumeIsSetAsideWithinIt(t *testing.T) {
+	for _, how := range []string{"linked", "mounted"} {
+		t.Run(how, func(t *testing.T) {
+			p, volume := process{t.TempDir(), "ground-1.0.0"}, t.TempDir()
+			disk := DataDir(p.dir, p.name)
+			must(t, os.MkdirAll(filepath.Dir(disk), 0o700))
+			if how == "linked" {
+				must(t, os.Symlink(volume, disk))
+			} else {
+				must(t, os.Mkdir(disk, 0o700))
+				if err := syscall.Mount(volume, disk, "", syscall.MS_BIND, ""); err != nil {
+					t.Skip(err)
+				}
+				t.Cleanup(func() { must(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
+			}
+			must(t, os.Mkdir(filepath.Join(volume, "lost+found"), 0o700))
+			must(t, writeMark(filepath.Join(volume, "log", "TALLY")))
+			aside, err := p.setDiskAside()
+			must(t, err)
+			if !SameFile(disk, volume) || p.hasDisk() || !exists(filepath.Join(aside, "log", "TALLY")) {
+				t.Errorf("the node has left its volume, or that is not empty, or the old log is not in %s", aside)
+			}
+		})
+	}
 }
