@@ -63,10 +63,15 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
 	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that a rollback has lost here, if the homes still keep them")
-	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "with --take-over, take here the records that the old database was in the midst of; its job must never run again")
+	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "with --take-over or --refill, take here the records that an earlier place may have; its job must never run again")
+	cmd.Flags().BoolVar(&as.SinceTakeOver, "since-take-over", false, "with --refill, leave out the records that went to another place before the latest take-over")
+	cmd.MarkFlagsMutuallyExclusive("abandon", "since-take-over")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
-		if as.Abandon && !as.TakeOver {
-			return errors.New("--abandon goes with --take-over")
+		switch {
+		case as.Abandon && !as.TakeOver && !as.Refill:
+			return errors.New("--abandon goes with --take-over or --refill")
+		case as.SinceTakeOver && !as.Refill:
+			return errors.New("--since-take-over goes with --refill")
 		}
 		if err := refuseEmpty(cmd, "consumer"); err != nil {
 			return err

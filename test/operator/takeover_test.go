@@ -165,3 +165,21 @@ func TestARestoreFromBeforeATakeOverLeavesTheOldStoreStopped(t *testing.T) {
 	}
 	known.Bug(t, 352, wrong)
 }
+
+// Bug 367.
+func TestADatabaseFromBeforeItsTakeOverIsRefilledWithItsOwnRecords(t *testing.T) {
+	t.Parallel()
+	url, s := postgres(t), start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	s.billed("ground-1", 3, 3)
+	s.ok("billing", "export", t.TempDir())
+	s.billed("ground-1", 2, 2)
+	s.says(0, "Delivered 2", "billing", "load", url, "--take-over")
+	db, err := pgx.Connect(t.Context(), url)
+	must(t, err)
+	_, err = db.Exec(t.Context(), "drop table charging_records, charging_cursors")
+	must(t, errors.Join(err, db.Close(t.Context())))
+	s.says(2, "the records 0 to 2", "billing", "load", url, "--refill")
+	s.says(0, "Delivered 2", "billing", "load", url, "--refill", "--since-take-over")
+	s.says(0, "Delivered 0", "billing", "load", url)
+}

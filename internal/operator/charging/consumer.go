@@ -27,8 +27,8 @@ import (
 // surveyLimit is how long a silent home delays the others' records.
 const surveyLimit = 2 * time.Second
 
-// Consumer is who a store belongs to, and what it may do about records that it lacks. TakeOver,
-// Refill and Abandon end with the first round that succeeds, since they were not meant for a later loss.
+// Consumer is who a store belongs to, and what it may do about records that it lacks. Those
+// permissions end with the first round that succeeds, since they were not meant for a later loss.
 type Consumer struct {
 	Name string // as the Source has it; empty for the default
 	// TakeOver lets a store with no position in a ledger go on from where the consumer has come elsewhere,
@@ -37,7 +37,10 @@ type Consumer struct {
 	// Refill has a store that is behind its cursor take those records again, if the home still keeps them. With TakeOver it takes what is left of them.
 	Refill bool
 	// Abandon has it take the records that an earlier store was in the midst of, which that may have too. So does Refill.
+	// With Refill it takes those of the stores before it.
 	Abandon bool
+	// SinceTakeOver has a Refill go on without those: see refill.go.
+	SinceTakeOver bool
 	// Note is told of what is no error, but may be a surprise.
 	Note func(string)
 }
@@ -58,6 +61,9 @@ type store interface {
 	keys(ctx context.Context) ([]string, error)
 	// start gives a store that has no position these: all of them, or none.
 	start(ctx context.Context, positions map[string]uint64) error
+	// position returns one, or zero. setPosition only raises it.
+	position(ctx context.Context, key string) (uint64, error)
+	setPosition(ctx context.Context, key string, position uint64) error
 	// tenure returns what setTenure has raised it to, or zero.
 	tenure(ctx context.Context, whose holder) (uint64, error)
 	setTenure(ctx context.Context, whose holder, tenure uint64) error
@@ -103,7 +109,7 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	r.alive = r.fresh && c.Refill || r.outlivesForgetting(surveyed)
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
 	if err == nil {
-		c.TakeOver, c.Refill, c.Abandon = false, false, false
+		c.TakeOver, c.Refill, c.Abandon, c.SinceTakeOver = false, false, false, false
 	}
 	return records, err
 }

@@ -197,7 +197,7 @@ func (f *Files) recover(ctx context.Context, r *round, home session.ShardID, at 
 func (f *Files) hold(ctx context.Context, r *round, home session.ShardID, at admin.LedgerPage) (admin.LedgerPage, error) {
 	ledger := r.src.Topology().LedgerName(home)
 	path := filepath.Join(f.dir, writerPrefix+ledger)
-	writer, err := readTenure(path)
+	writer, err := readOrZero(path)
 	if err != nil {
 		return at, err
 	}

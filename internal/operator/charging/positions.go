@@ -59,11 +59,19 @@ func (f *Files) start(_ context.Context, positions map[string]uint64) error {
 	return durable.Remove(starting)
 }
 
-func (f *Files) tenure(_ context.Context, whose holder) (uint64, error) {
-	return readTenure(filepath.Join(f.dir, "."+string(whose)))
+func (f *Files) position(_ context.Context, key string) (uint64, error) {
+	return readOrZero(filepath.Join(f.dir, positionPrefix+key))
 }
 
-func readTenure(path string) (uint64, error) {
+func (f *Files) setPosition(_ context.Context, key string, position uint64) error {
+	return writePosition(filepath.Join(f.dir, positionPrefix+key), position)
+}
+
+func (f *Files) tenure(_ context.Context, whose holder) (uint64, error) {
+	return readOrZero(filepath.Join(f.dir, "."+string(whose)))
+}
+
+func readOrZero(path string) (uint64, error) {
 	tenure, err := readPosition(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil

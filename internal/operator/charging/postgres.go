@@ -152,19 +152,27 @@ func (p *Postgres) start(ctx context.Context, positions map[string]uint64) error
 	})
 }
 
-func (p *Postgres) tenure(ctx context.Context, whose holder) (tenure uint64, err error) {
+func (p *Postgres) position(ctx context.Context, key string) (position uint64, err error) {
 	err = p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		return tx.QueryRow(ctx, `select coalesce(max(position), 0) from charging_cursors where ledger = $1`, string(whose)).Scan(&tenure)
+		return tx.QueryRow(ctx, `select coalesce(max(position), 0) from charging_cursors where ledger = $1`, key).Scan(&position)
 	})
-	return tenure, err
+	return position, err
+}
+
+func (p *Postgres) setPosition(ctx context.Context, key string, position uint64) error {
+	return p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `insert into charging_cursors values ($1, $2)
+			on conflict (ledger) do update set position = greatest(charging_cursors.position, excluded.position)`, key, position)
+		return err
+	})
+}
+
+func (p *Postgres) tenure(ctx context.Context, whose holder) (uint64, error) {
+	return p.position(ctx, string(whose))
 }
 
 func (p *Postgres) setTenure(ctx context.Context, whose holder, tenure uint64) error {
-	return p.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `insert into charging_cursors values ($1, $2)
-			on conflict (ledger) do update set position = greatest(charging_cursors.position, excluded.position)`, string(whose), tenure)
-		return err
-	})
+	return p.setPosition(ctx, string(whose), tenure)
 }
 
 // Deliver stores what the ledgers hold now, and returns how many records it stored.

@@ -53,6 +53,11 @@ func (r *round) learnTenure(ctx context.Context, s store, surveyed map[session.S
 	for _, at := range surveyed {
 		r.latest, follows = max(r.latest, r.cursor(at).Latest().Tenure), follows || at.Forgotten && r.fresh && !r.listed[r.name()]
 	}
+	if r.Refill && !r.Abandon && r.latest > firstTenure && (r.fresh || r.latest > r.tenure) {
+		if err := r.planRefill(ctx, s, surveyed); err != nil {
+			return err
+		}
+	}
 	switch overtaken := r.latest > r.tenure; {
 	case r.TakeOver || follows || r.Refill && overtaken:
 		// The clock puts it above those that only a silent home knows of, or that a restore or a forgetting has dropped.

@@ -1,0 +1,72 @@
+package charging
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func (v view) refusesRefill(text, dir string, as Consumer) {
+	v.t.Helper()
+	as.Refill = true
+	for range 2 { // a refusal leaves nothing that lets the next try pass
+		if got, err := v.export(dir, as); got != 0 || err == nil || !strings.Contains(err.Error(), text) {
+			v.t.Fatalf("it got %d records and %v, in place of %q", got, err, text)
+		}
+	}
+}
+
+func copyOf(t *testing.T, dir string) string {
+	copied := filepath.Join(t.TempDir(), "copy")
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+// moved returns homes whose first has given its records 0 and 1 to one store, and 2 and 3 to one that took over.
+func moved(t *testing.T) (all view, first string) {
+	h, first, next := newHomes(t), t.TempDir(), t.TempDir()
+	all = view{h, "default", 0, 0}
+	h.bill(h.one, 2)
+	all.delivers(2, first, Consumer{})
+	h.bill(h.one, 2)
+	all.delivers(2, next, Consumer{TakeOver: true})
+	return all, first
+}
+
+// Bug 367.
+func TestARefillTakesNoRecordOfTheStoreBeforeItUnasked(t *testing.T) {
+	all, _ := moved(t)
+	emptied := t.TempDir()
+	all.refusesRefill("the records 0 to 1", emptied, Consumer{})
+	all.refusesRefill("the records 0 to 1", emptied, Consumer{TakeOver: true})
+	view{all.homes, "default", all.one, 0}.refusesRefill("needs every home", emptied, Consumer{SinceTakeOver: true})
+	all.delivers(4, emptied, Consumer{Refill: true, Abandon: true})
+}
+
+func TestARefillSinceATakeOverMayBeKilledAtAnyStep(t *testing.T) {
+	for step := 2; step < 40; step++ {
+		all, _ := moved(t)
+		emptied, since := t.TempDir(), Consumer{Refill: true, SinceTakeOver: true}
+		_, _ = view{all.homes, "default", 0, step}.export(emptied, since) // it is killed
+		_, err := all.export(emptied, since)
+		must(t, err)
+		hasPositions(t, emptied, 2, 3)
+	}
+}
+
+func TestAStoreThatCameBackIsNotRefilledWithWhatItMissed(t *testing.T) {
+	all, first := moved(t)
+	collect(t, first)
+	copied, earlier := copyOf(t, first), copyOf(t, first)
+	position := positionPrefix + all.topology.LedgerName(all.one)
+	must(t, writePosition(filepath.Join(earlier, position), 1))
+	must(t, os.Remove(filepath.Join(first, position)))
+	all.bill(all.one, 2)
+	all.delivers(2, first, Consumer{TakeOver: true})
+
+	all.refusesRefill("its own records 1 to 1", earlier, Consumer{SinceTakeOver: true})
+	all.refusesRefill("the records 2 to 3", copied, Consumer{})
+	all.delivers(2, copied, Consumer{Refill: true, SinceTakeOver: true})
+	hasPositions(t, copied, 4, 5)
+}
