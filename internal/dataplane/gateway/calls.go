@@ -40,6 +40,14 @@ func (c *call) awaited(now mono.Time) bool {
 	return c.farFrom <= c.heardAt && now.Sub(c.farUntil) <= dropAfter
 }
 
+// invited follows an offer to take a phone from another node. That one has been hearing any call that is silent here.
+// A call that is not stays as it is: the offer is for the phone's data, which may keep to the other node for long.
+func (c *call) invited(now mono.Time) {
+	if now.Sub(c.heardAt) > dropAfter {
+		*c = call{talkingIn: c.talkingIn}
+	}
+}
+
 // calls measures what the data network hears of phones in calls, for operators. The gateway is
 // the last receiver, so this includes every loss on the way, and none that a second leg made good.
 //

@@ -139,3 +139,21 @@ func TestACallIsSilentOnlyAtTheNodeThatShouldHearIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 373. The phone's data stays at another node, so its anchor has this one invite it again and again.
+func TestACallCountsOnceThoughItsPhoneIsInvitedForItsData(t *testing.T) {
+	r := newRig(pathtest.Gateway.Node(0), pathtest.Topology)
+	invite := func() {
+		ask := &frame.Ask{Instead: frame.GatewayIncarnation(pathtest.Gateway.Node(1), 1), Why: frame.Uneven}
+		r.offer(anAnchor, frame.Frame{Origin: frame.Origin{ID: uint64(account.Session), Epoch: 1}, Packet: frame.PackNote(nil, caller, pathtest.FarEnd, 0, ask)})
+	}
+	r.takes(anAnchor, account, 1, 0, 1)
+	invite()
+	r.takes(anAnchor, account, 1, 0, 4)
+	r.links.Now = r.links.Now.Add(2 * dropAfter) // which it may have spent at the other
+	invite()
+	r.takes(anAnchor, account, 1, 0, 9)
+	if r.calls.talking != 1 || r.calls.total != (peer.Voice{Sent: 5, Heard: 3}) {
+		t.Errorf("%d calls are talking, with %+v", r.calls.talking, r.calls.total)
+	}
+}

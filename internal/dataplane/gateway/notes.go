@@ -42,7 +42,7 @@ func (g *Gateway) answer(p *phone, f *frame.Frame, ask *frame.Ask) {
 		return
 	}
 	if ask.Instead.Gateway() != g.links.Self {
-		p.call = call{} // another node has been hearing it
+		p.call.invited(g.links.Now)
 	}
 	last := f.Leg
 	if ask.Refused.Class == frame.Voice { // the call is silent until the answer comes, and either leg may be the quicker
