@@ -94,3 +94,15 @@ func TestAGatewayWithOnlyAnAddressTakesNothingForAnother(t *testing.T) {
 		t.Error("its own address does not answer")
 	}
 }
+
+// Bug 363.
+func TestAGatewayIsNotReadyBehindTwoDeadHalvesOfADefaultRoute(t *testing.T) {
+	n := newNetwork(t)
+	n.up()
+	gateway, edge := n.edge(0)
+	edge.run("sh", "-c", "ip link add data up type veth peer name other-end && ip link set other-end up && ip route add 0.0.0.0/1 dev data && ip route add 128.0.0.0/1 dev data")
+	edge.run("ip", "link", "set", "other-end", "down")
+	gateway.says("it is not ready", 1)
+	edge.run("ip", "link", "set", "other-end", "up")
+	gateway.says("it is ready again", 1)
+}

@@ -56,7 +56,8 @@ type door struct {
 	neededUntil map[session.CoreID]mono.Time // see needRoute
 
 	stranded  *stranding // as the protocol was last told
-	open      bool       // to the federation's own addresses
+	trials    trials
+	open      bool // to the federation's own addresses
 	forbidden table.Table[session.Address, bool]
 
 	unroutable, prying uint64
@@ -70,8 +71,10 @@ func (d *door) deliver(now mono.Time, carried session.Epoch, ip []byte) {
 		d.prying++
 		d.loop.filling.refuse()
 	case d.stranded != nil && !d.stranded.left.Contains(to.Addr()):
-		d.unroutable++
-		d.loop.filling.refuse()
+		if !d.deliverTranslated(now, carried, ip) {
+			d.unroutable++
+			d.loop.filling.refuse()
+		}
 	default:
 		d.needRoute(now, session.Packet(ip).Source())
 		d.loop.deliver(now, carried, ip)

@@ -102,9 +102,21 @@ func (k *routing) waysTo(prefix netip.Prefix, spans []span) (*netipx.IPSet, need
 		}
 	}
 	if n.live == prefix.Bits() { // Linux goes on using a route that has lost its carrier, so a live one beside it may be no way out
-		n.whole = within(prefix, spans, func(s span) bool { return s.leads == toALink && s.to.Bits() <= prefix.Bits() })
+		widest := widestInUse(prefix, spans)
+		n.whole = within(prefix, spans, func(s span) bool { return s.leads == toALink && s.to.Bits() <= widest })
 	}
 	return built(&set), n
+}
+
+// widestInUse returns the length of the widest route that any of a prefix's addresses go by, and no less than its own. Two halves hide a whole.
+func widestInUse(prefix netip.Prefix, spans []span) int {
+	widest, bounds := noRoute, netipx.RangeOfPrefix(prefix)
+	for _, s := range spans {
+		if (s.leads == toALink || s.leads == toAServer) && s.Overlaps(bounds) {
+			widest = min(widest, s.to.Bits())
+		}
+	}
+	return max(widest, prefix.Bits())
 }
 
 // heeded returns the tables that a phone's packet for a prefix can get to: not a management interface's,
