@@ -108,7 +108,7 @@ func (l *Leader) Fed(holder session.ShardID, next stream.Position) {
 // hung reports whether a holder that asks for a renewal has taken none of its feed for a whole lease.
 // It cannot use the renewal, which would only keep its sessions from other cores for ever.
 func (c *leaseClock) hung(now mono.Time, a *peer.LeaseAnswer) bool {
-	if max(c.fed, a.Witness[stream.Feed]) >= a.FeedEnd {
+	if max(c.fed, a.Witness[stream.Feed].At) >= a.FeedEnd {
 		c.unfedSince = 0
 		return false
 	}

@@ -22,6 +22,9 @@ type SkipAhead struct{ Losses uint64 }
 // Code implements wire.Coder.
 func (m *SkipAhead) Code(c *wire.Codec) { wire.Int(c, &m.Losses) }
 
+// Losses returns how many accepted losses the log has made good.
+func (s *State) Losses() uint64 { return s.desk.losses }
+
 // Logged notes the time of an entry that has been applied.
 func (s *State) Logged(unixMs int64) {
 	if s.old {

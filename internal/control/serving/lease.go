@@ -97,7 +97,7 @@ func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswe
 	if l == nil || a.Boot != ls.boot || a.AskedAt > now || a.AskedAt < l.echoAt {
 		return
 	}
-	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.Witness[stream.Feed]
+	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.Witness[stream.Feed].At
 	switch {
 	case a.Renewed:
 		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], *a)

@@ -50,6 +50,7 @@ func (m *machine) readFormat(c *wire.Codec, what string) error {
 
 func (m *machine) followOldRules() {
 	m.rules = oldRules
+	m.streams.FollowOldRules()
 	if m.serving.FollowOldRules(); m.home != nil {
 		m.home.FollowOldRules()
 		m.ledger.FollowOldRules()
@@ -58,6 +59,7 @@ func (m *machine) followOldRules() {
 
 func (m *machine) takeUpPresentRules() {
 	if m.rules == oldRules {
+		m.streams.TakeUpPresentRules()
 		if m.serving.TakeUpPresentRules(); m.home != nil {
 			m.home.TakeUpPresentRules()
 			m.ledger.TakeUpPresentRules()

@@ -71,8 +71,10 @@ func (s *Shard) newLead() *lead {
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
+		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
+			l.add(&home.SkipAhead{Losses: losses}, true)
+		}
 	}
-	l.makeGood(replica.Losses(l.term))
 	return l
 }
 
@@ -169,9 +171,10 @@ func (l *lead) batch(from session.ShardID, b *stream.Batch) {
 		l.unreadable = fmt.Sprintf("a stream from %s has stopped: %v", l.s.cfg.Topology.ShardName(from), err)
 		return
 	}
-	switch next := l.s.machine.streams.Next(key); {
+	switch taken := l.s.machine.streams.Taken(key); {
+	case b.Diverges(taken): // its sender has lost entries: see witness.go
 	case b.Lane == stream.Usage && l.s.machine.ledger.Full():
-	case of(l.receivers, key).Wants(next, b):
+	case of(l.receivers, key).Wants(taken.At, b):
 		l.add(&inbound{from, *b}, b.Urgent)
 	default:
 		l.accepted(key, false)
@@ -193,9 +196,7 @@ func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
 		l.home.Fed(from, a.Next)
 	}
 	key := stream.Key{Peer: from, Lane: a.Lane}
-	if l.s.machine.streams.Doubts(key) {
-		l.judge(key, a.Taken)
-	} else if sender := l.senders[key]; sender != nil {
+	if sender := l.senders[key]; sender != nil {
 		sender.Acknowledge(l.s.now, l.s.machine.streams.To(key), a)
 	}
 }
@@ -205,7 +206,7 @@ func (l *lead) flush() mono.Time {
 	s, streams := l.s, l.s.machine.streams
 	l.answerReads()
 	for _, key := range l.toAck {
-		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Next(key), s.status.Applied, s.status.Settled))
+		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Taken(key), s.status.Applied, s.status.Settled))
 	}
 	l.toAck = l.toAck[:0]
 	for _, o := range streams.Outboxes {
@@ -214,10 +215,6 @@ func (l *lead) flush() mono.Time {
 		}
 		if o.Key.Lane == stream.Waiting {
 			l.passSettled(o)
-			continue
-		}
-		if streams.Doubts(o.Key) {
-			l.askReceiver(o)
 			continue
 		}
 		for sender := of(l.senders, o.Key); ; {

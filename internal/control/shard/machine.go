@@ -34,7 +34,7 @@ var commands = wire.NewUnion(
 	&pass{},
 	&outOfStep{},
 	&anchor.Shown{},
-	&home.SkipAhead{}, &doubt{}, &trust{},
+	&home.SkipAhead{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -175,10 +175,6 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.fallOutOfStep(c.peer)
 	case *anchor.Shown:
 		m.anchor.Shown(c)
-	case *doubt:
-		m.streams.Doubt(c.losses)
-	case *trust:
-		m.streams.Trust(c.key)
 	case *home.SkipAhead:
 		m.home.SkipAhead(c, &m.ledger, unixMs)
 	case *operation:
@@ -287,18 +283,17 @@ func (m *machine) decoder(lane stream.Lane, index uint64) func([]byte) wire.Code
 }
 
 // checkReadable says which entry of a batch would halt a replica, if any.
-func checkReadable(b *stream.Batch) (err error) {
+func checkReadable(b *stream.Batch) error {
 	holds, listed := lanes[b.Lane]
 	if !listed {
 		return nil
 	}
-	inbox := stream.Inbox{Next: b.From}
-	inbox.Accept(b, func(entry []byte) {
-		if err == nil && holds.entries.Decode(entry) == nil {
-			err = unknown(holds.what, entry)
+	for _, entry := range b.Entries() {
+		if holds.entries.Decode(entry) == nil {
+			return unknown(holds.what, entry)
 		}
-	})
-	return err
+	}
+	return nil
 }
 
 func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64) {

@@ -82,7 +82,7 @@ func TestOnlyItsHomeFeedsASessionAndOnlyOnce(t *testing.T) {
 	plane := w.nodes[2]
 	held := func(from *member, position stream.Position, e wire.Coder) int {
 		batch := batchOf(stream.Feed, peer.FeedEntries.Append(nil, e))
-		batch.From = position
+		batch.From, batch.Sum = position, plane.machine.streams.Taken(stream.Key{Peer: from.id.Shard(), Lane: stream.Feed}).Sum
 		plane.Receive(from.id, envelopeOf(batch))
 		w.run(time.Second)
 		return plane.Status().Serving

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/home"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
@@ -20,42 +19,6 @@ import (
 type outOfStep struct{ peer session.ShardID }
 
 func (m *outOfStep) Code(c *wire.Codec) { wire.Int(c, &m.peer) }
-
-// doubt logs that the shard has accepted a loss, and trust that an outbox's receiver has taken nothing that was lost.
-type (
-	doubt struct{ losses uint64 }
-	trust struct{ key stream.Key }
-)
-
-func (m *doubt) Code(c *wire.Codec) { wire.Int(c, &m.losses) }
-func (m *trust) Code(c *wire.Codec) { m.key.Code(c) }
-
-// makeGood gives a leader its first commands, if its term shows more losses than the log does.
-func (l *lead) makeGood(losses uint64) {
-	if losses <= l.s.machine.streams.Losses() {
-		return
-	}
-	if l.add(&doubt{losses}, true); l.s.ground {
-		l.add(&home.SkipAhead{Losses: losses}, true)
-	}
-}
-
-func (l *lead) askReceiver(o *stream.Outbox) {
-	if b, due := of(l.senders, o.Key).Ask(l.s.now, o); due {
-		l.s.post.ToLeader(o.Key.Peer, &b)
-	}
-}
-
-// judge takes the word of a doubted outbox's receiver on how far it has come.
-func (l *lead) judge(key stream.Key, taken stream.Position) {
-	switch m := l.s.machine; {
-	case l.congested():
-	case taken <= m.streams.Vouched(key):
-		l.add(&trust{key}, true)
-	case m.inStep(key.Peer):
-		l.add(&outOfStep{key.Peer}, true)
-	}
-}
 
 func (m *machine) inStep(peer session.ShardID) bool { return !slices.Contains(m.outOfStep, peer) }
 

@@ -71,7 +71,14 @@ func TestAShardThatHasLostWhatAPeerActedOnSaysSoAndHasNoLeaseWithIt(t *testing.T
 
 // Bug 295. The first home feeds its plans to the second. By the time that they meet again it has made as many entries as it lost, or more, and has had an election.
 func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
-	for _, c := range []struct{ before, lost, after int }{{0, 1, 1}, {1, 1, 1}, {1, 1, 3}, {0, 0, 2}, {1, 0, 2}} {
+	const empty, old = "empty", "old"
+	for _, c := range []struct {
+		disks               string
+		before, lost, after int
+	}{
+		{empty, 0, 1, 1}, {empty, 1, 1, 1}, {empty, 1, 1, 3}, {empty, 0, 0, 2}, {empty, 1, 0, 2},
+		{old, 0, 1, 1}, {old, 1, 1, 1}, {old, 1, 1, 3}, {old, 1, 0, 2},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w := newWorld(t, 1, threeOnGround, oneOnGround)
 			home, laggard, witness, plans := w.nodes[0].id.Shard(), w.nodes[2], w.nodes[3], 0
@@ -84,12 +91,15 @@ func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
 			}
 			cutOff := func(m *member) { w.lost = func(from, to session.NodeID) bool { return (from == m.id) != (to == m.id) } }
 			define(c.before)
+			copies := []*memdisk.Disk{w.nodes[0].disk.Clone(), w.nodes[1].disk.Clone()}
 			cutOff(laggard)
 			define(c.lost)
 			fed := witness.fed(home)
 			cutOff(witness)
-			for _, m := range w.nodes[:2] {
-				m.disk, m.acceptsLoss = memdisk.Disk{}, m == w.nodes[0]
+			for i, m := range w.nodes[:2] {
+				if m.disk = *copies[i]; c.disks == empty {
+					m.disk, m.acceptsLoss = memdisk.Disk{}, i == 0
+				}
 				m.start(false)
 			}
 			w.run(5 * time.Second)

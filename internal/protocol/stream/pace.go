@@ -25,6 +25,7 @@ const (
 type Ack struct {
 	Lane    Lane
 	Next    Position // logged and applied by the leader
+	Sum     Sum      // before Next
 	Settled Position // applied by every replica that can still forward
 	Gap     bool     // a batch came that starts after Taken
 	Taken   Position // logged, or about to be
@@ -36,6 +37,7 @@ func (a *Ack) Code(c *wire.Codec) {
 		c.Fail()
 	}
 	wire.Int(c, &a.Next)
+	wire.Int(c, &a.Sum)
 	wire.Int(c, &a.Settled)
 	c.Bool(&a.Gap)
 	wire.Int(c, &a.Taken)
@@ -51,9 +53,9 @@ type Sender struct {
 	rewindAt     mono.Time // batches in flight behind a gap all report it; only the first counts
 }
 
-// Acknowledge notes an Ack.
+// Acknowledge notes an Ack, unless that is for entries which the sender has lost.
 func (s *Sender) Acknowledge(now mono.Time, o *Outbox, a *Ack) {
-	if a.Next > o.End() || a.Settled > a.Next {
+	if o.lacks(Point{a.Next, a.Sum}) || a.Settled > a.Next {
 		return
 	}
 	if a.Gap && a.Taken < s.sent && now >= s.rewindAt {
@@ -89,15 +91,6 @@ func (s *Sender) Next(now mono.Time, o *Outbox, settled uint64) (Batch, bool) {
 	return b, true
 }
 
-// Ask is Next for an outbox that is doubted. Its batches are empty.
-func (s *Sender) Ask(now mono.Time, o *Outbox) (Batch, bool) {
-	due := now.Sub(s.waitingSince) >= askAfterUrgent
-	if due {
-		s.waitingSince = now
-	}
-	return Batch{Lane: o.Key.Lane}, due
-}
-
 // due returns how many entries may be sent now.
 func (s *Sender) due(now mono.Time, o *Outbox) Position {
 	waiting, inFlight := o.End()-s.sent, s.sent-s.acked
@@ -108,12 +101,15 @@ func (s *Sender) due(now mono.Time, o *Outbox) Position {
 }
 
 func (o *Outbox) batch(from Position, settled uint64, most Position) Batch {
-	b := Batch{Lane: o.Key.Lane, From: from}
+	b := Batch{Lane: o.Key.Lane, From: from, Sum: o.sumAt(from)}
 	for _, m := range o.marks[from-o.first:][:most] {
-		if m.Barrier > settled {
+		if m.barrier > settled {
 			break
 		}
 		b.Count++
+	}
+	if from < o.summedFrom {
+		b.Unsummed = uint32(min(o.summedFrom, b.End()) - from)
 	}
 	b.Urgent = o.urgent > from
 	b.Data = slices.Clone(o.data[o.start(from):o.start(b.End())])
@@ -143,13 +139,14 @@ func (r *Receiver) Wants(next Position, b *Batch) bool {
 // Refused notes that a logged batch was not taken, so that it is wanted again.
 func (r *Receiver) Refused() { r.proposed = 0 }
 
-// Ack returns the progress of an inbox that stands at next.
-func (r *Receiver) Ack(lane Lane, next Position, applied, settled uint64) *Ack {
+// Ack returns the progress of an inbox that has come to that point.
+func (r *Receiver) Ack(lane Lane, taken Point, applied, settled uint64) *Ack {
+	next := taken.At
 	if settled >= r.markIndex {
 		r.settled, r.markNext, r.markIndex = r.markNext, next, applied
 	}
 	if settled >= applied {
 		r.settled = next
 	}
-	return &Ack{lane, next, r.settled, r.gap, max(r.proposed, next)}
+	return &Ack{lane, next, taken.Sum, r.settled, r.gap, max(r.proposed, next)}
 }

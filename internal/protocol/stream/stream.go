@@ -55,8 +55,10 @@ type Options struct {
 }
 
 type mark struct {
-	end uint64 // of the entry's bytes, counted from the start of the stream
-	Options
+	end     uint64 // of the entry's bytes, counted from the start of the stream
+	barrier uint64
+	sum     Sum // after the entry
+	urgent  bool
 }
 
 // Outbox is the sending end of a stream.
@@ -67,6 +69,9 @@ type Outbox struct {
 	data   []byte // each entry is a length and its bytes
 	marks  []mark
 	urgent Position // one past the last urgent entry
+
+	sum        Sum      // before first
+	summedFrom Position // an earlier release made the entries before it
 }
 
 // First returns the position before which every replica of the receiver has applied everything.
@@ -81,7 +86,7 @@ func (o *Outbox) Len() int { return len(o.marks) }
 // Append copies an entry to the end of the stream.
 func (o *Outbox) Append(entry []byte, opt Options) {
 	o.data = append(binary.AppendUvarint(memory.MakeRoom(o.data), uint64(len(entry))), entry...)
-	o.marks = append(memory.MakeRoom(o.marks), mark{o.offset + uint64(len(o.data)), opt})
+	o.marks = append(memory.MakeRoom(o.marks), mark{o.offset + uint64(len(o.data)), opt.Barrier, o.sumAfter(o.End(), entry), opt.Urgent})
 	if opt.Urgent {
 		o.urgent = o.End()
 	}
@@ -93,6 +98,7 @@ func (o *Outbox) Trim(p Position) {
 		return
 	}
 	cut := o.start(p)
+	o.sum = o.sumAt(p)
 	o.data, o.marks = drop(o.data, int(cut)), drop(o.marks, int(p-o.first))
 	o.first, o.offset = p, o.offset+cut
 }
@@ -129,9 +135,10 @@ func (o *Outbox) code(c *wire.Codec) {
 	}
 	wire.List(c, &o.marks, func(m *mark, c *wire.Codec) {
 		wire.Int(c, &m.end)
-		wire.Int(c, &m.Barrier)
-		c.Bool(&m.Urgent)
+		wire.Int(c, &m.barrier)
+		c.Bool(&m.urgent)
 	})
+	o.codeSums(c)
 }
 
 // Batch is a run of entries. An empty one only asks for an Ack.
@@ -141,6 +148,9 @@ type Batch struct {
 	Count  uint32
 	Urgent bool
 	Data   []byte
+
+	Sum      Sum    // before From
+	Unsummed uint32 // how many of its first entries an earlier release made
 }
 
 // Code implements wire.Coder.
@@ -151,7 +161,12 @@ func (b *Batch) Code(c *wire.Codec) {
 	wire.Int(c, &b.From)
 	wire.Int(c, &b.Count)
 	c.Bool(&b.Urgent)
-	c.Bytes(&b.Data)
+	if c.Bytes(&b.Data); !c.Since(3) {
+		b.Unsummed = b.Count
+		return
+	}
+	wire.Int(c, &b.Sum)
+	wire.Int(c, &b.Unsummed)
 }
 
 // End returns the position after the batch's last entry.
@@ -161,15 +176,18 @@ func (b *Batch) End() Position { return b.From + Position(b.Count) }
 type Inbox struct {
 	Key  Key
 	Next Position
+	sum  Sum // before Next
 }
 
-// Accept passes on the entries of b that are next in order, and ignores the rest.
+// Accept passes on the entries of b that are next in order and follow those that it has taken. It ignores the rest.
 func (in *Inbox) Accept(b *Batch, apply func(entry []byte)) {
-	c := wire.Reader(b.Data)
-	for p := b.From; p <= in.Next && c.More(); p++ {
-		var entry []byte
-		if c.Bytes(&entry); c.Err() == nil && p == in.Next {
-			in.Next++
+	sum := b.Sum
+	for p, entry := range b.Entries() {
+		if p > in.Next || p == in.Next && sum != in.sum {
+			return
+		}
+		if sum = b.sumAfter(sum, p, entry); p == in.Next {
+			in.Next, in.sum = p+1, sum
 			apply(entry)
 		}
 	}
@@ -181,7 +199,7 @@ type Set struct {
 	inboxes  []*Inbox
 	out      map[Key]*Outbox
 	in       map[Key]*Inbox
-	doubts   doubts
+	old      bool // see FollowOldRules
 }
 
 // To returns an outbox, creating it if need be.
@@ -190,7 +208,9 @@ func (s *Set) To(k Key) *Outbox {
 		if s.out == nil {
 			s.out = map[Key]*Outbox{}
 		}
-		s.out[k] = &Outbox{Key: k}
+		if s.out[k] = (&Outbox{Key: k}); s.old {
+			s.out[k].summedFrom = never
+		}
 		s.Outboxes = append(s.Outboxes, s.out[k])
 	}
 	return s.out[k]
@@ -225,11 +245,14 @@ func (s *Set) Kept(k Key) int {
 }
 
 // Next returns the position of an inbox without creating it.
-func (s *Set) Next(k Key) Position {
+func (s *Set) Next(k Key) Position { return s.Taken(k).At }
+
+// Taken is Next, with the sum.
+func (s *Set) Taken(k Key) Point {
 	if in := s.in[k]; in != nil {
-		return in.Next
+		return Point{in.Next, in.sum}
 	}
-	return 0
+	return Point{}
 }
 
 // Backlog returns how many entries wait in a lane's outboxes.
@@ -259,10 +282,9 @@ func (s *Set) Code(c *wire.Codec) {
 			in = *s.inboxes[i]
 		}
 		in.Key.Code(c)
-		wire.Int(c, &in.Next)
+		if wire.Int(c, &in.Next); c.Since(3) {
+			wire.Int(c, &in.sum)
+		}
 		*s.From(in.Key) = in
-	}
-	if c.Since(3) {
-		s.doubts.code(c)
 	}
 }

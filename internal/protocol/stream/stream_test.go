@@ -53,7 +53,7 @@ func TestEntriesArriveOnceAndInOrder(t *testing.T) {
 						}
 					})
 				}
-				acks = append(acks, receiver.Ack(Feed, in.Next, 0, 0))
+				acks = append(acks, receiver.Ack(Feed, Point{in.Next, in.sum}, 0, 0))
 			}
 			if a, ok := take(random, &acks); ok {
 				sender.Acknowledge(now, out, a)
@@ -97,7 +97,7 @@ func TestAckSettlesOnlyWhatEveryReplicaHas(t *testing.T) {
 		applied, settled uint64
 		want             Position
 	}{{5, 10, 9, 0}, {8, 12, 9, 0}, {8, 12, 10, 5}, {8, 12, 12, 8}} {
-		if a := r.Ack(Feed, step.next, step.applied, step.settled); a.Settled != step.want {
+		if a := r.Ack(Feed, Point{At: step.next}, step.applied, step.settled); a.Settled != step.want {
 			t.Errorf("%+v: settled %d", step, a.Settled)
 		}
 	}
@@ -116,37 +116,13 @@ func FuzzAccept(f *testing.F) {
 	})
 }
 
-func TestASecondLossVouchesForNothingThatADoubtedOutboxHasGainedSinceTheFirst(t *testing.T) {
-	set, doubted, trusted, later := &Set{}, Key{Peer: 1}, Key{Peer: 2}, Key{Peer: 3}
-	grow := func(keys ...Key) {
-		for _, k := range keys {
-			set.To(k).Append([]byte{1}, Options{})
-		}
-	}
-	grow(doubted, trusted)
-	set.Doubt(1)
-	set.Trust(trusted)
-	grow(doubted, trusted, later)
-	set.Doubt(2)
-	grow(doubted, trusted, later)
-	restored := &Set{}
-	if err := wire.Decode(wire.Append(nil, set), restored); err != nil {
-		t.Fatal(err)
-	}
-	for k, want := range map[Key]Position{doubted: 1, trusted: 2, later: 0} {
-		if got := restored.Vouched(k); got != want || !restored.Doubts(k) {
-			t.Errorf("for shard %d it vouches for %d entries, want %d", k.Peer, got, want)
-		}
-	}
-}
-
 func TestWhatAReceiverHasAcknowledgedAndLostIsSentAgain(t *testing.T) {
 	var sender Sender
 	var out Outbox
 	now := mono.Time(time.Hour)
 	out.Append([]byte{1}, Options{Urgent: true})
 	sender.Next(now, &out, 0)
-	sender.Acknowledge(now, &out, &Ack{Next: 1, Taken: 1})
+	sender.Acknowledge(now, &out, &Ack{Next: 1, Sum: out.sumAt(1), Taken: 1})
 	sender.Acknowledge(now, &out, &Ack{Gap: true})
 	if b, _ := sender.Next(now, &out, 0); b.From != 0 || b.Count != 1 {
 		t.Errorf("it sends %+v", b)

@@ -8,7 +8,7 @@ import "baton/internal/model/session"
 // Passable returns the end of the entries from a position on whose barriers have been reached.
 func (o *Outbox) Passable(from Position, settled uint64) Position {
 	p := max(from, o.first)
-	for p < o.End() && o.marks[p-o.first].Barrier <= settled {
+	for p < o.End() && o.marks[p-o.first].barrier <= settled {
 		p++
 	}
 	return p
@@ -21,6 +21,8 @@ func (s *Set) Pass(home session.ShardID, before Position) {
 		return
 	}
 	passing := Batch{Data: waiting.data[:waiting.start(before)]}
-	new(Inbox).Accept(&passing, func(entry []byte) { reports.Append(entry, Options{Urgent: true}) })
+	for _, entry := range passing.Entries() {
+		reports.Append(entry, Options{Urgent: true})
+	}
 	waiting.Trim(before)
 }

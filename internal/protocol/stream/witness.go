@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"cmp"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -17,13 +19,14 @@ const (
 func (r Role) sends(lane Lane) bool { return (lane == Feed) == (r == Home) }
 
 // Witness is how far a peer's log has once come in each lane, as this shard's log shows:
-// the peer has sent what this one has taken, and has taken what this one has dropped.
-type Witness [Waiting]Position
+// the peer has sent what this one has taken, and has taken what this one has dropped. Only the first has a sum.
+type Witness [Waiting]Point
 
 // Code implements wire.Coder.
 func (w *Witness) Code(c *wire.Codec) {
 	for lane := range w {
-		wire.Int(c, &w[lane])
+		wire.Int(c, &w[lane].At)
+		wire.Int(c, &w[lane].Sum)
 	}
 }
 
@@ -31,18 +34,18 @@ func (w *Witness) Code(c *wire.Codec) {
 func (s *Set) Witness(as Role, peer session.ShardID) (w Witness) {
 	for lane := range Waiting {
 		if k := (Key{peer, lane}); as.sends(lane) {
-			w[lane] = s.End(k) - Position(s.Kept(k))
+			w[lane].At = s.End(k) - Position(s.Kept(k))
 		} else {
-			w[lane] = s.Next(k)
+			w[lane] = s.Taken(k)
 		}
 	}
 	return w
 }
 
-// Lacks reports whether a shard in that role has not come as far as a peer has seen it.
+// Lacks reports whether a shard in that role has not come as far as a peer has seen it, or has come by other entries.
 func (s *Set) Lacks(as Role, peer session.ShardID, w Witness) bool {
 	for lane := range Waiting {
-		if k := (Key{peer, lane}); as.sends(lane) && s.Vouched(k) < w[lane] || !as.sends(lane) && s.Next(k) < w[lane] {
+		if k := (Key{peer, lane}); as.sends(lane) && cmp.Or(s.out[k], &Outbox{}).lacks(w[lane]) || !as.sends(lane) && s.Next(k) < w[lane].At {
 			return true
 		}
 	}

@@ -47,8 +47,9 @@ func contents(msg []byte) (list []wire.Coder) {
 		if !isBatch {
 			list = append(list, m)
 		} else if unions[batch.Lane] != nil {
-			inbox := stream.Inbox{Next: batch.From}
-			inbox.Accept(batch, func(entry []byte) { list = append(list, unions[batch.Lane].Decode(entry)) })
+			for _, entry := range batch.Entries() {
+				list = append(list, unions[batch.Lane].Decode(entry))
+			}
 		}
 	}
 	return list
