@@ -83,6 +83,8 @@ type State struct {
 	Last uint64   // the log is the entries after Base.Index, up to this index
 	// Incarnations has the highest known of each peer, and the last in which this replica has recovered.
 	Incarnations Incarnations
+	// Refilling means that the disk was empty in a shard that had run, and has yet to copy a whole log.
+	Refilling bool
 }
 
 // Snapshot is a Machine's state after the entry at Position.

@@ -86,3 +86,46 @@ func TestMostlyEmptyDisksWaitUntilTheLossIsAccepted(t *testing.T) {
 		t.Errorf("it goes on in term %d, which shows no loss", term)
 	}
 }
+
+// A disk is replaced, and more are lost before its copy is whole. One replica, if any is left, lacks the last entries.
+func TestADiskThatIsHalfRefilledCountsAsEmpty(t *testing.T) {
+	for name, c := range map[string]struct {
+		pieces uint64
+		lost   []int
+	}{
+		"it has some entries": {1, []int{1}},
+		"no entry is left":    {0, []int{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 3)
+			w.commit(t, 10, 8)
+			w.intercept = func(m message) bool { return m.to == 2 && replica.RaftType(m.data) == "MsgApp" }
+			w.commit(t, 12, 100_000) // two pieces
+			w.nodes[2].kill()
+			first, all := w.wipe(0, false), w.nodes[1].disk.Saved().State.Last
+			w.nodes[2].start(false)
+			pieces := c.pieces
+			w.intercept = func(m message) bool {
+				if m.to != 0 || !m.bulk || pieces == 0 {
+					return m.bulk
+				}
+				pieces--
+				return false
+			}
+			w.within(t, time.Second, "begin the copy", func() bool { s := first.disk.Saved().State; return s.Term > 0 && s.Last >= c.pieces })
+			if last := first.disk.Saved().State.Last; last >= all {
+				t.Fatalf("it has all %d entries", last)
+			}
+			first.kill()
+			for _, index := range c.lost {
+				w.wipe(index, false)
+			}
+			w.intercept = nil
+			first.start(false)
+			w.run(time.Minute)
+			if !strings.Contains(first.status().Stalled, "--accept-loss") || w.leader() != nil {
+				t.Fatalf("the shard goes on without its last entries\n%s", w)
+			}
+		})
+	}
+}

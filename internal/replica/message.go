@@ -281,6 +281,7 @@ type answer struct {
 	term             uint64
 	last             Position
 	suspect, leading bool
+	refilling        bool // see State
 	// founding means that the sender has run since its first start, and has
 	// met no other life of the asker.
 	founding bool
@@ -303,6 +304,7 @@ func (a *answer) Code(c *wire.Codec) {
 	a.last.Code(c)
 	c.Bool(&a.suspect)
 	c.Bool(&a.leading)
+	c.Bool(&a.refilling)
 	c.Bool(&a.founding)
 	a.pledge.Code(c)
 	c.Bool(&a.owing)

@@ -60,7 +60,7 @@ func (r *Replica) answerQuery(now mono.Time, from int, q *query) {
 	}
 	r.send(from, false, &answer{
 		round: q.round, term: r.state.Term, last: r.log.last(),
-		suspect: r.recovery != nil, leading: r.role == raft.StateLeader,
+		suspect: r.recovery != nil, leading: r.role == raft.StateLeader, refilling: r.state.Refilling,
 		founding: r.founder && r.peers[from].lives == 1, pledge: r.pledgeOf(now, from),
 		owing: r.owes(now, from, q.newcomer), newcomer: r.newcomer(), incarnations: r.state.Incarnations,
 	}, 0)
@@ -89,6 +89,10 @@ func (r *Replica) recover(now mono.Time) (next mono.Time) {
 	v := r.recovery
 	switch {
 	case r.commit >= v.target.Index || r.log.has(v.target):
+		if r.state.Refilling {
+			r.state.Refilling = false
+			r.persist(now, nil)
+		}
 		if len(r.writer.queue) == 0 {
 			r.cfg.Log.Info("replica recovered", "term", r.state.Term, "last", r.state.Last, "took", now.Sub(r.started))
 			r.startRaft(now)
@@ -199,6 +203,7 @@ func (r *Replica) decide(now mono.Time) bool {
 		return false
 	}
 	r.state.Incarnations[r.cfg.Index] = r.cfg.Incarnation
+	r.state.Refilling = r.state.Refilling || r.log.last().Index == 0 && target.Index > 1
 	r.persist(now, nil)
 	v.decided, v.source, v.target, v.due = true, source, target, true
 	v.progress(now)
@@ -207,11 +212,13 @@ func (r *Replica) decide(now mono.Time) bool {
 	return true
 }
 
-// mostlyEmpty reports whether this disk is one of a quorum of empty ones, in a shard that has run. The best log
-// that is left may then lack committed entries. Entry 1 is a leader's own, and may be there before a quorum has anything.
+// mostlyEmpty reports whether this disk is one of a quorum that are empty or still being refilled, in a shard that has run. The best log
+// that is left may then lack committed entries. Entry 1 is a leader's own, and may be there before a quorum has anything. spec/skips.pml is the model.
 func (r *Replica) mostlyEmpty(best Position) bool {
-	empty := r.recovery.answering(func(_ int, a *answer) bool { return a.last.Index == 0 })
-	return r.log.last().Index == 0 && empty.count()+1 >= r.quorum() && best.Index > 1
+	refilling := r.recovery.answering(func(_ int, a *answer) bool { return a.refilling })
+	empty := refilling | r.recovery.answering(func(_ int, a *answer) bool { return a.last.Index == 0 })
+	hasRun := best.Index > 1 || r.state.Refilling || refilling != 0
+	return (r.state.Refilling || r.log.last().Index == 0) && empty.count()+1 >= r.quorum() && hasRun
 }
 
 // suffice reports whether those peers are all, or have a leader and a quorum of recovered replicas in its term.

@@ -44,14 +44,17 @@ func (o *ownerRecord) Code(c *wire.Codec) {
 
 type stateRecord replica.State
 
-// Code implements wire.Coder. Only a shard in which a replica has been moved has incarnations.
+// Code implements wire.Coder. Only a shard in which a replica has been moved has incarnations, but for a disk that is being refilled.
 func (s *stateRecord) Code(c *wire.Codec) {
 	wire.Int(c, &s.Term)
 	wire.Int(c, &s.Vote)
 	s.Base.Code(c)
 	wire.Int(c, &s.Last)
-	if s.Incarnations != (replica.Incarnations{}) || c.Reading() && c.More() {
+	if s.Incarnations != (replica.Incarnations{}) || s.Refilling || c.Reading() && c.More() {
 		s.Incarnations.Code(c)
+	}
+	if s.Refilling || c.Reading() && c.More() {
+		c.Bool(&s.Refilling)
 	}
 }
 

@@ -95,6 +95,7 @@ func script(seed uint64, n, entryBytes int) (writes []replica.Write) {
 			add(replica.Write{Snapshot: &replica.Snapshot{Position: state.Base, Chunks: chunk.List(data(50), nil, data(3*blockBytes))}})
 		case 1:
 			state.Term, state.Vote = state.Term+1, random.Uint64N(4)
+			state.Refilling = state.Vote == 0
 			state.Last -= random.Uint64N(state.Last - state.Base.Index + 1)
 			fallthrough
 		default:
