@@ -10,7 +10,7 @@ import (
 // A prepaid phone that is switched off may have taken downlink since its last report. A hold needs an upper bound on that.
 // The replicas' counts of what they have sent are none, since two legs of a call may each have missed other frames.
 // So each replica also says what it has sent since that report, and those figures are added up.
-// Uplink that no receiver has confirmed is bounded in the same way.
+// Uplink that no receiver has confirmed is bounded in the same way. spec/figures.pml is the model.
 
 // maxUnreported is how many figures a tab keeps apart. Only a phone that moves and never reports has more.
 const maxUnreported = 16
@@ -39,6 +39,12 @@ type figure struct {
 	value   uint64
 }
 
+// early reports whether the figure is of what a replica carried before its first report. One that restarts has such a figure beside its old one.
+func (f figure) early() bool {
+	report, _ := session.SplitUnreported(f.value)
+	return report == 0
+}
+
 // NoteUnreported merges a replica's figure of either kind, unless it is of a balance that has been replaced.
 func (t *Tab) NoteUnreported(n session.Count, by Source) {
 	kept := &t.unreported
@@ -59,13 +65,21 @@ func (t *Tab) NoteUnreported(n session.Count, by Source) {
 		u.since, u.merged = by.Epoch, 0
 		u.figures = slices.DeleteFunc(u.figures, func(f figure) bool { return f.epoch < u.since })
 	}
-	switch i := slices.IndexFunc(u.figures, func(f figure) bool { return f.epoch == by.Epoch && f.replica == n.Receiver }); {
-	case i >= 0 && report == 0 && u.overtaken(u.figures[i], FewMissed): // the replica has restarted
-		u.figures[i].value = n.Bytes
-	case i >= 0:
-		raise(&u.figures[i].value, n.Bytes)
-	case by.Epoch >= u.since:
-		u.figures = append(u.figures, figure{by.Epoch, n.Receiver, n.Bytes})
+	if by.Epoch >= u.since {
+		u.merge(figure{by.Epoch, n.Receiver, n.Bytes})
+	}
+}
+
+func (u *unreported) merge(next figure) {
+	sameReplica := func(f figure) bool { return f.epoch == next.epoch && f.replica == next.replica }
+	i := slices.IndexFunc(u.figures, func(f figure) bool { return sameReplica(f) && f.early() == next.early() })
+	if i < 0 {
+		i, u.figures = len(u.figures), append(u.figures, figure{epoch: next.epoch, replica: next.replica})
+	}
+	before, _ := session.SplitUnreported(u.figures[i].value)
+	raise(&u.figures[i].value, next.value)
+	if report, _ := session.SplitUnreported(next.value); report > before {
+		u.figures = slices.DeleteFunc(u.figures, func(f figure) bool { return sameReplica(f) && f.early() })
 	}
 	if len(u.figures) > maxUnreported {
 		_, bytes := session.SplitUnreported(u.figures[0].value)

@@ -171,6 +171,19 @@ func TestWhatARestartedReplicaSendsBeforeItsFirstReportIsHeld(t *testing.T) {
 	h.requireCredit(t, startingBalance-700, startingBalance)
 }
 
+// Its old figure is only a report behind, and so is held too. Its next report replaces both.
+func TestWhatAReplicaSendsAfterAQuickRestartIsHeldUntilItsNextReport(t *testing.T) {
+	for report, held := range map[uint32]int64{0: 20_700, 5: 20_700, 7: 30} {
+		h := newTill()
+		x := h.attach(0, firstPlane)
+		h.count(x, 0, x.unreported(0, 5, 20_000), x.unreported(1, 6, 0))
+		h.count(x, 0, x.unreported(0, 0, 700))
+		h.count(x, 0, x.unreported(0, report, 30))
+		h.attach(0, firstPlane)
+		h.requireCredit(t, startingBalance-held, startingBalance)
+	}
+}
+
 func TestWhatALostPhoneMayHaveTakenOrSentIsHeldUntilItsReceiversSay(t *testing.T) {
 	h := newTill()
 	old := h.attach(0, firstPlane)
