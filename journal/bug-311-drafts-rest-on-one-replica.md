@@ -13,7 +13,7 @@
 | The first sends its drafts through a sibling when its lease is stale | Misses a draft that is lost on its way to the leader. |
 | The second drafts what the log has not had | Chosen. It covers any cause. |
 
-**Fix.** The second replica hands each report to its own control loop, which keeps the latest. Any draft or reading of that epoch in the log drops it. After 1.1 s it is logged (`shard/standby.go`).
+**Fix.** The second replica hands each report to its own control loop, which keeps the latest. A draft or reading of that epoch in the log drops it (but see [bug 360](bug-360-an-older-count-ends-a-standby.md)). After 1.1 s it is logged (`shard/standby.go`).
 
 **Cost.** Two map operations a second for each busy phone at its second replica. The last report of a burst, which the first replica saves 2 s later, now gets a draft too.
 

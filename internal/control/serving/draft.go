@@ -21,10 +21,17 @@ const (
 )
 
 // Drafts logs some drafts. Nobody repeats or acknowledges it.
-type Drafts struct{ Readings []session.Reading }
+type Drafts struct {
+	Readings []session.Reading
+	Standby  bool // they have waited in vain for a first replica's
+}
 
 // Code implements wire.Coder.
-func (m *Drafts) Code(c *wire.Codec) { wire.List(c, &m.Readings, (*session.Reading).Code) }
+func (m *Drafts) Code(c *wire.Codec) {
+	if wire.List(c, &m.Readings, (*session.Reading).Code); c.Since(3) {
+		c.Bool(&m.Standby)
+	}
+}
 
 // AgeDrafts sends home the drafts whose readings are overdue.
 type AgeDrafts struct{}

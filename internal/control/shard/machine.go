@@ -230,7 +230,7 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		s.readingsApplied(c)
 	case *serving.Drafts:
 		m.serving.Apply(c, index, unixMs)
-		s.readings.standby.logged(c.Readings)
+		s.readings.standby.drafted(c)
 	default:
 		m.serving.Apply(command, index, unixMs)
 	}

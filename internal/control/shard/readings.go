@@ -102,11 +102,16 @@ func (s *Shard) ReadingsSaved() bool {
 	return r.inFlight == nil && r.waiting.empty() && r.blocked.empty()
 }
 
+func (s *Shard) signalDrafts(all []session.Reading, standby bool) {
+	for drafts := range slices.Chunk(all, batchWeight/(readingWeight+radio.MaxCounts)) {
+		s.Signal(&serving.Drafts{Readings: drafts, Standby: standby})
+	}
+}
+
 func (s *Shard) saveReadings() {
 	r := &s.readings
-	for drafts := range slices.Chunk(r.standby.appendDue(s.now, r.drafts), batchWeight/(readingWeight+radio.MaxCounts)) {
-		s.Signal(&serving.Drafts{Readings: drafts})
-	}
+	s.signalDrafts(r.drafts, false)
+	s.signalDrafts(r.standby.due(s.now), true)
 	r.drafts = nil
 	if !r.blocked.empty() && s.now >= r.unblockAt {
 		r.unblockAt = s.now.Add(blockedRetry)
@@ -170,7 +175,7 @@ func (s *Shard) withoutBlocked(r session.Reading) (session.Reading, bool) {
 // readingsApplied acknowledges the phones' reports, if the batch is this replica's.
 func (s *Shard) readingsApplied(c *serving.Readings) {
 	r := &s.readings
-	if r.standby.logged(c.Readings); r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
+	if r.standby.saved(c.Readings); r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
 		return
 	}
 	r.inFlight, r.unseen = nil, 0
