@@ -18,10 +18,23 @@ import (
 
 // A node that is down or cut off misses a revision of the federation file, and could then lead its shard without knowing of a plane.
 // So nodes keep the latest revision with the authority's signature, and pass it on: each swaps with its shard's leader, and a ground
-// shard's leader with every other shard. Thanks to the signature, a stolen node can withhold a revision, but make none up.
+// shard's leader with every other shard. Thanks to the signature, a stolen node can withhold a revision, but make none up. spec/revisions.pml is the model.
 
 // signedFile is in a node's data directory.
 const signedFile = "federation.signed"
+
+// askAgainAfter is how long another shard's word holds. The leader that gave it may have died before its followers had the file.
+const askAgainAfter = 10 * time.Second
+
+// said is which revision a shard's leader had, and when.
+type said struct {
+	revision uint64
+	at       time.Time
+}
+
+func (s said) has(revision uint64) bool {
+	return s.revision >= revision && time.Since(s.at) < askAgainAfter
+}
 
 // revisions holds the latest file that a node has taken with its signature.
 type revisions struct {
@@ -112,25 +125,25 @@ func (n *Node) SwapFiles(ctx context.Context) {
 	}
 	tick := time.NewTicker(federation.RereadEvery)
 	defer tick.Stop()
-	has := map[session.ShardID]uint64{} // what other shards' leaders last said
-	for n.swapRound(ctx, has); ctx.Err() == nil; {
+	heard := map[session.ShardID]said{}
+	for n.swapRound(ctx, heard); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case file := <-n.revisions.handed:
 			n.takeSigned(ctx, file)
 		case <-tick.C:
-			n.swapRound(ctx, has)
+			n.swapRound(ctx, heard)
 		}
 	}
 }
 
 // swapRound swaps with the node's own shard, or as a ground shard's leader with each that is not known to have its revision.
-func (n *Node) swapRound(ctx context.Context, has map[session.ShardID]uint64) {
+func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 	status, t, own := n.Status(), n.Topology(), n.revisions.get()
 	var shards []session.ShardID
 	for _, id := range t.Nodes() {
 		sibling, leads := id.Shard() == status.Node.Shard(), status.Leader == status.Node.Replica()
-		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Is(id.Core(), federation.Gateway) && has[id.Shard()] < own.Revision
+		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Is(id.Core(), federation.Gateway) && own.Revision > 0 && !heard[id.Shard()].has(own.Revision)
 		if id.Replica() == 0 && (sibling && !leads || !sibling && tells) {
 			shards = append(shards, id.Shard())
 		}
@@ -142,7 +155,7 @@ func (n *Node) swapRound(ctx context.Context, has map[session.ShardID]uint64) {
 	}
 	swapping.Wait()
 	for i, shard := range shards {
-		has[shard] = revisions[i]
+		heard[shard] = said{revisions[i], time.Now()}
 	}
 }
 

@@ -2,29 +2,58 @@ package operator
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
 )
 
 // Bug 318. The nodes' own directory never gets the file, and the two nodes that are told of it restart before the others are back.
 func TestNodesThatMissARevisionLearnOfItFromTheirPeers(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "1")
-	operator, api := s.copyFiles(), s.client()
+	operator := s.copyFiles()
 	s.ok("down", "ground-1.0.0", "plane-1")
 	operator.says(1, "plane-1.0.2, at", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
 	s.ok("down")
 	for _, id := range s.topology().Nodes()[:6] {
 		s.supervise(s.topology().NodeName(id))
 	}
-	for _, id := range s.topology().Nodes()[:6] {
-		eventually(t, func() error {
-			status, err := api.NodeStatus(t.Context(), id)
-			if err == nil && status.Revision != 1 {
+	s.awaitRevision(s.topology().Nodes()[:6], 1)
+}
+
+func (s *site) awaitRevision(nodes []session.NodeID, revision uint64) {
+	api := s.client()
+	for _, id := range nodes {
+		eventually(s.t, func() error {
+			status, err := api.NodeStatus(s.t.Context(), id)
+			if err == nil && status.Revision != revision {
 				return fmt.Errorf("%v goes by revision %d", id, status.Revision)
 			}
 			return err
 		})
 	}
+}
+
+// Bug 361. The plane has said that it has the file, and the ground nodes run on. It takes only the death of a leader
+// that had yet to pass it on. Here every node of the plane loses it, which needs no timing.
+func TestAPlaneThatNoLongerHasARevisionGetsItAgain(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1")
+	operator, plane := s.copyFiles(), s.topology().Nodes()[3:6]
+	operator.ok("apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
+	time.Sleep(3 * federation.RereadEvery) // if the ground has not asked by then, the test shows less
+	s.ok("down", "plane-1")
+	for _, id := range plane {
+		name := s.topology().NodeName(id)
+		for _, file := range []string{federation.FileName, "federation.signed"} {
+			must(t, os.Remove(filepath.Join(deploy.DataDir(s.dir, name), file)))
+		}
+		s.supervise(name)
+	}
+	s.awaitRevision(plane, 1)
 }
