@@ -7,19 +7,23 @@ then passed over those as repeats, and nobody warned.
 
 **Cause.** The two compared positions, and the home's had moved on.
 
-**Fix.** Since [bug 304](bug-304-a-loss-that-only-a-gateway-saw.md) a leader knows from its term that its shard has accepted a loss. It logs where each outbox then ends. An outbox sends nothing until its receiver has
-said that it has taken no more than that, and a request for a lease is compared with the same end. All of it is in the log, so no election forgets it. Planes do the same.
+**Fix.** Both ends of a stream keep a running CRC-32C of its entries. A batch carries the sum before its first entry, and an inbox takes nothing that follows other entries than its own.
+So it stays where the histories part, and its witness, which has that sum, shows the loss before a lease is renewed. A sender ignores an acknowledgement with another sum, and so drops nothing that the peer lacks.
+No shard need know that it has lost anything, so this covers old disks as well as empty ones.
+
+An earlier release's entries add nothing to the sum, and a batch says how many of them it has. So both ends start from zero at an upgrade, wherever each has come to.
 
 **The same mistake elsewhere.** A receiver that lost entries which it had acknowledged, and which the sender had yet to drop, showed no loss and was not sent them again until the sender's next election. It now is.
 
-**Built, and left out.** A running CRC-32C of each stream, in every batch and witness, with an inbox that takes nothing after other entries than its own. Streams of an earlier release began their sums at the
-converting entry. It passed its tests and its model, and it also finds the loss of a shard whose disks are only old, which nothing in that shard can know of. It costs five bytes in every batch and up to 16 in every lease message.
-Those bytes change the simulation's timing, and seed 0 of `TestTroubleMakesNoWork` then made 1.14 times the datagrams, where 1.1 is allowed. That is not the sums' doing: over 12 seeds, two of its cases exceeded the bound 4 times in 24
-with them and 3 times without. But the test could not be changed, nor its cause mended in time. The fix that was kept sends the same bytes until there is a loss.
+**Tried, and replaced.**
 
-**Cost.** After an accepted loss, each stream waits once for a round trip and a log write.
+| option | verdict |
+|---|---|
+| After `--accept-loss`, an outbox sends nothing until its receiver has said how far it has come | It was the first fix, since it changed no byte in ordinary use, and two tests of the simulation then passed only by their seeds. It missed disks that are only old, and batches that outlive the loss. It is deleted. |
+| An upgraded outbox begins its sum at its first entry, and the inbox learns that with its next batch | An inbox that has had no batch since cannot show a loss. And a loss of the converting entry could begin the sum elsewhere, which is a false alarm. |
 
-**Not covered.** A majority of disks that are old, and not empty, which lies beyond the assumption on disks. There a peer that is cut off for long still hides the loss.
+**Cost.** Up to six bytes in a batch, five in an acknowledgement, and 16 in a request for a lease or its answer. An outbox takes no more memory. One loss in 2^32 passes unseen.
 
-**Tests.** `TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong`, two in internal/protocol/stream, and spec/losses.pml. The first was the marked test. It had put an old state into one replica, and made the
-lost entry again byte for byte. It now empties two disks of three and accepts that, with other entries afterwards, an election, and cases in which nothing is lost.
+**Not covered.** A loss that no other shard had acted on leaves nothing to compare: see [bug 304](bug-304-a-loss-that-only-a-gateway-saw.md).
+
+**Tests.** `TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong`, whose three cases of a loss on old disks fail without the sums; `TestAnInboxTakesOnlyWhatFollowsItsOwnEntries`; and spec/losses.pml.

@@ -26,7 +26,17 @@ A store that has records in the hole stops, and names them, until it is given `-
 
 **Cost.** Terms above a billion. Positions have a hole after each accepted loss, and a consumer of the operator's own stops there unless it reads `holes`. A few bytes in each snapshot.
 
-**Not covered.** A majority of disks that are old, and not empty, are accepted with no flag, and nothing in the shard can know of it. That lies beyond the assumption on disks.
+**Model.** spec/skips.pml came after the code, and found [bug 354](bug-354-half-refilled-disk.md).
+
+**Open, beyond the assumption on disks.** A home whose disks are mostly old, and not empty, goes on with no flag and no skip: `TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain`.
+Copy all its disks at some time, let it run, and put the copies back. It then has the same inputs as one that was switched off for as long, until somebody shows it a later number.
+A peer shard does, since [bug 295](bug-295-cut-off-peer-hides-a-loss.md). A phone or a gateway may come too late. So only a skip at every start would cover it, and that was weighed on paper and left:
+
+| skip at every election | what it would cost within the assumptions |
+|---|---|
+| All five kinds of number | A hole in every consumer's positions after a power cut. A wall clock that is 30 days ahead uses up a hundredth of the session ids and the epochs, each time. |
+| Session ids alone | The same for the ids. It would end the wrong bill, but records, SQNs and epochs would still be reused, so the home would need a restore as now. |
+
 A subscriber that only the lost entries had starts its numbers anew if it is created again.
 
 **Tests.** `TestAHomeThatAcceptsALossIssuesNoNumberAgain` and `TestLoadMissesNoRecordThatAHomeMakesAfterALoss` in test/operator, which both fail without `SkipAhead`;

@@ -17,9 +17,11 @@ bit never_overspent, all_usable, liar_stops;
 #define R_CLOSE          7 /* breaks all_usable: the phone closes what stays open */
 #define R_LESS_OPEN      8 /* breaks all_usable: it takes over the home's figure less what it has open */
 #define R_GONE           9 /* breaks all_usable: it takes back what is open at a receiver that has gone */
-#define R_REPLICA_STOPS 10 /* breaks liar_stops: a replica stops when the home's spend reaches the allowance */
-#define R_FEED_BILL     11 /* breaks liar_stops: that spend is at least the bill */
-#define R_DENIAL        12 /* breaks liar_stops: downlink that a phone denies past a limit counts as spent */
+#define R_SAY_GONE      10 /* breaks all_usable: a receiver that has forgotten the flow answers a Close with GONE */
+#define R_NEVER_AGAIN   11 /* breaks never_overspent: it never begins that flow again */
+#define R_REPLICA_STOPS 12 /* breaks liar_stops: a replica stops when the home's spend reaches the allowance */
+#define R_FEED_BILL     13 /* breaks liar_stops: that spend is at least the bill */
+#define R_DENIAL        14 /* breaks liar_stops: downlink that a phone denies past a limit counts as spent */
 
 #ifndef BALANCE
 #define BALANCE 3
@@ -42,7 +44,7 @@ bit answering;
 
 /* The receiver */
 byte took, floor;
-bit gone;
+bit gone, forgot;
 
 /* The home */
 byte bill, reported, billedUp;
@@ -66,7 +68,7 @@ inline arrive(n) {
 	:: d_step {
 		flying & BIT(n) ->
 		flying = flying & ~BIT(n);
-		when(!gone && (n > floor || !KEPT(R_FLOOR)), printf("the receiver takes packet %d\n", n); took++; deliver(); when(!toPhone, answer(0)))
+		when((!gone && !forgot || forgot && !KEPT(R_NEVER_AGAIN)) && (n > floor || !KEPT(R_FLOOR)), printf("the receiver takes packet %d\n", n); took++; deliver(); when(!toPhone, answer(0)))
 	}
 	:: d_step { flying & BIT(n) && FAULT -> faults++; printf("packet %d is lost\n", n); flying = flying & ~BIT(n) }
 	fi
@@ -87,7 +89,7 @@ proctype honest() {
 	:: arrive(1) :: arrive(2) :: arrive(3) :: arrive(4) :: arrive(5) :: arrive(6)
 	:: d_step { OPEN && !closing && !answering && !gone && KEPT(R_CLOSE) -> closing = sent; printf("the phone closes up to %d\n", sent) }
 	:: d_step {
-		closing && !gone ->
+		closing && !gone && !forgot ->
 		printf("the receiver raises its floor to %d\n", closing);
 		floor = max(floor, closing); answer(closing); closing = 0
 	}
@@ -105,6 +107,8 @@ proctype honest() {
 
 	/* What a receiver took and told nobody is left to the allowance for its death. */
 	:: d_step { !gone && FAULT && billedUp == took -> faults++; printf("the receiver goes for good\n"); gone = 1; closing = 0 }
+	:: d_step { toPhone && !gone && !forgot && FAULT -> faults++; printf("the receiver forgets the flow\n"); forgot = 1 }
+	:: d_step { closing && forgot && !gone && billedUp == took && KEPT(R_SAY_GONE) -> printf("it says GONE, and the cores reckon\n"); gone = 1; closing = 0 }
 	:: d_step {
 		gone && OPEN && KEPT(R_GONE) ->
 		when(KEPT(R_ASK_HOME), printf("the home says that %d were taken\n", billedUp); spent = spent + billedUp - taken; taken = billedUp);

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"baton/internal/base/chunk"
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
 	"baton/internal/protocol/stream"
 	"baton/internal/replica/memdisk"
 )
@@ -120,4 +122,34 @@ func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 304. Its inputs are those of a home that was only switched off for as long, so it skips nothing.
+func TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain(t *testing.T) {
+	w := newWorld(t, 1, threeOnGround)
+	home := w.nodes[0].id.Shard()
+	w.ask(w.leader(home), home, provision)
+	w.run(time.Second)
+	var copies []*memdisk.Disk
+	for _, m := range w.nodes {
+		copies = append(copies, m.disk.Clone())
+	}
+	challenged := func() session.ID {
+		told := w.leader(home).hear(peer.Relay{Message: w.attachOf(imsi, 0)}, 2*time.Second)
+		if !isChallenge(told) {
+			t.Fatalf("the phone is told %v", told)
+		}
+		return told[0].(*radio.Challenge).Session
+	}
+	lost := challenged()
+	for i, m := range w.nodes {
+		m.disk = *copies[i]
+		m.start(false)
+	}
+	w.run(5 * time.Second)
+	var wrong error
+	if challenged() == lost {
+		wrong = fmt.Errorf("session %v is issued twice", lost)
+	}
+	known.Bug(t, 304, wrong)
 }
