@@ -106,10 +106,11 @@ func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
 			}
 			w.run(5 * time.Second)
 			define(c.after)
-			leader := w.leader(home)
-			succeed(t, replicated{leader.Shard}.Restore(leader.Snapshot()))
-			leader.start(false)
+			w.leader(home).start(false)
 			w.run(5 * time.Second)
+			for _, m := range w.nodes {
+				succeed(t, replicated{m.Shard}.Restore(m.Snapshot()))
+			}
 			w.heal()
 			w.run(3 * time.Second)
 
