@@ -158,6 +158,9 @@ func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed
 	} else {
 		b.heardGateway(p, ack.By, o.flow.Far)
 	}
+	if ack.By.Phone() && ack.Taken < o.taken { // the answer is late or a lie, and shows no loss
+		closed = 0
+	}
 	b.takenAfterAll(p, o, ack.Taken)
 	o.unanswered, o.goneAt, o.doubt = 0, 0, 0
 	if ack.By.Phone() && p.present(o) { // the home may have no room for the receipt

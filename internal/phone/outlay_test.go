@@ -178,3 +178,21 @@ func TestWhatAReceiverDeniesAndThenAdmitsIsSpentAfterAll(t *testing.T) {
 		t.Errorf("it will be billed 1200 bytes, and has %d spent and %d open", spent, f.phone.open)
 	}
 }
+
+// Seed 15759 with random timers. One half of a liar has taken the last packet, and will tell the home. The other has missed more than that.
+func TestAnAnswerThatGoesBackOnAnEarlierOneGivesNoCreditBack(t *testing.T) {
+	f := newFarSide(6000)
+	f.flow.To = frame.PhoneIncarnation(2, 1)
+	f.send(1000)
+	f.taken = 1000
+	f.hear(f.answer(1000))
+	f.send(500)
+	f.taken = 200
+	if f.hear(f.answer(1500)); f.phone.open != 500 {
+		t.Errorf("%d of the last 500 bytes are open", f.phone.open)
+	}
+	f.taken = 1100
+	if f.hear(f.answer(1500)); f.phone.open != 0 || f.phone.credit.Spent.Bytes != 1100 {
+		t.Errorf("after an answer that may be true it has %d spent and %d open", f.phone.credit.Spent.Bytes, f.phone.open)
+	}
+}
