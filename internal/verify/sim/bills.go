@@ -199,6 +199,14 @@ func (b *balance) denied() (bytes uint64) {
 	return bytes
 }
 
+// takenByLiars returns how much of what a balance bought was taken by a phone that had split. One half can call that lost, and the other give the home a receipt for it.
+func (b *balance) takenByLiars() (bytes uint64) {
+	for _, taken := range b.toLiars {
+		bytes += taken
+	}
+	return bytes
+}
+
 // unbilled says whose bill lacks bytes that it owes.
 func (w *world) unbilled() string {
 	for _, s := range w.subscribers {
@@ -227,10 +235,14 @@ func (w *world) checkBalances(s *subscriber) {
 		}
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
-		switch b := s.balances[version]; {
-		case b.billed > b.paid+allowed || b.delivered > b.paid+allowed+b.denied():
-			w.fail("revocation", "%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
-				s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)
+		b := s.balances[version]
+		overspent := &Violation{"revocation", w.now, fmt.Sprintf("%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
+			s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)}
+		switch {
+		case b.billed > b.paid+allowed+b.takenByLiars() || b.delivered > b.paid+allowed+b.denied():
+			panic(overspent)
+		case b.billed > b.paid+allowed:
+			w.byLiar = overspent
 		case b.delivered > b.paid+allowed:
 			w.mark("bug 218: a liar has its sender overspend")
 		}

@@ -13,6 +13,7 @@ import (
 // Result is what one seed came to.
 type Result struct {
 	Violation *Violation     // nil if every check held
+	ByLiar    bool           // the Violation is the only one, and a sender's bill for what a phone that lies took from it
 	Marks     map[string]int // how often each noted branch was reached, and the nodes' counters
 	Simulated time.Duration
 	Digest    uint32 // of every byte sent, and when
@@ -29,7 +30,7 @@ func RunLoaded(seed uint64, trace io.Writer) Result {
 
 func (c *chaos) result() Result {
 	v := c.play(c.script)
-	return Result{v, c.marks, c.now, c.digest}
+	return Result{v, v != nil && v == c.byLiar, c.marks, c.now, c.digest}
 }
 
 // chaos is a world with the faults that it suffers now.

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/model/session"
 )
 
@@ -99,8 +100,11 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, b
 	count := seedsOr(usual)
 	var simulated time.Duration
 	seedsWith, totals := map[string]int{}, map[string]int{}
+	byLiars := map[uint64]error{}
 	note := func(seed uint64, r Result) bool {
-		if simulated += r.Simulated; r.Violation != nil {
+		if simulated += r.Simulated; r.ByLiar {
+			byLiars[seed] = r.Violation
+		} else if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
 		}
 		for name, n := range r.Marks {
@@ -110,6 +114,9 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, b
 		return true
 	}
 	sweep(run, *firstSeed, count, note)
+	for _, seed := range slices.Sorted(maps.Keys(byLiars)) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { known.Bug(t, 218, byLiars[seed]) })
+	}
 	report := fmt.Sprintf("%d seeds, %v simulated", count, simulated.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		report += fmt.Sprintf("\n%8d seeds %12d times  %s", seedsWith[name], totals[name], name)

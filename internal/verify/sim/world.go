@@ -65,6 +65,7 @@ type world struct {
 	trace    io.Writer // may be nil
 	onlooker onlooker  // likewise
 	marks    map[string]int
+	byLiar   *Violation // fails the run once every other check has held: see checkBalances
 
 	network
 	nodes       []*node
@@ -98,7 +99,7 @@ func (w *world) play(script func()) (v *Violation) {
 		}
 	}()
 	script()
-	return nil
+	return w.byLiar
 }
 
 // fail ends the run.
