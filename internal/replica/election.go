@@ -41,7 +41,8 @@ type election struct {
 	graced              bool
 	preferred           Voters
 	succession          succession
-	headway             headway // zero unless it leads
+	headway             headway       // zero unless it leads
+	far                 time.Duration // likewise: for how long its followers have answered, but too late
 }
 
 // eager reports whether this replica need not wait for a leader to fall silent.
@@ -86,7 +87,7 @@ func (r *Replica) noteChanges(now mono.Time, was State, role raft.StateType, lea
 		r.succeed(now)
 	}
 	if role == raft.StateLeader && r.role != role {
-		r.election.succession.last, r.election.headway = r.life, headway{}
+		r.election.succession.last, r.election.headway, r.election.far = r.life, headway{}, 0
 	}
 	if r.leader >= 0 && (r.leader != leader || r.state.Term != was.Term) {
 		r.counts.leaderChanges++
@@ -147,5 +148,8 @@ func (r *Replica) tick(now mono.Time) {
 	r.collect(now)
 	if r.role == raft.StateLeader {
 		r.watchHeadway(now)
+	}
+	if r.role == raft.StateLeader {
+		r.watchDistance(now)
 	}
 }

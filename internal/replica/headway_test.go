@@ -77,3 +77,42 @@ func TestALeaderThatPassedOnIsNotConfirmed(t *testing.T) {
 		t.Errorf("it was confirmed after its successor's election\n%s", w)
 	}
 }
+
+// slowDown makes every message that it picks take that much longer, by steps so small that no check of the quorum is missed.
+func (w *world) slowDown(by time.Duration, picks func(message) bool) {
+	began := w.now
+	w.intercept = func(m message) bool {
+		if picks(m) {
+			w.after(min(by, (w.now-began)/2), func() { w.deliver(m) })
+		}
+		return picks(m)
+	}
+}
+
+func TestALeaderThatIsFarFromItsFollowersPassesTheLeadershipOn(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		for _, delay := range []time.Duration{260 * ms, 400 * ms, 600 * ms} {
+			w := running(t, count, func(w *world) { w.preferred = []int{0} })
+			w.slowDown(delay, func(m message) bool { return m.from == 0 || m.to == 0 })
+			w.load(20*ms, 100, time.Hour)
+			another := func() bool {
+				return slices.ContainsFunc(w.nodes[1:], func(n *node) bool { return n.status().Quorum })
+			}
+			keepsForwarding(t, w, w.nodes[1:], 6*time.Second, "have a leader with a quorum", another)
+			if w.until(time.Minute, func() bool { return !another() }) {
+				t.Errorf("with a delay of %v, that leader did not last\n%s", delay, w)
+			}
+		}
+	}
+}
+
+// No leader is nearer than another, so changing it helps nobody.
+func TestAShardWhoseLinksAreAllSlowGoesOnForwarding(t *testing.T) {
+	for _, delay := range []time.Duration{260 * ms, 300 * ms} {
+		w := running(t, 3)
+		w.slowDown(delay, func(message) bool { return true })
+		w.load(20*ms, 100, time.Hour)
+		end := w.now + time.Minute
+		keepsForwarding(t, w, w.nodes, 2*time.Minute, "last a minute", func() bool { return w.now >= end })
+	}
+}

@@ -51,6 +51,18 @@ func (r *Replica) placeLeader(now mono.Time) {
 	}
 }
 
+// watchDistance is called at each of a leader's heartbeats. A leader whose answers all come late passes Raft's check and commits,
+// but never has a quorum within QuorumWindow, and so renews no lease of another core. It passes the leadership on, and does not
+// step down: if the others are as far from each other, an election would outlast their forwarding leases.
+func (r *Replica) watchDistance(now mono.Time) {
+	e, others := &r.election, r.promptFollowers(now)
+	if r.hasQuorum(now) || e.headway.stuck() || others.count() < r.quorum() {
+		e.far = 0
+	} else if e.far += heartbeat; e.far > e.succession.unrest.distancePatience() && r.node.BasicStatus().LeadTransferee == raft.None {
+		r.transferLeadership(now, others, "the followers' answers come too late")
+	}
+}
+
 // promptFollowers returns the voters that answer this leader, and whose disks are quick.
 func (r *Replica) promptFollowers(now mono.Time) (prompt Voters) {
 	for i := range r.peers {
