@@ -135,7 +135,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.shard }} holds over five million charging records in memory, a quarter of what fits. Check that the billing consumer runs and commits its cursor."
+          summary: "{{ $labels.shard }} holds over five million charging records, a quarter of what fits. Check that the billing consumer runs and commits its cursor."
       - alert: BatonFeedBacklog
         expr: max by (core, shard) (min_over_time(baton_home_feed_backlog[5m])) > 10000
         labels: {severity: warning}
