@@ -9,7 +9,7 @@
 1. The old process could shake hands, through a relay on its own machine. [Bug 280](bug-280-repair-before-the-upgrade.md)'s check of a node's place was made only for incarnation zero, since a shard refuses the others. But the mesh lies below the shard, and the old process took the stand-in's link.
 2. The leader dropped its streams when the peer's life changed, and again when it changed back. The stand-in saw no change and kept its own. Its acknowledgements were then beyond anything sent, for ever.
 
-**Fix.** Every node is told its place, which now has the incarnation too: that deletes a special case. And a node that meets a former life of a peer draws a new life of its own and shakes hands again, so both ends start afresh. That covers what no file can tell apart: a moved gateway node, a move by hand, a peer whose own file is old. `spec/lives.pml` is the model. It was written just after the code.
+**Fix.** Every node is told its place, which now has the incarnation too: that deletes a special case. And a node that meets a former life of a peer draws a new life of its own and shakes hands again, so both ends start afresh. That covers what no file can tell apart: a move by hand, a peer whose own file is old. `spec/lives.pml` is the model. It was written just after the code.
 
 | also considered | why not |
 |---|---|

@@ -47,7 +47,7 @@ const PlaceBytes = 16
 // Place returns what to tell a node, or nil if no move can have displaced it.
 func (t *Topology) Place(id session.NodeID) []byte {
 	n := t.Node(id)
-	if t.Revision == 0 || n == nil || t.Is(id.Core(), Gateway) {
+	if t.Revision == 0 || n == nil {
 		return nil
 	}
 	return append(binary.BigEndian.AppendUint64(nil, t.Revision), n.hashPlace()...)
