@@ -31,7 +31,7 @@ func gatewayCommand() *cobra.Command {
 		Short: "Join the anchors to a data network, through a TUN interface",
 		Long: "Gateway runs one node of a gateway core, by default the federation's first. It routes the phones' addresses\n" +
 			"into a TUN interface and carries its packets until it is interrupted. Then it hands its phones to the other\n" +
-			"nodes of its routes, and waits for its counts to be saved. It must run as root.",
+			"nodes of its routes, and waits for its counts to be saved. It needs root, or CAP_NET_ADMIN and CAP_BPF.",
 		Example: "  baton gateway\n  baton gateway --netns internet --address 192.0.2.1",
 		Args:    cobra.MaximumNArgs(1),
 	}

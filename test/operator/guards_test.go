@@ -261,3 +261,14 @@ func TestReplaceLeavesARevokedNodesDiskAlone(t *testing.T) {
 		t.Errorf("its disk is in %v: %v", aside, err)
 	}
 }
+
+// Bug 376.
+func TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	for first, i := time.Now().Unix(), int64(0); i < 600; i++ { // every name that it could choose is taken
+		must(t, os.WriteFile(deploy.DataDir(s.dir, fmt.Sprint("ground-1.0.2.replaced-", first+i)), nil, 0o600))
+	}
+	s.says(2, "rename", "replace", "ground-1.0.2")
+	s.allAreReady()
+}

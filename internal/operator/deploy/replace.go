@@ -41,7 +41,8 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 		return "", err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if m.Runs(id) {
+	ran := m.Runs(id)
+	if ran {
 		err = m.withdraw(ctx, id)
 	} else {
 		err = m.canRebuild(ctx, id)
@@ -56,6 +57,9 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 		return "", nil
 	}
 	if aside, err = p.setDiskAside(); err != nil {
+		if ran {
+			err = errors.Join(err, p.start(m.Executable))
+		}
 		return "", err
 	}
 	return aside, keepTokens(aside, DataDir(m.Dir, p.name))
