@@ -1,4 +1,4 @@
-# Bug 362: a packet that was acknowledged first and taken afterwards could be spent twice
+# Bug 362: a packet that was acknowledged first and taken afterwards could be spent twice (partly open)
 
 **Found by** the audit, run by a model: `prepaid/overspend` broke once in `uneven` and once in `desks`, of 24 schedules with seed 1 at 4eaf321. The phones got 1,104 and 937 bytes more than they had paid for.
 
@@ -11,15 +11,18 @@
 
 The record has no reports, so which kind struck is inferred: `uneven` delays one datagram in 20, and the phone in `desks` had just moved. The simulation shows both at will.
 
-**Fix.** A phone that keeps a packet acknowledges nothing. A prepaid phone drops a packet that one of its reports has overtaken. `spec/overtaken.pml` breaks without either rule.
+**Fix.** A phone that keeps a packet acknowledges nothing, which ends the second kind. A prepaid phone that takes an overtaken packet reports within 80 ms, where it took up to 600.
 
-| also considered | why not |
+**What is left.** A phone that is switched off in those 80 ms, or whose report is lost on both legs, can spend those late packets' credit again. `spec/overtaken.pml` shows it with `-DREORDER`.
+
+| other way | verdict |
 |---|---|
-| Take the late packet, and report at once | That report can be lost with the phone. |
-| Acknowledge only up to the first gap | A lost record never comes, so a gap needs a timer, and its bytes would be held meanwhile. |
+| Drop a packet that a report has overtaken | Built, exact in the model, and undone: [bug 378](bug-378-prepaid-phone-drops-late-packets.md). |
+| Acknowledge only up to the first young gap | Not built. A lossy stream always has one, so its acknowledgements would lag by the gap's age, and 256 kB in flight would cap it near 7 Mbit/s at first. It must still drop what comes later. |
+| Have the report count its gaps, and hold a full packet for each | Not built. Exact and lossless, but it changes the report's format, and holds credit for packets that were lost. The one to try next. |
 
 **A try that found nothing.** 320 random lives of a prepaid phone, with restarts, moves and sparse packets, never overspent. They ran after the fix, to look for a third way. Packets for a dead phone are held too, and can hide a short hold, so that proves little.
 
-**Cost.** On a radio that reorders, a prepaid phone loses the late packets that a report overtakes. It is not billed for them, and voice has its other leg. Eight bytes for each of a phone's three replay guards. No message changed.
+**Cost.** Up to 12 reports a second from a prepaid phone whose radio reorders. Eight bytes for each of a phone's three replay guards. No message changed.
 
-**Test.** `TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice`. Both of its cases failed before the fix, under each of three seeds.
+**Tests.** `TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice`: both of its cases failed before the fix, under each of three seeds. `TestAnOvertakenPacketIsNotSpentTwiceThoughItsReportIsLost` is expected to fail.

@@ -63,7 +63,7 @@ func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m
 }
 
 // takePacket takes the first copy of a packet, and counts it for the bill.
-// One that a report has overtaken is in neither that report nor its replica's figure, so no hold could cover it: see spec/overtaken.pml.
+// One that a report has overtaken is in neither that report nor its replica's figure, so no hold covers it until the next.
 func (b *Beam) takePacket(p *phone, from Stamp, hears, overtaken bool, body []byte) {
 	var (
 		origin frame.Origin
@@ -81,7 +81,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears, overtaken bool, body []by
 	case origin.Ack.By != 0 && packet.Receiver.SameReceiver(p.incarnation()):
 		b.acknowledged(p, 0, origin.Ack, 0)
 	}
-	if p.state == detaching || overtaken && p.profile.Prepaid {
+	if p.state == detaching {
 		return
 	}
 	if p.spell.excludes(b.now, from.Node) {
@@ -107,6 +107,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears, overtaken bool, body []by
 	}
 	s.Take(b.now, origin.Epoch, &packet)
 	p.spell.take(b.now, from.Node)
+	if overtaken && p.profile.Prepaid {
+		b.reportBy(p, max(b.now, p.reportedAt.Add(dataReportAfter)))
+	}
 	b.countDownlink(p, s, &origin, packet.Class, packet.Size)
 	ip := packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
