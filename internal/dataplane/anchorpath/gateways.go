@@ -66,11 +66,11 @@ func (p *Path) ask(to session.NodeID, f *frame.Frame, ask *frame.Ask) {
 	p.links.Send(to, &frame.Frame{Kind: frame.Outbound, Leg: f.Leg, Origin: f.Origin, Packet: frame.PackNote(p.note[:], f.Packet.Source, f.Packet.Destination, 0, ask)})
 }
 
-// even has a phone invited to the node that its address belongs to, if it uses another.
+// even has a phone invited to the node that its address belongs to, if it uses another that is not far quicker.
 func (p *Path) even(f *frame.Frame) {
 	p.warm(f.Packet.Destination)
 	best := p.links.GatewayBesides(0, f.Packet.Source, f.Packet.Destination)
-	if best != f.Packet.Receiver.Gateway() && p.invitations.Allows(p.links.Now, inviteEvery, inviteBurst) {
+	if used := f.Packet.Receiver.Gateway(); best != used && !p.links.Mesh.FarSlower(best, used) && p.invitations.Allows(p.links.Now, inviteEvery, inviteBurst) {
 		p.ask(best, f, &frame.Ask{Instead: f.Packet.Receiver, Why: frame.Uneven})
 	}
 }

@@ -20,6 +20,7 @@ type Mesh interface {
 	Pick(now mono.Time, shard session.ShardID, preferred int) session.NodeID
 	Usable(now mono.Time, id session.NodeID) bool
 	Gone(now mono.Time, id session.NodeID) bool
+	FarSlower(id, than session.NodeID) bool
 	Level(id session.NodeID) uint8
 	Warm(now mono.Time, shard session.ShardID)
 }

@@ -139,6 +139,9 @@ func (m *Mesh) Usable(_ mono.Time, id session.NodeID) bool { return len(m.Down) 
 // Gone implements leg.Mesh.
 func (m *Mesh) Gone(_ mono.Time, id session.NodeID) bool { return m.Down[id] }
 
+// FarSlower implements leg.Mesh.
+func (m *Mesh) FarSlower(_, _ session.NodeID) bool { return false }
+
 // Level implements leg.Mesh.
 func (m *Mesh) Level(id session.NodeID) uint8 { return m.Levels[id] }
 

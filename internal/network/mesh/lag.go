@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 )
 
 // A link that crawls still answers, so it does not stay silent, but a call cannot use what it brings. So a direct
@@ -32,6 +33,12 @@ func (m *Mesh) lags(p *peer) bool {
 		}
 	}
 	return m.ready && p.id.Shard() == m.self.Shard()
+}
+
+// FarSlower reports whether one node answers too late beside another. A call that moved to it would be silent for the difference.
+func (m *Mesh) FarSlower(id, than session.NodeID) bool {
+	p, q := m.peer(id), m.peer(than)
+	return p != nil && q != nil && p.table.primary.roundTrip-q.table.primary.roundTrip > tooLate
 }
 
 // bothFull reports whether a replica is late by its load, and its sibling has a queue too. All
