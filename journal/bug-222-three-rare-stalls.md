@@ -23,6 +23,19 @@ The longest silence of the uplink, over four seeds:
 Neither is in the code. Without the grace, every stall of a machine that has both an anchor and a gateway would move all its calls to another node, and so to another translated address. And the call still drops when more than the anchor is starved:
 the verdict, the invitation and the next frame each wait out a stall at every hop.
 
+### A witness
+
+The grace is for a machine that has stalled whole. Another gateway node that has been heard since the stall shows that not everything has. The longest silence over eight seeds, with the anchors' queues now allowed for (bug 368):
+
+| each stall | today | no grace once another gateway node is heard | no grace for a node unheard since the stall before |
+|---|---|---|---|
+| 40 ms | 199 to 277 ms | 140 to 205 ms | 197 to 266 ms |
+| 70 ms | 278 to 362 ms | 178 to 262 ms | 278 to 362 ms |
+| 100 ms | 393 to 497 ms | 260 to 367 ms | 354 to 484 ms |
+
+The witness saves calls at 70 ms, and not in the marked test. It also has the cost above: a node on another machine is heard in every stall of the one that an anchor shares with a gateway. The federation file cannot tell which share one, since containers have addresses of their own.
+That would move calls and their translated addresses at a common fault, to save some at a rare pair of them, so it is not in the code.
+
 ## Idle phones that a run calls stranded
 
 `source-dies-under-slow-phones.yaml` reported one or two stranded phones on three seeds of six, with processor time to spare. Their histories show that none was stuck.
