@@ -42,11 +42,15 @@ an anchor replica too, and mends no single leg for a second after being sent on.
 
 That is one seed. At 100 ms and the quick radio, 12 seeds of 20 keep the call, and the others miss by 1 to 2 ms.
 
-**Why it stays open.** The phone must renounce within about 150 ms to outlive a dead core, and a cut takes longer than that to tell from a stall. What is left is the way back: a retune, two trips on the radio and one to the home.
+**An earlier word.** The beacons named an anchor as lost only after the verdicts on all its replicas, and the idle ones are asked only once the first has failed. They now do so from that first verdict until any replica answers, which takes no datagram.
+Of 80 plays, with the stall 0 to 180 ms after the cut and both radios, 49 dropped the call, and now 7 do: at up to 40 ms with the quick radio, and at 0 with the slow one.
+The cost is that when one anchor replica dies, a core is no refuge for the round trip that its siblings take to answer.
+
+**Why it stays open.** The phone must renounce within about 150 ms to outlive a dead core, and a cut that begins in the same instant is not known by then. What is left is the way back: a retune, two trips on the radio and one to the home.
 
 **Cost.** If an anchor stalls just as its calls flee a core that then returns, they may make one needless move.
 
-**Tests.** `TestACallComesStraightBackFromACoreThatTurnsOutToBeCutOff`. `TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff` shows what is left.
+**Tests.** `TestACallComesStraightBackFromACoreThatTurnsOutToBeCutOff` and `TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff`. `TestACallSurvivesAStallJustAsTheOtherCoreIsCutOff` shows what is left.
 
 ## Why a stalled target makes work
 

@@ -8,8 +8,8 @@ import (
 	"baton/internal/model/session"
 )
 
-// Watch reports whether some replica of a shard is usable, and the round trip to it. That word
-// is as old as the link's last datagram, so one that has asked nothing for so long is pinged.
+// Watch reports whether some replica of a shard is usable and the shard not doubted, and the round trip to it.
+// That word is as old as the link's last datagram, so one that has asked nothing for so long is pinged.
 func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (roundTrip time.Duration, usable bool) {
 	if id == m.self.Shard() {
 		return 0, true
@@ -21,7 +21,17 @@ func (m *Mesh) Watch(now mono.Time, id session.ShardID, idle time.Duration) (rou
 	if now.Sub(p.table.primary.askedAt) >= idle {
 		m.ping(p)
 	}
+	if p.shard.doubted() {
+		return 0, false
+	}
 	return p.table.primary.roundTrip, true
+}
+
+// doubted reports whether a replica has failed, and none has answered since. The others count as usable until their own verdicts, which take as long again.
+func (s *shard) doubted() bool {
+	return slices.ContainsFunc(s.peers[:], func(p *peer) bool {
+		return p != nil && !p.answering && !s.answersSince(p.table.troubleAt.Add(alibi))
+	})
 }
 
 // Question has each usable replica of a shard pinged that has been asked nothing for so long, however patient the mesh is with it.

@@ -38,21 +38,21 @@ func TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut(t *testing.T) {
 		s.coverByBoth(calls...)
 		s.run(second)
 		s.isolate(planeB)
-		s.run(165 * ms)
+		s.run(55 * ms)
 		s.stallCore(s.nodesOfCore(planeA), 130*ms)
 		s.requireNoDrop(calls, talks)
 		s.require(calls[0].handset.count(phone.Left) > 0, "it never set out")
 	})
 }
 
-// stallAfterCut stalls a call's core 100 ms after the other is cut off, which no beacon shows yet.
-func (s scene) stallAfterCut(radio, longestSilence time.Duration) {
+// stallAfterCut stalls a call's core so long after the other is cut off that no beacon shows it yet.
+func (s scene) stallAfterCut(after, radio, longestSilence time.Duration) {
 	calls, talks := s.crowd(1, 0, radio)
 	s.stageGrant(calls[0], planeB)
 	s.coverByBoth(calls...)
 	s.run(second)
 	s.isolate(planeB)
-	s.run(100 * ms)
+	s.run(after)
 	s.stallCore(s.nodesOfCore(planeA), 130*ms)
 	s.run(second)
 	s.hush(talks...)
@@ -61,9 +61,16 @@ func (s scene) stallAfterCut(radio, longestSilence time.Duration) {
 
 // It would be silent for over 600 ms if it waited there for the anchor.
 func TestACallComesStraightBackFromACoreThatTurnsOutToBeCutOff(t *testing.T) {
-	stage(t, "by a quick radio", 3, withRetune(20*ms), func(s scene) { s.stallAfterCut(radioDelay, 350*ms) })
+	stage(t, "by a quick radio", 3, withRetune(20*ms), func(s scene) { s.stallAfterCut(100*ms, radioDelay, 350*ms) })
+	stage(t, "before that knows", 3, withRetune(20*ms), func(s scene) { s.stallAfterCut(0, radioDelay, 350*ms) })
 }
 
 func TestACallSurvivesAStallJustAfterTheOtherCoreIsCutOff(t *testing.T) {
-	showBug(t, 245, "test", withRetune(20*ms), func(s scene) { s.stallAfterCut(25*ms, dropLimit) })
+	for _, radio := range []time.Duration{radioDelay, 25 * ms} {
+		stage(t, fmt.Sprint(radio), 3, withRetune(20*ms), func(s scene) { s.stallAfterCut(100*ms, radio, dropLimit) })
+	}
+}
+
+func TestACallSurvivesAStallJustAsTheOtherCoreIsCutOff(t *testing.T) {
+	showBug(t, 245, "test", withRetune(20*ms), func(s scene) { s.stallAfterCut(0, 25*ms, dropLimit) })
 }
