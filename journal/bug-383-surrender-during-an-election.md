@@ -1,0 +1,23 @@
+# Bug 383: a call surrendered while its target held an election, and dropped (open)
+
+**Found by** a model that checked a record of requests under faults. It was seen once in 806 calls that met one fault.
+
+**How it showed.** The target's leader was killed 0.8 s into an unforeseen window of 2 s. A call between phones was silent for 310 ms.
+
+**Traced.** The election took 956 ms, where 600 is usual. That fits a second turn, which comes when the first candidate lacks the leader's last entry. Four phones had not moved yet.
+They left their source from about 0.75 s after the kill, in the window's last quarter, when a phone asks for a surrender. The target could not resume them until it had a leader, and two waited over 270 ms.
+Their source would have covered them for 220 ms after the election. The record has no radio messages, so the surrender is inferred from the times.
+
+The simulation shows the same with a second turn. A call that was up when the window opened was silent for 334 ms in 1 of 20 runs. Calls that began just after, and so kept an idle phone's late turn, were silent for about 400 ms in 5 of 20.
+With an election of one turn, 40 runs dropped none.
+
+**Cause.** A phone surrenders a quarter of the window before its cover ends, 1 s at most, whatever its target's state. That gives up a source that serves, for a target that cannot yet.
+
+**What would fix it.** Neither was tried, since each changes when a phone signals, and every seed of the simulation would have to be played again.
+
+| option | doubt |
+|---|---|
+| A phone in a call puts off its surrender while its target's beacons say that it has no leader, until a round trip before its cover ends | A surrender that comes later has less time to be repeated. It helps only if the election ends inside the window. |
+| A phone whose call begins in a window takes a call's turn | It makes the case rarer, and leaves the first. |
+
+**Test.** `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow`, marked as a known bug.
