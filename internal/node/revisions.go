@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,6 +30,7 @@ const askAgainAfter = 10 * time.Second
 // said is which revision a shard's leader had, and when.
 type said struct {
 	revision uint64
+	digest   string
 	at       time.Time
 }
 
@@ -42,9 +44,10 @@ type revisions struct {
 	path   string
 	handed chan admin.SignedFile // by a peer, and not yet checked
 
-	taking sync.Mutex // orders the writes to path
-	mu     sync.Mutex
-	latest admin.SignedFile
+	taking   sync.Mutex // orders the writes to path
+	mu       sync.Mutex
+	latest   admin.SignedFile
+	digestOf *federation.Topology // the file in force when latest.Digest was set
 }
 
 func newRevisions(o *Options) *revisions {
@@ -64,13 +67,28 @@ func (r *revisions) keep(file admin.SignedFile) error {
 		return nil
 	}
 	r.mu.Lock()
-	r.latest = file
+	r.latest, r.digestOf = file, nil
 	r.mu.Unlock()
 	text, err := json.Marshal(file)
 	if err != nil {
 		return err
 	}
 	return durable.WriteFile(r.path, text, 0o644)
+}
+
+// beside returns the latest file, with its digest if that is the file in force. A node may have adopted an edit of it by hand.
+func (r *revisions) beside(inForce *federation.Topology) admin.SignedFile {
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	if own := r.get(); r.digestOf != inForce && own.Revision > 0 {
+		if own.Digest = inForce.Digest(); own.Digest != federation.DigestOf(own.YAML) {
+			own.Digest = ""
+		}
+		r.mu.Lock()
+		r.latest, r.digestOf = own, inForce
+		r.mu.Unlock()
+	}
+	return r.get()
 }
 
 // swap answers a peer, on the control loop.
@@ -85,7 +103,7 @@ func (r *revisions) swap(theirs admin.SwapFile) admin.SignedFile {
 	if own.Revision > theirs.Revision {
 		return own
 	}
-	return admin.SignedFile{Revision: own.Revision}
+	return admin.SignedFile{Revision: own.Revision, Digest: own.Digest}
 }
 
 // OfferSigned has the node adopt a file that the authority has signed, and pass it on. It returns once its disk has it. FollowFile must be running.
@@ -139,7 +157,8 @@ func (n *Node) SwapFiles(ctx context.Context) {
 
 // swapRound swaps with the node's own shard, or as a ground shard's leader with each that is not known to have its revision.
 func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
-	status, t, own := n.Status(), n.Topology(), n.revisions.get()
+	status, t := n.Status(), n.Topology()
+	own := n.revisions.beside(t)
 	var shards []session.ShardID
 	for _, id := range t.Nodes() {
 		sibling, leads := id.Shard() == status.Node.Shard(), status.Leader == status.Node.Replica()
@@ -148,19 +167,26 @@ func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 			shards = append(shards, id.Shard())
 		}
 	}
-	revisions := make([]uint64, len(shards))
+	answers := make([]admin.SignedFile, len(shards))
 	var swapping sync.WaitGroup
 	for i, shard := range shards {
-		swapping.Go(func() { revisions[i] = n.swapWith(ctx, shard, own) })
+		swapping.Go(func() { answers[i] = n.swapWith(ctx, shard, own) })
 	}
 	swapping.Wait()
 	for i, shard := range shards {
-		heard[shard] = said{revisions[i], time.Now()}
+		heard[shard] = said{answers[i].Revision, answers[i].Digest, time.Now()}
 	}
+	var differs error // two operators who reached no ground node in common have each written this revision
+	for _, id := range t.Nodes() {
+		if theirs := heard[id.Shard()]; theirs.revision == own.Revision && theirs.digest != own.Digest && theirs.digest != "" && own.Digest != "" {
+			differs = fmt.Errorf("%s has another federation file as revision %d; run `baton apply` with the file that you want", t.ShardName(id.Shard()), own.Revision)
+		}
+	}
+	n.Warn(admin.FileDiffers, differs)
 }
 
-// swapWith returns the revision that a shard's leader had, or zero if it did not answer.
-func (n *Node) swapWith(ctx context.Context, shard session.ShardID, own admin.SignedFile) uint64 {
+// swapWith returns what a shard's leader had, or revision zero if it did not answer.
+func (n *Node) swapWith(ctx context.Context, shard session.ShardID, own admin.SignedFile) admin.SignedFile {
 	asking, cancel := context.WithTimeout(ctx, federation.RereadEvery)
 	defer cancel()
 	theirs, err := admin.Do(asking, n, shard, admin.SwapFile{Revision: own.Revision})
@@ -171,5 +197,5 @@ func (n *Node) swapWith(ctx context.Context, shard session.ShardID, own admin.Si
 	case theirs.Revision < own.Revision:
 		_, _ = admin.Do(asking, n, shard, admin.SwapFile(own)) // the next round shows whether it has taken it
 	}
-	return theirs.Revision
+	return theirs
 }

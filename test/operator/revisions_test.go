@@ -57,3 +57,27 @@ func TestAPlaneThatNoLongerHasARevisionGetsItAgain(t *testing.T) {
 	}
 	s.awaitRevision(plane, 1)
 }
+
+// afterOneNodeTookARevision leaves only the other two running, and returns an operator who knows nothing of it, and his wish.
+func afterOneNodeTookARevision(t *testing.T) (s, second *site, wish string) {
+	s = start(t, "--ground", "1", "--planes", "0")
+	first, second := s.copyFiles(), s.copyFiles()
+	s.ok("down", "ground-1.0.1", "ground-1.0.2")
+	first.run("apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
+	s.ok("down")
+	s.supervise("ground-1.0.1")
+	s.supervise("ground-1.0.2")
+	s.awaitRevision(s.topology().Nodes()[1:3], 0)
+	return s, second, s.wish(func(f *federation.File) { f.Lease *= 3 })
+}
+
+// Bug 380.
+func TestTwoFilesOfOneRevisionRaiseAWarning(t *testing.T) {
+	t.Parallel()
+	s, second, wish := afterOneNodeTookARevision(t)
+	second.says(1, "has not taken the file", "apply", "--no-start", wish)
+	s.supervise("ground-1.0.0")
+	s.statusShows("has another federation file as revision 1")
+	second.ok("apply", "--no-start", wish)
+	s.allIsWell()
+}

@@ -178,8 +178,11 @@ func (f *File) Flying() []session.CoreID {
 // Digest is the same for two files if they say the same.
 func (f *File) Digest() string {
 	text, _ := yamlfile.Encode(f) // a File always encodes
-	return fmt.Sprintf("%.16x", sha256.Sum256(text))
+	return DigestOf(text)
 }
+
+// DigestOf is Digest for a file that is encoded already.
+func DigestOf(text []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(text)) }
 
 // Save writes the file, replacing any old one in a single step.
 func (f *File) Save(path string) error { return yamlfile.Save(path, f, 0o644) }

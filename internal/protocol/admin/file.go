@@ -22,6 +22,8 @@ type SignedFile struct {
 	Revision  uint64 `json:"revision"`
 	YAML      []byte `json:"yaml"`
 	Signature []byte `json:"signature"`
+	// Digest is of the file, in an answer from a node that goes by it with no edit.
+	Digest string `json:"-"`
 }
 
 // SwapFile tells a shard's leader of the latest signed file that a node has. The answer is the leader's.

@@ -7,6 +7,7 @@ const (
 	FileRejected    = "file_rejected"
 	FileBehind      = "file_behind"
 	FileNotSaved    = "file_not_saved"
+	FileDiffers     = "file_differs"
 	TokensRejected  = "tokens_rejected"
 	TokensBehind    = "tokens_behind"
 	CertificateEnds = "certificate_ends"
@@ -18,7 +19,7 @@ const (
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, TokensRejected, TokensBehind, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped}, w.Code)
 }
 
 // FollowerWarning is one of those, as a follower has told its leader.
