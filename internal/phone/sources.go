@@ -25,6 +25,7 @@ type sources struct {
 	fromPhones   []*source
 	lives        flow.Lives
 	phones       acquaintances
+	unanswered   uint64                      // what the sessions that it has not answered have cost it, those that have ended too
 	byAddress    map[session.Address]senders // of fromPhones
 }
 
