@@ -38,3 +38,17 @@ An outsider can do the same only at a node among one-way links, in the name of a
 Ten failed. Three assert what holds only without such keys. One counts datagrams from the second second on, while 300 cores are still swapping cards.
 Three pass if the nodes have run for a second first. One of those is a real cost: with feeders of 100 ms, a cut 2 s after every node has started silences calls for 297 to 317 ms, and later for 197 to 216 ms.
 The last three are at their limits either way: two of them also fail with that second added and no such keys, and the third then fails by one shed frame.
+
+## The silence at a revocation
+
+Calls on a cut-off plane were silent for up to 0.36 s during a revocation on busy processors. The cards are not the cause: a change of the lease, which sends none, does the same.
+These are single runs of 16 processes and a delay line, all on two processors:
+
+| what happens | longest silence, in seconds |
+|---|---|
+| Nothing | 0.02, 0.02 |
+| A revocation | 0.21, 0.24, 0.25, 0.43 |
+| A change of the lease | 0.16, 0.17, 0.29, 0.37 |
+| No command, and 16 busy loops for 0.3 s | 0.10, 0.19 |
+
+Every node takes the file at once, which fills both processors. Links then seem silent, and the nodes send about six times as many datagrams for up to a second. Nothing was changed for it.
