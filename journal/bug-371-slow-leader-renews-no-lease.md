@@ -6,7 +6,7 @@
 
 **Cause.** Two thresholds had a gap between them. A renewal needs an answer to something sent in the last 500 ms. Raft's check needs only that answers keep coming, and the log advanced, so the leader never gave way.
 
-**Fix.** A leader that has had no such quorum for 2 s, while enough followers answer to go on without it, passes the leadership on. The wait doubles with each needless change of leader. A far replica never counts as keeping up, so it is not given the leadership back. No message changed, and a transfer was always allowed at any moment, so there is no new model.
+**Fix.** A leader that has had no such quorum for 2 s, while enough followers answer to go on without it, passes the leadership on. At first the wait doubled with each needless change of leader: see [bug 385](bug-385-leader-slow-again.md). A far replica never counts as keeping up, so it is not given the leadership back. No message changed, and a transfer was always allowed at any moment, so there is no new model.
 
 | try | one slow replica, 260 to 600 ms each way | all three slow |
 |---|---|---|

@@ -41,8 +41,8 @@ type election struct {
 	graced              bool
 	preferred           Voters
 	succession          succession
-	headway             headway       // zero unless it leads
-	far                 time.Duration // likewise: for how long its followers have answered, but too late
+	headway             headway  // zero unless it leads
+	distance            distance // likewise
 }
 
 // eager reports whether this replica need not wait for a leader to fall silent.
@@ -87,7 +87,7 @@ func (r *Replica) noteChanges(now mono.Time, was State, role raft.StateType, lea
 		r.succeed(now)
 	}
 	if role == raft.StateLeader && r.role != role {
-		r.election.succession.last, r.election.headway, r.election.far = r.life, headway{}, 0
+		r.election.succession.last, r.election.headway, r.election.distance = r.life, headway{}, distance{}
 	}
 	if r.leader >= 0 && (r.leader != leader || r.state.Term != was.Term) {
 		r.counts.leaderChanges++

@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/replica"
 )
 
@@ -104,6 +106,34 @@ func TestALeaderThatIsFarFromItsFollowersPassesTheLeadershipOn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALeaderThatIsFarAgainPassesTheLeadershipOnAsSoon(t *testing.T) {
+	w := running(t, 3, func(w *world) { w.preferred = []int{0} })
+	for range 4 {
+		w.within(t, 10*time.Minute, "lead at the preferred replica", func() bool { return w.nodes[0].status().Quorum })
+		w.run(time.Second)
+		w.slowDown(270*ms, func(m message) bool { return m.from == 0 || m.to == 0 })
+		w.within(t, 4*time.Second, "pass the leadership on", func() bool { return w.nodes[1].status().Quorum || w.nodes[2].status().Quorum })
+		w.intercept = nil
+	}
+}
+
+// Its links are slow but for 200 ms of every 2 s.
+func TestALeaderThatIsFarMostOfTheTimePassesTheLeadershipOn(t *testing.T) {
+	w := running(t, 3)
+	w.intercept = func(m message) bool {
+		slow := (m.from == 0 || m.to == 0) && w.now%(2*time.Second) >= 200*ms
+		if slow {
+			w.after(min(270*ms, 2*time.Second-w.now%(2*time.Second)), func() { w.deliver(m) })
+		}
+		return slow
+	}
+	var err error
+	if !w.until(time.Minute, func() bool { return w.nodes[1].status().Quorum || w.nodes[2].status().Quorum }) {
+		err = errors.New("it has led for a minute, mostly without a quorum")
+	}
+	known.Bug(t, 385, err)
 }
 
 // No leader is nearer than another, so changing it helps nobody.

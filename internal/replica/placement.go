@@ -11,6 +11,8 @@ import (
 
 const (
 	transferRetry = 2 * time.Second
+	// distancePatience is how long a leader's followers may answer too late for a quorum before it passes the leadership on.
+	distancePatience = 2 * time.Second
 	// firstSteadyFor is how long a preferred replica must keep up before it is asked to lead, at the least,
 	// so that a site which comes and goes does not take the leadership with it each time.
 	firstSteadyFor = 5 * time.Second
@@ -51,15 +53,34 @@ func (r *Replica) placeLeader(now mono.Time) {
 	}
 }
 
+// distance is a leader's watch on how late its followers answer.
+type distance struct {
+	far     time.Duration // for how long they have answered, but too late
+	wasNear bool          // it has had a quorum in its term
+}
+
+// patience grows with the unrest only for a leader that has been far from the start, since the others may be as far.
+func (d *distance) patience(u unrest) time.Duration {
+	if d.wasNear {
+		return distancePatience
+	}
+	return distancePatience << u
+}
+
 // watchDistance is called at each of a leader's heartbeats. A leader whose answers all come late passes Raft's check and commits,
 // but never has a quorum within QuorumWindow, and so renews no lease of another core. It passes the leadership on, and does not
 // step down: if the others are as far from each other, an election would outlast their forwarding leases.
 func (r *Replica) watchDistance(now mono.Time) {
-	e, others := &r.election, r.promptFollowers(now)
-	if r.hasQuorum(now) || e.headway.stuck() || others.count() < r.quorum() {
-		e.far = 0
-	} else if e.far += heartbeat; e.far > e.succession.unrest.distancePatience() && r.node.BasicStatus().LeadTransferee == raft.None {
-		r.transferLeadership(now, others, "the followers' answers come too late")
+	d, others := &r.election.distance, r.promptFollowers(now)
+	switch {
+	case r.hasQuorum(now):
+		*d = distance{wasNear: true}
+	case r.election.headway.stuck() || others.count() < r.quorum():
+		d.far = 0
+	default:
+		if d.far += heartbeat; d.far > d.patience(r.election.succession.unrest) && r.node.BasicStatus().LeadTransferee == raft.None {
+			r.transferLeadership(now, others, "the followers' answers come too late")
+		}
 	}
 }
 

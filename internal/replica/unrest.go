@@ -26,9 +26,6 @@ type unrest uint8
 // The log goes on meanwhile, if a majority's disks work.
 func (u unrest) stallPatience() time.Duration { return diskStall << min(u, 4) }
 
-// distancePatience is how long a leader's followers may answer too late for a quorum before it passes the leadership on.
-func (u unrest) distancePatience() time.Duration { return 2 * time.Second << u }
-
 // steadyFor is how long a preferred replica must keep up before it is asked to lead.
 func (u unrest) steadyFor() time.Duration { return firstSteadyFor << u }
 
