@@ -9,26 +9,22 @@ And, as before that fix, it billed what a rule led to a link with no carrier.
 
 **Fix.** A span also ends where a rule's destination does, and is sampled only with spans under the same destination. What a rule singles out stands for no wider prefix.
 
+**Left.** An address within a closed prefix that the firewall translates before routing is dropped too, since the routes do not show it. To pass everything for a closed prefix would bill what the kernel discards.
+A route for that address opens it, and the manual and the upgrade steps say so.
+
 **Cost.** Up to two more questions for each rule, four times a second.
 
 **Test.** `TestAGatewayJudgesWhatARuleSinglesOutApart`, `TestASpanEndsWhereARulesDestinationDoes`.
 
-## What the firewall translates
+## Tried for what is left, and undone
 
-An address within a closed prefix that the firewall translates before routing was dropped too, since no route shows that.
+The gateway wrote a few packets for a closed address all the same, 20 a second for a phone, and asked connection tracking where each had gone. If that was an address within reach it billed the packet, and passed the rest for that address and port for a second.
+The finder's case passed, and 40 layouts of routes were billed exactly. But it gave wrong bills for other firewalls, which is [bug 381](bug-381-trials-give-wrong-bills.md), and a dropped packet is less bad.
 
-**Fix.** The gateway asks the kernel what became of such a packet. It writes one that the kernel would otherwise discard, and looks up its connection. If that was translated to an address within reach, the packet is billed,
-and the rest for that address and port pass for a second, until it asks again.
-
-| other way | why not |
+| not built | why |
 |---|---|
-| Pass everything for a closed prefix | It bills what the kernel discards, which was bug 310. |
 | Read the firewall's rules | They have sets, maps and jumps, in two formats. A rule that goes only by port would open every address. |
-| Send a probe with a TTL of 1 | The answer goes to a phone, is limited to one a second, and says nothing of a link's carrier. |
+| Send a probe with a TTL of 1 | The answer goes to a phone, is limited to one a second, and says nothing of a link's carrier. It delivers nothing beyond the machine, so it is the likeliest to work. |
 | Replace the survey by a question to the kernel for each destination | The kernel's answer about a route ignores the firewall, so this bug would stay. A phone that scans would put a question into the packet loop with each packet. And `apply` needs the stretches with no way before any packet goes there. |
 
-**Cost.** Up to three questions and a write in the packet loop for each trial: 20 a second for each of 64 shares of the phones, and one a second for each of up to 1,024 services in use.
-A trial that fails is in the interface's counters, and a route of the kind `unreachable` or `prohibit` answers it with ICMP. If the interface's packets are steered to another processor, a connection's first packet may arrive unbilled.
-Other protocols and fragments pass only for a minute after a trial for their address has.
-
-**Test.** `TestAGatewayPassesAndBillsOnlyWhatItsFirewallTranslatesOutOfABlackhole`, `TestAFloodUsesUpOnlyItsOwnShareOfTrials`.
+`TestKnownAGatewayPassesWhatItsFirewallTranslatesOutOfABlackhole` is marked.

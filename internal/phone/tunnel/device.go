@@ -19,7 +19,6 @@ import (
 	"sync"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"github.com/vishvananda/netns"
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
@@ -39,13 +38,12 @@ const queueLength = 4096
 
 // device is a TUN interface. It goes, with its address and routes, when it is closed.
 type device struct {
-	lanes    []*lane
-	place    Place
-	netlink  *netlink.Handle
-	link     netlink.Link
-	tracking *nl.SocketHandle // a gateway's, if the kernel has a firewall
-	closing  chan struct{}
-	mending  sync.WaitGroup
+	lanes   []*lane
+	place   Place
+	netlink *netlink.Handle
+	link    netlink.Link
+	closing chan struct{}
+	mending sync.WaitGroup
 	// stopMending ends keepMended, and waits for that. It may be called again.
 	stopMending func()
 
@@ -98,9 +96,6 @@ func (d *device) open(lanes, queuesEach int) (err error) {
 	}
 	if err == nil && queuesEach > 1 {
 		err = steer(d.lanes)
-		if socket, absent := nl.GetNetlinkSocketAt(netns.None(), netns.None(), unix.NETLINK_NETFILTER); absent == nil {
-			d.tracking = &nl.SocketHandle{Socket: socket}
-		}
 	}
 	if err == nil {
 		d.link, err = d.netlink.LinkByName(d.place.Name)
@@ -125,9 +120,6 @@ func enter(namespace string) error {
 func (d *device) Close() error {
 	d.stopMending()
 	d.netlink.Close()
-	if d.tracking != nil {
-		d.tracking.Close()
-	}
 	var err error
 	for _, l := range d.lanes {
 		for _, fd := range l.queues {

@@ -56,8 +56,7 @@ type door struct {
 	neededUntil map[session.CoreID]mono.Time // see needRoute
 
 	stranded  *stranding // as the protocol was last told
-	trials    trials
-	open      bool // to the federation's own addresses
+	open      bool       // to the federation's own addresses
 	forbidden table.Table[session.Address, bool]
 
 	unroutable, prying uint64
@@ -71,10 +70,8 @@ func (d *door) deliver(now mono.Time, carried session.Epoch, ip []byte) {
 		d.prying++
 		d.loop.filling.refuse()
 	case d.stranded != nil && !d.stranded.left.Contains(to.Addr()):
-		if !d.deliverTranslated(now, carried, ip) {
-			d.unroutable++
-			d.loop.filling.refuse()
-		}
+		d.unroutable++
+		d.loop.filling.refuse()
 	default:
 		d.needRoute(now, session.Packet(ip).Source())
 		d.loop.deliver(now, carried, ip)

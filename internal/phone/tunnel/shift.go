@@ -54,17 +54,6 @@ func (s *shift) add(ip session.Packet) {
 // refuse takes note of a packet that is not to be written.
 func (s *shift) refuse() { s.taken = append(s.taken, false) }
 
-// try writes a packet at once, and reports whether it has gone on its way, which wentOn must say. If so it counts as taken.
-func (s *shift) try(ip session.Packet, wentOn func() bool) bool {
-	x := &s.lanes[uint32(ip.Source())%uint32(len(s.lanes))]
-	if time.Since(s.readAt) >= gateway.StaleAfter || x.write(append(make([]byte, offloadBytes), ip...)) != 0 || !wentOn() {
-		return false
-	}
-	s.taken = append(s.taken, true)
-	x.writtenBytes.Add(uint64(len(ip)))
-	return true
-}
-
 // start writes and then reads each lane on a goroutine of its own.
 func (s *shift) start() {
 	for i := range s.lanes {

@@ -136,3 +136,28 @@ func TestAGatewayJudgesWhatARuleSinglesOutApart(t *testing.T) {
 		t.Errorf("a closed prefix has closed more: %v", gateway)
 	}
 }
+
+// Bug 381.
+func TestAGatewayBillsWhatArrivesBesideATranslationWithNoState(t *testing.T) {
+	n := newNetwork(t)
+	ports := n.addGatewayNode("127.0.0.1")
+	n.up()
+	n.internet.run("ip", "address", "add", farEnd+"/32", "dev", "lo")
+	n.internet.run("nft", "table ip test { chain in { type filter hook prerouting priority 0; ip saddr 100.64.0.0/10 counter; }; }")
+	gateway, edge := n.edge(0)
+	edge.run("ip", "route", "delete", "default")
+	gateway.says("it is not ready", 1)
+	edge.run("ip", "route", "add", "blackhole", "10.0.0.0/8")
+	edge.run("nft", "table ip test { chain in { type filter hook prerouting priority raw; ip daddr 10.5.0.1 ip daddr set "+farEnd+"; }; }")
+	edge.run("ip", "route", "add", "default", "via", "198.51.100.2")
+	gateway.says("it is ready again", 1) // so it has read the blackhole too
+	n.attach("1s").dropsUnbilled(ports[0], "10.5.0.1")
+	n.handset.run("ping", "-c", "1", "-w", "20", farEnd)
+	stop(n.phone)
+	var billed, arrived int64
+	eventually(t, func() bool {
+		billed, _ = n.bill()
+		arrived = numbers(t, `bytes (\d+)`, n.internet.run("nft", "list", "table", "ip", "test"))[0]
+		return billed == arrived
+	}, func() string { return fmt.Sprintf("%d bytes arrived, and %d are billed", arrived, billed) })
+}
