@@ -64,7 +64,8 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that a rollback has lost here, if the homes still keep them")
 	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "with --take-over or --refill, take here the records that an earlier place may have; its job must never run again")
-	cmd.Flags().BoolVar(&as.SinceTakeOver, "since-take-over", false, "with --refill, leave out the records that went to another place before the latest take-over")
+	cmd.Flags().BoolVar(&as.SinceTakeOver, "since-take-over", false, "with --refill, leave out the records that went to another place before the take-over")
+	cmd.Flags().Uint64Var(&as.Tenure, "tenure", 0, "with --since-take-over, which take-over moved the consumer here, if --refill lists several")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "since-take-over")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 		switch {
@@ -72,6 +73,8 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 			return errors.New("--abandon goes with --take-over or --refill")
 		case as.SinceTakeOver && !as.Refill:
 			return errors.New("--since-take-over goes with --refill")
+		case as.Tenure != 0 && !as.SinceTakeOver:
+			return errors.New("--tenure goes with --since-take-over")
 		}
 		if err := refuseEmpty(cmd, "consumer"); err != nil {
 			return err

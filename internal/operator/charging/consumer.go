@@ -41,6 +41,8 @@ type Consumer struct {
 	Abandon bool
 	// SinceTakeOver has a Refill go on without those: see refill.go.
 	SinceTakeOver bool
+	// Tenure says which take-over that is, if there are several.
+	Tenure uint64
 	// Note is told of what is no error, but may be a surprise.
 	Note func(string)
 }
@@ -109,7 +111,7 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	r.alive = r.fresh && c.Refill || r.outlivesForgetting(surveyed)
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
 	if err == nil {
-		c.TakeOver, c.Refill, c.Abandon, c.SinceTakeOver = false, false, false, false
+		c.TakeOver, c.Refill, c.Abandon, c.SinceTakeOver, c.Tenure = false, false, false, false, 0
 	}
 	return records, err
 }

@@ -1,9 +1,12 @@
 package charging
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -12,38 +15,120 @@ import (
 // A store that is rolled back past a take-over has forgotten which tenures were its own. The records since the latest are taken to be, since the
 // operator refills this place. So are those of the tenure that it remembers. Any between may be in another place, or in none, and only the operator knows.
 
-// planRefill fails unless the operator has said what becomes of those. It comes before the store draws a tenure, which would hide what it has lost.
-func (r *round) planRefill(ctx context.Context, s store, surveyed map[session.ShardID]admin.LedgerPage) error {
-	t, positions := r.src.Topology(), map[string]uint64{}
-	var notes []string
+// rollback is what a store has lost of one ledger.
+type rollback struct {
+	ledger   string
+	position uint64
+	from     uint64           // where the tenure that it remembers ended, or its position if that is later
+	lost     []admin.TakeOver // since then
+}
+
+// upTo returns where the take-over of a tenure found the cursor, or from if that is later. One that moved no cursor has left its place to the next.
+func (l *rollback) upTo(tenure uint64) uint64 {
+	i := slices.IndexFunc(l.lost, func(t admin.TakeOver) bool { return t.Tenure >= tenure && t.At != admin.UnknownPosition })
+	if i < 0 { // it has yet to reach this home
+		i = len(l.lost) - 1
+	}
+	return max(l.from, l.lost[i].At)
+}
+
+// before names the records that going on from the take-over of a tenure would leave out.
+func before(all []rollback, tenure uint64) string {
+	var runs []string
+	for _, l := range all {
+		if to := l.upTo(tenure); to > l.from {
+			runs = append(runs, fmt.Sprintf("the records %d to %d of %s", l.from, to-1, l.ledger))
+		}
+	}
+	return strings.Join(runs, ", ")
+}
+
+// rollbacks lists the ledgers in which the store has lost a take-over.
+func (r *round) rollbacks(ctx context.Context, s store, surveyed map[session.ShardID]admin.LedgerPage) (all []rollback, err error) {
+	t, remembered := r.src.Topology(), r.tenure
+	if r.fresh {
+		remembered = firstTenure
+	}
 	for _, home := range t.GroundShards {
 		at, answered := surveyed[home]
-		ledger := t.LedgerName(home)
 		if !answered {
-			return fmt.Errorf("%s may have been rolled back past a take-over, so --refill needs every home, and %s does not answer", r.store, t.ShardName(home))
+			return nil, fmt.Errorf("%s may have been rolled back past a take-over, so --refill needs every home, and %s does not answer", r.store, t.ShardName(home))
 		}
-		position, err := s.position(ctx, r.key(ledger))
-		if err != nil {
-			return err
-		}
-		from, to := r.doubtful(r.cursor(at), position)
-		switch {
-		case from >= to:
+		l := rollback{ledger: t.LedgerName(home)}
+		l.lost = slices.DeleteFunc(slices.Clone(r.cursor(at).TakeOvers), func(t admin.TakeOver) bool { return t.Tenure <= remembered })
+		if len(l.lost) == 0 {
 			continue
-		case from > position:
-			return fmt.Errorf("%s was rolled back past several take-overs: its own records %d to %d of %s lie before %d to %d, which another place may have; "+
-				"give --refill with --abandon to take them all, and remove here any that are in both", r.store, position, from-1, ledger, from, to-1)
-		case !r.SinceTakeOver:
-			return fmt.Errorf("%s was rolled back past a take-over, and the records %d to %d of %s are from before that; "+
-				"if another place has them give --refill with --since-take-over, and if none has, with --abandon", r.store, from, to-1, ledger)
 		}
-		positions[r.key(ledger)] = to
-		notes = append(notes, fmt.Sprintf("%s goes on without the records %d to %d of %s.", r.store, from, to-1, ledger))
+		if l.position, err = s.position(ctx, r.key(l.ledger)); err != nil {
+			return nil, err
+		}
+		if l.from = l.position; !r.fresh && l.lost[0].At != admin.UnknownPosition {
+			l.from = max(l.position, l.lost[0].At)
+		}
+		all = append(all, l)
 	}
-	for _, note := range notes {
-		r.Note(note)
+	return all, nil
+}
+
+// movedHere returns the tenure from which the records are this store's, and fails unless that is certain or the operator has said so.
+func (r *round) movedHere(all []rollback) (uint64, error) {
+	var tenures []uint64
+	for _, l := range all {
+		for _, t := range l.lost {
+			tenures = append(tenures, t.Tenure)
+		}
 	}
-	if r.fresh && len(positions) > 0 {
+	slices.Sort(tenures)
+	tenures = slices.Compact(tenures)
+	if r.Tenure != 0 {
+		if !slices.Contains(tenures, r.Tenure) {
+			return 0, fmt.Errorf("%s has lost no take-over of tenure %d; leave --tenure out to list them", r.store, r.Tenure)
+		}
+		return r.Tenure, nil
+	}
+	var choices []string
+	var last string
+	for i, tenure := range tenures {
+		if runs := before(all, tenure); runs != last || i == 0 && r.fresh { // a store with a position may have been left by the first
+			last, choices = runs, append(choices, fmt.Sprintf("\n  --tenure %d, of %s, leaves out %s", tenure, time.UnixMicro(int64(tenure)).UTC().Format(time.RFC3339), cmp.Or(runs, "nothing")))
+		}
+	}
+	switch {
+	case len(choices) > 1:
+		return 0, fmt.Errorf("%s was rolled back past several take-overs, of which a refill or a repeat may be one; give --refill with --abandon if no other place has any of these records, "+
+			"or else with --since-take-over and the tenure that moved this consumer here:%s", r.store, strings.Join(choices, ""))
+	case last != "" && !r.SinceTakeOver:
+		return 0, fmt.Errorf("%s was rolled back past a take-over, and %s are from before that; "+
+			"if another place has them give --refill with --since-take-over, and if none has, with --abandon", r.store, last)
+	}
+	return tenures[len(tenures)-1], nil
+}
+
+// planRefill moves the store's positions past the records that another place has. It comes before the store draws a tenure, which would hide what it has lost.
+func (r *round) planRefill(ctx context.Context, s store, surveyed map[session.ShardID]admin.LedgerPage) error {
+	all, err := r.rollbacks(ctx, s, surveyed)
+	if err != nil || len(all) == 0 {
+		return err
+	}
+	tenure, err := r.movedHere(all)
+	if err != nil {
+		return err
+	}
+	positions := map[string]uint64{}
+	for _, l := range all {
+		switch to := l.upTo(tenure); {
+		case to == l.from:
+		case l.from > l.position:
+			return fmt.Errorf("%s was rolled back past several take-overs: its own records %d to %d of %s lie before %d to %d, which another place may have; "+
+				"give --refill with --abandon to take them all, and remove here any that are in both", r.store, l.position, l.from-1, l.ledger, l.from, to-1)
+		default:
+			positions[r.key(l.ledger)] = to
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	if r.Note(fmt.Sprintf("%s goes on without %s.", r.store, before(all, tenure))); r.fresh {
 		return s.start(ctx, positions)
 	}
 	for key, position := range positions {
@@ -52,22 +137,4 @@ func (r *round) planRefill(ctx context.Context, s store, surveyed map[session.Sh
 		}
 	}
 	return nil
-}
-
-// doubtful returns those of the records from a position on that went to neither the store's tenure nor the latest.
-func (r *round) doubtful(u *admin.Cursor, position uint64) (from, to uint64) {
-	if u.Latest().Tenure <= firstTenure {
-		return 0, 0
-	}
-	if r.fresh {
-		return 0, u.Latest().At
-	}
-	i := slices.IndexFunc(u.TakeOvers, func(t admin.TakeOver) bool { return t.Tenure > r.tenure })
-	switch {
-	case i < 0:
-		return 0, 0
-	case u.TakeOvers[i].At == admin.UnknownPosition:
-		return position, u.Latest().At
-	}
-	return max(position, u.TakeOvers[i].At), u.Latest().At
 }

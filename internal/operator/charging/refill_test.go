@@ -1,6 +1,7 @@
 package charging
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,4 +70,25 @@ func TestAStoreThatCameBackIsNotRefilledWithWhatItMissed(t *testing.T) {
 	all.refusesRefill("the records 2 to 3", copied, Consumer{})
 	all.delivers(2, copied, Consumer{Refill: true, SinceTakeOver: true})
 	hasPositions(t, copied, 4, 5)
+}
+
+// Bug 382. The first refill has drawn a tenure of its own. Only the second home still has the take-over that moved the consumer.
+func TestASecondRefillSkipsNoneOfTheStoresOwnRecords(t *testing.T) {
+	h := newHomes(t)
+	all, since := view{h, "default", 0, 0}, Consumer{Refill: true, SinceTakeOver: true}
+	h.bill(h.one, 2)
+	all.delivers(2, t.TempDir(), Consumer{})
+	h.bill(h.two, 3)
+	next := t.TempDir()
+	all.delivers(3, next, Consumer{TakeOver: true})
+	all.delivers(3, t.TempDir(), since)
+
+	tenure, err := readPosition(filepath.Join(next, "."+string(itself)))
+	must(t, err)
+	emptied := t.TempDir()
+	all.refusesRefill(fmt.Sprint("--tenure ", tenure), emptied, since)
+	since.Tenure = tenure + 1
+	all.refusesRefill("no take-over", emptied, since)
+	since.Tenure = tenure
+	all.delivers(3, emptied, since)
 }
