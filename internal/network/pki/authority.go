@@ -7,7 +7,9 @@ import (
 	"crypto/ecdh"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/hkdf"
 	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
@@ -88,6 +90,28 @@ func (a *Authority) Reissue(node session.NodeID, serial uint32) (*Credentials, e
 		return nil, err
 	}
 	return c, nil
+}
+
+// Occasion is why a node that has had a storage key gets another.
+type Occasion string
+
+// These are part of the keys, so they must never change.
+const (
+	Renewal  Occasion = "renewal"   // its serial rises
+	KeysLost Occasion = "keys lost" // its serial stays
+)
+
+// StorageKey returns a node's key for an occasion. Every copy of the authority returns the same, so none needs to know what another has issued.
+func (a *Authority) StorageKey(node session.NodeID, serial uint32, on Occasion) ([32]byte, error) {
+	secret, err := a.key.Bytes()
+	if err != nil {
+		return [32]byte{}, err
+	}
+	key, err := hkdf.Key(sha256.New, secret, nil, fmt.Sprintf("baton storage key %d %d %s", node, serial, on), 32)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return [32]byte(key), nil
 }
 
 func (a *Authority) sign(template, parent *x509.Certificate, subject *ecdsa.PublicKey) (*x509.Certificate, error) {

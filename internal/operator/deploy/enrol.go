@@ -173,8 +173,8 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 		if c.To.Is(id.Core(), federation.Ground) {
 			credentials.HomeKey, credentials.BackupKey = keys.Home, keys.Backup
 		}
-		if held != nil {
-			credentials.FormerStorageKeys = append(held.FormerStorageKeys, held.StorageKey)
+		if err := c.setStorageKeys(authority, credentials, held); err != nil {
+			return false, err
 		}
 		if err := saveCredentials(NodeDir(dir, name), credentials, held == nil && c.To.Node(id).MovedFrom != nil); err != nil {
 			return false, err
@@ -187,6 +187,24 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 	}
 	certified, err := certify(dir, NodeDir(dir, name), c.To.Node(id).API, credential)
 	return written || certified, err
+}
+
+// setStorageKeys gives a node that has had credentials its next storage key, and those that open its disk if any are held.
+// Two directories can each issue credentials of one serial, and neither can tell whose the node runs with. So these keys are derived.
+func (c Change) setStorageKeys(authority *pki.Authority, issued, held *pki.Credentials) (err error) {
+	if c.adds(issued.Node) {
+		return nil
+	}
+	occasion := pki.KeysLost
+	if c.renews(issued.Node) {
+		occasion = pki.Renewal
+	}
+	if issued.StorageKey, err = authority.StorageKey(issued.Node, issued.Serial, occasion); err != nil || held == nil {
+		return err
+	}
+	madeElsewhere, err := authority.StorageKey(held.Node, held.Serial, pki.KeysLost)
+	issued.FormerStorageKeys = slices.Compact(append(held.FormerStorageKeys, held.StorageKey, madeElsewhere))
+	return err
 }
 
 // saveCredentials makes the node's directory appear, or change, whole or not at all. It keeps the API's certificate.

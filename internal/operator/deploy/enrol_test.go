@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/pki"
 )
 
 func edited(t *testing.T, from *federation.Topology, change func(*federation.File)) *federation.Topology {
@@ -81,13 +82,17 @@ func TestAnOldCopyOfCredentialsIsNotRenewed(t *testing.T) {
 func TestARenewalEndsWhatAKilledOneIssued(t *testing.T) {
 	dir, inForce := create(t, spread())
 	id := inForce.Nodes()[0]
+	authority, err := Authority(dir)
+	must(t, err)
 	var keys [][32]byte
 	var next *federation.Topology
 	var serials []uint32
 	for range 2 { // neither is published
 		held, err := Credentials(dir, "ground-1.0.0")
 		must(t, err)
-		keys, serials = append(keys, held.StorageKey), append(serials, held.Serial)
+		madeElsewhere, err := authority.StorageKey(id, held.Serial, pki.KeysLost)
+		must(t, err)
+		keys, serials = append(keys, held.StorageKey, madeElsewhere), append(serials, held.Serial)
 		serial, err := NextSerial(dir, inForce, id)
 		must(t, err)
 		next = withSerial(t, inForce, id, serial)
@@ -157,6 +162,48 @@ func TestRenewedCredentialsStayReadableByTheNodesUser(t *testing.T) {
 		var st syscall.Stat_t
 		if must(t, syscall.Stat(path, &st)); int(st.Uid) != owner || st.Mode&0o777 != 0o750 {
 			t.Errorf("%s belongs to %d, with mode %o", path, st.Uid, st.Mode&0o777)
+		}
+	}
+}
+
+// Bug 384. Two directories have credentials of one serial. The node runs with the second's, and the first renews them.
+func TestARenewalOpensWhatAnotherDirectorysCredentialsSealed(t *testing.T) {
+	for name, c := range map[string]struct {
+		killed, lost bool // the first was killed in a renewal; the second has no nodes/
+		serial       uint32
+	}{
+		"it redid a killed renewal":       {true, false, 1},
+		"it redid that for an empty disk": {true, true, 1},
+		"it made new keys, as in repair":  {false, true, 0},
+	} {
+		first, was := create(t, spread())
+		second, id := t.TempDir(), was.Nodes()[0]
+		must(t, os.CopyFS(second, os.DirFS(first)))
+		enrol := func(dir string, step Change) *pki.Credentials {
+			_, err := Enrol(dir, step)
+			must(t, err)
+			held, err := Credentials(dir, "ground-1.0.0")
+			must(t, err)
+			return held
+		}
+		original := enrol(first, Change{From: was, To: was})
+		step := Change{From: was, To: withSerial(t, was, id, c.serial)}
+		if c.killed {
+			enrol(first, step)
+		}
+		if c.lost {
+			must(t, os.RemoveAll(NodeDir(second, "")))
+			step.Emptied = []session.NodeID{id}
+		}
+		running := enrol(second, step)
+		serial, err := NextSerial(first, step.To, id)
+		must(t, err)
+		renewed := enrol(first, Change{From: step.To, To: withSerial(t, step.To, id, serial)})
+		if !slices.Contains(renewed.FormerStorageKeys, running.StorageKey) {
+			t.Errorf("%s: the renewed credentials do not open the node's disk", name)
+		}
+		if running.StorageKey == original.StorageKey || slices.Contains(renewed.FormerStorageKeys, renewed.StorageKey) {
+			t.Errorf("%s: a storage key was issued again", name)
 		}
 	}
 }
