@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
@@ -101,14 +103,50 @@ func TestAnOutageShowsWhileItLastsAndThenPasses(t *testing.T) {
 	}
 }
 
-// Bug 364. A node has heard a call, hears it no more, and goes on passing its downlink.
-func TestACallIsSilentOnlyAtTheNodeThatShouldHearIt(t *testing.T) {
+// twoNodes returns a federation with two gateway nodes, the one that the caller belongs to, and the other.
+func twoNodes() (topology *federation.Topology, own, other session.NodeID) {
 	f := pathtest.File()
 	shard := &f.Cores[len(f.Cores)-1].Shards[0]
 	shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.MustParseAddrPort("198.51.100.1:1")})
-	topology := pathtest.Index(f)
-	own := newRig(pathtest.Gateway.Node(0), topology).links.OwnGateway(caller, pathtest.FarEnd)
-	standIn := pathtest.Gateway.Node(1 - own.Replica())
+	topology = pathtest.Index(f)
+	own = newRig(pathtest.Gateway.Node(0), topology).links.OwnGateway(caller, pathtest.FarEnd)
+	return topology, own, pathtest.Gateway.Node(1 - own.Replica())
+}
+
+// Bug 379. The phone falls silent for good, and the far end talks on.
+func TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy(t *testing.T) {
+	topology, own, other := twoNodes()
+	cut := func(entersBy session.NodeID) error {
+		nodes := map[session.NodeID]*rig{own: newRig(own, topology), other: newRig(other, topology)}
+		listen := func() {
+			r := nodes[entersBy]
+			r.SendPacket(r.links.Now.Add(20*time.Millisecond), pathtest.UDP(pathtest.FarEnd, caller, 5004, 5004, 88, true))
+		}
+		for n := range frame.Number(10) {
+			nodes[own].takes(anAnchor, account, 1, 0, n+1)
+			listen()
+		}
+		if entersBy != own {
+			nodes[entersBy].introduce()
+		}
+		for range 2 * lostAfter / (20 * time.Millisecond) {
+			listen()
+		}
+		a, b := &nodes[own].calls, &nodes[other].calls
+		if silent, drops := a.silent+b.silent, a.total.Drops+b.total.Drops; silent != 1 || drops != 1 {
+			return fmt.Errorf("%d calls are silent, and %d have dropped", silent, drops)
+		}
+		return nil
+	}
+	if err := cut(own); err != nil {
+		t.Errorf("by its own node: %v", err)
+	}
+	known.Bug(t, 379, cut(other))
+}
+
+// Bug 364. A node has heard a call, hears it no more, and goes on passing its downlink.
+func TestACallIsSilentOnlyAtTheNodeThatShouldHearIt(t *testing.T) {
+	topology, own, standIn := twoNodes()
 	for name, c := range map[string]struct {
 		at, down         session.NodeID
 		stranded, silent bool
