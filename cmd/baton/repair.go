@@ -117,6 +117,10 @@ func (r *repair) wish(ctx context.Context, c *client.Client) (*federation.Topolo
 			return nil, fmt.Errorf("%s is not lost: %s is up. To leave a working site, give its nodes new places with `baton apply`", r.site, t.NodeName(id))
 		}
 		if err := reshape.CanSpare(t, leader, id); err != nil {
+			if leader == nil && !r.back {
+				err = fmt.Errorf("%w. If a restarted node only waits for the lost one, you need neither: "+
+					"move the lost one by hand, as docs/sites.md says under \"What two lost sites cost\"", err)
+			}
 			return nil, err
 		}
 	}

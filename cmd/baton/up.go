@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,7 +50,11 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 		if err != nil {
 			return err
 		}
-		return run(cmd, m, nodes)
+		err = run(cmd, m, nodes)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+			return fmt.Errorf("%w. This command asks the nodes for their status: put a `reader` token in $BATON_TOKEN", err)
+		}
+		return err
 	}
 	return cmd
 }

@@ -46,3 +46,12 @@ func TestTokenCommandsSayWhereAndWhenToRunThem(t *testing.T) {
 	operator.says(2, "every node now knows that", "token", "revoke", "monitor")
 	operator.allIsWell()
 }
+
+func TestARestartWithoutSecretsSaysWhereATokenGoes(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	secrets := filepath.Join(s.dir, "secrets")
+	must(t, os.Rename(secrets, secrets+".away"))
+	s.says(2, "put a `reader` token in $BATON_TOKEN", "restart")
+	must(t, os.Rename(secrets+".away", secrets))
+}
