@@ -330,3 +330,39 @@ One run of each, with seed 1, on 8 processors with 2,200 phones. `restarts` is f
 
 At 0363238, with seed 1, 20 of 23 schedules broke no rule and one could not be judged. In `blackouts` a node that had been paused for 14 s sent what it had queued before; the socket now discards that.
 In `planes` one attach took 10.8 s, probably for the lease of a lost plane that held its grant. That was not traced or mended, and did not recur in three seeds at 2d8995f.
+
+## At 2d8995f
+
+All 24 schedules with seeds 1 to 3 and 2,200 phones, each on a virtual machine of 8 processors.
+**None of the 72 runs broke a rule.** Eleven were short of processor time, and could not judge the rules about time.
+
+| promise | cases | broken |
+|---|--:|--:|
+| `single_owner` | 39,505,956 | 0 |
+| `stale_rejected` | 49,182,537 | 0 |
+| `identity_and_address` | 51,526,245 | 0 |
+| `atomic_handover` | 3,233,082 | 0 |
+| `usage_exactly_once` | 18,471,154 | 0 |
+| `cut_off` | 22,931 | 0 |
+| `profile_order` | 32,113,845 | 0 |
+| `revocation` | 370,744 | 0 |
+| The API | 1,428,566 | 0 |
+| Restores | 9,483 | 0 |
+| Prepaid credit | 39,057 | 0 |
+| Packets | 43,927,799 | 0 |
+| Calls | 9,699,080 | 0 |
+| Service | 460,133 | 0 |
+
+## At 4eaf321, and after
+
+The audit had not been run since 2d8995f. Each seed here was all 24 schedules with 1,100 phones, three at a time on 8 processors of a busy machine.
+
+| code | seed | broke a rule | could not judge time |
+|---|---|---|---|
+| 4eaf321 | 1 | `uneven`, `desks`, `backlog` | `desks` |
+| With bug 362's first fix | 2 | `leaders` | `desks`, `overload` |
+
+- `uneven` and `desks` each had one phone overspend: [bug 362](bug-362-acknowledged-and-then-taken.md).
+- In `backlog` two phones had 440 and 516 bytes unbilled after a gateway node's death, where 433 and 500 were allowed. The judge shares a run of frames out by time, so it allowed 4.92 and 3.81 frames of runs that jitter had stretched.
+  If frames were 20 ms apart, all lay in the last 100 ms. The record has no time for each frame, so that is inferred. Rounding up would loosen the judge, and it was left as it is.
+- In `leaders` five silences lasted 307 to 364 ms, in one second and six seconds into a cut. Frames from all three replicas were already 50 to 150 ms apart, and another federation had just been started on half of those processors. That is the likely cause, and is not proved.

@@ -69,6 +69,34 @@ and prepaid phones that are killed, barred and given new keys. The checker notic
 Five runs overloaded their four processors. This was the first record to show a doubled packet.
 Not judged: backups, changes, security and most of monitoring; storms at size; wall-clock jumps; disks that fail otherwise than by being old or empty.
 
+## After the fixes up to fault 350
+
+A fourth model ran the load at 4eaf321, with new roles (calls that only listen or talk, balances set 100 times in a row) and new faults (one link, or all of one node's, slow or lossy).
+Eight runs had 286 faults, 4,850 moves, 43,065 requests and 1.8 million packets. The checker noticed 25 of 27 spoiled records, and the other two once they were moved away from a fault.
+
+| rule | cases | broken |
+|---|---|---|
+| Requests are linearizable; a repeat gets the first answer | 19,605; 1,210 | 0 |
+| An epoch is served by one core; an old owner stops | 5,653; 5,408 | 0 |
+| No two phones hold one address; a move keeps it | 795; 4,850 | 0 |
+| A revocation holds after 5 s | 160 | 0 |
+| No packet is delivered twice | 1,800,782 | 0 |
+| Each record is exported once; no byte is billed undelivered | 6,212; 336 | 0 |
+| Every delivered byte is billed; service stops at the balance | 336; 924 | 2; 1, all of a phone that the script had sending to itself |
+| One lost node or site drops no call | 1,973 | 2: bugs 371 and 383 |
+| Service returns within 3 s of the last fault | 19,677 | 6, of a phone that a SIGHUP of unknown origin ended |
+| With no fault, a request is answered in 2 s | 9,813 | 1, racing for one number |
+
+Not judged: the same as before. The two drops came from slow links and a short window, which no earlier load had.
+
+Another model tested the operator's tools at that commit:
+
+| | result |
+|---|---|
+| 68 minutes of random procedures on six machines' directories, in 13 runs: 320 procedures and 403 further faults, under traffic | None of 18,222 confirmed changes was lost, and no address doubled in 3,228 attaches and handovers. Five repairs stalled, as the manual says, when a second node died within 3 s of the first. |
+| The disks of killed nodes, and the backups, of 77f6e4e, 8f60866, 765f78d and 26866c5, made by those binaries | All open whole, and bill to the byte. |
+| A backup of 400,000 subscribers among moves, top-ups and changes of plan, ten times in a row | All restore whole. Four phones that stayed on were served in 0.9 to 3.5 s. |
+
 ## Tests that judge time, repeated
 
 After [the gateway test's failure](pause-that-came-late.md), the real-process tests that 0.5.0 had added or changed, and those likeliest to fail by chance, were repeated at cb66c79. Both suites shared three processors.
