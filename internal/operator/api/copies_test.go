@@ -65,7 +65,7 @@ func (d *doubled) Call(ctx context.Context, shard session.ShardID, request any) 
 
 // fault has a home take so long over each call, or over each write.
 func (d *doubled) fault(home session.CoreID, onlyWrites bool, delay time.Duration) {
-	d.before = func(ctx context.Context, shard session.ShardID, request any) error {
+	d.setBefore(func(ctx context.Context, shard session.ShardID, request any) error {
 		if _, writes := request.(admin.Part); shard.Core() != home || onlyWrites && !writes {
 			return nil
 		}
@@ -75,7 +75,7 @@ func (d *doubled) fault(home session.CoreID, onlyWrites bool, delay time.Duratio
 		case <-time.After(delay):
 			return nil
 		}
-	}
+	})
 }
 
 // ask sends a request under a key, and checks its status and what the first two homes then have of testIMSI.
@@ -135,13 +135,13 @@ func TestAConfirmedChangeHoldsAtEveryCopy(t *testing.T) {
 			d.bar("a", unsure, "barred open")
 			d.bar("a", unsure, "barred open")
 			d.unbar("b", unsure, "barred open")
-			d.before = nil
+			d.setBefore(nil)
 			d.bar("a", http.StatusOK, "barred barred")
 		},
 		"a repeat of a bar that was lifted": func(d *doubled) {
 			d.fault(2, true, forEver)
 			d.bar("a", unsure, "barred open")
-			d.before = nil
+			d.setBefore(nil)
 			d.unbar("b", http.StatusOK, "open open")
 			d.bar("a", http.StatusOK, "open open")
 		},
@@ -149,7 +149,7 @@ func TestAConfirmedChangeHoldsAtEveryCopy(t *testing.T) {
 			d.bar("a", http.StatusOK, "barred barred")
 			d.fault(2, true, forEver)
 			d.unbar("b", unsure, "open barred")
-			d.before = nil
+			d.setBefore(nil)
 			d.bar("c", http.StatusOK, "barred barred")
 			d.fault(1, false, time.Second)
 			d.unbar("b", http.StatusOK, "barred barred")
@@ -161,14 +161,14 @@ func TestAConfirmedChangeHoldsAtEveryCopy(t *testing.T) {
 			d.bar("b", unsure, "barred barred")
 			d.fault(2, true, forEver)
 			d.unbar("c", unsure, "open barred")
-			d.before = nil
+			d.setBefore(nil)
 			d.bar("a", unsure, "open barred")
 		},
 		"a delete that reached one": func(d *doubled) {
 			d.fault(2, true, forEver)
 			d.bar("a", unsure, "barred open")
 			d.ask("b", http.MethodDelete, oneSubscriber, unsure, "gone open")
-			d.before = nil
+			d.setBefore(nil)
 			_, err := d.compareAll()
 			must(d.t, err)
 			d.bar("a", http.StatusOK, "gone barred")
@@ -177,11 +177,11 @@ func TestAConfirmedChangeHoldsAtEveryCopy(t *testing.T) {
 		"a repeat of an unbar whose copy is gone": func(d *doubled) {
 			d.fault(2, true, forEver)
 			d.unbar("a", unsure, "open open")
-			d.before = nil
+			d.setBefore(nil)
 			d.bar("b", http.StatusOK, "barred barred")
 			d.fault(2, true, forEver)
 			d.ask("c", http.MethodDelete, oneSubscriber, unsure, "gone barred")
-			d.before = nil
+			d.setBefore(nil)
 			d.unbar("a", http.StatusOK, "gone barred")
 		},
 		"a put that bars": func(d *doubled) {
@@ -202,7 +202,7 @@ func TestARepeatReachesNoSuccessorOfACopy(t *testing.T) {
 		d.t = t
 		d.fault(2, true, forEver)
 		d.bar("a", unsure, "barred open")
-		d.before = nil
+		d.setBefore(nil)
 		d.ask("b", http.MethodDelete, oneSubscriber, http.StatusOK, "gone gone")
 		imsi := session.IMSI([]byte(testIMSI))
 		d.states[d.topology.HomeShard(2, imsi)].SetClock(time.Second)
@@ -222,7 +222,7 @@ func TestOnceHomesAreComparedABarNeedsOnlyItsOwn(t *testing.T) {
 			t.Error("the homes were compared without one")
 		}
 		d.ask("a", http.MethodPost, barSole, unsure, "open open")
-		d.before = nil
+		d.setBefore(nil)
 		if found, err := d.compareAll(); fmt.Sprint(found, err) != fmt.Sprint([]string{testIMSI, testIMSI}, nil) {
 			t.Errorf("the comparison found %v, and ended in %v", found, err)
 		}
@@ -251,7 +251,7 @@ func TestNoCopyTakesATopUp(t *testing.T) {
 		d.fault(2, false, forEver)
 		topUp(testIMSI, unsure, "ground-2")
 		topUp(soleIMSI, unsure, "ground-2")
-		d.before = nil
+		d.setBefore(nil)
 		topUp(soleIMSI, http.StatusOK, "updated")
 	})
 }

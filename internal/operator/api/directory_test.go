@@ -30,13 +30,13 @@ func TestRacingCreatesLeaveNoSecondCopy(t *testing.T) {
 	var bothHaveLooked, done sync.WaitGroup
 	var writes atomic.Int32
 	bothHaveLooked.Add(2)
-	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
 		if part, _ := request.(admin.Part); len(part.Put.Subscribers) > 0 && writes.Add(1) <= 2 {
 			bothHaveLooked.Done()
 			bothHaveLooked.Wait()
 		}
 		return nil
-	}
+	})
 	created := make(chan bool, 2)
 	for _, home := range []string{"ground-1", "ground-2"} {
 		done.Go(func() {
@@ -54,7 +54,7 @@ func TestRacingCreatesLeaveNoSecondCopy(t *testing.T) {
 func TestASilentHomeHoldsUpNobodyElsesBar(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.put("ground-2"), http.StatusOK, "created")
-	f.before = func(ctx context.Context, shard session.ShardID, _ any) error {
+	f.setBefore(func(ctx context.Context, shard session.ShardID, _ any) error {
 		if shard.Core() == 2 {
 			return nil
 		}
@@ -63,19 +63,19 @@ func TestASilentHomeHoldsUpNobodyElsesBar(t *testing.T) {
 			t.Error("the request waited for a home that did not matter")
 		}
 		return admin.ErrUnavailable
-	}
+	})
 	expect(t, f.do(access.Admin, http.MethodPost, "/v1/subscribers/"+testIMSI+"/bar", ""), http.StatusOK, "updated")
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/subscribers/"+testIMSI, ""), http.StatusOK, testIMSI)
 }
 
 func TestNothingIsGuessedWhileAHomeIsSilent(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
-	f.before = func(_ context.Context, shard session.ShardID, _ any) error {
+	f.setBefore(func(_ context.Context, shard session.ShardID, _ any) error {
 		if shard.Core() == 3 {
 			return admin.ErrUnavailable
 		}
 		return nil
-	}
+	})
 	expect(t, f.put("ground-1"), http.StatusServiceUnavailable, "ground-3")
 	expect(t, f.do(access.Admin, http.MethodPost, "/v1/subscribers/"+testIMSI+"/bar", ""), http.StatusServiceUnavailable, "ground-3")
 	expect(t, f.do(access.Reader, http.MethodGet, "/v1/subscribers/"+testIMSI, ""), http.StatusServiceUnavailable, "ground-3")

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"baton/internal/control/home"
@@ -24,15 +25,20 @@ const (
 	testKey  = "465b5ce8b199b49faa5f0a2ee238a6bc"
 )
 
+// hook precedes a call to a shard, and may fail it.
+type hook func(ctx context.Context, shard session.ShardID, request any) error
+
 // homes stands in for the shards, so that a test can hold one back at an exact moment.
 type homes struct {
 	topology *federation.Topology
-	before   func(ctx context.Context, shard session.ShardID, request any) error
+	before   atomic.Pointer[hook] // a search can outlive its request, and so a change of the hook
 	leader   func(shard session.ShardID) admin.NodeStatus
 
 	mu     sync.Mutex
 	states map[session.ShardID]*home.State
 }
+
+func (h *homes) setBefore(before hook) { h.before.Store(&before) }
 
 func (h *homes) Topology() *federation.Topology { return h.topology }
 
@@ -47,8 +53,8 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	case admin.Once:
 		request = r.Request
 	}
-	if h.before != nil {
-		if err := h.before(ctx, shard, request); err != nil {
+	if before := h.before.Load(); before != nil && *before != nil {
+		if err := (*before)(ctx, shard, request); err != nil {
 			return nil, err
 		}
 	}

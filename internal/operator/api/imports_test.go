@@ -23,7 +23,7 @@ func TestLargeBatchesWaitTheirTurnAndSmallOnesDoNot(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	var mu sync.Mutex
 	begun, full, resume := map[string]bool{}, make(chan struct{}), make(chan struct{})
-	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
 		survey, ok := request.(admin.Survey)
 		get := survey.Get
 		if !ok || len(get.IMSIs) == 1 {
@@ -38,7 +38,7 @@ func TestLargeBatchesWaitTheirTurnAndSmallOnesDoNot(t *testing.T) {
 		mu.Unlock()
 		<-resume
 		return nil
-	}
+	})
 	var all sync.WaitGroup
 	for batch := range batches {
 		var rows []string

@@ -43,12 +43,12 @@ func TestOfTwoRacersOneGetsTheNumber(t *testing.T) {
 func TestWithOneHomeDownTheOthersAreSearchedAndChanged(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.putAll(sim(1, "ground-3", "555")), http.StatusOK, "created")
-	f.before = func(_ context.Context, shard session.ShardID, _ any) error {
+	f.setBefore(func(_ context.Context, shard session.ShardID, _ any) error {
 		if shard.Core() == 2 {
 			return admin.ErrUnavailable
 		}
 		return nil
-	}
+	})
 	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+testIMSI, `{"msisdn":"555","sqn":64}`), http.StatusOK, "updated")
 	found := f.do(access.Reader, http.MethodGet, "/v1/subscribers?prefix=555", "")
 	expect(t, found, http.StatusOK, testIMSI)

@@ -14,10 +14,10 @@ import (
 func TestAFilterThatIsNotUnderstoodWithdrawsNothing(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	var asked atomic.Int32
-	f.before = func(context.Context, session.ShardID, any) error {
+	f.setBefore(func(context.Context, session.ShardID, any) error {
 		asked.Add(1)
 		return admin.ErrUnavailable
-	}
+	})
 	const moves = "/v1/cores/plane-1/moves"
 	for _, c := range []struct{ path, body, want string }{
 		{moves + "?cell=1", "", "to, opens, cells"},

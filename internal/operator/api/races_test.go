@@ -18,12 +18,12 @@ import (
 // justBeforeAWrite runs a rival once, when a request has done all its looking.
 func (f *fixture) justBeforeAWrite(rival func()) {
 	var ran atomic.Bool
-	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
 		if _, writes := request.(admin.Part); writes && ran.CompareAndSwap(false, true) {
 			rival()
 		}
 		return nil
-	}
+	})
 }
 
 func outcomesOf(t *testing.T, w *httptest.ResponseRecorder) string {
@@ -44,13 +44,13 @@ func TestACreateThatIsCutOffAfterItsWriteLeavesNoSecondCopy(t *testing.T) {
 		expect(t, f.put("ground-2"), http.StatusOK, "created")
 		cut.Store(true)
 	})
-	race := f.before
-	f.before = func(ctx context.Context, shard session.ShardID, request any) error {
+	race := *f.before.Load()
+	f.setBefore(func(ctx context.Context, shard session.ShardID, request any) error {
 		if cut.Load() && shard.Core() != 1 {
 			return admin.ErrUnavailable
 		}
 		return race(ctx, shard, request)
-	}
+	})
 	if w := f.put("ground-1"); w.Code != http.StatusServiceUnavailable || f.copies() != 1 {
 		t.Errorf("the answer is %d, and there are %d copies", w.Code, f.copies())
 	}
@@ -59,13 +59,13 @@ func TestACreateThatIsCutOffAfterItsWriteLeavesNoSecondCopy(t *testing.T) {
 func TestTheLoserOfARaceIsNeverSeen(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	f.justBeforeAWrite(func() { expect(t, f.put("ground-2"), http.StatusOK, "created") })
-	race := f.before
-	f.before = func(ctx context.Context, shard session.ShardID, request any) error {
+	race := *f.before.Load()
+	f.setBefore(func(ctx context.Context, shard session.ShardID, request any) error {
 		if f.copies() > 1 {
 			t.Error("a top-up could reach a copy that is to be withdrawn")
 		}
 		return race(ctx, shard, request)
-	}
+	})
 	expect(t, f.put("ground-1"), http.StatusConflict, "another home")
 }
 
@@ -101,7 +101,7 @@ func TestARowThatRestatesANumberDoesNotWriteUnderAnotherRowsClaim(t *testing.T) 
 	var ran atomic.Bool
 	var rival sync.WaitGroup
 	rival.Add(1)
-	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
 		switch request.(type) {
 		case admin.Claim:
 			if ran.CompareAndSwap(false, true) {
@@ -115,7 +115,7 @@ func TestARowThatRestatesANumberDoesNotWriteUnderAnotherRowsClaim(t *testing.T) 
 			rival.Wait()
 		}
 		return nil
-	}
+	})
 	if got := outcomesOf(t, f.putAll(sim(2, "ground-2", "555")+","+sim(1, "ground-1", "555"))); got != "updated number_taken" {
 		t.Errorf("got %s", got)
 	}
@@ -124,12 +124,12 @@ func TestARowThatRestatesANumberDoesNotWriteUnderAnotherRowsClaim(t *testing.T) 
 func TestEveryHomeLogsThatASubscriberWasAbsent(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	var parts atomic.Int32
-	f.before = func(_ context.Context, _ session.ShardID, request any) error {
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
 		if _, isPart := request.(admin.Part); isPart {
 			parts.Add(1)
 		}
 		return nil
-	}
+	})
 	expect(t, f.send(t, "key", http.MethodPost, oneSubscriber+"/unbar", ""), http.StatusNotFound, "")
 	if int(parts.Load()) != len(f.topology.Grounds) {
 		t.Errorf("%d homes would stop an earlier attempt's part", parts.Load())

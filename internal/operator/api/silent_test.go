@@ -15,7 +15,7 @@ func TestRequestsForASilentHomeLeaveRoomForTheOthers(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.putAll(sim(1, "ground-1", "5")+","+sim(2, "ground-2", "6")), http.StatusOK, "created")
 	back := make(chan struct{})
-	f.before = func(ctx context.Context, shard session.ShardID, _ any) error {
+	f.setBefore(func(ctx context.Context, shard session.ShardID, _ any) error {
 		if shard.Core() != 2 {
 			return nil
 		}
@@ -25,7 +25,7 @@ func TestRequestsForASilentHomeLeaveRoomForTheOthers(t *testing.T) {
 		case <-ctx.Done():
 			return admin.ErrUnavailable
 		}
-	}
+	})
 	atOnce := allowances[access.Reader].atOnce
 	share, codes := atOnce/len(f.topology.Grounds), make(chan int, atOnce)
 	var all sync.WaitGroup

@@ -92,12 +92,12 @@ func TestATopUpIsNamedByItsSubscriberAndItsKey(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
 	expect(t, f.putAll(sim(1, "ground-1", "5")+","+sim(2, "ground-2", "6")), http.StatusOK, "created")
 	for home, path := range map[session.CoreID]string{1: oneSubscriber, 2: "/v1/subscribers/001010000000002"} {
-		f.before = func(_ context.Context, shard session.ShardID, _ any) error {
+		f.setBefore(func(_ context.Context, shard session.ShardID, _ any) error {
 			if shard.Core() != home {
 				return admin.ErrUnavailable
 			}
 			return nil
-		}
+		})
 		expect(t, f.do(access.Admin, http.MethodPut, path+"/balance", `{"bytes":0}`), http.StatusOK, "updated")
 		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":5,"key":"payment"}`), http.StatusOK, "updated")
 		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":5,"key":"payment"}`), http.StatusOK, "unchanged")
