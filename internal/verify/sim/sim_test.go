@@ -92,17 +92,20 @@ func TestMain(m *testing.M) {
 // seedsOr returns the number of seeds that the command line asks for, if it does.
 func seedsOr(usual uint64) uint64 { return cmp.Or(*seedCount, usual) }
 
-func TestSeeds(t *testing.T) { playSeeds(t, Run, usualSeeds, rareBranches) }
+// seedsOfBug218 have been traced to a phone that lies, and overdraws its sender. A change to any message moves that kind to other numbers.
+var seedsOfBug218 = []uint64{521}
 
-func TestLoadedSeeds(t *testing.T) { playSeeds(t, RunLoaded, usualLoadedSeeds, overloadBranches) }
+func TestSeeds(t *testing.T) { playSeeds(t, Run, usualSeeds, rareBranches, seedsOfBug218) }
 
-func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, branches []string) {
+func TestLoadedSeeds(t *testing.T) { playSeeds(t, RunLoaded, usualLoadedSeeds, overloadBranches, nil) }
+
+func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, branches []string, ofBug218 []uint64) {
 	count := seedsOr(usual)
 	var simulated time.Duration
 	seedsWith, totals := map[string]int{}, map[string]int{}
 	byLiars := map[uint64]error{}
 	note := func(seed uint64, r Result) bool {
-		if simulated += r.Simulated; r.ByLiar {
+		if simulated += r.Simulated; r.ByLiar && slices.Contains(ofBug218, seed) {
 			byLiars[seed] = r.Violation
 		} else if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
