@@ -18,4 +18,6 @@ The backup, the restored homes and the old store are the same in both. So the ol
 
 The old job also needs the restored federation's token, so somebody has to set it up again.
 
+**Cost.** None beyond that of bug 351, whose fix keeps the records from being doubled.
+
 **Test.** `TestARestoreFromBeforeATakeOverLeavesTheOldStoreStopped`, marked as a known bug.

@@ -18,4 +18,6 @@ So a rule that counts the drop also counts every hang-up, or every healthy call.
 
 None of these was built. The manual now says what is counted.
 
+**Cost.** None yet.
+
 **Test.** `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy`, marked as a known bug. It asserts the control. A fix must have it carry the new message between its two nodes.

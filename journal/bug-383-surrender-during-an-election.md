@@ -20,4 +20,6 @@ With an election of one turn, 40 runs dropped none.
 | A phone in a call puts off its surrender while its target's beacons say that it has no leader, until a round trip before its cover ends | A surrender that comes later has less time to be repeated. It helps only if the election ends inside the window. |
 | A phone whose call begins in a window takes a call's turn | It makes the case rarer, and leaves the first. |
 
+**Cost.** None yet.
+
 **Test.** `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow`, marked as a known bug.

@@ -96,7 +96,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 160 | [A restarted phone got its whole balance again](bug-160-late-count-after-a-surrender.md) | Fixed | `TestAPhoneThatRestartsAsItsOldPlaneIsCutOffDoesNotSpendAgain` |
 | 161 | [Credit spent on board a cut-off plane was spent again](bug-161-spent-on-board.md) | Fixed | `TestACoreThatIsBackForAMomentFreesNoCredit` |
 | 162 | [Uplink to a silent receiver was spent again](bug-162-silent-receiver.md) | Fixed | `TestUplinkThatAGatewayWhichIsCutOffHasTakenIsNotSpentAgain` |
-| 163 | [An honest phone was named a cheat](bug-163-honest-phone-slowed.md) | **Open** | `TestAnUnbarKeepsWhatThePhoneHasAdmittedAheadOfItsReplica` |
+| 163 | [An honest phone was named a cheat](bug-163-honest-phone-slowed.md) | Fixed | `TestAnUnbarKeepsWhatThePhoneHasAdmittedAheadOfItsReplica` |
 | 164 | [Half of a balance could not be used at a drained core](bug-164-drained-core-locks-credit.md) | Fixed | `TestAPhoneAtADrainedCoreGetsBackWhatAKilledGatewayNeverTook` |
 | 165 | [Each election began the 10 minutes before parking again](bug-165-elections-put-off-parking.md) | Fixed | `TestAnElectionDoesNotPutOffParking` |
 | 166 | [A plan's cap was passed 1.7 times, and a slow plan outlasted its change](bug-166-rates-of-a-plan.md) | Fixed | `TestMarkedPacketsOfAPlanWithNoVoiceShareItsRate` |
@@ -237,7 +237,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedByHandMayStartAtOnce` |
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
-| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | Fixed | `TestAHomeThatAcceptsALossIssuesNoNumberAgain` |
+| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | **Open** | `TestAHomeThatAcceptsALossIssuesNoNumberAgain` |
 | 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
 | 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed | `TestANewStoreUndoesAForgettingAtTheHomeThatItHadMissed` |
 | 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |
@@ -280,7 +280,44 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 344 | [A phone that was unheard from its arrival on took over a second unreported](bug-344-unheard-from-the-moment-of-arrival.md) | Fixed | `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond` |
 | 345 | [A turn that its own messages made too long was repeated for ever](bug-345-a-long-turn-repeats-for-ever.md) | Fixed | `TestAnAnswerThatTakesTooLongToSendInOneTurnStillArrives` |
 | 346 | [A top-up counted at both copies of a doubled IMSI](bug-346-a-top-up-counts-at-both-copies.md) | Fixed | `TestNoCopyTakesATopUp` |
-| 347 | [Once credentials have ended, a link that has only ever been one-way is of no use](bug-347-cards-over-one-way-links.md) | **Open** | `TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings` |
+| 347 | [Once credentials had ended, a link that had only ever been one-way was of no use](bug-347-cards-over-one-way-links.md) | Fixed | `TestLinksThatWereOneWayBeforeTheFirstRevocationStayInUse` |
 | 348 | [Late word of one grant withdrew the next](bug-348-late-word-withdraws-a-spare.md) | Fixed | `TestALateWordOfAWithdrawnGrantLeavesTheSpareThatThePhoneHasAskedForSince` |
 | 349 | [A muted call lost its first claim at a new replica](bug-349-muted-at-a-new-replica.md) | Fixed | `TestStrangersTakeNoVoiceFromAMutedCallAtItsNextCore` |
 | 350 | [A killed `--refill --take-over` stopped a directory for good](bug-350-killed-refill-strands-the-directory.md) | Fixed | `TestARefillThatTakesOverMayBeKilledAtAnyStep` |
+| 351 | [A `load` in the midst of a round at a take-over stored it in both places](bug-351-load-doubles-a-round-at-a-take-over.md) | Fixed | `TestARoundThatEndsAfterATakeOverIsInNoOtherStore` |
+| 352 | [After a restore from before a take-over, the old job takes records (partly open)](bug-352-restore-forgets-a-take-over.md) | **Open** | `TestARestoreFromBeforeATakeOverDoublesNoRecord` |
+| 353 | [Credit came back while its count was still on a gateway's slate](bug-353-credit-back-before-the-slate.md) | Fixed | `TestCreditIsNotGivenBackWhileItsCountIsOnASlate` |
+| 354 | [A disk that was half refilled hid the loss of a majority](bug-354-half-refilled-disk.md) | Fixed | `TestADiskThatIsHalfRefilledCountsAsEmpty` |
+| 355 | [A planned restore lost the usage of a plane that was cut off](bug-355-planned-restore-loses-usage.md) | Fixed | `TestAFinalBackupWaitsForTheUsageThatASilentPlaneHolds` |
+| 356 | [A federation that was founded again was billed the last one's counts](bug-356-slate-outlives-a-wipe.md) | Fixed | `TestAHomeThatIsFoundedAgainGivesOutNoSessionOfTheLast` |
+| 357 | [A restore began below the numbers that accepted losses had skipped to](bug-357-restore-below-accepted-losses.md) | Fixed | `TestARestoreLiesAboveWhatAcceptedLossesHaveSkipped` |
+| 358 | [A phone that ended without its interface paid for what that never took](bug-358-phone-ends-without-its-interface.md) | **Open** | `TestAPhoneThatEndsWithoutItsInterfacePaysOnlyForWhatThatTook` |
+| 359 | [What a replica carried just after a quick restart was not held](bug-359-first-figure-after-a-quick-restart.md) | Fixed | `TestWhatAReplicaSendsAfterAQuickRestartIsHeldUntilItsNextReport` |
+| 360 | [An older count in the log ended the wait of a later report](bug-360-an-older-count-ends-a-standby.md) | Fixed | `TestAReportIsDraftedThoughAnEarlierOneIsLoggedAfterIt` |
+| 361 | [A plane that had once had a revision was never offered it again](bug-361-a-plane-that-had-a-revision.md) | Fixed | `TestAPlaneThatNoLongerHasARevisionGetsItAgain` |
+| 362 | [A packet that was acknowledged first and taken afterwards could be spent twice (partly open)](bug-362-acknowledged-and-then-taken.md) | **Open** | `TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice` |
+| 363 | [A gateway stayed ready behind two dead halves of a default route](bug-363-gateway-ready-behind-two-dead-halves.md) | Fixed | `TestAGatewayIsNotReadyBehindTwoDeadHalvesOfADefaultRoute` |
+| 364 | [Calls that had moved to another gateway node were called silent](bug-364-moved-calls-called-silent.md) | Fixed | `TestACallIsSilentOnlyAtTheNodeThatShouldHearIt` |
+| 365 | [The worst drops counted as none](bug-365-worst-drops-count-as-none.md) | Fixed | `TestASilenceCountsAsOneDropHoweverItEnds` |
+| 366 | [A repaired site that booted with its old file wedged its stand-ins' links](bug-366-old-process-wedges-its-stand-in.md) | Fixed | `TestAProcessThatARepairLeftBehindIsRefused` |
+| 367 | [A refill took the records of the store before it](bug-367-refill-takes-the-earlier-stores-records.md) | Fixed | `TestADatabaseFromBeforeItsTakeOverIsRefilledWithItsOwnRecords` |
+| 368 | [A node with a queue took its peers for silent](bug-368-a-queue-passes-for-silence.md) | Fixed | `TestANodeThatFallsBehindWithItsSocketTakesNoPeerForSilent` |
+| 369 | [A gateway that had been stalling was slow to know of a cut](bug-369-idle-core-hides-a-cut.md) | Fixed | `TestAGatewayNodeThatHasBeenStallingKnowsAsSoonThatItIsCutOff` |
+| 370 | [A sender took credit back on an answer that contradicted an earlier one](bug-370-an-answer-that-goes-back.md) | Fixed | `TestAnAnswerThatGoesBackOnAnEarlierOneGivesNoCreditBack` |
+| 371 | [One slow leader stopped its whole home](bug-371-slow-leader-renews-no-lease.md) | Fixed | `TestALeaderThatIsFarFromItsFollowersPassesTheLeadershipOn` |
+| 372 | [`replace` failed on a mount point, and left a linked volume](bug-372-replace-on-a-volume.md) | Fixed | `TestADiskThatIsAVolumeIsSetAsideWithinIt` |
+| 373 | [One call was counted as several](bug-373-one-call-counted-as-several.md) | Fixed | `TestACallCountsOnceThoughItsPhoneIsInvitedForItsData` |
+| 374 | [Calls were invited back to a slow gateway node](bug-374-invited-to-a-slow-gateway.md) | Fixed | `TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow` |
+| 375 | [A moved gateway node's old process displaced the new one (partly open)](bug-375-moved-gateway-returns.md) | **Open** | `TestAGatewayProcessThatAMoveLeftBehindIsRefused` |
+| 376 | [`up` and `replace` failed on a node with a volume of its own](bug-376-node-on-a-volume-of-its-own.md) | Fixed | `TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside` |
+| 377 | [A stranger drained a phone by attaching again (partly open)](bug-377-stranger-attaches-again.md) | **Open** | `TestAStrangerThatAttachesAgainGetsOnlyAGreeting` |
+| 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
+| 379 | [With several gateway nodes, most silent calls are not counted (open)](bug-379-silence-unseen-with-several-gateway-nodes.md) | **Open** | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy`, expected to fail |
+| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestTwoFilesOfOneRevisionRaiseAWarning` |
+| 381 | [A gateway's trials of translated addresses gave wrong bills](bug-381-trials-give-wrong-bills.md) | Fixed | `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState` |
+| 382 | [A second `--refill --since-take-over` skipped the store's own records](bug-382-second-refill-skips-its-own.md) | Fixed | `TestASecondRefillSkipsNoneOfTheStoresOwnRecords` |
+| 383 | [A call surrendered while its target held an election, and dropped (open)](bug-383-surrender-during-an-election.md) | **Open** | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow`, expected to fail |
+| 384 | [A renewal that was redone from another directory locked a disk later](bug-384-renewal-redone-from-another-directory.md) | Fixed | `TestARenewalOpensWhatAnotherDirectorysCredentialsSealed` |
+| 385 | [A leader that was slow again outlasted the lease (partly open)](bug-385-leader-slow-again.md) | **Open** | `TestALeaderThatIsFarAgainPassesTheLeadershipOnAsSoon` |
+| 386 | [A slow site takes other sites' calls (open)](bug-386-slow-site-takes-other-calls.md) | **Open** | `TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone`, expected to fail |
+| 387 | [`up` waits on a process that is about to exit (open)](bug-387-up-waits-on-an-old-process.md) | **Open** | `TestUpStartsANodeWhoseOldProcessExitsMeanwhile`, expected to fail |

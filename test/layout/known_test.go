@@ -10,7 +10,7 @@ import (
 
 var (
 	testName  = regexp.MustCompile(`\bTest[A-Z]\w+`)
-	marksABug = regexp.MustCompile(`(known\.Bug|showBug)\(t, \d`)
+	marksABug = regexp.MustCompile(`(known\.Bug|showBug|showBugWithin)\(t, \d`)
 )
 
 func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {

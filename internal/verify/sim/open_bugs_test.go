@@ -8,9 +8,17 @@ import (
 
 // showBug plays a script that is expected to break a promise. Any other failure is the test's own.
 func showBug(t *testing.T, number int, promise string, l layout, script func(scene)) {
+	showBugWithin(t, number, 1, promise, l, script)
+}
+
+// showBugWithin tries so many seeds, until one fails.
+func showBugWithin(t *testing.T, number int, seeds uint64, promise string, l layout, script func(scene)) {
 	t.Parallel()
-	w := newWorld(0, steps())
-	v := w.play(func() { w.build(l); script(scene{w}) })
+	var v *Violation
+	for seed := uint64(0); seed < seeds && v == nil; seed++ {
+		w := newWorld(seed, steps())
+		v = w.play(func() { w.build(l); script(scene{w}) })
+	}
 	switch {
 	case v == nil:
 		known.Bug(t, number, nil)

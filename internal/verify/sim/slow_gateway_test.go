@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -25,4 +26,32 @@ func TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow(t *testing.T) {
 			}
 		})
 	}
+}
+
+// It is a race, so it is played under several seeds.
+func TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone(t *testing.T) {
+	showBugWithin(t, 386, 12, "test", withSpareGateway(), func(s scene) {
+		var phones []*subscriber
+		call := &talk{}
+		for range 6 {
+			phones = append(phones, s.attachedTo(s.gateways[1], planeA))
+		}
+		for _, a := range phones {
+			s.stream(call, a, nil, voiceFlow)
+		}
+		s.run(2 * second)
+		there, elsewhere := s.anchorsAt(0)
+		away := slices.Concat(elsewhere, s.nodesOfCore(planeA), s.nodesOfCore(planeB))
+		links := slices.Concat(s.gatewayTo(s.gateways[0], away), s.gatewayTo(s.gateways[1], there), s.linksBetween(there, away))
+		for _, slower := range []time.Duration{400 * ms, 600 * ms} {
+			heal := s.afflict(links, trouble{delay: slower})
+			s.run(3 * second)
+			heal()
+			s.run(3 * second)
+		}
+		s.hush(call)
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, dropLimit)
+		}
+	})
 }
