@@ -64,3 +64,5 @@ The cost is that when one anchor replica dies, a core is no refuge for the round
 
 Every peer takes the stall for a cut, as it must if calls are to find a detour within 300 ms. The stalled nodes then answer all that waited for them, by two routes, since it was sent in doubt.
 That is a cost for each pair of nodes, and so a large share in a script of 30 calls. It is over 400 ms after the stall, and nothing in it feeds on itself. No way was found to spare it that would not slow a detour, and the bound is as it was.
+
+**A test that changed with the narrower window.** `TestACallTurnsBackFromACoreThatLosesItsAnchorAsItSetsOut` now stalls the core 55 ms after the cut. At its old 165 ms the phone no longer sets out. It still fails without the rule that it guards, and a model that had not written the change accepted it.

@@ -13,7 +13,7 @@ The record has no reports, so which kind struck is inferred: `uneven` delays one
 
 **Fix.** A phone that keeps a packet acknowledges nothing, which ends the second kind. A prepaid phone that takes an overtaken packet reports within 80 ms, where it took up to 600.
 
-**What is left.** A phone that is switched off in those 80 ms, or whose report is lost on both legs, can spend those late packets' credit again. `spec/overtaken.pml` shows it with `-DREORDER`.
+**What is left.** A phone that is switched off in those 80 ms, or whose report is lost on both legs, can spend those late packets' credit again. `spec/overtaken.pml` shows it with `-DREORDER`. A reader found a further way, which nobody has played: the repeats of [bug 163](bug-163-honest-phone-slowed.md) are not counted as sent, so one can be taken after its first copy was acknowledged.
 
 | other way | verdict |
 |---|---|
