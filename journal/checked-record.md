@@ -97,6 +97,14 @@ Another model tested the operator's tools at that commit:
 | The disks of killed nodes, and the backups, of 77f6e4e, 8f60866, 765f78d and 26866c5, made by those binaries | All open whole, and bill to the byte. |
 | A backup of 400,000 subscribers among moves, top-ups and changes of plan, ten times in a row | All restore whole. Four phones that stayed on were served in 0.9 to 3.5 s. |
 
+## After the fixes up to fault 385
+
+A fifth model ran that load at 64cc023: two runs, with 58 faults, 1,241 moves, 15,765 requests and 429,985 packets. No promise broke. Calls were judged under one fault in 330 cases. One put that raced for a number took over 2 s.
+Its rounds of prepaid spending showed [bug 388](bug-388-killed-just-after-a-handover.md). The disks and backups of the four earlier releases open whole at that commit too.
+
+The cases that first showed each fault were played there as well: 191 scripts, on a machine that had been given far too much at once. Of those, 163 were right, and 25 more were right when played again on quieter processors.
+Of the other three, 192 is open, one showed [bug 389](bug-389-revoke-takes-silence-for-a-stopped-shard.md), and one is a long case that had not been set up.
+
 ## Tests that judge time, repeated
 
 After [the gateway test's failure](pause-that-came-late.md), the real-process tests that 0.5.0 had added or changed, and those likeliest to fail by chance, were repeated at cb66c79. Both suites shared three processors.

@@ -321,3 +321,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 385 | [A leader that was slow again outlasted the lease (partly open)](bug-385-leader-slow-again.md) | **Open** | `TestALeaderThatIsFarAgainPassesTheLeadershipOnAsSoon` |
 | 386 | [A slow site takes other sites' calls (open)](bug-386-slow-site-takes-other-calls.md) | **Open** | `TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone`, expected to fail |
 | 387 | [`up` waits on a process that is about to exit (open)](bug-387-up-waits-on-an-old-process.md) | **Open** | `TestUpStartsANodeWhoseOldProcessExitsMeanwhile`, expected to fail |
+| 388 | [A phone that is killed just as it moves spends a packet again (open)](bug-388-killed-just-after-a-handover.md) | **Open** | `TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain`, expected to fail |
+| 389 | [`revoke` took a slow answer for a shard that had already stopped](bug-389-revoke-takes-silence-for-a-stopped-shard.md) | Fixed | `TestARevocationTakesNoSilenceForAShardThatHasStopped` |

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -271,4 +272,14 @@ func TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside(t *testing.T) {
 	}
 	s.says(2, "rename", "replace", "ground-1.0.2")
 	s.allAreReady()
+}
+
+// A node that is slow to answer may still be serving, together with the one that is to be revoked.
+func TestARevocationTakesNoSilenceForAShardThatHasStopped(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "2", "--planes", "0")
+	s.kill("ground-1.0.0")
+	s.signal("ground-1.0.2", syscall.SIGSTOP)
+	defer s.signal("ground-1.0.2", syscall.SIGCONT)
+	s.says(2, "would lose its majority and stop", "credentials", "revoke", "ground-1.0.1", "--no-start", "--wait", "1s")
 }

@@ -128,7 +128,7 @@ func (r *Reshaper) checkRevocations(ctx context.Context, p *Plan) error {
 			}
 			return r.Client.Ready(ctx, id) != nil
 		})
-		if len(unready) < len(staying) && 2*(revokedIn(p.wish, shard)+len(unready)) >= p.wish.Replicas(shard) {
+		if len(unready) > 0 && 2*(revokedIn(p.wish, shard)+len(unready)) >= p.wish.Replicas(shard) {
 			return fmt.Errorf("%s would lose its majority and stop, since %s is not ready. Start or replace that first, or add --even-if-it-stops",
 				p.wish.ShardName(shard), p.wish.NodeName(unready[0]))
 		}

@@ -131,3 +131,27 @@ func TestASubscriberThatIsCreatedAnewBesideACutOffPlaneHasAllItsBalance(t *testi
 		s.requireCredit(a, balance)
 	})
 }
+
+// It is a race, so it is played under several seeds.
+func TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain(t *testing.T) {
+	showBugWithin(t, 388, 30, "revocation", usual(), func(s scene) {
+		const balance = 300_000
+		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
+		s.prepay(a, balance)
+		s.stream(upload, a, b, flow{bytes: 1200, every: 25 * ms})
+		s.stream(upload, a, nil, flow{bytes: 1200, every: 25 * ms})
+		s.stream(upload, b, a, flow{bytes: 100, every: 500 * ms})
+		s.run(s.between(500*ms, second))
+		epoch := a.handset.stamp.Epoch
+		s.move(a, second, planeB)
+		s.stepUntil(2*second, "it leaves", func() bool { return !a.handset.served || a.handset.stamp.Epoch > epoch })
+		s.run(s.between(0, 100*ms))
+		upload.over = true
+		s.restartPhone(a)
+		s.run(25 * second)
+		s.stream(&talk{}, a, nil, flow{bytes: 500, every: 5 * ms})
+		if s.run(4 * second); a.used() > balance {
+			s.fail("revocation", "%d bytes bought %d", balance, a.used())
+		}
+	})
+}
