@@ -1,5 +1,5 @@
 /* From a delivered packet to the bill. It follows internal/dataplane, internal/phone and
- * internal/control/billing. Every packet is one unit.
+ * internal/usage/billing. Every packet is one unit.
  *
  * A run follows one of the three ways in which a packet is counted: downlink by the
  * phone, uplink by the gateway, or uplink by the phone that receives it. A count that has

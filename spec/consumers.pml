@@ -1,4 +1,4 @@
-/* Billing consumers begin, miss homes, are killed and live through a restore. It follows internal/operator/charging/consumer.go and
+/* Billing consumers begin, miss homes, are killed and live through a restore. It follows internal/usage/charging/consumer.go and
  * internal/control/home/consumers.go. A round is any of its steps, in any order that the store allows, so it may be killed anywhere.
  * Another consumer, which tells no home of ours, takes records at any time, and anybody may reserve our cursor. A stray is a second, new store. */
 #include "check.h"

@@ -1,5 +1,5 @@
 /* One session's uplink through the lives of one gateway node, under changing balances, with every table of the home
- * bounded at one or two rows. It follows internal/control/billing. Every packet is one unit.
+ * bounded at one or two rows. It follows internal/usage/billing. Every packet is one unit.
  *
  * A count goes home in the gateway's batches, and as a claim through the phone's core. Whatever has been put on
  * either road may arrive at any time, in any order and any number of times. A life may end at any

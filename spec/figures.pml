@@ -1,5 +1,5 @@
 /* What a home holds of a prepaid phone's uplink when its session ends: its spend, and the figures of two replicas.
- * It follows internal/dataplane/meter/meter.go and internal/control/billing/unreported.go. Every packet is one unit.
+ * It follows internal/usage/meter/meter.go and internal/usage/billing/unreported.go. Every packet is one unit.
  *
  * A report may miss either replica. One replica is stopped and started, and a new balance reaches each party at any time.
  * A replica carries nothing once it has missed more than MISSED reports. holds.pml has what becomes of the hold. */

@@ -1,5 +1,5 @@
 /* `billing forget` ends a consumer a home at a time, while its old store, and a new one, run rounds that miss homes and are killed anywhere.
- * It follows internal/operator/charging/consumer.go and internal/control/home/consumers.go. consumers.pml has the records. */
+ * It follows internal/usage/charging/consumer.go and internal/control/home/consumers.go. consumers.pml has the records. */
 #include "check.h"
 
 bit no_new_refusal, no_undone_forgetting;

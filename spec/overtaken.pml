@@ -1,5 +1,5 @@
 /* What a home holds of a prepaid phone's downlink: the phone's last report, and what its replica has sent that the report did not acknowledge.
- * It follows internal/phone/downlink.go and internal/dataplane/meter/downlink.go. Every packet is one unit.
+ * It follows internal/phone/downlink.go and internal/usage/meter/downlink.go. Every packet is one unit.
  *
  * The radio loses packets, and loses and reorders reports. With -DREORDER it reorders packets too, and the promise breaks: that is bug 362.
  * The phone may keep a packet, and take it later. It may be switched off at any time. */

@@ -1,5 +1,5 @@
 /* How a home learns that no count of some open uplink is still to come, and gives the rest back.
- * It follows internal/control/home/round.go and inquiry.go, control/serving/reckon.go and dataplane/gateway/counts.go.
+ * It follows internal/control/home/round.go and inquiry.go, control/serving/reckon.go and gateway/counts.go.
  *
  * The sender's last two packets are open. A gateway node has taken one, and a phone at some core the other. Either count
  * may take any time on any road, and so may every request and answer. The home's leader may change, and forgets its round.

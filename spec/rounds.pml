@@ -1,5 +1,5 @@
 /* Two places take over in turn from a database, which must show its records before its cursor can move. Every job goes on, and may be
- * killed between any two steps. It follows internal/operator/charging/tenure.go and postgres.go, and internal/control/home/consumers.go.
+ * killed between any two steps. It follows internal/usage/charging/tenure.go and postgres.go, and internal/control/home/consumers.go.
  *
  * The ledger may be that of a restored federation, which knows of no take-over, and in which every store begins at 0.
  * A transaction has one record. A directory is a store that shows a record only as its cursor moves: tenures.pml has its hidden files. */

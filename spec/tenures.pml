@@ -1,5 +1,5 @@
 /* Two directories take over in turn from a third, and every export goes on. Each may be killed between any two steps.
- * It follows internal/operator/charging/tenure.go and files.go, and internal/control/home/consumers.go. A file has one record. */
+ * It follows internal/usage/charging/tenure.go and files.go, and internal/control/home/consumers.go. A file has one record. */
 #include "check.h"
 
 bit exported_once, none_hidden;

@@ -14,8 +14,8 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
-	"baton/internal/operator/charging"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/charging"
 )
 
 func init() {

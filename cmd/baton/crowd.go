@@ -11,7 +11,7 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/dataplane/gateway"
+	"baton/internal/gateway"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"

@@ -16,11 +16,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/gateway/host"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
 	"baton/internal/operator/metrics"
-	"baton/internal/phone/tunnel"
 )
 
 func init() { commands = append(commands, gatewayCommand) }
@@ -40,7 +40,7 @@ func gatewayCommand() *cobra.Command {
 	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
 	reachFederation := cmd.Flags().Bool("reach-federation", false, "let phones send to the addresses of the federation's own nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		g := tunnel.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, ReachFederation: *reachFederation, Health: &tunnel.Health{}, Log: narrator(cmd)}
+		g := host.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, ReachFederation: *reachFederation, Health: &host.Health{}, Log: narrator(cmd)}
 		if *address != "" {
 			if g.Address, err = netip.ParseAddr(*address); err != nil || !g.Address.Is4() {
 				return fmt.Errorf("--address %q is not an IPv4 address", *address)

@@ -21,6 +21,7 @@ import (
 	"baton/internal/operator/simfile"
 	"baton/internal/phone"
 	"baton/internal/phone/tunnel"
+	"baton/internal/tun"
 )
 
 func init() { commands = append(commands, phoneCommand) }
@@ -73,8 +74,8 @@ func phoneCommand() *cobra.Command {
 }
 
 // placeFlags adds the flags that say where a TUN interface goes.
-func placeFlags(cmd *cobra.Command, name string) *tunnel.Place {
-	var place tunnel.Place
+func placeFlags(cmd *cobra.Command, name string) *tun.Place {
+	var place tun.Place
 	cmd.Flags().StringVar(&place.Name, "interface", name, "the TUN interface's `name`")
 	cmd.Flags().StringVar(&place.Namespace, "netns", "", "put the interface in this network `namespace`, made with ip netns add")
 	return &place

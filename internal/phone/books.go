@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 const (

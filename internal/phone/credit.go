@@ -2,9 +2,9 @@ package phone
 
 import (
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 // purse is a prepaid session's credit. A packet, sent or received, must fit

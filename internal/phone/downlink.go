@@ -5,10 +5,10 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 // source is a flow of the phone's downlink.

@@ -7,11 +7,11 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 const (

@@ -16,7 +16,10 @@ import (
 const prefix = "baton/internal/"
 
 // layers lists the folders of internal/. Each may import only itself and those before it.
-var layers = []string{"base", "model", "protocol", "replica", "network", "control", "dataplane", "node", "phone", "operator", "verify"}
+var layers = []string{"base", "model", "protocol", "replica", "network", "control", "dataplane", "node", "gateway", "tun", "phone", "edge", "operator", "verify"}
+
+// strays gives the layer of each package that is filed by its subject, and not with the others of its layer.
+var strays = map[string]string{"usage/billing": "control", "usage/meter": "dataplane", "usage/charging": "operator", "gateway/host": "tun"}
 
 type edge struct{ file, from, to string }
 
@@ -57,6 +60,9 @@ func imports(t *testing.T) []edge {
 
 func layerOf(pkg string) int {
 	folder, _, _ := strings.Cut(pkg, "/")
+	if layer, ok := strays[pkg]; ok {
+		folder = layer
+	}
 	return slices.Index(layers, folder)
 }
 
@@ -72,12 +78,19 @@ func TestAFolderImportsOnlyThoseAboveIt(t *testing.T) {
 	}
 }
 
+const ownCopy = "the packet path keeps its own copy of the replicated state"
+
 // forbidden lists imports that the order of the layers would allow. Each name stands for a package and all below it.
 var forbidden = []struct{ from, to, why string }{
 	{"control/home", "protocol/radio", "the access protocol ends in control/shard"},
-	{"control/billing", "protocol/admin", "the ledger knows nothing of the operator"},
+	{"usage/billing", "protocol/admin", "the ledger knows nothing of the operator"},
 	{"network/mesh", "protocol/admin", "the mesh knows nothing of the operator"},
-	{"dataplane", "control", "the packet path keeps its own copy of the replicated state"},
+	{"dataplane", "control", ownCopy},
+	{"dataplane", "usage/billing", ownCopy},
+	{"gateway", "control", ownCopy},
+	{"gateway", "usage/billing", ownCopy},
+	{"usage/meter", "control", ownCopy},
+	{"usage/meter", "usage/billing", ownCopy},
 }
 
 func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }

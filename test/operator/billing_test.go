@@ -20,8 +20,8 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/operator/api/model"
-	"baton/internal/operator/charging"
 	"baton/internal/phone"
+	"baton/internal/usage/charging"
 )
 
 // exported runs an export, and returns every record that has ever come to dir.

@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"baton/internal/model/session"
-	"baton/internal/operator/charging"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/charging"
 )
 
 func TestARestoredFederationKeepsRecordsForEveryConsumer(t *testing.T) {

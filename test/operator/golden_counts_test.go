@@ -11,7 +11,7 @@ import (
 
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
-	"baton/internal/operator/charging"
+	"baton/internal/usage/charging"
 )
 
 // goldenCounts holds what commit 765f78d stored, with counts that it had not billed yet. Its README says how it was made.

@@ -13,7 +13,7 @@ import (
 
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
-	"baton/internal/operator/charging"
+	"baton/internal/usage/charging"
 )
 
 // golden holds what the first release stored. Its README says how it was made.

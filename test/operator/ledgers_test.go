@@ -15,7 +15,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/backup"
-	"baton/internal/operator/charging"
+	"baton/internal/usage/charging"
 )
 
 // billed has subscriber 0 make that many records at a core, and waits until the ledgers keep that total.

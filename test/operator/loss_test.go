@@ -11,9 +11,9 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/operator/backup"
-	"baton/internal/operator/charging"
 	"baton/internal/operator/deploy"
 	"baton/internal/phone"
+	"baton/internal/usage/charging"
 )
 
 func TestAShardWithMostDisksEmptyWaitsForTheOperator(t *testing.T) {

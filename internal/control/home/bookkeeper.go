@@ -2,10 +2,10 @@ package home
 
 import (
 	"baton/internal/base/mono"
-	"baton/internal/control/billing"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // Bookkeeper is what a home shard's leader keeps for one term, to put the passing of time in the log.

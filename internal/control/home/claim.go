@@ -2,10 +2,10 @@ package home
 
 import (
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // Claim is an authenticated phone's wish to be served by a shard: an attach or a resumption.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"baton/internal/control/billing"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/billing"
 )
 
 // maxForgotten names are refused a cursor. An older one would be a consumer again, which keeps records and loses none.

@@ -3,8 +3,8 @@ package home
 import (
 	"testing"
 
-	"baton/internal/control/billing"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/billing"
 )
 
 func TestAForgottenConsumerStaysSoUntilItIsBegunAgain(t *testing.T) {

@@ -3,8 +3,8 @@ package home
 import (
 	"slices"
 
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
+	"baton/internal/usage/billing"
 )
 
 // Downlink is billed on the phone's word alone, and a core cannot tell a lie from a bad radio. So the home compares that

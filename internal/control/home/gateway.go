@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"baton/internal/base/table"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // Receipts applies a gateway's counts.

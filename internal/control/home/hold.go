@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
+	"baton/internal/usage/billing"
 )
 
 // Each session has a spend of its own, from zero. It is allowed what was paid, less the most that each earlier session may

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 const holdFor = holdBeats * billing.BeatEvery

@@ -3,8 +3,8 @@ package home
 import (
 	"math"
 
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
+	"baton/internal/usage/billing"
 )
 
 // A phone's last counts may find no core to serve it: it has detached, or its subscriber has been deleted. It then seals

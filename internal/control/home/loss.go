@@ -4,10 +4,10 @@ import (
 	"math"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
+	"baton/internal/usage/billing"
 )
 
 // A home that accepts a loss no longer knows which numbers the lost entries gave out. Gateways, phones, SIMs and billing

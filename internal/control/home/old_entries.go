@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // Nothing proposes the commands in this file. They are here so that a log from before the Upgrade is applied as it was.

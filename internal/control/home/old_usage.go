@@ -4,9 +4,9 @@ import (
 	"math"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // oldCharge takes billed bytes from the balance, if they were carried under the present one.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // answer has a core answer every request in its feed.

@@ -1,9 +1,9 @@
 package home
 
 import (
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 // arrearsMinutes is how long the operator is told of a shard that has billed notable arrears.

@@ -3,9 +3,9 @@ package home
 import (
 	"math"
 
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/billing"
 )
 
 // A prepaid subscriber's live session has two figures. The bill is what has reached the home of the receivers' counts,

@@ -11,12 +11,12 @@ import (
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/usage/billing"
 )
 
 // Row is a subscriber's place in its shard. It never changes: a deleted

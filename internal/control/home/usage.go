@@ -6,9 +6,9 @@ import (
 
 	"baton/internal/base/memory"
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 	"pgregory.net/rapid"
 
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/usage/billing"
 )
 
 var (

@@ -2,10 +2,10 @@ package shard
 
 import (
 	"baton/internal/base/wire"
-	"baton/internal/control/billing"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/billing"
 )
 
 // lateReport logs the counts of a phone that no core serves.

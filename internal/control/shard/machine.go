@@ -7,12 +7,12 @@ import (
 	"baton/internal/base/chunk"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
-	"baton/internal/control/billing"
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/usage/billing"
 )
 
 // commands is everything that a log entry can hold, after its format and the leader's wall clock.

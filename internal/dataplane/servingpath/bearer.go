@@ -6,9 +6,9 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 // A batch of frames comes down in these stages:

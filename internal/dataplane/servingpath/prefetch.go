@@ -5,9 +5,9 @@ import (
 
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
-	"baton/internal/dataplane/meter"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 // A call's state is used once in 20 ms, and has left the nearest caches by then. These are the parts that a packet needs.

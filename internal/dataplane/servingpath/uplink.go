@@ -5,11 +5,11 @@ import (
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/wire"
-	"baton/internal/dataplane/meter"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 // A batch of the phones' records goes up in these stages:

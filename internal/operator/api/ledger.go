@@ -12,8 +12,8 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
-	"baton/internal/operator/charging"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/charging"
 )
 
 // ShardPath is the part of a request that names a home shard.

@@ -34,8 +34,8 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
-	"baton/internal/operator/charging"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/charging"
 )
 
 const (

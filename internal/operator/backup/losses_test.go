@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/control/billing"
 	"baton/internal/control/home"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/stream"
+	"baton/internal/usage/billing"
 )
 
 // Bug 357.

@@ -1,3 +1,4 @@
+// Package tunnel puts real applications through one phone, by way of a TUN interface.
 package tunnel
 
 import (
@@ -16,6 +17,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/phone"
+	"baton/internal/tun"
 )
 
 // Phone is one subscriber with a TUN interface.
@@ -25,7 +27,7 @@ type Phone struct {
 	SIM      phone.SIM
 	Cell     session.Cell
 	Coverage Coverage
-	Place    Place
+	Place    tun.Place
 	Routes   []netip.Prefix // to send into the interface; if there are none, see defaultRoutes
 	Log      *log.Logger    // is told, for people, what happens to the phone
 }
@@ -33,8 +35,8 @@ type Phone struct {
 // defaultRoutes returns the other phones' addresses and what lies behind the
 // gateways. A route to everything is left out unless the interface has a
 // namespace of its own: the machine's other traffic must not change its way unasked.
-func defaultRoutes(t *federation.Topology, place Place) []netip.Prefix {
-	set := pools(t)
+func defaultRoutes(t *federation.Topology, place tun.Place) []netip.Prefix {
+	set := tun.Pools(t)
 	for _, core := range t.Cores {
 		for _, route := range core.Routes {
 			if route.Bits() > 0 || place.Namespace != "" {
@@ -42,7 +44,7 @@ func defaultRoutes(t *federation.Topology, place Place) []netip.Prefix {
 			}
 		}
 	}
-	return prefixes(set)
+	return tun.Prefixes(set)
 }
 
 // Run attaches the phone and carries its packets until ctx ends. Then it detaches.
@@ -52,38 +54,38 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, socket.Close()) }()
-	device, err := openDevice(p.Place, 1, 1)
+	device, err := tun.OpenDevice(p.Place, 1, 1)
 	if err != nil {
 		return err
 	}
 	running, fail := context.WithCancel(ctx)
 	defer fail()
-	h := &handset{Phone: p, device: device, loop: newLoop(device, socket, shortGather), fail: fail}
-	h.loop.filling.waitsForInterface = true
-	h.loop.turned = func(mono.Time, time.Duration, time.Duration) {
-		h.beam.SetTaking(h.index, !h.loop.filling.blocked() && device.lanes[0].takes())
+	h := &handset{Phone: p, device: device, loop: tun.NewLoop(device, socket, tun.ShortGather), fail: fail}
+	h.loop.Filling.WaitsForInterface = true
+	h.loop.Turned = func(mono.Time, time.Duration, time.Duration) {
+		h.beam.SetTaking(h.index, !h.loop.Filling.Blocked() && device.Lanes[0].Takes())
 	}
 	h.covered.Store(new([]netip.Addr))
 	h.switchOn()
-	go h.loop.follow(running, p.File, p.Topology, mayFollow, p.Log)
-	device.keepMended(p.Log, func(down error) {
+	go h.loop.Follow(running, p.File, p.Topology, mayFollow, p.Log)
+	device.KeepMended(p.Log, func(down error) {
 		h.keepWays()
-		if h.lookAtAddress(); down == nil && h.loop.filling.blocked() {
+		if h.lookAtAddress(); down == nil && h.loop.Filling.Blocked() {
 			socket.Wake()
 		}
 	})
-	h.loop.run(running, h)
+	h.loop.Run(running, h)
 	h.stop(ctx)
-	p.Log.Print(h.loop.totals())
-	device.stopMending()
-	return errors.Join(cmp.Or(h.loop.failure, h.err), device.dropBypasses(*h.covered.Load()), device.Close())
+	p.Log.Print(h.loop.Totals())
+	device.StopMending()
+	return errors.Join(cmp.Or(h.loop.Failure, h.err), device.DropBypasses(*h.covered.Load()), device.Close())
 }
 
 // handset is a running Phone: the loop's endpoint and the beam's observer.
 type handset struct {
 	Phone
-	device *device
-	loop   *loop
+	device *tun.Device
+	loop   *tun.Loop
 	beam   *phone.Beam
 	index  phone.Index
 	fail   func() // ends the loop, after err is set
@@ -107,7 +109,7 @@ type handset struct {
 
 // switchOn gives the handset a phone that knows nothing, and is about to attach.
 func (h *handset) switchOn() {
-	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop.socket, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop.Socket, h)
 	h.index = h.beam.Add(h.SIM, h.Cell)
 	h.heard, h.listenAt, h.attachAt = nil, 0, mono.Now()
 }
@@ -128,20 +130,20 @@ func mayFollow(next, old *federation.Topology) error {
 // stop has the phone's counts saved, delivers what is paid for, and then detaches it.
 func (h *handset) stop(ctx context.Context) {
 	h.stopping, h.attachAt = true, mono.Never
-	saved := h.loop.finish(ctx, h, lastWordsFor, func() bool {
+	saved := h.loop.Finish(ctx, h, tun.LastWordsFor, func() bool {
 		h.beam.CloseBooks(mono.Now(), h.index)
 		return !h.beam.Unsaved(h.index)
 	})
 	if !saved {
-		h.Log.Print(unsavedWarning)
+		h.Log.Print(tun.UnsavedWarning)
 	}
-	if h.loop.filling.blocked() {
-		if err := h.device.upFor(h.loop.filling.write); err != nil {
+	if h.loop.Filling.Blocked() {
+		if err := h.device.UpFor(h.loop.Filling.Write); err != nil {
 			h.Log.Printf("packets that are paid for may not have been delivered: %v", err)
 		}
 	}
 	h.beam.Detach(mono.Now(), h.index)
-	h.loop.finish(ctx, h, lastWordsFor, func() bool { return h.beam.Idle(h.index) })
+	h.loop.Finish(ctx, h, tun.LastWordsFor, func() bool { return h.beam.Idle(h.index) })
 }
 
 // SendPacket drops the phone's own datagrams, which fall into its interface while it has no other way to a node.
@@ -197,7 +199,7 @@ func (h *handset) Flush(now mono.Time) mono.Time {
 }
 
 func (h *handset) Packet(now mono.Time, _ phone.Index, _ phone.Stamp, carried session.Epoch, ip []byte) {
-	h.loop.deliver(now, carried, ip)
+	h.loop.Deliver(now, carried, ip)
 }
 
 func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
@@ -263,11 +265,11 @@ func (h *handset) note(known *bool, now bool, begins, ends string) {
 func (h *handset) setAddress(a session.Address) {
 	var err error
 	if h.address != 0 {
-		err = errors.Join(h.device.route(nil, h.Topology), h.device.dropAddress(h.address.Addr()))
+		err = errors.Join(h.device.Route(nil, h.Topology), h.device.DropAddress(h.address.Addr()))
 	}
 	if h.address = a; a != 0 && err == nil {
-		if err = h.device.addAddress(a.Addr()); err == nil {
-			err = h.device.route(h.routes, h.Topology)
+		if err = h.device.AddAddress(a.Addr()); err == nil {
+			err = h.device.Route(h.routes, h.Topology)
 		}
 		if err == nil {
 			err = h.reroute()
@@ -282,7 +284,7 @@ func (h *handset) setAddress(a session.Address) {
 // reroute is route for a phone that may go on with the routes that it has had.
 func (h *handset) reroute() error {
 	err := h.route()
-	h.covered.Store(new(coveredNodes(h.Topology, h.Place, h.routes)))
+	h.covered.Store(new(tun.CoveredNodes(h.Topology, h.Place, h.routes)))
 	if err == nil || h.routes == nil {
 		return err
 	}
@@ -299,11 +301,11 @@ func (h *handset) route() error {
 	if slices.Equal(routes, h.routes) {
 		return nil
 	}
-	if err := h.device.refuseTaken(routes); err != nil {
+	if err := h.device.RefuseTaken(routes); err != nil {
 		return err
 	}
-	if err := h.device.route(routes, h.Topology); err != nil {
-		return errors.Join(err, h.device.route(h.routes, h.Topology))
+	if err := h.device.Route(routes, h.Topology); err != nil {
+		return errors.Join(err, h.device.Route(h.routes, h.Topology))
 	}
 	h.routes = routes
 	return nil

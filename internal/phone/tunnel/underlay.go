@@ -32,19 +32,19 @@ func (h *handset) lookAtAddress() {
 		return
 	}
 	source := sourceFor(way.node)
-	if h.device.has(source) { // that is no way
+	if h.device.Has(source) { // that is no way
 		source = netip.Addr{}
 	}
 	if source != way.source && h.way.CompareAndSwap(way, &underlay{way.node, source}) && source.IsValid() {
 		h.Log.Printf("this machine now reaches the core from %v", source)
 		h.readdressed.Store(true)
-		h.loop.socket.Wake()
+		h.loop.Socket.Wake()
 	}
 }
 
 // keepWays keeps the phone's own datagrams out of its interface.
 func (h *handset) keepWays() {
-	err := h.device.bypass(*h.covered.Load())
+	err := h.device.Bypass(*h.covered.Load())
 	if err != nil && err.Error() != h.wayTrouble {
 		h.wayTrouble = err.Error()
 		h.Log.Printf("the routes of %s swallow the way to a node, and it cannot make another: %v", h.Place.Name, err)

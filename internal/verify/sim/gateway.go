@@ -7,7 +7,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/dataplane/gateway"
+	"baton/internal/gateway"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 )

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/gateway"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/gateway"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )

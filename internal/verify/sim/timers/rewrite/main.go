@@ -30,7 +30,7 @@ const (
 )
 
 // packetPath lists the folders whose timers are changed. The leases' timers are in none of them.
-var packetPath = []string{"dataplane", "network/mesh", "node/driver", "phone", "protocol/frame", "protocol/radio", "control/billing"}
+var packetPath = []string{"dataplane", "gateway", "network/mesh", "node/driver", "phone", "protocol/frame", "protocol/radio", "usage/billing", "usage/meter"}
 
 func onPacketPath(importPath string) bool {
 	return slices.ContainsFunc(packetPath, func(folder string) bool { return strings.HasPrefix(importPath+"/", internal+folder+"/") })

@@ -1,0 +1,123 @@
+// Package host is the program of a gateway node. It runs the pure gateway.Gateway between a socket and a TUN
+// interface, and owns all that touches the machine: its routes, and the shared memory that holds unsaved counts.
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log"
+	"net/netip"
+	"runtime"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/gateway"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/network/pki"
+	"baton/internal/tun"
+)
+
+// maxLanes is as many as one packet loop can keep busy. More processors need more nodes.
+const maxLanes = 8
+
+// Gateway is the anchors' door to a data network, through a TUN interface.
+type Gateway struct {
+	Topology    *federation.Topology
+	File        string // that Topology came from
+	Credentials *pki.Credentials
+	Place       tun.Place
+	Address     netip.Addr // of the interface, if it is to have one
+	// ReachFederation lets phones send to the addresses of the federation's own nodes.
+	ReachFederation bool
+	Health          *Health
+	Log             *log.Logger
+}
+
+// Run routes the phones' addresses into the interface, and carries packets until ctx ends. Then it hands its phones to the other nodes, and hands in its last counts.
+func (g Gateway) Run(ctx context.Context) (err error) {
+	if g.Address.IsValid() {
+		if a := session.AddressOf(g.Address); g.Topology.AnchorOf(a) != 0 || !slices.Contains(g.Topology.GatewayNodes(a), g.Credentials.Node) {
+			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
+		}
+	}
+	door := &door{health: g.Health, open: g.ReachFederation, heard: make(chan struct{}, 1)}
+	door.goBy(g.Topology)
+	if g.Address.IsValid() && door.forbidden.Get(session.AddressOf(g.Address)) {
+		return fmt.Errorf("%v is an address of one of the federation's nodes, which phones may not reach; choose another, or add --reach-federation", g.Address)
+	}
+	socket, err := udp.Listen(g.Topology.Node(g.Credentials.Node).Bound())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, socket.Close()) }()
+	if short := socket.CheckBuffer(); short != nil {
+		g.Log.Print(short)
+	}
+	device, err := tun.OpenDevice(g.Place, min(runtime.GOMAXPROCS(0), maxLanes), 2)
+	if err != nil {
+		return err
+	}
+	l := tun.NewLoop(device, socket, g.Topology.Turn())
+	defer func() { err = errors.Join(err, device.Close()) }()
+	if g.Address.IsValid() {
+		if err := device.AddAddress(g.Address); err != nil {
+			return err
+		}
+	}
+	routes := tun.Prefixes(tun.Pools(g.Topology))
+	if err := device.Route(routes, g.Topology); err != nil { // so that one which cannot be had stops it now
+		return err
+	}
+	door.loop, door.device, door.neededUntil = l, device, map[session.CoreID]mono.Time{}
+	door.Gateway, err = gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, door.deliver)
+	if err != nil {
+		return err
+	}
+	if counts, unusable := g.slate(); unusable != nil {
+		g.Log.Printf("if it is killed, its last counts are lost: %v", unusable)
+	} else {
+		defer func() { err = errors.Join(err, counts.close(door.Saved())) }()
+		if left := door.KeepCountsIn(mono.Now(), counts); left > 0 {
+			g.Log.Printf("it hands in the counts that its last process left unsaved: %d", left)
+		}
+	}
+	door.CountWhenWritten()
+	l.Turned, l.Written = door.Turned, door.Written
+	way := &reach{
+		device: device, pools: routes, tell: func(s *stranding) { door.looked(s, g.Log) },
+		prefixes: func() []netip.Prefix { return door.topology.Load().Core(g.Credentials.Node.Core()).Routes },
+	}
+	if err := way.start(); err != nil {
+		return err
+	}
+	device.KeepMended(g.Log, way.look)
+	door.listen(mono.Now())
+	device.Mending.Go(func() {
+		door.attract(g.Log, func() {
+			g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
+		})
+	})
+	go l.Follow(ctx, g.File, g.Topology, (*federation.Topology).Succeeds, g.Log)
+	l.Run(ctx, door)
+	g.stop(ctx, l, door)
+	if !door.Saved() {
+		g.Log.Print(tun.UnsavedWarning)
+	}
+	g.Log.Print(l.Totals())
+	return l.Failure
+}
+
+// stop hands the node's phones to the others, and waits for its counts to be saved.
+func (g Gateway) stop(ctx context.Context, l *tun.Loop, door *door) {
+	l.Finish(ctx, door, tun.LastWordsFor, func() bool { return door.Drain(mono.Now()) })
+	door.Retire()
+	if !l.Finish(ctx, door, tun.LastWordsFor, door.Saved) {
+		g.Log.Printf("a home has yet to save its counts; it waits up to %v, or until it is interrupted again", gateway.SavePatience)
+		l.Finish(ctx, door, gateway.SavePatience-tun.LastWordsFor, door.Saved)
+	}
+}

@@ -1,0 +1,132 @@
+package tun
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/gateway"
+	"baton/internal/model/session"
+)
+
+// shift is what one turn of the loop exchanges with the interface.
+type shift struct {
+	lanes []exchange
+	// taken says of each packet that was given to the shift whether the interface took it.
+	taken   []bool
+	readAt  time.Time // when they were read from the socket
+	working sync.WaitGroup
+	// WaitsForInterface is for a phone, whose packets are paid for before they come here. None is too old,
+	// and those that an interface refuses because it is down wait until it is up.
+	WaitsForInterface bool
+	waits             atomic.Bool
+}
+
+// exchange is a shift's work on one lane.
+type exchange struct {
+	*lane
+	out, in packets
+	places  []int // of out's packets, in taken
+	next    int   // the first of them that is yet to be written
+	more    bool  // may be waiting
+	err     error
+}
+
+func newShift(lanes []*lane) *shift {
+	s := &shift{}
+	for _, l := range lanes {
+		s.lanes = append(s.lanes, exchange{lane: l})
+	}
+	return s
+}
+
+// add queues a packet for the interface. One sender's all take one lane, so they stay in order.
+func (s *shift) add(ip session.Packet) {
+	var offload [offloadBytes]byte
+	x := &s.lanes[uint32(ip.Source())%uint32(len(s.lanes))]
+	x.out.add(offload[:], ip)
+	x.places, s.taken = append(x.places, len(s.taken)), append(s.taken, false)
+}
+
+// Refuse takes note of a packet that is not to be written.
+func (s *shift) Refuse() { s.taken = append(s.taken, false) }
+
+// start writes and then reads each lane on a goroutine of its own.
+func (s *shift) start() {
+	for i := range s.lanes {
+		s.working.Go(func() {
+			x := &s.lanes[i]
+			s.writeLane(x)
+			x.more, x.err = x.read(&x.in)
+		})
+	}
+}
+
+func (s *shift) Write() {
+	for i := range s.lanes {
+		s.writeLane(&s.lanes[i])
+	}
+}
+
+// writeLane empties an exchange. It cannot fail: a malformed packet is enough to have a write refused.
+// The process may be paused at any point, so it looks at the clock before each write.
+func (s *shift) writeLane(x *exchange) {
+	for i := x.next; i < x.out.len(); {
+		offered, next := join(&x.out, i, x.room[:])
+		errno := unix.ETIME
+		if s.WaitsForInterface || time.Since(s.readAt) < gateway.StaleAfter {
+			errno = x.write(offered)
+		}
+		switch {
+		case errno == 0:
+			for ; i < next; i++ {
+				s.taken[x.places[i]] = true
+				x.writtenBytes.Add(uint64(len(x.out.at(i)) - offloadBytes))
+			}
+		case errno == unix.EIO && s.WaitsForInterface:
+			x.next = i
+			s.waits.Store(true)
+			return
+		default:
+			x.failedWrites.Add(1)
+		}
+		i = next
+	}
+	if x.next = 0; s.WaitsForInterface {
+		s.waits.Store(false)
+	}
+	x.out.clear()
+	x.places = x.places[:0]
+}
+
+// Blocked reports whether packets wait for the interface to come up. Any goroutine may ask.
+func (s *shift) Blocked() bool { return s.waits.Load() }
+
+func (s *shift) read() {
+	for i := range s.lanes {
+		x := &s.lanes[i]
+		x.more, x.err = x.read(&x.in)
+	}
+}
+
+// waiting returns how many packets have been read and not taken.
+func (s *shift) waiting() (n int) {
+	for i := range s.lanes {
+		n += s.lanes[i].in.len()
+	}
+	return n
+}
+
+// take hands over the packets that have been read, and reports whether the kernel may have more.
+func (s *shift) take(to func(*packets)) (more bool, err error) {
+	for i := range s.lanes {
+		x := &s.lanes[i]
+		to(&x.in)
+		x.in.clear()
+		more, x.more, err = more || x.more, false, errors.Join(err, x.err)
+	}
+	return more, err
+}
