@@ -55,7 +55,7 @@ func movesCommand(dir *string, use, short string, run func(*cobra.Command, *clie
 
 func servingCore(t *federation.Topology, name string) (session.CoreID, error) {
 	core := t.CoreNamed(name)
-	if core == nil || core.Kind == federation.Gateway {
+	if core == nil || core.Kind.Stateless() {
 		return 0, fmt.Errorf("no core that serves phones is named %q", name)
 	}
 	return core.ID, nil

@@ -65,7 +65,7 @@ type Node struct {
 // Start opens the node's disk and starts its loops. The node closes the socket when it stops.
 func Start(o Options) (*Node, error) {
 	self := o.Credentials.Node
-	if o.Topology.Node(self) == nil || o.Topology.Is(self.Core(), federation.Gateway) {
+	if o.Topology.Node(self) == nil || o.Topology.Stateless(self) {
 		return nil, fmt.Errorf("%s is not a node of a ground core or a plane", o.Topology.NodeName(self))
 	}
 	owner := fmt.Sprintf("%s of federation %.4x", o.Topology.NodeName(self), sha256.Sum256(o.Credentials.Authority.Raw))

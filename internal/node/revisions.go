@@ -162,7 +162,7 @@ func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 	var shards []session.ShardID
 	for _, id := range t.Nodes() {
 		sibling, leads := id.Shard() == status.Node.Shard(), status.Leader == status.Node.Replica()
-		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Is(id.Core(), federation.Gateway) && own.Revision > 0 && !heard[id.Shard()].has(own.Revision)
+		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Stateless(id) && own.Revision > 0 && !heard[id.Shard()].has(own.Revision)
 		if id.Replica() == 0 && (sibling && !leads || !sibling && tells) {
 			shards = append(shards, id.Shard())
 		}

@@ -55,7 +55,7 @@ func (s *Shard) Signal(m wire.Coder) {
 // entitled reports whether a node may say this. A core can act only as itself.
 func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 	t := s.cfg.Topology
-	if t.Node(from) == nil {
+	if t.Node(from) == nil || t.Is(from.Core(), federation.Edge) {
 		return false
 	}
 	if t.Is(from.Core(), federation.Gateway) {

@@ -65,7 +65,7 @@ func (t *Topology) checkHandEdit(old, unedited *Topology) error {
 			return fmt.Errorf("%s cannot be added by hand: run `baton apply`", t.Core(id.Core()).Name)
 		case displaced && slices.Contains(old.gateways, id):
 			return fmt.Errorf("%s cannot move by hand: stop it, and run `baton apply`", t.NodeName(id))
-		case !t.Is(id.Core(), Gateway) && (displaced || t.Displaces(unedited, id)):
+		case !t.Stateless(id) && (displaced || t.Displaces(unedited, id)):
 			moved[shard]++
 		}
 		if displaced || old.Node(id) == nil {

@@ -45,6 +45,7 @@ type File struct {
 	Unmarked      bool          `yaml:"unmarked,omitempty"`   // nodes and gateways send every datagram with DSCP 0
 	Generation    int64         `yaml:"generation,omitempty"` // see NewGeneration
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
+	Access        Access        `yaml:"access,omitempty"`     // what edges tell gNBs and UEs
 	Restore       Restore       `yaml:"restore,omitempty"`
 	// FormerPools are those of a restored federation's forerunners. Only `baton init --from-backup` goes by them.
 	FormerPools []FormerPool `yaml:"former_pools,omitempty"`
@@ -78,6 +79,7 @@ const (
 	Ground  Kind = "ground"  // home, anchor and serving
 	Plane   Kind = "plane"   // serving only
 	Gateway Kind = "gateway" // the anchors' door to the data network; holds no state
+	Edge    Kind = "edge"    // the gNBs' door to one core; keeps no log
 	Retired Kind = "retired" // was a plane; it has no nodes, and keeps its id and name from being used again
 )
 
@@ -90,6 +92,7 @@ type Core struct {
 	Weight int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its share, as a home, of every pool (default 1)
 	Routes []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
 	Retire bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
+	Edge   *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
 	Shards []Shard        `yaml:"shards,omitempty"`
 }
 
@@ -111,7 +114,7 @@ type Node struct {
 	Listen  netip.Addr     `yaml:"listen,omitempty"` // behind NAT: the machine's own address
 	API     string         `yaml:"api,omitempty"`    // TCP host:port: operators and monitoring
 	Site    string         `yaml:"site,omitempty"`   // ground and gateway: the building that it is in (ground default: the core's name)
-	Retire  bool           `yaml:"retire,omitempty"` // gateway: it carries no share any more. It keeps its place, since that is its name.
+	Retire  bool           `yaml:"retire,omitempty"` // gateway and edge: it is out of service. It keeps its place, since that is its name.
 	// Incarnation counts the node's moves. Its shard refuses a process that has a lower one.
 	Incarnation uint32 `yaml:"incarnation,omitempty"`
 	// MovedFrom is where the node was until `baton repair` moved it, and where `baton repair --return` puts it back.

@@ -16,7 +16,7 @@ func (f *File) RaiseIncarnations(old *Topology) {
 		for s, shard := range c.Shards {
 			for r := range shard.Nodes {
 				is, was := &shard.Nodes[r], old.Node(c.ID.Shard(s).Node(r))
-				if was == nil || c.Kind == Gateway {
+				if was == nil || c.Kind.Stateless() {
 					continue
 				}
 				is.Incarnation = max(is.Incarnation, was.Incarnation)

@@ -45,7 +45,7 @@ func (c *Core) settings() []setting {
 		replicas[i] = len(shard.Nodes)
 	}
 	settings := []setting{{fmt.Sprint("core ", c.ID), fmt.Sprintf("the %s %s", c.Kind, c.Name)}}
-	if c.Kind == Gateway { // its nodes store nothing, and need no majority
+	if c.Kind.Stateless() { // its nodes store nothing, and need no majority
 		return settings
 	}
 	settings = append(settings, setting{"the number of nodes in each shard of " + c.Name, fmt.Sprint(replicas)})
@@ -70,8 +70,8 @@ func compare(was, is []setting) error {
 // ErrBehind means that a file is a copy from before a step of `baton apply`.
 var ErrBehind = errors.New("the file is out of date")
 
-// Succeeds fails unless nodes that have run with old may run with t. Any file may add planes and gateways, add
-// and retire gateway nodes, and move nodes. What must be prepared for needs a higher revision, which only `baton apply` writes.
+// Succeeds fails unless nodes that have run with old may run with t. Any file may add planes, gateways and edges, add
+// and retire gateway nodes, retire edges, and move nodes. What must be prepared for needs a higher revision, which only `baton apply` writes.
 func (t *Topology) Succeeds(old *Topology) error {
 	if t.Revision < old.Revision {
 		return fmt.Errorf("%w: it has revision %d, and %d is in force", ErrBehind, t.Revision, old.Revision)

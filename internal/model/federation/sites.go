@@ -38,9 +38,9 @@ func (f *File) Spread(sites int) {
 // NumberedSite returns the name that Spread gives its n-th site, counting from 1.
 func NumberedSite(n int) string { return fmt.Sprintf("site-%d", n) }
 
-// siteOf names a node's site. Only a gateway's can be empty.
+// siteOf names a node's site. Only a gateway's or an edge's can be empty.
 func (c *Core) siteOf(n Node) string {
-	if c.Kind == Gateway {
+	if c.Kind.Stateless() {
 		return n.Site
 	}
 	return cmp.Or(n.Site, c.Name)

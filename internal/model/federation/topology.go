@@ -27,6 +27,7 @@ type Topology struct {
 	routes    []route // longest prefix first
 	stretches []stretch
 	sites     siteIndex
+	edges     edgeIndex
 
 	credentials map[session.NodeID]Credential
 	revoked     []session.NodeID
@@ -47,6 +48,7 @@ func New(f File) (*Topology, error) {
 	}
 	slices.SortStableFunc(t.routes, func(a, b route) int { return b.prefix.Bits() - a.prefix.Bits() })
 	t.divide()
+	t.indexEdges()
 	if err := t.indexCredentials(); err != nil {
 		return nil, err
 	}
@@ -97,7 +99,7 @@ func (t *Topology) Node(id session.NodeID) *Node {
 	return &t.Cores[id.Core()-1].Shards[id.Shard().Index()].Nodes[id.Replica()]
 }
 
-// Nodes lists every node, gateways included, in file order.
+// Nodes lists every node, gateways and edges included, in file order.
 func (t *Topology) Nodes() []session.NodeID {
 	var ids []session.NodeID
 	for _, c := range t.Cores {
@@ -154,7 +156,7 @@ func (t *Topology) DefaultHome(imsi session.IMSI) session.CoreID {
 // or zero if the core serves no phones.
 func (t *Topology) ServingShard(core session.CoreID, id session.ID) session.ShardID {
 	c := t.Core(core)
-	if c == nil || c.Kind == Gateway || c.Kind == Retired {
+	if c == nil || !c.Kind.Serves() {
 		return 0
 	}
 	return core.Shard(id.Shard(len(c.Shards)))

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -63,7 +64,7 @@ func (f *File) validate() error {
 	if len(grounds) == 0 {
 		return errors.New("a federation needs at least one ground core")
 	}
-	return f.validateSites()
+	return cmp.Or(f.validateSites(), f.validateEdges())
 }
 
 func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) error {
@@ -76,8 +77,8 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 		return yamlfile.At(errors.New("to retire a plane, leave its kind and add `retire: true`"), "kind")
 	case c.Kind == Retired:
 		return nil
-	case c.Kind != Ground && c.Kind != Plane && c.Kind != Gateway:
-		return yamlfile.At(fmt.Errorf("kind %q is not ground, plane or gateway", c.Kind), "kind")
+	case !c.Kind.Serves() && !c.Kind.Stateless():
+		return yamlfile.At(fmt.Errorf("kind %q is not ground, plane, gateway or edge", c.Kind), "kind")
 	case len(c.Shards) == 0 || len(c.Shards) > MaxShards:
 		return yamlfile.At(fmt.Errorf("it has %d shards; it must have 1 to %d", len(c.Shards), MaxShards), "shards")
 	case c.Weight < 0 || c.Weight > MaxWeight:
@@ -94,8 +95,8 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 			return yamlfile.At(err, "shards", s)
 		}
 		for r, n := range shard.Nodes {
-			if n.Retire && c.Kind != Gateway {
-				return yamlfile.At(errors.New("only a gateway's nodes can be retired singly"), "shards", s, "nodes", r, "retire")
+			if n.Retire && !c.Kind.Stateless() {
+				return yamlfile.At(errors.New("only a gateway's nodes and edges can be retired singly"), "shards", s, "nodes", r, "retire")
 			}
 			if err := n.validate(addresses); err != nil {
 				return yamlfile.At(err, "shards", s, "nodes", r)

@@ -30,11 +30,11 @@ func (c *chart) together(a, b session.NodeID) bool {
 	return a.Core() == b.Core() && c.topology.Site(a) == c.topology.Site(b)
 }
 
-// mayRelay reports whether a node may relay between two others. A gateway never
-// does, and what it exchanges with a core is relayed only inside that core.
+// mayRelay reports whether a node may relay between two others. Gateways and edges never
+// do, and what a gateway exchanges with a core is relayed only inside that core.
 func (c *chart) mayRelay(relay, a, b session.NodeID) bool {
 	switch {
-	case relay == a || relay == b || c.topology.Node(relay) == nil || c.is(relay, federation.Gateway):
+	case relay == a || relay == b || c.topology.Node(relay) == nil || c.topology.Stateless(relay):
 		return false
 	case c.topology.Revoked(a) || c.topology.Revoked(b):
 		return false

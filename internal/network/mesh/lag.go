@@ -3,7 +3,6 @@ package mesh
 import (
 	"time"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -17,14 +16,14 @@ func (r *route) outruns(other *route) bool {
 	return measured && other.delay.delay().sub(r.delay.delay()) > tooLate
 }
 
-// lags reports whether a replica is too late beside another of its shard. Nobody can stand in for a gateway node.
+// lags reports whether a replica is too late beside another of its shard. Nobody can stand in for a gateway node or an edge.
 func (m *Mesh) lags(p *peer) bool {
 	r := p.table.primary
 	limit := r.roundTrip - tooLate
 	if justStalled := r.lostAt > r.since && within(r.echoed, r.lostAt, maxRoundTrip); !justStalled { // it may be queued both ways, and steady
 		limit -= tooLate
 	}
-	if limit <= 0 || m.chart.is(p.id, federation.Gateway) {
+	if limit <= 0 || m.chart.topology.Stateless(p.id) {
 		return false
 	}
 	for _, q := range p.shard.peers[:p.shard.replicas] {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/federation"
 )
 
 // A process that is late takes a healthy peer for silent, and a peer that is late looks silent to all. The probes and
@@ -78,8 +77,8 @@ func (m *Mesh) noticeStall(now mono.Time) {
 		copy(m.stalls[:], m.stalls[1:])
 		m.stalls[starvedStalls-1] = now
 	}
-	// A gateway has no lease, and if it said that it was not ready, its data would leave it.
-	if late > longStall && !m.chart.is(m.self, federation.Gateway) {
+	// A gateway or an edge has no lease, and if it said that it was not ready, its data would leave it.
+	if late > longStall && !m.chart.topology.Stateless(m.self) {
 		m.unsureUntil = now.Add(minSilence)
 	}
 }

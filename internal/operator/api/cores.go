@@ -75,7 +75,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 	t := s.node.Topology()
 	var shards []session.ShardID
 	for i := range t.Cores {
-		if c := &t.Cores[i]; c.Kind != federation.Gateway {
+		if c := &t.Cores[i]; !c.Kind.Stateless() {
 			shards = append(shards, shardsOf(c)...)
 		}
 	}
@@ -121,7 +121,7 @@ func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*noth
 	moves := make([]session.Move, len(in.Body.Moves))
 	for i, m := range in.Body.Moves {
 		to := s.node.Topology().CoreNamed(m.To)
-		if to == nil || to.Kind == federation.Gateway || m.To == in.Core {
+		if to == nil || to.Kind.Stateless() || m.To == in.Core {
 			return nil, invalidItem(i, fmt.Errorf("%.70q is not another core that serves phones", m.To))
 		}
 		if m.Closes.Before(m.Opens) {
@@ -138,7 +138,7 @@ func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*noth
 
 func (s *server) tellCore(ctx context.Context, name string, request admin.Request[admin.Done]) error {
 	c := s.node.Topology().CoreNamed(name)
-	if c == nil || c.Kind == federation.Gateway {
+	if c == nil || c.Kind.Stateless() {
 		return huma.Error404NotFound(fmt.Sprintf("no core that serves phones is named %.70q", name))
 	}
 	return s.tell(ctx, shardsOf(c), request)

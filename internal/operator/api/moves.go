@@ -32,7 +32,7 @@ func (in *someMoves) resolve(t *federation.Topology) (*federation.Core, admin.Mo
 	var filter admin.MoveFilter
 	for _, name := range []string{in.Core, in.To} {
 		c := t.CoreNamed(name)
-		if name != "" && (c == nil || c.Kind == federation.Gateway) {
+		if name != "" && (c == nil || c.Kind.Stateless()) {
 			return nil, filter, huma.Error404NotFound(fmt.Sprintf("no core that serves phones is named %.70q", name))
 		}
 	}

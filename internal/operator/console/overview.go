@@ -52,7 +52,7 @@ func Overview(node Node) http.Handler {
 func overviewOf(t *federation.Topology, self session.NodeID) overview {
 	view := overview{Network: t.MCC + "-" + t.MNC, Node: t.NodeName(self), LeaseNs: t.Lease, CallsFreshNs: admin.CallsFreshFor, GapBoundsNs: admin.GapBounds}
 	for _, c := range t.Cores {
-		if c.Kind == federation.Retired {
+		if c.Kind == federation.Retired || c.Kind == federation.Edge {
 			continue
 		}
 		var replicas []int

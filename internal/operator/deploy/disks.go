@@ -95,7 +95,7 @@ func (m *Machine) isNew(id session.NodeID) bool {
 func (m *Machine) Expect(next *federation.Topology, emptied []session.NodeID) error {
 	after := Machine{Dir: m.Dir, Topology: next}
 	for _, id := range next.Nodes() {
-		if !next.Displaces(m.Topology, id) || next.Is(id.Core(), federation.Gateway) || m.Has(id) && !slices.Contains(emptied, id) {
+		if !next.Displaces(m.Topology, id) || next.Stateless(id) || m.Has(id) && !slices.Contains(emptied, id) {
 			continue
 		}
 		if p := after.process(id); after.Has(id) && !p.hasTrace() && after.checkDisk(id) == nil {

@@ -28,7 +28,7 @@ func (c Change) adds(id session.NodeID) bool { return c.From == nil || c.From.No
 
 // diskless reports whether a node's next start needs none of its earlier storage keys.
 func (c Change) diskless(id session.NodeID) bool {
-	return c.adds(id) || c.To.Is(id.Core(), federation.Gateway) || slices.Contains(c.Emptied, id)
+	return c.adds(id) || c.To.Stateless(id) || slices.Contains(c.Emptied, id)
 }
 
 // rekeyedFile, among a node's credentials, says that they were made from nothing while a repair had it elsewhere.
@@ -160,7 +160,7 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 		return false, err
 	case held == nil && !c.diskless(id):
 		return false, errElsewhere
-	case c.adds(id) && !c.To.Is(id.Core(), federation.Gateway):
+	case c.adds(id) && !c.To.Stateless(id):
 		if err := allowFirstStart(dir, name); err != nil {
 			return false, err
 		}

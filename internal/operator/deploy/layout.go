@@ -129,7 +129,7 @@ func WithPlane(t *federation.Topology, name string, hosts []netip.Addr) (*federa
 	}
 	for _, id := range t.Nodes() {
 		address := t.Node(id).Address
-		if len(hosts) == 0 && !t.Is(id.Core(), federation.Gateway) && !slices.Contains(p.hosts, address.Addr()) {
+		if len(hosts) == 0 && !t.Stateless(id) && !slices.Contains(p.hosts, address.Addr()) {
 			p.hosts = append(p.hosts, address.Addr())
 		}
 	}

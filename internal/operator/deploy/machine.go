@@ -41,7 +41,7 @@ func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.T
 // or all that are not revoked if there are no names. Gateways are not nodes in this sense.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
-		return m.Topology.Is(id.Core(), federation.Gateway) || !m.Has(id) && !m.Runs(id)
+		return m.Topology.Stateless(id) || !m.Has(id) && !m.Runs(id)
 	})
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")

@@ -136,7 +136,7 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	return r.checkShards(ctx, p)
 }
 
-// restarts lists the nodes, other than gateways, that need a new process to get from one file to the other.
+// restarts lists the nodes, other than gateways and edges, that need a new process to get from one file to the other.
 func restarts(from, to *federation.Topology) []session.NodeID {
 	return slices.DeleteFunc(servers(to), func(id session.NodeID) bool { return !needsRestart(from, to, id) })
 }
@@ -157,7 +157,7 @@ func moves(from, to *federation.Topology, id session.NodeID) bool {
 
 // servers lists the nodes of ground cores and planes.
 func servers(t *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return t.Is(id.Core(), federation.Gateway) })
+	return slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return t.Stateless(id) })
 }
 
 func (p *Plan) describe() {
@@ -181,12 +181,17 @@ func (p *Plan) describe() {
 	if !reflect.DeepEqual(from.Orbit, wish.Orbit) {
 		line("Change the orbit.")
 	}
+	if !reflect.DeepEqual(from.AccessOrDefault(), wish.AccessOrDefault()) {
+		line("Change access, for each edge from its next restart.")
+	}
 	for _, c := range wish.Cores {
 		switch was := from.Core(c.ID); {
 		case slices.Contains(p.founded, c.ID):
 			line("Add the %s %s.", c.Kind, c.Name)
 		case was != nil && !slices.Equal(was.Routes, c.Routes):
 			line("Change the routes of %s from %v to %v.", c.Name, was.Routes, c.Routes)
+		case was != nil && !reflect.DeepEqual(from.EdgeOf(c.ID.Shard(0).Node(0)), wish.EdgeOf(c.ID.Shard(0).Node(0))):
+			line("Change the settings of %s. It takes its list of gNBs at once, and the rest from its next restart.", c.Name)
 		}
 	}
 	for _, id := range wish.Nodes() {
@@ -195,7 +200,7 @@ func (p *Plan) describe() {
 		case from.Node(id) == nil || from.Credential(id) == wish.Credential(id):
 		case wish.Revoked(id):
 			line("Revoke the credentials of %s.", wish.NodeName(id))
-		case wish.Is(id.Core(), federation.Gateway):
+		case wish.Stateless(id):
 			line("Renew the credentials of %s. Start it with them.", wish.NodeName(id))
 		default:
 			line("Renew the credentials of %s, and restart it.", wish.NodeName(id))

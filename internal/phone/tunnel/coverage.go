@@ -24,7 +24,7 @@ type Coverage interface {
 
 // ServingCore returns the core with that name, which must be one that serves phones.
 func ServingCore(t *federation.Topology, name string) (session.CoreID, error) {
-	if c := t.CoreNamed(name); c != nil && c.Kind != federation.Gateway {
+	if c := t.CoreNamed(name); c != nil && !c.Kind.Stateless() {
 		return c.ID, nil
 	}
 	return 0, fmt.Errorf("the federation has no plane or ground core named %q", name)

@@ -52,6 +52,22 @@ func File(pool uint32, cores ...Core) federation.File {
 	return f
 }
 
+// AddEdge appends an edge in front of a core, with one gNB. The edge's addresses are 10.core.0.0, and the gNB's 10.core.1.0.
+func AddEdge(f *federation.File, behind session.CoreID, gnb uint32) session.NodeID {
+	id := session.CoreID(len(f.Cores) + 1)
+	own := netip.AddrFrom4([4]byte{10, byte(id), 0, 0})
+	f.Cores = append(f.Cores, federation.Core{
+		ID: id, Name: fmt.Sprintf("edge-%d", id), Kind: federation.Edge,
+		Edge: &federation.EdgeConfig{
+			Core: f.Cores[behind-1].Name,
+			N2:   netip.AddrPortFrom(own, federation.NGAPPort), N3: netip.AddrPortFrom(own, federation.GTPPort),
+			GNBs: []federation.GNB{{ID: gnb, Address: netip.AddrFrom4([4]byte{10, byte(id), 1, 0})}},
+		},
+		Shards: []federation.Shard{{Nodes: []federation.Node{{Address: netip.AddrPortFrom(own, 1)}}}},
+	})
+	return id.Shard(0).Node(0)
+}
+
 // The nodes of Small.
 const (
 	Ground  session.NodeID = 1 << 16

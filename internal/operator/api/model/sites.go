@@ -51,6 +51,9 @@ func siteStatus(t *federation.Topology, site federation.SiteID, leaders map[sess
 	answered := false
 	for _, n := range t.NodesAt(site) {
 		core := t.Core(n.Core())
+		if core.Kind == federation.Edge {
+			continue
+		}
 		if core.Kind == federation.Gateway {
 			if !t.Node(n).Retire {
 				s.Gateways = append(s.Gateways, t.NodeName(n))
