@@ -62,18 +62,18 @@ func TestLongestRouteWins(t *testing.T) {
 
 func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 	for want, spoil := range map[string]func(*federation.File){
-		"format 9 is unknown":  func(f *federation.File) { f.Format = 9 },
-		"keep leading zeros":   func(f *federation.File) { f.MNC = "1" },
-		"below the least":      func(f *federation.File) { f.Lease /= 2 },
-		"add new cores last":   func(f *federation.File) { f.Cores = f.Cores[1:] },
-		"two cores are named":  func(f *federation.File) { f.Cores[1].Name = f.Cores[0].Name },
-		"overlaps":             func(f *federation.File) { f.Cores[0].Pool.Size = 1 << 17 },
-		"needs a pool":         func(f *federation.File) { f.Cores[0].Pool.Size = 0 },
-		"two nodes have":       func(f *federation.File) { f.Cores[2].Shards[1] = f.Cores[2].Shards[0] },
-		"a shard has 0 nodes":  func(f *federation.File) { f.Cores[2].Shards[1].Nodes = nil },
-		"at least one ground":  func(f *federation.File) { f.Cores = nil },
-		"64 hex digits":        func(f *federation.File) { f.HomePublicKey = "00" },
-		"not ground, plane or": func(f *federation.File) { f.Cores[2].Kind = "moon" },
+		"format 9 is unknown":                func(f *federation.File) { f.Format = 9 },
+		"keep leading zeros":                 func(f *federation.File) { f.MNC = "1" },
+		"below the least":                    func(f *federation.File) { f.Lease /= 2 },
+		"add new cores last":                 func(f *federation.File) { f.Cores = f.Cores[1:] },
+		"two cores are named":                func(f *federation.File) { f.Cores[1].Name = f.Cores[0].Name },
+		"overlaps":                           func(f *federation.File) { f.Cores[0].Pool.Size = 1 << 17 },
+		"needs a pool":                       func(f *federation.File) { f.Cores[0].Pool.Size = 0 },
+		"two nodes have":                     func(f *federation.File) { f.Cores[2].Shards[1] = f.Cores[2].Shards[0] },
+		"a shard has 0 nodes":                func(f *federation.File) { f.Cores[2].Shards[1].Nodes = nil },
+		"at least one ground":                func(f *federation.File) { f.Cores = nil },
+		"64 hex digits":                      func(f *federation.File) { f.HomePublicKey = "00" },
+		"not ground, plane, gateway or edge": func(f *federation.File) { f.Cores[2].Kind = "moon" },
 	} {
 		f := sample()
 		spoil(&f)
