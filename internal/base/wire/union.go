@@ -4,27 +4,47 @@ import "reflect"
 
 // Union codes a value that is one of several types, as a tag and then the value.
 type Union struct {
-	types []reflect.Type
-	tags  map[reflect.Type]uint8
+	types   []reflect.Type
+	tags    map[reflect.Type]uint8
+	formats []uint8 // by tag: see Since
 }
 
 // NewUnion tags each pointer's type with its place in the list, so new types go last.
 func NewUnion(members ...Coder) *Union {
 	u := &Union{tags: map[reflect.Type]uint8{}}
-	for i, m := range members {
+	return u.Since(0, members...)
+}
+
+// Since adds the members that came with a format, and returns u. Earlier releases cannot read those.
+func (u *Union) Since(format uint8, members ...Coder) *Union {
+	for _, m := range members {
+		u.tags[reflect.TypeOf(m)] = uint8(len(u.types))
 		u.types = append(u.types, reflect.TypeOf(m).Elem())
-		u.tags[reflect.TypeOf(m)] = uint8(i)
+		u.formats = append(u.formats, format)
 	}
 	return u
 }
 
-// Append returns buf followed by v, which must be a member.
-func (u *Union) Append(buf []byte, v Coder) []byte {
-	tag, ok := u.tags[reflect.TypeOf(v)]
+// FormatOf returns the format that brought a member, or zero if NewUnion listed it.
+func (u *Union) FormatOf(member Coder) uint8 { return u.formats[u.tag(member)] }
+
+func (u *Union) tag(member Coder) uint8 {
+	tag, ok := u.tags[reflect.TypeOf(member)]
 	if !ok {
-		panic("wire: " + reflect.TypeOf(v).String() + " is not in the union")
+		panic("wire: " + reflect.TypeOf(member).String() + " is not in the union")
 	}
-	return Append(append(buf, tag), v)
+	return tag
+}
+
+// Append returns buf followed by v, which must be a member.
+func (u *Union) Append(buf []byte, v Coder) []byte { return u.AppendAs(0, buf, v) }
+
+// AppendAs is Append without the fields that came after a format: see Codec.Since.
+func (u *Union) AppendAs(format uint8, buf []byte, v Coder) []byte {
+	c := borrow(Codec{buf: append(buf, u.tag(v)), format: format})
+	defer giveBack(c)
+	v.Code(c)
+	return c.buf
 }
 
 // Read returns the next value, or nil at the end of the input or if it is malformed.

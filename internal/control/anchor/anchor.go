@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
@@ -27,6 +28,7 @@ type Watcher interface {
 type State struct {
 	routes  table.Table[session.ID, Route]
 	watcher Watcher
+	level   level.Logged
 	batch   table.Batch[session.ID, Route]
 }
 

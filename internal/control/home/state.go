@@ -12,6 +12,7 @@ import (
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -105,6 +106,7 @@ type State struct {
 	key     [32]byte
 	streams *stream.Set
 	old     bool // it is applying the log of an earlier release: see upgrade.go
+	level   level.Logged
 
 	subscribers  subscribers
 	deleted      int

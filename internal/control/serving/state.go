@@ -12,6 +12,7 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -59,6 +60,7 @@ type State struct {
 	streams *stream.Set
 	edge    Edge
 	old     bool // it is applying the log of an earlier release: see upgrade.go
+	level   level.Logged
 
 	sessions   table.Table[session.ID, *entry]
 	list       []*entry // in an order that every replica shares

@@ -12,6 +12,7 @@ import (
 
 	"baton/internal/base/chunk"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -89,7 +90,7 @@ func TestAnOldHistoryIsUpgradedAlikeWhereverItEnds(t *testing.T) {
 			}
 			succeed(t, replicated{sibling}.Restore(s.Snapshot()))
 			state = upgraded(sibling)
-			if succeed(t, replicated{sibling}.Restore(state)); contents(state)[0][0] != stateFormat || !sameState(state, sibling.Snapshot()) {
+			if succeed(t, replicated{sibling}.Restore(state)); contents(state)[0][0] != byte(level.Newest) || !sameState(state, sibling.Snapshot()) {
 				t.Fatalf("upgraded after entry %d, its snapshot does not open whole", step.Index)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
 	"baton/internal/replica"
@@ -38,8 +39,9 @@ type lead struct {
 	books       *home.Bookkeeper
 	serving     *serving.Leader
 
-	entry    []byte   // being filled
-	entries  [][]byte // full, and waiting for the log
+	level    level.Level // of the entries that it writes
+	entry    []byte      // being filled
+	entries  [][]byte    // full, and waiting for the log
 	awaited  awaited
 	dueAt    mono.Time
 	loggedAt mono.Time
@@ -59,7 +61,7 @@ type lead struct {
 
 func (s *Shard) newLead() *lead {
 	l := &lead{
-		s: s, term: s.status.Term, dueAt: mono.Never, operatedAt: s.now,
+		s: s, term: s.status.Term, level: s.machine.level, dueAt: mono.Never, operatedAt: s.now,
 		serving:     serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
 		senders:     map[stream.Key]*stream.Sender{},
 		receivers:   map[stream.Key]*stream.Receiver{},
@@ -80,16 +82,16 @@ func (s *Shard) newLead() *lead {
 
 func (l *lead) congested() bool { return len(l.entries) >= maxWaitingEntries }
 
+// add puts a command in the next log entry. It drops one of a level that the federation has not reached.
 func (l *lead) add(command wire.Coder, urgent bool) {
-	if l.awaited.repeats(command) {
+	l.raiseLevel(l.s.level())
+	if levelOf(commands, command) > l.level || l.awaited.repeats(command) {
 		return
 	}
 	if len(l.entry) == 0 {
-		c, unixMs := wire.Writer(append(l.entry, stateFormat)), l.s.cfg.UnixMs()
-		wire.Int(&c, &unixMs)
-		l.entry = c.Buffer()
+		l.open()
 	}
-	l.entry = commands.Append(l.entry, command)
+	l.entry = commands.AppendAs(uint8(l.level), l.entry, command)
 	switch {
 	case len(l.entry) >= entryBytes:
 		l.seal()
@@ -102,6 +104,13 @@ func (l *lead) add(command wire.Coder, urgent bool) {
 	}
 }
 
+// open starts an entry with its format and the wall clock.
+func (l *lead) open() {
+	c, unixMs := wire.Writer(append(l.entry, uint8(l.level))), l.s.cfg.UnixMs()
+	wire.Int(&c, &unixMs)
+	l.entry = c.Buffer()
+}
+
 func (l *lead) seal() {
 	l.entries, l.entry = append(l.entries, slices.Clone(l.entry)), l.entry[:0]
 	l.dueAt, l.loggedAt = mono.Never, l.s.now
@@ -109,6 +118,7 @@ func (l *lead) seal() {
 
 // propose hands the log what is due, and returns when more will be.
 func (l *lead) propose() mono.Time {
+	l.raiseLevel(l.s.level())
 	if l.s.now >= l.dueAt {
 		l.seal()
 	}
@@ -165,13 +175,14 @@ func of[T any](m map[stream.Key]*T, k stream.Key) *T {
 func (l *lead) batch(from session.ShardID, b *stream.Batch) {
 	key := stream.Key{Peer: from, Lane: b.Lane}
 	// What would halt the replicas is neither logged nor acknowledged: it stays with its sender, who cannot stop this shard.
-	err := checkReadable(b)
+	needed, err := checkReadable(b)
 	if err != nil {
 		l.s.malformed++
 		l.unreadable = fmt.Sprintf("a stream from %s has stopped: %v", l.s.cfg.Topology.ShardName(from), err)
 		return
 	}
 	switch taken := l.s.machine.streams.Taken(key); {
+	case !l.reaches(needed, from): // its sender repeats it
 	case b.Diverges(taken): // its sender has lost entries: see witness.go
 	case b.Lane == stream.Usage && l.s.machine.ledger.Full():
 	case of(l.receivers, key).Wants(taken.At, b):

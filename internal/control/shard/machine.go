@@ -9,6 +9,7 @@ import (
 	"baton/internal/control/anchor"
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -35,7 +36,7 @@ var commands = wire.NewUnion(
 	&outOfStep{},
 	&anchor.Shown{},
 	&home.SkipAhead{},
-)
+).Since(4)
 
 // inbound logs a batch of another shard's stream.
 type inbound struct {
@@ -72,6 +73,7 @@ type machine struct {
 	outOfStep []session.ShardID // see witness.go
 
 	rules      rules
+	level      level.Level
 	gobAnswers gobAnswers
 
 	failure     error
@@ -97,6 +99,7 @@ func (s *Shard) newMachine() *machine {
 		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
 		m.ledger.Shelve = func(page *chunk.Chunk) { s.cfg.Disk.Shelve(page) }
 	}
+	m.setLevel(level.Oldest)
 	return m
 }
 
@@ -108,9 +111,12 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	if m.failure != nil {
 		return
 	}
-	if m.failure = m.readFormat(&c, "log entry"); m.failure != nil {
+	written, err := m.readFormat(&c, "log entry")
+	if err != nil {
+		m.failure = err
 		return
 	}
+	m.raiseLevel(written)
 	var unixMs int64
 	wire.Int(&c, &unixMs)
 	for c.More() && m.failure == nil {
@@ -282,18 +288,20 @@ func (m *machine) decoder(lane stream.Lane, index uint64) func([]byte) wire.Code
 	}
 }
 
-// checkReadable says which entry of a batch would halt a replica, if any.
-func checkReadable(b *stream.Batch) error {
+// checkReadable returns the level that a batch's entries need, or says which of them would halt a replica.
+func checkReadable(b *stream.Batch) (needed level.Level, err error) {
 	holds, listed := lanes[b.Lane]
 	if !listed {
-		return nil
+		return 0, nil
 	}
 	for _, entry := range b.Entries() {
-		if holds.entries.Decode(entry) == nil {
-			return unknown(holds.what, entry)
+		decoded := holds.entries.Decode(entry)
+		if decoded == nil {
+			return 0, unknown(holds.what, entry)
 		}
+		needed = max(needed, levelOf(holds.entries, decoded))
 	}
-	return nil
+	return needed, nil
 }
 
 func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64) {
@@ -407,9 +415,11 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 		return err
 	}
 	m, old, c := r.newMachine(), r.machine, wire.Reader(tables)
-	if err := m.readFormat(&c, "snapshot"); err != nil {
+	written, err := m.readFormat(&c, "snapshot")
+	if err != nil {
 		return err
 	}
+	m.setLevel(written)
 	if m.code(&c); c.Err() != nil || c.More() {
 		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
 	}

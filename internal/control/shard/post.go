@@ -32,7 +32,7 @@ var messages = wire.NewUnion(
 	&serving.Prepare{}, &serving.Renounced{}, &tracer{},
 	&askWarnings{}, &ownWarnings{},
 	&anchor.Shown{},
-)
+).Since(4)
 
 // passedOn is a message that reached a follower, on its way to the leader.
 type passedOn struct {
@@ -92,7 +92,11 @@ func isBulk(m wire.Coder) bool {
 	return false
 }
 
+// put drops a message of a level that the federation has not reached: the previous release would lose the rest of its envelope.
 func (p *post) put(d destination, m wire.Coder) {
+	if levelOf(messages, m) > p.s.level() {
+		return
+	}
 	i, ok := p.open[d]
 	if !ok || len(p.envelopes[i].data) >= envelopeBytes {
 		i = len(p.envelopes)

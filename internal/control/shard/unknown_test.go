@@ -7,13 +7,14 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/protocol/stream"
 )
 
 const unknownKind = 99
 
 func entryOf(logged ...wire.Coder) []byte {
-	entry := []byte{stateFormat, 0}
+	entry := []byte{byte(level.Newest), 0}
 	for _, command := range logged {
 		entry = commands.Append(entry, command)
 	}

@@ -56,7 +56,12 @@ var (
 
 func newWorld(t *testing.T, seed uint64, cores ...federationtest.Core) *world {
 	t.Helper()
-	topology, err := federation.New(federationtest.File(1<<10, cores...))
+	return newWorldOf(t, seed, federationtest.File(1<<10, cores...))
+}
+
+func newWorldOf(t *testing.T, seed uint64, file federation.File) *world {
+	t.Helper()
+	topology, err := federation.New(file)
 	if err != nil {
 		t.Fatal(err)
 	}

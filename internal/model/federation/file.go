@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/base/yamlfile"
+	"baton/internal/model/level"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 )
@@ -37,6 +38,7 @@ const (
 type File struct {
 	Format        int           `yaml:"format"`
 	Revision      uint64        `yaml:"revision,omitempty"` // counts the steps that `baton apply` has taken
+	Level         level.Level   `yaml:"level,omitempty"`    // see LevelInForce. Only `baton upgrade finalise` raises it.
 	MCC           string        `yaml:"mcc"`
 	MNC           string        `yaml:"mnc"`
 	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A

@@ -100,7 +100,7 @@ func (t *Topology) Succeeds(old *Topology) error {
 			return fmt.Errorf("a node of %s cannot be deleted, since those after it would change names: keep it, and add `retire: true` to it", was.Name)
 		}
 	}
-	return cmp.Or(t.keepsOut(old), t.keepsIncarnations(old))
+	return cmp.Or(t.keepsLevel(old), t.keepsOut(old), t.keepsIncarnations(old))
 }
 
 // Fingerprint is the same for a topology and all that succeed it.

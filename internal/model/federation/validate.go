@@ -43,6 +43,9 @@ func (f *File) validate() error {
 	case len(f.Cores) > MaxCores:
 		return yamlfile.At(fmt.Errorf("%d cores are more than the most, %d", len(f.Cores), MaxCores), "cores")
 	}
+	if err := f.validateLevel(); err != nil {
+		return yamlfile.At(err, "level")
+	}
 	names, addresses := map[string]bool{}, map[writtenAddress]bool{}
 	var grounds []*Core
 	for i := range f.Cores {

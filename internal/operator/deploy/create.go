@@ -23,6 +23,7 @@ import (
 	"baton/internal/base/durable"
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/network/pki"
 	"baton/internal/operator/api/access"
 	"baton/internal/protocol/aka"
@@ -73,6 +74,7 @@ func complete(f federation.File, keys HomeKeys) (*federation.Topology, error) {
 	public := aka.PublicKey(keys.Home)
 	f.HomePublicKey = hex.EncodeToString(public[:])
 	f.Format = cmp.Or(f.Format, federation.Format)
+	f.Level = cmp.Or(f.Level, level.Newest)
 	f.Generation = cmp.Or(f.Generation, federation.NewGeneration(time.Now()))
 	if _, err := f.Sky(); err != nil {
 		return nil, yamlfile.At(err, "orbit")

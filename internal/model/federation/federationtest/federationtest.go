@@ -9,6 +9,7 @@ import (
 	"github.com/cloudflare/circl/dh/x25519"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -30,7 +31,7 @@ type Core struct {
 // listens at 10.core.shard.replica, and each ground core has a pool of that size.
 func File(pool uint32, cores ...Core) federation.File {
 	f := federation.File{
-		Format: federation.Format, MCC: "001", MNC: "01", HomePublicKey: hex.EncodeToString(homePublicKey[:]), Lease: federation.MinLease,
+		Format: federation.Format, Level: level.Newest, MCC: "001", MNC: "01", HomePublicKey: hex.EncodeToString(homePublicKey[:]), Lease: federation.MinLease,
 	}
 	for i, c := range append(cores[:len(cores):len(cores)], Core{federation.Gateway, 1, 1}) {
 		out := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprintf("%s-%d", c.Kind, i+1), Kind: c.Kind}

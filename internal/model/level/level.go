@@ -1,0 +1,31 @@
+// Package level numbers the formats and rules that a federation goes by, so that two releases can run side by side.
+//
+// A level gates what is sent and written, never what is understood. A release speaks its own level and the one
+// before. A federation stays at the earlier one, where the previous release can be put back, until
+// `baton upgrade finalise` has found every node and gateway upgraded and has raised the level in the federation file.
+// Each shard's leader then logs the level, and replicas change their rules at that entry. A level never falls.
+package level
+
+// Level is also the format of the log entries and snapshots that are written at it.
+type Level uint8
+
+// The levels that this build speaks.
+const (
+	V3 Level = 3 // that of a federation file which states none
+	V4 Level = 4
+
+	Oldest = V3
+	Newest = V4
+)
+
+// Logged is the level of the log entry that a state machine is applying. Its zero value is the newest level.
+type Logged struct{ belowNewest Level }
+
+// At returns a Logged at that level.
+func At(l Level) Logged { return Logged{Newest - l} }
+
+// Level returns the level.
+func (g Logged) Level() Level { return Newest - g.belowNewest }
+
+// Has reports whether the rules that came with a level are in force.
+func (g Logged) Has(l Level) bool { return g.Level() >= l }
