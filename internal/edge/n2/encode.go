@@ -1,0 +1,188 @@
+package n2
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/free5gc/ngap/aper"
+	"github.com/free5gc/ngap/ie"
+	ngap "github.com/free5gc/ngap/message"
+)
+
+// Encode returns the NGAP for a message that an edge sends.
+func Encode(m Message) ([]byte, error) {
+	var w writer
+	built := w.message(m)
+	if w.err != nil {
+		return nil, fmt.Errorf("encode %T: %w", m, w.err)
+	}
+	b, err := built.MarshalBinary()
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", m, err)
+	}
+	return b, nil
+}
+
+func (w *writer) message(m Message) ngap.Message {
+	switch m := m.(type) {
+	case *NGSetupResponse:
+		slices := &ie.SliceSupportList{List: []ie.SliceSupportItem{{SNSSAI: m.Slice.ie()}}}
+		return &ngap.NGSetupResponse{
+			AMFName:             &ie.AMFName{Value: aper.PrintableString(m.Name)},
+			ServedGUAMIList:     &ie.ServedGUAMIList{List: []ie.ServedGUAMIItem{{GUAMI: m.GUAMI.ie()}}},
+			RelativeAMFCapacity: &ie.RelativeAMFCapacity{Value: 255},
+			PLMNSupportList:     &ie.PLMNSupportList{List: []ie.PLMNSupportItem{{PLMNIdentity: m.GUAMI.PLMN.ie(), SliceSupportList: slices}}},
+		}
+	case *NGSetupFailure:
+		return &ngap.NGSetupFailure{Cause: m.Cause.ie(), TimeToWait: &ie.TimeToWait{Value: ie.TimeToWaitPresentV5s}, CriticalityDiagnostics: m.diagnostics}
+	case *RANConfigurationUpdateAcknowledge:
+		return &ngap.RANConfigurationUpdateAcknowledge{}
+	case *RANConfigurationUpdateFailure:
+		return &ngap.RANConfigurationUpdateFailure{Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
+	case *NGResetAcknowledge:
+		return resetAcknowledge(m)
+	case *ErrorIndication:
+		amf, ran := m.PartialIDs.ie()
+		return &ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
+
+	case *DownlinkNASTransport:
+		return &ngap.DownlinkNASTransport{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), NASPDU: nasPDU(m.NAS)}
+	case *InitialContextSetupRequest:
+		return w.contextSetup(m)
+	case *PDUSessionResourceSetupRequest:
+		item := ie.PDUSessionResourceSetupItemSUReq{
+			PDUSessionID: m.Session.ID.ie(), SNSSAI: m.Session.Slice.ie(), PDUSessionNASPDU: nasPDU(m.NAS),
+			PDUSessionResourceSetupRequestTransfer: w.setupTransfer(m.Session),
+		}
+		return &ngap.PDUSessionResourceSetupRequest{
+			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), UEAggregateMaximumBitRate: ueAMBR(m.Session.BitsPerS),
+			PDUSessionResourceSetupListSUReq: &ie.PDUSessionResourceSetupListSUReq{List: []ie.PDUSessionResourceSetupItemSUReq{item}},
+		}
+	case *PDUSessionResourceModifyRequest:
+		item := ie.PDUSessionResourceModifyItemModReq{PDUSessionID: m.Session.ie(), NASPDU: nasPDU(m.NAS), PDUSessionResourceModifyRequestTransfer: w.modifyTransfer(m)}
+		return &ngap.PDUSessionResourceModifyRequest{
+			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(),
+			PDUSessionResourceModifyListModReq: &ie.PDUSessionResourceModifyListModReq{List: []ie.PDUSessionResourceModifyItemModReq{item}},
+		}
+	case *PDUSessionResourceReleaseCommand:
+		item := ie.PDUSessionResourceToReleaseItemRelCmd{
+			PDUSessionID:                             m.Session.ie(),
+			PDUSessionResourceReleaseCommandTransfer: w.transfer(&ie.PDUSessionResourceReleaseCommandTransfer{Cause: m.Cause.ie()}),
+		}
+		return &ngap.PDUSessionResourceReleaseCommand{
+			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), NASPDU: nasPDU(m.NAS),
+			PDUSessionResourceToReleaseListRelCmd: &ie.PDUSessionResourceToReleaseListRelCmd{List: []ie.PDUSessionResourceToReleaseItemRelCmd{item}},
+		}
+	case *UEContextReleaseCommand:
+		ids := &ie.UENGAPIDs{Choice: &ie.UENGAPIDPair{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie()}}
+		if m.OnlyAMF {
+			ids.Choice = m.AMF.ie()
+		}
+		return &ngap.UEContextReleaseCommand{UENGAPIDs: ids, Cause: m.Cause.ie()}
+	case *Paging:
+		amf := m.GUAMI.ie()
+		name := &ie.FiveGSTMSI{AMFSetID: amf.AMFSetID, AMFPointer: amf.AMFPointer, FiveGTMSI: &ie.FiveGTMSI{Value: bits(uint32(m.TMSI), 32).Bytes}}
+		return &ngap.Paging{
+			UEPagingIdentity: &ie.UEPagingIdentity{Choice: name},
+			TAIListForPaging: &ie.TAIListForPaging{List: []ie.TAIListForPagingItem{{TAI: m.TAI.ie()}}},
+		}
+
+	case *HandoverRequest:
+		return w.handoverRequest(m)
+	case *HandoverCommand:
+		return w.handoverCommand(m)
+	case *HandoverPreparationFailure:
+		return &ngap.HandoverPreparationFailure{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
+	case *HandoverCancelAcknowledge:
+		return &ngap.HandoverCancelAcknowledge{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie()}
+	case *DownlinkRANStatusTransfer:
+		container := new(ie.RANStatusTransferTransparentContainer)
+		w.check(guarded(func() error { return ie.UnmarshalBinary(m.Container, container) }))
+		return &ngap.DownlinkRANStatusTransfer{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), RANStatusTransferTransparentContainer: container}
+	case *PathSwitchRequestAcknowledge:
+		return w.pathSwitched(m)
+	case *PathSwitchRequestFailure:
+		released := new(ie.PDUSessionResourceReleasedListPSFail)
+		why := w.transfer(&ie.PathSwitchRequestUnsuccessfulTransfer{Cause: m.Cause.ie()})
+		for _, id := range m.Sessions {
+			released.List = append(released.List, ie.PDUSessionResourceReleasedItemPSFail{PDUSessionID: id.ie(), PathSwitchRequestUnsuccessfulTransfer: why})
+		}
+		return &ngap.PathSwitchRequestFailure{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), PDUSessionResourceReleasedListPSFail: released}
+	}
+	w.check(errors.New("an edge does not send it"))
+	return nil
+}
+
+func resetAcknowledge(m *NGResetAcknowledge) ngap.Message {
+	if len(m.Some) == 0 {
+		return &ngap.NGResetAcknowledge{}
+	}
+	list := new(ie.UEAssociatedLogicalNGConnectionList)
+	for _, ids := range m.Some {
+		amf, ran := ids.ie()
+		list.List = append(list.List, ie.UEAssociatedLogicalNGConnectionItem{AMFUENGAPID: amf, RANUENGAPID: ran})
+	}
+	return &ngap.NGResetAcknowledge{UEAssociatedLogicalNGConnectionList: list}
+}
+
+func (w *writer) contextSetup(m *InitialContextSetupRequest) ngap.Message {
+	out := &ngap.InitialContextSetupRequest{
+		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
+		UESecurityCapabilities: m.Algorithms.ie(), SecurityKey: key(m.KgNB), NASPDU: nasPDU(m.NAS),
+	}
+	if len(m.RadioCapability) > 0 {
+		out.UERadioCapability = &ie.UERadioCapability{Value: m.RadioCapability}
+	}
+	if len(m.Sessions) == 0 {
+		return out
+	}
+	out.UEAggregateMaximumBitRate = ueAMBR(m.BitsPerS)
+	list := new(ie.PDUSessionResourceSetupListCxtReq)
+	for _, s := range m.Sessions {
+		list.List = append(list.List, ie.PDUSessionResourceSetupItemCxtReq{
+			PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), PDUSessionResourceSetupRequestTransfer: w.setupTransfer(s),
+		})
+	}
+	out.PDUSessionResourceSetupListCxtReq = list
+	return out
+}
+
+func (w *writer) handoverRequest(m *HandoverRequest) ngap.Message {
+	list := new(ie.PDUSessionResourceSetupListHOReq)
+	for _, s := range m.Sessions {
+		list.List = append(list.List, ie.PDUSessionResourceSetupItemHOReq{PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), HandoverRequestTransfer: w.setupTransfer(s)})
+	}
+	return &ngap.HandoverRequest{
+		AMFUENGAPID: m.AMF.ie(), HandoverType: intra5GS(), Cause: m.Cause.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
+		UEAggregateMaximumBitRate: ueAMBR(m.BitsPerS), UESecurityCapabilities: m.Algorithms.ie(), SecurityContext: m.NextHop.ie(),
+		PDUSessionResourceSetupListHOReq:   list,
+		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: m.Container},
+	}
+}
+
+func (w *writer) handoverCommand(m *HandoverCommand) ngap.Message {
+	out := &ngap.HandoverCommand{
+		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), HandoverType: intra5GS(),
+		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{Value: m.Container},
+	}
+	if m.Forwarding.Tunnel.Exists() || len(m.Forwarding.DRBs) > 0 {
+		item := ie.PDUSessionResourceHandoverItem{PDUSessionID: m.Session.ie(), HandoverCommandTransfer: w.transfer(m.Forwarding.ie())}
+		out.PDUSessionResourceHandoverList = &ie.PDUSessionResourceHandoverList{List: []ie.PDUSessionResourceHandoverItem{item}}
+	}
+	return out
+}
+
+func (w *writer) pathSwitched(m *PathSwitchRequestAcknowledge) ngap.Message {
+	item := ie.PDUSessionResourceSwitchedItem{
+		PDUSessionID:                         m.Session.ie(),
+		PathSwitchRequestAcknowledgeTransfer: w.transfer(&ie.PathSwitchRequestAcknowledgeTransfer{ULNGUUPTNLInformation: m.Uplink.ie()}),
+	}
+	out := &ngap.PathSwitchRequestAcknowledge{
+		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), SecurityContext: m.NextHop.ie(), AllowedNSSAI: m.Slice.allowed(),
+		PDUSessionResourceSwitchedList: &ie.PDUSessionResourceSwitchedList{List: []ie.PDUSessionResourceSwitchedItem{item}},
+	}
+	if m.Algorithms != nil {
+		out.UESecurityCapabilities = m.Algorithms.ie()
+	}
+	return out
+}

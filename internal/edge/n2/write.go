@@ -1,0 +1,218 @@
+package n2
+
+import (
+	"encoding/binary"
+
+	"github.com/free5gc/ngap/aper"
+	"github.com/free5gc/ngap/ie"
+)
+
+// writer turns this package's values into the library's information elements. The first error sticks.
+type writer struct{ err error }
+
+func (w *writer) check(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *writer) transfer(t element) *aper.OctetString {
+	b, err := ie.MarshalBinary(t)
+	w.check(err)
+	return new(aper.OctetString(b))
+}
+
+// bits returns the n lowest bits of v.
+func bits(v uint32, n uint64) aper.BitString {
+	return aper.BitString{Bytes: binary.BigEndian.AppendUint32(nil, v<<(32-n))[:(n+7)/8], BitLength: n}
+}
+
+func (id AMFID) ie() *ie.AMFUENGAPID      { return &ie.AMFUENGAPID{Value: int64(id)} }
+func (id RANID) ie() *ie.RANUENGAPID      { return &ie.RANUENGAPID{Value: int64(id)} }
+func (id SessionID) ie() *ie.PDUSessionID { return &ie.PDUSessionID{Value: int64(id)} }
+func (q QFI) ie() *ie.QosFlowIdentifier   { return &ie.QosFlowIdentifier{Value: int64(q)} }
+func (p PLMN) ie() *ie.PLMNIdentity       { return &ie.PLMNIdentity{Value: p[:]} }
+
+func (p PartialIDs) ie() (amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID) {
+	if p.AMF != nil {
+		amf = p.AMF.ie()
+	}
+	if p.RAN != nil {
+		ran = p.RAN.ie()
+	}
+	return amf, ran
+}
+
+func (t TAI) ie() *ie.TAI {
+	return &ie.TAI{PLMNIdentity: t.PLMN.ie(), TAC: &ie.TAC{Value: bits(t.TAC, 24).Bytes}}
+}
+
+func (s Slice) ie() *ie.SNSSAI {
+	out := &ie.SNSSAI{SST: &ie.SST{Value: []byte{s.SST}}}
+	if len(s.SD) > 0 {
+		out.SD = &ie.SD{Value: s.SD}
+	}
+	return out
+}
+
+func (s Slice) allowed() *ie.AllowedNSSAI {
+	return &ie.AllowedNSSAI{List: []ie.AllowedNSSAIItem{{SNSSAI: s.ie()}}}
+}
+
+func (g GUAMI) ie() *ie.GUAMI {
+	return &ie.GUAMI{
+		PLMNIdentity: g.PLMN.ie(),
+		AMFRegionID:  &ie.AMFRegionID{Value: bits(uint32(g.Region), 8)},
+		AMFSetID:     &ie.AMFSetID{Value: bits(uint32(g.Set), 10)},
+		AMFPointer:   &ie.AMFPointer{Value: bits(uint32(g.Pointer), 6)},
+	}
+}
+
+func (c Cause) ie() *ie.Cause {
+	value := aper.Enumerated(c.Value)
+	switch c.Group {
+	case Transport:
+		return &ie.Cause{Choice: &ie.CauseTransport{Value: value}}
+	case NAS:
+		return &ie.Cause{Choice: &ie.CauseNas{Value: value}}
+	case Protocol:
+		return &ie.Cause{Choice: &ie.CauseProtocol{Value: value}}
+	case Misc:
+		return &ie.Cause{Choice: &ie.CauseMisc{Value: value}}
+	}
+	return &ie.Cause{Choice: &ie.CauseRadioNetwork{Value: value}}
+}
+
+func (a Algorithms) ie() *ie.UESecurityCapabilities {
+	return &ie.UESecurityCapabilities{
+		NRencryptionAlgorithms:             &ie.NRencryptionAlgorithms{Value: bits(uint32(a.NEA), 16)},
+		NRintegrityProtectionAlgorithms:    &ie.NRintegrityProtectionAlgorithms{Value: bits(uint32(a.NIA), 16)},
+		EUTRAencryptionAlgorithms:          &ie.EUTRAencryptionAlgorithms{Value: bits(uint32(a.EEA), 16)},
+		EUTRAintegrityProtectionAlgorithms: &ie.EUTRAintegrityProtectionAlgorithms{Value: bits(uint32(a.EIA), 16)},
+	}
+}
+
+func (n NextHop) ie() *ie.SecurityContext {
+	return &ie.SecurityContext{NextHopChainingCount: &ie.NextHopChainingCount{Value: int64(n.NCC)}, NextHopNH: key(n.NH)}
+}
+
+// ie returns nil for the zero Tunnel.
+func (t Tunnel) ie() *ie.UPTransportLayerInformation {
+	if !t.Exists() {
+		return nil
+	}
+	return &ie.UPTransportLayerInformation{Choice: &ie.GTPTunnel{
+		TransportLayerAddress: &ie.TransportLayerAddress{Value: aper.BitString{Bytes: t.Addr.AsSlice(), BitLength: uint64(t.Addr.BitLen())}},
+		GTPTEID:               &ie.GTPTEID{Value: bits(uint32(t.TEID), 32).Bytes},
+	}}
+}
+
+func (f Forwarding) ie() *ie.HandoverCommandTransfer {
+	out := &ie.HandoverCommandTransfer{DLForwardingUPTNLInformation: f.Tunnel.ie()}
+	if flows := f.Flows.list(); len(flows) > 0 {
+		out.QosFlowToBeForwardedList = new(ie.QosFlowToBeForwardedList)
+		for _, q := range flows {
+			out.QosFlowToBeForwardedList.List = append(out.QosFlowToBeForwardedList.List, ie.QosFlowToBeForwardedItem{QosFlowIdentifier: q.ie()})
+		}
+	}
+	if len(f.DRBs) > 0 {
+		out.DataForwardingResponseDRBList = new(ie.DataForwardingResponseDRBList)
+		for _, d := range f.DRBs {
+			item := ie.DataForwardingResponseDRBItem{DRBID: &ie.DRBID{Value: int64(d.DRB)}, DLForwardingUPTNLInformation: d.Tunnel.ie()}
+			out.DataForwardingResponseDRBList.List = append(out.DataForwardingResponseDRBList.List, item)
+		}
+	}
+	return out
+}
+
+func (f Flows) list() (flows []QFI) {
+	for _, q := range []QFI{DataFlow, VoiceFlow} {
+		if f.Has(q) {
+			flows = append(flows, q)
+		}
+	}
+	return flows
+}
+
+func key(k [32]byte) *ie.SecurityKey {
+	return &ie.SecurityKey{Value: aper.BitString{Bytes: k[:], BitLength: 256}}
+}
+
+func intra5GS() *ie.HandoverType { return &ie.HandoverType{Value: ie.HandoverTypePresentIntra5gs} }
+
+func nasPDU(b []byte) *ie.NASPDU {
+	if len(b) == 0 {
+		return nil
+	}
+	return &ie.NASPDU{Value: b}
+}
+
+func rate(bitsPerS uint64) *ie.BitRate { return &ie.BitRate{Value: int64(bitsPerS)} }
+
+func ueAMBR(bitsPerS uint64) *ie.UEAggregateMaximumBitRate {
+	return &ie.UEAggregateMaximumBitRate{UEAggregateMaximumBitRateDL: rate(bitsPerS), UEAggregateMaximumBitRateUL: rate(bitsPerS)}
+}
+
+func sessionAMBR(bitsPerS uint64) *ie.PDUSessionAggregateMaximumBitRate {
+	return &ie.PDUSessionAggregateMaximumBitRate{PDUSessionAggregateMaximumBitRateDL: rate(bitsPerS), PDUSessionAggregateMaximumBitRateUL: rate(bitsPerS)}
+}
+
+// FiveQI returns the flow's standard class of service (TS 23.501 5.7.4).
+func (q QFI) FiveQI() uint8 {
+	if q == VoiceFlow {
+		return 1
+	}
+	return 9
+}
+
+func (q QFI) parameters() *ie.QosFlowLevelQosParameters {
+	p := &ie.QosFlowLevelQosParameters{
+		QosCharacteristics: &ie.QosCharacteristics{Choice: &ie.NonDynamic5QIDescriptor{FiveQI: &ie.FiveQI{Value: int64(q.FiveQI())}}},
+		AllocationAndRetentionPriority: &ie.AllocationAndRetentionPriority{
+			PriorityLevelARP:        &ie.PriorityLevelARP{Value: 9},
+			PreEmptionCapability:    &ie.PreEmptionCapability{Value: ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption},
+			PreEmptionVulnerability: &ie.PreEmptionVulnerability{Value: ie.PreEmptionVulnerabilityPresentNotPreEmptable},
+		},
+	}
+	if q == VoiceFlow {
+		p.GBRQosInformation = &ie.GBRQosInformation{
+			MaximumFlowBitRateDL: rate(MaxVoiceBitsPerS), MaximumFlowBitRateUL: rate(MaxVoiceBitsPerS),
+			GuaranteedFlowBitRateDL: rate(VoiceBitsPerS), GuaranteedFlowBitRateUL: rate(VoiceBitsPerS),
+		}
+	}
+	return p
+}
+
+func (w *writer) setupTransfer(s SessionSetup) *aper.OctetString {
+	flows := new(ie.QosFlowSetupRequestList)
+	for _, q := range s.Flows.list() {
+		flows.List = append(flows.List, ie.QosFlowSetupRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters()})
+	}
+	return w.transfer(&ie.PDUSessionResourceSetupRequestTransfer{ProtocolIEs: &ie.ProtocolIEContainerPDUSessionResourceSetupRequestTransferIEs{
+		List: []ie.PDUSessionResourceSetupRequestTransferIEs{
+			{PDUSessionAggregateMaximumBitRate: sessionAMBR(s.BitsPerS)},
+			{ULNGUUPTNLInformation: s.Uplink.ie()},
+			{PDUSessionType: &ie.PDUSessionType{Value: ie.PDUSessionTypePresentIpv4}},
+			{QosFlowSetupRequestList: flows},
+		},
+	}})
+}
+
+func (w *writer) modifyTransfer(m *PDUSessionResourceModifyRequest) *aper.OctetString {
+	list := []ie.PDUSessionResourceModifyRequestTransferIEs{{PDUSessionAggregateMaximumBitRate: sessionAMBR(m.BitsPerS)}}
+	if m.Add != 0 {
+		added := new(ie.QosFlowAddOrModifyRequestList)
+		for _, q := range m.Add.list() {
+			added.List = append(added.List, ie.QosFlowAddOrModifyRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters()})
+		}
+		list = append(list, ie.PDUSessionResourceModifyRequestTransferIEs{QosFlowAddOrModifyRequestList: added})
+	}
+	if m.Remove != 0 {
+		removed := new(ie.QosFlowListWithCause)
+		for _, q := range m.Remove.list() {
+			removed.List = append(removed.List, ie.QosFlowWithCauseItem{QosFlowIdentifier: q.ie(), Cause: NormalRelease.ie()})
+		}
+		list = append(list, ie.PDUSessionResourceModifyRequestTransferIEs{QosFlowToReleaseList: removed})
+	}
+	return w.transfer(&ie.PDUSessionResourceModifyRequestTransfer{ProtocolIEs: &ie.ProtocolIEContainerPDUSessionResourceModifyRequestTransferIEs{List: list}})
+}
