@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/reshape"
@@ -31,15 +33,21 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		machines := machineFindings(cmd.Context(), c, *dir, status)
-		troubles, notes := diagnose(c.Topology(), status, machines)
+		t, answers := c.Topology(), askNodes(cmd.Context(), c, status)
+		machines, releases := machineFindings(t, *dir, answers), releaseGroups(t, status, answers)
+		troubles, notes := diagnose(t, status, machines)
+		if note := upgradeNote(t, releases); note != "" {
+			notes = append(notes, note)
+		}
 		if *asJSON {
 			err = printJSON(cmd, struct {
 				model.Status
-				Machines findings `json:"machines,omitempty"`
-			}{status, machines})
+				Machines findings       `json:"machines,omitempty"`
+				Level    level.Level    `json:"level"`
+				Releases []releaseGroup `json:"releases"`
+			}{status, machines, t.LevelInForce(), releases})
 		} else {
-			err = printStatus(cmd, status, troubles, notes)
+			err = errors.Join(printStatus(cmd, status), printReleases(cmd, t, releases), printTroubles(cmd, status, troubles, notes))
 		}
 		if err == nil && len(troubles) > 0 {
 			return errVerdict
@@ -49,7 +57,7 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
-func printStatus(cmd *cobra.Command, status model.Status, troubles, notes []string) error {
+func printStatus(cmd *cobra.Command, status model.Status) error {
 	var t table
 	t.row("SHARD", "UP", "LEADER", "SERVING", "STAGED", "OUTBOX", "SUBSCRIBERS", "SESSIONS", "PARKED", "UNEXPORTED")
 	for _, shard := range status.Shards {
@@ -73,9 +81,10 @@ func printStatus(cmd *cobra.Command, status model.Status, troubles, notes []stri
 	if err := printSites(cmd, status.Sites); err != nil {
 		return err
 	}
-	if err := printGateways(cmd, status.Gateways); err != nil {
-		return err
-	}
+	return printGateways(cmd, status.Gateways)
+}
+
+func printTroubles(cmd *cobra.Command, status model.Status, troubles, notes []string) error {
 	if len(troubles) == 0 {
 		troubles = []string{"All is well."}
 	}

@@ -42,10 +42,9 @@ func (all *findings) add(who string, w admin.Warning) {
 	(*all)[i].Who = append((*all)[i].Who, who)
 }
 
-// machineFindings asks every node that is up what is wrong with its own files and machine.
+// machineFindings gathers what each node that is up says is wrong with its own files and machine.
 // It passes over a node whose API is out of this machine's reach, unless that leads its shard.
-func machineFindings(ctx context.Context, c *client.Client, dir string, status model.Status) (found findings) {
-	t, answers := c.Topology(), askNodes(ctx, c, status)
+func machineFindings(t *federation.Topology, dir string, answers []*nodeAnswer) (found findings) {
 	var latest admin.TokensEdition
 	if tokens, err := access.LoadTokens(dir); err == nil { // a client's machine need not have the file
 		latest = tokens.Edition()

@@ -50,13 +50,17 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 		if err != nil {
 			return err
 		}
-		err = run(cmd, m, nodes)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusUnauthorized {
-			return fmt.Errorf("%w. This command asks the nodes for their status: put a `reader` token in $BATON_TOKEN", err)
-		}
-		return err
+		return adviseToken(run(cmd, m, nodes))
 	}
 	return cmd
+}
+
+// adviseToken explains a refusal to a command that was run with no token.
+func adviseToken(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+		return fmt.Errorf("%w. This command asks the nodes for their status: put a `reader` token in $BATON_TOKEN", err)
+	}
+	return err
 }
 
 func thisMachine(dir string, c *client.Client, patience time.Duration) (m *deploy.Machine, err error) {
@@ -140,6 +144,11 @@ func downCommand() *cobra.Command {
 func restartCommand() *cobra.Command {
 	return machineCommand("restart [NAME...]", "Restart this machine's nodes in turn, with this binary, while their shards keep serving",
 		func(cmd *cobra.Command, m *deploy.Machine, nodes []session.NodeID) error {
+			for _, id := range nodes {
+				if !m.Runs(id) {
+					return fmt.Errorf("%s was not started by `baton up`, or has stopped; start it first", m.Topology.NodeName(id))
+				}
+			}
 			err := m.Restart(cmd.Context(), nodes, func(name string, took time.Duration) {
 				cmd.PrintErrf("%s is back after %v\n", name, took.Round(10*time.Millisecond))
 			})

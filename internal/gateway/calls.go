@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -175,7 +176,7 @@ func (g *Gateway) reportRevision(now mono.Time) mono.Time {
 		return g.calls.revisionAt
 	}
 	g.calls.revisionAt = now.Add(time.Second)
-	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision, Lacks: g.calls.lacks})
+	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision, Lacks: g.calls.lacks, Release: level.This()})
 	for _, shard := range t.GroundShards {
 		for replica := range t.Replicas(shard) {
 			g.mesh.Send(now, shard.Node(replica), mesh.Bulk, message)

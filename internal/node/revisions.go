@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -189,12 +190,13 @@ func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 func (n *Node) swapWith(ctx context.Context, shard session.ShardID, own admin.SignedFile) admin.SignedFile {
 	asking, cancel := context.WithTimeout(ctx, federation.RereadEvery)
 	defer cancel()
-	theirs, err := admin.Do(asking, n, shard, admin.SwapFile{Revision: own.Revision})
+	theirs, err := admin.Do(asking, n, shard, admin.SwapFile{Revision: own.Revision, Release: level.This()})
 	switch {
 	case err != nil:
 	case theirs.Revision > own.Revision:
 		n.takeSigned(ctx, theirs)
 	case theirs.Revision < own.Revision:
+		own.Release = level.This()
 		_, _ = admin.Do(asking, n, shard, admin.SwapFile(own)) // the next round shows whether it has taken it
 	}
 	return theirs

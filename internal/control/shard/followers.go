@@ -52,6 +52,7 @@ func (l *lead) status() admin.NodeStatus {
 		}
 	}
 	st := s.Status()
+	st.Releases = l.releasesOfReplicas()
 	for _, node := range slices.Sorted(maps.Keys(f.said)) {
 		for _, w := range f.said[node].warnings {
 			if s.now.Sub(f.said[node].at) <= followersFreshFor {

@@ -44,8 +44,8 @@ const gatewayFileAge = 3 * time.Second
 
 func (files gatewayFiles) describe(now mono.Time, st *admin.NodeStatus) {
 	for _, gateway := range slices.Sorted(maps.Keys(files)) {
-		if now.Sub(files[gateway].at) <= gatewayFileAge {
-			st.GatewayFiles = append(st.GatewayFiles, admin.GatewayFile{Gateway: gateway, Revision: files[gateway].Revision, Lacks: files[gateway].Lacks})
+		if f := files[gateway]; now.Sub(f.at) <= gatewayFileAge {
+			st.GatewayFiles = append(st.GatewayFiles, admin.GatewayFile{Gateway: gateway, Revision: f.Revision, Lacks: f.Lacks, Release: f.Release.Stated()})
 		}
 	}
 }

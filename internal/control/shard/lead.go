@@ -56,6 +56,7 @@ type lead struct {
 	reads       []waitingRead
 	longReplies longReplies
 	followers   followers
+	releases    releases
 	unreadable  string // says which batch was last refused for that
 }
 
@@ -67,6 +68,7 @@ func (s *Shard) newLead() *lead {
 		receivers:   map[stream.Key]*stream.Receiver{},
 		passed:      map[stream.Key]*stream.Position{},
 		awaited:     awaited{},
+		releases:    releases{},
 		operating:   map[uint64]bool{},
 		longReplies: longReplies{},
 	}

@@ -82,6 +82,9 @@ func (s *Shard) called(from session.NodeID, c *call) {
 		s.answer(from, c.id, admin.Refusal{Reason: "the request does not decode: " + err.Error()})
 		return
 	}
+	if swap, ok := request.(admin.SwapFile); ok && from.Shard() == s.cfg.Self.Shard() {
+		s.lead.releases[from] = statedRelease{swap.Release.Stated(), s.now}
+	}
 	once, wrapped := request.(admin.Once)
 	if !wrapped {
 		once.Request = request

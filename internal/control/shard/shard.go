@@ -18,6 +18,7 @@ import (
 	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/stream"
@@ -222,7 +223,7 @@ func (s *Shard) needsTicks() bool {
 func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
-		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect,
+		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect, Release: level.This(), Level: m.level,
 		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten() || !s.ground && len(m.outOfStep) > 0,
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{

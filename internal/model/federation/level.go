@@ -3,6 +3,8 @@ package federation
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"baton/internal/model/level"
 )
@@ -33,4 +35,18 @@ func (t *Topology) keepsLevel(old *Topology) error {
 		return errors.New("the level cannot rise by hand: run `baton upgrade finalise`")
 	}
 	return nil
+}
+
+// ForOldPhones returns the file without the keys and kinds that came with level 4, since a phone of level 3 refuses those.
+// An edge stays as a retired core, so that the cores after it keep their ids.
+func (f *File) ForOldPhones() File {
+	old := f.Clone()
+	old.Level, old.Access = 0, Access{}
+	for i, c := range old.Cores {
+		if c.Kind == Edge {
+			old.Cores[i] = Core{ID: c.ID, Name: c.Name, Kind: Retired}
+			old.Credentials = slices.DeleteFunc(slices.Clone(old.Credentials), func(of Credential) bool { return strings.HasPrefix(of.Node, c.Name+".") })
+		}
+	}
+	return old
 }

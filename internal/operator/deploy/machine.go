@@ -22,6 +22,7 @@ import (
 type Prober interface {
 	Ready(ctx context.Context, node session.NodeID) error
 	NodeStatus(ctx context.Context, node session.NodeID) (admin.NodeStatus, error)
+	PredatesLevels(ctx context.Context, node session.NodeID) bool
 }
 
 // Machine starts and stops those of a federation's nodes that are on this machine.
@@ -33,6 +34,8 @@ type Machine struct {
 	Patience   time.Duration // for one node to become ready
 	AcceptLoss bool          // Up passes it to the nodes that it starts
 	TakeEdit   bool          // and this
+	// Revived are nodes that Restart starts whenever it finds them stopped.
+	Revived []session.NodeID
 }
 
 func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.Topology.NodeName(id)} }

@@ -45,3 +45,5 @@ func TestUpStartsANodeWhoseOldProcessExitsMeanwhile(t *testing.T) {
 	_, err = m.Up(t.Context(), []session.NodeID{id}, false)
 	known.Bug(t, 387, err)
 }
+
+func (*leaving) PredatesLevels(context.Context, session.NodeID) bool { return false }

@@ -84,3 +84,5 @@ func TestADiskThatIsAVolumeIsSetAsideWithinIt(t *testing.T) {
 		})
 	}
 }
+
+func (stalledShard) PredatesLevels(context.Context, session.NodeID) bool { return false }

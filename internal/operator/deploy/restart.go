@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -19,13 +21,14 @@ const settle = time.Second
 // Restart restarts the nodes one at a time, each only while its shard
 // can do without it. It takes leaders last, so that a shard has one election.
 func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted func(name string, took time.Duration)) error {
+	if err := m.revive(ctx); err != nil {
+		return err
+	}
+	if err := m.CheckReleases(ctx, nodes); err != nil {
+		return err
+	}
 	var followers, leaders []session.NodeID
 	for _, id := range nodes {
-		if pid, err := m.process(id).pid(); err != nil {
-			return err
-		} else if pid == 0 {
-			return fmt.Errorf("%s was not started by `baton up`, or has stopped; start it first", m.Topology.NodeName(id))
-		}
 		status, err := m.statusOf(ctx, id)
 		if err != nil {
 			return err
@@ -50,6 +53,29 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 		settled[id.Shard()] = time.Now().Add(settle)
 		restarted(m.Topology.NodeName(id), time.Since(began))
 	}
+	return m.revive(ctx)
+}
+
+// revive starts those of m.Revived that have stopped, and waits for them.
+func (m *Machine) revive(ctx context.Context) error {
+	stopped := slices.DeleteFunc(slices.Clone(m.Revived), func(id session.NodeID) bool { return m.Runs(id) || m.checkPorts(id) != nil })
+	_, err := m.Up(ctx, stopped, false)
+	return err
+}
+
+// CheckReleases fails if one of the nodes runs a release beside which no other can run.
+func (m *Machine) CheckReleases(ctx context.Context, nodes []session.NodeID) error {
+	for _, id := range nodes {
+		if m.Topology.Stateless(id) || !m.Prober.PredatesLevels(ctx, id) {
+			continue
+		}
+		theirs := "an earlier release"
+		if running, err := m.Find(id); err == nil && running != nil {
+			theirs = "the release " + running.Version
+		}
+		return fmt.Errorf("%s runs %s, from before levels, and this is %v. They cannot run side by side: see \"Upgrading with everything stopped\" in docs/upgrading.md",
+			m.Topology.NodeName(id), theirs, level.This())
+	}
 	return nil
 }
 
@@ -69,12 +95,19 @@ func (m *Machine) restart(ctx context.Context, id session.NodeID) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := m.await(ctx, id, m.canSpare); err != nil {
+	if err := m.Poll(ctx, func() error { return cmp.Or(m.revive(ctx), m.canSpare(ctx, id)) }); err != nil {
 		return err
 	}
 	before, err := m.Prober.NodeStatus(ctx, id)
 	if err != nil {
 		return err
+	}
+	leases := map[session.ShardID]bool{}
+	for _, lease := range before.Leases {
+		leases[lease.Home] = lease.Recent
+	}
+	if !m.Runs(id) {
+		return m.restartSupervised(ctx, id, leases)
 	}
 	// An interrupt waits until the node has been started again.
 	if _, err := m.process(id).stop(context.WithoutCancel(ctx)); err != nil {
@@ -83,11 +116,21 @@ func (m *Machine) restart(ctx context.Context, id session.NodeID) (err error) {
 	if err := m.process(id).start(m.Executable); err != nil {
 		return err
 	}
-	leases := map[session.ShardID]bool{}
-	for _, lease := range before.Leases {
-		leases[lease.Home] = lease.Recent
-	}
 	return m.await(ctx, id, func(ctx context.Context, id session.NodeID) error { return m.serving(ctx, id, leases) })
+}
+
+func (m *Machine) restartSupervised(ctx context.Context, id session.NodeID, leases map[session.ShardID]bool) error {
+	running, err := m.Find(id)
+	if err != nil {
+		return err
+	}
+	if running == nil {
+		return fmt.Errorf("%s has stopped; start it, and run this again", m.Topology.NodeName(id))
+	}
+	if _, err := m.Recycle(ctx, id, running); err != nil {
+		return err
+	}
+	return m.Poll(ctx, func() error { return m.serving(ctx, id, leases) })
 }
 
 // serving fails until the node is ready and has its leases back from the homes that it was hearing from.

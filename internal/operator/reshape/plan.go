@@ -57,7 +57,7 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 // carryOver returns the wish with what earlier steps have recorded, so that one copy can be applied again and again.
 func carryOver(from, wish *federation.Topology) federation.File {
 	f := wish.Clone()
-	f.Revision = from.Revision
+	f.Revision, f.Level = from.Revision, max(f.Level, from.Level)
 	f.RaiseIncarnations(from)
 	for _, id := range wish.Nodes() {
 		if from.Credential(id).Serial > wish.Credential(id).Serial {
@@ -124,6 +124,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
 	}
+	if err := r.checkLevel(ctx, p); err != nil {
+		return err
+	}
 	if err := r.checkGatewayChanges(ctx, p.from, p.wish); err != nil {
 		return err
 	}
@@ -168,6 +171,9 @@ func (p *Plan) describe() {
 		line("Lengthen the lease from %v to %v.", from.Lease, wish.Lease)
 	case wish.Lease < from.Lease:
 		line("Shorten the lease from %v to %v. The homes honour those already given, for up to %[1]v more.", from.Lease, wish.Lease)
+	}
+	if from.Level != wish.Level {
+		line("Raise the level from %d to %d. The earlier release cannot run afterwards.", from.LevelInForce(), wish.LevelInForce())
 	}
 	if from.Turn() != wish.Turn() {
 		line("Change the bundle from %v to %v, for each node from its next restart.", from.Turn(), wish.Turn())

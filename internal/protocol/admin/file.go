@@ -1,6 +1,10 @@
 package admin
 
-import "encoding/gob"
+import (
+	"encoding/gob"
+
+	"baton/internal/model/level"
+)
 
 func init() {
 	gob.Register(GetFile{})
@@ -24,6 +28,8 @@ type SignedFile struct {
 	Signature []byte `json:"signature"`
 	// Digest is of the file, in an answer from a node that goes by it with no edit.
 	Digest string `json:"-"`
+	// Release is that of the node which sends a SwapFile.
+	Release level.Release `json:"-"`
 }
 
 // SwapFile tells a shard's leader of the latest signed file that a node has. The answer is the leader's.

@@ -7,6 +7,7 @@ import (
 
 	"go4.org/netipx"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
@@ -51,6 +52,9 @@ type NodeStatus struct {
 	Behind           []int             `json:"behind,omitempty"`            // as a leader: followers that are recovering, or too far behind to forward
 	Revision         uint64            `json:"revision,omitempty"`          // of the federation file that it goes by
 	Tokens           TokensEdition     `json:"tokens,omitzero"`             // only in what the node's own API says
+	Release          level.Release     `json:"release,omitzero"`            // that it runs
+	Releases         []level.Release   `json:"releases,omitempty"`          // as a leader, by replica index
+	Level            level.Level       `json:"level,omitempty"`             // that its log has reached
 	Draining         bool              `json:"draining"`
 	Warnings         []Warning         `json:"warnings"`
 
@@ -120,6 +124,7 @@ type GatewayFile struct {
 	Gateway  session.NodeID `json:"gateway"`
 	Revision uint64         `json:"revision"`
 	Lacks    []peer.Stretch `json:"lacks,omitempty"`
+	Release  level.Release  `json:"release,omitzero"`
 }
 
 // Unreachable returns those of some routes to which the node has no way at all. It would not be ready with one.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -45,7 +46,8 @@ var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{},
 // GoesBy is a gateway's word of the revision that its federation file has, and of where its machine cannot send to.
 type GoesBy struct {
 	Revision uint64
-	Lacks    []Stretch // left out if there are none
+	Lacks    []Stretch
+	Release  level.Release // gateways of level 3 leave it out, and Lacks too if that is empty. Nodes of level 3 pass over it.
 }
 
 // Stretch is the addresses from First to Last.
@@ -59,11 +61,16 @@ const MaxStretches = 64
 
 // Code implements wire.Coder.
 func (m *GoesBy) Code(c *wire.Codec) {
-	if wire.Int(c, &m.Revision); len(m.Lacks) > 0 || c.Reading() && c.More() {
+	wire.Int(c, &m.Revision)
+	if !c.Reading() || c.More() {
 		wire.List(c, &m.Lacks, func(s *Stretch, c *wire.Codec) {
 			wire.Int(c, &s.First)
 			wire.Int(c, &s.Last)
 		})
+	}
+	if !c.Reading() || c.More() {
+		c.String(&m.Release.Version)
+		wire.Int(c, &m.Release.Level)
 	}
 	if len(m.Lacks) > MaxStretches {
 		c.Fail()
