@@ -16,6 +16,13 @@ import (
 // edge runs a gateway node on a host of its own, which routes between it and the far end.
 // The far end prefers the edge with the lower number for as long as its link is up.
 func (n *network) edge(number int) (*process, *host) {
+	h := n.gatewayMachine(number)
+	gateway := n.core.start(n.baton, "gateway", fmt.Sprint("gateway.0.", number), "--netns", h.name)
+	gateway.says("is up", 1)
+	return gateway, h
+}
+
+func (n *network) gatewayMachine(number int) *host {
 	h, link := newHost(n.t, n.dir), fmt.Sprint("edge", number)
 	near, far := fmt.Sprintf("198.51.100.%d", 4*number+1), fmt.Sprintf("198.51.100.%d", 4*number+2)
 	n.internet.run("ip", "link", "add", link, "type", "veth", "peer", "name", "uplink", "netns", h.name)
@@ -26,9 +33,7 @@ func (n *network) edge(number int) (*process, *host) {
 	h.run("ip", "link", "set", "uplink", "up")
 	h.run("ip", "route", "add", "default", "via", far)
 	h.run("sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
-	gateway := n.core.start(n.baton, "gateway", fmt.Sprint("gateway.0.", number), "--netns", h.name)
-	gateway.says("is up", 1)
-	return gateway, h
+	return h
 }
 
 // nodesAt returns the process ids of a site's ground nodes.
