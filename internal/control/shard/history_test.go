@@ -16,7 +16,7 @@ import (
 	"baton/internal/model/session"
 )
 
-var histories = flag.String("histories", "testdata/histories-26866c5", "a directory of logs that an earlier release wrote")
+var histories = flag.String("histories", "testdata/histories-*", "directories of logs that earlier releases wrote")
 
 // oldLog is a shard's whole log. The README beside the files says how they were recorded.
 type oldLog struct {
@@ -36,7 +36,7 @@ func eachHistory(t *testing.T, check func(*testing.T, *oldLog, *Shard)) {
 		t.Fatal("there are no histories")
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+		t.Run(filepath.Join(filepath.Base(filepath.Dir(path)), filepath.Base(path)), func(t *testing.T) {
 			t.Parallel()
 			stored, err := os.ReadFile(path)
 			succeed(t, err)
@@ -62,7 +62,7 @@ func TestAnOldHistoryLeadsToItsReleasesSnapshots(t *testing.T) {
 					}
 					state := contents(s.Snapshot())
 					if sum := sha256.Sum256(bytes.Join(state, nil)); !bytes.HasPrefix(sum[:], step.Digest) {
-						t.Fatalf("after entry %d the state is not what the release made of it", step.Index)
+						t.Fatalf("after entry %d the state is not what the release made of it; is a change of rules or formats not gated on a level?", step.Index)
 					}
 					if restarts {
 						succeed(t, replicated{s}.Restore(chunk.List(state...)))
