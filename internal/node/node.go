@@ -18,6 +18,7 @@ import (
 	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/network/pki"
 	"baton/internal/node/driver"
@@ -27,6 +28,9 @@ import (
 
 // stopPatience is how long a stopping node waits for its byte counts to be saved.
 const stopPatience = 3 * time.Second
+
+// resignPatience is how long a stopping leader waits for its successor. After that an election is as quick.
+const resignPatience = 500 * time.Millisecond
 
 // Options say what a node is and what it runs on.
 type Options struct {
@@ -103,7 +107,7 @@ func Start(o Options) (*Node, error) {
 }
 
 // Wait runs the node until ctx ends or its disk fails. It then hands its
-// packets to the other replicas, saves its byte counts, and stops.
+// packets to the other replicas, saves its byte counts, passes on any leadership, and stops.
 func (n *Node) Wait(ctx context.Context) error {
 	listen := time.NewTicker(listenEvery)
 	defer listen.Stop()
@@ -113,6 +117,7 @@ func (n *Node) Wait(ctx context.Context) error {
 			n.driver.Describe(func(admin.NodeStatus) {}) // notes the gateways, though nobody asks
 		case <-ctx.Done():
 			n.retire()
+			n.resign()
 			return n.close()
 		case <-n.stopped:
 			return n.close()
@@ -127,6 +132,25 @@ func (n *Node) retire() {
 	case <-saved:
 	case <-n.stopped:
 	case <-time.After(stopPatience):
+	}
+}
+
+// resign returns once another replica leads, if this one did and has a follower that answers.
+func (n *Node) resign() {
+	asked := make(chan bool, 1)
+	n.driver.Submit(func(s *shard.Shard) { asked <- s.Resign() })
+	giveUp := time.After(resignPatience)
+	for waiting := true; waiting; {
+		select {
+		case waiting = <-asked:
+		case <-time.After(resignPatience / 100):
+			status := n.Status()
+			waiting = status.Leader < 0 || status.Leader == status.Node.Replica()
+		case <-giveUp:
+			return
+		case <-n.stopped:
+			return
+		}
 	}
 }
 

@@ -126,7 +126,8 @@ func (r *rollout) awaitUpgraded(want int) (status statusJSON) {
 	return status
 }
 
-// caller is a phone that moves from plane to plane in a call, which is a ping marked as voice.
+// caller is a phone that moves from plane to plane in a call, which is a ping marked as voice. It is always in a move,
+// with the default overlap of 2 s. That outlasts the election which follows the stop of a leader of the last release.
 type caller struct {
 	imsi, address string
 	host          *host
@@ -136,7 +137,7 @@ type caller struct {
 func (r *rollout) startCaller(binary, imsi string, flags ...string) *caller {
 	c := &caller{imsi: imsi, host: newHost(r.t, r.dir)}
 	c.phone = r.core.start(append([]string{binary, "phone", "sims.csv", "--imsi", imsi, "--netns", c.host.name,
-		"--at", "plane-1,plane-2", "--every", "2s", "--overlap", "1s"}, flags...)...)
+		"--at", "plane-1,plane-2", "--every", "2s"}, flags...)...)
 	c.phone.says("attached at", 1)
 	c.address = regexp.MustCompile(`address (\S+) `).FindStringSubmatch(c.phone.output())[1]
 	c.host.run("nft", `table ip test { counter down {}; chain in { type filter hook prerouting priority -450; iifname "baton0" counter name down; }; }`)
@@ -241,4 +242,18 @@ func (r *rollout) wantBalance(c *caller, credit int64) {
 	eventually(r.t, func() bool {
 		return json.Unmarshal([]byte(r.operate("subscriber", "show", c.imsi, "--json")), &view) == nil && view.BalanceBytes == credit-up-down
 	}, func() string { return fmt.Sprintf("the balance is %d, want %d", view.BalanceBytes, credit-up-down) })
+}
+
+// No election fits in this overlap, so each leader must pass its shard on as it stops.
+func TestRestartsDropNoCallInShortMovesThatNobodyForesaw(t *testing.T) {
+	r := &rollout{network: newNetwork(t).up()}
+	r.new = r.baton
+	r.core.start(r.baton, "gateway", "--netns", r.internet.name, "--address", farEnd).says("is up", 1)
+	c := r.startCaller(r.baton, imsi, "--every", "600ms", "--overlap", "600ms")
+	r.operate("restart")
+	c.awaitHandovers(1)
+	r.hangUp(c)
+	if strings.Contains(c.phone.output(), "resumed") {
+		t.Errorf("a move was missed: %v", c.phone)
+	}
 }
