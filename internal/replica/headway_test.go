@@ -1,13 +1,10 @@
 package replica_test
 
 import (
-	"errors"
+	"baton/internal/replica"
 	"slices"
 	"testing"
 	"time"
-
-	"baton/internal/base/known"
-	"baton/internal/replica"
 )
 
 func (w *world) nobodyForwards() bool { return !slices.ContainsFunc(w.nodes, (*node).forwards) }
@@ -129,11 +126,28 @@ func TestALeaderThatIsFarMostOfTheTimePassesTheLeadershipOn(t *testing.T) {
 		}
 		return slow
 	}
-	var err error
-	if !w.until(time.Minute, func() bool { return w.nodes[1].status().Quorum || w.nodes[2].status().Quorum }) {
-		err = errors.New("it has led for a minute, mostly without a quorum")
+	w.within(t, 10*time.Second, "pass the leadership on", func() bool { return w.nodes[1].status().Quorum || w.nodes[2].status().Quorum })
+}
+
+// On a starved machine every replica answers late in spells, so each new leader is as often without a quorum as the last.
+func TestAShardWhoseAnswersAreAllLateInSpellsSeldomChangesItsLeader(t *testing.T) {
+	for _, timely := range []time.Duration{200 * ms, 600 * ms, 1000 * ms, 1400 * ms} {
+		w := running(t, 3)
+		w.intercept = func(m message) bool {
+			slow := w.now%(2*time.Second) >= timely
+			if slow {
+				w.after(min(300*ms, 2*time.Second-w.now%(2*time.Second)), func() { w.deliver(m) })
+			}
+			return slow
+		}
+		w.load(20*ms, 100, time.Hour)
+		first, end := w.nodes[0].status().Term, w.now+2*time.Minute
+		keepsForwarding(t, w, w.nodes, 3*time.Minute, "last two minutes", func() bool { return w.now >= end })
+		changes := w.nodes[0].status().Term - first
+		if changes > 6 {
+			t.Errorf("with timely answers for %v of every 2 s, the leader changed %d times in two minutes", timely, changes)
+		}
 	}
-	known.Bug(t, 385, err)
 }
 
 // No leader is nearer than another, so changing it helps nobody.
