@@ -1,4 +1,4 @@
-# Bug 383: a call surrendered while its target held an election, and dropped (open)
+# Bug 383: a call surrendered while its target held an election, and dropped
 
 **Found by** a model that checked a record of requests under faults. It was seen once in 806 calls that met one fault.
 
@@ -13,13 +13,14 @@ With an election of one turn, 40 runs dropped none.
 
 **Cause.** A phone surrenders a quarter of the window before its cover ends, 1 s at most, whatever its target's state. That gives up a source that serves, for a target that cannot yet.
 
-**What would fix it.** Neither was tried, since each changes when a phone signals, and every seed of the simulation would have to be played again.
+**Fix.** A call stays with a source whose beacons say that it has its home and anchor, until a round trip and 60 ms before its cover ends. It asks for the handover every 125 ms meanwhile.
 
-| option | doubt |
+| option | verdict |
 |---|---|
-| A phone in a call puts off its surrender while its target's beacons say that it has no leader, until a round trip before its cover ends | A surrender that comes later has less time to be repeated. It helps only if the election ends inside the window. |
+| Put off the surrender only while the target's beacons say that it has no leader | Beacons have no such field, and a target that elects is only one reason for a late release. |
 | A phone whose call begins in a window takes a call's turn | It makes the case rarer, and leaves the first. |
+| Put off every call's surrender while its source can carry it | Chosen. The script passes for 60 seeds of 60. |
 
-**Cost.** None yet.
+**Cost.** A call's request for a surrender has no time to be repeated. If it is lost, the phone renounces its epoch when its cover ends, as for a silent core. An election that outlasts the window still drops the call.
 
-**Test.** `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow`, marked as a known bug.
+**Test.** `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow`, which fails without the fix.

@@ -29,6 +29,8 @@ const (
 	slowestAsk = 4 * time.Second
 	// A phone still held this close to the end of its cover asks for a surrender.
 	lastMoment = time.Second
+	// surrenderTakes is how long a core needs to log a surrender and send its proof, beyond the radio's round trip.
+	surrenderTakes = 60 * time.Millisecond
 	// Within lastChance of that end, it no longer waits for a proof of the target's radio.
 	lastChance = 450 * time.Millisecond
 )
@@ -153,7 +155,11 @@ func (b *Beam) askToMove(p *phone) {
 	// A core that waits for a proof is in touch with the home and the target, so a surrender would gain nothing.
 	held := p.heldAt != 0 && b.now.Sub(p.heldAt) < 2*heardRetry
 	p.askAt = b.now.Add(b.untilNextAsk(p, held))
-	if p.giveUpAt != 0 && b.now >= p.giveUpAt && !held && b.now.Sub(p.requestingSince) >= heardRetry {
+	due := p.giveUpAt != 0 && b.now >= p.giveUpAt
+	if until := b.callStaysUntil(p); due && b.now < until {
+		due, p.askAt = false, min(b.now.Add(heardRetry/2), until)
+	}
+	if due && !held && b.now.Sub(p.requestingSince) >= heardRetry {
 		p.askedToLeave = p.epoch
 		b.signalLegs(p, both, &radio.Leave{})
 	} else {
@@ -167,6 +173,15 @@ func (b *Beam) askToMove(p *phone) {
 	}
 	b.expect(p, heardRetry*3/4)
 	b.wake(p, p.probeAt)
+}
+
+// callStaysUntil returns the time before which a phone in a call asks for no surrender, or zero. A surrender silences the call until its
+// target resumes it, which a target with no leader cannot do. So the call stays as long as its own core can carry it.
+func (b *Beam) callStaysUntil(p *phone) mono.Time {
+	if !p.inCall(b.now) || !b.able(p, b.airOf(p.node.Shard())) {
+		return 0
+	}
+	return p.beacons[p.beacon(p.node.Core())].Until.Add(-b.roundTrip(p) - surrenderTakes)
 }
 
 // untilNextAsk returns how long a phone waits for its release. Phones whose only target stays unready ask ever less

@@ -4,7 +4,7 @@ import "testing"
 
 // The replica whose turn comes first lacks the leader's last entry, so the election takes a second turn. It still ends within the window.
 func TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow(t *testing.T) {
-	showBug(t, 383, "test", usual(), func(s scene) {
+	stage(t, "late calls", 5, usual(), func(s scene) {
 		phones, calls := s.crowd(0, 16, ms)
 		leader := s.leaderOf(planeB.Shard(0))
 		toNext := []*link{&s.links[leader.place][s.nodesOfCore(planeB)[(leader.id.Replica()+1)%3].place]}
