@@ -154,7 +154,7 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		b.records.Widen()
 	}
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
-	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, r.Version, r.Kind == radio.KindRepeat, toPhone)) {
+	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, r.Version, toPhone)) {
 		return
 	}
 	p.counts.Add(stats.Uplink)

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxRepeats is how many packets a phone may send again without their being counted again.
-	maxRepeats = 64
 	// Once a replica has carried twice the credit that was left, and overdraft more, data goes on at slowedBitsPerS.
 	overdraft      = 256 << 10
 	slowedBitsPerS = 256_000
@@ -45,7 +43,6 @@ type Meter struct {
 	profile session.Profile
 	// drawn is what had been spent when the Meter began under this credit version, and half of what it has carried since.
 	drawn        uint64
-	repeats      uint8
 	unsaved      bool
 	mibAtReading uint16 // of what it had carried; it wraps
 	unconfirmed  uint32 // see session.Unconfirmed; this is the part that went to gateways
@@ -105,8 +102,9 @@ func (m *Meter) Spent() session.Spend { return m.credit.Spent }
 // Dry reports whether the credit has run out.
 func (m *Meter) Dry() bool { return m.credit.Dry(&m.profile) }
 
-// Uplink judges a packet from the phone, which had seen a profile version. A repeat is one that the phone says it has sent before.
-func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, repeat, toPhone bool) Outcome {
+// Uplink judges a packet from the phone, which had seen a profile version.
+// One that the phone sends again counts again: its first copy may have reached no replica, and receipts are billed only up to this count.
+func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, toPhone bool) Outcome {
 	switch {
 	case m.profile.Prepaid && seen < m.profile.CreditVersion: // the phone has not paid for it from that balance
 		return Unaware
@@ -120,14 +118,10 @@ func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, rep
 		}
 		*open, m.unsaved = narrow(uint64(*open)+uint64(p.Size)), true
 	}
-	switch {
-	case !toPhone:
+	if !toPhone {
 		return Carried
-	case repeat && m.repeats < maxRepeats:
-		m.repeats++
-	default:
-		m.toPhones[p.Class] += uint64(p.Size)
 	}
+	m.toPhones[p.Class] += uint64(p.Size)
 	m.sentToPhones += uint64(p.Size)
 	m.unsaved = true
 	return Carried

@@ -50,8 +50,8 @@ func (r *replica) down(class frame.Class, size int) Outcome {
 	return outcome
 }
 
-func (r *replica) up(class frame.Class, size int, repeat bool) Outcome {
-	return r.Uplink(r.now, packetOf(class, size), r.held.Profile.Version, repeat, true)
+func (r *replica) up(class frame.Class, size int) Outcome {
+	return r.Uplink(r.now, packetOf(class, size), r.held.Profile.Version, true)
 }
 
 func (r *replica) hear(m radio.Report) {
@@ -182,9 +182,9 @@ func TestALyingPhoneIsSlowedSoonAfterItsAllowance(t *testing.T) {
 		const allowance = 20_000
 		r, carried := newReplica(allowance), 0
 		for range 60 {
-			size, way := rapid.IntRange(20, session.MTU).Draw(t, "size"), rapid.SampledFrom([]string{"down", "up", "repeat"}).Draw(t, "way")
+			size, way := rapid.IntRange(20, session.MTU).Draw(t, "size"), rapid.SampledFrom([]string{"down", "up"}).Draw(t, "way")
 			for range 30 {
-				if way == "down" && r.down(frame.Data, size) == Carried || way != "down" && r.up(frame.Data, size, way == "repeat") == Carried {
+				if way == "down" && r.down(frame.Data, size) == Carried || way != "down" && r.up(frame.Data, size) == Carried {
 					carried += size &^ 1
 				}
 			}
@@ -206,12 +206,12 @@ func TestCreditStopsOnThePhonesWordOrTheHomesUntilTheAllowanceChanges(t *testing
 	} {
 		r := newReplica(1500)
 		tell(r)
-		if r.up(frame.Voice, 20, false) != Refused || r.up(frame.Data, 20, true) != Refused || r.down(frame.Data, 20) != Refused {
+		if r.up(frame.Voice, 20) != Refused || r.up(frame.Data, 20) != Refused || r.down(frame.Data, 20) != Refused {
 			t.Fatalf("it carries a packet after word from %s", who)
 		}
 		r.held.Profile.AllowanceBytes += 500
 		r.Follow(&r.held)
-		if r.up(frame.Data, 500, false) != Carried {
+		if r.up(frame.Data, 500) != Carried {
 			t.Errorf("after a top-up, %+v is spent", r.Spent())
 		}
 	}
@@ -230,23 +230,23 @@ func TestAReadingHasTheGreatestOfEachGatewaysCount(t *testing.T) {
 	}
 }
 
-func TestUplinkToPhonesIsWitnessedByClassWithoutItsRepeats(t *testing.T) {
+func TestUplinkToPhonesIsWitnessedByClassWithItsRepeats(t *testing.T) {
 	r := newReplica(0)
-	r.up(frame.Voice, 80, false)
-	r.up(frame.Voice, 80, true)
-	r.up(frame.Data, 500, false)
-	r.Uplink(r.now, &frame.Packet{Class: frame.Data, Size: 700}, 1, false, false)
+	r.up(frame.Voice, 80)
+	r.up(frame.Voice, 80)
+	r.up(frame.Data, 500)
+	r.Uplink(r.now, &frame.Packet{Class: frame.Data, Size: 700}, 1, false)
 	word := r.word(session.CarriedToPhones)
-	if len(word) != 2 || word[session.VoiceShare] != 80 || word[session.DataShare(2)] != 500 {
+	if len(word) != 2 || word[session.VoiceShare] != 160 || word[session.DataShare(2)] != 500 {
 		t.Errorf("its word is %v", word)
 	}
 }
 
 func TestWhatFollowsAPhonesLastReportIsAddedToItsCountOfUplinkToPhones(t *testing.T) {
 	r := newReplica(0)
-	r.up(frame.Voice, 80, false)
+	r.up(frame.Voice, 80)
 	r.hear(radio.Report{Counts: []session.Count{{Account: session.Account{Session: r.held.ID}, Kind: session.SentToPhones, Bytes: 8000}}})
-	r.up(frame.Voice, 80, true)
+	r.up(frame.Voice, 80)
 	if got := r.Reading(&r.held, 0).Counts[0]; got.Kind != session.SentToPhones || got.Bytes != 8080 {
 		t.Errorf("it tells of %+v", got)
 	}
@@ -302,7 +302,7 @@ func TestThePlanDecidesWhatIsCarried(t *testing.T) {
 		r := newReplica(0)
 		r.held.Profile = c.profile
 		r.Follow(&r.held)
-		if r.up(frame.Voice, 80, true) != c.voice || r.down(frame.Voice, 80) != c.voice || r.up(frame.Data, 80, true) != c.data || r.down(frame.Data, 80) != c.data {
+		if r.up(frame.Voice, 80) != c.voice || r.down(frame.Voice, 80) != c.voice || r.up(frame.Data, 80) != c.data || r.down(frame.Data, 80) != c.data {
 			t.Errorf("%s: a packet has the wrong outcome", what)
 		}
 	}
@@ -314,7 +314,7 @@ func TestDataIsHeldToThePlansRate(t *testing.T) {
 	r.Follow(&r.held)
 	for range 10_000 {
 		r.now = r.now.Add(time.Millisecond)
-		if r.up(frame.Data, 100, false) == Carried {
+		if r.up(frame.Data, 100) == Carried {
 			carried += 100
 		}
 	}

@@ -132,9 +132,9 @@ func TestASubscriberThatIsCreatedAnewBesideACutOffPlaneHasAllItsBalance(t *testi
 	})
 }
 
-// It is a race, so it is played under several seeds.
+// Bug 388 is a race, so it is played under several seeds.
 func TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain(t *testing.T) {
-	showBugWithin(t, 388, 30, "revocation", usual(), func(s scene) {
+	stage(t, "within 100 ms", 30, usual(), func(s scene) {
 		const balance = 300_000
 		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
 		s.prepay(a, balance)
