@@ -1,4 +1,4 @@
-# Bug 377: a stranger drained a phone by attaching again (partly open)
+# Bug 377: a stranger drained a phone by attaching again
 
 **Found by** a model that tested bills and credit.
 
@@ -17,6 +17,9 @@ Past the limit a session still gets 4 kB through, so that a flood keeps no calle
 
 **Cost.** One-way streams from several phones now share the plan's limit, so such a plan needs a higher `--unanswered`. Once the limit is used up, a new caller is heard for 4 kB, and again when it is answered. One more number in a phone.
 
-**What is left.** Each further attach of the stranger costs its victim up to 4 kB. Without a lasting name for the sender, its next session looks like an honest caller, so a phone takes something of both or of neither.
+**Second fix.** That left each further attach costing its victim 4 kB. A phone must take a greeting, since it cannot tell a stranger's next session from an honest caller. But it need not pay for it.
+Past the limit a greeting is left out of the phone's count, and the kernel's refusal of it is not sent. The sender still pays. A thousand sessions had cost 4.7 MB, and now cost the limit.
 
-**Tests.** `TestAStrangerThatAttachesAgainGetsOnlyAGreeting` and `TestWhatAnAnsweredPhoneHadSentLeavesRoomForOthers`. `TestAStrangerCannotDrainAPhoneHoweverOftenItAttaches` is marked as a known bug.
+Free bytes look like denied downlink to the replica, which tolerates 4 MB. So after about a thousand attaches the victim's data is slowed until it has taken enough again. That changes no bill.
+
+**Tests.** `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They replace four tests of the first fix, and play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).

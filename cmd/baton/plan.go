@@ -30,7 +30,7 @@ func planSetCommand(dir *string) *cobra.Command {
 	voice := cmd.Flags().Bool("voice", true, "carry voice: packets marked DSCP 46")
 	data := cmd.Flags().Bool("data", true, "carry all other packets")
 	rate := cmd.Flags().String("rate", "0", "cap on data in each direction, such as 20Mbit; 0 is none")
-	unanswered := cmd.Flags().String("unanswered", "1MB", "what a phone takes, and pays for, from all the phones that it has not answered")
+	unanswered := cmd.Flags().String("unanswered", "1MB", "what a phone takes, and pays for, from all the phones and hosts that it has not answered")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		bits, err := parseRate(*rate)
 		if err != nil {
@@ -41,7 +41,7 @@ func planSetCommand(dir *string) *cobra.Command {
 			return err
 		}
 		if bytes == 0 {
-			return errors.New("with --unanswered 0 no phone could be called by another; give at least a few kB")
+			return errors.New("with --unanswered 0 no phone could be called; give at least a few kB")
 		}
 		if err := model.CheckPlanName(args[0]); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -100,12 +101,14 @@ func (b *Beam) raise(p *phone, c **count, reading session.Count) {
 	b.reportBy(p, b.now.Add(reportAfter))
 }
 
-func (b *Beam) countDownlink(p *phone, s *source, origin *frame.Origin, class frame.Class, bytes int) {
+// countReceipt counts what another phone has sent, for that one's bill.
+func (b *Beam) countReceipt(p *phone, s *source, origin *frame.Origin, bytes int) {
+	ack := frame.Ack{By: s.Receiver, Credit: origin.Credit}
+	b.count(p, s.receiptUnder(origin.Credit), ack.Receipt(session.ID(origin.ID), p.address), bytes)
+}
+
+func (b *Beam) countDownlink(p *phone, class frame.Class, bytes int) {
 	b.count(p, &p.flows.received, session.Count{Account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, Kind: session.Received}, bytes)
-	if origin.Phone() {
-		ack := frame.Ack{By: s.Receiver, Credit: origin.Credit}
-		b.count(p, s.receiptUnder(origin.Credit), ack.Receipt(session.ID(origin.ID), p.address), bytes)
-	}
 	b.spend(p, uint64(bytes))
 	u, since := &p.unreported, b.now.Sub(p.reportedAt)
 	u.bytes += uint32(bytes)
@@ -190,6 +193,16 @@ func (p *phone) acknowledges() bool {
 	return !p.closed && !p.declines && p.state != detaching && p.shortAt == 0 && len(p.spell.waiting) == 0
 }
 
+// acknowledge has a report say what the phone has heard from one replica. A gap may yet be filled by a packet that
+// this report does not count, so a hold on the phone's credit must cover it. spec/overtaken.pml is the model.
+func (b *Beam) acknowledge(p *phone, node session.NodeID, m *radio.Report) {
+	heard := p.streams.present(node)
+	m.Acknowledged = heard.High()
+	if p.profile.Prepaid && b.cfg.Topology.AtLevel(level.V4) {
+		m.Gaps = uint16(heard.Gaps())
+	}
+}
+
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
 	counts := p.nextReport()
@@ -199,7 +212,7 @@ func (b *Beam) report(p *phone, others ...session.NodeID) {
 	for i, node := range append(to, others...) {
 		if i == 0 || node != p.node {
 			if p.acknowledges() {
-				m.Acknowledged = p.streams.acknowledge(node)
+				b.acknowledge(p, node, &m)
 			}
 			b.signal(p, node, &m)
 		}

@@ -63,8 +63,7 @@ func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m
 }
 
 // takePacket takes the first copy of a packet, and counts it for the bill.
-// One that a report has overtaken is in neither that report nor its replica's figure, so no hold covers it until the next.
-func (b *Beam) takePacket(p *phone, from Stamp, hears, overtaken bool, body []byte) {
+func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	var (
 		origin frame.Origin
 		packet frame.Packet
@@ -102,15 +101,21 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears, overtaken bool, body []by
 		b.heardFrom(p, from.Node)
 	}
 	s := b.sourceOf(p, &origin, &packet)
-	if s == nil || p.declines || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) || !b.affords(p, packet.Size) {
+	if s == nil || p.declines || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) {
+		return
+	}
+	terms := b.welcomes(p, &origin, &packet)
+	if terms == turnedAway || terms == takenPaid && !b.affords(p, packet.Size) || p.closed {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)
 	p.spell.take(b.now, from.Node)
-	if overtaken && p.profile.Prepaid {
-		b.reportBy(p, max(b.now, p.reportedAt.Add(dataReportAfter)))
+	if origin.Phone() {
+		b.countReceipt(p, s, &origin, packet.Size)
 	}
-	b.countDownlink(p, s, &origin, packet.Class, packet.Size)
+	if terms == takenPaid {
+		b.countDownlink(p, packet.Class, packet.Size)
+	}
 	ip := packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
 	if packet.Class == frame.Voice {

@@ -57,8 +57,8 @@ func (b *Beam) flowTo(p *phone, ip session.Packet) *flow.Flow {
 			to = out.Learn(b.now, peer, far, known)
 		}
 	}
-	if to != nil && peer.Phone() {
-		b.sentTo(p, ip, to.To)
+	if to != nil && !b.mayAnswer(p, ip, to.To) {
+		return nil
 	}
 	if to == nil && out.Hold(b.now, peer, ip) && p.state == served {
 		b.sendNote(p, far, 0, true, &frame.Ask{})

@@ -76,7 +76,7 @@ func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 			"send": func(*rapid.T) { f.send(small * rapid.IntRange(1, 13).Draw(t, "size")) },
 			"downlink": func(*rapid.T) {
 				if f.beam.affords(f.phone, small) {
-					f.beam.countDownlink(f.phone, &source{}, &frame.Origin{ID: 1}, frame.Data, small)
+					f.beam.countDownlink(f.phone, frame.Data, small)
 					received += small
 				}
 			},

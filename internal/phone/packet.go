@@ -155,14 +155,14 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		class = frame.Voice
 	}
 	refused := class == frame.Voice && p.flows != nil && p.flows.standing.Held(b.now)
-	if refused || !meter.Allows(&p.profile, class) {
+	if refused || p.profile.Barred || !p.profile.Service.Voice && !p.profile.Service.Data {
 		return nil
 	}
 	f, to := p.active(), b.flowTo(p, ip)
 	if to == nil {
 		return nil
 	}
-	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, len(ip)) {
+	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, ip) {
 		return nil
 	}
 	if class == frame.Voice && p.state == served && p.away == 0 && b.now.Sub(p.heardAt) < steadyGap && b.now.Sub(p.lameAt) > overtaking {

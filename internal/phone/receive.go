@@ -123,7 +123,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 		b.showLife(p, r.Node, r.Stream)
 	case nil:
 		if r.Kind == radio.KindPacket {
-			b.takePacket(p, from, r.Hears, r.Counter < guard.acknowledged, body)
+			b.takePacket(p, from, r.Hears, body)
 		}
 	default:
 		b.takeSignal(p, from, signal, later)

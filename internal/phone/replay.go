@@ -12,9 +12,8 @@ const maxDisplaced = 32
 
 // replayGuard is the counters seen from one incarnation of one replica.
 type replayGuard struct {
-	stream       uint64
-	acknowledged uint32 // the highest of them that a report has named
-	records      radio.Window
+	stream  uint64
+	records radio.Window
 }
 
 // replayGuards has a guard for each stream heard in this epoch. A recording of a
@@ -41,11 +40,9 @@ func (g *replayGuards) of(node session.NodeID, stream uint64) *replayGuard {
 	return guard
 }
 
-// acknowledge returns, for a report, the highest counter heard from a replica's present stream.
-func (g *replayGuards) acknowledge(node session.NodeID) uint32 {
-	guard := &g.inUse[node.Replica()%len(g.inUse)]
-	guard.acknowledged = guard.records.High()
-	return guard.acknowledged
+// present returns the counters heard from a replica's present stream.
+func (g *replayGuards) present(node session.NodeID) *radio.Window {
+	return &g.inUse[node.Replica()%len(g.inUse)].records
 }
 
 // showLife answers a replica that has lost its replay window, and has dropped the phone's packets and requests.

@@ -7,8 +7,9 @@ import (
 )
 
 // maySend pays for a packet that is about to be numbered in a flow, and reports whether it could.
-func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, bytes int) bool {
-	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, bytes) || !b.pay(p, to, class, bytes) {
+func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, ip session.Packet) bool {
+	bytes := len(ip)
+	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, ip) || !b.pay(p, to, class, bytes) {
 		return false
 	}
 	if to.To.Phone() {

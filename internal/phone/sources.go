@@ -24,8 +24,9 @@ type sources struct {
 	fromGateways []*source
 	fromPhones   []*source
 	lives        flow.Lives
+	hosts        hosts
 	phones       acquaintances
-	unanswered   uint64                      // what the sessions that it has not answered have cost it, those that have ended too
+	unanswered   uint64                      // what strangers have cost it, those that are gone too
 	byAddress    map[session.Address]senders // of fromPhones
 }
 
@@ -51,14 +52,6 @@ func (p *phone) incarnation() frame.Incarnation { return frame.PhoneIncarnation(
 
 // sourceOf returns the flow that a packet belongs to, which it begins if it may. It returns nil if the phone must not take the packet.
 func (b *Beam) sourceOf(p *phone, origin *frame.Origin, packet *frame.Packet) *source {
-	s := b.flowOf(p, origin, packet)
-	if s != nil && origin.Phone() && !packet.Note() && s.Judge(origin.Epoch, packet) == flow.First && !b.welcomes(p, origin, packet) {
-		return nil
-	}
-	return s
-}
-
-func (b *Beam) flowOf(p *phone, origin *frame.Origin, packet *frame.Packet) *source {
 	var own *source
 	f := p.active()
 	known := senders{flows: f.sources.fromGateways}

@@ -7,18 +7,40 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// A phone pays for what it takes, and no firewall stands between two phones. So it takes only so much from all
-// that it has not answered: it cannot tell a new stranger from one that has attached again. It then has its replicas drop the rest, or it would seem to deny what they send.
+// A phone pays for what it takes, and anybody can send to it. So it pays for only so much from strangers: the phones and
+// hosts that it has not answered, all together, since it cannot tell a new one from one that has another session or address.
+// Past that limit it takes a greeting free, so that it can still be called, and has its replicas drop the rest.
+// Otherwise it would seem to deny what they send.
 
-// greetingBytes are taken from a session however much others have sent, so that a flood keeps no caller out.
+// greetingBytes are taken from a stranger however much others have sent.
 const greetingBytes = 4096
 
-// acquaintance is what a phone has had from the session at one address.
-type acquaintance struct {
-	session   uint64            // zero until it has sent something
-	answered  frame.Incarnation // the session that the phone has last sent to, which may be a later one
-	bytes     uint64            // taken, or sent in rebuffs, while it was unanswered
+// welcome is what a phone does with a packet's first copy.
+type welcome uint8
+
+const (
+	turnedAway welcome = iota
+	takenPaid
+	takenFree // its sender pays as usual
+)
+
+// stranger is what a sender has cost a phone while it was unanswered.
+type stranger struct {
+	paid      uint64 // for its packets, and for the kernel's refusals of them
+	greeted   uint64 // bytes taken free
 	shunnedAt mono.Time
+}
+
+// greets reports whether a packet is within its sender's greeting.
+func (s *stranger) greets(packet *frame.Packet) bool {
+	return s.paid+s.greeted+uint64(packet.Size) <= greetingBytes
+}
+
+// acquaintance is what a phone has had from the session at another phone's address.
+type acquaintance struct {
+	stranger
+	session  uint64            // zero until it has sent something
+	answered frame.Incarnation // the session that the phone has last sent to, which may be a later one
 }
 
 // acquaintances has an entry for each phone that packets have passed to or from, and ends with the session.
@@ -35,58 +57,85 @@ func (all *acquaintances) at(address session.Address) *acquaintance {
 	return a
 }
 
-// owe counts bytes that a session has cost while it was unanswered.
-func (ss *sources) owe(a *acquaintance, bytes uint64) {
-	a.bytes += bytes
-	ss.unanswered += bytes
+// charge counts bytes against the plan's limit on strangers, and reports whether they fit.
+func (p *phone) charge(s *stranger, bytes int) bool {
+	ss := &p.flows.sources
+	if ss.unanswered+uint64(bytes) > p.profile.Service.MostUnanswered() {
+		return false
+	}
+	s.paid += uint64(bytes)
+	ss.unanswered += uint64(bytes)
+	return true
 }
 
-// settle reports whether a session has been answered, and if so forgets what it had cost until then.
+// forgive takes what a sender had cost out of that count, once it has been answered.
+func (ss *sources) forgive(s *stranger) {
+	ss.unanswered -= s.paid
+	s.paid = 0
+}
+
+// settle reports whether a session has been answered, and if so forgives it.
 func (ss *sources) settle(a *acquaintance, id uint64) bool {
 	if !a.answered.SameReceiver(frame.PhoneIncarnation(session.ID(id), 0)) {
 		return false
 	}
 	if id == a.session {
-		ss.unanswered, a.bytes = ss.unanswered-a.bytes, 0
+		ss.forgive(&a.stranger)
 	}
 	return true
 }
 
-// sentTo notes a packet for another phone. Data takes only one leg, so the other's replica is told to shun nobody at that address.
-func (b *Beam) sentTo(p *phone, ip session.Packet, to frame.Incarnation) {
+// mayAnswer precedes each packet that the phone sends. It reports false only for a refusal that the
+// phone's kernel has sent a stranger unasked, if that is past the limit.
+func (b *Beam) mayAnswer(p *phone, ip session.Packet, to frame.Incarnation) bool {
+	if !to.Phone() {
+		return b.mayAnswerHost(p, ip)
+	}
 	ss := &p.flows.sources
 	a := ss.phones.at(ip.Destination())
-	if ip.Rebuff() { // its kernel sent that unasked, and it pays for it too
-		ss.owe(a, uint64(len(ip)))
-		return
+	if ip.Rebuff() {
+		return ss.settle(a, a.session) || p.charge(&a.stranger, len(ip))
 	}
 	a.answered = to
 	ss.settle(a, a.session)
-	if a.shunnedAt != 0 {
-		a.shunnedAt = 0
-		b.sendNote(p, ip.Destination(), 0, true, &frame.Shun{})
-	}
+	b.readmit(p, &a.stranger, ip.Destination())
+	return true
 }
 
-// welcomes reports whether the phone takes the first copy of a packet from another phone.
-func (b *Beam) welcomes(p *phone, origin *frame.Origin, packet *frame.Packet) bool {
+// welcomes judges the first copy of a packet.
+func (b *Beam) welcomes(p *phone, origin *frame.Origin, packet *frame.Packet) welcome {
+	if !origin.Phone() {
+		return b.welcomesHost(p, origin, packet)
+	}
 	ss := &p.flows.sources
 	a := ss.phones.at(packet.Source)
 	if a.session != 0 && a.session < origin.ID { // the address has a new session
 		*a = acquaintance{answered: a.answered}
 	}
 	a.session = max(a.session, origin.ID)
-	if ss.settle(a, origin.ID) {
-		return true
+	switch {
+	case ss.settle(a, origin.ID) || p.charge(&a.stranger, packet.Size):
+		return takenPaid
+	case a.greets(packet):
+		a.greeted += uint64(packet.Size)
+		return takenFree
 	}
-	size, most := uint64(packet.Size), p.profile.Service.MostUnanswered()
-	if ss.unanswered+size <= most || a.bytes+size <= min(greetingBytes, most) {
-		ss.owe(a, size)
-		return true
-	}
-	if b.now.Sub(a.shunnedAt) >= flow.AskEvery {
-		a.shunnedAt = b.now
+	b.turnAway(p, &a.stranger, origin, packet)
+	return turnedAway
+}
+
+// turnAway asks the replicas that carry a packet to send no more from its sender.
+func (b *Beam) turnAway(p *phone, s *stranger, origin *frame.Origin, packet *frame.Packet) {
+	if b.now.Sub(s.shunnedAt) >= flow.AskEvery {
+		s.shunnedAt = b.now
 		b.sendNote(p, packet.Source, 0, packet.Class == frame.Voice, &frame.Shun{Session: origin.ID})
 	}
-	return false
+}
+
+// readmit undoes turnAway. A replica does so by itself when it carries an answer, but data takes only one leg.
+func (b *Beam) readmit(p *phone, s *stranger, address session.Address) {
+	if s.shunnedAt != 0 {
+		s.shunnedAt = 0
+		b.sendNote(p, address, 0, true, &frame.Shun{})
+	}
 }

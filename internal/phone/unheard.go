@@ -88,7 +88,7 @@ func (b *Beam) takeWaiting(p *phone) {
 		w := p.spell.waiting[0]
 		p.spell.waiting = slices.Delete(p.spell.waiting, 0, 1) // the rest stay, so that a report meanwhile does not acknowledge them
 		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && b.now.Sub(w.at) < recentFor {
-			b.takePacket(p, w.from, false, false, w.body)
+			b.takePacket(p, w.from, false, w.body)
 		}
 	}
 }

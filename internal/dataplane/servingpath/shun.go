@@ -10,7 +10,7 @@ import (
 // maxShunned bounds the senders that a replica keeps from one phone. The phone refuses any others itself.
 const maxShunned = 64
 
-// shunned is the phones that a phone has had enough of. One is let through again once the phone sends to it, or its plan changes.
+// shunned is the senders that a phone has had enough of. One is let through again once the phone sends to it, or its plan changes.
 type shunned []shun
 
 type shun struct {

@@ -158,9 +158,7 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		return
 	}
 	p.counts.Add(stats.Uplink)
-	if toPhone {
-		t.notes.shunned.forgive(f.Packet.Destination)
-	}
+	t.notes.shunned.forgive(f.Packet.Destination)
 	if voice {
 		t.voiceAt, t.far, t.receiver = p.now(), f.Packet.Destination, nil
 	}

@@ -11,6 +11,9 @@ const (
 	icmpProtocol        = 1
 	tcpProtocol         = 6
 	udpProtocol         = 17
+	dnsPort             = 53
+	sipPort             = 5060
+	sipTLSPort          = 5061
 )
 
 // Valid reports whether p is IPv4 and fits the MTU. The other methods need that.
@@ -25,7 +28,7 @@ func (p Packet) Source() Address { return Address(binary.BigEndian.Uint32(p[12:]
 // Destination returns the receiver's address.
 func (p Packet) Destination() Address { return Address(binary.BigEndian.Uint32(p[16:])) }
 
-// Ports returns a UDP packet's ports, or zeros if it is too short to have any.
+// Ports returns a UDP or TCP packet's ports, or zeros if it is too short to have any.
 func (p Packet) Ports() (source, destination uint16) {
 	at := int(p[0]&0xf) * 4
 	if len(p) < at+4 {
@@ -34,12 +37,25 @@ func (p Packet) Ports() (source, destination uint16) {
 	return binary.BigEndian.Uint16(p[at:]), binary.BigEndian.Uint16(p[at+2:])
 }
 
+// LaterFragment reports whether p is a fragment other than its datagram's first. It has no ports.
+func (p Packet) LaterFragment() bool { return binary.BigEndian.Uint16(p[6:])&0x1fff != 0 }
+
+// CallSignalling reports whether p is what it takes to set up a call: SIP, with or without TLS, or DNS.
+func (p Packet) CallSignalling() bool {
+	if p.LaterFragment() || p[9] != udpProtocol && p[9] != tcpProtocol {
+		return false
+	}
+	signals := func(port uint16) bool { return port == sipPort || port == sipTLSPort || port == dnsPort }
+	from, to := p.Ports()
+	return signals(from) || signals(to)
+}
+
 // Rebuff reports whether p is how a host says that nothing listens: a TCP reset, or ICMP other than an echo.
 func (p Packet) Rebuff() bool {
 	const echoReply, echoRequest, flagsAt, reset = 0, 8, 13, 0x04
-	rest, firstFragment := p[min(int(p[0]&0xf)*4, len(p)):], binary.BigEndian.Uint16(p[6:])&0x1fff == 0
+	rest := p[min(int(p[0]&0xf)*4, len(p)):]
 	switch {
-	case !firstFragment || len(rest) == 0:
+	case p.LaterFragment() || len(rest) == 0:
 		return false
 	case p[9] == icmpProtocol:
 		return rest[0] != echoReply && rest[0] != echoRequest

@@ -14,7 +14,7 @@ type Service struct {
 	Voice        bool   // packets marked Expedited Forwarding, up to the voice rate
 	Data         bool   // all other packets
 	RateBitsPerS uint64 // cap on data in each direction; zero is none
-	// UnansweredBytes is how much a phone takes from all the phones that it has not answered. Zero is the default.
+	// UnansweredBytes is how much a phone pays for from all the phones and hosts that it has not answered. Zero is the default.
 	UnansweredBytes uint64
 }
 

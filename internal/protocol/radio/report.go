@@ -1,6 +1,8 @@
 package radio
 
 import (
+	"math"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -17,6 +19,8 @@ type Report struct {
 	Number uint32 // rises with each report
 	// Acknowledged is the counter of the last record that the phone has heard from this replica.
 	Acknowledged uint32
+	// Gaps is how many earlier records it has yet to hear, and would take. Only a prepaid phone says, and only from level 4.
+	Gaps uint16
 	// Overdue says that the phone has waited long enough for these counts to be saved.
 	Overdue bool
 	Spent   session.Spend
@@ -35,7 +39,7 @@ type Open struct {
 // Code implements wire.Coder.
 func (m *Report) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
-	wire.Int(c, &m.Acknowledged)
+	m.codeAcknowledgedAndGaps(c)
 	m.codeOpenAndOverdue(c)
 	m.Spent.Code(c)
 	wire.List(c, &m.Counts, (*session.Count).Code)
@@ -43,6 +47,18 @@ func (m *Report) Code(c *wire.Codec) {
 		c.Fail()
 	}
 	codeTaken(c, &m.Taken)
+}
+
+// codeAcknowledgedAndGaps takes one number for both, so that a report with no gaps is as level 3 has it.
+func (m *Report) codeAcknowledgedAndGaps(c *wire.Codec) {
+	both := uint64(m.Gaps)<<32 | uint64(m.Acknowledged)
+	wire.Int(c, &both)
+	if both>>32 > math.MaxUint16 {
+		c.Fail()
+	}
+	if c.Reading() {
+		m.Gaps, m.Acknowledged = uint16(both>>32), uint32(both)
+	}
 }
 
 // codeOpenAndOverdue takes one byte for both, where nothing is open. Most reports are of that kind.

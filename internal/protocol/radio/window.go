@@ -1,6 +1,7 @@
 package radio
 
 import (
+	"math/bits"
 	"unsafe"
 
 	"baton/internal/base/memory"
@@ -28,6 +29,7 @@ func (w *Window) Widen() {
 	if w.older == nil && w.high >= narrowWindow/2 {
 		w.older = new([wideWords]uint64)
 		w.closeOlder()
+		w.seen |= ^uint64(0) << w.high // there are no counters before one
 	}
 }
 
@@ -72,6 +74,17 @@ func (w *Window) age(by uint32) {
 			*word |= bit
 		}
 	}
+}
+
+// Gaps returns how many counters below the highest would still be fresh. Counters begin at one.
+func (w *Window) Gaps() int {
+	gaps := bits.OnesCount64(^w.seen << (narrowWindow - min(w.high, narrowWindow)))
+	if w.older != nil {
+		for _, word := range w.older {
+			gaps += bits.OnesCount64(^word)
+		}
+	}
+	return gaps
 }
 
 // Close counts every counter up to the highest as seen.

@@ -1,6 +1,7 @@
 package radio
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -23,4 +24,34 @@ func TestAWideWindowTakesLateCountersOnce(t *testing.T) {
 			seen[counter] = true
 		}
 	})
+}
+
+func TestAWindowsGapsAreTheCountersThatItWouldStillTake(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, widenAt := range []uint32{40, 500, 5000} {
+		var w Window
+		for counter := uint32(1); counter < 2500; counter++ {
+			if counter == widenAt {
+				w.Widen()
+			}
+			if random.IntN(10) > 0 {
+				w.Fresh(counter)
+			}
+			if counter%50 != 1 {
+				continue
+			}
+			probe, want := w, 0
+			if w.older != nil {
+				probe.older = new(*w.older)
+			}
+			for late := uint32(1); late <= w.High(); late++ {
+				if probe.Fresh(late) {
+					want++
+				}
+			}
+			if w.Gaps() != want {
+				t.Fatalf("widened at %d: %d gaps at %d, want %d", widenAt, w.Gaps(), counter, want)
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
 )
 
 const (
@@ -35,6 +36,8 @@ type downlink struct {
 	markSent           byClass // as of the record markCounter
 	received           uint64  // by the phone's word, through any replica
 	markCounter        uint32
+	gaps               uint16    // acknowledged records that the phone may yet take
+	largest            uint16    // of the packets sent
 	asks               uint8     // since the report fell due
 	unreportedAt       mono.Time // when the first packet since the last report was sent, or zero
 	askedAt            mono.Time
@@ -42,6 +45,7 @@ type downlink struct {
 
 func (d *downlink) send(now mono.Time, p *frame.Packet) {
 	d.sent[p.Class] += uint64(p.Size)
+	d.largest = max(d.largest, uint16(p.Size))
 	if d.unreportedAt == 0 {
 		d.unreportedAt = now
 	}
@@ -71,9 +75,17 @@ func (d *downlink) ask(now mono.Time) bool {
 
 func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowledged.total() }
 
-// unacknowledgedUnderAccount leaves out what was sent under earlier accounts.
-func (d *downlink) unacknowledgedUnderAccount() uint64 {
-	return min(d.unacknowledged(), d.sent.total()-d.earlier.total())
+// unreported returns the most that the phone may take, under the present account, beyond what its reports count.
+func (d *downlink) unreported() uint64 {
+	return min(d.unacknowledged()+uint64(d.gaps)*uint64(d.largest), d.sent.total()-d.earlier.total())
+}
+
+// noteGaps takes a report's gaps. Only the latest report can close one, and only if it acknowledges: the phone has then counted all that it has heard.
+func (d *downlink) noteGaps(r *radio.Report, latest bool) {
+	if latest && r.Acknowledged > 0 {
+		d.gaps = 0
+	}
+	d.gaps = max(d.gaps, r.Gaps)
 }
 
 // limit returns how much may be unacknowledged.

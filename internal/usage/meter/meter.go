@@ -79,8 +79,8 @@ func (m *Meter) Follow(h *session.Held) {
 		m.downlink.restart()
 		m.dropOpenBefore(h.Profile.CreditVersion)
 	}
-	if h.Profile.Service.RateBitsPerS != m.profile.Service.RateBitsPerS { // one packet at a low rate leaves a long debt
-		m.policy.data = [2]flow.Rate{}
+	if !sameCap(&h.Profile.Service, &m.profile.Service) {
+		m.policy.data = nil
 	}
 	m.profile = h.Profile
 	m.Inherit(h.Spent)
@@ -175,6 +175,7 @@ func (m *Meter) AskForReport(now mono.Time) bool { return m.downlink.ask(now) }
 func (m *Meter) Report(id session.ID, r *radio.Report, counter uint32) {
 	before := m.downlink.acknowledged[frame.Data]
 	m.downlink.acknowledge(r.Acknowledged, counter)
+	m.downlink.noteGaps(r, r.Number >= m.report)
 	m.noteDenied(id, m.downlink.acknowledged[frame.Data]-before, r)
 	m.credit.Merge(&m.profile, r.Spent)
 	if r.Number < m.report {
@@ -234,7 +235,7 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {
-		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unacknowledgedUnderAccount()))
+		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unreported()))
 		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
 	}
 	if m.sentToPhones > 0 { // also if it is postpaid: it may be given a balance, which has paid for none of those

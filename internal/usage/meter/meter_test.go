@@ -33,14 +33,19 @@ func newReplica(allowance uint64) *replica {
 	return r
 }
 
-// packetOf gives bytes only to voice that fits in a packet, since no other is read.
+// packetOf gives bytes only to a packet of a size that can be.
 func packetOf(class frame.Class, size int) *frame.Packet {
-	if class == frame.Data || size < 28 || size > session.MTU {
+	if size < 28 || size > session.MTU {
 		return &frame.Packet{Class: class, Size: size}
 	}
-	p := frame.Pack(nil, 1, class, 1, pathtest.UDP(1, 2, 9, 9, size, true))
-	return &p
+	packed := &packets[class][size]
+	if packed.Size == 0 {
+		*packed = frame.Pack(nil, 1, class, 1, pathtest.UDP(1, 2, 9, 9, size, class == frame.Voice))
+	}
+	return packed
 }
+
+var packets [frame.Classes][session.MTU + 1]frame.Packet
 
 func (r *replica) down(class frame.Class, size int) Outcome {
 	outcome := r.Downlink(r.now, packetOf(class, size))

@@ -26,32 +26,30 @@ const (
 	down
 )
 
-// Allows reports whether a profile allows any packet of a class. Voice that the plan lacks is carried as data.
-func Allows(p *session.Profile, class frame.Class) bool {
-	return !p.Barred && (p.Service.Data || class == frame.Voice && p.Service.Voice)
-}
-
-// Pace holds a phone's own uplink to its plan's rate, so that it pays for nothing that its core would drop.
+// Pace holds a phone's own uplink to its plan, so that it pays for nothing that its core would drop.
 type Pace struct {
-	data     flow.Rate
-	bitsPerS uint64 // that data was counted at
+	data    policer
+	service session.Service // that data was counted under
 }
 
-// Allows reports whether a packet is within the rate.
-func (l *Pace) Allows(now mono.Time, service *session.Service, class frame.Class, bytes int) bool {
-	if service.RateBitsPerS != l.bitsPerS {
-		*l = Pace{bitsPerS: service.RateBitsPerS}
+// Allows reports whether the plan lets a packet through. Voice that the plan lacks is carried as data.
+func (l *Pace) Allows(now mono.Time, service *session.Service, class frame.Class, ip session.Packet) bool {
+	if !sameCap(service, &l.service) {
+		*l = Pace{service: *service}
 	}
-	return service.RateBitsPerS == 0 || class == frame.Voice && service.Voice || l.data.Allows(now, flow.Cost(bytes, service.RateBitsPerS), phoneBurst)
+	return class == frame.Voice && service.Voice || l.data.allows(now, service, phoneBurst, ip)
 }
+
+// sameCap reports whether a debt that was run up under one plan means the same under another. One packet at a low rate leaves a long one.
+func sameCap(a, b *session.Service) bool { return a.Data == b.Data && a.RateBitsPerS == b.RateBitsPerS }
 
 // policy holds a session to its plan's rates.
 type policy struct {
 	voiceUp flow.Rate
 	// voiceDown sums the phone's senders, each of which keeps only itself to the allowance. A plan with unlimited data has none.
 	voiceDown *flow.Classifier
-	data      [2]flow.Rate
-	slowed    flow.Rate // see Meter.admits
+	data      *[2]policer // nil until a plan limits data
+	slowed    flow.Rate   // see Meter.admits
 }
 
 // LimitsData reports whether a plan caps data or has none. All of a phone's senders then share its one allowance of voice.
@@ -105,9 +103,17 @@ func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, 
 		return false
 	case p.Class == frame.Voice && service.Voice && l.allowsVoice(now, service, dir, p):
 		return true
-	case service.RateBitsPerS == 0:
-		return service.Data
+	case !LimitsData(service):
+		return true
 	default:
-		return service.Data && l.data[dir].Allows(now, flow.Cost(p.Size, service.RateBitsPerS), dataBurst)
+		return l.allowsData(now, service, dir, p)
 	}
+}
+
+func (l *policy) allowsData(now mono.Time, service *session.Service, dir direction, p *frame.Packet) bool {
+	if l.data == nil {
+		l.data = new([2]policer)
+	}
+	var room [session.MTU]byte
+	return l.data[dir].allows(now, service, dataBurst, p.Unpack(&room))
 }

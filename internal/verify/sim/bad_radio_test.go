@@ -10,6 +10,7 @@ import (
 func TestAPhoneWhoseRadioLosesMostOfAFloodIsNotNamed(t *testing.T) {
 	stage(t, "80% of 400 kbit/s", 1, usual(), func(s scene) {
 		a := s.attached(planeA)
+		s.askForDownload(a)
 		s.afflict([]*link{&a.handset.down}, trouble{lossPct: 80})
 		s.stream(&talk{}, nil, a, flow{bytes: 1250, every: 25 * ms})
 		for range 90 {

@@ -60,7 +60,7 @@ func TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice(t *testing.T) {
 }
 
 func TestAnOvertakenPacketIsNotSpentTwiceThoughItsReportIsLost(t *testing.T) {
-	showBug(t, 362, "test", usual(), func(s scene) {
+	stage(t, "bug 362", 3, usual(), func(s scene) {
 		s.dieAfter(3, func(s scene, a *subscriber) {
 			s.overtake(a)
 			heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})

@@ -115,6 +115,7 @@ func TestAPacketAtACrawlDoesNotHoldUpTheNextPlan(t *testing.T) {
 func TestAPhoneWhoseRadioHasMendedIsNotSlowed(t *testing.T) {
 	stage(t, "after losing 60% of 16 Mbit/s", 1, usual(), func(s scene) {
 		a, flood, download := s.attached(planeA), &talk{}, &talk{}
+		s.askForDownload(a)
 		heal := s.afflict([]*link{&a.handset.down}, trouble{lossPct: 60})
 		s.stream(flood, nil, a, flow{bytes: 1250, every: 625 * time.Microsecond})
 		s.run(25 * second)

@@ -68,6 +68,7 @@ func TestWhatIsOpenInAFlowThatItsReceiverHasForgottenComesBack(t *testing.T) {
 func TestAPhoneThatCanTakeNothingForAWhileIsNotSlowedAfterwards(t *testing.T) {
 	stage(t, "for 5 s under 12 Mbit/s", 1, usual(), func(s scene) {
 		a := s.attached(planeA)
+		s.askForDownload(a)
 		take := func(on bool) { a.handset.do(func(b *phone.Beam, _ mono.Time) { b.SetTaking(0, on) }) }
 		sent := func() (packets uint64) {
 			for _, n := range s.nodesOfCore(planeA) {

@@ -8,12 +8,19 @@ import (
 	"baton/internal/protocol/admin"
 )
 
+// askForDownload makes the far end a host that the phone has answered, and so takes any amount from.
+func (s scene) askForDownload(a *subscriber) { s.send(a, nil, flow{bytes: 100}) }
+
 func TestAPhonePaysForLittleFromOneThatItHasNotAnswered(t *testing.T) {
 	const megabyte = 1_000_000
 	flood := flow{bytes: 1250, every: ms}
-	for name, under := range map[string]session.CoreID{"on board": planeA, "from another plane": planeB} {
+	for name, under := range map[string]session.CoreID{"on board": planeA, "from another plane": planeB, "from the data network": 0} {
 		stage(t, name, 1, usual(), func(s scene) {
-			victim, sender, stream := s.attached(planeA), s.attached(under), &talk{}
+			var sender *subscriber
+			victim, stream := s.attached(planeA), &talk{}
+			if under != 0 {
+				sender = s.attached(under)
+			}
 			requireTaken := func(least, most uint64) {
 				s.run(2 * second)
 				s.require(least <= victim.down.taken && victim.down.taken <= most, "it has taken %d bytes, want %d to %d", victim.down.taken, least, most)

@@ -12,7 +12,7 @@ type Service struct {
 	Voice           bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
 	Data            bool   `json:"data" doc:"Carry all other packets"`
 	RateBitsPerS    uint64 `json:"rate_bits_per_s" required:"false" maximum:"1000000000000" doc:"Cap on data in each direction; 0 is none"`
-	UnansweredBytes uint64 `json:"unanswered_bytes,omitempty" doc:"What a phone takes, and pays for, from all the phones that it has not answered; 0 is 1,000,000"`
+	UnansweredBytes uint64 `json:"unanswered_bytes,omitempty" doc:"What a phone takes, and pays for, from all the phones and hosts that it has not answered; 0 is 1,000,000"`
 }
 
 // Plan is a named service.
