@@ -43,13 +43,15 @@ func totals(records []charging.Record) map[string]total {
 }
 
 // settle starts the federation, and waits for these bills.
-func (s *site) settle(bills map[string]total) (c settled) {
+func (s *site) settle(bills map[string]total) settled { return s.settleIn(s.t.TempDir(), bills) }
+
+// settleIn adds to the records that have been exported to a directory.
+func (s *site) settleIn(dir string, bills map[string]total) (c settled) {
 	api, err := client.Open(s.dir)
 	must(s.t, err)
 	defer api.Close()
 	c.Planes = s.planesAlone(api)
 	s.ok("up")
-	dir := s.t.TempDir()
 	eventually(s.t, func() error {
 		if c.Bills = totals(s.exported(dir)); !maps.Equal(c.Bills, bills) {
 			return fmt.Errorf("the bills are %v, not %v", c.Bills, bills)
