@@ -38,6 +38,7 @@ func gatewayCommand() *cobra.Command {
 	dir, place := dirFlag(cmd), placeFlags(cmd, "baton-gw")
 	address := cmd.Flags().String("address", "", "give the interface this IPv4 address, at which phones reach this machine")
 	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
+	reach := cmd.Flags().StringSlice("reach", nil, "private or link-local `prefixes`, and addresses of this machine as /32, that phones may send to besides those in the gateway's routes")
 	reachFederation := cmd.Flags().Bool("reach-federation", false, "let phones send to the addresses of the federation's own nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		g := host.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, ReachFederation: *reachFederation, Health: &host.Health{}, Log: narrator(cmd)}
@@ -45,6 +46,9 @@ func gatewayCommand() *cobra.Command {
 			if g.Address, err = netip.ParseAddr(*address); err != nil || !g.Address.Is4() {
 				return fmt.Errorf("--address %q is not an IPv4 address", *address)
 			}
+		}
+		if g.Reach, err = parsePrefixes("reach", *reach); err != nil {
+			return err
 		}
 		if g.Topology, err = deploy.Load(*dir); err != nil {
 			return err

@@ -62,7 +62,7 @@ func phoneCommand() *cobra.Command {
 		if p.SIM, err = o.sim(p.Topology, args[0]); err != nil {
 			return err
 		}
-		if p.Routes, err = o.prefixes(); err != nil {
+		if p.Routes, err = parsePrefixes("route", o.routes); err != nil {
 			return err
 		}
 		if p.Coverage, err = o.coverage(cmd, p.Topology, p.Log); err != nil {
@@ -111,12 +111,13 @@ func (o *phoneOptions) sim(t *federation.Topology, path string) (sim phone.SIM, 
 	return phone.SIM{IMSI: row.IMSI, K: row.K, OPc: row.OPc}, nil
 }
 
-func (o *phoneOptions) prefixes() ([]netip.Prefix, error) {
+// parsePrefixes reads the values of a flag.
+func parsePrefixes(flag string, texts []string) ([]netip.Prefix, error) {
 	var prefixes []netip.Prefix
-	for _, text := range o.routes {
+	for _, text := range texts {
 		prefix, err := netip.ParsePrefix(text)
 		if err != nil || !prefix.Addr().Is4() {
-			return nil, fmt.Errorf("--route %q is not an IPv4 prefix such as 192.0.2.0/24", text)
+			return nil, fmt.Errorf("--%s %q is not an IPv4 prefix such as 192.0.2.0/24", flag, text)
 		}
 		prefixes = append(prefixes, prefix)
 	}

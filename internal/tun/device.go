@@ -56,13 +56,7 @@ type Device struct {
 func OpenDevice(place Place, lanes, queuesEach int) (*Device, error) {
 	d := &Device{Place: place, Closing: make(chan struct{})}
 	d.StopMending = sync.OnceFunc(func() { close(d.Closing); d.Mending.Wait() })
-	opened := make(chan error)
-	go func() {
-		// The thread may enter another namespace, so it stays locked and ends with this goroutine.
-		runtime.LockOSThread()
-		opened <- d.open(lanes, queuesEach)
-	}()
-	err := <-opened
+	err := place.Inside(func() error { return d.open(lanes, queuesEach) })
 	if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w; run this as root", err)
 	}
@@ -73,11 +67,6 @@ func OpenDevice(place Place, lanes, queuesEach int) (*Device, error) {
 }
 
 func (d *Device) open(lanes, queuesEach int) (err error) {
-	if d.Place.Namespace != "" {
-		if err := enter(d.Place.Namespace); err != nil {
-			return err
-		}
-	}
 	if _, err := net.InterfaceByName(d.Place.Name); err == nil {
 		return errors.New("it exists; choose another name with --interface")
 	}
@@ -109,7 +98,24 @@ func (d *Device) open(lanes, queuesEach int) (err error) {
 	return nil
 }
 
+// Inside calls do on a thread in the place's namespace. The sockets that it opens stay there.
+func (p Place) Inside(do func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
+		err := enter(p.Namespace)
+		if err == nil {
+			err = do()
+		}
+		done <- err
+	}()
+	return <-done
+}
+
 func enter(namespace string) error {
+	if namespace == "" {
+		return nil
+	}
 	handle, err := netns.GetFromName(namespace)
 	if err != nil {
 		return fmt.Errorf("network namespace %q (`ip netns add` makes one): %w", namespace, err)
@@ -158,6 +164,18 @@ func (d *Device) DropAddress(a netip.Addr) error {
 		return fmt.Errorf("taking the address %v from %s: %w", a, d.Place.Name, err)
 	}
 	return nil
+}
+
+// Routes returns the prefixes that are routed into the interface.
+func (d *Device) Routes() []netip.Prefix {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.routes
+}
+
+// Inject gives the kernel one packet at once, outside any loop's counts. Any goroutine may call it.
+func (d *Device) Inject(ip []byte) {
+	_ = d.Lanes[0].write(append(make([]byte, offloadBytes, offloadBytes+len(ip)), ip...)) // one that is refused gets nowhere, as the caller will see
 }
 
 func (d *Device) routeTo(prefix netip.Prefix) *netlink.Route {

@@ -111,24 +111,3 @@ func Destination(r netlink.Route) netip.Prefix {
 	prefix, _ := netipx.FromStdIPNet(r.Dst) // an invalid one equals none of ours
 	return prefix
 }
-
-// RouteFor asks the kernel whether it would send a phone's packet for an address to a link with no carrier, or why not at all.
-func (d *Device) RouteFor(to netip.Addr, pools []netip.Prefix) (dead bool, err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	// A kernel that checks reverse paths answers for a pool whose route is withdrawn as it does for a blackhole.
-	from := slices.Concat(d.routes, pools)[0].Addr()
-	options := netlink.RouteGetOptions{IifIndex: d.Link.Attrs().Index, SrcAddr: from.AsSlice(), FIBMatch: true}
-	chosen, err := d.Netlink.RouteGetWithOptions(to.AsSlice(), &options)
-	if len(d.routes) == 0 && errors.Is(err, unix.EINVAL) {
-		err = nil
-	}
-	return len(chosen) > 0 && LinkDown(&chosen[0]), err
-}
-
-// LinkDown reports whether a route may send a packet to a link with no carrier. Of several next hops, Linux skips only those that it calls dead.
-func LinkDown(route *netlink.Route) bool {
-	return route.Flags&unix.RTNH_F_LINKDOWN != 0 || slices.ContainsFunc(route.MultiPath, func(hop *netlink.NexthopInfo) bool {
-		return hop.Flags&(unix.RTNH_F_LINKDOWN|unix.RTNH_F_DEAD) == unix.RTNH_F_LINKDOWN
-	})
-}

@@ -35,8 +35,8 @@ const (
 
 var be, native = binary.BigEndian, binary.NativeEndian
 
-// sum adds bytes to a checksum of RFC 1071, and folds it.
-func sum(b []byte, total uint64) uint16 {
+// Sum adds bytes to a checksum of RFC 1071, and folds it.
+func Sum(b []byte, total uint64) uint16 {
 	var carry uint64
 	for ; len(b) >= 32; b = b[32:] {
 		total, carry = bits.Add64(total, be.Uint64(b), carry)
@@ -59,13 +59,13 @@ func sum(b []byte, total uint64) uint16 {
 
 // pseudoSum is the part of a TCP checksum that comes from the IP header.
 func pseudoSum(ip []byte, tcpBytes int) uint16 {
-	return sum(ip[addressesAt:ipHeader], uint64(tcpProtocol+tcpBytes))
+	return Sum(ip[addressesAt:ipHeader], uint64(tcpProtocol+tcpBytes))
 }
 
 func setLength(header []byte, total int) {
 	be.PutUint16(header[lengthAt:], uint16(total))
 	be.PutUint16(header[ipSumAt:], 0)
-	be.PutUint16(header[ipSumAt:], ^sum(header, 0))
+	be.PutUint16(header[ipSumAt:], ^Sum(header, 0))
 }
 
 // cut adds what the kernel has given to a batch, as whole packets with their checksums. It reports whether it made sense.
@@ -83,7 +83,7 @@ func cut(into *packets, offered []byte) bool {
 		if at+2 > len(ip) {
 			return false
 		}
-		checksum := ^sum(ip[start:], 0)
+		checksum := ^Sum(ip[start:], 0)
 		if checksum == 0 {
 			checksum = 0xffff // to UDP, zero means none
 		}
@@ -115,7 +115,7 @@ func cutTCP(into *packets, ip []byte, size int) bool {
 			tcp[flagsAt] &^= fin | psh
 		}
 		be.PutUint16(tcp[sumAt:], 0)
-		be.PutUint16(tcp[sumAt:], ^sum(tcp, uint64(pseudoSum(segment, len(tcp)))))
+		be.PutUint16(tcp[sumAt:], ^Sum(tcp, uint64(pseudoSum(segment, len(tcp)))))
 	}
 	return true
 }
@@ -130,7 +130,7 @@ func plainSegment(ip []byte) (headers int) {
 	tcp := ip[ipHeader:]
 	headers = ipHeader + int(tcp[dataAt]>>4)*4
 	if headers < ipHeader+tcpHeader || headers >= len(ip) || tcp[flagsAt]&^psh != ack ||
-		sum(ip[:ipHeader], 0) != 0xffff || sum(tcp, uint64(pseudoSum(ip, len(tcp)))) != 0xffff {
+		Sum(ip[:ipHeader], 0) != 0xffff || Sum(tcp, uint64(pseudoSum(ip, len(tcp)))) != 0xffff {
 		return 0
 	}
 	return headers

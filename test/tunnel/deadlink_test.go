@@ -62,6 +62,7 @@ func TestAGatewayThatCannotForwardIsNotReady(t *testing.T) {
 	edge.run("ip", "rule", "add", "from", "198.51.100.1", "table", "10")
 	edge.run("ip", "route", "delete", "default")
 	gateway.says("it is not ready", 2)
+	edge.run("nft", "table ip test { chain in { type filter hook prerouting priority mangle; meta mark set 7; }; }")
 	for i, selector := range []string{"iif baton-gw", "fwmark 7", "from 100.64.0.128/25"} {
 		edge.run("sh", "-c", "ip rule add "+selector+" table 10")
 		gateway.says("it is ready again", 2+i)

@@ -137,27 +137,33 @@ func TestAGatewayJudgesWhatARuleSinglesOutApart(t *testing.T) {
 	}
 }
 
-// Bug 381.
+// Bugs 338, 381 and 402. The kernel's answers to probes are not billed either.
 func TestAGatewayBillsWhatArrivesBesideATranslationWithNoState(t *testing.T) {
 	n := newNetwork(t)
 	ports := n.addGatewayNode("127.0.0.1")
 	n.up()
 	n.internet.run("ip", "address", "add", farEnd+"/32", "dev", "lo")
-	n.internet.run("nft", "table ip test { chain in { type filter hook prerouting priority 0; ip saddr 100.64.0.0/10 counter; }; }")
+	n.internet.run("nft", "table ip test { counter in {}; chain in { type filter hook prerouting priority 0; ip saddr 100.64.0.0/10 counter name in drop; }; }")
 	gateway, edge := n.edge(0)
-	edge.run("ip", "route", "delete", "default")
-	gateway.says("it is not ready", 1)
-	edge.run("ip", "route", "add", "blackhole", "10.0.0.0/8")
+	edge.run("sh", "-c", "ip route add blackhole 10.0.0.0/8 && ip route add unreachable 203.0.113.0/24")
 	edge.run("nft", "table ip test { chain in { type filter hook prerouting priority raw; ip daddr 10.5.0.1 ip daddr set "+farEnd+"; }; }")
-	edge.run("ip", "route", "add", "default", "via", "198.51.100.2")
-	gateway.says("it is ready again", 1) // so it has read the blackhole too
-	n.attach("1s").dropsUnbilled(ports[0], "10.5.0.1")
-	n.handset.run("ping", "-c", "1", "-w", "20", farEnd)
-	stop(n.phone)
-	var billed, arrived int64
+	n.attach("1s").dropsUnbilled(ports[0], "203.0.113.9")
+	sender := n.handset.udp(0, false)
+	var billed, down, arrived int64
 	eventually(t, func() bool {
-		billed, _ = n.bill()
-		arrived = numbers(t, `bytes (\d+)`, n.internet.run("nft", "list", "table", "ip", "test"))[0]
-		return billed == arrived
-	}, func() string { return fmt.Sprintf("%d bytes arrived, and %d are billed", arrived, billed) })
+		for _, to := range []string{"10.5.0.1", "10.5.0.2", "198.51.100.1"} {
+			sendNumbered(t, sender, to, 9, 0, 100)
+		}
+		_, arrived = n.internet.counter("in")
+		return arrived > 1000
+	}, gateway.String)
+	gateway.says("are closed, unless a route or --reach names them", 1)
+	stop(n.phone)
+	eventually(t, func() bool {
+		billed, down = n.bill()
+		_, arrived = n.internet.counter("in")
+		return billed == arrived && down == 0
+	}, func() string {
+		return fmt.Sprintf("%d bytes arrived, and %d up and %d down are billed", arrived, billed, down)
+	})
 }

@@ -1,7 +1,8 @@
 package host
 
 import (
-	"log"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,25 +10,30 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
 	"baton/internal/gateway"
+	"baton/internal/gateway/egress"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/tun"
 )
 
-// publishEvery is how old a gateway's counters may be.
-const publishEvery = time.Second
+const (
+	// publishEvery is how old a gateway's counters may be.
+	publishEvery = time.Second
+	// explainEvery is how often the log names an address that phones are denied.
+	explainEvery = time.Hour
+)
 
 // Health is what a running gateway says of itself. Any goroutine may read it.
 type Health struct {
-	stranded atomic.Pointer[stranding]
+	way      atomic.Pointer[egress.Status]
 	hearing  atomic.Pointer[hearing]
 	counters atomic.Pointer[map[string]uint64]
 }
 
 // Ready returns why the gateway cannot carry its phones' packets, or nil.
 func (h *Health) Ready() error {
-	if s := h.stranded.Load(); s.unready() {
-		return s.cause
+	if s := h.way.Load(); s != nil && s.Cause != nil {
+		return s.Cause
 	}
 	if heard := h.hearing.Load(); heard == nil || heard.none() {
 		return errNoGround
@@ -47,6 +53,7 @@ func (h *Health) Counters(into map[string]uint64) {
 // door is a running Gateway: the loop's endpoint, and the judge of what may go out.
 type door struct {
 	*gateway.Gateway
+	config   Gateway
 	loop     *tun.Loop
 	health   *Health
 	topology atomic.Pointer[federation.Topology] // the device's goroutine reads it too
@@ -56,27 +63,69 @@ type door struct {
 	routing     sync.Mutex                   // orders the changes to its routes
 	neededUntil map[session.CoreID]mono.Time // see needRoute
 
-	stranded  *stranding // as the protocol was last told
-	open      bool       // to the federation's own addresses
-	forbidden table.Table[session.Address, bool]
+	egress    *egress.Egress
+	forbidden table.Table[session.Address, bool] // the federation's own addresses
 
-	unroutable, prying uint64
-	publishAt          mono.Time
+	unroutable, denied, prying uint64
+	publishAt, explainAt       mono.Time
 }
 
 // deliver queues a phone's packet for the interface, unless it could get nowhere or must not.
-func (d *door) deliver(now mono.Time, carried session.Epoch, ip []byte) {
-	switch to := session.Packet(ip).Destination(); {
-	case d.forbidden.Get(to):
+func (d *door) deliver(now mono.Time, carried session.Epoch, packet []byte) {
+	ip := session.Packet(packet)
+	if d.forbidden.Get(ip.Destination()) {
 		d.prying++
 		d.loop.Filling.Refuse()
-	case d.stranded != nil && !d.stranded.left.Contains(to.Addr()):
+		return
+	}
+	d.needRoute(now, ip.Source())
+	switch d.egress.Admit(now, ip) {
+	case egress.Forward, egress.Deliver:
+		d.loop.Deliver(now, carried, ip)
+	case egress.Denied:
+		d.deny(now, ip)
+		d.loop.Filling.Refuse()
+	case egress.Unroutable:
 		d.unroutable++
 		d.loop.Filling.Refuse()
-	default:
-		d.needRoute(now, session.Packet(ip).Source())
-		d.loop.Deliver(now, carried, ip)
 	}
+}
+
+func (d *door) deny(now mono.Time, ip session.Packet) {
+	d.denied++
+	if now >= d.explainAt {
+		d.explainAt = now.Add(explainEvery)
+		d.config.Log.Printf("it drops a phone's packet for %v: private, link-local and this machine's own addresses are closed, unless a route or --reach names them", ip.Destination())
+	}
+}
+
+// written follows the loop's writes to the interface.
+func (d *door) written(now mono.Time, taken []bool) {
+	d.egress.Written()
+	d.Written(now, taken)
+}
+
+func (d *door) SendPacket(now mono.Time, ip []byte) {
+	if !egress.AnswersProbe(ip) {
+		d.Gateway.SendPacket(now, ip)
+	}
+}
+
+// policy returns where phones may send under a federation file.
+func (g Gateway) policy(t *federation.Topology) *egress.Policy {
+	p := &egress.Policy{Topology: t, Routes: t.Core(g.Credentials.Node.Core()).Routes, Reach: slices.Clone(g.Reach)}
+	name := func(a netip.Addr) { p.Reach = append(p.Reach, netip.PrefixFrom(a, a.BitLen())) }
+	if g.Address.IsValid() {
+		name(g.Address)
+	}
+	if g.ReachFederation {
+		for _, id := range t.Nodes() {
+			for _, a := range t.Node(id).Addresses() {
+				name(a)
+			}
+		}
+	}
+	return p
 }
 
 func (d *door) goBy(t *federation.Topology) {
@@ -84,29 +133,27 @@ func (d *door) goBy(t *federation.Topology) {
 	d.forbidden = table.Table[session.Address, bool]{}
 	for _, id := range t.Nodes() {
 		for _, a := range t.Node(id).Addresses() {
-			d.forbidden.Put(session.AddressOf(a), !d.open)
+			d.forbidden.Put(session.AddressOf(a), !d.config.ReachFederation)
 		}
 	}
 }
 
 func (d *door) SetTopology(t *federation.Topology) {
 	d.goBy(t)
+	d.egress.SetPolicy(d.config.policy(t))
 	d.Gateway.SetTopology(t)
 }
 
 func (d *door) Flush(now mono.Time) mono.Time {
-	if d.stranded = d.health.stranded.Load(); d.stranded == nil {
-		d.SetLacks(nil)
-	} else {
-		d.SetLacks(d.stranded.lacks)
-	}
-	d.SetStranded(d.stranded.unready())
+	way := d.health.way.Load()
+	d.SetLacks(way.Lacks)
+	d.SetStranded(way.Cause != nil)
 	if now >= d.publishAt {
 		d.publishAt = now.Add(publishEvery)
 		t := d.loop.Totals()
 		counters := map[string]uint64{
 			"interface_read_bytes": t.SentBytes, "interface_written_bytes": t.ReceivedBytes, "interface_writes_failed": t.FailedWrites,
-			"dropped_unsendable": t.Unsendable, "dropped_no_route": d.unroutable, "dropped_to_federation": d.prying,
+			"dropped_unsendable": t.Unsendable, "dropped_no_route": d.unroutable, "dropped_denied": d.denied, "dropped_to_federation": d.prying,
 		}
 		d.Counters(counters)
 		d.loop.Socket.Counters(counters)
@@ -115,14 +162,23 @@ func (d *door) Flush(now mono.Time) mono.Time {
 	return min(d.Gateway.Flush(now), d.listen(now), d.publishAt)
 }
 
-// looked takes what reach has found of the way out, on one of the device's goroutines.
-func (d *door) looked(s *stranding, story *log.Logger) {
-	was := d.health.stranded.Swap(s)
+// look follows the way out, on one of the device's goroutines. down is what is wrong with the interface, if anything.
+func (d *door) look(down error) {
+	d.egress.Look(down)
+	d.tell(d.egress.Status())
+}
+
+// tell has the packet loop, the log and /readyz follow a change in the way out.
+func (d *door) tell(s *egress.Status) {
+	var was error
+	if before := d.health.way.Swap(s); before != nil {
+		was = before.Cause
+	}
 	switch {
-	case !was.unready() && s.unready():
-		story.Printf("it is not ready, and its phones go to other nodes: %v", s.cause)
-	case was.unready() && !s.unready():
-		story.Print("it is ready again")
+	case was == nil && s.Cause != nil:
+		d.config.Log.Printf("it is not ready, and its phones go to other nodes: %v", s.Cause)
+	case was != nil && s.Cause == nil:
+		d.config.Log.Print("it is ready again")
 	default:
 		return
 	}

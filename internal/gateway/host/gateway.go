@@ -15,6 +15,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/gateway"
+	"baton/internal/gateway/egress"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -32,6 +33,8 @@ type Gateway struct {
 	Credentials *pki.Credentials
 	Place       tun.Place
 	Address     netip.Addr // of the interface, if it is to have one
+	// Reach opens private and link-local networks, and addresses of the machine, to phones.
+	Reach []netip.Prefix
 	// ReachFederation lets phones send to the addresses of the federation's own nodes.
 	ReachFederation bool
 	Health          *Health
@@ -45,7 +48,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			return fmt.Errorf("no phone could reach %v: it must lie in this gateway's routes, and outside the phones' pools", a)
 		}
 	}
-	door := &door{health: g.Health, open: g.ReachFederation, heard: make(chan struct{}, 1)}
+	door := &door{health: g.Health, config: g, heard: make(chan struct{}, 1)}
 	door.goBy(g.Topology)
 	if g.Address.IsValid() && door.forbidden.Get(session.AddressOf(g.Address)) {
 		return fmt.Errorf("%v is an address of one of the federation's nodes, which phones may not reach; choose another, or add --reach-federation", g.Address)
@@ -69,8 +72,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	routes := tun.Prefixes(tun.Pools(g.Topology))
-	if err := device.Route(routes, g.Topology); err != nil { // so that one which cannot be had stops it now
+	if err := device.Route(tun.Prefixes(tun.Pools(g.Topology)), g.Topology); err != nil { // so that one which cannot be had stops it now
 		return err
 	}
 	door.loop, door.device, door.neededUntil = l, device, map[session.CoreID]mono.Time{}
@@ -87,15 +89,16 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		}
 	}
 	door.CountWhenWritten()
-	l.Turned, l.Written = door.Turned, door.Written
-	way := &reach{
-		device: device, pools: routes, tell: func(s *stranding) { door.looked(s, g.Log) },
-		prefixes: func() []netip.Prefix { return door.topology.Load().Core(g.Credentials.Node.Core()).Routes },
-	}
-	if err := way.start(); err != nil {
+	l.Turned, l.Written = door.Turned, door.written
+	if door.egress, err = egress.Open(device, g.policy(g.Topology)); err != nil {
 		return err
 	}
-	device.KeepMended(g.Log, way.look)
+	defer func() {
+		device.StopMending()
+		err = errors.Join(err, door.egress.Close())
+	}()
+	door.tell(door.egress.Status())
+	device.KeepMended(g.Log, door.look)
 	door.listen(mono.Now())
 	device.Mending.Go(func() {
 		door.attract(g.Log, func() {

@@ -1,0 +1,56 @@
+package egress
+
+import (
+	"net/netip"
+	"slices"
+
+	"baton/internal/model/federation"
+)
+
+// Policy says where phones may send. They may reach any public address beyond the machine, and nothing else unless it is named.
+type Policy struct {
+	Topology *federation.Topology
+	Routes   []netip.Prefix // of the gateway's core
+	Reach    []netip.Prefix // that its operator has opened besides
+}
+
+var (
+	// private are the networks of RFC 1918, RFC 6598 and RFC 3927. A cloud's metadata service is in the last.
+	private = prefixes("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "169.254.0.0/16")
+	// martian are the addresses that no router forwards to.
+	martian    = prefixes("0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/3")
+	everywhere = netip.MustParsePrefix("0.0.0.0/0")
+)
+
+// narrowEnough is the length of the widest prefix that names an address on loopback. Wider ones stand for the whole internet.
+const narrowEnough = 8
+
+func prefixes(texts ...string) (list []netip.Prefix) {
+	for _, text := range texts {
+		list = append(list, netip.MustParsePrefix(text))
+	}
+	return list
+}
+
+// holding returns the length of the narrowest of some prefixes that has an address, or -1.
+func holding(list []netip.Prefix, a netip.Addr) int {
+	bits := -1
+	for _, p := range list {
+		if p.Contains(a) {
+			bits = max(bits, p.Bits())
+		}
+	}
+	return bits
+}
+
+// allowsBeyond reports whether phones may send to an address that is not the machine's. A route names a private one only if it lies within that private network.
+func (p *Policy) allowsBeyond(a netip.Addr) bool {
+	return holding(martian, a) < 0 && (holding(p.Routes, a) >= holding(private, a) || holding(p.Reach, a) >= 0)
+}
+
+// allowsOwn reports whether phones may send to an address of the machine. One that is on a link is the machine's place in that
+// network, so it must be named alone. One that is on loopback, or on the gateway's interface, is a service, and may be named with its network.
+func (p *Policy) allowsOwn(a netip.Addr, service bool) bool {
+	named := holding(slices.Concat(p.Routes, p.Reach), a)
+	return holding(martian, a) < 0 && (named == a.BitLen() || service && named >= narrowEnough)
+}
