@@ -32,17 +32,18 @@ func TestAnOverlayThatSilentlyDropsLongDatagramsCarriesEverything(t *testing.T) 
 }
 
 // Fragments that a router makes of a run can share their identifiers with the next run's.
+// The path takes 1,300 bytes, since some kernels believe no report of one below 1,280.
 func TestASenderLearnsOfANarrowPathAndDoesItsOwnFragmenting(t *testing.T) {
 	n := newNetwork(t)
 	near, router, far := n.handset, n.core, n.internet
 	for i, end := range []*host{near, far} {
-		link, mtu := fmt.Sprint("link", i), fmt.Sprint(1500-300*i)
+		link, mtu := fmt.Sprint("link", i), fmt.Sprint(1500-200*i)
 		router.run("ip", "link", "add", link, "mtu", mtu, "type", "veth", "peer", "name", "way", "mtu", mtu, "netns", end.name)
 		router.run("sh", "-c", fmt.Sprintf("ip address add 10.7.%d.1/24 dev %s; ip link set %[2]s up; echo 1 > /proc/sys/net/ipv4/ip_forward", i, link))
 		end.run("sh", "-c", fmt.Sprintf("ip address add 10.7.%d.2/24 dev way; ip link set way gso_max_segs 1 up; ip route add default via 10.7.%[1]d.1", i))
 	}
 	near.run("ping", "-c", "1", "-w", "20", "10.7.1.2")
-	router.run("nft", `table ip test { counter long {}; chain in { type filter hook prerouting priority -450; ip length > 1200 counter name long; }; }`)
+	router.run("nft", `table ip test { counter long {}; chain in { type filter hook prerouting priority -450; ip length > 1300 counter name long; }; }`)
 	var sender *udp.Conn
 	near.inside(func() (err error) { sender, err = udp.Listen(netip.MustParseAddrPort("10.7.0.2:9")); return err })
 	defer func() { _ = sender.Close() }()
