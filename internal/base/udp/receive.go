@@ -19,7 +19,7 @@ const (
 	slotBytes = messageBytes + 1600
 )
 
-var wallClock = time.Now // a test sets it forward
+var wallClock = time.Now // a test sets it
 
 // receiver holds the buffers of one recvmmsg. Most of their pages are never touched.
 type receiver struct {
@@ -27,10 +27,9 @@ type receiver struct {
 	messages [receiveMessages]message
 	slots    [receiveMessages]slot
 	batch    []Datagram
-	readAt   mono.Time
-	emptyBy  mono.Time // the socket was empty at some time after this
-	backlog  bool      // the last batch was full
-	sparse   bool      // the last wait outlasted notBefore
+	ages
+	backlog bool // the last batch was full
+	sparse  bool // the last wait outlasted notBefore
 
 	received  uint64
 	overflows uint32
@@ -102,23 +101,22 @@ func (c *Conn) receive() {
 	}
 	r.backlog = n == receiveMessages
 	lastRead := r.readAt
-	r.readAt = mono.Now() // before the wall clock, or a pause between the two would be in no datagram's wait
-	nowUnixNs := wallClock().UnixNano()
-	// The kernel stamps arrivals by the wall clock, which may have been set since. None came before the socket was last empty.
-	longest := r.readAt.Sub(r.emptyBy)
-	if !r.backlog {
-		r.emptyBy = lastRead
-	}
+	now := mono.Now() // before the wall clock, or a pause between the two would be in no datagram's wait
+	r.read(now, wallClock().UnixNano())
 	for i := range int(n) {
 		s, m := &r.slots[i], &r.messages[i]
 		size, arrivedUnixNs := r.parse(s.control[:m.Controllen])
+		waited := r.waited(arrivedUnixNs)
 		m.SetControllen(len(s.control))
 		from := netip.AddrPortFrom(netip.AddrFrom4(s.from.Addr), swapPort(s.from.Port))
 		for rest := r.data[i*slotBytes:][:m.length]; len(rest) > 0; {
 			end := min(size, len(rest))
-			r.batch = append(r.batch, Datagram{from, rest[:end:end], min(time.Duration(max(nowUnixNs-arrivedUnixNs, 0)), longest)})
+			r.batch = append(r.batch, Datagram{from, rest[:end:end], waited})
 			rest = rest[end:]
 		}
+	}
+	if !r.backlog {
+		r.emptyBy = lastRead
 	}
 	r.received += uint64(len(r.batch))
 }
