@@ -15,7 +15,7 @@ func TestAGatewayNodeThatIsCutOffWithdrawsItsRoutes(t *testing.T) {
 	}
 	heal := func() { n.core.run("nft", "delete", "table", "ip", "test") }
 	cut()
-	gateway := n.core.start(n.baton, "gateway", "--netns", n.internet.name)
+	gateway := n.core.start(n.baton, "gateway", "--netns", n.internet.name, "--reach", farEnd+"/32")
 	requireRoutes := func(want bool, readiness string) {
 		t.Helper()
 		eventually(t, func() bool {
