@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/control/calendar"
 	"baton/internal/protocol/admin"
 )
 
@@ -72,6 +73,7 @@ func TestAChangeDoesNotBeginAfterItsDeadline(t *testing.T) {
 	door := w.nodes[0]
 	w.ask(door, firstHome, provision)
 	door.cfg.UnixMs = func() int64 { return 6000 }
+	door.calendar = calendar.New(w.now, 6000, 1)
 	got := w.ask(door, firstHome, admin.Once{DeadlineUnixMs: 5000, Request: changeOf(imsi, admin.Bar)})
 	if got != (admin.InDoubt{Late: true}) || w.subscriber(imsi).Profile.Barred {
 		t.Errorf("it was answered %v", got)

@@ -106,9 +106,9 @@ func (l *lead) add(command wire.Coder, urgent bool) {
 	}
 }
 
-// open starts an entry with its format and the wall clock.
+// open starts an entry with its format and the agreed time.
 func (l *lead) open() {
-	c, unixMs := wire.Writer(append(l.entry, uint8(l.level))), l.s.cfg.UnixMs()
+	c, unixMs := wire.Writer(append(l.entry, uint8(l.level))), l.s.agreedUnixMs()
 	wire.Int(&c, &unixMs)
 	l.entry = c.Buffer()
 }
@@ -136,7 +136,7 @@ func (l *lead) tick() {
 	if l.congested() {
 		return
 	}
-	if l.serving.Sweep(s.now, s.cfg.UnixMs(), s.cfg.Topology); s.ground {
+	if l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology); s.ground {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
 		l.books.Tick(s.now, s.cfg.Topology)

@@ -40,7 +40,7 @@ func (s *Shard) level() level.Level {
 
 // raiseLevel has the leader write entries of a higher level from now on, and logs one at once.
 func (l *lead) raiseLevel(to level.Level) {
-	if to <= l.level {
+	if to <= l.level || !l.s.mayLogAt(to) {
 		return
 	}
 	if len(l.entry) > 0 {

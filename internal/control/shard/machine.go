@@ -16,7 +16,7 @@ import (
 	"baton/internal/usage/billing"
 )
 
-// commands is everything that a log entry can hold, after its format and the leader's wall clock.
+// commands is everything that a log entry can hold, after its format and the agreed time.
 var commands = wire.NewUnion(
 	&inbound{}, &trim{}, &gobOperation{},
 	&home.Issue{}, &home.Claim{}, &home.SetExpired{}, &home.Minute{},
@@ -72,6 +72,9 @@ type machine struct {
 
 	outOfStep []session.ShardID // see witness.go
 
+	loggedUnixMs int64 // see time.go
+	agreedUnixMs int64 // of the entry that is being applied
+
 	rules      rules
 	level      level.Level
 	gobAnswers gobAnswers
@@ -117,8 +120,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 		return
 	}
 	m.raiseLevel(written)
-	var unixMs int64
-	wire.Int(&c, &unixMs)
+	unixMs := m.readTime(&c)
 	for c.More() && m.failure == nil {
 		rest := c.Buffer()
 		batch := readSome(commands, &c, r.ahead.commands[:])
@@ -134,7 +136,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	}
 	if m.home != nil {
 		m.home.RecordEnded(&m.ledger, unixMs)
-		m.home.Logged(unixMs)
+		m.home.Logged(m.agreedUnixMs)
 	}
 	m.halt(index, c.Err())
 }
@@ -182,7 +184,7 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *anchor.Shown:
 		m.anchor.Shown(c)
 	case *home.SkipAhead:
-		m.home.SkipAhead(c, &m.ledger, unixMs)
+		m.home.SkipAhead(c, &m.ledger, m.agreedUnixMs)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:
@@ -356,6 +358,9 @@ func (m *machine) code(c *wire.Codec) {
 	if c.Since(3) {
 		m.keyed.code(c)
 		wire.List(c, &m.outOfStep, func(peer *session.ShardID, c *wire.Codec) { wire.Int(c, peer) })
+	}
+	if c.Since(4) {
+		wire.Int(c, &m.loggedUnixMs)
 	}
 	if m.home != nil {
 		m.home.Code(c)

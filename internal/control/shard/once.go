@@ -63,8 +63,8 @@ func partName(key string, number int) uint64 {
 func markName(key string) uint64 { return nameOf(key, nil) }
 
 // survey answers an admin.Survey, or says that what the shard has done of the batch is in doubt.
-func (m *machine) survey(r *admin.Survey, clock time.Duration) any {
-	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round(), RestoredUnixMs: m.home.RestoredUnixMs()}
+func (m *machine) survey(r *admin.Survey, clock time.Duration, unixMs int64) any {
+	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round(), RestoredUnixMs: m.home.RestoredUnixMs(), UnixMs: unixMs}
 	if r.Key == "" {
 		return found
 	}

@@ -95,6 +95,7 @@ func (s *Shard) called(from session.NodeID, c *call) {
 		s.lead.answerWhenConfirmed(from, c.id, func() any { return notRestored })
 	case change == nil:
 		s.lead.answerWhenConfirmed(from, c.id, func() any { return s.read(once.Request) })
+	case once.Deadline.Term > s.lead.term: // this leader has been succeeded, and its caller will find by whom
 	case !s.ground && forHomes(change):
 		s.answer(from, c.id, notAHome)
 	default:
@@ -150,7 +151,9 @@ func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 		s.answerOperation(op)
 	case s.machine.answeredFormerly(once.FormerKey, change):
 		s.answer(op.origin, op.id, admin.InDoubt{})
-	case once.DeadlineUnixMs != 0 && s.cfg.UnixMs() > once.DeadlineUnixMs:
+	case once.Deadline.Term != 0 && once.Deadline.Term < s.lead.term: // all that its leader logged has been applied here
+		s.answer(op.origin, op.id, admin.InDoubt{NewLeader: true})
+	case s.lead.isLate(once):
 		s.answer(op.origin, op.id, admin.InDoubt{Late: true})
 	default:
 		op.elapsed, s.lead.operatedAt = s.now.Sub(s.lead.operatedAt), s.now
@@ -171,11 +174,14 @@ func (s *Shard) read(request any) any {
 	case admin.SwapFile:
 		return s.swapFile(r)
 	case admin.ListMoves:
+		if r.FromNow {
+			r.After = &session.Move{ClosesUnixMs: s.agreedUnixMs()}
+		}
 		return m.serving.Moves(&r)
 	case admin.Inspect:
 		return m.serving.Inspect(r.Session)
 	case admin.CountOperations:
-		return admin.OperationCount{Count: m.answers.count(), UnixMs: s.cfg.UnixMs()}
+		return s.lead.count()
 	}
 	if !s.ground {
 		return notAHome
@@ -184,7 +190,7 @@ func (s *Shard) read(request any) any {
 	case admin.GetHome:
 		return m.home.Info()
 	case admin.Survey:
-		return m.survey(&r, s.clock())
+		return m.survey(&r, s.clock(), s.agreedUnixMs())
 	case admin.Confirm:
 		return m.home.Confirm(&r)
 	case admin.ListPlans:
@@ -261,7 +267,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	case *admin.Load:
 		answer, err = m.home.Load(r)
 	case *admin.Open:
-		m.home.Open(r, unixMs)
+		m.home.Open(r, m.agreedUnixMs)
 	case *admin.NewVector:
 		vector := m.home.NewVector(r, random)
 		return &vector
@@ -270,7 +276,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	case *admin.CommitLedger:
 		err = m.home.CommitLedger(&m.ledger, r)
 	case *admin.Announce:
-		err = m.serving.Announce(r.Moves, unixMs)
+		err = m.serving.Announce(r.Moves, m.agreedUnixMs)
 	case *admin.Withdraw:
 		m.serving.Withdraw(r.Filter)
 	case *admin.Drain:

@@ -32,7 +32,9 @@ var messages = wire.NewUnion(
 	&serving.Prepare{}, &serving.Renounced{}, &tracer{},
 	&askWarnings{}, &ownWarnings{},
 	&anchor.Shown{},
-).Since(4)
+).Since(4,
+	&clockReading{},
+)
 
 // passedOn is a message that reached a follower, on its way to the leader.
 type passedOn struct {
@@ -94,9 +96,13 @@ func isBulk(m wire.Coder) bool {
 
 // put drops a message of a level that the federation has not reached: the previous release would lose the rest of its envelope.
 func (p *post) put(d destination, m wire.Coder) {
-	if levelOf(messages, m) > p.s.level() {
-		return
+	if levelOf(messages, m) <= p.s.level() {
+		p.enclose(d, m)
 	}
+}
+
+// enclose is put for a message that its receiver has shown that it understands.
+func (p *post) enclose(d destination, m wire.Coder) {
 	i, ok := p.open[d]
 	if !ok || len(p.envelopes[i].data) >= envelopeBytes {
 		i = len(p.envelopes)

@@ -79,6 +79,8 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || from == s.cfg.Self
 	case *call:
 		return fromGround || fromOwn
+	case *clockReading:
+		return fromOwn && from != s.cfg.Self
 	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease:
 		return fromOwn
 	case *reply, *tracer:
@@ -130,6 +132,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		}
 	case *peer.Answer:
 		s.cfg.Edge.Answer(m.Radio, m.Message)
+	case *clockReading:
+		s.hearTime(from.Replica(), m)
 	case *askWarnings:
 		s.tellWarnings(from)
 	case *serving.Tell:

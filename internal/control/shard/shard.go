@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
+	"baton/internal/control/calendar"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
@@ -87,6 +88,9 @@ type Shard struct {
 	now    mono.Time
 	tickAt mono.Time
 
+	calendar   *calendar.Calendar
+	tellTimeAt mono.Time
+
 	replica  *replica.Replica
 	status   replica.Status
 	machine  *machine
@@ -111,6 +115,7 @@ type Shard struct {
 func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 	s := &Shard{calls: callReports{}, gatewayFiles: gatewayFiles{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	s.boot, s.status.Leader = s.random.Uint64(), -1
+	s.calendar = calendar.New(now, cfg.UnixMs(), cfg.Topology.Replicas(cfg.Self.Shard()))
 	s.post = newPost(s)
 	s.leases = serving.NewLeases(s.boot, &s.post, s.fed, s.witness, cfg.Edge.SetLease)
 	s.machine = s.newMachine()
@@ -155,7 +160,7 @@ func (s *Shard) follow() {
 	s.status = s.replica.Status(s.now)
 	s.offerForwarding()
 	switch {
-	case !s.status.Leading:
+	case !s.status.Leading, s.lead == nil && !s.mayLogAt(s.level()):
 		s.lead = nil
 		s.machine.serving.ForgetNotes()
 	case s.lead == nil || s.lead.term != s.status.Term:
@@ -185,6 +190,7 @@ func (s *Shard) offerForwarding() {
 func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.now >= s.tickAt {
 		s.tickAt = s.now.Add(tickEvery)
+		s.keepTime()
 		s.pastCounts.note(s.now, s.machine.answers.count())
 		if s.lead != nil {
 			s.lead.tick()
@@ -216,14 +222,14 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 
 // needsTicks is false for a follower with nothing to retry. Its leader's heartbeats wake it often enough, and each waking costs more than its work.
 func (s *Shard) needsTicks() bool {
-	return s.lead != nil || s.status.Leader < 0 || s.readings.inFlight != nil || !s.readings.blocked.empty() || !s.readings.waiting.empty()
+	return s.lead != nil || s.status.Leading || s.status.Leader < 0 || s.readings.inFlight != nil || !s.readings.blocked.empty() || !s.readings.waiting.empty()
 }
 
 // Status describes this node.
 func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
-		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect, Release: level.This(), Level: m.level,
+		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect, UnixMs: s.agreedUnixMs(), Release: level.This(), Level: m.level,
 		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten() || !s.ground && len(m.outOfStep) > 0,
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
@@ -254,6 +260,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	s.gatewayFiles.describe(s.now, &st)
 	s.cfg.DescribeEdge(&st)
 	s.warn(&st)
+	s.warnOfClocks(&st)
 	return st
 }
 

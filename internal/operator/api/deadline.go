@@ -74,7 +74,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.guard.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), deadlineKey{}, s.pulse.arrival(time.Now()).Add(limit))))
 }
 
+// deadlineOf returns when a change may no longer begin. That is no later than when its caller stops waiting, and answers 503.
 func deadlineOf(ctx context.Context) (time.Time, bool) {
 	deadline, has := ctx.Value(deadlineKey{}).(time.Time)
+	if givesUp, limited := ctx.Deadline(); has && limited && givesUp.Before(deadline) {
+		return givesUp, true
+	}
 	return deadline, has
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/protocol/admin"
 )
@@ -43,5 +44,49 @@ func TestAChangeBearsItsDeadlineByItsShardsClock(t *testing.T) {
 	_, err := newOnceOnly(shard).Call(ctx, 1, admin.Drain{})
 	if left := time.Duration(shard.got.DeadlineUnixMs-1000) * time.Millisecond; left > time.Hour || left < 59*time.Minute {
 		t.Errorf("%+v ended in %v", shard.got, err)
+	}
+}
+
+// electing is a shard that elects a new leader after its first count.
+type electing struct {
+	Node
+	term uint64
+	got  []admin.LeaderTime
+}
+
+func (e *electing) Call(_ context.Context, _ session.ShardID, request any) (any, error) {
+	once, changes := request.(admin.Once)
+	if !changes {
+		e.term++
+		return admin.OperationCount{Clock: admin.LeaderTime{Term: e.term}}, nil
+	}
+	e.got = append(e.got, once.Deadline)
+	if once.Deadline.Term < 2 {
+		return admin.InDoubt{NewLeader: true}, nil
+	}
+	return admin.Done{OK: true}, nil
+}
+
+func TestAChangeGoesToANewLeaderWithADeadlineNoLaterThanItsCallersPatience(t *testing.T) {
+	shard := &electing{}
+	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), deadlineKey{}, time.Now().Add(time.Hour)), time.Minute)
+	defer cancel()
+	answer, err := newOnceOnly(shard).Call(ctx, 1, admin.Drain{})
+	if err != nil || answer != (admin.Done{OK: true}) || len(shard.got) != 2 {
+		t.Fatalf("after %v it ended in %v, %v", shard.got, answer, err)
+	}
+	if left := shard.got[1].At.Sub(0); left > time.Minute || left < 30*time.Second {
+		t.Errorf("the new leader is given %v", left)
+	}
+}
+
+func TestARepeatFromBeforeARestoreIsKnownWhateverThisMachinesClockSays(t *testing.T) {
+	now := time.Now()
+	for _, shardAhead := range []time.Duration{-time.Hour, 0, time.Hour} {
+		shard := &admin.Surveyed{UnixMs: now.Add(shardAhead).UnixMilli(), RestoredUnixMs: now.Add(shardAhead - time.Minute).UnixMilli()}
+		before, after := repeat{firstSent: now.Add(-61 * time.Second)}, repeat{firstSent: now.Add(-59 * time.Second)}
+		if !before.precedesRestore(now, shard) || after.precedesRestore(now, shard) {
+			t.Errorf("it is misjudged when the shard's time is %v ahead", shardAhead)
+		}
 	}
 }

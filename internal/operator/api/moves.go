@@ -107,13 +107,13 @@ func shownTime(unixMs int64) time.Time {
 // movesOf returns a shard's moves that have not closed, in order and each once.
 func (s *server) movesOf(ctx context.Context, shard session.ShardID, filter admin.MoveFilter) ([]session.Move, error) {
 	var moves []session.Move
-	request := admin.ListMoves{Filter: filter, After: &session.Move{ClosesUnixMs: time.Now().UnixMilli()}}
+	request := admin.ListMoves{Filter: filter, After: &session.Move{ClosesUnixMs: time.Now().UnixMilli()}, FromNow: true}
 	for request.After != nil {
 		page, err := ask(ctx, s, shard, request)
 		if err != nil {
 			return nil, err
 		}
-		moves, request.After = append(moves, page.Moves...), page.Next
+		moves, request.After, request.FromNow = append(moves, page.Moves...), page.Next, false
 	}
 	return session.SortMoves(moves), nil
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 // countLifetime is how long a shard's count of operations is used. An old count is as safe
 // as a new one, but leaves less time before a change that is not getting through is in doubt.
 const countLifetime = 250 * time.Millisecond
+
+// slewDivisor allows this process's monotonic clock, which NTP may slew by 8%, to gain one part in so many on a leader's.
+const slewDivisor = 10
 
 // onceOnly is a Node whose changes are made at most once, however often they are repeated. See admin.Once.
 type onceOnly struct {
@@ -41,29 +45,50 @@ var (
 
 // Call implements admin.Caller.
 func (o *onceOnly) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
-	if admin.AsChange(request) != nil {
-		count, err := o.count(ctx, shard)
-		if err != nil {
-			return nil, err
+	for {
+		answer, err := o.callLeader(ctx, shard, request)
+		switch doubt, inDoubt := answer.(admin.InDoubt); {
+		case doubt.NewLeader:
+			o.counts.Delete(shard)
+		case doubt.Late:
+			return nil, errLate
+		case inDoubt:
+			return nil, errForgotten
+		default:
+			return answer, err
 		}
-		repeat := repeatOf(ctx)
-		once := admin.Once{Key: repeat.key, FormerKey: repeat.formerKey, Age: repeat.age(), After: count.Count, Request: request}
-		if deadline, has := deadlineOf(ctx); has {
-			if time.Now().After(deadline) {
-				return nil, errLate
-			}
-			once.DeadlineUnixMs = count.UnixMs + deadline.Sub(count.at).Milliseconds()
+	}
+}
+
+// callLeader makes a call. Only the leader whose count it quotes can begin a change that has a deadline.
+func (o *onceOnly) callLeader(ctx context.Context, shard session.ShardID, request any) (any, error) {
+	if admin.AsChange(request) == nil {
+		return o.Node.Call(ctx, shard, request)
+	}
+	count, err := o.count(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	repeat := repeatOf(ctx)
+	once := admin.Once{Key: repeat.key, FormerKey: repeat.formerKey, Age: repeat.age(), After: count.Count, Request: request}
+	if deadline, has := deadlineOf(ctx); has {
+		if time.Now().After(deadline) {
+			return nil, errLate
 		}
-		request = once
+		count.setDeadline(&once, deadline)
 	}
-	answer, err := o.Node.Call(ctx, shard, request)
-	switch doubt, inDoubt := answer.(admin.InDoubt); {
-	case doubt.Late:
-		return nil, errLate
-	case inDoubt:
-		return nil, errForgotten
+	return o.Node.Call(ctx, shard, once)
+}
+
+// setDeadline gives a change a deadline by the leader's clock that falls no later than one by this machine's.
+// The leader read its clock before the count arrived.
+func (c operationCount) setDeadline(once *admin.Once, deadline time.Time) {
+	left := deadline.Sub(c.at)
+	if c.Clock.Term == 0 {
+		once.DeadlineUnixMs = c.UnixMs + left.Milliseconds()
+		return
 	}
-	return answer, err
+	once.Deadline = admin.LeaderTime{Term: c.Clock.Term, At: c.Clock.At.Add(left - left/slewDivisor)}
 }
 
 // count returns a count that a shard has reached.
@@ -89,9 +114,11 @@ type repeat struct {
 	firstSent time.Time // zero if it has not said
 }
 
-// spans reports whether the client says that it first sent the request before a time that has passed.
-func (r repeat) spans(t time.Time) bool {
-	return !r.firstSent.IsZero() && r.firstSent.Before(t) && t.Before(time.Now())
+// precedesRestore reports whether the client says that it first sent the request before the shard was restored.
+// It compares two ages, so that this machine's wall clock does not meet the shard's.
+func (r repeat) precedesRestore(asked time.Time, shard *admin.Surveyed) bool {
+	restoredFor := time.UnixMilli(cmp.Or(shard.UnixMs, asked.UnixMilli())).Sub(time.UnixMilli(shard.RestoredUnixMs))
+	return !r.firstSent.IsZero() && shard.RestoredUnixMs != 0 && restoredFor >= 0 && asked.Sub(r.firstSent) > restoredFor
 }
 
 // age returns the longest ago that the request can first have been sent, by the time that a call arrives.

@@ -52,8 +52,9 @@ func (h *holding) suspect() bool { return h.MaybeDoubled && (!h.Deleted || h.mad
 // survey asks a shard which of the items' subscribers it has, and notes what earlier attempts have done there.
 func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, withDeleted bool) (held []holding, err error) {
 	get := admin.GetSubscribers{IMSIs: pick(items, b.imsi), WithDeleted: withDeleted}
+	asked := time.Now()
 	got, err := ask(ctx, b.server, shard, admin.Survey{Key: b.repeat.key, Age: b.repeat.age(), Get: get})
-	if b.repeat.spans(time.UnixMilli(got.RestoredUnixMs)) {
+	if b.repeat.precedesRestore(asked, &got) {
 		return nil, huma.Error503ServiceUnavailable("this request was first sent before the restore, and a backup keeps no answers: read the subscriber, and decide afresh")
 	}
 	for number := range got.Done {

@@ -34,8 +34,8 @@ func Follow(ctx context.Context, node Node, log *slog.Logger) {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-tick.C:
-			if err := f.announce(ctx, now); err != nil && ctx.Err() == nil {
+		case <-tick.C:
+			if err := f.announce(ctx); err != nil && ctx.Err() == nil {
 				log.Warn("cannot announce the coming moves", "error", err)
 			}
 		}
@@ -50,7 +50,7 @@ type follower struct {
 	until time.Duration // every move that opens before this has been announced in that term
 }
 
-func (f *follower) announce(ctx context.Context, now time.Time) error {
+func (f *follower) announce(ctx context.Context) error {
 	if t := f.node.Topology(); t != f.topology {
 		*f = follower{node: f.node, topology: t, Forecast: Of(t)}
 	}
@@ -63,7 +63,7 @@ func (f *follower) announce(ctx context.Context, now time.Time) error {
 		return nil
 	}
 	ahead := time.Duration(float64(notice) / max(f.topology.Orbit.Speed, 1))
-	at := now.Sub(f.Sky.Start())
+	at := time.UnixMilli(status.UnixMs).Sub(f.Sky.Start())
 	from, to := max(at-ahead, 0), at+ahead // a new leader repeats those whose windows may still be open
 	if status.Term == f.term && f.until <= to {
 		from = max(from, f.until)

@@ -34,6 +34,8 @@ func (f MoveFilter) Split(m session.Move) (picked, rest []session.Cell) {
 type ListMoves struct {
 	Filter MoveFilter
 	After  *session.Move // MovePage.Next of the page before
+	// FromNow asks for a first page that begins after the moves that have closed by the shard's time. The previous release goes by After.
+	FromNow bool
 }
 
 // MovePage answers ListMoves.

@@ -3,6 +3,8 @@ package admin
 import (
 	"encoding/gob"
 	"time"
+
+	"baton/internal/base/mono"
 )
 
 // A caller repeats a request until it is answered, so a change can reach a shard
@@ -30,9 +32,17 @@ type Once struct {
 	Age time.Duration
 	// After is at most the shard's OperationCount when this call was first sent.
 	After uint64
-	// DeadlineUnixMs is when the request may no longer begin, by the clock of OperationCount. Zero is never.
+	// Deadline is when the request may no longer begin. A leader of another term never begins it. Zero is never.
+	Deadline LeaderTime
+	// DeadlineUnixMs stands in for Deadline below level.V4, by OperationCount.UnixMs. Zero is never.
 	DeadlineUnixMs int64
 	Request        any
+}
+
+// LeaderTime is a reading of the monotonic clock of the leader of one term. No other replica can compare it with its own.
+type LeaderTime struct {
+	Term uint64
+	At   mono.Time
 }
 
 // CountOperations asks how many operations a shard has carried out.
@@ -41,12 +51,15 @@ type CountOperations struct{}
 // OperationCount answers CountOperations, and gives the leader's time.
 type OperationCount struct {
 	Count  uint64
-	UnixMs int64
+	UnixMs int64      // the shard's agreed time
+	Clock  LeaderTime // zero below level.V4
 }
 
 // InDoubt answers a change that the shard may have made before, and has not made now.
 type InDoubt struct {
 	Late bool // it came after its deadline
+	// NewLeader says that the term of its deadline is over, and that it has not been made. So it may be sent again with a new one.
+	NewLeader bool
 }
 
 func (CountOperations) answer() (a OperationCount) { return a }

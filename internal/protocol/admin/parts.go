@@ -49,6 +49,8 @@ type Surveyed struct {
 	Round uint64
 	// RestoredUnixMs is when the shard was restored, if it was. It has no answers from before.
 	RestoredUnixMs int64
+	// UnixMs is the present, by the same clocks. The previous release leaves it zero.
+	UnixMs int64
 }
 
 func (Part) answer() (a PartDone)   { return a }

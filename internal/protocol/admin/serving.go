@@ -44,6 +44,7 @@ type NodeStatus struct {
 	Forwarding       bool              `json:"forwarding"`                  // holds a forwarding lease
 	ReplicasUp       []bool            `json:"replicas_up"`                 // by replica index, as this node hears them
 	Incarnations     []uint32          `json:"incarnations,omitempty"`      // by replica index, the highest that it knows to have started
+	UnixMs           int64             `json:"-"`                           // the time that its shard's clocks agree on
 	Doubtful         bool              `json:"-"`                           // a node that it does not hear may only have stalled
 	VotedOut         []int             `json:"voted_out,omitempty"`         // replicas that the rest do without, so that one of those may restart
 	Forgotten        bool              `json:"forgotten,omitempty"`         // its shard has lost what a home had fed it or taken from it, and can never serve that home again

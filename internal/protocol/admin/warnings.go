@@ -15,11 +15,12 @@ const (
 	ShortBuffer     = "short_buffer"
 	Overloaded      = "overloaded"
 	MarkDropped     = "mark_dropped"
+	ClockOff        = "clock_off"
 )
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, ClockOff}, w.Code)
 }
 
 // FollowerWarning is one of those, as a follower has told its leader.

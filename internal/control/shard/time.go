@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/level"
+	"baton/internal/protocol/admin"
+)
+
+// A shard has two dates, and neither is one machine's word.
+//
+//   - The agreed time is a majority's: see package calendar. A leader goes by it, and writes it at the head of each log entry.
+//     It falls when a majority's clocks are set right, so it serves where a time that is stuck ahead would do harm: to
+//     drop past coverage windows, and to measure the age of a loss or a restore.
+//   - The logged time is the highest agreed time in the log. It never falls, and every command is dated by it.
+//
+// Below level.V4 both are the leader's own clock.
+
+const (
+	tellTimeEvery = time.Second
+	// clockTolerance is how far a clock may be from the agreed time before the operator is told.
+	clockTolerance = 10 * time.Second
+)
+
+// clockReading tells a sibling a replica's own time.
+type clockReading struct {
+	unixMs int64
+	asks   bool // the sender lacks a majority's readings, and wants the receiver's at once
+}
+
+func (m *clockReading) Code(c *wire.Codec) {
+	wire.Int(c, &m.unixMs)
+	c.Bool(&m.asks)
+}
+
+// keepTime reads the wall clock, which nothing else in a shard does after New, and tells the siblings.
+func (s *Shard) keepTime() {
+	s.calendar.Observe(s.now, s.cfg.UnixMs())
+	lacking := !s.calendar.HasMajority()
+	due := s.now >= s.tellTimeAt || lacking && s.status.Leader >= 0
+	if !due || s.level() < level.V4 {
+		return
+	}
+	s.tellTimeAt = s.now.Add(tellTimeEvery)
+	for _, sibling := range s.cfg.Topology.Siblings(s.cfg.Self) {
+		s.post.ToNode(sibling, &clockReading{s.calendar.Own(s.now), lacking})
+	}
+}
+
+// hearTime answers a sibling that asks even if this replica has yet to learn of level.V4, since their leader may be waiting to log it.
+func (s *Shard) hearTime(replica int, m *clockReading) {
+	s.calendar.Hear(s.now, replica, m.unixMs)
+	if m.asks {
+		s.post.enclose(destination{node: s.cfg.Self.Shard().Node(replica)}, &clockReading{unixMs: s.calendar.Own(s.now)})
+	}
+}
+
+// mayLogAt reports whether this replica knows the time well enough to write entries of a level.
+func (s *Shard) mayLogAt(l level.Level) bool { return l < level.V4 || s.calendar.HasMajority() }
+
+// agreedUnixMs returns the agreed time.
+func (s *Shard) agreedUnixMs() int64 { return s.calendar.Agreed(s.now) }
+
+// readTime reads the time at the head of a log entry, and returns the date of its commands.
+func (m *machine) readTime(c *wire.Codec) (unixMs int64) {
+	wire.Int(c, &m.agreedUnixMs)
+	if m.level < level.V4 {
+		return m.agreedUnixMs
+	}
+	m.loggedUnixMs = max(m.loggedUnixMs, m.agreedUnixMs)
+	return m.loggedUnixMs
+}
+
+func (s *Shard) warnOfClocks(st *admin.NodeStatus) {
+	if off := s.calendar.Error(s.now); off.Abs() > clockTolerance {
+		text := fmt.Sprintf("its wall clock is %v from the time that its shard goes by: check this machine's time service", off.Round(time.Second))
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.ClockOff, Text: text})
+	}
+	if logged := s.machine.loggedUnixMs; s.lead != nil && logged > s.agreedUnixMs()+clockTolerance.Milliseconds() {
+		text := fmt.Sprintf("most of its clocks have been set back, so it dates usage %s until they are there again", time.UnixMilli(logged).UTC().Format(time.RFC3339))
+		st.Warnings = append(st.Warnings, admin.Warning{Code: "time_stands", Text: text})
+	}
+}
+
+// count answers admin.CountOperations.
+func (l *lead) count() admin.OperationCount {
+	count := admin.OperationCount{Count: l.s.machine.answers.count(), UnixMs: l.s.agreedUnixMs()}
+	if l.s.level() >= level.V4 { // every replica will honour it
+		count.Clock = admin.LeaderTime{Term: l.term, At: l.s.now}
+	}
+	return count
+}
+
+// isLate reports whether a request's deadline, in this leader's term, has passed.
+func (l *lead) isLate(once *admin.Once) bool {
+	if once.Deadline.Term != 0 {
+		return l.s.now > once.Deadline.At
+	}
+	return once.DeadlineUnixMs != 0 && l.s.agreedUnixMs() > once.DeadlineUnixMs
+}
