@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/radio"
 	"baton/internal/protocol/stream"
@@ -34,7 +35,7 @@ const (
 	repeatBacklog   = 4096
 
 	// A phone is paged after its window has closed, or after pageIdle. It is
-	// parked only by its silence, so a wrong wall clock costs only the pages.
+	// parked only by its silence, so a wrong time costs only the pages.
 	pageIdle = 10 * time.Minute
 	maxPages = 8
 )
@@ -42,13 +43,15 @@ const (
 type sweep struct {
 	next   int // in State.list
 	staged int // in this step
+	// outlooks holds those of this step, since many sessions share a cell.
+	outlooks map[session.Cell]outlook
 }
 
 // Sweep takes one step of the rounds that stage grants, chase releases and park silent phones.
 func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 	l.answerReckonings(now)
 	list := l.state.list
-	l.sweep.staged = 0
+	l.sweep.staged, l.sweep.outlooks = 0, make(map[session.Cell]outlook, len(l.sweep.outlooks))
 	for range (len(list) + sweepSteps - 1) / sweepSteps {
 		l.sweep.next = (l.sweep.next + 1) % len(list)
 		memory.PrefetchAll(list[(l.sweep.next+2*sweepAhead)%len(list)])
@@ -82,15 +85,20 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 	if n.knownAt == 0 {
 		n.knownAt, n.knownUnixMs = now, unixMs
 	}
-	closedUnixMs, move := l.state.plan.around(e.Cell, unixMs)
-	if closedUnixMs > n.knownUnixMs || now.Sub(n.knownAt) > pageIdle {
+	planned, known := l.sweep.outlooks[e.Cell]
+	if !known {
+		planned = l.state.outlook(e.Cell, unixMs)
+		l.sweep.outlooks[e.Cell] = planned
+	}
+	move := &planned.next
+	if planned.closedUnixMs > n.knownUnixMs || now.Sub(n.knownAt) > pageIdle {
 		l.page(now, t, e)
 		return
 	}
 	if l.state.Draining {
 		l.askPhone(t, e, radio.WantGone)
 	}
-	if move == nil || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
+	if move.To == 0 || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
 		return
 	}
 	steps := max((move.OpensUnixMs-unixMs-stageReserveMs)/SweepEvery.Milliseconds(), 1)

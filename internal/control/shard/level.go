@@ -27,6 +27,7 @@ func (m *machine) raiseLevel(to level.Level) {
 		return
 	}
 	m.setLevel(to)
+	m.serving.ConvertPlan()
 }
 
 // level returns the highest level that this replica knows every node and gateway to understand.

@@ -95,6 +95,7 @@ func (s *Shard) called(from session.NodeID, c *call) {
 		s.lead.answerWhenConfirmed(from, c.id, func() any { return notRestored })
 	case change == nil:
 		s.lead.answerWhenConfirmed(from, c.id, func() any { return s.read(once.Request) })
+	case !s.lead.reaches(levelOf(admin.Changes, change), from.Shard()): // its caller repeats it
 	case once.Deadline.Term > s.lead.term: // this leader has been succeeded, and its caller will find by whom
 	case !s.ground && forHomes(change):
 		s.answer(from, c.id, notAHome)
@@ -112,7 +113,7 @@ var (
 func needsOpenHome(request any) bool {
 	switch request.(type) {
 	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
-		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.Drain:
+		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
 		return false
 	}
 	return true
@@ -120,7 +121,7 @@ func needsOpenHome(request any) bool {
 
 func forHomes(change wire.Coder) bool {
 	switch change.(type) {
-	case *admin.Announce, *admin.Withdraw, *admin.Drain:
+	case *admin.Announce, *admin.Withdraw, *admin.WithdrawPart, *admin.Drain:
 		return false
 	}
 	return true
@@ -279,6 +280,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		err = m.serving.Announce(r.Moves, m.agreedUnixMs)
 	case *admin.Withdraw:
 		m.serving.Withdraw(r.Filter)
+	case *admin.WithdrawPart:
+		return m.serving.WithdrawPart(r)
 	case *admin.Drain:
 		m.serving.Draining = r.On
 	default:

@@ -133,7 +133,7 @@ func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*noth
 		moves[i] = session.Move{Cells: m.Cells, To: to.ID, OpensUnixMs: m.Opens.UnixMilli(), ClosesUnixMs: m.Closes.UnixMilli()}
 	}
 	audit(ctx, map[string]int{"moves": len(moves)})
-	return nil, s.tellCore(ctx, in.Core, admin.Announce{Moves: moves})
+	return nil, s.announceAll(ctx, in.Core, moves)
 }
 
 func (s *server) tellCore(ctx context.Context, name string, request admin.Request[admin.Done]) error {

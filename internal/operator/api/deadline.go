@@ -82,3 +82,8 @@ func deadlineOf(ctx context.Context) (time.Time, bool) {
 	}
 	return deadline, has
 }
+
+// begun returns the context for the next part of a change whose client is still waiting. That part has a deadline of its own.
+func begun(ctx context.Context) context.Context {
+	return context.WithValue(ctx, deadlineKey{}, time.Now().Add(callLimit))
+}

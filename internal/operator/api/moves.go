@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -57,7 +59,48 @@ func (s *server) withdraw(ctx context.Context, in *someMoves) (*nothing, error) 
 		return nil, err
 	}
 	audit(ctx, map[string]any{"to": in.To, "opens": in.Opens, "cells": in.Cells})
-	return nil, s.tell(ctx, shardsOf(core), admin.Withdraw{Filter: filter})
+	if !s.node.Topology().AtLevel(level.V4) {
+		return nil, s.tell(ctx, shardsOf(core), admin.Withdraw{Filter: filter})
+	}
+	var group errgroup.Group
+	for _, shard := range shardsOf(core) {
+		group.Go(func() error { return s.withdrawAt(ctx, shard, filter) })
+	}
+	return nil, group.Wait()
+}
+
+func (s *server) withdrawAt(ctx context.Context, shard session.ShardID, filter admin.MoveFilter) error {
+	for part := (admin.WithdrawPart{Filter: filter}); ; ctx = begun(ctx) {
+		done, err := ask(ctx, s, shard, part)
+		if err != nil || !done.More {
+			return err
+		}
+		part.Follow(&done)
+	}
+}
+
+// announceCells is how many cells of an announcement go in one log entry.
+const announceCells = 16384
+
+// announceAll tells a core its moves, a log entry at a time.
+func (s *server) announceAll(ctx context.Context, core string, moves []session.Move) error {
+	if !s.node.Topology().AtLevel(level.V4) { // its shards would list a move that is split as two
+		return s.tellCore(ctx, core, admin.Announce{Moves: moves})
+	}
+	var part []session.Move
+	room := announceCells
+	for _, m := range moves {
+		for len(m.Cells) > room {
+			head := m
+			head.Cells, m.Cells = m.Cells[:room], m.Cells[room:]
+			if err := s.tellCore(ctx, core, admin.Announce{Moves: append(part, head)}); err != nil {
+				return err
+			}
+			ctx, part, room = begun(ctx), nil, announceCells
+		}
+		part, room = append(part, m), room-len(m.Cells)
+	}
+	return s.tellCore(ctx, core, admin.Announce{Moves: part})
 }
 
 // listMoves joins the plans of a core's shards, which differ only after a request that reached some of them.
@@ -112,6 +155,9 @@ func (s *server) movesOf(ctx context.Context, shard session.ShardID, filter admi
 		page, err := ask(ctx, s, shard, request)
 		if err != nil {
 			return nil, err
+		}
+		if n := len(moves); n > 0 && len(page.Moves) > 0 && admin.CellMoveOf(&moves[n-1], 0) == admin.CellMoveOf(&page.Moves[0], 0) {
+			moves[n-1].Cells, page.Moves = append(moves[n-1].Cells, page.Moves[0].Cells...), page.Moves[1:]
 		}
 		moves, request.After, request.FromNow = append(moves, page.Moves...), page.Next, false
 	}

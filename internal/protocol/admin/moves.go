@@ -15,9 +15,14 @@ type MoveFilter struct {
 	Cells       []session.Cell
 }
 
+// PicksWindow reports whether f picks the moves to a core that open at a time, of the cells that it names.
+func (f MoveFilter) PicksWindow(to session.CoreID, opensUnixMs int64) bool {
+	return (f.To == 0 || f.To == to) && (f.OpensUnixMs == 0 || f.OpensUnixMs == opensUnixMs)
+}
+
 // Split returns those of a move's cells that f picks, and the rest.
 func (f MoveFilter) Split(m session.Move) (picked, rest []session.Cell) {
-	if f.To != 0 && f.To != m.To || f.OpensUnixMs != 0 && f.OpensUnixMs != m.OpensUnixMs {
+	if !f.PicksWindow(m.To, m.OpensUnixMs) {
 		return nil, m.Cells
 	}
 	for _, cell := range m.Cells {
@@ -44,21 +49,76 @@ type MovePage struct {
 	Next  *session.Move // nil on the last page
 }
 
-// Withdraw takes moves out of a serving shard's coverage plan. Send it to every shard of the core.
+// Withdraw is a whole withdrawal in one log entry, for a federation below level.V4.
 type Withdraw struct{ Filter MoveFilter }
 
 // Code implements wire.Coder.
-func (r *Withdraw) Code(c *wire.Codec) {
-	wire.Int(c, &r.Filter.To)
-	wire.Int(c, &r.Filter.OpensUnixMs)
-	wire.Ints(c, &r.Filter.Cells)
+func (r *Withdraw) Code(c *wire.Codec) { r.Filter.code(c) }
+
+func (f *MoveFilter) code(c *wire.Codec) {
+	wire.Int(c, &f.To)
+	wire.Int(c, &f.OpensUnixMs)
+	wire.Ints(c, &f.Cells)
 }
 
-func (ListMoves) answer() (a MovePage) { return a }
-func (Withdraw) answer() (a Done)      { return a }
+// CellMove is one cell's part in a session.Move.
+type CellMove struct {
+	ClosesUnixMs, OpensUnixMs int64
+	Cell                      session.Cell
+	To                        session.CoreID
+}
+
+// CellMoveOf returns a cell's part in a move.
+func CellMoveOf(m *session.Move, cell session.Cell) CellMove {
+	return CellMove{ClosesUnixMs: m.ClosesUnixMs, OpensUnixMs: m.OpensUnixMs, Cell: cell, To: m.To}
+}
+
+// Code implements wire.Coder.
+func (m *CellMove) Code(c *wire.Codec) {
+	wire.Int(c, &m.ClosesUnixMs)
+	wire.Int(c, &m.OpensUnixMs)
+	wire.Int(c, &m.Cell)
+	wire.Int(c, &m.To)
+}
+
+// WithdrawPart takes moves out of a serving shard's coverage plan, as many as one log entry may.
+// Send it to every shard of the core, and follow it with further parts until no more is left.
+type WithdrawPart struct {
+	Filter MoveFilter
+	Number int      // from zero
+	From   CellMove // in all but the first
+}
+
+// Follow makes r the part that follows an answer.
+func (r *WithdrawPart) Follow(done *Withdrawn) { r.Number, r.From = r.Number+1, done.Next }
+
+// Code implements wire.Coder.
+func (r *WithdrawPart) Code(c *wire.Codec) {
+	r.Filter.code(c)
+	wire.Int(c, &r.Number)
+	r.From.Code(c)
+}
+
+// Withdrawn answers WithdrawPart.
+type Withdrawn struct {
+	More bool
+	Next CellMove
+}
+
+// Code implements wire.Coder.
+func (a *Withdrawn) Code(c *wire.Codec) {
+	c.Bool(&a.More)
+	a.Next.Code(c)
+}
+
+func (WithdrawPart) answer() (a Withdrawn) { return a }
+func (ListMoves) answer() (a MovePage)     { return a }
+func (Withdraw) answer() (a Done)          { return a }
 
 func init() {
 	gob.Register(ListMoves{})
 	gob.Register(MovePage{})
 	gob.Register(Withdraw{})
+	gob.Register(WithdrawPart{})
+	gob.Register(Withdrawn{})
 }

@@ -11,8 +11,12 @@ var (
 	Changes = wire.NewUnion(
 		&PutSubscribers{}, &ChangeSubscribers{}, &NewVector{}, &PutPlan{}, &CommitLedger{}, &Announce{}, &Drain{}, &Withdraw{},
 		&Part{}, &DefinePlan{}, &Load{}, &Open{}, &Claim{}, &RememberTopUps{},
+	).Since(4,
+		&WithdrawPart{},
 	)
-	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{})
+	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
+		&Withdrawn{},
+	)
 )
 
 // AsChange returns a request as a member of Changes, or nil if it changes nothing.
@@ -31,6 +35,8 @@ func AsChange(request any) wire.Coder {
 	case Announce:
 		return &r
 	case Withdraw:
+		return &r
+	case WithdrawPart:
 		return &r
 	case Drain:
 		return &r
@@ -65,6 +71,8 @@ func AsAnswer(stored wire.Coder) any {
 	case *Refusal:
 		return *a
 	case *PartDone:
+		return *a
+	case *Withdrawn:
 		return *a
 	case *PlanDefined:
 		return *a

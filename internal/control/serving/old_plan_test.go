@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -17,6 +18,7 @@ func TestAdditionsLeaveThePlanThatSortingAllWould(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		var s State
+		s.SetLevel(level.V3)
 		var all []session.Move
 		for oldest := range int64(10) {
 			more := rapid.SliceOfN(move, 0, 6).Draw(t, "moves")
@@ -24,11 +26,11 @@ func TestAdditionsLeaveThePlanThatSortingAllWould(t *testing.T) {
 				t.Fatal(err)
 			}
 			all = session.SortMoves(slices.DeleteFunc(slices.Concat(all, more), func(m session.Move) bool { return m.ClosesUnixMs < oldest }))
-			var want plan
+			var want oldPlan
 			want.reset(all)
 			same := func(a, b *session.Move) bool { return compareMoves(a, b) == 0 }
-			if !slices.EqualFunc(s.plan.moves, want.moves, same) || s.plan.cells != want.cells ||
-				!maps.EqualFunc(s.plan.byCell, want.byCell, func(a, b []*session.Move) bool { return slices.EqualFunc(a, b, same) }) {
+			if !slices.EqualFunc(s.plan.old.moves, want.moves, same) || s.plan.old.cells != want.cells ||
+				!maps.EqualFunc(s.plan.old.byCell, want.byCell, func(a, b []*session.Move) bool { return slices.EqualFunc(a, b, same) }) {
 				t.Fatalf("the plan is not %v", all)
 			}
 		}
@@ -37,6 +39,7 @@ func TestAdditionsLeaveThePlanThatSortingAllWould(t *testing.T) {
 
 func TestASmallAdditionDoesNotRebuildALargePlan(t *testing.T) {
 	var s State
+	s.SetLevel(level.V3)
 	next := session.Cell(0)
 	announce := func(cells int) {
 		m := session.Move{To: 2, ClosesUnixMs: 1}
