@@ -59,7 +59,8 @@ func (b *Beam) Attach(now mono.Time, i Index) {
 // startAfresh follows the end of a session that the phone was trying to resume.
 func (b *Beam) startAfresh(p *phone) {
 	b.end(p, session.CauseSessionGone)
-	if p.abandoned = false; p.withdrawBy == 0 {
+	p.abandoned = false
+	if p.withdrawBy == 0 && p.relayed == nil { // a UE registers again by itself
 		b.identify(p, p.ousters.wait(b.now))
 	}
 }
@@ -104,7 +105,7 @@ func (b *Beam) askToAttach(p *phone) {
 	}
 	// The home may grant the session at the core that has gone, or may have granted it under keys that somebody else chose.
 	if p.state == responding && (!p.covered(p.node.Core()) || p.tries >= 2*attachTries) {
-		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
+		b.request(p, p.attachAgain())
 		p.tries = 0
 	}
 	if !p.covered(p.node.Core()) || p.state == identifying && p.tries > 0 && p.tries%attachTries == 0 {
@@ -139,32 +140,56 @@ func (b *Beam) vary(d time.Duration) time.Duration {
 	return d + time.Duration(b.random.Int64N(int64(d/2)))
 }
 
+// attachAgain returns the phone's request without its transaction or any AUTS.
+func (p *phone) attachAgain() radio.Attach {
+	return radio.Attach{Home: p.request.Home, SUCI: p.request.SUCI, Edge: p.request.Edge, ProfileB: p.request.ProfileB}
+}
+
 func (b *Beam) challenged(p *phone, m *radio.Challenge) {
+	if p.relayed != nil {
+		b.relayChallenge(p, m)
+		return
+	}
 	answer := aka.Respond(aka.Keys{K: p.sim.K, OPc: p.sim.OPc}, p.sim.SQN, m.RAND, m.AUTN, b.network)
 	p.sim.SQN = answer.SQN
 	switch answer.Outcome {
 	case aka.Accepted:
-		delete(b.byTransaction, p.request.Transaction)
-		p.id = m.Session
-		b.bySession.Put(p.id, p)
 		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
 		p.root = kamf.Fresh(p.request.Transaction)
-		p.response = radio.Response{Session: m.Session, Cell: p.cell, RESStar: answer.RESStar, Transaction: p.request.Transaction, Last: p.last.Seal(&p.root)}
-		asked := p.node
-		b.tune(p, p.node.Core())
-		if p.node.Shard() == asked.Shard() { // that replica has just shown that it works
-			p.use(asked.Shard(), p.replicas.With(0, asked.Replica()))
-		}
-		b.enter(p, responding)
+		b.respond(p, m.Session, answer.RESStar, p.last.Seal(&p.root))
 	case aka.SyncFailure:
-		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI, Resync: true, RAND: m.RAND, AUTS: answer.AUTS})
-		b.enter(p, identifying)
+		b.resync(p, m.RAND, answer.AUTS)
 	default:
 		b.attachRefused(p, session.CauseAuthentication)
 	}
 }
 
+// respond answers the challenge for a session.
+func (b *Beam) respond(p *phone, id session.ID, resStar [16]byte, last session.SealedSpend) {
+	delete(b.byTransaction, p.request.Transaction)
+	p.id = id
+	b.bySession.Put(p.id, p)
+	p.response = radio.Response{Session: id, Cell: p.cell, RESStar: resStar, Transaction: p.request.Transaction, Last: last}
+	asked := p.node
+	b.tune(p, p.node.Core())
+	if p.node.Shard() == asked.Shard() { // that replica has just shown that it works
+		p.use(asked.Shard(), p.replicas.With(0, asked.Replica()))
+	}
+	b.enter(p, responding)
+}
+
+// resync asks for a new challenge, after the SIM has refused the SQN of one.
+func (b *Beam) resync(p *phone, rand [16]byte, auts [14]byte) {
+	m := p.attachAgain()
+	m.Resync, m.RAND, m.AUTS = true, rand, auts
+	b.request(p, m)
+	b.enter(p, identifying)
+}
+
 func (b *Beam) attachRefused(p *phone, cause session.Cause) {
+	if p.relayed != nil && p.relayed.challenge != nil { // it refuses a repeat of the request that has been answered
+		return
+	}
 	b.emit(p, Event{Kind: Refused, Cause: cause})
 	wait := refusedRetry
 	switch cause {
@@ -172,14 +197,14 @@ func (b *Beam) attachRefused(p *phone, cause session.Cause) {
 		return
 	case session.CauseHomeUnreachable, session.CauseDraining:
 		if p.state == responding && p.tries >= attachTries {
-			b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
+			b.request(p, p.attachAgain())
 		}
 		wait <<= min(p.tries/attachTries, 2)
 	default:
 		if cause != session.CauseChallengeExpired {
 			wait = deniedRetry
 		}
-		b.request(p, radio.Attach{Home: p.sim.Home, SUCI: p.request.SUCI})
+		b.request(p, p.attachAgain())
 	}
 	p.retryAt = b.now.Add(b.vary(wait))
 	b.wake(p, p.retryAt)

@@ -46,6 +46,7 @@ type phone struct {
 	flows    *flows // nil until the session's first packet
 	profile  session.Profile
 	beacons  []Beacon
+	relayed  *relayed // nil for a phone with its own SIM
 
 	contact
 	legs
@@ -73,12 +74,15 @@ type Beam struct {
 	cfg      Config
 	network  string
 	observer Observer
+	relay    Relay          // nil unless the Beam is an edge's
+	edge     session.NodeID // likewise zero
 	random   *rand.Rand
 	entropy  *rand.ChaCha8
 	writer   *radio.Writer
 	reader   radio.Reader
 
 	phones        []*phone
+	free          []Index // of relayed phones that have been removed
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
 	byLateSession map[session.ID]*phone // that wait for an answer to a late report
@@ -134,6 +138,9 @@ func (b *Beam) forget(p *phone) {
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, radio.Cipher{}, nil, session.Profile{}, false
 	p.contact, p.legs, p.transfer = contact{deafUntil: p.deafUntil}, legs{}, transfer{}
+	if p.relayed != nil {
+		*p.relayed = relayed{kept: kept{holding: p.relayed.holding}}
+	}
 	if len(p.counts) > 0 {
 		b.wake(p, b.now)
 	}
@@ -149,6 +156,9 @@ func (b *Beam) emit(p *phone, e Event) {
 
 // setEpoch switches to an epoch's key.
 func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
+	if p.relayed != nil {
+		p.relayed.turn()
+	}
 	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
 	p.spell.by, p.spell.waiting = 0, nil // the spell goes on: its request for that epoch had no counts
 }
@@ -185,8 +195,14 @@ func (b *Beam) Flush(now mono.Time) (next mono.Time) {
 
 // step does whatever is due for a phone, and sets its timer.
 func (b *Beam) step(p *phone) {
-	if b.now < p.deafUntil {
+	switch {
+	case b.now < p.deafUntil:
 		b.wake(p, p.deafUntil)
+		return
+	case p.frozen():
+		return
+	case p.staged():
+		b.stepStaged(p)
 		return
 	}
 	b.stepLate(p)

@@ -190,7 +190,7 @@ func (p *phone) turnCounts(report uint32) {
 
 // acknowledges reports whether the phone can take more, and keeps no packet that it has yet to count.
 func (p *phone) acknowledges() bool {
-	return !p.closed && !p.declines && p.state != detaching && p.shortAt == 0 && len(p.spell.waiting) == 0
+	return !p.closed && !p.declines && p.state != detaching && p.shortAt == 0 && len(p.spell.waiting) == 0 && !p.keepsDownlink()
 }
 
 // acknowledge has a report say what the phone has heard from one replica. A gap may yet be filled by a packet that

@@ -100,6 +100,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if p.heardAt = b.now; hears {
 		b.heardFrom(p, from.Node)
 	}
+	if b.holdsPacket(p, &origin, &packet, body) {
+		return
+	}
 	s := b.sourceOf(p, &origin, &packet)
 	if s == nil || p.declines || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) {
 		return

@@ -10,6 +10,10 @@ import (
 // toldEnded takes a refusal which says that the session of a searching phone has ended. Anybody could
 // have sent it, so the phone goes on asking, now for the home's proof, and believes only that.
 func (b *Beam) toldEnded(p *phone, m *radio.Refusal) {
+	if p.relayed != nil { // it asks the home on the mesh, where answers are authentic
+		b.askSecret(p)
+		return
+	}
 	private := p.root.DoubtKey()
 	if !p.doubts {
 		p.doubts, p.retryAt = true, b.now

@@ -64,7 +64,7 @@ func (b *Beam) askHome(p *phone, o *outlay) {
 // homeAnswered takes the home's count in place of the receiver's.
 func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
 	p := b.bySession.Get(m.Session)
-	if !b.hears(p, from) {
+	if !b.heeds(p, from) {
 		return
 	}
 	key := p.root.ReportKey()

@@ -71,7 +71,7 @@ func (b *Beam) sendLate(p *phone, l *late, number uint32, counts []session.Count
 // countedLate takes the home's answer.
 func (b *Beam) countedLate(from session.NodeID, m *radio.LateCounted) {
 	p := b.byLateSession[m.Session]
-	if !b.hears(p, from) {
+	if !b.heeds(p, from) {
 		return
 	}
 	if b.countedByFormerHome(p, m); p.late.session != m.Session || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {

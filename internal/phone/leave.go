@@ -99,7 +99,7 @@ func (b *Beam) stranded(p *phone, own *air) bool {
 // silent since it set out, so it has no time to wait for that anchor.
 func (b *Beam) misled(p *phone, own *air) bool {
 	return b.now.Sub(p.arrivedAt) < dropsAfter && b.steady(p, own) && !own.reaches(b.cfg.Topology.AnchorOf(p.address)) &&
-		!b.bringsVoice(p) && p.pass.Ticket == p.root.Renunciation(p.epoch, p.servedBy)
+		!b.bringsVoice(p) && p.pass.Ticket == p.secretOf(p.epoch).Renunciation(p.epoch, p.servedBy)
 }
 
 // refuge returns the next core in cover that is heard steadily and would serve the phone, or zero.

@@ -40,6 +40,9 @@ func (b *Beam) hears(p *phone, from session.NodeID) bool {
 	return p != nil && from.Core() == p.node.Core() && b.now >= p.deafUntil && p.away == 0 && (p.state == served || p.covered(from.Core()))
 }
 
+// heeds reports whether a phone acts on a clear message from that node now.
+func (b *Beam) heeds(p *phone, from session.NodeID) bool { return b.hears(p, from) && !p.frozen() }
+
 func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	switch m := message.(type) {
 	case *radio.Beacon:
@@ -66,7 +69,7 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 			p = b.bySession.Get(m.Session)
 		}
 		switch {
-		case !b.hears(p, from) || p.state == detaching:
+		case !b.heeds(p, from) || p.state == detaching:
 		case p.attaching != nil:
 			b.attachRefused(p, m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:
@@ -80,6 +83,9 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 // sealed fences and opens a record, and reports whether it is authentic and fresh.
 func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
+	if p.staged() {
+		return false
+	}
 	if r.Epoch < p.fence {
 		b.stale(p, r, from)
 		return false
@@ -89,7 +95,15 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 		return false
 	}
 	if later {
-		cipher = radio.Cipher{Key: p.root.EpochKey(r.Epoch)}
+		secret := p.secretOf(r.Epoch)
+		switch {
+		case p.frozen():
+			return false
+		case secret == nil:
+			b.lackSecret(p)
+			return false
+		}
+		cipher = radio.Cipher{Key: secret.EpochKey(r.Epoch)}
 	}
 	body, ok := r.Open(cipher)
 	if !ok {
@@ -116,6 +130,12 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return true // from a replica that lags
+	}
+	if p.frozen() { // its core repeats every signal
+		if r.Kind == radio.KindPacket {
+			b.passOn(p, body)
+		}
+		return true
 	}
 	b.noteHearing(p, r.Hears, signal)
 	switch signal.(type) {

@@ -54,7 +54,7 @@ func (b *Beam) abandon(p *phone) { b.flee(p, cmp.Or(b.alternative(p), p.node.Cor
 // A page with no fence says that its core is out of reach. It comes from another, as a beacon does, and only makes the phone probe its own.
 func (b *Beam) paged(p *phone, from session.NodeID, m *radio.Page) {
 	switch {
-	case p == nil || p.state != served || p.ticket != nil || !session.Same(m.Tag, p.root.PageTag(m.Fence)):
+	case p == nil || p.state != served || p.ticket != nil || p.frozen() || !session.Same(m.Tag, p.root.PageTag(m.Fence)):
 	case m.Fence >= p.epoch && b.hears(p, from):
 		b.flee(p, from.Core())
 	case m.Fence == 0 && p.covered(from.Core()) && b.now.Sub(p.heardAt) >= time.Second:
@@ -175,6 +175,16 @@ func (b *Beam) askToResume(p *phone) {
 	case atOwn:
 		b.signal(p, p.node, b.activation(p))
 	}
+	b.sendResume(p, inCall)
+	b.askSecretIfOverdue(p)
+	wait := b.vary(signalPatience)
+	if inCall && (atOwn || b.now.Sub(p.leftAt) < dropsAfter) {
+		wait = callResumeRetry
+	}
+	b.retry(p, b.now.Add(wait))
+}
+
+func (b *Beam) sendResume(p *phone, inCall bool) {
 	m := radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.requestTag(p.attempt), Proof: p.surrendered,
@@ -184,11 +194,6 @@ func (b *Beam) askToResume(p *phone) {
 		p.wish(&m)
 	}
 	b.clearToLegs(p, inCall, &m)
-	wait := b.vary(signalPatience)
-	if inCall && (atOwn || b.now.Sub(p.leftAt) < dropsAfter) {
-		wait = callResumeRetry
-	}
-	b.retry(p, b.now.Add(wait))
 }
 
 // wish lets a core that holds the phone's grant check its request, and so send for the call's voice at once.
@@ -196,19 +201,22 @@ func (p *phone) wish(m *radio.Resume) {
 	p.wishes++
 	m.Number = p.wishes
 	for i := range m.Wishes {
-		key := p.root.EpochKey(p.epoch + 1 + session.Epoch(i))
-		m.Wishes[i] = key.Wish(m.Number, p.node.Core())
+		e := p.epoch + 1 + session.Epoch(i)
+		if secret := p.secretOf(e); secret != nil {
+			key := secret.EpochKey(e)
+			m.Wishes[i] = key.Wish(m.Number, p.node.Core())
+		}
 	}
 }
 
 // requestTag names the phone's epoch, an attempt and the core that it is asking.
 func (p *phone) requestTag(attempt uint32) session.Tag {
-	return p.root.ResumeTag(p.epoch, attempt, p.node.Core())
+	return p.secretOf(p.epoch).ResumeTag(p.epoch, attempt, p.node.Core())
 }
 
 // answers reports whether an offer answers a request of this visit.
 func (p *phone) answers(m *radio.Offer) bool {
-	key := p.root.EpochKey(m.Grant.Epoch)
+	key := p.secretOf(m.Grant.Epoch).EpochKey(m.Grant.Epoch)
 	for ago := range uint32(p.renewals) + 1 {
 		if session.Same(m.Tag, key.OfferTag(p.requestTag(p.attempt-ago), p.node.Shard(), m.Version)) {
 			return true
@@ -240,7 +248,10 @@ func (b *Beam) forgetLateVoice(p *phone) {
 
 // offered renounces every epoch below a grant, if the offer answers this visit. The phone then moves as with a ticket.
 func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
-	if !b.hears(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version || !p.answers(m) {
+	if !b.heeds(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version {
+		return
+	}
+	if b.awaitsSecret(p, from, m) || !p.answers(m) || b.holdsOffer(p, from, m) {
 		return
 	}
 	there := b.airOf(from.Shard())
@@ -250,11 +261,16 @@ func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
 	if p.mayReturn() {
 		b.forgetLateVoice(p)
 	}
+	b.renounce(p, from, m)
+}
+
+// renounce takes a genuine offer.
+func (b *Beam) renounce(p *phone, from session.NodeID, m *radio.Offer) {
 	b.emit(p, Event{Kind: Left, Target: from.Core(), NextEpoch: m.Grant.Epoch, Renounced: true})
 	if !p.renounced { // or it has not been served since the last
 		p.farewell = radio.Farewell{To: p.servedBy, Tag: p.cipher.Key.Farewell()}
 	}
 	p.heardAt, p.renounced = b.now, true
-	pass := radio.Pass{Ticket: p.root.Renunciation(m.Grant.Epoch, from.Shard())}
+	pass := radio.Pass{Ticket: p.secretOf(m.Grant.Epoch).Renunciation(m.Grant.Epoch, from.Shard())}
 	b.moveTo(p, session.Grant{Target: from.Shard(), Epoch: m.Grant.Epoch}, pass)
 }

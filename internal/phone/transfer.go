@@ -61,7 +61,7 @@ func (b *Beam) leave(p *phone, e Event) {
 
 // released takes a ticket, and uses it at once or just behind the call's next frame.
 func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
-	if p.ticket != nil || m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
+	if p.ticket != nil || p.relayed != nil || m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
 		return
 	}
 	p.ticket = &ticket{from: from, release: m}
@@ -104,7 +104,7 @@ func (b *Beam) useTicket(p *phone) {
 
 // moveTo takes up a grant, and shows its target the pass.
 func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
-	p.setEpoch(g.Epoch, radio.Cipher{Key: p.root.EpochKey(g.Epoch)})
+	p.setEpoch(g.Epoch, radio.Cipher{Key: p.secretOf(g.Epoch).EpochKey(g.Epoch)})
 	p.pass, p.servedBy, p.surrendered, p.fledFrom = pass, g.Target, session.Tag{}, 0
 	switch target, source := b.airOf(g.Target), b.airOf(p.node.Shard()); {
 	case !p.covered(g.Target.Core()):
@@ -210,6 +210,7 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 		b.repeat(p, p.leftAt.Add(-overtaking))
 	}
 	p.arrivedAt = b.now
+	b.takeKept(p)
 	b.tellWait(p)
 	p.submitAt = b.now
 	b.reportOnArrival(p, ticketed && !e.Resumed)

@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
@@ -156,6 +157,7 @@ func (s *State) Confirm(q *admin.Confirm) admin.Confirmed {
 type Caller struct {
 	Relay       peer.Relay
 	Transaction uint64
+	Edge        session.NodeID // that speaks for it, or zero
 }
 
 // Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.
@@ -197,10 +199,17 @@ type attempt struct {
 	transaction uint64
 }
 
+// asker is a subscriber's own phone, or one edge that speaks for it. A challenge is sent again only to the asker that it was made for,
+// since an edge is given K_AMF for the answer.
+type asker struct {
+	row  Row
+	edge session.NodeID
+}
+
 // challenges are those of the last challengeLifetime, and the vectors of the last admin.VectorLifetime.
 type challenges struct {
-	toPhone   map[Row]*challenge     // each subscriber's latest
-	toAMF     map[Row]*challenge     // likewise, of the vectors for third parties
+	toPhone   map[asker]*challenge   // each asker's latest
+	toAMF     map[Row]*challenge     // each subscriber's latest vector for a third party
 	unlogged  map[attempt]*challenge // a later one does not displace it: its phone may be the one that is still there
 	bySession map[session.ID]*challenge
 	expiring  []*challenge // oldest first
@@ -210,7 +219,7 @@ type challenges struct {
 
 func newChallenges() challenges {
 	return challenges{
-		unlogged: map[attempt]*challenge{}, toPhone: map[Row]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{},
+		unlogged: map[attempt]*challenge{}, toPhone: map[asker]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{},
 		contests: contests{byRow: map[Row]contest{}},
 	}
 }
@@ -218,8 +227,8 @@ func newChallenges() challenges {
 func (cs *challenges) expire(now mono.Time) {
 	for len(cs.expiring) > 0 && now.Sub(cs.expiring[0].at) > challengeLifetime {
 		c := cs.expiring[0]
-		if cs.toPhone[c.row] == c {
-			delete(cs.toPhone, c.row)
+		if by := (asker{c.row, c.caller.Edge}); cs.toPhone[by] == c {
+			delete(cs.toPhone, by)
 		}
 		delete(cs.bySession, c.Session)
 		delete(cs.unlogged, attempt{c.row, c.caller.Transaction})
@@ -243,7 +252,7 @@ func refusedSQN(now mono.Time, latest *challenge, lifetime time.Duration, rand [
 
 // Attach starts 5G-AKA.
 func (l *Leader) Attach(now mono.Time, a *Attach) {
-	if l.state.Closed() {
+	if l.state.Closed() || a.Edge != 0 && !l.state.AtLevel(level.V4) {
 		l.phones.Refuse(&a.Caller, session.CauseHomeBusy)
 		return
 	}
@@ -253,7 +262,7 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 		l.phones.Refuse(&a.Caller, cause)
 		return
 	}
-	last := l.challenges.toPhone[row]
+	last := l.challenges.toPhone[asker{row, a.Edge}]
 	if last == nil || last.keys != sub.keyDigest() {
 		last = &challenge{}
 	}
@@ -274,7 +283,7 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 		l.phones.Refuse(&a.Caller, session.CauseHomeBusy)
 	default:
 		c := &challenge{row: row, at: now, keys: sub.keyDigest(), caller: a.Caller, unanswered: last.unanswered + 1}
-		l.challenges.toPhone[row], l.challenges.expiring = c, append(l.challenges.expiring, c)
+		l.challenges.toPhone[asker{row, a.Edge}], l.challenges.expiring = c, append(l.challenges.expiring, c)
 		l.challenges.unlogged[attempt{row, a.Transaction}] = c
 		if refused != 0 {
 			l.post.Propose(&Resync{row, refused, simSQN}, true)
@@ -329,6 +338,10 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	a := &Authenticated{Keys: c.keys, Claim: Claim{
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}
+	if c.caller.Edge != 0 { // its keys come from the home, so no recorded challenge can make it use one twice
+		a.Relayed, a.Root = true, c.kamf.Fresh(0)
+		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: session.NewEpochSecret(&l.state.key, &a.Root, 0)})
+	}
 	a.Last = last.Open(&a.Root)
 	return l.claim(&a.Claim, a)
 }

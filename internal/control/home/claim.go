@@ -16,6 +16,7 @@ type Claim struct {
 	session.Whereabouts
 
 	Attach    bool
+	Relayed   bool              // attach: an edge speaks for the phone
 	Root      session.RootKey   // attach
 	TicketKey session.TicketKey // attach
 	Last      session.LastSpend // attach
@@ -35,6 +36,9 @@ func (k *Claim) Code(c *wire.Codec) {
 		c.Fixed(k.Root[:])
 		if c.Fixed(k.TicketKey[:]); c.Since(3) {
 			k.Last.Code(c)
+		}
+		if c.Since(4) {
+			c.Bool(&k.Relayed)
 		}
 		return
 	}
@@ -188,6 +192,9 @@ func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
 		s.noteSpend(l.row, l.id, k.Spent, billing.Source{})
 	}
 	e := s.issueEpoch(l)
+	if k.Relayed {
+		l.secrets = &secrets{first: e, latest: e}
+	}
 	s.setOwner(l, k.Shard, e, how, unixMs)
 	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
 	own.Context.Spent = own.Context.Spent.Max(k.Spent)

@@ -78,7 +78,7 @@ func (l *Leader) Resume(m *Resume, at Place) session.Cause {
 	switch {
 	case s == nil || s.doomed:
 		return session.CauseSessionGone
-	case !session.Same(m.Tag, s.root.ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
+	case !session.Same(m.Tag, l.state.secret(s, m.Held.Epoch).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
 		return session.CauseAuthentication
 	}
 	k := &Claim{Row: s.row, ID: s.id, Shard: at.Shard, Whereabouts: at.Whereabouts, Held: m.Held.Epoch, Attempt: m.Attempt}

@@ -106,7 +106,7 @@ func (s *State) context(l *live, e session.Epoch, owner session.ShardID) session
 	return session.Context{
 		ID: l.id, Epoch: e, Address: l.address, IMSI: sub.imsi,
 		Profile: s.profile(sub), Spent: sub.spend(), Whereabouts: l.whereabouts,
-		Key:            l.root.EpochKey(e),
+		Key:            s.secret(l, e).EpochKey(e),
 		SurrenderProof: l.ticketKey.SurrenderProof(e),
 		VoucherKey:     l.ticketKey.VoucherKey(),
 		Warrant:        session.NewWarrant(&s.key, l.id, sub.imsi, e, owner),

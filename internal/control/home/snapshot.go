@@ -132,6 +132,9 @@ func (l *live) code(c *wire.Codec) {
 	c.Bool(&l.doomed)
 	l.whereabouts.Code(c)
 	c.Fixed(l.root[:])
+	if c.Since(4) && wire.Optional(c, &l.secrets) {
+		l.secrets.code(c)
+	}
 	c.Fixed(l.ticketKey[:])
 	for i := range l.recent {
 		t := &l.recent[i]

@@ -20,7 +20,7 @@ func (s *State) stage(l *live, g session.Grant, source session.ShardID, request 
 		s.feed(g.Target, &stage, true)
 		return ticket
 	}
-	lock := session.Lock(ticket, l.root.Renunciation(g.Epoch, g.Target))
+	lock := session.Lock(ticket, s.secret(l, g.Epoch).Renunciation(g.Epoch, g.Target))
 	s.feed(g.Target, &peer.LockedStage{Stage: stage, Lock: lock, Request: request}, true)
 	return ticket
 }
@@ -92,7 +92,7 @@ func (s *State) spareFor(l *live, k *Claim) {
 		return
 	}
 	l.waiter, l.attempt, l.whereabouts = nil, k.Attempt, k.Whereabouts
-	s.openSpare(l, k.Shard, l.root.ResumeTag(k.Held, k.Attempt, k.Shard.Core()))
+	s.openSpare(l, k.Shard, s.secret(l, k.Held).ResumeTag(k.Held, k.Attempt, k.Shard.Core()))
 	if !s.old && l.spare.Target == k.Shard {
 		l.sought = l.spare.Epoch
 	}
@@ -112,6 +112,7 @@ func (s *State) renounced(from session.ShardID, r *peer.Renounced, unixMs int64)
 	}
 	l.proved, l.whereabouts.Radio = r.Epoch, r.Radio
 	s.dismissOwner(l)
+	s.withdrawStaleSpare(l, r.Epoch)
 	switch r.Epoch {
 	case l.grant.Epoch:
 		l.grant = session.Grant{}

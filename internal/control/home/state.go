@@ -70,6 +70,7 @@ type live struct {
 	doomed      bool // its subscriber was deleted, or given other keys
 	whereabouts session.Whereabouts
 	root        session.RootKey
+	secrets     *secrets // nil unless an edge relays it
 	ticketKey   session.TicketKey
 	recent      [4]admin.Transfer
 	waiter      *Claim

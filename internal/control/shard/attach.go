@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"crypto/ecdh"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type reveals struct {
 	waiting  fairQueue
 	left     int // how many more may be revealed before refillAt
 	refillAt mono.Time
+	profileB *ecdh.PrivateKey // nil until it is needed
 }
 
 // Relay takes a phone's clear message from this node's packet path. Without
@@ -44,6 +46,9 @@ func (s *Shard) Relay(r *peer.Relay) {
 	switch {
 	case len(homes) == 0:
 		s.refuse(r, session.CauseSessionGone)
+		return
+	case s.namesForeignEdge(r.Message):
+		s.refuse(r, session.CauseAuthentication)
 		return
 	case s.machine.serving.Draining && !isAboutCounts(r.Message):
 		s.refuse(r, session.CauseDraining)
@@ -171,7 +176,7 @@ func (s *Shard) reveal() mono.Time {
 			s.proveEnded(r, r.Message.(*radio.Resume))
 			continue
 		}
-		imsi, err := aka.Reveal(t.MCC, t.MNC, attach.SUCI, s.cfg.HomeKey)
+		imsi, err := s.revealIMSI(attach)
 		if err != nil {
 			s.refuse(r, session.CauseBadSUCI)
 			continue
@@ -215,10 +220,12 @@ func (s *Shard) identified(m *peer.Identified) {
 	attach, isAttach := m.Message.(*radio.Attach)
 	switch {
 	case !isAttach, held && m.Purpose == peer.RollCall, !held && m.Purpose == peer.Offer:
+	case held && attach.Edge != 0 && t.CoreOfEdge(attach.Edge) != m.Node.Core():
+		s.refuse(&m.Relay, session.CauseAuthentication)
 	case held:
 		m.Message = &radio.Attach{Transaction: attach.Transaction} // all that a refusal needs
 		s.lead.home.Attach(s.now, &home.Attach{
-			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction},
+			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge},
 			IMSI:   m.IMSI, Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,
 		})
 	case m.Purpose == peer.Named:

@@ -36,7 +36,9 @@ var commands = wire.NewUnion(
 	&outOfStep{},
 	&anchor.Shown{},
 	&home.SkipAhead{},
-).Since(4)
+).Since(4,
+	&home.GiveSecret{},
+)
 
 // inbound logs a batch of another shard's stream.
 type inbound struct {
@@ -201,6 +203,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		if m.home.Placed(c, unixMs); s.lead != nil {
 			s.lead.home.Placed(c)
 		}
+	case *home.GiveSecret:
+		s.applyGiveSecret(c)
 	case *home.Resync:
 		m.home.Resync(c)
 	case *home.SetSilent:

@@ -34,6 +34,7 @@ var messages = wire.NewUnion(
 	&anchor.Shown{},
 ).Since(4,
 	&clockReading{},
+	&peer.AskSecret{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -115,6 +116,11 @@ func (p *post) enclose(d destination, m wire.Coder) {
 func (p *post) ToNode(to session.NodeID, m wire.Coder) {
 	if p.s.cfg.Topology.Is(to.Core(), federation.Gateway) {
 		p.s.cfg.Network.ToNode(to, false, peer.GatewayMessage(m))
+		return
+	}
+	switch m.(type) {
+	case *peer.Authenticated, *peer.Secret:
+		p.toEdge(to, m)
 		return
 	}
 	p.put(destination{node: to, bulk: isBulk(m)}, m)

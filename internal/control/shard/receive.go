@@ -26,6 +26,8 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 		}
 	case len(msg) > 0 && msg[0] == peer.FormatGateway:
 		s.take(from, peer.ReadGatewayMessage(msg), true)
+	case len(msg) > 0 && msg[0] == peer.FormatEdge:
+		s.take(from, peer.ReadEdgeMessage(msg), true)
 	default:
 		s.malformed++
 	}
@@ -55,8 +57,11 @@ func (s *Shard) Signal(m wire.Coder) {
 // entitled reports whether a node may say this. A core can act only as itself.
 func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 	t := s.cfg.Topology
-	if t.Node(from) == nil || t.Is(from.Core(), federation.Edge) {
+	if t.Node(from) == nil {
 		return false
+	}
+	if t.Is(from.Core(), federation.Edge) {
+		return s.ground && edgeMaySay(message)
 	}
 	if t.Is(from.Core(), federation.Gateway) {
 		return s.ground && gatewayMaySay(message)
@@ -196,6 +201,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		}
 	case *peer.Identified:
 		s.identified(m)
+	case *peer.AskSecret:
+		s.askedForSecret(from, m)
 	case *serving.Heard:
 		l.serving.Heard(s.now, s.cfg.Topology, m)
 	case *serving.Prepare:

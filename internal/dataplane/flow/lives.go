@@ -27,3 +27,6 @@ func (l *Lives) Forget(stamp, current frame.Incarnation) bool {
 	l.forgotten = max(l.forgotten, stamp.Life())
 	return true
 }
+
+// ForgetBefore takes it that the receiver forgets every flow of a life before that one.
+func (l *Lives) ForgetBefore(stamp frame.Incarnation) { l.forgotten = max(l.forgotten, stamp.Life()-1) }

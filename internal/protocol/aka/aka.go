@@ -1,5 +1,5 @@
 // Package aka is 5G-AKA for both the home and the SIM: identity concealment
-// (TS 33.501 Annex C, profile A), Milenage (TS 35.206), resynchronisation
+// (TS 33.501 Annex C, profiles A and B), Milenage (TS 35.206), resynchronisation
 // (TS 33.102 clause 6.3) and the key chain (TS 33.501 Annex A).
 //
 // It is pure computation. Callers supply every random value and keep every SQN.

@@ -21,7 +21,7 @@ const (
 	filler       = 0xF // completes the last byte of an MSIN with an odd number of digits
 
 	// MaxSchemeOutput is the length of the longest scheme output.
-	MaxSchemeOutput = x25519.Size + maxMSINBytes + tagSize
+	MaxSchemeOutput = compressedSize + maxMSINBytes + tagSize
 )
 
 // ErrBadSUCI is wrapped by every error from Reveal.
@@ -67,24 +67,25 @@ func Reveal(mcc, mnc string, schemeOutput []byte, homePrivate [32]byte) (session
 	}
 	size := len(schemeOutput) - x25519.Size - tagSize
 	if size < 1 || size > maxMSINBytes {
-		return badSUCI("the scheme output has %d bytes; profile A has %d to %d", len(schemeOutput), x25519.Size+1+tagSize, MaxSchemeOutput)
+		return badSUCI("the scheme output has %d bytes; profile A has %d to %d", len(schemeOutput), x25519.Size+1+tagSize, x25519.Size+maxMSINBytes+tagSize)
 	}
-	ephemeralPublic, hidden, tag := [32]byte(schemeOutput), schemeOutput[x25519.Size:][:size], schemeOutput[x25519.Size+size:]
+	ephemeralPublic := [32]byte(schemeOutput)
 	keys, ok := agree(homePrivate, ephemeralPublic, ephemeralPublic)
 	if !ok {
 		return badSUCI("its public key is a point of low order")
 	}
-	if !hmac.Equal(tag, keys.tag(hidden)) {
+	return keys.open(mcc, mnc, schemeOutput[x25519.Size:])
+}
+
+// open checks and decrypts what follows the public key in a scheme output.
+func (k *suciKeys) open(mcc, mnc string, sealed []byte) (session.IMSI, error) {
+	hidden, tag := sealed[:len(sealed)-tagSize], sealed[len(sealed)-tagSize:]
+	if !hmac.Equal(tag, k.tag(hidden)) {
 		return badSUCI("its tag is wrong; check the SIM's home network key")
 	}
-	msin := make([]byte, size)
-	keys.crypt(msin, hidden)
-	imsi, err := session.ParseIMSI(mcc + mnc + unpackDigits(msin))
-	if err != nil {
-		// Quoting the digits would put in a log what the SUCI exists to hide.
-		return badSUCI("it does not hold an IMSI of 6 to 15 digits")
-	}
-	return imsi, nil
+	msin := make([]byte, len(hidden))
+	k.crypt(msin, hidden)
+	return RevealNull(mcc, mnc, msin)
 }
 
 func badSUCI(format string, args ...any) (session.IMSI, error) {
@@ -97,21 +98,26 @@ type suciKeys struct {
 	macKey        [32]byte
 }
 
-// agree is X25519 followed by the ANSI X9.63 key derivation. It reports false
+// agree is X25519 followed by the key derivation. It reports false
 // for a peer's key of low order, whose shared secret anyone knows.
 func agree(private, peer, ephemeralPublic [32]byte) (keys suciKeys, ok bool) {
 	var shared x25519.Key
 	if !x25519.Shared(&shared, (*x25519.Key)(&private), (*x25519.Key)(&peer)) {
 		return keys, false
 	}
-	var in [32 + 4 + 32]byte
-	copy(in[:], shared[:])
-	copy(in[36:], ephemeralPublic[:])
+	return deriveSUCIKeys(shared[:], ephemeralPublic[:]), true
+}
+
+// deriveSUCIKeys is the ANSI X9.63 key derivation, from a shared secret of 32 bytes.
+func deriveSUCIKeys(shared, ephemeralPublic []byte) (keys suciKeys) {
+	var room [32 + 4 + compressedSize]byte
+	copy(room[:], shared)
+	in := append(room[:36], ephemeralPublic...)
 	in[35] = 1
-	keys.keyAndCounter = sha256.Sum256(in[:])
+	keys.keyAndCounter = sha256.Sum256(in)
 	in[35] = 2
-	keys.macKey = sha256.Sum256(in[:])
-	return keys, true
+	keys.macKey = sha256.Sum256(in)
+	return keys
 }
 
 func (k *suciKeys) crypt(dst, src []byte) {

@@ -82,7 +82,7 @@ func TestRevealRefuses(t *testing.T) {
 		{"001", "01", nil, "has 0 bytes"},
 		{"001", "01", sealed(), "has 40 bytes"},
 		{"001", "01", sealed(1, 2, 3, 4, 5, 6), "has 46 bytes"},
-		{"001", "01", make([]byte, MaxSchemeOutput), "low order"},
+		{"001", "01", make([]byte, 45), "low order"},
 		{"001", "01", seal([]byte{0x21}, PublicKey(d.key()), d.key()), "home network key"},
 		{"001", "01", sealed(0x21, 0x4A), "does not hold an IMSI"},
 		{"001", "01", sealed(0xF1, 0x43), "does not hold an IMSI"},

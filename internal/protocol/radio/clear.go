@@ -9,7 +9,7 @@ import (
 
 var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{}, &Page{})
 
-// maxSUCIBytes fits profile A's scheme output for any IMSI.
+// maxSUCIBytes fits either profile's scheme output for any IMSI.
 const maxSUCIBytes = 64
 
 // doubtBytes is the size of an X25519 key.
@@ -23,6 +23,9 @@ type Attach struct {
 	Resync      bool
 	RAND        [16]byte
 	AUTS        [14]byte
+	// Edge, unless it is zero, relays the attach for a standard UE. The home gives the session's keys to that edge alone.
+	Edge     session.NodeID
+	ProfileB bool // the SUCI's, which only a relayed attach can have
 }
 
 // Code implements wire.Coder.
@@ -32,9 +35,24 @@ func (m *Attach) Code(c *wire.Codec) {
 	if c.Bytes(&m.SUCI); len(m.SUCI) > maxSUCIBytes {
 		c.Fail()
 	}
-	if c.Bool(&m.Resync); m.Resync {
+	// A phone's own attach must be coded as at level 3, where these bits were one flag.
+	const resync, relayed = 1, 2
+	var bits uint8
+	if m.Resync {
+		bits = resync
+	}
+	if m.Edge != 0 {
+		bits |= relayed
+	}
+	wire.Int(c, &bits)
+	m.Resync = bits&resync != 0
+	if m.Resync {
 		c.Fixed(m.RAND[:])
 		c.Fixed(m.AUTS[:])
+	}
+	if bits&relayed != 0 {
+		wire.Int(c, &m.Edge)
+		c.Bool(&m.ProfileB)
 	}
 }
 

@@ -1,0 +1,137 @@
+package home
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// An edge speaks for a standard UE, and is given the secret of one epoch at a time: see session.NewEpochSecret.
+//
+// Each secret is given out once, and in rising order. So no two edges, and no two lives of one, ever seal under the same key.
+// Only an edge that has the secret of the latest epoch in use is given another. So one that a UE has left cannot take it back.
+
+// secrets is what the home has given out of a relayed session's secrets.
+type secrets struct {
+	first  session.Epoch  // its secret went with K_AMF, before the epoch had a number
+	latest session.Epoch  // the highest whose secret has been given out
+	shown  session.Epoch  // whose secret the edge showed to get that one
+	edge   session.NodeID // that did
+	number uint64         // of its request, whose repeats get the same answer
+}
+
+func (k *secrets) code(c *wire.Codec) {
+	wire.Int(c, &k.first)
+	wire.Int(c, &k.latest)
+	wire.Int(c, &k.shown)
+	wire.Int(c, &k.edge)
+	wire.Int(c, &k.number)
+}
+
+// secret returns the root of an epoch's radio key, renunciation and requests.
+func (s *State) secret(l *live, e session.Epoch) *session.RootKey {
+	if l.secrets == nil {
+		return &l.root
+	}
+	if e == l.secrets.first {
+		e = 0
+	}
+	return new(session.NewEpochSecret(&s.key, &l.root, e))
+}
+
+// GiveSecret logs an edge's request for a secret, so that no later leader gives the same one out again.
+type GiveSecret struct {
+	peer.AskSecret
+	Edge session.NodeID
+	At   Place
+}
+
+// Code implements wire.Coder.
+func (g *GiveSecret) Code(c *wire.Codec) {
+	g.AskSecret.Code(c)
+	wire.Int(c, &g.Edge)
+	wire.Int(c, &g.At.Shard)
+	g.At.Whereabouts.Code(c)
+}
+
+// AskSecret takes an edge's request.
+func (l *Leader) AskSecret(g *GiveSecret) {
+	_, cause := l.state.vetSecret(g)
+	if cause != session.CauseNone {
+		l.post.ToNode(g.Edge, g.refusal(cause))
+		return
+	}
+	l.post.Propose(g, true)
+}
+
+func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
+	return &peer.Secret{Grant: session.Ref{ID: g.Held.ID}, Number: g.Number, Cause: cause}
+}
+
+func (s *State) vetSecret(g *GiveSecret) (*live, session.Cause) {
+	l := s.sessions.Get(g.Held.ID)
+	switch {
+	case l == nil || l.doomed:
+		return nil, session.CauseSessionGone
+	case l.secrets == nil || !session.Same(g.Tag, s.secret(l, g.Held.Epoch).SecretTag(g.Edge, g.Number)):
+		return nil, session.CauseAuthentication
+	case g.Held.Epoch < l.proved:
+		return nil, session.CauseSessionGone
+	case l.waiter != nil && l.waiter.Attach: // the UE has registered anew
+		return nil, session.CauseAwaitingOwner
+	}
+	return l, session.CauseNone
+}
+
+// GiveSecret applies the command, and returns the answer for the edge.
+func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
+	l, cause := s.vetSecret(g)
+	if cause != session.CauseNone {
+		return g.refusal(cause)
+	}
+	k := l.secrets
+	if g.Number != k.number || g.Edge != k.edge {
+		e := l.latestAt(g.At.Shard, g.Surrendered)
+		if e <= k.latest {
+			e = s.openSpareForEdge(l, g)
+		}
+		if e <= k.latest {
+			return g.refusal(session.CauseHomeBusy)
+		}
+		k.latest, k.shown, k.edge, k.number = e, g.Held.Epoch, g.Edge, g.Number
+	}
+	return &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest)}
+}
+
+// latestAt returns the epoch that a shard would offer, or that it owns for a UE whose last epoch was surrendered. It is zero if there is none.
+func (l *live) latestAt(shard session.ShardID, surrendered bool) session.Epoch {
+	switch {
+	case surrendered && l.owner == shard:
+		return l.epoch
+	case l.spare.Target == shard:
+		return l.spare.Epoch
+	case l.grant.Target == shard:
+		return l.grant.Epoch
+	}
+	return 0
+}
+
+// openSpareForEdge opens a spare whose offer goes to the edge. The UE is still wherever it was, until that is woken.
+func (s *State) openSpareForEdge(l *live, g *GiveSecret) session.Epoch {
+	was := l.whereabouts
+	l.whereabouts = g.At.Whereabouts
+	s.openSpare(l, g.At.Shard, g.Request)
+	l.whereabouts = was
+	if l.spare.Target != g.At.Shard {
+		return 0
+	}
+	l.sought = l.spare.Epoch
+	return l.spare.Epoch
+}
+
+// withdrawStaleSpare follows the waking of an epoch. An edge of an earlier one may have fetched the secret of a later spare, and must not wake that.
+func (s *State) withdrawStaleSpare(l *live, woken session.Epoch) {
+	if l.secrets != nil && l.spare.Epoch > woken && l.spare.Epoch <= l.secrets.latest && l.secrets.shown < woken {
+		s.withdraw(l, &l.spare)
+	}
+}

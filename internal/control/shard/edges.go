@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/control/home"
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
+)
+
+// This file is where a shard meets the edges, which speak for standard UEs.
+
+// edgeMaySay reports whether a message is one that an edge has for a home.
+func edgeMaySay(message wire.Coder) bool {
+	_, asks := message.(*peer.AskSecret)
+	return asks
+}
+
+// namesForeignEdge reports whether a message is an attach that names anything but an edge of this core.
+func (s *Shard) namesForeignEdge(m wire.Coder) bool {
+	attach, isAttach := m.(*radio.Attach)
+	return isAttach && attach.Edge != 0 && s.cfg.Topology.CoreOfEdge(attach.Edge) != s.cfg.Self.Core()
+}
+
+// revealIMSI decrypts an attach's SUCI.
+func (s *Shard) revealIMSI(attach *radio.Attach) (session.IMSI, error) {
+	t := s.cfg.Topology
+	if !attach.ProfileB {
+		return aka.Reveal(t.MCC, t.MNC, attach.SUCI, s.cfg.HomeKey)
+	}
+	if s.reveals.profileB == nil {
+		s.reveals.profileB = aka.ProfileBKey(s.cfg.HomeKey)
+	}
+	return aka.RevealB(t.MCC, t.MNC, attach.SUCI, s.reveals.profileB)
+}
+
+// askedForSecret takes an edge's request at the leader of the session's home. An edge gets only grants to its own core.
+func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
+	t := s.cfg.Topology
+	at := home.Place{
+		Shard:       t.ServingShard(t.CoreOfEdge(edge), m.Held.ID),
+		Whereabouts: session.Whereabouts{Cell: m.Cell, Radio: session.EndpointOf(t.Node(edge).Address)},
+	}
+	if s.status.Quorum && at.Shard != 0 && m.Held.ID.Home() == s.cfg.Self.Shard() {
+		s.lead.home.AskSecret(&home.GiveSecret{AskSecret: *m, Edge: edge, At: at})
+	}
+}
+
+func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
+	answer := s.machine.home.GiveSecret(c)
+	if s.lead != nil {
+		s.post.toEdge(c.Edge, answer)
+	}
+}
+
+// toEdge sends a message to a node only if that is an edge in service, since it may hold keys.
+func (p *post) toEdge(to session.NodeID, m wire.Coder) {
+	if p.s.cfg.Topology.CoreOfEdge(to) != 0 {
+		p.s.cfg.Network.ToNode(to, false, peer.EdgeMessage(m))
+	}
+}

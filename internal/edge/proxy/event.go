@@ -1,0 +1,149 @@
+package proxy
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+	"baton/internal/protocol/peer"
+)
+
+// Kind says what has happened to a UE.
+type Kind uint8
+
+// The kinds of event. Each names the fields that it sets, beside UE.
+const (
+	// Challenged asks for the UE's answer to RAND and AUTN. It replaces any earlier challenge.
+	Challenged Kind = iota + 1
+	// Authenticated says that the answer was right, and gives the IMSI and KAMF. Its ABBA is zero.
+	Authenticated
+	// Attached says that this edge's core serves the UE, after a registration or a commit. It gives the UE's standing.
+	Attached
+	// Changed gives a new standing.
+	Changed
+	// Waiting says that a packet has come for a UE whose downlink is held.
+	Waiting
+	// Ended says that the UE has no session here, for Cause. That is CauseNone if its handover to this edge was cancelled. No event follows.
+	Ended
+
+	// Incoming says that Edge asks to hand a UE over. It gives the IMSI, the standing and the Data of Prepare.
+	Incoming
+	// Prepared says that the target has accepted, with Data, and that its core holds a grant.
+	Prepared
+	// Failed says that there will be no handover, for Cause or with the Data of Reject. The UE stays as it was.
+	Failed
+	// Frozen gives the target the Data of Freeze.
+	Frozen
+	// Told gives the Data of the other edge's Tell.
+	Told
+	// Left says that Edge has the UE now. It may follow a Cancel that came too late. Only Told may follow it.
+	Left
+)
+
+// Event is one thing that has happened to a UE.
+type Event struct {
+	Kind       Kind
+	UE         UE
+	RAND, AUTN [16]byte
+	IMSI       session.IMSI
+	KAMF       [32]byte
+
+	// The UE's standing.
+	Session          session.ID
+	Address          session.Address
+	Service          session.Service
+	Barred, NoCredit bool
+
+	Cause session.Cause
+	Edge  session.NodeID
+	Data  []byte // which the caller may keep
+}
+
+// queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.
+type queue struct {
+	events []Event
+	taken  int
+}
+
+// Next returns the oldest event that it has not returned, if there is one. Call it until there is none after any other method.
+func (p *Proxy) Next() (e Event, ok bool) {
+	p.doChores()
+	q := &p.events
+	if q.taken == len(q.events) {
+		clear(q.events)
+		q.events, q.taken = q.events[:0], 0
+		return e, false
+	}
+	q.taken++
+	return q.events[q.taken-1], true
+}
+
+func (p *Proxy) emit(u *ue, e Event) {
+	e.UE = u.id
+	p.events.events = append(p.events.events, e)
+}
+
+func (p *Proxy) emitStanding(u *ue, e Event) {
+	s := p.beam.Standing(u.id.index())
+	e.IMSI, e.Session, e.Address, e.Service, e.Barred, e.NoCredit = u.imsi, s.ID, s.Address, s.Service, s.Barred, s.NoCredit
+	p.emit(u, e)
+}
+
+// observer is the Proxy as a phone.Observer and a phone.Relay.
+type observer struct{ *Proxy }
+
+func (p observer) Event(now mono.Time, i phone.Index, e phone.Event) {
+	u := p.ues[i]
+	if p.witness != nil {
+		p.witness.Event(now, u.id, e)
+	}
+	if u.phase == closing || u.phase == departed {
+		return
+	}
+	switch e.Kind {
+	case phone.Attached, phone.Arrived:
+		p.served(u)
+	case phone.Told:
+		p.emitStanding(u, Event{Kind: Changed})
+	case phone.Refused:
+		p.refused(u, e.Cause)
+	case phone.Ended:
+		p.later(func() { p.end(u, e.Cause) })
+	default:
+	}
+}
+
+func (p observer) Packet(now mono.Time, i phone.Index, from phone.Stamp, carried session.Epoch, ip []byte) {
+	if p.witness != nil {
+		p.witness.Packet(now, p.ues[i].id, from, carried, ip)
+	}
+	p.deliver(now, p.ues[i].id, ip)
+}
+
+func (p observer) Challenge(i phone.Index, rand, autn [16]byte) {
+	u := p.ues[i]
+	p.setDeadline(u, answerPatience)
+	p.emit(u, Event{Kind: Challenged, RAND: rand, AUTN: autn})
+}
+
+func (p observer) AskSecret(m *peer.AskSecret) {
+	home := m.Held.ID.Home()
+	p.figures[secretsAsked]++
+	p.mesh.Send(p.now, p.mesh.Pick(p.now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
+}
+
+func (p observer) Offered(i phone.Index) {
+	u := p.ues[i]
+	u.arrival.offered = true
+	p.answerIfReady(u)
+}
+
+func (p observer) Waiting(i phone.Index) {
+	if u := p.ues[i]; u.phase != closing {
+		p.emit(u, Event{Kind: Waiting})
+	}
+}
+
+func (p observer) Forward(i phone.Index, body []byte) {
+	u := p.ues[i]
+	p.forward(u, &downlink{move: u.move, Body: body})
+}

@@ -1,0 +1,49 @@
+package proxy
+
+// figure is one of the proxy's counters.
+type figure uint8
+
+const (
+	registrations figure = iota
+	registrationsRefused
+	secretsAsked
+	handoversBegun
+	handoversFailed
+	handoversCancelled
+	handoversOut
+	handoversIn
+	lastStatesMissed
+	cancelsOvertaken
+	packetsForwarded
+	forwardsDropped
+	countsAbandoned
+	malformed
+	figureCount
+)
+
+var figureNames = [figureCount]string{
+	registrations:        "attaches_relayed",
+	registrationsRefused: "attaches_refused",
+	secretsAsked:         "epoch_secrets_asked",
+	handoversBegun:       "edge_handovers_begun",
+	handoversFailed:      "edge_handovers_failed",
+	handoversCancelled:   "edge_handovers_cancelled",
+	handoversOut:         "edge_handovers_out",
+	handoversIn:          "edge_handovers_in",
+	lastStatesMissed:     "edge_last_states_missed",
+	cancelsOvertaken:     "edge_cancels_overtaken",
+	packetsForwarded:     "edge_packets_forwarded",
+	forwardsDropped:      "edge_forwards_dropped",
+	countsAbandoned:      "edge_counts_abandoned",
+	malformed:            "edge_messages_malformed",
+}
+
+type figures [figureCount]uint64
+
+// Counters adds the proxy's and the mesh's counters to others of the same names. All only rise.
+func (p *Proxy) Counters(byName map[string]uint64) {
+	for f, n := range p.figures {
+		byName[figureNames[f]] += n
+	}
+	p.mesh.Counters(byName)
+}

@@ -1,0 +1,197 @@
+package proxy
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+)
+
+// The edges of a handover speak on one lane of the mesh, which keeps their messages in order and repeats them.
+// It loses them only if an edge restarts, or is out of reach for long.
+//
+//	source                           target
+//	prepare  --------------------->
+//	         <---------------------  prepared, or rejected
+//	frozen, uplink, downlink ----->
+//	cancel   --------------------->  ignored after the commit
+//	         <---------------------  committed, repeated until it is answered
+//	gone     --------------------->
+
+const (
+	formatHandover = 0x44
+	urgent         = mesh.Urgent
+	// maxBacklogBytes is how much may wait for an edge before packets for it are dropped. The messages of other handovers wait behind those.
+	maxBacklogBytes = 4 << 20
+)
+
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{})
+
+// move names one attempt at a handover.
+type move struct {
+	Session session.ID
+	Number  uint64 // drawn by the source; never zero
+}
+
+func (m *move) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	wire.Int(c, &m.Number)
+}
+
+func (m *move) about() move { return *m }
+
+// message is any that edges send each other.
+type message interface {
+	wire.Coder
+	about() move
+}
+
+// prepare has the phone's snapshot, and the Data of Prepare.
+type prepare struct {
+	move
+	IMSI        session.IMSI
+	State, Data []byte
+}
+
+func (m *prepare) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Fixed(m.IMSI[:])
+	c.Bytes(&m.State)
+	c.Bytes(&m.Data)
+}
+
+// told has the Data of Tell.
+type told struct {
+	move
+	Data []byte
+}
+
+func (m *told) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bytes(&m.Data)
+}
+
+// prepared has the Data of Accept.
+type prepared struct{ told }
+
+// rejected says that the target has not committed, and never will.
+type rejected struct {
+	told
+	Cause session.Cause
+}
+
+func (m *rejected) Code(c *wire.Codec) {
+	m.told.Code(c)
+	wire.Int(c, &m.Cause)
+}
+
+// frozen has the phone's last state, and the Data of Freeze.
+type frozen struct {
+	told
+	State []byte
+}
+
+func (m *frozen) Code(c *wire.Codec) {
+	m.told.Code(c)
+	c.Bytes(&m.State)
+}
+
+type cancel struct{ move }
+
+// committed says that the target has the UE.
+type committed struct {
+	move
+	Whole bool // it had the last state
+}
+
+func (m *committed) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bool(&m.Whole)
+}
+
+// gone says that the source has stopped for good. It has the state that it stopped with, unless the target began from that.
+type gone struct {
+	move
+	State []byte
+}
+
+func (m *gone) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bytes(&m.State)
+}
+
+// uplink is a packet that the UE sent to a source which had frozen. It has no number yet.
+type uplink struct {
+	move
+	Packet []byte
+}
+
+func (m *uplink) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bytes(&m.Packet)
+}
+
+// downlink is the body of a record that came to a source which had frozen. It has not been counted yet.
+type downlink struct {
+	move
+	Body []byte
+}
+
+func (m *downlink) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bytes(&m.Body)
+}
+
+func (p *Proxy) send(to session.NodeID, m message) {
+	p.mesh.Send(p.now, to, urgent, messages.Append([]byte{formatHandover}, m))
+}
+
+// forward sends a packet of a frozen UE to its target, unless too much waits for that.
+func (p *Proxy) forward(u *ue, m message) {
+	if p.mesh.Backlog(u.target, urgent) > maxBacklogBytes {
+		p.figures[forwardsDropped]++
+		return
+	}
+	p.figures[packetsForwarded]++
+	p.send(u.target, m)
+}
+
+// fromEdge takes a message only from the other edge of the move that it names.
+func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
+	var m message
+	if len(msg) > 0 && msg[0] == formatHandover {
+		m, _ = messages.Decode(msg[1:]).(message)
+	}
+	if m == nil || m.about().Number == 0 {
+		p.figures[malformed]++
+		return
+	}
+	u := p.withSession(m.about().Session)
+	switch m := m.(type) {
+	case *prepare:
+		p.prepareAsked(from, u, m)
+		return
+	case *committed:
+		p.committedAt(from, u, m)
+		return
+	}
+	switch {
+	case u == nil:
+	case u.arrival != nil && u.arrival.source == from && u.arrival.move == m.about():
+		p.fromSource(u, m)
+	case u.target == from && u.move == m.about():
+		p.fromTarget(u, m)
+	}
+}
+
+// Tell sends the other edge of a UE's latest handover some bytes, in order with all else. That works until 2 s after the handover.
+func (p *Proxy) Tell(now mono.Time, id UE, data []byte) {
+	u := p.at(now, id)
+	switch {
+	case u == nil:
+	case u.target != 0:
+		p.send(u.target, &told{u.move, data})
+	case u.arrival != nil:
+		p.send(u.arrival.source, &told{u.arrival.move, data})
+	}
+}

@@ -1,0 +1,298 @@
+// Package proxy is an edge's side towards the cores and the other edges. To its core it is the phones of its UEs. It relays
+// their 5G-AKA, carries their packets, keeps their books, and hands them to other edges. It knows nothing of NGAP or NAS.
+//
+//	register.go   a UE's arrival and its end
+//	source.go     a handover, at the edge that the UE leaves
+//	target.go     and at the one that it goes to
+//	messages.go   what those two say
+//
+// A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
+package proxy
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/phone"
+	"baton/internal/protocol/peer"
+)
+
+// UE names a UE at one edge. It is never zero, and never used again. A call for a UE that has gone does nothing.
+type UE uint64
+
+// indexBits is how much of a UE is its phone's index.
+const indexBits = 32
+
+func (u UE) index() phone.Index { return phone.Index(uint32(u)) }
+
+// Deliver is given each downlink packet once, and must send it to the UE's gNB: it has been counted for the bill.
+// The packet is valid only during the call, which may not call the Proxy.
+type Deliver func(now mono.Time, u UE, ip []byte)
+
+// phase is where a UE is in its time at this edge.
+type phase uint8
+
+const (
+	registering phase = iota
+	resident
+	incoming   // staged, and perhaps accepted
+	committing // waits a moment for the source's last state
+	departed   // another edge has it, and this one passes on what still comes
+	closing    // the edge has let it go, and its phone is handing in its counts
+)
+
+// ue is what the proxy keeps beside a UE's phone.
+type ue struct {
+	id       UE
+	phase    phase
+	imsi     session.IMSI
+	attached bool          // the edge has been told so
+	refusal  session.Cause // the latest
+	deadline mono.Time     // of its phase or its departure, or zero
+	departure
+	arrival *arrival // nil unless it has come from another edge, and that may have more to say
+}
+
+// Proxy is made by New.
+type Proxy struct {
+	self     session.NodeID
+	core     session.CoreID
+	topology *federation.Topology
+	mesh     *mesh.Mesh
+	beam     *phone.Beam
+	deliver  Deliver
+	random   *rand.Rand
+	entropy  *rand.ChaCha8
+	now      mono.Time
+
+	ues     []*ue // by the index of the phone
+	serial  uint32
+	events  queue
+	chores  []func() // that a phone's event has called for, since that may not call the Beam
+	timers  timers
+	leaders map[session.ShardID]int // the replica of each home that last answered
+	warmAt  mono.Time
+	figures figures
+	witness Witness
+}
+
+// Witness is shown all that the UEs' phones see, for a checker. It may not call the Proxy.
+type Witness interface {
+	Event(now mono.Time, u UE, e phone.Event)
+	Packet(now mono.Time, u UE, from phone.Stamp, carried session.Epoch, ip []byte)
+}
+
+// New returns a Proxy with no UEs, for the edge that has the credentials.
+func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
+	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}}
+	var err error
+	p.mesh, err = mesh.New(cfg, out, handler{p})
+	if err != nil {
+		return nil, err
+	}
+	p.self, p.topology = cfg.Credentials.Node, cfg.Topology
+	p.core = cfg.Topology.CoreOfEdge(p.self)
+	if p.core == 0 {
+		return nil, fmt.Errorf("%s is not an edge in service; check the federation file", cfg.Topology.NodeName(p.self))
+	}
+	p.entropy = session.NewRandom(cfg.Rand)
+	p.random = rand.New(p.entropy)
+	p.beam = phone.NewBeam(phone.Config{Topology: cfg.Topology, Rand: cfg.Rand}, out, observer{p})
+	p.beam.SetRelay(p.self, observer{p})
+	p.mesh.SetReady(true)
+	return p, nil
+}
+
+// SetWitness must precede the first UE.
+func (p *Proxy) SetWitness(w Witness) { p.witness = w }
+
+// SetTopology takes a new revision of the federation file.
+func (p *Proxy) SetTopology(t *federation.Topology) {
+	p.topology, p.warmAt = t, 0
+	p.mesh.SetTopology(t)
+	p.beam.SetTopology(t)
+}
+
+// Mesh returns the edge's end of the mesh, for its status.
+func (p *Proxy) Mesh() *mesh.Mesh { return p.mesh }
+
+// Receive takes a datagram of the mesh or the radio. It changes d.Data, and does not keep it.
+func (p *Proxy) Receive(now mono.Time, d udp.Datagram) {
+	p.now = now
+	switch {
+	case len(d.Data) == 0:
+	case d.Data[0]&udp.ProtocolMask == udp.ProtocolMesh:
+		p.mesh.Receive(now, d)
+	default:
+		p.beam.Receive(now, d.Data)
+	}
+	p.doChores()
+}
+
+// Flush runs the timers, sends what has gathered, and returns when to call it again. Events may follow from it.
+func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
+	p.now = now
+	p.keepLinks()
+	p.runTimers()
+	p.doChores()
+	next = p.beam.Flush(now)
+	if len(p.chores) > 0 {
+		next = now
+	}
+	return min(next, p.timers.next(), p.warmAt, p.mesh.Flush(now))
+}
+
+func (p *Proxy) later(chore func()) { p.chores = append(p.chores, chore) }
+
+func (p *Proxy) doChores() {
+	for i := 0; i < len(p.chores); i++ { // a chore may add others
+		p.chores[i]()
+	}
+	clear(p.chores)
+	p.chores = p.chores[:0]
+}
+
+// keepLinks keeps a link to every home, so that no registration or handover waits for a handshake with one.
+func (p *Proxy) keepLinks() {
+	if p.now < p.warmAt {
+		return
+	}
+	p.warmAt = p.now.Add(warmEvery)
+	for _, home := range p.topology.GroundShards {
+		p.mesh.Warm(p.now, home)
+	}
+	p.mesh.Warm(p.now, p.core.Shard(0))
+}
+
+// HearsCore reports whether some node of the first shard of the edge's core answers on the mesh, and is ready.
+func (p *Proxy) HearsCore(now mono.Time) bool {
+	return p.mesh.Usable(now, p.mesh.Pick(now, p.core.Shard(0), 0))
+}
+
+// Report sends a message to each node of that shard, unless the last is still waiting for it.
+func (p *Proxy) Report(now mono.Time, msg []byte) {
+	shard := p.core.Shard(0)
+	for replica := range p.topology.Replicas(shard) {
+		if p.mesh.Backlog(shard.Node(replica), mesh.Bulk) == 0 {
+			p.mesh.Send(now, shard.Node(replica), mesh.Bulk, msg)
+		}
+	}
+}
+
+// Expect sets up the link to an edge that UEs will soon be handed to. It is kept for ten minutes.
+func (p *Proxy) Expect(now mono.Time, edge session.NodeID) { p.mesh.Warm(now, edge.Shard()) }
+
+// add names the UE of a phone that the Beam has just made.
+func (p *Proxy) add(i phone.Index, ph phase) *ue {
+	p.serial++
+	u := &ue{id: UE(p.serial)<<indexBits | UE(i), phase: ph}
+	p.ues = append(p.ues, make([]*ue, max(int(i)+1-len(p.ues), 0))...)
+	p.ues[i] = u
+	return u
+}
+
+func (p *Proxy) remove(u *ue) {
+	p.beam.Remove(u.id.index())
+	p.ues[u.id.index()] = nil
+}
+
+// find returns a UE that has not been removed, or nil.
+func (p *Proxy) find(id UE) *ue {
+	if i := int(id.index()); i >= 0 && i < len(p.ues) && p.ues[i] != nil && p.ues[i].id == id {
+		return p.ues[i]
+	}
+	return nil
+}
+
+// at returns a UE that the edge still has, or nil, and sets the time for what is done to it.
+func (p *Proxy) at(now mono.Time, id UE) *ue {
+	p.now = now
+	u := p.find(id)
+	if u == nil || u.phase == closing {
+		return nil
+	}
+	return u
+}
+
+func (p *Proxy) withSession(id session.ID) *ue {
+	i, found := p.beam.Find(id)
+	if !found {
+		return nil
+	}
+	return p.ues[i]
+}
+
+// Send sends a UE's IPv4 packet. One that its plan or its credit does not allow is dropped.
+func (p *Proxy) Send(now mono.Time, id UE, ip []byte) {
+	if u := p.at(now, id); u != nil {
+		p.sendUp(u, ip)
+	}
+}
+
+func (p *Proxy) sendUp(u *ue, ip []byte) {
+	switch {
+	case u.frozen:
+		p.forward(u, &uplink{move: u.move, Packet: ip})
+	case u.phase == resident:
+		p.beam.SendPacket(p.now, u.id.index(), ip)
+	case u.phase == incoming || u.phase == committing:
+		p.keepUplink(u, ip)
+	}
+}
+
+// Hold keeps a UE's downlink, unbilled, and has a Waiting event say when there is some. A new UE's is held.
+func (p *Proxy) Hold(id UE) {
+	if p.at(p.now, id) != nil {
+		p.beam.Hold(id.index())
+	}
+}
+
+// Release delivers what has been kept of a UE's downlink, and all that follows.
+func (p *Proxy) Release(now mono.Time, id UE) {
+	if p.at(now, id) != nil {
+		p.beam.Release(now, id.index())
+	}
+}
+
+// Discard drops what has been kept. The next packet brings another Waiting event.
+func (p *Proxy) Discard(id UE) {
+	if p.at(p.now, id) != nil {
+		p.beam.Discard(id.index())
+	}
+}
+
+// handler is the Proxy as a mesh.Handler.
+type handler struct{ *Proxy }
+
+func (p handler) Frame(mono.Time, session.NodeID, []byte) { p.figures[malformed]++ }
+
+func (p handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
+	if p.topology.CoreOfEdge(from) != 0 {
+		p.fromEdge(from, msg)
+	} else {
+		p.fromHome(from, msg)
+	}
+}
+
+// fromHome takes a message only from the home of the session that it is about.
+func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
+	switch m := peer.ReadEdgeMessage(msg).(type) {
+	case *peer.Authenticated:
+		if m.Session.Home() == from.Shard() {
+			p.leaders[from.Shard()] = from.Replica()
+			p.authenticated(m)
+		}
+	case *peer.Secret:
+		if m.Grant.ID.Home() == from.Shard() {
+			p.leaders[from.Shard()] = from.Replica()
+			p.beam.TakeSecret(p.now, m)
+		}
+	default:
+		p.figures[malformed]++
+	}
+}

@@ -1,0 +1,144 @@
+package proxy
+
+import (
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// The source of a handover decides nothing. It goes on serving the UE whenever its gNB says so, since only the target's
+// commit ends its epoch. It lets the UE go when it hears of that commit, even if it has cancelled the handover since.
+
+// maxAttempts is how many of a UE's cancelled handovers may still turn out to have been committed.
+const maxAttempts = 8
+
+// attempt is one handover, as its source knows it.
+type attempt struct {
+	target session.NodeID
+	move   move
+}
+
+// departure is a UE's handover from this edge.
+type departure struct {
+	attempt          // zero unless one is under way, or has been committed
+	prepared  bool   // the target has accepted
+	frozen    bool   // the target has been sent the last state, and the phone has not changed since
+	final     []byte // for a departed UE: the state to amend the target's with, or nil
+	cancelled []attempt
+	closeBy   mono.Time // of a UE that is closing or has departed
+}
+
+// Prepare asks another edge to take a UE, in place of any that has been asked. Prepared or Failed follows. The UE is served meanwhile.
+func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte) {
+	u := p.at(now, id)
+	if u == nil || u.phase == departed {
+		return
+	}
+	p.cancel(u)
+	p.figures[handoversBegun]++
+	var state []byte
+	if u.phase == resident && target != p.self && p.topology.CoreOfEdge(target) != 0 {
+		state = p.beam.Snapshot(now, id.index())
+	}
+	if state == nil {
+		p.fail(u, session.CauseTargetNotReady, nil)
+		return
+	}
+	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
+	p.setDeadline(u, preparePatience)
+	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
+}
+
+// Freeze follows Prepared, when the UE is sent to the target. From then on its packets are passed to the target, in both directions.
+func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
+	u := p.at(now, id)
+	if u == nil || !u.prepared || u.frozen {
+		return
+	}
+	u.frozen = true
+	p.send(u.target, &frozen{told{u.move, data}, p.beam.Freeze(now, id.index())})
+	p.beam.ForwardKept(id.index())
+}
+
+// Cancel gives up a UE's handover, and serves it here again. Left still follows if the target has committed.
+func (p *Proxy) Cancel(now mono.Time, id UE) {
+	if u := p.at(now, id); u != nil && u.phase == resident && u.target != 0 {
+		p.figures[handoversCancelled]++
+		p.cancel(u)
+	}
+}
+
+func (p *Proxy) cancel(u *ue) {
+	if u.target == 0 {
+		return
+	}
+	p.send(u.target, &cancel{u.move})
+	if u.prepared {
+		u.cancelled = append(u.cancelled[max(len(u.cancelled)+1-maxAttempts, 0):], u.attempt)
+	}
+	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
+	p.beam.Thaw(p.now, u.id.index())
+}
+
+func (p *Proxy) fail(u *ue, cause session.Cause, data []byte) {
+	p.figures[handoversFailed]++
+	p.emit(u, Event{Kind: Failed, Cause: cause, Data: data})
+	p.cancel(u)
+}
+
+// fromTarget takes a message about the handover that is under way.
+func (p *Proxy) fromTarget(u *ue, received message) {
+	switch m := received.(type) {
+	case *told:
+		p.emit(u, Event{Kind: Told, Edge: u.target, Data: m.Data})
+	case *prepared:
+		if u.phase == resident && !u.prepared {
+			u.prepared, u.deadline = true, 0
+			p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: m.Data})
+		}
+	case *rejected:
+		if u.phase == resident {
+			p.fail(u, m.Cause, m.Data)
+		}
+	}
+}
+
+// committedAt takes a target's word that it has a UE, which may be nil. It always answers, so that the target stops repeating.
+func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
+	this := attempt{from, m.move}
+	answer := &gone{move: m.move}
+	if u != nil && u.phase == resident && (u.attempt == this || slices.Contains(u.cancelled, this)) {
+		p.depart(u, this, m.Whole)
+	}
+	if u != nil && u.phase == departed && u.attempt == this {
+		answer.State = u.final
+	}
+	p.send(from, answer)
+}
+
+// depart stops a UE's phone for good. Its books are the target's from now on.
+func (p *Proxy) depart(u *ue, to attempt, whole bool) {
+	unchanged := u.attempt == to && u.frozen
+	if u.attempt != to {
+		p.figures[cancelsOvertaken]++
+		p.cancel(u)
+	}
+	if !unchanged || !whole {
+		u.final = p.beam.Freeze(p.now, u.id.index())
+	}
+	u.phase, u.attempt, u.frozen = departed, to, true
+	p.figures[handoversOut]++
+	p.emit(u, Event{Kind: Left, Edge: to.target})
+	u.closeBy = p.now.Add(committedFor)
+	p.setDeadline(u, lingerFor)
+}
+
+// tendDeparted removes a UE that has left. One with a state to amend stays while that is on its way, since the target may ask for it again.
+func (p *Proxy) tendDeparted(u *ue) {
+	if u.final != nil && p.mesh.Backlog(u.target, urgent) > 0 && p.now < u.closeBy {
+		p.setDeadline(u, lingerFor)
+		return
+	}
+	p.remove(u)
+}

@@ -1,0 +1,175 @@
+package proxy
+
+import (
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+// The target of a handover commits it, when its gNB has the UE. It needs no word from the source or the home for that.
+
+// maxKeptUplink bounds the packets that wait for a commit. Further ones are dropped.
+const maxKeptUplink = 256
+
+// arrival is a UE's handover to this edge.
+type arrival struct {
+	source   session.NodeID
+	move     move
+	offered  bool // the core holds a grant
+	accepted bool // the edge has answered, with data
+	data     []byte
+	last     []byte   // the source's last state, until the commit
+	uplink   [][]byte // that waits for the commit
+	whole    bool     // the commit had the last state
+	answered bool     // the source has stopped for good
+	// After the commit the arrival is looked at again at dueAt, and forgotten at endsAt.
+	dueAt, endsAt mono.Time
+}
+
+// prepareAsked stages a UE. held is the one that has its session here already, or nil.
+func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
+	if held != nil {
+		p.makeWay(held, from, phone.SessionOf(m.State).Epoch)
+	}
+	i, err := p.beam.Stage(p.now, m.State, p.core)
+	if err != nil {
+		p.send(from, &rejected{told{move: m.move}, session.CauseTargetNotReady})
+		return
+	}
+	u := p.add(i, incoming)
+	u.imsi, u.arrival = m.IMSI, &arrival{source: from, move: m.move}
+	p.setDeadline(u, stagedPatience)
+	p.emitStanding(u, Event{Kind: Incoming, Edge: from, Data: m.Data})
+}
+
+// makeWay removes a UE whose session is being handed to this edge, if it is only a leftover: of an earlier handover to here, or from before the UE left.
+func (p *Proxy) makeWay(held *ue, from session.NodeID, epoch session.Epoch) {
+	switch {
+	case held.phase == incoming:
+		p.end(held, session.CauseNone)
+	case held.phase == departed:
+		p.remove(held)
+	case held.phase == resident && (held.prepared || len(held.cancelled) > 0) && p.beam.Standing(held.id.index()).Epoch < epoch:
+		p.emit(held, Event{Kind: Left, Edge: from})
+		p.cancel(held)
+		p.remove(held)
+	}
+}
+
+// Accept answers Incoming. The source is told once the core holds a grant too.
+func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
+	if u := p.at(now, id); u != nil && u.phase == incoming && !u.arrival.accepted {
+		u.arrival.accepted, u.arrival.data = true, slices.Clone(data)
+		p.answerIfReady(u)
+	}
+}
+
+func (p *Proxy) answerIfReady(u *ue) {
+	if a := u.arrival; a.offered && a.accepted {
+		p.send(a.source, &prepared{told{a.move, a.data}})
+		a.data = nil
+	}
+}
+
+// Reject gives up a UE that is incoming, at any time before Commit. No event follows.
+func (p *Proxy) Reject(now mono.Time, id UE, data []byte) {
+	if u := p.at(now, id); u != nil && u.phase == incoming {
+		p.reject(u, session.CauseNone, data)
+	}
+}
+
+func (p *Proxy) reject(u *ue, cause session.Cause, data []byte) {
+	p.send(u.arrival.source, &rejected{told{u.arrival.move, data}, cause})
+	p.remove(u)
+}
+
+// fromSource takes a message about the handover that brings a UE, or has brought it.
+func (p *Proxy) fromSource(u *ue, received message) {
+	a, i := u.arrival, u.id.index()
+	switch m := received.(type) {
+	case *told:
+		p.emitUnlessClosing(u, Event{Kind: Told, Edge: a.source, Data: m.Data})
+	case *frozen:
+		p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source, Data: m.Data})
+		if u.phase == incoming || u.phase == committing {
+			a.last = m.State
+		}
+		if u.phase == committing {
+			p.commit(u)
+		}
+	case *cancel:
+		if u.phase == incoming {
+			p.emit(u, Event{Kind: Ended})
+			p.remove(u)
+		}
+	case *uplink:
+		p.sendUp(u, m.Packet)
+	case *downlink:
+		if u.phase != closing {
+			p.beam.TakeForwarded(p.now, i, m.Body)
+		}
+	case *gone:
+		if a.endsAt != 0 && !a.answered {
+			a.answered, a.endsAt = true, p.wake(u, lingerFor)
+			p.beam.Amend(p.now, i, m.State)
+		}
+	}
+}
+
+func (p *Proxy) emitUnlessClosing(u *ue, e Event) {
+	if u.phase != closing {
+		p.emit(u, e)
+	}
+}
+
+func (p *Proxy) keepUplink(u *ue, ip []byte) {
+	if a := u.arrival; len(a.uplink) < maxKeptUplink {
+		a.uplink = append(a.uplink, slices.Clone(ip))
+	} else {
+		p.figures[forwardsDropped]++
+	}
+}
+
+// Commit takes a UE that has been accepted, when it has reached this edge's gNB. Attached follows, and Left at the source.
+func (p *Proxy) Commit(now mono.Time, id UE) {
+	u := p.at(now, id)
+	switch {
+	case u == nil || u.phase != incoming:
+	case u.arrival.last != nil:
+		p.commit(u)
+	default:
+		u.phase = committing
+		p.setDeadline(u, lastStatePatience)
+	}
+}
+
+func (p *Proxy) commit(u *ue) {
+	a := u.arrival
+	u.phase, u.deadline = resident, 0
+	a.whole = p.beam.Commit(p.now, u.id.index(), a.last)
+	p.figures[handoversIn]++
+	if !a.whole {
+		p.figures[lastStatesMissed]++
+	}
+	for _, ip := range a.uplink {
+		p.sendUp(u, ip)
+	}
+	a.last, a.uplink = nil, nil
+	a.dueAt, a.endsAt = p.now, p.now.Add(committedFor)
+	p.tendArrival(u)
+}
+
+// tendArrival tells the source of the commit until it answers, and then forgets it.
+func (p *Proxy) tendArrival(u *ue) {
+	a := u.arrival
+	switch {
+	case a == nil || a.endsAt == 0:
+	case p.now >= a.endsAt:
+		u.arrival = nil
+	case !a.answered && p.now >= a.dueAt:
+		p.send(a.source, &committed{a.move, a.whole})
+		a.dueAt = p.wake(u, committedEvery+p.now.Sub(a.endsAt.Add(-committedFor))/2)
+	}
+}

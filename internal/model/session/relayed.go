@@ -1,0 +1,23 @@
+package session
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// A standard UE's session is relayed: an edge speaks for the UE, and knows its K_AMF and so its RootKey. If the keys of all
+// epochs came from that root, an edge could take back a UE that had left it. So each epoch of a relayed session has a
+// root of its own, its epoch secret, which only the home can make. Its radio key, its renunciation and its requests come from that.
+
+// NewEpochSecret derives an epoch's secret from the homes' private key and the session's root.
+func NewEpochSecret(homeKey *[32]byte, root *RootKey, e Epoch) RootKey {
+	mac := hmac.New(sha256.New, homeKey[:])
+	mac.Write(binary.BigEndian.AppendUint32(root[:len(root):len(root)], uint32(e)))
+	return RootKey(mac.Sum(nil))
+}
+
+// SecretTag shows the home that an edge which asks for the next epoch's secret has this one.
+func (r *RootKey) SecretTag(edge NodeID, number uint64) Tag {
+	return derive(r[:], 'y', uint64(edge), number)
+}

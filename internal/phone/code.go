@@ -1,0 +1,246 @@
+package phone
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// This file codes what a relayed phone takes from one edge to the next: its session, its flows and its books.
+// It leaves out all that belongs to one core or one radio. code_test.go lists those fields.
+
+// stateCoder is the state of one encoding or decoding.
+type stateCoder struct {
+	flow.Coder
+	counts wire.Shared[count]
+}
+
+func (p *phone) appendState(buf []byte, now mono.Time) []byte {
+	codec := wire.Writer(buf)
+	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}})
+	return codec.Buffer()
+}
+
+// readState returns a phone that is in no Beam yet.
+func readState(state []byte, now mono.Time) (*phone, error) {
+	p, codec := &phone{relayed: &relayed{}, alarms: alarms{mono.Never, mono.Never}}, wire.Reader(state)
+	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}})
+	if codec.More() || p.id == 0 || p.address == 0 || p.epoch == 0 {
+		codec.Fail()
+	}
+	return p, codec.Err()
+}
+
+func (p *phone) code(c *stateCoder) {
+	wire.Int(c.Codec, &p.id)
+	wire.Int(c.Codec, &p.epoch)
+	wire.Int(c.Codec, &p.version)
+	wire.Int(c.Codec, &p.address)
+	wire.Int(c.Codec, &p.cell)
+	c.Bool(&p.barred)
+	c.Bool(&p.noCredit)
+	p.profile.Code(c.Codec)
+	c.Fixed(p.root[:])
+	c.Fixed(p.relayed.secret[:])
+	wire.Int(c.Codec, &p.gateway)
+	wire.Int(c.Codec, &p.servedBy)
+	wire.Int(c.Codec, &p.attempt)
+	wire.Int(c.Codec, &p.wishes)
+	if wire.Optional(c.Codec, &p.flows) {
+		p.flows.code(c)
+	}
+	p.books.code(c)
+}
+
+func (c *stateCoder) count(p **count) {
+	c.counts.Code(c.Codec, p, func(n *count) {
+		n.Code(c.Codec)
+		c.Bool(&n.unsaved)
+	})
+}
+
+func (c *stateCoder) someCounts(list *[]*count) {
+	wire.List(c.Codec, list, func(n **count, _ *wire.Codec) {
+		c.count(n)
+		if *n == nil {
+			c.Fail()
+		}
+	})
+}
+
+// codeMap codes a map in the order of its keys. An empty one is read as nil.
+func codeMap[K comparable, V any](c *wire.Codec, m *map[K]V, compare func(a, b K) int, code func(*K, *V)) {
+	n := c.Count(len(*m))
+	if !c.Reading() {
+		for _, key := range slices.SortedFunc(maps.Keys(*m), compare) {
+			value := (*m)[key]
+			code(&key, &value)
+		}
+		return
+	}
+	if n > 0 {
+		*m = make(map[K]V, n)
+	}
+	for range n {
+		var key K
+		var value V
+		code(&key, &value)
+		(*m)[key] = value
+	}
+}
+
+func (f *flows) code(c *stateCoder) {
+	f.sources.code(c)
+	c.count(&f.received)
+	c.count(&f.sentToPhones)
+	c.count(&f.takenByPhones)
+	c.Time(&f.voiceAt)
+	c.Time(&f.voiceTakenAt)
+	f.standing.Code(c.Codec, c.Now)
+	f.uplink.Code(&c.Coder)
+	f.recent.code(c)
+	f.spoke.Code(c.Codec)
+}
+
+// code keeps the packets that may be repeated, oldest first.
+func (r *recent) code(c *stateCoder) {
+	var kept []sent
+	for i := range r.ring {
+		if s := &r.ring[(r.oldest+i)%len(r.ring)]; c.Now.Sub(s.at) <= recentFor && c.Now.Sub(s.lastAt) <= overtaking {
+			kept = append(kept, *s)
+		}
+	}
+	wire.List(c.Codec, &kept, func(s *sent, _ *wire.Codec) { s.code(c) })
+	if c.Reading() {
+		r.ring = kept
+	}
+}
+
+func (s *sent) code(c *stateCoder) {
+	c.Time(&s.at)
+	c.Time(&s.lastAt)
+	wire.Int(c.Codec, &s.credit)
+	c.SomeFlow(&s.flow)
+	wire.Int(c.Codec, &s.sends)
+	packed := s.packet.Bytes
+	c.Bytes(&packed)
+	if c.Reading() && (!s.packet.Parse(slices.Clone(packed)) || s.packet.Note()) {
+		c.Fail()
+	}
+}
+
+func (ss *sources) code(c *stateCoder) {
+	var shared wire.Shared[source]
+	list := func(sources *[]*source) {
+		wire.List(c.Codec, sources, func(s **source, _ *wire.Codec) {
+			shared.Code(c.Codec, s, func(s *source) { s.code(c) })
+			if *s == nil {
+				c.Fail()
+			}
+		})
+	}
+	list(&ss.fromGateways)
+	list(&ss.fromPhones)
+	ss.lives.Code(c.Codec)
+	ss.hosts.code(c)
+	wire.Int(c.Codec, &ss.unanswered)
+	codeMap(c.Codec, &ss.byAddress, cmp.Compare, func(address *session.Address, at *senders) {
+		wire.Int(c.Codec, address)
+		list(&at.flows)
+		wire.Int(c.Codec, &at.forgotten)
+	})
+	codeMap(c.Codec, (*map[session.Address]*acquaintance)(&ss.phones), cmp.Compare, func(address *session.Address, a **acquaintance) {
+		wire.Int(c.Codec, address)
+		if c.Reading() {
+			*a = &acquaintance{}
+		}
+		(*a).code(c)
+	})
+}
+
+func (s *source) code(c *stateCoder) {
+	s.Code(&c.Coder)
+	wire.Int(c.Codec, &s.address)
+	c.someCounts(&s.receipts)
+	wire.Int(c.Codec, &s.closed)
+	c.Time(&s.begunAt)
+}
+
+func (a *acquaintance) code(c *stateCoder) {
+	wire.Int(c.Codec, &a.session)
+	wire.Int(c.Codec, &a.answered)
+	a.stranger.code(c)
+}
+
+func (s *stranger) code(c *stateCoder) {
+	wire.Int(c.Codec, &s.paid)
+	wire.Int(c.Codec, &s.greeted)
+	c.Time(&s.shunnedAt)
+}
+
+func (h *hosts) code(c *stateCoder) {
+	wire.Int(c.Codec, &h.latest)
+	for _, answered := range [...]*map[session.Address]struct{}{&h.young, &h.aging} {
+		codeMap(c.Codec, answered, cmp.Compare, func(address *session.Address, _ *struct{}) { wire.Int(c.Codec, address) })
+	}
+	codeMap(c.Codec, &h.strangers, cmp.Compare, func(address *session.Address, s **stranger) {
+		wire.Int(c.Codec, address)
+		if c.Reading() {
+			*s = &stranger{}
+		}
+		(*s).code(c)
+	})
+	c.Time((*mono.Time)(&h.greetings))
+}
+
+func (k *books) code(c *stateCoder) {
+	k.purse.code(c)
+	wire.List(c.Codec, &k.outlays, func(o *outlay, _ *wire.Codec) { o.code(c) })
+	codeMap(c.Codec, &k.shelf, compareNames, func(name *session.Count, o *outlay) {
+		name.Code(c.Codec)
+		o.code(c)
+	})
+	c.Time(&k.closeAt)
+	c.Bool(&k.takesData)
+	wire.Int(c.Codec, &k.reports)
+	c.someCounts(&k.counts)
+}
+
+func compareNames(a, b session.Count) int {
+	return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Credit, b.Credit), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Receiver, b.Receiver))
+}
+
+func (u *purse) code(c *stateCoder) {
+	u.credit.Spent.Code(c.Codec)
+	wire.Int(c.Codec, &u.open)
+	wire.Int(c.Codec, &u.told)
+	wire.Int(c.Codec, &u.adopted)
+	c.Time(&u.shortAt)
+	c.Bool(&u.ranOut)
+	c.Bool(&u.refunded)
+}
+
+func (o *outlay) code(c *stateCoder) {
+	c.SomeFlow(&o.flow)
+	o.account.Code(c.Codec)
+	wire.Int(c.Codec, &o.sent)
+	wire.Int(c.Codec, &o.taken)
+	wire.Int(c.Codec, &o.lost)
+	c.count(&o.receipt)
+	wire.Int(c.Codec, &o.unanswered)
+	c.Bool(&o.wanted)
+	wire.Int(c.Codec, &o.question)
+	c.Time(&o.goneAt)
+	wire.Int(c.Codec, &o.doubt)
+	for _, mark := range [...]*frame.Close{&o.mark, &o.ripe} {
+		mark.Code(c.Codec)
+	}
+	c.Time(&o.markAt)
+	c.Time(&o.closedAt)
+}

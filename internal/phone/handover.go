@@ -1,0 +1,277 @@
+package phone
+
+import (
+	"errors"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// A relayed phone moves from the source edge's Beam to the target's. To the cores that is a phone which renounces its epoch.
+//
+//	source                          target
+//	Snapshot  -- a first state -->  Stage: fetches a grant's secret and its offer, and takes neither
+//	Freeze    -- the last state ->
+//	                                Commit: takes the offer
+//
+// Only one of the two changes the flows and the books at a time: the source until it freezes, and the target once it commits.
+// Both do if the target commits without the last state, or while the source thaws. Receivers then fence the source's uplink,
+// and Amend adds the downlink that the source has counted meanwhile. spec/edges.pml has the races.
+
+// A target leaves these numbers to the source, which may go on using them.
+const (
+	skippedAttempts = 8
+	skippedWishes   = 1 << 8
+	skippedReports  = 1 << 12 // they are the nonces of late reports
+)
+
+// skippedPackets is left to a source whose last state did not come. A gateway shows skipped voice as lost, so that is few. If it is too few, frames are dropped as copies.
+var skippedPackets = [frame.Classes]frame.Number{frame.Voice: 1 << 8, frame.Data: 1 << 20}
+
+// handover is a relayed phone's part in one.
+type handover struct {
+	frozen  bool // at the source: it sends nothing, and only passes on its downlink
+	staged  bool // at the target, until the commit
+	offered bool // the staged phone has a genuine offer
+	// inherited is the readings that the target's own counts began from, until the source has amended them.
+	inherited []session.Count
+}
+
+func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }
+
+func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
+
+// Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
+func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
+	p := b.at(now, i)
+	if p.address == 0 || p.relayed.staged {
+		return nil
+	}
+	state := p.appendState(nil, now)
+	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
+	return state
+}
+
+// Freeze stops a relayed phone, and returns its last state. Its core is told its counts first, in case that state is lost.
+func (b *Beam) Freeze(now mono.Time, i Index) []byte {
+	p := b.at(now, i)
+	if p.state == served && !p.relayed.frozen && len(p.counts) > 0 {
+		b.report(p)
+	}
+	p.relayed.frozen = true
+	return b.Snapshot(now, i)
+}
+
+// ForwardKept passes on what a phone had kept before it was frozen.
+func (b *Beam) ForwardKept(i Index) {
+	p := b.phones[i]
+	for _, w := range p.spell.waiting {
+		p.relayed.keep(w.body)
+	}
+	p.spell.waiting = nil
+	for _, body := range p.relayed.bodies {
+		b.relay.Forward(i, body)
+	}
+}
+
+// passOn forwards a frozen phone's downlink, and keeps it too in case the handover is cancelled.
+func (b *Beam) passOn(p *phone, body []byte) {
+	p.relayed.keep(body)
+	b.relay.Forward(p.index, body)
+}
+
+// Thaw lets a frozen phone go on. It asks its core for the Status that it may have ignored.
+func (b *Beam) Thaw(now mono.Time, i Index) {
+	p := b.at(now, i)
+	if !p.relayed.frozen {
+		return
+	}
+	p.relayed.frozen = false
+	b.askForStatus(p, p.node)
+	b.takeKept(p)
+	b.step(p)
+}
+
+// ErrHeld is Stage's refusal of a session that the Beam has a phone for.
+var ErrHeld = errors.New("the edge holds that session already")
+
+// SessionOf returns the session and the epoch of a state.
+func SessionOf(state []byte) (r session.Ref) {
+	codec := wire.Reader(state)
+	r.Code(&codec)
+	return r
+}
+
+// Stage creates a phone from another edge's snapshot. It seeks a grant at this edge's core, and disturbs nobody.
+func (b *Beam) Stage(now mono.Time, state []byte, core session.CoreID) (Index, error) {
+	b.advance(now)
+	p, err := readState(state, now)
+	switch {
+	case err != nil:
+		return 0, err
+	case b.bySession.Get(p.id) != nil:
+		return 0, ErrHeld
+	}
+	b.place(p, core)
+	b.bySession.Put(p.id, p)
+	p.relayed.staged, p.leftAt = true, now
+	b.inherit(p)
+	p.attempt++
+	b.enter(p, searching)
+	return p.index, nil
+}
+
+// inherit follows the reading of a state. The epoch's key is the source's, so the phone neither seals nor opens anything under it.
+func (b *Beam) inherit(p *phone) {
+	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
+	p.fence, p.heardAt = p.epoch+1, b.now
+	p.reports += skippedReports
+	b.keepLateKey(p)
+}
+
+// stepStaged asks for the secret, and then for the offer.
+func (b *Beam) stepStaged(p *phone) {
+	r := p.relayed
+	switch {
+	case r.offered:
+		return
+	case b.now < p.retryAt:
+	case r.next == 0:
+		b.askSecret(p)
+		p.retryAt = r.askAt
+	default:
+		if p.tries > 0 {
+			b.turnToNextReplica(p)
+		}
+		b.sendResume(p, p.inCall(p.leftAt))
+		b.askSecret(p)
+		b.retry(p, b.now.Add(callResumeRetry<<min(p.tries/4, 2)))
+	}
+	b.wake(p, p.retryAt)
+}
+
+// holdsOffer keeps a genuine offer until the commit, and reports whether the phone is staged.
+func (b *Beam) holdsOffer(p *phone, from session.NodeID, m *radio.Offer) bool {
+	r := p.relayed
+	if !p.staged() {
+		return false
+	}
+	if !r.offered {
+		r.offer, r.offeredBy, r.offered = new(*m), from, true
+		b.relay.Offered(p.index)
+	}
+	return true
+}
+
+// Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from the snapshot.
+// It reports whether it had the last state.
+func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
+	p := b.at(now, i)
+	r, askedUnder := p.relayed, p.epoch
+	final, err := readState(last, now)
+	whole = err == nil && final.id == p.id && final.epoch >= p.epoch
+	if whole {
+		p.takeOver(final)
+		b.inherit(p)
+	} else {
+		p.active().uplink.Skip(skippedPackets)
+		p.flows.sources.forgetAll(frame.PhoneIncarnation(p.id, max(r.next, p.epoch+1)))
+	}
+	r.inherited = p.ownReadings()
+	offered := r.offered
+	r.staged, r.offered, p.leftAt = false, false, now
+	if offered && r.next > p.epoch && r.offer.Version >= p.version {
+		// A source that has frozen passes on what its core still brings. A farewell would stop that core before the anchor had turned from it.
+		p.renounced, p.farewell = whole, radio.Farewell{}
+		b.renounce(p, r.offeredBy, r.offer)
+		return whole
+	}
+	// The source has changed its epoch or its profile since the snapshot.
+	if p.epoch != askedUnder {
+		r.keyring = keyring{secret: r.secret}
+		p.attempt = final.attempt
+		b.askSecret(p)
+	}
+	b.beginVisit(p, 0, 0)
+	return whole
+}
+
+// forgetAll refuses every packet that is stamped for a life before the phone's next, since the source may have taken it. Senders then learn the new stamp.
+func (ss *sources) forgetAll(next frame.Incarnation) {
+	ss.lives.ForgetBefore(next)
+	ss.fromGateways, ss.fromPhones = nil, nil
+	for address, at := range ss.byAddress {
+		ss.byAddress[address] = senders{forgotten: at.forgotten}
+	}
+}
+
+// takeOver replaces what a staged phone has of the session with a later state of it.
+func (p *phone) takeOver(final *phone) {
+	p.epoch, p.relayed.secret, p.servedBy = final.epoch, final.relayed.secret, final.servedBy
+	p.version, p.profile, p.barred, p.noCredit = final.version, final.profile, final.barred, final.noCredit
+	p.gateway, p.flows, p.books = final.gateway, final.flows, final.books
+}
+
+// ownCounts yields the places of the running counts that the phone itself adds to.
+func (p *phone) ownCounts(yield func(**count) bool) {
+	f := p.flows
+	if f == nil || !yield(&f.received) || !yield(&f.sentToPhones) {
+		return
+	}
+	for _, s := range f.sources.fromPhones {
+		for i := range s.receipts {
+			if !yield(&s.receipts[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (p *phone) ownReadings() (readings []session.Count) {
+	for n := range p.ownCounts {
+		if *n != nil {
+			readings = append(readings, (*n).Count)
+		}
+	}
+	return readings
+}
+
+// Amend takes the state with which the source stopped for good, if that is later than the one committed. Both edges have added to the
+// same running counts, and the home keeps only the greater reading. So the target adds what the source had added. Nil amends nothing.
+func (b *Beam) Amend(now mono.Time, i Index, state []byte) {
+	p := b.at(now, i)
+	inherited := p.relayed.inherited
+	p.relayed.inherited = nil
+	final, err := readState(state, now)
+	if err != nil || final.id != p.id {
+		return
+	}
+	for _, reading := range final.ownReadings() {
+		added := reading.Bytes
+		if at := slices.IndexFunc(inherited, reading.Same); at >= 0 {
+			added -= min(added, inherited[at].Bytes)
+		}
+		b.amendCount(p, reading, added)
+	}
+}
+
+// amendCount adds to the running count that a source's reading is of. If the target has not added to that count, the reading stands.
+func (b *Beam) amendCount(p *phone, reading session.Count, added uint64) {
+	present := reading.Credit == p.profile.CreditVersion
+	if reading.Kind == session.Received && present {
+		b.count(p, &p.active().received, session.Count{Account: reading.Account, Kind: reading.Kind}, int(added))
+		b.spend(p, added)
+		return
+	}
+	for n := range p.ownCounts {
+		if *n != nil && (*n).Same(reading) {
+			b.count(p, n, reading, int(added))
+			return
+		}
+	}
+	b.raise(p, new(*count), reading)
+}

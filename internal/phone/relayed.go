@@ -1,0 +1,254 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/radio"
+)
+
+// A relayed phone is a standard UE as an edge plays it. It has no SIM: the UE answers the challenge, and the home
+// gives the edge the secret of each epoch. It hears only the edge's core, and moves when the edge hands it over: see handover.go.
+
+const (
+	// The mesh repeats a request for a secret, so only an election loses one. Each request may open a spare, so repeats are slow.
+	secretRetry     = 700 * time.Millisecond
+	secretDoublings = 3
+)
+
+// Relay is the edge as its phones see it. It may not call back into the Beam.
+type Relay interface {
+	// Challenge has the UE answer a challenge. A later one replaces it.
+	Challenge(p Index, rand, autn [16]byte)
+	// AskSecret sends a request to the session's home.
+	AskSecret(m *peer.AskSecret)
+	// Offered says that the core holds a grant for a staged phone.
+	Offered(p Index)
+	// Waiting says that a phone whose downlink is held has a packet.
+	Waiting(p Index)
+	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
+	Forward(p Index, body []byte)
+}
+
+// relayed is what only a relayed phone has.
+type relayed struct {
+	challenge *radio.Challenge // that the UE has yet to answer
+	keyring
+	handover
+	kept
+}
+
+// keyring is the epoch secrets that an edge has been given.
+type keyring struct {
+	secret     session.RootKey // of the phone's epoch
+	next       session.Epoch   // a later one, or zero
+	nextSecret session.RootKey // of that, or of the first epoch during an attach
+	request    uint64          // the number of the request that the home has yet to answer, or zero
+	requests   uint8           // since the phone last changed epoch
+	askAt      mono.Time       // it makes no other request before then
+	offer      *radio.Offer    // the latest that it has not been able to take
+	offeredBy  session.NodeID
+	missed     bool // it has dropped a record for want of a secret
+}
+
+// SetRelay must precede the first relayed phone.
+func (b *Beam) SetRelay(edge session.NodeID, r Relay) { b.edge, b.relay = edge, r }
+
+// AddRelayed creates a relayed phone under one core, and begins its attach. m has its Home and its SUCI.
+func (b *Beam) AddRelayed(now mono.Time, m radio.Attach, cell session.Cell, core session.CoreID) Index {
+	b.advance(now)
+	p := &phone{cell: cell, alarms: alarms{mono.Never, mono.Never}, relayed: &relayed{}}
+	b.place(p, core)
+	m.Edge = b.edge
+	b.request(p, m)
+	b.enter(p, identifying)
+	return p.index
+}
+
+// place gives a relayed phone an index, and tunes it to its edge's core. Its downlink begins held.
+func (b *Beam) place(p *phone, core session.CoreID) {
+	if n := len(b.free); n > 0 {
+		p.index, b.free = b.free[n-1], b.free[:n-1]
+		b.phones[p.index] = p
+	} else {
+		p.index, b.phones = Index(len(b.phones)), append(b.phones, p)
+	}
+	p.beacons, p.relayed.holding = []Beacon{{core, mono.Never}}, true
+	b.tune(p, core)
+}
+
+// Remove switches a relayed phone off, and frees its index.
+func (b *Beam) Remove(i Index) {
+	p := b.phones[i]
+	b.SwitchOff(i)
+	if b.byLateSession[p.late.session] == p {
+		delete(b.byLateSession, p.late.session)
+	}
+	p.books, *p.relayed = books{}, relayed{}
+	b.free = append(b.free, i)
+}
+
+// Standing is what a phone knows of its session.
+type Standing struct {
+	session.Ref
+	Address          session.Address
+	Service          session.Service
+	Barred, NoCredit bool
+}
+
+// Standing returns a phone's.
+func (b *Beam) Standing(i Index) Standing {
+	p := b.phones[i]
+	return Standing{session.Ref{ID: p.id, Epoch: p.epoch}, p.address, p.profile.Service, p.barred, p.noCredit}
+}
+
+// Find returns the phone that has a session, or has answered the challenge for it.
+func (b *Beam) Find(id session.ID) (Index, bool) {
+	p := b.bySession.Get(id)
+	if p == nil {
+		return 0, false
+	}
+	return p.index, true
+}
+
+// relayChallenge stops the repeats of the attach, since the UE's answer may take long.
+func (b *Beam) relayChallenge(p *phone, m *radio.Challenge) {
+	if p.relayed.challenge == nil && p.withdrawBy == 0 {
+		p.relayed.challenge, p.retryAt = new(*m), mono.Never
+		b.relay.Challenge(p.index, m.RAND, m.AUTN)
+	}
+}
+
+// Answer passes on the UE's answer to its challenge.
+func (b *Beam) Answer(now mono.Time, i Index, resStar [16]byte) {
+	p := b.at(now, i)
+	m := p.relayed.challenge
+	switch {
+	case m == nil:
+	case b.bySession.Get(m.Session) != nil: // the home has sent one challenge for two attaches
+		b.request(p, p.attachAgain())
+		b.enter(p, identifying)
+	default:
+		p.relayed.challenge = nil
+		b.respond(p, m.Session, resStar, nil)
+	}
+}
+
+// Resync passes on the UE's synchronisation failure.
+func (b *Beam) Resync(now mono.Time, i Index, auts [14]byte) {
+	p := b.at(now, i)
+	if m := p.relayed.challenge; m != nil {
+		b.resync(p, m.RAND, auts)
+	}
+}
+
+// Authenticated takes the keys of an attach, and returns its phone. It reports false for a repeat, or if there is no such attach.
+func (b *Beam) Authenticated(now mono.Time, m *peer.Authenticated) (Index, bool) {
+	b.advance(now)
+	p := b.bySession.Get(m.Session)
+	if p == nil || p.relayed == nil || p.state != responding || p.relayed.nextSecret != (session.RootKey{}) {
+		return 0, false
+	}
+	p.root, p.relayed.nextSecret = m.KAMF.Fresh(0), m.Secret
+	if p.relayed.missed {
+		b.enter(p, responding)
+	}
+	return p.index, true
+}
+
+// secretOf returns the root of an epoch's radio key, renunciation and requests. It is nil if the phone's edge has not been given that.
+func (p *phone) secretOf(e session.Epoch) *session.RootKey {
+	r := p.relayed
+	switch {
+	case r == nil:
+		return &p.root
+	case e == p.epoch:
+		return &r.secret
+	case e == r.next || p.state == responding && r.nextSecret != session.RootKey{}:
+		return &r.nextSecret
+	}
+	return nil
+}
+
+// turn follows the phone's change to the epoch of nextSecret.
+func (k *keyring) turn() { *k = keyring{secret: k.nextSecret} }
+
+// askSecret asks the home for the secret of a later epoch at the edge's core, unless it has just done so.
+func (b *Beam) askSecret(p *phone) {
+	k := &p.relayed.keyring
+	if b.now < k.askAt {
+		return
+	}
+	if k.request == 0 {
+		k.request = b.random.Uint64() | 1
+	}
+	k.askAt = b.now.Add(b.vary(secretRetry << k.requests))
+	k.requests = min(k.requests+1, secretDoublings)
+	b.relay.AskSecret(&peer.AskSecret{
+		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(b.edge, k.request),
+		Request: p.requestTag(p.attempt), Surrendered: p.surrendered != session.Tag{}, Cell: p.cell,
+	})
+}
+
+// lackSecret follows a record under an epoch whose secret the phone does not have. Only a surrendered phone is given an epoch unasked.
+func (b *Beam) lackSecret(p *phone) {
+	p.relayed.missed = true
+	if p.state == searching && p.surrendered != (session.Tag{}) {
+		b.askSecret(p)
+	}
+}
+
+// askSecretIfOverdue is part of a search. Its core offers nothing to a phone that the session has left behind, or if it owns a later epoch itself.
+func (b *Beam) askSecretIfOverdue(p *phone) {
+	if p.relayed != nil && b.now.Sub(p.askedAt) >= secretRetry {
+		b.askSecret(p)
+	}
+}
+
+// awaitsSecret keeps an offer that a relayed phone cannot take yet, and reports whether this is one.
+func (b *Beam) awaitsSecret(p *phone, from session.NodeID, m *radio.Offer) bool {
+	r := p.relayed
+	if r == nil || m.Grant.Epoch == r.next {
+		return false
+	}
+	if m.Grant.Epoch > r.next && !r.offered {
+		r.offer, r.offeredBy = new(*m), from
+		b.askSecret(p)
+	}
+	return true
+}
+
+// TakeSecret takes the home's answer to a request.
+func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
+	b.advance(now)
+	p := b.bySession.Get(m.Grant.ID)
+	if p == nil || p.relayed == nil || m.Number == 0 || m.Number != p.relayed.request {
+		return
+	}
+	r := p.relayed
+	r.request = 0
+	switch {
+	case p.state != searching || r.frozen:
+	case m.Cause == session.CauseSessionGone:
+		b.startAfresh(p)
+	case m.Grant.Epoch <= p.epoch:
+		b.emit(p, Event{Kind: Refused, Cause: m.Cause})
+	default:
+		r.next, r.nextSecret = m.Grant.Epoch, m.Secret
+		b.useSecret(p)
+	}
+}
+
+// useSecret takes the offer that has waited for the new secret, or else asks the core for it at once.
+func (b *Beam) useSecret(p *phone) {
+	r := p.relayed
+	if r.offer != nil && r.offer.Grant.Epoch == r.next {
+		b.offered(p, r.offeredBy, r.offer)
+	}
+	if p.state == searching {
+		p.retryAt = b.now
+		b.step(p)
+	}
+}

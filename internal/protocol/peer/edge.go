@@ -1,0 +1,76 @@
+package peer
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// FormatEdge is the first byte of a message between an edge and a home. Keys travel only in these, and so only on the mesh.
+const FormatEdge = 0x43
+
+var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{})
+
+// EdgeMessage codes one of the messages of this file.
+func EdgeMessage(m wire.Coder) []byte { return edgeMessages.Append([]byte{FormatEdge}, m) }
+
+// ReadEdgeMessage is the inverse of EdgeMessage. It returns nil for anything else.
+func ReadEdgeMessage(msg []byte) wire.Coder {
+	if len(msg) == 0 || msg[0] != FormatEdge {
+		return nil
+	}
+	return edgeMessages.Decode(msg[1:])
+}
+
+// Authenticated tells the edge that relayed a challenge that the UE's RES* was right.
+type Authenticated struct {
+	Session session.ID
+	IMSI    session.IMSI
+	KAMF    session.RootKey
+	Secret  session.RootKey // of the session's first epoch
+}
+
+// Code implements wire.Coder.
+func (m *Authenticated) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	c.Fixed(m.IMSI[:])
+	c.Fixed(m.KAMF[:])
+	c.Fixed(m.Secret[:])
+}
+
+// AskSecret asks the home for the secret of a grant to the edge's core. The home opens a spare if it has no such grant to give.
+type AskSecret struct {
+	Held    session.Ref // the epoch whose secret the edge has
+	Number  uint64      // drawn for each request, and the same in its repeats
+	Tag     session.Tag // RootKey.SecretTag
+	Request session.Tag // that the offer of a new spare is to answer
+	// Surrendered says that the held epoch was surrendered, so the home may already have made the edge's core the owner of a later one.
+	Surrendered bool
+	Cell        session.Cell
+}
+
+// Code implements wire.Coder.
+func (m *AskSecret) Code(c *wire.Codec) {
+	m.Held.Code(c)
+	wire.Int(c, &m.Number)
+	c.Fixed(m.Tag[:])
+	c.Fixed(m.Request[:])
+	c.Bool(&m.Surrendered)
+	wire.Int(c, &m.Cell)
+}
+
+// Secret answers an AskSecret. No answer to another request ever has the secret of that epoch.
+type Secret struct {
+	Grant  session.Ref // its epoch is zero in a refusal
+	Number uint64
+	Secret session.RootKey
+	// Cause is CauseSessionGone if the session has ended, or has gone on under a later epoch than the one held.
+	Cause session.Cause
+}
+
+// Code implements wire.Coder.
+func (m *Secret) Code(c *wire.Codec) {
+	m.Grant.Code(c)
+	wire.Int(c, &m.Number)
+	c.Fixed(m.Secret[:])
+	wire.Int(c, &m.Cause)
+}
