@@ -107,6 +107,12 @@ func (b *Browser) ClickToNewTab(selector string) *Browser {
 	}
 }
 
+// Resize gives the tab another size, in CSS pixels.
+func (b *Browser) Resize(width, height int64) {
+	b.t.Helper()
+	b.do(chromedp.EmulateViewport(width, height))
+}
+
 // Go opens an address in the tab.
 func (b *Browser) Go(url string) {
 	b.t.Helper()

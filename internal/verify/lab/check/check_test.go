@@ -132,7 +132,7 @@ func TestTimeline(t *testing.T) {
 	if !slices.Equal(r.Timeline.Marks, want) || !slices.Equal(r.Timeline.Samples, []Sample{{0.5, 0, 1, 2}}) {
 		t.Errorf("marks are %v and samples %v", r.Timeline.Marks, r.Timeline.Samples)
 	}
-	if step := r.Timeline.Steps[120]; step != (Step{Handovers: 2, WorstGapMs: 6, WorstSilenceMs: 26}) {
+	if step := r.Timeline.Steps[120]; step != (Step{Handovers: 2, WorstGapMs: 6, WorstSilenceMs: 26, WorstOutageMs: 9}) {
 		t.Errorf("the step at 12 s is %+v", step)
 	}
 	if n := len(r.GapHistogram); n != 3 || r.GapHistogram[0] != (Bar{0, 2}) || r.GapHistogram[2] != (Bar{6, 1}) {

@@ -209,6 +209,7 @@ type Step struct {
 	Resumed        uint64  `json:"resumed"` // of Handovers, those that the home granted afresh
 	WorstGapMs     float64 `json:"worst_gap_ms"`
 	WorstSilenceMs float64 `json:"worst_silence_ms"` // of any call; zero unless a frame was over 20 ms late or near a handover
+	WorstOutageMs  float64 `json:"worst_outage_ms"`  // of any phone, in a handover or not
 }
 
 // SkyCut is the kind of a Mark for a cut that the orbit calls for.

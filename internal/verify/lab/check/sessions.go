@@ -119,6 +119,10 @@ func (l *life) measureOutages() {
 	}
 	outages := unite(unite(served).not(), waits).and(l.entitled).within(period{dawn, l.world.finish})
 	l.out.LongestOutage = max(l.out.LongestOutage, outages.longest().length())
+	for _, outage := range outages {
+		step := l.out.step(outage.From)
+		step.WorstOutageMs = max(step.WorstOutageMs, milliseconds(outage.length()))
+	}
 
 	// The end is looked at twice: before the lab heals its faults, and after. A crowd may finish a moment early.
 	for _, end := range []mono.Time{l.world.end, l.world.settled.Add(-clockSpread)} {

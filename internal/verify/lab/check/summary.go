@@ -154,7 +154,11 @@ func (s *Summary) merge(o *Summary) error {
 	s.Steps = append(s.Steps, make([]Step, max(len(o.Steps)-len(s.Steps), 0))...)
 	for i, step := range o.Steps {
 		mine := &s.Steps[i]
-		*mine = Step{mine.Handovers + step.Handovers, mine.Resumed + step.Resumed, max(mine.WorstGapMs, step.WorstGapMs), max(mine.WorstSilenceMs, step.WorstSilenceMs)}
+		mine.Handovers += step.Handovers
+		mine.Resumed += step.Resumed
+		mine.WorstGapMs = max(mine.WorstGapMs, step.WorstGapMs)
+		mine.WorstSilenceMs = max(mine.WorstSilenceMs, step.WorstSilenceMs)
+		mine.WorstOutageMs = max(mine.WorstOutageMs, step.WorstOutageMs)
 	}
 	maps.Copy(s.Moves, o.Moves)
 	s.Marks = append(s.Marks, o.Marks...)

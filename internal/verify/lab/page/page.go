@@ -28,6 +28,7 @@ type view struct {
 	*check.Report
 	TimelineChart, GapChart, ResourceChart template.HTML
 	Distributions                          []distribution
+	Faults                                 []faultRow
 }
 
 type distribution struct {
@@ -38,10 +39,11 @@ type distribution struct {
 // Save writes the report's page into a run's output directory.
 func Save(out string, r *check.Report) error {
 	// The charts can go in as they are, because a canvas escapes its texts.
-	v := view{Report: r, TimelineChart: template.HTML(timeline(r)), Distributions: []distribution{
+	v := view{Report: r, Faults: faultRows(&r.Timeline), TimelineChart: template.HTML(timeline(r)), Distributions: []distribution{
 		{"Voice gap", "ms", r.VoiceGapMs},
 		{"Voice delay", "ms", r.VoiceDelayMs},
-		{"Interruption, any phone", "ms", r.InterruptionMs},
+		{"Each call's longest silence", "ms", r.Calls.SilenceMs},
+		{"Time between cores, in a handover", "ms", r.InterruptionMs},
 		{"Storm", "s", r.StormS},
 		{"Attach", "ms", r.AttachMs},
 		{"Revocation", "ms", r.RevocationMs},
