@@ -10,8 +10,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 
 	"baton/internal/model/federation"
@@ -49,10 +51,24 @@ func New(node Node, homeKey [32]byte, isLocal func(*http.Request) bool) *Server 
 	s.route("POST "+udmRoot+"/{identity}/security-information/generate-auth-data", s.generateAuthData)
 	s.route("POST "+udmRoot+"/{identity}/auth-events", s.createAuthEvent)
 	s.route("PUT "+udmRoot+"/{identity}/auth-events/{id}", s.removeAuthEvent)
-	s.route("/", func(*http.Request) (answer, *problem) {
-		return answer{}, refuse(http.StatusNotFound, "RESOURCE_URI_STRUCTURE_NOT_FOUND", "this home serves the 5G-AKA operations only")
-	})
+	s.route("/", s.refuseUnknown)
 	return s
+}
+
+// refuseUnknown tells a wrong method from a wrong path (TS 29.500 clause 5.2.7.2).
+func (s *Server) refuseUnknown(r *http.Request) (answer, *problem) {
+	var allowed []string
+	for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); strings.HasPrefix(pattern, method) {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		return answer{}, refuse(http.StatusNotFound, "RESOURCE_URI_STRUCTURE_NOT_FOUND", "this home serves the 5G-AKA operations only")
+	}
+	p := refuse(http.StatusMethodNotAllowed, "", "this resource does not take "+r.Method)
+	p.header = http.Header{"Allow": {strings.Join(allowed, ", ")}}
+	return answer{}, p
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
@@ -73,12 +89,15 @@ type answer struct {
 
 // problem is ProblemDetails (TS 29.571 clause 5.2.4.1).
 type problem struct {
-	Status int    `json:"status"`
-	Cause  string `json:"cause,omitempty"`
-	Detail string `json:"detail"`
+	Status int         `json:"status"`
+	Cause  string      `json:"cause,omitempty"`
+	Detail string      `json:"detail"`
+	header http.Header // that goes with it
 }
 
-func refuse(status int, cause, detail string) *problem { return &problem{status, cause, detail} }
+func refuse(status int, cause, detail string) *problem {
+	return &problem{Status: status, Cause: cause, Detail: detail}
+}
 
 func missing(field string) *problem {
 	return refuse(http.StatusBadRequest, "MANDATORY_IE_MISSING", field+" is required")
@@ -97,6 +116,7 @@ func (s *Server) route(pattern string, operation func(*http.Request) (answer, *p
 		a, p := operation(r)
 		if p != nil {
 			a = answer{status: p.Status, contentType: "application/problem+json", body: p}
+			maps.Copy(w.Header(), p.header)
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		if a.location != "" {
@@ -116,6 +136,11 @@ func (s *Server) route(pattern string, operation func(*http.Request) (answer, *p
 func readBody(r *http.Request, into any) *problem {
 	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/json" {
 		return refuse(http.StatusUnsupportedMediaType, "", "the body must be application/json")
+	}
+	if coding := r.Header.Get("Content-Encoding"); coding != "" && !strings.EqualFold(coding, "identity") { // RFC 7694 section 3
+		p := refuse(http.StatusUnsupportedMediaType, "", "the body must not be compressed")
+		p.header = http.Header{"Accept-Encoding": {"identity"}}
+		return p
 	}
 	body, err := io.ReadAll(r.Body)
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {

@@ -126,3 +126,17 @@ func FuzzAuthenticationInfo(f *testing.F) {
 		}
 	})
 }
+
+// Bug 423.
+func TestAWrongMethodOrCodingIsAnsweredWithTheRightOne(t *testing.T) {
+	s, _ := newServer(t)
+	if w := send(s, http.MethodGet, ausfRoot+"/x"+confirmation, ""); w.Code != http.StatusMethodNotAllowed || w.Header().Get("Allow") != "PUT, DELETE" {
+		t.Errorf("a GET is answered %d, with %v", w.Code, w.Header())
+	}
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, ausfRoot, strings.NewReader("\x1f\x8b"))
+	r.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
+	s.ServeHTTP(w, r)
+	if w.Code != http.StatusUnsupportedMediaType || w.Header().Get("Accept-Encoding") != "identity" {
+		t.Errorf("gzip is answered %d, with %v", w.Code, w.Header())
+	}
+}

@@ -24,18 +24,21 @@ const (
 
 var fieldsByTitle = map[string]field{
 	"name": name, "weight": weight, "phones": weight, "ground": ground,
-	"lat": lat, "latitude": lat, "latdeg": lat, "latitudedeg": lat, "y": lat,
-	"lon": lon, "longitude": lon, "londeg": lon, "longitudedeg": lon, "long": lon, "lng": lon, "x": lon,
+	"lat": lat, "latitude": lat, "y": lat,
+	"lon": lon, "longitude": lon, "long": lon, "lng": lon, "x": lon,
 }
 
-// fieldTitled takes no notice of case, spaces and punctuation.
+// titleInDegrees matches a coordinate's title that ends in its unit. Any other unit, such as radians, stays unknown.
+var titleInDegrees = regexp.MustCompile(`^(lat|latitude|lon|long|longitude|lng)(?:in)?(?:decimal)?(?:deg|degs|degree|degrees|dd)$`)
+
+// fieldTitled takes no notice of case, spaces, punctuation and a unit of degrees.
 func fieldTitled(title string) (field, bool) {
-	f, known := fieldsByTitle[strings.Map(func(r rune) rune {
+	f, known := fieldsByTitle[titleInDegrees.ReplaceAllString(strings.Map(func(r rune) rune {
 		if !unicode.IsLetter(r) && !unicode.IsDigit(r) {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, title)]
+	}, title), "$1")]
 	return f, known
 }
 
