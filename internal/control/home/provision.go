@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/base/flaw"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
@@ -213,6 +214,9 @@ func (s *State) apply(sub *subscriber, ch *admin.Change, unixMs int64) admin.Res
 func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outcome {
 	switch ch.Action {
 	case admin.Bar, admin.Unbar:
+		if ch.Action == admin.Unbar && sub.barred && ch.IfVersion != 0 && ch.IfVersion != sub.version && s.AtLevel(level.V4) {
+			return admin.OtherVersion
+		}
 		return s.setBarred(sub, ch.Action == admin.Bar)
 	case admin.FixAddress:
 		return s.fixAddress(sub, ch.Address)

@@ -205,7 +205,7 @@ func TestTheDescriptionHasTheHeadersOfARepeat(t *testing.T) {
 		Paths map[string]map[string]struct{ Parameters []struct{ Name string } }
 	}
 	must(t, json.Unmarshal(f.do("", http.MethodGet, "/openapi.json", "").Body.Bytes(), &description))
-	if got := fmt.Sprint(description.Paths["/v1/subscribers/{imsi}/unbar"]["post"].Parameters); got != "[{Idempotency-Key} {Idempotency-Age} {imsi}]" {
+	if got := fmt.Sprint(description.Paths["/v1/subscribers/{imsi}/unbar"]["post"].Parameters); got != "[{Idempotency-Key} {Idempotency-Age} {imsi} {if_version}]" {
 		t.Errorf("an unbar has the parameters %s", got)
 	}
 }

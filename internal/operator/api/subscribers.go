@@ -38,6 +38,11 @@ type topUp struct {
 	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"Answer 412, unless this top-up has been made or the profile has this version"`
 }
 
+type unbar struct {
+	SubscriberPath
+	IfVersion uint32 `query:"if_version" minimum:"1" doc:"Answer 412, unless there is no bar or the profile has this version"`
+}
+
 type addressChoice struct {
 	Address string `json:"address,omitempty" doc:"Default: any free one"`
 }
@@ -51,7 +56,9 @@ func (s *server) subscriberRoutes() {
 
 	s.actionRoute(http.MethodDelete, one, admin.Delete, "End the session and erase the subscriber")
 	s.actionRoute(http.MethodPost, one+"/bar", admin.Bar, "Stop all service, and keep the session")
-	s.actionRoute(http.MethodPost, one+"/unbar", admin.Unbar, "Lift a bar")
+	route(s, changes, http.MethodPost, one+"/unbar", actionID(admin.Unbar), "Lift a bar", func(ctx context.Context, in *unbar) (*reply[model.Result], error) {
+		return s.changeOne(ctx, in.IMSI, admin.Unbar, model.Edit{IfVersion: in.IfVersion})
+	})
 	s.actionRoute(http.MethodDelete, one+"/balance", admin.SetPostpaid, "Make the subscriber postpaid")
 	s.actionRoute(http.MethodDelete, one+"/address", admin.UnfixAddress, "Give up the fixed address")
 	editRoute(s, http.MethodPut, one+"/plan", admin.SetPlan, "Change the subscriber's plan",

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"baton/internal/operator/api/access"
@@ -18,7 +19,10 @@ func TestAnUnansweredTopUpOutlastsSigningOut(t *testing.T) {
 	b.Shows("#outcome", "did not answer")
 	b.Click("#sign-out")
 	b.Type("#token", "")
-	b.Shows("#strays", "20 MB for 001010000000007")
+	b.Shows("#strays", "1 top-up.")
+	if page := b.Eval("document.body.textContent"); strings.Contains(page, "001010000000007") || strings.Contains(page, "20 MB") {
+		t.Errorf("with no token, the page has %s", page)
+	}
 
 	f.with(func() { f.homeDown = false })
 	b.Type("#token", f.token(t, access.Admin)+"\r")

@@ -40,7 +40,7 @@ type fake struct {
 	homeDown    bool          // it answers nothing about subscribers
 	loseAnswers bool          // of changes
 	lastKey     string        // of a change
-	stall       chan struct{} // a top-up waits until it is closed
+	stall       chan struct{} // a top-up or an unbar waits until it is closed
 }
 
 func plane(n int) session.CoreID { return session.CoreID(grounds + n) }
@@ -192,7 +192,7 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 	case admin.Survey:
 		return admin.Surveyed{Held: held(r.Get.IMSIs[0].String())}, nil
 	case admin.Part:
-		if stall := f.stall; stall != nil && r.Change.Changes[0].Action == admin.TopUp {
+		if stall := f.stall; stall != nil && r.Change.Changes[0].Action != admin.Bar {
 			f.mu.Unlock()
 			<-stall
 			f.mu.Lock()

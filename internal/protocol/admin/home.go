@@ -93,7 +93,7 @@ type Change struct {
 	Bytes   uint64
 	Key     string // required for TopUp
 	Address session.Address
-	// IfVersion, unless it is zero, refuses a new top-up if the profile has another version. Only a Part stores it.
+	// IfVersion, unless it is zero, refuses a new top-up or an unbar if the profile has another version. Only a Part stores it.
 	IfVersion session.Version
 }
 

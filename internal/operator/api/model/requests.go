@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -103,7 +104,7 @@ type Edit struct {
 	Bytes     *uint64   `json:"bytes,omitempty" doc:"For set_balance and top_up"`
 	Key       string    `json:"key,omitempty" doc:"For top_up: the same on every retry"`
 	PaidAt    time.Time `json:"paid_at,omitzero" required:"false" doc:"For top_up: when the payment was made. Needed only after restoring a backup of format 1"`
-	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"For top_up: refuse it, unless it has been made or the profile has this version"`
+	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"For top_up and unbar: refuse it, unless it has been made or the profile has this version"`
 	Address   string    `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
 }
 
@@ -118,8 +119,13 @@ func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 	} else if c.Action == admin.SetBalance || c.Action == admin.TopUp {
 		return c, errors.New(j.Action + " needs bytes")
 	}
-	if c.IfVersion = session.Version(j.IfVersion); c.IfVersion != 0 && c.Action != admin.TopUp {
-		return c, errors.New("only top_up takes if_version")
+	c.IfVersion = session.Version(j.IfVersion)
+	switch {
+	case c.IfVersion == 0 || c.Action == admin.TopUp:
+	case c.Action != admin.Unbar:
+		return c, errors.New("only top_up and unbar take if_version")
+	case !t.AtLevel(level.V4):
+		return c, errors.New("unbar takes if_version only after `baton upgrade finalise`")
 	}
 	if !j.PaidAt.IsZero() {
 		c.PaidAt = j.PaidAt.Unix()

@@ -1,6 +1,6 @@
 // The operator's API, under a token that lasts as long as the browser tab.
 
-import { randomKey, setUnanswered, unanswered } from "./topups.js";
+import { holdLocks, randomKey, setUnanswered, unanswered, unlist } from "./topups.js";
 
 const tokenKey = "baton-token";
 
@@ -9,7 +9,10 @@ export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
 // dropToken makes strays of the tab's top-ups, or the next token would send them unasked.
-export const dropToken = () => sessionStorage.clear();
+export function dropToken() {
+  sessionStorage.clear();
+  holdLocks();
+}
 
 // takeTokenFromAddress accepts #ticket=… or #token=…, and removes it from the address bar. It returns why a ticket failed.
 // The browser's history keeps an address all the same, which is why a ticket works only once.
@@ -33,8 +36,10 @@ export async function takeTokenFromAddress() {
 // They go by a message, since the browser would keep an address.
 export function openElsewhere(url, handedOver) {
   const tab = open(`${url}/`);
-  addEventListener("message", ({ source, origin }) => {
-    if (source !== tab || origin !== new URL(url).origin || !hasToken()) return;
+  addEventListener("message", ({ source, origin, data }) => {
+    if (source !== tab || origin !== new URL(url).origin) return;
+    if (data.taken) return unlist(data.taken); // they are listed at that address now, and could not be dismissed here
+    if (!hasToken()) return;
     tab.postMessage({ token: sessionStorage.getItem(tokenKey), topUps: unanswered() }, origin);
     handedOver();
   });
@@ -42,10 +47,11 @@ export function openElsewhere(url, handedOver) {
 
 // takeTokenFromOpener is the other end of openElsewhere. Whoever opens a tab can give it only a token that they have.
 export function takeTokenFromOpener(taken) {
-  addEventListener("message", ({ source, data }) => {
+  addEventListener("message", ({ source, origin, data }) => {
     if (source !== opener || hasToken()) return;
     setToken(data.token);
     setUnanswered(data.topUps);
+    opener.postMessage({ taken: data.topUps }, origin);
     taken();
   }, { once: true });
   opener?.postMessage("ready", "*");

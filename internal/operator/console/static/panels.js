@@ -23,6 +23,7 @@ export function showHealth(level, text) {
 
 function drawTroubles(troubles) {
   showHealth(worstLevel(troubles), troubles.length ? plural(troubles.length, "problem") : "All well");
+  byId("attention").hidden = troubles.length === 0;
   const sorted = troubles.toSorted((a, b) => a.level.localeCompare(b.level));
   byId("troubles").replaceChildren(...sorted.map(({ level, text }) => html("li", { class: level }, text)));
 }
@@ -48,8 +49,9 @@ const leaseLevel = (ns, overview) => (ns === 0 ? "bad" : ns < overview.lease_ns 
 
 function drawTiles(overview, { cores, calls, history, silentShards }, gaps) {
   const total = (field) => sum(cores, (core) => core[field]);
-  const tile = (name, value, note, level = "") =>
-    html("div", { class: "card" }, html("span", { class: "muted" }, name), html("strong", { class: level }, value), html("small", {}, note));
+  const tile = (name, value, note, level = "", noteLevel = "") =>
+    html("div", { class: "card" }, html("span", { class: "muted" }, name), html("strong", { class: level }, value), html("small", { class: noteLevel }, note));
+  const quiet = (level) => (level === "good" ? "" : level);
   // A total over the shards says so when it lacks some.
   const named = (shards) => (shards.length === 1 ? shards[0] : plural(shards.length, "shard"));
   const missing = named(silentShards);
@@ -70,7 +72,7 @@ function drawTiles(overview, { cores, calls, history, silentShards }, gaps) {
     callTile("Drops", `${doubt && "≥ "}${count(calls.drops)}`, "in the last minute", calls.drops ? "bad" : doubt && "warn"),
     callTile("Frames lost", calls.sent ? percent(calls.lost / calls.sent) : "–", "in the last 10 s", calls.lossLevel),
     totalTile("Handovers", `${count(Math.ceil(rate))} /s`, `${count(total("staged"))} staged ahead`, rate > 0 ? "storm" : ""),
-    tile("Handover gap", median?.name ?? "–", silentShards.length ? `no word from ${missing}` : tail ? `p99.9 ${tail.name}` : "no call has moved", tail?.level === "good" ? "" : tail?.level),
+    tile("Handover gap", median?.name ?? "–", silentShards.length ? `no word from ${missing}` : tail ? `p99.9 ${tail.name}` : "no call has moved", quiet(median?.level), quiet(tail?.level)),
     tile("Nodes up", `${unknown ? "≥ " : ""}${count(up)}`, `of ${count(total("nodes"))}${unknown ? `; ${count(unknown)} unknown` : ""}`, up < total("nodes") ? "warn" : ""),
     tile("Shortest lease", leaseText(leaseNs), silentShards.length ? `no word from ${missing}` : `of ${leaseText(overview.lease_ns)}`, leaseLevel(leaseNs, overview)),
     totalTile("Billing backlog", count(total("outbox") + total("ledger")), `${count(total("outbox"))} on their way home`),

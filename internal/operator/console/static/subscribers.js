@@ -6,20 +6,24 @@ import { beginTopUp, putAside, settleTopUp, unanswered } from "./topups.js";
 
 const mostFound = 20;
 const mostMegabytes = 1e6;
+const searchKey = "baton-search"; // what is in the box outlasts a reload, and goes with the token
 
 let mayChange = false;
+let conditionalUnbar = true; // false only until an upgrade is finalised
 let shown = null; // the subscriber whose facts are on the page
 let typing; // the timer of the next search
 let searches = 0; // an answer to any search but the latest is dropped
 let choices = 0; // and likewise to any choice of a row
 let searchFailed = false;
-let reported = null; // what the outcome on the page is about: {version, inDoubt}
+let reported = null; // what the outcome on the page is about: {version, inDoubt, action}
 let barring = false; // a bar or an unbar is on its way, and no other may start
 const sending = new Set(); // the keys of the top-ups that are on their way
 
 export function startSubscribers(role) {
   mayChange = role === "admin";
+  byId("search").value = sessionStorage.getItem(searchKey) ?? "";
   byId("search").addEventListener("input", () => {
+    sessionStorage.setItem(searchKey, byId("search").value);
     forgetSearch();
     typing = setTimeout(search, 200);
   });
@@ -41,6 +45,8 @@ export function startSubscribers(role) {
   byId("actions").addEventListener("submit", topUp);
   search();
 }
+
+export const followOverview = (overview) => (conditionalUnbar = overview.conditional_unbar);
 
 export function stopSubscribers() {
   forgetSearch();
@@ -120,9 +126,18 @@ async function choose(imsi) {
     if (mine === choices) select(fresh);
   } catch (error) {
     if (mine !== choices) return;
-    byId("subscriber").hidden = true;
-    byId("elsewhere").textContent = `${imsi}: ${error.message}`;
+    putAway(imsi, error);
   }
+}
+
+const rowOf = (imsi) => [...byId("found").rows].find((tr) => tr.dataset.imsi === imsi);
+
+// putAway follows a failure to read a subscriber. One that has been deleted leaves the list too.
+function putAway(imsi, error) {
+  shown = null;
+  byId("subscriber").hidden = true;
+  byId("elsewhere").textContent = `${imsi}: ${error.message}`;
+  if (error.status === 404) rowOf(imsi)?.remove();
 }
 
 function select(subscriber) {
@@ -150,7 +165,7 @@ function show(subscriber) {
   byId("bar").disabled = !mayChange || barred;
   byId("unbar").disabled = !mayChange || !barred;
   byId("top-up").disabled = byId("megabytes").disabled = !mayChange || !prepaid;
-  [...byId("found").rows].find((tr) => tr.dataset.imsi === imsi)?.querySelectorAll("td:not(:first-child)")
+  rowOf(imsi)?.querySelectorAll("td:not(:first-child)")
     .forEach((cell, i) => cell.replaceChildren(details(subscriber)[i]));
 }
 
@@ -174,7 +189,8 @@ async function refreshSubscriber() {
     if (shown?.imsi !== imsi) return;
     byId("out-of-date").textContent = "";
     if (fresh.version >= shown.version || fresh.home !== shown.home) show(fresh);
-    if (reported?.inDoubt) report("muted", "The home did not answer that change, but answers now. If it is not shown above, it is safe to repeat.");
+    if (reported?.inDoubt && reported.action === "unbar" && fresh.barred && fresh.version > reported.version) report("warn", barStands);
+    else if (reported?.inDoubt) report("muted", "The home did not answer that change, but answers now. If it is not shown above, it is safe to repeat.");
     else if (reported && fresh.version > reported.version) {
       reported = null;
       clearOutcome();
@@ -182,9 +198,7 @@ async function refreshSubscriber() {
   } catch (error) {
     if (shown?.imsi !== imsi) return;
     if (error.status !== 404) return (byId("out-of-date").textContent = `${error.message} This may be out of date.`);
-    shown = null;
-    byId("subscriber").hidden = true;
-    byId("elsewhere").textContent = `${imsi}: ${error.message}`;
+    putAway(imsi, error);
   }
 }
 
@@ -211,16 +225,20 @@ async function change(imsi, action, body) {
   }
 }
 
+const barStands = "The bar stands: somebody has changed this subscriber meanwhile, and may have barred it anew. Find out before you lift it.";
+
+// setBar lifts only the bar that the page shows. An unbar that is delayed on its way must not lift a later one.
 async function setBar(action, done) {
   if (barring) return report("warn", "Wait for the answer to the last change.");
   const before = shown;
   begin();
   barring = true;
-  const { version, error } = await change(before.imsi, action);
+  const { version, error } = await change(before.imsi, action === "unbar" && conditionalUnbar ? `unbar?if_version=${before.version}` : action);
   barring = false;
   if (!error) return tell(before.imsi, "good", done, { version });
-  const text = error.inDoubt ? `${error.message} The change may have been made. It is safe to repeat.` : error.message;
-  tell(before.imsi, "bad", text, { version: before.version, inDoubt: error.inDoubt });
+  if (error.status === 412) return tell(before.imsi, "warn", barStands);
+  const text = error.inDoubt ? `${error.message} The change may have been made.${action === "bar" ? " It is safe to repeat." : ""}` : error.message;
+  tell(before.imsi, "bad", text, { version: before.version, inDoubt: error.inDoubt, action });
 }
 
 // topUp empties the box, so that a second Enter has nothing to send.
