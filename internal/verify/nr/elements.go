@@ -1,0 +1,73 @@
+package nr
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"net/netip"
+	"reflect"
+
+	"github.com/free5gc/ngap/aper"
+	"github.com/free5gc/ngap/ie"
+	ngap "github.com/free5gc/ngap/message"
+)
+
+func nameOf(m ngap.Message) string { return reflect.TypeOf(m).Elem().Name() }
+
+func radioCause(value aper.Enumerated) *ie.Cause {
+	return &ie.Cause{Choice: &ie.CauseRadioNetwork{Value: value}}
+}
+
+func (g *GNB) plmn() *ie.PLMNIdentity {
+	mcc, mnc := g.network.MCC, g.network.MNC+"f"
+	b, _ := hex.DecodeString(string([]byte{mcc[1], mcc[0], mnc[2], mcc[2], mnc[1], mnc[0]})) // all are digits
+	return &ie.PLMNIdentity{Value: b}
+}
+
+func (g *GNB) slice() *ie.SNSSAI {
+	s := &ie.SNSSAI{SST: &ie.SST{Value: []byte{g.network.Access.SST}}}
+	if sd, _ := hex.DecodeString(g.network.Access.SD); len(sd) > 0 {
+		s.SD = &ie.SD{Value: sd}
+	}
+	return s
+}
+
+func (g *GNB) area() *ie.TAI {
+	return &ie.TAI{PLMNIdentity: g.plmn(), TAC: &ie.TAC{Value: binary.BigEndian.AppendUint32(nil, g.network.Access.TAC)[1:]}}
+}
+
+func (g *GNB) globalID() *ie.GlobalRANNodeID {
+	id := &ie.GNBIDForGNBID{Value: aper.BitString{Bytes: binary.BigEndian.AppendUint32(nil, g.ID), BitLength: 32}}
+	return &ie.GlobalRANNodeID{Choice: &ie.GlobalGNBID{PLMNIdentity: g.plmn(), GNBID: &ie.GNBID{Choice: id}}}
+}
+
+func (g *GNB) cell() *ie.NRCGI {
+	id := aper.BitString{Bytes: append(binary.BigEndian.AppendUint32(nil, g.ID), 0x10), BitLength: 36}
+	return &ie.NRCGI{PLMNIdentity: g.plmn(), NRCellIdentity: &ie.NRCellIdentity{Value: id}}
+}
+
+func (g *GNB) location() *ie.UserLocationInformation {
+	return &ie.UserLocationInformation{Choice: &ie.UserLocationInformationNR{NRCGI: g.cell(), TAI: g.area()}}
+}
+
+// tunnel is the far end of a GTP-U tunnel.
+type tunnel struct {
+	addr netip.Addr
+	teid uint32
+}
+
+func tunnelOf(t *ie.UPTransportLayerInformation) tunnel {
+	gtp := t.Choice.(*ie.GTPTunnel)
+	addr, _ := netip.AddrFromSlice(gtp.TransportLayerAddress.Value.Bytes)
+	return tunnel{addr, binary.BigEndian.Uint32(gtp.GTPTEID.Value)}
+}
+
+func (g *GNB) endOf(teid uint32) *ie.UPTransportLayerInformation {
+	return &ie.UPTransportLayerInformation{Choice: &ie.GTPTunnel{
+		TransportLayerAddress: &ie.TransportLayerAddress{Value: aper.BitString{Bytes: g.n3.AsSlice(), BitLength: uint64(g.n3.BitLen())}},
+		GTPTEID:               &ie.GTPTEID{Value: binary.BigEndian.AppendUint32(nil, teid)},
+	}}
+}
+
+func flowID(qfi int64) *ie.QosFlowIdentifier { return &ie.QosFlowIdentifier{Value: qfi} }
+
+func theSession() *ie.PDUSessionID { return &ie.PDUSessionID{Value: sessionID} }

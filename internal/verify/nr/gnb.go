@@ -1,0 +1,206 @@
+package nr
+
+import (
+	"encoding/binary"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/free5gc/ngap/aper"
+	"github.com/free5gc/ngap/ie"
+	ngap "github.com/free5gc/ngap/message"
+)
+
+// Link is a gNB's way to its edge. It may keep what it is given, and must not call the gNB.
+type Link interface {
+	N2(stream uint16, message []byte)
+	// N3 sends a datagram to the GTP-U port at an address: an edge's, or another gNB's.
+	N3(to netip.Addr, datagram []byte)
+}
+
+// GNB is a standard base station.
+type GNB struct {
+	ID uint32
+	// Forwards has it take forwarded downlink as a handover's target. Direct has it say, as a source, that it can reach the target.
+	Forwards, Direct bool
+	// Full has it refuse handovers and voice flows.
+	Full bool
+	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones. It may be nil.
+	OnDownlink func(u *UE, qfi uint8, packet []byte)
+
+	// Ready is whether the edge has taken its NG Setup.
+	Ready bool
+	// Refusal is the cause of the last NG Setup Failure, Error Indication, or failure of a handover or a path switch.
+	Refusal *ie.Cause
+	// Heard counts the NGAP messages that it has taken, by the name of their type, and the GTP-U ones other than packets.
+	Heard map[string]int
+
+	network   *Network
+	n3        netip.Addr
+	link      Link
+	lastID    int64
+	lastTEID  uint32
+	rrcs      map[int64]*rrc // by RAN UE NGAP ID
+	tunnels   map[uint32]*rrc
+	listeners map[uint32][]*UE // by 5G-TMSI
+}
+
+// NewGNB returns a gNB whose tunnels end at n3. Call SetUp once its association is up.
+func (n *Network) NewGNB(id uint32, n3 netip.Addr, link Link) *GNB {
+	return &GNB{
+		ID: id, network: n, n3: n3, link: link,
+		Heard: map[string]int{}, rrcs: map[int64]*rrc{}, tunnels: map[uint32]*rrc{}, listeners: map[uint32][]*UE{},
+	}
+}
+
+// Connections returns how many UE contexts the gNB has.
+func (g *GNB) Connections() int { return len(g.rrcs) }
+
+// Send sends any NGAP message that is about no UE.
+func (g *GNB) Send(m ngap.Message) { g.link.N2(0, g.network.must(m.MarshalBinary())) }
+
+// SetUp sends NG Setup Request. The gNB first drops whatever UEs it has.
+func (g *GNB) SetUp() {
+	g.Ready = false
+	g.dropAll()
+	g.Send(&ngap.NGSetupRequest{
+		GlobalRANNodeID: g.globalID(), RANNodeName: &ie.RANNodeName{Value: "nr"}, SupportedTAList: g.Areas(),
+		DefaultPagingDRX: &ie.PagingDRX{Value: ie.PagingDRXPresentV128},
+	})
+}
+
+// Areas returns the tracking area and the slice that the gNB serves.
+func (g *GNB) Areas() *ie.SupportedTAList {
+	broadcast := ie.BroadcastPLMNItem{PLMNIdentity: g.plmn(), TAISliceSupportList: &ie.SliceSupportList{List: []ie.SliceSupportItem{{SNSSAI: g.slice()}}}}
+	return &ie.SupportedTAList{List: []ie.SupportedTAItem{{TAC: g.area().TAC, BroadcastPLMNList: &ie.BroadcastPLMNList{List: []ie.BroadcastPLMNItem{broadcast}}}}}
+}
+
+// Reset drops all the gNB's UEs, and tells the edge.
+func (g *GNB) Reset() {
+	g.dropAll()
+	g.Send(&ngap.NGReset{Cause: radioCause(ie.CauseRadioNetworkPresentUnspecified), ResetType: &ie.ResetType{Choice: &ie.ResetAll{}}})
+}
+
+func (g *GNB) dropAll() {
+	for _, id := range slices.Sorted(maps.Keys(g.rrcs)) {
+		g.rrcs[id].drop()
+	}
+}
+
+// Release asks the edge to release a UE, for inactivity.
+func (g *GNB) Release(u *UE) {
+	if r := u.rrc; r != nil && r.gnb == g && r.amf != nil {
+		r.send(&ngap.UEContextReleaseRequest{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(ie.CauseRadioNetworkPresentUserInactivity)})
+	}
+}
+
+func (g *GNB) listen(u *UE) {
+	if u.guti != nil {
+		g.listeners[u.TMSI()] = append(g.listeners[u.TMSI()], u)
+	}
+}
+
+func (g *GNB) unlisten(u *UE) {
+	name := u.TMSI()
+	g.listeners[name] = slices.DeleteFunc(g.listeners[name], func(other *UE) bool { return other == u })
+	if len(g.listeners[name]) == 0 {
+		delete(g.listeners, name)
+	}
+}
+
+// N2 takes an NGAP message from the edge, which it may keep.
+func (g *GNB) N2(b []byte) {
+	parsed, err := ngap.Parse(b)
+	if err != nil {
+		g.network.fault("gNB %d: NGAP message %x: %w", g.ID, b, err)
+		return
+	}
+	g.Heard[nameOf(parsed)]++
+	switch m := parsed.(type) {
+	case *ngap.NGSetupResponse:
+		g.Ready = true
+	case *ngap.NGSetupFailure:
+		g.Refusal = m.Cause
+	case *ngap.RANConfigurationUpdateFailure:
+		g.Refusal = m.Cause
+	case *ngap.ErrorIndication:
+		g.Refusal = m.Cause
+	case *ngap.Paging:
+		name := m.UEPagingIdentity.Choice.(*ie.FiveGSTMSI).FiveGTMSI.Value
+		for _, u := range g.listeners[binary.BigEndian.Uint32(name)] {
+			g.network.Clock.After(g.network.Radio, u.paged)
+		}
+	case *ngap.HandoverRequest:
+		g.admit(m)
+	case *ngap.UEContextReleaseCommand:
+		g.release(m)
+	case *ngap.DownlinkNASTransport:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.deliverNAS(m.NASPDU) })
+	case *ngap.InitialContextSetupRequest:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.setUpContext(m) })
+	case *ngap.PDUSessionResourceSetupRequest:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.setUpSession(m) })
+	case *ngap.PDUSessionResourceModifyRequest:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.modifySession(m) })
+	case *ngap.PDUSessionResourceReleaseCommand:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.releaseSession(m) })
+	case *ngap.HandoverCommand:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.commanded(m) })
+	case *ngap.HandoverPreparationFailure:
+		g.Refusal = m.Cause
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.move = nil })
+	case *ngap.DownlinkRANStatusTransfer:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(*rrc) {})
+	case *ngap.PathSwitchRequestAcknowledge:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, func(r *rrc) { r.switched(m) })
+	case *ngap.PathSwitchRequestFailure:
+		g.about(m.AMFUENGAPID, m.RANUENGAPID, (*rrc).drop)
+	}
+}
+
+// about calls f with the UE context that a message names, or else tells the edge that there is none (TS 38.413 10.6).
+func (g *GNB) about(amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID, f func(*rrc)) {
+	r := g.rrcs[ran.Value]
+	switch {
+	case r == nil:
+		g.Send(&ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: radioCause(ie.CauseRadioNetworkPresentUnknownLocalUENGAPID)})
+	case r.amf != nil && r.amf.Value != amf.Value:
+		g.network.fault("gNB %d: UE context %d has AMF ID %d, and not %d", g.ID, ran.Value, r.amf.Value, amf.Value)
+	default:
+		r.amf = amf
+		f(r)
+	}
+}
+
+func (g *GNB) release(m *ngap.UEContextReleaseCommand) {
+	complete := func(r *rrc) {
+		r.drop()
+		r.send(&ngap.UEContextReleaseComplete{AMFUENGAPID: r.amf, RANUENGAPID: r.ran})
+	}
+	switch ids := m.UENGAPIDs.Choice.(type) {
+	case *ie.UENGAPIDPair:
+		g.about(ids.AMFUENGAPID, ids.RANUENGAPID, complete)
+	case *ie.AMFUENGAPID:
+		for _, r := range g.rrcs { // at most one matches
+			if r.amf != nil && r.amf.Value == ids.Value {
+				complete(r)
+			}
+		}
+	}
+}
+
+// element is any of the library's information elements.
+type element interface {
+	Read(*aper.PerBitData) error
+	Write(*aper.PerBitData) error
+}
+
+func (g *GNB) pack(e element) *aper.OctetString {
+	return new(aper.OctetString(g.network.must(ie.MarshalBinary(e))))
+}
+
+func (g *GNB) unpack(b []byte, into element) {
+	if err := ie.UnmarshalBinary(b, into); err != nil {
+		g.network.fault("gNB %d: %T %x: %w", g.ID, into, b, err)
+	}
+}

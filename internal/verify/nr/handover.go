@@ -1,0 +1,217 @@
+package nr
+
+import (
+	"encoding/binary"
+
+	"github.com/free5gc/ngap/ie"
+	ngap "github.com/free5gc/ngap/message"
+)
+
+// move is a handover, at its source.
+type move struct {
+	target *GNB
+	how    Ending
+	// From when the UE has been told to go, forward takes its downlink, and end takes the end marker.
+	forward func(qfi uint8, packet []byte)
+	end     func()
+}
+
+// Ending is how a handover goes once the source gNB has its HandoverCommand.
+type Ending int
+
+// The endings.
+const (
+	Completes Ending = iota
+	Cancels          // the source cancels, and keeps the UE
+	Vanishes         // the UE leaves, and reaches nobody
+)
+
+// futureRRC starts an RRC container. It is the coding of a message of a later release (criticalExtensionsFuture), which
+// leaves the rest to this package.
+const futureRRC = 0x80
+
+// HandOver starts an N2 handover of a UE that is served here. It reports false if the UE is not, or is moving already.
+func (g *GNB) HandOver(u *UE, target *GNB, how Ending) bool {
+	r := u.rrc
+	if !u.Serving() || r.gnb != g || r.move != nil {
+		return false
+	}
+	r.move = &move{target: target, how: how}
+	var hint ie.HandoverRequiredTransfer
+	if g.Direct {
+		hint.DirectForwardingPathAvailability = &ie.DirectForwardingPathAvailability{}
+	}
+	visited := &ie.LastVisitedNGRANCellInformation{
+		GlobalCellID: &ie.NGRANCGI{Choice: g.cell()}, CellType: &ie.CellType{CellSize: &ie.CellSize{}}, TimeUEStayedInCell: &ie.TimeUEStayedInCell{Value: 420},
+	}
+	container := g.pack(&ie.SourceNGRANNodeToTargetNGRANNodeTransparentContainer{
+		RRCContainer: &ie.RRCContainer{Value: []byte{futureRRC}}, TargetCellID: &ie.NGRANCGI{Choice: target.cell()},
+		UEHistoryInformation: &ie.UEHistoryInformation{List: []ie.LastVisitedCellItem{{LastVisitedCellInformation: &ie.LastVisitedCellInformation{Choice: visited}}}},
+	})
+	r.send(&ngap.HandoverRequired{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran, HandoverType: &ie.HandoverType{}, Cause: radioCause(ie.CauseRadioNetworkPresentHandoverDesirableForRadioReason),
+		TargetID:                           &ie.TargetID{Choice: &ie.TargetRANNodeID{GlobalRANNodeID: target.globalID(), SelectedTAI: target.area()}},
+		PDUSessionResourceListHORqd:        &ie.PDUSessionResourceListHORqd{List: []ie.PDUSessionResourceItemHORqd{{PDUSessionID: theSession(), HandoverRequiredTransfer: g.pack(&hint)}}},
+		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: *container},
+	})
+	return true
+}
+
+// Cancel cancels the handover of a UE that has not been told to go.
+func (g *GNB) Cancel(u *UE) {
+	if r := u.rrc; r != nil && r.move != nil {
+		r.cancel()
+	}
+}
+
+func (r *rrc) cancel() {
+	r.move = nil
+	r.send(&ngap.HandoverCancel{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(ie.CauseRadioNetworkPresentHandoverCancelled)})
+}
+
+// admit takes HandoverRequest.
+func (g *GNB) admit(m *ngap.HandoverRequest) {
+	if g.Full {
+		g.link.N2(1, g.network.must((&ngap.HandoverFailure{AMFUENGAPID: m.AMFUENGAPID, Cause: radioCause(ie.CauseRadioNetworkPresentNoRadioResourcesAvailableInTargetCell)}).MarshalBinary()))
+		return
+	}
+	g.unpack(m.SourceToTargetTransparentContainer.Value, new(ie.SourceNGRANNodeToTargetNGRANNodeTransparentContainer))
+	r := g.newRRC(nil)
+	r.amf, r.opened, r.algorithms, r.nextHop = m.AMFUENGAPID, true, m.UESecurityCapabilities, m.SecurityContext
+	r.openSession(m.PDUSessionResourceSetupListHOReq.List[0].HandoverRequestTransfer)
+	answer := ie.HandoverRequestAcknowledgeTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowSetupResponseList: new(ie.QosFlowListWithDataForwarding)}
+	var accepted *ie.DataForwardingAccepted
+	if g.Forwards {
+		r.forwardsAt, accepted = r.newTEID(), &ie.DataForwardingAccepted{}
+		answer.DLForwardingUPTNLInformation = g.endOf(r.forwardsAt)
+	}
+	for _, qfi := range r.flows {
+		answer.QosFlowSetupResponseList.List = append(answer.QosFlowSetupResponseList.List, ie.QosFlowItemWithDataForwarding{QosFlowIdentifier: flowID(qfi), DataForwardingAccepted: accepted})
+	}
+	command := binary.BigEndian.AppendUint32([]byte{futureRRC}, uint32(r.ran.Value))
+	r.send(&ngap.HandoverRequestAcknowledge{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
+		PDUSessionResourceAdmittedList: &ie.PDUSessionResourceAdmittedList{List: []ie.PDUSessionResourceAdmittedItem{{PDUSessionID: theSession(), HandoverRequestAcknowledgeTransfer: g.pack(&answer)}}},
+		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{
+			Value: *g.pack(&ie.TargetNGRANNodeToSourceNGRANNodeTransparentContainer{RRCContainer: &ie.RRCContainer{Value: command}}),
+		},
+	})
+}
+
+// commanded takes HandoverCommand.
+func (r *rrc) commanded(m *ngap.HandoverCommand) {
+	g, mv := r.gnb, r.move
+	if mv == nil {
+		return // it crossed a cancel
+	}
+	if mv.how == Cancels {
+		r.cancel()
+		return
+	}
+	mv.forward = func(uint8, []byte) {}
+	if list := m.PDUSessionResourceHandoverList; list != nil {
+		var t ie.HandoverCommandTransfer
+		g.unpack(*list.List[0].HandoverCommandTransfer, &t)
+		to := tunnelOf(t.DLForwardingUPTNLInformation)
+		mv.forward = func(qfi uint8, packet []byte) {
+			g.link.N3(to.addr, gtp(4, gPDU, to.teid, []byte{0, 0, 0, 0x85, 1, 0, qfi, 0}, packet))
+		}
+		mv.end = func() { g.link.N3(to.addr, gtp(0, endMarker, to.teid)) }
+	}
+	count := func() *ie.COUNTValueForPDCPSN18 {
+		return &ie.COUNTValueForPDCPSN18{PDCPSN18: new(int64(1)), HFNPDCPSN18: new(int64(0))}
+	}
+	r.send(&ngap.UplinkRANStatusTransfer{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, RANStatusTransferTransparentContainer: &ie.RANStatusTransferTransparentContainer{
+		DRBsSubjectToStatusTransferList: &ie.DRBsSubjectToStatusTransferList{List: []ie.DRBsSubjectToStatusTransferItem{{
+			DRBID:       &ie.DRBID{Value: 1},
+			DRBStatusUL: &ie.DRBStatusUL{Choice: &ie.DRBStatusUL18{ULCOUNTValue: count()}}, DRBStatusDL: &ie.DRBStatusDL{Choice: &ie.DRBStatusDL18{DLCOUNTValue: count()}},
+		}}},
+	}})
+	var container ie.TargetNGRANNodeToSourceNGRANNodeTransparentContainer
+	g.unpack(m.TargetToSourceTransparentContainer.Value, &container)
+	prepared := int64(binary.BigEndian.Uint32(container.RRCContainer.Value[1:]))
+	r.retune(mv.target, func(u *UE) *rrc {
+		there := mv.target.rrcs[prepared]
+		if there == nil || mv.how == Vanishes {
+			return nil
+		}
+		u.followChain(there.nextHop.NextHopChainingCount.Value, there.nextHop.NextHopNH.Value.Bytes)
+		there.nextHop = nil
+		there.up(func() {
+			there.send(&ngap.HandoverNotify{AMFUENGAPID: there.amf, RANUENGAPID: there.ran, UserLocationInformation: mv.target.location()})
+		})
+		return there
+	})
+}
+
+// retune tells the UE to go to a target. There it calls reach, which returns its new context, or nil if it finds none.
+func (r *rrc) retune(target *GNB, reach func(*UE) *rrc) {
+	clock := r.gnb.network.Clock
+	r.down(func(u *UE) {
+		deaf := &rrc{gnb: target, dropped: true, opened: true}
+		u.rrc = deaf
+		clock.After(r.gnb.network.Retune, func() {
+			if u.rrc != deaf {
+				return
+			}
+			there := reach(u)
+			if there == nil {
+				u.released()
+				return
+			}
+			u.settle(target)
+			u.rrc, there.ue, there.ueBearer = there, u, true
+			u.Handovers++
+			there.up(there.deliver)
+			clock.After(endMarkerWait, there.stopWaiting)
+			u.flush()
+		})
+	})
+}
+
+// HandOverXn hands a UE that is served here to another gNB, which then asks its edge to switch the path. The two speak by calls.
+func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
+	r := u.rrc
+	if !u.Serving() || r.gnb != g || r.move != nil {
+		return false
+	}
+	there := target.newRRC(nil)
+	there.amf, there.opened, there.algorithms, there.uplink, there.flows = r.amf, true, r.algorithms, r.uplink, r.flows
+	there.teid, there.forwardsAt = there.newTEID(), there.newTEID()
+	forwardsAt := there.forwardsAt
+	r.move = &move{
+		forward: func(qfi uint8, packet []byte) { there.downlink(forwardsAt, qfi, packet) },
+		end: func() {
+			there.stopWaiting()
+			r.drop()
+		},
+	}
+	r.retune(target, func(u *UE) *rrc {
+		if hop := r.nextHop; hop != nil {
+			u.followChain(hop.NextHopChainingCount.Value, hop.NextHopNH.Value.Bytes)
+		}
+		there.up(there.askToSwitch)
+		return there
+	})
+	return true
+}
+
+func (r *rrc) askToSwitch() {
+	g := r.gnb
+	transfer := ie.PathSwitchRequestTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowAcceptedList: new(ie.QosFlowAcceptedList)}
+	for _, qfi := range r.flows {
+		transfer.QosFlowAcceptedList.List = append(transfer.QosFlowAcceptedList.List, ie.QosFlowAcceptedItem{QosFlowIdentifier: flowID(qfi)})
+	}
+	item := ie.PDUSessionResourceToBeSwitchedDLItem{PDUSessionID: theSession(), PathSwitchRequestTransfer: g.pack(&transfer)}
+	r.send(&ngap.PathSwitchRequest{
+		RANUENGAPID: r.ran, SourceAMFUENGAPID: r.amf, UserLocationInformation: g.location(), UESecurityCapabilities: r.algorithms,
+		PDUSessionResourceToBeSwitchedDLList: &ie.PDUSessionResourceToBeSwitchedDLList{List: []ie.PDUSessionResourceToBeSwitchedDLItem{item}},
+	})
+}
+
+// switched takes PathSwitchRequestAcknowledge.
+func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
+	var t ie.PathSwitchRequestAcknowledgeTransfer
+	r.gnb.unpack(*m.PDUSessionResourceSwitchedList.List[0].PathSwitchRequestAcknowledgeTransfer, &t)
+	r.uplink, r.nextHop = tunnelOf(t.ULNGUUPTNLInformation), m.SecurityContext
+}

@@ -1,0 +1,195 @@
+package nr
+
+import (
+	"slices"
+
+	"github.com/free5gc/ngap/aper"
+	"github.com/free5gc/ngap/ie"
+	ngap "github.com/free5gc/ngap/message"
+)
+
+// rrc is a UE's context at a gNB, and the radio between them. The radio delays, and loses what either end is no longer there for.
+type rrc struct {
+	gnb        *GNB
+	ue         *UE // nil at a handover's target, until the UE has come
+	ran        *ie.RANUENGAPID
+	amf        *ie.AMFUENGAPID
+	opened     bool // the edge has been told of it
+	dropped    bool
+	algorithms *ie.UESecurityCapabilities
+	nextHop    *ie.SecurityContext // one that the edge has given, and no handover has used
+
+	uplink   tunnel
+	teid     uint32 // where it takes downlink, or zero if it has no session
+	flows    []int64
+	ueBearer bool // the UE knows of the session's bearer
+
+	move       *move  // as a handover's source
+	forwardsAt uint32 // as its target: where it takes forwarded packets, until their end marker
+	forwarded  [][]byte
+	fresh      [][]byte // new downlink, which waits for the UE and for that end marker
+}
+
+func (g *GNB) newRRC(u *UE) *rrc {
+	g.lastID++
+	r := &rrc{gnb: g, ue: u, ran: &ie.RANUENGAPID{Value: g.lastID}}
+	g.rrcs[g.lastID] = r
+	return r
+}
+
+func (r *rrc) send(m ngap.Message) { r.gnb.link.N2(1, r.gnb.network.must(m.MarshalBinary())) }
+
+// up runs f at the gNB, for something that the UE sends.
+func (r *rrc) up(f func()) {
+	r.gnb.network.Clock.After(r.gnb.network.Radio, func() {
+		if !r.dropped {
+			f()
+		}
+	})
+}
+
+// down runs f at the UE, for something that the gNB sends.
+func (r *rrc) down(f func(u *UE)) {
+	r.gnb.network.Clock.After(r.gnb.network.Radio, func() {
+		if r.ue != nil && r.ue.rrc == r {
+			f(r.ue)
+		}
+	})
+}
+
+func (r *rrc) drop() {
+	r.dropped = true
+	delete(r.gnb.rrcs, r.ran.Value)
+	delete(r.gnb.tunnels, r.teid)
+	delete(r.gnb.tunnels, r.forwardsAt)
+	r.down((*UE).released)
+}
+
+func (r *rrc) sendNAS(pdu []byte) {
+	r.up(func() {
+		g, nas := r.gnb, &ie.NASPDU{Value: pdu}
+		switch {
+		case !r.opened:
+			r.opened = true
+			r.send(&ngap.InitialUEMessage{
+				RANUENGAPID: r.ran, NASPDU: nas, UserLocationInformation: g.location(),
+				RRCEstablishmentCause: &ie.RRCEstablishmentCause{Value: ie.RRCEstablishmentCausePresentMoSignalling},
+			})
+		case r.amf != nil:
+			r.send(&ngap.UplinkNASTransport{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, NASPDU: nas, UserLocationInformation: g.location()})
+		}
+	})
+}
+
+func (r *rrc) deliverNAS(pdu *ie.NASPDU) {
+	if pdu != nil {
+		r.down(func(u *UE) { u.hear(pdu.Value) })
+	}
+}
+
+func (r *rrc) setUpContext(m *ngap.InitialContextSetupRequest) {
+	r.algorithms = m.UESecurityCapabilities
+	r.down(func(u *UE) { u.secureRadio(m.SecurityKey.Value.Bytes) })
+	r.deliverNAS(m.NASPDU)
+	response := &ngap.InitialContextSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
+	if list := m.PDUSessionResourceSetupListCxtReq; list != nil {
+		r.openSession(list.List[0].PDUSessionResourceSetupRequestTransfer)
+		item := ie.PDUSessionResourceSetupItemCxtRes{PDUSessionID: theSession(), PDUSessionResourceSetupResponseTransfer: r.startBearer()}
+		response.PDUSessionResourceSetupListCxtRes = &ie.PDUSessionResourceSetupListCxtRes{List: []ie.PDUSessionResourceSetupItemCxtRes{item}}
+	}
+	r.send(response)
+}
+
+func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
+	asked := m.PDUSessionResourceSetupListSUReq.List[0]
+	if r.algorithms == nil || r.teid != 0 {
+		r.gnb.network.fault("gNB %d: a session is set up with no security, or twice", r.gnb.ID)
+	}
+	r.openSession(asked.PDUSessionResourceSetupRequestTransfer)
+	r.deliverNAS(asked.PDUSessionNASPDU)
+	item := ie.PDUSessionResourceSetupItemSURes{PDUSessionID: theSession(), PDUSessionResourceSetupResponseTransfer: r.startBearer()}
+	r.send(&ngap.PDUSessionResourceSetupResponse{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
+		PDUSessionResourceSetupListSURes: &ie.PDUSessionResourceSetupListSURes{List: []ie.PDUSessionResourceSetupItemSURes{item}},
+	})
+}
+
+func (r *rrc) newTEID() uint32 {
+	r.gnb.lastTEID++
+	r.gnb.tunnels[r.gnb.lastTEID] = r
+	return r.gnb.lastTEID
+}
+
+func (r *rrc) openSession(transfer *aper.OctetString) {
+	var t ie.PDUSessionResourceSetupRequestTransfer
+	r.gnb.unpack(*transfer, &t)
+	r.teid, r.flows = r.newTEID(), nil
+	for _, field := range t.ProtocolIEs.List {
+		if field.ULNGUUPTNLInformation != nil {
+			r.uplink = tunnelOf(field.ULNGUUPTNLInformation)
+		}
+		if field.QosFlowSetupRequestList != nil {
+			for _, flow := range field.QosFlowSetupRequestList.List {
+				r.flows = append(r.flows, flow.QosFlowIdentifier.Value)
+			}
+		}
+	}
+}
+
+// startBearer tells the UE of its session's bearer, and returns what the edge is to be told.
+func (r *rrc) startBearer() *aper.OctetString {
+	r.down(func(u *UE) {
+		r.ueBearer = true
+		u.flush()
+	})
+	flows := new(ie.AssociatedQosFlowList)
+	for _, qfi := range r.flows {
+		flows.List = append(flows.List, ie.AssociatedQosFlowItem{QosFlowIdentifier: flowID(qfi)})
+	}
+	return r.gnb.pack(&ie.PDUSessionResourceSetupResponseTransfer{
+		DLQosFlowPerTNLInformation: &ie.QosFlowPerTNLInformation{UPTransportLayerInformation: r.gnb.endOf(r.teid), AssociatedQosFlowList: flows},
+	})
+}
+
+func (r *rrc) modifySession(m *ngap.PDUSessionResourceModifyRequest) {
+	asked := m.PDUSessionResourceModifyListModReq.List[0]
+	var t ie.PDUSessionResourceModifyRequestTransfer
+	r.gnb.unpack(*asked.PDUSessionResourceModifyRequestTransfer, &t)
+	var answer ie.PDUSessionResourceModifyResponseTransfer
+	for _, field := range t.ProtocolIEs.List {
+		switch {
+		case field.QosFlowAddOrModifyRequestList != nil && (r.gnb.Full || r.move != nil):
+			why := radioCause(ie.CauseRadioNetworkPresentRadioResourcesNotAvailable)
+			refused := ie.QosFlowWithCauseItem{QosFlowIdentifier: field.QosFlowAddOrModifyRequestList.List[0].QosFlowIdentifier, Cause: why}
+			answer.QosFlowFailedToAddOrModifyList = &ie.QosFlowListWithCause{List: []ie.QosFlowWithCauseItem{refused}}
+		case field.QosFlowAddOrModifyRequestList != nil:
+			flow := field.QosFlowAddOrModifyRequestList.List[0].QosFlowIdentifier
+			r.flows = append(r.flows, flow.Value)
+			answer.QosFlowAddOrModifyResponseList = &ie.QosFlowAddOrModifyResponseList{List: []ie.QosFlowAddOrModifyResponseItem{{QosFlowIdentifier: flow}}}
+		case field.QosFlowToReleaseList != nil:
+			r.flows = slices.DeleteFunc(r.flows, func(qfi int64) bool { return qfi == field.QosFlowToReleaseList.List[0].QosFlowIdentifier.Value })
+		}
+	}
+	if answer.QosFlowFailedToAddOrModifyList == nil {
+		r.deliverNAS(asked.NASPDU)
+	}
+	item := ie.PDUSessionResourceModifyItemModRes{PDUSessionID: theSession(), PDUSessionResourceModifyResponseTransfer: r.gnb.pack(&answer)}
+	r.send(&ngap.PDUSessionResourceModifyResponse{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
+		PDUSessionResourceModifyListModRes: &ie.PDUSessionResourceModifyListModRes{List: []ie.PDUSessionResourceModifyItemModRes{item}},
+	})
+}
+
+func (r *rrc) releaseSession(m *ngap.PDUSessionResourceReleaseCommand) {
+	delete(r.gnb.tunnels, r.teid)
+	r.teid = 0
+	r.down(func(*UE) { r.ueBearer = false })
+	r.deliverNAS(m.NASPDU)
+	item := ie.PDUSessionResourceReleasedItemRelRes{
+		PDUSessionID: theSession(), PDUSessionResourceReleaseResponseTransfer: r.gnb.pack(&ie.PDUSessionResourceReleaseResponseTransfer{}),
+	}
+	r.send(&ngap.PDUSessionResourceReleaseResponse{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
+		PDUSessionResourceReleasedListRelRes: &ie.PDUSessionResourceReleasedListRelRes{List: []ie.PDUSessionResourceReleasedItemRelRes{item}},
+	})
+}

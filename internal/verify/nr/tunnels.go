@@ -1,0 +1,134 @@
+package nr
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// The GTP-U messages of TS 29.281 6.1.
+const (
+	echoRequest     = 1
+	echoResponse    = 2
+	errorIndication = 26
+	endMarker       = 254
+	gPDU            = 255
+)
+
+// endMarkerWait is how long a handover's target keeps new downlink behind forwarded packets that may yet come.
+const endMarkerWait = 100 * time.Millisecond
+
+// gtp returns a GTP-U message whose header has the given flags, followed by the parts.
+func gtp(flags, kind byte, teid uint32, parts ...[]byte) []byte {
+	body := slices.Concat(parts...)
+	b := binary.BigEndian.AppendUint16([]byte{0x30 | flags, kind}, uint16(len(body)))
+	return append(binary.BigEndian.AppendUint32(b, teid), body...)
+}
+
+// Uplink returns the G-PDU that carries a UE's packet on a tunnel (TS 38.415 5.5.2.2).
+func Uplink(teid uint32, qfi uint8, packet []byte) []byte {
+	return gtp(4, gPDU, teid, []byte{0, 0, 0, 0x85, 1, 0x10, qfi, 0}, packet)
+}
+
+// Tunnel returns the TEID on which a connected UE's gNB sends its uplink.
+func (u *UE) Tunnel() uint32 { return u.rrc.uplink.teid }
+
+// Echo sends an Echo Request.
+func (g *GNB) Echo(to netip.Addr) { g.link.N3(to, gtp(2, echoRequest, 0, []byte{0, 7, 0, 0})) }
+
+// LoseTunnel has the gNB forget a connected UE's downlink tunnel, as when a part of it restarts.
+func (g *GNB) LoseTunnel(u *UE) { delete(g.tunnels, u.rrc.teid) }
+
+func (r *rrc) sendPacket(packet []byte, qfi uint8) {
+	r.up(func() {
+		if r.teid != 0 {
+			r.gnb.link.N3(r.uplink.addr, Uplink(r.uplink.teid, qfi, packet))
+		}
+	})
+}
+
+// N3 takes a GTP-U datagram, which it does not keep.
+func (g *GNB) N3(from netip.Addr, b []byte) {
+	if len(b) < 8 || b[0]&0xf0 != 0x30 || int(binary.BigEndian.Uint16(b[2:])) != len(b)-8 {
+		g.network.fault("gNB %d: %x is not GTP-U", g.ID, b)
+		return
+	}
+	teid := binary.BigEndian.Uint32(b[4:])
+	r := g.tunnels[teid]
+	switch b[1] {
+	case echoResponse:
+		g.Heard["EchoResponse"]++
+	case errorIndication:
+		g.Heard["GTPErrorIndication"]++
+	case endMarker:
+		g.Heard["EndMarker"]++
+		if r != nil {
+			r.ended(teid)
+		}
+	case gPDU:
+		if len(b) < 16 || !bytes.Equal(b[11:14], []byte{0x85, 1, 0}) || b[15] != 0 {
+			g.network.fault("gNB %d: %x has no downlink PDU session container", g.ID, b)
+		} else if r == nil {
+			g.link.N3(from, gtp(2, errorIndication, 0, []byte{0, 0, 0, 0, 16}, b[4:8], []byte{133, 0, byte(g.n3.BitLen() / 8)}, g.n3.AsSlice()))
+		} else {
+			r.downlink(teid, b[14], bytes.Clone(b[16:]))
+		}
+	}
+}
+
+func (r *rrc) downlink(teid uint32, qfi uint8, packet []byte) {
+	if teid == r.forwardsAt {
+		r.forwarded = append(r.forwarded, packet)
+		r.deliver()
+		return
+	}
+	if !slices.Contains(r.flows, int64(qfi)) {
+		r.gnb.network.fault("gNB %d: a packet on QoS flow %d, which is not set up", r.gnb.ID, qfi)
+	}
+	if r.gnb.OnDownlink != nil {
+		r.gnb.OnDownlink(r.ue, qfi, packet)
+	}
+	if r.move != nil && r.move.forward != nil {
+		r.move.forward(qfi, packet)
+		return
+	}
+	r.fresh = append(r.fresh, packet)
+	r.deliver()
+}
+
+// deliver sends the UE what it may have by now, in order.
+func (r *rrc) deliver() {
+	if r.ue == nil {
+		return
+	}
+	due := r.forwarded
+	r.forwarded = nil
+	if r.forwardsAt == 0 {
+		due, r.fresh = append(due, r.fresh...), nil
+	}
+	for _, packet := range due {
+		r.down(func(u *UE) {
+			if u.OnPacket != nil {
+				u.OnPacket(packet)
+			}
+		})
+	}
+}
+
+// ended takes an end marker.
+func (r *rrc) ended(teid uint32) {
+	switch {
+	case teid == r.forwardsAt:
+		r.stopWaiting()
+	case r.move != nil && r.move.end != nil:
+		r.move.end()
+	}
+}
+
+func (r *rrc) stopWaiting() {
+	delete(r.gnb.tunnels, r.forwardsAt)
+	r.forwardsAt = 0
+	r.deliver()
+}

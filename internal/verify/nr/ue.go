@@ -1,0 +1,354 @@
+package nr
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+)
+
+// UE is a standard phone. Once switched on it registers, asks for a PDU session, and keeps both for as long as it is let.
+type UE struct {
+	IMSI session.IMSI
+	Keys aka.Keys
+	SQN  uint64 // the highest that its SIM has taken
+	// Algorithm is the one NIA and NEA, from 1 to 3, that it offers beside NEA0. Zero offers all.
+	Algorithm uint8
+	// NullScheme has it send its IMSI in clear.
+	NullScheme bool
+	// DNN is the data network that it asks for, if any.
+	DNN string
+	// OnPacket is given each IP packet that it receives. It may be nil.
+	OnPacket func(packet []byte)
+
+	// What the network has last told it.
+	Address          netip.Addr // valid while it has a session
+	DNS              netip.Addr
+	MTU              uint16
+	BitsPerS         uint64
+	HasVoiceFlow     bool
+	MMCause, SMCause uint8
+	AuthRejected     bool
+	// How often each procedure has completed.
+	Registrations, Sessions, Pages, Handovers int
+
+	network *Network
+	cell    *GNB
+	rrc     *rrc // nil while it is idle
+	on      bool
+	state   mmState
+	attempt int // counts its requests, so that the timer of an earlier one does nothing
+
+	guti     *ie.MobileId5GS
+	ksi      uint8
+	offered  []byte // K_AMF, from the last challenge until Security Mode Command
+	kamf     []byte
+	keys     *nas.SecCtx
+	request  nas.Message // the whole of its last Registration Request
+	secured  bool        // the network has shown the context on this connection
+	asCount  uint32      // the uplink NAS COUNT that the next K_gNB is from
+	nh       []byte      // K_gNB, and then the last NH that it has derived
+	ncc      int64
+	asking   bool     // for a PDU session
+	unsent   [][]byte // uplink that waits for a radio bearer
+	lastSent []byte
+}
+
+type mmState int
+
+const (
+	deregistered mmState = iota
+	registering
+	registered
+	requestingService
+)
+
+const (
+	noKeySet  = 7
+	sessionID = 1
+	// retryWait stands for T3510, T3511, T3517 and T3580.
+	retryWait = 15 * time.Second
+	maxUnsent = 64
+)
+
+// NewUE returns a UE that is switched off.
+func (n *Network) NewUE(imsi session.IMSI, keys aka.Keys) *UE {
+	return &UE{network: n, IMSI: imsi, Keys: keys, ksi: noKeySet}
+}
+
+// Registered reports whether the UE holds itself to be registered.
+func (u *UE) Registered() bool { return u.state >= registered }
+
+// Connected reports whether it has a radio connection.
+func (u *UE) Connected() bool { return u.rrc != nil }
+
+// Serving reports whether it can send packets at once.
+func (u *UE) Serving() bool { return u.Address.IsValid() && u.rrc != nil && u.rrc.ueBearer }
+
+// Cell returns the gNB that it is at.
+func (u *UE) Cell() *GNB { return u.cell }
+
+// TMSI returns its 5G-TMSI, or zero.
+func (u *UE) TMSI() uint32 {
+	if u.guti == nil {
+		return 0
+	}
+	return binary.BigEndian.Uint32(u.guti.TMSI5G[:])
+}
+
+// LastNAS returns the last NAS message that it sent, as it was on the air.
+func (u *UE) LastNAS() []byte { return u.lastSent }
+
+// SwitchOn has the UE register at a gNB.
+func (u *UE) SwitchOn(g *GNB) {
+	u.on = true
+	u.Camp(g)
+	u.register(ie.RegType_InitialReg)
+}
+
+// Camp moves a UE to a gNB with no word to anybody, as an idle one reselects. One that is connected loses its radio link.
+func (u *UE) Camp(g *GNB) {
+	u.rrc = nil
+	u.settle(g)
+}
+
+func (u *UE) settle(g *GNB) {
+	if u.cell != nil {
+		u.cell.unlisten(u)
+	}
+	u.cell = g
+	g.listen(u)
+}
+
+func (u *UE) rename(guti *ie.MobileId5GS) {
+	u.cell.unlisten(u)
+	u.guti = guti
+	u.cell.listen(u)
+}
+
+// Deregister has the UE leave the network. If it switches off, it awaits no answer. It keeps its 5G-GUTI and its keys.
+func (u *UE) Deregister(switchOff bool) {
+	if u.Registered() {
+		u.say(&nas.DeregReqUEOrig{DeregType: &ie.DeregType{Switchoff: switchOff, AccessType: 1}, Ngksi: u.keySet(), MobileId5GS: u.guti})
+	}
+	u.on, u.state = false, deregistered
+	u.loseSession()
+}
+
+// LosePower switches the UE off with no word to the network. It keeps its 5G-GUTI and its keys.
+func (u *UE) LosePower() {
+	u.on, u.state, u.rrc = false, deregistered, nil
+	u.loseSession()
+}
+
+// GUTI returns its 5G-GUTI, or nil.
+func (u *UE) GUTI() *ie.MobileId5GS { return u.guti }
+
+// Update has the UE send a periodic Registration Request, or one for mobility.
+func (u *UE) Update(periodic bool) {
+	if periodic {
+		u.register(ie.RegType_PeriodicRegUpdating)
+	} else {
+		u.register(ie.RegType_MobilityRegUpdating)
+	}
+}
+
+// Send sends an IP packet. An idle UE keeps it, and asks for service.
+func (u *UE) Send(packet []byte) {
+	switch {
+	case u.Serving():
+		u.rrc.sendPacket(bytes.Clone(packet), u.flowOf(packet))
+	case u.Address.IsValid() && len(u.unsent) < maxUnsent:
+		u.unsent = append(u.unsent, bytes.Clone(packet))
+		u.wake(ie.SvcType_Data)
+	}
+}
+
+func (u *UE) flowOf(packet []byte) uint8 {
+	if u.HasVoiceFlow && len(packet) >= 20 && packet[1]>>2 == 46 && packet[9] == 17 {
+		return 2
+	}
+	return 1
+}
+
+func (u *UE) flush() {
+	if !u.Serving() {
+		return
+	}
+	unsent := u.unsent
+	u.unsent = nil
+	for _, packet := range unsent {
+		u.Send(packet)
+	}
+}
+
+func (u *UE) keySet() *ie.NASKeySetId { return &ie.NASKeySetId{Ksi: u.ksi} }
+
+func (u *UE) capabilities() *ie.UESecCapability {
+	has := func(algorithm uint8) bool { return u.Algorithm == 0 || u.Algorithm == algorithm }
+	return &ie.UESecCapability{
+		Length: 2, EA05G: true, EA1_128_5G: has(1), EA2_128_5G: has(2), EA3_128_5G: has(3),
+		IA1_128_5G: has(1), IA2_128_5G: has(2), IA3_128_5G: has(3),
+	}
+}
+
+func (u *UE) suci() *ie.MobileId5GS {
+	n := u.network
+	id := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_SUCI, PlmnId: ie.PlmnId{MCC: n.MCC, MNC: n.MNC}, RoutingIndDigit: [4]uint8{0, 15, 15, 15}}
+	if u.NullScheme {
+		for _, digit := range []byte(u.IMSI.String()[len(n.MCC)+len(n.MNC):]) {
+			id.MSINDigits[id.MSINLength] = digit - '0'
+			id.MSINLength++
+		}
+		return id
+	}
+	var ephemeral [32]byte
+	_, _ = n.Rand.Read(ephemeral[:]) // neither a seeded source nor the system's fails
+	output := aka.Conceal(u.IMSI, len(n.MNC), n.HomeKey, ephemeral)
+	id.ProtectionSchemeId, id.HomeNwPubKeyId = ie.ECIESSchemeProfileA, 1
+	id.ECCEphPubKey, id.CipherVal, id.MACTag = output[:32], output[32:len(output)-8], output[len(output)-8:]
+	return id
+}
+
+func (u *UE) sessions() ie.Psi {
+	var list ie.Psi
+	list.PSI[sessionID] = u.Address.IsValid()
+	return list
+}
+
+// retry calls again, after d, unless the UE has made or completed a request since.
+func (u *UE) retry(d time.Duration, again func()) {
+	u.attempt++
+	attempt := u.attempt
+	u.network.Clock.After(d, func() {
+		if u.on && u.attempt == attempt {
+			again()
+		}
+	})
+}
+
+func (u *UE) register(kind uint8) {
+	u.state = registering
+	open := nas.RegReq{RegType5GS: &ie.RegType5GS{Value: kind, FOR_Pending: kind == ie.RegType_InitialReg}, Ngksi: u.keySet(), MobileId5GS: u.guti, UESecCapability: u.capabilities()}
+	if u.guti == nil {
+		open.MobileId5GS = u.suci()
+	}
+	whole := open
+	whole.ReqNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{{SST: u.network.Access.SST, SD: u.network.Access.SD}}}
+	if kind != ie.RegType_InitialReg {
+		whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
+	}
+	u.request = &whole
+	u.retry(retryWait, func() {
+		u.rrc = nil
+		u.register(kind)
+	})
+	if u.rrc != nil && u.secured {
+		u.say(&whole)
+		return
+	}
+	open.NASMsgCntr = u.container(&whole)
+	u.say(&open)
+}
+
+// wake has an idle UE ask for service (TS 24.501 5.6.1).
+func (u *UE) wake(kind ie.ConstSvcType) {
+	if u.state != registered || u.rrc != nil {
+		return
+	}
+	u.state = requestingService
+	name := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_TMSI, AllOneBits: 15, AMFSetID: u.guti.AMFSetID, AMFPointer: u.guti.AMFPointer, TMSI5G: u.guti.TMSI5G}
+	open := nas.SvcReq{Ngksi: u.keySet(), SvcType: &ie.SvcType{Value: kind}, TMSI5GS: name}
+	whole := open
+	whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
+	if kind == ie.SvcType_Data {
+		whole.UplinkDataStatus = &ie.UplinkDataStatus{Psi: u.sessions()}
+	}
+	open.NASMsgCntr = u.container(&whole)
+	u.retry(retryWait, func() {
+		u.rrc, u.state = nil, registered
+		u.wake(kind)
+	})
+	u.say(&open)
+}
+
+// container ciphers the whole of a first message, to go inside its cleartext part (TS 24.501 4.4.6).
+func (u *UE) container(whole nas.Message) *ie.NASMsgCntr {
+	if u.keys == nil {
+		return nil
+	}
+	return &ie.NASMsgCntr{Contents: u.network.must(u.keys.NASEncrypt(nas.DirectionUplink, u.network.must(whole.MarshalBinary())))}
+}
+
+// say sends a NAS message, with as much protection as the UE has. It connects first if it is idle.
+func (u *UE) say(m nas.Message) {
+	header := nas.SecHdrTypeIntegrityProtectedAndCiphered
+	switch {
+	case u.keys == nil:
+		header = nas.SecHdrTypePlainNas
+	case u.rrc == nil:
+		header, u.asCount = nas.SecHdrTypeIntegrityProtected, u.keys.UplinkCount.Get()
+	case !u.secured:
+		header = nas.SecHdrTypeIntegrityProtected
+	}
+	u.SendNAS(u.network.must(nas.Marshal(m, u.keys, header)))
+}
+
+// SendNAS sends any bytes as a NAS message.
+func (u *UE) SendNAS(pdu []byte) {
+	u.lastSent = pdu
+	if u.rrc == nil {
+		u.rrc, u.secured = u.cell.newRRC(u), false
+	}
+	u.rrc.sendNAS(pdu)
+}
+
+// SendProtected protects and sends any message.
+func (u *UE) SendProtected(m nas.Message) { u.say(m) }
+
+func (u *UE) loseSession() {
+	u.Address, u.HasVoiceFlow, u.asking, u.unsent = netip.Addr{}, false, false, nil
+}
+
+// released takes the end of a radio connection.
+func (u *UE) released() {
+	u.rrc, u.asking = nil, false
+	if u.state == requestingService {
+		u.state = registered
+		u.attempt++
+	}
+	if len(u.unsent) > 0 {
+		u.wake(ie.SvcType_Data)
+	}
+}
+
+func (u *UE) paged() {
+	if u.state == registered && u.rrc == nil {
+		u.Pages++
+		u.wake(ie.SvcType_MobileTermSvc)
+	}
+}
+
+// secureRadio checks the key that the gNB was given for a new connection (TS 33.501 A.9).
+func (u *UE) secureRadio(key []byte) {
+	u.nh, u.ncc = derive(u.kamf, 0x6e, binary.BigEndian.AppendUint32(nil, u.asCount), []byte{1}), 0
+	if !bytes.Equal(key, u.nh) {
+		u.network.fault("%v: the gNB's K_gNB is not the UE's", u.IMSI)
+	}
+}
+
+// followChain checks the key that a handover's target was given (TS 33.501 6.9.2.3.4).
+func (u *UE) followChain(ncc int64, nh []byte) {
+	for u.ncc != ncc {
+		u.nh, u.ncc = derive(u.kamf, 0x6f, u.nh), (u.ncc+1)%8
+	}
+	if !bytes.Equal(nh, u.nh) {
+		u.network.fault("%v: the target gNB's NH for NCC %d is not the UE's", u.IMSI, ncc)
+	}
+}

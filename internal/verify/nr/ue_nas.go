@@ -1,0 +1,231 @@
+package nr
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/protocol/aka"
+)
+
+// hear takes a NAS message from the network.
+func (u *UE) hear(pdu []byte) {
+	header := nas.GetSecHdrType(pdu)
+	if header == nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx {
+		u.takeContext(pdu)
+		return
+	}
+	m, err := nas.Parse(pdu, u.keys)
+	if err != nil {
+		u.network.fault("%v: NAS message %x: %w", u.IMSI, pdu, err)
+		return
+	}
+	if header == nas.SecHdrTypePlainNas && (u.secured || !mayBePlain(m)) {
+		u.network.fault("%v: %v is not protected", u.IMSI, m.MsgType())
+		return
+	}
+	u.secured = u.secured || header != nas.SecHdrTypePlainNas
+	switch m := m.(type) {
+	case *nas.IdReq:
+		u.say(&nas.IdRsp{MobileId: u.suci()})
+	case *nas.AuthReq:
+		u.authenticate(m)
+	case *nas.AuthRej:
+		u.AuthRejected = true
+		u.refused(ie.Cause5GMM_IllegalUE, nil)
+	case *nas.RegRej:
+		u.refused(m.Cause5GMM.Value, m.T3346Value)
+	case *nas.SvcRej:
+		u.refused(m.Cause5GMM.Value, m.T3346Value)
+	case *nas.RegAccept:
+		u.Registrations++
+		u.rename(m.GUTI5G)
+		u.say(&nas.RegComplete{})
+		u.accepted(m.PDUSessStatus)
+	case *nas.SvcAccept:
+		u.accepted(m.PDUSessStatus)
+	case *nas.CfgUpdateCmd:
+		u.rename(m.GUTI5G)
+		u.say(&nas.CfgUpdateComplete{})
+	case *nas.DeregReqUETerm:
+		u.say(&nas.DeregAcceptUETerm{})
+		u.dismissed(m)
+	case *nas.Status5GMM:
+		u.MMCause = m.Cause5GMM.Value
+	case *nas.DLNASTransport:
+		u.hearSession(m.PayloadCntr.Contents)
+	}
+}
+
+// mayBePlain reports whether a UE takes m with no protection (TS 24.501 4.4.4.2).
+func mayBePlain(m nas.Message) bool {
+	switch m.(type) {
+	case *nas.IdReq, *nas.AuthReq, *nas.AuthRej, *nas.RegRej, *nas.SvcRej, *nas.DeregAcceptUEOrig:
+		return true
+	}
+	return false
+}
+
+func (u *UE) authenticate(m *nas.AuthReq) {
+	if m.Ngksi.Ksi == u.ksi {
+		u.say(&nas.AuthFailure{Cause5GMM: &ie.Cause5GMM{Value: ie.Cause5GMM_NgksiAlreadyInUse}})
+		return
+	}
+	name := u.network.servingName()
+	r := aka.Respond(u.Keys, u.SQN, [16]byte(m.AuthParamRAND5GAuthChlg.Rand), [16]byte(m.AuthParamAUTN5GAuthChlg.Autn), name)
+	u.SQN = r.SQN
+	switch r.Outcome {
+	case aka.Accepted:
+		kseaf := derive(r.KAUSF[:], 0x6c, []byte(name))
+		u.offered = derive(kseaf, 0x6d, []byte(u.IMSI.String()), m.ABBA.Abba)
+		u.say(&nas.AuthRsp{AuthRspParam: &ie.AuthRspParam{Res: r.RESStar[:]}})
+	case aka.SyncFailure:
+		u.say(&nas.AuthFailure{Cause5GMM: &ie.Cause5GMM{Value: ie.Cause5GMM_SynchFailure}, AuthFailureParam: &ie.AuthFailureParam{Value: r.AUTS[:]}})
+	default:
+		u.say(&nas.AuthFailure{Cause5GMM: &ie.Cause5GMM{Value: ie.Cause5GMM_MACFailure}})
+	}
+}
+
+// takeContext takes Security Mode Command (TS 24.501 5.4.2.3).
+func (u *UE) takeContext(pdu []byte) {
+	unchecked, _ := nas.Parse(pdu, nil) // it names the algorithms with which it is checked below
+	m, ok := unchecked.(*nas.SecModeCmd)
+	if !ok || u.offered == nil {
+		u.network.fault("%v: %x is no Security Mode Command after a challenge", u.IMSI, pdu)
+		return
+	}
+	nea, nia := m.SelectedNASSecAlgos.CipheringAlgo, m.SelectedNASSecAlgos.MsgIntAlgo
+	keys := nas.NewSecCtx(nas.UESide, nas.Bearer3GPP, nea, nia,
+		derive(u.offered, 0x69, []byte{1}, []byte{byte(nea)})[16:], derive(u.offered, 0x69, []byte{2}, []byte{byte(nia)})[16:])
+	_, err := nas.Parse(pdu, keys)
+	offered := u.Algorithm == 0 || (uint8(nia) == u.Algorithm && (nea == 0 || uint8(nea) == u.Algorithm))
+	if err != nil || nia == 0 || !offered || *m.ReplayedUESecCapabilities != *u.capabilities() {
+		u.network.fault("%v: Security Mode Command for NEA%d and NIA%d is wrong: %v", u.IMSI, nea, nia, err)
+		return
+	}
+	u.kamf, u.keys, u.ksi, u.secured, u.asCount = u.offered, keys, m.Ngksi.Ksi, true, 0
+	complete := &nas.SecModeComplete{NASMsgCntr: &ie.NASMsgCntr{Contents: u.network.must(u.request.MarshalBinary())}}
+	u.SendNAS(u.network.must(nas.Marshal(complete, keys, nas.SecHdrTypeIntegrityProtectedAndCipheredWithNew5gNasSecCtx)))
+}
+
+func (u *UE) accepted(sessions *ie.PDUSessStatus) {
+	u.state = registered
+	u.attempt++
+	if sessions != nil && !sessions.PSI[sessionID] {
+		u.loseSession()
+	}
+	u.askForSession()
+}
+
+// refused takes a rejection (TS 24.501 5.5.1.2.5, 5.6.1.5).
+func (u *UE) refused(cause uint8, backOff *ie.GPRSTimer2) {
+	u.MMCause, u.state, u.rrc = cause, deregistered, nil
+	u.loseSession()
+	u.rename(nil)
+	u.keys, u.ksi = nil, noKeySet
+	again := func() { u.register(ie.RegType_InitialReg) }
+	switch {
+	case cause == ie.Cause5GMM_UEIdCannotBeDerivedByTheNw:
+		u.retry(0, again)
+	case cause == ie.Cause5GMM_Congestion && backOff != nil:
+		u.retry(2*time.Second*time.Duration(backOff.Value), again)
+	default:
+		u.on = false // its SIM counts as invalid until it is switched on again
+	}
+}
+
+// dismissed takes the network's Deregistration Request (TS 24.501 5.5.2.3.2).
+func (u *UE) dismissed(m *nas.DeregReqUETerm) {
+	u.state, u.on = deregistered, m.DeregType.ReregRequired
+	u.loseSession()
+	if m.Cause5GMM != nil {
+		u.MMCause = m.Cause5GMM.Value
+	}
+	u.retry(time.Second, func() {
+		u.rrc = nil
+		u.register(ie.RegType_InitialReg)
+	})
+}
+
+func (u *UE) saySession(m nas.Message, request *ie.ReqType) {
+	outer := &nas.ULNASTransport{
+		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_N1SMInfo},
+		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: u.network.must(m.MarshalBinary())},
+		PDUSessID:       &ie.PDUSessId2{Value: sessionID}, ReqType: request,
+	}
+	if request != nil && u.DNN != "" {
+		outer.DNN = &ie.DNN{Value: u.DNN}
+	}
+	u.say(outer)
+}
+
+func (u *UE) askForSession() {
+	if u.Address.IsValid() || u.asking || u.state != registered {
+		return
+	}
+	if u.rrc == nil {
+		u.wake(ie.SvcType_Signalling)
+		return
+	}
+	u.asking = true
+	u.saySession(&nas.PDUSessEstReq{
+		PDUSessId: sessionID, PTI: 1, PDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4},
+		IntegrityProtectionMaxDataRate: &ie.IntegrityProtectionMaxDataRate{Uplink: 0xff, Downlink: 0xff},
+		ExtendedProtCfgOpts:            &ie.ExtendedProtCfgOpts{FromMs: &ie.ExtCfgOptFromMs{DNSV4Req: true, IPv4LinkMTUReq: true}},
+	}, &ie.ReqType{Value: ie.ReqType_InitialReq})
+}
+
+// ReleaseSession has a connected UE give up its PDU session.
+func (u *UE) ReleaseSession() { u.saySession(&nas.PDUSessRelReq{PDUSessId: sessionID, PTI: 2}, nil) }
+
+func (u *UE) hearSession(b []byte) {
+	inner, err := nas.ParseGSM(b)
+	if err != nil {
+		u.network.fault("%v: 5GSM message %x: %w", u.IMSI, b, err)
+		return
+	}
+	switch m := inner.(type) {
+	case *nas.PDUSessEstAccept:
+		u.Sessions++
+		u.asking, u.BitsPerS = false, bitsPerS(m.SessAMBR)
+		u.Address, _ = netip.AddrFromSlice(m.PDUAddr.IPv4)
+		if m.ExtendedProtCfgOpts != nil {
+			u.MTU = m.ExtendedProtCfgOpts.FromNw.IPv4LinkMTU
+			u.DNS, _ = netip.AddrFromSlice(m.ExtendedProtCfgOpts.FromNw.DNSIPv4Addr)
+		}
+	case *nas.PDUSessEstRej:
+		u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
+	case *nas.PDUSessRelCmd:
+		u.saySession(&nas.PDUSessRelComplete{PDUSessId: sessionID, PTI: m.PTI}, nil)
+		u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
+	case *nas.PDUSessModCmd:
+		u.BitsPerS = bitsPerS(m.SessAMBR)
+		if m.AuthoQosFlowDescs != nil {
+			flow := m.AuthoQosFlowDescs.Descs[0]
+			u.HasVoiceFlow = flow.OpCode == ie.QFD_Create && flow.FiveQI == 1
+		}
+		u.saySession(&nas.PDUSessModComplete{PDUSessId: sessionID, PTI: m.PTI}, nil)
+	case *nas.Status5GSM:
+		u.SMCause = m.Cause5GSM.Value
+	}
+}
+
+// sessionEnded takes a session's rejection or release. The UE asks again only if it is told when.
+func (u *UE) sessionEnded(cause *ie.Cause5GSM, backOff *ie.GPRSTimer3) {
+	u.SMCause = cause.Value
+	u.loseSession()
+	if backOff != nil && backOff.Unit == ie.TimerIncIn_2Seconds {
+		u.network.Clock.After(2*time.Second*time.Duration(backOff.Value), u.askForSession)
+	}
+}
+
+func bitsPerS(rate *ie.SessAMBR) uint64 {
+	step := uint64(rate.UnitDownlink - ie.Rate_1Kbps) // 1, 4, 16, 64 and 256 of each prefix (TS 24.501 9.11.4.14)
+	unit := uint64(1000) << (2 * (step % 5))
+	for range step / 5 {
+		unit *= 1000
+	}
+	return unit * uint64(rate.ValueDownlink)
+}
