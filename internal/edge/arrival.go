@@ -1,0 +1,134 @@
+package edge
+
+import (
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+)
+
+// arrival is a handover to this edge's gNB. departure.go shows the whole procedure.
+type arrival struct {
+	conn *connection
+}
+
+// target returns the connection that a UE is being handed over to, or failing that the one it is on. It may return nil.
+func (u *ue) target() *connection {
+	if u.arrival != nil {
+		return u.arrival.conn
+	}
+	return u.conn
+}
+
+// incoming takes a UE that another edge wants to hand over. Until it has arrived it is not registered here, and has no name.
+func (e *Edge) incoming(event *proxy.Event) {
+	request, ok := notes.Decode(event.Data).(*requestNote)
+	if !ok || !request.context.session.exists() {
+		e.counters[BadMessages]++
+		e.proxy.Reject(e.now, event.UE, nil)
+		return
+	}
+	u := &ue{context: request.context, service: event.Service, noCredit: event.NoCredit}
+	e.setPhone(u, event.UE)
+	e.prepare(u, request)
+}
+
+// prepare sends HandoverRequest (TS 38.413 8.4.2).
+func (e *Edge) prepare(u *ue, request *requestNote) {
+	g := e.findGNB(request.gnb)
+	if g == nil || g.association == nil {
+		e.refuseArrival(u, n2.UnknownTarget)
+		return
+	}
+	c := e.newConnection(g, u)
+	c.secured = true
+	u.arrival = &arrival{conn: c}
+	e.after(&c.timer, prepareWait+moveWait, func() { e.refuseArrival(u, n2.FailureInTarget) }) // the source has died
+	e.send(c, &n2.HandoverRequest{
+		AMF: c.AMF, Admission: e.admission(u), Cause: request.cause, NextHop: u.security.hop,
+		Sessions: []n2.SessionSetup{e.openTunnel(c, u)}, Container: request.container,
+	})
+}
+
+// targetReady takes HandoverRequestAcknowledge.
+func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
+	c := u.arrival.conn
+	e.name(c, m.RAN)
+	if u.arrival == nil {
+		return // the gNB gave it the ID of the source's connection, which is therefore lost
+	}
+	s, ok := e.usable(c.gnb, u, m.Ready)
+	if !ok {
+		e.refuseArrival(u, n2.FailureInTarget)
+		return
+	}
+	e.setDownlink(c, s.Downlink, s.Flows)
+	ready := &readyNote{forwarding: e.takeForwarding(c, s.Forwarding), container: m.Container}
+	if u.departure != nil {
+		e.command(u, ready)
+		return
+	}
+	e.proxy.Accept(e.now, u.phone, notes.Append(nil, ready))
+}
+
+// targetRefused takes HandoverFailure, after which the gNB has no connection to release.
+func (e *Edge) targetRefused(c *connection, cause n2.Cause) {
+	u := c.ue
+	c.ue = nil
+	e.closed(c)
+	if u != nil {
+		u.arrival = nil
+		e.refuseArrival(u, cause)
+	}
+}
+
+// targetLost follows the loss of the connection that a UE was to arrive on.
+func (e *Edge) targetLost(u *ue) {
+	u.arrival = nil
+	e.refuseArrival(u, n2.FailureInTarget)
+}
+
+// refuseArrival tells the source side that the UE cannot come.
+func (e *Edge) refuseArrival(u *ue, cause n2.Cause) {
+	if u.departure != nil {
+		e.abandonArrival(u)
+		e.failDeparture(u, cause)
+		return
+	}
+	e.proxy.Reject(e.now, u.phone, notes.Append(nil, &failureNote{cause}))
+	e.unsetPhone(u)
+	e.forget(u)
+}
+
+// abandonArrival releases the connection that was prepared for a UE, if there is one.
+func (e *Edge) abandonArrival(u *ue) {
+	if u.arrival == nil {
+		return
+	}
+	c := u.arrival.conn
+	u.arrival, c.ue = nil, nil
+	e.release(c, n2.HandoverCancelled)
+}
+
+// arrived takes HandoverNotify (TS 38.413 8.4.3). From here the UE is this connection's.
+func (e *Edge) arrived(u *ue) {
+	c := u.arrival.conn
+	u.arrival = nil
+	e.stop(&c.timer)
+	u.security.hopsAhead = 0
+	if u.departure != nil {
+		e.counters[HandoversWithin]++
+		u.departure = nil
+		e.finish(u)
+		e.leaveSource(u)
+	} else {
+		e.counters[HandoversIn]++
+		e.list(u, u.tmsi)
+		e.list(u, u.formerTMSI)
+		e.setRegistered(u, true)
+		e.proxy.Commit(e.now, u.phone)
+	}
+	e.connect(u, c)
+	if u.session.flows.Has(n2.VoiceFlow) {
+		e.voiceHeard(u) // the call has come with it
+	}
+	e.stay(u)
+}

@@ -1,0 +1,118 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+)
+
+// connection is a UE-associated logical NG-connection (TS 38.413 3.1), with the N3 tunnel of its UE's session.
+//
+// A connected UE has one, and a second during a handover. A connection that is being released has no UE, so that a gNB
+// that is slow to answer holds up nobody.
+type connection struct {
+	n2.IDs
+	gnb      *gnb
+	hasRANID bool // false at a handover's target, until it acknowledges
+	ue       *ue
+	secured  bool // the gNB has been given a key
+	// sessionInContext is set if the request that gave it the key also asked for the session.
+	sessionInContext bool
+	timer            timer
+
+	// teid is where the edge takes the session's uplink, from when the gNB is asked for its resources. Otherwise it is zero.
+	teid  n2.TEID
+	phone proxy.UE // whose uplink that is. It outlasts ue, for packets that a handover's source sends late.
+	// downlink is where the gNB takes the session's packets, once it has said so. flows are those it has resources for.
+	downlink n2.Tunnel
+	flows    n2.Flows
+
+	xn       *xnSwitch
+	relay    *relay      // at a handover's source, if forwarded packets go through the edge
+	forwards []n2.Tunnel // at its target, where those go
+}
+
+// releaseWait is how long a gNB has to confirm a release. Its ID for the connection is then free.
+const releaseWait = 5 * time.Second
+
+func (e *Edge) newConnection(g *gnb, u *ue) *connection {
+	e.lastID = e.lastID%maxAMFID + 1
+	for e.connections[e.lastID] != nil {
+		e.lastID = e.lastID%maxAMFID + 1
+	}
+	c := &connection{IDs: n2.IDs{AMF: e.lastID}, gnb: g, ue: u}
+	e.connections[c.AMF] = c
+	return c
+}
+
+// maxAMFID leaves 8 of the 40 bits unused, since some gNBs keep the ID in 32.
+const maxAMFID = 1<<32 - 1
+
+// name gives c the gNB's ID for it. A gNB that uses an ID again has lost the connection that had it (TS 38.413 10.6).
+func (e *Edge) name(c *connection, id n2.RANID) {
+	if lost := c.gnb.connections[id]; lost != nil && lost != c {
+		e.closed(lost)
+	}
+	c.RAN, c.hasRANID = id, true
+	c.gnb.connections[id] = c
+}
+
+func (e *Edge) send(c *connection, m n2.Message) { e.tellAbout(c.gnb, c.AMF, m) }
+
+// find returns the connection of g that a message names. If there is none, it tells the gNB (TS 38.413 10.6).
+func (e *Edge) find(g *gnb, ids n2.IDs, m n2.Message) *connection {
+	c := e.connections[ids.AMF]
+	cause := n2.InconsistentRemoteID
+	switch {
+	case c == nil || c.gnb != g:
+		cause = n2.UnknownLocalID
+	case !c.hasRANID || c.RAN == ids.RAN:
+		return c
+	}
+	if _, last := m.(*n2.UEContextReleaseComplete); !last {
+		e.counters[BadMessages]++
+		e.tellAbout(g, ids.AMF, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: &ids.AMF, RAN: &ids.RAN}, Cause: cause})
+	}
+	return nil
+}
+
+// unexpected answers a message that does not fit its connection's state (TS 38.413 10.4).
+func (e *Edge) unexpected(c *connection, ids n2.IDs) {
+	e.counters[BadMessages]++
+	e.send(c, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: &ids.AMF, RAN: &ids.RAN}, Cause: n2.NotCompatibleWithState})
+}
+
+// release has the gNB end a connection (TS 38.413 8.3.3). Its UE is at once without it.
+func (e *Edge) release(c *connection, cause n2.Cause) {
+	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
+	e.after(&c.timer, releaseWait, func() { e.closed(c) })
+	e.part(c)
+}
+
+// closed forgets a connection that its gNB no longer has.
+func (e *Edge) closed(c *connection) {
+	e.stop(&c.timer)
+	delete(e.connections, c.AMF)
+	if c.gnb.connections[c.RAN] == c {
+		delete(c.gnb.connections, c.RAN)
+	}
+	e.part(c)
+	e.closeTunnel(c)
+	e.closeRelay(c)
+}
+
+// part takes a connection from its UE.
+func (e *Edge) part(c *connection) {
+	u := c.ue
+	if u == nil {
+		return
+	}
+	c.ue = nil
+	if u.conn == c {
+		u.conn = nil
+		e.disconnected(u)
+	} else {
+		e.targetLost(u)
+	}
+}

@@ -1,0 +1,129 @@
+package edge
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/free5gc/nas/ie"
+
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+)
+
+// hearCore acts on the proxy's events, and reports whether there were any.
+func (e *Edge) hearCore() (heard bool) {
+	for event, ok := e.proxy.Next(); ok; event, ok = e.proxy.Next() {
+		heard = true
+		if event.Kind == proxy.Incoming {
+			e.incoming(&event)
+		} else if u := e.byPhone[event.UE]; u != nil {
+			e.hear(u, &event)
+		}
+	}
+	return heard
+}
+
+func (e *Edge) hear(u *ue, event *proxy.Event) {
+	switch event.Kind {
+	case proxy.Challenged:
+		e.challenged(u, event.RAND, event.AUTN)
+	case proxy.Authenticated:
+		e.keyed(u, event.KAMF)
+	case proxy.Attached, proxy.Changed:
+		e.profileChanged(u, event)
+	case proxy.Ended:
+		e.unsetPhone(u)
+		e.ended(u, event.Cause)
+	case proxy.Waiting:
+		u.waiting = true
+		e.packetWaits(u)
+	case proxy.Prepared, proxy.Told:
+		e.noted(u, notes.Decode(event.Data))
+	case proxy.Failed:
+		e.targetFailed(u, event)
+	case proxy.Left:
+		e.left(u)
+	}
+}
+
+func (e *Edge) setPhone(u *ue, phone proxy.UE) {
+	u.phone, u.hasPhone = phone, true
+	e.byPhone[phone] = u
+}
+
+// unsetPhone notes that the proxy no longer has the UE.
+func (e *Edge) unsetPhone(u *ue) {
+	if u.hasPhone {
+		delete(e.byPhone, u.phone)
+	}
+	u.hasPhone = false
+}
+
+// dropPhone ends a UE's session at the core, if it has one.
+func (e *Edge) dropPhone(u *ue) {
+	if u.hasPhone {
+		e.proxy.Detach(e.now, u.phone)
+	}
+	e.unsetPhone(u)
+}
+
+// profileChanged takes what the core says of a UE's address, plan and credit.
+func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
+	u.address, u.service, u.noCredit = event.Address, event.Service, event.NoCredit
+	if event.Barred {
+		e.ended(u, session.CauseBarred)
+		return
+	}
+	e.acceptOnceReady(u)
+	e.resume(u)
+}
+
+// ended tells a UE, with the standard's cause, that the core has refused it or has ended its session.
+func (e *Edge) ended(u *ue, cause session.Cause) {
+	switch {
+	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
+		e.end(u, ending{cause: ie.Cause5GMM_5GSSvcNotAllowed})
+	case u.registered:
+		e.end(u, ending{registerAgain: true})
+	case u.registration == nil:
+		e.forget(u) // a handover to this edge is off
+	case cause == session.CauseAuthentication:
+		e.rejectAuthentication(u)
+	case cause == session.CauseBarred || cause == session.CauseUnknownSubscriber:
+		e.reject(u, refusal{cause: ie.Cause5GMM_5GSSvcNotAllowed})
+	case cause == session.CauseBadSUCI:
+		e.reject(u, refusal{cause: ie.Cause5GMM_IllegalUE})
+	default:
+		e.reject(u, refusal{cause: ie.Cause5GMM_Congestion, backOff: true})
+	}
+}
+
+// readSUCI returns what the home needs of a SUCI (TS 24.501 9.11.3.4), or the 5GMM cause for which it is refused.
+func (n *network) readSUCI(id *ie.MobileId5GS) (proxy.Identity, uint8) {
+	const imsiFormat, outputAt = 0, 8
+	if id.TypeOfId != ie.IdType_5GS_SUCI || id.SUPIFormat != imsiFormat {
+		return proxy.Identity{}, ie.Cause5GMM_IllegalUE
+	}
+	if id.PlmnId != n.plmn {
+		return proxy.Identity{}, ie.Cause5GMM_PLMNNotAllowed
+	}
+	coded, err := id.MarshalBinary()
+	if err != nil {
+		return proxy.Identity{}, ie.Cause5GMM_InvalidMandatoryInfo
+	}
+	return proxy.Identity{Scheme: aka.Scheme(id.ProtectionSchemeId), Output: coded[outputAt:], Home: homeOf(id.RoutingIndDigit)}, 0
+}
+
+// homeOf reads a SUCI's routing indicator as the number of the subscriber's home core. Zero is none.
+func homeOf(digits [4]uint8) session.CoreID {
+	var text []byte
+	for _, d := range slices.DeleteFunc(digits[:], func(d uint8) bool { return d > 9 }) {
+		text = append(text, '0'+d)
+	}
+	core, err := strconv.ParseUint(string(text), 10, 16)
+	if err != nil {
+		return 0
+	}
+	return session.CoreID(core)
+}

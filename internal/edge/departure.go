@@ -1,0 +1,186 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+)
+
+// The source side of an N2 handover (TS 23.502 4.9.1.3). arrival.go is the target side.
+//
+//	source gNB              source side        target side         target gNB
+//	HandoverRequired   ->   depart      -- request -->  prepare       ->  HandoverRequest
+//	HandoverCommand    <-   command     <-- ready ----  targetReady   <-  HandoverRequestAcknowledge
+//	RANStatusTransfer  ->               -- status --->                ->  RANStatusTransfer
+//	forwarded packets  ->               -- forwarded >                ->  forwarded packets
+//	end marker, release <-  left        <-------------  arrived       <-  HandoverNotify
+//
+// The context that the request carries is final: nothing changes it while the departure lasts, and whatever must change it
+// ends the departure first. So a source that dies after its HandoverCommand has left the target all that NAS needs.
+
+// departure is a handover from this edge's gNB.
+type departure struct {
+	local     bool // the target is this edge's too
+	direct    bool // forwarded packets go straight from gNB to gNB
+	commanded bool // the UE has been told to go. From here its downlink is kept for the target.
+}
+
+// A target has prepareWait to get ready, and the UE has moveWait to reach it. Both are beyond the gNB's own timers.
+const (
+	prepareWait = 5 * time.Second
+	moveWait    = 10 * time.Second
+)
+
+// depart takes HandoverRequired (TS 38.413 8.4.1).
+func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
+	c := u.conn
+	var edge session.NodeID
+	if m.Target != nil && m.Target.PLMN == e.network.guami.PLMN {
+		edge = e.topology.EdgeOfGNB(uint32(m.Target.ID))
+	}
+	refuse := func(cause n2.Cause) {
+		e.counters[HandoversFailed]++
+		e.send(c, &n2.HandoverPreparationFailure{IDs: c.IDs, Cause: cause})
+	}
+	switch {
+	case edge == 0:
+		refuse(n2.UnknownTarget)
+		return
+	case u.inHandover() || u.ending != nil:
+		refuse(n2.OtherProcedure)
+		return
+	case !c.downlink.Exists():
+		refuse(n2.UnknownSession)
+		return
+	}
+	e.finish(u) // the move comes first. resume starts again whatever is still due.
+	u.departure = &departure{local: edge == e.self, direct: m.DirectForwarding}
+	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
+	u.security.nextHop()
+	request := &requestNote{context: u.context, gnb: m.Target.ID, cause: m.Cause, container: m.Container}
+	if u.departure.local {
+		e.prepare(u, request)
+		return
+	}
+	e.proxy.Prepare(e.now, u.phone, edge, notes.Append(nil, request))
+}
+
+// command sends the UE to a target that is ready.
+func (e *Edge) command(u *ue, ready *readyNote) {
+	d, c := u.departure, u.conn
+	if d == nil || d.commanded {
+		return
+	}
+	d.commanded = true
+	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
+	e.steer(u)
+	if !d.local {
+		e.proxy.Freeze(e.now, u.phone, nil)
+	}
+	forwarding := e.openRelay(c, u, ready.forwarding)
+	e.send(c, &n2.HandoverCommand{IDs: c.IDs, Session: u.session.id, Forwarding: forwarding, Container: ready.container})
+}
+
+// transferStatus passes on the source gNB's PDCP counts (TS 38.413 8.4.6). They may come after the UE has reached the target.
+func (e *Edge) transferStatus(c *connection, container []byte) {
+	e.noteTarget(c, &statusNote{container})
+}
+
+// noteTarget sends a note from a connection whose UE has been told to go.
+func (e *Edge) noteTarget(c *connection, note wire.Coder) {
+	switch r := c.relay; {
+	case r == nil:
+	case r.local != nil:
+		e.noted(r.local, note)
+	default:
+		e.proxy.Tell(e.now, c.phone, notes.Append(nil, note))
+	}
+}
+
+// left follows a UE's arrival at another edge. That can come after a cancel, if the UE got there first.
+func (e *Edge) left(u *ue) {
+	e.counters[HandoversOut]++
+	e.unsetPhone(u)
+	u.departure = nil
+	e.leaveSource(u)
+	e.forget(u)
+}
+
+// leaveSource takes a UE from the connection that it has been handed over from. That is released once it has forwarded all.
+func (e *Edge) leaveSource(u *ue) {
+	c := u.conn
+	if c == nil {
+		return
+	}
+	u.conn, c.ue = nil, nil
+	e.drain(c)
+}
+
+// cancelled takes HandoverCancel (TS 38.413 8.4.5). It is acknowledged whatever has happened meanwhile.
+func (e *Edge) cancelled(c *connection) {
+	e.send(c, &n2.HandoverCancelAcknowledge{IDs: c.IDs})
+	if u := c.ue; u != nil && u.conn == c && u.departure != nil {
+		e.counters[HandoversCancelled]++
+		e.abandonDeparture(u)
+		e.stay(u)
+	}
+}
+
+// targetFailed takes the proxy's word that the other edge, or the core behind it, will not have the UE.
+func (e *Edge) targetFailed(u *ue, event *proxy.Event) {
+	cause := n2.FailureInTarget
+	if failure, ok := notes.Decode(event.Data).(*failureNote); ok {
+		cause = failure.cause
+	}
+	e.failDeparture(u, cause)
+}
+
+// failDeparture ends a handover that the UE has not yet been told of, and tells its gNB. After that only the gNB's cancel or
+// moveWait ends one, since NGAP has no way to call a UE back.
+func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
+	if u.departure == nil || u.departure.commanded {
+		return
+	}
+	e.counters[HandoversFailed]++
+	e.abandonDeparture(u)
+	e.send(u.conn, &n2.HandoverPreparationFailure{IDs: u.conn.IDs, Cause: cause})
+	e.after(&u.timer, 0, func() { e.resume(u) }) // after whatever ended the handover has had its turn
+}
+
+// neverArrived takes back a UE that was told to go, and that neither gNB has reported. It is idle here, with its session.
+func (e *Edge) neverArrived(u *ue) {
+	e.counters[HandoversFailed]++
+	e.abandonDeparture(u)
+	if u.conn != nil {
+		e.release(u.conn, n2.FailureInTarget)
+		return
+	}
+	e.idle(u)
+}
+
+// stay serves a UE again on the connection that it has.
+func (e *Edge) stay(u *ue) {
+	e.steer(u)
+	e.resume(u)
+}
+
+// abandonDeparture ends a UE's departure, if it has one, and has the target side let go.
+func (e *Edge) abandonDeparture(u *ue) {
+	d := u.departure
+	if d == nil {
+		return
+	}
+	u.departure = nil
+	e.finish(u)
+	if u.conn != nil {
+		e.closeRelay(u.conn)
+	}
+	if d.local {
+		e.abandonArrival(u)
+		return
+	}
+	e.proxy.Cancel(e.now, u.phone)
+}

@@ -1,0 +1,53 @@
+package edge
+
+import (
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge/n2"
+)
+
+// deregistered takes a UE's own Deregistration Request (TS 24.501 5.5.2.2). Its address is given up, and its bill closed.
+func (e *Edge) deregistered(u *ue, m *nas.DeregReqUEOrig) {
+	e.counters[Deregistrations]++
+	if !m.DeregType.Switchoff {
+		e.say(u, &nas.DeregAcceptUEOrig{})
+	}
+	e.forgetBecause(u, n2.Deregistered)
+}
+
+// ending is why the network deregisters a UE.
+type ending struct {
+	cause         uint8 // a 5GMM cause, or zero
+	registerAgain bool
+}
+
+// end deregisters a UE from the network's side (TS 24.501 5.5.2.3). Its packets stop at once; an idle UE is paged to be told.
+func (e *Edge) end(u *ue, why ending) {
+	if u.ending != nil {
+		return
+	}
+	e.counters[Deregistrations]++
+	e.failDeparture(u, n2.OtherProcedure)
+	u.ending = &why
+	if u.inHandover() {
+		e.forget(u) // it is between two gNBs, and will learn at its next request
+		return
+	}
+	e.dropPhone(u)
+	e.finish(u)
+	if u.conn == nil {
+		e.page(u)
+		return
+	}
+	e.tellEnding(u)
+}
+
+func (e *Edge) tellEnding(u *ue) {
+	const access3GPP = 1
+	request := &nas.DeregReqUETerm{DeregType: &ie.DeregType{ReregRequired: u.ending.registerAgain, AccessType: access3GPP}}
+	if u.ending.cause != 0 {
+		request.Cause5GMM = mmCause(u.ending.cause)
+	}
+	e.begin(u, deregistering, func() { e.say(u, request) }, func() { e.forgetBecause(u, n2.Deregistered) })
+}

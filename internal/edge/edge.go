@@ -1,0 +1,253 @@
+// Package edge lets standard 5G base stations and phones use a core. To its gNBs an edge is an AMF, an SMF and a UPF.
+// Towards the core its proxy stands in for each UE as a phone.
+//
+//	UE ──NAS── gNB ──N2, N3── Edge ── proxy ──radio── serving core
+//	                                    └─────mesh─── another edge
+//
+// An Edge is a pure state machine, with no clock, socket, goroutine or map order of its own. One loop drives it and its
+// proxy. It holds no SIM key. Names are 3GPP's, and each procedure cites its clause.
+package edge
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/netip"
+
+	"github.com/free5gc/nas/ie"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+)
+
+// Output is where an Edge's messages to its gNBs go. No method may call the Edge.
+type Output interface {
+	// N2 sends a message on a stream of an association. The Edge does not touch it again, so it may be coded later.
+	N2(a Association, stream uint16, m n2.Message)
+	// N3 sends a GTP-U datagram, which is valid only during the call.
+	N3(to netip.AddrPort, datagram []byte)
+	// Abort ends an association, which the Edge has already forgotten.
+	Abort(a Association)
+}
+
+// Edge serves the gNBs that the federation's file lists for one node, and their UEs.
+type Edge struct {
+	self  session.NodeID
+	rand  io.Reader
+	out   Output
+	proxy *proxy.Proxy
+	now   mono.Time
+
+	topology *federation.Topology
+	network  network
+
+	gnbs         []*gnb // in file order
+	associations map[Association]*association
+	connections  map[n2.AMFID]*connection
+	lastID       n2.AMFID
+	tunnels      map[n2.TEID]*connection // those for uplink, and those for forwarded packets
+	byDownlink   map[n2.Tunnel]*connection
+	byPhone      map[proxy.UE]*ue
+	byTMSI       map[n2.TMSI][]*ue
+	timers       timers
+	datagram     []byte // the one that is being sent on N3
+
+	registering, registered int
+	counters                Counters
+	refusal                 *Refusal
+}
+
+// network is what the federation's file says of the standard access, in the forms that NGAP and NAS want.
+type network struct {
+	access   federation.Access
+	name     string
+	n3       netip.Addr
+	guami    n2.GUAMI
+	tai      n2.TAI
+	slice    n2.Slice
+	plmn     ie.PlmnId
+	nasSlice ie.SNSSAI
+}
+
+// New returns the edge that has the credentials. Its proxy sends radio and mesh datagrams with core.
+func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
+	if cfg.Topology.EdgeOf(cfg.Credentials.Node) == nil {
+		return nil, fmt.Errorf("node %v is no edge, or is retired", cfg.Credentials.Node)
+	}
+	e := &Edge{
+		self: cfg.Credentials.Node, rand: cfg.Rand, out: out,
+		associations: map[Association]*association{},
+		connections:  map[n2.AMFID]*connection{},
+		tunnels:      map[n2.TEID]*connection{},
+		byDownlink:   map[n2.Tunnel]*connection{},
+		byPhone:      map[proxy.UE]*ue{},
+		byTMSI:       map[n2.TMSI][]*ue{},
+	}
+	p, err := proxy.New(cfg, core, e.downlink)
+	if err != nil {
+		return nil, err
+	}
+	e.proxy = p
+	e.configure(cfg.Topology)
+	return e, nil
+}
+
+// Proxy returns the edge's side towards the core, to which the host gives what comes on the node's own socket.
+func (e *Edge) Proxy() *proxy.Proxy { return e.proxy }
+
+// SetTopology takes a new revision of the federation's file.
+func (e *Edge) SetTopology(now mono.Time, t *federation.Topology) {
+	e.now = now
+	e.proxy.SetTopology(t)
+	e.configure(t)
+}
+
+func (e *Edge) configure(t *federation.Topology) {
+	e.topology = t
+	settings := t.EdgeOf(e.self)
+	if settings == nil {
+		e.listGNBs(nil) // retired
+		return
+	}
+	access, plmn := t.AccessOrDefault(), n2.NewPLMN(t.MCC, t.MNC)
+	sd, _ := hex.DecodeString(access.SD) // the file's checks have passed it
+	e.network = network{
+		access: access, name: t.Core(e.self.Core()).Name, n3: settings.N3.Addr(),
+		guami: n2.GUAMI{PLMN: plmn, Region: 1, Set: 1}, // the same at every edge
+		tai:   n2.TAI{PLMN: plmn, TAC: access.TAC}, slice: n2.Slice{SST: access.SST, SD: sd},
+		plmn: ie.PlmnId{MCC: t.MCC, MNC: t.MNC}, nasSlice: ie.SNSSAI{SST: access.SST, SD: access.SD},
+	}
+	e.listGNBs(settings.GNBs)
+}
+
+// Flush does what is due, and returns when it must next be called. Call it also after each batch of input.
+func (e *Edge) Flush(now mono.Time) mono.Time {
+	e.now = now
+	e.hearCore()
+	e.runTimers()
+	next := e.proxy.Flush(now)
+	for e.hearCore() {
+		next = e.proxy.Flush(now)
+	}
+	return min(next, e.nextTimer())
+}
+
+// N2 takes what n2.Decode made of a message from a gNB.
+func (e *Edge) N2(now mono.Time, from Association, m n2.Message) {
+	e.now = now
+	a := e.associations[from]
+	if a == nil {
+		return
+	}
+	switch m := m.(type) {
+	case *n2.Ignored:
+	case *n2.Malformed:
+		e.counters[BadMessages]++
+		if m.Reply != nil {
+			e.out.N2(a.id, commonStream, m.Reply)
+		}
+	case *n2.NGSetupRequest:
+		e.setUp(a, m)
+	default:
+		if a.gnb != nil {
+			e.fromGNB(a.gnb, m)
+		} else if _, isError := m.(*n2.ErrorIndication); !isError {
+			e.counters[BadMessages]++
+			e.out.N2(a.id, commonStream, &n2.ErrorIndication{Cause: n2.NotCompatibleWithState})
+		}
+	}
+}
+
+func (e *Edge) fromGNB(g *gnb, m n2.Message) {
+	switch m := m.(type) {
+	case *n2.RANConfigurationUpdate:
+		e.updateConfiguration(g, m)
+	case *n2.NGReset:
+		e.reset(g, m)
+	case *n2.ErrorIndication:
+		e.errorIndicated(g, m)
+	case *n2.InitialUEMessage:
+		e.initialMessage(g, m)
+	case *n2.PathSwitchRequest:
+		e.switchPath(g, m)
+	case *n2.HandoverFailure:
+		if c := e.named(g, n2.PartialIDs{AMF: &m.AMF}); c != nil && !c.hasRANID {
+			e.targetRefused(c, m.Cause)
+		}
+	case interface{ Connection() n2.IDs }:
+		if c := e.find(g, m.Connection(), m); c != nil {
+			e.onConnection(c, m.Connection(), m)
+		}
+	}
+}
+
+func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
+	switch m := m.(type) {
+	case *n2.UEContextReleaseComplete:
+		e.closed(c)
+		return
+	case *n2.UEContextReleaseRequest:
+		e.name(c, ids.RAN)
+		e.release(c, m.Cause)
+		return
+	case *n2.HandoverCancel:
+		e.cancelled(c)
+		return
+	case *n2.UplinkRANStatusTransfer:
+		e.transferStatus(c, m.Container)
+		return
+	}
+	switch u := c.ue; {
+	case u == nil: // it crossed the release
+	case u.conn == c:
+		e.onServing(u, ids, m)
+	default:
+		e.onTarget(u, ids, m)
+	}
+}
+
+// onServing takes a message about the connection on which a UE is.
+func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
+	switch m := m.(type) {
+	case *n2.UplinkNASTransport:
+		e.uplinkMessage(u, m.NAS)
+	case *n2.InitialContextSetupResponse:
+		e.activated(u, m.Ready, u.conn.sessionInContext)
+	case *n2.InitialContextSetupFailure:
+		e.discardWaiting(u) // or it would be paged for them again at once
+		e.release(u.conn, n2.ReleasedByCore)
+	case *n2.PDUSessionResourceSetupResponse:
+		e.activated(u, m.Ready, true)
+	case *n2.PDUSessionResourceModifyResponse:
+		e.resourcesModified(u, m.Added)
+	case *n2.UERadioCapabilityInfoIndication:
+		u.radioCapability = m.Capability
+	case *n2.HandoverRequired:
+		e.depart(u, m)
+	default:
+		e.unexpected(u.conn, ids)
+	}
+}
+
+// onTarget takes a message about the connection to which a UE is being handed over.
+func (e *Edge) onTarget(u *ue, ids n2.IDs, m n2.Message) {
+	c := u.arrival.conn
+	switch m := m.(type) {
+	case *n2.HandoverRequestAcknowledge:
+		if !c.hasRANID {
+			e.targetReady(u, m)
+			return
+		}
+	case *n2.HandoverNotify:
+		if c.hasRANID {
+			e.arrived(u)
+			return
+		}
+	}
+	e.unexpected(c, ids)
+}

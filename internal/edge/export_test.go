@@ -1,0 +1,12 @@
+package edge
+
+import "fmt"
+
+// Holds lists what the edge keeps for UEs. It is empty if that is nothing.
+func (e *Edge) Holds() string {
+	counts := [...]int{len(e.connections), len(e.tunnels), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), len(e.timers), e.registering, e.registered}
+	if counts == [len(counts)]int{} {
+		return ""
+	}
+	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, registering and registered UEs: ", counts)
+}

@@ -1,0 +1,130 @@
+package edge
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/edge/gtpu"
+	"baton/internal/edge/n2"
+)
+
+// Data forwarding (TS 38.300 9.2.3.2.3). The source gNB sends the downlink that it has not delivered to the target gNB:
+// straight there if it says that it can, and otherwise through the edges. Those packets were billed when they were first
+// sent on N3, and are not billed again. An end marker follows the last, so that the target knows when to start on new ones.
+
+// relay is the way from a source connection to the target side, from HandoverCommand until that connection is closed.
+type relay struct {
+	local    *ue // if the target is this edge's; otherwise the proxy knows the way
+	forwards bool
+	tunnels  []relayed
+}
+
+// relayed joins a tunnel that ends at this edge to one that ends at the target gNB.
+type relayed struct {
+	here, there n2.TEID
+	ended       bool
+}
+
+// drainWait is the longest that a source gNB is left to forward, once its UE has reached the target.
+const drainWait = 500 * time.Millisecond
+
+// takeForwarding notes the forwarding tunnels that a target gNB offers, and returns those that end at its listed address.
+func (e *Edge) takeForwarding(c *connection, offered n2.Forwarding) (taken n2.Forwarding) {
+	take := func(t n2.Tunnel) bool {
+		if t.Addr != c.gnb.tunnel.Addr() {
+			return false
+		}
+		c.forwards = append(c.forwards, t)
+		return true
+	}
+	if take(offered.Tunnel) {
+		taken.Tunnel, taken.Flows = offered.Tunnel, offered.Flows
+	}
+	for _, d := range offered.DRBs {
+		if take(d.Tunnel) {
+			taken.DRBs = append(taken.DRBs, d)
+		}
+	}
+	return taken
+}
+
+// openRelay returns the forwarding tunnels that the source gNB is to use, given the target's.
+func (e *Edge) openRelay(c *connection, u *ue, f n2.Forwarding) n2.Forwarding {
+	r := &relay{forwards: f.Tunnel.Exists() || len(f.DRBs) > 0}
+	if u.departure.local {
+		r.local = u
+	}
+	c.relay = r
+	if u.departure.direct {
+		return f
+	}
+	through := func(t n2.Tunnel) n2.Tunnel {
+		here := e.newTEID(c)
+		r.tunnels = append(r.tunnels, relayed{here: here, there: t.TEID})
+		return n2.Tunnel{Addr: e.network.n3, TEID: here}
+	}
+	if f.Tunnel.Exists() {
+		f.Tunnel = through(f.Tunnel)
+	}
+	for i := range f.DRBs {
+		f.DRBs[i].Tunnel = through(f.DRBs[i].Tunnel)
+	}
+	return f
+}
+
+func (e *Edge) closeRelay(c *connection) {
+	if c.relay == nil {
+		return
+	}
+	for _, t := range c.relay.tunnels {
+		delete(e.tunnels, t.here)
+	}
+	c.relay = nil
+}
+
+// relayForwarded takes a packet or an end marker on one of a source connection's forwarding tunnels.
+func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, datagram []byte) {
+	if from != c.gnb.tunnel.Addr() {
+		e.counters[WrongPeers]++
+		return
+	}
+	tunnels := c.relay.tunnels
+	t := &tunnels[slices.IndexFunc(tunnels, func(t relayed) bool { return t.here == n2.TEID(m.TEID) })]
+	e.noteTarget(c, &forwardedNote{teid: t.there, datagram: datagram})
+	if m.Type != gtpu.EndMarker || t.ended {
+		return
+	}
+	t.ended = true
+	if c.ue == nil && !slices.ContainsFunc(tunnels, func(t relayed) bool { return !t.ended }) {
+		e.release(c, n2.SuccessfulHandover)
+	}
+}
+
+func (e *Edge) deliverForwarded(c *connection, note *forwardedNote) {
+	if c == nil || !slices.ContainsFunc(c.forwards, func(t n2.Tunnel) bool { return t.TEID == note.teid }) {
+		return
+	}
+	if _, ok := gtpu.Parse(note.datagram); ok {
+		e.counters[ForwardedPackets]++
+		e.sendN3(c.gnb.tunnel, gtpu.AppendRelayed(e.datagram[:0], uint32(note.teid), note.datagram))
+	}
+}
+
+// drain ends a source connection whose UE has reached the target. The end marker is sent only now, and not at
+// HandoverCommand, since a gNB may drop whatever follows one, and until now the handover could be cancelled.
+func (e *Edge) drain(c *connection) {
+	e.markEnd(c)
+	if c.relay == nil || !c.relay.forwards {
+		e.release(c, n2.SuccessfulHandover)
+		return
+	}
+	e.after(&c.timer, drainWait, func() { e.release(c, n2.SuccessfulHandover) })
+}
+
+// markEnd says that a connection's downlink tunnel has carried its last packet (TS 29.281 7.3.2).
+func (e *Edge) markEnd(c *connection) {
+	if c.downlink.Exists() {
+		e.sendN3(c.gnb.tunnel, gtpu.AppendEndMarker(e.datagram[:0], uint32(c.downlink.TEID)))
+	}
+}

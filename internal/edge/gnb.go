@@ -1,0 +1,223 @@
+package edge
+
+import (
+	"bytes"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/n2"
+	"baton/internal/model/federation"
+)
+
+// Association names an SCTP association. The host picks it, and never uses one twice.
+type Association uint64
+
+// association is an SCTP association from an address at which some gNB is listed.
+type association struct {
+	id      Association
+	peer    netip.Addr
+	streams uint16 // that the edge may send on
+	gnb     *gnb   // from NG Setup on
+}
+
+// gnb is a base station that the federation's file lists for this edge.
+type gnb struct {
+	federation.GNB
+	tunnel      netip.AddrPort
+	name        string
+	association *association // nil until NG Setup, and after that association ends
+	connections map[n2.RANID]*connection
+}
+
+// AssociationUp takes a new association, and reports false if no listed gNB has its address. The host then aborts it.
+func (e *Edge) AssociationUp(now mono.Time, a Association, peer netip.Addr, outStreams uint16) bool {
+	e.now = now
+	if !slices.ContainsFunc(e.gnbs, func(g *gnb) bool { return g.Address == peer }) {
+		e.counters[GNBsRefused]++
+		return false
+	}
+	e.associations[a] = &association{id: a, peer: peer, streams: outStreams}
+	return true
+}
+
+// AssociationDown says that an association has ended. Its UEs become idle, and keep their sessions.
+func (e *Edge) AssociationDown(now mono.Time, a Association) {
+	e.now = now
+	if ended := e.associations[a]; ended != nil {
+		e.dropAssociation(ended)
+	}
+}
+
+func (e *Edge) dropAssociation(a *association) {
+	delete(e.associations, a.id)
+	if g := a.gnb; g != nil {
+		g.association = nil
+		e.dropConnections(g)
+	}
+}
+
+func (e *Edge) abort(a *association) {
+	e.dropAssociation(a)
+	e.out.Abort(a.id)
+}
+
+// dropConnections forgets all of a gNB's connections, also those to which it has not yet given an ID.
+func (e *Edge) dropConnections(g *gnb) {
+	for _, id := range slices.Sorted(maps.Keys(e.connections)) {
+		if c := e.connections[id]; c != nil && c.gnb == g {
+			e.closed(c)
+		}
+	}
+}
+
+// listGNBs brings the gNBs into line with the file. One whose entry has changed must set up again.
+func (e *Edge) listGNBs(listed []federation.GNB) {
+	former := e.gnbs
+	e.gnbs = nil
+	for _, entry := range listed {
+		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}}
+		if i := slices.IndexFunc(former, func(old *gnb) bool { return old.GNB == entry }); i >= 0 {
+			g = former[i]
+		}
+		e.gnbs = append(e.gnbs, g)
+	}
+	for _, g := range former {
+		if g.association != nil && !slices.Contains(e.gnbs, g) {
+			e.abort(g.association)
+		}
+	}
+}
+
+func (e *Edge) findGNB(id n2.GNBID) *gnb {
+	for _, g := range e.gnbs {
+		if g.ID == uint32(id) {
+			return g
+		}
+	}
+	return nil
+}
+
+// setUp is NG Setup (TS 38.413 8.7.1). It erases what the gNB had, as a reset does.
+func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
+	g := e.findGNB(m.GNB)
+	cause, ok := e.checkAreas(m.Areas)
+	switch {
+	case m.PLMN != e.network.guami.PLMN:
+		cause, ok = n2.UnknownPLMN, false
+	case g == nil || g.Address != a.peer || (a.gnb != nil && a.gnb != g):
+		cause, ok = n2.OperatorIntervention, false
+	}
+	if !ok {
+		e.counters[GNBsRefused]++
+		e.refusal = &Refusal{GNB: uint32(m.GNB), Address: a.peer, Why: e.explain(cause)}
+		e.out.N2(a.id, commonStream, &n2.NGSetupFailure{Cause: cause})
+		return
+	}
+	if g.association != nil && g.association != a {
+		e.abort(g.association) // the gNB has restarted
+	}
+	e.dropConnections(g)
+	if e.refusal != nil && e.refusal.Address == a.peer {
+		e.refusal = nil
+	}
+	a.gnb, g.association, g.name = g, a, m.Name
+	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice})
+}
+
+// checkAreas reports whether a gNB serves the federation's tracking area and slice, and if not, which it lacks.
+func (e *Edge) checkAreas(areas []n2.Area) (n2.Cause, bool) {
+	cause := n2.UnknownPLMN
+	for _, area := range areas {
+		if area.TAI != e.network.tai {
+			continue
+		}
+		cause = n2.SliceNotSupported
+		if slices.ContainsFunc(area.Slices, e.network.hasSlice) {
+			return n2.Cause{}, true
+		}
+	}
+	return cause, false
+}
+
+// hasSlice reports whether s is the network's. An SD of all ones is the same as none (TS 23.003 28.4.2).
+func (n *network) hasSlice(s n2.Slice) bool {
+	if bytes.Equal(s.SD, noSD) {
+		s.SD = nil
+	}
+	return s.SST == n.slice.SST && bytes.Equal(s.SD, n.slice.SD)
+}
+
+var noSD = []byte{0xff, 0xff, 0xff}
+
+// updateConfiguration is RAN Configuration Update (TS 38.413 8.7.2).
+func (e *Edge) updateConfiguration(g *gnb, m *n2.RANConfigurationUpdate) {
+	if cause, ok := e.checkAreas(m.Areas); !ok && len(m.Areas) > 0 {
+		e.tell(g, &n2.RANConfigurationUpdateFailure{Cause: cause})
+		return
+	}
+	if m.Name != "" {
+		g.name = m.Name
+	}
+	e.tell(g, &n2.RANConfigurationUpdateAcknowledge{})
+}
+
+// reset is NG Reset from the gNB (TS 38.413 8.7.4.2.2).
+func (e *Edge) reset(g *gnb, m *n2.NGReset) {
+	if m.All {
+		e.dropConnections(g)
+	}
+	for _, ids := range m.Some {
+		if c := e.named(g, ids); c != nil {
+			e.closed(c)
+		}
+	}
+	e.tell(g, &n2.NGResetAcknowledge{Some: m.Some})
+}
+
+// errorIndicated takes a gNB's Error Indication. If the gNB does not know a connection, the edge forgets it too (TS 38.413 10.6).
+func (e *Edge) errorIndicated(g *gnb, m *n2.ErrorIndication) {
+	e.counters[ErrorsIndicated]++
+	if m.Cause != n2.UnknownLocalID && m.Cause != n2.InconsistentRemoteID {
+		return
+	}
+	if c := e.named(g, m.PartialIDs); c != nil {
+		e.closed(c)
+	}
+}
+
+// named returns the connection of g that has the AMF's ID if one is given, or else the gNB's. It may return nil.
+func (e *Edge) named(g *gnb, ids n2.PartialIDs) *connection {
+	switch {
+	case ids.AMF != nil:
+		if c := e.connections[*ids.AMF]; c != nil && c.gnb == g {
+			return c
+		}
+	case ids.RAN != nil:
+		return g.connections[*ids.RAN]
+	}
+	return nil
+}
+
+// commonStream carries what is about no one connection (TS 38.412 7).
+const commonStream = 0
+
+func (e *Edge) tell(g *gnb, m n2.Message) {
+	if g.association != nil {
+		e.out.N2(g.association.id, commonStream, m)
+	}
+}
+
+// tellAbout sends a message about a connection. All of one connection's go on one stream, and so stay in order.
+func (e *Edge) tellAbout(g *gnb, id n2.AMFID, m n2.Message) {
+	a := g.association
+	if a == nil {
+		return
+	}
+	stream := uint16(commonStream)
+	if a.streams > 1 {
+		stream = 1 + uint16(id%n2.AMFID(a.streams-1))
+	}
+	e.out.N2(a.id, stream, m)
+}

@@ -1,0 +1,262 @@
+package edge
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge/n2"
+)
+
+// parseMM reads a plain 5GMM message. If it cannot, it returns nil and the cause to answer with (TS 24.501 7).
+func parseMM(b []byte) (m nas.Message, cause uint8) {
+	if len(b) < int(nas.GmmHdrLen) || b[0] != byte(nas.Epd5GSMobilityMgmtMsg) || nas.GetSecHdrType(b) != nas.SecHdrTypePlainNas {
+		return nil, ie.Cause5GMM_ProtError
+	}
+	if nas.MsgType(b[2]).String() == "" {
+		return nil, ie.Cause5GMM_MsgTypeNonExistentOrNotImpl
+	}
+	m, err := nas.ParseGMM(b)
+	if !isReadable(err) {
+		return nil, ie.Cause5GMM_InvalidMandatoryInfo
+	}
+	return m, 0
+}
+
+// isReadable reports whether the library has read a message, perhaps without some optional elements that it does not know.
+func isReadable(err error) bool {
+	_, skipped := errors.AsType[*nas.Error](err)
+	return err == nil || skipped
+}
+
+// unverified returns what a message says, if that can be read with no key.
+func unverified(pdu []byte) []byte {
+	if isProtected(pdu) {
+		return pdu[protectedHeaderLen:]
+	}
+	return pdu
+}
+
+// plain codes a message for a UE. The edge builds only messages that can be coded, so a failure is counted as its own fault.
+func (e *Edge) plain(m nas.Message) []byte {
+	b, err := m.MarshalBinary()
+	if err != nil {
+		e.counters[CodingFaults]++
+	}
+	return b
+}
+
+func (e *Edge) sealed(u *ue, m nas.Message) []byte {
+	return e.sealedAs(u, nas.SecHdrTypeIntegrityProtectedAndCiphered, m)
+}
+
+func (e *Edge) sealedAs(u *ue, header nas.SecHdrType, m nas.Message) []byte {
+	pdu, err := u.security.seal(header, e.plain(m))
+	if err != nil {
+		e.counters[CodingFaults]++
+	}
+	return pdu
+}
+
+func (e *Edge) transport(c *connection, pdu []byte) {
+	e.send(c, &n2.DownlinkNASTransport{IDs: c.IDs, NAS: pdu})
+}
+
+// say sends a message to a connected UE, protected if the UE has taken the security context into use.
+func (e *Edge) say(u *ue, m nas.Message) {
+	if u.registration != nil && !u.registration.secured {
+		e.transport(u.conn, e.plain(m))
+		return
+	}
+	e.transport(u.conn, e.sealed(u, m))
+}
+
+func mmCause(value uint8) *ie.Cause5GMM { return &ie.Cause5GMM{Value: value} }
+
+// initialMessage takes the first NAS message of a new connection. Until its MAC has been checked it changes nothing of
+// any UE that the edge knows, since anybody can send one under any name.
+func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
+	c := e.newConnection(g, nil)
+	e.name(c, m.RAN)
+	claimed, _ := parseMM(unverified(m.NAS))
+	u, plain := e.recognise(m, claimed)
+	if u != nil {
+		e.returned(u, c, plain)
+		return
+	}
+	switch claimed := claimed.(type) {
+	case *nas.RegReq:
+		e.register(c, claimed)
+		return
+	case *nas.SvcReq:
+		e.transport(c, e.plain(&nas.SvcRej{Cause5GMM: mmCause(ie.Cause5GMM_UEIdCannotBeDerivedByTheNw)}))
+	case *nas.DeregReqUEOrig:
+		if !claimed.DeregType.Switchoff {
+			e.transport(c, e.plain(&nas.DeregAcceptUEOrig{}))
+		}
+	}
+	e.counters[NASRefused]++
+	e.release(c, n2.NASUnspecified)
+}
+
+// recognise returns the registered UE that protected a connection's first message, and that message in plain.
+func (e *Edge) recognise(m *n2.InitialUEMessage, claimed nas.Message) (*ue, []byte) {
+	var identity *ie.MobileId5GS
+	switch claimed := claimed.(type) {
+	case *nas.RegReq:
+		identity = claimed.MobileId5GS
+	case *nas.SvcReq:
+		identity = claimed.TMSI5GS
+	case *nas.DeregReqUEOrig:
+		identity = claimed.MobileId5GS
+	}
+	var name n2.TMSI
+	switch {
+	case identity != nil:
+		name = n2.TMSI(binary.BigEndian.Uint32(identity.TMSI5G[:]))
+	case m.TMSI != nil:
+		name = *m.TMSI
+	}
+	for _, u := range e.byTMSI[name] {
+		if !u.registered || u.security.usedUp() {
+			continue
+		}
+		if plain, ok := u.security.open(m.NAS); ok {
+			if name == u.tmsi {
+				e.confirmName(u)
+			}
+			return u, plain
+		}
+	}
+	return nil, nil
+}
+
+// returned takes the first message of a known UE on a new connection.
+func (e *Edge) returned(u *ue, c *connection, plain []byte) {
+	wasPaged := u.procedure == paging
+	e.abandonDeparture(u)
+	e.finish(u)
+	e.connect(u, c)
+	e.steer(u)
+	m, _ := parseMM(plain)
+	switch m := e.whole(u, m).(type) {
+	case *nas.RegReq:
+		e.updateRegistration(u, m)
+	case *nas.SvcReq:
+		e.serviceRequested(u, m, wasPaged)
+	case *nas.DeregReqUEOrig:
+		e.deregistered(u, m)
+	default:
+		e.counters[NASRefused]++
+		e.release(c, n2.NASUnspecified)
+	}
+}
+
+// whole returns the message in m's ciphered container, which has the elements that are not sent in clear (TS 24.501 4.4.6).
+// Without a container that holds such a message, it returns m.
+func (e *Edge) whole(u *ue, m nas.Message) nas.Message {
+	var container *ie.NASMsgCntr
+	switch m := m.(type) {
+	case *nas.RegReq:
+		container = m.NASMsgCntr
+	case *nas.SvcReq:
+		container = m.NASMsgCntr
+	}
+	if container == nil {
+		return m
+	}
+	plain, _ := u.security.decipher(container.Contents)
+	if inner, _ := parseMM(plain); inner != nil && inner.MsgType() == m.MsgType() {
+		return inner
+	}
+	return m
+}
+
+// uplinkMessage takes a later NAS message of a connection.
+func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
+	if u.registration != nil && !u.registration.secured {
+		e.beforeSecurity(u, pdu)
+		return
+	}
+	if u.departure != nil && u.departure.commanded {
+		return // the security context has gone to the target, and the UE will repeat itself there
+	}
+	// From here on all is protected and ciphered (TS 24.501 4.4.4.3, 4.4.5).
+	if !isCiphered(pdu) && u.security.nea != 0 {
+		e.counters[NASRefused]++
+		return
+	}
+	after := u.security
+	plain, ok := after.open(pdu)
+	if !ok {
+		e.counters[NASRefused]++
+		return
+	}
+	m, cause := parseMM(plain)
+	if u.departure != nil && isAnswer(m) {
+		return // to a procedure that the handover has ended, and that the target will start again
+	}
+	e.failDeparture(u, n2.OtherProcedure) // the target's copy of the context is out of date from here
+	u.security.uplink = after.uplink
+	if u.security.usedUp() {
+		e.end(u, ending{registerAgain: true})
+	}
+	if m != nil {
+		cause = e.secureMessage(u, m)
+	}
+	if cause != 0 {
+		e.counters[BadMessages]++
+		e.say(u, &nas.Status5GMM{Cause5GMM: mmCause(cause)})
+	}
+}
+
+// isAnswer reports whether m only completes a procedure of the network's.
+func isAnswer(m nas.Message) bool {
+	switch m := m.(type) {
+	case *nas.RegComplete, *nas.CfgUpdateComplete:
+		return true
+	case *nas.ULNASTransport:
+		inner := m.PayloadCntr.Contents
+		return len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessModComplete
+	}
+	return false
+}
+
+// secureMessage acts on a message that has passed its check. It returns a cause if the UE is to be sent 5GMM STATUS.
+func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
+	switch m := m.(type) {
+	case *nas.Status5GMM:
+		return 0
+	case *nas.DeregReqUEOrig:
+		e.deregistered(u, m)
+		return 0
+	}
+	if u.procedure == deregistering {
+		if m.MsgType() == nas.MsgTypeDeregAcceptUETerm {
+			e.forgetBecause(u, n2.Deregistered)
+		}
+		return 0
+	}
+	if !u.registered {
+		return 0 // a repeat of Security Mode Complete, while the core has yet to give an address
+	}
+	switch m := m.(type) {
+	case *nas.RegReq:
+		e.updateRegistration(u, m)
+	case *nas.RegComplete:
+		e.nameTaken(u, accepting)
+	case *nas.CfgUpdateComplete:
+		e.nameTaken(u, renaming)
+	case *nas.SvcReq:
+		e.serviceRequested(u, m, false)
+	case *nas.ULNASTransport:
+		e.payload(u, m)
+	case *nas.AuthRsp, *nas.AuthFailure, *nas.IdRsp, *nas.SecModeComplete, *nas.SecModeRej, *nas.DeregAcceptUETerm:
+		return ie.Cause5GMM_MsgTypeNotCompatibleWithTheProtState
+	default:
+		return ie.Cause5GMM_MsgTypeNonExistentOrNotImpl
+	}
+	return 0
+}

@@ -1,0 +1,89 @@
+package edge
+
+import (
+	"net/netip"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+)
+
+// A note is what a handover's source side and its target side say to each other. Between two edges the proxy carries it,
+// unread, over the mesh. Within one edge it is passed by a call, so both kinds of handover are one procedure.
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{})
+
+// requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
+type requestNote struct {
+	context   context
+	gnb       n2.GNBID
+	cause     n2.Cause
+	container []byte
+}
+
+// readyNote says that the gNB is prepared.
+type readyNote struct {
+	forwarding n2.Forwarding
+	container  []byte
+}
+
+// failureNote says that it will not be.
+type failureNote struct{ cause n2.Cause }
+
+// statusNote carries the source gNB's PDCP counts.
+type statusNote struct{ container []byte }
+
+// forwardedNote carries a GTP-U datagram from the source gNB, for one of the target gNB's forwarding tunnels.
+type forwardedNote struct {
+	teid     n2.TEID
+	datagram []byte
+}
+
+func (n *requestNote) Code(c *wire.Codec) {
+	n.context.Code(c)
+	wire.Int(c, &n.gnb)
+	codeCause(c, &n.cause)
+	c.Bytes(&n.container)
+}
+
+func (n *readyNote) Code(c *wire.Codec) {
+	codeTunnel(c, &n.forwarding.Tunnel)
+	wire.Int(c, &n.forwarding.Flows)
+	wire.List(c, &n.forwarding.DRBs, func(d *n2.DRBForwarding, c *wire.Codec) {
+		wire.Int(c, &d.DRB)
+		codeTunnel(c, &d.Tunnel)
+	})
+	c.Bytes(&n.container)
+}
+
+func (n *failureNote) Code(c *wire.Codec) { codeCause(c, &n.cause) }
+func (n *statusNote) Code(c *wire.Codec)  { c.Bytes(&n.container) }
+
+func (n *forwardedNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.teid)
+	c.Bytes(&n.datagram)
+}
+
+func codeCause(c *wire.Codec, cause *n2.Cause) {
+	wire.Int(c, &cause.Group)
+	wire.Int(c, &cause.Value)
+}
+
+func codeTunnel(c *wire.Codec, t *n2.Tunnel) {
+	address := t.Addr.AsSlice()
+	c.Bytes(&address)
+	t.Addr, _ = netip.AddrFromSlice(address) // none gives the zero Tunnel
+	wire.Int(c, &t.TEID)
+}
+
+// noted takes a note from the other side of a UE's handover.
+func (e *Edge) noted(u *ue, note wire.Coder) {
+	switch note := note.(type) {
+	case *readyNote:
+		e.command(u, note)
+	case *statusNote:
+		if c := u.target(); c != nil && c.hasRANID {
+			e.send(c, &n2.DownlinkRANStatusTransfer{IDs: c.IDs, Container: note.container})
+		}
+	case *forwardedNote:
+		e.deliverForwarded(u.target(), note)
+	}
+}

@@ -1,0 +1,179 @@
+package edge
+
+import (
+	"net/netip"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/gtpu"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+)
+
+// The UPF. Packets are not copied or queued here: the proxy keeps a UE's downlink, unbilled, whenever no gNB can take it.
+//
+//	N3 ── N3() ── the tunnel's peer? ── proxy.Send
+//	N3 ── downlink() ────────────────── the proxy, once steer has released it
+
+// N3 takes a GTP-U datagram, which it does not keep.
+func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
+	e.now = now
+	m, ok := gtpu.Parse(datagram)
+	if !ok {
+		e.counters[BadDatagrams]++
+		return
+	}
+	c := e.tunnels[n2.TEID(m.TEID)]
+	switch {
+	case c == nil || m.Unsupported || (m.Type != gtpu.GPDU && m.Type != gtpu.EndMarker):
+		e.signalled(from, m)
+	case n2.TEID(m.TEID) != c.teid:
+		e.relayForwarded(c, from.Addr(), m, datagram)
+	case m.Type != gtpu.GPDU:
+	case from.Addr() == c.gnb.tunnel.Addr():
+		e.uplink(c, m.Payload)
+	default:
+		e.uplinkFromAnother(c, from.Addr(), m.Payload)
+	}
+}
+
+func (e *Edge) uplink(c *connection, packet []byte) {
+	e.counters[UplinkPackets]++
+	e.counters[UplinkBytes] += uint64(len(packet))
+	if c.ue != nil && isVoice(packet) {
+		e.voiceHeard(c.ue)
+	}
+	e.proxy.Send(e.now, c.phone, packet)
+}
+
+// downlink sends a packet that the proxy has billed. steer sees to it that there is a tunnel for it.
+func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
+	e.now = now
+	u := e.byPhone[phone]
+	if u == nil || u.conn == nil || !u.conn.downlink.Exists() {
+		e.counters[DownlinkLost]++
+		return
+	}
+	c, flow := u.conn, n2.DataFlow
+	if isVoice(packet) {
+		e.voiceHeard(u)
+		if c.flows.Has(n2.VoiceFlow) {
+			flow = n2.VoiceFlow
+		}
+	}
+	e.counters[DownlinkPackets]++
+	e.counters[DownlinkBytes] += uint64(len(packet))
+	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(c.downlink.TEID), uint8(flow), packet))
+}
+
+func (e *Edge) sendN3(to netip.AddrPort, datagram []byte) {
+	e.datagram = datagram
+	e.out.N3(to, datagram)
+}
+
+// steer has the proxy deliver a UE's downlink exactly while a gNB can take it. Every change of that calls steer.
+func (e *Edge) steer(u *ue) {
+	if !u.hasPhone {
+		return
+	}
+	betweenGNBs := u.departure != nil && u.departure.commanded
+	if u.conn == nil || !u.conn.downlink.Exists() || betweenGNBs {
+		e.proxy.Hold(u.phone)
+		return
+	}
+	u.waiting = false
+	e.proxy.Release(e.now, u.phone)
+}
+
+// packetWaits gets a tunnel for the packets that the proxy keeps, unless one is on its way.
+func (e *Edge) packetWaits(u *ue) {
+	switch {
+	case u.inHandover():
+	case !u.session.exists():
+		e.discardWaiting(u)
+	case u.conn == nil:
+		e.page(u)
+	default:
+		e.steer(u)
+		e.resume(u)
+	}
+}
+
+func (e *Edge) discardWaiting(u *ue) {
+	u.waiting = false
+	if u.hasPhone {
+		e.proxy.Discard(u.phone)
+	}
+}
+
+// newTEID draws the name of a tunnel that ends here. It is random, since it and the gNB's address are all that guard the tunnel.
+func (e *Edge) newTEID(c *connection) n2.TEID {
+	var teid n2.TEID
+	for teid == 0 || e.tunnels[teid] != nil {
+		teid = n2.TEID(e.random())
+	}
+	e.tunnels[teid] = c
+	return teid
+}
+
+// openTunnel opens the uplink of a UE's session on a connection, and returns what its gNB is to be asked for.
+func (e *Edge) openTunnel(c *connection, u *ue) n2.SessionSetup {
+	c.teid, c.phone = e.newTEID(c), u.phone
+	return n2.SessionSetup{
+		ID: u.session.id, Slice: e.network.slice, BitsPerS: u.session.bitsPerS, Flows: u.session.flows,
+		Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.teid},
+	}
+}
+
+func (e *Edge) closeTunnel(c *connection) {
+	delete(e.tunnels, c.teid)
+	c.teid, c.sessionInContext = 0, false
+	e.setDownlink(c, n2.Tunnel{}, 0)
+}
+
+func (e *Edge) gnbAt(n3 netip.Addr) *gnb {
+	if i := slices.IndexFunc(e.gnbs, func(g *gnb) bool { return g.tunnel.Addr() == n3 }); i >= 0 {
+		return e.gnbs[i]
+	}
+	return nil
+}
+
+// signalled takes a datagram that is for no tunnel. Only a listed gNB is answered, so the edge reflects nothing at others.
+func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
+	g := e.gnbAt(from.Addr())
+	switch {
+	case g == nil:
+		e.counters[WrongPeers]++
+	case m.Unsupported:
+		e.counters[BadDatagrams]++
+		e.sendN3(g.tunnel, gtpu.AppendSupportedExtensions(e.datagram[:0]))
+	case m.Type == gtpu.EchoRequest:
+		e.sendN3(from, gtpu.AppendEchoResponse(e.datagram[:0], m.Sequence))
+	case m.Type == gtpu.GPDU && m.TEID != 0:
+		e.counters[UnknownTunnels]++
+		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))
+	case m.Type == gtpu.ErrorIndication:
+		if teid, ok := m.LostTunnel(); ok {
+			e.tunnelLost(n2.Tunnel{Addr: from.Addr(), TEID: n2.TEID(teid)})
+		}
+	}
+}
+
+// tunnelLost releases the connection whose gNB has lost its tunnel. The next packet pages the UE, which gets a new one (TS 23.527 5.3.2).
+func (e *Edge) tunnelLost(t n2.Tunnel) {
+	c := e.byDownlink[t]
+	if c != nil && c.ue != nil && c.ue.conn == c && !c.ue.inHandover() {
+		e.release(c, n2.TransportUnavailable)
+	}
+}
+
+// setDownlink notes where a connection's gNB takes packets. The zero Tunnel is nowhere.
+func (e *Edge) setDownlink(c *connection, t n2.Tunnel, flows n2.Flows) {
+	if e.byDownlink[c.downlink] == c {
+		delete(e.byDownlink, c.downlink)
+	}
+	c.downlink, c.flows = t, flows
+	if t.Exists() {
+		e.byDownlink[t] = c
+	}
+}

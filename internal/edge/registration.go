@@ -1,0 +1,289 @@
+package edge
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge/n2"
+	"baton/internal/model/session"
+)
+
+// registration is a UE's first registration at this federation, or its first since the edges lost its context (TS 23.502 4.2.2.2).
+//
+//	UE                            edge                 core
+//	Registration Request     ->
+//	(Identity Request, Response)  SUCI            ->
+//	Authentication Request   <-                   <-   RAND, AUTN
+//	Authentication Response  ->   RES*            ->
+//	Security Mode Command    <-                   <-   K_AMF
+//	Security Mode Complete   ->                   <-   an address
+//	Registration Accept      <-
+//
+// To the core, a registration is a whole attach. So a registered UE has an address before it asks for a PDU session.
+type registration struct {
+	replayed *ie.UESecCapability
+	resynced bool // the UE has refused one challenge's SQN
+	keyed    bool // the core has given K_AMF
+	secured  bool // the UE has taken the security context into use
+}
+
+// coreWait is how long the core has for each step. It is within the UE's own 15 s for the whole (T3510).
+const coreWait = 12 * time.Second
+
+// maxRegistering bounds the UEs that have yet to prove who they are. Any more are told to back off.
+const maxRegistering = 20_000
+
+// noKeySet is the ngKSI of a UE that has no security context (TS 24.501 9.11.3.32).
+const noKeySet = 7
+
+// register takes a Registration Request from a UE that the edge does not know, or cannot verify.
+func (e *Edge) register(c *connection, m *nas.RegReq) {
+	u := &ue{registration: &registration{replayed: m.UESecCapability}}
+	e.registering++
+	e.connect(u, c)
+	if m.UESecCapability != nil {
+		u.capabilities, _ = m.UESecCapability.MarshalBinary() // without them no algorithm is chosen, below
+	}
+	nea, nia, agreed := u.capabilities.choose(e.network.access.NullCiphering)
+	u.security = security{nea: nea, nia: nia, ksi: (m.Ngksi.Ksi + 1) % noKeySet}
+	switch {
+	case m.RegType5GS.Value == ie.RegType_EmergReg:
+		e.reject(u, refusal{cause: ie.Cause5GMM_5GSSvcNotAllowed})
+	case m.RegType5GS.Value != ie.RegType_InitialReg:
+		e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw}) // it then registers afresh (TS 24.501 5.5.1.3.5)
+	case !agreed:
+		e.reject(u, refusal{cause: ie.Cause5GMM_UESecCapabilitiesMismatch})
+	case e.registering > maxRegistering:
+		e.reject(u, refusal{cause: ie.Cause5GMM_Congestion, backOff: true})
+	case m.MobileId5GS.TypeOfId == ie.IdType_5GS_SUCI:
+		e.identified(u, m.MobileId5GS)
+	default:
+		ask := func() { e.say(u, &nas.IdReq{IdType: &ie.IdType5GS{IdType: ie.IdType_5GS_SUCI}}) }
+		e.begin(u, identifying, ask, func() { e.forget(u) })
+	}
+}
+
+// beforeSecurity takes a message from a UE that does not yet use this edge's security context. Only those that
+// TS 24.501 4.4.4.3 lists are taken unprotected, and each only as the answer that is awaited.
+func (e *Edge) beforeSecurity(u *ue, pdu []byte) {
+	if u.procedure == securing {
+		if plain, ok := u.security.open(pdu); ok {
+			m, _ := parseMM(plain)
+			e.securityModeAnswered(u, m)
+			return
+		}
+	}
+	m, _ := parseMM(unverified(pdu))
+	switch m := m.(type) {
+	case *nas.IdRsp:
+		if u.procedure == identifying {
+			e.identified(u, m.MobileId)
+			return
+		}
+	case *nas.AuthRsp:
+		if u.procedure == authenticating {
+			e.authenticationAnswered(u, m)
+			return
+		}
+	case *nas.AuthFailure:
+		if u.procedure == authenticating {
+			e.authenticationFailed(u, m)
+			return
+		}
+	case *nas.SecModeRej:
+		if u.procedure == securing {
+			e.securityModeAnswered(u, m)
+			return
+		}
+	case nil:
+		if isCiphered(pdu) && u.procedure != securing {
+			// The UE ciphers under a context that the edge does not have. This cause has it drop that, and start again.
+			e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw})
+			return
+		}
+	}
+	e.counters[NASRefused]++
+}
+
+func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
+	name, cause := e.network.readSUCI(identity)
+	if cause != 0 {
+		e.reject(u, refusal{cause: cause})
+		return
+	}
+	e.awaitCore(u)
+	e.setPhone(u, e.proxy.Register(e.now, name, session.Cell(u.conn.gnb.ID)))
+}
+
+func (e *Edge) awaitCore(u *ue) {
+	u.procedure = awaitingCore
+	e.after(&u.timer, coreWait, func() { e.reject(u, refusal{cause: ie.Cause5GMM_Congestion, backOff: true}) })
+}
+
+// challenged relays the home's challenge (TS 24.501 5.4.1.3).
+func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
+	if u.registration == nil || u.registration.keyed {
+		return
+	}
+	ask := func() {
+		e.say(u, &nas.AuthReq{
+			Ngksi: &ie.NASKeySetId{Ksi: u.security.ksi}, ABBA: &ie.ABBA{Abba: []byte{0, 0}},
+			AuthParamRAND5GAuthChlg: &ie.AuthParamRAND{Rand: rand[:]}, AuthParamAUTN5GAuthChlg: &ie.AuthParamAUTN{Autn: autn[:]},
+		})
+	}
+	e.begin(u, authenticating, ask, func() { e.forget(u) })
+}
+
+func (e *Edge) authenticationAnswered(u *ue, m *nas.AuthRsp) {
+	if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != 16 {
+		e.rejectAuthentication(u)
+		return
+	}
+	e.awaitCore(u)
+	e.proxy.Answer(e.now, u.phone, [16]byte(m.AuthRspParam.Res))
+}
+
+// authenticationFailed takes the UE's refusal of a challenge. One SQN that is out of range is mended (TS 33.501 6.1.3.3).
+func (e *Edge) authenticationFailed(u *ue, m *nas.AuthFailure) {
+	outOfRange := m.Cause5GMM.Value == ie.Cause5GMM_SynchFailure && m.AuthFailureParam != nil && len(m.AuthFailureParam.Value) == 14
+	if !outOfRange || u.registration.resynced {
+		e.rejectAuthentication(u)
+		return
+	}
+	u.registration.resynced = true
+	e.counters[Resynchronisations]++
+	e.awaitCore(u)
+	e.proxy.Resync(e.now, u.phone, [14]byte(m.AuthFailureParam.Value))
+}
+
+func (e *Edge) rejectAuthentication(u *ue) {
+	e.counters[AuthenticationsFailed]++
+	e.say(u, &nas.AuthRej{})
+	e.forgetBecause(u, n2.AuthenticationFailure)
+}
+
+// keyed starts Security Mode Control with the key that the core has given (TS 24.501 5.4.2).
+func (e *Edge) keyed(u *ue, kamf [32]byte) {
+	if u.registration == nil || u.registration.keyed {
+		return
+	}
+	u.registration.keyed = true
+	u.security.kamf = kamf
+	u.security.deriveKeys()
+	command := &nas.SecModeCmd{
+		SelectedNASSecAlgos:       &ie.NASSecAlgos{CipheringAlgo: ie.AlgCiphering(u.security.nea), MsgIntAlgo: ie.AlgIntegrity(u.security.nia)},
+		Ngksi:                     &ie.NASKeySetId{Ksi: u.security.ksi},
+		ReplayedUESecCapabilities: u.registration.replayed,
+		Additional5GSecInfo:       &ie.Additional5GSecInfo{RINMR: true},
+	}
+	ask := func() {
+		e.transport(u.conn, e.sealedAs(u, nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx, command))
+	}
+	e.begin(u, securing, ask, func() { e.forget(u) })
+}
+
+func (e *Edge) securityModeAnswered(u *ue, m nas.Message) {
+	if _, complete := m.(*nas.SecModeComplete); !complete {
+		e.counters[AuthenticationsFailed]++
+		e.forgetBecause(u, n2.AuthenticationFailure)
+		return
+	}
+	u.registration.secured = true
+	e.awaitCore(u)
+	e.acceptOnceReady(u)
+}
+
+// acceptOnceReady completes a registration that has both its security and its address, whichever came last.
+func (e *Edge) acceptOnceReady(u *ue) {
+	if u.registration == nil || !u.registration.secured || u.address == 0 {
+		return
+	}
+	e.endRegistration(u)
+	e.setRegistered(u, true)
+	e.counters[Registrations]++
+	e.accept(u, &nas.RegAccept{}, false)
+}
+
+func (e *Edge) endRegistration(u *ue) {
+	if u.registration != nil {
+		u.registration = nil
+		e.registering--
+	}
+}
+
+// updateRegistration takes a Registration Request that the UE's context has verified: a periodic one, one for mobility, or
+// an initial one from a UE that kept its context while it was off (TS 24.501 5.5.1.2, 5.5.1.3). The core hears nothing of it.
+func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
+	if u.ending != nil {
+		e.tellEnding(u)
+		return
+	}
+	e.counters[RegistrationUpdates]++
+	accept := &nas.RegAccept{}
+	if m.RegType5GS.Value == ie.RegType_InitialReg {
+		e.dropSession(u)
+	}
+	accept.PDUSessStatus = e.compareSessions(u, m.PDUSessStatus)
+	activate := u.session.isListed(m.UplinkDataStatus) || u.waiting
+	if m.UplinkDataStatus != nil {
+		accept.PDUSessReactivationResult = u.session.notReactivated(m.UplinkDataStatus)
+	}
+	e.accept(u, accept, activate)
+}
+
+// accept sends Registration Accept, with a new 5G-GUTI.
+func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
+	const access3GPP = 1
+	n := &e.network
+	e.rename(u)
+	m.RegResult5GS = &ie.RegResult5GS{Value: access3GPP}
+	m.GUTI5G = n.guti(u.tmsi)
+	m.TAIList = &ie.TrackingAreaIdList5GS{TAI: []ie.TrackingAreaId5GS{{PlmnId: n.plmn, TAC: fmt.Sprintf("%06x", n.tai.TAC)}}}
+	m.AllowedNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{n.nasSlice}}
+	m.T3512Value = &ie.GPRSTimer3{Unit: ie.TimerIncIn_1Hour, Value: uint8(periodicUpdate / time.Hour)}
+	send := func() {
+		e.deliver(u, m, activateSession)
+		activateSession = false
+	}
+	e.begin(u, accepting, send, func() { e.resume(u) })
+}
+
+func (n *network) guti(tmsi n2.TMSI) *ie.MobileId5GS {
+	id := &ie.MobileId5GS{
+		TypeOfId: ie.IdType_5GS_GUTI, AllOneBits: 0xf, PlmnId: n.plmn,
+		AMFRegionID: n.guami.Region, AMFSetID: n.guami.Set, AMFPointer: n.guami.Pointer,
+	}
+	binary.BigEndian.PutUint32(id.TMSI5G[:], uint32(tmsi))
+	return id
+}
+
+// nameTaken takes the answer to a procedure that gave the UE a new 5G-GUTI.
+func (e *Edge) nameTaken(u *ue, p procedure) {
+	if u.procedure != p {
+		return
+	}
+	e.confirmName(u)
+	e.finish(u)
+	e.resume(u)
+}
+
+// refusal is why a registration is rejected.
+type refusal struct {
+	cause   uint8
+	backOff bool // the UE is told to wait, for a time drawn at random so that a crowd comes back spread out (T3346)
+}
+
+func (e *Edge) reject(u *ue, why refusal) {
+	const leastBackOff, backOffs = 2, 14 // in units of 2 s
+	m := &nas.RegRej{Cause5GMM: mmCause(why.cause)}
+	if why.backOff {
+		m.T3346Value = &ie.GPRSTimer2{Value: uint8(leastBackOff + e.random()%backOffs)}
+	}
+	e.counters[RegistrationsRejected]++
+	e.say(u, m)
+	e.forget(u)
+}

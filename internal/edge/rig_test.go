@@ -1,0 +1,392 @@
+package edge_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge"
+	"baton/internal/edge/edgetest"
+	"baton/internal/edge/n2"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+	"baton/internal/verify/nr"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
+	// hop is how long N2 and N3 take, each way.
+	hop = ms
+)
+
+var (
+	home   = federationtest.Ground.Shard()
+	farEnd = netip.MustParseAddr("198.51.100.1")
+	dns    = netip.MustParseAddr("198.51.100.53")
+)
+
+// rig is a ground core, a gateway and two planes, each with an edge. Edge a has the gNBs a1 and a2, and edge b has b1.
+type rig struct {
+	*edgetest.World
+	*testing.T
+	network    *nr.Network
+	file       federation.File
+	a, b       *site
+	a1, a2, b1 *cell
+	cells      map[netip.Addr]*cell
+	phones     []*phone
+	lastLink   edge.Association
+	capture    *capture // of what the edges send, or nil
+}
+
+// site is an edge and its sockets.
+type site struct {
+	*edge.Edge
+	r     *rig
+	id    session.NodeID
+	n3    netip.Addr
+	wake  func()
+	links map[edge.Association]*cell
+}
+
+// cell is a gNB and its sockets.
+type cell struct {
+	*nr.GNB
+	site    *site
+	address netip.Addr
+	link    edge.Association // zero while it has none
+	deaf    bool             // it hears no N2
+}
+
+// phone is a UE, and what has passed between it and the data network.
+type phone struct {
+	*nr.UE
+	up, down direction
+}
+
+type direction struct {
+	sent  int
+	heard []arrival
+	bytes uint64 // that the gateway passed on, or that gNBs took from edges
+}
+
+type arrival struct {
+	number int
+	at     mono.Time
+}
+
+func newRig(t *testing.T, access federation.Access, c *capture) *rig {
+	one := func(kind federation.Kind) federationtest.Core {
+		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
+	}
+	file := federationtest.File(4096, one(federation.Ground), one(federation.Plane), one(federation.Plane))
+	a, b := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1), federationtest.AddEdge(&file, federationtest.Other.Core(), 3)
+	listed := &file.Cores[a.Core()-1].Edge.GNBs
+	*listed = append(*listed, federation.GNB{ID: 2, Address: (*listed)[0].Address.Next()})
+	access.DNS = []netip.Addr{dns}
+	file.Access = access
+
+	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, capture: c}
+	r.OnPacket = r.reachedFarEnd
+	r.network = &nr.Network{
+		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
+		Clock: r.World, Rand: r.Rand, Fault: func(err error) { t.Error(err) }, Radio: 4 * ms, Retune: 20 * ms,
+	}
+	r.a, r.b = r.newSite(a), r.newSite(b)
+	r.a1, r.a2, r.b1 = r.listedCell(r.a, 0), r.listedCell(r.a, 1), r.listedCell(r.b, 0)
+	r.wait(2 * second)
+	r.require(r.a1.Ready && r.a2.Ready && r.b1.Ready, "the gNBs are not set up")
+	return r
+}
+
+func (r *rig) wait(d time.Duration) { r.World.Run(d) }
+
+func (r *rig) require(ok bool, format string, args ...any) {
+	r.Helper()
+	if !ok {
+		r.Fatalf(format, args...)
+	}
+}
+
+func (r *rig) newSite(id session.NodeID) *site {
+	s := &site{r: r, id: id, n3: r.Topology.EdgeOf(id).N3.Addr(), links: map[edge.Association]*cell{}}
+	s.wake = r.Loop(func() mono.Time { return s.Flush(r.Now()) })
+	socket, cfg := r.Listen(id, func(d udp.Datagram) {
+		s.Proxy().Receive(r.Now(), d)
+		s.wake()
+	})
+	var err error
+	s.Edge, err = edge.New(cfg, socket, output{s})
+	r.require(err == nil, "%v", err)
+	return s
+}
+
+func (s *site) count(c edge.Counter) uint64 { return s.Status().Counters[c] }
+
+// output is a site as an edge.Output.
+type output struct{ *site }
+
+func (o output) N2(a edge.Association, _ uint16, m n2.Message) {
+	b, err := n2.Encode(m)
+	o.r.require(err == nil, "%v", err)
+	o.r.capture.ngap(b)
+	o.r.After(hop, func() {
+		if c := o.links[a]; c != nil && c.link == a && !c.deaf {
+			c.GNB.N2(b)
+		}
+	})
+}
+
+func (o output) N3(to netip.AddrPort, datagram []byte) {
+	o.r.capture.gtp(datagram)
+	o.r.carry(o.n3, to.Addr(), slices.Clone(datagram))
+}
+
+func (o output) Abort(a edge.Association) { delete(o.links, a) }
+
+// carry takes a GTP-U datagram to an edge or a gNB.
+func (r *rig) carry(from, to netip.Addr, datagram []byte) {
+	r.After(hop, func() {
+		for _, s := range []*site{r.a, r.b} {
+			if s.n3 == to {
+				s.Edge.N3(r.Now(), netip.AddrPortFrom(from, federation.GTPPort), datagram)
+				s.wake()
+				return
+			}
+		}
+		r.require(r.cells[to] != nil, "a datagram goes to %v, which is no gNB", to)
+		r.cells[to].GNB.N3(from, datagram)
+	})
+}
+
+func (r *rig) listedCell(s *site, i int) *cell {
+	listed := r.Topology.EdgeOf(s.id).GNBs[i]
+	c := r.newCell(s, listed.ID, listed.Address, r.network)
+	r.cells[c.address] = c
+	c.connect()
+	return c
+}
+
+func (r *rig) newCell(s *site, id uint32, address netip.Addr, n *nr.Network) *cell {
+	c := &cell{site: s, address: address}
+	c.GNB = n.NewGNB(id, address, link{c})
+	c.OnDownlink = func(_ *nr.UE, _ uint8, packet []byte) { r.phoneIn(packet).down.bytes += uint64(len(packet)) }
+	return c
+}
+
+// associate reports whether the edge takes a new association from the gNB.
+func (c *cell) associate() bool {
+	r := c.site.r
+	r.lastLink++
+	c.link, c.site.links[r.lastLink] = r.lastLink, c
+	return c.site.AssociationUp(r.Now(), c.link, c.address, 4)
+}
+
+func (c *cell) connect() {
+	c.site.r.require(c.associate(), "gNB %d is refused an association", c.ID)
+	c.SetUp()
+}
+
+// link is a cell as an nr.Link.
+type link struct{ *cell }
+
+func (l link) N2(_ uint16, b []byte) {
+	s, a := l.site, l.link
+	s.r.After(hop, func() {
+		s.Edge.N2(s.r.Now(), a, n2.Decode(b))
+		s.wake()
+	})
+}
+
+func (l link) N3(to netip.Addr, datagram []byte) { l.site.r.carry(l.address, to, datagram) }
+
+// provisioned returns UEs that are switched off.
+func (r *rig) provisioned(n int, terms admin.Subscriber) []*phone {
+	var put admin.PutSubscribers
+	for range n {
+		imsi, err := session.ParseIMSI(fmt.Sprintf("00101%010d", len(r.phones)))
+		r.require(err == nil, "%v", err)
+		terms.IMSI, terms.K, terms.OPc = imsi, [16]byte{1, byte(len(r.phones))}, [16]byte{2}
+		p := &phone{UE: r.network.NewUE(imsi, aka.Keys{K: terms.K, OPc: terms.OPc})}
+		p.OnPacket = func(packet []byte) { p.down.hear(r.Now(), packet) }
+		r.phones, put.Subscribers = append(r.phones, p), append(put.Subscribers, terms)
+	}
+	edgetest.Ask(r.World, home, put)
+	return slices.Clone(r.phones[len(r.phones)-n:])
+}
+
+func (r *rig) newPhone() *phone { return r.provisioned(1, admin.Subscriber{})[0] }
+
+// served returns a UE that has a session at a gNB.
+func (r *rig) served(at *cell) *phone { return r.switchOn(r.newPhone(), at) }
+
+func (r *rig) switchOn(p *phone, at *cell) *phone {
+	r.Helper()
+	p.SwitchOn(at.GNB)
+	r.Await(2*second, "the UE has a session", p.Serving)
+	r.wait(100 * ms)
+	return p
+}
+
+func (r *rig) sleep(p *phone) {
+	r.Helper()
+	p.Cell().Release(p.UE)
+	r.Await(second, "the UE is idle", func() bool { return !p.Connected() })
+	r.wait(20 * ms)
+}
+
+func (r *rig) change(p *phone, c admin.Change) {
+	c.IMSI = p.IMSI
+	result := edgetest.Ask(r.World, home, admin.ChangeSubscribers{Changes: []admin.Change{c}})
+	r.require(result[0].Outcome == admin.Updated, "%+v: %+v", c, result[0])
+}
+
+func (r *rig) atHome(p *phone) admin.SubscriberInfo {
+	return edgetest.Ask(r.World, home, admin.GetSubscribers{IMSIs: []session.IMSI{p.IMSI}})[0]
+}
+
+// packet returns a UDP datagram that names its phone and its number.
+func (r *rig) packet(p *phone, from, to netip.Addr, number int, voice bool) []byte {
+	b, be := make([]byte, 88), binary.BigEndian
+	b[0], b[3], b[8], b[9] = 0x45, 88, 64, 17
+	if voice {
+		b[1] = 46 << 2
+	}
+	copy(b[12:], from.AsSlice())
+	copy(b[16:], to.AsSlice())
+	var sum uint32
+	for i := 0; i < 20; i += 2 {
+		sum += uint32(be.Uint16(b[i:]))
+	}
+	sum = sum&0xffff + sum>>16
+	be.PutUint16(b[10:], ^uint16(sum+sum>>16))
+	be.PutUint32(b[20:], 40000<<16|40000)
+	be.PutUint16(b[24:], 88-20)
+	be.PutUint32(b[28:], uint32(slices.Index(r.phones, p)))
+	be.PutUint32(b[32:], uint32(number))
+	return b
+}
+
+func (r *rig) phoneIn(packet []byte) *phone { return r.phones[binary.BigEndian.Uint32(packet[28:])] }
+
+func (d *direction) hear(now mono.Time, packet []byte) {
+	d.heard = append(d.heard, arrival{int(binary.BigEndian.Uint32(packet[32:])), now})
+}
+
+func (r *rig) reachedFarEnd(packet []byte) {
+	p := r.phoneIn(packet)
+	p.up.hear(r.Now(), packet)
+	p.up.bytes += uint64(len(packet))
+}
+
+func (r *rig) sendUp(p *phone, voice bool) {
+	p.Send(r.packet(p, p.Address, farEnd, p.up.sent, voice))
+	p.up.sent++
+}
+
+func (r *rig) sendDown(p *phone, to netip.Addr, voice bool) {
+	r.SendPacket(r.packet(p, farEnd, to, p.down.sent, voice))
+	p.down.sent++
+}
+
+// ping demands that a packet gets through each way.
+func (r *rig) ping(p *phone) {
+	r.Helper()
+	up, down := len(p.up.heard), len(p.down.heard)
+	r.sendUp(p, false)
+	r.Await(second, "a packet from the UE arrives", func() bool { return len(p.up.heard) > up })
+	r.sendDown(p, p.Address, false)
+	r.Await(second, "a packet for the UE arrives", func() bool { return len(p.down.heard) > down })
+}
+
+// call sends a voice frame each way every 20 ms, until it is hung up.
+func (r *rig) call(p *phone) (hangUp func()) {
+	over, address := false, p.Address
+	var frame func()
+	frame = func() {
+		if !over {
+			r.sendUp(p, true)
+			r.sendDown(p, address, true)
+			r.After(20*ms, frame)
+		}
+	}
+	frame()
+	return func() { over = true }
+}
+
+// requireWhole demands that every packet came once, and that the receiver never waited longer than gap.
+func (r *rig) requireWhole(p *phone, gap time.Duration) {
+	r.Helper()
+	r.wait(second)
+	r.requireHeard(p, gap)
+}
+
+// requireHeard is requireWhole once no packet is on its way.
+func (r *rig) requireHeard(p *phone, gap time.Duration) {
+	r.Helper()
+	for name, d := range map[string]*direction{"uplink": &p.up, "downlink": &p.down} {
+		copies := make([]int, d.sent)
+		for i, a := range d.heard {
+			copies[a.number]++
+			r.require(i == 0 || a.at.Sub(d.heard[i-1].at) <= gap, "the %s is silent for %v before packet %d", name, a.at.Sub(d.heard[max(i, 1)-1].at), a.number)
+		}
+		wrong := slices.IndexFunc(copies, func(n int) bool { return n != 1 })
+		r.require(d.sent > 0, "nothing was sent")
+		r.require(wrong < 0, "%s packet %d of %d came %d times", name, wrong, d.sent, copies[max(wrong, 0)])
+	}
+}
+
+// requireExactBills deregisters every UE, and compares the ledger with what crossed the gateway and N3.
+func (r *rig) requireExactBills() {
+	r.Helper()
+	for _, p := range r.phones {
+		p.Deregister(false)
+	}
+	r.wait(8 * second)
+	billed := map[session.IMSI][2]uint64{}
+	for from := uint64(0); ; {
+		page := edgetest.Ask(r.World, home, admin.ReadLedger{From: from, Limit: admin.MaxBatch})
+		for _, c := range page.Records {
+			sum := billed[c.Usage.IMSI]
+			billed[c.Usage.IMSI] = [2]uint64{sum[0] + c.Usage.UplinkBytes, sum[1] + c.Usage.DownlinkBytes}
+		}
+		from = page.First + uint64(len(page.Records))
+		if from >= page.End {
+			break
+		}
+	}
+	for _, p := range r.phones {
+		r.require(billed[p.IMSI] == [2]uint64{p.up.bytes, p.down.bytes}, "%v is billed %v, for %d up and %d down", p.IMSI, billed[p.IMSI], p.up.bytes, p.down.bytes)
+	}
+}
+
+// requireNoLeak deregisters every UE, and demands that edges and gNBs then hold nothing.
+func (r *rig) requireNoLeak() {
+	r.Helper()
+	for _, p := range r.phones {
+		p.Deregister(false)
+	}
+	r.wait(second)
+	for _, s := range []*site{r.a, r.b} {
+		r.require(s.Holds() == "", "edge %v still holds %s", s.id, s.Holds())
+		r.require(s.count(edge.CodingFaults)+s.count(edge.DownlinkLost) == 0, "edge %v counts faults of its own: %v", s.id, s.Status().Counters)
+	}
+	for _, c := range []*cell{r.a1, r.a2, r.b1} {
+		r.require(c.Connections() == 0, "gNB %d still has %d UE contexts", c.ID, c.Connections())
+	}
+}
+
+// cutOff loses all that a node sends and is sent, until Drop is cleared.
+func (r *rig) cutOff(id session.NodeID) {
+	address := r.Topology.Node(id).Address
+	r.Drop = func(from, to netip.AddrPort) bool { return from == address || to == address }
+}

@@ -1,0 +1,174 @@
+package edge
+
+import (
+	"crypto/subtle"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+	"baton/internal/protocol/aka"
+)
+
+// security is a UE's 5G NAS security context (TS 24.501 4.4), and the chain of keys for its gNBs (TS 33.501 6.9.2).
+//
+// Each NAS COUNT is used once under a key, in each direction. The edge keeps the counts and the header itself, and uses
+// the library only for the algorithms: its Parse takes a plain message under a context, and loses a protected one that
+// has an optional element it does not know.
+type security struct {
+	kamf     [32]byte
+	ksi      uint8 // ngKSI
+	nea, nia uint8
+	uplink   uint32 // the least NAS COUNT that has not been taken
+	downlink uint32 // the next to be sent
+	hop      n2.NextHop
+	// hopsAhead is at least how far hop is beyond the last NH that the UE has used.
+	hopsAhead uint8
+
+	kenc, kint [16]byte // derived from the above
+}
+
+const (
+	protectedHeaderLen = 7 // EPD, header type, MAC and sequence number (TS 24.501 9.1.1)
+	// countLimit is where a context is given up, well before its 24 bits wrap (TS 24.501 4.4.3.5).
+	countLimit = 1<<24 - 1<<10
+	// maxHopsAhead is the furthest that a UE can follow the chain, since it is told only the three low bits of NCC.
+	maxHopsAhead = 7
+)
+
+// Code implements wire.Coder.
+func (s *security) Code(c *wire.Codec) {
+	c.Fixed(s.kamf[:])
+	wire.Int(c, &s.ksi)
+	wire.Int(c, &s.nea)
+	wire.Int(c, &s.nia)
+	wire.Int(c, &s.uplink)
+	wire.Int(c, &s.downlink)
+	c.Fixed(s.hop.NH[:])
+	wire.Int(c, &s.hop.NCC)
+	wire.Int(c, &s.hopsAhead)
+	if !c.Reading() {
+		return
+	}
+	if s.nea > 3 || s.nia < 1 || s.nia > 3 || s.hop.NCC > 7 {
+		c.Fail()
+	}
+	s.deriveKeys()
+}
+
+func (s *security) deriveKeys() { s.kenc, s.kint = aka.NASKeys(s.kamf, s.nea, s.nia) }
+
+// capabilities is the value of a UE security capability element (TS 24.501 9.11.3.54): an octet each for NEA, NIA, and
+// perhaps EEA and EIA, whose highest bit is algorithm 0.
+type capabilities []byte
+
+// choose picks the NAS algorithms. AES comes first, since processors have instructions for it. Null integrity is never
+// picked, and null ciphering only if the operator asks for it.
+func (c capabilities) choose(nullCiphering bool) (nea, nia uint8, ok bool) {
+	first := func(octet byte, order ...uint8) (uint8, bool) {
+		for _, algorithm := range order {
+			if octet&(0x80>>algorithm) != 0 {
+				return algorithm, true
+			}
+		}
+		return 0, false
+	}
+	if len(c) < 2 {
+		return 0, 0, false
+	}
+	nia, hasNIA := first(c[1], 2, 1, 3)
+	if nullCiphering {
+		return 0, nia, hasNIA
+	}
+	nea, hasNEA := first(c[0], 2, 1, 3)
+	return nea, nia, hasNEA && hasNIA
+}
+
+// forGNB returns them as NGAP lists them, without algorithm 0 (TS 38.413 9.3.1.86).
+func (c capabilities) forGNB() n2.Algorithms {
+	var octets [4]byte
+	copy(octets[:], c)
+	list := func(i int) uint16 { return uint16(octets[i]&0x70) << 9 }
+	return n2.Algorithms{NEA: list(0), NIA: list(1), EEA: list(2), EIA: list(3)}
+}
+
+// at returns the library's view of the context, for one message.
+func (s *security) at(count uint32) *nas.SecCtx {
+	c := &nas.Count{Count: count}
+	return &nas.SecCtx{
+		Bearer: nas.Bearer3GPP, UplinkCount: c, DownlinkCount: c,
+		CipheringAlg: ie.AlgCiphering(s.nea), IntegrityAlg: ie.AlgIntegrity(s.nia), KnasEnc: s.kenc, KnasInt: s.kint,
+	}
+}
+
+// seal protects a plain message for the UE.
+func (s *security) seal(header nas.SecHdrType, plain []byte) (pdu []byte, err error) {
+	keys := s.at(s.downlink)
+	if header == nas.SecHdrTypeIntegrityProtectedAndCiphered {
+		plain, err = keys.NASEncrypt(nas.DirectionDownlink, plain)
+		if err != nil {
+			return nil, err
+		}
+	}
+	pdu = append([]byte{byte(nas.Epd5GSMobilityMgmtMsg), byte(header), 0, 0, 0, 0, byte(s.downlink)}, plain...)
+	s.downlink++
+	mac, err := keys.NASMacCalculate(nas.DirectionDownlink, pdu[protectedHeaderLen-1:])
+	copy(pdu[2:6], mac)
+	return pdu, err
+}
+
+func isProtected(pdu []byte) bool {
+	header := nas.GetSecHdrType(pdu)
+	return len(pdu) > protectedHeaderLen && pdu[0] == byte(nas.Epd5GSMobilityMgmtMsg) &&
+		header >= nas.SecHdrTypeIntegrityProtected && header <= nas.SecHdrTypeIntegrityProtectedAndCipheredWithNew5gNasSecCtx
+}
+
+func isCiphered(pdu []byte) bool {
+	header := nas.GetSecHdrType(pdu)
+	return header == nas.SecHdrTypeIntegrityProtectedAndCiphered || header == nas.SecHdrTypeIntegrityProtectedAndCipheredWithNew5gNasSecCtx
+}
+
+// open returns the plain message inside one from the UE. It refuses, and changes nothing, unless the message is
+// protected by this context under a count that has not been taken (TS 24.501 4.4.3.2, 4.4.3.3).
+func (s *security) open(pdu []byte) (plain []byte, ok bool) {
+	if !isProtected(pdu) {
+		return nil, false
+	}
+	count := s.uplink + uint32(pdu[protectedHeaderLen-1]-byte(s.uplink)) // the first from s.uplink with that low octet
+	mac, err := s.at(count).NASMacCalculate(nas.DirectionUplink, pdu[protectedHeaderLen-1:])
+	if err != nil || subtle.ConstantTimeCompare(mac, pdu[2:6]) != 1 {
+		return nil, false
+	}
+	s.uplink = count + 1
+	if isCiphered(pdu) {
+		return s.decipher(pdu[protectedHeaderLen:])
+	}
+	return pdu[protectedHeaderLen:], true
+}
+
+// decipher returns what was ciphered in the message that open last took: all of it, or its NAS message container (TS 24.501 4.4.6).
+func (s *security) decipher(b []byte) (plain []byte, ok bool) {
+	plain, err := s.at(s.uplink-1).NASEncrypt(nas.DirectionUplink, b)
+	return plain, err == nil
+}
+
+func (s *security) usedUp() bool { return max(s.uplink, s.downlink) >= countLimit }
+
+// firstKgNB returns the key for a new connection, from the count of the message that open last took, and starts the chain
+// of next hops from it (TS 33.501 6.9.2.1.1).
+func (s *security) firstKgNB() [32]byte {
+	kgnb := aka.KgNB(s.kamf, s.uplink-1)
+	s.hop, s.hopsAhead = n2.NextHop{NH: aka.NH(s.kamf, kgnb), NCC: 1}, 1
+	return kgnb
+}
+
+// nextHop returns a fresh key for the UE's next gNB (TS 33.501 6.9.2.3). A handover that fails leaves the UE where it was in
+// the chain. So after several in a row the last key is given again, or the UE would derive another and lose its radio link.
+func (s *security) nextHop() n2.NextHop {
+	if s.hopsAhead < maxHopsAhead {
+		s.hop = n2.NextHop{NH: aka.NH(s.kamf, s.hop.NH), NCC: (s.hop.NCC + 1) % 8}
+		s.hopsAhead++
+	}
+	return s.hop
+}

@@ -1,0 +1,133 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge/n2"
+)
+
+// An idle UE is paged pagingTries times, pagingWait apart (T3513): first where it was last, and then by all gNBs.
+const (
+	pagingWait  = 2 * time.Second
+	pagingTries = 4
+)
+
+// page calls an idle UE, for a packet that waits or for a message (TS 23.502 4.2.3.3).
+func (e *Edge) page(u *ue) {
+	if u.procedure != noProcedure {
+		return
+	}
+	u.procedure = paging
+	e.counters[Pages]++
+	tries := 0
+	var try func()
+	try = func() {
+		if tries == pagingTries {
+			e.unreachable(u)
+			return
+		}
+		everywhere := tries > 0 || u.lastGNB == nil || u.lastGNB.association == nil
+		for _, g := range e.gnbs {
+			if everywhere || g == u.lastGNB {
+				e.pageAt(g, u)
+			}
+		}
+		tries++
+		e.after(&u.timer, pagingWait, try)
+	}
+	try()
+}
+
+func (e *Edge) pageAt(g *gnb, u *ue) {
+	e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: u.tmsi})
+	if u.formerTMSI != u.tmsi && u.formerTMSI != 0 {
+		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: u.formerTMSI})
+	}
+}
+
+func (e *Edge) unreachable(u *ue) {
+	e.finish(u)
+	e.counters[PagesUnanswered]++
+	if u.ending != nil {
+		e.forget(u)
+		return
+	}
+	e.discardWaiting(u)
+}
+
+// serviceRequested takes a Service Request that the UE's context has verified (TS 24.501 5.6.1).
+func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq, wasPaged bool) {
+	if u.ending != nil {
+		e.tellEnding(u)
+		return
+	}
+	e.counters[ServiceRequests]++
+	accept := &nas.SvcAccept{PDUSessStatus: e.compareSessions(u, m.PDUSessStatus)}
+	if m.UplinkDataStatus != nil {
+		accept.PDUSessReactivationResult = u.session.notReactivated(m.UplinkDataStatus)
+	}
+	e.deliver(u, accept, wasPaged || u.session.isListed(m.UplinkDataStatus) || u.waiting)
+	if wasPaged {
+		e.rename(u) // a name that has been paged has been heard by all (TS 33.501 6.12.3)
+	}
+}
+
+// deliver sends a message to a connected UE. It has the gNB secure the radio first, if it has not, and perhaps set up the session.
+func (e *Edge) deliver(u *ue, m nas.Message, activateSession bool) {
+	c := u.conn
+	activateSession = activateSession && u.session.exists() && c.teid == 0
+	if c.secured {
+		e.say(u, m)
+		if activateSession {
+			e.activate(u, nil)
+		}
+		return
+	}
+	c.secured = true
+	request := &n2.InitialContextSetupRequest{
+		IDs: c.IDs, Admission: e.admission(u), KgNB: u.security.firstKgNB(), RadioCapability: u.radioCapability, NAS: e.sealed(u, m),
+	}
+	if activateSession {
+		request.Sessions = []n2.SessionSetup{e.openTunnel(c, u)}
+		c.sessionInContext = true
+	}
+	e.send(c, request)
+	e.awaitGNB(c)
+}
+
+// gnbWait is how long a gNB has to set up what it was asked for. That takes it a few round trips to the UE.
+const gnbWait = 10 * time.Second
+
+func (e *Edge) awaitGNB(c *connection) {
+	e.after(&c.timer, gnbWait, func() {
+		e.counters[ProceduresTimedOut]++
+		e.release(c, n2.ReleasedByCore)
+	})
+}
+
+func (e *Edge) admission(u *ue) n2.Admission {
+	return n2.Admission{GUAMI: e.network.guami, Slice: e.network.slice, Algorithms: u.capabilities.forGNB(), BitsPerS: rateOf(u.service)}
+}
+
+// resume starts whatever a connected UE is due, now that it may be free for another procedure.
+func (e *Edge) resume(u *ue) {
+	if u.gone || !u.registered || u.conn == nil || u.procedure != noProcedure || u.inHandover() {
+		return
+	}
+	switch {
+	case u.ending != nil:
+		e.tellEnding(u)
+	case u.session.exists() && u.whyNotServed() != 0:
+		e.releaseSession(u, 0, u.whyNotServed())
+	case u.session.exists() && u.conn.teid == 0 && u.waiting:
+		e.activate(u, nil)
+	case u.tmsi != u.formerTMSI:
+		command := &nas.CfgUpdateCmd{CfgUpdateInd: &ie.CfgUpdateInd{ACK: true}, GUTI5G: e.network.guti(u.tmsi)}
+		e.begin(u, renaming, func() { e.say(u, command) }, func() {})
+	case u.conn.downlink.Exists():
+		e.modifyIfDue(u)
+	}
+}

@@ -1,0 +1,298 @@
+package edge
+
+import (
+	"cmp"
+	"math"
+	"strings"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+	"baton/internal/model/session"
+)
+
+// pduSession is a UE's PDU session, as the UE was last told of it. A UE has one at most, since the core gives it one address.
+type pduSession struct {
+	id       n2.SessionID // zero if there is none
+	bitsPerS uint64
+	flows    n2.Flows
+}
+
+const onlyData = n2.Flows(1 << n2.DataFlow)
+
+// Code implements wire.Coder.
+func (s *pduSession) Code(c *wire.Codec) {
+	wire.Int(c, &s.id)
+	wire.Int(c, &s.bitsPerS)
+	wire.Int(c, &s.flows)
+	if c.Reading() && s.id > maxSessionID {
+		c.Fail()
+	}
+}
+
+const maxSessionID = 15 // TS 24.007 11.2.3.1b
+
+func (s *pduSession) exists() bool { return s.id != 0 }
+
+// isListed reports whether the UE has uplink waiting for the session.
+func (s *pduSession) isListed(waiting *ie.UplinkDataStatus) bool {
+	return s.exists() && waiting != nil && waiting.PSI[s.id]
+}
+
+// notReactivated lists the sessions that the UE asked for and does not get (TS 24.501 9.11.3.42).
+func (s *pduSession) notReactivated(waiting *ie.UplinkDataStatus) *ie.PDUSessReactivationResult {
+	failed := &ie.PDUSessReactivationResult{Psi: waiting.Psi}
+	failed.PSI[s.id] = false
+	return failed
+}
+
+// compareSessions drops the session if the UE says that it has none such, and returns the edge's own list (TS 24.501 5.6.1.4).
+func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatus {
+	if theirs == nil {
+		return nil
+	}
+	if !theirs.PSI[u.session.id] {
+		e.dropSession(u)
+	}
+	ours := &ie.PDUSessStatus{}
+	ours.PSI[u.session.id] = u.session.exists()
+	return ours
+}
+
+// whyNotServed returns the 5GSM cause for which the core would carry none of a UE's packets, or zero.
+func (u *ue) whyNotServed() uint8 {
+	switch {
+	case !u.service.Voice && !u.service.Data:
+		return ie.Cause5GSM_OperatorDeterminedBarring
+	case u.noCredit:
+		return ie.Cause5GSM_InsufRsrc
+	}
+	return 0
+}
+
+// retryAfter tells a UE when to ask for a session again, for the causes that pass: a top-up ends them (T3396).
+func retryAfter(cause uint8) *ie.GPRSTimer3 {
+	if cause != ie.Cause5GSM_InsufRsrc {
+		return nil
+	}
+	return &ie.GPRSTimer3{Unit: ie.TimerIncIn_2Seconds, Value: 5}
+}
+
+// rateOf returns the Session-AMBR for a plan. The core enforces the plan's own rate; this one keeps the radio from carrying more.
+func rateOf(s session.Service) uint64 {
+	const most = 10_000_000_000
+	if s.RateBitsPerS == 0 {
+		return most
+	}
+	return min(most, s.RateBitsPerS+n2.MaxVoiceBitsPerS) // voice is outside a plan's rate, and may have no flow of its own
+}
+
+// nasRate returns a rate in the finest unit that holds it, rounded up (TS 24.501 9.11.4.14).
+func nasRate(bitsPerS uint64) *ie.SessAMBR {
+	unit, per := ie.Rate_1Kbps, uint64(1000)
+	if bitsPerS > per*math.MaxUint16 {
+		unit, per = ie.Rate_1Mbps, 1_000_000
+	}
+	value := uint16((bitsPerS + per - 1) / per)
+	return &ie.SessAMBR{UnitDownlink: unit, ValueDownlink: value, UnitUplink: unit, ValueUplink: value}
+}
+
+// payload takes an UL NAS TRANSPORT (TS 24.501 5.4.5.2). Only session management is served.
+func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
+	if m.PayloadCntrType.Value != ie.PayloadCntrType_N1SMInfo {
+		e.counters[NASRefused]++
+		return
+	}
+	b := m.PayloadCntr.Contents
+	if len(b) < int(nas.GsmHdrLen) || b[0] != byte(nas.Epd5GSSessMgmtMsg) {
+		e.counters[BadMessages]++ // too short to answer (TS 24.501 7.2.1)
+		return
+	}
+	id, transaction := b[1], b[2]
+	status := func(cause uint8) {
+		e.counters[BadMessages]++
+		e.say(u, e.wrapped(id, &nas.Status5GSM{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause)}))
+	}
+	inner, err := nas.ParseGSM(b)
+	if !isReadable(err) {
+		status(ie.Cause5GSM_InvalidMandatoryInfo)
+		return
+	}
+	isOurs := u.session.exists() && u.session.id == n2.SessionID(id)
+	switch inner := inner.(type) {
+	case *nas.PDUSessEstReq:
+		e.establish(u, m, inner)
+	case *nas.PDUSessRelReq:
+		if !isOurs {
+			e.say(u, e.wrapped(id, &nas.PDUSessRelRej{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(ie.Cause5GSM_InvalidPDUSessId)}))
+			return
+		}
+		e.releaseSession(u, transaction, ie.Cause5GSM_RegularDeactivation)
+	case *nas.PDUSessRelComplete:
+		if u.procedure == releasingSession {
+			e.finish(u)
+			e.resume(u)
+		}
+	case *nas.PDUSessModReq:
+		e.say(u, e.wrapped(id, &nas.PDUSessModRej{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(ie.Cause5GSM_SvcOptNotSupported)}))
+	case *nas.PDUSessModComplete:
+		e.modificationAnswered(u, true)
+	case *nas.PDUSessModCmdRej:
+		e.modificationAnswered(u, false)
+	case *nas.Status5GSM:
+		e.modificationAnswered(u, false)
+	default:
+		status(ie.Cause5GSM_MsgTypeNonExistentOrNotImpl)
+	}
+}
+
+func smCause(value uint8) *ie.Cause5GSM { return &ie.Cause5GSM{Value: value} }
+
+// wrapped puts a session management message in a DL NAS TRANSPORT.
+func (e *Edge) wrapped(id uint8, m nas.Message) *nas.DLNASTransport {
+	return &nas.DLNASTransport{
+		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_N1SMInfo},
+		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: e.plain(m)},
+		PDUSessID:       &ie.PDUSessId2{Value: id},
+	}
+}
+
+// establish is PDU session establishment (TS 24.501 6.4.1, TS 23.502 4.3.2.2).
+func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) {
+	if cause := e.whyNoSession(u, outer, m); cause != 0 {
+		e.counters[SessionsRejected]++
+		e.say(u, e.wrapped(m.PDUSessId, &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+		return
+	}
+	e.dropSession(u) // a UE that asks for the same one again has lost it (TS 24.501 6.4.1.7)
+	u.session = pduSession{id: n2.SessionID(m.PDUSessId), bitsPerS: rateOf(u.service), flows: onlyData}
+	e.counters[SessionsEstablished]++
+
+	const sscMode1, lowestPrecedence = 1, 255
+	n := &e.network
+	everything := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: 1, Contents: ie.PacketFilterContents{MatchAll: true, RemoteAddr: "any", LocalAddr: "any"}}
+	accept := &nas.PDUSessEstAccept{
+		PDUSessId: m.PDUSessId, PTI: m.PTI,
+		SelectedPDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4}, SelectedSSCMode: &ie.SSCMode{Mode: sscMode1},
+		AuthoQosRules: &ie.QosRules{Rules: []ie.QosRule{{
+			RuleId: uint8(n2.DataFlow), OpCode: ie.OpCode_CreateNewQosRule, IsDefaultDQR: true,
+			Precedence: lowestPrecedence, QFI: uint8(n2.DataFlow), PktFilterList: []ie.PacketFilter{everything},
+		}}},
+		AuthoQosFlowDescs: &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{QFI: uint8(n2.DataFlow), OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.DataFlow.FiveQI()}}},
+		SessAMBR:          nasRate(u.session.bitsPerS),
+		PDUAddr:           &ie.PDUAddr{IPv4: u.address.Addr().AsSlice()},
+		SNSSAI:            &n.nasSlice, DNN: &ie.DNN{Value: n.access.DNN},
+	}
+	options := &ie.ExtCfgOptFromNw{IPv4LinkMTU: n.access.MTU}
+	if len(n.access.DNS) > 0 {
+		options.DNSIPv4Addr = n.access.DNS[0].AsSlice()
+	}
+	accept.ExtendedProtCfgOpts = &ie.ExtendedProtCfgOpts{FromNw: options}
+	if m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6 {
+		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
+	}
+	e.activate(u, e.sealed(u, e.wrapped(m.PDUSessId, accept)))
+}
+
+// whyNoSession returns the 5GSM cause for which a request is refused, or zero.
+func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) uint8 {
+	kind := cmp.Or(m.PDUSessType, &ie.PDUSessType{Value: ie.PDUSessType_IPv4}).Value
+	switch {
+	case m.PDUSessId == 0 || m.PDUSessId > maxSessionID:
+		return ie.Cause5GSM_InvalidPDUSessId
+	case m.PTI == 0 || m.PTI == math.MaxUint8:
+		return ie.Cause5GSM_InvalidPTIValue
+	case outer.ReqType != nil && outer.ReqType.Value == ie.ReqType_ExistingPDUSess:
+		return ie.Cause5GSM_PDUSessDoesNotExist
+	case outer.ReqType != nil && outer.ReqType.Value != ie.ReqType_InitialReq:
+		return ie.Cause5GSM_SvcOptNotSupported
+	case outer.DNN != nil && !strings.EqualFold(outer.DNN.Value, e.network.access.DNN):
+		return ie.Cause5GSM_MissingOrUnknownDNN
+	case kind == ie.PDUSessType_IPv6:
+		return ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed
+	case kind != ie.PDUSessType_IPv4 && kind != ie.PDUSessType_IPv4v6:
+		return ie.Cause5GSM_UnknownPDUSessType
+	case u.whyNotServed() != 0:
+		return u.whyNotServed()
+	case u.session.exists() && u.session.id != n2.SessionID(m.PDUSessId):
+		return ie.Cause5GSM_InsufRsrc
+	}
+	return 0
+}
+
+// activate asks the gNB of a connected UE for its session's resources (TS 38.413 8.2.1), with a NAS message or none.
+func (e *Edge) activate(u *ue, pdu []byte) {
+	c := u.conn
+	e.send(c, &n2.PDUSessionResourceSetupRequest{IDs: c.IDs, Session: e.openTunnel(c, u), NAS: pdu})
+	e.awaitGNB(c)
+}
+
+// activated takes a gNB's answer to a request that secured the radio, set up the session, or both.
+func (e *Edge) activated(u *ue, ready []n2.SessionReady, isForSession bool) {
+	c := u.conn
+	switch s, ok := e.usable(c.gnb, u, ready); {
+	case c.teid == 0 || c.downlink.Exists():
+		e.stop(&c.timer)
+	case ok:
+		e.stop(&c.timer)
+		e.setDownlink(c, s.Downlink, s.Flows)
+		e.steer(u)
+	case isForSession:
+		e.stop(&c.timer)
+		e.counters[SessionsRejected]++
+		e.releaseSession(u, 0, ie.Cause5GSM_InsufRsrc)
+	}
+	e.resume(u)
+}
+
+// usable returns the UE's session among those that a gNB has set up. Its tunnel must end at the gNB's listed address, or a gNB
+// could have the edge send packets to any machine.
+func (e *Edge) usable(g *gnb, u *ue, ready []n2.SessionReady) (n2.SessionReady, bool) {
+	for _, s := range ready {
+		if !u.session.exists() || s.ID != u.session.id {
+			continue
+		}
+		if s.Downlink.Addr == g.tunnel.Addr() {
+			return s, true
+		}
+		e.counters[WrongPeers]++
+		e.refusal = &Refusal{GNB: g.ID, Address: g.Address, Why: "its tunnels end at " + s.Downlink.Addr.String() + ": list that as its n3"}
+	}
+	return n2.SessionReady{}, false
+}
+
+// releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.
+func (e *Edge) releaseSession(u *ue, transaction, cause uint8) {
+	id := uint8(u.session.id)
+	command := e.wrapped(id, &nas.PDUSessRelCmd{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)})
+	send := func() {
+		if c := u.conn; u.session.exists() && c.teid != 0 {
+			e.send(c, &n2.PDUSessionResourceReleaseCommand{IDs: c.IDs, Session: u.session.id, Cause: n2.NormalRelease, NAS: e.sealed(u, command)})
+			e.closeTunnel(c)
+		} else {
+			e.say(u, command)
+		}
+		e.eraseSession(u)
+	}
+	e.begin(u, releasingSession, send, func() {})
+}
+
+// dropSession ends a UE's session without a word to the UE. If it is connected, its gNB is told.
+func (e *Edge) dropSession(u *ue) {
+	if u.procedure == modifying || u.procedure == releasingSession {
+		e.finish(u)
+	}
+	if c := u.conn; c != nil && c.teid != 0 {
+		e.send(c, &n2.PDUSessionResourceReleaseCommand{IDs: c.IDs, Session: u.session.id, Cause: n2.NormalRelease})
+		e.closeTunnel(c)
+	}
+	e.eraseSession(u)
+}
+
+func (e *Edge) eraseSession(u *ue) {
+	u.session = pduSession{}
+	e.steer(u)
+	e.discardWaiting(u)
+}

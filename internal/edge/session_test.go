@@ -1,0 +1,162 @@
+package edge_test
+
+import (
+	"github.com/free5gc/nas/ie"
+
+	"baton/internal/edge"
+	"baton/internal/edge/edgetest"
+	"baton/internal/edge/n2"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
+)
+
+func (r *rig) setPlan(p *phone, name string, service session.Service) {
+	edgetest.Ask(r.World, home, admin.PutPlan{Plan: admin.Plan{Name: name, Service: service}})
+	r.change(p, admin.Change{Action: admin.SetPlan, Plan: name})
+}
+
+var sessionStories = []story{
+	{"an unknown data network is refused", func(r *rig) {
+		p := r.newPhone()
+		p.DNN = "ims"
+		p.SwitchOn(r.a1.GNB)
+		r.Await(2*second, "the session is refused", func() bool { return p.SMCause == ie.Cause5GSM_MissingOrUnknownDNN })
+		r.require(p.Registered(), "it is not registered")
+	}},
+	{"a released session carries nothing, and is billed nothing", func(r *rig) {
+		p := r.served(r.a1)
+		r.ping(p)
+		address, tunnel := p.Address, p.Tunnel()
+		p.ReleaseSession()
+		r.Await(second, "the session is released", func() bool { return p.SMCause == ie.Cause5GSM_RegularDeactivation })
+		r.sendDown(p, address, false)
+		r.carry(r.a1.address, r.a.n3, nr.Uplink(tunnel, 1, r.packet(p, address, farEnd, 1, false)))
+		r.wait(second)
+		r.require(len(p.up.heard) == 1 && len(p.down.heard) == 1 && p.Registered(), "packets pass")
+		r.requireExactBills()
+	}},
+	{"a call gets a 5QI 1 flow, for as long as it lasts", func(r *rig) {
+		p := r.served(r.a1)
+		onFlow := map[n2.QFI]int{}
+		r.a1.OnDownlink = func(_ *nr.UE, qfi uint8, _ []byte) { onFlow[n2.QFI(qfi)]++ }
+		r.ping(p)
+		r.require(!p.HasVoiceFlow, "data got a voice flow")
+		hangUp := r.call(p)
+		r.wait(second)
+		r.ping(p)
+		hangUp()
+		r.require(p.HasVoiceFlow && onFlow[n2.VoiceFlow] >= 48 && onFlow[n2.DataFlow] >= 2, "packets by flow: %v", onFlow)
+		r.Await(21*second, "the flow is removed", func() bool { return !p.HasVoiceFlow })
+	}},
+	{"a call goes on if the gNB has no room for its flow", func(r *rig) {
+		p := r.served(r.a1)
+		r.a1.Full = true
+		hangUp := r.call(p)
+		r.wait(second)
+		hangUp()
+		r.requireWhole(p, 30*ms)
+		r.require(!p.HasVoiceFlow && r.a1.Heard["PDUSessionResourceModifyRequest"] == 1, "the gNB heard %v", r.a1.Heard)
+	}},
+	{"a plan's rate reaches the UE, and a plan that allows nothing ends its session", func(r *rig) {
+		p := r.served(r.a1)
+		r.setPlan(p, "slow", session.Service{Data: true, RateBitsPerS: 1_000_000})
+		r.Await(5*second, "the UE has the rate", func() bool { return p.BitsPerS == 1_000_000+n2.MaxVoiceBitsPerS })
+		r.setPlan(p, "nothing", session.Service{})
+		r.Await(5*second, "the session is released", func() bool { return p.SMCause == ie.Cause5GSM_OperatorDeterminedBarring })
+	}},
+	{"credit ends a session, and a top-up brings it back", func(r *rig) {
+		p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 20_000})[0], r.a1)
+		address, hangUp := p.Address, r.call(p)
+		r.Await(10*second, "the session is released", func() bool { return p.SMCause == ie.Cause5GSM_InsufRsrc })
+		hangUp()
+		r.Await(11*second, "it asks again, and is refused", func() bool { return r.a.count(edge.SessionsRejected) == 1 })
+		r.change(p, admin.Change{Action: admin.TopUp, Bytes: 1_000_000, Key: "first"})
+		r.Await(11*second, "it has a session again", p.Serving)
+		r.ping(p)
+		r.require(p.Address == address, "its address has changed")
+		r.requireExactBills()
+	}},
+}
+
+var idleStories = []story{
+	{"the packet that pages a UE is delivered, and billed once", func(r *rig) {
+		p := r.served(r.a1)
+		for i := range 3 {
+			name := p.TMSI()
+			r.sleep(p)
+			r.sendDown(p, p.Address, false)
+			r.sendDown(p, p.Address, false)
+			r.wait(200 * ms)
+			r.require(p.Pages == i+1 && len(p.down.heard) == 2*(i+1), "%d packets after %d pages", len(p.down.heard), p.Pages)
+			r.require(p.TMSI() != name, "it keeps the name that was paged")
+		}
+		r.require(r.a2.Heard["Paging"] == 0, "another gNB pages too")
+		r.requireExactBills()
+	}},
+	{"an idle UE's own packet wakes it", func(r *rig) {
+		p := r.served(r.a1)
+		r.sleep(p)
+		r.ping(p)
+		r.require(p.Pages == 0 && r.a.count(edge.ServiceRequests) == 1, "it was paged")
+	}},
+	{"a UE that has moved to another gNB is found there", func(r *rig) {
+		p := r.served(r.a1)
+		r.sleep(p)
+		p.Camp(r.a2.GNB)
+		r.sendDown(p, p.Address, false)
+		r.Await(3*second, "the packet arrives", func() bool { return len(p.down.heard) == 1 })
+	}},
+	{"a packet for a UE that does not answer is not billed", func(r *rig) {
+		p := r.served(r.a1)
+		r.sleep(p)
+		p.Camp(r.b1.GNB)
+		r.sendDown(p, p.Address, false)
+		r.Await(10*second, "paging ends", func() bool { return r.a.count(edge.PagesUnanswered) == 1 })
+		p.Camp(r.a1.GNB)
+		r.sendDown(p, p.Address, false)
+		r.wait(second)
+		r.require(len(p.down.heard) == 1 && p.down.heard[0].number == 1, "it heard %v", p.down.heard)
+		r.requireExactBills()
+	}},
+	{"a UE that lost its radio link comes back on a new connection", func(r *rig) {
+		p := r.served(r.a1)
+		p.Camp(r.a2.GNB)
+		r.ping(p)
+		r.require(r.a1.Connections() == 0, "the old connection is left")
+	}},
+	{"periodic and mobility registrations keep the session, and change the GUTI", func(r *rig) {
+		p := r.served(r.a1)
+		for i := range 4 {
+			name := p.TMSI()
+			if i < 2 {
+				r.sleep(p)
+			}
+			p.Update(i%2 == 0)
+			r.wait(100 * ms)
+			r.require(p.Registrations == i+2 && p.TMSI() != name, "update %d is not accepted with a new name", i)
+			r.sendDown(p, p.Address, false)
+			r.Await(second, "a packet arrives", func() bool { return len(p.down.heard) == i+1 })
+		}
+		r.require(p.Sessions == 1 && r.a.count(edge.Registrations) == 1, "it had to register afresh")
+	}},
+	{"a replayed service request takes nothing from its UE", func(r *rig) {
+		p, other := r.served(r.a1), r.newPhone()
+		r.sleep(p)
+		r.ping(p)
+		other.Camp(r.a2.GNB)
+		other.SendNAS(p.LastNAS())
+		r.Await(second, "it is refused", func() bool { return other.MMCause == ie.Cause5GMM_UEIdCannotBeDerivedByTheNw })
+		r.ping(p)
+		r.require(r.a.count(edge.ServiceRequests) == 1, "the replay was taken")
+	}},
+	{"a UE that no edge here knows registers afresh", func(r *rig) {
+		p := r.served(r.a1)
+		r.sleep(p)
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+		r.Await(5*second, "it has a new session", func() bool { return p.Sessions == 2 && p.Serving() })
+		r.ping(p)
+		r.Await(15*second, "the first edge forgets it", func() bool { return r.a.Holds() == "" })
+	}},
+}

@@ -1,0 +1,130 @@
+package edge
+
+import (
+	"fmt"
+	"net/netip"
+
+	"baton/internal/edge/n2"
+)
+
+// Status is what an edge has now, and what it has counted since it started.
+type Status struct {
+	GNBs       []GNBStatus
+	Registered int // UEs
+	Connected  int // of those, the ones that are not idle
+	Sessions   int // PDU sessions
+	Refusal    *Refusal
+	Counters   Counters
+}
+
+// GNBStatus is one listed gNB.
+type GNBStatus struct {
+	ID      uint32
+	Name    string // as the gNB gave it
+	Address netip.Addr
+	Up      bool // it has completed NG Setup, and its association lasts
+	UEs     int  // its connections
+}
+
+// Refusal is the last thing that the edge refused a gNB because their settings differ. It lasts until that address next sets up.
+type Refusal struct {
+	GNB     uint32
+	Address netip.Addr
+	Why     string
+}
+
+// Status returns the edge's status. It reads every UE, so it is not for each turn of the loop.
+func (e *Edge) Status() Status {
+	s := Status{Registered: e.registered, Refusal: e.refusal, Counters: e.counters}
+	for _, g := range e.gnbs {
+		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections)})
+	}
+	for _, u := range e.byPhone {
+		if u.registered && u.conn != nil {
+			s.Connected++
+		}
+		if u.registered && u.session.exists() {
+			s.Sessions++
+		}
+	}
+	return s
+}
+
+// explain says what to do about a failed NG Setup.
+func (e *Edge) explain(cause n2.Cause) string {
+	n := &e.network
+	switch cause {
+	case n2.UnknownPLMN:
+		return fmt.Sprintf("it must serve MCC %s, MNC %s and TAC %d", n.plmn.MCC, n.plmn.MNC, n.tai.TAC)
+	case n2.SliceNotSupported:
+		if n.access.SD == "" {
+			return fmt.Sprintf("it must serve the slice with SST %d and no SD", n.access.SST)
+		}
+		return fmt.Sprintf("it must serve the slice with SST %d and SD %s", n.access.SST, n.access.SD)
+	}
+	return "the edge's gnbs do not list this id with this address"
+}
+
+// Counter is something that an edge counts.
+type Counter int
+
+// The counters.
+const (
+	GNBsRefused     Counter = iota
+	BadMessages             // of NGAP or NAS, that could not be read or did not fit their state
+	ErrorsIndicated         // by gNBs
+	NASRefused              // plain, replayed, forged or from a UE that is not known
+	CodingFaults            // NAS messages of the edge's own that could not be coded; any is a bug
+	ProceduresTimedOut
+
+	Registrations
+	RegistrationUpdates
+	RegistrationsRejected
+	AuthenticationsFailed
+	Resynchronisations
+	Deregistrations
+	SessionsEstablished
+	SessionsRejected
+	ServiceRequests
+	Pages
+	PagesUnanswered
+
+	HandoversIn
+	HandoversOut
+	HandoversWithin
+	HandoversFailed
+	HandoversCancelled
+	PathSwitches
+
+	UplinkPackets
+	UplinkBytes
+	DownlinkPackets
+	DownlinkBytes
+	DownlinkLost // billed with no tunnel to send it on; any is a bug
+	ForwardedPackets
+	BadDatagrams
+	WrongPeers
+	UnknownTunnels
+
+	counterCount
+)
+
+// Counters has a count for each Counter.
+type Counters [counterCount]uint64
+
+var counterNames = [counterCount]string{
+	GNBsRefused: "gnbs_refused", BadMessages: "bad_messages", ErrorsIndicated: "errors_indicated", NASRefused: "nas_refused",
+	CodingFaults: "coding_faults", ProceduresTimedOut: "procedures_timed_out",
+	Registrations: "registrations", RegistrationUpdates: "registration_updates", RegistrationsRejected: "registrations_rejected",
+	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",
+	SessionsEstablished: "sessions_established", SessionsRejected: "sessions_rejected",
+	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",
+	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
+	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",
+	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
+	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
+	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels",
+}
+
+// String returns the counter's name in metrics.
+func (c Counter) String() string { return counterNames[c] }

@@ -1,0 +1,230 @@
+package edge
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+)
+
+// context is all that must last of a registered UE. Another edge, or another process, can serve the UE from it.
+type context struct {
+	security     security
+	capabilities capabilities
+	// tmsi is the UE's newest temporary name. formerTMSI is the one before, until the UE has confirmed the newest
+	// (TS 24.501 5.4.4.6); from then on they are the same. Zero is none.
+	tmsi, formerTMSI n2.TMSI
+	address          session.Address
+	session          pduSession
+}
+
+// Code implements wire.Coder.
+func (x *context) Code(c *wire.Codec) {
+	x.security.Code(c)
+	c.Bytes((*[]byte)(&x.capabilities))
+	wire.Int(c, &x.tmsi)
+	wire.Int(c, &x.formerTMSI)
+	wire.Int(c, &x.address)
+	x.session.Code(c)
+	if c.Reading() {
+		x.capabilities = slices.Clone(x.capabilities)
+	}
+}
+
+// ue is a UE that this edge serves, or that is registering or being handed over to it.
+type ue struct {
+	context
+	phone    proxy.UE // its stand-in towards the core, if hasPhone
+	hasPhone bool
+	service  session.Service
+	noCredit bool
+	waiting  bool // the proxy keeps packets for it
+
+	registered bool
+	gone       bool        // the edge has forgotten it
+	conn       *connection // nil while it is idle
+	lastGNB    *gnb        // where it is paged first
+
+	// A UE is in one procedure at a time, or in one handover.
+	procedure    procedure
+	timer        timer
+	registration *registration // until it is registered
+	departure    *departure    // this edge is a handover's source
+	arrival      *arrival      // this edge is its target; one between two of its own gNBs has both
+
+	// ending is set once the core has ended its session, until the UE has been told.
+	ending          *ending
+	unheard         timer // runs while it is idle
+	radioCapability []byte
+	voice           voiceWatch
+}
+
+// procedure is what the edge awaits for a UE.
+type procedure uint8
+
+const (
+	noProcedure procedure = iota
+	identifying
+	awaitingCore // for a challenge, keys or an address
+	authenticating
+	securing
+	accepting // Registration Complete
+	renaming  // Configuration Update Complete
+	paging
+	modifying // PDU Session Modification Complete
+	releasingSession
+	deregistering
+)
+
+// The network's NAS timers, T3522 to T3592, are all 6 s or more, and each message is sent five times (TS 24.501 10.2, 10.3).
+// That holds for satellites in low orbit too.
+const (
+	nasWait  = 6 * time.Second
+	nasTries = 5
+)
+
+// begin starts a procedure: it calls send now, and again while there is no answer, and at last giveUp.
+func (e *Edge) begin(u *ue, p procedure, send, giveUp func()) {
+	u.procedure = p
+	tries := 0
+	var try func()
+	try = func() {
+		if tries == nasTries {
+			e.counters[ProceduresTimedOut]++
+			e.finish(u)
+			giveUp()
+			return
+		}
+		tries++
+		e.after(&u.timer, nasWait, try)
+		send()
+	}
+	try()
+}
+
+// finish ends a UE's procedure, if it has one.
+func (e *Edge) finish(u *ue) {
+	u.procedure = noProcedure
+	e.stop(&u.timer)
+}
+
+func (u *ue) inHandover() bool { return u.departure != nil || u.arrival != nil }
+
+// A UE registers again after periodicUpdate without a connection (T3512). One that is not heard by implicitAfter is taken
+// to be off (TS 24.501 5.3.7), and its address is given up.
+const (
+	periodicUpdate = time.Hour
+	implicitAfter  = 2*periodicUpdate + 4*time.Minute
+)
+
+// connect makes c the UE's connection. The UE has left any other.
+func (e *Edge) connect(u *ue, c *connection) {
+	if former := u.conn; former != nil {
+		former.ue = nil
+		e.release(former, n2.CoreDetectedMobility)
+	}
+	u.conn, u.lastGNB, c.ue = c, c.gnb, u
+	e.stop(&u.unheard)
+}
+
+// disconnected follows the loss of a UE's connection.
+func (e *Edge) disconnected(u *ue) {
+	switch {
+	case u.gone:
+	case !u.registered || u.ending != nil:
+		e.forget(u)
+	case u.departure != nil && u.departure.commanded:
+		// The UE may be at the target by now, so the handover runs its course.
+	default:
+		e.abandonDeparture(u)
+		e.idle(u)
+	}
+}
+
+// idle puts a registered UE that has no connection in CM-IDLE. Its session stays.
+func (e *Edge) idle(u *ue) {
+	e.finish(u)
+	e.after(&u.unheard, implicitAfter, func() { e.forget(u) })
+	e.steer(u)
+	if u.waiting {
+		e.packetWaits(u)
+	}
+}
+
+// forget drops a UE, ends its session at the core, and releases whatever connections it has.
+func (e *Edge) forget(u *ue) { e.forgetBecause(u, n2.NormalRelease) }
+
+func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
+	if u.gone {
+		return
+	}
+	u.gone = true
+	e.abandonDeparture(u)
+	e.abandonArrival(u)
+	e.finish(u)
+	e.stop(&u.unheard)
+	e.stop(&u.voice.timer)
+	if u.conn != nil {
+		e.release(u.conn, cause)
+	}
+	e.unlist(u, u.tmsi)
+	e.unlist(u, u.formerTMSI)
+	e.dropPhone(u)
+	e.endRegistration(u)
+	e.setRegistered(u, false)
+}
+
+func (e *Edge) setRegistered(u *ue, registered bool) {
+	switch {
+	case registered && !u.registered:
+		e.registered++
+	case !registered && u.registered:
+		e.registered--
+	}
+	u.registered = registered
+}
+
+// All edges are one AMF to a UE, so that no move causes a registration, and a UE keeps its 5G-TMSI as it moves. Edges
+// draw TMSIs at random and agree on nothing, so two UEs can have the same. The MAC of a UE's first message tells them apart.
+
+// rename gives a UE a new 5G-TMSI, unless it has yet to confirm the last.
+func (e *Edge) rename(u *ue) {
+	if u.formerTMSI != u.tmsi {
+		return
+	}
+	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.byTMSI[u.tmsi] != nil {
+		u.tmsi = n2.TMSI(e.random())
+	}
+	e.list(u, u.tmsi)
+}
+
+// confirmName notes that the UE has its newest 5G-TMSI.
+func (e *Edge) confirmName(u *ue) {
+	if u.formerTMSI != u.tmsi {
+		e.unlist(u, u.formerTMSI)
+	}
+	u.formerTMSI = u.tmsi
+}
+
+func (e *Edge) list(u *ue, name n2.TMSI) {
+	if name != 0 && !slices.Contains(e.byTMSI[name], u) {
+		e.byTMSI[name] = append(e.byTMSI[name], u)
+	}
+}
+
+func (e *Edge) unlist(u *ue, name n2.TMSI) {
+	e.byTMSI[name] = slices.DeleteFunc(e.byTMSI[name], func(other *ue) bool { return other == u })
+	if len(e.byTMSI[name]) == 0 {
+		delete(e.byTMSI, name)
+	}
+}
+
+func (e *Edge) random() uint32 {
+	var b [4]byte
+	_, _ = e.rand.Read(b[:]) // Config.Rand does not fail
+	return binary.BigEndian.Uint32(b[:])
+}

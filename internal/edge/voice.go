@@ -1,0 +1,136 @@
+package edge
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/n2"
+)
+
+// A session has its 5QI 1 flow only while it carries voice, since a gNB sets radio aside for each such flow. Baton has no
+// IMS to say when a call starts, so the first voice packet does. Until the flow is there, or if the gNB has no room for it,
+// voice goes on the default flow.
+
+// voiceQuiet is how long a session must be without voice, at least, for its flow to be removed.
+const voiceQuiet = 10 * time.Second
+
+// voiceWatch is whether a UE is in a call.
+type voiceWatch struct {
+	heard  mono.Time
+	inCall bool
+	timer  timer // runs while inCall
+	// refused is the change that the UE or its gNB last refused, or did not answer. It is not asked for again during this call.
+	refused pduSession
+	// asked is the change that is being made, and modified whether the gNB has answered for its part.
+	asked    pduSession
+	modified bool
+}
+
+// expedited is the first six bits of the IPv4 type of service that marks voice (DSCP 46).
+const expedited, protocolUDP = 46 << 2, 17
+
+func isVoice(packet []byte) bool {
+	return len(packet) >= 20 && packet[0]>>4 == 4 && packet[1]&^3 == expedited && packet[9] == protocolUDP
+}
+
+// voiceHeard is called for each voice packet, also from within the proxy. So it leaves all work to a timer.
+func (e *Edge) voiceHeard(u *ue) {
+	u.voice.heard = e.now
+	if !u.voice.inCall {
+		u.voice.inCall = true
+		e.after(&u.voice.timer, 0, func() { e.watchVoice(u) })
+	}
+}
+
+func (e *Edge) watchVoice(u *ue) {
+	u.voice.inCall = e.now.Sub(u.voice.heard) < voiceQuiet
+	if u.voice.inCall {
+		e.after(&u.voice.timer, voiceQuiet, func() { e.watchVoice(u) })
+	} else {
+		u.voice.refused = pduSession{}
+	}
+	e.resume(u)
+}
+
+// modifyIfDue brings a connected UE's session into line with its plan and its call (TS 24.501 6.3.2, TS 23.502 4.3.3.2).
+func (e *Edge) modifyIfDue(u *ue) {
+	want := pduSession{id: u.session.id, bitsPerS: rateOf(u.service), flows: onlyData}
+	if u.voice.inCall && u.service.Voice {
+		want.flows = want.flows.With(n2.VoiceFlow)
+	}
+	if want == u.session || want == u.voice.refused {
+		return
+	}
+	c, add, remove := u.conn, want.flows&^u.session.flows, u.session.flows&^want.flows
+	command := e.wrapped(uint8(want.id), modification(want, add, remove))
+	u.voice.asked, u.voice.modified = want, false
+	c.flows &^= remove
+	first := true
+	send := func() {
+		switch {
+		case first:
+			e.send(c, &n2.PDUSessionResourceModifyRequest{IDs: c.IDs, Session: want.id, BitsPerS: want.bitsPerS, Add: add, Remove: remove, NAS: e.sealed(u, command)})
+		case u.voice.modified:
+			e.say(u, command)
+		}
+		first = false
+	}
+	e.begin(u, modifying, send, func() {
+		u.voice.refused = want
+		e.resume(u)
+	})
+}
+
+func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
+	const voice, precedence = uint8(n2.VoiceFlow), 1
+	m := &nas.PDUSessModCmd{PDUSessId: uint8(want.id), SessAMBR: nasRate(want.bitsPerS)}
+	switch {
+	case add != 0:
+		filter := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: voice, Contents: ie.PacketFilterContents{
+			RemoteAddr: "any", LocalAddr: "any", HavePIorNH: true, PIorNH: protocolUDP, TosTrafficClass: fmt.Sprintf("%02xfc", expedited),
+		}}
+		least, most := fmt.Sprint(n2.VoiceBitsPerS/1000, " Kbps"), fmt.Sprint(n2.MaxVoiceBitsPerS/1000, " Kbps")
+		m.AuthoQosRules = &ie.QosRules{Rules: []ie.QosRule{{
+			RuleId: voice, OpCode: ie.OpCode_CreateNewQosRule, Precedence: precedence, QFI: voice, PktFilterList: []ie.PacketFilter{filter},
+		}}}
+		m.AuthoQosFlowDescs = &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{
+			QFI: voice, OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.VoiceFlow.FiveQI(),
+			GFBRUplink: least, GFBRDownlink: least, MFBRUplink: most, MFBRDownlink: most,
+		}}}
+	case remove != 0:
+		m.AuthoQosRules = &ie.QosRules{Rules: []ie.QosRule{{RuleId: voice, OpCode: ie.OpCode_DelExistingQosRule}}}
+		m.AuthoQosFlowDescs = &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{QFI: voice, OpCode: ie.QFD_Del}}}
+	}
+	return m
+}
+
+// resourcesModified takes the gNB's part of the answer.
+func (e *Edge) resourcesModified(u *ue, added n2.Flows) {
+	u.conn.flows |= added
+	if u.procedure != modifying {
+		return
+	}
+	u.voice.modified = true
+	if u.voice.asked.flows&^u.session.flows&^added != 0 {
+		e.modificationAnswered(u, false) // it has no room for the flow
+	}
+}
+
+// modificationAnswered takes the UE's part.
+func (e *Edge) modificationAnswered(u *ue, taken bool) {
+	if u.procedure != modifying {
+		return
+	}
+	if taken {
+		u.session = u.voice.asked
+	} else {
+		u.voice.refused = u.voice.asked
+		u.conn.flows &= u.session.flows
+	}
+	e.finish(u)
+	e.resume(u)
+}
