@@ -93,6 +93,7 @@ type Beam struct {
 	expected      table.Expected[session.ID, phone]
 	alsoFetch     func(i Index, link int) // see Expect
 	now           mono.Time
+	unwritten     unwritten
 	unpacked      [session.MTU]byte
 	note          [frame.MaxHeader + frame.MaxNote]byte
 }

@@ -110,9 +110,13 @@ func (b *Beam) countReceipt(p *phone, s *source, origin *frame.Origin, bytes int
 func (b *Beam) countDownlink(p *phone, class frame.Class, bytes int) {
 	b.count(p, &p.flows.received, session.Count{Account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, Kind: session.Received}, bytes)
 	b.spend(p, uint64(bytes))
+	p.unreported.bytes += uint32(bytes)
+	p.unreported.packets[class]++
+}
+
+// reportDownlink follows countDownlink, and reports if enough has been taken.
+func (b *Beam) reportDownlink(p *phone, class frame.Class) {
 	u, since := &p.unreported, b.now.Sub(p.reportedAt)
-	u.bytes += uint32(bytes)
-	u.packets[class]++
 	callBegins := class == frame.Voice && since > 2*reportAfter // or goes on after a fade, which may have taken its last report
 	if u.bytes >= reportAfterBytes || u.packets[frame.Voice] >= reportAfterFrames || u.packets[frame.Data] >= 2 && since >= dataReportAfter || callBegins {
 		b.report(p)
@@ -205,6 +209,7 @@ func (b *Beam) acknowledge(p *phone, node session.NodeID, m *radio.Report) {
 
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
+	b.settle()
 	counts := p.nextReport()
 	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Open: p.openUplink(), Counts: counts, Taken: b.taken(p, frame.Voice)}
 	p.refunded = false

@@ -68,9 +68,13 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		origin frame.Origin
 		packet frame.Packet
 	)
-	switch {
-	case !packet.Parse(origin.Parse(body)):
+	if !packet.Parse(origin.Parse(body)) {
 		return
+	}
+	if !b.unwritten.continues(p, &origin, &packet) {
+		b.settle()
+	}
+	switch {
 	case packet.Note():
 		if hears && p.state == served {
 			b.heardFrom(p, from.Node)
@@ -113,14 +117,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	}
 	s.Take(b.now, origin.Epoch, &packet)
 	p.spell.take(b.now, from.Node)
-	if origin.Phone() {
-		b.countReceipt(p, s, &origin, packet.Size)
-	}
-	if terms == takenPaid {
-		b.countDownlink(p, packet.Class, packet.Size)
-	}
-	ip := packet.Unpack(&b.unpacked)
-	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
+	ip := b.deliver(p, from, s, &origin, &packet, terms == takenPaid)
 	if packet.Class == frame.Voice {
 		p.flows.classifier.Heard(ip)
 		b.tookVoice(p)

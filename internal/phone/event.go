@@ -19,7 +19,10 @@ type Config struct {
 	// KeepAlive, if it is not zero, is the longest that a served phone goes without a word from its core before it probes,
 	// and without a word to each of the core's replicas.
 	KeepAlive time.Duration
-	Rand      io.Reader
+	// Write is for an Observer whose Packet only queues. It must write what is queued, and call Written.
+	// Whoever runs the Beam must do the same after Receive, before any other call but Receive.
+	Write func()
+	Rand  io.Reader
 }
 
 // SIM is what a phone knows before it attaches.

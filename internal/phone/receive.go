@@ -20,6 +20,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	var hearsAt mono.Time
 	for r.Next() {
 		if r.Kind == radio.KindClear {
+			b.settle()
 			b.clear(r.Node, r.Clear())
 		} else if p := b.receiver(r.Session); p != nil && b.sealed(p, r) {
 			if heard = true; r.Hears {
@@ -85,6 +86,9 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
 	if p.staged() {
 		return false
+	}
+	if r.Kind != radio.KindPacket {
+		b.settle()
 	}
 	if r.Epoch < p.fence {
 		b.stale(p, r, from)

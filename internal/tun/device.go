@@ -189,7 +189,8 @@ func (d *Device) putRoute(prefix netip.Prefix) error {
 	return nil
 }
 
-// RefuseTaken fails if the machine has a route for one of the prefixes. The kernel objects only to one of the same metric.
+// RefuseTaken fails if the machine has a route for one of the prefixes, or a link whose network holds one, and whose neighbours
+// it would then lose. The kernel objects only to the same route with the same metric.
 func (d *Device) RefuseTaken(prefixes []netip.Prefix) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -198,12 +199,49 @@ func (d *Device) RefuseTaken(prefixes []netip.Prefix) error {
 		return err
 	}
 	for _, r := range routes {
-		taken := func(prefix netip.Prefix) bool { return prefix.Masked() == Destination(r) }
-		if r.LinkIndex != d.Link.Attrs().Index && r.Type == unix.RTN_UNICAST && slices.ContainsFunc(prefixes, taken) {
-			return fmt.Errorf("routing %v to %s: this machine has that route already (--netns keeps them apart)", Destination(r), d.Place.Name)
+		if r.LinkIndex == d.Link.Attrs().Index || r.Type != unix.RTN_UNICAST {
+			continue
+		}
+		for _, prefix := range prefixes {
+			switch to := Destination(r); {
+			case to == prefix.Masked():
+				return fmt.Errorf("routing %v to %s: this machine has that route already (--netns keeps them apart)", to, d.Place.Name)
+			case r.Protocol == unix.RTPROT_KERNEL && to.Bits() < prefix.Bits() && to.Overlaps(prefix):
+				return fmt.Errorf("giving %v to %s: it lies within %v, the network of one of this machine's links (--netns keeps them apart)", prefix, d.Place.Name, to)
+			}
 		}
 	}
 	return nil
+}
+
+// RefuseRouters fails if the interface's routes have taken the way to one of the machine's routers, and so cut the machine off.
+func (d *Device) RefuseRouters() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	routers := map[string]net.IP{}
+	err := d.Netlink.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
+		routers[string(r.Gw)] = r.Gw
+		for _, hop := range r.MultiPath {
+			routers[string(hop.Gw)] = hop.Gw
+		}
+		return true
+	})
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	delete(routers, "")
+	for _, router := range routers {
+		if d.swallows(router) {
+			return fmt.Errorf("the routes of %s would swallow the way to this machine's router %v; give the phones other addresses, or use --netns", d.Place.Name, router)
+		}
+	}
+	return nil
+}
+
+// swallows reports whether the machine sends into the interface what is for an address. If no route leads there, none of ours does.
+func (d *Device) swallows(address net.IP) bool {
+	routes, err := d.Netlink.RouteGet(address)
+	return err == nil && routes[0].LinkIndex == d.Link.Attrs().Index
 }
 
 // Route sends the prefixes into the interface, in place of those before. It fails if the traffic to the
@@ -236,8 +274,7 @@ func (d *Device) Route(prefixes []netip.Prefix, t *federation.Topology) error {
 	}
 	for _, node := range t.Nodes() {
 		address := t.Node(node).Address.Addr()
-		// An error means that no route leads there, so none of ours does.
-		if routes, err := d.Netlink.RouteGet(address.AsSlice()); err == nil && routes[0].LinkIndex == d.Link.Attrs().Index {
+		if d.swallows(address.AsSlice()) {
 			return fmt.Errorf("the routes of %s would swallow the way to %s at %v; add a route to it first, or use --netns", d.Place.Name, t.NodeName(node), address)
 		}
 	}

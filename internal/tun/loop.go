@@ -61,6 +61,8 @@ type Loop struct {
 	Turned  func(now mono.Time, queue, spare time.Duration) // may be nil
 	Written func(now mono.Time, taken []bool)               // may be nil
 	spare   time.Duration                                   // of the last turn
+	// WritesAtOnce has what a turn's datagrams deliver written before the endpoint is given anything else.
+	WritesAtOnce bool
 	// The protocol fills one shift. The other is idle, or at work.
 	Filling, other *shift
 	handled        int // packets to and from the interface in this turn
@@ -133,6 +135,9 @@ func (l *Loop) Run(ctx context.Context, e endpoint) {
 			d.Waited += now.Sub(l.Socket.ReadAt()) // the process may have been paused since
 			e.Receive(now, d)
 		}
+		if l.WritesAtOnce {
+			l.Settle(now)
+		}
 		for _, s := range read {
 			if err := l.send(now, s, e); err != nil && l.Failure == nil {
 				l.Failure = fmt.Errorf("reading the interface: %w", err)
@@ -192,9 +197,7 @@ func (l *Loop) await(now mono.Time, s *shift) {
 	if l.Written != nil && len(s.taken) > 0 {
 		l.Written(now, s.taken)
 	}
-	if !s.Blocked() {
-		s.taken = s.taken[:0]
-	}
+	s.taken = s.taken[:0]
 }
 
 // Finish turns the loop for up to some time more, and reports whether it has ended because done said so.

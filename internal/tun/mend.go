@@ -83,21 +83,6 @@ func (d *Device) mend() (mended bool, err error) {
 	return mended, nil
 }
 
-// UpFor brings up an interface that is down, with its routes, for as long as do takes.
-func (d *Device) UpFor(do func()) error {
-	set := func(state func(netlink.Link) error) error {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return state(d.Link)
-	}
-	if err := set(d.Netlink.LinkSetUp); err != nil {
-		return err
-	}
-	_, err := d.mend()
-	do()
-	return errors.Join(err, set(d.Netlink.LinkSetDown))
-}
-
 // chosenFor reports whether the kernel takes the interface's route for a prefix. That proves it to be there, and spares listing all of the machine's.
 func (d *Device) chosenFor(prefix netip.Prefix) bool {
 	chosen, err := d.Netlink.RouteGetWithOptions(prefix.Addr().AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})

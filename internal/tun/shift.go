@@ -3,10 +3,7 @@ package tun
 import (
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"baton/internal/gateway"
 	"baton/internal/model/session"
@@ -19,10 +16,6 @@ type shift struct {
 	taken   []bool
 	readAt  time.Time // when they were read from the socket
 	working sync.WaitGroup
-	// WaitsForInterface is for a phone, whose packets are paid for before they come here. None is too old,
-	// and those that an interface refuses because it is down wait until it is up.
-	WaitsForInterface bool
-	waits             atomic.Bool
 }
 
 // exchange is a shift's work on one lane.
@@ -30,7 +23,6 @@ type exchange struct {
 	*lane
 	out, in packets
 	places  []int // of out's packets, in taken
-	next    int   // the first of them that is yet to be written
 	more    bool  // may be waiting
 	err     error
 }
@@ -74,36 +66,20 @@ func (s *shift) Write() {
 // writeLane empties an exchange. It cannot fail: a malformed packet is enough to have a write refused.
 // The process may be paused at any point, so it looks at the clock before each write.
 func (s *shift) writeLane(x *exchange) {
-	for i := x.next; i < x.out.len(); {
+	for i := 0; i < x.out.len(); {
 		offered, next := join(&x.out, i, x.room[:])
-		errno := unix.ETIME
-		if s.WaitsForInterface || time.Since(s.readAt) < gateway.StaleAfter {
-			errno = x.write(offered)
-		}
-		switch {
-		case errno == 0:
-			for ; i < next; i++ {
-				s.taken[x.places[i]] = true
-				x.writtenBytes.Add(uint64(len(x.out.at(i)) - offloadBytes))
-			}
-		case errno == unix.EIO && s.WaitsForInterface:
-			x.next = i
-			s.waits.Store(true)
-			return
-		default:
+		if time.Since(s.readAt) >= gateway.StaleAfter || x.write(offered) != 0 {
 			x.failedWrites.Add(1)
+			i = next
 		}
-		i = next
-	}
-	if x.next = 0; s.WaitsForInterface {
-		s.waits.Store(false)
+		for ; i < next; i++ {
+			s.taken[x.places[i]] = true
+			x.writtenBytes.Add(uint64(len(x.out.at(i)) - offloadBytes))
+		}
 	}
 	x.out.clear()
 	x.places = x.places[:0]
 }
-
-// Blocked reports whether packets wait for the interface to come up. Any goroutine may ask.
-func (s *shift) Blocked() bool { return s.waits.Load() }
 
 func (s *shift) read() {
 	for i := range s.lanes {

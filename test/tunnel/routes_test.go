@@ -53,6 +53,13 @@ func TestAPhoneLeavesItsMachinesRouteAloneWhateverItsMetric(t *testing.T) {
 	n := newNetwork(t).up()
 	n.handset.run("ip", "route", "add", "203.0.113.0/24", "dev", "lo", "metric", "100")
 	n.core.start(n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1", "--route", "203.0.113.0/24").says("routing 203.0.113.0/24 to baton0: this machine has that route", 1)
+
+	// Bug 410.
+	n.handset.run("sh", "-c", "ip link add wan up type veth peer name other-end && ip address add 100.90.3.7/10 dev wan && ip route add default via 100.64.0.1")
+	for _, routes := range [][]string{nil, {"--route", "192.0.2.0/24"}} {
+		n.core.start(append([]string{n.baton, "phone", "sims.csv", "--netns", n.handset.name, "--at", "plane-1"}, routes...)...).says("lies within 100.64.0.0/10", 1)
+	}
+	n.core.start(n.baton, "gateway", "--netns", n.handset.name).says("would swallow the way to this machine's router 100.64.0.1", 1)
 }
 
 func TestAPhonePaysOnlyForWhatItsInterfaceTakes(t *testing.T) {

@@ -53,6 +53,16 @@ func TestAPhoneThatEndsWithoutItsInterfacePaysOnlyForWhatThatTook(t *testing.T) 
 }
 
 // Bug 358.
+func TestAPhoneWhoseInterfaceIsDeletedInAFloodPaysOnlyForWhatThatTook(t *testing.T) {
+	n := newNetwork(t, "iperf3").connect()
+	n.iperf("5201", "--reverse", "--time", "60", "--interval", "0.2").says("Kbits/sec", 1)
+	n.handset.run("ip", "link", "delete", "baton0")
+	if over := n.overbilled(0); over != 0 {
+		t.Errorf("%d bytes too many are billed", over)
+	}
+}
+
+// Bug 358.
 func TestAGatewayWhoseInterfaceIsDeletedSavesItsCountsBeforeItFails(t *testing.T) {
 	n := newNetwork(t).connect()
 	n.handset.start("ping", "-i", "0.002", farEnd).says("bytes from", 20)

@@ -75,6 +75,9 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err := device.Route(tun.Prefixes(tun.Pools(g.Topology)), g.Topology); err != nil { // so that one which cannot be had stops it now
 		return err
 	}
+	if err := device.RefuseRouters(); err != nil {
+		return err
+	}
 	door.loop, door.device, door.neededUntil = l, device, map[session.CoreID]mono.Time{}
 	door.Gateway, err = gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, door.deliver)
 	if err != nil {

@@ -61,18 +61,17 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	running, fail := context.WithCancel(ctx)
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: tun.NewLoop(device, socket, tun.ShortGather), fail: fail}
-	h.loop.Filling.WaitsForInterface = true
+	h.loop.WritesAtOnce = true
+	h.loop.Written = func(now mono.Time, taken []bool) { h.beam.Written(now, taken) }
 	h.loop.Turned = func(mono.Time, time.Duration, time.Duration) {
-		h.beam.SetTaking(h.index, !h.loop.Filling.Blocked() && device.Lanes[0].Takes())
+		h.beam.SetTaking(h.index, device.Lanes[0].Takes())
 	}
 	h.covered.Store(new([]netip.Addr))
 	h.switchOn()
 	go h.loop.Follow(running, p.File, p.Topology, mayFollow, p.Log)
-	device.KeepMended(p.Log, func(down error) {
+	device.KeepMended(p.Log, func(error) {
 		h.keepWays()
-		if h.lookAtAddress(); down == nil && h.loop.Filling.Blocked() {
-			socket.Wake()
-		}
+		h.lookAtAddress()
 	})
 	h.loop.Run(running, h)
 	h.stop(ctx)
@@ -109,7 +108,8 @@ type handset struct {
 
 // switchOn gives the handset a phone that knows nothing, and is about to attach.
 func (h *handset) switchOn() {
-	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Rand: rand.Reader}, h.loop.Socket, h)
+	write := func() { h.loop.Settle(mono.Now()) }
+	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader}, h.loop.Socket, h)
 	h.index = h.beam.Add(h.SIM, h.Cell)
 	h.heard, h.listenAt, h.attachAt = nil, 0, mono.Now()
 }
@@ -127,7 +127,7 @@ func mayFollow(next, old *federation.Topology) error {
 	return next.Succeeds(old)
 }
 
-// stop has the phone's counts saved, delivers what is paid for, and then detaches it.
+// stop has the phone's counts saved, and then detaches it.
 func (h *handset) stop(ctx context.Context) {
 	h.stopping, h.attachAt = true, mono.Never
 	saved := h.loop.Finish(ctx, h, tun.LastWordsFor, func() bool {
@@ -136,11 +136,6 @@ func (h *handset) stop(ctx context.Context) {
 	})
 	if !saved {
 		h.Log.Print(tun.UnsavedWarning)
-	}
-	if h.loop.Filling.Blocked() {
-		if err := h.device.UpFor(h.loop.Filling.Write); err != nil {
-			h.Log.Printf("packets that are paid for may not have been delivered: %v", err)
-		}
 	}
 	h.beam.Detach(mono.Now(), h.index)
 	h.loop.Finish(ctx, h, tun.LastWordsFor, func() bool { return h.beam.Idle(h.index) })
@@ -268,7 +263,11 @@ func (h *handset) setAddress(a session.Address) {
 		err = errors.Join(h.device.Route(nil, h.Topology), h.device.DropAddress(h.address.Addr()))
 	}
 	if h.address = a; a != 0 && err == nil {
-		if err = h.device.AddAddress(a.Addr()); err == nil {
+		err = h.device.RefuseTaken([]netip.Prefix{netip.PrefixFrom(a.Addr(), a.Addr().BitLen())})
+		if err == nil {
+			err = h.device.AddAddress(a.Addr())
+		}
+		if err == nil {
 			err = h.device.Route(h.routes, h.Topology)
 		}
 		if err == nil {
