@@ -30,6 +30,8 @@ type call struct {
 	high    frame.Number
 	// The far end has sent voice without a pause from farFrom to farUntil.
 	farFrom, farUntil mono.Time
+	// pausedAt is when the phone's last silence began, if that is a drop only should another node say that the far end talked through it.
+	pausedAt mono.Time
 	// The seconds, as calls counts them, in which it was last counted as talking and as silent.
 	talkingIn, silentIn uint32
 	// Of the present silence: it has been counted as a drop, or another node should be hearing the phone.
@@ -68,12 +70,16 @@ type calls struct {
 // heard notes the first copy of a voice frame from a phone.
 func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 	silence := now.Sub(c.heardAt)
-	resumes := c.dropped && c.awaited(now)
+	resumes := c.dropped && c.farFrom <= c.heardAt && now.Sub(c.farUntil) <= dropAfter+tellEvery
 	if c.heardAt == 0 || silence > overAfter && !resumes || max(n, c.high)-min(n, c.high) > mostSkipped {
 		c.high, silence = n-1, 0
 	}
-	if silence > dropAfter && !c.dropped && (n > c.high+1 || c.awaited(now)) {
+	switch {
+	case silence <= dropAfter || c.dropped:
+	case n > c.high+1 || c.awaited(now):
 		cs.total.Drops++
+	case !c.elsewhere:
+		c.pausedAt = c.heardAt
 	}
 	if n > c.high {
 		cs.total.Sent += uint64(n - c.high)
@@ -92,13 +98,32 @@ func (cs *calls) interrupted(m *frame.Interrupted) {
 	cs.total.Sent += uint64(min(m.Lost, mostSkipped))
 }
 
-// sent notes a voice frame from the far end. The downlink may enter by any node, and nobody tells one that a phone has left it.
-// So it asks of a silent call whether that belongs elsewhere.
+// sent notes a voice frame from the far end.
 func (cs *calls) sent(now mono.Time, c *call, belongsElsewhere func() bool) {
 	if now.Sub(c.farUntil) > dropAfter || c.farUntil == 0 {
 		c.farFrom = now
 	}
 	c.farUntil = now
+	cs.judge(now, c, belongsElsewhere)
+}
+
+// told notes another node's word that the far end has talked for some time. That may show the last silence to have been a drop.
+func (cs *calls) told(now mono.Time, c *call, talked time.Duration, belongsElsewhere func() bool) {
+	from := max(now.Add(-talked), 1)
+	if c.farUntil == 0 || from.Sub(c.farUntil) > dropAfter {
+		c.farFrom = from
+	}
+	c.farFrom, c.farUntil = min(c.farFrom, from), max(c.farUntil, now)
+	if c.pausedAt != 0 && from <= c.pausedAt {
+		cs.total.Drops++
+	}
+	c.pausedAt = 0
+	cs.judge(now, c, belongsElsewhere)
+}
+
+// judge follows word of the far end's voice. The downlink may enter by any node, and nobody tells one that a phone has left it.
+// So it asks of a silent call whether that belongs elsewhere.
+func (cs *calls) judge(now mono.Time, c *call, belongsElsewhere func() bool) {
 	silence := now.Sub(c.heardAt)
 	if silence <= dropAfter || silence > overAfter || !c.awaited(now) {
 		return
@@ -113,10 +138,13 @@ func (cs *calls) sent(now mono.Time, c *call, belongsElsewhere func() bool) {
 	}
 }
 
-// belongsElsewhere reports whether the anchors invite a phone's calls to another node.
-func (g *Gateway) belongsElsewhere(phone, far session.Address) bool {
+// hearer returns the other node that the anchors invite a phone's calls to, or zero if they invite them to this one.
+func (g *Gateway) hearer(phone, far session.Address) session.NodeID {
 	other := g.links.GatewayBesides(g.links.Self, phone, far)
-	return other != 0 && (g.stranded || g.stop.since != 0 || other != g.links.GatewayAfter(g.links.Self, phone, far))
+	if g.stranded || g.stop.since != 0 || other != g.links.GatewayAfter(g.links.Self, phone, far) {
+		return other
+	}
+	return 0
 }
 
 // count counts a call once in each second.

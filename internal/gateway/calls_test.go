@@ -1,16 +1,15 @@
 package gateway
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
 )
@@ -113,35 +112,64 @@ func twoNodes() (topology *federation.Topology, own, other session.NodeID) {
 	return topology, own, pathtest.Gateway.Node(1 - own.Replica())
 }
 
-// Bug 379. The phone falls silent for good, and the far end talks on.
+// postbox hands a node's messages to the others at once.
+type postbox struct {
+	messenger
+	from  session.NodeID
+	nodes map[session.NodeID]*rig
+}
+
+func (b postbox) Send(now mono.Time, to session.NodeID, _ mesh.Lane, msg []byte) {
+	handler{b.nodes[to].Gateway}.Message(now, b.from, msg)
+}
+
+// Bug 379.
 func TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy(t *testing.T) {
 	topology, own, other := twoNodes()
-	cut := func(entersBy session.NodeID) error {
-		nodes := map[session.NodeID]*rig{own: newRig(own, topology), other: newRig(other, topology)}
-		listen := func() {
-			r := nodes[entersBy]
-			r.SendPacket(r.links.Now.Add(20*time.Millisecond), pathtest.UDP(pathtest.FarEnd, caller, 5004, 5004, 88, true))
+	talk := stretch{100, true, true, true}
+	for name, c := range map[string]struct {
+		rest   []stretch
+		silent bool
+		drops  uint64
+	}{
+		"it falls silent for good":      {[]stretch{{500, true, false, true}}, true, 1},
+		"it resumes after 8 s":          {[]stretch{{400, true, false, true}, talk}, true, 1},
+		"it cannot send for a second":   {[]stretch{{50, false, false, true}, talk}, true, 1},
+		"both ends pause":               {[]stretch{{100, false, false, false}, talk}, false, 0},
+		"both hang up":                  {[]stretch{{500, false, false, false}}, false, 0},
+		"the far end calls back, first": {[]stretch{{100, false, false, false}, {50, false, false, true}, talk}, false, 0},
+	} {
+		for _, entersBy := range []session.NodeID{own, other} {
+			nodes := map[session.NodeID]*rig{own: newRig(own, topology), other: newRig(other, topology)}
+			for id, r := range nodes {
+				r.counts.messenger = postbox{from: id, nodes: nodes}
+			}
+			var number frame.Number
+			for i, s := range append([]stretch{talk}, c.rest...) {
+				for j := range s.frames {
+					now := nodes[own].links.Now.Add(20 * time.Millisecond)
+					if s.phone {
+						number++
+					}
+					if s.arrives {
+						nodes[own].takes(anAnchor, account, 1, 0, number)
+					}
+					nodes[own].links.Now = now
+					if s.other {
+						nodes[entersBy].SendPacket(now, pathtest.UDP(pathtest.FarEnd, caller, 5004, 5004, 88, true))
+					}
+					if i+j == 0 && entersBy != own {
+						nodes[entersBy].introduce()
+					}
+					nodes[entersBy].tellTalkers(now)
+				}
+			}
+			a, b := &nodes[own].calls, &nodes[other].calls
+			if silent, drops := a.silent+b.silent, a.total.Drops+b.total.Drops; (silent == 1) != c.silent || silent > 1 || drops != c.drops {
+				t.Errorf("%s, by its own node: %v: %d calls are silent, and %d have dropped", name, entersBy == own, silent, drops)
+			}
 		}
-		for n := range frame.Number(10) {
-			nodes[own].takes(anAnchor, account, 1, 0, n+1)
-			listen()
-		}
-		if entersBy != own {
-			nodes[entersBy].introduce()
-		}
-		for range 2 * lostAfter / (20 * time.Millisecond) {
-			listen()
-		}
-		a, b := &nodes[own].calls, &nodes[other].calls
-		if silent, drops := a.silent+b.silent, a.total.Drops+b.total.Drops; silent != 1 || drops != 1 {
-			return fmt.Errorf("%d calls are silent, and %d have dropped", silent, drops)
-		}
-		return nil
 	}
-	if err := cut(own); err != nil {
-		t.Errorf("by its own node: %v", err)
-	}
-	known.Bug(t, 379, cut(other))
 }
 
 // Bug 364. A node has heard a call, hears it no more, and goes on passing its downlink.

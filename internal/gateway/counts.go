@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -80,8 +81,8 @@ func (c *counts) hurry() {
 }
 
 // receive takes a message from a node.
-func (c *counts) receive(now mono.Time, from session.NodeID, msg []byte) {
-	switch m := peer.ReadGatewayMessage(msg).(type) {
+func (c *counts) receive(now mono.Time, from session.NodeID, message wire.Coder) {
+	switch m := message.(type) {
 	case *peer.Logged:
 		if h := c.byShard[from.Shard()]; h != nil && m.Number == h.number {
 			c.logged(h)

@@ -78,7 +78,7 @@ func (r *countsRig) exchange(reachable func(session.ShardID) bool) {
 	r.pass(3 * time.Second)
 	for _, l := range r.sent {
 		if reachable(l.node.Shard()) {
-			r.receive(r.now, l.node, r.arrive(l).msg)
+			r.receive(r.now, l.node, peer.ReadGatewayMessage(r.arrive(l).msg))
 		}
 	}
 }
@@ -105,7 +105,7 @@ func TestEveryByteIsBilledOnceThroughLossRepeatsAndReordering(t *testing.T) {
 			"any answer arrives": func(t *rapid.T) {
 				if len(r.answers) > 0 {
 					l := rapid.SampledFrom(r.answers).Draw(t, "answer")
-					r.receive(r.now, l.node, l.msg)
+					r.receive(r.now, l.node, peer.ReadGatewayMessage(l.msg))
 				}
 			},
 			"": func(t *rapid.T) {
@@ -147,9 +147,9 @@ func TestOnlyItsOwnAcknowledgementEndsABatch(t *testing.T) {
 	r, home := newCountsRig(), countsHomes[0]
 	r.take(session.Account{Session: session.NewID(home, 1)}, 10)
 	r.pass(0)
-	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot}))
-	r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 2}))
-	r.receive(r.now, countsHomes[1].Node(0), peer.GatewayMessage(&peer.Logged{Number: countsBoot + 1}))
+	r.receive(r.now, home.Node(0), &peer.Logged{Number: countsBoot})
+	r.receive(r.now, home.Node(0), &peer.Logged{Number: countsBoot + 2})
+	r.receive(r.now, countsHomes[1].Node(0), &peer.Logged{Number: countsBoot + 1})
 	r.receive(r.now, home.Node(0), nil)
 	if r.saved() {
 		t.Error("the batch is given up")
@@ -174,7 +174,7 @@ func TestAHomeGetsItsReckoningOnlyOnceItHasLoggedWhatWasCountedBeforeItAsked(t *
 	r, home := newCountsRig(), countsHomes[0]
 	answers := func() bool {
 		r.sent, r.now = nil, r.now+1
-		r.receive(r.now, home.Node(0), peer.GatewayMessage(&peer.Reckon{Number: 5}))
+		r.receive(r.now, home.Node(0), &peer.Reckon{Number: 5})
 		return len(r.sent) == 1 && *peer.ReadGatewayMessage(r.sent[0].msg).(*peer.Reckoned) == peer.Reckoned{Number: 5}
 	}
 	account := session.Account{Session: session.NewID(home, 1)}

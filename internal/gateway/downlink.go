@@ -49,7 +49,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	owed := p.owed
 	if f.Packet.Class == frame.Voice {
 		f.Origin.Ack, f.Logged = p.owed.ride(now, to.To), g.logged()
-		g.calls.sent(now, &p.call, func() bool { return g.belongsElsewhere(a, ip.Source()) })
+		g.passesVoice(now, p, ip.Source())
 	}
 	if !g.sendLegs(p, anchor, &f) {
 		p.owed = owed // an Ack is not shed with its frame

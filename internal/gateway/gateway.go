@@ -18,6 +18,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/peer"
 )
 
 // Deliver is given each packet from a phone once, with the epoch under which it was carried. The packet is valid only during the call.
@@ -31,6 +32,7 @@ type Gateway struct {
 	phones   phones
 	counts   *counts
 	calls    calls
+	talkers  talkers
 	debts    queue     // that have come to be owed an Ack
 	asked    queue     // whose packets wait for their anchors to say who they are
 	heldRate flow.Rate // of those packets
@@ -130,7 +132,12 @@ func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 type handler struct{ *Gateway }
 
 func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
-	g.counts.receive(now, from, msg)
+	switch m := peer.ReadGatewayMessage(msg).(type) {
+	case *peer.Talkers:
+		g.toldOfTalkers(now.Add(-g.waited), from, m)
+	default:
+		g.counts.receive(now, from, m)
+	}
 }
 
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
@@ -138,5 +145,5 @@ func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now, g.loggedUpTo = now, min(now, g.counts.unloggedSince())
 	g.noteOutages(now)
 	g.resendVoice(now)
-	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
 }

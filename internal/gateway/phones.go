@@ -39,6 +39,7 @@ type phone struct {
 	standing triage.Call
 	origin   uint64 // new whenever the address has been forgotten
 	downlink flow.Outbound
+	toldAt   mono.Time // see passesVoice
 
 	// and few packets these.
 	forgotten   uint64            // no flow begins for a session up to this one

@@ -38,10 +38,12 @@ func (e *Counts) Code(c *wire.Codec) {
 	}
 }
 
-// FormatGateway is the first byte of a message between a gateway and a home.
+// FormatGateway is the first byte of a message from or to a gateway.
 const FormatGateway = 0x42
 
-var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{}, &Reckon{}, &Reckoned{})
+var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{}, &Reckon{}, &Reckoned{}).Since(4,
+	&Talkers{},
+)
 
 // GoesBy is a gateway's word of the revision that its federation file has, and of where its machine cannot send to.
 type GoesBy struct {
