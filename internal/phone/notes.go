@@ -87,7 +87,7 @@ func (b *Beam) askAgain(p *phone) {
 
 // told takes word of who receives the packets for an address. A phone can speak only for itself.
 func (b *Beam) told(p *phone, origin *frame.Origin, far session.Address, m *frame.Use) {
-	if origin.Phone() != m.To.Phone() || origin.Phone() != (b.cfg.Topology.AnchorOf(far) != 0) {
+	if origin.Phone() != m.To.Phone() || origin.Phone() != (b.cfg.Topology.AnchorOf(far) != 0) || b.belated(p, m) {
 		return
 	}
 	if far == b.cfg.Topology.MainRoute() && m.Instead == 0 {

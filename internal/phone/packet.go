@@ -44,6 +44,7 @@ type flows struct {
 	sentToPhones   *count
 	takenByPhones  *count
 	unacknowledged unacknowledged
+	marks          voiceMarks
 	spoke          radio.Muted // the conversation of its last voice
 	saidMutedAt    mono.Time
 }
@@ -178,6 +179,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		f.spoke.OwnPort, f.spoke.Port = ip.Ports()
 		if !to.To.Phone() {
 			f.unacknowledged.sent(b.now, to.To, starting)
+			f.marks.sent(b.now, &s.packet)
 		}
 		if starting && p.state == served && p.askAt != 0 { // calls move first
 			b.plan(p)

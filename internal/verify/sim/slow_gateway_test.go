@@ -28,16 +28,22 @@ func TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow(t *testing.T) {
 	}
 }
 
-// It is a race, so it is played under several seeds.
+// Bug 386. It is a race, so it is played under several seeds.
 func TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone(t *testing.T) {
-	showBugWithin(t, 386, 12, "test", withSpareGateway(), func(s scene) {
+	for _, every := range []time.Duration{10 * ms, 20 * ms, 60 * ms} {
+		slowSite(t, flow{voice: true, bytes: 60, every: every})
+	}
+}
+
+func slowSite(t *testing.T, voice flow) {
+	stage(t, fmt.Sprint("a frame every ", voice.every), 12, withSpareGateway(), func(s scene) {
 		var phones []*subscriber
 		call := &talk{}
 		for range 6 {
 			phones = append(phones, s.attachedTo(s.gateways[1], planeA))
 		}
 		for _, a := range phones {
-			s.stream(call, a, nil, voiceFlow)
+			s.stream(call, a, nil, voice)
 		}
 		s.run(2 * second)
 		there, elsewhere := s.anchorsAt(0)
