@@ -169,7 +169,9 @@ func (s scrape) links(links []admin.Link) {
 
 func (s scrape) gateways(nodes []admin.GatewayNode) {
 	for _, node := range nodes {
-		s.gaugeBy("gateway_up", "1 if this anchor hears the gateway node.", "gateway", s.topology.NodeName(node.Gateway), float64(count(node.Up)))
+		if node.Joined { // one that has never run is not down
+			s.gaugeBy("gateway_up", "1 if this anchor hears the gateway node, and 0 if it once did.", "gateway", s.topology.NodeName(node.Gateway), float64(count(node.Up)))
+		}
 	}
 }
 

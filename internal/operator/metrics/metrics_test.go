@@ -39,7 +39,7 @@ func (groundNode) Status() admin.NodeStatus {
 		Serving:  25, Staged: 7, OutboxRecords: 3, LedgerRecords: 900, AddressesFree: 75, AddressesHeld: 25,
 		Leases:   []admin.Lease{{Home: session.CoreID(2).Shard(0), Left: 1500 * time.Millisecond}},
 		Links:    []admin.Link{{Core: 2, Up: true, Via: 3}},
-		Gateways: []admin.GatewayNode{{Gateway: session.CoreID(2).Shard(0).Node(0), Up: true}},
+		Gateways: []admin.GatewayNode{{Gateway: session.CoreID(2).Shard(0).Node(0), Joined: true}, {Gateway: session.CoreID(2).Shard(0).Node(1)}},
 		Calls: []admin.GatewayCalls{
 			{Gateway: session.CoreID(2).Shard(0).Node(0), Calls: peer.Calls{Talking: 9, Silent: 2}, Counted: peer.Voice{Sent: 100, Heard: 90, Drops: 4}},
 			{Gateway: session.CoreID(2).Shard(0).Node(1), Age: time.Minute},
@@ -93,6 +93,13 @@ func TestScrapeShowsTheStatus(t *testing.T) {
 		if !strings.Contains(text, "\n"+line+"\n") {
 			t.Errorf("the scrape lacks %s", line)
 		}
+	}
+}
+
+// Bug 419.
+func TestOnlyAGatewayNodeThatHasRunCanBeDown(t *testing.T) {
+	if got := regexp.MustCompile(`baton_gateway_up\{.*gateway="(\S+?)".* (\d)`).FindAllStringSubmatch(scrape(t), -1); len(got) != 1 || got[0][1] != "ground-2.0.0" || got[0][2] != "0" {
+		t.Errorf("the scrape has %q", got)
 	}
 }
 
