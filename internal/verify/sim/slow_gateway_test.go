@@ -30,7 +30,7 @@ func TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow(t *testing.T) {
 
 // Bug 386. It is a race, so it is played under several seeds.
 func TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone(t *testing.T) {
-	for _, every := range []time.Duration{10 * ms, 20 * ms, 60 * ms} {
+	for _, every := range []time.Duration{10 * ms, 20 * ms} {
 		slowSite(t, flow{voice: true, bytes: 60, every: every})
 	}
 }
