@@ -14,6 +14,7 @@ type Bookkeeper struct {
 	post      peer.Post
 	beatAt    mono.Time
 	rounds    rounds
+	barrier   barrierWatch
 	inquiries map[session.ShardID]inquiry
 	gateways  map[session.NodeID]gatewayInquiry
 	upgrading bool // it has proposed an Upgrade
@@ -39,6 +40,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	}
 	b.askGatewaysAgain(t)
 	b.tendRound(now, t)
+	b.tendBarrier(now, t)
 	owners, _ := b.state.AwaitedOwners()
 	for _, owner := range owners {
 		if t.Is(owner.Core(), federation.Retired) {

@@ -12,7 +12,7 @@ import (
 
 // Receipts applies a gateway's counts.
 func (s *State) Receipts(m *peer.Receipts) {
-	s.books.tabs.Hear(m.Latest, m.Number)
+	s.books.tabs.Hear(m.Latest, m.Number, s.minute)
 	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
 		for _, u := range part {
 			s.books.tabs.Want(session.NewID(s.self, u.Serial))
@@ -25,7 +25,7 @@ func (s *State) Receipts(m *peer.Receipts) {
 			}
 			to := frame.GatewayIncarnation(m.Latest.Gateway(), m.Latest.Life()-u.Before)
 			n := session.Count{Account: session.Account{Credit: u.Credit}, Receiver: uint64(to), Bytes: u.Bytes}
-			s.bill(t, u.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, charge) })
+			s.bill(t, u.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, s.date(0), charge) })
 		}
 	}
 }

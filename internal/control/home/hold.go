@@ -152,7 +152,7 @@ func (s *State) beginSpend(row Row, last *session.LastSpend) {
 	for _, id := range last.Unused {
 		s.takeWord(s.holdOf(row, id), 0, 0)
 	}
-	if t := s.books.tabs.Get(last.Session); t != nil && Row(t.Row) == row && sub.prepaid && last.CreditVersion == sub.creditVersion {
+	if t := s.books.tabs.Fetch(last.Session, s.minute); t != nil && Row(t.Row) == row && sub.prepaid && last.CreditVersion == sub.creditVersion {
 		if s.books.holds.bySession[t.Session] == nil { // it is over, but the phone may have counts that nobody has heard
 			s.books.holds.begin(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: s.minute})
 		}
@@ -197,7 +197,7 @@ func (s *State) awaitedOwner(h *hold) session.ShardID {
 
 // lapsed reports whether no count of a hold's session is taken any more, or its balance has been replaced.
 func (s *State) lapsed(h *hold) bool {
-	return s.minute > h.minute+billing.KeepMinutes || !h.binds(s.subscribers.at(h.row))
+	return billing.Closed(h.minute, s.horizon()) || !h.binds(s.subscribers.at(h.row))
 }
 
 // running reports whether a beat would bring a hold's next step nearer.

@@ -64,10 +64,11 @@ func TestTheWaitForASilentOwnerEnds(t *testing.T) {
 		do              func(*till)
 		credit, balance int64
 	}{
-		"it is retired":   {func(h *till) { h.Retired(&Retired{firstPlane}) }, startingBalance, startingBalance},
-		"a week passes":   {func(h *till) { h.minute += billing.KeepMinutes + 1 }, startingBalance, startingBalance},
-		"a new balance":   {func(h *till) { h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 5000}, 0) }, 5000, 5000},
-		"not by a top-up": {func(h *till) { h.Change(&admin.Change{IMSI: payer(0), Action: admin.TopUp, Bytes: 5000, Key: "k"}, 0) }, 5000, startingBalance + 5000},
+		"it is retired":              {func(h *till) { h.Retired(&Retired{firstPlane}) }, startingBalance, startingBalance},
+		"no count is taken any more": {func(h *till) { h.passMinutes(billing.KeepMinutes + 1) }, startingBalance, startingBalance},
+		"not by a month":             {func(h *till) { h.minute += 30 * 24 * 60 }, 0, startingBalance},
+		"a new balance":              {func(h *till) { h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 5000}, 0) }, 5000, 5000},
+		"not by a top-up":            {func(h *till) { h.Change(&admin.Change{IMSI: payer(0), Action: admin.TopUp, Bytes: 5000, Key: "k"}, 0) }, 5000, startingBalance + 5000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newTill()

@@ -12,7 +12,7 @@ import (
 
 // LateKey returns the key of a session's late reports and the number of the last that was taken, or nil.
 func (s *State) LateKey(id session.ID) *billing.Late {
-	t, l := s.books.tabs.Get(id), s.sessions.Get(id)
+	t, l := s.books.tabs.Peek(id), s.sessions.Get(id)
 	switch {
 	case t != nil && t.Late != nil:
 		return t.Late
@@ -29,16 +29,19 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 		return nil
 	}
 	own := s.tab(id)
+	if own == nil { // the archive has failed, and the replica halts
+		return nil
+	}
 	own.Late, late.Report = late, max(late.Report, report)
 	// The phone's own word needs no warrant.
-	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true}
+	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true, UnixMs: s.date(0)}
 	for _, n := range counts {
 		t := s.tab(n.Session)
 		switch {
 		case n.Kind == session.Receipt && n.Session.Home() != s.self:
 			foreign = append(foreign, n)
 		case n.Kind == session.Receipt && t != nil:
-			s.merge(t, n, billing.Source{})
+			s.merge(t, n, billing.Source{UnixMs: phone.UnixMs})
 		case t != nil && t.Row == own.Row && n.Session <= id && (n.Kind.OfPhone() || n.Kind == session.Remembered):
 			s.merge(t, n, phone)
 		default:
@@ -50,7 +53,7 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 
 // Heard returns the greatest reading of a receipt, if it is for the subscriber who has the session that asks.
 func (s *State) Heard(asker session.ID, n session.Count) uint64 {
-	l, t := s.sessions.Get(asker), s.books.tabs.Get(n.Session)
+	l, t := s.sessions.Get(asker), s.books.tabs.Peek(n.Session)
 	if l == nil || t == nil || Row(t.Row) != l.row {
 		return 0
 	}

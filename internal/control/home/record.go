@@ -35,7 +35,7 @@ func (s *State) mayHaveHad(row Row, id session.ID) bool {
 	if l := s.sessions.Get(id); l != nil {
 		return l.row == row
 	}
-	if t := s.books.tabs.Get(id); t != nil {
+	if t := s.books.tabs.Peek(id); t != nil {
 		return Row(t.Row) == row
 	}
 	return id.Home() == s.self && id <= s.subscribers.at(row).latest

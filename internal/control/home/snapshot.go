@@ -84,6 +84,9 @@ func (s *State) codeHolder(p **holder, c *wire.Codec) {
 		wire.Int(c, &h.reckoned)
 		wire.Int(c, &h.away)
 	}
+	if c.Since(4) {
+		h.crossing.code(c)
+	}
 	s.holderOf[h.shard] = h
 }
 

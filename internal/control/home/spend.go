@@ -55,7 +55,7 @@ func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == 
 
 // hasRoomForBalance reports whether the subscriber's session can keep the counts of another credit version apart.
 func (s *State) hasRoomForBalance(sub *subscriber) bool {
-	return !sub.inSession || !s.books.tabs.Get(sub.latest).AccountsFull(s.minute)
+	return !sub.inSession || !s.books.tabs.Get(sub.latest).AccountsFull(s.horizon())
 }
 
 // newCredit starts a credit version. The session's counts under the last one may still be on their way.
@@ -66,7 +66,7 @@ func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uin
 		if l.doomed && !s.old { // its cores are fed no more profiles
 			since = sub.epoch + 1
 		}
-		s.tab(l.id).OpenAccount(credit, since, s.minute)
+		s.tab(l.id).OpenAccount(credit, since, s.minute, s.horizon())
 		l.unheard = unheard{} // they will never hear of this one
 	}
 	sub.creditVersion, sub.allowance = credit, allowance

@@ -85,7 +85,8 @@ type holder struct {
 	closing []closing
 	// dropping lists those that wait for this core to drop an epoch: see await.go.
 	dropping []drop
-	reckoned uint64 // its latest answer: see reckon.go
+	reckoned uint64   // its latest answer: see reckon.go
+	crossing crossing // see barrier.go
 	// away is how long the log has seen it expired, until that is past reclaimAfter.
 	away time.Duration
 }
@@ -144,7 +145,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 	s := &State{
 		self: self, grounds: t, key: key, streams: streams,
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
-		books:    books{open: true, upgraded: true},
+		books:    books{open: true, upgraded: true, ledger: &billing.Ledger{}},
 		desk:     desk{closed: t.Restore.StartsClosed},
 		awaited:  map[session.Address]awaited{},
 		holderOf: map[session.ShardID]*holder{},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"baton/internal/base/chunk"
 	"baton/internal/base/memory"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// A shard keeps the tabs of leastEndedTabs ended sessions, and endedTabsEach more for each subscriber.
+	// A shard is crowded when it has the tabs of leastEndedTabs ended sessions, and endedTabsEach more for each subscriber.
 	leastEndedTabs = 1 << 18
 	endedTabsEach  = 4
 )
@@ -25,19 +26,22 @@ type books struct {
 	upgraded bool // see Upgrade
 	tabs     billing.Tabs
 	holds    holds
+	barriers barriers
 	oldHolds oldHolds
 	gateways []incarnation // see old_entries.go; the least recently heard first
 
 	// These are not replicated.
+	ledger    *billing.Ledger
+	unixMs    int64 // of the log entry that is being applied
 	slowed    []Row // in order; some may no longer be
 	refused   uint64
 	inArrears inArrears
 }
 
 // tab returns the tab of a session, or nil if it was never issued or is forgotten.
-// A live session gets its tab when it first needs one, so that an idle one costs nothing.
+// A live session gets its tab when it first needs one, so that an idle one costs nothing. Only a log entry may call it.
 func (s *State) tab(id session.ID) *billing.Tab {
-	t := s.books.tabs.Get(id)
+	t := s.books.tabs.Fetch(id, s.minute)
 	if t != nil || !s.books.open {
 		return t
 	}
@@ -47,7 +51,7 @@ func (s *State) tab(id session.ID) *billing.Tab {
 	}
 	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Tenure: l.tenure()}
 	s.books.tabs.Open(t)
-	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0, s.minute)
+	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0, s.minute, s.horizon())
 	return t
 }
 
@@ -72,10 +76,31 @@ func (s *State) endTab(l *live, how ending) {
 	}
 }
 
-// Counts applies an entry of a serving shard's counts stream.
-func (s *State) Counts(from session.ShardID, c *peer.Counts) {
+// SetLedger gives the ledger that the shard keeps beside its home.
+func (s *State) SetLedger(ledger *billing.Ledger) { s.books.ledger = ledger }
+
+// BeginEntry gives the time of the log entry that is about to be applied.
+func (s *State) BeginEntry(unixMs int64) { s.books.unixMs = unixMs }
+
+// date returns the date for bytes that somebody has dated so, or not at all. None lies in the future.
+func (s *State) date(unixMs int64) int64 {
+	if unixMs <= 0 {
+		return s.books.unixMs
+	}
+	return min(unixMs, s.books.unixMs)
+}
+
+// Counts applies counts that have no date.
+func (s *State) Counts(from session.ShardID, c *peer.Counts) { s.countsOf(from, c, 0) }
+
+// DatedCounts applies an entry of a serving shard's counts stream.
+func (s *State) DatedCounts(from session.ShardID, c *peer.DatedCounts) {
+	s.countsOf(from, &c.Counts, c.UnixMs)
+}
+
+func (s *State) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	s.books.open = true
-	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}}
+	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}, UnixMs: s.date(unixMs)}
 	row, warranted := s.warranted(from, c.Ref, c.IMSI, c.Warrant)
 	if warranted {
 		// A warrant covers only a mix of the session and the IMSI, which another pair can share.
@@ -93,9 +118,9 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) {
 		t := s.tab(n.Session)
 		switch {
 		case t != nil && n.Kind == session.Receipt:
-			s.merge(t, n, billing.Source{})
+			s.merge(t, n, billing.Source{UnixMs: by.UnixMs})
 		case t != nil && n.Kind == session.KeptReceipt && from == s.grounds.AnchorOf(t.Address):
-			s.bill(t, t.Tenure.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, charge) })
+			s.bill(t, t.Tenure.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, by.UnixMs, charge) })
 		case warranted && n.Kind == session.Spent:
 			s.oldSpendCount(row, n, by)
 		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID:
@@ -176,8 +201,10 @@ func (s *State) bill(t *billing.Tab, under session.Epoch, add func(billing.Charg
 // PrefetchCounts brings into the cache what Counts will need for these. It changes nothing.
 func (s *State) PrefetchCounts(entries []wire.Coder) {
 	for _, entry := range entries {
-		c, ok := entry.(*peer.Counts)
-		if ok {
+		switch c := entry.(type) {
+		case *peer.Counts:
+			s.books.tabs.Want(c.ID)
+		case *peer.DatedCounts:
 			s.books.tabs.Want(c.ID)
 		}
 	}
@@ -202,11 +229,25 @@ func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
 	s.books.tabs.Beat(s.recorder(ledger, unixMs))
 	s.beatHolds()
 	s.oldBeatHolds()
-	for s.books.tabs.Overdue(s.minute, s.endedTabsKept()) {
-		t := s.books.tabs.ForgetOldest()
-		ledger.Settle(t.Row, t.Tenure.Epoch)
-	}
+	s.books.tabs.Tidy(s.retention(), ledger)
 }
+
+func (s *State) retention() billing.Retention {
+	holds := &s.books.holds
+	held := func(id session.ID) bool { return holds.bySession[id] != nil }
+	return billing.Retention{Minute: s.minute, Horizon: s.horizon(), Room: s.endedTabsKept(), Holds: len(holds.bySession), Held: held}
+}
+
+// ArchivePages returns the archive of ended sessions, for a snapshot.
+func (s *State) ArchivePages() []*chunk.Chunk { return s.books.tabs.Pages() }
+
+// SetArchivePages follows CodeBooks. It takes the archive from the front of a snapshot's pages, and returns the rest.
+func (s *State) SetArchivePages(pages []*chunk.Chunk) ([]*chunk.Chunk, error) {
+	return s.books.tabs.SetPages(pages)
+}
+
+// Unreadable says why the archive could not be read, if so. The replica must then halt.
+func (s *State) Unreadable() error { return s.books.tabs.Unreadable() }
 
 // RecordEnded adds to the ledger what a log entry has billed to ended sessions. Call it after each.
 func (s *State) RecordEnded(ledger *billing.Ledger, unixMs int64) {
@@ -221,10 +262,12 @@ func (s *State) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder 
 func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }
 
 // crowdsTabs reports whether a subscriber has ended so many sessions that it must wait for its next.
-func (s *State) crowdsTabs(row Row) bool { return s.books.tabs.Crowds(uint32(row), s.endedTabsKept()) }
+func (s *State) crowdsTabs(row Row) bool {
+	return s.books.tabs.Crowds(uint32(row), s.endedTabsKept(), s.books.ledger)
+}
 
 func (s *State) needsBeat() bool {
-	return s.books.tabs.Unrecorded() > 0 || s.books.tabs.Overdue(s.minute, s.endedTabsKept()) ||
+	return s.books.tabs.Unrecorded() > 0 || s.books.tabs.Untidy(s.retention()) ||
 		slices.ContainsFunc(s.books.holds.list, s.running)
 }
 
@@ -236,6 +279,9 @@ func (s *State) CodeBooks(c *wire.Codec) {
 	}
 	s.books.holds.code(c)
 	s.books.tabs.Code(c)
+	if c.Since(4) {
+		s.books.barriers.code(c)
+	}
 	for row := range Row(s.subscribers.rows) {
 		c.MakeRoom()
 		sub := s.subscribers.at(row)

@@ -130,6 +130,15 @@ func (h *till) deliver(x holding, bytes uint64) {
 	h.Receipts(batch)
 }
 
+// passMinutes lets time pass, and then has every core hand in its usage.
+func (h *till) passMinutes(minutes int) {
+	for range minutes {
+		h.Minute()
+	}
+	h.RaiseBarrier(&RaiseBarrier{})
+	h.PassBarrier(&PassBarrier{h.minute})
+}
+
 func (h *till) balance(row Row) int64 { return h.info(h.subscribers.at(row)).BalanceBytes }
 
 func (h *till) records() []billing.Charge {
@@ -280,7 +289,8 @@ func TestAFormerOwnersRecordsAreAllBilled(t *testing.T) {
 		left := h.attach(0, firstPlane)
 		h.attach(0, secondPlane)
 		if forgotten {
-			h.books.tabs.ForgetOldest()
+			h.passMinutes(billing.KeepMinutes + 1)
+			h.records()
 		}
 		for i := range 100_000 {
 			if _, ok := h.Charge(left.shard, &peer.Bill{Usage: callRecord(left), Warrant: left.Warrant}); !ok {
@@ -323,12 +333,10 @@ func TestAnEndedSessionIsBilledForAWeekAndNeverTwice(t *testing.T) {
 	h := newTill()
 	old := h.attach(0, firstPlane)
 	present := h.attach(0, secondPlane)
-	for range billing.KeepMinutes {
-		h.Minute()
-	}
+	h.passMinutes(billing.KeepMinutes)
 	h.records()
 	h.count(old, 0, old.received(700))
-	h.Minute()
+	h.passMinutes(1)
 	if h.billed(0) != 700 || h.books.tabs.Get(old.ID) != nil {
 		t.Fatalf("%d bytes billed; the tab is %+v", h.billed(0), h.books.tabs.Get(old.ID))
 	}
@@ -345,7 +353,7 @@ func TestForgettingASessionSettlesItsSubscribersEarlierRecords(t *testing.T) {
 		h.ledger.Add(0, firstPlane, &session.Usage{Kind: session.UsageCall, ID: session.RecordID(x.Epoch)<<32 + 1})
 	}
 	before := len(wire.Append(nil, &h.ledger))
-	h.minute += billing.KeepMinutes + 1
+	h.passMinutes(billing.KeepMinutes + 1)
 	h.records()
 	if after := len(wire.Append(nil, &h.ledger)); after >= before {
 		t.Errorf("the ledger's state went from %d to %d bytes", before, after)

@@ -94,15 +94,13 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 	case *Submit:
 		s.submit(c, unixMs)
 	case *Drafts:
-		for i := range c.Readings {
-			s.drafts.keep(&c.Readings[i])
-		}
+		s.keepDrafts(c, unixMs)
 	case *Reckon:
 		s.reckon(c)
 	case *AgeDrafts:
 		s.ageDrafts()
 	case *Readings:
-		s.saveReadings(c)
+		s.saveReadings(c, unixMs)
 	case *AddBytes:
 		s.addBytes(c, unixMs)
 	case *ActivateAdding:

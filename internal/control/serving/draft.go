@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -42,6 +43,7 @@ func (*AgeDrafts) Code(*wire.Codec) {}
 type draft struct {
 	session.Reading // with no counts once it has been replaced
 	age             uint8
+	unixMs          int64 // when it was first logged; zero below level 4
 }
 
 type drafts struct {
@@ -52,12 +54,21 @@ type drafts struct {
 // HasDrafts reports whether AgeDrafts has anything to do.
 func (s *State) HasDrafts() bool { return len(s.drafts.list) > 0 }
 
-func (ds *drafts) keep(r *session.Reading) {
+func (s *State) keepDrafts(c *Drafts, unixMs int64) {
+	if !s.AtLevel(level.V4) {
+		unixMs = 0
+	}
+	for i := range c.Readings {
+		s.drafts.keep(&c.Readings[i], unixMs)
+	}
+}
+
+func (ds *drafts) keep(r *session.Reading, unixMs int64) {
 	d := ds.byRef[r.Ref]
 	switch {
 	case len(r.Counts) == 0:
 	case d == nil:
-		ds.add(&draft{Reading: *r})
+		ds.add(&draft{Reading: *r, unixMs: unixMs})
 	default:
 		for _, n := range r.Counts {
 			d.Counts = session.MergeCount(d.Counts, n)
@@ -74,17 +85,18 @@ func (ds *drafts) add(d *draft) {
 	}
 }
 
-// moveTo has a reading replace its session's draft, which may be from another replica and have more.
-func (ds *drafts) moveTo(r *session.Reading) {
+// moveTo has a reading replace its session's draft, which may be from another replica and have more. It returns that one's time, or zero.
+func (ds *drafts) moveTo(r *session.Reading) (unixMs int64) {
 	d := ds.byRef[r.Ref]
 	if d == nil {
-		return
+		return 0
 	}
 	for _, n := range d.Counts {
 		r.Counts = session.MergeCount(r.Counts, n)
 	}
 	d.Counts = nil
 	delete(ds.byRef, r.Ref)
+	return d.unixMs
 }
 
 func (s *State) serves(d *draft) bool {
@@ -95,7 +107,7 @@ func (s *State) serves(d *draft) bool {
 func (s *State) sendHome(d *draft) {
 	r := d.Reading
 	r.Counts = nil
-	s.saveReading(&r)
+	s.saveReading(&r, d.unixMs)
 }
 
 // sendDraftsAhead precedes the answer to a reckoning. The replicas that would have replaced a draft may have died.
@@ -131,7 +143,11 @@ func (ds *drafts) code(c *wire.Codec) {
 			d = ds.list[i]
 		}
 		d.Code(c)
-		if wire.Int(c, &d.age); c.Reading() {
+		wire.Int(c, &d.age)
+		if c.Since(4) {
+			wire.Int(c, &d.unixMs)
+		}
+		if c.Reading() {
 			ds.add(d)
 		}
 	}

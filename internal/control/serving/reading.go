@@ -1,9 +1,11 @@
 package serving
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -31,15 +33,16 @@ func (s *State) CountsFull(home session.ShardID) bool {
 	return s.streams.Kept(countsKey(home)) >= MaxOutbox
 }
 
-func (s *State) saveReadings(c *Readings) {
+func (s *State) saveReadings(c *Readings, unixMs int64) {
 	for _, r := range fetched(s, c.Readings, (*session.Reading).Session) {
-		s.saveReading(r)
+		s.saveReading(r, unixMs)
 	}
 }
 
 // saveReading passes a reading on whether or not the session is still held here.
-func (s *State) saveReading(r *session.Reading) {
-	s.drafts.moveTo(r)
+// Its counts are dated by its draft if it has one, since that was nearer to when the first of those bytes were carried.
+func (s *State) saveReading(r *session.Reading, unixMs int64) {
+	unixMs = cmp.Or(s.drafts.moveTo(r), unixMs)
 	e := s.sessions.Get(r.ID)
 	own := peer.Counts{Ref: r.Ref, IMSI: r.IMSI, Warrant: r.Warrant, Spent: r.Spent}
 	if e != nil {
@@ -53,15 +56,15 @@ func (s *State) saveReading(r *session.Reading) {
 		case n.Session.Home() == r.ID.Home():
 			own.Counts = append(own.Counts, n)
 		case n.Kind == session.Receipt:
-			s.PassOnReceipt(n)
+			s.PassOnReceipt(n, unixMs)
 		}
 	}
 	if len(own.Counts) == 0 && r.Spent.Bytes > 0 {
-		s.passOn(r.ID.Home(), &own)
+		s.passOn(r.ID.Home(), &own, unixMs)
 	}
 	for part := range slices.Chunk(own.Counts, peer.MaxCounts) {
 		own.Counts = part
-		s.passOn(r.ID.Home(), &own)
+		s.passOn(r.ID.Home(), &own, unixMs)
 	}
 }
 
@@ -74,12 +77,16 @@ func (s *State) reportSpend(e *entry) {
 }
 
 // PassOnReceipt sends a receipt to its sender's home, which needs no warrant for it.
-func (s *State) PassOnReceipt(n session.Count) {
-	s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}})
+func (s *State) PassOnReceipt(n session.Count, unixMs int64) {
+	s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}}, unixMs)
 }
 
-func (s *State) passOn(home session.ShardID, counts *peer.Counts) {
-	s.scratch = peer.CountEntries.Append(s.scratch[:0], counts)
+func (s *State) passOn(home session.ShardID, counts *peer.Counts, unixMs int64) {
+	var entry wire.Coder = counts
+	if s.AtLevel(level.V4) {
+		entry = &peer.DatedCounts{Counts: *counts, UnixMs: unixMs}
+	}
+	s.scratch = peer.CountEntries.Append(s.scratch[:0], entry)
 	s.streams.To(countsKey(home)).Append(s.scratch, stream.Options{})
 }
 

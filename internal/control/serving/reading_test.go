@@ -43,7 +43,9 @@ func (r *meterRig) save(spent session.Spend, counts ...session.Count) {
 
 func (r *meterRig) passedOn(home session.ShardID) (entries []*peer.Counts) {
 	batch, _ := new(stream.Sender).Next(1, r.streams.To(countsKey(home)), math.MaxUint64)
-	new(stream.Inbox).Accept(&batch, func(entry []byte) { entries = append(entries, peer.CountEntries.Decode(entry).(*peer.Counts)) })
+	new(stream.Inbox).Accept(&batch, func(entry []byte) {
+		entries = append(entries, &peer.CountEntries.Decode(entry).(*peer.DatedCounts).Counts)
+	})
 	return entries
 }
 

@@ -63,9 +63,9 @@ func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
 	}
 }
 
-func (s *Shard) applyLate(m *lateReport) {
+func (s *Shard) applyLate(m *lateReport, unixMs int64) {
 	for _, receipt := range s.machine.home.LateReport(m.session, m.number, m.counts) {
-		s.machine.serving.PassOnReceipt(receipt)
+		s.machine.serving.PassOnReceipt(receipt, unixMs)
 	}
 	if s.lead != nil {
 		s.answerLate(m)

@@ -38,6 +38,8 @@ var commands = wire.NewUnion(
 	&home.SkipAhead{},
 ).Since(4,
 	&home.GiveSecret{},
+	&home.RaiseBarrier{},
+	&home.PassBarrier{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -83,7 +85,8 @@ type machine struct {
 
 	failure     error
 	unwarranted uint64
-	otherBytes  int // what the last snapshot held beyond tableBytes
+	repeated    uint64 // submitted records that the ledger had
+	otherBytes  int    // what the last snapshot held beyond tableBytes
 }
 
 // holdings passes the serving state's changes to the edge, and keeps a lease for each session held.
@@ -102,6 +105,7 @@ func (s *Shard) newMachine() *machine {
 	m.serving = serving.New(s.cfg.Self, m.streams, holdings{s.cfg.Edge, s.leases})
 	if s.ground {
 		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
+		m.home.SetLedger(&m.ledger)
 		m.ledger.Shelve = func(page *chunk.Chunk) { s.cfg.Disk.Shelve(page) }
 	}
 	m.setLevel(level.Oldest)
@@ -123,6 +127,9 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	}
 	m.raiseLevel(written)
 	unixMs := m.readTime(&c)
+	if m.home != nil {
+		m.home.BeginEntry(unixMs)
+	}
 	for c.More() && m.failure == nil {
 		rest := c.Buffer()
 		batch := readSome(commands, &c, r.ahead.commands[:])
@@ -139,6 +146,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	if m.home != nil {
 		m.home.RecordEnded(&m.ledger, unixMs)
 		m.home.Logged(m.agreedUnixMs)
+		m.halt(index, m.home.Unreadable())
 	}
 	m.halt(index, c.Err())
 }
@@ -224,9 +232,13 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *receipts:
 		s.applyReceipts(c)
 	case *lateReport:
-		s.applyLate(c)
+		s.applyLate(c, unixMs)
 	case *home.Beat:
 		m.home.Beat(&m.ledger, unixMs)
+	case *home.RaiseBarrier:
+		m.home.RaiseBarrier(c)
+	case *home.PassBarrier:
+		m.home.PassBarrier(c)
 	case *home.AllReckoned:
 		m.home.AllReckoned(c)
 	case *home.ReckonCores:
@@ -319,6 +331,8 @@ func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64)
 			m.anchor.Feed(e)
 		} else if request, ok := entry.(*peer.Reckon); ok {
 			m.serving.FeedReckon(from, request)
+		} else if barrier, ok := entry.(*peer.Barrier); ok {
+			m.serving.FeedBarrier(from, barrier)
 		} else if plan, ok := entry.(*peer.Plan); ok && m.home != nil {
 			m.home.FedPlan(from, plan)
 		}
@@ -338,6 +352,10 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 		switch e := entry.(type) {
 		case *peer.Counts:
 			m.home.Counts(from, e)
+		case *peer.DatedCounts:
+			m.home.DatedCounts(from, e)
+		case *peer.BarrierReached:
+			m.home.BarrierReached(from, e)
 		case *peer.Reckoned:
 			m.home.Reckoned(from, e)
 		}
@@ -347,10 +365,12 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
 	m.home.PrefetchBills(bills, m.ledger.Prefetch)
 	for i := range bills {
-		if row, ok := m.home.Charge(from, &bills[i]); ok {
-			m.ledger.Add(uint32(row), from, &bills[i].Usage)
-		} else {
+		row, warranted := m.home.Charge(from, &bills[i])
+		switch {
+		case !warranted:
 			m.unwarranted++
+		case !m.ledger.Add(uint32(row), from, &bills[i].Usage):
+			m.repeated++
 		}
 	}
 }
@@ -390,11 +410,16 @@ func (m *machine) code(c *wire.Codec) {
 // waits for a turn of the loop, so smaller steps would hold a busy shard up for longer.
 const snapshotStepBytes = 8 << 20
 
-// Snapshot returns the state in one chunk, followed by the ledger's pages.
+// Snapshot returns the state in one chunk, followed by the pages of the home's archive and of the ledger.
 func (s *Shard) Snapshot() []*chunk.Chunk { return replicated{s}.Snapshot(func() {}) }
 
 func (r replicated) Snapshot(pause func()) []*chunk.Chunk {
 	m := r.machine
+	if m.failure != nil { // it lacks entries that the log counts as applied, so no disk or peer may have its state
+		refusal := chunk.Of(nil)
+		refusal.Move(func() ([]byte, error) { return nil, m.failure })
+		return []*chunk.Chunk{refusal}
+	}
 	// A buffer that had to grow would take three times its size, and the process would keep that memory.
 	room := m.tableBytes() + m.otherBytes
 	c := wire.Writer(append(make([]byte, 0, room+room/8), m.snapshotFormat()))
@@ -402,7 +427,11 @@ func (r replicated) Snapshot(pause func()) []*chunk.Chunk {
 	c.PauseEvery(snapshotStepBytes, pause)
 	m.code(&c)
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
-	return append(chunk.List(c.Buffer()), m.ledger.Pages()...)
+	chunks := chunk.List(c.Buffer())
+	if m.home != nil {
+		chunks = append(chunks, m.home.ArchivePages()...)
+	}
+	return append(chunks, m.ledger.Pages()...)
 }
 
 // tableBytes is about what the subscribers and sessions take in a snapshot.
@@ -432,10 +461,17 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	if m.code(&c); c.Err() != nil || c.More() {
 		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
 	}
-	if err := m.ledger.SetPages(chunks[1:]); err != nil {
+	pages := chunks[1:]
+	if m.home != nil {
+		pages, err = m.home.SetArchivePages(pages)
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.ledger.SetPages(pages); err != nil {
 		return err
 	}
-	m.otherBytes, m.unwarranted = max(len(tables)-m.tableBytes(), 0), old.unwarranted
+	m.otherBytes, m.unwarranted, m.repeated = max(len(tables)-m.tableBytes(), 0), old.unwarranted, old.repeated
 	r.machine, r.lead = m, nil
 	m.serving.Replace(old.serving)
 	m.anchor.Replace(old.anchor)

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"baton/internal/base/mono"
@@ -234,7 +235,7 @@ func (s *Shard) Status() admin.NodeStatus {
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
 			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
-			"usage_without_warrant": m.unwarranted,
+			"usage_without_warrant": m.unwarranted, "usage_repeats": m.repeated,
 		},
 	}
 	stuck, behind := s.replica.Ailing(s.now)
@@ -288,6 +289,10 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 		if owners, sessions := s.machine.home.AwaitedOwners(); sessions > 0 {
 			warn("credit_held", "the credit of %d prepaid sessions is held for cores that may have carried it, %s among them: "+
 				"bring that core back or retire it, or set those balances anew", sessions, s.cfg.Topology.ShardName(owners[0]))
+		}
+		if names, days := s.lead.books.AwaitedUsage(s.cfg.Topology); len(names) > 0 {
+			warn("usage_awaited", "for %d days it has lacked the usage of %s, and so it forgets no ended session: "+
+				"bring those back, or retire them and lose what they hold", days, strings.Join(names[:min(len(names), 5)], ", "))
 		}
 		if imsis := s.machine.home.Slowed(); len(imsis) > 0 {
 			warn("downlink_denied", "%d subscribers are slowed, %v among them, because their phones deny much of the downlink that they are sent: "+

@@ -8,7 +8,10 @@ import (
 )
 
 // CountEntries is everything that the counts stream holds.
-var CountEntries = wire.NewUnion(&Counts{}, &Reckoned{})
+var CountEntries = wire.NewUnion(&Counts{}, &Reckoned{}).Since(4,
+	&DatedCounts{},
+	&BarrierReached{},
+)
 
 // MaxCounts is the most in one entry, which keeps a full batch of the stream within a log entry.
 const MaxCounts = 8
@@ -36,6 +39,18 @@ func (e *Counts) Code(c *wire.Codec) {
 	if len(e.Counts) > MaxCounts {
 		c.Fail()
 	}
+}
+
+// DatedCounts is Counts with the time at which the sender's log first had any of them.
+type DatedCounts struct {
+	Counts
+	UnixMs int64
+}
+
+// Code implements wire.Coder.
+func (e *DatedCounts) Code(c *wire.Codec) {
+	e.Counts.Code(c)
+	wire.Int(c, &e.UnixMs)
 }
 
 // FormatGateway is the first byte of a message from or to a gateway.

@@ -13,6 +13,8 @@ var FeedEntries = wire.NewUnion(
 	&Open{}, &Route{}, &Bar{}, &Close{},
 	&LockedStage{},
 	&Plan{}, &Reckon{},
+).Since(4,
+	&Barrier{},
 )
 
 // FeedEntry is an entry of a feed. A home may speak only of its own sessions.

@@ -13,10 +13,11 @@ func gatewayReceipt(node session.NodeID, life frame.Life, bytes uint64) session.
 	return count(session.GatewayReceipt, 1, uint64(frame.GatewayIncarnation(node, life)), bytes)
 }
 
-// tell has a gateway node tell its own count.
+// tell has a gateway node tell its own count, and a week pass.
 func (b *books) tell(n session.Count, batch uint64) {
-	b.Hear(frame.Incarnation(n.Receiver), batch)
-	b.AddGateway(b.Get(1), n, b.charge)
+	b.Hear(frame.Incarnation(n.Receiver), batch, 0)
+	b.AgeLives(KeepMinutes + 1)
+	b.AddGateway(b.Get(1), n, 0, b.charge)
 }
 
 // A session outlasts many lives of one gateway node, and one of another. Any earlier count may come again, by either road.
@@ -79,7 +80,7 @@ func TestWhatTheOldRulesForgotIsNotBilledAgainAndNewLivesAre(t *testing.T) {
 	b := newBooks(0)
 	b.FollowOldRules()
 	b.Open(&Tab{Session: 1})
-	b.Get(1).OpenAccount(1, 0, 0)
+	b.Get(1).OpenAccount(1, 0, 0, 0)
 	const lives = keptOfEach + 3
 	for life := range frame.Life(lives) {
 		b.tell(gatewayReceipt(5<<16, 100+life, 10), 0)
@@ -91,5 +92,21 @@ func TestWhatTheOldRulesForgotIsNotBilledAgainAndNewLivesAre(t *testing.T) {
 	}
 	if b.tell(gatewayReceipt(5<<16, 99, 1000), 0); b.charged[1] != 10*lives+1000 {
 		t.Errorf("%d bytes are charged", b.charged[1])
+	}
+}
+
+// Bug 390. A core that is away has the only count of a process that died, and the node then restarts again and again.
+func TestALifeStaysOpenWhileACoreMayHaveItsCount(t *testing.T) {
+	b := newBooks(1)
+	for life := range frame.Life(2 * openLives) {
+		b.Hear(frame.GatewayIncarnation(5<<16, life), 0, 10)
+	}
+	b.AgeLives(10 + KeepMinutes)
+	b.restart(t)
+	billed := b.merge(gatewayReceipt(5<<16, 0, 700), former)
+	b.AgeLives(11 + KeepMinutes)
+	b.restart(t)
+	if closed := !b.merge(gatewayReceipt(5<<16, 1, 700), former); !billed || !closed {
+		t.Errorf("billed before the horizon has passed: %v; refused after: %v", billed, closed)
 	}
 }

@@ -82,11 +82,16 @@ func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 	l.open = c.Buffer()
 	if l.end++; l.end%pageRecords == 0 {
 		full := chunk.Of(l.open)
-		if l.pages, l.open = append(l.pages, full), nil; l.Shelve != nil {
-			l.Shelve(full)
-		}
+		l.pages, l.open = append(l.pages, full), nil
+		l.shelve(full)
 	}
 	return true
+}
+
+func (l *Ledger) shelve(page *chunk.Chunk) {
+	if l.Shelve != nil {
+		l.Shelve(page)
+	}
 }
 
 func codeCharge(c *wire.Codec, ch *Charge) {

@@ -43,7 +43,7 @@ func (s *Tabs) oldAddGateway(t *Tab, n session.Count, charge Charger) bool {
 	if count == nil {
 		return false
 	}
-	s.bill(t, a, t.Tenure, raise(&count.bytes, n.Bytes), 0, charge)
+	s.bill(t, a, Source{Tenure: t.Tenure}, raise(&count.bytes, n.Bytes), 0, charge)
 	return true
 }
 
@@ -51,7 +51,7 @@ func (s *Tabs) oldAddGateway(t *Tab, n session.Count, charge Charger) bool {
 func (s *Tabs) oldClaimGateway(t *Tab, a *account, n session.Count, by Source, charge Charger) bool {
 	count := t.old.gateways.touch(n, claimed)
 	if count != nil {
-		s.bill(t, a, by.Tenure, t.raise(&count.bytes, n.Bytes, by), 0, charge)
+		s.bill(t, a, by, t.raise(&count.bytes, n.Bytes, by), 0, charge)
 	}
 	return count != nil
 }

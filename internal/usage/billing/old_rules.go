@@ -72,11 +72,11 @@ func (s *Tabs) oldMerge(t *Tab, n session.Count, by Source, charge Charger) bool
 		s.mergeSent(t, n, by, charge)
 	case n.Kind == session.Receipt && a != nil:
 		t.oldReceipt(a, n)
-		s.billReceipts(t, t.Tenure, charge)
+		s.billReceipts(t, Source{Tenure: t.Tenure}, charge)
 	case n.Kind == session.GatewayReceipt && a != nil && by.Epoch >= a.since:
 		return s.oldClaimGateway(t, a, n, by, charge)
 	case (n.Kind == session.Received || n.Kind == session.Acknowledged) && a != nil && by.Epoch >= a.since:
-		s.bill(t, a, by.Tenure, 0, t.witness(&a.downlink, n, by), charge)
+		s.bill(t, a, by, 0, t.witness(&a.downlink, n, by), charge)
 	default:
 		return false
 	}
@@ -109,7 +109,7 @@ func (s *Tabs) AddUplink(t *Tab, credit session.Version, bytes uint64, charge Ch
 	if a == nil || bytes > MaxCount {
 		return false
 	}
-	s.bill(t, a, t.Tenure, bytes, 0, charge)
+	s.bill(t, a, Source{Tenure: t.Tenure}, bytes, 0, charge)
 	return true
 }
 

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -72,7 +73,7 @@ func (t *Tab) ReceiptsFull() bool {
 }
 
 // mergeTaken takes a receipt, unless it is new and there is no room, or the sender's sum of them.
-func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, charge Charger) bool {
+func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, by Source, charge Charger) bool {
 	if a.taken == nil {
 		a.taken = &taken{}
 	}
@@ -88,7 +89,10 @@ func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, charge Charger) b
 		return false
 	}
 	a.overCap += k.bytes() - before
-	s.billCovered(t, a, t.Tenure, charge)
+	if !s.level.Has(level.V4) {
+		by.Tenure = t.Tenure
+	}
+	s.billCovered(t, a, by, charge)
 	return true
 }
 
@@ -96,17 +100,17 @@ func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, charge Charger) b
 func (s *Tabs) mergeSent(t *Tab, n session.Count, by Source, charge Charger) {
 	n.Credit = 0
 	t.witness(&t.toPhones().sent, n, by)
-	s.billReceipts(t, by.Tenure, charge)
+	s.billReceipts(t, by, charge)
 }
 
 // billReceipts bills as much of the receipts as the sender's count covers.
-func (s *Tabs) billReceipts(t *Tab, by Tenure, charge Charger) {
+func (s *Tabs) billReceipts(t *Tab, by Source, charge Charger) {
 	for i := range t.accounts {
 		s.billCovered(t, &t.accounts[i], by, charge)
 	}
 }
 
-func (s *Tabs) billCovered(t *Tab, a *account, by Tenure, charge Charger) {
+func (s *Tabs) billCovered(t *Tab, a *account, by Source, charge Charger) {
 	covered := min(a.overCap, t.Unreceipted())
 	a.overCap -= covered
 	t.toPhones().billed += covered

@@ -12,7 +12,7 @@ import (
 type span struct{ first, last session.RecordID }
 
 // maxSpans bounds what a phone that numbers at random can make its home remember. An honest one leaves
-// a gap when it is switched on, or leaves a core whose records are still on their way.
+// a gap when it is switched on, or leaves a core whose records are still on their way, and is refused a session first: see Tabs.Crowds.
 const maxSpans = 1 << 14
 
 // seen is every record identity that each subscriber has been billed for, or can no longer be.

@@ -12,7 +12,7 @@ const (
 	// MaxCount is more than any session can carry. Refusing a greater count keeps every sum from overflowing.
 	MaxCount = 1 << 50
 
-	// MaxAccounts is how many balances a session may have within KeepMinutes.
+	// MaxAccounts is how many balances a session may have that are not closed.
 	MaxAccounts = 1 << 16
 )
 
@@ -106,26 +106,26 @@ func (t *Tab) account(credit session.Version) *account {
 }
 
 // OpenAccount starts the counts of a new credit version, which no owner before that epoch has been told of.
-// It closes for good, with all their rows, the accounts that were replaced over KeepMinutes ago.
-func (t *Tab) OpenAccount(credit session.Version, since session.Epoch, minute uint64) {
+// It closes for good, with all their rows, the accounts that were replaced over KeepMinutes before the horizon.
+func (t *Tab) OpenAccount(credit session.Version, since session.Epoch, minute, horizon uint64) {
 	if t.old != nil {
 		t.oldOpenAccount(credit, since)
 		return
 	}
-	t.accounts = append(t.accounts[t.overdueAccounts(minute):], account{credit: credit, since: since, minute: minute})
+	t.accounts = append(t.accounts[t.overdueAccounts(horizon):], account{credit: credit, since: since, minute: minute})
 	t.dropFigures()
 }
 
-func (t *Tab) overdueAccounts(minute uint64) (count int) {
-	for count+1 < len(t.accounts) && minute > t.accounts[count+1].minute+KeepMinutes {
+func (t *Tab) overdueAccounts(horizon uint64) (count int) {
+	for count+1 < len(t.accounts) && Closed(t.accounts[count+1].minute, horizon) {
 		count++
 	}
 	return count
 }
 
 // AccountsFull reports whether the session must be given no new balance for now. A nil Tab has room.
-func (t *Tab) AccountsFull(minute uint64) bool {
-	return t != nil && len(t.accounts)-t.overdueAccounts(minute) >= MaxAccounts
+func (t *Tab) AccountsFull(horizon uint64) bool {
+	return t != nil && len(t.accounts)-t.overdueAccounts(horizon) >= MaxAccounts
 }
 
 // Billed returns the bytes that have been billed under a credit version.

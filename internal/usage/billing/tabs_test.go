@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	owner  = Source{Tenure{Shard: 2 << 8, Epoch: 5}, true}
-	former = Source{Tenure{Shard: 3 << 8, Epoch: 4}, false}
+	owner  = Source{Tenure: Tenure{Shard: 2 << 8, Epoch: 5}, Owner: true}
+	former = Source{Tenure: Tenure{Shard: 3 << 8, Epoch: 4}}
 )
 
 // books is some tabs, their ledger, and what they have charged under each credit version.
@@ -28,8 +28,8 @@ func newBooks(n session.ID) *books {
 	b := &books{charged: map[session.Version]uint64{}}
 	for id := session.ID(1); id <= n; id++ {
 		t := &Tab{Session: id, Row: uint32(id), Tenure: owner.Tenure}
-		t.OpenAccount(1, 0, 0)
-		t.OpenAccount(2, 0, 0)
+		t.OpenAccount(1, 0, 0, 0)
+		t.OpenAccount(2, 0, 0, 0)
 		b.Open(t)
 	}
 	return b
@@ -52,9 +52,12 @@ func (b *books) beat(times int) {
 }
 
 func (b *books) restart(t rapid.TB) {
-	snapshot := wire.Append(nil, &b.Tabs)
-	b.Tabs = Tabs{}
+	snapshot, pages := wire.Append(nil, &b.Tabs), b.Pages()
+	b.Tabs = Tabs{level: b.level}
 	err := wire.Decode(snapshot, &b.Tabs)
+	if err == nil {
+		_, err = b.SetPages(pages)
+	}
 	if err != nil || !bytes.Equal(wire.Append(nil, &b.Tabs), snapshot) {
 		t.Fatalf("the snapshot does not restore to itself: %v", err)
 	}
@@ -106,7 +109,7 @@ func TestTheBillIsTheGreatestOfEachCount(t *testing.T) {
 			"": func(t *rapid.T) {
 				b.RecordEnded(b.recorder())
 				for _, u := range b.unrecorded {
-					if b.Get(u.Session).ended {
+					if b.Get(u.Session).ended && !u.closed {
 						t.Fatalf("the bytes of an ended session wait: %+v", u)
 					}
 				}
@@ -161,7 +164,7 @@ func TestBytesWaitForAFullLedgerAndOutliveTheirTab(t *testing.T) {
 		b.beat(1)
 	}
 	b.End(1, 0)
-	b.ForgetOldest()
+	b.tidy(KeepMinutes + 1)
 	if len(b.records()) != 0 || b.Unrecorded() != 1 || b.charged[1] != 100 {
 		t.Fatalf("%d records, %d unrecorded, %d bytes charged", len(b.records()), b.Unrecorded(), b.charged[1])
 	}
@@ -175,7 +178,7 @@ func TestBytesWaitForAFullLedgerAndOutliveTheirTab(t *testing.T) {
 
 func TestCountsThatNobodyCouldHaveMadeAreRefused(t *testing.T) {
 	b := newBooks(1)
-	b.Get(1).OpenAccount(3, owner.Epoch, 0)
+	b.Get(1).OpenAccount(3, owner.Epoch, 0, 0)
 	for what, n := range map[string]session.Count{
 		"a credit version that the session never had": count(session.Received, 9, 0, 1),
 		"a receipt under one":                         count(session.Receipt, 9, 1, 1),
@@ -261,43 +264,14 @@ func TestABalanceIsBilledForAWeekAfterItIsReplacedHoweverManyFollow(t *testing.T
 	b := newBooks(1)
 	tab, credit := b.Get(1), session.Version(3)
 	for ; !tab.AccountsFull(KeepMinutes); credit++ {
-		tab.OpenAccount(credit, 0, KeepMinutes)
+		tab.OpenAccount(credit, 0, KeepMinutes, KeepMinutes)
 	}
 	if !b.merge(count(session.Received, 1, 0, 10), former) || len(tab.accounts) != MaxAccounts || tab.AccountsFull(KeepMinutes+1) {
 		t.Fatalf("charged %v, with %d accounts", b.charged, len(tab.accounts))
 	}
-	tab.OpenAccount(credit, 0, KeepMinutes+1)
+	tab.OpenAccount(credit, 0, KeepMinutes+1, KeepMinutes+1)
 	b.beat(quietBeats)
 	if b.merge(count(session.Received, 1, 0, 10), owner) || !b.merge(count(session.Received, 2, 0, 10), owner) || len(b.records()) != 1 {
 		t.Errorf("charged %v, with %d records", b.charged, len(b.records()))
-	}
-}
-
-func TestEndedTabsAreKeptForAWeekOrForADayIfThereAreTooMany(t *testing.T) {
-	b := newBooks(3)
-	b.End(2, 10)
-	b.End(1, 20)
-	if b.Overdue(10+KeepMinutes, 2) || !b.Overdue(11+KeepMinutes, 2) || b.Overdue(10+LeastKeepMinutes, 1) || !b.Overdue(11+LeastKeepMinutes, 1) {
-		t.Error("the wrong tabs are overdue")
-	}
-	if b.ForgetOldest().Session != 2 || b.Overdue(11+KeepMinutes, 2) || b.Len() != 2 {
-		t.Error("the wrong tab is forgotten")
-	}
-}
-
-func TestAFullTableRefusesOnlyTheSubscriberWhoFilledIt(t *testing.T) {
-	b := newBooks(maxEndedEach + 1)
-	b.End(maxEndedEach+1, 0)
-	for id := session.ID(1); id <= maxEndedEach; id++ {
-		b.Get(id).Row = 0
-		b.End(id, 0)
-	}
-	b.restart(t)
-	if !b.Crowds(0, maxEndedEach) || b.Crowds(0, maxEndedEach+1) || b.Crowds(maxEndedEach+1, maxEndedEach) {
-		t.Error("the wrong subscribers are refused")
-	}
-	b.ForgetOldest()
-	if b.ForgetOldest(); b.Crowds(0, 1) {
-		t.Error("it stays refused")
 	}
 }

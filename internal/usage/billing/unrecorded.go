@@ -1,0 +1,179 @@
+package billing
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+)
+
+// Bytes that have been billed wait for a few seconds, so that a busy session makes one record in ten seconds.
+// A record says where and when its bytes were carried. So bytes of another owner, or of another time, begin the next.
+
+const (
+	// BeatEvery is how often Beat is to be called while bytes are unrecorded.
+	BeatEvery = 500 * time.Millisecond
+	// An account's bytes become a record after recordBeats, or once nothing has been added for quietBeats.
+	recordBeats = 20
+	quietBeats  = 4
+	// recordsPerBeat and scannedPerBeat bound how long one log entry takes to apply.
+	recordsPerBeat = 1 << 16
+	scannedPerBeat = 1 << 18
+	// mostBytes caps the sum of many invented counts.
+	mostBytes = 1 << 62
+
+	// The counts of one record are dated within recordSpanMs of its first, and in one quarter of an hour.
+	// Every time zone's months begin at such a quarter.
+	recordSpanMs = 30_000
+	quarterMs    = 15 * 60_000
+	dayMs        = 24 * 60 * 60_000
+)
+
+// unrecorded is bytes of one account that have been billed, and are not in the ledger yet.
+type unrecorded struct {
+	session.Account
+	row          uint32
+	address      session.Address
+	tenure       Tenure
+	unixMs       int64 // the earliest date of its counts; zero below level 4
+	closed       bool  // later bytes go to another, which its account's place names instead
+	up, down     uint64
+	opened, last uint32 // beats
+}
+
+// takes reports whether bytes of that owner and date belong in the record. While the ledger is full, records wait
+// in memory, so an account then makes only one for each day.
+func (u *unrecorded) takes(by Source, ledgerFull bool) bool {
+	if ledgerFull {
+		return by.UnixMs/dayMs == u.unixMs/dayMs
+	}
+	near := max(by.UnixMs-u.unixMs, u.unixMs-by.UnixMs) <= recordSpanMs
+	return near && by.UnixMs/quarterMs == u.unixMs/quarterMs && by.Epoch == u.tenure.Epoch
+}
+
+func (t *Tab) hasUnrecorded() bool {
+	return slices.ContainsFunc(t.accounts, func(a account) bool { return a.place != 0 })
+}
+
+// bill adds bytes to an account's bill, and to its next record.
+func (s *Tabs) bill(t *Tab, a *account, by Source, up, down uint64, charge Charger) {
+	if up+down == 0 {
+		return
+	}
+	if by.Epoch == 0 || by.Epoch > t.Tenure.Epoch { // the source has not owned this session
+		by.Tenure = t.Tenure
+	}
+	u := s.nextRecord(t, a, by)
+	if by.Epoch > u.tenure.Epoch {
+		u.tenure = by.Tenure
+	}
+	u.up, u.down, u.last = min(u.up+up, mostBytes), u.down+down, s.beat
+	a.billed = min(a.billed+up+down, mostBytes)
+	if t.ended {
+		s.closing = append(s.closing, t)
+	}
+	charge(a.credit, up+down)
+}
+
+// nextRecord returns the unrecorded bytes that an account's next are to join.
+func (s *Tabs) nextRecord(t *Tab, a *account, by Source) *unrecorded {
+	dated := s.level.Has(level.V4)
+	if a.place != 0 && dated && !s.unrecorded[a.place-1].takes(by, s.ledgerFull) {
+		s.unrecorded[a.place-1].closed = true
+		a.place = 0
+	}
+	if a.place == 0 {
+		s.unrecorded = append(s.unrecorded, unrecorded{
+			Account: session.Account{Session: t.Session, Credit: a.credit}, row: t.Row, address: t.Address, opened: s.beat,
+		})
+		a.place = len(s.unrecorded)
+	}
+	u := &s.unrecorded[a.place-1]
+	if dated && (u.unixMs == 0 || by.UnixMs < u.unixMs) {
+		u.unixMs = by.UnixMs
+	}
+	return u
+}
+
+// Unrecorded returns how many records have yet to be made of bytes that are billed.
+func (s *Tabs) Unrecorded() int { return len(s.unrecorded) }
+
+// Recorder is where records go.
+type Recorder struct {
+	Ledger *Ledger
+	IMSIOf func(row uint32) session.IMSI
+	UnixMs int64 // dates the bytes that have no date of their own
+}
+
+// Beat counts a beat, and makes the records that are due. While the ledger is full, bytes go on merging here.
+func (s *Tabs) Beat(to Recorder) {
+	s.beat++
+	i, dated := s.scanFrom, s.level.Has(level.V4)
+	for made, passed := 0, 0; i < len(s.unrecorded) && made < recordsPerBeat && (passed < scannedPerBeat || !dated) && !to.Ledger.Full(); {
+		u := &s.unrecorded[i]
+		if !u.closed && s.beat-u.opened < recordBeats && s.beat-u.last < quietBeats {
+			i, passed = i+1, passed+1
+			continue
+		}
+		s.record(i, to)
+		made++
+	}
+	s.scanFrom = 0
+	if dated && i < len(s.unrecorded) {
+		s.scanFrom = i
+	}
+	s.ledgerFull = dated && to.Ledger.Full()
+}
+
+// RecordEnded makes the records of ended sessions, which have nothing to wait for. Call it after each log entry.
+func (s *Tabs) RecordEnded(to Recorder) {
+	for _, t := range s.closing {
+		for i := range t.accounts {
+			if t.accounts[i].place != 0 && s.Get(t.Session) != nil && !to.Ledger.Full() {
+				s.record(t.accounts[i].place-1, to)
+			}
+		}
+	}
+	s.closing = nil
+}
+
+// record moves the unrecorded bytes at an index into the ledger, and the last of the others to that index.
+func (s *Tabs) record(i int, to Recorder) {
+	u, last := &s.unrecorded[i], len(s.unrecorded)-1
+	unixMs := u.unixMs
+	if unixMs == 0 {
+		unixMs = to.UnixMs
+	}
+	to.Ledger.Add(u.row, u.tenure.Shard, &session.Usage{
+		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.tenure.Epoch, Address: u.address, Kind: session.UsageMetered,
+		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit, SavedUnixMs: unixMs,
+	})
+	s.place(&s.unrecorded[last], i+1)
+	s.place(u, 0)
+	s.unrecorded[i], s.unrecorded = s.unrecorded[last], s.unrecorded[:last]
+}
+
+// place tells the account of a record that is still open, unless it has been forgotten, where that record is.
+func (s *Tabs) place(u *unrecorded, place int) {
+	t := s.Get(u.Session)
+	if t != nil && !u.closed && t.account(u.Credit) != nil {
+		t.account(u.Credit).place = place
+	}
+}
+
+func (u *unrecorded) code(c *wire.Codec) {
+	u.Account.Code(c)
+	wire.Int(c, &u.row)
+	wire.Int(c, &u.address)
+	u.tenure.code(c)
+	wire.Int(c, &u.up)
+	wire.Int(c, &u.down)
+	wire.Int(c, &u.opened)
+	wire.Int(c, &u.last)
+	if c.Since(4) {
+		wire.Int(c, &u.unixMs)
+		c.Bool(&u.closed)
+	}
+}
