@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"time"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -36,8 +35,9 @@ func NewWriter(w io.Writer, format Format) (Writer, error) {
 		return out, out.Writer.Write(Columns)
 	case JSONLines:
 		return jsonWriter{bufio.NewWriter(w)}, nil
-	case Parquet:
-		return parquetWriter{parquet.NewGenericWriter[Record](w, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(250_000))}, nil
+	case Parquet: // strings are plain, since some readers refuse the delta encodings
+		return parquetWriter{parquet.NewGenericWriter[Record](w, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(250_000),
+			parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain))}, nil
 	}
 	return nil, fmt.Errorf("format %q is not %s, %s or %s", format, CSV, JSONLines, Parquet)
 }
@@ -53,8 +53,8 @@ func (w csvWriter) Write(records []Record) error {
 				cells[j] = v
 			case int64:
 				cells[j] = strconv.FormatInt(v, 10)
-			case time.Time:
-				cells[j] = v.Format(time.RFC3339Nano)
+			case Instant:
+				cells[j] = v.String()
 			}
 		}
 		if err := w.Writer.Write(cells); err != nil {

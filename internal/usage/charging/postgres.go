@@ -38,6 +38,9 @@ func OpenPostgres(ctx context.Context, url string, consumer Consumer) (*Postgres
 	}
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec // a pooler shares sessions, so no statement may outlast its transaction
 	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, transactionLimit/6)
+	if err := obeyLibpq(&config.ConnConfig.Config); err != nil {
+		return nil, err
+	}
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err
@@ -110,19 +113,52 @@ func (p *Postgres) transact(ctx context.Context, do func(context.Context, pgx.Tx
 // sqlColumns is Columns as SQL folds them, so that queries need no quotes.
 func sqlColumns() []string { return strings.Fields(strings.ToLower(strings.Join(Columns, " "))) }
 
+func sqlType(value any) string {
+	switch value.(type) {
+	case string:
+		return "text"
+	case Instant:
+		return "timestamptz"
+	}
+	return "bigint"
+}
+
 func recordColumns() string {
 	definitions := sqlColumns()
 	for i, value := range new(Record).values() {
-		switch value.(type) {
-		case string:
-			definitions[i] += " text not null"
-		case int64:
-			definitions[i] += " bigint not null"
-		case time.Time:
-			definitions[i] += " timestamptz not null"
-		}
+		definitions[i] += " " + sqlType(value) + " not null"
 	}
 	return strings.Join(definitions, ", ") + ", primary key (recordid)"
+}
+
+// insertRecords sends each column as an array. It is no COPY, which PostgreSQL refuses under row security.
+func insertRecords(ctx context.Context, tx pgx.Tx, records []Record) error {
+	var arrays []string
+	for i, value := range new(Record).values() {
+		arrays = append(arrays, fmt.Sprintf("$%d::%s[]", i+1, sqlType(value)))
+	}
+	texts, numbers := make([][]string, len(arrays)), make([][]int64, len(arrays))
+	for i := range records {
+		for column, value := range records[i].values() {
+			switch v := value.(type) {
+			case string:
+				texts[column] = append(texts[column], v)
+			case Instant:
+				texts[column] = append(texts[column], v.String())
+			case int64:
+				numbers[column] = append(numbers[column], v)
+			}
+		}
+	}
+	columns := make([]any, len(arrays))
+	for i := range columns {
+		columns[i] = numbers[i]
+		if texts[i] != nil {
+			columns[i] = texts[i]
+		}
+	}
+	_, err := tx.Exec(ctx, `insert into charging_records (`+strings.Join(sqlColumns(), ", ")+`) select * from unnest(`+strings.Join(arrays, ", ")+`)`, columns...)
+	return err
 }
 
 // Close ends the connections.
@@ -266,11 +302,8 @@ func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, a
 		}
 	}
 	err = r.read(ctx, home, position, to, func(records []Record) error {
-		// COPY's own count leaves out the rows that a trigger has filed in another table.
-		added += uint64(len(records))
-		_, err := tx.CopyFrom(ctx, pgx.Identifier{"charging_records"}, sqlColumns(),
-			pgx.CopyFromSlice(len(records), func(i int) ([]any, error) { return records[i].values(), nil }))
-		return err
+		added += uint64(len(records)) // the statement's own count leaves out the rows that a trigger has filed in another table
+		return insertRecords(ctx, tx, records)
 	})
 	if err != nil {
 		return 0, 0, err

@@ -18,28 +18,45 @@ const (
 	partialRecord          = 1
 )
 
+// Instant is milliseconds since 1970. Its text is RFC 3339 in UTC, and always of one width, so that it sorts as text.
+type Instant int64
+
+const instantLayout = "2006-01-02T15:04:05.000Z07:00"
+
+func (t Instant) String() string { return time.UnixMilli(int64(t)).UTC().Format(instantLayout) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Instant) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Instant) UnmarshalText(text []byte) error {
+	parsed, err := time.Parse(time.RFC3339, string(text))
+	*t = Instant(parsed.UnixMilli())
+	return err
+}
+
 // Record is a CHF record of TS 32.298, flattened, under that standard's field
 // names. The first field and the last two are Baton's own.
 type Record struct {
-	RecordID                   string    `json:"recordId" parquet:"recordId" doc:"Names the record for ever: ledger, generation and position"`
-	RecordType                 int64     `json:"recordType" parquet:"recordType" doc:"200, chargingFunctionRecord"`
-	RecordingNetworkFunctionID string    `json:"recordingNetworkFunctionID" parquet:"recordingNetworkFunctionID,dict" doc:"The home shard"`
-	LocalRecordSequenceNumber  int64     `json:"localRecordSequenceNumber" parquet:"localRecordSequenceNumber" doc:"The position in its ledger"`
-	SubscriberIdentifier       string    `json:"subscriberIdentifier" parquet:"subscriberIdentifier" doc:"imsi- and the IMSI"`
-	NetworkFunctionality       string    `json:"networkFunctionality" parquet:"networkFunctionality,dict" doc:"iSMF, the part that a serving core plays"`
-	NetworkFunctionName        string    `json:"networkFunctionName" parquet:"networkFunctionName,dict" doc:"The shard that saved the usage"`
-	ChargingSessionIdentifier  string    `json:"chargingSessionIdentifier" parquet:"chargingSessionIdentifier"`
-	PDUIPv4Address             string    `json:"pDUIPv4Address" parquet:"pDUIPv4Address"`
-	RecordOpeningTime          time.Time `json:"recordOpeningTime" parquet:"recordOpeningTime,timestamp(millisecond)" doc:"When the serving core saved the usage"`
-	Duration                   int64     `json:"duration" parquet:"duration" doc:"Seconds of a call"`
-	CauseForRecClosing         int64     `json:"causeForRecClosing" parquet:"causeForRecClosing" doc:"1, partialRecord, for bytes; else 0, normalRelease"`
-	RatingGroup                int64     `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events"`
-	DataTotalVolume            int64     `json:"dataTotalVolume" parquet:"dataTotalVolume"`
-	DataVolumeUplink           int64     `json:"dataVolumeUplink" parquet:"dataVolumeUplink"`
-	DataVolumeDownlink         int64     `json:"dataVolumeDownlink" parquet:"dataVolumeDownlink"`
-	ServiceSpecificUnits       int64     `json:"serviceSpecificUnits" parquet:"serviceSpecificUnits" doc:"A count of events"`
-	Epoch                      int64     `json:"epoch" parquet:"epoch"`
-	AccessRecordID             string    `json:"accessRecordId" parquet:"accessRecordId" doc:"The access side's name for a call or event record"`
+	RecordID                   string  `json:"recordId" parquet:"recordId" doc:"Names the record for ever: ledger, generation and position"`
+	RecordType                 int64   `json:"recordType" parquet:"recordType" doc:"200, chargingFunctionRecord"`
+	RecordingNetworkFunctionID string  `json:"recordingNetworkFunctionID" parquet:"recordingNetworkFunctionID,dict" doc:"The home shard"`
+	LocalRecordSequenceNumber  int64   `json:"localRecordSequenceNumber" parquet:"localRecordSequenceNumber" doc:"The position in its ledger"`
+	SubscriberIdentifier       string  `json:"subscriberIdentifier" parquet:"subscriberIdentifier" doc:"imsi- and the IMSI"`
+	NetworkFunctionality       string  `json:"networkFunctionality" parquet:"networkFunctionality,dict" doc:"iSMF, the part that a serving core plays"`
+	NetworkFunctionName        string  `json:"networkFunctionName" parquet:"networkFunctionName,dict" doc:"The shard that served the phone"`
+	ChargingSessionIdentifier  string  `json:"chargingSessionIdentifier" parquet:"chargingSessionIdentifier"`
+	PDUIPv4Address             string  `json:"pDUIPv4Address" parquet:"pDUIPv4Address"`
+	RecordOpeningTime          Instant `format:"date-time" json:"recordOpeningTime" parquet:"recordOpeningTime,timestamp(millisecond)" doc:"When the first of its bytes were carried, or the serving core saved a call or event"`
+	Duration                   int64   `json:"duration" parquet:"duration" doc:"Seconds of a call"`
+	CauseForRecClosing         int64   `json:"causeForRecClosing" parquet:"causeForRecClosing" doc:"1, partialRecord, for bytes; else 0, normalRelease"`
+	RatingGroup                int64   `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events"`
+	DataTotalVolume            int64   `json:"dataTotalVolume" parquet:"dataTotalVolume"`
+	DataVolumeUplink           int64   `json:"dataVolumeUplink" parquet:"dataVolumeUplink"`
+	DataVolumeDownlink         int64   `json:"dataVolumeDownlink" parquet:"dataVolumeDownlink"`
+	ServiceSpecificUnits       int64   `json:"serviceSpecificUnits" parquet:"serviceSpecificUnits" doc:"A count of events"`
+	Epoch                      int64   `json:"epoch" parquet:"epoch"`
+	AccessRecordID             string  `json:"accessRecordId" parquet:"accessRecordId" doc:"The access side's name for a call or event record"`
 }
 
 // Columns names the fields of a Record in the order of values.
@@ -50,7 +67,7 @@ var Columns = []string{
 	"serviceSpecificUnits", "epoch", "accessRecordId",
 }
 
-// values holds strings, int64s and a time.Time.
+// values holds strings, int64s and an Instant.
 func (r *Record) values() []any {
 	return []any{
 		r.RecordID, r.RecordType, r.RecordingNetworkFunctionID, r.LocalRecordSequenceNumber, r.SubscriberIdentifier,
@@ -75,7 +92,7 @@ func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage
 			RecordingNetworkFunctionID: homeName, LocalRecordSequenceNumber: position,
 			SubscriberIdentifier: "imsi-" + u.IMSI.String(), NetworkFunctionality: "iSMF", NetworkFunctionName: servedNames[served],
 			ChargingSessionIdentifier: ledger + "_s" + strconv.FormatUint(uint64(u.Session), 16), PDUIPv4Address: u.Address.String(),
-			RecordOpeningTime: time.UnixMilli(u.SavedUnixMs).UTC(), CauseForRecClosing: normalRelease, RatingGroup: int64(u.Kind),
+			RecordOpeningTime: Instant(u.SavedUnixMs), CauseForRecClosing: normalRelease, RatingGroup: int64(u.Kind),
 			DataTotalVolume: int64(u.UplinkBytes + u.DownlinkBytes), DataVolumeUplink: int64(u.UplinkBytes), DataVolumeDownlink: int64(u.DownlinkBytes),
 			Epoch: int64(u.Epoch),
 		}
