@@ -6,11 +6,15 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 )
 
 // A home's long waits are counted in its log, and not on its leader's clock. So an election puts them off by one step at most.
 
 const elapsedStep = 5 * time.Second
+
+// longestSilence is how long a home with nothing to time may log nothing. SkipSessions goes by its last entry, and a restore's margin must cover that.
+const longestSilence = 10 * time.Minute
 
 // Elapsed records that a leader has seen at least elapsedStep pass.
 type Elapsed struct{}
@@ -43,7 +47,7 @@ func (l *Leader) logElapsed(now mono.Time) {
 		return
 	case st.parked+len(st.books.holds.list) > 0 || slices.ContainsFunc(st.holders, (*holder).isLatelyAway):
 		l.post.Propose(&Elapsed{}, false)
-	case since < time.Minute || len(st.parkings)+st.books.tabs.Len() == 0:
+	case since < time.Minute || len(st.parkings)+st.books.tabs.Len() == 0 && (since < longestSilence || !st.AtLevel(level.V4)):
 		return
 	default: // tabs are kept for days, so an idle home need not write as often
 		l.post.Propose(&Minute{}, false)

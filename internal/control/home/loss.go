@@ -2,6 +2,7 @@ package home
 
 import (
 	"math"
+	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -62,6 +63,23 @@ func (s *State) SkipAhead(m *SkipAhead, ledger *billing.Ledger, unixMs int64) {
 	}
 	end := s.desk.holes.Position(ledger.Read(0, 0).End)
 	s.desk.holes = append(s.desk.holes, admin.Hole{From: end, To: end + seconds*admin.RecordsPerSecond})
+}
+
+// SkipSessions is among a leader's first commands. A home that starts on old copies of its disks cannot tell that from having been
+// switched off, and gateways may still have counts under the session ids that it has lost. Those would be billed to the next
+// subscriber to get each id. So every term skips the ids that can have been used since the last entry, and at least a second's.
+type SkipSessions struct{}
+
+// Code implements wire.Coder.
+func (*SkipSessions) Code(*wire.Codec) {}
+
+// SkipSessions applies the command.
+func (s *State) SkipSessions(unixMs int64) {
+	if s.desk.loggedUnixMs == 0 { // this is its first entry: see foundingSerial
+		return
+	}
+	unloggedMs := min(max(unixMs-s.desk.loggedUnixMs, time.Second.Milliseconds()), admin.LongestLoss.Milliseconds())
+	s.serial += uint64(unloggedMs) * admin.SessionsPerSecond / 1000
 }
 
 // raised adds a margin, but leaves a number at least half of the room that it had.

@@ -77,6 +77,8 @@ func (s *Shard) newLead() *lead {
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
 		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
 			l.add(&home.SkipAhead{Losses: losses}, true)
+		} else {
+			l.add(&home.SkipSessions{}, false)
 		}
 	}
 	return l

@@ -40,6 +40,7 @@ var commands = wire.NewUnion(
 	&home.GiveSecret{},
 	&home.RaiseBarrier{},
 	&home.PassBarrier{},
+	&home.SkipSessions{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -195,6 +196,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.anchor.Shown(c)
 	case *home.SkipAhead:
 		m.home.SkipAhead(c, &m.ledger, m.agreedUnixMs)
+	case *home.SkipSessions:
+		m.home.SkipSessions(m.agreedUnixMs)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/chunk"
-	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -125,9 +124,9 @@ func TestALossIsFoundThoughItsOnlyWitnessIsCutOffForLong(t *testing.T) {
 	}
 }
 
-// Bug 304. Its inputs are those of a home that was only switched off for as long, so it skips nothing.
+// Bug 304. Its inputs are those of a home that was only switched off for as long, so it must skip ids then too. The lost time has elections of its own.
 func TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain(t *testing.T) {
-	w := newWorld(t, 1, threeOnGround)
+	w := newDatedWorld(t)
 	home := w.nodes[0].id.Shard()
 	w.ask(w.leader(home), home, provision)
 	w.run(time.Second)
@@ -142,15 +141,19 @@ func TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain(t *testing.T) {
 		}
 		return told[0].(*radio.Challenge).Session
 	}
+	for range 3 {
+		w.depose(w.leader(home))
+		w.heal()
+		w.run(3 * time.Second)
+	}
 	lost := challenged()
 	for i, m := range w.nodes {
 		m.disk = *copies[i]
 		m.start(false)
+		m.startClock(0)
 	}
 	w.run(5 * time.Second)
-	var wrong error
-	if challenged() == lost {
-		wrong = fmt.Errorf("session %v is issued twice", lost)
+	if next := challenged(); next <= lost {
+		t.Errorf("session %v is issued after %v", next, lost)
 	}
-	known.Bug(t, 304, wrong)
 }
