@@ -113,6 +113,7 @@ func restoreCommand() *cobra.Command {
 		if b.Records > 0 {
 			cmd.PrintErrf("Give billing the %s records that `baton billing recover %s%s` prints; it must skip each recordId that it has.\n", count(b.Records), args[0], trustGiven(cmd))
 		}
+		cmd.PrintErrln("Billing waits until you run each consumer's `billing export` or `load` once with --take-over, in the place where its records go now.")
 		return say(cmd, "Restored %s subscribers. Repeat any bars, deletes, top-ups and imports since %s.",
 			count(subscribers), b.Began.Format("2006-01-02 15:04:05 UTC"))
 	})

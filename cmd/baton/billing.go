@@ -61,14 +61,26 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	every := cmd.Flags().Duration("every", 0, "keep going, with this pause between rounds, such as 1m")
 	as := charging.Consumer{Note: func(note string) { cmd.PrintErrln(note) }}
 	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
-	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "go on here, though this consumer's records have so far gone somewhere else")
-	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that a rollback has lost here, if the homes still keep them")
-	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "with --take-over or --refill, take here the records that an earlier place may have; its job must never run again")
-	cmd.Flags().BoolVar(&as.SinceTakeOver, "since-take-over", false, "with --refill, leave out the records that went to another place before the take-over")
-	cmd.Flags().Uint64Var(&as.Tenure, "tenure", 0, "with --since-take-over, which take-over moved the consumer here, if --refill lists several")
+	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "move the consumer here from another place, or go on here after the federation was restored")
+	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that this place has lost")
+	cmd.Flags().StringVar(&as.Since, "since", "", "when billing moved here, if --refill asks")
+	cmd.Flags().BoolVar(&as.Force, "force", false, "with --take-over or --refill, go on although the refusal said that records may be missed or doubled")
+	// These are earlier names for parts of --force and --since.
+	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "")
+	cmd.Flags().BoolVar(&as.SinceTakeOver, "since-take-over", false, "")
+	cmd.Flags().Uint64Var(&as.Tenure, "tenure", 0, "")
+	for _, earlier := range []string{"abandon", "since-take-over", "tenure"} {
+		cmd.Flag(earlier).Hidden = true
+		cmd.MarkFlagsMutuallyExclusive(earlier, "force")
+		cmd.MarkFlagsMutuallyExclusive(earlier, "since")
+	}
 	cmd.MarkFlagsMutuallyExclusive("abandon", "since-take-over")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 		switch {
+		case as.Force && !as.TakeOver && !as.Refill:
+			return errors.New("--force goes with --take-over or --refill")
+		case as.Since != "" && !as.Refill:
+			return errors.New("--since goes with --refill")
 		case as.Abandon && !as.TakeOver && !as.Refill:
 			return errors.New("--abandon goes with --take-over or --refill")
 		case as.SinceTakeOver && !as.Refill:
@@ -76,7 +88,7 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 		case as.Tenure != 0 && !as.SinceTakeOver:
 			return errors.New("--tenure goes with --since-take-over")
 		}
-		if err := refuseEmpty(cmd, "consumer"); err != nil {
+		if err := refuseEmpty(cmd, "consumer", "since"); err != nil {
 			return err
 		}
 		ctx := cmd.Context()

@@ -204,7 +204,8 @@ func TestLoadNeedsFewRightsAndSaysWhoBlocksIt(t *testing.T) {
 	phones.submit(3)
 	s.awaitUnexported(3)
 	execute(`create user loader; revoke create on schema public from public;
-		grant insert on charging_records to loader; grant select, insert, update on charging_cursors to loader`)
+		grant insert on charging_records to loader; grant select, insert, update on charging_cursors to loader;
+		alter table charging_records enable row level security; create policy loads on charging_records for insert to loader with check (true)`) // bug 413
 	url = strings.Replace(url, "billing@", "loader@", 1)
 
 	execute("set idle_in_transaction_session_timeout = '40s'; begin; update charging_cursors set position = position")

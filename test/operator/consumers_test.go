@@ -30,9 +30,9 @@ func TestARestoredFederationKeepsRecordsForEveryConsumer(t *testing.T) {
 	s.ok("restore", dir)
 	s.billed("ground-1", 3, 3)
 	s.says(2, "give --refill after a rollback", "billing", "export", t.TempDir()) // as before the restore
-	s.says(0, "Delivered 3", "billing", "export", bills)
-	s.says(0, "Delivered 3", "billing", "export", archive, "--consumer", "archive")
-	s.says(0, "Delivered 3", "billing", "export", late, "--consumer", "late")
+	s.says(0, "Delivered 3", "billing", "export", bills, "--take-over")
+	s.says(0, "Delivered 3", "billing", "export", archive, "--consumer", "archive", "--take-over")
+	s.says(0, "Delivered 3", "billing", "export", late, "--consumer", "late", "--take-over")
 }
 
 func TestABackupWithManyConsumersRestores(t *testing.T) {
@@ -55,7 +55,7 @@ func TestABackupWithManyConsumersRestores(t *testing.T) {
 		t.Errorf("the consumers were\n%s\nand are\n%s", before, after)
 	}
 	s.billed("ground-1", 3, 3)
-	s.says(0, "Delivered 3", "billing", "export", bills)
+	s.says(0, "Delivered 3", "billing", "export", bills, "--take-over")
 }
 
 func TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt(t *testing.T) {
@@ -176,5 +176,5 @@ func TestARestoreLeavesTheOldStoreStopped(t *testing.T) {
 	s.ok("restore", dir)
 	s.billed("ground-1", 3, 3)
 	s.says(2, "another place took over this consumer", "billing", "export", left)
-	s.says(0, "Delivered 3", "billing", "export", next)
+	s.says(0, "Delivered 3", "billing", "export", next, "--take-over")
 }

@@ -2,14 +2,13 @@ package operator
 
 import (
 	"errors"
-	"fmt"
 	"os/exec"
+	"regexp"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
-
-	"baton/internal/base/known"
 )
 
 // midRound is a `billing load` that a trigger holds while it stores three records.
@@ -144,26 +143,26 @@ func TestARestoreFromBeforeATakeOverDoublesNoRecord(t *testing.T) {
 	old, url := loading(t)
 	next := t.TempDir()
 	s := old.restoredFromBeforeATakeOver(next)
-	m, export := s.loadAndHold(url), []string{"billing", "export", next, "--format", "jsonl"}
+	m, export := s.loadAndHold(url, "--take-over"), takeOver(next) // the old job is given the flag by mistake
 	s.says(2, "was storing the records 0 to 2", export...)
 	m.release()
 	must(t, m.wait())
-	s.says(2, "lacks its records 0 to 2", export...)
+	s.says(0, "at record 3; the earlier ones were exported before", export...)
 	s.says(2, "another place took over", m.load...)
 }
 
+// Bug 352.
 func TestARestoreFromBeforeATakeOverLeavesTheOldStoreStopped(t *testing.T) {
 	t.Parallel()
 	old, left := start(t, "--ground", "1", "--planes", "0", "--replicas", "1"), t.TempDir()
 	old.provision(1)
 	old.ok("billing", "export", left)
-	s := old.restoredFromBeforeATakeOver(t.TempDir())
+	next := t.TempDir()
+	s := old.restoredFromBeforeATakeOver(next)
 	s.billed("ground-1", 3, 3)
-	var wrong error
-	if said, _, code := s.run("billing", "export", left); code == 0 {
-		wrong = fmt.Errorf("the old job says %q", said)
-	}
-	known.Bug(t, 352, wrong)
+	s.says(2, "only the records of another federation", "billing", "export", left)
+	s.says(0, "Delivered 3", takeOver(next)...)
+	s.says(2, "another place took over", "billing", "export", left)
 }
 
 // Bug 367.
@@ -177,9 +176,19 @@ func TestADatabaseFromBeforeItsTakeOverIsRefilledWithItsOwnRecords(t *testing.T)
 	s.says(0, "Delivered 2", "billing", "load", url, "--take-over")
 	db, err := pgx.Connect(t.Context(), url)
 	must(t, err)
-	_, err = db.Exec(t.Context(), "drop table charging_records, charging_cursors")
-	must(t, errors.Join(err, db.Close(t.Context())))
+	defer func() { must(t, db.Close(t.Context())) }()
+	lose := func() {
+		_, err := db.Exec(t.Context(), "drop table charging_records, charging_cursors")
+		must(t, err)
+	}
+	lose()
 	s.says(2, "the records 0 to 2", "billing", "load", url, "--refill")
 	s.says(0, "Delivered 2", "billing", "load", url, "--refill", "--since-take-over")
 	s.says(0, "Delivered 0", "billing", "load", url)
+	lose()
+	_, asked, _ := s.run("billing", "load", url, "--refill")
+	answer := regexp.MustCompile(`--refill --since \S+`).FindString(asked)
+	s.says(0, "Delivered 2", append([]string{"billing", "load", url}, strings.Fields(answer)...)...)
+	lose()
+	s.says(0, "Delivered 5", "billing", "load", url, "--refill", "--force")
 }

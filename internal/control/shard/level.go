@@ -15,6 +15,7 @@ func (m *machine) setLevel(l level.Level) {
 	m.level = l
 	m.serving.SetLevel(l)
 	m.anchor.SetLevel(l)
+	m.ledger.SetLevel(level.At(l))
 	if m.home != nil {
 		m.home.SetLevel(l)
 	}

@@ -31,3 +31,30 @@ func TestALedgerShelvesEachFullPageAndReadsItOnlyForItsRecords(t *testing.T) {
 		t.Error("a page that cannot be read goes unnoticed")
 	}
 }
+
+// Bug 215. Each page is as large as a 256th of a full ledger.
+func TestExportedPagesAreKeptUntilTheirRoomIsNeeded(t *testing.T) {
+	l, page := &Ledger{}, chunk.Of(make([]byte, MaxBytes/256))
+	fill := func(pages int) {
+		for range pages {
+			l.pages, l.end, l.bytes = append(l.pages, page), l.end+pageRecords, l.bytes+page.Len()
+		}
+		for range pageRecords {
+			l.Add(0, 1, &session.Usage{Kind: session.UsageMetered})
+		}
+	}
+	kept := func() uint64 { return (l.committed - l.first) / pageRecords }
+	fill(200)
+	if l.Commit(200*pageRecords) != nil || kept() != 128 {
+		t.Fatalf("%d pages are kept", kept())
+	}
+	l = restored(t, l)
+	fill(150)
+	if kept() != 256-151 {
+		t.Errorf("%d pages are kept beside 150 that wait", kept())
+	}
+	fill(106)
+	if kept() != passedPages || !l.Full() {
+		t.Errorf("%d pages are kept by a full ledger", kept())
+	}
+}

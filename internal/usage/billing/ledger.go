@@ -13,6 +13,7 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/memory"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -23,8 +24,10 @@ const (
 
 	pageRecords = 4096
 
-	// passedPages are kept behind the cursor, for a consumer whose database fails over without its last commits.
-	passedPages = 64
+	// Records are kept behind the cursor, for a consumer whose database is rolled back: passedPages always, and up to
+	// maxPassedBytes until the others need their room. A consumer that rewinds the cursor over them all leaves the ledger half empty.
+	maxPassedBytes = MaxBytes / 2
+	passedPages    = 64
 )
 
 // Charge is a usage record, and the shard that served it.
@@ -48,14 +51,19 @@ type Ledger struct {
 	// Unreadable says why a page could not be read back. The replica must then halt, and not pass on what Read returned.
 	Unreadable error
 
-	pages     []*chunk.Chunk // of pageRecords each
-	open      []byte         // the records after those. It only grows, so a snapshot shares it.
-	first     uint64         // the position of the first record of pages[0]
-	end       uint64
-	committed uint64
-	bytes     int // of the pages that the cursor has not passed
-	seen      seen
+	pages       []*chunk.Chunk // of pageRecords each
+	open        []byte         // the records after those. It only grows, so a snapshot shares it.
+	first       uint64         // the position of the first record of pages[0]
+	end         uint64
+	committed   uint64
+	bytes       int // of the pages that the cursor has not passed
+	passedBytes int // of the other pages
+	seen        seen
+	level       level.Logged
 }
+
+// SetLevel says which level's rules to follow.
+func (l *Ledger) SetLevel(at level.Logged) { l.level = at }
 
 // Full reports whether the ledger refuses more.
 func (l *Ledger) Full() bool { return l.bytes >= MaxBytes }
@@ -84,6 +92,7 @@ func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 		full := chunk.Of(l.open)
 		l.pages, l.open = append(l.pages, full), nil
 		l.shelve(full)
+		l.dropPassed()
 	}
 	return true
 }
@@ -132,27 +141,39 @@ func (l *Ledger) page(number uint64) []byte {
 	return data
 }
 
-// Commit moves the cursor forward and drops the pages that are far enough behind it.
+// Commit moves the cursor forward and drops the pages behind it that there is no room for.
 func (l *Ledger) Commit(position uint64) error {
 	if position > l.end {
 		return errors.New("the cursor is past the end of the ledger")
 	}
 	for page := l.committed / pageRecords; page < position/pageRecords; page++ {
-		l.bytes -= l.pages[page-l.first/pageRecords].Len()
+		size := l.pages[page-l.first/pageRecords].Len()
+		l.bytes, l.passedBytes = l.bytes-size, l.passedBytes+size
 	}
 	l.committed = max(l.committed, position)
-	for l.first+(passedPages+1)*pageRecords <= l.committed {
+	l.dropPassed()
+	return nil
+}
+
+// dropPassed drops the oldest pages behind the cursor for which there is no room. Level 3 has room for only passedPages.
+func (l *Ledger) dropPassed() {
+	room := 0
+	if l.level.Has(level.V4) {
+		room = min(maxPassedBytes, MaxBytes-l.bytes)
+	}
+	for l.passedBytes > room && l.first+(passedPages+1)*pageRecords <= l.committed {
+		l.passedBytes -= l.pages[0].Len()
 		l.pages[0], l.pages = nil, l.pages[1:]
 		l.first += pageRecords
 	}
-	return nil
 }
 
 // Rewind returns the first position from that one on whose record is kept or is still to come, and moves the cursor back to it if it is past.
 func (l *Ledger) Rewind(position uint64) uint64 {
 	position = max(position, l.first)
 	for page := position / pageRecords; page < l.committed/pageRecords; page++ {
-		l.bytes += l.pages[page-l.first/pageRecords].Len()
+		size := l.pages[page-l.first/pageRecords].Len()
+		l.bytes, l.passedBytes = l.bytes+size, l.passedBytes-size
 	}
 	l.committed = min(l.committed, position)
 	return position
@@ -185,6 +206,9 @@ func (l *Ledger) SetPages(pages []*chunk.Chunk) error {
 		}
 		pages, l.open = pages[:len(pages)-1], slices.Clip(open)
 	}
-	l.pages = slices.Clone(pages)
+	l.pages, l.passedBytes = slices.Clone(pages), 0
+	for _, page := range pages[:min((l.committed-l.first)/pageRecords, uint64(len(pages)))] {
+		l.passedBytes += page.Len()
+	}
 	return nil
 }

@@ -7,12 +7,13 @@ import (
 	"pgregory.net/rapid"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
 func restored(t *testing.T, l *Ledger) *Ledger {
 	t.Helper()
-	out := &Ledger{}
+	out := &Ledger{level: l.level}
 	if err := wire.Decode(wire.Append(nil, l), out); err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +52,7 @@ func TestIdentitiesInOrderTakeNoMoreMemory(t *testing.T) {
 
 func TestCursorReadsEachRecordOnceAndFreesPages(t *testing.T) {
 	const total = (passedPages+3)*pageRecords + 10
-	l := &Ledger{}
+	l := &Ledger{level: level.At(level.V3)} // which keeps the fewest
 	for i := range uint64(total) {
 		l.Add(0, 1, &session.Usage{Kind: session.UsageMetered, UplinkBytes: i})
 	}

@@ -19,6 +19,7 @@ import (
 //
 // Only a consumer's first round, or a take-over, chooses where a store begins. In any other ledger it begins at 0, so
 // it gets each record or names it, whatever the homes know. A store with no position is refused if a home lists its consumer.
+// A store whose positions are all of other federations is refused until it takes over, since a restore forgets any move since its backup.
 // A store that begins after `billing forget` undoes that at each home, before it has a position there. One that has a position has been forgotten itself.
 //
 // A ledger drops what the consumers that it lists have passed. So that a gap is rare, each round has it list
@@ -32,17 +33,22 @@ const surveyLimit = 2 * time.Second
 type Consumer struct {
 	Name string // as the Source has it; empty for the default
 	// TakeOver lets a store with no position in a ledger go on from where the consumer has come elsewhere,
-	// and one that has records which the home has lost go on after the hole.
+	// and one that has records which the home has lost go on after the hole. It binds a store to a restored federation.
 	TakeOver bool
 	// Refill has a store that is behind its cursor take those records again, if the home still keeps them. With TakeOver it takes what is left of them.
 	Refill bool
-	// Abandon has it take the records that an earlier store was in the midst of, which that may have too. So does Refill.
+	// Since tells a Refill when the consumer moved to this store, if another may have had it before: see refill.go.
+	Since string
+	// Force has a TakeOver go on from the cursor, whatever lies before that. It has a Refill take all that is kept, or all of that since Since.
+	Force bool
+
+	// Abandon is a part of Force. It has a store take the records that an earlier one was in the midst of, which that may have too.
 	// With Refill it takes those of the stores before it.
 	Abandon bool
-	// SinceTakeOver has a Refill go on without those: see refill.go.
+	// SinceTakeOver and Tenure are an earlier way to give Since.
 	SinceTakeOver bool
-	// Tenure says which take-over that is, if there are several.
-	Tenure uint64
+	Tenure        uint64
+
 	// Note is told of what is no error, but may be a surprise.
 	Note func(string)
 }
@@ -77,11 +83,12 @@ type round struct {
 	src   Source
 	store string // what messages call it
 
-	keys   []string        // of the store's positions, before any delivery
-	fresh  bool            // the store had no position
-	began  bool            // and has been given its first ones
-	alive  bool            // where it has no position, a `billing forget` was meant for an earlier store
-	listed map[string]bool // the consumers of the ledgers that answered the survey
+	keys    []string        // of the store's positions, before any delivery
+	fresh   bool            // the store had no position
+	unbound bool            // it had some, and all in the ledgers of other federations
+	began   bool            // and has been given its first ones
+	alive   bool            // where it has no position, a `billing forget` was meant for an earlier store
+	listed  map[string]bool // the consumers of the ledgers that answered the survey
 
 	tenure, latest uint64 // the store's, and the highest that it knows of: see tenure.go
 }
@@ -99,9 +106,17 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 		}
 	}
 	r := &round{Consumer: c, src: src, store: called, keys: keys, fresh: len(keys) == 0, listed: map[string]bool{}}
+	if c.Force {
+		c.TakeOver, c.Abandon = true, c.Since == ""
+	}
 	surveyed := r.survey(ctx)
 	if err := r.learnTenure(ctx, s, surveyed); err != nil {
 		return 0, err
+	}
+	r.unbound = !r.fresh && !slices.ContainsFunc(src.Topology().GroundShards, r.hasPosition)
+	if r.unbound && !c.TakeOver && !c.Refill && r.latest == r.tenure { // one that knows of a later place is told of that
+		return 0, fmt.Errorf("%s has only the records of another federation, as after a restore, which does not know where billing had moved since its backup; "+
+			"if this is the place for the consumer %s now, run this once with --take-over", called, c.name())
 	}
 	if r.fresh && !r.listed[c.name()] {
 		if err := r.start(ctx, s, surveyed); err != nil {
@@ -111,7 +126,7 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	r.alive = r.fresh && c.Refill || r.outlivesForgetting(surveyed)
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
 	if err == nil {
-		c.TakeOver, c.Refill, c.Abandon, c.SinceTakeOver, c.Tenure = false, false, false, false, 0
+		*c = Consumer{Name: c.Name, Note: c.Note}
 	}
 	return records, err
 }
@@ -228,6 +243,9 @@ func (r *round) takeUp(ledger string, position uint64) uint64 {
 func (r *round) begin(ctx context.Context, home session.ShardID, at admin.LedgerPage) (uint64, error) {
 	elsewhere := r.listed[r.name()] || lists(at, r.name())
 	switch {
+	case r.unbound && !r.Refill && !at.Known: // the backup is older than the consumer, which is owed all that is kept
+		kept, err := r.src.RereadLedger(ctx, home, 0, 1)
+		return r.takeUp(r.src.Topology().LedgerName(home), kept.First), err
 	case r.TakeOver && !r.Refill || r.fresh && !elsewhere:
 		return r.takeUp(r.src.Topology().LedgerName(home), at.Committed), nil
 	case r.fresh && !r.Refill:
@@ -238,36 +256,43 @@ func (r *round) begin(ctx context.Context, home session.ShardID, at admin.Ledger
 		return 0, fmt.Errorf("%s %s: either it was rolled back, or this consumer's records have so far gone somewhere else, which would never get those taken here; "+
 			"give --refill after a rollback, --consumer NAME to get a copy of each record, or --take-over to go on here instead", r.store, lacks)
 	}
-	return r.goOn(ctx, home, 0, at, "")
+	return r.goOn(ctx, home, 0, at)
 }
 
 // goOn returns the position of the next record for a store that has come to that one, and fails unless it may take that.
-func (r *round) goOn(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage, entry string) (uint64, error) {
+func (r *round) goOn(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage) (uint64, error) {
 	if hole := at.Holes.Next(position); hole.From < position && !r.TakeOver {
 		return 0, fmt.Errorf("%s has its records %d to %d, which the home has lost, and it may bill their usage again under new ids; "+
 			"check those subscribers' bills, and give --take-over to go on", r.store, hole.From, position-1)
 	}
-	if position = at.Holes.Past(position); r.Refill && r.TakeOver && position < at.Committed {
-		kept, err := r.src.RereadLedger(ctx, home, position, 1)
+	position = at.Holes.Past(position)
+	if position < at.Committed && (r.Force || r.Refill && r.TakeOver) {
+		next, err := r.nextAfterGap(ctx, home, position, at)
 		if err != nil {
 			return 0, err
 		}
-		if kept.First > position {
-			r.Note(fmt.Sprintf("%s goes on without the records %d to %d of %s.", r.store, position, kept.First-1, r.src.Topology().LedgerName(home)))
-			position = kept.First
+		if next > position {
+			r.Note(fmt.Sprintf("%s goes on without the records %d to %d of %s.", r.store, position, next-1, r.src.Topology().LedgerName(home)))
 		}
+		position = next
 	}
-	return position, r.checkGap(ctx, home, position, at, entry)
+	return position, r.checkGap(ctx, home, position, at)
+}
+
+// nextAfterGap returns where a store that is behind its cursor goes on, if it is forced to.
+func (r *round) nextAfterGap(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage) (uint64, error) {
+	if at.Known && !r.Refill {
+		return at.Committed, nil
+	}
+	kept, err := r.src.RereadLedger(ctx, home, position, 1)
+	return kept.First, err
 }
 
 // checkGap fails if the store is behind the home's cursor, unless the home still has those records, and either they
-// have gone to no store of this consumer or this one is to be refilled. entry is where it keeps that position, if it does.
-func (r *round) checkGap(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage, entry string) error {
+// have gone to no store of this consumer or this one is to be refilled.
+func (r *round) checkGap(ctx context.Context, home session.ShardID, position uint64, at admin.LedgerPage) error {
 	if position >= at.Committed {
 		return nil
-	}
-	if entry != "" {
-		entry = "delete " + entry + " and "
 	}
 	kept, err := r.src.RereadLedger(ctx, home, position, 1)
 	remedy := "if no other place has them, give --refill to take them again"
@@ -277,13 +302,13 @@ func (r *round) checkGap(ctx context.Context, home session.ShardID, position uin
 	case kept.First == position && (r.Refill || !at.Known):
 		return nil
 	case !at.Known:
-		return errors.Join(fmt.Errorf("%s lacks its records %d to %d, which the home dropped while it did not know of this consumer; to go on without them, %sgive --take-over",
-			r.store, position, kept.First-1, entry), r.src.ReserveLedger(ctx, home, r.name())) // so that it drops no more
+		return errors.Join(fmt.Errorf("%s lacks its records %d to %d, which the home dropped while it did not know of this consumer; to go on without them, give --take-over --force",
+			r.store, position, kept.First-1), r.src.ReserveLedger(ctx, home, r.name())) // so that it drops no more
 	case kept.First != position:
-		remedy = fmt.Sprintf("the home keeps only those from %d on, which --refill with --take-over takes again", kept.First)
+		remedy = fmt.Sprintf("the home keeps only those from %d on, which --refill --force takes again", kept.First)
 	}
-	return fmt.Errorf("%s lacks its records %d to %d: they went somewhere else, or %s was rolled back; %s; to go on without them, %sgive --take-over",
-		r.store, position, at.Committed-1, r.store, remedy, entry)
+	return fmt.Errorf("%s lacks its records %d to %d: they went somewhere else, or %s was rolled back; %s; to go on without them, give --take-over --force",
+		r.store, position, at.Committed-1, r.store, remedy)
 }
 
 // runEnd returns where a run of at most so many records from a position on ends.

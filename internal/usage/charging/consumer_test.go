@@ -18,14 +18,22 @@ import (
 	"baton/internal/control/home"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/stream"
 	"baton/internal/usage/billing"
 )
 
-// overKept records are more than a ledger keeps behind its cursor.
+// overKept records are more than a ledger keeps behind its cursor, if it keepsFew.
 const overKept = 270_000
+
+// keepsFew has the ledgers drop records as at level 3, which takes far fewer of them to show.
+func (h *homes) keepsFew() {
+	for _, ledger := range h.ledgers {
+		ledger.SetLevel(level.At(level.V3))
+	}
+}
 
 // homes are two real ledgers, and the rules of their consumers.
 type homes struct {
@@ -162,6 +170,7 @@ func TestALateReservationHidesNoGap(t *testing.T) {
 
 func TestAHomeThatLearnsOfAConsumerTooLateNamesTheGapAndKeepsTheRest(t *testing.T) {
 	h, finance := newHomes(t), t.TempDir()
+	h.keepsFew()
 	view{h, "finance", h.two, 0}.delivers(0, finance, Consumer{})
 	h.bill(h.two, overKept)
 	h.pass(h.two)
@@ -183,6 +192,7 @@ func TestASecondStoreIsRefusedAtTheHomeThatTheFirstHasMissed(t *testing.T) {
 
 func TestAFirstRoundThatIsKilledLeavesNoGapAndNoRefusal(t *testing.T) {
 	h := newHomes(t)
+	h.keepsFew()
 	for _, shard := range h.topology.GroundShards {
 		h.bill(shard, overKept)
 		h.pass(shard)
@@ -253,6 +263,7 @@ func TestEveryConsumerGetsEachRecordSinceItsFirstRound(t *testing.T) {
 func TestAStoreThatLosesTooManyRecordsIsToldSoAndGetsAllThatAreKept(t *testing.T) {
 	const alwaysKept = 262_144
 	h, dir := newHomes(t), t.TempDir()
+	h.keepsFew()
 	all := view{h, "own", 0, 0}
 	all.delivers(0, dir, Consumer{})
 	h.bill(h.one, overKept)
@@ -264,6 +275,6 @@ func TestAStoreThatLosesTooManyRecordsIsToldSoAndGetsAllThatAreKept(t *testing.T
 	if got, err := all.export(dir, Consumer{Refill: true}); got != 0 || err == nil || !strings.Contains(err.Error(), fmt.Sprint("keeps only those from ", oldest)) {
 		t.Fatalf("it got %d records, and %v", got, err)
 	}
-	all.delivers(overKept-oldest, dir, Consumer{Refill: true, TakeOver: true})
+	all.delivers(overKept-oldest, dir, Consumer{Refill: true, Force: true})
 	all.delivers(0, dir, Consumer{})
 }

@@ -10,6 +10,19 @@ import (
 	"testing"
 )
 
+// takeOver exports, with a take-over if the directory asks for one.
+func takeOver(t *testing.T, dir string, l *ledger) {
+	err := deliver(t, dir, JSONLines, l)
+	if err != nil && strings.Contains(err.Error(), "another federation") {
+		files, err := OpenFiles(dir, JSONLines, Consumer{TakeOver: true, Note: func(string) {}})
+		must(t, err)
+		_, err = files.Deliver(t.Context(), l)
+		must(t, errors.Join(err, files.Close()))
+		return
+	}
+	must(t, err)
+}
+
 // Whatever step an export dies at, a record that the home has dropped must come to light though that ledger is never seen again.
 func TestARestoreLeavesNoRecordInAHiddenFile(t *testing.T) {
 	for crashAt, crashed := 1, true; crashed; crashAt++ {
@@ -17,7 +30,7 @@ func TestARestoreLeavesNoRecordInAHiddenFile(t *testing.T) {
 		restored.topology.Generation++
 		old.stepsLeft = crashAt
 		crashed = errors.Is(deliver(t, dir, JSONLines, old), errCrash)
-		must(t, deliver(t, dir, JSONLines, restored))
+		takeOver(t, dir, restored)
 		got := bytes.Count(bytes.Join(collect(t, dir), nil), []byte("\n"))
 		if uint64(got) < old.committed {
 			t.Fatalf("after a crash at step %d the home has dropped %d records, and the files have %d", crashAt, old.committed, got)
@@ -25,7 +38,7 @@ func TestARestoreLeavesNoRecordInAHiddenFile(t *testing.T) {
 
 		// Two federations may take turns in one directory.
 		old.stepsLeft, old.end = 0, 6
-		must(t, deliver(t, dir, JSONLines, old))
+		takeOver(t, dir, old)
 		got += bytes.Count(bytes.Join(collect(t, dir), nil), []byte("\n"))
 		if left, _ := filepath.Glob(filepath.Join(dir, ".ground*")); got != 6 || len(left) > 0 {
 			t.Fatalf("after a crash at step %d, 6 records became %d, and %q is left", crashAt, got, left)

@@ -115,7 +115,7 @@ func (f *Files) resume(ctx context.Context, r *round, home session.ShardID, at a
 	case position > at.Committed && (at.Known || position > at.End) && !lostCursor(at, position): // a consumer that is not known has no cursor to be back
 		return 0, fmt.Errorf("%s has its records up to %d, and its cursor is back at %d: if that lasts, the home has lost state", f.dir, position-1, at.Committed)
 	}
-	next, err := r.goOn(ctx, home, position, at, path)
+	next, err := r.goOn(ctx, home, position, at)
 	if err != nil || next == position {
 		return next, err
 	}

@@ -290,12 +290,15 @@ func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, a
 	err = tx.QueryRow(ctx, `insert into charging_cursors values ($1, $2)
 		on conflict (ledger) do update set position = charging_cursors.position returning position`, key, position).Scan(&position)
 	if err == nil {
-		position, err = r.goOn(ctx, home, position, at, fmt.Sprintf("the row %q from charging_cursors", key))
+		position, err = r.goOn(ctx, home, position, at)
 	}
-	if err != nil || !at.Known || !begun { // first the ledger must keep its records for this consumer, and the database a position to finish a round from
-		return position, 0, err
+	if err != nil {
+		return 0, 0, err
 	}
-	to := runEnd(at, position, 4*pageRecords)
+	to := position
+	if at.Known && begun { // first the ledger must keep its records for this consumer, and the database a position to finish a round from
+		to = runEnd(at, position, 4*pageRecords)
+	}
 	if to > max(position, at.Committed) {
 		if err := r.src.BeginRound(ctx, home, to, r.tenure); err != nil {
 			return 0, 0, err

@@ -86,22 +86,42 @@ func (r *round) movedHere(all []rollback) (uint64, error) {
 		}
 		return r.Tenure, nil
 	}
-	var choices []string
-	var last string
-	for i, tenure := range tenures {
-		if runs := before(all, tenure); runs != last || i == 0 && r.fresh { // a store with a position may have been left by the first
-			last, choices = runs, append(choices, fmt.Sprintf("\n  --tenure %d, of %s, leaves out %s", tenure, time.UnixMicro(int64(tenure)).UTC().Format(time.RFC3339), cmp.Or(runs, "nothing")))
+	var options []option
+	for _, tenure := range tenures {
+		options = append(options, option{tenure, time.UnixMicro(int64(tenure)).UTC().Format(sinceLayout), before(all, tenure)})
+	}
+	if r.Since != "" {
+		named := distinct(slices.DeleteFunc(slices.Clone(options), func(o option) bool { return !strings.HasPrefix(o.since, r.Since) }))
+		if len(named) == 1 {
+			return named[0].tenure, nil
 		}
 	}
-	switch {
-	case len(choices) > 1:
-		return 0, fmt.Errorf("%s was rolled back past several take-overs, of which a refill or a repeat may be one; give --refill with --abandon if no other place has any of these records, "+
-			"or else with --since-take-over and the tenure that moved this consumer here:%s", r.store, strings.Join(choices, ""))
-	case last != "" && !r.SinceTakeOver:
-		return 0, fmt.Errorf("%s was rolled back past a take-over, and %s are from before that; "+
-			"if another place has them give --refill with --since-take-over, and if none has, with --abandon", r.store, last)
+	options = distinct(options)
+	if len(options) > 1 && options[0].leftOut == "" && !r.fresh { // a store with a position may have been left by the first
+		options = options[1:]
 	}
-	return tenures[len(tenures)-1], nil
+	if r.Since == "" && len(options) == 1 && (options[0].leftOut == "" || r.SinceTakeOver) {
+		return tenures[len(tenures)-1], nil
+	}
+	var lines strings.Builder
+	for _, o := range options {
+		fmt.Fprintf(&lines, "\n  --refill --since %s   leaves out %s", o.since, cmp.Or(o.leftOut, "nothing"))
+	}
+	return 0, fmt.Errorf("%s has lost records, and some may have gone to another place before billing moved here. Say when that was, with one of these:%s"+
+		"\n  --refill --force   takes them all, if no other place has any", r.store, &lines)
+}
+
+const sinceLayout = "2006-01-02T15:04:05.000000Z"
+
+// option is a take-over that may have moved the consumer to the store. A tenure is the time at which it was drawn.
+type option struct {
+	tenure         uint64
+	since, leftOut string
+}
+
+// distinct keeps the first of each run of options that come to the same.
+func distinct(options []option) []option {
+	return slices.CompactFunc(options, func(a, b option) bool { return a.leftOut == b.leftOut })
 }
 
 // planRefill moves the store's positions past the records that another place has. It comes before the store draws a tenure, which would hide what it has lost.
@@ -120,7 +140,7 @@ func (r *round) planRefill(ctx context.Context, s store, surveyed map[session.Sh
 		case to == l.from:
 		case l.from > l.position:
 			return fmt.Errorf("%s was rolled back past several take-overs: its own records %d to %d of %s lie before %d to %d, which another place may have; "+
-				"give --refill with --abandon to take them all, and remove here any that are in both", r.store, l.position, l.from-1, l.ledger, l.from, to-1)
+				"give --refill --force to take them all, and remove here any that are in both", r.store, l.position, l.from-1, l.ledger, l.from, to-1)
 		default:
 			positions[r.key(l.ledger)] = to
 		}

@@ -1,11 +1,11 @@
 package charging
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func (v view) refusesRefill(text, dir string, as Consumer) {
@@ -43,6 +43,7 @@ func TestARefillTakesNoRecordOfTheStoreBeforeItUnasked(t *testing.T) {
 	all.refusesRefill("the records 0 to 1", emptied, Consumer{TakeOver: true})
 	view{all.homes, "default", all.one, 0}.refusesRefill("needs every home", emptied, Consumer{SinceTakeOver: true})
 	all.delivers(4, emptied, Consumer{Refill: true, Abandon: true})
+	all.delivers(4, t.TempDir(), Consumer{Refill: true, Force: true})
 }
 
 func TestARefillSinceATakeOverMayBeKilledAtAnyStep(t *testing.T) {
@@ -86,9 +87,48 @@ func TestASecondRefillSkipsNoneOfTheStoresOwnRecords(t *testing.T) {
 	tenure, err := readPosition(filepath.Join(next, "."+string(itself)))
 	must(t, err)
 	emptied := t.TempDir()
-	all.refusesRefill(fmt.Sprint("--tenure ", tenure), emptied, since)
+	movedAt := time.UnixMicro(int64(tenure)).UTC().Format(sinceLayout)
+	all.refusesRefill("--refill --since "+movedAt+"   leaves out the records 0 to 1", emptied, since)
+	all.refusesRefill("Say when", emptied, Consumer{Since: "1999"})
+	all.refusesRefill("Say when", emptied, Consumer{Since: movedAt[:2]}) // which fits the refill too
 	since.Tenure = tenure + 1
 	all.refusesRefill("no take-over", emptied, since)
 	since.Tenure = tenure
 	all.delivers(3, emptied, since)
+	all.delivers(3, t.TempDir(), Consumer{Refill: true, Since: movedAt})
+}
+
+func TestAStoreThatWasLeftGoesOnWithoutWhatItMissedOnlyIfForced(t *testing.T) {
+	all, first := moved(t)
+	collect(t, first)
+	all.bill(all.one, 2)
+	if got, err := all.export(first, Consumer{TakeOver: true}); got != 0 || err == nil || !strings.Contains(err.Error(), "lacks its records 2 to 3") {
+		t.Fatalf("it got %d records and %v", got, err)
+	}
+	all.delivers(2, first, Consumer{TakeOver: true, Force: true})
+	all.delivers(0, first, Consumer{})
+	hasPositions(t, first, 4, 5)
+}
+
+// Bug 215.
+func TestAStoreThatLosesManyRecordsCanBeRefilled(t *testing.T) {
+	h, dir := newHomes(t), t.TempDir()
+	all := view{h, "own", 0, 0}
+	all.delivers(0, dir, Consumer{})
+	h.bill(h.one, overKept)
+	h.pass(h.one) // as the store did, before it was rolled back to its first round
+	all.refuses("lacks its records 0 to 269999", dir)
+	all.delivers(overKept, dir, Consumer{Refill: true})
+}
+
+// Bug 352. The backup is older than the consumer, and another has run since the restore.
+func TestAStoreOfAnotherFederationGetsEveryRecordOnceItTakesOver(t *testing.T) {
+	h, dir := newHomes(t), t.TempDir()
+	must(t, writePosition(filepath.Join(dir, positionPrefix+"ground-1.0_5"), 57))
+	h.bill(h.one, 3)
+	h.pass(h.one)
+	all := view{h, "default", 0, 0}
+	all.refuses("run this once with --take-over", dir)
+	all.delivers(3, dir, Consumer{TakeOver: true})
+	all.delivers(0, dir, Consumer{})
 }

@@ -101,7 +101,7 @@ func (r *round) checkRound(at admin.LedgerPage) error {
 		return nil
 	}
 	return fmt.Errorf("the database that this consumer is leaving was storing the records %d to %d, and may have them; let its `billing load` finish, or run that once more, "+
-		"and then this again; if it will never run again and lacks them, give --take-over with --abandon", u.Position, u.Round.To-1)
+		"and then this again; if it will never run again and lacks them, give --take-over --force", u.Position, u.Round.To-1)
 }
 
 func (r *round) commit(ctx context.Context, home session.ShardID, position uint64) error {
