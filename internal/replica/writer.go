@@ -38,6 +38,7 @@ type writer struct {
 	snapshotID    uint64 // this replica's own snapshot being written, or zero
 	snapshotAt    Position
 	snapshotBytes int // the size of the latest snapshot
+	tableBytes    int // and of its first chunk. The others are pages that never change.
 	sinceSnapshot int // bytes of entries applied after it
 }
 
@@ -69,7 +70,10 @@ func (w *writer) write(write Write) uint64 {
 }
 
 func (w *writer) snapshotted(chunks []*chunk.Chunk) {
-	w.snapshotBytes, w.sinceSnapshot = 0, 0
+	w.snapshotBytes, w.tableBytes, w.sinceSnapshot = 0, 0, 0
+	if len(chunks) > 0 {
+		w.tableBytes = chunks[0].Len()
+	}
 	for _, c := range chunks {
 		w.snapshotBytes += c.Len()
 	}
@@ -142,7 +146,8 @@ func (r *Replica) Written(now mono.Time, id uint64) {
 // diskNeedsSnapshot reports whether the log on disk has outgrown its bound.
 func (r *Replica) diskNeedsSnapshot() bool {
 	w := &r.writer
-	limit := max(r.cfg.LogBytes, 2*w.snapshotBytes)
+	// Pages are only copied, which is far faster than applying a log of their size at the next start.
+	limit := max(r.cfg.LogBytes, 2*w.tableBytes+(w.snapshotBytes-w.tableBytes)/4)
 	limit += limit * r.cfg.Index / (2 * r.cfg.Count) // so that replicas take turns
 	return w.sinceSnapshot > limit && w.snapshotID == 0
 }
