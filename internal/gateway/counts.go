@@ -15,6 +15,8 @@ const (
 	batchEvery = 500 * time.Millisecond
 	// A batch that is not logged is repeated as often, and then ever more slowly, by up to maxDoublings.
 	maxDoublings = 2
+	// A batch that has waited for lateAfter says how old its counts are, so that their records are dated rightly.
+	lateAfter = 3 * time.Second
 )
 
 // messenger is the mesh.
@@ -27,6 +29,7 @@ type messenger interface {
 // A home that is out of reach costs one entry for each of its sessions, and loses nothing.
 type counts struct {
 	messenger messenger
+	tellsAges bool // the federation is at a level that has peer.LateReceipts
 	slate     slate
 	homes     []*homeCounts // in order of first use
 	byShard   map[session.ShardID]*homeCounts
@@ -39,9 +42,10 @@ type homeCounts struct {
 	waiting []*tally // oldest first
 	batchAt mono.Time
 
-	inFlight []byte
-	sent     []*tally  // in it
-	roseAt   mono.Time // of its oldest tally
+	inFlight *peer.Receipts
+	sent     []*tally    // in it
+	takenAt  []mono.Time // when each came to its value there
+	roseAt   mono.Time   // of its oldest tally
 	number   uint64
 	repeats  int
 	repeatAt mono.Time
@@ -57,7 +61,9 @@ func newCounts(random uint64, m messenger) *counts {
 
 // add has a tally that has risen sent to its home, which must be a ground shard.
 func (c *counts) add(now mono.Time, t *tally) {
-	if c.slate.write(t); t.waiting {
+	t.lastAt = now
+	c.slate.write(t)
+	if t.waiting {
 		return
 	}
 	h := c.home(t.session.Home())
@@ -100,7 +106,7 @@ func (c *counts) logged(h *homeCounts) {
 			c.slate.erase(t)
 		}
 	}
-	h.inFlight, h.sent = nil, nil
+	h.inFlight, h.sent, h.takenAt = nil, nil, nil
 }
 
 // reckon answers a home that has logged all that was counted when it first asked. The home repeats its request until then.
@@ -138,13 +144,14 @@ func (c *counts) flush(now mono.Time, latest frame.Incarnation) mono.Time {
 // cut fills a batch with the oldest entries.
 func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 	batch.Uplinks = make([]peer.Uplink, min(len(h.waiting), peer.MaxUplinks))
+	h.takenAt = make([]mono.Time, len(batch.Uplinks))
 	for i := range batch.Uplinks {
 		t := h.waiting[i]
-		t.waiting = false
+		t.waiting, h.takenAt[i] = false, t.lastAt
 		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
 	}
 	h.sent, h.waiting, h.roseAt = h.waiting[:len(batch.Uplinks)], h.waiting[len(batch.Uplinks):], h.waiting[0].roseAt
-	h.inFlight, h.number, h.repeats, h.repeatAt = peer.GatewayMessage(batch), batch.Number, 0, now
+	h.inFlight, h.number, h.repeats, h.repeatAt = batch, batch.Number, 0, now
 	if len(h.waiting) == 0 {
 		h.waiting, h.batchAt = nil, now.Add(batchEvery)
 	}
@@ -153,9 +160,21 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 // send tries the replicas in turn, since one that is heard may have no way to its leader.
 func (c *counts) send(now mono.Time, h *homeCounts) {
 	to := c.messenger.Pick(now, h.shard, h.replica+h.repeats)
-	c.messenger.Send(now, to, mesh.Bulk, h.inFlight)
+	var batch wire.Coder = h.inFlight
+	if c.tellsAges && now.Sub(h.roseAt) >= lateAfter {
+		batch = h.withAges(now)
+	}
+	c.messenger.Send(now, to, mesh.Bulk, peer.GatewayMessage(batch))
 	h.repeatAt = now.Add(batchEvery << min(h.repeats, maxDoublings))
 	h.repeats++
+}
+
+func (h *homeCounts) withAges(now mono.Time) *peer.LateReceipts {
+	late := &peer.LateReceipts{Receipts: *h.inFlight, AgesS: make([]uint32, len(h.takenAt))}
+	for i, at := range h.takenAt {
+		late.AgesS[i] = uint32(now.Sub(at) / time.Second)
+	}
+	return late
 }
 
 // unloggedSince returns when the oldest rise came that a home has yet to log, or mono.Never.

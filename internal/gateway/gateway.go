@@ -15,6 +15,7 @@ import (
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -71,6 +72,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	}
 	random := rand.New(session.NewRandom(cfg.Rand))
 	g.counts = newCounts(random.Uint64(), g.mesh)
+	g.counts.tellsAges = cfg.Topology.AtLevel(level.V4)
 	g.phones = newPhones(cfg.Credentials.Node, random)
 	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
 	for _, anchor := range cfg.Topology.GroundShards {
@@ -92,6 +94,7 @@ func newGateway(deliver Deliver) *Gateway {
 // SetTopology takes a federation whose nodes have changed.
 func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.links.Topology = t
+	g.counts.tellsAges = t.AtLevel(level.V4)
 	g.mesh.SetTopology(t)
 	g.keepPeers()
 }

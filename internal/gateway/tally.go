@@ -20,6 +20,7 @@ type tally struct {
 	waiting bool          // for a batch to its home
 	slot    uint32        // on the slate, or zero
 	roseAt  mono.Time     // when it began to wait
+	lastAt  mono.Time     // when it last rose
 }
 
 // tallies is an uplink's. Most never have a second.

@@ -11,7 +11,11 @@ import (
 )
 
 // Receipts applies a gateway's counts.
-func (s *State) Receipts(m *peer.Receipts) {
+func (s *State) Receipts(m *peer.Receipts) { s.LateReceipts(&peer.LateReceipts{Receipts: *m}) }
+
+// LateReceipts applies counts that may have ages.
+func (s *State) LateReceipts(m *peer.LateReceipts) {
+	ages := m.AgesS
 	s.books.tabs.Hear(m.Latest, m.Number, s.minute)
 	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
 		for _, u := range part {
@@ -19,13 +23,17 @@ func (s *State) Receipts(m *peer.Receipts) {
 		}
 		s.prefetchTabs()
 		for _, u := range part {
+			unixMs := s.date(0)
+			if len(ages) > 0 {
+				unixMs, ages = s.date(unixMs-1000*int64(ages[0])), ages[1:]
+			}
 			t := s.tabOfUplink(u)
 			if t == nil {
 				continue
 			}
 			to := frame.GatewayIncarnation(m.Latest.Gateway(), m.Latest.Life()-u.Before)
 			n := session.Count{Account: session.Account{Credit: u.Credit}, Receiver: uint64(to), Bytes: u.Bytes}
-			s.bill(t, u.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, s.date(0), charge) })
+			s.bill(t, u.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, unixMs, charge) })
 		}
 	}
 }

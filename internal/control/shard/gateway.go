@@ -15,7 +15,7 @@ import (
 // gatewayMaySay reports whether a message is one that a gateway has for a home.
 func gatewayMaySay(message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.Receipts, *peer.Calls, *peer.GoesBy, *peer.Reckoned:
+	case *peer.Receipts, *peer.LateReceipts, *peer.Calls, *peer.GoesBy, *peer.Reckoned:
 		return true
 	}
 	return false
@@ -24,8 +24,11 @@ func gatewayMaySay(message wire.Coder) bool {
 // receipts logs a gateway's counts.
 type receipts struct{ peer.Receipts }
 
-func (s *Shard) applyReceipts(c *receipts) {
-	s.machine.home.Receipts(&c.Receipts)
+// lateReceipts logs those that have waited.
+type lateReceipts struct{ peer.LateReceipts }
+
+// answerReceipts tells a gateway node that its batch has been applied.
+func (s *Shard) answerReceipts(c *peer.Receipts) {
 	if s.lead != nil && s.cfg.Topology.Node(c.Latest.Gateway()) != nil {
 		s.post.ToNode(c.Latest.Gateway(), &peer.Logged{Number: c.Number})
 	}

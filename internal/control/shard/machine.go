@@ -41,6 +41,7 @@ var commands = wire.NewUnion(
 	&home.RaiseBarrier{},
 	&home.PassBarrier{},
 	&home.SkipSessions{},
+	&lateReceipts{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -233,7 +234,11 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *home.Delivered:
 		m.home.Deliver(c)
 	case *receipts:
-		s.applyReceipts(c)
+		m.home.Receipts(&c.Receipts)
+		s.answerReceipts(&c.Receipts)
+	case *lateReceipts:
+		m.home.LateReceipts(&c.LateReceipts)
+		s.answerReceipts(&c.Receipts)
 	case *lateReport:
 		s.applyLate(c, unixMs)
 	case *home.Beat:

@@ -35,6 +35,7 @@ var messages = wire.NewUnion(
 ).Since(4,
 	&clockReading{},
 	&peer.AskSecret{},
+	&peer.LateReceipts{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -83,7 +84,7 @@ func isBulk(m wire.Coder) bool {
 	switch m := m.(type) {
 	case *stream.Batch:
 		return m.Lane == stream.Usage || m.Lane == stream.Counts
-	case *peer.Receipts:
+	case *peer.Receipts, *peer.LateReceipts:
 		return true
 	case *call:
 		return len(m.request) > envelopeBytes/8

@@ -215,6 +215,10 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		if m.Latest.Gateway() == from {
 			l.add(&receipts{*m}, len(m.Uplinks) == peer.MaxUplinks) // the gateway has more, and waits for this
 		}
+	case *peer.LateReceipts:
+		if m.Latest.Gateway() == from {
+			l.add(&lateReceipts{*m}, len(m.Uplinks) == peer.MaxUplinks)
+		}
 	case *call:
 		if !l.traced(from, m) {
 			s.called(from, m)

@@ -58,6 +58,7 @@ const FormatGateway = 0x42
 
 var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{}, &Reckon{}, &Reckoned{}).Since(4,
 	&Talkers{},
+	&LateReceipts{},
 )
 
 // GoesBy is a gateway's word of the revision that its federation file has, and of where its machine cannot send to.
@@ -136,6 +137,21 @@ func (m *Receipts) Code(c *wire.Codec) {
 		wire.Int(c, &u.Before)
 	})
 	if len(m.Uplinks) > MaxUplinks {
+		c.Fail()
+	}
+}
+
+// LateReceipts is Receipts that have had to wait, with how many seconds ago each count came to its value.
+type LateReceipts struct {
+	Receipts
+	AgesS []uint32
+}
+
+// Code implements wire.Coder.
+func (m *LateReceipts) Code(c *wire.Codec) {
+	m.Receipts.Code(c)
+	wire.Ints(c, &m.AgesS)
+	if len(m.AgesS) != len(m.Uplinks) {
 		c.Fail()
 	}
 }

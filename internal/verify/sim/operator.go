@@ -31,8 +31,9 @@ func init() {
 
 // operator is the provisioning system and the billing consumer.
 type operator struct {
-	calls   map[uint64]func(answer any) // that await an answer
-	cursors map[session.ShardID]uint64
+	calls    map[uint64]func(answer any) // that await an answer
+	cursors  map[session.ShardID]uint64
+	onCharge func(*admin.Charge) // unless it is nil, it is told of each record
 }
 
 func newOperator() operator {

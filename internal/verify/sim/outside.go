@@ -201,6 +201,9 @@ func (w *world) checkBar(s *subscriber, p *packet) {
 func (w *world) checkCharge(c *admin.Charge) {
 	u, s := &c.Usage, w.byIMSI[c.Usage.IMSI]
 	w.log("billed %+v", *c)
+	if w.onCharge != nil {
+		w.onCharge(c)
+	}
 	if u.Kind == session.UsageMetered {
 		w.checkBytes(s, u)
 		return

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// keepRecords collects those that the billing consumer reads from now on.
+func (s scene) keepRecords() *[]admin.Charge {
+	records := new([]admin.Charge)
+	s.onCharge = func(c *admin.Charge) { *records = append(*records, *c) }
+	return records
+}
+
+// Bug 397. The plane and the gateway both have counts that wait for the home.
+func TestUsageIsDatedWhenItWasCarriedThoughItsHomeIsAway(t *testing.T) {
+	stage(t, "for 24 s", 3, usual(), func(s scene) {
+		a, records := s.anchoredAt(otherGround, planeA), s.keepRecords()
+		s.intercept = func(from, to session.NodeID, _ []byte) bool { return from.Core() != ground && to.Core() == ground }
+		began, talk := s.now, s.converse(a, nil, dataFlow)
+		s.run(2 * second)
+		s.hush(talk)
+		s.run(22 * second)
+		s.intercept = func(from, to session.NodeID, _ []byte) bool {
+			return from.Core() != ground && from != s.gateways[0].id && to.Core() == ground
+		}
+		s.run(4 * second) // so the gateway's counts come first
+		s.intercept = nil
+		s.requireExactBills()
+		s.require(len(*records) > 0, "there is no record")
+		for _, r := range *records {
+			after := time.Duration(r.Usage.SavedUnixMs-startUnixMs)*ms - began
+			s.require(after >= 0 && after < 13*second, "%+v is dated %v after 2 s of traffic began", r, after)
+		}
+	})
+}
+
+// Bug 397.
+func TestBytesAreBookedToThePlaneThatCarriedThem(t *testing.T) {
+	stage(t, "in a handover", 3, usual(), func(s scene) {
+		a, records := s.attached(planeA), s.keepRecords()
+		talk := s.converse(a, nil, dataFlow)
+		s.run(3 * second)
+		s.move(a, 2*second, planeB)
+		s.stepUntil(2*second, "the handover", func() bool { return s.marks["handed over"] > 0 })
+		first := a.up.taken + a.down.taken
+		s.run(3 * second)
+		s.hush(talk)
+		s.requireExactBills()
+		booked := uint64(0)
+		for _, r := range *records {
+			if r.Served.Core() == planeA {
+				booked += r.Usage.UplinkBytes + r.Usage.DownlinkBytes
+			}
+		}
+		slack := 2 * uint64(dataFlow.bytes) * uint64(600*ms/dataFlow.every) // a gateway's batch, and a phone's report
+		s.require(booked+slack >= first && booked <= first+slack, "%d bytes are booked to the first plane, which carried %d", booked, first)
+	})
+}
