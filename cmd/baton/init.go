@@ -25,7 +25,7 @@ func init() { commands = append(commands, initCommand, addPlaneCommand) }
 type initOptions struct {
 	layout                        deploy.Layout
 	pool                          string
-	hosts                         []string
+	hosts, gnbs, edges            []string
 	from, sky                     string
 	ground                        *groundFiles
 	fromBackup, keysFrom, stopped string
@@ -58,6 +58,9 @@ func initCommand() *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive(part, "no-orbit")
 	}
 	flags.StringSliceVar(&o.hosts, "host", []string{l.Hosts[0].String()}, "IPv4 addresses that the nodes are dealt out to; with several, the APIs listen there too, under TLS")
+	flags.StringSliceVar(&o.gnbs, "gnb", nil, "IPv4 addresses of standard 5G base stations, with gNB IDs from 1; each gets an edge, in front of the planes in turn")
+	flags.StringSliceVar(&o.edges, "edge", nil, "the address at which each of those reaches its edge (default 127.0.1.1, 127.0.1.2 and so on)")
+	flags.BoolVar(&l.Access.NullScheme, "null-scheme", false, "let standard phones send their IMSI in clear, as test UEs do by default")
 	flags.StringVar(&o.pool, "pool", l.Pool.String(), "the phones' addresses, shared out among the ground cores")
 	flags.StringVar(&o.from, "from", "", "take the cores, nodes and pools from this federation file")
 	flags.StringVar(&o.fromBackup, "from-backup", "", "make the successor of the federation that this backup was taken from")
@@ -65,7 +68,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
 	flags.BoolVar(&o.poolUnused, "pool-never-used", false, "with --keys-from a directory that has only secrets/: no earlier restore has had these addresses")
 	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
-	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "cells", "stations", "host"} {
+	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "cells", "stations", "host", "gnb", "edge", "null-scheme"} {
 		cmd.MarkFlagsMutuallyExclusive(shape, "from")
 		cmd.MarkFlagsMutuallyExclusive(shape, "from-backup")
 	}
@@ -101,6 +104,12 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		return f, keys, fmt.Errorf("--pool %q is not a prefix such as 100.64.0.0/10", o.pool)
 	}
 	if o.layout.Hosts, err = parseHosts(o.hosts); err != nil {
+		return f, keys, err
+	}
+	if o.layout.GNBs, err = parseAddresses("gnb", o.gnbs); err != nil {
+		return f, keys, err
+	}
+	if o.layout.Edges, err = parseAddresses("edge", o.edges); err != nil {
 		return f, keys, err
 	}
 	if o.from == "" && o.fromBackup == "" {
@@ -164,12 +173,14 @@ func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.
 	return b.Successor(f, keys.Home, stopped, now)
 }
 
-func parseHosts(texts []string) ([]netip.Addr, error) {
+func parseHosts(texts []string) ([]netip.Addr, error) { return parseAddresses("host", texts) }
+
+func parseAddresses(flag string, texts []string) ([]netip.Addr, error) {
 	hosts := make([]netip.Addr, len(texts))
 	for i, text := range texts {
 		var err error
 		if hosts[i], err = netip.ParseAddr(text); err != nil || !hosts[i].Is4() || hosts[i].IsUnspecified() {
-			return nil, fmt.Errorf("--host %q is not the IPv4 address of a machine", text)
+			return nil, fmt.Errorf("--%s %q is not the IPv4 address of a machine", flag, text)
 		}
 	}
 	return hosts, nil

@@ -36,6 +36,8 @@ func statusCommand() *cobra.Command {
 		t, answers := c.Topology(), askNodes(cmd.Context(), c, status)
 		machines, releases := machineFindings(t, *dir, answers), releaseGroups(t, status, answers)
 		troubles, notes := diagnose(t, status, machines)
+		ofEdges, edgeNotes := diagnoseEdges(t, status.Edges)
+		troubles, notes = append(troubles, ofEdges...), append(notes, edgeNotes...)
 		if note := upgradeNote(t, releases); note != "" {
 			notes = append(notes, note)
 		}
@@ -85,6 +87,9 @@ func printStatus(cmd *cobra.Command, status model.Status) error {
 }
 
 func printTroubles(cmd *cobra.Command, status model.Status, troubles, notes []string) error {
+	if err := printEdges(cmd, status.Edges); err != nil {
+		return err
+	}
 	if len(troubles) == 0 {
 		troubles = []string{"All is well."}
 	}

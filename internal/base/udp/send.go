@@ -34,6 +34,7 @@ type transmitter struct {
 	tested   map[pathTest]bool // since testedAt
 	testedAt mono.Time
 
+	unmarked      bool
 	sent, refused uint64
 }
 
@@ -84,7 +85,11 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	t.data = append(t.data, data...)
 	memory.PrefetchBytes(t.data[len(t.data):min(len(t.data)+len(data), sendBytes)]) // the next one's room
 	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
-	i := t.runFor(name, MarkOf(data), len(data))
+	mark := MarkOf(data)
+	if t.unmarked {
+		mark = MarkNone
+	}
+	i := t.runFor(name, mark, len(data))
 	r, m := &t.runs[i], &t.messages[i]
 	r.spans[r.datagrams].Base = &t.data[start]
 	r.spans[r.datagrams].SetLen(len(data))

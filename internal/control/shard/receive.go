@@ -28,6 +28,8 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 		s.take(from, peer.ReadGatewayMessage(msg), true)
 	case len(msg) > 0 && msg[0] == peer.FormatEdge:
 		s.take(from, peer.ReadEdgeMessage(msg), true)
+	case len(msg) > 0 && msg[0] == peer.FormatEdgeReport:
+		s.takeEdgeReport(from, msg[1:])
 	default:
 		s.malformed++
 	}

@@ -110,6 +110,7 @@ type Shard struct {
 	malformed, shed uint64
 	calls           callReports
 	gatewayFiles    gatewayFiles
+	edgeReports     edgeReports
 }
 
 // New starts a replica from what its disk held.
@@ -259,6 +260,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	s.leases.Describe(s.now, &st)
 	s.calls.describe(s.now, &st)
 	s.gatewayFiles.describe(s.now, &st)
+	s.edgeReports.describe(s.now, &st)
 	s.cfg.DescribeEdge(&st)
 	s.warn(&st)
 	s.warnOfClocks(&st)

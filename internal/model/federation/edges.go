@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"regexp"
 	"slices"
 
 	"baton/internal/base/yamlfile"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -20,6 +22,9 @@ const (
 	NGAPPort = 38412
 	GTPPort  = 2152
 )
+
+// MaxGNBs is the most that one edge takes.
+const MaxGNBs = 256
 
 // Limits of Access.
 const (
@@ -149,6 +154,15 @@ func (t *Topology) EdgesOf(core session.CoreID) []session.NodeID {
 // EdgeOfGNB returns the edge that lists a gNB, or zero.
 func (t *Topology) EdgeOfGNB(id uint32) session.NodeID { return t.edges.gnbs[id] }
 
+// CheckEdgeStays fails if an edge that runs under old needs a new process for t. It takes every other change as it runs.
+func (t *Topology) CheckEdgeStays(old *Topology, n session.NodeID) error {
+	was, is := old.EdgeOf(n), t.EdgeOf(n)
+	if is != nil && (was == nil || was.Core != is.Core || was.N2 != is.N2 || was.N3 != is.N3 || was.SCTPOverUDP != is.SCTPOverUDP) {
+		return fmt.Errorf("%s must be restarted for its new core or addresses", t.NodeName(n))
+	}
+	return nil
+}
+
 var (
 	sdPattern  = regexp.MustCompile(`^([0-9a-fA-F]{6})?$`)
 	dnnPattern = regexp.MustCompile(`^[a-zA-Z0-9-]{1,62}(\.[a-zA-Z0-9-]{1,62})*$`)
@@ -179,6 +193,9 @@ func (f *File) validateEdges() error {
 	if err := f.AccessOrDefault().validate(); err != nil {
 		return yamlfile.At(err, "access")
 	}
+	if !f.AtLevel(level.V4) && (slices.ContainsFunc(f.Cores, func(c Core) bool { return c.Kind == Edge }) || !reflect.ValueOf(f.Access).IsZero()) {
+		return fmt.Errorf("edges and `access` need level %d: run `baton upgrade finalise` first", level.V4)
+	}
 	listedBy := map[uint32]string{}
 	for i := range f.Cores {
 		c := &f.Cores[i]
@@ -197,6 +214,8 @@ func (f *File) validateEdge(c *Core, listedBy map[uint32]string) error {
 		return nil
 	case len(c.Shards) != 1 || len(c.Shards[0].Nodes) != 1:
 		return yamlfile.At(errors.New("an edge has one shard of one node"), "shards")
+	case c.Shards[0].Nodes[0].API != "":
+		return yamlfile.At(errors.New("an edge has no api; its core speaks for it"), "shards", 0, "nodes", 0, "api")
 	case !c.isEdgeInService():
 		return nil
 	case c.Edge == nil:
@@ -209,6 +228,8 @@ func (f *File) validateEdge(c *Core, listedBy map[uint32]string) error {
 		return yamlfile.At(fmt.Errorf("%.70q is no plane or ground core", e.Core), "edge", "core")
 	case f.Cores[behind].Retire:
 		return yamlfile.At(fmt.Errorf("%s is to be retired: first hand this edge's UEs over, and add `retire: true` to its node", e.Core), "edge", "core")
+	case len(e.GNBs) > MaxGNBs:
+		return yamlfile.At(fmt.Errorf("it has %d gNBs; an edge has %d at most", len(e.GNBs), MaxGNBs), "edge", "gnbs")
 	case !isMachine(e.N2.Addr()) || e.N2.Port() == 0:
 		return yamlfile.At(fmt.Errorf("n2 must be the IPv4 address of a machine and a port, such as 127.0.0.1:%d", NGAPPort), "edge", "n2")
 	case !isMachine(e.N3.Addr()) || e.N3.Port() == 0:

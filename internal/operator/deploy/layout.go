@@ -26,6 +26,9 @@ type Layout struct {
 	Hosts        []netip.Addr // the nodes are dealt out to them in turn
 	FirstPort    uint16       // each node takes the next, for UDP and for its API
 	WithoutOrbit bool
+	GNBs         []netip.Addr // each gets an edge
+	Edges        []netip.Addr // where those have N2 and N3 (default: loopback)
+	Access       federation.Access
 }
 
 // DefaultLayout is a small federation on this machine, in the test network 001-01.
@@ -38,7 +41,7 @@ func DefaultLayout() Layout {
 
 // File returns the federation file, less what Create fills in.
 func (l Layout) File() (federation.File, error) {
-	f := federation.File{MCC: l.MCC, MNC: l.MNC, Lease: l.Lease}
+	f := federation.File{MCC: l.MCC, MNC: l.MNC, Lease: l.Lease, Access: l.Access}
 	if l.Grounds < 1 || l.Planes < 0 || l.Grounds+l.Planes >= federation.MaxCores {
 		return f, fmt.Errorf("a federation has at least one ground core, and fewer than %d cores", federation.MaxCores)
 	}
@@ -55,6 +58,9 @@ func (l Layout) File() (federation.File, error) {
 		}
 	}
 	if err := p.addGateways(&f); err != nil {
+		return f, err
+	}
+	if err := p.addEdges(&f, l.GNBs, l.Edges); err != nil {
 		return f, err
 	}
 	if !l.WithoutOrbit && l.Planes >= 2 {
@@ -174,7 +180,7 @@ func (p *placer) add(f *federation.File, name string, kind federation.Kind, shar
 		for range replicas {
 			node := federation.Node{Address: netip.AddrPortFrom(p.hosts[p.next%len(p.hosts)], uint16(p.port))}
 			switch {
-			case kind == federation.Gateway:
+			case kind.Stateless():
 			case len(p.hosts) == 1 && !p.remote:
 				node.API = fmt.Sprintf("127.0.0.1:%d", p.port)
 			default:

@@ -41,10 +41,10 @@ type Machine struct {
 func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.Topology.NodeName(id)} }
 
 // Select returns this machine's nodes among the named cores, shards and nodes,
-// or all that are not revoked if there are no names. Gateways are not nodes in this sense.
+// or all that are not revoked if there are no names. Edges in service are nodes in this sense, and gateways are not.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
-		return m.Topology.Stateless(id) || !m.Has(id) && !m.Runs(id)
+		return !m.Runs(id) && (!m.Has(id) || m.Topology.Stateless(id) && m.Topology.EdgeOf(id) == nil)
 	})
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")
@@ -118,7 +118,7 @@ func (m *Machine) checkPorts(id session.NodeID) error {
 // Up starts those of the nodes that do not run, waits until all are ready, and returns how many it started.
 // firstStart is the operator's word that their shards have never run.
 func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart bool) (started int, err error) {
-	founders, err := m.founders(nodes, firstStart)
+	founders, err := m.founders(slices.DeleteFunc(slices.Clone(nodes), m.isEdge), firstStart)
 	if err != nil {
 		return 0, err
 	}
@@ -140,7 +140,7 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 		if m.TakeEdit {
 			flags = append(flags, "--take-edit")
 		}
-		if err := m.process(id).start(m.Executable, flags...); err != nil {
+		if err := m.start(id, flags...); err != nil {
 			return started, err
 		}
 		started++
@@ -150,7 +150,7 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 		group.Go(func() error {
 			err := m.await(ctx, id, m.ready)
 			p := m.process(id)
-			if err != nil && !slices.Contains(founders, id) && (firstStart || !p.mayHaveJoined()) {
+			if err != nil && !m.isEdge(id) && !slices.Contains(founders, id) && (firstStart || !p.mayHaveJoined()) {
 				return fmt.Errorf("%w\n%s", err, m.foundingAdvice(id.Shard(), firstStart))
 			}
 			return err
@@ -182,6 +182,9 @@ func (m *Machine) startable(nodes []session.NodeID) (stopped []session.NodeID, e
 }
 
 func (m *Machine) ready(ctx context.Context, id session.NodeID) error {
+	if m.isEdge(id) {
+		return m.edgeReady(ctx, id)
+	}
 	if m.Topology.Node(id).API == "" {
 		return nil
 	}

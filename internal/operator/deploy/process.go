@@ -71,12 +71,17 @@ func (p process) pidByDisk() (pid int, err error) {
 	return int(holder.Pid), nil
 }
 
-func (p process) start(executable string, flags ...string) (err error) {
+func (p process) start(executable string, flags ...string) error {
 	if !p.hasTrace() {
 		if err := writeMark(p.newcomerPath()); err != nil {
 			return err
 		}
 	}
+	return p.spawn(executable, append([]string{"node", "--name", p.name}, flags...)...)
+}
+
+// spawn runs a command of the binary as the process.
+func (p process) spawn(executable string, command ...string) (err error) {
 	if err := os.MkdirAll(runDir(p.dir), 0o755); err != nil {
 		return err
 	}
@@ -96,8 +101,8 @@ func (p process) start(executable string, flags ...string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	cmd := exec.Command(executable, "node", "--dir", p.dir, "--name", p.name, pidFileFlag, "3")
-	cmd.Args = append(cmd.Args, flags...)
+	cmd := exec.Command(executable, command[0], "--dir", p.dir, pidFileFlag, "3")
+	cmd.Args = append(cmd.Args, command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {

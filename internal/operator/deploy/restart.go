@@ -27,8 +27,12 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 	if err := m.CheckReleases(ctx, nodes); err != nil {
 		return err
 	}
-	var followers, leaders []session.NodeID
+	var followers, leaders, edges []session.NodeID
 	for _, id := range nodes {
+		if m.isEdge(id) {
+			edges = append(edges, id)
+			continue
+		}
 		status, err := m.statusOf(ctx, id)
 		if err != nil {
 			return err
@@ -42,7 +46,7 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 	// Going across the shards first lets one settle while the next is worked on.
 	slices.SortStableFunc(followers, func(a, b session.NodeID) int { return a.Replica() - b.Replica() })
 	settled := map[session.ShardID]time.Time{}
-	for _, id := range append(followers, leaders...) {
+	for _, id := range slices.Concat(followers, leaders, edges) {
 		if err := pause(ctx, time.Until(settled[id.Shard()])); err != nil {
 			return err
 		}
@@ -90,6 +94,9 @@ func (m *Machine) statusOf(ctx context.Context, id session.NodeID) (admin.NodeSt
 }
 
 func (m *Machine) restart(ctx context.Context, id session.NodeID) (err error) {
+	if m.isEdge(id) {
+		return m.restartEdge(ctx, id)
+	}
 	lock, err := m.lockShard(id.Shard())
 	if err != nil {
 		return err

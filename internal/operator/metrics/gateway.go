@@ -19,16 +19,21 @@ type Gateway interface {
 
 // GatewayHandler serves a gateway node's /healthz, /readyz and /metrics.
 func GatewayHandler(t *federation.Topology, node session.NodeID, g Gateway) http.Handler {
+	return probedHandler(g.Ready, gatewayCollector{t, node, g})
+}
+
+// probedHandler serves a process that has no API.
+func probedHandler(ready func() error, c prometheus.Collector) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := g.Ready(); err != nil {
+		if err := ready(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		_, _ = fmt.Fprintln(w, "ok")
 	})
-	mux.Handle("GET /metrics", handlerOf(gatewayCollector{t, node, g}))
+	mux.Handle("GET /metrics", handlerOf(c))
 	return mux
 }
 

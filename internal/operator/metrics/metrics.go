@@ -63,6 +63,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.links(coverage.Of(t).Marked(status.Node.Core(), status.Links))
 	s.calls(status.Node, status.Calls)
 	s.gateways(status.Gateways)
+	s.edges(status)
 	s.voiceGap(status.GapBuckets)
 	counters := map[string]uint64{}
 	maps.Copy(counters, status.Counters)

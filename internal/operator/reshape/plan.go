@@ -188,7 +188,7 @@ func (p *Plan) describe() {
 		line("Change the orbit.")
 	}
 	if !reflect.DeepEqual(from.AccessOrDefault(), wish.AccessOrDefault()) {
-		line("Change access, for each edge from its next restart.")
+		line("Change access, for the gNBs and UEs that connect from now on.")
 	}
 	for _, c := range wish.Cores {
 		switch was := from.Core(c.ID); {
@@ -197,7 +197,7 @@ func (p *Plan) describe() {
 		case was != nil && !slices.Equal(was.Routes, c.Routes):
 			line("Change the routes of %s from %v to %v.", c.Name, was.Routes, c.Routes)
 		case was != nil && !reflect.DeepEqual(from.EdgeOf(c.ID.Shard(0).Node(0)), wish.EdgeOf(c.ID.Shard(0).Node(0))):
-			line("Change the settings of %s. It takes its list of gNBs at once, and the rest from its next restart.", c.Name)
+			line("Change the settings of %s. It takes its gNBs at once; restart it for another core or address.", c.Name)
 		}
 	}
 	for _, id := range wish.Nodes() {

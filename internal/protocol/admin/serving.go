@@ -87,6 +87,7 @@ type NodeStatus struct {
 	Gateways     []GatewayNode  `json:"gateways,omitempty"` // of the cores that it has had dealings with
 	Calls        []GatewayCalls `json:"calls,omitempty"`    // at a ground core's first shard
 	GatewayFiles []GatewayFile  `json:"gateway_files,omitempty"`
+	Edges        []HeardEdge    `json:"edges,omitempty"` // at a core's first shard
 
 	Links    []Link            `json:"links"`
 	Counters map[string]uint64 `json:"counters"` // since the process started; names are fit for metrics

@@ -22,7 +22,7 @@ type SiteStatus struct {
 	Gateways     []string `json:"gateways,omitempty"`
 }
 
-// StatusOf adds the sites and the gateway nodes to the shards' own word.
+// StatusOf adds the sites, the gateway nodes and the edges to the shards' own word.
 func StatusOf(t *federation.Topology, shards []ShardStatus) Status {
 	status := Status{Shards: shards, Risks: risksOf(t)}
 	leaders := status.Leaders()
@@ -31,6 +31,9 @@ func StatusOf(t *federation.Topology, shards []ShardStatus) Status {
 	}
 	for _, id := range t.GatewaysInService() {
 		status.Gateways = append(status.Gateways, gatewayStatus(t, id, shards))
+	}
+	for _, id := range t.Edges() {
+		status.Edges = append(status.Edges, edgeStatus(t, id, leaders))
 	}
 	return status
 }

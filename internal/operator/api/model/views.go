@@ -137,6 +137,7 @@ type Status struct {
 	Shards   []ShardStatus   `json:"shards"`
 	Sites    []SiteStatus    `json:"sites"`
 	Gateways []GatewayStatus `json:"gateways"`
+	Edges    []EdgeStatus    `json:"edges,omitempty"`
 	Risks    []admin.Warning `json:"risks,omitempty" doc:"What the loss of one site would take with it"`
 }
 

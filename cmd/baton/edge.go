@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/base/cpu"
+	"baton/internal/edge/host"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
+	"baton/internal/operator/metrics"
+)
+
+func init() { commands = append(commands, edgeCommand) }
+
+func edgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "edge [EDGE]",
+		Short: "Serve standard 5G base stations and their phones",
+		Long: "Edge runs one edge, by default the federation's first, until it is interrupted. To the gNBs that the federation file\n" +
+			"lists for it, it is an AMF, an SMF and a UPF. `baton up` starts this machine's edges too. On a kernel with no SCTP it needs CAP_NET_RAW.",
+		Example: "  baton edge\n  baton edge edge-2",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	dir := dirFlag(cmd)
+	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
+	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
+	cobra.CheckErr(cmd.Flags().MarkHidden("pid-file-fd"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if *pidFile != 0 {
+			if err := deploy.WritePid(*pidFile, os.Getpid()); err != nil {
+				return err
+			}
+		}
+		cpu.AskForShortSlices()
+		e := host.Edge{File: filepath.Join(*dir, federation.FileName), Health: &host.Health{}}
+		e.Topology, err = deploy.Load(*dir)
+		if err != nil {
+			return err
+		}
+		node, err := edgeNode(e.Topology, args)
+		if err != nil {
+			return err
+		}
+		name := e.Topology.NodeName(node)
+		e.Log = slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", name)
+		e.Credentials, err = deploy.Credentials(*dir, name)
+		if err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", cmp.Or(*listen, deploy.ProbeAddress(e.Topology.Node(node))))
+		if err != nil {
+			return fmt.Errorf("%w; is this edge running already? If not, choose another place for its metrics with --listen", err)
+		}
+		server := &http.Server{Handler: metrics.EdgeHandler(e.Topology, node, e.Health), ReadTimeout: 10 * time.Second}
+		go func() { _ = server.Serve(listener) }() // it ends only when it is closed
+		defer func() { err = errors.Join(err, server.Close()) }()
+		return e.Run(cmd.Context())
+	}
+	return cmd
+}
+
+func edgeNode(t *federation.Topology, names []string) (session.NodeID, error) {
+	if len(t.Edges()) == 0 {
+		return 0, errors.New("the federation file has no core of kind edge, or all are retired; docs/gnb.md says how to add one")
+	}
+	named, err := deploy.Named(t, append([]session.NodeID{}, t.Edges()...), names)
+	if err != nil {
+		return 0, fmt.Errorf("the federation has no edge %.70q, or it is retired", names[0])
+	}
+	if t.Revoked(named[0]) {
+		return 0, fmt.Errorf("%[1]s is revoked; `baton credentials renew %[1]s` lets it in again", t.NodeName(named[0]))
+	}
+	return named[0], t.Node(named[0]).CheckBound()
+}
+
+func printEdges(cmd *cobra.Command, edges []model.EdgeStatus) error {
+	if len(edges) == 0 {
+		return nil
+	}
+	var t table
+	t.row("EDGE", "CORE", "STATE", "GNBS", "UES", "CONNECTED", "SESSIONS")
+	for _, e := range edges {
+		if r := e.Report; r != nil {
+			t.row(e.Name, e.Core, "up", fmt.Sprintf("%d/%d", r.GNBsUp(), len(r.GNBs)), count(r.Registered), count(r.Connected), count(r.Sessions))
+		} else {
+			t.row(e.Name, e.Core, "silent", "", "", "", "")
+		}
+	}
+	if err := say(cmd, ""); err != nil {
+		return err
+	}
+	return t.print(cmd)
+}
+
+// diagnoseEdges takes a gNB that is not connected for no trouble of the federation's: it may be switched off, or yet to be set up.
+func diagnoseEdges(t *federation.Topology, edges []model.EdgeStatus) (troubles, notes []string) {
+	for _, e := range edges {
+		if e.Report == nil {
+			troubles = append(troubles, fmt.Sprintf("%s does not hear %s, so its gNBs have no service; `baton up %[2]s` starts it", e.Core, e.Name))
+			continue
+		}
+		if e.Report.Revision < t.Revision {
+			troubles = append(troubles, fmt.Sprintf("%s goes by an earlier federation file; copy %s to its machine, or see its log", e.Name, federation.FileName))
+		}
+		if e.Report.Refusal != "" {
+			notes = append(notes, e.Name+": "+e.Report.Refusal)
+		}
+		var away []string
+		for _, g := range e.Report.GNBs {
+			if !g.Up {
+				away = append(away, fmt.Sprint(g.ID))
+			}
+		}
+		if len(away) > 0 {
+			notes = append(notes, fmt.Sprintf("%s waits for gNB %s", e.Name, strings.Join(away, ", ")))
+		}
+	}
+	return troubles, notes
+}

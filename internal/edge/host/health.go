@@ -1,0 +1,112 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge"
+	"baton/internal/model/level"
+	"baton/internal/protocol/peer"
+)
+
+const (
+	reportEvery = time.Second
+	// An edge that is not ready looks more often, so that whoever waits for it learns soon.
+	unreadyReportEvery = 100 * time.Millisecond
+	// strangerShownFor outlasts the pause of a gNB that keeps trying.
+	strangerShownFor = time.Minute
+)
+
+// figures are the host's own counts.
+type figures struct{ strangers, uncoded, overflows atomic.Uint64 }
+
+// Health is what the loop last said of itself. Any goroutine may read it.
+type Health struct{ last atomic.Pointer[reading] }
+
+type reading struct {
+	report   peer.EdgeReport
+	unready  error
+	counters map[string]uint64
+}
+
+func (h *Health) read() *reading {
+	if last := h.last.Load(); last != nil {
+		return last
+	}
+	return &reading{unready: errors.New("it is starting")}
+}
+
+// Ready returns why the edge cannot serve a UE, or nil. It need have no gNB.
+func (h *Health) Ready() error { return h.read().unready }
+
+// Report returns the edge's gNBs and UEs.
+func (h *Health) Report() peer.EdgeReport { return h.read().report }
+
+// Counters gives its counts, by names that are fit for metrics.
+func (h *Health) Counters(into map[string]uint64) { maps.Copy(into, h.read().counters) }
+
+// report tells the core and the Health how the edge is, and the log what has changed.
+func (l *loop) report(now mono.Time) {
+	status, before := l.edge.Status(), l.health.read()
+	r := &reading{unready: l.unready(now), counters: l.counters(status.Counters), report: peer.EdgeReport{
+		Revision: l.topology.Revision, Release: level.This(), Refusal: l.refusal(now, status.Refusal),
+		Registered: status.Registered, Connected: status.Connected, Sessions: status.Sessions,
+	}}
+	for _, g := range status.GNBs {
+		r.report.GNBs = append(r.report.GNBs, peer.GNBReport{ID: g.ID, Up: g.Up, UEs: g.UEs})
+	}
+	if r.report.Refusal != "" && r.report.Refusal != before.report.Refusal {
+		l.log.Warn(r.report.Refusal)
+	}
+	l.health.last.Store(r)
+	l.edge.Proxy().Report(now, r.report.Message())
+	l.reportAt = now.Add(reportEvery)
+	if r.unready != nil {
+		l.reportAt = now.Add(unreadyReportEvery)
+	}
+}
+
+func (l *loop) unready(now mono.Time) error {
+	switch {
+	case l.stopping:
+		return errors.New("it is stopping")
+	case l.topology.EdgeOf(l.self) == nil || l.topology.Revoked(l.self):
+		return errors.New("it is retired or revoked")
+	case !l.edge.Proxy().HearsCore(now):
+		return fmt.Errorf("%s does not answer it", l.topology.EdgeOf(l.self).Core)
+	}
+	return nil
+}
+
+func (l *loop) refusal(now mono.Time, ofSetup *edge.Refusal) string {
+	if ofSetup != nil {
+		return fmt.Sprintf("it refused gNB %d at %v: %s", ofSetup.GNB, ofSetup.Address, ofSetup.Why)
+	}
+	if s := l.stranger.Load(); s != nil && now.Sub(s.at) < strangerShownFor && !l.lists(l.topology, s.address) {
+		return fmt.Sprintf("it refused SCTP from %v, which is not among its gnbs", s.address)
+	}
+	return ""
+}
+
+func (l *loop) counters(ofEdge edge.Counters) map[string]uint64 {
+	counters := map[string]uint64{
+		"edge_addresses_refused": l.figures.strangers.Load(),
+		"edge_ngap_faults":       l.figures.uncoded.Load(),
+		"edge_gnbs_not_reading":  l.figures.overflows.Load(),
+	}
+	for c, count := range ofEdge {
+		counters["edge_"+edge.Counter(c).String()] = count
+	}
+	l.edge.Proxy().Counters(counters)
+	l.core.Counters(counters)
+	n3 := map[string]uint64{}
+	l.n3.Counters(n3)
+	for name, count := range n3 {
+		counters["edge_n3_"+name] = count
+	}
+	return counters
+}

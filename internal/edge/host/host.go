@@ -1,0 +1,129 @@
+// Package host is the program of an edge. It runs the pure edge.Edge between its sockets.
+//
+//	N2: SCTP ── a reader and a writer for each association, which code NGAP ──┐
+//	N3: UDP ──────────────────────────────────────────────────────────────────┼── one loop
+//	the node's own UDP socket: the radio and the mesh ────────────────────────┘
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge"
+	"baton/internal/edge/sctp"
+	"baton/internal/model/federation"
+	"baton/internal/network/mesh"
+	"baton/internal/network/pki"
+	"baton/internal/network/probe"
+)
+
+// savePatience is how long an edge that is stopping waits for its last counts to be saved.
+const savePatience = 5 * time.Second
+
+// Edge is one edge's process.
+type Edge struct {
+	Topology    *federation.Topology
+	File        string // that Topology came from
+	Credentials *pki.Credentials
+	Health      *Health
+	Log         *slog.Logger
+}
+
+// Run serves the edge's gNBs until ctx ends. Then it aborts their associations, and hands in its last counts.
+func (e Edge) Run(ctx context.Context) (err error) {
+	self := e.Credentials.Node
+	settings := e.Topology.EdgeOf(self)
+	if settings == nil {
+		return fmt.Errorf("%s is no edge, or is retired", e.Topology.NodeName(self))
+	}
+	l := newLoop(e)
+	l.core, err = udp.Listen(e.Topology.Node(self).Bound())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.core.Close()) }()
+	l.n3, err = udp.Listen(settings.N3)
+	if err != nil {
+		return fmt.Errorf("N3: %w", err)
+	}
+	defer func() { err = errors.Join(err, l.n3.Close()) }()
+	l.n3.IgnoreMarks()
+	l.core.WatchSocket(l.n3)
+	if short := l.core.CheckBuffer(); short != nil {
+		e.Log.Warn(short.Error())
+	}
+	l.edge, err = edge.New(mesh.Config{Topology: e.Topology, Credentials: e.Credentials, Rand: rand.Reader}, l.core, l)
+	if err != nil {
+		return err
+	}
+	listener, err := sctp.Listen(sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, l.admits)
+	if err != nil {
+		return fmt.Errorf("N2: %w", err)
+	}
+	e.Log.Info("listening", "n2", settings.N2, "sctp", listener.Transport(), "n3", settings.N3, "core", settings.Core)
+
+	serving, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	go func() { fail(l.accept(serving, listener)) }()
+	go l.follow(serving, e.File)
+	defer context.AfterFunc(serving, l.core.Wake)()
+	for serving.Err() == nil {
+		l.turn(mono.Never)
+	}
+	l.stop()
+	if ctx.Err() == nil {
+		err = fmt.Errorf("N2: %w", context.Cause(serving))
+	}
+	return errors.Join(err, listener.Close())
+}
+
+func (l *loop) stop() {
+	now, proxy := mono.Now(), l.edge.Proxy()
+	l.stopping = true
+	for id := range l.associations {
+		l.Abort(id)
+		l.edge.AssociationDown(now, id)
+	}
+	proxy.Stop(now)
+	for giveUp := now.Add(savePatience); !proxy.Saved() && now < giveUp; now = mono.Now() {
+		l.turn(giveUp)
+	}
+	if !proxy.Saved() {
+		l.log.Warn("its last counts were not saved, so some bytes may not be billed")
+	}
+}
+
+// follow passes on each new federation file that succeeds the last.
+func (l *loop) follow(ctx context.Context, path string) {
+	watcher := federation.Watcher{Path: path, InForce: l.latest.Load(), Running: probe.Running}
+	adopt := func(next *federation.Topology) error {
+		last := l.latest.Load()
+		if err := next.Succeeds(last); err != nil {
+			return err
+		}
+		if err := next.CheckEdgeStays(last, l.self); err != nil {
+			return err
+		}
+		l.latest.Store(next)
+		l.core.Wake()
+		return nil
+	}
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(federation.RereadEvery):
+		}
+		err := watcher.Check(adopt)
+		if err != nil && !failing {
+			l.log.Warn(err.Error())
+		}
+		failing = err != nil
+	}
+}

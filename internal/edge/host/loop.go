@@ -1,0 +1,86 @@
+package host
+
+import (
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+const (
+	// gather is how long packets may wait to share a system call and a datagram.
+	gather = 250 * time.Microsecond
+	// eventsPerTurn bounds how long signalling keeps the loop from packets.
+	eventsPerTurn = 64
+	// waitingEvents is the most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
+	waitingEvents = 1024
+)
+
+// loop owns the Edge, and is its edge.Output. Other goroutines use only events, latest, stranger and core.Wake.
+type loop struct {
+	self     session.NodeID
+	log      *slog.Logger
+	health   *Health
+	edge     *edge.Edge
+	core, n3 *udp.Conn
+
+	events   chan event
+	latest   atomic.Pointer[federation.Topology]
+	stranger atomic.Pointer[stranger]
+
+	topology     *federation.Topology // that the Edge has
+	associations map[edge.Association]*association
+	turnedAt     mono.Time
+	dueAt        mono.Time
+	reportAt     mono.Time
+	stopping     bool
+	figures      figures
+}
+
+func newLoop(e Edge) *loop {
+	l := &loop{
+		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology,
+		events: make(chan event, waitingEvents), associations: map[edge.Association]*association{},
+	}
+	l.latest.Store(e.Topology)
+	return l
+}
+
+// turn waits for input, until limit at most, acts on it, and sends what follows.
+func (l *loop) turn(limit mono.Time) {
+	notBefore, until := l.turnedAt.Add(gather), min(l.dueAt, limit)
+	if l.n3.Backlog() || len(l.events) > 0 {
+		notBefore, until = 0, 0
+	}
+	fromCore := l.core.Read(notBefore, until)
+	now := mono.Now()
+	if t := l.latest.Load(); t != l.topology {
+		l.topology = t
+		l.edge.SetTopology(now, t)
+	}
+	for _, d := range fromCore {
+		d.Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
+		l.edge.Proxy().Receive(now, d)
+	}
+	for range min(len(l.events), eventsPerTurn) {
+		l.take(now, <-l.events)
+	}
+	for _, d := range l.n3.Read(0, 0) {
+		l.edge.N3(now, d.From, d.Data)
+	}
+	if now >= l.reportAt {
+		l.report(now)
+	}
+	l.turnedAt, l.dueAt = now, min(l.edge.Flush(now), l.reportAt)
+	l.n3.Flush()
+	l.core.Flush()
+}
+
+// N3 implements edge.Output.
+func (l *loop) N3(to netip.AddrPort, datagram []byte) { l.n3.Send(to, datagram) }

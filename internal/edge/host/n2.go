@@ -1,0 +1,154 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/sctp"
+	"baton/internal/model/federation"
+)
+
+// waitingMessages is the most that may wait for one gNB: a few for every UE of a footprint. A gNB that lets more pile up is aborted.
+const waitingMessages = 1 << 16
+
+var errNotReading = errors.New("it does not read what it is sent")
+
+// association is a gNB's, with the queue of its writer.
+type association struct {
+	sctp.Association
+	id    edge.Association
+	queue chan outgoing // the loop makes it, and closes it
+}
+
+type outgoing struct {
+	stream  uint16
+	message n2.Message
+}
+
+// event is news from an association's reader: first that it is up, then its messages, and last why it has ended.
+type event struct {
+	from    *association
+	message n2.Message
+	ended   error
+}
+
+// stranger is an address that was last refused an association.
+type stranger struct {
+	address netip.Addr
+	at      mono.Time
+}
+
+func (l *loop) lists(t *federation.Topology, address netip.Addr) bool {
+	settings := t.EdgeOf(l.self)
+	return settings != nil && slices.ContainsFunc(settings.GNBs, func(g federation.GNB) bool { return g.Address == address })
+}
+
+func (l *loop) admits(address netip.Addr) bool {
+	listed := l.lists(l.latest.Load(), address)
+	if !listed {
+		l.stranger.Store(&stranger{address, mono.Now()})
+		l.figures.strangers.Add(1)
+	}
+	return listed
+}
+
+func (l *loop) accept(ctx context.Context, listener sctp.Listener) error {
+	for id := edge.Association(1); ; id++ {
+		a, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		go l.read(ctx, &association{Association: a, id: id})
+	}
+}
+
+// read does not look at the PPID, since some gNBs send it in the wrong byte order.
+func (l *loop) read(ctx context.Context, a *association) {
+	defer a.Abort()
+	for next := (event{from: a}); ; {
+		select {
+		case l.events <- next:
+			l.core.Wake()
+		case <-ctx.Done():
+			return
+		}
+		if next.ended != nil {
+			return
+		}
+		m, err := a.Read()
+		next = event{from: a, ended: err}
+		if err == nil {
+			next.message = n2.Decode(m.Data)
+		}
+	}
+}
+
+func (l *loop) write(a *association) {
+	for out := range a.queue {
+		data, err := n2.Encode(out.message)
+		if err != nil {
+			l.figures.uncoded.Add(1)
+			l.log.Error("a message for a gNB could not be coded", "error", err)
+			continue
+		}
+		if a.Write(sctp.Message{Stream: out.stream, PPID: n2.PPID, Data: data}) != nil {
+			a.Abort() // its reader tells the loop
+			return
+		}
+	}
+}
+
+func (l *loop) take(now mono.Time, e event) {
+	a := e.from
+	switch {
+	case l.stopping:
+	case e.message != nil:
+		l.edge.N2(now, a.id, e.message)
+	case e.ended != nil:
+		l.log.Info("an association has ended", "gnb", a.Peer(), "why", e.ended)
+		l.forget(a.id)
+		l.edge.AssociationDown(now, a.id)
+	case l.edge.AssociationUp(now, a.id, a.Peer().Addr(), a.Streams()):
+		l.log.Info("an association is up", "gnb", a.Peer(), "streams", a.Streams())
+		a.queue = make(chan outgoing, waitingMessages)
+		l.associations[a.id] = a
+		go l.write(a)
+	default:
+		a.Abort()
+	}
+}
+
+// N2 implements edge.Output.
+func (l *loop) N2(id edge.Association, stream uint16, m n2.Message) {
+	a := l.associations[id]
+	if a == nil {
+		return
+	}
+	select {
+	case a.queue <- outgoing{stream, m}:
+	default:
+		l.log.Warn("a gNB is aborted", "gnb", a.Peer(), "why", errNotReading)
+		l.figures.overflows.Add(1)
+		l.Abort(id)
+	}
+}
+
+// Abort implements edge.Output.
+func (l *loop) Abort(id edge.Association) {
+	if a := l.associations[id]; a != nil {
+		l.forget(id)
+		a.Abort()
+	}
+}
+
+func (l *loop) forget(id edge.Association) {
+	if a := l.associations[id]; a != nil {
+		close(a.queue)
+		delete(l.associations, id)
+	}
+}

@@ -1,0 +1,23 @@
+package model
+
+import (
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+)
+
+// EdgeStatus is an edge, as the leader of its core's first shard hears it.
+type EdgeStatus struct {
+	Name   string           `json:"name"`
+	Core   string           `json:"core" doc:"That it stands in front of"`
+	Report *peer.EdgeReport `json:"report,omitempty" doc:"Absent if that core does not hear it, or does not answer"`
+}
+
+func edgeStatus(t *federation.Topology, id session.NodeID, leaders map[session.ShardID]*admin.NodeStatus) EdgeStatus {
+	s := EdgeStatus{Name: t.NodeName(id), Core: t.EdgeOf(id).Core}
+	if leader := leaders[t.CoreOfEdge(id).Shard(0)]; leader != nil {
+		s.Report = leader.Edge(id)
+	}
+	return s
+}
