@@ -1,4 +1,4 @@
-# Bug 387: `up` waits on a process that is about to exit (open)
+# Bug 387: `up` waits on a process that is about to exit
 
 **Found by** a model that tried to break the fixes. It shows at 4eaf321 too.
 
@@ -6,8 +6,6 @@
 
 **Cause.** `up` passes over a node that has a process. The old one then reads the new file, and exits.
 
-**Fix.** None was tried. `up` could start, once, a node that it had passed over and that has exited since.
+**Fix.** `up` starts, once, a node that it had passed over and whose process has exited since. The same covers a moved node's old process, which now lingers to erase its disk and exits when the node is moved back.
 
-**Cost.** None yet.
-
-**Test.** `TestUpStartsANodeWhoseOldProcessExitsMeanwhile` is expected to fail.
+**Test.** `TestUpStartsANodeWhoseOldProcessExitsMeanwhile`.

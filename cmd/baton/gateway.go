@@ -57,7 +57,7 @@ func gatewayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := g.Topology.Node(node).CheckBound(); err != nil {
+		if err := g.Topology.CheckBound(node); err != nil {
 			return err
 		}
 		if g.Credentials, err = deploy.Credentials(*dir, g.Topology.NodeName(node)); err != nil {

@@ -49,12 +49,30 @@ func Rename(from, to string) error {
 	return syncParent(to)
 }
 
-// Exchange swaps two entries of one directory in a single step.
-func Exchange(a, b string) error {
-	if err := unix.Renameat2(unix.AT_FDCWD, a, unix.AT_FDCWD, b, unix.RENAME_EXCHANGE); err != nil {
-		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
+// ReplaceDir puts a draft in a directory's place. Not every file system can swap two names, so it takes two steps.
+// A crash between them leaves the directory under another name, where CurrentDir finds it.
+func ReplaceDir(draft, dir string) error {
+	former := dir + formerSuffix
+	if _, err := os.Stat(dir); err == nil {
+		if err := errors.Join(os.RemoveAll(former), Rename(dir, former)); err != nil {
+			return err
+		}
 	}
-	return syncParent(b)
+	if err := Rename(draft, dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(former)
+}
+
+const formerSuffix = ".former"
+
+// CurrentDir returns where to read a directory that ReplaceDir changes.
+func CurrentDir(dir string) string {
+	_, missing := os.Stat(dir)
+	if _, err := os.Stat(dir + formerSuffix); err == nil && missing != nil {
+		return dir + formerSuffix
+	}
+	return dir
 }
 
 // MkdirAll makes a directory, and any above it that are missing.

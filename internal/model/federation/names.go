@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"baton/internal/model/session"
 )
 
 // hostPattern wants a letter in the last label, so that a mistyped IPv4 address is no name.
@@ -88,6 +90,27 @@ func (n *Node) CheckBound() error {
 	return nil
 }
 
+// CheckBound also fails if the node would listen where the other machines cannot reach it.
+func (t *Topology) CheckBound(id session.NodeID) error {
+	n := t.Node(id)
+	if n.Listen.IsValid() {
+		return nil
+	}
+	return cmp.Or(n.CheckBound(), t.checkNotLoopback(n))
+}
+
+// checkNotLoopback fails if a node's name leads to loopback in a federation that spans machines. Many installers give a machine's own name such an address.
+func (t *Topology) checkNotLoopback(n *Node) error {
+	spans := slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool {
+		other := t.Node(id).Address.Addr()
+		return !other.IsLoopback() && other != Nowhere
+	})
+	if !spans || n.Host == "" || n.Host == "localhost" || !n.Address.Addr().IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("on this machine %s leads to the loopback address %v, which other machines cannot reach; correct it in /etc/hosts", n.Host, n.Address.Addr())
+}
+
 // BoundAPI returns the TCP address that the node's API listens on. One on loopback stays there.
 func (n *Node) BoundAPI(api Endpoint) string {
 	if n.Listen.IsValid() && !api.Loopback {
@@ -132,9 +155,25 @@ func (t *Topology) Resolve(ctx context.Context, resolver Resolver, last *Topolog
 			continue
 		}
 		// A name server may shuffle several addresses, and the node must not move with that.
-		known[host] = slices.MinFunc(found[i], netip.Addr.Compare).Unmap()
+		known[host] = slices.MinFunc(found[i], loopbackLast).Unmap()
 	}
-	return t.withAddresses(known), errors.Join(failures...)
+	resolved := t.withAddresses(known)
+	for _, id := range resolved.Nodes() {
+		if i, named := slices.BinarySearch(hosts, resolved.Node(id).Host); named && resolved.Node(id).Address.Addr().IsLoopback() {
+			failures[i] = cmp.Or(failures[i], resolved.checkNotLoopback(resolved.Node(id)))
+		}
+	}
+	return resolved, errors.Join(failures...)
+}
+
+func loopbackLast(a, b netip.Addr) int {
+	switch {
+	case a.IsLoopback() == b.IsLoopback():
+		return a.Compare(b)
+	case a.IsLoopback():
+		return 1
+	}
+	return -1
 }
 
 func (t *Topology) withAddresses(byHost map[string]netip.Addr) *Topology {

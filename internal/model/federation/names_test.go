@@ -3,6 +3,7 @@ package federation_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -55,5 +56,21 @@ func TestANodeFollowsItsNameAndOutlastsTheNameServer(t *testing.T) {
 	text, err := yamlfile.Encode(last.File)
 	if err != nil || !strings.Contains(string(text), "sky.example:17000") {
 		t.Errorf("the name was lost: %v\n%s", err, text)
+	}
+}
+
+// Bug 411.
+func TestANameThatLeadsToLoopbackIsNamedAsTheCause(t *testing.T) {
+	named, err := federation.Parse("file", []byte(strings.Replace(written, "10.0.0.2:", "sky.example:", 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, answer := range [][]string{{"127.0.1.1"}, {"127.0.1.1", "192.0.2.9"}} {
+		resolved, warning := named.Resolve(t.Context(), nameServer{"sky.example": answer}, named)
+		for _, got := range []error{warning, resolved.CheckBound(resolved.Nodes()[1])} {
+			if strings.Contains(fmt.Sprint(got), "loopback address 127.0.1.1") != (len(answer) == 1) {
+				t.Errorf("with %v: %v", answer, got)
+			}
+		}
 	}
 }

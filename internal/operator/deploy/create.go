@@ -107,7 +107,7 @@ func Authority(dir string) (*pki.Authority, error) {
 
 // Credentials loads a node's credentials from a federation's directory.
 func Credentials(dir, nodeName string) (*pki.Credentials, error) {
-	credentials, err := pki.Load(NodeDir(dir, nodeName))
+	credentials, err := pki.Load(durable.CurrentDir(NodeDir(dir, nodeName)))
 	if err != nil {
 		return nil, fmt.Errorf("the credentials of %s (`baton enrol` issues them): %w", nodeName, err)
 	}

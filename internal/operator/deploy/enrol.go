@@ -87,7 +87,7 @@ func heldCredentials(dir string, t *federation.Topology, id session.NodeID) (*pk
 	if !Enrolled(dir, t.NodeName(id)) {
 		return nil, nil
 	}
-	held, err := pki.Load(NodeDir(dir, t.NodeName(id)))
+	held, err := pki.Load(durable.CurrentDir(NodeDir(dir, t.NodeName(id))))
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func NextSerial(dir string, t *federation.Topology, id session.NodeID) (uint32, 
 }
 
 // Enrolled reports whether dir has a node's credentials.
-func Enrolled(dir, nodeName string) bool { return exists(NodeDir(dir, nodeName)) }
+func Enrolled(dir, nodeName string) bool { return exists(durable.CurrentDir(NodeDir(dir, nodeName))) }
 
 // Enrolment is what Enrol has done.
 type Enrolment struct {
@@ -162,6 +162,11 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 		return false, errElsewhere
 	case c.adds(id) && !c.To.Stateless(id):
 		if err := allowFirstStart(dir, name); err != nil {
+			return false, err
+		}
+	}
+	if at := durable.CurrentDir(NodeDir(dir, name)); at != NodeDir(dir, name) { // a renewal was cut short
+		if err := durable.Rename(at, NodeDir(dir, name)); err != nil {
 			return false, err
 		}
 	}
@@ -217,7 +222,10 @@ func saveCredentials(nodeDir string, credentials *pki.Credentials, rekeyed bool)
 		return err
 	}
 	for _, name := range []string{access.CertificateFile, access.KeyFile} {
-		err := os.Link(filepath.Join(nodeDir, name), filepath.Join(draft, name))
+		text, err := os.ReadFile(filepath.Join(nodeDir, name))
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(draft, name), text, 0o600)
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -230,14 +238,10 @@ func saveCredentials(nodeDir string, credentials *pki.Credentials, rekeyed bool)
 	if err := credentials.Save(draft); err != nil {
 		return err
 	}
-	if !exists(nodeDir) {
-		return durable.Rename(draft, nodeDir)
+	if exists(nodeDir) {
+		if err := durable.KeepAccess(draft, nodeDir); err != nil {
+			return err
+		}
 	}
-	if err := durable.KeepAccess(draft, nodeDir); err != nil {
-		return err
-	}
-	if err := durable.Exchange(draft, nodeDir); err != nil {
-		return err
-	}
-	return os.RemoveAll(draft)
+	return durable.ReplaceDir(draft, nodeDir)
 }

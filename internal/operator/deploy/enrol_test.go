@@ -207,3 +207,21 @@ func TestARenewalOpensWhatAnotherDirectorysCredentialsSealed(t *testing.T) {
 		}
 	}
 }
+
+// Bug 412. A renewal takes two renames, since not every file system can swap two names.
+func TestARenewalThatIsCutShortBetweenItsRenamesLosesNoKey(t *testing.T) {
+	dir, was := create(t, spread())
+	const name = "ground-1.0.0"
+	original, err := Credentials(dir, name)
+	must(t, err)
+	must(t, os.Rename(NodeDir(dir, name), NodeDir(dir, name)+".former"))
+	if held, err := Credentials(dir, name); err != nil || held.StorageKey != original.StorageKey {
+		t.Fatalf("the node could not start: %v", err)
+	}
+	_, err = Enrol(dir, Change{From: was, To: withSerial(t, was, was.Nodes()[0], 1)})
+	must(t, err)
+	renewed, err := Credentials(dir, name)
+	if must(t, err); renewed.Serial != 1 || !slices.Contains(renewed.FormerStorageKeys, original.StorageKey) || exists(NodeDir(dir, name)+".former") {
+		t.Error("the next renewal does not open the node's disk, or leaves the old keys behind")
+	}
+}

@@ -98,7 +98,7 @@ func tryUDP(address netip.AddrPort) error {
 // checkPorts finds a clash before any node starts, so that no shard is left half made.
 func (m *Machine) checkPorts(id session.NodeID) error {
 	node := m.Topology.Node(id)
-	if err := node.CheckBound(); err != nil {
+	if err := m.Topology.CheckBound(id); err != nil {
 		return err
 	}
 	if err := tryUDP(node.Bound()); err != nil || node.API == "" {
@@ -149,6 +149,10 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 	for _, id := range nodes {
 		group.Go(func() error {
 			err := m.await(ctx, id, m.ready)
+			if err != nil && !slices.Contains(stopped, id) && !m.Runs(id) { // it was passed over for a process that was on its way out
+				_, err = m.Up(ctx, []session.NodeID{id}, false)
+				return err
+			}
 			p := m.process(id)
 			if err != nil && !m.isEdge(id) && !slices.Contains(founders, id) && (firstStart || !p.mayHaveJoined()) {
 				return fmt.Errorf("%w\n%s", err, m.foundingAdvice(id.Shard(), firstStart))

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -29,6 +28,7 @@ func (*leaving) NodeStatus(context.Context, session.NodeID) (admin.NodeStatus, e
 	return admin.NodeStatus{}, nil
 }
 
+// Bug 387.
 func TestUpStartsANodeWhoseOldProcessExitsMeanwhile(t *testing.T) {
 	dir, topology := create(t, DefaultLayout())
 	id, old := topology.Nodes()[0], &leaving{}
@@ -43,7 +43,7 @@ func TestUpStartsANodeWhoseOldProcessExitsMeanwhile(t *testing.T) {
 	must(t, syscall.Flock(int(old.pidFile.Fd()), syscall.LOCK_EX))
 	must(t, WritePid(int(old.pidFile.Fd()), 1<<30)) // no process has that
 	_, err = m.Up(t.Context(), []session.NodeID{id}, false)
-	known.Bug(t, 387, err)
+	must(t, err)
 }
 
 func (*leaving) PredatesLevels(context.Context, session.NodeID) bool { return false }
