@@ -9,8 +9,6 @@
 **Mended in part.** A shard's leader answers with the digest of its signed file, and a node that has another of that revision warns `file_differs`. The next `apply` writes a later revision, which ends it.
 A node that has adopted an edit by hand gives no digest, since `apply` would find nothing to mend.
 
-**Still open:** both are written.
-
 | not built | why |
 |---|---|
 | Claim a revision at a majority of the ground nodes | With one of two ground cores lost, or with each API on its machine's loopback, nobody reaches a majority. A revocation or a move would be refused when it is needed most. |
@@ -18,4 +16,13 @@ A node that has adopted an edit by hand gives no digest, since `apply` would fin
 
 **Cost.** 32 bytes in each answer.
 
-**Test.** `TestTwoFilesOfOneRevisionRaiseAWarning`, and `TestKnownOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, which is marked.
+## A majority after all
+
+The objection above was to a majority for every change. It holds only for those that are needed in an outage. So a claim now needs more than half of the ground nodes, or half and the first,
+which lets a federation of two cores go on without its second. Any two such sets meet. A revocation and a repair are exempt, and `--without-majority` is the operator's word for anything else.
+Nodes whose API is on another machine's loopback do not count, or such a federation could never apply anything.
+
+**What is left, as a limit.** Exempt changes, and operators who each reach only their own machine's loopback, can still share a revision; `file_differs` then says so. Claims are in memory for 30 s,
+so a command that is killed after its offer has reached one node, which then dies, also leaves that revision to the next. Only a layout in the logs closes those.
+
+**Test.** `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, and `TestTwoFilesOfOneRevisionRaiseAWarning` for the exempt case.

@@ -22,7 +22,12 @@ func init() { commands = append(commands, applyCommand) }
 func reshapeFlags(cmd *cobra.Command) {
 	cmd.Flags().Duration("wait", 10*time.Minute, "how long a node may take to become ready, or a plane to empty")
 	cmd.Flags().Bool("no-start", false, "start no process: systemd, or another supervisor, runs this machine's nodes")
+	withoutMajorityFlag(cmd)
 	emptyDiskFlag(cmd)
+}
+
+func withoutMajorityFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("without-majority", false, "go ahead although most ground nodes do not answer; a revocation and a repair always do")
 }
 
 // withReshaper runs a command that changes the federation file, while no other does.
@@ -35,6 +40,7 @@ func withReshaper(dir *string, run func(*cobra.Command, *reshape.Reshaper) error
 			return err
 		}
 		r := &reshape.Reshaper{Client: c, Machine: m, NoStart: noStart, Say: narrate(cmd)}
+		r.WithoutMajority, _ = cmd.Flags().GetBool("without-majority")
 		if r.Emptied, err = emptied(cmd, c.Topology()); err != nil {
 			return err
 		}

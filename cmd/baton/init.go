@@ -191,6 +191,7 @@ func addPlaneCommand() *cobra.Command {
 	dir := dirFlag(cmd)
 	hostTexts := cmd.Flags().StringSlice("host", nil, "IPv4 addresses for its nodes (default: the hosts that the federation has)")
 	sky := cmd.Flags().String("sky", "", "a YAML file of the sky with the new plane in it; the ring needs none")
+	withoutMajorityFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		hosts, err := parseHosts(*hostTexts)
 		if err != nil {
@@ -202,6 +203,9 @@ func addPlaneCommand() *cobra.Command {
 			}
 			if err := r.CheckUnedited(cmd.Context()); err != nil {
 				return err
+			}
+			if _, err := r.Client.FileInForce(cmd.Context()); err != nil { // a federation that is stopped takes the file as it starts
+				r.WithoutMajority = true
 			}
 			t := new(*r.Client.Topology())
 			if *sky != "" {

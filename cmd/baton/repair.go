@@ -68,7 +68,7 @@ func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 		leaving, _ := r.nodes(reshaper.Client.Topology())
 		reshaper.Emptied = append(reshaper.Emptied, leaving...)
 	}
-	reshaper.LeaveRetiring = true
+	reshaper.LeaveRetiring, reshaper.WithoutMajority = true, true
 	plan, err := reshaper.Plan(ctx, wish)
 	if err != nil {
 		return err

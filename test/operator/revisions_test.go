@@ -63,7 +63,7 @@ func afterOneNodeTookARevision(t *testing.T) (s, second *site, wish string) {
 	s = start(t, "--ground", "1", "--planes", "0")
 	first, second := s.copyFiles(), s.copyFiles()
 	s.ok("down", "ground-1.0.1", "ground-1.0.2")
-	first.run("apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
+	first.says(1, "has not taken the file", "apply", "--no-start", "--without-majority", s.wish(func(f *federation.File) { f.Lease *= 2 }))
 	s.ok("down")
 	s.supervise("ground-1.0.1")
 	s.supervise("ground-1.0.2")
@@ -72,6 +72,25 @@ func afterOneNodeTookARevision(t *testing.T) (s, second *site, wish string) {
 }
 
 // Bug 380.
+func TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	first, second := s.copyFiles(), s.copyFiles()
+	s.ok("down", "ground-1.0.1", "ground-1.0.2")
+	first.says(2, "only 1 of 3 ground nodes answer", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
+	s.ok("down")
+	s.supervise("ground-1.0.1")
+	s.supervise("ground-1.0.2")
+	s.awaitRevision(s.topology().Nodes()[1:3], 0)
+	second.says(1, "has not taken the file", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 3 }))
+	s.supervise("ground-1.0.0")
+	s.awaitRevision(s.topology().Nodes()[:3], 1)
+	if taken, err := federation.Remembered(deploy.DataDir(s.dir, "ground-1.0.0")); err != nil || taken.Lease == 2*s.topology().Lease {
+		t.Errorf("a node has the first operator's file, or none: %v", err)
+	}
+}
+
+// Bug 380, for a revision that was published without a majority.
 func TestTwoFilesOfOneRevisionRaiseAWarning(t *testing.T) {
 	t.Parallel()
 	s, second, wish := afterOneNodeTookARevision(t)

@@ -1,6 +1,7 @@
 package reshape
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -164,7 +165,7 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 }
 
 // claim has the ground nodes that answer keep t's revision for this directory. Every
-// command asks them in the same order, so of two that want one revision, one gets it.
+// command asks them in the same order and needs a majority, so of two that want one revision, one gets it.
 func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
 	text, err := textOf(t.File)
 	if err != nil {
@@ -179,15 +180,40 @@ func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
 		return err
 	}
 	claim, nodes := model.FileClaim{SignedFile: file, By: host + ":" + r.Machine.Dir}, reachableGround(r.topology())
+	var answering, claimed []session.NodeID
 	for i, has := range r.survey(ctx, nodes) {
-		if has == "" {
-			continue
-		}
-		if refusal, ok := errors.AsType[*client.Error](r.Client.ClaimFile(ctx, nodes[i], claim)); ok && refusal.Status == http.StatusConflict {
-			return fmt.Errorf("revision %d was not written: %w", t.Revision, refusal)
+		if has != "" {
+			answering = append(answering, nodes[i])
 		}
 	}
-	return ctx.Err()
+	if err := r.checkMajority(t, answering); err != nil { // first, so that a command which cannot go on holds up no other
+		return err
+	}
+	for _, id := range answering {
+		err := r.Client.ClaimFile(ctx, id, claim)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
+			return fmt.Errorf("revision %d was not written: %w", t.Revision, refusal)
+		}
+		if err == nil {
+			claimed = append(claimed, id)
+		}
+	}
+	return cmp.Or(ctx.Err(), r.checkMajority(t, claimed))
+}
+
+// checkMajority fails unless any other command that passes it has one of these ground nodes too. They must be more than half,
+// or half and the first. A node whose API is on another machine's loopback can never be asked, and does not count.
+func (r *Reshaper) checkMajority(next *federation.Topology, have []session.NodeID) error {
+	t := r.topology()
+	voters := slices.DeleteFunc(reachableGround(t), func(id session.NodeID) bool {
+		api, _ := federation.ParseEndpoint(t.Node(id).API) // the file has been checked
+		return api.Loopback && !r.Machine.Has(id) && !slices.Contains(have, id)
+	})
+	if r.WithoutMajority || 2*len(have) > len(voters) || 2*len(have) == len(voters) && (len(have) == 0 || have[0] == voters[0]) {
+		return nil
+	}
+	return fmt.Errorf("revision %d was not written: only %d of %d ground nodes answer, and another operator could give the others another file. "+
+		"If nobody will, add --without-majority", next.Revision, len(have), len(voters))
 }
 
 // offer gives t to those of the nodes that answer. A survey shows which have taken it.

@@ -41,6 +41,8 @@ type Reshaper struct {
 	Emptied []session.NodeID
 	// MayStopShards lets a revocation go ahead although a ground shard needs the node.
 	MayStopShards bool
+	// WithoutMajority publishes a revision although most ground nodes do not answer, as a revocation or a repair must.
+	WithoutMajority bool
 	// LeaveRetiring does not wait for the planes that the file asks to have retired: a later `baton apply` does.
 	LeaveRetiring bool
 	Say           func(format string, args ...any)
