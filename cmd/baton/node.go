@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,8 +18,10 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/node"
 	"baton/internal/operator/api"
+	"baton/internal/operator/api/client"
 	"baton/internal/operator/coverage"
 	"baton/internal/operator/deploy"
 	"baton/internal/verify/lab/rig"
@@ -63,6 +66,7 @@ func nodeCommand() *cobra.Command {
 }
 
 func runNode(ctx context.Context, f *nodeFlags) error {
+	process := ctx
 	cpu.AskForShortSlices()
 	o, err := f.options()
 	if err != nil {
@@ -89,7 +93,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.OfferSigned})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.OfferSigned, Relay: n.Tokens()})
 	})
 	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
 	go n.SwapFiles(ctx)
@@ -100,7 +104,35 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	if f.rigFile == "" { // the lab announces its own moves
 		go coverage.Follow(ctx, n, o.Log)
 	}
-	return g.Wait()
+	err = g.Wait()
+	if moved, ok := errors.AsType[node.Moved](err); ok {
+		f.leaveMachine(process, moved.By, o.Credentials.Node, o.Log)
+	}
+	return err
+}
+
+// erasePatience is how long a process whose node has moved waits for its successor. It is as long as `baton apply` does.
+const erasePatience = 10 * time.Minute
+
+// leaveMachine erases what a node leaves behind when it moves to another machine, or warns of it.
+func (f *nodeFlags) leaveMachine(ctx context.Context, t *federation.Topology, self session.NodeID, log *slog.Logger) {
+	m := &deploy.Machine{Dir: f.dir, Topology: t, Patience: erasePatience}
+	if !m.LeavesMachine(self) {
+		return
+	}
+	log.Info("it has moved, and erases its disk and credentials here once it is ready at its new place", "at", t.Node(self).Reached())
+	c, err := client.OpenAs(f.dir, "none") // readiness needs no token
+	if err == nil {
+		defer c.Close()
+		c.SetTopology(t)
+		m.Prober = c
+		err = m.EraseBehind(ctx, self, f.data)
+	}
+	if err != nil {
+		log.Warn("it has not erased all that it leaves here", "error", err)
+	} else {
+		log.Info("it has erased what it had here")
+	}
 }
 
 func (f *nodeFlags) options() (o node.Options, err error) {
@@ -116,7 +148,7 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 	if err != nil {
 		return o, err
 	}
-	if err := o.Topology.Node(self).CheckBound(); err != nil {
+	if err := o.Topology.CheckBound(self); err != nil {
 		return o, err
 	}
 	if o.Credentials, err = deploy.Credentials(f.dir, f.name); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/model/level"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/deploy"
@@ -15,30 +16,68 @@ import (
 
 func init() {
 	commands = append(commands, consoleCommand, func() *cobra.Command {
-		return group("token", "Say who may use the API", tokenCreateCommand, tokenRevokeCommand, tokenListCommand)
+		return group("token", "Say who may use the API", tokenCreateCommand, tokenBindCommand, tokenRevokeCommand, tokenListCommand)
 	})
 }
 
 func tokenCreateCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print it this once", Args: cobra.ExactArgs(1)}
 	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, amf, local-amf or admin")
+	networks := networksFlag(cmd)
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
 		if _, err := deploy.Authority(*dir); err != nil { // elsewhere it would make a list that no node can be offered
 			return err
 		}
+		binds := r.Client.Topology().AtLevel(level.V4) && access.Role(*role).AsksForKeys() || len(*networks) > 0
+		if binds && !r.Client.Topology().AtLevel(level.V4) {
+			return errBindTooEarly
+		}
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
 			secret, err = t.Add(name, access.Role(*role))
+			if err == nil && binds {
+				err = t.Bind(name, *networks)
+			}
 			return err
 		})
 		if err != nil {
 			return err
+		}
+		if binds && len(*networks) == 0 && access.Role(*role) == access.AMF {
+			cmd.PrintErrf("It gets no keys until you name its serving networks: baton token bind %q --network MCC-MNC\n", name)
 		}
 		// The token exists whichever nodes have yet to hear of it, and cannot be printed again.
 		if err := offerTokens(cmd, r); err != nil && !errors.Is(err, errVerdict) {
 			cmd.PrintErrln(err)
 		}
 		return errors.Join(say(cmd, "%s", secret), r.CheckTokens(cmd.Context())) // another directory may have made that revision first
+	})
+	return cmd
+}
+
+var errBindTooEarly = errors.New("the earlier release cannot read a token's networks; run `baton upgrade finalise` first")
+
+func networksFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringSlice("network", nil, "for amf and local-amf: the other serving networks in whose names it may have keys, as `MCC-MNC`")
+}
+
+func tokenBindCommand(dir *string) *cobra.Command {
+	cmd := &cobra.Command{Use: "bind NAME --network MCC-MNC", Short: "Replace the serving networks of an amf or local-amf token", Args: cobra.ExactArgs(1)}
+	networks := networksFlag(cmd)
+	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
+		if !r.Client.Topology().AtLevel(level.V4) {
+			return errBindTooEarly
+		}
+		if _, err := deploy.Authority(*dir); err != nil {
+			return err
+		}
+		if err := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Bind(name, *networks) }); err != nil {
+			return err
+		}
+		if err := offerTokens(cmd, r); err != nil {
+			return err
+		}
+		return say(cmd, "%s is bound to %d other networks.", name, len(*networks))
 	})
 	return cmd
 }
@@ -60,7 +99,7 @@ func tokenRevokeCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return say(cmd, "Revoked %s. Copy %s to the other machines, if there are any, for nodes that start with empty disks.", name, access.TokensFile)
+			return say(cmd, "Revoked %s. Nodes pass that on to any that is away.", name)
 		})}
 }
 
@@ -108,9 +147,12 @@ func tokenListCommand(dir *string) *cobra.Command {
 				return err
 			}
 			var t table
-			t.row("TOKEN", "ROLE")
+			t.row("TOKEN", "ROLE", "NETWORKS")
 			for _, k := range tokens.Tokens {
-				t.row(k.Name, k.Role)
+				if k.Role.AsksForKeys() && k.Networks == "" {
+					k.Networks = "any"
+				}
+				t.row(k.Name, k.Role, k.Networks)
 			}
 			return t.print(cmd)
 		}}

@@ -12,6 +12,7 @@ import (
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 	"baton/internal/operator/reshape"
 	"baton/internal/operator/upgrade"
@@ -89,9 +90,26 @@ func finaliseCommand(dir *string) *cobra.Command {
 		if err := r.AwaitLevel(cmd.Context()); err != nil {
 			return verdictOf(cmd, err)
 		}
+		if err := nameUnboundTokens(cmd, *dir); err != nil {
+			return err
+		}
 		return say(cmd, "The federation is at level %d. Give phones of the earlier release the output of `baton upgrade phone-file`.", level.Newest)
 	})
 	return cmd
+}
+
+// nameUnboundTokens leaves them working, since only the operator knows whose networks they serve.
+func nameUnboundTokens(cmd *cobra.Command, dir string) error {
+	tokens, err := access.LoadTokens(dir)
+	if err != nil {
+		return err
+	}
+	for _, k := range tokens.Tokens {
+		if k.Role.AsksForKeys() && k.Networks == "" {
+			cmd.PrintErrf("The token %[1]q gets keys in any other network's name until you run: baton token bind %[1]q --network MCC-MNC\n", k.Name)
+		}
+	}
+	return nil
 }
 
 func phoneFileCommand(dir *string) *cobra.Command {

@@ -163,6 +163,12 @@ func (f *follower) checkMovedAreDown(t *federation.Topology) error {
 	return nil
 }
 
+// Moved is FollowFile's error when a file has given the node another place.
+type Moved struct {
+	By *federation.Topology
+	error
+}
+
 // checkPlace fails if the peers that go by t would no longer talk to this process.
 func (f *follower) checkPlace(t *federation.Topology) error {
 	now, was, inForce := t.Node(f.self), &f.started, f.node.Topology()
@@ -172,9 +178,9 @@ func (f *follower) checkPlace(t *federation.Topology) error {
 	case !t.Admits(f.self, f.node.serial):
 		return errors.New("this node's credentials have been revoked or renewed")
 	case now.Reached() != was.Reached() && (now.Bound() != was.Bound() || now.MovedFrom != nil || was.MovedFrom != nil):
-		return fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())
+		return Moved{t, fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())}
 	case now.Incarnation != was.Incarnation:
-		return fmt.Errorf("the federation file has moved this node since this process started; start it again at %s", now.Reached())
+		return Moved{t, fmt.Errorf("the federation file has moved this node since this process started; start it again at %s", now.Reached())}
 	case t.Revision > inForce.Revision && (now.Listen != inForce.Node(f.self).Listen || now.API != inForce.Node(f.self).API):
 		return errors.New("the federation file has changed where this node listens; start it again")
 	}

@@ -20,6 +20,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/network/pki"
 	"baton/internal/node/driver"
 	"baton/internal/protocol/admin"
@@ -53,11 +54,13 @@ type Node struct {
 	socket   udp.Socket
 	disk     *store.Store
 	calls    sync.Map // of chan []byte, by call identifier
-	serial   uint32   // of its credentials
+	self     session.NodeID
+	serial   uint32 // of its credentials
 	warnings warnings
 	offers   chan offer
 
 	revisions *revisions
+	tokens    *TokenRelay
 
 	loops       sync.WaitGroup
 	controlWake chan struct{}
@@ -72,14 +75,18 @@ func Start(o Options) (*Node, error) {
 	if o.Topology.Node(self) == nil || o.Topology.Stateless(self) {
 		return nil, fmt.Errorf("%s is not a node of a ground core or a plane", o.Topology.NodeName(self))
 	}
+	tokens, err := newTokenRelay(&o)
+	if err != nil {
+		return nil, err
+	}
 	owner := fmt.Sprintf("%s of federation %.4x", o.Topology.NodeName(self), sha256.Sum256(o.Credentials.Authority.Raw))
 	disk, saved, err := store.Open(o.FS, o.DataDir, o.Credentials.StorageKey, owner, o.Log, o.Credentials.FormerStorageKeys...)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{socket: o.Socket, disk: disk, serial: o.Credentials.Serial, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	n := &Node{self: self, socket: o.Socket, disk: disk, serial: o.Credentials.Serial, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
-	n.revisions = newRevisions(&o)
+	n.revisions, n.tokens = newRevisions(&o), tokens
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
@@ -88,7 +95,7 @@ func Start(o Options) (*Node, error) {
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
-		DescribeHost: n.describe, SwapFile: n.revisions.swap,
+		DescribeHost: n.describe, SwapFile: n.swap,
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())

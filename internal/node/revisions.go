@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -32,11 +33,12 @@ const askAgainAfter = 10 * time.Second
 type said struct {
 	revision uint64
 	digest   string
+	tokens   uint64 // the revision of its signed list
 	at       time.Time
 }
 
-func (s said) has(revision uint64) bool {
-	return s.revision >= revision && time.Since(s.at) < askAgainAfter
+func (s said) has(revision, tokens uint64) bool {
+	return s.revision >= revision && s.tokens >= tokens && time.Since(s.at) < askAgainAfter
 }
 
 // revisions holds the latest file that a node has taken with its signature.
@@ -92,7 +94,14 @@ func (r *revisions) beside(inForce *federation.Topology) admin.SignedFile {
 	return r.get()
 }
 
-// swap answers a peer, on the control loop.
+// swap answers a peer, on the control loop. Only a sibling or a ground node can ask.
+func (n *Node) swap(theirs admin.SwapFile) admin.SignedFile {
+	n.tokens.hear(theirs.Tokens, true)
+	own := n.revisions.swap(theirs)
+	own.Tokens = n.tokens.word(theirs.Tokens.Signed.Revision)
+	return own
+}
+
 func (r *revisions) swap(theirs admin.SwapFile) admin.SignedFile {
 	own := r.get()
 	if theirs.Revision > own.Revision && len(theirs.YAML) > 0 {
@@ -130,8 +139,9 @@ func (n *Node) takeSigned(ctx context.Context, file admin.SignedFile) {
 	}
 }
 
-// SwapFiles takes and passes on signed revisions of the federation file until ctx ends. FollowFile must be running.
+// SwapFiles takes and passes on signed revisions of the federation file and of the tokens until ctx ends. FollowFile must be running.
 func (n *Node) SwapFiles(ctx context.Context) {
+	go n.tokens.run(ctx, func(err error) { n.warnings.log.Warn("it cannot keep a list of tokens", "error", err) })
 	var kept admin.SignedFile
 	text, err := os.ReadFile(n.revisions.path)
 	if err == nil {
@@ -152,6 +162,7 @@ func (n *Node) SwapFiles(ctx context.Context) {
 			n.takeSigned(ctx, file)
 		case <-tick.C:
 			n.swapRound(ctx, heard)
+			n.tokens.noteSettled()
 		}
 	}
 }
@@ -160,10 +171,12 @@ func (n *Node) SwapFiles(ctx context.Context) {
 func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 	status, t := n.Status(), n.Topology()
 	own := n.revisions.beside(t)
+	own.Release, own.Tokens = level.This(), n.tokens.word(math.MaxUint64)
+	tokens := own.Tokens.Signed.Revision
 	var shards []session.ShardID
 	for _, id := range t.Nodes() {
 		sibling, leads := id.Shard() == status.Node.Shard(), status.Leader == status.Node.Replica()
-		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Stateless(id) && own.Revision > 0 && !heard[id.Shard()].has(own.Revision)
+		tells := leads && t.Is(status.Node.Core(), federation.Ground) && !t.Stateless(id) && max(own.Revision, tokens) > 0 && !heard[id.Shard()].has(own.Revision, tokens)
 		if id.Replica() == 0 && (sibling && !leads || !sibling && tells) {
 			shards = append(shards, id.Shard())
 		}
@@ -175,7 +188,7 @@ func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 	}
 	swapping.Wait()
 	for i, shard := range shards {
-		heard[shard] = said{answers[i].Revision, answers[i].Digest, time.Now()}
+		heard[shard] = said{answers[i].Revision, answers[i].Digest, answers[i].Tokens.Signed.Revision, time.Now()}
 	}
 	var differs error // two operators who reached no ground node in common have each written this revision
 	for _, id := range t.Nodes() {
@@ -190,14 +203,20 @@ func (n *Node) swapRound(ctx context.Context, heard map[session.ShardID]said) {
 func (n *Node) swapWith(ctx context.Context, shard session.ShardID, own admin.SignedFile) admin.SignedFile {
 	asking, cancel := context.WithTimeout(ctx, federation.RereadEvery)
 	defer cancel()
-	theirs, err := admin.Do(asking, n, shard, admin.SwapFile{Revision: own.Revision, Release: level.This()})
-	switch {
-	case err != nil:
-	case theirs.Revision > own.Revision:
+	theirs, err := admin.Do(asking, n, shard, admin.SwapFile{Revision: own.Revision, Release: own.Release, Tokens: own.Tokens})
+	if err != nil {
+		return theirs
+	}
+	n.tokens.hear(theirs.Tokens, shard == n.self.Shard() || n.Topology().Is(shard.Core(), federation.Ground))
+	if theirs.Revision > own.Revision {
 		n.takeSigned(ctx, theirs)
-	case theirs.Revision < own.Revision:
-		own.Release = level.This()
-		_, _ = admin.Do(asking, n, shard, admin.SwapFile(own)) // the next round shows whether it has taken it
+	}
+	if theirs.Revision >= own.Revision {
+		own.YAML, own.Signature = nil, nil
+	}
+	own.Tokens = n.tokens.word(theirs.Tokens.Signed.Revision)
+	if len(own.YAML)+len(own.Tokens.Signed.YAML) > 0 {
+		_, _ = admin.Do(asking, n, shard, admin.SwapFile(own)) // the next round shows whether it has taken them
 	}
 	return theirs
 }

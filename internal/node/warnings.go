@@ -39,6 +39,7 @@ func (n *Node) describe(st *admin.NodeStatus) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	st.Revision = n.Topology().Revision
+	n.tokens.describe(st)
 	w.gateways.describe(n.Topology(), st)
 	for _, code := range slices.Sorted(maps.Keys(w.texts)) {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: code, Text: w.texts[code]})

@@ -1,12 +1,14 @@
 package operator
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"baton/internal/model/federation"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 )
 
@@ -47,4 +49,67 @@ func TestOneNodeDoesNotAnswerForAnother(t *testing.T) {
 	operator := start(t, "--ground", "1", "--planes", "0").copyFiles()
 	operator.edit(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[2].API = f.Cores[0].Shards[0].Nodes[0].API })
 	operator.says(1, "ground-1.0.2, at 127.0.0.1", "token", "revoke", "monitor")
+}
+
+// Bug 403. No command tells the node, and its machine never gets the list with the revocation.
+func TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	secret := strings.TrimSpace(s.ok("token", "create", "former", "--role", "admin"))
+	s.ok("down", "ground-1.0.2")
+	s.copyFiles().says(1, "ground-1.0.2, at", "token", "revoke", "former")
+	d := s.desk("ground-1.0.2")
+	d.token = secret
+	awaitRefusal := func(mayWorkMeanwhile bool) {
+		t.Helper()
+		eventually(t, func() error {
+			answer := d.send("GET", "/v1/whoami", "")
+			if strings.HasPrefix(answer, "200") && !mayWorkMeanwhile {
+				t.Fatal("the revoked token works again")
+			}
+			if !strings.HasPrefix(answer, "401") {
+				return errors.New(answer)
+			}
+			return nil
+		})
+	}
+	stop := s.supervise("ground-1.0.2")
+	awaitRefusal(true)
+	s.allIsWell()
+	stop()
+
+	s.ok("down")
+	must(t, os.RemoveAll(deploy.DataDir(s.dir, "ground-1.0.2")))
+	for range 2 { // a restart does not end its doubt
+		stop = s.supervise("ground-1.0.2")
+		eventually(t, func() error {
+			if answer := d.send("GET", "/healthz", ""); !strings.HasPrefix(answer, "200") {
+				return errors.New(answer)
+			}
+			return nil
+		})
+		d.gets(503, "has yet to say which tokens", "GET", "/v1/whoami", "")
+		stop()
+	}
+	for _, node := range []string{"ground-1.0.0", "ground-1.0.1", "ground-1.0.2"} {
+		s.supervise(node)
+	}
+	awaitRefusal(false)
+}
+
+// Bug 403. The revocation was copied to the machines by hand, so no node has a signature for it.
+func TestAnEmptyNodeRefusesEveryTokenUntilItHasTheListInForce(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	stale := s.copyFiles()
+	s.ok("down")
+	must(t, access.EditTokens(s.dir, func(tokens *access.Tokens) error { return tokens.Revoke("reader") }))
+	s.ok("up")
+	s.ok("down", "ground-1.0.2")
+	stale.supervise("ground-1.0.2")
+	d := s.desk("ground-1.0.2")
+	s.statusShows("where its shard has 1")
+	d.gets(503, "where its shard has 1", "GET", "/v1/whoami", "")
+	s.ok("apply", "--no-start")
+	d.gets(200, "admin", "GET", "/v1/whoami", "")
 }

@@ -52,7 +52,12 @@ func (s *server) fileRoutes(cfg Config) {
 			if err != nil {
 				return nil, invalid(err)
 			}
-			if err := s.guard.tokens.offered(ctx, tokens); err != nil {
+			err = s.guard.tokens.offered(ctx, tokens)
+			if err == nil && cfg.Relay != nil {
+				_ = s.guard.stale() // as in Serve
+				err = cfg.Relay.PassOn(in.Body.YAML, in.Body.Signature)
+			}
+			if err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil

@@ -48,6 +48,7 @@ type guard struct {
 	file    func() string // the digest of its federation file
 	plane   string        // the name of this node, if it is one of a plane and so takes passes
 	tokens  *tokenKeeper
+	relay   TokenRelay
 	budgets sync.Map // access.Token to *budget
 
 	requests, unauthorised, oversized, throttled atomic.Uint64
@@ -65,7 +66,7 @@ func tokenOf(ctx context.Context) access.Token { return ctx.Value(tokenKey{}).(a
 
 func newGuard(cfg Config) (*guard, error) {
 	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
-	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens}
+	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens, relay: cfg.Relay}
 	t, self := cfg.Node.Topology(), cfg.Credentials.Node
 	g.file = digestOf(cfg.Node)
 	if g.node = t.NodeName(self); !t.Is(self.Core(), federation.Ground) {
@@ -125,6 +126,10 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusServiceUnavailable, "this node cannot read its "+access.TokensFile+", which may revoke a token; copy the file to its machine again")
 		return
 	}
+	if why := g.stale(); why != nil && rule.role != access.Monitor {
+		refuse(w, http.StatusServiceUnavailable, "this node may not know of a revoked token: "+why.Error())
+		return
+	}
 	token, known := g.identify(r)
 	if !known {
 		g.unauthorised.Add(1)
@@ -166,6 +171,14 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	serve(w, r)
 }
 
+// stale says why the tokens in force may be from before a revocation, or returns nil.
+func (g *guard) stale() error {
+	if g.relay == nil {
+		return nil
+	}
+	return g.relay.Doubt(g.tokens.inForce.Load().Revision)
+}
+
 // refuseUnrouted gives the mux's own 404 or 405 the form of the routes' errors.
 func (g *guard) refuseUnrouted(w http.ResponseWriter, r *http.Request) {
 	g.mux.ServeHTTP(httpsnoop.Wrap(w, httpsnoop.Hooks{
@@ -178,10 +191,10 @@ func (g *guard) refuseUnrouted(w http.ResponseWriter, r *http.Request) {
 	}), r)
 }
 
-// permits is for a route that learns only from a request's body which role it needs. It must answer 403 if that is false.
-func (g *guard) permits(r *http.Request, role access.Role) bool {
+// mayServeAs is for a route that learns from a request's body in which serving network's name it wants keys. It must answer 403 if that is false.
+func (g *guard) mayServeAs(r *http.Request, name, own string) bool {
 	token := tokenOf(r.Context())
-	if token.Role.Allows(role) {
+	if token.MayServeAs(name, own) {
 		return true
 	}
 	g.unauthorised.Add(1)

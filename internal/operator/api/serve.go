@@ -29,10 +29,20 @@ type Node interface {
 	Topology() *federation.Topology
 }
 
+// TokenRelay passes signed lists of tokens between nodes, as node.TokenRelay does.
+type TokenRelay interface {
+	PassOn(text string, signature []byte) error
+	Arrived() <-chan struct{}
+	Latest() []byte
+	Doubt(inForce uint64) error
+}
+
 // Config is what Serve needs.
 type Config struct {
 	// Offer gives the node a federation file that the authority has signed.
 	Offer func(ctx context.Context, text string, signature []byte) error
+	// Relay is nil for an API that has no peers.
+	Relay TokenRelay
 
 	Dir         string // the federation's directory
 	DataDir     string // the node's; the audit log goes in its folder "audit"
@@ -95,8 +105,15 @@ func Serve(ctx context.Context, cfg Config) error {
 	go s.pulse.run(pulsing)
 	reload := time.NewTicker(time.Second)
 	defer reload.Stop()
+	var arrived <-chan struct{}
+	if cfg.Relay != nil {
+		arrived = cfg.Relay.Arrived()
+	}
 	for {
+		_ = s.guard.stale() // tells the relay what is in force; the node warns of any doubt
 		select {
+		case <-arrived:
+			s.guard.tokens.relayed(cfg.Relay.Latest())
 		case <-reload.C:
 			var behind error
 			rejected := s.guard.tokens.reload()

@@ -63,7 +63,9 @@ func newServer(cfg Config) (*server, error) {
 		s.coreRoutes()
 		s.moveRoutes()
 		s.ledgerRoutes()
-		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request) bool { return g.permits(r, access.LocalAMF) })
+		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
+			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())
+		})
 		counting = append(counting, doors)
 		g.handle("/nausf-auth/", rule{role: access.AMF}, doors)
 		g.handle("/nudm-ueau/", rule{role: access.AMF}, doors)

@@ -96,6 +96,13 @@ func (k *tokenKeeper) offered(ctx context.Context, tokens *access.Tokens) error 
 	return k.remember(ctx)
 }
 
+// relayed takes a signed list from a peer. One that does not succeed the list in force changes nothing, and the next reload saves any that does.
+func (k *tokenKeeper) relayed(text []byte) {
+	if tokens, err := access.ParseTokens(text); err == nil {
+		_ = k.takeOffer(tokens)
+	}
+}
+
 // takeOffer lets no offer replace another list of its own revision: two directories were edited at once.
 func (k *tokenKeeper) takeOffer(tokens *access.Tokens) error {
 	k.mu.Lock()

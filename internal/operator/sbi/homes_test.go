@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 
@@ -114,7 +115,8 @@ func newServer(t testing.TB) (*Server, *homes) {
 	return New(h, [32]byte(fromHex(exampleKey)), isPartner), h
 }
 
-func isPartner(*http.Request) (local bool) { return false }
+// isPartner is entitled to any name but the homes' own.
+func isPartner(_ *http.Request, name string) bool { return !strings.Contains(name, ".mcc274.") }
 
 // serveHTTP2 returns the address of a server that speaks nothing but HTTP/2.
 func serveHTTP2(t *testing.T, handler http.Handler) string {

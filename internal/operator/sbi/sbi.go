@@ -36,15 +36,15 @@ type Node interface {
 type Server struct {
 	node       Node
 	homeKey    [32]byte
-	isLocal    func(*http.Request) bool
+	mayServeAs func(*http.Request, string) bool
 	challenges *challenges
 	mux        *http.ServeMux
 }
 
 // New returns a server that reveals SUCIs with the homes' private key.
-// isLocal says whether a request comes from the federation's own network, and so may have keys in its name. It is asked only of one that wants those.
-func New(node Node, homeKey [32]byte, isLocal func(*http.Request) bool) *Server {
-	s := &Server{node: node, homeKey: homeKey, isLocal: isLocal, challenges: newChallenges(maxChallenges), mux: http.NewServeMux()}
+// mayServeAs says whether a request may have keys in a serving network's name. It is asked only of one that wants keys.
+func New(node Node, homeKey [32]byte, mayServeAs func(r *http.Request, name string) bool) *Server {
+	s := &Server{node: node, homeKey: homeKey, mayServeAs: mayServeAs, challenges: newChallenges(maxChallenges), mux: http.NewServeMux()}
 	s.route("POST "+ausfRoot, s.challenge)
 	s.route("PUT "+ausfRoot+"/{id}"+confirmation, s.confirm)
 	s.route("DELETE "+ausfRoot+"/{id}"+confirmation, s.forget)

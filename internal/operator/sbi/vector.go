@@ -62,9 +62,10 @@ func (s *Server) vector(from *http.Request, supiOrSuci string, r vectorRequest) 
 		return v, p
 	}
 	ctx, t := from.Context(), s.node.Topology()
-	// Whoever has keys for that name can pose as Baton to the phone (TS 33.501 clause 6.1.2).
-	if r.ServingNetworkName == t.ServingNetwork() && !s.isLocal(from) {
-		return v, refuse(http.StatusForbidden, "SERVING_NETWORK_NOT_AUTHORIZED", "this is the home's own network, which needs a token of the role local-amf")
+	// Whoever has keys for that name can pose as that network to the phone (TS 33.501 clause 6.1.2).
+	if !s.mayServeAs(from, r.ServingNetworkName) {
+		return v, refuse(http.StatusForbidden, "SERVING_NETWORK_NOT_AUTHORIZED",
+			"this token may not have keys in that name: `baton token bind` lists its networks, and the home's own needs the role local-amf")
 	}
 	imsi, routing, p := identify(supiOrSuci, s.homeKey)
 	if p != nil {

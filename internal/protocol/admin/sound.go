@@ -48,6 +48,8 @@ func (s *NodeStatus) Unsound(replica int) error {
 		return errors.New("has lost its shard's state, and can never serve again: retire a plane with `baton apply --abandon` and add another, or restore a ground core from a backup")
 	case !s.Forwarding:
 		return errors.New("holds no forwarding lease")
+	case slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Code == TokensUnheard }):
+		return errors.New("has yet to hear which tokens are in force")
 	}
 	return nil
 }

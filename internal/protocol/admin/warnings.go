@@ -9,6 +9,8 @@ const (
 	FileNotSaved    = "file_not_saved"
 	FileDiffers     = "file_differs"
 	TokensRejected  = "tokens_rejected"
+	TokensUnheard   = "tokens_unheard"
+	TokensDoubted   = "tokens_doubted"
 	TokensBehind    = "tokens_behind"
 	CertificateEnds = "certificate_ends"
 	NameUnresolved  = "name_unresolved"
@@ -20,7 +22,7 @@ const (
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, ClockOff}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, TokensUnheard, TokensDoubted, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, ClockOff}, w.Code)
 }
 
 // FollowerWarning is one of those, as a follower has told its leader.

@@ -71,6 +71,8 @@ type Token struct {
 	Name   string `yaml:"name" json:"name"`
 	Role   Role   `yaml:"role" json:"role"`
 	SHA256 string `yaml:"sha256" json:"-"`
+	// Networks are the serving networks of an amf or local-amf token, as MCC-MNC with spaces between. One that was made below level 4 has none written, and may name any.
+	Networks string `yaml:"networks,omitempty" json:"networks,omitempty"`
 }
 
 // Tokens is the content of TokensFile.
@@ -102,7 +104,7 @@ func ParseTokens(text []byte) (*Tokens, error) {
 func (t *Tokens) Edition() admin.TokensEdition {
 	var lines []string
 	for _, k := range t.Tokens {
-		lines = append(lines, fmt.Sprintln(k.SHA256, k.Role, k.Name))
+		lines = append(lines, fmt.Sprintln(k.SHA256, k.Role, k.Name)+k.Networks)
 	}
 	slices.Sort(lines)
 	return admin.TokensEdition{Revision: t.Revision, Digest: digest(strings.Join(lines, ""))[:16]}
@@ -135,6 +137,9 @@ func (t *Tokens) validate() error {
 			return yamlfile.At(fmt.Errorf("the sha256 of token %q is not 64 hex digits", k.Name), "tokens", i, "sha256")
 		case slices.Contains(t.Revoked, hex.EncodeToString(hash)):
 			return yamlfile.At(fmt.Errorf("token %q has been revoked", k.Name), "tokens", i)
+		}
+		if err := k.validateNetworks(); err != nil {
+			return yamlfile.At(err, "tokens", i, "networks")
 		}
 		t.Tokens[i].SHA256 = hex.EncodeToString(hash) // it may be in capitals
 	}
@@ -178,7 +183,7 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 		return "", fmt.Errorf("a token named %q exists; revoke it first", name)
 	}
 	secret := "baton_" + rand.Text()
-	t.Tokens = append(t.Tokens, Token{name, role, digest(secret)})
+	t.Tokens = append(t.Tokens, Token{Name: name, Role: role, SHA256: digest(secret)})
 	return secret, nil
 }
 

@@ -46,7 +46,7 @@ func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 }
 
 func TestRevokingANameEndsEveryTokenThatHasIt(t *testing.T) {
-	tokens := Tokens{Tokens: []Token{{"desk", Admin, digest("one")}, {"other", Admin, digest("two")}, {"desk", Admin, digest("three")}}}
+	tokens := Tokens{Tokens: []Token{{"desk", Admin, digest("one"), ""}, {"other", Admin, digest("two"), ""}, {"desk", Admin, digest("three"), ""}}}
 	if err := tokens.Revoke("desk"); err != nil || len(tokens.Tokens) != 1 || tokens.Tokens[0].Name != "other" {
 		t.Errorf("%+v are left, %v", tokens.Tokens, err)
 	}
