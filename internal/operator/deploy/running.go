@@ -9,12 +9,11 @@ import (
 	"slices"
 
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"baton/internal/model/session"
 )
-
-// tcpListening is that state's number in /proc/net/tcp.
-const tcpListening = 10
 
 // Running is the process of a node, gateway or edge on this machine, whoever has started it.
 type Running struct {
@@ -47,7 +46,7 @@ func (m *Machine) Find(id session.NodeID) (*Running, error) {
 }
 
 func addressOf(ip net.IP, port uint64) netip.AddrPort {
-	address, _ := netip.AddrFromSlice(ip) // the kernel gives four bytes
+	address, _ := netip.AddrFromSlice(ip) // the kernel gives a whole address
 	return netip.AddrPortFrom(address.Unmap(), uint16(port))
 }
 
@@ -89,18 +88,15 @@ func (r *Running) Runs(executable string) bool { return SameFile(r.executable(),
 
 // Listener returns the TCP address at which the process listens.
 func (r *Running) Listener() (netip.AddrPort, error) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	sockets, err := proc.NetTCP()
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	sixes, _ := proc.NetTCP6() // a kernel may lack IPv6
-	for _, s := range append(sockets, sixes...) {
-		if s.St == tcpListening && slices.Contains(r.files, socketFile(s.Inode)) {
-			return addressOf(s.LocalAddr, s.LocalPort), nil
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		sockets, err := netlink.SocketDiagTCP(family)
+		if err != nil {
+			return netip.AddrPort{}, err
+		}
+		for _, s := range sockets {
+			if s.State == netlink.TCP_LISTEN && slices.Contains(r.files, socketFile(uint64(s.INode))) {
+				return addressOf(s.ID.Source, uint64(s.ID.SourcePort)), nil
+			}
 		}
 	}
 	return netip.AddrPort{}, fmt.Errorf("process %d listens on no TCP port", r.PID)
