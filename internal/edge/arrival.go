@@ -113,7 +113,7 @@ func (e *Edge) arrived(u *ue) {
 	c := u.arrival.conn
 	u.arrival = nil
 	e.stop(&c.timer)
-	u.security.hopsAhead = 0
+	u.security.hopped()
 	if u.departure != nil {
 		e.counters[HandoversWithin]++
 		u.departure = nil

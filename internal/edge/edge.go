@@ -140,6 +140,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 // N2 takes what n2.Decode made of a message from a gNB.
 func (e *Edge) N2(now mono.Time, from Association, m n2.Message) {
 	e.now = now
+	e.hearCore() // or its answer to one handover could be taken for the next that m starts
 	a := e.associations[from]
 	if a == nil {
 		return
@@ -225,6 +226,8 @@ func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 		e.activated(u, m.Ready, true)
 	case *n2.PDUSessionResourceModifyResponse:
 		e.resourcesModified(u, m.Added)
+	case *n2.PDUSessionResourceNotify:
+		e.resourcesLost(u, m)
 	case *n2.UERadioCapabilityInfoIndication:
 		u.radioCapability = m.Capability
 	case *n2.HandoverRequired:

@@ -1,6 +1,12 @@
 package edge
 
-import "fmt"
+import (
+	"fmt"
+	"io"
+)
+
+// SetRand replaces the source of TMSIs and TEIDs.
+func (e *Edge) SetRand(r io.Reader) { e.rand = r }
 
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
 func (e *Edge) Holds() string {

@@ -2,34 +2,12 @@ package edge
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
 )
-
-// parseMM reads a plain 5GMM message. If it cannot, it returns nil and the cause to answer with (TS 24.501 7).
-func parseMM(b []byte) (m nas.Message, cause uint8) {
-	if len(b) < int(nas.GmmHdrLen) || b[0] != byte(nas.Epd5GSMobilityMgmtMsg) || nas.GetSecHdrType(b) != nas.SecHdrTypePlainNas {
-		return nil, ie.Cause5GMM_ProtError
-	}
-	if nas.MsgType(b[2]).String() == "" {
-		return nil, ie.Cause5GMM_MsgTypeNonExistentOrNotImpl
-	}
-	m, err := nas.ParseGMM(b)
-	if !isReadable(err) {
-		return nil, ie.Cause5GMM_InvalidMandatoryInfo
-	}
-	return m, 0
-}
-
-// isReadable reports whether the library has read a message, perhaps without some optional elements that it does not know.
-func isReadable(err error) bool {
-	_, skipped := errors.AsType[*nas.Error](err)
-	return err == nil || skipped
-}
 
 // unverified returns what a message says, if that can be read with no key.
 func unverified(pdu []byte) []byte {
@@ -253,10 +231,8 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 		e.serviceRequested(u, m, false)
 	case *nas.ULNASTransport:
 		e.payload(u, m)
-	case *nas.AuthRsp, *nas.AuthFailure, *nas.IdRsp, *nas.SecModeComplete, *nas.SecModeRej, *nas.DeregAcceptUETerm:
-		return ie.Cause5GMM_MsgTypeNotCompatibleWithTheProtState
 	default:
-		return ie.Cause5GMM_MsgTypeNonExistentOrNotImpl
+		return ie.Cause5GMM_MsgTypeNotCompatibleWithTheProtState
 	}
 	return 0
 }

@@ -12,6 +12,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
+	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
@@ -44,6 +45,7 @@ type rig struct {
 	a1, a2, b1 *cell
 	cells      map[netip.Addr]*cell
 	phones     []*phone
+	onN3       map[string]bool // the downlink packets that edges have sent
 	lastLink   edge.Association
 	capture    *capture // of what the edges send, or nil
 }
@@ -63,8 +65,9 @@ type cell struct {
 	*nr.GNB
 	site    *site
 	address netip.Addr
-	link    edge.Association // zero while it has none
-	deaf    bool             // it hears no N2
+	link    edge.Association    // zero while it has none
+	garble  func([]byte) []byte // if set, it changes what the gNB sends on N2
+	deaf    bool                // it hears no N2
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -76,7 +79,7 @@ type phone struct {
 type direction struct {
 	sent  int
 	heard []arrival
-	bytes uint64 // that the gateway passed on, or that gNBs took from edges
+	bytes uint64 // that the gateway passed on, or that edges sent on N3
 }
 
 type arrival struct {
@@ -95,7 +98,7 @@ func newRig(t *testing.T, access federation.Access, c *capture) *rig {
 	access.DNS = []netip.Addr{dns}
 	file.Access = access
 
-	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, capture: c}
+	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]bool{}, capture: c}
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
@@ -148,6 +151,10 @@ func (o output) N2(a edge.Association, _ uint16, m n2.Message) {
 
 func (o output) N3(to netip.AddrPort, datagram []byte) {
 	o.r.capture.gtp(datagram)
+	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
+		o.r.onN3[string(m.Payload)] = true
+		o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
+	}
 	o.r.carry(o.n3, to.Addr(), slices.Clone(datagram))
 }
 
@@ -179,7 +186,6 @@ func (r *rig) listedCell(s *site, i int) *cell {
 func (r *rig) newCell(s *site, id uint32, address netip.Addr, n *nr.Network) *cell {
 	c := &cell{site: s, address: address}
 	c.GNB = n.NewGNB(id, address, link{c})
-	c.OnDownlink = func(_ *nr.UE, _ uint8, packet []byte) { r.phoneIn(packet).down.bytes += uint64(len(packet)) }
 	return c
 }
 
@@ -201,6 +207,9 @@ type link struct{ *cell }
 
 func (l link) N2(_ uint16, b []byte) {
 	s, a := l.site, l.link
+	if l.garble != nil {
+		b = l.garble(b)
+	}
 	s.r.After(hop, func() {
 		s.Edge.N2(s.r.Now(), a, n2.Decode(b))
 		s.wake()

@@ -23,8 +23,9 @@ type security struct {
 	uplink   uint32 // the least NAS COUNT that has not been taken
 	downlink uint32 // the next to be sent
 	hop      n2.NextHop
-	// hopsAhead is at least how far hop is beyond the last NH that the UE has used.
-	hopsAhead uint8
+	// hopsAhead is how far hop is beyond the last NH that the UE has used. hopsAheadOfXn is what that would be after an Xn
+	// handover, in which the UE uses any NH that its gNB was given at a path switch.
+	hopsAhead, hopsAheadOfXn uint8
 
 	kenc, kint [16]byte // derived from the above
 }
@@ -33,8 +34,9 @@ const (
 	protectedHeaderLen = 7 // EPD, header type, MAC and sequence number (TS 24.501 9.1.1)
 	// countLimit is where a context is given up, well before its 24 bits wrap (TS 24.501 4.4.3.5).
 	countLimit = 1<<24 - 1<<10
-	// maxHopsAhead is the furthest that a UE can follow the chain, since it is told only the three low bits of NCC.
-	maxHopsAhead = 7
+	// maxHopsAhead keeps the chain within the 7 steps that a UE can follow, since it is told only the three low bits of NCC.
+	// The step to spare is for a gNB that hands over by Xn before its path switch has been answered.
+	maxHopsAhead = 6
 )
 
 // Code implements wire.Coder.
@@ -48,6 +50,7 @@ func (s *security) Code(c *wire.Codec) {
 	c.Fixed(s.hop.NH[:])
 	wire.Int(c, &s.hop.NCC)
 	wire.Int(c, &s.hopsAhead)
+	wire.Int(c, &s.hopsAheadOfXn)
 	if !c.Reading() {
 		return
 	}
@@ -159,7 +162,8 @@ func (s *security) usedUp() bool { return max(s.uplink, s.downlink) >= countLimi
 // of next hops from it (TS 33.501 6.9.2.1.1).
 func (s *security) firstKgNB() [32]byte {
 	kgnb := aka.KgNB(s.kamf, s.uplink-1)
-	s.hop, s.hopsAhead = n2.NextHop{NH: aka.NH(s.kamf, kgnb), NCC: 1}, 1
+	s.hop = n2.NextHop{NH: aka.NH(s.kamf, kgnb), NCC: 1}
+	s.hopsAhead, s.hopsAheadOfXn = 1, 1
 	return kgnb
 }
 
@@ -169,6 +173,18 @@ func (s *security) nextHop() n2.NextHop {
 	if s.hopsAhead < maxHopsAhead {
 		s.hop = n2.NextHop{NH: aka.NH(s.kamf, s.hop.NH), NCC: (s.hop.NCC + 1) % 8}
 		s.hopsAhead++
+		s.hopsAheadOfXn++
 	}
 	return s.hop
+}
+
+// hopped notes that an N2 handover has taken the UE to the last hop.
+func (s *security) hopped() { s.hopsAhead, s.hopsAheadOfXn = 0, 0 }
+
+// switched notes an Xn handover, and returns the key for the one after (TS 33.501 6.9.2.3.2).
+func (s *security) switched() n2.NextHop {
+	s.hopsAhead = s.hopsAheadOfXn
+	hop := s.nextHop()
+	s.hopsAheadOfXn = 0
+	return hop
 }

@@ -109,7 +109,7 @@ func (e *Edge) awaitGNB(c *connection) {
 }
 
 func (e *Edge) admission(u *ue) n2.Admission {
-	return n2.Admission{GUAMI: e.network.guami, Slice: e.network.slice, Algorithms: u.capabilities.forGNB(), BitsPerS: rateOf(u.service)}
+	return n2.Admission{GUAMI: e.network.guami, Slice: e.network.slice, Algorithms: u.capabilities.forGNB()}
 }
 
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/free5gc/nas/ie"
@@ -82,11 +83,10 @@ func retryAfter(cause uint8) *ie.GPRSTimer3 {
 
 // rateOf returns the Session-AMBR for a plan. The core enforces the plan's own rate; this one keeps the radio from carrying more.
 func rateOf(s session.Service) uint64 {
-	const most = 10_000_000_000
-	if s.RateBitsPerS == 0 {
-		return most
+	if s.RateBitsPerS == 0 || s.RateBitsPerS > n2.MaxBitsPerS-n2.MaxVoiceBitsPerS {
+		return n2.MaxBitsPerS
 	}
-	return min(most, s.RateBitsPerS+n2.MaxVoiceBitsPerS) // voice is outside a plan's rate, and may have no flow of its own
+	return s.RateBitsPerS + n2.MaxVoiceBitsPerS // voice is outside a plan's rate, and may have no flow of its own
 }
 
 // nasRate returns a rate in the finest unit that holds it, rounded up (TS 24.501 9.11.4.14).
@@ -111,15 +111,7 @@ func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
 		return
 	}
 	id, transaction := b[1], b[2]
-	status := func(cause uint8) {
-		e.counters[BadMessages]++
-		e.say(u, e.wrapped(id, &nas.Status5GSM{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause)}))
-	}
-	inner, err := nas.ParseGSM(b)
-	if !isReadable(err) {
-		status(ie.Cause5GSM_InvalidMandatoryInfo)
-		return
-	}
+	inner, cause := parse(nas.MsgType(b[3]), b)
 	isOurs := u.session.exists() && u.session.id == n2.SessionID(id)
 	switch inner := inner.(type) {
 	case *nas.PDUSessEstReq:
@@ -144,7 +136,8 @@ func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
 	case *nas.Status5GSM:
 		e.modificationAnswered(u, false)
 	default:
-		status(ie.Cause5GSM_MsgTypeNonExistentOrNotImpl)
+		e.counters[BadMessages]++
+		e.say(u, e.wrapped(id, &nas.Status5GSM{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause)}))
 	}
 }
 
@@ -261,6 +254,15 @@ func (e *Edge) usable(g *gnb, u *ue, ready []n2.SessionReady) (n2.SessionReady, 
 		e.refusal = &Refusal{GNB: g.ID, Address: g.Address, Why: "its tunnels end at " + s.Downlink.Addr.String() + ": list that as its n3"}
 	}
 	return n2.SessionReady{}, false
+}
+
+// resourcesLost takes a gNB's word that it has given up a flow or a session (TS 38.413 8.2.4). Voice goes on, on the default
+// flow. A session stays, and gets new resources with the UE's next connection.
+func (e *Edge) resourcesLost(u *ue, m *n2.PDUSessionResourceNotify) {
+	u.conn.flows &^= m.LostFlows
+	if m.LostFlows.Has(n2.DataFlow) || slices.Contains(m.LostSessions, u.session.id) {
+		e.release(u.conn, n2.ReleasedByCore)
+	}
 }
 
 // releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.

@@ -1,6 +1,8 @@
 package edge_test
 
 import (
+	"math/rand/v2"
+
 	"github.com/free5gc/nas/ie"
 
 	"baton/internal/edge"
@@ -57,6 +59,17 @@ var sessionStories = []story{
 		hangUp()
 		r.requireWhole(p, 30*ms)
 		r.require(!p.HasVoiceFlow && r.a1.Heard["PDUSessionResourceModifyRequest"] == 1, "the gNB heard %v", r.a1.Heard)
+	}},
+	{"or if it gives the flow up", func(r *rig) {
+		p := r.served(r.a1)
+		var flow n2.QFI
+		r.a1.OnDownlink = func(_ *nr.UE, qfi uint8, _ []byte) { flow = n2.QFI(qfi) }
+		hangUp := r.call(p)
+		r.Await(second, "voice is on its flow", func() bool { return flow == n2.VoiceFlow })
+		r.a1.DropVoiceFlow(p.UE)
+		r.Await(50*ms, "voice is on the default flow", func() bool { return flow == n2.DataFlow })
+		hangUp()
+		r.requireWhole(p, 30*ms)
 	}},
 	{"a plan's rate reaches the UE, and a plan that allows nothing ends its session", func(r *rig) {
 		p := r.served(r.a1)
@@ -149,6 +162,20 @@ var idleStories = []story{
 		r.Await(second, "it is refused", func() bool { return other.MMCause == ie.Cause5GMM_UEIdCannotBeDerivedByTheNw })
 		r.ping(p)
 		r.require(r.a.count(edge.ServiceRequests) == 1, "the replay was taken")
+	}},
+	{"two UEs that have the same TMSI are told apart", func(r *rig) {
+		r.a.SetRand(rand.NewChaCha8([32]byte{1}))
+		r.b.SetRand(rand.NewChaCha8([32]byte{1}))
+		pair := []*phone{r.served(r.b1), r.served(r.a1)}
+		r.require(pair[0].TMSI() == pair[1].TMSI(), "they differ")
+		r.handOver(pair[1], r.b1)
+		r.sleep(pair[0])
+		r.sleep(pair[1])
+		r.sendDown(pair[1], pair[1].Address, false)
+		r.Await(second, "the packet arrives", func() bool { return len(pair[1].down.heard) == 1 })
+		r.sleep(pair[0]) // it has answered the page too
+		r.ping(pair[0])
+		r.require(pair[0].Registrations+pair[1].Registrations == 2, "one had to register afresh")
 	}},
 	{"a UE that no edge here knows registers afresh", func(r *rig) {
 		p := r.served(r.a1)

@@ -83,9 +83,8 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.name(c, m.RAN)
 	e.setDownlink(c, s.Downlink, s.Flows)
 
-	u.security.hopsAhead = min(u.security.hopsAhead, 1) // the source gave the UE any next hop that it had not used
 	done := &n2.PathSwitchRequestAcknowledge{
-		IDs: c.IDs, Slice: e.network.slice, NextHop: u.security.nextHop(),
+		IDs: c.IDs, Slice: e.network.slice, NextHop: u.security.switched(),
 		Session: s.ID, Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.teid},
 	}
 	if theirs := u.capabilities.forGNB(); theirs != m.Algorithms {

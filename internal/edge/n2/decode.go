@@ -123,6 +123,12 @@ func (r *reader) message(parsed ngap.Message) Message {
 		return out
 	case *ngap.PDUSessionResourceModifyResponse:
 		return &PDUSessionResourceModifyResponse{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), Added: r.added(maybe(m.PDUSessionResourceModifyListModRes))}
+	case *ngap.PDUSessionResourceNotify:
+		out := &PDUSessionResourceNotify{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), LostFlows: r.lost(maybe(m.PDUSessionResourceNotifyList))}
+		for _, s := range maybe(m.PDUSessionResourceReleasedListNot).List {
+			out.LostSessions = append(out.LostSessions, r.session(s.PDUSessionID))
+		}
+		return out
 	case *ngap.UERadioCapabilityInfoIndication:
 		return &UERadioCapabilityInfoIndication{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), Capability: maybe(m.UERadioCapability).Value}
 	case *ngap.UEContextReleaseRequest:

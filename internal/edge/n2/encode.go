@@ -55,7 +55,7 @@ func (w *writer) message(m Message) ngap.Message {
 			PDUSessionResourceSetupRequestTransfer: w.setupTransfer(m.Session),
 		}
 		return &ngap.PDUSessionResourceSetupRequest{
-			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), UEAggregateMaximumBitRate: ueAMBR(m.Session.BitsPerS),
+			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), UEAggregateMaximumBitRate: ueAMBR(),
 			PDUSessionResourceSetupListSUReq: &ie.PDUSessionResourceSetupListSUReq{List: []ie.PDUSessionResourceSetupItemSUReq{item}},
 		}
 	case *PDUSessionResourceModifyRequest:
@@ -136,7 +136,7 @@ func (w *writer) contextSetup(m *InitialContextSetupRequest) ngap.Message {
 	if len(m.Sessions) == 0 {
 		return out
 	}
-	out.UEAggregateMaximumBitRate = ueAMBR(m.BitsPerS)
+	out.UEAggregateMaximumBitRate = ueAMBR()
 	list := new(ie.PDUSessionResourceSetupListCxtReq)
 	for _, s := range m.Sessions {
 		list.List = append(list.List, ie.PDUSessionResourceSetupItemCxtReq{
@@ -154,7 +154,7 @@ func (w *writer) handoverRequest(m *HandoverRequest) ngap.Message {
 	}
 	return &ngap.HandoverRequest{
 		AMFUENGAPID: m.AMF.ie(), HandoverType: intra5GS(), Cause: m.Cause.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
-		UEAggregateMaximumBitRate: ueAMBR(m.BitsPerS), UESecurityCapabilities: m.Algorithms.ie(), SecurityContext: m.NextHop.ie(),
+		UEAggregateMaximumBitRate: ueAMBR(), UESecurityCapabilities: m.Algorithms.ie(), SecurityContext: m.NextHop.ie(),
 		PDUSessionResourceSetupListHOReq:   list,
 		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: m.Container},
 	}

@@ -70,6 +70,12 @@ type (
 		IDs
 		Added Flows
 	}
+	// PDUSessionResourceNotify says what the gNB has given up of its own accord (9.2.1.7).
+	PDUSessionResourceNotify struct {
+		IDs
+		LostSessions []SessionID
+		LostFlows    Flows
+	}
 	// UERadioCapabilityInfoIndication gives what the UE's radio can do, for its later gNBs (9.2.13.1).
 	UERadioCapabilityInfoIndication struct {
 		IDs

@@ -170,6 +170,17 @@ func (r *reader) added(list *ie.PDUSessionResourceModifyListModRes) (flows Flows
 	return flows
 }
 
+func (r *reader) lost(list *ie.PDUSessionResourceNotifyList) (flows Flows) {
+	for _, s := range list.List {
+		var t ie.PDUSessionResourceNotifyTransfer
+		r.transfer(s.PDUSessionResourceNotifyTransfer, &t)
+		for _, f := range maybe(t.QosFlowReleasedList).List {
+			flows = flows.With(r.flow(f.QosFlowIdentifier))
+		}
+	}
+	return flows
+}
+
 func (r *reader) admitted(item ie.PDUSessionResourceAdmittedItem) SessionReady {
 	var t ie.HandoverRequestAcknowledgeTransfer
 	r.transfer(item.HandoverRequestAcknowledgeTransfer, &t)

@@ -98,6 +98,9 @@ const (
 	MaxVoiceBitsPerS = 256_000
 )
 
+// MaxBitsPerS is the rate of a session whose plan has no limit, and of every UE as a whole: its session's rate is what binds it.
+const MaxBitsPerS = 10_000_000_000
+
 // Flows is a set of QoS flows.
 type Flows uint64
 
@@ -123,7 +126,6 @@ type Admission struct {
 	GUAMI      GUAMI
 	Slice      Slice
 	Algorithms Algorithms
-	BitsPerS   uint64 // the UE-AMBR, each way
 }
 
 // SessionSetup asks a gNB for a PDU session's resources (9.3.4.1).

@@ -149,8 +149,8 @@ func nasPDU(b []byte) *ie.NASPDU {
 
 func rate(bitsPerS uint64) *ie.BitRate { return &ie.BitRate{Value: int64(bitsPerS)} }
 
-func ueAMBR(bitsPerS uint64) *ie.UEAggregateMaximumBitRate {
-	return &ie.UEAggregateMaximumBitRate{UEAggregateMaximumBitRateDL: rate(bitsPerS), UEAggregateMaximumBitRateUL: rate(bitsPerS)}
+func ueAMBR() *ie.UEAggregateMaximumBitRate {
+	return &ie.UEAggregateMaximumBitRate{UEAggregateMaximumBitRateDL: rate(MaxBitsPerS), UEAggregateMaximumBitRateUL: rate(MaxBitsPerS)}
 }
 
 func sessionAMBR(bitsPerS uint64) *ie.PDUSessionAggregateMaximumBitRate {

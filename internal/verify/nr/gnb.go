@@ -89,8 +89,8 @@ func (g *GNB) dropAll() {
 
 // Release asks the edge to release a UE, for inactivity.
 func (g *GNB) Release(u *UE) {
-	if r := u.rrc; r != nil && r.gnb == g && r.amf != nil {
-		r.send(&ngap.UEContextReleaseRequest{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(ie.CauseRadioNetworkPresentUserInactivity)})
+	if r := u.rrc; r != nil && r.gnb == g {
+		r.askForRelease(ie.CauseRadioNetworkPresentUserInactivity)
 	}
 }
 
@@ -125,6 +125,7 @@ func (g *GNB) N2(b []byte) {
 		g.Refusal = m.Cause
 	case *ngap.ErrorIndication:
 		g.Refusal = m.Cause
+		g.dropIfUnknown(m)
 	case *ngap.Paging:
 		name := m.UEPagingIdentity.Choice.(*ie.FiveGSTMSI).FiveGTMSI.Value
 		for _, u := range g.listeners[binary.BigEndian.Uint32(name)] {
@@ -169,6 +170,17 @@ func (g *GNB) about(amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID, f func(*rrc)) {
 	default:
 		r.amf = amf
 		f(r)
+	}
+}
+
+// dropIfUnknown drops a UE context that the edge says it does not have (TS 38.413 10.6).
+func (g *GNB) dropIfUnknown(m *ngap.ErrorIndication) {
+	cause, _ := m.Cause.Choice.(*ie.CauseRadioNetwork)
+	if cause == nil || cause.Value != ie.CauseRadioNetworkPresentUnknownLocalUENGAPID || m.RANUENGAPID == nil || m.AMFUENGAPID == nil {
+		return
+	}
+	if r := g.rrcs[m.RANUENGAPID.Value]; r != nil && r.amf != nil && r.amf.Value == m.AMFUENGAPID.Value {
+		r.drop()
 	}
 }
 

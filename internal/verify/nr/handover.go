@@ -2,6 +2,7 @@ package nr
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/free5gc/ngap/ie"
 	ngap "github.com/free5gc/ngap/message"
@@ -129,7 +130,10 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 	}})
 	var container ie.TargetNGRANNodeToSourceNGRANNodeTransparentContainer
 	g.unpack(m.TargetToSourceTransparentContainer.Value, &container)
-	prepared := int64(binary.BigEndian.Uint32(container.RRCContainer.Value[1:]))
+	var prepared int64
+	if command := container.RRCContainer; command != nil && len(command.Value) == 5 {
+		prepared = int64(binary.BigEndian.Uint32(command.Value[1:]))
+	}
 	r.retune(mv.target, func(u *UE) *rrc {
 		there := mv.target.rrcs[prepared]
 		if there == nil || mv.how == Vanishes {
@@ -169,6 +173,9 @@ func (r *rrc) retune(target *GNB, reach func(*UE) *rrc) {
 	})
 }
 
+// xnWait is how long an Xn handover may take (TXnRELOCoverall).
+const xnWait = time.Second
+
 // HandOverXn hands a UE that is served here to another gNB, which then asks its edge to switch the path. The two speak by calls.
 func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 	r := u.rrc
@@ -187,11 +194,23 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 		},
 	}
 	r.retune(target, func(u *UE) *rrc {
+		if there.dropped {
+			return nil
+		}
 		if hop := r.nextHop; hop != nil {
 			u.followChain(hop.NextHopChainingCount.Value, hop.NextHopNH.Value.Bytes)
 		}
 		there.up(there.askToSwitch)
 		return there
+	})
+	g.network.Clock.After(xnWait, func() {
+		switch {
+		case there.pathSwitched:
+			r.drop() // no end marker has come
+		case there.ue == nil:
+			there.drop()
+		}
+		r.askForRelease(ie.CauseRadioNetworkPresentTxnrelocoverallExpiry)
 	})
 	return true
 }
@@ -213,5 +232,5 @@ func (r *rrc) askToSwitch() {
 func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
 	var t ie.PathSwitchRequestAcknowledgeTransfer
 	r.gnb.unpack(*m.PDUSessionResourceSwitchedList.List[0].PathSwitchRequestAcknowledgeTransfer, &t)
-	r.uplink, r.nextHop = tunnelOf(t.ULNGUUPTNLInformation), m.SecurityContext
+	r.uplink, r.nextHop, r.pathSwitched = tunnelOf(t.ULNGUUPTNLInformation), m.SecurityContext, true
 }

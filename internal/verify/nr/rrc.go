@@ -24,10 +24,11 @@ type rrc struct {
 	flows    []int64
 	ueBearer bool // the UE knows of the session's bearer
 
-	move       *move  // as a handover's source
-	forwardsAt uint32 // as its target: where it takes forwarded packets, until their end marker
-	forwarded  [][]byte
-	fresh      [][]byte // new downlink, which waits for the UE and for that end marker
+	move         *move  // as a handover's source
+	forwardsAt   uint32 // as its target: where it takes forwarded packets, until their end marker
+	pathSwitched bool   // as an Xn target: the edge has taken its request
+	forwarded    [][]byte
+	fresh        [][]byte // new downlink, which waits for the UE and for that end marker
 }
 
 func (g *GNB) newRRC(u *UE) *rrc {
@@ -63,6 +64,12 @@ func (r *rrc) drop() {
 	delete(r.gnb.tunnels, r.teid)
 	delete(r.gnb.tunnels, r.forwardsAt)
 	r.down((*UE).released)
+}
+
+func (r *rrc) askForRelease(cause aper.Enumerated) {
+	if !r.dropped && r.amf != nil {
+		r.send(&ngap.UEContextReleaseRequest{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(cause)})
+	}
 }
 
 func (r *rrc) sendNAS(pdu []byte) {
@@ -177,6 +184,17 @@ func (r *rrc) modifySession(m *ngap.PDUSessionResourceModifyRequest) {
 	r.send(&ngap.PDUSessionResourceModifyResponse{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
 		PDUSessionResourceModifyListModRes: &ie.PDUSessionResourceModifyListModRes{List: []ie.PDUSessionResourceModifyItemModRes{item}},
+	})
+}
+
+// DropVoiceFlow has the gNB give up a connected UE's voice flow, as when its cell is congested, and tell the edge.
+func (g *GNB) DropVoiceFlow(u *UE) {
+	r := u.rrc
+	lost := ie.QosFlowWithCauseItem{QosFlowIdentifier: flowID(2), Cause: radioCause(ie.CauseRadioNetworkPresentRadioResourcesNotAvailable)}
+	transfer := g.pack(&ie.PDUSessionResourceNotifyTransfer{QosFlowReleasedList: &ie.QosFlowListWithCause{List: []ie.QosFlowWithCauseItem{lost}}})
+	r.send(&ngap.PDUSessionResourceNotify{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
+		PDUSessionResourceNotifyList: &ie.PDUSessionResourceNotifyList{List: []ie.PDUSessionResourceNotifyItem{{PDUSessionID: theSession(), PDUSessionResourceNotifyTransfer: transfer}}},
 	})
 }
 

@@ -3,6 +3,7 @@ package nr
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -50,12 +51,13 @@ type UE struct {
 	offered  []byte // K_AMF, from the last challenge until Security Mode Command
 	kamf     []byte
 	keys     *nas.SecCtx
-	request  nas.Message // the whole of its last Registration Request
+	request  *nas.RegReq // the whole of its last Registration Request
 	secured  bool        // the network has shown the context on this connection
 	asCount  uint32      // the uplink NAS COUNT that the next K_gNB is from
 	nh       []byte      // K_gNB, and then the last NH that it has derived
 	ncc      int64
 	asking   bool     // for a PDU session
+	asked    int      // how often it has
 	unsent   [][]byte // uplink that waits for a radio bearer
 	lastSent []byte
 }
@@ -72,14 +74,21 @@ const (
 const (
 	noKeySet  = 7
 	sessionID = 1
-	// retryWait stands for T3510, T3511, T3517 and T3580.
+	// retryWait stands for T3510, T3517 and T3580.
 	retryWait = 15 * time.Second
-	maxUnsent = 64
+	// reconnectWait stands for T3511, after a registration has lost its connection.
+	reconnectWait = 200 * time.Millisecond
+	maxUnsent     = 64
 )
 
 // NewUE returns a UE that is switched off.
 func (n *Network) NewUE(imsi session.IMSI, keys aka.Keys) *UE {
 	return &UE{network: n, IMSI: imsi, Keys: keys, ksi: noKeySet}
+}
+
+// String describes the UE, for a failed test.
+func (u *UE) String() string {
+	return fmt.Sprintf("%v at gNB %d: on %v, state %d, connected %v, address %v, causes %d and %d", u.IMSI, u.cell.ID, u.on, u.state, u.rrc != nil, u.Address, u.MMCause, u.SMCause)
 }
 
 // Registered reports whether the UE holds itself to be registered.
@@ -114,8 +123,10 @@ func (u *UE) SwitchOn(g *GNB) {
 
 // Camp moves a UE to a gNB with no word to anybody, as an idle one reselects. One that is connected loses its radio link.
 func (u *UE) Camp(g *GNB) {
-	u.rrc = nil
 	u.settle(g)
+	if u.rrc != nil {
+		u.released()
+	}
 }
 
 func (u *UE) settle(g *GNB) {
@@ -164,8 +175,8 @@ func (u *UE) Send(packet []byte) {
 	switch {
 	case u.Serving():
 		u.rrc.sendPacket(bytes.Clone(packet), u.flowOf(packet))
-	case u.Address.IsValid() && len(u.unsent) < maxUnsent:
-		u.unsent = append(u.unsent, bytes.Clone(packet))
+	case u.Address.IsValid():
+		u.unsent = append(u.unsent[max(len(u.unsent)+1-maxUnsent, 0):], bytes.Clone(packet))
 		u.wake(ie.SvcType_Data)
 	}
 }
@@ -257,9 +268,9 @@ func (u *UE) register(kind uint8) {
 	u.say(&open)
 }
 
-// wake has an idle UE ask for service (TS 24.501 5.6.1).
+// wake has a UE ask for a connection, or for its session's bearer (TS 24.501 5.6.1).
 func (u *UE) wake(kind ie.ConstSvcType) {
-	if u.state != registered || u.rrc != nil {
+	if u.state != registered || (u.rrc != nil && (u.rrc.dropped || kind != ie.SvcType_Data || u.asking)) {
 		return
 	}
 	u.state = requestingService
@@ -270,11 +281,15 @@ func (u *UE) wake(kind ie.ConstSvcType) {
 	if kind == ie.SvcType_Data {
 		whole.UplinkDataStatus = &ie.UplinkDataStatus{Psi: u.sessions()}
 	}
-	open.NASMsgCntr = u.container(&whole)
 	u.retry(retryWait, func() {
 		u.rrc, u.state = nil, registered
 		u.wake(kind)
 	})
+	if u.rrc != nil {
+		u.say(&whole)
+		return
+	}
+	open.NASMsgCntr = u.container(&whole)
 	u.say(&open)
 }
 
@@ -318,10 +333,14 @@ func (u *UE) loseSession() {
 
 // released takes the end of a radio connection.
 func (u *UE) released() {
-	u.rrc, u.asking = nil, false
-	if u.state == requestingService {
+	u.rrc = nil
+	switch u.state {
+	case requestingService:
 		u.state = registered
 		u.attempt++
+	case registering:
+		kind := u.request.RegType5GS.Value
+		u.retry(reconnectWait, func() { u.register(kind) })
 	}
 	if len(u.unsent) > 0 {
 		u.wake(ie.SvcType_Data)

@@ -111,10 +111,17 @@ func (u *UE) takeContext(pdu []byte) {
 }
 
 func (u *UE) accepted(sessions *ie.PDUSessStatus) {
-	u.state = registered
+	u.state, u.asking = registered, false
 	u.attempt++
 	if sessions != nil && !sessions.PSI[sessionID] {
 		u.loseSession()
+	}
+	if u.Address.IsValid() && len(u.unsent) > 0 {
+		u.retry(reconnectWait, func() {
+			if len(u.unsent) > 0 { // they came after it had asked, or it asked only to register
+				u.wake(ie.SvcType_Data)
+			}
+		})
 	}
 	u.askForSession()
 }
@@ -170,6 +177,14 @@ func (u *UE) askForSession() {
 		return
 	}
 	u.asking = true
+	u.asked++
+	asked := u.asked
+	u.network.Clock.After(retryWait, func() {
+		if u.asking && u.asked == asked {
+			u.asking = false
+			u.askForSession()
+		}
+	})
 	u.saySession(&nas.PDUSessEstReq{
 		PDUSessId: sessionID, PTI: 1, PDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4},
 		IntegrityProtectionMaxDataRate: &ie.IntegrityProtectionMaxDataRate{Uplink: 0xff, Downlink: 0xff},
