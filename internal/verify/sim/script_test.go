@@ -40,12 +40,17 @@ type scene struct{ *world }
 
 var (
 	takes = flag.Uint64("takes", 0, "the fewest seeds under which each script is played")
+	take  = flag.Int64("take", -1, "the one seed under which each script is played")
 )
 
 // stage plays a script under that many seeds, which vary its timing.
 func stage(t *testing.T, name string, seeds uint64, l layout, script func(scene)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
+		if *take >= 0 {
+			playSeed(t, uint64(*take), l, script)
+			return
+		}
 		for seed := range max(seeds, *takes) {
 			playSeed(t, seed, l, script)
 		}
