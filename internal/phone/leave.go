@@ -15,6 +15,8 @@ const (
 	dropsAfter = 300 * time.Millisecond
 	// A call waits beaconPatience for a silent core, or as little as leastPatience if its move is slow. It keeps as much in hand.
 	leastPatience = 30 * time.Millisecond
+	// beaconDue is the most between two beacons of a sound core. A call leaves for one that it has heard as lately as that, when its patience ends.
+	beaconDue = radio.BeaconEvery + 3*time.Millisecond
 	// stagedAfter is how long after a call's request its grant is staged.
 	stagedAfter = 200 * time.Millisecond
 )
@@ -53,6 +55,7 @@ func (b *Beam) answerSilentCore(p *phone, since mono.Time) {
 	case silence <= patience-frameEvery:
 	case silence < patience:
 		b.wake(p, since.Add(patience))
+	case b.airOf(b.shardAt(p, to)).heardAt < since.Add(patience-beaconDue): // the phone's own radio may have stalled
 	case silence > lastMoment+frameEvery && silence < dropsAfter: // only the core's return can save the call
 	default:
 		p.fledFrom, p.offerTakes = since, offer

@@ -235,7 +235,9 @@ func (m *Mesh) warnSiblings(now mono.Time, p *peer) {
 		m.touch(q)
 		// One that answers by a detour has already found its own way.
 		settled := q.answering && q.table.primary != q.table.direct()
-		if !settled && p.table.direct().state == silent && now.Sub(since) < maxRoundTrip {
+		// With no alternate the detour is a guess, whose relay may have died with p. It displaces no route that has outlasted p's.
+		outlasted := p.thirdCores == 0 && p.table.first().state == untried && q.table.primary.echoed >= p.table.troubleAt
+		if !settled && !outlasted && p.table.direct().state == silent && now.Sub(since) < maxRoundTrip {
 			m.lend(now, q, now.Add(-markEvery), via)
 		}
 	}
