@@ -89,8 +89,8 @@ func TestCallGoesBackWhenItsTargetFails(t *testing.T) {
 				call := s.converse(a, b, voiceFlow)
 				s.run(second)
 				s.moveAll(phones, 12*second, planeB)
-				s.servedBy(a, planeB, 5*second)
-				s.run(s.between(0, 800*ms)) // the source may not have dropped its old epoch yet
+				s.servedBy(a, planeB, 7*second) // a call takes its turn in the first 5.4 s
+				s.run(s.between(0, 800*ms))     // the source may not have dropped its old epoch yet
 				limit := escapeLimit
 				if b != nil && b.handset.count(phone.Arrived) == 0 { // it may follow into the fault, just as the other end comes back
 					limit = dropLimit
@@ -192,13 +192,14 @@ func TestCallStaysWhileItsAnchorStalls(t *testing.T) {
 }
 
 func TestCallsDoNotAllMoveInTheInstantThatTheirTargetReturns(t *testing.T) {
-	stage(t, "ten calls", 2, retuning(), func(s scene) {
-		phones, talks := s.crowd(10, 0, radioDelay)
+	stage(t, "forty calls", 2, retuning(), func(s scene) {
+		s.probes += 2 * eventsPerCall * 40
+		phones, talks := s.crowd(40, 0, radioDelay)
 		heal := s.strikeCore(planeB, "killed")
 		s.moveAll(phones, 30*second, planeB)
 		s.run(6 * second)
 		heal()
-		s.within(10*second, "three calls have moved", func() bool { return s.marks["handed over"] >= 3 })
+		s.within(10*second, "twelve calls have moved", func() bool { return s.marks["handed over"] >= 12 })
 		since := s.now
 		s.within(10*second, "all have", func() bool { return s.marks["handed over"] == len(phones) })
 		s.require(s.now-since > second, "the rest moved within %v", s.now-since)

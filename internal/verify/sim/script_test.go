@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,8 +44,14 @@ var (
 	take  = flag.Int64("take", -1, "the one seed under which each script is played")
 )
 
+// staged has the tests that stage has set to run beside the others, which may be asked only once.
+var staged sync.Map
+
 // stage plays a script under that many seeds, which vary its timing.
 func stage(t *testing.T, name string, seeds uint64, l layout, script func(scene)) {
+	if _, already := staged.LoadOrStore(t, true); !already {
+		t.Parallel()
+	}
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		if *take >= 0 {
