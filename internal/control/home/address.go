@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/stream"
 )
 
 // pool allocates one block in constant time, however full it is: first the
@@ -118,15 +121,41 @@ func (s *State) warnOfFullAnchors(st *admin.NodeStatus) {
 // retire frees an address once its anchor has applied everything fed to it so far. Serving cores may be awaited too.
 func (s *State) retire(a session.Address) {
 	h := s.holder(s.grounds.AnchorOf(a))
-	h.closing = append(h.closing, closing{s.streams.End(feedKey(h.shard)), a})
-	s.FeedTrimmed(h.shard)
+	h.closing = append(h.closing, closing{s.streams.To(feedKey(h.shard)).End(), a})
+	left := s.quota()
+	if s.AtLevel(level.V4) { // one command may retire many
+		left = quota.OneRow()
+	}
+	s.freeAddresses(h, &left)
 }
 
 // FeedTrimmed frees the addresses that an anchor or a serving core has now dropped.
 func (s *State) FeedTrimmed(to session.ShardID) {
-	h, dropped := s.holder(to), s.streams.To(feedKey(to)).First()
-	s.stopAwaiting(h, dropped)
-	for len(h.closing) > 0 && h.closing[0].after <= dropped {
+	left := s.quota()
+	s.freeAddresses(s.holder(to), &left)
+}
+
+// dropped returns how much of its feed a shard has applied at every replica.
+func (s *State) dropped(h *holder) stream.Position {
+	return s.streams.End(feedKey(h.shard)) - stream.Position(s.streams.Kept(feedKey(h.shard)))
+}
+
+// stopped returns up to where in its feed a core serves nothing that it was told to drop. One whose lease has ended applies it all before it serves again.
+func (s *State) stopped(h *holder) stream.Position {
+	if h.expired {
+		return s.streams.End(feedKey(h.shard))
+	}
+	return s.dropped(h)
+}
+
+func (s *State) hasAddressesToFree(h *holder) bool {
+	return len(h.dropping) > 0 && h.dropping[0].after <= s.stopped(h) || len(h.closing) > 0 && h.closing[0].after <= s.dropped(h)
+}
+
+func (s *State) freeAddresses(h *holder, left *quota.Left) {
+	s.stopAwaiting(h, s.stopped(h), left)
+	for left.Any() && len(h.closing) > 0 && h.closing[0].after <= s.dropped(h) {
+		left.Change()
 		s.freeUnlessAwaited(h.closing[0].address)
 		h.closing = h.closing[1:]
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
@@ -71,8 +72,9 @@ func (s *State) noteDrop(d drop) {
 }
 
 // stopAwaiting follows a shard's confirmation of its feed up to a position.
-func (s *State) stopAwaiting(h *holder, upTo stream.Position) {
-	for ; len(h.dropping) > 0 && h.dropping[0].after <= upTo; h.dropping = h.dropping[1:] {
+func (s *State) stopAwaiting(h *holder, upTo stream.Position, left *quota.Left) {
+	for ; left.Any() && len(h.dropping) > 0 && h.dropping[0].after <= upTo; h.dropping = h.dropping[1:] {
+		left.Change()
 		d := h.dropping[0]
 		w := s.awaited[d.address]
 		if i := slices.Index(w.grants, d.grant); i >= 0 {

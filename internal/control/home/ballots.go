@@ -3,6 +3,7 @@ package home
 import (
 	"time"
 
+	"baton/internal/base/quota"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/protocol/admin"
@@ -55,10 +56,12 @@ func (t *claims) add(c *claim) {
 	}
 }
 
-func (t *claims) dropOld(now time.Duration) {
-	for len(t.order) > 0 && (t.size > maxClaimed || now-t.order[0].at > claimLifetime) {
+// dropOld drops the claims that there is no room for, which are about as many as the last request added, and a quota of those that are old.
+func (t *claims) dropOld(now time.Duration, left quota.Left) {
+	for len(t.order) > 0 && (t.size > maxClaimed || left.Any() && now-t.order[0].at > claimLifetime) {
 		oldest := t.order[0]
 		for _, what := range oldest.Of {
+			left.Change()
 			if t.of.Get(what) == oldest {
 				t.of.Delete(what)
 			}

@@ -24,9 +24,11 @@ type desk struct {
 	losses         uint64 // see loss.go
 	loggedUnixMs   int64
 	holes          admin.Holes
+	refresh        refresh
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
-	operation      uint64 // the number of the latest
+	planNumbers    map[string]int // by name: see planNamed
+	operation      uint64         // the number of the latest
 	firstOperation uint64
 	clock          time.Duration // the shard's, at the latest
 }
@@ -34,8 +36,9 @@ type desk struct {
 // past is what few subscribers have, and a home never forgets.
 type past struct {
 	imsi    session.IMSI
-	movedAt time.Duration     // see admin.SubscriberInfo
-	topUps  []admin.PastTopUp // those that are not among the shard's latest
+	movedAt time.Duration          // see admin.SubscriberInfo
+	topUps  []admin.PastTopUp      // those that are not among the shard's latest
+	bytesOf map[session.Tag]uint64 // of those, by key, once they are too many to search
 }
 
 // peek returns a subscriber's past, which may be empty.
@@ -69,6 +72,9 @@ func (d *desk) code(c *wire.Codec) {
 	wire.Int(c, &d.losses)
 	wire.Int(c, &d.loggedUnixMs)
 	d.holes.Code(c)
+	if c.Since(4) {
+		d.refresh.code(c)
+	}
 	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
 		if c.Reading() {
 			*p = new(past)
@@ -78,6 +84,7 @@ func (d *desk) code(c *wire.Codec) {
 		wire.List(c, &(*p).topUps, (*admin.PastTopUp).Code)
 		if c.Reading() {
 			d.pastOf.Put((*p).imsi.Key(), *p)
+			(*p).index()
 		}
 	})
 }
@@ -92,7 +99,7 @@ func (s *State) BeginOperation(number uint64) {
 // SetClock gives the time of that request, by the shard's own clock.
 func (s *State) SetClock(clock time.Duration) {
 	s.desk.clock = clock
-	s.desk.claims.dropOld(clock)
+	s.desk.claims.dropOld(clock, s.quota())
 }
 
 // knowsEditsFrom reports whether this replica has applied every operation from that one on, of so many in all.

@@ -66,6 +66,7 @@ type holds struct {
 	bySession map[session.ID]*hold
 	made      uint64
 	reckoned  uint64 // the last hold for which a round has ended
+	round     holdRound
 }
 
 // begin numbers a new hold, and adds it.
@@ -209,19 +210,19 @@ func (s *State) running(h *hold) bool {
 }
 
 // beatHolds gives back what is due.
-func (s *State) beatHolds() {
-	hs := &s.books.holds
-	hs.list = slices.DeleteFunc(hs.list, func(h *hold) bool {
-		if !s.running(h) {
-			return false
-		}
-		s.revise(h, func() { s.step(h) })
-		over := h.beats == holdBeats && h.bytes() == h.billed
-		if over {
-			delete(hs.bySession, h.session)
-		}
-		return over
-	})
+func (s *State) beatHolds() { s.wantHolds(holdWork{beat: true}) }
+
+// beatHold reports whether the hold is over.
+func (s *State) beatHold(h *hold) bool {
+	if !s.running(h) {
+		return false
+	}
+	s.revise(h, func() { s.step(h) })
+	over := h.beats == holdBeats && h.bytes() == h.billed
+	if over {
+		delete(s.books.holds.bySession, h.session)
+	}
+	return over
 }
 
 func (s *State) step(h *hold) {
@@ -257,15 +258,14 @@ type Retired struct{ Shard session.ShardID }
 func (r *Retired) Code(c *wire.Codec) { wire.Int(c, &r.Shard) }
 
 // Retired ends the holds' wait for that shard.
-func (s *State) Retired(r *Retired) {
-	for _, h := range s.books.holds.list {
-		h.silent = slices.DeleteFunc(h.silent, func(asked reckoning) bool { return asked.shard == r.Shard })
-	}
-}
+func (s *State) Retired(r *Retired) { s.wantHolds(holdWork{retired: r.Shard}) }
 
 func (hs *holds) code(c *wire.Codec) {
 	wire.Int(c, &hs.made)
 	wire.Int(c, &hs.reckoned)
+	if c.Since(4) {
+		hs.round.code(c)
+	}
 	for i := range c.Count(len(hs.list)) {
 		h := &hold{}
 		if c.MakeRoom(); !c.Reading() {

@@ -41,7 +41,8 @@ func (s *State) SetExpired(e *SetExpired) {
 		h.away = 0
 	}
 	if h.expired = e.Expired; h.expired { // it will apply its feed before it serves again
-		s.stopAwaiting(h, s.streams.End(feedKey(h.shard)))
+		left := s.quota()
+		s.stopAwaiting(h, s.stopped(h), &left)
 	}
 }
 

@@ -260,7 +260,15 @@ func (*Minute) Code(*wire.Codec) {}
 // Minute ends the sessions that have been parked for longer than any phone keeps its address.
 func (s *State) Minute() {
 	s.minute++
-	for len(s.parkings) > 0 && s.parkings[0].minute+parkedMinutes < s.minute {
+	s.endOverdueParkings()
+}
+
+func (s *State) parkingIsOverdue() bool {
+	return len(s.parkings) > 0 && s.parkings[0].minute+parkedMinutes < s.minute
+}
+
+func (s *State) endOverdueParkings() {
+	for left := s.quota(); left.Any() && s.parkingIsOverdue(); left.Change() {
 		if l := s.owned(0, s.parkings[0].ref); l != nil {
 			s.end(l, 0, displaced)
 		}

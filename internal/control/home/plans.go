@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -12,8 +13,20 @@ import (
 
 const maxPlans = 4096
 
+// planNamed returns a plan's number, or -1.
 func (s *State) planNamed(name string) int {
-	return slices.IndexFunc(s.plans, func(p admin.Plan) bool { return p.Name == name })
+	if number, known := s.desk.planNumbers[name]; known {
+		return number
+	}
+	return -1
+}
+
+// numberPlans indexes the plans of a new State, or of a snapshot.
+func (s *State) numberPlans() {
+	s.desk.planNumbers = make(map[string]int, len(s.plans))
+	for number, p := range s.plans {
+		s.desk.planNumbers[p.Name] = number
+	}
 }
 
 // Plans returns a copy of the plans.
@@ -72,13 +85,24 @@ func (s *State) PutPlan(p admin.Plan) error {
 func (s *State) storePlan(p admin.Plan) {
 	switch i := s.planNamed(p.Name); {
 	case i < 0:
+		s.desk.planNumbers[p.Name] = len(s.plans)
 		s.plans = append(s.plans, p)
 	case s.plans[i] != p:
 		s.plans[i] = p
-		for row := range Row(s.subscribers.rows) {
-			if sub := s.subscribers.at(row); int(sub.plan) == i {
-				s.newProfile(sub)
-			}
+		s.subscribers.planChanged(i)
+		s.feedPlan(i)
+	}
+}
+
+// feedPlan has every session on a plan fed its new profile.
+func (s *State) feedPlan(plan int) {
+	if s.AtLevel(level.V4) {
+		s.desk.refresh.planChanged(plan)
+		return
+	}
+	for row := range Row(s.subscribers.rows) {
+		if sub := s.subscribers.at(row); int(sub.plan) == plan {
+			s.feedProfile(sub)
 		}
 	}
 }

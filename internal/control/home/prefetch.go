@@ -3,7 +3,6 @@ package home
 import (
 	"unsafe"
 
-	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -24,7 +23,7 @@ func (s *State) PrefetchReports(reports []wire.Coder) {
 		}
 	}
 	for _, l := range table.FetchBehind(&w.sessions, &s.sessions, unsafe.Sizeof(live{})) {
-		memory.Prefetch(s.subscribers.at(l.row), unsafe.Sizeof(subscriber{}))
+		s.subscribers.prefetch(l.row)
 	}
 }
 
@@ -37,7 +36,7 @@ func (s *State) PrefetchBills(bills []peer.Bill, also func(row uint32)) {
 		}
 	}
 	for _, after := range w.rows.Fetch(&s.subscribers.byIMSI) {
-		memory.Prefetch(s.subscribers.at(after-1), unsafe.Sizeof(subscriber{}))
+		s.subscribers.prefetch(after - 1)
 		also(uint32(after - 1))
 	}
 	table.FetchBehind(&w.sessions, &s.sessions, 1)

@@ -146,7 +146,8 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	}
 	sub := s.subscribers.at(row)
 	before := *sub
-	sub.merge(in, uint16(plan))
+	s.subscribers.setPlan(sub, uint16(plan))
+	sub.merge(in)
 	if !s.old && aka.UsedUp(sub.sqn) && (fresh || sub.keys() != before.keys()) {
 		sub.sqn = in.SQN % aka.MaxSQN // the last SIM's range is used up, and would leave this one too few challenges
 	}
@@ -172,7 +173,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	return admin.Result{Outcome: admin.Updated, Version: sub.version}
 }
 
-func (sub *subscriber) merge(in *admin.Subscriber, plan uint16) {
+func (sub *subscriber) merge(in *admin.Subscriber) {
 	if !in.KeepKeys {
 		sub.k, sub.opc = in.K, in.OPc
 	}
@@ -182,7 +183,6 @@ func (sub *subscriber) merge(in *admin.Subscriber, plan uint16) {
 	if in.Anchor != 0 {
 		sub.anchor = in.Anchor
 	}
-	sub.plan = plan
 	sub.raise(in)
 }
 
@@ -235,7 +235,7 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 		if plan == int(sub.plan) {
 			return admin.Unchanged
 		}
-		sub.plan = uint16(plan)
+		s.subscribers.setPlan(sub, uint16(plan))
 	case admin.SetBalance:
 		if ch.Bytes > math.MaxInt64 {
 			return admin.Invalid

@@ -46,7 +46,7 @@ func (s *State) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
 // TopUps returns the top-ups that this shard remembers of each subscriber.
 func (s *State) TopUps(q *admin.GetTopUps) (past admin.TopUps) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
-		past.Of = append(past.Of, someTopUps(s.topUpsOf(imsi), q.Skip))
+		past.Of = append(past.Of, s.topUpsOf(imsi, q.Skip))
 	}
 	return past
 }
@@ -68,9 +68,8 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 		info.JustDeleted = sub.deleted && sub.edited > q.Lately
 		if q.WithKeys {
 			// They are read with the balance, so that a backup has both a top-up's bytes and its key, or neither.
-			past := s.topUpsOf(sub.imsi)
-			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: someTopUps(past, 0)}), topUps+len(past)
-			info.TopUps = len(past)
+			info.TopUps = s.countTopUps(sub.imsi)
+			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: s.topUpsOf(sub.imsi, 0)}), topUps+info.TopUps
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}

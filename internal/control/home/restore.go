@@ -54,7 +54,8 @@ func (s *State) load(in *admin.Saved) admin.Outcome {
 	if sub.deleted {
 		s.deleted--
 		sub.deleted, sub.prepaid = false, in.Prepaid
-		sub.merge(&in.Subscriber, uint16(plan))
+		s.subscribers.setPlan(sub, uint16(plan))
+		sub.merge(&in.Subscriber)
 		s.subscribers.renumbered(session.MSISDN{}, sub.msisdn)
 		sub.version++
 		s.newCredit(sub, sub.version, in.BalanceBytes)

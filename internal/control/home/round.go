@@ -41,11 +41,7 @@ func (s *State) AllReckoned(m *AllReckoned) {
 	hs := &s.books.holds
 	before := hs.reckoned
 	hs.reckoned = max(before, m.Holds)
-	for _, h := range hs.list {
-		if h.number > before && h.beats == holdBeats {
-			s.revise(h, func() { h.guess = s.stillOpen(h) })
-		}
-	}
+	s.wantHolds(holdWork{reckoned: true, reckonedBefore: before})
 }
 
 // rounds is a leader's view of them.

@@ -15,6 +15,9 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Int(c, &s.deleted)
 	wire.Int(c, &s.parked)
 	wire.List(c, &s.plans, (*admin.Plan).Code)
+	if c.Reading() {
+		s.numberPlans()
+	}
 	s.topUps.code(c)
 	if c.Since(3) {
 		s.desk.code(c)

@@ -38,6 +38,7 @@ type subscriber struct {
 	anchor        session.CoreID
 	epoch         session.Epoch // the highest issued
 	version       session.Version
+	planChanges   session.Version // how many of its plan's changes version includes: see subscribers.at
 	creditVersion session.Version
 	fixed         session.Address
 	sqn           uint64
@@ -151,6 +152,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 		holderOf: map[session.ShardID]*holder{},
 		silent:   map[session.ShardID]bool{},
 	}
+	s.numberPlans()
 	for _, block := range t.Blocks(self) {
 		s.pools = append(s.pools, pool{Block: block})
 	}

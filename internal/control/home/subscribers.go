@@ -1,6 +1,10 @@
 package home
 
 import (
+	"slices"
+	"unsafe"
+
+	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/model/session"
 )
@@ -15,15 +19,52 @@ type subscribers struct {
 	rows     int
 	byIMSI   table.Table[uint64, Row]    // one more than the row, by IMSI.Key
 	byNumber table.Table[uint64, uint32] // how many have each MSISDN
+	// planChanges counts the changes of each plan since this table was made. A plan past its end has had none.
+	planChanges []session.Version
 }
 
-func (t *subscribers) at(row Row) *subscriber { return &t.pages[row/pageRows][row%pageRows] }
+// at returns a row. Each change of a plan raises the version of all its subscribers, and a row catches up with those here.
+// Nothing else reads a row, so no reader can tell when that happened, and a snapshot needs no count of changes.
+func (t *subscribers) at(row Row) *subscriber {
+	sub := &t.pages[row/pageRows][row%pageRows]
+	if changes := t.changesOf(sub.plan); changes != sub.planChanges {
+		sub.version += changes - sub.planChanges
+		sub.planChanges = changes
+	}
+	return sub
+}
+
+// prefetch brings a row into the cache.
+func (t *subscribers) prefetch(row Row) {
+	memory.Prefetch(&t.pages[row/pageRows][row%pageRows], unsafe.Sizeof(subscriber{}))
+}
+
+func (t *subscribers) changesOf(plan uint16) session.Version {
+	if int(plan) >= len(t.planChanges) {
+		return 0
+	}
+	return t.planChanges[plan]
+}
+
+// planChanged raises the version of every subscriber on a plan.
+func (t *subscribers) planChanged(plan int) {
+	if plan >= len(t.planChanges) {
+		t.planChanges = slices.Grow(t.planChanges, plan+1-len(t.planChanges))[:plan+1]
+	}
+	t.planChanges[plan]++
+}
+
+// setPlan puts a subscriber on a plan, whose earlier changes leave its version alone.
+func (t *subscribers) setPlan(sub *subscriber, plan uint16) {
+	sub.plan, sub.planChanges = plan, t.changesOf(plan)
+}
 
 // add appends an empty row.
 func (t *subscribers) add() Row {
 	if t.rows%pageRows == 0 {
 		t.pages = append(t.pages, new([pageRows]subscriber))
 	}
+	t.pages[t.rows/pageRows][t.rows%pageRows].planChanges = t.changesOf(0)
 	t.rows++
 	return Row(t.rows - 1)
 }

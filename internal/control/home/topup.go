@@ -75,13 +75,52 @@ func (t *topUps) code(c *wire.Codec) {
 	})
 }
 
-// topUpsOf returns a subscriber's top-ups, oldest first.
-func (s *State) topUpsOf(imsi session.IMSI) (list []admin.PastTopUp) {
+// searchedTopUps is how many of a subscriber's past top-ups are searched one by one. More get an index.
+const searchedTopUps = 32
+
+// topUp returns the bytes of the past top-up that has a key. No two have the same.
+func (p past) topUp(key session.Tag) (bytes uint64, found bool) {
+	if p.bytesOf != nil {
+		bytes, found = p.bytesOf[key]
+		return bytes, found
+	}
+	for _, u := range p.topUps {
+		if u.Key == key {
+			return u.Bytes, true
+		}
+	}
+	return 0, false
+}
+
+// index adds the top-ups that the index lacks, if they are enough to need one.
+func (p *past) index() {
+	if len(p.topUps) <= searchedTopUps {
+		return
+	}
+	if p.bytesOf == nil {
+		p.bytesOf = make(map[session.Tag]uint64, len(p.topUps))
+	}
+	for _, u := range p.topUps[len(p.bytesOf):] {
+		p.bytesOf[u.Key] = u.Bytes
+	}
+}
+
+// topUpsOf returns as many of a subscriber's top-ups as a message carries, oldest first and after the first few.
+func (s *State) topUpsOf(imsi session.IMSI, skip int) []admin.PastTopUp {
+	earlier := s.desk.peek(imsi).topUps
+	list := slices.Clone(someTopUps(earlier, skip))
+	if len(list) < admin.TopUpsAtOnce {
+		list = append(list, someTopUps(s.latestTopUpsOf(imsi), skip-len(earlier))...)
+	}
+	return someTopUps(list, 0)
+}
+
+func (s *State) latestTopUpsOf(imsi session.IMSI) (list []admin.PastTopUp) {
 	for u := s.topUps.at(s.topUps.latest.Get(imsi.Key())); u != nil; u = s.topUps.at(u.previous) {
 		list = append(list, u.PastTopUp)
 	}
 	slices.Reverse(list)
-	return slices.Insert(list, 0, s.desk.peek(imsi).topUps...)
+	return list
 }
 
 // someTopUps returns as many as a message carries, after the first few.
@@ -106,6 +145,7 @@ func (s *State) remember(imsi session.IMSI, past admin.PastTopUp) {
 	if !s.old {
 		p := s.desk.past(unindexed.imsi)
 		p.topUps = append(p.topUps, unindexed.PastTopUp)
+		p.index()
 	}
 }
 
@@ -117,18 +157,10 @@ func (s *State) inheritTopUps(imsi session.IMSI, pasts []admin.PastTopUp) {
 	if len(pasts) == 0 || imsi.Key() == 0 {
 		return
 	}
-	known := map[session.Tag]bool{}
-	for _, past := range s.desk.peek(imsi).topUps {
-		known[past.Key] = true
-	}
 	for _, past := range pasts {
-		if indexed := s.topUps.at(s.topUps.byKey[past.Key]); indexed != nil && indexed.imsi == imsi {
-			known[past.Key] = true
-		}
-	}
-	for _, past := range pasts {
-		if s.old || !known[past.Key] {
-			known[past.Key] = true
+		_, earlier := s.desk.peek(imsi).topUp(past.Key)
+		indexed := s.topUps.at(s.topUps.byKey[past.Key])
+		if s.old || !earlier && (indexed == nil || indexed.imsi != imsi) {
 			s.remember(imsi, past)
 		}
 	}
@@ -137,11 +169,12 @@ func (s *State) inheritTopUps(imsi session.IMSI, pasts []admin.PastTopUp) {
 func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 	digest := sha256.Sum256([]byte(ch.Key))
 	past := admin.PastTopUp{Key: session.Tag(digest[:16]), Bytes: ch.Bytes}
-	own, indexed := s.desk.peek(sub.imsi).topUps, s.topUps.at(s.topUps.byKey[past.Key])
+	earlierBytes, earlier := s.desk.peek(sub.imsi).topUp(past.Key)
+	indexed := s.topUps.at(s.topUps.byKey[past.Key])
 	switch {
-	case slices.Contains(own, past), indexed != nil && indexed.PastTopUp == past && indexed.imsi == sub.imsi:
+	case earlier && earlierBytes == past.Bytes, indexed != nil && indexed.PastTopUp == past && indexed.imsi == sub.imsi:
 		return admin.Unchanged
-	case indexed != nil || slices.ContainsFunc(own, func(u admin.PastTopUp) bool { return u.Key == past.Key }):
+	case indexed != nil || earlier:
 		return admin.KeyReused
 	case ch.IfVersion != 0 && ch.IfVersion != sub.version:
 		return admin.OtherVersion

@@ -2,10 +2,8 @@ package home
 
 import (
 	"slices"
-	"unsafe"
 
 	"baton/internal/base/chunk"
-	"baton/internal/base/memory"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -213,7 +211,7 @@ func (s *State) PrefetchCounts(entries []wire.Coder) {
 
 func (s *State) prefetchTabs() {
 	for _, t := range s.books.tabs.Prefetch() {
-		memory.Prefetch(s.subscribers.at(Row(t.Row)), unsafe.Sizeof(subscriber{}))
+		s.subscribers.prefetch(Row(t.Row))
 	}
 }
 

@@ -79,7 +79,7 @@ func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastS
 func (h *till) confirmDrops(l *live) {
 	for _, holder := range h.holders {
 		if h.isAwaited(l.address) {
-			h.stopAwaiting(holder, h.streams.End(feedKey(holder.shard)))
+			h.stopAwaiting(holder, h.streams.End(feedKey(holder.shard)), new(h.quota()))
 		}
 	}
 }

@@ -97,6 +97,8 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		s.keepDrafts(c, unixMs)
 	case *Reckon:
 		s.reckon(c)
+	case *Chore:
+		s.chore()
 	case *AgeDrafts:
 		s.ageDrafts()
 	case *Readings:

@@ -49,6 +49,7 @@ type draft struct {
 type drafts struct {
 	list  []*draft
 	byRef map[session.Ref]*draft
+	round draftRound
 }
 
 // HasDrafts reports whether AgeDrafts has anything to do.
@@ -110,33 +111,46 @@ func (s *State) sendHome(d *draft) {
 	s.saveReading(&r, d.unixMs)
 }
 
-// sendDraftsAhead precedes the answer to a reckoning. The replicas that would have replaced a draft may have died.
-// Of an epoch that is still served, a home can be waiting only for the receipts of what others have sent.
+// isAwaited reports whether a draft's count must go home ahead of the answer to a reckoning. The replicas that would have replaced
+// the draft may have died. Of an epoch that is still served, a home can be waiting only for the receipts of what others have sent.
+func (s *State) isAwaited(d *draft, n session.Count) bool { return n.Session != d.ID || !s.serves(d) }
+
+// sendDraftsAhead does that for all drafts at once, below level.V4.
 func (s *State) sendDraftsAhead(home session.ShardID) {
 	for _, d := range s.drafts.list {
-		awaited := func(n session.Count) bool {
-			return n.Session.Home() == home && (n.Session != d.ID || !s.serves(d))
-		}
-		if slices.ContainsFunc(d.Counts, awaited) {
+		if slices.ContainsFunc(d.Counts, func(n session.Count) bool { return n.Session.Home() == home && s.isAwaited(d, n) }) {
 			s.sendHome(d)
 		}
 	}
 }
 
 func (s *State) ageDrafts() {
+	if s.AtLevel(level.V4) {
+		s.drafts.round.waiting.ages = true
+		s.chore()
+		return
+	}
 	s.drafts.list = slices.DeleteFunc(s.drafts.list, func(d *draft) bool {
-		old := uint8(oldOtherwise)
-		if s.serves(d) {
-			old = oldWhileServed
-		}
-		if d.age++; d.age >= old && len(d.Counts) > 0 {
-			s.sendHome(d)
-		}
+		s.age(d)
 		return len(d.Counts) == 0
 	})
 }
 
+func (s *State) age(d *draft) {
+	old := uint8(oldOtherwise)
+	if s.serves(d) {
+		old = oldWhileServed
+	}
+	d.age++
+	if d.age >= old && len(d.Counts) > 0 {
+		s.sendHome(d)
+	}
+}
+
 func (ds *drafts) code(c *wire.Codec) {
+	if c.Since(4) {
+		ds.round.code(c)
+	}
 	for i := range c.Count(len(ds.list)) {
 		d := &draft{}
 		if c.MakeRoom(); !c.Reading() {

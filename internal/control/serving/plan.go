@@ -8,8 +8,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"baton/internal/base/quota"
 	"baton/internal/base/wire"
-	"baton/internal/control/quota"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"

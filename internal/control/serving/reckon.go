@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -42,15 +43,30 @@ type Reckon struct{ UpTo uint64 }
 func (m *Reckon) Code(c *wire.Codec) { wire.Int(c, &m.UpTo) }
 
 func (s *State) reckon(m *Reckon) {
+	rs := &s.reckonings
+	upTo := min(m.UpTo, rs.end())
+	if s.AtLevel(level.V4) {
+		waiting := &s.drafts.round.waiting
+		waiting.reckonUpTo = max(waiting.reckonUpTo, upTo)
+		s.chore()
+		return
+	}
 	var sent []session.ShardID
-	for rs := &s.reckonings; rs.answered < m.UpTo && len(rs.open) > 0; rs.open, rs.answered = rs.open[1:], rs.answered+1 {
+	for rs.answered < upTo {
 		if home := rs.open[0].home; !slices.Contains(sent, home) {
 			s.sendDraftsAhead(home)
 			sent = append(sent, home)
 		}
-		s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.Reckoned{Number: rs.open[0].Number})
-		s.streams.To(countsKey(rs.open[0].home)).Append(s.scratch, stream.Options{Urgent: rs.open[0].Urgent})
+		s.answerFirstReckoning()
 	}
+}
+
+func (s *State) answerFirstReckoning() {
+	rs := &s.reckonings
+	first := rs.open[0]
+	s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.Reckoned{Number: first.Number})
+	s.streams.To(countsKey(first.home)).Append(s.scratch, stream.Options{Urgent: first.Urgent})
+	rs.open, rs.answered = rs.open[1:], rs.answered+1
 }
 
 func (rs *reckonings) code(c *wire.Codec) {

@@ -53,7 +53,9 @@ type lead struct {
 	trimAt      mono.Time
 	operating   map[uint64]bool // the calls whose operations are on their way into the log, or that are among reads
 	operatedAt  mono.Time       // when it last logged one, or else began
+	bulk        bulk
 	reads       []waitingRead
+	bulkReads   []waitingRead
 	longReplies longReplies
 	followers   followers
 	releases    releases
@@ -71,6 +73,7 @@ func (s *Shard) newLead() *lead {
 		releases:    releases{},
 		operating:   map[uint64]bool{},
 		longReplies: longReplies{},
+		bulk:        bulk{logging: map[uint64]int{}, feeds: map[session.ShardID]*bulkFeed{}},
 	}
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
@@ -209,6 +212,7 @@ func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
 	if l.s.ground && a.Lane == stream.Feed {
 		l.home.Acknowledged(l.s.now, from)
 		l.home.Fed(from, a.Next)
+		l.bulk.fed(l.s.now, from, a.Next)
 	}
 	key := stream.Key{Peer: from, Lane: a.Lane}
 	if sender := l.senders[key]; sender != nil {
@@ -219,7 +223,8 @@ func (l *lead) acknowledged(from session.ShardID, a *stream.Ack) {
 // flush sends what the entries just applied have made due.
 func (l *lead) flush() mono.Time {
 	s, streams := l.s, l.s.machine.streams
-	l.answerReads()
+	readsDue := l.answerReads()
+	l.takeBulk()
 	for _, key := range l.toAck {
 		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Taken(key), s.status.Applied, s.status.Settled))
 	}
@@ -240,5 +245,5 @@ func (l *lead) flush() mono.Time {
 			s.post.ToLeader(o.Key.Peer, &b)
 		}
 	}
-	return min(l.serving.Flush(s.now), l.dueAt)
+	return min(l.serving.Flush(s.now), l.dueAt, readsDue)
 }

@@ -42,6 +42,8 @@ var commands = wire.NewUnion(
 	&home.PassBarrier{},
 	&home.SkipSessions{},
 	&lateReceipts{},
+	&home.Chore{},
+	&serving.Chore{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -181,6 +183,9 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	m := s.machine
 	if s.lead != nil {
 		s.lead.awaited.applying(command)
+		if s.lead.bulk.arrived(command) {
+			defer s.lead.watchFeeds()()
+		}
 	}
 	switch c := command.(type) {
 	case *inbound:
@@ -229,6 +234,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.SetLongestLease(c)
 	case *home.Upgrade:
 		m.home.Upgrade()
+	case *home.Chore:
+		m.home.Chore()
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:

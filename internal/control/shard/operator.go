@@ -92,15 +92,15 @@ func (s *Shard) called(from session.NodeID, c *call) {
 	change := admin.AsChange(once.Request)
 	switch {
 	case s.ground && s.machine.home.Closed() && needsOpenHome(once.Request):
-		s.lead.answerWhenConfirmed(from, c.id, func() any { return notRestored })
+		s.lead.answerWhenConfirmed(from, c.id, false, func() any { return notRestored })
 	case change == nil:
-		s.lead.answerWhenConfirmed(from, c.id, func() any { return s.read(once.Request) })
+		s.lead.answerWhenConfirmed(from, c.id, isBulkRead(c, once.Request), func() any { return s.read(once.Request) })
 	case !s.lead.reaches(levelOf(admin.Changes, change), from.Shard()): // its caller repeats it
 	case once.Deadline.Term > s.lead.term: // this leader has been succeeded, and its caller will find by whom
 	case !s.ground && forHomes(change):
 		s.answer(from, c.id, notAHome)
 	default:
-		s.propose(&operation{call: call{id: c.id}, origin: from, after: once.After, keyed: once.Key != "", age: once.Age}, &once, change)
+		s.lead.admit(&operation{call: call{c.id, admin.Changes.Append(nil, change)}, origin: from, after: once.After, keyed: once.Key != "", age: once.Age}, &once, change)
 	}
 }
 
@@ -129,7 +129,7 @@ func forHomes(change wire.Coder) bool {
 
 // propose completes an operation and logs it, unless it may be a repeat.
 func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
-	op.name, op.request = op.id, admin.Changes.Append(nil, change)
+	op.name = op.id
 	_, isClaim := change.(*admin.Claim)
 	switch part, isPart := change.(*admin.Part); {
 	case !op.keyed:

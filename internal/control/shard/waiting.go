@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
@@ -20,7 +21,9 @@ func (m *pass) Code(c *wire.Codec) {
 // passSettled logs a pass for those of a home's waiting reports that may now go.
 func (l *lead) passSettled(o *stream.Outbox) {
 	proposed := of(l.passed, o.Key)
-	if end := o.Passable(*proposed, l.s.status.Settled); end > max(*proposed, o.First()) {
+	// No more than a quota of them is on its way into the log.
+	end := min(o.Passable(*proposed, l.s.status.Settled), o.First()+stream.Position(quota.Rows))
+	if end > max(*proposed, o.First()) {
 		*proposed = end
 		l.add(&pass{o.Key.Peer, end}, true)
 	}

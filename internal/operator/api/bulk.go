@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
@@ -120,6 +121,12 @@ func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber)
 }
 
 func (s *server) auditedChange(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
+	others := slices.DeleteFunc(slices.Clone(changes), func(c model.Change) bool { return c.Action == admin.Bar })
+	leave, err := s.imports.enter(ctx, len(others)) // a bar waits for no batch
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	results, err := s.change(ctx, changes)
 	type line struct {
 		model.Edit

@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -18,8 +19,6 @@ const (
 	maxEndedEach = 8192
 	// recentTabs ended sessions stay out of the archive: half an hour's at a large shard.
 	recentTabs = 1 << 16
-	// tabsPerBeat bounds how many tabs one log entry archives, and how many it forgets.
-	tabsPerBeat = 1 << 13
 
 	// Below level 4 the horizon is the present minute, and a crowded shard keeps a tab for only v3KeepMinutes.
 	v3KeepMinutes  = 24 * 60
@@ -85,18 +84,18 @@ func (s *Tabs) Untidy(r Retention) bool {
 // Tidy forgets some of the tabs that no count can come for, and archives some that are no longer recent.
 func (s *Tabs) Tidy(r Retention, ledger *Ledger) {
 	forgotten := 0
-	for ; s.archive.overdue(r.Horizon) && forgotten < tabsPerBeat; forgotten += pageTabs {
+	for ; s.archive.overdue(r.Horizon) && forgotten < quota.Rows; forgotten += pageTabs {
 		s.archive.dropOldest(func(t archived) { s.forget(t.row, t.epoch, ledger) })
 	}
 	// The archive goes first, since a stale copy there would come back to life at a restart.
-	for ; !s.archive.overdue(r.Horizon) && s.overdue(r) && (forgotten < tabsPerBeat || !s.level.Has(level.V4)); forgotten++ {
+	for ; !s.archive.overdue(r.Horizon) && s.overdue(r) && (forgotten < quota.Rows || !s.level.Has(level.V4)); forgotten++ {
 		t := s.Get(s.ended[0].session)
 		s.ended = s.ended[1:]
 		s.remove(t)
 		delete(s.marks, t.Session)
 		s.forget(t.Row, t.Tenure.Epoch, ledger)
 	}
-	for seen := 0; s.overflows(r) && seen < tabsPerBeat; seen += pageTabs {
+	for seen := 0; s.overflows(r) && seen < quota.Rows; seen += pageTabs {
 		s.archiveOldest(r, ledger)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/quota"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -18,9 +20,8 @@ const (
 	// An account's bytes become a record after recordBeats, or once nothing has been added for quietBeats.
 	recordBeats = 20
 	quietBeats  = 4
-	// recordsPerBeat and scannedPerBeat bound how long one log entry takes to apply.
-	recordsPerBeat = 1 << 16
-	scannedPerBeat = 1 << 18
+	// A beat makes quota.Looks records at most, and passes over scannedPerRecord times as many accounts.
+	scannedPerRecord = 4
 	// mostBytes caps the sum of many invented counts.
 	mostBytes = 1 << 62
 
@@ -111,7 +112,7 @@ type Recorder struct {
 func (s *Tabs) Beat(to Recorder) {
 	s.beat++
 	i, dated := s.scanFrom, s.level.Has(level.V4)
-	for made, passed := 0, 0; i < len(s.unrecorded) && made < recordsPerBeat && (passed < scannedPerBeat || !dated) && !to.Ledger.Full(); {
+	for made, passed := 0, 0; i < len(s.unrecorded) && made < quota.Looks() && (passed < scannedPerRecord*quota.Looks() || !dated) && !to.Ledger.Full(); {
 		u := &s.unrecorded[i]
 		if !u.closed && s.beat-u.opened < recordBeats && s.beat-u.last < quietBeats {
 			i, passed = i+1, passed+1

@@ -5,6 +5,8 @@
 // table calls for past that is left in the state, where a later command finds it. TestWork in the simulation enforces this.
 package quota
 
+import "math"
+
 // Rows is how many rows of a table one command may change, which takes a few milliseconds.
 // It is one of the log's rules, so all replicas must have the same. Only tests change it.
 var Rows = 8192
@@ -19,6 +21,12 @@ type Left struct{ looks int }
 
 // Whole returns a command's whole quota.
 func Whole() Left { return Left{Looks()} }
+
+// Unlimited returns a quota that never runs out, for an entry of a level that had none.
+func Unlimited() Left { return Left{math.MaxInt} }
+
+// OneRow returns the quota of work that a command may call for once for each of its own items.
+func OneRow() Left { return Left{looksPerRow} }
 
 // Any reports whether the command may go on to another row.
 func (q *Left) Any() bool { return q.looks > 0 }
