@@ -4,9 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/wire"
+	"baton/internal/base/wire/wiretest"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
 )
 
 // newOldWorld is a world whose upgrade has not been finalised.
@@ -62,4 +68,37 @@ func TestOnlyTheLogRaisesAReplicasLevelAndNothingLowersIt(t *testing.T) {
 func TestANewFederationLogsTheNewestLevel(t *testing.T) {
 	w := newWorld(t, 1, oneOnGround, oneInOrbit)
 	w.wantLevel(level.Newest, w.nodes...)
+}
+
+func TestANewKindFromTheGroundRaisesTheLevelAndOneFromAPlaneWaits(t *testing.T) {
+	w := newOldWorld(t, oneOnGround, oneInOrbit)
+	home, plane := w.nodes[0], w.nodes[1]
+	w.lost = func(_, _ session.NodeID) bool { return true }
+	counts, feed := stream.Key{Peer: plane.id.Shard(), Lane: stream.Counts}, stream.Key{Peer: firstHome, Lane: stream.Feed}
+
+	home.Receive(plane.id, envelopeOf(batchOf(stream.Counts, peer.CountEntries.Append(nil, &peer.BarrierReached{}))))
+	plane.Receive(home.id, envelopeOf(batchOf(stream.Feed, peer.FeedEntries.Append(nil, &peer.Barrier{}))))
+	w.run(time.Second)
+	w.wantLevel(level.V3, home)
+	w.wantLevel(level.V4, plane)
+	if home.machine.streams.Next(counts) != 0 || plane.machine.streams.Next(feed) != 1 {
+		t.Error("the home has taken the plane's batch, or the plane has not taken the home's")
+	}
+}
+
+// The last release knows these many kinds. One more in the same list would be sent to it.
+func TestEveryNewKindHasItsLevel(t *testing.T) {
+	for name, of := range map[string]struct {
+		*wire.Union
+		known int
+	}{
+		"commands": {commands, 44}, "messages": {messages, 29}, "feed entries": {peer.FeedEntries, 14}, "reports": {peer.Reports, 9},
+		"counts": {peer.CountEntries, 2}, "changes": {admin.Changes, 14}, "answers": {admin.Answers, 6},
+	} {
+		for tag, sample := range wiretest.Samples(of.Union) {
+			if kind := of.Decode(sample); (levelOf(of.Union, kind) > level.V3) != (tag >= of.known) {
+				t.Errorf("of the %s, %T is number %d and has level %d; add new kinds with Since", name, kind, tag, levelOf(of.Union, kind))
+			}
+		}
+	}
 }

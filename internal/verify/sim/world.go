@@ -58,14 +58,15 @@ type onlooker interface {
 // world is one federation with its phones, its operator and the data network.
 type world struct {
 	agenda
-	layout   layout
-	topology *federation.Topology
-	entropy  *rand.ChaCha8
-	random   *rand.Rand
-	trace    io.Writer // may be nil
-	onlooker onlooker  // likewise
-	marks    map[string]int
-	byLiar   *Violation // fails the run once every other check has held: see checkBalances
+	layout      layout
+	topology    *federation.Topology
+	unfinalised bool // it is built at the oldest level
+	entropy     *rand.ChaCha8
+	random      *rand.Rand
+	trace       io.Writer // may be nil
+	onlooker    onlooker  // likewise
+	marks       map[string]int
+	byLiar      *Violation // fails the run once every other check has held: see checkBalances
 
 	network
 	nodes       []*node
@@ -123,6 +124,9 @@ func (w *world) build(l layout) {
 	w.log("layout %+v", l)
 	file := federationtest.File(l.pool, l.cores...)
 	file.MNC, file.Lease = l.mnc, l.lease
+	if w.unfinalised {
+		file.Level = 0
+	}
 	if l.sites > 0 {
 		file.Spread(l.sites)
 	}
