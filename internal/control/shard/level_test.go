@@ -95,7 +95,8 @@ func TestEveryNewKindHasItsLevel(t *testing.T) {
 		"commands": {commands, 44}, "messages": {messages, 29}, "feed entries": {peer.FeedEntries, 14}, "reports": {peer.Reports, 9},
 		"counts": {peer.CountEntries, 2}, "changes": {admin.Changes, 14}, "answers": {admin.Answers, 6},
 	} {
-		for tag, sample := range wiretest.Samples(of.Union) {
+		for _, sample := range wiretest.Samples(of.Union) {
+			tag := int(sample[0])
 			if kind := of.Decode(sample); (levelOf(of.Union, kind) > level.V3) != (tag >= of.known) {
 				t.Errorf("of the %s, %T is number %d and has level %d; add new kinds with Since", name, kind, tag, levelOf(of.Union, kind))
 			}
