@@ -332,7 +332,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		return session.CauseAuthentication
 	}
 	if c.unanswered > 0 && l.state.sessions.Get(sub.latest) != nil {
-		l.challenges.contests.note(c.at, c.row)
+		l.challenges.contests.note(c.at, c.row, sub.latest)
 	}
 	c.unanswered = 0
 	a := &Authenticated{Keys: c.keys, Claim: Claim{

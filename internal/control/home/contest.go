@@ -22,6 +22,7 @@ const (
 type contest struct {
 	attaches int
 	lastAt   mono.Time
+	replaced session.ID // by the last of those. A phone that has to wait for a session answers many challenges, and they count as one.
 }
 
 // contests is the subscribers whose latest attach replaced a session.
@@ -30,17 +31,20 @@ type contests struct {
 	sweepAt mono.Time
 }
 
-func (cs *contests) note(now mono.Time, row Row) {
+func (cs *contests) note(now mono.Time, row Row, replaced session.ID) {
 	if now >= cs.sweepAt {
 		cs.sweepAt = now.Add(contestGap)
 		maps.DeleteFunc(cs.byRow, func(_ Row, c contest) bool { return now.Sub(c.lastAt) > contestGap })
 	}
 	c, watched := cs.byRow[row]
+	if c.replaced == replaced {
+		return
+	}
 	if now.Sub(c.lastAt) > contestGap {
 		c.attaches = 0
 	}
 	if watched || len(cs.byRow) < maxContests {
-		cs.byRow[row] = contest{c.attaches + 1, now}
+		cs.byRow[row] = contest{c.attaches + 1, now, replaced}
 	}
 }
 
