@@ -33,6 +33,12 @@ func (p *Path) toGateway(nodes []session.NodeID, f *frame.Frame) bool {
 		}
 		return true
 	}
+	if f.Packet.Receiver == 0 && namesNewStamp(&f.Packet) { // the phone cannot tell which node has sent it a packet
+		for _, node := range nodes {
+			p.links.Send(node, f)
+		}
+		return len(nodes) > 0
+	}
 	best := p.links.GatewayBesides(0, phone, far)
 	p.warm(far)
 	why := frame.Ended
@@ -50,6 +56,15 @@ func (p *Path) toGateway(nodes []session.NodeID, f *frame.Frame) bool {
 		p.refer(best, f, why)
 	}
 	return len(nodes) > 0
+}
+
+// namesNewStamp reports whether a packet is a phone's word that it takes no more under the stamp that a sender has used.
+func namesNewStamp(packet *frame.Packet) bool {
+	if !packet.Note() {
+		return false
+	}
+	_, is := packet.Body().(*frame.Use)
+	return is
 }
 
 // refer asks a node to offer itself to the phone of a frame, which goes no further unless it is that Ask.
