@@ -35,7 +35,9 @@ type period struct{ from, to time.Duration }
 // tally is one direction.
 type tally struct {
 	taken, billed uint64
-	deliveries    []delivery
+	// stranded is the bytes of such packets. Their sender may be billed for each once, since they have crossed N3, and need not be.
+	stranded   uint64
+	deliveries []delivery
 }
 
 // delivery is a packet that its last receiver took.
@@ -157,6 +159,10 @@ func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
 		if d.sender = p.sender; by != nil { // the receipt takes the receiver's way
 			s.carriedBy[by.handset.stamp.Node.Shard()] = true
 		}
+		if p.stranded {
+			p.stranded = false
+			s.up.stranded -= d.bytes
+		}
 		s.up.take(d)
 		s.spend(p.version, p, by)
 	}
@@ -175,7 +181,7 @@ func (s *subscriber) spend(known session.Version, p *packet, by *subscriber) {
 func (w *world) checkBytes(s *subscriber, u *session.Usage) {
 	s.up.billed += u.UplinkBytes
 	s.down.billed += u.DownlinkBytes
-	if s.up.billed > s.up.taken || s.down.billed > s.down.taken {
+	if s.up.billed > s.up.taken+s.up.stranded || s.down.billed > s.down.taken {
 		w.fail("usage_exactly_once", "%v is overbilled: %d up and %d down, where %d and %d were taken", u.IMSI, s.up.billed, s.down.billed, s.up.taken, s.down.taken)
 	}
 	s.balance(u.CreditVersion).billed += u.UplinkBytes + u.DownlinkBytes

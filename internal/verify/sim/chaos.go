@@ -36,10 +36,12 @@ func (c *chaos) result() Result {
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
-	loaded  bool
-	over    bool
-	repairs []func()
-	aim     *node // of the fault that is being drawn, if it has one
+	loaded    bool
+	standard  bool      // it has edges
+	aimedEdge *edgeNode // like aim
+	over      bool
+	repairs   []func()
+	aim       *node // of the fault that is being drawn, if it has one
 	// windowsClose is when the last move ends.
 	windowsClose time.Duration
 }
@@ -83,6 +85,9 @@ func (c *chaos) script() {
 		c.schedule(overloads, oneOf(c.world, second, 2*second))
 		lengths = []time.Duration{3 * second, 6 * second}
 	}
+	if c.standard {
+		c.troubleEdges()
+	}
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, lengths...))
@@ -92,6 +97,9 @@ func (c *chaos) script() {
 	c.settle()
 	for _, n := range c.nodes {
 		n.life.markCounters()
+	}
+	for _, e := range c.edges {
+		e.markCounters()
 	}
 }
 
@@ -122,6 +130,12 @@ func (c *chaos) drawLayout() layout {
 	}
 	add(federation.Ground, grounds)
 	add(federation.Plane, oneOf(w, 2, 2, 3))
+	if c.standard {
+		for i := range l.cores {
+			l.edges = append(l.edges, session.CoreID(i+1))
+		}
+		l.edges = append(l.edges, oneOf(w, l.edges...))
+	}
 	return l
 }
 
@@ -131,6 +145,10 @@ func (c *chaos) populate() {
 		s := c.newSubscriber(oneOf(c.world, c.topology.Grounds...), oneOf(c.world, cells...))
 		if c.chance(0.2) {
 			s.sim.Home = 0 // for its next phone, which the homes must then search for
+		}
+		if c.standard && c.chance(0.8) {
+			s.standard = true
+			c.switchOn(s)
 		}
 		c.provision(s)
 	}

@@ -15,12 +15,13 @@ import (
 
 // subscriber is a SIM, where it is, and all that has been seen of it.
 type subscriber struct {
-	sim     phone.SIM
-	home    session.ShardID
-	cell    session.Cell
-	cover   []cover
-	handset *handset // the one that its owner uses now
-	talk    *talk
+	sim      phone.SIM
+	home     session.ShardID
+	cell     session.Cell
+	cover    []cover
+	handset  *handset // the one that its owner uses now
+	talk     *talk
+	standard bool // its phones are standard UEs
 
 	busy    bool // the operator awaits an answer about it
 	deleted bool
@@ -41,7 +42,8 @@ type handset struct {
 	endpoint netip.AddrPort
 	clock    clock
 	alarm    alarm
-	beam     *phone.Beam
+	beam     *phone.Beam // nil for a standard UE
+	ue       *standardUE // nil for any other
 	up, down link
 	counter  *counter
 	wanted   bool // it should have a session
@@ -75,6 +77,9 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 
 // switchOn gives a subscriber a new phone. The old one, if it is still on, has a copy of the SIM.
 func (w *world) switchOn(s *subscriber) *handset {
+	if s.standard {
+		return w.switchOnStandard(s)
+	}
 	h := w.newHandset(s, w.newClock())
 	h.sim = s.sim
 	binary.LittleEndian.PutUint64(h.seed[:], w.random.Uint64())
@@ -97,7 +102,11 @@ func (w *world) newHandset(s *subscriber, c clock) *handset {
 	return h
 }
 
+// do has no effect on a standard UE.
 func (h *handset) do(act func(*phone.Beam, mono.Time)) {
+	if h.ue != nil {
+		return
+	}
 	h.give(act)
 	h.alarm.ring()
 }
@@ -105,24 +114,37 @@ func (h *handset) do(act func(*phone.Beam, mono.Time)) {
 func (h *handset) attach() {
 	h.w.log("%v attaches", h)
 	h.wanted = true
+	if h.ue != nil {
+		h.abandonContext()
+	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.Attach(now, 0) })
 }
 
 func (h *handset) detach() {
 	h.w.log("%v detaches", h)
 	h.wanted = false
+	if h.ue != nil {
+		h.deregister()
+	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.Detach(now, 0) })
 }
 
 func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
+	if h.ue != nil { // its edge still has its counts
+		h.abandonContext()
+		return
+	}
 	h.counter.lostAt = cmp.Or(h.counter.lostAt, h.w.now)
 	h.beam.SwitchOff(0)
 }
 
 // submit hands in a usage record, if the phone takes one.
 func (h *handset) submit() {
+	if h.ue != nil {
+		return
+	}
 	kind, units := oneOf(h.w, session.UsageCall, session.UsageEvent), h.w.random.Uint32N(1000)
 	var id session.RecordID
 	var taken bool

@@ -188,7 +188,7 @@ func (c *chaos) loseRadios() {
 // lie splits a phone. One half stays where it is and keeps sending, and the other may turn up elsewhere.
 func (c *chaos) lie() {
 	s := c.subscribers[0] // so that the others' bills are still judged
-	if !s.handset.wanted {
+	if !s.handset.wanted || s.standard {
 		return
 	}
 	original, t := c.split(s), &talk{}

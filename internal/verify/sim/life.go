@@ -121,6 +121,8 @@ func (l *life) Send(to netip.AddrPort, data []byte) {
 	data = slices.Clone(data)
 	if to.Addr() == phonesAddress {
 		l.sendToPhone(l.w.handsets[to.Port()-1], data)
+	} else if data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+		l.sendToEdge(l.w.edgeAt(to), data)
 	} else {
 		l.loop.send(weighed(data), func() { l.w.sendOnMesh(l.place, to, data) })
 	}

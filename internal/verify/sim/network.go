@@ -20,6 +20,7 @@ const (
 	crosslinkDelay   = 15 * ms
 	terrestrialDelay = 10 * ms
 	inPlaneDelay     = 3 * ms
+	edgeDelay        = ms // between an edge and the radios of its core
 	inGroundDelay    = ms / 10
 )
 
@@ -54,7 +55,7 @@ var phonesAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
 
 // network is the links between machines, and the air.
 type network struct {
-	stations []station // by place; the gateways are last
+	stations []station // by place; the gateways and then the edges are last
 	places   map[netip.AddrPort]int
 	links    [][]link // by place
 	mesh     weather
@@ -95,6 +96,7 @@ func (w *world) connect() {
 
 func (w *world) delay(a, b session.NodeID) time.Duration {
 	t := w.topology
+	a, b = w.beside(a), w.beside(b)
 	aFlies, bFlies := t.Is(a.Core(), federation.Plane), t.Is(b.Core(), federation.Plane)
 	switch {
 	case aFlies && a.Core() == b.Core():
@@ -107,6 +109,14 @@ func (w *world) delay(a, b session.NodeID) time.Duration {
 		return inGroundDelay
 	}
 	return w.stretched(terrestrialDelay)
+}
+
+// beside returns a node of an edge's core, or any other node itself.
+func (w *world) beside(n session.NodeID) session.NodeID {
+	if core := w.topology.CoreOfEdge(n); core != 0 {
+		return core.Shard(0).Node(0)
+	}
+	return n
 }
 
 func (w *world) stretched(d time.Duration) time.Duration {

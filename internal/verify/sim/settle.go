@@ -92,8 +92,13 @@ func (w *world) unrest() string {
 		}
 	}
 	for _, h := range w.handsets {
-		if h.served && h.beam.Unsaved(0) {
+		if h.served && h.beam != nil && h.beam.Unsaved(0) {
 			return fmt.Sprintf("%v has byte counts to save", h)
+		}
+	}
+	for _, e := range w.edges {
+		if !e.proxy.Saved() {
+			return fmt.Sprintf("edge %v has byte counts to save", e.id)
 		}
 	}
 	for _, n := range w.nodes {

@@ -33,6 +33,7 @@ type packet struct {
 	heardAt   time.Duration // of its first copy
 	copies    int           // that its addressee took
 	takenBy   *counter
+	stranded  bool // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
 	excessive bool // a gateway may clear its mark
 }
 
@@ -103,8 +104,12 @@ func (w *world) sendFrom(h *handset, to *subscriber, f flow) {
 	ip := w.newPacket(h.address, addressOf(to), f)
 	w.packets = append(w.packets, packet{
 		number: len(w.packets), from: h.sub, to: to, sender: h.counter, version: h.stamp.Version, ip: ip, bytes: f.bytes, sentAt: w.now,
-		excessive: f.excessive() || f.voice && w.voiceIsScarce,
+		excessive: f.excessive() || f.voice && (w.voiceIsScarce || h.uplinkMayBunch()),
 	})
+	if h.ue != nil {
+		h.sendAsUE(slices.Clone(ip))
+		return
+	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.SendPacket(now, 0, slices.Clone(ip)) })
 }
 

@@ -18,6 +18,7 @@ import (
 // layout says what a world is made of.
 type layout struct {
 	cores        []federationtest.Core // numbered from 1; a gateway is added last
+	edges        []session.CoreID      // an edge is added in front of each
 	pool         uint32                // addresses at each ground core
 	lease        time.Duration
 	logBytes     int
@@ -69,12 +70,16 @@ type world struct {
 	byLiar      *Violation // fails the run once every other check has held: see checkBalances
 
 	network
-	nodes       []*node
-	gateways    []*gatewayNode
-	nodeByID    map[session.NodeID]*node
-	subscribers []*subscriber
-	handsets    []*handset
-	packets     []packet
+	nodes          []*node
+	gateways       []*gatewayNode
+	edges          []*edgeNode
+	ran            ran
+	moves, targets []*ueContext          // the two ends of every handover between edges, by the number in its data
+	sealers        map[session.Ref]*loop // the life of the edge that has sealed under each epoch
+	nodeByID       map[session.NodeID]*node
+	subscribers    []*subscriber
+	handsets       []*handset
+	packets        []packet
 	operator
 	checker
 }
@@ -84,6 +89,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	binary.LittleEndian.PutUint64(key[:], seed)
 	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
 	w.random, w.patience = rand.New(w.entropy), 1
+	w.ran, w.sealers = ran{airTime: 10 * ms}, map[session.Ref]*loop{}
 	w.operator, w.checker = newOperator(), newChecker()
 	return w
 }
@@ -135,13 +141,20 @@ func (w *world) build(l layout) {
 			shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.AddrPortFrom(shard.Nodes[0].Address.Addr(), uint16(2+i))})
 		}
 	}
+	for i, core := range l.edges {
+		federationtest.AddEdge(&file, core, uint32(1+i))
+	}
 	t, err := federation.New(file)
 	if err != nil {
 		w.fail("crash", "%v", err)
 	}
 	w.topology = t
 	for _, id := range t.Nodes() {
-		if t.Is(id.Core(), federation.Gateway) {
+		if core := t.CoreOfEdge(id); core != 0 {
+			e := &edgeNode{w: w, id: id, core: core, clock: w.newClock(), host: w.newHost(), up: link{delay: edgeDelay}, down: link{delay: edgeDelay}}
+			e.place = w.plugIn(id, e.arrive)
+			w.edges = append(w.edges, e)
+		} else if t.Is(id.Core(), federation.Gateway) {
 			g := &gatewayNode{w: w, id: id, clock: w.newClock(), host: w.newHost()}
 			g.place = w.plugIn(id, g.arrive)
 			w.gateways = append(w.gateways, g)
@@ -157,6 +170,9 @@ func (w *world) build(l layout) {
 	}
 	for _, g := range w.gateways {
 		g.start()
+	}
+	for _, e := range w.edges {
+		e.start()
 	}
 }
 

@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/phone"
+	"baton/internal/protocol/radio"
+)
+
+// edgeNode is a machine that runs an edge's proxy. ue.go plays the rest of the edge, its gNBs and their UEs.
+type edgeNode struct {
+	w        *world
+	id       session.NodeID
+	core     session.CoreID
+	place    int
+	clock    clock
+	host     host
+	*loop                 // of its latest life
+	proxy    *proxy.Proxy // nil while it is down
+	contexts map[proxy.UE]*ueContext
+	all      []*ueContext // of its latest life, in the order in which they began
+	waiting  []func()     // what its gNBs have said while it was paused
+	up, down link         // its radio, to and from its core
+}
+
+// ueContext is one UE at one edge.
+type ueContext struct {
+	h       *handset
+	edge    *edgeNode
+	ue      proxy.UE
+	counter *counter
+	gone    bool // the edge no longer has it
+	holds   bool // its downlink is held
+	target  *ueContext
+	source  *ueContext
+	asking  bool // a handover from it is under way
+	idle    bool // that is an idle UE's
+}
+
+func (c *ueContext) String() string { return fmt.Sprintf("%v at edge %v as %x", c.h, c.edge.id, c.ue) }
+
+// do calls the edge's proxy, unless it no longer has the UE. A paused edge is called when it runs again.
+func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
+	switch e := c.edge; {
+	case c.gone:
+	case e.stalls > 0 || len(e.waiting) > 0:
+		e.waiting = append(e.waiting, func() { c.do(act) })
+	default:
+		act(e.proxy, e.clock.read())
+		e.alarm.wake()
+	}
+}
+
+func (e *edgeNode) start() {
+	e.loop, e.contexts, e.all = e.host.newLoop(e.clock, e.turn), map[proxy.UE]*ueContext{}, nil
+	cfg := mesh.Config{Topology: e.w.topology, Credentials: credentialsOf(e.id), Rand: e.w.entropy, Asymmetric: cheapKeys{}}
+	var err error
+	e.proxy, err = proxy.New(cfg, e, func(mono.Time, proxy.UE, []byte) {})
+	if err != nil {
+		e.w.fail("crash", "%v does not start: %v", e.id, err)
+	}
+	e.proxy.SetWitness(e)
+	e.alarm.wake()
+}
+
+// kill ends the process. Each of its UEs loses as much as a phone that is switched off, and registers again.
+func (e *edgeNode) kill() {
+	e.w.log("edge %v is killed", e.id)
+	e.w.mark("an edge dies")
+	e.markCounters()
+	e.proxy, e.dead, e.waiting = nil, true, nil
+	for _, c := range e.all {
+		c.gone, c.counter.lostAt = true, e.w.now
+		if c == c.h.ue.at {
+			c.h.loseContext()
+		}
+	}
+}
+
+func (e *edgeNode) markCounters() {
+	counters := map[string]uint64{}
+	e.proxy.Counters(counters)
+	for name, n := range counters {
+		if n > 0 {
+			e.w.marks[name] += int(n)
+		}
+	}
+}
+
+func (e *edgeNode) add(h *handset, ue proxy.UE) *ueContext {
+	c := &ueContext{h: h, edge: e, ue: ue, holds: true}
+	c.counter = newCounter(c.String(), e.w.unbilledPerPhone)
+	c.counter.fences = h.counter.fences
+	e.contexts[ue], e.all = c, append(e.all, c)
+	return c
+}
+
+func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
+	now, waiting := e.now(), e.waiting
+	e.waiting = nil
+	for _, do := range waiting {
+		do()
+	}
+	for _, d := range datagrams {
+		e.proxy.Receive(now, d)
+	}
+	for more := true; more; {
+		next, more = e.proxy.Flush(now), false
+		for event, ok := e.proxy.Next(); ok; event, ok = e.proxy.Next() {
+			e.take(&event)
+			more = true
+		}
+	}
+	return now, next
+}
+
+func (e *edgeNode) arrive(from netip.AddrPort, data []byte) {
+	if e.proxy != nil {
+		e.put(from, data)
+	}
+}
+
+// Send implements udp.Sender.
+func (e *edgeNode) Send(to netip.AddrPort, data []byte) {
+	data = slices.Clone(data)
+	if data[0]&udp.ProtocolMask == udp.ProtocolMesh {
+		e.send(weighed(data), func() { e.w.sendOnMesh(e.place, to, data) })
+		return
+	}
+	n := e.w.nodes[e.w.places[to]]
+	if n.id.Core() != e.core {
+		e.w.fail("agreement", "edge %v sends to the radio of %v", e.id, n.id)
+	}
+	e.w.checkNonces(e, data)
+	e.send(weighed(data), func() {
+		e.w.sendOnAir(&e.up, &n.fromPhones, data, func() { n.arrive(e.w.stations[e.place].address, data) })
+	})
+}
+
+func (w *world) edgeAt(address netip.AddrPort) *edgeNode {
+	return w.edges[w.places[address]-w.edges[0].place]
+}
+
+// sendToEdge sends a datagram of the radio.
+func (l *life) sendToEdge(e *edgeNode, data []byte) {
+	l.w.checkRadio(l, slices.Clone(data))
+	l.loop.send(weighed(data), func() {
+		l.w.sendOnAir(&e.down, &l.toPhones, data, func() { e.arrive(l.w.stations[l.place].address, data) })
+	})
+}
+
+// Event implements proxy.Witness. The checker follows the context that the UE's radio is at.
+func (e *edgeNode) Event(now mono.Time, ue proxy.UE, event phone.Event) {
+	c := e.contexts[ue]
+	switch {
+	case c == nil:
+	case c == c.h.ue.at:
+		c.h.Event(now, 0, event)
+	case event.Renounced:
+		e.w.mark("an edge renounces for a UE that is elsewhere")
+		c.h.sub.renouncedBelow = max(c.h.sub.renouncedBelow, event.NextEpoch)
+		c.h.sub.mayLoseSession = c.h.sub.mayLoseSession || !c.gone
+	}
+}
+
+// Packet implements proxy.Witness. What is sent on N3 is billed, even if the UE's radio is elsewhere.
+func (e *edgeNode) Packet(now mono.Time, ue proxy.UE, from phone.Stamp, carried session.Epoch, ip []byte) {
+	c := e.contexts[ue]
+	if c == nil || c.holds {
+		e.w.fail("usage_exactly_once", "edge %v counts a packet for %x, which has no tunnel", e.id, ue)
+		return
+	}
+	if c == c.h.ue.at && !c.h.ue.inAir {
+		c.h.Packet(now, 0, from, carried, ip)
+		return
+	}
+	e.w.mark("a packet is sent to a gNB that the UE has left")
+	p := e.w.packetIn(ip)
+	c.h.sub.down.take(delivery{at: e.w.now, bytes: uint64(p.bytes), receiver: c.counter, by: c.h.sub})
+	if p.from != nil && p.takenBy == nil && !p.stranded {
+		p.stranded = true
+		p.from.up.stranded += uint64(p.bytes)
+	}
+}
+
+// checkNonces demands that only one life of one edge ever seals under an epoch's key.
+func (w *world) checkNonces(e *edgeNode, datagram []byte) {
+	var r radio.Reader
+	for r.Reset(datagram); r.Next(); {
+		if r.Kind == radio.KindClear {
+			continue
+		}
+		ref := session.Ref{ID: r.Session, Epoch: r.Epoch}
+		if first := w.sealers[ref]; first != nil && first != e.loop {
+			w.fail("single_owner", "edge %v seals under epoch %d of %x, as another has", e.id, r.Epoch, r.Session)
+		}
+		w.sealers[ref] = e.loop
+	}
+}
+
+// meshLinks returns both directions of the mesh between an edge and every other station.
+func (e *edgeNode) meshLinks() (links []*link) {
+	for other := range e.w.stations {
+		links = append(links, &e.w.links[other][e.place], &e.w.links[e.place][other])
+	}
+	return links
+}

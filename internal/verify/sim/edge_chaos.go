@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"io"
+)
+
+// RunEdges is Run in a world where most phones are standard UEs behind edges, and the edges and their gNBs fail too.
+func RunEdges(seed uint64, trace io.Writer) Result {
+	return (&chaos{world: newWorld(seed, trace), standard: true}).result()
+}
+
+var (
+	edgeDeeds  = []deed{{4, (*chaos).moveCell}, {2, (*chaos).releaseUE}, {1, (*chaos).changeEdge}}
+	edgeFaults = []deed{{2, (*chaos).killEdge}, {2, (*chaos).stallEdge}, {3, (*chaos).troubleEdge}, {1, (*chaos).fadeEdge}}
+)
+
+// troubleEdges schedules what only edges suffer, and aims a share of it at the steps of handovers.
+func (c *chaos) troubleEdges() {
+	w := c.world
+	c.ran = ran{rejected: oneOf(w, 0, 0.1), returned: oneOf(w, 0, 0.2), raced: oneOf(w, 0, 0.3), airTime: oneOf(w, 5*ms, 30*ms, 100*ms)}
+	c.schedule(edgeDeeds, oneOf(w, 200*ms, second))
+	urn, share := c.schedule(edgeFaults, oneOf(w, second, 4*second)), oneOf(w, 0, 0.05, 0.2)
+	c.ran.onStep = func(e *edgeNode) {
+		if !c.chance(share) {
+			return
+		}
+		c.after(c.between(0, oneOf(w, 0, 10*ms, 100*ms)), func() {
+			if !c.over {
+				c.aimedEdge = e
+				oneOf(w, urn...)(c)
+				c.aimedEdge = nil
+			}
+		})
+	}
+	c.repairs = append(c.repairs, func() { c.ran = ran{airTime: c.ran.airTime} })
+}
+
+func (c *chaos) anyEdge() *edgeNode {
+	if c.aimedEdge != nil {
+		return c.aimedEdge
+	}
+	return oneOf(c.world, c.edges...)
+}
+
+func (c *chaos) releaseUE() {
+	if h := c.anyone().handset; h.ue != nil {
+		h.goIdle()
+	}
+}
+
+// changeEdge hands a UE to another edge of the same core, if there is one.
+func (c *chaos) changeEdge() {
+	h := c.anyone().handset
+	if h.ue == nil || h.ue.at == nil || h.ue.at.asking || h.ue.inAir || h.address == 0 {
+		return
+	}
+	for _, e := range c.edges {
+		if e.core == h.ue.at.edge.core && e != h.ue.at.edge {
+			c.mark("a handover within a core")
+			h.handOverTo(e)
+			return
+		}
+	}
+}
+
+func (c *chaos) killEdge() {
+	if e := c.anyEdge(); e.proxy != nil {
+		e.kill()
+		c.later(c.awhile(), e.start)
+	}
+}
+
+func (c *chaos) stallEdge() {
+	l := c.anyEdge().loop
+	c.mark("an edge stalls")
+	l.stalls++
+	c.later(c.awhile(), func() {
+		l.stalls--
+		l.wake()
+	})
+}
+
+func (c *chaos) troubleEdge() {
+	c.mark("an edge's links are in trouble")
+	c.later(c.awhile(), c.afflict(c.anyEdge().meshLinks(), oneOf(c.world, trouble{cuts: 1}, trouble{lossPct: 30}, trouble{delay: 100 * ms})))
+}
+
+func (c *chaos) fadeEdge() {
+	e := c.anyEdge()
+	c.later(c.awhile(), c.afflict(oneOf(c.world, []*link{&e.up}, []*link{&e.down}, []*link{&e.up, &e.down}), trouble{cuts: 1}))
+}

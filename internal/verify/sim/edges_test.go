@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+const usualEdgeSeeds = 100
+
+var edgeBranches = []string{
+	"handed over between edges", "a handover between edges fails", "a handover within a core", "a UE comes back from a handover", "a UE is paged",
+	"a UE resynchronises", "an edge dies", "edge_last_states_missed", "edge_cancels_overtaken", "edge_packets_forwarded",
+}
+
+func TestEdgeSeeds(t *testing.T) { playSeeds(t, RunEdges, usualEdgeSeeds, edgeBranches, nil) }
+
+func withEdges() layout {
+	l := usual()
+	l.edges = []session.CoreID{ground, planeA, planeB, planeA}
+	return l
+}
+
+// registered returns a subscriber whose standard UE is served.
+func (s scene) registered(under session.CoreID) *subscriber {
+	sub := s.provisioned(under)
+	sub.standard = true
+	s.switchOn(sub).attach()
+	s.servedBy(sub, under, 5*second)
+	s.run(second)
+	return sub
+}
+
+// handOverUE moves a UE, and demands that it goes with its session.
+func (s scene) handOverUE(sub *subscriber, to session.CoreID) {
+	was := sub.handset.session
+	s.move(sub, 2*second, to)
+	s.servedBy(sub, to, 2*second)
+	s.require(sub.handset.session == was, "the UE has a new session")
+	s.run(2 * second)
+}
+
+// requireDownlinkOnce allows the loss of uplink, which a UE does not send between gNBs. It allows the loss of so many packets of data
+// too: the anchor's fence may overtake the last that another of its replicas has sent to the source.
+func (s scene) requireDownlinkOnce(overtaken int) {
+	s.require(len(s.packets) > 0, "nothing was sent")
+	for i, p := range s.packets {
+		if p.copies == 0 && !p.ip.Voice() && p.from == nil && overtaken > 0 {
+			overtaken--
+			continue
+		}
+		s.require(p.copies == 1 || p.from != nil && p.copies == 0, "packet %d, sent at %v, was heard %d times", i, p.sentAt, p.copies)
+	}
+}
+
+func TestAHandoverBetweenEdgesLosesNoDownlinkAndBillsExactly(t *testing.T) {
+	for _, route := range [][2]session.CoreID{{planeA, planeB}, {planeA, ground}, {ground, planeB}} {
+		for _, kind := range []string{"voice", "data", "phone"} {
+			stage(t, fmt.Sprintf("%s/%d-to-%d", kind, route[0], route[1]), 2, withEdges(), func(s scene) {
+				a, f := s.registered(route[0]), voiceFlow
+				var b *subscriber
+				switch kind {
+				case "data":
+					f = dataFlow
+				case "phone":
+					b = s.attached(route[0])
+				}
+				if s.chance(0.5) {
+					s.stageGrant(a, route[1])
+				}
+				call := s.converse(a, b, f)
+				s.run(500 * ms)
+				s.handOverUE(a, route[1])
+				s.handOverUE(a, route[0])
+				s.hush(call)
+				s.requireDownlinkOnce(2)
+				s.requireNoSilence(a, b, 120*time.Millisecond)
+				s.requireExactBills()
+			})
+		}
+	}
+}
+
+// cutOff takes an edge off the mesh, and returns what heals that.
+func (s scene) cutOff(e *edgeNode) (heal func()) { return s.afflict(e.meshLinks(), trouble{cuts: 1}) }
+
+// onPrepared calls do once, when a source has been told that its target is ready, and before it sends its last state.
+func (s scene) onPrepared(a *subscriber, do func(source *edgeNode)) {
+	s.ran.onStep = func(e *edgeNode) {
+		if a.handset.ue.inAir {
+			s.ran.onStep = nil
+			do(e)
+		}
+	}
+}
+
+func TestACallSurvivesTheLossOfItsSourcesLastState(t *testing.T) {
+	l := withEdges()
+	l.spareGateway, l.anyIngress = true, true
+	for _, fate := range []string{"cut off", "killed"} {
+		stage(t, fate, 4, l, func(s scene) {
+			a := s.registered(planeA)
+			call := s.converse(a, nil, voiceFlow)
+			s.run(time.Second)
+			s.onPrepared(a, func(source *edgeNode) {
+				s.after(5*second, s.cutOff(source))
+				if fate == "killed" {
+					s.after(50*ms, source.kill)
+					s.after(second, source.start)
+				}
+			})
+			s.handOverUE(a, planeB)
+			s.run(4 * second)
+			s.hush(call)
+			s.edges[2].markCounters()
+			s.require(s.marks["edge_last_states_missed"] == 1, "the last state has come")
+			s.requireNoSilence(a, nil, dropLimit)
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestACancelThatComesTooLateLeavesTheUEAtItsTarget(t *testing.T) {
+	stage(t, "prepaid", 6, withEdges(), func(s scene) {
+		a := s.registered(planeA)
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 300_000})
+		call := s.converse(a, nil, dataFlow)
+		s.run(time.Second)
+		s.onPrepared(a, func(source *edgeNode) {
+			at := a.handset.ue.at
+			s.after(ms/10, func() { s.after(5*second, s.cutOff(source)) }) // behind the last state
+			s.after(ms/2, at.cancel)
+		})
+		s.handOverUE(a, planeB)
+		s.run(6 * second)
+		s.hush(call)
+		s.edges[1].markCounters()
+		s.require(s.marks["edge_cancels_overtaken"] == 1 && a.handset.noCredit, "the cancel was in time, or the credit has not run out")
+		s.requireExactBills()
+	})
+}
+
+func TestAUEThatRegistersElsewhereIsServedThoughItsOldEdgeKeepsIt(t *testing.T) {
+	stage(t, "prepaid", 4, withEdges(), func(s scene) {
+		a := s.registered(planeA)
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+		call := s.converse(a, nil, voiceFlow)
+		s.run(time.Second)
+		s.setCover(a, cover{planeB, never})
+		s.servedBy(a, planeB, 5*second)
+		s.hush(call)
+		s.requireExactBills()
+	})
+}

@@ -1,0 +1,349 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+)
+
+// This file plays a standard UE, its gNBs, and the part of each edge that speaks NGAP and NAS.
+
+const (
+	// A gNB measures its UEs' cover this often.
+	measureEvery = 50 * ms
+	// registerAfter is how long a UE waits after a refusal, or the loss of its context.
+	registerAfter = 500 * ms
+	// A source gNB cancels a handover that has taken relocationTimer.
+	relocationTimer = 2 * second
+)
+
+// standardUE is what a handset has in place of a Beam.
+type standardUE struct {
+	at         *ueContext // that its radio is at, or was at last; nil if it is not registered
+	inAir      bool       // it is between two gNBs
+	idle       bool
+	registerAt time.Duration
+}
+
+// ran is how the gNBs of a world behave.
+type ran struct {
+	// These are the shares of handovers that the target refuses, that the UE comes back from, and that the source cancels though the UE has gone.
+	rejected, returned, raced float64
+	airTime                   time.Duration // the longest that a UE is between gNBs
+	// onStep, if set, follows each step of a handover at the edge that took it.
+	onStep func(*edgeNode)
+}
+
+// switchOnStandard gives a subscriber a new standard UE.
+func (w *world) switchOnStandard(s *subscriber) *handset {
+	h := w.newHandset(s, w.newClock())
+	h.sim, h.ue = s.sim, &standardUE{}
+	w.every(measureEvery, func() bool {
+		h.measure()
+		return s.handset == h || h.wanted
+	})
+	return h
+}
+
+// bestEdge returns an edge that is running, of the core that covers the UE for longest, or nil.
+func (h *handset) bestEdge() (best *edgeNode) {
+	var until time.Duration
+	for _, v := range h.sub.cover {
+		for _, e := range h.w.edges {
+			stays := h.ue.at != nil && h.ue.at.edge == e
+			if e.core == v.core && e.proxy != nil && (v.until > until || v.until == until && stays) {
+				best, until = e, v.until
+			}
+		}
+	}
+	return best
+}
+
+func (h *handset) coveredBy(e *edgeNode) bool {
+	return slices.ContainsFunc(h.sub.cover, func(v cover) bool { return v.core == e.core })
+}
+
+// measure registers a UE that wants service, and hands over one whose cover is ending. One that has lost its gNB's cover registers again.
+func (h *handset) measure() {
+	u, best := h.ue, h.bestEdge()
+	switch {
+	case !h.wanted || u.inAir:
+	case u.at == nil:
+		if best != nil && best.stalls == 0 && h.w.now >= u.registerAt {
+			h.register(best)
+		}
+	case !h.coveredBy(u.at.edge):
+		h.w.mark("a UE loses its gNB")
+		h.abandonContext()
+	case best != nil && best != u.at.edge && h.address != 0 && !u.at.asking:
+		h.handOverTo(best)
+	}
+}
+
+func (h *handset) register(e *edgeNode) {
+	var ephemeral [32]byte
+	_, _ = h.w.entropy.Read(ephemeral[:]) // ChaCha8 never fails
+	t := h.w.topology
+	who := proxy.Identity{Scheme: aka.ProfileA, Output: aka.Conceal(h.sim.IMSI, len(t.MNC), t.HomeKey, ephemeral), Home: h.sim.Home}
+	h.beAt(e.add(h, e.proxy.Register(e.clock.read(), who, h.sub.cell)))
+	h.ue.idle = false
+	e.alarm.wake()
+}
+
+func (h *handset) beAt(c *ueContext) { h.ue.at, h.counter = c, c.counter }
+
+// loseContext has the UE register again, with no word to the edge that had it.
+func (h *handset) loseContext() {
+	h.ue.at, h.ue.inAir, h.ue.registerAt = nil, false, h.w.now+registerAfter
+	h.served, h.address = false, 0
+}
+
+// abandonContext has the UE's gNB release it, which leaves its edge with a UE that it takes to be idle.
+func (h *handset) abandonContext() {
+	if c := h.ue.at; c != nil {
+		c.hold()
+		h.loseContext()
+	}
+}
+
+// deregister ends the UE's context, and any handover of it.
+func (h *handset) deregister() {
+	if c := h.ue.at; c != nil {
+		c.do(func(p *proxy.Proxy, now mono.Time) {
+			c.gone = true
+			p.Detach(now, c.ue)
+		})
+		h.loseContext()
+	}
+	h.ue.registerAt = 0
+}
+
+func (c *ueContext) hold() {
+	c.do(func(p *proxy.Proxy, _ mono.Time) {
+		c.holds = true
+		p.Hold(c.ue)
+	})
+}
+
+func (c *ueContext) release() {
+	c.do(func(p *proxy.Proxy, now mono.Time) {
+		c.holds = false
+		p.Release(now, c.ue)
+	})
+}
+
+// goIdle releases the UE's radio. A packet in either direction brings it back.
+func (h *handset) goIdle() {
+	if u := h.ue; u.at != nil && !u.at.asking && h.address != 0 {
+		u.idle = true
+		u.at.hold()
+	}
+}
+
+func (h *handset) requestService() {
+	if u := h.ue; u.at != nil && u.idle && !u.at.asking {
+		u.idle = false
+		u.at.release()
+	}
+}
+
+// uplinkMayBunch reports whether a UE's packets wait somewhere, so that they may pass the allowance for voice all at once.
+func (h *handset) uplinkMayBunch() bool {
+	return h.ue != nil && h.ue.at != nil && (h.ue.at.edge.stalls > 0 || h.ue.at.asking)
+}
+
+func (h *handset) sendAsUE(ip session.Packet) {
+	h.requestService()
+	if c := h.ue.at; c != nil && !h.ue.inAir && !h.ue.idle {
+		c.do(func(p *proxy.Proxy, now mono.Time) { p.Send(now, c.ue, ip) })
+	}
+}
+
+func (h *handset) handOverTo(e *edgeNode) {
+	c := h.ue.at
+	c.asking, c.idle, c.target = true, h.ue.idle, nil
+	h.w.moves = append(h.w.moves, c)
+	data := binary.BigEndian.AppendUint32(nil, uint32(len(h.w.moves)-1))
+	c.do(func(p *proxy.Proxy, now mono.Time) { p.Prepare(now, c.ue, e.id, data) })
+}
+
+// take is the edge's answer to an event.
+func (e *edgeNode) take(event *proxy.Event) {
+	w, c := e.w, e.contexts[event.UE]
+	w.log("edge %v: %x has event %d, cause %d", e.id, event.UE, event.Kind, event.Cause)
+	if event.Kind == proxy.Incoming {
+		c = e.admit(event)
+	}
+	switch event.Kind {
+	case proxy.Challenged:
+		c.answer(event)
+	case proxy.Authenticated:
+		if event.IMSI != c.h.sim.IMSI {
+			w.fail("identity_and_address", "%v is authenticated as %v", c, event.IMSI)
+		}
+	case proxy.Attached, proxy.Waiting:
+		c.connect(event.Kind == proxy.Waiting)
+	case proxy.Prepared:
+		c.command(event)
+	case proxy.Frozen:
+		if c.idle {
+			c.notify()
+		}
+	case proxy.Failed:
+		w.mark("a handover between edges fails")
+		w.after(w.between(0, 200*ms), func() { c.asking = false })
+	case proxy.Ended, proxy.Left:
+		c.end(event)
+	default:
+	}
+	if w.ran.onStep != nil && event.Kind >= proxy.Incoming {
+		w.ran.onStep(e)
+	}
+}
+
+func (c *ueContext) answer(event *proxy.Event) {
+	h, w := c.h, c.h.w
+	r := aka.Respond(aka.Keys{K: h.sim.K, OPc: h.sim.OPc}, h.sim.SQN, event.RAND, event.AUTN, w.topology.ServingNetwork())
+	h.sim.SQN = r.SQN
+	w.after(2*radioDelay, func() {
+		c.do(func(p *proxy.Proxy, now mono.Time) {
+			if r.Outcome == aka.SyncFailure {
+				w.mark("a UE resynchronises")
+				p.Resync(now, c.ue, r.AUTS)
+			} else if c == h.ue.at {
+				p.Answer(now, c.ue, r.RESStar)
+			}
+		})
+	})
+}
+
+// connect sets up the UE's tunnel, after a page if it is idle.
+func (c *ueContext) connect(paged bool) {
+	h := c.h
+	switch {
+	case c != h.ue.at:
+	case !h.ue.idle:
+		c.release()
+	case paged:
+		h.w.mark("a UE is paged")
+		h.w.after(h.w.between(10*ms, 300*ms), h.answerPage)
+	}
+}
+
+// answerPage waits out a move that the UE knows nothing of.
+func (h *handset) answerPage() {
+	if h.requestService(); h.ue.idle && h.ue.at != nil {
+		h.w.after(100*ms, h.answerPage)
+	}
+}
+
+func (c *ueContext) end(event *proxy.Event) {
+	h := c.h
+	c.gone = true
+	if event.Kind == proxy.Left && c == h.ue.at {
+		h.w.fail("atomic_handover", "%v is said to have left, and its radio is still there", c)
+	}
+	if c == h.ue.at && !h.ue.inAir {
+		h.refusal = event.Cause
+		h.loseContext()
+	}
+}
+
+// admit is the target gNB's answer to a handover request.
+func (e *edgeNode) admit(event *proxy.Event) *ueContext {
+	w := e.w
+	source := w.moves[binary.BigEndian.Uint32(event.Data)]
+	c := e.add(source.h, event.UE)
+	c.idle = source.idle
+	w.targets = append(w.targets, c)
+	data := binary.BigEndian.AppendUint32(nil, uint32(len(w.targets)-1))
+	w.after(w.between(0, 5*ms), func() {
+		c.do(func(p *proxy.Proxy, now mono.Time) {
+			if w.chance(w.ran.rejected) {
+				c.gone = true
+				p.Reject(now, c.ue, nil)
+			} else {
+				p.Accept(now, c.ue, data)
+			}
+		})
+	})
+	c.source = source
+	return c
+}
+
+// command sends the UE to the target's gNB. An idle one is told nothing.
+func (c *ueContext) command(event *proxy.Event) {
+	h, w := c.h, c.h.w
+	target := w.targets[binary.BigEndian.Uint32(event.Data)]
+	if c != h.ue.at {
+		c.cancel()
+		return
+	}
+	c.target = target
+	c.do(func(p *proxy.Proxy, now mono.Time) { p.Freeze(now, c.ue, nil) })
+	w.after(relocationTimer, func() {
+		if c.target == target && (!c.idle || target.gone) {
+			c.cancel()
+		}
+	})
+	if c.idle {
+		return
+	}
+	h.ue.inAir = true
+	if w.chance(w.ran.raced) {
+		w.after(w.between(0, w.ran.airTime), c.cancel)
+	}
+	w.after(w.between(ms, w.ran.airTime), func() {
+		if target.gone || w.chance(w.ran.returned) {
+			c.comeBack()
+		} else {
+			target.notify()
+		}
+	})
+}
+
+func (c *ueContext) cancel() {
+	c.do(func(p *proxy.Proxy, now mono.Time) {
+		c.target, c.asking = nil, false
+		p.Cancel(now, c.ue)
+	})
+}
+
+// comeBack is a UE that has not reached its target, and asks its old gNB to re-establish it.
+func (c *ueContext) comeBack() {
+	h := c.h
+	if c != h.ue.at {
+		return
+	}
+	h.w.mark("a UE comes back from a handover")
+	h.ue.inAir = false
+	if c.gone {
+		h.loseContext()
+	}
+	c.cancel()
+}
+
+// notify tells the target that the UE has come.
+func (c *ueContext) notify() {
+	h := c.h
+	switch {
+	case c.source != h.ue.at && h.ue.at != nil || !h.wanted:
+	case c.gone:
+		c.source.comeBack()
+	case c.edge.stalls > 0:
+		h.w.after(10*ms, c.notify)
+	case h.ue.at != nil:
+		h.w.mark("handed over between edges")
+		h.beAt(c)
+		h.ue.inAir, h.served = false, false
+		c.do(func(p *proxy.Proxy, now mono.Time) { p.Commit(now, c.ue) })
+		if !c.idle {
+			c.release()
+		}
+	}
+}
