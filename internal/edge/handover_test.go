@@ -175,7 +175,7 @@ var handoverStories = slices.Concat(
 		hangUp()
 		r.requireWhole(p, hear)
 		r.requireExactBills()
-	})[1:],
+	}),
 	both("a UE that reaches nobody comes back", func(r *rig, there *cell) {
 		p := r.served(r.a1)
 		r.a1.HandOver(p.UE, there.GNB, nr.Vanishes)

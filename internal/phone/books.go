@@ -108,7 +108,8 @@ func (b *Beam) countReceipt(p *phone, s *source, origin *frame.Origin, bytes int
 }
 
 func (b *Beam) countDownlink(p *phone, class frame.Class, bytes int) {
-	b.count(p, &p.flows.received, session.Count{Account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, Kind: session.Received}, bytes)
+	account := session.Account{Session: p.id, Credit: p.profile.CreditVersion}
+	b.count(p, &p.flows.received, session.Count{Account: account, Kind: session.Received, Receiver: uint64(p.branch())}, bytes)
 	b.spend(p, uint64(bytes))
 	p.unreported.bytes += uint32(bytes)
 	p.unreported.packets[class]++

@@ -48,6 +48,7 @@ func (p *phone) code(c *stateCoder) {
 	p.profile.Code(c.Codec)
 	c.Fixed(p.root[:])
 	c.Fixed(p.relayed.secret[:])
+	wire.Int(c.Codec, &p.relayed.branch)
 	wire.Int(c.Codec, &p.gateway)
 	wire.Int(c.Codec, &p.servedBy)
 	wire.Int(c.Codec, &p.attempt)

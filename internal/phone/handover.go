@@ -2,7 +2,6 @@ package phone
 
 import (
 	"errors"
-	"slices"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -20,7 +19,7 @@ import (
 //
 // Only one of the two changes the flows and the books at a time: the source until it freezes, and the target once it commits.
 // Both do if the target commits without the last state, or while the source thaws. Receivers then fence the source's uplink,
-// and Amend adds the downlink that the source has counted meanwhile. spec/edges.pml has the races.
+// and one of the two counts its downlink in a new session.Branch. spec/edges.pml has the races.
 
 // A target leaves these numbers to the source, which may go on using them.
 const (
@@ -37,8 +36,8 @@ type handover struct {
 	frozen  bool // at the source: it sends nothing, and only passes on its downlink
 	staged  bool // at the target, until the commit
 	offered bool // the staged phone has a genuine offer
-	// inherited is the readings that the target's own counts began from, until the source has amended them.
-	inherited []session.Count
+	// doubtUntil is set at a source that has thawed, while it does not know that the target has given up.
+	doubtUntil mono.Time
 }
 
 func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }
@@ -90,11 +89,21 @@ func (b *Beam) Thaw(now mono.Time, i Index) {
 	if !p.relayed.frozen {
 		return
 	}
-	p.relayed.frozen = false
+	p.relayed.frozen, p.relayed.branch = false, p.relayed.branch.Next(b.random.Uint32())
 	b.askForStatus(p, p.node)
 	b.takeKept(p)
 	b.step(p)
 }
+
+// Doubt says that a thawed phone's UE may have reached the target after all, or with zero that it has not. Until that time the phone is
+// served under its epoch, and seeks no other: a later one would fence the target's. If it is prepaid, it keeps its downlink too.
+func (b *Beam) Doubt(now mono.Time, i Index, until mono.Time) {
+	p := b.at(now, i)
+	p.relayed.doubtUntil = until
+	b.takeKept(p)
+}
+
+func (b *Beam) mayHaveLeft(p *phone) bool { return p.relayed != nil && b.now < p.relayed.doubtUntil }
 
 // ErrHeld is Stage's refusal of a session that the Beam has a phone for.
 var ErrHeld = errors.New("the edge holds that session already")
@@ -178,10 +187,10 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 		p.takeOver(final)
 		b.inherit(p)
 	} else {
+		r.branch = r.branch.Next(b.random.Uint32())
 		p.active().uplink.Skip(skippedPackets)
 		p.flows.sources.forgetAll(frame.PhoneIncarnation(p.id, max(r.next, p.epoch+1)))
 	}
-	r.inherited = p.ownReadings()
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now
 	if offered && r.next > p.epoch && r.offer.Version >= p.version {
@@ -213,65 +222,8 @@ func (ss *sources) forgetAll(next frame.Incarnation) {
 func (p *phone) takeOver(final *phone) {
 	p.epoch, p.relayed.secret, p.servedBy = final.epoch, final.relayed.secret, final.servedBy
 	p.version, p.profile, p.barred, p.noCredit = final.version, final.profile, final.barred, final.noCredit
-	p.gateway, p.flows, p.books = final.gateway, final.flows, final.books
+	p.relayed.branch, p.gateway, p.flows, p.books = final.relayed.branch, final.gateway, final.flows, final.books
 }
 
-// ownCounts yields the places of the running counts that the phone itself adds to.
-func (p *phone) ownCounts(yield func(**count) bool) {
-	f := p.flows
-	if f == nil || !yield(&f.received) || !yield(&f.sentToPhones) {
-		return
-	}
-	for _, s := range f.sources.fromPhones {
-		for i := range s.receipts {
-			if !yield(&s.receipts[i]) {
-				return
-			}
-		}
-	}
-}
-
-func (p *phone) ownReadings() (readings []session.Count) {
-	for n := range p.ownCounts {
-		if *n != nil {
-			readings = append(readings, (*n).Count)
-		}
-	}
-	return readings
-}
-
-// Amend takes the state with which the source stopped for good, if that is later than the one committed. Both edges have added to the
-// same running counts, and the home keeps only the greater reading. So the target adds what the source had added. Nil amends nothing.
-func (b *Beam) Amend(now mono.Time, i Index, state []byte) {
-	p := b.at(now, i)
-	inherited := p.relayed.inherited
-	p.relayed.inherited = nil
-	final, err := readState(state, now)
-	if err != nil || final.id != p.id {
-		return
-	}
-	for _, reading := range final.ownReadings() {
-		added := reading.Bytes
-		if at := slices.IndexFunc(inherited, reading.Same); at >= 0 {
-			added -= min(added, inherited[at].Bytes)
-		}
-		b.amendCount(p, reading, added)
-	}
-}
-
-// amendCount adds to the running count that a source's reading is of. If the target has not added to that count, the reading stands.
-func (b *Beam) amendCount(p *phone, reading session.Count, added uint64) {
-	present := reading.Credit == p.profile.CreditVersion
-	if reading.Kind == session.Received && present {
-		b.count(p, &p.active().received, session.Count{Account: reading.Account, Kind: reading.Kind}, int(added))
-		b.spend(p, added)
-		return
-	}
-	for n := range p.ownCounts {
-		if *n != nil && (*n).Same(reading) {
-			b.count(p, n, reading, int(added))
-			return
-		}
-	}
-	b.raise(p, new(*count), reading)
-}
+// Retire drops the session of a phone that another edge has taken, with no word to any core. The phone still hands in its counts.
+func (b *Beam) Retire(now mono.Time, i Index) { b.forget(b.at(now, i)) }

@@ -78,7 +78,8 @@ func (b *Beam) takeKept(p *phone) {
 // holdsPacket keeps a packet if the downlink is held, and reports whether it is. A copy of one that has been taken pages nobody.
 func (b *Beam) holdsPacket(p *phone, origin *frame.Origin, packet *frame.Packet, body []byte) bool {
 	r := p.relayed
-	if r == nil || !r.holding {
+	contested := p.profile.Prepaid && b.mayHaveLeft(p) // two edges could spend its credit
+	if r == nil || !r.holding && !contested {
 		return false
 	}
 	s := b.sourceOf(p, origin, packet)
@@ -86,7 +87,7 @@ func (b *Beam) holdsPacket(p *phone, origin *frame.Origin, packet *frame.Packet,
 		return true
 	}
 	r.keep(body)
-	if !r.told {
+	if r.holding && !r.told {
 		r.told = true
 		b.relay.Waiting(p.index)
 	}

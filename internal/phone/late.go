@@ -74,7 +74,7 @@ func (b *Beam) countedLate(from session.NodeID, m *radio.LateCounted) {
 	if !b.heeds(p, from) {
 		return
 	}
-	if b.countedByFormerHome(p, m); p.late.session != m.Session || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
+	if b.countedByFormerHome(p, m); p.late.session != m.Session || m.Number > p.reports || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
 		return
 	}
 	delete(b.byLateSession, m.Session)

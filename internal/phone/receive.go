@@ -104,7 +104,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 		case p.frozen():
 			return false
 		case secret == nil:
-			b.lackSecret(p)
+			p.relayed.missed = true
 			return false
 		}
 		cipher = radio.Cipher{Key: secret.EpochKey(r.Epoch)}

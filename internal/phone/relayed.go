@@ -35,9 +35,17 @@ type Relay interface {
 // relayed is what only a relayed phone has.
 type relayed struct {
 	challenge *radio.Challenge // that the UE has yet to answer
+	branch    session.Branch   // of the downlink's count
 	keyring
 	handover
 	kept
+}
+
+func (p *phone) branch() session.Branch {
+	if p.relayed == nil {
+		return 0
+	}
+	return p.relayed.branch
 }
 
 // keyring is the epoch secrets that an edge has been given.
@@ -178,7 +186,7 @@ func (k *keyring) turn() { *k = keyring{secret: k.nextSecret} }
 // askSecret asks the home for the secret of a later epoch at the edge's core, unless it has just done so.
 func (b *Beam) askSecret(p *phone) {
 	k := &p.relayed.keyring
-	if b.now < k.askAt {
+	if b.now < k.askAt || b.mayHaveLeft(p) {
 		return
 	}
 	if k.request == 0 {
@@ -188,16 +196,8 @@ func (b *Beam) askSecret(p *phone) {
 	k.requests = min(k.requests+1, secretDoublings)
 	b.relay.AskSecret(&peer.AskSecret{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(b.edge, k.request),
-		Request: p.requestTag(p.attempt), Surrendered: p.surrendered != session.Tag{}, Cell: p.cell,
+		Request: p.requestTag(p.attempt), Cell: p.cell,
 	})
-}
-
-// lackSecret follows a record under an epoch whose secret the phone does not have. Only a surrendered phone is given an epoch unasked.
-func (b *Beam) lackSecret(p *phone) {
-	p.relayed.missed = true
-	if p.state == searching && p.surrendered != (session.Tag{}) {
-		b.askSecret(p)
-	}
 }
 
 // askSecretIfOverdue is part of a search. Its core offers nothing to a phone that the session has left behind, or if it owns a later epoch itself.
@@ -211,7 +211,7 @@ func (b *Beam) askSecretIfOverdue(p *phone) {
 func (b *Beam) awaitsSecret(p *phone, from session.NodeID, m *radio.Offer) bool {
 	r := p.relayed
 	if r == nil || m.Grant.Epoch == r.next {
-		return false
+		return b.mayHaveLeft(p)
 	}
 	if m.Grant.Epoch > r.next && !r.offered {
 		r.offer, r.offeredBy = new(*m), from
@@ -236,7 +236,8 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	case m.Grant.Epoch <= p.epoch:
 		b.emit(p, Event{Kind: Refused, Cause: m.Cause})
 	default:
-		r.next, r.nextSecret = m.Grant.Epoch, m.Secret
+		r.next, r.nextSecret, r.offered = m.Grant.Epoch, m.Secret, false
+		r.askAt = b.now.Add(secretRetry << (r.requests - 1)) // its core needs time for the offer
 		b.useSecret(p)
 	}
 }

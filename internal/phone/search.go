@@ -185,6 +185,9 @@ func (b *Beam) askToResume(p *phone) {
 }
 
 func (b *Beam) sendResume(p *phone, inCall bool) {
+	if b.mayHaveLeft(p) {
+		return
+	}
 	m := radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.requestTag(p.attempt), Proof: p.surrendered,

@@ -179,7 +179,10 @@ func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
 		b.report(p)
 	}
 	b.leave(p, Event{Stamp: from})
-	p.fence, p.surrendered, p.pass = p.epoch+1, m.Proof, m.Pass
+	p.fence = p.epoch + 1
+	if p.relayed == nil { // the home makes no owner for an edge on a proof
+		p.surrendered, p.pass = m.Proof, m.Pass
+	}
 	b.search(p)
 }
 

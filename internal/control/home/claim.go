@@ -62,7 +62,7 @@ func (s *State) current(k *Claim) bool {
 		return false
 	case k.Attach:
 		return k.ID > sub.latest
-	case l == nil || l.id != k.ID || l.doomed || k.Attempt <= l.attempt || k.Held < l.proved:
+	case l == nil || l.id != k.ID || l.isOver() || k.Attempt <= l.attempt || k.Held < l.proved:
 		return false
 	}
 	// A shard that already owns a later epoch answers the phone itself.
@@ -83,6 +83,9 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 	if s.books.upgraded && s.needsSpare(l, k) {
 		s.spareFor(l, k)
 		return
+	}
+	if k.Attach && l.secrets != nil {
+		l.secrets.superseded = true
 	}
 	overtakes := l.settling() && l.waiter.ID != k.ID
 	l.waiter = k

@@ -2,6 +2,7 @@ package home
 
 import (
 	"math"
+	"slices"
 
 	"baton/internal/model/session"
 	"baton/internal/usage/billing"
@@ -49,6 +50,12 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 		}
 	}
 	return foreign
+}
+
+// LacksDownlink reports whether some counts have more of a session's downlink than has been billed.
+func (s *State) LacksDownlink(id session.ID, counts []session.Count) bool {
+	t := s.books.tabs.Peek(id)
+	return t != nil && slices.ContainsFunc(counts, func(n session.Count) bool { return n.Session == id && t.LacksDownlink(n) })
 }
 
 // Heard returns the greatest reading of a receipt, if it is for the subscriber who has the session that asks.

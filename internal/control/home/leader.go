@@ -76,14 +76,15 @@ type Resume struct {
 func (l *Leader) Resume(m *Resume, at Place) session.Cause {
 	s := l.state.sessions.Get(m.Held.ID)
 	switch {
-	case s == nil || s.doomed:
+	case s == nil || s.isOver():
 		return session.CauseSessionGone
 	case !session.Same(m.Tag, l.state.secret(s, m.Held.Epoch).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
 		return session.CauseAuthentication
 	}
 	k := &Claim{Row: s.row, ID: s.id, Shard: at.Shard, Whereabouts: at.Whereabouts, Held: m.Held.Epoch, Attempt: m.Attempt}
 	key := s.ticketKey.VoucherKey()
-	if session.Same(m.Voucher, key.Vouch(m.Held.Epoch, m.Spent)) {
+	// A surrender proves that a phone has no epoch. It proves nothing of an edge, whose UE may have woken a grant at another.
+	if s.secrets == nil && session.Same(m.Voucher, key.Vouch(m.Held.Epoch, m.Spent)) {
 		k.Proof, k.Spent = m.Proof, m.Spent
 	}
 	return l.claim(k, k)

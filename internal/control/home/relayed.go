@@ -18,6 +18,8 @@ type secrets struct {
 	shown  session.Epoch  // whose secret the edge showed to get that one
 	edge   session.NodeID // that did
 	number uint64         // of its request, whose repeats get the same answer
+	// superseded says that the UE has registered anew. Its old edge cannot know, and would keep resuming ahead of the attach.
+	superseded bool
 }
 
 func (k *secrets) code(c *wire.Codec) {
@@ -26,7 +28,11 @@ func (k *secrets) code(c *wire.Codec) {
 	wire.Int(c, &k.shown)
 	wire.Int(c, &k.edge)
 	wire.Int(c, &k.number)
+	c.Bool(&k.superseded)
 }
+
+// isOver reports whether a session will never have another owner.
+func (l *live) isOver() bool { return l.doomed || l.secrets != nil && l.secrets.superseded }
 
 // secret returns the root of an epoch's radio key, renunciation and requests.
 func (s *State) secret(l *live, e session.Epoch) *session.RootKey {
@@ -71,14 +77,12 @@ func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
 func (s *State) vetSecret(g *GiveSecret) (*live, session.Cause) {
 	l := s.sessions.Get(g.Held.ID)
 	switch {
-	case l == nil || l.doomed:
+	case l == nil || l.isOver():
 		return nil, session.CauseSessionGone
 	case l.secrets == nil || !session.Same(g.Tag, s.secret(l, g.Held.Epoch).SecretTag(g.Edge, g.Number)):
 		return nil, session.CauseAuthentication
 	case g.Held.Epoch < l.proved:
 		return nil, session.CauseSessionGone
-	case l.waiter != nil && l.waiter.Attach: // the UE has registered anew
-		return nil, session.CauseAwaitingOwner
 	}
 	return l, session.CauseNone
 }
@@ -91,7 +95,7 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 	}
 	k := l.secrets
 	if g.Number != k.number || g.Edge != k.edge {
-		e := l.latestAt(g.At.Shard, g.Surrendered)
+		e := l.latestAt(g.At.Shard)
 		if e <= k.latest {
 			e = s.openSpareForEdge(l, g)
 		}
@@ -103,14 +107,12 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 	return &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest)}
 }
 
-// latestAt returns the epoch that a shard would offer, or that it owns for a UE whose last epoch was surrendered. It is zero if there is none.
-func (l *live) latestAt(shard session.ShardID, surrendered bool) session.Epoch {
-	switch {
-	case surrendered && l.owner == shard:
-		return l.epoch
-	case l.spare.Target == shard:
+// latestAt returns the epoch that a shard would offer, or zero.
+func (l *live) latestAt(shard session.ShardID) session.Epoch {
+	switch shard {
+	case l.spare.Target:
 		return l.spare.Epoch
-	case l.grant.Target == shard:
+	case l.grant.Target:
 		return l.grant.Epoch
 	}
 	return 0

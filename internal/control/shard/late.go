@@ -56,7 +56,7 @@ func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
 	report := &lateReport{m.Session, m.Number, s.withKnownHomes(counts), r.Node, r.Radio}
 	switch {
 	case late == nil:
-	case m.Number <= late.Report:
+	case m.Number <= late.Report && !s.machine.home.LacksDownlink(m.Session, counts): // two edges may report for one session
 		s.answerLate(report)
 	default:
 		s.lead.add(report, false)
@@ -76,6 +76,6 @@ func (s *Shard) answerLate(m *lateReport) {
 	late := s.machine.home.LateKey(m.session)
 	if late != nil {
 		to := peer.Relay{Node: m.node, Radio: m.radio}
-		s.post.ToNode(m.node, to.Reply(&radio.LateCounted{Session: m.session, Number: late.Report, Tag: late.Key.Counted(late.Report)}))
+		s.post.ToNode(m.node, to.Reply(&radio.LateCounted{Session: m.session, Number: m.number, Tag: late.Key.Counted(m.number)}))
 	}
 }

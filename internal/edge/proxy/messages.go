@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"slices"
+
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -15,6 +17,7 @@ import (
 //	         <---------------------  prepared, or rejected
 //	frozen, uplink, downlink ----->
 //	cancel   --------------------->  ignored after the commit
+//	         <---------------------  the uplink that it has kept, and rejected
 //	         <---------------------  committed, repeated until it is answered
 //	gone     --------------------->
 
@@ -109,18 +112,10 @@ func (m *committed) Code(c *wire.Codec) {
 	c.Bool(&m.Whole)
 }
 
-// gone says that the source has stopped for good. It has the state that it stopped with, unless the target began from that.
-type gone struct {
-	move
-	State []byte
-}
+// gone says that the source has stopped for good.
+type gone struct{ move }
 
-func (m *gone) Code(c *wire.Codec) {
-	m.move.Code(c)
-	c.Bytes(&m.State)
-}
-
-// uplink is a packet that the UE sent to a source which had frozen. It has no number yet.
+// uplink is a packet that the UE sent to a source which had frozen. It has no number yet. A target that gives up sends it back.
 type uplink struct {
 	move
 	Packet []byte
@@ -181,6 +176,8 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		p.fromSource(u, m)
 	case u.target == from && u.move == m.about():
 		p.fromTarget(u, m)
+	case slices.Contains(u.cancelled, attempt{from, m.about()}):
+		p.fromFormerTarget(u, attempt{from, m.about()}, m)
 	}
 }
 

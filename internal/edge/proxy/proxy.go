@@ -54,6 +54,7 @@ type ue struct {
 	attached bool          // the edge has been told so
 	refusal  session.Cause // the latest
 	deadline mono.Time     // of its phase or its departure, or zero
+	closeBy  mono.Time     // if it is closing
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }
@@ -229,9 +230,14 @@ func (p *Proxy) withSession(id session.ID) *ue {
 
 // Send sends a UE's IPv4 packet. One that its plan or its credit does not allow is dropped.
 func (p *Proxy) Send(now mono.Time, id UE, ip []byte) {
-	if u := p.at(now, id); u != nil {
-		p.sendUp(u, ip)
+	u := p.at(now, id)
+	if u == nil {
+		return
 	}
+	if u.thawedAt != 0 && !u.frozen && now.Sub(u.thawedAt) >= uplinkProves {
+		p.endDoubt(u)
+	}
+	p.sendUp(u, ip)
 }
 
 func (p *Proxy) sendUp(u *ue, ip []byte) {

@@ -139,7 +139,11 @@ func (p *Proxy) letGo(u *ue, cause session.Cause) {
 	p.beam.Discard(u.id.index())
 	p.cancel(u)
 	p.beam.Detach(p.now, u.id.index())
-	u.closeBy = p.now.Add(closePatience)
+	p.close(u)
+}
+
+func (p *Proxy) close(u *ue) {
+	u.phase, u.closeBy = closing, p.now.Add(closePatience)
 	p.setDeadline(u, closeEvery)
 }
 
@@ -150,7 +154,7 @@ func (p *Proxy) tendClosing(u *ue) {
 		giveUpAt = giveUpAt.Add(session.AddressLifetime)
 	}
 	switch {
-	case p.beam.Idle(i) && !p.beam.Unsaved(i) && u.arrival == nil:
+	case p.beam.Idle(i) && !p.beam.Unsaved(i) && (u.arrival == nil || u.arrival.answered):
 		p.remove(u)
 	case p.now < giveUpAt:
 		p.setDeadline(u, closeEvery)
@@ -168,7 +172,9 @@ func (p *Proxy) Saved() bool {
 }
 
 // holdsBooks reports whether it is this edge that has to report the UE's counts.
-func (u *ue) holdsBooks() bool { return u.phase == closing || u.phase == resident && !u.frozen }
+func (u *ue) holdsBooks() bool {
+	return u.phase == closing || u.phase == resident && !u.frozen || u.phase == departed && !u.booksTaken
+}
 
 // Stop precedes the end of the process. No UE sends or takes a packet afterwards, and all counts are saved at once. Keep turning until Saved.
 func (p *Proxy) Stop(now mono.Time) {

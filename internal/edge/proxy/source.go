@@ -21,12 +21,13 @@ type attempt struct {
 
 // departure is a UE's handover from this edge.
 type departure struct {
-	attempt          // zero unless one is under way, or has been committed
-	prepared  bool   // the target has accepted
-	frozen    bool   // the target has been sent the last state, and the phone has not changed since
-	final     []byte // for a departed UE: the state to amend the target's with, or nil
-	cancelled []attempt
-	closeBy   mono.Time // of a UE that is closing or has departed
+	attempt             // zero unless one is under way, or has been committed
+	prepared   bool     // the target has accepted
+	frozen     bool     // the target has been sent the last state, and the phone has not changed since
+	booksTaken bool     // the target has committed with that state
+	returned   [][]byte // uplink that the target has sent back ahead of its rejection
+	cancelled  []attempt
+	thawedAt   mono.Time // unless it is zero, the last of those was frozen, and its target has not said that it gave up
 }
 
 // Prepare asks another edge to take a UE, in place of any that has been asked. Prepared or Failed follows. The UE is served meanwhile.
@@ -77,8 +78,16 @@ func (p *Proxy) cancel(u *ue) {
 	if u.prepared {
 		u.cancelled = append(u.cancelled[max(len(u.cancelled)+1-maxAttempts, 0):], u.attempt)
 	}
+	if u.frozen {
+		u.thawedAt = p.now
+		p.beam.Doubt(p.now, u.id.index(), p.now.Add(doubtFor))
+	}
 	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
 	p.beam.Thaw(p.now, u.id.index())
+	for _, ip := range u.returned {
+		p.sendUp(u, ip)
+	}
+	u.returned = nil
 }
 
 func (p *Proxy) fail(u *ue, cause session.Cause, data []byte) {
@@ -97,48 +106,65 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 			u.prepared, u.deadline = true, 0
 			p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: m.Data})
 		}
+	case *uplink:
+		u.returned = append(u.returned[:min(len(u.returned), maxKeptUplink-1)], m.Packet)
 	case *rejected:
 		if u.phase == resident {
 			p.fail(u, m.Cause, m.Data)
+			p.endDoubt(u)
 		}
 	}
+}
+
+// fromFormerTarget takes a message about a handover that has been cancelled.
+func (p *Proxy) fromFormerTarget(u *ue, this attempt, received message) {
+	switch m := received.(type) {
+	case *uplink:
+		p.sendUp(u, m.Packet)
+	case *rejected:
+		if this == u.cancelled[len(u.cancelled)-1] {
+			p.endDoubt(u)
+		}
+	}
+}
+
+func (p *Proxy) endDoubt(u *ue) {
+	u.thawedAt = 0
+	p.beam.Doubt(p.now, u.id.index(), 0)
 }
 
 // committedAt takes a target's word that it has a UE, which may be nil. It always answers, so that the target stops repeating.
 func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 	this := attempt{from, m.move}
-	answer := &gone{move: m.move}
 	if u != nil && u.phase == resident && (u.attempt == this || slices.Contains(u.cancelled, this)) {
 		p.depart(u, this, m.Whole)
 	}
-	if u != nil && u.phase == departed && u.attempt == this {
-		answer.State = u.final
-	}
-	p.send(from, answer)
+	p.send(from, &gone{m.move})
 }
 
-// depart stops a UE's phone for good. Its books are the target's from now on.
+// depart stops a UE's phone for good.
 func (p *Proxy) depart(u *ue, to attempt, whole bool) {
-	unchanged := u.attempt == to && u.frozen
+	u.booksTaken = whole && u.attempt == to && u.frozen
 	if u.attempt != to {
 		p.figures[cancelsOvertaken]++
 		p.cancel(u)
 	}
-	if !unchanged || !whole {
-		u.final = p.beam.Freeze(p.now, u.id.index())
+	if !u.frozen {
+		p.beam.Freeze(p.now, u.id.index())
 	}
 	u.phase, u.attempt, u.frozen = departed, to, true
 	p.figures[handoversOut]++
 	p.emit(u, Event{Kind: Left, Edge: to.target})
-	u.closeBy = p.now.Add(committedFor)
 	p.setDeadline(u, lingerFor)
 }
 
-// tendDeparted removes a UE that has left. One with a state to amend stays while that is on its way, since the target may ask for it again.
-func (p *Proxy) tendDeparted(u *ue) {
-	if u.final != nil && p.mesh.Backlog(u.target, urgent) > 0 && p.now < u.closeBy {
-		p.setDeadline(u, lingerFor)
+// retire follows a UE's departure. Its phone stays to hand in any counts that the target does not have.
+func (p *Proxy) retire(u *ue) {
+	if u.booksTaken {
+		p.remove(u)
 		return
 	}
-	p.remove(u)
+	u.departure = departure{}
+	p.beam.Retire(p.now, u.id.index())
+	p.close(u)
 }

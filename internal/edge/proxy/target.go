@@ -50,11 +50,11 @@ func (p *Proxy) makeWay(held *ue, from session.NodeID, epoch session.Epoch) {
 	case held.phase == incoming:
 		p.end(held, session.CauseNone)
 	case held.phase == departed:
-		p.remove(held)
+		p.retire(held)
 	case held.phase == resident && (held.prepared || len(held.cancelled) > 0) && p.beam.Standing(held.id.index()).Epoch < epoch:
 		p.emit(held, Event{Kind: Left, Edge: from})
 		p.cancel(held)
-		p.remove(held)
+		p.retire(held)
 	}
 }
 
@@ -81,6 +81,9 @@ func (p *Proxy) Reject(now mono.Time, id UE, data []byte) {
 }
 
 func (p *Proxy) reject(u *ue, cause session.Cause, data []byte) {
+	for _, ip := range u.arrival.uplink {
+		p.send(u.arrival.source, &uplink{u.arrival.move, ip})
+	}
 	p.send(u.arrival.source, &rejected{told{u.arrival.move, data}, cause})
 	p.remove(u)
 }
@@ -101,8 +104,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		}
 	case *cancel:
 		if u.phase == incoming {
-			p.emit(u, Event{Kind: Ended})
-			p.remove(u)
+			p.end(u, session.CauseNone)
 		}
 	case *uplink:
 		p.sendUp(u, m.Packet)
@@ -113,7 +115,6 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *gone:
 		if a.endsAt != 0 && !a.answered {
 			a.answered, a.endsAt = true, p.wake(u, lingerFor)
-			p.beam.Amend(p.now, i, m.State)
 		}
 	}
 }

@@ -24,6 +24,10 @@ const (
 	// committedEvery is how often a target tells a source that does not answer, and committedFor for how long.
 	committedEvery = time.Second
 	committedFor   = session.AddressLifetime
+	// doubtFor is how long a source that has thawed seeks no new epoch, unless it learns sooner that the UE is still there.
+	// It outlasts stagedPatience. Uplink shows that the UE is, once it is too late to have been sent before the UE left.
+	doubtFor     = 2 * stagedPatience
+	uplinkProves = 50 * time.Millisecond
 	// lingerFor is how long the two edges of a handover pass on what still comes.
 	lingerFor = 2 * time.Second
 	// A closing UE is looked at every closeEvery, for closePatience if all its counts are saved.
@@ -96,7 +100,7 @@ func (p *Proxy) overdue(u *ue) {
 	case committing:
 		p.commit(u)
 	case departed:
-		p.tendDeparted(u)
+		p.retire(u)
 	case closing:
 		p.tendClosing(u)
 	}

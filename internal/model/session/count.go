@@ -18,7 +18,7 @@ type CountKind uint8
 
 // The kinds of count.
 const (
-	// Received is the downlink that the account's phone has taken.
+	// Received is the downlink that the account's phone has taken. Its Receiver is a Branch.
 	Received CountKind = iota + 1
 	// SentToPhones is all that the account's phone has sent to other phones. It is
 	// not billed. It limits what those phones' receipts can add to its bill.

@@ -21,3 +21,20 @@ func NewEpochSecret(homeKey *[32]byte, root *RootKey, e Epoch) RootKey {
 func (r *RootKey) SecretTag(edge NodeID, number uint64) Tag {
 	return derive(r[:], 'y', uint64(edge), number)
 }
+
+// Branch tells apart the counts of one account's downlink. It is the Receiver of a Received count, and is zero for the first.
+//
+// Two readings of a count are merged by taking the greater, so only one edge at a time may add to it. An edge that cannot
+// be sure of being the only one begins a new branch. Its high half says how many came before it, and its low half is random.
+type Branch uint64
+
+// MaxBranches is how many a home keeps for an account.
+const MaxBranches = 1024
+
+// Next returns a branch that follows b. Two edges may each begin one, so it returns b itself after half of MaxBranches.
+func (b Branch) Next(random uint32) Branch {
+	if b>>32 >= MaxBranches/2 {
+		return b
+	}
+	return (b>>32+1)<<32 | Branch(random)
+}

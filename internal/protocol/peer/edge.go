@@ -43,9 +43,7 @@ type AskSecret struct {
 	Number  uint64      // drawn for each request, and the same in its repeats
 	Tag     session.Tag // RootKey.SecretTag
 	Request session.Tag // that the offer of a new spare is to answer
-	// Surrendered says that the held epoch was surrendered, so the home may already have made the edge's core the owner of a later one.
-	Surrendered bool
-	Cell        session.Cell
+	Cell    session.Cell
 }
 
 // Code implements wire.Coder.
@@ -54,7 +52,6 @@ func (m *AskSecret) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	c.Fixed(m.Tag[:])
 	c.Fixed(m.Request[:])
-	c.Bool(&m.Surrendered)
 	wire.Int(c, &m.Cell)
 }
 

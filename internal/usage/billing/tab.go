@@ -55,6 +55,7 @@ type account struct {
 
 	billed   uint64
 	downlink witnessed
+	branches rows   // further counts of the downlink: see session.Branch
 	sentDown uint64 // by the replicas' word
 	gateways rows   // by the gateway's life
 	taken    *taken // nil until another phone has taken something
@@ -202,6 +203,9 @@ func (a *account) code(c *wire.Codec) {
 		if a.gateways.code(c); wire.Optional(c, &a.taken) {
 			a.taken.code(c)
 		}
+	}
+	if c.Since(4) {
+		a.branches.code(c)
 	}
 }
 

@@ -88,6 +88,8 @@ func (s *Tabs) Merge(t *Tab, n session.Count, by Source, charge Charger) bool {
 		return s.mergeTaken(t, a, n, by, charge)
 	case n.Kind == session.GatewayReceipt:
 		return s.claimGateway(t, a, n, by, charge)
+	case n.Kind == session.Received && n.Receiver != 0 && s.level.Has(level.V4):
+		return s.mergeBranch(t, a, n, by, charge)
 	case n.Kind == session.Received || n.Kind == session.Acknowledged:
 		s.bill(t, a, by, 0, t.witness(&a.downlink, n, by), charge)
 	default:

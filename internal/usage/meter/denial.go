@@ -30,11 +30,14 @@ func (m *Meter) noteDenied(id session.ID, acknowledged uint64, r *radio.Report) 
 	}
 	own := session.Count{Account: session.Account{Session: id, Credit: m.profile.CreditVersion}, Kind: session.Received}
 	for _, n := range r.Counts {
-		if n.Same(own) && r.Number >= m.report {
-			taken := uint64(narrow(n.Bytes - min(n.Bytes, m.downlink.received)))
-			denied -= min(denied, taken+taken/deniedOneIn)
-			m.downlink.received = n.Bytes
+		if n.Account == own.Account && n.Kind == own.Kind && n.Receiver >= own.Receiver { // only the latest branch still rises
+			own = n
 		}
+	}
+	if own.Bytes > 0 && r.Number >= m.report {
+		taken := uint64(narrow(own.Bytes - min(own.Bytes, m.downlink.received)))
+		denied -= min(denied, taken+taken/deniedOneIn)
+		m.downlink.received = own.Bytes
 	}
 	m.settle(denied)
 }

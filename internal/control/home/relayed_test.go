@@ -1,0 +1,151 @@
+package home
+
+import (
+	"testing"
+
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+)
+
+// The edges in front of the source and the target.
+const (
+	sourceEdge session.NodeID = 7 << 16
+	targetEdge session.NodeID = 8 << 16
+)
+
+// heldSecret is what an edge has of a relayed session.
+type heldSecret struct {
+	session.Ref
+	secret session.RootKey
+}
+
+// register returns a relayed session at the source, and what its edge is given.
+func (f *fixture) register() (*live, heldSecret) {
+	f.t.Helper()
+	c := f.challenge(Attach{Caller: Caller{Edge: sourceEdge}})
+	f.sent = nil
+	f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source})
+	f.commit()
+	f.require(len(f.sent) == 1, "%d messages were sent", len(f.sent))
+	l := f.sessions.Get(c.Session)
+	return l, heldSecret{l.ref(), f.sent[0].(*peer.Authenticated).Secret}
+}
+
+func (f *fixture) request(h heldSecret, edge session.NodeID, at session.ShardID) *GiveSecret {
+	f.attempts++
+	return &GiveSecret{AskSecret: peer.AskSecret{Held: h.Ref, Number: f.attempts, Tag: h.secret.SecretTag(edge, f.attempts)}, Edge: edge, At: Place{Shard: at}}
+}
+
+func (f *fixture) nextSecret(h heldSecret, edge session.NodeID, at session.ShardID) heldSecret {
+	f.t.Helper()
+	answer := f.GiveSecret(f.request(h, edge, at))
+	f.require(answer.Cause == session.CauseNone && answer.Grant.Epoch > h.Epoch, "the answer is %+v", answer)
+	return heldSecret{answer.Grant, answer.Secret}
+}
+
+func (f *fixture) wakeGrant(l *live, h heldSecret, at session.ShardID) {
+	f.Report(at, &peer.Renounced{Confirm: peer.Confirm{Ref: h.Ref, Ticket: l.ticketKey.Ticket(h.Epoch, at)}}, 0)
+}
+
+func TestAnEdgeIsGivenKeysOnlyForTheRightAnswerToItsOwnChallenge(t *testing.T) {
+	f := newFixture(t)
+	for range maxUnanswered {
+		f.challenge(Attach{Caller: Caller{Edge: sourceEdge}})
+	}
+	own, relayed := f.challenge(Attach{}), f.challenge(Attach{Caller: Caller{Edge: sourceEdge}})
+	f.sent = nil
+	f.leader.Respond(relayed.Session, 0, [16]byte{}, nil, Place{Shard: source})
+	f.leader.Respond(own.Session, 0, f.answer(own, 0).RESStar, nil, Place{Shard: source})
+	f.require(own != relayed && len(f.sent) == 0, "an edge is sent %v", f.sent)
+
+	answer := f.answer(relayed, 0)
+	f.leader.Respond(relayed.Session, 0, answer.RESStar, nil, Place{Shard: source})
+	got := f.sent[0].(*peer.Authenticated)
+	f.require(got.IMSI == imsi && got.KAMF == aka.KAMF(aka.KSEAF(answer.KAUSF, f.grounds.ServingNetwork()), imsi), "the edge does not get the UE's K_AMF")
+}
+
+func TestNoAttachIsRelayedBeforeTheUpgradeIsFinalised(t *testing.T) {
+	f := newFixture(t)
+	f.SetLevel(level.V3)
+	f.leader.Attach(f.now, &Attach{Caller: Caller{Edge: sourceEdge}, IMSI: imsi})
+	f.require(len(f.proposed) == 0 && len(f.refusals) == 1, "it is taken")
+}
+
+func TestARelayedSessionsKeysDoNotFollowFromItsRoot(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	next := f.nextSecret(first, targetEdge, target)
+	for _, h := range []heldSecret{first, next} {
+		key := f.context(l, h.Epoch, target).Key
+		f.require(key == h.secret.EpochKey(h.Epoch) && key != l.root.EpochKey(h.Epoch), "the key of epoch %d is not its secret's", h.Epoch)
+	}
+	f.require(first.secret.EpochKey(next.Epoch) != next.secret.EpochKey(next.Epoch), "the first edge can make the next key")
+}
+
+func TestEachSecretIsGivenForOneRequest(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	request := f.request(first, targetEdge, target)
+	answer := f.GiveSecret(request)
+	f.require(answer.Grant == l.grantRef() && l.spare.Epoch == 0, "the staged grant is not used")
+	f.require(*f.GiveSecret(request) == *answer && l.spare.Epoch == 0, "a repeat gets another answer")
+	second := f.nextSecret(first, targetEdge, target)
+	f.require(second.Epoch > answer.Grant.Epoch && l.spare.Epoch == second.Epoch, "a second request gets epoch %d", second.Epoch)
+}
+
+func TestASecretIsGivenOnlyForTheOneBefore(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	passedOn := f.request(first, sourceEdge, target)
+	passedOn.Edge = targetEdge
+	for _, request := range []*GiveSecret{f.request(heldSecret{first.Ref, l.root}, targetEdge, target), passedOn} {
+		f.require(f.GiveSecret(request).Cause == session.CauseAuthentication && l.spare.Epoch == 0, "%+v is taken", request)
+	}
+
+	f = newFixture(t)
+	l = f.attach(source)
+	f.require(f.GiveSecret(f.request(heldSecret{l.ref(), l.root}, targetEdge, target)).Cause == session.CauseAuthentication, "an edge gets a phone's own root")
+}
+
+func TestAnEdgeThatAUEHasLeftCannotTakeItBack(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	next := f.nextSecret(first, targetEdge, target)
+	f.nextSecret(first, sourceEdge, source) // for later
+	f.wakeGrant(l, next, target)
+	f.require(l.owner == target && l.spare.Epoch == 0, "the owner is %v, and the spare %+v", l.owner, l.spare)
+
+	answer := f.GiveSecret(f.request(first, sourceEdge, source))
+	f.require(answer.Cause == session.CauseSessionGone && answer.Secret == session.RootKey{}, "the old edge is told %+v", answer)
+	for _, held := range []session.Epoch{first.Epoch, next.Epoch} {
+		f.leader.Resume(&Resume{Held: session.Ref{ID: l.id, Epoch: held}, Attempt: 99, Tag: first.secret.ResumeTag(held, 99, source.Core())}, Place{Shard: source})
+		f.commit()
+		f.require(l.owner == target && l.spare.Epoch == 0, "a resumption under epoch %d opens %+v", held, l.spare)
+	}
+}
+
+func TestAProofOfSurrenderMakesNoOwnerForAnEdge(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	voucherKey := l.ticketKey.VoucherKey()
+	f.leader.Resume(&Resume{
+		Held: first.Ref, Attempt: 1, Tag: first.secret.ResumeTag(first.Epoch, 1, source.Core()),
+		Proof: l.ticketKey.SurrenderProof(first.Epoch), Voucher: voucherKey.Vouch(first.Epoch, session.Spend{}),
+	}, Place{Shard: source})
+	f.commit()
+	f.require(l.epoch == first.Epoch && l.spare.Target == source, "the epoch is %d, and the spare %+v", l.epoch, l.spare)
+}
+
+func TestAnOldEdgeCannotResumeAheadOfItsUEsNewAttach(t *testing.T) {
+	f := newFixture(t)
+	l, first := f.register()
+	f.attach(target)
+	l.waiter = nil // as when the attach has to ask again
+	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseSessionGone, "the old edge is given a secret")
+	cause := f.leader.Resume(&Resume{Held: first.Ref, Attempt: 1, Tag: first.secret.ResumeTag(first.Epoch, 1, source.Core())}, Place{Shard: source})
+	f.require(cause == session.CauseSessionGone, "its resumption gets %v", cause)
+}
