@@ -7,7 +7,7 @@ import (
 
 // arrival is a handover to this edge's gNB. departure.go shows the whole procedure.
 type arrival struct {
-	conn *connection
+	conn *connection // nil if the UE is idle
 }
 
 // target returns the connection that a UE is being handed over to, or failing that the one it is on. It may return nil.
@@ -20,15 +20,29 @@ func (u *ue) target() *connection {
 
 // incoming takes a UE that another edge wants to hand over. Until it has arrived it is not registered here, and has no name.
 func (e *Edge) incoming(event *proxy.Event) {
-	request, ok := notes.Decode(event.Data).(*requestNote)
-	if !ok || !request.context.session.exists() {
+	switch note := notes.Decode(event.Data).(type) {
+	case *requestNote:
+		e.prepare(e.adopt(event, note.context), note)
+	case *idleNote:
+		e.incomingIdle(event, note)
+	default:
 		e.counters[BadMessages]++
 		e.proxy.Reject(e.now, event.UE, nil)
-		return
 	}
-	u := &ue{context: request.context, service: event.Service, noCredit: event.NoCredit}
+}
+
+func (e *Edge) adopt(event *proxy.Event, x context) *ue {
+	u := &ue{context: x, service: event.Service, noCredit: event.NoCredit}
 	e.setPhone(u, event.UE)
-	e.prepare(u, request)
+	return u
+}
+
+// commit makes a UE that has come from another edge this one's, and its session this edge's core's.
+func (e *Edge) commit(u *ue) {
+	e.list(u, u.tmsi)
+	e.list(u, u.formerTMSI)
+	e.setRegistered(u, true)
+	e.proxy.Commit(e.now, u.phone)
 }
 
 // prepare sends HandoverRequest (TS 38.413 8.4.2).
@@ -104,8 +118,11 @@ func (e *Edge) abandonArrival(u *ue) {
 		return
 	}
 	c := u.arrival.conn
-	u.arrival, c.ue = nil, nil
-	e.release(c, n2.HandoverCancelled)
+	u.arrival = nil
+	if c != nil {
+		c.ue = nil
+		e.release(c, n2.HandoverCancelled)
+	}
 }
 
 // arrived takes HandoverNotify (TS 38.413 8.4.3). From here the UE is this connection's.
@@ -121,10 +138,7 @@ func (e *Edge) arrived(u *ue) {
 		e.leaveSource(u)
 	} else {
 		e.counters[HandoversIn]++
-		e.list(u, u.tmsi)
-		e.list(u, u.formerTMSI)
-		e.setRegistered(u, true)
-		e.proxy.Commit(e.now, u.phone)
+		e.commit(u)
 	}
 	e.connect(u, c)
 	if u.session.flows.Has(n2.VoiceFlow) {

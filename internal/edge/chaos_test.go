@@ -50,7 +50,7 @@ func (r *rig) act(random *rand.Rand, p *phone, cells []*cell) {
 			p.Update(random.IntN(2) == 0)
 		}
 	case 7:
-		p.Camp(from)
+		p.Camp([]*nr.GNB{from, from, to.GNB}[random.IntN(3)])
 	case 8:
 		if random.IntN(20) == 0 {
 			to.Reset()

@@ -28,6 +28,7 @@ type connection struct {
 	downlink n2.Tunnel
 	flows    n2.Flows
 
+	fetch    *fetch // until another edge has said whose it is
 	xn       *xnSwitch
 	relay    *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards []n2.Tunnel // at its target, where those go
@@ -85,6 +86,7 @@ func (e *Edge) unexpected(c *connection, ids n2.IDs) {
 
 // release has the gNB end a connection (TS 38.413 8.3.3). Its UE is at once without it.
 func (e *Edge) release(c *connection, cause n2.Cause) {
+	e.endFetch(c)
 	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
 	e.after(&c.timer, releaseWait, func() { e.closed(c) })
 	e.part(c)
@@ -92,6 +94,7 @@ func (e *Edge) release(c *connection, cause n2.Cause) {
 
 // closed forgets a connection that its gNB no longer has.
 func (e *Edge) closed(c *connection) {
+	e.endFetch(c)
 	e.stop(&c.timer)
 	delete(e.connections, c.AMF)
 	if c.gnb.connections[c.RAN] == c {

@@ -15,9 +15,14 @@ import (
 func (e *Edge) hearCore() (heard bool) {
 	for event, ok := e.proxy.Next(); ok; event, ok = e.proxy.Next() {
 		heard = true
-		if event.Kind == proxy.Incoming {
+		switch u := e.byPhone[event.UE]; {
+		case event.Kind == proxy.Incoming:
 			e.incoming(&event)
-		} else if u := e.byPhone[event.UE]; u != nil {
+		case event.Kind == proxy.Heard:
+			e.heard(event.Edge, notes.Decode(event.Data))
+		case event.Kind == proxy.Planned:
+			e.planned(event.Plan)
+		case u != nil:
 			e.hear(u, &event)
 		}
 	}
@@ -38,8 +43,18 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 	case proxy.Waiting:
 		u.waiting = true
 		e.packetWaits(u)
-	case proxy.Prepared, proxy.Told:
+	case proxy.Prepared:
+		if u.isMovingIdle() {
+			e.sendIdle(u)
+		} else {
+			e.noted(u, notes.Decode(event.Data))
+		}
+	case proxy.Told:
 		e.noted(u, notes.Decode(event.Data))
+	case proxy.Frozen:
+		if u.arrival != nil && u.arrival.conn == nil {
+			e.arrivedIdle(u)
+		}
 	case proxy.Failed:
 		e.targetFailed(u, event)
 	case proxy.Left:

@@ -23,9 +23,10 @@ import (
 
 // departure is a handover from this edge's gNB.
 type departure struct {
-	local     bool // the target is this edge's too
-	direct    bool // forwarded packets go straight from gNB to gNB
-	commanded bool // the UE has been told to go. From here its downlink is kept for the target.
+	idleTo    session.NodeID // the target, if the UE is idle: see idlemove.go
+	local     bool           // the target is this edge's too
+	direct    bool           // forwarded packets go straight from gNB to gNB
+	commanded bool           // the UE has been told to go. From here its downlink is kept for the target.
 }
 
 // A target has prepareWait to get ready, and the UE has moveWait to reach it. Both are beyond the gNB's own timers.
@@ -71,7 +72,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 // command sends the UE to a target that is ready.
 func (e *Edge) command(u *ue, ready *readyNote) {
 	d, c := u.departure, u.conn
-	if d == nil || d.commanded {
+	if d == nil || d.commanded || c == nil {
 		return
 	}
 	d.commanded = true
@@ -102,7 +103,11 @@ func (e *Edge) noteTarget(c *connection, note wire.Coder) {
 
 // left follows a UE's arrival at another edge. That can come after a cancel, if the UE got there first.
 func (e *Edge) left(u *ue) {
-	e.counters[HandoversOut]++
+	if u.isMovingIdle() {
+		e.counters[IdleMovesOut]++
+	} else {
+		e.counters[HandoversOut]++
+	}
 	e.unsetPhone(u)
 	u.departure = nil
 	e.leaveSource(u)
@@ -131,6 +136,10 @@ func (e *Edge) cancelled(c *connection) {
 
 // targetFailed takes the proxy's word that the other edge, or the core behind it, will not have the UE.
 func (e *Edge) targetFailed(u *ue, event *proxy.Event) {
+	if u.isMovingIdle() {
+		e.idleMoveFailed(u) // also once frozen: the target has not committed
+		return
+	}
 	cause := n2.FailureInTarget
 	if failure, ok := notes.Decode(event.Data).(*failureNote); ok {
 		cause = failure.cause
@@ -142,6 +151,10 @@ func (e *Edge) targetFailed(u *ue, event *proxy.Event) {
 // moveWait ends one, since NGAP has no way to call a UE back.
 func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
 	if u.departure == nil || u.departure.commanded {
+		return
+	}
+	if u.isMovingIdle() {
+		e.idleMoveFailed(u)
 		return
 	}
 	e.counters[HandoversFailed]++

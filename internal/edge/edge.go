@@ -54,12 +54,15 @@ type Edge struct {
 	byDownlink   map[n2.Tunnel]*connection
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
+	idlers       []*ue
+	fetches      map[n2.TMSI][]*fetch
+	plan         plan
 	timers       timers
 	datagram     []byte // the one that is being sent on N3
 
-	registering, registered int
-	counters                Counters
-	refusal                 *Refusal
+	registering, registered, fetching int
+	counters                          Counters
+	refusal                           *Refusal
 }
 
 // network is what the federation's file says of the standard access, in the forms that NGAP and NAS want.
@@ -85,6 +88,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		connections:  map[n2.AMFID]*connection{},
 		tunnels:      map[n2.TEID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
+		fetches:      map[n2.TMSI][]*fetch{},
 		byPhone:      map[proxy.UE]*ue{},
 		byTMSI:       map[n2.TMSI][]*ue{},
 	}
@@ -108,7 +112,7 @@ func (e *Edge) SetTopology(now mono.Time, t *federation.Topology) {
 }
 
 func (e *Edge) configure(t *federation.Topology) {
-	e.topology = t
+	e.topology, e.plan.told = t, nil // its windows name edges
 	settings := t.EdgeOf(e.self)
 	if settings == nil {
 		e.listGNBs(nil) // retired
@@ -130,11 +134,14 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 	e.now = now
 	e.hearCore()
 	e.runTimers()
+	if now >= e.plan.askAt {
+		e.plan.askAt = e.proxy.AskForPlan(now)
+	}
 	next := e.proxy.Flush(now)
 	for e.hearCore() {
 		next = e.proxy.Flush(now)
 	}
-	return min(next, e.nextTimer())
+	return min(next, e.nextTimer(), e.plan.askAt)
 }
 
 // N2 takes what n2.Decode made of a message from a gNB.

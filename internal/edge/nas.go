@@ -7,6 +7,7 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // unverified returns what a message says, if that can be read with no key.
@@ -59,14 +60,29 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	c := e.newConnection(g, nil)
 	e.name(c, m.RAN)
 	claimed, _ := parseMM(unverified(m.NAS))
-	u, plain := e.recognise(m, claimed)
-	if u != nil {
-		e.returned(u, c, plain)
+	name := nameIn(claimed, m.TMSI)
+	if u, plain := e.recognise(name, m.NAS); u != nil {
+		e.returned(u, c, m.Cell, plain)
 		return
 	}
+	request, _ := claimed.(*nas.RegReq)
+	startsAfresh := request != nil && request.RegType5GS.Value == ie.RegType_InitialReg
+	if name == 0 || startsAfresh || !isProtected(m.NAS) || len(m.NAS) > maxFirstMessage || len(e.topology.Edges()) < 2 {
+		e.stranger(c, m)
+		return
+	}
+	e.startFetch(c, m, name)
+}
+
+// maxFirstMessage bounds what is shown to every other edge. A UE's first message is a few hundred bytes at most.
+const maxFirstMessage = 1024
+
+// stranger takes the first message of a UE that no edge can verify.
+func (e *Edge) stranger(c *connection, m *n2.InitialUEMessage) {
+	claimed, _ := parseMM(unverified(m.NAS))
 	switch claimed := claimed.(type) {
 	case *nas.RegReq:
-		e.register(c, claimed)
+		e.register(c, m.Cell, claimed)
 		return
 	case *nas.SvcReq:
 		e.transport(c, e.plain(&nas.SvcRej{Cause5GMM: mmCause(ie.Cause5GMM_UEIdCannotBeDerivedByTheNw)}))
@@ -79,8 +95,8 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	e.release(c, n2.NASUnspecified)
 }
 
-// recognise returns the registered UE that protected a connection's first message, and that message in plain.
-func (e *Edge) recognise(m *n2.InitialUEMessage, claimed nas.Message) (*ue, []byte) {
+// nameIn returns the 5G-TMSI in a first message, or else the one that its gNB was given, or zero.
+func nameIn(claimed nas.Message, given *n2.TMSI) n2.TMSI {
 	var identity *ie.MobileId5GS
 	switch claimed := claimed.(type) {
 	case *nas.RegReq:
@@ -90,18 +106,22 @@ func (e *Edge) recognise(m *n2.InitialUEMessage, claimed nas.Message) (*ue, []by
 	case *nas.DeregReqUEOrig:
 		identity = claimed.MobileId5GS
 	}
-	var name n2.TMSI
 	switch {
 	case identity != nil:
-		name = n2.TMSI(binary.BigEndian.Uint32(identity.TMSI5G[:]))
-	case m.TMSI != nil:
-		name = *m.TMSI
+		return n2.TMSI(binary.BigEndian.Uint32(identity.TMSI5G[:]))
+	case given != nil:
+		return *given
 	}
+	return 0
+}
+
+// recognise returns the registered UE of that name that protected a connection's first message, and the message in plain.
+func (e *Edge) recognise(name n2.TMSI, pdu []byte) (*ue, []byte) {
 	for _, u := range e.byTMSI[name] {
-		if !u.registered || u.security.usedUp() {
+		if !u.registered || u.security.usedUp() || u.isGivenUp() {
 			continue
 		}
-		if plain, ok := u.security.open(m.NAS); ok {
+		if plain, ok := u.security.open(pdu); ok {
 			if name == u.tmsi {
 				e.confirmName(u)
 			}
@@ -112,8 +132,8 @@ func (e *Edge) recognise(m *n2.InitialUEMessage, claimed nas.Message) (*ue, []by
 }
 
 // returned takes the first message of a known UE on a new connection.
-func (e *Edge) returned(u *ue, c *connection, plain []byte) {
-	wasPaged := u.procedure == paging
+func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, plain []byte) {
+	u.cell = session.Cell(cell)
 	e.abandonDeparture(u)
 	e.finish(u)
 	e.connect(u, c)
@@ -123,7 +143,7 @@ func (e *Edge) returned(u *ue, c *connection, plain []byte) {
 	case *nas.RegReq:
 		e.updateRegistration(u, m)
 	case *nas.SvcReq:
-		e.serviceRequested(u, m, wasPaged)
+		e.serviceRequested(u, m)
 	case *nas.DeregReqUEOrig:
 		e.deregistered(u, m)
 	default:
@@ -228,7 +248,7 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 	case *nas.CfgUpdateComplete:
 		e.nameTaken(u, renaming)
 	case *nas.SvcReq:
-		e.serviceRequested(u, m, false)
+		e.serviceRequested(u, m)
 	case *nas.ULNASTransport:
 		e.payload(u, m)
 	default:

@@ -2,14 +2,15 @@ package edge
 
 import (
 	"net/netip"
+	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 )
 
-// A note is what a handover's source side and its target side say to each other. Between two edges the proxy carries it,
-// unread, over the mesh. Within one edge it is passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{})
+// A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
+// passed by a call, so both kinds of handover are one procedure.
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -35,6 +36,49 @@ type statusNote struct{ container []byte }
 type forwardedNote struct {
 	teid     n2.TEID
 	datagram []byte
+}
+
+// idleNote offers an idle UE.
+type idleNote struct {
+	context context
+	idleFor time.Duration
+}
+
+// fetchNote asks who sent the first message of a connection.
+type fetchNote struct {
+	conn n2.AMFID
+	name n2.TMSI
+	pdu  []byte
+}
+
+// holderNote answers it. An edge that holds the UE has begun to move it.
+type holderNote struct {
+	conn  n2.AMFID
+	holds bool
+}
+
+// pageNote asks for a UE to be paged, under each name that it may have.
+type pageNote struct{ name, formerName n2.TMSI }
+
+func (n *idleNote) Code(c *wire.Codec) {
+	n.context.Code(c)
+	wire.Int(c, &n.idleFor)
+}
+
+func (n *fetchNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.conn)
+	wire.Int(c, &n.name)
+	c.Bytes(&n.pdu)
+}
+
+func (n *holderNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.conn)
+	c.Bool(&n.holds)
+}
+
+func (n *pageNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.name)
+	wire.Int(c, &n.formerName)
 }
 
 func (n *requestNote) Code(c *wire.Codec) {

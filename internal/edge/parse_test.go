@@ -60,6 +60,8 @@ func FuzzAParsedMessageHasItsMandatoryElements(f *testing.F) {
 			n.readSUCI(m.MobileId)
 		case *nas.DeregReqUEOrig:
 			whole = m.DeregType != nil
+		case *nas.SvcReq:
+			whole = m.SvcType != nil
 		case *nas.AuthFailure:
 			whole = m.Cause5GMM != nil
 		case *nas.ULNASTransport:

@@ -41,8 +41,9 @@ const maxRegistering = 20_000
 const noKeySet = 7
 
 // register takes a Registration Request from a UE that the edge does not know, or cannot verify.
-func (e *Edge) register(c *connection, m *nas.RegReq) {
+func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
 	u := &ue{registration: &registration{replayed: m.UESecCapability}}
+	u.cell = session.Cell(cell)
 	e.registering++
 	e.connect(u, c)
 	if m.UESecCapability != nil {
@@ -116,7 +117,7 @@ func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
 		return
 	}
 	e.awaitCore(u)
-	e.setPhone(u, e.proxy.Register(e.now, name, session.Cell(u.conn.gnb.ID)))
+	e.setPhone(u, e.proxy.Register(e.now, name, u.cell))
 }
 
 func (e *Edge) awaitCore(u *ue) {

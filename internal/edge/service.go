@@ -7,12 +7,15 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
-// An idle UE is paged pagingTries times, pagingWait apart (T3513): first where it was last, and then by all gNBs.
+// An idle UE is paged pagingTries times, pagingWait apart (T3513).
 const (
 	pagingWait  = 2 * time.Second
 	pagingTries = 4
+	// overlap is how long after its context has moved a UE is still looked for under the satellite that is setting.
+	overlap = time.Minute
 )
 
 // page calls an idle UE, for a packet that waits or for a message (TS 23.502 4.2.3.3).
@@ -29,22 +32,41 @@ func (e *Edge) page(u *ue) {
 			e.unreachable(u)
 			return
 		}
-		everywhere := tries > 0 || u.lastGNB == nil || u.lastGNB.association == nil
-		for _, g := range e.gnbs {
-			if everywhere || g == u.lastGNB {
-				e.pageAt(g, u)
-			}
-		}
 		tries++
+		e.callFor(u, tries)
 		e.after(&u.timer, pagingWait, try)
 	}
 	try()
 }
 
-func (e *Edge) pageAt(g *gnb, u *ue) {
-	e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: u.tmsi})
-	if u.formerTMSI != u.tmsi && u.formerTMSI != 0 {
-		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: u.formerTMSI})
+// callFor is one try at paging. The first is by the gNB where the UE was last, if that is known, the next by all this edge's,
+// and the last by all the federation's. Each also goes by the other satellite, while the UE's cell is between two.
+func (e *Edge) callFor(u *ue, try int) {
+	names := &pageNote{u.tmsi, u.formerTMSI}
+	onlyLast := try == 1 && u.lastGNB != nil && u.lastGNB.association != nil
+	for _, g := range e.gnbs {
+		if !onlyLast || g == u.lastGNB {
+			e.pageAt(g, names)
+		}
+	}
+	var others []session.NodeID
+	switch w, leaving := e.windowOf(u); {
+	case try == pagingTries:
+		others = e.otherEdges()
+	case leaving && w.opens <= e.now:
+		others = append(others, w.to)
+	case u.cameFrom != 0 && e.now.Sub(u.hereSince) < overlap:
+		others = append(others, u.cameFrom)
+	}
+	for _, edge := range others {
+		e.proxy.Say(e.now, edge, notes.Append(nil, names))
+	}
+}
+
+func (e *Edge) pageAt(g *gnb, names *pageNote) {
+	e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: names.name})
+	if names.formerName != names.name && names.formerName != 0 {
+		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: names.formerName})
 	}
 }
 
@@ -59,12 +81,13 @@ func (e *Edge) unreachable(u *ue) {
 }
 
 // serviceRequested takes a Service Request that the UE's context has verified (TS 24.501 5.6.1).
-func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq, wasPaged bool) {
+func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq) {
 	if u.ending != nil {
 		e.tellEnding(u)
 		return
 	}
 	e.counters[ServiceRequests]++
+	wasPaged := m.SvcType.Value == ie.SvcType_MobileTermSvc
 	accept := &nas.SvcAccept{PDUSessStatus: e.compareSessions(u, m.PDUSessStatus)}
 	if m.UplinkDataStatus != nil {
 		accept.PDUSessReactivationResult = u.session.notReactivated(m.UplinkDataStatus)

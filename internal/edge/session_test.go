@@ -123,7 +123,7 @@ var idleStories = []story{
 	{"a packet for a UE that does not answer is not billed", func(r *rig) {
 		p := r.served(r.a1)
 		r.sleep(p)
-		p.Camp(r.b1.GNB)
+		p.Camp(r.newCell(r.a, 9, r.a1.address, r.network).GNB) // out of all cover
 		r.sendDown(p, p.Address, false)
 		r.Await(10*second, "paging ends", func() bool { return r.a.count(edge.PagesUnanswered) == 1 })
 		p.Camp(r.a1.GNB)
@@ -177,13 +177,13 @@ var idleStories = []story{
 		r.ping(pair[0])
 		r.require(pair[0].Registrations+pair[1].Registrations == 2, "one had to register afresh")
 	}},
-	{"a UE that no edge here knows registers afresh", func(r *rig) {
+	{"a UE that no edge knows registers afresh", func(r *rig) {
 		p := r.served(r.a1)
 		r.sleep(p)
-		p.Camp(r.b1.GNB)
+		p.GUTI().TMSI5G[0]++
 		r.sendUp(p, false)
-		r.Await(5*second, "it has a new session", func() bool { return p.Sessions == 2 && p.Serving() })
+		r.Await(500*ms, "it has a new session", func() bool { return p.Sessions == 2 && p.Serving() })
 		r.ping(p)
-		r.Await(15*second, "the first edge forgets it", func() bool { return r.a.Holds() == "" })
+		r.Await(15*second, "the edge forgets the old one", func() bool { return r.a.Status().Registered == 1 })
 	}},
 }

@@ -95,6 +95,10 @@ const (
 	HandoversFailed
 	HandoversCancelled
 	PathSwitches
+	IdleMovesIn
+	IdleMovesOut
+	IdleMovesFailed
+	Fetches // of a stranger's context from the other edges
 
 	UplinkPackets
 	UplinkBytes
@@ -121,6 +125,7 @@ var counterNames = [counterCount]string{
 	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",
 	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",
+	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Fetches: "fetches",
 	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
 	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
 	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels",

@@ -36,6 +36,7 @@ func TestGNBs(t *testing.T)         { play(t, gnbStories, federation.Access{}, n
 func TestRegistration(t *testing.T) { play(t, registrationStories, federation.Access{}, nil) }
 func TestSessions(t *testing.T)     { play(t, sessionStories, federation.Access{}, nil) }
 func TestIdleUEs(t *testing.T)      { play(t, idleStories, federation.Access{}, nil) }
+func TestIdleMoves(t *testing.T)    { play(t, idleMoveStories, federation.Access{}, nil) }
 func TestHandovers(t *testing.T)    { play(t, handoverStories, federation.Access{}, nil) }
 
 // capture is one of each shape of message that edges have sent, as text2pcap reads them. A nil capture keeps nothing.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
@@ -19,6 +20,7 @@ type context struct {
 	// (TS 24.501 5.4.4.6); from then on they are the same. Zero is none.
 	tmsi, formerTMSI n2.TMSI
 	address          session.Address
+	cell             session.Cell // where it last opened a connection
 	session          pduSession
 }
 
@@ -29,6 +31,7 @@ func (x *context) Code(c *wire.Codec) {
 	wire.Int(c, &x.tmsi)
 	wire.Int(c, &x.formerTMSI)
 	wire.Int(c, &x.address)
+	wire.Int(c, &x.cell)
 	x.session.Code(c)
 	if c.Reading() {
 		x.capabilities = slices.Clone(x.capabilities)
@@ -58,9 +61,15 @@ type ue struct {
 
 	// ending is set once the core has ended its session, until the UE has been told.
 	ending          *ending
-	unheard         timer // runs while it is idle
 	radioCapability []byte
 	voice           voiceWatch
+
+	// These matter while it is idle.
+	idleSince          mono.Time
+	hereSince          mono.Time      // when it last opened a connection here, or its context came
+	cameFrom           session.NodeID // the edge that its context came from, unless it has connected since
+	idlePlace          int            // one more than its index in Edge.idlers, or zero
+	unheard, moveTimer timer
 }
 
 // procedure is what the edge awaits for a UE.
@@ -128,7 +137,8 @@ func (e *Edge) connect(u *ue, c *connection) {
 		e.release(former, n2.CoreDetectedMobility)
 	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
-	e.stop(&u.unheard)
+	u.hereSince, u.cameFrom = e.now, 0
+	e.unlistIdle(u)
 }
 
 // disconnected follows the loss of a UE's connection.
@@ -148,7 +158,15 @@ func (e *Edge) disconnected(u *ue) {
 // idle puts a registered UE that has no connection in CM-IDLE. Its session stays.
 func (e *Edge) idle(u *ue) {
 	e.finish(u)
-	e.after(&u.unheard, implicitAfter, func() { e.forget(u) })
+	u.idleSince = e.now
+	e.rest(u, 0)
+}
+
+// rest sets an idle UE's timers, also after its context has come here or has failed to leave. It stays for wait at least.
+func (e *Edge) rest(u *ue, wait time.Duration) {
+	e.listIdle(u)
+	e.after(&u.unheard, u.idleSince.Add(implicitAfter).Sub(e.now), func() { e.forget(u) })
+	e.planMove(u, wait)
 	e.steer(u)
 	if u.waiting {
 		e.packetWaits(u)
@@ -166,7 +184,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.abandonDeparture(u)
 	e.abandonArrival(u)
 	e.finish(u)
-	e.stop(&u.unheard)
+	e.unlistIdle(u)
 	e.stop(&u.voice.timer)
 	if u.conn != nil {
 		e.release(u.conn, cause)

@@ -11,10 +11,21 @@ import (
 
 // This file is where a shard meets the edges, which speak for standard UEs.
 
-// edgeMaySay reports whether a message is one that an edge has for a home.
-func edgeMaySay(message wire.Coder) bool {
-	_, asks := message.(*peer.AskSecret)
-	return asks
+// edgeMaySay reports whether a message is one that an edge has for a home, or for its own core.
+func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
+	switch message.(type) {
+	case *peer.AskSecret:
+		return s.ground
+	case *peer.AskCoverage:
+		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()
+	}
+	return false
+}
+
+// askedForPlan tells an edge of this core the moves that are near. They are hints, so any replica may.
+func (s *Shard) askedForPlan(edge session.NodeID) {
+	unixMs := s.agreedUnixMs()
+	s.post.toEdge(edge, &peer.Coverage{UnixMs: unixMs, Moves: s.machine.serving.NearMoves(unixMs)})
 }
 
 // namesForeignEdge reports whether a message is an attach that names anything but an edge of this core.

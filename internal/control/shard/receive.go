@@ -63,7 +63,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return false
 	}
 	if t.Is(from.Core(), federation.Edge) {
-		return s.ground && edgeMaySay(message)
+		return s.edgeMaySay(from, message)
 	}
 	if t.Is(from.Core(), federation.Gateway) {
 		return s.ground && gatewayMaySay(message)
@@ -125,6 +125,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		if s.bearsOut(stream.Holder, from.Shard(), m.Witness) {
 			s.leases.Answer(s.now, from.Shard(), m)
 		}
+	case *peer.AskCoverage:
+		s.askedForPlan(from)
 	case *peer.ShareRequest:
 		s.leases.Share(s.now, from, m)
 	case *peer.SharedLease:

@@ -104,7 +104,7 @@ func (r *reader) message(parsed ngap.Message) Message {
 		return &ErrorIndication{PartialIDs: partial(m.AMFUENGAPID, m.RANUENGAPID), Cause: causeOf(m.Cause)}
 
 	case *ngap.InitialUEMessage:
-		return &InitialUEMessage{RAN: RANID(need(r, m.RANUENGAPID).Value), NAS: need(r, m.NASPDU).Value, TMSI: r.tmsi(m.FiveGSTMSI)}
+		return &InitialUEMessage{RAN: RANID(need(r, m.RANUENGAPID).Value), NAS: need(r, m.NASPDU).Value, TMSI: r.tmsi(m.FiveGSTMSI), Cell: r.cell(need(r, m.UserLocationInformation))}
 	case *ngap.UplinkNASTransport:
 		return &UplinkNASTransport{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), NAS: need(r, m.NASPDU).Value}
 	case *ngap.InitialContextSetupResponse:

@@ -47,6 +47,7 @@ type (
 		RAN  RANID
 		NAS  []byte
 		TMSI *TMSI // if the UE gave it to the gNB
+		Cell Cell
 	}
 	// UplinkNASTransport carries a NAS message from the UE (9.2.5.3).
 	UplinkNASTransport struct {

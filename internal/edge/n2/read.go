@@ -89,6 +89,17 @@ func (r *reader) tmsi(s *ie.FiveGSTMSI) *TMSI {
 	return new(TMSI(r.number(need(r, s.FiveGTMSI).Value, 32)))
 }
 
+// cell returns zero for a UE that is not on NR.
+func (r *reader) cell(location *ie.UserLocationInformation) Cell {
+	nr, ok := location.Choice.(*ie.UserLocationInformationNR)
+	if !ok {
+		return 0
+	}
+	var word [8]byte
+	copy(word[:], need(r, need(r, nr.NRCGI).NRCellIdentity).Value.Bytes)
+	return Cell(binary.BigEndian.Uint64(word[:]) >> (64 - 36))
+}
+
 func causeOf(c *ie.Cause) Cause {
 	switch c := maybe(c).Choice.(type) {
 	case *ie.CauseRadioNetwork:

@@ -68,6 +68,10 @@ type TMSI uint32
 // GNBID is a gNB's number within its PLMN (9.3.1.6).
 type GNBID uint32
 
+// Cell is the low 32 bits of an NR cell identity (9.3.1.7). A satellite's gNB reports a mapped one, which names a patch of ground
+// whichever satellite covers it (TS 38.300 16.14.5).
+type Cell uint32
+
 // SessionID is a PDU session's number within its UE (9.3.1.50).
 type SessionID uint8
 

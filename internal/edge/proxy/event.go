@@ -37,6 +37,11 @@ const (
 	Told
 	// Left says that Edge has the UE now. It may follow a Cancel that came too late. Only Told may follow it.
 	Left
+
+	// Heard gives the Data that Edge passed to Say. It is about no UE.
+	Heard
+	// Planned gives the core's Plan. Nor is that.
+	Planned
 )
 
 // Event is one thing that has happened to a UE.
@@ -56,6 +61,7 @@ type Event struct {
 	Cause session.Cause
 	Edge  session.NodeID
 	Data  []byte // which the caller may keep
+	Plan  *peer.Coverage
 }
 
 // queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.

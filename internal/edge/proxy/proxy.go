@@ -278,10 +278,13 @@ type handler struct{ *Proxy }
 func (p handler) Frame(mono.Time, session.NodeID, []byte) { p.figures[malformed]++ }
 
 func (p handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
-	if p.topology.CoreOfEdge(from) != 0 {
-		p.fromEdge(from, msg)
-	} else {
+	switch {
+	case p.topology.CoreOfEdge(from) == 0:
 		p.fromHome(from, msg)
+	case len(msg) > 0 && msg[0] == formatNeighbour:
+		p.announce(Event{Kind: Heard, Edge: from, Data: msg[1:]})
+	default:
+		p.fromEdge(from, msg)
 	}
 }
 
@@ -292,6 +295,10 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 		if m.Session.Home() == from.Shard() {
 			p.leaders[from.Shard()] = from.Replica()
 			p.authenticated(m)
+		}
+	case *peer.Coverage:
+		if from.Core() == p.core {
+			p.announce(Event{Kind: Planned, Plan: m})
 		}
 	case *peer.Secret:
 		if m.Grant.ID.Home() == from.Shard() {

@@ -45,8 +45,10 @@ func (g *GNB) cell() *ie.NRCGI {
 	return &ie.NRCGI{PLMNIdentity: g.plmn(), NRCellIdentity: &ie.NRCellIdentity{Value: id}}
 }
 
-func (g *GNB) location() *ie.UserLocationInformation {
-	return &ie.UserLocationInformation{Choice: &ie.UserLocationInformationNR{NRCGI: g.cell(), TAI: g.area()}}
+func (r *rrc) location() *ie.UserLocationInformation {
+	mapped := r.gnb.cell()
+	mapped.NRCellIdentity.Value.Bytes = binary.BigEndian.AppendUint64(nil, uint64(r.ue.Patch)<<28)[:5]
+	return &ie.UserLocationInformation{Choice: &ie.UserLocationInformationNR{NRCGI: mapped, TAI: r.gnb.area()}}
 }
 
 // tunnel is the far end of a GTP-U tunnel.

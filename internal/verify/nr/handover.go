@@ -142,7 +142,7 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 		u.followChain(there.nextHop.NextHopChainingCount.Value, there.nextHop.NextHopNH.Value.Bytes)
 		there.nextHop = nil
 		there.up(func() {
-			there.send(&ngap.HandoverNotify{AMFUENGAPID: there.amf, RANUENGAPID: there.ran, UserLocationInformation: mv.target.location()})
+			there.send(&ngap.HandoverNotify{AMFUENGAPID: there.amf, RANUENGAPID: there.ran, UserLocationInformation: there.location()})
 		})
 		return there
 	})
@@ -223,7 +223,7 @@ func (r *rrc) askToSwitch() {
 	}
 	item := ie.PDUSessionResourceToBeSwitchedDLItem{PDUSessionID: theSession(), PathSwitchRequestTransfer: g.pack(&transfer)}
 	r.send(&ngap.PathSwitchRequest{
-		RANUENGAPID: r.ran, SourceAMFUENGAPID: r.amf, UserLocationInformation: g.location(), UESecurityCapabilities: r.algorithms,
+		RANUENGAPID: r.ran, SourceAMFUENGAPID: r.amf, UserLocationInformation: r.location(), UESecurityCapabilities: r.algorithms,
 		PDUSessionResourceToBeSwitchedDLList: &ie.PDUSessionResourceToBeSwitchedDLList{List: []ie.PDUSessionResourceToBeSwitchedDLItem{item}},
 	})
 }

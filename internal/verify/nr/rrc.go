@@ -74,16 +74,16 @@ func (r *rrc) askForRelease(cause aper.Enumerated) {
 
 func (r *rrc) sendNAS(pdu []byte) {
 	r.up(func() {
-		g, nas := r.gnb, &ie.NASPDU{Value: pdu}
+		nas := &ie.NASPDU{Value: pdu}
 		switch {
 		case !r.opened:
 			r.opened = true
 			r.send(&ngap.InitialUEMessage{
-				RANUENGAPID: r.ran, NASPDU: nas, UserLocationInformation: g.location(),
+				RANUENGAPID: r.ran, NASPDU: nas, UserLocationInformation: r.location(),
 				RRCEstablishmentCause: &ie.RRCEstablishmentCause{Value: ie.RRCEstablishmentCausePresentMoSignalling},
 			})
 		case r.amf != nil:
-			r.send(&ngap.UplinkNASTransport{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, NASPDU: nas, UserLocationInformation: g.location()})
+			r.send(&ngap.UplinkNASTransport{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, NASPDU: nas, UserLocationInformation: r.location()})
 		}
 	})
 }

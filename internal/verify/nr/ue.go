@@ -23,6 +23,8 @@ type UE struct {
 	Algorithm uint8
 	// NullScheme has it send its IMSI in clear.
 	NullScheme bool
+	// Patch is the ground that it is on. Its gNBs report that as its cell, as a satellite's do (TS 38.300 16.14.5).
+	Patch session.Cell
 	// DNN is the data network that it asks for, if any.
 	DNN string
 	// OnPacket is given each IP packet that it receives. It may be nil.

@@ -1,0 +1,64 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+)
+
+// An idle UE's move to another edge is a handover with no gNB in it, and nothing on the air.
+//
+//	source                      target
+//	moveIdle   -- idleNote -->  incomingIdle
+//	sendIdle   <- prepared ---  once its core holds a grant
+//	           -- frozen ---->  arrivedIdle: the commit
+//	left       <- committed --
+//
+// Until it has frozen, the source may cancel, and does if the UE shows itself. After that the UE's context is the target's.
+
+// frozenWait is how long a target waits for a source to freeze. It ends before moveWait, after which the source takes the UE back.
+const frozenWait = prepareWait + 2*time.Second
+
+// moveIdle offers an idle UE to another edge.
+func (e *Edge) moveIdle(u *ue, to session.NodeID) {
+	e.finish(u) // the target pages it, if packets wait
+	u.departure = &departure{idleTo: to}
+	e.after(&u.timer, prepareWait, func() { e.idleMoveFailed(u) })
+	e.proxy.Prepare(e.now, u.phone, to, notes.Append(nil, &idleNote{context: u.context, idleFor: e.now.Sub(u.idleSince)}))
+}
+
+func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idleTo != 0 }
+
+// isGivenUp reports whether another edge has an idle UE's context by now, or soon will.
+func (u *ue) isGivenUp() bool { return u.isMovingIdle() && u.departure.commanded }
+
+func (e *Edge) sendIdle(u *ue) {
+	u.departure.commanded = true
+	e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
+	e.proxy.Freeze(e.now, u.phone, nil)
+}
+
+func (e *Edge) idleMoveFailed(u *ue) {
+	e.counters[IdleMovesFailed]++
+	e.abandonDeparture(u)
+	e.rest(u, idleRetry)
+}
+
+func (e *Edge) incomingIdle(event *proxy.Event, note *idleNote) {
+	u := e.adopt(event, note.context)
+	u.arrival, u.cameFrom, u.idleSince = &arrival{}, event.Edge, e.now.Add(-note.idleFor)
+	e.after(&u.timer, frozenWait, func() { e.forget(u) })
+	e.proxy.Accept(e.now, u.phone, nil)
+}
+
+func (e *Edge) arrivedIdle(u *ue) {
+	e.counters[IdleMovesIn]++
+	e.finish(u)
+	u.arrival, u.hereSince = nil, e.now
+	e.commit(u)
+	e.fetched(u)
+	if u.conn == nil && !u.gone {
+		e.rest(u, 0)
+	}
+}

@@ -1,0 +1,145 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+	"baton/internal/model/session"
+)
+
+// An idle UE may be under another edge than the one that has its context: while two satellites cover it, or because it has
+// travelled. So an edge pages through others too, and one that hears a stranger asks the others for its context, as a new
+// AMF asks the old (TS 23.502 4.2.2.2.2). It shows the stranger's message, and only an edge that can verify that lets go.
+
+// fetch is a connection's first message, kept while the other edges are asked who sent it.
+type fetch struct {
+	conn    *connection
+	message *n2.InitialUEMessage
+	name    n2.TMSI
+	rounds  int
+	silent  []session.NodeID // the edges that have not answered in this round
+	coming  bool             // one has said that it has the UE
+}
+
+const (
+	// An edge that has not answered within fetchWait is taken not to have the UE. If one has, and the UE has not
+	// come by then, all are asked again, fetchRounds times in all: the UE may have been on its way to a third.
+	fetchWait   = time.Second
+	fetchRounds = 6
+	// maxFetches bounds the strangers that wait. The connection of any further one is released, and it tries again.
+	maxFetches = 8192
+)
+
+func (e *Edge) otherEdges() []session.NodeID {
+	return slices.DeleteFunc(slices.Clone(e.topology.Edges()), func(n session.NodeID) bool { return n == e.self })
+}
+
+func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
+	if e.fetching == maxFetches {
+		e.release(c, n2.NASUnspecified)
+		return
+	}
+	e.counters[Fetches]++
+	e.fetching++
+	c.fetch = &fetch{conn: c, message: m, name: name}
+	e.fetches[name] = append(e.fetches[name], c.fetch)
+	e.askAround(c.fetch)
+}
+
+func (e *Edge) askAround(f *fetch) {
+	f.rounds++
+	f.silent, f.coming = e.otherEdges(), false
+	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, name: f.name, pdu: f.message.NAS})
+	for _, edge := range f.silent {
+		e.proxy.Say(e.now, edge, question)
+	}
+	e.after(&f.conn.timer, fetchWait, func() {
+		if f.coming && f.rounds < fetchRounds {
+			e.askAround(f)
+		} else {
+			e.notFetched(f)
+		}
+	})
+}
+
+// heard takes a note from another edge that is not part of a handover.
+func (e *Edge) heard(from session.NodeID, note wire.Coder) {
+	switch note := note.(type) {
+	case *fetchNote:
+		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, holds: e.surrender(from, note)}))
+	case *holderNote:
+		if c := e.connections[note.conn]; c != nil && c.fetch != nil {
+			e.fetchAnswered(c.fetch, from, note.holds)
+		}
+	case *pageNote:
+		for _, g := range e.gnbs {
+			e.pageAt(g, note)
+		}
+	}
+}
+
+// surrender moves the UE that sent a message to the edge that heard it, and reports whether this edge has that UE.
+func (e *Edge) surrender(to session.NodeID, note *fetchNote) bool {
+	i := slices.IndexFunc(e.byTMSI[note.name], func(u *ue) bool {
+		trial := u.security // the count is for the other edge to take
+		_, verified := trial.open(note.pdu)
+		return verified && u.registered && u.ending == nil && !trial.usedUp()
+	})
+	if i < 0 {
+		return false
+	}
+	u := e.byTMSI[note.name][i]
+	if u.isGivenUp() || (u.isMovingIdle() && u.departure.idleTo == to) {
+		return true
+	}
+	e.abandonDeparture(u)
+	if u.conn != nil {
+		e.release(u.conn, n2.CoreDetectedMobility)
+	} else {
+		e.idle(u)
+	}
+	e.moveIdle(u, to)
+	return true
+}
+
+func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
+	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
+	f.coming = f.coming || holds
+	if len(f.silent) == 0 && !f.coming {
+		e.notFetched(f)
+	}
+}
+
+// fetched takes up the messages that may be from a UE that has just come.
+func (e *Edge) fetched(u *ue) {
+	for _, f := range slices.Concat(e.fetches[u.tmsi], e.fetches[u.formerTMSI]) {
+		if f.conn.fetch != f {
+			continue
+		}
+		if sender, plain := e.recognise(f.name, f.message.NAS); sender != nil {
+			e.endFetch(f.conn)
+			e.returned(sender, f.conn, f.message.Cell, plain)
+		}
+	}
+}
+
+func (e *Edge) notFetched(f *fetch) {
+	e.endFetch(f.conn)
+	e.stranger(f.conn, f.message)
+}
+
+func (e *Edge) endFetch(c *connection) {
+	f := c.fetch
+	if f == nil {
+		return
+	}
+	c.fetch = nil
+	e.fetching--
+	e.stop(&c.timer)
+	e.fetches[f.name] = slices.DeleteFunc(e.fetches[f.name], func(other *fetch) bool { return other == f })
+	if len(e.fetches[f.name]) == 0 {
+		delete(e.fetches, f.name)
+	}
+}

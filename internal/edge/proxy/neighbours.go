@@ -1,0 +1,37 @@
+package proxy
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/protocol/peer"
+)
+
+// What an edge says and hears that is about no UE of the proxy's.
+
+const (
+	formatNeighbour = 0x45
+	// planEvery is how often the core is asked for its coverage plan.
+	planEvery = time.Second
+	// maxSayBacklogBytes keeps what is said from piling up for an edge that is away, ahead of the handovers to it.
+	maxSayBacklogBytes = 256 << 10
+)
+
+// Say sends another edge some bytes, which it is given as Heard. They are in order with all else, unless too much waits: then they are dropped.
+func (p *Proxy) Say(now mono.Time, edge session.NodeID, data []byte) {
+	if p.topology.CoreOfEdge(edge) != 0 && edge != p.self && p.mesh.Backlog(edge, urgent) <= maxSayBacklogBytes {
+		p.mesh.Send(now, edge, urgent, append([]byte{formatNeighbour}, data...))
+	}
+}
+
+// AskForPlan has a node of the edge's core send the moves that are near, which come as Planned. It returns when to ask again.
+func (p *Proxy) AskForPlan(now mono.Time) (next mono.Time) {
+	if to := p.mesh.Pick(now, p.core.Shard(0), 0); p.mesh.Backlog(to, mesh.Bulk) == 0 {
+		p.mesh.Send(now, to, mesh.Bulk, peer.EdgeMessage(&peer.AskCoverage{}))
+	}
+	return now.Add(planEvery)
+}
+
+func (p *Proxy) announce(e Event) { p.events.events = append(p.events.events, e) }
