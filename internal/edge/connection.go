@@ -28,14 +28,18 @@ type connection struct {
 	downlink n2.Tunnel
 	flows    n2.Flows
 
-	fetch    *fetch // until another edge has said whose it is
-	xn       *xnSwitch
-	relay    *relay      // at a handover's source, if forwarded packets go through the edge
-	forwards []n2.Tunnel // at its target, where those go
+	fetch      *fetch // until another edge has said whose it is
+	handedOver bool   // its UE has reached a handover's target
+	xn         *xnSwitch
+	relay      *relay      // at a handover's source, if forwarded packets go through the edge
+	forwards   []n2.Tunnel // at its target, where those go
 }
 
 // releaseWait is how long a gNB has to confirm a release. Its ID for the connection is then free.
 const releaseWait = 5 * time.Second
+
+// lateUplinkWait is how long the tunnel of a handover's source outlasts its connection. N3 can be slower than N2.
+const lateUplinkWait = 500 * time.Millisecond
 
 func (e *Edge) newConnection(g *gnb, u *ue) *connection {
 	e.lastID = e.lastID%maxAMFID + 1
@@ -101,8 +105,12 @@ func (e *Edge) closed(c *connection) {
 		delete(c.gnb.connections, c.RAN)
 	}
 	e.part(c)
-	e.closeTunnel(c)
 	e.closeRelay(c)
+	if c.handedOver {
+		e.after(&c.timer, lateUplinkWait, func() { e.closeTunnel(c) })
+	} else {
+		e.closeTunnel(c)
+	}
 }
 
 // part takes a connection from its UE.

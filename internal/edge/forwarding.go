@@ -114,6 +114,7 @@ func (e *Edge) deliverForwarded(c *connection, note *forwardedNote) {
 // drain ends a source connection whose UE has reached the target. The end marker is sent only now, and not at
 // HandoverCommand, since a gNB may drop whatever follows one, and until now the handover could be cancelled.
 func (e *Edge) drain(c *connection) {
+	c.handedOver = true
 	e.markEnd(c)
 	if c.relay == nil || !c.relay.forwards {
 		e.release(c, n2.SuccessfulHandover)

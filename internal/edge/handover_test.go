@@ -138,6 +138,17 @@ var handoverStories = slices.Concat(
 			r.requireExactBills()
 		}},
 	},
+	both("uplink that the source sends after its release", func(r *rig, there *cell) {
+		p := r.served(r.a1)
+		late := nr.Uplink(p.Tunnel(), 1, r.packet(p, p.Address, farEnd, 0, false))
+		r.handOver(p, there)
+		r.require(r.a1.Connections() == 0, "the source has not been released")
+		for range 2 {
+			r.carry(r.a1.address, r.a.n3, late)
+			r.wait(second)
+			r.require(len(p.up.heard) == 1, "it came %d times", len(p.up.heard))
+		}
+	}),
 	both("a target with no room, many times over", func(r *rig, there *cell) {
 		p := r.served(r.a1)
 		hangUp := r.call(p)
