@@ -35,6 +35,7 @@ type server struct {
 	pulse  pulse
 
 	imports   importGate
+	decoders  decoders
 	readiness singleflight.Group
 }
 
@@ -49,7 +50,7 @@ func newServer(cfg Config) (*server, error) {
 	config.Transformers = []huma.Transformer{shortRefusals}
 	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	s := &server{node: newOnceOnly(newRationed(cfg.Node)), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), guard: g, api: humago.New(g.mux, config), imports: newImportGate()}
+	s := &server{node: newOnceOnly(newRationed(cfg.Node)), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), guard: g, api: humago.New(g.mux, config), imports: newImportGate(), decoders: newDecoders()}
 
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
@@ -101,9 +102,9 @@ func route[I, O any](s *server, r rule, method, path, id, summary string, handle
 	if r.audited && method != http.MethodGet {
 		op.Parameters = repeatHeaders()
 	}
-	op.Middlewares = huma.Middlewares{s.wholeQuery}
+	op.Middlewares = huma.Middlewares{s.wholeQuery, s.decoders.takeTurns}
 	s.guard.rules[method+" "+path] = r
-	huma.Register(s.api, op, handler)
+	huma.Register(s.api, op, afterDecoding(handler))
 }
 
 // ask carries a request to a shard, and turns its failure into the API's answer.
