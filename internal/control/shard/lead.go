@@ -155,6 +155,7 @@ func (l *lead) tick() {
 	}
 	l.trimAt = s.now.Add(trimEvery)
 	l.longReplies.expire(s.now)
+	l.logPlaces()
 	for _, o := range s.machine.streams.Outboxes {
 		settled := of(l.senders, o.Key).Settled
 		if l.retired(o.Key.Peer) {

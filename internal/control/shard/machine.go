@@ -44,6 +44,7 @@ var commands = wire.NewUnion(
 	&lateReceipts{},
 	&home.Chore{},
 	&serving.Chore{},
+	&gatewayPlaces{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -79,6 +80,7 @@ type machine struct {
 	keyed   keyedAnswers
 
 	outOfStep []session.ShardID // see witness.go
+	places    gatewayPlaces
 
 	loggedUnixMs int64 // see time.go
 	agreedUnixMs int64 // of the entry that is being applied
@@ -196,6 +198,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		}
 	case *pass:
 		m.streams.Pass(c.home, c.before)
+	case *gatewayPlaces:
+		m.places.apply(c)
 	case *outOfStep:
 		m.fallOutOfStep(c.peer)
 	case *anchor.Shown:
@@ -400,6 +404,7 @@ func (m *machine) code(c *wire.Codec) {
 	}
 	if c.Since(4) {
 		wire.Int(c, &m.loggedUnixMs)
+		m.places.Code(c)
 	}
 	if m.home != nil {
 		m.home.Code(c)

@@ -181,6 +181,9 @@ func (s *Shard) offerForwarding() {
 	case s.returnedAt == 0:
 		s.returnedAt = s.now
 	}
+	if s.now >= s.forwardUntil && s.machine.places.outdates(s.cfg.Topology) {
+		return
+	}
 	returning := s.now >= s.forwardUntil && s.now.Sub(s.returnedAt) < returnPatience
 	if until < s.forwardUntil || until > s.forwardUntil && (!returning || s.leases.AllHeld(s.now)) {
 		s.forwardUntil = until

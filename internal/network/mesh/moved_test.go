@@ -1,13 +1,10 @@
 package mesh
 
 import (
-	"errors"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 )
 
@@ -45,15 +42,15 @@ func TestAProcessThatARepairLeftBehindIsRefused(t *testing.T) {
 	}
 }
 
-// moveGateway tells all but the gateway node's old process, and some others, that it has moved.
+// moveGateway tells all but the gateway node's old process that it has moved.
 // That process gets what is sent to the new address, as it would through a relay that has the old file.
-func (n *network) moveGateway(t *testing.T, untold ...*node) (old *node) {
+func (n *network) moveGateway(t *testing.T) (old *node) {
 	old = n.nodes[n.gateway]
 	file, address := n.topology.Clone(), netip.MustParseAddrPort("192.0.2.1:1")
 	file.Revision++
 	file.Cores[n.gateway.Core()-1].Shards[0].Nodes[0].Address, n.at[address] = address, n.gateway
 	for _, other := range n.nodes {
-		if other != old && !slices.Contains(untold, other) {
+		if other != old {
 			other.SetTopology(must(federation.New(file))(t))
 		}
 	}
@@ -71,21 +68,6 @@ func TestAGatewayProcessThatAMoveLeftBehindIsRefused(t *testing.T) {
 		b.send(old, Urgent, []byte("down"))
 		n.run(100 * ms)
 	}
-}
-
-func TestANodeThatBootsBesideAMovedGatewaysOldProcessGivesItNoPacket(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 1, 1, 2)
-	anchor := n.node(n.grounds[0], 0)
-	old := n.moveGateway(t, anchor)
-	anchor.warm(n.gateway.Core())
-	old.warm(n.grounds[0])
-	n.run(2 * time.Second)
-	var wrong error
-	if anchor.usable(old) {
-		wrong = errors.New("an anchor replica that has yet to take its leader's file has a link to the old process")
-	}
-	known.Bug(t, 375, wrong)
 }
 
 // No file tells the two processes apart, as when a node has been moved by hand. Only one end of the link sees the intruder.

@@ -42,6 +42,7 @@ var neverPlayed = map[string]string{
 	"home.SkipAhead":         "it does walk the subscribers, as the first entry after an accepted loss",
 	"shard.outOfStep":        "it needs an accepted loss too, and lists one peer",
 	"home.GiveSecret":        "it needs an edge, and the simulation has none",
+	"shard.gatewayPlaces":    "it needs a revision of the file, and the simulation has none; it lists the gateway nodes",
 	"admin.Withdraw":         earlierLevel,
 	"home.Delivered":         earlierLevel,
 	"home.Upgrade":           earlierLevel,
