@@ -1,4 +1,4 @@
-# A liar's sender, and a starved gateway (partly open)
+# A liar's sender, and a starved gateway
 
 **Found by** a model that read the journal and the commit history for weakened promises.
 
@@ -6,6 +6,8 @@
   So one of "service stops at the balance" and "a lost packet costs nothing" must give way. [lying-phones.md](lying-phones.md) has the options. The checker's `denied` allows just those bytes, and stays.
 - **A gateway node that is killed while overloaded leaves more than 100 ms unbilled.** See [loaded-seeds.md](loaded-seeds.md).
 - **A phone was once refused with 9,688 bytes left.** It was not reproduced. A balance includes what is held, which would look just like that, and `subscriber show` now tells the two apart.
+
+The first two are limits, and not faults that a fix is awaited for: [the proofs](#why-the-other-two-have-no-fix) show that each would take the breaking of another promise. Their tests stay, and are expected to fail, so that a change which does better is noticed.
 
 ## The unheard phone (fixed)
 

@@ -27,4 +27,4 @@ These are single runs of the finder's script, on two processors of a busy machin
 
 **Cost.** With many routes, a single new route or blackhole is seen only at the next survey, which is ten times a reading's length later. Where a group has over 16 spans, the ends of a sample stand for the spans between them.
 
-**Test.** `TestAGatewayWithManyRoutesNoticesADeadLinkAndStops`, `TestEachSpanHasItsNarrowestRoute`.
+**Test.** `TestAGatewayWithManyRoutesNoticesADeadLinkAndStops`. The survey has since been [replaced](gateway-egress.md).

@@ -14,7 +14,7 @@ A route for that address opens it, and the manual and the upgrade steps say so.
 
 **Cost.** Up to two more questions for each rule, four times a second.
 
-**Test.** `TestAGatewayJudgesWhatARuleSinglesOutApart`, `TestASpanEndsWhereARulesDestinationDoes`.
+**Test.** `TestAGatewayJudgesWhatARuleSinglesOutApart`.
 
 ## Tried for what is left, and undone
 
@@ -27,4 +27,7 @@ The finder's case passed, and 40 layouts of routes were billed exactly. But it g
 | Send a probe with a TTL of 1 | The answer goes to a phone, is limited to one a second, and says nothing of a link's carrier. It delivers nothing beyond the machine, so it is the likeliest to work. |
 | Replace the survey by a question to the kernel for each destination | The kernel's answer about a route ignores the firewall, so this bug would stay. A phone that scans would put a question into the packet loop with each packet. And `apply` needs the stretches with no way before any packet goes there. |
 
-`TestKnownAGatewayPassesWhatItsFirewallTranslatesOutOfABlackhole` is marked.
+## What was left is fixed
+
+The spans are gone: see [gateway-egress.md](gateway-egress.md). A flow with no route is probed with its own addresses and ports, and the probe is caught before it leaves.
+`TestAPacketIsAdmittedOnlyIfItMayAndWillGetOut` has this case, and each of bug 381's.

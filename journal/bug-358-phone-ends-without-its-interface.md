@@ -22,7 +22,18 @@ With the interface deleted, the phone exited without saving its counts or detach
 
 **Cost.** One `poll` in each of a phone's turns. A gateway whose interface is deleted takes as long to exit as after SIGTERM.
 
-**What is left.** An interface that is deleted within a turn cannot be brought up. In a TCP download that filled two processors, 3 runs of 6 billed 47 to 637 kB too much. The phone prints that writes have failed.
+**What was left.** An interface that is deleted within a turn cannot be brought up. In a TCP download that filled two processors, 3 runs of 6 billed 47 to 637 kB too much.
 
-**Tests.** `TestAPhoneThatEndsWithoutItsInterfacePaysOnlyForWhatThatTook`, `TestAPhoneThatStopsDeliversWhatItsDownedInterfaceHadRefused` and `TestAGatewayWhoseInterfaceIsDeletedSavesItsCountsBeforeItFails`.
-`TestKnownAPhoneWhoseInterfaceIsDeletedInAFloodPaysOnlyForWhatThatTook` shows what is left.
+## The phone counts after the write
+
+[Bug 229](bug-229-phone-billed-while-down.md) had rejected this, since receipts, credit and reports all move when a packet is taken. They can wait, if nothing else happens meanwhile.
+So only a run of data from one sender waits to be written, and only while it fits the credit. Any other record, any report, a voice frame and the end of the turn have the run written and counted first (`phone/unwritten.go`).
+TCP segments are still joined, since a download is such a run.
+
+Taking the counts back was thought through again, with the turn's reports discarded before they leave the socket. It needs counts, spend and the mark that credit has run out to go backwards, and nothing else in the phone does. It was not built.
+
+This deletes the packets that waited for an interface, and the bringing up of one that is down. A packet that has been in hand for 400 ms is now dropped unbilled, as at a gateway.
+
+**Cost.** One report for a run, where there was one for each eighth of the window. A download from several phones at once is joined less.
+
+**Tests.** `TestAPhonePaysOnlyForWhatWasWrittenAndNeverPastItsCredit`, and with real processes `TestAPhoneWhoseInterfaceIsDeletedInAFloodPaysOnlyForWhatThatTook`, `TestAPhoneThatEndsWithoutItsInterfacePaysOnlyForWhatThatTook` and `TestAGatewayWhoseInterfaceIsDeletedSavesItsCountsBeforeItFails`.

@@ -1,4 +1,4 @@
-# Bug 375: a moved gateway node's old process displaced the new one (partly open)
+# Bug 375: a moved gateway node's old process displaced the new one
 
 **Found by** a model that tested the operator's tools.
 
@@ -17,12 +17,22 @@
 
 **Cost.** 16 bytes in a handshake with a gateway node, once the file has a revision. An old process that was only cut off can no longer hand in its counts through a relay. Its anchors have all but its last 100 ms, as when its machine dies, and `apply` refuses to move one that they hear.
 
-**What is left.** One packet went unbilled in two runs of three. It was not traced. By reading, an anchor replica on the same machine starts with the old file, and has a link to the old process until it takes its leader's.
+**What was left.** One packet went unbilled in two runs of three. It was not traced. By reading, an anchor replica on the same machine starts with the old file, and has a link to the old process until it takes its leader's.
 The old process then sends out what it is given, and nobody takes its count.
 
-| a way to end that | why it is not in the code |
+## The log says where the gateways are
+
+A ground shard's leader logs the gateway nodes' places at each revision. A replica applies the log before it gains a forwarding lease. If it has had none, and its own file has a gateway node at an earlier place, it does not use the lease until it has the new file.
+
+| other way | why not |
 |---|---|
-| A replica forwards nothing until it has its leader's revision | It changes the forwarding lease, and needs a model and the simulation, which has no revisions. Not tried. |
+| The leader's revision in each lease | A leader's own file may be the old one, as when the machine that boots is elected. The log never falls. |
+| Hold back for any revision that a replica lacks | One that cannot take a file would then carry no calls, though no gateway has moved. |
+| Stop a replica that is forwarding | Every follower has the entry up to a second before the file, so each move would silence their calls. It has no link to an old process that boots later. |
+| The gateway sends nothing out until a majority has greeted it | It needs no format. But it could not start beside a shard that is down to one voter. |
 | A move raises the node's credentials | The replica with the old file does not know that either. |
 
-**Tests.** `TestAGatewayProcessThatAMoveLeftBehindIsRefused`. `TestANodeThatBootsBesideAMovedGatewaysOldProcessGivesItNoPacket` is marked as a known bug, and shows that link, not the bill.
+It takes level 4. **Cost:** one entry in each ground shard for each revision. A replica that returns with an old file forwards a second or two later.
+
+**Tests.** `TestAGatewayProcessThatAMoveLeftBehindIsRefused` and `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing`. The second replaces a marked test of the mesh alone, which asked that the stale replica have no link.
+It still has one, and gives it no packet, since it forwards none. The finder's script on real machines was not run again.

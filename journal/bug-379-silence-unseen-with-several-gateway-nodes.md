@@ -1,4 +1,4 @@
-# Bug 379: with several gateway nodes, most silent calls are not counted (open)
+# Bug 379: with several gateway nodes, most silent calls are not counted
 
 **Found by** a model that read the fix of [bug 365](bug-365-worst-drops-count-as-none.md) and tried to break it.
 
@@ -10,14 +10,17 @@ The first node counted its own 2 calls as silent and dropped. Nobody counted the
 **Why no rule at one node can mend it.** The phone's own node gets the same frames whether the radio dies or both ends hang up. The other gets the same whether the radio dies or the call is well.
 So a rule that counts the drop also counts every hang-up, or every healthy call. Their reports to the ground have only totals, from which no call can be matched.
 
-| way | why it is not in the code |
+| way | verdict |
 |---|---|
-| The node that passes a far end's voice tells the phone's own node so, a few times a second | This is the likeliest fix: the word would call `calls.sent` there. It is a new message between gateway nodes, and there was no time left to run the simulation on it. |
+| The node that passes a far end's voice tells the phone's own node so, a few times a second | Chosen. |
 | Send that message only from real processes | The simulation would pass because it never ran it. |
 | Count at the anchor, which sees both ways | Each replica sees only its own legs, and a phone changes replicas. It would have the problem of [bug 364](bug-364-moved-calls-called-silent.md) again, on the busiest path. |
 
-None of these was built. The manual now says what is counted.
+**Fix.** A node that passes voice to a phone which it does not hear sends `peer.Talkers` to the node that should hear it, twice a second for each call. It takes level 4.
 
-**Cost.** None yet.
+The first idea was for each word to stand for a frame. That needs a word every 100 to 200 ms, and one that is late hides the drop. A word now says for how long the far end has talked without a pause.
+So a silence that has already ended, with no frame missing, counts when the next word covers it.
 
-**Test.** `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy`, marked as a known bug. It asserts the control. A fix must have it carry the new message between its two nodes.
+**Cost.** About 12 bytes twice a second for each such call, against 5,000 a second of voice. A call that is heard by neither its own node nor the one that its downlink enters by can count as one drop, as in [bug 364](bug-364-moved-calls-called-silent.md).
+
+**Test.** `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` plays six kinds of silence by either node.

@@ -8,6 +8,6 @@
 
 **Fix.** The trials are gone, and 338 is open again. A key for each connection would mend the first half. The second has no mend: once a packet is written, nothing says whether a rule with no state has sent it on.
 
-**Cost.** Such an address again needs a route of its own.
+**Cost.** Such an address again needed a route of its own, until [probes](gateway-egress.md) took the place of trials.
 
 **Test.** `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState`.
