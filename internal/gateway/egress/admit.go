@@ -28,6 +28,8 @@ const (
 	generationFlows = 1 << 17
 	// A phone's flows are probed once in probeEvery, with a burst of a second's worth, so one that scans cannot occupy the packet loop.
 	probeEvery = 5 * time.Millisecond
+	// Flows that are passing are probed once in reprobeEvery, all together. The rest go on passing meanwhile, unless the node is not ready.
+	reprobeEvery, reprobeBurst = 125 * time.Microsecond, 25 * time.Millisecond
 )
 
 // admission is the verdicts on the flows that phones have sent lately.
@@ -36,16 +38,17 @@ type admission struct {
 	ageAt      mono.Time
 	lastEnd    mono.Time
 	judgedBy   *Status
+	changes    uint32 // of that
+	reprobes   flow.Rate
 	probes     [4096]flow.Rate // by the phone's address
 	admitted   uint64          // packets to be forwarded
 }
 
 type ruling struct {
 	Verdict
-	until mono.Time
+	changes uint32 // of the Status, when it was made
+	until   mono.Time
 }
-
-func (a *admission) forget() { a.young, a.old, a.lastEnd = map[flowKey]ruling{}, nil, 0 }
 
 // Admit judges a phone's packet. It is for the packet loop, which must call Written once it has written some.
 func (e *Egress) Admit(now mono.Time, ip session.Packet) Verdict {
@@ -53,21 +56,20 @@ func (e *Egress) Admit(now mono.Time, ip session.Packet) Verdict {
 		return Denied
 	}
 	if status := e.Status(); status != e.judgedBy {
-		e.judgedBy = status
-		e.forget()
+		e.judgedBy, e.changes, e.lastEnd = status, e.changes+1, 0
 	}
 	f := keyOf(ip)
 	r, known := e.young[f]
 	if !known {
 		r = e.old[f]
 	}
-	if now >= r.until {
+	if now >= r.until || r.changes != e.changes {
 		r = e.rule(now, e.judge(now, f, ip, r.Verdict))
 		e.keep(now, f, r)
 	}
 	if !f.tail && be.Uint16(ip[fragmentAt:])&moreFragments != 0 { // the rest of the datagram goes as its beginning does
 		f.tail, f.fromPort, f.toPort = true, 0, 0
-		e.keep(now, f, ruling{r.Verdict, now.Add(leastLife)})
+		e.keep(now, f, ruling{r.Verdict, e.changes, now.Add(leastLife)})
 	}
 	if r.Verdict == Forward {
 		e.admitted++
@@ -80,10 +82,10 @@ func (e *Egress) Written() { e.forwarded.Store(e.admitted) }
 
 func (a *admission) rule(now mono.Time, v Verdict) ruling {
 	if v == Unroutable || v == Denied {
-		return ruling{v, now.Add(leastLife)}
+		return ruling{v, a.changes, now.Add(leastLife)}
 	}
 	a.lastEnd = min(max(a.lastEnd.Add(renewEvery), now.Add(leastLife)), now.Add(mostLife))
-	return ruling{v, a.lastEnd}
+	return ruling{v, a.changes, a.lastEnd}
 }
 
 func (a *admission) keep(now mono.Time, f flowKey, r ruling) {
@@ -93,7 +95,7 @@ func (a *admission) keep(now mono.Time, f flowKey, r ruling) {
 	a.young[f] = r
 }
 
-// judge asks the kernel about a flow. If that takes a probe which its phone may not have now, a flow that was passing goes on.
+// judge asks the kernel about a flow. was is its last verdict.
 func (e *Egress) judge(now mono.Time, f flowKey, ip []byte, was Verdict) Verdict {
 	if e.judgedBy.strands(f.from) {
 		return Unroutable
@@ -103,12 +105,15 @@ func (e *Egress) judge(now mono.Time, f flowKey, ip []byte, was Verdict) Verdict
 	if !e.allows(f.to, route) {
 		routed = Denied
 	}
+	passing := (was == Forward || was == Deliver) && e.judgedBy.Cause == nil
 	switch {
 	case routed == Deliver, routed == Forward && !e.judgedBy.doubts, f.tail, route.outcome == deadHop:
 		return routed
+	case passing && !e.reprobes.Allows(now, reprobeEvery, reprobeBurst):
+		return was
 	case e.probes[int(f.from)%len(e.probes)].Allows(now, probeEvery, time.Second):
 		return e.judgeByProbe(f, ip, routed)
-	case was == Forward || was == Deliver:
+	case passing:
 		return was
 	case routed == Denied:
 		return Denied

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"baton/internal/model/session"
@@ -56,8 +57,10 @@ func (e *Egress) Close() error { return e.kernel.close() }
 
 // SetPolicy is for the packet loop.
 func (e *Egress) SetPolicy(p *Policy) {
-	e.policy.Store(p)
-	e.forget()
+	was := e.policy.Swap(p)
+	if !slices.Equal(was.Routes, p.Routes) || !slices.Equal(was.Reach, p.Reach) {
+		e.young, e.old = map[flowKey]ruling{}, nil
+	}
 }
 
 // Status returns what the last Look found. It is the same pointer until that changes. Any goroutine may ask.

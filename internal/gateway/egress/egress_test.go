@@ -1,8 +1,13 @@
 package egress_test
 
 import (
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"baton/internal/gateway/egress"
 	"baton/internal/model/session"
@@ -165,5 +170,51 @@ func TestAPhoneThatScansIsProbedOnlySoOftenAndCannotForgeAProbe(t *testing.T) {
 	forged[6] = 0x80
 	if got := m.Admit(m.now, forged); got != egress.Denied {
 		t.Errorf("the verdict is %d", got)
+	}
+}
+
+// With receive packet steering a probe goes on after its write has returned, on another processor, and is reported too late.
+func TestALateProbeTakesNoNodeOut(t *testing.T) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() < 2 {
+		t.Skip("it takes two processors")
+	}
+	var own []int
+	for cpu := 0; len(own) < 2; cpu++ {
+		if allowed.IsSet(cpu) {
+			own = append(own, cpu)
+		}
+	}
+	mask := fmt.Sprintf("%x%s", 1<<(own[1]%32), strings.Repeat(",00000000", own[1]/32))
+	m := newMachine(t, "echo "+mask+" > /sys/class/net/gw/queues/rx-0/rps_cpus"+firewall("filter hook forward priority 0", "udp dport 9 drop"), anywhere, "")
+	runtime.LockOSThread() // for good, so that the thread ends with the test
+	allowed.Zero()
+	allowed.Set(own[0])
+	if err := unix.SchedSetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	m.send(datagram(m.phone, server, 9)) // which is not seen to leave
+	m.says("")
+	m.await(func() bool {
+		m.Look(nil)
+		return m.send(datagram(m.phone, server, 9)) == egress.Forward && m.Status().Cause == nil
+	})
+}
+
+func BenchmarkAdmit(b *testing.B) {
+	const flows = 25_000
+	for name, c := range map[string]struct {
+		script string
+		step   time.Duration
+	}{"known": {"true", 0}, "asked": {"true", time.Millisecond}, "probed": {"ip route replace blackhole default", 10 * time.Millisecond}} {
+		b.Run(name, func(b *testing.B) {
+			m, i := newMachine(b, c.script, anywhere, ""), 0
+			ip := datagram(m.phone, server, 0)
+			for b.Loop() {
+				i, m.now = (i+1)%flows, m.now.Add(c.step)
+				ip[22], ip[23] = byte(i>>8), byte(i)
+				m.Admit(m.now, ip)
+			}
+		})
 	}
 }

@@ -23,7 +23,7 @@ import (
 // machine is a gateway's interface in a namespace of its own, with a default route to a second namespace that counts what arrives and forwards nothing.
 type machine struct {
 	*egress.Egress
-	t         *testing.T
+	t         testing.TB
 	name, far string
 	device    *tun.Device
 	phone     netip.Addr
@@ -52,7 +52,7 @@ func parse(prefixes string) (list []netip.Prefix) {
 }
 
 // newMachine runs a script once the interface is there, and then opens the way out.
-func newMachine(t *testing.T, script, routes, reach string) *machine {
+func newMachine(t testing.TB, script, routes, reach string) *machine {
 	if _, err := exec.LookPath("nft"); err != nil {
 		t.Skip("nft is not installed; Debian's package is nftables")
 	}

@@ -141,11 +141,11 @@ func better(a, b fate) fate {
 
 // probe corrects a route's answer. A proxy on the machine that takes the probe is no way out.
 func (s *survey) probe(f flowKey, route fate) fate {
-	got := fate{outcome: filtered}
-	if s.probes > 0 {
-		s.probes--
-		got, _ = s.kernel.probe(f.packet())
+	if s.probes == 0 {
+		return route
 	}
+	s.probes--
+	got, _ := s.kernel.probe(f.packet())
 	if route.outcome == out && got.outcome != out {
 		s.misled.Store(true)
 		route = fate{outcome: filtered}
