@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"baton/internal/model/session"
@@ -132,33 +133,35 @@ func recordColumns() string {
 }
 
 // insertRecords sends each column as an array. It is no COPY, which PostgreSQL refuses under row security.
+// The statement is described first, so that the arrays can go in binary. That is safe behind a pooler, within a transaction.
 func insertRecords(ctx context.Context, tx pgx.Tx, records []Record) error {
-	var arrays []string
-	for i, value := range new(Record).values() {
-		arrays = append(arrays, fmt.Sprintf("$%d::%s[]", i+1, sqlType(value)))
-	}
-	texts, numbers := make([][]string, len(arrays)), make([][]int64, len(arrays))
+	var unnested []string
+	args := []any{pgx.QueryExecModeDescribeExec}
+	rows := make([][]any, len(records))
 	for i := range records {
-		for column, value := range records[i].values() {
-			switch v := value.(type) {
-			case string:
-				texts[column] = append(texts[column], v)
-			case Instant:
-				texts[column] = append(texts[column], v.String())
-			case int64:
-				numbers[column] = append(numbers[column], v)
-			}
+		rows[i] = records[i].values()
+	}
+	for column, value := range new(Record).values() {
+		unnested = append(unnested, fmt.Sprintf("unnest($%d::%s[])", column+1, sqlType(value)))
+		switch value.(type) {
+		case string:
+			args = append(args, columnOf(rows, column, func(v string) string { return v }))
+		case Instant:
+			args = append(args, columnOf(rows, column, func(v Instant) time.Time { return time.UnixMilli(int64(v)) }))
+		case int64:
+			args = append(args, columnOf(rows, column, func(v int64) int64 { return v }))
 		}
 	}
-	columns := make([]any, len(arrays))
-	for i := range columns {
-		columns[i] = numbers[i]
-		if texts[i] != nil {
-			columns[i] = texts[i]
-		}
-	}
-	_, err := tx.Exec(ctx, `insert into charging_records (`+strings.Join(sqlColumns(), ", ")+`) select * from unnest(`+strings.Join(arrays, ", ")+`)`, columns...)
+	_, err := tx.Exec(ctx, `insert into charging_records (`+strings.Join(sqlColumns(), ", ")+`) select `+strings.Join(unnested, ", "), args...)
 	return err
+}
+
+func columnOf[In, Out any](rows [][]any, column int, convert func(In) Out) pgtype.FlatArray[Out] {
+	values := make([]Out, len(rows))
+	for i, row := range rows {
+		values[i] = convert(row[column].(In))
+	}
+	return values
 }
 
 // Close ends the connections.
