@@ -1,8 +1,6 @@
 package home
 
 import (
-	"math"
-
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/billing"
@@ -28,27 +26,6 @@ func (sub *subscriber) held() uint64 {
 	}
 	usable := int64(sub.allowed() - min(sub.own, sub.allowed()))
 	return uint64(max(sub.balance()-usable, 0))
-}
-
-// charge takes billed bytes from the balance, if they were carried under the present one.
-func (s *State) charge(row Row, a session.Account, bytes uint64) {
-	sub := s.subscribers.at(row)
-	if s.old {
-		sub.oldCharge(a.Credit, bytes)
-		s.books.oldHolds.billed(row, a, bytes)
-		return
-	}
-	if !sub.prepaid || a.Credit != sub.creditVersion {
-		return
-	}
-	bytes = min(bytes, math.MaxInt64-sub.spent)
-	if sub.spent += bytes; sub.isIn(a.Session) {
-		sub.own += bytes
-	} else if h := s.holdOf(row, a.Session); h != nil {
-		s.revise(h, func() { h.billed += bytes })
-	} else {
-		s.setEarlier(sub, sub.earlier+bytes)
-	}
 }
 
 func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == sub.latest }

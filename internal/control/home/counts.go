@@ -1,0 +1,274 @@
+package home
+
+import (
+	"math"
+	"slices"
+
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/peer"
+	"baton/internal/usage/billing"
+)
+
+// A count is a receiver's running total of some bytes. It reaches the bill in these stages:
+//
+//  1. A phone reports it to its replicas, which put it in a reading (usage/meter). The serving shard logs that, dates it,
+//     and sends it here in its counts stream (serving/reading.go). A gateway node sends its own in batches (gateway/counts.go).
+//  2. The home checks that the sender may speak for the session.
+//  3. It finds the session's tab, which keeps the greatest reading of each count. Only a rise above that is billed,
+//     so a count may come late, twice and by any road.
+//  4. The rise comes off a prepaid balance at once, and joins the session's next record.
+//  5. A beat moves the records that are due into the ledger, from which usage/charging delivers them.
+//
+// This file has stages 2 to 5, in that order. A phone that no core serves enters at stage 3, by late.go.
+// How long a tab is kept is in barrier.go, and what is held back for counts that are still to come, in hold.go.
+
+// DatedCounts applies an entry of a serving shard's counts stream.
+func (s *State) DatedCounts(from session.ShardID, c *peer.DatedCounts) {
+	s.countsOf(from, &c.Counts, c.UnixMs)
+}
+
+// Counts applies counts that have no date.
+func (s *State) Counts(from session.ShardID, c *peer.Counts) { s.countsOf(from, c, 0) }
+
+func (s *State) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
+	s.books.open = true
+	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}, UnixMs: s.date(unixMs)}
+	row, warranted := s.warrantedFor(from, c)
+	if warranted {
+		l := s.owned(from, c.Ref)
+		by.Owner = l != nil
+		if by.Owner && !l.unheard.empty() && slices.ContainsFunc(c.Counts, fromReport) {
+			l.unheard.stated(l.epoch)
+		}
+		s.noteSpend(row, c.ID, c.Spent, by)
+	}
+	for _, n := range c.Counts {
+		t := s.tab(n.Session)
+		switch {
+		case t != nil && n.Kind == session.Receipt: // the receiver may be at any core
+			s.merge(t, n, billing.Source{UnixMs: by.UnixMs})
+		case t != nil && n.Kind == session.KeptReceipt && from == s.grounds.AnchorOf(t.Address):
+			s.mergeGateway(t, n, t.Tenure.Epoch, by.UnixMs)
+		case warranted && n.Kind == session.Spent:
+			s.oldSpendCount(row, n, by)
+		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID: // a phone also reports its earlier sessions
+			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
+				t.Tenure = by.Tenure
+			}
+			s.merge(t, n, by)
+		default:
+			s.books.refused++
+		}
+	}
+	if warranted {
+		s.judgeDenial(row)
+		s.holdOpenBytes(row, c.ID)
+	}
+	if by.Owner {
+		s.correct(row, c.Spent)
+	}
+}
+
+// fromReport reports whether a count can only have come in a phone's report, which states its spend too.
+func fromReport(n session.Count) bool {
+	return n.Kind == session.Received || n.Kind == session.TakenByPhones
+}
+
+// Receipts applies a gateway's counts.
+func (s *State) Receipts(m *peer.Receipts) { s.LateReceipts(&peer.LateReceipts{Receipts: *m}) }
+
+// LateReceipts applies counts that may have ages.
+func (s *State) LateReceipts(m *peer.LateReceipts) {
+	ages := m.AgesS
+	s.books.tabs.Hear(m.Latest, m.Number, s.minute)
+	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
+		for _, u := range part {
+			s.books.tabs.Want(session.NewID(s.self, u.Serial))
+		}
+		s.prefetchTabs()
+		for _, u := range part {
+			unixMs := s.date(0)
+			if len(ages) > 0 {
+				unixMs, ages = s.date(unixMs-1000*int64(ages[0])), ages[1:]
+			}
+			t := s.tabOfUplink(u)
+			if t == nil {
+				continue
+			}
+			to := frame.GatewayIncarnation(m.Latest.Gateway(), m.Latest.Life()-u.Before)
+			n := session.Count{Account: session.Account{Credit: u.Credit}, Receiver: uint64(to), Bytes: u.Bytes}
+			s.mergeGateway(t, n, u.Epoch, unixMs)
+		}
+	}
+}
+
+// date returns the date for bytes that somebody has dated so, or not at all. None lies in the future.
+func (s *State) date(unixMs int64) int64 {
+	if unixMs <= 0 {
+		return s.books.unixMs
+	}
+	return min(unixMs, s.books.unixMs)
+}
+
+// warrantedFor reports whether a shard may speak for the session that some counts name, and returns its subscriber.
+func (s *State) warrantedFor(from session.ShardID, c *peer.Counts) (Row, bool) {
+	row, warranted := s.warranted(from, c.Ref, c.IMSI, c.Warrant)
+	if !warranted {
+		return row, false
+	}
+	// A warrant covers only a mix of the session and the IMSI, which another pair can share.
+	t := s.tab(c.ID)
+	return row, t != nil && Row(t.Row) == row
+}
+
+// warranted reports whether the home gave a shard the subscriber to serve under that epoch.
+func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI, w session.Warrant) (Row, bool) {
+	row, known := s.subscribers.rowOf(imsi)
+	return row, known && w == session.NewWarrant(&s.key, r.ID, imsi, r.Epoch, from)
+}
+
+// tab returns the tab of a session, or nil if it was never issued or is forgotten.
+// A live session gets its tab when it first needs one, so that an idle one costs nothing. Only a log entry may call it.
+func (s *State) tab(id session.ID) *billing.Tab {
+	t := s.books.tabs.Fetch(id, s.minute)
+	if t != nil || !s.books.open {
+		return t
+	}
+	l := s.sessions.Get(id)
+	if l == nil {
+		return nil
+	}
+	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Tenure: l.tenure()}
+	s.books.tabs.Open(t)
+	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0, s.minute, s.horizon())
+	return t
+}
+
+// tabOfUplink returns the tab that a gateway's count is for, or nil.
+func (s *State) tabOfUplink(u peer.Uplink) *billing.Tab {
+	t := s.tab(session.NewID(s.self, u.Serial))
+	switch {
+	case t == nil:
+		s.books.refused++
+	case u.Epoch > t.Tenure.Epoch:
+		s.followOwner(t, u.Epoch)
+	}
+	return t
+}
+
+// followOwner has a tab name the shard that holds an epoch, if that is the session's owner or its grantee.
+func (s *State) followOwner(t *billing.Tab, e session.Epoch) {
+	l := s.sessions.Get(t.Session)
+	switch {
+	case l == nil || l.owner == 0:
+	case e == l.epoch:
+		t.Tenure = l.tenure()
+	case e == l.grant.Epoch:
+		t.Tenure = billing.Tenure{Shard: l.grant.Target, Epoch: e}
+	case e == l.spare.Epoch:
+		t.Tenure = billing.Tenure{Shard: l.spare.Target, Epoch: e}
+	}
+}
+
+// merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
+func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
+	switch n.Kind {
+	case session.SentDown:
+		s.noteSent(t, n, by)
+		return
+	case session.Unreported, session.Unconfirmed:
+		t.NoteUnreported(n, by)
+		return
+	case session.Remembered:
+		s.oldSpendCount(Row(t.Row), n, by)
+		return
+	}
+	sub, under := s.subscribers.at(Row(t.Row)), by.Epoch
+	if s.books.upgraded && n.Kind == session.Receipt && t.Session == sub.latest { // its phone learns of those from the receiver
+		under = sub.epoch
+	}
+	if t.ReceiptsFull() {
+		sent, billed := t.ToPhones()
+		defer sub.noteToPhones(t, sent, billed)
+	}
+	s.bill(t, under, func(charge billing.Charger) bool {
+		return s.books.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64) {
+			charge(credit, bytes)
+			if by.Shard != 0 && !s.old {
+				s.noteArrears(sub, bytes, by)
+			}
+			if n.Kind == session.Received && credit == sub.creditVersion && s.books.upgraded {
+				sub.noteReceived(bytes)
+			}
+		})
+	})
+}
+
+// mergeGateway puts a gateway node's count on a tab.
+func (s *State) mergeGateway(t *billing.Tab, n session.Count, under session.Epoch, unixMs int64) {
+	s.bill(t, under, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, unixMs, charge) })
+}
+
+// bill has add put a count that was made under an epoch on a tab, and follows that with the balance and the owner.
+func (s *State) bill(t *billing.Tab, under session.Epoch, add func(billing.Charger) bool) {
+	sub := s.subscribers.at(Row(t.Row))
+	before := sub.standing()
+	taken := add(func(credit session.Version, bytes uint64) {
+		s.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
+	})
+	if !taken {
+		s.books.refused++
+		return
+	}
+	s.tellOwner(sub, before, under)
+}
+
+// charge takes billed bytes from the balance, if they were carried under the present one.
+func (s *State) charge(row Row, a session.Account, bytes uint64) {
+	sub := s.subscribers.at(row)
+	if s.old {
+		sub.oldCharge(a.Credit, bytes)
+		s.books.oldHolds.billed(row, a, bytes)
+		return
+	}
+	if !sub.prepaid || a.Credit != sub.creditVersion {
+		return
+	}
+	bytes = min(bytes, math.MaxInt64-sub.spent)
+	sub.spent += bytes
+	if sub.isIn(a.Session) {
+		sub.own += bytes
+	} else if h := s.holdOf(row, a.Session); h != nil {
+		s.revise(h, func() { h.billed += bytes })
+	} else {
+		s.setEarlier(sub, sub.earlier+bytes)
+	}
+}
+
+// Beat records that a leader has seen billing.BeatEvery pass.
+type Beat struct{}
+
+// Code implements wire.Coder.
+func (*Beat) Code(*wire.Codec) {}
+
+// Beat adds the records that are due to the ledger, and forgets what no count can come for any more.
+func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
+	s.books.open = true
+	s.books.tabs.Beat(s.recorder(ledger, unixMs))
+	s.beatHolds()
+	s.oldBeatHolds()
+	s.books.tabs.Tidy(s.retention(), ledger)
+}
+
+// RecordEnded adds to the ledger what a log entry has billed to ended sessions. Call it after each.
+func (s *State) RecordEnded(ledger *billing.Ledger, unixMs int64) {
+	s.books.tabs.RecordEnded(s.recorder(ledger, unixMs))
+}
+
+func (s *State) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder {
+	imsiOf := func(row uint32) session.IMSI { return s.subscribers.at(Row(row)).imsi }
+	return billing.Recorder{Ledger: ledger, IMSIOf: imsiOf, UnixMs: unixMs}
+}
