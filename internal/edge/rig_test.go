@@ -73,6 +73,7 @@ type cell struct {
 // phone is a UE, and what has passed between it and the data network.
 type phone struct {
 	*nr.UE
+	index    uint32 // in rig.phones
 	up, down direction
 }
 
@@ -91,7 +92,7 @@ func newRig(t *testing.T, access federation.Access, c *capture) *rig {
 	one := func(kind federation.Kind) federationtest.Core {
 		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
 	}
-	file := federationtest.File(4096, one(federation.Ground), one(federation.Plane), one(federation.Plane))
+	file := federationtest.File(1<<15, one(federation.Ground), one(federation.Plane), one(federation.Plane))
 	a, b := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1), federationtest.AddEdge(&file, federationtest.Other.Core(), 3)
 	listed := &file.Cores[a.Core()-1].Edge.GNBs
 	*listed = append(*listed, federation.GNB{ID: 2, Address: (*listed)[0].Address.Next()})
@@ -225,7 +226,7 @@ func (r *rig) provisioned(n int, terms admin.Subscriber) []*phone {
 		imsi, err := session.ParseIMSI(fmt.Sprintf("00101%010d", len(r.phones)))
 		r.require(err == nil, "%v", err)
 		terms.IMSI, terms.K, terms.OPc = imsi, [16]byte{1, byte(len(r.phones))}, [16]byte{2}
-		p := &phone{UE: r.network.NewUE(imsi, aka.Keys{K: terms.K, OPc: terms.OPc})}
+		p := &phone{index: uint32(len(r.phones)), UE: r.network.NewUE(imsi, aka.Keys{K: terms.K, OPc: terms.OPc})}
 		p.OnPacket = func(packet []byte) { p.down.hear(r.Now(), packet) }
 		r.phones, put.Subscribers = append(r.phones, p), append(put.Subscribers, terms)
 	}
@@ -280,7 +281,7 @@ func (r *rig) packet(p *phone, from, to netip.Addr, number int, voice bool) []by
 	be.PutUint16(b[10:], ^uint16(sum+sum>>16))
 	be.PutUint32(b[20:], 40000<<16|40000)
 	be.PutUint16(b[24:], 88-20)
-	be.PutUint32(b[28:], uint32(slices.Index(r.phones, p)))
+	be.PutUint32(b[28:], p.index)
 	be.PutUint32(b[32:], uint32(number))
 	return b
 }
