@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,7 @@ func edgeCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 	}
 	dir := dirFlag(cmd)
+	cmd.AddCommand(edgeSettingsCommand(dir))
 	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	cobra.CheckErr(cmd.Flags().MarkHidden("pid-file-fd"))
@@ -76,7 +78,7 @@ func edgeNode(t *federation.Topology, names []string) (session.NodeID, error) {
 	if len(t.Edges()) == 0 {
 		return 0, errors.New("the federation file has no core of kind edge, or all are retired; docs/gnb.md says how to add one")
 	}
-	named, err := deploy.Named(t, append([]session.NodeID{}, t.Edges()...), names)
+	named, err := deploy.Named(t, slices.Clone(t.Edges()), names)
 	if err != nil {
 		return 0, fmt.Errorf("the federation has no edge %.70q, or it is retired", names[0])
 	}
@@ -108,6 +110,9 @@ func printEdges(cmd *cobra.Command, edges []model.EdgeStatus) error {
 // diagnoseEdges takes a gNB that is not connected for no trouble of the federation's: it may be switched off, or yet to be set up.
 func diagnoseEdges(t *federation.Topology, edges []model.EdgeStatus) (troubles, notes []string) {
 	for _, e := range edges {
+		if id, _ := t.NodeNamed(e.Name); t.Revoked(id) { // that is said already
+			continue
+		}
 		if e.Report == nil {
 			troubles = append(troubles, fmt.Sprintf("%s does not hear %s, so its gNBs have no service; `baton up %[2]s` starts it", e.Core, e.Name))
 			continue

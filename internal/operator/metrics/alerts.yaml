@@ -69,6 +69,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No anchor hears {{ $labels.gateway }}. Start it, or retire it in the federation file."
+      - alert: BatonEdgeDown
+        expr: max by (edge) (baton_edge_up) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of its core hears {{ $labels.edge }}, so its gNBs have no service. Start it, or retire it in the federation file."
       - alert: BatonLongDetour
         expr: max by (core, peer) (baton_link_detoured unless baton_link_detour_foreseen == 1) == 1
         for: 2h # longer than an orbit, since a federation file without one cannot say when a plane sees no station

@@ -141,7 +141,7 @@ func TestTheDashboardsQueriesParseAndUseOnlyMetricsThatExist(t *testing.T) {
 
 func checkNames(t *testing.T, rules []byte) {
 	t.Helper()
-	text, names := scrape(t), regexp.MustCompile(`baton_\w+`).FindAllString(string(rules), -1)
+	text, names := scrape(t)+scrapePlane(t), regexp.MustCompile(`baton_\w+`).FindAllString(string(rules), -1)
 	if len(names) == 0 {
 		t.Fatal("the rules name no metric")
 	}

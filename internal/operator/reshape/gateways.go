@@ -46,6 +46,23 @@ func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology)
 	return h
 }
 
+// askAboutEdges adds what their cores know of the edges. One whose core does not answer may be running, with any file.
+func (r *Reshaper) askAboutEdges(ctx context.Context, t *federation.Topology, h hearsay) {
+	if len(t.Edges()) == 0 {
+		return
+	}
+	status, _ := r.Client.Status(ctx) // with none, no core has answered
+	leaders := status.Leaders()
+	for _, id := range t.Edges() {
+		leader := leaders[t.CoreOfEdge(id).Shard(0)]
+		if leader == nil {
+			h.joined[id] = true
+		} else if report := leader.Edge(id); report != nil {
+			h.up[id], h.joined[id], h.revision[id] = true, true, report.Revision
+		}
+	}
+}
+
 // checkGatewayChanges refuses a change that would give traffic to gateway nodes that do not run or have no way for it, or cut one off with its last counts unsaved.
 func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federation.Topology) error {
 	for _, id := range from.GatewaysInService() {
@@ -122,12 +139,13 @@ func (h hearsay) reaches(t *federation.Topology, id session.NodeID, routes []net
 	return nil
 }
 
-// GatewaysBehind returns the gateway nodes that have joined, and are not known to go by the file in force.
+// GatewaysBehind returns the gateway nodes that have joined, and the edges that run, which are not known to go by the file in force.
 // They learn of it from their own machines only, and until then trust whomever it revokes. One that the plan has shut out trusts nobody.
 func (r *Reshaper) GatewaysBehind(ctx context.Context, p *Plan) (behind []session.NodeID) {
 	t := r.topology()
 	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // behind has the outcome
 		h := r.askAboutGateways(ctx, t)
+		r.askAboutEdges(ctx, t, h)
 		behind = slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool {
 			return !h.joined[id] || t.Revoked(id) || h.revision[id] >= t.Revision || needsRestart(p.from, t, id)
 		})

@@ -192,6 +192,8 @@ func (p *Plan) describe() {
 	}
 	for _, c := range wish.Cores {
 		switch was := from.Core(c.ID); {
+		case slices.Contains(p.founded, c.ID) && c.Kind == federation.Edge:
+			line("Add the edge %[1]s. It serves when you run `baton up %[1]s` on its machine.", c.Name)
 		case slices.Contains(p.founded, c.ID):
 			line("Add the %s %s.", c.Kind, c.Name)
 		case was != nil && !slices.Equal(was.Routes, c.Routes):

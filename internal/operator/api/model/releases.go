@@ -20,18 +20,21 @@ func ReleasesOf(status Status, own []admin.NodeStatus) Releases {
 				found.note(id, release)
 			}
 		}
-		found.noteGateways(leader)
+		found.noteStateless(leader)
 	}
 	for _, node := range own {
 		found.note(node.Node, node.Release.Stated())
-		found.noteGateways(&node)
+		found.noteStateless(&node)
 	}
 	return found
 }
 
-func (found Releases) noteGateways(by *admin.NodeStatus) {
+func (found Releases) noteStateless(by *admin.NodeStatus) {
 	for _, file := range by.GatewayFiles {
 		found.note(file.Gateway, file.Release)
+	}
+	for _, edge := range by.Edges {
+		found.note(edge.Edge, edge.Release)
 	}
 }
 

@@ -16,6 +16,7 @@ export class Fleet {
   cores = [];
   sites = [];
   gateways = [];
+  edges = [];
   silentShards = []; // by name
   calls;
   troubles = [];
@@ -48,6 +49,7 @@ export class Fleet {
     this.calls = callsOf(status.shards, overview, sum(this.history.filter((sample) => sample.at > at - 60), (sample) => sample.dropped));
     this.sites = status.sites;
     this.gateways = status.gateways ?? [];
+    this.edges = status.edges ?? [];
     const sites = [
       ...status.sites.filter((site) => site.lost).map((site) => ({ level: "bad", text: `${site.name} is lost` })),
       ...(status.risks ?? []).map((risk) => ({ level: "warn", text: risk.text })),

@@ -15,6 +15,7 @@ export function drawPanels(overview, fleet) {
   drawCores(overview, fleet.cores);
   drawSites(fleet.sites);
   drawGateways(fleet.gateways);
+  drawEdges(fleet.edges);
 }
 
 export function showHealth(level, text) {
@@ -136,6 +137,21 @@ function drawGateways(nodes) {
     cell("", node.state),
     cell("", node.site ?? "–"),
     cell("", count(node.talking)))));
+}
+
+function drawEdges(edges) {
+  byId("edge-part").hidden = edges.length === 0;
+  byId("edges").replaceChildren(...edges.map(({ name, core, report }) => {
+    const gnbs = report?.gnbs ?? [];
+    const up = gnbs.filter((gnb) => gnb.up).length;
+    const level = !report ? "bad" : up < gnbs.length ? "warn" : "good";
+    return html("tr", {},
+      cell("", html("span", { class: level }, "● "), name),
+      cell("", core),
+      cell("", report ? `${up}/${gnbs.length}` : "silent"),
+      cell("", report ? count(report.registered) : "–"),
+      cell("", report ? count(report.connected) : "–"));
+  }));
 }
 
 function drawCores(overview, cores) {

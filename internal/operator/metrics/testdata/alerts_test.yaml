@@ -100,3 +100,14 @@ tests:
       - expr: count by (shard) (ALERTS{alertname="BatonNoGateway", alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{shard="b.0"}', value: 1}]
+
+  - name: one node does not hear an edge, and no node hears another
+    interval: 1m
+    input_series:
+      - {series: 'baton_edge_up{node="p.0.0", edge="well.0.0"}', values: 0x3}
+      - {series: 'baton_edge_up{node="p.0.1", edge="well.0.0"}', values: 1x3}
+      - {series: 'baton_edge_up{node="p.0.0", edge="ill.0.0"}', values: 0x3}
+    promql_expr_test:
+      - expr: count by (edge) (ALERTS{alertname="BatonEdgeDown", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{edge="ill.0.0"}', value: 1}]

@@ -1,0 +1,225 @@
+package operator
+
+import (
+	bin "encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/sctp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
+	"baton/internal/phone"
+	"baton/internal/verify/nr"
+)
+
+// standardCalls is UEs in calls with the far end behind a street's gateway. Its fields belong to the air's loop.
+type standardCalls struct {
+	*air
+	street    *street
+	ues       []*nr.UE
+	addresses []netip.Addr
+	talking   bool
+	frames    int              // sent each way, for each UE
+	heard     []map[uint32]int // by UE, the copies of each downlink frame
+}
+
+func (a *air) calls(n int, at *tower) *standardCalls {
+	a.site.provision(n)
+	c := &standardCalls{air: a, street: a.site.street(n)}
+	for i := range n {
+		u, heard := a.ue(i), map[uint32]int{}
+		u.OnPacket = func(packet []byte) { heard[bin.BigEndian.Uint32(packet[28:])]++ }
+		c.ues, c.heard = append(c.ues, u), append(c.heard, heard)
+		a.loop.Do(func() { u.SwitchOn(at.GNB) })
+	}
+	c.awaitAll("every UE has a session", (*nr.UE).Serving)
+	a.loop.Do(func() {
+		for _, u := range c.ues {
+			c.addresses = append(c.addresses, u.Address)
+		}
+	})
+	c.street.each(func(_ mono.Time, p phone.Index, h *handset) { h.Address = session.AddressOf(c.addresses[p]) })
+	return c
+}
+
+func (c *standardCalls) awaitAll(what string, holds func(*nr.UE) bool) {
+	c.site.t.Helper()
+	c.await(what, func() bool { return !slices.ContainsFunc(c.ues, func(u *nr.UE) bool { return !holds(u) }) })
+}
+
+func (c *standardCalls) speak() {
+	if !c.talking {
+		return
+	}
+	c.street.each(func(now mono.Time, p phone.Index, h *handset) {
+		c.ues[p].Send(voice(h.Address, farEnd, uplinkBytes))
+		down := voice(farEnd, h.Address, downlinkBytes)
+		bin.BigEndian.PutUint32(down[28:], uint32(c.frames))
+		c.street.gateway.SendPacket(now, down)
+	})
+	c.frames++
+	c.loop.After(frameEvery, c.speak)
+}
+
+// talk waits until new frames have got through both ways, for every UE.
+func (c *standardCalls) talk() {
+	c.site.t.Helper()
+	const frames = 5
+	var up []int64
+	var down []int
+	c.loop.Do(func() {
+		for i, heard := range c.heard {
+			up, down = append(up, c.street.handset(i).up), append(down, len(heard))
+		}
+		if !c.talking {
+			c.talking = true
+			c.speak()
+		}
+	})
+	c.await("frames arrive both ways", func() bool {
+		for i, heard := range c.heard {
+			if c.street.handset(i).up < up[i]+frames*uplinkBytes || len(heard) < down[i]+frames {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// awaitExactBills ends the calls. A bill must be what the gateway passed on, and what the UE received, each frame once.
+func (c *standardCalls) awaitExactBills() {
+	c.loop.Do(func() { c.talking = false })
+	dir := c.site.t.TempDir()
+	eventually(c.site.t, func() (err error) {
+		up, down := map[string]int64{}, map[string]int64{}
+		for _, r := range c.site.exported(dir) {
+			up[r.SubscriberIdentifier] += r.DataVolumeUplink
+			down[r.SubscriberIdentifier] += r.DataVolumeDownlink
+		}
+		c.loop.Do(func() {
+			for i, u := range c.ues {
+				who, passed, received := "imsi-"+u.IMSI.String(), c.street.handset(i).up, int64(0)
+				for frame, copies := range c.heard[i] {
+					received += downlinkBytes
+					if copies > 1 {
+						err = fmt.Errorf("%s got frame %d twice", who, frame)
+					}
+				}
+				if up[who] != passed || down[who] != received {
+					err = fmt.Errorf("%s is billed %d up and %d down, and %d and %d arrived", who, up[who], down[who], passed, received)
+				}
+			}
+		})
+		return err
+	})
+}
+
+// shows waits until `baton status` has a line that matches.
+func (s *site) shows(pattern string) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		if out, _, _ := s.run("status"); !regexp.MustCompile(pattern).MatchString(out) {
+			return fmt.Errorf("status lacks %q:\n%s", pattern, out)
+		}
+		return nil
+	})
+}
+
+func (s *site) edgeMetrics(edge int) string {
+	t := s.topology()
+	answer, err := http.Get("http://" + deploy.ProbeAddress(t.Node(t.Edges()[edge])) + "/metrics")
+	must(s.t, err)
+	text, err := io.ReadAll(answer.Body)
+	must(s.t, errors.Join(err, answer.Body.Close()))
+	return regexp.MustCompile(`\{.*\}`).ReplaceAllString(string(text), "")
+}
+
+func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
+	t.Parallel()
+	const ues, handovers = 8, 5
+	s := startWithEdges(newSite(t))
+	a := s.air()
+	towers := []*tower{a.tower(1), a.tower(2)}
+	a.loop.Do(func() { towers[0].Forwards, towers[1].Forwards = true, true })
+	c := a.calls(ues, towers[0])
+	c.talk()
+	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +8 +8 +8\n`)
+
+	for n := 1; n <= handovers; n++ {
+		from, to := towers[(n+1)%2], towers[n%2]
+		c.awaitAll("every UE has moved", func(u *nr.UE) bool {
+			if u.Handovers < n && u.Cell() == from.GNB {
+				from.HandOver(u, to.GNB, nr.Completes) // it does nothing while one is under way
+			}
+			return u.Handovers == n && u.Serving()
+		})
+		c.talk()
+	}
+	s.shows(`plane-1.0 +1/1 +0 +0 .*\nplane-2.0 +1/1 +0 +8 (?s:.*)edge-1.0.0 +plane-1 +up +1/1 +0 +0 +0\nedge-2.0.0 +plane-2 +up +1/1 +8 +8 +8\n`)
+	for _, line := range []string{"baton_edge_handovers_in_total 24", "baton_edge_ues_registered 8", "baton_edge_gnb_up 1", "baton_edge_ready 1"} {
+		if !strings.Contains(s.edgeMetrics(1), "\n"+line+"\n") {
+			t.Errorf("the metrics lack %s", line)
+		}
+	}
+	a.loop.Do(func() {
+		for i, u := range c.ues {
+			if u.Address != c.addresses[i] || u.Registrations != 1 || u.Sessions != 1 {
+				t.Errorf("%v began on %v, and has %v after %d registrations and %d sessions", u, c.addresses[i], u.Address, u.Registrations, u.Sessions)
+			}
+		}
+	})
+	s.ok("down", "edge-1", "edge-2") // in mid-call, so an edge must hand in its last counts as it stops
+	c.awaitExactBills()
+	a.await("the gNBs hear that their edges have stopped", func() bool {
+		return errors.Is(towers[0].ended, sctp.ErrAborted) && errors.Is(towers[1].ended, sctp.ErrAborted)
+	})
+}
+
+func TestAnEdgeIsAddedRestartedAndRevoked(t *testing.T) {
+	t.Parallel()
+	s := startWithEdges(newSite(t))
+	first := *s.topology().EdgeOf(s.topology().Edges()[0])
+	s.says(0, first.N2.Addr().String(), "edge", "settings")
+	s.shows(`edge-2.0.0 waits for gNB 2`)
+
+	stranger := first.GNBs[0].Address.Next().Next()
+	if _, err := dialEdge(&first, stranger); !errors.Is(err, sctp.ErrAborted) {
+		t.Fatalf("a gNB that is not listed got %v", err)
+	}
+	s.shows("edge-1.0.0: it refused SCTP from " + stranger.String())
+
+	third, own := first, first.N2.Addr().Next().Next()
+	third.N2, third.N3 = netip.AddrPortFrom(own, federation.NGAPPort), netip.AddrPortFrom(own, federation.GTPPort)
+	third.Core, third.GNBs = "ground-1", []federation.GNB{{ID: 3, Address: stranger}}
+	s.says(0, "Add the edge edge-3", "apply", s.wish(func(f *federation.File) {
+		last := f.Cores[len(f.Cores)-1].Shards[0].Nodes[0].Address
+		f.Cores = append(f.Cores, federation.Core{
+			ID: session.CoreID(len(f.Cores) + 1), Name: "edge-3", Kind: federation.Edge, Edge: &third,
+			Shards: []federation.Shard{{Nodes: []federation.Node{{Address: netip.AddrPortFrom(last.Addr(), last.Port()+1)}}}},
+		})
+	}))
+	s.says(1, "`baton up edge-3.0.0` starts it", "status")
+	s.ok("up", "edge-3")
+	a := s.air()
+	ground := a.tower(3)
+	c := a.calls(1, ground)
+	c.talk()
+
+	s.says(0, "edge-1.0.0 is back", "restart", "edge-1")
+	s.ok("credentials", "revoke", "edge-1")
+	s.shows(`edge-1.0.0 +plane-1 +silent`)
+	s.says(2, "edge-1.0.0 is revoked", "edge", "edge-1")
+	s.ok("credentials", "renew", "edge-1")
+	s.ok("up", "edge-1")
+	a.tower(1)
+	c.talk()
+}

@@ -1,0 +1,135 @@
+package operator
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"baton/internal/edge/sctp"
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/aka"
+	"baton/internal/verify/nr"
+)
+
+// startWithEdges starts a federation in which each of two planes has an edge, with one gNB. Its N2 is in UDP, which needs no root.
+func startWithEdges(s *site) *site {
+	port := freePorts(s.t)
+	own := func(last int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&255, last) } // GTP-U's port is fixed
+	s.ok("init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", "1", "--no-orbit",
+		"--edge", own(1)+","+own(2), "--gnb", own(11)+","+own(12))
+	t := s.topology()
+	for _, id := range t.Edges() {
+		t.EdgeOf(id).SCTPOverUDP = 9899
+	}
+	must(s.t, t.Save(filepath.Join(s.dir, federation.FileName)))
+	s.up()
+	return s
+}
+
+// air is standard gNBs and UEs on real sockets. They may be touched only through loop.
+type air struct {
+	site    *site
+	loop    *nr.Loop
+	network *nr.Network
+}
+
+func (s *site) air() *air {
+	t, a := s.topology(), &air{site: s, loop: nr.NewLoop()}
+	a.network = &nr.Network{
+		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey, Clock: a.loop, Rand: rand.Reader,
+		Fault: func(err error) { s.t.Error(err) }, Radio: time.Millisecond, Retune: 10 * time.Millisecond,
+	}
+	s.t.Cleanup(func() { a.loop.Do(a.loop.Stop) })
+	return a
+}
+
+// await waits until a condition, which runs on the loop, holds.
+func (a *air) await(what string, holds func() bool) {
+	a.site.t.Helper()
+	eventually(a.site.t, func() (err error) {
+		a.loop.Do(func() {
+			if !holds() {
+				err = fmt.Errorf("waiting until %s", what)
+			}
+		})
+		return err
+	})
+}
+
+func (a *air) ue(subscriber int) *nr.UE {
+	t := a.site.topology()
+	sim, err := model.NamedSIM{IMSI: imsiOf(t, subscriber), SIM: model.SIM{K: simK, OPc: simOPc}}.Parse(t)
+	must(a.site.t, err)
+	return a.network.NewUE(sim.IMSI, aka.Keys{K: sim.K, OPc: sim.OPc})
+}
+
+// tower is a gNB and its sockets.
+type tower struct {
+	*nr.GNB
+	n2    sctp.Association
+	n3    *net.UDPConn
+	ended error // why its association has
+}
+
+func dialEdge(settings *federation.EdgeConfig, from netip.Addr) (sctp.Association, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	return sctp.Dial(ctx, from, sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP})
+}
+
+// tower connects the listed gNB with that id, and waits for its NG Setup.
+func (a *air) tower(id uint32) *tower {
+	t, g := a.site.topology(), &tower{}
+	settings := t.EdgeOf(t.EdgeOfGNB(id))
+	listed := settings.GNBs[0]
+	var err error
+	g.n3, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(listed.Tunnel()))
+	must(a.site.t, err)
+	g.n2, err = dialEdge(settings, listed.Address)
+	must(a.site.t, err)
+	a.site.t.Cleanup(g.close)
+	g.GNB = a.network.NewGNB(id, listed.Address, towerLink{g})
+	go func() {
+		m, err := g.n2.Read()
+		for ; err == nil; m, err = g.n2.Read() {
+			data := m.Data
+			a.loop.Post(func() { g.N2(data) })
+		}
+		a.loop.Post(func() { g.ended = err })
+	}()
+	go func() {
+		for {
+			datagram := make([]byte, 2048)
+			n, from, err := g.n3.ReadFromUDPAddrPort(datagram)
+			if err != nil {
+				return
+			}
+			a.loop.Post(func() { g.N3(from.Addr(), datagram[:n]) })
+		}
+	}()
+	a.loop.Do(g.SetUp)
+	a.await("the gNB is set up", func() bool { return g.Ready })
+	return g
+}
+
+func (g *tower) close() {
+	g.n2.Abort()
+	_ = g.n3.Close() // it may be closed already
+}
+
+// towerLink is a tower as an nr.Link. What cannot be sent is lost, as on a network.
+type towerLink struct{ *tower }
+
+func (l towerLink) N2(stream uint16, message []byte) {
+	_ = l.n2.Write(sctp.Message{Stream: stream, PPID: 60, Data: message})
+}
+
+func (l towerLink) N3(to netip.Addr, datagram []byte) {
+	_, _ = l.n3.WriteToUDPAddrPort(datagram, netip.AddrPortFrom(to, federation.GTPPort))
+}
