@@ -86,7 +86,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if counts, unusable := g.slate(); unusable != nil {
 		g.Log.Printf("if it is killed, its last counts are lost: %v", unusable)
 	} else {
-		defer func() { err = errors.Join(err, counts.close(door.Saved())) }()
+		defer func() { err = errors.Join(err, counts.Close(door.Saved())) }()
 		if left := door.KeepCountsIn(mono.Now(), counts); left > 0 {
 			g.Log.Printf("it hands in the counts that its last process left unsaved: %d", left)
 		}

@@ -1,4 +1,4 @@
-package host
+package shm
 
 import (
 	"os"
@@ -6,27 +6,27 @@ import (
 	"testing"
 )
 
-func TestASlateOutlastsItsUserUntilItsCountsAreSaved(t *testing.T) {
+func TestAFileOutlastsItsUserUntilItIsRemoved(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "slate")
-	first, err := openSlate(path)
+	first, err := Open(path, 1<<20)
 	if err != nil || !first.Grow() || !first.Grow() {
 		t.Fatal(err)
 	}
-	first.Bytes()[2*firstSlateBytes-1] = 7
-	if _, err := openSlate(path); err == nil {
+	first.Bytes()[2*firstBytes-1] = 7
+	if _, err := Open(path, 1<<20); err == nil {
 		t.Error("two have it at once")
 	}
-	if err := first.close(false); err != nil {
+	if err := first.Close(false); err != nil {
 		t.Fatal(err)
 	}
-	second, err := openSlate(path)
+	second, err := Open(path, 1<<20)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if b := second.Bytes(); len(b) != 2*firstSlateBytes || b[len(b)-1] != 7 {
+	if b := second.Bytes(); len(b) != 2*firstBytes || b[len(b)-1] != 7 {
 		t.Errorf("it has %d bytes, and not the one that was written", len(b))
 	}
-	if err := second.close(true); err != nil {
+	if err := second.Close(true); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := os.Stat(path); err == nil {
@@ -34,7 +34,7 @@ func TestASlateOutlastsItsUserUntilItsCountsAreSaved(t *testing.T) {
 	}
 }
 
-func TestASlateThatAnotherUserCouldWriteIsRefused(t *testing.T) {
+func TestAFileThatAnotherUserCouldWriteIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(path string) error{
 		"open to all":   func(path string) error { return os.Chmod(path, 0o666) },
 		"a second name": func(path string) error { return os.Link(path, path+"2") },
@@ -52,7 +52,7 @@ func TestASlateThatAnotherUserCouldWriteIsRefused(t *testing.T) {
 		if err := spoil(path); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := openSlate(path); err == nil {
+		if _, err := Open(path, 1<<20); err == nil {
 			t.Errorf("%s: it is taken", name)
 		}
 	}
