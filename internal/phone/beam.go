@@ -82,7 +82,10 @@ type Beam struct {
 	reader   radio.Reader
 
 	phones        []*phone
-	free          []Index // of relayed phones that have been removed
+	free          []Index  // of relayed phones that have been removed
+	dirty         []*phone // see TakeBooks
+	bookRecord    bookRecord
+	bookBytes     []byte
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
 	byLateSession map[session.ID]*phone // that wait for an answer to a late report
@@ -140,7 +143,7 @@ func (b *Beam) forget(p *phone) {
 	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, radio.Cipher{}, nil, session.Profile{}, false
 	p.contact, p.legs, p.transfer = contact{deafUntil: p.deafUntil}, legs{}, transfer{}
 	if p.relayed != nil {
-		*p.relayed = relayed{kept: kept{holding: p.relayed.holding}}
+		*p.relayed = relayed{kept: kept{holding: p.relayed.holding}, checkpointed: p.relayed.checkpointed}
 	}
 	if len(p.counts) > 0 {
 		b.wake(p, b.now)
@@ -181,6 +184,7 @@ func (p *phone) header(kind radio.Kind) (radio.Header, bool) {
 
 func (b *Beam) signal(p *phone, to session.NodeID, m wire.Coder) {
 	h, ok := p.header(radio.KindSignal)
+	b.noteSealed(p)
 	if ok {
 		b.writer.Signal(b.path(to), p.cipher, h, m)
 	}

@@ -95,6 +95,7 @@ func (b *Beam) raise(p *phone, c **count, reading session.Count) {
 	n := *c
 	n.Count = reading
 	n.reportedIn = 0
+	b.noteBooks(p)
 	if !n.unsaved {
 		n.unsaved, p.counts = true, append(p.counts, n)
 	}

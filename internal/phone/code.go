@@ -18,12 +18,13 @@ import (
 // stateCoder is the state of one encoding or decoding.
 type stateCoder struct {
 	flow.Coder
-	counts wire.Shared[count]
+	counts  wire.Shared[count]
+	packets bool // those that may be repeated are written too
 }
 
-func (p *phone) appendState(buf []byte, now mono.Time) []byte {
+func (p *phone) appendState(buf []byte, now mono.Time, packets bool) []byte {
 	codec := wire.Writer(buf)
-	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}})
+	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}, packets: packets})
 	return codec.Buffer()
 }
 
@@ -40,6 +41,9 @@ func readState(state []byte, now mono.Time) (*phone, error) {
 func (p *phone) code(c *stateCoder) {
 	wire.Int(c.Codec, &p.id)
 	wire.Int(c.Codec, &p.epoch)
+	wire.Int(c.Codec, &p.fence)
+	wire.Int(c.Codec, &p.counter)
+	p.pass.Code(c.Codec)
 	wire.Int(c.Codec, &p.version)
 	wire.Int(c.Codec, &p.address)
 	wire.Int(c.Codec, &p.cell)
@@ -49,6 +53,7 @@ func (p *phone) code(c *stateCoder) {
 	c.Fixed(p.root[:])
 	c.Fixed(p.relayed.secret[:])
 	wire.Int(c.Codec, &p.relayed.branch)
+	c.Bool(&p.relayed.blind)
 	wire.Int(c.Codec, &p.gateway)
 	wire.Int(c.Codec, &p.servedBy)
 	wire.Int(c.Codec, &p.attempt)
@@ -113,7 +118,7 @@ func (f *flows) code(c *stateCoder) {
 func (r *recent) code(c *stateCoder) {
 	var kept []sent
 	for i := range r.ring {
-		if s := &r.ring[(r.oldest+i)%len(r.ring)]; c.Now.Sub(s.at) <= recentFor && c.Now.Sub(s.lastAt) <= overtaking {
+		if s := &r.ring[(r.oldest+i)%len(r.ring)]; c.packets && c.Now.Sub(s.at) <= recentFor && c.Now.Sub(s.lastAt) <= overtaking {
 			kept = append(kept, *s)
 		}
 	}

@@ -17,14 +17,14 @@ import (
 // staysBehind lists the fields that a relayed phone does not take to its next edge. Any other must be coded in code.go.
 var staysBehind = []string{
 	// They belong to one core or one radio.
-	"phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.fence", "phone.counter", "phone.cipher", "phone.beacons",
+	"phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
 	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt",
 	"books.reportAt", "books.reportedAt", "books.spell", "books.unreported", "books.savedBy", "books.turnedAt", "books.late", "count.reportedIn",
-	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.pass", "transfer.askAt", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
+	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
 	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.askedToLeave",
 	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
 	// Or to one edge.
-	"relayed.challenge", "relayed.handover", "relayed.kept", "keyring.next", "keyring.nextSecret", "keyring.request", "keyring.requests", "keyring.askAt",
+	"relayed.challenge", "relayed.handover", "relayed.kept", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.nextSecret", "keyring.request", "keyring.requests", "keyring.askAt",
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "books.closed", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
 	"flows.classifier", "flows.pace", "flows.unacknowledged", "flows.marks", "Outbound.asks",
@@ -137,7 +137,7 @@ func filledPhone() *phone {
 
 func TestEveryFieldOfAPhoneIsCodedOrKnownToStayBehind(t *testing.T) {
 	p := filledPhone()
-	got, err := readState(p.appendState(nil, codedAt), codedAt)
+	got, err := readState(p.appendState(nil, codedAt, true), codedAt)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +150,7 @@ func TestAStateKeepsWhatItsPartsShareAndItsAgesOnAnotherClock(t *testing.T) {
 	p := filledPhone()
 	p.counts[0], p.flows.recent.ring[0].flow = p.flows.received, p.outlays[0].flow
 	const shift = 1000 * time.Hour
-	got, err := readState(p.appendState(nil, codedAt), codedAt.Add(shift))
+	got, err := readState(p.appendState(nil, codedAt, true), codedAt.Add(shift))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -163,15 +163,15 @@ func TestAStateKeepsWhatItsPartsShareAndItsAgesOnAnotherClock(t *testing.T) {
 }
 
 func FuzzAStateIsRefusedOrCodedAgainAlike(f *testing.F) {
-	f.Add(filledPhone().appendState(nil, codedAt))
+	f.Add(filledPhone().appendState(nil, codedAt, true))
 	f.Fuzz(func(t *testing.T, state []byte) {
 		p, err := readState(state, codedAt)
 		if err != nil {
 			return
 		}
-		once := p.appendState(nil, codedAt)
+		once := p.appendState(nil, codedAt, true)
 		again, err := readState(once, codedAt)
-		if err != nil || !bytes.Equal(again.appendState(nil, codedAt), once) {
+		if err != nil || !bytes.Equal(again.appendState(nil, codedAt, true), once) {
 			t.Errorf("what was read does not survive a second move: %v", err)
 		}
 	})

@@ -116,6 +116,7 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 		return
 	}
 	s.Take(b.now, origin.Epoch, &packet)
+	b.noteBooks(p)
 	p.spell.take(b.now, from.Node)
 	ip := b.deliver(p, from, s, &origin, &packet, terms == takenPaid)
 	if packet.Class == frame.Voice {

@@ -50,7 +50,7 @@ func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
 	if p.address == 0 || p.relayed.staged {
 		return nil
 	}
-	state := p.appendState(nil, now)
+	state := p.appendState(nil, now, true)
 	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
 	return state
 }
@@ -90,6 +90,8 @@ func (b *Beam) Thaw(now mono.Time, i Index) {
 		return
 	}
 	p.relayed.frozen, p.relayed.branch = false, p.relayed.branch.Next(b.random.Uint32())
+	p.active().numberNothingAgain()
+	b.outdate(p)
 	b.askForStatus(p, p.node)
 	b.takeKept(p)
 	b.step(p)
@@ -118,27 +120,37 @@ func SessionOf(state []byte) (r session.Ref) {
 // Stage creates a phone from another edge's snapshot. It seeks a grant at this edge's core, and disturbs nobody.
 func (b *Beam) Stage(now mono.Time, state []byte, core session.CoreID) (Index, error) {
 	b.advance(now)
-	p, err := readState(state, now)
-	switch {
-	case err != nil:
+	p, err := b.takeIn(state, now, core)
+	if err != nil {
 		return 0, err
-	case b.bySession.Get(p.id) != nil:
-		return 0, ErrHeld
 	}
-	b.place(p, core)
-	b.bySession.Put(p.id, p)
-	p.relayed.staged, p.leftAt = true, now
 	b.inherit(p)
+	p.relayed.staged = true
 	p.attempt++
 	b.enter(p, searching)
 	return p.index, nil
 }
 
+// takeIn creates a phone from a state that was taken at some time. The caller gives it a step.
+func (b *Beam) takeIn(state []byte, takenAt mono.Time, core session.CoreID) (*phone, error) {
+	p, err := readState(state, takenAt)
+	switch {
+	case err != nil:
+		return nil, err
+	case b.bySession.Get(p.id) != nil:
+		return nil, ErrHeld
+	}
+	b.place(p, core)
+	b.bySession.Put(p.id, p)
+	p.leftAt = b.now
+	return p, nil
+}
+
 // inherit follows the reading of a state. The epoch's key is the source's, so the phone neither seals nor opens anything under it.
 func (b *Beam) inherit(p *phone) {
 	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
-	p.fence, p.heardAt = p.epoch+1, b.now
-	p.reports += skippedReports
+	p.fence, p.pass, p.heardAt = p.epoch+1, radio.Pass{}, b.now
+	p.reports += skippedReports + b.random.Uint32N(skippedReports) // the source may have two successors
 	b.keepLateKey(p)
 }
 
@@ -187,9 +199,7 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 		p.takeOver(final)
 		b.inherit(p)
 	} else {
-		r.branch = r.branch.Next(b.random.Uint32())
-		p.active().uplink.Skip(skippedPackets)
-		p.flows.sources.forgetAll(frame.PhoneIncarnation(p.id, max(r.next, p.epoch+1)))
+		b.skipPredecessor(p)
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now
@@ -199,17 +209,47 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 		b.renounce(p, r.offeredBy, r.offer)
 		return whole
 	}
+	b.outdate(p)
 	// The source has changed its epoch or its profile since the snapshot.
 	if p.epoch != askedUnder {
 		r.keyring = keyring{secret: r.secret}
 		p.attempt = final.attempt
-		b.askSecret(p)
 	}
 	b.beginVisit(p, 0, 0)
 	return whole
 }
 
-// forgetAll refuses every packet that is stamped for a life before the phone's next, since the source may have taken it. Senders then learn the new stamp.
+// skipPredecessor readies a phone whose state is not the last that its predecessor had.
+func (b *Beam) skipPredecessor(p *phone) {
+	r := p.relayed
+	r.branch, r.blind = r.branch.Next(b.random.Uint32()), true
+	p.skipUplink()
+}
+
+// skipUplink leaves a predecessor the numbers that it may have used, and the packets that it may have numbered.
+func (p *phone) skipUplink() {
+	p.active().uplink.Skip(skippedPackets)
+	p.flows.numberNothingAgain()
+}
+
+// numberNothingAgain keeps the packets that two holders both have from getting two numbers, and so arriving twice.
+func (f *flows) numberNothingAgain() {
+	f.uplink.DropHeld()
+	for i := range f.recent.ring {
+		f.recent.ring[i].sends = 2 // see Beam.refused
+	}
+}
+
+// beginEpoch follows a relayed phone's change of epoch, before anything is sealed under the new one.
+func (b *Beam) beginEpoch(p *phone) {
+	if r := p.relayed; r != nil && r.blind {
+		r.blind = false
+		p.active().sources.forgetAll(p.incarnation())
+	}
+	b.outdate(p)
+}
+
+// forgetAll refuses every packet that is stamped for a life before the phone's new one, since its predecessor may have taken it. Senders then learn the new stamp.
 func (ss *sources) forgetAll(next frame.Incarnation) {
 	ss.lives.ForgetBefore(next)
 	ss.fromGateways, ss.fromPhones = nil, nil
@@ -222,7 +262,8 @@ func (ss *sources) forgetAll(next frame.Incarnation) {
 func (p *phone) takeOver(final *phone) {
 	p.epoch, p.relayed.secret, p.servedBy = final.epoch, final.relayed.secret, final.servedBy
 	p.version, p.profile, p.barred, p.noCredit = final.version, final.profile, final.barred, final.noCredit
-	p.relayed.branch, p.gateway, p.flows, p.books = final.relayed.branch, final.gateway, final.flows, final.books
+	p.relayed.branch, p.relayed.blind = final.relayed.branch, final.relayed.blind
+	p.gateway, p.flows, p.books = final.gateway, final.flows, final.books
 }
 
 // Retire drops the session of a phone that another edge has taken, with no word to any core. The phone still hands in its counts.

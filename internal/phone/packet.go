@@ -172,6 +172,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	s := f.recent.next(b.now, keep)
 	s.credit, s.flow = p.profile.CreditVersion, to
 	s.packet = to.Stamp(b.now, s.packet.Bytes, class, ip)
+	b.noteSent(p, class)
 	if s.packet.Class == frame.Voice {
 		f.standing.Speak(b.now, &s.packet)
 		starting := !p.inCall(b.now)
@@ -209,6 +210,7 @@ func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
 
 func (b *Beam) transmitTo(p *phone, to session.NodeID, kind radio.Kind, packet *frame.Packet) {
 	h, ok := p.header(kind)
+	b.noteSealed(p)
 	if ok {
 		b.writer.Packet(b.path(to), p.cipher.For(kind), h, nil, packet)
 	}

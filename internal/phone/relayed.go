@@ -28,6 +28,8 @@ type Relay interface {
 	Offered(p Index)
 	// Waiting says that a phone whose downlink is held has a packet.
 	Waiting(p Index)
+	// Outdated says that a phone needs a new checkpoint, before anything more is sent.
+	Outdated(p Index)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)
 }
@@ -36,6 +38,8 @@ type Relay interface {
 type relayed struct {
 	challenge *radio.Challenge // that the UE has yet to answer
 	branch    session.Branch   // of the downlink's count
+	blind     bool             // it does not know which packets its predecessor took, and has yet to take a new epoch
+	checkpointed
 	keyring
 	handover
 	kept
@@ -53,6 +57,7 @@ type keyring struct {
 	secret     session.RootKey // of the phone's epoch
 	next       session.Epoch   // a later one, or zero
 	nextSecret session.RootKey // of that, or of the first epoch during an attach
+	least      session.Version // of the profile in an offer of next
 	request    uint64          // the number of the request that the home has yet to answer, or zero
 	requests   uint8           // since the phone last changed epoch
 	askAt      mono.Time       // it makes no other request before then
@@ -200,9 +205,9 @@ func (b *Beam) askSecret(p *phone) {
 	})
 }
 
-// askSecretIfOverdue is part of a search. Its core offers nothing to a phone that the session has left behind, or if it owns a later epoch itself.
+// askSecretIfOverdue is part of a search. A phone that still has its epoch first gives its core time to answer.
 func (b *Beam) askSecretIfOverdue(p *phone) {
-	if p.relayed != nil && b.now.Sub(p.askedAt) >= secretRetry {
+	if p.relayed != nil && (!p.mayReturn() || b.now.Sub(p.askedAt) >= secretRetry) {
 		b.askSecret(p)
 	}
 }
@@ -210,8 +215,11 @@ func (b *Beam) askSecretIfOverdue(p *phone) {
 // awaitsSecret keeps an offer that a relayed phone cannot take yet, and reports whether this is one.
 func (b *Beam) awaitsSecret(p *phone, from session.NodeID, m *radio.Offer) bool {
 	r := p.relayed
-	if r == nil || m.Grant.Epoch == r.next {
-		return b.mayHaveLeft(p)
+	if r == nil {
+		return false
+	}
+	if m.Grant.Epoch == r.next {
+		return m.Version < r.least || b.mayHaveLeft(p)
 	}
 	if m.Grant.Epoch > r.next && !r.offered {
 		r.offer, r.offeredBy = new(*m), from
@@ -236,7 +244,7 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	case m.Grant.Epoch <= p.epoch:
 		b.emit(p, Event{Kind: Refused, Cause: m.Cause})
 	default:
-		r.next, r.nextSecret, r.offered = m.Grant.Epoch, m.Secret, false
+		r.next, r.nextSecret, r.least, r.offered = m.Grant.Epoch, m.Secret, m.Version, false
 		r.askAt = b.now.Add(secretRetry << (r.requests - 1)) // its core needs time for the offer
 		b.useSecret(p)
 	}

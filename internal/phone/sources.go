@@ -84,6 +84,7 @@ func (b *Beam) sourceOf(p *phone, origin *frame.Origin, packet *frame.Packet) *s
 		f.uplink.Doubt(packet.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch))
 	}
 	f.sources.begin(b.now, own, p.incarnation())
+	b.outdate(p)
 	return own
 }
 

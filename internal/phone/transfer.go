@@ -106,6 +106,7 @@ func (b *Beam) useTicket(p *phone) {
 func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
 	p.setEpoch(g.Epoch, radio.Cipher{Key: p.secretOf(g.Epoch).EpochKey(g.Epoch)})
 	p.pass, p.servedBy, p.surrendered, p.fledFrom = pass, g.Target, session.Tag{}, 0
+	b.beginEpoch(p)
 	switch target, source := b.airOf(g.Target), b.airOf(p.node.Shard()); {
 	case !p.covered(g.Target.Core()):
 		b.search(p)
@@ -201,6 +202,9 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	p.renounced, p.doubts, p.fledFrom, p.reopenAt = false, false, 0, 0
 	p.expectNothing()
 	b.settleLegs(p, from.Node, ticketed)
+	if e.Kind == Attached {
+		b.outdate(p)
+	}
 	b.emit(p, e)
 	if p.quit || p.withdrawBy != 0 {
 		b.detach(p)

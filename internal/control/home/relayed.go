@@ -104,7 +104,7 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 		}
 		k.latest, k.shown, k.edge, k.number = e, g.Held.Epoch, g.Edge, g.Number
 	}
-	return &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest)}
+	return &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest), Version: s.subscribers.at(l.row).version}
 }
 
 // latestAt returns the epoch that a shard would offer, or zero.

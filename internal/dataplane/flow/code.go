@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
@@ -113,3 +114,31 @@ func (w *Window) code(c *wire.Codec) {
 
 // Code codes what has been forgotten.
 func (l *Lives) Code(c *wire.Codec) { wire.Int(c, &l.forgotten) }
+
+// Highest returns the highest number taken of each class.
+func (in *Inbound) Highest() (highest [frame.Classes]frame.Number) {
+	for class := range in.windows {
+		highest[class] = in.windows[class].high
+	}
+	return highest
+}
+
+// TakeUpTo counts as taken every number up to what a later copy of this end had reached, under that copy's epoch.
+func (in *Inbound) TakeUpTo(now mono.Time, epoch session.Epoch, highest [frame.Classes]frame.Number) {
+	in.Epoch, in.TakenAt = max(in.Epoch, epoch), now
+	for class, high := range highest {
+		if high == 0 {
+			continue
+		}
+		w := in.Window(frame.Class(class))
+		w.high = max(w.high, high)
+		w.ring().Close(uint64(w.high))
+	}
+}
+
+// DropHeld drops the packets that have no number yet. Another holder of this end may send them under numbers of its own.
+func (o *Outbound) DropHeld() {
+	for i := range o.ways {
+		o.ways[i].waiting = nil
+	}
+}

@@ -38,6 +38,13 @@ const (
 	// Left says that Edge has the UE now. It may follow a Cancel that came too late. Only Told may follow it.
 	Left
 
+	// Restored gives a UE of the edge's last process: its IMSI, its standing and the Data of Remember. Attached or Ended follows.
+	Restored
+	// Dormant has no UE. It says that Rescue could take Edge's Session, and gives the IMSI and the latest Data of Remember.
+	Dormant
+	// DormantDropped has no UE. It says that Session can no longer be rescued.
+	DormantDropped
+
 	// Heard gives the Data that Edge passed to Say. It is about no UE.
 	Heard
 	// Planned gives the core's Plan. Nor is that.
@@ -85,8 +92,10 @@ func (p *Proxy) Next() (e Event, ok bool) {
 
 func (p *Proxy) emit(u *ue, e Event) {
 	e.UE = u.id
-	p.events.events = append(p.events.events, e)
+	p.events.add(e)
 }
+
+func (q *queue) add(e Event) { q.events = append(q.events, e) }
 
 func (p *Proxy) emitStanding(u *ue, e Event) {
 	s := p.beam.Standing(u.id.index())
@@ -147,6 +156,11 @@ func (p observer) Waiting(i phone.Index) {
 	if u := p.ues[i]; u.phase != closing {
 		p.emit(u, Event{Kind: Waiting})
 	}
+}
+
+func (p observer) Outdated(i phone.Index) {
+	p.keepState(p.ues[i])
+	p.refreshStandby(p.ues[i])
 }
 
 func (p observer) Forward(i phone.Index, body []byte) {

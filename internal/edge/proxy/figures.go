@@ -17,6 +17,9 @@ const (
 	packetsForwarded
 	forwardsDropped
 	countsAbandoned
+	restored
+	rescued
+	recordsUnkept
 	malformed
 	figureCount
 )
@@ -35,6 +38,9 @@ var figureNames = [figureCount]string{
 	packetsForwarded:     "edge_packets_forwarded",
 	forwardsDropped:      "edge_forwards_dropped",
 	countsAbandoned:      "edge_counts_abandoned",
+	restored:             "proxy_ues_restored",
+	rescued:              "proxy_ues_rescued",
+	recordsUnkept:        "proxy_records_unkept",
 	malformed:            "edge_messages_malformed",
 }
 

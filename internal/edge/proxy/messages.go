@@ -28,7 +28,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -62,6 +62,9 @@ func (m *prepare) Code(c *wire.Codec) {
 	c.Bytes(&m.State)
 	c.Bytes(&m.Data)
 }
+
+// standby has a checkpoint and the Data of Remember. With no State it withdraws them.
+type standby struct{ prepare }
 
 // told has the Data of Tell.
 type told struct {
@@ -165,6 +168,9 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 	switch m := m.(type) {
 	case *prepare:
 		p.prepareAsked(from, u, m)
+		return
+	case *standby:
+		p.standbyAsked(from, m)
 		return
 	case *committed:
 		p.committedAt(from, u, m)

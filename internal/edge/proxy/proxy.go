@@ -5,11 +5,14 @@
 //	source.go     a handover, at the edge that the UE leaves
 //	target.go     and at the one that it goes to
 //	messages.go   what those two say
+//	standby.go    the rescue of a UE whose edge has died
+//	restart.go    what the edge's next process goes on from, which slate.go keeps
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
 package proxy
 
 import (
+	"container/list"
 	"fmt"
 	"math/rand/v2"
 
@@ -55,6 +58,10 @@ type ue struct {
 	refusal  session.Cause // the latest
 	deadline mono.Time     // of its phase or its departure, or zero
 	closeBy  mono.Time     // if it is closing
+	standby  attempt       // zero unless another edge is sent its checkpoints
+	data     []byte        // see Remember
+	blocks   [parts]block
+	unkept   bool // the slate has had no room for it
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }
@@ -71,15 +78,18 @@ type Proxy struct {
 	entropy  *rand.ChaCha8
 	now      mono.Time
 
-	ues     []*ue // by the index of the phone
-	serial  uint32
-	events  queue
-	chores  []func() // that a phone's event has called for, since that may not call the Beam
-	timers  timers
-	leaders map[session.ShardID]int // the replica of each home that last answered
-	warmAt  mono.Time
-	figures figures
-	witness Witness
+	ues           []*ue // by the index of the phone
+	serial        uint32
+	events        queue
+	chores        []func() // that a phone's event has called for, since that may not call the Beam
+	timers        timers
+	leaders       map[session.ShardID]int // the replica of each home that last answered
+	warmAt        mono.Time
+	slate         slate
+	dormants      dormants
+	state, record []byte // room for a checkpoint, and for a record
+	figures       figures
+	witness       Witness
 }
 
 // Witness is shown all that the UEs' phones see, for a checker. It may not call the Proxy.
@@ -91,6 +101,7 @@ type Witness interface {
 // New returns a Proxy with no UEs, for the edge that has the credentials.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}}
+	p.dormants.bySession = map[session.ID]*list.Element{}
 	var err error
 	p.mesh, err = mesh.New(cfg, out, handler{p})
 	if err != nil {
@@ -140,6 +151,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.now = now
 	p.keepLinks()
 	p.runTimers()
+	p.expireDormants()
 	p.doChores()
 	next = p.beam.Flush(now)
 	if len(p.chores) > 0 {
@@ -191,13 +203,18 @@ func (p *Proxy) Expect(now mono.Time, edge session.NodeID) { p.mesh.Warm(now, ed
 // add names the UE of a phone that the Beam has just made.
 func (p *Proxy) add(i phone.Index, ph phase) *ue {
 	p.serial++
-	u := &ue{id: UE(p.serial)<<indexBits | UE(i), phase: ph}
+	return p.addAs(p.serial, i, ph)
+}
+
+func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
+	u := &ue{id: UE(serial)<<indexBits | UE(i), phase: ph}
 	p.ues = append(p.ues, make([]*ue, max(int(i)+1-len(p.ues), 0))...)
 	p.ues[i] = u
 	return u
 }
 
 func (p *Proxy) remove(u *ue) {
+	p.wipe(&u.blocks)
 	p.beam.Remove(u.id.index())
 	p.ues[u.id.index()] = nil
 }
@@ -245,6 +262,9 @@ func (p *Proxy) sendUp(u *ue, ip []byte) {
 	case u.frozen:
 		p.forward(u, &uplink{move: u.move, Packet: ip})
 	case u.phase == resident:
+		if !u.attached {
+			p.beam.Hurry(p.now, u.id.index())
+		}
 		p.beam.SendPacket(p.now, u.id.index(), ip)
 	case u.phase == incoming || u.phase == committing:
 		p.keepUplink(u, ip)

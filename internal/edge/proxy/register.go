@@ -144,6 +144,8 @@ func (p *Proxy) letGo(u *ue, cause session.Cause) {
 
 func (p *Proxy) close(u *ue) {
 	u.phase, u.closeBy = closing, p.now.Add(closePatience)
+	p.keepOwn(u)
+	p.endStandby(u)
 	p.setDeadline(u, closeEvery)
 }
 

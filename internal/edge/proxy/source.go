@@ -58,6 +58,7 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
 		return
 	}
 	u.frozen = true
+	p.keepOwn(u)
 	p.send(u.target, &frozen{told{u.move, data}, p.beam.Freeze(now, id.index())})
 	p.beam.ForwardKept(id.index())
 }
@@ -79,8 +80,7 @@ func (p *Proxy) cancel(u *ue) {
 		u.cancelled = append(u.cancelled[max(len(u.cancelled)+1-maxAttempts, 0):], u.attempt)
 	}
 	if u.frozen {
-		u.thawedAt = p.now
-		p.beam.Doubt(p.now, u.id.index(), p.now.Add(doubtFor))
+		p.beginDoubt(u)
 	}
 	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
 	p.beam.Thaw(p.now, u.id.index())
@@ -128,15 +128,21 @@ func (p *Proxy) fromFormerTarget(u *ue, this attempt, received message) {
 	}
 }
 
+func (p *Proxy) beginDoubt(u *ue) {
+	u.thawedAt = p.now
+	p.beam.Doubt(p.now, u.id.index(), p.now.Add(doubtFor))
+}
+
 func (p *Proxy) endDoubt(u *ue) {
 	u.thawedAt = 0
+	p.keepOwn(u)
 	p.beam.Doubt(p.now, u.id.index(), 0)
 }
 
 // committedAt takes a target's word that it has a UE, which may be nil. It always answers, so that the target stops repeating.
 func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 	this := attempt{from, m.move}
-	if u != nil && u.phase == resident && (u.attempt == this || slices.Contains(u.cancelled, this)) {
+	if u != nil && u.phase == resident && (u.attempt == this || u.standby == this || slices.Contains(u.cancelled, this)) {
 		p.depart(u, this, m.Whole)
 	}
 	p.send(from, &gone{m.move})
@@ -145,14 +151,18 @@ func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 // depart stops a UE's phone for good.
 func (p *Proxy) depart(u *ue, to attempt, whole bool) {
 	u.booksTaken = whole && u.attempt == to && u.frozen
-	if u.attempt != to {
+	if slices.Contains(u.cancelled, to) {
 		p.figures[cancelsOvertaken]++
+	}
+	if u.attempt != to {
 		p.cancel(u)
 	}
 	if !u.frozen {
 		p.beam.Freeze(p.now, u.id.index())
 	}
 	u.phase, u.attempt, u.frozen = departed, to, true
+	p.keepOwn(u)
+	p.endStandby(u)
 	p.figures[handoversOut]++
 	p.emit(u, Event{Kind: Left, Edge: to.target})
 	p.setDeadline(u, lingerFor)

@@ -51,8 +51,13 @@ func (p *Proxy) makeWay(held *ue, from session.NodeID, epoch session.Epoch) {
 		p.end(held, session.CauseNone)
 	case held.phase == departed:
 		p.retire(held)
-	case held.phase == resident && (held.prepared || len(held.cancelled) > 0) && p.beam.Standing(held.id.index()).Epoch < epoch:
+	case held.phase != resident || p.beam.Standing(held.id.index()).Epoch >= epoch:
+	case held.prepared || len(held.cancelled) > 0 || held.attached && held.standby.target != 0:
 		p.emit(held, Event{Kind: Left, Edge: from})
+		p.cancel(held)
+		p.retire(held)
+	case !held.attached: // it was rescued or restored from a checkpoint that the UE has outrun
+		p.emit(held, Event{Kind: Ended, Cause: session.CauseSessionGone})
 		p.cancel(held)
 		p.retire(held)
 	}
@@ -158,7 +163,11 @@ func (p *Proxy) commit(u *ue) {
 		p.sendUp(u, ip)
 	}
 	a.last, a.uplink = nil, nil
-	a.dueAt, a.endsAt = p.now, p.now.Add(committedFor)
+	p.tellSource(u)
+}
+
+func (p *Proxy) tellSource(u *ue) {
+	u.arrival.dueAt, u.arrival.endsAt = p.now, p.now.Add(committedFor)
 	p.tendArrival(u)
 }
 

@@ -60,6 +60,8 @@ type Secret struct {
 	Grant  session.Ref // its epoch is zero in a refusal
 	Number uint64
 	Secret session.RootKey
+	// Version is the profile's. An edge whose state is old takes no offer under an earlier one.
+	Version session.Version
 	// Cause is CauseSessionGone if the session has ended, or has gone on under a later epoch than the one held.
 	Cause session.Cause
 }
@@ -69,5 +71,6 @@ func (m *Secret) Code(c *wire.Codec) {
 	m.Grant.Code(c)
 	wire.Int(c, &m.Number)
 	c.Fixed(m.Secret[:])
+	wire.Int(c, &m.Version)
 	wire.Int(c, &m.Cause)
 }

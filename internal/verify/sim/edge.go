@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -27,6 +29,10 @@ type edgeNode struct {
 	contexts map[proxy.UE]*ueContext
 	all      []*ueContext // of its latest life, in the order in which they began
 	waiting  []func()     // what its gNBs have said while it was paused
+	slate    slate
+	dormant  map[session.ID]*handset
+	former   []*ueContext // of its last life, while its gNBs retain them
+	counted  []*counter   // of every context since the machine was last lost
 	up, down link         // its radio, to and from its core
 }
 
@@ -35,9 +41,12 @@ type ueContext struct {
 	h       *handset
 	edge    *edgeNode
 	ue      proxy.UE
+	number  int // its place in world.contexts, which is all the data that edges exchange or remember
 	counter *counter
 	gone    bool // the edge no longer has it
 	holds   bool // its downlink is held
+	standby *edgeNode
+	rescued bool // and not yet served
 	target  *ueContext
 	source  *ueContext
 	asking  bool // a handover from it is under way
@@ -54,6 +63,9 @@ func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
 		e.waiting = append(e.waiting, func() { c.do(act) })
 	default:
 		act(e.proxy, e.clock.read())
+		if !e.turning {
+			e.proxy.Sent()
+		}
 		e.alarm.wake()
 	}
 }
@@ -67,20 +79,50 @@ func (e *edgeNode) start() {
 		e.w.fail("crash", "%v does not start: %v", e.id, err)
 	}
 	e.proxy.SetWitness(e)
+	e.dormant = map[session.ID]*handset{}
+	e.proxy.KeepUEsIn(e.clock.read(), &e.slate)
+	e.takeEvents()
+	for _, c := range e.former {
+		if e.contexts[c.ue] != c {
+			c.lose()
+		}
+	}
 	e.alarm.wake()
 }
 
-// kill ends the process. Each of its UEs loses as much as a phone that is switched off, and registers again.
+// kill ends the process with its machine's memory. Each of its UEs loses as much as a phone that is switched off.
 func (e *edgeNode) kill() {
 	e.w.log("edge %v is killed", e.id)
 	e.w.mark("an edge dies")
+	e.stop()
+	for _, c := range e.counted {
+		c.lostAt = e.w.now
+	}
+	for _, c := range e.former {
+		c.lose()
+	}
+	e.slate, e.former, e.counted = nil, nil, nil
+}
+
+// killProcess leaves the machine running, and its gNBs retain their UEs. That excuses no unbilled byte, and no lost session.
+func (e *edgeNode) killProcess() {
+	e.w.log("the process of edge %v is killed", e.id)
+	e.w.mark("an edge's process is killed")
+	e.stop()
+}
+
+func (e *edgeNode) stop() {
 	e.markCounters()
-	e.proxy, e.dead, e.waiting = nil, true, nil
+	e.proxy, e.dead, e.waiting, e.former = nil, true, nil, e.all
 	for _, c := range e.all {
-		c.gone, c.counter.lostAt = true, e.w.now
-		if c == c.h.ue.at {
-			c.h.loseContext()
-		}
+		c.gone = true
+	}
+}
+
+// lose follows the loss of a context with its edge.
+func (c *ueContext) lose() {
+	if c == c.h.ue.at {
+		c.h.loseContext()
 	}
 }
 
@@ -98,7 +140,8 @@ func (e *edgeNode) add(h *handset, ue proxy.UE) *ueContext {
 	c := &ueContext{h: h, edge: e, ue: ue, holds: true}
 	c.counter = newCounter(c.String(), e.w.unbilledPerPhone)
 	c.counter.fences = h.counter.fences
-	e.contexts[ue], e.all = c, append(e.all, c)
+	e.contexts[ue], e.all, e.counted = c, append(e.all, c), append(e.counted, c.counter)
+	c.number, e.w.contexts = len(e.w.contexts), append(e.w.contexts, c)
 	return c
 }
 
@@ -112,14 +155,24 @@ func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 		e.proxy.Receive(now, d)
 	}
 	for more := true; more; {
-		next, more = e.proxy.Flush(now), false
-		for event, ok := e.proxy.Next(); ok; event, ok = e.proxy.Next() {
-			e.take(&event)
-			more = true
-		}
+		next = e.proxy.Flush(now)
+		more = e.takeEvents()
 	}
+	e.proxy.Sent()
 	return now, next
 }
+
+func (e *edgeNode) takeEvents() (some bool) {
+	for event, ok := e.proxy.Next(); ok; event, ok = e.proxy.Next() {
+		e.take(&event)
+		some = true
+	}
+	return some
+}
+
+func (c *ueContext) data() []byte { return binary.BigEndian.AppendUint32(nil, uint32(c.number)) }
+
+func (w *world) contextIn(data []byte) *ueContext { return w.contexts[binary.BigEndian.Uint32(data)] }
 
 func (e *edgeNode) arrive(from netip.AddrPort, data []byte) {
 	if e.proxy != nil {
@@ -161,7 +214,10 @@ func (e *edgeNode) Event(now mono.Time, ue proxy.UE, event phone.Event) {
 	c := e.contexts[ue]
 	switch {
 	case c == nil:
+	case c == c.h.ue.at && c.rescued && event.Kind == phone.Ended:
+		e.w.mark("a checkpoint is too old for a rescue")
 	case c == c.h.ue.at:
+		c.rescued = c.rescued && event.Kind != phone.Arrived
 		c.h.Event(now, 0, event)
 	case event.Renounced:
 		e.w.mark("an edge renounces for a UE that is elsewhere")
@@ -190,7 +246,14 @@ func (e *edgeNode) Packet(now mono.Time, ue proxy.UE, from phone.Stamp, carried 
 	}
 }
 
-// checkNonces demands that only one life of one edge ever seals under an epoch's key.
+// sealer is the edge that seals under an epoch, with the highest counters that its present life and its earlier ones have used.
+type sealer struct {
+	edge             *edgeNode
+	life             *loop
+	highest, earlier uint32
+}
+
+// checkNonces demands that only one edge ever seals under an epoch's key, and that none of its lives uses the counters of another.
 func (w *world) checkNonces(e *edgeNode, datagram []byte) {
 	var r radio.Reader
 	for r.Reset(datagram); r.Next(); {
@@ -198,10 +261,14 @@ func (w *world) checkNonces(e *edgeNode, datagram []byte) {
 			continue
 		}
 		ref := session.Ref{ID: r.Session, Epoch: r.Epoch}
-		if first := w.sealers[ref]; first != nil && first != e.loop {
-			w.fail("single_owner", "edge %v seals under epoch %d of %x, as another has", e.id, r.Epoch, r.Session)
+		s := cmp.Or(w.sealers[ref], &sealer{edge: e})
+		if s.life != e.loop {
+			s.life, s.earlier = e.loop, s.highest
 		}
-		w.sealers[ref] = e.loop
+		if s.edge != e || r.Counter <= s.earlier {
+			w.fail("single_owner", "edge %v seals record %d under epoch %d of %x, as another has", e.id, r.Counter, r.Epoch, r.Session)
+		}
+		s.highest, w.sealers[ref] = max(s.highest, r.Counter), s
 	}
 }
 

@@ -11,13 +11,13 @@ func RunEdges(seed uint64, trace io.Writer) Result {
 
 var (
 	edgeDeeds  = []deed{{4, (*chaos).moveCell}, {2, (*chaos).releaseUE}, {1, (*chaos).changeEdge}}
-	edgeFaults = []deed{{2, (*chaos).killEdge}, {2, (*chaos).stallEdge}, {3, (*chaos).troubleEdge}, {1, (*chaos).fadeEdge}}
+	edgeFaults = []deed{{2, (*chaos).restartEdge}, {2, (*chaos).killEdge}, {2, (*chaos).stallEdge}, {3, (*chaos).troubleEdge}, {1, (*chaos).fadeEdge}}
 )
 
 // troubleEdges schedules what only edges suffer, and aims a share of it at the steps of handovers.
 func (c *chaos) troubleEdges() {
 	w := c.world
-	c.ran = ran{rejected: oneOf(w, 0, 0.1), returned: oneOf(w, 0, 0.2), raced: oneOf(w, 0, 0.3), airTime: oneOf(w, 5*ms, 30*ms, 100*ms)}
+	c.ran = ran{standsBy: w.chance(0.6), rejected: oneOf(w, 0, 0.1), returned: oneOf(w, 0, 0.2), raced: oneOf(w, 0, 0.3), airTime: oneOf(w, 5*ms, 30*ms, 100*ms)}
 	c.schedule(edgeDeeds, oneOf(w, 200*ms, second))
 	urn, share := c.schedule(edgeFaults, oneOf(w, second, 4*second)), oneOf(w, 0, 0.05, 0.2)
 	c.ran.onStep = func(e *edgeNode) {
@@ -67,6 +67,13 @@ func (c *chaos) killEdge() {
 	if e := c.anyEdge(); e.proxy != nil {
 		e.kill()
 		c.later(c.awhile(), e.start)
+	}
+}
+
+func (c *chaos) restartEdge() {
+	if e := c.anyEdge(); e.proxy != nil {
+		e.killProcess()
+		c.later(c.between(ms, oneOf(c.world, 50*ms, second)), e.start)
 	}
 }
 

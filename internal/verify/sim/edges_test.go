@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ const usualEdgeSeeds = 100
 
 var edgeBranches = []string{
 	"handed over between edges", "a handover between edges fails", "a handover within a core", "a UE comes back from a handover", "a UE is paged",
-	"a UE resynchronises", "an edge dies", "edge_last_states_missed", "edge_cancels_overtaken", "edge_packets_forwarded",
+	"a UE resynchronises", "an edge dies", "proxy_ues_restored", "a UE is rescued", "edge_last_states_missed", "edge_cancels_overtaken", "edge_packets_forwarded",
 }
 
 func TestEdgeSeeds(t *testing.T) { playSeeds(t, RunEdges, usualEdgeSeeds, edgeBranches, nil) }
@@ -153,5 +154,56 @@ func TestAUEThatRegistersElsewhereIsServedThoughItsOldEdgeKeepsIt(t *testing.T) 
 		s.servedBy(a, planeB, 5*second)
 		s.hush(call)
 		s.requireExactBills()
+	})
+}
+
+func TestAnEdgeThatIsKilledAndRestartedDropsNoCallAndBillsExactly(t *testing.T) {
+	for _, kind := range []string{"to the network", "to a phone", "prepaid"} {
+		stage(t, kind, 3, withEdges(), func(s scene) {
+			a, idle := s.registered(planeA), s.registered(planeA)
+			idle.handset.goIdle()
+			var b *subscriber
+			switch kind {
+			case "to a phone":
+				b = s.attached(planeB)
+			case "prepaid":
+				s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+			}
+			call, e := s.converse(a, b, voiceFlow), a.handset.ue.at.edge
+			s.run(second)
+			began := s.now // the first packets to a phone under another core wait to be told who that is
+			for range 2 {
+				s.run(s.between(second, 7*second))
+				e.killProcess()
+				s.run(20 * ms)
+				e.start()
+			}
+			s.run(second)
+			s.send(nil, idle, dataFlow)
+			s.hush(call)
+			s.require(s.marks["attached"] == len(s.subscribers) && idle.down.taken > 0, "a UE has registered again, or the idle one is not paged")
+			s.requireExactBills()
+			s.packets = slices.DeleteFunc(s.packets, func(p packet) bool { return p.sentAt < began })
+			s.requireNoSilence(a, b, 100*ms)
+		})
+	}
+}
+
+func TestAUEWhoseSatelliteHasDiedIsServedOnItsAddressWithNoWaitForALease(t *testing.T) {
+	stage(t, "call", 4, withEdges(), func(s scene) {
+		s.ran.standsBy = true
+		a := s.registered(planeA)
+		call, was := s.converse(a, nil, voiceFlow), a.handset.session
+		s.run(s.between(second, 10*second))
+		for _, n := range s.nodesOfCore(planeA) {
+			n.kill(diskPowerCut)
+		}
+		a.handset.ue.at.edge.kill()
+		s.setCover(a, cover{planeB, never})
+		s.servedBy(a, planeB, dropLimit)
+		s.run(second)
+		s.hush(call)
+		s.require(a.handset.session == was, "the UE has a new session")
+		s.requireNoSilence(a, nil, dropLimit)
 	})
 }

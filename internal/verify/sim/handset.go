@@ -116,6 +116,7 @@ func (h *handset) attach() {
 	h.wanted = true
 	if h.ue != nil {
 		h.abandonContext()
+		h.ue.lostAddress = 0
 	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.Attach(now, 0) })
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -28,12 +27,16 @@ type standardUE struct {
 	inAir      bool       // it is between two gNBs
 	idle       bool
 	registerAt time.Duration
+	// The session and the address that it had when it lost its gNB, if it would still use them.
+	lost        session.ID
+	lostAddress session.Address
 }
 
 // ran is how the gNBs of a world behave.
 type ran struct {
 	// These are the shares of handovers that the target refuses, that the UE comes back from, and that the source cancels though the UE has gone.
 	rejected, returned, raced float64
+	standsBy                  bool          // edges keep each other's checkpoints
 	airTime                   time.Duration // the longest that a UE is between gNBs
 	// onStep, if set, follows each step of a handover at the edge that took it.
 	onStep func(*edgeNode)
@@ -74,14 +77,18 @@ func (h *handset) measure() {
 	switch {
 	case !h.wanted || u.inAir:
 	case u.at == nil:
-		if best != nil && best.stalls == 0 && h.w.now >= u.registerAt {
+		if best != nil && best.stalls == 0 && !h.askForRescue(best) && h.w.now >= u.registerAt {
 			h.register(best)
 		}
+	case u.at.gone: // its edge is restarting
 	case !h.coveredBy(u.at.edge):
 		h.w.mark("a UE loses its gNB")
 		h.abandonContext()
 	case best != nil && best != u.at.edge && h.address != 0 && !u.at.asking:
 		h.handOverTo(best)
+	}
+	if u.at != nil && h.address != 0 && !u.at.asking {
+		u.at.chooseStandby()
 	}
 }
 
@@ -91,7 +98,7 @@ func (h *handset) register(e *edgeNode) {
 	t := h.w.topology
 	who := proxy.Identity{Scheme: aka.ProfileA, Output: aka.Conceal(h.sim.IMSI, len(t.MNC), t.HomeKey, ephemeral), Home: h.sim.Home}
 	h.beAt(e.add(h, e.proxy.Register(e.clock.read(), who, h.sub.cell)))
-	h.ue.idle = false
+	h.ue.idle, h.ue.lostAddress = false, 0
 	e.alarm.wake()
 }
 
@@ -99,6 +106,7 @@ func (h *handset) beAt(c *ueContext) { h.ue.at, h.counter = c, c.counter }
 
 // loseContext has the UE register again, with no word to the edge that had it.
 func (h *handset) loseContext() {
+	h.ue.lost, h.ue.lostAddress = h.session, h.address
 	h.ue.at, h.ue.inAir, h.ue.registerAt = nil, false, h.w.now+registerAfter
 	h.served, h.address = false, 0
 }
@@ -120,7 +128,7 @@ func (h *handset) deregister() {
 		})
 		h.loseContext()
 	}
-	h.ue.registerAt = 0
+	h.ue.registerAt, h.ue.lostAddress = 0, 0
 }
 
 func (c *ueContext) hold() {
@@ -167,9 +175,7 @@ func (h *handset) sendAsUE(ip session.Packet) {
 func (h *handset) handOverTo(e *edgeNode) {
 	c := h.ue.at
 	c.asking, c.idle, c.target = true, h.ue.idle, nil
-	h.w.moves = append(h.w.moves, c)
-	data := binary.BigEndian.AppendUint32(nil, uint32(len(h.w.moves)-1))
-	c.do(func(p *proxy.Proxy, now mono.Time) { p.Prepare(now, c.ue, e.id, data) })
+	c.do(func(p *proxy.Proxy, now mono.Time) { p.Prepare(now, c.ue, e.id, c.data()) })
 }
 
 // take is the edge's answer to an event.
@@ -182,7 +188,14 @@ func (e *edgeNode) take(event *proxy.Event) {
 	switch event.Kind {
 	case proxy.Challenged:
 		c.answer(event)
+	case proxy.Restored:
+		e.restore(event)
+	case proxy.Dormant:
+		e.dormant[event.Session] = w.contextIn(event.Data).h
+	case proxy.DormantDropped:
+		delete(e.dormant, event.Session)
 	case proxy.Authenticated:
+		e.proxy.Remember(e.now(), c.ue, c.data())
 		if event.IMSI != c.h.sim.IMSI {
 			w.fail("identity_and_address", "%v is authenticated as %v", c, event.IMSI)
 		}
@@ -201,7 +214,7 @@ func (e *edgeNode) take(event *proxy.Event) {
 		c.end(event)
 	default:
 	}
-	if w.ran.onStep != nil && event.Kind >= proxy.Incoming {
+	if w.ran.onStep != nil && event.Kind >= proxy.Incoming && event.Kind <= proxy.Left {
 		w.ran.onStep(e)
 	}
 }
@@ -251,24 +264,24 @@ func (c *ueContext) end(event *proxy.Event) {
 	if c == h.ue.at && !h.ue.inAir {
 		h.refusal = event.Cause
 		h.loseContext()
+		h.ue.lostAddress = 0
 	}
 }
 
 // admit is the target gNB's answer to a handover request.
 func (e *edgeNode) admit(event *proxy.Event) *ueContext {
 	w := e.w
-	source := w.moves[binary.BigEndian.Uint32(event.Data)]
+	source := w.contextIn(event.Data)
 	c := e.add(source.h, event.UE)
 	c.idle = source.idle
-	w.targets = append(w.targets, c)
-	data := binary.BigEndian.AppendUint32(nil, uint32(len(w.targets)-1))
 	w.after(w.between(0, 5*ms), func() {
 		c.do(func(p *proxy.Proxy, now mono.Time) {
 			if w.chance(w.ran.rejected) {
 				c.gone = true
 				p.Reject(now, c.ue, nil)
 			} else {
-				p.Accept(now, c.ue, data)
+				p.Remember(now, c.ue, c.data())
+				p.Accept(now, c.ue, c.data())
 			}
 		})
 	})
@@ -279,7 +292,7 @@ func (e *edgeNode) admit(event *proxy.Event) *ueContext {
 // command sends the UE to the target's gNB. An idle one is told nothing.
 func (c *ueContext) command(event *proxy.Event) {
 	h, w := c.h, c.h.w
-	target := w.targets[binary.BigEndian.Uint32(event.Data)]
+	target := w.contextIn(event.Data)
 	if c != h.ue.at {
 		c.cancel()
 		return

@@ -70,16 +70,16 @@ type world struct {
 	byLiar      *Violation // fails the run once every other check has held: see checkBalances
 
 	network
-	nodes          []*node
-	gateways       []*gatewayNode
-	edges          []*edgeNode
-	ran            ran
-	moves, targets []*ueContext          // the two ends of every handover between edges, by the number in its data
-	sealers        map[session.Ref]*loop // the life of the edge that has sealed under each epoch
-	nodeByID       map[session.NodeID]*node
-	subscribers    []*subscriber
-	handsets       []*handset
-	packets        []packet
+	nodes       []*node
+	gateways    []*gatewayNode
+	edges       []*edgeNode
+	ran         ran
+	contexts    []*ueContext            // every one that any edge has had
+	sealers     map[session.Ref]*sealer // who has sealed under each epoch
+	nodeByID    map[session.NodeID]*node
+	subscribers []*subscriber
+	handsets    []*handset
+	packets     []packet
 	operator
 	checker
 }
@@ -89,7 +89,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	binary.LittleEndian.PutUint64(key[:], seed)
 	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
 	w.random, w.patience = rand.New(w.entropy), 1
-	w.ran, w.sealers = ran{airTime: 10 * ms}, map[session.Ref]*loop{}
+	w.ran, w.sealers = ran{airTime: 10 * ms}, map[session.Ref]*sealer{}
 	w.operator, w.checker = newOperator(), newChecker()
 	return w
 }

@@ -1,0 +1,199 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+// An edge keeps three records of each UE on a slate, so that its next process can go on with the UE's session and its bill.
+// That process needs no word from any home.
+
+// restoreEvery paces the UEs that are not in calls, so that their core has time for those that are. One that sends a packet goes at once.
+const restoreEvery = time.Second / 25_000
+
+// part is one of a UE's records.
+type part uint8
+
+const (
+	statePart part = iota // its phone's checkpoint
+	ownPart               // an ownRecord
+	booksPart             // its phone's books
+	parts
+)
+
+// partBits is the low end of a record's key. The rest is the serial number of its UE.
+const partBits = 2
+
+// stateRecord is a checkpoint, and when it was taken. Processes of one machine have one clock.
+type stateRecord struct {
+	takenAt mono.Time
+	state   []byte
+}
+
+func (r *stateRecord) Code(c *wire.Codec) {
+	wire.Int(c, &r.takenAt)
+	c.Bytes(&r.state)
+}
+
+// ownRecord is what the proxy and the edge know of a UE.
+type ownRecord struct {
+	imsi     session.IMSI
+	over     bool      // only its counts matter
+	attempts []attempt // that may have been committed, the latest last
+	doubts   bool      // the UE has been sent to the target of that one
+	data     []byte
+}
+
+func (r *ownRecord) Code(c *wire.Codec) {
+	c.Fixed(r.imsi[:])
+	c.Bool(&r.over)
+	wire.List(c, &r.attempts, func(a *attempt, c *wire.Codec) {
+		wire.Int(c, &a.target)
+		a.move.Code(c)
+	})
+	c.Bool(&r.doubts)
+	c.Bytes(&r.data)
+}
+
+// Remember keeps what the edge needs to go on with a UE, for a Restored event and for the UE's standby edge.
+// Call it whenever that changes, before the change is used. A UE with nothing remembered is not restored.
+func (p *Proxy) Remember(now mono.Time, id UE, data []byte) {
+	if u := p.at(now, id); u != nil {
+		u.data = append(u.data[:0], data...)
+		p.keepOwn(u)
+		p.refreshStandby(u)
+	}
+}
+
+func (p *Proxy) keep(u *ue, which part, record []byte) {
+	if !u.unkept && !p.slate.write(&u.blocks[which], uint64(u.id>>indexBits)<<partBits|uint64(which), record) {
+		p.figures[recordsUnkept]++
+		p.wipe(&u.blocks) // the others are of no use alone
+		u.unkept = true
+	}
+}
+
+func (p *Proxy) keepOwn(u *ue) {
+	if p.slate.memory == nil {
+		return
+	}
+	r := ownRecord{imsi: u.imsi, over: u.phase == departed || u.phase == closing, attempts: u.cancelled, doubts: u.frozen || u.thawedAt != 0, data: u.data}
+	if u.frozen {
+		r.attempts = append(slices.Clone(u.cancelled), u.attempt)
+	}
+	p.record = wire.Append(p.record[:0], &r)
+	p.keep(u, ownPart, p.record)
+}
+
+func (p *Proxy) keepState(u *ue) {
+	if p.slate.memory == nil {
+		return
+	}
+	p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
+	p.record = wire.Append(p.record[:0], &stateRecord{p.now, p.state})
+	p.keep(u, statePart, p.record)
+}
+
+// Sent says that every packet given to Deliver so far has left on N3, and keeps their counts. Call it at the end of each turn.
+// A process that is killed between the two leaves that turn's packets unbilled.
+func (p *Proxy) Sent() {
+	if p.slate.memory == nil {
+		p.beam.TakeBooks(nil)
+		return
+	}
+	p.beam.TakeBooks(func(i phone.Index, books []byte) { p.keep(p.ues[i], booksPart, books) })
+}
+
+// left is the records of one UE of an earlier process.
+type left struct {
+	serial uint32
+	blocks [parts]block
+	own    ownRecord
+}
+
+// KeepUEsIn gives a new Proxy its slate, before any UE. A Restored event follows for each UE that an earlier process has left there.
+func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) {
+	p.now = now
+	all := p.readSlate(m)
+	// Those that are over go first, since a UE that has come back has the same session as one of them.
+	slices.SortStableFunc(all, func(a, b *left) int { return cmp.Compare(a.rank(), b.rank()) })
+	var wait time.Duration
+	for _, l := range all {
+		if p.restore(l, wait) {
+			wait += restoreEvery
+		}
+	}
+}
+
+func (l *left) isOver() bool { return l.own.over || len(l.own.data) == 0 }
+
+func (l *left) rank() int {
+	if l.isOver() {
+		return 0
+	}
+	return 1
+}
+
+func (p *Proxy) readSlate(m Memory) (all []*left) {
+	bySerial := map[uint32]*left{}
+	for _, r := range p.slate.open(m) {
+		serial, which := uint32(r.key>>partBits), part(r.key&(1<<partBits-1))
+		if which >= parts {
+			p.slate.erase(&r.block)
+			continue
+		}
+		if bySerial[serial] == nil {
+			bySerial[serial] = &left{serial: serial}
+			all = append(all, bySerial[serial])
+		}
+		bySerial[serial].blocks[which], p.serial = r.block, max(p.serial, serial)
+	}
+	for _, l := range all {
+		if wire.Decode(slices.Clone(p.slate.read(l.blocks[ownPart])), &l.own) != nil {
+			l.own = ownRecord{}
+		}
+	}
+	return all
+}
+
+// restore takes a UE over, with its records, and reports whether it is to be served.
+func (p *Proxy) restore(l *left, wait time.Duration) bool {
+	var r stateRecord
+	var i phone.Index
+	err := wire.Decode(p.slate.read(l.blocks[statePart]), &r)
+	if err == nil {
+		remains := phone.Remains{State: r.state, TakenAt: min(r.takenAt, p.now), Books: p.slate.read(l.blocks[booksPart]), Frozen: l.own.doubts}
+		i, err = p.beam.Restore(p.now, remains, p.core, wait)
+	}
+	if err != nil {
+		p.wipe(&l.blocks)
+		return false
+	}
+	u := p.addAs(l.serial, i, resident)
+	u.blocks, u.imsi, u.data, u.cancelled = l.blocks, l.own.imsi, l.own.data, l.own.attempts
+	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
+	if l.isOver() {
+		p.retire(u)
+		return false
+	}
+	p.figures[restored]++
+	if l.own.doubts && len(u.cancelled) > 0 {
+		last := u.cancelled[len(u.cancelled)-1]
+		p.send(last.target, &cancel{last.move})
+		p.beginDoubt(u)
+	}
+	p.emitStanding(u, Event{Kind: Restored, Data: slices.Clone(u.data)})
+	return true
+}
+
+func (p *Proxy) wipe(blocks *[parts]block) {
+	for which := range blocks {
+		p.slate.erase(&blocks[which])
+	}
+}

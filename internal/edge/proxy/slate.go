@@ -1,0 +1,161 @@
+package proxy
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+)
+
+// A slate keeps records in memory that outlives the process, which may be killed between any two instructions.
+//
+// The memory is a run of blocks. Each has a size that is a power of two and never changes, so the next process can walk them.
+// A record is never changed in place: its new version goes into a free block, and only then is the old one erased. The next
+// process takes the latest version of each key whose checksum is right.
+//
+//	class(1) format(1) unused(2) checksum(4) | version(8) key(8) length(4) bytes
+const (
+	classAt, formatAt, checksumAt, versionAt, keyAt, lengthAt, headerBytes = 0, 1, 4, 8, 16, 24, 28
+	// A block has 2^class bytes.
+	leastClass, mostClass = 7, 24
+	// slateFormat changes with the coding of any record. Those of another format are dropped, and their UEs register again.
+	slateFormat = 1
+)
+
+// Memory outlives a process. An edge's has its UEs' keys, so nobody else may read it.
+type Memory interface {
+	// Bytes returns all of it. It is zero where it has never been written.
+	Bytes() []byte
+	// Grow makes it longer, and reports whether it could.
+	Grow() bool
+}
+
+// block is one more than a block's offset. Zero is none.
+type block uint32
+
+// slate is the records in a Memory. The zero slate keeps none.
+type slate struct {
+	memory  Memory
+	bytes   []byte
+	end     int // of the last block
+	free    [mostClass + 1][]block
+	version uint64 // the latest
+}
+
+// found is a record that an earlier process has left.
+type found struct {
+	key   uint64
+	block block
+}
+
+var (
+	order      = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// open takes over a Memory, and returns the latest version of each of its records, in the order of their blocks.
+func (s *slate) open(m Memory) []found {
+	*s = slate{memory: m, bytes: m.Bytes()}
+	var all []found
+	latest := map[uint64]block{}
+	for s.end < len(s.bytes) {
+		class := s.bytes[s.end+classAt]
+		if class < leastClass || class > mostClass || s.end+1<<class > len(s.bytes) {
+			break
+		}
+		b := block(s.end + 1)
+		s.end += 1 << class
+		if !s.sound(b) {
+			s.erase(&b)
+			continue
+		}
+		key := order.Uint64(s.at(b)[keyAt:])
+		all, s.version = append(all, found{key, b}), max(s.version, s.versionOf(b))
+		if other := latest[key]; other == 0 || s.versionOf(other) < s.versionOf(b) {
+			latest[key] = b
+		}
+	}
+	clear(s.bytes[s.end:])
+	records := all[:0]
+	for _, r := range all {
+		if latest[r.key] == r.block {
+			records = append(records, r)
+		} else {
+			s.erase(&r.block)
+		}
+	}
+	return records
+}
+
+func (s *slate) at(b block) []byte {
+	start := s.bytes[b-1:]
+	return start[:1<<start[classAt]]
+}
+
+func (s *slate) versionOf(b block) uint64 { return order.Uint64(s.at(b)[versionAt:]) }
+
+func (s *slate) sound(b block) bool {
+	room := s.at(b)
+	end := headerBytes + int(order.Uint32(room[lengthAt:]))
+	if room[formatAt] != slateFormat || s.versionOf(b) == 0 || end > len(room) {
+		return false
+	}
+	return crc32.Checksum(room[versionAt:end], castagnoli) == order.Uint32(room[checksumAt:])
+}
+
+// read returns a record, or nil for no block. It is valid until the next write.
+func (s *slate) read(b block) []byte {
+	if b == 0 {
+		return nil
+	}
+	room := s.at(b)
+	return room[headerBytes:][:order.Uint32(room[lengthAt:])]
+}
+
+// write replaces the record at *b, which may be none. It reports false if there is no room, and the old one is then erased.
+func (s *slate) write(b *block, key uint64, record []byte) bool {
+	fresh := s.take(max(bits.Len(uint(headerBytes+len(record)-1)), leastClass))
+	if fresh != 0 {
+		room := s.at(fresh)
+		s.version++
+		room[formatAt] = slateFormat
+		order.PutUint64(room[versionAt:], s.version)
+		order.PutUint64(room[keyAt:], key)
+		order.PutUint32(room[lengthAt:], uint32(len(record)))
+		end := headerBytes + copy(room[headerBytes:], record)
+		order.PutUint32(room[checksumAt:], crc32.Checksum(room[versionAt:end], castagnoli))
+	}
+	s.erase(b)
+	*b = fresh
+	return fresh != 0
+}
+
+// take returns a free block, or zero.
+func (s *slate) take(class int) block {
+	if class > mostClass {
+		return 0
+	}
+	if free := s.free[class]; len(free) > 0 {
+		s.free[class] = free[:len(free)-1]
+		return free[len(free)-1]
+	}
+	for s.end+1<<class > len(s.bytes) {
+		if s.end >= 1<<31 || !s.memory.Grow() {
+			return 0
+		}
+		s.bytes = s.memory.Bytes()
+	}
+	s.bytes[s.end+classAt] = byte(class)
+	s.end += 1 << class
+	return block(s.end - 1<<class + 1)
+}
+
+// erase frees the block at *b, if there is one, and wipes the keys that it may have had.
+func (s *slate) erase(b *block) {
+	if *b == 0 {
+		return
+	}
+	room := s.at(*b)
+	clear(room[formatAt:])
+	s.free[room[classAt]] = append(s.free[room[classAt]], *b)
+	*b = 0
+}

@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"container/list"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+)
+
+// A UE cannot renounce a core that has died, as a phone can. So its edge keeps a second edge supplied with its checkpoints.
+// If the UE turns up there, that edge renounces for it: it commits a handover that has no last state, and needs no word from the first.
+
+const (
+	// dormantFor is how long an edge keeps a checkpoint. It outlasts a satellite's pass.
+	dormantFor = 10 * time.Minute
+	// maxDormant bounds those that it keeps. Past it the oldest is dropped.
+	maxDormant = 1 << 18
+)
+
+// dormant is a checkpoint of a UE that another edge has.
+type dormant struct {
+	*standby
+	from session.NodeID
+	at   mono.Time
+}
+
+// dormants has the latest of each session.
+type dormants struct {
+	bySession map[session.ID]*list.Element
+	byAge     list.List // of *dormant, oldest first
+}
+
+// Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
+// It lasts for as long as the UE is here, if it is called again within ten minutes. Left follows if that edge rescues the UE.
+func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
+	u := p.at(now, id)
+	if u == nil || u.phase != resident || edge == p.self {
+		return
+	}
+	if u.standby.target != edge {
+		p.endStandby(u)
+	}
+	if u.standby.target == 0 && p.topology.CoreOfEdge(edge) != 0 {
+		u.standby = attempt{edge, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
+	}
+	p.refreshStandby(u)
+}
+
+func (p *Proxy) refreshStandby(u *ue) {
+	if u.standby.target == 0 || u.phase != resident {
+		return
+	}
+	// A checkpoint that is dropped for want of room is followed by another, or the UE registers again.
+	if p.mesh.Backlog(u.standby.target, urgent) <= maxBacklogBytes {
+		p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
+		p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, p.state, u.data}})
+	}
+}
+
+func (p *Proxy) endStandby(u *ue) {
+	if u.standby.target != 0 {
+		p.send(u.standby.target, &standby{prepare{move: u.standby.move}})
+	}
+	u.standby = attempt{}
+}
+
+// standbyAsked keeps a checkpoint, or drops the one that its sender has withdrawn.
+func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
+	held := p.dormants.bySession[m.Session]
+	if held != nil {
+		d := held.Value.(*dormant)
+		switch {
+		case len(m.State) == 0 && (d.from != from || d.move != m.move):
+			return
+		case len(m.State) == 0:
+			p.dropDormant(held)
+			return
+		case phone.SessionOf(m.State).Epoch < phone.SessionOf(d.State).Epoch: // it is late, from an edge that the UE has left
+			return
+		}
+		p.dormants.byAge.Remove(held)
+	}
+	if len(m.State) == 0 {
+		return
+	}
+	p.dormants.bySession[m.Session] = p.dormants.byAge.PushBack(&dormant{m, from, p.now})
+	p.events.add(Event{Kind: Dormant, Session: m.Session, IMSI: m.IMSI, Edge: from, Data: m.Data})
+}
+
+func (p *Proxy) dropDormant(held *list.Element) *dormant {
+	d := p.dormants.byAge.Remove(held).(*dormant)
+	delete(p.dormants.bySession, d.Session)
+	p.events.add(Event{Kind: DormantDropped, Session: d.Session})
+	return d
+}
+
+func (p *Proxy) expireDormants() {
+	for left := timersPerFlush; left > 0 && p.dormants.byAge.Len() > 0; left-- {
+		oldest := p.dormants.byAge.Front()
+		if p.dormants.byAge.Len() <= maxDormant && p.now.Sub(oldest.Value.(*dormant).at) < dormantFor {
+			return
+		}
+		p.dropDormant(oldest)
+	}
+}
+
+// Rescue takes a UE that has turned up here, whether or not its edge is alive. The caller must know that it is the UE, and no replay.
+// It returns zero if the session is not dormant here, or this edge has the UE already. Otherwise Attached or Ended follows.
+func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
+	p.now = now
+	held := p.dormants.bySession[id]
+	if held == nil {
+		return 0
+	}
+	d := p.dropDormant(held)
+	if u := p.withSession(id); u != nil {
+		p.makeWay(u, d.from, phone.SessionOf(d.State).Epoch)
+	}
+	i, err := p.beam.Adopt(now, d.State, d.at, p.core)
+	if err != nil {
+		return 0
+	}
+	u := p.add(i, resident)
+	u.imsi, u.data, u.arrival = d.IMSI, d.Data, &arrival{source: d.from, move: d.move}
+	p.figures[rescued]++
+	p.keepOwn(u)
+	p.beam.Outdate(i)
+	p.tellSource(u)
+	return u.id
+}

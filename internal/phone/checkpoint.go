@@ -1,0 +1,70 @@
+package phone
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// A checkpoint is a relayed phone's state, taken seldom. Another edge goes on from it if this one dies, as a target that lacks the last
+// state. The edge's own next process goes on from it too: see restart.go. Either skips the numbers that this one may have used since.
+// So a phone has a new checkpoint taken before it uses a new epoch, and before it has used half of those numbers.
+
+// checkpointed is how far a relayed phone has got since its last checkpoint.
+type checkpointed struct {
+	at         mono.Time
+	sent       [frame.Classes]frame.Number
+	counterAt  uint32
+	reportsAt  uint32
+	booksDirty bool // it is in Beam.dirty
+}
+
+// outdate has the edge take a new checkpoint.
+func (b *Beam) outdate(p *phone) {
+	if r := p.relayed; r != nil && p.address != 0 {
+		r.checkpointed = checkpointed{at: b.now, counterAt: p.counter, reportsAt: p.reports, booksDirty: r.booksDirty}
+		b.relay.Outdated(p.index)
+		b.noteBooks(p)
+	}
+}
+
+// Outdate asks for the first checkpoint of a phone that has been adopted or restored.
+func (b *Beam) Outdate(i Index) { b.outdate(b.phones[i]) }
+
+// noteSent follows the numbering of a packet.
+func (b *Beam) noteSent(p *phone, class frame.Class) {
+	if p.relayed == nil {
+		return
+	}
+	p.relayed.sent[class]++
+	if p.relayed.sent[class] >= skippedPackets[class]/2 {
+		b.outdate(p)
+	}
+}
+
+// noteSealed follows the numbering of a record.
+func (b *Beam) noteSealed(p *phone) {
+	if r := p.relayed; r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.reports-r.reportsAt >= skippedReports/2) {
+		b.outdate(p)
+	}
+}
+
+// Checkpoint appends a phone's checkpoint to buf. It has keys. It changes nothing, so a Relay may call it.
+func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
+	return b.phones[i].appendState(buf, b.now, false)
+}
+
+// Adopt creates a phone from another edge's checkpoint, which came at some time. It seeks a new epoch at this edge's core.
+func (b *Beam) Adopt(now mono.Time, state []byte, cameAt mono.Time, core session.CoreID) (Index, error) {
+	b.advance(now)
+	p, err := b.takeIn(state, cameAt, core)
+	if err != nil {
+		return 0, err
+	}
+	b.inherit(p)
+	b.skipPredecessor(p)
+	p.attempt += skippedAttempts
+	p.state = searching
+	b.wake(p, now)
+	return p.index, nil
+}

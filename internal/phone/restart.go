@@ -1,0 +1,176 @@
+package phone
+
+import (
+	"math"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// An edge's next process goes on under each phone's own epoch, so it needs nobody but its core. It has the phone's checkpoint, and
+// its books: a far smaller record of what the phone has taken since, which the edge keeps at the end of every turn.
+
+// skippedCounters is how many records a process may have sealed since a checkpoint.
+const skippedCounters = 1 << 18
+
+// bookRecord is a phone's books.
+type bookRecord struct {
+	spent   session.Spend
+	counts  []session.Count // those that no core has saved, and the running counts of all that is in sources
+	sources []sourceMark
+}
+
+// sourceMark says how far a flow of the downlink has got.
+type sourceMark struct {
+	origin   uint64
+	receiver frame.Incarnation
+	epoch    session.Epoch
+	highest  [frame.Classes]frame.Number
+}
+
+func (k *bookRecord) Code(c *wire.Codec) {
+	k.spent.Code(c)
+	wire.List(c, &k.counts, (*session.Count).Code)
+	wire.List(c, &k.sources, func(m *sourceMark, c *wire.Codec) {
+		wire.Int(c, &m.origin)
+		wire.Int(c, &m.receiver)
+		wire.Int(c, &m.epoch)
+		for class := range m.highest {
+			wire.Int(c, &m.highest[class])
+		}
+	})
+}
+
+// addSaved adds a running count, unless it is among those that are not saved.
+func (k *bookRecord) addSaved(n *count) {
+	if n != nil && !n.unsaved {
+		k.counts = append(k.counts, n.Count)
+	}
+}
+
+func (k *bookRecord) fill(p *phone) {
+	k.spent, k.counts, k.sources = p.credit.Spent, k.counts[:0], k.sources[:0]
+	for _, n := range p.counts {
+		k.counts = append(k.counts, n.Count)
+	}
+	if p.flows == nil {
+		return
+	}
+	k.addSaved(p.flows.received)
+	k.addSaved(p.flows.sentToPhones)
+	for s := range p.flows.sources.all {
+		if s.TakenAt < p.relayed.at {
+			continue
+		}
+		k.sources = append(k.sources, sourceMark{s.Origin, s.Receiver, s.Epoch, s.Highest()})
+		for _, receipt := range s.receipts {
+			k.addSaved(receipt)
+		}
+	}
+}
+
+// noteBooks follows a change to what a phone's books record.
+func (b *Beam) noteBooks(p *phone) {
+	if r := p.relayed; r != nil && !r.booksDirty {
+		r.booksDirty, b.dirty = true, append(b.dirty, p)
+	}
+}
+
+// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
+// the call. With a nil keep it only forgets those changes.
+func (b *Beam) TakeBooks(keep func(i Index, books []byte)) {
+	for _, p := range b.dirty {
+		p.relayed.booksDirty = false
+		if keep != nil && p.state != off {
+			b.bookRecord.fill(p)
+			b.bookBytes = wire.Append(b.bookBytes[:0], &b.bookRecord)
+			keep(p.index, b.bookBytes)
+		}
+	}
+	clear(b.dirty)
+	b.dirty = b.dirty[:0]
+}
+
+// Remains is what an edge's last process has left of a phone.
+type Remains struct {
+	State   []byte
+	TakenAt mono.Time
+	Books   []byte // or nil
+	Frozen  bool   // another edge may have gone on from its last state
+}
+
+// Restore creates a phone from its remains. It asks its core to go on serving it after a wait, or at once if it was in a call.
+func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait time.Duration) (Index, error) {
+	b.advance(now)
+	p, err := b.takeIn(from.State, from.TakenAt, core)
+	if err != nil {
+		return 0, err
+	}
+	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
+	p.counter += min(skippedCounters, math.MaxUint32-p.counter)
+	p.reports, p.attempt, p.heardAt = p.reports+skippedReports, p.attempt+skippedAttempts, now
+	b.keepLateKey(p)
+	p.skipUplink()
+	var books bookRecord
+	if from.Books != nil && wire.Decode(from.Books, &books) == nil {
+		b.catchUp(p, &books)
+	}
+	if from.Frozen {
+		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())
+	}
+	p.state, p.retryAt = searching, now.Add(wait)
+	if voiceAt := p.flows.voiceAt; voiceAt != 0 && now.Sub(voiceAt) < time.Duration(skippedPackets[frame.Voice])*frameEvery {
+		p.retryAt = now
+	}
+	b.wake(p, p.retryAt)
+	return p.index, nil
+}
+
+// catchUp takes books that are later than the phone's state. What was open then is in their spend by now, or was lost.
+func (b *Beam) catchUp(p *phone, books *bookRecord) {
+	for i := range p.outlays {
+		p.outlays[i].taken += p.outlays[i].open()
+	}
+	p.open = 0
+	p.credit.Merge(&p.profile, books.spent)
+	for s := range p.flows.sources.all {
+		for _, m := range books.sources {
+			if m.origin == s.Origin && m.receiver == s.Receiver {
+				s.TakeUpTo(b.now, m.epoch, m.highest)
+			}
+		}
+	}
+	for _, n := range books.counts {
+		b.raise(p, p.runningCount(n), n)
+	}
+}
+
+// runningCount returns the place of the count that the phone would go on adding to, if a reading is of one. Otherwise it returns a new place.
+func (p *phone) runningCount(n session.Count) **count {
+	f := p.flows
+	switch {
+	case n.Kind == session.Received && n.Credit == p.profile.CreditVersion && n.Receiver == uint64(p.branch()):
+		return &f.received
+	case n.Kind == session.SentToPhones:
+		return &f.sentToPhones
+	}
+	for _, s := range f.sources.fromPhones {
+		ack := frame.Ack{By: s.Receiver, Credit: n.Credit}
+		if n.Same(ack.Receipt(session.ID(s.Origin), p.address)) && s.mayCount(n.Credit) {
+			return s.receiptUnder(n.Credit)
+		}
+	}
+	return new(*count)
+}
+
+// Hurry ends the wait of a phone that has been restored.
+func (b *Beam) Hurry(now mono.Time, i Index) {
+	if p := b.at(now, i); p.state == searching && p.askedAt == 0 && p.retryAt > now {
+		p.retryAt = now
+		b.wake(p, now)
+	}
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+)
+
+// This file plays a UE whose edge has restarted or died.
+
+// restore gives a context that the gNB has retained to the edge's new process. A handover that was under way is cancelled.
+func (e *edgeNode) restore(event *proxy.Event) {
+	c := e.w.contextIn(event.Data)
+	c.ue, c.gone, c.holds, c.asking, c.target, c.standby = event.UE, false, true, false, nil, nil
+	e.contexts[c.ue], e.all = c, append(e.all, c)
+	if c == c.h.ue.at {
+		c.h.served = false
+	}
+}
+
+// chooseStandby has the edge of the next core in the federation file keep the UE's checkpoints.
+func (c *ueContext) chooseStandby() {
+	w := c.h.w
+	if !w.ran.standsBy || c.standby != nil {
+		return
+	}
+	for _, e := range w.edges {
+		if e.core == c.edge.core%session.CoreID(len(w.layout.cores))+1 {
+			c.standby = e
+			c.do(func(p *proxy.Proxy, now mono.Time) { p.Standby(now, c.ue, e.id) })
+			return
+		}
+	}
+}
+
+// askForRescue has a UE that has lost its gNB go on at another edge, and reports whether that knows it.
+func (h *handset) askForRescue(e *edgeNode) bool {
+	u := h.ue
+	if u.lostAddress == 0 || e.dormant[u.lost] != h {
+		return false
+	}
+	id := e.proxy.Rescue(e.clock.read(), u.lost)
+	e.alarm.wake()
+	if id == 0 {
+		return false
+	}
+	h.w.mark("a UE is rescued")
+	c := e.add(h, id)
+	c.rescued = true
+	h.beAt(c)
+	h.address, u.idle = u.lostAddress, false
+	c.do(func(p *proxy.Proxy, now mono.Time) { p.Remember(now, id, c.data()) })
+	return true
+}
