@@ -79,6 +79,7 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	l.turnedAt, l.dueAt = now, min(l.edge.Flush(now), l.reportAt)
 	l.n3.Flush()
+	l.edge.Proxy().Sent()
 	l.core.Flush()
 }
 
