@@ -1,7 +1,8 @@
 #!/bin/bash
 # Audits a federation under schedules of faults, each in a network namespace of its own. Needs root, iproute2, nftables and curl.
 # Usage, from the repository's root: loopback.sh all|SCHEDULE[,SCHEDULE...] NEW_DIR [SEED]
-# $AT_ONCE schedules run together (default 1), and $BIN may name a directory that has baton and audit already built.
+# $AT_ONCE schedules run together (default 1), and $BIN may name a directory that has baton and audit already built,
+# and for the schedule `clocks` a directory `stepped` that stepped.sh has filled.
 # $PHONES is 1100, 2200 or 4400: by default, the most that the processors can play.
 # It exits 0 if every rule held, 1 if one was broken, 2 if a run could not be made, and 3 if one was short of processor time.
 set -euo pipefail
@@ -14,6 +15,9 @@ if [[ $1 != --inside ]]; then
 	mkdir "$2"
 	out=$(realpath "$2")
 	if [[ ${BIN:-} ]]; then cp "$BIN"/{baton,audit} "$out"; else go build -o "$out/" ./cmd/baton ./cmd/audit; fi
+	if [[ " ${schedules[*]} " == *' clocks '* ]]; then
+		if [[ ${BIN:-} ]]; then cp -r "$BIN/stepped" "$out"; else "$here/stepped.sh" "$out/stepped"; fi
+	fi
 	each=$(($(nproc) / ${AT_ONCE:-1}))
 	export PHONES=${PHONES:-$((each >= 16 ? 4400 : each >= 6 ? 2200 : 1100))}
 	printf '%s\n' "${schedules[@]}" | xargs -P "${AT_ONCE:-1}" -I{} unshare --net "$0" --inside {} "$out" "${3:-1}" || true
@@ -32,6 +36,7 @@ fi
 
 schedule=$2 seed=$4 missed=
 PATH=$3:$PATH
+[[ $schedule != clocks ]] || PATH=$3/stepped:$PATH
 mkdir "$3/$schedule"
 cd "$3/$schedule"
 echo 2 >status
@@ -66,11 +71,20 @@ leader() {
 }
 follower() { but "$1" "$(leader "$1")" | tail -1; }
 
-start() { local n; for n in $(each "$1"); do nice -n 10 baton node --name "$n" "${@:2}" 2>>"$n.log" & pid[$n]=$!; disown; done; }
+start() { local n; for n in $(each "$1"); do WALL_STEP=clocks/$n nice -n 10 baton node --name "$n" "${@:2}" 2>>"$n.log" & pid[$n]=$!; disown; done; }
 signal() { local n pids=(); for n in $(each "${@:2}"); do pids+=("${pid[$n]}"); done; kill "-$1" "${pids[@]}"; }
 wipe() { local n; for n in $(each "$@"); do rm -r "federation/data/$n"; done; }
 keep_disk() { signal STOP "$1"; cp -a "federation/data/$1" "old-$1"; signal CONT "$1"; }
 old_disk() { wipe "$1"; mv "old-$1" "federation/data/$1"; }
+
+# step NAMES SECONDS puts their wall clocks that far ahead of the truth. The recorder's, `phones`, is also the gateways' and the operator's.
+step() { local n; for n in $(each "$1"); do printf '%+08d' "$2" 1<>"clocks/$n"; done; }
+mkdir clocks
+step "${nodes[*]} phones" 0
+# api NODE PATH [BODY] asks as an administrator.
+api() {
+	curl -sf -m 6 --noproxy '*' -H "Authorization: Bearer $(<federation/secrets/admin.token)" -H 'Content-Type: application/json' ${3:+-d "$3"} "http://127.0.0.1:${port[$1]}$2"
+}
 
 ports() { local n; for n in $(each "$1"); do printf '%s,' "${port[$n]}"; done; }
 link() { echo "udp sport { $(ports "$1") } udp dport { $(ports "$2") }"; }
@@ -143,7 +157,7 @@ start "${nodes[*]}" --first-start
 for core in $(cores ground plane); do leader "$core" >/dev/null; done
 : >faults >moves
 read -ra more <<<"${options[$schedule]:-}"
-audit record federation record.gz --for "${length}s" --seed "$seed" --phones "$PHONES" "${more[@]}" >moves &
+WALL_STEP=clocks/phones audit record federation record.gz --for "${length}s" --seed "$seed" --phones "$PHONES" "${more[@]}" >moves &
 pid[recorder]=$!
 until [[ -s moves ]]; do kill -0 "${pid[recorder]}"; sleep 0.1; done
 began=$SECONDS
@@ -156,6 +170,10 @@ unset 'pid[recorder]'
 [[ -e counters ]] || counters >counters
 status=0
 nice -n 10 audit judge record.gz faults >verdict 2>&1 || status=$?
+if [[ -e own-rules ]]; then # that the schedule has judged itself
+	cat own-rules >>verdict
+	! grep -qv ' 0 broken' own-rules || status=1
+fi
 [[ -z $missed ]] || { echo "the schedule did not reach $missed, so the run is no pass" >>verdict; ((status == 1)) || status=2; }
 echo $status >status
 echo "== $schedule: exit $status"$'\n'"$(grep -v ' 0 broken' verdict)"

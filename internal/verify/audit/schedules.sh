@@ -1,6 +1,6 @@
 # The audit's schedules of faults. loopback.sh has the verbs. Each must end 15 s before the traffic does.
 # shellcheck shell=bash disable=SC2034
-schedules=(backups restarts backlog homes blinks hiccups windows strands gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
+schedules=(backups clocks restarts backlog homes blinks hiccups windows strands gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
 length=100
 declare -A options=(
 	[desks]=--bulk
@@ -246,4 +246,26 @@ hiccups() {
 	for n in 1 2 3; do
 		pause 3; n=$(leader plane-$n); aim "${n%%.*}" ''; hiccup 'plane ground'; pause 0; crash "$n"; sleep 2; revive "$n"
 	done
+}
+
+# Every process's wall clock steps by seconds and by hours, both ways: all together, and each by itself. Meanwhile leaders pause,
+# die and return with a wrong clock, and sit on an operator's changes for longer than it waits. No plane may forget a move that is yet to come.
+clocks() {
+	local all="${nodes[*]} phones" steps=(2 -2 10 -10 60 -60 3600 -3600 18000 -18000) by core n lost=0 opens
+	RANDOM=$seed
+	opens=$(date -u -d '+30 min' +%FT%TZ)
+	for core in plane-{1,2,3}; do
+		api ground-1.0.0 "/v1/cores/$core/moves" "{\"moves\": [{\"cells\": [999], \"to\": \"ground-1\", \"opens\": \"$opens\", \"closes\": \"$opens\"}]}"
+	done
+	for by in "${steps[@]}"; do aim plane ''; step "$all" "$by"; sleep 0.5; done
+	[[ $(api plane-1.0.0 /v1/node) == *clock_off* ]] || missed=clock_off
+	scatter() { for n in $all; do printf '%+08d' "${steps[RANDOM % ${#steps[@]}]}" 1<>"clocks/$n"; done; }
+	for core in ground-1 plane-1 ground-2 plane-2; do
+		scatter; n=$(leader $core); aim plane plane; crash "$n"; sleep 1; revive "$n"; pause 2; scatter; pause 1
+	done
+	n=$(leader ground-3); aim plane plane; step "$all" 0; (sleep 3; step "$all" -10) & freeze "$n" 6; pause 1
+	scatter; n=$(leader plane-3); aim plane-3 ''; freeze "$n" 2
+	while ((SECONDS - began < length - 20)); do scatter; sleep 0.7; done
+	for core in plane-{1,2,3}; do [[ $(api ground-1.0.0 "/v1/cores/$core/moves?cells=999") == *999* ]] || lost=$((lost + 1)); done
+	printf '%-46s %9d judged %6d broken\n' coverage/moves_kept 3 $lost >own-rules
 }

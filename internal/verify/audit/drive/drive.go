@@ -54,6 +54,7 @@ type run struct {
 	web      *web
 	log      *record.Log
 	start    mono.Time
+	began    time.Time // start, by the wall clock as it was then
 	sims     []phone.SIM
 	numbers  map[session.IMSI]int
 	contest  *contest
@@ -85,8 +86,8 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 		return h, err
 	}
 	defer func() { err = errors.Join(err, f.close()) }()
-	r.start = mono.Now()
-	h = record.Header{Start: time.Now(), Lease: r.topology.Lease, Cores: map[string]session.CoreID{}}
+	r.start, r.began = mono.Now(), time.Now()
+	h = record.Header{Start: r.began, Lease: r.topology.Lease, Cores: map[string]session.CoreID{}}
 	for _, c := range r.topology.Cores {
 		h.Cores[c.Name] = c.ID
 	}

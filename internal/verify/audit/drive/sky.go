@@ -97,7 +97,7 @@ func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
 		return
 	}
 	c.next, c.opens, c.closes = other(), f.now.Add(dwell), f.now.Add(dwell+overlap)
-	opens := time.Now().Add(dwell)
+	opens := f.began.Add(f.clock() + dwell)
 	_, _ = fmt.Fprintf(f.Moves, "%s %s %s\n", unixSeconds(opens), f.topology.Core(c.core).Name, f.topology.Core(c.next).Name)
 	move := session.Move{Cells: []session.Cell{id}, To: c.next, OpensUnixMs: opens.UnixMilli(), ClosesUnixMs: opens.Add(window).UnixMilli()}
 	switch f.random.IntN(6) {
