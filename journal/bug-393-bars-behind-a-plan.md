@@ -6,6 +6,6 @@
 
 **Fix.** Chores feed the updates as the feed takes them, and changes in a row share one. See [bounded work](bounded-work.md).
 
-**Cost.** A thin link to one core slows the change at the others.
+**Cost.** A list for each core of the sessions that it is owed, while a change is under way.
 
 **Test.** `TestChangesOfAPlanInARowShareOneUpdate`, `TestBulkWorkWaitsForAFeedOnlyWhileThatMoves`, and `TestWork` in the simulation.

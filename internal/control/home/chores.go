@@ -6,23 +6,40 @@ import (
 	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 )
 
 // Chore carries on with the work that earlier commands had no quota for. The state says what is left, so any leader can go on.
-type Chore struct{}
+type Chore struct {
+	Full []session.ShardID // the cores whose feeds have no room for bulk work
+	// Waits says that one of those is catching up. Work that may add to any feed waits for it.
+	Waits bool
+}
 
 // Code implements wire.Coder.
-func (*Chore) Code(*wire.Codec) {}
+func (m *Chore) Code(c *wire.Codec) {
+	wire.Ints(c, &m.Full)
+	c.Bool(&m.Waits)
+}
 
-// HasChores reports whether a Chore has anything to do.
-func (s *State) HasChores() bool {
-	return s.AtLevel(level.V4) &&
-		(s.desk.refresh.active() || s.parkingIsOverdue() || s.books.holds.round.hasWork() || slices.ContainsFunc(s.holders, s.hasAddressesToFree))
+// HasChores reports whether that Chore has anything to do.
+func (s *State) HasChores(m *Chore) bool {
+	switch r := &s.desk.refresh; {
+	case !s.AtLevel(level.V4):
+		return false
+	case r.active() || r.owesBesides(m.Full):
+		return true
+	}
+	return !m.Waits && (s.parkingIsOverdue() || s.books.holds.round.hasWork() || slices.ContainsFunc(s.holders, s.hasAddressesToFree))
 }
 
 // Chore applies the command. Each kind of work has a quota of its own, so that none holds up another.
-func (s *State) Chore() {
+func (s *State) Chore(m *Chore) {
 	s.refreshProfiles()
+	s.feedOwed(m.Full)
+	if m.Waits {
+		return
+	}
 	s.endOverdueParkings()
 	s.tendHolds()
 	left := s.quota()

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"baton/internal/base/quota"
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -29,8 +30,8 @@ func TestChangesOfAPlanInARowShareOneUpdate(t *testing.T) {
 	for rate := range uint64(6) {
 		f.setRate(admin.DefaultPlan, rate+1)
 	}
-	for f.HasChores() {
-		f.Chore()
+	for f.HasChores(&Chore{}) {
+		f.Chore(&Chore{})
 	}
 	for _, core := range []session.ShardID{source, target} {
 		updates := fed[*peer.Update](f, core)
@@ -46,10 +47,10 @@ func TestAPlanThatChangesBehindTheWalkIsFedInTheNextLap(t *testing.T) {
 	f.attach(source)
 	for _, rate := range []uint64{1, 2} {
 		f.setRate(admin.DefaultPlan, rate)
-		f.Chore() // which passes the subscriber, and stops
+		f.Chore(&Chore{}) // which passes the subscriber, and stops
 	}
-	for f.HasChores() {
-		f.Chore()
+	for f.HasChores(&Chore{}) {
+		f.Chore(&Chore{})
 	}
 	updates := fed[*peer.Update](f, source)
 	f.require(len(updates) == 2 && updates[1].Profile.Service.RateBitsPerS == 2, "it is fed %+v", updates)
@@ -67,4 +68,28 @@ func TestOnlyTheChangesOfItsOwnPlanRaiseASubscribersVersion(t *testing.T) {
 	f.require(moved.Version == 5 && f.sub().version == 5, "on another plan it has versions %d and %d", moved.Version, f.sub().version)
 	created := f.Put(&admin.Subscriber{IMSI: session.IMSI([]byte("001010000000002"))})
 	f.require(created.Version == 1 && f.subscribers.at(1).version == 1, "a new subscriber has version %d", f.subscribers.at(1).version)
+}
+
+func TestAFullFeedHoldsUpNoOtherCoresUpdates(t *testing.T) {
+	f := newFixture(t)
+	f.staged()
+	slow := &Chore{Full: []session.ShardID{source}, Waits: true}
+	for _, rate := range []uint64{1, 2} {
+		f.setRate(admin.DefaultPlan, rate)
+		for f.HasChores(slow) {
+			f.Chore(slow)
+		}
+	}
+	f.require(len(fed[*peer.Update](f, source)) == 0 && len(fed[*peer.Update](f, target)) == 2, "the wrong cores are fed")
+
+	stored := wire.Writer(nil)
+	f.desk.refresh.code(&stored)
+	read := wire.Reader(stored.Buffer())
+	f.desk.refresh = refresh{}
+	f.desk.refresh.code(&read)
+	for f.HasChores(&Chore{}) {
+		f.Chore(&Chore{})
+	}
+	updates := fed[*peer.Update](f, source)
+	f.require(len(updates) == 1 && updates[0].Profile.Service.RateBitsPerS == 2, "once it has room it is fed %+v", updates)
 }

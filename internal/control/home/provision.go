@@ -22,19 +22,30 @@ func (s *State) newProfile(sub *subscriber) {
 }
 
 func (s *State) feedProfile(sub *subscriber) {
-	l := s.sessions.Get(sub.latest)
-	if l == nil || l.doomed || flaw.On(flaw.Revocation) {
-		return
-	}
-	update := &peer.Update{ID: l.id, Profile: s.profile(sub), Spent: sub.spend()}
-	if l.owner != 0 {
-		s.feed(l.owner, update, true)
-	}
-	for _, g := range [...]session.Grant{l.grant, l.spare} {
-		if g.Epoch != 0 && g.Target != l.owner && !flaw.On(flaw.ProfileFeed) {
-			s.feed(g.Target, update, true)
+	for _, core := range s.coresWithProfile(sub) {
+		if core != 0 {
+			s.feedProfileTo(core, sub)
 		}
 	}
+}
+
+func (s *State) feedProfileTo(core session.ShardID, sub *subscriber) {
+	s.feed(core, &peer.Update{ID: sub.latest, Profile: s.profile(sub), Spent: sub.spend()}, true)
+}
+
+// coresWithProfile returns the owner and the grantees of a subscriber's session, with a zero for each that it lacks.
+func (s *State) coresWithProfile(sub *subscriber) (cores [3]session.ShardID) {
+	l := s.sessions.Get(sub.latest)
+	if l == nil || l.doomed || flaw.On(flaw.Revocation) {
+		return cores
+	}
+	cores[0] = l.owner
+	for i, g := range [...]session.Grant{l.grant, l.spare} {
+		if g.Epoch != 0 && g.Target != l.owner && !flaw.On(flaw.ProfileFeed) {
+			cores[i+1] = g.Target
+		}
+	}
+	return cores
 }
 
 func (s *State) feedFull(sub *subscriber) bool {

@@ -203,7 +203,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	if st.HomeInfo = s.Info(); st.Closed {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})
 	}
-	st.FeedBacklog = s.streams.Backlog(stream.Feed)
+	st.FeedBacklog = s.streams.Backlog(stream.Feed) + s.desk.refresh.backlog()
 	for i := range s.pools {
 		st.AddressesHeld += int(s.pools[i].held)
 		st.AddressesFree += int(s.pools[i].Size - s.pools[i].held)

@@ -53,7 +53,7 @@ type waitingChange struct {
 // bulkFeed follows what bulk work has added to one feed.
 type bulkFeed struct {
 	end, acked stream.Position
-	movedAt    mono.Time // when acked last rose, or was found to be up to date
+	movedAt    mono.Time // when acked last rose, or else when bulk work began to add
 }
 
 // weightOf returns a change's length, or bulkBytes for one that is short and may use a whole quota.
@@ -105,14 +105,12 @@ func (l *lead) takeBulk() {
 		b.servingChore = true
 		l.add(&serving.Chore{}, true)
 	}
-	if b.feedsAreBehind(s.now) {
-		return
-	}
-	if s.ground && !b.homeChore && s.machine.home.HasChores() {
+	feeds := l.feedsForBulk()
+	if s.ground && !b.homeChore && s.machine.home.HasChores(&feeds) {
 		b.homeChore = true
-		l.add(&home.Chore{}, true)
+		l.add(new(feeds), true)
 	}
-	for b.waitingBytes > 0 && b.loggingBytes < bulkBytes {
+	for !feeds.Waits && b.waitingBytes > 0 && b.loggingBytes < bulkBytes {
 		c := b.next()
 		delete(l.operating, c.op.id)
 		s.propose(c.op, c.once, c.change) // which judges its deadline now
@@ -134,13 +132,20 @@ func (b *bulk) next() waitingChange {
 	return c
 }
 
-func (b *bulk) feedsAreBehind(now mono.Time) bool {
-	for _, f := range b.feeds { // the order does not matter
-		if f.end > f.acked+feedWindow && now.Sub(f.movedAt) < feedPatience {
-			return true
+// feedsForBulk says which feeds are full, and forgets those that have taken all that bulk work added.
+func (l *lead) feedsForBulk() (feeds home.Chore) {
+	for core, f := range l.bulk.feeds {
+		f.acked = max(f.acked, l.s.machine.streams.To(stream.Key{Peer: core, Lane: stream.Feed}).First())
+		switch {
+		case f.acked >= f.end:
+			delete(l.bulk.feeds, core)
+		case f.end > f.acked+feedWindow:
+			feeds.Full = append(feeds.Full, core)
+			feeds.Waits = feeds.Waits || l.s.now.Sub(f.movedAt) < feedPatience
 		}
 	}
-	return false
+	slices.Sort(feeds.Full) // the map's order must not reach the log
+	return feeds
 }
 
 // fed notes how much of its feed a core has logged.
@@ -184,14 +189,8 @@ func (l *lead) watchFeeds() (applied func()) {
 }
 
 func (b *bulk) added(now mono.Time, o *stream.Outbox) {
-	f := b.feeds[o.Key.Peer]
-	if f == nil {
-		f = &bulkFeed{}
-		b.feeds[o.Key.Peer] = f
+	if b.feeds[o.Key.Peer] == nil {
+		b.feeds[o.Key.Peer] = &bulkFeed{movedAt: now}
 	}
-	f.acked = max(f.acked, o.First())
-	if f.acked >= f.end {
-		f.movedAt = now
-	}
-	f.end = o.End()
+	b.feeds[o.Key.Peer].end = o.End()
 }

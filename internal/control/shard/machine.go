@@ -239,7 +239,7 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *home.Upgrade:
 		m.home.Upgrade()
 	case *home.Chore:
-		m.home.Chore()
+		m.home.Chore(c)
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:
