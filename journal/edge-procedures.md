@@ -10,8 +10,8 @@ A handover costs the NGAP library 40 to 53 µs and 420 allocations. That must no
 | option | outcome |
 |---|---|
 | Two loops, control and packets, with mailboxes, as in a node | Not built. The proxy's phone is one object with both signals and packets. Every hold, release and freeze would have crossed a mailbox, and "billed exactly when sent on N3" would have become a race. |
-| One loop that is handed the library's structs | Not built. The SMF's containers are ASN.1 inside those, so a third of the decoding stays on the loop. And the library leaves a mandatory field nil with no error, so every procedure would need checks. |
-| One loop, and a package `n2` of plain values that is coded beside it | Chosen. It costs about 1,100 lines of conversion. Missing fields are found in one place, which is what gets fuzzed. S1AP would be a second coder. |
+| One loop that is handed the library's structs | Not built. The SMF's containers are ASN.1 inside those, so some of the decoding stays on the loop. And the library leaves a mandatory field nil with no error, so every procedure would need checks. |
+| One loop, and a package `n2` of plain values that is coded beside it | Chosen. It costs about 1,300 lines. Missing fields are found in one place, which is what gets fuzzed. S1AP would be a second coder. |
 
 One profile, in memory, of 25,000 UEs that each register, get a session, move to another edge (2,500 in a call, the rest idle), are paged and deregister: the two edges' loops took 5.7 s, or 230 µs a UE, and ASN.1 took 2.7 s beside them.
 All kept their addresses, and every bill was exact. Nothing has been tuned.
@@ -21,7 +21,7 @@ All kept their addresses, and every bill was exact. Nothing has been tuned.
 Only the messages' coding and the six algorithms.
 
 - Its `Parse` takes a plain message under a security context. Reading it showed a second trap: a protected message with an optional element that it has not implemented is returned as nil. So the header, the counts and the replay rule are the edge's own, about 40 lines, and are plain numbers that can be sent to another edge.
-- 37 of its messages fail on an unknown element, where TS 24.501 says to pass over it. Both test clients are too old to show that, but a Release 18 phone would. The first version tolerated only the library's "not implemented" error. Now the edge walks the optional elements itself, and shows the library the ten that it reads.
+- 37 of its messages fail on an unknown element, where TS 24.501 says to pass over it. Both test clients are too old to show that, but a Release 18 phone would. The first version tolerated only the library's "not implemented" error. Now the edge walks the optional elements itself, and shows the library the twelve that it reads.
 
 ## One AMF, and TMSIs that may collide
 

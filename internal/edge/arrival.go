@@ -39,9 +39,7 @@ func (e *Edge) adopt(event *proxy.Event, x context) *ue {
 
 // commit makes a UE that has come from another edge this one's, and its session this edge's core's.
 func (e *Edge) commit(u *ue) {
-	e.list(u, u.tmsi)
-	e.list(u, u.formerTMSI)
-	e.setRegistered(u, true)
+	e.enrol(u)
 	e.proxy.Commit(e.now, u.phone)
 }
 

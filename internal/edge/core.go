@@ -18,6 +18,12 @@ func (e *Edge) hearCore() (heard bool) {
 		switch u := e.byPhone[event.UE]; {
 		case event.Kind == proxy.Incoming:
 			e.incoming(&event)
+		case event.Kind == proxy.Restored:
+			e.restore(&event)
+		case event.Kind == proxy.Dormant:
+			e.keepDormant(&event)
+		case event.Kind == proxy.DormantDropped:
+			e.dropDormant(event.Session)
 		case event.Kind == proxy.Heard:
 			e.heard(event.Edge, notes.Decode(event.Data))
 		case event.Kind == proxy.Planned:

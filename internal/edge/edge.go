@@ -54,15 +54,21 @@ type Edge struct {
 	byDownlink   map[n2.Tunnel]*connection
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
-	idlers       []*ue
+	residents    []*ue // those that are registered
+	dormants     map[session.ID]*dormant
+	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
 	plan         plan
 	timers       timers
 	datagram     []byte // the one that is being sent on N3
 
-	registering, registered, fetching int
-	counters                          Counters
-	refusal                           *Refusal
+	outbox  []outgoing
+	touched []*ue
+	record  []byte // the one that is being coded
+
+	registering, fetching int
+	counters              Counters
+	refusal               *Refusal
 }
 
 // network is what the federation's file says of the standard access, in the forms that NGAP and NAS want.
@@ -89,6 +95,8 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		tunnels:      map[n2.TEID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
 		fetches:      map[n2.TMSI][]*fetch{},
+		dormants:     map[session.ID]*dormant{},
+		dormantNames: map[n2.TMSI][]*dormant{},
 		byPhone:      map[proxy.UE]*ue{},
 		byTMSI:       map[n2.TMSI][]*ue{},
 	}
@@ -112,7 +120,7 @@ func (e *Edge) SetTopology(now mono.Time, t *federation.Topology) {
 }
 
 func (e *Edge) configure(t *federation.Topology) {
-	e.topology, e.plan.told = t, nil // its windows name edges
+	e.topology, e.plan.moves = t, nil // its windows name edges
 	settings := t.EdgeOf(e.self)
 	if settings == nil {
 		e.listGNBs(nil) // retired
@@ -137,11 +145,13 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}
-	next := e.proxy.Flush(now)
-	for e.hearCore() {
-		next = e.proxy.Flush(now)
+	for {
+		e.keepAndSend()
+		next := e.proxy.Flush(now)
+		if !e.hearCore() {
+			return min(next, e.nextTimer(), e.plan.askAt)
+		}
 	}
-	return min(next, e.nextTimer(), e.plan.askAt)
 }
 
 // N2 takes what n2.Decode made of a message from a gNB.
@@ -157,7 +167,7 @@ func (e *Edge) N2(now mono.Time, from Association, m n2.Message) {
 	case *n2.Malformed:
 		e.counters[BadMessages]++
 		if m.Reply != nil {
-			e.out.N2(a.id, commonStream, m.Reply)
+			e.post(a, commonStream, m.Reply)
 		}
 	case *n2.NGSetupRequest:
 		e.setUp(a, m)
@@ -166,7 +176,7 @@ func (e *Edge) N2(now mono.Time, from Association, m n2.Message) {
 			e.fromGNB(a.gnb, m)
 		} else if _, isError := m.(*n2.ErrorIndication); !isError {
 			e.counters[BadMessages]++
-			e.out.N2(a.id, commonStream, &n2.ErrorIndication{Cause: n2.NotCompatibleWithState})
+			e.post(a, commonStream, &n2.ErrorIndication{Cause: n2.NotCompatibleWithState})
 		}
 	}
 }
@@ -195,6 +205,7 @@ func (e *Edge) fromGNB(g *gnb, m n2.Message) {
 }
 
 func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
+	e.touch(c.ue)
 	switch m := m.(type) {
 	case *n2.UEContextReleaseComplete:
 		e.closed(c)
@@ -211,7 +222,10 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 		return
 	}
 	switch u := c.ue; {
-	case u == nil: // it crossed the release
+	case u == nil: // it crossed the release, or it is from a stranger
+		if m, ok := m.(*n2.UplinkNASTransport); ok {
+			e.proved(c, m.NAS)
+		}
 	case u.conn == c:
 		e.onServing(u, ids, m)
 	default:

@@ -29,6 +29,7 @@ type gnb struct {
 	name        string
 	association *association // nil until NG Setup, and after that association ends
 	connections map[n2.RANID]*connection
+	timer       timer // runs while it has connections and no association
 }
 
 // AssociationUp takes a new association, and reports false if no listed gNB has its address. The host then aborts it.
@@ -42,7 +43,7 @@ func (e *Edge) AssociationUp(now mono.Time, a Association, peer netip.Addr, outS
 	return true
 }
 
-// AssociationDown says that an association has ended. Its UEs become idle, and keep their sessions.
+// AssociationDown says that an association has ended. Its UEs keep their sessions, and become idle unless the gNB retains them.
 func (e *Edge) AssociationDown(now mono.Time, a Association) {
 	e.now = now
 	if ended := e.associations[a]; ended != nil {
@@ -54,7 +55,8 @@ func (e *Edge) dropAssociation(a *association) {
 	delete(e.associations, a.id)
 	if g := a.gnb; g != nil {
 		g.association = nil
-		e.dropConnections(g)
+		e.dropConnections(g, true)
+		e.awaitSetUp(g)
 	}
 }
 
@@ -63,10 +65,16 @@ func (e *Edge) abort(a *association) {
 	e.out.Abort(a.id)
 }
 
-// dropConnections forgets all of a gNB's connections, also those to which it has not yet given an ID.
-func (e *Edge) dropConnections(g *gnb) {
+// dropConnections forgets a gNB's connections, also those to which it has not yet given an ID. It may spare those that carry
+// a session and need nothing of N2.
+func (e *Edge) dropConnections(g *gnb, spareCarriers bool) {
+	e.stop(&g.timer)
 	for _, id := range slices.Sorted(maps.Keys(e.connections)) {
-		if c := e.connections[id]; c != nil && c.gnb == g {
+		c := e.connections[id]
+		if c == nil || c.gnb != g {
+			continue
+		}
+		if carries := c.ue != nil && !c.ue.inHandover() && c.downlink.Exists(); !carries || !spareCarriers {
 			e.closed(c)
 		}
 	}
@@ -84,9 +92,13 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 		e.gnbs = append(e.gnbs, g)
 	}
 	for _, g := range former {
-		if g.association != nil && !slices.Contains(e.gnbs, g) {
+		if slices.Contains(e.gnbs, g) {
+			continue
+		}
+		if g.association != nil {
 			e.abort(g.association)
 		}
+		e.dropConnections(g, false)
 	}
 }
 
@@ -99,7 +111,7 @@ func (e *Edge) findGNB(id n2.GNBID) *gnb {
 	return nil
 }
 
-// setUp is NG Setup (TS 38.413 8.7.1). It erases what the gNB had, as a reset does.
+// setUp is NG Setup (TS 38.413 8.7.1). It erases what the gNB had, as a reset does, unless the gNB has retained its UEs.
 func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	g := e.findGNB(m.GNB)
 	cause, ok := e.checkAreas(m.Areas)
@@ -112,18 +124,18 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	if !ok {
 		e.counters[GNBsRefused]++
 		e.refusal = &Refusal{GNB: uint32(m.GNB), Address: a.peer, Why: e.explain(cause)}
-		e.out.N2(a.id, commonStream, &n2.NGSetupFailure{Cause: cause})
+		e.post(a, commonStream, &n2.NGSetupFailure{Cause: cause})
 		return
 	}
 	if g.association != nil && g.association != a {
 		e.abort(g.association) // the gNB has restarted
 	}
-	e.dropConnections(g)
+	e.dropConnections(g, m.Retains)
 	if e.refusal != nil && e.refusal.Address == a.peer {
 		e.refusal = nil
 	}
 	a.gnb, g.association, g.name = g, a, m.Name
-	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice})
+	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: m.Retains})
 }
 
 // checkAreas reports whether a gNB serves the federation's tracking area and slice, and if not, which it lacks.
@@ -166,7 +178,7 @@ func (e *Edge) updateConfiguration(g *gnb, m *n2.RANConfigurationUpdate) {
 // reset is NG Reset from the gNB (TS 38.413 8.7.4.2.2).
 func (e *Edge) reset(g *gnb, m *n2.NGReset) {
 	if m.All {
-		e.dropConnections(g)
+		e.dropConnections(g, false)
 	}
 	for _, ids := range m.Some {
 		if c := e.named(g, ids); c != nil {
@@ -205,7 +217,7 @@ const commonStream = 0
 
 func (e *Edge) tell(g *gnb, m n2.Message) {
 	if g.association != nil {
-		e.out.N2(g.association.id, commonStream, m)
+		e.post(g.association, commonStream, m)
 	}
 }
 
@@ -219,5 +231,5 @@ func (e *Edge) tellAbout(g *gnb, id n2.AMFID, m n2.Message) {
 	if a.streams > 1 {
 		stream = 1 + uint16(id%n2.AMFID(a.streams-1))
 	}
-	e.out.N2(a.id, stream, m)
+	e.post(a, stream, m)
 }

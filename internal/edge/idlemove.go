@@ -55,7 +55,7 @@ func (e *Edge) incomingIdle(event *proxy.Event, note *idleNote) {
 func (e *Edge) arrivedIdle(u *ue) {
 	e.counters[IdleMovesIn]++
 	e.finish(u)
-	u.arrival, u.hereSince = nil, e.now
+	u.arrival = nil
 	e.commit(u)
 	e.fetched(u)
 	if u.conn == nil && !u.gone {

@@ -32,6 +32,7 @@ func (e *Edge) sealed(u *ue, m nas.Message) []byte {
 }
 
 func (e *Edge) sealedAs(u *ue, header nas.SecHdrType, m nas.Message) []byte {
+	e.touch(u)
 	pdu, err := u.security.seal(header, e.plain(m))
 	if err != nil {
 		e.counters[CodingFaults]++

@@ -21,6 +21,7 @@ type fetch struct {
 	rounds  int
 	silent  []session.NodeID // the edges that have not answered in this round
 	coming  bool             // one has said that it has the UE
+	rescue  *rescue          // once its holder has not answered, and a dormant record has verified it
 }
 
 const (
@@ -56,9 +57,11 @@ func (e *Edge) askAround(f *fetch) {
 		e.proxy.Say(e.now, edge, question)
 	}
 	e.after(&f.conn.timer, fetchWait, func() {
-		if f.coming && f.rounds < fetchRounds {
+		switch {
+		case e.challenge(f):
+		case f.coming && f.rounds < fetchRounds:
 			e.askAround(f)
-		} else {
+		default:
 			e.notFetched(f)
 		}
 	})
@@ -70,7 +73,7 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	case *fetchNote:
 		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, holds: e.surrender(from, note)}))
 	case *holderNote:
-		if c := e.connections[note.conn]; c != nil && c.fetch != nil {
+		if c := e.connections[note.conn]; c != nil && c.fetch != nil && c.fetch.rescue == nil {
 			e.fetchAnswered(c.fetch, from, note.holds)
 		}
 	case *pageNote:
@@ -115,7 +118,7 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
 // fetched takes up the messages that may be from a UE that has just come.
 func (e *Edge) fetched(u *ue) {
 	for _, f := range slices.Concat(e.fetches[u.tmsi], e.fetches[u.formerTMSI]) {
-		if f.conn.fetch != f {
+		if f.conn.fetch != f || f.rescue != nil {
 			continue
 		}
 		if sender, plain := e.recognise(f.name, f.message.NAS); sender != nil {
@@ -138,8 +141,5 @@ func (e *Edge) endFetch(c *connection) {
 	c.fetch = nil
 	e.fetching--
 	e.stop(&c.timer)
-	e.fetches[f.name] = slices.DeleteFunc(e.fetches[f.name], func(other *fetch) bool { return other == f })
-	if len(e.fetches[f.name]) == 0 {
-		delete(e.fetches, f.name)
-	}
+	remove(e.fetches, f.name, f)
 }

@@ -76,6 +76,7 @@ func (e *Edge) steer(u *ue) {
 	if !u.hasPhone {
 		return
 	}
+	e.touch(u)
 	betweenGNBs := u.departure != nil && u.departure.commanded
 	if u.conn == nil || !u.conn.downlink.Exists() || betweenGNBs {
 		e.proxy.Hold(u.phone)

@@ -11,35 +11,49 @@ import (
 
 // A gNB hands its connected UEs over when its satellite sets. An idle UE changes satellite without a word, so its edge
 // moves its context, by the core's coverage plan. Idle moves are spread over the later part of a window, and leave the
-// first to calls.
+// first to calls. From when a move is known, its target also keeps a dormant record of each UE: see rescue.go.
 const (
 	idleMovesFrom  = 35 // per cent of the window
 	idleMovesUntil = 85
 	// idleRetry is how long after a failure the next try is, at least.
 	idleRetry = 500 * time.Millisecond
+	// A new plan is applied to sweepStep UEs every sweepEvery, so that neither voice nor the mesh waits behind it.
+	sweepStep  = 50
+	sweepEvery = 4 * time.Millisecond
 )
 
 // plan is the moves that are near, as the core last told them.
 type plan struct {
-	told    []session.Move
-	windows map[session.Cell][]window // each cell's in the order in which they close
-	askAt   mono.Time
+	moves      []session.Move
+	toldUnixMs int64 // what the core's clock read at toldAt
+	toldAt     mono.Time
+	askAt      mono.Time
+	windows    map[session.Cell][]window // each cell's in the order in which they close
+
+	unswept int // the residents before this index have yet to follow the plan
+	sweep   timer
 }
 
-// window is when a cell moves, on this edge's clock, and to which edge.
+// window is when a cell moves, and to which edge. The zero window is none.
 type window struct {
-	to            session.NodeID
-	opens, closes mono.Time
+	to                        session.NodeID
+	opensUnixMs, closesUnixMs int64
+}
+
+// at returns a time of the plan's on the edge's own clock.
+func (p *plan) at(unixMs int64) mono.Time {
+	return p.toldAt.Add(time.Duration(unixMs-p.toldUnixMs) * time.Millisecond)
 }
 
 // planned takes the core's plan.
-func (e *Edge) planned(p *peer.Coverage) {
-	if slices.EqualFunc(p.Moves, e.plan.told, func(a, b session.Move) bool { return session.CompareMoves(a, b) == 0 }) {
+func (e *Edge) planned(told *peer.Coverage) {
+	p := &e.plan
+	p.toldUnixMs, p.toldAt = told.UnixMs, e.now
+	if slices.EqualFunc(told.Moves, p.moves, func(a, b session.Move) bool { return session.CompareMoves(a, b) == 0 }) {
 		return
 	}
-	e.plan.told, e.plan.windows = p.Moves, map[session.Cell][]window{}
-	at := func(unixMs int64) mono.Time { return e.now.Add(time.Duration(unixMs-p.UnixMs) * time.Millisecond) }
-	for _, m := range p.Moves {
+	p.moves, p.windows = told.Moves, map[session.Cell][]window{}
+	for _, m := range told.Moves {
 		edges := e.topology.EdgesOf(m.To)
 		if len(edges) == 0 || slices.Contains(edges, e.self) {
 			continue
@@ -50,58 +64,65 @@ func (e *Edge) planned(p *peer.Coverage) {
 		for _, cell := range m.Cells {
 			// The plan names only the core. If the UE turns up at another of its edges, that fetches it.
 			to := edges[int(cell%session.Cell(len(edges)))]
-			e.plan.windows[cell] = append(e.plan.windows[cell], window{to, at(m.OpensUnixMs), at(m.ClosesUnixMs)})
+			p.windows[cell] = append(p.windows[cell], window{to, m.OpensUnixMs, m.ClosesUnixMs})
 		}
 	}
-	for _, u := range e.idlers {
+	if p.unswept > 0 {
+		p.moves = nil // so that the next answer starts another sweep, and no stream of changes starves this one
+		return
+	}
+	p.unswept = len(e.residents)
+	e.sweep()
+}
+
+// sweep goes from the last resident to the first. So one that takes the place of another that leaves has been seen already.
+func (e *Edge) sweep() {
+	p := &e.plan
+	p.unswept = min(p.unswept, len(e.residents))
+	for range min(p.unswept, sweepStep) {
+		p.unswept--
+		e.followPlan(e.residents[p.unswept])
+	}
+	if p.unswept > 0 {
+		e.after(&p.sweep, sweepEvery, e.sweep)
+	}
+}
+
+// followPlan finds the window by which a UE has to leave. One that had closed when the UE was last heard here does not count.
+func (e *Edge) followPlan(u *ue) {
+	var next window
+	for _, w := range e.plan.windows[u.cell] {
+		if e.plan.at(w.closesUnixMs) > u.hereSince {
+			next = w
+			break
+		}
+	}
+	if next == u.window || !u.hasPhone {
+		return
+	}
+	u.window = next
+	e.keep(u)
+	e.proxy.Standby(e.now, u.phone, next.to)
+	if u.conn == nil {
 		e.planMove(u, 0)
 	}
 }
 
-// windowOf returns the window by which a UE has to leave. One that had closed when the UE was last heard here does not count.
-func (e *Edge) windowOf(u *ue) (window, bool) {
-	for _, w := range e.plan.windows[u.cell] {
-		if w.closes > u.hereSince {
-			return w, true
-		}
-	}
-	return window{}, false
-}
-
 // planMove sets when an idle UE's context is to move, no sooner than after wait.
 func (e *Edge) planMove(u *ue, wait time.Duration) {
-	w, planned := e.windowOf(u)
-	if !planned || u.ending != nil {
+	if u.window.to == 0 || u.ending != nil {
 		e.stop(&u.moveTimer)
 		return
 	}
-	percent := func(n time.Duration) mono.Time { return w.opens.Add(w.closes.Sub(w.opens) / 100 * n) }
+	opens, closes := e.plan.at(u.window.opensUnixMs), e.plan.at(u.window.closesUnixMs)
+	percent := func(n time.Duration) mono.Time { return opens.Add(closes.Sub(opens) / 100 * n) }
 	first := max(percent(idleMovesFrom), e.now.Add(wait))
-	spread := max(percent(idleMovesUntil).Sub(first), idleRetry)
-	delay := first.Sub(e.now) + spread>>16*time.Duration(e.random()>>16)
-	e.after(&u.moveTimer, delay, func() {
+	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(percent(idleMovesUntil).Sub(first), idleRetry)), func() {
 		if !u.inHandover() {
-			e.moveIdle(u, w.to)
+			e.moveIdle(u, u.window.to)
 		}
 	})
 }
 
-// listIdle and unlistIdle keep the idle UEs in a list, which a new plan goes through in an order that can be repeated.
-func (e *Edge) listIdle(u *ue) {
-	if u.idlePlace == 0 {
-		e.idlers = append(e.idlers, u)
-		u.idlePlace = len(e.idlers)
-	}
-}
-
-func (e *Edge) unlistIdle(u *ue) {
-	e.stop(&u.unheard)
-	e.stop(&u.moveTimer)
-	if u.idlePlace == 0 {
-		return
-	}
-	last := len(e.idlers) - 1
-	e.idlers[u.idlePlace-1], e.idlers[last].idlePlace = e.idlers[last], u.idlePlace
-	e.idlers[last], e.idlers = nil, e.idlers[:last]
-	u.idlePlace = 0
-}
+// within returns a time drawn at random, up to d.
+func (e *Edge) within(d time.Duration) time.Duration { return d >> 16 * time.Duration(e.random()>>16) }

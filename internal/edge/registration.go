@@ -204,9 +204,10 @@ func (e *Edge) acceptOnceReady(u *ue) {
 		return
 	}
 	e.endRegistration(u)
-	e.setRegistered(u, true)
+	e.enrol(u)
 	e.counters[Registrations]++
 	e.accept(u, &nas.RegAccept{}, false)
+	e.followPlan(u)
 }
 
 func (e *Edge) endRegistration(u *ue) {

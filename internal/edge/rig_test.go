@@ -53,11 +53,12 @@ type rig struct {
 // site is an edge and its sockets.
 type site struct {
 	*edge.Edge
-	r     *rig
-	id    session.NodeID
-	n3    netip.Addr
-	wake  func()
-	links map[edge.Association]*cell
+	r      *rig
+	id     session.NodeID
+	n3     netip.Addr
+	wake   func()
+	memory memory
+	links  map[edge.Association]*cell
 }
 
 // cell is a gNB and its sockets.
@@ -122,16 +123,52 @@ func (r *rig) require(ok bool, format string, args ...any) {
 }
 
 func (r *rig) newSite(id session.NodeID) *site {
-	s := &site{r: r, id: id, n3: r.Topology.EdgeOf(id).N3.Addr(), links: map[edge.Association]*cell{}}
-	s.wake = r.Loop(func() mono.Time { return s.Flush(r.Now()) })
-	socket, cfg := r.Listen(id, func(d udp.Datagram) {
-		s.Proxy().Receive(r.Now(), d)
-		s.wake()
+	s := &site{r: r, id: id, n3: r.Topology.EdgeOf(id).N3.Addr()}
+	s.wake = r.Loop(func() mono.Time {
+		if s.Edge == nil {
+			return mono.Never
+		}
+		defer s.Proxy().Sent()
+		return s.Flush(r.Now())
 	})
+	s.start()
+	return s
+}
+
+// start starts the edge's process, and returns how many UEs it takes over from the last.
+func (s *site) start() int {
+	r := s.r
+	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.Proxy().Receive(r.Now(), d) }) })
 	var err error
 	s.Edge, err = edge.New(cfg, socket, output{s})
 	r.require(err == nil, "%v", err)
-	return s
+	s.links = map[edge.Association]*cell{}
+	s.wake()
+	return s.Retain(r.Now(), &s.memory)
+}
+
+// kill ends the process, at the end of a turn.
+func (s *site) kill() {
+	s.Proxy().Sent()
+	s.Edge = nil
+}
+
+// do gives the edge some input, if it runs.
+func (s *site) do(input func()) {
+	if s.Edge != nil {
+		input()
+		s.wake()
+	}
+}
+
+// memory implements proxy.Memory.
+type memory []byte
+
+func (m *memory) Bytes() []byte { return *m }
+
+func (m *memory) Grow() bool {
+	*m = append(*m, make([]byte, max(len(*m), 4096))...)
+	return true
 }
 
 func (s *site) count(c edge.Counter) uint64 { return s.Status().Counters[c] }
@@ -166,8 +203,7 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 	r.After(hop, func() {
 		for _, s := range []*site{r.a, r.b} {
 			if s.n3 == to {
-				s.Edge.N3(r.Now(), netip.AddrPortFrom(from, federation.GTPPort), datagram)
-				s.wake()
+				s.do(func() { s.Edge.N3(r.Now(), netip.AddrPortFrom(from, federation.GTPPort), datagram) })
 				return
 			}
 		}
@@ -211,10 +247,7 @@ func (l link) N2(_ uint16, b []byte) {
 	if l.garble != nil {
 		b = l.garble(b)
 	}
-	s.r.After(hop, func() {
-		s.Edge.N2(s.r.Now(), a, n2.Decode(b))
-		s.wake()
-	})
+	s.r.After(hop, func() { s.do(func() { s.Edge.N2(s.r.Now(), a, n2.Decode(b)) }) })
 }
 
 func (l link) N3(to netip.Addr, datagram []byte) { l.site.r.carry(l.address, to, datagram) }

@@ -50,11 +50,11 @@ func (e *Edge) callFor(u *ue, try int) {
 		}
 	}
 	var others []session.NodeID
-	switch w, leaving := e.windowOf(u); {
+	switch {
 	case try == pagingTries:
 		others = e.otherEdges()
-	case leaving && w.opens <= e.now:
-		others = append(others, w.to)
+	case u.window.to != 0 && e.plan.at(u.window.opensUnixMs) <= e.now:
+		others = append(others, u.window.to)
 	case u.cameFrom != 0 && e.now.Sub(u.hereSince) < overlap:
 		others = append(others, u.cameFrom)
 	}

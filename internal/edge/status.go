@@ -35,15 +35,15 @@ type Refusal struct {
 
 // Status returns the edge's status. It reads every UE, so it is not for each turn of the loop.
 func (e *Edge) Status() Status {
-	s := Status{Registered: e.registered, Refusal: e.refusal, Counters: e.counters}
+	s := Status{Registered: len(e.residents), Refusal: e.refusal, Counters: e.counters}
 	for _, g := range e.gnbs {
 		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections)})
 	}
-	for _, u := range e.byPhone {
-		if u.registered && u.conn != nil {
+	for _, u := range e.residents {
+		if u.conn != nil {
 			s.Connected++
 		}
-		if u.registered && u.session.exists() {
+		if u.session.exists() {
 			s.Sessions++
 		}
 	}
@@ -98,6 +98,7 @@ const (
 	IdleMovesIn
 	IdleMovesOut
 	IdleMovesFailed
+	Rescues // of a UE whose edge did not answer
 	Fetches // of a stranger's context from the other edges
 
 	UplinkPackets
@@ -125,7 +126,7 @@ var counterNames = [counterCount]string{
 	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",
 	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",
-	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Fetches: "fetches",
+	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Rescues: "rescues", Fetches: "fetches",
 	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
 	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
 	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels",

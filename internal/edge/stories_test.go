@@ -32,12 +32,13 @@ func play(t *testing.T, stories []story, access federation.Access, c *capture) {
 	}
 }
 
-func TestGNBs(t *testing.T)         { play(t, gnbStories, federation.Access{}, nil) }
-func TestRegistration(t *testing.T) { play(t, registrationStories, federation.Access{}, nil) }
-func TestSessions(t *testing.T)     { play(t, sessionStories, federation.Access{}, nil) }
-func TestIdleUEs(t *testing.T)      { play(t, idleStories, federation.Access{}, nil) }
-func TestIdleMoves(t *testing.T)    { play(t, idleMoveStories, federation.Access{}, nil) }
-func TestHandovers(t *testing.T)    { play(t, handoverStories, federation.Access{}, nil) }
+func TestGNBs(t *testing.T)          { play(t, gnbStories, federation.Access{}, nil) }
+func TestRegistration(t *testing.T)  { play(t, registrationStories, federation.Access{}, nil) }
+func TestSessions(t *testing.T)      { play(t, sessionStories, federation.Access{}, nil) }
+func TestIdleUEs(t *testing.T)       { play(t, idleStories, federation.Access{}, nil) }
+func TestIdleMoves(t *testing.T)     { play(t, idleMoveStories, federation.Access{}, nil) }
+func TestEdgesThatFail(t *testing.T) { play(t, failureStories, federation.Access{}, nil) }
+func TestHandovers(t *testing.T)     { play(t, handoverStories, federation.Access{}, nil) }
 
 // capture is one of each shape of message that edges have sent, as text2pcap reads them. A nil capture keeps nothing.
 type capture struct {
@@ -101,14 +102,14 @@ func dissect(t *testing.T, messages []byte, headers ...string) string {
 func TestTsharkFindsNothingMalformed(t *testing.T) {
 	c := &capture{seen: map[string]bool{}}
 	t.Run("stories", func(t *testing.T) {
-		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
+		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
 	})
 	shown := dissect(t, c.n2.Bytes(), "-S", "38412,38412,60") + dissect(t, c.n3.Bytes(), "-u", "2152,2152")
 	for _, want := range []string{
 		"NGSetupResponse", "NGSetupFailure", "RANConfigurationUpdateAcknowledge", "RANConfigurationUpdateFailure", "NGResetAcknowledge", "ErrorIndication",
 		"InitialContextSetupRequest", "PDUSessionResourceSetupRequest", "PDUSessionResourceModifyRequest", "PDUSessionResourceReleaseCommand",
 		"UEContextReleaseCommand", "Paging", "HandoverRequest", "HandoverCommandTransfer", "HandoverPreparationFailure", "HandoverCancelAcknowledge",
-		"DownlinkRANStatusTransfer", "PathSwitchRequestAcknowledge", "PathSwitchRequestFailure",
+		"DownlinkRANStatusTransfer", "ues-retained", "PathSwitchRequestAcknowledge", "PathSwitchRequestFailure",
 		"Identity request", "Authentication request", "Authentication reject", "Security mode command", "Registration accept", "Registration reject",
 		"Service accept", "Service reject", "Configuration update command", "Deregistration accept (UE originating)", "Deregistration request (UE terminated)",
 		"5GMM status", "PDU session establishment accept", "PDU session establishment reject", "PDU session modification command", "PDU session release command",

@@ -48,6 +48,7 @@ type ue struct {
 	waiting  bool // the proxy keeps packets for it
 
 	registered bool
+	place      int         // in Edge.residents, if it is registered
 	gone       bool        // the edge has forgotten it
 	conn       *connection // nil while it is idle
 	lastGNB    *gnb        // where it is paged first
@@ -64,11 +65,14 @@ type ue struct {
 	radioCapability []byte
 	voice           voiceWatch
 
+	touched bool   // its record may have changed
+	kept    []byte // the last that the proxy was given
+	window  window // by which it has to leave
+
 	// These matter while it is idle.
 	idleSince          mono.Time
 	hereSince          mono.Time      // when it last opened a connection here, or its context came
 	cameFrom           session.NodeID // the edge that its context came from, unless it has connected since
-	idlePlace          int            // one more than its index in Edge.idlers, or zero
 	unheard, moveTimer timer
 }
 
@@ -138,7 +142,11 @@ func (e *Edge) connect(u *ue, c *connection) {
 	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
 	u.hereSince, u.cameFrom = e.now, 0
-	e.unlistIdle(u)
+	e.stop(&u.unheard)
+	e.stop(&u.moveTimer)
+	if u.registered {
+		e.followPlan(u)
+	}
 }
 
 // disconnected follows the loss of a UE's connection.
@@ -164,7 +172,7 @@ func (e *Edge) idle(u *ue) {
 
 // rest sets an idle UE's timers, also after its context has come here or has failed to leave. It stays for wait at least.
 func (e *Edge) rest(u *ue, wait time.Duration) {
-	e.listIdle(u)
+	e.followPlan(u)
 	e.after(&u.unheard, u.idleSince.Add(implicitAfter).Sub(e.now), func() { e.forget(u) })
 	e.planMove(u, wait)
 	e.steer(u)
@@ -184,26 +192,38 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.abandonDeparture(u)
 	e.abandonArrival(u)
 	e.finish(u)
-	e.unlistIdle(u)
+	e.stop(&u.unheard)
+	e.stop(&u.moveTimer)
 	e.stop(&u.voice.timer)
 	if u.conn != nil {
 		e.release(u.conn, cause)
 	}
-	e.unlist(u, u.tmsi)
-	e.unlist(u, u.formerTMSI)
 	e.dropPhone(u)
 	e.endRegistration(u)
-	e.setRegistered(u, false)
+	e.disenrol(u)
 }
 
-func (e *Edge) setRegistered(u *ue, registered bool) {
-	switch {
-	case registered && !u.registered:
-		e.registered++
-	case !registered && u.registered:
-		e.registered--
+// enrol makes a UE registered here, under its names.
+func (e *Edge) enrol(u *ue) {
+	for _, name := range u.names() {
+		e.byTMSI[name] = append(e.byTMSI[name], u)
 	}
-	u.registered = registered
+	e.residents = append(e.residents, u)
+	u.registered, u.place, u.hereSince = true, len(e.residents)-1, e.now
+	e.touch(u)
+}
+
+func (e *Edge) disenrol(u *ue) {
+	if !u.registered {
+		return
+	}
+	for _, name := range u.names() {
+		remove(e.byTMSI, name, u)
+	}
+	last := len(e.residents) - 1
+	e.residents[u.place], e.residents[last].place = e.residents[last], u.place
+	e.residents[last], e.residents = nil, e.residents[:last]
+	u.registered = false
 }
 
 // All edges are one AMF to a UE, so that no move causes a registration, and a UE keeps its 5G-TMSI as it moves. Edges
@@ -217,27 +237,29 @@ func (e *Edge) rename(u *ue) {
 	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.byTMSI[u.tmsi] != nil {
 		u.tmsi = n2.TMSI(e.random())
 	}
-	e.list(u, u.tmsi)
+	e.byTMSI[u.tmsi] = []*ue{u}
+	e.touch(u)
 }
 
 // confirmName notes that the UE has its newest 5G-TMSI.
 func (e *Edge) confirmName(u *ue) {
 	if u.formerTMSI != u.tmsi {
-		e.unlist(u, u.formerTMSI)
+		remove(e.byTMSI, u.formerTMSI, u)
 	}
 	u.formerTMSI = u.tmsi
+	e.touch(u)
 }
 
-func (e *Edge) list(u *ue, name n2.TMSI) {
-	if name != 0 && !slices.Contains(e.byTMSI[name], u) {
-		e.byTMSI[name] = append(e.byTMSI[name], u)
-	}
+// names returns the 5G-TMSIs that a UE may be using.
+func (x *context) names() []n2.TMSI {
+	return slices.DeleteFunc(slices.Compact([]n2.TMSI{x.tmsi, x.formerTMSI}), func(name n2.TMSI) bool { return name == 0 })
 }
 
-func (e *Edge) unlist(u *ue, name n2.TMSI) {
-	e.byTMSI[name] = slices.DeleteFunc(e.byTMSI[name], func(other *ue) bool { return other == u })
-	if len(e.byTMSI[name]) == 0 {
-		delete(e.byTMSI, name)
+// remove takes v from those that have a name.
+func remove[T comparable](byName map[n2.TMSI][]T, name n2.TMSI, v T) {
+	byName[name] = slices.DeleteFunc(byName[name], func(other T) bool { return other == v })
+	if len(byName[name]) == 0 {
+		delete(byName, name)
 	}
 }
 

@@ -3,8 +3,8 @@ package serving
 import "baton/internal/model/session"
 
 const (
-	// An edge is told of a move from nearAheadMs before it opens, which outlasts an election, to nearBehindMs after it closes.
-	nearAheadMs  = 15_000
+	// An edge is told of a move from when its grants may be staged, to nearBehindMs after it closes.
+	nearAheadMs  = stageAheadMs
 	nearBehindMs = 15_000
 	// nearCells bounds the cells' moves that are looked at for that. Those that close first come first.
 	nearCells = 8192

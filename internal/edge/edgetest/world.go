@@ -43,6 +43,7 @@ type World struct {
 	elapsed     time.Duration
 	agenda      agenda
 	authority   *pki.Authority
+	issued      map[session.NodeID]*pki.Credentials
 	sockets     map[netip.AddrPort]func(udp.Datagram)
 	door        *driver.Driver // a ground node, for the operator's requests
 	wakeGateway func()
@@ -52,6 +53,7 @@ type World struct {
 // New starts every node and gateway of a file. It starts no edge.
 func New(t testing.TB, file federation.File) *World {
 	w := &World{t: t, Rand: rand.NewChaCha8([32]byte{}), sockets: map[netip.AddrPort]func(udp.Datagram){}, answers: map[uint64][]byte{}}
+	w.issued = map[session.NodeID]*pki.Credentials{}
 	var err error
 	w.Topology, err = federation.New(file)
 	w.check(err)
@@ -136,9 +138,12 @@ type Socket struct {
 
 // Listen returns a node's socket, and what its mesh needs.
 func (w *World) Listen(id session.NodeID, receive func(udp.Datagram)) (Socket, mesh.Config) {
-	credentials, err := w.authority.Issue(id)
-	w.check(err)
-	credentials.HomeKey = federationtest.HomeKey
+	if w.issued[id] == nil {
+		issued, err := w.authority.Issue(id)
+		w.check(err)
+		issued.HomeKey, w.issued[id] = federationtest.HomeKey, issued
+	}
+	credentials := w.issued[id]
 	address := w.Topology.Node(id).Address
 	w.sockets[address] = receive
 	return Socket{w, address}, mesh.Config{Topology: w.Topology, Credentials: credentials, Rand: w.Rand}

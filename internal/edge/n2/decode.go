@@ -95,7 +95,10 @@ func (r *reader) message(parsed ngap.Message) Message {
 	switch m := parsed.(type) {
 	case *ngap.NGSetupRequest:
 		gnb := need(r, r.gnb(m.GlobalRANNodeID))
-		return &NGSetupRequest{PLMN: gnb.PLMN, GNB: gnb.ID, Name: string(maybe(m.RANNodeName).Value), Areas: r.areas(need(r, m.SupportedTAList))}
+		return &NGSetupRequest{
+			PLMN: gnb.PLMN, GNB: gnb.ID, Name: string(maybe(m.RANNodeName).Value),
+			Areas: r.areas(need(r, m.SupportedTAList)), Retains: m.UERetentionInformation != nil,
+		}
 	case *ngap.RANConfigurationUpdate:
 		return &RANConfigurationUpdate{Name: string(maybe(m.RANNodeName).Value), Areas: r.areas(maybe(m.SupportedTAList))}
 	case *ngap.NGReset:

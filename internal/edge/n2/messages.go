@@ -16,10 +16,11 @@ type (
 
 	// NGSetupRequest introduces a gNB (9.2.6.1).
 	NGSetupRequest struct {
-		PLMN  PLMN
-		GNB   GNBID
-		Name  string
-		Areas []Area
+		PLMN    PLMN
+		GNB     GNBID
+		Name    string
+		Areas   []Area
+		Retains bool // it still has the UEs of its last association
 	}
 	// Area is a tracking area that a gNB serves, with its slices.
 	Area struct {
@@ -143,9 +144,10 @@ type ErrorIndication struct {
 type (
 	// NGSetupResponse admits a gNB (9.2.6.2).
 	NGSetupResponse struct {
-		Name  string
-		GUAMI GUAMI
-		Slice Slice
+		Name    string
+		GUAMI   GUAMI
+		Slice   Slice
+		Retains bool // so has the edge
 	}
 	// NGSetupFailure refuses it (9.2.6.3).
 	NGSetupFailure struct {

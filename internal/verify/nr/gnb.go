@@ -23,6 +23,8 @@ type GNB struct {
 	ID uint32
 	// Forwards has it take forwarded downlink as a handover's target. Direct has it say, as a source, that it can reach the target.
 	Forwards, Direct bool
+	// Retains has it keep its UEs when it sets up again (TS 38.413 8.7.1.1).
+	Retains bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones. It may be nil.
@@ -38,6 +40,7 @@ type GNB struct {
 	network   *Network
 	n3        netip.Addr
 	link      Link
+	retained  bool // its last NG Setup said so
 	lastID    int64
 	lastTEID  uint32
 	rrcs      map[int64]*rrc // by RAN UE NGAP ID
@@ -59,13 +62,19 @@ func (g *GNB) Connections() int { return len(g.rrcs) }
 // Send sends any NGAP message that is about no UE.
 func (g *GNB) Send(m ngap.Message) { g.link.N2(0, g.network.must(m.MarshalBinary())) }
 
-// SetUp sends NG Setup Request. The gNB first drops whatever UEs it has.
+// SetUp sends NG Setup Request. The gNB first drops whatever UEs it has, unless it Retains them.
 func (g *GNB) SetUp() {
 	g.Ready = false
-	g.dropAll()
+	var retained *ie.UERetentionInformation
+	if g.Retains && len(g.rrcs) > 0 {
+		retained = &ie.UERetentionInformation{}
+	} else {
+		g.dropAll()
+	}
+	g.retained = retained != nil
 	g.Send(&ngap.NGSetupRequest{
 		GlobalRANNodeID: g.globalID(), RANNodeName: &ie.RANNodeName{Value: "nr"}, SupportedTAList: g.Areas(),
-		DefaultPagingDRX: &ie.PagingDRX{Value: ie.PagingDRXPresentV128},
+		DefaultPagingDRX: &ie.PagingDRX{Value: ie.PagingDRXPresentV128}, UERetentionInformation: retained,
 	})
 }
 
@@ -119,6 +128,9 @@ func (g *GNB) N2(b []byte) {
 	switch m := parsed.(type) {
 	case *ngap.NGSetupResponse:
 		g.Ready = true
+		if g.retained && m.UERetentionInformation == nil {
+			g.dropAll()
+		}
 	case *ngap.NGSetupFailure:
 		g.Refusal = m.Cause
 	case *ngap.RANConfigurationUpdateFailure:

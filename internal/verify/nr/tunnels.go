@@ -3,9 +3,12 @@ package nr
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/free5gc/ngap/ie"
 )
 
 // The GTP-U messages of TS 29.281 6.1.
@@ -62,6 +65,9 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 		g.Heard["EchoResponse"]++
 	case errorIndication:
 		g.Heard["GTPErrorIndication"]++
+		if len(b) >= 17 {
+			g.uplinkLost(tunnel{from, binary.BigEndian.Uint32(b[13:])})
+		}
 	case endMarker:
 		g.Heard["EndMarker"]++
 		if r != nil {
@@ -74,6 +80,15 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 			g.link.N3(from, gtp(2, errorIndication, 0, []byte{0, 0, 0, 0, 16}, b[4:8], []byte{133, 0, byte(g.n3.BitLen() / 8)}, g.n3.AsSlice()))
 		} else {
 			r.downlink(teid, b[14], bytes.Clone(b[16:]))
+		}
+	}
+}
+
+// uplinkLost asks for the release of the UE whose tunnel the edge does not have (TS 23.527 5.3.3).
+func (g *GNB) uplinkLost(lost tunnel) {
+	for _, id := range slices.Sorted(maps.Keys(g.rrcs)) {
+		if r := g.rrcs[id]; r.uplink == lost && r.teid != 0 && r.move == nil {
+			r.askForRelease(ie.CauseRadioNetworkPresentUnspecified)
 		}
 	}
 }

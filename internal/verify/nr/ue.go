@@ -27,6 +27,8 @@ type UE struct {
 	Patch session.Cell
 	// DNN is the data network that it asks for, if any.
 	DNN string
+	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
+	IgnoresNAS bool
 	// OnPacket is given each IP packet that it receives. It may be nil.
 	OnPacket func(packet []byte)
 

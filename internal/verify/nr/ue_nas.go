@@ -12,6 +12,9 @@ import (
 
 // hear takes a NAS message from the network.
 func (u *UE) hear(pdu []byte) {
+	if u.IgnoresNAS {
+		return
+	}
 	header := nas.GetSecHdrType(pdu)
 	if header == nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx {
 		u.takeContext(pdu)

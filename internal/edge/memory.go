@@ -1,0 +1,144 @@
+package edge
+
+import (
+	"bytes"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+)
+
+// An edge has its proxy keep a record of each registered UE, for its own next process and for the edge that the UE is due at.
+//
+// No NAS COUNT may be used twice, so a UE's record must be kept before a message that follows from it can be heard. All N2
+// messages therefore wait for Flush, which first keeps the records of the UEs that have changed.
+
+// record is a UE as it is kept.
+type record struct {
+	context context
+	// idleSince is on the clock of the edge's machine, and so only for its next process.
+	idleSince mono.Time
+	// leavesByUnixMs is when the window closes by which it must leave, or zero.
+	leavesByUnixMs int64
+
+	// Its connection, if that carries its session. Otherwise downlink is none.
+	gnb      n2.GNBID
+	ids      n2.IDs
+	teid     n2.TEID
+	downlink n2.Tunnel
+	flows    n2.Flows
+}
+
+// Code implements wire.Coder.
+func (r *record) Code(c *wire.Codec) {
+	r.context.Code(c)
+	wire.Int(c, &r.idleSince)
+	wire.Int(c, &r.leavesByUnixMs)
+	wire.Int(c, &r.gnb)
+	wire.Int(c, &r.ids.AMF)
+	wire.Int(c, &r.ids.RAN)
+	wire.Int(c, &r.teid)
+	codeTunnel(c, &r.downlink)
+	wire.Int(c, &r.flows)
+}
+
+// outgoing is an N2 message that waits for Flush.
+type outgoing struct {
+	to      *association
+	stream  uint16
+	message n2.Message
+}
+
+func (e *Edge) post(to *association, stream uint16, m n2.Message) {
+	e.outbox = append(e.outbox, outgoing{to, stream, m})
+}
+
+// touch notes that a UE's record may have changed.
+func (e *Edge) touch(u *ue) {
+	if u != nil && !u.touched {
+		u.touched = true
+		e.touched = append(e.touched, u)
+	}
+}
+
+// keepAndSend keeps the records that have changed, and then sends the N2 messages that wait.
+func (e *Edge) keepAndSend() {
+	for _, u := range e.touched {
+		u.touched = false
+		if u.registered && u.hasPhone {
+			e.keep(u)
+		}
+	}
+	for _, m := range e.outbox {
+		if e.associations[m.to.id] == m.to {
+			e.out.N2(m.to.id, m.stream, m.message)
+		}
+	}
+	clear(e.touched)
+	clear(e.outbox)
+	e.touched, e.outbox = e.touched[:0], e.outbox[:0]
+}
+
+func (e *Edge) keep(u *ue) {
+	r := record{context: u.context, leavesByUnixMs: u.window.closesUnixMs}
+	switch c := u.conn; {
+	case c == nil:
+		r.idleSince = u.idleSince
+	case c.downlink.Exists():
+		r.gnb, r.ids, r.teid, r.downlink, r.flows = n2.GNBID(c.gnb.ID), c.IDs, c.teid, c.downlink, c.flows
+	}
+	e.record = wire.Append(e.record[:0], &r)
+	if !bytes.Equal(e.record, u.kept) {
+		u.kept = append(u.kept[:0], e.record...)
+		e.proxy.Remember(e.now, u.phone, u.kept)
+	}
+}
+
+// Retain gives a new edge the memory in which it keeps its UEs, before any other call. It takes over those that an earlier process
+// has left there, and returns how many. Their tunnels carry packets at once.
+func (e *Edge) Retain(now mono.Time, m proxy.Memory) (restored int) {
+	e.now = now
+	e.proxy.KeepUEsIn(now, m)
+	e.hearCore()
+	for _, g := range e.gnbs {
+		e.awaitSetUp(g)
+	}
+	return len(e.residents)
+}
+
+func (e *Edge) restore(event *proxy.Event) {
+	var r record
+	if wire.Decode(event.Data, &r) != nil {
+		e.proxy.Detach(e.now, event.UE)
+		return
+	}
+	u := e.adopt(event, r.context)
+	e.enrol(u)
+	g := e.findGNB(r.gnb)
+	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels[r.teid] != nil {
+		u.idleSince = e.now
+		if r.idleSince != 0 {
+			u.idleSince = min(r.idleSince, e.now)
+		}
+		e.rest(u, 0)
+		return
+	}
+	c := &connection{IDs: r.ids, gnb: g, secured: true, teid: r.teid, phone: u.phone}
+	e.connections[c.AMF], e.tunnels[c.teid], e.lastID = c, c, max(e.lastID, c.AMF)
+	e.name(c, c.RAN)
+	e.setDownlink(c, r.downlink, r.flows)
+	e.connect(u, c)
+	e.steer(u)
+}
+
+// retainWait is how long the connections of a gNB that has no association go on carrying packets. If it sets up again by then,
+// and says that it has retained its UEs, they hear nothing (TS 38.413 8.7.1.1).
+const retainWait = 10 * time.Second
+
+func (e *Edge) awaitSetUp(g *gnb) {
+	if len(g.connections) > 0 {
+		e.after(&g.timer, retainWait, func() { e.dropConnections(g, false) })
+	}
+}
