@@ -66,18 +66,48 @@ func (r *rig) act(random *rand.Rand, p *phone, cells []*cell) {
 }
 
 // Procedures meet in every order. No packet may come twice or be billed wrongly, and in the end every UE is served.
-func TestProceduresThatCross(t *testing.T) {
-	underChaos(t, func(r *rig, random *rand.Rand) {
+func TestProceduresThatCross(t *testing.T) { underChaos(t, crossing(false)) }
+
+// So it is while edges are killed and restarted, and the plan sends the UEs' cell to and fro.
+func TestProceduresThatCrossRestartsAndMoves(t *testing.T) { underChaos(t, crossing(true)) }
+
+// upset restarts an edge or announces a move, now and then.
+func (r *rig) upset(random *rand.Rand, cells []*cell) {
+	sites := []*site{r.a, r.b}
+	i := random.IntN(2)
+	switch random.IntN(200) {
+	case 0:
+		sites[i].kill()
+		sites[i].start()
+		for _, c := range cells {
+			if c.site == sites[i] {
+				c.Retains = random.IntN(2) == 0
+				c.connect()
+			}
+		}
+	case 1:
+		r.announce(sites[i], sites[1-i], 0, second, second)
+	}
+}
+
+func crossing(upsets bool) func(*rig, *rand.Rand) {
+	return func(r *rig, random *rand.Rand) {
 		cells := []*cell{r.a1, r.a2, r.b1}
 		for _, p := range r.provisioned(4, admin.Subscriber{}) {
 			r.switchOn(p, r.a1)
 		}
 		for range 1500 {
 			r.act(random, r.phones[random.IntN(len(r.phones))], cells)
+			if upsets {
+				r.upset(random, cells)
+			}
 			r.wait(time.Duration(random.IntN(12_000)) * time.Microsecond)
 		}
 		r.wait(40 * second)
-		moved := r.a.count(edge.HandoversOut) + r.b.count(edge.HandoversOut) + r.a.count(edge.HandoversWithin)
+		moved := 0
+		for _, p := range r.phones {
+			moved += p.Handovers
+		}
 		r.require(moved > 5, "only %d handovers completed", moved)
 		for _, p := range r.phones {
 			for _, d := range []direction{p.up, p.down} {
@@ -92,10 +122,15 @@ func TestProceduresThatCross(t *testing.T) {
 			r.wait(20 * second)
 			r.require(p.Serving(), "not served: %v", p)
 			r.ping(p)
+			r.requireUnbroken(p)
 		}
 		r.requireExactBills()
+		if upsets { // an edge that has restarted does not withdraw its dormant records, nor release the contexts that it has lost
+			r.Await(11*time.Minute, "those have expired", func() bool { return r.a.Holds()+r.b.Holds() == "" })
+			r.Await(time.Minute, "so have these", func() bool { return r.a1.Connections()+r.a2.Connections()+r.b1.Connections() == 0 })
+		}
 		r.requireNoLeak()
-	})
+	}
 }
 
 // garbled is any bytes as a NAS message, so that a UE will protect them.

@@ -2,6 +2,7 @@ package nr
 
 import (
 	"slices"
+	"time"
 
 	"github.com/free5gc/ngap/aper"
 	"github.com/free5gc/ngap/ie"
@@ -35,7 +36,24 @@ func (g *GNB) newRRC(u *UE) *rrc {
 	g.lastID++
 	r := &rrc{gnb: g, ue: u, ran: &ie.RANUENGAPID{Value: g.lastID}}
 	g.rrcs[g.lastID] = r
+	g.network.Clock.After(radioLinkWait, r.checkRadioLink)
 	return r
+}
+
+// radioLinkWait is how often a gNB looks whether a context's UE is still there. It outlasts an edge's own timers.
+const radioLinkWait = 35 * time.Second
+
+func (r *rrc) checkRadioLink() {
+	switch {
+	case r.dropped:
+		return
+	case r.ue != nil && r.ue.rrc == r:
+	case r.amf == nil:
+		r.drop()
+	default:
+		r.askForRelease(ie.CauseRadioNetworkPresentRadioConnectionWithUeLost)
+	}
+	r.gnb.network.Clock.After(radioLinkWait, r.checkRadioLink)
 }
 
 func (r *rrc) send(m ngap.Message) { r.gnb.link.N2(1, r.gnb.network.must(m.MarshalBinary())) }
