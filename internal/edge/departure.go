@@ -3,6 +3,7 @@ package edge
 import (
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
@@ -23,10 +24,12 @@ import (
 
 // departure is a handover from this edge's gNB.
 type departure struct {
-	idleTo    session.NodeID // the target, if the UE is idle: see idlemove.go
-	local     bool           // the target is this edge's too
-	direct    bool           // forwarded packets go straight from gNB to gNB
-	commanded bool           // the UE has been told to go. From here its downlink is kept for the target.
+	to        session.NodeID // the target's edge
+	began     mono.Time
+	idle      bool // there is no gNB in it: see idlemove.go
+	local     bool // the target is this edge's too
+	direct    bool // forwarded packets go straight from gNB to gNB
+	commanded bool // the UE has been told to go. From here its downlink is kept for the target.
 }
 
 // A target has prepareWait to get ready, and the UE has moveWait to reach it. Both are beyond the gNB's own timers.
@@ -58,7 +61,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 		return
 	}
 	e.finish(u) // the move comes first. resume starts again whatever is still due.
-	u.departure = &departure{local: edge == e.self, direct: m.DirectForwarding}
+	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
 	request := &requestNote{context: u.context, gnb: m.Target.ID, cause: m.Cause, container: m.Container}
@@ -154,7 +157,7 @@ func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
 		return
 	}
 	if u.isMovingIdle() {
-		e.idleMoveFailed(u)
+		e.abandonDeparture(u)
 		return
 	}
 	e.counters[HandoversFailed]++
@@ -187,6 +190,7 @@ func (e *Edge) abandonDeparture(u *ue) {
 		return
 	}
 	u.departure = nil
+	e.touch(u)
 	e.finish(u)
 	if u.conn != nil {
 		e.closeRelay(u.conn)

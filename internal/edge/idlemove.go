@@ -23,18 +23,19 @@ const frozenWait = prepareWait + 2*time.Second
 // moveIdle offers an idle UE to another edge.
 func (e *Edge) moveIdle(u *ue, to session.NodeID) {
 	e.finish(u) // the target pages it, if packets wait
-	u.departure = &departure{idleTo: to}
+	u.departure = &departure{to: to, began: e.now, idle: true}
 	e.after(&u.timer, prepareWait, func() { e.idleMoveFailed(u) })
 	e.proxy.Prepare(e.now, u.phone, to, notes.Append(nil, &idleNote{context: u.context, idleFor: e.now.Sub(u.idleSince)}))
 }
 
-func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idleTo != 0 }
+func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idle }
 
 // isGivenUp reports whether another edge has an idle UE's context by now, or soon will.
 func (u *ue) isGivenUp() bool { return u.isMovingIdle() && u.departure.commanded }
 
 func (e *Edge) sendIdle(u *ue) {
 	u.departure.commanded = true
+	e.touch(u)
 	e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
 	e.proxy.Freeze(e.now, u.phone, nil)
 }
@@ -42,7 +43,15 @@ func (e *Edge) sendIdle(u *ue) {
 func (e *Edge) idleMoveFailed(u *ue) {
 	e.counters[IdleMovesFailed]++
 	e.abandonDeparture(u)
-	e.rest(u, idleRetry)
+	e.wakeOrRest(u, idleRetry)
+}
+
+// wakeOrRest follows an idle UE's becoming this edge's, or its becoming so again. A message from it may be waiting.
+func (e *Edge) wakeOrRest(u *ue, wait time.Duration) {
+	e.fetched(u)
+	if u.conn == nil && !u.gone {
+		e.rest(u, wait)
+	}
 }
 
 func (e *Edge) incomingIdle(event *proxy.Event, note *idleNote) {
@@ -57,8 +66,5 @@ func (e *Edge) arrivedIdle(u *ue) {
 	e.finish(u)
 	u.arrival = nil
 	e.commit(u)
-	e.fetched(u)
-	if u.conn == nil && !u.gone {
-		e.rest(u, 0)
-	}
+	e.wakeOrRest(u, 0)
 }

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
 )
 
 // An edge has its proxy keep a record of each registered UE, for its own next process and for the edge that the UE is due at.
@@ -22,6 +23,8 @@ type record struct {
 	idleSince mono.Time
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
 	leavesByUnixMs int64
+	// sentTo is the edge that may have committed its handover, or zero.
+	sentTo session.NodeID
 
 	// Its connection, if that carries its session. Otherwise downlink is none.
 	gnb      n2.GNBID
@@ -36,6 +39,7 @@ func (r *record) Code(c *wire.Codec) {
 	r.context.Code(c)
 	wire.Int(c, &r.idleSince)
 	wire.Int(c, &r.leavesByUnixMs)
+	wire.Int(c, &r.sentTo)
 	wire.Int(c, &r.gnb)
 	wire.Int(c, &r.ids.AMF)
 	wire.Int(c, &r.ids.RAN)
@@ -83,9 +87,13 @@ func (e *Edge) keepAndSend() {
 
 func (e *Edge) keep(u *ue) {
 	r := record{context: u.context, leavesByUnixMs: u.window.closesUnixMs}
-	switch c := u.conn; {
-	case c == nil:
+	if u.conn == nil {
 		r.idleSince = u.idleSince
+	}
+	switch c, d := u.conn, u.departure; {
+	case d != nil && d.commanded && !d.local:
+		r.sentTo = d.to
+	case c == nil:
 	case c.downlink.Exists():
 		r.gnb, r.ids, r.teid, r.downlink, r.flows = n2.GNBID(c.gnb.ID), c.IDs, c.teid, c.downlink, c.flows
 	}
@@ -122,6 +130,11 @@ func (e *Edge) restore(event *proxy.Event) {
 		if r.idleSince != 0 {
 			u.idleSince = min(r.idleSince, e.now)
 		}
+		if r.sentTo != 0 {
+			// The target may be serving it, with the same counts. This copy is used only once that has had time to say so.
+			u.departure = &departure{to: r.sentTo, idle: true, commanded: true}
+			e.after(&u.timer, doubtWait, func() { e.idleMoveFailed(u) })
+		}
 		e.rest(u, 0)
 		return
 	}
@@ -132,6 +145,9 @@ func (e *Edge) restore(event *proxy.Event) {
 	e.connect(u, c)
 	e.steer(u)
 }
+
+// doubtWait outlasts two of the repeats by which a target tells a source of its commit.
+const doubtWait = 3 * time.Second
 
 // retainWait is how long the connections of a gNB that has no association go on carrying packets. If it sets up again by then,
 // and says that it has retained its UEs, they hear nothing (TS 38.413 8.7.1.1).

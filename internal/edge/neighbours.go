@@ -27,8 +27,9 @@ type fetch struct {
 const (
 	// An edge that has not answered within fetchWait is taken not to have the UE. If one has, and the UE has not
 	// come by then, all are asked again, fetchRounds times in all: the UE may have been on its way to a third.
+	// That outlasts moveWait, and ends within the UE's own 15 s.
 	fetchWait   = time.Second
-	fetchRounds = 6
+	fetchRounds = 12
 	// maxFetches bounds the strangers that wait. The connection of any further one is released, and it tries again.
 	maxFetches = 8192
 )
@@ -59,7 +60,7 @@ func (e *Edge) askAround(f *fetch) {
 	e.after(&f.conn.timer, fetchWait, func() {
 		switch {
 		case e.challenge(f):
-		case f.coming && f.rounds < fetchRounds:
+		case f.rounds < fetchRounds && (f.coming || e.sender(f.name, f.message.NAS) != nil):
 			e.askAround(f)
 		default:
 			e.notFetched(f)
@@ -83,19 +84,29 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	}
 }
 
+// sender returns the UE whose context verifies a message, or nil. The message's count is left for whichever edge acts on it.
+func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
+	for _, u := range e.byTMSI[name] {
+		trial := u.security
+		if _, verified := trial.open(pdu); verified && u.ending == nil && !trial.usedUp() {
+			return u
+		}
+	}
+	return nil
+}
+
 // surrender moves the UE that sent a message to the edge that heard it, and reports whether this edge has that UE.
 func (e *Edge) surrender(to session.NodeID, note *fetchNote) bool {
-	i := slices.IndexFunc(e.byTMSI[note.name], func(u *ue) bool {
-		trial := u.security // the count is for the other edge to take
-		_, verified := trial.open(note.pdu)
-		return verified && u.registered && u.ending == nil && !trial.usedUp()
-	})
-	if i < 0 {
+	u := e.sender(note.name, note.pdu)
+	if u == nil {
 		return false
 	}
-	u := e.byTMSI[note.name][i]
-	if u.isGivenUp() || (u.isMovingIdle() && u.departure.idleTo == to) {
-		return true
+	if d := u.departure; u.isMovingIdle() {
+		// An edge that asks long after it was offered the UE has restarted since, and has lost the offer.
+		lost := d.to == to && e.now.Sub(d.began) > fetchWait/2
+		if !lost && (d.to == to || d.commanded) {
+			return true
+		}
 	}
 	e.abandonDeparture(u)
 	if u.conn != nil {
@@ -110,9 +121,14 @@ func (e *Edge) surrender(to session.NodeID, note *fetchNote) bool {
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
 	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
 	f.coming = f.coming || holds
-	if len(f.silent) == 0 && !f.coming {
-		e.notFetched(f)
+	if len(f.silent) > 0 || f.coming {
+		return
 	}
+	if u := e.sender(f.name, f.message.NAS); u != nil && u.isGivenUp() {
+		e.idleMoveFailed(u) // the edge that it was given to does not have it
+		return
+	}
+	e.notFetched(f)
 }
 
 // fetched takes up the messages that may be from a UE that has just come.
