@@ -3,10 +3,19 @@ package edge
 import (
 	"fmt"
 	"io"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
 )
 
 // SetRand replaces the source of TMSIs and TEIDs.
 func (e *Edge) SetRand(r io.Reader) { e.rand = r }
+
+// MoveIdle starts to move the edge's one UE, as a plan would.
+func (e *Edge) MoveIdle(now mono.Time, to session.NodeID) {
+	e.now = now
+	e.moveIdle(e.residents[0], to)
+}
 
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
 func (e *Edge) Holds() string {

@@ -118,6 +118,32 @@ var failureStories = []story{
 		r.wait(20 * second)
 		r.requireExactBills()
 	}},
+	{"a restart of either edge at every moment of an idle move", func(r *rig) {
+		p, cells := r.served(r.a1), []*cell{r.a1, r.b1}
+		for i := range 4 * 20 {
+			victim, speaksAt, wait := cells[i%2], cells[i/2%2], time.Duration(i/4)*ms
+			r.sleep(p)
+			p.Camp(r.a1.GNB)
+			r.ping(p)
+			r.sleep(p)
+			r.a.MoveIdle(r.Now(), r.b.id)
+			r.a.wake()
+			r.wait(wait)
+			victim.site.kill()
+			victim.site.start()
+			victim.connect()
+			r.wait(5 * ms)
+			p.Camp(speaksAt.GNB)
+			r.sendUp(p, false)
+			r.Await(1500*ms, "the UE is served", p.Serving)
+			r.wait(4 * second)
+			r.require(p.Serving() && r.a.Status().Registered+r.b.Status().Registered == 1, "case %d: not one edge has it", i)
+			r.ping(p)
+			r.requireUnbroken(p)
+		}
+		r.a2.connect()
+		r.requireExactBills()
+	}},
 	{"a lost association is not heard at a gNB that retains its UEs", func(r *rig) {
 		r.a1.Retains = true
 		p := r.served(r.a1)
