@@ -67,8 +67,33 @@ Once they do, asking the other edges does the directory's job, with no state.
 | question | choice | cost |
 |---|---|---|
 | Whom to ask for a stranger | All other edges. Asking only the plan's neighbours first would save messages, but needs a second round for UEs that travel. | 45 small messages each way at 46 edges, for each UE that speaks on the wrong side. Not measured at that size. |
-| When to give up | When all have said no, or after 1 s. With no "no", each UE of an edge that has lost its memory would wait out the timer. | A UE whose edge is cut off for that second registers afresh. |
+| When to give up | When all have said no, or after three questions a second apart. With no "no", each UE of an edge that has lost its memory would wait out the timer. One question was not enough: it is lost if the holder restarts. | A UE whose edge is cut off for those 3 s registers afresh, unless it can be rescued. |
 | Who may ask | Any edge, but it must show a message that verifies under a count not yet used. A name alone moves nobody. | |
 | How the edge learns the plan | It asks a node of its core each second. The answer has the shard's time, so the edge needs no wall clock. | |
 
 A UE's time without being heard moves with it. Otherwise a phone that is switched off would get a fresh two hours at every pass, and circle for ever.
+
+## Restarts
+
+A NAS count must be kept before a message that uses it is heard.
+
+| option | why not, or why |
+|---|---|
+| Keep the record at each place that changes it | About twenty places, and several writes for one message. One that is missed shows only after a kill. |
+| Skip some downlink counts after a restart | It leaves uplink replays, and adds up over restarts with no message between. |
+| Hold all N2 messages until the end of the turn, and keep the records of the UEs that were touched first | Chosen. The host sends at the end of the turn anyway. A record that has not changed is not written. |
+
+Random crossings with a restart about every 1.2 s lost an address in 5 of 200 seeds, and billed one packet twice in another. There were two causes.
+
+- **Two live copies.** A source was killed after its target had committed and before it heard so. The next process served the UE from its own copy, with the same NAS counts, and the target's stale copy later replaced it. The record now says whom the UE was sent to. Such a copy is used only once every other edge has denied the UE, or after 3 s.
+- **No live copy.** A target was killed before it committed. The source waited 10 s for it, and meanwhile told the UE that nobody knew it. It now takes the UE back as soon as all deny it, and offers it again to a target that asks.
+
+After that 300 seeds passed.
+
+## Rescue
+
+The design said that a UE must answer "a fresh challenge" before its dormant context is used. 5G-AKA would do, but it needs the home, which may be what the dead satellite was the way to, and to the home it is a new attach.
+The radio's own security mode is no proof, since it has no nonce: a replayed service request gives the same K_gNB, so its answer can be replayed too.
+A protected Identity Request costs one round trip to the UE. Edges send one at no other time, so no answer with a later count can have been recorded, but for one from an earlier rescue, which has moved the count on.
+
+An idle UE of a dead edge says nothing, and no packet can reach it. So the target pages those that are still dormant when their window has closed.

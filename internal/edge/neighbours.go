@@ -25,11 +25,12 @@ type fetch struct {
 }
 
 const (
-	// An edge that has not answered within fetchWait is taken not to have the UE. If one has, and the UE has not
-	// come by then, all are asked again, fetchRounds times in all: the UE may have been on its way to a third.
-	// That outlasts moveWait, and ends within the UE's own 15 s.
-	fetchWait   = time.Second
-	fetchRounds = 12
+	// All edges are asked again after fetchWait, since the UE may have been on its way to a third. That goes on for
+	// fetchRounds if some edge has it, which outlasts moveWait and ends within the UE's own 15 s. It goes on for
+	// silentRounds if some edge does not answer, since a question is lost when that restarts.
+	fetchWait    = time.Second
+	fetchRounds  = 12
+	silentRounds = 3
 	// maxFetches bounds the strangers that wait. The connection of any further one is released, and it tries again.
 	maxFetches = 8192
 )
@@ -60,7 +61,7 @@ func (e *Edge) askAround(f *fetch) {
 	e.after(&f.conn.timer, fetchWait, func() {
 		switch {
 		case e.challenge(f):
-		case f.rounds < fetchRounds && (f.coming || e.sender(f.name, f.message.NAS) != nil):
+		case f.rounds < silentRounds, f.rounds < fetchRounds && (f.coming || e.sender(f.name, f.message.NAS) != nil):
 			e.askAround(f)
 		default:
 			e.notFetched(f)
