@@ -33,5 +33,3 @@ func (p *Proxy) AskForPlan(now mono.Time) (next mono.Time) {
 	}
 	return now.Add(planEvery)
 }
-
-func (p *Proxy) announce(e Event) { p.events.events = append(p.events.events, e) }

@@ -302,7 +302,7 @@ func (p handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
 	case p.topology.CoreOfEdge(from) == 0:
 		p.fromHome(from, msg)
 	case len(msg) > 0 && msg[0] == formatNeighbour:
-		p.announce(Event{Kind: Heard, Edge: from, Data: msg[1:]})
+		p.events.add(Event{Kind: Heard, Edge: from, Data: msg[1:]})
 	default:
 		p.fromEdge(from, msg)
 	}
@@ -318,7 +318,7 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 		}
 	case *peer.Coverage:
 		if from.Core() == p.core {
-			p.announce(Event{Kind: Planned, Plan: m})
+			p.events.add(Event{Kind: Planned, Plan: m})
 		}
 	case *peer.Secret:
 		if m.Grant.ID.Home() == from.Shard() {
