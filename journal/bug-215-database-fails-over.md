@@ -19,7 +19,7 @@ elsewhere.
 **Test.** `TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled` in test/operator, and `TestCursorReadsEachRecordOnceAndFreesPages` in
 internal/control/billing.
 
-## A longer gap (open)
+## A longer gap
 
 A store that is rolled back by more than 262,144 records of one ledger cannot be refilled. No rule at the home closes that. It has finite room, so it must drop a
 record in the end, on some word of the store. A store that is then put back to before that word has lost the record, whatever the word was.
@@ -37,4 +37,12 @@ went on from the cursor. The two flags together now take all that is kept, and s
 What remains is a limit that every system with finite room has. The store has confirmed those records as durable, and has then lost them. The number could be raised, at about 50 bytes a record in
 every snapshot, but no number closes it. It is stated in the manual, the refusal names the records, and nothing moves until the operator has decided.
 
-**Test.** `TestAStoreThatLosesManyRecordsCanBeRefilled`, marked as a known bug.
+**A fourth look.** 262,144 records are about ten minutes at the peak, which is less than the age of any dump. And since bug 219 pages wait on the disk, so the memory that had decided against more is no longer needed.
+A ledger now keeps 512 MiB behind its cursor, and drops those pages as unexported ones need the room. It is half of the ledger and not all, since a consumer that a home learns of late moves the cursor back over everything, and would fill it at once.
+
+That would have let the log grow to over 1 GiB between snapshots, all of which a start applies. So a snapshot's pages now count for an eighth in that bound.
+
+With 12 million records exported from one replica, its snapshot had 511 MB and its directory 1.1 GB. `baton up` took 2.2 and 2.5 s. A copy of the directory from after the first million was refilled with the other 11 million in 30 s.
+A replica that is replaced must be sent those 512 MiB too. What is older still is a limit, as above.
+
+**Tests.** `TestAStoreThatLosesManyRecordsCanBeRefilled`, `TestExportedPagesAreKeptUntilTheirRoomIsNeeded` and `TestPagesLengthenTheLogLessThanTablesDo`.

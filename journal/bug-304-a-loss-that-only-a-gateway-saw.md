@@ -28,14 +28,19 @@ A store that has records in the hole stops, and names them, until it is given `-
 
 **Model.** spec/skips.pml came after the code, and found [bug 354](bug-354-half-refilled-disk.md).
 
-**Open, beyond the assumption on disks.** A home whose disks are mostly old, and not empty, goes on with no flag and no skip: `TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain`.
+**Old disks, which are beyond the assumption.** A home whose disks are mostly old, and not empty, went on with no flag and no skip: `TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain`.
 Copy all its disks at some time, let it run, and put the copies back. It then has the same inputs as one that was switched off for as long, until somebody shows it a later number.
-A peer shard does, since [bug 295](bug-295-cut-off-peer-hides-a-loss.md). A phone or a gateway may come too late. So only a skip at every start would cover it, and that was weighed on paper and left:
+A peer shard does, since [bug 295](bug-295-cut-off-peer-hides-a-loss.md). A phone or a gateway may come too late. So only a skip at every start would cover it, and that was at first weighed on paper and left:
 
 | skip at every election | what it would cost within the assumptions |
 |---|---|
 | All five kinds of number | A hole in every consumer's positions after a power cut. A wall clock that is 30 days ahead uses up a hundredth of the session ids and the epochs, each time. |
 | Session ids alone | The same for the ids. It would end the wrong bill, but records, SQNs and epochs would still be reused, so the home would need a restore as now. |
+
+The second was built later, since a wrong bill is worse than a home that needs a restore. Every term begins with `SkipSessions`, which skips 4,000 ids for each second since the last entry, by the time that a majority agrees on.
+It adds no 30 minutes of slack. That would be added again at each election of the lost time, and the ids after the rollback would then lie below the lost ones: the test has three such elections.
+It would also use up the ids in 150,000 elections, and a second's worth takes 270 million. The price is that the lost time must have averaged under 4,000 new sessions a second.
+An idle home now logs an entry every ten minutes, so that a restore's margin covers what an election may skip. The other numbers are still given out again, as docs/replication.md says.
 
 A subscriber that only the lost entries had starts its numbers anew if it is created again.
 

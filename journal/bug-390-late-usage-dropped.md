@@ -1,7 +1,5 @@
 # Bug 390: saved usage was dropped if it came a week late
 
-**Found by** a model that read the limits in the manual against the promise that saved records are never lost.
-
 **How it showed.** A plane saves a count and a call record, and is cut off. A week later, or a day later on a crowded shard, its home forgets the session. The count is then refused.
 The record is taken for a repeat, since forgetting a session also closes the gaps in its subscriber's record numbers. No metric showed that.
 

@@ -1,0 +1,28 @@
+# Bug 397: usage was dated when it got home, and booked to the next plane
+
+**Found by** a model that read other billing systems' bug reports about usage that is handed in after its period.
+
+**How it showed.** Two phones talked on board a plane whose feeder was out. The month ended, and the feeder returned 15 s later. None of their 40,000 bytes was dated in that month.
+With no fault at all, the bytes of up to ten seconds before a handover went into one record with those after it, under the second plane.
+
+**Cause.** A count is a running total, with no time. The home merged an account's rises for ten seconds, and stamped the record with its own clock and the latest owner.
+
+**Fix.** A serving shard dates each count by its log: by the first draft of it if there is one, or else by the reading. A gateway node whose batch has waited for 3 s says how old each count is, by its monotonic clock.
+The home begins a new record at another owner, at a count that is dated 30 s from the record's first, and at each quarter of an hour. A record has the earliest date of its counts.
+
+| option | verdict |
+|---|---|
+| Date by the phone's clock | The phone would choose its tariff period. |
+| A gateway gives the age of a count's first unsaved rise | A gateway that is cut off from the home for hours has most of its count billed through the sender's core meanwhile. The rest is its newest bytes, and would be dated hours early. It gives the age of the last rise. |
+| Fill `duration` for bytes | The manual has said that it is 0, so a sum of that column gives call seconds. |
+| Cut records as usual while the ledger is full | They would wait in memory: about 1.3 GB a day for 100,000 sessions that move every seven minutes. A session then makes one a day. |
+| Hold a record back until every former owner has reported | One dead plane would stop the bills of its 25,000 phones until it was retired. |
+
+**What is left.** A phone's counts run on across a handover. If its source is cut off, the target's first reading gets home first, and includes what the source carried since the cut. Those bytes, a lease's worth at most,
+are booked to the target, at the time of that reading. The sum is right. To mend it the phone must tell its new core where its counts stood when it arrived, which changes the radio's reports.
+In a sound handover up to half a second of uplink goes to the target, since a gateway's batch names only the latest epoch.
+
+**Cost.** Six bytes in each entry of the counts stream, and a record or two more for each handover of a busy session.
+
+**Tests.** `TestARecordSaysWhereAndWhenItsBytesWereCarried`, `TestABarrierIsAnsweredBehindADraftWhichKeepsItsDate`, and in the simulation `TestUsageIsDatedWhenItWasCarriedThoughItsHomeIsAway` and `TestBytesAreBookedToThePlaneThatCarriedThem`.
+The third at first passed without the gateway's ages: the anchor had kept the same count, and handed it in with a date. It now lets only the gateway through at first.
