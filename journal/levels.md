@@ -45,11 +45,22 @@ Nine nodes, two gateways, and an old and a new phone that moved every 2 s with a
 |---|---|---|
 | First | 200 ms | not traced |
 | Second | 400 ms: the calls dropped | Each time that a plane's leader was stopped, the move was missed and the phone resumed after up to 800 ms: [bug 430](bug-430-stopping-leader-costs-an-election.md). |
-| With that fixed, and an overlap of 2 s | 140 ms | When the gateway node that the downlink prefers was restarted |
+| With that fixed, and an overlap of 2 s | 140 to 260 ms | When the gateway node that the downlink prefers was restarted |
+| With the test's router mended | 20 to 300 ms in ten runs: one call dropped | A resumption took 675 ms. |
+| With 3.5 s of calm before an old leader is stopped | 40 to 120 ms in four runs | Only where the test kills the ground's leader |
 
-The fix cannot reach a leader of cd0bc24, which also refuses Raft's request to transfer from a follower. A forced campaign would work, but the old leader would go on renewing leases for a moment. So the test of the upgrade uses the default overlap of 2 s,
+The third was first blamed on a gateway that draws the downlink before it can send. Keeping one away for a second showed that the loss lasted just as long: the test's own router dropped what it should have sent to the other node.
+
+The fourth was two costs at once. For 3.1 s after a shard loses a node, its unforeseen moves may end in a resumption, which takes 10 ms. But if an old leader is stopped just then, the resumption waits for the election.
+Restarts had been a second apart within a shard, and not apart at all between shards. The calm adds 3.5 s for each leader of cd0bc24, and nothing to later upgrades.
+
+The fix of bug 430 cannot reach a leader of cd0bc24, which also refuses Raft's request to transfer from a follower. A forced campaign would work, but the old leader would go on renewing leases for a moment. So the test of the upgrade uses the default overlap of 2 s,
 with the phone always in a move, and the manual states the limit. A second test holds this release's restarts to an overlap of 600 ms.
+That one at first also demanded that no move end in a resumption. One run in four had two, of 9 and 15 ms and with no frame lost: for 3.1 s after it loses a node, a source's requests for grants may wait, as the protocol says. It now demands that no leader has come by an election.
 
 ## The guard
 
 Seventy logs of cd0bc24 must replay to its snapshots byte for byte. They were picked greedily from 1,500 simulated logs and 100 random ones, to reach each of the 1,765 blocks that any of those reached. The random ones include operators' requests, which the simulation seldom makes.
+
+That does not show a new leader writing something at level 3 that the old release reads otherwise. So the other direction was run too, with the same recorder on this release: cd0bc24 replayed 1,257 such logs to the same snapshots.
+The simulation also finalises amid its faults (`TestUpgradeSeeds`); 600 seeds broke no promise.

@@ -64,6 +64,7 @@ func newRollout(t *testing.T) *rollout {
 		n.core.supervise(r.installed, "gateway", fmt.Sprint("gateway.0.", number), "--netns", n.gatewayMachine(number).name).says("is up", 1)
 	}
 	// What the first machine sends back, while its gateway does not run, goes to the second.
+	n.internet.run("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.accept_local=1")
 	n.internet.run("ip", "rule", "add", "iif", "edge0", "to", "100.64.0.0/10", "lookup", "7")
 	n.internet.run("ip", "route", "add", "default", "via", "198.51.100.5", "table", "7")
 	r.awaitWell(r.old)
@@ -253,7 +254,9 @@ func TestRestartsDropNoCallInShortMovesThatNobodyForesaw(t *testing.T) {
 	r.operate("restart")
 	c.awaitHandovers(1)
 	r.hangUp(c)
-	if strings.Contains(c.phone.output(), "resumed") {
-		t.Errorf("a move was missed: %v", c.phone)
+	for _, shard := range r.awaitWell(r.baton).Shards {
+		if shard.Leader.Counters["replica_campaigns"] > 0 {
+			t.Errorf("the leader of %s came by an election", shard.Name)
+		}
 	}
 }
