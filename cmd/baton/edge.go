@@ -85,7 +85,7 @@ func edgeNode(t *federation.Topology, names []string) (session.NodeID, error) {
 	if t.Revoked(named[0]) {
 		return 0, fmt.Errorf("%[1]s is revoked; `baton credentials renew %[1]s` lets it in again", t.NodeName(named[0]))
 	}
-	return named[0], t.Node(named[0]).CheckBound()
+	return named[0], t.CheckBound(named[0])
 }
 
 func printEdges(cmd *cobra.Command, edges []model.EdgeStatus) error {

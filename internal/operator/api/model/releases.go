@@ -7,7 +7,7 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-// Releases says which release each running node and gateway has. It has the zero Release for any other.
+// Releases says which release each running node, gateway and edge has. It has the zero Release for any other.
 type Releases map[session.NodeID]level.Release
 
 // ReleasesOf gathers that from a federation's status, and from what nodes have said at their own APIs.

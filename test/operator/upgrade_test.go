@@ -1,0 +1,19 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestUpgradeRefusesWhatWouldDropCallsOrCouldNotRun(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	other := filepath.Join(t.TempDir(), "baton")
+	s.says(0, "Restarted 0 ", "upgrade")
+	s.says(2, "is not a baton binary", "upgrade", "--to", "/bin/true")
+	must(t, os.WriteFile(other, []byte(read(t, binary)), 0o700))
+	s.says(2, "its shard has fewer than three nodes", "upgrade", "--to", other)
+	s.says(0, "Restarted 1 ", "upgrade", "--to", other, "--even-if-calls-drop")
+	s.says(0, "Nothing to change", "upgrade", "finalise")
+}
