@@ -110,28 +110,36 @@ func (l *Links) Across(serving, anchor session.ShardID, a session.Address, used 
 }
 
 // Send sends a frame by its leg's route. A frame for no node is dropped.
-// It returns false, and sends nothing, if the node would shed the frame.
+// It returns false, and sends nothing, if the node would shed the frame, or the link to it has no room.
 func (l *Links) Send(to session.NodeID, f *frame.Frame) bool { return l.SendBy(f.Leg, to, f) }
 
 // SendBy sends a frame by the route of either leg.
 func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) bool {
-	if l.levelOf(to).Sheds(&f.Packet, f.Leg) {
-		if l.Counts != nil {
-			l.Counts.Add(stats.Shed(triage.RankOf(&f.Packet, f.Leg)))
-		}
-		return false
-	}
-	switch to {
-	case 0:
-	case l.Self:
+	rank := triage.RankOf(&f.Packet, f.Leg)
+	switch {
+	case rank < l.levelOf(to):
+		return l.shed(rank)
+	case to == 0:
+	case to == l.Self:
 		l.Local(to, *f)
 	default:
 		header, rest := f.Split(l.header[:])
-		c := session.Carriage{Route: route, Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil}
+		c := session.Carriage{Route: route, Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil, Rank: uint8(rank)}
 		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(rest))
+		if room == nil {
+			return l.shed(rank)
+		}
 		copy(room[copy(room, header):], rest)
 	}
 	return true
+}
+
+// shed counts a frame that is not sent, and returns false.
+func (l *Links) shed(rank triage.Level) bool {
+	if l.Counts != nil {
+		l.Counts.Add(stats.Shed(rank))
+	}
+	return false
 }
 
 // SendToAll sends a frame to each replica of a shard.

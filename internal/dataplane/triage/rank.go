@@ -25,7 +25,7 @@ const (
 	NewCalls    Level = 48
 	Established Level = 56
 	// unshed is the rank of notes, and of frames with no packet.
-	unshed Level = 120
+	unshed Level = session.NeverShed
 	// highest leaves a few calls, whose count shows when there is room again.
 	highest = unshed - 2
 )

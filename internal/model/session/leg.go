@@ -84,8 +84,12 @@ func (r Replicas) With(leg Leg, replica int) Replicas {
 	return NewReplicas(pair[0], pair[1])
 }
 
-// Carriage says which datagrams a frame may share.
+// NeverShed is the rank of a frame that is carried however full its link or its node is.
+const NeverShed = 120
+
+// Carriage says which datagrams a frame may share, and how soon it is shed.
 type Carriage struct {
 	Route Leg
 	Voice bool
+	Rank  uint8 // the lowest go first: see package triage
 }

@@ -92,7 +92,8 @@ func (p *peer) gathers(kind int) bool { return p.bundles[kind] != nil && p.bundl
 // Carry returns room for one unreliable frame to another node, to be filled before the
 // next call to the Mesh. Leg 0 takes the primary route. Leg 1 takes the alternate, or the
 // primary if there is none or it is full, as far as the gate admits it. A frame longer
-// than MaxFrame, or for a node that does not exist, is dropped and counted.
+// than MaxFrame, or for a node that does not exist, is dropped and counted. It returns nil
+// for a frame of leg 0 that the throttle sheds.
 func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size int) []byte {
 	p := m.peer(to)
 	if p == nil || p.busyUntil < now.Add(busyFor) {
@@ -108,12 +109,21 @@ func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size 
 		kind = forVoice
 	}
 	switch t := &p.table; {
+	case c.Route == 0 && t.throttle != nil && !t.throttle.admit(now, c, size, p.level):
+		m.count[framesThrottled]++
+		return nil
 	case c.Route == 0:
 	case !t.gate.admit(now):
 		m.count[framesShed]++
 		return m.spare[:size]
-	case t.second(now) != nil:
-		kind = forSecond
+	default:
+		apart := t.second(now) != nil
+		if apart {
+			kind = forSecond
+		}
+		if t.throttle != nil && (!apart || t.secondTwice()) {
+			t.throttle.mixed = true
+		}
 	}
 	b := p.bundle(kind)
 	room := m.chunk(now, p, b, chunkFrame, size)
@@ -163,7 +173,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		flags |= flagAnswer
 	}
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery && !p.table.cramped() {
-		p.addReport(now, r, b, within(now, m.spilledAt, reportFor), m.level)
+		p.addReport(now, r, b, m.troubles(now), max(m.level, p.table.callsShedBelow(now)))
 	}
 	if b.full {
 		b.pad(now)
@@ -206,9 +216,9 @@ func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	m.count[frameDatagramsSent]++
 }
 
-func (p *peer) addReport(now mono.Time, r *route, b *bundle, spilled bool, level uint8) {
+func (p *peer) addReport(now mono.Time, r *route, b *bundle, flags byte, level uint8) {
 	var room [maxRoutes*entrySize + 1]byte
-	report := p.arrivals.appendReport(room[:0], now, spilled)
+	report := p.arrivals.appendReport(room[:0], now, flags)
 	if len(report) > 0 {
 		if level != 0 {
 			report = append(report, level)
@@ -233,7 +243,7 @@ func (p *peer) takeLevel(s stamp, report []byte) []byte {
 		said, report = report[end], report[:end]
 	}
 	if s == p.latest.stamp {
-		p.level = said
+		p.level, p.table.peerSheds = said, said > 0
 	}
 	return report
 }

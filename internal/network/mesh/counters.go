@@ -10,6 +10,7 @@ const (
 	frameDatagramsSent
 	framesDropped
 	framesShed
+	framesThrottled
 	datagramsSent
 	messagesSent
 	messagesDelivered
@@ -39,6 +40,7 @@ var counterNames = [counters]string{
 	frameDatagramsSent:  "frame_datagrams_sent",
 	framesDropped:       "mesh_frames_dropped",
 	framesShed:          "mesh_frames_shed",
+	framesThrottled:     "mesh_frames_throttled",
 	datagramsSent:       "mesh_datagrams_sent",
 	messagesSent:        "mesh_messages_sent",
 	messagesDelivered:   "mesh_messages_delivered",

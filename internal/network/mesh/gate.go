@@ -22,7 +22,7 @@ const (
 	opening                  // a share that grows
 )
 
-// gate keeps leg 1 off links that are too thin for it. Nothing else in the mesh sheds a frame.
+// gate keeps leg 1 off links that are too thin for it.
 type gate struct {
 	state gateState
 	since mono.Time // when it last shut, or began to open
@@ -42,7 +42,7 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	losing := shedding && (warned || t.primary.loss.lately(rebaseClean))
 	overfull := warned || losing && t.primary.loss.atMost() > heavyLoss/2
 	// A wait that shedding has not cured, and that costs next to no loss, is the route's own jitter.
-	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull
+	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull && !t.throttle.sheds(now)
 	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean), !shedding || incurable)
 	// A route that was first measured behind a queue shows no delay, only its loss.
 	if r.fills() || shedding && r.delay.swells() || lost && overfull {
@@ -63,6 +63,8 @@ func (t *table) setGate(now mono.Time) {
 	}
 	var thin bool
 	switch {
+	case t.throttle.sheds(now) && (second == first || g.state == shut && t.throttle.overflow.settled() && now.Sub(g.since) < relapse):
+		thin = true
 	case warned && (second.wasFull(now) || first.delay.queues()):
 		thin = true
 	case g.state != open:
@@ -78,6 +80,8 @@ func (t *table) setGate(now mono.Time) {
 	case thin:
 	case g.state == shut:
 		g.state, g.since = opening, now
+	case g.state == opening && t.peerSheds: // leg 1 is not sent, so it has yet to show anything
+		g.since = max(g.since, now.Add(-reopening))
 	case g.state == opening && now.Sub(g.since) >= reopening+reopening/3: // by when the whole of leg 1 has shown its effect
 		g.state = open
 	}

@@ -127,6 +127,9 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 		if e.spilled {
 			p.table.gate.warnedAt = now
 		}
+		if e.flooded && p.id.Shard() == m.self.Shard() {
+			m.siblingFloodedAt = now
+		}
 		if !p.table.take(now, e, reported) {
 			continue
 		}
@@ -182,6 +185,9 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	old, hadAlternate := t.primary, t.alternate != nil
 	t.gate.warnedAt = max(t.gate.warnedAt, m.spilledAt)
 	t.steer(now)
+	if t.throttle != nil {
+		m.shareFlood(&t.throttle.overflow)
+	}
 	if t.spills() {
 		m.spilledAt = now
 	}

@@ -11,6 +11,7 @@
 //	lateness.go                    how long to wait for a peer
 //	table.go steer.go probation.go which route each leg takes
 //	gate.go                        when leg 1 is shed
+//	throttle.go overflow.go        when leg 0 is, so that messages keep their room
 //	marks.go                       which marks the network lets through
 //	chart.go seek.go               the likely detours
 //	search.go flood.go             any other detour
@@ -95,15 +96,17 @@ type Mesh struct {
 	due    mono.Time   // the earliest of dues
 	first  int         // the peer that a Flush begins with
 
-	level        uint8 // of overload
-	ready        bool
-	announced    bool      // the readiness that peers are being told
-	unsureUntil  mono.Time // see longStall
-	promised     mono.Time // what the last Flush returned
-	spilledAt    mono.Time // when a full link last lost datagrams for any peer
-	stalledFor   time.Duration
-	stalledUntil mono.Time
-	stalls       [starvedStalls]mono.Time // when the last few ended, oldest first
+	level            uint8 // of overload
+	ready            bool
+	announced        bool      // the readiness that peers are being told
+	unsureUntil      mono.Time // see longStall
+	promised         mono.Time // what the last Flush returned
+	spilledAt        mono.Time // when a full link last lost datagrams for any peer
+	floodedAt        mono.Time // when one was last flooded
+	siblingFloodedAt mono.Time // and when another replica of this shard last said so
+	stalledFor       time.Duration
+	stalledUntil     mono.Time
+	stalls           [starvedStalls]mono.Time // when the last few ended, oldest first
 
 	discardedAt mono.Time  // see Discarded
 	budget      [lanes]int // bytes of messages that this Flush may still send
@@ -193,7 +196,7 @@ func (m *Mesh) SetReady(ready bool) {
 // SetLevel says how overloaded this node is. The mesh only tells the peers that send to it.
 func (m *Mesh) SetLevel(level uint8) { m.level = level }
 
-// Level returns how overloaded another node last said that it was.
+// Level returns how overloaded another node last said that it was, or that its link to this one is.
 func (m *Mesh) Level(id session.NodeID) uint8 {
 	if p := m.peer(id); p != nil {
 		return p.level

@@ -15,6 +15,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
 )
@@ -110,7 +111,7 @@ type node struct {
 }
 
 func testTopology(t testing.TB, grounds, planes int) *federation.Topology {
-	f := federation.File{Format: federation.Format, MCC: "001", MNC: "01", Lease: time.Minute, HomePublicKey: strings.Repeat("00", 32)}
+	f := federation.File{Format: federation.Format, Level: level.Newest, MCC: "001", MNC: "01", Lease: time.Minute, HomePublicKey: strings.Repeat("00", 32)}
 	for i := range grounds + planes + 1 {
 		c := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprint("core-", i+1), Kind: federation.Plane, Shards: make([]federation.Shard, 1)}
 		for r := range replicas {
@@ -407,7 +408,7 @@ func (d *node) wakeAt(at mono.Time) {
 
 // Frame returns room for a frame of voice.
 func (m *Mesh) Frame(now mono.Time, to session.NodeID, leg session.Leg, size int) []byte {
-	return m.Carry(now, to, session.Carriage{Route: leg, Voice: true}, size)
+	return m.Carry(now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, size)
 }
 
 func (d *node) frame(to session.NodeID, frame []byte) {

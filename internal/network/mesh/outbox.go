@@ -176,6 +176,8 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 	s, next := p.streams, mono.Never
 	if p.up {
 		s.rush(s.out[Urgent].bytes)
+		s.urgentFloor = p.table.throttle.urgentWindow()
+		s.window = min(s.window, max(p.table.throttle.bulkWindow(now), s.floor))
 		s.refill(now, p.table.primary.roundTrip)
 		for lane := range lanes {
 			next = min(next, m.sendSegments(now, p, lane))

@@ -47,6 +47,7 @@ const (
 // pacer decides how fast messages go to one peer.
 type pacer struct {
 	window, floor int
+	urgentFloor   int        // urgentWindow, or more beside many frames
 	credit        [lanes]int // bytes that may be sent now
 	bytesPerS     [lanes]int
 	refilledAt    mono.Time
@@ -161,7 +162,7 @@ func (p *pacer) adjust(now mono.Time, step time.Duration) {
 func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 	elapsed := min(now.Sub(p.refilledAt), time.Second)
 	p.refilledAt = now
-	for lane, window := range [lanes]int{Urgent: max(p.window, urgentWindow), Bulk: p.window} {
+	for lane, window := range [lanes]int{Urgent: max(p.window, p.urgentFloor), Bulk: p.window} {
 		rate := float64(window) * 1.125 / max(roundTrip, time.Millisecond).Seconds()
 		burst := max(int(rate*burstTime.Seconds()), minBurst)
 		if Lane(lane) == Urgent {
@@ -180,7 +181,7 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 // allowedAt returns when the lane may send, or Never if it must wait for an ack. Bulk makes way for Urgent.
 func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight int) mono.Time {
 	switch {
-	case lane == Urgent && urgentInFlight >= max(p.window, urgentWindow),
+	case lane == Urgent && urgentInFlight >= max(p.window, p.urgentFloor),
 		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= max(p.window, minWindow):
 		p.limitedAt = now
 		return mono.Never

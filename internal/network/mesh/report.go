@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 )
 
 // Traffic is its own probe. Every sealed datagram names the route that it takes, and has
@@ -21,18 +22,20 @@ const (
 	entrySize = 11
 	// spilledBit is set in an entry's route by a node that has just found a link overfull, on the way to anybody.
 	spilledBit = 0x80
+	// floodedBit is set likewise by one whose link is flooded: see overflow.go.
+	floodedBit = 0x40
 	// The bits from marksShift say which marks have lately arrived by the route.
 	marksShift = 2
 )
 
 // entry is one route's part of a report.
 type entry struct {
-	route         int
-	marks         byte
-	spilled       bool
-	stamp         stamp         // of the latest datagram to arrive
-	held          time.Duration // from its arrival to the report
-	number, count uint16        // its number, and how many have arrived in all
+	route            int
+	marks            byte
+	spilled, flooded bool
+	stamp            stamp         // of the latest datagram to arrive
+	held             time.Duration // from its arrival to the report
+	number, count    uint16        // its number, and how many have arrived in all
 }
 
 func readEntry(b []byte) entry {
@@ -40,6 +43,7 @@ func readEntry(b []byte) entry {
 		route:   int(b[0]) % maxRoutes,
 		marks:   b[0] >> marksShift,
 		spilled: b[0]&spilledBit != 0,
+		flooded: b[0]&floodedBit != 0,
 		stamp:   stamp(binary.BigEndian.Uint32(b[1:])),
 		held:    time.Duration(binary.BigEndian.Uint16(b[5:])) * heldUnit,
 		number:  binary.BigEndian.Uint16(b[7:]),
@@ -67,11 +71,7 @@ func (a *arrivals) note(now, arrivedAt mono.Time, route int, s stamp, number uin
 }
 
 // appendReport appends an entry for each route with news.
-func (a *arrivals) appendReport(b []byte, now mono.Time, spilled bool) []byte {
-	var flags byte
-	if spilled {
-		flags = spilledBit
-	}
+func (a *arrivals) appendReport(b []byte, now mono.Time, flags byte) []byte {
 	for i := range a {
 		r := &a[i]
 		held := now.Sub(r.arrivedAt)
@@ -88,4 +88,15 @@ func (a *arrivals) appendReport(b []byte, now mono.Time, spilled bool) []byte {
 		}
 	}
 	return b
+}
+
+// troubles returns the bits that this node's reports have now.
+func (m *Mesh) troubles(now mono.Time) (flags byte) {
+	if within(now, m.spilledAt, reportFor) {
+		flags |= spilledBit
+	}
+	if within(now, m.floodedAt, floodNews) && m.chart.topology.AtLevel(level.V4) {
+		flags |= floodedBit
+	}
+	return flags
 }

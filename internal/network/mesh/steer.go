@@ -7,6 +7,7 @@ func (t *table) steer(now mono.Time) {
 	t.setGate(now)
 	t.choosePrimary(now)
 	t.chooseAlternate(now)
+	t.tendThrottle(now)
 	if !t.answering() {
 		return
 	}
@@ -23,7 +24,7 @@ func (t *table) steer(now mono.Time) {
 
 // displaces reports whether r should be the primary rather than best.
 func (t *table) displaces(now mono.Time, r, best *route) bool {
-	better := r.state == live && (r == best || best.state != live || r.beats(best) || r.precedes(best))
+	better := r.state == live && (r == best || best.state != live || r.beats(best) || r.precedes(best) || t.throttled(now, best) && !r.poor())
 	trusted := r.state == live && r.probation.serve(now, better, r.loaded())
 	switch {
 	case r.state != best.state:
@@ -65,7 +66,7 @@ func (t *table) choosePrimary(now mono.Time) {
 	if t.primary == old {
 		return
 	}
-	if old.state == live && old.poor() {
+	if old.state == live && (old.poor() || t.throttled(now, old)) {
 		old.blame(now)
 	}
 }

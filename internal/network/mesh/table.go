@@ -32,7 +32,9 @@ type table struct {
 	// alternate is the best of the others that stand by, or nil.
 	alternate *route
 	gate      gate
+	throttle  *throttle // nil while the primary has room
 	lateness  lateness
+	peerSheds bool // the peer has a level
 
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
 	borrowed   *route
@@ -209,6 +211,9 @@ func (t *table) take(now mono.Time, e entry, reported stamp) bool {
 	if news && first && (t.direct().wasFull(now) || t.direct().delay.queues()) {
 		// This route may begin behind the same queue, which must not pass for its own delay.
 		r.delay.base = lesser(r.delay.base, t.direct().delay.base.add(time.Duration(len(r.via))*hopGuess/2))
+	}
+	if news && t.throttle != nil {
+		t.throttle.take(now, r, e)
 	}
 	if news {
 		t.echoed, t.reported = max(t.echoed, r.echoed), max(t.reported, r.echoed)

@@ -20,6 +20,7 @@ type traffic struct {
 	skew        int // how far the sending replicas are from the receiving ones: if at all, no two nodes send frames both ways
 	streams     []*stream
 	sent, taken int // frames, copies included
+	throttled   int // frames of voice
 }
 
 // stream is one direction of a call.
@@ -79,7 +80,18 @@ func (c *traffic) speak(from, to session.CoreID, call int) {
 		if !d.running() {
 			return
 		}
-		frame := d.Frame(n.now, c.choose(to, call, leg, d.usable).id, leg, voiceFrame)
+		rank := uint8(56 + uint32(call)*0x9e3779b1>>26) // as package triage ranks an established call
+		next := c.choose(to, call, leg, d.usable).id
+		if level := d.Level(next); rank < level || leg == 1 && level > 0 {
+			return
+		}
+		frame := d.Carry(n.now, next, session.Carriage{Route: leg, Voice: true, Rank: rank}, voiceFrame)
+		if frame == nil {
+			if class == isVoice {
+				c.throttled++
+			}
+			return
+		}
 		binary.BigEndian.PutUint64(frame, uint64(index)<<32|uint64(number))
 		binary.BigEndian.PutUint64(frame[8:], uint64(n.now))
 		frame[16] = class
