@@ -183,6 +183,15 @@ func TestVoice(t *testing.T) {
 			a.do(history.HangUp, 50_000)
 			return figuresWanted{"calls.dropped": 1, "calls.longest_silence_ms": 10_000}
 		},
+		"a call is clear if it loses under 1% each way": func(s *tale) figuresWanted {
+			for _, heard := range []uint32{1000, 991, 990} {
+				a := s.phone()
+				a.do(history.Dial, -1000)
+				a.do(history.Frames, taleEnd).Frames = history.FrameCounts{Sent: 1000, Heard: 1000}
+				a.do(history.Frames, taleEnd).Frames = history.FrameCounts{Sent: 1000, Heard: heard}
+			}
+			return figuresWanted{"calls.count": 3, "calls.dropped": 0, "calls.clear": 2}
+		},
 		"frames and delays": func(s *tale) figuresWanted {
 			s.phone().do(history.Frames, taleEnd).Frames = history.FrameCounts{Sent: 100, Heard: 97, Late: 1, Duplicated: 2}
 			s.totals.VoiceDelay = make([]history.Histogram, 2)

@@ -25,7 +25,7 @@ func (r *Report) Print(w io.Writer) error {
 	spread("interruption", "ms", r.InterruptionMs)
 	spread("storm", "s", r.StormS)
 	if r.Calls.Count > 0 {
-		row("  calls\t%d, %d dropped, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.LongestSilenceMs)
+		row("  calls\t%d, %d dropped, %d clear, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.Clear, r.Calls.LongestSilenceMs)
 		row("  frames\t%d, %d lost, %d duplicated, %d delayed", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated, r.Frames.Delayed)
 	}
 	if r.Calls.Count > 0 && len(r.Anchors.Calls) > 1 {

@@ -112,6 +112,7 @@ type Handovers struct {
 type Calls struct {
 	Count            uint64       `json:"count"`
 	Dropped          uint64       `json:"dropped"`
+	Clear            uint64       `json:"clear"` // not dropped, and under 1% of the frames lost each way
 	LongestSilenceMs float64      `json:"longest_silence_ms"`
 	SilenceMs        Distribution `json:"silence_ms"` // each call's longest
 }

@@ -198,7 +198,7 @@ func (p *Promise) merge(o *Promise) {
 }
 
 func (c *Calls) add(o Calls) {
-	*c = Calls{Count: c.Count + o.Count, Dropped: c.Dropped + o.Dropped, LongestSilenceMs: max(c.LongestSilenceMs, o.LongestSilenceMs)}
+	*c = Calls{Count: c.Count + o.Count, Dropped: c.Dropped + o.Dropped, Clear: c.Clear + o.Clear, LongestSilenceMs: max(c.LongestSilenceMs, o.LongestSilenceMs)}
 }
 
 func (f *Frames) add(o Frames) {

@@ -51,15 +51,28 @@ func (l *life) judgeVoice() []period {
 		longest[call] = max(longest[call], s.length())
 		step.WorstSilenceMs = max(step.WorstSilenceMs, milliseconds(s.length()))
 	}
+	whole := l.losesFewFrames() && (l.partner == nil || l.partner.losesFewFrames())
 	for _, silence := range longest {
 		call := Calls{Count: 1, LongestSilenceMs: milliseconds(silence)}
 		if silence > dropSilence {
 			call.Dropped = 1
+		} else if whole {
+			call.Clear = 1
 		}
 		f.Calls.add(call)
 		f.Silence.Add(silence)
 	}
 	return silences
+}
+
+// losesFewFrames reports whether each of the phone's streams lost under 1%. Frames are counted over all its calls.
+func (l *life) losesFewFrames() bool {
+	for e := range l.each(history.Frames) {
+		if lost := e.Frames.Sent - min(e.Frames.Heard, e.Frames.Sent); lost > 0 && 100*uint64(lost) >= uint64(e.Frames.Sent) {
+			return false
+		}
+	}
+	return true
 }
 
 // mayTalk returns when the phone was entitled to voice.
