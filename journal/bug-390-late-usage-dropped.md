@@ -31,6 +31,7 @@ and whatever ended a week before the horizon may go. So the week now bounds when
 
 **Cost.** One feed entry and one answer an hour for each pair of a home and a serving shard. While a core is away a home keeps every ended session: see [bug 417](bug-417-ended-sessions-outgrow-the-sizing.md).
 A prepaid phone that lost its memory at a core that then died has its credit held until that core is retired, where it was a week. `status` names the core.
+Every hold that waits so keeps its session's tab in memory. A plane that is in the file and never runs holds the horizon back like one that has died.
 
 **Tests.** `TestUsageThatAPlaneSavedIsBilledOnceAfterAMonthAwayFromACrowdedHome` plays 30 days beside 270,000 ended sessions, with real logs and streams and a restart.
 `TestARecordThatWaitsForAFullLedgerIsBilledAfterAMonth`, `TestAHomeForgetsOnceAPlaneThatIsLostHasBeenRetired`, `TestALifeStaysOpenWhileACoreMayHaveItsCount` and `TestAPhoneIsRefusedASessionBeforeItsGapsWouldBeClosed` have the rest.
