@@ -63,6 +63,8 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 		}
 	case proxy.Failed:
 		e.targetFailed(u, event)
+	case proxy.Vector:
+		e.vectorGiven(u, event.Vector)
 	case proxy.Left:
 		e.left(u)
 	}

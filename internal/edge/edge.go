@@ -224,7 +224,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 	switch u := c.ue; {
 	case u == nil: // it crossed the release, or it is from a stranger
 		if m, ok := m.(*n2.UplinkNASTransport); ok {
-			e.proved(c, m.NAS)
+			e.strangerSpoke(c, m.NAS)
 		}
 	case u.conn == c:
 		e.onServing(u, ids, m)

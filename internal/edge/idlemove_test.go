@@ -3,6 +3,8 @@ package edge_test
 import (
 	"time"
 
+	"github.com/free5gc/nas/ie"
+
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
 	"baton/internal/model/session"
@@ -144,6 +146,19 @@ var idleMoveStories = []story{
 		}
 		r.requireUnbroken(p)
 		r.requireExactBills()
+	}},
+	{"an edge that once held a UE, and so has its keys, cannot fetch it back", func(r *rig) {
+		p, forger := r.served(r.a1), r.newPhone()
+		hangUp := r.call(p)
+		r.wait(100 * ms)
+		r.handOver(p, r.b1)
+		forger.StealContext(p.UE, r.a1.GNB)
+		forger.Update(true)
+		r.Await(2*second, "it is refused", func() bool { return forger.MMCause == ie.Cause5GMM_UEIdCannotBeDerivedByTheNw })
+		r.require(r.b.count(edge.AuthenticationsFailed) == 1, "the holder did not challenge it")
+		hangUp()
+		r.requireWhole(p, hear)
+		r.require(r.b.count(edge.IdleMovesOut) == 0, "the UE was given up")
 	}},
 	{"a replayed or forged message fetches nobody", func(r *rig) {
 		p, other := r.served(r.a1), r.newPhone()

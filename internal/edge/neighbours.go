@@ -11,17 +11,19 @@ import (
 
 // An idle UE may be under another edge than the one that has its context: while two satellites cover it, or because it has
 // travelled. So an edge pages through others too, and one that hears a stranger asks the others for its context, as a new
-// AMF asks the old (TS 23.502 4.2.2.2.2). It shows the stranger's message, and only an edge that can verify that lets go.
+// AMF asks the old (TS 23.502 4.2.2.2.2). It shows the stranger's message, and only an edge that can verify that lets go:
+// see inquiry.go.
 
 // fetch is a connection's first message, kept while the other edges are asked who sent it.
 type fetch struct {
-	conn    *connection
-	message *n2.InitialUEMessage
-	name    n2.TMSI
-	rounds  int
-	silent  []session.NodeID // the edges that have not answered in this round
-	coming  bool             // one has said that it has the UE
-	rescue  *rescue          // once its holder has not answered, and a dormant record has verified it
+	conn       *connection
+	message    *n2.InitialUEMessage
+	name       n2.TMSI
+	rounds     int
+	silent     []session.NodeID // the edges that have not answered in this round
+	coming     bool             // one has said that it has the UE
+	rescue     *rescue          // once its holder has not answered, and a dormant record has verified it
+	challenger session.NodeID   // the edge whose challenge it has yet to answer
 }
 
 const (
@@ -63,6 +65,8 @@ func (e *Edge) askAround(f *fetch) {
 		case e.challenge(f):
 		case f.rounds < silentRounds, f.rounds < fetchRounds && (f.coming || e.sender(f.name, f.message.NAS) != nil):
 			e.askAround(f)
+		case f.coming:
+			e.release(f.conn, n2.NASUnspecified) // its session lives, so it is not told to give that up
 		default:
 			e.notFetched(f)
 		}
@@ -73,7 +77,13 @@ func (e *Edge) askAround(f *fetch) {
 func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	switch note := note.(type) {
 	case *fetchNote:
-		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, holds: e.surrender(from, note)}))
+		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, holds: e.fetchAsked(from, note)}))
+	case *challengeNote:
+		if c := e.connections[note.conn]; c != nil && c.fetch != nil && c.fetch.rescue == nil {
+			e.relayChallenge(from, c.fetch, note)
+		}
+	case *answerNote:
+		e.inquiryAnswered(from, note)
 	case *holderNote:
 		if c := e.connections[note.conn]; c != nil && c.fetch != nil && c.fetch.rescue == nil {
 			e.fetchAnswered(c.fetch, from, note.holds)
@@ -96,17 +106,26 @@ func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 	return nil
 }
 
-// surrender moves the UE that sent a message to the edge that heard it, and reports whether this edge has that UE.
-func (e *Edge) surrender(to session.NodeID, note *fetchNote) bool {
+// fetchAsked takes another edge's question, and reports whether the UE may be on its way there.
+func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	u := e.sender(note.name, note.pdu)
-	if u == nil {
+	switch {
+	case u == nil:
 		return false
+	case e.isExpectedAt(u, asker):
+		e.surrender(u, asker)
+		return true
 	}
+	return u.isGivenUp() || e.inquire(u, asker, note.conn)
+}
+
+// surrender moves a UE to the edge under which it has spoken.
+func (e *Edge) surrender(u *ue, to session.NodeID) {
 	if d := u.departure; u.isMovingIdle() {
 		// An edge that asks long after it was offered the UE has restarted since, and has lost the offer.
 		lost := d.to == to && e.now.Sub(d.began) > fetchWait/2
 		if !lost && (d.to == to || d.commanded) {
-			return true
+			return
 		}
 	}
 	e.abandonDeparture(u)
@@ -116,7 +135,6 @@ func (e *Edge) surrender(to session.NodeID, note *fetchNote) bool {
 		e.idle(u)
 	}
 	e.moveIdle(u, to)
-	return true
 }
 
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {

@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -51,11 +51,21 @@ type fetchNote struct {
 	pdu  []byte
 }
 
-// holderNote answers it. An edge that holds the UE has begun to move it.
+// holderNote answers it. An edge that holds the UE has begun to move it, or to challenge it.
 type holderNote struct {
 	conn  n2.AMFID
 	holds bool
 }
+
+// challengeNote has the edge that asked put a challenge to the stranger.
+type challengeNote struct {
+	conn       n2.AMFID
+	ksi        uint8
+	rand, autn [16]byte
+}
+
+// answerNote carries the stranger's answer back.
+type answerNote struct{ fetchNote }
 
 // pageNote asks for a UE to be paged, under each name that it may have.
 type pageNote struct{ name, formerName n2.TMSI }
@@ -74,6 +84,13 @@ func (n *fetchNote) Code(c *wire.Codec) {
 func (n *holderNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.conn)
 	c.Bool(&n.holds)
+}
+
+func (n *challengeNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.conn)
+	wire.Int(c, &n.ksi)
+	c.Fixed(n.rand[:])
+	c.Fixed(n.autn[:])
 }
 
 func (n *pageNote) Code(c *wire.Codec) {

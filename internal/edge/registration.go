@@ -130,12 +130,7 @@ func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
 	if u.registration == nil || u.registration.keyed {
 		return
 	}
-	ask := func() {
-		e.say(u, &nas.AuthReq{
-			Ngksi: &ie.NASKeySetId{Ksi: u.security.ksi}, ABBA: &ie.ABBA{Abba: []byte{0, 0}},
-			AuthParamRAND5GAuthChlg: &ie.AuthParamRAND{Rand: rand[:]}, AuthParamAUTN5GAuthChlg: &ie.AuthParamAUTN{Autn: autn[:]},
-		})
-	}
+	ask := func() { e.say(u, authenticationRequest(u.security.ksi, rand, autn)) }
 	e.begin(u, authenticating, ask, func() { e.forget(u) })
 }
 

@@ -102,12 +102,9 @@ func (e *Edge) challenge(f *fetch) bool {
 	return false
 }
 
-// proved takes a NAS message on a connection that has no UE. If it answers challenge, the UE is this edge's.
-func (e *Edge) proved(c *connection, pdu []byte) {
-	f := c.fetch
-	if f == nil || f.rescue == nil {
-		return
-	}
+// proved takes a stranger's answer to challenge. If it is right, the UE is this edge's.
+func (e *Edge) proved(f *fetch, pdu []byte) {
+	c := f.conn
 	d, latest := f.rescue.dormant, f.rescue.after
 	plain, _ := latest.open(pdu)
 	if m, _ := parseMM(plain); m == nil || m.MsgType() != nas.MsgTypeIdRsp {

@@ -21,6 +21,7 @@ type context struct {
 	tmsi, formerTMSI n2.TMSI
 	address          session.Address
 	cell             session.Cell // where it last opened a connection
+	challenges       uint8        // how many inquiries it has had
 	session          pduSession
 }
 
@@ -32,6 +33,7 @@ func (x *context) Code(c *wire.Codec) {
 	wire.Int(c, &x.formerTMSI)
 	wire.Int(c, &x.address)
 	wire.Int(c, &x.cell)
+	wire.Int(c, &x.challenges)
 	x.session.Code(c)
 	if c.Reading() {
 		x.capabilities = slices.Clone(x.capabilities)
@@ -68,6 +70,8 @@ type ue struct {
 	touched bool   // its record may have changed
 	kept    []byte // the last that the proxy was given
 	window  window // by which it has to leave
+
+	inquiries []*inquiry
 
 	// These matter while it is idle.
 	idleSince          mono.Time

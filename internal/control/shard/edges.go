@@ -14,7 +14,7 @@ import (
 // edgeMaySay reports whether a message is one that an edge has for a home, or for its own core.
 func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.AskSecret:
+	case *peer.AskSecret, *peer.AskVector:
 		return s.ground
 	case *peer.AskCoverage:
 		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()
@@ -61,6 +61,20 @@ func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
 	answer := s.machine.home.GiveSecret(c)
 	if s.lead != nil {
+		s.post.toEdge(c.Edge, answer)
+	}
+}
+
+// askedForVector takes an edge's request at the leader of the session's home.
+func (s *Shard) askedForVector(edge session.NodeID, m *peer.AskVector) {
+	if s.status.Quorum && m.Session.Home() == s.cfg.Self.Shard() {
+		s.lead.home.AskVector(edge, s.cfg.Topology.CoreOfEdge(edge), m)
+	}
+}
+
+func (s *Shard) applyGiveVector(c *home.GiveVector) {
+	answer := s.machine.home.GiveVector(c, s.cfg.Topology.ServingNetwork())
+	if s.lead != nil && answer != nil {
 		s.post.toEdge(c.Edge, answer)
 	}
 }

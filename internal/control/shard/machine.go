@@ -45,6 +45,7 @@ var commands = wire.NewUnion(
 	&home.Chore{},
 	&serving.Chore{},
 	&gatewayPlaces{},
+	&home.GiveVector{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -224,6 +225,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		if m.home.Placed(c, unixMs); s.lead != nil {
 			s.lead.home.Placed(c)
 		}
+	case *home.GiveVector:
+		s.applyGiveVector(c)
 	case *home.GiveSecret:
 		s.applyGiveSecret(c)
 	case *home.Resync:

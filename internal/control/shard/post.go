@@ -36,6 +36,7 @@ var messages = wire.NewUnion(
 	&clockReading{},
 	&peer.AskSecret{},
 	&peer.LateReceipts{},
+	&peer.AskVector{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -205,6 +205,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		}
 	case *peer.Identified:
 		s.identified(m)
+	case *peer.AskVector:
+		s.askedForVector(from, m)
 	case *peer.AskSecret:
 		s.askedForSecret(from, m)
 	case *serving.Heard:

@@ -45,6 +45,9 @@ const (
 	// DormantDropped has no UE. It says that Session can no longer be rescued.
 	DormantDropped
 
+	// Vector gives the Vector that AskVector asked for.
+	Vector
+
 	// Heard gives the Data that Edge passed to Say. It is about no UE.
 	Heard
 	// Planned gives the core's Plan. Nor is that.
@@ -65,10 +68,11 @@ type Event struct {
 	Service          session.Service
 	Barred, NoCredit bool
 
-	Cause session.Cause
-	Edge  session.NodeID
-	Data  []byte // which the caller may keep
-	Plan  *peer.Coverage
+	Cause  session.Cause
+	Edge   session.NodeID
+	Data   []byte // which the caller may keep
+	Plan   *peer.Coverage
+	Vector *peer.Vector
 }
 
 // queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.

@@ -316,6 +316,11 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.leaders[from.Shard()] = from.Replica()
 			p.authenticated(m)
 		}
+	case *peer.Vector:
+		if u := p.withSession(m.Session); u != nil && m.Session.Home() == from.Shard() {
+			p.leaders[from.Shard()] = from.Replica()
+			p.emitUnlessClosing(u, Event{Kind: Vector, Vector: m})
+		}
 	case *peer.Coverage:
 		if from.Core() == p.core {
 			p.events.add(Event{Kind: Planned, Plan: m})

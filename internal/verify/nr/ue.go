@@ -162,6 +162,13 @@ func (u *UE) LosePower() {
 	u.loseSession()
 }
 
+// StealContext gives the UE another's name and NAS keys, as an edge that has served that one knows them, but not its SIM.
+func (u *UE) StealContext(of *UE, at *GNB) {
+	u.Camp(at)
+	u.rename(of.guti)
+	u.on, u.state, u.ksi, u.kamf, u.keys = true, registered, of.ksi, of.kamf, of.keys.Clone()
+}
+
 // GUTI returns its 5G-GUTI, or nil.
 func (u *UE) GUTI() *ie.MobileId5GS { return u.guti }
 

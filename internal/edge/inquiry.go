@@ -1,0 +1,139 @@
+package edge
+
+import (
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/n2"
+	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
+)
+
+// Every edge that has held a UE knows its NAS keys, and could forge the message with which a fetch begins. So unless the plan or
+// the UE's gNB has named the edge that asks, the holder first has the UE answer a fresh 5G-AKA challenge there. Only the SIM can.
+//
+//	asker                                   holder                home
+//	            -- fetchNote ------------>          -- AskVector ->
+//	UE <- Authentication Request <- challengeNote   <- Vector ----
+//	UE -> Authentication Response -> answerNote ->  checks RES*, and moves the UE
+//
+// Until then the UE is not disturbed where it is. It keeps its keys, since no Security Mode Command follows.
+
+// inquiry is the challenge of a UE under another edge. A UE has one at most for each edge, so none can crowd out another's.
+type inquiry struct {
+	asker  session.NodeID
+	conn   n2.AMFID // the asker's
+	number uint64
+	at     mono.Time
+	vector *peer.Vector // once the home has answered
+	failed bool
+}
+
+// inquiryEvery bounds the SQNs and the log entries that one edge can cost a UE's home.
+const inquiryEvery = 100 * time.Millisecond
+
+// isExpectedAt reports whether this edge would hand a UE to another now, with no question.
+func (e *Edge) isExpectedAt(u *ue, edge session.NodeID) bool {
+	return (u.departure != nil && u.departure.to == edge) || (u.window.to == edge && e.plan.at(u.window.opensUnixMs) <= e.now)
+}
+
+func (u *ue) inquiryBy(asker session.NodeID) *inquiry {
+	if i := slices.IndexFunc(u.inquiries, func(q *inquiry) bool { return q.asker == asker }); i >= 0 {
+		return u.inquiries[i]
+	}
+	return nil
+}
+
+// inquire starts or goes on with the inquiry for a fetch, and reports whether it may still succeed.
+func (e *Edge) inquire(u *ue, asker session.NodeID, conn n2.AMFID) bool {
+	q := u.inquiryBy(asker)
+	switch {
+	case q == nil:
+		q = &inquiry{}
+		u.inquiries = append(u.inquiries, q)
+	case q.conn == conn && q.failed:
+		return false
+	case e.now.Sub(q.at) < inquiryEvery || (q.conn == conn && q.vector != nil && e.now.Sub(q.at) < proofWait):
+		return true
+	}
+	*q = inquiry{asker: asker, conn: conn, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
+	e.proxy.AskVector(e.now, u.phone, q.number)
+	return true
+}
+
+// vectorGiven passes the home's challenge to the edge that asked.
+func (e *Edge) vectorGiven(u *ue, v *peer.Vector) {
+	for _, q := range u.inquiries {
+		if q.number != v.Number || q.vector != nil {
+			continue
+		}
+		q.vector = v
+		// A UE refuses the ngKSI of its keys, and some that of its last challenge.
+		u.challenges++
+		ksi := (u.security.ksi + 1 + u.challenges%(noKeySet-1)) % noKeySet
+		e.touch(u)
+		e.proxy.Say(e.now, q.asker, notes.Append(nil, &challengeNote{conn: q.conn, ksi: ksi, rand: v.RAND, autn: v.AUTN}))
+	}
+}
+
+// relayChallenge puts a holder's challenge to a stranger. It is plain, which a UE takes on a new connection (TS 24.501 4.4.4.2).
+func (e *Edge) relayChallenge(holder session.NodeID, f *fetch, note *challengeNote) {
+	f.challenger = holder
+	e.transport(f.conn, e.plain(authenticationRequest(note.ksi, note.rand, note.autn)))
+}
+
+func authenticationRequest(ksi uint8, rand, autn [16]byte) *nas.AuthReq {
+	return &nas.AuthReq{
+		Ngksi: &ie.NASKeySetId{Ksi: ksi}, ABBA: &ie.ABBA{Abba: []byte{0, 0}},
+		AuthParamRAND5GAuthChlg: &ie.AuthParamRAND{Rand: rand[:]}, AuthParamAUTN5GAuthChlg: &ie.AuthParamAUTN{Autn: autn[:]},
+	}
+}
+
+// strangerSpoke takes a later NAS message on a connection that has no UE.
+func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
+	switch f := c.fetch; {
+	case f == nil:
+	case f.rescue != nil:
+		e.proved(f, pdu)
+	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
+		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}}))
+		f.challenger = 0
+	}
+}
+
+// inquiryAnswered takes the UE's answer, as the asker heard it.
+func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
+	u := e.sender(note.name, note.pdu)
+	if u == nil {
+		return
+	}
+	q := u.inquiryBy(asker)
+	if q == nil || q.conn != note.conn || q.vector == nil || q.failed {
+		return
+	}
+	trial := u.security
+	plain, _ := trial.open(note.pdu)
+	m, _ := parseMM(plain)
+	response, _ := m.(*nas.AuthRsp)
+	if response == nil || response.AuthRspParam == nil || !isRight(response.AuthRspParam.Res, q.vector) {
+		e.counters[AuthenticationsFailed]++
+		q.failed = true
+		return
+	}
+	u.inquiries = nil
+	e.surrender(u, asker)
+}
+
+func isRight(resStar []byte, v *peer.Vector) bool {
+	if len(resStar) != 16 {
+		return false
+	}
+	hashed := aka.HRESStar(v.RAND, [16]byte(resStar))
+	return subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) == 1
+}
