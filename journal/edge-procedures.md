@@ -68,10 +68,23 @@ Once they do, asking the other edges does the directory's job, with no state.
 |---|---|---|
 | Whom to ask for a stranger | All other edges. Asking only the plan's neighbours first would save messages, but needs a second round for UEs that travel. | 45 small messages each way at 46 edges, for each UE that speaks on the wrong side. Not measured at that size. |
 | When to give up | When all have said no, or after three questions a second apart. With no "no", each UE of an edge that has lost its memory would wait out the timer. One question was not enough: it is lost if the holder restarts. | A UE whose edge is cut off for those 3 s registers afresh, unless it can be rescued. |
-| Who may ask | Any edge, but it must show a message that verifies under a count not yet used. A name alone moves nobody. | |
+| Who may ask | Any edge, but it must show a message that verifies under a count not yet used, and then the SIM's answer: see below. | |
 | How the edge learns the plan | It asks a node of its core each second. The answer has the shard's time, so the edge needs no wall clock. | |
 
 A UE's time without being heard moves with it. Otherwise a phone that is switched off would get a fresh two hours at every pass, and circle for ever.
+
+## A fetch must not give a UE back to a former edge
+
+The first fetch was modelled on the standard's, in which the old AMF checks the MAC of the UE's message. That is no proof here. Every edge that has held the UE knows K_AMF, and could forge the message. This undid the rule that a satellite cannot take back a session which has left it. No test found it; I did, in writing down who knows which key.
+
+| option | why not, or why |
+|---|---|
+| Derive a new K_AMF at each move (TS 33.501 6.9.3) | That hides the old key from the new edge, not the new key from the old. |
+| Give a new 5G-TMSI after each move, as a secret | 32 bits, and an idle move can give none. |
+| Refuse every edge that has known the key | After one orbit that is all of them. A UE that answers under the setting satellite, just after its context has left, would lose its address. |
+| A fresh 5G-AKA challenge, put through the asker and checked by the holder | Chosen. It costs a log entry at the home, and one round trip each to the home, the asker and the UE. The plan's target is spared it, so only UEs that speak on the old side of a window pay. |
+
+The holder gets HXRES*, and no keys. Going on to a Security Mode Command would also take K_AMF from all former edges, and is the next step; but idle moves would pass the new key on at once.
 
 ## Restarts
 

@@ -103,7 +103,6 @@ func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 		e.proved(f, pdu)
 	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
 		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}}))
-		f.challenger = 0
 	}
 }
 
@@ -120,6 +119,9 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 	trial := u.security
 	plain, _ := trial.open(note.pdu)
 	m, _ := parseMM(plain)
+	if m == nil || (m.MsgType() != nas.MsgTypeAuthRsp && m.MsgType() != nas.MsgTypeAuthFailure) {
+		return // a request that crossed the challenge
+	}
 	response, _ := m.(*nas.AuthRsp)
 	if response == nil || response.AuthRspParam == nil || !isRight(response.AuthRspParam.Res, q.vector) {
 		e.counters[AuthenticationsFailed]++

@@ -23,7 +23,7 @@ type fetch struct {
 	silent     []session.NodeID // the edges that have not answered in this round
 	coming     bool             // one has said that it has the UE
 	rescue     *rescue          // once its holder has not answered, and a dormant record has verified it
-	challenger session.NodeID   // the edge whose challenge it has yet to answer
+	challenger session.NodeID   // the edge that has challenged it
 }
 
 const (
