@@ -2,12 +2,16 @@ package edge_test
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/free5gc/ngap/ie"
 
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
 )
@@ -53,6 +57,15 @@ func backAndForth(other func(*rig) *cell, forwards, direct bool) func(*rig) {
 		r.sleep(p) // NAS has come along too
 		r.ping(p)
 		r.requireExactBills()
+	}
+}
+
+// One plane has several satellites, and a ground core is the home of its own UEs.
+func TestHandoversToAnEdgeOfTheSameCoreAndToTheGround(t *testing.T) {
+	for _, core := range []session.NodeID{federationtest.Plane, federationtest.Ground} {
+		r := newRigWith(t, federation.Access{}, nil, core.Core())
+		backAndForth(otherEdge, true, false)(r)
+		r.requireNoLeak()
 	}
 }
 

@@ -90,14 +90,19 @@ type arrival struct {
 }
 
 func newRig(t *testing.T, access federation.Access, c *capture) *rig {
+	return newRigWith(t, access, c, federationtest.Other.Core())
+}
+
+// newRigWith puts edge b in front of any core.
+func newRigWith(t *testing.T, access federation.Access, c *capture, behindB session.CoreID) *rig {
 	one := func(kind federation.Kind) federationtest.Core {
 		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
 	}
 	file := federationtest.File(1<<15, one(federation.Ground), one(federation.Plane), one(federation.Plane))
-	a, b := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1), federationtest.AddEdge(&file, federationtest.Other.Core(), 3)
+	a, b := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1), federationtest.AddEdge(&file, behindB, 3)
 	listed := &file.Cores[a.Core()-1].Edge.GNBs
 	*listed = append(*listed, federation.GNB{ID: 2, Address: (*listed)[0].Address.Next()})
-	access.DNS = []netip.Addr{dns}
+	access.DNS = []netip.Addr{dns.Prev(), dns} // the test UE keeps the last
 	file.Access = access
 
 	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]bool{}, capture: c}

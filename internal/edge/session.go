@@ -2,6 +2,8 @@ package edge
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -176,17 +179,33 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 		AuthoQosFlowDescs: &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{QFI: uint8(n2.DataFlow), OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.DataFlow.FiveQI()}}},
 		SessAMBR:          nasRate(u.session.bitsPerS),
 		PDUAddr:           &ie.PDUAddr{IPv4: u.address.Addr().AsSlice()},
-		SNSSAI:            &n.nasSlice, DNN: &ie.DNN{Value: n.access.DNN},
+		SNSSAI:            &n.nasSlice,
 	}
-	options := &ie.ExtCfgOptFromNw{IPv4LinkMTU: n.access.MTU}
-	if len(n.access.DNS) > 0 {
-		options.DNSIPv4Addr = n.access.DNS[0].AsSlice()
-	}
-	accept.ExtendedProtCfgOpts = &ie.ExtendedProtCfgOpts{FromNw: options}
 	if m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6 {
 		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
 	}
-	e.activate(u, e.sealed(u, e.wrapped(m.PDUSessId, accept)))
+	e.activate(u, e.sealed(u, e.wrapped(m.PDUSessId, configured{accept, &n.access})))
+}
+
+// configured is an accept that ends with the protocol configuration options and the DNN. The library can list only one DNS server.
+type configured struct {
+	*nas.PDUSessEstAccept
+	access *federation.Access
+}
+
+// MarshalBinary implements nas.Message.
+func (m configured) MarshalBinary() ([]byte, error) {
+	const ppp, dnsServer, linkMTU = 0x80, 0x0d, 0x10 // TS 24.008 10.5.6.3
+	options := binary.BigEndian.AppendUint16([]byte{ppp, 0, linkMTU, 2}, m.access.MTU)
+	for _, server := range m.access.DNS {
+		options = append(append(options, 0, dnsServer, 4), server.AsSlice()...)
+	}
+	b, errAccept := m.PDUSessEstAccept.MarshalBinary()
+	dnn, errDNN := (&ie.DNN{Value: m.access.DNN}).MarshalBinary()
+	return slices.Concat(
+		b, []byte{nas.PDUSessEstAcceptIEIExtendedProtCfgOpts, 0, byte(len(options))}, options,
+		[]byte{nas.PDUSessEstAcceptIEIDNN, byte(len(dnn))}, dnn,
+	), errors.Join(errAccept, errDNN)
 }
 
 // whyNoSession returns the 5GSM cause for which a request is refused, or zero.
