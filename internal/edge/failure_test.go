@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/edge"
+	"baton/internal/model/session"
 	"baton/internal/verify/nr"
 )
 
@@ -164,6 +165,8 @@ var failureStories = []story{
 	{"the UEs of a dead edge are served at the next, on their addresses", func(r *rig) {
 		crowd := r.sleepers(20, 7)
 		speaker := crowd[0]
+		r.setPlan(speaker, "slow", session.Service{Data: true, RateBitsPerS: 1_000_000})
+		r.wait(second)
 		r.ping(speaker)
 		r.announce(r.a, r.b, 7, 10*second, 5*second)
 		r.wait(2 * second)
@@ -175,6 +178,7 @@ var failureStories = []story{
 			r.Await(1200*ms, "one that speaks is served", func() bool { return len(speaker.up.heard) == 2 })
 			r.Await(18*second, "the others are, once their window has closed", func() bool { return r.b.count(edge.Rescues) == 20 })
 			r.wait(100 * ms)
+			r.require(r.b1.Heard["PDUSessionResourceModifyRequest"] == 0, "a rescued UE's rate is changed")
 			for _, p := range crowd {
 				r.ping(p)
 				r.requireUnbroken(p)

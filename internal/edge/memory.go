@@ -19,6 +19,7 @@ import (
 // record is a UE as it is kept.
 type record struct {
 	context context
+	service session.Service // for an edge that rescues it, until that hears from its core
 	// idleSince is on the clock of the edge's machine, and so only for its next process.
 	idleSince mono.Time
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
@@ -37,6 +38,7 @@ type record struct {
 // Code implements wire.Coder.
 func (r *record) Code(c *wire.Codec) {
 	r.context.Code(c)
+	r.service.Code(c)
 	wire.Int(c, &r.idleSince)
 	wire.Int(c, &r.leavesByUnixMs)
 	wire.Int(c, &r.sentTo)
@@ -86,7 +88,7 @@ func (e *Edge) keepAndSend() {
 }
 
 func (e *Edge) keep(u *ue) {
-	r := record{context: u.context, leavesByUnixMs: u.window.closesUnixMs}
+	r := record{context: u.context, service: u.service, leavesByUnixMs: u.window.closesUnixMs}
 	if u.conn == nil {
 		r.idleSince = u.idleSince
 	}

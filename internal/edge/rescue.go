@@ -23,6 +23,7 @@ type dormant struct {
 	session session.ID
 	holder  session.NodeID
 	context context
+	service session.Service
 	timer   timer
 }
 
@@ -48,7 +49,7 @@ func (e *Edge) keepDormant(event *proxy.Event) {
 	if wire.Decode(event.Data, &r) != nil {
 		return // its edge has kept nothing of it yet
 	}
-	d := &dormant{session: event.Session, holder: event.Edge, context: r.context}
+	d := &dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service}
 	e.dormants[d.session] = d
 	for _, name := range d.context.names() {
 		e.dormantNames[name] = append(e.dormantNames[name], d)
@@ -121,8 +122,8 @@ func (e *Edge) proved(f *fetch, pdu []byte) {
 	}
 	e.counters[Rescues]++
 	e.endFetch(c)
-	u := &ue{context: d.context, service: session.Service{Voice: true, Data: true}} // until the core says what its plan is
-	u.security = f.rescue.after                                                     // the gNB's key is from the first message's count
+	u := &ue{context: d.context, service: d.service}
+	u.security = f.rescue.after // the gNB's key is from the first message's count
 	e.setPhone(u, phone)
 	e.enrol(u)
 	e.returned(u, c, f.message.Cell, f.rescue.first)
