@@ -21,6 +21,9 @@ Both offers travel in a cookie under a MAC, so nothing is kept for an INIT. Each
 
 A peer's restart needs no tie-tags: a cookie replaces an association only if it was issued after that was made. A replayed cookie is older, and does nothing.
 
+A killed process sends no ABORT. In the prototype the gNBs noticed after 25 s, at their next heartbeat. The kernel closes its own associations; for ours,
+each peer's address and tag are in shared memory, and the next process aborts them as it starts. Taking the associations over instead would need pion's whole state.
+
 ## What pion still needed
 
 | trap | how it showed | what we do |

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"baton/internal/base/mono"
@@ -25,6 +26,7 @@ import (
 type standardCalls struct {
 	*air
 	street    *street
+	bills     string // the directory of their exports
 	ues       []*nr.UE
 	addresses []netip.Addr
 	talking   bool
@@ -34,7 +36,7 @@ type standardCalls struct {
 
 func (a *air) calls(n int, at *tower) *standardCalls {
 	a.site.provision(n)
-	c := &standardCalls{air: a, street: a.site.street(n)}
+	c := &standardCalls{air: a, street: a.site.street(n), bills: a.site.t.TempDir()}
 	for i := range n {
 		u, heard := a.ue(i), map[uint32]int{}
 		u.OnPacket = func(packet []byte) { heard[bin.BigEndian.Uint32(packet[28:])]++ }
@@ -95,13 +97,22 @@ func (c *standardCalls) talk() {
 	})
 }
 
+func (c *standardCalls) checkSessionsKept() {
+	c.loop.Do(func() {
+		for i, u := range c.ues {
+			if u.Address != c.addresses[i] || u.Registrations != 1 || u.Sessions != 1 {
+				c.site.t.Errorf("%v began on %v, and has %v after %d registrations and %d sessions", u, c.addresses[i], u.Address, u.Registrations, u.Sessions)
+			}
+		}
+	})
+}
+
 // awaitExactBills ends the calls. A bill must be what the gateway passed on, and what the UE received, each frame once.
 func (c *standardCalls) awaitExactBills() {
 	c.loop.Do(func() { c.talking = false })
-	dir := c.site.t.TempDir()
 	eventually(c.site.t, func() (err error) {
 		up, down := map[string]int64{}, map[string]int64{}
-		for _, r := range c.site.exported(dir) {
+		for _, r := range c.site.exported(c.bills) {
 			up[r.SubscriberIdentifier] += r.DataVolumeUplink
 			down[r.SubscriberIdentifier] += r.DataVolumeDownlink
 		}
@@ -170,18 +181,43 @@ func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
 			t.Errorf("the metrics lack %s", line)
 		}
 	}
-	a.loop.Do(func() {
-		for i, u := range c.ues {
-			if u.Address != c.addresses[i] || u.Registrations != 1 || u.Sessions != 1 {
-				t.Errorf("%v began on %v, and has %v after %d registrations and %d sessions", u, c.addresses[i], u.Address, u.Registrations, u.Sessions)
-			}
-		}
-	})
+	c.checkSessionsKept()
 	s.ok("down", "edge-1", "edge-2") // in mid-call, so an edge must hand in its last counts as it stops
 	c.awaitExactBills()
 	a.await("the gNBs hear that their edges have stopped", func() bool {
 		return errors.Is(towers[0].ended, sctp.ErrAborted) && errors.Is(towers[1].ended, sctp.ErrAborted)
 	})
+}
+
+func TestAnEdgeThatIsStoppedOrKilledKeepsItsSessions(t *testing.T) {
+	t.Parallel()
+	s := startWithEdges(newSite(t))
+	a := s.air()
+	g := a.tower(1)
+	c := a.calls(4, g)
+	reconnect := func(retains bool) {
+		a.await("the gNB learns of the restart", func() bool { return errors.Is(g.ended, sctp.ErrAborted) })
+		a.loop.Do(func() { g.Retains = retains })
+		a.connect(g)
+		c.talk()
+	}
+	c.talk()
+	s.ok("restart", "edge-1")
+	c.talk() // N3 does not wait for N2
+	reconnect(true)
+
+	// A kill may leave one turn's packets unbilled, so it comes in a pause.
+	c.awaitExactBills()
+	s.signal("edge-1.0.0", syscall.SIGKILL)
+	eventually(t, func() error {
+		if out, _, _ := s.run("up", "edge-1"); !strings.Contains(out, "Started 1 ") {
+			return errors.New("the edge has yet to die: " + out)
+		}
+		return nil
+	})
+	reconnect(false)
+	c.checkSessionsKept()
+	c.awaitExactBills()
 }
 
 func TestAnEdgeIsAddedRestartedAndRevoked(t *testing.T) {

@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strconv"
 	"time"
 
+	"baton/internal/base/shm"
 	"baton/internal/edge/sctp"
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
 	"baton/internal/protocol/aka"
 	"baton/internal/verify/nr"
 )
@@ -28,6 +31,16 @@ func startWithEdges(s *site) *site {
 		t.EdgeOf(id).SCTPOverUDP = 9899
 	}
 	must(s.t, t.Save(filepath.Join(s.dir, federation.FileName)))
+	s.t.Cleanup(func() { // of edges that were stopped with UEs
+		credentials, err := deploy.Credentials(s.dir, "gateway.0.0")
+		must(s.t, err)
+		pattern, err := shm.Path(filepath.Join(s.dir, federation.FileName), credentials.Authority.RawSubjectPublicKeyInfo, "*")
+		must(s.t, err)
+		left, _ := filepath.Glob(pattern)
+		for _, path := range left {
+			must(s.t, os.Remove(path))
+		}
+	})
 	s.up()
 	return s
 }
@@ -91,18 +104,8 @@ func (a *air) tower(id uint32) *tower {
 	var err error
 	g.n3, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(listed.Tunnel()))
 	must(a.site.t, err)
-	g.n2, err = dialEdge(settings, listed.Address)
-	must(a.site.t, err)
-	a.site.t.Cleanup(g.close)
+	a.site.t.Cleanup(func() { _ = g.n3.Close() })
 	g.GNB = a.network.NewGNB(id, listed.Address, towerLink{g})
-	go func() {
-		m, err := g.n2.Read()
-		for ; err == nil; m, err = g.n2.Read() {
-			data := m.Data
-			a.loop.Post(func() { g.N2(data) })
-		}
-		a.loop.Post(func() { g.ended = err })
-	}()
 	go func() {
 		for {
 			datagram := make([]byte, 2048)
@@ -113,14 +116,30 @@ func (a *air) tower(id uint32) *tower {
 			a.loop.Post(func() { g.N3(from.Addr(), datagram[:n]) })
 		}
 	}()
-	a.loop.Do(g.SetUp)
-	a.await("the gNB is set up", func() bool { return g.Ready })
+	a.connect(g)
 	return g
 }
 
-func (g *tower) close() {
-	g.n2.Abort()
-	_ = g.n3.Close() // it may be closed already
+// connect gives a gNB a new association, and waits for its NG Setup.
+func (a *air) connect(g *tower) {
+	t := a.site.topology()
+	settings := t.EdgeOf(t.EdgeOfGNB(g.ID))
+	n2, err := dialEdge(settings, settings.GNBs[0].Address)
+	must(a.site.t, err)
+	a.site.t.Cleanup(n2.Abort)
+	a.loop.Do(func() {
+		g.n2, g.ended, g.Ready = n2, nil, false
+		g.SetUp()
+	})
+	go func() {
+		m, err := n2.Read()
+		for ; err == nil; m, err = n2.Read() {
+			data := m.Data
+			a.loop.Post(func() { g.N2(data) })
+		}
+		a.loop.Post(func() { g.ended = err })
+	}()
+	a.await("the gNB is set up", func() bool { return g.Ready })
 }
 
 // towerLink is a tower as an nr.Link. What cannot be sent is lost, as on a network.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/shm"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/sctp"
@@ -23,8 +24,12 @@ import (
 	"baton/internal/network/probe"
 )
 
-// savePatience is how long an edge that is stopping waits for its last counts to be saved.
-const savePatience = 5 * time.Second
+const (
+	// savePatience is how long an edge that is stopping waits for its last counts to be saved.
+	savePatience = 5 * time.Second
+	// mostMemoryBytes is room for several footprints. Only what is used is allocated.
+	mostMemoryBytes = 1 << 30
+)
 
 // Edge is one edge's process.
 type Edge struct {
@@ -35,7 +40,7 @@ type Edge struct {
 	Log         *slog.Logger
 }
 
-// Run serves the edge's gNBs until ctx ends. Then it aborts their associations, and hands in its last counts.
+// Run serves the edge's gNBs until ctx ends. Then it aborts their associations, hands in its last counts, and leaves its UEs to its next process.
 func (e Edge) Run(ctx context.Context) (err error) {
 	self := e.Credentials.Node
 	settings := e.Topology.EdgeOf(self)
@@ -62,7 +67,24 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	listener, err := sctp.Listen(sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, l.admits)
+	if memory, unusable := e.memory("ues", mostMemoryBytes); unusable != nil {
+		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
+	} else {
+		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
+		if left := l.edge.Retain(mono.Now(), memory); left > 0 {
+			e.Log.Info("it goes on with the UEs of its last process", "ues", left)
+		}
+	}
+	var tags []byte // without them, a gNB is slower to learn that the edge was killed
+	if memory, unusable := e.memory("sctp1", 2*sctp.MemoryBytes); unusable == nil {
+		defer func() { err = errors.Join(err, memory.Close(l.stopping)) }()
+		for len(memory.Bytes()) < sctp.MemoryBytes && memory.Grow() {
+		}
+		if len(memory.Bytes()) >= sctp.MemoryBytes {
+			tags = memory.Bytes()[:sctp.MemoryBytes]
+		}
+	}
+	listener, err := sctp.Listen(sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, l.admits, tags)
 	if err != nil {
 		return fmt.Errorf("N2: %w", err)
 	}
@@ -83,12 +105,26 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	return errors.Join(err, listener.Close())
 }
 
+// memory opens a file in which the edge keeps something for its next process.
+func (e Edge) memory(name string, mostBytes int) (*shm.File, error) {
+	path, err := shm.Path(e.File, e.Credentials.Authority.RawSubjectPublicKeyInfo, fmt.Sprintf("%v.%s", e.Credentials.Node, name))
+	if err != nil {
+		return nil, err
+	}
+	return shm.Open(path, mostBytes)
+}
+
+// leavesNothing reports whether a next process would have no use for the memory of the UEs, which has their keys.
+func (l *loop) leavesNothing() bool {
+	return l.edge.Proxy().Saved() && (l.edge.Status().Registered == 0 || l.topology.EdgeOf(l.self) == nil)
+}
+
+// stop does not tell the Edge that its associations have ended, so the next process finds each UE as it was.
 func (l *loop) stop() {
 	now, proxy := mono.Now(), l.edge.Proxy()
 	l.stopping = true
 	for id := range l.associations {
 		l.Abort(id)
-		l.edge.AssociationDown(now, id)
 	}
 	proxy.Stop(now)
 	for giveUp := now.Add(savePatience); !proxy.Saved() && now < giveUp; now = mono.Now() {

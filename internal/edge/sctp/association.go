@@ -34,6 +34,7 @@ type association struct {
 	peer        netip.AddrPort
 	own, theirs offer
 	since       mono.Time
+	slot        []byte                         // in the endpoint's memory
 	way         atomic.Pointer[netip.AddrPort] // of the last good packet, since a NAT may change the UDP port
 	heardAt     atomic.Int64                   // mono.Time
 
@@ -74,7 +75,7 @@ func (e *endpoint) establish(peer, way netip.AddrPort, own, theirs offer) (*asso
 		a.streams = append(a.streams, s)
 	}
 	e.mu.Lock()
-	e.associations[peer] = a
+	e.associations[peer], a.slot = a, e.remember(a)
 	e.mu.Unlock()
 	go a.readStreams()
 	go a.watch()

@@ -34,6 +34,7 @@ type endpoint struct {
 
 	mu           sync.Mutex
 	associations map[netip.AddrPort]*association // by the peer's IP address and SCTP port
+	memory       []byte                          // see leftovers.go
 }
 
 // arrival is a packet whose checksum and port are right.
@@ -57,12 +58,13 @@ func openEndpoint(at Address, overUDP bool, patience time.Duration) (*endpoint, 
 	return e, err
 }
 
-func listenUser(at Address, admit func(netip.Addr) bool, patience time.Duration) (Listener, error) {
+func listenUser(at Address, admit func(netip.Addr) bool, memory []byte, patience time.Duration) (Listener, error) {
 	e, err := openEndpoint(at, at.UDPPort != 0, patience)
 	if err != nil {
 		return nil, err
 	}
-	e.admit, e.accepted = admit, make(chan *association, backlog)
+	e.admit, e.accepted, e.memory = admit, make(chan *association, backlog), memory
+	e.abortLeftovers()
 	go e.run()
 	return e, nil
 }
@@ -100,7 +102,9 @@ func (e *endpoint) Close() error {
 	for _, a := range e.all() {
 		a.Abort()
 	}
-	return e.link.Close()
+	err := e.link.Close()
+	<-e.done
+	return err
 }
 
 func (e *endpoint) all() []*association {
@@ -125,6 +129,7 @@ func (e *endpoint) admits(peer netip.Addr) bool {
 func (e *endpoint) forget(a *association) {
 	e.mu.Lock()
 	delete(e.associations, a.peer)
+	clear(a.slot)
 	e.mu.Unlock()
 	if e.admit == nil {
 		_ = e.link.Close() // it has no other use
@@ -143,10 +148,10 @@ func (e *endpoint) run() {
 			e.take(slices.Clone(buffer[:n]), from)
 		}
 	}
-	close(e.done)
 	for _, a := range e.all() {
 		a.end(e.failure)
 	}
+	close(e.done)
 }
 
 func (e *endpoint) take(packet []byte, from netip.AddrPort) {

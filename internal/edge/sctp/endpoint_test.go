@@ -16,6 +16,7 @@ type peer struct {
 	link        udpLink
 	to          netip.AddrPort
 	own, theirs offer
+	tag         uint32 // of the last packet that it took
 }
 
 func newPeer(t testing.TB, to Address) *peer {
@@ -40,11 +41,12 @@ func (p *peer) next() chunk {
 	for {
 		buffer := make([]byte, 2000)
 		n, _, err := p.link.receive(buffer)
-		_, chunks, ok := parse(buffer[:n])
+		h, chunks, ok := parse(buffer[:n])
 		if err != nil || !ok {
 			p.Fatalf("got %x, %v", buffer[:n], err)
 		}
 		if chunks[0].kind != chunkHeartbeat {
+			p.tag = h.tag
 			return chunks[0]
 		}
 	}
@@ -141,6 +143,26 @@ func TestOnlyANewCookieReplacesAnAssociation(t *testing.T) {
 	p.send(before.theirs.tag, oldEcho)
 	p.send(p.theirs.tag, p.data(0, "nor does a replay"))
 	mustRead(t, second, "nor does a replay")
+}
+
+func TestARestartAbortsWhatAKilledProcessLeftThoughThePeerIsIdle(t *testing.T) {
+	at := overUDP()
+	l, p := listen(t, at, anybody, silentFor), newPeer(t, at)
+	p.connect()
+	accept(t, l)
+	l.mu.Lock()
+	left := slices.Clone(l.memory)
+	l.mu.Unlock()
+	_ = l.link.Close() // as a kill does, with no ABORT
+	next, err := Listen(at, anybody, left)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = next.Close() }()
+	p.expect(chunkAbort)
+	if p.tag != p.own.tag {
+		t.Errorf("the ABORT has the tag %x, and the peer's is %x", p.tag, p.own.tag)
+	}
 }
 
 // A held SACK comes after 200 ms, so one of ten that comes sooner shows that none is held, however busy the machine.

@@ -110,7 +110,7 @@ func TestWithLinux(t *testing.T) {
 	ownNetwork(t)
 	run(t, dir, "ip tuntap add tap0 mode tap; ip address add 198.51.100.1/24 dev tap0; ip link set tap0 up")
 	host, guest := netip.MustParseAddrPort("198.51.100.1:38412"), netip.MustParseAddrPort("198.51.100.2:38412")
-	l, err := Listen(Address{AddrPort: host}, anybody)
+	l, err := Listen(Address{AddrPort: host}, anybody, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -63,7 +63,7 @@ type Listener interface {
 	Accept() (Association, error)
 	// Transport names the SCTP in use, for a log.
 	Transport() string
-	// Close stops listening. It may abort the associations, so the caller should end them first.
+	// Close stops listening. It may abort the associations, so the caller should end them first. It leaves the memory alone afterwards.
 	Close() error
 }
 
@@ -74,14 +74,15 @@ type Address struct {
 }
 
 // Listen takes associations from the addresses that admit passes, and aborts the rest. It calls admit from a goroutine of its own.
-func Listen(at Address, admit func(netip.Addr) bool) (Listener, error) {
+// memory is nil, or MemoryBytes that outlive the process: a Listener aborts the associations that a killed one has left there.
+func Listen(at Address, admit func(netip.Addr) bool, memory []byte) (Listener, error) {
 	if at.UDPPort == 0 {
 		l, err := listenKernel(at.AddrPort, admit)
 		if !kernelLacksSCTP(err) {
 			return l, err
 		}
 	}
-	return listenUser(at, admit, silentFor)
+	return listenUser(at, admit, memory, silentFor)
 }
 
 // Dial makes an association from a local address, as a gNB does.

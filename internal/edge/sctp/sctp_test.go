@@ -32,7 +32,7 @@ func overUDP() Address { return Address{netip.AddrPortFrom(ownAddress(), testPor
 
 func listen(t testing.TB, at Address, admit func(netip.Addr) bool, silence time.Duration) *endpoint {
 	t.Helper()
-	l, err := listenUser(at, admit, silence)
+	l, err := listenUser(at, admit, make([]byte, MemoryBytes), silence)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +116,7 @@ func checkEcho(t *testing.T, a Association, count int) {
 func TestMessagesKeepTheirStreamsAndOrder(t *testing.T) {
 	for name, at := range map[string]Address{"udp": overUDP(), "ip": {AddrPort: overUDP().AddrPort}} {
 		t.Run(name, func(t *testing.T) {
-			l, err := Listen(at, anybody)
+			l, err := Listen(at, anybody, nil)
 			if errors.Is(err, os.ErrPermission) {
 				t.Skip(err)
 			} else if err != nil {

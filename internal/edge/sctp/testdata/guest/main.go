@@ -13,7 +13,7 @@ import (
 
 func main() {
 	own, host := netip.MustParseAddrPort("198.51.100.2:38412"), netip.MustParseAddrPort("198.51.100.1:38412")
-	l, err := sctp.Listen(sctp.Address{AddrPort: own}, func(a netip.Addr) bool { return a == host.Addr() })
+	l, err := sctp.Listen(sctp.Address{AddrPort: own}, func(a netip.Addr) bool { return a == host.Addr() }, nil)
 	if err != nil {
 		log.Fatal(err)
 	}
