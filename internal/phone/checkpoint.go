@@ -63,6 +63,7 @@ func (b *Beam) Adopt(now mono.Time, state []byte, cameAt mono.Time, core session
 	}
 	b.inherit(p)
 	b.skipPredecessor(p)
+	p.relayed.adopted = true
 	p.attempt += skippedAttempts
 	p.state = searching
 	b.wake(p, now)

@@ -229,7 +229,8 @@ func (b *Beam) skipPredecessor(p *phone) {
 // skipUplink leaves a predecessor the numbers that it may have used, and the packets that it may have numbered.
 func (p *phone) skipUplink() {
 	p.active().uplink.Skip(skippedPackets)
-	p.flows.numberNothingAgain()
+	p.flows.uplink.DropHeld()
+	p.flows.recent = recent{} // a receiver takes a number from before a leap for a new one
 }
 
 // numberNothingAgain keeps the packets that two holders both have from getting two numbers, and so arriving twice.
@@ -243,10 +244,23 @@ func (f *flows) numberNothingAgain() {
 // beginEpoch follows a relayed phone's change of epoch, before anything is sealed under the new one.
 func (b *Beam) beginEpoch(p *phone) {
 	if r := p.relayed; r != nil && r.blind {
-		r.blind = false
+		r.blind, r.adopted = false, false
 		p.active().sources.forgetAll(p.incarnation())
 	}
 	b.outdate(p)
+}
+
+// ampleCredit is far more than a UE spends before its home has heard what its last edge had counted.
+const ampleCredit = 64 << 20
+
+// MayGoOnBlind reports whether another edge may go on from a phone's present state, though this one spends on.
+// With little credit it may not, since both would spend it. Such a UE registers again, and its home holds what the old session may have spent.
+func (b *Beam) MayGoOnBlind(i Index) bool {
+	p := b.phones[i]
+	if r := p.relayed; r.offered && r.offer.Version != p.version { // it may have a new balance
+		return false
+	}
+	return !p.profile.Prepaid || p.credit.Left(&p.profile) >= ampleCredit+p.open
 }
 
 // forgetAll refuses every packet that is stamped for a life before the phone's new one, since its predecessor may have taken it. Senders then learn the new stamp.

@@ -84,6 +84,9 @@ func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
 			delete(p.shelf, o.name())
 			*o = shelved
 		}
+		if p.profile.Prepaid {
+			b.outdate(p)
+		}
 	}
 	if f.Base >= o.flow.Base { // the flow may have been forgotten, and taken up again
 		o.flow = f

@@ -28,7 +28,7 @@ type Relay interface {
 	Offered(p Index)
 	// Waiting says that a phone whose downlink is held has a packet.
 	Waiting(p Index)
-	// Outdated says that a phone needs a new checkpoint, before anything more is sent.
+	// Outdated says that a phone needs a new checkpoint, before anything more is sent. It may call Checkpoint and MayGoOnBlind.
 	Outdated(p Index)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)
@@ -39,6 +39,7 @@ type relayed struct {
 	challenge *radio.Challenge // that the UE has yet to answer
 	branch    session.Branch   // of the downlink's count
 	blind     bool             // it does not know which packets its predecessor took, and has yet to take a new epoch
+	adopted   bool             // it is blind, and its predecessor may have served it since any profile of which it knows
 	checkpointed
 	keyring
 	handover
@@ -201,7 +202,7 @@ func (b *Beam) askSecret(p *phone) {
 	k.requests = min(k.requests+1, secretDoublings)
 	b.relay.AskSecret(&peer.AskSecret{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(b.edge, k.request),
-		Request: p.requestTag(p.attempt), Cell: p.cell,
+		Request: p.requestTag(p.attempt), Cell: p.cell, Rescue: p.relayed.adopted,
 	})
 }
 
@@ -239,7 +240,7 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	r.request = 0
 	switch {
 	case p.state != searching || r.frozen:
-	case m.Cause == session.CauseSessionGone:
+	case m.Cause == session.CauseSessionGone, r.adopted && m.Version > p.version: // it may have a new balance, and have spent from that
 		b.startAfresh(p)
 	case m.Grant.Epoch <= p.epoch:
 		b.emit(p, Event{Kind: Refused, Cause: m.Cause})

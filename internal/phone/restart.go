@@ -22,6 +22,13 @@ type bookRecord struct {
 	spent   session.Spend
 	counts  []session.Count // those that no core has saved, and the running counts of all that is in sources
 	sources []sourceMark
+	outlays []outlayMark // if it is prepaid
+}
+
+// outlayMark is the figures of an outlay.
+type outlayMark struct {
+	name                     session.Count
+	sent, taken, lost, doubt uint64
 }
 
 // sourceMark says how far a flow of the downlink has got.
@@ -35,6 +42,12 @@ type sourceMark struct {
 func (k *bookRecord) Code(c *wire.Codec) {
 	k.spent.Code(c)
 	wire.List(c, &k.counts, (*session.Count).Code)
+	wire.List(c, &k.outlays, func(m *outlayMark, c *wire.Codec) {
+		m.name.Code(c)
+		for _, figure := range [...]*uint64{&m.sent, &m.taken, &m.lost, &m.doubt} {
+			wire.Int(c, figure)
+		}
+	})
 	wire.List(c, &k.sources, func(m *sourceMark, c *wire.Codec) {
 		wire.Int(c, &m.origin)
 		wire.Int(c, &m.receiver)
@@ -56,6 +69,12 @@ func (k *bookRecord) fill(p *phone) {
 	k.spent, k.counts, k.sources = p.credit.Spent, k.counts[:0], k.sources[:0]
 	for _, n := range p.counts {
 		k.counts = append(k.counts, n.Count)
+	}
+	k.outlays = k.outlays[:0]
+	for i := 0; p.profile.Prepaid && i < len(p.outlays); i++ {
+		if o := &p.outlays[i]; p.present(o) {
+			k.outlays = append(k.outlays, outlayMark{o.name(), o.sent, o.taken, o.lost, o.doubt})
+		}
 	}
 	if p.flows == nil {
 		return
@@ -130,12 +149,19 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	return p.index, nil
 }
 
-// catchUp takes books that are later than the phone's state. What was open then is in their spend by now, or was lost.
+// catchUp takes books that are later than the phone's state.
 func (b *Beam) catchUp(p *phone, books *bookRecord) {
 	for i := range p.outlays {
-		p.outlays[i].taken += p.outlays[i].open()
+		o := &p.outlays[i]
+		for _, m := range books.outlays {
+			if m.name == o.name() && p.present(o) && m.sent >= o.sent && m.taken >= o.taken && m.taken+m.lost <= m.sent {
+				p.open -= o.open()
+				o.sent, o.taken, o.lost, o.doubt = m.sent, m.taken, m.lost, m.doubt
+				p.open += o.open()
+				p.closeAt = b.now
+			}
+		}
 	}
-	p.open = 0
 	p.credit.Merge(&p.profile, books.spent)
 	for s := range p.flows.sources.all {
 		for _, m := range books.sources {
@@ -155,7 +181,7 @@ func (p *phone) runningCount(n session.Count) **count {
 	switch {
 	case n.Kind == session.Received && n.Credit == p.profile.CreditVersion && n.Receiver == uint64(p.branch()):
 		return &f.received
-	case n.Kind == session.SentToPhones:
+	case n.Kind == session.SentToPhones && n.Receiver == uint64(p.branch()):
 		return &f.sentToPhones
 	}
 	for _, s := range f.sources.fromPhones {

@@ -12,8 +12,11 @@ func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, ip session.Pa
 	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, ip) || !b.pay(p, to, class, bytes) {
 		return false
 	}
+	if p.profile.Prepaid {
+		b.noteBooks(p)
+	}
 	if to.To.Phone() {
-		b.count(p, &p.flows.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones}, bytes)
+		b.count(p, &p.flows.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones, Receiver: uint64(p.branch())}, bytes)
 	}
 	return true
 }

@@ -52,10 +52,15 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 	return foreign
 }
 
-// LacksDownlink reports whether some counts have more of a session's downlink than has been billed.
-func (s *State) LacksDownlink(id session.ID, counts []session.Count) bool {
-	t := s.books.tabs.Peek(id)
-	return t != nil && slices.ContainsFunc(counts, func(n session.Count) bool { return n.Session == id && t.LacksDownlink(n) })
+// MayLack reports whether some counts may add to a bill. Of a receipt for another home it cannot tell.
+func (s *State) MayLack(counts []session.Count) bool {
+	return slices.ContainsFunc(counts, func(n session.Count) bool {
+		if n.Session.Home() != s.self {
+			return n.Kind == session.Receipt
+		}
+		t := s.books.tabs.Peek(n.Session)
+		return t != nil && t.Lacks(n)
+	})
 }
 
 // Heard returns the greatest reading of a receipt, if it is for the subscriber who has the session that asks.

@@ -20,6 +20,9 @@ type secrets struct {
 	number uint64         // of its request, whose repeats get the same answer
 	// superseded says that the UE has registered anew. Its old edge cannot know, and would keep resuming ahead of the attach.
 	superseded bool
+	// rescuer was given the epoch rescued for a UE that had turned up there. The edge that had the UE cannot know, and gets no other.
+	rescuer session.NodeID
+	rescued session.Epoch
 }
 
 func (k *secrets) code(c *wire.Codec) {
@@ -29,6 +32,8 @@ func (k *secrets) code(c *wire.Codec) {
 	wire.Int(c, &k.edge)
 	wire.Int(c, &k.number)
 	c.Bool(&k.superseded)
+	wire.Int(c, &k.rescuer)
+	wire.Int(c, &k.rescued)
 }
 
 // isOver reports whether a session will never have another owner.
@@ -81,7 +86,7 @@ func (s *State) vetSecret(g *GiveSecret) (*live, session.Cause) {
 		return nil, session.CauseSessionGone
 	case l.secrets == nil || !session.Same(g.Tag, s.secret(l, g.Held.Epoch).SecretTag(g.Edge, g.Number)):
 		return nil, session.CauseAuthentication
-	case g.Held.Epoch < l.proved:
+	case g.Held.Epoch < l.proved, g.Held.Epoch < l.secrets.rescued && g.Edge != l.secrets.rescuer:
 		return nil, session.CauseSessionGone
 	}
 	return l, session.CauseNone
@@ -103,6 +108,9 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 			return g.refusal(session.CauseHomeBusy)
 		}
 		k.latest, k.shown, k.edge, k.number = e, g.Held.Epoch, g.Edge, g.Number
+		if g.Rescue {
+			k.rescuer, k.rescued = g.Edge, e
+		}
 	}
 	return &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest), Version: s.subscribers.at(l.row).version}
 }

@@ -149,3 +149,13 @@ func TestAnOldEdgeCannotResumeAheadOfItsUEsNewAttach(t *testing.T) {
 	cause := f.leader.Resume(&Resume{Held: first.Ref, Attempt: 1, Tag: first.secret.ResumeTag(first.Epoch, 1, source.Core())}, Place{Shard: source})
 	f.require(cause == session.CauseSessionGone, "its resumption gets %v", cause)
 }
+
+func TestOnceAUEIsRescuedItsOldEdgeGetsNoOtherSecret(t *testing.T) {
+	f := newFixture(t)
+	_, first := f.register()
+	rescue := f.request(first, targetEdge, target)
+	rescue.Rescue = true
+	f.GiveSecret(rescue)
+	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseSessionGone, "the old edge is given a secret")
+	f.nextSecret(first, targetEdge, target)
+}

@@ -56,7 +56,7 @@ func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
 	report := &lateReport{m.Session, m.Number, s.withKnownHomes(counts), r.Node, r.Radio}
 	switch {
 	case late == nil:
-	case m.Number <= late.Report && !s.machine.home.LacksDownlink(m.Session, counts): // two edges may report for one session
+	case m.Number == late.Report, m.Number < late.Report && !s.machine.home.MayLack(report.counts): // two edges may report for one session
 		s.answerLate(report)
 	default:
 		s.lead.add(report, false)

@@ -62,6 +62,7 @@ type ue struct {
 	data     []byte        // see Remember
 	blocks   [parts]block
 	unkept   bool // the slate has had no room for it
+	standsBy bool // the standby edge has been sent a checkpoint
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }

@@ -126,13 +126,12 @@ func (p *Proxy) end(u *ue, cause session.Cause) {
 
 // letGo keeps a UE's phone only until its session has ended and its counts are saved.
 func (p *Proxy) letGo(u *ue, cause session.Cause) {
-	switch u.phase {
-	case incoming:
+	if u.phase == committing && p.beam.MayGoOnBlind(u.id.index()) {
+		p.commit(u)
+	}
+	if u.phase == incoming || u.phase == committing {
 		p.reject(u, cause, nil)
 		return
-	case committing:
-		p.commit(u)
-	default:
 	}
 	u.phase = closing
 	p.beam.Hold(u.id.index())

@@ -34,6 +34,7 @@ type dormants struct {
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
 // It lasts for as long as the UE is here, if it is called again within ten minutes. Left follows if that edge rescues the UE.
+// A prepaid UE has no standby while it has less than 64 MiB of credit.
 func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
 	u := p.at(now, id)
 	if u == nil || u.phase != resident || edge == p.self {
@@ -52,18 +53,29 @@ func (p *Proxy) refreshStandby(u *ue) {
 	if u.standby.target == 0 || u.phase != resident {
 		return
 	}
+	if !p.beam.MayGoOnBlind(u.id.index()) {
+		p.withdraw(u)
+		return
+	}
 	// A checkpoint that is dropped for want of room is followed by another, or the UE registers again.
 	if p.mesh.Backlog(u.standby.target, urgent) <= maxBacklogBytes {
+		u.standsBy = true
 		p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
 		p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, p.state, u.data}})
 	}
 }
 
 func (p *Proxy) endStandby(u *ue) {
-	if u.standby.target != 0 {
+	p.withdraw(u)
+	u.standby = attempt{}
+}
+
+// withdraw has the standby edge drop the UE's checkpoint, if it has been sent one.
+func (p *Proxy) withdraw(u *ue) {
+	if u.standsBy {
 		p.send(u.standby.target, &standby{prepare{move: u.standby.move}})
 	}
-	u.standby = attempt{}
+	u.standsBy = false
 }
 
 // standbyAsked keeps a checkpoint, or drops the one that its sender has withdrawn.

@@ -145,9 +145,12 @@ func (p *Proxy) Commit(now mono.Time, id UE) {
 	case u == nil || u.phase != incoming:
 	case u.arrival.last != nil:
 		p.commit(u)
-	default:
+	case p.beam.MayGoOnBlind(id.index()):
 		u.phase = committing
 		p.setDeadline(u, lastStatePatience)
+	default:
+		u.phase = committing
+		p.setDeadline(u, preparePatience)
 	}
 }
 

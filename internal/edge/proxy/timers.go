@@ -98,7 +98,11 @@ func (p *Proxy) overdue(u *ue) {
 	case incoming:
 		p.end(u, cmp.Or(u.refusal, session.CauseAwaitingGrant))
 	case committing:
-		p.commit(u)
+		if p.beam.MayGoOnBlind(u.id.index()) {
+			p.commit(u)
+		} else {
+			p.end(u, session.CauseSessionGone)
+		}
 	case departed:
 		p.retire(u)
 	case closing:

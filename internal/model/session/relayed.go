@@ -22,7 +22,7 @@ func (r *RootKey) SecretTag(edge NodeID, number uint64) Tag {
 	return derive(r[:], 'y', uint64(edge), number)
 }
 
-// Branch tells apart the counts of one account's downlink. It is the Receiver of a Received count, and is zero for the first.
+// Branch tells apart the counts that a phone itself adds to. It is the Receiver of a Received or a SentToPhones count, and is zero for the first.
 //
 // Two readings of a count are merged by taking the greater, so only one edge at a time may add to it. An edge that cannot
 // be sure of being the only one begins a new branch. Its high half says how many came before it, and its low half is random.

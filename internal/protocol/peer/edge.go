@@ -44,6 +44,8 @@ type AskSecret struct {
 	Tag     session.Tag // RootKey.SecretTag
 	Request session.Tag // that the offer of a new spare is to answer
 	Cell    session.Cell
+	// Rescue says that the UE has turned up at an edge that nobody has handed it to.
+	Rescue bool
 }
 
 // Code implements wire.Coder.
@@ -53,6 +55,7 @@ func (m *AskSecret) Code(c *wire.Codec) {
 	c.Fixed(m.Tag[:])
 	c.Fixed(m.Request[:])
 	wire.Int(c, &m.Cell)
+	c.Bool(&m.Rescue)
 }
 
 // Secret answers an AskSecret. No answer to another request ever has the secret of that epoch.

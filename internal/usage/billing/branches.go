@@ -15,18 +15,49 @@ func (s *Tabs) mergeBranch(t *Tab, a *account, n session.Count, by Source, charg
 	return true
 }
 
-// LacksDownlink reports whether a count is of the downlink, and would add to the bill.
-func (t *Tab) LacksDownlink(n session.Count) bool {
+// Lacks reports whether a count that a phone has added to is above the tab's reading of it.
+func (t *Tab) Lacks(n session.Count) bool {
 	a := t.account(n.Credit)
 	switch {
-	case a == nil || n.Kind != session.Received || n.Bytes > MaxCount:
+	case n.Kind == session.SentToPhones && t.phones != nil:
+		return n.Bytes > t.phones.sentBranches.reading(n.Receiver, t.phones.sent.byPhone)
+	case n.Kind == session.SentToPhones:
+		return true
+	case a == nil:
 		return false
-	case n.Receiver == 0:
+	case n.Kind == session.Received && n.Receiver == 0:
 		return n.Bytes > a.downlink.bytes()
+	case n.Kind == session.Received:
+		return n.Bytes > a.branches.reading(n.Receiver, 0)
 	}
-	r := a.branches.find(n.Receiver)
+	return n.Kind == session.Receipt && n.Bytes > t.Heard(n)
+}
+
+// reading returns a branch's count. While there are no rows, only the first has one.
+func (rs rows) reading(branch, first uint64) uint64 {
+	switch r := rs.find(branch); {
+	case r != nil:
+		return r.bytes
+	case branch == 0:
+		return first
+	}
+	return 0
+}
+
+// sumOfBranches merges a reading of one branch of what a phone has sent to phones, and returns the sum of them all.
+func (p *toPhones) sumOfBranches(n session.Count) uint64 {
+	if len(p.sentBranches) == 0 {
+		if n.Receiver == 0 {
+			return n.Bytes
+		}
+		p.sentBranches.add(0).bytes = p.sent.byPhone
+	}
+	r := p.sentBranches.find(n.Receiver)
 	if r == nil {
-		return len(a.branches) < session.MaxBranches
+		if len(p.sentBranches) > session.MaxBranches {
+			return p.sent.byPhone
+		}
+		r = p.sentBranches.add(n.Receiver)
 	}
-	return n.Bytes > r.bytes
+	return min(p.sent.byPhone+raise(&r.bytes, n.Bytes), MaxCount)
 }

@@ -43,3 +43,15 @@ func TestAtLevel3TheDownlinkIsOneCount(t *testing.T) {
 		t.Errorf("%d bytes are charged", b.charged[2])
 	}
 }
+
+func TestReceiptsAreBilledUpToTheSumOfWhatEachBranchHasSent(t *testing.T) {
+	b := newBooks(1)
+	b.merge(session.Count{Account: session.Account{Session: 1, Credit: 2}, Kind: session.Receipt, Receiver: 9, Bytes: 1000}, owner)
+	for _, sent := range [][2]uint64{{0, 400}, {7, 30}, {0, 500}, {7, 20}, {0, 400}} {
+		b.merge(session.Count{Account: session.Account{Session: 1}, Kind: session.SentToPhones, Receiver: sent[0], Bytes: sent[1]}, owner)
+		b.restart(t)
+	}
+	if b.charged[2] != 530 {
+		t.Errorf("%d bytes are charged", b.charged[2])
+	}
+}

@@ -22,8 +22,10 @@ const (
 // count covers them. That count runs over the whole session, because a phone and its core do not change
 // to a new credit version at the same packet.
 type toPhones struct {
-	sent   witnessed
-	billed uint64
+	sent witnessed
+	// sentBranches has the counts that sent.byPhone is the sum of, once there are several: see session.Branch.
+	sentBranches rows
+	billed       uint64
 	// sentAtFigure is what it had sent when a replica last gave a figure of how much of that is unconfirmed.
 	sentAtFigure uint64
 }
@@ -99,6 +101,9 @@ func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, by Source, charge
 // mergeSent takes a count of what the phone has sent to other phones.
 func (s *Tabs) mergeSent(t *Tab, n session.Count, by Source, charge Charger) {
 	n.Credit = 0
+	if n.Kind == session.SentToPhones && s.level.Has(level.V4) {
+		n.Bytes = t.toPhones().sumOfBranches(n)
+	}
 	t.witness(&t.toPhones().sent, n, by)
 	s.billReceipts(t, by, charge)
 }

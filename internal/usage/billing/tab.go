@@ -229,5 +229,8 @@ func (t *Tab) codePhones(c *wire.Codec) {
 		if wire.Int(c, &t.phones.billed); c.Since(3) {
 			wire.Int(c, &t.phones.sentAtFigure)
 		}
+		if c.Since(4) {
+			t.phones.sentBranches.code(c)
+		}
 	}
 }

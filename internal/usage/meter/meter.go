@@ -181,17 +181,30 @@ func (m *Meter) Report(id session.ID, r *radio.Report, counter uint32) {
 	if r.Number < m.report {
 		return
 	}
+	was := m.branch(id)
 	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
 	toPhones := min(r.Open.ToPhones, r.Open.Bytes)
 	m.unconfirmed, m.openToPhones, m.openUnder = narrow(r.Open.Bytes-toPhones), narrow(toPhones), r.Open.Credit
 	m.dropOpenBefore(m.profile.CreditVersion)
 	m.sentToPhones = max(m.sentToPhones, toPhones) // the phone's count may have been saved before it came to this replica
 	m.counts = slices.DeleteFunc(m.counts, func(n session.Count) bool { return !n.Kind.OfPhone() })
+	switch latest := m.branch(id); {
+	case latest.Receiver < was.Receiver: // the phone reports it no more, since it is saved
+		m.counts = append(m.counts, was)
+	case latest.Bytes > 0:
+		m.sentToPhones = latest.Bytes
+	}
+}
+
+// branch returns the latest session.Branch of what the phone has reported sending to phones. That is the one which goes on rising.
+func (m *Meter) branch(id session.ID) session.Count {
+	latest := session.Count{Account: session.Account{Session: id}, Kind: session.SentToPhones}
 	for _, n := range m.counts {
-		if n.Kind == session.SentToPhones && n.Session == id {
-			m.sentToPhones = n.Bytes
+		if n.Kind == latest.Kind && n.Session == id && n.Receiver >= latest.Receiver {
+			latest = n
 		}
 	}
+	return latest
 }
 
 // Unsaved reports whether a Reading would tell the log something.
@@ -222,7 +235,7 @@ func (m *Meter) carriedMiB() uint16 {
 func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	counts := m.acks.moveTo(slices.Clone(m.counts), h.ID)
 	if m.sentToPhones > 0 {
-		counts = session.MergeCount(counts, session.Count{Account: session.Account{Session: h.ID}, Kind: session.SentToPhones, Bytes: m.sentToPhones})
+		counts = session.MergeCount(counts, session.Count{Account: session.Account{Session: h.ID}, Kind: session.SentToPhones, Receiver: m.branch(h.ID).Receiver, Bytes: m.sentToPhones})
 	}
 	account := session.Account{Session: h.ID, Credit: m.profile.CreditVersion}
 	tell := func(kind session.CountKind, share, bytes uint64) {

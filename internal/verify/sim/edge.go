@@ -214,6 +214,8 @@ func (e *edgeNode) Event(now mono.Time, ue proxy.UE, event phone.Event) {
 	c := e.contexts[ue]
 	switch {
 	case c == nil:
+	case c == c.h.ue.at && c.h.ue.inAir && event.Kind == phone.Told: // a source that has thawed tells nobody, unless the UE comes back
+		c.h.barred, c.h.noCredit = event.Barred, event.NoCredit
 	case c == c.h.ue.at && c.rescued && event.Kind == phone.Ended:
 		e.w.mark("a checkpoint is too old for a rescue")
 	case c == c.h.ue.at:
