@@ -1,0 +1,58 @@
+# Bounded work in the log, and bars ahead of bulk
+
+**The problem.** Four faults had one root. With no node failing, an operator's request within the documented limits stopped a shard for seconds
+([407](bug-407-plans-walk-every-subscriber.md), [408](bug-408-withdrawals-stall-a-plane.md), [409](bug-409-top-ups-searched-in-line.md)), or put hundreds of thousands of entries ahead of a bar
+([393](bug-393-bars-behind-a-plan.md)). Bug 191 had been the same, and its fix reached one function. So the aim was a rule that a test enforces.
+
+## The others of the kind
+
+Found by reading every loop that a log entry reaches, and then by the test and the load below.
+
+| walk | grew with | now |
+|---|---|---|
+| A plan's name, for each row of a batch | Plans: 40 million comparisons at the limits | A map |
+| The end of a minute | Parked sessions | Chores |
+| A feed's trimming, and a lease's end | Addresses that wait to be freed | Chores |
+| A beat, the end of a round of reckonings, a retirement | Holds | One round of chores |
+| Ageing drafts; a reckoning or a barrier, for each home | Drafts | One round of chores |
+| The first request after a quiet minute | Claims, up to 524,288 | A quota for each request |
+| An announcement | Past moves | A quota for each |
+| Passing reports on | Those that waited | The leader logs a quota at a time |
+| One turn of the leader | Every waiting read, and every batch that had come | One large read in a turn, and batches take turns |
+| The API | Bodies being decoded: [bug 440](bug-440-decoding-starves-the-log.md) | They take turns |
+
+## Work that is left over: options
+
+| option | why not |
+|---|---|
+| Stop by the clock, in the middle of an entry, as a snapshot does | Replicas would agree, but later entries would still wait for the rest. |
+| Keep the cursor at the leader | An election would lose it, and with it a revocation. |
+| **Leave it in the state, and log a chore** | Chosen. Any leader can go on, and the leader can pace it. |
+
+A plan's change must raise its subscribers' versions at one index. If a walk raised them, a context staged meanwhile would have the new service under the old version, and READY compares only versions.
+So a row catches up with its plan's count of changes when it is read. That does just what the walk did, and the logs of the last release replay to the same bytes.
+
+## Bars and bulk: options
+
+| option | why not |
+|---|---|
+| A second feed for bars | A bar could overtake the entry that brings its session, and leases and the witness of a loss both rest on one order. |
+| Put off any update while its feed is long | During a plan's change that is always, so one subscriber's zero balance would wait behind them all. And a batch would be answered long before it took effect. |
+| **Keep bulk out of the feed until there is room** | Chosen. A batch is answered only once its entries are near the front. |
+
+My first walk waited until every feed had room. One thin link would then have put off a plan's change at all other cores, where before each feed drained by itself.
+The walk now only lists what each core is owed. Batches do still wait for the slowest feed that is moving: they fail with 503 and change nothing, which breaks no promise.
+
+## The test: options
+
+| option | why not |
+|---|---|
+| Time each entry | It depends on the machine, and needs tables of millions. |
+| Have the state machines charge a meter | A new loop that forgets to charge escapes. |
+| Compare the work at two sizes | The mix of commands in an entry differs too, so the ratio is noisy, and it names no line. |
+| **Count the turns of every loop, in rewritten sources** | Chosen. A run may be as long as its command's bytes and 96 more. With a quota of 2, tables of 288 rows show any walk, by file and line. |
+
+Every member of each union that the log is read from must be applied beside full tables, or be listed with a reason. That caught a new command within minutes of its being written.
+The test cannot see a new table that its script leaves empty, the copy when a slice or a hash table grows, or a walk by the leader outside the log.
+
+FIGURES
