@@ -268,4 +268,6 @@ clocks() {
 	while ((SECONDS - began < length - 20)); do scatter; sleep 0.7; done
 	for core in plane-{1,2,3}; do [[ $(api ground-1.0.0 "/v1/cores/$core/moves?cells=999") == *999* ]] || lost=$((lost + 1)); done
 	printf '%-46s %9d judged %6d broken\n' coverage/moves_kept 3 $lost >own-rules
+	# The kernel's stamps do not step, so an idle recorder whose clock is wrong would take each gap between datagrams for a stall of its own.
+	step phones 0
 }
