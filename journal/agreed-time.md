@@ -50,3 +50,10 @@ The API shortens what is left by a tenth, because NTP may slew its own monotonic
 That was the same fault with no clock at all, and the deadline is now the earlier of the two.
 
 `spec/calendar.pml` holds in 2,184,569 states, and each of its 8 mutants fails. Until an upgrade is finalised a shard has only the steadied clock of its leader.
+
+## On real processes
+
+The audit's schedule `clocks`, with seed 1 and 1,100 phones, breaks no rule: the longest silence was 21 ms, and the slowest bar 386 ms. On the last release all three planes lose their plans.
+
+Its first two runs broke no rule either, but could not judge those about time, for stalls of the recorder of 270 and 280 ms. I took the first for a busy machine. The stalls all came after the traffic had ended:
+the kernel's stamps do not follow a clock that is stepped inside a process, so each idle gap counted as a wait. The schedule now ends by setting the recorder's clock right.

@@ -54,5 +54,3 @@ The walk now only lists what each core is owed. Batches do still wait for the sl
 
 Every member of each union that the log is read from must be applied beside full tables, or be listed with a reason. That caught a new command within minutes of its being written.
 The test cannot see a new table that its script leaves empty, the copy when a slice or a hash table grows, or a walk by the leader outside the log.
-
-FIGURES
