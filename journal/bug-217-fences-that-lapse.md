@@ -57,4 +57,19 @@ The window is now that second and one lazy commit, about 1.3 s, or longer while 
 **Cost.** A new command and message, `anchor.Shown`. An ordinary handover adds nothing to the log. A replica keeps 24 bytes for each ticket of the last second.
 
 **Tests.** `TestAReplicaThatHasRestartedStillRefusesAnOwnerThatATicketHasFenced`, `TestAnAnchorThatRestartsKeepsATicketThatTheHomeHasNotHeardOf`, and `spec/run fences LOG_TICKET`.
-`TestAReplicaThatRestartsAtOnceStillRefusesAnOwnerThatATicketHasFenced` shows what is left.
+
+## The anchor replica: it asks its siblings
+
+A target shows its ticket to every anchor replica, so in that second the fence is in three memories. A replica that restarts now asks the other two (`driver/fences.go`).
+It needs no timer and does not wait. Its question goes ahead of every other message to a sibling, the answer is queued at once, and a lane keeps its order. So the answer comes before anything from that sibling that could give it a forwarding lease.
+
+| option | verdict |
+|---|---|
+| Log every ticket at once as well | It would cover a whole shard that restarts, from about 250 ms on. But it adds up to three messages and an entry to every handover. Only a shard of one replica does it, since that has nobody to ask. |
+| Log at once while a sibling is down | The other sibling still remembers. It would add work to a storm just when a node has died. |
+| Hold the lease back until all have answered | It needs a timeout for a dead sibling, and delays every restart. |
+| Ask, and rely on the lane's order | Chosen |
+
+**What cannot be closed.** The fence is lost if every replica that was shown the ticket restarts within about 1.3 s. The last receiver still fences.
+
+**Tests.** `TestAnAnchorReplicaThatRestartsAtOnceHasTheTicketFromItsSiblings` passes for 20 seeds, and fails for 10 of 10 if nobody is asked. `TestAReplicaThatRestartsAtOnceStillRefusesAnOwnerThatATicketHasFenced`, and `spec/run fences ASK_SIBLINGS`.

@@ -25,6 +25,7 @@ bit stale_rejected, profile_order, revocation, atomic_handover;
 #define R_FREEZE          13 /* breaks atomic_handover: it quotes no newer profile afterwards */
 #define R_LAST_FENCE      14 /* breaks stale_rejected: each packet carries its epoch to the last receiver, which fences too */
 #define R_LOG_TICKET      15 /* breaks stale_rejected: a ticket is logged when the home's route is overdue, and then outlives a restart */
+#define R_ASK_SIBLINGS    16 /* breaks stale_rejected: until then, a replica that restarts has it from a sibling that was shown it */
 
 #define BARRED 3
 #define SOURCE 1 /* a core goes by its epoch */
@@ -51,6 +52,7 @@ bit sourceStopped, shown;
 
 /* The anchor: what it has logged, and its fence in memory. */
 byte logged = SOURCE, fence = SOURCE;
+byte siblingFence = SOURCE; /* a sibling that does not restart with it */
 bit barred;
 
 /* The gateway's fence, which is the highest epoch that it has taken. */
@@ -183,7 +185,13 @@ active proctype anchorReplica() {
 	}
 	:: d_step { version == BARRED && !barred -> printf("the anchor logs the bar\n"); barred = 1; routed() }
 	:: d_step { printf("the anchor reloads its routes from a snapshot\n"); routed() }
-	:: d_step { fence > logged -> printf("the anchor restarts, and forgets a ticket that is not logged\n"); fence = logged; anchorProved = logProved }
+	:: d_step { toAnchor[TARGET] && siblingFence == SOURCE -> printf("its sibling is shown the ticket\n"); siblingFence = TARGET }
+	:: d_step {
+		fence > logged ->
+		printf("the anchor restarts, and forgets a ticket that is not logged\n");
+		fence = (KEPT(R_ASK_SIBLINGS) -> max(logged, siblingFence) : logged);
+		anchorProved = max(logProved, siblingFence)
+	}
 	:: d_step {
 		fence > logProved ->
 		printf("the home's route is overdue, and the anchor logs the ticket\n");

@@ -1,11 +1,9 @@
 package anchorpath
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/session"
 )
 
@@ -54,13 +52,33 @@ func TestAReplicaThatHasRestartedStillRefusesAnOwnerThatATicketHasFenced(t *test
 }
 
 func TestAReplicaThatRestartsAtOnceStillRefusesAnOwnerThatATicketHasFenced(t *testing.T) {
-	before, log := shownTheTicket(t)
-	before.wait(0)
-	var wrong error
-	if restartedFrom(*log).carries(source, 2, before.route.TicketKey.Ticket(2, source)) {
-		wrong = errors.New("it passes the old owner's packet on, for the last receiver to fence")
+	sibling, log := shownTheTicket(t)
+	sibling.wait(0)
+	first := restartedFrom(*log)
+	first.Recall(sibling.Unlogged())
+	second := restartedFrom(*log) // it asks the first before that has caught up
+	second.Recall(first.Unlogged())
+	for _, after := range []*rig{first, second} {
+		after.CaughtUp()
+		if after.carries(source, 2, after.route.TicketKey.Ticket(2, source)) {
+			t.Error("it passes the old owner's packet on")
+		}
+		if !after.carries(target, 3, session.Ticket{}) {
+			t.Error("it refuses the new owner")
+		}
 	}
-	known.Bug(t, 217, wrong)
+}
+
+func TestARecalledFenceLowersNoneAndNamesNoOtherSession(t *testing.T) {
+	r := newRig()
+	r.Recall([]Fence{
+		{session.Ref{ID: r.route.ID, Epoch: 1}, r.route.Address, target},
+		{session.Ref{ID: r.route.ID + 1, Epoch: 9}, r.route.Address, target},
+	})
+	r.CaughtUp()
+	if !r.carries(source, 2, session.Ticket{}) {
+		t.Error("it refuses the owner")
+	}
 }
 
 func TestATicketIsOfferedToTheLogUntilTheLogHasIt(t *testing.T) {

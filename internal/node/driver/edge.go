@@ -67,6 +67,9 @@ func (e *edge) SetForwardUntil(until mono.Time) {
 		if !l.retired {
 			l.path.Serving.SetForwardUntil(until)
 		}
+		if l.path.Forwarding() {
+			l.path.Anchor.CaughtUp()
+		}
 	}})
 }
 

@@ -54,6 +54,8 @@ type PacketLoop struct {
 	orders  backlog[*orders]
 	letters backlog[letter]
 
+	unanswered map[session.NodeID]bool // the siblings that have yet to tell of their fences
+
 	now      mono.Time
 	retired  bool
 	waited   time.Duration // of the datagram that the mesh is reading
@@ -76,7 +78,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	l = &PacketLoop{
 		self: self, replicas: t.Replicas(self.Shard()), inOrbit: t.Is(self.Core(), federation.Plane),
 		clock: cfg.Now, socket: cfg.Socket, wake: cfg.WakePackets, tap: cfg.Tap, log: cfg.Log, control: control,
-		pace: pace{least: t.Turn(), turn: t.Turn()}, submitAt: mono.Never,
+		pace: pace{least: t.Turn(), turn: t.Turn()}, submitAt: mono.Never, unanswered: siblingsToAsk(cfg),
 	}
 	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric}, cfg.Socket, l)
 	if err != nil {
@@ -167,6 +169,7 @@ func (l *PacketLoop) sendLetters() {
 		if l.tap != nil {
 			l.tap.MessageSent(m.node, m.message)
 		}
+		l.askForFences(m.node)
 		l.mesh.Send(l.now, m.node, m.lane, m.message)
 	}
 }
@@ -203,6 +206,9 @@ func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 
 // Message implements mesh.Handler.
 func (l *PacketLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
+	if l.takeFences(from, msg) {
+		return
+	}
 	if l.tap == nil || l.tap.MessageArrived(from, msg) {
 		l.offer(func(s *shard.Shard) { s.Receive(from, msg) }, now)
 	}

@@ -29,3 +29,38 @@ func TestAnAnchorThatRestartsKeepsATicketThatTheHomeHasNotHeardOf(t *testing.T) 
 		s.intercept = nil
 	})
 }
+
+// The replica that carries the phone's data is back on an empty disk before the ticket is due to be logged. The old core can pass nothing on.
+func TestAnAnchorReplicaThatRestartsAtOnceHasTheTicketFromItsSiblings(t *testing.T) {
+	stage(t, "", 3, usual(), func(s scene) {
+		var a *subscriber
+		var carrier *node
+		for carrier == nil || carrier == s.leaderOf(carrier.id.Shard()) {
+			a = s.attached(planeA)
+			carrier = s.nodesOfShard(s.topology.AnchorOf(a.handset.address))[a.handset.address.Replicas(3).Of(0)]
+		}
+		s.send(nil, a, dataFlow) // the gateway then knows the phone, and asks nobody
+		s.stepUntil(second, "a packet reaches the phone", func() bool { return a.down.taken > 0 })
+		s.stageGrant(a, planeB)
+		s.move(a, 2*second, planeB)
+		s.stepUntil(2*second, "it arrives", func() bool { return a.handset.served && a.handset.stamp.Node.Core() == planeB })
+		s.intercept = func(from, to session.NodeID, _ []byte) bool {
+			return s.topology.Is(from.Core(), federation.Plane) && from.Core() != to.Core()
+		}
+		heal := s.cut(s.nodesOfCore(planeA), s.nodesWhere(func(n *node) bool { return n.id.Core() != planeA }))
+		s.run(50 * ms)
+		carrier.kill(diskEmpty)
+		carrier.start()
+		s.stepUntil(600*ms, "it forwards again", carrier.ready)
+		for range 10 { // the first ones show the gateway that the replica has restarted
+			s.send(nil, a, dataFlow)
+			s.run(30 * ms)
+		}
+		s.run(100 * ms)
+		taken := a.down.taken
+		s.send(nil, a, dataFlow)
+		s.stepUntil(200*ms, "a packet reaches the phone", func() bool { return a.down.taken > taken })
+		s.intercept = nil
+		heal()
+	})
+}
