@@ -271,6 +271,30 @@ func TestAnOldOwnerMayBeHeardLateOnlyThroughAStallThatBeganInItsTime(t *testing.
 	}
 }
 
+func TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault                    string
+		ticket, taken, ruleHolds bool
+	}{
+		"the new core is cut off":        {fault: "down b 1001 1008", ruleHolds: true},
+		"and the phone takes a packet":   {fault: "down b 1001 1008", taken: true},
+		"and the old one gave a ticket":  {fault: "down b 1001 1008", ticket: true},
+		"it was mended long before":      {fault: "down b 1001 1005"},
+		"it was cut off only afterwards": {fault: "down b 1003 1008"},
+		"another core is":                {fault: "down far 1001 1008"},
+	} {
+		st := sound()
+		st["left"].Renounced, st["arrived"].Resumed = !c.ticket, !c.ticket
+		st.again("air", 9*s)
+		if c.taken {
+			st.again("down 1", 9*s)
+		}
+		if holds := !slices.Contains(st.judge(t, c.fault).Broken(), OldOwnerStops); holds != c.ruleHolds {
+			t.Errorf("%s: the rule holds: %v", name, holds)
+		}
+	}
+}
+
 func TestOnlyADeletedSubscriberMayWaitForAnothersHome(t *testing.T) {
 	for change, excused := range map[string]bool{record.Delete: true, record.Create: false} {
 		st := sound()
