@@ -101,7 +101,7 @@ Random crossings with a restart about every 1.2 s lost an address in 5 of 200 se
 - **Two live copies.** A source was killed after its target had committed and before it heard so. The next process served the UE from its own copy, with the same NAS counts, and the target's stale copy later replaced it. The record now says whom the UE was sent to. Such a copy is used only once every other edge has denied the UE, or after 3 s.
 - **No live copy.** A target was killed before it committed. The source waited 10 s for it, and meanwhile told the UE that nobody knew it. It now takes the UE back as soon as all deny it, and offers it again to a target that asks.
 
-After that 300 seeds passed.
+After that 700 seeds passed, as did 700 with no restarts and 700 with garbled messages.
 
 ## Rescue
 
