@@ -39,3 +39,7 @@ In the one seed that was traced, most losses had one shape. Leg 0's serving repl
 Voice is repeated only once, to spare an overloaded anchor, so those frames are gone. A second repeat belongs with the redesign of what reacts to overload.
 
 The old limits are kept, as `TestNoCallDropsOrLosesMuchWhileThreeCoresEachPauseANode`, which is expected to fail. The test that must pass now judges 24 seeds together: under 0.9% lost, and at most 4 with a drop. That is looser for one seed, and tighter for the mean.
+
+**A later check** found that looser than the test that it replaced, which no seed could pass with a dropped call. So `TestCallsLoseLittleWhileThreeCoresEachPauseANode` has its three seeds and its limits again,
+and the sum is `TestCallsLoseLittleOnAverageWhileThreeCoresEachPauseANode`. Those seeds passed again by then, by luck: until bug 475 is fixed, about two in five changes that deal the seeds anew will fail it.
+The same edit had deleted the file's two other tests by accident. They are back too.

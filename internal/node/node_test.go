@@ -59,7 +59,7 @@ func newCore(t *testing.T, replicas int) *core {
 		credentials.HomeKey = federationtest.HomeKey
 		file.Cores[0].Shards[0].Nodes[i].Address = socket.LocalAddr()
 		c.options = append(c.options, node.Options{
-			Credentials: credentials, DataDir: "data", FirstStart: true, Socket: socket, FS: vfs.NewMem(),
+			Credentials: credentials, DataDir: t.TempDir(), FirstStart: true, Socket: socket, FS: vfs.NewMem(),
 			WallClock: time.Now, Log: slog.New(slog.DiscardHandler),
 		})
 	}
@@ -162,7 +162,7 @@ func TestNodeStopsWhenItsDiskFails(t *testing.T) {
 		t.Errorf("a change that no disk has ended with %v", err)
 	}
 	err = c.nodes[0].Wait(c.ctx)
-	if err == nil || !strings.Contains(err.Error(), "storage in data") || c.ctx.Err() != nil {
+	if err == nil || !strings.Contains(err.Error(), "storage in "+c.options[0].DataDir) || c.ctx.Err() != nil {
 		t.Errorf("the node ended with %v, and its context with %v", err, c.ctx.Err())
 	}
 }

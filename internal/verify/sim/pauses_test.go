@@ -29,9 +29,19 @@ func (s scene) pauseThreeCores() (phones []*subscriber, lost int) {
 	return phones, lost
 }
 
+func (s scene) requireLittleLossInPauses() {
+	phones, lost := s.pauseThreeCores()
+	s.require(100*lost < len(s.packets), "of %d frames, %d were lost", len(s.packets), lost)
+	s.requireNoDrops(phones)
+}
+
 // Two pauses can take both legs of a call at once. It must soon have them back, and send again what it can.
-// One seed's loss is largely chance, so the sum of many is judged. So is the number of those that drop a call, which is bug 475.
 func TestCallsLoseLittleWhileThreeCoresEachPauseANode(t *testing.T) {
+	stage(t, "again and again", 3, withRelay(), scene.requireLittleLossInPauses)
+}
+
+// One seed's loss is largely chance, so the sum of many is judged too. So is the number of those that drop a call, which is bug 475.
+func TestCallsLoseLittleOnAverageWhileThreeCoresEachPauseANode(t *testing.T) {
 	t.Parallel()
 	const seeds, mostDropping = 24, 4
 	var frames, lost, dropping atomic.Int64
@@ -62,9 +72,42 @@ func (s scene) requireNoDrops(phones []*subscriber) {
 }
 
 func TestNoCallDropsOrLosesMuchWhileThreeCoresEachPauseANode(t *testing.T) {
-	showBugWithin(t, 475, 30, "test", withRelay(), func(s scene) {
-		phones, lost := s.pauseThreeCores()
-		s.require(100*lost < len(s.packets), "of %d frames, %d were lost", len(s.packets), lost)
-		s.requireNoDrops(phones)
+	showBugWithin(t, 475, 30, "test", withRelay(), scene.requireLittleLossInPauses)
+}
+
+// With second copies shed, only leg 0 carries a call, so that must go to the one replica that is left.
+func TestCallsFindTheLastReplicaOfTheirCore(t *testing.T) {
+	stage(t, "one is dead, and another restarts empty", 3, withRelay(), func(s scene) {
+		s.oneLeg = true
+		phones, talks := s.crowd(3, 0, radioDelay)
+		nodes := s.nodesOfCore(planeA)
+		nodes[0].kill(diskPowerCut)
+		s.run(s.between(6*second, 8*second))
+		s.interrupt(nodes[1], "emptied", s.between(0, 300*ms))
+		s.run(2 * second)
+		nodes[0].start()
+		s.run(2 * second)
+		s.hush(talks...)
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, dropLimit)
+		}
+	})
+}
+
+func TestALeadersStatusIsDoubtfulBeforeAPausedNodeCountsAsDown(t *testing.T) {
+	stage(t, "a follower pauses for good", 3, withRelay(), func(s scene) {
+		s.run(5 * second)
+		leader := s.leaderOf(planeA.Shard(0))
+		paused := s.nodesOfCore(planeA)[(leader.id.Replica()+1)%3]
+		nodeFaults["paused"](s, paused)
+		status := leader.status()
+		for i := 0; i < 200 && status.Hears(paused.id); i++ {
+			s.run(10 * ms)
+			status = leader.status()
+		}
+		s.require(!status.Hears(paused.id) && status.Doubtful, "when it is first missed, the status is %+v", status)
+		s.run(second)
+		status = leader.status()
+		s.require(!status.Hears(paused.id) && !status.Doubtful, "a second later, the status is %+v", status)
 	})
 }
