@@ -33,6 +33,16 @@ Branches showed that a home answered a late report without logging it if it had 
 
 A prepaid UE overspent 100,000 bytes by 24,820 in one seed: the thawed source and the target both spent the same credit, cut off from each other. The source now holds a prepaid downlink until the target answers, or the UE sends.
 
+Once edges could restart and rescue, 12 of 3,000 seeds failed, of five kinds:
+
+| what broke | why | now |
+|---|---|---|
+| A sender was underbilled | Its count of uplink to phones, which caps their receipts, had two writers as well. | It has branches too, and a late report with a lower number is logged for any count that the home lacks. |
+| A balance was overspent after a restart | The books had the spend, and not what was open. | They have each flow's figures. |
+| And after a rescue | A successor cannot know what was spent since its checkpoint. A reservation would stall a UE whose standby is cut off. | With under 64 MiB of credit the UE registers again, so the home's holds apply. |
+| A packet arrived twice | A receiver takes a number from before a leap, under a later epoch, for a new one. An edge that a rescue had overtaken got another epoch, and repeated its last packets. | A successor that skips repeats nothing, and the home gives an overtaken edge no secret. |
+| A profile went backwards | The simulated UE was told of a profile while it was between gNBs. | The simulation was wrong. |
+
 ## What a handover loses
 
 The first runs lost the data that was in flight on the source's feeder, in 4 of 6 plays. The target's farewell reached the source's core by the crosslink, 10 ms ahead of the anchor's last packets.
@@ -50,5 +60,8 @@ A source that thawed first dropped the uplink that it had forwarded, since sendi
 
 The same epoch is safe only because the checkpoint is written before the counters that it covers are used. Another machine cannot know that it has the latest, so a standby edge always takes a new epoch.
 The simulation checks every record's counter against those of earlier lives.
+
+With 25,000 UEs and 2,500 calls in one process (`TestAFootprintRegistersMovesAndOutlivesARestart -ues 25000`, one run on a busy Xeon, with no NGAP and no sockets), a proxy took 15 µs for a registration
+and 0.5 of a processor for the calls. An 8 s storm took 3.7 s at the source and 5.0 s at the target, calls included. The slate had 16 MB, and keeping the books was a fifth of the time. No call was silent for over 60 ms, and every bill was exact.
 
 The books are written after the packets have left. The other order would bill packets that a kill had kept from leaving.
