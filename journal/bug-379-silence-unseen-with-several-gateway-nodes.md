@@ -24,3 +24,5 @@ So a silence that has already ended, with no frame missing, counts when the next
 **Cost.** About 12 bytes twice a second for each such call, against 5,000 a second of voice. A call that is heard by neither its own node nor the one that its downlink enters by can count as one drop, as in [bug 364](bug-364-moved-calls-called-silent.md).
 
 **Test.** `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` plays six kinds of silence by either node.
+
+On real processes, six calls went through two nodes with all their downlink by the first, and every radio was cut for 8 s. The release before counted 3 as silent and dropped, and this one all 6.

@@ -45,6 +45,13 @@ Only the chosen one was built. The others were judged from the kernel's interfac
 
 Renewals are spaced to 8,000 a second, or 2% of a processor. A change of the node's status has every flow asked about again, which for 25,000 is 70 ms, spread over their next packets. A phone has 200 probes a second.
 
+One TCP stream, on three processors, the release before and this one in turn, in Gbit/s. This one also has the phone's count after the write, and other changes.
+
+| | before | after |
+|---|---|---|
+| Upload | 2.41, 2.38 | 2.44, 2.47 |
+| Download | 2.34, 2.66 | 2.63, 2.65 |
+
 The package has 1,400 lines, where the model had 550. None of them says how Linux routes, and two fifths are netlink and the making of packets. The gateway now needs nftables in the kernel.
 
 **Not tried:** a flow table, which this kernel lacks. By the kernel's source as remembered, it passes over packets with IP options, so a probe has one.
