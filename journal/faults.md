@@ -87,12 +87,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 151 | [A withdrawn create took a confirmed top-up with it](bug-151-withdrawn-create.md) | Fixed | `TestTheLoserOfARaceIsNeverSeen` |
 | 152 | [One number had two holders](bug-152-one-number-two-holders.md) | Fixed | `TestOfTwoRacersOneGetsTheNumber` |
 | 153 | [A moved subscriber's numbers began again](bug-153-numbers-begin-again.md) | Fixed | `TestASubscribersNumbersGoOnAtItsNextHome` |
-| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | **Open** | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
+| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | Limit | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
 | 155 | [A repeat ran the rows that had been refused](bug-155-repeat-of-a-refusal.md) | Fixed | `TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended` |
 | 156 | [A late unbar undid a later bar](bug-156-late-unbar.md) | Fixed | `TestChangesWithoutAKeyDoNotCrowdOutOneThatHasOne` |
 | 157 | [Two `apply` commands gave one revision to two files](bug-157-two-applies-one-revision.md); [Two desks set one plan, and one change was lost](bug-157-two-desks-one-plan.md) | Fixed | `TestARevisionIsKeptForOneWriter`, `TestTwoDesksEachKeepTheirFieldOfAPlan` |
 | 158 | [A mistyped filter withdrew every move](bug-158-skipped-filter.md) | Fixed | `TestAFilterThatIsNotUnderstoodWithdrawsNothing` |
-| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | **Open** | `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement` |
+| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | Limit | `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement` |
 | 160 | [A restarted phone got its whole balance again](bug-160-late-count-after-a-surrender.md) | Fixed | `TestAPhoneThatRestartsAsItsOldPlaneIsCutOffDoesNotSpendAgain` |
 | 161 | [Credit spent on board a cut-off plane was spent again](bug-161-spent-on-board.md) | Fixed | `TestACoreThatIsBackForAMomentFreesNoCredit` |
 | 162 | [Uplink to a silent receiver was spent again](bug-162-silent-receiver.md) | Fixed | `TestUplinkThatAGatewayWhichIsCutOffHasTakenIsNotSpentAgain` |
@@ -125,7 +125,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 189 | [The reader of a log could hang or kill a node](bug-189-log-reader-stops-a-node.md) | Fixed | `TestAReaderThatStallsCostsOnlyLines` |
 | 190 | [A silent home held up the others](bug-190-one-home-holds-up-another.md) | Fixed | `TestRequestsForASilentHomeLeaveRoomForTheOthers` |
 | 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
-| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | **Open** | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
+| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | Limit | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
 | 193 | [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartMayFollowAPlainOne` |
 | 194 | [`baton phone` ended its own session every second](bug-194-phone-attaches-every-second.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
 | 195 | [A phone with many senders gave up its session, or went deaf](bug-195-a-full-table-of-flows.md) | Fixed | `TestAPhoneWithManySendersKeepsItsEpochAndHearsNewOnes` |
@@ -148,10 +148,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 212 | [The manual contradicted itself, and its example was refused](bug-212-the-manual.md) | Fixed, but for X3 to X5 | `TestInitTakesTheManualsExample` |
 | 213 | [A suspended machine served past its lease](bug-213-suspend-stops-the-clock.md) | Fixed | `TestASuspendCountsAndASettingOfTheClockDoesNot` |
 | 214 | [With most disks empty, a shard went on from the best log left](bug-214-most-disks-empty.md) | Fixed | `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` |
-| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | **Open** | `TestAStoreMovesOnlyItsOwnConsumersCursorAndCanBeRefilled` |
-| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | **Open** | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
-| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
-| 218 | [A liar's sender, and a starved gateway (partly open)](bug-218-liars-and-starved-gateways.md) | **Open** | `TestAPhoneThatIsNotHeardTakesNothingFromAnotherReplicaAfterAPause` |
+| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | Fixed | `TestAStoreThatLosesManyRecordsCanBeRefilled` |
+| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | Limit | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
+| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | Limit | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
+| 218 | [A liar's sender, and a starved gateway](bug-218-liars-and-starved-gateways.md) | Limit | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestALiarCannotHaveItsSenderOverspend`, expected to fail |
 | 219 | [A billing backlog outgrows the sizing](bug-219-backlog-in-memory.md) | Fixed | `TestABacklogOfPagesTakesNoMoreMemoryAsItGrowsOrAfterARestart` |
 | 220 | [A snapshot of millions of subscribers cost an election](bug-220-snapshot-costs-an-election.md) | Fixed | `TestALongSnapshotCostsNoElection` |
 | 221 | [Calls drop on long detours and thin links](bug-221-calls-on-detours-and-thin-links.md) | **Open** | `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs` |
@@ -178,7 +178,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 242 | [A request from before the backup ran again after the restore](bug-242-repeat-across-a-restore.md) | Fixed | `TestARequestFromBeforeTheRestoreIsInDoubt` |
 | 243 | [`restore` opened an empty home, and said that it had restored everybody](bug-243-restore-opens-an-empty-home.md) | Fixed | `TestAHomeThatIsLostAfterARestoreIsNotRestoredAgain` |
 | 244 | [A withdrawn grant was left out of the hold](bug-244-withdrawn-grant-left-out.md) | Fixed | `TestAllIsHeldForAGrantThatWasWithdrawnFromASilentCore` |
-| 245 | [Bounds that hold only on the seeds that the tests play](bug-245-bounds-that-hold-by-luck.md) | **Open** | `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` |
+| 245 | [Bounds that hold only on the seeds that the tests play](bug-245-bounds-that-hold-by-luck.md) | Limit | `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` |
 | 246 | [After an upgrade a new consumer dropped the old one's records](bug-246-upgrade-forgets-idle-consumer.md) | Fixed | `TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt` |
 | 247 | [A late cursor brought a forgotten consumer back](bug-247-late-cursor-revives-consumer.md) | Fixed | `TestAForgottenConsumerStaysSoUntilItIsBegunAgain` |
 | 248 | [With over 32 busy senders, a phone never reported its own downlink](bug-248-busy-senders-fill-the-report.md) | Fixed | `TestAPhoneWithMoreBusySendersThanAReportHoldsReportsEveryCount` |
@@ -237,7 +237,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedByHandMayStartAtOnce` |
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
-| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | **Open** | `TestAHomeThatAcceptsALossIssuesNoNumberAgain` |
+| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | Fixed | `TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain` |
 | 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
 | 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed | `TestANewStoreUndoesAForgettingAtTheHomeThatItHadMissed` |
 | 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |
@@ -271,7 +271,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 335 | [Small wrong answers of the API](bug-335-small-wrong-answers.md) | Fixed | `TestNoFieldIsTakenForSomethingElse` |
 | 336 | [After a second take-over, the old directory showed records that the new one had](bug-336-second-take-over-doubles-a-hidden-file.md) | Fixed | `TestAHiddenFileIsSettledByTheTakeOverThatFollowedIt` |
 | 337 | [After a restore, the store that a take-over had left took records again](bug-337-restore-lets-the-old-store-back.md) | Fixed | `TestARestoreLeavesTheOldStoreStopped` |
-| 338 | [A gateway dropped what a rule forwards](bug-338-gateway-drops-what-a-rule-forwards.md) | **Open** | `TestAGatewayJudgesWhatARuleSinglesOutApart` |
+| 338 | [A gateway dropped what a rule forwards](bug-338-gateway-drops-what-a-rule-forwards.md) | Fixed | `TestAPacketIsAdmittedOnlyIfItMayAndWillGetOut` |
 | 339 | [The words AES-128 hid encrypted keys](bug-339-aes-128-hid-encrypted-keys.md) | Fixed | `TestANoteSaysWhetherKeysAreEncrypted` |
 | 340 | [After an edit with everything stopped, `baton up` worked only on the first machine](bug-340-up-refused-on-later-machines.md) | Fixed | `TestNoStartAdoptsAnEditThatRunningNodesRefuse` |
 | 341 | [A phone's own host route kept the machine from putting back its own](bug-341-bypass-in-the-way.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
@@ -285,17 +285,17 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 349 | [A muted call lost its first claim at a new replica](bug-349-muted-at-a-new-replica.md) | Fixed | `TestStrangersTakeNoVoiceFromAMutedCallAtItsNextCore` |
 | 350 | [A killed `--refill --take-over` stopped a directory for good](bug-350-killed-refill-strands-the-directory.md) | Fixed | `TestARefillThatTakesOverMayBeKilledAtAnyStep` |
 | 351 | [A `load` in the midst of a round at a take-over stored it in both places](bug-351-load-doubles-a-round-at-a-take-over.md) | Fixed | `TestARoundThatEndsAfterATakeOverIsInNoOtherStore` |
-| 352 | [After a restore from before a take-over, the old job takes records (partly open)](bug-352-restore-forgets-a-take-over.md) | **Open** | `TestARestoreFromBeforeATakeOverDoublesNoRecord` |
+| 352 | [After a restore from before a take-over, the old job takes records](bug-352-restore-forgets-a-take-over.md) | Fixed | `TestARestoreFromBeforeATakeOverLeavesTheOldStoreStopped` |
 | 353 | [Credit came back while its count was still on a gateway's slate](bug-353-credit-back-before-the-slate.md) | Fixed | `TestCreditIsNotGivenBackWhileItsCountIsOnASlate` |
 | 354 | [A disk that was half refilled hid the loss of a majority](bug-354-half-refilled-disk.md) | Fixed | `TestADiskThatIsHalfRefilledCountsAsEmpty` |
 | 355 | [A planned restore lost the usage of a plane that was cut off](bug-355-planned-restore-loses-usage.md) | Fixed | `TestAFinalBackupWaitsForTheUsageThatASilentPlaneHolds` |
 | 356 | [A federation that was founded again was billed the last one's counts](bug-356-slate-outlives-a-wipe.md) | Fixed | `TestAHomeThatIsFoundedAgainGivesOutNoSessionOfTheLast` |
 | 357 | [A restore began below the numbers that accepted losses had skipped to](bug-357-restore-below-accepted-losses.md) | Fixed | `TestARestoreLiesAboveWhatAcceptedLossesHaveSkipped` |
-| 358 | [A phone that ended without its interface paid for what that never took](bug-358-phone-ends-without-its-interface.md) | **Open** | `TestAPhoneThatEndsWithoutItsInterfacePaysOnlyForWhatThatTook` |
+| 358 | [A phone that ended without its interface paid for what that never took](bug-358-phone-ends-without-its-interface.md) | Fixed | `TestAPhoneWhoseInterfaceIsDeletedInAFloodPaysOnlyForWhatThatTook` |
 | 359 | [What a replica carried just after a quick restart was not held](bug-359-first-figure-after-a-quick-restart.md) | Fixed | `TestWhatAReplicaSendsAfterAQuickRestartIsHeldUntilItsNextReport` |
 | 360 | [An older count in the log ended the wait of a later report](bug-360-an-older-count-ends-a-standby.md) | Fixed | `TestAReportIsDraftedThoughAnEarlierOneIsLoggedAfterIt` |
 | 361 | [A plane that had once had a revision was never offered it again](bug-361-a-plane-that-had-a-revision.md) | Fixed | `TestAPlaneThatNoLongerHasARevisionGetsItAgain` |
-| 362 | [A packet that was acknowledged first and taken afterwards could be spent twice (partly open)](bug-362-acknowledged-and-then-taken.md) | **Open** | `TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice` |
+| 362 | [A packet that was acknowledged first and taken afterwards could be spent twice](bug-362-acknowledged-and-then-taken.md) | Fixed | `TestAnOvertakenPacketIsNotSpentTwiceThoughItsReportIsLost` |
 | 363 | [A gateway stayed ready behind two dead halves of a default route](bug-363-gateway-ready-behind-two-dead-halves.md) | Fixed | `TestAGatewayIsNotReadyBehindTwoDeadHalvesOfADefaultRoute` |
 | 364 | [Calls that had moved to another gateway node were called silent](bug-364-moved-calls-called-silent.md) | Fixed | `TestACallIsSilentOnlyAtTheNodeThatShouldHearIt` |
 | 365 | [The worst drops counted as none](bug-365-worst-drops-count-as-none.md) | Fixed | `TestASilenceCountsAsOneDropHoweverItEnds` |
@@ -308,18 +308,54 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 372 | [`replace` failed on a mount point, and left a linked volume](bug-372-replace-on-a-volume.md) | Fixed | `TestADiskThatIsAVolumeIsSetAsideWithinIt` |
 | 373 | [One call was counted as several](bug-373-one-call-counted-as-several.md) | Fixed | `TestACallCountsOnceThoughItsPhoneIsInvitedForItsData` |
 | 374 | [Calls were invited back to a slow gateway node](bug-374-invited-to-a-slow-gateway.md) | Fixed | `TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow` |
-| 375 | [A moved gateway node's old process displaced the new one (partly open)](bug-375-moved-gateway-returns.md) | **Open** | `TestAGatewayProcessThatAMoveLeftBehindIsRefused` |
+| 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing` |
 | 376 | [`up` and `replace` failed on a node with a volume of its own](bug-376-node-on-a-volume-of-its-own.md) | Fixed | `TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside` |
-| 377 | [A stranger drained a phone by attaching again (partly open)](bug-377-stranger-attaches-again.md) | **Open** | `TestAStrangerThatAttachesAgainGetsOnlyAGreeting` |
+| 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | Fixed | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
-| 379 | [With several gateway nodes, most silent calls are not counted (open)](bug-379-silence-unseen-with-several-gateway-nodes.md) | **Open** | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy`, expected to fail |
-| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestTwoFilesOfOneRevisionRaiseAWarning` |
+| 379 | [With several gateway nodes, most silent calls are not counted](bug-379-silence-unseen-with-several-gateway-nodes.md) | Fixed | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` |
+| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | Fixed, but for changes that are exempt from a majority | `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision` |
 | 381 | [A gateway's trials of translated addresses gave wrong bills](bug-381-trials-give-wrong-bills.md) | Fixed | `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState` |
 | 382 | [A second `--refill --since-take-over` skipped the store's own records](bug-382-second-refill-skips-its-own.md) | Fixed | `TestASecondRefillSkipsNoneOfTheStoresOwnRecords` |
-| 383 | [A call surrendered while its target held an election, and dropped (open)](bug-383-surrender-during-an-election.md) | **Open** | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow`, expected to fail |
+| 383 | [A call surrendered while its target held an election, and dropped](bug-383-surrender-during-an-election.md) | Fixed | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow` |
 | 384 | [A renewal that was redone from another directory locked a disk later](bug-384-renewal-redone-from-another-directory.md) | Fixed | `TestARenewalOpensWhatAnotherDirectorysCredentialsSealed` |
-| 385 | [A leader that was slow again outlasted the lease (partly open)](bug-385-leader-slow-again.md) | **Open** | `TestALeaderThatIsFarAgainPassesTheLeadershipOnAsSoon` |
-| 386 | [A slow site takes other sites' calls (open)](bug-386-slow-site-takes-other-calls.md) | **Open** | `TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone`, expected to fail |
-| 387 | [`up` waits on a process that is about to exit (open)](bug-387-up-waits-on-an-old-process.md) | **Open** | `TestUpStartsANodeWhoseOldProcessExitsMeanwhile`, expected to fail |
-| 388 | [A phone that is killed just as it moves spends a packet again (open)](bug-388-killed-just-after-a-handover.md) | **Open** | `TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain`, expected to fail |
+| 385 | [A leader that was slow again outlasted the lease](bug-385-leader-slow-again.md) | Fixed | `TestALeaderThatIsFarMostOfTheTimePassesTheLeadershipOn` |
+| 386 | [A slow site takes other sites' calls](bug-386-slow-site-takes-other-calls.md) | Fixed | `TestASlowSiteLeavesTheCallsOfAnotherSitesGatewayAlone` |
+| 387 | [`up` waits on a process that is about to exit](bug-387-up-waits-on-an-old-process.md) | Fixed | `TestUpStartsANodeWhoseOldProcessExitsMeanwhile` |
+| 388 | [A phone that was killed just as it moved spent a packet again](bug-388-killed-just-after-a-handover.md) | Fixed | `TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain` |
 | 389 | [`revoke` took a slow answer for a shard that had already stopped](bug-389-revoke-takes-silence-for-a-stopped-shard.md) | Fixed | `TestARevocationTakesNoSilenceForAShardThatHasStopped` |
+| 390 | [Saved usage was dropped if it came a week late](bug-390-late-usage-dropped.md) | Fixed | `TestUsageThatAPlaneSavedIsBilledOnceAfterAMonthAwayFromACrowdedHome` |
+| 392 | [On a thin link, bars took 15 s and half the phones were stranded](bug-392-signalling-shares-the-voices-loss.md) | Fixed | `TestALinkThatIsTooThinForItsCallsKeepsRoomForMessages` |
+| 394 | [A step of the wall clock made waiting datagrams young](bug-394-clock-step-makes-datagrams-young.md) | Fixed | `TestNoStepOfTheWallClockMakesADatagramYounger` |
+| 396 | [A gateway was ready, and billed, while nothing got out](bug-396-gateway-ready-while-nothing-gets-out.md) | Fixed | `TestANodeIsReadyOnlyWhilePacketsGetOutAndBack` |
+| 397 | [Usage was dated when it got home, and booked to the next plane](bug-397-usage-dated-on-arrival.md) | Fixed | `TestUsageIsDatedWhenItWasCarriedThoughItsHomeIsAway` |
+| 398 | [A slow plan never carried a fragmented datagram](bug-398-slow-plan-drops-fragments.md) | Fixed | `TestASlowPlanPassesOrDropsWholeDatagramsAtItsRate` |
+| 399 | [A console's delayed Unbar lifted a later Bar](bug-399-late-unbar-from-the-console.md) | Fixed | `TestADelayedUnbarLiftsNoLaterBar` |
+| 400 | [A second tab dismissed a top-up that the first was sending](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestATopUpThatOneTabIsSendingIsNoStrayInAnother` |
+| 401 | [Anybody on the data network could spend a phone's credit](bug-401-data-network-drains-credit.md) | Fixed | `TestAPhonePaysForLittleFromOneThatItHasNotAnswered` |
+| 402 | [Phones reached the gateway's machine, and private networks](bug-402-phones-reach-private-networks.md) | Fixed | `TestAPacketIsAdmittedOnlyIfItMayAndWillGetOut` |
+| 403 | [A revoked token works again on a node with an emptied disk](bug-403-empty-disk-revives-a-token.md) | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
+| 404 | [One `amf` token gets keys in the name of any serving network](bug-404-amf-token-names-any-network.md) | Fixed | `TestAnAMFTokenGetsKeysOnlyInTheNamesOfItsOwnNetworks` |
+| 405 | [A moved node leaves SIM keys on its old machine](bug-405-moved-node-leaves-its-keys.md) | Fixed | `TestAMovedNodeErasesItsOldMachineOnlyOnceItsSuccessorIsReady` |
+| 406 | [A signed-out console showed a top-up's IMSI and amount](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestAnUnansweredTopUpOutlastsSigningOut` |
+| 410 | [A phone on a link inside its pool cut its own machine off](bug-410-phone-inside-a-carriers-nat.md) | Fixed | `TestAPhoneLeavesItsMachinesRouteAloneWhateverItsMetric` |
+| 411 | [A node whose name is 127.0.1.1 never joins](bug-411-own-name-is-loopback.md) | Fixed | `TestANameThatLeadsToLoopbackIsNamedAsTheCause` |
+| 412 | [`credentials renew` fails without `RENAME_EXCHANGE`](bug-412-renew-needs-exchange.md) | Fixed | `TestARenewalThatIsCutShortBetweenItsRenamesLosesNoKey` |
+| 413 | [`billing load` stored nothing under row security](bug-413-load-under-row-security.md) | Fixed | `TestLoadNeedsFewRightsAndSaysWhoBlocksIt` |
+| 414 | [Times in records varied in width](bug-414-times-vary-in-width.md) | Fixed | `TestTimesAreOfOneWidth` |
+| 415 | [A column `latitude_degree` was refused](bug-425-console-and-report.md) | Fixed | `TestFilesAsGISToolsSaveThem` |
+| 416 | [A phone that waits out a lease is reported as a copied SIM](bug-416-waiting-phone-taken-for-a-copy.md) | Fixed | `TestAPhoneThatWaitsOutALeaseIsNotTakenForACopiedSIM` |
+| 417 | [Ended sessions took a home past its sizing](bug-417-ended-sessions-outgrow-the-sizing.md) | Fixed | `TestArchivedTabsLeaveMemoryAndBillEachByteOnce` |
+| 418 | [No call could be made on a plan of voice alone](bug-418-voice-only-plan-makes-no-call.md) | Fixed | `TestAPlanOfVoiceAloneCarriesCallSignallingAndNoOtherData` |
+| 419 | [An alert for a gateway node that never ran](bug-419-alert-for-a-gateway-that-never-ran.md) | Fixed | `TestOnlyAGatewayNodeThatHasRunCanBeDown` |
+| 420 | [`baton restart` beside another release asks for a token](bug-420-restart-asks-for-a-token.md) | Fixed | `TestRestartNamesAReleaseThatItCannotRunBeside` |
+| 422 | [`billing load` ignored a demand for encryption](bug-422-libpq-settings-ignored.md) | Fixed | `TestNothingIsSentInClearIfTLSIsRequired` |
+| 423 | [Nausf's answers to a wrong method or coding; the least kernel; Parquet's encodings](bug-425-console-and-report.md) | Fixed | `TestAWrongMethodOrCodingIsAnsweredWithTheRightOne` |
+| 424 | [The lab's page hid an outage, and what each fault did](bug-425-console-and-report.md) | Fixed | `TestEachFaultShowsWhatItDidAlsoOnANarrowScreen` |
+| 425 | [Six small faults of the console](bug-425-console-and-report.md) | Fixed | `TestProblemsComeFirstAndOnlyTheyAreRed` |
+| 430 | [A leader that is told to stop costs its shard an election](bug-430-stopping-leader-costs-an-election.md) | Fixed | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
+| 435 | [A replica that had halted could still give a snapshot](bug-435-snapshot-of-a-halted-replica.md) | Fixed | `TestAReplicaThatHasHaltedGivesNoSnapshot` |
+| 455 | [The test of a narrow path failed on a newer kernel](bug-455-narrow-path-below-the-kernels-floor.md) | Fixed | `TestASenderLearnsOfANarrowPathAndDoesItsOwnFragmenting` |
+| 465 | [A phone's new stamp never reached a gateway](bug-465-new-stamp-never-reaches-a-gateway.md) | Fixed | `TestACallSurvivesTheLossOfItsSourcesLastState` |
+| 475 | [Pauses in three cores at once can drop a call (open)](lucky-seeds.md) | **Open** | `TestCallsLoseLittleWhileThreeCoresEachPauseANode` |
+| 476 | [A call left a sound core when its own radio stalled](lucky-seeds.md) | Fixed | `TestCallStaysThroughAStallOfItsOwnRadio` |
+| 477 | [A sound route gave way to a guess through a dead relay](lucky-seeds.md) | Fixed | `TestNoFrameIsLostWithASiteWhileTheSendingGatewayLives` |
