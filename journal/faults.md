@@ -324,8 +324,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 388 | [A phone that was killed just as it moved spent a packet again](bug-388-killed-just-after-a-handover.md) | Fixed | `TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain` |
 | 389 | [`revoke` took a slow answer for a shard that had already stopped](bug-389-revoke-takes-silence-for-a-stopped-shard.md) | Fixed | `TestARevocationTakesNoSilenceForAShardThatHasStopped` |
 | 390 | [Saved usage was dropped if it came a week late](bug-390-late-usage-dropped.md) | Fixed | `TestUsageThatAPlaneSavedIsBilledOnceAfterAMonthAwayFromACrowdedHome` |
+| 391 | [A step of a wall clock undoes a confirmed bar](bug-391-clock-step-undoes-a-bar.md) | Fixed | `TestALateUnbarUndoesNoBarWhateverTheWallClocksDo` |
 | 392 | [On a thin link, bars took 15 s and half the phones were stranded](bug-392-signalling-shares-the-voices-loss.md) | Fixed | `TestALinkThatIsTooThinForItsCallsKeepsRoomForMessages` |
+| 393 | [Changes of a plan hold bars up](bug-393-bars-behind-a-plan.md) | Fixed | `TestAFullFeedHoldsUpNoOtherCoresUpdates`, `TestWork` |
 | 394 | [A step of the wall clock made waiting datagrams young](bug-394-clock-step-makes-datagrams-young.md) | Fixed | `TestNoStepOfTheWallClockMakesADatagramYounger` |
+| 395 | [A clock that is ahead for a second erases a coverage plan](bug-395-clock-step-erases-a-plan.md) | Fixed | `TestWrongClocksEraseNoCoveragePlan` |
 | 396 | [A gateway was ready, and billed, while nothing got out](bug-396-gateway-ready-while-nothing-gets-out.md) | Fixed | `TestANodeIsReadyOnlyWhilePacketsGetOutAndBack` |
 | 397 | [Usage was dated when it got home, and booked to the next plane](bug-397-usage-dated-on-arrival.md) | Fixed | `TestUsageIsDatedWhenItWasCarriedThoughItsHomeIsAway` |
 | 398 | [A slow plan never carried a fragmented datagram](bug-398-slow-plan-drops-fragments.md) | Fixed | `TestASlowPlanPassesOrDropsWholeDatagramsAtItsRate` |
@@ -337,6 +340,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 404 | [One `amf` token gets keys in the name of any serving network](bug-404-amf-token-names-any-network.md) | Fixed | `TestAnAMFTokenGetsKeysOnlyInTheNamesOfItsOwnNetworks` |
 | 405 | [A moved node leaves SIM keys on its old machine](bug-405-moved-node-leaves-its-keys.md) | Fixed | `TestAMovedNodeErasesItsOldMachineOnlyOnceItsSuccessorIsReady` |
 | 406 | [A signed-out console showed a top-up's IMSI and amount](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestAnUnansweredTopUpOutlastsSigningOut` |
+| 407 | [Changing unused plans stalls every home](bug-407-plans-walk-every-subscriber.md) | Fixed | `TestWork` |
+| 408 | [Withdrawals from a large coverage plan stall a plane](bug-408-withdrawals-stall-a-plane.md) | Fixed | `TestWork`, `TestAPlanSaysWhatThePreviousLevelsWould` |
+| 409 | [A batch of top-ups searches a long past for each](bug-409-top-ups-searched-in-line.md) | Fixed | `TestWork` |
 | 410 | [A phone on a link inside its pool cut its own machine off](bug-410-phone-inside-a-carriers-nat.md) | Fixed | `TestAPhoneLeavesItsMachinesRouteAloneWhateverItsMetric` |
 | 411 | [A node whose name is 127.0.1.1 never joins](bug-411-own-name-is-loopback.md) | Fixed | `TestANameThatLeadsToLoopbackIsNamedAsTheCause` |
 | 412 | [`credentials renew` fails without `RENAME_EXCHANGE`](bug-412-renew-needs-exchange.md) | Fixed | `TestARenewalThatIsCutShortBetweenItsRenamesLosesNoKey` |
@@ -352,8 +358,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 423 | [Nausf's answers to a wrong method or coding; the least kernel; Parquet's encodings](bug-425-console-and-report.md) | Fixed | `TestAWrongMethodOrCodingIsAnsweredWithTheRightOne` |
 | 424 | [The lab's page hid an outage, and what each fault did](bug-425-console-and-report.md) | Fixed | `TestEachFaultShowsWhatItDidAlsoOnANarrowScreen` |
 | 425 | [Six small faults of the console](bug-425-console-and-report.md) | Fixed | `TestProblemsComeFirstAndOnlyTheyAreRed` |
+| 426 | [An old owner sent on for 5 to 8 s](bug-426-old-owner-that-cannot-be-told.md) | No bug | `TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets` |
 | 430 | [A leader that is told to stop costs its shard an election](bug-430-stopping-leader-costs-an-election.md) | Fixed | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 435 | [A replica that had halted could still give a snapshot](bug-435-snapshot-of-a-halted-replica.md) | Fixed | `TestAReplicaThatHasHaltedGivesNoSnapshot` |
+| 440 | [Many large requests at once starve a node's control loop](bug-440-decoding-starves-the-log.md) | Fixed | `TestALargeBodyWaitsItsTurnToBeDecodedAndASmallOneDoesNot` |
 | 455 | [The test of a narrow path failed on a newer kernel](bug-455-narrow-path-below-the-kernels-floor.md) | Fixed | `TestASenderLearnsOfANarrowPathAndDoesItsOwnFragmenting` |
 | 465 | [A phone's new stamp never reached a gateway](bug-465-new-stamp-never-reaches-a-gateway.md) | Fixed | `TestACallSurvivesTheLossOfItsSourcesLastState` |
 | 475 | [Pauses in three cores at once can drop a call (open)](lucky-seeds.md) | **Open** | `TestCallsLoseLittleWhileThreeCoresEachPauseANode` |
