@@ -84,6 +84,8 @@ func TestNoPositionInAnOldLedgerPassesRecordsOfTheRestoredOne(t *testing.T) {
 		t.Error("the new ledger was read as the old one")
 	}
 	host.env = []string{"BATON_TOKEN=" + s.adminToken()}
+	host.says(2, "--take-over", "billing", "export", bills, "--format", "jsonl") // as after any restore
+	host.says(0, "Delivered 3", "billing", "export", bills, "--format", "jsonl", "--take-over")
 	ids := map[string]bool{}
 	for _, r := range host.exported(bills) {
 		ids[r.RecordID] = true
