@@ -32,8 +32,16 @@ Found by reading each use of `time.Now`, of a ticker's value and of a field in U
 
 Five minutes is a guess. A longer hold ignores longer mistakes, and delays a true correction by as much. A restart ends the wait.
 
-A time that never falls has a cost: a majority that is a year ahead for five minutes stops the logged time for a year. So whatever would then do harm goes by the agreed time,
-which can fall: a shard that dropped moves by the logged time would have no coverage plan until then. Only dates stand still, and `time_stands` says so.
+The logged time was first made never to fall. A model that looked for counter-examples found the cost too high: replicas that share a machine share its clock, and a start believes it.
+One start with that clock a year ahead would have given a year's records one date, and only a restore would have mended it.
+
+| option | why not |
+|---|---|
+| Raise the time that never falls only to what has held for an hour | A mistake of over an hour still lasts for good, and a renewal at midnight would come an hour late. |
+| A command that sets it back | Bills stay wrong until somebody notices. |
+| **It gives way once it has stood for an hour** | Chosen. It never falls while a majority of clocks are right. Whatever renews by it must name its period, so that a second pass does nothing. |
+
+The cost is that a majority which is far behind for over an hour is believed too. Moves are dropped by the agreed time, which falls at once, so a plan does not wait for that hour.
 
 A first draft let a sibling's reading raise a replica's level, so that it could answer. That let a follower's file raise the log's level, which a test forbids.
 A replica now answers a sibling that asks, at any level, and raises nothing.

@@ -1,6 +1,7 @@
 /* Three replicas of a shard date their log and judge an operator's deadline, while their wall clocks step and their leader changes.
  * It follows internal/control/calendar, internal/control/shard/time.go and internal/operator/api/once.go.
- * Any clock may step for less than calendar.StepHolds. One clock may be wrong for good, from its start. */
+ * Any clock may step for less than calendar.StepHolds. One clock may be wrong for good, from its start.
+ * The logged time then never stands for long, so its giving way after an hour is left out. */
 #include "check.h"
 
 bit never_ahead, never_falls, catches_up, bar_stands, made_once;

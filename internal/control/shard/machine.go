@@ -83,8 +83,8 @@ type machine struct {
 	outOfStep []session.ShardID // see witness.go
 	places    gatewayPlaces
 
-	loggedUnixMs int64 // see time.go
-	agreedUnixMs int64 // of the entry that is being applied
+	logged       loggedTime // see time.go
+	agreedUnixMs int64      // of the entry that is being applied
 
 	rules      rules
 	level      level.Level
@@ -406,7 +406,7 @@ func (m *machine) code(c *wire.Codec) {
 		wire.List(c, &m.outOfStep, func(peer *session.ShardID, c *wire.Codec) { wire.Int(c, peer) })
 	}
 	if c.Since(4) {
-		wire.Int(c, &m.loggedUnixMs)
+		m.logged.code(c)
 		m.places.Code(c)
 	}
 	if m.home != nil {

@@ -14,7 +14,8 @@ import (
 //   - The agreed time is a majority's: see package calendar. A leader goes by it, and writes it at the head of each log entry.
 //     It falls when a majority's clocks are set right, so it serves where a time that is stuck ahead would do harm: to
 //     drop past coverage windows, and to measure the age of a loss or a restore.
-//   - The logged time is the highest agreed time in the log. It never falls, and every command is dated by it.
+//   - The logged time is the highest agreed time in the log, and every command is dated by it. It stands still rather than fall,
+//     for up to longestStand. Past that it is taken for a mistake, or one start with wrong clocks could spoil a year's dates.
 //
 // Below level.V4 both are the leader's own clock.
 
@@ -22,6 +23,7 @@ const (
 	tellTimeEvery = time.Second
 	// clockTolerance is how far a clock may be from the agreed time before the operator is told.
 	clockTolerance = 10 * time.Second
+	longestStand   = time.Hour
 )
 
 // clockReading tells a sibling a replica's own time.
@@ -69,8 +71,27 @@ func (m *machine) readTime(c *wire.Codec) (unixMs int64) {
 	if m.level < level.V4 {
 		return m.agreedUnixMs
 	}
-	m.loggedUnixMs = max(m.loggedUnixMs, m.agreedUnixMs)
-	return m.loggedUnixMs
+	m.logged.follow(m.agreedUnixMs)
+	return m.logged.unixMs
+}
+
+// loggedTime is replicated state.
+type loggedTime struct {
+	unixMs int64
+	// standsFromUnixMs is the lowest agreed time since unixMs last followed one.
+	standsFromUnixMs int64
+}
+
+func (t *loggedTime) follow(agreedUnixMs int64) {
+	t.standsFromUnixMs = min(t.standsFromUnixMs, agreedUnixMs)
+	if agreedUnixMs >= t.unixMs || agreedUnixMs-t.standsFromUnixMs >= longestStand.Milliseconds() {
+		*t = loggedTime{agreedUnixMs, agreedUnixMs}
+	}
+}
+
+func (t *loggedTime) code(c *wire.Codec) {
+	wire.Int(c, &t.unixMs)
+	wire.Int(c, &t.standsFromUnixMs)
 }
 
 func (s *Shard) warnOfClocks(st *admin.NodeStatus) {
@@ -78,8 +99,8 @@ func (s *Shard) warnOfClocks(st *admin.NodeStatus) {
 		text := fmt.Sprintf("its wall clock is %v from the time that its shard goes by: check this machine's time service", off.Round(time.Second))
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.ClockOff, Text: text})
 	}
-	if logged := s.machine.loggedUnixMs; s.lead != nil && logged > s.agreedUnixMs()+clockTolerance.Milliseconds() {
-		text := fmt.Sprintf("most of its clocks have been set back, so it dates usage %s until they are there again", time.UnixMilli(logged).UTC().Format(time.RFC3339))
+	if logged := s.machine.logged.unixMs; s.lead != nil && logged > s.agreedUnixMs()+clockTolerance.Milliseconds() {
+		text := fmt.Sprintf("most of its clocks have been set back, so it dates usage %s for up to an hour", time.UnixMilli(logged).UTC().Format(time.RFC3339))
 		st.Warnings = append(st.Warnings, admin.Warning{Code: "time_stands", Text: text})
 	}
 }

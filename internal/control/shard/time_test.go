@@ -123,11 +123,11 @@ func TestWrongClocksEraseNoCoveragePlan(t *testing.T) {
 	}
 }
 
-func TestTheLoggedTimeNeverFalls(t *testing.T) {
+func TestTheLoggedTimeStandsWhenEveryClockIsSetBack(t *testing.T) {
 	w := newDatedWorld(t)
 	w.ask(w.nodes[0], firstHome, provision)
 	leader := w.leader(firstHome)
-	before := leader.machine.loggedUnixMs
+	before := leader.machine.logged.unixMs
 	if late := w.trueUnixMs() - before; late < 0 || late > 100 {
 		t.Fatalf("the logged time is %d ms behind", late)
 	}
@@ -139,8 +139,8 @@ func TestTheLoggedTimeNeverFalls(t *testing.T) {
 	}
 	w.run(2 * tellTimeEvery)
 	w.ask(w.nodes[0], firstHome, changeOf(imsi, admin.Bar))
-	if m := leader.machine; m.loggedUnixMs < before || m.agreedUnixMs >= before || !leader.warns("time_stands") {
-		t.Errorf("after %d, the logged time is %d and the agreed time %d; it warns of %v", before, m.loggedUnixMs, m.agreedUnixMs, leader.Status().Warnings)
+	if m := leader.machine; m.logged.unixMs < before || m.agreedUnixMs >= before || !leader.warns("time_stands") {
+		t.Errorf("after %d, the logged time is %d and the agreed time %d; it warns of %v", before, m.logged.unixMs, m.agreedUnixMs, leader.Status().Warnings)
 	}
 }
 
@@ -150,7 +150,24 @@ func TestALeaderLogsNothingByItsOwnClockAlone(t *testing.T) {
 	leader.startClock(time.Hour) // it has heard no sibling's
 	leader.lead = nil
 	w.ask(leader, firstHome, provision)
-	if ahead := leader.machine.loggedUnixMs - w.trueUnixMs(); ahead > 0 {
+	if ahead := leader.machine.logged.unixMs - w.trueUnixMs(); ahead > 0 {
 		t.Errorf("the logged time is %d ms ahead", ahead)
+	}
+}
+
+func TestOneStartWithEveryClockFarAheadSpoilsOnlyAnHoursDates(t *testing.T) {
+	var logged loggedTime
+	wrong := trueUnixMsAtZero + (365 * 24 * time.Hour).Milliseconds()
+	logged.follow(wrong)
+	for since := time.Duration(0); since < 2*longestStand; since += time.Minute {
+		agreed := trueUnixMsAtZero + since.Milliseconds()
+		want := agreed
+		if since < longestStand {
+			want = wrong
+		}
+		logged.follow(agreed)
+		if logged.unixMs != want {
+			t.Fatalf("%v after the clocks were set right, the logged time is %d, want %d", since, logged.unixMs, want)
+		}
 	}
 }
