@@ -43,6 +43,9 @@ Once edges could restart and rescue, 12 of 3,000 seeds failed, of five kinds:
 | A packet arrived twice | A receiver takes a number from before a leap, under a later epoch, for a new one. An edge that a rescue had overtaken got another epoch, and repeated its last packets. | A successor that skips repeats nothing, and the home gives an overtaken edge no secret. |
 | A profile went backwards | The simulated UE was told of a profile while it was between gNBs. | The simulation was wrong. |
 
+The next 1,900 seeds had two more. A count that was in both the checkpoint and the books became two at each restart, so after 12 restarts a phone had thousands to hand in.
+And a UE that was handed over before its rescue had taken an epoch lost its session, since the home kept the next secret for the rescuer. Such a handover now fails, and is tried again.
+
 ## What a handover loses
 
 The first runs lost the data that was in flight on the source's feeder, in 4 of 6 plays. The target's farewell reached the source's core by the crosslink, 10 ms ahead of the anchor's last packets.

@@ -45,9 +45,10 @@ func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }
 func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 
 // Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
+// One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
 func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
 	p := b.at(now, i)
-	if p.address == 0 || p.relayed.staged {
+	if p.address == 0 || p.relayed.staged || p.relayed.adopted {
 		return nil
 	}
 	state := p.appendState(nil, now, true)

@@ -175,7 +175,7 @@ func (b *Beam) catchUp(p *phone, books *bookRecord) {
 	}
 }
 
-// runningCount returns the place of the count that the phone would go on adding to, if a reading is of one. Otherwise it returns a new place.
+// runningCount returns the place of the count that the phone would go on adding to, if a reading is of one. Otherwise it returns a spare place.
 func (p *phone) runningCount(n session.Count) **count {
 	f := p.flows
 	switch {
@@ -188,6 +188,11 @@ func (p *phone) runningCount(n session.Count) **count {
 		ack := frame.Ack{By: s.Receiver, Credit: n.Credit}
 		if n.Same(ack.Receipt(session.ID(s.Origin), p.address)) && s.mayCount(n.Credit) {
 			return s.receiptUnder(n.Credit)
+		}
+	}
+	for _, unsaved := range p.counts {
+		if unsaved.Same(n) {
+			return &unsaved
 		}
 	}
 	return new(*count)

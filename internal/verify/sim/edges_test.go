@@ -207,3 +207,26 @@ func TestAUEWhoseSatelliteHasDiedIsServedOnItsAddressWithNoWaitForALease(t *test
 		s.requireNoSilence(a, nil, dropLimit)
 	})
 }
+
+func TestAUEIsNotHandedOnBeforeItsRescueHasAnEpoch(t *testing.T) {
+	stage(t, "the home is slow to hear the rescuer", 2, withEdges(), func(s scene) {
+		s.ran.standsBy = true
+		a := s.registered(planeA)
+		was, rescuer := a.handset.session, s.edges[2]
+		s.intercept = func(from, to session.NodeID, msg []byte) bool {
+			if from == rescuer.id {
+				s.after(300*ms, func() { s.nodeByID[to].inject(from, msg) })
+			}
+			return from == rescuer.id
+		}
+		a.handset.ue.at.edge.kill()
+		s.setCover(a, cover{planeB, never})
+		s.within(second, "the UE is at its standby edge", func() bool { return a.handset.ue.at != nil })
+		s.move(a, 3*second, ground)
+		s.servedBy(a, ground, 3*second)
+		s.run(5 * second)
+		rescuer.markCounters()
+		s.require(a.handset.served && a.handset.session == was, "the UE has lost its session")
+		s.require(s.marks["proxy_handovers_failed"] > 0, "it was handed on at once")
+	})
+}
