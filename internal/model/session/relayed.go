@@ -28,13 +28,8 @@ func (r *RootKey) SecretTag(edge NodeID, number uint64) Tag {
 // be sure of being the only one begins a new branch. Its high half says how many came before it, and its low half is random.
 type Branch uint64
 
-// MaxBranches is how many a home keeps for an account.
+// MaxBranches is how many a home keeps for an account. It keeps the latest, and takes no more counts of the others.
 const MaxBranches = 1024
 
-// Next returns a branch that follows b. Two edges may each begin one, so it returns b itself after half of MaxBranches.
-func (b Branch) Next(random uint32) Branch {
-	if b>>32 >= MaxBranches/2 {
-		return b
-	}
-	return (b>>32+1)<<32 | Branch(random)
-}
+// Next returns a branch that follows b, and is greater.
+func (b Branch) Next(random uint32) Branch { return (b>>32+1)<<32 | Branch(random) }

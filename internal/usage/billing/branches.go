@@ -1,18 +1,37 @@
 package billing
 
-import "baton/internal/model/session"
+import (
+	"cmp"
+	"slices"
+
+	"baton/internal/model/session"
+)
 
 // mergeBranch takes a reading of one of the further counts of a session's downlink. The bill is the sum of them all.
 func (s *Tabs) mergeBranch(t *Tab, a *account, n session.Count, by Source, charge Charger) bool {
-	r := a.branches.find(n.Receiver)
+	r := a.branches.branch(n.Receiver)
 	if r == nil {
-		if len(a.branches) >= session.MaxBranches {
-			return false
-		}
-		r = a.branches.add(n.Receiver)
+		return false
 	}
 	s.bill(t, a, by, 0, raise(&r.bytes, n.Bytes), charge)
 	return true
+}
+
+// branch returns a branch's row, or nil if the branch is closed. Once the rows are full, a new branch closes the earliest.
+// The rows then stay full and their earliest only rises, so a branch whose reading has been dropped is never billed again.
+func (rs *rows) branch(name uint64) *row {
+	if r := rs.find(name); r != nil {
+		return r
+	}
+	if len(*rs) < session.MaxBranches {
+		return rs.add(name)
+	}
+	earliest := rs.find(slices.MinFunc(*rs, func(a, b row) int { return cmp.Compare(a.receiver, b.receiver) }).receiver)
+	if name < earliest.receiver {
+		return nil
+	}
+	*earliest = row{receiver: name}
+	return earliest
 }
 
 // Lacks reports whether a count that a phone has added to is above the tab's reading of it.
@@ -52,12 +71,9 @@ func (p *toPhones) sumOfBranches(n session.Count) uint64 {
 		}
 		p.sentBranches.add(0).bytes = p.sent.byPhone
 	}
-	r := p.sentBranches.find(n.Receiver)
+	r := p.sentBranches.branch(n.Receiver)
 	if r == nil {
-		if len(p.sentBranches) > session.MaxBranches {
-			return p.sent.byPhone
-		}
-		r = p.sentBranches.add(n.Receiver)
+		return p.sent.byPhone
 	}
 	return min(p.sent.byPhone+raise(&r.bytes, n.Bytes), MaxCount)
 }

@@ -24,13 +24,24 @@ func TestTheDownlinkIsTheSumOfItsBranches(t *testing.T) {
 	}
 }
 
-func TestAnAccountHasRoomForSoManyBranches(t *testing.T) {
+// Bug 480.
+func TestAnAccountKeepsItsLatestBranchesAndBillsNoneTwice(t *testing.T) {
+	const branches = 3 * session.MaxBranches
 	b := newBooks(1)
-	for branch := range uint64(session.MaxBranches) {
-		b.merge(branchOf(1+branch, 1), owner)
+	b.merge(session.Count{Account: session.Account{Session: 1, Credit: 2}, Kind: session.Receipt, Receiver: 9, Bytes: MaxCount}, owner)
+	for range 2 {
+		for branch := range uint64(branches) {
+			b.merge(branchOf(branch, 1), owner)
+			b.merge(session.Count{Account: session.Account{Session: 1}, Kind: session.SentToPhones, Receiver: branch, Bytes: 10}, owner)
+		}
+		b.restart(t)
 	}
-	if b.merge(branchOf(1<<40, 1), owner) || !b.merge(branchOf(1, 2), owner) || b.charged[2] != session.MaxBranches+1 {
-		t.Errorf("%d bytes are charged", b.charged[2])
+	tab := b.Get(1)
+	if kept := max(len(tab.latest().branches), len(tab.phones.sentBranches)); b.charged[2] != 11*branches || kept != session.MaxBranches {
+		t.Errorf("%d bytes are charged, and %d branches kept", b.charged[2], kept)
+	}
+	if earliest := uint64(branches - session.MaxBranches); b.merge(branchOf(earliest-1, 2), owner) || !b.merge(branchOf(earliest, 2), owner) {
+		t.Error("the wrong branches are closed")
 	}
 }
 
