@@ -126,12 +126,24 @@ func (c *standardCalls) awaitExactBills() {
 					}
 				}
 				if up[who] != passed || down[who] != received {
-					err = fmt.Errorf("%s is billed %d up and %d down, and %d and %d arrived", who, up[who], down[who], passed, received)
+					err = fmt.Errorf("%s is billed %d up and %d down, and %d and %d arrived; of %d frames it lacks %v", who, up[who], down[who], passed, received, c.frames, c.missed(i))
 				}
 			}
 		})
 		return err
 	})
+}
+
+// missed lists the downlink frames that a UE lacks, up to the last that it has.
+func (c *standardCalls) missed(ue int) (frames []uint32) {
+	for frame, left := uint32(0), len(c.heard[ue]); left > 0; frame++ {
+		if c.heard[ue][frame] == 0 {
+			frames = append(frames, frame)
+		} else {
+			left--
+		}
+	}
+	return frames
 }
 
 // shows waits until `baton status` has a line that matches.
