@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -195,6 +196,9 @@ func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
 	}
 	c.checkSessionsKept()
 	s.ok("down", "edge-1", "edge-2") // in mid-call, so an edge must hand in its last counts as it stops
+	if log := read(t, filepath.Join(s.dir, "run", "edge-2.0.0.log")); strings.Contains(log, "not saved") {
+		t.Error(log)
+	}
 	c.awaitExactBills()
 	a.await("the gNBs hear that their edges have stopped", func() bool {
 		return errors.Is(towers[0].ended, sctp.ErrAborted) && errors.Is(towers[1].ended, sctp.ErrAborted)

@@ -27,6 +27,7 @@ import (
 const (
 	// savePatience is how long an edge that is stopping waits for its last counts to be saved.
 	savePatience = 5 * time.Second
+	saveEvery    = 100 * time.Millisecond
 	// mostMemoryBytes is room for several footprints. Only what is used is allocated.
 	mostMemoryBytes = 1 << 30
 )
@@ -126,9 +127,16 @@ func (l *loop) stop() {
 	for id := range l.associations {
 		l.Abort(id)
 	}
-	proxy.Stop(now)
-	for giveUp := now.Add(savePatience); !proxy.Saved() && now < giveUp; now = mono.Now() {
-		l.turn(giveUp)
+	// A gateway's last acknowledgements change the counts after they were first reported, so they are asked for again and again.
+	for giveUp, again := now.Add(savePatience), now; now < giveUp; now = mono.Now() {
+		if now >= again {
+			proxy.Stop(now)
+			again = now.Add(saveEvery)
+		}
+		if proxy.Saved() {
+			break
+		}
+		l.turn(again)
 	}
 	if !proxy.Saved() {
 		l.log.Warn("its last counts were not saved, so some bytes may not be billed")

@@ -177,7 +177,7 @@ func (u *ue) holdsBooks() bool {
 	return u.phase == closing || u.phase == resident && !u.frozen || u.phase == departed && !u.booksTaken
 }
 
-// Stop precedes the end of the process. No UE sends or takes a packet afterwards, and all counts are saved at once. Keep turning until Saved.
+// Stop precedes the end of the process. No UE sends or takes a packet afterwards, and all counts are saved at once. Keep turning, and call it again, until Saved.
 func (p *Proxy) Stop(now mono.Time) {
 	p.now = now
 	for _, u := range p.ues {

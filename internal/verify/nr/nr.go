@@ -12,6 +12,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
+	"sort"
 	"time"
 
 	"baton/internal/model/federation"
@@ -64,8 +66,14 @@ func derive(key []byte, fc byte, parameters ...[]byte) []byte {
 type Loop struct {
 	work chan func()
 	done chan struct{}
-	// soon is what After was given no delay for. Only the loop's goroutine touches it.
-	soon []func()
+	// later is what After was given, in the order in which it must run. Only the loop's goroutine touches it.
+	// One timer serves all, since timers of their own would race, and the radio would then reorder.
+	later []delayed
+}
+
+type delayed struct {
+	at time.Time
+	f  func()
 }
 
 // NewLoop starts a Loop.
@@ -76,15 +84,23 @@ func NewLoop() *Loop {
 }
 
 func (l *Loop) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case f := <-l.work:
 			f()
-			for ; len(l.soon) > 0; l.soon = l.soon[1:] {
-				l.soon[0]()
-			}
+		case <-timer.C:
 		case <-l.done:
 			return
+		}
+		for len(l.later) > 0 && time.Until(l.later[0].at) <= 0 {
+			due := l.later[0].f
+			l.later = l.later[1:]
+			due()
+		}
+		if len(l.later) > 0 {
+			timer.Reset(time.Until(l.later[0].at))
 		}
 	}
 }
@@ -110,13 +126,11 @@ func (l *Loop) Do(f func()) {
 	}
 }
 
-// After implements Clock, for code that runs on the loop. Only functions with no delay are sure to keep their order.
+// After implements Clock, for code that runs on the loop.
 func (l *Loop) After(d time.Duration, f func()) {
-	if d == 0 {
-		l.soon = append(l.soon, f)
-		return
-	}
-	time.AfterFunc(d, func() { l.Post(f) })
+	at := time.Now().Add(d)
+	place := sort.Search(len(l.later), func(i int) bool { return l.later[i].at.After(at) })
+	l.later = slices.Insert(l.later, place, delayed{at, f})
 }
 
 // Stop ends the loop.
