@@ -102,6 +102,9 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 	if event.Kind == proxy.Attached && u.window.to != 0 {
 		e.proxy.Standby(e.now, u.phone, u.window.to) // the proxy takes none while a commit waits
 	}
+	if event.Kind == proxy.Attached && u.mayBeRescued {
+		e.notRescued(u)
+	}
 	e.acceptOnceReady(u)
 	e.resume(u)
 }
@@ -109,6 +112,8 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 // ended tells a UE, with the standard's cause, that the core has refused it or has ended its session.
 func (e *Edge) ended(u *ue, cause session.Cause) {
 	switch {
+	case cause == session.CauseMovedOn: // the other edge has used this copy's NAS COUNTs, so nothing may be said under them
+		e.forget(u)
 	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
 		e.end(u, ending{cause: ie.Cause5GMM_5GSSvcNotAllowed})
 	case u.registered:

@@ -125,6 +125,7 @@ func (e *Edge) restore(event *proxy.Event) {
 		return
 	}
 	u := e.adopt(event, r.context)
+	u.mayBeRescued = r.leavesByUnixMs != 0 // the edge that it is due at stands by
 	e.enrol(u)
 	g := e.findGNB(r.gnb)
 	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels[r.teid] != nil {

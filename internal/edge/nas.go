@@ -119,7 +119,7 @@ func nameIn(claimed nas.Message, given *n2.TMSI) n2.TMSI {
 // recognise returns the registered UE of that name that protected a connection's first message, and the message in plain.
 func (e *Edge) recognise(name n2.TMSI, pdu []byte) (*ue, []byte) {
 	for _, u := range e.byTMSI[name] {
-		if !u.registered || u.security.usedUp() || u.isGivenUp() {
+		if !u.registered || u.security.usedUp() || u.isGivenUp() || u.mayBeRescued {
 			continue
 		}
 		if plain, ok := u.security.open(pdu); ok {

@@ -143,11 +143,21 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
 	if len(f.silent) > 0 || f.coming {
 		return
 	}
-	if u := e.sender(f.name, f.message.NAS); u != nil && u.isGivenUp() {
+	switch u := e.sender(f.name, f.message.NAS); {
+	case u != nil && u.isGivenUp():
+		u.mayBeRescued = false
 		e.idleMoveFailed(u) // the edge that it was given to does not have it
-		return
+	case u != nil && u.mayBeRescued:
+		e.notRescued(u)
+	default:
+		e.notFetched(f)
 	}
-	e.notFetched(f)
+}
+
+// notRescued lets a restored UE's copy be used.
+func (e *Edge) notRescued(u *ue) {
+	u.mayBeRescued = false
+	e.fetched(u)
 }
 
 // fetched takes up the messages that may be from a UE that has just come.

@@ -72,6 +72,8 @@ type ue struct {
 	window  window // by which it has to leave
 
 	inquiries []*inquiry
+	// mayBeRescued is set from a restart until its core serves it, or no other edge has it. This copy takes no first message meanwhile.
+	mayBeRescued bool
 
 	// These matter while it is idle.
 	idleSince          mono.Time

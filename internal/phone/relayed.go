@@ -240,6 +240,8 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	r.request = 0
 	switch {
 	case p.state != searching || r.frozen:
+	case m.Cause == session.CauseMovedOn:
+		b.end(p, m.Cause)
 	case m.Cause == session.CauseSessionGone, r.adopted && m.Version > p.version: // it may have a new balance, and have spent from that
 		b.startAfresh(p)
 	case m.Grant.Epoch <= p.epoch:

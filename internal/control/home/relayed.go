@@ -87,7 +87,7 @@ func (s *State) vetSecret(g *GiveSecret) (*live, session.Cause) {
 	case l.secrets == nil || !session.Same(g.Tag, s.secret(l, g.Held.Epoch).SecretTag(g.Edge, g.Number)):
 		return nil, session.CauseAuthentication
 	case g.Held.Epoch < l.proved, g.Held.Epoch < l.secrets.rescued && g.Edge != l.secrets.rescuer:
-		return nil, session.CauseSessionGone
+		return nil, session.CauseMovedOn
 	}
 	return l, session.CauseNone
 }

@@ -120,7 +120,7 @@ func TestAnEdgeThatAUEHasLeftCannotTakeItBack(t *testing.T) {
 	f.require(l.owner == target && l.spare.Epoch == 0, "the owner is %v, and the spare %+v", l.owner, l.spare)
 
 	answer := f.GiveSecret(f.request(first, sourceEdge, source))
-	f.require(answer.Cause == session.CauseSessionGone && answer.Secret == session.RootKey{}, "the old edge is told %+v", answer)
+	f.require(answer.Cause == session.CauseMovedOn && answer.Secret == session.RootKey{}, "the old edge is told %+v", answer)
 	for _, held := range []session.Epoch{first.Epoch, next.Epoch} {
 		f.leader.Resume(&Resume{Held: session.Ref{ID: l.id, Epoch: held}, Attempt: 99, Tag: first.secret.ResumeTag(held, 99, source.Core())}, Place{Shard: source})
 		f.commit()
@@ -156,6 +156,6 @@ func TestOnceAUEIsRescuedItsOldEdgeGetsNoOtherSecret(t *testing.T) {
 	rescue := f.request(first, targetEdge, target)
 	rescue.Rescue = true
 	f.GiveSecret(rescue)
-	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseSessionGone, "the old edge is given a secret")
+	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseMovedOn, "the old edge is given a secret")
 	f.nextSecret(first, targetEdge, target)
 }

@@ -22,6 +22,7 @@ const (
 	CauseDraining
 	CauseLeaseExpired
 	CauseFull
+	CauseMovedOn // only an edge is told this
 )
 
 var causeTexts = [...]string{
@@ -42,6 +43,7 @@ var causeTexts = [...]string{
 	CauseDraining:          "the core is draining",
 	CauseLeaseExpired:      "the lease from the subscriber's home has ended",
 	CauseFull:              "the core has no room for another call",
+	CauseMovedOn:           "another edge has the session",
 }
 
 func (c Cause) String() string {

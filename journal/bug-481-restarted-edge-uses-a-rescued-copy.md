@@ -1,0 +1,22 @@
+# Bug 481: a restarted edge answered a rescued UE from its old copy
+
+**Found by** a model that crossed a rescue with the old edge's return. The tests of rescues had restarted that edge only with an empty memory, and no model has NAS.
+
+**How it showed.** An edge was dead for 2 or 5 s, and its standby rescued a UE. The edge came back with its records. If the UE then spoke under it within about 8 s, the edge answered under NAS COUNTs that the UE had passed.
+The UE could not open those messages, and was not served. Keystream may also have been used twice.
+
+**Causes.**
+
+- The copy was in use from the restart until the home refused its epoch, about 0.7 s later.
+- The home refused with "the session has ended", though it had only moved. So the edge kept the copy for 8 s more, and paged the UE to deregister it.
+
+| option | verdict |
+|---|---|
+| Keep the standby's name in the record, so that its word of the commit is known | Not enough. That word is repeated ever more slowly, and the copy is used until it comes. |
+| Treat every restored UE like one that was sent to another edge | It would hold back pages and planned moves for 3 s after each restart. |
+| **Take no first message from a copy that had a standby, until its core serves it or every other edge has denied having it** | Chosen. A UE that nobody has rescued waits for its core's answer, which it needs anyway. |
+| **A cause of its own for a session that has moved on** | Chosen too. The edge drops that copy, and says nothing. |
+
+**What is left.** A core that is cut off from the home serves the old epoch until its lease ends, so its edge trusts the copy. An edge that was only cut off trusts its copy until it hears from the home or the rescuer. Neither was played.
+
+**Tests.** `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` fails without the first part, and `TestAnEdgeThatLearnsFromTheHomeThatItsUEHasGoneDoesNotPageIt` without the second.

@@ -1,0 +1,17 @@
+# Bug 482: a late commit of an idle move takes a UE from its call (open)
+
+**Found by** a model that read `spec/edges.pml` for what it assumes. There a target commits only when the UE has come. In an idle move it commits on the source's word, and the UE may never come.
+
+**How it shows.** The target is cut off just after it has had the last state, before its core hears of the commit. That span is 2 ms in the test, where every link takes 2 ms. After 10 s the source takes the UE back, and the UE makes a call there.
+When the target is heard again, it wakes its grant and tells the source, which lets go. The call is silent for 2 s. The target then answers under NAS COUNTs that the source has used.
+
+If the cut comes a little later, the session is at a core whose edge nobody can reach. The UE was then not served at the source within 2 s; that was not followed further.
+
+| option | |
+|---|---|
+| The source takes a new epoch when it takes an idle UE back, and then ignores that commit | The home's fence decides, as everywhere else. But a cut-off source could not serve the UE at all. |
+| The target wakes no grant until the source has answered its commit, or the UE has spoken there | A source that has taken the UE back can refuse. It adds a round trip that nobody hears. If the source dies just then, the UE is rescued when it speaks. This looks best. |
+
+Neither is built. `spec/edges.pml` needs an idle move first.
+
+**Test.** `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall`, expected to fail.
