@@ -2,6 +2,7 @@ package phone
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -191,11 +192,20 @@ func (p *phone) runningCount(n session.Count) **count {
 		}
 	}
 	for _, unsaved := range p.counts {
-		if unsaved.Same(n) {
+		if unsaved.Same(n) && !p.summed(unsaved) {
 			return &unsaved
 		}
 	}
 	return new(*count)
+}
+
+// summed reports whether a count is takenByPhones, or one of the receipts that it is the sum of. Those may only rise together.
+func (p *phone) summed(n *count) bool {
+	found := n == p.flows.takenByPhones || slices.ContainsFunc(p.outlays, func(o outlay) bool { return o.receipt == n })
+	for _, o := range p.shelf {
+		found = found || o.receipt == n
+	}
+	return found
 }
 
 // Hurry ends the wait of a phone that has been restored.
