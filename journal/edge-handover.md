@@ -46,6 +46,9 @@ Once edges could restart and rescue, 12 of 3,000 seeds failed, of five kinds:
 The next 1,900 seeds had two more. A count that was in both the checkpoint and the books became two at each restart, so after 12 restarts a phone had thousands to hand in.
 And a UE that was handed over before its rescue had taken an epoch lost its session, since the home kept the next secret for the rescuer. Such a handover now fails, and is tried again.
 
+3,000 more had two again. The first of those fixes had raised a sum of receipts ahead of its parts, which overbilled a sender by 640 bytes.
+And a source dropped its books once the target had the last state. When its core and then the target died, 600 ms of downlink went unbilled though the source lived. It now always hands them in, for one more log entry at the home for each UE with traffic.
+
 ## What a handover loses
 
 The first runs lost the data that was in flight on the source's feeder, in 4 of 6 plays. The target's farewell reached the source's core by the crosslink, 10 ms ahead of the anchor's last packets.

@@ -105,15 +105,7 @@ func (m *frozen) Code(c *wire.Codec) {
 type cancel struct{ move }
 
 // committed says that the target has the UE.
-type committed struct {
-	move
-	Whole bool // it had the last state
-}
-
-func (m *committed) Code(c *wire.Codec) {
-	m.move.Code(c)
-	c.Bool(&m.Whole)
-}
+type committed struct{ move }
 
 // gone says that the source has stopped for good.
 type gone struct{ move }

@@ -174,7 +174,7 @@ func (p *Proxy) Saved() bool {
 
 // holdsBooks reports whether it is this edge that has to report the UE's counts.
 func (u *ue) holdsBooks() bool {
-	return u.phase == closing || u.phase == resident && !u.frozen || u.phase == departed && !u.booksTaken
+	return u.phase == closing || u.phase == resident && !u.frozen || u.phase == departed
 }
 
 // Stop precedes the end of the process. No UE sends or takes a packet afterwards, and all counts are saved at once. Keep turning, and call it again, until Saved.

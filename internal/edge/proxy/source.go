@@ -21,13 +21,12 @@ type attempt struct {
 
 // departure is a UE's handover from this edge.
 type departure struct {
-	attempt             // zero unless one is under way, or has been committed
-	prepared   bool     // the target has accepted
-	frozen     bool     // the target has been sent the last state, and the phone has not changed since
-	booksTaken bool     // the target has committed with that state
-	returned   [][]byte // uplink that the target has sent back ahead of its rejection
-	cancelled  []attempt
-	thawedAt   mono.Time // unless it is zero, the last of those was frozen, and its target has not said that it gave up
+	attempt            // zero unless one is under way, or has been committed
+	prepared  bool     // the target has accepted
+	frozen    bool     // the target has been sent the last state, and the phone has not changed since
+	returned  [][]byte // uplink that the target has sent back ahead of its rejection
+	cancelled []attempt
+	thawedAt  mono.Time // unless it is zero, the last of those was frozen, and its target has not said that it gave up
 }
 
 // Prepare asks another edge to take a UE, in place of any that has been asked. Prepared or Failed follows. The UE is served meanwhile.
@@ -143,14 +142,13 @@ func (p *Proxy) endDoubt(u *ue) {
 func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 	this := attempt{from, m.move}
 	if u != nil && u.phase == resident && (u.attempt == this || u.standby == this || slices.Contains(u.cancelled, this)) {
-		p.depart(u, this, m.Whole)
+		p.depart(u, this)
 	}
 	p.send(from, &gone{m.move})
 }
 
 // depart stops a UE's phone for good.
-func (p *Proxy) depart(u *ue, to attempt, whole bool) {
-	u.booksTaken = whole && u.attempt == to && u.frozen
+func (p *Proxy) depart(u *ue, to attempt) {
 	if slices.Contains(u.cancelled, to) {
 		p.figures[cancelsOvertaken]++
 	}
@@ -168,12 +166,8 @@ func (p *Proxy) depart(u *ue, to attempt, whole bool) {
 	p.setDeadline(u, lingerFor)
 }
 
-// retire follows a UE's departure. Its phone stays to hand in any counts that the target does not have.
+// retire follows a UE's departure. Its phone stays to hand in the counts that no core has saved. The target may lack them, or die with them.
 func (p *Proxy) retire(u *ue) {
-	if u.booksTaken {
-		p.remove(u)
-		return
-	}
 	u.departure = departure{}
 	p.beam.Retire(p.now, u.id.index())
 	p.close(u)

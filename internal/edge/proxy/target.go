@@ -22,7 +22,6 @@ type arrival struct {
 	data     []byte
 	last     []byte   // the source's last state, until the commit
 	uplink   [][]byte // that waits for the commit
-	whole    bool     // the commit had the last state
 	answered bool     // the source has stopped for good
 	// After the commit the arrival is looked at again at dueAt, and forgotten at endsAt.
 	dueAt, endsAt mono.Time
@@ -157,9 +156,9 @@ func (p *Proxy) Commit(now mono.Time, id UE) {
 func (p *Proxy) commit(u *ue) {
 	a := u.arrival
 	u.phase, u.deadline = resident, 0
-	a.whole = p.beam.Commit(p.now, u.id.index(), a.last)
+	whole := p.beam.Commit(p.now, u.id.index(), a.last)
 	p.figures[handoversIn]++
-	if !a.whole {
+	if !whole {
 		p.figures[lastStatesMissed]++
 	}
 	for _, ip := range a.uplink {
@@ -182,7 +181,7 @@ func (p *Proxy) tendArrival(u *ue) {
 	case p.now >= a.endsAt:
 		u.arrival = nil
 	case !a.answered && p.now >= a.dueAt:
-		p.send(a.source, &committed{a.move, a.whole})
+		p.send(a.source, &committed{a.move})
 		a.dueAt = p.wake(u, committedEvery+p.now.Sub(a.endsAt.Add(-committedFor))/2)
 	}
 }

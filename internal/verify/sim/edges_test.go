@@ -230,3 +230,26 @@ func TestAUEIsNotHandedOnBeforeItsRescueHasAnEpoch(t *testing.T) {
 		s.require(s.marks["proxy_handovers_failed"] > 0, "it was handed on at once")
 	})
 }
+
+func TestASourceHandsInItsCountsThoughItsCoreAndItsTargetDie(t *testing.T) {
+	stage(t, "data", 2, withEdges(), func(s scene) {
+		a := s.registered(planeA)
+		call, source := s.converse(a, nil, dataFlow), a.handset.ue.at
+		s.run(300 * ms)
+		s.onPrepared(a, func(*edgeNode) {
+			call.over = true
+			for _, n := range s.nodesOfCore(planeA) {
+				n.kill(diskPowerCut)
+				s.after(second, n.start)
+			}
+			s.afflict([]*link{&s.edges[2].up}, trouble{cuts: 1})
+		})
+		s.move(a, 2*second, planeB)
+		s.within(2*second, "the UE has left", func() bool { return source.gone })
+		s.edges[2].kill()
+		a.handset.detach()
+		s.run(5 * second)
+		s.checkBills()
+		s.require(a.down.billed == a.down.taken && a.down.taken > 0, "%d of %d bytes are billed", a.down.billed, a.down.taken)
+	})
+}
