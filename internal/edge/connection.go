@@ -27,6 +27,9 @@ type connection struct {
 	// downlink is where the gNB takes the session's packets, once it has said so. flows are those it has resources for.
 	downlink n2.Tunnel
 	flows    n2.Flows
+	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
+	settling bool
+	settleBy timer
 
 	fetch      *fetch // until another edge has said whose it is
 	handedOver bool   // its UE has reached a handover's target
@@ -100,6 +103,7 @@ func (e *Edge) release(c *connection, cause n2.Cause) {
 func (e *Edge) closed(c *connection) {
 	e.endFetch(c)
 	e.stop(&c.timer)
+	e.stop(&c.settleBy)
 	delete(e.connections, c.AMF)
 	if c.gnb.connections[c.RAN] == c {
 		delete(c.gnb.connections, c.RAN)

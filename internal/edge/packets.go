@@ -78,7 +78,7 @@ func (e *Edge) steer(u *ue) {
 	}
 	e.touch(u)
 	betweenGNBs := u.departure != nil && u.departure.commanded
-	if u.conn == nil || !u.conn.downlink.Exists() || betweenGNBs {
+	if u.conn == nil || !u.conn.downlink.Exists() || u.conn.settling || betweenGNBs {
 		e.proxy.Hold(u.phone)
 		return
 	}

@@ -265,6 +265,7 @@ func (e *Edge) nameTaken(u *ue, p procedure) {
 	}
 	e.confirmName(u)
 	e.finish(u)
+	e.settled(u.conn)
 	e.resume(u)
 }
 

@@ -95,6 +95,28 @@ func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq) {
 	e.deliver(u, accept, wasPaged || u.session.isListed(m.UplinkDataStatus) || u.waiting)
 	if wasPaged {
 		e.rename(u) // a name that has been paged has been heard by all (TS 33.501 6.12.3)
+		e.awaitSettling(u.conn)
+	}
+}
+
+// settleWait is the longest that the packet which paged a UE waits for that UE to take its new name.
+const settleWait = 300 * time.Millisecond
+
+// awaitSettling holds the downlink until the UE has answered a message that follows Service Accept. Some gNBs say
+// that the session is ready before the UE has acted on that, and the UE would then drop a packet that has been billed.
+func (e *Edge) awaitSettling(c *connection) {
+	c.settling = true
+	e.after(&c.settleBy, settleWait, func() { e.settled(c) })
+}
+
+func (e *Edge) settled(c *connection) {
+	if c == nil || !c.settling {
+		return
+	}
+	c.settling = false
+	e.stop(&c.settleBy)
+	if c.ue != nil {
+		e.steer(c.ue)
 	}
 }
 

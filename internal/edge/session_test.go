@@ -132,6 +132,23 @@ var idleStories = []story{
 		r.require(len(p.down.heard) == 1 && p.down.heard[0].number == 1, "it heard %v", p.down.heard)
 		r.requireExactBills()
 	}},
+	{"the packet that paged a UE waits until the UE has taken its new name, but not for long", func(r *rig) {
+		p := r.served(r.a1)
+		r.sleep(p)
+		paged, early := p.TMSI(), false
+		r.a1.OnDownlink = func(*nr.UE, uint8, []byte) { early = p.TMSI() == paged }
+		r.sendDown(p, p.Address, false)
+		r.Await(100*ms, "the packet arrives", func() bool { return len(p.down.heard) == 1 })
+		r.require(!early, "it was sent before the UE had answered anything")
+
+		r.sleep(p)
+		r.sendDown(p, p.Address, false)
+		r.Await(second, "the UE answers its page", p.Connected)
+		p.IgnoresNAS = true
+		r.Await(second, "the packet arrives, though the UE keeps its name", func() bool { return len(p.down.heard) == 2 })
+		p.IgnoresNAS = false
+		r.wait(7 * second)
+	}},
 	{"a UE that lost its radio link comes back on a new connection", func(r *rig) {
 		p := r.served(r.a1)
 		p.Camp(r.a2.GNB)
