@@ -40,11 +40,14 @@ Each row is one run.
 | run | result |
 |---|---|
 | UERANSIM with SUCI profile A | Registered with NIA2 and NEA2, and had a session 0.2 s later. 5 of 5 pings. iperf3 at 11.8 Mbit/s up and 9.5 down, which is the emulator's limit. |
-| Released, and then pinged from the data network | Paged, and answered that first packet after 80 ms |
+| The same with profile B | The same, with iperf3 at 17.3 and 11.3 Mbit/s, and a bill that differed from N3 in the same way |
+| Released, and then pinged from the data network | Paged, and answered that first packet after 80 ms. In the second run it did not: see below. |
 | Barred in a ping every 20 ms | The last reply came 26 ms after the command began. |
 | Its bill | Down: 5,297,902 bytes, as on N3. Up: 6,695,784, which is N3's less the one reply that followed the bar. The gateway's capture cannot be compared for TCP, whose segments it joins. |
+| Its edge killed, and started again | The new process was ready in 0.23 s, with the UE, and aborted the old association. `nr-gnb` then crashed ("terminate called recursively"), so only the test gNB shows a call that goes on. |
 | The manual's five commands, all inside the guest, with UERANSIM's example files | The edge used the kernel's SCTP. 4 of 4 pings. |
 | PacketRusher, 100 N2 handovers between two planes in 11 s of a call | One address, and no copy. The longest silence was 99 ms up and 80 down. The bill was the gateway's capture up and N3's down, to the byte. See below for what was lost. |
+| The same, once an edge kept a left tunnel | Up: 1,000 of 1,000 frames, and 32 ms of silence. Down: 804, and 83 ms. The bill was exact. |
 | PacketRusher, 1,000 UEs, with a ping, one handover and another ping each | All 1,000 handovers completed, one after another, and every UE kept its address. All 1,000 bills equal the captures. All 2,000 pings went out on N3, and 1,934 were answered. |
 
 tshark found nothing malformed on N2 in any of them.
@@ -53,6 +56,11 @@ tshark found nothing malformed on N2 in any of them.
 For as long it goes on sending on the source's tunnel, although it has confirmed that one's release. That lost 179 of 1,000 uplink frames, so an edge now keeps a left tunnel for 500 ms.
 The 66 pings that were not answered reached the gNB. It had logged "Unable to set up the tunnel … interrupted system call", from its own netlink dump.
 The same error stopped two earlier runs of 1,000 UEs, at 140 and at 8 UEs with no tunnel, and spoiled a third. Registering every 120 ms, with IPv6 off in the guest, avoided it in the last.
+
+**The packet that pages.** The first run's answer was luck. UERANSIM's gNB says that the session is ready without waiting for its UE, and the UE drops data for some
+milliseconds after Service Accept. The packet had crossed N3, so it was billed. A real gNB answers only after the UE has, so we could have called this the client's fault.
+But a page is always followed by a new 5G-GUTI, and the UE's answer to that proves that it is ready. So the packet now waits for that answer, or for 300 ms.
+It costs the first packet after a page one round trip on the radio. Of 25 pings, 24 of them to an idle UE, 19 were answered before and 25 after.
 
 Wrong guesses on the way:
 
