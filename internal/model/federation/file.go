@@ -158,6 +158,9 @@ func (f *File) Sky() (*orbit.Sky, error) {
 	if f.Orbit == nil {
 		return nil, nil
 	}
+	if needed := f.Orbit.Level(); !f.AtLevel(needed) {
+		return nil, fmt.Errorf("real satellites, and more than 20,000 cells, need level %d: run `baton upgrade finalise` first", needed)
+	}
 	grounds := slices.DeleteFunc(slices.Clone(f.Cores), func(c Core) bool { return c.Kind != Ground })
 	return orbit.New(*f.Orbit, len(f.Flying()), len(grounds))
 }

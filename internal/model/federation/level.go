@@ -38,10 +38,13 @@ func (t *Topology) keepsLevel(old *Topology) error {
 }
 
 // ForOldPhones returns the file without the keys and kinds that came with level 4, since a phone of level 3 refuses those.
-// An edge stays as a retired core, so that the cores after it keep their ids.
+// An edge stays as a retired core, so that the cores after it keep their ids. A sky that such a phone cannot work out is left out whole.
 func (f *File) ForOldPhones() File {
 	old := f.Clone()
 	old.Level, old.Access = 0, Access{}
+	if old.Orbit != nil && old.Orbit.Level() > level.V3 {
+		old.Orbit = nil
+	}
 	for i, c := range old.Cores {
 		if c.Kind == Edge {
 			old.Cores[i] = Core{ID: c.ID, Name: c.Name, Kind: Retired}

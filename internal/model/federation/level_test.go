@@ -9,6 +9,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
+	"baton/internal/model/orbit"
 )
 
 func TestALevelRisesOnlyWithARevisionAndNeverFalls(t *testing.T) {
@@ -41,5 +42,16 @@ func TestTheFileForOldPhonesHasNothingOfLevel4AndKeepsEveryCoresID(t *testing.T)
 	old, err := federation.Parse("for old phones", text)
 	if err != nil || old.AtLevel(level.V4) || len(old.Cores) != len(file.Cores) || strings.Contains(string(text), "kind: edge") {
 		t.Errorf("%v:\n%s", err, text)
+	}
+}
+
+func TestPackedCellsNeedLevel4(t *testing.T) {
+	file := federationtest.Small().Clone()
+	file.Level, file.Orbit = 0, &orbit.Config{PackedCells: "eJw"}
+	if _, err := file.Sky(); !strings.Contains(fmt.Sprint(err), "need level 4") {
+		t.Errorf("at level 3: %v", err)
+	}
+	if file.ForOldPhones().Orbit != nil || file.Orbit == nil {
+		t.Error("the sky must leave the old phones' copy, and no other")
 	}
 }

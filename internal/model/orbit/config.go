@@ -9,14 +9,18 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"baton/internal/model/level"
 )
 
 // Limits of a sky.
 const (
-	MaxCells      = 20_000
-	MaxStations   = 1000
-	MaxWeight     = 1_000_000_000
-	maxSatellites = 1000 // in one plane
+	MaxCells       = 250_000
+	MaxFleet       = 2000 // satellites with their own elements
+	MaxStations    = 1000
+	MaxWeight      = 1_000_000_000
+	maxSatellites  = 1000   // in one plane of a shell
+	maxListedCells = 20_000 // more are packed
 )
 
 // Config describes a constellation and the ground under it. The zero value is the
@@ -30,6 +34,8 @@ type Config struct {
 	Speed float64 `yaml:"speed,omitempty"`
 	// Shells take the federation's planes in order. Without any, the planes form the ring.
 	Shells []Shell `yaml:"shells,omitempty"`
+	// Fleet takes the place of Shells: it lists each plane's real satellites. See Group.
+	Fleet []ListedPlane `yaml:"planes,omitempty"`
 	// AltitudeKm (default 780) and InclinationDeg (default 4) shape the ring.
 	AltitudeKm     float64  `yaml:"altitude_km,omitempty"`
 	InclinationDeg *float64 `yaml:"inclination_deg,omitempty"`
@@ -43,6 +49,16 @@ type Config struct {
 	Overlap  time.Duration `yaml:"overlap,omitempty"`
 	Cells    []Place       `yaml:"cells,omitempty"`
 	Stations []Place       `yaml:"stations,omitempty"`
+	// PackedCells takes the place of Cells when they are many. See SetCells.
+	PackedCells string `yaml:"packed_cells,omitempty"`
+}
+
+// Level returns the first level at which every program can read the sky.
+func (c Config) Level() level.Level {
+	if len(c.Fleet) > 0 || c.PackedCells != "" {
+		return level.V4
+	}
+	return level.V3
 }
 
 // Shell is the Walker pattern i:T/P/F, where T is Planes times Satellites.
@@ -91,6 +107,9 @@ func Names() []string { return slices.Sorted(maps.Keys(shipped)) }
 
 // Planes returns how many planes the sky has, or zero for the ring, which takes any number.
 func (c Config) Planes() (planes int) {
+	if len(c.Fleet) > 0 {
+		return len(c.Fleet)
+	}
 	shells := c.Shells
 	if shells == nil {
 		shells = shipped[c.Sky].Shells
@@ -107,8 +126,21 @@ func (c Config) withDefaults() (Config, error) {
 	if !known {
 		return c, fmt.Errorf("no sky is named %.40q; there are %s", c.Sky, strings.Join(Names(), ", "))
 	}
+	if len(c.Fleet) > 0 && len(c.Shells) > 0 || len(c.Cells) > 0 && c.PackedCells != "" {
+		return c, errors.New("give only one of `shells` and `planes`, and only one of `cells` and `packed_cells`")
+	}
+	if len(c.Cells) > maxListedCells {
+		return c, fmt.Errorf("`cells` lists %d, and may list %d; give up to %d in a file, with --cells", len(c.Cells), maxListedCells, MaxCells)
+	}
+	if c.PackedCells != "" {
+		cells, err := unpack(c.PackedCells)
+		if err != nil {
+			return c, err
+		}
+		c.Cells = cells
+	}
 	c.Shells, c.Cells, c.Stations = orList(c.Shells, base.Shells), orList(c.Cells, base.Cells), orList(c.Stations, base.Stations)
-	if c.Shells != nil && (c.AltitudeKm != 0 || c.InclinationDeg != nil) {
+	if (c.Shells != nil || len(c.Fleet) > 0) && (c.AltitudeKm != 0 || c.InclinationDeg != nil) {
 		return c, errors.New("altitude_km and inclination_deg shape only the ring; give them in each of `shells`")
 	}
 	if c.Start.IsZero() {
@@ -130,7 +162,6 @@ func (c Config) withDefaults() (Config, error) {
 		within("min_elevation_deg", *c.MinElevationDeg, 0, 80),
 		within("feeder_elevation_deg", *c.FeederElevationDeg, 0, *c.MinElevationDeg),
 		within("crosslink_km", c.CrosslinkKm, 0, 20_000),
-		within("the number of cells", len(c.Cells), 0, MaxCells),
 		within("the number of stations", len(c.Stations), 0, MaxStations),
 	)
 }

@@ -46,6 +46,10 @@ func Middle(positions []Position) Position {
 
 func (v vector) dot(w vector) float64 { return v.x*w.x + v.y*w.y + v.z*w.z }
 
+func (v vector) minus(w vector) vector { return vector{v.x - w.x, v.y - w.y, v.z - w.z} }
+
+func (v vector) length() float64 { return math.Sqrt(v.dot(v)) }
+
 // after returns where the Earth has carried v in t seconds.
 func (v vector) after(t float64) vector { return v.turned(math.Sincos(earthSpin * t)) }
 

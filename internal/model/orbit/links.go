@@ -29,16 +29,7 @@ func (s *Sky) Feeder(plane int, at time.Duration) (Feeder, bool) {
 }
 
 func (s *Sky) feeder(plane int, t float64) (best Feeder, margin float64) {
-	p := &s.planes[plane]
-	sinTurn, cosTurn := math.Sincos(earthSpin * t)
-	bestCos := -1.0
-	for i, v := range s.stationVectors {
-		slot, cos := p.nearest(v.turned(sinTurn, cosTurn), t)
-		if cos > bestCos {
-			best, bestCos = Feeder{Satellite{plane, slot}, i}, cos
-		}
-	}
-	return best, p.feeder.angle - math.Acos(bestCos)
+	return s.motion.feeder(plane, s.stationSites, t)
 }
 
 // Outage is a span in which no satellite of a plane sees a station.
@@ -78,14 +69,7 @@ func (s *Sky) crosslink(a, b int) margin {
 	cosInRange := (p.radiusKm*p.radiusKm + q.radiusKm*q.radiusKm - s.config.CrosslinkKm*s.config.CrosslinkKm) / (2 * p.radiusKm * q.radiusKm)
 	reach := min(inSight, math.Acos(min(max(cosInRange, -1), 1)))
 	ample := math.Cos(reach / 2) // there is no need to find a pair nearer than this
-	return func(t float64) float64 {
-		bestCos := -1.0
-		for slot := 0; slot < p.satellites && bestCos < ample; slot++ {
-			_, cos := q.nearest(p.satellite(slot, t), t)
-			bestCos = max(bestCos, cos)
-		}
-		return reach - math.Acos(bestCos)
-	}
+	return func(t float64) float64 { return reach - math.Acos(s.motion.closest(min(a, b), max(a, b), t, ample)) }
 }
 
 // CrosslinkOutages returns the spans between two times in which two planes have no crosslink.

@@ -2,6 +2,7 @@ package orbit
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	searchSeconds = 5
 	// outlastSeconds is how much later than the present satellite another must set to be worth having.
 	outlastSeconds = 1
+	// usualChoices is room for the choices of most blocks, so that their lists need not grow.
+	usualChoices = 32
 )
 
 // Pass is a satellite's turn at serving a cell.
@@ -30,6 +33,12 @@ type Pass struct {
 
 // recent remembers something of a cell's last few blocks.
 type recent[T any] [3]atomic.Pointer[remembered[T]]
+
+// cellMemory is what has lately been worked out for a cell.
+type cellMemory struct {
+	choices recent[choice]
+	passes  recent[Pass]
+}
 
 type remembered[T any] struct {
 	block int
@@ -48,10 +57,13 @@ func (r *recent[T]) of(block int, workOut func() []T) []T {
 
 // Passes returns, in order, the passes that serve a cell at any time from one time to another, both included.
 func (s *Sky) Passes(cell session.Cell, from, to time.Duration) []Pass {
-	var passes []Pass
+	return s.appendPasses(nil, &s.memories[cell], cell, from, to)
+}
+
+func (s *Sky) appendPasses(passes []Pass, memory *cellMemory, cell session.Cell, from, to time.Duration) []Pass {
 	// A pass may be chosen in one block, and be served in the next or the one before.
 	for n := s.blockAt(cell, s.skyTime(from)-s.longestPass); n <= s.blockAt(cell, s.skyTime(to)+s.longestPass); n++ {
-		for _, p := range s.passes[cell].of(n, func() []Pass { return s.block(cell, n) }) {
+		for _, p := range memory.passes.of(n, func() []Pass { return s.block(memory, cell, n) }) {
 			if p.From <= to && p.Until > from {
 				passes = append(passes, p)
 			}
@@ -83,23 +95,23 @@ func (s *Sky) blockStart(cell session.Cell, n int) float64 {
 }
 
 // block returns the passes that are chosen in one block. Their ends depend on those of its neighbours.
-func (s *Sky) block(cell session.Cell, n int) []Pass {
-	var chosen []choice
+func (s *Sky) block(memory *cellMemory, cell session.Cell, n int) []Pass {
+	chosen := make([]choice, 0, 3*usualChoices)
 	for m := max(n-1, 0); m <= n+1; m++ {
-		for _, c := range s.choices[cell].of(m, func() []choice { return s.choose(cell, m) }) {
+		for _, c := range memory.choices.of(m, func() []choice { return s.choose(cell, m) }) {
 			if len(chosen) == 0 || c.sets > chosen[len(chosen)-1].sets+outlastSeconds { // a block may begin with the last choice of the one before
 				chosen = append(chosen, c)
 			}
 		}
 	}
 	chosen = s.share(s.withoutNeedless(chosen))
-	var passes []Pass
+	passes := make([]Pass, 0, usualChoices)
 	for _, c := range chosen {
 		if c.block == n {
 			passes = append(passes, Pass{c.Satellite, s.realTime(c.rises), s.realTime(c.from), s.realTime(c.until), s.realTime(c.sets)})
 		}
 	}
-	return passes
+	return slices.Clone(passes)
 }
 
 // choice is a Pass in sky seconds, with the block that chose it.
@@ -110,8 +122,9 @@ type choice struct {
 }
 
 // choose returns one block's choices. Each sets later than the one before.
-func (s *Sky) choose(cell session.Cell, n int) (chosen []choice) {
-	place := s.cells[cell].vector()
+func (s *Sky) choose(cell session.Cell, n int) []choice {
+	chosen := make([]choice, 0, usualChoices)
+	place := s.cells[cell].site()
 	for t, end := s.blockStart(cell, n), s.blockStart(cell, n+1); t < end; {
 		last := choice{sets: math.Inf(-1)}
 		if len(chosen) > 0 {
@@ -121,7 +134,7 @@ func (s *Sky) choose(cell session.Cell, n int) (chosen []choice) {
 		if t == 0 && s.firstPlanes != nil {
 			first, after = s.firstPlanes[cell], s.firstPlanes[cell]+1
 		}
-		next, found := s.lastToSet(place, t, last.sets+outlastSeconds, first, after)
+		next, found := s.motion.lastToSet(&place, t, last.sets+outlastSeconds, first, after)
 		t += searchSeconds
 		if found {
 			next.block = n
@@ -129,38 +142,12 @@ func (s *Sky) choose(cell session.Cell, n int) (chosen []choice) {
 			t = max(t, next.sets-s.config.Overlap.Seconds())
 		}
 	}
-	return chosen
+	return slices.Clone(chosen)
 }
 
-// lastToSet returns the satellite of a range of planes that is in sight of a place
-// at time t and sets last, unless none is still up at the time outlast.
-func (s *Sky) lastToSet(place vector, t, outlast float64, first, after int) (best choice, found bool) {
-	now := place.after(t)
-	best.sets = max(t, outlast)
-	for i := first; i < after; i++ {
-		p := &s.planes[i]
-		slot, inSight := p.hindmost(now, t)
-		if !inSight {
-			continue
-		}
-		serves := p.serves(slot, place)
-		if serves(best.sets) {
-			best, found = choice{Satellite: Satellite{i, slot}, sets: lastTrue(best.sets, t+p.longestPass(), serves)}, true
-		}
-	}
-	if found {
-		p := &s.planes[best.Plane]
-		best.rises = lastTrue(t, t-p.longestPass(), p.serves(best.Slot, place))
-	}
-	return best, found
-}
-
-func (p *plane) serves(slot int, place vector) func(t float64) bool {
-	return func(t float64) bool { return p.satellite(slot, t).dot(place.after(t)) >= p.service.cos }
-}
-
-// withoutNeedless drops each choice whose neighbours overlap well enough without it, as happens where a block begins.
-func (s *Sky) withoutNeedless(chosen []choice) (kept []choice) {
+// withoutNeedless drops each choice whose neighbours overlap well enough without it, as happens where a block begins. It works in place.
+func (s *Sky) withoutNeedless(chosen []choice) []choice {
+	kept := chosen[:0]
 	for i, c := range chosen {
 		needless := len(kept) > 0 && i+1 < len(chosen) && chosen[i+1].rises <= kept[len(kept)-1].sets-s.config.Overlap.Seconds()
 		if !needless {

@@ -2,7 +2,6 @@ package orbit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -41,11 +40,10 @@ func (s *Sky) Moves(from, to time.Duration) []Move {
 
 // MovesFrom returns those of Moves that leave one plane. It looks only at the cells near that plane's orbit.
 func (s *Sky) MovesFrom(plane int, from, to time.Duration) []Move {
-	p := &s.planes[plane]
-	near := math.Sin(min(p.service.angle+earthSpin*s.skyTime(to-from), math.Pi/2))
+	near := s.motion.near(plane, s.skyTime(from), s.skyTime(to))
 	var moves []Move
 	for _, c := range s.cells {
-		if math.Abs(c.vector().after(s.skyTime(from)).dot(p.normal)) <= near {
+		if near(c.Position) {
 			moves = append(moves, slices.DeleteFunc(s.CellMoves(c.ID, from, to), func(m Move) bool { return m.From != plane })...)
 		}
 	}

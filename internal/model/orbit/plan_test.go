@@ -188,8 +188,8 @@ func TestAPlanesOwnMovesAreThoseOfTheWholeSky(t *testing.T) {
 func feedersInSight(s *Sky, plane int, at time.Duration) (found []Feeder) {
 	for slot := range s.planes[plane].satellites {
 		under := s.Under(Satellite{plane, slot}, at).vector()
-		for i, station := range s.stationVectors {
-			if under.dot(station) >= s.planes[plane].feeder.cos {
+		for i, station := range s.stationSites {
+			if under.dot(station.up) >= s.planes[plane].feeder.cos {
 				found = append(found, Feeder{Satellite{plane, slot}, i})
 			}
 		}

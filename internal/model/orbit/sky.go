@@ -1,4 +1,4 @@
-// Package orbit models Walker shells over a turning Earth, with cells and ground
+// Package orbit models Walker shells or real satellites over a turning Earth, with cells and ground
 // stations under them. It yields which satellite serves which cell, the moves
 // between planes that follow from that, and the spans when a plane has no feeder
 // or two planes no crosslink. It is pure computation.
@@ -25,24 +25,22 @@ const (
 )
 
 // ErrNoGround is the error of New for shells with nothing under them.
-var ErrNoGround = errors.New("`shells` needs `cells` and `stations`, or a `sky` to take them from")
+var ErrNoGround = errors.New("a constellation needs `cells` and `stations`, or a `sky` to take them from")
 
 // Sky is a constellation with its cells and stations. Its answers never change,
 // and goroutines may share it; they must not change the slices that it returns.
 type Sky struct {
-	config   Config // with its defaults filled in
-	planes   []plane
-	cells    []Cell
-	stations []Station
-	// stationVectors are the stations at time zero.
-	stationVectors []vector
+	config       Config  // with its defaults filled in
+	planes       []plane // for a fleet, the circles that are most like its planes
+	motion       motion
+	cells        []Cell
+	stations     []Station
+	stationSites []site
 	// longestPass bounds the passes of every plane, in sky seconds.
 	longestPass float64
 	// firstPlanes says, for the ring's own cells, which plane serves each at time zero.
 	firstPlanes []int
-	// What has lately been worked out for each cell.
-	choices []recent[choice]
-	passes  []recent[Pass]
+	memories    []cellMemory // by cell
 }
 
 // Cell is a patch of ground with phones in it, taken as a point.
@@ -67,7 +65,7 @@ func New(cfg Config, planes, grounds int) (*Sky, error) {
 	if err := s.layOut(cfg, planes, grounds); err != nil {
 		return nil, fmt.Errorf("orbit: %w", err)
 	}
-	s.choices, s.passes = make([]recent[choice], len(s.cells)), make([]recent[Pass], len(s.cells))
+	s.memories = make([]cellMemory, len(s.cells))
 	return s, nil
 }
 
@@ -79,7 +77,7 @@ func (s *Sky) layOut(cfg Config, planes, grounds int) error {
 	if err := cmp.Or(within("the number of planes", planes, MinPlanes, MaxPlanes), within("the number of ground cores", grounds, 1, MaxPlanes)); err != nil {
 		return err
 	}
-	if c.Shells == nil {
+	if c.Shells == nil && len(c.Fleet) == 0 {
 		r, err := newRing(c, planes)
 		if err != nil {
 			return err
@@ -100,19 +98,47 @@ func (s *Sky) layOut(cfg Config, planes, grounds int) error {
 }
 
 func (s *Sky) placePlanes(planes int) error {
+	place := s.placeShells
+	if len(s.config.Fleet) > 0 {
+		place = s.placeFleet
+	}
+	return place(planes)
+}
+
+func (s *Sky) checkPlanes(planes int) error {
+	if s.config.Planes() != planes {
+		return fmt.Errorf("the sky has %d planes, and the federation has %d", s.config.Planes(), planes)
+	}
+	return nil
+}
+
+func (s *Sky) placeShells(planes int) error {
 	for i, shell := range s.config.Shells {
 		if err := shell.check(); err != nil {
 			return fmt.Errorf("shell %d: %w", i+1, err)
 		}
 	}
-	if s.config.Planes() != planes {
-		return fmt.Errorf("the sky has %d planes, and the federation has %d", s.config.Planes(), planes)
+	if err := s.checkPlanes(planes); err != nil {
+		return err
 	}
 	for _, shell := range s.config.Shells {
 		s.planes = append(s.planes, shell.planes(*s.config.MinElevationDeg, *s.config.FeederElevationDeg)...)
 		s.longestPass = max(s.longestPass, s.planes[len(s.planes)-1].longestPass())
 	}
+	s.motion = walker(s.planes)
 	return nil
+}
+
+func (s *Sky) placeFleet(planes int) error {
+	f, circles, err := newFleet(s.config)
+	if err != nil {
+		return err
+	}
+	for _, shell := range circles {
+		s.planes = append(s.planes, shell.planes(*s.config.MinElevationDeg, *s.config.FeederElevationDeg)...)
+	}
+	s.motion, s.longestPass, s.config.Shells = f, f.longestPass, circles
+	return s.checkPlanes(planes)
 }
 
 func (s *Sky) placeCells() error {
@@ -141,7 +167,7 @@ func (s *Sky) placeStations(grounds int) error {
 			return fmt.Errorf("stations: %.40q: %w", name, err)
 		}
 		s.stations = append(s.stations, Station{name, p.position(), ground - 1})
-		s.stationVectors = append(s.stationVectors, p.position().vector())
+		s.stationSites = append(s.stationSites, p.position().site())
 	}
 	return nil
 }
@@ -157,8 +183,11 @@ func (s *Sky) realTime(t float64) time.Duration {
 // Planes returns the number of planes.
 func (s *Sky) Planes() int { return len(s.planes) }
 
-// Shells returns the shells, which hold the planes in order.
+// Shells returns the shells, which hold the planes in order. Each plane of a fleet is given as a shell of its own, with its mean altitude and inclination.
 func (s *Sky) Shells() []Shell { return s.config.Shells }
+
+// Fleet returns the planes' real satellites, or nil for a sky of shells.
+func (s *Sky) Fleet() []ListedPlane { return s.config.Fleet }
 
 // Cells returns every cell, indexed by its ID.
 func (s *Sky) Cells() []Cell { return s.cells }
@@ -181,11 +210,10 @@ func (s *Sky) FootprintDeg(plane int) float64 { return s.planes[plane].service.a
 // Satellite names one satellite.
 type Satellite struct {
 	Plane int `json:"plane"`
-	Slot  int `json:"slot"` // from 0, in the direction of flight
+	Slot  int `json:"slot"` // from 0: in the direction of flight, or as a fleet lists them
 }
 
 // Under returns the point under a satellite.
 func (s *Sky) Under(sat Satellite, at time.Duration) Position {
-	t := s.skyTime(at)
-	return s.planes[sat.Plane].satellite(sat.Slot, t).after(-t).position()
+	return s.motion.under(sat, s.skyTime(at))
 }

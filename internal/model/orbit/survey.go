@@ -1,8 +1,12 @@
 package orbit
 
 import (
+	"iter"
+	"runtime"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -64,6 +68,40 @@ func note(d time.Duration, spreads ...*Spread) {
 
 // Survey follows every cell and plane from time zero for a span.
 func (s *Sky) Survey(span time.Duration) Survey {
+	wide := *s
+	wide.motion = s.motion.keeping(s.skyTime(span))
+	return wide.survey(span)
+}
+
+// surveyBatch is how many cells' passes are worked out side by side.
+const surveyBatch = 512
+
+// everyCellsPasses yields each cell's passes from time zero, in the order of the cells, so that sums do not depend on the number of processors.
+// It leaves nothing in the sky's memory, and reuses the lists.
+func (s *Sky) everyCellsPasses(span time.Duration) iter.Seq2[Cell, []Pass] {
+	return func(yield func(Cell, []Pass) bool) {
+		passes := make([][]Pass, surveyBatch)
+		for batch := range slices.Chunk(s.cells, surveyBatch) {
+			var workers sync.WaitGroup
+			var taken atomic.Int64
+			for range runtime.GOMAXPROCS(0) {
+				workers.Go(func() {
+					for i := int(taken.Add(1)) - 1; i < len(batch); i = int(taken.Add(1)) - 1 {
+						passes[i] = s.appendPasses(passes[i][:0], new(cellMemory), batch[i].ID, 0, span)
+					}
+				})
+			}
+			workers.Wait()
+			for i, cell := range batch {
+				if !yield(cell, passes[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *Sky) survey(span time.Duration) Survey {
 	v := Survey{Span: span, Planes: make([]PlaneSurvey, len(s.planes))}
 	minute := s.realTime(60)
 	serving := make([][]bool, span/minute+1) // by minute and plane
@@ -71,9 +109,8 @@ func (s *Sky) Survey(span time.Duration) Survey {
 		serving[i] = make([]bool, len(s.planes))
 	}
 	duties := make([][]Span, len(s.planes)) // when each serves any cell
-	for _, cell := range s.cells {
+	for cell, passes := range s.everyCellsPasses(span) {
 		c := CellSurvey{Cell: cell}
-		passes := s.Passes(cell.ID, 0, span)
 		for i, p := range passes {
 			note(p.Sets-p.Rises, &c.Passes, &v.Passes)
 			duties[p.Plane] = joined(duties[p.Plane], Span{p.From, min(p.Until, span)})

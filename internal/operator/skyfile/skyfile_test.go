@@ -80,7 +80,7 @@ func TestBadFilesAreRefusedWithThePlaceAndTheCause(t *testing.T) {
 		"name,lat,lon\nS\xe3o Miguel,1,2": "not UTF-8",
 		"{\n\"type\": \"Feature\",\n}":    "line 3",
 		`{"type": "Topology"}`:            "must be a FeatureCollection",
-		"lat,lon" + strings.Repeat("\n1,2", orbit.MaxCells+1):               "the most is 20000",
+		"lat,lon" + strings.Repeat("\n1,2", orbit.MaxCells+1):               "the most is 250000",
 		collection(`{"type": "Point", "coordinates": [29.3, -94.8]}`, "{}"): "feature 1: the latitude is -94.8",
 		collection(`{"type": "Point", "coordinates": [1, null]}`, "{}"):     "feature 1: its coordinates are not numbers",
 		collection(`{"type": "Polygon", "coordinates": []}`, "{}"):          "its coordinates are not numbers",
