@@ -54,7 +54,7 @@ func initCommand() *cobra.Command {
 	flags.BoolVar(&l.WithoutOrbit, "no-orbit", false, "leave out the constellation; coverage plans then come through the API")
 	flags.StringVar(&o.sky, "sky", "", "the constellation: a YAML file, or one of "+strings.Join(orbit.Names(), ", ")+" (default ring); its shells set the number of planes")
 	o.ground = groundFlags(cmd)
-	for _, part := range []string{"sky", "cells", "stations"} {
+	for _, part := range []string{"sky", "satellites", "named", "cells", "stations"} {
 		cmd.MarkFlagsMutuallyExclusive(part, "no-orbit")
 	}
 	flags.StringSliceVar(&o.hosts, "host", []string{l.Hosts[0].String()}, "IPv4 addresses that the nodes are dealt out to; with several, the APIs listen there too, under TLS")
@@ -68,7 +68,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
 	flags.BoolVar(&o.poolUnused, "pool-never-used", false, "with --keys-from a directory that has only secrets/: no earlier restore has had these addresses")
 	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
-	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "cells", "stations", "host", "gnb", "edge", "null-scheme"} {
+	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "satellites", "named", "cells", "stations", "host", "gnb", "edge", "null-scheme"} {
 		cmd.MarkFlagsMutuallyExclusive(shape, "from")
 		cmd.MarkFlagsMutuallyExclusive(shape, "from-backup")
 	}
@@ -143,10 +143,10 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 
 // fresh returns the federation file that the layout and the sky make.
 func (o *initOptions) fresh(cmd *cobra.Command) (federation.File, error) {
-	if o.sky == "" && *o.ground == (groundFiles{}) {
+	if o.sky == "" && !o.ground.given() {
 		return o.layout.File()
 	}
-	sky, err := o.ground.under(o.sky, nil)
+	sky, err := o.ground.toFly(o.sky, nil)
 	if err != nil {
 		return federation.File{}, err
 	}
@@ -209,7 +209,7 @@ func addPlaneCommand() *cobra.Command {
 			}
 			t := new(*r.Client.Topology())
 			if *sky != "" {
-				t.Orbit, err = new(groundFiles).under(*sky, t.Orbit)
+				t.Orbit, err = new(groundFiles).toFly(*sky, t.Orbit)
 				if err != nil {
 					return err
 				}

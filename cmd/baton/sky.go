@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -24,58 +25,74 @@ func init() {
 
 var aSky = "A SKY is a YAML file with the keys of an `orbit` section, or one of: " + strings.Join(orbit.Names(), ", ") + "."
 
-// groundFiles names files that replace a sky's cells and stations.
-type groundFiles struct{ cells, stations string }
+// groundFiles names files that replace a sky's cells, stations and satellites.
+type groundFiles struct {
+	cells, stations, satellites string
+	named                       string // what a satellite's name must have in it
+	cmd                         *cobra.Command
+}
 
 func groundFlags(cmd *cobra.Command) *groundFiles {
-	var g groundFiles
+	g := groundFiles{cmd: cmd}
 	cmd.Flags().StringVar(&g.cells, "cells", "", "take the sky's cells from this CSV or GeoJSON file")
 	cmd.Flags().StringVar(&g.stations, "stations", "", "take the sky's ground stations from this CSV or GeoJSON file")
+	cmd.Flags().StringVar(&g.satellites, "satellites", "", "take the sky's satellites from this file of TLEs or OMMs, and group them into planes")
+	cmd.Flags().StringVar(&g.named, "named", "", "with --satellites: take only those that have this text in their names")
 	return &g
 }
 
-// under returns the sky of that name or file, or else the present one, over this ground. The present one's start is kept unless the new one
+func (g *groundFiles) given() bool { return g.cells+g.stations+g.satellites+g.named != "" }
+
+// under returns the sky of that name or file, or else the present one, with what these files replace. The present one's start is kept unless the new one
 // gives its own. So are its cells and stations, unless the new one gives its own or is a shipped sky.
 func (g *groundFiles) under(name string, present *orbit.Config) (*orbit.Config, error) {
 	sky := *cmp.Or(present, &orbit.Config{Start: time.Now().UTC().Truncate(time.Second)})
-	var errs [3]error
+	old := sky
+	var errs [4]error
 	if name != "" {
-		old := sky
 		sky, errs[0] = skyfile.Open(name)
 		sky.Start = cmp.Or(sky.Start, old.Start)
-		if sky.Sky == "" && sky.Cells == nil {
-			sky.Cells = old.Cells
+		if sky.Sky == "" && sky.Cells == nil && sky.PackedCells == "" {
+			sky.Cells, sky.PackedCells = old.Cells, old.PackedCells
 		}
 		if sky.Sky == "" && sky.Stations == nil {
 			sky.Stations = old.Stations
 		}
 	}
 	if g.cells != "" {
-		sky.Cells, errs[1] = skyfile.ReadPlaces(g.cells)
+		var cells []orbit.Place
+		cells, errs[1] = skyfile.ReadPlaces(g.cells)
+		sky.SetCells(cells)
 	}
 	if g.stations != "" {
 		sky.Stations, errs[2] = skyfile.ReadPlaces(g.stations)
+	}
+	if g.satellites != "" {
+		sky.Shells, sky.AltitudeKm, sky.InclinationDeg = nil, 0, nil
+		sky.Fleet, errs[3] = g.readFleet(old.Fleet)
+	} else if g.named != "" {
+		errs[3] = errors.New("--named needs --satellites")
 	}
 	return &sky, errors.Join(errs[:]...)
 }
 
 func skySetCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "set [SKY]", Short: "Write a sky, cells or stations into the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1),
-		Example: "  baton sky set --cells cells.geojson\n  baton sky set my-sky.yaml --cells cells.csv --stations stations.csv",
+		Use: "set [SKY]", Short: "Write a sky, satellites, cells or stations into the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1),
+		Example: "  baton sky set --cells cells.geojson\n  baton sky set --satellites oneweb.tle\n  baton sky set my-sky.yaml --cells cells.csv --stations stations.csv",
 	}
 	cmd.Long = cmd.Short + ".\n" + aSky
 	ground := groundFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 0 && *ground == (groundFiles{}) {
-			return errors.New("give a sky, --cells or --stations")
+		if len(args) == 0 && !ground.given() {
+			return errors.New("give a sky, --satellites, --cells or --stations")
 		}
 		t, err := loadChecked(cmd.Context(), *dir)
 		if err != nil {
 			return err
 		}
 		f := t.File
-		f.Orbit, err = ground.under(append(args, "")[0], f.Orbit)
+		f.Orbit, err = ground.toFly(append(args, "")[0], f.Orbit)
 		if err != nil {
 			return err
 		}
@@ -98,11 +115,11 @@ const longestSurvey = 30 * 24 * time.Hour
 func skyReportCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "report [SKY]", Short: "Report a sky's coverage, passes and feeder outages; nothing need be running", Args: cobra.MaximumNArgs(1),
-		Example: "  baton sky report tidewater\n  baton sky report low --cells cells.csv --stations stations.geojson --by cell",
+		Example: "  baton sky report tidewater\n  baton sky report low --cells cells.csv --stations stations.geojson --by cell\n  baton sky report tidewater --satellites starlink.tle --named DTC",
 	}
 	cmd.Long = cmd.Short + ".\n" + aSky + " Without one, it is the federation's.\nIt exits with 1 if some cell ever lacks a satellite, or a path to the ground."
 	ground := groundFlags(cmd)
-	span := cmd.Flags().Duration("for", 24*time.Hour, "how much of the sky's own time to follow, from its start")
+	span := cmd.Flags().Duration("for", 24*time.Hour, "how much of the sky's own time to follow, from its start or from the epoch of real satellites")
 	planes := cmd.Flags().Int("planes", 0, "how many planes the ring has")
 	by := cmd.Flags().String("by", "", "also list each `cell` or plane")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every cell and plane")
@@ -116,6 +133,9 @@ func skyReportCommand(dir *string) *cobra.Command {
 		sky, err := skyToReport(*dir, append(args, "")[0], ground, *planes)
 		if err != nil {
 			return err
+		}
+		if sky.Fleet() != nil && *span > orbit.StaleElements {
+			return fmt.Errorf("--for %v is longer than the %.0fh that satellites' elements are good for", *span, orbit.StaleElements.Hours())
 		}
 		survey := sky.Survey(*span)
 		if *asJSON {
@@ -134,7 +154,9 @@ func skyReportCommand(dir *string) *cobra.Command {
 
 func skyToReport(dir, name string, ground *groundFiles, planes int) (*orbit.Sky, error) {
 	var present *orbit.Config
-	if name == "" {
+	_, err := os.Stat(filepath.Join(dir, federation.FileName))
+	alone := ground.satellites != "" && errors.Is(err, os.ErrNotExist) // satellites are a sky by themselves
+	if name == "" && !alone {
 		t, err := deploy.Load(dir)
 		if err != nil {
 			return nil, fmt.Errorf("%w\nTo report on another sky, name it. %s", err, aSky)
@@ -143,27 +165,42 @@ func skyToReport(dir, name string, ground *groundFiles, planes int) (*orbit.Sky,
 		if flown == nil {
 			return nil, cmp.Or(err, errors.New("the federation file has no orbit; name a sky. "+aSky))
 		}
-		present, planes = t.Orbit, cmp.Or(planes, flown.Planes())
+		present = t.Orbit
+		if ground.satellites == "" {
+			planes = cmp.Or(planes, flown.Planes())
+		}
 	}
 	cfg, err := ground.under(name, present)
 	if err != nil {
 		return nil, err
 	}
 	planes, cfg.Speed = cmp.Or(planes, cfg.Planes()), 1
+	cfg.Start = cmp.Or(cfg.Epoch().Truncate(time.Second), cfg.Start)
 	if planes == 0 {
 		return nil, errors.New("the ring fits any number of planes; give --planes")
 	}
 	return orbit.New(*cfg, planes, orbit.MaxPlanes)
 }
 
-func printSurvey(cmd *cobra.Command, sky *orbit.Sky, v *orbit.Survey, by string) error {
-	var t table
+func describeOrbits(t *table, sky *orbit.Sky) {
 	first := 0
 	for _, s := range sky.Shells() {
-		t.row("Shell", fmt.Sprintf("%d planes of %d satellites at %v km and %v°; an orbit takes %v, and a footprint has a radius of %.1f°",
-			s.Planes, s.Satellites, s.AltitudeKm, *s.InclinationDeg, sky.Period(first).Round(time.Second), sky.FootprintDeg(first)))
+		flight := fmt.Sprintf("an orbit takes %v, and a footprint has a radius of %.1f°", sky.Period(first).Round(time.Second), sky.FootprintDeg(first))
+		if sky.Fleet() == nil {
+			t.row("Shell", fmt.Sprintf("%d planes of %d satellites at %v km and %v°; %s", s.Planes, s.Satellites, s.AltitudeKm, *s.InclinationDeg, flight))
+		} else {
+			t.row(fmt.Sprint("Plane ", first+1), fmt.Sprintf("%d satellites at %.0f km and %.1f°; %s", s.Satellites, s.AltitudeKm, *s.InclinationDeg, flight))
+		}
 		first += s.Planes
 	}
+	if sky.Fleet() != nil {
+		t.row("From", sky.Start().Format(time.RFC3339)+", the epoch of the elements")
+	}
+}
+
+func printSurvey(cmd *cobra.Command, sky *orbit.Sky, v *orbit.Survey, by string) error {
+	var t table
+	describeOrbits(&t, sky)
 	t.row("Ground", fmt.Sprintf("%s cells and %s stations, followed for %v", count(len(v.Cells)), count(len(sky.Stations())), v.Span))
 	cover, worst := "every cell, all the time", v.Cells[0]
 	for _, c := range v.Cells {

@@ -16,6 +16,10 @@ import (
 // mostTitleLines is how far into a file the header is looked for.
 const mostTitleLines = 100
 
+const separators = ",;\t|"
+
+var newlines = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // header is the line that names the columns.
 type header struct {
 	line      int // from 1
@@ -39,7 +43,7 @@ func findHeader(lines []string) (header, error) {
 		return header{separator: ',', titles: []string{"id", "name", "lat", "lon", "elevation"}, columns: map[field]int{name: 1, lat: 2, lon: 3}}, nil
 	}
 	for i, line := range lines[:min(len(lines), mostTitleLines)] {
-		for _, separator := range ",;\t|" {
+		for _, separator := range separators {
 			titles, _ := newReader(line, separator).Read() // a line that is not CSV has no titles
 			h := header{line: i + 1, separator: separator, titles: trimmed(titles), columns: map[field]int{}}
 			var twice error
@@ -90,33 +94,43 @@ func trimmed(cells []string) []string {
 	return cells
 }
 
-func parseCSV(text string) ([]orbit.Place, error) {
-	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+func parseCSV(text string) (places []orbit.Place, err error) {
+	lines := strings.Split(newlines.Replace(text), "\n")
 	h, err := findHeader(lines)
 	if err != nil {
 		return nil, err
 	}
+	err = h.eachRow(lines, func(cells []string) error {
+		place, err := h.place(cells)
+		places = append(places, place)
+		return err
+	})
+	return places, err
+}
+
+// eachRow passes take the rows below the header, but for empty ones, comments and the header's repeats. It stops at an error, and adds the line to it.
+func (h header) eachRow(lines []string, take func(cells []string) error) error {
 	clear(lines[:h.line]) // they stay as empty lines, so that the reader counts lines as the file does
 	reader := newReader(strings.Join(lines, "\n"), h.separator)
-	var places []orbit.Place
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return places, nil
+			return nil
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		cells = trimmed(cells)
 		if strings.Join(cells, "") == "" || isComment(cells) || slices.Equal(cells, h.titles) {
 			continue
 		}
-		place, err := h.place(cells)
-		if err != nil {
-			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
+		line, _ := reader.FieldPos(0)
+		if len(cells) > len(h.titles) && strings.Join(cells[len(h.titles):], "") != "" {
+			return fmt.Errorf("line %d: it has %d cells and the header has %d; a cell with %q in it needs quotation marks", line, len(cells), len(h.titles), h.separator)
 		}
-		places = append(places, place)
+		if err := take(cells); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
 	}
 }
 
@@ -126,9 +140,6 @@ func isComment(cells []string) bool { return cells[0] == "#" || strings.HasPrefi
 var summary = regexp.MustCompile(`(?i)^((grand |sub-? ?)?total[es]?|total général|sum|summe|suma|som(me)?|totaal|gesamt(ergebnis)?|ergebnis|average|mean):?$|. Total$`)
 
 func (h header) place(cells []string) (orbit.Place, error) {
-	if len(cells) > len(h.titles) && strings.Join(cells[len(h.titles):], "") != "" {
-		return orbit.Place{}, fmt.Errorf("it has %d cells and the header has %d; a cell with %q in it needs quotation marks", len(cells), len(h.titles), h.separator)
-	}
 	var r record
 	for f, column := range h.columns {
 		if column < len(cells) {

@@ -50,9 +50,12 @@ var wholeNumber = regexp.MustCompile(`^\+?([0-9]{1,10})(?:[.,](?:00?|0{4,}))?$`)
 
 func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
 
+// plainName leaves single spaces between a name's words, and no control character.
+func plainName(text string) string { return strings.Join(strings.FieldsFunc(text, isBlank), " ") }
+
 // place reads all but the position.
 func (r record) place(at orbit.Position) (orbit.Place, error) {
-	p := orbit.Place{Name: strings.Join(strings.FieldsFunc(r[name], isBlank), " "), LatDeg: &at.LatDeg, LonDeg: &at.LonDeg}
+	p := orbit.Place{Name: plainName(r[name]), LatDeg: &at.LatDeg, LonDeg: &at.LonDeg}
 	for _, number := range []struct {
 		what, text string
 		into       *int

@@ -87,13 +87,17 @@ func (f feature) place() (orbit.Place, error) {
 		if !known {
 			continue
 		}
-		var text string // stays empty for null
-		if json.Unmarshal(f.Properties[title], &text) != nil {
-			text = string(f.Properties[title])
-		}
-		r[field] = strings.TrimSpace(text)
+		r[field] = jsonText(f.Properties[title])
 	}
 	return r.place(at)
+}
+
+// jsonText returns a string's text, nothing for null, and any other value as it is written.
+func jsonText(value json.RawMessage) (text string) {
+	if json.Unmarshal(value, &text) != nil {
+		text = string(value)
+	}
+	return strings.TrimSpace(text)
 }
 
 // position returns a point, or the middle of several, or of the corners of polygons.

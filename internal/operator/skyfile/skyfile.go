@@ -1,5 +1,5 @@
 // Package skyfile reads the files in which an operator describes a sky: lists of
-// cells or ground stations, as CSV or GeoJSON, and an orbit section on its own.
+// cells or ground stations, as CSV or GeoJSON; satellites, as TLEs or OMMs; and an orbit section on its own.
 package skyfile
 
 import (
@@ -41,32 +41,35 @@ func Open(nameOrPath string) (orbit.Config, error) {
 }
 
 // ReadPlaces reads a file of cells or stations. Its errors name the file, and the line or the feature.
-func ReadPlaces(path string) ([]orbit.Place, error) {
+func ReadPlaces(path string) ([]orbit.Place, error) { return readFile(path, parsePlaces) }
+
+// readFile gives parse a file's text as UTF-8, and adds the file's name to its error.
+func readFile[T any](path string, parse func(text []byte) ([]T, error)) ([]T, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }() // it was only read
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxBytes+1))
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case len(text) > maxBytes:
+		return nil, fmt.Errorf("%s: it is larger than %d MiB", path, maxBytes>>20)
+	case !utf8.Valid(text):
+		return nil, fmt.Errorf(`%s: it is not UTF-8 text; save it as UTF-8, which a spreadsheet calls "CSV UTF-8"`, path)
 	}
-	places, err := parsePlaces(text)
+	items, err := parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return places, nil
+	return items, nil
 }
 
 func parsePlaces(text []byte) (places []orbit.Place, err error) {
-	switch {
-	case len(text) > maxBytes:
-		return nil, fmt.Errorf("it is larger than %d MiB", maxBytes>>20)
-	case !utf8.Valid(text):
-		return nil, errors.New(`it is not UTF-8 text; save it as "CSV UTF-8" or GeoJSON`)
-	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")):
+	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		places, err = parseGeoJSON(text)
-	default:
+	} else {
 		places, err = parseCSV(string(text))
 	}
 	switch {

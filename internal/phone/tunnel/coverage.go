@@ -3,6 +3,7 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -131,11 +132,11 @@ type underSky struct {
 	since  func(time.Time) time.Duration // time.Since
 
 	heard     []phone.Beacon // when it was last asked
-	respaced  bool           // the planes have changed since then
+	respaced  bool           // the planes, or their satellites' elements, have changed since then
 	settledAt mono.Time
 }
 
-// settleAfter is how long a phone goes on hearing its planes after the sky has gained or lost one. It so leaves them
+// settleAfter is how long a phone goes on hearing its planes after the sky has gained or lost one, or has new elements. It so leaves them
 // by a handover, and not before the plane that the new sky gives it is running.
 const settleAfter = 10 * time.Minute
 
@@ -160,7 +161,8 @@ func (u *underSky) Follow(t *federation.Topology) bool {
 		return false
 	}
 	sky := next.(*underSky)
-	u.sky, u.planes, u.respaced = sky.sky, sky.planes, u.respaced || !slices.Equal(u.planes, sky.planes)
+	u.respaced = u.respaced || !slices.Equal(u.planes, sky.planes) || !reflect.DeepEqual(u.sky.Fleet(), sky.sky.Fleet())
+	u.sky, u.planes = sky.sky, sky.planes
 	u.heard = slices.DeleteFunc(u.heard, func(b phone.Beacon) bool { return !t.Is(b.Core, federation.Plane) })
 	return true
 }

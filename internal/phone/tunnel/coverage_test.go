@@ -9,8 +9,10 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
+	"baton/internal/model/sgp4"
 	"baton/internal/phone"
 )
 
@@ -180,5 +182,30 @@ func TestAPhoneKeepsItsPlaneWhileTheRingIsSpacedAnewAndPassesIntoNoneThatRetires
 				now = next
 			}
 		}
+	}
+}
+
+func TestAPhoneKeepsItsPlaneWhenTheSatellitesGetNewElements(t *testing.T) {
+	flying := func(aheadDeg float64) *federation.Topology {
+		here := []orbit.Place{{LatDeg: new(0.0), LonDeg: new(0.0)}}
+		sky := &orbit.Config{Start: time.Unix(1_800_000_000, 0), Fleet: make([]orbit.ListedPlane, 3), Cells: here, Stations: here}
+		for i := range 12 {
+			plane := &sky.Fleet[i%3]
+			plane.Satellites = append(plane.Satellites, sgp4.Elements{Catalog: i, Epoch: sky.Start, MeanMotion: 12.6, AnomalyDeg: 30*float64(i) - aheadDeg})
+		}
+		topology := *smallTopology(t, sky)
+		topology.Level = level.V4
+		return &topology
+	}
+	coverage, err := UnderSky(flying(0), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	coverage.(*underSky).since = func(time.Time) time.Duration { return 0 }
+	before, _ := coverage.Beacons(0)
+	coverage.Follow(flying(30))
+	after, _ := coverage.Beacons(0)
+	if after[0].Core == before[0].Core || !slices.ContainsFunc(after, func(b phone.Beacon) bool { return b.Core == before[0].Core }) {
+		t.Errorf("the phone heard %v, and now hears %v", before, after)
 	}
 }
