@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/quota"
 	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -27,7 +29,7 @@ type Node interface {
 // Follow announces the shard's coming moves whenever the node leads it, until
 // ctx ends. It does nothing while the federation file has no orbit.
 func Follow(ctx context.Context, node Node, log *slog.Logger) {
-	f := follower{node: node}
+	f := follower{node: node, log: log}
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
@@ -44,15 +46,17 @@ func Follow(ctx context.Context, node Node, log *slog.Logger) {
 
 type follower struct {
 	node     Node
+	log      *slog.Logger
 	topology *federation.Topology
 	Forecast
 	term  uint64
 	until time.Duration // every move that opens before this has been announced in that term
+	aged  time.Time     // when the age of the satellites' elements was last checked
 }
 
 func (f *follower) announce(ctx context.Context) error {
 	if t := f.node.Topology(); t != f.topology {
-		*f = follower{node: f.node, topology: t, Forecast: Of(t)}
+		*f = follower{node: f.node, log: f.log, topology: t, Forecast: Of(t)}
 	}
 	if f.Sky == nil {
 		return nil
@@ -62,6 +66,7 @@ func (f *follower) announce(ctx context.Context) error {
 	if plane < 0 || status.Leader != status.Node.Replica() {
 		return nil
 	}
+	f.checkAge(time.UnixMilli(status.UnixMs))
 	ahead := time.Duration(float64(notice) / max(f.topology.Orbit.Speed, 1))
 	at := time.UnixMilli(status.UnixMs).Sub(f.Sky.Start())
 	from, to := max(at-ahead, 0), at+ahead // a new leader repeats those whose windows may still be open
@@ -74,13 +79,29 @@ func (f *follower) announce(ctx context.Context) error {
 			moves = append(moves, m.Plan(f.Planes[m.To], f.Sky.Start()))
 		}
 	}
-	if len(moves) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		if _, err := admin.Do(ctx, f.node, status.Node.Shard(), admin.Announce{Moves: moves}); err != nil {
+	for part := range slices.Chunk(moves, quota.Rows) { // each is a log entry; a shard passes over the moves that a retry repeats
+		if err := f.tell(ctx, status.Node.Shard(), part); err != nil {
 			return err
 		}
 	}
 	f.term, f.until = status.Term, to
 	return nil
+}
+
+func (f *follower) tell(ctx context.Context, shard session.ShardID, moves []session.Move) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_, err := admin.Do(ctx, f.node, shard, admin.Announce{Moves: moves})
+	return err
+}
+
+// checkAge warns, once an hour, while the moves are worked out from stale elements.
+func (f *follower) checkAge(now time.Time) {
+	if now.Sub(f.aged) < time.Hour {
+		return
+	}
+	f.aged = now
+	if err := f.topology.Orbit.CheckAge(now, orbit.StaleElements); err != nil {
+		f.log.Warn("the coming moves may be wrong until `baton sky set` is run", "error", err)
+	}
 }
