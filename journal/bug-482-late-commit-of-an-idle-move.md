@@ -5,7 +5,7 @@
 **How it shows.** The target is cut off just after it has had the last state, before its core hears of the commit. That span is 2 ms in the test, where every link takes 2 ms. After 10 s the source takes the UE back, and the UE makes a call there.
 When the target is heard again, it wakes its grant and tells the source, which lets go. The call is silent for 2 s. The target then answers under NAS COUNTs that the source has used.
 
-If the cut comes a little later, the session is at a core whose edge nobody can reach. The UE was then not served at the source within 2 s; that was not followed further.
+If the cut comes a little later, the session is at a core whose edge nobody can reach. A UE that speaks at the source is then made to register again, and is served after 4 s in a new session.
 
 | option | |
 |---|---|

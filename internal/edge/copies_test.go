@@ -97,3 +97,25 @@ func TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall(t *testing.T) {
 	}
 	known.Bug(t, 482, wrong)
 }
+
+// The rescuer repeats its word ever more slowly, so the old edge hears it some seconds after its links are back.
+func TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile(t *testing.T) {
+	var wrong error
+	r := newRig(t, federation.Access{}, nil)
+	r.network.Fault = func(err error) { wrong = errors.Join(wrong, err) }
+	p := r.sleepers(1, 7)[0]
+	r.announce(r.a, r.b, 7, 2*time.Minute, 5*second)
+	r.wait(2 * second)
+	r.cutOff(r.a.id)
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(30 * second)
+	r.require(p.Serving(), "the UE is not rescued")
+	r.sleep(p)
+	r.Drop = nil
+	r.wait(second)
+	p.Camp(r.a1.GNB)
+	r.sendUp(p, false)
+	r.Await(5*second, "the UE is served by its old edge", p.Serving)
+	known.Bug(t, 483, wrong)
+}
