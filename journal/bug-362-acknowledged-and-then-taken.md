@@ -35,5 +35,6 @@ The repeats of bug 163 are covered too, by reasoning alone: at most 31 follow th
 
 **Cost.** Five bytes or so in a prepaid report with gaps. A dead phone's hold is larger by the records lost among its last 64, or 1,088 in a download: about 70 kB at 5% loss, for ten minutes.
 Until an upgrade is finalised, and for phones of the last release, a hold has no gaps.
+A phone of this release then lacks the early report too, which is worse than at cd0bc24: with the simulation forced to level 3, 96,100 bytes bought 97,000. So the manual has phones upgraded last.
 
 **Tests.** `TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice`, `TestAnOvertakenPacketIsNotSpentTwiceThoughItsReportIsLost`, `TestAWindowsGapsAreTheCountersThatItWouldStillTake`, and `spec/overtaken.pml` with its four mutants.
