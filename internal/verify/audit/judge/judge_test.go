@@ -276,12 +276,13 @@ func TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets(t *t
 		fault                    string
 		ticket, taken, ruleHolds bool
 	}{
-		"the new core is cut off":        {fault: "down b 1001 1008", ruleHolds: true},
-		"and the phone takes a packet":   {fault: "down b 1001 1008", taken: true},
-		"and the old one gave a ticket":  {fault: "down b 1001 1008", ticket: true},
-		"it was mended long before":      {fault: "down b 1001 1005"},
-		"it was cut off only afterwards": {fault: "down b 1003 1008"},
-		"another core is":                {fault: "down far 1001 1008"},
+		"the new core is cut off":        {fault: "cut b 1001 1008", ruleHolds: true},
+		"and the phone takes a packet":   {fault: "cut b 1001 1008", taken: true},
+		"and the old one gave a ticket":  {fault: "cut b 1001 1008", ticket: true},
+		"it was mended long before":      {fault: "cut b 1001 1005"},
+		"it was cut off only afterwards": {fault: "cut b 1003 1008"},
+		"another core is":                {fault: "cut far 1001 1008"},
+		"it was only starved":            {fault: "down b 1001 1008"},
 	} {
 		st := sound()
 		st["left"].Renounced, st["arrived"].Resumed = !c.ticket, !c.ticket

@@ -57,9 +57,10 @@ func (c *court) owners(l *life) {
 
 // untoldUntil returns until when the core at which a phone arrived could tell no other, or zero if it could at once.
 // An owner that the phone has renounced meanwhile sees only a silent phone, as in a fade.
+// A core that is Down may only be starved, or have lost its radios, and can still tell the others.
 func (c *court) untoldUntil(arrival *record.Event) (until time.Duration) {
 	for _, f := range c.faults {
-		if (f.Kind == Cut || f.Kind == Down) && f.Core == arrival.Node.Core() && f.from-noteError <= arrival.At && arrival.At <= f.until {
+		if f.Kind == Cut && f.Core == arrival.Node.Core() && f.from-noteError <= arrival.At && arrival.At <= f.until {
 			until = max(until, f.until)
 		}
 	}
