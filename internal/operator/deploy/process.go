@@ -101,8 +101,9 @@ func (p process) spawn(executable string, command ...string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	cmd := exec.Command(executable, command[0], "--dir", p.dir, pidFileFlag, "3")
+	cmd := exec.Command(executable, command[0], "--dir", p.dir)
 	cmd.Args = append(cmd.Args, command[1:]...)
+	cmd.Args = append(cmd.Args, pidFileFlag, "3")
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
