@@ -49,6 +49,8 @@ And a UE that was handed over before its rescue had taken an epoch lost its sess
 3,000 more had two again. The first of those fixes had raised a sum of receipts ahead of its parts, which overbilled a sender by 640 bytes.
 And a source dropped its books once the target had the last state. When its core and then the target died, 600 ms of downlink went unbilled though the source lived. It now always hands them in, for one more log entry at the home for each UE with traffic.
 
+Seeds 20,000 to 24,999, which had not been played before, then all held: 24,761 handovers, 4,487 deaths of an edge and 2,753 rescues. Each earlier batch of new seeds had found something, so more may.
+
 ## What a handover loses
 
 The first runs lost the data that was in flight on the source's feeder, in 4 of 6 plays. The target's farewell reached the source's core by the crosslink, 10 ms ahead of the anchor's last packets.
