@@ -7,8 +7,12 @@ import (
 	"baton/internal/control/shard"
 )
 
-// defaultMaxTasks bounds the control loop's backlog. Past it, messages and signals are shed; their senders repeat them.
-const defaultMaxTasks = 1 << 17
+const (
+	// defaultMaxTasks bounds each of the control loop's mailboxes. Past it, messages or signals are shed; their senders repeat them.
+	defaultMaxTasks = 1 << 17
+	// signalsPerTurn is a few milliseconds of work. A heartbeat, a lease or a bar waits for no more of the phones' signals than that.
+	signalsPerTurn = 1024
+)
 
 // task is work for the control loop.
 type task = func(*shard.Shard)
@@ -21,9 +25,10 @@ type ControlLoop struct {
 	wake     func()
 	maxTasks int
 
-	tasks   mailbox[task]
+	tasks   mailbox[task] // from other nodes and the operator
 	taken   []task
-	retired func() // to call once the byte counts are saved
+	signals backlog[task] // from the packet path, in order
+	retired func()        // to call once the byte counts are saved
 
 	lostHomes atomic.Pointer[lostHomes]
 }
@@ -33,13 +38,12 @@ func (c *ControlLoop) submit(tasks ...task) {
 	c.wake()
 }
 
-func (c *ControlLoop) overloaded() bool { return c.tasks.len() >= c.maxTasks }
-
-// Turn takes the writes that have become durable and the tasks that wait, and
-// returns when the next turn is due. An error is fatal.
+// Turn takes the writes that have become durable and the tasks that wait, and a part of the signals.
+// It returns when the next turn is due. An error is fatal.
 func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 	// Tasks are taken before the clock is read, so none is handled at a time before it arose.
 	c.taken = c.tasks.take(c.taken)
+	c.signals.refill()
 	c.shard.Advance(c.clock())
 	for _, id := range written {
 		c.shard.Written(id)
@@ -47,7 +51,13 @@ func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 	for _, do := range c.taken {
 		do(c.shard)
 	}
+	for _, do := range c.signals.next(signalsPerTurn) {
+		do(c.shard)
+	}
 	next, err = c.shard.Flush()
+	if c.signals.behind() {
+		next = min(next, c.clock())
+	}
 	c.edge.flush()
 	c.publishLostHomes(c.clock())
 	if c.retired != nil && c.shard.ReadingsSaved() {

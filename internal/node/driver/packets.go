@@ -8,7 +8,6 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
-	"baton/internal/control/shard"
 	"baton/internal/dataplane/forward"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/triage"
@@ -65,8 +64,8 @@ type PacketLoop struct {
 	governor triage.Governor
 	logged   triage.Level
 
-	tasks    []task // for the control loop
-	submitAt mono.Time
+	signals, messages []task // for the control loop
+	submitAt          mono.Time
 
 	shed, lateTurns uint64
 	figures         atomic.Pointer[admin.NodeStatus] // as last published; any goroutine may read it
@@ -138,7 +137,7 @@ func (l *PacketLoop) flush() mono.Time {
 		l.mesh.Discarded(l.now)
 	}
 	l.socket.Flush()
-	if l.now >= l.submitAt || len(l.tasks) >= signalBatch {
+	if l.now >= l.submitAt || len(l.signals) >= signalBatch {
 		l.submitTasks()
 	}
 	return next
@@ -205,12 +204,12 @@ func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 }
 
 // Message implements mesh.Handler.
-func (l *PacketLoop) Message(now mono.Time, from session.NodeID, msg []byte) {
+func (l *PacketLoop) Message(_ mono.Time, from session.NodeID, msg []byte) {
 	if l.takeFences(from, msg) {
 		return
 	}
 	if l.tap == nil || l.tap.MessageArrived(from, msg) {
-		l.offer(func(s *shard.Shard) { s.Receive(from, msg) }, now)
+		l.pass(from, msg)
 	}
 }
 

@@ -26,22 +26,33 @@ type signals struct{ *PacketLoop }
 
 // submit has the control loop do something by then.
 func (l *PacketLoop) submit(t task, by mono.Time) {
-	l.tasks, l.submitAt = append(l.tasks, t), min(l.submitAt, by)
+	l.signals, l.submitAt = append(l.signals, t), min(l.submitAt, by)
 }
 
-// offer does the same, unless the control loop is overloaded.
+// offer does the same, unless too many signals wait.
 func (l *PacketLoop) offer(t task, by mono.Time) {
-	if l.control.overloaded() {
+	if l.control.signals.len() >= l.control.maxTasks {
 		l.shed++
 		return
 	}
 	l.submit(t, by)
 }
 
+// pass gives the control loop a message in this turn, ahead of any signals, unless too many messages wait.
+func (l *PacketLoop) pass(from session.NodeID, msg []byte) {
+	if l.control.tasks.len() >= l.control.maxTasks {
+		l.shed++
+		return
+	}
+	l.messages, l.submitAt = append(l.messages, func(s *shard.Shard) { s.Receive(from, msg) }), l.now
+}
+
 func (l *PacketLoop) submitTasks() {
-	l.control.submit(l.tasks...)
-	clear(l.tasks)
-	l.tasks, l.submitAt = l.tasks[:0], mono.Never
+	l.control.signals.put(l.signals...)
+	l.control.submit(l.messages...)
+	clear(l.signals)
+	clear(l.messages)
+	l.signals, l.messages, l.submitAt = l.signals[:0], l.messages[:0], mono.Never
 }
 
 func (l signals) after(wait time.Duration, t task) { l.offer(t, l.now.Add(wait)) }
