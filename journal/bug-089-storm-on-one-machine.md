@@ -69,4 +69,23 @@ None is in the code. Shedding every call kept 124 calls of a sudden overload in 
 
 **Cost of the fix.** A map entry for each request on its way into the log.
 
+## Messages shared a mailbox with the phones' signals
+
+**Found by** reading the code for the root of [bug 392](bug-392-signalling-shares-the-voices-loss.md). A heartbeat, a lease or a bar waited behind every signal that had come before it, and was shed when signals had filled the control loop's mailbox.
+
+**Fix.** Each has a mailbox of its own. A turn takes all the messages, and then 1,024 signals (`TestAMessageNeitherWaitsForThePhonesSignalsNorIsShedForThem`).
+
+**It does not end this bug.** `overload-ends.yaml` on 9 processors of a busy machine, one run each:
+
+| build | bars late, of 160 | slowest bar |
+|---|---|---|
+| The last release | 10 | 12.3 s |
+| With the mesh's throttle | 0 | 1.7 s |
+| And two mailboxes | 11 | 11.8 s |
+
+Earlier runs of one build differed as much, so no gain or loss can be read from these. The queue that matters is still the socket's.
+
+**Not tried:** a second socket on the same port, to which a filter steers the datagrams that are marked as signalling. Reports would first have to stop counting a datagram that is overtaken as lost.
+Admission would remove the load, which is the better cure.
+
 **Test.** `TestASlowLogTakesNoRepeatOfWhatIsOnItsWay`. `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.

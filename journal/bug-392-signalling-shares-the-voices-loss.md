@@ -35,7 +35,7 @@ These are on the mesh's simulated network, where three replicas share one link w
 | All cut when the queue has been level for 300 ms | Messages took 65 ms, and about 200 of 300 calls stayed whole once the peer was told the level: 60 to 170 without that. But a link that is 2% short then drops an eighth of its calls, where it had dropped none. Three older tests of slight overload failed. **This is the better rule once calls are admitted by budget.** |
 | Cut only at 60% loss | Those tests passed, and messages waited up to 3.8 s. |
 | A flood must be confirmed by most replicas | A replica that flees from one full route to the next never joined. Messages waited up to 4.6 s. |
-| A flood is 40%, any replica's word of one counts, and a slighter overflow may last 4 s | Chosen. In 36 runs at 1.3 to 4 times the room, the longest wait was 2.2 s at first and 0.9 s later, and usually about 90 ms. The median run kept about 105 calls of 200 whole; the worst kept 2. |
+| A flood is 40%, any replica's word of one counts, and a slighter overflow may last 4 s | Chosen. In 36 runs at 1.3 to 4 times the room, the longest wait was 2.2 s at first and 1.1 s later, and usually about 90 ms. The median run kept about 105 calls of 200 whole; the worst kept 2. |
 | A queue past 150 ms is a flood | First legs that just filled two anchor replicas, with no loss, dropped 12 calls of 60. It is now 300 ms. |
 | The throttle exists only while the gate is shut | With leg 1 on a clean detour the gate opened, and data then cost the primary a third of its datagrams for 2 s. |
 | Data is cut by a sixteenth, like voice | Siblings with no data saw the queue stand, and cut their calls. Data is now halved. |
