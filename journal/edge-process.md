@@ -49,13 +49,14 @@ Each row is one run.
 | PacketRusher, 100 N2 handovers between two planes in 11 s of a call | One address, and no copy. The longest silence was 99 ms up and 80 down. The bill was the gateway's capture up and N3's down, to the byte. See below for what was lost. |
 | The same, once an edge kept a left tunnel | Up: 1,000 of 1,000 frames, and 32 ms of silence. Down: 804, and 83 ms. The bill was exact. |
 | PacketRusher, 1,000 UEs, with a ping, one handover and another ping each | All 1,000 handovers completed, one after another, and every UE kept its address. All 1,000 bills equal the captures. All 2,000 pings went out on N3, and 1,934 were answered. |
+| The same again, on a quiet machine | The same, in 108 s, with 1,997 answered. The other three went out on N3, and no reply came back on it. |
 
 tshark found nothing malformed on N2 in any of them.
 
 **What was lost, and where.** In the call, all 1,000 downlink frames went out on N3, and the UE's program got 814: PacketRusher moves its tunnel about 35 ms after Handover Notify.
 For as long it goes on sending on the source's tunnel, although it has confirmed that one's release. That lost 179 of 1,000 uplink frames, so an edge now keeps a left tunnel for 500 ms.
 The 66 pings that were not answered reached the gNB. It had logged "Unable to set up the tunnel … interrupted system call", from its own netlink dump.
-The same error stopped two earlier runs of 1,000 UEs, at 140 and at 8 UEs with no tunnel, and spoiled a third. Registering every 120 ms, with IPv6 off in the guest, avoided it in the last.
+The same error stopped two earlier runs of 1,000 UEs, at 140 and at 8 UEs with no tunnel, and spoiled a third. Registering every 120 ms, with IPv6 off in the guest, avoided it at registration.
 
 **The packet that pages.** The first run's answer was luck. UERANSIM's gNB says that the session is ready without waiting for its UE, and the UE drops data for some
 milliseconds after Service Accept. The packet had crossed N3, so it was billed. A real gNB answers only after the UE has, so we could have called this the client's fault.
