@@ -54,3 +54,28 @@ The walk now only lists what each core is owed. Batches do still wait for the sl
 
 Every member of each union that the log is read from must be applied beside full tables, or be listed with a reason. That caught a new command within minutes of its being written.
 The test cannot see a new table that its script leaves empty, the copy when a slice or a hash table grows, or a walk by the leader outside the log.
+
+## On real processes
+
+Twelve nodes with two Go processors each, on nine of an Intel Xeon's, beside other work. One home shard had 2 million subscribers. One phone's call changed plane every 2 s, and another phone was barred
+every 2 s through the other ground core. Requests went to the home's leader, 250 at once unless fewer are given. A bar's time runs from its sending to its answer, or to its phone's last packet if that is later.
+
+| requests | longest silence, ms | slowest bar, ms | the last release |
+|---|--:|--:|---|
+| None | 23 | 81 | |
+| Importing the 2 million, in 30.6 s | 48 | 119 | 27 and 205, in 32.7 s |
+| 4,000 new plans, and 1,000 changes of the one that all have | 44 | 193 | |
+| 250 batches of 10,000 changes of plan; 84 got 429 | 23 | 294 | |
+| 2,500 batches of 100 balances | 24 | 424 | |
+| 100 batches of 10,000 bars | 24 | 371 | 91 and 730, and an election |
+| 1.5 million top-ups for three subscribers, four batches at once | 23 | 240 | |
+| 750 searches | 22 | 149 | 461 and 2,380, and two elections |
+| Announcing and listing a million cells | 27 | 182 | |
+| 270 withdrawals from them | 23 | 80 | |
+| A backup | 26 | 147 | |
+| Deleting 400,000, eight batches at once | 22 | 139 | |
+
+No leader changed. Each row has only 2 to 18 bars. Two earlier runs had worse ones: 1,353 ms with an election, which was bug 440, and 615 ms after its fix.
+
+With 390,000 sessions behind one feed, in the lab, a change of their plan had been fed and trimmed after 4.2 s, and two in a row after 4.0 s. Batches then set a balance for 380,000 of them in 6.2 s.
+The slowest of 72 bars took 166 ms, and the longest silence was 44 ms. So one feed can take a plan's change to about 450,000 sessions within the 5 s of `revocation`, and no more.
