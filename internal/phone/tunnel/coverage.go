@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/base/mono"
@@ -19,6 +20,8 @@ import (
 type Coverage interface {
 	// Beacons returns the cores that the phone hears, best first, and when to ask again.
 	Beacons(now mono.Time) (heard []phone.Beacon, next mono.Time)
+	// Prepare does the slow part of a coming Follow, away from the loop that carries the phone's packets. Any goroutine may call it.
+	Prepare(t *federation.Topology)
 	// Follow takes a changed federation, and reports whether to ask for the beacons again.
 	Follow(t *federation.Topology) bool
 }
@@ -82,6 +85,9 @@ func (t *Tour) SteerTo(name string) error {
 	return err
 }
 
+// Prepare implements Coverage.
+func (*Tour) Prepare(*federation.Topology) {}
+
 // Follow implements Coverage.
 func (t *Tour) Follow(topology *federation.Topology) bool {
 	t.mu.Lock()
@@ -131,6 +137,9 @@ type underSky struct {
 	planes []session.CoreID
 	since  func(time.Time) time.Duration // time.Since
 
+	orbit    *orbit.Config // that sky was laid out from
+	prepared atomic.Pointer[underSky]
+
 	heard     []phone.Beacon // when it was last asked
 	respaced  bool           // the planes, or their satellites' elements, have changed since then
 	settledAt mono.Time
@@ -151,16 +160,31 @@ func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
 	case int(cell) >= len(sky.Cells()):
 		return nil, fmt.Errorf("the orbit has no cell %d; its cells are 0 to %d", cell, len(sky.Cells())-1)
 	}
-	return &underSky{sky: sky, cell: cell, planes: t.Flying(), since: time.Since}, nil
+	return &underSky{sky: sky, cell: cell, planes: t.Flying(), since: time.Since, orbit: t.Orbit}, nil
+}
+
+// Prepare lays out t's sky and plans the cell's next passes, which for a large sky takes longer than a call can be silent.
+func (u *underSky) Prepare(t *federation.Topology) {
+	next, err := UnderSky(t, u.cell)
+	if err != nil {
+		return
+	}
+	sky := next.(*underSky)
+	sky.since = u.since
+	sky.overhead(0)
+	u.prepared.Store(sky)
 }
 
 // Follow takes up t's sky, which may have gained or lost a plane.
 func (u *underSky) Follow(t *federation.Topology) bool {
-	next, err := UnderSky(t, u.cell)
-	if err != nil { // with no sky for this cell, the old one's other planes are better than none
-		return false
+	sky := u.prepared.Load()
+	if sky == nil || sky.orbit != t.Orbit || !slices.Equal(sky.planes, t.Flying()) {
+		next, err := UnderSky(t, u.cell)
+		if err != nil { // with no sky for this cell, the old one's other planes are better than none
+			return false
+		}
+		sky = next.(*underSky)
 	}
-	sky := next.(*underSky)
 	u.respaced = u.respaced || !slices.Equal(u.planes, sky.planes) || !reflect.DeepEqual(u.sky.Fleet(), sky.sky.Fleet())
 	u.sky, u.planes = sky.sky, sky.planes
 	u.heard = slices.DeleteFunc(u.heard, func(b phone.Beacon) bool { return !t.Is(b.Core, federation.Plane) })

@@ -203,7 +203,13 @@ func TestAPhoneKeepsItsPlaneWhenTheSatellitesGetNewElements(t *testing.T) {
 	}
 	coverage.(*underSky).since = func(time.Time) time.Duration { return 0 }
 	before, _ := coverage.Beacons(0)
-	coverage.Follow(flying(30))
+	newer := flying(30)
+	coverage.Prepare(newer)
+	prepared := coverage.(*underSky).prepared.Load().sky
+	coverage.Follow(newer)
+	if coverage.(*underSky).sky != prepared {
+		t.Error("the sky was laid out again on the phone's loop")
+	}
 	after, _ := coverage.Beacons(0)
 	if after[0].Core == before[0].Core || !slices.ContainsFunc(after, func(b phone.Beacon) bool { return b.Core == before[0].Core }) {
 		t.Errorf("the phone heard %v, and now hears %v", before, after)

@@ -68,7 +68,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	}
 	h.covered.Store(new([]netip.Addr))
 	h.switchOn()
-	go h.loop.Follow(running, p.File, p.Topology, mayFollow, p.Log)
+	go h.loop.Follow(running, p.File, p.Topology, p.prepareToFollow, p.Log)
 	device.KeepMended(p.Log, func(error) {
 		h.keepWays()
 		h.lookAtAddress()
@@ -117,6 +117,15 @@ func (h *handset) switchOn() {
 // restores reports whether next is a federation that was made from a backup, in place of old. Its SIMs work as they are.
 func restores(next, old *federation.Topology) bool {
 	return next.Generation > old.Generation && next.HomeKey == old.HomeKey && next.MCC == old.MCC && next.MNC == old.MNC
+}
+
+// prepareToFollow is mayFollow, and readies the coverage for a file that passes. It runs beside the loop.
+func (p Phone) prepareToFollow(next, old *federation.Topology) error {
+	if err := mayFollow(next, old); err != nil {
+		return err
+	}
+	p.Coverage.Prepare(next)
+	return nil
 }
 
 // mayFollow is Succeeds for a phone, which has no credentials to tie it to one generation.
