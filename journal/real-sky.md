@@ -56,7 +56,13 @@ A sky takes 2,000 satellites, not all 10,478 of Starlink. Tabulating an hour of 
 The last fits the file's 2 MiB and ran, which was misleading: nodes pass the file on in a request of at most 1,400 KiB. So a sky of over 1,200 KiB is refused when it is set.
 Likewise a leader announced all its coming moves in one request, which a dense region could take past that limit for good. It now announces 8,192 at a time.
 
+## Under calls
+
+Three `baton phone`s echoed 50 packets a second under OneWeb, over 250,000 cells. With 39 nodes on nine processors, each handed over as planned, one after its plane's leader was killed, and 2 of 10,194 packets were lost.
+But `baton sky set` then silenced all three for 0.5 to 0.6 s. A phone laid out the new sky on the loop that carries its packets, which takes 0.23 s alone. It now does that beside the loop.
+With 13 nodes on three processors, the longest gap was then 0.24 s and nothing was lost. That is a different layout, and it is still near the 0.3 s limit: every leader plans afresh at once, and here they shared the phones' processors.
+
 ## Left
 
-- A leader's first plan over 250,000 cells takes up to 10 s of processor time, and its node up to 500 MB, since it works out hours of choices for each cell near its plane. Moves are announced three minutes ahead, so a new leader has that long.
+- A leader's first plan over 250,000 cells takes up to 10 s of processor time, and its node up to 500 MB (800 MB just after a change of sky), since it works out hours of choices for each cell near its plane. Moves are announced three minutes ahead, so a new leader has that long.
 - A phone that follows a ship's track. A serving core learns a phone's cell only in an attach or a search, so it needs a message for a change of cell.
