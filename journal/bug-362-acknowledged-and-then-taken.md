@@ -24,7 +24,7 @@ The record has no reports, so which kind struck is inferred: `uneven` delays one
 **A try that found nothing.** 320 random lives of a prepaid phone, with restarts, moves and sparse packets, never overspent. They ran after the fix, to look for a third way. Packets for a dead phone are held too, and can hide a short hold, so that proves little.
 
 **Second fix.** A prepaid phone's report says how many counters below the highest its replay window would still take. The replica adds that many packets, of the largest size that it has sent, to its figure.
-The early report and its state are deleted. The model now lets the radio reorder, and gave two rules that the first sketch lacked:
+The early report was deleted with that, which a second reading showed to leave a new phone worse off than an old one until the upgrade is finalised. It is back, below level 4 only. The model now lets the radio reorder, and gave two rules that the first sketch lacked:
 
 - A report that acknowledges nothing closes no gap. The phone may have heard the late packet, and be keeping it uncounted.
 - An overtaken report closes none either, though it may still raise the acknowledgement.

@@ -367,3 +367,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 475 | [Pauses in three cores at once can drop a call (open)](lucky-seeds.md) | **Open** | `TestCallsLoseLittleWhileThreeCoresEachPauseANode` |
 | 476 | [A call left a sound core when its own radio stalled](lucky-seeds.md) | Fixed | `TestCallStaysThroughAStallOfItsOwnRadio` |
 | 477 | [A sound route gave way to a guess through a dead relay](lucky-seeds.md) | Fixed | `TestNoFrameIsLostWithASiteWhileTheSendingGatewayLives` |
+| 480 | [A long session's downlink was underbilled once its branches ran out](bug-480-branches-run-out.md) | Fixed | `TestAUEIsBilledExactlyAfterMoreFailedHandoversThanAHomeKeepsBranches` |
+| 481 | [A restarted edge answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
+| 482 | [A late commit of an idle move takes a UE from its call (open)](bug-482-late-commit-of-an-idle-move.md) | **Open** | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
+| 483 | [An edge that was cut off answers a rescued UE from its old copy (open)](bug-481-restarted-edge-uses-a-rescued-copy.md) | **Open** | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |

@@ -10,7 +10,7 @@ A model that had written none of them read the changes since cd0bc24, for about 
 | No model has NAS or a rescue | [Bugs 481 and 483](bug-481-restarted-edge-uses-a-rescued-copy.md): an old copy of a UE answers | One fixed, one open |
 | `edges.pml` commits only when the UE has come | [Bug 482](bug-482-late-commit-of-an-idle-move.md): a dropped call | Open |
 | `calendar.pml` has one wrong clock | Replicas on one machine share theirs. One start a year ahead stopped the logged time for a year. | Fixed: see [agreed-time.md](agreed-time.md) |
-| The level gate | A new phone at level 3 has neither fix of [bug 362](bug-362-acknowledged-and-then-taken.md). | In the manual, and not fixed |
+| The level gate | A new phone at level 3 has neither fix of [bug 362](bug-362-acknowledged-and-then-taken.md). | Fixed: it has the first below level 4 |
 
 Every counter-example but the last came from asking what a model leaves out. None came from the rules that a model has.
 

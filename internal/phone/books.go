@@ -209,6 +209,13 @@ func (b *Beam) acknowledge(p *phone, node session.NodeID, m *radio.Report) {
 	}
 }
 
+// reportOvertaken follows a packet that came late. Below level 4 a report names no gaps, so no hold covers that packet until the next.
+func (b *Beam) reportOvertaken(p *phone) {
+	if p.state == served && p.profile.Prepaid && !b.cfg.Topology.AtLevel(level.V4) {
+		b.reportBy(p, max(b.now, p.reportedAt.Add(dataReportAfter)))
+	}
+}
+
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
 	b.settle()

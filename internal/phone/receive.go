@@ -148,6 +148,9 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	case nil:
 		if r.Kind == radio.KindPacket {
 			b.takePacket(p, from, r.Hears, body)
+			if r.Counter < guard.records.High() {
+				b.reportOvertaken(p)
+			}
 		}
 	default:
 		b.takeSignal(p, from, signal, later)

@@ -39,12 +39,16 @@ func (s scene) dieAfter(packets uint64, download func(scene, *subscriber)) {
 }
 
 func TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice(t *testing.T) {
-	stage(t, "it is overtaken on the radio", 3, usual(), func(s scene) {
-		s.dieAfter(3, func(s scene, a *subscriber) {
-			s.overtake(a)
-			s.run(300 * ms)
+	unfinalised := usual()
+	unfinalised.unfinalised = true
+	for name, l := range map[string]layout{"it is overtaken on the radio": usual(), "likewise at level 3": unfinalised} {
+		stage(t, name, 3, l, func(s scene) {
+			s.dieAfter(3, func(s scene, a *subscriber) {
+				s.overtake(a)
+				s.run(300 * ms)
+			})
 		})
-	})
+	}
 	stage(t, "it waits until the phone is heard", 3, usual(), func(s scene) {
 		s.dieAfter(2, func(s scene, a *subscriber) {
 			heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
