@@ -39,16 +39,22 @@ func (s scene) dieAfter(packets uint64, download func(scene, *subscriber)) {
 }
 
 func TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice(t *testing.T) {
-	unfinalised := usual()
-	unfinalised.unfinalised = true
-	for name, l := range map[string]layout{"it is overtaken on the radio": usual(), "likewise at level 3": unfinalised} {
-		stage(t, name, 3, l, func(s scene) {
-			s.dieAfter(3, func(s scene, a *subscriber) {
-				s.overtake(a)
-				s.run(300 * ms)
-			})
+	overtaken := func(s scene) {
+		s.dieAfter(3, func(s scene, a *subscriber) {
+			s.overtake(a)
+			s.run(300 * ms)
 		})
 	}
+	stage(t, "it is overtaken on the radio", 3, usual(), overtaken)
+	t.Run("likewise at level 3", func(t *testing.T) {
+		for seed := range uint64(3) {
+			w := newWorld(seed, steps())
+			w.unfinalised = true
+			if v := w.play(func() { w.build(usual()); overtaken(scene{w}) }); v != nil {
+				t.Errorf("seed %d: %v", seed, v)
+			}
+		}
+	})
 	stage(t, "it waits until the phone is heard", 3, usual(), func(s scene) {
 		s.dieAfter(2, func(s scene, a *subscriber) {
 			heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
