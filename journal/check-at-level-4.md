@@ -59,7 +59,7 @@ About a third ran at 7fcc934, and the rest at 1eb2466 with the fix below. None s
 
 **Fault 495, open: an overfilled link carries a third less data.** Case 101 first sends a phone 7 Mbit/s of UDP for 15 s, through a 5 Mbit/s link with a queue of 1,000 packets.
 Of 11,250 packets cd0bc24 delivers 8,140, and 9d39e83 delivered 5,289 and 5,336. Some of the 8,140 only drain from the full queue afterwards. The case needs 6,000 to go on.
-The likely cause is the [throttle](bug-392-signalling-shares-the-voices-loss.md), which halves data. That was not bisected, and the fault has no test yet.
+The likely cause is the [throttle](bug-392-signalling-shares-the-voices-loss.md), which halves data. That was not bisected. `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` shows a milder loss on the mesh's simulated network, where data of one rank keeps 93% of the link, and of 16 ranks 86%.
 
 The manual still listed the limit that bound tokens have ended. That line is gone.
 

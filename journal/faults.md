@@ -371,3 +371,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 481 | [A restarted edge answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
 | 482 | [A late commit of an idle move takes a UE from its call (open)](bug-482-late-commit-of-an-idle-move.md) | **Open** | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
 | 483 | [An edge that was cut off answers a rescued UE from its old copy (open)](bug-481-restarted-edge-uses-a-rescued-copy.md) | **Open** | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
+| 495 | [An overfilled link carries less data than it could (open)](check-at-level-4.md) | **Open** | `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` |

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 )
@@ -203,4 +204,23 @@ func TestAThrottleThatCuresNothingEnds(t *testing.T) {
 	if tried == 0 || c.throttled > tried {
 		t.Errorf("%d first legs were shed in 12 s, and %d afterwards", tried, c.throttled-tried)
 	}
+}
+
+func TestDataThatOverfillsALinkWithALongQueueStillFillsIt(t *testing.T) {
+	t.Parallel()
+	const seconds = 15
+	n, _ := thinPlane(t, 1, 1, 1, roomForCalls, 2*time.Second)
+	a, b, number, passed := n.node(n.planes[0], 0), n.node(n.grounds[0], 0), 0, 0
+	b.onFrame = func(_ session.NodeID, frame []byte) { passed += len(frame) }
+	n.every(ms, func() { // half as much again as the whole link
+		number++
+		a.Carry(n.now, b.id, session.Carriage{Rank: uint8(number % 16)}, 1300)
+		a.wakeAt(n.now)
+	})
+	n.run(seconds * time.Second)
+	var wrong error
+	if share := 100 * passed / (roomForCalls * callBitsPerS / 8 * seconds); share < 90 {
+		wrong = fmt.Errorf("it carries %d%% of what it could", share)
+	}
+	known.Bug(t, 495, wrong)
 }
