@@ -354,6 +354,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 418 | [No call could be made on a plan of voice alone](bug-418-voice-only-plan-makes-no-call.md) | Fixed | `TestAPlanOfVoiceAloneCarriesCallSignallingAndNoOtherData` |
 | 419 | [An alert for a gateway node that never ran](bug-419-alert-for-a-gateway-that-never-ran.md) | Fixed | `TestOnlyAGatewayNodeThatHasRunCanBeDown` |
 | 420 | [`baton restart` beside another release asks for a token](bug-420-restart-asks-for-a-token.md) | Fixed | `TestRestartNamesAReleaseThatItCannotRunBeside` |
+| 421 | [A first packet is lost after a top-up (not reproduced)](bug-421-first-packet-after-a-top-up.md) | **Open** | None |
 | 422 | [`billing load` ignored a demand for encryption](bug-422-libpq-settings-ignored.md) | Fixed | `TestNothingIsSentInClearIfTLSIsRequired` |
 | 423 | [Nausf's answers to a wrong method or coding; the least kernel; Parquet's encodings](bug-425-console-and-report.md) | Fixed | `TestAWrongMethodOrCodingIsAnsweredWithTheRightOne` |
 | 424 | [The lab's page hid an outage, and what each fault did](bug-425-console-and-report.md) | Fixed | `TestEachFaultShowsWhatItDidAlsoOnANarrowScreen` |
