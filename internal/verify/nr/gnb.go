@@ -1,6 +1,7 @@
 package nr
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"net/netip"
@@ -18,11 +19,26 @@ type Link interface {
 	N3(to netip.Addr, datagram []byte)
 }
 
+// Air is the radio between a gNB and its UEs.
+type Air interface {
+	// Cross calls arrive once something has crossed, and keeps the order in each direction. It may lose a packet, but no signalling, whose packetBytes are zero.
+	Cross(uplink bool, packetBytes int, arrive func())
+}
+
+// The SCTP streams of messages that are about no UE, and about one.
+const commonStream, ueStream = 0, 1
+
 // GNB is a standard base station.
 type GNB struct {
 	ID uint32
 	// Forwards has it take forwarded downlink as a handover's target. Direct has it say, as a source, that it can reach the target.
 	Forwards, Direct bool
+	// VoiceAtOnce has it treat voice as RLC's unacknowledged mode does: as a target it takes none forwarded, and holds none for an end marker.
+	VoiceAtOnce bool
+	// Air, if it is not nil, takes the place of the Network's fixed delay.
+	Air Air
+	// LastTEID is the last that it has given out. gNBs that share an address need ranges of their own.
+	LastTEID uint32
 	// Retains has it keep its UEs when it sets up again (TS 38.413 8.7.1.1).
 	Retains bool
 	// Full has it refuse handovers and voice flows.
@@ -42,10 +58,14 @@ type GNB struct {
 	link      Link
 	retained  bool // its last NG Setup said so
 	lastID    int64
-	lastTEID  uint32
 	rrcs      map[int64]*rrc // by RAN UE NGAP ID
 	tunnels   map[uint32]*rrc
 	listeners map[uint32][]*UE // by 5G-TMSI
+	byAMFID   map[int64]*rrc
+	byUplink  map[tunnel]*rrc
+
+	dials       bool         // Connect has been called
+	association *association // nil while it has none
 }
 
 // NewGNB returns a gNB whose tunnels end at n3. Call SetUp once its association is up.
@@ -53,6 +73,7 @@ func (n *Network) NewGNB(id uint32, n3 netip.Addr, link Link) *GNB {
 	return &GNB{
 		ID: id, network: n, n3: n3, link: link,
 		Heard: map[string]int{}, rrcs: map[int64]*rrc{}, tunnels: map[uint32]*rrc{}, listeners: map[uint32][]*UE{},
+		byAMFID: map[int64]*rrc{}, byUplink: map[tunnel]*rrc{},
 	}
 }
 
@@ -60,7 +81,15 @@ func (n *Network) NewGNB(id uint32, n3 netip.Addr, link Link) *GNB {
 func (g *GNB) Connections() int { return len(g.rrcs) }
 
 // Send sends any NGAP message that is about no UE.
-func (g *GNB) Send(m ngap.Message) { g.link.N2(0, g.network.must(m.MarshalBinary())) }
+func (g *GNB) Send(m ngap.Message) { g.sendOn(commonStream, m) }
+
+func (g *GNB) cross(uplink bool, packetBytes int, arrive func()) {
+	if g.Air != nil {
+		g.Air.Cross(uplink, packetBytes, arrive)
+	} else {
+		g.network.Clock.After(g.network.Radio, arrive)
+	}
+}
 
 // SetUp sends NG Setup Request. The gNB first drops whatever UEs it has, unless it Retains them.
 func (g *GNB) SetUp() {
@@ -90,9 +119,14 @@ func (g *GNB) Reset() {
 	g.Send(&ngap.NGReset{Cause: radioCause(ie.CauseRadioNetworkPresentUnspecified), ResetType: &ie.ResetType{Choice: &ie.ResetAll{}}})
 }
 
+// contexts lists the gNB's UE contexts, oldest first.
+func (g *GNB) contexts() []*rrc {
+	return slices.SortedFunc(maps.Values(g.rrcs), func(a, b *rrc) int { return cmp.Compare(a.ran.Value, b.ran.Value) })
+}
+
 func (g *GNB) dropAll() {
-	for _, id := range slices.Sorted(maps.Keys(g.rrcs)) {
-		g.rrcs[id].drop()
+	for _, r := range g.contexts() {
+		r.drop()
 	}
 }
 
@@ -119,9 +153,13 @@ func (g *GNB) unlisten(u *UE) {
 
 // N2 takes an NGAP message from the edge, which it may keep.
 func (g *GNB) N2(b []byte) {
-	parsed, err := ngap.Parse(b)
-	if err != nil {
-		g.network.fault("gNB %d: NGAP message %x: %w", g.ID, b, err)
+	parsed, malformed := ngap.Parse(b)
+	g.take(b, parsed, malformed)
+}
+
+func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
+	if malformed != nil {
+		g.network.fault("gNB %d: NGAP message %x: %w", g.ID, b, malformed)
 		return
 	}
 	g.Heard[nameOf(parsed)]++
@@ -130,6 +168,9 @@ func (g *GNB) N2(b []byte) {
 		g.Ready = true
 		if g.retained && m.UERetentionInformation == nil {
 			g.dropAll()
+		}
+		if g.dials {
+			g.endUnanswered()
 		}
 	case *ngap.NGSetupFailure:
 		g.Refusal = m.Cause
@@ -141,7 +182,7 @@ func (g *GNB) N2(b []byte) {
 	case *ngap.Paging:
 		name := m.UEPagingIdentity.Choice.(*ie.FiveGSTMSI).FiveGTMSI.Value
 		for _, u := range g.listeners[binary.BigEndian.Uint32(name)] {
-			g.network.Clock.After(g.network.Radio, u.paged)
+			g.cross(false, 0, u.paged)
 		}
 	case *ngap.HandoverRequest:
 		g.admit(m)
@@ -180,7 +221,7 @@ func (g *GNB) about(amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID, f func(*rrc)) {
 	case r.amf != nil && r.amf.Value != amf.Value:
 		g.network.fault("gNB %d: UE context %d has AMF ID %d, and not %d", g.ID, ran.Value, r.amf.Value, amf.Value)
 	default:
-		r.amf = amf
+		r.name(amf)
 		f(r)
 	}
 }
@@ -205,10 +246,8 @@ func (g *GNB) release(m *ngap.UEContextReleaseCommand) {
 	case *ie.UENGAPIDPair:
 		g.about(ids.AMFUENGAPID, ids.RANUENGAPID, complete)
 	case *ie.AMFUENGAPID:
-		for _, r := range g.rrcs { // at most one matches
-			if r.amf != nil && r.amf.Value == ids.Value {
-				complete(r)
-			}
+		if r := g.byAMFID[ids.Value]; r != nil {
+			complete(r)
 		}
 	}
 }

@@ -70,24 +70,31 @@ func (r *rrc) cancel() {
 	r.send(&ngap.HandoverCancel{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(ie.CauseRadioNetworkPresentHandoverCancelled)})
 }
 
+// keepsOrderOf reports whether a flow's new packets wait, at this gNB as a target, behind those that are forwarded.
+func (g *GNB) keepsOrderOf(qfi uint8) bool { return qfi != voiceFlow || !g.VoiceAtOnce }
+
 // admit takes HandoverRequest.
 func (g *GNB) admit(m *ngap.HandoverRequest) {
 	if g.Full {
-		g.link.N2(1, g.network.must((&ngap.HandoverFailure{AMFUENGAPID: m.AMFUENGAPID, Cause: radioCause(ie.CauseRadioNetworkPresentNoRadioResourcesAvailableInTargetCell)}).MarshalBinary()))
+		g.sendOn(ueStream, &ngap.HandoverFailure{AMFUENGAPID: m.AMFUENGAPID, Cause: radioCause(ie.CauseRadioNetworkPresentNoRadioResourcesAvailableInTargetCell)})
 		return
 	}
 	g.unpack(m.SourceToTargetTransparentContainer.Value, new(ie.SourceNGRANNodeToTargetNGRANNodeTransparentContainer))
 	r := g.newRRC(nil)
-	r.amf, r.opened, r.algorithms, r.nextHop = m.AMFUENGAPID, true, m.UESecurityCapabilities, m.SecurityContext
+	r.name(m.AMFUENGAPID)
+	r.opened, r.algorithms, r.nextHop = true, m.UESecurityCapabilities, m.SecurityContext
 	r.openSession(m.PDUSessionResourceSetupListHOReq.List[0].HandoverRequestTransfer)
 	answer := ie.HandoverRequestAcknowledgeTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowSetupResponseList: new(ie.QosFlowListWithDataForwarding)}
-	var accepted *ie.DataForwardingAccepted
 	if g.Forwards {
-		r.forwardsAt, accepted = r.newTEID(), &ie.DataForwardingAccepted{}
+		r.forwardsAt = r.newTEID()
 		answer.DLForwardingUPTNLInformation = g.endOf(r.forwardsAt)
 	}
 	for _, qfi := range r.flows {
-		answer.QosFlowSetupResponseList.List = append(answer.QosFlowSetupResponseList.List, ie.QosFlowItemWithDataForwarding{QosFlowIdentifier: flowID(qfi), DataForwardingAccepted: accepted})
+		flow := ie.QosFlowItemWithDataForwarding{QosFlowIdentifier: flowID(qfi)}
+		if g.Forwards && g.keepsOrderOf(uint8(qfi)) {
+			flow.DataForwardingAccepted = &ie.DataForwardingAccepted{}
+		}
+		answer.QosFlowSetupResponseList.List = append(answer.QosFlowSetupResponseList.List, flow)
 	}
 	command := binary.BigEndian.AppendUint32([]byte{futureRRC}, uint32(r.ran.Value))
 	r.send(&ngap.HandoverRequestAcknowledge{
@@ -115,7 +122,9 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 		g.unpack(*list.List[0].HandoverCommandTransfer, &t)
 		to := tunnelOf(t.DLForwardingUPTNLInformation)
 		mv.forward = func(qfi uint8, packet []byte) {
-			g.link.N3(to.addr, gtp(4, gPDU, to.teid, []byte{0, 0, 0, 0x85, 1, 0, qfi, 0}, packet))
+			if mv.target.keepsOrderOf(qfi) {
+				g.link.N3(to.addr, gtp(4, gPDU, to.teid, []byte{0, 0, 0, 0x85, 1, 0, qfi, 0}, packet))
+			}
 		}
 		mv.end = func() { g.link.N3(to.addr, gtp(0, endMarker, to.teid)) }
 	}
@@ -154,6 +163,7 @@ func (r *rrc) retune(target *GNB, reach func(*UE) *rrc) {
 	r.down(func(u *UE) {
 		deaf := &rrc{gnb: target, dropped: true, opened: true}
 		u.rrc = deaf
+		u.report(Commanded)
 		clock.After(r.gnb.network.Retune, func() {
 			if u.rrc != deaf {
 				return
@@ -169,6 +179,7 @@ func (r *rrc) retune(target *GNB, reach func(*UE) *rrc) {
 			there.up(there.deliver)
 			clock.After(endMarkerWait, there.stopWaiting)
 			u.flush()
+			u.report(HandedOver)
 		})
 	})
 }
@@ -183,7 +194,9 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 		return false
 	}
 	there := target.newRRC(nil)
-	there.amf, there.opened, there.algorithms, there.uplink, there.flows = r.amf, true, r.algorithms, r.uplink, r.flows
+	there.name(r.amf)
+	there.setUplink(r.uplink)
+	there.opened, there.algorithms, there.flows = true, r.algorithms, r.flows
 	there.teid, there.forwardsAt = there.newTEID(), there.newTEID()
 	forwardsAt := there.forwardsAt
 	r.move = &move{
@@ -232,5 +245,6 @@ func (r *rrc) askToSwitch() {
 func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
 	var t ie.PathSwitchRequestAcknowledgeTransfer
 	r.gnb.unpack(*m.PDUSessionResourceSwitchedList.List[0].PathSwitchRequestAcknowledgeTransfer, &t)
-	r.uplink, r.nextHop, r.pathSwitched = tunnelOf(t.ULNGUUPTNLInformation), m.SecurityContext, true
+	r.setUplink(tunnelOf(t.ULNGUUPTNLInformation))
+	r.nextHop, r.pathSwitched = m.SecurityContext, true
 }

@@ -12,8 +12,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
-	"sort"
 	"time"
 
 	"baton/internal/model/federation"
@@ -61,77 +59,3 @@ func derive(key []byte, fc byte, parameters ...[]byte) []byte {
 	}
 	return mac.Sum(nil)
 }
-
-// Loop is a Clock in real time, and the one goroutine on which its Network's gNBs and UEs run.
-type Loop struct {
-	work chan func()
-	done chan struct{}
-	// later is what After was given, in the order in which it must run. Only the loop's goroutine touches it.
-	// One timer serves all, since timers of their own would race, and the radio would then reorder.
-	later []delayed
-}
-
-type delayed struct {
-	at time.Time
-	f  func()
-}
-
-// NewLoop starts a Loop.
-func NewLoop() *Loop {
-	l := &Loop{work: make(chan func(), 4096), done: make(chan struct{})}
-	go l.run()
-	return l
-}
-
-func (l *Loop) run() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case f := <-l.work:
-			f()
-		case <-timer.C:
-		case <-l.done:
-			return
-		}
-		for len(l.later) > 0 && time.Until(l.later[0].at) <= 0 {
-			due := l.later[0].f
-			l.later = l.later[1:]
-			due()
-		}
-		if len(l.later) > 0 {
-			timer.Reset(time.Until(l.later[0].at))
-		}
-	}
-}
-
-// Post has the loop run f. It is for other goroutines, and waits while the loop is far behind.
-func (l *Loop) Post(f func()) {
-	select {
-	case l.work <- f:
-	case <-l.done:
-	}
-}
-
-// Do is Post that waits until f has run, or the loop has stopped.
-func (l *Loop) Do(f func()) {
-	ran := make(chan struct{})
-	l.Post(func() {
-		defer close(ran)
-		f()
-	})
-	select {
-	case <-ran:
-	case <-l.done:
-	}
-}
-
-// After implements Clock, for code that runs on the loop.
-func (l *Loop) After(d time.Duration, f func()) {
-	at := time.Now().Add(d)
-	place := sort.Search(len(l.later), func(i int) bool { return l.later[i].at.After(at) })
-	l.later = slices.Insert(l.later, place, delayed{at, f})
-}
-
-// Stop ends the loop.
-func (l *Loop) Stop() { close(l.done) }

@@ -47,7 +47,7 @@ func (r *rrc) checkRadioLink() {
 	switch {
 	case r.dropped:
 		return
-	case r.ue != nil && r.ue.rrc == r:
+	case r.hasUE():
 	case r.amf == nil:
 		r.drop()
 	default:
@@ -56,11 +56,30 @@ func (r *rrc) checkRadioLink() {
 	r.gnb.network.Clock.After(radioLinkWait, r.checkRadioLink)
 }
 
-func (r *rrc) send(m ngap.Message) { r.gnb.link.N2(1, r.gnb.network.must(m.MarshalBinary())) }
+func (r *rrc) send(m ngap.Message) { r.gnb.sendOn(ueStream, m) }
+
+// name notes the edge's ID for the context.
+func (r *rrc) name(amf *ie.AMFUENGAPID) {
+	r.amf = amf
+	r.gnb.byAMFID[amf.Value] = r
+}
+
+func (r *rrc) setUplink(t tunnel) {
+	unlist(r.gnb.byUplink, r.uplink, r)
+	r.uplink = t
+	r.gnb.byUplink[t] = r
+}
+
+// unlist takes a context from an index, unless a later one has its key.
+func unlist[K comparable](index map[K]*rrc, key K, r *rrc) {
+	if index[key] == r {
+		delete(index, key)
+	}
+}
 
 // up runs f at the gNB, for something that the UE sends.
 func (r *rrc) up(f func()) {
-	r.gnb.network.Clock.After(r.gnb.network.Radio, func() {
+	r.gnb.cross(true, 0, func() {
 		if !r.dropped {
 			f()
 		}
@@ -69,18 +88,28 @@ func (r *rrc) up(f func()) {
 
 // down runs f at the UE, for something that the gNB sends.
 func (r *rrc) down(f func(u *UE)) {
-	r.gnb.network.Clock.After(r.gnb.network.Radio, func() {
-		if r.ue != nil && r.ue.rrc == r {
+	r.gnb.cross(false, 0, func() {
+		if r.hasUE() {
 			f(r.ue)
 		}
 	})
 }
 
+func (r *rrc) hasUE() bool { return r.ue != nil && r.ue.rrc == r }
+
+// releaseTime is how long a UE takes to act on RRCRelease (TS 38.331 5.3.8.3). Its tunnel lasts as long, since N2 may overtake N3.
+const releaseTime = 60 * time.Millisecond
+
 func (r *rrc) drop() {
+	g := r.gnb
 	r.dropped = true
-	delete(r.gnb.rrcs, r.ran.Value)
-	delete(r.gnb.tunnels, r.teid)
-	delete(r.gnb.tunnels, r.forwardsAt)
+	delete(g.rrcs, r.ran.Value)
+	delete(g.tunnels, r.forwardsAt)
+	unlist(g.byUplink, r.uplink, r)
+	if r.amf != nil {
+		unlist(g.byAMFID, r.amf.Value, r)
+	}
+	g.network.Clock.After(releaseTime, func() { delete(g.tunnels, r.teid) })
 	r.down((*UE).released)
 }
 
@@ -140,9 +169,9 @@ func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
 }
 
 func (r *rrc) newTEID() uint32 {
-	r.gnb.lastTEID++
-	r.gnb.tunnels[r.gnb.lastTEID] = r
-	return r.gnb.lastTEID
+	r.gnb.LastTEID++
+	r.gnb.tunnels[r.gnb.LastTEID] = r
+	return r.gnb.LastTEID
 }
 
 func (r *rrc) openSession(transfer *aper.OctetString) {
@@ -151,7 +180,7 @@ func (r *rrc) openSession(transfer *aper.OctetString) {
 	r.teid, r.flows = r.newTEID(), nil
 	for _, field := range t.ProtocolIEs.List {
 		if field.ULNGUUPTNLInformation != nil {
-			r.uplink = tunnelOf(field.ULNGUUPTNLInformation)
+			r.setUplink(tunnelOf(field.ULNGUUPTNLInformation))
 		}
 		if field.QosFlowSetupRequestList != nil {
 			for _, flow := range field.QosFlowSetupRequestList.List {
@@ -208,7 +237,7 @@ func (r *rrc) modifySession(m *ngap.PDUSessionResourceModifyRequest) {
 // DropVoiceFlow has the gNB give up a connected UE's voice flow, as when its cell is congested, and tell the edge.
 func (g *GNB) DropVoiceFlow(u *UE) {
 	r := u.rrc
-	lost := ie.QosFlowWithCauseItem{QosFlowIdentifier: flowID(2), Cause: radioCause(ie.CauseRadioNetworkPresentRadioResourcesNotAvailable)}
+	lost := ie.QosFlowWithCauseItem{QosFlowIdentifier: flowID(voiceFlow), Cause: radioCause(ie.CauseRadioNetworkPresentRadioResourcesNotAvailable)}
 	transfer := g.pack(&ie.PDUSessionResourceNotifyTransfer{QosFlowReleasedList: &ie.QosFlowListWithCause{List: []ie.QosFlowWithCauseItem{lost}}})
 	r.send(&ngap.PDUSessionResourceNotify{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,

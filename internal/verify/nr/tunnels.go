@@ -3,7 +3,6 @@ package nr
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,14 +19,24 @@ const (
 	gPDU            = 255
 )
 
+// The QoS flows of a session.
+const defaultFlow, voiceFlow = 1, 2
+
 // endMarkerWait is how long a handover's target keeps new downlink behind forwarded packets that may yet come.
 const endMarkerWait = 100 * time.Millisecond
 
 // gtp returns a GTP-U message whose header has the given flags, followed by the parts.
 func gtp(flags, kind byte, teid uint32, parts ...[]byte) []byte {
-	body := slices.Concat(parts...)
-	b := binary.BigEndian.AppendUint16([]byte{0x30 | flags, kind}, uint16(len(body)))
-	return append(binary.BigEndian.AppendUint32(b, teid), body...)
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	b := append(make([]byte, 0, 8+length), 0x30|flags, kind)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, uint16(length)), teid)
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
 }
 
 // Uplink returns the G-PDU that carries a UE's packet on a tunnel (TS 38.415 5.5.2.2).
@@ -45,9 +54,11 @@ func (g *GNB) Echo(to netip.Addr) { g.link.N3(to, gtp(2, echoRequest, 0, []byte{
 func (g *GNB) LoseTunnel(u *UE) { delete(g.tunnels, u.rrc.teid) }
 
 func (r *rrc) sendPacket(packet []byte, qfi uint8) {
-	r.up(func() {
-		if r.teid != 0 {
-			r.gnb.link.N3(r.uplink.addr, Uplink(r.uplink.teid, qfi, packet))
+	datagram := Uplink(0, qfi, packet)
+	r.gnb.cross(true, len(packet), func() {
+		if !r.dropped && r.teid != 0 {
+			binary.BigEndian.PutUint32(datagram[4:], r.uplink.teid)
+			r.gnb.link.N3(r.uplink.addr, datagram)
 		}
 	})
 }
@@ -70,7 +81,7 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 		}
 	case endMarker:
 		g.Heard["EndMarker"]++
-		if r != nil {
+		if r != nil && !r.dropped {
 			r.ended(teid)
 		}
 	case gPDU:
@@ -86,10 +97,8 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 
 // uplinkLost asks for the release of the UE whose tunnel the edge does not have (TS 23.527 5.3.3).
 func (g *GNB) uplinkLost(lost tunnel) {
-	for _, id := range slices.Sorted(maps.Keys(g.rrcs)) {
-		if r := g.rrcs[id]; r.uplink == lost && r.teid != 0 && r.move == nil {
-			r.askForRelease(ie.CauseRadioNetworkPresentUnspecified)
-		}
+	if r := g.byUplink[lost]; r != nil && r.teid != 0 && r.move == nil {
+		r.askForRelease(ie.CauseRadioNetworkPresentUnspecified)
 	}
 }
 
@@ -105,12 +114,23 @@ func (r *rrc) downlink(teid uint32, qfi uint8, packet []byte) {
 	if r.gnb.OnDownlink != nil {
 		r.gnb.OnDownlink(r.ue, qfi, packet)
 	}
-	if r.move != nil && r.move.forward != nil {
+	switch {
+	case r.dropped:
+	case r.move != nil && r.move.forward != nil:
 		r.move.forward(qfi, packet)
-		return
+	case r.ue != nil && (r.forwardsAt == 0 || !r.gnb.keepsOrderOf(qfi)):
+		r.transmit(packet)
+	default:
+		r.fresh = append(r.fresh, packet)
 	}
-	r.fresh = append(r.fresh, packet)
-	r.deliver()
+}
+
+func (r *rrc) transmit(packet []byte) {
+	r.gnb.cross(false, len(packet), func() {
+		if r.hasUE() && r.ue.OnPacket != nil {
+			r.ue.OnPacket(packet)
+		}
+	})
 }
 
 // deliver sends the UE what it may have by now, in order.
@@ -124,11 +144,7 @@ func (r *rrc) deliver() {
 		due, r.fresh = append(due, r.fresh...), nil
 	}
 	for _, packet := range due {
-		r.down(func(u *UE) {
-			if u.OnPacket != nil {
-				u.OnPacket(packet)
-			}
-		})
+		r.transmit(packet)
 	}
 }
 

@@ -31,6 +31,8 @@ type UE struct {
 	IgnoresNAS bool
 	// OnPacket is given each IP packet that it receives. It may be nil.
 	OnPacket func(packet []byte)
+	// OnEvent is told what happens to it. It may be nil, and must not call the UE's procedures.
+	OnEvent func(Event)
 
 	// What the network has last told it.
 	Address          netip.Addr // valid while it has a session
@@ -64,6 +66,8 @@ type UE struct {
 	asked    int      // how often it has
 	unsent   [][]byte // uplink that waits for a radio bearer
 	lastSent []byte
+
+	answering bool // its last Service Request was for a page
 }
 
 type mmState int
@@ -185,7 +189,7 @@ func (u *UE) Update(periodic bool) {
 func (u *UE) Send(packet []byte) {
 	switch {
 	case u.Serving():
-		u.rrc.sendPacket(bytes.Clone(packet), u.flowOf(packet))
+		u.rrc.sendPacket(packet, u.flowOf(packet))
 	case u.Address.IsValid():
 		u.unsent = append(u.unsent[max(len(u.unsent)+1-maxUnsent, 0):], bytes.Clone(packet))
 		u.wake(ie.SvcType_Data)
@@ -194,9 +198,9 @@ func (u *UE) Send(packet []byte) {
 
 func (u *UE) flowOf(packet []byte) uint8 {
 	if u.HasVoiceFlow && len(packet) >= 20 && packet[1]>>2 == 46 && packet[9] == 17 {
-		return 2
+		return voiceFlow
 	}
-	return 1
+	return defaultFlow
 }
 
 func (u *UE) flush() {
@@ -284,7 +288,7 @@ func (u *UE) wake(kind ie.ConstSvcType) {
 	if u.state != registered || (u.rrc != nil && (u.rrc.dropped || kind != ie.SvcType_Data || u.asking)) {
 		return
 	}
-	u.state = requestingService
+	u.state, u.answering = requestingService, kind == ie.SvcType_MobileTermSvc
 	name := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_TMSI, AllOneBits: 15, AMFSetID: u.guti.AMFSetID, AMFPointer: u.guti.AMFPointer, TMSI5G: u.guti.TMSI5G}
 	open := nas.SvcReq{Ngksi: u.keySet(), SvcType: &ie.SvcType{Value: kind}, TMSI5GS: name}
 	whole := open

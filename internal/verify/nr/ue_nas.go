@@ -49,6 +49,9 @@ func (u *UE) hear(pdu []byte) {
 		u.accepted(m.PDUSessStatus)
 	case *nas.SvcAccept:
 		u.accepted(m.PDUSessStatus)
+		if u.answering {
+			u.report(PageAnswered)
+		}
 	case *nas.CfgUpdateCmd:
 		u.rename(m.GUTI5G)
 		u.say(&nas.CfgUpdateComplete{})
@@ -127,6 +130,7 @@ func (u *UE) accepted(sessions *ie.PDUSessStatus) {
 		})
 	}
 	u.askForSession()
+	u.report(Accepted)
 }
 
 // refused takes a rejection (TS 24.501 5.5.1.2.5, 5.6.1.5).
@@ -144,6 +148,7 @@ func (u *UE) refused(cause uint8, backOff *ie.GPRSTimer2) {
 	default:
 		u.on = false // its SIM counts as invalid until it is switched on again
 	}
+	u.report(Rejected)
 }
 
 // dismissed takes the network's Deregistration Request (TS 24.501 5.5.2.3.2).
@@ -157,6 +162,7 @@ func (u *UE) dismissed(m *nas.DeregReqUETerm) {
 		u.rrc = nil
 		u.register(ie.RegType_InitialReg)
 	})
+	u.report(Dismissed)
 }
 
 func (u *UE) saySession(m nas.Message, request *ie.ReqType) {
@@ -213,6 +219,7 @@ func (u *UE) hearSession(b []byte) {
 			u.MTU = m.ExtendedProtCfgOpts.FromNw.IPv4LinkMTU
 			u.DNS, _ = netip.AddrFromSlice(m.ExtendedProtCfgOpts.FromNw.DNSIPv4Addr)
 		}
+		u.report(SessionAccepted)
 	case *nas.PDUSessEstRej:
 		u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
 	case *nas.PDUSessRelCmd:
@@ -237,6 +244,7 @@ func (u *UE) sessionEnded(cause *ie.Cause5GSM, backOff *ie.GPRSTimer3) {
 	if backOff != nil && backOff.Unit == ie.TimerIncIn_2Seconds {
 		u.network.Clock.After(2*time.Second*time.Duration(backOff.Value), u.askForSession)
 	}
+	u.report(SessionDenied)
 }
 
 func bitsPerS(rate *ie.SessAMBR) uint64 {
