@@ -6,6 +6,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -39,6 +40,7 @@ type Edge struct {
 	Credentials *pki.Credentials
 	Health      *Health
 	Log         *slog.Logger
+	Lab         Lab // nil outside the lab
 }
 
 // Run serves the edge's gNBs until ctx ends. Then it aborts their associations, hands in its last counts, and leaves its UEs to its next process.
@@ -48,26 +50,31 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if settings == nil {
 		return fmt.Errorf("%s is no edge, or is retired", e.Topology.NodeName(self))
 	}
-	l := newLoop(e)
-	l.core, err = udp.Listen(e.Topology.Node(self).Bound())
+	l, lab := newLoop(e), cmp.Or[Lab](e.Lab, noLab{})
+	core, err := udp.Listen(lab.Bound(e.Topology.Node(self).Bound()))
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, l.core.Close()) }()
-	l.n3, err = udp.Listen(settings.N3)
+	defer func() { err = errors.Join(err, core.Close()) }()
+	l.core, err = lab.Shape(core)
+	if err != nil {
+		return err
+	}
+	l.n3, err = udp.Listen(lab.Bound(settings.N3))
 	if err != nil {
 		return fmt.Errorf("N3: %w", err)
 	}
 	defer func() { err = errors.Join(err, l.n3.Close()) }()
 	l.n3.IgnoreMarks()
-	l.core.WatchSocket(l.n3)
-	if short := l.core.CheckBuffer(); short != nil {
+	core.WatchSocket(l.n3)
+	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())
 	}
 	l.edge, err = edge.New(mesh.Config{Topology: e.Topology, Credentials: e.Credentials, Rand: rand.Reader}, l.core, l)
 	if err != nil {
 		return err
 	}
+	lab.Watch(l.edge.Proxy(), l.n3)
 	if memory, unusable := e.memory("ues", mostMemoryBytes); unusable != nil {
 		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
 	} else {
@@ -85,7 +92,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 			tags = memory.Bytes()[:sctp.MemoryBytes]
 		}
 	}
-	listener, err := sctp.Listen(sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, l.admits, tags)
+	listener, err := sctp.Listen(sctp.Address{AddrPort: lab.Bound(settings.N2), UDPPort: settings.SCTPOverUDP}, l.admits, tags)
 	if err != nil {
 		return fmt.Errorf("N2: %w", err)
 	}

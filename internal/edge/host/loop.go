@@ -24,11 +24,12 @@ const (
 
 // loop owns the Edge, and is its edge.Output. Other goroutines use only events, latest, stranger and core.Wake.
 type loop struct {
-	self     session.NodeID
-	log      *slog.Logger
-	health   *Health
-	edge     *edge.Edge
-	core, n3 *udp.Conn
+	self   session.NodeID
+	log    *slog.Logger
+	health *Health
+	edge   *edge.Edge
+	core   Socket
+	n3     *udp.Conn
 
 	events   chan event
 	latest   atomic.Pointer[federation.Topology]

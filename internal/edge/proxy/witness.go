@@ -1,0 +1,12 @@
+package proxy
+
+import "baton/internal/model/session"
+
+// IMSIOf reports whether the proxy has a UE, and returns its IMSI. That is zero until the home has given it. A Witness may call this.
+func (p *Proxy) IMSIOf(id UE) (imsi session.IMSI, present bool) {
+	u := p.find(id)
+	if u == nil {
+		return imsi, false
+	}
+	return u.imsi, true
+}
