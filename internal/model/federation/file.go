@@ -95,7 +95,9 @@ type Core struct {
 	Routes []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
 	Retire bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
 	Edge   *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
-	Shards []Shard        `yaml:"shards,omitempty"`
+	// Capacity bounds the calls that a plane or a ground core admits.
+	Capacity Capacity `yaml:"capacity,omitempty"`
+	Shards   []Shard  `yaml:"shards,omitempty"`
 }
 
 // Pool is a run of addresses.

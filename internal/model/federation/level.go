@@ -46,6 +46,7 @@ func (f *File) ForOldPhones() File {
 		old.Orbit = nil
 	}
 	for i, c := range old.Cores {
+		old.Cores[i].Capacity = Capacity{}
 		if c.Kind == Edge {
 			old.Cores[i] = Core{ID: c.ID, Name: c.Name, Kind: Retired}
 			old.Credentials = slices.DeleteFunc(slices.Clone(old.Credentials), func(of Credential) bool { return strings.HasPrefix(of.Node, c.Name+".") })

@@ -60,6 +60,9 @@ func (f *File) validate() error {
 		if err := c.validate(addresses, grounds); err != nil {
 			return yamlfile.At(fmt.Errorf("core %q: %w", c.Name, err), "cores", i)
 		}
+		if err := f.validateCapacity(c); err != nil {
+			return yamlfile.At(fmt.Errorf("core %q: %w", c.Name, err), "cores", i, "capacity")
+		}
 		if c.Kind == Ground {
 			grounds = append(grounds, c)
 		}

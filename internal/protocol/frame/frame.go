@@ -12,6 +12,7 @@ import (
 //	claim:       first(1) replicas(1) origin ticket(16) address(4) target(varint)
 //	fence:       the same
 //	found:       first(1) phase(1) origin address(4) target(varint)
+//	place:       first(1) admission(1) address(4)
 //	the others:  first(1) origin packet
 type Kind uint8
 
@@ -25,6 +26,7 @@ const (
 	Visit                // a phone's packet, to another shard of its core that may hold the receiver
 	Found                // that shard's answer, if it does
 	Fence                // says that an epoch of a session is awake, which ends the earlier ones
+	Place                // asks for, grants or refuses a call's place at a serving shard; from level 4
 )
 
 const (
@@ -61,12 +63,14 @@ type Frame struct {
 	Ticket session.Ticket
 	// Renounced, beside a Ticket, says that the phone woke the epoch by itself, so the owner before may not know.
 	Renounced bool
-	// Address is the session's in a Claim or a Fence, and the receiver's in a Found.
+	// Address is the session's in a Claim, a Fence or a Place, and the receiver's in a Found.
 	Address session.Address
 	// Target, in a Claim, is a shard to which the anchor is to copy voice for a while.
 	Target session.ShardID
 	// Phase is the receiver's, in a Found.
 	Phase session.Phase
+	// Admission is what a Place says.
+	Admission Admission
 
 	body []byte // the origin and the packet as they came: see Arrival
 }
@@ -110,6 +114,9 @@ func (f *Frame) Body(room []byte) []byte {
 
 // AppendHeader writes all of the frame but its packet.
 func (f *Frame) AppendHeader(b []byte) []byte {
+	if f.Kind == Place {
+		return f.appendPlace(b)
+	}
 	first := f.first()
 	b = append(b, first)
 	switch f.Kind {
@@ -151,6 +158,9 @@ func (f *Frame) Parse(b []byte) bool {
 		f.Replicas = session.Replicas(b[0])
 		return f.parsePlaces(f.parseTicket(f.Origin.Parse(b[1:])))
 	case Found:
+		if first == placeFirst {
+			return f.parsePlace(b)
+		}
 		f.Phase = session.Phase(b[0])
 		return f.parsePlaces(f.Origin.Parse(b[1:]))
 	default:

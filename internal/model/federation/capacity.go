@@ -1,0 +1,52 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"baton/internal/model/level"
+)
+
+// MaxCapacity bounds each figure of a Capacity.
+const MaxCapacity = 100_000_000
+
+// Capacity is what the operator knows of a serving core's limits. A figure of zero is not known, and its shards then go by what they measure.
+type Capacity struct {
+	Calls      int `yaml:"calls,omitempty"`       // that each shard may serve
+	FeederMbit int `yaml:"feeder_mbit,omitempty"` // each way between the core and its anchors, for all its shards
+	RadioMbit  int `yaml:"radio_mbit,omitempty"`  // each way between the core and its phones, for all its shards
+	Datagrams  int `yaml:"datagrams,omitempty"`   // a second, that each node's network passes each way
+}
+
+func (c Capacity) String() string {
+	var parts []string
+	add := func(figure int, format string) {
+		if figure != 0 {
+			parts = append(parts, fmt.Sprintf(format, figure))
+		}
+	}
+	add(c.Calls, "%d calls a shard")
+	add(c.FeederMbit, "%d Mbit/s of feeder")
+	add(c.RadioMbit, "%d Mbit/s of radio")
+	add(c.Datagrams, "%d datagrams a second at each node")
+	if parts == nil {
+		return "what it measures"
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (f *File) validateCapacity(c *Core) error {
+	has := c.Capacity
+	switch {
+	case has == Capacity{}:
+		return nil
+	case !c.Kind.Serves() && c.Kind != Retired:
+		return errors.New("only a plane or a ground core has a capacity")
+	case !f.AtLevel(level.V4):
+		return fmt.Errorf("a capacity needs level %d: run `baton upgrade finalise` first", level.V4)
+	case min(has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams) < 0, max(has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams) > MaxCapacity:
+		return fmt.Errorf("each figure of a capacity must be from 1 to %d", MaxCapacity)
+	}
+	return nil
+}
