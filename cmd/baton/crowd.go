@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
@@ -19,6 +20,8 @@ import (
 	"baton/internal/phone"
 	"baton/internal/verify/lab/crowd"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/links"
+	"baton/internal/verify/lab/ran"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
 )
@@ -39,7 +42,7 @@ func crowdCommand() *cobra.Command {
 			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
 				return err
 			}
-			if err := rigCrowd(&cfg, dir, rigFile); err != nil {
+			if err := rigCrowd(cmd.Context(), &cfg, dir, rigFile); err != nil {
 				return err
 			}
 			c, err := crowd.New(cfg)
@@ -58,7 +61,7 @@ func crowdCommand() *cobra.Command {
 }
 
 // rigCrowd gives a crowd its sockets, its phones and its gateway. They last as long as the process.
-func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
+func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error {
 	topology, err := deploy.Load(dir)
 	if err != nil {
 		return err
@@ -78,12 +81,28 @@ func rigCrowd(cfg *crowd.Config, dir, rigFile string) error {
 		cfg.Route = nodes
 	}
 	self := cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(0)
+	cfg.Mesh, cfg.Turn, cfg.OwnMachine = nodes[0].Socket, topology.Turn(), topology.HasMachine(self)
+	if cfg.Plan.Crowds[cfg.Index].Access == scenario.NR {
+		n3, err := udp.Listen(rig.Bound(links.RadioAddress(topology, self)))
+		if err != nil {
+			return err
+		}
+		n3.IgnoreMarks()
+		cfg.Radio = n3
+		cfg.RAN = func(observer ran.Observer) *ran.RAN {
+			return ran.New(ctx, ran.Config{Plan: cfg.Plan, Crowd: cfg.Index, Topology: topology, N3: n3, Rules: nodes[0].Rules}, observer)
+		}
+		cfg.Connect = func(_ phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
+			door, err := nodes[0].Start(farEnds)
+			return nil, door, err
+		}
+		return nil
+	}
 	radio, err := rig.OpenRadio(rigFile, topology, self)
 	if err != nil {
 		return err
 	}
-	cfg.Radio, cfg.Mesh, cfg.Turn = radio.Socket, nodes[0].Socket, topology.Turn()
-	cfg.OwnMachine = topology.HasMachine(self)
+	cfg.Radio = radio.Socket
 	phones := phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}
 	cfg.Connect = func(observer phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		door, err := nodes[0].Start(farEnds)
@@ -111,5 +130,5 @@ func rigGateway(topology *federation.Topology, self session.NodeID, dir, rigFile
 	start := func(farEnds crowd.FarEnds) (crowd.Retiring, error) {
 		return gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, surroundings.Socket, gateway.Deliver(farEnds))
 	}
-	return crowd.RouteNode{Socket: surroundings.Socket, Start: start, Struck: surroundings.Struck}, nil
+	return crowd.RouteNode{Socket: surroundings.Socket, Start: start, Struck: surroundings.Struck, Rules: surroundings.Rules}, nil
 }

@@ -22,6 +22,9 @@ import (
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 	"baton/internal/operator/metrics"
+	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/ran"
+	"baton/internal/verify/lab/scenario"
 )
 
 func init() { commands = append(commands, edgeCommand) }
@@ -39,7 +42,11 @@ func edgeCommand() *cobra.Command {
 	cmd.AddCommand(edgeSettingsCommand(dir))
 	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
-	cobra.CheckErr(cmd.Flags().MarkHidden("pid-file-fd"))
+	rigFile := cmd.Flags().String("lab", "", "the lab's rig file")
+	historyDir := cmd.Flags().String("history", "", "the lab run's history directory")
+	for _, flag := range []string{"pid-file-fd", "lab", "history"} {
+		cobra.CheckErr(cmd.Flags().MarkHidden(flag))
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *pidFile != 0 {
 			if err := deploy.WritePid(*pidFile, os.Getpid()); err != nil {
@@ -61,6 +68,13 @@ func edgeCommand() *cobra.Command {
 		e.Credentials, err = deploy.Credentials(*dir, name)
 		if err != nil {
 			return err
+		}
+		if *rigFile != "" {
+			plan, err := scenario.Load(filepath.Join(*historyDir, history.ScenarioFile))
+			if err != nil {
+				return err
+			}
+			e.Lab = &ran.Witness{Plan: plan, Topology: e.Topology, Edge: node, RigFile: *rigFile}
 		}
 		listener, err := net.Listen("tcp", cmp.Or(*listen, deploy.ProbeAddress(e.Topology.Node(node))))
 		if err != nil {

@@ -10,3 +10,6 @@ func (p *Proxy) IMSIOf(id UE) (imsi session.IMSI, present bool) {
 	}
 	return u.imsi, true
 }
+
+// Slot returns a small number that no two UEs of one edge have at once.
+func (u UE) Slot() int { return int(u.index()) }

@@ -15,17 +15,17 @@ import (
 
 // tally is what a node has used and done.
 type tally struct {
-	cpu                          time.Duration
-	logWrites, frames, datagrams uint64
-	lateTurns, shed              uint64
-	links                        history.LinkBytes
-	crowdCPU, gatewayCPU         time.Duration // only in the tally of a host
+	cpu                           time.Duration
+	logWrites, frames, datagrams  uint64
+	lateTurns, shed               uint64
+	links                         history.LinkBytes
+	crowdCPU, gatewayCPU, edgeCPU time.Duration // only in the tally of a host
 }
 
 func (t tally) plus(u tally) tally {
 	return tally{
 		t.cpu + u.cpu, t.logWrites + u.logWrites, t.frames + u.frames, t.datagrams + u.datagrams, t.lateTurns + u.lateTurns, t.shed + u.shed,
-		t.links.Plus(u.links), t.crowdCPU + u.crowdCPU, t.gatewayCPU + u.gatewayCPU,
+		t.links.Plus(u.links), t.crowdCPU + u.crowdCPU, t.gatewayCPU + u.gatewayCPU, t.edgeCPU + u.edgeCPU,
 	}
 }
 
@@ -51,6 +51,13 @@ func (n *node) readUsage() (rss uint64) {
 	u := n.process.usage()
 	n.cost.note(u)
 	return u.rss
+}
+
+func (n *node) costSoFar() nodeCost {
+	n.readUsage()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.cost
 }
 
 // readCounters brings the node's counters up to date. One that does not answer in time keeps its last.
@@ -89,6 +96,10 @@ func (r *run) tally(ctx context.Context) (sum tally) {
 		sum.gatewayCPU += c.progress.GatewayCPU
 		r.mu.Unlock()
 	}
+	for _, n := range r.edges {
+		c := n.costSoFar()
+		sum.edgeCPU += c.past.cpu + c.present.cpu
+	}
 	// Neither reading can fail.
 	_ = r.eachNode(func(n *node) error {
 		n.readUsage()
@@ -110,13 +121,14 @@ func (r *run) cost(from, to tally) history.Cost {
 		FramesSent: to.frames - from.frames, FrameDatagrams: to.datagrams - from.datagrams,
 		LateTurns: to.lateTurns - from.lateTurns, PacketsShed: to.shed - from.shed,
 		CrowdCPUSeconds: (to.crowdCPU - from.crowdCPU).Seconds(), GatewayCPUSeconds: (to.gatewayCPU - from.gatewayCPU).Seconds(),
+		EdgeProcesses: len(r.edges), EdgeCPUSeconds: (to.edgeCPU - from.edgeCPU).Seconds(),
 		LinkBytes: to.links.Minus(from.links),
 	}
 	for _, n := range r.nodes {
-		n.readUsage()
-		n.mu.Lock()
-		cost.NodePeakRSSBytes += n.cost.peakRSS
-		n.mu.Unlock()
+		cost.NodePeakRSSBytes += n.costSoFar().peakRSS
+	}
+	for _, n := range r.edges {
+		cost.EdgePeakRSSBytes += n.costSoFar().peakRSS
 	}
 	return cost
 }

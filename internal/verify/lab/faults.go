@@ -158,6 +158,9 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 			f.Nodes = append(f.Nodes, c.Gateway.Shard(0).Node(a.Replica))
 		}
 		f.Text = r.nodeNames(f.Nodes)
+	case scenario.EndEdge:
+		f.A, f.Nodes = a.Cores, r.Plan.EdgesOf(a.Cores)
+		f.Text = r.nodeNames(f.Nodes)
 	case scenario.Replay:
 		f = history.Fault{A: a.Cores, Text: r.sideName(scenario.Side{Cores: a.Cores})}
 	case scenario.Kill:
@@ -216,6 +219,11 @@ func (p *player) effects(action scenario.Action) (strike, heal func(*node) error
 			n.readCounters(p.whole, 20*time.Millisecond)
 			return n.kill(a.Disk)
 		}, (*node).revive
+	case scenario.EndEdge:
+		if a.Clean {
+			return (*node).stop, (*node).revive
+		}
+		return func(n *node) error { return n.kill(scenario.Keep) }, (*node).revive
 	case scenario.Lose:
 		// A machine without power refuses no connection. So the process is frozen now, and only killed when the power is back.
 		return func(n *node) error {
@@ -242,7 +250,7 @@ func (p *player) effects(action scenario.Action) (strike, heal func(*node) error
 
 func (r *run) onOwn(ids []session.NodeID, do func(*node) error) error {
 	return inParallel(ids, func(id session.NodeID) error {
-		if n := r.nodes[id]; n != nil && do != nil {
+		if n := cmp.Or(r.nodes[id], r.edges[id]); n != nil && do != nil {
 			return do(n)
 		}
 		return nil
@@ -262,6 +270,9 @@ func (r *run) setRig(change func(*rig.Setup)) error {
 	}
 	for _, n := range r.nodes {
 		// A node that is being killed holds its lock for long, and must not delay the others.
+		go n.signal(rig.Reread)
+	}
+	for _, n := range r.edges {
 		go n.signal(rig.Reread)
 	}
 	return err

@@ -71,6 +71,7 @@ type run struct {
 	api         *client.Client
 	recorder    *history.Recorder
 	nodes       map[session.NodeID]*node
+	edges       map[session.NodeID]*node
 	crowds      []*crowdProcess
 	shares      map[session.NodeID]share
 	hostOfCrowd []int
@@ -103,7 +104,7 @@ func Run(ctx context.Context, o Options) (report *check.Report, err error) {
 	if err := checkSites(o.Hosts, o.Plan.Federation.Ground); err != nil {
 		return nil, err
 	}
-	r := &run{Options: o, began: time.Now(), watched: map[int]bool{}, nodes: map[session.NodeID]*node{}}
+	r := &run{Options: o, began: time.Now(), watched: map[int]bool{}, nodes: map[session.NodeID]*node{}, edges: map[session.NodeID]*node{}}
 	fields := check.Fields(r.groupNames())
 	if err := o.Plan.CheckExpect(func(field string) bool { return slices.Contains(fields, field) }); err != nil {
 		return nil, err
@@ -192,12 +193,13 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := meet.Post(ctx, r.board, noteOf("started", r.HostIndex), true); err != nil {
 		return err
 	}
-	if needed := r.Plan.Processors(len(r.nodes) + len(r.crowds)); !r.shared() && needed > len(allowed) {
+	if needed := r.Plan.Processors(len(r.nodes) + len(r.edges) + len(r.crowds)); !r.shared() && needed > len(allowed) {
 		r.say("THIS MACHINE IS TOO SMALL: the scenario needs about %d processors, and has %d, so calls may drop. "+
 			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(allowed), r.Plan.Groups[0].Name)
 	}
-	r.say("starting %d nodes and %d crowds for %d cores", len(r.nodes), len(r.crowds), r.Plan.Federation.Cores())
-	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(func(n *node) error { return n.start(!r.rejoined) })); err != nil {
+	r.say("starting %d nodes, %d edges and %d crowds for %d cores", len(r.nodes), len(r.edges), len(r.crowds), r.Plan.Federation.Cores())
+	start := func(n *node) error { return n.start(!r.rejoined) }
+	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(start), r.eachEdge(start)); err != nil {
 		return err
 	}
 	if !r.first() && len(r.crowds) > 0 {
@@ -214,8 +216,13 @@ func (r *run) takeShare(processors []int) {
 		if host != r.HostIndex {
 			continue
 		}
-		if own = append(own, id); !r.topology.Is(id.Core(), federation.Gateway) {
-			r.nodes[id] = &node{run: r, id: id, name: r.topology.NodeName(id)}
+		own = append(own, id)
+		n := &node{run: r, id: id, name: r.topology.NodeName(id)}
+		switch {
+		case r.topology.Is(id.Core(), federation.Edge):
+			r.edges[id] = n
+		case !r.topology.Is(id.Core(), federation.Gateway):
+			r.nodes[id] = n
 		}
 	}
 	r.shares = shareOut(r.topology, own, processors)
@@ -350,7 +357,7 @@ func (r *run) windDown(ctx context.Context) (settled, finish mono.Time, err erro
 
 // stopAll kills whatever still runs.
 func (r *run) stopAll() error {
-	err := r.eachNode(func(n *node) error { return n.kill(scenario.Keep) })
+	err := errors.Join(r.eachNode(func(n *node) error { return n.kill(scenario.Keep) }), r.eachEdge((*node).dismantle))
 	for _, c := range r.crowds {
 		if c.process != nil {
 			c.kill()

@@ -58,6 +58,7 @@ func describe(p *scenario.Plan) federation.File {
 	for _, crowd := range p.Crowds {
 		add(federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, fed.Gateways)
 	}
+	f.Cores = append(f.Cores, describeEdges(p)...)
 	return f
 }
 
@@ -103,7 +104,7 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
 	t := &federation.Topology{File: describe(r.Plan)}
 	ids, port := t.Nodes(), r.Port+1
-	ports := len(ids) + len(r.Plan.Crowds)
+	ports := len(ids) + len(r.Plan.Crowds) + edgePorts*len(r.Plan.Edges)
 	if t.Bundle == 0 && crowded(len(ids), runtime.NumCPU()*len(r.Hosts)) {
 		t.Bundle = crowdedBundle
 	}
@@ -125,12 +126,16 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 		node := t.Node(id)
 		node.Address = netip.AddrPortFrom(addresses[placed[id]], uint16(port))
 		port++
-		if !t.Is(id.Core(), federation.Gateway) {
+		switch {
+		case t.Is(id.Core(), federation.Edge):
+			port += edgePorts
+		case !t.Is(id.Core(), federation.Gateway):
 			node.API = node.Address.String()
-		} else if id.Replica() == t.Replicas(id.Shard())-1 {
+		case id.Replica() == t.Replicas(id.Shard())-1:
 			port++ // for links.RadioAddress
 		}
 	}
+	addressEdges(r.Plan, t)
 	return deploy.Create(r.federationDir(), t.File)
 }
 

@@ -25,7 +25,7 @@ import (
 // readyPatience is how long a node may take to recover and find its leader.
 const readyPatience = 90 * time.Second
 
-// node is one of this host's nodes, through all its lives.
+// node is one of this host's nodes or edges, through all its lives.
 type node struct {
 	run  *run
 	id   session.NodeID
@@ -63,7 +63,9 @@ func (n *node) start(firstStart bool) error {
 		return nil
 	}
 	args := []string{"node", "--name", n.name, "--data", n.dataDir()}
-	if firstStart {
+	if n.isEdge() {
+		args = []string{"edge", n.name, "--history", history.Dir(n.run.Out), "--listen", rig.Bound(n.run.topology.Node(n.id).Address).String()}
+	} else if firstStart {
 		args = append(args, "--first-start")
 	}
 	p, err := n.run.spawn(n.id, n.name, n.run.command(args...))
@@ -94,7 +96,11 @@ func (n *node) watch(p *process) {
 	default:
 		// The run goes on, so that the checker can say what the loss did.
 		n.run.fail(p.obituary())
-		n.run.record(history.Fault{Kind: history.Kill, Text: n.name + " ended by itself", From: mono.Now(), Until: mono.Never, Nodes: []session.NodeID{n.id}})
+		f := history.Fault{Kind: history.Kill, Text: n.name + " ended by itself", From: mono.Now(), Until: mono.Never, Nodes: []session.NodeID{n.id}}
+		if n.isEdge() {
+			f.Kind, f.A = history.KillEdge, []session.CoreID{n.run.topology.CoreOfEdge(n.id)}
+		}
+		n.run.record(f)
 	}
 }
 

@@ -34,6 +34,7 @@ type share struct {
 // needs says how much work each kind of process does, and how it yields when processors are short.
 var needs = map[federation.Kind]struct{ work, niceness int }{
 	federation.Gateway: {7, 0},
+	federation.Edge:    {7, 0},
 	federation.Ground:  {5, 1},
 	federation.Plane:   {2, 3},
 }

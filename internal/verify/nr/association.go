@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/free5gc/ngap/ie"
 	ngap "github.com/free5gc/ngap/message"
 
 	"baton/internal/edge/sctp"
@@ -99,6 +100,8 @@ func (g *GNB) endUnanswered() {
 		switch {
 		case r.teid == 0:
 			r.drop()
+		case r.releasing:
+			r.askForRelease(ie.CauseRadioNetworkPresentUserInactivity)
 		case r.move != nil && r.move.forward == nil:
 			r.move = nil
 		}

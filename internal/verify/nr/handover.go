@@ -31,10 +31,10 @@ const (
 // leaves the rest to this package.
 const futureRRC = 0x80
 
-// HandOver starts an N2 handover of a UE that is served here. It reports false if the UE is not, or is moving already.
+// HandOver starts an N2 handover of a UE that is served here. It reports false if the UE is not, is moving already, or is being released.
 func (g *GNB) HandOver(u *UE, target *GNB, how Ending) bool {
 	r := u.rrc
-	if !u.Serving() || r.gnb != g || r.move != nil {
+	if !u.Serving() || r.gnb != g || r.move != nil || r.releasing || r.dropped {
 		return false
 	}
 	r.move = &move{target: target, how: how}

@@ -17,6 +17,7 @@ type rrc struct {
 	amf        *ie.AMFUENGAPID
 	opened     bool // the edge has been told of it
 	dropped    bool
+	releasing  bool // the edge has been asked to release it
 	algorithms *ie.UESecurityCapabilities
 	nextHop    *ie.SecurityContext // one that the edge has given, and no handover has used
 
@@ -115,6 +116,7 @@ func (r *rrc) drop() {
 
 func (r *rrc) askForRelease(cause aper.Enumerated) {
 	if !r.dropped && r.amf != nil {
+		r.releasing = true
 		r.send(&ngap.UEContextReleaseRequest{AMFUENGAPID: r.amf, RANUENGAPID: r.ran, Cause: radioCause(cause)})
 	}
 }

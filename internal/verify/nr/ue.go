@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/free5gc/nas/ie"
@@ -25,6 +26,8 @@ type UE struct {
 	NullScheme bool
 	// Patch is the ground that it is on. Its gNBs report that as its cell, as a satellite's do (TS 38.300 16.14.5).
 	Patch session.Cell
+	// Home is its routing indicator. Zero has the homes search for it.
+	Home session.CoreID
 	// DNN is the data network that it asks for, if any.
 	DNN string
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
@@ -107,6 +110,11 @@ func (u *UE) Connected() bool { return u.rrc != nil }
 
 // Serving reports whether it can send packets at once.
 func (u *UE) Serving() bool { return u.Address.IsValid() && u.rrc != nil && u.rrc.ueBearer }
+
+// Settled reports whether it is registered and connected, and neither awaits an answer nor is being handed over.
+func (u *UE) Settled() bool {
+	return u.state == registered && !u.asking && u.rrc != nil && u.rrc.move == nil
+}
 
 // Cell returns the gNB that it is at.
 func (u *UE) Cell() *GNB { return u.cell }
@@ -226,7 +234,10 @@ func (u *UE) capabilities() *ie.UESecCapability {
 
 func (u *UE) suci() *ie.MobileId5GS {
 	n := u.network
-	id := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_SUCI, PlmnId: ie.PlmnId{MCC: n.MCC, MNC: n.MNC}, RoutingIndDigit: [4]uint8{0, 15, 15, 15}}
+	id := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_SUCI, PlmnId: ie.PlmnId{MCC: n.MCC, MNC: n.MNC}, RoutingIndDigit: [4]uint8{15, 15, 15, 15}}
+	for i, digit := range []byte(strconv.Itoa(int(u.Home))) {
+		id.RoutingIndDigit[i] = digit - '0'
+	}
 	if u.NullScheme {
 		for _, digit := range []byte(u.IMSI.String()[len(n.MCC)+len(n.MNC):]) {
 			id.MSINDigits[id.MSINLength] = digit - '0'

@@ -155,6 +155,7 @@ func (u *UE) refused(cause uint8, backOff *ie.GPRSTimer2) {
 func (u *UE) dismissed(m *nas.DeregReqUETerm) {
 	u.state, u.on = deregistered, m.DeregType.ReregRequired
 	u.loseSession()
+	u.MMCause = 0
 	if m.Cause5GMM != nil {
 		u.MMCause = m.Cause5GMM.Value
 	}

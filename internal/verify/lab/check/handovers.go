@@ -21,7 +21,8 @@ func (l *life) judgeMoves() {
 			continue
 		}
 		t := l.transferFrom(stay)
-		done := t != nil && t.completed()
+		committed := t != nil && t.completed()
+		done := committed && l.shown(t, move)
 		if t != nil && t.forced || !done && (move.Until > l.world.end || l.covers[move.Core].has(move.Until.Add(farewell))) {
 			continue // another move accounts for it, or the old core's cover never ended
 		}
@@ -29,6 +30,9 @@ func (l *life) judgeMoves() {
 		served := l.servedAfter(stay)
 		if !entitled || right.Until < min(served, move.Until) {
 			continue
+		}
+		if committed && !done && right.Until < move.Until.Add(history.ProbedWithin) {
+			continue // it lost its right before it could be paged
 		}
 		served = min(served, right.Until)
 		f := l.figures()

@@ -75,7 +75,13 @@ func (t *transfer) isHandover() bool {
 
 func (l *life) figures() *figures { return &l.out.Groups[l.Group] }
 
-func (l *life) reach(core session.CoreID) *reach { return l.world.reach(core, l.Home) }
+func (l *life) reach(core session.CoreID) *reach {
+	r := l.world.reach(core, l.Home)
+	if l.standard() {
+		return r.standard
+	}
+	return r
+}
 
 // transit is how much later than a core acted the phone may have seen it.
 func (l *life) transit(core session.CoreID) time.Duration { return l.world.cores[core].radio + l.lag }
@@ -312,6 +318,7 @@ func (l *life) judge() {
 	l.judgeRevocation()
 	l.judgeUsage()
 	l.countLostData()
+	l.countProcedures()
 }
 
 func seconds(t mono.Time) float64 { return time.Duration(t).Seconds() }

@@ -64,6 +64,9 @@ func (c *Cost) add(o history.Cost) {
 	c.FrameDatagrams += o.FrameDatagrams
 	c.LateTurns += o.LateTurns
 	c.PacketsShed += o.PacketsShed
+	c.EdgeProcesses += o.EdgeProcesses
+	c.EdgeCPUSeconds += o.EdgeCPUSeconds
+	c.EdgePeakRSSBytes += o.EdgePeakRSSBytes
 	c.CrowdCPUSeconds += o.CrowdCPUSeconds
 	c.GatewayCPUSeconds += o.GatewayCPUSeconds
 	c.LinkBytes = c.LinkBytes.Plus(o.LinkBytes)
@@ -91,6 +94,7 @@ func (s *Summary) report() *Report {
 		ReshapeS:       reshapeTimes(s.Run.Reshapes),
 		RevocationMs:   distribution(&s.Revocation),
 		Usage:          s.Usage,
+		NR:             s.NR,
 		Data:           Data{s.Data.Sent - s.DataExcused, s.Data.Lost, s.Data.Duplicated},
 		DataDelayMs:    distribution(&s.DataDelay),
 		GeneratorLagMs: distribution(&s.Lag),
@@ -184,6 +188,9 @@ func (r *Report) judgePromises() {
 		if p.Violations > 0 {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s was violated in %d of %d cases", p.Name, p.Violations, p.Checked))
 		}
+	}
+	if r.NR.Faults > 0 {
+		r.Failures = append(r.Failures, fmt.Sprintf("gNBs and UEs found %d faults, such as: %s", r.NR.Faults, r.NR.FirstFault))
 	}
 	if doubled := r.Frames.Duplicated + r.Data.Duplicated; doubled > 0 {
 		r.Failures = append(r.Failures, fmt.Sprintf("%d packets were delivered twice", doubled))

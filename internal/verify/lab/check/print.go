@@ -19,6 +19,9 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	row("%s: %d phones for %g s, seed %d, %s", r.Scenario, r.Phones, r.RunForS, r.Seed, r.Transfer)
 	row("  handovers\t%d of %d completed, %d resumed, %d stranded", r.Handovers.Completed, r.Handovers.Due, r.Handovers.Resumed, r.Handovers.Stranded)
+	if r.Cost.EdgeProcesses > 0 {
+		row("  standard UEs\t%d N2 handovers, %d pages answered", r.NR.Handovers, r.NR.Pages)
+	}
 	spread("voice gap", "ms", r.VoiceGapMs)
 	spread("longest silence", "ms", r.Calls.SilenceMs)
 	spread("voice delay", "ms", r.VoiceDelayMs)
@@ -44,6 +47,9 @@ func (r *Report) Print(w io.Writer) error {
 	spread("generator lag", "ms", r.GeneratorLagMs)
 	row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
 		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)
+	if r.Cost.EdgeProcesses > 0 {
+		row("  edges\t%d, %.1f CPU s, %d MiB", r.Cost.EdgeProcesses, r.Cost.EdgeCPUSeconds, r.Cost.EdgePeakRSSBytes>>20)
+	}
 	links := r.Cost.LinkBytes
 	row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the crowds took %.1f CPU s, %.1f of them as gateways",
 		links.Radio/1e6, links.Feeder/1e6, links.Crosslink/1e6, links.Terrestrial/1e6, r.Cost.CrowdCPUSeconds, r.Cost.GatewayCPUSeconds)

@@ -22,6 +22,7 @@ type Report struct {
 
 	Promises Promises `json:"promises"`
 	Figures
+	NR             NR           `json:"nr"`
 	Sessions       Sessions     `json:"sessions"`
 	Addresses      Addresses    `json:"addresses"`
 	Prepaid        Prepaid      `json:"prepaid"`

@@ -47,10 +47,11 @@ func forbids(a *history.Action, e *history.Event) bool {
 func (l *life) effect(a *history.Action) mono.Time {
 	told, last := l.world.finish, dawn
 	for _, answer := range l.answers {
-		if answer.version >= a.Version {
-			told = min(told, answer.first)
-		} else {
+		switch {
+		case answer.version < a.Version:
 			last = max(last, answer.last)
+		case a.Kind != history.Revoke || !l.standard(): // a standard UE is told of a bar by the end of its registration
+			told = min(told, answer.first)
 		}
 	}
 	for _, e := range l.events {
@@ -136,7 +137,7 @@ func (l *life) judgeSpending(credit *history.Action) {
 	if spent <= credit.Bytes {
 		return
 	}
-	grace := time.Duration(l.nodeDeaths(when)+l.world.gatewayDeaths(when)) * overspentPerDeath
+	grace := time.Duration(l.nodeDeaths(when)+l.edgeDeaths(when)+l.world.gatewayDeaths(when)) * overspentPerDeath
 	if allowed := l.traffic(true, grace) + l.traffic(false, grace); spent-credit.Bytes > allowed {
 		l.fail(promise, when.Until, "%d bytes were delivered under a balance of %d; its faults allow %d more", spent, credit.Bytes, allowed)
 	}

@@ -35,6 +35,7 @@ type Summary struct {
 	StaleMessages  uint64            `json:"stale_messages"`
 	OverspentBytes uint64            `json:"overspent_bytes"`
 	LongestOutage  time.Duration     `json:"longest_outage_ns"`
+	NR             NR                `json:"nr"`
 	Usage          Usage             `json:"usage"`
 	Data           Data              `json:"data"`
 	DataExcused    uint64            `json:"data_excused"` // of Data.Sent, lost while their phones were not entitled
@@ -137,6 +138,7 @@ func (s *Summary) merge(o *Summary) error {
 	s.OverspentBytes += o.OverspentBytes
 	s.LongestOutage = max(s.LongestOutage, o.LongestOutage)
 	s.Usage.add(o.Usage)
+	s.NR.add(o.NR)
 	s.Data.add(o.Data)
 	s.DataExcused += o.DataExcused
 	s.DataDelay.Merge(&o.DataDelay)

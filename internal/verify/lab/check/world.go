@@ -22,8 +22,8 @@ const (
 	badRadioDelay = 500 * time.Millisecond
 )
 
-// ofCrowds lists the faults that may name a crowd, which is no core of the run.
-var ofCrowds = []history.FaultKind{history.Stall, history.KillGateway, history.StopGateway}
+// ofCrowds lists the faults that may name a crowd or an edge, which is no core of the run.
+var ofCrowds = []history.FaultKind{history.Stall, history.KillGateway, history.StopGateway, history.KillEdge, history.StopEdge}
 
 // world is what the lab did to the federation. All times in this package are
 // on the scenario's clock, so they are negative while the first phones attach.
@@ -57,6 +57,8 @@ type reach struct {
 	// bound is when the core had to serve the sessions that it held: it was
 	// working, and in reach or within its lease.
 	bound periods
+	// standard is the same for standard UEs.
+	standard *reach
 }
 
 func newWorld(run *history.Run) (*world, error) {
@@ -199,6 +201,7 @@ func (w *world) reachOf(home session.CoreID) []reach {
 		}
 		core := &w.cores[c]
 		all[c] = reach{cutOff: unite(cutOff), sure: unite(apart, core.deaf).not(), bound: w.bound(core, unite(apart)).and(unite(split).not())}
+		all[c].standard = all[c].throughEdge(w.edgeOutages(session.CoreID(c)))
 	}
 	return all
 }

@@ -41,7 +41,7 @@ type Progress struct {
 	CallsUp  int `json:"calls_up"`  // of those, heard in both directions
 
 	Handovers   int    `json:"handovers"`    // completed so far
-	Moving      int    `json:"moving"`       // phones between two cores now
+	Moving      int    `json:"moving"`       // phones between two cores now, and standard UEs that have yet to answer a probe
 	Submitted   uint64 `json:"submitted"`    // usage records
 	Saved       uint64 `json:"saved"`        // of those, acknowledged
 	Unsaved     int    `json:"unsaved"`      // records that phones with a session are still repeating

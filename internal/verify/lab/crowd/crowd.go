@@ -13,6 +13,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/ran"
 	"baton/internal/verify/lab/scenario"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	Connect func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error)
 	// Alone, if there is one, makes a Beam with a socket of its own, for one phone.
 	Alone func(phone.Observer) (Beam, udp.Socket, error)
+	// RAN, if there is one, makes standard UEs, which take the place of that Beam. Radio is then their gNBs' N3.
+	RAN func(ran.Observer) *ran.RAN
 	// Route, if there is one, takes the place of that gateway.
 	Route []RouteNode
 }
@@ -64,6 +67,7 @@ type Crowd struct {
 	clock      func() mono.Time
 	beat       beat
 	beam       Beam
+	standard   *standard    // nil unless its phones are standard UEs
 	gateway    *gatewayLoop // apart, or the two loops would write to the same cache lines
 	ownMachine bool
 	farEnd     session.Address
@@ -118,6 +122,10 @@ func New(cfg Config) (*Crowd, error) {
 	if c.beam, g.gateway, err = cfg.Connect(c, g.farEnds(0)); err != nil {
 		return nil, err
 	}
+	if cfg.RAN != nil {
+		c.standard = &standard{RAN: cfg.RAN(c)}
+		c.beam = c.standard
+	}
 	if cfg.Route != nil {
 		g.gateway = &g.route
 	}
@@ -128,7 +136,9 @@ func New(cfg Config) (*Crowd, error) {
 	if c.log, err = history.NewLog(history.CrowdDir(cfg.HistoryDir, cfg.Index), c.enrol(phones)); err != nil {
 		return nil, err
 	}
-	if cfg.Alone != nil {
+	if s := c.standard; s != nil {
+		s.takenFrames, s.proofs = make([]takenFrames, len(c.streams)), make([]proof, len(phones))
+	} else if cfg.Alone != nil {
 		if err := c.setApart(phones, cfg.Alone); err != nil {
 			return nil, err
 		}
@@ -270,6 +280,10 @@ func (c *Crowd) listen(datagrams []udp.Datagram) {
 			now = c.clock()
 		}
 		c.totals.Unread.Add(d.Waited)
+		if c.standard != nil { // 3GPP's timers outlast any lag, so the clock is not held back
+			c.standard.Hear(now, d)
+			continue
+		}
 		c.phoneClock.unread = max(d.Waited-c.beat.pace-behindBy, 0)
 		c.beam.Receive(c.phoneClock.at(now), d.Data)
 	}

@@ -136,6 +136,9 @@ func (c *Crowd) nextReport(last mono.Time) mono.Time {
 
 func (c *Crowd) report() Progress {
 	p := c.progress
+	if c.standard != nil {
+		p.Moving += c.standard.unproven
+	}
 	p.GatewayCPU = time.Duration(c.gateway.cpu.Load())
 	for _, index := range c.changed {
 		p.Storms = append(p.Storms, c.storms[index])

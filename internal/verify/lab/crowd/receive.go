@@ -61,7 +61,11 @@ func (c *Crowd) Packet(now mono.Time, p phone.Index, from phone.Stamp, carried s
 	var pkt packet
 	now = c.phoneClock.actual(now)
 	c.answered(now, int32(p), from)
-	if c.examine(now, int32(p), &pkt, pkt.read(ip)) && c.arrive(now, carriage{carried, 0}, &pkt) {
+	switch {
+	case !c.examine(now, int32(p), &pkt, pkt.read(ip)):
+	case c.standard != nil:
+		c.reachUE(now, from, &pkt)
+	case c.arrive(now, carriage{carried, 0}, &pkt):
 		c.carry(now, history.Down, int32(p), &c.handsets[p].down, from, &pkt)
 	}
 }
@@ -131,13 +135,21 @@ type carriage struct {
 
 // arrive credits a sound packet to its sender and its call, and reports whether it is the first copy.
 func (c *Crowd) arrive(now mono.Time, carried carriage, pkt *packet) (first bool) {
+	first = c.countCopy(now, pkt)
+	c.creditSender(now, carried, pkt, first)
+	return first
+}
+
+func (c *Crowd) countCopy(now mono.Time, pkt *packet) (first bool) {
 	if pkt.voice {
-		first = c.arriveVoice(now, pkt)
-	} else {
-		first = c.arriveDatum(now, pkt)
+		return c.arriveVoice(now, pkt)
 	}
+	return c.arriveDatum(now, pkt)
+}
+
+func (c *Crowd) creditSender(now mono.Time, carried carriage, pkt *packet, first bool) {
 	if pkt.from == history.Nobody {
-		return first
+		return
 	}
 	h, toPhone := &c.handsets[pkt.from], pkt.to != history.Nobody
 	last := &h.atFarEnd
@@ -151,7 +163,6 @@ func (c *Crowd) arrive(now mono.Time, carried carriage, pkt *packet) (first bool
 	if first {
 		c.carry(now, history.Up, pkt.from, &h.up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)
 	}
-	return first
 }
 
 // arriveVoice counts a copy of a frame or a tone, and reports whether it is the first.

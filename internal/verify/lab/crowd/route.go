@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/links"
 )
 
 // pollEvery is how often a route reads the sockets that its loop does not wait on.
@@ -26,6 +27,8 @@ type RouteNode struct {
 	Start func(FarEnds) (Retiring, error)
 	// Struck reports whether the runner has that fault on the node now.
 	Struck func(history.FaultKind) bool
+	// Rules returns the state of the links.
+	Rules func() *links.Rules
 
 	running  Retiring // nil while it is down
 	stopping bool

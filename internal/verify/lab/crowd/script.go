@@ -41,6 +41,7 @@ const (
 	cueCover
 	cueDetach
 	cueAttach
+	cueClose // of a move's window, for standard UEs
 )
 
 // script is the cues that are still to be played.
@@ -80,8 +81,12 @@ func writeScript(plan *scenario.Plan, phones []scenario.Phone) (start, later []c
 	for i, storm := range plan.Storms {
 		for _, leg := range storm.Legs {
 			for _, id := range leg.Cells {
-				if run, ok := cells[id]; ok {
+				run, ok := cells[id]
+				if ok {
 					later = append(later, cue{at: storm.Opens, kind: cueMove, first: run.first, end: run.end, storm: int32(i), to: leg.To})
+				}
+				if ok && plan.Crowds[phones[0].Crowd].Access == scenario.NR && storm.Closes <= plan.RunFor {
+					later = append(later, cue{at: storm.Closes, kind: cueClose, first: run.first, end: run.end})
 				}
 			}
 		}
@@ -147,6 +152,8 @@ func (c *Crowd) play(now mono.Time, q *cue, n int32) bool {
 			c.log.Add(history.Event{Kind: history.Cover, At: now, Phone: p, Cores: c.script.cores})
 			beam, at, i := c.reach(now, p)
 			beam.Cover(at, i, c.script.beacons)
+		case q.kind == cueClose:
+			c.standard.windowClosed(p)
 		case q.kind == cueAttach:
 			c.attach(now, p)
 		default:

@@ -98,10 +98,11 @@ func (c *Crowd) dial(now mono.Time) {
 
 // speakAtFarEnd hands the gateway what is due from the far ends, and returns when more will be.
 func (c *Crowd) speakAtFarEnd() mono.Time {
-	if !c.progress.Dialled || c.progress.Stopped {
-		return mono.Never
+	now := c.clock()
+	next := c.probe(now)
+	if c.progress.Dialled && !c.progress.Stopped {
+		next = min(next, c.speak(&c.farEnds, min(now, c.end)))
 	}
-	next := c.speak(&c.farEnds, min(c.clock(), c.end))
 	if len(c.toGateway) > 0 {
 		c.toGateway = c.gateway.toPhones.put(c.toGateway)
 		c.gateway.socket.Wake()

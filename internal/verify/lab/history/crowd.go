@@ -45,6 +45,10 @@ type Totals struct {
 	DataSent       uint64    `json:"data_sent"`
 	DataDuplicated uint64    `json:"data_duplicated"`
 	DataDelay      Histogram `json:"data_delay"`
+
+	// What edges did against the standard.
+	EdgeFaults     uint64 `json:"edge_faults,omitempty"`
+	FirstEdgeFault string `json:"first_edge_fault,omitempty"`
 }
 
 const (

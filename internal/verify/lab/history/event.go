@@ -48,6 +48,12 @@ const (
 	Heard  // consecutive frames: one at At, and one more after each of Gaps
 	Silent // nothing from Since until the call ended at At
 	Frames // all of the phone's frames
+
+	// What only a standard UE sees.
+
+	HandedOver // it reached the gNB at Core, in an N2 handover
+	Paged      // it answered a page there, and was accepted
+	Served     // it got its first packet since that handover, or since a move's window closed: for Address, from Core, under Epoch
 )
 
 var kindWords = []string{
@@ -56,6 +62,7 @@ var kindWords = []string{
 	Saved: "saved", Refused: "refused", Ended: "ended", Stale: "stale", Waited: "waited", Down: "down", Up: "up",
 	Carried: "carried", DataLost: "data_lost",
 	BadPacket: "bad_packet", Sent: "sent", Answer: "answer", Heard: "heard", Silent: "silent", Frames: "frames",
+	HandedOver: "handed_over", Paged: "paged", Served: "served",
 }
 
 func (k Kind) String() string { return kindWords[k] }
@@ -160,6 +167,12 @@ func (e *Event) code(l *line) {
 		e.codePackets(l)
 	case Answer, Heard, Silent, Frames:
 		e.codeVoice(l)
+	case HandedOver, Paged:
+		number(l, "core", &e.Core)
+	case Served:
+		number(l, "core", &e.Core)
+		number(l, "epoch", &e.Epoch)
+		number(l, "address", &e.Address)
 	}
 }
 

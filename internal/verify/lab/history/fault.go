@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 
 	KillGateway FaultKind = "kill_gateway"
 	StopGateway FaultKind = "stop_gateway"
+	KillEdge    FaultKind = "kill_edge"
+	StopEdge    FaultKind = "stop_edge"
 )
 
 // Fault is one thing that the lab did to the federation, as it really happened.
@@ -39,7 +42,7 @@ type Fault struct {
 	From  mono.Time `json:"from_ns"`
 	Until mono.Time `json:"until_ns"` // when it was healed, at Run.End if not before
 
-	A      []session.CoreID `json:"a,omitempty"` // also the cores of a replay
+	A      []session.CoreID `json:"a,omitempty"` // also the cores of a replay, and those whose edges are ended
 	SitesA []int            `json:"a_sites,omitempty"`
 	Nodes  []session.NodeID `json:"nodes,omitempty"` // also the nodes of every other kind
 
@@ -80,7 +83,14 @@ type Party struct {
 	Role Role
 	Node session.NodeID // for a crowd, that of its gateway
 	Site int            // of a ground node, from 1; otherwise zero
+	// EdgeOf is the core that an edge stands in front of. Faults of that core's links strike the edge's too, but those of its site do not.
+	EdgeOf session.CoreID
 }
+
+// Core returns the core that the party is at.
+func (p Party) Core() session.CoreID { return cmp.Or(p.EdgeOf, p.Node.Core()) }
+
+func (p Party) isAt(sites []int) bool { return p.EdgeOf == 0 && slices.Contains(sites, p.Site) }
 
 // OfLinks reports whether the fault strikes links, and leaves processes as they are.
 func (f *Fault) OfLinks() bool { return f.Kind == Cut || f.Kind == Degrade || f.Kind == Stall }
@@ -94,12 +104,12 @@ func (f *Fault) Strikes(from, to Party) bool {
 func (f *Fault) Touches(p Party) bool { return f.first(p) || f.second(p) }
 
 func (f *Fault) first(p Party) bool {
-	return slices.Contains(f.Nodes, p.Node) || slices.Contains(f.A, p.Node.Core()) || slices.Contains(f.SitesA, p.Site)
+	return slices.Contains(f.Nodes, p.Node) || slices.Contains(f.A, p.Core()) || p.isAt(f.SitesA)
 }
 
 func (f *Fault) second(p Party) bool {
 	return f.Phones && p.Role == OfPhones || f.Gateways && p.Role == OfGateway ||
-		slices.Contains(f.Peers, p.Node) || slices.Contains(f.B, p.Node.Core()) || slices.Contains(f.SitesB, p.Site)
+		slices.Contains(f.Peers, p.Node) || slices.Contains(f.B, p.Core()) || p.isAt(f.SitesB)
 }
 
 // joins spares the links inside whatever was named: a site's if a site was, and otherwise a core's. A stall spares none.
@@ -109,9 +119,9 @@ func (f *Fault) joins(a, b Party) bool {
 		return false
 	case f.Kind == Stall:
 		return true
-	case len(f.Nodes) == 0 && (slices.Contains(f.SitesA, a.Site) || slices.Contains(f.SitesB, b.Site)):
+	case len(f.Nodes) == 0 && (a.isAt(f.SitesA) || b.isAt(f.SitesB)):
 		return a.Site != b.Site
 	default:
-		return a.Node.Core() != b.Node.Core()
+		return a.Core() != b.Core()
 	}
 }

@@ -28,6 +28,9 @@ const (
 	VoiceBytes   = 88                     // IPv4, UDP and 60 bytes of speech
 )
 
+// ProbedWithin is how soon after a move's window each of its standard UEs is sent a packet.
+const ProbedWithin = 5 * time.Second
+
 // Dir returns the history directory of a run's output directory.
 func Dir(out string) string { return filepath.Join(out, "history") }
 
@@ -53,8 +56,9 @@ type Run struct {
 	Radio time.Duration `json:"radio_ns"`
 	Loss  float64       `json:"loss"` // of every link, from 0 to 1
 
-	Cores    []Core           `json:"cores"`  // ground cores and planes, without gateways
-	Groups   []string         `json:"groups"` // indexed by Phone.Group
+	Cores    []Core           `json:"cores"`               // ground cores and planes, without gateways
+	Groups   []string         `json:"groups"`              // indexed by Phone.Group
+	Standard []int            `json:"nr_groups,omitempty"` // the groups of standard UEs
 	Faults   []Fault          `json:"faults"`
 	Reshapes []Reshape        `json:"reshapes,omitempty"` // in order; Lease is the lease before the first
 	Cost     Cost             `json:"cost"`
@@ -96,6 +100,10 @@ type Cost struct {
 	FrameDatagrams   uint64  `json:"frame_datagrams_sent"`
 	LateTurns        uint64  `json:"late_turns"`   // of packet loops, by over 20 ms
 	PacketsShed      uint64  `json:"packets_shed"` // for having waited too long in a node
+
+	EdgeProcesses    int     `json:"edge_processes"`
+	EdgeCPUSeconds   float64 `json:"edge_cpu_s"`
+	EdgePeakRSSBytes uint64  `json:"edge_peak_rss_bytes"`
 
 	CrowdCPUSeconds   float64   `json:"crowd_cpu_s"`
 	GatewayCPUSeconds float64   `json:"gateway_cpu_s"` // of that, their gateways'

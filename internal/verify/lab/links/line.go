@@ -43,7 +43,7 @@ type line struct {
 // peer is another process, and the two links from it. Between two nodes, nothing takes the radio link.
 type peer struct {
 	mesh, radio link
-	crowd       bool
+	crowd       bool // or an edge
 }
 
 // link is one direction of the way from one process to this one. It keeps its datagrams in order.
@@ -72,6 +72,26 @@ func (q *queue) enter(at mono.Time, takes time.Duration) (sent mono.Time, ok boo
 	}
 	q.busyUntil = max(q.busyUntil, at).Add(takes)
 	return q.busyUntil, true
+}
+
+// squeeze returns when so many bytes will have passed the link's cap, unless its queue is full.
+func (k *link) squeeze(at mono.Time, bytes int) (sent mono.Time, room bool) {
+	if k.rateBitsPerS == 0 {
+		return at, true
+	}
+	return k.queue.enter(at, time.Duration(uint64(8*bytes*k.sharers)*uint64(time.Second)/k.rateBitsPerS))
+}
+
+func (k *link) loses(dice *rand.Rand) bool { return k.loss > 0 && dice.Float64() < k.loss }
+
+// travel returns when something that is sent arrives, which is never before the last.
+func (k *link) travel(sent mono.Time, dice *rand.Rand) mono.Time {
+	due := sent.Add(k.delay)
+	if k.jitter > 0 {
+		due += mono.Time(dice.Int64N(int64(k.jitter) + 1))
+	}
+	k.lastDue = max(k.lastDue, due)
+	return k.lastDue
 }
 
 func (p *peer) linkFor(datagram []byte) *link {
@@ -117,6 +137,9 @@ func (l *line) party(t *federation.Topology, n session.NodeID, crowdRole history
 	if n == 0 || t.Is(n.Core(), federation.Gateway) {
 		return history.Party{Role: crowdRole, Node: n}
 	}
+	if core := t.CoreOfEdge(n); core != 0 {
+		return history.Party{Node: n, Site: l.siteOf(core.Shard(0).Node(0)), EdgeOf: core}
+	}
 	return history.Party{Node: n, Site: l.siteOf(n)}
 }
 
@@ -125,6 +148,9 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 	set := func(k *link, sender session.NodeID, crowdRole history.Role) {
 		from, to := l.party(t, sender, crowdRole), l.party(t, l.self, crowdRole)
 		k.condition, k.sharers = rules.between(from, to), 0
+		if crowdRole == history.OfPhones && (from.EdgeOf != 0 || to.EdgeOf != 0) {
+			k.condition = rules.relayed(from, to)
+		}
 		if !k.stalled {
 			l.release(now, k)
 		}
@@ -134,11 +160,12 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 		k.queue = l.queue(from, k.kind)
 		for _, n := range nodes {
 			other := l.party(t, n, crowdRole)
-			alike := n.Core() == l.self.Core() || to.Role != history.OfCore && other.Role == to.Role
+			alike := other.Core() == to.Core() && other.EdgeOf == to.EdgeOf || to.Role != history.OfCore && other.Role == to.Role
 			if alike && rules.between(from, other).rateBitsPerS != 0 {
 				k.sharers++
 			}
 		}
+		k.sharers = max(k.sharers, 1)
 	}
 	set(&l.stranger.mesh, 0, history.OfPhones)
 	set(&l.stranger.radio, 0, history.OfPhones)
@@ -146,10 +173,10 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 	for _, n := range nodes {
 		key := addressKey(t.Node(n).Address)
 		if l.peers[key] == nil {
-			l.peers[key] = &peer{crowd: t.Is(n.Core(), federation.Gateway)}
+			l.peers[key] = &peer{crowd: t.Stateless(n)}
 		}
 		p := l.peers[key]
-		if p.crowd && n.Replica() == 0 {
+		if t.Is(n.Core(), federation.Gateway) && n.Replica() == 0 {
 			if radio := addressKey(RadioAddress(t, n)); l.peers[radio] == nil {
 				l.peers[radio] = p
 			}
@@ -157,6 +184,9 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 		set(&p.mesh, n, history.OfGateway)
 		set(&p.radio, n, history.OfPhones)
 		l.shortest = min(l.shortest, p.mesh.delay, p.radio.delay)
+	}
+	if t.CoreOfEdge(l.self) != 0 {
+		l.shortest = 0 // an edge's socket also wakes for N3, which is not delayed
 	}
 }
 
@@ -207,26 +237,19 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	case l.heldBytes > maxHeldBytes || len(d.Data) > udp.MaxPayload:
 		l.overflowed++
 		return
-	case k.rateBitsPerS != 0:
-		bits := uint64(8 * (len(d.Data) + headerBytes) * k.sharers)
-		var ok bool
-		if sent, ok = k.queue.enter(sent, time.Duration(bits*uint64(time.Second)/k.rateBitsPerS)); !ok {
-			l.overflowed++
-			return
-		}
 	}
-	if k.loss > 0 && l.rand.Float64() < k.loss {
+	sent, room := k.squeeze(sent, len(d.Data)+headerBytes)
+	if !room {
+		l.overflowed++
+		return
+	}
+	if k.loses(l.rand) {
 		l.lost++
 		return
 	}
-	due := sent.Add(k.delay)
-	if k.jitter > 0 {
-		due += mono.Time(l.rand.Int64N(int64(k.jitter) + 1))
-	}
-	k.lastDue = max(k.lastDue, due)
 	l.admitted++
 	d.Data = append(l.buffer(len(d.Data)), d.Data...)
-	p := parcel{k.lastDue, l.admitted, d}
+	p := parcel{k.travel(sent, l.rand), l.admitted, d}
 	if k.reorder > 0 && l.rand.Float64() < k.reorder {
 		p.due = p.due.Add(history.StraggleBy)
 	}

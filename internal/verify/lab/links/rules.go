@@ -1,6 +1,7 @@
 package links
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/verify/lab/history"
@@ -45,7 +46,7 @@ func kindOf(a, b history.Party) kind {
 	switch {
 	case a.Role == history.OfPhones || b.Role == history.OfPhones:
 		return radio
-	case flies(a) && a.Node.Core() == b.Node.Core():
+	case flies(a) && a.Core() == b.Core():
 		return inPlane
 	case flies(a) && flies(b):
 		return crosslink
@@ -59,7 +60,7 @@ func kindOf(a, b history.Party) kind {
 }
 
 // remote reports whether a ground node is away from its core's own site, where the core's phones are.
-func remote(p history.Party) bool { return p.Site != 0 && p.Site != int(p.Node.Core()) }
+func remote(p history.Party) bool { return p.Site != 0 && p.Site != int(p.Core()) }
 
 // condition is what the rules make of one direction of one link.
 type condition struct {
@@ -71,6 +72,24 @@ type condition struct {
 }
 
 func (r *Rules) between(from, to history.Party) condition {
+	return r.under(from, to, func(f *history.Fault) bool { return f.Strikes(from, to) })
+}
+
+// relayed is between for the radio protocol, where an edge speaks it for its UEs. A fault of a whole core's radio strikes the Air,
+// and one of some of its nodes' radios strikes this link.
+func (r *Rules) relayed(from, to history.Party) condition {
+	asPhones := func(p history.Party) history.Party {
+		if p.EdgeOf != 0 {
+			return history.Party{Role: history.OfPhones, Node: p.Node}
+		}
+		return p
+	}
+	return r.under(from, to, func(f *history.Fault) bool {
+		return !slices.Contains(f.A, from.Core()) && f.Strikes(asPhones(from), asPhones(to))
+	})
+}
+
+func (r *Rules) under(from, to history.Party, strikes func(*history.Fault) bool) condition {
 	c := condition{kind: kindOf(from, to)}
 	if c.kind != local {
 		delays := [...]time.Duration{radio: r.Radio, feeder: r.Feeder, crosslink: r.Crosslink, terrestrial: r.Terrestrial, inPlane: r.InPlane}
@@ -81,7 +100,7 @@ func (r *Rules) between(from, to history.Party) condition {
 	}
 	for i := range r.Faults {
 		f := &r.Faults[i]
-		if !f.Strikes(from, to) {
+		if !strikes(f) {
 			continue
 		}
 		c.cut, c.stalled = c.cut || f.Kind == history.Cut, c.stalled || f.Kind == history.Stall

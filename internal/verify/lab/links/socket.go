@@ -45,6 +45,7 @@ type Socket struct {
 	line     *line
 	tape     tape
 	backlog  bool
+	readAt   mono.Time
 	arriving bool // the last look at the real socket found something
 	closed   bool
 	woken    atomic.Bool
@@ -132,6 +133,9 @@ func (s *Socket) Close() error {
 	return s.conn.Close()
 }
 
+// ReadAt returns the time up to which the last Read counted Datagram.Waited.
+func (s *Socket) ReadAt() mono.Time { return s.readAt }
+
 // LocalAddr returns the address that the socket is bound to.
 func (s *Socket) LocalAddr() netip.AddrPort { return s.conn.LocalAddr() }
 
@@ -164,6 +168,7 @@ func (s *Socket) Read(notBefore, until mono.Time) []udp.Datagram {
 			continue
 		}
 		batch := s.line.take(now)
+		s.readAt = now
 		s.backlog = s.line.next() <= now || s.conn.Backlog()
 		// With a link of no delay, every arrival ends the wait. The caller's next
 		// notBefore then keeps that from happening once per datagram.

@@ -88,14 +88,14 @@ func (s *Setup) rules() links.Rules {
 
 // Rig is one process's surroundings. It lasts as long as the process.
 type Rig struct {
-	Socket    udp.Socket
+	Socket    *links.Socket
 	FS        vfs.FS
 	WallClock func() time.Time
 	ViaHome   bool
 
 	self    session.NodeID
 	name    string
-	shaped  *links.Socket
+	rules   atomic.Pointer[links.Rules]
 	disk    *disk // nil unless Setup.WatchDisk
 	skew    atomic.Int64
 	struck  atomic.Pointer[map[string]bool] // by the kind of fault
@@ -120,6 +120,19 @@ func OpenAlone(rigFile string, t *federation.Topology, self session.NodeID) (*Ri
 }
 
 func open(rigFile string, t *federation.Topology, self session.NodeID, address netip.AddrPort) (*Rig, error) {
+	conn, err := udp.Listen(Bound(address))
+	if err != nil {
+		return nil, err
+	}
+	r, err := Surround(rigFile, t, self, conn)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return r, nil
+}
+
+// Surround is Open for a socket that is bound already.
+func Surround(rigFile string, t *federation.Topology, self session.NodeID, conn *udp.Conn) (*Rig, error) {
 	changed := make(chan os.Signal, 1)
 	signal.Notify(changed, Reread)
 	setup, err := load(rigFile)
@@ -127,22 +140,17 @@ func open(rigFile string, t *federation.Topology, self session.NodeID, address n
 		return nil, err
 	}
 	r := &Rig{FS: vfs.Default, ViaHome: setup.Federation.ViaHome, self: self, name: t.NodeName(self), applied: setup}
-	r.spare = t.Is(self.Core(), federation.Gateway) && (self.Replica() > 0 || address != t.Node(self).Address)
+	r.spare = t.Is(self.Core(), federation.Gateway) && (self.Replica() > 0 || conn.LocalAddr().Port() != t.Node(self).Address.Port())
 	r.WallClock = func() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
-	if setup.WatchDisk && !t.Is(self.Core(), federation.Gateway) {
+	if setup.WatchDisk && !t.Stateless(self) {
 		if r.disk, err = newDisk(marksDir(rigFile, r.name)); err != nil {
 			return nil, err
 		}
 		r.FS = r.disk
 	}
-	conn, err := udp.Listen(Bound(address))
-	if err != nil {
-		return nil, err
-	}
-	r.shaped = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Seed: setup.Seed, Rules: setup.rules()})
-	r.Socket = r.shaped
+	r.Socket = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Seed: setup.Seed, Rules: setup.rules()})
 	if err := r.apply(setup); err != nil {
-		return nil, errors.Join(err, conn.Close())
+		return nil, err
 	}
 	go r.follow(rigFile, changed)
 	return r, nil
@@ -171,8 +179,9 @@ func (r *Rig) follow(rigFile string, changed <-chan os.Signal) {
 }
 
 func (r *Rig) apply(s *Setup) error {
-	r.shaped.SetRules(s.rules())
-	r.shaped.Record(s.Taping[r.self.Core()] > 0)
+	r.rules.Store(new(s.rules()))
+	r.Socket.SetRules(*r.Rules())
+	r.Socket.Record(s.Taping[r.self.Core()] > 0)
 	amounts, struck := map[string]time.Duration{}, map[string]bool{}
 	for step, f := range s.Faults {
 		if slices.Contains(f.Nodes, r.self) {
@@ -180,7 +189,7 @@ func (r *Rig) apply(s *Setup) error {
 			struck[string(f.Kind)] = true
 		}
 		if _, seen := r.applied.Faults[step]; !seen && f.Kind == history.Replay && slices.Contains(f.A, r.self.Core()) {
-			r.shaped.Replay()
+			r.Socket.Replay()
 		}
 	}
 	r.skew.Store(int64(amounts[scenario.Skew{}.Name()]))
@@ -193,6 +202,9 @@ func (r *Rig) apply(s *Setup) error {
 	r.applied = s
 	return r.setProfiling(s.Timed && s.Profiles != "" && !r.spare, filepath.Join(s.Profiles, r.name))
 }
+
+// Rules returns the state of the links now. Each change makes a new one.
+func (r *Rig) Rules() *links.Rules { return r.rules.Load() }
 
 // Struck reports whether a fault of that kind names this node now.
 func (r *Rig) Struck(kind history.FaultKind) bool { return (*r.struck.Load())[string(kind)] }

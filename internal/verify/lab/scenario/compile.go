@@ -70,7 +70,7 @@ func Compile(s *Scenario) (*Plan, error) {
 		}
 	}
 	c.numberCells()
-	return c.Plan, c.checkWipes()
+	return c.Plan, cmp.Or(c.listEdges(), c.checkWipes())
 }
 
 // fillCrowds splits large footprints evenly, and packs small ones together.
@@ -79,8 +79,8 @@ func (c *compiler) fillCrowds() error {
 	for i := range c.Footprints {
 		f := &c.Footprints[i]
 		f.crowds = min(max(ceilDiv(f.frames(), c.Sizing.CrowdFrames), ceilDiv(f.Count, c.Sizing.CrowdPhones)), ceilDiv(f.Count, 2))
-		last := len(c.Crowds) - 1
-		if last >= 0 && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
+		last, access := len(c.Crowds)-1, c.Groups[f.Group].Access
+		if last >= 0 && c.Crowds[last].Access == access && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
 			f.firstCrowd, frames = last, frames+f.frames()
 		} else {
 			f.firstCrowd, frames = last+1, f.frames()/f.crowds
@@ -93,7 +93,7 @@ func (c *compiler) fillCrowds() error {
 		for k := range f.crowds {
 			crowd := &c.Crowds[f.firstCrowd+k]
 			crowd.Phones += 2*rounds + min(max(rest-2*k, 0), 2)
-			crowd.footprints = append(crowd.footprints, i)
+			crowd.footprints, crowd.Access = append(crowd.footprints, i), access
 		}
 	}
 	first := session.AddressOf(netip.AddrFrom4([4]byte{198, 18, 0, 0}))

@@ -160,13 +160,14 @@ func (r *reader) groups(root *node) {
 var groupPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN_ -]*$`)
 
 func (r *reader) group(n *node) Group {
-	g := Group{Attached: true, Homes: even(r.coresNamed(n, "ground")), line: n.line}
+	g := Group{Attached: true, Access: Native, Homes: even(r.coresNamed(n, "ground")), line: n.line}
 	n.name = "a group of phones"
 	r.read(n, fields{
 		"name": into(&g.Name, r.text), "count": into(&g.Count, r.between(1, maxSubscribers)), "at": into(&g.At, r.cores),
 		"homes": into(&g.Homes, r.homes), "anchor": into(&g.Anchor, r.anchor), "attached": into(&g.Attached, r.flag),
 		"calls": into(&g.Calls, r.share), "local_calls": into(&g.LocalCalls, r.share), "silent": into(&g.Silent, r.share),
 		"data": into(&g.Data, r.share), "data_to_phone": into(&g.DataToPhone, r.share), "prepaid": into(&g.Prepaid, r.share),
+		"access": into(&g.Access, oneOf(r, Native, NR)),
 	}, "name", "count", "at")
 	switch {
 	case !groupPattern.MatchString(g.Name):

@@ -22,6 +22,8 @@ func (r *reader) actions() map[string]func(*node) Action {
 		"revoke":       func(n *node) Action { return Revoke{r.selection(n, fields{})} },
 		"kill_gateway": func(n *node) Action { return r.endGateway(n, false) },
 		"stop_gateway": func(n *node) Action { return r.endGateway(n, true) },
+		"kill_edge":    func(n *node) Action { return r.endEdge(n, false) },
+		"stop_edge":    func(n *node) Action { return r.endEdge(n, true) },
 		"attach":       func(n *node) Action { return r.attach(n) },
 		"detach":       func(n *node) Action { return Detach(r.attach(n)) },
 		"replay":       r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose, "reshape": r.reshape, "replan": r.replan,

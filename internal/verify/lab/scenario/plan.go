@@ -16,6 +16,7 @@ type Plan struct {
 	Phones     int // numbered from 0
 	Footprints []Footprint
 	Crowds     []Crowd
+	Edges      []Edge
 	Cells      []Cell // Cells[i].ID is i+1
 	Steps      []Step // by At; triggered steps come last
 	Storms     []Storm
@@ -106,6 +107,7 @@ type Crowd struct {
 	Gateway session.CoreID
 	FarEnds netip.Prefix // routed to Gateway
 	Phones  int
+	Access  Access // of all its phones
 
 	footprints []int
 }

@@ -119,6 +119,7 @@ type Group struct {
 	Calls, LocalCalls, Data, Prepaid, Silent Share
 	DataToPhone                              Share // of those with data
 	Attached                                 bool
+	Access                                   Access
 	line                                     int
 }
 

@@ -1,0 +1,252 @@
+// Package ran is a crowd's radio access network: standard UEs, and a gNB at each edge that ever covers them.
+//
+//	crowd ── UE ──air── gNB ──SCTP and GTP-U, on real sockets── baton edge
+//
+// Package nr speaks the protocols. This one decides what a radio network decides (mobility.go), and tells the crowd
+// what its UEs and gNBs see (observe.go), with the epochs and versions that only an edge hears (witness.go).
+package ran
+
+import (
+	"context"
+	"crypto/rand"
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/sctp"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+	"baton/internal/protocol/aka"
+	"baton/internal/verify/lab/links"
+	"baton/internal/verify/lab/rig"
+	"baton/internal/verify/lab/scenario"
+	"baton/internal/verify/nr"
+)
+
+const (
+	// waitingMessages is the most that the associations' readers may have decoded. Beyond it they wait, and SCTP holds the edges back.
+	waitingMessages = 4096
+	// messagesPerTurn bounds how long signalling keeps the loop from packets.
+	messagesPerTurn = 128
+)
+
+// Observer is told what UEs and gNBs see. Its Packet is called when a UE has one. It may not call the RAN.
+type Observer interface {
+	phone.Observer
+	// Taken is given each packet that a gNB takes from an edge, but for forwarded ones. stamp returns what it came under, given whose it is.
+	Taken(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch))
+	// HandedOver says that a UE has reached a core's gNB in an N2 handover, and Paged that one has answered a page there and been accepted.
+	HandedOver(now mono.Time, p phone.Index, at session.CoreID)
+	Paged(now mono.Time, p phone.Index, at session.CoreID)
+	// Fault is told of whatever an edge does against the standard.
+	Fault(error)
+}
+
+// Config says which crowd's network to make.
+type Config struct {
+	Plan     *scenario.Plan
+	Crowd    int
+	Topology *federation.Topology
+	N3       *udp.Conn           // which all its gNBs share
+	Rules    func() *links.Rules // those in force; a change makes a new pointer
+}
+
+// RAN is driven by the crowd's loop, as a phone.Beam is.
+type RAN struct {
+	Config
+	observer Observer
+	network  nr.Network
+	agenda   nr.Agenda
+	now      mono.Time
+	sentAt   mono.Time // when what is being handled reached the process, which may be before now
+	rules    *links.Rules
+	inbox    chan func()
+
+	cells  []*cell
+	byEdge map[netip.AddrPort]*cell // by its N3
+	ues    []*ue
+	byIMSI map[session.IMSI]*ue
+
+	// Every UE is looked at once in each sweepEvery: see mobility.go.
+	sweptTo mono.Time
+	swept   int
+}
+
+// cell is the crowd's gNB at one core's edge. It is that gNB's nr.Link and nr.Air.
+type cell struct {
+	ran              *RAN
+	gnb              *nr.GNB
+	core             session.CoreID
+	edge             netip.AddrPort
+	uplink, downlink *links.Air
+	cutSince         mono.Time     // mono.Never while its radio works
+	nextNote         uint64        // the serial that is due
+	packets          []packetStamp // by UE
+}
+
+type packetStamp struct {
+	from    phone.Stamp
+	carried session.Epoch
+}
+
+// New returns a RAN with no UEs. Its gNBs keep dialling their edges until ctx ends.
+func New(ctx context.Context, cfg Config, observer Observer) *RAN {
+	t := cfg.Topology
+	r := &RAN{
+		Config: cfg, observer: observer, inbox: make(chan func(), waitingMessages),
+		byEdge: map[netip.AddrPort]*cell{}, byIMSI: map[session.IMSI]*ue{},
+	}
+	r.network = nr.Network{
+		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey,
+		Clock: r, Rand: rand.Reader, Fault: observer.Fault, Retune: cfg.Plan.Links.Retune,
+	}
+	for _, edge := range cfg.Plan.Edges {
+		if place := slices.Index(edge.Crowds, cfg.Crowd); place >= 0 {
+			r.addCell(ctx, edge, place)
+		}
+	}
+	return r
+}
+
+// addCell makes the gNB that has that place in an edge's list.
+func (r *RAN) addCell(ctx context.Context, edge scenario.Edge, place int) {
+	settings := r.Topology.EdgeOf(edge.Node())
+	listed := settings.GNBs[place]
+	c := &cell{ran: r, core: edge.Core, edge: settings.N3, cutSince: mono.Never, packets: make([]packetStamp, r.Plan.Crowds[r.Crowd].Phones)}
+	c.uplink, c.downlink = links.NewAir(r.Topology, edge.Node(), r.Plan.Crowds[r.Crowd].Gateway.Shard(0).Node(0), r.Plan.Seed)
+	g, stamp := r.network.NewGNB(listed.ID, listed.Address, c), c.stamp
+	g.Forwards, g.VoiceAtOnce, g.Retains, g.Air = true, true, true, c
+	g.LastTEID = uint32(place) * (1 << 32 / federation.MaxGNBs)
+	g.OnDownlink = func(_ *nr.UE, _ uint8, ip []byte) { r.observer.Taken(r.now, ip, stamp) }
+	c.gnb, r.cells, r.byEdge[c.edge] = g, append(r.cells, c), c
+	go g.Connect(ctx, rig.Bound(listed.Tunnel()).Addr(), sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, func(f func()) {
+		select {
+		case r.inbox <- f:
+			r.N3.Wake()
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (r *RAN) cellOf(core session.CoreID) *cell {
+	return r.cells[slices.IndexFunc(r.cells, func(c *cell) bool { return c.core == core })]
+}
+
+func (r *RAN) at(now mono.Time, p phone.Index) *ue {
+	r.now, r.sentAt = now, now
+	return r.ues[p]
+}
+
+// After implements nr.Clock.
+func (r *RAN) After(d time.Duration, f func()) { r.agenda.Add(r.now.Add(d), f) }
+
+// Cross implements nr.Air.
+func (c *cell) Cross(uplink bool, packetBytes int, arrive func()) {
+	air := c.downlink
+	if uplink {
+		air = c.uplink
+	}
+	air.Send(c.ran.sentAt, packetBytes, arrive)
+}
+
+// N2 implements nr.Link. A gNB that dials does not call it.
+func (*cell) N2(uint16, []byte) {}
+
+// N3 implements nr.Link. These gNBs forward through their edges, so all goes there.
+func (c *cell) N3(_ netip.Addr, datagram []byte) { c.ran.N3.Send(c.edge, datagram) }
+
+// Add makes a UE that is switched off.
+func (r *RAN) Add(sim phone.SIM, patch session.Cell) phone.Index {
+	u := &ue{UE: r.network.NewUE(sim.IMSI, aka.Keys{K: sim.K, OPc: sim.OPc}), index: phone.Index(len(r.ues))}
+	u.Patch, u.Home = patch, sim.Home
+	u.OnEvent = func(e nr.Event) { r.saw(u, e) }
+	u.OnPacket = func(ip []byte) { r.received(u, ip) }
+	r.ues, r.byIMSI[sim.IMSI] = append(r.ues, u), u
+	return u.index
+}
+
+// Attach has a UE register. One that is on is restarted.
+func (r *RAN) Attach(now mono.Time, p phone.Index) {
+	u := r.at(now, p)
+	u.LosePower()
+	r.end(u, session.CauseNone)
+	u.cell, u.activeAt = r.bestCell(u), now
+	u.SwitchOn(u.cell.gnb)
+}
+
+// Detach has a UE deregister.
+func (r *RAN) Detach(now mono.Time, p phone.Index) {
+	u := r.at(now, p)
+	u.Deregister(false)
+	r.end(u, session.CauseNone)
+}
+
+// SwitchOff silences a UE, with no word to the network. Its gNB gives it up, as after a failure of the radio link.
+func (r *RAN) SwitchOff(p phone.Index) {
+	u := r.ues[p]
+	u.cell.gnb.Release(u.UE)
+	u.LosePower()
+	u.attached = false
+}
+
+// SendPacket sends an IP packet. An idle UE first asks for service.
+func (r *RAN) SendPacket(now mono.Time, p phone.Index, ip []byte) {
+	if u := r.at(now, p); u.Address.IsValid() {
+		u.activeAt = now
+		u.Send(ip)
+	}
+}
+
+// Hear takes a datagram from the N3 socket.
+func (r *RAN) Hear(now mono.Time, d udp.Datagram) {
+	r.now, r.sentAt = now, now.Add(-d.Waited)
+	switch c := r.byEdge[d.From]; {
+	case c == nil || len(d.Data) == 0:
+	case d.Data[0] == noteMark:
+		r.noted(c, d.Data[1:])
+	default:
+		c.gnb.N3(d.From.Addr(), d.Data)
+	}
+}
+
+// Flush does what is due, and returns when more will be. The caller then flushes the N3 socket.
+func (r *RAN) Flush(now mono.Time) (next mono.Time) {
+	r.now, r.sentAt = now, now
+	r.followRules()
+	// N2 waits for N3, which has the notes and the packets that were sent before it.
+	for n := 0; n < messagesPerTurn && len(r.inbox) > 0 && !r.N3.Backlog(); n++ {
+		(<-r.inbox)()
+	}
+	r.agenda.Run(now)
+	for _, c := range r.cells {
+		c.downlink.Run(now)
+		c.uplink.Run(now)
+	}
+	next = min(r.sweep(), r.agenda.Next())
+	for _, c := range r.cells {
+		next = min(next, c.downlink.Next(), c.uplink.Next())
+	}
+	if len(r.inbox) > 0 {
+		return now
+	}
+	return next
+}
+
+func (r *RAN) followRules() {
+	rules := r.Rules()
+	if rules == r.rules {
+		return
+	}
+	r.rules = rules
+	for _, c := range r.cells {
+		c.uplink.SetRules(rules)
+		c.downlink.SetRules(rules)
+		c.cutSince = min(c.cutSince, r.now)
+		if !c.uplink.IsCut() && !c.downlink.IsCut() {
+			c.cutSince = mono.Never
+		}
+	}
+}
